@@ -386,6 +386,7 @@ Each entry says who found the bug, how it showed, its cause, its fix and its tes
 - [vouch-abandons-download](bug-vouch-abandons-download.md): A vouch gave up on a site that held the writes
 - [vouch-beside-returning-voters](bug-vouch-beside-returning-voters.md): A vouch never finished after a lost voter had returned
 - [vouch-discards-raft-log-after-read-error](bug-vouch-discards-raft-log-after-read-error.md): A read error at the start after a vouch discarded the Raft log
+- [vouch-for-learner](bug-vouch-for-learner.md): A vouch for a rejoining learner elected no leader
 - [vouch-forks-history](bug-vouch-forks-history.md): A vouch forked the log within one history
 - [vouch-loses-kept-index](bug-vouch-loses-kept-index.md): A vouch kept a write, but counted its index as lost
 - [vouch-reuses-index](bug-vouch-reuses-index.md): After a vouch, one index named two writes

@@ -83,6 +83,33 @@ func (c *Core) isVouchNeedless() bool {
 	}))
 }
 
+// promoteVouchedLearners returns configuration with each vouched learner as a voter in place of its RetiredID.
+// No leader may be left to promote it. The size of a majority stays the same, so the majorities of the two intersect.
+func (c *Core) promoteVouchedLearners(configuration Configuration) Configuration {
+	// One learner may be between its two steps. An added voter leaves the majority of an even number unchanged.
+	canAddVoter := configuration.countVoters()%2 == 0
+	for _, member := range configuration.Members {
+		if !member.Learner || member.ID == 0 || member.RetiredID == 0 && !canAddVoter {
+			continue
+		}
+		canAddVoter = canAddVoter && member.RetiredID != 0
+		if c.isMemberVouched(member) {
+			member.Learner, member.RetiredID = false, 0
+			configuration = configuration.replaceMember(member.Name, member)
+		}
+	}
+	return configuration
+}
+
+// isMemberVouched reports whether member was vouched at its last response, and has not been admitted anew since.
+func (c *Core) isMemberVouched(member Member) bool {
+	if member.Name == c.config.Name {
+		return c.isVouched()
+	}
+	peer := c.probes.peers[member.Name]
+	return peer != nil && peer.response != nil && peer.response.isVouched() && peer.response.joinID != member.ID
+}
+
 // encodeKind starts the payload of a Raft message or a fetch response.
 func (c *Core) encodeKind(kind byte) []byte {
 	if c.isVouched() {
@@ -237,7 +264,7 @@ func (c *Core) ProposeBranch(now time.Duration, term uint64, branch Branch, err 
 		return
 	}
 	c.leader.isBranchProposed = true
-	next := c.log.applied.Configuration.reconcileMembers(branch.Members)
+	next := c.promoteVouchedLearners(c.log.applied.Configuration).reconcileMembers(branch.Members)
 	if err = cmp.Or(err, validateMembers(next.Members)); err == nil && !next.isVoter(c.log.id) {
 		err = fmt.Errorf("the newest state does not list %s as a voter", c.config.Name)
 	}

@@ -2,6 +2,7 @@ package consensus
 
 import (
 	"cmp"
+	"slices"
 	"time"
 
 	"go.etcd.io/raft/v3"
@@ -94,6 +95,7 @@ func (c *Core) startCampaign() {
 	c.skipLostTerms()
 	c.resetElectionTimer(campaignStagger)
 	c.activatePendingConfiguration()
+	c.log.activateConfiguration(c.promoteVouchedLearners(c.log.active))
 	mustSucceed(c.log.node.Campaign())
 	c.observeRole()
 }
@@ -102,7 +104,8 @@ func (c *Core) canCampaign() bool {
 	if c.log == nil || c.isStopping || c.isDiskStalled() || c.isVouchNeedless() {
 		return false
 	}
-	return c.log.isVoter() || c.log.findPendingConfiguration().isVoter(c.log.id)
+	return c.log.applied.Index > 0 && c.promoteVouchedLearners(c.log.applied.Configuration).isVoter(c.log.id) ||
+		c.promoteVouchedLearners(c.log.findPendingConfiguration()).isVoter(c.log.id)
 }
 
 func (c *Core) isStoreUsable() bool {
@@ -172,7 +175,7 @@ func (c *Core) observeRole() {
 		c.leader = nil
 	}
 	if applied := c.log.applied.Configuration; status.RaftState == raft.StateFollower &&
-		c.log.active.Index != applied.Index {
+		(c.log.active.Index != applied.Index || !slices.Equal(c.log.active.Members, applied.Members)) {
 		c.log.activateConfiguration(applied) // A follower's uncommitted entries can be replaced.
 	}
 	election.term, election.leaderID = status.GetTerm(), status.Lead

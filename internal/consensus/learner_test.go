@@ -1,8 +1,11 @@
 package consensus
 
 import (
+	"fmt"
 	"testing"
 	"time"
+
+	"github.com/hulvane/epilog/internal/model/block"
 )
 
 func TestRejoinDoesNotPromoteALearnerWithoutData(t *testing.T) {
@@ -20,4 +23,74 @@ func TestRejoinDoesNotPromoteALearnerWithoutData(t *testing.T) {
 	}
 	c.isolatedStores = ""
 	c.assertVoters("abcde")
+}
+
+// admitEmptiedVoters destroys the disks of names, and returns once the leader has admitted them as learners.
+func (c *testCluster) admitEmptiedVoters(names string) {
+	c.t.Helper()
+	c.destroyDisks(names)
+	c.isolatedStores = names
+	c.advanceTime(5 * time.Second) // The Raft logs are compacted.
+	c.startVoters(names)
+	c.waitUntil(30*time.Second, "the admission of "+names, func() bool {
+		leader := c.findLeader()
+		return leader != nil && removeNames(names, listVoterNames(leader.core.newest.Members)) == names
+	})
+	c.isolatedStores = ""
+}
+
+func TestVouchForALearnerRestoresMajority(t *testing.T) {
+	for founders, emptied := range map[string]string{"abc": "c", "abcde": "de"} {
+		c := startClusterWithSpares(t, 1, founders)
+		c.appliedTerms = nil
+		c.moveLeadership("a")
+		c.admitEmptiedVoters(emptied)
+		c.crashVoters("b")
+		c.assertNoElection(5 * time.Second)
+		c.vouchFor(emptied[:1])
+		c.waitForBranch()
+		c.assertVoters(founders)
+	}
+}
+
+func TestNeedlessVouchForALearnerKeepsTheHistory(t *testing.T) {
+	c := startTestCluster(t, 1)
+	c.admitEmptiedVoters("de")
+	c.crashVoters("abcde")
+	c.vouchFor("de")
+	c.startVoters("abc")
+	c.assertVoters("abcde")
+	if c.genesis != block.Origin {
+		t.Errorf("history = %d, expected 1", c.genesis.History)
+	}
+}
+
+// A voter is lost at any step of the others' rejoin. The operator vouches for one voter after another.
+func TestRandomFaultsDuringAVouchForLearners(t *testing.T) {
+	for seed := range *seedCount {
+		t.Run(fmt.Sprint("seed=", seed), func(t *testing.T) {
+			t.Parallel()
+			founders := "abcde"[:3+seed%3]
+			c := startClusterWithSpares(t, seed, founders)
+			c.appliedTerms, c.isReordering, c.isBatching = nil, seed%2 == 0, seed/2%2 == 0
+			emptied := c.drawNames(founders, (len(founders)-1)/2)
+			c.admitEmptiedVoters(emptied)
+			c.advanceTime(c.drawDuration(2500 * time.Millisecond))
+			lost := c.drawNames(removeNames(founders, emptied), 1+c.random.IntN(len(emptied)))
+			survivors := removeNames(founders, lost)
+			c.crashVoters(lost)
+			for _, name := range c.drawNames(survivors, len(survivors)) {
+				if c.advanceTime(8 * time.Second); c.findLeader() != nil {
+					break
+				}
+				c.vouchFor(string(name))
+				c.advanceTime(c.drawDuration(4 * time.Second))
+				c.crashVoters(c.drawNames(survivors, 1))
+				c.startVoters(survivors + lost[:c.random.IntN(4)/3])
+			}
+			c.waitForConvergence()
+			c.startVoters(founders)
+			c.assertVoters(founders)
+		})
+	}
 }

@@ -52,7 +52,7 @@ func (c *Core) activatePendingConfiguration() {
 	if c.log.node.HasReady() || slices.ContainsFunc(c.pendingWrites, pendingWrite.changesLog) {
 		return // Raft may have replaced entries of the durable log.
 	}
-	if pending := c.log.findPendingConfiguration(); pending.isVoter(c.log.id) {
+	if pending := c.log.findPendingConfiguration(); c.promoteVouchedLearners(pending).isVoter(c.log.id) {
 		c.log.activateConfiguration(pending)
 	}
 }

@@ -200,7 +200,11 @@ func (c *Core) promoteLearner() {
 func (c *Core) applyMembers(index uint64, members []Member) {
 	current := &c.log.applied.Configuration
 	current.Index, current.Members = index, members
-	c.log.activateConfiguration(*current)
+	if c.leader != nil && c.isVouched() {
+		c.log.activateConfiguration(c.promoteVouchedLearners(*current))
+	} else {
+		c.log.activateConfiguration(*current)
+	}
 	if c.leader != nil {
 		c.leader.isChangePending = false
 		c.probes.nextAt = c.now // Only a probe tells a new learner that it was admitted.

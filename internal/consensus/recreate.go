@@ -47,8 +47,9 @@ func (c *Core) canRecreateLog() bool {
 		return false
 	}
 	hasLog := func(response *probe) bool { return response.lastEntry != entryID{} }
-	self, _ := c.newest.findMember(c.config.Name)
-	return c.newest.isVoter(self.ID) && c.countResponses(hasLog) == 0 && c.newest.hasQuorum(func(member Member) bool {
+	promoted := c.promoteVouchedLearners(c.newest)
+	self, _ := promoted.findMember(c.config.Name)
+	return promoted.isVoter(self.ID) && c.countResponses(hasLog) == 0 && promoted.hasQuorum(func(member Member) bool {
 		response := c.getRecentResponse(member.Name)
 		return member == self || response != nil && response.isVouched()
 	})
