@@ -341,6 +341,7 @@ Each entry says who found the bug, how it showed, its cause, its fix and its tes
 - [rollback-previous-skips-version](bug-rollback-previous-skips-version.md): `rollback --to previous` went back two versions
 - [rollback-restores-expired-key](bug-rollback-restores-expired-key.md): A large rollback restored a key that had just expired
 - [rollback-restores-wrong-blocks](bug-rollback-restores-wrong-blocks.md): Undoing `apply --prune` or `del --prefix` lost recent keys and revived a lifted block
+- [rotated-secret-outlives-grace-after-restore](bug-rotated-secret-outlives-grace-after-restore.md): A rotated secret outlived its grace period at a site after a restore
 - [schema-check-stall](bug-schema-check-stall.md): The schema check of one small value stopped all writes
 - [schema-error-memory](bug-schema-error-memory.md): A value that failed its schema exhausted a node's memory
 - [schema-exponent-crash](bug-schema-exponent-crash.md): One number crashed a majority of the voters

@@ -43,7 +43,13 @@ type Caller struct {
 
 type tokenRecord struct {
 	system.Token
-	modIndex uint64
+	history, modIndex uint64
+}
+
+// isOlderThan reports whether the record of modIndex in history replaces r.
+// A restore may change a record and keep its index.
+func (r *tokenRecord) isOlderThan(history, modIndex uint64) bool {
+	return cmp.Or(cmp.Compare(r.history, history), cmp.Compare(r.modIndex, modIndex)) < 0
 }
 
 // LocalReader is a client that the operating system has authorized: the program
@@ -174,12 +180,13 @@ func (c *Caller) refreshRecord(view *store.View) error {
 	if !found || item.CreateIndex != c.recordCreateIndex {
 		return errcode.New(errcode.Unauthenticated, "token %q was revoked", c.token.Name)
 	}
-	for known := c.record.Load(); known.modIndex < item.ModIndex; known = c.record.Load() {
+	history := view.Position().History
+	for known := c.record.Load(); known.isOlderThan(history, item.ModIndex); known = c.record.Load() {
 		token, err := system.Tokens.Decode(item)
 		if err != nil {
 			return err
 		}
-		c.record.CompareAndSwap(known, &tokenRecord{token, item.ModIndex})
+		c.record.CompareAndSwap(known, &tokenRecord{token, history, item.ModIndex})
 	}
 	return nil
 }
@@ -253,7 +260,7 @@ func (s *Service) loadCaller(hash secretHash, secret string) (*Caller, error) {
 	caller.readsAll = caller.readGrant.AllowsRange(kv.Range{})
 	item, _ := view.GetItem(kv.System, caller.recordKey)
 	caller.recordCreateIndex = item.CreateIndex
-	caller.record.Store(&tokenRecord{token, item.ModIndex})
+	caller.record.Store(&tokenRecord{token, view.Position().History, item.ModIndex})
 	if err := caller.checkValid(view, view.Position().Index); err != nil {
 		return nil, err
 	}

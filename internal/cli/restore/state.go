@@ -66,7 +66,7 @@ func (m *recordMerger) mergeItem(space kv.Space, item kv.Item) error {
 		if !bytes.Equal(record.Key, item.Key) {
 			m.emitItem(space, record)
 		} else {
-			// The indexes stay: a connection identifies its token by the ModIndex.
+			// The indexes stay: a connection identifies its token by the CreateIndex.
 			item.Value, isKept = record.Value, true
 		}
 	}
