@@ -323,6 +323,7 @@ Each entry says who found the bug, how it showed, its cause, its fix and its tes
 - [restart-forgets-failed-fsync](bug-restart-forgets-failed-fsync.md): A restart forgot a failed fsync, and a later power loss destroyed acknowledged writes
 - [restore-beside-unreachable-majority](bug-restore-beside-unreachable-majority.md): A restore took silence for a stopped cluster
 - [restore-keeps-dropped-voters-trusted](bug-restore-keeps-dropped-voters-trusted.md): Voters that a restore left out stayed trusted
+- [restore-misses-leader-of-later-voters](bug-restore-misses-leader-of-later-voters.md): `restore` asked nothing beside a leader whose voters had joined after the backup
 - [restore-plan-ignores-lost-endpoint](bug-restore-plan-ignores-lost-endpoint.md): `restore plan` ignored a named site of a lost history
 - [restore-repeats-history](bug-restore-repeats-history.md): A restore could repeat a history, or start below one
 - [restore-replaces-running-witness](bug-restore-replaces-running-witness.md): `restore` into another directory replaced a running voter's witness

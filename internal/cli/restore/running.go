@@ -7,7 +7,10 @@ import (
 	"fmt"
 	"net/netip"
 	"slices"
+	"sync"
+	"time"
 
+	"github.com/hulvane/epilog/internal/base/syncutil"
 	"github.com/hulvane/epilog/internal/leader/forward"
 	"github.com/hulvane/epilog/internal/model/block"
 	"github.com/hulvane/epilog/internal/model/peer"
@@ -38,8 +41,14 @@ func (p *Plan) CheckClusterStopped(ctx context.Context, config node.Config) erro
 		return err
 	}
 	defer endpoint.Close()
-	reports := make(chan []*apitypes.Status, 1)
-	go func() { reports <- fleet.FetchReports(ctx, endpoint, p.SampledSites) }()
+	var reports []*apitypes.Status
+	var currentSite *apitypes.Status
+	var polls sync.WaitGroup
+	polls.Go(func() {
+		reports, currentSite = p.pollSites(ctx, func() []*apitypes.Status {
+			return fleet.FetchReports(ctx, endpoint, p.SampledSites)
+		})
+	})
 
 	former, planned := p.FormerVoters, listAddresses(p.Voters)
 	own, ownErr := ReadDirectoryAccess(config.DataDirectory)
@@ -54,7 +63,8 @@ func (p *Plan) CheckClusterStopped(ctx context.Context, config node.Config) erro
 		planned = removeAddress(planned, config.Address)
 	}
 	position, leaderErr := readLeaderPosition(ctx, endpoint, asked)
-	for _, report := range <-reports {
+	polls.Wait()
+	for _, report := range reports {
 		if leaderErr == nil && position.History == p.History {
 			break // The other voters have formed the cluster, and this one will join it.
 		}
@@ -66,7 +76,42 @@ func (p *Plan) CheckClusterStopped(ctx context.Context, config node.Config) erro
 	if leaderErr == nil && position.History < p.History {
 		return fmt.Errorf("%w: its voters %q have a leader, at index %d", ErrClusterRuns, former, position.Index)
 	}
+	if currentSite != nil && !errors.Is(ownErr, node.ErrInUse) { // Apply refuses a running voter, which may lead.
+		return fmt.Errorf("%w: site %s follows leader %s, at index %d", ErrClusterRuns, currentSite.Name,
+			currentSite.Leader, currentSite.AppliedIndex)
+	}
 	return cmp.Or(ctx.Err(), checkFormerMajority(former, planned, len(p.Voters)))
+}
+
+// pollSites returns the first result of fetchReports. current is not nil if a leader of an earlier
+// history has confirmed that site during the call. That leader's voters may be unknown to p.
+func (p *Plan) pollSites(
+	ctx context.Context, fetchReports func() []*apitypes.Status,
+) (reports []*apitypes.Status, current *apitypes.Status) {
+	// maxStaleness is what a connected site keeps to. confirmationMargin spans several confirmations.
+	const maxStaleness, confirmationMargin = 3 * time.Second, 500 * time.Millisecond
+	startTime := time.Now()
+	reports = fetchReports()
+	freshest, staleness := p.findFreshestReport(reports, maxStaleness)
+	if freshest == nil || !syncutil.Sleep(ctx, time.Until(startTime.Add(staleness+confirmationMargin))) {
+		return reports, nil
+	}
+	elapsed := time.Since(startTime)
+	current, _ = p.findFreshestReport(fetchReports(), elapsed)
+	return reports, current
+}
+
+// findFreshestReport returns the report of an earlier history with the least staleness below limit, or nil.
+func (p *Plan) findFreshestReport(
+	reports []*apitypes.Status, limit time.Duration,
+) (freshest *apitypes.Status, staleness time.Duration) {
+	staleness = limit
+	for _, report := range reports {
+		if report.History < p.History && report.StalenessMs != nil && *report.StalenessMs < staleness.Milliseconds() {
+			freshest, staleness = report, time.Duration(*report.StalenessMs)*time.Millisecond
+		}
+	}
+	return freshest, staleness
 }
 
 func (p *Plan) getNewestIndex() uint64 {
