@@ -320,6 +320,7 @@ Each entry says who found the bug, how it showed, its cause, its fix and its tes
 - [repeated-halving-passes-guard](bug-repeated-halving-passes-guard.md): Repeated halving of a `ttl` emptied a guarded feed
 - [repeated-rollback-goes-too-far](bug-repeated-rollback-goes-too-far.md): A rollback that was repeated after an unknown outcome went back twice
 - [repeated-site-add-erases-labels](bug-repeated-site-add-erases-labels.md): A repeated `site add` erased labels in a bundle
+- [replaced-voter-rejoins-with-revoked-key](bug-replaced-voter-rejoins-with-revoked-key.md): A replaced voter rejoined with its revoked key
 - [restart-forgets-failed-fsync](bug-restart-forgets-failed-fsync.md): A restart forgot a failed fsync, and a later power loss destroyed acknowledged writes
 - [restore-beside-unreachable-majority](bug-restore-beside-unreachable-majority.md): A restore took silence for a stopped cluster
 - [restore-keeps-dropped-voters-trusted](bug-restore-keeps-dropped-voters-trusted.md): Voters that a restore left out stayed trusted

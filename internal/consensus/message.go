@@ -94,6 +94,15 @@ func decodeProbe(reader *wire.Reader) (*probe, error) {
 	return decoded, reader.Finish()
 }
 
+// isJoinRequest reports whether payload is a probe with a joinID.
+func isJoinRequest(payload []byte) bool {
+	if len(payload) == 0 || payload[0] != kindProbe {
+		return false
+	}
+	message, err := decodeProbe(wire.NewReader(payload[1:]))
+	return err == nil && message.joinID != 0
+}
+
 func appendAcknowledgement(buffer []byte, acknowledged Acknowledgement) []byte {
 	return wire.AppendUvarints(buffer, acknowledged.Term, acknowledged.Vote, acknowledged.Index, acknowledged.LogTerm)
 }

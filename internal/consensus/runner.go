@@ -58,6 +58,9 @@ type Config struct {
 	OnLogIncomplete func()
 	// ListRecordedMembers, which may be nil, returns the argument of Core.ReportRecordedMembers. It may block.
 	ListRecordedMembers func() ([]Member, error)
+	// IsRevoked, which may be nil, is asked for each request to join.
+	// Endpoint ends a revoked session only seconds later.
+	IsRevoked func(transport.Identity) bool
 	// FindAddresses returns the consensus address for each Member.Address, or an invalid
 	// one while it is unknown. It is required, has its own goroutine, and must not block.
 	FindAddresses func(configured []string) []netip.AddrPort
@@ -201,7 +204,7 @@ func (r *Runner) receivePayload(from transport.Identity, payload []byte) {
 		return
 	default:
 	}
-	if from.Role != peer.Voter {
+	if from.Role != peer.Voter || r.config.IsRevoked != nil && isJoinRequest(payload) && r.config.IsRevoked(from) {
 		r.updateCore(func(time.Duration) { r.core.stats.RejectedMessages++ })
 		return
 	}

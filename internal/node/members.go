@@ -114,13 +114,18 @@ func (v *voter) revokeAndReplace(ctx context.Context, change peer.MemberChange, 
 			replaced = voter
 		}
 	}
-	if _, err := v.Write(ctx, &txn.Request{
+	result, err := v.Write(ctx, &txn.Request{
 		Token: change.Token, Message: "revoke certificates of " + change.Name,
 		Ops: []kv.Op{revocation.Extend(replaced, change.RevokeBefore)},
-	}); err != nil {
+	})
+	if err != nil {
 		return err
 	}
-	if err := v.consensus.ReplaceMember(ctx, change.Name, member); err != nil {
+	// The replaced process asks to rejoin as soon as the members change; see isRevokedInStore.
+	if err = v.store.WaitIndex(ctx, result.Index); err == nil {
+		err = v.consensus.ReplaceMember(ctx, change.Name, member)
+	}
+	if err != nil {
 		return errcode.New(errcode.OutcomeUnknown,
 			"the old certificates of %s are revoked, but it may not be replaced yet (%v); repeat the request",
 			change.Name, err)

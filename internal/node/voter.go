@@ -55,6 +55,7 @@ func openVoter(n *Node, listenAddress netip.AddrPort) (v *voter, err error) {
 		OnCommit:        n.gossip.Publish, OnConfirm: n.gossip.Confirm, Logger: n.config.Logger,
 		FindAddresses:   n.peerRegistry.TrackRaftMembers,
 		OnLogIncomplete: func() { n.divergence.recordDivergence(n.store.Head()) },
+		IsRevoked:       v.isRevokedInStore,
 		ListRecordedMembers: func() ([]consensus.Member, error) {
 			return n.listMembersAfter(block.Origin)
 		},
@@ -101,6 +102,18 @@ func (v *voter) isRefused(identity transport.Identity) bool {
 		return false
 	}
 	return v.peerRegistry.IsCertificateRevoked(identity) || v.isOpen.Load() && !v.consensus.Status().IsVerifying
+}
+
+// isRevokedInStore reports whether the newest state revokes the certificate of a voter. The registry may trail that.
+func (v *voter) isRevokedInStore(identity transport.Identity) bool {
+	view := v.store.Acquire()
+	defer view.Release()
+	var revocation system.Revocation
+	_ = view.Guard(func() (err error) { // A voter with a damaged state does not lead.
+		revocation, _, err = system.Revocations.Get(view, identity.Name)
+		return err
+	})
+	return identity.IssuedAt.Before(revocation.IssuedBefore)
 }
 
 func (v *voter) getRoute() forward.Route {
