@@ -359,6 +359,7 @@ Each entry says who found the bug, how it showed, its cause, its fix and its tes
 - [slow-uploads-fill-budget](bug-slow-uploads-fill-budget.md): One token's slow uploads kept out the writes of all others
 - [small-versioned-deletes-bypass-admission](bug-small-versioned-deletes-bypass-admission.md): Small deletes of large versioned values made a site stale
 - [snapshot-deletes-unread-lost-writes](bug-snapshot-deletes-unread-lost-writes.md): A snapshot deleted lost writes that a read error had hidden
+- [start-exits-after-other-disk-errors](bug-start-exits-after-other-disk-errors.md): Some transient disk errors still ended a start
 - [starved-leaf-pulls-too-little](bug-starved-leaf-pulls-too-little.md): A leaf on a starved host fell more than 3 s behind
 - [stat-error-at-start-exits-with-file-exists](bug-stat-error-at-start-exits-with-file-exists.md): Two failed stat calls made a starting node exit with "file exists"
 - [stat-error-at-start-stops-voter](bug-stat-error-at-start-stops-voter.md): One failed stat at a voter's start stopped it voting until a restart

@@ -6,11 +6,13 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"log/slog"
 	"reflect"
 	"strings"
 
 	"github.com/alecthomas/kong"
 	"github.com/hulvane/epilog/client"
+	"github.com/hulvane/epilog/internal/node/server"
 	"github.com/willabides/kongplete"
 )
 
@@ -70,8 +72,12 @@ func Run(ctx context.Context, arguments []string, stdin io.Reader, stdout, stder
 	} else if arguments[0] == "--version" {
 		arguments = append([]string{"version"}, arguments[1:]...)
 	}
-	parsed, err := parser.Parse(arguments)
-	if err != nil {
+	// Parse reads a node's configuration file.
+	parsed, err := server.RetryWhileDiskFails(ctx, newLogger(stderr, slog.LevelError, false),
+		func() (*kong.Context, error) { return parser.Parse(arguments) })
+	if errors.Is(err, context.Canceled) {
+		return 0
+	} else if err != nil {
 		if strings.HasPrefix(arguments[0], "-") {
 			err = fmt.Errorf("%w; flags go after the command", err)
 		}

@@ -10,6 +10,7 @@ import (
 	"syscall"
 	"testing"
 
+	"github.com/hulvane/epilog/internal/base/fsutil"
 	"github.com/hulvane/epilog/internal/base/fsutil/powerloss"
 	"github.com/hulvane/epilog/internal/base/testutil"
 	"github.com/hulvane/epilog/internal/cli/bundle"
@@ -78,5 +79,29 @@ func TestVouchedVoterDoesNotStartWithUnreadableFiles(t *testing.T) {
 			testutil.RequireNoError(t, node.Vouch(config))
 			checkOpenFails(t, config, powerloss.Call{Name: "read", Path: suffix})
 		})
+	}
+}
+
+func TestFileSystemErrorsDoNotEndAStart(t *testing.T) {
+	config := createStoppedVoter(t)
+	ctx, cancel := context.WithCancel(t.Context())
+	cancel()
+	for _, errno := range []syscall.Errno{syscall.EUCLEAN, syscall.EBADMSG} {
+		for _, path := range []string{"generation-1/log/", "generation-1/manifests/", "cluster-id"} {
+			var opened *node.Node
+			var err error
+			powerloss.InjectErrors(t, func() { opened, err = node.Open(config) },
+				func(call powerloss.Call, _ func() []string) syscall.Errno {
+					if call.Name == "read" && strings.Contains(call.Path, path) {
+						return errno
+					}
+					return 0
+				})
+			if err == nil {
+				testutil.RequireNoError(t, opened.Run(ctx))
+			} else if path != "cluster-id" || !fsutil.IsTransient(err) {
+				t.Errorf("%s: Open returned %v, expected the same result as for EIO", path, err)
+			}
+		}
 	}
 }

@@ -7,8 +7,8 @@ import (
 	"iter"
 	"os"
 	"slices"
-	"syscall"
 
+	"github.com/hulvane/epilog/internal/base/fsutil"
 	"github.com/hulvane/epilog/internal/model/block"
 	"github.com/hulvane/epilog/internal/model/kv"
 	"github.com/hulvane/epilog/internal/store/chunk"
@@ -66,7 +66,7 @@ func (c *chunkFile) open(directory string, baseTable *codec.Table) error {
 
 // isDamage reports a file that should be replaced by another copy.
 func isDamage(err error) bool {
-	return errors.Is(err, ErrCorrupt) || errors.Is(err, os.ErrNotExist) || errors.Is(err, syscall.EIO)
+	return errors.Is(err, ErrCorrupt) || errors.Is(err, os.ErrNotExist) || fsutil.IsIOError(err)
 }
 
 // newBase returns the base of a checkpoint. Its chunks are not opened.

@@ -5,7 +5,6 @@ import (
 	"errors"
 	"io/fs"
 	"os"
-	"syscall"
 
 	"github.com/hulvane/epilog/internal/base/fsutil"
 	"github.com/hulvane/epilog/internal/model/block"
@@ -28,7 +27,7 @@ func (s *Store) GetStartReadError() error { return s.startReadError }
 // isReadFailure reports whether err is an I/O error while reading, which an empty store avoids.
 func isReadFailure(err error) bool {
 	failure, found := errors.AsType[*fs.PathError](err)
-	return found && (failure.Op == "read" || failure.Op == "open") && errors.Is(failure, syscall.EIO)
+	return found && (failure.Op == "read" || failure.Op == "open") && fsutil.IsIOError(failure)
 }
 
 // isUncommitted reports whether g is provisional, and the catalog file does not name it yet.

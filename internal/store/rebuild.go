@@ -5,9 +5,9 @@ import (
 	"errors"
 	"fmt"
 	"math"
-	"syscall"
 	"time"
 
+	"github.com/hulvane/epilog/internal/base/fsutil"
 	"github.com/hulvane/epilog/internal/base/syncutil"
 	"github.com/hulvane/epilog/internal/model/block"
 	"github.com/hulvane/epilog/internal/store/blocklog"
@@ -160,7 +160,7 @@ func (g *generation) rollForward(ctx context.Context, current *generation, sourc
 			if err != nil && g.manifestReadError != nil {
 				return errors.Join(g.manifestReadError, err)
 			}
-			if errors.Is(err, syscall.EIO) {
+			if fsutil.IsIOError(err) {
 				ioError, ioErrorPosition = err, g.head
 			} else if err != nil && !errors.Is(err, ErrCompacted) && !errors.Is(err, blocklog.ErrCorrupt) {
 				return err

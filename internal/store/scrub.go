@@ -4,8 +4,8 @@ import (
 	"context"
 	"errors"
 	"slices"
-	"syscall"
 
+	"github.com/hulvane/epilog/internal/base/fsutil"
 	"github.com/hulvane/epilog/internal/model/block"
 )
 
@@ -85,7 +85,7 @@ func (c *scrubber) attemptRepair(ctx context.Context, g *generation) error {
 	c.store.options.Logger.Warn("store needs a snapshot from peers", "reason", err)
 	g.health.reportDamage(err)
 	// The fault behind a failed fsync may have delayed the repair source too.
-	c.needsSnapshot = !errors.Is(err, syscall.EIO) && (c.store.repairSource.Load() == nil || !g.log.HasSyncFailed())
+	c.needsSnapshot = !fsutil.IsIOError(err) && (c.store.repairSource.Load() == nil || !g.log.HasSyncFailed())
 	c.postponeNextAttempt()
 	return nil
 }

@@ -110,3 +110,26 @@ func TestReplicaReplacesALogThatStaysUnreadable(t *testing.T) {
 	testcluster.StartNodes(t, replica)
 	cluster.RequireExit(0, "value", "get", "key", "--endpoints", replica.HTTP, "--min-index", index)
 }
+
+func TestReadErrorInTheBundleNeedsNoRestart(t *testing.T) {
+	t.Parallel()
+	for _, name := range []string{"epilog.yaml", "node-key.pem", "genesis.json"} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			cluster := testcluster.Start(t, 1, 0)
+			voter := cluster.Nodes[0]
+			voter.Kill()
+			path, err := filepath.Rel(voter.DataDirectory, filepath.Join(filepath.Dir(getConfigPath(voter)), name))
+			testutil.RequireNoError(t, err)
+			restore := failReads(t, voter, path)
+			testutil.RequireNoError(t, voter.Start())
+			testcluster.WaitUntil(t, "the voter logs the error", func() bool {
+				return strings.Contains(voter.ReadLogTail(), "input/output error")
+			})
+			restore()
+			testcluster.WaitUntil(t, "the voter accepts a write", func() bool {
+				return cluster.RunCommand("put", "key", "value").ExitCode == 0
+			})
+		})
+	}
+}

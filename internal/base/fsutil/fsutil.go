@@ -115,5 +115,10 @@ func IsUnavailable(err error) bool {
 	return slices.ContainsFunc(errnos, func(errno error) bool { return errors.Is(err, errno) })
 }
 
+// IsIOError reports whether err is a failure of the device, or of the file system's own structures.
+func IsIOError(err error) bool {
+	return slices.ContainsFunc(ioErrnos, func(errno error) bool { return errors.Is(err, errno) })
+}
+
 // IsTransient reports whether the call that returned err may succeed later, with the same files.
-func IsTransient(err error) bool { return errors.Is(err, unix.EIO) || IsUnavailable(err) }
+func IsTransient(err error) bool { return IsIOError(err) || IsUnavailable(err) }

@@ -28,8 +28,10 @@ type listener struct {
 }
 
 // openListeners returns what it has opened, even with an error.
-func openListeners(config *Config, logger *slog.Logger) ([]*listener, error) {
-	tlsConfig, err := loadTLSConfig(config.TLSCertFile, config.TLSKeyFile, logger)
+func openListeners(ctx context.Context, config *Config, logger *slog.Logger) ([]*listener, error) {
+	tlsConfig, err := RetryWhileDiskFails(ctx, logger, func() (*tls.Config, error) {
+		return loadTLSConfig(config.TLSCertFile, config.TLSKeyFile, logger)
+	})
 	if err != nil {
 		return nil, err
 	}

@@ -89,17 +89,19 @@ func Run(ctx context.Context, config Config) error {
 	limitGarbage(ctx)
 	logger := cmp.Or(config.Node.Logger, slog.Default())
 	// Listening comes first: a wrong address must not touch the data directory.
-	listeners, err := openListeners(&config, logger)
+	listeners, err := openListeners(ctx, &config, logger)
 	defer func() {
 		for _, opened := range listeners {
 			opened.Close()
 		}
 	}()
-	if err != nil {
-		return err
+	var localNode *node.Node
+	if err == nil {
+		localNode, err = RetryWhileDiskFails(ctx, logger, func() (*node.Node, error) { return node.Open(config.Node) })
 	}
-	localNode, err := openNode(ctx, config.Node, logger)
-	if localNode == nil {
+	if err != nil && errors.Is(err, ctx.Err()) {
+		return nil
+	} else if err != nil {
 		return err
 	}
 
