@@ -273,6 +273,7 @@ Each entry says who found the bug, how it showed, its cause, its fix and its tes
 - [nginx-geo-broadcast-network](bug-nginx-geo-broadcast-network.md): A bogon list stopped nginx from starting
 - [null-prefix](bug-null-prefix.md): A null among a token's prefixes granted every key
 - [old-image-becomes-second-leader](bug-old-image-becomes-second-leader.md): An old machine image became a second leader
+- [old-log-segment-discards-later-ones](bug-old-log-segment-discards-later-ones.md): A missing log segment that a checkpoint covered discarded all later ones
 - [old-voter-ignores-guard-rules](bug-old-voter-ignores-guard-rules.md): A voter of the second release ignored the newer guard rules
 - [older-snapshot-hides-retained-store](bug-older-snapshot-hides-retained-store.md): Voters did not return to their files after an older snapshot
 - [one-token-fills-the-loop](bug-one-token-fills-the-loop.md): One token's expensive small writes made all other writes time out

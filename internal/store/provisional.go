@@ -8,7 +8,6 @@ import (
 
 	"github.com/hulvane/epilog/internal/base/fsutil"
 	"github.com/hulvane/epilog/internal/model/block"
-	"github.com/hulvane/epilog/internal/store/blocklog"
 )
 
 // buildProvisionalCatalog returns an empty generation after the unreadable one, keptNumber.
@@ -62,7 +61,7 @@ func (s *Store) resumeKeptGeneration(ctx context.Context, provisional *generatio
 
 // resumeGeneration switches to a copy of the generation in source that kept describes. The caller holds rebuildMutex.
 func (s *Store) resumeGeneration(ctx context.Context, source disk, kept catalog) error {
-	log, err := blocklog.Open(source.getGenerationPath(kept.number, logName))
+	log, err := source.openLog(kept)
 	if err != nil {
 		return err
 	}

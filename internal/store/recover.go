@@ -217,9 +217,13 @@ func (s *Store) openGeneration(files catalog) (*generation, error) {
 	}
 	g, err := s.newGeneration(files, s.disk.getGenerationPath(files.number, deltaName), requests, s.options.Logger)
 	if err == nil {
-		g.log, err = blocklog.Open(s.disk.getGenerationPath(files.number, logName))
+		g.log, err = s.disk.openLog(files)
 	}
 	return g, err
+}
+
+func (d disk) openLog(files catalog) (*blocklog.Log, error) {
+	return blocklog.OpenAfter(d.getGenerationPath(files.number, logName), files.getNewestCheckpoint().Position.Sequence)
 }
 
 // indexPrivateSpaces indexes the stagings and request records of the base.

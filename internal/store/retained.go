@@ -220,23 +220,23 @@ func (s *Store) loadRetainedState(
 	if err != nil {
 		return nil, minPosition, err
 	}
-	files, manifestErr := source.readManifests(catalog{number: number}, generations[number])
-	if manifestErr == nil {
-		minPosition = files.getNewestCheckpoint().Position
-	} else if isDamage(manifestErr) && files.manifestReadError == nil {
-		return nil, minPosition, nil
-	}
-	log, err := blocklog.Open(source.getGenerationPath(number, logName))
-	if err != nil {
-		return nil, minPosition, cmp.Or(manifestErr, err)
-	}
-	defer log.Close()
-	if head, found := log.Head(); found && head.Compare(minPosition) > 0 {
+	if head, found := blocklog.ReadHead(source.getGenerationPath(number, logName)); found {
 		minPosition = head
 	}
-	if manifestErr != nil {
-		return nil, minPosition, manifestErr
+	files, err := source.readManifests(catalog{number: number}, generations[number])
+	if isDamage(err) {
+		return nil, minPosition, files.manifestReadError
+	} else if err != nil {
+		return nil, minPosition, err
 	}
+	if base := files.getNewestCheckpoint().Position; base.Compare(minPosition) > 0 {
+		minPosition = base
+	}
+	log, err := source.openLog(files)
+	if err != nil {
+		return nil, minPosition, err
+	}
+	defer log.Close()
 	state = &retainedState{files: files}
 	if state.hasDamagedChunk, err = source.hasDamagedChunk(ctx, number, files.getNewestCheckpoint()); err != nil {
 		return nil, minPosition, err

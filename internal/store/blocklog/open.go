@@ -11,14 +11,19 @@ import (
 	"strings"
 
 	"github.com/hulvane/epilog/internal/base/fsutil"
+	"github.com/hulvane/epilog/internal/model/block"
 )
 
 // Open opens or creates the log in directory. It keeps the longest intact,
 // gap-free prefix and removes everything after it. If any segment has an unknown
 // format version, it returns ErrUnknownVersion and changes nothing.
-func Open(directory string) (*Log, error) {
+func Open(directory string) (*Log, error) { return OpenAfter(directory, 0) }
+
+// OpenAfter is Open for a caller that has a checkpoint at baseSequence. If the log breaks before
+// that block, it removes the segments before the break instead, since only the later ones can be replayed.
+func OpenAfter(directory string, baseSequence uint64) (*Log, error) {
 	log := &Log{directory: directory, segmentSize: defaultSegmentSize, writeAt: (*os.File).WriteAt}
-	if err := log.recoverSegments(); err != nil {
+	if err := log.recoverSegments(baseSequence); err != nil {
 		return nil, errors.Join(fmt.Errorf("open log %s: %w", directory, err), log.Close())
 	}
 	return log, nil
@@ -35,7 +40,7 @@ type segmentFile struct {
 	hasIndex      bool
 }
 
-func (l *Log) recoverSegments() error {
+func (l *Log) recoverSegments(baseSequence uint64) error {
 	files, err := listSegmentFiles(l.directory)
 	if errors.Is(err, os.ErrNotExist) || err == nil && len(files) == 0 {
 		err = fsutil.CreateDirectory(l.directory)
@@ -44,12 +49,14 @@ func (l *Log) recoverSegments() error {
 		return err
 	}
 	var buffer []byte
-	for ; len(files) > 0; files = files[1:] {
+	for len(files) > 0 {
 		accepted, err := l.recoverSegment(files[0], &buffer)
 		if err != nil {
 			return err
 		}
-		if !accepted {
+		if accepted {
+			files = files[1:]
+		} else if files, accepted = l.skipBreak(files, baseSequence); !accepted {
 			break
 		}
 	}
@@ -61,6 +68,48 @@ func (l *Log) recoverSegments() error {
 		removeIndex(current.active.file.Name()) // The segment may grow again.
 	}
 	return l.removeObsoleteFiles()
+}
+
+// skipBreak empties the log, or else drops files[0], which could not be added. It does
+// so only if the log has not reached baseSequence, and the remaining files start early enough to continue from it.
+func (l *Log) skipBreak(files []segmentFile, baseSequence uint64) (remaining []segmentFile, isSkipped bool) {
+	current := l.current.Load()
+	switch {
+	case current == nil && len(files) > 1 && files[1].firstSequence <= baseSequence+1:
+		l.obsoletePaths = append(l.obsoletePaths, files[0].path)
+		return files[1:], true
+	case current != nil && current.last.Sequence < baseSequence && files[0].firstSequence <= baseSequence+1:
+		for skipped := range l.current.Swap(nil).scanSegments(0) {
+			l.markObsolete(skipped.file)
+		}
+		return files, true
+	default:
+		return files, false
+	}
+}
+
+// ReadHead returns the position of the last intact block of the last segment in directory. It changes no file.
+func ReadHead(directory string) (head block.Position, found bool) {
+	files, _ := listSegmentFiles(directory)
+	if len(files) == 0 {
+		return head, false
+	}
+	last := files[len(files)-1]
+	file, err := os.Open(last.path)
+	if err != nil {
+		return head, false
+	}
+	defer file.Close()
+	content, _ := io.ReadAll(io.LimitReader(file, maxSegmentSize)) // A part of it gives an earlier block.
+	scanned := segment{file: file, firstSequence: last.firstSequence, entries: scanRecords(content, last.firstSequence)}
+	if len(scanned.entries) == 0 {
+		return head, false
+	}
+	newest, err := scanned.readBlock(scanned.endSequence() - 1)
+	if err != nil {
+		return head, false
+	}
+	return newest.Position(), true
 }
 
 // listSegmentFiles returns the segments in sequence order and checks their versions.
