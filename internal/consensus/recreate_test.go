@@ -3,27 +3,23 @@ package consensus
 import (
 	"fmt"
 	"slices"
-	"strings"
 	"testing"
 	"time"
 
 	"github.com/hulvane/epilog/internal/model/block"
 )
 
-// removeLogs empties the Raft logs of the stopped voters in names, whose stores record recordedNames.
-func (c *testCluster) removeLogs(names, recordedNames string) {
+// removeLogs empties the Raft logs of the stopped voters in names, whose stores record the founders.
+func (c *testCluster) removeLogs(names string) {
 	for _, voter := range c.selectVoters(names) {
-		voter.disk.Log, voter.recordedMembers = Log{}, nil
-		for _, name := range strings.Split(recordedNames, "") {
-			voter.recordedMembers = append(voter.recordedMembers, buildTestMember(name))
-		}
+		voter.disk.Log, voter.recordedMembers = Log{}, c.config.InitialMembers
 	}
 }
 
 func loseLogsOfMajority(t *testing.T) *testCluster {
 	c := startTestCluster(t, 1)
 	c.crashVoters("abcde")
-	c.removeLogs("abc", "abcde")
+	c.removeLogs("abc")
 	return c
 }
 
@@ -97,7 +93,7 @@ func TestRandomFaultsWhileALogIsRecreated(t *testing.T) {
 			c.assertVoters("abcde")
 			c.crashVoters("abcde")
 			vouched := c.drawNames("abcde", 3+c.random.IntN(2))
-			c.removeLogs(vouched, "abcde")
+			c.removeLogs(vouched)
 			c.isReordering = seed%2 == 0
 			c.vouchFor(vouched)
 			c.advanceTime(logRecreationDelay + c.drawDuration(2*time.Second))
@@ -131,7 +127,7 @@ func recreateLogAfterRejoin(t *testing.T) *testCluster {
 	c.startVoters("ab")
 	c.assertVoters("abcde")
 	c.crashVoters("abcde")
-	c.removeLogs("abc", "abcde")
+	c.removeLogs("abc")
 	c.vouchFor("abc")
 	return c
 }
@@ -166,7 +162,7 @@ func TestRecreatedLogWithALaterTermYieldsToANewerMemberList(t *testing.T) {
 	c.startVoters("de")
 	c.assertVoters("abcde")
 	c.crashVoters("abcde")
-	c.removeLogs("abc", "abcde")
+	c.removeLogs("abc")
 	c.vouchFor("abc")
 	c.stepUntilLogsReach("abc", firstEntryIndex)
 	c.startVoters("de")

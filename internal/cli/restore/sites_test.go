@@ -2,9 +2,9 @@ package restore
 
 import (
 	"testing"
-	"testing/synctest"
 	"time"
 
+	"github.com/hulvane/epilog/internal/base/syncutil/virtualtime"
 	"github.com/hulvane/epilog/internal/service/apitypes"
 )
 
@@ -19,7 +19,7 @@ func TestOnlyASiteThatStaysCurrentShowsALeader(t *testing.T) {
 		"just stopped":    {history: 1, lag: 200 * time.Millisecond, isStopped: true},
 		"planned history": {history: 2, lag: 200 * time.Millisecond},
 	} {
-		synctest.Test(t, func(t *testing.T) {
+		virtualtime.RunTest(t, func(t *testing.T) {
 			plan, startTime := &Plan{}, time.Now()
 			plan.History = 2
 			_, current := plan.pollSites(t.Context(), func() []*apitypes.Status {

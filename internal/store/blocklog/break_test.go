@@ -20,7 +20,8 @@ func TestBreakBeforeTheBaseKeepsTheLaterSegments(t *testing.T) {
 				baseSequence := files[damagedIndex+1].firstSequence - 1
 				expected := blocks[baseSequence:]
 				if !isCovered && damagedIndex > 0 {
-					baseSequence, expected = baseSequence-1, blocks[:files[damagedIndex].firstSequence-1]
+					baseSequence = files[damagedIndex].firstSequence - 1
+					expected = blocks[:baseSequence]
 				}
 				if head, _ := ReadHead(directory); head != blocks[len(blocks)-1].Position() {
 					t.Errorf("ReadHead = %+v, expected the last block", head)
