@@ -74,8 +74,11 @@ func InjectErrors(t testing.TB, action func(), selectError func(call Call, getSt
 			continue // A signal has interrupted the call, which will be repeated.
 		}
 		reply, name := response{id: call.id, flags: unix.SECCOMP_USER_NOTIF_FLAG_CONTINUE}, callNames[call.number]
-		if errno := selectError(Call{name, call.findPath()}, getStack); errno != 0 || name == "sync" {
-			reply.negatedErrno, reply.flags = -int32(errno), 0
+		// For its cache, `go test` logs the opened files from the goroutine that opens them.
+		if path := call.findPath(); !strings.HasSuffix(path, "/testlog.txt") {
+			if errno := selectError(Call{name, path}, getStack); errno != 0 || name == "sync" {
+				reply.negatedErrno, reply.flags = -int32(errno), 0
+			}
 		}
 		sendResponse(listener, reply)
 	}
