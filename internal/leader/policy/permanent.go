@@ -1,7 +1,7 @@
 package policy
 
 import (
-	"slices"
+	"github.com/tidwall/btree"
 
 	"github.com/hulvane/epilog/internal/leader/versions"
 	"github.com/hulvane/epilog/internal/leader/writeset"
@@ -12,11 +12,43 @@ import (
 // DropExpiringOverwrites returns ops without the puts that would give an expiry to
 // a key that is permanent after the preceding operations.
 func DropExpiringOverwrites(state kv.Reader, ops []kv.Op) []kv.Op {
-	// The later operations may be included, because one on the same key overrides the put anyway.
-	otherOps := slices.DeleteFunc(slices.Clone(ops), func(op kv.Op) bool { return op.ExpiresAt != 0 })
-	afterOtherOps := &writeset.Stack{Base: state}
-	afterOtherOps.Push(writeset.Layer{Set: writeset.New(otherOps)})
-	return slices.DeleteFunc(slices.Clone(ops), func(op kv.Op) bool { return expiresPermanentKey(afterOtherOps, &op) })
+	// Only the keys of expiring puts need to be exact in permanentKeys.
+	var permanentKeys btree.Set[string]
+	for i := range ops {
+		if expiresPermanentKey(state, &ops[i]) {
+			permanentKeys.Insert(string(ops[i].Key))
+		}
+	}
+	kept := make([]kv.Op, 0, len(ops))
+	for _, op := range ops {
+		switch key := string(op.Key); {
+		case op.Space != kv.User:
+		case op.Kind == kv.Delete:
+			permanentKeys.Delete(key)
+		case op.Kind == kv.DeleteRange:
+			deleteKeyRange(&permanentKeys, op.Range())
+		case op.ExpiresAt == 0:
+			permanentKeys.Insert(key)
+		case permanentKeys.Contains(key):
+			continue
+		}
+		kept = append(kept, op)
+	}
+	return kept
+}
+
+func deleteKeyRange(set *btree.Set[string], keys kv.Range) {
+	var deleted []string
+	set.Ascend(string(keys.Start), func(key string) bool {
+		isInside := keys.Contains([]byte(key))
+		if isInside {
+			deleted = append(deleted, key)
+		}
+		return isInside
+	})
+	for _, key := range deleted {
+		set.Delete(key)
+	}
 }
 
 // expiresPermanentKey reports whether op gives an expiry to a key that is permanent in state.

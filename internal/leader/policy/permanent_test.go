@@ -1,6 +1,7 @@
 package policy
 
 import (
+	"fmt"
 	"math/rand/v2"
 	"slices"
 	"strconv"
@@ -85,14 +86,14 @@ func TestKeepPermanentJudgesEachPutAfterThePrecedingOps(t *testing.T) {
 		random := rand.New(rand.NewPCG(seed, 0))
 		state, ops := kvtest.Model{}.ApplyOps(2, buildRandomOps(random)), buildRandomOps(random)
 		expected := state
+		var expectedOps []kv.Op
 		for _, op := range ops {
 			if item, found := expected.GetItem(kv.User, op.Key); op.ExpiresAt == 0 || !found || item.ExpiresAt != 0 {
-				expected = expected.ApplyOps(3, []kv.Op{op})
+				expected, expectedOps = expected.ApplyOps(3, []kv.Op{op}), append(expectedOps, op)
 			}
 		}
-		actual := state.ApplyOps(3, DropExpiringOverwrites(state, ops))
-		if formatState(actual) != formatState(expected) {
-			t.Fatalf("seed %d: keys = %q, expected %q", seed, formatState(actual), formatState(expected))
+		if actual := DropExpiringOverwrites(state, ops); fmt.Sprint(actual) != fmt.Sprint(expectedOps) {
+			t.Fatalf("seed %d: operations = %v, expected %v", seed, actual, expectedOps)
 		}
 	}
 }
