@@ -335,11 +335,11 @@ func (c *Core) FinishEvaluation(evaluation *Evaluation) {
 	if j.lock != lockHeld && (isRoundUseful || j.roundSize == math.MaxInt) {
 		j.roundSize = evaluation.unstagedSize
 	}
-	if !evaluation.startsWithStagedOps {
-		c.abortStaging(j)
-	}
 	if evaluation.size > maxInlineSize && c.jobs.measureDecisions() > maxDecisionsSize {
 		evaluation.decision = decision{refusal: errDecisionsTooLarge}
+	}
+	if !evaluation.startsWithStagedOps || evaluation.refusal != nil {
+		c.abortStaging(j)
 	}
 }
 

@@ -291,3 +291,22 @@ func requireEffect(h *harness, request txn.Request, index uint64) {
 		h.Fatalf("index %d leaves %d keys that differ from the %d expected", index, len(actual), len(expected))
 	}
 }
+
+func TestPartlyStagedJobSurvivesARefusalThatItsConditionOutdates(t *testing.T) {
+	h := newHarness(t)
+	large := h.submitRequest(txn.Request{
+		Conditions: []txn.Condition{txn.RequireModIndex(kv.User, []byte("lock"), 0)},
+		Ops:        buildPuts("app/", 100, largeValueSize),
+	})
+	h.runFor(300 * time.Millisecond)
+	staged := h.core.jobs.list[0]
+	h.core.startEvaluation(staged)
+	h.core.effects.Evaluations = nil
+	staged.evaluation.Run(h.state)
+	staged.evaluation.size = maxDecisionsSize + 1 // As if the decisions of other jobs had filled the memory.
+	h.core.FinishEvaluation(staged.evaluation)
+	h.writeOps(blocktest.Put("lock", "1"))
+	if reply := h.awaitReply(large); !reply.Result.ConditionFailed || len(h.listItems("app/")) > 0 {
+		t.Errorf("reply = %+v with %d keys, expected a failed condition and none", reply, len(h.listItems("app/")))
+	}
+}
