@@ -60,12 +60,13 @@ func (v *voter) proposeCertificate(certificate block.CheckpointAttestation) bool
 }
 
 // replaceUntrustedCheckpoint marks, on the leader, a new checkpoint if peers can no
-// longer verify the log after its newest one, as after a rotation of the authority.
+// longer verify the log after its newest one, as after a rotation of the authority or damage to a block.
 func (n *Node) replaceUntrustedCheckpoint(context.Context) error {
 	if !n.voter.consensus.Status().IsLeader {
 		return nil
 	}
-	if newest := n.getNewestCheckpoint(); newest.Compare(n.catchup.Source.FindLastUntrustedBlock()) < 0 {
+	newest, source := n.getNewestCheckpoint(), n.catchup.Source
+	if newest.Compare(source.FindLastUntrustedBlock()) < 0 || newest.Sequence < source.FindUnreadableSpan().Last {
 		n.voter.sequencer.RequestCheckpoint(newest.Sequence)
 	}
 	return nil

@@ -26,7 +26,10 @@ func (s *Server) buildOffer(request protocol.Request) protocol.Offer {
 		for i := 0; i < len(local.Log) && untrusted.History == local.History; i++ {
 			local.Log[i].First = max(local.Log[i].First, untrusted.Sequence+1)
 		}
-		offer.Log = block.MergeSpans(local.Log)
+		unreadable := block.Spans{s.FindUnreadableSpan()}
+		for _, span := range block.MergeSpans(local.Log) {
+			offer.Log = append(offer.Log, unreadable.ListGaps(span)...)
+		}
 		offer.SkippedLogBytes = uint64(max(0,
 			stored.LogSizeFrom(request.Span.First)-stored.LogSizeFrom(offer.Checkpoint.Position.Sequence+1)))
 	}
@@ -86,6 +89,7 @@ func (s *Server) buildLogResponse(request protocol.Request) []byte {
 	for next := request.Span.First; next <= request.Span.Last && size < protocol.LogResponseSize; {
 		blocks := s.config.Applier.ReadBlocks(next, logReadSize)
 		if len(blocks) == 0 || blocks[0].History != request.History {
+			s.recordIfUnreadable(next)
 			break
 		}
 		for i := 0; i < len(blocks) && next <= request.Span.Last && size < protocol.LogResponseSize; i++ {

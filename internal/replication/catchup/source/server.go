@@ -51,6 +51,7 @@ type Server struct {
 	startedAt   time.Time
 	checkpoints checkpointCache
 	trust       trustCache
+	damage      logDamage
 	// target is the checkpoint that this node is downloading, or nil.
 	target atomic.Pointer[protocol.CheckpointSummary]
 	// buildSlots is a semaphore.
