@@ -244,6 +244,7 @@ Each entry says who found the bug, how it showed, its cause, its fix and its tes
 - [import-moves-deadlines](bug-import-moves-deadlines.md): `import` moved `expires_at` by its host's clock error and by its wait
 - [input-changed-without-notice](bug-input-changed-without-notice.md): Input files were changed or skipped without a notice
 - [interrupted-removal-keeps-voter-trusted](bug-interrupted-removal-keeps-voter-trusted.md): An interrupted member removal left the voter trusted
+- [keep-permanent-looks-ahead](bug-keep-permanent-looks-ahead.md): `keep_permanent` judged a put by later operations
 - [keep-versions-expires-permanent-key](bug-keep-versions-expires-permanent-key.md): `keep_versions` let a transaction put a `ttl` on a rule set's permanent key
 - [lagging-site-cuts-staging-reserve](bug-lagging-site-cuts-staging-reserve.md): A lagging site took the reserved rate from large transactions
 - [lagging-store-leads](bug-lagging-store-leads.md): A voter whose store lagged led, and writes stopped
@@ -309,6 +310,7 @@ Each entry says who found the bug, how it showed, its cause, its fix and its tes
 - [redis-expire-gt-uses-wall-clock](bug-redis-expire-gt-uses-wall-clock.md): `EXPIRE GT` shortened a block at a site with a fast clock
 - [redis-pipeline-limit-counts-executed-requests](bug-redis-pipeline-limit-counts-executed-requests.md): Executed requests counted toward the limit of a Redis pipeline
 - [redis-send-buffers](bug-redis-send-buffers.md): The kernel's send buffers of Redis connections were outside the memory budget
+- [refused-job-keeps-staging](bug-refused-job-keeps-staging.md): A large transaction that was refused for memory could crash the leader
 - [removed-directory-stops-applying](bug-removed-directory-stops-applying.md): A node applied nothing after its log's directory was removed
 - [render-mixes-two-clusters](bug-render-mixes-two-clusters.md): A rendered file mixed two clusters
 - [render-never-reloads-after-once](bug-render-never-reloads-after-once.md): A proxy kept its old rules after `render --once`
@@ -360,6 +362,7 @@ Each entry says who found the bug, how it showed, its cause, its fix and its tes
 - [slow-uploads-fill-budget](bug-slow-uploads-fill-budget.md): One token's slow uploads kept out the writes of all others
 - [small-versioned-deletes-bypass-admission](bug-small-versioned-deletes-bypass-admission.md): Small deletes of large versioned values made a site stale
 - [snapshot-deletes-unread-lost-writes](bug-snapshot-deletes-unread-lost-writes.md): A snapshot deleted lost writes that a read error had hidden
+- [source-offers-damaged-block](bug-source-offers-damaged-block.md): One damaged block at its only source kept a site from catching up
 - [start-exits-after-other-disk-errors](bug-start-exits-after-other-disk-errors.md): Some transient disk errors still ended a start
 - [starved-leaf-pulls-too-little](bug-starved-leaf-pulls-too-little.md): A leaf on a starved host fell more than 3 s behind
 - [stat-error-at-start-exits-with-file-exists](bug-stat-error-at-start-exits-with-file-exists.md): Two failed stat calls made a starting node exit with "file exists"
