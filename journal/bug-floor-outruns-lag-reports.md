@@ -10,9 +10,10 @@ the highest lag of the model fell from 4.9 to 2.2 s. On real processes at 6.8 Mb
 
 **What failed.** That window was meant to replace the limit that follows the reported queue. Alone it reached 5.6 s with the applied or the sustained rate, and 3.5 s with the confirmed one. Both apply now.
 
-**What cannot all hold.** 3,000 such changes are within a second of the floor, and make 4.5 MB of log. That link carries 2.1 MB in 3 s. A single transaction could be staged more slowly, but the leader cannot tell it
-from the first of one a second, which the floor promises whatever the sites report. Small writes cannot wait at all. The floor wins, and the model's site lags 5.9 s.
-`TestVersionedIncompressibleFloorLeavesTheSiteFresh` is expected to fail.
+**What cannot all hold.** 3,000 such changes are within a second of the floor, and make 4.5 MB of log. That link carries 0.69 MB a second, so it needs 6.5 s for them, and each
+further second of the floor adds 5.5 s of lag. Without versions they make 2.2 MB, and each second adds 2.2 s. No schedule accepts that rate and keeps the site within 3 s.
+A [single transaction](bug-short-transaction-delays-site.md) is staged more slowly. For a series, and for small writes, the floor wins, and one second of it leaves the model's site 5.9 s behind.
+`TestSeriesOfIncompressibleBatchesLeavesTheSiteFresh` is expected to fail.
 
 **Cost.** On a fleet with room, 9 MB of such values take 4.0 s instead of 3.4 in the model.
 

@@ -144,22 +144,40 @@ func (a *admission) getOpenTimes(token *account, tokenBurstShare, totalBurstShar
 	}
 }
 
-func (a *admission) admit(now time.Duration, w *writer, submission *Submission) error {
+// permit names the limit within which a submission may be sequenced.
+type permit uint8
+
+const (
+	permitNone permit = iota
+	permitFleetLimit
+	permitFloor
+)
+
+// getPermit requires that now is not before getAdmissionTime.
+func (t openTimes) getPermit(now time.Duration) permit {
+	if t.fleet > now {
+		return permitFloor
+	}
+	return permitFleetLimit
+}
+
+// admit leaves chargeFloor to the caller, because a submission that waits for a lock needs another permit.
+func (a *admission) admit(now time.Duration, w *writer, submission *Submission) (permit, error) {
 	totalBurstShare := 1.0
 	if w.Admin {
 		totalBurstShare = 1.5 // A reserve for correcting an overload.
 	}
 	open := a.getOpenTimes(w.account, 1, totalBurstShare)
 	if open.getAdmissionTime() > now {
-		return a.describeOverload(open.fixed > now)
+		return permitNone, a.describeOverload(open.fixed > now)
 	}
 	if w.WriteRate > 0 {
 		if !w.IsPrevious && !w.CreatedAt.Equal(w.account.writeRateTokenCreatedAt) {
 			w.account.writeRate, w.account.writeRateTokenCreatedAt = now, w.CreatedAt
 		}
 		if w.account.writeRate-now >= writeRateBurst {
-			return errcode.New(errcode.Overloaded, "token %q exceeds its write rate of %d keys/s; retry later", w.Name,
-				w.WriteRate)
+			return permitNone, errcode.New(errcode.Overloaded,
+				"token %q exceeds its write rate of %d keys/s; retry later", w.Name, w.WriteRate)
 		}
 		keyCount := submission.countOps()
 		if submission.isDifference() {
@@ -167,10 +185,7 @@ func (a *admission) admit(now time.Duration, w *writer, submission *Submission) 
 		}
 		w.chargeWriteRate(now, keyCount)
 	}
-	if open.fleet > now {
-		a.chargeFloor(now, w.account, submission)
-	}
-	return nil
+	return open.getPermit(now), nil
 }
 
 func (a *admission) chargeFloor(now time.Duration, token *account, submission *Submission) {

@@ -2,6 +2,7 @@ package sequencer
 
 import (
 	"math"
+	"slices"
 	"time"
 
 	"github.com/hulvane/epilog/internal/leader/pacing"
@@ -25,6 +26,12 @@ const (
 	expiryShare = 2.0 / 3
 	// versionFloorFactor covers a previous value and two copies of its key for each change of the floor.
 	versionFloorFactor = 2
+	// A link with a quarter to spare carries maxUnpacedSize in 1.5 s, even if it does not compress.
+	maxUnpacedSize = 1 << 20
+	// Larger batches form a series if each starts within maxSeriesGap after the commit of another.
+	maxSeriesGap = time.Second
+	// commitAllowance is the part of a write's timeout that is left for all but its staging.
+	commitAllowance = time.Second
 )
 
 // backgroundBuckets paces staging and expiry. They wait instead of being refused, so every debt is bounded.
@@ -142,12 +149,39 @@ func (c *Core) nextStagingTime() (at time.Duration, hasWork bool) {
 	return max(c.backgroundBlockTime, at), c.inFlightSize < maxInFlightSize/8 && c.jobs.findStaging(isAnyJob) != nil
 }
 
-// mayUseFloor reports whether j is staged at the floor, whatever it compresses to. A transaction of more than
-// a second of the floor is a burst above the rated load, and waits instead of making a site stale.
-func (c *Core) mayUseFloor(j *job) bool {
-	return j.evaluation.floorUsage.excessVersionSize == 0 &&
-		(j.isWithinFloor() || j.getFloorRate() <= c.admission.convertToBytes(c.admission.fleet.GetState().FloorLimit))
+func (c *Core) mayUseFloor(j *job) bool { return c.getFloorShare(j) > 0 }
+
+// getFloorShare returns the part of the unused floor at which j is staged, whatever it compresses to. A burst
+// waits instead of making a site stale, but one within a second of the floor still meets its default timeout.
+func (c *Core) getFloorShare(j *job) float64 {
+	switch {
+	case j.evaluation.floorUsage.excessVersionSize > 0:
+		return 0
+	case !c.jobs.isBurst(j), j.getFloorRate() <= c.admission.convertToBytes(c.admission.fleet.GetState().FloorLimit):
+		return 1
+	case j.isWithinFloor() && j.isBehindSchedule(c.now):
+		return 1 / j.maxStagingDuration.Seconds()
+	}
+	return 0
 }
+
+// isBehindSchedule reports whether j has staged a smaller part of its size than it has used of maxStagingDuration.
+func (j *job) isBehindSchedule(now time.Duration) bool {
+	return float64(j.staging.size)/float64(j.evaluation.size) < float64(now-j.startTime)/float64(j.maxStagingDuration)
+}
+
+// isBurst reports whether j exceeds a second of the floor, or is a large batch that neither belongs
+// to a series of those nor delays another write.
+func (q *jobQueue) isBurst(j *job) bool {
+	if !j.isLargeBatch() {
+		return !j.isWithinFloor()
+	}
+	return j.lock != lockHeld && j.startTime >= q.seriesEndTime && !slices.ContainsFunc(q.list, func(other *job) bool {
+		return other.predecessor == j || other != j && other.isLargeBatch()
+	})
+}
+
+func (j *job) isLargeBatch() bool { return j.evaluation.size > maxUnpacedSize && j.isWithinFloor() }
 
 func (j *job) isWithinFloor() bool {
 	return j.evaluation.floorUsage.getSeconds() <= 1 && j.evaluation.floorUsage.excessVersionSize == 0

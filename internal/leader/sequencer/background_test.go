@@ -135,3 +135,19 @@ func TestStagingGetsThreeQuartersOfTheRatedLoadWhileASiteLags(t *testing.T) {
 		return nil
 	})
 }
+
+func TestSeriesOfIncompressibleBatchesLeavesTheSiteFresh(t *testing.T) {
+	t.Parallel()
+	ops := buildPuts("set/", 1000, 740)
+	site := startVersionedSite(t, ops)
+	for range 3 {
+		site.submitRequest(txn.Request{Ops: ops})
+	}
+	site.runBesideWrites(0, func() bool { return len(site.core.jobs.list) == 0 })
+	testutil.ExpectFailure(t, "Incompressible values within the floor can overfill a narrow link", func() error {
+		if site.maxLag > 3*time.Second {
+			return fmt.Errorf("lag = %v, expected at most 3s", site.maxLag)
+		}
+		return nil
+	})
+}

@@ -55,13 +55,10 @@ func (c *Core) resumeDeferred() {
 		if resumeTime, isPossible := c.nextResumeTime(); !isPossible || resumeTime > c.now {
 			return
 		}
-		first := c.deferred.released[0]
-		if c.getResumeTimes().fleet > c.now {
-			c.admission.chargeFloor(c.now, first.account, first.Submission)
-		}
+		first, granted := c.deferred.released[0], c.getResumeTimes().getPermit(c.now)
 		c.deferred.released[0], c.deferred.released = deferredSubmission{}, c.deferred.released[1:]
 		c.deferred.size -= first.measureMemory()
-		c.processSubmission(first.Submission, true)
+		c.processSubmission(first.Submission, granted)
 	}
 }
 

@@ -7,7 +7,6 @@ import (
 	"testing"
 	"time"
 
-	"github.com/hulvane/epilog/internal/base/testutil"
 	"github.com/hulvane/epilog/internal/leader/pacing"
 	"github.com/hulvane/epilog/internal/leader/versions"
 	"github.com/hulvane/epilog/internal/model/kv"
@@ -233,16 +232,60 @@ func TestVersionedIncompressibleTransactionLeavesTheSiteFresh(t *testing.T) {
 	}
 }
 
-func TestVersionedIncompressibleFloorLeavesTheSiteFresh(t *testing.T) {
+func TestSingleIncompressibleBatchLeavesTheSiteFresh(t *testing.T) {
+	for name, test := range map[string]struct {
+		prefix                string
+		batchSize, writeCount int
+	}{
+		"versioned":                         {"set/", 3000, 0},
+		"versioned and smaller":             {"set/", 2000, 0},
+		"versioned beside the rated load":   {"set/", 1350, 30},
+		"unversioned beside the rated load": {"other/", 3300, 30},
+	} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			site := startVersionedSite(t, buildPuts("set/", 3000, 740))
+			site.stageBesideWrites(test.writeCount, buildPuts(test.prefix, test.batchSize, 739))
+			if site.maxLag > 2*time.Second {
+				t.Errorf("lag = %v, expected at most 2s", site.maxLag)
+			}
+		})
+	}
+}
+
+func TestSingleBatchWithinTheFloorMeetsItsTimeoutWhileASiteLags(t *testing.T) {
+	for _, batchSize := range []int{700, 3300} {
+		t.Run(fmt.Sprint(batchSize, " keys"), func(t *testing.T) {
+			t.Parallel()
+			ops := buildPuts("set/", batchSize, 740)
+			smallOps := buildPuts("app/", (floorKeysPerSecond-batchSize)/100, 740)
+			h := startVersionedSite(t, ops).harness
+			batch := h.submitRequest(txn.Request{Ops: ops})
+			end := h.now + txn.EstimateTimeout(batch.Request.Size(), batchSize)
+			for h.now < end && !h.hasReply(batch) {
+				if len(smallOps) > 0 {
+					h.submitRequest(txn.Request{Token: writerSecret, Ops: smallOps})
+				}
+				h.runWithBusySite(10 * time.Millisecond)
+			}
+			h.requireCommitted([]*Submission{batch})
+		})
+	}
+}
+
+func TestConsecutiveLargeBatchesGetTheFloorWhileASiteLags(t *testing.T) {
 	t.Parallel()
-	site := startVersionedSite(t, buildPuts("set/", 3000, 740))
-	site.stageBesideWrites(0, buildPuts("set/", 3000, 739))
-	testutil.ExpectFailure(t, "Incompressible values within the floor can overfill a narrow link", func() error {
-		if site.maxLag > 3*time.Second {
-			return fmt.Errorf("lag = %v, expected at most 3s", site.maxLag)
-		}
-		return nil
-	})
+	const batchSize = 1000
+	ops := buildPuts("set/", batchSize, 740)
+	h := startVersionedSite(t, ops).harness
+	for first := h.submitRequest(txn.Request{Ops: ops}); !h.hasReply(first); {
+		h.runWithBusySite(time.Millisecond)
+	}
+	for range 3 {
+		batch := h.submitRequest(txn.Request{Ops: ops})
+		h.runWithBusySite(batchSize * time.Second / 3000)
+		h.requireCommitted([]*Submission{batch})
+	}
 }
 
 func TestFloorIsCommittedInLongTransactionsWhileTheSiteHasRoom(t *testing.T) {
@@ -319,5 +362,33 @@ func TestRuleSetKeepsItsReserveBesideStagedVersionedWrites(t *testing.T) {
 			}
 			h.requireCommitted(writes[:len(writes)-3])
 		})
+	}
+}
+
+func TestVersionedBatchesDoNotStarveAfterARuleSet(t *testing.T) {
+	t.Parallel()
+	const batchSize, writerCount, maxLatency = 100, 4, time.Second
+	const roundDuration = writerCount * batchSize * time.Second / 3000
+	ops := buildOrdinaryPuts("set/", 3000)
+	site := startVersionedSite(t, ops)
+	site.submitRequest(txn.Request{Ops: buildOrdinaryPuts("other/", 9500)})
+	submittedAt := map[*Submission]time.Duration{}
+	var latency time.Duration
+	for i := range 200 {
+		submittedAt[site.submitRequest(txn.Request{Ops: ops[i*batchSize%len(ops):][:batchSize]})] = site.now
+		if (i+1)%writerCount != 0 {
+			continue
+		}
+		for end := site.now + roundDuration; site.now < end; site.reportProgress() {
+			site.runFor(time.Millisecond)
+		}
+		for batch, start := range submittedAt {
+			if !site.hasReply(batch) || site.replies[batch].Err != nil {
+				latency = max(latency, site.now-start)
+			}
+		}
+	}
+	if latency > maxLatency {
+		t.Errorf("a batch was uncommitted after %v, expected at most %v", latency, maxLatency)
 	}
 }

@@ -66,6 +66,8 @@ type job struct {
 	undoID string
 	// lastAwaitedTime is when a client was last seen waiting.
 	startTime, lastAwaitedTime time.Duration
+	// maxStagingDuration is the default timeout of the request, less commitAllowance.
+	maxStagingDuration time.Duration
 
 	phase jobPhase
 	// evaluation is the latest one, issued at evaluationTime. hasConflict is set once a
@@ -123,6 +125,8 @@ type jobQueue struct {
 	hasReleasedLock bool
 	// isPaused keeps new stagings from starting.
 	isPaused bool
+	// seriesEndTime is maxSeriesGap after the last commit of a large batch.
+	seriesEndTime time.Duration
 }
 
 func (q *jobQueue) findByRequestKey(key string) *job {
@@ -179,6 +183,7 @@ func (c *Core) addJob(evaluation Evaluation) {
 
 		hasConditionConflict: true,
 		needsSchemaCheck:     evaluation.schemaBudget.IsExhausted(),
+		maxStagingDuration:   txn.EstimateTimeout(submission.Request.Size(), submission.countOps()) - commitAllowance,
 	}
 	c.jobs.addedCount++
 	added.undoID = fmt.Sprintf("%d.%d.%d", c.head.History, c.head.Sequence+1, c.jobs.addedCount)
@@ -370,6 +375,9 @@ func (c *Core) finishJob(j *job) {
 	if isWithdrawn {
 		c.dropJob(j, errCancelled)
 		return
+	}
+	if j.isLargeBatch() {
+		c.jobs.seriesEndTime = c.now + maxSeriesGap
 	}
 	c.removeJob(j)
 	c.commitDecision(j.evaluation, j.staging.reference, j.submissions...)

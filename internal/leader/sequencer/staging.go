@@ -12,6 +12,8 @@ import (
 type staging struct {
 	// opCount operations are staged, and valueOffset bytes of the value of the next.
 	opCount, valueOffset int
+	// size is the uncompressed bytes of the fragments so far.
+	size int
 	// reference covers the fragments so far. It is nil before the first.
 	reference *block.StagedReference
 	// lastSequence is the block of the last fragment, or else the last before the job.
@@ -33,6 +35,7 @@ func (s *staging) takeFragment(ops []kv.Op, limit fragmentLimit) (fragment block
 		size, keyCount = size+op.Size()+recordOverhead, keyCount+weighOp(&op)
 		s.opCount, s.valueOffset = s.opCount+1, 0
 	}
+	s.size += size
 	s.reference.FragmentCount++
 	s.reference.Hash = fragment.ExtendHash(s.reference.Hash)
 	return fragment, size
@@ -106,13 +109,13 @@ func (q *jobQueue) findPredecessor(added *job) *job {
 func (c *Core) SetBacklogged(isBacklogged bool) { c.jobs.isPaused = isBacklogged }
 
 // stageFragments adds the fragments that are due to the open block, and returns their least usedShare.
-// Beside a longer job, those within the floor are ordinary writes: the floor pays for a fragment
+// Beside a burst, the other jobs are ordinary writes: the floor pays for a fragment
 // of their own, so they take neither the turn nor the reserve of the others.
 func (c *Core) stageFragments() (usedShare float64) {
 	a := &c.admission
 	isFloorOpen, isLimitOpen := c.now >= a.getFloorTime(), c.now >= a.getBackgroundTime(a.stagingReserve)
-	shortJob := c.jobs.findStaging((*job).isWithinFloor)
-	hasLongJob := c.jobs.findStaging(func(j *job) bool { return !j.isWithinFloor() }) != nil
+	shortJob := c.jobs.findStaging(func(j *job) bool { return !c.jobs.isBurst(j) })
+	hasLongJob := c.jobs.findStaging(c.jobs.isBurst) != nil
 	switch {
 	case isFloorOpen && shortJob != nil && hasLongJob:
 		usedShare = c.stageFragment(shortJob, nil, true)
@@ -138,18 +141,18 @@ func (c *Core) stageFragment(j *job, chargedAccount *account, isFloorOpen bool) 
 		j.staging.reference = &block.StagedReference{ID: c.head.Sequence + 1}
 	}
 	j.staging.lastSequence = c.head.Sequence + 1
-	var floorRate float64
-	if isFloorOpen && c.mayUseFloor(j) {
-		floorRate = j.getFloorRate()
+	var floorShare float64
+	if isFloorOpen {
+		floorShare = c.getFloorShare(j)
 	}
-	room := c.admission.getFragmentRoom(c.now, floorRate)
+	room := c.admission.getFragmentRoom(c.now, floorShare*j.getFloorRate())
 	limit := fragmentLimit{int(min(room, fullBlockSize)), c.admission.getMaxFragmentKeyCount()}
 	fragment, size := j.staging.takeFragment(j.getStageableOps(), limit)
 	c.open.body.Fragments = append(c.open.body.Fragments, fragment)
 	c.open.size += size
 	c.admission.addUsage(chargedAccount, size, fragment.Ops)
-	if floorRate > 0 {
-		c.admission.chargeFillFloor(c.now, j.evaluation.floorUsage, float64(size)/float64(j.evaluation.size))
+	if floorShare > 0 {
+		c.admission.chargeFillFloor(c.now, j.evaluation.floorUsage, float64(size)/float64(j.evaluation.size)/floorShare)
 	}
 	if j.hasOpsToStage() && size < fullBlockSize {
 		return 1

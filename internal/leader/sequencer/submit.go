@@ -38,7 +38,7 @@ func (c *Core) Submit(submission *Submission) {
 	case !c.hasCommitCapacity():
 		c.reply(submission, txn.Result{}, errTooManyUncommitted)
 	default:
-		c.processSubmission(submission, false)
+		c.processSubmission(submission, permitNone)
 	}
 }
 
@@ -46,9 +46,9 @@ func (c *Core) hasCommitCapacity() bool {
 	return c.uncommittedCount < maxUncommittedCount && c.inFlightSize <= maxInFlightSize
 }
 
-// processSubmission answers, defers or sequences submission. isAdmitted is set if it
-// passed admission before it was deferred.
-func (c *Core) processSubmission(submission *Submission, isAdmitted bool) {
+// processSubmission answers, defers or sequences submission. granted is permitNone unless it
+// was deferred.
+func (c *Core) processSubmission(submission *Submission, granted permit) {
 	if submission.isCancelled() {
 		c.reply(submission, txn.Result{}, errCancelled)
 		return
@@ -68,8 +68,8 @@ func (c *Core) processSubmission(submission *Submission, isAdmitted bool) {
 		c.replyAfterCommit(submission, txn.Result{}, err)
 		return
 	}
-	if !isAdmitted {
-		if err := c.admission.admit(c.now, evaluation.writer, submission); err != nil {
+	if granted == permitNone {
+		if granted, err = c.admission.admit(c.now, evaluation.writer, submission); err != nil {
 			c.reply(submission, txn.Result{}, err)
 			return
 		}
@@ -77,6 +77,9 @@ func (c *Core) processSubmission(submission *Submission, isAdmitted bool) {
 	if holder := c.jobs.findLockHolder(submission); holder != nil {
 		c.deferSubmission(holder, deferredSubmission{submission, evaluation.writer.account})
 		return
+	}
+	if granted == permitFloor {
+		c.admission.chargeFloor(c.now, evaluation.writer.account, submission)
 	}
 	switch {
 	case !c.decideInline(&evaluation):
