@@ -185,7 +185,7 @@ Each entry says who found the bug, how it showed, its cause, its fix and its tes
 - [cut-off-voter-silences-site-alerts](bug-cut-off-voter-silences-site-alerts.md): A cut-off voter silenced a site's alerts
 - [damage-test-races-expiry-scan](bug-damage-test-races-expiry-scan.md): The test of a damaged store could pass without the check that it tests
 - [damaged-staging-reported-as-divergence](bug-damaged-staging-reported-as-divergence.md): A damaged chunk was reported as a divergence
-- [deferred-writes-pay-floor-twice](bug-deferred-writes-pay-floor-twice.md): Writes that wait for a lock pay the floor twice
+- [deferred-writes-pay-floor-twice](bug-deferred-writes-pay-floor-twice.md): Writes that waited for a lock paid the floor twice
 - [delayed-administrative-request](bug-delayed-administrative-request.md): A resumed node executed an old administrative request
 - [delayed-response-undoes-vouch](bug-delayed-response-undoes-vouch.md): A delayed Raft response undid a vouch
 - [delete-beside-unchanged-replacement](bug-delete-beside-unchanged-replacement.md): A delete beside an unchanged `replace_prefix` was skipped
@@ -324,6 +324,7 @@ Each entry says who found the bug, how it showed, its cause, its fix and its tes
 - [repeated-rollback-goes-too-far](bug-repeated-rollback-goes-too-far.md): A rollback that was repeated after an unknown outcome went back twice
 - [repeated-site-add-erases-labels](bug-repeated-site-add-erases-labels.md): A repeated `site add` erased labels in a bundle
 - [replaced-voter-rejoins-with-revoked-key](bug-replaced-voter-rejoins-with-revoked-key.md): A replaced voter rejoined with its revoked key
+- [responses-overflow-short-queue](bug-responses-overflow-short-queue.md): Pulls recovered too slowly on a narrow link with a short or long queue
 - [restart-forgets-failed-fsync](bug-restart-forgets-failed-fsync.md): A restart forgot a failed fsync, and a later power loss destroyed acknowledged writes
 - [restore-beside-unreachable-majority](bug-restore-beside-unreachable-majority.md): A restore took silence for a stopped cluster
 - [restore-keeps-dropped-voters-trusted](bug-restore-keeps-dropped-voters-trusted.md): Voters that a restore left out stayed trusted
@@ -351,7 +352,7 @@ Each entry says who found the bug, how it showed, its cause, its fix and its tes
 - [schema-error-memory](bug-schema-error-memory.md): A value that failed its schema exhausted a node's memory
 - [schema-exponent-crash](bug-schema-exponent-crash.md): One number crashed a majority of the voters
 - [shared-disk-stall-causes-elections](bug-shared-disk-stall-causes-elections.md): A stall of every voter's disk caused elections
-- [short-transaction-delays-site](bug-short-transaction-delays-site.md): A short incompressible transaction beside the rated load delays a narrow site
+- [short-transaction-delays-site](bug-short-transaction-delays-site.md): A short incompressible transaction beside the rated load delayed a narrow site
 - [shorter-log-confirms-lost-writes](bug-shorter-log-confirms-lost-writes.md): A node far ahead of the cluster's log served lost writes as current
 - [site-that-cannot-send-blames-the-fleet](bug-site-that-cannot-send-blames-the-fleet.md): A site that could not send called every other node unreachable
 - [slow-disks-split-every-vote](bug-slow-disks-split-every-vote.md): While every disk was slow, each election split its votes

@@ -31,12 +31,8 @@ Probably the pulls of small blocks at the lowest pace were slower than the log, 
 
 Suspending sooner while the link has a queue left 5 of 576 runs past 3 s instead of 7, and was not kept. A slower decay of the pace helped a pausing site, and harmed a link that narrows.
 
-**What remains.** Each has a test that is expected to fail.
-
-- `TestDistantPausingReplicaOnNarrowLinkStaysFreshInBurst`: seed 9 reaches 3.5 s, and seed 52 3.11 s. An earlier build also reached 3.15 s on one of four seeds with a queue of 200 ms instead of 50. Neither was traced.
-- `TestDistantLossyLinkThatNarrowsDuringBurstStaysFresh`: seed 127 reaches 3.1 s, since [the bound on the pace](bug-large-blocks-slow-pulls.md).
-- `TestDistantLossyLinkReturnsToPushAfterBurst`: on seed 42, repeated suspensions halve the estimate of the loss from 5% to 0.1%. Without parity, that loss suspends push again, even on a wide link. The site stays fresh.
-  Stopping at half of the last measurement fixed that, but put 3 of 144 runs with pauses and loss past 3 s instead of none, so it was not kept. Not lowering it at all put one of 48 past 3 s.
+**Later.** Seeds 9, 52 and 127 still reached 3.1 to 3.5 s, and on seed 42 repeated suspensions halved the estimate of the loss from 5% to 0.1%.
+[Paced responses](bug-responses-overflow-short-queue.md) fixed those, and brought back the rule on the backlog.
 
 **Cost.** One peer serves all pulls of a site whose link is full.
 

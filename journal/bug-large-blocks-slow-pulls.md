@@ -14,7 +14,7 @@ A bound that always applies failed `TestLinkThatNarrowsDuringBurstStaysFresh` on
 Seeds 4 and 38 of the test with pauses were blamed on the bound too, but failed because of [a change to the estimate of the loss](bug-flood-delays-pausing-site.md).
 
 **Cost.** That distant site still reaches 3.1 s on one of those 144 seeds, and on none without the bound. The fix stays, because the old delay was far longer and took only the rated load.
-`TestDistantLossyLinkThatNarrowsDuringBurstStaysFresh` is expected to fail. The final rule was measured only with queues of 50 ms.
+The rule was measured only with queues of 50 ms. [Paced responses](bug-responses-overflow-short-queue.md) have since replaced it.
 
 **On real processes.** `narrow-link-flood` needs eight cores. On four busy ones it exceeded 3 s in all four runs with drafts of this fix or of the pace of expiry, and the earlier build passed its one run.
 On ten idle cores it passed with a draft and with the final build, within 2 s, and so did `lossy-narrow-link-flood`. Large blocks alone were not rerun on real processes.

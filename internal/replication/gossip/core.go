@@ -83,7 +83,7 @@ func NewCore(config CoreConfig, now time.Duration) *Core {
 	e := &environment{
 		config: config, labels: hashLabels(config.Self), now: now, window: newWindow(config.Applied),
 		neighbors: neighborTable{byName: map[string]*neighbor{}},
-		inbound:   inboundEstimator{loss: initialLoss, sampledAt: now},
+		inbound:   inboundEstimator{loss: initialLoss, pushLoss: initialLoss, sampledAt: now},
 		uplink:    uplinkWindow{isDisabled: config.Self.Role == peer.Voter},
 	}
 	leaf := &leafMode{environment: e, spare: capacity.Spare{Recent: 1, Sustained: 1}}
@@ -98,7 +98,7 @@ func NewCore(config CoreConfig, now time.Duration) *Core {
 		voter: voterState{isSource: config.Self.Role == peer.Voter, published: config.Applied},
 	}
 	c.repairer = &repairer{environment: e, gaps: c.gaps, upstream: c.upstream, sender: c.sender}
-	c.suspension = &pushSuspension{environment: e, gaps: c.gaps, upstream: c.upstream}
+	c.suspension = &pushSuspension{environment: e, gaps: c.gaps, upstream: c.upstream, endedAt: minTime}
 	c.jumper = &jumper{environment: e, gaps: c.gaps, progressAt: now, availableAt: now}
 	c.downstream = &downstream{environment: e, sender: c.sender, leaf: leaf, depths: c.getDepths()}
 	c.prober = &prober{
@@ -199,9 +199,9 @@ func (c *Core) Tick(now time.Duration) {
 func (c *Core) extendTimeouts(pause time.Duration) {
 	extend := func(startedAt *time.Duration) { *startedAt = min(*startedAt+pause, c.now) }
 	extend(&c.jumper.progressAt)
-	c.starvedUntil, c.linkQueue.sampledAt = c.now+starvationHoldTime, c.now
+	c.starvedUntil, c.linkQueue.pauseEndedAt = c.now+starvationHoldTime, c.now
 	// The answers to its pulls may wait in the socket.
-	c.repairer.nextPullAt = max(c.repairer.nextPullAt, c.now+minRepairDelay)
+	c.repairer.earliestPullAt = c.now + minRepairDelay
 	for _, n := range c.neighbors.all {
 		extend(&n.unansweredSince)
 	}
@@ -233,6 +233,10 @@ func (c *Core) maintainLinks() {
 		affected = c.neighbors.filter(func(n *neighbor) bool { return c.isInGroup(n) || n.subscription.stripes != 0 })
 	}
 	for _, n := range affected {
+		c.prober.sendProbe(n)
+	}
+	// Without parents, only these replies show new blocks and the link's queue in time.
+	if n := c.repairer.latestHolder; c.isPushSuspended && n != nil && c.now-n.probedAt >= refreshInterval {
 		c.prober.sendProbe(n)
 	}
 	c.prober.syncSubscriptions()

@@ -168,6 +168,7 @@ func FuzzHandleDatagram(f *testing.F) {
 		}),
 		encodeOnlyShard(blocks[0]),
 		appendPull(nil, &pull{id: blockID{1, 3}}),
+		appendPull(nil, &pull{id: blockID{1, 1}, bytesPerSecond: 1}),
 	} {
 		all = wire.AppendBytes(all, datagram)
 		f.Add(bytes.Clone(all))

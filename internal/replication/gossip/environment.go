@@ -26,8 +26,9 @@ type environment struct {
 	now time.Duration
 	// isPaused is set by Core.SetPaused.
 	isPaused bool
-	// isPushSuspended is set by pushSuspension.
+	// isPushSuspended and pullsPacedUntil are set by pushSuspension.
 	isPushSuspended bool
+	pullsPacedUntil time.Duration
 	// starvedUntil follows a pause of this process, which then explains delays and gaps better than its link.
 	starvedUntil time.Duration
 

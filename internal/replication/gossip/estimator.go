@@ -12,6 +12,8 @@ const (
 	// A loss sample covers at least this time and this many shards.
 	lossSampleInterval = time.Second
 	minLossSampleCount = 200
+	// lossTolerance is the excess of a sample over the random loss that shows no overflow.
+	lossTolerance = 0.01
 	// maxQueueingDelay bounds a sample of the queueing delay.
 	maxQueueingDelay = 4 * time.Second
 	// congestionDelay is the mean queueing delay above which loss is attributed
@@ -54,6 +56,9 @@ type inboundEstimator struct {
 	sampleCount                  int
 	sampledAt                    time.Duration
 	expectedCount, receivedCount int
+	// pushLoss is loss as the pushed shards last left it. Paced responses can correct loss up to that.
+	pushLoss     float64
+	responseLoss responseLossMeter
 	// wasSteep is set if the previous sample was far above loss.
 	wasSteep bool
 	// queueingDelay is the mean excess of round trips to parents over their minimum.
@@ -82,6 +87,36 @@ func (e *inboundEstimator) countReceivedShard(s *shard) {
 	e.intervalBytes += len(s.data)
 	if int(s.index) < countMinShards(locateSegment(s.blockSize, s.segment).getDataCount()) {
 		e.receivedCount++
+	}
+}
+
+// responseLossMeter counts the indexes that responses with a whole block skip.
+type responseLossMeter struct {
+	// latest is the previous shard, without its data.
+	latest                   shard
+	expectedCount, lostCount int
+}
+
+// countPacedShard measures the loss while pulls are paced. Too much parity would fill the link
+// for as long as push is suspended, and too little would suspend it again.
+func (e *inboundEstimator) countPacedShard(s *shard) {
+	if s.index >= firstRepairIndex {
+		return
+	}
+	m := &e.responseLoss
+	if s.id == m.latest.id && s.segment == m.latest.segment && s.index > m.latest.index {
+		count := int(s.index - m.latest.index)
+		m.expectedCount, m.lostCount = m.expectedCount+count, m.lostCount+count-1
+	}
+	m.latest = shard{id: s.id, segment: s.segment, index: s.index}
+	if m.expectedCount >= minLossSampleCount {
+		sample := float64(m.lostCount) / float64(m.expectedCount)
+		e.loss = min((e.loss+sample)/2, e.pushLoss)
+		if sample <= e.pushLoss+lossTolerance && e.queueingDelay <= maxPullQueueDelay {
+			// The link has carried the pace, although lost pulls and wrongly assumed sizes left it idle at times.
+			e.peakArrivalRate = max(e.peakArrivalRate, min(e.peakArrivalRate, e.arrivalRate*pullRateGain)*pullRateGain)
+		}
+		m.expectedCount, m.lostCount = 0, 0
 	}
 }
 
@@ -118,11 +153,12 @@ func (e *inboundEstimator) update(now time.Duration) {
 	// More parity would worsen loss that comes with a higher rate or with queues.
 	// A steep rise must last two samples, since queueing delay is measured later.
 	isSteep := sample > 2*e.loss+0.01
-	isRandom := e.burstUntil <= e.sampledAt && !e.isCongested(now) && (!isSteep || e.wasSteep)
+	isRandom := max(e.burstUntil, e.congestedUntil) <= e.sampledAt && (!isSteep || e.wasSteep)
 	e.wasSteep = isSteep
 	if isRandom {
 		e.sampleCount++
 		e.loss += (sample - e.loss) / float64(min(e.sampleCount, 4))
+		e.pushLoss = e.loss
 	}
 	e.sampledAt, e.expectedCount, e.receivedCount = now, 0, 0
 }

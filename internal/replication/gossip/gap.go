@@ -38,7 +38,9 @@ type gap struct {
 	attemptCount      int
 	// requestedBytes estimates the size of the response to the latest pull.
 	requestedBytes int
-	lastHolder     *neighbor
+	// isSizeAssumed is set while the pace has counted recentBlockSize for that response.
+	isSizeAssumed bool
+	lastHolder    *neighbor
 	// nextOffset selects repair shards that no earlier pull requested.
 	nextOffset uint8
 }
@@ -52,6 +54,8 @@ type gapTable struct {
 	recentBlockSize int
 	// repairAt is no later than the time at which any gap needs a pull.
 	repairAt time.Duration
+	// responsesEndAt is when the responses to the paced pulls so far end, less a round trip.
+	responsesEndAt time.Duration
 }
 
 // openGap returns the gap of a missing block. Unless it was pulled before, it is
@@ -122,6 +126,9 @@ func (t *gapTable) findAssembly(from *neighbor, s *shard) (*gap, *assembly) {
 	t.assemblyBytes += charge
 	t.recentBlockSize += (s.blockSize - t.recentBlockSize) / 2
 	g := t.openGap(s.id, t.inbound.getRepairDelay()+relayAllowance)
+	if g.isSizeAssumed && from == g.lastHolder {
+		t.correctAssumedSize(g, s.blockSize)
+	}
 	created := newAssembly(s.blockSize, from, g.rejected != nil)
 	g.assemblies = append(g.assemblies, created)
 	return g, created

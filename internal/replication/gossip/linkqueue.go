@@ -4,34 +4,42 @@ import "time"
 
 const (
 	// A link has a queue if minQueueSampleCount round trips in a row exceed their minimum by minLinkQueueDelay,
-	// and each differs from the previous by at most maxLinkQueueChange.
+	// and each differs from the previous by at most maxLinkQueueChange or an eighth.
 	minQueueSampleCount                   = 3
 	minLinkQueueDelay, maxLinkQueueChange = 15 * time.Millisecond, 25 * time.Millisecond
+	// A pause of this process that lasts minNoticedPause is always noticed.
+	minNoticedPause = 200 * time.Millisecond
 )
 
 // linkQueueDetector tells a queue on the link from pauses of this process or of a peer. Those
 // delay only the replies that are due meanwhile, and each by another time.
 type linkQueueDetector struct {
-	// sampledAt is the time of the latest sample, or the end of a later pause of this process.
+	// The latest sample is latestExcess, from latestPeer at sampledAt.
 	sampledAt, latestExcess time.Duration
+	latestPeer              *neighbor
 	sampleCount             int
 	provenUntil             time.Duration
+	// pauseEndedAt is the end of the latest pause of this process.
+	pauseEndedAt time.Duration
 }
 
 // addSample takes the excess of a round trip over its minimum.
-func (d *linkQueueDetector) addSample(now, excess time.Duration) {
+func (d *linkQueueDetector) addSample(now, excess time.Duration, from *neighbor) {
 	if excess < minLinkQueueDelay {
 		d.sampleCount = 0
 		return
 	}
-	if now-excess < d.sampledAt {
+	// Only a pause of this process delays the replies of several peers, and those arrive when it ends.
+	isIndependent := from != d.latestPeer && excess > minNoticedPause && now > d.pauseEndedAt+maintenanceInterval
+	if now-excess < max(d.sampledAt, d.pauseEndedAt) && !isIndependent {
 		return // The same event may have delayed it.
 	}
-	if (excess - d.latestExcess).Abs() > maxLinkQueueChange {
+	if (excess - d.latestExcess).Abs() > max(maxLinkQueueChange, excess/8) {
 		d.sampleCount = 0
 	}
-	d.sampledAt, d.latestExcess, d.sampleCount = now, excess, d.sampleCount+1
-	if d.sampleCount >= minQueueSampleCount {
+	d.sampledAt, d.latestExcess, d.latestPeer, d.sampleCount = now, excess, from, d.sampleCount+1
+	// Independent samples are more frequent, and so are matches by chance. They need one more.
+	if d.sampleCount > minQueueSampleCount || d.sampleCount == minQueueSampleCount && !isIndependent {
 		d.provenUntil = now + congestionHoldTime
 	}
 }

@@ -2,6 +2,7 @@ package gossip
 
 import (
 	"bytes"
+	"cmp"
 	"encoding/binary"
 	"math"
 	"time"
@@ -233,6 +234,31 @@ type pull struct {
 	loss      lossRate
 	blockSize int
 	ranges    []shardRange
+	// bytesPerSecond, unless zero, is the rate at which to send the response. It is optional.
+	bytesPerSecond int
+}
+
+const maxPullRate = 1 << 30
+
+// countRanges returns the number of ranges in the response for a block of blockSize.
+func (p *pull) countRanges(blockSize int) int { return cmp.Or(len(p.ranges), countSegments(blockSize)) }
+
+// getRange returns one range of the response for a block of blockSize.
+func (p *pull) getRange(blockSize, index int) shardRange {
+	if len(p.ranges) > 0 {
+		return p.ranges[index]
+	}
+	dataCount := locateSegment(blockSize, index).getDataCount()
+	return shardRange{segment: index, count: uint8(dataCount + p.loss.countParity(dataCount, pullFailureProbability))}
+}
+
+// measureResponse returns the bytes of the shards in the response for a block of blockSize.
+func (p *pull) measureResponse(blockSize int) (size int) {
+	for index := range p.countRanges(blockSize) {
+		r := p.getRange(blockSize, index)
+		size += int(r.count) * locateSegment(blockSize, r.segment).getShardSize()
+	}
+	return size
 }
 
 // maxPullRanges keeps a pull, at four bytes for each range, in one datagram.
@@ -240,9 +266,13 @@ const maxPullRanges = 256
 
 func appendPull(buffer []byte, p *pull) []byte {
 	buffer = wire.AppendUvarints(append(buffer, byte(kindPull)), p.id.history, p.id.sequence, uint64(p.blockSize))
-	return wire.AppendList(append(buffer, byte(p.loss)), p.ranges, func(buffer []byte, r *shardRange) []byte {
+	buffer = wire.AppendList(append(buffer, byte(p.loss)), p.ranges, func(buffer []byte, r *shardRange) []byte {
 		return append(binary.AppendUvarint(buffer, uint64(r.segment)), r.offset, r.count)
 	})
+	if p.bytesPerSecond > 0 {
+		buffer = binary.AppendUvarint(buffer, uint64(p.bytesPerSecond))
+	}
+	return buffer
 }
 
 func readPull(reader *wire.Reader) pull {
@@ -253,6 +283,9 @@ func readPull(reader *wire.Reader) pull {
 		p.ranges = append(p.ranges, shardRange{
 			segment: int(segment), offset: reader.Byte(), count: reader.Enum(firstRepairIndex),
 		})
+	}
+	if reader.Len() > 0 {
+		p.bytesPerSecond = int(readBounded(reader, "rate", maxPullRate))
 	}
 	return p
 }

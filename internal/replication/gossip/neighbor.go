@@ -72,6 +72,10 @@ type neighbor struct {
 	reportedLoss  lossRate
 	lastPushed    blockID
 	assemblyBytes int
+	// The latest needed shard of a response arrived at pulledShardAt, for a pull that was sent at answeredPullAt.
+	answeredPullAt, pulledShardAt time.Duration
+	// pulledAt is when the peer last became the holder of a gap.
+	pulledAt time.Duration
 	// lateness is the mean time from the completion of a block to its shard from this peer.
 	lateness time.Duration
 	// avoidedUntil is set when the peer did not push or grant what it offered.
@@ -86,6 +90,8 @@ type neighbor struct {
 	// The latest reply was sent at repliedAt, to a probe for repliedRequest.
 	repliedAt      time.Duration
 	repliedRequest stripeRequest
+	// responsesEndAt is when the paced responses for the peer end.
+	responsesEndAt time.Duration
 }
 
 func (n *neighbor) isParent() bool { return n.requested.stripes != 0 }

@@ -95,7 +95,7 @@ func (c *Core) handleReply(from *neighbor, message *reply) {
 	}
 	// A later reply has waited for a pause of the process, which Tick has yet to notice.
 	if c.now <= c.maintenanceAt+maintenanceInterval {
-		c.linkQueue.addSample(c.now, c.now-sentAt-from.minRoundTrip)
+		c.linkQueue.addSample(c.now, c.now-sentAt-from.minRoundTrip, from)
 	}
 	c.handleSummary(from, &message.summary)
 	if message.confirmed.History != 0 && c.isUsable(from) {
@@ -142,6 +142,9 @@ func (c *Core) handleShard(from *neighbor, s *shard, payload []byte) {
 		return
 	}
 	c.inbound.arrivedBytes += len(s.data)
+	if s.kind == kindPulledShard && c.isPullPaced() {
+		c.inbound.countPacedShard(s)
+	}
 	isFromParent := s.kind == kindPushedShard && c.upstream.notePushedShard(from, s)
 	if !c.window.isMissing(s.id) || (c.window.isDiverged() && s.id.history == c.window.head.History) {
 		return
@@ -167,6 +170,8 @@ func (c *Core) handleShard(from *neighbor, s *shard, payload []byte) {
 	}
 	if s.kind == kindPushedShard {
 		g.pushedAt = c.now
+	} else if from == g.lastHolder {
+		from.answeredPullAt, from.pulledShardAt = g.pulledAt, c.now
 	}
 	if a.incompleteCount == 0 {
 		c.completeAssembly(s.id, g, a)

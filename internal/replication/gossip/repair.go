@@ -15,15 +15,6 @@ const (
 	// congestedRequestedBytes applies instead while pulled shards would displace
 	// pushed ones from a full link.
 	congestedRequestedBytes = 16 << 10
-	// While push is suspended, a node paces its pulls at pullRateGain times the peak rate at which shards
-	// arrive. That grows until the link queues for maxPullQueueDelay. A burst of responses would overflow it.
-	pullRateGain, minPullRate, maxPullQueueDelay = 1.2, 64 << 10, 10 * time.Millisecond
-	// maxPullInterval is the length of a short queue, which drops the rest of a larger response. Waiting
-	// for those bytes would leave the link idle, which lowers the arrival rate and then the pace.
-	maxPullInterval = 50 * time.Millisecond
-	// maxPullInterval applies once responses have been truncated for minTruncationDuration, at most
-	// truncationTimeout apart. It would overflow the link during the few large blocks of a burst.
-	minTruncationDuration, truncationTimeout = 1500 * time.Millisecond, time.Second
 	// claimDelay is how long push may take to bring a block that a peer already
 	// holds. It exceeds the difference in delay between any two regions.
 	claimDelay = 300 * time.Millisecond
@@ -56,19 +47,17 @@ type repairer struct {
 	sender   *sender
 	// parked holds the pulls of peers for blocks that have not arrived yet.
 	parked []parkedPull
-	// nextPullAt is when the pace next allows a pull.
-	nextPullAt time.Duration
-	// latestHolder was the target of the latest pull, or is nil.
+	// earliestPullAt follows a pause of this process.
+	earliestPullAt time.Duration
+	// latestHolder was the target of a recent pull, or is nil. It gets the pulls while push is suspended.
 	latestHolder *neighbor
-	// The latest series of truncated responses began at truncatedSince, and times out at truncatedUntil.
-	truncatedSince, truncatedUntil time.Duration
 }
 
 // requestRepairs pulls the gaps that push has stopped filling, oldest first.
 func (r *repairer) requestRepairs(jumpTarget blockID) {
 	r.gaps.repairAt = never
 	budget, pushedAt := maxRequestedBytes, minTime
-	if r.inbound.isCongested(r.now) && r.upstream.hasPush() && r.mayBlameLink() {
+	if r.inbound.isCongested(r.now) && r.upstream.hasPush() && r.mayBlameLink() && !r.isPushSuspended {
 		budget = max(congestedRequestedBytes, 2*r.inbound.meanBlockSize)
 	}
 	visitGap := func(id blockID) {
@@ -79,8 +68,15 @@ func (r *repairer) requestRepairs(jumpTarget blockID) {
 		// Parents push in order: while an earlier block progresses, the shards of
 		// this one may still be queued behind it.
 		pushedAt = max(pushedAt, g.pushedAt)
-		// Shards may also wait in the queue of this node's link, where a pull would only duplicate them.
-		dueAt := max(g.retryAt, r.nextPullAt, max(pushedAt, g.progressAt)+r.getIdleTimeout(g)+r.inbound.queueingDelay)
+		idleAt := max(pushedAt, g.progressAt) + r.getIdleTimeout(g)
+		if !r.isPushSuspended {
+			// Pushed shards may also wait in the queue of this node's link, where a pull would only duplicate them.
+			idleAt += r.inbound.queueingDelay
+		}
+		dueAt := max(g.retryAt, r.earliestPullAt, idleAt)
+		if r.isPullPaced() {
+			dueAt = max(dueAt, r.gaps.getPacedPullTime(g))
+		}
 		if r.now >= dueAt {
 			r.pullGap(id, g)
 			dueAt = g.retryAt
@@ -123,9 +119,11 @@ func (r *repairer) pullGap(id blockID, g *gap) {
 	r.sendPull(holder, id, g)
 	// The backoff keeps repairs from adding to the congestion that caused them, unless the pace does.
 	backoff := minRepairDelay << min(g.attemptCount, 6)
-	if r.isPushSuspended {
-		backoff = minRepairDelay
-		r.scheduleNextPull(g)
+	if r.isPullPaced() {
+		g.isSizeAssumed = len(g.assemblies) == 0
+		r.gaps.responsesEndAt = max(r.gaps.responsesEndAt, r.now) +
+			computeResponseDuration(g.requestedBytes, r.getPullRate())
+		backoff = minRepairDelay + r.gaps.responsesEndAt - r.now
 	}
 	timeout := r.getRetryTimeout(holder)
 	if g.requestedBytes <= maxHedgedBytes && r.upstream.hasPush() && !r.inbound.isCongested(r.now) {
@@ -136,39 +134,24 @@ func (r *repairer) pullGap(id blockID, g *gap) {
 	}
 	g.pulledAt, g.retryAt = r.now, r.now+timeout+backoff
 	g.attemptCount++
-	g.lastHolder, r.latestHolder = holder, holder
-}
-
-// scheduleNextPull advances nextPullAt after a pull for g, before g.pulledAt records that pull.
-func (r *repairer) scheduleNextPull(g *gap) {
-	wasTruncated := g.attemptCount > 0 && g.progressAt > g.pulledAt && g.requestedBytes > maxHedgedBytes
-	if wasTruncated {
-		if r.now > r.truncatedUntil {
-			r.truncatedSince = r.now
-		}
-		r.truncatedUntil = r.now + truncationTimeout
+	g.lastHolder, holder.pulledAt = holder, r.now
+	// A peer that is sending responses keeps the pulls for the other gaps.
+	if n := r.latestHolder; n == nil || r.now-n.pulledShardAt > r.getRetryTimeout(n)+maxPacedShardInterval {
+		r.latestHolder = holder
 	}
-	interval := time.Duration(float64(g.requestedBytes) / r.getPullRate() * float64(time.Second))
-	if r.now < r.truncatedUntil && r.now-r.truncatedSince > minTruncationDuration {
-		interval = min(interval, maxPullInterval)
-	}
-	r.nextPullAt = max(r.nextPullAt, r.now-minRepairDelay) + interval
 }
 
 // isLatestHolderWorking reports whether the pull for g can go to the same peer as the previous pull.
 // The responses of peers at different distances would lose their pace, and overflow a full link.
 func (r *repairer) isLatestHolderWorking(id blockID, g *gap) bool {
 	n := r.latestHolder
-	return n != nil && r.isUsable(n) && n.holdsBlock(id) && (n != g.lastHolder || g.progressAt > g.pulledAt)
-}
-
-// getPullRate returns the bytes a second that a node pulls while push is suspended.
-func (r *repairer) getPullRate() float64 {
-	rate := r.inbound.peakArrivalRate
-	if r.inbound.queueingDelay <= maxPullQueueDelay {
-		rate *= pullRateGain
+	if n == nil || !r.isUsable(n) {
+		return false
 	}
-	return max(rate, minPullRate)
+	// A voter has probably committed what another peer claims, although its own summary is older.
+	isLikely := n.holdsBlock(id) || n.isVoter && g.attemptCount == 0
+	isSingleLoss := g.attemptCount == 1 && n.answeredPullAt > g.pulledAt
+	return isLikely && (n != g.lastHolder || g.progressAt > g.pulledAt || isSingleLoss)
 }
 
 // selectHolder returns a near neighbor that holds id. It returns avoided only if
@@ -185,6 +168,8 @@ func (r *repairer) selectHolder(id blockID, g *gap, avoided *neighbor) *neighbor
 			return never - 1
 		case g.attemptCount > 0 && !n.holdsBlock(id):
 			return never - 2
+		case r.isPushSuspended && g.attemptCount > 1 && n.pulledAt > n.pulledShardAt+maxPacedBacklog:
+			return r.estimateResponseTime(n) + silenceTimeout // It may answer probes, but no pulls.
 		}
 		return r.estimateResponseTime(n)
 	})
@@ -211,6 +196,9 @@ func (r *repairer) selectHedges(id blockID, g *gap, holder *neighbor) []*neighbo
 
 func (r *repairer) sendPull(to *neighbor, id blockID, g *gap) {
 	request := pull{id: id, loss: r.inbound.getLossRate()}
+	if r.isPullPaced() && g.attemptCount > 0 {
+		request.loss = min(request.loss+retryLoss, maxLossRate)
+	}
 	g.requestedBytes = max(r.gaps.recentBlockSize, maxShardSize)
 	usable := slices.DeleteFunc(slices.Clone(g.assemblies), func(a *assembly) bool {
 		return a.isExclusive && a.creator != to
@@ -221,9 +209,13 @@ func (r *repairer) sendPull(to *neighbor, id blockID, g *gap) {
 		})
 		g.addMissingRanges(&request, fullest)
 	}
+	if r.isPullPaced() {
+		request.bytesPerSecond = r.getPullRate()
+		g.requestedBytes = request.measureResponse(cmp.Or(request.blockSize, r.gaps.recentBlockSize, maxShardSize))
+	}
 	to.solicitedUntil = r.now + solicitationTimeout
 	r.counters.PullsSent++
-	r.sendControl(to, appendPull(nil, &request))
+	r.sendControl(to, appendPull(make([]byte, 0, maxControlSize), &request))
 }
 
 // addMissingRanges narrows request to the shards that complete a.

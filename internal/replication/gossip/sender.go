@@ -5,6 +5,7 @@ import (
 
 	"github.com/hulvane/epilog/internal/model/block"
 	"github.com/hulvane/epilog/internal/model/peer"
+	"github.com/hulvane/epilog/internal/transport/erasure"
 )
 
 const (
@@ -68,6 +69,8 @@ type response struct {
 	request pull
 	// step is the next segment, or the next index of request.ranges.
 	step int
+	// sentCount shards of that step have been sent, and sentSize bytes of all steps.
+	sentCount, sentSize int
 }
 
 type queueEntry[T any] struct {
@@ -101,17 +104,23 @@ type sender struct {
 	children             []*neighbor
 	pushes               sendQueue[push]
 	repairs, wholeBlocks sendQueue[response]
+	paced                pacedQueue
 	queuedPushBytes      int
 }
 
 func (s *sender) isIdle() bool { return len(s.pushes)+len(s.repairs)+len(s.wholeBlocks) == 0 }
 
-func (s *sender) hasShardToSend() bool { return !s.isIdle() && !s.uplink.isFull(s.now) }
+func (s *sender) hasShardToSend() bool {
+	return (!s.isIdle() || s.paced.getDueTime() <= s.now) && !s.uplink.isFull(s.now)
+}
 
 // dropBlockedShards discards what has waited for the uplink's window for too long to be of use.
 func (s *sender) dropBlockedShards() {
-	if s.isIdle() || s.hasShardToSend() {
+	if !s.uplink.isFull(s.now) {
 		return
+	}
+	for ; s.now-s.paced.getDueTime() > maxBlockedDuration; s.counters.PullsDropped++ {
+		s.paced.takeFirst()
 	}
 	for ; s.pushes.getBacklog(s.now) > maxBlockedDuration; s.counters.PushesDropped++ {
 		s.removeFirstPush()
@@ -124,10 +133,14 @@ func (s *sender) dropBlockedShards() {
 }
 
 func (s *sender) getDeadline() time.Duration {
-	if !s.hasShardToSend() {
+	dueAt := s.busyUntil
+	if s.isIdle() {
+		dueAt = max(dueAt, s.paced.getDueTime())
+	}
+	if dueAt == never || s.uplink.isFull(s.now) {
 		return never
 	}
-	return s.busyUntil + pacingQuantum
+	return dueAt + pacingQuantum
 }
 
 func (s *sender) getSendTime(byteCount int) time.Duration {
@@ -192,21 +205,29 @@ func (s *sender) enqueueResponse(to *neighbor, requested *block.Block, request p
 		s.counters.PullsDropped++
 		return
 	}
-	*queue = append(*queue, queueEntry[response]{&response{to: to, block: requested, request: request}, s.now})
+	added := response{to: to, block: requested, request: request}
+	if request.bytesPerSecond > 0 {
+		s.enqueuePacedResponse(added)
+		return
+	}
+	*queue = append(*queue, queueEntry[response]{&added, s.now})
 }
 
 // flushShards sends queued shards as far as the egress rate allows.
 func (s *sender) flushShards() {
 	for s.hasShardToSend() && s.busyUntil <= s.now {
 		s.busyUntil = max(s.busyUntil, s.now-min(pacingBurst, s.getSendTime(maxBurstBytes)))
-		if len(s.repairs) > 0 && s.sendRepairStep(s.repairs[0].value) {
+		if len(s.repairs) > 0 && s.sendResponseStep(s.repairs[0].value, erasure.MaxShardCount) {
 			s.repairs.removeFirst()
 		}
 		if len(s.pushes) > 0 && s.sendPushStep(s.pushes[0].value) {
 			s.removeFirstPush()
 		}
-		if len(s.wholeBlocks) > 0 && s.sendWholeBlockStep(s.wholeBlocks[0].value) {
+		if len(s.wholeBlocks) > 0 && s.sendResponseStep(s.wholeBlocks[0].value, erasure.MaxShardCount) {
 			s.wholeBlocks.removeFirst()
+		}
+		if s.paced.getDueTime() <= s.now {
+			s.sendPacedStep()
 		}
 	}
 }
@@ -249,22 +270,20 @@ func (s *sender) reserveBackup(byteCount int) bool {
 	return true
 }
 
-func (s *sender) sendRepairStep(r *response) (isDone bool) {
-	requested := r.request.ranges[r.step]
-	for i := range requested.count {
-		s.sendShard(r.to,
-			encodeShard(kindPulledShard, r.block, requested.segment, firstRepairIndex|(requested.offset+i)))
+// sendResponseStep sends the rest of one range of r, but at most maxShardCount shards.
+func (s *sender) sendResponseStep(r *response, maxShardCount int) (isDone bool) {
+	blockSize := len(r.block.Bytes())
+	requested := r.request.getRange(blockSize, r.step)
+	for end := min(r.sentCount+maxShardCount, int(requested.count)); r.sentCount < end; r.sentCount++ {
+		index := requested.offset + uint8(r.sentCount)
+		if len(r.request.ranges) > 0 {
+			index |= firstRepairIndex
+		}
+		s.sendShard(r.to, encodeShard(kindPulledShard, r.block, requested.segment, index))
+		r.sentSize += locateSegment(blockSize, requested.segment).getShardSize()
 	}
-	r.step++
-	return r.step == len(r.request.ranges)
-}
-
-func (s *sender) sendWholeBlockStep(r *response) (isDone bool) {
-	size := len(r.block.Bytes())
-	dataCount := locateSegment(size, r.step).getDataCount()
-	for index := range uint8(dataCount + r.request.loss.countParity(dataCount, pullFailureProbability)) {
-		s.sendShard(r.to, encodeShard(kindPulledShard, r.block, r.step, index))
+	if r.sentCount == int(requested.count) {
+		r.step, r.sentCount = r.step+1, 0
 	}
-	r.step++
-	return r.step == countSegments(size)
+	return r.step == r.request.countRanges(blockSize)
 }

@@ -7,8 +7,13 @@ const (
 	// its pull, and minSuspensionGapCount blocks are missing. Random loss leaves single gaps.
 	suspensionDelay       = 300 * time.Millisecond
 	minSuspensionGapCount = 4
+	// Behind a queue of longQueueDelay, each pull takes too long to wait for its timeout.
+	longQueueDelay = 100 * time.Millisecond
 	// minSuspensionDuration lets the pushed shards that are on their way drain.
 	minSuspensionDuration = time.Second
+	// For resumptionGracePeriod after a suspension, the gaps are still those of the pulls. Until
+	// resumptionTrialPeriod has passed, new gaps near the peak rate need no further proof that the link is full.
+	resumptionGracePeriod, resumptionTrialPeriod = 500 * time.Millisecond, 3 * time.Second
 )
 
 // pushSuspension decides when a replica takes the log by pulls alone. A full link drops a part of
@@ -16,9 +21,10 @@ const (
 // Pulls fetch the oldest block first and need less parity, so the delay is only that of a queue.
 type pushSuspension struct {
 	*environment
-	gaps      *gapTable
-	upstream  *upstream
-	startedAt time.Duration
+	gaps     *gapTable
+	upstream *upstream
+	// The latest suspension lasted from startedAt to endedAt.
+	startedAt, endedAt time.Duration
 }
 
 // update runs once in each maintenance interval.
@@ -31,16 +37,43 @@ func (s *pushSuspension) update() {
 			holdTime = minSuspensionDuration
 		}
 		s.inbound.congestedUntil = max(s.inbound.congestedUntil, s.now+holdTime)
-		s.isPushSuspended = s.now-s.startedAt < minSuspensionDuration || s.isOverdue(next, suspensionDelay/2)
+		s.isPushSuspended = s.now-s.startedAt < minSuspensionDuration || s.isOverdue(next, suspensionDelay/2) ||
+			s.hasPullBacklog()
+		s.endedAt, s.pullsPacedUntil = s.now, s.now+minSuspensionDuration
 		return
 	}
-	if len(s.gaps.byID) >= minSuspensionGapCount && s.isOverdue(next, suspensionDelay) && s.upstream.hasPush() &&
-		s.isHeldByMostPeers(next) && s.mayBlameLink() {
-		s.isPushSuspended, s.startedAt = true, s.now
-		// Loss is not measured on a full link, and the parity for an outdated estimate may be what fills it.
+	if s.isLinkFull(next) {
+		s.isPushSuspended, s.startedAt, s.pullsPacedUntil = true, s.now, s.now+minSuspensionDuration
+		// Push measures no loss on a full link, and the parity for an outdated estimate may be what fills it.
 		s.inbound.loss /= 2
-		s.inbound.peakArrivalRate = s.inbound.arrivalRate // The link may just have narrowed.
+		// The link may just have narrowed, but silent parents also lower arrivalRate.
+		s.inbound.peakArrivalRate = max(s.inbound.arrivalRate, min(s.inbound.peakArrivalRate, requiredLinkRate))
 	}
+}
+
+// isLinkFull takes the gap after the head, which may be nil.
+func (s *pushSuspension) isLinkFull(next *gap) bool {
+	pushDuration := s.now - s.endedAt
+	if next == nil || len(s.gaps.byID) < minSuspensionGapCount || pushDuration <= resumptionGracePeriod {
+		return false
+	}
+	isFullAgain := pushDuration < resumptionTrialPeriod && s.inbound.arrivalRate > s.inbound.peakArrivalRate*2/3
+	return (s.isOverdue(next, suspensionDelay) || s.inbound.queueingDelay > longQueueDelay) && s.upstream.hasPush() &&
+		s.isHeldByMostPeers(next) && (s.mayBlameLink() || isFullAgain)
+}
+
+// hasPullBacklog reports whether a gap has waited for the pace of the pulls. isOverdue can miss
+// that, because pauses of this process lengthen the retry timeouts.
+func (s *pushSuspension) hasPullBacklog() bool {
+	if s.gaps.responsesEndAt < s.endedAt {
+		return false // The pace has been idle since the previous update, so such a gap has no holder.
+	}
+	for _, g := range s.gaps.byID {
+		if g.attemptCount == 0 && s.now-g.openedAt > suspensionDelay/2 {
+			return true
+		}
+	}
+	return false
 }
 
 // isOverdue reports whether g, which may be nil, has outlasted a pull by delay.

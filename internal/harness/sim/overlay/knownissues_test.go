@@ -19,22 +19,16 @@ func expectAboveLimit(t *testing.T, name string, actual, limit time.Duration) {
 	})
 }
 
-func TestDistantPausingReplicaOnNarrowLinkStaysFreshInBurst(t *testing.T) {
+func TestDistantPausingReplicaWithALongQueueStaysFreshInBurst(t *testing.T) {
 	t.Parallel()
-	for _, seed := range []uint64{9, 52} { // Most seeds pass.
-		fleet, site := startDistantSite(seed, 0)
-		expectAboveLimit(t, "staleness", measureBurstWithPauses(t, fleet, site).MaxStaleness, freshnessPromise)
-	}
+	fleet, site := startDistantSite(10, 0.05) // Most seeds pass.
+	site.Host.QueueDelay = 500 * time.Millisecond
+	expectAboveLimit(t, "staleness", measureBurstWithPauses(t, fleet, site).MaxStaleness, freshnessPromise)
 }
 
-func TestDistantLossyLinkThatNarrowsDuringBurstStaysFresh(t *testing.T) {
+func TestDistantLossyLinkWithALongQueueStaysFreshWhenItNarrows(t *testing.T) {
 	t.Parallel()
-	fleet, site := startDistantSite(127, 0.05) // Most seeds pass.
+	fleet, site := startDistantSite(9, 0.05) // Most seeds pass.
+	site.Host.QueueDelay = 500 * time.Millisecond
 	expectAboveLimit(t, "staleness", measureBurstOnNarrowingLink(t, fleet, site).MaxStaleness, freshnessPromise)
-}
-
-func TestDistantLossyLinkReturnsToPushAfterBurst(t *testing.T) {
-	t.Parallel()
-	fleet, site := startDistantSite(42, 0.05) // Most seeds pass.
-	expectAboveLimit(t, "latency on a wide link", measureRecoveryFromBurst(t, fleet, site), maxWideLinkLatency)
 }

@@ -154,3 +154,53 @@ func TestPausingReplicaOnNarrowLinkStaysFreshInBurst(t *testing.T) {
 		requireAtMost(t, "staleness", measureBurstWithPauses(t, fleet, site).MaxStaleness, freshnessPromise)
 	})
 }
+
+// Each seed once exceeded its limit.
+func TestDistantSiteRecoversFromBurst(t *testing.T) {
+	t.Parallel()
+	for _, seed := range []uint64{9, 52} {
+		fleet, site := startDistantSite(seed, 0)
+		requireAtMost(t, "staleness with pauses", measureBurstWithPauses(t, fleet, site).MaxStaleness, freshnessPromise)
+	}
+	fleet, site := startDistantSite(127, 0.05)
+	requireAtMost(t, "staleness", measureBurstOnNarrowingLink(t, fleet, site).MaxStaleness, freshnessPromise)
+	fleet, site = startDistantSite(42, 0.05)
+	requireAtMost(t, "latency on a wide link", measureRecoveryFromBurst(t, fleet, site), maxWideLinkLatency)
+}
+
+func TestNarrowLinkStaysFreshWithAShortOrLongQueue(t *testing.T) {
+	measureLargeBlocks := func(t *testing.T, fleet *Fleet, _ *Node) Report {
+		fleet.Load.BlockInterval = 200 * time.Millisecond
+		return measureFleet(t, fleet, 10*time.Second)
+	}
+	for name, test := range map[string]struct {
+		queueDelay time.Duration
+		measure    func(*testing.T, *Fleet, *Node) Report
+	}{
+		"short queue, large blocks":   {15 * time.Millisecond, measureLargeBlocks},
+		"short queue, narrowing link": {15 * time.Millisecond, measureBurstOnNarrowingLink},
+		"long queue, narrowing link":  {500 * time.Millisecond, measureBurstOnNarrowingLink},
+		"long queue, pauses":          {500 * time.Millisecond, measureBurstWithPauses},
+	} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			fleet, site := startDistantSite(1, 0)
+			site.Host.QueueDelay = test.queueDelay
+			requireAtMost(t, "staleness", test.measure(t, fleet, site).MaxStaleness, freshnessPromise)
+		})
+	}
+}
+
+func TestPacedPullsKeepUpWithSmallBlocks(t *testing.T) {
+	t.Parallel()
+	fleet := startFleet(buildConfig(2, 1))
+	site := fleet.Replicas[1]
+	fleet.Load = Load{BytesPerSecond: 10_000, BlockInterval: 5 * time.Millisecond}
+	fleet.RunFor(time.Second)
+	// This loss suspends push.
+	fleet.IsBlocked = func(_, to *simnet.Host) bool { return to == site.Host && fleet.Random.Float64() < 0.85 }
+	fleet.ScheduleAfter(time.Second, func() { fleet.IsBlocked = nil })
+	report := measureFleet(t, fleet, 8*time.Second)
+	requireAtMost(t, "staleness", report.MaxStaleness, freshnessPromise)
+	requireAtMost(t, "jumps", report.JumpCount, 0)
+}

@@ -62,6 +62,8 @@ type Host struct {
 	// UplinkRate and UplinkQueueDelay, unless zero, replace LinkRate and the length of the queue for what it sends.
 	UplinkRate       int64
 	UplinkQueueDelay time.Duration
+	// QueueDelay, unless zero, replaces maxQueueDelay.
+	QueueDelay time.Duration
 	// Costs and the work of Compute take Slowdown times as long on this host.
 	Costs    Costs
 	Slowdown float64
@@ -131,7 +133,7 @@ func (h *Host) Send(address netip.AddrPort, payloads ...[]byte) {
 // enqueuePacket advances freeAt by the packet's time on the link, or reports that
 // the queue is full.
 func (h *Host) enqueuePacket(now time.Duration, freeAt *time.Duration, payload []byte) bool {
-	rate, queueDelay := h.LinkRate, maxQueueDelay
+	rate, queueDelay := h.LinkRate, cmp.Or(h.QueueDelay, maxQueueDelay)
 	if freeAt == &h.egressFreeAt {
 		rate, queueDelay = cmp.Or(h.UplinkRate, rate), cmp.Or(h.UplinkQueueDelay, queueDelay)
 	}
