@@ -173,7 +173,17 @@ func TestShardsSplitAndMerge(t *testing.T) {
 
 func TestReplicaKeepsRecentAndRetainedCheckpoints(t *testing.T) {
 	t.Parallel()
-	s, load := openLoadedStore(t, Options{Retention: 10 * time.Minute})
+	requireRetainedCheckpoints(t, 1<<30, 2)
+}
+
+func TestEveryDownloadedCheckpointIsKeptWhileTheDiskHasSpace(t *testing.T) {
+	t.Parallel()
+	requireRetainedCheckpoints(t, 3<<30, 3)
+}
+
+// requireRetainedCheckpoints requires the recent checkpoints, and expectedCount of three leased ones.
+func requireRetainedCheckpoints(t *testing.T, freeSize int64, expectedCount int) {
+	s, load := openLoadedStore(t, Options{Retention: 10 * time.Minute, freeSpace: func() int64 { return freeSize }})
 	var checkpoints []Checkpoint
 	for minute := range 12 {
 		load.chain.Time += int64(time.Minute)
@@ -189,7 +199,7 @@ func TestReplicaKeepsRecentAndRetainedCheckpoints(t *testing.T) {
 		}
 		for minute, checkpoint := range checkpoints {
 			_, found := s.FindCheckpoint(checkpoint.Manifest.Hash())
-			requireEqual(t, fmt.Sprint("checkpoint ", minute, " is kept"), found, minute < maxLeaseCount || minute >= 6)
+			requireEqual(t, fmt.Sprint("checkpoint ", minute, " is kept"), found, minute < expectedCount || minute >= 6)
 			for i := 0; found && i < len(checkpoint.Manifest.Chunks); i++ {
 				_, err := readChunk(s, checkpoint.Manifest.Chunks[i].Hash)
 				requireNoError(t, err)

@@ -36,16 +36,28 @@ func (s *Store) selectCheckpoints(checkpoints []*Manifest, now int64) []*Manifes
 			selected = slices.Delete(selected, index, index+1)
 		}
 	}
+	leased := s.leases.listHashes()
+	if len(leased) > guaranteedLeaseCount && !s.hasSpaceForLeases(newest) {
+		leased = leased[:guaranteedLeaseCount]
+	}
 	return slices.DeleteFunc(slices.Clone(checkpoints), func(manifest *Manifest) bool {
-		return manifest != certified && !slices.Contains(selected, manifest) && !s.leases.isLeased(manifest)
+		return manifest != certified && !slices.Contains(selected, manifest) &&
+			!slices.Contains(leased, manifest.Hash())
 	})
+}
+
+// hasSpaceForLeases reports whether the disk also has space for two more checkpoints, a snapshot and the log.
+func (s *Store) hasSpaceForLeases(newest *Manifest) bool {
+	const logReserveSize = 2 << 30
+	freeSize, err := s.disk.measureFreeSpace()
+	return err == nil && freeSize >= 3*newest.Size()+logReserveSize
 }
 
 const (
 	// leaseDuration outlasts a pause between a receiver's requests, and maxLeaseAge any download that can end.
 	leaseDuration, maxLeaseAge = 5 * time.Minute, 6 * time.Hour
-	// maxLeaseCount bounds the disk space that receivers can hold.
-	maxLeaseCount = 2
+	// guaranteedLeaseCount bounds the checkpoints that receivers can hold on a disk with little free space.
+	guaranteedLeaseCount = 2
 )
 
 // checkpointLeases holds the checkpoints that peers are downloading.
@@ -60,7 +72,7 @@ type checkpointLease struct {
 }
 
 // RetainCheckpoint keeps a checkpoint that the store has, and the log after it, for five more
-// minutes and six hours in all. It does nothing while two others are retained. Without it, a
+// minutes and six hours in all. With little free space only the first two are kept. Without it, a
 // download that is slower than compaction would never end.
 func (s *Store) RetainCheckpoint(manifestHash block.Hash) {
 	l, now := &s.leases, time.Now()
@@ -75,20 +87,21 @@ func (s *Store) RetainCheckpoint(manifestHash block.Hash) {
 			return
 		}
 	}
-	if len(l.leases) < maxLeaseCount {
-		if _, found := s.FindCheckpoint(manifestHash); found {
-			l.leases = append(l.leases, checkpointLease{manifestHash: manifestHash, createdAt: now, renewedAt: now})
-		}
+	if _, found := s.FindCheckpoint(manifestHash); found {
+		l.leases = append(l.leases, checkpointLease{manifestHash: manifestHash, createdAt: now, renewedAt: now})
 	}
 }
 
-func (l *checkpointLeases) isLeased(manifest *Manifest) bool {
+// listHashes returns the manifest hashes of the unexpired leases, oldest first.
+func (l *checkpointLeases) listHashes() (hashes []block.Hash) {
 	l.mutex.Lock()
 	defer l.mutex.Unlock()
-	return slices.ContainsFunc(l.leases, func(lease checkpointLease) bool {
-		return time.Since(lease.renewedAt) <= leaseDuration && time.Since(lease.createdAt) <= maxLeaseAge &&
-			lease.manifestHash == manifest.Hash()
-	})
+	for _, lease := range l.leases {
+		if time.Since(lease.renewedAt) <= leaseDuration && time.Since(lease.createdAt) <= maxLeaseAge {
+			hashes = append(hashes, lease.manifestHash)
+		}
+	}
+	return hashes
 }
 
 // findNewestCertified returns nil if there is none. The empty store needs no certificate.
