@@ -240,6 +240,7 @@ Each entry says who found the bug, how it showed, its cause, its fix and its tes
 - [haproxy-map-rewrites-networks](bug-haproxy-map-rewrites-networks.md): `haproxy-map` changed its keys if every one was a network
 - [history-page-skips-commits](bug-history-page-skips-commits.md): A page of history skipped commits at a lagging node
 - [history-wrong-keys-and-counts](bug-history-wrong-keys-and-counts.md): History reported wrong keys, ranges, counts and tags
+- [http-connection-limit-blocks-health-checks](bug-http-connection-limit-blocks-health-checks.md): Watches and idle connections filled the HTTP connection limit
 - [hung-sequencer-keeps-leading](bug-hung-sequencer-keeps-leading.md): A leader whose sequencer had hung kept leading, unreported
 - [import-moves-deadlines](bug-import-moves-deadlines.md): `import` moved `expires_at` by its host's clock error and by its wait
 - [input-changed-without-notice](bug-input-changed-without-notice.md): Input files were changed or skipped without a notice
@@ -374,6 +375,7 @@ Each entry says who found the bug, how it showed, its cause, its fix and its tes
 - [template-json-changes-text-or-breaks-yaml](bug-template-json-changes-text-or-breaks-yaml.md): A template's `json` changed text or broke YAML
 - [template-orders-decimals-as-text](bug-template-orders-decimals-as-text.md): A template took 10.0 for less than 9.5
 - [tests-share-default-transport](bug-tests-share-default-transport.md): A test's HTTP request failed when another test closed its server
+- [third-slow-snapshot-download-restarts](bug-third-slow-snapshot-download-restarts.md): Beside two slow snapshot downloads, a third started again
 - [token-change-repeats-write](bug-token-change-repeats-write.md): The Go client applied a write twice after its token changed
 - [traefik-keeps-old-route](bug-traefik-keeps-old-route.md): Traefik with two cache endpoints kept an old route
 - [transient-disk-error-needs-restart](bug-transient-disk-error-needs-restart.md): Four seconds of fsync errors stopped a cluster until a restart

@@ -25,6 +25,8 @@ type Config struct {
 	// NewLatencyRecorder, if set, is called once for each endpoint, such as
 	// "GET /v1/kv/*". Its result receives the duration of each request.
 	NewLatencyRecorder func(endpoint string) func(time.Duration)
+	// ObserveWatch, if set, is called with the context of each request that has opened a watch.
+	ObserveWatch func(context.Context)
 }
 
 // Mount attaches a handler for GET and HEAD requests.
@@ -69,9 +71,10 @@ type route struct {
 // Handler is an http.Handler. It does its own routing, because http.ServeMux
 // cleans paths and keys are never normalized.
 type Handler struct {
-	service    *service.Service
-	isLoopback bool
-	routes     []route
+	service      *service.Service
+	isLoopback   bool
+	routes       []route
+	observeWatch func(context.Context)
 	// requestCount and errorCounts count all requests and the failed ones.
 	requestCount atomic.Uint64
 	errorCounts  map[errcode.Code]*atomic.Uint64
@@ -81,7 +84,7 @@ type Handler struct {
 func New(config Config) *Handler {
 	h := &Handler{
 		service: config.Service, isLoopback: config.IsLoopback, routes: buildRoutes(),
-		errorCounts: map[errcode.Code]*atomic.Uint64{},
+		errorCounts: map[errcode.Code]*atomic.Uint64{}, observeWatch: config.ObserveWatch,
 	}
 	for code := range statusByCode {
 		h.errorCounts[code] = new(atomic.Uint64)
@@ -138,13 +141,15 @@ type exchange struct {
 	// isBodyConsumed is set once the request body has been read to its end.
 	isBodyConsumed bool
 	bodyDeadline   time.Time
+	// observeWatch is Config.ObserveWatch.
+	observeWatch func(context.Context)
 }
 
 // ServeHTTP implements http.Handler.
 func (h *Handler) ServeHTTP(writer http.ResponseWriter, request *http.Request) {
 	h.requestCount.Add(1)
 	writer.Header()["X-Content-Type-Options"] = noSniff
-	x := &exchange{service: h.service, writer: writer, request: request}
+	x := &exchange{service: h.service, writer: writer, request: request, observeWatch: h.observeWatch}
 	matched, err := h.findRoute(x)
 	if err == nil {
 		if err = h.serveRoute(x, matched); err == nil {

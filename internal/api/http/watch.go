@@ -38,6 +38,9 @@ func serveWatch(x *exchange) error {
 	if x.request.Method == http.MethodHead {
 		return nil
 	}
+	if x.observeWatch != nil {
+		x.observeWatch(ctx)
+	}
 	output := &stream{exchange: x}
 	if options.FromIndex == 0 || options.ProgressOnly {
 		output.writeProgress(source.Progress) // It tells the client where to resume.

@@ -9,8 +9,6 @@ import (
 	"sync"
 	"time"
 
-	"golang.org/x/net/netutil"
-
 	httpapi "github.com/hulvane/epilog/internal/api/http"
 	"github.com/hulvane/epilog/internal/node/dashboard"
 )
@@ -24,7 +22,7 @@ const (
 	idleTimeout = 5 * time.Minute
 	// maxHeaderSize holds a percent-encoded key, prefix, cursor and message.
 	maxHeaderSize = 64 << 10
-	// maxConnections allows 10,000 watches beside as many readers.
+	// maxConnections bounds the memory of clients that have not authenticated. HTTP does not count watches.
 	maxConnections = 32 << 10
 	// These two bound what clients without a token hold on the metrics listener.
 	// The timeout is three times Prometheus's default for a scrape.
@@ -54,7 +52,7 @@ func listMounts(metrics http.Handler) []httpapi.Mount {
 func newHTTPFrontend(shared *backend, opened *listener) frontend {
 	handler := httpapi.New(httpapi.Config{
 		Service: shared.service, IsLoopback: opened.isLoopback, NewLatencyRecorder: shared.metrics.NewLatencyRecorder,
-		Mounts: listMounts(shared.metrics),
+		Mounts: listMounts(shared.metrics), ObserveWatch: exemptConnection,
 	})
 	shared.metrics.AddHTTP(opened.name, handler)
 	return httpFrontend{
@@ -100,9 +98,8 @@ func closeUnusedOnShutdown(server *http.Server) {
 }
 
 func (f httpFrontend) Serve(socket net.Listener) error {
-	socket = netutil.LimitListener(socket, f.maxConnections)
 	if f.tlsConfig != nil {
 		socket = tls.NewListener(socket, f.tlsConfig)
 	}
-	return f.Server.Serve(socket)
+	return f.Server.Serve(limitConnections(f.Server, socket, f.maxConnections))
 }
