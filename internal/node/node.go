@@ -54,7 +54,6 @@ type Node struct {
 	service    *service.Service
 	fleet      *fleet.Fleet
 	leader     checkedLeader
-	pauses     pauseDetector
 
 	genesis        system.Genesis
 	peerRegistry   *roster.Registry
@@ -211,11 +210,10 @@ func (n *Node) openService() error {
 		RendererDirectory: rendererDirectory,
 	})
 	n.closers = append(n.closers, func() error { n.fleet.Close(); return nil })
-	n.pauses.getStaleness = n.Staleness
 	n.service = service.New(service.Config{
 		Store: n.store, Node: n, Leader: n.leader, Fleet: n.fleet,
 		MaxStaleness: n.config.MaxStaleness, AnonymousRead: n.config.AnonymousRead,
-		ClusterID: n.credentials.ClusterID(), CheckRequestDelay: n.pauses.checkRequestDelay,
+		ClusterID: n.credentials.ClusterID(),
 	})
 	err := n.service.LoadRenderers(filepath.Join(n.config.DataDirectory, "renderers.json"))
 	if _, isReadError := errors.AsType[*fs.PathError](err); isReadError {

@@ -38,7 +38,7 @@ func planOps(ops ...kv.Op) planFunc {
 func updateTable[T any](
 	ctx context.Context, s *Service, caller *Caller, table system.Table[T], message string, plan planFunc,
 ) (uint64, error) {
-	if err := cmp.Or(caller.CheckAdmin(), s.node.CheckReady(), s.checkChangeID(ctx)); err != nil {
+	if err := cmp.Or(caller.CheckAdmin(), s.node.CheckReady()); err != nil {
 		return 0, err
 	}
 	for range maxUpdateAttempts {
@@ -224,7 +224,7 @@ func (s *Service) ChangeMembers(
 ) ([]peer.Member, error) {
 	timeout := DefaultReadTimeout
 	if change.Action != peer.MemberList {
-		if err := cmp.Or(caller.CheckAdmin(), validateMemberChange(&change), s.checkChangeID(ctx)); err != nil {
+		if err := cmp.Or(caller.CheckAdmin(), validateMemberChange(&change)); err != nil {
 			return nil, err
 		}
 		if err := s.checkVoterReleases(ctx, &change); err != nil {

@@ -37,21 +37,6 @@ func identifyChange(ctx context.Context) (requestID string, digest uint64) {
 	return requestID, max(1, xxhash.Sum64(apitypes.Marshal(ctx.Value(argumentsKey{}))))
 }
 
-// checkRequestID fails if the leader may have forgotten an earlier attempt with requestID, which may be empty.
-// It must precede any wait for the node to catch up.
-func (s *Service) checkRequestID(requestID string) error {
-	if requestID == "" || s.checkRequestDelay == nil {
-		return nil
-	}
-	return s.checkRequestDelay()
-}
-
-// checkChangeID is checkRequestID for the request ID of ctx.
-func (s *Service) checkChangeID(ctx context.Context) error {
-	requestID, _ := ctx.Value(requestIDKey{}).(string)
-	return s.checkRequestID(requestID)
-}
-
 // writeChange is Write under the request ID of ctx. A leader of an earlier release gets request without that ID.
 // Without an ID and without Ops nothing is sent, and the result is zero.
 func (s *Service) writeChange(ctx context.Context, caller *Caller, request *txn.Request) (txn.Result, error) {

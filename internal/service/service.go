@@ -54,8 +54,6 @@ type Config struct {
 	// AnonymousRead lists the prefixes that loopback clients may read without a
 	// token. The empty prefix covers every key.
 	AnonymousRead []string
-	// CheckRequestDelay, if not nil, fails while a request that arrives may be older than the record of its ID.
-	CheckRequestDelay func() error
 }
 
 // Service is safe for concurrent use.
@@ -64,9 +62,6 @@ type Service struct {
 	Budget budget.Budget
 	// ClusterID is that of the Config.
 	ClusterID string
-
-	// checkRequestDelay may be nil; see checkRequestID.
-	checkRequestDelay func() error
 
 	store        *store.Store
 	node         Node
@@ -101,7 +96,6 @@ func New(config Config) *Service {
 		tokenLookups:   rate.NewLimiter(tokenLookupsPerSecond, tokenLookupsPerSecond),
 		Budget:         budget.New(),
 	}
-	s.checkRequestDelay = config.CheckRequestDelay
 	s.draining, s.startDrain = context.WithCancel(context.Background())
 	return s
 }

@@ -15,7 +15,7 @@ import (
 // not as an error. The local node may apply the write after Write returns. If ctx
 // has no deadline, one is chosen from the size of request.
 func (s *Service) Write(ctx context.Context, caller *Caller, request *txn.Request) (txn.Result, error) {
-	if err := cmp.Or(caller.CheckWriter(), request.Validate(), s.checkRequestID(request.ID)); err != nil {
+	if err := cmp.Or(caller.CheckWriter(), request.Validate()); err != nil {
 		return txn.Result{}, err
 	}
 	if _, hasDeadline := ctx.Deadline(); !hasDeadline {
