@@ -304,6 +304,7 @@ Each entry says who found the bug, how it showed, its cause, its fix and its tes
 - [reader-changes-result-of-wait](bug-reader-changes-result-of-wait.md): A read-only token made another team's `--wait` pass
 - [readmission-outlives-membership](bug-readmission-outlives-membership.md): A removed voter was accepted after a restore or a vouch had lost its return
 - [reads-and-writes-share-cells](bug-reads-and-writes-share-cells.md): etcd reads took the memory of writes, and Redis writes that of reads
+- [recreated-log-counts-unstarted-member](bug-recreated-log-counts-unstarted-member.md): A recreated Raft log made a voter of an added member that never ran
 - [recreated-token-inherits-debt](bug-recreated-token-inherits-debt.md): A token that was created again could not write
 - [redis-connection-fails-after-restore](bug-redis-connection-fails-after-restore.md): After a restore, a Redis connection failed every read
 - [redis-exists-misses-set](bug-redis-exists-misses-set.md): `EXISTS` said that a set with members was absent

@@ -22,9 +22,14 @@ func (c *Core) NeedsRecordedMembers() bool {
 	return c.recovery.phase == phaseAdopting && c.newest.Index == 0
 }
 
-// ReportRecordedMembers passes the members that the store records. Only Name, Address and Region are used.
+// ReportRecordedMembers passes the members that the store records, without IDs.
 func (c *Core) ReportRecordedMembers(members []Member) {
 	recorded := Configuration{History: c.newest.History, Members: assignInitialIDs(members)}
+	for _, member := range members {
+		if member.Learner {
+			recorded = recorded.replaceMember(member.Name, member)
+		}
+	}
 	_, isMember := recorded.findMember(c.config.Name)
 	if c.NeedsRecordedMembers() && isMember && validateMembers(recorded.Members) == nil {
 		c.newest, c.recovery.hasRecordedMembers = recorded, true

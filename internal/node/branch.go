@@ -2,6 +2,7 @@ package node
 
 import (
 	"context"
+	"slices"
 	"time"
 
 	"github.com/hulvane/epilog/internal/base/syncutil"
@@ -74,5 +75,26 @@ func (n *Node) listMembersAfter(position block.Position) (members []consensus.Me
 		members = convertToMembers(voterSet.Voters)
 		return err
 	})
+	return members, err
+}
+
+// listRecordedMembers is consensus.Config.ListRecordedMembers. The store does not record who is a
+// learner, but an added member whose key no leader has seen cannot have been promoted.
+func (n *Node) listRecordedMembers() ([]consensus.Member, error) {
+	members, err := n.listMembersAfter(block.Origin)
+	if err != nil {
+		return nil, err
+	}
+	view, founders := n.store.Acquire(), system.VoterSet{Voters: n.peerRegistry.ListFounders()}
+	defer view.Release()
+	var keys []system.VoterKey
+	err = view.Guard(func() (err error) { keys, err = system.VoterKeys.List(view); return err })
+	if len(keys) == 0 { // An earlier release records none.
+		return members, err
+	}
+	for i, member := range members {
+		hasName := func(key system.VoterKey) bool { return key.Name == member.Name }
+		members[i].Learner = !founders.Contains(member.Name) && !slices.ContainsFunc(keys, hasName)
+	}
 	return members, err
 }

@@ -53,12 +53,10 @@ func openVoter(n *Node, listenAddress netip.AddrPort) (v *voter, err error) {
 		StoreReadError:  n.store.GetStartReadError(),
 		PreferredRegion: n.config.PreferredLeaderRegion,
 		OnCommit:        n.gossip.Publish, OnConfirm: n.gossip.Confirm, Logger: n.config.Logger,
-		FindAddresses:   n.peerRegistry.TrackRaftMembers,
-		OnLogIncomplete: func() { n.divergence.recordDivergence(n.store.Head()) },
-		IsRevoked:       v.isRevokedInStore,
-		ListRecordedMembers: func() ([]consensus.Member, error) {
-			return n.listMembersAfter(block.Origin)
-		},
+		FindAddresses:       n.peerRegistry.TrackRaftMembers,
+		OnLogIncomplete:     func() { n.divergence.recordDivergence(n.store.Head()) },
+		IsRevoked:           v.isRevokedInStore,
+		ListRecordedMembers: n.listRecordedMembers,
 		OnLeadership: func(term uint64, isLeading bool) {
 			n.gossip.SetLeader(isLeading)
 			v.sequencer.SetLeadership(term, isLeading)

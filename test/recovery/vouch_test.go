@@ -8,6 +8,7 @@ import (
 	"testing"
 
 	"github.com/hulvane/epilog/internal/base/testutil"
+	"github.com/hulvane/epilog/internal/cli/devcluster"
 	"github.com/hulvane/epilog/test/testcluster"
 )
 
@@ -130,4 +131,19 @@ func TestVouchResumesWritesWithoutAnyRaftLog(t *testing.T) {
 			}
 		})
 	}
+}
+
+func TestVouchWithoutARaftLogDoesNotCountAMemberThatNeverRan(t *testing.T) {
+	t.Parallel()
+	cluster := testcluster.Start(t, 1, 0)
+	voter := cluster.Nodes[0]
+	cluster.RequireSuccess("member", "add", "voter-2", "--dir", devcluster.BuildDeploymentPath(cluster.Directory),
+		"--address", testcluster.FormatAddress(testcluster.ReservePorts(t)))
+	voter.Stop()
+	testutil.RequireNoError(t, os.RemoveAll(filepath.Join(voter.DataDirectory, "raft")))
+	cluster.RequireSuccess("member", "vouch", "--yes", "--config", getConfigPath(voter),
+		"--data-dir", voter.DataDirectory)
+	testcluster.StartNodes(t, voter)
+	cluster.RequireCommit("put", "key", "value", "--retry-timeout", "1m")
+	cluster.RequireExit(0, "learner", "member", "list")
 }
