@@ -2,6 +2,7 @@ package resp
 
 import (
 	"errors"
+	"slices"
 	"time"
 
 	"github.com/hulvane/epilog/internal/model/errcode"
@@ -63,7 +64,7 @@ func (s *session) commitPipeline(commands []writeCommand, waitsForAdmission bool
 	err := s.commitWrites(commands, len(commands) > 1, waitsForAdmission)
 	code := errcode.Of(err)
 	if len(commands) > 1 && (errors.Is(err, errConflict) || code == errcode.GuardFailed || code == errcode.Forbidden ||
-		code == errcode.InvalidRequest || code == errcode.TooLarge) {
+		code == errcode.InvalidRequest || code == errcode.TooLarge || code == errcode.HistoryMismatch) {
 		s.commitPipeline(commands[:len(commands)/2], waitsForAdmission)
 		s.commitPipeline(commands[len(commands)/2:], waitsForAdmission)
 		return
@@ -129,7 +130,13 @@ func (s *session) completePlan(plan *writePlan, minIndex uint64) error {
 	}
 	read, err := s.server.service.OpenRead(s.server.ctx, s.caller, &service.ReadOptions{MinIndex: minIndex})
 	if err != nil {
-		return err
+		// HistoryMismatch fails only one command, which commitPipeline finds.
+		if !plan.isPipeline || errcode.Of(err) == errcode.HistoryMismatch ||
+			!slices.ContainsFunc(plan.commands, func(command writeCommand) bool { return !readsLocalState(command) }) {
+			return err
+		}
+		plan.readErr = err
+		return plan.planCommands(s.caller)
 	}
 	defer read.Release()
 	plan.read = &read
@@ -146,7 +153,7 @@ func (s *session) finishPlan(plan *writePlan, result txn.Result) error {
 		return errcode.New(errcode.OutcomeUnknown,
 			"the write was committed at index %d, but the number of changed keys is unknown: %v", result.Index, err)
 	}
-	plan.writeReplies(&s.reply)
+	plan.writeReplies(s)
 	return nil
 }
 

@@ -83,6 +83,8 @@ type writePlan struct {
 	deferredCounts []deferredCount
 	// read is nil if no command depends on the state, or if isAssumed.
 	read *service.Read
+	// readErr is why a pipeline that needs read has none.
+	readErr error
 	// reserveMemory adds to the memory that the request holds.
 	reserveMemory func(size int) error
 	// isAssumed is set if the only command has one key whose existence decides it. The plan
@@ -101,14 +103,24 @@ func newWritePlan(commands []writeCommand, isPipeline bool) *writePlan {
 }
 
 func (p *writePlan) needsRead() bool {
-	return !p.isAssumed && slices.ContainsFunc(p.commands, func(command writeCommand) bool {
-		return command.effect != effectPut && (command.effect != effectDelete || len(command.prefix) == 0)
-	})
+	return !p.isAssumed && slices.ContainsFunc(p.commands, readsLocalState)
+}
+
+func readsLocalState(command writeCommand) bool {
+	return command.effect != effectPut && (command.effect != effectDelete || len(command.prefix) == 0)
+}
+
+// isRefused reports whether a command is left out of the transaction, and has readErr as its reply.
+func (p *writePlan) isRefused(commandIndex int) bool {
+	return p.readErr != nil && readsLocalState(p.commands[commandIndex])
 }
 
 // planCommands must run inside the Guard of p.read, if there is one.
 func (p *writePlan) planCommands(caller *service.Caller) error {
 	for commandIndex := range p.commands {
+		if p.isRefused(commandIndex) {
+			continue
+		}
 		command := &p.commands[commandIndex]
 		for i, name := range command.names {
 			value := memberValue
@@ -377,9 +389,14 @@ func (p *writePlan) resolveCounts(hasExisted func(key []byte) (bool, error)) err
 	return nil
 }
 
-func (p *writePlan) writeReplies(reply *replyWriter) {
+func (p *writePlan) writeReplies(s *session) {
+	reply := &s.reply
 	for i, count := range p.counts {
 		switch kind := p.commands[i].reply; {
+		case p.isRefused(i):
+			s.finishReply(len(reply.data), p.readErr)
+			// The error has used the space that was reserved for the later replies, which must not fail.
+			reply.data = slices.Grow(reply.data, (len(p.counts)-i)*maxHeaderSize)
 		case kind == replyCount:
 			reply.writeInteger(count)
 		case kind == replyOKOrNull && count == 0:
