@@ -5,6 +5,7 @@ import (
 	"context"
 	"encoding/json"
 	"errors"
+	"fmt"
 	"io"
 	"net/http"
 	"slices"
@@ -36,6 +37,7 @@ func (s *Server) newGateway(methods []method) http.Handler {
 				if err := s.serveCall(convertHeaders(request), &m, stream); err != nil {
 					stream.sendError(err)
 				}
+				stream.finishResponse()
 			})
 		}
 		mux.HandleFunc("POST "+prefix, func(writer http.ResponseWriter, request *http.Request) {
@@ -122,6 +124,8 @@ type gatewayStream struct {
 	isStreaming bool
 	requests    *json.Decoder
 	hasStarted  bool
+	// writesChunks is set if g, not net/http, applies the chunked transfer coding.
+	writesChunks bool
 }
 
 // abort closes the connection.
@@ -174,14 +178,36 @@ func (g *gatewayStream) writeValue(statusCode int, value any) {
 	_ = g.writeLine(statusCode, [][]byte{text}, &budget.Reservation{}) // It fails only if the client has left.
 }
 
+// startResponse sends the header. Clients such as etcd3gw parse each HTTP chunk of a stream as one message.
+// net/http makes a chunk of each Write, which would need a copy of a shared revision for every watch.
+func (g *gatewayStream) startResponse(statusCode int) {
+	header := g.writer.Header()
+	header.Set("Content-Type", "application/json")
+	g.hasStarted, g.writesChunks = true, g.isStreaming && statusCode == http.StatusOK && g.request.ProtoAtLeast(1, 1)
+	if g.writesChunks {
+		// net/http omits the first field, sends the body as is, and then closes the connection.
+		// It does not interpret the second, whose name is not canonical.
+		header["Transfer-Encoding"], header["transfer-encoding"] = []string{"identity"}, []string{"chunked"}
+	}
+	g.writer.WriteHeader(statusCode)
+}
+
+func (g *gatewayStream) finishResponse() {
+	if g.writesChunks {
+		_, _ = io.WriteString(g.writer, "0\r\n\r\n") // It fails only if the client has left.
+	}
+}
+
 // writeLine sends parts as one line. Only the first line's statusCode counts.
 func (g *gatewayStream) writeLine(statusCode int, parts [][]byte, held *budget.Reservation) error {
 	if !g.hasStarted {
-		g.hasStarted = true
-		g.writer.Header().Set("Content-Type", "application/json")
-		g.writer.WriteHeader(statusCode)
+		g.startResponse(statusCode)
 	}
-	err := held.WriteResponse(g.writer, g.abort, append(slices.Clip(parts), []byte("\n"))...)
+	parts = append(slices.Clip(parts), []byte("\n"))
+	if g.writesChunks {
+		parts = slices.Concat([][]byte{fmt.Appendf(nil, "%x\r\n", sumSizes(parts))}, parts, [][]byte{[]byte("\r\n")})
+	}
+	err := held.WriteResponse(g.writer, g.abort, parts...)
 	if err != nil || !g.isStreaming {
 		return err
 	}

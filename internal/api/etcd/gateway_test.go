@@ -4,6 +4,9 @@ import (
 	"bufio"
 	"context"
 	"encoding/json"
+	"fmt"
+	"io"
+	"net"
 	"net/http"
 	"net/http/httptest"
 	"strings"
@@ -56,6 +59,7 @@ func (f *fixture) callGateway(ctx context.Context, method, url, token, body stri
 	recorder, request := httptest.NewRecorder(),
 		httptest.NewRequestWithContext(ctx, method, url, strings.NewReader(body))
 	request.Header.Set("Authorization", token)
+	request.ProtoMinor = 0 // The recorder does not decode chunks.
 	f.server.gateway.Handler.ServeHTTP(recorder, request)
 	return recorder
 }
@@ -108,6 +112,38 @@ func TestGatewayWatchStreamsLines(t *testing.T) {
 	requireLine(`{"result":`, `"revision":"2"},"events":[{"kv":{"key":"YQ=="`)
 	f.IsNotReady.Store(true)
 	requireLine(`{"error":`, `"http_code":503`)
+	if lines.Scan() || lines.Err() != nil {
+		t.Errorf("line = %s, %v, expected the end of the body", lines.Text(), lines.Err())
+	}
+}
+
+func TestGatewayWatchSendsEachMessageAsOneChunk(t *testing.T) {
+	t.Parallel()
+	f := startLoopbackServer(t)
+	socket, err := net.Dial("tcp", f.address)
+	requireError(t, err, nil)
+	defer socket.Close()
+	request, err := http.NewRequest("POST", "http://localhost/v3/watch",
+		strings.NewReader(`{"create_request":{"key":"YQ=="}}`))
+	requireError(t, err, nil)
+	requireError(t, request.Write(socket), nil)
+	reader := bufio.NewReader(socket)
+	requireError(t, getError(http.ReadResponse(reader, request)), nil)
+	requireChunk := func(minSize int) {
+		t.Helper()
+		var size int
+		requireError(t, getError(fmt.Fscanf(reader, "%x\n", &size)), nil)
+		chunk := make([]byte, size+len("\r\n"))
+		requireError(t, getError(io.ReadFull(reader, chunk)), nil)
+		if size < minSize || !json.Valid(chunk) {
+			t.Fatalf("chunk of %d bytes = %.100q, expected a whole message of at least %d", size, chunk, minSize)
+		}
+	}
+	requireChunk(1)
+	for _, valueSize := range []int{1500, 10_000, 1 << 20, 1} {
+		f.putKeys(valueSize, "a")
+		requireChunk(valueSize)
+	}
 }
 
 func TestGatewayCallCanRequireALeader(t *testing.T) {
