@@ -7,6 +7,7 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"net"
 	"net/http"
 	"net/http/httptrace"
 	"strings"
@@ -49,13 +50,13 @@ func (c *Client) sendAttempt(callContext context.Context, position int, request 
 		time.Duration(len(request.body)/minBytesPerSecond)*time.Second
 	monitorContext, stopMonitor := context.WithCancel(ctx)
 	defer stopMonitor()
-	var transferredSize atomic.Int64
+	var progress transferProgress
 	defer time.AfterFunc(c.probeTimeout, func() {
-		c.monitorAttempt(monitorContext, endpoint, timeout, &transferredSize, cancel)
+		c.monitorAttempt(monitorContext, endpoint, timeout, &progress, cancel)
 	}).Stop()
 
 	var unansweredCount atomic.Int32
-	trace := c.traceAttempt(ctx, request, &unansweredCount, cancel)
+	trace := c.traceAttempt(ctx, request, &unansweredCount, &progress, cancel)
 	// A node checks the history of one index. The caller's comes first, because a later write would hide its loss.
 	highestIndex := c.HighestIndex()
 	var minIndex uint64
@@ -70,12 +71,12 @@ func (c *Client) sendAttempt(callContext context.Context, position int, request 
 		return errcode.New(InvalidRequest, "%v", err)
 	}
 	if len(request.body) > minBytesPerSecond { // The transport sends only an unwrapped body with its header.
-		httpRequest.Body = monitoredBody{httpRequest.Body, &transferredSize}
+		httpRequest.Body = monitoredBody{httpRequest.Body, &progress.bodySize}
 	}
 	response, err := c.transport.RoundTrip(httpRequest)
 	if err == nil {
 		defer response.Body.Close()
-		response.Body = monitoredBody{response.Body, &transferredSize}
+		response.Body = monitoredBody{response.Body, &progress.bodySize}
 		if err = c.checkCluster(request, response); err == nil {
 			err = c.checkResponseFreshness(ctx, position, request, response)
 		}
@@ -194,26 +195,42 @@ func (b monitoredBody) Read(buffer []byte) (int, error) {
 	return size, err
 }
 
-// monitorAttempt aborts an attempt whose transferredSize does not grow during an unanswered health check, or
+// transferProgress observes whether an attempt's request or response is moving.
+type transferProgress struct {
+	bodySize   atomic.Int64
+	connection atomic.Pointer[net.Conn]
+}
+
+// readCounter returns a number that changes with any progress. bodySize alone would miss a request
+// that is leaving the kernel's send buffer, and a response that is arriving behind a lost packet.
+func (p *transferProgress) readCounter() int64 {
+	counter := p.bodySize.Load()
+	if connection := p.connection.Load(); connection != nil {
+		counter += countDeliveredSegments(*connection)
+	}
+	return counter
+}
+
+// monitorAttempt aborts an attempt that makes no progress during an unanswered health check, or
 // for timeout. A fixed timeout alone would either abort large transactions or fail over late.
 func (c *Client) monitorAttempt(
-	ctx context.Context, endpoint string, timeout time.Duration, transferredSize *atomic.Int64,
+	ctx context.Context, endpoint string, timeout time.Duration, progress *transferProgress,
 	abort context.CancelCauseFunc,
 ) {
-	expired, sizeAtRestart := time.After(timeout), int64(0)
+	expired, counterAtRestart := time.After(timeout), int64(0)
 	for {
-		size := transferredSize.Load()
-		if size > sizeAtRestart {
-			expired, sizeAtRestart = time.After(timeout), size
+		counter := progress.readCounter()
+		if counter != counterAtRestart {
+			expired, counterAtRestart = time.After(timeout), counter
 		}
-		if c.isHung(ctx, endpoint) && transferredSize.Load() == size {
+		if c.isHung(ctx, endpoint) && progress.readCounter() == counter {
 			abort(errEndpointHung)
 			return
 		}
 		select {
 		case <-time.After(c.probeTimeout):
 		case <-expired:
-			if transferredSize.Load() == sizeAtRestart {
+			if progress.readCounter() == counterAtRestart {
 				abort(errAttemptTimeout)
 				return
 			}

@@ -31,9 +31,14 @@ func (d *deliveryTracker) measureAge() time.Duration {
 // traceAttempt counts in unansweredCount the connections that may have delivered request. net/http resends
 // by itself if a reused connection fails, so there can be several. It aborts a late repetition of a write.
 func (c *Client) traceAttempt(
-	ctx context.Context, request *call, unansweredCount *atomic.Int32, abort context.CancelCauseFunc,
+	ctx context.Context, request *call, unansweredCount *atomic.Int32, progress *transferProgress,
+	abort context.CancelCauseFunc,
 ) *httptrace.ClientTrace {
-	trace := &httptrace.ClientTrace{GotConn: func(httptrace.GotConnInfo) { unansweredCount.Add(1) }}
+	recordConnection := func(info httptrace.GotConnInfo) {
+		unansweredCount.Add(1)
+		progress.connection.Store(&info.Conn)
+	}
+	trace := &httptrace.ClientTrace{GotConn: recordConnection}
 	if request.kind != kindWrite {
 		return trace
 	}
@@ -46,7 +51,7 @@ func (c *Client) traceAttempt(
 		}
 	}
 	trace.GotConn = func(info httptrace.GotConnInfo) {
-		if unansweredCount.Add(1); request.delivery.sentAt.Load() == nil {
+		if recordConnection(info); request.delivery.sentAt.Load() == nil {
 			return
 		}
 		remaining := c.resendWindow - request.delivery.measureAge()
