@@ -36,6 +36,10 @@ func (s endpointState) isCurrent() bool {
 	return s.stalenessMs != nil && *s.stalenessMs <= FreshnessLimit.Milliseconds()
 }
 
+func (s endpointState) isFresherThan(stale endpointState) bool {
+	return s.position != stale.position && (s.isCurrent() || s.index > stale.index)
+}
+
 func (s endpointState) formatStaleness() string {
 	if s.stalenessMs == nil {
 		return "unknown"
@@ -66,7 +70,8 @@ func (c *Client) checkResponseFreshness(
 	ctx context.Context, position int, request *call, response *http.Response,
 ) error {
 	status, hasStaleness := response.StatusCode, response.Header.Get(apitypes.HeaderStaleness) != ""
-	if request.kind == kindRead && !request.query.Has("consistency") && status <= http.StatusNotFound && hasStaleness {
+	dependsOnState := status <= http.StatusNotFound || isAnswerFromState(response)
+	if request.kind == kindRead && !request.query.Has("consistency") && dependsOnState && hasStaleness {
 		state := endpointState{position, parseIndex(response.Header), parseStaleness(response.Header)}
 		return c.checkFreshness(ctx, state)
 	}
@@ -115,7 +120,7 @@ func (c *Client) failOverIfFresher(ctx context.Context, state endpointState) err
 	switch {
 	case ctx.Err() != nil:
 		return errcode.New(Unreachable, "%s: %v", endpoint, context.Cause(ctx))
-	case best.position != state.position && (best.isCurrent() || best.index > state.index):
+	case best.isFresherThan(state):
 		if int(c.preferred.Swap(int64(best.position))) != best.position {
 			c.logger.Info("failing over from a stale endpoint",
 				"endpoint", endpoint, "staleness", state.formatStaleness(), "next_endpoint", c.endpoints[best.position])
@@ -123,6 +128,21 @@ func (c *Client) failOverIfFresher(ctx context.Context, state endpointState) err
 		return errcode.New(Unreachable, "%s is stale at index %d", endpoint, state.index)
 	}
 	return nil
+}
+
+// startEndpointCheck makes later calls start at a current endpoint, if the one at position is hung or stale.
+// It runs in the background, because the call that was waiting for that endpoint has ended.
+func (c *Client) startEndpointCheck(position int) {
+	preferred := c.preferred.Load()
+	c.freshness.probes.DoChan(c.endpoints[position], func() (any, error) {
+		state, _ := c.fetchEndpointState(context.Background(), position)
+		if !state.isCurrent() {
+			if best := c.findFreshestEndpoint(context.Background()); best.isFresherThan(state) {
+				c.preferred.CompareAndSwap(preferred, int64(best.position))
+			}
+		}
+		return state, nil
+	})
 }
 
 // findFreshestEndpoint probes the endpoints. While a recent probe has found none

@@ -12,6 +12,7 @@ import (
 
 	"github.com/hulvane/epilog/client"
 	"github.com/hulvane/epilog/internal/model/block/blocktest"
+	"github.com/hulvane/epilog/internal/model/system"
 	"github.com/hulvane/epilog/internal/service/servicetest"
 )
 
@@ -213,4 +214,40 @@ type pausingWriter struct {
 func (w pausingWriter) Flush() {
 	w.ResponseWriter.(http.Flusher).Flush()
 	<-w.resumed
+}
+
+func TestStaleEndpointsGuardRefusalFailsOver(t *testing.T) {
+	frozen, serveFrozen := startNodeWithValues(t, time.Minute)
+	frozen.CommitOps(system.Freezes.Put("r/", system.Freeze{Prefix: "r/"}))
+	_, serveCurrent := startNodeWithValues(t, 0, "old", "new")
+	txn := client.Txn{RuleSet: &client.Publication{Prefix: "r/"}, Ops: []client.Op{{Kind: client.OpPut, Key: "r/a"}}}
+	config, _ := newLoggedConfig()
+	if err := connectClient(t, config, serveFrozen, serveCurrent).CheckRuleSet(t.Context(), txn); err != nil {
+		t.Errorf("error = %v, expected the answer of the current endpoint", err)
+	}
+}
+
+func TestCallsWithShortDeadlinesFailOver(t *testing.T) {
+	_, serveStale := startNodeWithValues(t, time.Minute)
+	for name, serveFirst := range map[string]http.HandlerFunc{
+		"hung": blockUntilCanceled,
+		"partitioned": func(w http.ResponseWriter, r *http.Request) {
+			if r.Method == http.MethodPut {
+				blockUntilCanceled(w, r)
+			} else {
+				serveStale(w, r)
+			}
+		},
+	} {
+		t.Run(name, func(t *testing.T) {
+			node, serveCurrent := startNodeWithValues(t, 0)
+			c := connectClient(t, client.Config{ProbeTimeout: 500 * time.Millisecond}, serveFirst, serveCurrent)
+			node.WaitUntil("a put succeeds", func() bool {
+				ctx, cancel := context.WithTimeout(t.Context(), 200*time.Millisecond)
+				defer cancel()
+				_, err := c.Put(ctx, "a", nil)
+				return err == nil
+			})
+		})
+	}
 }

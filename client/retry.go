@@ -132,6 +132,10 @@ func (c *Client) execute(ctx context.Context, request *call) error {
 			}
 			return c.finishCall(request, err)
 		}
+		// The end of its context is how a stream that has started normally ends.
+		if ctx.Err() != nil && len(c.endpoints) > 1 && (!request.isStream || request.header == nil) {
+			c.startEndpointCheck(position)
+		}
 		if c.isTooLateToResend(request) {
 			return c.finishCall(request, err)
 		}
