@@ -10,6 +10,8 @@ import (
 	"sync/atomic"
 	"time"
 
+	"github.com/tidwall/btree"
+
 	"github.com/hulvane/epilog/internal/model/block"
 	"github.com/hulvane/epilog/internal/model/kv"
 )
@@ -31,6 +33,8 @@ type Hub struct {
 	position block.Position
 	// subscriptions is keyed by the length, then the bytes, of their prefix.
 	subscriptions map[int]map[string]map[rangeID]*subscription
+	// sortedGroups holds the same groups of subscriptions, ordered by their prefix.
+	sortedGroups btree.Map[string, map[rangeID]*subscription]
 	// Each waiter wakes the next once it runs. Waking 10,000 at once would put replication
 	// behind all of them in Go's run queue. wokenCount waiters have been woken and have not
 	// run. Invariant: wakeQueue is empty if wokenCount is below maxWokenCount.
@@ -107,6 +111,7 @@ func (h *Hub) addWatcher(keys kv.Range) *subscription {
 	groups := h.subscriptions[len(prefix)]
 	if groups[prefix] == nil {
 		groups[prefix] = map[rangeID]*subscription{}
+		h.sortedGroups.Set(prefix, groups[prefix])
 	}
 	if groups[prefix][id] == nil {
 		groups[prefix][id] = &subscription{
@@ -129,6 +134,7 @@ func (s *subscription) removeWatcher() {
 	delete(groups[prefix], s.id)
 	if len(groups[prefix]) == 0 {
 		delete(groups, prefix)
+		s.hub.sortedGroups.Delete(prefix)
 	}
 	if len(groups) == 0 {
 		delete(s.hub.subscriptions, len(prefix))
@@ -286,13 +292,28 @@ func (h *Hub) matchKey(key []byte) {
 }
 
 func (h *Hub) visitOverlapping(keys kv.Range, visit func(*subscription)) {
-	for _, groups := range h.subscriptions {
-		for _, group := range groups {
-			for _, s := range group {
-				if s.keys.Overlaps(keys) || keys.Covers(s.keys) {
-					visit(s)
-				}
+	h.visitCandidateGroups(keys, func(group map[rangeID]*subscription) {
+		for _, s := range group {
+			if s.keys.Overlaps(keys) || keys.Covers(s.keys) {
+				visit(s)
 			}
 		}
+	})
+}
+
+// visitCandidateGroups visits each group that may overlap keys: its prefix is one of keys.Start, or is in keys.
+func (h *Hub) visitCandidateGroups(keys kv.Range, visit func(map[rangeID]*subscription)) {
+	start := string(keys.Start)
+	for length, groups := range h.subscriptions {
+		if length < len(start) {
+			visit(groups[start[:length]])
+		}
 	}
+	h.sortedGroups.Ascend(start, func(prefix string, group map[rangeID]*subscription) bool {
+		isInRange := keys.EndsAfter([]byte(prefix))
+		if isInRange {
+			visit(group)
+		}
+		return isInRange
+	})
 }
