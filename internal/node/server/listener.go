@@ -44,6 +44,7 @@ func openListeners(ctx context.Context, config *Config, logger *slog.Logger) ([]
 		if err != nil {
 			return listeners, fmt.Errorf("%s listener: %w", row.name, err)
 		}
+		opened.Listener = &descriptorLimitListener{Listener: opened.Listener, logger: logger.With("listener", row.name)}
 		listeners = append(listeners, opened)
 	}
 	return listeners, nil
