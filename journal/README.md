@@ -178,6 +178,7 @@ Each entry says who found the bug, how it showed, its cause, its fix and its tes
 - [condition-limit](bug-condition-limit.md): Transactions within the limit of conditions were too large
 - [condition-on-lost-index](bug-condition-on-lost-index.md): A condition on a lost index passed after a restore
 - [conditions-lock-read-only-keys](bug-conditions-lock-read-only-keys.md): Conditions blocked writes to a prefix that their token could only read
+- [connections-exhaust-descriptors](bug-connections-exhaust-descriptors.md): Idle client connections took every file descriptor
 - [container-has-no-tmp](bug-container-has-no-tmp.md): `restore --overwrite` could not run in the container
 - [coredns-waits-in-cache-mode](bug-coredns-waits-in-cache-mode.md): CoreDNS waited for the leader at every query
 - [corrupt-catalog-hides-read-error-from-vouch](bug-corrupt-catalog-hides-read-error-from-vouch.md): Other damage hid a read error from a vouched voter
@@ -227,11 +228,15 @@ Each entry says who found the bug, how it showed, its cause, its fix and its tes
 - [full-link-withdraws-lag-report](bug-full-link-withdraws-lag-report.md): A site with a full link stopped reporting its lag
 - [full-read-budget-breaks-pages](bug-full-read-budget-breaks-pages.md): A full read budget refused a Redis write, and broke a scan in mid-page
 - [gateway-ignores-require-leader](bug-gateway-ignores-require-leader.md): etcd's JSON gateway ignored require-leader
+- [gateway-splits-message](bug-gateway-splits-message.md): A watch of etcd3gw went silent at a message over 2 KiB
+- [go-client-aborts-queued-upload](bug-go-client-aborts-queued-upload.md): The Go client aborted an upload behind a deep queue
 - [go-client-aborts-slow-download](bug-go-client-aborts-slow-download.md): The Go client aborted a response that was still arriving
 - [go-client-changes-binary-prefix](bug-go-client-changes-binary-prefix.md): The Go client changed a prefix that is not UTF-8
 - [go-client-hides-lost-index](bug-go-client-hides-lost-index.md): After a restore, the Go client hid a lost index and forgot a valid one
 - [go-client-misses-rebuild-after-only-writes](bug-go-client-misses-rebuild-after-only-writes.md): A Go client that had only written did not notice a rebuilt cluster
 - [go-client-reads-backward](bug-go-client-reads-backward.md): The Go client read backward after `GetHistory`
+- [go-client-short-deadline](bug-go-client-short-deadline.md): A Go client with short deadlines never left a hung endpoint
+- [go-client-stale-guard-refusal](bug-go-client-stale-guard-refusal.md): `CheckRuleSet` returned a stale endpoint's refusal
 - [go-redis-repeats-pipeline](bug-go-redis-repeats-pipeline.md): go-redis applied a write four times, and reported that it failed
 - [grown-state-never-replaces-old-one](bug-grown-state-never-replaces-old-one.md): A site stayed stale although the new state fitted on its disk
 - [guard-counts-across-rule-sets](bug-guard-counts-across-rule-sets.md): A nested rule set diluted a guard, and an expiry passed a guard on another prefix
@@ -287,6 +292,7 @@ Each entry says who found the bug, how it showed, its cause, its fix and its tes
 - [past-reads-exhaust-mappings](bug-past-reads-exhaust-mappings.md): Reads at a past index used up the memory mappings
 - [pipeline-removes-permanent-block](bug-pipeline-removes-permanent-block.md): A Redis pipeline removed a permanent block
 - [poll-trusts-claimed-name](bug-poll-trusts-claimed-name.md): A poll trusted the name that its responder claimed
+- [prefix-deletes-stall-watches](bug-prefix-deletes-stall-watches.md): Small prefix deletes stalled every watch of a node
 - [previous-restores-renewed-bad-file](bug-previous-restores-renewed-bad-file.md): `--to previous` restored a bad file that had been applied twice
 - [provisional-store-counted-as-durable](bug-provisional-store-counted-as-durable.md): A start deleted the writes that followed an unreadable manifest
 - [provisional-store-overwrites-catalog](bug-provisional-store-overwrites-catalog.md): A provisional store overwrote the catalog of its kept files
@@ -310,6 +316,7 @@ Each entry says who found the bug, how it showed, its cause, its fix and its tes
 - [redis-exists-misses-set](bug-redis-exists-misses-set.md): `EXISTS` said that a set with members was absent
 - [redis-expire-exhausts-memory](bug-redis-expire-exhausts-memory.md): `EXPIRE` of a large value ended the node
 - [redis-expire-gt-uses-wall-clock](bug-redis-expire-gt-uses-wall-clock.md): `EXPIRE GT` shortened a block at a site with a fast clock
+- [redis-pipeline-at-stale-site](bug-redis-pipeline-at-stale-site.md): At a stale site, one `DEL` failed the `SET`s of its pipeline
 - [redis-pipeline-limit-counts-executed-requests](bug-redis-pipeline-limit-counts-executed-requests.md): Executed requests counted toward the limit of a Redis pipeline
 - [redis-send-buffers](bug-redis-send-buffers.md): The kernel's send buffers of Redis connections were outside the memory budget
 - [refused-job-keeps-staging](bug-refused-job-keeps-staging.md): A large transaction that was refused for memory could crash the leader

@@ -14,5 +14,8 @@ revision with the rest lost.
 - Compressing the message. gRPC applies its limit to the decompressed size.
 
 etcd 3.7 has the same limit. It refuses requests of over 1.5 MiB, but a `DeleteRange` of five values of 1 MB failed a watch with `prev_kv` and a limit of 4 MiB in the same way.
+etcd 3.7.4 failed it without `prev_kv` too: at one `DeleteRange` of 128,000 keys, and at the replay of five separate puts of 1 MiB, which it sends as one message.
+
+No server can avoid it. A revision is either one message, which this client refuses, or several, of which it takes the first for the whole revision.
 
 **Test.** `TestWatchOfALargeRevisionWithGRPCsDefaultLimit` is expected to fail. `TestNoClientSkipsARevisionOverGRPCsDefaultLimit` shows that nothing is skipped.

@@ -20,6 +20,11 @@ In the other cases `compact_revision` names the next revision, which can be watc
 - Keeping the log until the next write has no bound in an idle cluster, and does nothing for a node that installed a snapshot.
 - Tombstones in the checkpoint change its hash, which voters of two releases must agree on.
 - An empty commit after each checkpoint makes the current revision watchable. But each checkpoint of an idle cluster would then compact the revision at which correct clients resume.
+- An empty revision as the checkpoint's last, recorded as empty in a system key, would let both kinds of watch start. But the state of the last write would then be a past revision,
+  which is compacted, so reads at it would fail in an idle cluster where they now succeed. The index would also move without a write. This was not built.
+- A system key with the last revision's deleted keys has no bound: one range delete may remove every key.
+
+The cancellation is the protocol's own signal to read again, and no event is skipped.
 
 **Test.** `TestWatchAtTheFirstRevisionOfARestore` and `TestWatchCanResumeAtCompactRevision`. `TestWatchAtTheRevisionOfASnapshot` is expected to fail.
 

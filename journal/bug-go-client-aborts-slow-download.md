@@ -8,7 +8,7 @@
 
 **Fix.** The timeout restarts whenever more of the response has arrived. For the same reason, an unanswered health check counts only if nothing arrived during it: the download itself may fill the link.
 
-**Sequel.** A second tester (a model) showed the same for an `import` of 14 MB at 1.1 Mbit/s, so sent bytes now count too. The client cannot see them leave the kernel's send buffer,
-so a queue that delays a health check by over `ProbeTimeout` can still end an upload.
+**Sequel.** A second tester (a model) showed the same for an `import` of 14 MB at 1.1 Mbit/s, so sent bytes now count too.
+Those in the kernel's send buffer needed [another fix](bug-go-client-aborts-queued-upload.md).
 
 **Tests.** `TestAttemptLastsWhileItsResponseArrives`, which also requires that a stalled response ends, and `TestAttemptLastsWhileItsRequestLeaves`.

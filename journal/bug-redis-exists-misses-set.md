@@ -8,17 +8,21 @@
 
 **Fix.** If that key is absent and the name has no `/`, `:` or `.`, they look for a member, and answer as Redis does. `TYPE` is an error, because the view is a set and a hash at once.
 
-**What cannot be fixed.** `SADD app:blocklist x` and `SET app:blocklist/x 1` store the same key. Redis says that `app:blocklist` exists after the first and not after the second, so no answer
+**Names with a separator.** `SADD app:blocklist x` and `SET app:blocklist/x 1` store the same key. Redis says that `app:blocklist` exists after the first and not after the second, so no answer
 from the stored keys is right for both. A first version looked for members under every name. That made `GET routes/example.com` an error beside `routes/example.com/api`, and
 `EXISTS block:2001:db8::` true beside `block:2001:db8::1`, which would misroute programs that use no set. A record of each name that `SADD` has used would miss every existing set,
-and every set that `apply` fills. So names with those characters stay keys.
+and every set that `apply` fills.
 
 A second review agreed for stored data. That record would still make the sets that `SADD` creates from then on exact, so it is a partial fix, and was not built: it is a new system
 record that every writer may put, which a leader of the third release refuses during an upgrade, and the leader would have to remove it with the set's last member, also at an expiry.
 
+Such names first stayed keys, so `EXISTS app:blocklist` was still 0. Now `EXISTS`, `TYPE`, `TTL` and `PTTL` refuse to guess, as `DEL` and `EXPIRE` do: they are errors if the key is absent and
+there are keys below it. `GET`, `STRLEN` and the conditional `SET` say that the client means a string, so they still use the key.
+The cost is that `EXISTS networks/10.0.0.0` beside `networks/10.0.0.0/8` is an error too, where 0 was right.
+
 **A fault of the fix.** `SETNX` gained a second condition, so a `MULTI` of 6,000 was refused. Another tester (a model) found that. Past the limit of conditions, only the node's own state
 is now checked for members (`TestMultiOfSETNXMayDependOnAsManyKeysAsTheLimit`).
 
-**Cost.** One seek for each lookup of an absent name without those characters. `GET routes` beside `routes/api` is now `WRONGTYPE`; `MGET` still gives null.
+**Cost.** One seek for each lookup of an absent name, except for `GET` and `STRLEN` of one with those characters. `GET routes` beside `routes/api` is now `WRONGTYPE`; `MGET` still gives null.
 
-**Test.** `TestCommandsOnKeysSeeASetWithMembers`. `TestExistsOfASetWithASeparatorInItsName` is expected to fail.
+**Test.** `TestCommandsOnKeysSeeASetWithMembers` and `TestExistsOfASetWithASeparatorInItsName`.
