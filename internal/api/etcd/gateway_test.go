@@ -128,7 +128,7 @@ func TestGatewayWatchSendsEachMessageAsOneChunk(t *testing.T) {
 	requireError(t, err, nil)
 	requireError(t, request.Write(socket), nil)
 	reader := bufio.NewReader(socket)
-	requireError(t, getError(http.ReadResponse(reader, request)), nil)
+	requireError(t, getError(http.ReadResponse(reader, request)), nil) //nolint:bodyclose // The socket is closed.
 	requireChunk := func(minSize int) {
 		t.Helper()
 		var size int
