@@ -23,7 +23,7 @@ func TestClientConnectionsLeaveDescriptorsForTheNode(t *testing.T) {
 		}
 		return
 	}
-	listeners, err := openListeners(&Config{HTTP: "127.0.0.1:0"}, slog.New(slog.DiscardHandler))
+	listeners, err := openListeners(t.Context(), &Config{HTTP: "127.0.0.1:0"}, slog.New(slog.DiscardHandler))
 	testutil.RequireNoError(t, err)
 	limit := unix.Rlimit{Cur: descriptorLimit, Max: descriptorLimit}
 	testutil.RequireNoError(t, unix.Setrlimit(unix.RLIMIT_NOFILE, &limit))
