@@ -19,6 +19,7 @@ record that every writer may put, which a leader of the third release refuses du
 Such names first stayed keys, so `EXISTS app:blocklist` was still 0. Now `EXISTS`, `TYPE`, `TTL` and `PTTL` refuse to guess, as `DEL` and `EXPIRE` do: they are errors if the key is absent and
 there are keys below it. `GET`, `STRLEN` and the conditional `SET` say that the client means a string, so they still use the key.
 The cost is that `EXISTS networks/10.0.0.0` beside `networks/10.0.0.0/8` is an error too, where 0 was right.
+A first version also made a pipelined `GET` seek below each absent key, which a tester (a model) measured at 15 times the processor time.
 
 **A fault of the fix.** `SETNX` gained a second condition, so a `MULTI` of 6,000 was refused. Another tester (a model) found that. Past the limit of conditions, only the node's own state
 is now checked for members (`TestMultiOfSETNXMayDependOnAsManyKeysAsTheLimit`).

@@ -67,6 +67,14 @@ func (s *session) findCollection(name []byte, found bool, lookupErr error) (bool
 	return hasMembers, err
 }
 
+// findPlainCollection is findCollection for a command on strings, to which an ambiguous name is only a key.
+func (s *session) findPlainCollection(name []byte, found bool, lookupErr error) (bool, error) {
+	if found || !isPlainName(name) {
+		return false, lookupErr
+	}
+	return s.findCollection(name, found, lookupErr)
+}
+
 // buildMemberKey returns a key that is valid until the next call.
 func (s *session) buildMemberKey(collection, member []byte) ([]byte, error) {
 	if err := checkPrefixSize(collection); err != nil {

@@ -11,13 +11,9 @@ import (
 )
 
 // getString fails as Redis does if key names a set or hash.
-// A client that reads an ambiguous name as a string means the key.
 func (s *session) getString(key []byte) (value codec.Value, found bool, err error) {
 	value, _, found, err = s.read.Get(key)
-	if found || !isPlainName(key) {
-		return value, found, err
-	}
-	isCollection, err := s.findCollection(key, found, err)
+	isCollection, err := s.findPlainCollection(key, found, err)
 	if isCollection {
 		err = errWrongType
 	}
