@@ -16,14 +16,13 @@ and every set that `apply` fills.
 A second review agreed for stored data. That record would still make the sets that `SADD` creates from then on exact, so it is a partial fix, and was not built: it is a new system
 record that every writer may put, which a leader of the third release refuses during an upgrade, and the leader would have to remove it with the set's last member, also at an expiry.
 
-Such names first stayed keys, so `EXISTS app:blocklist` was still 0. Now `EXISTS`, `TYPE`, `TTL` and `PTTL` refuse to guess, as `DEL` and `EXPIRE` do: they are errors if the key is absent and
-there are keys below it. `GET`, `STRLEN` and the conditional `SET` say that the client means a string, so they still use the key.
-The cost is that `EXISTS networks/10.0.0.0` beside `networks/10.0.0.0/8` is an error too, where 0 was right.
-A first version also made a pipelined `GET` seek below each absent key, which a tester (a model) measured at 15 times the processor time.
+A third version made `EXISTS`, `TYPE`, `TTL` and `PTTL` of such a name an error. A tester (a model) showed that `EXISTS networks/10.0.0.0` beside `networks/10.0.0.0/8`
+then failed, where Redis and the third release answer 0, and that each miss took 14 µs instead of 1. That is a proxy's ordinary lookup, so the change was undone.
+Such names stay keys, and `EXISTS app:blocklist` is still 0.
 
 **A fault of the fix.** `SETNX` gained a second condition, so a `MULTI` of 6,000 was refused. Another tester (a model) found that. Past the limit of conditions, only the node's own state
 is now checked for members (`TestMultiOfSETNXMayDependOnAsManyKeysAsTheLimit`).
 
-**Cost.** One seek for each lookup of an absent name, except for `GET` and `STRLEN` of one with those characters. `GET routes` beside `routes/api` is now `WRONGTYPE`; `MGET` still gives null.
+**Cost.** One seek for each lookup of an absent name without those characters. `GET routes` beside `routes/api` is now `WRONGTYPE`; `MGET` still gives null.
 
-**Test.** `TestCommandsOnKeysSeeASetWithMembers` and `TestExistsOfASetWithASeparatorInItsName`.
+**Test.** `TestCommandsOnKeysSeeASetWithMembers`. `TestExistsOfASetWithASeparatorInItsName` is expected to fail.

@@ -37,7 +37,7 @@ func newCollectionError(name []byte) error {
 		name, string(appendCollectionPrefix(nil, name))+"MEMBER")
 }
 
-// isPlainName reports whether the keys under name are certainly the members of a set or hash. Any
+// isPlainName reports whether a lookup of name, if no such key exists, refers to a set or hash. Any
 // other name may be a path, host or address that only precedes longer keys, as 10.0.0.0 does 10.0.0.0/8.
 func isPlainName(name []byte) bool {
 	return len(name) > 0 && len(name) < kv.MaxKeySize && !bytes.ContainsAny(name, "/:.")
@@ -53,26 +53,11 @@ func hasStoredMembers(read *service.Read, name []byte) (hasMembers bool, err err
 }
 
 // findCollection reports whether name is a set or hash. found and lookupErr are the result of looking up its key.
-// It fails if the stored keys allow both answers: SADD a:b c and SET a:b/c 1 store the same key.
 func (s *session) findCollection(name []byte, found bool, lookupErr error) (bool, error) {
-	if found || lookupErr != nil || len(name) >= kv.MaxKeySize {
+	if found || lookupErr != nil || !isPlainName(name) {
 		return false, lookupErr
 	}
-	hasMembers, err := hasStoredMembers(&s.read, name)
-	if hasMembers && !isPlainName(name) {
-		return false, errcode.New(errcode.InvalidRequest, "%.200q is ambiguous: no such key exists, but the keys "+
-			"under %.200q may be a set or hash; use GET for a key, or SCARD or HLEN for a set or hash",
-			name, appendCollectionPrefix(nil, name))
-	}
-	return hasMembers, err
-}
-
-// findPlainCollection is findCollection for a command on strings, to which an ambiguous name is only a key.
-func (s *session) findPlainCollection(name []byte, found bool, lookupErr error) (bool, error) {
-	if found || !isPlainName(name) {
-		return false, lookupErr
-	}
-	return s.findCollection(name, found, lookupErr)
+	return hasStoredMembers(&s.read, name)
 }
 
 // buildMemberKey returns a key that is valid until the next call.

@@ -13,7 +13,7 @@ import (
 // getString fails as Redis does if key names a set or hash.
 func (s *session) getString(key []byte) (value codec.Value, found bool, err error) {
 	value, _, found, err = s.read.Get(key)
-	isCollection, err := s.findPlainCollection(key, found, err)
+	isCollection, err := s.findCollection(key, found, err)
 	if isCollection {
 		err = errWrongType
 	}

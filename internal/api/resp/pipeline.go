@@ -36,7 +36,7 @@ func (s *session) executeGets(input []byte) (consumed, commandCount int) {
 	err := s.read.Guard(func() error {
 		for ; commandCount < count && len(s.reply.data) < flushSize; commandCount++ {
 			lookup := &lookups[commandCount]
-			isCollection, err := s.findPlainCollection(lookup.Key, lookup.Found, nil)
+			isCollection, err := s.findCollection(lookup.Key, lookup.Found, nil)
 			if isCollection || err != nil || s.reply.reserveSpace(maxHeaderSize+lookup.Value.Size) != nil {
 				break
 			}
