@@ -34,6 +34,9 @@ The table counts the runs past 3 s at a site that is alone in its region, half o
 **What remains.** The two runs in the table, both with loss. Behind such a queue each attempt of a pull takes about 0.9 s, so two lost ones use up the promise. The pausing site does not suspend push in time.
 `TestDistantPausingReplicaWithALongQueueStaysFreshInBurst` and `TestDistantLossyLinkWithALongQueueStaysFreshWhenItNarrows` are expected to fail.
 
+**On real processes.** On five cores of a busy machine, `narrow-link-flood` passed its one run. `floor` failed two of four, and the earlier build none of four. Every refusal in those two came from
+a forwarding node's limit on slow answers. Run side by side on those cores, both builds failed twice, with 191 to 350 refusals.
+
 **Cost.** A pull has a further optional field. An earlier release ignores it and answers in a burst. A holder wakes for every two shards of a paced response.
 
 **Tests.** `TestNarrowLinkStaysFreshWithAShortOrLongQueue` and `TestDistantSiteRecoversFromBurst` failed in all their cases.
