@@ -132,7 +132,8 @@ func (c *Client) failOverIfFresher(ctx context.Context, state endpointState) err
 
 // startEndpointCheck makes later calls start at a current endpoint, if the one at position is hung or stale.
 // It runs in the background, because the call that was waiting for that endpoint has ended.
-func (c *Client) startEndpointCheck(position int) {
+// If hasLeaderTimedOut, a current one is left too, since it may follow other sites and reach no voter.
+func (c *Client) startEndpointCheck(position int, hasLeaderTimedOut bool) {
 	preferred := c.preferred.Load()
 	c.freshness.probes.DoChan(c.endpoints[position], func() (any, error) {
 		state, _ := c.fetchEndpointState(context.Background(), position)
@@ -140,9 +141,22 @@ func (c *Client) startEndpointCheck(position int) {
 			if best := c.findFreshestEndpoint(context.Background()); best.isFresherThan(state) {
 				c.preferred.CompareAndSwap(preferred, int64(best.position))
 			}
+		} else if hasLeaderTimedOut {
+			c.preferred.CompareAndSwap(int64(position), int64(c.findNextCurrentEndpoint(position)))
 		}
 		return state, nil
 	})
+}
+
+// findNextCurrentEndpoint returns the first current endpoint after position, or else position.
+func (c *Client) findNextCurrentEndpoint(position int) int {
+	for offset := 1; offset < len(c.endpoints); offset++ {
+		next := (position + offset) % len(c.endpoints)
+		if state, _ := c.fetchEndpointState(context.Background(), next); state.isCurrent() {
+			return next
+		}
+	}
+	return position
 }
 
 // findFreshestEndpoint probes the endpoints. While a recent probe has found none

@@ -228,16 +228,18 @@ func TestStaleEndpointsGuardRefusalFailsOver(t *testing.T) {
 }
 
 func TestCallsWithShortDeadlinesFailOver(t *testing.T) {
-	_, serveStale := startNodeWithValues(t, time.Minute)
-	for name, serveFirst := range map[string]http.HandlerFunc{
-		"hung": blockUntilCanceled,
-		"partitioned": func(w http.ResponseWriter, r *http.Request) {
+	blockWrites := func(staleness time.Duration) http.HandlerFunc {
+		_, serve := startNodeWithValues(t, staleness)
+		return func(w http.ResponseWriter, r *http.Request) {
 			if r.Method == http.MethodPut {
 				blockUntilCanceled(w, r)
 			} else {
-				serveStale(w, r)
+				serve(w, r)
 			}
-		},
+		}
+	}
+	for name, serveFirst := range map[string]http.HandlerFunc{
+		"hung": blockUntilCanceled, "partitioned": blockWrites(time.Minute), "without voters": blockWrites(0),
 	} {
 		t.Run(name, func(t *testing.T) {
 			node, serveCurrent := startNodeWithValues(t, 0)
