@@ -6,13 +6,11 @@ import (
 	"errors"
 	"fmt"
 	"io"
-	"log/slog"
 	"reflect"
 	"strings"
 
 	"github.com/alecthomas/kong"
 	"github.com/hulvane/epilog/client"
-	"github.com/hulvane/epilog/internal/node/server"
 	"github.com/willabides/kongplete"
 )
 
@@ -72,12 +70,8 @@ func Run(ctx context.Context, arguments []string, stdin io.Reader, stdout, stder
 	} else if arguments[0] == "--version" {
 		arguments = append([]string{"version"}, arguments[1:]...)
 	}
-	// Parse reads a node's configuration file.
-	parsed, err := server.RetryWhileDiskFails(ctx, newLogger(stderr, slog.LevelError, false),
-		func() (*kong.Context, error) { return parser.Parse(arguments) })
-	if errors.Is(err, context.Canceled) {
-		return 0
-	} else if err != nil {
+	parsed, err := parser.Parse(arguments)
+	if err != nil {
 		if strings.HasPrefix(arguments[0], "-") {
 			err = fmt.Errorf("%w; flags go after the command", err)
 		}

@@ -35,3 +35,23 @@ func TestBreakBeforeTheBaseKeepsTheLaterSegments(t *testing.T) {
 		}
 	}
 }
+
+func TestBreakAfterTheBaseDropsTheLaterSegments(t *testing.T) {
+	blocks := sealBlocks(15)
+	for _, damageSegment := range []func(string) error{
+		os.Remove, func(path string) error { return os.Truncate(path, 1) },
+	} {
+		directory := t.TempDir()
+		requireNoError(t, openLog(t, directory, blocks...).Close())
+		files, err := listSegmentFiles(directory)
+		requireNoError(t, err)
+		requireNoError(t, damageSegment(files[2].path))
+		baseSequence := files[3].firstSequence - 2 // Only one block after it is lost.
+		log, err := OpenAfter(directory, baseSequence)
+		requireNoError(t, err)
+		if head, _ := log.Head(); head.Sequence > baseSequence {
+			t.Errorf("head = %d, expected no block after the base %d", head.Sequence, baseSequence)
+		}
+		requireNoError(t, log.Close())
+	}
+}
