@@ -63,7 +63,7 @@ const rootHelp = `Examples:
 // Run executes the command that arguments select, and returns its exit code.
 func Run(ctx context.Context, arguments []string, stdin io.Reader, stdout, stderr io.Writer) int {
 	streams := &console{stdin: stdin, stdout: stdout, stderr: stderr}
-	parser := newParser(stdout, stderr)
+	parser := newParser(ctx, streams)
 	kongplete.Complete(parser)
 	if len(arguments) == 0 || arguments[0] == "help" {
 		arguments = append(arguments[min(1, len(arguments)):], "--help")
@@ -71,7 +71,9 @@ func Run(ctx context.Context, arguments []string, stdin io.Reader, stdout, stder
 		arguments = append([]string{"version"}, arguments[1:]...)
 	}
 	parsed, err := parser.Parse(arguments)
-	if err != nil {
+	if errors.Is(err, context.Canceled) { // A node was stopped while it retried its configuration file.
+		return 0
+	} else if err != nil {
 		if strings.HasPrefix(arguments[0], "-") {
 			err = fmt.Errorf("%w; flags go after the command", err)
 		}
@@ -98,21 +100,21 @@ type connector interface {
 // runCommand calls the Run method of the selected command with those of ctx, streams and a
 // connected client that it has parameters for.
 func runCommand(ctx context.Context, parsed *kong.Context, streams *console) error {
-	parsed.BindTo(ctx, (*context.Context)(nil))
 	var connectErr error // kong would start its message with the name of a Go type.
 	bindErr := parsed.BindToProvider(func() (connection *client.Client, _ error) {
 		connection, connectErr = parsed.Selected().Target.Addr().Interface().(connector).connect(ctx, streams)
 		return connection, connectErr
 	})
-	runErr := parsed.Run(streams)
+	runErr := parsed.Run()
 	return cmp.Or(bindErr, connectErr, runErr)
 }
 
-func newParser(stdout, stderr io.Writer) *kong.Kong {
+func newParser(ctx context.Context, streams *console) *kong.Kong {
 	return kong.Must(&rootCommand{},
 		kong.Name("epilog"),
 		kong.Description("Epilog is a replicated configuration store for edge fleets."),
-		kong.Writers(stdout, stderr),
+		kong.Writers(streams.stdout, streams.stderr),
+		kong.Bind(streams), kong.BindTo(ctx, (*context.Context)(nil)),
 		kong.ConfigureHelp(kong.HelpOptions{
 			Compact: true, NoExpandSubcommands: true, FlagsLast: true, WrapUpperBound: 120,
 		}),

@@ -1,6 +1,7 @@
 package cli
 
 import (
+	"context"
 	"errors"
 	"io"
 	"net/http"
@@ -13,6 +14,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/alecthomas/kong"
 	"github.com/hulvane/epilog/internal/cli/bundle"
 	"github.com/hulvane/epilog/internal/model/peer"
 	"github.com/hulvane/epilog/internal/node"
@@ -28,13 +30,13 @@ func TestEveryCommandHasAnExampleThatParses(t *testing.T) {
 	for _, name := range []string{"voter-1", "fra-1"} {
 		writeConfigFile(t, name, "address: 127.0.0.1:1")
 	}
-	for _, command := range newParser(io.Discard, io.Discard).Model.Leaves(false) {
+	for _, command := range newTestParser().Model.Leaves(false) {
 		examples := examplePattern.FindAllStringSubmatch(strings.ReplaceAll(command.Detail, "\\\n", ""), -1)
 		if len(examples) == 0 {
 			t.Errorf("%s has no example", command.FullPath())
 		}
 		for _, example := range examples {
-			parsed, err := newParser(io.Discard, io.Discard).Parse(wordPattern.FindAllString(example[1], -1))
+			parsed, err := newTestParser().Parse(wordPattern.FindAllString(example[1], -1))
 			if err != nil || parsed.Selected().FullPath() != command.FullPath() {
 				t.Errorf("example %q does not select %s: %v", example[1], command.FullPath(), err)
 			}
@@ -58,7 +60,7 @@ func TestFlagOverridesVariableOverridesFile(t *testing.T) {
 			"50\nserve-stale-on-start: true\n"))
 	t.Setenv("EPILOG_REGION", "variable")
 	t.Setenv("EPILOG_FAILURE_DOMAIN", "variable")
-	parsed, err := newParser(io.Discard, io.Discard).Parse([]string{"replica", "--failure-domain", "flag"})
+	parsed, err := newTestParser().Parse([]string{"replica", "--failure-domain", "flag"})
 	if err != nil {
 		t.Fatal(err)
 	}
@@ -89,4 +91,8 @@ func TestTLSErrorsNameTheirRemedy(t *testing.T) {
 			t.Errorf("error for %s = %q, expected the text %q", endpoint, stderr.String(), expected)
 		}
 	}
+}
+
+func newTestParser() *kong.Kong {
+	return newParser(context.Background(), &console{stdout: io.Discard, stderr: io.Discard})
 }

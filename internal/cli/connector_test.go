@@ -1,7 +1,6 @@
 package cli
 
 import (
-	"io"
 	"reflect"
 	"slices"
 	"testing"
@@ -11,7 +10,7 @@ import (
 
 func TestEachCommandThatTakesAClientCanConnect(t *testing.T) {
 	commandCount := 0
-	for _, leaf := range newParser(io.Discard, io.Discard).Model.Leaves(false) {
+	for _, leaf := range newTestParser().Model.Leaves(false) {
 		command := leaf.Target.Addr()
 		parameters := slices.Collect(command.MethodByName("Run").Type().Ins())
 		if !slices.Contains(parameters, reflect.TypeFor[*client.Client]()) {

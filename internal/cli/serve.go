@@ -36,14 +36,15 @@ func addNodeVariables(application *kong.Application) {
 }
 
 // BeforeResolve makes kong take unset flags from the configuration file.
-func (*nodeFlags) BeforeResolve(parsed *kong.Context) error {
+func (*nodeFlags) BeforeResolve(ctx context.Context, streams *console, parsed *kong.Context) error {
 	flags := parsed.Flags()
 	path, _ := parsed.FlagValue(
 		flags[slices.IndexFunc(flags, func(flag *kong.Flag) bool { return flag.Name == "config" })]).(string)
 	if path == "" {
 		return nil
 	}
-	settings, err := bundle.LoadConfig(path)
+	settings, err := server.RetryWhileDiskFails(ctx, newLogger(streams.stderr, slog.LevelError, false),
+		func() (bundle.Config, error) { return bundle.LoadConfig(path) })
 	parsed.AddResolver(kong.ResolverFunc(func(_ *kong.Context, _ *kong.Path, flag *kong.Flag) (any, error) {
 		if text, _ := settings.FindValue(flag.Name); text != "" && os.Getenv(flag.Envs[0]) == "" {
 			return text, nil

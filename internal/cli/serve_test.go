@@ -1,7 +1,6 @@
 package cli
 
 import (
-	"io"
 	"slices"
 	"strings"
 	"testing"
@@ -11,7 +10,7 @@ import (
 )
 
 func parseReplicaConfig(arguments []string) (node.Config, error) {
-	parsed, err := newParser(io.Discard, io.Discard).Parse(append([]string{"replica"}, arguments...))
+	parsed, err := newTestParser().Parse(append([]string{"replica"}, arguments...))
 	if err != nil {
 		return node.Config{}, err
 	}
