@@ -351,6 +351,7 @@ Each entry says who found the bug, how it showed, its cause, its fix and its tes
 - [rollback-beside-apply-deletes-keys](bug-rollback-beside-apply-deletes-keys.md): A rollback beside a feed's apply left 1 of 20,000 keys
 - [rollback-guesses-owners](bug-rollback-guesses-owners.md): A rollback over 200 applies gave a key the wrong owner
 - [rollback-hides-emptied-rule-sets](bug-rollback-hides-emptied-rule-sets.md): A rollback of an unmarked parent left its rule sets empty, and said nothing
+- [rollback-livelocks-when-restored-keys-expire](bug-rollback-livelocks-when-restored-keys-expire.md): A rollback never committed if many restored keys expired beside another writer
 - [rollback-passes-later-guard](bug-rollback-passes-later-guard.md): A rollback put a protected network back
 - [rollback-previous-keeps-bad-feed-across-upgrade](bug-rollback-previous-keeps-bad-feed-across-upgrade.md): `--to previous` kept a bad feed that was renewed after an upgrade
 - [rollback-previous-keeps-reapplied-bad-file](bug-rollback-previous-keeps-reapplied-bad-file.md): `--to previous` kept a bad file that was applied again over a manual fix

@@ -7,7 +7,7 @@
 **Cause.** The leader omits expired keys when it evaluates the rollback, and then stages its operations over several blocks. A staged put cannot be withdrawn.
 A small rollback that waited for another transaction's lock had the same fault.
 
-**Fix.** The commit deletes each restored key whose deadline has passed at its block's time, so no index holds it. Beyond 1,000 keys the deletes are staged first, and beyond 4,000 the job releases its lock for that.
+**Fix.** The commit deletes each restored key whose deadline has passed at its block's time, so no index holds it. Beyond 1,000 keys the deletes are staged first, and beyond 4,000 the job releases its lock for that, [at most once](bug-rollback-livelocks-when-restored-keys-expire.md).
 
 **Rejected.** Evaluating again with a later time: that restarts the staging, and never ends while deadlines keep passing.
 

@@ -19,6 +19,8 @@ type Evaluation struct {
 	writer               *writer
 	thenRules, elseRules policy.Rules
 	blockTime            int64
+	// resolutionTime is the Unix time with which a publication compares deadlines.
+	resolutionTime int64
 	// sequenced is the leader's state when the evaluation of a job was issued.
 	sequenced writeset.Stack
 	// budget is unlimited. Cancelling it ends Run early.
@@ -82,7 +84,9 @@ func (c *Core) newEvaluation(submission *Submission) (Evaluation, error) {
 	if err != nil {
 		return Evaluation{}, err
 	}
-	evaluation := Evaluation{submission: submission, writer: writer, blockTime: c.blockTime}
+	evaluation := Evaluation{
+		submission: submission, writer: writer, blockTime: c.blockTime, resolutionTime: submission.unixTime,
+	}
 	evaluation.thenRules = rules.MatchSorted(submission.then.writes)
 	if len(submission.otherwise.ops) > 0 {
 		evaluation.elseRules = rules.MatchSorted(submission.otherwise.writes)

@@ -95,6 +95,10 @@ type job struct {
 	predecessor *job
 	// roundSize is what the job last set out to stage without its lock, or math.MaxInt.
 	roundSize int
+	// hasReleasedForExpiry is set once queueExpiryOps has released the lock.
+	hasReleasedForExpiry bool
+	// resolutionTime is that of the next evaluation. It advances only while nothing is staged.
+	resolutionTime int64
 
 	lock lockState
 	// blocker is the job that this one waits for while its lock is requested.
@@ -179,6 +183,7 @@ func (c *Core) addJob(evaluation Evaluation) {
 		lastAwaitedTime: c.now,
 		staging:         staging{lastSequence: c.head.Sequence},
 		roundSize:       math.MaxInt,
+		resolutionTime:  evaluation.resolutionTime,
 		matchedValues:   policy.MatchedValues{},
 
 		hasConditionConflict: true,
@@ -301,7 +306,7 @@ func (c *Core) startEvaluation(j *job) {
 	evaluation.outcome, evaluation.isOutcomeReused = outcome, outcome != outcomeUnknown
 	evaluation.undoMemory = &undoReservation{sharedSize: &c.jobs.undoSize, decisionsSize: c.jobs.measureDecisions()}
 	evaluation.undoID, evaluation.stagedOps = j.undoID, j.getStagedOps()
-	evaluation.isElseStaged = j.evaluation.conditionFailed
+	evaluation.isElseStaged, evaluation.resolutionTime = j.evaluation.conditionFailed, j.resolutionTime
 	j.phase, j.evaluation, j.evaluationTime = phaseEvaluating, &evaluation, c.now
 	j.reads, j.hasConflict, j.hasConditionConflict = evaluation.listReads(), false, false
 	if j.locksConditions {
@@ -331,6 +336,12 @@ func (c *Core) FinishEvaluation(evaluation *Evaluation) {
 		return
 	}
 	evaluation.stagedOps = nil
+	if ops, dueCount := c.listExpiryOps(&evaluation.decision); !evaluation.startsWithStagedOps && dueCount > len(ops) {
+		// The staging restarts anyway, so it can omit the keys that have expired.
+		c.abortStaging(j)
+		j.phase, j.resolutionTime = phaseQueued, max(j.resolutionTime, c.computeDueTime())
+		return
+	}
 	// Each round of staging without the lock must be at most half the size of the
 	// previous one, which bounds the number of rounds.
 	isRoundUseful := evaluation.unstagedSize > maxLockedStagingSize && evaluation.unstagedSize <= j.roundSize/2

@@ -29,7 +29,7 @@ func PreviewRules(
 	}
 	evaluation := Evaluation{
 		submission: submission, writer: &writer{readGrant: readGrant}, thenRules: rules.Match(submission.then.writes),
-		blockTime: unixTime, schemaBudget: kv.NewBudget(math.MaxInt64),
+		blockTime: unixTime, resolutionTime: unixTime, schemaBudget: kv.NewBudget(math.MaxInt64),
 	}
 	defer context.AfterFunc(ctx, evaluation.schemaBudget.Cancel)()
 	if err := reserveMemory(evaluation.thenRules.EstimateSchemaMemory(submission.maxValueSize)); err != nil {

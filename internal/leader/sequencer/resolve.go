@@ -18,9 +18,9 @@ func (e *Evaluation) resolveOps(state kv.Reader) (branch, policy.Rules, error) {
 	var err error
 	switch {
 	case request.Publication != nil:
-		// Each evaluation of a job uses the same time, so that expiry does not outdate what it has staged.
+		// The evaluations of one staging use the same time, so that expiry does not outdate its operations.
 		e.resolution, err = policy.ResolvePublication(state, request.Publication, submitted.ops, submitted.writes,
-			e.submission.unixTime)
+			e.resolutionTime)
 		if err == nil {
 			ops = e.resolution.Ops
 		}

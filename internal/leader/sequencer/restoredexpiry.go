@@ -13,7 +13,7 @@ import (
 // withdrawn. The transaction then also deletes that key, so no index holds it. Such an expiry operation is
 // no part of the version, like any other expiry. It has the ExpiresAt of its put, which the log omits.
 
-// maxLockedExpiryCount bounds the expiry operations that a job sets out to stage under its lock.
+// maxLockedExpiryCount is the number of due expiry operations above which a job releases its lock, once.
 const maxLockedExpiryCount = 4 * maxExpiryStepCount
 
 func isExpiryOp(op *kv.Op) bool { return op.Kind == kv.Delete && op.ExpiresAt != 0 }
@@ -46,13 +46,18 @@ func (e *Evaluation) adoptStagedExpiryOps() {
 	}
 }
 
+// computeDueTime returns the latest ExpiresAt that has passed for a key of the next transaction.
+func (c *Core) computeDueTime() int64 {
+	return c.blockTime - int64(c.clockSteps.computeDelay(c.getLastIndex()+1))
+}
+
 // listExpiryOps returns the operations for the first of the dueCount restoredExpiries
 // of d whose time has come, up to the limits of an expiry transaction.
 func (c *Core) listExpiryOps(d *decision) (ops []kv.Op, dueCount int) {
 	if len(d.restoredExpiries) == 0 {
 		return nil, 0
 	}
-	dueTime := c.blockTime - int64(c.clockSteps.computeDelay(c.getLastIndex()+1))
+	dueTime := c.computeDueTime()
 	isLater := func(i int) bool { return d.restoredExpiries[i].unixTime > dueTime }
 	dueCount = sort.Search(len(d.restoredExpiries), isLater)
 	for size := 0; len(ops) < min(dueCount, maxExpiryStepCount) && size < maxInlineSize; {
@@ -88,7 +93,9 @@ func (c *Core) queueExpiryOps(j *job) bool {
 	if len(ops) == dueCount {
 		return false
 	}
-	if dueCount > maxLockedExpiryCount && j.lock != lockUnneeded {
+	// A write that has waited can abort the staging, so repeated releases could keep j from committing.
+	if dueCount > maxLockedExpiryCount && j.lock != lockUnneeded && !j.hasReleasedForExpiry {
+		j.hasReleasedForExpiry = true
 		c.releaseLock(j)
 	}
 	d.recordExpiryOps(ops)

@@ -90,3 +90,42 @@ func TestRollbackOmitsAKeyThatExpiresBeforeItIsSequenced(t *testing.T) {
 		}
 	}
 }
+
+func TestRollbackOfExpiringKeysCommitsBesideAWriter(t *testing.T) {
+	const deadline, keyCount = 5 * time.Second, 3 * maxLockedExpiryCount
+	for name, leadTime := range map[string]time.Duration{
+		"deadline in the first staging":  20 * time.Millisecond,
+		"deadline in the second staging": 250 * time.Millisecond,
+	} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			h, puts := newHarness(t), buildPuts("app/feed/", keyCount, 40)
+			for i := range puts {
+				puts[i].ExpiresAt = int64(deadline)
+			}
+			h.expectCode(buildPublication(txn.Publication{}, append(buildPuts("app/", 1, 2), puts...)...), "")
+			h.expectCode(buildPublication(txn.Publication{}, buildPuts("app/", 1, 1)...), "")
+			h.runFor(deadline - h.now - leadTime)
+			rollback, putCount := h.submitRequest(buildPreviousRollback()), 0
+			for ; len(h.core.jobs.list) > 0; putCount++ {
+				if h.now > deadline+3*time.Second {
+					t.Fatalf("the rollback is still running %v after the deadline", h.now-deadline)
+				}
+				h.submitRequest(txn.Request{Ops: []kv.Op{buildExpiringPut(string(puts[putCount].Key), time.Hour)}})
+				h.runFor(20 * time.Millisecond)
+			}
+			if reply := h.awaitReply(rollback); reply.Err != nil {
+				t.Fatal(reply.Err)
+			}
+			h.runFor(time.Second)
+			if items := h.listItems("app/feed/"); len(items) != putCount {
+				t.Errorf("%d keys remain, expected the writer's %d", len(items), putCount)
+			}
+			for _, transaction := range h.transactions {
+				if transaction.Author == ExpiryAuthor {
+					t.Fatalf("a key was restored, and expired at index %d", transaction.Index)
+				}
+			}
+		})
+	}
+}
