@@ -6,6 +6,6 @@
 
 **Cause.** Only the formats that are read line by line removed a mark at the start of a later line.
 
-**Fix.** YAML does too.
+**Fix.** YAML does too. A second tester (a model) showed that the first fix missed a doubled mark, which an empty file leaves, and one after a lone CR. The formats that are read line by line also kept a doubled one.
 
-**Test.** `TestConcatenatedYAMLFilesLoseTheirByteOrderMarks`.
+**Tests.** `TestConcatenatedYAMLFilesLoseTheirByteOrderMarks` and `FuzzScanLines`.

@@ -86,7 +86,7 @@ func ScanLines(input io.Reader, visit func(line int, text []byte) error) error {
 			return err
 		}
 		// Concatenating files leaves their byte-order marks at the start of lines.
-		if err := visit(line, bytes.TrimRight(bytes.TrimPrefix(scanner.Bytes(), []byte("\ufeff")), "\r")); err != nil {
+		if err := visit(line, bytes.TrimRight(bytes.TrimLeft(scanner.Bytes(), "\ufeff"), "\r")); err != nil {
 			return err
 		}
 	}

@@ -12,7 +12,7 @@ import (
 )
 
 func FuzzScanLines(f *testing.F) {
-	for _, seed := range []string{"", "a", "a\r\nb\rc\n\nd", "\r", "a\r\r\n", "\xff\n"} {
+	for _, seed := range []string{"", "a", "a\r\nb\rc\n\nd", "\r", "a\r\r\n", "\xff\n", "a\n\ufeff\ufeffb"} {
 		f.Add(seed)
 	}
 	f.Fuzz(func(t *testing.T, text string) {
@@ -30,7 +30,7 @@ func FuzzScanLines(f *testing.F) {
 				}
 				return
 			}
-			expected = append(expected, strings.TrimPrefix(line, "\ufeff"))
+			expected = append(expected, strings.TrimLeft(line, "\ufeff"))
 		}
 		if err != nil || !slices.Equal(actual, expected) {
 			t.Fatalf("lines = %q, error = %v, expected %q", actual, err, expected)

@@ -15,6 +15,9 @@ import (
 // "%YAML 1.2". The library reads that version, but accepts only the directive for 1.1.
 var versionDirectivePattern = regexp.MustCompile(`(?m)((?:\A|^\.\.\.)\s*(?:[#%].*\s*)*?^%YAML[ \t]+1\.)2\b`)
 
+// byteOrderMarksPattern matches the start of a line and the byte-order marks after it.
+var byteOrderMarksPattern = regexp.MustCompile(`(\A|[\r\n])\x{FEFF}+`)
+
 // parseYAML reads documents that have the shapes that parseJSON accepts.
 func (p *parser) parseYAML(input io.Reader) error {
 	text, err := textfile.ReadAll(input, maxDocumentSize)
@@ -22,7 +25,9 @@ func (p *parser) parseYAML(input io.Reader) error {
 		return err
 	}
 	// Concatenating files leaves their byte-order marks at the start of lines, where they would join a key.
-	text = bytes.ReplaceAll(text, []byte("\n\ufeff"), []byte("\n"))
+	if bytes.ContainsRune(text, '\ufeff') {
+		text = byteOrderMarksPattern.ReplaceAll(text, []byte("$1"))
+	}
 	if bytes.Contains(text, []byte("%YAML")) {
 		text = versionDirectivePattern.ReplaceAll(text, []byte("${1}1"))
 	}
