@@ -10,6 +10,6 @@
 
 **Fix.** If the preceding `apply` has no digest, the renewal compares each entry with the stored one. The values must be equal, and the lifetimes, counted from each version's time, must agree within 1%.
 
-**Limits.** A renewal that the third release itself committed stays a version, as it was there. So does one whose earlier entries had already expired, because nothing records them.
+**Still open.** A renewal that the third release itself committed stays a version, as it was there. So does one whose earlier entries had already expired, because nothing records them.
 
-**Test.** `TestPreviousSkipsRenewalsOfAVersionWithoutADigest`.
+**Tests.** `TestPreviousSkipsRenewalsOfAVersionWithoutADigest`. `TestPreviousSkipsEveryRenewalAroundAnUpgrade` is expected to fail.
