@@ -278,6 +278,7 @@ Each entry says who found the bug, how it showed, its cause, its fix and its tes
 - [narrow-uplink-makes-relay-stale](bug-narrow-uplink-makes-relay-stale.md): A site with a narrow uplink fell behind for good
 - [narrow-watches-read-whole-transaction](bug-narrow-watches-read-whole-transaction.md): After one large transaction, 1,000 narrow watches were 25 s behind
 - [nested-marks-memory](bug-nested-marks-memory.md): Nested version marks exhausted the leader's memory
+- [nginx-blocks-lose-captures-in-cache-update](bug-nginx-blocks-lose-captures-in-cache-update.md): Rendered nginx blocks lost `$1` in a background cache update
 - [nginx-geo-broadcast-network](bug-nginx-geo-broadcast-network.md): A bogon list stopped nginx from starting
 - [null-prefix](bug-null-prefix.md): A null among a token's prefixes granted every key
 - [old-image-becomes-second-leader](bug-old-image-becomes-second-leader.md): An old machine image became a second leader

@@ -6,11 +6,13 @@ import (
 	"math/rand/v2"
 	"net"
 	"net/http"
+	"net/http/httptest"
 	"net/netip"
 	"path/filepath"
 	"regexp"
 	"slices"
 	"strings"
+	"sync/atomic"
 	"testing"
 
 	"github.com/hulvane/epilog/client"
@@ -302,6 +304,39 @@ func TestNginxBlocksKeepTheCapturesOfALocation(t *testing.T) {
 	subjects := []string{"/sale", "/SALE", "Tenant1", "tenant1", "empty", "EMPTY", "other", ""}
 	m.compareAnswers("blocks", address+"/a%0Ab/3456789%0A", subjects, func(subject string) string {
 		return "a\nb,9\n " + m.lookUpExactKey(subject) + " a\nb,,3456789\n"
+	})
+}
+
+func TestNginxBlocksKeepTheCapturesInABackgroundCacheUpdate(t *testing.T) {
+	m := startMapTest(t, "nginx")
+	m.RequireSuccess("put", "routes/Tenant1", "blue")
+	answers := map[string]string{"Tenant1": "blue", "tenant1": noMatch, "other": noMatch}
+	requestCounts := map[string]*atomic.Int64{"Tenant1": {}, "tenant1": {}, "other": {}}
+	backend := httptest.NewServer(http.HandlerFunc(func(_ http.ResponseWriter, request *http.Request) {
+		subject := request.URL.RawQuery
+		if actual, expected := request.Header.Get("Result"), answers[subject]+" a.png"; actual != expected {
+			t.Errorf("the backend received %q for %q, expected %q", actual, subject, expected)
+		}
+		requestCounts[subject].Add(1)
+	}))
+	t.Cleanup(backend.Close)
+	address := m.startNginxWithDirectives(
+		m.renderNginxBlocks("$args", "64")+"proxy_cache_path cache keys_zone=edge:1m;",
+		`location ~ ^/img/(.*)$ {
+			proxy_cache edge; proxy_cache_valid 1s; proxy_cache_use_stale updating; proxy_cache_background_update on;
+			proxy_set_header Result "$answer $1"; proxy_pass `+backend.URL+"; }")
+	testcluster.WaitUntil(t, "nginx has updated each cache entry", func() bool {
+		isUpdated := true
+		for subject, requestCount := range requestCounts {
+			url := "http://" + address + "/img/a.png?" + subject
+			request, err := http.NewRequestWithContext(t.Context(), http.MethodGet, url, nil)
+			testutil.RequireNoError(t, err)
+			response, err := testutil.HTTPClient.Do(request)
+			testutil.RequireNoError(t, err)
+			response.Body.Close()
+			isUpdated = isUpdated && requestCount.Load() > 1
+		}
+		return isUpdated
 	})
 }
 

@@ -22,11 +22,16 @@ const nginxComparedText = `${request_id}${epilog_key_%s}\n%s${request_id}` +
 	`$1${request_id}$2${request_id}$3${request_id}$4${request_id}$5${request_id}` +
 	`$6${request_id}$7${request_id}$8${request_id}$9`
 
-// nginxMismatchPattern matches an nginxComparedText whose key is neither empty nor the source. A match replaces
-// the request's captures, so groups 1 to 9 capture them again. Groups are numbered from the left, so the second
-// alternative runs first: it sets the separator (10) and the key (11).
-var nginxMismatchPattern = `~(?s)^(?:(?(10)` + strings.Repeat(`(.*?)\g{10}`, 8) + `(.*)` +
-	`|(.{32})([^\n]++)\n(?!\g{11}\g{10}).*?\g{10})){2}`
+// nginxMismatchCondition matches a key that is neither empty nor the source.
+const nginxMismatchCondition = `([^\n]++)\n(?!\g{11}\g{10})`
+
+// formatNginxPattern returns an escaped pattern for each nginxComparedText that has a match of condition at its key.
+// A match replaces the request's captures, so groups 1 to 9 capture them again. Groups are numbered from the left,
+// so the second alternative runs first: it sets the separator (10), and tests condition.
+func formatNginxPattern(condition string) string {
+	return nginxEscaper.Replace(`~(?s)^(?:(?(10)` + strings.Repeat(`(.*?)\g{10}`, 8) + `(.*)` +
+		`|(.{32})` + condition + `.*?\g{10})){2}`)
+}
 
 // NewNginxBlocksFormatter returns a Formatter of whole map blocks to include in an nginx http block.
 // Unlike the lines of NewNginxMapFormatter, they respect case: one map finds the value, a second
@@ -58,8 +63,10 @@ func NewNginxBlocksFormatter(bucketSize int, lookup NginxLookup) (Formatter, err
 			output.writeStrings(`"`, pattern, `" "`, nginxEscaper.Replace(key), "\";\n")
 		}
 		output.writeStrings("}\n", `map "`, fmt.Sprintf(nginxComparedText, name, source), `" $`, name, " {\n",
-			"default $epilog_value_", name, ";\n",
-			`"`, nginxEscaper.Replace(nginxMismatchPattern), `" `, defaultValue, ";\n}\n")
+			`"`, formatNginxPattern(nginxMismatchCondition), `" `, defaultValue, ";\n",
+			// In a cloned subrequest, a failed match also discards the captures. So the last pattern always matches.
+			`"`, formatNginxPattern(""), `" $epilog_value_`, name, ";\n",
+			"default $epilog_value_", name, ";\n}\n")
 		return nil
 	}, nil
 }
