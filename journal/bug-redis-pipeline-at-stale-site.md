@@ -9,4 +9,11 @@
 **Fix.** The commands that need that read get its error, and the others share a commit. Dividing the pipeline instead would wait for the lagging node once for each part.
 It is divided only for `history_mismatch`, which fails one command.
 
-**Tests.** `TestUnreadableStateFailsOnlyThePipelinedWritesThatReadIt` and `TestLostWriteFailsOneCommandOfAPipeline`.
+That fix missed the read after the commit, which counts the keys that `SREM` or `HSET` has changed. Another tester found that its failure gave every command
+`outcome_unknown`, even one that was left out. Only the commands that return such a count get it now.
+
+**Still open.** Alone, `SET NX` and `SREM` of one member need no local state, because the leader's result is their reply. In a shared commit they do, so they fail.
+Committing each alone would wait 1 s for the lagging node each time, and clients repeat a pipeline after about 3 s. That was not tried.
+
+**Tests.** `TestUnreadableStateFailsOnlyThePipelinedWritesThatReadIt`, `TestUnknownCountFailsOnlyThePipelinedWritesThatReturnIt` and `TestLostWriteFailsOneCommandOfAPipeline`.
+`TestPipelineWithUnreadableStateRepliesLikeSingleCommands` is expected to fail.

@@ -150,8 +150,14 @@ func (s *session) finishPlan(plan *writePlan, result txn.Result) error {
 		plan.counts[0] = 0
 	} else if err := s.countChangedKeys(plan, result); err != nil {
 		// Every other code would tell the client that nothing was applied.
-		return errcode.New(errcode.OutcomeUnknown,
+		err = errcode.New(errcode.OutcomeUnknown,
 			"the write was committed at index %d, but the number of changed keys is unknown: %v", result.Index, err)
+		if !plan.isPipeline {
+			return err
+		}
+		for _, deferred := range plan.deferredCounts {
+			plan.failCommand(deferred.commandIndex, err)
+		}
 	}
 	plan.writeReplies(s)
 	return nil

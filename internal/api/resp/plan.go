@@ -85,6 +85,8 @@ type writePlan struct {
 	read *service.Read
 	// readErr is why a pipeline that needs read has none.
 	readErr error
+	// commandErrors holds, by command index, the replies of those commands of a pipeline that fail alone.
+	commandErrors map[int]error
 	// reserveMemory adds to the memory that the request holds.
 	reserveMemory func(size int) error
 	// isAssumed is set if the only command has one key whose existence decides it. The plan
@@ -110,15 +112,18 @@ func readsLocalState(command writeCommand) bool {
 	return command.effect != effectPut && (command.effect != effectDelete || len(command.prefix) == 0)
 }
 
-// isRefused reports whether a command is left out of the transaction, and has readErr as its reply.
-func (p *writePlan) isRefused(commandIndex int) bool {
-	return p.readErr != nil && readsLocalState(p.commands[commandIndex])
+func (p *writePlan) failCommand(commandIndex int, err error) {
+	if p.commandErrors == nil {
+		p.commandErrors = map[int]error{}
+	}
+	p.commandErrors[commandIndex] = err
 }
 
 // planCommands must run inside the Guard of p.read, if there is one.
 func (p *writePlan) planCommands(caller *service.Caller) error {
 	for commandIndex := range p.commands {
-		if p.isRefused(commandIndex) {
+		if p.readErr != nil && readsLocalState(p.commands[commandIndex]) {
+			p.failCommand(commandIndex, p.readErr)
 			continue
 		}
 		command := &p.commands[commandIndex]
@@ -393,8 +398,8 @@ func (p *writePlan) writeReplies(s *session) {
 	reply := &s.reply
 	for i, count := range p.counts {
 		switch kind := p.commands[i].reply; {
-		case p.isRefused(i):
-			s.finishReply(len(reply.data), p.readErr)
+		case p.commandErrors[i] != nil:
+			s.finishReply(len(reply.data), p.commandErrors[i])
 			// The error has used the space that was reserved for the later replies, which must not fail.
 			reply.data = slices.Grow(reply.data, (len(p.counts)-i)*maxHeaderSize)
 		case kind == replyCount:
