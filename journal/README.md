@@ -371,6 +371,7 @@ Each entry says who found the bug, how it showed, its cause, its fix and its tes
 - [slow-etcd-watches-block-other-tokens](bug-slow-etcd-watches-block-other-tokens.md): One token's slow etcd watches delayed those of other tokens
 - [slow-link-blocks-writes-after-restart](bug-slow-link-blocks-writes-after-restart.md): With a round trip over 1 s, a restarted cluster never committed
 - [slow-link-prevents-election](bug-slow-link-prevents-election.md): With a round trip over 600 ms, no leader ever committed
+- [slow-readers-of-several-tokens-delay-a-watch](bug-slow-readers-of-several-tokens-delay-a-watch.md): Slow readers of several tokens can delay another token's etcd watch
 - [slow-transaction-expires-early](bug-slow-transaction-expires-early.md): A key of a slow transaction expired early while the clock slewed
 - [slow-uploads-fill-budget](bug-slow-uploads-fill-budget.md): One token's slow uploads kept out the writes of all others
 - [small-versioned-deletes-bypass-admission](bug-small-versioned-deletes-bypass-admission.md): Small deletes of large versioned values made a site stale

@@ -2,6 +2,7 @@ package etcd
 
 import (
 	"context"
+	"errors"
 	"testing"
 	"time"
 
@@ -9,6 +10,7 @@ import (
 	"go.etcd.io/etcd/api/v3/v3rpc/rpctypes"
 	"google.golang.org/grpc/metadata"
 
+	"github.com/hulvane/epilog/internal/base/testutil"
 	"github.com/hulvane/epilog/internal/service/apitypes"
 	"github.com/hulvane/epilog/internal/service/budget"
 )
@@ -64,6 +66,34 @@ func TestWatchesThatWaitForMemoryDelayNoOtherToken(t *testing.T) {
 		requireEvent(stream, requests[i].Key)
 	}
 	f.waitUntilReleased()
+}
+
+func TestMemoryOfTwoTokensDelaysNoWatchOfAThird(t *testing.T) {
+	t.Parallel()
+	const capacity = 8 * chunkSize
+	f := startServerWithBudget(t, capacity)
+	third := f.withNewToken("third")
+	request := &pb.WatchCreateRequest{Key: []byte("k"), StartRevision: f.putKeys(2*maxPrivateSize, "k")}
+	first, hasWaiter := f.reserveReadMemory("first", capacity)
+	defer first.Release()
+	second := budget.Reservation{Share: f.Service.Budget.Reads.GetTokenShare("second")}
+	defer second.Release()
+	for size := maxPrivateSize; second.TryResize(size); {
+		size += maxPrivateSize
+	}
+	stream := third.openStream("", request)
+	f.receiveResponse(stream)
+	received := make(chan error, 1)
+	go func() { received <- getError(stream.Recv()) }()
+	testutil.ExpectFailure(t, "Slow readers of several tokens can delay another token's etcd watch", func() error {
+		select {
+		case err := <-received:
+			requireError(t, err, nil)
+			return nil
+		case <-hasWaiter:
+			return errors.New("the watch waits for the memory of other tokens")
+		}
+	})
 }
 
 func TestTokensShareOneCopyOfARevision(t *testing.T) {
