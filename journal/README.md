@@ -248,6 +248,7 @@ Each entry says who found the bug, how it showed, its cause, its fix and its tes
 - [history-wrong-keys-and-counts](bug-history-wrong-keys-and-counts.md): History reported wrong keys, ranges, counts and tags
 - [http-connection-limit-blocks-health-checks](bug-http-connection-limit-blocks-health-checks.md): Watches and idle connections filled the HTTP connection limit
 - [hung-sequencer-keeps-leading](bug-hung-sequencer-keeps-leading.md): A leader whose sequencer had hung kept leading, unreported
+- [idle-connections-block-new-ones](bug-idle-connections-block-new-ones.md): Idle connections blocked new ones at the descriptor limit and on the etcd port
 - [import-moves-deadlines](bug-import-moves-deadlines.md): `import` moved `expires_at` by its host's clock error and by its wait
 - [input-changed-without-notice](bug-input-changed-without-notice.md): Input files were changed or skipped without a notice
 - [interrupted-removal-keeps-voter-trusted](bug-interrupted-removal-keeps-voter-trusted.md): An interrupted member removal left the voter trusted

@@ -128,10 +128,12 @@ type gatewayStream struct {
 	writesChunks bool
 }
 
-// abort closes the connection.
-func (g *gatewayStream) abort() {
-	g.request.Context().Value(http.LocalAddrContextKey).(connectionAddress).connection.abort()
+func (g *gatewayStream) getConnection() *connection {
+	return g.request.Context().Value(http.LocalAddrContextKey).(connectionAddress).connection
 }
+
+// abort closes the connection.
+func (g *gatewayStream) abort() { g.getConnection().abort() }
 
 func (g *gatewayStream) getEncoding() encoding { return jsonEncoding{} }
 

@@ -60,7 +60,7 @@ func (f *fixture) callGateway(ctx context.Context, method, url, token, body stri
 		httptest.NewRequestWithContext(ctx, method, url, strings.NewReader(body))
 	request.Header.Set("Authorization", token)
 	request.ProtoMinor = 0 // The recorder does not decode chunks.
-	f.server.gateway.Handler.ServeHTTP(recorder, request)
+	f.serveGatewayRequest(recorder, request)
 	return recorder
 }
 
@@ -153,7 +153,7 @@ func TestGatewayCallCanRequireALeader(t *testing.T) {
 	request := httptest.NewRequest("POST", "http://localhost/v3/kv/range",
 		strings.NewReader(`{"key":"YQ==","serializable":true}`))
 	request.Header.Set("Grpc-Metadata-Hasleader", "true")
-	if f.server.gateway.Handler.ServeHTTP(response, request); !strings.Contains(response.Body.String(), "no leader") {
+	if f.serveGatewayRequest(response, request); !strings.Contains(response.Body.String(), "no leader") {
 		t.Errorf("response = %d %s, expected etcd's error for no leader", response.Code, response.Body)
 	}
 }
@@ -185,4 +185,13 @@ func FuzzGateway(f *testing.F) {
 			}
 		}
 	})
+}
+
+// serveGatewayRequest passes request to the gateway, with the connection that net/http would attach.
+func (f *fixture) serveGatewayRequest(writer http.ResponseWriter, request *http.Request) {
+	socket, _ := net.Pipe()
+	client := newConnection(socket, nil, ignoreState)
+	defer client.Close()
+	ctx := context.WithValue(request.Context(), http.LocalAddrContextKey, client.LocalAddr())
+	f.server.gateway.Handler.ServeHTTP(writer, request.WithContext(ctx))
 }

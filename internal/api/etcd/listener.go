@@ -6,6 +6,7 @@ import (
 	"errors"
 	"io"
 	"net"
+	"net/http"
 	"sync"
 	"time"
 
@@ -17,10 +18,14 @@ const (
 	http2Preface = "PRI "
 	// acceptRetryDelay avoids a busy loop while the process has no free descriptor.
 	acceptRetryDelay = 100 * time.Millisecond
+	// idleDelay postpones StateIdle, because the transport sends the end of a response after its call has returned.
+	idleDelay = time.Second
 )
 
 // acceptConnections passes HTTP/2 connections to grpcQueue, and the others to gatewayQueue.
-func (s *Server) acceptConnections(socket net.Listener, grpcQueue, gatewayQueue *connectionQueue) error {
+func (s *Server) acceptConnections(
+	socket net.Listener, observeState StateObserver, grpcQueue, gatewayQueue *connectionQueue,
+) error {
 	tlsConfig := s.config.TLS.Clone()
 	if tlsConfig != nil {
 		// gRPC clients offer only h2. Those that offer both, such as curl, need the gateway.
@@ -30,7 +35,7 @@ func (s *Server) acceptConnections(socket net.Listener, grpcQueue, gatewayQueue 
 		accepted, err := socket.Accept()
 		switch {
 		case err == nil:
-			go s.routeConnection(newConnection(accepted, tlsConfig), grpcQueue, gatewayQueue)
+			go s.routeConnection(newConnection(accepted, tlsConfig, observeState), grpcQueue, gatewayQueue)
 		case errors.Is(err, net.ErrClosed):
 			return err
 		default:
@@ -66,17 +71,65 @@ type connection struct {
 	// prefix holds the bytes that routeConnection has consumed and Read has not replayed.
 	prefix    []byte
 	readClock budget.ProgressClock
+
+	// stateMutex orders the calls of observeState, and guards the fields below.
+	stateMutex            sync.Mutex
+	observeState          StateObserver
+	state                 http.ConnState
+	callCount, watchCount int
+	idleTimer             *time.Timer
 }
 
-func newConnection(socket net.Conn, tlsConfig *tls.Config) *connection {
-	if tlsConfig == nil {
-		return &connection{Conn: socket, socket: socket}
+func newConnection(socket net.Conn, tlsConfig *tls.Config, observeState StateObserver) *connection {
+	c := &connection{Conn: socket, socket: socket, observeState: observeState}
+	if tlsConfig != nil {
+		c.Conn = tls.Server(socket, tlsConfig)
 	}
-	return &connection{Conn: tls.Server(socket, tlsConfig), socket: socket}
+	c.idleTimer = time.AfterFunc(handshakeTimeout, func() {
+		c.stateMutex.Lock()
+		defer c.stateMutex.Unlock()
+		if c.callCount == 0 {
+			c.setStateLocked(http.StateIdle)
+		}
+	})
+	return c
+}
+
+// updateCounts adds to the numbers of open calls and watches, and reports any change of state.
+func (c *connection) updateCounts(callDelta, watchDelta int) {
+	c.stateMutex.Lock()
+	defer c.stateMutex.Unlock()
+	c.callCount, c.watchCount = c.callCount+callDelta, c.watchCount+watchDelta
+	if c.watchCount > 0 {
+		c.setStateLocked(http.StateHijacked)
+	} else {
+		c.setStateLocked(http.StateActive)
+	}
+	if c.callCount == 0 {
+		c.idleTimer.Reset(idleDelay)
+	}
+}
+
+func (c *connection) setStateLocked(state http.ConnState) {
+	if c.state != state && c.state != http.StateClosed { // A call can outlast its connection.
+		c.state = state
+		c.observeState(c.socket, state)
+	}
 }
 
 // abort is Close without TLS's closing message, which could block.
-func (c *connection) abort() { c.socket.Close() }
+func (c *connection) abort() {
+	c.socket.Close()
+	c.idleTimer.Stop()
+	c.stateMutex.Lock()
+	defer c.stateMutex.Unlock()
+	c.setStateLocked(http.StateClosed)
+}
+
+func (c *connection) Close() error {
+	defer c.abort()
+	return c.Conn.Close()
+}
 
 func (c *connection) Read(buffer []byte) (int, error) {
 	if len(c.prefix) == 0 {

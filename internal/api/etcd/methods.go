@@ -50,6 +50,9 @@ func listMethods() []method {
 
 // serveCall authenticates a call before it reads the request, and returns its gRPC status error.
 func (s *Server) serveCall(ctx context.Context, m *method, stream stream) error {
+	client := stream.getConnection()
+	client.updateCounts(1, 0)
+	defer client.updateCounts(-1, 0)
 	defer s.openCallCount.Add(-1)
 	if s.openCallCount.Add(1) > maxOpenCalls {
 		return s.finishCall(errcode.New(errcode.Overloaded, "the node is at its limit of %d open calls", maxOpenCalls))

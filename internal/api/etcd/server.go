@@ -97,13 +97,24 @@ func New(config Config) *Server {
 // Serve accepts gRPC and gateway connections until Shutdown or Close. It closes
 // socket, and always returns an error.
 func (s *Server) Serve(socket net.Listener) error {
+	return s.ServeWithObserver(socket, ignoreState)
+}
+
+func ignoreState(net.Conn, http.ConnState) {}
+
+// StateObserver receives the states of an accepted connection, in order: StateHijacked while it has a
+// watch, StateActive while it has only other calls, StateIdle soon after the last, and finally StateClosed.
+type StateObserver func(net.Conn, http.ConnState)
+
+// ServeWithObserver is Serve that reports to observeState.
+func (s *Server) ServeWithObserver(socket net.Listener, observeState StateObserver) error {
 	defer socket.Close()
 	defer context.AfterFunc(s.stopping, func() { socket.Close() })()
 	grpcQueue, gatewayQueue := newConnectionQueue(socket.Addr()), newConnectionQueue(socket.Addr())
 	// Each fails only once it has been stopped.
 	go func() { _ = s.grpc.Serve(grpcQueue) }()
 	go func() { _ = s.gateway.Serve(gatewayQueue) }()
-	return s.acceptConnections(socket, grpcQueue, gatewayQueue)
+	return s.acceptConnections(socket, observeState, grpcQueue, gatewayQueue)
 }
 
 // Shutdown stops accepting, ends the watches so that their clients reconnect,

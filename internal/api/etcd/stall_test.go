@@ -38,7 +38,7 @@ func TestStreamThatTakesNoSmallMessageIsDisconnected(t *testing.T) {
 	virtualtime.RunTest(t, func(t *testing.T) {
 		client, server := net.Pipe()
 		requireError(t, client.SetDeadline(time.Now().Add(time.Hour)), nil)
-		address := connectionAddress{connection: &connection{socket: server}}
+		address := connectionAddress{connection: newConnection(server, nil, ignoreState)}
 		ctx := grpcpeer.NewContext(t.Context(), &grpcpeer.Peer{LocalAddr: address})
 		stream, startTime := &grpcStream{stream: &stalledStream{ctx: ctx, socket: client}}, time.Now()
 		requireError(t, stream.sendResponse([][]byte{{1}}, &budget.Reservation{}), nil)

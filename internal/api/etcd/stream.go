@@ -41,6 +41,7 @@ type stream interface {
 	sendResponse(parts [][]byte, held *budget.Reservation) error
 	// setStaleness sets the response header stalenessKey.
 	setStaleness(text string)
+	getConnection() *connection
 	// abort closes the connection.
 	abort()
 }

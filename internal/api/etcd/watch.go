@@ -164,8 +164,11 @@ func (s *watchStream) createWatch(request *pb.WatchCreateRequest) {
 		&service.ReadOptions{MinIndex: s.call.minIndex, MaxStaleness: s.call.maxStaleness})
 	switch errcode.Of(err) {
 	case "":
+		client := s.call.stream.getConnection()
+		client.updateCounts(0, 1)
 		w := s.addWatch(request, keys, source.Progress.Index)
 		s.workers.Go(func() {
+			defer client.updateCounts(0, -1)
 			defer source.Close()
 			s.handleWatchError(w, w.forwardEvents(source))
 		})

@@ -9,7 +9,7 @@ import (
 	"sync"
 )
 
-// connectionLimiter is a listener that admits maxCount HTTP connections, beside those that stream
+// connectionLimiter is a listener that admits maxCount connections, beside those that stream
 // a watch, which the service limits. At maxCount it closes the connection that has been idle
 // longest. It waits only if none is idle.
 type connectionLimiter struct {
@@ -28,10 +28,16 @@ type connectionLimiter struct {
 // exemptionKey is the context key of the function that stops counting the connection of a request.
 type exemptionKey struct{}
 
-// limitConnections returns the listener that server must serve directly.
-func limitConnections(server *http.Server, socket net.Listener, maxCount int) net.Listener {
+// newConnectionLimiter returns a listener whose caller must pass each change of a connection to recordState.
+func newConnectionLimiter(socket net.Listener, maxCount int) *connectionLimiter {
 	l := &connectionLimiter{Listener: socket, maxCount: maxCount, counted: map[net.Conn]*list.Element{}}
 	l.changed.L = &l.mutex
+	return l
+}
+
+// limitConnections returns the listener that server must serve directly.
+func limitConnections(server *http.Server, socket net.Listener, maxCount int) *connectionLimiter {
+	l := newConnectionLimiter(socket, maxCount)
 	observeState := server.ConnState
 	server.ConnState = func(connection net.Conn, state http.ConnState) {
 		observeState(connection, state)
@@ -58,20 +64,38 @@ func (l *connectionLimiter) Accept() (net.Conn, error) {
 	l.mutex.Lock()
 	defer l.mutex.Unlock()
 	for len(l.counted) >= l.maxCount {
-		switch oldest := l.idle.Front(); {
-		case l.isClosed:
+		if l.isClosed {
 			abortConnection(connection)
 			return nil, net.ErrClosed
-		case oldest != nil:
-			evicted := l.idle.Remove(oldest).(net.Conn)
-			delete(l.counted, evicted)
-			abortConnection(evicted)
-		default:
+		}
+		if !l.evictIdleConnectionLocked() {
 			l.changed.Wait()
 		}
 	}
 	l.counted[connection] = nil
 	return connection, nil
+}
+
+func (l *connectionLimiter) countIdleConnections() int {
+	l.mutex.Lock()
+	defer l.mutex.Unlock()
+	return l.idle.Len()
+}
+
+func (l *connectionLimiter) evictIdleConnection() (isEvicted bool) {
+	l.mutex.Lock()
+	defer l.mutex.Unlock()
+	return l.evictIdleConnectionLocked()
+}
+
+func (l *connectionLimiter) evictIdleConnectionLocked() (isEvicted bool) {
+	if l.idle.Len() == 0 {
+		return false
+	}
+	evicted := l.idle.Remove(l.idle.Front()).(net.Conn)
+	delete(l.counted, evicted)
+	abortConnection(evicted)
+	return true
 }
 
 func (l *connectionLimiter) Close() error {

@@ -3,6 +3,9 @@ package server
 import (
 	"log/slog"
 	"net"
+	"os"
+	"slices"
+	"sync"
 	"syscall"
 	"time"
 
@@ -20,23 +23,75 @@ const (
 // so a connection gets a reserved one only if all others are in use. Accept is not safe for concurrent use.
 type descriptorLimitListener struct {
 	net.Listener
+	limiters *limiterSet
 	logger   *slog.Logger
 	warnedAt time.Time
 }
 
-// Accept closes each connection that has a reserved descriptor, so that its client fails over.
+// limiterSet holds the connectionLimiters of all listeners, which share the descriptors of the process.
+type limiterSet struct {
+	mutex    sync.Mutex
+	limiters []*connectionLimiter
+}
+
+// shareIdleConnections lets every listener evict the idle connections of limiter, which wraps socket.
+func shareIdleConnections(socket net.Listener, limiter *connectionLimiter) {
+	if l, hasDescriptorLimit := socket.(*descriptorLimitListener); hasDescriptorLimit {
+		l.limiters.mutex.Lock()
+		defer l.limiters.mutex.Unlock()
+		l.limiters.limiters = append(l.limiters.limiters, limiter)
+	}
+}
+
+// evictIdleConnection takes it from the listener that has the most.
+func (s *limiterSet) evictIdleConnection() (isEvicted bool) {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	return len(s.limiters) > 0 && slices.MaxFunc(s.limiters, func(a, b *connectionLimiter) int {
+		return a.countIdleConnections() - b.countIdleConnections()
+	}).evictIdleConnection()
+}
+
+// Accept gives a connection that has a reserved descriptor the descriptor of an idle one. If none is idle,
+// it closes the new connection, so that its client fails over.
 func (l *descriptorLimitListener) Accept() (net.Conn, error) {
 	for {
 		connection, err := l.Listener.Accept()
 		if err != nil || !hasReservedDescriptor(connection.(syscall.Conn)) {
 			return connection, err
 		}
+		duplicate := l.replaceIdleConnection(connection)
 		connection.Close()
+		if duplicate != nil {
+			return duplicate, nil
+		}
 		if time.Since(l.warnedAt) >= refusalWarningInterval {
 			l.warnedAt = time.Now()
 			l.logger.Warn("refusing client connections: the remaining file descriptors are reserved; raise LimitNOFILE")
 		}
 	}
+}
+
+// replaceIdleConnection returns a duplicate of connection whose descriptor is not reserved, or nil. If connection
+// kept its own, the next one would take the evicted descriptor, and the two would use up the reserve.
+func (l *descriptorLimitListener) replaceIdleConnection(connection net.Conn) net.Conn {
+	// File takes a descriptor too, so it must precede the eviction.
+	file, err := connection.(interface{ File() (*os.File, error) }).File()
+	if err != nil {
+		return nil
+	}
+	defer file.Close()
+	for l.limiters.evictIdleConnection() {
+		duplicate, err := net.FileConn(file)
+		if err != nil {
+			return nil
+		}
+		if !hasReservedDescriptor(duplicate.(syscall.Conn)) {
+			return duplicate
+		}
+		duplicate.Close()
+	}
+	return nil
 }
 
 func hasReservedDescriptor(connection syscall.Conn) (isReserved bool) {

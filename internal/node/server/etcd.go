@@ -4,8 +4,6 @@ import (
 	"errors"
 	"net"
 
-	"golang.org/x/net/netutil"
-
 	etcdapi "github.com/hulvane/epilog/internal/api/etcd"
 )
 
@@ -15,7 +13,10 @@ var errEtcdModeRequired = errors.New(`a replica's etcd listener needs etcd-mode.
 	`With "cache" such a read first waits for the newest commit, unless the site is cut off. ` +
 	`With "linearizable" it keeps etcd's contract, so such reads fail while no leader is reachable`)
 
-type etcdFrontend struct{ *etcdapi.Server }
+type etcdFrontend struct {
+	*etcdapi.Server
+	maxConnections int
+}
 
 func (c *Config) newEtcdFrontend(shared *backend, opened *listener) frontend {
 	server := etcdapi.New(etcdapi.Config{
@@ -23,9 +24,11 @@ func (c *Config) newEtcdFrontend(shared *backend, opened *listener) frontend {
 		Logger: shared.logger,
 	})
 	shared.metrics.AddEtcd(opened.name, server)
-	return etcdFrontend{server}
+	return etcdFrontend{Server: server, maxConnections: maxConnections}
 }
 
 func (f etcdFrontend) Serve(socket net.Listener) error {
-	return f.Server.Serve(netutil.LimitListener(socket, maxConnections))
+	limiter := newConnectionLimiter(socket, f.maxConnections)
+	shareIdleConnections(socket, limiter)
+	return f.ServeWithObserver(limiter, limiter.recordState)
 }

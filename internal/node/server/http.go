@@ -22,7 +22,7 @@ const (
 	idleTimeout = 5 * time.Minute
 	// maxHeaderSize holds a percent-encoded key, prefix, cursor and message.
 	maxHeaderSize = 64 << 10
-	// maxConnections bounds the memory of clients that have not authenticated. HTTP does not count watches.
+	// maxConnections bounds the memory of clients that have not authenticated. Watches do not count.
 	maxConnections = 32 << 10
 	// These two bound what clients without a token hold on the metrics listener.
 	// The timeout is three times Prometheus's default for a scrape.
@@ -98,8 +98,11 @@ func closeUnusedOnShutdown(server *http.Server) {
 }
 
 func (f httpFrontend) Serve(socket net.Listener) error {
+	served := socket
 	if f.tlsConfig != nil {
-		socket = tls.NewListener(socket, f.tlsConfig)
+		served = tls.NewListener(socket, f.tlsConfig)
 	}
-	return f.Server.Serve(limitConnections(f.Server, socket, f.maxConnections))
+	limiter := limitConnections(f.Server, served, f.maxConnections)
+	shareIdleConnections(socket, limiter)
+	return f.Server.Serve(limiter)
 }

@@ -36,6 +36,7 @@ func openListeners(ctx context.Context, config *Config, logger *slog.Logger) ([]
 		return nil, err
 	}
 	var listeners []*listener
+	limiters := &limiterSet{}
 	for _, row := range config.listProtocols() {
 		if row.address == "" {
 			continue
@@ -44,7 +45,9 @@ func openListeners(ctx context.Context, config *Config, logger *slog.Logger) ([]
 		if err != nil {
 			return listeners, fmt.Errorf("%s listener: %w", row.name, err)
 		}
-		opened.Listener = &descriptorLimitListener{Listener: opened.Listener, logger: logger.With("listener", row.name)}
+		opened.Listener = &descriptorLimitListener{
+			Listener: opened.Listener, limiters: limiters, logger: logger.With("listener", row.name),
+		}
 		listeners = append(listeners, opened)
 	}
 	return listeners, nil
