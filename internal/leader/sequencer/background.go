@@ -149,20 +149,12 @@ func (c *Core) nextStagingTime() (at time.Duration, hasWork bool) {
 	return max(c.backgroundBlockTime, at), c.inFlightSize < maxInFlightSize/8 && c.jobs.findStaging(isAnyJob) != nil
 }
 
-func (c *Core) mayUseFloor(j *job) bool { return c.getFloorShare(j) > 0 }
-
-// getFloorShare returns the part of the unused floor at which j is staged, whatever it compresses to. A burst
-// waits instead of making a site stale, but one within a second of the floor still meets its default timeout.
-func (c *Core) getFloorShare(j *job) float64 {
-	switch {
-	case j.evaluation.floorUsage.excessVersionSize > 0:
-		return 0
-	case !c.jobs.isBurst(j), j.getFloorRate() <= c.admission.convertToBytes(c.admission.fleet.GetState().FloorLimit):
-		return 1
-	case j.isWithinFloor() && j.isBehindSchedule(c.now):
-		return 1 / j.maxStagingDuration.Seconds()
-	}
-	return 0
+// mayUseFloor reports whether j is staged at the unused floor, whatever it compresses to. A burst waits
+// instead of making a site stale, but one within a second of the floor still meets its default timeout.
+func (c *Core) mayUseFloor(j *job) bool {
+	return j.evaluation.floorUsage.excessVersionSize == 0 &&
+		(!c.jobs.isBurst(j) || j.isWithinFloor() && j.isBehindSchedule(c.now) ||
+			j.getFloorRate() <= c.admission.convertToBytes(c.admission.fleet.GetState().FloorLimit))
 }
 
 // isBehindSchedule reports whether j has staged a smaller part of its size than it has used of maxStagingDuration.

@@ -254,11 +254,11 @@ func TestSingleIncompressibleBatchLeavesTheSiteFresh(t *testing.T) {
 }
 
 func TestSingleBatchWithinTheFloorMeetsItsTimeoutWhileASiteLags(t *testing.T) {
-	for _, batchSize := range []int{700, 3300} {
+	for batchSize, smallKeysPerSecond := range map[int]int{700: 2600, 3300: 0, 1500: 2700, 3000: 2400} {
 		t.Run(fmt.Sprint(batchSize, " keys"), func(t *testing.T) {
 			t.Parallel()
 			ops := buildPuts("set/", batchSize, 740)
-			smallOps := buildPuts("app/", (floorKeysPerSecond-batchSize)/100, 740)
+			smallOps := buildPuts("app/", smallKeysPerSecond/100, 740)
 			h := startVersionedSite(t, ops).harness
 			batch := h.submitRequest(txn.Request{Ops: ops})
 			end := h.now + txn.EstimateTimeout(batch.Request.Size(), batchSize)

@@ -141,18 +141,18 @@ func (c *Core) stageFragment(j *job, chargedAccount *account, isFloorOpen bool) 
 		j.staging.reference = &block.StagedReference{ID: c.head.Sequence + 1}
 	}
 	j.staging.lastSequence = c.head.Sequence + 1
-	var floorShare float64
-	if isFloorOpen {
-		floorShare = c.getFloorShare(j)
+	var floorRate float64
+	if isFloorOpen && c.mayUseFloor(j) {
+		floorRate = j.getFloorRate()
 	}
-	room := c.admission.getFragmentRoom(c.now, floorShare*j.getFloorRate())
+	room := c.admission.getFragmentRoom(c.now, floorRate)
 	limit := fragmentLimit{int(min(room, fullBlockSize)), c.admission.getMaxFragmentKeyCount()}
 	fragment, size := j.staging.takeFragment(j.getStageableOps(), limit)
 	c.open.body.Fragments = append(c.open.body.Fragments, fragment)
 	c.open.size += size
 	c.admission.addUsage(chargedAccount, size, fragment.Ops)
-	if floorShare > 0 {
-		c.admission.chargeFillFloor(c.now, j.evaluation.floorUsage, float64(size)/float64(j.evaluation.size)/floorShare)
+	if floorRate > 0 {
+		c.admission.chargeFillFloor(c.now, j.evaluation.floorUsage, float64(size)/float64(j.evaluation.size))
 	}
 	if j.hasOpsToStage() && size < fullBlockSize {
 		return 1
