@@ -9,4 +9,7 @@
 **Fix.** A source leaves such blocks out of its offers until they are readable or trimmed, and a leader marks a checkpoint after them. Treating them like untrusted
 blocks was rejected: that also withdraws the log before them, which another source may lack.
 
-**Test.** `TestReplicaCatchesUpPastADamagedBlockOfItsOnlySource`.
+Another tester (a model) found a gap: if the damaged block certified the only checkpoint, no site asked for it, and the source offered no snapshot. A source without
+a checkpoint to offer now checks that block too.
+
+**Tests.** `TestReplicaCatchesUpPastADamagedBlockOfItsOnlySource` and `TestSourceNoticesThatItsOnlyCertificateIsUnreadable`.

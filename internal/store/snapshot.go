@@ -79,6 +79,14 @@ func (s *Store) FindCheckpoint(manifestHash block.Hash) (Checkpoint, bool) {
 	return s.findCertified(func(hash block.Hash) bool { return hash == manifestHash })
 }
 
+// GetCertificateSequence returns the sequence of the last block that certifies a checkpoint, or 0.
+func (s *Store) GetCertificateSequence() uint64 {
+	if certificates := s.getCertificates(); len(certificates) > 0 {
+		return certificates[len(certificates)-1].blockSequence
+	}
+	return 0
+}
+
 func (s *Store) getCertificates() []loggedCertificate {
 	defer s.applyMutex.Unlock()
 	return s.lockGeneration().certificates

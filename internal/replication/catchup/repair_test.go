@@ -3,6 +3,7 @@ package catchup
 import (
 	"fmt"
 	"math/rand/v2"
+	"os"
 	"path/filepath"
 	"slices"
 	"testing"
@@ -87,4 +88,20 @@ func TestSnapshotReplacesChunksThatNoPeerHas(t *testing.T) {
 			})
 		})
 	}
+}
+
+func TestSourceNoticesThatItsOnlyCertificateIsUnreadable(t *testing.T) {
+	runInVirtualTime(t, func(t *testing.T, cluster *testCluster) {
+		source := cluster.addNode(peer.Voter)
+		cluster.commitWrites(10)
+		manifest := cluster.commitCheckpoint(source)
+		paths, _ := filepath.Glob(filepath.Join(source.directory, "store", "*", "log", "*.log")) // It is valid.
+		requireNoError(t, os.Truncate(paths[0], 0))
+		poll := protocol.EncodeRequest(protocol.Request{Kind: protocol.Poll})
+		_, err := source.Source.ServeCall(t.Context(), transport.Identity{}, poll)
+		requireNoError(t, err)
+		if last := source.Source.FindUnreadableSpan().Last; last <= manifest.Position.Sequence {
+			t.Errorf("last unreadable block = %d, expected one after the checkpoint, so that a leader marks another", last)
+		}
+	})
 }

@@ -15,6 +15,9 @@ func (s *Server) buildOffer(request protocol.Request) protocol.Offer {
 	offer := protocol.Offer{
 		Head: local.Head, BytesPerSecond: s.getOfferedRate(), Checkpoint: s.checkpoints.getNewestCheckpoint(),
 	}
+	if offer.Checkpoint == (protocol.CheckpointSummary{}) {
+		s.recordIfUnreadable(stored.GetCertificateSequence())
+	}
 	if target := s.target.Load(); target != nil && target.Position.Compare(offer.Checkpoint.Position) > 0 {
 		offer.Checkpoint = *target
 	}
