@@ -101,7 +101,7 @@ func TestSourceNoticesThatItsOnlyCertificateIsUnreadable(t *testing.T) {
 		_, err := source.Source.ServeCall(t.Context(), transport.Identity{}, poll)
 		requireNoError(t, err)
 		if last := source.Source.FindUnreadableSpan().Last; last <= manifest.Position.Sequence {
-			t.Errorf("last unreadable block = %d, expected one after the checkpoint, so that a leader marks another", last)
+			t.Errorf("last unreadable block = %d, expected one after the checkpoint", last)
 		}
 	})
 }
