@@ -379,6 +379,7 @@ Each entry says who found the bug, how it showed, its cause, its fix and its tes
 - [small-versioned-deletes-bypass-admission](bug-small-versioned-deletes-bypass-admission.md): Small deletes of large versioned values made a site stale
 - [snapshot-deletes-unread-lost-writes](bug-snapshot-deletes-unread-lost-writes.md): A snapshot deleted lost writes that a read error had hidden
 - [source-offers-damaged-block](bug-source-offers-damaged-block.md): One damaged block at its only source kept a site from catching up
+- [stalled-learner-inherits-retired-vote](bug-stalled-learner-inherits-retired-vote.md): A stalled learner kept a retired ID that raised the size of a majority
 - [start-exits-after-other-disk-errors](bug-start-exits-after-other-disk-errors.md): Some transient disk errors still ended a start
 - [starved-leaf-pulls-too-little](bug-starved-leaf-pulls-too-little.md): A leaf on a starved host fell more than 3 s behind
 - [stat-error-at-start-exits-with-file-exists](bug-stat-error-at-start-exits-with-file-exists.md): Two failed stat calls made a starting node exit with "file exists"
@@ -418,6 +419,8 @@ Each entry says who found the bug, how it showed, its cause, its fix and its tes
 - [vouch-starts-empty-history-from-provisional-store](bug-vouch-starts-empty-history-from-provisional-store.md): A vouch started an empty history from a provisional store
 - [vouch-with-outdated-members](bug-vouch-with-outdated-members.md): A vouch with an outdated member list
 - [vouch-without-raft-log](bug-vouch-without-raft-log.md): Vouched voters elected no leader if none had a Raft log
+- [vouched-empty-voters-wait-for-lost-source](bug-vouched-empty-voters-wait-for-lost-source.md): Vouched voters without data ignored a site with an older state
+- [vouched-majority-elects-no-leader](bug-vouched-majority-elects-no-leader.md): A vouched majority can fail to elect a leader (open)
 - [wait-counts-other-history](bug-wait-counts-other-history.md): `wait` confirmed an index that a restore had lost
 - [wait-for-memory-fails-upload](bug-wait-for-memory-fails-upload.md): A wait for memory could fail an upload as too slow
 - [wait-passes-after-interrupted-nginx-reload](bug-wait-passes-after-interrupted-nginx-reload.md): `--wait` passed early after an interrupted nginx reload

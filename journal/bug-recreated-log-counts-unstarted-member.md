@@ -4,10 +4,12 @@
 
 **How it showed.** Five voters had added a sixth member, which never started, and then lost their Raft logs. They needed four vouches instead of three, and afterwards four voters for each write.
 
-**Cause.** The store lists learners among the voters, without a mark.
+**Cause.** The store listed learners among the voters, without a mark.
 
-**Fix.** A member that is no founder, and whose key no leader has recorded, stays a learner.
+**Fix.** The leader records which members count toward no majority, and those stay learners. A learner that replaces a voter counts as that voter did.
 
-**Limit.** An added learner that had already connected becomes a voter in a recreated log. Start it, or remove it once writes have resumed.
+**Failed attempt.** The first fix took a member for a learner if no leader had recorded its key. That missed an added learner that had already connected.
 
-**Test.** `TestVouchWithoutARaftLogDoesNotCountAMemberThatNeverRan`.
+**Cost.** The record of the voters has a new field, which earlier releases ignore, and their leaders remove.
+
+**Tests.** `TestVouchWithoutARaftLogDoesNotCountAMemberThatNeverRan`, `TestConnectedLearnerIsRecordedAsALearner`.

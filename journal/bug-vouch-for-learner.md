@@ -11,6 +11,6 @@ A candidate that is not vouched becomes so before it counts that vote, so the ol
 
 **Failed attempt.** Counting only learners with a retired ID failed 6 of 200 seeds, in which the voter was lost between the two steps of a promotion. With an even number of voters, one such learner now counts too.
 
-**Limit.** A member that was added or named as a replacement, and has never reached a leader, has no ID, so a vouch for it has no effect.
+**Limit.** A member that was added or named as a replacement, and has never reached a leader, has no ID, so [a vouch for it has no effect](bug-vouched-majority-elects-no-leader.md).
 
 **Tests.** `TestVouchForALearnerRestoresMajority`, `TestNeedlessVouchForALearnerKeepsTheHistory`, `TestRandomFaultsDuringAVouchForLearners`.

@@ -121,6 +121,8 @@ type Status struct {
 	Reason     string
 	// IsVerifying reports that this voter has just started, and asks its peers whether its disk is outdated.
 	IsVerifying bool
+	// IsVouched reports that this voter's log depends on a vouch.
+	IsVouched bool
 	// DiskStall is the age of the oldest Write that is not durable yet.
 	DiskStall time.Duration
 	// LeaderSilence is the time since a leader's last message, or since the start. It is 0 on a leader.
@@ -288,6 +290,7 @@ func (c *Core) TakeEffects() Effects {
 func (c *Core) Status() Status {
 	status := Status{IsLeader: c.isLeading(), Members: slices.Clone(c.newest.Members), Reason: c.describeRecovery()}
 	status.Recovering, status.IsVerifying = status.Reason != "", c.recovery.phase == phaseVerifying
+	status.IsVouched = c.isVouched()
 	if len(c.pendingWrites) > 0 {
 		status.DiskStall = c.now - c.pendingWrites[0].issuedAt
 	}

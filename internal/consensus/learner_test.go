@@ -1,10 +1,12 @@
 package consensus
 
 import (
+	"errors"
 	"fmt"
 	"testing"
 	"time"
 
+	"github.com/hulvane/epilog/internal/base/testutil"
 	"github.com/hulvane/epilog/internal/model/block"
 )
 
@@ -93,4 +95,61 @@ func TestRandomFaultsDuringAVouchForLearners(t *testing.T) {
 			c.assertVoters(founders)
 		})
 	}
+}
+
+func TestStalledLearnerDoesNotKeepAnInheritedRetiredID(t *testing.T) {
+	for _, restarted := range []string{"", "a"} {
+		c := startClusterWithSpares(t, 1, "abcd")
+		c.moveLeadership("a")
+		c.advanceTime(5 * time.Second) // The Raft logs are compacted.
+		c.isolatedStores = "e"
+		requireNoError(t, c.beginChange("", "e"))
+		c.advanceTime(3 * time.Second)
+		c.destroyDisks("d")
+		c.startVoters("d")
+		if !c.stepUntil(time.Minute, func() bool { return c.getVoter("a").core.newest.countVoters() == 5 }) {
+			t.Fatal("e has not inherited the RetiredID of d")
+		}
+		c.crashVoters(restarted)
+		c.startVoters(restarted)
+		c.advanceTime(10 * time.Second)
+		if actual := c.findLeader().core.newest; actual.countVoters() != 4 {
+			t.Errorf("members after a restart of %q = %+v, expected 4 voter IDs", restarted, actual.Members)
+		}
+	}
+}
+
+// checkLeaderElection returns an error unless a voter leads within a minute.
+func (c *testCluster) checkLeaderElection() error {
+	if !c.stepUntil(time.Minute, func() bool { return c.findLeader() != nil }) {
+		return errors.New("no leader was elected within a minute")
+	}
+	return nil
+}
+
+func TestVouchForAReplacementThatNeverReachedALeader(t *testing.T) {
+	c := startClusterWithSpares(t, 1, "abc")
+	c.appliedTerms = nil
+	c.moveLeadership("a")
+	c.crashVoters("cd")
+	requireNoError(t, c.getVoter("a").core.ChangeMembers(c.now, "c", new(buildTestMember("d"))))
+	c.advanceTime(3 * time.Second)
+	c.crashVoters("b")
+	c.vouchFor("ad")
+	testutil.ExpectFailure(t, "A vouched majority can fail to elect a leader", c.checkLeaderElection)
+}
+
+func TestVouchForAVoterThatMissedAHistory(t *testing.T) {
+	c := startClusterWithSpares(t, 1, "abc")
+	c.appliedTerms = nil
+	c.crashVoters("c")
+	c.vouchFor("ab")
+	c.waitForBranch()
+	c.advanceTime(5 * time.Second)
+	c.crashVoters("a")
+	c.vouchFor("bc")
+	testutil.ExpectFailure(t, "A vouched majority can fail to elect a leader", c.checkLeaderElection)
+	c.getVoter("c").store.Durable = c.getVoter("c").store.Head
+	c.vouchFor("c")
+	requireNoError(t, c.checkLeaderElection())
 }

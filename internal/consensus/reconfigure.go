@@ -176,6 +176,11 @@ func (c *Core) promoteLearner() {
 	var learner, lagging Member
 	for _, member := range current.Members {
 		switch {
+		case member.RetiredID != 0 && member.RetiredID == c.log.inheritedID && current.countVoters()%2 == 1:
+			// The size of a majority stays the same, and a later change must not count this ID.
+			member.RetiredID = 0
+			c.proposeConfiguration(current.replaceMember(member.Name, member))
+			return
 		case !member.Learner || member.ID == 0:
 		case c.leader.followers[member.ID].isCaughtUp:
 			if learner.ID == 0 || member.RetiredID == 0 {
@@ -199,6 +204,11 @@ func (c *Core) promoteLearner() {
 // applyMembers makes the member list that committed at index the applied Configuration.
 func (c *Core) applyMembers(index uint64, members []Member) {
 	current := &c.log.applied.Configuration
+	for _, member := range members {
+		if previous, _ := current.findID(member.ID); previous.Learner && previous.RetiredID == 0 {
+			c.log.inheritedID = cmp.Or(member.RetiredID, c.log.inheritedID)
+		}
+	}
 	current.Index, current.Members = index, members
 	if c.leader != nil && c.isVouched() {
 		c.log.activateConfiguration(c.promoteVouchedLearners(*current))

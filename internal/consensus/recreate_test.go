@@ -6,6 +6,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/hulvane/epilog/internal/base/testutil"
 	"github.com/hulvane/epilog/internal/model/block"
 )
 
@@ -168,4 +169,17 @@ func TestRecreatedLogWithALaterTermYieldsToANewerMemberList(t *testing.T) {
 	c.startVoters("de")
 	c.waitForBranch()
 	c.assertVoters("abcde")
+}
+
+func TestVouchWithoutLogsBesideAVoterOfAnEarlierRelease(t *testing.T) {
+	c := loseLogsOfMajority(t)
+	// An earlier release rejects kindVouched.
+	c.isDropped = func(_ *testVoter, message Message) bool {
+		return message.To == "e" && message.Payload[0] == kindVouched
+	}
+	c.startVoters("e")
+	c.vouchFor("abc")
+	testutil.ExpectFailure(t, "A vouched majority can fail to elect a leader", c.checkLeaderElection)
+	c.crashVoters("e")
+	requireNoError(t, c.checkLeaderElection())
 }

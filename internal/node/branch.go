@@ -28,7 +28,6 @@ func (n *Node) prepareBranch(
 ) (branch consensus.Branch, err error) {
 	setPreparing := func(isPreparing bool) {
 		n.isPreparingBranch.Store(isPreparing)
-		n.catchup.Receiver.AcceptOutdatedSources(isPreparing)
 		syncutil.Notify(n.membersChanged)
 	}
 	setPreparing(true)
@@ -63,6 +62,13 @@ func (n *Node) prepareBranch(
 	return branch, err
 }
 
+// needsSurvivingState reports whether a vouch depends on this node's catch-up, although the newest blocks may be lost.
+// That includes a voter without a state of the current history, which cannot recreate a Raft log.
+func (n *Node) needsSurvivingState() bool {
+	lacksState := n.store.Head() == block.Origin || n.isHistorySuperseded()
+	return n.isPreparingBranch.Load() || lacksState && n.voter != nil && n.voter.consensus.Status().IsVouched
+}
+
 // listMembersAfter returns the voters that the store records, if it is beyond position.
 func (n *Node) listMembersAfter(position block.Position) (members []consensus.Member, err error) {
 	view := n.store.Acquire()
@@ -73,28 +79,15 @@ func (n *Node) listMembersAfter(position block.Position) (members []consensus.Me
 	err = view.Guard(func() error {
 		voterSet, _, err := system.VoterSets.Get(view, "")
 		members = convertToMembers(voterSet.Voters)
+		for i, member := range members {
+			members[i].Learner = slices.Contains(voterSet.AddedLearners, member.Name)
+		}
 		return err
 	})
 	return members, err
 }
 
-// listRecordedMembers is consensus.Config.ListRecordedMembers. The store does not record who is a
-// learner, but an added member whose key no leader has seen cannot have been promoted.
+// listRecordedMembers is consensus.Config.ListRecordedMembers.
 func (n *Node) listRecordedMembers() ([]consensus.Member, error) {
-	members, err := n.listMembersAfter(block.Origin)
-	if err != nil {
-		return nil, err
-	}
-	view, founders := n.store.Acquire(), system.VoterSet{Voters: n.peerRegistry.ListFounders()}
-	defer view.Release()
-	var keys []system.VoterKey
-	err = view.Guard(func() (err error) { keys, err = system.VoterKeys.List(view); return err })
-	if len(keys) == 0 { // An earlier release records none.
-		return members, err
-	}
-	for i, member := range members {
-		hasName := func(key system.VoterKey) bool { return key.Name == member.Name }
-		members[i].Learner = !founders.Contains(member.Name) && !slices.ContainsFunc(keys, hasName)
-	}
-	return members, err
+	return n.listMembersAfter(block.Origin)
 }

@@ -6,6 +6,7 @@ import (
 	"log/slog"
 	"time"
 
+	"github.com/hulvane/epilog/internal/consensus"
 	"github.com/hulvane/epilog/internal/leader/forward"
 	"github.com/hulvane/epilog/internal/model/block"
 	"github.com/hulvane/epilog/internal/model/block/blocktest"
@@ -36,7 +37,7 @@ func (n *Node) GetGossip() *gossip.Runner { return n.gossip }
 
 func (n *Node) RecordDivergence() { n.divergence.recordDivergence(n.store.Head()) }
 
-func (n *Node) IsSequencing() bool { return n.voter.sequencer.IsLeading() }
+func (n *Node) IsSequencing() bool { return n.voter != nil && n.voter.sequencer.IsLeading() }
 
 func (n *Node) GetTerm() uint64 { return n.voter.consensus.Status().Term }
 
@@ -78,3 +79,8 @@ func (n *Node) SaveRetainedState(replaced, next *store.View) error {
 func SavesWritesAfter(role peer.Role, index uint64, restores ...system.Restore) bool {
 	return (&Node{config: Config{Role: role}}).savesWritesAfter(index, system.Lineage{Restores: restores})
 }
+
+func (n *Node) ListRecordedMembers() ([]consensus.Member, error) { return n.listRecordedMembers() }
+
+// DeliverBlock passes a block to the applier, as gossip does.
+func (n *Node) DeliverBlock(delivered *block.Block) error { return n.applier.Deliver(delivered) }

@@ -138,6 +138,7 @@ func (n *Node) recordSession(identity transport.Identity) (isRevoked bool) {
 
 // publishPeers tells the parts of replication which peers exist, at each change.
 func (n *Node) publishPeers(ctx context.Context, lagReports *lag.Runner) error {
+	needsSurvivingState := false
 	for ticks := time.Tick(settingsInterval); ; {
 		select {
 		case <-ctx.Done():
@@ -145,10 +146,12 @@ func (n *Node) publishPeers(ctx context.Context, lagReports *lag.Runner) error {
 		case <-n.peerRegistry.Changed():
 		case <-n.membersChanged:
 		case <-ticks:
-			if !n.isHistorySuperseded() && !n.isPreparingBranch.Load() {
+			if !n.isHistorySuperseded() && !needsSurvivingState && !n.needsSurvivingState() {
 				continue
 			}
 		}
+		needsSurvivingState = n.needsSurvivingState()
+		n.catchup.Receiver.AcceptOutdatedSources(needsSurvivingState)
 		n.membership.SetSeeds(slices.Collect(maps.Values(n.peerRegistry.ListPeers(nil))))
 		peers := n.peerRegistry.ListPeers(n.membership.Members())
 		if n.isHistorySuperseded() {
@@ -157,7 +160,7 @@ func (n *Node) publishPeers(ctx context.Context, lagReports *lag.Runner) error {
 		n.publishLagPeers(lagReports, peers)
 		n.gossip.SetPeers(slices.Collect(maps.Values(peers)))
 		liveness := n.getLiveness()
-		if n.isPreparingBranch.Load() {
+		if needsSurvivingState {
 			addSessionPeers(n.endpoint, peers, liveness)
 		}
 		n.catchup.Receiver.SetPeers(slices.Collect(maps.Values(peers)))

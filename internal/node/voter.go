@@ -131,6 +131,9 @@ func (v *voter) getVoterSet() system.VoterSet {
 		voterSet.Voters = append(voterSet.Voters, system.Site{
 			Name: member.Name, Address: member.Address, Region: member.Region,
 		})
+		if member.Learner && member.RetiredID == 0 {
+			voterSet.AddedLearners = append(voterSet.AddedLearners, member.Name)
+		}
 		if version, found := v.endpoint.GetPeerVersion(member.Name); found {
 			voterSet.ProtocolVersions[member.Name] = version
 		}

@@ -37,21 +37,28 @@ type voterCluster struct {
 
 func startVoters(t *testing.T) *voterCluster { return startVoterCount(t, 3) }
 
-func startVoterCount(t *testing.T, count int) *voterCluster {
+func startVoterCount(t *testing.T, count int) *voterCluster { return startVotersAndSites(t, count, 0) }
+
+// startVotersAndSites lists the sites after the voters in configs and nodes.
+func startVotersAndSites(t *testing.T, voterCount, siteCount int) *voterCluster {
 	t.Parallel()
 	c, directory, basePort := &voterCluster{t: t}, t.TempDir(), testcluster.ReservePorts(t)
 	c.directory = directory
-	var voters []system.Site
-	for i := range count {
-		voter := system.Site{Name: fmt.Sprint("voter-", i), Address: testcluster.FormatAddress(basePort + 2*i)}
-		voters = append(voters, voter)
+	var sites []system.Site
+	for i := range voterCount + siteCount {
+		role, name := peer.Voter, fmt.Sprint("voter-", i)
+		if i >= voterCount {
+			role, name = peer.Replica, fmt.Sprint("site-", i)
+		}
+		sites = append(sites, system.Site{Name: name, Address: testcluster.FormatAddress(basePort + 2*i)})
 		c.configs = append(c.configs, node.Config{
-			Role: peer.Voter, Address: voter.Address, BundleDirectory: bundle.BuildPath(directory, voter.Name),
+			Role: role, Address: sites[i].Address, BundleDirectory: bundle.BuildPath(directory, name),
 			DataDirectory: t.TempDir(), Logger: slog.New(slog.NewTextHandler(t.Output(), nil)),
 		})
 	}
-	testutil.RequireNoError(t, bundle.Init(directory, bundle.Layout{Voters: voters}))
-	for _, config := range c.configs {
+	layout := bundle.Layout{Voters: sites[:voterCount], Sites: sites[voterCount:]}
+	testutil.RequireNoError(t, bundle.Init(directory, layout))
+	for _, config := range c.configs[:voterCount] {
 		testutil.RequireNoError(t, node.Found(config))
 	}
 	secret, err := os.ReadFile(filepath.Join(directory, bundle.AdminTokenFile))

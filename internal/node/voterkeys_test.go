@@ -27,16 +27,20 @@ func (emptyLog) ReadBlocks(uint64, int) ([]*block.Block, error) { return nil, ni
 
 // gossipBlock starts a replica that has a valid certificate, and offers only offered to the voter at index.
 func (c *voterCluster) gossipBlock(offered *block.Block, index int) {
+	c.gossipBlockAs("site", peer.Replica, offered, index)
+}
+
+func (c *voterCluster) gossipBlockAs(name string, role peer.Role, offered *block.Block, index int) {
 	authority, err := auth.LoadAuthority(c.directory)
 	testutil.RequireNoError(c.t, err)
-	credentials, err := authority.Issue("site", peer.Replica)
+	credentials, err := authority.Issue(name, role)
 	testutil.RequireNoError(c.t, err)
 	endpoint, err := transport.Listen(transport.Config{
 		Address: "127.0.0.1:0", Credentials: credentials, Logger: slog.New(slog.DiscardHandler),
 	})
 	testutil.RequireNoError(c.t, err)
 	runner := gossip.NewRunner(gossip.Config{
-		Self: peer.Info{Name: "site", Role: peer.Replica, Address: endpoint.LocalAddress()}, Endpoint: endpoint,
+		Self: peer.Info{Name: name, Role: role, Address: endpoint.LocalAddress()}, Endpoint: endpoint,
 		Verifier: credentials, Log: emptyLog{}, Deliver: func(*block.Block) error { return nil },
 	})
 	runner.Publish(offered)

@@ -94,6 +94,8 @@ func (r RevocationTimes) IsRevoked(name string, issuedAt time.Time) bool {
 type VoterSet struct {
 	Leader string `json:"leader"`
 	Voters []Site `json:"voters"`
+	// AddedLearners names the Voters that count toward no majority yet. A leader of an earlier release removes it.
+	AddedLearners []string `json:"added_learners,omitempty"`
 	// ProtocolVersions holds, by name, the newest protocol version that each voter announced in its last
 	// session with a leader. A leader of the second or third release, which would not update it, removes it.
 	ProtocolVersions map[string]byte `json:"protocol_versions,omitempty"`

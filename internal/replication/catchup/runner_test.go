@@ -319,3 +319,28 @@ func TestReceiverTakesTheStateOfAnOutdatedSourceAfterAVouch(t *testing.T) {
 		}
 	})
 }
+
+func TestOutdatedSourceOffersItsStateDuringAStalledDownload(t *testing.T) {
+	runInVirtualTime(t, func(t *testing.T, cluster *testCluster) {
+		lost, outdated := cluster.addNode(peer.Voter), cluster.addNode(peer.Replica)
+		cluster.commitWrites(300)
+		cluster.compactLog(lost, outdated)
+		cluster.commitWrites(100)
+		expected := cluster.chain.Head
+		outdated.stop()
+		cluster.commitWrites(300)
+		cluster.compactLog(lost)
+		manifest := lost.withholdLastChunk()
+		cluster.startNode(outdated)
+		outdated.useSources(lost)
+		receiver := cluster.startStalledReceiver(manifest, lost)
+		cluster.waitUntil("it downloads too", func() bool { return outdated.store.HasChunk(manifest.Chunks[0].Hash) })
+		lost.stop()
+		receiver.useSources(lost, outdated)
+		receiver.Receiver.AcceptOutdatedSources(true)
+		time.Sleep(time.Minute)
+		if head := receiver.store.Head(); head != expected {
+			t.Errorf("head = %v with progress %+v, expected %v", head, receiver.Progress(), expected)
+		}
+	})
+}

@@ -52,6 +52,13 @@ type Request struct {
 	MinBytesPerSecond uint64
 }
 
+// OmitTarget makes a Poll ask for the source's newest complete checkpoint, even during its own download.
+// It is encoded in Span.Last, which earlier releases ignore in a Poll.
+func (r *Request) OmitTarget() { r.Span.Last = 1 }
+
+// OmitsTarget reports whether OmitTarget was called on this Poll.
+func (r *Request) OmitsTarget() bool { return r.Span.Last == 1 }
+
 // Status is the first byte of a response.
 type Status uint8
 
@@ -81,7 +88,7 @@ type Offer struct {
 	BytesPerSecond uint64
 	// Log is the blocks that the source holds of the requested History.
 	Log block.Spans
-	// Checkpoint is the one that the source is downloading, or else its newest.
+	// Checkpoint is the one that the source is downloading, or else its newest. See Request.OmitTarget.
 	Checkpoint CheckpointSummary
 	// SkippedLogBytes is the size of the log from the requested sequence to Checkpoint.
 	SkippedLogBytes uint64

@@ -47,6 +47,9 @@ func (c *Core) maintainSources(now time.Duration) {
 	if c.installation != nil {
 		request.Hash = c.installation.Target.ManifestHash
 	}
+	if c.attempt.usesOutdatedSources {
+		request.OmitTarget() // A source's download may never finish either.
+	}
 	for polled := range c.sources.scan(allSlots) {
 		isOutdated := polled.offerRequest.Hash != request.Hash || polled.hasOutdatedMinRate(&request)
 		if polled.poll.ID == 0 && (now >= polled.nextPollAt || isOutdated) {

@@ -18,7 +18,8 @@ func (s *Server) buildOffer(request protocol.Request) protocol.Offer {
 	if offer.Checkpoint == (protocol.CheckpointSummary{}) {
 		s.recordIfUnreadable(stored.GetCertificateSequence())
 	}
-	if target := s.target.Load(); target != nil && target.Position.Compare(offer.Checkpoint.Position) > 0 {
+	target := s.target.Load()
+	if target != nil && !request.OmitsTarget() && target.Position.Compare(offer.Checkpoint.Position) > 0 {
 		offer.Checkpoint = *target
 	}
 	untrusted := s.FindLastUntrustedBlock()

@@ -1,0 +1,63 @@
+package node_test
+
+import (
+	"testing"
+
+	"github.com/hulvane/epilog/internal/base/testutil"
+	"github.com/hulvane/epilog/internal/model/block"
+	"github.com/hulvane/epilog/internal/model/block/blocktest"
+	"github.com/hulvane/epilog/internal/model/peer"
+	"github.com/hulvane/epilog/internal/model/system"
+	"github.com/hulvane/epilog/internal/node"
+	"github.com/hulvane/epilog/test/testcluster"
+)
+
+func TestVouchedEmptyVoterCatchesUpFromAnOutdatedSite(t *testing.T) {
+	c := startVotersAndSites(t, 1, 1)
+	c.commitOp(blocktest.Put("key", "earlier"))
+	// After a first vouch, an empty node needs a snapshot, because no log starts at the origin.
+	c.stopNodes()
+	testutil.RequireNoError(t, node.Vouch(c.configs[0]))
+	c.startNodes(func(*node.Node) {})
+	leader := c.commitOp(blocktest.Put("key", "value"))
+	expected := leader.GetStore().Head()
+	hasWrite := func(index int) func() bool {
+		return func() bool { return c.nodes[index].GetStore().Head().Compare(expected) >= 0 }
+	}
+	testutil.WaitUntil(t, "the site has the write", hasWrite(1))
+	// No node holds the blocks between the site's head and lost.
+	previous := block.Position{History: expected.History, Sequence: 1 << 20, Index: 1 << 20}
+	lost := block.Seal(previous, leader.GetTerm(), 0, &block.Body{}, leader.GetSigner())
+	c.stopNodes()
+	c.configs[0].DataDirectory = t.TempDir()
+	testutil.RequireNoError(t, node.Vouch(c.configs[0]))
+	c.startNodes(func(opened *node.Node) {
+		if len(c.nodes) == 0 {
+			testutil.RequireNoError(t, opened.DeliverBlock(lost))
+		}
+	})
+	testutil.WaitUntil(t, "the voter has the write", hasWrite(0))
+}
+
+func TestConnectedLearnerIsRecordedAsALearner(t *testing.T) {
+	c := startVoterCount(t, 1)
+	leader := c.commitOp(blocktest.Put("key", "value"))
+	added := peer.Member{Name: "voter-1", Address: testcluster.FormatAddress(testcluster.ReservePorts(t))}
+	_, err := leader.GetLeaderInterface().ChangeMembers(t.Context(), peer.MemberChange{
+		Action: peer.MemberAdd, Member: added, Token: c.adminToken,
+	})
+	testutil.RequireNoError(t, err)
+	blocks, err := leader.GetStore().ReadBlocks(leader.GetStore().Head().Sequence, 1)
+	testutil.RequireNoError(t, err)
+	c.gossipBlockAs(added.Name, peer.Voter, blocks[0], 0)
+	testutil.WaitUntil(t, "the learner's key is recorded", func() bool {
+		view := leader.GetStore().Acquire()
+		defer view.Release()
+		keys, err := system.VoterKeys.List(view)
+		return err == nil && len(keys) == 2
+	})
+	members, err := leader.ListRecordedMembers()
+	if err != nil || len(members) != 2 || members[0].Learner || !members[1].Learner {
+		t.Errorf("members = %+v, error = %v, expected a voter and a learner", members, err)
+	}
+}
