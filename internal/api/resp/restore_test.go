@@ -97,3 +97,15 @@ func TestEachBoundOfAConnectionIsLostByItself(t *testing.T) {
 	requireReply(t, s, "EXISTS k", "-ERR history_mismatch")
 	requireReply(t, s, "EXISTS k", ":1")
 }
+
+func TestLostWriteIsReportedAfterLaterWrites(t *testing.T) {
+	s := startRestoredSession(t, time.Now())
+	s.lastWriteIndex, s.options.MinIndex = 50, 50
+	for range 2 {
+		requireReply(t, s, "SET other 1", "+OK")
+	}
+	validIndex := strconv.FormatUint(s.lastWriteIndex, 10)
+	requireReply(t, s, "EXISTS k", "-ERR history_mismatch")
+	requireReply(t, s, "EXISTS other", ":1")
+	requireReply(t, s, "EPILOG.WRITEINDEX", ":"+validIndex)
+}

@@ -48,6 +48,8 @@ type session struct {
 	id                                int64
 	name                              string
 	keyBuffer                         []byte
+	// lostWriteError is the unreported loss of a write before lastWriteIndex. It fails the next read.
+	lostWriteError error
 }
 
 func (s *Server) newSession() *session {
@@ -204,6 +206,9 @@ func (s *session) finishReply(start int, err error) {
 		s.server.errorCount.Add(1)
 	}
 	s.reply.replaceWithError(start, err)
+	if s.lostWriteError != nil && errors.Is(err, s.lostWriteError) {
+		s.lostWriteError = nil
+	}
 	// One error reports that a restore has lost the last write.
 	if errcode.Of(err) == errcode.HistoryMismatch && s.server.service.CheckIndex(s.lastWriteIndex) != nil {
 		s.lastWriteIndex, s.options.MinIndex = 0, s.requestedMinIndex
@@ -225,6 +230,9 @@ func (s *session) failConnection(err error) {
 
 // openRead makes s.read valid.
 func (s *session) openRead() (err error) {
+	if s.lostWriteError != nil {
+		return s.lostWriteError
+	}
 	if !s.isReadOpen {
 		if lowerIndex := min(s.requestedMinIndex, s.lastWriteIndex); lowerIndex > 0 {
 			if err := s.server.service.CheckIndex(lowerIndex); err != nil {

@@ -240,3 +240,31 @@ func TestRaftMemberIsResolvedBeforeTheLogNamesIt(t *testing.T) {
 		t.Errorf("addresses = %s before the lookup and %s after it", before, after)
 	}
 }
+
+func TestFailedSiteLookupIsRetriedWithBackoff(t *testing.T) {
+	const address = "site.test:7400"
+	records := map[string]string{}
+	registry, _ := newRegistry(t, "192.0.2.1:1", resolveFrom(records),
+		putSite(system.Site{Name: "site", Address: address}))
+	isDueAfter := func(age time.Duration) bool {
+		cached := registry.getResolution(address)
+		cached.attemptedAt = time.Now().Add(-age)
+		registry.resolutions.Store(address, cached)
+		return slices.Contains(registry.listDueSites(), address)
+	}
+	registry.ResolveNames(t.Context())
+	if !isDueAfter(3 * time.Second) {
+		t.Error("no lookup is due 3 s after the first failure")
+	}
+	for range 100 {
+		registry.updateResolution(t.Context(), address)
+	}
+	if isDueAfter(3*time.Second) || !isDueAfter(61*time.Second) {
+		t.Error("the retry delay after many failures is not between 3 s and 61 s")
+	}
+	records[address] = "192.0.2.2:7400"
+	registry.ResolveNames(t.Context())
+	if !registry.getResolution(address).address.IsValid() || isDueAfter(30*time.Minute) {
+		t.Error("the retry cached no address for siteLifetime")
+	}
+}

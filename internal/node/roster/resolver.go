@@ -1,6 +1,7 @@
 package roster
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"math/rand/v2"
@@ -19,6 +20,8 @@ const (
 	// A result is reused for this long. Writes depend on the voters' addresses. A site
 	// that moves announces itself through membership, so its name is rarely looked up.
 	ownLifetime, voterLifetime, siteLifetime = 5 * time.Second, 30 * time.Second, time.Hour
+	// The delay before a site's name is looked up again doubles with each failure, within these bounds.
+	minRetryDelay, maxRetryDelay = 2 * time.Second, time.Minute
 	// raftLifetime is how soon the voters follow a changed record of one of them.
 	raftLifetime = 2 * time.Second
 	// resolveInterval separates the rounds of lookups.
@@ -38,6 +41,8 @@ type resolution struct {
 	// err is the failure of the last attempt, if any.
 	err         error
 	attemptedAt time.Time
+	// retryDelay replaces siteLifetime. It is 0 unless err is set.
+	retryDelay time.Duration
 }
 
 func (r *Registry) getResolution(address string) resolution {
@@ -100,7 +105,8 @@ func (r *Registry) ResolveNames(ctx context.Context) {
 
 func (r *Registry) listDueSites() (addresses []string) {
 	for _, site := range r.snapshot.Load().sites {
-		if time.Since(r.getResolution(site.Address).attemptedAt) > siteLifetime {
+		cached := r.getResolution(site.Address)
+		if time.Since(cached.attemptedAt) > cmp.Or(cached.retryDelay, siteLifetime) {
 			addresses = append(addresses, site.Address)
 		}
 	}
@@ -144,7 +150,9 @@ func (r *Registry) recordResolution(address string, resolved []netip.AddrPort, e
 	previous := r.getResolution(address)
 	updated := previous
 	if err == nil {
-		updated.address, updated.alternatives = resolved[0], resolved[1:]
+		updated.address, updated.alternatives, updated.retryDelay = resolved[0], resolved[1:], 0
+	} else {
+		updated.retryDelay = min(max(2*previous.retryDelay, minRetryDelay), maxRetryDelay)
 	}
 	if err != nil && previous.err == nil && slices.Contains(*r.raftMembers.Load(), address) {
 		r.config.Logger.Warn("cannot resolve a voter's address", "address", address, "error", err)
