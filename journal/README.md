@@ -243,6 +243,7 @@ Each entry says who found the bug, how it showed, its cause, its fix and its tes
 - [guard-reveals-key-count](bug-guard-reveals-key-count.md): A narrow token can estimate the number of keys under a wider guard
 - [guard-set-drops-concurrent-rule](bug-guard-set-drops-concurrent-rule.md): `guard set` dropped a rule that was set while it ran
 - [haproxy-map-rewrites-networks](bug-haproxy-map-rewrites-networks.md): `haproxy-map` changed its keys if every one was a network
+- [voter-that-missed-vouch-is-listed](bug-voter-that-missed-vouch-is-listed.md): A voter that missed a vouch is listed before it can vote (open)
 - [failed-site-lookup-is-cached](bug-failed-site-lookup-is-cached.md): A failed lookup of a site's name was cached for an hour
 - [redis-write-hides-lost-write](bug-redis-write-hides-lost-write.md): A Redis write hid the loss of an earlier one
 - [help-retries-full-output](bug-help-retries-full-output.md): `--help` into a full disk never ended
