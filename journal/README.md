@@ -371,6 +371,7 @@ Each entry says who found the bug, how it showed, its cause, its fix and its tes
 - [short-transaction-delays-site](bug-short-transaction-delays-site.md): A short incompressible transaction beside the rated load delayed a narrow site
 - [shorter-log-confirms-lost-writes](bug-shorter-log-confirms-lost-writes.md): A node far ahead of the cluster's log served lost writes as current
 - [single-batch-within-floor-is-refused](bug-single-batch-within-floor-is-refused.md): A single batch within the floor was refused while one site lagged
+- [site-keeps-pulling-from-slow-peer](bug-site-keeps-pulling-from-slow-peer.md): A site kept pulling from one slow peer
 - [site-that-cannot-send-blames-the-fleet](bug-site-that-cannot-send-blames-the-fleet.md): A site that could not send called every other node unreachable
 - [slow-disks-split-every-vote](bug-slow-disks-split-every-vote.md): While every disk was slow, each election split its votes
 - [slow-etcd-watches-block-other-tokens](bug-slow-etcd-watches-block-other-tokens.md): One token's slow etcd watches delayed those of other tokens

@@ -178,6 +178,7 @@ func (c *Core) Tick(now time.Duration) {
 			c.voter.update(now, c.window.received)
 		} else {
 			c.suspension.update()
+			c.repairer.replaceSlowHolder()
 		}
 		c.maintainLinks()
 		c.considerJump()

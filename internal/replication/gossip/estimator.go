@@ -14,6 +14,8 @@ const (
 	minLossSampleCount = 200
 	// lossTolerance is the excess of a sample over the random loss that shows no overflow.
 	lossTolerance = 0.01
+	// Responses that lose more than maxRandomLoss have probably overflowed the link, which can also inflate pushLoss.
+	maxRandomLoss = 0.06
 	// maxQueueingDelay bounds a sample of the queueing delay.
 	maxQueueingDelay = 4 * time.Second
 	// congestionDelay is the mean queueing delay above which loss is attributed
@@ -111,8 +113,8 @@ func (e *inboundEstimator) countPacedShard(s *shard) {
 	m.latest = shard{id: s.id, segment: s.segment, index: s.index}
 	if m.expectedCount >= minLossSampleCount {
 		sample := float64(m.lostCount) / float64(m.expectedCount)
-		e.loss = min((e.loss+sample)/2, e.pushLoss)
-		if sample <= e.pushLoss+lossTolerance && e.queueingDelay <= maxPullQueueDelay {
+		e.loss = min((e.loss+sample)/2, e.pushLoss, max(e.loss+lossTolerance, maxRandomLoss))
+		if sample <= min(e.pushLoss, maxRandomLoss)+lossTolerance && e.queueingDelay <= maxPullQueueDelay {
 			// The link has carried the pace, although lost pulls and wrongly assumed sizes left it idle at times.
 			e.peakArrivalRate = max(e.peakArrivalRate, min(e.peakArrivalRate, e.arrivalRate*pullRateGain)*pullRateGain)
 		}

@@ -76,6 +76,9 @@ type neighbor struct {
 	answeredPullAt, pulledShardAt time.Duration
 	// pulledAt is when the peer last became the holder of a gap.
 	pulledAt time.Duration
+	// Until slowUntil, the peer is ranked as a holder by the deliveryRate of its responses, in bytes a second.
+	slowUntil    time.Duration
+	deliveryRate int
 	// lateness is the mean time from the completion of a block to its shard from this peer.
 	lateness time.Duration
 	// avoidedUntil is set when the peer did not push or grant what it offered.

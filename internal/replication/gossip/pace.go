@@ -47,13 +47,14 @@ func computeResponseDuration(size, bytesPerSecond int) time.Duration {
 }
 
 // getPacedPullTime returns when the pace allows a pull for g.
-func (t *gapTable) getPacedPullTime(g *gap) time.Duration {
-	at := t.responsesEndAt - pullLeadTime
-	if t.now < t.starvedUntil {
-		at = t.responsesEndAt - starvedPullLeadTime
+func (r *repairer) getPacedPullTime(g *gap) time.Duration {
+	at := r.gaps.responsesEndAt - pullLeadTime
+	if r.now < r.starvedUntil {
+		at = r.gaps.responsesEndAt - starvedPullLeadTime
 	}
 	// A holder answers in order, so a pull is not lost while the response to it or to an earlier one arrives.
-	if n := g.lastHolder; n != nil && g.pulledAt >= n.answeredPullAt {
+	// The responses of a slow holder that has been replaced are not awaited.
+	if n := g.lastHolder; n != nil && g.pulledAt >= n.answeredPullAt && (n == r.latestHolder || !r.isSlowHolder(n)) {
 		at = max(at, n.pulledShardAt+maxPacedShardInterval)
 	}
 	return at

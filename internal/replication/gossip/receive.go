@@ -142,6 +142,9 @@ func (c *Core) handleShard(from *neighbor, s *shard, payload []byte) {
 		return
 	}
 	c.inbound.arrivedBytes += len(s.data)
+	if sample := &c.repairer.holderSample; c.now >= sample.startedAt {
+		sample.arrivedBytes += len(s.data)
+	}
 	if s.kind == kindPulledShard && c.isPullPaced() {
 		c.inbound.countPacedShard(s)
 	}

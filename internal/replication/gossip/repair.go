@@ -51,6 +51,7 @@ type repairer struct {
 	earliestPullAt time.Duration
 	// latestHolder was the target of a recent pull, or is nil. It gets the pulls while push is suspended.
 	latestHolder *neighbor
+	holderSample holderSample
 }
 
 // requestRepairs pulls the gaps that push has stopped filling, oldest first.
@@ -75,7 +76,7 @@ func (r *repairer) requestRepairs(jumpTarget blockID) {
 		}
 		dueAt := max(g.retryAt, r.earliestPullAt, idleAt)
 		if r.isPullPaced() {
-			dueAt = max(dueAt, r.gaps.getPacedPullTime(g))
+			dueAt = max(dueAt, r.getPacedPullTime(g))
 		}
 		if r.now >= dueAt {
 			r.pullGap(id, g)
@@ -136,7 +137,8 @@ func (r *repairer) pullGap(id blockID, g *gap) {
 	g.attemptCount++
 	g.lastHolder, holder.pulledAt = holder, r.now
 	// A peer that is sending responses keeps the pulls for the other gaps.
-	if n := r.latestHolder; n == nil || r.now-n.pulledShardAt > r.getRetryTimeout(n)+maxPacedShardInterval {
+	if n := r.latestHolder; n == nil ||
+		!r.isSlowHolder(holder) && r.now-n.pulledShardAt > r.getRetryTimeout(n)+maxPacedShardInterval {
 		r.latestHolder = holder
 	}
 }
@@ -168,8 +170,10 @@ func (r *repairer) selectHolder(id blockID, g *gap, avoided *neighbor) *neighbor
 			return never - 1
 		case g.attemptCount > 0 && !n.holdsBlock(id):
 			return never - 2
+		case r.isPushSuspended && r.isSlowHolder(n):
+			return r.estimateResponseTime(n) + computeRatePenalty(n.deliveryRate)
 		case r.isPushSuspended && g.attemptCount > 1 && n.pulledAt > n.pulledShardAt+maxPacedBacklog:
-			return r.estimateResponseTime(n) + silenceTimeout // It may answer probes, but no pulls.
+			return r.estimateResponseTime(n) + computeRatePenalty(0) // It may answer probes, but no pulls.
 		}
 		return r.estimateResponseTime(n)
 	})

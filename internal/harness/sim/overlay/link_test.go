@@ -204,3 +204,52 @@ func TestPacedPullsKeepUpWithSmallBlocks(t *testing.T) {
 	requireAtMost(t, "staleness", report.MaxStaleness, freshnessPromise)
 	requireAtMost(t, "jumps", report.JumpCount, 0)
 }
+
+// limitBusiestPath limits the path from the peer that sends site the most packets in the next 400 ms.
+func limitBusiestPath(fleet *Fleet, site *Node, packetsPerSecond int) {
+	var busiest *simnet.Host
+	packetCounts := map[*simnet.Host]int{}
+	fleet.IsBlocked = func(from, to *simnet.Host) bool {
+		if to == site.Host {
+			if packetCounts[from]++; packetCounts[from] > packetCounts[busiest] {
+				busiest = from
+			}
+		}
+		return false
+	}
+	fleet.RunFor(400 * time.Millisecond)
+	var freeAt time.Duration
+	fleet.IsBlocked = func(from, to *simnet.Host) bool {
+		if from != busiest || to != site.Host {
+			return false
+		}
+		if freeAt-fleet.Now() > 50*time.Millisecond {
+			return true
+		}
+		freeAt = max(freeAt, fleet.Now()) + time.Second/time.Duration(packetsPerSecond)
+		return false
+	}
+}
+
+func TestSiteReplacesSlowHolder(t *testing.T) {
+	for _, packetsPerSecond := range []int{90, 220, 400} {
+		for _, isWidened := range []bool{false, true} {
+			t.Run(fmt.Sprint(packetsPerSecond, isWidened), func(t *testing.T) {
+				t.Parallel()
+				config := buildConfig(2, 1)
+				config.Conditions.Loss = 0
+				fleet := startLoadedFleet(config)
+				site := fleet.Replicas[1]
+				narrowLink(fleet, site)
+				runAdmittedBurst(fleet)
+				fleet.RunFor(800 * time.Millisecond)
+				fleet.Load = ReferenceLoad
+				limitBusiestPath(fleet, site, packetsPerSecond)
+				if isWidened {
+					site.Host.LinkRate = simnet.ReplicaLinkRate
+				}
+				requireAtMost(t, "staleness", measureFleet(t, fleet, 10*time.Second).MaxStaleness, freshnessPromise)
+			})
+		}
+	}
+}
