@@ -167,7 +167,7 @@ func TestTestsDetectMutations(t *testing.T) {
 			"consensus", "ConsecutiveChanges", "committed a second entry",
 		},
 		"a follower keeps an uncommitted member list": {
-			mutation{"consensus", `c\.log\.active\.Index != applied\.Index`, "false"},
+			mutation{"consensus", `\(c\.log\.active\.Index != applied\.Index`, "false && $0"},
 			"consensus", "ReplacedChange", "waiting for leader a",
 		},
 		"a new leader expects the majority of the applied members": {
