@@ -69,11 +69,13 @@ type Client struct {
 	resendWindow time.Duration
 	transport    *http.Transport
 	// preferred is the position in endpoints at which calls start.
-	preferred    atomic.Int64
-	highestIndex atomic.Uint64
-	unchecked    gapList
-	clusterID    atomic.Value
-	freshness    freshnessTracker
+	preferred atomic.Int64
+	// preferredForLeader replaces it for calls that need the leader. It is -1 until one of those has timed out.
+	preferredForLeader atomic.Int64
+	highestIndex       atomic.Uint64
+	unchecked          gapList
+	clusterID          atomic.Value
+	freshness          freshnessTracker
 }
 
 // New returns a Client. It opens no connection.
@@ -100,6 +102,7 @@ func New(config Config) (*Client, error) {
 			TLSHandshakeTimeout: baseAttemptTimeout,
 		},
 	}
+	c.preferredForLeader.Store(-1)
 	for _, endpoint := range config.Endpoints {
 		base, err := parseEndpoint(strings.TrimSpace(endpoint), config.TLS != nil)
 		if err != nil {

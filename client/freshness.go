@@ -132,7 +132,7 @@ func (c *Client) failOverIfFresher(ctx context.Context, state endpointState) err
 
 // startEndpointCheck makes later calls start at a current endpoint, if the one at position is hung or stale.
 // It runs in the background, because the call that was waiting for that endpoint has ended.
-// If hasLeaderTimedOut, a current one is left too, since it may follow other sites and reach no voter.
+// If hasLeaderTimedOut, calls for the leader also leave a current one, since it may reach no voter.
 func (c *Client) startEndpointCheck(position int, hasLeaderTimedOut bool) {
 	preferred := c.preferred.Load()
 	c.freshness.probes.DoChan(c.endpoints[position], func() (any, error) {
@@ -141,8 +141,9 @@ func (c *Client) startEndpointCheck(position int, hasLeaderTimedOut bool) {
 			if best := c.findFreshestEndpoint(context.Background()); best.isFresherThan(state) {
 				c.preferred.CompareAndSwap(preferred, int64(best.position))
 			}
-		} else if hasLeaderTimedOut {
-			c.preferred.CompareAndSwap(int64(position), int64(c.findNextCurrentEndpoint(position)))
+		}
+		if hasLeaderTimedOut && (state.isCurrent() || c.preferredForLeader.Load() >= 0) {
+			c.preferredForLeader.Store(int64(c.findNextCurrentEndpoint(position)))
 		}
 		return state, nil
 	})

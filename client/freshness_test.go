@@ -253,3 +253,33 @@ func TestCallsWithShortDeadlinesFailOver(t *testing.T) {
 		})
 	}
 }
+
+func TestWriteThatTimesOutLeavesReadsAtTheirEndpoint(t *testing.T) {
+	_, serveLocal := startNodeWithValues(t, 0, "local")
+	node, serveDistant := startNodeWithValues(t, 0, "local")
+	var distantPutCount, distantReadCount atomic.Int64
+	blockWrites := func(serve http.HandlerFunc, putCount, readCount *atomic.Int64) http.HandlerFunc {
+		return func(w http.ResponseWriter, r *http.Request) {
+			if r.Method == http.MethodPut {
+				putCount.Add(1)
+				blockUntilCanceled(w, r)
+				return
+			} else if r.URL.Path != "/v1/status" {
+				readCount.Add(1)
+			}
+			serve(w, r)
+		}
+	}
+	c := connectClient(t, client.Config{ProbeTimeout: time.Minute},
+		blockWrites(serveLocal, new(atomic.Int64), new(atomic.Int64)),
+		blockWrites(serveDistant, &distantPutCount, &distantReadCount))
+	node.WaitUntil("a put reaches the distant endpoint", func() bool {
+		ctx, cancel := context.WithTimeout(t.Context(), 100*time.Millisecond)
+		defer cancel()
+		_, err := c.Put(ctx, "a", nil)
+		return err != nil && distantPutCount.Load() > 0
+	})
+	if _, err := c.Get(t.Context(), "a"); distantReadCount.Load() > 0 {
+		t.Errorf("the read went to the distant endpoint, with error %v", err)
+	}
+}

@@ -113,9 +113,13 @@ func (c *Client) execute(ctx context.Context, request *call) error {
 	var hasTransientRefusal bool
 	request.clusterID = cmp.Or(request.clusterID, c.ClusterID())
 	isTried, backoff := make([]bool, len(c.endpoints)), minBackoff
+	needsLeader, preferred := request.kind == kindWrite || request.query.Has("consistency"), &c.preferred
+	if needsLeader && c.preferredForLeader.Load() >= 0 {
+		preferred = &c.preferredForLeader
+	}
 	for attemptCount := 1; ; attemptCount++ {
 		// Each round tries every endpoint once, from the one that is preferred by then.
-		first := int(c.preferred.Load())
+		first := int(preferred.Load())
 		position := first
 		for isTried[position] {
 			position = (position + 1) % len(c.endpoints)
@@ -128,13 +132,12 @@ func (c *Client) execute(ctx context.Context, request *call) error {
 		}
 		if !canFailOver(code) {
 			if position != first {
-				c.preferred.Store(int64(position))
+				preferred.Store(int64(position))
 			}
 			return c.finishCall(request, err)
 		}
 		// The end of its context is how a stream that has started normally ends.
 		if ctx.Err() != nil && len(c.endpoints) > 1 && (!request.isStream || request.header == nil) {
-			needsLeader := request.kind == kindWrite || request.query.Has("consistency")
 			c.startEndpointCheck(position, needsLeader && errors.Is(ctx.Err(), context.DeadlineExceeded))
 		}
 		if c.isTooLateToResend(request) {
