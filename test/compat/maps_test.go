@@ -340,6 +340,20 @@ func TestNginxBlocksKeepTheCapturesInABackgroundCacheUpdate(t *testing.T) {
 	})
 }
 
+func TestNginxBlocksKeepACaptureThatContainsTheRequestID(t *testing.T) {
+	m := startMapTest(t, "nginx")
+	m.RequireSuccess("put", "routes/Tenant1", "blue")
+	address := m.startNginxWithDirectives(m.renderNginxBlocks("$args", "64"),
+		`rewrite ^/upload/(.*)$ /store/$request_id/$1 last;
+		location ~ ^/store/(.*)$ { add_header Result "$answer $1"; return 204; }`)
+	response, err := testutil.HTTPClient.Get("http://" + address + "/upload/a.png?Tenant1")
+	testutil.RequireNoError(t, err)
+	defer response.Body.Close()
+	if actual := response.Header.Get("Result"); !regexp.MustCompile(`^blue \w{32}/a\.png$`).MatchString(actual) {
+		t.Errorf("Result = %q, expected the value, the request ID and the file name", actual)
+	}
+}
+
 func foldASCIICase(text string) string {
 	return regexp.MustCompile(`[A-Z]+`).ReplaceAllStringFunc(text, strings.ToLower)
 }

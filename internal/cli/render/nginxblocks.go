@@ -17,10 +17,10 @@ type NginxLookup struct {
 var nginxVariablePattern = regexp.MustCompile(`^\$?([A-Za-z_]\w{0,31})$`)
 
 // nginxComparedText joins the key that the hash table found, the source, and the request's captures.
-// No client can put the random $request_id into a field.
-const nginxComparedText = `${request_id}${epilog_key_%s}\n%s${request_id}` +
-	`$1${request_id}$2${request_id}$3${request_id}$4${request_id}$5${request_id}` +
-	`$6${request_id}$7${request_id}$8${request_id}$9`
+// No client can put the random $request_id into a field, and a configuration that does adds no line break.
+const nginxComparedText = `${request_id}\n${epilog_key_%s}\n%s${request_id}\n` +
+	`$1${request_id}\n$2${request_id}\n$3${request_id}\n$4${request_id}\n$5${request_id}\n` +
+	`$6${request_id}\n$7${request_id}\n$8${request_id}\n$9`
 
 // nginxMismatchCondition matches a key that is neither empty nor the source.
 const nginxMismatchCondition = `([^\n]++)\n(?!\g{11}\g{10})`
@@ -30,7 +30,7 @@ const nginxMismatchCondition = `([^\n]++)\n(?!\g{11}\g{10})`
 // so the second alternative runs first: it sets the separator (10), and tests condition.
 func formatNginxPattern(condition string) string {
 	return nginxEscaper.Replace(`~(?s)^(?:(?(10)` + strings.Repeat(`(.*?)\g{10}`, 8) + `(.*)` +
-		`|(.{32})` + condition + `.*?\g{10})){2}`)
+		`|(.{33})` + condition + `.*?\g{10})){2}`)
 }
 
 // NewNginxBlocksFormatter returns a Formatter of whole map blocks to include in an nginx http block.
