@@ -90,6 +90,11 @@ func New(config Config) *Server {
 		MaxHeaderBytes: maxHeaderSize, ErrorLog: slog.NewLogLogger(config.Logger.Handler(), slog.LevelWarn),
 		// It covers a body that no handler reads, and ends once a body is complete.
 		ReadTimeout: handshakeTimeout + budget.TransferTimeout,
+		ConnState: func(client net.Conn, state http.ConnState) {
+			if state == http.StateIdle { // A health check is no call, but also starts idleDelay.
+				client.LocalAddr().(connectionAddress).connection.updateCounts(0, 0)
+			}
+		},
 	}
 	return s
 }

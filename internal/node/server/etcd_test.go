@@ -2,8 +2,11 @@ package server
 
 import (
 	"context"
+	"errors"
+	"io"
 	"log/slog"
 	"net"
+	"net/http"
 	"testing"
 	"time"
 
@@ -11,6 +14,7 @@ import (
 	"google.golang.org/grpc"
 	"google.golang.org/grpc/credentials/insecure"
 
+	etcdapi "github.com/hulvane/epilog/internal/api/etcd"
 	"github.com/hulvane/epilog/internal/base/testutil"
 	"github.com/hulvane/epilog/internal/model/kv"
 	"github.com/hulvane/epilog/internal/node/metrics"
@@ -53,5 +57,27 @@ func TestEtcdWatchesAndIdleConnectionsDoNotBlockANewOne(t *testing.T) {
 		if response, err := stream.Recv(); len(response.GetEvents()) != 1 {
 			t.Fatalf("got %v and the error %v, expected one event", response, err)
 		}
+	}
+}
+
+func TestEtcdConnectionIsIdleAfterAHealthCheck(t *testing.T) {
+	t.Parallel()
+	socket, err := net.Listen("tcp", "127.0.0.1:0")
+	testutil.RequireNoError(t, err)
+	server := etcdapi.New(etcdapi.Config{
+		Service: servicetest.Start(t, servicetest.Options{}).Service, IsLoopback: true, Logger: slog.Default(),
+	})
+	defer server.Close()
+	states := make(chan http.ConnState, 10)
+	go func() {
+		_ = server.ServeWithObserver(socket, func(_ net.Conn, state http.ConnState) { states <- state })
+	}()
+	response, err := testutil.HTTPClient.Get("http://" + socket.Addr().String() + "/livez")
+	testutil.RequireNoError(t, err)
+	_, err = io.Copy(io.Discard, response.Body)
+	testutil.RequireNoError(t, errors.Join(err, response.Body.Close()))
+	// Without StateActive, only the timeout of the handshake has made it idle.
+	if first := <-states; first != http.StateActive || <-states != http.StateIdle {
+		t.Errorf("the first state is %v, expected active and then idle", first)
 	}
 }
