@@ -204,6 +204,7 @@ Each entry says who found the bug, how it showed, its cause, its fix and its tes
 - [empty-learner-is-promoted](bug-empty-learner-is-promoted.md): A learner without data was promoted when another voter rejoined
 - [error-injection-hangs-on-signal](bug-error-injection-hangs-on-signal.md): A test of disk errors could hang
 - [etcd-client-loops-on-large-revision](bug-etcd-client-loops-on-large-revision.md): An etcd client with a 4 MiB limit loops on a larger revision
+- [etcd-health-connections-stay-busy](bug-etcd-health-connections-stay-busy.md): Idle health checks on the etcd port held their descriptors for 15 s
 - [etcd-overlapping-range-deletes-get-no-response](bug-etcd-overlapping-range-deletes-get-no-response.md): An etcd `Txn` of many overlapping range deletes got no response
 - [etcd-put-before-local-apply](bug-etcd-put-before-local-apply.md): An etcd put was acknowledged, and then read back old
 - [etcd-require-leader-ignored](bug-etcd-require-leader-ignored.md): An etcd watch that required a leader stayed silent
@@ -213,6 +214,7 @@ Each entry says who found the bug, how it showed, its cause, its fix and its tes
 - [expiry-bypasses-admission](bug-expiry-bypasses-admission.md): The expiry of many keys made a site stale
 - [expiry-late-under-write-limits](bug-expiry-late-under-write-limits.md): Keys expired ever later while writes were limited
 - [failed-fsync-deletes-live-chunk](bug-failed-fsync-deletes-live-chunk.md): A failed fsync deleted a chunk of the current checkpoint
+- [failed-site-lookup-is-cached](bug-failed-site-lookup-is-cached.md): A failed lookup of a site's name was cached for an hour
 - [first-nested-apply-deletes-added-key](bug-first-nested-apply-deletes-added-key.md): The first nested `apply` deleted an added key without asking
 - [first-nested-apply-keeps-feed-keys](bug-first-nested-apply-keeps-feed-keys.md): The first nested `apply` kept the outer feed's keys
 - [first-status-blames-sites](bug-first-status-blames-sites.md): A first `status` on a loaded node called healthy sites unreachable
@@ -233,6 +235,7 @@ Each entry says who found the bug, how it showed, its cause, its fix and its tes
 - [go-client-aborts-slow-download](bug-go-client-aborts-slow-download.md): The Go client aborted a response that was still arriving
 - [go-client-changes-binary-prefix](bug-go-client-changes-binary-prefix.md): The Go client changed a prefix that is not UTF-8
 - [go-client-hides-lost-index](bug-go-client-hides-lost-index.md): After a restore, the Go client hid a lost index and forgot a valid one
+- [go-client-leaves-local-site](bug-go-client-leaves-local-site.md): One late write moved a Go client's reads off a healthy site
 - [go-client-misses-rebuild-after-only-writes](bug-go-client-misses-rebuild-after-only-writes.md): A Go client that had only written did not notice a rebuilt cluster
 - [go-client-reads-backward](bug-go-client-reads-backward.md): The Go client read backward after `GetHistory`
 - [go-client-short-deadline](bug-go-client-short-deadline.md): A Go client with short deadlines never left a hung endpoint
@@ -243,9 +246,6 @@ Each entry says who found the bug, how it showed, its cause, its fix and its tes
 - [guard-reveals-key-count](bug-guard-reveals-key-count.md): A narrow token can estimate the number of keys under a wider guard
 - [guard-set-drops-concurrent-rule](bug-guard-set-drops-concurrent-rule.md): `guard set` dropped a rule that was set while it ran
 - [haproxy-map-rewrites-networks](bug-haproxy-map-rewrites-networks.md): `haproxy-map` changed its keys if every one was a network
-- [voter-that-missed-vouch-is-listed](bug-voter-that-missed-vouch-is-listed.md): A voter that missed a vouch is listed before it can vote (open)
-- [failed-site-lookup-is-cached](bug-failed-site-lookup-is-cached.md): A failed lookup of a site's name was cached for an hour
-- [redis-write-hides-lost-write](bug-redis-write-hides-lost-write.md): A Redis write hid the loss of an earlier one
 - [help-retries-full-output](bug-help-retries-full-output.md): `--help` into a full disk never ended
 - [history-page-skips-commits](bug-history-page-skips-commits.md): A page of history skipped commits at a lagging node
 - [history-wrong-keys-and-counts](bug-history-wrong-keys-and-counts.md): History reported wrong keys, ranges, counts and tags
@@ -282,6 +282,7 @@ Each entry says who found the bug, how it showed, its cause, its fix and its tes
 - [narrow-uplink-makes-relay-stale](bug-narrow-uplink-makes-relay-stale.md): A site with a narrow uplink fell behind for good
 - [narrow-watches-read-whole-transaction](bug-narrow-watches-read-whole-transaction.md): After one large transaction, 1,000 narrow watches were 25 s behind
 - [nested-marks-memory](bug-nested-marks-memory.md): Nested version marks exhausted the leader's memory
+- [nginx-blocks-cut-capture](bug-nginx-blocks-cut-capture.md): Rendered nginx blocks cut a capture at `$request_id`
 - [nginx-blocks-lose-captures-in-cache-update](bug-nginx-blocks-lose-captures-in-cache-update.md): Rendered nginx blocks lost `$1` in a background cache update
 - [nginx-geo-broadcast-network](bug-nginx-geo-broadcast-network.md): A bogon list stopped nginx from starting
 - [null-prefix](bug-null-prefix.md): A null among a token's prefixes granted every key
@@ -325,6 +326,7 @@ Each entry says who found the bug, how it showed, its cause, its fix and its tes
 - [redis-pipeline-at-stale-site](bug-redis-pipeline-at-stale-site.md): At a stale site, one `DEL` failed the `SET`s of its pipeline
 - [redis-pipeline-limit-counts-executed-requests](bug-redis-pipeline-limit-counts-executed-requests.md): Executed requests counted toward the limit of a Redis pipeline
 - [redis-send-buffers](bug-redis-send-buffers.md): The kernel's send buffers of Redis connections were outside the memory budget
+- [redis-write-hides-lost-write](bug-redis-write-hides-lost-write.md): A Redis write hid the loss of an earlier one
 - [refused-job-keeps-staging](bug-refused-job-keeps-staging.md): A large transaction that was refused for memory could crash the leader
 - [removed-directory-stops-applying](bug-removed-directory-stops-applying.md): A node applied nothing after its log's directory was removed
 - [render-mixes-two-clusters](bug-render-mixes-two-clusters.md): A rendered file mixed two clusters
@@ -413,6 +415,7 @@ Each entry says who found the bug, how it showed, its cause, its fix and its tes
 - [verify-joins-older-run](bug-verify-joins-older-run.md): `verify` reported an index from before its own start
 - [view-samples-clocks](bug-view-samples-clocks.md): `View()` locked, made system calls and allocated ten times a second
 - [voter-takes-name-of-retired-site](bug-voter-takes-name-of-retired-site.md): A voter could be replaced by one that can never join
+- [voter-that-missed-vouch-is-listed](bug-voter-that-missed-vouch-is-listed.md): A voter that missed a vouch is listed before it can vote
 - [vouch-abandons-download](bug-vouch-abandons-download.md): A vouch gave up on a site that held the writes
 - [vouch-beside-returning-voters](bug-vouch-beside-returning-voters.md): A vouch never finished after a lost voter had returned
 - [vouch-discards-raft-log-after-read-error](bug-vouch-discards-raft-log-after-read-error.md): A read error at the start after a vouch discarded the Raft log
