@@ -317,7 +317,9 @@ Each entry says who found the bug, how it showed, its cause, its fix and its tes
 - [reader-changes-result-of-wait](bug-reader-changes-result-of-wait.md): A read-only token made another team's `--wait` pass
 - [readmission-outlives-membership](bug-readmission-outlives-membership.md): A removed voter was accepted after a restore or a vouch had lost its return
 - [reads-and-writes-share-cells](bug-reads-and-writes-share-cells.md): etcd reads took the memory of writes, and Redis writes that of reads
+- [recreated-log-counts-unstarted-member](bug-recreated-log-counts-unstarted-member.md): A recreated Raft log counts a member that never ran, after a leader of an earlier release (open)
 - [recreated-log-counts-unstarted-member](bug-recreated-log-counts-unstarted-member.md): A recreated Raft log made a voter of an added member that never ran
+- [recreated-log-ignores-vouched-learner](bug-recreated-log-ignores-vouched-learner.md): Without a Raft log, a vouch for a connected learner does not count (open)
 - [recreated-token-inherits-debt](bug-recreated-token-inherits-debt.md): A token that was created again could not write
 - [redis-connection-fails-after-restore](bug-redis-connection-fails-after-restore.md): After a restore, a Redis connection failed every read
 - [redis-exists-misses-set](bug-redis-exists-misses-set.md): `EXISTS` said that a set with members was absent
@@ -422,6 +424,7 @@ Each entry says who found the bug, how it showed, its cause, its fix and its tes
 - [vouch-for-learner](bug-vouch-for-learner.md): A vouch for a rejoining learner elected no leader
 - [vouch-forks-history](bug-vouch-forks-history.md): A vouch forked the log within one history
 - [vouch-loses-kept-index](bug-vouch-loses-kept-index.md): A vouch kept a write, but counted its index as lost
+- [vouch-loses-writes-of-downloading-old-site](bug-vouch-loses-writes-of-downloading-old-site.md): A vouch lost the writes that a downloading site of an earlier release held
 - [vouch-reuses-index](bug-vouch-reuses-index.md): After a vouch, one index named two writes
 - [vouch-starts-empty-history-from-provisional-store](bug-vouch-starts-empty-history-from-provisional-store.md): A vouch started an empty history from a provisional store
 - [vouch-with-outdated-members](bug-vouch-with-outdated-members.md): A vouch with an outdated member list

@@ -1,15 +1,12 @@
-# A recreated Raft log made a voter of an added member that never ran
+# A recreated Raft log counts a member that never ran, after a leader of an earlier release (open)
 
-**Found by** an independent tester (a model), in the fix for [a vouch without any Raft log](bug-vouch-without-raft-log.md).
+**Found by** an independent tester (a model).
 
-**How it showed.** Five voters had added a sixth member, which never started, and then lost their Raft logs. They needed four vouches instead of three, and afterwards four voters for each write.
+**How it shows.** A leader of the previous release adds a sixth member, which never starts. All five voters lose their Raft logs. Three vouches elect no leader. After a fourth, the added member is
+listed as a voter, and three voters commit no write. No data is lost.
 
-**Cause.** The store listed learners among the voters, without a mark.
+**Cause.** A regression from replacing the check of `VoterKeys` by `VoterSet.AddedLearners`, which such a leader does not record.
 
-**Fix.** The leader records which members count toward no majority, and those stay learners. A learner that replaces a voter counts as that voter did.
+**Why it is open.** No fix was built. By the code, a fallback to `VoterKeys` would take a voter that such a leader has promoted for a learner, and so could count too small a majority.
 
-**Failed attempt.** The first fix took a member for a learner if no leader had recorded its key. That missed an added learner that had already connected.
-
-**Cost.** The record of the voters has a new field, which earlier releases ignore, and their leaders remove.
-
-**Tests.** `TestVouchWithoutARaftLogDoesNotCountAMemberThatNeverRan`, `TestConnectedLearnerIsRecordedAsALearner`.
+**Test,** expected to fail: `TestVouchWithoutLogsAfterAnEarlierReleaseAddedALearner`.

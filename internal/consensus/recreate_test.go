@@ -183,3 +183,36 @@ func TestVouchWithoutLogsBesideAVoterOfAnEarlierRelease(t *testing.T) {
 	c.crashVoters("e")
 	requireNoError(t, c.checkLeaderElection())
 }
+
+// vouchWithRecordedLearner adds a member that stays a learner, and then vouches for the members in vouched without
+// their Raft logs. Their stores record the added member with Learner set to isMarked.
+func vouchWithRecordedLearner(t *testing.T, founders, added, vouched string, isMarked bool) *testCluster {
+	c := startClusterWithSpares(t, 1, founders)
+	c.appliedTerms, c.isolatedStores = nil, added
+	c.moveLeadership("a")
+	requireNoError(t, c.beginChange("", added))
+	c.advanceTime(3 * time.Second)
+	c.crashVoters("abcde")
+	c.isolatedStores = ""
+	c.removeLogs(vouched)
+	member := buildTestMember(added)
+	member.Learner = isMarked
+	for _, voter := range c.selectVoters(vouched) {
+		voter.recordedMembers = append(slices.Clone(voter.recordedMembers), member)
+	}
+	c.vouchFor(vouched)
+	return c
+}
+
+func TestVouchWithoutLogsForAConnectedLearner(t *testing.T) {
+	requireNoError(t, vouchWithRecordedLearner(t, "abcd", "e", "abc", true).checkLeaderElection())
+	c := vouchWithRecordedLearner(t, "abcd", "e", "abe", true)
+	testutil.ExpectFailure(t, "A vouched majority can fail to elect a leader", c.checkLeaderElection)
+}
+
+// A leader of an earlier release records no system.VoterSet.AddedLearners.
+func TestVouchWithoutLogsAfterAnEarlierReleaseAddedALearner(t *testing.T) {
+	requireNoError(t, vouchWithRecordedLearner(t, "abc", "d", "ab", true).checkLeaderElection())
+	c := vouchWithRecordedLearner(t, "abc", "d", "ab", false)
+	testutil.ExpectFailure(t, "A vouched majority can fail to elect a leader", c.checkLeaderElection)
+}

@@ -33,6 +33,8 @@ func (n *Node) prepareBranch(
 	setPreparing(true)
 	defer setPreparing(false)
 	var head block.Position
+	var blockedPollTime time.Duration
+	var warningTime time.Time
 	for startTime, progressTime := time.Now(), time.Now(); ; {
 		if !syncutil.Sleep(ctx, readinessInterval) {
 			return branch, ctx.Err()
@@ -41,6 +43,16 @@ func (n *Node) prepareBranch(
 		isWorking := n.catchup.Progress().IsWorking() || store.IsDiskFull(n.applier.Stats().Failure)
 		if current := n.store.Head(); current != head || isWorking {
 			head, progressTime = current, time.Now()
+		}
+		// Such a source would install the new history without saving the writes that it loses.
+		if blocked := n.catchup.Receiver.GetBlockedSource(); blocked.PolledAt > blockedPollTime {
+			blockedPollTime, progressTime = blocked.PolledAt, time.Now()
+			if !isWorking && time.Since(warningTime) >= branchStallTimeout {
+				warningTime = time.Now()
+				n.config.Logger.Error("the vouch waits for a site of an earlier release that cannot supply its newer "+
+					"state: upgrade the site to keep its writes, or stop it to continue without them",
+					"site", blocked.Name, "site_index", blocked.Index, "index", head.Index)
+			}
 		}
 		known := n.gossip.KnownHead()
 		if known.Compare(head) <= 0 && time.Since(startTime) >= branchDiscoveryDuration {

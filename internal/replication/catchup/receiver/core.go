@@ -53,6 +53,7 @@ type attempt struct {
 	// Each time is when its condition was last false.
 	lacksReplicaSince, lacksHolderSince, lacksCurrentSince time.Duration
 	startedAt, rotatedAt                                   time.Duration
+	blockedSource                                          BlockedSource
 }
 
 // NewCore returns a Core for a node whose link carries linkBytesPerSecond. Zero means unknown.

@@ -116,6 +116,9 @@ func (c *Core) finishPoll(now time.Duration, polled *source, result Result) {
 			missing.holders |= polled.slot
 		}
 	}
+	if polled.offerRequest.OmitsTarget() && c.isAhead(polled) && !c.isCurrent(polled) {
+		c.attempt.blockedSource = BlockedSource{Name: polled.info.Name, Index: polled.offer.Head.Index, PolledAt: now}
+	}
 	polled.nextPollAt = now + pollInterval
 	switch {
 	case c.isCurrent(polled):
@@ -131,9 +134,29 @@ func (c *Core) finishPoll(now time.Duration, polled *source, result Result) {
 
 // isCurrent reports whether the source's state is worth a download.
 func (c *Core) isCurrent(s *source) bool {
-	head := s.offer.Head
-	return c.reachesSpool(s) || c.attempt != nil && c.attempt.usesOutdatedSources && head.History == c.local.History &&
-		head.Compare(c.local.Head) > 0 && head.Compare(s.offer.Checkpoint.Position) >= 0
+	return c.reachesSpool(s) || c.attempt != nil && c.attempt.usesOutdatedSources && c.isAhead(s) &&
+		s.offer.Head.Compare(s.offer.Checkpoint.Position) >= 0
+}
+
+// isAhead reports whether the source has applied more of the local history than this node.
+func (c *Core) isAhead(s *source) bool {
+	return s.offer.Head.History == c.local.History && s.offer.Head.Compare(c.local.Head) > 0
+}
+
+// BlockedSource is a source that has a newer state, at Index, but offers only the checkpoint that it is
+// downloading, because its release ignores protocol.Request.OmitTarget.
+type BlockedSource struct {
+	Name     string
+	Index    uint64
+	PolledAt time.Duration
+}
+
+// GetBlockedSource returns the last BlockedSource that answered a poll of this attempt, or the zero value.
+func (c *Core) GetBlockedSource() BlockedSource {
+	if c.attempt == nil {
+		return BlockedSource{}
+	}
+	return c.attempt.blockedSource
 }
 
 // reachesSpool reports whether the source's applied log reaches the newest range

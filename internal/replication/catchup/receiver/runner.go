@@ -98,6 +98,12 @@ func (r *Runner) Progress() (progress Progress) {
 	return progress
 }
 
+// GetBlockedSource is Core.GetBlockedSource.
+func (r *Runner) GetBlockedSource() (blocked BlockedSource) {
+	r.useCore(func(core *Core, _ time.Duration) { blocked = core.GetBlockedSource() })
+	return blocked
+}
+
 // IsGossipPaused is gossip.Config.IsPaused.
 func (r *Runner) IsGossipPaused() bool { return r.isGossipPaused.Load() }
 
