@@ -424,6 +424,7 @@ Each entry says who found the bug, how it showed, its cause, its fix and its tes
 - [vouch-for-learner](bug-vouch-for-learner.md): A vouch for a rejoining learner elected no leader
 - [vouch-forks-history](bug-vouch-forks-history.md): A vouch forked the log within one history
 - [vouch-loses-kept-index](bug-vouch-loses-kept-index.md): A vouch kept a write, but counted its index as lost
+- [vouch-loses-writes-of-busy-downloading-site](bug-vouch-loses-writes-of-busy-downloading-site.md): A vouch lost the writes that a downloading site without spare CPU held
 - [vouch-loses-writes-of-downloading-old-site](bug-vouch-loses-writes-of-downloading-old-site.md): A vouch lost the writes that a downloading site of an earlier release held
 - [vouch-reuses-index](bug-vouch-reuses-index.md): After a vouch, one index named two writes
 - [vouch-starts-empty-history-from-provisional-store](bug-vouch-starts-empty-history-from-provisional-store.md): A vouch started an empty history from a provisional store

@@ -44,13 +44,13 @@ func (n *Node) prepareBranch(
 		if current := n.store.Head(); current != head || isWorking {
 			head, progressTime = current, time.Now()
 		}
-		// Such a source would install the new history without saving the writes that it loses.
+		// A holder that still answers polls has not gone.
 		if blocked := n.catchup.Receiver.GetBlockedSource(); blocked.PolledAt > blockedPollTime {
 			blockedPollTime, progressTime = blocked.PolledAt, time.Now()
 			if !isWorking && time.Since(warningTime) >= branchStallTimeout {
 				warningTime = time.Now()
-				n.config.Logger.Error("the vouch waits for a site of an earlier release that cannot supply its newer "+
-					"state: upgrade the site to keep its writes, or stop it to continue without them",
+				n.config.Logger.Error("the vouch waits for a site that cannot supply its newer state: upgrade it "+
+					"or free CPU on its host to keep its writes, or stop it to continue without them",
 					"site", blocked.Name, "site_index", blocked.Index, "index", head.Index)
 			}
 		}

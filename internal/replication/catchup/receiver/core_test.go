@@ -418,3 +418,15 @@ func TestReceiverReportsASourceThatIgnoresOmitTarget(t *testing.T) {
 		t.Errorf("blocked source = %+v after its upgrade, expected no report after %+v", actual, blocked)
 	}
 }
+
+func TestReceiverReportsANewerSourceWithoutCapacity(t *testing.T) {
+	for sequence, expected := range map[uint64]string{1: "", 50: "near0", liveSequence: "near0"} {
+		s := newScript(listReplicas("near", 1)...)
+		s.editOffer("near0", func(offer *protocol.Offer) { offer.Head.Sequence, offer.BytesPerSecond = sequence, 0 })
+		s.local.AcceptsOutdatedSources = true
+		s.advanceBy(2 * targetLossTimeout)
+		if blocked := s.core.GetBlockedSource(); blocked.Name != expected {
+			t.Errorf("blocked source = %+v with its head at %d, expected %q", blocked, sequence, expected)
+		}
+	}
+}

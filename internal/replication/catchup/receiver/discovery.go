@@ -116,7 +116,8 @@ func (c *Core) finishPoll(now time.Duration, polled *source, result Result) {
 			missing.holders |= polled.slot
 		}
 	}
-	if polled.offerRequest.OmitsTarget() && c.isAhead(polled) && !c.isCurrent(polled) {
+	isBlocked := polled.offer.BytesPerSecond == 0 || polled.offerRequest.OmitsTarget() && !c.isCurrent(polled)
+	if isBlocked && c.local.AcceptsOutdatedSources && c.isAhead(polled) {
 		c.attempt.blockedSource = BlockedSource{Name: polled.info.Name, Index: polled.offer.Head.Index, PolledAt: now}
 	}
 	polled.nextPollAt = now + pollInterval
@@ -143,8 +144,8 @@ func (c *Core) isAhead(s *source) bool {
 	return s.offer.Head.History == c.local.History && s.offer.Head.Compare(c.local.Head) > 0
 }
 
-// BlockedSource is a source that has a newer state, at Index, but offers only the checkpoint that it is
-// downloading, because its release ignores protocol.Request.OmitTarget.
+// BlockedSource is a source that has a newer state, at Index, that a vouch needs. It has no capacity to serve,
+// or offers only the checkpoint that it is downloading, because its release ignores protocol.Request.OmitTarget.
 type BlockedSource struct {
 	Name     string
 	Index    uint64
