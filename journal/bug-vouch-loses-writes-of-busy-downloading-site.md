@@ -9,6 +9,8 @@ which shared its core with a busy process, held index 54. That site saved the lo
 
 **Fix.** `prepareBranch` waits while a source with a newer head offers no capacity, as it does for [a site of an earlier release](bug-vouch-loses-writes-of-downloading-old-site.md).
 
+**Failed attempt.** The first version also logged a site whose state the leader had fetched since that poll.
+
 **Cost.** Writes resume only once that site has spare CPU, or 30 s after it has stopped. Only the leader's log says so.
 
 **Test.** `TestReceiverReportsANewerSourceWithoutCapacity` covers the report. The wait was checked only with real processes.

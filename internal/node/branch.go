@@ -45,7 +45,8 @@ func (n *Node) prepareBranch(
 			head, progressTime = current, time.Now()
 		}
 		// A holder that still answers polls has not gone.
-		if blocked := n.catchup.Receiver.GetBlockedSource(); blocked.PolledAt > blockedPollTime {
+		blocked := n.catchup.Receiver.GetBlockedSource()
+		if blocked.Index > head.Index && blocked.PolledAt > blockedPollTime {
 			blockedPollTime, progressTime = blocked.PolledAt, time.Now()
 			if !isWorking && time.Since(warningTime) >= branchStallTimeout {
 				warningTime = time.Now()
