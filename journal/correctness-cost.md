@@ -43,9 +43,22 @@ The host was disturbed. The runs waited for a processor for 5, 2 and 432 s at 9d
 | Embedded skewed reads, 1,000/s, one at a time | 7,967, 9,139, 7,734 | 6,128, 6,251, 5,835 |
 | The same, 16 at a time | 10,090, 12,356, 11,627 | 8,779, 8,670, 7,429 |
 
+## Commit 56c9a4b
+
+The first run of 9de40e7 waited 185 s for a processor, and the last of 56c9a4b 40 s.
+
+| Measure | 9de40e7 | 56c9a4b |
+|---|---|---|
+| Publish-to-fleet p99, ms | 245, 165, 165 | 166, 167, 167 |
+| Durable writes/s | 49,432, 48,196, 52,130 | 44,076, 46,251, 39,471 |
+| RESP reads, 1,000/s | 1,891, 1,762, 2,008 | 1,774, 2,139, 1,838 |
+| etcd reads, 1,000/s | 80.6, 76.3, 80.1 | 79.4, 87.8, 74.5 |
+| Embedded skewed reads, 1,000/s, one at a time | 8,008, 7,825, 8,794 | 5,769, 5,403, 5,821 |
+| The same, 16 at a time | 11,586, 10,842, 12,240 | 7,678, 7,494, 8,761 |
+
 ## Result
 
-Latency and network reads did not change. Durable writes are 13% slower; which fix causes that was not measured. Embedded reads are a quarter slower, because they verify more checksums.
+Latency and network reads did not change. Durable writes are 11 to 13% slower; which fix causes that was not measured. Embedded reads are a quarter to a third slower, because they verify more checksums.
 
 The bugs' own entries have the costs that this benchmark does not show:
 
