@@ -72,6 +72,7 @@ const (
 	// classNginxSyntax is a double quote or a backslash.
 	classNginxSyntax
 	classUpperCase
+	classLowerCase
 )
 
 var classesByByte = func() (table [256]byteClasses) {
@@ -83,6 +84,8 @@ var classesByByte = func() (table [256]byteClasses) {
 			table[value] = classNginxSyntax
 		case 'A' <= character && character <= 'Z':
 			table[value] = classUpperCase
+		case 'a' <= character && character <= 'z':
+			table[value] = classLowerCase
 		}
 	}
 	return table
