@@ -87,7 +87,8 @@ func TestNginxMapAvoidsWhatItsHashTableRefuses(t *testing.T) {
 // A regular expression in a map would reset the captures of the request's location.
 func TestNginxMapKeepsHostNamesAndKeysWithoutLettersInItsHashTable(t *testing.T) {
 	for _, key := range []string{
-		"shop.example", "shop.example:8443", "*.example", "2001:db8::1", "[2001:db8::1]", "[::a]:80", "192.0.2.1", "/404",
+		"shop.example", "shop.example:8443", "*.example", "2001:db8::1", "[2001:db8::1]", "[::a]:80",
+		"192.0.2.1", "/404",
 	} {
 		if warnings := checkFormat(t, NewNginxMapFormatter(64), `"`+key+`" "x";`, Item{key, "x"}); warnings != "" {
 			t.Errorf("key %q: warnings = %q, expected none", key, warnings)

@@ -82,7 +82,8 @@ func hasASCIILetter(text string) bool {
 // isHostName reports whether key is a host name or a wildcard in lower case, with an optional port.
 func isHostName(key string) bool {
 	host, port, _ := strings.Cut(key, ":")
-	return strings.Trim(host, "abcdefghijklmnopqrstuvwxyz0123456789.-_*") == "" && strings.Trim(port, "0123456789") == ""
+	return strings.Trim(host, "abcdefghijklmnopqrstuvwxyz0123456789.-_*") == "" &&
+		strings.Trim(port, "0123456789") == ""
 }
 
 // writeNginxEntries writes the lines of a map block, and returns the keys that it has left to the hash table.
