@@ -84,3 +84,8 @@ func (n *Node) ListRecordedMembers() ([]consensus.Member, error) { return n.list
 
 // DeliverBlock passes a block to the applier, as gossip does.
 func (n *Node) DeliverBlock(delivered *block.Block) error { return n.applier.Deliver(delivered) }
+
+func (n *Node) GetSlowestSite() string {
+	state, _ := n.voter.sequencer.GetPacing()
+	return state.SlowestReplica
+}

@@ -12,13 +12,22 @@ import (
 
 // openLagReports starts to receive the fleet's lag. On a voter, admission then follows it.
 func (n *Node) openLagReports() *lag.Runner {
-	reports := lag.NewRunner(lag.Config{
-		Self: n.self, Endpoint: n.endpoint, GetProgress: n.getProgress, Logger: n.config.Logger,
-	})
+	config := lag.Config{
+		Self: n.self, Endpoint: n.endpoint, GetProgress: n.getProgress, GetRoute: n.getLagRoute,
+		Logger: n.config.Logger,
+	}
+	if n.voter != nil {
+		config.ConsensusEndpoint, config.ListVoterAddresses = n.voter.endpoint, n.listVoterAddresses
+	}
+	reports := lag.NewRunner(config)
 	if n.voter != nil {
 		n.voter.sequencer.FollowFleet(reports.ListReports)
 	}
 	return reports
+}
+
+func (n *Node) getLagRoute() lag.Route {
+	return lag.Route{IsLeader: n.voter != nil && n.voter.sequencer.IsLeading(), NextHop: n.gossip.GetNextHopToLeader()}
 }
 
 func (n *Node) getProgress() (lag.Progress, time.Time) {

@@ -159,6 +159,8 @@ func listFamilies() []family {
 			newScenario("narrow-link-flood", "A flood and a large transaction, with a quarter to spare at one site",
 				floodNarrowLink, network, lossless),
 			newScenario("lossy-narrow-link-flood", "The same with packet loss", floodNarrowLink, network),
+			newScenario("flood-without-voters", "A flood, with a quarter to spare at a site that reaches no voter",
+				floodSiteWithoutVoters, network, lossless),
 			newScenario("idle", "No writes for 10 s", stopWrites),
 		}},
 		{"catch-up", []Scenario{

@@ -101,6 +101,22 @@ func floodNarrowLink(r *run) {
 	r.network.Host(site.hostIndex).SetLinkRate(0)
 }
 
+// floodSiteWithoutVoters requires the same of a site that is alone in its region and reaches no voter.
+func floodSiteWithoutVoters(r *run) {
+	defer r.workload.PauseWrites()()
+	site := r.replicas[1]
+	r.breakLinks(site, r.voters...)
+	defer r.healNetwork()
+	stopRatedLoad := r.startRatedLoad(1)
+	defer stopRatedLoad()
+	r.narrowLink(site)
+	defer r.network.Host(site.hostIndex).SetLinkRate(0)
+	r.expectFreshReads(observationDuration, site)
+	stopRatedLoad()
+	defer r.startRatedLoad(8)()
+	r.expectFreshReads(floodDuration, site)
+}
+
 // catchUpOnNarrowLink restarts a site after an outage, and then with an empty disk.
 func catchUpOnNarrowLink(r *run) {
 	defer r.workload.PauseWrites()()

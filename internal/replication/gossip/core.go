@@ -3,6 +3,7 @@ package gossip
 import (
 	"log/slog"
 	"math/rand/v2"
+	"net/netip"
 	"time"
 
 	"github.com/hulvane/epilog/internal/model/block"
@@ -61,6 +62,7 @@ type Core struct {
 	prober     *prober
 	discovery  *discovery
 	staleness  *stalenessTracker
+	route      leaderRoute
 	voter      voterState
 	leaf       *leafMode
 	suspension *pushSuspension
@@ -94,7 +96,7 @@ func NewCore(config CoreConfig, now time.Duration) *Core {
 			environment: e, bytesPerSecond: getEgressRate(config.Self.Role, config.UplinkBytesPerSecond),
 			busyUntil: minTime, backupsBusyUntil: minTime,
 		},
-		staleness: newStalenessTracker(e), maintenanceAt: now,
+		staleness: newStalenessTracker(e), route: leaderRoute{asOf: minTime}, maintenanceAt: now,
 		voter: voterState{isSource: config.Self.Role == peer.Voter, published: config.Applied},
 	}
 	c.repairer = &repairer{environment: e, gaps: c.gaps, upstream: c.upstream, sender: c.sender}
@@ -148,6 +150,7 @@ func (c *Core) Publish(now time.Duration, committed *block.Block) {
 func (c *Core) Confirm(now time.Duration, position block.Position, asOf time.Duration) {
 	c.now = now
 	c.staleness.addConfirmation(confirmation{position, min(asOf, now)})
+	c.route.addConfirmation(netip.AddrPort{}, min(asOf, now))
 }
 
 // TakeDatagrams returns what the calls since the previous one have sent. The slice is

@@ -101,6 +101,7 @@ func (c *Core) handleReply(from *neighbor, message *reply) {
 	if message.confirmed.History != 0 && c.isUsable(from) {
 		// The peer measured the age after sentAt, so this time is not too late.
 		c.staleness.addConfirmation(confirmation{message.confirmed, sentAt - message.confirmedAge})
+		c.route.addConfirmation(from.address, sentAt-message.confirmedAge)
 	}
 	if message.nonce >= from.requestNonce {
 		from.unansweredCount = 0

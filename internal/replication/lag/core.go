@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"github.com/hulvane/epilog/internal/model/peer"
+	"github.com/hulvane/epilog/internal/transport"
 )
 
 const (
@@ -31,7 +32,14 @@ type Core struct {
 	meter meter
 	// received holds the last report of each sender.
 	received map[string]entry
+	// relayed holds, on the leader, the last relayed report of each origin.
+	relayed  map[string]entry
 	lastSent entry
+	// acknowledgedAt is when a recipient last acknowledged a report. It is 0 at the start.
+	acknowledgedAt time.Duration
+	// acknowledgementTimes holds when each sender was last sent an acknowledgement.
+	acknowledgementTimes map[string]time.Duration
+	outbox               []transport.Datagram
 }
 
 // entry is a Report whose log time continues with the local clock.
@@ -49,7 +57,12 @@ func (e entry) buildReport(sender string, now time.Duration) Report {
 }
 
 // NewCore returns the Core of self, without peers.
-func NewCore(self peer.Info) *Core { return &Core{self: self, received: map[string]entry{}} }
+func NewCore(self peer.Info) *Core {
+	return &Core{
+		self: self, received: map[string]entry{}, relayed: map[string]entry{},
+		acknowledgementTimes: map[string]time.Duration{},
+	}
+}
 
 // SetPeers replaces the other live nodes, and the names of the sites in maintenance.
 func (c *Core) SetPeers(peers []peer.Info, isInMaintenance map[string]bool) {
@@ -69,15 +82,19 @@ func (c *Core) ReceiveReport(now time.Duration, sender string, payload []byte) e
 	if err != nil {
 		return err
 	}
+	c.recordReport(c.received, now, sender, report)
+	return nil
+}
+
+func (c *Core) recordReport(entries map[string]entry, now time.Duration, sender string, report Report) {
 	if report.Replica == "" || c.isInMaintenance[sender] || c.isInMaintenance[report.Replica] {
-		delete(c.received, sender)
+		delete(entries, sender)
 	} else {
-		c.received[sender] = entry{
+		entries[sender] = entry{
 			replica: report.Replica, offset: time.Duration(report.LogTime) - now, spareCores: report.SpareCores,
 			at: now,
 		}
 	}
-	return nil
 }
 
 // TakeReport returns the datagram that is due, if any, and its recipients. Call it after
@@ -113,7 +130,9 @@ func (c *Core) findSlowest(now time.Duration) (slowest entry) {
 }
 
 func (c *Core) dropExpired(now time.Duration) {
-	maps.DeleteFunc(c.received, func(_ string, received entry) bool { return now-received.at > reportLifetime })
+	isExpired := func(_ string, received entry) bool { return now-received.at > reportLifetime }
+	maps.DeleteFunc(c.received, isExpired)
+	maps.DeleteFunc(c.relayed, isExpired)
 }
 
 // ListReports returns the last report of each sender, with its log time continued to now.
@@ -122,6 +141,11 @@ func (c *Core) ListReports(now time.Duration) []Report {
 	reports := make([]Report, 0, len(c.received))
 	for sender, received := range c.received {
 		reports = append(reports, received.buildReport(sender, now))
+	}
+	for origin, relayed := range c.relayed {
+		if _, isDirect := c.received[origin]; !isDirect {
+			reports = append(reports, relayed.buildReport(origin, now))
+		}
 	}
 	return reports
 }

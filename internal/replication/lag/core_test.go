@@ -12,7 +12,7 @@ import (
 	"github.com/hulvane/epilog/internal/model/peer"
 )
 
-// network connects one voter, at index 0, and replicas in three regions, with 5% loss.
+// network connects the leader, at index 0, and replicas in three regions, with 5% loss.
 type network struct {
 	*testing.T
 	now    time.Duration
@@ -25,14 +25,20 @@ type network struct {
 	sentCounts, receiveCounts []int
 	// busyIndex is the replica with 0.25 spare cores. The others have 1.
 	busyIndex int
+	routes    []Route
+	isBlocked func(sender, recipient int) bool
+	// kindCounts counts the sent datagrams by their first byte. The other counts are those of direct reports.
+	kindCounts [256]int
 }
 
 func newNetwork(t *testing.T, replicaCount int) *network {
 	count := replicaCount + 1
 	n := &network{
 		T: t, random: rand.New(rand.NewPCG(1, 1)), lags: make([]time.Duration, count), isDown: make([]bool, count),
-		sentCounts: make([]int, count), receiveCounts: make([]int, count),
+		sentCounts: make([]int, count), receiveCounts: make([]int, count), routes: make([]Route, count),
+		isBlocked: func(int, int) bool { return false },
 	}
+	n.routes[0].IsLeader = true
 	for i := range count {
 		n.peers = append(n.peers, peer.Info{
 			Name: fmt.Sprint("site-", i), Role: peer.Replica, Region: fmt.Sprint(i % 3),
@@ -65,23 +71,31 @@ func (n *network) runFor(duration time.Duration) {
 					progress.SpareCores = 0.25
 				}
 				n.cores[i].AddSample(n.now, progress)
-				n.sendReport(i)
+				n.sendDatagrams(i)
 			}
 		}
 	}
 }
 
-func (n *network) sendReport(sender int) {
-	payload, recipients := n.cores[sender].TakeReport(n.now)
-	for _, address := range recipients {
-		n.sentCounts[sender]++
-		if recipient := int(address.Port()); !n.isDown[recipient] && n.random.Float64() >= 0.05 {
-			n.receiveCounts[recipient]++
-			if err := n.cores[recipient].ReceiveReport(n.now, n.peers[sender].Name, payload); err != nil {
-				n.Fatal(err)
-			}
-			n.sendReport(recipient)
+func (n *network) sendDatagrams(sender int) {
+	for _, datagram := range n.cores[sender].TakeDatagrams(n.now, n.routes[sender]) {
+		recipient, kind := int(datagram.To.Port()), datagram.Payload[0]
+		n.kindCounts[kind]++
+		if kind == reportVersion {
+			n.sentCounts[sender]++
 		}
+		if n.isDown[recipient] || n.isBlocked(sender, recipient) || n.random.Float64() < 0.05 {
+			continue
+		}
+		if kind == reportVersion {
+			n.receiveCounts[recipient]++
+		}
+		from := n.peers[sender]
+		err := n.cores[recipient].HandleDatagram(n.now, n.routes[recipient], from.Name, from.Address, datagram.Payload)
+		if err != nil {
+			n.Fatal(err)
+		}
+		n.sendDatagrams(recipient)
 	}
 }
 

@@ -8,12 +8,15 @@
 //
 // The replicas of a region form a tree of pairs, in the order of their names' hashes. Each
 // reports to both replicas of the parent pair, and the first pair reports to every voter.
-// The tree is independent of the overlay that carries the log.
+// The tree is independent of the overlay that carries the log. Recipients acknowledge the reports.
+// A replica without an acknowledgement also has its report relayed to the leader, along the
+// links over which gossip confirms its staleness.
 //
 // A Core holds the logic and performs no I/O. A Runner adds the timer and the transport.
 //
 // Invariants:
 //   - Reports travel only toward lower hashes, so differing member lists cause no cycle.
+//   - Only the leader records a relayed report, which takes at most maxRelayHops.
 //   - A replica sends at most one report to each recipient in each minReportInterval.
 //   - A replica that is cut off, catching up, in maintenance or applies nothing is in no report.
 package lag

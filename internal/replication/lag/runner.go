@@ -3,6 +3,7 @@ package lag
 import (
 	"context"
 	"log/slog"
+	"net/netip"
 	"sync"
 	"time"
 
@@ -16,7 +17,13 @@ type Config struct {
 	Endpoint *transport.Endpoint
 	// GetProgress returns the state of the local replica, with AppliedAt as a time.Time.
 	GetProgress func() (progress Progress, appliedAt time.Time)
-	Logger      *slog.Logger
+	// GetRoute must not block.
+	GetRoute func() Route
+	// ConsensusEndpoint and ListVoterAddresses, which returns the other voters' consensus addresses,
+	// are set on a voter. They reach a leader whose Endpoint is unreachable.
+	ConsensusEndpoint  *transport.Endpoint
+	ListVoterAddresses func() []netip.AddrPort
+	Logger             *slog.Logger
 }
 
 // Runner drives a Core. It is safe for concurrent use.
@@ -31,7 +38,10 @@ type Runner struct {
 // NewRunner returns a Runner that already receives reports.
 func NewRunner(config Config) *Runner {
 	r := &Runner{config: config, startTime: time.Now(), core: NewCore(config.Self)}
-	config.Endpoint.HandleDatagrams(transport.ChannelLag, r.receiveReport)
+	config.Endpoint.HandleDatagrams(transport.ChannelLag, r.receiveDatagram)
+	if config.ConsensusEndpoint != nil {
+		config.ConsensusEndpoint.HandleDatagrams(transport.ChannelLag, r.receiveDatagram)
+	}
 	return r
 }
 
@@ -47,14 +57,14 @@ func (r *Runner) Run(ctx context.Context) error {
 		case <-ticks:
 			progress, appliedAt := r.config.GetProgress()
 			progress.AppliedAt = max(appliedAt.Sub(r.startTime), 0)
-			r.updateCore(func(now time.Duration) { r.core.AddSample(now, progress) })
+			r.updateCore(func(now time.Duration, _ Route) { r.core.AddSample(now, progress) })
 		}
 	}
 }
 
 // SetPeers is Core.SetPeers.
 func (r *Runner) SetPeers(peers []peer.Info, isInMaintenance map[string]bool) {
-	r.updateCore(func(time.Duration) { r.core.SetPeers(peers, isInMaintenance) })
+	r.updateCore(func(time.Duration, Route) { r.core.SetPeers(peers, isInMaintenance) })
 }
 
 // ListReports is Core.ListReports.
@@ -64,22 +74,29 @@ func (r *Runner) ListReports() []Report {
 	return r.core.ListReports(time.Since(r.startTime))
 }
 
-func (r *Runner) receiveReport(from transport.Identity, payload []byte) {
-	r.updateCore(func(now time.Duration) {
-		if err := r.core.ReceiveReport(now, from.Name, payload); err != nil {
+func (r *Runner) receiveDatagram(from transport.Identity, payload []byte) {
+	r.updateCore(func(now time.Duration, route Route) {
+		if err := r.core.HandleDatagram(now, route, from.Name, from.Address, payload); err != nil {
 			r.config.Logger.Debug("ignored a lag report", "peer", from.Name, "error", err)
 		}
 	})
 }
 
-// updateCore calls update under the mutex, and sends the report that is then due.
-func (r *Runner) updateCore(update func(now time.Duration)) {
+// updateCore calls update under the mutex, and sends the datagrams that are then due.
+func (r *Runner) updateCore(update func(now time.Duration, route Route)) {
+	route := r.config.GetRoute()
 	r.mutex.Lock()
 	now := time.Since(r.startTime)
-	update(now)
-	payload, recipients := r.core.TakeReport(now)
+	update(now, route)
+	datagrams := r.core.TakeDatagrams(now, route)
 	r.mutex.Unlock()
-	for _, recipient := range recipients {
-		r.config.Endpoint.SendDatagrams(recipient, transport.ChannelLag, payload)
+	for _, datagram := range datagrams {
+		if datagram.To.IsValid() {
+			r.config.Endpoint.SendDatagrams(datagram.To, transport.ChannelLag, datagram.Payload)
+		} else if r.config.ConsensusEndpoint != nil {
+			for _, voter := range r.config.ListVoterAddresses() {
+				r.config.ConsensusEndpoint.SendDatagrams(voter, transport.ChannelLag, datagram.Payload)
+			}
+		}
 	}
 }
