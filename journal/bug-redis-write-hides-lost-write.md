@@ -7,6 +7,6 @@
 **Cause.** The connection kept only the index of its last write.
 
 **Fix.** Each write checks the index that it replaces, after its wait for the local state, and keeps the error for the next read.
-If that wait ends before the node has installed the restored state, the loss is still not reported.
+That missed a node that installs the restored state later: see [the second fix](bug-redis-lost-write-at-late-restore.md).
 
 **Test.** `TestLostWriteIsReportedAfterLaterWrites`.

@@ -144,14 +144,8 @@ func (s *session) completePlan(plan *writePlan, minIndex uint64) error {
 }
 
 func (s *session) finishPlan(plan *writePlan, result txn.Result) error {
-	previousIndex := s.lastWriteIndex
-	s.lastWriteIndex, s.options.MinIndex = result.Index, max(s.options.MinIndex, result.Index)
+	s.recordWrite(result.Index)
 	s.waitForLocalApply(result.Index)
-	if previousIndex > 0 {
-		if err := s.server.service.CheckIndex(previousIndex); errcode.Of(err) == errcode.HistoryMismatch {
-			s.lostWriteError = err
-		}
-	}
 	if result.ConditionFailed {
 		plan.counts[0] = 0
 	} else if err := s.countChangedKeys(plan, result); err != nil {

@@ -13,13 +13,14 @@ import (
 	"github.com/hulvane/epilog/internal/model/block"
 	"github.com/hulvane/epilog/internal/model/kv"
 	"github.com/hulvane/epilog/internal/model/system"
+	"github.com/hulvane/epilog/internal/service"
 	"github.com/hulvane/epilog/internal/service/servicetest"
 	"github.com/hulvane/epilog/internal/store"
 )
 
-// startRestoredSession returns an administrator's session at a node whose restore lost the indexes 11 to 99.
+// startRestoredNode returns a node whose restore lost the indexes 11 to 99.
 // Its log's time is logTime, and it has the key k with an hour to live.
-func startRestoredSession(t *testing.T, logTime time.Time, records ...kv.Op) *session {
+func startRestoredNode(t *testing.T, logTime time.Time, records ...kv.Op) *servicetest.Node {
 	directory := filepath.Join(t.TempDir(), "store")
 	records = append([]kv.Op{
 		system.Restores.Put("2", system.Restore{BackupIndex: 10, FirstIndex: 100}),
@@ -35,7 +36,14 @@ func startRestoredSession(t *testing.T, logTime time.Time, records ...kv.Op) *se
 				yield(kv.System, kv.Item{Key: record.Key, Value: record.Value})
 			}
 		}))
-	node := servicetest.Start(t, servicetest.Options{Directory: directory})
+	return servicetest.Start(t, servicetest.Options{Directory: directory})
+}
+
+func startRestoredSession(t *testing.T, logTime time.Time, records ...kv.Op) *session {
+	return startAdminSession(t, startRestoredNode(t, logTime, records...))
+}
+
+func startAdminSession(t *testing.T, node *servicetest.Node) *session {
 	server := New(Config{Service: node.Service})
 	t.Cleanup(func() { server.Close() })
 	started := server.newSession()
@@ -108,4 +116,64 @@ func TestLostWriteIsReportedAfterLaterWrites(t *testing.T) {
 	requireReply(t, s, "EXISTS k", "-ERR history_mismatch")
 	requireReply(t, s, "EXISTS other", ":1")
 	requireReply(t, s, "EPILOG.WRITEINDEX", ":"+validIndex)
+}
+
+func TestLostWriteIsReportedIfTheNodeRestoresAfterLaterWrites(t *testing.T) {
+	for name, test := range map[string]struct {
+		firstIndex    uint64
+		expectedReply string
+	}{"lost": {50, "-ERR history_mismatch"}, "in the backup": {10, ":1"}} {
+		t.Run(name, func(t *testing.T) {
+			restored, unrestored := startRestoredNode(t, time.Now()), servicetest.Start(t, servicetest.Options{})
+			unrestored.IsNotReady.Store(true)
+			s := startAdminSession(t, restored)
+			s.server.service = service.New(service.Config{Store: unrestored.Store, Node: unrestored, Leader: restored})
+			s.lastWriteIndex, s.options.MinIndex = test.firstIndex, test.firstIndex
+			for range 2 * maxWriteGapCount {
+				requireReply(t, s, "SET other 1", "+OK")
+			}
+			if count := len(s.writeGaps); count > maxWriteGapCount {
+				t.Errorf("the session holds %d gaps, expected at most %d", count, maxWriteGapCount)
+			}
+			requireReply(t, s, "EXISTS k", "-LOADING not_ready")
+			s.server.service = restored.Service
+			requireReply(t, s, "SET other 2", "+OK")
+			requireReply(t, s, "EXISTS k", test.expectedReply)
+			requireReply(t, s, "EXISTS k", ":1")
+		})
+	}
+}
+
+func TestLostWriteIsReportedAfterAWriteOfTheNewHistory(t *testing.T) {
+	s := startRestoredSession(t, time.Now())
+	requireReply(t, s, "SET other 1", "+OK")
+	s.recordWrite(50) // A cut-off majority of the lost history has acknowledged it.
+	requireReply(t, s, "EXISTS k", "-ERR history_mismatch")
+	requireReply(t, s, "EXISTS k", ":1")
+}
+
+// restoringNode calls restore when a read begins.
+type restoringNode struct {
+	*servicetest.Node
+	restore func()
+}
+
+func (n restoringNode) CheckReady() error {
+	n.restore()
+	return nil
+}
+
+func TestLostMinIndexIsReportedIfTheNodeRestoresDuringTheRead(t *testing.T) {
+	restored, unrestored := startRestoredNode(t, time.Now()), servicetest.Start(t, servicetest.Options{})
+	s := startAdminSession(t, restored)
+	requireReply(t, s, "SET other 1", "+OK")
+	requireReply(t, s, "EPILOG.MININDEX 50", "+OK")
+	for unrestored.Store.Head().Index < s.lastWriteIndex { // The read does not wait.
+		unrestored.CommitOps(kv.Op{Key: []byte("k")})
+	}
+	s.caller, s.server.service = service.LocalReader, service.New(service.Config{
+		Store: unrestored.Store, Leader: restored,
+		Node: restoringNode{unrestored, func() { s.server.service = restored.Service }},
+	})
+	requireReply(t, s, "EXISTS k", "-ERR history_mismatch")
 }

@@ -48,8 +48,8 @@ type session struct {
 	id                                int64
 	name                              string
 	keyBuffer                         []byte
-	// lostWriteError is the unreported loss of a write before lastWriteIndex. It fails the next read.
-	lostWriteError error
+	// writeGaps covers the writes before lastWriteIndex whose loss is unknown or unreported.
+	writeGaps []writeGap
 }
 
 func (s *Server) newSession() *session {
@@ -206,12 +206,8 @@ func (s *session) finishReply(start int, err error) {
 		s.server.errorCount.Add(1)
 	}
 	s.reply.replaceWithError(start, err)
-	if s.lostWriteError != nil && errors.Is(err, s.lostWriteError) {
-		s.lostWriteError = nil
-	}
-	// One error reports that a restore has lost the last write.
-	if errcode.Of(err) == errcode.HistoryMismatch && s.server.service.CheckIndex(s.lastWriteIndex) != nil {
-		s.lastWriteIndex, s.options.MinIndex = 0, s.requestedMinIndex
+	if errcode.Of(err) == errcode.HistoryMismatch {
+		s.forgetLostWrites()
 	}
 	if errcode.Of(err) == errcode.Unauthenticated && s.caller != nil &&
 		errcode.Of(s.server.service.CheckCaller(s.caller)) == errcode.Unauthenticated {
@@ -230,17 +226,15 @@ func (s *session) failConnection(err error) {
 
 // openRead makes s.read valid.
 func (s *session) openRead() (err error) {
-	if s.lostWriteError != nil {
-		return s.lostWriteError
+	if s.isReadOpen {
+		return nil
 	}
-	if !s.isReadOpen {
-		if lowerIndex := min(s.requestedMinIndex, s.lastWriteIndex); lowerIndex > 0 {
-			if err := s.server.service.CheckIndex(lowerIndex); err != nil {
-				return err
-			}
-		}
-		s.read, err = s.server.service.OpenRead(s.server.ctx, s.caller, &s.options)
-		s.isReadOpen = err == nil
+	if s.read, err = s.server.service.OpenRead(s.server.ctx, s.caller, &s.options); err != nil {
+		return err
+	}
+	s.isReadOpen = true
+	if err = s.checkLowerIndexes(); err != nil {
+		s.closeRead()
 	}
 	return err
 }
