@@ -11,6 +11,6 @@ which shared its core with a busy process, held index 54. That site saved the lo
 
 **Failed attempt.** The first version also logged a site whose state the leader had fetched since that poll.
 
-**Cost.** Writes resume only once that site has spare CPU, or 30 s after it has stopped. Only the leader's log says so.
+**Cost.** Writes resume only once that site has spare CPU, or 30 s after it has stopped.
 
-**Test.** `TestReceiverReportsANewerSourceWithoutCapacity` covers the report. The wait was checked only with real processes.
+**Later.** [One rule](bug-vouch-loses-writes-of-damaged-site.md) has replaced this case, and has its tests.

@@ -9,6 +9,6 @@ the previous release held index 54. That site then installed the history, and sa
 
 **Fix.** Catch-up reports a source whose head is newer but whose checkpoint is beyond that head. `prepareBranch` waits while such a source answers polls, and logs its name every 30 s.
 
-**Cost.** Writes resume only after the operator has upgraded that site, or 30 s after it has stopped. Only the leader's log says so.
+**Cost.** Writes resume only after the operator has upgraded that site, or 30 s after it has stopped.
 
-**Test.** `TestReceiverReportsASourceThatIgnoresOmitTarget` covers the report. The wait needs a site of the earlier release, and was checked only with real processes.
+**Later.** [One rule](bug-vouch-loses-writes-of-damaged-site.md) has replaced this case, and has its tests.

@@ -2,6 +2,8 @@ package node
 
 import (
 	"context"
+	"fmt"
+	"log/slog"
 	"slices"
 	"time"
 
@@ -32,38 +34,8 @@ func (n *Node) prepareBranch(
 	}
 	setPreparing(true)
 	defer setPreparing(false)
-	var head block.Position
-	var blockedPollTime time.Duration
-	var warningTime time.Time
-	for startTime, progressTime := time.Now(), time.Now(); ; {
-		if !syncutil.Sleep(ctx, readinessInterval) {
-			return branch, ctx.Err()
-		}
-		// A full disk says nothing about the holders, and has an alarm of its own.
-		isWorking := n.catchup.Progress().IsWorking() || store.IsDiskFull(n.applier.Stats().Failure)
-		if current := n.store.Head(); current != head || isWorking {
-			head, progressTime = current, time.Now()
-		}
-		// A holder that still answers polls has not gone.
-		blocked := n.catchup.Receiver.GetBlockedSource()
-		if blocked.Index > head.Index && blocked.PolledAt > blockedPollTime {
-			blockedPollTime, progressTime = blocked.PolledAt, time.Now()
-			if !isWorking && time.Since(warningTime) >= branchStallTimeout {
-				warningTime = time.Now()
-				n.config.Logger.Error("the vouch waits for a site that cannot supply its newer state: upgrade it "+
-					"or free CPU on its host to keep its writes, or stop it to continue without them",
-					"site", blocked.Name, "site_index", blocked.Index, "index", head.Index)
-			}
-		}
-		known := n.gossip.KnownHead()
-		if known.Compare(head) <= 0 && time.Since(startTime) >= branchDiscoveryDuration {
-			break
-		}
-		if time.Since(progressTime) >= branchStallTimeout {
-			n.config.Logger.Error("no node supplies the newest known writes, so the new history loses them",
-				"index", head.Index, "known_index", known.Index)
-			break
-		}
+	if err := waitForSurvivingWrites(ctx, n.getBranchProgress, n.config.Logger); err != nil {
+		return branch, err
 	}
 	if branch.Members, err = n.listMembersAfter(request.LogHead); err != nil {
 		return branch, err
@@ -73,6 +45,69 @@ func (n *Node) prepareBranch(
 		IsIndexRecorded: sequencer.IsIndexRecorded,
 	})
 	return branch, err
+}
+
+// branchProgress describes the catch-up that precedes a branch.
+type branchProgress struct {
+	head, knownHead block.Position
+	// isWorking is set during a transfer or an installation, and while the disk is full.
+	isWorking bool
+	// newerPeer names a reachable node whose state, at newerHead, is beyond head. It is empty if there is none.
+	newerPeer string
+	newerHead block.Position
+}
+
+func (n *Node) getBranchProgress() branchProgress {
+	progress := branchProgress{
+		head: n.store.Head(), knownHead: n.gossip.KnownHead(),
+		// A full disk says nothing about the holders, and has an alarm of its own.
+		isWorking: n.catchup.Progress().IsWorking() || store.IsDiskFull(n.applier.Stats().Failure),
+	}
+	progress.newerPeer, progress.newerHead = n.catchup.Receiver.FindNewerPeer()
+	return progress
+}
+
+func (p branchProgress) describeWait() string {
+	return fmt.Sprintf("the vouch waits for the state of %s at index %d. If that node does not supply it, upgrade it, "+
+		"free its CPU, repair its disk or restore its backup, or stop it to continue without its writes",
+		p.newerPeer, p.newerHead.Index)
+}
+
+// waitForSurvivingWrites returns once the store has the newest known block, or no reachable node has been ahead of
+// the store for branchStallTimeout. Only an operator, by stopping that node, gives up the writes of one that answers.
+func waitForSurvivingWrites(ctx context.Context, getProgress func() branchProgress, logger *slog.Logger) error {
+	var head block.Position
+	startTime := time.Now()
+	progressTime, warningTime := startTime, startTime
+	for syncutil.Sleep(ctx, readinessInterval) {
+		progress := getProgress()
+		if progress.head != head || progress.isWorking || progress.newerPeer != "" {
+			head, progressTime = progress.head, time.Now()
+		}
+		switch {
+		case progress.knownHead.Compare(head) <= 0 && time.Since(startTime) >= branchDiscoveryDuration:
+			return nil
+		case time.Since(progressTime) >= branchStallTimeout:
+			logger.Error("no node supplies the newest known writes, so the new history loses them",
+				"index", head.Index, "known_index", progress.knownHead.Index)
+			return nil
+		case progress.newerPeer != "" && time.Since(warningTime) >= branchStallTimeout:
+			warningTime = time.Now()
+			logger.Warn(progress.describeWait(), "index", head.Index)
+		}
+	}
+	return ctx.Err()
+}
+
+// listBranchAlarms names the node for whose state a vouch waits.
+func (n *Node) listBranchAlarms() []string {
+	if !n.needsSurvivingState() {
+		return nil
+	}
+	if progress := n.getBranchProgress(); progress.newerPeer != "" {
+		return []string{progress.describeWait()}
+	}
+	return nil
 }
 
 // needsSurvivingState reports whether a vouch depends on this node's catch-up, although the newest blocks may be lost.

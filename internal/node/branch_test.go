@@ -1,6 +1,10 @@
 package node_test
 
 import (
+	"os"
+	"path/filepath"
+	"slices"
+	"strings"
 	"testing"
 
 	"github.com/hulvane/epilog/internal/base/testutil"
@@ -37,6 +41,36 @@ func TestVouchedEmptyVoterCatchesUpFromAnOutdatedSite(t *testing.T) {
 		}
 	})
 	testutil.WaitUntil(t, "the voter has the write", hasWrite(0))
+}
+
+func TestStatusNamesTheSiteForWhichAVouchWaits(t *testing.T) {
+	c := startVotersAndSites(t, 1, 1)
+	c.commitOp(blocktest.Put("key", "earlier"))
+	c.stopNodes()
+	// After a first vouch, an empty node needs the chunks of a checkpoint.
+	testutil.RequireNoError(t, node.Vouch(c.configs[0]))
+	c.startNodes(func(*node.Node) {})
+	expected := c.commitOp(blocktest.Put("key", "value")).GetStore().Head()
+	testutil.WaitUntil(t, "the site has the write", func() bool {
+		return c.nodes[1].GetStore().Head().Compare(expected) >= 0
+	})
+	c.stopNodes()
+	c.configs[0].DataDirectory = t.TempDir()
+	testutil.RequireNoError(t, node.Vouch(c.configs[0]))
+	c.startNodes(func(*node.Node) {
+		if len(c.nodes) == 1 {
+			chunkPaths, err := filepath.Glob(filepath.Join(c.configs[1].DataDirectory, "store", "*", "chunks", "*"))
+			testutil.RequireNoError(t, err)
+			for _, path := range chunkPaths {
+				testutil.RequireNoError(t, os.Remove(path))
+			}
+		}
+	})
+	testutil.WaitUntil(t, "the voter's status names the site", func() bool {
+		return slices.ContainsFunc(c.nodes[0].Status().Alarms, func(alarm string) bool {
+			return strings.HasPrefix(alarm, "the vouch waits for the state of site-1 ")
+		})
+	})
 }
 
 func TestConnectedLearnerIsRecordedAsALearner(t *testing.T) {

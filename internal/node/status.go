@@ -2,6 +2,7 @@ package node
 
 import (
 	"cmp"
+	"slices"
 	"time"
 
 	"github.com/hulvane/epilog/internal/base/buildinfo"
@@ -72,7 +73,7 @@ func (n *Node) Status() apitypes.Status {
 		AppliedIndex: head.Index, KnownCommitIndex: max(head.Index, n.gossip.KnownHead().Index), StalenessMs: staleness,
 		SnapshotsInstalled: stats.Catchup.Receiver.SnapshotsInstalled, ChildCount: stats.Gossip.ChildCount,
 		Disk: n.describeDisk(&stats), Catchup: n.describeCatchup(), Counters: n.sumCounters(&stats),
-		Alarms:                 append(n.clones.ListAlarms(), n.listLostWritesAlarms()...),
+		Alarms:                 slices.Concat(n.clones.ListAlarms(), n.listLostWritesAlarms(), n.listBranchAlarms()),
 		CredentialsFingerprint: n.credentials.Fingerprint(),
 	}
 	for _, parent := range stats.Gossip.Parents[:min(len(stats.Gossip.Parents), maxReportedParents)] {

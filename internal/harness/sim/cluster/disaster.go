@@ -115,7 +115,9 @@ func (v *voterDriver) prepareBranch(request *consensus.BranchRequest) {
 	v.branchTerm = request.Term
 	var pollStore func()
 	pollStore = func() {
-		if head := v.getState().Position(); head != lastHead || v.catchup.core.Progress().IsWorking() {
+		newerPeer, _ := v.catchup.core.FindNewerPeer()
+		head := v.getState().Position()
+		if head != lastHead || v.catchup.core.Progress().IsWorking() || newerPeer != "" {
 			lastHead, progressAt = head, v.Now()
 		}
 		isCaughtUp := v.gossip.KnownHead().Compare(lastHead) <= 0 && v.Now()-startedAt >= branchDiscoveryDuration

@@ -178,7 +178,7 @@ func (p *process) maintainStore() {
 	certified := p.findCertifiedCheckpoint()
 	var kept []uint64
 	for index, sequence := range store.checkpoints {
-		if index == len(store.checkpoints)-1 ||
+		if index == len(store.checkpoints)-1 || sequence == certified && sequence != 0 ||
 			p.voter != nil && (sequence == certified || commits[store.checkpoints[index+1]].state.Time() >= cutoff) {
 			kept = append(kept, sequence)
 		}

@@ -5,6 +5,7 @@ import (
 	"slices"
 	"time"
 
+	"github.com/hulvane/epilog/internal/model/block"
 	"github.com/hulvane/epilog/internal/model/peer"
 )
 
@@ -31,6 +32,9 @@ type Core struct {
 	sources   sourcePool
 	missing   workList
 	transfers []transfer
+	// newerHeads holds, by name, the head of each peer that was ahead at its last poll. An entry outlasts the
+	// rotation and the exclusion of its source.
+	newerHeads map[string]block.Position
 	// attempt is nil while the store is current.
 	attempt *attempt
 	// control is the one running action that changes the installation, if its ID is not 0.
@@ -53,12 +57,13 @@ type attempt struct {
 	// Each time is when its condition was last false.
 	lacksReplicaSince, lacksHolderSince, lacksCurrentSince time.Duration
 	startedAt, rotatedAt                                   time.Duration
-	blockedSource                                          BlockedSource
 }
 
 // NewCore returns a Core for a node whose link carries linkBytesPerSecond. Zero means unknown.
 func NewCore(self peer.Info, linkBytesPerSecond float64, random *rand.Rand) *Core {
-	return &Core{self: self, linkBytesPerSecond: linkBytesPerSecond, random: random}
+	return &Core{
+		self: self, linkBytesPerSecond: linkBytesPerSecond, random: random, newerHeads: map[string]block.Position{},
+	}
 }
 
 // SetPeers replaces the candidate sources.

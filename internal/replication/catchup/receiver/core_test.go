@@ -395,38 +395,3 @@ func TestFullDiskFollowsTheNewestCheckpointBeyondTheHead(t *testing.T) {
 		t.Errorf("targets = %v, expected %v", targets, expected)
 	}
 }
-
-func TestReceiverReportsASourceThatIgnoresOmitTarget(t *testing.T) {
-	s := newScript(listReplicas("near", 1)...)
-	s.editOffer("near0", func(offer *protocol.Offer) {
-		offer.Head.Sequence, offer.Log = 50, nil
-		offer.Checkpoint.Position = block.Position{History: 1, Sequence: liveSequence - 1}
-	})
-	s.advanceBy(2 * targetLossTimeout)
-	if blocked := s.core.GetBlockedSource(); blocked.Name != "" {
-		t.Fatalf("blocked source = %+v without a vouch, expected none", blocked)
-	}
-	s.local.AcceptsOutdatedSources = true
-	s.advanceBy(time.Minute)
-	blocked := s.core.GetBlockedSource()
-	if blocked.Name != "near0" || s.now-blocked.PolledAt > 2*rateHorizon {
-		t.Fatalf("blocked source = %+v at %v, expected a recent poll of near0", blocked, s.now)
-	}
-	s.editOffer("near0", func(offer *protocol.Offer) { offer.Checkpoint.Position = offer.Head })
-	s.advanceBy(time.Minute)
-	if actual := s.core.GetBlockedSource(); actual != blocked {
-		t.Errorf("blocked source = %+v after its upgrade, expected no report after %+v", actual, blocked)
-	}
-}
-
-func TestReceiverReportsANewerSourceWithoutCapacity(t *testing.T) {
-	for sequence, expected := range map[uint64]string{1: "", 50: "near0", liveSequence: "near0"} {
-		s := newScript(listReplicas("near", 1)...)
-		s.editOffer("near0", func(offer *protocol.Offer) { offer.Head.Sequence, offer.BytesPerSecond = sequence, 0 })
-		s.local.AcceptsOutdatedSources = true
-		s.advanceBy(2 * targetLossTimeout)
-		if blocked := s.core.GetBlockedSource(); blocked.Name != expected {
-			t.Errorf("blocked source = %+v with its head at %d, expected %q", blocked, sequence, expected)
-		}
-	}
-}

@@ -1,8 +1,10 @@
 package receiver
 
 import (
+	"cmp"
 	"time"
 
+	"github.com/hulvane/epilog/internal/model/block"
 	"github.com/hulvane/epilog/internal/replication/catchup/protocol"
 )
 
@@ -116,9 +118,10 @@ func (c *Core) finishPoll(now time.Duration, polled *source, result Result) {
 			missing.holders |= polled.slot
 		}
 	}
-	isBlocked := polled.offer.BytesPerSecond == 0 || polled.offerRequest.OmitsTarget() && !c.isCurrent(polled)
-	if isBlocked && c.local.AcceptsOutdatedSources && c.isAhead(polled) {
-		c.attempt.blockedSource = BlockedSource{Name: polled.info.Name, Index: polled.offer.Head.Index, PolledAt: now}
+	if c.isAhead(polled.offer.Head) {
+		c.newerHeads[polled.info.Name] = polled.offer.Head
+	} else {
+		delete(c.newerHeads, polled.info.Name) // A failed poll has no offer.
 	}
 	polled.nextPollAt = now + pollInterval
 	switch {
@@ -135,29 +138,30 @@ func (c *Core) finishPoll(now time.Duration, polled *source, result Result) {
 
 // isCurrent reports whether the source's state is worth a download.
 func (c *Core) isCurrent(s *source) bool {
-	return c.reachesSpool(s) || c.attempt != nil && c.attempt.usesOutdatedSources && c.isAhead(s) &&
+	return c.reachesSpool(s) || c.attempt != nil && c.attempt.usesOutdatedSources && c.isAhead(s.offer.Head) &&
 		s.offer.Head.Compare(s.offer.Checkpoint.Position) >= 0
 }
 
-// isAhead reports whether the source has applied more of the local history than this node.
-func (c *Core) isAhead(s *source) bool {
-	return s.offer.Head.History == c.local.History && s.offer.Head.Compare(c.local.Head) > 0
+// isAhead reports whether head is in the local history, and beyond this node's.
+func (c *Core) isAhead(head block.Position) bool {
+	return head.History == c.local.History && head.Compare(c.local.Head) > 0
 }
 
-// BlockedSource is a source that has a newer state, at Index, that a vouch needs. It has no capacity to serve,
-// or offers only the checkpoint that it is downloading, because its release ignores protocol.Request.OmitTarget.
-type BlockedSource struct {
-	Name     string
-	Index    uint64
-	PolledAt time.Duration
-}
-
-// GetBlockedSource returns the last BlockedSource that answered a poll of this attempt, or the zero value.
-func (c *Core) GetBlockedSource() BlockedSource {
+// FindNewerPeer returns the candidate with the newest state that this catch-up has yet to reach, or "". It does not
+// matter whether that peer can supply the state, only that it has answered its last poll.
+func (c *Core) FindNewerPeer() (name string, head block.Position) {
 	if c.attempt == nil {
-		return BlockedSource{}
+		return "", head
 	}
-	return c.attempt.blockedSource
+	for _, candidates := range c.sources.candidates {
+		for _, candidate := range candidates {
+			if reported := c.newerHeads[candidate.Name]; c.isAhead(reported) &&
+				cmp.Or(reported.Compare(head), cmp.Compare(name, candidate.Name)) > 0 {
+				name, head = candidate.Name, reported
+			}
+		}
+	}
+	return name, head
 }
 
 // reachesSpool reports whether the source's applied log reaches the newest range

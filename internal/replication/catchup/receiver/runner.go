@@ -98,10 +98,10 @@ func (r *Runner) Progress() (progress Progress) {
 	return progress
 }
 
-// GetBlockedSource is Core.GetBlockedSource.
-func (r *Runner) GetBlockedSource() (blocked BlockedSource) {
-	r.useCore(func(core *Core, _ time.Duration) { blocked = core.GetBlockedSource() })
-	return blocked
+// FindNewerPeer is Core.FindNewerPeer.
+func (r *Runner) FindNewerPeer() (name string, head block.Position) {
+	r.useCore(func(core *Core, _ time.Duration) { name, head = core.FindNewerPeer() })
+	return name, head
 }
 
 // IsGossipPaused is gossip.Config.IsPaused.

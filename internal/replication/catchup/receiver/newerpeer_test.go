@@ -1,0 +1,62 @@
+package receiver
+
+import (
+	"testing"
+	"time"
+
+	"github.com/hulvane/epilog/internal/model/block"
+	"github.com/hulvane/epilog/internal/replication/catchup/protocol"
+)
+
+func (s *script) requireNewerPeer(t *testing.T, expected string) {
+	t.Helper()
+	if name, head := s.core.FindNewerPeer(); name != expected {
+		t.Fatalf("newer peer = %q with head %v at %v, expected %q", name, head, s.now, expected)
+	}
+}
+
+func TestNewerPeerIsReportedWhateverItOffers(t *testing.T) {
+	for name, edit := range map[string]func(*protocol.Offer){
+		"only its download's target": func(offer *protocol.Offer) {
+			offer.Head.Sequence, offer.Log = 50, nil
+			offer.Checkpoint.Position = block.Position{History: 1, Sequence: liveSequence - 1}
+		},
+		"no capacity":          func(offer *protocol.Offer) { offer.BytesPerSecond = 0 },
+		"no log or checkpoint": func(offer *protocol.Offer) { offer.Log = nil },
+	} {
+		t.Run(name, func(t *testing.T) {
+			s := newScript(listReplicas("near", 1)...)
+			s.editOffer("near0", edit)
+			s.local.AcceptsOutdatedSources = true
+			s.advanceBy(time.Minute)
+			s.requireNewerPeer(t, "near0")
+			s.local.Head = s.offers["near0"].Head
+			s.advanceBy(TickInterval)
+			s.requireNewerPeer(t, "")
+		})
+	}
+}
+
+func TestNewerPeerIsReportedThroughoutItsExclusion(t *testing.T) {
+	s := newScript(listReplicas("near", 2)...)
+	s.editOffer("near1", func(offer *protocol.Offer) { offer.Head.Sequence, offer.Log = 50, nil })
+	s.measureSources()
+	s.advanceBy(TickInterval)
+	s.finishAction(s.listPending()[0], Result{Outcome: Invalid})
+	for end := s.now + 2*invalidExclusion; s.now < end; s.advanceBy(time.Second) {
+		s.requireNewerPeer(t, "near0")
+	}
+	s.core.SetPeers(listReplicas("near", 2)[1:])
+	s.requireNewerPeer(t, "near1")
+}
+
+func TestNewerPeerIsNotReportedAfterAFailedPoll(t *testing.T) {
+	s := newScript(listReplicas("near", 1)...)
+	s.editOffer("near0", func(offer *protocol.Offer) { offer.Log = nil })
+	s.advanceBy(TickInterval)
+	s.requireNewerPeer(t, "near0")
+	for _, action := range s.core.Advance(s.now + pollInterval) {
+		s.core.HandleResult(s.now+pollInterval, Result{ID: action.ID, Outcome: Unreachable})
+	}
+	s.requireNewerPeer(t, "")
+}
