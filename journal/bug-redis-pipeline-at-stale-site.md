@@ -12,8 +12,6 @@ It is divided only for `history_mismatch`, which fails one command.
 That fix missed the read after the commit, which counts the keys that `SREM` or `HSET` has changed. Another tester found that its failure gave every command
 `outcome_unknown`, even one that was left out. Only the commands that return such a count get it now.
 
-**Still open.** Alone, `SET NX` and `SREM` of one member need no local state, because the leader's result is their reply. In a shared commit they do, so they fail.
-Committing each alone would wait 1 s for the lagging node each time, and clients repeat a pipeline after about 3 s. That was not tried.
+Some commands [still failed only in a pipeline](bug-redis-writes-fail-only-in-pipeline.md).
 
 **Tests.** `TestUnreadableStateFailsOnlyThePipelinedWritesThatReadIt`, `TestUnknownCountFailsOnlyThePipelinedWritesThatReturnIt` and `TestLostWriteFailsOneCommandOfAPipeline`.
-`TestPipelineWithUnreadableStateRepliesLikeSingleCommands` is expected to fail.

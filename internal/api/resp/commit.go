@@ -1,6 +1,7 @@
 package resp
 
 import (
+	"cmp"
 	"errors"
 	"slices"
 	"time"
@@ -20,14 +21,42 @@ const (
 	retryTimeout = 2 * time.Second
 	// overloadInterval is the pause before a pipeline tries an overloaded leader again.
 	overloadInterval = 25 * time.Millisecond
+	// defaultMaxReplyDelay is how long a pipeline commits before it sends its replies so far. The client
+	// then sees progress, and the connection notices if the client has left.
+	defaultMaxReplyDelay = 500 * time.Millisecond
+	// estimatedCommitDuration is about the round trip to a distant leader.
+	estimatedCommitDuration = 100 * time.Millisecond
 )
 
 var errConflict = errcode.New(errcode.Overloaded, "other writers keep changing the keys of this command; retry later")
+
+// errNeedsOwnCommit divides a pipeline. No client sees it.
+var errNeedsOwnCommit = errors.New("without the local state, a command needs a commit of its own")
 
 // writeQueue is the write commands that wait for their commit, in order.
 type writeQueue struct {
 	commands       []writeCommand
 	keyCount, size int
+	// batches holds the parts of commands that a flush has yet to commit, the next one last.
+	batches [][]writeCommand
+	// readErr is why the local state could not be read. The other batches do not wait for it again.
+	readErr error
+}
+
+// chooseReadTimeout bounds the wait for the local state. If that only saves commits, the
+// wait takes no longer than they would. The result 0 selects the default.
+func (q *writeQueue) chooseReadTimeout() (timeout time.Duration) {
+	if q.readErr != nil {
+		return time.Nanosecond
+	}
+	for _, command := range q.commands {
+		if needsLocalState(command) {
+			return 0
+		} else if isDecidedByLeader(command) {
+			timeout += estimatedCommitDuration
+		}
+	}
+	return min(timeout, service.DefaultReadTimeout)
 }
 
 func (q *writeQueue) isFull() bool {
@@ -48,25 +77,50 @@ func (s *session) takeWrites() []writeCommand {
 	return commands
 }
 
-// flushWrites commits the queued commands of a pipeline, and writes their replies.
-func (s *session) flushWrites() {
-	if len(s.writes.commands) > 0 {
-		commands := s.takeWrites()
-		s.commitPipeline(commands, len(commands) > 1)
+// flushWrites commits the queued commands of a pipeline, and writes their replies. If that takes several
+// commits, it pauses after maxReplyDelay and returns false. The connection then sends the replies so far,
+// and calls resumeWrites before it executes another request.
+func (s *session) flushWrites() (isComplete bool) {
+	if len(s.writes.commands) > 0 && !s.hasPausedWrites() {
+		s.writes.batches = [][]writeCommand{s.writes.commands}
+		s.resumeWrites()
+	}
+	return !s.hasPausedWrites()
+}
+
+// finishWrites is flushWrites without a pause.
+func (s *session) finishWrites() {
+	for s.flushWrites(); s.hasPausedWrites(); {
+		s.resumeWrites()
 	}
 }
 
-// commitPipeline tries commands as one transaction. They are independent, so if the leader
-// refuses that, it commits each half in turn, until only the commands at fault fail.
-// With waitsForAdmission an overload slows the pipeline down instead of failing it.
-func (s *session) commitPipeline(commands []writeCommand, waitsForAdmission bool) {
-	start := len(s.reply.data)
-	err := s.commitWrites(commands, len(commands) > 1, waitsForAdmission)
+func (s *session) hasPausedWrites() bool { return len(s.writes.batches) > 0 }
+
+func (s *session) resumeWrites() {
+	deadline := time.Now().Add(s.server.maxReplyDelay)
+	for isInTime := true; isInTime && s.hasPausedWrites(); isInTime = time.Now().Before(deadline) {
+		s.commitNextBatch()
+	}
+	s.waitForLocalApply()
+	if !s.hasPausedWrites() {
+		s.writes = writeQueue{}
+	}
+}
+
+// commitNextBatch tries the next batch as one transaction. Its commands are independent, so if that is
+// refused, it replaces the batch by its halves, until only the commands at fault fail.
+// An overload slows a pipeline down instead of failing it.
+func (s *session) commitNextBatch() {
+	queue, start := &s.writes, len(s.reply.data)
+	commands := queue.batches[len(queue.batches)-1]
+	queue.batches = queue.batches[:len(queue.batches)-1]
+	err := s.commitWrites(commands, len(commands) > 1, len(queue.commands) > 1)
 	code := errcode.Of(err)
-	if len(commands) > 1 && (errors.Is(err, errConflict) || code == errcode.GuardFailed || code == errcode.Forbidden ||
-		code == errcode.InvalidRequest || code == errcode.TooLarge || code == errcode.HistoryMismatch) {
-		s.commitPipeline(commands[:len(commands)/2], waitsForAdmission)
-		s.commitPipeline(commands[len(commands)/2:], waitsForAdmission)
+	if len(commands) > 1 && (errors.Is(err, errConflict) || errors.Is(err, errNeedsOwnCommit) ||
+		code == errcode.GuardFailed || code == errcode.Forbidden || code == errcode.InvalidRequest ||
+		code == errcode.TooLarge || code == errcode.HistoryMismatch) {
+		queue.batches = append(queue.batches, commands[len(commands)/2:], commands[:len(commands)/2])
 		return
 	}
 	for i := 0; err != nil && i < len(commands); i++ {
@@ -87,6 +141,8 @@ func (s *session) commitWrites(commands []writeCommand, isDivisible, waitsForAdm
 	minIndex, conflictCount := s.lastWriteIndex, 0
 	for deadline := time.Now().Add(retryTimeout); ; {
 		plan := newWritePlan(commands, isDivisible)
+		// After a conflict the plan reads a state that includes it, so the node is not far behind.
+		plan.confirmsDeletes = isDivisible && conflictCount == 0
 		result, err := s.commitPlan(plan, minIndex)
 		switch {
 		case err == nil && (!result.ConditionFailed || plan.isAssumed):
@@ -128,24 +184,30 @@ func (s *session) completePlan(plan *writePlan, minIndex uint64) error {
 	if !plan.needsRead() {
 		return plan.planCommands(s.caller)
 	}
-	read, err := s.server.service.OpenRead(s.server.ctx, s.caller, &service.ReadOptions{MinIndex: minIndex})
-	if err != nil {
-		// HistoryMismatch fails only one command, which commitPipeline finds.
-		if !plan.isPipeline || errcode.Of(err) == errcode.HistoryMismatch ||
-			!slices.ContainsFunc(plan.commands, func(command writeCommand) bool { return !readsLocalState(command) }) {
-			return err
-		}
-		plan.readErr = err
-		return plan.planCommands(s.caller)
+	read, err := s.server.service.OpenRead(s.server.ctx, s.caller,
+		&service.ReadOptions{MinIndex: minIndex, Timeout: s.writes.chooseReadTimeout()})
+	if err == nil {
+		defer read.Release()
+		plan.read = &read
+		return read.Guard(func() error { return plan.planCommands(s.caller) })
+	} else if errcode.Of(err) == errcode.HistoryMismatch {
+		return err // It fails only one command, which commitNextBatch finds.
 	}
-	defer read.Release()
-	plan.read = &read
-	return read.Guard(func() error { return plan.planCommands(s.caller) })
+	s.writes.readErr = cmp.Or(s.writes.readErr, err)
+	hasConflict := minIndex != s.lastWriteIndex // It may concern only some of the commands.
+	switch {
+	case plan.isPipeline && (hasConflict || slices.ContainsFunc(plan.commands, isDecidedByLeader)):
+		return errNeedsOwnCommit
+	case !plan.isPipeline || !slices.ContainsFunc(plan.commands, isUnconditionalPut):
+		return s.writes.readErr
+	}
+	plan.readErr = s.writes.readErr
+	return plan.planCommands(s.caller)
 }
 
 func (s *session) finishPlan(plan *writePlan, result txn.Result) error {
 	s.recordWrite(result.Index)
-	s.waitForLocalApply(result.Index)
+	s.hasUnawaitedWrite = true
 	if result.ConditionFailed {
 		plan.counts[0] = 0
 	} else if err := s.countChangedKeys(plan, result); err != nil {
@@ -163,11 +225,15 @@ func (s *session) finishPlan(plan *writePlan, result txn.Result) error {
 	return nil
 }
 
-// waitForLocalApply lets a client read its write on another connection of its pool.
-// After a timeout the write is acknowledged anyway, and only this connection waits for it.
-func (s *session) waitForLocalApply(index uint64) {
+// waitForLocalApply lets a client read its writes on another connection of its pool. It must precede the
+// sending of their replies. After a timeout they are acknowledged anyway, and only this connection waits for them.
+func (s *session) waitForLocalApply() {
 	const timeout = time.Second // Clients retry a write after about 3 s.
-	_ = s.server.service.CheckRead(s.server.ctx, s.caller, &service.ReadOptions{MinIndex: index, Timeout: timeout})
+	if s.hasUnawaitedWrite {
+		s.hasUnawaitedWrite = false
+		_ = s.server.service.CheckRead(s.server.ctx, s.caller,
+			&service.ReadOptions{MinIndex: s.lastWriteIndex, Timeout: timeout})
+	}
 }
 
 // countChangedKeys resolves the deferred counts of plan, from the state just before result.
@@ -177,6 +243,7 @@ func (s *session) countChangedKeys(plan *writePlan, result txn.Result) error {
 	if len(plan.deferredCounts) == 0 || !result.Modified || len(ops) == 1 && ops[0].Kind == kv.Delete {
 		return plan.resolveCounts(func([]byte) (bool, error) { return result.Modified, nil })
 	}
+	s.waitForLocalApply()
 	before, err := s.server.service.OpenRead(s.server.ctx, s.caller, &service.ReadOptions{Index: result.Index - 1})
 	if err != nil {
 		return err

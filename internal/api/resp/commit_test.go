@@ -1,12 +1,16 @@
 package resp
 
 import (
+	"context"
 	"fmt"
 	"strings"
 	"testing"
 	"time"
 
-	"github.com/hulvane/epilog/internal/base/testutil"
+	"github.com/hulvane/epilog/internal/base/syncutil"
+	"github.com/hulvane/epilog/internal/model/block/blocktest"
+	"github.com/hulvane/epilog/internal/model/txn"
+	"github.com/hulvane/epilog/internal/service"
 	"github.com/hulvane/epilog/internal/service/servicetest"
 )
 
@@ -45,19 +49,77 @@ func TestUnknownCountFailsOnlyThePipelinedWritesThatReturnIt(t *testing.T) {
 }
 
 func TestPipelineWithUnreadableStateRepliesLikeSingleCommands(t *testing.T) {
-	node := servicetest.Start(t, servicetest.Options{})
-	server := New(Config{Service: node.Service})
-	defer server.Close()
-	s := server.newSession()
-	s.caller = node.Admin
-	node.IsNotReady.Store(true)
-	requireReply(t, s, "SET a 1 NX", "+OK")
-	requireReply(t, s, "SREM s m", ":0")
-	s.executeRequests([]byte("SET b 1\r\nSET c 1 NX\r\nSREM s m\r\n"))
-	testutil.ExpectFailure(t, "At a stale site, some Redis writes fail only in a pipeline", func() error {
-		if actual, expected := string(s.reply.data), "+OK\r\n+OK\r\n:0\r\n"; actual != expected {
-			return fmt.Errorf("replies = %q, expected %q", actual, expected)
-		}
-		return nil
+	for seed := range uint64(20) {
+		t.Run(fmt.Sprint(seed), func(t *testing.T) {
+			comparePipelineWithSingleCommands(t, generateWrites(seed, 10+int(seed)), true)
+		})
+	}
+}
+
+// startLaggingFixture returns a fixture whose node applies none of the commits of leader.
+func startLaggingFixture(t *testing.T) (f *fixture, leader *servicetest.Node) {
+	leader = servicetest.Start(t, servicetest.Options{})
+	return startFixture(t, Config{}, func(f *fixture) {
+		f.server.service = service.New(service.Config{Store: f.Store, Node: f.Node, Leader: leader})
+	}), leader
+}
+
+func TestPipelineAtALaggingNodeGetsTheRepliesOfTheLeader(t *testing.T) {
+	t.Parallel()
+	f, leader := startLaggingFixture(t)
+	leader.CommitOps(blocktest.Put("s/a", "1"), blocktest.Put("s/b", "1"))
+	c := f.connect()
+	c.runScript(authenticate)
+	c.runPipeline("SET k 1 => +OK\nSREM s a => :1\nSREM s a => :0")
+	c.runPipeline("SADD s b => :0\nSADD s c => :1\nSET s/d 1 XX => $-1\nSREM s x y => :0\nSET k 2 NX => $-1")
+}
+
+func TestConflictAtALaggingNodeFailsNoEarlierCommand(t *testing.T) {
+	t.Parallel()
+	f, leader := startLaggingFixture(t)
+	leader.CommitOps(blocktest.Put("a", "1"))
+	c := f.connect()
+	c.runScript(authenticate)
+	c.runPipeline("DEL a => :1\nDEL b => -ERR index_not_reached...")
+}
+
+func TestPipelinedDeletesAreCountedAtANodeThatStopsApplying(t *testing.T) {
+	t.Parallel()
+	f, leader := startLaggingFixture(t)
+	f.putPairs("s/a", "1", "k", "1")
+	leader.CommitOps(blocktest.Put("s/a", "1"), blocktest.Put("k", "1"))
+	leader.CommitOps(blocktest.Put("unapplied", "1"))
+	c := f.connect()
+	c.runScript(authenticate)
+	c.runPipeline("SET other 1 => +OK\nSREM s a b => :1\nDEL k => :1\nHDEL h f => :0")
+}
+
+// blockingLeader commits one write for each element of permits.
+type blockingLeader struct {
+	*servicetest.Node
+	permits chan struct{}
+}
+
+func (l blockingLeader) Write(ctx context.Context, request *txn.Request) (txn.Result, error) {
+	syncutil.Wait(ctx, l.permits)
+	return l.Node.Write(ctx, request)
+}
+
+func TestPipelineOfManyCommitsSendsRepliesBetweenThem(t *testing.T) {
+	permits := make(chan struct{}, 1)
+	f := startFixture(t, Config{}, func(f *fixture) {
+		f.server.maxReplyDelay = 0
+		f.server.service = service.New(service.Config{
+			Store: f.Store, Node: f.Node, Leader: blockingLeader{f.Node, permits},
+		})
 	})
+	c := f.connect()
+	c.runScript(authenticate)
+	f.IsNotReady.Store(true)
+	c.sendText("SETNX a 1\r\nSETNX a 2\r\nSETNX b 1\r\nECHO last\r\n")
+	for _, expected := range []string{":1", ":0", ":1"} {
+		permits <- struct{}{}
+		c.checkReply("SETNX => "+expected, c.readReply())
+	}
+	c.checkReply("ECHO => last", c.readReply())
 }

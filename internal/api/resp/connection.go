@@ -185,7 +185,12 @@ func (c *connection) answerInput(sendReplies func() bool) (canContinue bool) {
 	for size := 1; size > 0 && c.executedSize < len(c.input.data); {
 		size = c.executeRequests(c.input.data[c.executedSize:])
 		c.executedSize, hasExecuted = c.executedSize+size, hasExecuted || size > 0
-		if !sendReplies() {
+		canContinue = sendReplies()
+		for canContinue && c.hasPausedWrites() {
+			c.resumeWrites()
+			canContinue = sendReplies()
+		}
+		if !canContinue {
 			c.discardExecutedInput()
 			return false
 		}

@@ -109,6 +109,7 @@ func executeExec(s *session, _ [][]byte) error {
 		requests = requests[size:]
 	}
 	if block.isWrite && s.reply.overflow == nil {
+		defer s.waitForLocalApply()
 		return s.commitWrites(s.takeWrites(), false, false)
 	}
 	return nil

@@ -6,6 +6,7 @@ import (
 	"math/rand/v2"
 	"strings"
 	"testing"
+	"time"
 
 	"github.com/hulvane/epilog/internal/base/testutil"
 	"github.com/hulvane/epilog/internal/leader/forward"
@@ -42,8 +43,8 @@ func generateWrites(seed uint64, count int) (commands []string) {
 }
 
 // runWrites returns the replies to commands, and then the resulting state.
-func runWrites(t *testing.T, commands []string, isPipelined bool) (results []string) {
-	f := startFixture(t, Config{})
+func runWrites(t *testing.T, commands []string, isPipelined, isUnreadable bool) (results []string) {
+	f := startFixture(t, Config{}, func(f *fixture) { f.server.maxReplyDelay *= time.Duration(len(commands) % 2) })
 	f.putPairs("frozen/a", "1", "shares/a", "1", "shares/b", "1", "marked/a", "1")
 	f.CommitOps(system.Freezes.Put("frozen/", system.Freeze{}), versions.BuildMarkOp([]byte("marked/")),
 		system.Guards.Put("schema/", system.Guard{Prefix: "schema/", Schema: `{"const": 1}`}),
@@ -53,6 +54,7 @@ func runWrites(t *testing.T, commands []string, isPipelined bool) (results []str
 		}))
 	c := f.connect()
 	c.runScript(authenticate)
+	f.IsNotReady.Store(isUnreadable)
 	var requests strings.Builder
 	for _, command := range commands {
 		if requests.WriteString(encodeRequest(strings.Fields(command)...)); !isPipelined {
@@ -65,6 +67,7 @@ func runWrites(t *testing.T, commands []string, isPipelined bool) (results []str
 			results = append(results, command+" => "+c.readReply())
 		}
 	}
+	f.IsNotReady.Store(false)
 	for key := range strings.FieldsSeq(strings.Trim(c.call("KEYS *"), "*[]")) {
 		ttl := c.call("TTL " + key)
 		results = append(results, fmt.Sprint(key, " ", c.call("GET "+key), " ", len(ttl), ttl[:2]))
@@ -72,16 +75,21 @@ func runWrites(t *testing.T, commands []string, isPipelined bool) (results []str
 	return append(results, "end")
 }
 
+func comparePipelineWithSingleCommands(t *testing.T, commands []string, isUnreadable bool) {
+	expected, actual := runWrites(t, commands, false, isUnreadable), runWrites(t, commands, true, isUnreadable)
+	for i := range expected {
+		// That error names an index, and an earlier command of the same commit can reveal the count.
+		isCountUnknown := isUnreadable && strings.Contains(expected[i], "the number of changed keys is unknown")
+		if actual[i] != expected[i] && !isCountUnknown {
+			t.Fatalf("pipelined: %s\none by one: %s\nafter %q", actual[i], expected[i], expected[:i])
+		}
+	}
+}
+
 func TestRandomPipelinesEqualTheirCommandsInOrder(t *testing.T) {
 	for seed := range uint64(40) {
 		t.Run(fmt.Sprint(seed), func(t *testing.T) {
-			commands := generateWrites(seed, 2+int(seed)/2)
-			expected, actual := runWrites(t, commands, false), runWrites(t, commands, true)
-			for i := range expected {
-				if actual[i] != expected[i] {
-					t.Fatalf("pipelined: %s\none by one: %s\nafter %q", actual[i], expected[i], expected[:i])
-				}
-			}
+			comparePipelineWithSingleCommands(t, generateWrites(seed, 2+int(seed)/2), false)
 		})
 	}
 }

@@ -92,24 +92,44 @@ type writePlan struct {
 	// isAssumed is set if the only command has one key whose existence decides it. The plan
 	// assumes that it applies, so a failed condition is its result and not a conflict.
 	isAssumed bool
+	// confirmsDeletes counts deleted keys in read, under conditions. Their replies then need no
+	// read after the commit, which fails at a node that stays behind.
+	confirmsDeletes bool
 }
 
 func newWritePlan(commands []writeCommand, isPipeline bool) *writePlan {
-	first := &commands[0]
 	return &writePlan{
 		commands: commands, isPipeline: isPipeline, counts: make([]int64, len(commands)),
-		keys: map[string]*plannedKey{},
-		isAssumed: len(commands) == 1 && len(first.names) == 1 && (first.effect == effectPutIfAbsent ||
-			first.effect == effectPutIfPresent && !isPlainName(first.names[0])),
+		keys: map[string]*plannedKey{}, isAssumed: len(commands) == 1 && canBeAssumed(commands[0]),
 	}
 }
 
 func (p *writePlan) needsRead() bool {
-	return !p.isAssumed && slices.ContainsFunc(p.commands, readsLocalState)
+	return !p.isAssumed && slices.ContainsFunc(p.commands, func(command writeCommand) bool {
+		return !isUnconditionalPut(command) && (p.isPipeline || !deletesMembers(command))
+	})
 }
 
-func readsLocalState(command writeCommand) bool {
-	return command.effect != effectPut && (command.effect != effectDelete || len(command.prefix) == 0)
+func isUnconditionalPut(command writeCommand) bool { return command.effect == effectPut }
+
+func canBeAssumed(command writeCommand) bool {
+	return len(command.names) == 1 && (command.effect == effectPutIfAbsent ||
+		command.effect == effectPutIfPresent && !isPlainName(command.names[0]))
+}
+
+func deletesMembers(command writeCommand) bool {
+	return command.effect == effectDelete && len(command.prefix) > 0
+}
+
+// isDecidedByLeader reports whether command needs the local state only to share a commit.
+// In a commit of its own, its reply follows from the leader's result.
+func isDecidedByLeader(command writeCommand) bool {
+	return canBeAssumed(command) || deletesMembers(command)
+}
+
+// needsLocalState reports whether command reads the local state even before a commit of its own.
+func needsLocalState(command writeCommand) bool {
+	return !isUnconditionalPut(command) && !isDecidedByLeader(command)
 }
 
 func (p *writePlan) failCommand(commandIndex int, err error) {
@@ -122,7 +142,7 @@ func (p *writePlan) failCommand(commandIndex int, err error) {
 // planCommands must run inside the Guard of p.read, if there is one.
 func (p *writePlan) planCommands(caller *service.Caller) error {
 	for commandIndex := range p.commands {
-		if p.readErr != nil && readsLocalState(p.commands[commandIndex]) {
+		if p.readErr != nil && needsLocalState(p.commands[commandIndex]) {
 			p.failCommand(commandIndex, p.readErr)
 			continue
 		}
@@ -188,6 +208,11 @@ func (p *writePlan) planKey(commandIndex int, key *plannedKey, value []byte) (er
 	isCounted, exists, ttl := true, command.effect != effectDelete, command.ttl
 	switch command.effect {
 	case effectPut, effectDelete:
+		if command.effect == effectDelete && p.confirmsDeletes {
+			if err := p.requireState(key, dependsOnExistence); err != nil {
+				return err
+			}
+		}
 		if command.effect == effectDelete && len(command.prefix) == 0 {
 			if err := p.refuseCollection(key); err != nil {
 				return err

@@ -42,6 +42,8 @@ type Config struct {
 type Server struct {
 	config  Config
 	service *service.Service
+	// maxReplyDelay is defaultMaxReplyDelay, except in tests.
+	maxReplyDelay time.Duration
 	// ctx ends at Close, and draining at Shutdown or Close.
 	ctx, draining      context.Context
 	cancel, startDrain context.CancelFunc
@@ -62,7 +64,7 @@ type Server struct {
 // New returns a Server.
 func New(config Config) *Server {
 	config.Logger = cmp.Or(config.Logger, slog.Default())
-	s := &Server{config: config, service: config.Service}
+	s := &Server{config: config, service: config.Service, maxReplyDelay: defaultMaxReplyDelay}
 	s.ctx, s.cancel = context.WithCancel(context.Background())
 	s.draining, s.startDrain = context.WithCancel(s.ctx)
 	return s

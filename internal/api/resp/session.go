@@ -37,8 +37,10 @@ type session struct {
 	mustNotWait bool
 	// multi is nil outside a MULTI block.
 	multi *multiBlock
-	// writes is empty between calls of executeRequests. Its replies precede any later one.
+	// writes is empty or paused between calls of executeRequests. Its replies precede any later one.
 	writes writeQueue
+	// hasUnawaitedWrite is set from a commit until waitForLocalApply.
+	hasUnawaitedWrite bool
 	// commandName is that of the running command. It points into the input.
 	commandName []byte
 	// sharedCaller lets another goroutine see caller once that has a token.
@@ -84,7 +86,8 @@ func (s *session) releaseBuffers() {
 }
 
 // executeRequests executes the complete requests at the start of input, until
-// the replies reach flushSize or are charged to a budget. It returns the number of bytes consumed.
+// the replies reach flushSize or are charged to a budget, or a flush of writes pauses. It returns
+// the number of bytes consumed.
 func (s *session) executeRequests(input []byte) (consumed int) {
 	totalCount := 0
 	s.useShare(&s.reply.buffer, s.readShare) // An event loop lends its buffer to each session in turn.
@@ -99,8 +102,8 @@ func (s *session) executeRequests(input []byte) (consumed int) {
 		}
 		consumed += size
 		totalCount += count
-		if s.writes.isFull() {
-			s.flushWrites()
+		if s.writes.isFull() && !s.flushWrites() {
+			break
 		}
 		if s.reply.chargedSize > 0 {
 			break // The next reply may belong to another share.
@@ -114,12 +117,12 @@ func (s *session) executeRequests(input []byte) (consumed int) {
 	return consumed
 }
 
-// executeRequest returns 0 if the first request is incomplete or invalid, or is
-// not quick while mustNotWait is set.
+// executeRequest returns 0 if the first request is incomplete or invalid, is
+// not quick while mustNotWait is set, or follows writes that have paused.
 func (s *session) executeRequest(input []byte) (consumed int) {
 	size, err := s.parser.parseRequest(input)
 	if err != nil {
-		s.flushWrites()
+		s.finishWrites()
 		s.failConnection(err)
 	}
 	arguments := s.parser.arguments
@@ -127,8 +130,8 @@ func (s *session) executeRequest(input []byte) (consumed int) {
 		return size
 	}
 	selected, err := findCommand(arguments)
-	if err != nil || selected.class != classWrite {
-		s.flushWrites()
+	if (err != nil || selected.class != classWrite) && !s.flushWrites() {
+		return 0
 	}
 	start := len(s.reply.data)
 	s.quickCommandCount++
@@ -147,7 +150,7 @@ func (s *session) executeRequest(input []byte) (consumed int) {
 		err = s.runCommand(selected, arguments)
 	}
 	if err != nil && len(s.writes.commands) > 0 { // The failed command is a write, and has no reply yet.
-		s.flushWrites()
+		s.finishWrites()
 		start = len(s.reply.data)
 	}
 	s.finishReply(start, err)
