@@ -40,7 +40,7 @@ type Resolution struct {
 // LabelVersion completes the version that the publication makes of the marked prefix. requestOps still
 // have their times to live.
 func (r *Resolution) LabelVersion(prefix []byte, requestOps []kv.Op, version *versions.Version) {
-	version.TTLDigest = r.restoredTTLDigests[string(prefix)]
+	version.IsLabeled, version.TTLDigest = true, r.restoredTTLDigests[string(prefix)]
 	if version.RestoredIndex = r.nestedTargets[string(prefix)]; bytes.Equal(prefix, r.publication.Prefix) {
 		version.Tag, version.RestoredIndex = r.publication.Tag, r.Outcome.RestoredIndex
 		version.Summary = r.Outcome.Summary

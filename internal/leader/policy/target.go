@@ -31,8 +31,14 @@ type targetEntries struct {
 func (r *resolver) listTargetEntries() (_ []entry, err error) {
 	index := txn.ParseTargetIndex(r.intent.Target)
 	isVersion := index == 0
+	applied := r.applied
+	if r.intent.Target == txn.PreviousVersion {
+		if applied, err = r.ownership.MarkEarlierRepeats(r.kept, r.unixTime, r.reserveMemory); err != nil {
+			return nil, err
+		}
+	}
 	if isVersion {
-		index, r.followsRollback, err = versions.FindTarget(r.publication.Prefix, r.applied, r.intent.Target)
+		index, r.followsRollback, err = versions.FindTarget(r.publication.Prefix, applied, r.intent.Target)
 		if err != nil {
 			return nil, err
 		}

@@ -29,7 +29,7 @@ func (s *Scope) SelectApplied(kept []Version) []Version {
 // followsRollback is set if name is txn.PreviousVersion, and the version in effect was restored by a rollback.
 func FindTarget(prefix []byte, applied []Version, name string) (index uint64, followsRollback bool, err error) {
 	if name == txn.PreviousVersion {
-		if index, followsRollback = findPreviousIndex(applied); index == 0 {
+		if index, _, followsRollback = findPreviousIndex(applied); index == 0 {
 			err = errcode.New(errcode.NotFound,
 				"prefix %q has no previous applied version; pass an index from `epilog history`", prefix)
 		}
@@ -46,7 +46,8 @@ func FindTarget(prefix []byte, applied []Version, name string) (index uint64, fo
 
 // findPreviousIndex returns the index of the state before the version in effect, or 0. After a rollback the
 // restored version is in effect, so the result is never the version that was rolled back.
-func findPreviousIndex(applied []Version) (previousIndex uint64, followsRollback bool) {
+// position is that of the version in effect.
+func findPreviousIndex(applied []Version) (previousIndex uint64, position int, followsRollback bool) {
 	var restoredIndex uint64
 	for i := range applied {
 		version, isOldest := &applied[i], i+1 == len(applied)
@@ -56,12 +57,12 @@ func findPreviousIndex(applied []Version) (previousIndex uint64, followsRollback
 			restoredIndex, followsRollback = version.RestoredIndex, true
 		case version.IsRepeat, !version.hasChanges() && (isOldest || applied[i+1].number+1 == version.number):
 		case isOldest || version.IsDeletion:
-			return version.Index - 1, followsRollback
+			return version.Index - 1, i, followsRollback
 		default:
-			return applied[i+1].Index, followsRollback
+			return applied[i+1].Index, i, followsRollback
 		}
 	}
-	return 0, followsRollback
+	return 0, 0, followsRollback
 }
 
 // FindInheritedIndex returns the last applied version of an enclosing rule set that included the keys under prefix.

@@ -97,8 +97,14 @@ func listUndoPrefixes(versions []Version, index uint64) (keyPrefixes [][]byte) {
 }
 
 func scanState(state kv.Reader, versions []Version, keys kv.Range, index uint64, visit func(kv.Item) bool) error {
+	return rewindItems(state, state.Scan(kv.User, keys), versions, keys, index, visit)
+}
+
+// rewindItems visits the state at index. items is that after the newest of versions.
+func rewindItems(
+	state kv.Reader, items iter.Seq[kv.Item], versions []Version, keys kv.Range, index uint64, visit func(kv.Item) bool,
+) error {
 	var failure error
-	items := state.Scan(kv.User, keys)
 	for _, keyPrefix := range listUndoPrefixes(versions, index) {
 		entries := scanUndoEntries(state, keyPrefix, keys, &failure)
 		items = kv.Merge(items, entries, func(entry undoEntry, item kv.Item, found bool) (kv.Item, bool) {

@@ -125,16 +125,20 @@ func (c *repeatCheck) hasExpired(item *kv.Item) bool {
 
 // mayLackTTLDigest reports whether v may be an apply of the third release, which stored no TTLDigest.
 func (v *Version) mayLackTTLDigest() bool {
-	return v.TTLDigest|v.RestoredIndex == 0 && v.Summary == nil
+	return v.TTLDigest|v.RestoredIndex == 0 && !v.IsLabeled
 }
 
 // isRenewal reports whether put has the value and the ttl of an item of the preceding version.
-// A ttl counts from shortly before the Time of its version, so it is known only approximately.
 func (c *repeatCheck) isRenewal(applied *kv.Item, put *kv.Op) bool {
+	return bytes.Equal(applied.Value, put.Value) && hasSameTTL(c.preceding, applied.ExpiresAt, c.version, put.ExpiresAt)
+}
+
+// hasSameTTL reports whether two versions wrote their deadlines with one ttl.
+// A ttl counts from shortly before the Time of its version, so it is known only approximately.
+func hasSameTTL(older *Version, olderDeadline int64, newer *Version, newerDeadline int64) bool {
 	const toleranceDivisor = 100
-	appliedTTL := time.Unix(0, applied.ExpiresAt).Sub(c.preceding.Time)
-	ttl := time.Unix(0, put.ExpiresAt).Sub(c.version.Time)
-	return bytes.Equal(applied.Value, put.Value) && (ttl-appliedTTL).Abs() <= ttl/toleranceDivisor
+	olderTTL, ttl := time.Unix(0, olderDeadline).Sub(older.Time), time.Unix(0, newerDeadline).Sub(newer.Time)
+	return (ttl - olderTTL).Abs() <= ttl/toleranceDivisor
 }
 
 // isRepeat returns the result, after the last addChange.

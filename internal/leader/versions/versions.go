@@ -56,6 +56,8 @@ type Version struct {
 	IsRepeat bool `json:"repeat,omitempty"`
 	// TTLDigest identifies the keys, values and times to live of a publication's puts with a ttl.
 	TTLDigest uint64 `json:"ttl_digest,omitempty"`
+	// IsLabeled is set for a publication whose leader knew IsRepeat and TTLDigest, as the third release did not.
+	IsLabeled bool `json:"labeled,omitempty"`
 	// InheritedIndex is set for a first version that only marks the prefix. It is what FindInheritedIndex returned.
 	InheritedIndex uint64 `json:"inherited_index,omitempty"`
 	// Summary is that of a complete publication.

@@ -1,0 +1,137 @@
+package versions
+
+import (
+	"bytes"
+	"slices"
+	"strings"
+	"testing"
+	"time"
+
+	"github.com/hulvane/epilog/internal/base/testutil"
+	"github.com/hulvane/epilog/internal/model/errcode"
+	"github.com/hulvane/epilog/internal/model/kv"
+	"github.com/hulvane/epilog/internal/model/txn"
+)
+
+// upgradeFixture runs the steps of a history that the third release begins.
+type upgradeFixture struct {
+	fixture
+	now        time.Time
+	isUpgraded bool
+	// indexes holds the index of each step with a name.
+	indexes map[string]uint64
+}
+
+// parseEntries reads KEY=VALUE and KEY=VALUE/TTL.
+func (f *upgradeFixture) parseEntries(entries []string) (ops []kv.Op) {
+	for _, entry := range entries {
+		key, value, _ := strings.Cut(entry, "=")
+		value, ttl, _ := strings.Cut(value, "/")
+		op := buildPut("r/"+key, value)
+		if op.TTL, _ = time.ParseDuration(ttl); op.TTL != 0 {
+			op.ExpiresAt = f.now.Add(op.TTL).UnixNano()
+		}
+		ops = append(ops, op)
+	}
+	return ops
+}
+
+func (f *upgradeFixture) applyEntries(version Version, desired []kv.Op) {
+	if version.Time, version.IsLabeled = f.now, f.isUpgraded; f.isUpgraded {
+		version.SetTTLDigest(desired)
+	}
+	scope, err := LoadScope(f.state, testPrefix)
+	testutil.RequireNoError(f.t, err)
+	owners, ops := scope.NewOwners(), []kv.Op{BuildMarkOp(testPrefix)}
+	for item := range f.state.Scan(kv.User, kv.Range{}) {
+		owners.AddItem(&item)
+		i := slices.IndexFunc(desired, func(op kv.Op) bool { return bytes.Equal(op.Key, item.Key) })
+		if i < 0 && scope.findItemOwner(&item) == OwnerRuleSet {
+			ops = append(ops, kv.Op{Kind: kv.Delete, Key: item.Key})
+		} else if i >= 0 && desired[i].ExpiresAt == item.ExpiresAt && bytes.Equal(desired[i].Value, item.Value) {
+			desired = slices.Delete(desired, i, i+1)
+		}
+	}
+	f.commitVersion(version, slices.Concat(ops, desired, owners.BuildOps(f.state, testPrefix, nil))...)
+}
+
+// runStep takes a minute, after which the keys that have reached their deadline are deleted.
+func (f *upgradeFixture) runStep(step string) {
+	words := strings.Fields(step)
+	if name, isNamed := strings.CutSuffix(words[0], ":"); isNamed {
+		f.indexes[name], words = f.index+1, words[1:]
+	}
+	switch words[0] {
+	case "apply":
+		f.applyEntries(Version{}, f.parseEntries(words[1:]))
+	case "rollback":
+		items, err := f.readItems(f.indexes[words[1]])
+		testutil.RequireNoError(f.t, err)
+		var ops []kv.Op
+		for _, item := range items {
+			ops = append(ops, kv.Op{Key: item.Key, Value: item.Value, ExpiresAt: item.ExpiresAt})
+		}
+		f.applyEntries(Version{RestoredIndex: f.indexes[words[1]]}, ops)
+	case "put":
+		f.commitVersion(Version{Time: f.now}, f.parseEntries(words[1:])...)
+	case "upgrade":
+		f.isUpgraded = true
+	}
+	f.now = f.now.Add(time.Minute)
+	var deletes []kv.Op
+	for item := range f.state.Scan(kv.User, kv.Range{}) {
+		if item.ExpiresAt != 0 && item.ExpiresAt <= f.now.UnixNano() {
+			deletes = append(deletes, kv.Op{Kind: kv.Delete, Key: item.Key})
+		}
+	}
+	f.index++
+	f.state = f.state.ApplyOps(f.index, deletes)
+}
+
+func TestPreviousSkipsEveryRenewalAroundAnUpgrade(t *testing.T) {
+	const good, bad = "apply p=1 a=good/1h", "apply p=1 a=bad/1h"
+	const lapsing = "apply p=bad a=1/30s"
+	// The step named target is the expected one. A history without it expects NotFound.
+	for name, steps := range map[string][]string{
+		"renewals":               {"target: " + good, bad, bad, bad},
+		"renewals and upgrade":   {"target: " + good, bad, bad, "upgrade", bad, bad},
+		"all kept are renewals":  slices.Repeat([]string{bad}, RetainedCount+2),
+		"added key":              {"target: " + good, bad + " b=1/1h", bad + " b=1/1h"},
+		"deleted key":            {"target: " + good + " b=1/1h", good, good},
+		"key that returns":       {good + " b=1/1h", "target: " + good, good + " b=1/1h"},
+		"other value":            {good, "target: " + bad, good},
+		"other ttl":              {good, "target: " + bad, "apply p=1 a=bad/50m"},
+		"other permanent value":  {good, "target: " + bad, "apply p=2 a=bad/1h"},
+		"added key has expired":  {good, "target: " + bad, bad + " b=1/30s"},
+		"temporary block":        {"target: " + good, bad, "put b=1/1h", bad},
+		"block on an entry":      {"target: " + good, bad, "put a=1/1h", bad},
+		"adopted block":          {good, "put b=1/1h", "target: " + bad, bad + " b=1/1h"},
+		"reverted edits":         {"target: apply p=good", "apply p=bad", "put p=fix q=1", "apply p=bad"},
+		"adopted edit":           {good, "target: " + bad, "put q=1", bad + " q=1"},
+		"renewed rollback":       {"target: " + good, "b: " + bad, good, "rollback b", bad},
+		"renewed new rollback":   {"target: " + good, "b: " + bad, good, "upgrade", "rollback b", bad},
+		"lapse decides":          {"apply p=good", lapsing, "upgrade", lapsing},
+		"earlier lapse decides":  {"apply p=good", lapsing, lapsing},
+		"lapse without effect":   {"apply a=good/30s", "target: apply a=bad/30s", "upgrade", "apply a=bad/30s"},
+		"lapse and a change":     {"apply p=good", "target: " + lapsing, "upgrade", "apply p=2 a=1/30s"},
+		"lapse and another key":  {"apply p=good", "target: " + lapsing, "upgrade", "apply p=bad b=1/30s"},
+		"lapse after an upgrade": {"upgrade", "apply p=good", "target: " + lapsing, "apply p=bad a=2/30s"},
+	} {
+		t.Run(name, func(t *testing.T) {
+			f := &upgradeFixture{fixture: fixture{t: t, index: 1}, now: time.Unix(1, 0), indexes: map[string]uint64{}}
+			for _, step := range steps {
+				f.runStep(step)
+			}
+			kept, err := List(f.state, testPrefix)
+			testutil.RequireNoError(t, err)
+			applied, err := LoadOwnership(f.state, testPrefix).MarkEarlierRepeats(kept, f.now.UnixNano(), nil)
+			var index uint64
+			if err == nil {
+				index, _, err = FindTarget(testPrefix, applied, txn.PreviousVersion)
+			}
+			if index != f.indexes["target"] || err != nil && errcode.Of(err) != errcode.NotFound {
+				t.Errorf("previous = %d, error = %v, expected %d", index, err, f.indexes["target"])
+			}
+		})
+	}
+}
