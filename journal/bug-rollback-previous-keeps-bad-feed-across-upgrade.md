@@ -10,6 +10,18 @@
 
 **Fix.** If the preceding `apply` has no digest, the renewal compares each entry with the stored one. The values must be equal, and the lifetimes, counted from each version's time, must agree within 1%.
 
-**Still open.** A renewal that the third release itself committed stays a version, as it was there. So does one whose earlier entries had already expired, because nothing records them.
+That left two cases: a renewal that the third release itself committed, and a first one whose earlier entries had already expired.
 
-**Tests.** `TestPreviousSkipsRenewalsOfAVersionWithoutADigest`. `TestPreviousSkipsEveryRenewalAroundAnUpgrade` is expected to fail.
+**Second fix.** Each publication now stores that its leader knew about repeats. For a version without that flag, and the renewal that follows one, the rollback compares the two states. It avoids the three bugs of the failed attempt:
+
+- Each state is derived from the one read before it, so the time is linear in the undo records. Versions of this release are never compared.
+- A version's count of puts shows how many of its items expiry has deleted. A comparison in which any is missing is never "equal".
+- Lifetimes must agree within 1%, or deadlines within the 5 s by which the third release moved an `expires_at`.
+
+Nothing records the value of an expired entry, so a renewal after a lapse and a change of those values leave the same data. If both readings give the same keys and values, the rollback proceeds.
+Otherwise it exits with code 3 and names both indexes.
+
+**Cost.** With 18 renewals of 300,000 keys by the third release, a dry run takes 8.4 s, against 2.5 s for the same index. Beside a writer under the prefix the rollback took 12.7 s, and held that writer for 6 s twice, so two of its writes got
+`overloaded`. Other prefixes take no lock. That ends once the versions of the third release are no longer reached.
+
+**Tests.** `TestPreviousSkipsRenewalsOfAVersionWithoutADigest` and `TestPreviousSkipsEveryRenewalAroundAnUpgrade`.
