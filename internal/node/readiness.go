@@ -53,11 +53,20 @@ func (n *Node) checkCaughtUp() bool {
 		return true
 	}
 	// Before the first leader's records, the state has no tokens and no roster.
-	isCurrent := n.gossip.IsCurrent() && n.peerRegistry.GetLeader().Name != ""
+	isCurrent := n.gossip.IsCurrent() && n.peerRegistry.GetLeader().Name != "" &&
+		(n.config.ServeStaleOnStart || n.isConfirmedSinceStart())
 	if isCurrent {
 		n.hasCaughtUp.Store(true)
 	}
 	return isCurrent
+}
+
+// isConfirmedSinceStart reports whether the store has every commit from before the start. A peer that
+// is cut off also makes the staleness known, but only with an older confirmation.
+func (n *Node) isConfirmedSinceStart() bool {
+	uptime := time.Since(n.startTime)
+	staleness, isKnown := n.Staleness()
+	return isKnown && staleness <= uptime
 }
 
 // EstimateStaleness returns how long ago the state was last confirmed before this

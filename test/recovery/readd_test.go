@@ -85,6 +85,8 @@ func TestOutdatedNodesAcceptAReaddedVoter(t *testing.T) {
 			cluster.RequireSuccess("get", "key", "--endpoints", readded.HTTP, "--min-index", index)
 			failed.Kill()
 
+			// There is no leader, and only the readded voter has index.
+			site.Command = append(site.Command, "--serve-stale-on-start")
 			testutil.RequireNoError(t, site.Start())
 			cluster.RequireSuccess("get", "key", "--endpoints", site.HTTP, "--min-index", index,
 				"--retry-timeout", "1m")
