@@ -320,6 +320,26 @@ func TestReceiverTakesTheStateOfAnOutdatedSourceAfterAVouch(t *testing.T) {
 	})
 }
 
+func TestStalledDownloadYieldsToTheLogOfAnOutdatedSourceAfterAVouch(t *testing.T) {
+	runInVirtualTime(t, func(t *testing.T, cluster *testCluster) {
+		lost, outdated := cluster.addNode(peer.Voter), cluster.addNode(peer.Replica)
+		cluster.commitWrites(100)
+		expected := cluster.chain.Head
+		outdated.stop()
+		cluster.commitWrites(300)
+		cluster.compactLog(lost)
+		receiver := cluster.startStalledReceiver(lost.withholdLastChunk(), lost)
+		lost.stop()
+		cluster.startNode(outdated)
+		receiver.useSources(lost, outdated)
+		receiver.Receiver.AcceptOutdatedSources(true)
+		time.Sleep(time.Minute)
+		if head := receiver.store.Head(); head != expected {
+			t.Errorf("head = %v with progress %+v, expected %v", head, receiver.Progress(), expected)
+		}
+	})
+}
+
 func TestOutdatedSourceOffersItsStateDuringAStalledDownload(t *testing.T) {
 	runInVirtualTime(t, func(t *testing.T, cluster *testCluster) {
 		lost, outdated := cluster.addNode(peer.Voter), cluster.addNode(peer.Replica)

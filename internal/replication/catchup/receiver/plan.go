@@ -43,6 +43,8 @@ func (c *Core) planInstallation(now time.Duration) {
 		c.control = c.outbox.startAction(Action{Kind: Abort})
 	case len(c.missing.chunks) == 0 && (len(gaps) == 0 || gaps[0].First > c.getSpliceSequence()):
 		c.control = c.outbox.startAction(Action{Kind: Install})
+	case c.attempt.usesOutdatedSources && c.lacksChunkHolder() && c.sources.find(c.offersNextBlock) != nil:
+		c.control = c.outbox.startAction(Action{Kind: Abort}) // The log before the target may be all that survives.
 	case lacksHolderFor >= targetLossTimeout:
 		c.fetchCheckpoint(now, c.isCurrent)
 	case !c.attempt.hasFollowedNeighbor:
@@ -67,6 +69,12 @@ func (c *Core) lacksChunkHolder() bool {
 	return len(c.missing.chunks) > 0 && !slices.ContainsFunc(c.missing.chunks, isHeld)
 }
 
+// offersNextBlock reports whether the source has a block that the store can apply without a snapshot.
+func (c *Core) offersNextBlock(s *source) bool {
+	_, found := s.offer.Log.FindSpan(c.local.Head.Sequence + 1)
+	return found && !c.needsSnapshot()
+}
+
 // getSpliceSequence returns the least sequence at which the installation can
 // replace the store, which must never move backwards.
 func (c *Core) getSpliceSequence() uint64 {
@@ -76,12 +84,13 @@ func (c *Core) getSpliceSequence() uint64 {
 	return c.local.Head.Sequence
 }
 
-// isSnapshotCheaper compares the source's checkpoint with the missing log before it.
+// isSnapshotCheaper compares the source's checkpoint with the missing log before it. With outdated sources the
+// log is preferred, so that no download starts that planInstallation would discard for that log.
 func (c *Core) isSnapshotCheaper(s *source) bool {
 	skipped := block.Span{First: s.offerRequest.Span.First, Last: s.offer.Checkpoint.Position.Sequence}
 	threshold := max(minSkippedLogBytes, s.offer.Checkpoint.Size/checkpointToLogRatio)
 	if len(c.missing.gaps) == 0 || skipped.First > skipped.Last || !c.isCurrent(s) ||
-		s.offer.SkippedLogBytes <= threshold {
+		s.offer.SkippedLogBytes <= threshold || c.attempt.usesOutdatedSources {
 		return false
 	}
 	var missingCount uint64
