@@ -26,8 +26,9 @@ const (
 type candidate struct {
 	*renameio.PendingFile
 	path string
-	// existing is the current version, or nil.
-	existing *os.File
+	// existing is the current version, or nil. existingStatus is from before its content was compared.
+	existing       *os.File
+	existingStatus fs.FileInfo
 	// isChanged is set once the content written differs from that of existing.
 	isChanged        bool
 	comparisonBuffer []byte
@@ -46,6 +47,12 @@ func writeCandidate(path string, format Formatter, snapshot *Snapshot) (*candida
 		return nil, err
 	}
 	c := &candidate{path: path, existing: existing, isChanged: existing == nil}
+	if existing != nil {
+		if c.existingStatus, err = existing.Stat(); err != nil {
+			existing.Close()
+			return nil, err
+		}
+	}
 	c.PendingFile, err = renameio.NewPendingFile(path,
 		renameio.WithTempDir(filepath.Dir(path)), renameio.WithStaticPermissions(newFileMode))
 	if err != nil {
@@ -82,9 +89,8 @@ func (c *candidate) writeAndCompare(data []byte) (int, error) {
 
 // isExistingInstalled reports whether path still names the version that was compared.
 func (c *candidate) isExistingInstalled() bool {
-	compared, comparedErr := c.existing.Stat()
-	installed, installedErr := os.Stat(c.path)
-	return comparedErr == nil && installedErr == nil && os.SameFile(compared, installed)
+	installed, err := os.Stat(c.path)
+	return err == nil && os.SameFile(c.existingStatus, installed)
 }
 
 // close removes the temporary file, unless it was renamed.

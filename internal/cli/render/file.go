@@ -137,7 +137,13 @@ func (f *File) commitCandidate(candidate *candidate, snapshot *Snapshot, superse
 	if !candidate.isChanged && !candidate.isExistingInstalled() {
 		return fmt.Errorf("another process has replaced %s meanwhile", f.Path)
 	}
-	state = fileState{[]byte(snapshot.Prefix), snapshot.Index, snapshot.clusterID}
+	status := candidate.existingStatus
+	if candidate.isChanged {
+		if status, err = os.Stat(candidate.Name()); err != nil { // The check command may have replaced it.
+			return err
+		}
+	}
+	state = fileState{[]byte(snapshot.Prefix), snapshot.Index, snapshot.clusterID, formatFingerprint(status)}
 	if err := writeFileState(candidate.path, state); err != nil {
 		return err
 	}

@@ -20,7 +20,8 @@ import (
 // concurrent use.
 type mirror struct {
 	prefix, clusterID string
-	// changed is signaled after the scan, and after each event that changes a key or a value.
+	// changed is signaled after the scan, and after each event that changes a key or a value,
+	// and when the file must be rendered again.
 	changed chan struct{}
 
 	// hasProgressed is set at each line of the watch.

@@ -2,6 +2,7 @@ package render
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"log/slog"
 	"math/rand/v2"
@@ -146,6 +147,41 @@ func TestRunScansOnceUnlessTheLogIsCompacted(t *testing.T) {
 	}
 }
 
+func TestRunRepairsAFileThatAnotherProgramChanges(t *testing.T) {
+	node, path := startNode(t), filepath.Join(t.TempDir(), "routes.map")
+	renderer := node.newRenderer(path)
+	renderer.File.ReloadCommand, renderer.File.CommandTimeout = `cp "$EPILOG_RENDER_FILE" `+path+".loaded", time.Minute
+	_, err := renderer.Client.Put(t.Context(), "p/a", []byte("1"))
+	testutil.RequireNoError(t, err)
+	runUntilCleanup(t, renderer)
+	waitForLines(t, path+".loaded", "a 1\n")
+	for _, changeFile := range []func() error{
+		func() error { return os.WriteFile(path, []byte("a placeholder\n"), 0o600) },
+		func() error { return os.Remove(path) },
+	} {
+		testutil.RequireNoError(t, errors.Join(os.Remove(path+".loaded"), changeFile()))
+		waitForLines(t, path+".loaded", "a 1\n")
+	}
+}
+
+func TestOverwrittenFileIsNotConfirmed(t *testing.T) {
+	node, path := startNode(t), filepath.Join(t.TempDir(), "routes.map")
+	renderer := node.newRenderer(path)
+	_, err := renderer.Client.Put(t.Context(), "p/a", []byte("1"))
+	testutil.RequireNoError(t, errors.Join(err, renderer.RenderOnce(t.Context())))
+	// Two processes that each repaired the other's file would reload without end.
+	other := node.newRenderer(path)
+	other.Format = NewNginxMapFormatter(64)
+	testutil.RequireNoError(t, other.RenderOnce(t.Context()))
+	if renderer.reporter.checkFile(); renderer.reporter.buildReport().Index == 0 {
+		t.Error("index = 0 after another render, expected the installed one")
+	}
+	testutil.RequireNoError(t, os.WriteFile(path, nil, 0o600))
+	if renderer.reporter.checkFile(); renderer.reporter.buildReport().Index != 0 {
+		t.Error("the overwritten file is confirmed, expected index 0")
+	}
+}
+
 func TestOnlyAPrefixThatHasHadKeysRendersEmpty(t *testing.T) {
 	node, path := startNode(t), filepath.Join(t.TempDir(), "map")
 	node.CommitOps(blocktest.Put("p/a", "1"))
@@ -178,7 +214,7 @@ func TestFileFollowsAReplacedCluster(t *testing.T) {
 	node, path := startNode(t), filepath.Join(t.TempDir(), "map")
 	node.CommitOps(blocktest.Put("p/a", "new"))
 	testutil.RequireNoError(t, os.WriteFile(path, []byte("a old\n"), 0o600))
-	testutil.RequireNoError(t, writeFileState(path, fileState{[]byte("p/"), 1_000_000, ""}))
+	testutil.RequireNoError(t, writeFileState(path, fileState{[]byte("p/"), 1_000_000, "", ""}))
 	testutil.RequireNoError(t, node.newRenderer(path).RenderOnce(t.Context()))
 	waitForLines(t, path, "a new\n")
 }

@@ -92,6 +92,18 @@ func (r *reporter) recordReadFailure() {
 	syncutil.Notify(r.changed)
 }
 
+// checkFile withdraws the last installation and requests another if the file is no longer the installed one.
+func (r *reporter) checkFile() {
+	r.mutex.Lock()
+	defer r.mutex.Unlock()
+	if r.source != nil && r.installFailure == "" && r.renderer.File.isOverwritten() {
+		r.renderer.Logger.Warn("another program has changed or deleted the file, so it is rendered again",
+			"path", r.renderer.File.Path)
+		syncutil.Notify(r.source.changed)
+		r.source = nil
+	}
+}
+
 func (r *reporter) buildReport() client.RendererReport {
 	r.mutex.Lock()
 	defer r.mutex.Unlock()
@@ -108,6 +120,7 @@ func (r *reporter) buildReport() client.RendererReport {
 // run repeats the report until ctx ends.
 func (r *reporter) run(ctx context.Context) {
 	syncutil.Repeat(ctx, apitypes.RendererReportInterval, r.changed, func() {
+		r.checkFile()
 		// A request that was cancelled could arrive after Unregister.
 		r.sendReport(context.WithoutCancel(ctx), r.buildReport())
 	})

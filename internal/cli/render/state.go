@@ -5,7 +5,9 @@ import (
 	"errors"
 	"fmt"
 	"io/fs"
+	"os"
 	"path/filepath"
+	"syscall"
 
 	"github.com/google/renameio/v2"
 	"github.com/hulvane/epilog/internal/base/fsutil"
@@ -27,6 +29,34 @@ type fileState struct {
 	Index  uint64 `json:"index"`
 	// ClusterID is empty if the node or the program that wrote the file is of the third release.
 	ClusterID string `json:"cluster_id,omitempty"`
+	// Fingerprint is the result of formatFingerprint for the file. The third release leaves it empty.
+	Fingerprint string `json:"fingerprint,omitempty"`
+}
+
+// formatFingerprint returns text that changes when a file is written or replaced.
+func formatFingerprint(status fs.FileInfo) string {
+	return fmt.Sprintf("%d-%d-%d", status.Sys().(*syscall.Stat_t).Ino, status.Size(), status.ModTime().UnixNano())
+}
+
+// isOverwritten reports whether a program other than render has changed or deleted the file since its
+// last installation. It is safe to call during install, and does not wait for it.
+func (f *File) isOverwritten() bool {
+	path, err := resolveLinks(f.Path)
+	if err != nil {
+		return true
+	}
+	directory, err := os.Open(filepath.Dir(path))
+	if err != nil {
+		return true
+	}
+	defer unlockDirectory(directory)
+	if errors.Is(syscall.Flock(int(directory.Fd()), syscall.LOCK_SH|syscall.LOCK_NB), syscall.EWOULDBLOCK) {
+		return false // The state may already describe a file that is not yet renamed.
+	}
+	state, stateErr := readFileState(path)
+	status, statusErr := os.Stat(path)
+	return stateErr != nil || statusErr != nil || state.Index == 0 ||
+		state.Fingerprint != "" && state.Fingerprint != formatFingerprint(status)
 }
 
 // isFromOtherCluster is false if either ID is unknown.

@@ -1,0 +1,14 @@
+# `--wait` passed after another program had overwritten a rendered file
+
+**Found by** an independent tester (a model).
+
+**How it showed.** Configuration management put its placeholder over the file and reloaded nginx. `render` left it there, and `apply --wait` and `status --stale` passed.
+
+**Cause.** `render` looked at the file only when a key changed, and extended the confirmed index with the watch's progress.
+
+**Fix.** The state beside the file records its inode, size and modification time. Before each report, `render` compares them. After a difference it confirms no index until it has rendered and reloaded again.
+The record is on disk and not in the process, so two processes that render one file do not repair each other's versions without end.
+
+**Cost.** A manual edit lasts about a second. A `--reload` command that rewrites the file makes `render` repeat itself, and never confirm. A report that was sent before the change counts for up to a second.
+
+**Tests.** `TestRunRepairsAFileThatAnotherProgramChanges` and `TestOverwrittenFileIsNotConfirmed`.
