@@ -77,3 +77,15 @@ func TestImportRefusesTwoValuesOfOneKey(t *testing.T) {
 		t.Errorf("error = %v, expected the lines of the duplicate", err)
 	}
 }
+
+func TestExportWritesTheDeadlineThatAnImportStores(t *testing.T) {
+	connection := startServer(t, func(*http.Request) (int, any) {
+		return http.StatusOK, json.RawMessage(
+			`{"index":2,"items":[{"key":"a","value":"1","expires_at":"2200-01-01T00:00:00.123456789Z"}]}`)
+	})
+	var output strings.Builder
+	_, err := Export(t.Context(), connection, "", &output)
+	if err != nil || !strings.Contains(output.String(), ".123456Z") {
+		t.Errorf("output = %q, error = %v, expected a deadline in microseconds", &output, err)
+	}
+}

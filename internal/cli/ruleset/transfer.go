@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"io"
 	"slices"
+	"time"
 
 	"github.com/hulvane/epilog/client"
 	"github.com/hulvane/epilog/internal/base/plural"
@@ -169,7 +170,8 @@ func Export(
 		}
 		buffer = buffer[:0]
 		for _, item := range page.Items {
-			buffer = input.AppendRecord(buffer, item.Key, item.Value, item.ExpiresAt)
+			// An import stores no finer deadline.
+			buffer = input.AppendRecord(buffer, item.Key, item.Value, item.ExpiresAt.Truncate(time.Microsecond))
 		}
 		if _, err := output.Write(buffer); err != nil {
 			return result, err

@@ -18,7 +18,11 @@ const headerSearchSize = 64 << 10
 
 const separators = ",;\t|"
 
-var quotedPattern = regexp.MustCompile(`"[^"]*"`)
+var (
+	quotedPattern = regexp.MustCompile(`"[^"]*"`)
+	// declaredSeparatorPattern matches the line by which a file tells Excel its separator.
+	declaredSeparatorPattern = regexp.MustCompile(`^sep=([` + separators + `])\r?\n`)
+)
 
 // ErrNoHeader reports a CSV file in which no row names the required column.
 var ErrNoHeader = errors.New("no header row")
@@ -91,9 +95,9 @@ func OpenTable(input io.Reader, keyColumns ...string) (*Table, error) {
 	return nil, fmt.Errorf("%w names the column %q", ErrNoHeader, keyColumns[0])
 }
 
-// OpenTableWithoutHeader names the columns "1", "2" and so on. The first row
-// determines their number, and its first separator is that of the file.
-func OpenTableWithoutHeader(input io.Reader) (*Table, error) {
+// OpenTableWithoutHeader names the columns "1", "2" and so on. The first row determines their number.
+// isTSV is set if the file's name says that tabs separate them.
+func OpenTableWithoutHeader(input io.Reader, isTSV bool) (*Table, error) {
 	buffered, lines, err := peekLines(input)
 	if err != nil {
 		return nil, err
@@ -101,8 +105,8 @@ func OpenTableWithoutHeader(input io.Reader) (*Table, error) {
 	separator, columns := ',', []string{"1"}
 	index := slices.IndexFunc(lines, hasContent)
 	if index >= 0 {
-		if unquoted := quotedPattern.ReplaceAll(lines[index], nil); bytes.ContainsAny(unquoted, separators) {
-			separator = rune(unquoted[bytes.IndexAny(unquoted, separators)])
+		if separator, err = chooseSeparator(lines, index, isTSV); err != nil {
+			return nil, err
 		}
 		for len(columns) < len(splitLine(lines[index], separator)) {
 			columns = append(columns, strconv.Itoa(len(columns)+1))
@@ -116,6 +120,32 @@ func OpenTableWithoutHeader(input io.Reader) (*Table, error) {
 	return &Table{
 		HeaderLine: index + 1, records: newRecordReader(buffered, separator, skippedCount), columns: columns,
 	}, nil
+}
+
+// chooseSeparator returns the separator of a file without a header, whose first row is lines[index]. Unless the
+// file declares one, it is the first of that row. It fails if another would split each of lines into as many fields.
+func chooseSeparator(lines [][]byte, index int, isTSV bool) (rune, error) {
+	if match := declaredSeparatorPattern.FindSubmatch(lines[0]); match != nil {
+		return rune(match[1][0]), nil
+	}
+	unquoted := quotedPattern.ReplaceAll(lines[index], nil)
+	position := bytes.IndexAny(unquoted, separators)
+	if position < 0 {
+		return ',', nil
+	}
+	first := rune(unquoted[position])
+	if first == '\t' || isTSV && bytes.ContainsRune(unquoted, '\t') {
+		return '\t', nil
+	}
+	for _, other := range separators {
+		fieldCount := len(splitLine(lines[index], other))
+		isInconsistent := func(row []byte) bool { return hasContent(row) && len(splitLine(row, other)) != fieldCount }
+		if other != first && fieldCount > 1 && !slices.ContainsFunc(lines[index:], isInconsistent) {
+			return 0, Errorf(index+1, `the separator could be %q or %q; quote the fields that contain the other, `+
+				`or start the file with a line such as "sep=%[1]c"`, first, other)
+		}
+	}
+	return first, nil
 }
 
 // peekLines returns a reader of input, and the complete lines at its start.

@@ -13,9 +13,6 @@ import (
 	"io"
 	"os"
 	"unicode/utf8"
-
-	"golang.org/x/text/encoding/unicode"
-	"golang.org/x/text/transform"
 )
 
 // maxLineSize fits a 16 MiB value in which JSON escapes every byte.
@@ -41,12 +38,6 @@ func (e *LineError) Unwrap() error { return e.Err }
 // Errorf returns a *LineError with a formatted cause.
 func Errorf(line int, format string, arguments ...any) error {
 	return &LineError{Line: line, Err: fmt.Errorf(format, arguments...)}
-}
-
-// Decode removes a byte-order mark from input and, if it marks UTF-16,
-// converts the text to UTF-8. Other input passes through unchanged.
-func Decode(input io.Reader) io.Reader {
-	return transform.NewReader(input, unicode.BOMOverride(transform.Nop))
 }
 
 // IsText reports whether text is UTF-8 without NUL bytes, which indicate

@@ -123,10 +123,13 @@ func TestResavedFilesGiveTheSameEntries(t *testing.T) {
 
 func TestConcatenatedYAMLFilesLoseTheirByteOrderMarks(t *testing.T) {
 	checkFiles(t, []fileCase{
-		{name: "keys.yaml", content: "\ufeffa: 1\r\n\ufeffb: 2\r\n", expected: "p/a=1 p/b=2"},
+		{name: "keys.yaml", content: "\ufeffa: 1\r\n\ufeffb: 2\r\n", expected: "p/a=1 p/b=2",
+			notice: "byte-order mark"},
 		{name: "leading.yaml", content: "\ufeff\ufeff\ufeffa: 1\nb: 2\n", expected: "p/a=1 p/b=2"},
-		{name: "doubled.yaml", content: "a: 1\n\ufeff\ufeffb: 2\n", expected: "p/a=1 p/b=2"},
+		{name: "doubled.yaml", content: "a: 1\n\ufeff\ufeffb: 2\n", expected: "p/a=1 p/b=2",
+			notice: "byte-order mark"},
 		{name: "cr.yaml", content: "\ufeffa: 1\r\ufeffb: 2\r", expected: "p/a=1 p/b=2"},
-		{name: "documents.yaml", content: "\ufeff---\na: 1\n\ufeff---\nb: 2\n", expected: "p/a=1 p/b=2"},
+		{name: "documents.yaml", content: "\ufeff---\na: 1\n\ufeff---\nb: 2\n", expected: "p/a=1 p/b=2",
+			notice: "byte-order mark"},
 	})
 }

@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"path/filepath"
 	"regexp"
 	"strconv"
 	"strings"
@@ -59,7 +60,7 @@ func (p *parser) parseCSV(input io.Reader) error {
 
 func (p *parser) openTable(input io.Reader) (*textfile.Table, error) {
 	if p.NoHeader {
-		table, err := textfile.OpenTableWithoutHeader(input)
+		table, err := textfile.OpenTableWithoutHeader(input, strings.EqualFold(filepath.Ext(p.path), ".tsv"))
 		p.KeyColumn = cmp.Or(p.KeyColumn, "1")
 		if p.ValueColumn == "" && p.ListValue == nil && p.KeyColumn == "1" {
 			p.ValueColumn = "2"

@@ -26,6 +26,12 @@ func (p *parser) parseYAML(input io.Reader) error {
 	}
 	// Concatenating files leaves their byte-order marks at the start of lines, where they would join a key.
 	if bytes.ContainsRune(text, '\ufeff') {
+		line := 0
+		for content := range bytes.Lines(text) {
+			if line++; line > 1 && bytes.HasPrefix(content, []byte("\ufeff")) { // It may be within a quoted scalar.
+				p.addNotice(line, "the byte-order mark at the start of the line is left out")
+			}
+		}
 		text = byteOrderMarksPattern.ReplaceAll(text, []byte("$1"))
 	}
 	if bytes.Contains(text, []byte("%YAML")) {
