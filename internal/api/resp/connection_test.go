@@ -12,6 +12,7 @@ import (
 	"github.com/hulvane/epilog/internal/base/testutil"
 	"github.com/hulvane/epilog/internal/service/apitypes"
 	"github.com/hulvane/epilog/internal/service/budget"
+	"github.com/hulvane/epilog/internal/service/servicetest"
 )
 
 func TestBusyConnectionThatReadsNoKeyEndsWithItsToken(t *testing.T) {
@@ -61,4 +62,20 @@ func TestExecutedRequestsDoNotCountTowardThePipelineLimit(t *testing.T) {
 			}
 		}
 	}
+}
+
+// The deadline of an earlier large request, or of the handshake, has passed.
+func TestReadAheadIgnoresTheDeadlineOfAnEarlierRequest(t *testing.T) {
+	s := startAdminSession(t, servicetest.Start(t, servicetest.Options{}))
+	clientSocket, serverSocket := net.Pipe() // It has no buffer, so every write of replies blocks.
+	c := &connection{session: s, socket: serverSocket, input: s.server.newBuffer(), readDeadline: time.Now()}
+	testutil.RequireNoError(t, serverSocket.SetReadDeadline(c.readDeadline))
+	c.reply.writeOK()
+	var server sync.WaitGroup
+	server.Go(func() { c.sendReplies() })
+	defer server.Wait()
+	defer clientSocket.Close()
+	testutil.RequireNoError(t, clientSocket.SetDeadline(time.Now().Add(transferTimeout)))
+	client := &testClient{clientSocket, t, bufio.NewReader(clientSocket)}
+	client.runScript("PING => +OK")
 }

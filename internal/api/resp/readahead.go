@@ -17,6 +17,11 @@ func (c *connection) startReadAhead() (stop func() error) {
 	if c.caller == nil {
 		return func() error { return nil }
 	}
+	// The write's deadline bounds these reads. c.readDeadline may be that of a request that has arrived.
+	hasDeadline := !c.readDeadline.IsZero()
+	if hasDeadline {
+		_ = c.socket.SetReadDeadline(time.Time{})
+	}
 	var overflow error
 	stopped, finished := make(chan struct{}), make(chan struct{})
 	timer := time.AfterFunc(readAheadDelay, func() {
@@ -24,12 +29,13 @@ func (c *connection) startReadAhead() (stop func() error) {
 		overflow = c.readAhead(stopped)
 	})
 	return func() error {
-		if timer.Stop() {
+		if !timer.Stop() {
+			close(stopped)
+			_ = c.socket.SetReadDeadline(time.Now()) // It fails only for a closed socket, which ends the read too.
+			<-finished
+		} else if !hasDeadline {
 			return nil
 		}
-		close(stopped)
-		_ = c.socket.SetReadDeadline(time.Now()) // It fails only for a closed socket, which ends the read too.
-		<-finished
 		_ = c.socket.SetReadDeadline(c.readDeadline)
 		return overflow
 	}
