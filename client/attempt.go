@@ -153,6 +153,9 @@ func (c *Client) buildRequest(ctx context.Context, endpoint string, request *cal
 	if token != "" {
 		httpRequest.Header.Set("Authorization", "Bearer "+token)
 	}
+	if request.kind == kindRead && request.clusterID != "" { // Another cluster may never reach min_index.
+		httpRequest.Header.Set(apitypes.HeaderCluster, request.clusterID)
+	}
 	if request.fileID != "" {
 		httpRequest.Header.Set(apitypes.HeaderFileID, request.fileID)
 	}

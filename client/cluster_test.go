@@ -1,9 +1,11 @@
 package client_test
 
 import (
+	"context"
 	"net/http"
 	"sync/atomic"
 	"testing"
+	"time"
 
 	"github.com/hulvane/epilog/client"
 	"github.com/hulvane/epilog/internal/model/kv"
@@ -56,5 +58,22 @@ func TestClientThatHasOnlyWrittenNoticesAnotherCluster(t *testing.T) {
 	}
 	if _, err := c.Get(t.Context(), "b"); err != nil || c.ClusterID() != "rebuilt" {
 		t.Errorf("the second read returned %v in cluster %q, expected success in the rebuilt one", err, c.ClusterID())
+	}
+}
+
+func TestReadsWithShortDeadlinesNoticeAnotherCluster(t *testing.T) {
+	old, serveOld := startNodeWithValues(t, 0, "1", "2", "3")
+	rebuilt, serveRebuilt := startNodeWithValues(t, 0, "1")
+	old.Service.ClusterID, rebuilt.Service.ClusterID = "old", "rebuilt"
+	c := connectClient(t, client.Config{}, serveInOrder(serveOld, serveRebuilt))
+	requireSuccess(c.Get(t.Context(), "a"))
+	// The node's wait for the old index would outlast the deadline.
+	ctx, cancel := context.WithTimeout(t.Context(), 30*time.Second)
+	defer cancel()
+	if _, err := c.Get(ctx, "a", client.WithTimeout(time.Minute)); client.CodeOf(err) != client.HistoryMismatch {
+		t.Fatalf("the first read returned %v, expected history_mismatch", err)
+	}
+	if _, err := c.Get(t.Context(), "a"); err != nil || c.ClusterID() != "rebuilt" {
+		t.Errorf("the next read returned %v in cluster %q, expected success in the rebuilt one", err, c.ClusterID())
 	}
 }

@@ -132,14 +132,17 @@ func (c *Client) failOverIfFresher(ctx context.Context, state endpointState) err
 
 // startEndpointCheck makes later calls start at a current endpoint, if the one at position is hung or stale.
 // It runs in the background, because the call that was waiting for that endpoint has ended.
+// preferred is the field of c that selected the first endpoint of that call.
 // If hasLeaderTimedOut, calls for the leader also leave a current one, since it may reach no voter.
-func (c *Client) startEndpointCheck(position int, hasLeaderTimedOut bool) {
-	preferred := c.preferred.Load()
+func (c *Client) startEndpointCheck(position int, preferred *atomic.Int64, hasLeaderTimedOut bool) {
+	first := preferred.Load()
 	c.freshness.probes.DoChan(c.endpoints[position], func() (any, error) {
 		state, _ := c.fetchEndpointState(context.Background(), position)
 		if !state.isCurrent() {
 			if best := c.findFreshestEndpoint(context.Background()); best.isFresherThan(state) {
-				c.preferred.CompareAndSwap(preferred, int64(best.position))
+				preferred.CompareAndSwap(first, int64(best.position))
+				c.preferred.CompareAndSwap(int64(position), int64(best.position))
+				c.preferredForLeader.CompareAndSwap(int64(position), int64(best.position))
 			}
 		}
 		if hasLeaderTimedOut && (state.isCurrent() || c.preferredForLeader.Load() >= 0) {
@@ -163,22 +166,31 @@ func (c *Client) findNextCurrentEndpoint(position int) int {
 // findFreshestEndpoint probes the endpoints. While a recent probe has found none
 // current, it returns that result and repeats the probe in the background, so that
 // a site that is cut off does not wait for unreachable endpoints in every read.
+// It also returns that result, or none, once the probe has taken three quarters of the time to the
+// deadline of ctx. Another endpoint could then not answer in time, and the caller can still use its response.
 func (c *Client) findFreshestEndpoint(ctx context.Context) endpointState {
 	if len(c.endpoints) == 1 {
 		return endpointState{}
 	}
+	var fallback endpointState
 	if last := c.freshness.lastProbe.Load(); last != nil && !last.best.isCurrent() {
 		age := time.Since(last.finishedAt)
 		if age >= probeInterval {
 			c.startProbe()
 		}
-		if age < probeInterval+2*c.probeTimeout {
-			return last.best
+		if fallback = last.best; age < probeInterval+2*c.probeTimeout {
+			return fallback
 		}
+	}
+	var expired <-chan time.Time
+	if deadline, hasDeadline := ctx.Deadline(); hasDeadline {
+		expired = time.After(time.Until(deadline) / 4 * 3)
 	}
 	select {
 	case result := <-c.startProbe():
 		return result.Val.(endpointState)
+	case <-expired:
+		return fallback
 	case <-ctx.Done():
 		return endpointState{}
 	}

@@ -283,3 +283,62 @@ func TestWriteThatTimesOutLeavesReadsAtTheirEndpoint(t *testing.T) {
 		t.Errorf("the read went to the distant endpoint, with error %v", err)
 	}
 }
+
+func TestCanceledWritesLeaveAHungEndpointAfterALateWrite(t *testing.T) {
+	node, serve := startNodeWithValues(t, 0, "value")
+	var isSecondHung atomic.Bool
+	var secondPutCount atomic.Int64
+	var cancelPut atomic.Value
+	serveFirst := func(w http.ResponseWriter, r *http.Request) {
+		if r.Method == http.MethodPut && !isSecondHung.Load() {
+			blockUntilCanceled(w, r)
+		} else {
+			serve(w, r)
+		}
+	}
+	serveSecond := func(w http.ResponseWriter, r *http.Request) {
+		switch cancel, _ := cancelPut.Load().(context.CancelFunc); {
+		case cancel != nil && r.Method == http.MethodPut:
+			cancel()
+			blockUntilCanceled(w, r)
+		case isSecondHung.Load():
+			blockUntilCanceled(w, r)
+		default:
+			if r.Method == http.MethodPut {
+				secondPutCount.Add(1)
+			}
+			serve(w, r)
+		}
+	}
+	c := connectClient(t, client.Config{ProbeTimeout: 500 * time.Millisecond}, serveFirst, serveSecond)
+	node.WaitUntil("a put succeeds at the second endpoint", func() bool {
+		ctx, cancel := context.WithTimeout(t.Context(), 200*time.Millisecond)
+		defer cancel()
+		_, err := c.Put(ctx, "a", nil)
+		return err == nil && secondPutCount.Load() > 0
+	})
+	isSecondHung.Store(true)
+	node.WaitUntil("a put succeeds at the first endpoint", func() bool {
+		ctx, cancel := context.WithCancel(t.Context())
+		defer cancel()
+		cancelPut.Store(cancel)
+		_, err := c.Put(ctx, "a", nil)
+		return err == nil
+	})
+}
+
+func TestReadWithADeadlineAcceptsAStaleAnswerBesideASilentEndpoint(t *testing.T) {
+	node, serveStale := startNodeWithValues(t, time.Minute, "old")
+	config, log := newLoggedConfig()
+	config.ProbeTimeout = time.Hour
+	c := connectClient(t, config, serveStale, func(http.ResponseWriter, *http.Request) { <-t.Context().Done() })
+	node.WaitUntil("a read succeeds", func() bool {
+		ctx, cancel := context.WithTimeout(t.Context(), 400*time.Millisecond)
+		defer cancel()
+		result, _ := c.Get(ctx, "a")
+		return string(result.Item.Value) == "old"
+	})
+	if count := log.countWarnings(); count != 1 {
+		t.Errorf("warning count = %d, expected 1", count)
+	}
+}

@@ -138,7 +138,7 @@ func (c *Client) execute(ctx context.Context, request *call) error {
 		}
 		// The end of its context is how a stream that has started normally ends.
 		if ctx.Err() != nil && len(c.endpoints) > 1 && (!request.isStream || request.header == nil) {
-			c.startEndpointCheck(position, needsLeader && errors.Is(ctx.Err(), context.DeadlineExceeded))
+			c.startEndpointCheck(position, preferred, needsLeader && errors.Is(ctx.Err(), context.DeadlineExceeded))
 		}
 		if c.isTooLateToResend(request) {
 			return c.finishCall(request, err)

@@ -186,6 +186,9 @@ func (h *Handler) serveRoute(x *exchange, matched *route) (err error) {
 			return err
 		}
 	}
+	if err := x.checkCluster(); err != nil {
+		return err
+	}
 	// The leader ends a write, and only it knows the outcome.
 	if x.access != AccessWriter && x.query.Has("timeout") {
 		return x.serveWhileTokenIsValid(matched.serve)
