@@ -8,4 +8,4 @@
 
 **Fix.** The hub also keeps the ranges ordered by their common prefix. It examines only those whose prefix is in the deleted range, or is a prefix of its start. The same load then delayed the watch by 0.3 s.
 
-**Tests.** `TestRangeDeleteExaminesNoUnrelatedSubscriptions` and `TestRangeDeleteMatchesEveryOverlappingSubscription`.
+**Tests.** `TestMatchingExaminesFewUnrelatedSubscriptions` and `TestRangeDeleteMatchesEveryOverlappingSubscription`.

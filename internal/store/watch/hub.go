@@ -10,8 +10,6 @@ import (
 	"sync/atomic"
 	"time"
 
-	"github.com/tidwall/btree"
-
 	"github.com/hulvane/epilog/internal/model/block"
 	"github.com/hulvane/epilog/internal/model/kv"
 )
@@ -31,10 +29,9 @@ type Hub struct {
 	mutex sync.Mutex
 	// position is the last block that was matched.
 	position block.Position
-	// subscriptions is keyed by the length, then the bytes, of their prefix.
-	subscriptions map[int]map[string]map[rangeID]*subscription
-	// sortedGroups holds the same groups of subscriptions, ordered by their prefix.
-	sortedGroups btree.Map[string, map[rangeID]*subscription]
+	// subscriptions and ranges hold the same subscriptions.
+	subscriptions map[rangeID]*subscription
+	ranges        *rangeNode
 	// Each waiter wakes the next once it runs. Waking 10,000 at once would put replication
 	// behind all of them in Go's run queue. wokenCount waiters have been woken and have not
 	// run. Invariant: wakeQueue is empty if wokenCount is below maxWokenCount.
@@ -61,17 +58,14 @@ func (h *Hub) GetStats() HubStats {
 	h.mutex.Lock()
 	defer h.mutex.Unlock()
 	stats := HubStats{WakingCount: len(h.wakeQueue) + h.wokenCount}
-	h.visitOverlapping(kv.Range{}, func(s *subscription) {
+	for _, s := range h.subscriptions {
 		stats.RangeCount++
 		stats.SleepingCount += len(s.waiters)
-	})
+	}
 	return stats
 }
 
 type rangeID struct{ start, end string }
-
-// getPrefix returns bytes that every key of the range starts with.
-func (id rangeID) getPrefix() string { return kv.FindCommonPrefix(id.start, id.end) }
 
 // subscription is shared by the watchers of one range.
 type subscription struct {
@@ -96,30 +90,23 @@ type blockMatch struct{ sequence, previousIndex uint64 }
 // addWatcher returns the subscription of keys, which it retains. The caller must call removeWatcher.
 func (h *Hub) addWatcher(keys kv.Range) *subscription {
 	id := rangeID{string(keys.Start), string(keys.End)}
-	prefix := id.getPrefix()
 	h.mutex.Lock()
 	defer h.mutex.Unlock()
 	if !h.isRunning.Swap(true) {
-		h.subscriptions = map[int]map[string]map[rangeID]*subscription{}
+		h.subscriptions = map[rangeID]*subscription{}
 		h.position, _ = h.log.GetHead()
 		h.maxWokenCount = max(1, runtime.GOMAXPROCS(0)/2) // The other processors stay free for apply and reads.
 		go h.runMatcher()
 	}
-	if h.subscriptions[len(prefix)] == nil {
-		h.subscriptions[len(prefix)] = map[string]map[rangeID]*subscription{}
-	}
-	groups := h.subscriptions[len(prefix)]
-	if groups[prefix] == nil {
-		groups[prefix] = map[rangeID]*subscription{}
-		h.sortedGroups.Set(prefix, groups[prefix])
-	}
-	if groups[prefix][id] == nil {
-		groups[prefix][id] = &subscription{
+	s := h.subscriptions[id]
+	if s == nil {
+		s = &subscription{
 			hub: h, id: id, keys: keys, startSequence: h.position.Sequence, waiters: map[waiter]struct{}{},
 		}
+		h.subscriptions[id], h.ranges = s, h.ranges.insertSubscription(s)
 	}
-	groups[prefix][id].watcherCount++
-	return groups[prefix][id]
+	s.watcherCount++
+	return s
 }
 
 func (s *subscription) removeWatcher() {
@@ -129,16 +116,8 @@ func (s *subscription) removeWatcher() {
 	if s.watcherCount > 0 {
 		return
 	}
-	prefix := s.id.getPrefix()
-	groups := s.hub.subscriptions[len(prefix)]
-	delete(groups[prefix], s.id)
-	if len(groups[prefix]) == 0 {
-		delete(groups, prefix)
-		s.hub.sortedGroups.Delete(prefix)
-	}
-	if len(groups) == 0 {
-		delete(s.hub.subscriptions, len(prefix))
-	}
+	delete(s.hub.subscriptions, s.id)
+	s.hub.ranges = s.hub.ranges.deleteRange(s.keys)
 }
 
 // skipBlocks advances position past the blocks that certainly do not change s.keys.
@@ -260,60 +239,25 @@ func (h *Hub) matchNewBlocks() <-chan struct{} {
 // restartAt leaves the blocks up to position for the watchers to read.
 func (h *Hub) restartAt(position block.Position) {
 	h.position = position
-	h.visitOverlapping(kv.Range{}, func(s *subscription) {
+	for _, s := range h.subscriptions {
 		s.startSequence, s.matches = position.Sequence, nil
 		s.wakeWatchers()
-	})
+	}
 }
 
 func (h *Hub) dispatchTransaction(transaction *block.Transaction) {
 	if transaction.Staged != nil {
-		h.visitOverlapping(kv.Range{}, (*subscription).addMatch)
+		for _, s := range h.subscriptions {
+			s.addMatch()
+		}
 	}
 	for i := range transaction.Ops {
 		switch op := &transaction.Ops[i]; {
 		case op.Space != kv.User:
 		case op.Kind == kv.DeleteRange:
-			h.visitOverlapping(op.Range(), (*subscription).addMatch)
+			h.ranges.visitMatches(op.Range().Overlaps, (*subscription).addMatch)
 		default:
-			h.matchKey(op.Key)
+			h.ranges.visitMatches(func(keys kv.Range) bool { return keys.Contains(op.Key) }, (*subscription).addMatch)
 		}
 	}
-}
-
-func (h *Hub) matchKey(key []byte) {
-	for length, groups := range h.subscriptions {
-		for _, s := range groups[string(key[:min(length, len(key))])] {
-			if s.keys.Contains(key) {
-				s.addMatch()
-			}
-		}
-	}
-}
-
-func (h *Hub) visitOverlapping(keys kv.Range, visit func(*subscription)) {
-	h.visitCandidateGroups(keys, func(group map[rangeID]*subscription) {
-		for _, s := range group {
-			if s.keys.Overlaps(keys) || keys.Covers(s.keys) {
-				visit(s)
-			}
-		}
-	})
-}
-
-// visitCandidateGroups visits each group that may overlap keys: its prefix is one of keys.Start, or is in keys.
-func (h *Hub) visitCandidateGroups(keys kv.Range, visit func(map[rangeID]*subscription)) {
-	start := string(keys.Start)
-	for length, groups := range h.subscriptions {
-		if length < len(start) {
-			visit(groups[start[:length]])
-		}
-	}
-	h.sortedGroups.Ascend(start, func(prefix string, group map[rangeID]*subscription) bool {
-		isInRange := keys.EndsAfter([]byte(prefix))
-		if isInRange {
-			visit(group)
-		}
-		return isInRange
-	})
 }

@@ -9,6 +9,7 @@ import (
 	"time"
 
 	"github.com/hulvane/epilog/internal/base/syncutil/virtualtime"
+	"github.com/hulvane/epilog/internal/model/block"
 	"github.com/hulvane/epilog/internal/model/kv"
 )
 
@@ -47,23 +48,29 @@ func TestTimeoutDoesNotOvertakeTheWakeQueue(t *testing.T) {
 
 // newHubWithoutMatcher returns a Hub that takes watchers, and reads no log.
 func newHubWithoutMatcher() *Hub {
-	hub := &Hub{subscriptions: map[int]map[string]map[rangeID]*subscription{}}
+	hub := &Hub{subscriptions: map[rangeID]*subscription{}}
 	hub.isRunning.Store(true)
 	return hub
 }
 
-func TestRangeDeleteExaminesNoUnrelatedSubscriptions(t *testing.T) {
+func TestMatchingExaminesFewUnrelatedSubscriptions(t *testing.T) {
+	const maxExaminedCount = 500 // A treap of this size is about 35 levels deep.
 	hub := newHubWithoutMatcher()
 	for i := range 10_000 {
 		hub.addWatcher(kv.PrefixRange(fmt.Appendf(nil, "tenants/%04d/", i)))
+		hub.addWatcher(kv.Range{Start: fmt.Appendf(nil, "k/x%04d", i), End: []byte("k/z")})
 	}
-	for prefix, expected := range map[string]int{"hosts/": 0, "zones/": 0, "tenants/0007/a": 1, "tenants/012": 10} {
-		examinedCount := 0
-		hub.visitCandidateGroups(kv.PrefixRange([]byte(prefix)), func(group map[rangeID]*subscription) {
-			examinedCount += len(group)
-		})
-		if examinedCount != expected {
-			t.Errorf("prefix %q: examined %d subscriptions, expected %d", prefix, examinedCount, expected)
+	for prefix, expected := range map[string]int{
+		"hosts/": 0, "zones/": 0, "tenants/0007/a": 1, "tenants/012": 10, "k/a": 0, "k/x0002": 3, "k/z": 0,
+	} {
+		examinedCount, matchCount := 0, 0
+		hub.ranges.visitMatches(func(keys kv.Range) bool {
+			examinedCount++
+			return keys.Overlaps(kv.PrefixRange([]byte(prefix)))
+		}, func(*subscription) { matchCount++ })
+		if matchCount != expected || examinedCount > maxExaminedCount {
+			t.Errorf("prefix %q: %d matches among %d examined ranges, expected %d among at most %d", prefix,
+				matchCount, examinedCount, expected, maxExaminedCount)
 		}
 	}
 }
@@ -83,18 +90,23 @@ func TestRangeDeleteMatchesEveryOverlappingSubscription(t *testing.T) {
 		for ; len(subscriptions) > 100; subscriptions = subscriptions[1:] {
 			subscriptions[0].removeWatcher()
 		}
-		deleted, isVisited := kv.Range{Start: generateKey(), End: generateKey()}, map[*subscription]bool{}
-		hub.visitOverlapping(deleted, func(s *subscription) { isVisited[s] = true })
+		deleted, key := kv.Range{Start: generateKey(), End: generateKey()}, generateKey()
+		hub.position.Sequence++
+		hub.dispatchTransaction(&block.Transaction{Ops: []kv.Op{
+			{Kind: kv.DeleteRange, Key: deleted.Start, End: deleted.End}, {Key: key},
+		}})
 		for _, s := range subscriptions {
-			if s.keys.Overlaps(deleted) && !isVisited[s] {
-				t.Fatalf("deleting %q does not match the subscription of %q", deleted, s.keys)
+			isMatched := s.findNextMatch(hub.position.Sequence) < len(s.matches)
+			if expected := s.keys.Overlaps(deleted) || s.keys.Contains(key); isMatched != expected {
+				t.Fatalf("deleting %q and putting %q: the subscription of %q is matched = %t, expected %t", deleted,
+					key, s.keys, isMatched, expected)
 			}
 		}
 	}
 	for _, s := range subscriptions {
 		s.removeWatcher()
 	}
-	if groupCount := hub.sortedGroups.Len(); groupCount != 0 {
-		t.Errorf("%d groups remain without a watcher", groupCount)
+	if hub.ranges != nil || len(hub.subscriptions) > 0 {
+		t.Errorf("%d subscriptions, or their ranges, remain without a watcher", len(hub.subscriptions))
 	}
 }
