@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"crypto/sha256"
 	"encoding/hex"
+	"errors"
 	"fmt"
 	"sync"
 
@@ -34,6 +35,10 @@ func ReadHash(reader *wire.Reader) (hash Hash) {
 
 // Signer signs block hashes with a voter's key.
 type Signer interface{ Sign(hash Hash) []byte }
+
+// ErrUntrustedSigner is the error of a Verifier for a key that it does not accept. Other nodes
+// may have accepted that key, before a rotation of the authority or a revocation.
+var ErrUntrustedSigner = errors.New("the signer is not a trusted voter")
 
 // Verifier checks that a voter of this cluster signed a block.
 type Verifier interface {

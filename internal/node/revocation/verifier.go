@@ -93,7 +93,8 @@ func (v *Verifier) checkSigningKey(verified *block.Block) error {
 	if !isRevoked || verified.Position().Compare(v.loadedPosition) <= 0 || v.confirmedTerms[signer] {
 		return nil
 	}
-	return fmt.Errorf("the revoked key %v of %s is %w", signer.key, name, auth.ErrUntrusted)
+	return fmt.Errorf("%w: the revoked key %v of %s is %w", block.ErrUntrustedSigner, signer.key, name,
+		auth.ErrUntrusted)
 }
 
 // LoadRevokedKeys reads the store's current state. A damaged or emptied store leaves the previous keys in force.

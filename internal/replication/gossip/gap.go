@@ -23,8 +23,8 @@ const (
 type gap struct {
 	// Invariant: at most one assembly for each creator.
 	assemblies []*assembly
-	// rejected is the complete assembly of several senders that failed
-	// verification. Once it is set, shards of different senders are not mixed.
+	// rejected is a complete assembly that failed verification without showing which sender
+	// is wrong. Once it is set, shards of different senders are not mixed.
 	rejected *assembly
 	// relayed has the shards that were forwarded to the children.
 	relayed shardSet

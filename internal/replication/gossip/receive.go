@@ -212,13 +212,16 @@ func (c *Core) completeAssembly(id blockID, g *gap, complete *assembly) {
 	c.acceptBlock(opened)
 }
 
-// rejectAssembly discards an assembly that failed verification, and pulls the
-// block again at once.
+// rejectAssembly discards an assembly that failed verification. The block is pulled again at once,
+// unless that would probably bring the same bytes: honest peers hold blocks whose signer is no longer trusted.
 func (c *Core) rejectAssembly(g *gap, rejected *assembly, cause error) {
 	c.counters.InvalidBlocks++
 	g.assemblies = slices.DeleteFunc(g.assemblies, func(a *assembly) bool { return a == rejected })
-	g.retryAt, c.gaps.repairAt = c.now, c.now
-	if rejected.hasOneSender() {
+	isUntrusted := errors.Is(cause, block.ErrUntrustedSigner)
+	if !isUntrusted || g.rejected == nil {
+		g.retryAt, c.gaps.repairAt = c.now, c.now
+	}
+	if rejected.hasOneSender() && !isUntrusted {
 		c.banNeighbor(rejected.creator, cause)
 	} else if g.rejected == nil {
 		g.rejected = rejected

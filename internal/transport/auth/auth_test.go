@@ -60,6 +60,9 @@ func TestVerifyAcceptsOnlyVotersOfTheCluster(t *testing.T) {
 			t.Errorf("%s: error = %v, expected ErrUntrusted", name, err)
 		}
 	}
+	if err := replica.Verify(hash, foreignVoter.Sign(hash)); !errors.Is(err, block.ErrUntrustedSigner) {
+		t.Errorf("another authority: error = %v, expected ErrUntrustedSigner", err)
+	}
 	if _, err := replica.VerifyPeer(foreignVoter.TLSCertificate().Leaf); !errors.Is(err, ErrUntrusted) {
 		t.Errorf("certificate of another cluster: error = %v, expected ErrUntrusted", err)
 	}

@@ -52,7 +52,7 @@ func (c *Credentials) Verify(hash block.Hash, signature []byte) error {
 	}
 	voterKey := signature[:ed25519.PublicKeySize]
 	if !c.current.Load().isEndorsed(endorsedKey(signature)) {
-		return fmt.Errorf("signing key %x is not a voter's: %w", voterKey, ErrUntrusted)
+		return fmt.Errorf("%w: its key %x is %w", block.ErrUntrustedSigner, voterKey, ErrUntrusted)
 	}
 	if !ed25519.Verify(voterKey, buildBlockMessage(hash), signature[endorsedKeySize:]) {
 		return fmt.Errorf("signature does not match hash %x: %w", hash[:], ErrUntrusted)
