@@ -86,15 +86,17 @@ func (c *Core) isVouchNeedless() bool {
 // promoteVouchedLearners returns configuration with each vouched learner as a voter in place of its RetiredID.
 // No leader may be left to promote it. The size of a majority stays the same, so the majorities of the two intersect.
 func (c *Core) promoteVouchedLearners(configuration Configuration) Configuration {
-	// One learner may be between its two steps. An added voter leaves the majority of an even number unchanged.
+	// An added voter leaves the majority of an even number unchanged. A learner with an ID may be between its two steps.
+	var added Member
+	for _, member := range configuration.Members {
+		if member.Learner && member.RetiredID == 0 && (added.Name == "" || added.ID == 0 && member.ID != 0) {
+			added = member
+		}
+	}
 	canAddVoter := configuration.countVoters()%2 == 0
 	for _, member := range configuration.Members {
-		if !member.Learner || member.ID == 0 || member.RetiredID == 0 && !canAddVoter {
-			continue
-		}
-		canAddVoter = canAddVoter && member.RetiredID != 0
-		if c.isMemberVouched(member) {
-			member.Learner, member.RetiredID = false, 0
+		if (member.RetiredID != 0 || canAddVoter && member == added) && c.isMemberVouched(member) {
+			member.ID, member.Learner, member.RetiredID = member.getVouchedID(), false, 0
 			configuration = configuration.replaceMember(member.Name, member)
 		}
 	}

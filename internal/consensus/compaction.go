@@ -88,6 +88,11 @@ func (c *Core) receiveSnapshot(message *raftpb.Message) error {
 		return err
 	}
 	message.Snapshot = metadata.buildSnapshot()
+	// Raft ignores a snapshot whose members lack its own ID.
+	if self, _ := metadata.Configuration.findMember(c.config.Name); self.ID == 0 && c.getOwnID(self) == c.log.id {
+		state := message.GetSnapshot().GetMetadata().GetConfState()
+		state.Learners = append(state.Learners, c.log.id)
+	}
 	// The first snapshot of a term stays: a store that trails the leader might
 	// never reach a position that advanced with each retransmission.
 	if pending := c.log.pendingSnapshot; pending == nil || message.GetTerm() > pending.message.GetTerm() {

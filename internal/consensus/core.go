@@ -317,10 +317,14 @@ func (c *Core) Stats() Stats {
 // findID also searches the newest Configuration, because a lagging voter must
 // follow, and vote for, members that its own log does not name yet.
 func (c *Core) findID(id uint64) (Member, bool) {
-	if member, found := c.newest.findID(id); found {
-		return member, true
+	for _, members := range [...][]Member{c.newest.Members, c.log.applied.Configuration.Members} {
+		for _, member := range members {
+			if member.getVouchedID() == id {
+				return member, true
+			}
+		}
 	}
-	return c.log.applied.Configuration.findID(id)
+	return Member{}, false
 }
 
 func (c *Core) emitEvent(event Event) { c.effects.Events = append(c.effects.Events, event) }

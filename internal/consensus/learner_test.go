@@ -136,7 +136,10 @@ func TestVouchForAReplacementThatNeverReachedALeader(t *testing.T) {
 	c.advanceTime(3 * time.Second)
 	c.crashVoters("b")
 	c.vouchFor("ad")
-	testutil.ExpectFailure(t, "A vouched majority can fail to elect a leader", c.checkLeaderElection)
+	c.waitForBranch()
+	c.waitForConvergence()
+	c.startVoters("b")
+	c.assertVoters("abd")
 }
 
 func TestVouchForAVoterThatMissedAHistory(t *testing.T) {

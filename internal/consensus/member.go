@@ -46,12 +46,25 @@ type Configuration struct {
 func assignInitialIDs(initial []Member) []Member {
 	members := make([]Member, len(initial))
 	for i, member := range initial {
-		digest := sha256.Sum256([]byte(member.Name))
-		id := binary.LittleEndian.Uint64(digest[:])%maxID + 1
+		id := deriveID([]byte(member.Name))
 		members[i] = Member{ID: id, Name: member.Name, Address: member.Address, Region: member.Region}
 	}
 	slices.SortFunc(members, func(a, b Member) int { return cmp.Compare(a.Name, b.Name) })
 	return members
+}
+
+func deriveID(seed []byte) uint64 {
+	digest := sha256.Sum256(seed)
+	return binary.LittleEndian.Uint64(digest[:])%maxID + 1
+}
+
+// getVouchedID returns the ID under which m takes part if it is vouched for. No leader may be left to assign one
+// to a member that has none, so every voter derives the same. It is 0 for the zero Member.
+func (m Member) getVouchedID() uint64 {
+	if m.ID != 0 || m.Name == "" {
+		return m.ID
+	}
+	return deriveID(binary.LittleEndian.AppendUint64([]byte(m.Name), m.RetiredID))
 }
 
 func (c Configuration) compare(other Configuration) int {

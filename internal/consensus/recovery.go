@@ -151,13 +151,21 @@ func (c *Core) checkPeerAcknowledgement(from string, message *probe) {
 	}
 }
 
+// getOwnID returns the ID that self, this voter's entry in a member list, gives it.
+func (c *Core) getOwnID(self Member) uint64 {
+	if c.isVouched() {
+		return self.getVouchedID()
+	}
+	return self.ID
+}
+
 func (c *Core) checkOwnMembership() {
 	if c.log == nil {
 		return
 	}
 	if c.newest.History > c.log.applied.Configuration.History {
 		c.followHistory(c.newest.History, "the cluster")
-	} else if self, _ := c.newest.findMember(c.config.Name); self.ID != c.log.id {
+	} else if self, _ := c.newest.findMember(c.config.Name); c.getOwnID(self) != c.log.id {
 		cause := fmt.Errorf("ID %d is not the ID of member %s", c.log.id, c.config.Name)
 		if c.isVouched() && self.ID != c.recovery.joinID {
 			c.discardOutdatedLog(cause)
@@ -181,7 +189,7 @@ func (c *Core) advanceRecovery() {
 	c.recreateLogIfNeeded()
 	self, _ := c.newest.findMember(c.config.Name)
 	emptyLog := Log{
-		ID:        self.ID,
+		ID:        c.getOwnID(self),
 		Snapshot:  SnapshotMetadata{Configuration: c.newest},
 		HardState: HardState{Term: foundingTerm + 1},
 	}
@@ -204,7 +212,7 @@ func (c *Core) advanceRecovery() {
 	case phaseAdopting:
 		if self.ID == c.recovery.joinID {
 			c.startRejoin(errors.New("a majority has admitted this voter without the vouch"))
-		} else if c.newest.Index > 0 && self.ID != 0 && c.hasAskedAllPeers() {
+		} else if c.newest.Index > 0 && emptyLog.ID != 0 && c.hasAskedAllPeers() {
 			c.startVouched(emptyLog)
 		}
 	case phaseActive, phaseFailed:

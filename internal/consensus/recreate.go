@@ -80,7 +80,7 @@ func (c *Core) recreateLogIfNeeded() {
 	self, _ := c.newest.findMember(c.config.Name)
 	history, index := c.store.Head.History, max(c.newest.Index, foundingTerm)
 	c.startVouched(Log{
-		ID: self.ID, HardState: HardState{Term: foundingTerm + 1},
+		ID: self.getVouchedID(), HardState: HardState{Term: foundingTerm + 1},
 		Snapshot: SnapshotMetadata{
 			// No other log has this entry, so Raft appends none of their entries to it.
 			Index: max(index, foundingTerm+1), Term: foundingTerm, Position: block.Position{History: history},

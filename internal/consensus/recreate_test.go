@@ -207,7 +207,10 @@ func vouchWithRecordedLearner(t *testing.T, founders, added, vouched string, isM
 func TestVouchWithoutLogsForAConnectedLearner(t *testing.T) {
 	requireNoError(t, vouchWithRecordedLearner(t, "abcd", "e", "abc", true).checkLeaderElection())
 	c := vouchWithRecordedLearner(t, "abcd", "e", "abe", true)
-	testutil.ExpectFailure(t, "A vouched majority can fail to elect a leader", c.checkLeaderElection)
+	c.waitForBranch()
+	c.waitForConvergence()
+	c.startVoters("cd")
+	c.assertVoters("abcde")
 }
 
 // A leader of an earlier release records no system.VoterSet.AddedLearners.
