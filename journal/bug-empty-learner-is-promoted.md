@@ -7,5 +7,6 @@
 **Cause.** The fix for [two rejoins at once](bug-two-rejoins-shrink-quorum.md) promoted a learner that had stalled between the two steps of its rejoin. An added learner looks the same in the member list.
 
 **Fix.** The learner that has caught up is promoted in one step, and the lagging one takes over its retired ID. That adds one voter ID and keeps the size of a majority, as before, with no new format.
+A [later fix](bug-stalled-learner-inherits-retired-vote.md) drops the retired ID in the same step.
 
 **Test.** `TestRejoinDoesNotPromoteALearnerWithoutData`.

@@ -6,8 +6,10 @@
 
 **Cause.** The learner took over the rejoined voter's retired ID, and kept it. The next voter made six IDs, of which a majority is four.
 
-**Fix.** The leader removes that ID in its next change, which leaves the size of a majority as it is. Each voter notes the ID when it applies the entry, so a new leader does so too.
+**Fix.** No learner takes over an ID any longer. With an even number of voters, the leader replaces the retired ID by the new one in a single change. That is safe: a majority of either list
+includes a majority of the IDs that they share. Every release applies a list by its difference from the previous one, so no format changes.
 
-**Limit.** The note is not stored. If the leader changes between the two entries, and the new one has started from a snapshot after the first, the ID stays until the learner is promoted or removed.
+**Failed attempt.** The leader first removed the inherited ID in its next change, from a note that each voter kept in memory. A new leader that had started from a snapshot between the two entries
+lacked the note, and the ID stayed.
 
-**Test.** `TestStalledLearnerDoesNotKeepAnInheritedRetiredID`.
+**Test.** `TestRejoinBesideAStalledLearnerKeepsTheNumberOfVoterIDs`, which failed with that attempt.

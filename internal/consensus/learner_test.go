@@ -97,25 +97,22 @@ func TestRandomFaultsDuringAVouchForLearners(t *testing.T) {
 	}
 }
 
-func TestStalledLearnerDoesNotKeepAnInheritedRetiredID(t *testing.T) {
-	for _, restarted := range []string{"", "a"} {
-		c := startClusterWithSpares(t, 1, "abcd")
-		c.moveLeadership("a")
-		c.advanceTime(5 * time.Second) // The Raft logs are compacted.
-		c.isolatedStores = "e"
-		requireNoError(t, c.beginChange("", "e"))
-		c.advanceTime(3 * time.Second)
-		c.destroyDisks("d")
-		c.startVoters("d")
-		if !c.stepUntil(time.Minute, func() bool { return c.getVoter("a").core.newest.countVoters() == 5 }) {
-			t.Fatal("e has not inherited the RetiredID of d")
-		}
-		c.crashVoters(restarted)
-		c.startVoters(restarted)
-		c.advanceTime(10 * time.Second)
-		if actual := c.findLeader().core.newest; actual.countVoters() != 4 {
-			t.Errorf("members after a restart of %q = %+v, expected 4 voter IDs", restarted, actual.Members)
-		}
+// No list may hold a fifth ID, since a leader that starts from its snapshot could not tell that it is surplus.
+func TestRejoinBesideAStalledLearnerKeepsTheNumberOfVoterIDs(t *testing.T) {
+	c := startClusterWithSpares(t, 1, "abcd")
+	c.moveLeadership("a")
+	c.advanceTime(5 * time.Second) // The Raft logs are compacted.
+	c.isolatedStores = "e"
+	requireNoError(t, c.beginChange("", "e"))
+	c.advanceTime(3 * time.Second)
+	c.destroyDisks("d")
+	c.startVoters("d")
+	leader := c.getVoter("a").core
+	if c.stepUntil(10*time.Second, func() bool { return leader.newest.countVoters() != 4 }) {
+		t.Fatalf("members = %+v, expected 4 voter IDs", leader.newest.Members)
+	}
+	if actual := listVoterNames(leader.newest.Members); actual != "abcd" {
+		t.Errorf("voters = %s, expected abcd", actual)
 	}
 }
 

@@ -14,7 +14,8 @@ import (
 // majority of the old ones. So a candidate uses a change as soon as its log holds it.
 //
 // That is safe while all voter sets that can elect or commit differ by at most one ID,
-// because their majorities then intersect. A barrier ensures it: an entry that repeats the
+// because their majorities then intersect. They also do if one of an even number is replaced:
+// each includes a majority of the others. A barrier ensures it: an entry that repeats the
 // applied member list, and commits before the change is proposed. A voter whose log has
 // the barrier has applied every earlier change (see computeCommitIndex), and any other
 // voter cannot be elected. docs/design/consensus.md has the whole argument.

@@ -40,8 +40,6 @@ type raftLog struct {
 	// active is the Configuration whose majority Raft counts. It is the applied one,
 	// except that a candidate, and then the leader, may use an uncommitted one.
 	active Configuration
-	// inheritedID is the last RetiredID that an applied entry has passed to a lagging learner: see promoteLearner.
-	inheritedID uint64
 	// shared is the newest durable acknowledgement, and reportedIndex the last entry
 	// reported as committed, which may be beyond applied.
 	shared        entryID

@@ -96,7 +96,8 @@ func buildLearner(member Member, id uint64, predecessor Member) Member {
 
 // proposeConfiguration starts a change to next. If it changes the voter IDs, it is queued
 // until a barrier has committed: see quorum.go.
-// Invariant: the voter IDs of next differ from the applied ones by at most one.
+// Invariant: the voter IDs of next differ from the applied ones by one added or removed ID at most,
+// or by one replaced ID if their number is even.
 func (c *Core) proposeConfiguration(next Configuration) {
 	if current := c.log.applied.Configuration; !current.hasSameVoters(next) {
 		c.leader.queuedMembers, next = next.Members, current
@@ -173,42 +174,23 @@ func (c *Core) admitLearner(name string, request *probe) {
 // that concurrent recoveries shrink the voter set by at most one.
 func (c *Core) promoteLearner() {
 	current := c.log.applied.Configuration
-	var learner, lagging Member
+	var learner Member
 	for _, member := range current.Members {
-		switch {
-		case member.RetiredID != 0 && member.RetiredID == c.log.inheritedID && current.countVoters()%2 == 1:
-			// The size of a majority stays the same, and a later change must not count this ID.
-			member.RetiredID = 0
-			c.proposeConfiguration(current.replaceMember(member.Name, member))
-			return
-		case !member.Learner || member.ID == 0:
-		case c.leader.followers[member.ID].isCaughtUp:
-			if learner.ID == 0 || member.RetiredID == 0 {
-				learner = member
-			}
-		case member.RetiredID == 0:
-			lagging = member
+		if member.Learner && c.leader.followers[member.ID].isCaughtUp && (learner.ID == 0 || member.RetiredID == 0) {
+			learner = member
 		}
 	}
-	// A lagging learner may have stalled between its two steps, so no first step may lower the size
-	// of a majority. It takes over the RetiredID instead, and the added voter does not raise that size.
-	if learner.RetiredID != 0 && lagging.ID != 0 && current.countVoters()%2 == 0 {
-		lagging.RetiredID, learner.RetiredID, learner.Learner = learner.RetiredID, 0, false
-		c.proposeConfiguration(current.replaceMember(learner.Name, learner).replaceMember(lagging.Name, lagging))
-	} else if learner.ID != 0 {
-		learner.Learner, learner.RetiredID = learner.RetiredID != 0, 0
-		c.proposeConfiguration(current.replaceMember(learner.Name, learner))
+	if learner.ID == 0 {
+		return
 	}
+	// With an even number of voters, the first step would lower the size of a majority. Both are taken at once then.
+	learner.Learner, learner.RetiredID = learner.RetiredID != 0 && current.countVoters()%2 == 1, 0
+	c.proposeConfiguration(current.replaceMember(learner.Name, learner))
 }
 
 // applyMembers makes the member list that committed at index the applied Configuration.
 func (c *Core) applyMembers(index uint64, members []Member) {
 	current := &c.log.applied.Configuration
-	for _, member := range members {
-		if previous, _ := current.findID(member.ID); previous.Learner && previous.RetiredID == 0 {
-			c.log.inheritedID = cmp.Or(member.RetiredID, c.log.inheritedID)
-		}
-	}
 	current.Index, current.Members = index, members
 	if c.leader != nil && c.isVouched() {
 		c.log.activateConfiguration(c.promoteVouchedLearners(*current))
