@@ -7,6 +7,9 @@ listed as a voter, and three voters commit no write. No data is lost.
 
 **Cause.** A regression from replacing the check of `VoterKeys` by `VoterSet.AddedLearners`, which such a leader does not record.
 
-**Why it is open.** No fix was built. By the code, a fallback to `VoterKeys` would take a voter that such a leader has promoted for a learner, and so could count too small a majority.
+**Partial fix.** If exactly one of an even number of recorded voters has no key in `VoterKeys`, it is taken for a learner. That is safe even if it was promoted, because the two lists differ by one voter.
+It covers a fleet in which this release has led before, which was the regression. `TestOnlyMemberWithoutAKeyIsALearnerIfTheirNumberIsEven` covers the rule.
+
+**Why it is open.** If only an earlier release has led, the state is the same whether or not the member has run. Leaving out any absent member would let two halves each start a history.
 
 **Test,** expected to fail: `TestVouchWithoutLogsAfterAnEarlierReleaseAddedALearner`.

@@ -1,12 +1,15 @@
-# Without a Raft log, a vouch for a connected learner does not count (open)
+# A vouch for a member without a Raft ID did not count
 
-**Found by** an independent tester (a model).
+**Found by** an independent tester (a model), and the second case by a developer.
 
-**How it shows.** Four voters have added a fifth member, which is still downloading. Two voters are lost. The other three members lose their Raft logs, are vouched for, and elect no leader.
-No data is lost. A vouch for a third voter, or a restore, ends the outage.
+**How it showed.** No leader was elected, and no data was lost, in two cases:
 
-**Cause.** A regression from recording `VoterSet.AddedLearners`. `ReportRecordedMembers` gives those members no ID, and `promoteVouchedLearners` skips a member without one.
+- Four voters had added a fifth member. Two voters were lost. The other three members lost their Raft logs, and were vouched for. That was a regression from recording `VoterSet.AddedLearners`.
+- The vouched majority needed a replacement that had never reached a leader.
 
-**Why it is open.** No fix was built. The store does not record whether a learner had an ID, so a fix would also give one to a member that never ran. There was no time to test that change to the quorum.
+**Cause.** Only a leader assigned an ID, and `promoteVouchedLearners` skipped a member without one.
 
-**Test,** expected to fail: `TestVouchWithoutLogsForAConnectedLearner`.
+**Fix.** Such a member takes part under an ID that every voter derives from its name and retired ID, but only while it is vouched for. It differs from the retired ID, which must never vote.
+A member that never ran is not vouched for, so it does not count. Of several added learners, one with an ID is preferred, since it may have been a voter before.
+
+**Tests.** `TestVouchWithoutLogsForAConnectedLearner` and `TestVouchForAReplacementThatNeverReachedALeader` were expected failures.

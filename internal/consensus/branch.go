@@ -86,7 +86,8 @@ func (c *Core) isVouchNeedless() bool {
 // promoteVouchedLearners returns configuration with each vouched learner as a voter in place of its RetiredID.
 // No leader may be left to promote it. The size of a majority stays the same, so the majorities of the two intersect.
 func (c *Core) promoteVouchedLearners(configuration Configuration) Configuration {
-	// An added voter leaves the majority of an even number unchanged. A learner with an ID may be between its two steps.
+	// An added voter leaves the majority of an even number unchanged.
+	// A learner with an ID may be between its two steps, so it comes first.
 	var added Member
 	for _, member := range configuration.Members {
 		if member.Learner && member.RetiredID == 0 && (added.Name == "" || added.ID == 0 && member.ID != 0) {
@@ -311,8 +312,18 @@ func (c *Core) followHistory(history uint64, source string) {
 	}
 	offset := findBranch(entries, history)
 	if offset < 0 {
-		c.startRejoin(fmt.Errorf("%s is in history %d, the Raft log in history %d",
-			source, history, c.log.applied.Configuration.History))
+		cause := fmt.Errorf("%s is in history %d, the Raft log in history %d",
+			source, history, c.log.applied.Configuration.History)
+		if !c.isVouched() || c.recovery.phase != phaseVerifying {
+			c.startRejoin(cause)
+			return
+		}
+		// The vouch has not been used in the old history, and holds as if the store had shown the new one at the start.
+		c.discardVouchedLog(cause)
+		if c.newest.History < history {
+			c.newest = Configuration{History: history, Members: c.newest.Members}
+			c.forgetHistory()
+		}
 		return
 	}
 	entry := entries[offset]
@@ -332,16 +343,35 @@ func (c *Core) followHistory(history uint64, source string) {
 	c.reportCommit(entry.GetIndex(), first)
 }
 
+// isAtBranch reports whether the log ends with the first block of a branch, and has its member list.
+func (l *raftLog) isAtBranch() bool {
+	firstIndex, err := l.FirstIndex()
+	mustSucceed(err)
+	return l.applied.Position == l.compacted && l.compacted.History > block.Origin.History &&
+		l.applied.Configuration.Index == firstIndex-1 && l.applied.Configuration.Index > foundingTerm
+}
+
 // isBranchUnreplicated reports whether the log ends with the first block of a branch that
 // fewer than a majority of the stores are known to hold.
 func (c *Core) isBranchUnreplicated() bool {
-	log := c.log
-	firstIndex, err := log.FirstIndex()
-	mustSucceed(err)
-	isAtBranch := log.applied.Position == log.compacted && log.compacted.History > block.Origin.History &&
-		log.applied.Configuration.Index == firstIndex-1 && log.applied.Configuration.Index > foundingTerm
-	return isAtBranch && !log.applied.Configuration.hasQuorum(func(member Member) bool {
+	return c.log.isAtBranch() && !c.log.applied.Configuration.hasQuorum(func(member Member) bool {
 		response := c.getRecentResponse(member.Name)
-		return member.ID == log.id || response != nil && response.canLead
+		return member.ID == c.log.id || response != nil && response.canLead
 	})
+}
+
+// retireAbsentVoters lists each voter that has not followed the branch as a learner, since it must rejoin before it
+// can vote. Its ID still counts toward the quorum size. The change precedes every block, so any later leader has it.
+func (c *Core) retireAbsentVoters() {
+	current := c.log.applied.Configuration
+	next := current
+	for _, member := range current.Members {
+		response := c.getRecentResponse(member.Name)
+		if !member.Learner && member.ID != c.log.id && (response == nil || response.joinID != 0) {
+			next = next.replaceMember(member.Name, buildLearner(member, 0, member))
+		}
+	}
+	if !slices.Equal(next.Members, current.Members) && next.hasQuorum(c.isReachable) {
+		c.proposeConfiguration(next)
+	}
 }

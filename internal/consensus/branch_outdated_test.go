@@ -39,6 +39,8 @@ func TestVouchedLeaderReplacesCommittedEntries(t *testing.T) {
 				c.waitForBranch()
 				c.getVoter("a").store.Failing, c.getVoter("b").store.Failing = false, false
 				c.isolatedStores = ""
+				c.assertVoters("abde")
+				c.startVoters("c")
 				c.assertVoters("abcde")
 			}
 		})
@@ -79,6 +81,8 @@ func TestVouchedImageOfSmallerClusterDefersToCurrentVoters(t *testing.T) {
 		c.vouchFor("a")
 		c.startVoters("de")
 		c.waitForBranch()
+		c.assertVoters("ade")
+		c.startVoters("bc")
 		c.assertVoters("abcde")
 	}
 }

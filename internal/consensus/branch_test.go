@@ -22,6 +22,7 @@ func (c *testCluster) prepareBranch(voter *testVoter, request *BranchRequest) {
 	position.History = uint64(c.now/time.Millisecond) + request.Term
 	voter.branch = block.Seal(position, request.Term, int64(c.now), &block.Body{}, blocktest.Key{})
 	first := voter.branch
+	c.branchStarts = append(c.branchStarts, first.Position())
 	c.scheduleInput(voter, time.Second+c.drawDuration(time.Second), func() {
 		voter.core.ProposeBranch(c.now, request.Term, Branch{First: first}, nil)
 	})
@@ -40,9 +41,7 @@ func (c *testCluster) recordBranch(first *block.Block) {
 }
 
 func (c *testCluster) isBranchStart(position block.Position) bool {
-	return slices.ContainsFunc(c.voters, func(voter *testVoter) bool {
-		return voter.branch != nil && voter.branch.Position() == position
-	})
+	return slices.Contains(c.branchStarts, position)
 }
 
 func (c *testCluster) vouchFor(names string) {

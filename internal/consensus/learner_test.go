@@ -6,7 +6,6 @@ import (
 	"testing"
 	"time"
 
-	"github.com/hulvane/epilog/internal/base/testutil"
 	"github.com/hulvane/epilog/internal/model/block"
 )
 
@@ -51,6 +50,8 @@ func TestVouchForALearnerRestoresMajority(t *testing.T) {
 		c.assertNoElection(5 * time.Second)
 		c.vouchFor(emptied[:1])
 		c.waitForBranch()
+		c.assertVoters(removeNames(founders, "b"))
+		c.startVoters("b")
 		c.assertVoters(founders)
 	}
 }
@@ -148,8 +149,6 @@ func TestVouchForAVoterThatMissedAHistory(t *testing.T) {
 	c.advanceTime(5 * time.Second)
 	c.crashVoters("a")
 	c.vouchFor("bc")
-	testutil.ExpectFailure(t, "A vouched majority can fail to elect a leader", c.checkLeaderElection)
-	c.getVoter("c").store.Durable = c.getVoter("c").store.Head
-	c.vouchFor("c")
-	requireNoError(t, c.checkLeaderElection())
+	c.waitForBranch()
+	c.waitForConvergence()
 }

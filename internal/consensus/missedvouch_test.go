@@ -1,32 +1,66 @@
 package consensus
 
 import (
-	"errors"
+	"fmt"
 	"testing"
 	"time"
-
-	"github.com/hulvane/epilog/internal/base/testutil"
 )
 
-func TestVoterThatMissedAVouchCanVoteIfListed(t *testing.T) {
+func TestVoterThatMissedAVouchIsListedAsALearner(t *testing.T) {
 	c := startTestCluster(t, 1)
 	c.crashVoters("cde")
 	c.getVoter("c").disk.Log = Log{}
 	c.vouchFor("c")
 	c.waitForBranch()
-	c.advanceTime(10 * time.Second)
-	hasLeader := func() bool { return c.findLeader() != nil }
-	c.waitUntil(30*time.Second, "a leader of the new history", hasLeader)
-	listed, _ := c.getVoter("a").core.log.applied.Configuration.findMember("d")
+	c.waitForConvergence()
+	if listed := c.findLeader().core.newest; listVoterNames(listed.Members) != "abc" || listed.countVoters() != 5 {
+		t.Errorf("members = %+v, expected the voters abc and 5 voter IDs", listed.Members)
+	}
 	c.crashVoters("b")
 	c.startVoters("de")
-	c.advanceTime(10 * time.Second)
-	testutil.ExpectFailure(t, "A voter that missed a vouch is listed before it can vote", func() error {
-		if !listed.Learner && !c.stepUntil(30*time.Second, hasLeader) {
-			return errors.New("four listed voters with intact disks elect no leader")
-		}
-		return nil
-	})
+	c.assertNoElection(10 * time.Second)
 	c.startVoters("b")
 	c.assertVoters("abcde")
+}
+
+// A voter that has used its vouch in the old history must not start a further one.
+func TestVoterThatMissesTheBranchOfItsVouchDropsTheVouch(t *testing.T) {
+	c := startTestCluster(t, 1)
+	c.crashVoters("e")
+	c.vouchFor("abcd")
+	straggler := c.getVoter("d").core
+	c.waitUntil(time.Minute, "d votes", func() bool { return straggler.recovery.phase == phaseActive })
+	c.partitionVoters("d", "abc")
+	c.isolatedStores = "d"
+	c.waitForBranch()
+	c.advanceTime(5 * time.Second)
+	c.crashVoters("c")
+	clear(c.blockedLinks)
+	c.isolatedStores = ""
+	c.assertNoElection(30 * time.Second)
+}
+
+// The operator has tried a vouch before the restore.
+func TestEarlierVouchDoesNotDisturbRestoredVoters(t *testing.T) {
+	for seed := range *seedCount {
+		t.Run(fmt.Sprint("seed=", seed), func(t *testing.T) {
+			t.Parallel()
+			c := startTestCluster(t, seed)
+			c.crashVoters("abcde")
+			c.restoreVoters("abc")
+			if seed%2 == 0 {
+				c.getVoter("d").disk.Log = Log{}
+			}
+			c.vouchFor("d")
+			c.loss = 0.2
+			for _, name := range c.drawNames("abc", 3) {
+				c.advanceTime(c.drawDuration(2 * time.Second))
+				c.startVoters(string(name))
+			}
+			c.waitForConvergence()
+			if c.genesis.History != 2 {
+				t.Errorf("history = %d, expected 2", c.genesis.History)
+			}
+		})
+	}
 }

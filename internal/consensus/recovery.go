@@ -212,7 +212,8 @@ func (c *Core) advanceRecovery() {
 	case phaseAdopting:
 		if self.ID == c.recovery.joinID {
 			c.startRejoin(errors.New("a majority has admitted this voter without the vouch"))
-		} else if c.newest.Index > 0 && emptyLog.ID != 0 && c.hasAskedAllPeers() {
+		} else if c.newest.Index > 0 && emptyLog.ID != 0 && c.hasAskedAllPeers() && c.recovery.isFormed {
+			// Before an election, the term of emptyLog would stop the voters that are still founding.
 			c.startVouched(emptyLog)
 		}
 	case phaseActive, phaseFailed:

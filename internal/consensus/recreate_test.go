@@ -213,7 +213,7 @@ func TestVouchWithoutLogsForAConnectedLearner(t *testing.T) {
 	c.assertVoters("abcde")
 }
 
-// A leader of an earlier release records no system.VoterSet.AddedLearners.
+// A cluster that only an earlier release has led records neither system.VoterSet.AddedLearners nor system.VoterKeys.
 func TestVouchWithoutLogsAfterAnEarlierReleaseAddedALearner(t *testing.T) {
 	requireNoError(t, vouchWithRecordedLearner(t, "abc", "d", "ab", true).checkLeaderElection())
 	c := vouchWithRecordedLearner(t, "abc", "d", "ab", false)

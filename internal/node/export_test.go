@@ -82,6 +82,8 @@ func SavesWritesAfter(role peer.Role, index uint64, restores ...system.Restore) 
 
 func (n *Node) ListRecordedMembers() ([]consensus.Member, error) { return n.listRecordedMembers() }
 
+var MarkUnrecordedLearner = markUnrecordedLearner
+
 // DeliverBlock passes a block to the applier, as gossip does.
 func (n *Node) DeliverBlock(delivered *block.Block) error { return n.applier.Deliver(delivered) }
 
