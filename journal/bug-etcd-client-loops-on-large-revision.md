@@ -19,3 +19,4 @@ etcd 3.7.4 failed it without `prev_kv` too: at one `DeleteRange` of 128,000 keys
 No server can avoid it. A revision is either one message, which this client refuses, or several, of which it takes the first for the whole revision.
 
 **Test.** `TestWatchOfALargeRevisionWithGRPCsDefaultLimit` is expected to fail. `TestNoClientSkipsARevisionOverGRPCsDefaultLimit` shows that nothing is skipped.
+`TestLargeRevisionFailsAWatchWithGRPCsDefaultLimitAsInEtcd` gets the same error from etcd and from Epilog.

@@ -68,31 +68,40 @@ func TestWatchesThatWaitForMemoryDelayNoOtherToken(t *testing.T) {
 	f.waitUntilReleased()
 }
 
-func TestMemoryOfTwoTokensDelaysNoWatchOfAThird(t *testing.T) {
-	t.Parallel()
-	const capacity = 8 * chunkSize
-	f := startServerWithBudget(t, capacity)
-	third := f.withNewToken("third")
-	request := &pb.WatchCreateRequest{Key: []byte("k"), StartRevision: f.putKeys(2*maxPrivateSize, "k")}
-	first, hasWaiter := f.reserveReadMemory("first", capacity)
-	defer first.Release()
-	second := budget.Reservation{Share: f.Service.Budget.Reads.GetTokenShare("second")}
-	defer second.Release()
-	for size := maxPrivateSize; second.TryResize(size); {
-		size += maxPrivateSize
+// watchBesideSlowTokens fails if a watch of a revision of revisionSize bytes has to wait, once
+// 100 other tokens have reserved all that they can in pieces of slowSize bytes.
+func watchBesideSlowTokens(t *testing.T, slowSize, revisionSize int) error {
+	f := startLoopbackServer(t)
+	watcher := f.withNewToken("watcher")
+	request := &pb.WatchCreateRequest{Key: []byte("k"), StartRevision: f.putKeys(revisionSize, "k")}
+	_, hasWaiter := f.reserveReadMemory("first", slowSize)
+	for _, name := range listKeys("slow", 100) {
+		share := f.Service.Budget.Reads.GetTokenShare(name)
+		for (&budget.Reservation{Share: share}).TryResize(slowSize) {
+		}
 	}
-	stream := third.openStream("", request)
+	stream := watcher.openStream("", request)
 	f.receiveResponse(stream)
 	received := make(chan error, 1)
 	go func() { received <- getError(stream.Recv()) }()
+	select {
+	case err := <-received:
+		requireError(t, err, nil)
+		return nil
+	case <-hasWaiter:
+		return errors.New("the watch waits for the memory of other tokens")
+	}
+}
+
+func TestSlowReadersOfManyTokensDelayNoSmallerRevision(t *testing.T) {
+	t.Parallel()
+	requireError(t, watchBesideSlowTokens(t, 8<<20, 100_000), nil)
+}
+
+func TestSlowReadersOfManyTokensDelayNoRevisionOfTheirSize(t *testing.T) {
+	t.Parallel()
 	testutil.ExpectFailure(t, "Slow readers of several tokens can delay another token's etcd watch", func() error {
-		select {
-		case err := <-received:
-			requireError(t, err, nil)
-			return nil
-		case <-hasWaiter:
-			return errors.New("the watch waits for the memory of other tokens")
-		}
+		return watchBesideSlowTokens(t, 2*maxPrivateSize, 2*maxPrivateSize)
 	})
 }
 

@@ -31,6 +31,8 @@ const (
 	// minLargeWriteCharge admits 32 large writes at once. The leader refuses those
 	// beyond its own limit on their number, so a burst must queue here.
 	minLargeWriteCharge = 2 << 20
+	// readReserveSize is the reserve of the second tier of reads. It admits the largest reservation of that tier.
+	readReserveSize = 3 * kv.MaxValueSize
 )
 
 // Budget is the memory of a node's clients.
@@ -43,9 +45,12 @@ type Budget struct {
 
 // New returns an empty Budget.
 func New() Budget {
+	reads := NewShare(Tier{SmallSize, minCharge, 192 << 20}, Tier{kv.MaxValueSize, 0, 192 << 20},
+		Tier{MaxSize, 0, MaxSize})
+	// The last tier cannot have one, because its reservations wait to grow.
+	reads.tiers[1].reserve = newPool(readReserveSize)
 	return Budget{
-		Reads: NewShare(Tier{SmallSize, minCharge, 192 << 20}, Tier{kv.MaxValueSize, 0, 192 << 20},
-			Tier{MaxSize, 0, MaxSize}),
+		Reads: reads,
 		Writes: NewShare(Tier{SmallSize, minCharge, 32 << 20}, Tier{kv.MaxValueSize, minLargeWriteCharge, 64 << 20},
 			Tier{MaxSize, minLargeWriteCharge, MaxSize}),
 		// A reservation that cannot grow in the second tier moves to the last, where it never waits again.
@@ -72,7 +77,8 @@ type sharedState struct {
 func NewShare(tiers ...Tier) *Share {
 	share := &Share{sharedState: &sharedState{}}
 	for _, limits := range tiers {
-		share.tiers = append(share.tiers, newTier(limits, newPool(limits.Capacity+limits.Capacity/headroomDivisor)))
+		total := newPool(limits.Capacity + limits.Capacity/headroomDivisor)
+		share.tiers = append(share.tiers, newTier(limits, total, nil))
 	}
 	share.byTokenName.Store("", share)
 	return share
@@ -84,7 +90,7 @@ func (s *Share) GetTokenShare(name string) *Share {
 	if !exists {
 		added := &Share{sharedState: s.sharedState}
 		for _, existing := range s.tiers {
-			added.tiers = append(added.tiers, newTier(existing.Tier, existing.total))
+			added.tiers = append(added.tiers, newTier(existing.Tier, existing.total, existing.reserve))
 		}
 		found, _ = s.byTokenName.LoadOrStore(name, added)
 	}
@@ -96,6 +102,8 @@ type Reservation struct {
 	Share *Share
 	// charge is what size takes from its tier. It is 0 exactly if size is.
 	size, charge, tierIndex int
+	// shared is the pool of all tokens that holds charge.
+	shared *pool
 	// holderCount counts the Reservations that cover the same memory. It is nil before TryJoin.
 	holderCount *atomic.Int64
 }
@@ -137,6 +145,7 @@ func (r *Reservation) TryJoin(source *Reservation) (isJoined bool) {
 	}
 	source.holderCount.Add(1)
 	r.size, r.charge, r.tierIndex, r.holderCount = source.size, source.charge, source.tierIndex, source.holderCount
+	r.shared = source.shared
 	return true
 }
 
@@ -158,10 +167,11 @@ func (r *Reservation) setSize(ctx context.Context, size int) error {
 		index = r.tierIndex + 1
 	}
 	if index < len(tiers) {
-		if charge := max(size, tiers[index].MinCharge); tiers[index].acquire(ctx, charge, true) {
+		charge := max(size, tiers[index].MinCharge)
+		if shared := tiers[index].acquireNew(ctx, charge); shared != nil {
 			r.Release()
 			r.Share.ReservedBytes.Add(int64(charge))
-			r.size, r.charge, r.tierIndex = size, charge, index
+			r.size, r.charge, r.tierIndex, r.shared = size, charge, index, shared
 			return nil
 		}
 	}
@@ -191,8 +201,8 @@ func (r *Reservation) resizeWithinTier(ctx context.Context, size int) (isResized
 	increase := max(size, held.MinCharge) - r.charge
 	switch {
 	case increase <= 0:
-		held.release(-increase)
-	case held.tryAcquire(increase, false):
+		held.release(r.shared, -increase)
+	case held.tryAcquire(r.shared, increase, false):
 	case r.tierIndex < len(r.Share.tiers)-1 || !held.acquire(ctx, increase, false):
 		return false
 	}
@@ -210,7 +220,7 @@ func (r *Reservation) Release() {
 		held.own.release(r.charge)
 	} else {
 		r.Share.ReservedBytes.Add(-int64(r.charge))
-		held.release(r.charge)
+		held.release(r.shared, r.charge)
 	}
 	r.size, r.charge, r.holderCount = 0, 0, nil
 }

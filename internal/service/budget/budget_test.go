@@ -3,6 +3,7 @@ package budget
 import (
 	"context"
 	"math/rand/v2"
+	"strconv"
 	"testing"
 	"time"
 
@@ -193,4 +194,33 @@ func TestJoinedMemoryCountsForEachTokenAndOnceInTotal(t *testing.T) {
 		t.Errorf("%d reserved bytes and %d refusals, expected none",
 			share.ReservedBytes.Load(), share.RefusalCount.Load())
 	}
+}
+
+func TestReserveAdmitsATokenThatNeedsLessThanThoseThatFillTheTier(t *testing.T) {
+	virtualtime.RunTest(t, func(t *testing.T) {
+		const slowSize = 10 << 20
+		share := New().Reads
+		var held []*Reservation
+		for i := range 100 {
+			held = append(held, fillTier(share.GetTokenShare(strconv.Itoa(i)), slowSize)...)
+		}
+		if size, limit := share.ReservedBytes.Load(), int64(240<<20+readReserveSize); size > limit {
+			t.Errorf("%d bytes are reserved, expected at most %d", size, limit)
+		}
+		waiter, result := Reservation{Share: share.GetTokenShare("waiter")}, make(chan error)
+		go func() { result <- waiter.Resize(t.Context(), slowSize) }()
+		time.Sleep(time.Second)
+		small, joined := &Reservation{Share: share.GetTokenShare("small")}, &Reservation{Share: share}
+		if !small.TryResize(slowSize/4) || !small.TryResize(slowSize/2) || !joined.TryJoin(small) {
+			t.Error("a reservation of half the size of the others failed")
+		}
+		for _, reservation := range append(held, small, joined) {
+			reservation.Release()
+		}
+		testutil.RequireNoError(t, <-result)
+		waiter.Release()
+		if tier := share.tiers[1]; tier.total.getUsedSize() != 0 || tier.reserve.getUsedSize() != 0 {
+			t.Errorf("the pools hold %d and %d bytes, expected none", tier.total.usedSize, tier.reserve.usedSize)
+		}
+	})
 }

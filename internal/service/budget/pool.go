@@ -26,11 +26,20 @@ func newPool(capacity int) *pool { return &pool{capacity: capacity, head: make(c
 
 func (p *pool) hasWaiter() bool { return p.waiterCount.Load() > 0 }
 
-// tryAcquire returns nil if it succeeds, and otherwise when to try again.
-func (p *pool) tryAcquire(size int) (released <-chan struct{}) {
+func (p *pool) getUsedSize() int {
 	p.mutex.Lock()
 	defer p.mutex.Unlock()
-	if p.usedSize+size <= p.capacity {
+	return p.usedSize
+}
+
+// tryAcquire returns nil if it succeeds, and otherwise when to try again.
+func (p *pool) tryAcquire(size int) (released <-chan struct{}) { return p.tryAcquireLeaving(size, 0) }
+
+// tryAcquireLeaving is tryAcquire that fails unless minFreeSize stays free.
+func (p *pool) tryAcquireLeaving(size, minFreeSize int) (released <-chan struct{}) {
+	p.mutex.Lock()
+	defer p.mutex.Unlock()
+	if p.usedSize+size+minFreeSize <= p.capacity {
 		p.usedSize += size
 		return nil
 	}
