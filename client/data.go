@@ -70,16 +70,19 @@ func (c *Client) Get(ctx context.Context, key string, options ...Option) (GetRes
 	result := GetResult{Item: Item{Key: key}}
 	request := newCall(kindRead, http.MethodGet, buildKeyPath(key), nil, options...)
 	request.receive = func(response *http.Response) (err error) {
-		result.Item.ModIndex, err = strconv.ParseUint(response.Header.Get(apitypes.HeaderModIndex), 10, 64)
+		item := Item{Key: key}
+		item.ModIndex, err = strconv.ParseUint(response.Header.Get(apitypes.HeaderModIndex), 10, 64)
 		if err != nil {
 			return err
 		}
 		if expiry := response.Header.Get(apitypes.HeaderExpiresAt); expiry != "" {
-			if result.Item.ExpiresAt, err = time.Parse(time.RFC3339Nano, expiry); err != nil {
+			if item.ExpiresAt, err = time.Parse(time.RFC3339Nano, expiry); err != nil {
 				return err
 			}
 		}
-		result.Item.Value, err = io.ReadAll(response.Body)
+		if item.Value, err = io.ReadAll(response.Body); err == nil {
+			result.Item = item
+		}
 		return err
 	}
 	err := c.execute(ctx, request)
