@@ -1,4 +1,4 @@
-# An etcd client with a 4 MiB limit loops on a larger revision
+# An etcd client with a 4 MiB limit loops on a larger revision (open)
 
 **Found by** an independent tester (a model), in the manual's limits.
 

@@ -1,4 +1,4 @@
-# An etcd watch at the current revision is canceled as compacted
+# An etcd watch at the current revision is canceled as compacted (open)
 
 **Found by** an independent tester (a model).
 
@@ -14,7 +14,8 @@ npm's `etcd3` always adds one.
 **Fix.** The first revision of a restore or vouch changes no key, and no client can have read the revision before it. So a watch there now starts at the next one, and omits nothing.
 In the other cases `compact_revision` names the next revision, which can be watched.
 
-**Still open.** The watch is canceled if the node has the revision only as a checkpoint: after a large import has left the log, or after a snapshot. No option was safe:
+**Still open.** The watch is canceled if the node has the revision only as a checkpoint: after a large import has left the log, or after a snapshot. Two histories that differ only in what their last revision
+deleted have the same checkpoint, so no node can serve that revision from it. No option was safe:
 
 - Its puts could be read from the state, but its deletes are unknown. A client that resumes from the revision before would keep deleted keys.
 - Keeping the log until the next write has no bound in an idle cluster, and does nothing for a node that installed a snapshot.
@@ -22,6 +23,7 @@ In the other cases `compact_revision` names the next revision, which can be watc
 - An empty commit after each checkpoint makes the current revision watchable. But each checkpoint of an idle cluster would then compact the revision at which correct clients resume.
 - An empty revision as the checkpoint's last, recorded as empty in a system key, would let both kinds of watch start. But the state of the last write would then be a past revision,
   which is compacted, so reads at it would fail in an idle cluster where they now succeed. The index would also move without a write. This was not built.
+- A progress notification after `created` makes etcd's Go client reconnect at the next revision. But a program that did not ask for it gets a response without events.
 - A system key with the last revision's deleted keys has no bound: one range delete may remove every key.
 
 The cancellation is the protocol's own signal to read again, and no event is skipped.

@@ -1,4 +1,4 @@
-# `EXISTS` said that a set with members was absent
+# `EXISTS` said that a set with members was absent (open)
 
 **Found by** an independent tester (a model). It had been documented as a limit.
 
@@ -19,6 +19,13 @@ record that every writer may put, which a leader of the third release refuses du
 A third version made `EXISTS`, `TYPE`, `TTL` and `PTTL` of such a name an error. A tester (a model) showed that `EXISTS networks/10.0.0.0` beside `networks/10.0.0.0/8`
 then failed, where Redis and the third release answer 0, and that each miss took 14 µs instead of 1. That is a proxy's ordinary lookup, so the change was undone.
 Such names stay keys, and `EXISTS app:blocklist` is still 0.
+
+So no rule on the stored format is right for both histories, which also store the same indexes and version. Two more ways were considered:
+
+- Taking names with only `:` for sets swaps one wrong answer for another: `GET block:2001:db8::1` would fail beside `block:2001:db8::1/128`.
+- Refusing `SADD` and `HSET` for such names leaves no wrong answer, but stops programs whose `SISMEMBER` and `HGET` are right today.
+
+The record of names remains the only exact way for new sets. Without removal by the leader, any writer could grow the state by records that nobody can delete.
 
 **A fault of the fix.** `SETNX` gained a second condition, so a `MULTI` of 6,000 was refused. Another tester (a model) found that. Past the limit of conditions, only the node's own state
 is now checked for members (`TestMultiOfSETNXMayDependOnAsManyKeysAsTheLimit`).

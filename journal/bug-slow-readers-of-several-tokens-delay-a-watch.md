@@ -1,4 +1,4 @@
-# Slow readers of several tokens can delay another token's etcd watch
+# Slow readers of several tokens can delay another token's etcd watch (open)
 
 **Found by** an independent tester (a model).
 
