@@ -141,8 +141,6 @@ func (s *session) commitWrites(commands []writeCommand, isDivisible, waitsForAdm
 	minIndex, conflictCount := s.lastWriteIndex, 0
 	for deadline := time.Now().Add(retryTimeout); ; {
 		plan := newWritePlan(commands, isDivisible)
-		// After a conflict the plan reads a state that includes it, so the node is not far behind.
-		plan.confirmsDeletes = isDivisible && conflictCount == 0
 		result, err := s.commitPlan(plan, minIndex)
 		switch {
 		case err == nil && (!result.ConditionFailed || plan.isAssumed):

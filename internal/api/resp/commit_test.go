@@ -4,6 +4,7 @@ import (
 	"context"
 	"fmt"
 	"strings"
+	"sync"
 	"testing"
 	"time"
 
@@ -92,6 +93,34 @@ func TestPipelinedDeletesAreCountedAtANodeThatStopsApplying(t *testing.T) {
 	c := f.connect()
 	c.runScript(authenticate)
 	c.runPipeline("SET other 1 => +OK\nSREM s a b => :1\nDEL k => :1\nHDEL h f => :0")
+}
+
+// stallingLeader calls catchUp after each write.
+type stallingLeader struct {
+	*servicetest.Node
+	catchUp func()
+}
+
+func (l stallingLeader) Write(ctx context.Context, request *txn.Request) (txn.Result, error) {
+	defer l.catchUp()
+	return l.Node.Write(ctx, request)
+}
+
+func TestPipelinedDeletesAreCountedAtANodeThatStopsAfterAConflict(t *testing.T) {
+	t.Parallel()
+	leader := servicetest.Start(t, servicetest.Options{})
+	leader.CommitOps(blocktest.Put("s/a", "1"))
+	f := startFixture(t, Config{}, func(f *fixture) {
+		f.server.service = service.New(service.Config{
+			Store: f.Store, Node: f.Node, Leader: stallingLeader{leader, sync.OnceFunc(func() {
+				f.putPairs("s/a", "1")
+				leader.CommitOps(blocktest.Put("unapplied", "1"))
+			})},
+		})
+	})
+	c := f.connect()
+	c.runScript(authenticate)
+	c.runPipeline("SET k 1 => +OK\nSREM s a => :1")
 }
 
 // blockingLeader commits one write for each element of permits.

@@ -92,9 +92,6 @@ type writePlan struct {
 	// isAssumed is set if the only command has one key whose existence decides it. The plan
 	// assumes that it applies, so a failed condition is its result and not a conflict.
 	isAssumed bool
-	// confirmsDeletes counts deleted keys in read, under conditions. Their replies then need no
-	// read after the commit, which fails at a node that stays behind.
-	confirmsDeletes bool
 }
 
 func newWritePlan(commands []writeCommand, isPipeline bool) *writePlan {
@@ -208,7 +205,8 @@ func (p *writePlan) planKey(commandIndex int, key *plannedKey, value []byte) (er
 	isCounted, exists, ttl := true, command.effect != effectDelete, command.ttl
 	switch command.effect {
 	case effectPut, effectDelete:
-		if command.effect == effectDelete && p.confirmsDeletes {
+		// A deferred count would need a read after the commit, which fails at a node that stays behind.
+		if command.effect == effectDelete && p.isPipeline {
 			if err := p.requireState(key, dependsOnExistence); err != nil {
 				return err
 			}
