@@ -52,6 +52,8 @@ type branchProgress struct {
 	head, knownHead block.Position
 	// isWorking is set during a transfer or an installation, and while the disk is full.
 	isWorking bool
+	// hasUnpolledPeers is set until catch-up has asked every peer for its state.
+	hasUnpolledPeers bool
 	// newerPeer names a reachable node whose state, at newerHead, is beyond head. It is empty if there is none.
 	newerPeer string
 	newerHead block.Position
@@ -63,18 +65,19 @@ func (n *Node) getBranchProgress() branchProgress {
 		// A full disk says nothing about the holders, and has an alarm of its own.
 		isWorking: n.catchup.Progress().IsWorking() || store.IsDiskFull(n.applier.Stats().Failure),
 	}
+	progress.hasUnpolledPeers = n.catchup.Receiver.HasUnpolledPeers()
 	progress.newerPeer, progress.newerHead = n.catchup.Receiver.FindNewerPeer()
 	return progress
 }
 
 func (p branchProgress) describeWait() string {
-	return fmt.Sprintf("the vouch waits for the state of %s at index %d. If that node does not supply it, upgrade it, "+
-		"free its CPU, repair its disk or restore its backup, or stop it to continue without its writes",
-		p.newerPeer, p.newerHead.Index)
+	return fmt.Sprintf("the vouch waits for the state of %s at index %d. If it does not arrive, check this voter's "+
+		"disk space. Upgrade that node, free its CPU, repair its disk or restore its backup, or stop it to continue "+
+		"without its writes", p.newerPeer, p.newerHead.Index)
 }
 
-// waitForSurvivingWrites returns once the store has the newest known block, or no reachable node has been ahead of
-// the store for branchStallTimeout. Only an operator, by stopping that node, gives up the writes of one that answers.
+// waitForSurvivingWrites returns once the store has the newest known block, or every peer has been polled and none
+// has been ahead of the store for branchStallTimeout. So only stopping a node that is ahead gives up its writes.
 func waitForSurvivingWrites(ctx context.Context, getProgress func() branchProgress, logger *slog.Logger) error {
 	var head block.Position
 	startTime := time.Now()
@@ -87,7 +90,7 @@ func waitForSurvivingWrites(ctx context.Context, getProgress func() branchProgre
 		switch {
 		case progress.knownHead.Compare(head) <= 0 && time.Since(startTime) >= branchDiscoveryDuration:
 			return nil
-		case time.Since(progressTime) >= branchStallTimeout:
+		case time.Since(progressTime) >= branchStallTimeout && !progress.hasUnpolledPeers:
 			logger.Error("no node supplies the newest known writes, so the new history loses them",
 				"index", head.Index, "known_index", progress.knownHead.Index)
 			return nil

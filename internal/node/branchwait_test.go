@@ -36,3 +36,16 @@ func TestVouchWaitsWhileANewerPeerAnswers(t *testing.T) {
 		})
 	}
 }
+
+func TestVouchWaitsUntilEveryPeerWasPolled(t *testing.T) {
+	const searchDuration = 3 * branchStallTimeout
+	virtualtime.RunTest(t, func(t *testing.T) {
+		startTime := time.Now()
+		testutil.RequireNoError(t, waitForSurvivingWrites(t.Context(), func() branchProgress {
+			return branchProgress{knownHead: block.Origin, hasUnpolledPeers: time.Since(startTime) < searchDuration}
+		}, slog.New(slog.DiscardHandler)))
+		if actual := time.Since(startTime); (actual - searchDuration).Abs() > readinessInterval {
+			t.Errorf("the wait ended after %v, expected %v", actual, searchDuration)
+		}
+	})
+}

@@ -123,7 +123,8 @@ func (v *voterDriver) prepareBranch(request *consensus.BranchRequest) {
 		isCaughtUp := v.gossip.KnownHead().Compare(lastHead) <= 0 && v.Now()-startedAt >= branchDiscoveryDuration
 		switch {
 		case !v.core.IsBranchNeeded(request.Term):
-		case !isCaughtUp && v.Now()-progressAt < branchStallTimeout || v.isStoreFull():
+		case !isCaughtUp && (v.Now()-progressAt < branchStallTimeout || v.catchup.core.HasUnpolledPeers()),
+			v.isStoreFull():
 			v.scheduleAfter(storePollInterval, pollStore)
 		default:
 			branch := v.buildHistory(v.store.history, v.store.head, request)

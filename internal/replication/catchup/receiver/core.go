@@ -35,6 +35,8 @@ type Core struct {
 	// newerHeads holds, by name, the head of each peer that was ahead at its last poll. An entry outlasts the
 	// rotation and the exclusion of its source.
 	newerHeads map[string]block.Position
+	// isPolled holds the peers whose poll has ended since LocalState.AcceptsOutdatedSources was set.
+	isPolled map[string]bool
 	// attempt is nil while the store is current.
 	attempt *attempt
 	// control is the one running action that changes the installation, if its ID is not 0.
@@ -62,7 +64,8 @@ type attempt struct {
 // NewCore returns a Core for a node whose link carries linkBytesPerSecond. Zero means unknown.
 func NewCore(self peer.Info, linkBytesPerSecond float64, random *rand.Rand) *Core {
 	return &Core{
-		self: self, linkBytesPerSecond: linkBytesPerSecond, random: random, newerHeads: map[string]block.Position{},
+		self: self, linkBytesPerSecond: linkBytesPerSecond, random: random,
+		newerHeads: map[string]block.Position{}, isPolled: map[string]bool{},
 	}
 }
 
@@ -76,6 +79,9 @@ func (c *Core) SetAlivePeers(names []string) { c.sources.setAlivePeers(names) }
 func (c *Core) SetLocalState(state LocalState) {
 	if state.History != c.local.History {
 		c.endAttempt()
+	}
+	if !state.AcceptsOutdatedSources {
+		clear(c.isPolled)
 	}
 	c.local = state
 }

@@ -2,9 +2,11 @@ package receiver
 
 import (
 	"cmp"
+	"slices"
 	"time"
 
 	"github.com/hulvane/epilog/internal/model/block"
+	"github.com/hulvane/epilog/internal/model/peer"
 	"github.com/hulvane/epilog/internal/replication/catchup/protocol"
 )
 
@@ -35,8 +37,8 @@ func (c *Core) maintainSources(now time.Duration) {
 		return // Polls would take CPU from replay, here and at the neighbors.
 	}
 	c.replaceIdleSources(now)
-	c.sources.fillTier(now, nearTier)
-	c.sources.fillTier(now, farTier)
+	c.fillTier(now, nearTier)
+	c.fillTier(now, farTier)
 	c.maintainVoters(now)
 
 	request := protocol.Request{
@@ -58,6 +60,16 @@ func (c *Core) maintainSources(now time.Duration) {
 			polled.poll = c.outbox.startAction(Action{Peer: polled.info, Request: request})
 		}
 	}
+}
+
+// fillTier adds sources. After a vouch one peer among all may hold the newest state, so those that
+// have not been polled come first, and then those that are ahead.
+func (c *Core) fillTier(now time.Duration, filled tier) {
+	if c.local.AcceptsOutdatedSources {
+		c.sources.addMatchingSources(now, filled, func(name string) bool { return !c.isPolled[name] })
+		c.sources.addMatchingSources(now, filled, func(name string) bool { return c.isAhead(c.newerHeads[name]) })
+	}
+	c.sources.fillTier(now, filled)
 }
 
 // replaceIdleSources makes room for one new candidate in each tier whose window is not
@@ -91,7 +103,7 @@ func (c *Core) maintainVoters(now time.Duration) {
 			}
 		}
 	} else if now-c.attempt.lacksReplicaSince >= min(maxVoterDelay, voterDelayPerReplica*time.Duration(replicaCount)) {
-		c.sources.fillTier(now, voterTier)
+		c.fillTier(now, voterTier)
 	}
 }
 
@@ -112,10 +124,11 @@ func (c *Core) canReplicasSupplyAll(now time.Duration) bool {
 
 func (c *Core) finishPoll(now time.Duration, polled *source, result Result) {
 	polled.offer, polled.offerRequest, polled.poll = result.Offer, polled.poll.Request, Action{}
+	isHolder := false
 	for missing := range c.missing.scan(0) {
 		missing.holders &^= polled.slot
 		if c.offersItem(polled, missing) {
-			missing.holders |= polled.slot
+			missing.holders, isHolder = missing.holders|polled.slot, true
 		}
 	}
 	if c.isAhead(polled.offer.Head) {
@@ -123,12 +136,18 @@ func (c *Core) finishPoll(now time.Duration, polled *source, result Result) {
 	} else {
 		delete(c.newerHeads, polled.info.Name) // A failed poll has no offer.
 	}
+	if c.local.AcceptsOutdatedSources {
+		c.isPolled[polled.info.Name] = true
+	}
 	polled.nextPollAt = now + pollInterval
+	// A distant receiver saves no link. After a vouch, a neighbor with nothing to offer only delays the search.
+	isReplaceable := polled.tier != nearTier ||
+		c.local.AcceptsOutdatedSources && !isHolder && !c.isAhead(polled.offer.Head)
 	switch {
 	case c.isCurrent(polled):
 		c.attempt.guard.recordSourceHead(now, polled.offer.Head.Sequence, &c.local)
-	case polled.tier != nearTier && polled.flow.pendingCount == 0 && c.sources.hasSpareCandidate(polled.tier):
-		c.excludeSource(now, polled, retryDelay) // A distant receiver saves no link.
+	case isReplaceable && polled.flow.pendingCount == 0 && c.sources.hasSpareCandidate(polled.tier):
+		c.excludeSource(now, polled, retryDelay)
 	case polled.offer.BytesPerSecond > 0:
 		polled.nextPollAt = now + receiverPollInterval
 	default:
@@ -162,6 +181,16 @@ func (c *Core) FindNewerPeer() (name string, head block.Position) {
 		}
 	}
 	return name, head
+}
+
+// HasUnpolledPeers reports whether the search that LocalState.AcceptsOutdatedSources starts has yet to ask a candidate.
+func (c *Core) HasUnpolledPeers() bool {
+	if c.attempt == nil || c.isDownloadComplete() || !c.local.AcceptsOutdatedSources {
+		return false
+	}
+	return slices.ContainsFunc(c.sources.candidates[:], func(candidates []peer.Info) bool {
+		return slices.ContainsFunc(candidates, func(candidate peer.Info) bool { return !c.isPolled[candidate.Name] })
+	})
 }
 
 // reachesSpool reports whether the source's applied log reaches the newest range

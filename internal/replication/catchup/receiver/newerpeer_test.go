@@ -60,3 +60,27 @@ func TestNewerPeerIsNotReportedAfterAFailedPoll(t *testing.T) {
 	}
 	s.requireNewerPeer(t, "")
 }
+
+func TestOnlyNewerPeerIsFoundAmongManyAfterAVouch(t *testing.T) {
+	for _, region := range []string{"near", "far"} {
+		peers := listReplicas(region, 900)
+		s := newScript(peers...)
+		for _, info := range peers[1:] {
+			s.offers[info.Name] = protocol.Offer{Head: s.local.Head, BytesPerSecond: 20e6}
+		}
+		s.local.AcceptsOutdatedSources = true
+		s.advanceBy(TickInterval)
+		if !s.core.HasUnpolledPeers() {
+			t.Fatalf("all %d %s peers count as polled after one tick", len(peers), region)
+		}
+		for range 10 {
+			s.core.SetPeers(peers) // It restarts the rotation.
+			s.advanceBy(time.Second)
+		}
+		s.requireNewerPeer(t, peers[0].Name)
+		if s.core.HasUnpolledPeers() || s.countPendingByPeer()[peers[0].Name] == 0 {
+			t.Errorf("HasUnpolledPeers = %v with the requests %v, expected false and one to %s",
+				s.core.HasUnpolledPeers(), s.countPendingByPeer(), peers[0].Name)
+		}
+	}
+}

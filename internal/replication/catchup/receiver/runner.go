@@ -104,6 +104,12 @@ func (r *Runner) FindNewerPeer() (name string, head block.Position) {
 	return name, head
 }
 
+// HasUnpolledPeers is Core.HasUnpolledPeers.
+func (r *Runner) HasUnpolledPeers() (hasUnpolled bool) {
+	r.useCore(func(core *Core, _ time.Duration) { hasUnpolled = core.HasUnpolledPeers() })
+	return hasUnpolled
+}
+
 // IsGossipPaused is gossip.Config.IsPaused.
 func (r *Runner) IsGossipPaused() bool { return r.isGossipPaused.Load() }
 

@@ -145,6 +145,15 @@ func (p *sourcePool) fillTier(now time.Duration, filled tier) {
 	}
 }
 
+// addMatchingSources adds the candidates whose names match until the tier is full.
+func (p *sourcePool) addMatchingSources(now time.Duration, filled tier, matches func(name string) bool) {
+	for _, candidate := range p.candidates[filled] {
+		if p.tierSlots[filled].count() < tierSizes[filled] && matches(candidate.Name) {
+			p.addSource(now, filled, candidate)
+		}
+	}
+}
+
 // replaceUnreachableSource gives the slot of a removed source to an alive candidate
 // of its tier, if there is one. Rotation alone takes a PollTimeout for each absent peer.
 func (p *sourcePool) replaceUnreachableSource(now time.Duration, removed *source) {
