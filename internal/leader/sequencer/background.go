@@ -173,7 +173,10 @@ func (q *jobQueue) isBurst(j *job) bool {
 	})
 }
 
-func (j *job) isLargeBatch() bool { return j.evaluation.size > maxUnpacedSize && j.isWithinFloor() }
+// isLargeBatch is false while another goroutine writes the decision of j.
+func (j *job) isLargeBatch() bool {
+	return j.phase != phaseEvaluating && j.evaluation.size > maxUnpacedSize && j.isWithinFloor()
+}
 
 func (j *job) isWithinFloor() bool {
 	return j.evaluation.floorUsage.getSeconds() <= 1 && j.evaluation.floorUsage.excessVersionSize == 0
