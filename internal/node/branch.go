@@ -43,6 +43,9 @@ func (n *Node) prepareBranch(
 	branch.First, err = n.store.PrepareBranch(ctx, store.BranchOptions{
 		Pending: request.Pending, Term: request.Term, Now: time.Now(), Signer: n.credentials,
 		IsIndexRecorded: sequencer.IsIndexRecorded,
+		ProveAge: func(sequence uint64, blockTime int64) time.Duration {
+			return n.voter.proveBlockAge(sequence, blockTime, request.Pending)
+		},
 	})
 	return branch, err
 }

@@ -2,6 +2,7 @@ package node
 
 import (
 	"context"
+	"slices"
 	"sync/atomic"
 	"time"
 
@@ -52,6 +53,22 @@ func (v *voter) fetchSealTime() time.Time {
 	if !found {
 		return time.Now()
 	}
+	return v.fetchSealTimeOf(last)
+}
+
+// proveBlockAge is store.BranchOptions.ProveAge for a block of the store or of pending.
+// It is at most the age by the wall clock, so that block time does not get ahead of that.
+func (v *voter) proveBlockAge(sequence uint64, blockTime int64, pending []*block.Block) time.Duration {
+	stored, _ := v.store.ReadBlocks(sequence, 1) // An unreadable block proves nothing.
+	for _, held := range slices.Concat(stored, pending) {
+		if held.Sequence == sequence && held.Time == blockTime {
+			return max(0, min(time.Since(v.fetchSealTimeOf(held.Header)), time.Since(time.Unix(0, blockTime))))
+		}
+	}
+	return 0
+}
+
+func (v *voter) fetchSealTimeOf(last block.Header) time.Time {
 	expectedAge := v.sequencer.EstimateTime().Sub(time.Unix(0, last.Time))
 	return v.logAge.FetchSealTime(last, expectedAge, listPeerCalls[logtime.Peer](v, transport.ChannelLogAge))
 }

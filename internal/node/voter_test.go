@@ -193,12 +193,22 @@ func TestLeaderMarksACheckpointForAFullDisk(t *testing.T) {
 }
 
 func TestOutageOfRunningHostsDoesNotDelayExpiry(t *testing.T) {
+	checkExpiryAfterOutage(t, func(node.Config) error { return nil })
+}
+
+func TestOutageThatAVouchEndsDoesNotDelayExpiry(t *testing.T) { checkExpiryAfterOutage(t, node.Vouch) }
+
+// checkExpiryAfterOutage calls prepareVoter for each voter before it starts again.
+func checkExpiryAfterOutage(t *testing.T, prepareVoter func(node.Config) error) {
 	const ttl = 5 * time.Second
 	c := startVoters(t)
 	c.commitOp(kv.Op{Key: []byte("key"), TTL: ttl})
 	time.Sleep(time.Second) // The voters record the term.
 	c.stopNodes()
 	time.Sleep(ttl)
+	for _, config := range c.configs {
+		testutil.RequireNoError(t, prepareVoter(config))
+	}
 	c.startNodes(func(*node.Node) {})
 	state := c.commitOp(blocktest.Put("other", "value")).GetStore()
 	resumedAt := state.Acquire().Time()

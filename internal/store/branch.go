@@ -31,6 +31,9 @@ type BranchOptions struct {
 	Pending []*block.Block
 	// IsIndexRecorded reports whether the values of system records may name the index of a transaction.
 	IsIndexRecorded func(block.Transaction) bool
+	// ProveAge, which may be nil, returns a lower bound of the time since the block with sequence and blockTime
+	// was sealed. The time of the branch is that much after the last block's, so the outage counts toward each TTL.
+	ProveAge func(sequence uint64, blockTime int64) time.Duration
 	// Term is that of the leader. It makes the history differ from that of any other leader's branch.
 	Term   uint64
 	Now    time.Time
@@ -145,7 +148,11 @@ func (s *Store) buildBranchView(
 		return nil, 0, err
 	}
 	body := &block.Body{Transactions: []block.Transaction{{Ops: ops}}}
-	err = g.applyBlock(block.Seal(g.head, options.Term, g.headTime, body, options.Signer))
+	branchTime := g.headTime
+	if options.ProveAge != nil {
+		branchTime += int64(options.ProveAge(g.head.Sequence, g.headTime))
+	}
+	err = g.applyBlock(block.Seal(g.head, options.Term, branchTime, body, options.Signer))
 	g.publishView()
 	return g.view.Load(), history, err
 }
