@@ -151,6 +151,7 @@ func (n *Node) publishPeers(ctx context.Context, lagReports *lag.Runner) error {
 			}
 		}
 		needsSurvivingState = n.needsSurvivingState()
+		n.catchup.Receiver.SetKnownHead(n.gossip.KnownHead())
 		n.catchup.Receiver.AcceptOutdatedSources(needsSurvivingState)
 		n.membership.SetSeeds(slices.Collect(maps.Values(n.peerRegistry.ListPeers(nil))))
 		peers := n.peerRegistry.ListPeers(n.membership.Members())

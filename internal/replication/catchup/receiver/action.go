@@ -21,6 +21,8 @@ type LocalState struct {
 	// AcceptsOutdatedSources is set if the newest blocks may be lost, as after a vouch. The node then
 	// takes any later state, once no source has reached its spool for targetLossTimeout.
 	AcceptsOutdatedSources bool
+	// KnownHead is the newest block that gossip has seen. It is used only with AcceptsOutdatedSources.
+	KnownHead block.Position
 }
 
 // Chunk is a file of a checkpoint.

@@ -82,6 +82,10 @@ func (c *Core) SetLocalState(state LocalState) {
 	}
 	if !state.AcceptsOutdatedSources {
 		clear(c.isPolled)
+	} else if known := state.KnownHead; known.History == state.History && known.Compare(state.Head) > 0 &&
+		known.Sequence > state.Log.GetLast().Last {
+		// The spool has lost that block, and no live one will show the gap again. This span stands in for one.
+		state.Log = append(slices.Clip(state.Log), block.Span{First: known.Sequence + 1, Last: known.Sequence + 1})
 	}
 	c.local = state
 }

@@ -1,6 +1,7 @@
 package receiver
 
 import (
+	"slices"
 	"testing"
 	"time"
 
@@ -82,5 +83,23 @@ func TestOnlyNewerPeerIsFoundAmongManyAfterAVouch(t *testing.T) {
 			t.Errorf("HasUnpolledPeers = %v with the requests %v, expected false and one to %s",
 				s.core.HasUnpolledPeers(), s.countPendingByPeer(), peers[0].Name)
 		}
+	}
+}
+
+// A snapshot that does not fit empties the spool, and no live block refills it during a vouch.
+func TestCatchUpContinuesToTheKnownHeadWithAnEmptySpool(t *testing.T) {
+	s := newScript(listReplicas("near", 1)...)
+	s.local.Log, s.local.KnownHead = s.local.Log[:1], s.offers["near0"].Head
+	s.advanceBy(time.Second)
+	s.requireNewerPeer(t, "")
+	s.local.AcceptsOutdatedSources = true
+	s.advanceBy(time.Second)
+	s.requireNewerPeer(t, "near0")
+	for len(s.pending) > 0 {
+		s.deliverLog(s.listPending()[0])
+		s.advanceBy(TickInterval)
+	}
+	if expected := (block.Spans{{First: 1, Last: liveSequence}}); !slices.Equal(s.local.Log, expected) {
+		t.Errorf("log = %v, expected %v", s.local.Log, expected)
 	}
 }

@@ -60,6 +60,7 @@ type Runner struct {
 	mutex sync.Mutex
 	core  *Core
 
+	knownHead                                           atomic.Pointer[block.Position]
 	isGossipPaused, acceptsOutdatedSources              atomic.Bool
 	snapshotsInstalled, receivedBytes, invalidResponses atomic.Uint64
 }
@@ -91,6 +92,9 @@ func (r *Runner) SetAlivePeers(names []string) {
 
 // AcceptOutdatedSources sets LocalState.AcceptsOutdatedSources.
 func (r *Runner) AcceptOutdatedSources(isEnabled bool) { r.acceptsOutdatedSources.Store(isEnabled) }
+
+// SetKnownHead sets LocalState.KnownHead.
+func (r *Runner) SetKnownHead(position block.Position) { r.knownHead.Store(&position) }
 
 // Progress describes the catch-up in progress. Its Phase is PhaseIdle if there is none.
 func (r *Runner) Progress() (progress Progress) {
@@ -181,6 +185,9 @@ func (r *Runner) advanceCore() (actions []Action, progress Progress) {
 		State: r.config.Applier.GetState(), IsDamaged: r.config.Store.NeedsSnapshot(),
 		IsDiskFull:    store.IsDiskFull(r.config.Applier.Stats().Failure),
 		ReceivedBytes: r.config.Endpoint.Stats().BytesReceived, AcceptsOutdatedSources: r.acceptsOutdatedSources.Load(),
+	}
+	if known := r.knownHead.Load(); known != nil {
+		local.KnownHead = *known
 	}
 	if !local.IsDamaged {
 		for _, info := range r.config.Store.ListDamagedChunks() {
