@@ -10,4 +10,4 @@
 
 **Tests.** `TestRollbackAddsLaterClockStepsToADeadline`, `TestLiftIsRecordedWhileAClockStepDelaysARemovedBlock`, `TestLifetimesIncludeLaterClockSteps`, `TestOnlyARestoreFromABackupExpiresKeysByTheWallClock`.
 
-**Cost.** `TTL` and `EXPIRE` of an expiring key decode that record. The outage before a vouch does not count toward a `ttl`. An import still takes an `expires_at` as written.
+**Cost.** `TTL` and `EXPIRE` of an expiring key decode that record. The outage before a vouch did not count toward a `ttl` until [a later fix](bug-vouch-delays-expiry.md). An import still takes an `expires_at` as written.
