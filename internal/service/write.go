@@ -3,6 +3,7 @@ package service
 import (
 	"cmp"
 	"context"
+	"time"
 
 	"github.com/hulvane/epilog/internal/model/errcode"
 	"github.com/hulvane/epilog/internal/model/kv"
@@ -26,6 +27,11 @@ func (s *Service) Write(ctx context.Context, caller *Caller, request *txn.Reques
 	}
 	request.Token = caller.secret
 	return s.leader.Write(ctx, request)
+}
+
+// WaitForApply waits until the node has applied the write at index, whether or not it is ready for reads.
+func (s *Service) WaitForApply(ctx context.Context, index uint64, timeout time.Duration) error {
+	return s.waitForIndex(ctx, index, timeout)
 }
 
 // MeasureMemory returns what request takes from a budget.

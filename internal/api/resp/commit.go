@@ -19,6 +19,8 @@ const (
 	maxPipelinedKeyCount, maxPipelinedSize = 900, 64 << 10
 	// retryTimeout bounds the retries of one batch. Clients give up after about 3 s.
 	retryTimeout = 2 * time.Second
+	// localApplyTimeout bounds waitForLocalApply, for the same reason.
+	localApplyTimeout = time.Second
 	// overloadInterval is the pause before a pipeline tries an overloaded leader again.
 	overloadInterval = 25 * time.Millisecond
 	// defaultMaxReplyDelay is how long a pipeline commits before it sends its replies so far. The client
@@ -226,11 +228,9 @@ func (s *session) finishPlan(plan *writePlan, result txn.Result) error {
 // waitForLocalApply lets a client read its writes on another connection of its pool. It must precede the
 // sending of their replies. After a timeout they are acknowledged anyway, and only this connection waits for them.
 func (s *session) waitForLocalApply() {
-	const timeout = time.Second // Clients retry a write after about 3 s.
 	if s.hasUnawaitedWrite {
 		s.hasUnawaitedWrite = false
-		_ = s.server.service.CheckRead(s.server.ctx, s.caller,
-			&service.ReadOptions{MinIndex: s.lastWriteIndex, Timeout: timeout})
+		_ = s.server.service.WaitForApply(s.server.ctx, s.lastWriteIndex, localApplyTimeout)
 	}
 }
 

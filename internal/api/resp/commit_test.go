@@ -152,3 +152,17 @@ func TestPipelineOfManyCommitsSendsRepliesBetweenThem(t *testing.T) {
 	}
 	c.checkReply("ECHO => last", c.readReply())
 }
+
+// The node may become ready before it has applied the write.
+func TestWriteAtANodeThatIsNotReadyWaitsForTheLocalApply(t *testing.T) {
+	t.Parallel()
+	f, _ := startLaggingFixture(t)
+	c := f.connect()
+	c.runScript(authenticate)
+	f.IsNotReady.Store(true)
+	startTime := time.Now()
+	c.runScript("SET k 1 => +OK")
+	if duration := time.Since(startTime); duration < localApplyTimeout {
+		t.Errorf("the unapplied write was acknowledged after %v, expected at least %v", duration, localApplyTimeout)
+	}
+}

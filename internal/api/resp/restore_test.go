@@ -129,6 +129,7 @@ func TestLostWriteIsReportedIfTheNodeRestoresAfterLaterWrites(t *testing.T) {
 			unrestored.IsNotReady.Store(true)
 			s := startAdminSession(t, restored)
 			s.server.service = service.New(service.Config{Store: unrestored.Store, Node: unrestored, Leader: restored})
+			s.server.service.Drain() // No write waits for its local apply.
 			s.lastWriteIndex, s.options.MinIndex = test.firstIndex, test.firstIndex
 			for range 2 * maxWriteGapCount {
 				requireReply(t, s, "SET other 1", "+OK")
