@@ -11,6 +11,7 @@ import (
 	"github.com/hulvane/epilog/internal/model/errcode"
 	"github.com/hulvane/epilog/internal/model/kv"
 	"github.com/hulvane/epilog/internal/model/system"
+	"github.com/hulvane/epilog/internal/service/apitypes"
 	"github.com/hulvane/epilog/internal/store"
 )
 
@@ -39,9 +40,7 @@ type ReadOptions struct {
 }
 
 // ErrDiverged is the result of Node.CheckReady once the cluster's log has contradicted the node's.
-var ErrDiverged = errcode.New(errcode.NotReady,
-	"the node's log differs from the cluster's, so it holds writes that the cluster does not; "+
-		"save them with `epilog backup --allow-stale` before you empty its data directory")
+var ErrDiverged = errcode.New(errcode.NotReady, apitypes.ReasonDiverged)
 
 // Freshness says how new a state is.
 type Freshness struct {

@@ -1,8 +1,10 @@
 package recovery_test
 
 import (
+	"bytes"
 	"crypto/rand"
 	"errors"
+	"io"
 	"os"
 	"path/filepath"
 	"testing"
@@ -134,6 +136,15 @@ func TestDivergedReplicaSuppliesNoOtherReplica(t *testing.T) {
 		return status.KnownCommitIndex > 1
 	})
 	time.Sleep(3 * time.Second) // A shorter wait could only hide a download.
+	testcluster.WaitUntil(t, "the restarted replica exports its divergence", func() bool {
+		response, err := testutil.HTTPClient.Get("http://" + diverged.HTTP + "/metrics")
+		if err != nil {
+			return false
+		}
+		defer response.Body.Close()
+		metrics, _ := io.ReadAll(response.Body)
+		return bytes.Contains(metrics, []byte("\nepilog_gossip_diverged 1\n"))
+	})
 	testcluster.StartNodes(t, voter)
 	index := cluster.RequireCommit("put", "other", "value", "--endpoints", voter.HTTP)
 	cluster.RequireExit(0, "current", "get", "key", "--endpoints", emptied.HTTP, "--min-index", index,

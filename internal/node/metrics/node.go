@@ -28,6 +28,8 @@ func writeNode(w sampleWriter, localNode *node.Node) {
 	}
 	writeService(w, localNode.Service().Stats())
 	writeStore(w, &stats.Store)
+	// Gossip forgets a divergence at a restart.
+	stats.Gossip.IsDiverged = stats.Gossip.IsDiverged || status.NotReadyReason == apitypes.ReasonDiverged
 	writeGossip(w, &stats.Gossip)
 	writeCatchup(w, &stats.Catchup, status.Catchup)
 	writeMembership(w, &stats.Membership)

@@ -110,7 +110,7 @@ type SiteDigest struct {
 	Verdict  Verdict `json:"verdict"`
 	Digest   string  `json:"digest,omitempty"`
 	KeyCount uint64  `json:"key_count"`
-	// Reason explains VerdictIncomplete.
+	// Reason explains a verdict without a Digest.
 	Reason string `json:"reason,omitempty"`
 }
 

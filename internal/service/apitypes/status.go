@@ -5,6 +5,11 @@ import "time"
 // AlarmSequencerStalled is among the Alarms of a voter that can sequence no write.
 const AlarmSequencerStalled = "the write path has hung, so this voter cannot lead; restart it if that lasts"
 
+// ReasonDiverged is the NotReadyReason of a node whose log the cluster's has contradicted. Nodes recognize it by its
+// text, which the third release also sends.
+const ReasonDiverged = "the node's log differs from the cluster's, so it holds writes that the cluster does not; " +
+	"save them with `epilog backup --allow-stale` before you empty its data directory"
+
 // Status is a node's report on itself: the response of GET /v1/status.
 type Status struct {
 	Name    string `json:"name"`

@@ -303,6 +303,19 @@ func TestVerifyDoesNotPassADivergedSite(t *testing.T) {
 	}
 }
 
+func TestVerifyDoesNotExcuseADivergedSiteThatIsBehind(t *testing.T) {
+	t.Parallel()
+	f := startFleet(t, 2, 2)
+	f.applyBlock(f.chain.SealOps(blocktest.Put("a", "1")), f.nodes[0])
+	f.nodes[1].adjustReport.Store(new(func(report *apitypes.Status) {
+		report.Ready, report.NotReadyReason = false, apitypes.ReasonDiverged
+	}))
+	if result, err := f.nodes[0].VerifyState(t.Context(), apitypes.SiteSelector{MinPercent: 50}); err != nil ||
+		result.Verdict != apitypes.VerdictDifferent || result.Sites[1].Reason != apitypes.ReasonDiverged {
+		t.Fatalf("result %+v, %v, expected the verdict different", result, err)
+	}
+}
+
 func TestVerifyComparesOneIndex(t *testing.T) {
 	t.Parallel()
 	f := startFleet(t, 3, 3)

@@ -8,6 +8,7 @@ import (
 	"github.com/hulvane/epilog/internal/model/errcode"
 	"github.com/hulvane/epilog/internal/model/kv"
 	"github.com/hulvane/epilog/internal/model/wire"
+	"github.com/hulvane/epilog/internal/service/apitypes"
 	"github.com/hulvane/epilog/internal/transport"
 )
 
@@ -95,12 +96,7 @@ func (f *Fleet) handleCall(ctx context.Context, caller transport.Identity, encod
 	case methodStatus:
 		return f.appendStatus(ctx, response, decoded.index), nil
 	case methodDigest:
-		response, err := f.past.appendDigest(ctx, response, decoded.index)
-		// A diverged node can equal the cluster at the index, and hold other writes after it.
-		if status := f.config.Status(); err == nil && !status.Ready {
-			err = errcode.New(errcode.NotReady, "%s", status.NotReadyReason)
-		}
-		return response, err
+		return f.appendDigest(ctx, response, decoded.index)
 	case methodLineage:
 		return f.appendLineage(response, decoded.index, decoded.limit)
 	case methodCheckToken:
@@ -111,6 +107,26 @@ func (f *Fleet) handleCall(ctx context.Context, caller transport.Identity, encod
 }
 
 var errClosed = errcode.New(errcode.NotReady, "the node is shutting down")
+
+// appendDigest fails if the node is not ready. The message is apitypes.ReasonDiverged if it will stay so.
+func (f *Fleet) appendDigest(ctx context.Context, response []byte, index uint64) (_ []byte, err error) {
+	status := f.config.Status()
+	// A diverged node reaches no further index, unless a later history replaces its state.
+	if status.NotReadyReason != apitypes.ReasonDiverged || status.KnownHistory > status.History {
+		if response, err = f.past.appendDigest(ctx, response, index); err != nil {
+			return nil, err
+		}
+		// A diverged node can equal the cluster at the index, and hold other writes after it.
+		status = f.config.Status()
+	}
+	switch {
+	case status.Ready:
+		return response, nil
+	case status.KnownHistory > status.History:
+		return nil, errcode.New(errcode.NotReady, "the node has yet to load history %d", status.KnownHistory)
+	}
+	return nil, errcode.New(errcode.NotReady, "%s", status.NotReadyReason)
+}
 
 func (f *Fleet) appendStatus(ctx context.Context, response []byte, index uint64) []byte {
 	start := time.Now()

@@ -137,10 +137,10 @@ func (v *verification) compareDigests(required []*site, neededCount int) apitype
 	for _, s := range required {
 		digest := digests[s.name]
 		digest.Name = s.name
-		switch digest.Digest {
-		case "":
+		switch {
+		case digest.Digest == "" && digest.Reason != apitypes.ReasonDiverged:
 			digest.Verdict, digest.Reason = apitypes.VerdictIncomplete, cmp.Or(digest.Reason, describeFailure(nil))
-		case reference.Digest:
+		case digest.Digest != "" && digest.Digest == reference.Digest:
 			digest.Verdict = apitypes.VerdictEqual
 		default:
 			digest.Verdict = apitypes.VerdictDifferent
