@@ -7,7 +7,8 @@
 **Cause.** The first separator character of the first row decided.
 
 **Fix.** A `sep=` line decides, and then a tab in a `.tsv` file or as the first separator. Otherwise the file is refused if a second character also splits every row into equally many fields.
+A `sep=` line with any other character, which used to be skipped, is refused.
 
 **Cost.** A file such as `a,x;y`, in which every value has the same number of semicolons, needs quotes or a `sep=` line.
 
-**Test.** `TestTables`: `bars.tsv`, `declared.csv` and `ambiguous.csv`.
+**Test.** `TestTables`: `bars.tsv`, `declared.csv`, `colon.csv` and `ambiguous.csv`.

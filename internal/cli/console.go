@@ -6,6 +6,7 @@ import (
 	"context"
 	"fmt"
 	"io"
+	"io/fs"
 	"os"
 	"strings"
 	"time"
@@ -41,12 +42,33 @@ func printJSON(output io.Writer, value any) error {
 // openStdin returns stdin as a reader that fails once ctx ends, so that SIGINT
 // interrupts a command that waits for input.
 func (c *console) openStdin(ctx context.Context) io.Reader {
+	return copyUntilCanceled(ctx, func(writer io.Writer) error {
+		_, err := io.Copy(writer, c.stdin)
+		return err
+	})
+}
+
+// openFile is os.Open, except that it treats a named pipe or a device as openStdin does.
+func openFile(ctx context.Context, path string) (io.ReadCloser, error) {
+	if status, err := os.Stat(path); err != nil || status.Mode()&(fs.ModeNamedPipe|fs.ModeDevice) == 0 {
+		return os.Open(path)
+	}
+	return copyUntilCanceled(ctx, func(writer io.Writer) error {
+		file, err := os.Open(path)
+		if err != nil {
+			return err
+		}
+		defer file.Close()
+		_, err = io.Copy(writer, file)
+		return err
+	}), nil
+}
+
+// copyUntilCanceled returns a reader of what copyInput writes. It fails once ctx ends, even if copyInput is blocked.
+func copyUntilCanceled(ctx context.Context, copyInput func(io.Writer) error) io.ReadCloser {
 	reader, writer := io.Pipe()
 	context.AfterFunc(ctx, func() { writer.CloseWithError(ctx.Err()) })
-	go func() {
-		_, err := io.Copy(writer, c.stdin)
-		writer.CloseWithError(err)
-	}()
+	go func() { writer.CloseWithError(copyInput(writer)) }()
 	return reader
 }
 
@@ -56,7 +78,7 @@ func (c *console) readInput(ctx context.Context, path string, maxSize int) ([]by
 	if path == input.StandardInput {
 		reader = c.openStdin(ctx)
 	} else {
-		file, err := os.Open(path)
+		file, err := openFile(ctx, path)
 		if err != nil {
 			return nil, newExitError(exitUsage, "%w", err)
 		}

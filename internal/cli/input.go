@@ -66,5 +66,6 @@ func (f *inputFlags) openSource(
 	}
 	progress = terminal.StartByteProgress(streams.stderr, verb, source.Size())
 	source.Progress = progress
+	source.OpenFile = func(path string) (io.ReadCloser, error) { return openFile(ctx, path) }
 	return source, progress, nil
 }

@@ -99,3 +99,12 @@ func TestRemovingProtectionNeedsConfirmation(t *testing.T) {
 		cluster.RequireSuccess(append(arguments, "--yes")...)
 	}
 }
+
+func TestImportWaitsWithATokenThatMayNotReadTheCommonPrefix(t *testing.T) {
+	t.Parallel()
+	cluster := testcluster.Start(t, 1, 0)
+	token := cluster.WriteFile("token",
+		cluster.RequireSuccess("token", "create", "bot", "--write", "routes/", "--write", "rates/"))
+	records := cluster.WriteFile("rules.jsonl", `{"key":"routes/a","value":"1"}`+"\n"+`{"key":"rates/a","value":"1"}`)
+	cluster.RequireExit(0, "is applied at", "import", records, "--wait", "--token-file", token)
+}

@@ -21,7 +21,7 @@ const separators = ",;\t|"
 var (
 	quotedPattern = regexp.MustCompile(`"[^"]*"`)
 	// declaredSeparatorPattern matches the line by which a file tells Excel its separator.
-	declaredSeparatorPattern = regexp.MustCompile(`^sep=([` + separators + `])\r?\n`)
+	declaredSeparatorPattern = regexp.MustCompile(`^sep=([` + separators + `]+)\r?\n`)
 )
 
 // ErrNoHeader reports a CSV file in which no row names the required column.
@@ -127,6 +127,8 @@ func OpenTableWithoutHeader(input io.Reader, isTSV bool) (*Table, error) {
 func chooseSeparator(lines [][]byte, index int, isTSV bool) (rune, error) {
 	if match := declaredSeparatorPattern.FindSubmatch(lines[0]); match != nil {
 		return rune(match[1][0]), nil
+	} else if bytes.HasPrefix(lines[0], []byte("sep=")) {
+		return 0, Errorf(1, `expected a comma, semicolon, tab or | after "sep="; quote the field if the line is a row`)
 	}
 	unquoted := quotedPattern.ReplaceAll(lines[index], nil)
 	position := bytes.IndexAny(unquoted, separators)

@@ -196,6 +196,7 @@ var tableCases = []fileCase{
 	{name: "no-header.csv", content: "\"a;\",b;c\nd,e\n", options: Options{NoHeader: true}, expected: "p/a;=b;c p/d=e"},
 	{name: "bars.tsv", content: "a|b\t1\nc|d\t2\n", options: Options{NoHeader: true}, expected: "p/a|b=1 p/c|d=2"},
 	{name: "declared.csv", content: "sep=;\na,b;1\n", options: Options{NoHeader: true}, expected: "p/a,b=1"},
+	{name: "colon.csv", content: "sep=:\na,b:1\n", options: Options{NoHeader: true}, refusal: "line 1: expected a"},
 	{name: "tab-first.csv", content: "a\t1,2\n", options: Options{NoHeader: true}, expected: "p/a=1,2"},
 	{name: "ambiguous.csv", content: "a,b;1\nc,d;2\n", options: Options{NoHeader: true}, refusal: "',' or ';'"},
 	{name: "cut-utf16.csv", content: encodeUTF16("key,value\na,b") + "c", refusal: "line 2: text is not valid"},

@@ -48,6 +48,8 @@ func describePath(path string) string {
 type Source struct {
 	// Progress, if set, receives a copy of the bytes as they are read.
 	Progress io.Writer
+	// OpenFile opens each file. It is os.Open unless the caller replaces it.
+	OpenFile func(path string) (io.ReadCloser, error)
 
 	root  string
 	paths []string
@@ -64,6 +66,7 @@ type Source struct {
 // READMEs and editors' backups. stdin is read if path is StandardInput.
 func OpenSource(path string, stdin io.Reader, options Options) (*Source, error) {
 	source := &Source{root: path, stdin: stdin, options: options}
+	source.OpenFile = func(path string) (io.ReadCloser, error) { return os.Open(path) }
 	if path == StandardInput {
 		source.paths = []string{path}
 	} else if err := source.addPath(path, 0); err != nil {
@@ -143,7 +146,7 @@ func (s *Source) scanEntries(visit func(Entry, location) error) error {
 func (s *Source) parseFile(fileParser *parser, path string) error {
 	input := s.stdin
 	if path != StandardInput {
-		file, err := os.Open(path)
+		file, err := s.OpenFile(path)
 		if err != nil {
 			return err
 		}
