@@ -1,11 +1,13 @@
 package node_test
 
 import (
+	"errors"
 	"os"
 	"path/filepath"
 	"slices"
 	"strings"
 	"testing"
+	"time"
 	"unicode"
 
 	"github.com/hulvane/epilog/internal/base/testutil"
@@ -15,6 +17,7 @@ import (
 	"github.com/hulvane/epilog/internal/model/peer"
 	"github.com/hulvane/epilog/internal/model/system"
 	"github.com/hulvane/epilog/internal/node"
+	"github.com/hulvane/epilog/internal/transport"
 	"github.com/hulvane/epilog/test/testcluster"
 )
 
@@ -116,4 +119,29 @@ func TestConnectedLearnerIsRecordedAsALearner(t *testing.T) {
 	if err != nil || len(members) != 2 || members[0].Learner || !members[1].Learner {
 		t.Errorf("members = %+v, error = %v, expected a voter and a learner", members, err)
 	}
+}
+
+func TestVouchThatLosesAnAdditionRevokesTheVoter(t *testing.T) {
+	c := startVoterCount(t, 1)
+	c.commitOp(blocktest.Put("key", "before"))
+	c.stopNodes()
+	imageDirectory := t.TempDir()
+	testutil.RequireNoError(t, os.CopyFS(imageDirectory, os.DirFS(c.configs[0].DataDirectory)))
+	c.startNodes(func(*node.Node) {})
+	added := peer.Member{Name: "voter-1", Address: testcluster.FormatAddress(testcluster.ReservePorts(t))}
+	_, err := c.commitOp(blocktest.Put("key", "lost")).GetLeaderInterface().ChangeMembers(t.Context(),
+		peer.MemberChange{Action: peer.MemberAdd, Member: added, Token: c.adminToken})
+	testutil.RequireNoError(t, err)
+	identity := transport.Identity{Name: added.Name, Role: peer.Voter, IssuedAt: time.Now()}
+	c.stopNodes()
+	c.configs[0].DataDirectory = imageDirectory
+	testutil.RequireNoError(t, node.Vouch(c.configs[0]))
+	c.startNodes(func(*node.Node) {})
+	leader := c.commitOp(blocktest.Put("key", "after"))
+	testutil.ExpectFailure(t, "A voter stays trusted after its addition is lost", func() error {
+		if !leader.IsRevoked(identity) {
+			return errors.New("voter-1 is no member, but its certificate is accepted")
+		}
+		return nil
+	})
 }

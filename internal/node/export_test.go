@@ -82,6 +82,8 @@ func SavesWritesAfter(role peer.Role, index uint64, restores ...system.Restore) 
 
 func (n *Node) ListRecordedMembers() ([]consensus.Member, error) { return n.listRecordedMembers() }
 
+func (n *Node) IsRevoked(identity transport.Identity) bool { return n.peerRegistry.IsRevoked(identity) }
+
 var MarkUnrecordedLearner = markUnrecordedLearner
 
 // DeliverBlock passes a block to the applier, as gossip does.
