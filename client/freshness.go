@@ -116,7 +116,7 @@ func (c *Client) checkFreshness(ctx context.Context, state endpointState) error 
 // failOverIfFresher prefers an endpoint that is fresher than state, if there is one. It then
 // returns Unreachable, the code that any other endpoint's refusal overrides.
 func (c *Client) failOverIfFresher(ctx context.Context, state endpointState) error {
-	endpoint, best := c.endpoints[state.position], c.findFreshestEndpoint(ctx)
+	endpoint, best := c.endpoints[state.position], c.findFreshestEndpoint(ctx, state)
 	switch {
 	case ctx.Err() != nil:
 		return errcode.New(Unreachable, "%s: %v", endpoint, context.Cause(ctx))
@@ -139,7 +139,7 @@ func (c *Client) startEndpointCheck(position int, preferred *atomic.Int64, hasLe
 	c.freshness.probes.DoChan(c.endpoints[position], func() (any, error) {
 		state, _ := c.fetchEndpointState(context.Background(), position)
 		if !state.isCurrent() {
-			if best := c.findFreshestEndpoint(context.Background()); best.isFresherThan(state) {
+			if best := c.findFreshestEndpoint(context.Background(), state); best.isFresherThan(state) {
 				preferred.CompareAndSwap(first, int64(best.position))
 				c.preferred.CompareAndSwap(int64(position), int64(best.position))
 				c.preferredForLeader.CompareAndSwap(int64(position), int64(best.position))
@@ -166,34 +166,38 @@ func (c *Client) findNextCurrentEndpoint(position int) int {
 // findFreshestEndpoint probes the endpoints. While a recent probe has found none
 // current, it returns that result and repeats the probe in the background, so that
 // a site that is cut off does not wait for unreachable endpoints in every read.
-// It also returns that result, or none, once the probe has taken three quarters of the time to the
-// deadline of ctx. Another endpoint could then not answer in time, and the caller can still use its response.
-func (c *Client) findFreshestEndpoint(ctx context.Context) endpointState {
+// It returns none once the probe has taken three quarters of the time to the deadline of ctx, so that the
+// caller can still use its response. Later calls then start at the probe's result, if that is fresher than stale.
+func (c *Client) findFreshestEndpoint(ctx context.Context, stale endpointState) endpointState {
 	if len(c.endpoints) == 1 {
 		return endpointState{}
 	}
-	var fallback endpointState
 	if last := c.freshness.lastProbe.Load(); last != nil && !last.best.isCurrent() {
 		age := time.Since(last.finishedAt)
 		if age >= probeInterval {
 			c.startProbe()
 		}
-		if fallback = last.best; age < probeInterval+2*c.probeTimeout {
-			return fallback
+		if age < probeInterval+2*c.probeTimeout {
+			return last.best
 		}
 	}
 	var expired <-chan time.Time
 	if deadline, hasDeadline := ctx.Deadline(); hasDeadline {
 		expired = time.After(time.Until(deadline) / 4 * 3)
 	}
+	probe := c.startProbe()
 	select {
-	case result := <-c.startProbe():
+	case result := <-probe:
 		return result.Val.(endpointState)
 	case <-expired:
-		return fallback
+		go func() {
+			if best := (<-probe).Val.(endpointState); best.isFresherThan(stale) {
+				c.preferred.CompareAndSwap(int64(stale.position), int64(best.position))
+			}
+		}()
 	case <-ctx.Done():
-		return endpointState{}
 	}
+	return endpointState{}
 }
 
 // startProbe runs probeEndpoints, unless it is running already.

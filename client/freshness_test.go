@@ -11,6 +11,7 @@ import (
 	"time"
 
 	"github.com/hulvane/epilog/client"
+	"github.com/hulvane/epilog/internal/base/syncutil"
 	"github.com/hulvane/epilog/internal/model/block/blocktest"
 	"github.com/hulvane/epilog/internal/model/system"
 	"github.com/hulvane/epilog/internal/service/servicetest"
@@ -341,4 +342,28 @@ func TestReadWithADeadlineAcceptsAStaleAnswerBesideASilentEndpoint(t *testing.T)
 	if count := log.countWarnings(); count != 1 {
 		t.Errorf("warning count = %d, expected 1", count)
 	}
+}
+
+func TestProbeThatOutlastsAReadMovesLaterReadsToACurrentEndpoint(t *testing.T) {
+	node, serveStale := startNodeWithValues(t, time.Minute, "old")
+	_, serveCurrent := startNodeWithValues(t, 0, "old", "new")
+	readEnded := make(chan struct{})
+	config, _ := newLoggedConfig()
+	config.ProbeTimeout = time.Hour
+	c := connectClient(t, config, serveStale, func(w http.ResponseWriter, r *http.Request) {
+		if r.URL.Path != "/v1/status" || syncutil.Wait(t.Context(), readEnded) {
+			serveCurrent(w, r)
+		}
+	})
+	node.WaitUntil("a read returns the new value", func() bool {
+		ctx, cancel := context.WithTimeout(t.Context(), 400*time.Millisecond)
+		defer cancel()
+		result, _ := c.Get(ctx, "a")
+		select {
+		case readEnded <- struct{}{}:
+		default:
+		}
+		<-ctx.Done() // The next read does not join this probe.
+		return string(result.Item.Value) == "new"
+	})
 }

@@ -10,6 +10,8 @@
 
 **Cost.** A current endpoint that answers the probe later than that is not used by this call. A context without a deadline still waits for the whole probe.
 
+That fix first [kept later calls at the stale site too](bug-go-client-stays-at-stale-site.md).
+
 **Option that lost.** Reusing an old probe at any age would give a periodic reader a stale answer beside a current endpoint.
 
 **Test.** `TestReadWithADeadlineAcceptsAStaleAnswerBesideASilentEndpoint`.
