@@ -38,6 +38,8 @@ type testCluster struct {
 	chain                            *blocktest.Chain
 	random                           *rand.Rand
 	nodes                            []*testNode
+	// verifier replaces blocktest.Key in the nodes started afterwards.
+	verifier block.Verifier
 }
 
 type testNode struct {
@@ -104,7 +106,8 @@ func (c *testCluster) startNode(node *testNode) {
 	})
 	requireNoError(c.t, err)
 	node.Runner = NewRunner(Config{
-		Self: node.info, Endpoint: endpoint, Verifier: blocktest.Key{}, Store: node.store, Applier: node.Applier,
+		Self: node.info, Endpoint: endpoint, Store: node.store, Applier: node.Applier,
+		Verifier:           cmp.Or[block.Verifier](c.verifier, blocktest.Key{}),
 		LinkBytesPerSecond: c.linkBytesPerSecond, Capacity: new(capacity.Meter), Logger: logger,
 	})
 

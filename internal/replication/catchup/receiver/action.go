@@ -87,6 +87,8 @@ const (
 	FailedLocally
 	// Outdated means that a valid response is no longer needed, because the target has changed.
 	Outdated
+	// Untrusted means that the source may still trust a signer that this node does not.
+	Untrusted
 )
 
 // Result is the end of the Action with the same ID.

@@ -28,6 +28,8 @@ const (
 	retryDelay = 500 * time.Millisecond
 	// invalidExclusion applies to a source whose data failed verification.
 	invalidExclusion = time.Minute
+	// untrustedExclusion is short, because the source offers other blocks once it drops the signer too.
+	untrustedExclusion = 2 * time.Second
 )
 
 // maintainSources keeps a sample of peers in each tier and polls them.
@@ -211,6 +213,8 @@ func (c *Core) applyOutcome(now time.Duration, from *source, outcome Outcome) {
 		c.sources.replaceUnreachableSource(now, from)
 	case Invalid:
 		c.excludeSource(now, from, invalidExclusion)
+	case Untrusted:
+		c.excludeSource(now, from, untrustedExclusion)
 	}
 }
 

@@ -58,7 +58,9 @@ func (r *Runner) performAction(ctx context.Context, action Action) Result {
 	case errors.Is(err, errOutdated):
 		result.Outcome = Outdated
 	case err != nil:
-		result.Outcome = Invalid
+		if result.Outcome = Invalid; errors.Is(err, block.ErrUntrustedSigner) {
+			result.Outcome = Untrusted
+		}
 		r.invalidResponses.Add(1)
 		r.config.Logger.Warn("catch-up source sent invalid data", "peer", action.Peer.Name, "error", err)
 	}
