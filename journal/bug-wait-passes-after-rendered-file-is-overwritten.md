@@ -9,6 +9,8 @@
 **Fix.** The state beside the file records its inode, size and modification time. Before each report, `render` compares them. After a difference it confirms no index until it has rendered and reloaded again.
 The record is on disk and not in the process, so two processes that render one file do not repair each other's versions without end.
 
-**Cost.** A manual edit lasts about a second. A `--reload` command that rewrites the file makes `render` repeat itself, and never confirm. A report that was sent before the change counts for up to a second.
+**Second fix.** Another tester (a model) showed that of two processes on one file, only the one that repaired it reloaded its proxy. Each now checks once a second whether its proxy has loaded the file's current version.
 
-**Tests.** `TestRunRepairsAFileThatAnotherProgramChanges` and `TestOverwrittenFileIsNotConfirmed`.
+**Cost.** A manual edit lasts about a second. A `--reload` command that rewrites the file makes `render` repeat itself, and never confirm. A report that was sent before the change counts for up to a second, and at a process that did not do the repair, until its reload has ended.
+
+**Tests.** `TestRunRepairsAFileThatAnotherProgramChanges`, `TestRunReloadsAFileThatAnotherRenderHasRepaired` and `TestOverwrittenFileIsNotConfirmed`.

@@ -153,10 +153,17 @@ func (r *Renderer) followMirror(ctx context.Context, m *mirror) error {
 	watchResult := make(chan error, 1)
 	go func() { watchResult <- m.followPrefix(ctx, r.Client) }()
 	var retry <-chan time.Time
+	reloadCheck := time.NewTicker(apitypes.RendererReportInterval)
+	defer reloadCheck.Stop()
 	for {
 		select {
 		case <-m.changed:
 		case <-retry:
+		case <-reloadCheck.C:
+			if retry == nil && r.reloadReplacedFile(ctx, m) != nil {
+				retry = time.After(installRetryInterval)
+			}
+			continue
 		case err := <-watchResult:
 			if retry != nil {
 				syncutil.Notify(m.changed)
@@ -171,6 +178,20 @@ func (r *Renderer) followMirror(ctx context.Context, m *mirror) error {
 		}
 		syncutil.Sleep(ctx, time.Until(nextStart))
 	}
+}
+
+// reloadReplacedFile reloads if another render has replaced the file since the installation of m, as
+// when it repairs the file. Rendering it too could make two processes replace each other's content without end.
+func (r *Renderer) reloadReplacedFile(ctx context.Context, m *mirror) error {
+	path, err := resolveLinks(r.File.Path)
+	if err == nil {
+		err = r.File.reloadIfPending(ctx, path)
+	}
+	if err != nil && ctx.Err() == nil {
+		r.Logger.Error("render failed", "index", r.snapshot.Index, "error", err)
+		r.reporter.recordInstallation(m, r.snapshot.Index, err)
+	}
+	return err
 }
 
 func (r *Renderer) installMirror(ctx context.Context, m *mirror) (err error) {

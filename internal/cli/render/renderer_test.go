@@ -164,6 +164,24 @@ func TestRunRepairsAFileThatAnotherProgramChanges(t *testing.T) {
 	}
 }
 
+func TestRunReloadsAFileThatAnotherRenderHasRepaired(t *testing.T) {
+	node, path := startNode(t), filepath.Join(t.TempDir(), "routes.map")
+	renderer := node.newRenderer(path)
+	renderer.File.ReloadCommand, renderer.File.CommandTimeout = `cp "$EPILOG_RENDER_FILE" `+path+".loaded", time.Minute
+	_, err := renderer.Client.Put(t.Context(), "p/a", []byte("1"))
+	testutil.RequireNoError(t, err)
+	runUntilCleanup(t, renderer)
+	waitForLines(t, path+".loaded", "a 1\n")
+	// Other content makes the second process rename the file, as a repair does, and shows that it is left alone.
+	other := node.newRenderer(path)
+	other.Format = func(output *Output, _ *Snapshot) error {
+		output.writeStrings(fileHeader, "repaired")
+		return nil
+	}
+	testutil.RequireNoError(t, other.RenderOnce(t.Context()))
+	waitForLines(t, path+".loaded", "repaired")
+}
+
 func TestOverwrittenFileIsNotConfirmed(t *testing.T) {
 	node, path := startNode(t), filepath.Join(t.TempDir(), "routes.map")
 	renderer := node.newRenderer(path)
