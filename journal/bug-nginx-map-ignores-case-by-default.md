@@ -24,5 +24,8 @@ the regular expressions of a rendered file as input.
 **Still open.** A key that looks like a host name, such as `report.pdf`, matches in any case unless `--nginx-source` is given. The file is the same as for a map of `$host`, where a regular expression would only break `$1`.
 `TestNginxMapMatchesTheCaseOfEveryKey` is expected to fail.
 
+The cost is open too. A second tester (a model) upgraded only `render` under `map $http_x_tenant` and `proxy_pass http://$pool/$1`: the backend got `/` for `/api/orders/7`, and `--wait` passed.
+A map of 10,001 paths stopped following, and `--wait` failed. `TestNginxMapOfWordsKeepsTheCapturesOfALocation` is expected to fail for `$1`, and shows that a named capture is kept.
+
 **Tests.** `TestNginxMapMatchesTheCaseOfOtherKeys`, `TestNginxMapKeepsHostNamesAndKeysWithoutLettersInItsHashTable` and `TestNginxMapRefusesTooManyRegularExpressions`. On real nginx, `TestNginxMapMatchesTheCaseOfPathsAndWords`
 and `TestNginxMapOfHostNamesKeepsTheCapturesOfALocation`.

@@ -304,6 +304,26 @@ func TestNginxMapOfHostNamesKeepsTheCapturesOfALocation(t *testing.T) {
 	})
 }
 
+func TestNginxMapOfWordsKeepsTheCapturesOfALocation(t *testing.T) {
+	m := startMapTest(t, "nginx")
+	m.RequireSuccess("put", "routes/acme", "blue")
+	path, _ := m.renderPrefix("routes/", "nginx-map")
+	address := m.startNginxWithDirectives("map $args $answer { include "+path+"; }",
+		`location ~ ^/api/(?<rest>.*) { add_header Named "$answer $rest"; add_header Numbered "$1"; return 204; }`)
+	response, err := testutil.HTTPClient.Get("http://" + address + "/api/orders?acme")
+	testutil.RequireNoError(t, err)
+	defer response.Body.Close()
+	if actual := response.Header.Get("Named"); actual != "blue orders" {
+		t.Errorf("Named = %q, expected the value and the named capture", actual)
+	}
+	testutil.ExpectFailure(t, "An nginx map of paths or words empties `$1`", func() error {
+		if actual := response.Header.Get("Numbered"); actual != "orders" {
+			return fmt.Errorf("$1 = %q, expected orders", actual)
+		}
+		return nil
+	})
+}
+
 func (m *mapTest) renderNginxBlocks(source, bucketSize string) (httpDirectives string) {
 	path, _ := m.renderPrefix("routes/", "nginx-map", "--nginx-bucket-size", bucketSize,
 		"--nginx-source", source, "--nginx-variable", "answer", "--nginx-default", noMatch)
