@@ -50,7 +50,7 @@ func newScript(peers ...peer.Info) *script {
 	s.core.SetPeers(peers)
 	for _, info := range peers {
 		s.offers[info.Name] = protocol.Offer{
-			Head: block.Position{History: 1, Sequence: liveSequence}, BytesPerSecond: 20e6,
+			Head: block.Position{History: 1, Sequence: liveSequence, Index: 9}, BytesPerSecond: 20e6,
 			Log: block.Spans{{First: 1, Last: 2 * liveSequence}},
 		}
 	}

@@ -168,7 +168,7 @@ func (c *Core) isAhead(head block.Position) bool {
 	return head.History == c.local.History && head.Compare(c.local.Head) > 0
 }
 
-// FindNewerPeer returns the candidate with the newest state that this catch-up has yet to reach, or "". It does not
+// FindNewerPeer returns the candidate with the newest writes that this catch-up has yet to reach, or "". It does not
 // matter whether that peer can supply the state, only that it has answered its last poll.
 func (c *Core) FindNewerPeer() (name string, head block.Position) {
 	if c.attempt == nil {
@@ -177,6 +177,7 @@ func (c *Core) FindNewerPeer() (name string, head block.Position) {
 	for _, candidates := range c.sources.candidates {
 		for _, candidate := range candidates {
 			if reported := c.newerHeads[candidate.Name]; c.isAhead(reported) &&
+				reported.Index > c.local.Head.Index &&
 				cmp.Or(reported.Compare(head), cmp.Compare(name, candidate.Name)) > 0 {
 				name, head = candidate.Name, reported
 			}

@@ -103,3 +103,15 @@ func TestCatchUpContinuesToTheKnownHeadWithAnEmptySpool(t *testing.T) {
 		t.Errorf("log = %v, expected %v", s.local.Log, expected)
 	}
 }
+
+func TestPeersThatAreAheadOnlyByHeartbeatsAreNotReported(t *testing.T) {
+	peers := listReplicas("near", 10)
+	s := newScript(peers...)
+	for _, info := range peers[1:] {
+		s.editOffer(info.Name, func(offer *protocol.Offer) { offer.Head.Sequence, offer.Head.Index = 2, 0 })
+	}
+	s.advanceBy(time.Second)
+	s.requireNewerPeer(t, "near0")
+	s.core.SetPeers(peers[1:])
+	s.requireNewerPeer(t, "")
+}
