@@ -17,3 +17,4 @@ With `serve-stale-on-start`, an older confirmation still suffices.
 **Test.** `TestCutOffPeerDoesNotMakeARestartedSiteReady`. Its first form restarted the sites at once and timed out in some runs, probably because a node ignores
 a confirmation of an earlier block from the 3 s before its start. It now waits until the running site is 4 s stale.
 `TestOutdatedNodesAcceptAReaddedVoter` read from a site that it had started without a leader, which only this bug allowed. That site now has `serve-stale-on-start`, and the read keeps its `min_index`.
+An independent tester (a model) found that this no longer needed the voter's confirmation, so the test also removes the site's `caught-up` record.

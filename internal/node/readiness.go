@@ -24,7 +24,8 @@ const (
 	readinessInterval = 50 * time.Millisecond
 )
 
-var errCatchingUp = errcode.New(errcode.NotReady, "the node has not caught up with its peers since it started")
+var errCatchingUp = errcode.New(errcode.NotReady,
+	"the node has not caught up with its peers since it started, or no leader has confirmed that")
 
 // CheckReady returns a NotReady error while the node must not answer reads.
 func (n *Node) CheckReady() error {

@@ -85,7 +85,8 @@ func TestOutdatedNodesAcceptAReaddedVoter(t *testing.T) {
 			cluster.RequireSuccess("get", "key", "--endpoints", readded.HTTP, "--min-index", index)
 			failed.Kill()
 
-			// There is no leader, and only the readded voter has index.
+			// There is no leader. Without its record, the site needs the readded voter's blocks and confirmation.
+			testutil.RequireNoError(t, os.RemoveAll(filepath.Join(site.DataDirectory, "caught-up")))
 			site.Command = append(site.Command, "--serve-stale-on-start")
 			testutil.RequireNoError(t, site.Start())
 			cluster.RequireSuccess("get", "key", "--endpoints", site.HTTP, "--min-index", index,
