@@ -29,7 +29,7 @@ type renderCommand struct {
 	Template        string        `xor:"format" required:"" placeholder:"FILE" help:"Go text/template to render instead of a --format."`
 	Mode            fileMode      `placeholder:"OCTAL" help:"Permissions of the file (default: those that it has, or 0600 if it is new)."`
 	NginxBucketSize int           `default:"64" help:"The map_hash_bucket_size of the nginx that loads an nginx-map."`
-	NginxSource     *string       `placeholder:"TEXT" help:"Make an nginx-map whole map blocks that look up this text, such as '$$uri'. They are faster, and keep $$1."`
+	NginxSource     *string       `placeholder:"TEXT" help:"Make an nginx-map whole map blocks that look up this text, such as '$$uri', and respect case."`
 	NginxVariable   string        `placeholder:"NAME" help:"The variable that those blocks set."`
 	NginxDefault    string        `placeholder:"VALUE" help:"Its value if no key matches."`
 	Check           string        `placeholder:"COMMAND" help:"Shell command that must accept the new file before it is installed. EPILOG_RENDER_FILE holds its path."`

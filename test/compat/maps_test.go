@@ -253,14 +253,12 @@ func TestNginxMapAgreesWithLookups(t *testing.T) {
 		subjects = append(subjects, strings.ToUpper(key))
 	}
 	values := m.storeKeys("routes/", keys)
-	hostPattern, maxHashedSize := regexp.MustCompile(`^[a-z.*]+$`), 46
 	findExpected := func(subject string) string {
-		// nginx ignores the ASCII case of a host name in its hash table, unless that would make two keys equal.
+		// nginx ignores ASCII case, unless that would make two keys equal.
 		variants := slices.DeleteFunc(slices.Compact(slices.Sorted(slices.Values(keys))), func(key string) bool {
 			return len(key) != len(subject) || foldASCIICase(key) != foldASCIICase(subject)
 		})
-		if _, isKey := values[subject]; !isKey && len(variants) == 1 && len(subject) <= maxHashedSize &&
-			hostPattern.MatchString(variants[0]) {
+		if _, isKey := values[subject]; !isKey && len(variants) == 1 {
 			subject = variants[0]
 		}
 		return m.lookUpExactKey(subject)
@@ -273,55 +271,10 @@ func TestNginxMapAgreesWithLookups(t *testing.T) {
 		t.Fatalf("log = %q, expected a value for map_hash_bucket_size", log)
 	}
 	path, log = m.renderPrefix("routes/", "nginx-map", "--nginx-bucket-size", advice[1])
-	if strings.Contains(log, "map_hash_bucket_size") {
-		t.Errorf("log = %q, expected no such warning after following the advice", log)
+	if strings.Contains(log, "WARN") {
+		t.Errorf("log = %q, expected no warning after following the advice", log)
 	}
-	maxHashedSize = 4000
 	m.compareAnswers("map with "+advice[0], m.startNginx(advice[0], "map", path), subjects, findExpected)
-}
-
-func TestNginxMapMatchesTheCaseOfPathsAndWords(t *testing.T) {
-	m := startMapTest(t, "nginx")
-	keys := []string{"/sale", "/Docs/a.html", "Tenant1", "acme", "default", "shop.example/cart", "/404"}
-	m.storeKeys("routes/", keys)
-	var subjects []string
-	for _, key := range keys {
-		subjects = append(subjects, key, strings.ToUpper(key), strings.ToLower(key))
-	}
-	path, _ := m.renderPrefix("routes/", "nginx-map")
-	m.compareAnswers("map", m.startNginx("", "map", path), subjects, m.lookUpExactKey)
-}
-
-func TestNginxMapOfHostNamesKeepsTheCapturesOfALocation(t *testing.T) {
-	m := startMapTest(t, "nginx")
-	keys := []string{"empty.example", "shop.example", "shop.example:8443", "localhost", "[2001:db8::1]", "192.0.2.1"}
-	m.storeKeys("routes/", append(keys, "/sale"))
-	path, _ := m.renderPrefix("routes/", "nginx-map")
-	address := m.startNginxWithDirectives("map $http_subject $answer { default "+noMatch+"; include "+path+"; }",
-		`location ~ ^/api/(.*) { return 200 "$1 $answer $1"; }`)
-	m.compareAnswers("map", address+"/api/orders", append(keys, "other.example"), func(subject string) string {
-		return "orders " + m.lookUpExactKey(subject) + " orders"
-	})
-}
-
-func TestNginxMapOfWordsKeepsTheCapturesOfALocation(t *testing.T) {
-	m := startMapTest(t, "nginx")
-	m.RequireSuccess("put", "routes/acme", "blue")
-	path, _ := m.renderPrefix("routes/", "nginx-map")
-	address := m.startNginxWithDirectives("map $args $answer { include "+path+"; }",
-		`location ~ ^/api/(?<rest>.*) { add_header Named "$answer $rest"; add_header Numbered "$1"; return 204; }`)
-	response, err := testutil.HTTPClient.Get("http://" + address + "/api/orders?acme")
-	testutil.RequireNoError(t, err)
-	defer response.Body.Close()
-	if actual := response.Header.Get("Named"); actual != "blue orders" {
-		t.Errorf("Named = %q, expected the value and the named capture", actual)
-	}
-	testutil.ExpectFailure(t, "An nginx map of paths or words empties `$1`", func() error {
-		if actual := response.Header.Get("Numbered"); actual != "orders" {
-			return fmt.Errorf("$1 = %q, expected orders", actual)
-		}
-		return nil
-	})
 }
 
 func (m *mapTest) renderNginxBlocks(source, bucketSize string) (httpDirectives string) {

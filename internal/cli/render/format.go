@@ -72,7 +72,6 @@ const (
 	// classNginxSyntax is a double quote or a backslash.
 	classNginxSyntax
 	classUpperCase
-	classLowerCase
 )
 
 var classesByByte = func() (table [256]byteClasses) {
@@ -84,8 +83,6 @@ var classesByByte = func() (table [256]byteClasses) {
 			table[value] = classNginxSyntax
 		case 'A' <= character && character <= 'Z':
 			table[value] = classUpperCase
-		case 'a' <= character && character <= 'z':
-			table[value] = classLowerCase
 		}
 	}
 	return table

@@ -4,8 +4,6 @@ import (
 	"bufio"
 	"cmp"
 	"errors"
-	"fmt"
-	"io"
 	"strings"
 	"testing"
 
@@ -42,13 +40,13 @@ func TestMapsEscapeOrRefuseSyntax(t *testing.T) {
 		nginx, haproxy string
 	}{
 		{Item{"a.example", "pool-1"}, `"a.example" "pool-1";`, "a.example pool-1"},
-		{Item{"1", `x"; include /etc/*; \`}, `"1" "x\"; include /etc/*; \\";`, `1 x"; include /etc/*; \`},
-		{Item{"default", "x"}, `"~^default\\z" "x";`, "default x"},
+		{Item{"a", `x"; include /etc/*; \`}, `"a" "x\"; include /etc/*; \\";`, `a x"; include /etc/*; \`},
+		{Item{"default", "x"}, `"\\default" "x";`, "default x"},
 		{Item{"~.*", "x"}, `"\\~.*" "x";`, "~.* x"},
 		{Item{"a", "$http_cookie"}, "", "a $http_cookie"},
-		{Item{"a b", "x"}, `"~^a b\\z" "x";`, ""},
-		{Item{"#a", "x"}, `"~^#a\\z" "x";`, ""},
-		{Item{"a", " x"}, `"~^a\\z" " x";`, ""},
+		{Item{"a b", "x"}, `"a b" "x";`, ""},
+		{Item{"#a", "x"}, `"#a" "x";`, ""},
+		{Item{"a", " x"}, `"a" " x";`, ""},
 		{Item{"a", "x\nb y"}, "", ""},
 		{Item{"a\tb", "x"}, "", ""},
 		{Item{"a\xff", "x"}, "", ""},
@@ -69,70 +67,33 @@ func TestHAProxyMapPutsSpecificKeysFirst(t *testing.T) {
 }
 
 func TestNginxMapAvoidsWhatItsHashTableRefuses(t *testing.T) {
-	fitting, long := strings.Repeat("k", 44)+".k", strings.Repeat("k", 45)+".k"
+	fitting, long := strings.Repeat("k", 46), strings.Repeat("k", 47)
 	if warnings := checkFormat(t, NewNginxMapFormatter(64), `"`+fitting+`" "x";`, Item{fitting, "x"}); warnings != "" {
 		t.Errorf("warnings = %q, expected none", warnings)
 	}
-	warnings := checkFormat(t, NewNginxMapFormatter(64), `"~^`+long[:45]+`\\.k\\z" "x";`, Item{long, "x"})
+	warnings := checkFormat(t, NewNginxMapFormatter(64), `"~*^`+long+`\\z" "x";`, Item{long, "x"})
 	if !strings.Contains(warnings, "map_hash_bucket_size 128;") {
 		t.Errorf("warnings = %q, expected map_hash_bucket_size 128", warnings)
 	}
 	checkFormat(t, NewNginxMapFormatter(128), `"`+long+`" "x";`, Item{long, "x"})
-	checkFormat(t, NewNginxMapFormatter(64), `"~^A\\.\\z" "1";`+"\n"+`"~^B\\z" "2";`+"\n"+`"~^a\\.\\z" "3";`,
+	checkFormat(t, NewNginxMapFormatter(64), `"~^A\\.\\z" "1";`+"\n"+`"B" "2";`+"\n"+`"~^a\\.\\z" "3";`,
 		Item{"A.", "1"}, Item{"B", "2"}, Item{"a.", "3"})
-	checkFormat(t, NewNginxMapFormatter(64), `"a.example" "1";`+"\n"+`"\\default" "2";`,
-		Item{"a.example", "1"}, Item{"default", "2"})
 }
 
 // A regular expression in a map would reset the captures of the request's location.
-func TestNginxMapKeepsHostNamesAndKeysWithoutLettersInItsHashTable(t *testing.T) {
-	for _, key := range []string{
-		"shop.example", "shop.example:8443", "*.example", "2001:db8::1", "[2001:db8::1]", "[::a]:80",
-		"192.0.2.1", "/404",
-	} {
-		if warnings := checkFormat(t, NewNginxMapFormatter(64), `"`+key+`" "x";`, Item{key, "x"}); warnings != "" {
-			t.Errorf("key %q: warnings = %q, expected none", key, warnings)
-		}
-	}
-	checkFormat(t, NewNginxMapFormatter(64), `"a.example" "1";`+"\n"+`"localhost" "2";`,
-		Item{"a.example", "1"}, Item{"localhost", "2"})
-}
-
-func TestNginxMapMatchesTheCaseOfOtherKeys(t *testing.T) {
-	for _, key := range []string{"/sale", "Tenant1", "tenant1", "user:alice", "shop/sale", "2001:DB8::1"} {
-		warnings := checkFormat(t, NewNginxMapFormatter(64), `"~^`+key+`\\z" "x";`, Item{key, "x"})
-		if !strings.Contains(warnings, "--nginx-source") {
-			t.Errorf("key %q: warnings = %q, expected --nginx-source", key, warnings)
-		}
-	}
-}
-
-func TestNginxMapRefusesTooManyRegularExpressions(t *testing.T) {
-	blocks, err := NewNginxBlocksFormatter(64, NginxLookup{Source: "$uri", Variable: "pool"})
-	testutil.RequireNoError(t, err)
-	formatKeys := func(format Formatter, keyFormat string, count int) error {
-		snapshot := &Snapshot{}
-		for i := range count {
-			snapshot.Items = append(snapshot.Items, Item{Key: fmt.Sprintf(keyFormat, i)})
-		}
-		return format(&Output{Writer: bufio.NewWriter(io.Discard)}, snapshot)
-	}
-	const limit = maxNginxCasePatternCount
-	testutil.RequireNoError(t, formatKeys(NewNginxMapFormatter(64), "/p%05d", limit))
-	testutil.RequireNoError(t, formatKeys(NewNginxMapFormatter(64), "h%05d.example", limit+1))
-	testutil.RequireNoError(t, formatKeys(blocks, "/p%05d", limit+1))
-	if err := formatKeys(NewNginxMapFormatter(64), "/p%05d", limit+1); !strings.Contains(fmt.Sprint(err), `"/p10000"`) {
-		t.Errorf("error = %v, expected one that names the key /p10000", err)
+func TestNginxMapKeepsShortKeysInItsHashTable(t *testing.T) {
+	for _, key := range []string{"shop.example:8443", "/sale", "Tenant1", "2001:db8::1"} {
+		checkFormat(t, NewNginxMapFormatter(64), `"`+key+`" "x";`, Item{key, "x"})
 	}
 }
 
 func TestNginxMapMatchesTheCaseOfEveryKey(t *testing.T) {
-	testutil.ExpectFailure(t, "nginx ignores the case of a map's host names", func() error {
+	testutil.ExpectFailure(t, "nginx ignores the case of a map's keys", func() error {
 		var content strings.Builder
-		output, snapshot := &Output{Writer: bufio.NewWriter(&content)}, &Snapshot{Items: []Item{{Key: "report.pdf"}}}
+		output, snapshot := &Output{Writer: bufio.NewWriter(&content)}, &Snapshot{Items: []Item{{Key: "/sale"}}}
 		testutil.RequireNoError(t, cmp.Or(NewNginxMapFormatter(64)(output, snapshot), output.Flush()))
-		if strings.Contains(content.String(), `"report.pdf"`) {
-			return errors.New("the key report.pdf is in the hash table, so it also matches REPORT.PDF")
+		if strings.Contains(content.String(), `"/sale"`) {
+			return errors.New("the key /sale is in the hash table, so it also matches /SALE")
 		}
 		return nil
 	})

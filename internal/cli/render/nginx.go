@@ -4,9 +4,7 @@ import (
 	"cmp"
 	"fmt"
 	"math/bits"
-	"net/netip"
 	"regexp"
-	"slices"
 	"strings"
 
 	"github.com/hulvane/epilog/internal/base/plural"
@@ -23,76 +21,33 @@ const (
 	// map_hash_max_size hold at 4 KiB each. A lookup scans one bucket, and nginx
 	// refuses to start if any exceeds 64 KiB.
 	nginxDefaultHashCapacity = 2048 * 4096
-	// maxNginxCasePatternCount keeps a lookup that tries every regular expression under 1 ms of CPU time.
-	maxNginxCasePatternCount = 10_000
 )
 
 var nginxEscaper = strings.NewReplacer(`\`, `\\`, `"`, `\"`)
 
 // NewNginxMapFormatter returns a Formatter of lines to include in an nginx map
 // block, for an nginx whose map_hash_bucket_size is at least bucketSize. Every key
-// matches only itself, whatever it would mean to nginx, except that a host name has no case.
+// matches only itself, apart from ASCII case, whatever it would mean to nginx.
 //
-// nginx's hash table ignores ASCII case, and nothing within the block can check its result.
-// So any other key with a letter is written as a regular expression.
+// nginx refuses to start if a key does not fit a bucket, or if two keys differ only
+// in case. Such keys are written as regular expressions, which it tries one by one.
 func NewNginxMapFormatter(bucketSize int) Formatter {
 	return func(output *Output, snapshot *Snapshot) error {
-		const advice = "pass --nginx-source and --nginx-variable, and include the file in place of your map block"
-		hasCase, patternCount := matchKeysWithCase(snapshot), 0
-		for _, item := range snapshot.Items {
-			if !hasCase(item.Key) {
-				continue
-			}
-			if patternCount++; patternCount > maxNginxCasePatternCount {
-				return snapshot.wrapItemError(item, fmt.Errorf("over %d keys need a regular expression to match "+
-					"their case, and nginx would try each for every request; %s", maxNginxCasePatternCount, advice))
-			}
-		}
-		if patternCount > 0 {
-			output.addWarning("keys other than host names are regular expressions, so that their case matches. "+
-				"A match resets $1 to $9, and at most %d such keys are rendered; to avoid both, %s",
-				maxNginxCasePatternCount, advice)
-		}
 		output.writeStrings(fileHeader)
-		_, err := writeNginxEntries(output, snapshot, bucketSize, hasCase)
+		_, err := writeNginxEntries(output, snapshot, bucketSize, false)
 		return err
 	}
 }
 
-// matchKeysWithCase returns a function that reports whether a key of snapshot has an ASCII letter, and is neither
-// a host name in lower case nor an address. A single label, such as localhost, is a host name only beside a domain.
-func matchKeysWithCase(snapshot *Snapshot) func(key string) bool {
-	hasDomain := slices.ContainsFunc(snapshot.Items, func(item Item) bool {
-		return hasASCIILetter(item.Key) && strings.Contains(item.Key, ".") && isHostName(item.Key)
-	})
-	return func(key string) bool {
-		if !hasASCIILetter(key) || hasDomain && isHostName(key) {
-			return false
-		}
-		_, addressErr := netip.ParseAddr(strings.Trim(key, "[]"))
-		_, addressPortErr := netip.ParseAddrPort(key)
-		return addressErr != nil && addressPortErr != nil || classifyBytes(key)&classUpperCase != 0
-	}
-}
-
-func hasASCIILetter(text string) bool {
-	return classifyBytes(text)&(classUpperCase|classLowerCase) != 0
-}
-
-// isHostName reports whether key is a host name or a wildcard in lower case, with an optional port.
-func isHostName(key string) bool {
-	host, port, _ := strings.Cut(key, ":")
-	return strings.Trim(host, "abcdefghijklmnopqrstuvwxyz0123456789.-_*") == "" &&
-		strings.Trim(port, "0123456789") == ""
-}
-
-// writeNginxEntries writes the lines of a map block, and returns the keys that it has left to the hash table.
-//
-// nginx refuses to start if a key does not fit a bucket, or if two keys differ only in case. Such keys, and those
-// that needsPattern selects, are written as regular expressions, which it tries one by one.
+// writeNginxEntries writes the lines of a map block. If isCaseSensitive, it returns the keys that it has left to the
+// hash table, whose case the caller must check. Each is valid as a value.
 func writeNginxEntries(
-	output *Output, snapshot *Snapshot, bucketSize int, needsPattern func(key string) bool,
+	output *Output, snapshot *Snapshot, bucketSize int, isCaseSensitive bool,
 ) (hashedKeys []string, err error) {
+	longKeyOperator := `~*^`
+	if isCaseSensitive {
+		longKeyOperator = `~^`
+	}
 	caseConflicts := findCaseConflicts(snapshot)
 	var longKeyCount, requiredBucketSize, totalEntrySize int
 	for _, item := range snapshot.Items {
@@ -100,14 +55,17 @@ func writeNginxEntries(
 		totalEntrySize += entrySize
 		var pattern string
 		switch {
-		case caseConflicts[item.Key], needsPattern(item.Key):
-			pattern = formatExactPattern(item.Key)
+		case caseConflicts[item.Key], isCaseSensitive && strings.Contains(item.Key, "$"):
+			pattern = `~^` + regexp.QuoteMeta(item.Key) + `\z`
 		case entrySize+nginxPointerSize > bucketSize:
-			pattern = formatExactPattern(item.Key)
+			pattern = longKeyOperator + regexp.QuoteMeta(item.Key) + `\z`
 			longKeyCount++
 			requiredBucketSize = max(requiredBucketSize, roundUpToPowerOfTwo(entrySize+nginxPointerSize))
 		default:
-			pattern, hashedKeys = protectNginxKey(item.Key), append(hashedKeys, item.Key)
+			pattern = protectNginxKey(item.Key)
+			if isCaseSensitive {
+				hashedKeys = append(hashedKeys, item.Key)
+			}
 		}
 		key, keyErr := escapeNginxLiteral(pattern)
 		value, valueErr := escapeNginxValue(item.Value)
@@ -127,8 +85,6 @@ func writeNginxEntries(
 	}
 	return hashedKeys, nil
 }
-
-func formatExactPattern(key string) string { return `~^` + regexp.QuoteMeta(key) + `\z` }
 
 // computeNginxEntrySize returns the size of key in a hash bucket: a pointer, a
 // 16-bit length and the key, aligned to a pointer.

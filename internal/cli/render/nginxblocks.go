@@ -34,7 +34,7 @@ func formatNginxPattern(condition string) string {
 }
 
 // NewNginxBlocksFormatter returns a Formatter of whole map blocks to include in an nginx http block.
-// Unlike the lines of NewNginxMapFormatter, they respect case in a hash table: one map finds the value, a second
+// Unlike the lines of NewNginxMapFormatter, they respect case: one map finds the value, a second
 // the key as it is spelled, and a third compares that with the source.
 func NewNginxBlocksFormatter(bucketSize int, lookup NginxLookup) (Formatter, error) {
 	match := nginxVariablePattern.FindStringSubmatch(lookup.Variable)
@@ -53,9 +53,7 @@ func NewNginxBlocksFormatter(bucketSize int, lookup NginxLookup) (Formatter, err
 	name := match[1]
 	return func(output *Output, snapshot *Snapshot) error {
 		output.writeStrings(fileHeader, `map "`, source, `" $epilog_value_`, name, " {\ndefault ", defaultValue, ";\n")
-		hashedKeys, err := writeNginxEntries(output, snapshot, bucketSize, func(key string) bool {
-			return strings.Contains(key, "$") // The second map could not have it as a value.
-		})
+		hashedKeys, err := writeNginxEntries(output, snapshot, bucketSize, true)
 		if err != nil {
 			return err
 		}
