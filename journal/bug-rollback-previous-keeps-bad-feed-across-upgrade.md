@@ -14,7 +14,7 @@ That left two cases: a renewal that the third release itself committed, and a fi
 
 **Second fix.** Each publication now stores that its leader knew about repeats. For a version without that flag, and the renewal that follows one, the rollback compares the two states. It avoids the three bugs of the failed attempt:
 
-- Each state is derived from the one read before it, so the time is linear in the undo records. Versions of this release are never compared.
+- Each state is derived from the one read before it, so the time is linear in the undo records. Two publications of this release are never compared.
 - A version's count of puts shows how many of its items expiry has deleted. A comparison in which any is missing is never "equal".
 - Lifetimes must agree within 1%, or deadlines within the 5 s by which the third release moved an `expires_at`.
 
@@ -23,6 +23,8 @@ Otherwise it exits with code 3 and names both indexes.
 
 **Cost.** With 18 renewals of 300,000 keys by the third release, a dry run takes 8.4 s, against 2.5 s for the same index. Beside a writer under the prefix the rollback took 12.7 s, and held that writer for 6 s twice, so two of its writes got
 `overloaded`. Other prefixes take no lock. That ends once the versions of the third release are no longer reached.
+
+**Third fix.** Another tester (a model) showed that the first `apply` of an unchanged file with an `expires_at` still counted as a version: it corrects that deadline, and was compared only if it had a `ttl`. Now any is.
 
 **Check.** Each of 200 random histories ran once across an upgrade of real processes, and once on this release alone. Two rollbacks gave the same keys in both. Before the fix, 37 of 60 differed.
 

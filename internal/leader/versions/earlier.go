@@ -147,7 +147,8 @@ func findOrigin(applied []Version) *Version {
 // compareWithPreceding compares the first of applied with the second, or else with the state just before it.
 func (s *pastStates) compareWithPreceding(applied []Version) comparison {
 	version, origin := &applied[0], findOrigin(applied[1:])
-	mayRenewOrigin := version.TTLDigest != 0 && origin != nil && origin.mayLackTTLDigest() && origin.PutCount > 0
+	// The first apply after such a version renews its entries with a ttl, and corrects each expires_at.
+	mayRenewOrigin := origin != nil && origin.mayLackTTLDigest()
 	if version.IsDeletion || !version.mayLackTTLDigest() && !mayRenewOrigin {
 		return comparisonDifferent
 	}
@@ -257,8 +258,11 @@ func (p *versionPair) isSameEntry(precedingItem, item *kv.Item) bool {
 	if !bytes.Equal(precedingItem.Value, item.Value) || (precedingItem.ExpiresAt == 0) != (item.ExpiresAt == 0) {
 		return false
 	}
-	return time.Duration(item.ExpiresAt-precedingItem.ExpiresAt).Abs() <= earlierDeadlineTolerance ||
-		p.origin == nil || hasSameTTL(p.origin, precedingItem.ExpiresAt, p.version, item.ExpiresAt)
+	if time.Duration(item.ExpiresAt-precedingItem.ExpiresAt).Abs() <= earlierDeadlineTolerance {
+		return true
+	}
+	mayHaveTTL := !p.version.IsLabeled || p.version.TTLDigest != 0
+	return mayHaveTTL && (p.origin == nil || hasSameTTL(p.origin, precedingItem.ExpiresAt, p.version, item.ExpiresAt))
 }
 
 // wereReaddedKeysChanged reports whether preceding changed each of readdedKeys, as it did every entry with a ttl.

@@ -22,12 +22,18 @@ type upgradeFixture struct {
 	indexes map[string]uint64
 }
 
-// parseEntries reads KEY=VALUE and KEY=VALUE/TTL.
+// parseEntries reads KEY=VALUE, KEY=VALUE/TTL and KEY=VALUE@DEADLINE.
 func (f *upgradeFixture) parseEntries(entries []string) (ops []kv.Op) {
 	for _, entry := range entries {
 		key, value, _ := strings.Cut(entry, "=")
 		value, ttl, _ := strings.Cut(value, "/")
+		value, deadlineText, hasDeadline := strings.Cut(value, "@")
 		op := buildPut("r/"+key, value)
+		if deadline, _ := time.ParseDuration(deadlineText); hasDeadline {
+			if op.ExpiresAt = int64(deadline); !f.isUpgraded {
+				op.ExpiresAt += int64(time.Millisecond + 1) // The third release added the commit's latency.
+			}
+		}
 		if op.TTL, _ = time.ParseDuration(ttl); op.TTL != 0 {
 			op.ExpiresAt = f.now.Add(op.TTL).UnixNano()
 		}
@@ -108,6 +114,8 @@ func TestPreviousSkipsEveryRenewalAroundAnUpgrade(t *testing.T) {
 		"adopted block":          {good, "put b=1/1h", "target: " + bad, bad + " b=1/1h"},
 		"reverted edits":         {"target: apply p=good", "apply p=bad", "put p=fix q=1", "apply p=bad"},
 		"adopted edit":           {good, "target: " + bad, "put q=1", bad + " q=1"},
+		"rewritten deadline":     {"target: apply p=good", "apply p=bad d=1@99h", "upgrade", "apply p=bad d=1@99h"},
+		"later deadline":         {good, "target: apply d=1@99h", "upgrade", "apply d=1@99h2m"},
 		"renewed rollback":       {"target: " + good, "b: " + bad, good, "rollback b", bad},
 		"renewed new rollback":   {"target: " + good, "b: " + bad, good, "upgrade", "rollback b", bad},
 		"lapse decides":          {"apply p=good", lapsing, "upgrade", lapsing},
