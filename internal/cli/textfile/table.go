@@ -139,10 +139,14 @@ func chooseSeparator(lines [][]byte, index int, isTSV bool) (rune, error) {
 	if first == '\t' || isTSV && bytes.ContainsRune(unquoted, '\t') {
 		return '\t', nil
 	}
+	text := bytes.Join(slices.DeleteFunc(slices.Clone(lines[index:]), isComment), nil)
+	rows := slices.Collect(bytes.Lines(quotedPattern.ReplaceAll(text, []byte("quoted"))))
 	for _, other := range separators {
-		fieldCount := len(splitLine(lines[index], other))
-		isInconsistent := func(row []byte) bool { return hasContent(row) && len(splitLine(row, other)) != fieldCount }
-		if other != first && fieldCount > 1 && !slices.ContainsFunc(lines[index:], isInconsistent) {
+		count := bytes.Count(rows[0], []byte{byte(other)})
+		isInconsistent := func(row []byte) bool {
+			return hasContent(row) && bytes.Count(row, []byte{byte(other)}) != count
+		}
+		if other != first && count > 0 && !slices.ContainsFunc(rows, isInconsistent) {
 			return 0, Errorf(index+1, `the separator could be %q or %q; quote the fields that contain the other, `+
 				`or start the file with a line such as "sep=%[1]c"`, first, other)
 		}
@@ -246,6 +250,8 @@ func (t *Table) ScanRows(visit func(Row) error) error {
 		switch usedCount := row.CountFields(); {
 		case usedCount == 0 || t.isHeader(row.fields):
 			continue
+		case usedCount == 1 && len(row.fields) > 1 && row.fields[0] == "sep=" && !row.IsQuoted(0):
+			return Errorf(row.Line, `"sep=" is valid only on the first line; remove it, or quote the field`)
 		case usedCount > len(t.columns) || len(row.fields) < len(t.columns):
 			return Errorf(row.Line, "row has %d fields, expected %d; quote a field that contains %q",
 				len(row.fields), len(t.columns), t.records.Comma)
