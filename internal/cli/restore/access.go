@@ -31,12 +31,17 @@ type AccessState struct {
 	voterKeys           []system.VoterKey
 	restores            map[uint64]system.Restore
 	revokedBefore       system.RevocationTimes
+	// formerAddresses holds each system.Revocation.FormerAddress by name.
+	formerAddresses map[string]string
 	// compressionTable is set only for a backup; see Plan.CompressionTable.
 	compressionTable []byte
 }
 
 func newAccessState(source string) *AccessState {
-	return &AccessState{Source: source, revokedBefore: system.RevocationTimes{}, restores: map[uint64]system.Restore{}}
+	return &AccessState{
+		Source: source, revokedBefore: system.RevocationTimes{}, restores: map[uint64]system.Restore{},
+		formerAddresses: map[string]string{},
+	}
 }
 
 // ReadBackupAccess verifies the backup in input and returns its AccessState.
@@ -118,6 +123,9 @@ func (s *AccessState) collectRecord(space kv.Space, item kv.Item) error {
 	case system.Revocations.Contains(item.Key):
 		revocation, err := system.Revocations.Decode(item)
 		s.revokedBefore.AddRevocation(revocation.Name, revocation.IssuedBefore)
+		if revocation.FormerAddress != "" {
+			s.formerAddresses[revocation.Name] = revocation.FormerAddress
+		}
 		return err
 	}
 	return nil

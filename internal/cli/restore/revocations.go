@@ -95,6 +95,10 @@ func (p *Plan) chooseAccess(saved *AccessState, options Options) error {
 			p.RevokedBefore.AddRevocation(name, issuedBefore)
 		}
 	}
+	p.RemovedAddresses = map[string]string{}
+	for _, state := range slices.Backward(append(p.listLaterStates(), saved)) { // The newest state comes last.
+		maps.Copy(p.RemovedAddresses, state.formerAddresses)
+	}
 	if p.LaterState != nil {
 		p.Voters = p.LaterState.voters
 	} else if p.RevokesAll() {

@@ -127,3 +127,14 @@ func TestVersion1BackupRestoresBeyondTheLaterState(t *testing.T) {
 		t.Errorf("sites = %+v, error = %v, expected s1 and a retired s2", sites, err)
 	}
 }
+
+func TestPlanKeepsTheAddressOfARemovedVoter(t *testing.T) {
+	content, later := readVersion1Backup(t)
+	op := system.Revocation{}.Extend(system.Site{Name: "v0", Address: "127.0.0.1:7400"}, later.Time)
+	testutil.RequireNoError(t, later.collectRecord(kv.System, kv.Item{Key: op.Key, Value: op.Value}))
+	plan, err := CreatePlan(bytes.NewReader(content), Options{LaterStates: []*AccessState{later}}, later.Time)
+	testutil.RequireNoError(t, err)
+	if !slices.ContainsFunc(plan.buildRecords(), func(item kv.Item) bool { return bytes.Equal(item.Value, op.Value) }) {
+		t.Errorf("the plan's records lack the revocation %s", op.Value)
+	}
+}
