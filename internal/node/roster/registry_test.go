@@ -150,8 +150,9 @@ func TestResolveAddressReusesAResultUpToMaxAge(t *testing.T) {
 		{"192.0.2.2:1", time.Hour, "192.0.2.2:1"},
 		{"192.0.2.3:1", time.Hour, "192.0.2.2:1"},
 		{"192.0.2.3:1", 0, "192.0.2.3:1"},
-		{"", 0, ""},
+		{"", 0, "192.0.2.3:1"},
 		{"", time.Hour, "192.0.2.3:1"},
+		{"192.0.2.4:1", 0, "192.0.2.3:1"}, // No caller waits for a DNS server that has failed.
 	} {
 		records[name] = step.record
 		actual, err := registry.ResolveAddress(t.Context(), name, step.maxAge)

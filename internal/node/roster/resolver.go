@@ -55,18 +55,19 @@ func (r *Registry) getResolution(address string) resolution {
 }
 
 // ResolveAddress returns the cached result for a host:port if it is at most maxAge
-// old, and otherwise looks it up. It caches no failure, which may be due to ctx.
+// old, and otherwise looks it up. After a failed lookup it returns the last address, and leaves the
+// retries to Run. Without such an address it caches no failure, which may be due to ctx.
 func (r *Registry) ResolveAddress(ctx context.Context, address string, maxAge time.Duration) (netip.AddrPort, error) {
 	cached := r.getResolution(address)
-	if cached.address.IsValid() && cached.err == nil && time.Since(cached.attemptedAt) < maxAge {
+	if cached.address.IsValid() && (cached.err != nil || time.Since(cached.attemptedAt) < maxAge) {
 		return cached.address, nil
 	}
 	resolved, err := r.config.Resolve(ctx, address)
-	if err != nil {
+	if err != nil && !cached.address.IsValid() {
 		return netip.AddrPort{}, err
 	}
-	r.recordResolution(address, resolved, nil)
-	return resolved[0], nil
+	r.recordResolution(address, resolved, err)
+	return r.getResolution(address).address, nil
 }
 
 // GetConsensusAddress returns where the voter with the peer host:port address
