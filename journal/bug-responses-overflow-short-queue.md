@@ -32,7 +32,7 @@ The table counts the runs past 3 s at a site that is alone in its region, half o
 - Taking any recent suspension as proof of a full link put a starved replica 4.2 s behind, on one of 48 seeds. Shards must also arrive near their peak rate.
 
 **What remains.** The two runs in the table, both with loss. Behind such a queue each attempt of a pull takes about 0.9 s, so two lost ones use up the promise. The pausing site does not suspend push in time.
-`TestDistantPausingReplicaWithALongQueueStaysFreshInBurst` and `TestDistantLossyLinkWithALongQueueStaysFreshWhenItNarrows` are expected to fail.
+[Both were fixed later](bug-lost-pulls-delay-distant-site.md).
 
 **On real processes.** On five cores of a busy machine, `narrow-link-flood` passed its one run. `floor` failed two of four, and the earlier build none of four. Every refusal in those two came from
 a forwarding node's limit on slow answers. Run side by side on those cores, both builds failed twice, with 191 to 350 refusals.

@@ -85,7 +85,7 @@ func NewCore(config CoreConfig, now time.Duration) *Core {
 	e := &environment{
 		config: config, labels: hashLabels(config.Self), now: now, window: newWindow(config.Applied),
 		neighbors: neighborTable{byName: map[string]*neighbor{}},
-		inbound:   inboundEstimator{loss: initialLoss, pushLoss: initialLoss, sampledAt: now},
+		inbound:   inboundEstimator{loss: initialLoss, sampledAt: now},
 		uplink:    uplinkWindow{isDisabled: config.Self.Role == peer.Voter},
 	}
 	leaf := &leafMode{environment: e, spare: capacity.Spare{Recent: 1, Sustained: 1}}

@@ -12,10 +12,6 @@ const (
 	// A loss sample covers at least this time and this many shards.
 	lossSampleInterval = time.Second
 	minLossSampleCount = 200
-	// lossTolerance is the excess of a sample over the random loss that shows no overflow.
-	lossTolerance = 0.01
-	// Responses that lose more than maxRandomLoss have probably overflowed the link, which can also inflate pushLoss.
-	maxRandomLoss = 0.06
 	// maxQueueingDelay bounds a sample of the queueing delay.
 	maxQueueingDelay = 4 * time.Second
 	// congestionDelay is the mean queueing delay above which loss is attributed
@@ -58,9 +54,7 @@ type inboundEstimator struct {
 	sampleCount                  int
 	sampledAt                    time.Duration
 	expectedCount, receivedCount int
-	// pushLoss is loss as the pushed shards last left it. Paced responses can correct loss up to that.
-	pushLoss     float64
-	responseLoss responseLossMeter
+	responseLoss                 responseLossMeter
 	// wasSteep is set if the previous sample was far above loss.
 	wasSteep bool
 	// queueingDelay is the mean excess of round trips to parents over their minimum.
@@ -89,36 +83,6 @@ func (e *inboundEstimator) countReceivedShard(s *shard) {
 	e.intervalBytes += len(s.data)
 	if int(s.index) < countMinShards(locateSegment(s.blockSize, s.segment).getDataCount()) {
 		e.receivedCount++
-	}
-}
-
-// responseLossMeter counts the indexes that responses with a whole block skip.
-type responseLossMeter struct {
-	// latest is the previous shard, without its data.
-	latest                   shard
-	expectedCount, lostCount int
-}
-
-// countPacedShard measures the loss while pulls are paced. Too much parity would fill the link
-// for as long as push is suspended, and too little would suspend it again.
-func (e *inboundEstimator) countPacedShard(s *shard) {
-	if s.index >= firstRepairIndex {
-		return
-	}
-	m := &e.responseLoss
-	if s.id == m.latest.id && s.segment == m.latest.segment && s.index > m.latest.index {
-		count := int(s.index - m.latest.index)
-		m.expectedCount, m.lostCount = m.expectedCount+count, m.lostCount+count-1
-	}
-	m.latest = shard{id: s.id, segment: s.segment, index: s.index}
-	if m.expectedCount >= minLossSampleCount {
-		sample := float64(m.lostCount) / float64(m.expectedCount)
-		e.loss = min((e.loss+sample)/2, e.pushLoss, max(e.loss+lossTolerance, maxRandomLoss))
-		if sample <= min(e.pushLoss, maxRandomLoss)+lossTolerance && e.queueingDelay <= maxPullQueueDelay {
-			// The link has carried the pace, although lost pulls and wrongly assumed sizes left it idle at times.
-			e.peakArrivalRate = max(e.peakArrivalRate, min(e.peakArrivalRate, e.arrivalRate*pullRateGain)*pullRateGain)
-		}
-		m.expectedCount, m.lostCount = 0, 0
 	}
 }
 
@@ -160,7 +124,6 @@ func (e *inboundEstimator) update(now time.Duration) {
 	if isRandom {
 		e.sampleCount++
 		e.loss += (sample - e.loss) / float64(min(e.sampleCount, 4))
-		e.pushLoss = e.loss
 	}
 	e.sampledAt, e.expectedCount, e.receivedCount = now, 0, 0
 }

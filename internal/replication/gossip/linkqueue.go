@@ -29,8 +29,10 @@ func (d *linkQueueDetector) addSample(now, excess time.Duration, from *neighbor)
 		d.sampleCount = 0
 		return
 	}
-	// Only a pause of this process delays the replies of several peers, and those arrive when it ends.
-	isIndependent := from != d.latestPeer && excess > minNoticedPause && now > d.pauseEndedAt+maintenanceInterval
+	// The replies that one pause has delayed arrive together when it ends. They are of one peer, unless
+	// this process has paused.
+	isIndependent := (from != d.latestPeer || now > d.sampledAt+maintenanceInterval) && excess > minNoticedPause &&
+		now > d.pauseEndedAt+maintenanceInterval
 	if now-excess < max(d.sampledAt, d.pauseEndedAt) && !isIndependent {
 		return // The same event may have delayed it.
 	}

@@ -204,12 +204,15 @@ type reply struct {
 	confirmedAge time.Duration
 	// canFeed says that the sender has room to be a feeder of the requester. It is optional.
 	canFeed bool
+	// pacesResponses says that the sender follows the rate of a pull, and meanwhile ignores a copy of it. It is optional.
+	pacesResponses bool
 }
 
 func appendReply(buffer []byte, r *reply) []byte {
 	buffer = appendSummary(binary.LittleEndian.AppendUint64(append(buffer, byte(kindReply)), r.nonce), &r.summary)
 	buffer = appendStripeSets(buffer, r.granted, r.offered)
-	return wire.AppendBool(appendDuration(block.AppendPosition(buffer, r.confirmed), r.confirmedAge), r.canFeed)
+	buffer = appendDuration(block.AppendPosition(buffer, r.confirmed), r.confirmedAge)
+	return wire.AppendBool(wire.AppendBool(buffer, r.canFeed), r.pacesResponses)
 }
 
 func readReply(reader *wire.Reader) reply {
@@ -217,7 +220,7 @@ func readReply(reader *wire.Reader) reply {
 		nonce: reader.Uint64(), summary: readSummary(reader), granted: readStripeSet(reader),
 		offered:   readStripeSet(reader),
 		confirmed: block.ReadPosition(reader), confirmedAge: readDuration(reader, never/2),
-		canFeed: reader.Len() > 0 && reader.Bool(),
+		canFeed: reader.Len() > 0 && reader.Bool(), pacesResponses: reader.Len() > 0 && reader.Bool(),
 	}
 }
 

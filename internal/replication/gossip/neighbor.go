@@ -74,6 +74,8 @@ type neighbor struct {
 	assemblyBytes int
 	// The latest needed shard of a response arrived at pulledShardAt, for a pull that was sent at answeredPullAt.
 	answeredPullAt, pulledShardAt time.Duration
+	// pacesResponses is that of the latest reply.
+	pacesResponses bool
 	// pulledAt is when the peer last became the holder of a gap.
 	pulledAt time.Duration
 	// Until slowUntil, the peer is ranked as a holder by the deliveryRate of its responses, in bytes a second.

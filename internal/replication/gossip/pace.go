@@ -9,9 +9,11 @@ import (
 // A replica with a full link paces its pulls, and each states the rate at which the holder sends
 // the response. A short queue would drop the end of a burst, and then leave the link idle.
 const (
-	// The pace is pullRateGain times the peak rate at which shards arrive, until the link queues for maxPullQueueDelay.
+	// The pace is pullRateGain times the peak rate at which shards arrive, plus the random loss, until the
+	// link queues for maxPullQueueDelay.
 	pullRateGain, minPullRate, maxPullQueueDelay = 1.2, 64 << 10, 10 * time.Millisecond
-	// drainGain applies instead to a queue of longQueueDelay, which delays every repeated pull.
+	// drainGain applies instead to a queue of longQueueDelay, which delays every repeated pull, and
+	// while the random loss is calibrated.
 	drainGain = 0.85
 	// Every site's link must carry requiredLinkRate, so the pace returns there with a further recoveryGain.
 	requiredLinkRate, recoveryGain = 700_000, 1.4
@@ -34,10 +36,12 @@ func (e *environment) isPullPaced() bool { return e.now < e.pullsPacedUntil }
 // getPullRate returns the bytes a second of paced pulls.
 func (e *environment) getPullRate() int {
 	rate := e.inbound.peakArrivalRate
-	if e.inbound.queueingDelay <= maxPullQueueDelay {
-		rate *= pullRateGain
-	} else if e.inbound.queueingDelay > longQueueDelay {
+	if e.inbound.responseLoss.isCalibrating || e.inbound.queueingDelay > longQueueDelay {
 		rate *= drainGain
+	} else if e.inbound.queueingDelay <= maxPullQueueDelay {
+		// Random loss takes its share of the responses, and then idles the link while pulls are repeated.
+		deliveredFraction := 1 - min(e.inbound.loss, maxRandomLoss)
+		rate *= pullRateGain / (deliveredFraction * deliveredFraction)
 	}
 	return int(min(max(rate, min(rate*recoveryGain, requiredLinkRate), minPullRate), maxPullRate))
 }

@@ -47,18 +47,3 @@ func TestResponsesFollowTheRateOfTheirPulls(t *testing.T) {
 		}
 	}
 }
-
-func TestOverflowOfResponsesDoesNotRaiseThePace(t *testing.T) {
-	const linkRate = 800_000
-	estimator := inboundEstimator{pushLoss: 0.25, arrivalRate: linkRate, peakArrivalRate: linkRate}
-	// One sample, in which every fifth shard is lost.
-	for position := range minLossSampleCount * 3 / 2 {
-		if position%5 != 2 {
-			estimator.countPacedShard(&shard{segment: position / 25, index: uint8(position % 25)})
-		}
-	}
-	if estimator.peakArrivalRate > linkRate || estimator.loss == 0 || estimator.loss > maxRandomLoss {
-		t.Errorf("peakArrivalRate = %v and loss = %v, expected at most %v, and a loss in (0, %v]",
-			estimator.peakArrivalRate, estimator.loss, linkRate, maxRandomLoss)
-	}
-}

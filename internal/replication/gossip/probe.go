@@ -53,6 +53,7 @@ func (p *prober) sendProbe(to *neighbor) {
 	if !p.isUnanswered {
 		p.isUnanswered, p.unansweredSince = true, p.now
 	}
+	endsPush := p.isPushSuspended && to.isParent()
 	if message.subscription.stripeRequest != to.requested {
 		to.requested, to.requestNonce = message.subscription.stripeRequest, message.nonce
 	}
@@ -64,7 +65,12 @@ func (p *prober) sendProbe(to *neighbor) {
 	}
 	to.unansweredCount++
 	to.probedAt, to.reportedLoss = p.now, message.subscription.loss
-	p.sendControl(to, appendProbe(make([]byte, 0, maxControlSize), &message))
+	payload := appendProbe(make([]byte, 0, maxControlSize), &message)
+	p.sendControl(to, payload)
+	if endsPush {
+		// If it were lost, the parent would keep the link full until the retry, which waits for the link's queue.
+		p.sendControl(to, payload)
+	}
 }
 
 // probeUplink asks a near peer to confirm the shards that a replica has sent.

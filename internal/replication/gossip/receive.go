@@ -74,7 +74,8 @@ func (c *Core) handleProbe(from *neighbor, message *probe) {
 	from.repliedAt, from.repliedRequest = c.now, message.subscription.stripeRequest
 	response := reply{
 		nonce: message.nonce, summary: c.buildSummary(), granted: from.subscription.stripes, offered: offered,
-		canFeed: c.leaf.canFeed(c.downstream.countServedStripes(from), c.downstream.getCapacity()),
+		canFeed:        c.leaf.canFeed(c.downstream.countServedStripes(from), c.downstream.getCapacity()),
+		pacesResponses: true,
 	}
 	if newest := c.staleness.newest; newest.asOf != minTime {
 		response.confirmed, response.confirmedAge = newest.position, addDriftMargin(c.now-newest.asOf)
@@ -98,6 +99,7 @@ func (c *Core) handleReply(from *neighbor, message *reply) {
 		c.linkQueue.addSample(c.now, c.now-sentAt-from.minRoundTrip, from)
 	}
 	c.handleSummary(from, &message.summary)
+	from.pacesResponses = message.pacesResponses
 	if message.confirmed.History != 0 && c.isUsable(from) {
 		// The peer measured the age after sentAt, so this time is not too late.
 		c.staleness.addConfirmation(confirmation{message.confirmed, sentAt - message.confirmedAge})
@@ -147,7 +149,7 @@ func (c *Core) handleShard(from *neighbor, s *shard, payload []byte) {
 		sample.arrivedBytes += len(s.data)
 	}
 	if s.kind == kindPulledShard && c.isPullPaced() {
-		c.inbound.countPacedShard(s)
+		c.inbound.countPacedShard(c.now, from.answeredPullAt, s)
 	}
 	isFromParent := s.kind == kindPushedShard && c.upstream.notePushedShard(from, s)
 	if !c.window.isMissing(s.id) || (c.window.isDiverged() && s.id.history == c.window.head.History) {

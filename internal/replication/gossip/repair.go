@@ -219,7 +219,12 @@ func (r *repairer) sendPull(to *neighbor, id blockID, g *gap) {
 	}
 	to.solicitedUntil = r.now + solicitationTimeout
 	r.counters.PullsSent++
-	r.sendControl(to, appendPull(make([]byte, 0, maxControlSize), &request))
+	payload := appendPull(make([]byte, 0, maxControlSize), &request)
+	r.sendControl(to, payload)
+	if r.isPullPaced() && to.pacesResponses {
+		// A lost pull would leave the link idle, and delay every later block by a round trip through its queue.
+		r.sendControl(to, payload)
+	}
 }
 
 // addMissingRanges narrows request to the shards that complete a.

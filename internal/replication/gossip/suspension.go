@@ -25,12 +25,15 @@ type pushSuspension struct {
 	upstream *upstream
 	// The latest suspension lasted from startedAt to endedAt.
 	startedAt, endedAt time.Duration
+	standingDelay      standingDelayDetector
 }
 
 // update runs once in each maintenance interval.
 func (s *pushSuspension) update() {
 	next := s.gaps.byID[s.window.getNextID()]
 	if s.isPushSuspended {
+		isDraining := s.inbound.arrivalRate > minDrainRatio*float64(s.getPullRate())
+		s.addPathDelay(s.standingDelay.addSample(s.now, s.inbound.queueingDelay, isDraining))
 		// When push resumes, it shares the link with the last pulls, which take longer if it is full.
 		holdTime := suspensionDelay
 		if s.inbound.queueingDelay > maxPullQueueDelay {
@@ -44,8 +47,8 @@ func (s *pushSuspension) update() {
 	}
 	if s.isLinkFull(next) {
 		s.isPushSuspended, s.startedAt, s.pullsPacedUntil = true, s.now, s.now+minSuspensionDuration
-		// Push measures no loss on a full link, and the parity for an outdated estimate may be what fills it.
-		s.inbound.loss /= 2
+		s.inbound.responseLoss = responseLossMeter{}
+		s.standingDelay = standingDelayDetector{}
 		// The link may just have narrowed, but silent parents also lower arrivalRate.
 		s.inbound.peakArrivalRate = max(s.inbound.arrivalRate, min(s.inbound.peakArrivalRate, requiredLinkRate))
 	}

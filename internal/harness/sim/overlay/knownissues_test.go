@@ -6,29 +6,41 @@ import (
 	"time"
 
 	"github.com/hulvane/epilog/internal/base/testutil"
+	"github.com/hulvane/epilog/internal/harness/sim/simnet"
 )
 
-// expectAboveLimit expects the known issue to raise the duration called name above limit.
-func expectAboveLimit(t *testing.T, name string, actual, limit time.Duration) {
-	t.Helper()
-	testutil.ExpectFailure(t, "A flood can delay a distant site with a narrow link", func() error {
-		if actual > limit {
-			return fmt.Errorf("%s = %v, expected at most %v", name, actual, limit)
+func TestRelayStaysFreshWhenItsUplinkAlmostStops(t *testing.T) {
+	t.Parallel()
+	fleet := startLoadedFleet(buildConfig(10, 1))
+	site := fleet.Replicas[0]
+	site.Host.UplinkRate, site.Host.UplinkQueueDelay = 128_000/8, time.Minute
+	staleness := measureFleet(t, fleet, 12*time.Second).MaxStaleness
+	testutil.ExpectFailure(t, "An uplink that collapses into a deep queue makes its site stale once", func() error {
+		if staleness > freshnessPromise {
+			return fmt.Errorf("staleness = %v, expected at most %v", staleness, freshnessPromise)
 		}
 		return nil
 	})
+	requireAtMost(t, "staleness after the queue has drained", measureFleet(t, fleet, 5*time.Second).MaxStaleness,
+		freshnessPromise)
 }
 
-func TestDistantPausingReplicaWithALongQueueStaysFreshInBurst(t *testing.T) {
+func TestDistantSiteStaysFreshAfterItsLinkWasFull(t *testing.T) {
 	t.Parallel()
-	fleet, site := startDistantSite(10, 0.05) // Most seeds pass.
-	site.Host.QueueDelay = 500 * time.Millisecond
-	expectAboveLimit(t, "staleness", measureBurstWithPauses(t, fleet, site).MaxStaleness, freshnessPromise)
-}
-
-func TestDistantLossyLinkWithALongQueueStaysFreshWhenItNarrows(t *testing.T) {
-	t.Parallel()
-	fleet, site := startDistantSite(9, 0.05) // Most seeds pass.
-	site.Host.QueueDelay = 500 * time.Millisecond
-	expectAboveLimit(t, "staleness", measureBurstOnNarrowingLink(t, fleet, site).MaxStaleness, freshnessPromise)
+	testutil.ExpectFailure(t, "A distant site can briefly pass 3 s after its link was full", func() error {
+		// Most seeds fail.
+		for seed := range uint64(8) {
+			fleet := startLosslessFleet(seed, floorLoad)
+			site := fleet.Replicas[simnet.RegionCount-1]
+			setSiteLoss(fleet, site, 0.05)
+			fleet.RunFor(5 * time.Second)
+			site.Host.ExtraDelay = 200 * time.Millisecond
+			staleness := measureCongestion(t, fleet, site).MaxStaleness
+			requireAtMost(t, "staleness afterwards", measureFleet(t, fleet, time.Second).MaxStaleness, freshnessPromise)
+			if staleness > freshnessPromise {
+				return fmt.Errorf("seed %d: staleness = %v, expected at most %v", seed, staleness, freshnessPromise)
+			}
+		}
+		return nil
+	})
 }

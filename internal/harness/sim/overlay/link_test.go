@@ -155,6 +155,22 @@ func TestPausingReplicaOnNarrowLinkStaysFreshInBurst(t *testing.T) {
 	})
 }
 
+// Each seed once exceeded the promise.
+func TestDistantLossyLinkWithALongQueueStaysFresh(t *testing.T) {
+	t.Parallel()
+	for _, seed := range []uint64{10, 69} {
+		fleet, site := startDistantSite(seed, 0.05)
+		site.Host.QueueDelay = 500 * time.Millisecond
+		report := measureBurstWithPauses(t, fleet, site)
+		requireAtMost(t, "staleness with pauses", report.MaxStaleness, freshnessPromise)
+	}
+	for _, seed := range []uint64{9, 77, 131} {
+		fleet, site := startDistantSite(seed, 0.05)
+		site.Host.QueueDelay = 500 * time.Millisecond
+		requireAtMost(t, "staleness", measureBurstOnNarrowingLink(t, fleet, site).MaxStaleness, freshnessPromise)
+	}
+}
+
 // Each seed once exceeded its limit.
 func TestDistantSiteRecoversFromBurst(t *testing.T) {
 	t.Parallel()

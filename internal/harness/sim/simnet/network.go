@@ -64,6 +64,8 @@ type Host struct {
 	UplinkQueueDelay time.Duration
 	// QueueDelay, unless zero, replaces maxQueueDelay.
 	QueueDelay time.Duration
+	// ExtraDelay is added to each packet that the host receives, as by a longer route.
+	ExtraDelay time.Duration
 	// Costs and the work of Compute take Slowdown times as long on this host.
 	Costs    Costs
 	Slowdown float64
@@ -147,7 +149,7 @@ func (h *Host) enqueuePacket(now time.Duration, freeAt *time.Duration, payload [
 
 func (h *Host) propagatePacket(to *Host, payload []byte) {
 	network := h.network
-	arrival := h.egressFreeAt + RoundTrip(h.Region, to.Region)/2
+	arrival := h.egressFreeAt + RoundTrip(h.Region, to.Region)/2 + to.ExtraDelay
 	if jitter := network.Conditions.Jitter; jitter > 0 {
 		arrival += time.Duration(network.random.Int64N(int64(jitter)))
 	}

@@ -1,0 +1,69 @@
+package overlay
+
+import (
+	"fmt"
+	"testing"
+	"time"
+
+	"github.com/hulvane/epilog/internal/harness/sim/simnet"
+)
+
+// floorLoad is the log of 2,000 incompressible values a second, which is within the floor.
+var floorLoad = Load{BytesPerSecond: 1_500_000, BlockInterval: ReferenceLoad.BlockInterval}
+
+// startLosslessFleet returns a fleet with one replica in each region.
+func startLosslessFleet(seed uint64, load Load) *Fleet {
+	config := buildConfig(simnet.RegionCount, simnet.RegionCount)
+	config.Seed, config.Conditions.Loss = seed, 0
+	fleet := startFleet(config)
+	fleet.Load = load
+	return fleet
+}
+
+func setSiteLoss(fleet *Fleet, site *Node, loss float64) {
+	fleet.IsBlocked = func(from, to *simnet.Host) bool {
+		return (from == site.Host || to == site.Host) && fleet.Random.Float64() < loss
+	}
+}
+
+// measureCongestion limits the link of site to 2 Mbit/s for a second.
+func measureCongestion(t *testing.T, fleet *Fleet, site *Node) Report {
+	site.Host.LinkRate = 2_000_000 / 8
+	fleet.ScheduleAfter(time.Second, func() { site.Host.LinkRate = simnet.ReplicaLinkRate })
+	return measureFleet(t, fleet, 7*time.Second)
+}
+
+func TestLossySiteRecoversFromCongestion(t *testing.T) {
+	for _, test := range []struct {
+		siteIndex int
+		loss      float64
+		load      Load
+	}{{0, 0.1, floorLoad}, {0, 0.2, floorLoad}, {int(simnet.RegionCount) - 1, 0.2, ReferenceLoad}} {
+		t.Run(fmt.Sprint(test), func(t *testing.T) {
+			t.Parallel()
+			fleet := startLosslessFleet(*seedFlag, test.load)
+			site := fleet.Replicas[test.siteIndex]
+			setSiteLoss(fleet, site, test.loss)
+			fleet.RunFor(5 * time.Second)
+			requireAtMost(t, "staleness", measureCongestion(t, fleet, site).MaxStaleness, freshnessPromise)
+		})
+	}
+}
+
+// Push has measured no loss, and the loss itself suspends it.
+func TestDistantSiteStaysFreshWhenLossBegins(t *testing.T) {
+	t.Parallel()
+	fleet := startLosslessFleet(*seedFlag, floorLoad)
+	fleet.RunFor(5 * time.Second)
+	setSiteLoss(fleet, fleet.Replicas[simnet.RegionCount-1], 0.25)
+	requireAtMost(t, "staleness", measureFleet(t, fleet, 7*time.Second).MaxStaleness, freshnessPromise)
+}
+
+func TestSiteRecoversFromCongestionOnALongerRoute(t *testing.T) {
+	t.Parallel()
+	fleet := startLosslessFleet(*seedFlag, floorLoad)
+	fleet.RunFor(5 * time.Second)
+	site := fleet.Replicas[0]
+	site.Host.ExtraDelay = 60 * time.Millisecond
+	requireAtMost(t, "staleness", measureCongestion(t, fleet, site).MaxStaleness, freshnessPromise)
+}
