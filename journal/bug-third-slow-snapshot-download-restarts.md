@@ -1,4 +1,4 @@
-# Beside two slow snapshot downloads, a third started again
+# Beside two slow snapshot downloads, a third started again (open)
 
 **Found by** an independent tester (a model).
 
@@ -14,4 +14,10 @@ download can still start again there.
 
 **Cost.** A source may use more of its free space while slow downloads last.
 
-**Test.** `TestEveryDownloadedCheckpointIsKeptWhileTheDiskHasSpace`.
+**A further cause,** found by reading. A receiver that continued from another source kept renewing its lease of the dropped checkpoint, and that lease counted as one of the two.
+Two of them could make a nearly full source drop every later download. Only leases of existing checkpoints count now, so each source carries two downloads to their end, and the others follow in turn.
+
+**What remains.** Checkpoints that share no chunk each take the size of the data, so a disk with room for two cannot keep a third. Offering a new receiver one of those two was not built:
+it would inherit a lease that ends after six hours and all of the log since, and a vouch needs the newest offer.
+
+**Tests.** `TestEveryDownloadedCheckpointIsKeptWhileTheDiskHasSpace` and `TestLeaseOfADroppedCheckpointDisplacesNoOther`. `TestNearlyFullSourceKeepsAThirdDownloadedCheckpoint` is expected to fail.

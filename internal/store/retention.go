@@ -36,13 +36,13 @@ func (s *Store) selectCheckpoints(checkpoints []*Manifest, now int64) []*Manifes
 			selected = slices.Delete(selected, index, index+1)
 		}
 	}
-	leased := s.leases.listHashes()
+	leased := s.leases.selectManifests(checkpoints)
 	if len(leased) > guaranteedLeaseCount && !s.hasSpaceForLeases(newest) {
 		leased = leased[:guaranteedLeaseCount]
 	}
 	return slices.DeleteFunc(slices.Clone(checkpoints), func(manifest *Manifest) bool {
 		return manifest != certified && !slices.Contains(selected, manifest) &&
-			!slices.Contains(leased, manifest.Hash())
+			!slices.Contains(leased, manifest)
 	})
 }
 
@@ -92,16 +92,22 @@ func (s *Store) RetainCheckpoint(manifestHash block.Hash) {
 	}
 }
 
-// listHashes returns the manifest hashes of the unexpired leases, oldest first.
-func (l *checkpointLeases) listHashes() (hashes []block.Hash) {
+// selectManifests returns the checkpoints that have an unexpired lease, oldest lease first. A receiver
+// that has found another source still renews its lease of a checkpoint that was dropped here.
+func (l *checkpointLeases) selectManifests(checkpoints []*Manifest) (leased []*Manifest) {
+	byHash := map[block.Hash]*Manifest{}
+	for _, manifest := range checkpoints {
+		byHash[manifest.Hash()] = manifest
+	}
 	l.mutex.Lock()
 	defer l.mutex.Unlock()
 	for _, lease := range l.leases {
-		if time.Since(lease.renewedAt) <= leaseDuration && time.Since(lease.createdAt) <= maxLeaseAge {
-			hashes = append(hashes, lease.manifestHash)
+		if manifest := byHash[lease.manifestHash]; manifest != nil &&
+			time.Since(lease.renewedAt) <= leaseDuration && time.Since(lease.createdAt) <= maxLeaseAge {
+			leased = append(leased, manifest)
 		}
 	}
-	return hashes
+	return leased
 }
 
 // findNewestCertified returns nil if there is none. The empty store needs no certificate.
