@@ -15,13 +15,26 @@ const (
 
 // responseLossMeter counts the indexes that responses with a whole block skip.
 type responseLossMeter struct {
-	// latest is the previous shard, without its data.
-	latest                   shard
+	// The latest shards, which may be out of order, are of one segment, with indexes from lowest to highest.
+	id                       blockID
+	segment                  int
+	lowest, highest          uint8
 	expectedCount, lostCount int
 	// isCalibrating is set from calibrationStart, when a sample exceeded the random loss, until the next
 	// sample. The pace is then below the rate that the link has carried, so the loss that remains is random.
 	isCalibrating    bool
 	calibrationStart time.Duration
+}
+
+func (m *responseLossMeter) addShard(s *shard) {
+	if s.id != m.id || s.segment != m.segment {
+		m.id, m.segment, m.lowest, m.highest = s.id, s.segment, s.index, s.index
+		return
+	}
+	previousSpan := m.highest - m.lowest
+	m.lowest, m.highest = min(m.lowest, s.index), max(m.highest, s.index)
+	addedCount := int(m.highest - m.lowest - previousSpan)
+	m.expectedCount, m.lostCount = m.expectedCount+addedCount, m.lostCount+addedCount-1
 }
 
 // countPacedShard measures the loss while pulls are paced. s answers a pull that was sent at pulledAt.
@@ -32,15 +45,11 @@ func (e *inboundEstimator) countPacedShard(now, pulledAt time.Duration, s *shard
 	if s.index >= firstRepairIndex || m.isCalibrating && pulledAt < m.calibrationStart {
 		return
 	}
-	if s.id == m.latest.id && s.segment == m.latest.segment && s.index > m.latest.index {
-		count := int(s.index - m.latest.index)
-		m.expectedCount, m.lostCount = m.expectedCount+count, m.lostCount+count-1
-	}
-	m.latest = shard{id: s.id, segment: s.segment, index: s.index}
+	m.addShard(s)
 	if m.expectedCount < minLossSampleCount {
 		return
 	}
-	sample := float64(m.lostCount) / float64(m.expectedCount)
+	sample := float64(max(m.lostCount, 0)) / float64(m.expectedCount)
 	deviation := math.Sqrt(e.loss * (1 - e.loss) / float64(m.expectedCount))
 	m.expectedCount, m.lostCount = 0, 0
 	switch {

@@ -36,3 +36,13 @@ func TestOnlyLossThatOutlastsALowerPaceIsRandom(t *testing.T) {
 		}
 	}
 }
+
+func TestReorderedShardsAreNotLost(t *testing.T) {
+	var m responseLossMeter
+	for _, index := range []uint8{1, 0, 3, 2, 4, 7, 6} {
+		m.addShard(&shard{id: blockID{1, 1}, index: index})
+	}
+	if m.expectedCount != 7 || m.lostCount != 1 {
+		t.Errorf("%d of %d shards are lost, expected 1 of 7", m.lostCount, m.expectedCount)
+	}
+}

@@ -67,3 +67,17 @@ func TestSiteRecoversFromCongestionOnALongerRoute(t *testing.T) {
 	site.Host.ExtraDelay = 60 * time.Millisecond
 	requireAtMost(t, "staleness", measureCongestion(t, fleet, site).MaxStaleness, freshnessPromise)
 }
+
+// Shards that arrive out of order must not count as random loss, whose parity would fill the link.
+func TestNarrowLinkWithJitterWorksOffABacklog(t *testing.T) {
+	t.Parallel()
+	config := buildConfig(2, 1)
+	config.Conditions = simnet.Conditions{Jitter: 2 * time.Millisecond}
+	fleet := startLoadedFleet(config)
+	fleet.RunFor(3 * time.Second)
+	site := fleet.Replicas[1]
+	narrowLink(fleet, site)
+	restartNode(fleet, site, 3*time.Second)
+	fleet.RunFor(15 * time.Second)
+	requireAtMost(t, "staleness", measureFleet(t, fleet, time.Second).MaxStaleness, freshnessPromise)
+}
