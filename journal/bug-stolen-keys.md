@@ -50,4 +50,8 @@ The first turns an ordinary partition into refused reads. Accepting replicas aga
 - A wall clock, to compare with the signed time in a block. An honest site with a fast clock would then refuse reads, and one with a slow clock would be deceived. Comparing only the progress of that time needs a trusted start, which a restart loses.
 - A voter's signature over something that the node chose recently. Merging all nodes' nonces into a hash tree on the way to a voter would do that. It is a new protocol with a signature check for each confirmation, and a second trip up the tree in every bound. Each bound of the fleet would depend on it, and a node would have to accept unsigned claims while any peer runs an older release.
 
+A later review found one smaller form, and did not build it. Only a voter's reply would count, and a node that reaches none would send its nonce along [the path of its confirmations](bug-lag-reports-lost-without-voters.md)
+for a voter to sign. Every node would then probe the voters, so their load would grow with the fleet. A liar could attract that path and drop the nonces, which makes current nodes refuse reads.
+So a fix is possible, but only as a new protocol.
+
 The lie changes no data, and no `min_index` or linearizable read. That did not justify the risk of the new protocol. A test of a real fix needs the replay, and a peer with a replica's role; the present test's peer has a voter's.

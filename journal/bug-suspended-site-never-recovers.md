@@ -12,11 +12,12 @@ rise of the round trip for a queue. So the pace stayed below the log, and push r
 - When responses lose more than the estimate, the pace falls below the rate that has arrived. The loss that remains is random, and the pace and the parity allow for it.
 - A delay that does not fall for 600 ms, while shards arrive no faster than the pace, is added to the paths' own round trips. The next shorter round trip undoes that.
 
-REAL
+On real processes the lossy site now peaked at 2.5 to 2.8 s, and the one with the longer route at 2.7 and 3.15 s. Both were current again within 6 s.
 
 | Attempt | Result |
 |---|---|
 | Trusting the loss that push had measured | 13 s in one of five runs at 20% loss, and up to 3.6 s when the loss had just begun |
+| The fix, with the old count of skipped indexes | It took reordered shards for lost ones, which the limit of 7% had hidden. `narrow-link-catch-up` never recovered, with parity for 30% loss, and `narrow-link-flood` failed |
 | Keeping the standing delay apart from the round trips | Up to 6.7 s on a route that was 200 ms longer, against 4.9 s |
 
 **What remains.** The pace [rises slowly](bug-slow-recovery-after-full-link.md).
@@ -24,4 +25,4 @@ REAL
 **Cost.** A site whose link is narrow and queues for 50 ms peaks about 0.15 s higher in the simulator, because its own queue sometimes passes for a standing one. A suspended site now takes its share of a link that TCP keeps full.
 
 **Tests.** `TestLossySiteRecoversFromCongestion`, `TestDistantSiteStaysFreshWhenLossBegins` and `TestSiteRecoversFromCongestionOnALongerRoute` reached 6 to 15 s without the fix.
-`TestOnlyLossThatOutlastsALowerPaceIsRandom` replaces a test of the fixed limit on the loss.
+`TestOnlyLossThatOutlastsALowerPaceIsRandom` replaces a test of the fixed limit on the loss. `TestNarrowLinkWithJitterWorksOffABacklog` guards the count.

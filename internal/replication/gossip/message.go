@@ -204,7 +204,8 @@ type reply struct {
 	confirmedAge time.Duration
 	// canFeed says that the sender has room to be a feeder of the requester. It is optional.
 	canFeed bool
-	// pacesResponses says that the sender follows the rate of a pull, and meanwhile ignores a copy of it. It is optional.
+	// pacesResponses says that the sender follows the rate of a pull, and meanwhile ignores a copy
+	// of that pull. It is optional.
 	pacesResponses bool
 }
 

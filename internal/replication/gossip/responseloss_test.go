@@ -22,7 +22,8 @@ func TestOnlyLossThatOutlastsALowerPaceIsRandom(t *testing.T) {
 		receiveSample(0, true)
 		receiveSample(0, true) // These pulls had the higher pace too.
 		if rate := e.getPullRate(); rate >= linkRate || e.inbound.loss != 0 {
-			t.Fatalf("pace = %d and loss = %v after an overflow, expected under %d and 0", rate, e.inbound.loss, linkRate)
+			t.Fatalf("pace = %d and loss = %v after an overflow, expected under %d and 0", rate, e.inbound.loss,
+				linkRate)
 		}
 		receiveSample(time.Second, isRandom)
 		expectedLoss := 0.0
