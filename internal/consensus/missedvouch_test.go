@@ -4,6 +4,8 @@ import (
 	"fmt"
 	"testing"
 	"time"
+
+	"github.com/hulvane/epilog/internal/base/testutil"
 )
 
 func TestVoterThatMissedAVouchIsListedAsALearner(t *testing.T) {
@@ -63,4 +65,23 @@ func TestEarlierVouchDoesNotDisturbRestoredVoters(t *testing.T) {
 			}
 		})
 	}
+}
+
+func TestLateFounderCanVoteIfListed(t *testing.T) {
+	c := newTestCluster(t, 1, "abcde")
+	c.startVoters("abc")
+	c.waitForConvergence()
+	c.advanceTime(10 * time.Second)
+	listed, _ := c.findLeader().core.newest.findMember("d")
+	c.crashVoters("b")
+	c.advanceTime(5 * time.Second)
+	c.startVoters("de")
+	testutil.ExpectFailure(t, "A founder that starts late is listed before it can vote", func() error {
+		if listed.Learner {
+			return nil
+		}
+		return c.checkLeaderElection()
+	})
+	c.startVoters("b")
+	c.assertVoters("abcde")
 }
