@@ -10,7 +10,7 @@
 | If the probe that ends the push was lost, the push filled the link for another second | It is sent twice |
 
 With these, 1 of 800 runs passed 3 s, at 3.02 s. The mean peak fell from 2.53 to 2.15 s when the link narrows, and from 2.09 to 1.72 s with pauses. The tests of starved hosts passed on 60 seeds.
-What remains is part of [an open bug](bug-slow-recovery-after-full-link.md).
+Both were measured before the rules on standing delay and reordering were added. What remains is part of [an open bug](bug-slow-recovery-after-full-link.md).
 
 **What failed.** More parity for each further attempt removed the last failures with loss, but added 0.15 s on links without loss. Staying suspended while the queue is long changed almost nothing.
 

@@ -12,7 +12,7 @@ rise of the round trip for a queue. So the pace stayed below the log, and push r
 - When responses lose more than the estimate, the pace falls below the rate that has arrived. The loss that remains is random, and the pace and the parity allow for it.
 - A delay that does not fall for 600 ms, while shards arrive no faster than the pace, is added to the paths' own round trips. The next shorter round trip undoes that.
 
-On real processes the lossy site now peaked at 2.5 to 2.8 s, and the one with the longer route at 2.7 and 3.15 s. Both were current again within 6 s.
+On real processes the lossy site now peaked at 3.19 s, and the one with the longer route at 2.4 s, in one run each. Drafts had 2.5 to 2.9 s, and 2.7 and 3.15 s. All were current again within 6 s.
 
 | Attempt | Result |
 |---|---|
