@@ -85,3 +85,23 @@ func TestLateFounderCanVoteIfListed(t *testing.T) {
 	c.startVoters("b")
 	c.assertVoters("abcde")
 }
+
+func TestVouchAfterTheOnlyHolderOfABranchHasCrashed(t *testing.T) {
+	c := startTestCluster(t, 1)
+	c.isolatedStores = "abcde"
+	c.vouchFor("abc")
+	c.waitForBranch()
+	c.advanceTime(time.Second)
+	survivors := ""
+	for _, voter := range c.voters {
+		if voter.store.Head.History < c.genesis.History {
+			survivors += voter.name
+		}
+	}
+	if len(survivors) != 4 {
+		t.Fatalf("voters without the branch's state = %s, expected four", survivors)
+	}
+	c.crashVoters(removeNames("abcde", survivors))
+	c.vouchFor(survivors)
+	testutil.ExpectFailure(t, "A vouch depends on its leader until another node has the state", c.checkLeaderElection)
+}

@@ -145,3 +145,40 @@ func TestVouchThatLosesAnAdditionRevokesTheVoter(t *testing.T) {
 		return nil
 	})
 }
+
+func TestVouchWaitsForANewerSiteWithoutALog(t *testing.T) {
+	c := startVotersAndSites(t, 1, 1)
+	c.commitOp(blocktest.Put("key", "earlier"))
+	c.stopNodes()
+	imageDirectory := t.TempDir()
+	testutil.RequireNoError(t, os.CopyFS(imageDirectory, os.DirFS(c.configs[0].DataDirectory)))
+	c.startNodes(func(*node.Node) {})
+	leader := c.commitOp(blocktest.Put("newer", "value"))
+	expected := leader.GetStore().Head()
+	testutil.WaitUntil(t, "the site has the write in a checkpoint", func() bool {
+		c.nodes[1].RequestCheckpoint()
+		manifest, found := c.nodes[1].GetStore().NewestCheckpoint()
+		return found && manifest.Position.Compare(expected) >= 0
+	})
+	c.stopNodes()
+	logPaths, err := filepath.Glob(filepath.Join(c.configs[1].DataDirectory, "store", "*", "log", "*"))
+	testutil.RequireNoError(t, err)
+	for _, path := range logPaths {
+		testutil.RequireNoError(t, os.Remove(path))
+	}
+	c.configs[0].DataDirectory = imageDirectory
+	testutil.RequireNoError(t, node.Vouch(c.configs[0]))
+	c.startNodes(func(*node.Node) {})
+	isWaiting := func(alarm string) bool { return strings.HasPrefix(alarm, "the vouch waits for") }
+	testutil.WaitUntil(t, "the voter leads or waits", func() bool {
+		return c.nodes[0].IsSequencing() || slices.ContainsFunc(c.nodes[0].Status().Alarms, isWaiting)
+	})
+	testutil.ExpectFailure(t, "A vouch loses the writes of a site without a log", func() error {
+		view := c.nodes[0].GetStore().Acquire()
+		defer view.Release()
+		if _, _, found := view.Get([]byte("newer")); !found && c.nodes[0].IsSequencing() {
+			return errors.New("the new history lacks a write that the site holds")
+		}
+		return nil
+	})
+}
