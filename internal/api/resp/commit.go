@@ -90,13 +90,6 @@ func (s *session) flushWrites() (isComplete bool) {
 	return !s.hasPausedWrites()
 }
 
-// finishWrites is flushWrites without a pause.
-func (s *session) finishWrites() {
-	for s.flushWrites(); s.hasPausedWrites(); {
-		s.resumeWrites()
-	}
-}
-
 func (s *session) hasPausedWrites() bool { return len(s.writes.batches) > 0 }
 
 func (s *session) resumeWrites() {

@@ -135,6 +135,16 @@ func (l blockingLeader) Write(ctx context.Context, request *txn.Request) (txn.Re
 }
 
 func TestPipelineOfManyCommitsSendsRepliesBetweenThem(t *testing.T) {
+	for name, test := range map[string]struct{ lastRequest, expectedReply string }{
+		"other command":   {"ECHO last", "last"},
+		"invalid write":   {"SET k 1 EX 0", "-ERR invalid_request..."},
+		"invalid framing": {"*2\r\n$3\r\nGET\r\n:1", "-ERR invalid_request: protocol error..."},
+	} {
+		t.Run(name, func(t *testing.T) { checkRepliesBetweenCommits(t, test.lastRequest, test.expectedReply) })
+	}
+}
+
+func checkRepliesBetweenCommits(t *testing.T, lastRequest, expectedReply string) {
 	permits := make(chan struct{}, 1)
 	f := startFixture(t, Config{}, func(f *fixture) {
 		f.server.maxReplyDelay = 0
@@ -145,12 +155,12 @@ func TestPipelineOfManyCommitsSendsRepliesBetweenThem(t *testing.T) {
 	c := f.connect()
 	c.runScript(authenticate)
 	f.IsNotReady.Store(true)
-	c.sendText("SETNX a 1\r\nSETNX a 2\r\nSETNX b 1\r\nECHO last\r\n")
+	c.sendText("SETNX a 1\r\nSETNX a 2\r\nSETNX b 1\r\n" + lastRequest + "\r\n")
 	for _, expected := range []string{":1", ":0", ":1"} {
 		permits <- struct{}{}
 		c.checkReply("SETNX => "+expected, c.readReply())
 	}
-	c.checkReply("ECHO => last", c.readReply())
+	c.checkReply("the last request => "+expectedReply, c.readReply())
 }
 
 // The node may become ready before it has applied the write.

@@ -54,7 +54,9 @@ func startAdminSession(t *testing.T, node *servicetest.Node) *session {
 func requireReply(t *testing.T, s *session, command, expectedPrefix string) {
 	t.Helper()
 	s.executeRequests([]byte(command + "\r\n"))
-	s.finishWrites()
+	for s.hasPausedWrites() {
+		s.resumeWrites()
+	}
 	if actual := string(s.reply.data); !strings.HasPrefix(actual, expectedPrefix) {
 		t.Errorf("%s = %q, expected %q", command, actual, expectedPrefix)
 	}

@@ -121,8 +121,7 @@ func (s *session) executeRequests(input []byte) (consumed int) {
 // not quick while mustNotWait is set, or follows writes that have paused.
 func (s *session) executeRequest(input []byte) (consumed int) {
 	size, err := s.parser.parseRequest(input)
-	if err != nil {
-		s.finishWrites()
+	if err != nil && s.flushWrites() {
 		s.failConnection(err)
 	}
 	arguments := s.parser.arguments
@@ -150,7 +149,9 @@ func (s *session) executeRequest(input []byte) (consumed int) {
 		err = s.runCommand(selected, arguments)
 	}
 	if err != nil && len(s.writes.commands) > 0 { // The failed command is a write, and has no reply yet.
-		s.finishWrites()
+		if !s.flushWrites() {
+			return 0
+		}
 		start = len(s.reply.data)
 	}
 	s.finishReply(start, err)
