@@ -11,6 +11,10 @@ The record is on disk and not in the process, so two processes that render one f
 
 **Second fix.** Another tester (a model) showed that of two processes on one file, only the one that repaired it reloaded its proxy. Each now checks once a second whether its proxy has loaded the file's current version.
 
-**Cost.** A manual edit lasts about a second. A `--reload` command that rewrites the file makes `render` repeat itself, and never confirm. A report that was sent before the change counts for up to a second, and at a process that did not do the repair, until its reload has ended.
+**Third fix.** A developer (a model) found by reading that the other process still confirmed until its reload had ended, which `--min-interval` or a command that hangs can delay for long.
+The version in the reload record now starts with an ID that changes at each repair, and a process confirms nothing while that differs from the one it has loaded.
+Comparing whole versions was rejected: under a stream of commits one of two processes is nearly always a version behind, and `--wait` could starve.
 
-**Tests.** `TestRunRepairsAFileThatAnotherProgramChanges`, `TestRunReloadsAFileThatAnotherRenderHasRepaired` and `TestOverwrittenFileIsNotConfirmed`.
+**Cost.** A manual edit lasts about a second. A `--reload` command that rewrites the file makes `render` repeat itself, and never confirm. A report that was sent before the change counts for up to a second.
+
+**Tests.** `TestRunRepairsAFileThatAnotherProgramChanges`, `TestRunReloadsAFileThatAnotherRenderHasRepaired`, `TestOverwrittenFileIsNotConfirmed` and `TestFileThatAnotherRenderHasRepairedIsNotConfirmedBeforeItsReload`.

@@ -3,12 +3,12 @@ package render
 import (
 	"cmp"
 	"context"
-	"crypto/rand"
 	"errors"
 	"fmt"
 	"io/fs"
 	"os"
 	"path/filepath"
+	"sync/atomic"
 	"syscall"
 	"time"
 
@@ -34,7 +34,7 @@ type File struct {
 	CommandTimeout time.Duration
 
 	// loadedVersion is the version of the reloadRecord that last needed no further reload, or nil.
-	loadedVersion *string
+	loadedVersion atomic.Pointer[string]
 }
 
 // installResult describes an installation, also one that failed at the reload.
@@ -143,6 +143,7 @@ func (f *File) commitCandidate(candidate *candidate, snapshot *Snapshot, superse
 			return err
 		}
 	}
+	isRepair := !state.describesFile(candidate.path)
 	state = fileState{[]byte(snapshot.Prefix), snapshot.Index, snapshot.clusterID, formatFingerprint(status)}
 	if err := writeFileState(candidate.path, state); err != nil {
 		return err
@@ -151,7 +152,7 @@ func (f *File) commitCandidate(candidate *candidate, snapshot *Snapshot, superse
 		return nil
 	}
 	// Also without a ReloadCommand, because a later run may have one.
-	if err := writeReloadRecord(candidate.path, reloadRecord{version: rand.Text()}); err != nil {
+	if err := renewReloadRecord(candidate.path, isRepair); err != nil {
 		return err
 	}
 	if err := candidate.CloseAtomicallyReplace(); err != nil {

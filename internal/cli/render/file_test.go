@@ -105,12 +105,11 @@ func TestInstallReloadsANewerFile(t *testing.T) {
 
 func TestEachRendererOfASharedFileReloads(t *testing.T) {
 	first := newTestFile(t)
-	second := *first
-	first.ReloadCommand, second.ReloadCommand = "cat routes.map >> first", "cat routes.map >> second"
+	first.ReloadCommand = "cat routes.map >> first"
 	for _, content := range []string{"a", "b", "b", "c"} {
 		testutil.RequireNoError(t, installContent(t, first, 1, content))
-		restarted := second
-		testutil.RequireNoError(t, installContent(t, &restarted, 1, content))
+		restarted := &File{Path: first.Path, ReloadCommand: "cat routes.map >> second", CommandTimeout: time.Minute}
+		testutil.RequireNoError(t, installContent(t, restarted, 1, content))
 	}
 	if readFile("first") != "abc" || readFile("second") != "abc" {
 		t.Errorf("reloads = %q and %q, expected abc and abc", readFile("first"), readFile("second"))
@@ -120,7 +119,7 @@ func TestEachRendererOfASharedFileReloads(t *testing.T) {
 func TestRunningRenderersWithOneCommandEachReload(t *testing.T) {
 	first := newTestFile(t)
 	first.ReloadCommand = "cat routes.map >> reloads"
-	second := *first
+	second := File{Path: first.Path, ReloadCommand: first.ReloadCommand, CommandTimeout: first.CommandTimeout}
 	for _, content := range []string{"a", "b", "b"} {
 		testutil.RequireNoError(t, installContent(t, first, 1, content))
 		testutil.RequireNoError(t, installContent(t, &second, 1, content))

@@ -2,6 +2,7 @@ package render
 
 import (
 	"context"
+	"crypto/rand"
 	"crypto/sha256"
 	"errors"
 	"fmt"
@@ -19,9 +20,47 @@ import (
 // reloadRecord lists the proxies that have loaded an output file. It is replaced before each rename, so a
 // restart repeats a reload that failed, was interrupted, or ran only for another proxy.
 type reloadRecord struct {
-	// version is random, and differs for each rename.
+	// version differs for each rename. It is a repair ID, a period and random text.
 	version  string
 	proxyIDs []string
+}
+
+// getRepairID returns the part of a version that changes only when a rename replaces another program's file.
+func getRepairID(version string) string {
+	repairID, _, _ := strings.Cut(version, ".")
+	return repairID
+}
+
+// renewReloadRecord makes a reload pending for every proxy. The caller holds the directory's lock.
+func renewReloadRecord(path string, isRepair bool) error {
+	previous, err := readReloadRecord(path)
+	repairID := getRepairID(previous.version)
+	if isRepair || err != nil {
+		repairID = rand.Text()
+	}
+	return writeReloadRecord(path, reloadRecord{version: repairID + "." + rand.Text()})
+}
+
+// isRepairPending reports whether the file has been repaired since the last reload, so that the proxy may have
+// loaded another program's content. It is safe to call during install.
+func (f *File) isRepairPending() bool {
+	loadedVersion := f.loadedVersion.Load()
+	if loadedVersion == nil {
+		return false
+	}
+	path, linkErr := resolveLinks(f.Path)
+	record, readErr := readReloadRecord(path)
+	return linkErr != nil || readErr != nil || getRepairID(record.version) != getRepairID(*loadedVersion)
+}
+
+// readReloadRecord returns a record that lists no proxy if there is none.
+func readReloadRecord(path string) (reloadRecord, error) {
+	content, err := os.ReadFile(buildSiblingPath(path, reloadSuffix))
+	if err != nil && !errors.Is(err, fs.ErrNotExist) {
+		return reloadRecord{}, err
+	}
+	fields := strings.Split(string(content), " ")
+	return reloadRecord{version: fields[0], proxyIDs: fields[1:]}, nil
 }
 
 func writeReloadRecord(path string, record reloadRecord) error {
@@ -30,19 +69,18 @@ func writeReloadRecord(path string, record reloadRecord) error {
 		renameio.WithTempDir(filepath.Dir(path)))
 }
 
-// useReloadRecord calls use under the directory's lock. A missing record lists no proxy.
+// useReloadRecord calls use under the directory's lock.
 func useReloadRecord(path string, use func(reloadRecord) error) error {
 	directory, err := lockDirectory(path)
 	if err != nil {
 		return err
 	}
 	defer unlockDirectory(directory)
-	content, err := os.ReadFile(buildSiblingPath(path, reloadSuffix))
-	if err != nil && !errors.Is(err, fs.ErrNotExist) {
+	record, err := readReloadRecord(path)
+	if err != nil {
 		return err
 	}
-	fields := strings.Split(string(content), " ")
-	return use(reloadRecord{version: fields[0], proxyIDs: fields[1:]})
+	return use(record)
 }
 
 // identifyProxy tells apart the processes that render one file for different programs, by their
@@ -69,8 +107,9 @@ func (f *File) reloadIfPending(ctx context.Context, resolvedPath string) error {
 		return err
 	}
 	// Only a start relies on the ID alone, since a script may choose its proxy in ways that the ID misses.
-	if slices.Contains(pending.proxyIDs, proxyID) && (f.loadedVersion == nil || *f.loadedVersion == pending.version) {
-		f.loadedVersion = &pending.version
+	loadedVersion := f.loadedVersion.Load()
+	if slices.Contains(pending.proxyIDs, proxyID) && (loadedVersion == nil || *loadedVersion == pending.version) {
+		f.loadedVersion.Store(&pending.version)
 		return nil
 	}
 	if err := runCommand(ctx, f.ReloadCommand, f.Path, f.CommandTimeout); err != nil {
@@ -78,7 +117,7 @@ func (f *File) reloadIfPending(ctx context.Context, resolvedPath string) error {
 			apitypes.RenderReload, fmt.Errorf("%s is current, but the reload command failed: %w", f.Path, err),
 		}
 	}
-	f.loadedVersion = &pending.version
+	f.loadedVersion.Store(&pending.version)
 	return useReloadRecord(resolvedPath, func(record reloadRecord) error {
 		if record.version != pending.version {
 			return nil // Another process has replaced the file during the reload.

@@ -182,6 +182,34 @@ func TestRunReloadsAFileThatAnotherRenderHasRepaired(t *testing.T) {
 	waitForLines(t, path+".loaded", "repaired")
 }
 
+func TestFileThatAnotherRenderHasRepairedIsNotConfirmedBeforeItsReload(t *testing.T) {
+	node, path := startNode(t), filepath.Join(t.TempDir(), "routes.map")
+	renderer := node.newRenderer(path)
+	renderer.File.ReloadCommand, renderer.File.CommandTimeout = "true", time.Minute
+	checkConfirmation := func(step string, expected bool) {
+		t.Helper()
+		renderer.reporter.checkFile()
+		if index := renderer.reporter.buildReport().Index; (index != 0) != expected {
+			t.Errorf("index = %d after %s, expected a confirmation: %v", index, step, expected)
+		}
+	}
+	renderOther := func(value string) {
+		_, err := renderer.Client.Put(t.Context(), "p/a", []byte(value))
+		testutil.RequireNoError(t, errors.Join(err, node.newRenderer(path).RenderOnce(t.Context())))
+	}
+	renderOther("1")
+	testutil.RequireNoError(t, renderer.RenderOnce(t.Context()))
+	renderOther("2")
+	checkConfirmation("a later version", true)
+	testutil.RequireNoError(t, os.WriteFile(path, nil, 0o600))
+	renderOther("2")
+	checkConfirmation("the repair", false)
+	renderOther("3")
+	checkConfirmation("a version that follows the repair", false)
+	testutil.RequireNoError(t, renderer.File.reloadIfPending(t.Context(), path))
+	checkConfirmation("the reload", true)
+}
+
 func TestOverwrittenFileIsNotConfirmed(t *testing.T) {
 	node, path := startNode(t), filepath.Join(t.TempDir(), "routes.map")
 	renderer := node.newRenderer(path)

@@ -108,7 +108,7 @@ func (r *reporter) buildReport() client.RendererReport {
 	r.mutex.Lock()
 	defer r.mutex.Unlock()
 	report := client.RendererReport{Output: r.output, Prefix: []byte(r.renderer.Prefix), Failure: r.installFailure}
-	if r.source != nil {
+	if r.source != nil && !r.renderer.File.isRepairPending() {
 		report.Index = r.source.extendIndex(r.index)
 	}
 	if r.readFailure != "" && (r.source == nil || !r.source.hasProgressed.Load()) {

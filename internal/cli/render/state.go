@@ -53,10 +53,14 @@ func (f *File) isOverwritten() bool {
 	if errors.Is(syscall.Flock(int(directory.Fd()), syscall.LOCK_SH|syscall.LOCK_NB), syscall.EWOULDBLOCK) {
 		return false // The state may already describe a file that is not yet renamed.
 	}
-	state, stateErr := readFileState(path)
-	status, statusErr := os.Stat(path)
-	return stateErr != nil || statusErr != nil || state.Index == 0 ||
-		state.Fingerprint != "" && state.Fingerprint != formatFingerprint(status)
+	state, err := readFileState(path)
+	return err != nil || !state.describesFile(path)
+}
+
+// describesFile reports whether the file at path is the one that s was recorded for.
+func (s fileState) describesFile(path string) bool {
+	status, err := os.Stat(path)
+	return err == nil && s.Index != 0 && (s.Fingerprint == "" || s.Fingerprint == formatFingerprint(status))
 }
 
 // isFromOtherCluster is false if either ID is unknown.
