@@ -62,7 +62,8 @@ func (p *Plan) CheckClusterStopped(ctx context.Context, config node.Config) erro
 	} else {
 		planned = removeAddress(planned, config.Address)
 	}
-	position, leaderErr := readLeaderPosition(ctx, endpoint, asked)
+	voters, unresolved := resolveVoters(ctx, asked)
+	position, leaderErr := readLeaderPosition(ctx, endpoint, voters)
 	polls.Wait()
 	for _, report := range reports {
 		if leaderErr == nil && position.History == p.History {
@@ -80,7 +81,10 @@ func (p *Plan) CheckClusterStopped(ctx context.Context, config node.Config) erro
 		return fmt.Errorf("%w: site %s follows leader %s, at index %d", ErrClusterRuns, currentSite.Name,
 			currentSite.Leader, currentSite.AppliedIndex)
 	}
-	return cmp.Or(ctx.Err(), checkFormerMajority(former, planned, len(p.Voters)))
+	if leaderErr == nil {
+		unresolved = nil // The leader is of the planned history.
+	}
+	return cmp.Or(ctx.Err(), checkFormerMajority(former, planned, len(p.Voters)), checkUnresolved(former, unresolved))
 }
 
 // pollSites returns the first result of fetchReports. current is not nil if a leader of an earlier
@@ -140,14 +144,33 @@ func hasAddress(ctx context.Context, address string) bool {
 	return err == nil && isLocalAddress(resolved.Addr())
 }
 
-func readLeaderPosition(ctx context.Context, endpoint *transport.Endpoint, addresses []string) (block.Position, error) {
-	var voters []netip.AddrPort
+// resolveVoters returns the consensus addresses, and the addresses whose lookup failed. A lost voter may
+// have lost its name too.
+func resolveVoters(ctx context.Context, addresses []string) (voters []netip.AddrPort, unresolved []string) {
 	for _, address := range slices.Compact(slices.Sorted(slices.Values(addresses))) {
-		// A lost voter may have lost its name too.
 		if resolved, err := peer.Resolve(ctx, address); err == nil {
 			voters = append(voters, peer.ConsensusAddress(resolved))
+		} else {
+			unresolved = append(unresolved, address)
 		}
 	}
+	return voters, unresolved
+}
+
+// checkUnresolved returns ErrClusterMayRun if a majority of the former voters was not asked. Any other
+// majority includes a voter that was, and that relays to its leader.
+func checkUnresolved(former, unresolved []string) error {
+	unresolved = slices.DeleteFunc(unresolved, func(address string) bool { return !slices.Contains(former, address) })
+	if len(unresolved) <= len(former)/2 {
+		return nil
+	}
+	return fmt.Errorf("%w: a majority of its voters cannot be asked, since the names of %q do not resolve",
+		ErrClusterMayRun, unresolved)
+}
+
+func readLeaderPosition(
+	ctx context.Context, endpoint *transport.Endpoint, voters []netip.AddrPort,
+) (block.Position, error) {
 	if len(voters) == 0 {
 		return block.Position{}, errors.New("there is no other voter")
 	}

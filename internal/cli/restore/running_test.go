@@ -35,3 +35,23 @@ func TestCopiedBundleDoesNotAccountForItsVoter(t *testing.T) {
 		t.Errorf("error = %v on a host without the voter's address, expected ErrClusterMayRun", err)
 	}
 }
+
+func TestVotersWithoutAnAddressMayStillRun(t *testing.T) {
+	// The resolver rejects an empty label without a query.
+	voters := []system.Site{
+		{Name: "voter-1", Address: "127.0.0.1:7400"}, {Name: "voter-2", Address: "127.0.0.1:7402"},
+		{Name: "voter-3", Address: "127.0.0.1:7404"},
+	}
+	deployment := filepath.Join(t.TempDir(), "deployment")
+	testutil.RequireNoError(t, bundle.Init(deployment, bundle.Layout{Voters: voters}))
+	voters[1].Address, voters[2].Address = "voter-2..test:7400", "voter-3..test:7400"
+	config := node.Config{
+		BundleDirectory: bundle.BuildPath(deployment, "voter-1"), DataDirectory: t.TempDir(), Address: voters[0].Address,
+	}
+	for voterCount, expected := range map[int]error{2: nil, 3: ErrClusterMayRun} {
+		plan := &Plan{History: 777, Voters: voters[:voterCount], FormerVoters: listAddresses(voters[:voterCount])}
+		if err := plan.CheckClusterStopped(t.Context(), config); !errors.Is(err, expected) {
+			t.Errorf("error = %v with %d unresolved voters of %d, expected %v", err, voterCount-1, voterCount, expected)
+		}
+	}
+}
