@@ -3,8 +3,10 @@ package versions
 import (
 	"bytes"
 	"cmp"
+	"fmt"
 	"math"
 	"slices"
+	"strconv"
 
 	"github.com/hulvane/epilog/internal/model/errcode"
 	"github.com/hulvane/epilog/internal/model/kv"
@@ -15,14 +17,37 @@ import (
 // SelectApplied returns the applied versions among kept, which is the result of List for the prefix of s.
 func (s *Scope) SelectApplied(kept []Version) []Version {
 	// Format 1 stored edits like applied versions, but without a size, and they did not put the mark.
-	applied := slices.DeleteFunc(slices.Clone(kept), func(version Version) bool {
+	return slices.DeleteFunc(slices.Clone(kept), func(version Version) bool {
 		return !version.IsApplied() || version.UndoSize == 0 && version.Index > s.MarkIndex
 	})
-	// The third release did not store IsDeletion. Any other applied version puts the mark.
-	for i := 0; i < len(applied) && applied[i].Index > s.MarkIndex; i++ {
-		applied[i].IsDeletion = true
+}
+
+// markEarlierDeletions sets IsDeletion, which the third release did not store, in the versions of prefix. Any other
+// applied version puts the mark. So a deletion follows the current mark, or lies between a publication and the
+// mark that it replaced, whose index names its retirement.
+func markEarlierDeletions(state kv.Reader, prefix []byte, kept []Version) error {
+	mayBeDeletion := func(v Version) bool { return v.IsApplied() && v.UndoSize > 0 && !v.IsLabeled && !v.IsDeletion }
+	if !slices.ContainsFunc(kept, mayBeDeletion) {
+		return nil
 	}
-	return applied
+	markBetween := func(markIndex, nextMarkIndex uint64) {
+		for i := range kept {
+			if kept[i].Index > markIndex && kept[i].Index < nextMarkIndex && mayBeDeletion(kept[i]) {
+				kept[i].IsDeletion = true
+			}
+		}
+	}
+	mark, _ := state.GetItem(kv.System, Marks.Key(string(prefix)))
+	markBetween(mark.ModIndex, math.MaxUint64)
+	retirements := getRetirementRange(prefix)
+	for item := range state.Scan(kv.System, retirements) {
+		markIndex, err := strconv.ParseUint(string(item.Key[len(retirements.Start):]), 16, 64)
+		if err != nil {
+			return fmt.Errorf("decode the index of retirement record %q: %w", item.Key, err)
+		}
+		markBetween(markIndex, item.ModIndex)
+	}
+	return nil
 }
 
 // FindTarget returns the index that the name of a version means. applied is the result of SelectApplied.

@@ -3,13 +3,51 @@ package versions
 import (
 	"testing"
 
+	"github.com/hulvane/epilog/internal/base/testutil"
+	"github.com/hulvane/epilog/internal/model/kv"
 	"github.com/hulvane/epilog/internal/model/txn"
 )
 
+// commitEarlierDeletion deletes the prefix as the third release did, without IsDeletion.
+func (f *upgradeFixture) commitEarlierDeletion() {
+	f.commitVersion(Version{}, kv.DeletePrefix(kv.User, testPrefix))
+	kept, err := List(f.state, testPrefix)
+	testutil.RequireNoError(f.t, err)
+	kept[0].IsDeletion = false
+	f.state = f.state.ApplyOps(f.index, []kv.Op{records.Put(kept[0].formatName(), kept[0])})
+}
+
 func TestPreviousUndoesADeletionThatTheThirdReleaseRecorded(t *testing.T) {
-	scope := Scope{MarkIndex: 10}
-	applied := scope.SelectApplied([]Version{{Index: 20, UndoSize: 1, DeleteCount: 1}, {Index: 10, PutCount: 1}})
-	if index, _, err := FindTarget(nil, applied, txn.PreviousVersion); index != 19 || err != nil {
-		t.Errorf("previous = %d, error = %v, expected index 19, just before the deletion", index, err)
+	for name, laterSteps := range map[string][]string{
+		"newest version":           nil,
+		"before an apply":          {"apply a=2", "rollback deletion"},
+		"before an upgraded apply": {"upgrade", "apply a=2", "rollback deletion"},
+	} {
+		t.Run(name, func(t *testing.T) {
+			f := &upgradeFixture{fixture: fixture{t: t, index: 1}, indexes: map[string]uint64{}}
+			for _, step := range []string{"apply a=1 b=1", "put c=1", "apply a=1", "put c=2"} {
+				f.runStep(step)
+			}
+			f.commitEarlierDeletion()
+			deletionIndex := f.index
+			f.indexes["deletion"] = deletionIndex
+			for _, step := range laterSteps {
+				f.runStep(step)
+			}
+			kept, err := List(f.state, testPrefix)
+			testutil.RequireNoError(t, err)
+			scope, err := LoadScope(f.state, testPrefix)
+			testutil.RequireNoError(t, err)
+			applied := scope.SelectApplied(kept)
+			if index, _, err := FindTarget(nil, applied, txn.PreviousVersion); index != deletionIndex-1 || err != nil {
+				t.Errorf("previous = %d, error = %v, expected index %d", index, err, deletionIndex-1)
+			}
+			for _, version := range applied {
+				if version.IsDeletion != (version.Index == deletionIndex) {
+					t.Errorf("IsDeletion = %v at index %d, expected only at %d", version.IsDeletion, version.Index,
+						deletionIndex)
+				}
+			}
+		})
 	}
 }

@@ -29,7 +29,7 @@ func List(state kv.Reader, prefix []byte) ([]Version, error) {
 		versions = append(versions, version)
 	}
 	slices.SortFunc(versions, func(a, b Version) int { return cmp.Compare(b.number, a.number) })
-	return versions, nil
+	return versions, markEarlierDeletions(state, prefix, versions)
 }
 
 // ScanFunc calls visit for items in ascending key order until it returns false.
