@@ -46,7 +46,8 @@ func TestVotersWithoutAnAddressMayStillRun(t *testing.T) {
 	testutil.RequireNoError(t, bundle.Init(deployment, bundle.Layout{Voters: voters}))
 	voters[1].Address, voters[2].Address = "voter-2..test:7400", "voter-3..test:7400"
 	config := node.Config{
-		BundleDirectory: bundle.BuildPath(deployment, "voter-1"), DataDirectory: t.TempDir(), Address: voters[0].Address,
+		BundleDirectory: bundle.BuildPath(deployment, "voter-1"), DataDirectory: t.TempDir(),
+		Address: voters[0].Address,
 	}
 	for voterCount, expected := range map[int]error{2: nil, 3: ErrClusterMayRun} {
 		plan := &Plan{History: 777, Voters: voters[:voterCount], FormerVoters: listAddresses(voters[:voterCount])}
