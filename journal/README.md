@@ -169,12 +169,15 @@ Each entry says who found the bug, how it showed, its cause, its fix and its tes
 - [binary-prefix-of-policy](bug-binary-prefix-of-policy.md): A freeze of a prefix that is not UTF-8 froze other keys
 - [bulk-overshoot-delays-live-log](bug-bulk-overshoot-delays-live-log.md): A download on a slow link sometimes delayed the live log by over 50 ms
 - [burst-simulation-exceeds-promise](bug-burst-simulation-exceeds-promise.md): The burst simulations passed 3 s on some seeds
+- [busy-sites-hide-awaited-site](bug-busy-sites-hide-awaited-site.md): Other busy sites ended a vouched leader's wait for the one with newer writes
 - [callers-share-cursors-and-copy-values](bug-callers-share-cursors-and-copy-values.md): One caller could expire another's Redis cursors, and each stalled watch held its own copy of a value
 - [catalog-link-error-blocks-repair](bug-catalog-link-error-blocks-repair.md): A catalog that could not be linked blocked a repair
 - [catch-up-never-ends](bug-catch-up-never-ends.md): A catch-up never ended on a link with a quarter to spare
 - [certificate-beyond-head-panics](bug-certificate-beyond-head-panics.md): A peer's poll crashed a node with a damaged manifest and log
 - [chunk-repair-waits-without-source](bug-chunk-repair-waits-without-source.md): A damaged node waited 10 s for chunks that no peer had
 - [clock-steps-count-only-for-expiry](bug-clock-steps-count-only-for-expiry.md): A rollback, `EXPIRE GT` and a vouch ignored clock steps
+- [collapsed-uplink-holds-probes](bug-collapsed-uplink-holds-probes.md): An uplink that collapses into a deep queue makes its site stale once (open)
+- [command-ignores-signals-at-named-pipe](bug-command-ignores-signals-at-named-pipe.md): A command that read a named pipe ignored SIGINT and SIGTERM
 - [condition-limit](bug-condition-limit.md): Transactions within the limit of conditions were too large
 - [condition-on-lost-index](bug-condition-on-lost-index.md): A condition on a lost index passed after a restore
 - [conditions-lock-read-only-keys](bug-conditions-lock-read-only-keys.md): Conditions blocked writes to a prefix that their token could only read
@@ -183,6 +186,7 @@ Each entry says who found the bug, how it showed, its cause, its fix and its tes
 - [coredns-waits-in-cache-mode](bug-coredns-waits-in-cache-mode.md): CoreDNS waited for the leader at every query
 - [corrupt-catalog-hides-read-error-from-vouch](bug-corrupt-catalog-hides-read-error-from-vouch.md): Other damage hid a read error from a vouched voter
 - [crash-after-election-delays-expiry](bug-crash-after-election-delays-expiry.md): A crash just after an election added the outage to every `ttl`
+- [cut-off-peer-makes-restarted-site-ready](bug-cut-off-peer-makes-restarted-site-ready.md): A cut-off peer made a restarted site ready
 - [cut-off-voter-silences-site-alerts](bug-cut-off-voter-silences-site-alerts.md): A cut-off voter silenced a site's alerts
 - [damage-test-races-expiry-scan](bug-damage-test-races-expiry-scan.md): The test of a damaged store could pass without the check that it tests
 - [damaged-staging-reported-as-divergence](bug-damaged-staging-reported-as-divergence.md): A damaged chunk was reported as a divergence
@@ -198,19 +202,21 @@ Each entry says who found the bug, how it showed, its cause, its fix and its tes
 - [distant-site-gets-no-session](bug-distant-site-gets-no-session.md): From a round trip of 1.5 s, a starting site got no session
 - [diverged-embedded-replica-keeps-running](bug-diverged-embedded-replica-keeps-running.md): An embedded replica that had diverged never closed `Done()`
 - [diverged-site-supplies-others](bug-diverged-site-supplies-others.md): An emptied site downloaded the lost side of a fork again
+- [dns-outage-makes-voters-unreachable](bug-dns-outage-makes-voters-unreachable.md): While DNS failed, the fleet's checks reported healthy voters as unreachable
+- [earlier-vouch-disturbs-restore](bug-earlier-vouch-disturbs-restore.md): An earlier vouch kept restored voters from forming a cluster
 - [embedded-bytes-fault-or-change](bug-embedded-bytes-fault-or-change.md): An embedding program panicked on a full disk, and could read a damaged value
 - [empty-first-apply-leaves-no-mark](bug-empty-first-apply-leaves-no-mark.md): An empty first `apply` did not create its rule set
 - [empty-keys-memory](bug-empty-keys-memory.md): Reads of many empty keys exhausted a replica's memory
 - [empty-learner-is-promoted](bug-empty-learner-is-promoted.md): A learner without data was promoted when another voter rejoined
 - [error-injection-hangs-on-signal](bug-error-injection-hangs-on-signal.md): A test of disk errors could hang
-- [etcd-client-loops-on-large-revision](bug-etcd-client-loops-on-large-revision.md): An etcd client with a 4 MiB limit loops on a larger revision
+- [etcd-client-loops-on-large-revision](bug-etcd-client-loops-on-large-revision.md): An etcd client with a 4 MiB limit loops on a larger revision (open)
 - [etcd-health-connections-stay-busy](bug-etcd-health-connections-stay-busy.md): Idle health checks on the etcd port held their descriptors for 15 s
 - [etcd-overlapping-range-deletes-get-no-response](bug-etcd-overlapping-range-deletes-get-no-response.md): An etcd `Txn` of many overlapping range deletes got no response
 - [etcd-put-before-local-apply](bug-etcd-put-before-local-apply.md): An etcd put was acknowledged, and then read back old
 - [etcd-require-leader-ignored](bug-etcd-require-leader-ignored.md): An etcd watch that required a leader stayed silent
 - [etcd-sort-by-value-exhausts-memory](bug-etcd-sort-by-value-exhausts-memory.md): An etcd range that sorts keys by value ended the node
 - [etcd-success-without-write](bug-etcd-success-without-write.md): An etcd transaction reported a put that was never committed
-- [etcd-watch-at-current-revision](bug-etcd-watch-at-current-revision.md): An etcd watch at the current revision is canceled as compacted
+- [etcd-watch-at-current-revision](bug-etcd-watch-at-current-revision.md): An etcd watch at the current revision is canceled as compacted (open)
 - [expiry-bypasses-admission](bug-expiry-bypasses-admission.md): The expiry of many keys made a site stale
 - [expiry-late-under-write-limits](bug-expiry-late-under-write-limits.md): Keys expired ever later while writes were limited
 - [failed-fsync-deletes-live-chunk](bug-failed-fsync-deletes-live-chunk.md): A failed fsync deleted a chunk of the current checkpoint
@@ -233,19 +239,25 @@ Each entry says who found the bug, how it showed, its cause, its fix and its tes
 - [gateway-splits-message](bug-gateway-splits-message.md): A watch of etcd3gw went silent at a message over 2 KiB
 - [go-client-aborts-queued-upload](bug-go-client-aborts-queued-upload.md): The Go client aborted an upload behind a deep queue
 - [go-client-aborts-slow-download](bug-go-client-aborts-slow-download.md): The Go client aborted a response that was still arriving
+- [go-client-canceled-writes-stay-at-hung-endpoint](bug-go-client-canceled-writes-stay-at-hung-endpoint.md): After one late write, a Go client's canceled writes never left a hung endpoint
 - [go-client-changes-binary-prefix](bug-go-client-changes-binary-prefix.md): The Go client changed a prefix that is not UTF-8
+- [go-client-discards-answer-of-cut-off-site](bug-go-client-discards-answer-of-cut-off-site.md): At a cut-off site, a Go client's short reads failed although the replica answered
+- [go-client-get-keeps-expiry-of-failed-attempt](bug-go-client-get-keeps-expiry-of-failed-attempt.md): The Go client's `Get` returned the expiry of a failed attempt
 - [go-client-hides-lost-index](bug-go-client-hides-lost-index.md): After a restore, the Go client hid a lost index and forgot a valid one
 - [go-client-leaves-local-site](bug-go-client-leaves-local-site.md): One late write moved a Go client's reads off a healthy site
 - [go-client-misses-rebuild-after-only-writes](bug-go-client-misses-rebuild-after-only-writes.md): A Go client that had only written did not notice a rebuilt cluster
 - [go-client-reads-backward](bug-go-client-reads-backward.md): The Go client read backward after `GetHistory`
 - [go-client-short-deadline](bug-go-client-short-deadline.md): A Go client with short deadlines never left a hung endpoint
+- [go-client-short-deadline-misses-rebuild](bug-go-client-short-deadline-misses-rebuild.md): A Go client with short deadlines never noticed a rebuilt cluster
 - [go-client-stale-guard-refusal](bug-go-client-stale-guard-refusal.md): `CheckRuleSet` returned a stale endpoint's refusal
+- [go-client-stays-at-stale-site](bug-go-client-stays-at-stale-site.md): A Go client with short deadlines never left a stale site
 - [go-redis-repeats-pipeline](bug-go-redis-repeats-pipeline.md): go-redis applied a write four times, and reported that it failed
 - [grown-state-never-replaces-old-one](bug-grown-state-never-replaces-old-one.md): A site stayed stale although the new state fitted on its disk
 - [guard-counts-across-rule-sets](bug-guard-counts-across-rule-sets.md): A nested rule set diluted a guard, and an expiry passed a guard on another prefix
 - [guard-reveals-key-count](bug-guard-reveals-key-count.md): A narrow token can estimate the number of keys under a wider guard
 - [guard-set-drops-concurrent-rule](bug-guard-set-drops-concurrent-rule.md): `guard set` dropped a rule that was set while it ran
 - [haproxy-map-rewrites-networks](bug-haproxy-map-rewrites-networks.md): `haproxy-map` changed its keys if every one was a network
+- [headerless-table-splits-at-wrong-separator](bug-headerless-table-splits-at-wrong-separator.md): A table without a header was split inside its keys
 - [help-retries-full-output](bug-help-retries-full-output.md): `--help` into a full disk never ended
 - [history-page-skips-commits](bug-history-page-skips-commits.md): A page of history skipped commits at a lagging node
 - [history-wrong-keys-and-counts](bug-history-wrong-keys-and-counts.md): History reported wrong keys, ranges, counts and tags
@@ -253,20 +265,26 @@ Each entry says who found the bug, how it showed, its cause, its fix and its tes
 - [hung-sequencer-keeps-leading](bug-hung-sequencer-keeps-leading.md): A leader whose sequencer had hung kept leading, unreported
 - [idle-connections-block-new-ones](bug-idle-connections-block-new-ones.md): Idle connections blocked new ones at the descriptor limit and on the etcd port
 - [import-moves-deadlines](bug-import-moves-deadlines.md): `import` moved `expires_at` by its host's clock error and by its wait
+- [import-wait-needs-common-prefix](bug-import-wait-needs-common-prefix.md): `import --wait` failed for a token with two prefixes
 - [input-changed-without-notice](bug-input-changed-without-notice.md): Input files were changed or skipped without a notice
+- [input-changes-text-without-notice](bug-input-changes-text-without-notice.md): Invalid UTF-16, a mark in YAML and an exported deadline changed without notice
 - [interrupted-removal-keeps-voter-trusted](bug-interrupted-removal-keeps-voter-trusted.md): An interrupted member removal left the voter trusted
 - [keep-permanent-looks-ahead](bug-keep-permanent-looks-ahead.md): `keep_permanent` judged a put by later operations
 - [keep-versions-expires-permanent-key](bug-keep-versions-expires-permanent-key.md): `keep_versions` let a transaction put a `ttl` on a rule set's permanent key
+- [lag-reports-lost-without-voters](bug-lag-reports-lost-without-voters.md): A flood left a site behind because its lag reports did not reach the leader
 - [lagging-site-cuts-staging-reserve](bug-lagging-site-cuts-staging-reserve.md): A lagging site took the reserved rate from large transactions
 - [lagging-store-leads](bug-lagging-store-leads.md): A voter whose store lagged led, and writes stopped
 - [large-blocks-slow-pulls](bug-large-blocks-slow-pulls.md): Blocks larger than the queue of a narrow link left that link half idle
 - [large-pipeline-deadlock](bug-large-pipeline-deadlock.md): A large Redis pipeline deadlocked
 - [large-redis-writes-wait-for-each-other](bug-large-redis-writes-wait-for-each-other.md): A few large Redis writes at once were refused at an idle node
+- [late-founder-is-listed](bug-late-founder-is-listed.md): A founder that starts late is listed before it can vote (open)
 - [late-retry-applies-write-twice](bug-late-retry-applies-write-twice.md): The Go client retried after its request ID had expired
 - [leader-behind-sites](bug-leader-behind-sites.md): A leader that was behind the sites acknowledged writes, and then lost them
 - [leader-gossip-port-blocked](bug-leader-gossip-port-blocked.md): One blocked port at the leader made every site stale
 - [libreoffice-error-and-yaml-number-pass-silently](bug-libreoffice-error-and-yaml-number-pass-silently.md): LibreOffice's errors were stored, and nested numbers changed without a notice
 - [lost-log-pages-need-restart](bug-lost-log-pages-need-restart.md): A failed fsync that lost its pages stopped a cluster until a restart
+- [lost-member-add-stays-trusted](bug-lost-member-add-stays-trusted.md): A voter stays trusted after its addition is lost (open)
+- [lost-pulls-delay-distant-site](bug-lost-pulls-delay-distant-site.md): A flood delayed a distant site with a lossy, narrow link and a long queue
 - [lost-revocations](bug-lost-revocations.md): A restore, a vouch or a downgrade revived revoked credentials
 - [lost-rotation-response](bug-lost-rotation-response.md): A lost response to a rotation locked every administrator out
 - [maintenance-alerts-without-voters](bug-maintenance-alerts-without-voters.md): A site in maintenance alerted while every voter was down
@@ -285,14 +303,17 @@ Each entry says who found the bug, how it showed, its cause, its fix and its tes
 - [nginx-blocks-cut-capture](bug-nginx-blocks-cut-capture.md): Rendered nginx blocks cut a capture at `$request_id`
 - [nginx-blocks-lose-captures-in-cache-update](bug-nginx-blocks-lose-captures-in-cache-update.md): Rendered nginx blocks lost `$1` in a background cache update
 - [nginx-geo-broadcast-network](bug-nginx-geo-broadcast-network.md): A bogon list stopped nginx from starting
+- [nginx-map-ignores-case-by-default](bug-nginx-map-ignores-case-by-default.md): An nginx map ignores case by default (open)
 - [null-prefix](bug-null-prefix.md): A null among a token's prefixes granted every key
 - [old-image-becomes-second-leader](bug-old-image-becomes-second-leader.md): An old machine image became a second leader
 - [old-log-segment-discards-later-ones](bug-old-log-segment-discards-later-ones.md): A missing log segment that a checkpoint covered discarded all later ones
 - [old-voter-ignores-guard-rules](bug-old-voter-ignores-guard-rules.md): A voter of the second release ignored the newer guard rules
 - [older-snapshot-hides-retained-store](bug-older-snapshot-hides-retained-store.md): Voters did not return to their files after an older snapshot
 - [one-token-fills-the-loop](bug-one-token-fills-the-loop.md): One token's expensive small writes made all other writes time out
+- [overlapping-range-watches-stall-every-watch](bug-overlapping-range-watches-stall-every-watch.md): 10,000 overlapping range watches silenced every watch of a node
 - [overload-alert-ignores-redis](bug-overload-alert-ignores-redis.md): `EpilogOverloaded` never fired for writers that use the Redis protocol
 - [overload-scenario-timeout](bug-overload-scenario-timeout.md): The overload scenario's timeout was raised after it failed
+- [pacing-reads-running-evaluation](bug-pacing-reads-running-evaluation.md): The leader's pacing read an evaluation that was still running
 - [partial-import-exits-7](bug-partial-import-exits-7.md): A partly written import exited with the code for "not applied"
 - [partial-rollback-splits-rule-set](bug-partial-rollback-splits-rule-set.md): A rollback of part of a rule set split that part off
 - [past-reads-after-range-deletes](bug-past-reads-after-range-deletes.md): A past read walked every later range deletion of each key
@@ -318,17 +339,21 @@ Each entry says who found the bug, how it showed, its cause, its fix and its tes
 - [readmission-outlives-membership](bug-readmission-outlives-membership.md): A removed voter was accepted after a restore or a vouch had lost its return
 - [reads-and-writes-share-cells](bug-reads-and-writes-share-cells.md): etcd reads took the memory of writes, and Redis writes that of reads
 - [recreated-log-counts-unstarted-member](bug-recreated-log-counts-unstarted-member.md): A recreated Raft log counts a member that never ran, after a leader of an earlier release (open)
-- [recreated-log-counts-unstarted-member](bug-recreated-log-counts-unstarted-member.md): A recreated Raft log made a voter of an added member that never ran
-- [recreated-log-ignores-vouched-learner](bug-recreated-log-ignores-vouched-learner.md): Without a Raft log, a vouch for a connected learner does not count (open)
+- [recreated-log-ignores-vouched-learner](bug-recreated-log-ignores-vouched-learner.md): A vouch for a member without a Raft ID did not count
 - [recreated-token-inherits-debt](bug-recreated-token-inherits-debt.md): A token that was created again could not write
 - [redis-connection-fails-after-restore](bug-redis-connection-fails-after-restore.md): After a restore, a Redis connection failed every read
-- [redis-exists-misses-set](bug-redis-exists-misses-set.md): `EXISTS` said that a set with members was absent
+- [redis-exists-misses-set](bug-redis-exists-misses-set.md): `EXISTS` said that a set with members was absent (open)
 - [redis-expire-exhausts-memory](bug-redis-expire-exhausts-memory.md): `EXPIRE` of a large value ended the node
 - [redis-expire-gt-uses-wall-clock](bug-redis-expire-gt-uses-wall-clock.md): `EXPIRE GT` shortened a block at a site with a fast clock
+- [redis-lost-write-at-late-restore](bug-redis-lost-write-at-late-restore.md): A lost Redis write went unreported at a node that restored late
 - [redis-pipeline-at-stale-site](bug-redis-pipeline-at-stale-site.md): At a stale site, one `DEL` failed the `SET`s of its pipeline
+- [redis-pipeline-commits-after-client-left](bug-redis-pipeline-commits-after-client-left.md): One invalid command made a Redis pipeline commit long after its client had left
 - [redis-pipeline-limit-counts-executed-requests](bug-redis-pipeline-limit-counts-executed-requests.md): Executed requests counted toward the limit of a Redis pipeline
+- [redis-pool-misses-write-after-start](bug-redis-pool-misses-write-after-start.md): Just after a start, another Redis connection missed an acknowledged write
+- [redis-read-ahead-keeps-expired-deadline](bug-redis-read-ahead-keeps-expired-deadline.md): A streaming Redis pipeline hung 30 s after one large request
 - [redis-send-buffers](bug-redis-send-buffers.md): The kernel's send buffers of Redis connections were outside the memory budget
 - [redis-write-hides-lost-write](bug-redis-write-hides-lost-write.md): A Redis write hid the loss of an earlier one
+- [redis-writes-fail-only-in-pipeline](bug-redis-writes-fail-only-in-pipeline.md): At a stale site, some Redis writes failed only in a pipeline
 - [refused-job-keeps-staging](bug-refused-job-keeps-staging.md): A large transaction that was refused for memory could crash the leader
 - [removed-directory-stops-applying](bug-removed-directory-stops-applying.md): A node applied nothing after its log's directory was removed
 - [render-mixes-two-clusters](bug-render-mixes-two-clusters.md): A rendered file mixed two clusters
@@ -346,12 +371,14 @@ Each entry says who found the bug, how it showed, its cause, its fix and its tes
 - [responses-overflow-short-queue](bug-responses-overflow-short-queue.md): Pulls recovered too slowly on a narrow link with a short or long queue
 - [restart-forgets-failed-fsync](bug-restart-forgets-failed-fsync.md): A restart forgot a failed fsync, and a later power loss destroyed acknowledged writes
 - [restore-beside-unreachable-majority](bug-restore-beside-unreachable-majority.md): A restore took silence for a stopped cluster
+- [restore-forgets-removed-voter-address](bug-restore-forgets-removed-voter-address.md): After a restore, an old image of a removed voter became a second leader
 - [restore-keeps-dropped-voters-trusted](bug-restore-keeps-dropped-voters-trusted.md): Voters that a restore left out stayed trusted
 - [restore-misses-leader-of-later-voters](bug-restore-misses-leader-of-later-voters.md): `restore` asked nothing beside a leader whose voters had joined after the backup
 - [restore-plan-ignores-lost-endpoint](bug-restore-plan-ignores-lost-endpoint.md): `restore plan` ignored a named site of a lost history
 - [restore-repeats-history](bug-restore-repeats-history.md): A restore could repeat a history, or start below one
 - [restore-replaces-running-witness](bug-restore-replaces-running-witness.md): `restore` into another directory replaced a running voter's witness
 - [restore-revokes-rotated-token](bug-restore-revokes-rotated-token.md): A restore revoked a token that had only been rotated
+- [restore-skips-unresolved-voters](bug-restore-skips-unresolved-voters.md): While DNS failed, `restore` did not notice that the old cluster had a leader
 - [restored-voter-founds-empty-cluster](bug-restored-voter-founds-empty-cluster.md): A restored voter with an unreadable store founded an empty cluster
 - [resumed-watches-fall-behind](bug-resumed-watches-fall-behind.md): Watches that resumed before the last checkpoint never caught up
 - [retired-site-enrolled-again](bug-retired-site-enrolled-again.md): The API could enrol a site that was retired for good
@@ -361,6 +388,7 @@ Each entry says who found the bug, how it showed, its cause, its fix and its tes
 - [rollback-guesses-owners](bug-rollback-guesses-owners.md): A rollback over 200 applies gave a key the wrong owner
 - [rollback-hides-emptied-rule-sets](bug-rollback-hides-emptied-rule-sets.md): A rollback of an unmarked parent left its rule sets empty, and said nothing
 - [rollback-livelocks-when-restored-keys-expire](bug-rollback-livelocks-when-restored-keys-expire.md): A rollback never committed if many restored keys expired beside another writer
+- [rollback-passes-earlier-deletion](bug-rollback-passes-earlier-deletion.md): A rollback past a `del --prefix` of the third release undid the edits before it
 - [rollback-passes-later-guard](bug-rollback-passes-later-guard.md): A rollback put a protected network back
 - [rollback-previous-keeps-bad-feed-across-upgrade](bug-rollback-previous-keeps-bad-feed-across-upgrade.md): `--to previous` kept a bad feed that was renewed after an upgrade
 - [rollback-previous-keeps-reapplied-bad-file](bug-rollback-previous-keeps-reapplied-bad-file.md): `--to previous` kept a bad file that was applied again over a manual fix
@@ -368,6 +396,7 @@ Each entry says who found the bug, how it showed, its cause, its fix and its tes
 - [rollback-restores-expired-key](bug-rollback-restores-expired-key.md): A large rollback restored a key that had just expired
 - [rollback-restores-wrong-blocks](bug-rollback-restores-wrong-blocks.md): Undoing `apply --prune` or `del --prefix` lost recent keys and revived a lifted block
 - [rotated-secret-outlives-grace-after-restore](bug-rotated-secret-outlives-grace-after-restore.md): A rotated secret outlived its grace period at a site after a restore
+- [rotation-excludes-catch-up-sources](bug-rotation-excludes-catch-up-sources.md): A site that caught up during a rotation of the authority refused reads for a minute
 - [schema-check-stall](bug-schema-check-stall.md): The schema check of one small value stopped all writes
 - [schema-error-memory](bug-schema-error-memory.md): A value that failed its schema exhausted a node's memory
 - [schema-exponent-crash](bug-schema-exponent-crash.md): One number crashed a majority of the voters
@@ -375,13 +404,15 @@ Each entry says who found the bug, how it showed, its cause, its fix and its tes
 - [short-transaction-delays-site](bug-short-transaction-delays-site.md): A short incompressible transaction beside the rated load delayed a narrow site
 - [shorter-log-confirms-lost-writes](bug-shorter-log-confirms-lost-writes.md): A node far ahead of the cluster's log served lost writes as current
 - [single-batch-within-floor-is-refused](bug-single-batch-within-floor-is-refused.md): A single batch within the floor was refused while one site lagged
+- [site-bans-peers-after-rotation](bug-site-bans-peers-after-rotation.md): A site that had missed a rotation of the authority ignored all its peers for 30 s
 - [site-keeps-pulling-from-slow-peer](bug-site-keeps-pulling-from-slow-peer.md): A site kept pulling from one slow peer
 - [site-that-cannot-send-blames-the-fleet](bug-site-that-cannot-send-blames-the-fleet.md): A site that could not send called every other node unreachable
 - [slow-disks-split-every-vote](bug-slow-disks-split-every-vote.md): While every disk was slow, each election split its votes
 - [slow-etcd-watches-block-other-tokens](bug-slow-etcd-watches-block-other-tokens.md): One token's slow etcd watches delayed those of other tokens
 - [slow-link-blocks-writes-after-restart](bug-slow-link-blocks-writes-after-restart.md): With a round trip over 1 s, a restarted cluster never committed
 - [slow-link-prevents-election](bug-slow-link-prevents-election.md): With a round trip over 600 ms, no leader ever committed
-- [slow-readers-of-several-tokens-delay-a-watch](bug-slow-readers-of-several-tokens-delay-a-watch.md): Slow readers of several tokens can delay another token's etcd watch
+- [slow-readers-of-several-tokens-delay-a-watch](bug-slow-readers-of-several-tokens-delay-a-watch.md): Slow readers of several tokens can delay another token's etcd watch (open)
+- [slow-recovery-after-full-link](bug-slow-recovery-after-full-link.md): A distant site can briefly pass 3 s after its link was full (open)
 - [slow-transaction-expires-early](bug-slow-transaction-expires-early.md): A key of a slow transaction expired early while the clock slewed
 - [slow-uploads-fill-budget](bug-slow-uploads-fill-budget.md): One token's slow uploads kept out the writes of all others
 - [small-versioned-deletes-bypass-admission](bug-small-versioned-deletes-bypass-admission.md): Small deletes of large versioned values made a site stale
@@ -394,11 +425,12 @@ Each entry says who found the bug, how it showed, its cause, its fix and its tes
 - [stat-error-at-start-stops-voter](bug-stat-error-at-start-stops-voter.md): One failed stat at a voter's start stopped it voting until a restart
 - [status-says-writes-work-at-blocked-site](bug-status-says-writes-work-at-blocked-site.md): `status` said that writes work at a site where each one failed
 - [stolen-keys](bug-stolen-keys.md): Two powers of a stolen key
+- [suspended-site-never-recovers](bug-suspended-site-never-recovers.md): A site with packet loss or a longer route never recovered from a full link
 - [template-changes-stored-text](bug-template-changes-stored-text.md): Templates rendered wrong text, and let a value be HAProxy syntax
 - [template-json-changes-text-or-breaks-yaml](bug-template-json-changes-text-or-breaks-yaml.md): A template's `json` changed text or broke YAML
 - [template-orders-decimals-as-text](bug-template-orders-decimals-as-text.md): A template took 10.0 for less than 9.5
 - [tests-share-default-transport](bug-tests-share-default-transport.md): A test's HTTP request failed when another test closed its server
-- [third-slow-snapshot-download-restarts](bug-third-slow-snapshot-download-restarts.md): Beside two slow snapshot downloads, a third started again
+- [third-slow-snapshot-download-restarts](bug-third-slow-snapshot-download-restarts.md): Beside two slow snapshot downloads, a third started again (open)
 - [token-change-repeats-write](bug-token-change-repeats-write.md): The Go client applied a write twice after its token changed
 - [traefik-keeps-old-route](bug-traefik-keeps-old-route.md): Traefik with two cache endpoints kept an old route
 - [transient-disk-error-needs-restart](bug-transient-disk-error-needs-restart.md): Four seconds of fsync errors stopped a cluster until a restart
@@ -414,18 +446,27 @@ Each entry says who found the bug, how it showed, its cause, its fix and its tes
 - [unreserved-responses](bug-unreserved-responses.md): Large HTTP responses were outside the memory budget
 - [unsent-body](bug-unsent-body.md): A body that was never sent held its connection for good
 - [uplink-collapse-makes-relay-stale](bug-uplink-collapse-makes-relay-stale.md): A relay went stale when its uplink collapsed into a deep queue
+- [verify-and-alert-miss-diverged-site](bug-verify-and-alert-miss-diverged-site.md): `verify --min-percent` and an alert missed a diverged site
 - [verify-joins-older-run](bug-verify-joins-older-run.md): `verify` reported an index from before its own start
 - [view-samples-clocks](bug-view-samples-clocks.md): `View()` locked, made system calls and allocated ten times a second
 - [voter-takes-name-of-retired-site](bug-voter-takes-name-of-retired-site.md): A voter could be replaced by one that can never join
-- [voter-that-missed-vouch-is-listed](bug-voter-that-missed-vouch-is-listed.md): A voter that missed a vouch is listed before it can vote
+- [voter-that-missed-vouch-is-listed](bug-voter-that-missed-vouch-is-listed.md): A voter that missed a vouch was listed before it could vote
 - [vouch-abandons-download](bug-vouch-abandons-download.md): A vouch gave up on a site that held the writes
 - [vouch-beside-returning-voters](bug-vouch-beside-returning-voters.md): A vouch never finished after a lost voter had returned
+- [vouch-delays-expiry](bug-vouch-delays-expiry.md): The outage before a vouch did not count toward a ttl
+- [vouch-depends-on-its-leader](bug-vouch-depends-on-its-leader.md): A vouch depends on its leader until another node has the state (open)
 - [vouch-discards-raft-log-after-read-error](bug-vouch-discards-raft-log-after-read-error.md): A read error at the start after a vouch discarded the Raft log
+- [vouch-dropped-after-missed-history](bug-vouch-dropped-after-missed-history.md): A voter that had missed a history dropped its vouch
 - [vouch-for-learner](bug-vouch-for-learner.md): A vouch for a rejoining learner elected no leader
 - [vouch-forks-history](bug-vouch-forks-history.md): A vouch forked the log within one history
+- [vouch-gives-up-when-snapshot-does-not-fit](bug-vouch-gives-up-when-snapshot-does-not-fit.md): A vouched leader gave up on a snapshot that did not fit on its disk
+- [vouch-keeps-stalled-download](bug-vouch-keeps-stalled-download.md): A vouched leader with a stalled download ignored a site's newer log
 - [vouch-loses-kept-index](bug-vouch-loses-kept-index.md): A vouch kept a write, but counted its index as lost
 - [vouch-loses-writes-of-busy-downloading-site](bug-vouch-loses-writes-of-busy-downloading-site.md): A vouch lost the writes that a downloading site without spare CPU held
+- [vouch-loses-writes-of-damaged-site](bug-vouch-loses-writes-of-damaged-site.md): A vouch lost the writes that a site with a damaged checkpoint or log held
 - [vouch-loses-writes-of-downloading-old-site](bug-vouch-loses-writes-of-downloading-old-site.md): A vouch lost the writes that a downloading site of an earlier release held
+- [vouch-misses-only-newer-site](bug-vouch-misses-only-newer-site.md): A vouched leader gave up before it had polled the only newer site
+- [vouch-misses-site-without-log](bug-vouch-misses-site-without-log.md): A vouch loses the writes of a site without a log (open)
 - [vouch-reuses-index](bug-vouch-reuses-index.md): After a vouch, one index named two writes
 - [vouch-starts-empty-history-from-provisional-store](bug-vouch-starts-empty-history-from-provisional-store.md): A vouch started an empty history from a provisional store
 - [vouch-with-outdated-members](bug-vouch-with-outdated-members.md): A vouch with an outdated member list
@@ -435,6 +476,7 @@ Each entry says who found the bug, how it showed, its cause, its fix and its tes
 - [wait-counts-other-history](bug-wait-counts-other-history.md): `wait` confirmed an index that a restore had lost
 - [wait-for-memory-fails-upload](bug-wait-for-memory-fails-upload.md): A wait for memory could fail an upload as too slow
 - [wait-passes-after-interrupted-nginx-reload](bug-wait-passes-after-interrupted-nginx-reload.md): `--wait` passed early after an interrupted nginx reload
+- [wait-passes-after-rendered-file-is-overwritten](bug-wait-passes-after-rendered-file-is-overwritten.md): `--wait` passed after another program had overwritten a rendered file
 - [wait-passes-before-nginx-reloads](bug-wait-passes-before-nginx-reloads.md): `--wait` passed before nginx had reloaded
 - [waiting-import-blocks-forwarded-writes](bug-waiting-import-blocks-forwarded-writes.md): A waiting import blocked forwarded writes from all nodes
 - [waiting-reads-hold-memory](bug-waiting-reads-hold-memory.md): Waiting reads held the memory of all readers, even after their token was revoked
