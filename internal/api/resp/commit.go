@@ -223,7 +223,9 @@ func (s *session) finishPlan(plan *writePlan, result txn.Result) error {
 func (s *session) waitForLocalApply() {
 	if s.hasUnawaitedWrite {
 		s.hasUnawaitedWrite = false
-		_ = s.server.service.WaitForApply(s.server.ctx, s.lastWriteIndex, localApplyTimeout)
+		if s.server.service.WaitForApply(s.server.ctx, s.lastWriteIndex, localApplyTimeout) == nil {
+			s.writes.readErr = nil // The node has caught up, so later batches may wait for it again.
+		}
 	}
 }
 

@@ -176,3 +176,13 @@ func TestWriteAtANodeThatIsNotReadyWaitsForTheLocalApply(t *testing.T) {
 		t.Errorf("the unapplied write was acknowledged after %v, expected at least %v", duration, localApplyTimeout)
 	}
 }
+
+func TestPipelineWaitsForTheLocalStateAgainOnceTheNodeHasCaughtUp(t *testing.T) {
+	s := startAdminSession(t, servicetest.Start(t, servicetest.Options{}))
+	requireReply(t, s, "SET k 1", "+OK")
+	s.writes.readErr, s.hasUnawaitedWrite = context.DeadlineExceeded, true
+	s.waitForLocalApply()
+	if timeout := s.writes.chooseReadTimeout(); timeout != 0 {
+		t.Errorf("read timeout = %v, expected the default", timeout)
+	}
+}
