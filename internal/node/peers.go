@@ -32,6 +32,7 @@ func (n *Node) openRoster() (err error) {
 	n.peerRegistry = roster.NewRegistry(roster.Config{
 		Self: system.Site{Name: n.credentials.Name(), Address: n.config.Address}, Store: n.store,
 		Genesis: n.genesis, Logger: n.config.Logger,
+		AddressCachePath: filepath.Join(n.config.DataDirectory, roster.AddressCacheFileName),
 	})
 	n.clones, n.connectivity.Logger = roster.NewCloneDetector(), n.config.Logger
 	n.membersChanged = make(chan struct{}, 1)

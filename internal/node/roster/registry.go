@@ -33,7 +33,9 @@ type Config struct {
 	Genesis system.Genesis
 	// Resolve defaults to peer.ResolveAll.
 	Resolve ResolveFunc
-	Logger  *slog.Logger
+	// AddressCachePath, if set, is the path of the node's AddressCacheFileName.
+	AddressCachePath string
+	Logger           *slog.Logger
 }
 
 // Registry caches what the log says about other nodes. It is safe for concurrent use.
@@ -45,6 +47,8 @@ type Registry struct {
 	raftMembers atomic.Pointer[[]string]
 	// resolutions maps a host:port to its resolution.
 	resolutions sync.Map
+	// savedAddresses is what saveAddressCache last wrote.
+	savedAddresses []byte
 	// changed wakes the owner, and namesChanged the resolver.
 	changed, namesChanged chan struct{}
 }
@@ -75,6 +79,7 @@ func NewRegistry(config Config) *Registry {
 	r.snapshot.Store(&snapshot{voters: config.Genesis.Voters, sites: config.Genesis.Sites})
 	r.leader.Store(&leaderRecord{})
 	r.raftMembers.Store(new([]string))
+	r.loadAddressCache()
 	_ = r.reloadSnapshot() // Run reports a failure.
 	syncutil.Notify(r.changed)
 	return r
@@ -89,7 +94,7 @@ func (r *Registry) Run(ctx context.Context) error {
 	defer resolver.Wait()
 	// Sites have their own loop, so that one with a slow name does not delay the voters.
 	resolver.Go(func() {
-		syncutil.Repeat(ctx, resolveInterval, r.namesChanged, func() { r.resolveAll(ctx, r.listDueVoters()) })
+		syncutil.Repeat(ctx, resolveInterval, r.namesChanged, func() { r.refreshVoterNames(ctx) })
 	})
 	resolver.Go(func() { syncutil.Repeat(ctx, resolveInterval, nil, func() { r.resolveAll(ctx, r.listDueSites()) }) })
 	for isFailing := false; ; {

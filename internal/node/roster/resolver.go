@@ -104,6 +104,11 @@ func (r *Registry) ResolveNames(ctx context.Context) {
 	r.resolveAll(ctx, append(r.listDueVoters(), r.listDueSites()...))
 }
 
+func (r *Registry) refreshVoterNames(ctx context.Context) {
+	r.resolveAll(ctx, r.listDueVoters())
+	r.saveAddressCache()
+}
+
 func (r *Registry) listDueSites() (addresses []string) {
 	for _, site := range r.snapshot.Load().sites {
 		cached := r.getResolution(site.Address)
