@@ -130,6 +130,7 @@ func (g *generation) loadBlock(sequence uint64) (*watch.Block, error) {
 		return nil, err
 	}
 	decoded := newDecodedBlock(logged, body)
+	decoded.IsReplayed = true
 	g.oldBlocks.add(sequence, decoded, estimateBodySize(body))
 	if _, found := g.summaries.get(sequence); !found {
 		summary, size := summarizeBlock(body)

@@ -39,6 +39,9 @@ type Block struct {
 	*block.Body
 	Position block.Position
 	Time     int64
+	// IsReplayed is set if the block was decoded from the log. Watchers that lag
+	// far apart each have their own, whereas all share the recent blocks.
+	IsReplayed bool
 }
 
 // State is the immutable state at one index. Its bytes may be memory-mapped.

@@ -16,8 +16,8 @@ const (
 	// progressInterval spaces batches without events. It costs 10,000 quiet
 	// watchers 10,000 wakeups per second.
 	progressInterval = time.Second
-	// A batch keeps the blocks of its events in memory. It ends with the block that
-	// takes their size past maxBatchSize bytes, or after reading maxBatchBlockCount.
+	// A batch keeps the whole blocks of its events in memory. It ends with the block that takes the
+	// events past maxBatchSize bytes, with a replayed block, or after reading maxBatchBlockCount.
 	maxBatchSize, maxBatchBlockCount = 1 << 20, 256
 	// opOverhead approximates the memory of a decoded operation without its bytes.
 	opOverhead = 128
@@ -188,8 +188,9 @@ func (w *Watcher) readEvents(ctx context.Context, log Log, head block.Position) 
 		}
 		for i := range added {
 			size += kv.SumSizes(added[i].ops) + opOverhead*len(added[i].ops)
-			if added[i].staged != nil {
-				size += maxBatchSize // Each takes long to find, so it is not held back for another.
+			// Staged operations take long to find, so they are not held back for others.
+			if added[i].staged != nil || source.IsReplayed {
+				size += maxBatchSize
 			}
 		}
 		events, w.position = append(events, added...), source.Position
