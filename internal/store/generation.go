@@ -31,6 +31,9 @@ type generation struct {
 	fragments   fragmentCache
 	// oldBlocks holds blocks that were read from the log, for watchers that lag together.
 	oldBlocks boundedCache[uint64, *watch.Block]
+	// replaySlots bounds the blocks that are being read for it. Thousands of watchers would
+	// otherwise each hold one while they wait for the disk or the garbage collector.
+	replaySlots chan struct{}
 	// summaries outlasts oldBlocks, for watchers that lag far apart.
 	summaries boundedCache[uint64, blockSummary]
 	hub       *watch.Hub

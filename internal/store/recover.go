@@ -11,6 +11,7 @@ import (
 	"math"
 	"os"
 	"path/filepath"
+	"runtime"
 	"slices"
 	"strings"
 
@@ -189,6 +190,7 @@ func (s *Store) newGeneration(
 		minMemoryLimit:    cmp.Or(s.options.minMemoryLimit, defaultMinMemoryLimit),
 		minStackedOpCount: cmp.Or(s.options.minStackedOpCount, defaultMinStackedOpCount),
 	}
+	g.replaySlots = make(chan struct{}, max(runtime.GOMAXPROCS(0), 4))
 	g.hub, g.readHealth = watch.NewHub(watchedLog{g}), g.health.newChild(logger)
 	// The files of an earlier run are of no use.
 	if err := errors.Join(s.disk.removeAll(deltaDirectory), s.disk.makeDirectory(deltaDirectory)); err != nil {

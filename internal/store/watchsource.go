@@ -118,6 +118,8 @@ func (g *generation) loadBlock(sequence uint64) (*watch.Block, error) {
 	if cached, found := g.oldBlocks.get(sequence); found {
 		return cached, nil
 	}
+	g.replaySlots <- struct{}{}
+	defer func() { <-g.replaySlots }()
 	logged, err := g.readBlock(sequence)
 	if errors.Is(err, blocklog.ErrCorrupt) {
 		err = fmt.Errorf("%w: %w", ErrCompacted, err) // The remedy is the same: list again.
