@@ -15,6 +15,10 @@ The record is on disk and not in the process, so two processes that render one f
 The version in the reload record now starts with an ID that changes at each repair, and a process confirms nothing while that differs from the one it has loaded.
 Comparing whole versions was rejected: under a stream of commits one of two processes is nearly always a version behind, and `--wait` could starve.
 
+**Fourth fix.** A tester (a model) showed two regressions of the second. That check reloaded another program's file, which had not passed `--check`, once the reload record was deleted too.
+It also loaded and confirmed an older index that a cut-off site's process had written after the file was deleted. A process now reloads a file that it has not just installed only if the state describes it, at its own index or later.
+Otherwise it renders again. A deleted file can still hold the older index for about a second: a cut-off site must be able to create a missing file.
+
 **Cost.** A manual edit lasts about a second. A `--reload` command that rewrites the file makes `render` repeat itself, and never confirm. A report that was sent before the change counts for up to a second.
 
-**Tests.** `TestRunRepairsAFileThatAnotherProgramChanges`, `TestRunReloadsAFileThatAnotherRenderHasRepaired`, `TestOverwrittenFileIsNotConfirmed` and `TestFileThatAnotherRenderHasRepairedIsNotConfirmedBeforeItsReload`.
+**Tests.** `TestRunRepairsAFileThatAnotherProgramChanges`, `TestRunReloadsAFileThatAnotherRenderHasRepaired`, `TestOverwrittenFileIsNotConfirmed`, `TestForeignOrOlderFileIsNeitherReloadedNorConfirmed` and `TestFileThatAnotherRenderHasRepairedIsNotConfirmedBeforeItsReload`.

@@ -18,6 +18,9 @@ import (
 // errFileIsNewer reports that another process has rendered a later index.
 var errFileIsNewer = errors.New("the file is newer")
 
+// errFileIsOverwritten reports content that must not reach the proxy.
+var errFileIsOverwritten = errors.New("another program has changed or deleted the file")
+
 // errRuleOmitted reports that the file is installed and reloaded without a key that cannot match.
 var errRuleOmitted = errors.New("lacks a rule")
 
@@ -65,12 +68,12 @@ func (f *File) install(
 	}
 	if err := f.commitCandidate(candidate, snapshot, supersededIndex); errors.Is(err, errFileIsNewer) {
 		// The other process may have no reload command.
-		return result, cmp.Or(f.reloadIfPending(ctx, path), err)
+		return result, cmp.Or(f.reloadIfPending(ctx, path, snapshot.Index), err)
 	} else if err != nil {
 		return result, err
 	}
 	result.isChanged = candidate.isChanged
-	if err := f.reloadIfPending(ctx, path); err != nil || candidate.omission == nil {
+	if err := f.reloadIfPending(ctx, path, 0); err != nil || candidate.omission == nil {
 		return result, err
 	}
 	return result, stepError{

@@ -90,7 +90,9 @@ func (f *File) identifyProxy(qualifiers ...string) string {
 }
 
 // reloadIfPending runs the reload command, unless it has succeeded for the file that is now at resolvedPath.
-func (f *File) reloadIfPending(ctx context.Context, resolvedPath string) error {
+// minIndex is 0 if the caller has just installed that file. Otherwise it fails with errFileIsOverwritten unless
+// the file is a rendering of minIndex or later.
+func (f *File) reloadIfPending(ctx context.Context, resolvedPath string, minIndex uint64) error {
 	if f.ReloadCommand == "" {
 		return nil
 	}
@@ -100,7 +102,9 @@ func (f *File) reloadIfPending(ctx context.Context, resolvedPath string) error {
 	proxyID := f.identifyProxy(namespace, workingDirectory)
 	var pending reloadRecord
 	err := useReloadRecord(resolvedPath, func(record reloadRecord) error {
-		pending = record
+		if pending = record; minIndex != 0 && !isRenderedSince(resolvedPath, minIndex) {
+			return fmt.Errorf("%s is not reloaded: %w", f.Path, errFileIsOverwritten)
+		}
 		return nil
 	})
 	if err != nil {

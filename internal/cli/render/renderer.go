@@ -185,7 +185,10 @@ func (r *Renderer) followMirror(ctx context.Context, m *mirror) error {
 func (r *Renderer) reloadReplacedFile(ctx context.Context, m *mirror) error {
 	path, err := resolveLinks(r.File.Path)
 	if err == nil {
-		err = r.File.reloadIfPending(ctx, path)
+		err = r.File.reloadIfPending(ctx, path, r.snapshot.Index)
+	}
+	if errors.Is(err, errFileIsOverwritten) {
+		return nil // The reporter requests the repair.
 	}
 	if err != nil && ctx.Err() == nil {
 		r.Logger.Error("render failed", "index", r.snapshot.Index, "error", err)

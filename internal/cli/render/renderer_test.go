@@ -206,8 +206,34 @@ func TestFileThatAnotherRenderHasRepairedIsNotConfirmedBeforeItsReload(t *testin
 	checkConfirmation("the repair", false)
 	renderOther("3")
 	checkConfirmation("a version that follows the repair", false)
-	testutil.RequireNoError(t, renderer.File.reloadIfPending(t.Context(), path))
+	testutil.RequireNoError(t, renderer.File.reloadIfPending(t.Context(), path, 0))
 	checkConfirmation("the reload", true)
+}
+
+func TestForeignOrOlderFileIsNeitherReloadedNorConfirmed(t *testing.T) {
+	for name, replaceFile := range map[string]func(path string) error{
+		"synchronized directory": func(path string) error {
+			return errors.Join(os.WriteFile(path, nil, 0o600), os.Remove(buildSiblingPath(path, reloadSuffix)))
+		},
+		"older render": func(path string) error {
+			return errors.Join(os.Remove(path), installContent(t, &File{Path: path}, 1, "older"))
+		},
+	} {
+		node, path := startNode(t), filepath.Join(t.TempDir(), "routes.map")
+		renderer := node.newRenderer(path)
+		renderer.File.ReloadCommand = `cp "$EPILOG_RENDER_FILE" ` + path + ".loaded"
+		renderer.File.CommandTimeout = time.Minute
+		node.CommitOps(blocktest.Put("p/a", "0"))
+		node.CommitOps(blocktest.Put("p/a", "1"))
+		testutil.RequireNoError(t, errors.Join(renderer.RenderOnce(t.Context()), replaceFile(path)))
+		testutil.RequireNoError(t, renderer.reloadReplacedFile(t.Context(), renderer.reporter.source))
+		if loaded := readFile(path + ".loaded"); loaded != fileHeader+"a 1\n" {
+			t.Errorf("%s: loaded content = %q, expected the rendered one", name, loaded)
+		}
+		if renderer.reporter.checkFile(); renderer.reporter.source != nil {
+			t.Errorf("%s: the installation is kept, expected another rendering", name)
+		}
+	}
 }
 
 func TestOverwrittenFileIsNotConfirmed(t *testing.T) {

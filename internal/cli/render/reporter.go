@@ -96,7 +96,7 @@ func (r *reporter) recordReadFailure() {
 func (r *reporter) checkFile() {
 	r.mutex.Lock()
 	defer r.mutex.Unlock()
-	if r.source != nil && r.installFailure == "" && r.renderer.File.isOverwritten() {
+	if r.source != nil && r.installFailure == "" && r.renderer.File.isOverwritten(r.index) {
 		r.renderer.Logger.Warn("another program has changed or deleted the file, so it is rendered again",
 			"path", r.renderer.File.Path)
 		syncutil.Notify(r.source.changed)

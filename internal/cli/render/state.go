@@ -39,8 +39,9 @@ func formatFingerprint(status fs.FileInfo) string {
 }
 
 // isOverwritten reports whether a program other than render has changed or deleted the file since its
-// last installation. It is safe to call during install, and does not wait for it.
-func (f *File) isOverwritten() bool {
+// last installation, or a render has since replaced it with an index below minIndex. It is safe to call during
+// install, and does not wait for it.
+func (f *File) isOverwritten(minIndex uint64) bool {
 	path, err := resolveLinks(f.Path)
 	if err != nil {
 		return true
@@ -53,8 +54,14 @@ func (f *File) isOverwritten() bool {
 	if errors.Is(syscall.Flock(int(directory.Fd()), syscall.LOCK_SH|syscall.LOCK_NB), syscall.EWOULDBLOCK) {
 		return false // The state may already describe a file that is not yet renamed.
 	}
+	return !isRenderedSince(path, minIndex)
+}
+
+// isRenderedSince reports whether the file at path is a rendering of minIndex or later. The caller holds the
+// directory's lock.
+func isRenderedSince(path string, minIndex uint64) bool {
 	state, err := readFileState(path)
-	return err != nil || !state.describesFile(path)
+	return err == nil && state.describesFile(path) && state.Index >= minIndex
 }
 
 // describesFile reports whether the file at path is the one that s was recorded for.
