@@ -41,6 +41,7 @@ type Resolution struct {
 // have their times to live.
 func (r *Resolution) LabelVersion(prefix []byte, requestOps []kv.Op, version *versions.Version) {
 	version.IsLabeled, version.TTLDigest = true, r.restoredTTLDigests[string(prefix)]
+	version.MayShiftDeadlines = r.publication.Intent == nil
 	if version.RestoredIndex = r.nestedTargets[string(prefix)]; bytes.Equal(prefix, r.publication.Prefix) {
 		version.Tag, version.RestoredIndex = r.publication.Tag, r.Outcome.RestoredIndex
 		version.Summary = r.Outcome.Summary

@@ -144,12 +144,17 @@ func findOrigin(applied []Version) *Version {
 	return nil
 }
 
+// mayHideRepeat reports whether v may be an apply of the third release's leader or command.
+func (v *Version) mayHideRepeat() bool {
+	return v.mayLackTTLDigest() || v.MayShiftDeadlines && v.RestoredIndex == 0
+}
+
 // compareWithPreceding compares the first of applied with the second, or else with the state just before it.
 func (s *pastStates) compareWithPreceding(applied []Version) comparison {
 	version, origin := &applied[0], findOrigin(applied[1:])
 	// The first apply after such a version renews its entries with a ttl, and corrects each expires_at.
-	mayRenewOrigin := origin != nil && origin.mayLackTTLDigest()
-	if version.IsDeletion || !version.mayLackTTLDigest() && !mayRenewOrigin {
+	mayRenewOrigin := origin != nil && origin.mayHideRepeat()
+	if version.IsDeletion || !version.mayHideRepeat() && !mayRenewOrigin {
 		return comparisonDifferent
 	}
 	pair := &versionPair{pastStates: s, version: version, preceding: &Version{Index: version.Index - 1}, origin: origin}

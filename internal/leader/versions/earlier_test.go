@@ -18,6 +18,8 @@ type upgradeFixture struct {
 	fixture
 	now        time.Time
 	isUpgraded bool
+	// isCommandOld is set while only the leader is upgraded.
+	isCommandOld bool
 	// indexes holds the index of each step with a name.
 	indexes map[string]uint64
 }
@@ -30,7 +32,7 @@ func (f *upgradeFixture) parseEntries(entries []string) (ops []kv.Op) {
 		value, deadlineText, hasDeadline := strings.Cut(value, "@")
 		op := buildPut("r/"+key, value)
 		if deadline, _ := time.ParseDuration(deadlineText); hasDeadline {
-			if op.ExpiresAt = int64(deadline); !f.isUpgraded {
+			if op.ExpiresAt = int64(deadline); !f.isUpgraded || f.isCommandOld {
 				op.ExpiresAt += int64(time.Millisecond + 1) // The third release added the commit's latency.
 			}
 		}
@@ -43,6 +45,7 @@ func (f *upgradeFixture) parseEntries(entries []string) (ops []kv.Op) {
 }
 
 func (f *upgradeFixture) applyEntries(version Version, desired []kv.Op) {
+	version.MayShiftDeadlines = f.isCommandOld
 	if version.Time, version.IsLabeled = f.now, f.isUpgraded; f.isUpgraded {
 		version.SetTTLDigest(desired)
 	}
@@ -80,8 +83,8 @@ func (f *upgradeFixture) runStep(step string) {
 		f.applyEntries(Version{RestoredIndex: f.indexes[words[1]]}, ops)
 	case "put":
 		f.commitVersion(Version{Time: f.now}, f.parseEntries(words[1:])...)
-	case "upgrade":
-		f.isUpgraded = true
+	case "upgrade", "upgrade-leader":
+		f.isUpgraded, f.isCommandOld = true, words[0] == "upgrade-leader"
 	}
 	f.now = f.now.Add(time.Minute)
 	var deletes []kv.Op
@@ -99,22 +102,26 @@ func TestPreviousSkipsEveryRenewalAroundAnUpgrade(t *testing.T) {
 	const lapsing = "apply p=bad a=1/30s"
 	// The step named target is the expected one. A history without it expects NotFound.
 	for name, steps := range map[string][]string{
-		"renewals":               {"target: " + good, bad, bad, bad},
-		"renewals and upgrade":   {"target: " + good, bad, bad, "upgrade", bad, bad},
-		"all kept are renewals":  slices.Repeat([]string{bad}, RetainedCount+2),
-		"added key":              {"target: " + good, bad + " b=1/1h", bad + " b=1/1h"},
-		"deleted key":            {"target: " + good + " b=1/1h", good, good},
-		"key that returns":       {good + " b=1/1h", "target: " + good, good + " b=1/1h"},
-		"other value":            {good, "target: " + bad, good},
-		"other ttl":              {good, "target: " + bad, "apply p=1 a=bad/50m"},
-		"other permanent value":  {good, "target: " + bad, "apply p=2 a=bad/1h"},
-		"added key has expired":  {good, "target: " + bad, bad + " b=1/30s"},
-		"temporary block":        {"target: " + good, bad, "put b=1/1h", bad},
-		"block on an entry":      {"target: " + good, bad, "put a=1/1h", bad},
-		"adopted block":          {good, "put b=1/1h", "target: " + bad, bad + " b=1/1h"},
-		"reverted edits":         {"target: apply p=good", "apply p=bad", "put p=fix q=1", "apply p=bad"},
-		"adopted edit":           {good, "target: " + bad, "put q=1", bad + " q=1"},
-		"rewritten deadline":     {"target: apply p=good", "apply p=bad d=1@99h", "upgrade", "apply p=bad d=1@99h"},
+		"renewals":              {"target: " + good, bad, bad, bad},
+		"renewals and upgrade":  {"target: " + good, bad, bad, "upgrade", bad, bad},
+		"all kept are renewals": slices.Repeat([]string{bad}, RetainedCount+2),
+		"added key":             {"target: " + good, bad + " b=1/1h", bad + " b=1/1h"},
+		"deleted key":           {"target: " + good + " b=1/1h", good, good},
+		"key that returns":      {good + " b=1/1h", "target: " + good, good + " b=1/1h"},
+		"other value":           {good, "target: " + bad, good},
+		"other ttl":             {good, "target: " + bad, "apply p=1 a=bad/50m"},
+		"other permanent value": {good, "target: " + bad, "apply p=2 a=bad/1h"},
+		"added key has expired": {good, "target: " + bad, bad + " b=1/30s"},
+		"temporary block":       {"target: " + good, bad, "put b=1/1h", bad},
+		"block on an entry":     {"target: " + good, bad, "put a=1/1h", bad},
+		"adopted block":         {good, "put b=1/1h", "target: " + bad, bad + " b=1/1h"},
+		"reverted edits":        {"target: apply p=good", "apply p=bad", "put p=fix q=1", "apply p=bad"},
+		"adopted edit":          {good, "target: " + bad, "put q=1", bad + " q=1"},
+		"rewritten deadline":    {"target: apply p=good", "apply p=bad d=1@99h", "upgrade", "apply p=bad d=1@99h"},
+		"old command": {
+			"upgrade-leader", "target: apply p=good", "apply p=bad d=1@99h", "upgrade", "apply p=bad d=1@99h",
+		},
+		"old command's change":   {"upgrade-leader", good, "target: " + bad, "apply p=1 a=bad/50m"},
 		"later deadline":         {good, "target: apply d=1@99h", "upgrade", "apply d=1@99h2m"},
 		"renewed rollback":       {"target: " + good, "b: " + bad, good, "rollback b", bad},
 		"renewed new rollback":   {"target: " + good, "b: " + bad, good, "upgrade", "rollback b", bad},
