@@ -32,6 +32,7 @@ func (n *Node) prepareBranch(
 		n.isPreparingBranch.Store(isPreparing)
 		syncutil.Notify(n.membersChanged)
 	}
+	n.catchup.Receiver.RestartSearch() // A peer may have started since an earlier poll.
 	setPreparing(true)
 	defer setPreparing(false)
 	if err := waitForSurvivingWrites(ctx, n.getBranchProgress, n.config.Logger); err != nil {
@@ -79,10 +80,11 @@ func (p branchProgress) describeWait() string {
 		"without its writes", p.newerPeer, p.newerHead.Index)
 }
 
-// waitForSurvivingWrites returns once the store has the newest known block, or every peer has been polled and none
-// has been ahead of the store for branchStallTimeout. So only stopping a node that is ahead gives up its writes.
+// waitForSurvivingWrites returns once every peer has been polled, and the store has the newest position that a peer or
+// gossip has reported, or no peer has been ahead of it for branchStallTimeout. So only stopping a node that is ahead
+// gives up its writes.
 func waitForSurvivingWrites(ctx context.Context, getProgress func() branchProgress, logger *slog.Logger) error {
-	var head block.Position
+	var head, knownHead block.Position
 	startTime := time.Now()
 	progressTime, warningTime := startTime, startTime
 	for syncutil.Sleep(ctx, readinessInterval) {
@@ -90,16 +92,19 @@ func waitForSurvivingWrites(ctx context.Context, getProgress func() branchProgre
 		if progress.head != head || progress.isWorking || progress.newerPeer != "" {
 			head, progressTime = progress.head, time.Now()
 		}
+		knownHead = slices.MaxFunc([]block.Position{knownHead, progress.knownHead, progress.newerHead},
+			block.Position.Compare)
 		switch {
-		case progress.knownHead.Compare(head) <= 0 && time.Since(startTime) >= branchDiscoveryDuration:
-			return nil
-		case time.Since(progressTime) >= branchStallTimeout && !progress.hasUnpolledPeers:
-			logger.Error("no node supplies the newest known writes, so the new history loses them",
-				"index", head.Index, "known_index", progress.knownHead.Index)
-			return nil
 		case progress.newerPeer != "" && time.Since(warningTime) >= branchStallTimeout:
 			warningTime = time.Now()
 			logger.Warn(progress.describeWait(), "index", head.Index)
+		case progress.hasUnpolledPeers:
+		case knownHead.Compare(head) <= 0 && time.Since(startTime) >= branchDiscoveryDuration:
+			return nil
+		case time.Since(progressTime) >= branchStallTimeout:
+			logger.Error("no node supplies the newest known writes, so the new history loses them",
+				"index", head.Index, "known_index", knownHead.Index)
+			return nil
 		}
 	}
 	return ctx.Err()

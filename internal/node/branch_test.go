@@ -173,12 +173,10 @@ func TestVouchWaitsForANewerSiteWithoutALog(t *testing.T) {
 	testutil.WaitUntil(t, "the voter leads or waits", func() bool {
 		return c.nodes[0].IsSequencing() || slices.ContainsFunc(c.nodes[0].Status().Alarms, isWaiting)
 	})
-	testutil.ExpectFailure(t, "A vouch loses the writes of a site without a log", func() error {
-		view := c.nodes[0].GetStore().Acquire()
-		defer view.Release()
-		if _, _, found := view.Get([]byte("newer")); !found && c.nodes[0].IsSequencing() {
-			return errors.New("the new history lacks a write that the site holds")
-		}
-		return nil
-	})
+	isSequencing := c.nodes[0].IsSequencing()
+	view := c.nodes[0].GetStore().Acquire()
+	defer view.Release()
+	if _, _, found := view.Get([]byte("newer")); !found && isSequencing {
+		t.Error("the new history lacks a write that the site holds")
+	}
 }

@@ -14,20 +14,21 @@ func TestVouchWaitsWhileANewerPeerAnswers(t *testing.T) {
 	const faultDuration = time.Hour
 	older, newer := block.Position{History: 1, Sequence: 5}, block.Position{History: 1, Sequence: 50}
 	for name, test := range map[string]struct {
-		finalHead        block.Position
-		expectedDuration time.Duration
+		knownHead, finalHead block.Position
+		expectedDuration     time.Duration
 	}{
-		"it supplies its state": {newer, faultDuration},
-		"it stops":              {older, faultDuration + branchStallTimeout},
+		"it supplies its state": {newer, newer, faultDuration},
+		"it stops":              {newer, older, faultDuration + branchStallTimeout},
+		"gossip lacks its head": {older, older, faultDuration + branchStallTimeout},
 	} {
 		t.Run(name, func(t *testing.T) {
 			virtualtime.RunTest(t, func(t *testing.T) {
 				startTime := time.Now()
 				testutil.RequireNoError(t, waitForSurvivingWrites(t.Context(), func() branchProgress {
 					if time.Since(startTime) < faultDuration {
-						return branchProgress{head: older, knownHead: newer, newerPeer: "site", newerHead: newer}
+						return branchProgress{head: older, knownHead: test.knownHead, newerPeer: "site", newerHead: newer}
 					}
-					return branchProgress{head: test.finalHead, knownHead: newer}
+					return branchProgress{head: test.finalHead, knownHead: test.knownHead}
 				}, slog.New(slog.DiscardHandler)))
 				if actual := time.Since(startTime); (actual - test.expectedDuration).Abs() > readinessInterval {
 					t.Errorf("the wait ended after %v, expected %v", actual, test.expectedDuration)
@@ -39,13 +40,17 @@ func TestVouchWaitsWhileANewerPeerAnswers(t *testing.T) {
 
 func TestVouchWaitsUntilEveryPeerWasPolled(t *testing.T) {
 	const searchDuration = 3 * branchStallTimeout
-	virtualtime.RunTest(t, func(t *testing.T) {
-		startTime := time.Now()
-		testutil.RequireNoError(t, waitForSurvivingWrites(t.Context(), func() branchProgress {
-			return branchProgress{knownHead: block.Origin, hasUnpolledPeers: time.Since(startTime) < searchDuration}
-		}, slog.New(slog.DiscardHandler)))
-		if actual := time.Since(startTime); (actual - searchDuration).Abs() > readinessInterval {
-			t.Errorf("the wait ended after %v, expected %v", actual, searchDuration)
-		}
-	})
+	for _, head := range []block.Position{{}, block.Origin} {
+		virtualtime.RunTest(t, func(t *testing.T) {
+			startTime := time.Now()
+			testutil.RequireNoError(t, waitForSurvivingWrites(t.Context(), func() branchProgress {
+				return branchProgress{
+					head: head, knownHead: block.Origin, hasUnpolledPeers: time.Since(startTime) < searchDuration,
+				}
+			}, slog.New(slog.DiscardHandler)))
+			if actual := time.Since(startTime); (actual - searchDuration).Abs() > readinessInterval {
+				t.Errorf("head %v: the wait ended after %v, expected %v", head, actual, searchDuration)
+			}
+		})
+	}
 }

@@ -153,7 +153,6 @@ func (n *Node) publishPeers(ctx context.Context, lagReports *lag.Runner) error {
 		}
 		needsSurvivingState = n.needsSurvivingState()
 		n.catchup.Receiver.SetKnownHead(n.gossip.KnownHead())
-		n.catchup.Receiver.AcceptOutdatedSources(needsSurvivingState)
 		n.membership.SetSeeds(slices.Collect(maps.Values(n.peerRegistry.ListPeers(nil))))
 		peers := n.peerRegistry.ListPeers(n.membership.Members())
 		if n.isHistorySuperseded() {
@@ -166,6 +165,7 @@ func (n *Node) publishPeers(ctx context.Context, lagReports *lag.Runner) error {
 			addSessionPeers(n.endpoint, peers, liveness)
 		}
 		n.catchup.Receiver.SetPeers(slices.Collect(maps.Values(peers)))
+		n.catchup.Receiver.AcceptOutdatedSources(needsSurvivingState) // The search must start with all peers.
 		maps.DeleteFunc(liveness, func(_ string, isAlive bool) bool { return !isAlive })
 		n.catchup.Receiver.SetAlivePeers(slices.Sorted(maps.Keys(liveness)))
 	}

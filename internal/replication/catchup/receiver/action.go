@@ -19,7 +19,7 @@ type LocalState struct {
 	// ReceivedBytes counts all that this node has received from its peers.
 	ReceivedBytes uint64
 	// AcceptsOutdatedSources is set if the newest blocks may be lost, as after a vouch. The node then
-	// takes any later state, once no source has reached its spool for targetLossTimeout.
+	// polls every peer, and takes any later state once no source has reached its spool for targetLossTimeout.
 	AcceptsOutdatedSources bool
 	// KnownHead is the newest block that gossip has seen. It is used only with AcceptsOutdatedSources.
 	KnownHead block.Position

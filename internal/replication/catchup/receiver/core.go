@@ -37,7 +37,7 @@ type Core struct {
 	newerHeads map[string]block.Position
 	// isPolled holds the peers whose poll has ended since LocalState.AcceptsOutdatedSources was set.
 	isPolled map[string]bool
-	// attempt is nil while the store is current.
+	// attempt is nil while the store is current, unless LocalState.AcceptsOutdatedSources is set.
 	attempt *attempt
 	// control is the one running action that changes the installation, if its ID is not 0.
 	control     Action
@@ -80,14 +80,19 @@ func (c *Core) SetLocalState(state LocalState) {
 	if state.History != c.local.History {
 		c.endAttempt()
 	}
+	c.local = state
 	if !state.AcceptsOutdatedSources {
 		clear(c.isPolled)
-	} else if known := state.KnownHead; known.History == state.History && known.Compare(state.Head) > 0 &&
-		known.Sequence > state.Log.GetLast().Last {
-		// The spool has lost that block, and no live one will show the gap again. This span stands in for one.
-		state.Log = append(slices.Clip(state.Log), block.Span{First: known.Sequence + 1, Last: known.Sequence + 1})
+		return
 	}
-	c.local = state
+	_, known := c.FindNewerPeer()
+	if known.History != state.History || state.KnownHead.Compare(known) > 0 {
+		known = state.KnownHead
+	}
+	if c.isAhead(known) && known.Sequence > state.Log.GetLast().Last {
+		// The spool lacks that block, and no live one will show the gap. This span stands in for one.
+		c.local.Log = append(slices.Clip(state.Log), block.Span{First: known.Sequence + 1, Last: known.Sequence + 1})
+	}
 }
 
 // SetInstallation reports the installation found on disk at the start.
@@ -99,7 +104,7 @@ func (c *Core) SetInstallation(installation *Installation) {
 
 // Advance returns the actions to start. Call it after each Result and every TickInterval.
 func (c *Core) Advance(now time.Duration) []Action {
-	if !c.isBehind() && len(c.local.DamagedChunks) == 0 {
+	if !c.isBehind() && len(c.local.DamagedChunks) == 0 && !c.local.AcceptsOutdatedSources {
 		c.endAttempt()
 		if c.installation != nil && c.control.ID == 0 && now >= c.pausedUntil {
 			c.control = c.outbox.startAction(Action{Kind: Abort})

@@ -34,7 +34,7 @@ const (
 
 // maintainSources keeps a sample of peers in each tier and polls them.
 func (c *Core) maintainSources(now time.Duration) {
-	if c.isDownloadComplete() {
+	if c.isDownloadComplete() && !c.local.AcceptsOutdatedSources {
 		c.attempt.lacksReplicaSince = now
 		return // Polls would take CPU from replay, here and at the neighbors.
 	}
@@ -94,10 +94,10 @@ func (c *Core) replaceIdleSources(now time.Duration) {
 	}
 }
 
-// maintainVoters uses voters only while the replicas cannot supply everything.
+// maintainVoters uses voters only while the replicas cannot supply everything, or have to be polled after a vouch.
 func (c *Core) maintainVoters(now time.Duration) {
 	replicaCount := len(c.sources.candidates[nearTier]) + len(c.sources.candidates[farTier])
-	if c.canReplicasSupplyAll(now) {
+	if !c.hasUnpolledCandidates(voterTier) && c.canReplicasSupplyAll(now) {
 		c.attempt.lacksReplicaSince = now
 		for voter := range c.sources.scan(c.sources.tierSlots[voterTier]) {
 			if voter.flow.pendingCount == 0 && voter.info.Name != c.control.Peer.Name {
@@ -133,7 +133,7 @@ func (c *Core) finishPoll(now time.Duration, polled *source, result Result) {
 			missing.holders, isHolder = missing.holders|polled.slot, true
 		}
 	}
-	if c.isAhead(polled.offer.Head) {
+	if polled.offer.Head.Compare(c.local.Head) > 0 {
 		c.newerHeads[polled.info.Name] = polled.offer.Head
 	} else {
 		delete(c.newerHeads, polled.info.Name) // A failed poll has no offer.
@@ -143,10 +143,10 @@ func (c *Core) finishPoll(now time.Duration, polled *source, result Result) {
 	}
 	polled.nextPollAt = now + pollInterval
 	// A distant receiver saves no link. After a vouch, a neighbor with nothing to offer only delays the search.
-	isReplaceable := polled.tier != nearTier ||
-		c.local.AcceptsOutdatedSources && !isHolder && !c.isAhead(polled.offer.Head)
+	delaysSearch := c.local.AcceptsOutdatedSources && !isHolder && !c.isAhead(polled.offer.Head)
+	isReplaceable := polled.tier != nearTier || delaysSearch
 	switch {
-	case c.isCurrent(polled):
+	case c.isCurrent(polled) && (!delaysSearch || !c.hasUnpolledCandidates(polled.tier)):
 		c.attempt.guard.recordSourceHead(now, polled.offer.Head.Sequence, &c.local)
 	case isReplaceable && polled.flow.pendingCount == 0 && c.sources.hasSpareCandidate(polled.tier):
 		c.excludeSource(now, polled, retryDelay)
@@ -176,7 +176,7 @@ func (c *Core) FindNewerPeer() (name string, head block.Position) {
 	}
 	for _, candidates := range c.sources.candidates {
 		for _, candidate := range candidates {
-			if reported := c.newerHeads[candidate.Name]; c.isAhead(reported) &&
+			if reported := c.newerHeads[candidate.Name]; reported.Compare(c.local.Head) > 0 &&
 				reported.Index > c.local.Head.Index &&
 				cmp.Or(reported.Compare(head), cmp.Compare(name, candidate.Name)) > 0 {
 				name, head = candidate.Name, reported
@@ -186,14 +186,19 @@ func (c *Core) FindNewerPeer() (name string, head block.Position) {
 	return name, head
 }
 
-// HasUnpolledPeers reports whether the search that LocalState.AcceptsOutdatedSources starts has yet to ask a candidate.
+// RestartSearch makes every candidate count as unpolled.
+func (c *Core) RestartSearch() { clear(c.isPolled) }
+
+// HasUnpolledPeers reports whether the search that LocalState.AcceptsOutdatedSources starts has yet to begin, or to
+// ask a candidate.
 func (c *Core) HasUnpolledPeers() bool {
-	if c.attempt == nil || c.isDownloadComplete() || !c.local.AcceptsOutdatedSources {
-		return false
-	}
-	return slices.ContainsFunc(c.sources.candidates[:], func(candidates []peer.Info) bool {
-		return slices.ContainsFunc(candidates, func(candidate peer.Info) bool { return !c.isPolled[candidate.Name] })
-	})
+	return !c.local.AcceptsOutdatedSources ||
+		slices.ContainsFunc([]tier{nearTier, farTier, voterTier}, c.hasUnpolledCandidates)
+}
+
+func (c *Core) hasUnpolledCandidates(checked tier) bool {
+	return c.local.AcceptsOutdatedSources && slices.ContainsFunc(c.sources.candidates[checked],
+		func(candidate peer.Info) bool { return !c.isPolled[candidate.Name] })
 }
 
 // reachesSpool reports whether the source's applied log reaches the newest range

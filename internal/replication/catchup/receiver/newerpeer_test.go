@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"github.com/hulvane/epilog/internal/model/block"
+	"github.com/hulvane/epilog/internal/model/peer"
 	"github.com/hulvane/epilog/internal/replication/catchup/protocol"
 )
 
@@ -114,4 +115,38 @@ func TestPeersThatAreAheadOnlyByHeartbeatsAreNotReported(t *testing.T) {
 	s.requireNewerPeer(t, "near0")
 	s.core.SetPeers(peers[1:])
 	s.requireNewerPeer(t, "")
+}
+
+func TestEveryPeerIsPolledAfterAVouchWithoutAGap(t *testing.T) {
+	for _, role := range []peer.Role{peer.Replica, peer.Voter} {
+		peers := listReplicas("near", 100)
+		s := newScript(peers...)
+		for i, info := range peers[1:] {
+			peers[i].Role, s.offers[info.Name] = role, protocol.Offer{Head: s.local.Head, BytesPerSecond: 20e6}
+		}
+		s.core.SetPeers(peers)
+		s.local.Log = s.local.Log[:1]
+		s.advanceBy(time.Second)
+		if !s.core.HasUnpolledPeers() {
+			t.Fatalf("role %v: HasUnpolledPeers = false before the search, expected true", role)
+		}
+		s.local.AcceptsOutdatedSources = true
+		s.advanceBy(5 * time.Second)
+		s.requireNewerPeer(t, "near0")
+		if s.core.HasUnpolledPeers() || s.countPendingByPeer()["near0"] == 0 {
+			t.Errorf("role %v: HasUnpolledPeers = %v with the requests %v, expected false and one to near0",
+				role, s.core.HasUnpolledPeers(), s.countPendingByPeer())
+		}
+		if s.core.RestartSearch(); !s.core.HasUnpolledPeers() {
+			t.Errorf("role %v: HasUnpolledPeers = false after RestartSearch, expected true", role)
+		}
+	}
+}
+
+func TestPeerInALaterHistoryIsReportedAfterAVouch(t *testing.T) {
+	s := newScript(listReplicas("near", 1)...)
+	s.editOffer("near0", func(offer *protocol.Offer) { offer.Head.History, offer.Log = 2, nil })
+	s.local.Log, s.local.AcceptsOutdatedSources = s.local.Log[:1], true
+	s.advanceBy(time.Second)
+	s.requireNewerPeer(t, "near0")
 }

@@ -108,6 +108,11 @@ func (r *Runner) FindNewerPeer() (name string, head block.Position) {
 	return name, head
 }
 
+// RestartSearch is Core.RestartSearch.
+func (r *Runner) RestartSearch() {
+	r.useCore(func(core *Core, _ time.Duration) { core.RestartSearch() })
+}
+
 // HasUnpolledPeers is Core.HasUnpolledPeers.
 func (r *Runner) HasUnpolledPeers() (hasUnpolled bool) {
 	r.useCore(func(core *Core, _ time.Duration) { hasUnpolled = core.HasUnpolledPeers() })
