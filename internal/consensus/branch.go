@@ -343,12 +343,17 @@ func (c *Core) followHistory(history uint64, source string) {
 	c.reportCommit(entry.GetIndex(), first)
 }
 
-// isAtBranch reports whether the log ends with the first block of a branch, and has its member list.
-func (l *raftLog) isAtBranch() bool {
+// isAtHistoryStart reports whether no block or member list follows the snapshot with which the history began.
+func (l *raftLog) isAtHistoryStart() bool {
 	firstIndex, err := l.FirstIndex()
 	mustSucceed(err)
-	return l.applied.Position == l.compacted && l.compacted.History > block.Origin.History &&
-		l.applied.Configuration.Index == firstIndex-1 && l.applied.Configuration.Index > foundingTerm
+	return l.applied.Position == l.compacted && l.applied.Configuration.Index == firstIndex-1
+}
+
+// isAtBranch reports whether the log ends with the first block of a branch, and has its member list.
+func (l *raftLog) isAtBranch() bool {
+	return l.isAtHistoryStart() && l.compacted.History > block.Origin.History &&
+		l.applied.Configuration.Index > foundingTerm
 }
 
 // isBranchUnreplicated reports whether the log ends with the first block of a branch that
@@ -360,8 +365,8 @@ func (c *Core) isBranchUnreplicated() bool {
 	})
 }
 
-// retireAbsentVoters lists each voter that has not followed the branch as a learner, since it must rejoin before it
-// can vote. Its ID still counts toward the quorum size. The change precedes every block, so any later leader has it.
+// retireAbsentVoters lists each voter that has missed the start of the history as a learner, since it must rejoin to
+// vote. Its ID still counts toward the quorum size. The change precedes every block, so any later leader has it.
 func (c *Core) retireAbsentVoters() {
 	current := c.log.applied.Configuration
 	next := current

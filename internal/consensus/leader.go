@@ -180,7 +180,7 @@ func (c *Core) announceLeadership() {
 		c.leader.phase, c.leader.initial, c.leader.proposed = leaderAccepting, c.store.Head, c.store.Head
 		c.leader.lagSamples = [2]uint64{applied.Index, applied.Index}
 		c.emitEvent(Event{Leadership: &Leadership{Term: c.election.term, Leading: true}})
-		if c.log.isAtBranch() {
+		if c.log.isAtHistoryStart() {
 			c.retireAbsentVoters()
 		}
 	}

@@ -67,23 +67,24 @@ func TestEarlierVouchDoesNotDisturbRestoredVoters(t *testing.T) {
 	}
 }
 
-func TestLateFounderCanVoteIfListed(t *testing.T) {
-	c := newTestCluster(t, 1, "abcde")
-	c.startVoters("abc")
-	c.waitForConvergence()
-	c.advanceTime(10 * time.Second)
-	listed, _ := c.findLeader().core.newest.findMember("d")
-	c.crashVoters("b")
-	c.advanceTime(5 * time.Second)
-	c.startVoters("de")
-	testutil.ExpectFailure(t, "A founder that starts late is listed before it can vote", func() error {
-		if listed.Learner {
-			return nil
+func TestLateFounderIsListedAsALearner(t *testing.T) {
+	for _, isRestored := range []bool{false, true} {
+		c := newTestCluster(t, 1, "abcde")
+		if isRestored {
+			c = startTestCluster(t, 1)
+			c.crashVoters("abcde")
+			c.restoreVoters("abcde")
 		}
-		return c.checkLeaderElection()
-	})
-	c.startVoters("b")
-	c.assertVoters("abcde")
+		c.startVoters("abc")
+		c.waitForConvergence()
+		if listed := c.findLeader().core.newest; listVoterNames(listed.Members) != "abc" || listed.countVoters() != 5 {
+			t.Errorf("members = %+v, expected the voters abc and 5 voter IDs", listed.Members)
+		}
+		c.startVoters("de")
+		c.assertVoters("abcde")
+		c.crashVoters("ab")
+		c.waitForConvergence()
+	}
 }
 
 func TestVouchAfterTheOnlyHolderOfABranchHasCrashed(t *testing.T) {
