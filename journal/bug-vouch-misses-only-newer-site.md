@@ -10,6 +10,6 @@
 
 **Cost.** If no node supplies the newest known block, each 12 unreachable sites of a region add up to 3 s to the search, which runs during the timeout of 30 s.
 
-**Not covered.** The search starts once gossip has shown the leader a later block. It waits only `branchDiscoveryDuration` for that.
+The search started only once gossip had shown the leader a later block, which was [another bug](bug-vouch-misses-site-without-log.md).
 
 **Tests.** `TestOnlyNewerPeerIsFoundAmongManyAfterAVouch` failed without the fix. `TestVouchWaitsUntilEveryPeerWasPolled` covers the wait.

@@ -113,18 +113,20 @@ func (s *simulation) loseMajorityAndVouch(members []*node) {
 func (v *voterDriver) prepareBranch(request *consensus.BranchRequest) {
 	startedAt, progressAt, lastHead := v.Now(), v.Now(), v.getState().Position()
 	v.branchTerm = request.Term
+	v.catchup.core.RestartSearch()
+	var knownHead block.Position
 	var pollStore func()
 	pollStore = func() {
-		newerPeer, _ := v.catchup.core.FindNewerPeer()
+		newerPeer, newerHead := v.catchup.core.FindNewerPeer()
+		knownHead = slices.MaxFunc([]block.Position{knownHead, v.gossip.KnownHead(), newerHead}, block.Position.Compare)
 		head := v.getState().Position()
 		if head != lastHead || v.catchup.core.Progress().IsWorking() || newerPeer != "" {
 			lastHead, progressAt = head, v.Now()
 		}
-		isCaughtUp := v.gossip.KnownHead().Compare(lastHead) <= 0 && v.Now()-startedAt >= branchDiscoveryDuration
+		isCaughtUp := knownHead.Compare(lastHead) <= 0 && v.Now()-startedAt >= branchDiscoveryDuration
 		switch {
 		case !v.core.IsBranchNeeded(request.Term):
-		case !isCaughtUp && (v.Now()-progressAt < branchStallTimeout || v.catchup.core.HasUnpolledPeers()),
-			v.isStoreFull():
+		case !isCaughtUp && v.Now()-progressAt < branchStallTimeout, v.catchup.core.HasUnpolledPeers(), v.isStoreFull():
 			v.scheduleAfter(storePollInterval, pollStore)
 		default:
 			branch := v.buildHistory(v.store.history, v.store.head, request)
