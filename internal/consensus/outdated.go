@@ -33,15 +33,18 @@ func (c *Core) checkPeerConfiguration(from string, message *probe) {
 	applied := c.log.applied.Configuration
 	sender, _ := newer.findMember(from)
 	// After a vouch, no voter's log may hold the list. Raft's own rules cover a known voter.
-	isHeldByNewVoter := message.lastEntry.index >= newer.Index && !applied.isVoter(sender.ID)
+	isHeld := message.lastEntry.index >= newer.Index
+	isHeldByNewVoter := isHeld && !applied.isVoter(sender.ID)
 	// No list can follow that of an only voter without its acknowledgement.
 	isOnlyVoter := c.log.isVoter() && applied.countVoters() == 1
 	cause := fmt.Errorf("the Raft log lacks the member list that %s knows to be committed at entry %d",
 		from, newer.Index)
 	hasForked := isHeldByNewVoter && newer.Index <= c.log.applied.Index
-	switch {
 	// A log that ends later has forked too. This voter could neither lead with it nor vote for the sender.
-	case c.isVouched() && (hasForked || isHeldByNewVoter && c.log.getLastEntry().compare(message.lastEntry) > 0):
+	blocksElection := isHeld && c.log.getLastEntry().compare(message.lastEntry) > 0 &&
+		(isHeldByNewVoter || c.lacksElectors())
+	switch {
+	case c.isVouched() && (hasForked || blocksElection || c.log.isRecreated()):
 		c.discardOutdatedLog(cause)
 	case !c.isVouched() && (isOnlyVoter || hasForked):
 		c.revokeID(cause)
@@ -51,6 +54,15 @@ func (c *Core) checkPeerConfiguration(from string, message *probe) {
 			c.stepDown(cause.Error())
 		}
 	}
+}
+
+// lacksElectors reports whether less than a majority of the applied member list is reachable under its IDs there.
+func (c *Core) lacksElectors() bool {
+	applied := c.promoteVouchedLearners(c.log.applied.Configuration)
+	return c.hasAskedAllPeers() && !applied.hasQuorum(func(member Member) bool {
+		current, _ := c.newest.findMember(member.Name)
+		return current.getVouchedID() == member.ID && c.isReachable(member)
+	})
 }
 
 // checkLogCompleteness stops a leader whose whole majority has lost committed blocks, as when the

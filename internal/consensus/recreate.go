@@ -63,6 +63,11 @@ func (c *Core) canRecreateLog() bool {
 // isVouched reports whether the sender is vouched. Any other voter that asks to rejoin omits its store's position.
 func (p *probe) isVouched() bool { return p.joinID != 0 && p.genesis != block.Position{} }
 
+// isRecreated reports whether l starts from a snapshot of recreateLogIfNeeded, and so holds no write.
+func (l *raftLog) isRecreated() bool {
+	return l.compacted == block.Position{History: l.applied.Configuration.History}
+}
+
 // recreateLogIfNeeded starts a new Raft log once canRecreateLog has held for logRecreationDelay.
 func (c *Core) recreateLogIfNeeded() {
 	if !c.canRecreateLog() {

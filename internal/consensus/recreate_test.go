@@ -219,3 +219,46 @@ func TestVouchWithoutLogsAfterAnEarlierReleaseAddedALearner(t *testing.T) {
 	c := vouchWithRecordedLearner(t, "abc", "d", "ab", false)
 	testutil.ExpectFailure(t, "A vouched majority can fail to elect a leader", c.checkLeaderElection)
 }
+
+// In the log of a, only c has the ID under which the vouched voters have elected a leader.
+func TestReturningLogReplacesAnOutdatedOneWithALaterTerm(t *testing.T) {
+	for _, hasImages := range []bool{false, true} {
+		for seed := range uint64(10) {
+			t.Run(fmt.Sprintf("images=%v/seed=%d", hasImages, seed), func(t *testing.T) {
+				t.Parallel()
+				c := startTestCluster(t, seed)
+				images := map[string]DiskState{}
+				for _, voter := range c.selectVoters("cde") {
+					images[voter.name] = voter.copyDisk()
+				}
+				c.destroyDisks("de")
+				c.startVoters("de")
+				c.assertVoters("abcde")
+				c.crashVoters("abcde")
+				c.removeLogs("cde")
+				for name, image := range images {
+					if hasImages {
+						c.getVoter(name).disk = image
+					}
+				}
+				c.vouchFor("cde")
+				c.waitUntil(time.Minute, "a prepared branch", func() bool { return len(c.branchStarts) > 0 })
+				c.startVoters("a")
+				c.waitForBranch()
+				c.assertVoters("acde")
+			})
+		}
+	}
+}
+
+func TestLogIsRecreatedAgainAfterOnlyAMemberListHasReturned(t *testing.T) {
+	c := recreateLogAfterRejoin(t)
+	c.partitionVoters("d", "abc")
+	c.startVoters("d")
+	c.waitUntil(time.Minute, "a prepared branch", func() bool { return len(c.branchStarts) > 0 })
+	payload := encodeProbe(&probe{configuration: c.getVoter("d").core.newest})
+	c.crashVoters("d")
+	requireNoError(t, c.getVoter("a").core.Receive(c.now, "d", payload))
+	c.waitForBranch()
+	c.assertVoters("abc")
+}
