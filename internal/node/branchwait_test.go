@@ -26,7 +26,9 @@ func TestVouchWaitsWhileANewerPeerAnswers(t *testing.T) {
 				startTime := time.Now()
 				testutil.RequireNoError(t, waitForSurvivingWrites(t.Context(), func() branchProgress {
 					if time.Since(startTime) < faultDuration {
-						return branchProgress{head: older, knownHead: test.knownHead, newerPeer: "site", newerHead: newer}
+						return branchProgress{
+							head: older, knownHead: test.knownHead, newerPeer: "site", newerHead: newer,
+						}
 					}
 					return branchProgress{head: test.finalHead, knownHead: test.knownHead}
 				}, slog.New(slog.DiscardHandler)))
