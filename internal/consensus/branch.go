@@ -271,6 +271,9 @@ func (c *Core) ProposeBranch(now time.Duration, term uint64, branch Branch, err 
 	if err = cmp.Or(err, validateMembers(next.Members)); err == nil && !next.isVoter(c.log.id) {
 		err = fmt.Errorf("the newest state does not list %s as a voter", c.config.Name)
 	}
+	if history := c.log.applied.Configuration.History; err == nil && branch.First.History <= history {
+		err = fmt.Errorf("history %d does not exceed history %d; check the clock", branch.First.History, history)
+	}
 	if err == nil {
 		err = c.log.node.Propose(encodeBranchEntry(next.Members, branch.First))
 	}
@@ -354,6 +357,13 @@ func (l *raftLog) isAtHistoryStart() bool {
 func (l *raftLog) isAtBranch() bool {
 	return l.isAtHistoryStart() && l.compacted.History > block.Origin.History &&
 		l.applied.Configuration.Index > foundingTerm
+}
+
+// canReplaceBranch reports whether a further vouch may start from the store although that lacks the branch with
+// which the log ends. The only copy of that branch's state may be lost.
+func (c *Core) canReplaceBranch() bool {
+	return c.isVouched() && c.log.isAtBranch() && c.store.Head != block.Origin &&
+		c.store.Head.History < c.log.compacted.History
 }
 
 // isBranchUnreplicated reports whether the log ends with the first block of a branch that

@@ -206,7 +206,11 @@ func (c *Core) Tick(now time.Duration) {
 		c.storeLag = storeLagMeter{committedAt: now}
 		return
 	}
-	c.storeLag.recordTick(now, c.store.Head, c.log.applied.Position)
+	target := c.log.applied.Position
+	if c.canReplaceBranch() {
+		target = c.store.Head // The voter must stay eligible for a transfer to the newest store.
+	}
+	c.storeLag.recordTick(now, c.store.Head, target)
 	if c.leader != nil {
 		c.tickLeader()
 	} else {

@@ -111,7 +111,7 @@ func (c *Core) canCampaign() bool {
 func (c *Core) isStoreUsable() bool {
 	head, applied := c.store.Head, c.log.applied.Position
 	hasDiverged := head.Compare(applied) == 0 && head != applied && !c.isVouched()
-	return !c.store.Failing && !hasDiverged && head.Compare(c.log.compacted) >= 0 &&
+	return !c.store.Failing && !hasDiverged && (head.Compare(c.log.compacted) >= 0 || c.canReplaceBranch()) &&
 		c.log.retainedBytes <= maxRetainedBytes
 }
 

@@ -87,13 +87,13 @@ func TestLateFounderIsListedAsALearner(t *testing.T) {
 	}
 }
 
-func TestVouchAfterTheOnlyHolderOfABranchHasCrashed(t *testing.T) {
-	c := startTestCluster(t, 1)
+// crashOnlyHolderOfBranch returns a cluster in which no running voter has the state of the current history.
+func crashOnlyHolderOfBranch(t *testing.T, seed uint64) (c *testCluster, survivors string) {
+	c = startTestCluster(t, seed)
 	c.isolatedStores = "abcde"
 	c.vouchFor("abc")
 	c.waitForBranch()
 	c.advanceTime(time.Second)
-	survivors := ""
 	for _, voter := range c.voters {
 		if voter.store.Head.History < c.genesis.History {
 			survivors += voter.name
@@ -103,6 +103,53 @@ func TestVouchAfterTheOnlyHolderOfABranchHasCrashed(t *testing.T) {
 		t.Fatalf("voters without the branch's state = %s, expected four", survivors)
 	}
 	c.crashVoters(removeNames("abcde", survivors))
-	c.vouchFor(survivors)
+	return c, survivors
+}
+
+func TestWritesContinueAfterTheOnlyHolderOfABranchHasCrashed(t *testing.T) {
+	c, _ := crashOnlyHolderOfBranch(t, 1)
+	history := c.genesis.History
 	testutil.ExpectFailure(t, "A vouch depends on its leader until another node has the state", c.checkLeaderElection)
+	if c.genesis.History != history {
+		t.Errorf("history = %d without a further vouch, expected %d", c.genesis.History, history)
+	}
+}
+
+func TestVouchAfterTheOnlyHolderOfABranchHasCrashed(t *testing.T) {
+	for seed := range uint64(10) {
+		c, survivors := crashOnlyHolderOfBranch(t, seed)
+		for _, voter := range c.selectVoters(survivors) {
+			voter.store.Durable = c.replaced[0].Position()
+		}
+		expected := c.replaced[1].Position()
+		c.getVoter(survivors[seed%4:]).store.Durable = expected
+		c.vouchFor(survivors)
+		c.waitForBranch()
+		if c.genesis.Hash != expected.Hash {
+			t.Errorf("seed %d: the branch starts from block %d, expected %d", seed, c.genesis.Sequence, expected.Sequence)
+		}
+		c.isolatedStores = ""
+		c.assertVoters(survivors)
+		c.startVoters("abcde")
+		c.assertVoters("abcde")
+	}
+}
+
+func TestBranchOfNoHigherHistoryIsRefused(t *testing.T) {
+	c, survivors := crashOnlyHolderOfBranch(t, 1)
+	c.advanceTime(time.Second)
+	first, branchCount := c.committed[0], len(c.branchStarts)
+	for _, voter := range c.selectVoters(survivors) {
+		voter.store.Durable = c.replaced[0].Position()
+	}
+	c.vouchFor(survivors)
+	c.waitUntil(time.Minute, "a prepared branch", func() bool { return len(c.branchStarts) > branchCount })
+	for _, voter := range c.selectVoters(survivors) {
+		if core := voter.core; core.leader != nil {
+			core.ProposeBranch(c.now, core.election.term, Branch{First: first}, nil)
+			if core.IsBranchNeeded(core.election.term) {
+				t.Errorf("%s has proposed a branch of history %d, expected it to resign", voter.name, first.History)
+			}
+		}
+	}
 }
