@@ -126,7 +126,7 @@ func TestVouchAfterTheOnlyHolderOfABranchHasCrashed(t *testing.T) {
 		c.vouchFor(survivors)
 		c.waitForBranch()
 		if c.genesis.Hash != expected.Hash {
-			t.Errorf("seed %d: the branch starts from block %d, expected %d", seed, c.genesis.Sequence, expected.Sequence)
+			t.Errorf("seed %d: the branch is at block %d, expected %d", seed, c.genesis.Sequence, expected.Sequence)
 		}
 		c.isolatedStores = ""
 		c.assertVoters(survivors)
