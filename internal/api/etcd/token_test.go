@@ -27,9 +27,14 @@ func (f *fixture) withNewToken(name string) *fixture {
 func (f *fixture) reserveReadMemory(name string, size int) (held *budget.Reservation, hasWaiter <-chan struct{}) {
 	held = &budget.Reservation{Share: f.Service.Budget.Reads.GetTokenShare(name)}
 	requireError(f.t, held.Resize(f.ctx, size), nil)
+	return held, f.observeWaiters(held)
+}
+
+// observeWaiters returns a channel that is closed once a reservation waits for the memory of held.
+func (f *fixture) observeWaiters(held *budget.Reservation) (hasWaiter <-chan struct{}) {
 	ctx, cancel := context.WithCancel(f.ctx)
 	f.t.Cleanup(held.AbortOnStall(&budget.ProgressClock{}, 0, cancel))
-	return held, ctx.Done()
+	return ctx.Done()
 }
 
 func (f *fixture) waitUntilReserved(size int64) {
@@ -74,12 +79,13 @@ func watchBesideSlowTokens(t *testing.T, slowSize, revisionSize int) error {
 	f := startLoopbackServer(t)
 	watcher := f.withNewToken("watcher")
 	request := &pb.WatchCreateRequest{Key: []byte("k"), StartRevision: f.putKeys(revisionSize, "k")}
-	_, hasWaiter := f.reserveReadMemory("first", slowSize)
+	first, _ := f.reserveReadMemory("first", slowSize)
 	for _, name := range listKeys("slow", 100) {
 		share := f.Service.Budget.Reads.GetTokenShare(name)
 		for (&budget.Reservation{Share: share}).TryResize(slowSize) {
 		}
 	}
+	hasWaiter := f.observeWaiters(first) // A TryResize that fails counts as a waiter for an instant.
 	stream := watcher.openStream("", request)
 	f.receiveResponse(stream)
 	received := make(chan error, 1)
