@@ -33,6 +33,7 @@ type expirySchedule struct {
 	nextScanTime     time.Duration
 	// scannedSize is the size of the last scan's result, and addedSize that of the later entries.
 	scannedSize, addedSize int
+	turns                  []expiryTurn
 }
 
 // AddExpiries schedules the deletion of keys. Duplicates are harmless.
@@ -62,9 +63,11 @@ func (c *Core) FinishExpiryScan(expiries Expiries) {
 }
 
 // findDueExpiries returns a queue whose first entry is due, or nil.
-func (c *Core) findDueExpiries() *expiryQueue {
-	for _, queue := range [...]*expiryQueue{c.expiries.replaced, c.expiries.current} {
-		if queue.isDue(c.blockTime) {
+func (c *Core) findDueExpiries() *expiryQueue { return c.expiries.findDueQueue(c.blockTime) }
+
+func (s *expirySchedule) findDueQueue(unixTime int64) *expiryQueue {
+	for _, queue := range [...]*expiryQueue{s.replaced, s.current} {
+		if queue.isDue(unixTime) {
 			return queue
 		}
 	}
@@ -94,7 +97,7 @@ func (c *Core) expireKeys() (hasMore bool) {
 			continue
 		}
 		if holder := c.jobs.findKeyLockHolder(due.key); holder != nil {
-			holder.deferredExpiries.entries = append(holder.deferredExpiries.entries, due)
+			holder.deferExpiry(due, c.now)
 			continue
 		}
 		ops = append(ops, kv.Op{Kind: kv.Delete, Key: due.key})
@@ -105,5 +108,6 @@ func (c *Core) expireKeys() (hasMore bool) {
 		transaction := block.Transaction{Modifies: true, Author: ExpiryAuthor, Ops: ops}
 		c.appendTransaction(transaction, &c.admission.expiry, writeset.New(ops))
 	}
+	c.expiries.removeEndedTurns(c.now)
 	return c.findDueExpiries() != nil
 }

@@ -5,6 +5,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/hulvane/epilog/internal/leader/versions"
 	"github.com/hulvane/epilog/internal/model/kv"
 	"github.com/hulvane/epilog/internal/model/txn"
 )
@@ -51,5 +52,51 @@ func TestRenewalsOfOneKeyTakeBoundedMemory(t *testing.T) {
 	h.runFor(ttl)
 	if items := h.listItems(""); len(items) > 0 {
 		t.Error("the key did not expire after its last renewal")
+	}
+}
+
+// publishConcurrently keeps clientCount publications of one key in progress under app/ for duration. Each
+// becomes a job. It returns the longest time between two replies.
+func (h *harness) publishConcurrently(clientCount int, duration time.Duration) (maxGap time.Duration) {
+	pending, lastReplyTime := make([]*Submission, clientCount), h.now
+	for end := h.now + duration; h.now < end; h.runFor(time.Millisecond) {
+		for i, submission := range pending {
+			if submission != nil && !h.hasReply(submission) {
+				continue
+			}
+			if err := h.replies[submission].Err; err != nil {
+				h.Fatalf("a publication failed: %v", err)
+			}
+			pending[i], lastReplyTime = h.submitRequest(txn.Request{
+				Publication: &txn.Publication{Prefix: []byte("app/")},
+				Ops:         []kv.Op{{Key: []byte("app/edited")}, versions.BuildMarkOp([]byte("app/"))},
+			}), h.now
+		}
+		maxGap = max(maxGap, h.now-lastReplyTime)
+	}
+	return maxGap
+}
+
+func TestConsecutiveJobsAndExpiryTakeTurns(t *testing.T) {
+	const ttl = 300 * time.Millisecond
+	for _, expiringCount := range []int{1, 3000} {
+		h := newHarness(t)
+		h.expectCode(buildPublication(txn.Publication{}, buildPuts("app/", maxInlineStepCount, 1)...), "")
+		expiring := buildPuts("app/temporary/", expiringCount, 1)
+		for i := range expiring {
+			expiring[i].TTL = ttl
+		}
+		startTime := h.now
+		h.writeOps(expiring...)
+		h.runFor(startTime + ttl - 20*time.Millisecond - h.now)
+		jobCount := h.core.jobs.addedCount
+		maxGap := h.publishConcurrently(4, 200*time.Millisecond)
+		if h.core.jobs.addedCount == jobCount {
+			t.Fatal("no publication became a job")
+		}
+		if count := len(h.listItems("app/temporary/")); count > 0 || maxGap > 100*time.Millisecond {
+			t.Errorf("%d of %d keys outlived their ttl and the jobs paused for %v, expected 0 and at most 100ms",
+				count, expiringCount, maxGap)
+		}
 	}
 }

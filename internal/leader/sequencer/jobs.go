@@ -103,9 +103,10 @@ type job struct {
 	lock lockState
 	// blocker is the job that this one waits for while its lock is requested.
 	blocker *job
-	// deferred and deferredExpiries wait for this job's lock.
-	deferred         []deferredSubmission
-	deferredExpiries Expiries
+	// deferred and deferredExpiries wait for this job's lock, the latter since expiryDeferralTime.
+	deferred           []deferredSubmission
+	deferredExpiries   Expiries
+	expiryDeferralTime time.Duration
 }
 
 type jobPhase uint8
@@ -284,6 +285,9 @@ func (c *Core) startEvaluation(j *job) {
 		return
 	case j.lock == lockHeld && !c.hasCurrentInputs(j):
 		c.releaseLock(j) // Other rules read other keys.
+	}
+	if j.lock == lockHeld && c.mustWaitForExpiry(j) {
+		return
 	}
 	evaluation, err := c.newEvaluation(j.submissions[0])
 	if needsScan {

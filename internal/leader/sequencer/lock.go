@@ -43,11 +43,12 @@ func (q *jobQueue) findLockHolder(submission *Submission) *job {
 	return nil
 }
 
-// findKeyLockHolder returns a job whose lock covers the user key, or nil.
+// findKeyLockHolder returns a job whose lock covers the user key, or nil. It omits a job whose
+// evaluation has yet to start, since that will see the expiry of the key.
 func (q *jobQueue) findKeyLockHolder(key []byte) *job {
 	containsKey := func(reads *writeset.Set) bool { return reads.ContainsKey(kv.User, key) }
 	for _, j := range q.list {
-		if j.lock == lockHeld && slices.ContainsFunc(j.reads, containsKey) {
+		if j.lock == lockHeld && j.phase != phaseQueued && slices.ContainsFunc(j.reads, containsKey) {
 			return j
 		}
 	}
@@ -84,7 +85,7 @@ func (q *jobQueue) acquireLock(j *job) bool {
 // releaseLock lets the writes and expiries that have waited for j continue.
 func (c *Core) releaseLock(j *job) {
 	c.deferred.released = append(c.deferred.released, j.deferred...)
-	c.AddExpiries(j.deferredExpiries)
+	c.startExpiryTurn(j)
 	j.lock, j.blocker, j.deferred, j.deferredExpiries = lockUnneeded, nil, nil, Expiries{}
 	for _, other := range c.jobs.list {
 		if other.blocker == j {
