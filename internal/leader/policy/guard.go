@@ -18,11 +18,12 @@ type compiledGuard struct {
 	// schema is nil without one. It and getKeyRules compile on first use, so that reloading many rules is cheap.
 	schema      *schema.Schema
 	getKeyRules func() (*KeyRules, error)
+	countedKeys *countedKeyCache
 }
 
 func newCompiledGuard(guard system.Guard, modIndex uint64) *compiledGuard {
 	getKeyRules := sync.OnceValues(func() (*KeyRules, error) { return CompileKeyRules(&guard) })
-	compiled := &compiledGuard{Guard: guard, modIndex: modIndex, getKeyRules: getKeyRules}
+	compiled := &compiledGuard{Guard: guard, modIndex: modIndex, getKeyRules: getKeyRules, countedKeys: &countedKeyCache{}}
 	if guard.Schema != "" {
 		compiled.schema = schema.New(guard.Schema)
 	}

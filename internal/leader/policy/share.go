@@ -50,11 +50,12 @@ type versionKind struct {
 
 // shareCheck measures one transaction under one guard.
 type shareCheck struct {
-	state      kv.Reader
-	keys       kv.Range
-	unixTime   int64
-	ownership  *versions.Ownership
-	stepCounts *StepCounts
+	state       kv.Reader
+	keys        kv.Range
+	unixTime    int64
+	ownership   *versions.Ownership
+	stepCounts  *StepCounts
+	countedKeys *countedKeyCache
 	// versionTimes caches, in Unix nanoseconds, the time of the newest version of each kind.
 	versionTimes map[versionKind]int64
 	err          error
@@ -67,7 +68,10 @@ func (g *compiledGuard) checkShares(
 	carriedShares *[]txn.ShareCount, stepCounts *StepCounts,
 ) error {
 	ownership := versions.LoadStoredOwnership(state, keys.Start)
-	c := shareCheck{state: state, keys: keys, unixTime: unixTime, ownership: ownership, stepCounts: stepCounts}
+	c := shareCheck{
+		state: state, keys: keys, unixTime: unixTime, ownership: ownership, stepCounts: stepCounts,
+		countedKeys: g.countedKeys,
+	}
 	var added, deleted, changed changeCount
 	for change := range writes.Diff(state, kv.User, keys) {
 		if change.Deleted {
@@ -124,7 +128,7 @@ func (g *compiledGuard) checkShares(
 func (c *shareCheck) findExcess(changes *changeCount, maxPercent int) (count, keyCount int) {
 	isOver := func(name measure, keys kv.Range, isCounted func(*kv.Item) bool, measuredCount int) (isOver bool) {
 		count, name.guardPrefix = measuredCount, string(c.keys.Start)
-		keyCount, isOver = c.stepCounts.measureShare(name, c.state, keys, isCounted, count, maxPercent)
+		keyCount, isOver = c.stepCounts.measureShare(c.countedKeys, name, c.state, keys, isCounted, count, maxPercent)
 		return isOver
 	}
 	sets := slices.SortedFunc(maps.Keys(changes.byRuleSet), func(a, b *versions.RuleSet) int {

@@ -55,7 +55,8 @@ func (s *StepCounts) FinishStep(before kv.Reader, ops []kv.Op) {
 // measureShare reports whether count is over maxPercent of the keys that isCounted selects, if there are
 // any. It stops counting keys soon after count is within the limit, so a small change scans little. s may be nil.
 func (s *StepCounts) measureShare(
-	name measure, state kv.Reader, keys kv.Range, isCounted func(*kv.Item) bool, count, maxPercent int,
+	cache *countedKeyCache, name measure, state kv.Reader, keys kv.Range, isCounted func(*kv.Item) bool,
+	count, maxPercent int,
 ) (keyCount int, isOver bool) {
 	isWithinLimit, spareCount := func(keyCount int) bool { return count*100 <= maxPercent*keyCount }, 0
 	if count == 0 {
@@ -68,14 +69,6 @@ func (s *StepCounts) measureShare(
 		spareCount = s.opCount
 		defer func() { s.lowerBounds[name] = &lowerBound{keys, isCounted, keyCount} }()
 	}
-	var item kv.Item
-	for item = range state.Scan(kv.User, keys) {
-		if !isCounted(&item) {
-			continue
-		}
-		if keyCount++; isWithinLimit(keyCount - spareCount) {
-			break
-		}
-	}
+	keyCount = cache.countKeys(name, state, keys, isCounted, isWithinLimit, spareCount)
 	return keyCount, keyCount > 0 && !isWithinLimit(keyCount)
 }

@@ -43,6 +43,7 @@ func (c *Core) loadRules() (policy.Rules, error) {
 			return nil, err
 		}
 		rules.ReuseSchemas(c.records.rules)
+		rules.ReuseCountedKeys(c.records.rules)
 		c.records.rules, c.records.hasRules = rules, true
 	}
 	return c.records.rules, nil
