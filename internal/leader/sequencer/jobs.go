@@ -95,6 +95,9 @@ type job struct {
 	predecessor *job
 	// roundSize is what the job last set out to stage without its lock, or math.MaxInt.
 	roundSize int
+	// restartCount counts the calls of restartWithoutLock, and protectedWrites is from the last, or nil.
+	restartCount    int
+	protectedWrites *writeset.Set
 	// hasReleasedForExpiry is set once queueExpiryOps has released the lock.
 	hasReleasedForExpiry bool
 	// resolutionTime is that of the next evaluation. It advances only while nothing is staged.
@@ -345,6 +348,9 @@ func (c *Core) FinishEvaluation(evaluation *Evaluation) {
 		c.abortStaging(j)
 		j.phase, j.resolutionTime = phaseQueued, max(j.resolutionTime, c.computeDueTime())
 		return
+	}
+	if !evaluation.startsWithStagedOps && len(evaluation.ops) > 0 && j.restartCount < maxUnlockedRestartCount {
+		j.restartWithoutLock()
 	}
 	// Each round of staging without the lock must be at most half the size of the
 	// previous one, which bounds the number of rounds.

@@ -33,10 +33,11 @@ func (q *jobQueue) markConflicts(writes *writeset.Set) {
 	}
 }
 
-// findLockHolder returns a job whose lock covers a key that submission can change, or nil.
+// findLockHolder returns a job whose lock covers a key that submission can change, or whose staging
+// it would restart once more, or nil.
 func (q *jobQueue) findLockHolder(submission *Submission) *job {
 	for _, j := range q.list {
-		if j.lock == lockHeld && j.isAffectedBy(submission) {
+		if j.lock == lockHeld && j.isAffectedBy(submission) || j.isRestartedBy(submission) {
 			return j
 		}
 	}

@@ -25,6 +25,9 @@ func (e *Evaluation) reuseStagedOps(state kv.Reader) bool {
 		return false
 	}
 	revertOp := func(op *kv.Op) ([]kv.Op, bool) {
+		if op.Space == kv.User && op.Kind != kv.Put {
+			return nil, deletesAllKeys(state, e.writes[0], op.Range())
+		}
 		if slices.ContainsFunc(e.writes, func(set *writeset.Set) bool { return set.ContainsKey(op.Space, op.Key) }) {
 			return nil, false
 		}
@@ -38,34 +41,72 @@ func (e *Evaluation) reuseStagedOps(state kv.Reader) bool {
 	return isPossible
 }
 
+// deletesAllKeys reports whether writes leaves none of the user keys in keys, so deleting them changes nothing more.
+func deletesAllKeys(state kv.Reader, writes *writeset.Set, keys kv.Range) bool {
+	for range writes.ScanPuts(kv.User, keys) {
+		return false
+	}
+	for item := range state.Scan(kv.User, keys) {
+		if !writes.ContainsKey(kv.User, item.Key) {
+			return false
+		}
+	}
+	return true
+}
+
 type opKey struct {
-	space kv.Space
-	key   string
+	space    kv.Space
+	key, end string
+	isRange  bool
+}
+
+func buildOpKey(op *kv.Op) opKey {
+	return opKey{op.Space, string(op.Key), string(op.End), op.Kind == kv.DeleteRange}
+}
+
+// areRangesIndependent reports whether the effect of lists is the same wherever their range deletions are:
+// those cover only user keys that none of lists puts.
+func areRangesIndependent(lists ...[]kv.Op) bool {
+	var rangeOps []kv.Op
+	for _, ops := range lists {
+		for i := range ops {
+			if ops[i].Kind == kv.DeleteRange {
+				rangeOps = append(rangeOps, ops[i])
+			}
+		}
+	}
+	ranges := writeset.New(rangeOps)
+	isCoveredPut := func(op kv.Op) bool { return op.Kind == kv.Put && ranges.ContainsKey(op.Space, op.Key) }
+	return !ranges.Overlaps(kv.System, kv.Range{}) &&
+		!slices.ContainsFunc(lists, func(ops []kv.Op) bool { return slices.ContainsFunc(ops, isCoveredPut) })
 }
 
 // buildPatch returns the operations that, after staged, have the effect of desired.
 // revertOp cancels a staged operation whose key desired does not change. Watchers see
 // every user operation, so only a system record can be overwritten.
 func buildPatch(staged, desired []kv.Op, revertOp func(*kv.Op) ([]kv.Op, bool)) (patch []kv.Op, isPossible bool) {
+	if !areRangesIndependent(staged, desired) {
+		return nil, false
+	}
 	unmatched := make(map[opKey]*kv.Op, len(staged))
 	for i := range staged {
 		op := &staged[i]
 		if isExpiryOp(op) {
 			continue // It stays valid with its put, which cannot be reverted.
 		}
-		key := opKey{op.Space, string(op.Key)}
-		if op.Kind == kv.DeleteRange || op.Space == kv.User && unmatched[key] != nil {
+		key := buildOpKey(op)
+		if op.Space == kv.User && unmatched[key] != nil {
 			return nil, false
 		}
 		unmatched[key] = op
 	}
 	for _, op := range desired {
-		key := opKey{op.Space, string(op.Key)}
+		key := buildOpKey(&op)
 		previous := unmatched[key]
 		delete(unmatched, key)
 		switch {
 		case previous != nil && areOpsEqual(*previous, op):
-		case op.Kind == kv.DeleteRange || previous != nil && op.Space == kv.User:
+		case previous != nil && op.Space == kv.User:
 			return nil, false
 		default:
 			patch = append(patch, op)
@@ -73,7 +114,7 @@ func buildPatch(staged, desired []kv.Op, revertOp func(*kv.Op) ([]kv.Op, bool)) 
 	}
 	for i := range staged {
 		op := &staged[i]
-		if unmatched[opKey{op.Space, string(op.Key)}] != op {
+		if unmatched[buildOpKey(op)] != op {
 			continue
 		}
 		reverts, isPossible := revertOp(op)
