@@ -23,7 +23,9 @@ type compiledGuard struct {
 
 func newCompiledGuard(guard system.Guard, modIndex uint64) *compiledGuard {
 	getKeyRules := sync.OnceValues(func() (*KeyRules, error) { return CompileKeyRules(&guard) })
-	compiled := &compiledGuard{Guard: guard, modIndex: modIndex, getKeyRules: getKeyRules, countedKeys: &countedKeyCache{}}
+	compiled := &compiledGuard{
+		Guard: guard, modIndex: modIndex, getKeyRules: getKeyRules, countedKeys: &countedKeyCache{},
+	}
 	if guard.Schema != "" {
 		compiled.schema = schema.New(guard.Schema)
 	}

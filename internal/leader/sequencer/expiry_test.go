@@ -79,7 +79,7 @@ func (h *harness) publishConcurrently(clientCount int, duration time.Duration) (
 
 func TestConsecutiveJobsAndExpiryTakeTurns(t *testing.T) {
 	const ttl = 300 * time.Millisecond
-	for _, expiringCount := range []int{1, 3000} {
+	for _, expiringCount := range []int{1, 1500} {
 		h := newHarness(t)
 		h.expectCode(buildPublication(txn.Publication{}, buildPuts("app/", maxInlineStepCount, 1)...), "")
 		expiring := buildPuts("app/temporary/", expiringCount, 1)
@@ -88,14 +88,14 @@ func TestConsecutiveJobsAndExpiryTakeTurns(t *testing.T) {
 		}
 		startTime := h.now
 		h.writeOps(expiring...)
-		h.runFor(startTime + ttl - 20*time.Millisecond - h.now)
+		h.runFor(startTime + ttl - 10*time.Millisecond - h.now)
 		jobCount := h.core.jobs.addedCount
-		maxGap := h.publishConcurrently(4, 200*time.Millisecond)
+		maxGap := h.publishConcurrently(4, 60*time.Millisecond)
 		if h.core.jobs.addedCount == jobCount {
 			t.Fatal("no publication became a job")
 		}
-		if count := len(h.listItems("app/temporary/")); count > 0 || maxGap > 100*time.Millisecond {
-			t.Errorf("%d of %d keys outlived their ttl and the jobs paused for %v, expected 0 and at most 100ms",
+		if count := len(h.listItems("app/temporary/")); count > 0 || maxGap > 40*time.Millisecond {
+			t.Errorf("%d of %d keys outlived their ttl and the jobs paused for %v, expected 0 and at most 40ms",
 				count, expiringCount, maxGap)
 		}
 	}
