@@ -121,6 +121,7 @@ func TestConnectedLearnerIsRecordedAsALearner(t *testing.T) {
 	}
 }
 
+// No node that has applied the addition returns.
 func TestVouchThatLosesAnAdditionRevokesTheVoter(t *testing.T) {
 	c := startVoterCount(t, 1)
 	c.commitOp(blocktest.Put("key", "before"))

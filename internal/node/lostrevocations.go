@@ -61,8 +61,32 @@ func (n *Node) saveLostRevocations(replaced, next *store.View) error {
 		}
 		added = append(added, receipt)
 	}
+	if receipt, isLost := n.signLostMembership(replaced, next); isLost {
+		added = append(added, receipt)
+	}
 	_, _ = n.updateReceipts(added) // submitLostRevocations repeats a failed write, and reports it.
 	return nil
+}
+
+// signLostMembership returns a receipt that revokes this voter's certificate, if replaced lists it as a member and the
+// later history of next does not. That history may have no record of the name, and would accept the certificate.
+func (n *Node) signLostMembership(replaced, next *store.View) (receipt system.RevocationReceipt, isLost bool) {
+	if n.voter == nil || next == nil || next.Position().History <= replaced.Position().History {
+		return receipt, false
+	}
+	var voterSet system.VoterSet
+	err := replaced.Guard(func() (err error) { voterSet, _, err = system.VoterSets.Get(replaced, ""); return err })
+	index := slices.IndexFunc(voterSet.Voters, func(voter system.Site) bool { return voter.Name == n.self.Name })
+	if err != nil || index < 0 {
+		return receipt, false
+	}
+	receipt = system.RevocationReceipt{Index: next.Position().Index, Credentials: []system.RevokedCredential{{
+		Name: n.self.Name, IssuedBefore: n.credentials.IssuedAt().Add(time.Nanosecond).UTC(),
+		FormerAddress: voterSet.Voters[index].Address,
+	}}}
+	receipt.Signature = n.credentials.Sign(receipt.ComputeHash())
+	lost, _ := listLostCredentials(receipt, next) // A damaged state has an alarm of its own.
+	return receipt, len(lost) > 0
 }
 
 // updateReceipts adds receipts to the file, and returns all. Until that succeeds they stay
@@ -101,6 +125,8 @@ func listLostCredentials(
 // submitLostRevocations sends the saved receipts that the current state lacks. The file stays, for a later restore.
 func (n *Node) submitLostRevocations(ctx context.Context) error {
 	receipts, failure := n.updateReceipts(nil)
+	var ownReceipt *system.RevocationReceipt
+	isSettled := failure == nil
 	for _, receipt := range receipts {
 		view := n.store.Acquire()
 		lost, err := listLostCredentials(receipt, view)
@@ -108,6 +134,11 @@ func (n *Node) submitLostRevocations(ctx context.Context) error {
 		if err != nil || len(lost) == 0 { // A damaged state has an alarm of its own.
 			continue
 		}
+		if lost[0].FormerAddress != "" {
+			ownReceipt = &receipt
+			continue
+		}
+		isSettled = false
 		if err := n.sendReceipt(ctx, receipt); err != nil && failure == nil {
 			failure = fmt.Errorf("the cluster has lost the revocation of %v at index %d, and has not repeated "+
 				"it (%s); revoke it again, or delete %s", lost[0], receipt.Index, errcode.From(err).Message,
@@ -115,6 +146,9 @@ func (n *Node) submitLostRevocations(ctx context.Context) error {
 		}
 	}
 	n.lostRevocationsFailure.Store(&failure)
+	if ownReceipt != nil && isSettled { // No peer answers this voter afterwards.
+		_ = n.sendReceipt(ctx, *ownReceipt) // The next turn repeats it, and an alarm says that this voter is no member.
+	}
 	return failure
 }
 

@@ -67,3 +67,21 @@ func TestRepeatedRevocationSparesALaterTokenAndTheLastAdministrator(t *testing.T
 		t.Errorf("tokens = %+v (error %v), expected t and an administrator's", tokens, err)
 	}
 }
+
+func TestLostMembershipIsRevokedUnlessTheVoterWasAddedAgain(t *testing.T) {
+	h := newHarness(t)
+	voter := system.Site{Name: "added", Address: "127.0.0.1:1"}
+	credential := system.RevokedCredential{
+		Name: voter.Name, IssuedBefore: time.Unix(1000, 0), FormerAddress: voter.Address,
+	}
+	h.writeOps(system.VoterSets.Put("", system.VoterSet{Voters: []system.Site{voter}}))
+	if _, isNeeded, err := credential.BuildOp(h.state); isNeeded || err != nil {
+		t.Errorf("isNeeded = %v, error = %v for a member, expected false and nil", isNeeded, err)
+	}
+	h = newHarness(t)
+	h.core.RepeatRevocation(credential, 1)
+	h.runFor(time.Second)
+	if actual, _, err := system.Revocations.Get(h.state, voter.Name); actual.FormerAddress != voter.Address {
+		t.Errorf("revocation = %+v (error %v), expected FormerAddress %s", actual, err, voter.Address)
+	}
+}

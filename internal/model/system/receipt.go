@@ -41,6 +41,8 @@ type RevokedCredential struct {
 	// IssuedBefore is as in Revocation. IsRetired is set for a retired site.
 	IssuedBefore time.Time `json:"issued_before,omitzero"`
 	IsRetired    bool      `json:"retired,omitempty"`
+	// FormerAddress is as in Revocation. It is set only by a voter whose own addition was lost.
+	FormerAddress string `json:"former_address,omitempty"`
 }
 
 // ComputeHash returns the digest of everything but Signature. No block has the same prefix.
@@ -83,6 +85,11 @@ func (c RevokedCredential) BuildOp(state kv.Reader) (op kv.Op, isNeeded bool, er
 		token.ExpiresAt = c.ExpiresAt
 		return Tokens.Put(c.SecretHash, token), isNeeded, err
 	}
+	if c.FormerAddress != "" {
+		if voterSet, _, err := VoterSets.Get(state, ""); err != nil || voterSet.Contains(c.Name) {
+			return op, false, err // It was added again.
+		}
+	}
 	site, isSite, siteErr := Sites.Get(state, c.Name)
 	revocation, _, revocationErr := Revocations.Get(state, c.Name)
 	all, _, allErr := Revocations.Get(state, AllNodes)
@@ -97,7 +104,8 @@ func (c RevokedCredential) BuildOp(state kv.Reader) (op kv.Op, isNeeded bool, er
 		site.RevokedBefore = c.IssuedBefore
 		op = Sites.Put(c.Name, site)
 	default:
-		op = revocation.Extend(Site{Name: c.Name, Address: revocation.FormerAddress}, c.IssuedBefore)
+		voter := Site{Name: c.Name, Address: cmp.Or(c.FormerAddress, revocation.FormerAddress)}
+		op = revocation.Extend(voter, c.IssuedBefore)
 	}
 	return op, isNeeded, errors.Join(siteErr, revocationErr, allErr)
 }
