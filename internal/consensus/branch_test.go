@@ -22,7 +22,7 @@ func (c *testCluster) prepareBranch(voter *testVoter, request *BranchRequest) {
 	position.History = uint64(c.now/time.Millisecond) + request.Term
 	voter.branch = block.Seal(position, request.Term, int64(c.now), &block.Body{}, blocktest.Key{})
 	first := voter.branch
-	c.branchStarts = append(c.branchStarts, first.Position())
+	c.preparedBranchCount++
 	c.scheduleInput(voter, time.Second+c.drawDuration(time.Second), func() {
 		voter.core.ProposeBranch(c.now, request.Term, Branch{First: first}, nil)
 	})
@@ -30,7 +30,7 @@ func (c *testCluster) prepareBranch(voter *testVoter, request *BranchRequest) {
 
 // recordBranch replaces the record of the committed blocks when a voter reports the first of a branch.
 func (c *testCluster) recordBranch(first *block.Block) {
-	c.replaced = append(c.replaced, c.committed...)
+	c.replaced, c.branchStarts = append(c.replaced, c.committed...), append(c.branchStarts, first.Position())
 	c.genesis, c.committed, c.committedAt = first.Previous(), nil, nil
 	clear(c.leaders)
 	for _, holder := range c.voters {

@@ -67,8 +67,9 @@ type testCluster struct {
 	replaced        []*block.Block
 	leaders         map[uint64]string
 	trafficChecksum uint32
-	// branchStarts holds the position of the first block of each prepared branch.
-	branchStarts []block.Position
+	// branchStarts holds the position of the first block of each committed branch.
+	branchStarts        []block.Position
+	preparedBranchCount int
 	// appliedTerms, if not nil, holds the term of each applied Raft index. Vouching and restores change those.
 	appliedTerms map[uint64]uint64
 }

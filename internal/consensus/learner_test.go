@@ -3,6 +3,7 @@ package consensus
 import (
 	"errors"
 	"fmt"
+	"slices"
 	"testing"
 	"time"
 
@@ -100,20 +101,29 @@ func TestRandomFaultsDuringAVouchForLearners(t *testing.T) {
 
 // No list may hold a fifth ID, since a leader that starts from its snapshot could not tell that it is surplus.
 func TestRejoinBesideAStalledLearnerKeepsTheNumberOfVoterIDs(t *testing.T) {
-	c := startClusterWithSpares(t, 1, "abcd")
-	c.moveLeadership("a")
-	c.advanceTime(5 * time.Second) // The Raft logs are compacted.
-	c.isolatedStores = "e"
-	requireNoError(t, c.beginChange("", "e"))
-	c.advanceTime(3 * time.Second)
-	c.destroyDisks("d")
-	c.startVoters("d")
-	leader := c.getVoter("a").core
-	if c.stepUntil(10*time.Second, func() bool { return leader.newest.countVoters() != 4 }) {
-		t.Fatalf("members = %+v, expected 4 voter IDs", leader.newest.Members)
-	}
-	if actual := listVoterNames(leader.newest.Members); actual != "abcd" {
-		t.Errorf("voters = %s, expected abcd", actual)
+	for _, restarted := range []string{"", "a"} {
+		c := startClusterWithSpares(t, 1, "abcd")
+		c.moveLeadership("a")
+		c.advanceTime(5 * time.Second) // The Raft logs are compacted.
+		c.isolatedStores = "e"
+		requireNoError(t, c.beginChange("", "e"))
+		c.advanceTime(3 * time.Second)
+		c.destroyDisks("d")
+		c.startVoters("d")
+		leader := c.getVoter("a").core
+		if !c.stepUntil(time.Minute, func() bool { return listVoterNames(leader.newest.Members) == "abc" }) {
+			t.Fatal("d has not become a learner")
+		}
+		c.crashVoters(restarted)
+		c.startVoters(restarted)
+		hasWrongCount := func(voter *testVoter) bool { return voter.core.newest.countVoters() != 4 }
+		intact := c.selectVoters("abc")
+		if c.stepUntil(10*time.Second, func() bool { return slices.ContainsFunc(intact, hasWrongCount) }) {
+			t.Fatalf("after a restart of %q, a member list does not have 4 voter IDs", restarted)
+		}
+		if actual := listVoterNames(c.findLeader().core.newest.Members); actual != "abcd" {
+			t.Errorf("voters after a restart of %q = %s, expected abcd", restarted, actual)
+		}
 	}
 }
 

@@ -138,12 +138,12 @@ func TestVouchAfterTheOnlyHolderOfABranchHasCrashed(t *testing.T) {
 func TestBranchOfNoHigherHistoryIsRefused(t *testing.T) {
 	c, survivors := crashOnlyHolderOfBranch(t, 1)
 	c.advanceTime(time.Second)
-	first, branchCount := c.committed[0], len(c.branchStarts)
+	first, branchCount := c.committed[0], c.preparedBranchCount
 	for _, voter := range c.selectVoters(survivors) {
 		voter.store.Durable = c.replaced[0].Position()
 	}
 	c.vouchFor(survivors)
-	c.waitUntil(time.Minute, "a prepared branch", func() bool { return len(c.branchStarts) > branchCount })
+	c.waitUntil(time.Minute, "a prepared branch", func() bool { return c.preparedBranchCount > branchCount })
 	for _, voter := range c.selectVoters(survivors) {
 		if core := voter.core; core.leader != nil {
 			core.ProposeBranch(c.now, core.election.term, Branch{First: first}, nil)

@@ -242,7 +242,7 @@ func TestReturningLogReplacesAnOutdatedOneWithALaterTerm(t *testing.T) {
 					}
 				}
 				c.vouchFor("cde")
-				c.waitUntil(time.Minute, "a prepared branch", func() bool { return len(c.branchStarts) > 0 })
+				c.waitUntil(time.Minute, "a prepared branch", func() bool { return c.preparedBranchCount > 0 })
 				c.startVoters("a")
 				c.waitForBranch()
 				c.assertVoters("acde")
@@ -255,7 +255,7 @@ func TestLogIsRecreatedAgainAfterOnlyAMemberListHasReturned(t *testing.T) {
 	c := recreateLogAfterRejoin(t)
 	c.partitionVoters("d", "abc")
 	c.startVoters("d")
-	c.waitUntil(time.Minute, "a prepared branch", func() bool { return len(c.branchStarts) > 0 })
+	c.waitUntil(time.Minute, "a prepared branch", func() bool { return c.preparedBranchCount > 0 })
 	payload := encodeProbe(&probe{configuration: c.getVoter("d").core.newest})
 	c.crashVoters("d")
 	requireNoError(t, c.getVoter("a").core.Receive(c.now, "d", payload))
