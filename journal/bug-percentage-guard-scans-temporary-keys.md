@@ -9,6 +9,6 @@
 **Fix.** A scan that skips many keys leaves those that it has counted in the guard's `countedKeyCache`. The next check looks each of them up again and scans only if too few still count, so no
 result depends on the cache. All 2,400 puts commit, with a median of 4 ms.
 
-**Cost.** Up to `maxCachedKeysSize` for each such rule set on the leader. The scan that fills the cache takes up to three times as long. A refusal still scans everything.
+**Cost.** Up to `maxCachedKeysSize` for each such rule set on the leader. The scan that fills the cache takes up to three times as long. [A refusal](bug-guard-refusal-locks-prefix.md) still scans everything.
 
 **Test.** `TestPercentageGuardScansTemporaryKeysOnlyOnce`.

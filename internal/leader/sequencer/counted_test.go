@@ -1,10 +1,12 @@
 package sequencer
 
 import (
+	"errors"
 	"fmt"
 	"testing"
 	"time"
 
+	"github.com/hulvane/epilog/internal/base/testutil"
 	"github.com/hulvane/epilog/internal/leader/versions"
 	"github.com/hulvane/epilog/internal/model/block/blocktest"
 	"github.com/hulvane/epilog/internal/model/errcode"
@@ -44,5 +46,21 @@ func TestPercentageGuardScansTemporaryKeysOnlyOnce(t *testing.T) {
 			h.writeOps(deletes[:11]...) // 24 permanent keys remain, and 1 is over 4% of those.
 			h.expectCode(txn.Request{Ops: []kv.Op{blocktest.Put("app/refused", "1")}}, errcode.GuardFailed)
 		})
+	}
+}
+
+func TestPercentageGuardRefusesWithoutALock(t *testing.T) {
+	h := newHarness(t)
+	h.writeOps(buildPuts("app/", maxInlineStepCount+1, 1)...)
+	h.writeOps(system.Guards.Put("app/", system.Guard{MaxAddPercent: new(0)}))
+	refused := h.submitRequest(txn.Request{Ops: []kv.Op{blocktest.Put("app/new", "1")}})
+	testutil.ExpectFailure(t, "A percentage guard's refusal locks a large prefix", func() error {
+		if h.core.jobs.findKeyLockHolder([]byte("app/other")) != nil {
+			return errors.New("app/other is locked while a put of app/new is refused")
+		}
+		return nil
+	})
+	if err := h.awaitReply(refused).Err; errcode.Of(err) != errcode.GuardFailed {
+		t.Errorf("error = %v, expected code %q", err, errcode.GuardFailed)
 	}
 }
