@@ -38,6 +38,8 @@ type File struct {
 
 	// loadedVersion is the version of the reloadRecord that last needed no further reload, or nil.
 	loadedVersion atomic.Pointer[string]
+	// fingerprintAfterReload keeps a ReloadCommand that only touches the file from causing another reload.
+	fingerprintAfterReload string
 }
 
 // installResult describes an installation, also one that failed at the reload.
@@ -147,16 +149,19 @@ func (f *File) commitCandidate(candidate *candidate, snapshot *Snapshot, superse
 		}
 	}
 	isRepair := !state.describesFile(candidate.path)
+	// The proxy may have loaded other content before another program restored this one.
+	if candidate.isChanged || isRepair && formatFingerprint(status) != f.fingerprintAfterReload {
+		// Also without a ReloadCommand, because a later run may have one.
+		if err := renewReloadRecord(candidate.path, isRepair); err != nil {
+			return err
+		}
+	}
 	state = fileState{[]byte(snapshot.Prefix), snapshot.Index, snapshot.clusterID, formatFingerprint(status)}
 	if err := writeFileState(candidate.path, state); err != nil {
 		return err
 	}
 	if !candidate.isChanged {
 		return nil
-	}
-	// Also without a ReloadCommand, because a later run may have one.
-	if err := renewReloadRecord(candidate.path, isRepair); err != nil {
-		return err
 	}
 	if err := candidate.CloseAtomicallyReplace(); err != nil {
 		return err

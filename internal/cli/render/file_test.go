@@ -205,3 +205,21 @@ func TestCommandErrorQuotesBoundedOutput(t *testing.T) {
 		t.Errorf("error = %.200v, expected the start of the output", err)
 	}
 }
+
+func TestFileThatAnotherProgramHasRestoredIsReloadedOnce(t *testing.T) {
+	path := filepath.Join(t.TempDir(), "routes.map")
+	command := "printf x >> " + path + ".count; touch -t 200101010000 " + path
+	file := &File{Path: path, ReloadCommand: command, CommandTimeout: time.Minute}
+	requireReloads := func(expected string) {
+		t.Helper()
+		for range 2 {
+			testutil.RequireNoError(t, installContent(t, file, 1, "live"))
+		}
+		if reloads := readFile(path + ".count"); reloads != expected {
+			t.Fatalf("reloads = %q, expected %q", reloads, expected)
+		}
+	}
+	requireReloads("x")
+	testutil.RequireNoError(t, os.WriteFile(path, []byte("live"), 0o600))
+	requireReloads("xx")
+}

@@ -121,6 +121,9 @@ func (f *File) reloadIfPending(ctx context.Context, resolvedPath string, minInde
 			apitypes.RenderReload, fmt.Errorf("%s is current, but the reload command failed: %w", f.Path, err),
 		}
 	}
+	if status, err := os.Stat(resolvedPath); err == nil {
+		f.fingerprintAfterReload = formatFingerprint(status)
+	}
 	f.loadedVersion.Store(&pending.version)
 	return useReloadRecord(resolvedPath, func(record reloadRecord) error {
 		if record.version != pending.version {
