@@ -7,6 +7,7 @@ import (
 	"maps"
 	"slices"
 	"sort"
+	"time"
 
 	"github.com/hulvane/epilog/internal/leader/versions"
 	"github.com/hulvane/epilog/internal/leader/writeset"
@@ -35,13 +36,18 @@ type Resolution struct {
 	restoredTTLDigests map[string]uint64
 	// sortedTTLOps holds the requested puts with a ttl in key order, once a nested version has needed them.
 	sortedTTLOps []kv.Op
+	// mayShiftDeadlines caches the result of mayBeFromEarlierCommand for the nested versions.
+	mayShiftDeadlines *bool
 }
 
 // LabelVersion completes the version that the publication makes of the marked prefix. requestOps still
 // have their times to live.
 func (r *Resolution) LabelVersion(prefix []byte, requestOps []kv.Op, version *versions.Version) {
 	version.IsLabeled, version.TTLDigest = true, r.restoredTTLDigests[string(prefix)]
-	version.MayShiftDeadlines = r.publication.Intent == nil
+	if r.mayShiftDeadlines == nil {
+		r.mayShiftDeadlines = new(mayBeFromEarlierCommand(r.publication, requestOps))
+	}
+	version.MayShiftDeadlines = *r.mayShiftDeadlines
 	if version.RestoredIndex = r.nestedTargets[string(prefix)]; bytes.Equal(prefix, r.publication.Prefix) {
 		version.Tag, version.RestoredIndex = r.publication.Tag, r.Outcome.RestoredIndex
 		version.Summary = r.Outcome.Summary
@@ -49,6 +55,24 @@ func (r *Resolution) LabelVersion(prefix []byte, requestOps []kv.Op, version *ve
 	} else if bytes.HasPrefix(prefix, r.publication.Prefix) {
 		version.SetTTLDigest(r.selectTTLOps(requestOps, prefix))
 	}
+}
+
+// mayBeFromEarlierCommand reports whether a request may be the third release's apply of a file with an expires_at.
+// That command always sets NotPublishedSince, and names no deadline. It sends the remaining time to the nanosecond,
+// or omits the entry from a publication that is not complete.
+func mayBeFromEarlierCommand(publication *txn.Publication, requestOps []kv.Op) bool {
+	if publication.Intent != nil || publication.NotPublishedSince == 0 {
+		return false
+	}
+	hasComputedTTL := false
+	for i := range requestOps {
+		op := &requestOps[i]
+		if op.TTL == 0 && op.ExpiresAt != 0 {
+			return false
+		}
+		hasComputedTTL = hasComputedTTL || op.TTL%time.Millisecond != 0
+	}
+	return hasComputedTTL || !publication.IsComplete
 }
 
 // selectTTLOps returns the puts with a ttl under prefix. requestOps must be the same in each call.

@@ -58,7 +58,7 @@ type Version struct {
 	TTLDigest uint64 `json:"ttl_digest,omitempty"`
 	// IsLabeled is set for a publication whose leader knew IsRepeat and TTLDigest, as the third release did not.
 	IsLabeled bool `json:"labeled,omitempty"`
-	// MayShiftDeadlines is set for a publication without a txn.Intent. It may be from the third release's command,
+	// MayShiftDeadlines is set for a publication that may be from the third release's command,
 	// which sends an expires_at as a time to live, and only if it has changed. TTLDigest then misses a repeat.
 	MayShiftDeadlines bool `json:"may_shift_deadlines,omitempty"`
 	// InheritedIndex is set for a first version that only marks the prefix. It is what FindInheritedIndex returned.
