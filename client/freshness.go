@@ -30,6 +30,8 @@ type endpointState struct {
 	index    uint64
 	// stalenessMs is nil if unknown.
 	stalenessMs *int64
+	// latency is how long the endpoint took to report its status, or 0 for another response.
+	latency time.Duration
 }
 
 func (s endpointState) isCurrent() bool {
@@ -72,7 +74,7 @@ func (c *Client) checkResponseFreshness(
 	status, hasStaleness := response.StatusCode, response.Header.Get(apitypes.HeaderStaleness) != ""
 	dependsOnState := status <= http.StatusNotFound || isAnswerFromState(response)
 	if request.kind == kindRead && !request.query.Has("consistency") && dependsOnState && hasStaleness {
-		state := endpointState{position, parseIndex(response.Header), parseStaleness(response.Header)}
+		state := endpointState{position, parseIndex(response.Header), parseStaleness(response.Header), 0}
 		return c.checkFreshness(ctx, state)
 	}
 	isRefused := status == http.StatusUnauthorized || status == http.StatusForbidden
@@ -168,9 +170,18 @@ func (c *Client) findNextCurrentEndpoint(position int) int {
 // a site that is cut off does not wait for unreachable endpoints in every read.
 // It returns none once the probe has taken three quarters of the time to the deadline of ctx, so that the
 // caller can still use its response. Later calls then start at the probe's result, if that is fresher than stale.
+// An endpoint whose latency exceeds the time to that deadline counts as none, since such calls would all fail there.
 func (c *Client) findFreshestEndpoint(ctx context.Context, stale endpointState) endpointState {
 	if len(c.endpoints) == 1 {
 		return endpointState{}
+	}
+	deadline, hasDeadline := ctx.Deadline()
+	timeout := time.Until(deadline)
+	excludeSlowEndpoint := func(best endpointState) endpointState {
+		if hasDeadline && best.latency > timeout {
+			return endpointState{}
+		}
+		return best
 	}
 	if last := c.freshness.lastProbe.Load(); last != nil && !last.best.isCurrent() {
 		age := time.Since(last.finishedAt)
@@ -178,20 +189,20 @@ func (c *Client) findFreshestEndpoint(ctx context.Context, stale endpointState) 
 			c.startProbe()
 		}
 		if age < probeInterval+2*c.probeTimeout {
-			return last.best
+			return excludeSlowEndpoint(last.best)
 		}
 	}
 	var expired <-chan time.Time
-	if deadline, hasDeadline := ctx.Deadline(); hasDeadline {
-		expired = time.After(time.Until(deadline) / 4 * 3)
+	if hasDeadline {
+		expired = time.After(timeout / 4 * 3)
 	}
 	probe := c.startProbe()
 	select {
 	case result := <-probe:
-		return result.Val.(endpointState)
+		return excludeSlowEndpoint(result.Val.(endpointState))
 	case <-expired:
 		go func() {
-			if best := (<-probe).Val.(endpointState); best.isFresherThan(stale) {
+			if best := excludeSlowEndpoint((<-probe).Val.(endpointState)); best.isFresherThan(stale) {
 				c.preferred.CompareAndSwap(int64(stale.position), int64(best.position))
 			}
 		}()
@@ -243,10 +254,11 @@ func (c *Client) fetchEndpointState(ctx context.Context, position int) (state en
 	request := newCall(kindQuery, http.MethodGet, statusPath, nil)
 	request.isProbe = true
 	receiveJSON(request, &status)
+	startTime := time.Now()
 	if err := c.sendAttempt(ctx, position, request); err != nil || !status.Ready {
 		return endpointState{position: position}, err == nil || CodeOf(err) == Unauthenticated
 	}
-	return endpointState{position, status.AppliedIndex, status.StalenessMs}, true
+	return endpointState{position, status.AppliedIndex, status.StalenessMs, time.Since(startTime)}, true
 }
 
 // streamMonitor ends a stream once its endpoint is stale and another is fresher.

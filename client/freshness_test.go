@@ -367,3 +367,25 @@ func TestProbeThatOutlastsAReadMovesLaterReadsToACurrentEndpoint(t *testing.T) {
 		return string(result.Item.Value) == "new"
 	})
 }
+
+func TestReadsStayAtAStaleEndpointIfTheCurrentOneExceedsTheirTimeout(t *testing.T) {
+	const timeout = 20 * time.Millisecond
+	node, serveStale := startNodeWithValues(t, time.Minute, "old")
+	_, serveCurrent := startNodeWithValues(t, 0, "old", "new")
+	var probeCount atomic.Int64
+	config, _ := newLoggedConfig()
+	config.ProbeTimeout = time.Hour
+	c := connectClient(t, config, serveStale, func(w http.ResponseWriter, r *http.Request) {
+		probeCount.Add(1)
+		time.Sleep(3 * timeout)
+		serveCurrent(w, r)
+	})
+	node.WaitUntil("three probes have ended", func() bool {
+		ctx, cancel := context.WithTimeout(t.Context(), timeout)
+		defer cancel()
+		if position := c.HandleStaleAnswer(ctx); position != 0 {
+			t.Fatalf("preferred position = %d, expected 0", position)
+		}
+		return probeCount.Load() > 3
+	})
+}
