@@ -6,6 +6,8 @@
 
 **Cause.** After one failed read, no batch of the flush waited for the local state again.
 
-**Fix.** They wait again once the node has applied the connection's last write, which each pause of the flush checks. Commands before that pause, for up to half a second, can still get the earlier error.
+**Fix.** They wait again once the node has applied the connection's last write, which each pause of the flush checks.
 
-**Test.** `TestPipelineWaitsForTheLocalStateAgainOnceTheNodeHasCaughtUp`.
+**Second fix.** Commands before that pause, for up to half a second, still got the earlier error. Now a command that needs the local state also waits again if the node is readable and at most 1 s stale.
+
+**Tests.** `TestPipelineWaitsForTheLocalStateAgainOnceTheNodeHasCaughtUp` and `TestOnlyACurrentNodeClearsTheReadErrorBetweenPauses`.

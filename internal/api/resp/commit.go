@@ -177,6 +177,9 @@ func (s *session) completePlan(plan *writePlan, minIndex uint64) error {
 	if !plan.needsRead() {
 		return plan.planCommands(s.caller)
 	}
+	if s.writes.readErr != nil && slices.ContainsFunc(plan.commands, needsLocalState) && s.isNodeCurrent() {
+		s.writes.readErr = nil
+	}
 	read, err := s.server.service.OpenRead(s.server.ctx, s.caller,
 		&service.ReadOptions{MinIndex: minIndex, Timeout: s.writes.chooseReadTimeout()})
 	if err == nil {
@@ -196,6 +199,11 @@ func (s *session) completePlan(plan *writePlan, minIndex uint64) error {
 	}
 	plan.readErr = s.writes.readErr
 	return plan.planCommands(s.caller)
+}
+
+// isNodeCurrent reports, without waiting, whether the node is readable and within localApplyTimeout of the leader.
+func (s *session) isNodeCurrent() bool {
+	return s.server.service.CheckRead(s.server.ctx, s.caller, &service.ReadOptions{MaxStaleness: localApplyTimeout}) == nil
 }
 
 func (s *session) finishPlan(plan *writePlan, result txn.Result) error {

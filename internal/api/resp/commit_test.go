@@ -186,3 +186,17 @@ func TestPipelineWaitsForTheLocalStateAgainOnceTheNodeHasCaughtUp(t *testing.T) 
 		t.Errorf("read timeout = %v, expected the default", timeout)
 	}
 }
+
+func TestOnlyACurrentNodeClearsTheReadErrorBetweenPauses(t *testing.T) {
+	for staleness, expectedTimeout := range map[time.Duration]time.Duration{0: 0, time.Hour: time.Nanosecond} {
+		node := servicetest.Start(t, servicetest.Options{})
+		node.SetStaleness(staleness)
+		s := startAdminSession(t, node)
+		s.writes.readErr = context.DeadlineExceeded
+		plan := newWritePlan([]writeCommand{{effect: effectDelete, names: [][]byte{[]byte("k")}}}, false)
+		if err := s.completePlan(plan, 0); err != nil || s.writes.chooseReadTimeout() != expectedTimeout {
+			t.Errorf("staleness %v: read timeout = %v, error = %v, expected %v",
+				staleness, s.writes.chooseReadTimeout(), err, expectedTimeout)
+		}
+	}
+}
