@@ -28,6 +28,7 @@ Otherwise it exits with code 3 and names both indexes.
 
 **Fourth fix.** A tester (a model) showed the same with the third release's command at upgraded voters, since it is the command that moves the deadline. A publication without an intent now stores that,
 and is compared too. The leader cannot tell that command from a program that sends `rule_set`. So for those as well, a version that only moves deadlines within the tolerance is a repeat, and one that differs only in expired entries can give exit code 3.
+That was [narrowed later](bug-rollback-misjudges-http-publications.md).
 
 **Check.** Each of 200 random histories ran once across an upgrade of real processes, and once on this release alone. Two rollbacks gave the same keys in both. Before the fix, 37 of 60 differed.
 

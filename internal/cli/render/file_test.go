@@ -223,3 +223,15 @@ func TestFileThatAnotherProgramHasRestoredIsReloadedOnce(t *testing.T) {
 	testutil.RequireNoError(t, os.WriteFile(path, []byte("live"), 0o600))
 	requireReloads("xx")
 }
+
+func TestDeletedFileIsNotRecreatedAtAnOlderIndex(t *testing.T) {
+	path := filepath.Join(t.TempDir(), "routes.map")
+	testutil.RequireNoError(t, installContent(t, &File{Path: path}, 2, "newer"))
+	testutil.RequireNoError(t, os.Remove(path))
+	testutil.ExpectFailure(t, "A deleted shared file can go back to an older index", func() error {
+		if installContent(t, &File{Path: path}, 1, "older") == nil {
+			return errors.New("index 1 was installed after index 2")
+		}
+		return nil
+	})
+}

@@ -1,7 +1,9 @@
 package versions
 
 import (
+	"fmt"
 	"testing"
+	"time"
 
 	"github.com/hulvane/epilog/internal/base/testutil"
 	"github.com/hulvane/epilog/internal/model/kv"
@@ -50,4 +52,40 @@ func TestPreviousUndoesADeletionThatTheThirdReleaseRecorded(t *testing.T) {
 			}
 		})
 	}
+}
+
+// checkPreviousIndex returns an error unless a rollback to the previous version restores expectedIndex.
+func (f *upgradeFixture) checkPreviousIndex(expectedIndex uint64) error {
+	index, err := f.findPreviousIndex()
+	if err == nil && index != expectedIndex {
+		err = fmt.Errorf("previous = %d, expected %d", index, expectedIndex)
+	}
+	return err
+}
+
+func TestPreviousUndoesADeletionThatTheSecondReleaseRecorded(t *testing.T) {
+	f := &upgradeFixture{fixture: fixture{t: t, index: 1}, indexes: map[string]uint64{}}
+	f.runStep("apply a=1")
+	f.runStep("put c=1")
+	f.commitEarlierDeletion()
+	f.indexes["deletion"] = f.index
+	f.runStep("apply a=2")
+	f.index++ // The second release wrote no retirement records.
+	f.state = f.state.ApplyOps(f.index, []kv.Op{kv.DeletePrefix(kv.System, getRetirementRange(testPrefix).Start)})
+	f.runStep("upgrade")
+	f.runStep("rollback deletion")
+	testutil.ExpectFailure(t, "A rollback can undo the edits before a deletion by the second release", func() error {
+		return f.checkPreviousIndex(f.indexes["deletion"] - 1)
+	})
+}
+
+// The leader labels such a publication as it does one of the third release's command.
+func TestPreviousUndoesAConditionalPublicationThatChangesATTLSlightly(t *testing.T) {
+	f := &upgradeFixture{fixture: fixture{t: t, index: 1}, now: time.Unix(1, 0), indexes: map[string]uint64{}}
+	for _, step := range []string{"upgrade-leader", "apply p=1", "target: apply p=2 a=1/200h", "apply p=2 a=1/201h"} {
+		f.runStep(step)
+	}
+	testutil.ExpectFailure(t, "A rollback can take a program's conditional publication for a repeat", func() error {
+		return f.checkPreviousIndex(f.indexes["target"])
+	})
 }

@@ -97,6 +97,16 @@ func (f *upgradeFixture) runStep(step string) {
 	f.state = f.state.ApplyOps(f.index, deletes)
 }
 
+func (f *upgradeFixture) findPreviousIndex() (index uint64, err error) {
+	kept, err := List(f.state, testPrefix)
+	testutil.RequireNoError(f.t, err)
+	applied, err := LoadOwnership(f.state, testPrefix).MarkEarlierRepeats(kept, f.now.UnixNano(), nil)
+	if err == nil {
+		index, _, err = FindTarget(testPrefix, applied, txn.PreviousVersion)
+	}
+	return index, err
+}
+
 func TestPreviousSkipsEveryRenewalAroundAnUpgrade(t *testing.T) {
 	const good, bad = "apply p=1 a=good/1h", "apply p=1 a=bad/1h"
 	const lapsing = "apply p=bad a=1/30s"
@@ -137,13 +147,7 @@ func TestPreviousSkipsEveryRenewalAroundAnUpgrade(t *testing.T) {
 			for _, step := range steps {
 				f.runStep(step)
 			}
-			kept, err := List(f.state, testPrefix)
-			testutil.RequireNoError(t, err)
-			applied, err := LoadOwnership(f.state, testPrefix).MarkEarlierRepeats(kept, f.now.UnixNano(), nil)
-			var index uint64
-			if err == nil {
-				index, _, err = FindTarget(testPrefix, applied, txn.PreviousVersion)
-			}
+			index, err := f.findPreviousIndex()
 			if index != f.indexes["target"] || err != nil && errcode.Of(err) != errcode.NotFound {
 				t.Errorf("previous = %d, error = %v, expected %d", index, err, f.indexes["target"])
 			}
