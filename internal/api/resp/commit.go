@@ -203,7 +203,8 @@ func (s *session) completePlan(plan *writePlan, minIndex uint64) error {
 
 // isNodeCurrent reports, without waiting, whether the node is readable and within localApplyTimeout of the leader.
 func (s *session) isNodeCurrent() bool {
-	return s.server.service.CheckRead(s.server.ctx, s.caller, &service.ReadOptions{MaxStaleness: localApplyTimeout}) == nil
+	options := service.ReadOptions{MaxStaleness: localApplyTimeout}
+	return s.server.service.CheckRead(s.server.ctx, s.caller, &options) == nil
 }
 
 func (s *session) finishPlan(plan *writePlan, result txn.Result) error {

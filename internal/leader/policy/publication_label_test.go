@@ -22,7 +22,7 @@ func TestOnlyARequestLikeTheEarlierCommandsMayShiftDeadlines(t *testing.T) {
 		"no deadline":       {complete, []kv.Op{wholeTTL}, false},
 		"named deadline":    {partial, []kv.Op{computedTTL, deadline}, false},
 		"no condition":      {txn.Publication{}, []kv.Op{computedTTL}, false},
-		"intent":            {txn.Publication{NotPublishedSince: 1, Intent: &txn.Intent{}}, []kv.Op{computedTTL}, false},
+		"intent":            {txn.Publication{NotPublishedSince: 1, Intent: &txn.Intent{}}, nil, false},
 	} {
 		var version versions.Version
 		(&Resolution{publication: &test.publication}).LabelVersion(nil, test.ops, &version)
