@@ -140,6 +140,7 @@ func (n *Node) recordSession(identity transport.Identity) (isRevoked bool) {
 // publishPeers tells the parts of replication which peers exist, at each change.
 func (n *Node) publishPeers(ctx context.Context, lagReports *lag.Runner) error {
 	needsSurvivingState := false
+	peers := map[string]peer.Info{}
 	for ticks := time.Tick(settingsInterval); ; {
 		select {
 		case <-ctx.Done():
@@ -147,20 +148,22 @@ func (n *Node) publishPeers(ctx context.Context, lagReports *lag.Runner) error {
 		case <-n.peerRegistry.Changed():
 		case <-n.membersChanged:
 		case <-ticks:
-			if !n.isHistorySuperseded() && !needsSurvivingState && !n.needsSurvivingState() {
+			if !n.isHistorySuperseded() && !needsSurvivingState && !n.needsSurvivingState() &&
+				!addSessionVoters(n.endpoint, peers) {
 				continue
 			}
 		}
 		needsSurvivingState = n.needsSurvivingState()
 		n.catchup.Receiver.SetKnownHead(n.gossip.KnownHead())
 		n.membership.SetSeeds(slices.Collect(maps.Values(n.peerRegistry.ListPeers(nil))))
-		peers := n.peerRegistry.ListPeers(n.membership.Members())
+		peers = n.peerRegistry.ListPeers(n.membership.Members())
 		if n.isHistorySuperseded() {
 			n.adoptParentAddresses(peers)
 		}
 		n.publishLagPeers(lagReports, peers)
 		n.gossip.SetPeers(slices.Collect(maps.Values(peers)))
 		liveness := n.getLiveness()
+		addSessionVoters(n.endpoint, peers)
 		if needsSurvivingState {
 			addSessionPeers(n.endpoint, peers, liveness)
 		}
@@ -169,6 +172,18 @@ func (n *Node) publishPeers(ctx context.Context, lagReports *lag.Runner) error {
 		maps.DeleteFunc(liveness, func(_ string, isAlive bool) bool { return !isAlive })
 		n.catchup.Receiver.SetAlivePeers(slices.Sorted(maps.Keys(liveness)))
 	}
+}
+
+// addSessionVoters adds each voter that has a session and that peers lacks, and reports whether there was one.
+// A voter that was added during this node's absence may be the only source of the log that names it.
+func addSessionVoters(endpoint *transport.Endpoint, peers map[string]peer.Info) (isChanged bool) {
+	for _, subject := range endpoint.ListVoterSubjects() {
+		_, isKnown := peers[subject.Name]
+		if address, found := endpoint.FindSessionAddress(subject.Name); found && !isKnown {
+			peers[subject.Name], isChanged = peer.Info{Name: subject.Name, Role: peer.Voter, Address: address}, true
+		}
+	}
+	return isChanged
 }
 
 // addSessionPeers marks each peer that has a session as alive, and adds those that peers lacks. After a vouch, the
