@@ -56,6 +56,19 @@ The first run of 9de40e7 waited 185 s for a processor, and the last of 56c9a4b 4
 | Embedded skewed reads, 1,000/s, one at a time | 8,008, 7,825, 8,794 | 5,769, 5,403, 5,821 |
 | The same, 16 at a time | 11,586, 10,842, 12,240 | 7,678, 7,494, 8,761 |
 
+## Commit 87dfe0d
+
+The runs of 9de40e7 waited 71, 69 and 56 s for a processor, and those of 87dfe0d 47, 6 and 17 s. So this comparison favours 87dfe0d, and does not replace the one above.
+
+| Measure | 9de40e7 | 87dfe0d |
+|---|---|---|
+| Publish-to-fleet p99, ms | 207, 172, 168 | 172, 166, 166 |
+| Durable writes/s | 51,042, 35,593, 35,376 | 44,508, 47,106, 40,960 |
+| RESP reads, 1,000/s | 1,823, 1,834, 1,588 | 2,021, 1,932, 1,699 |
+| etcd reads, 1,000/s | 79.0, 84.3, 68.2 | 92.1, 81.2, 85.9 |
+| Embedded skewed reads, 1,000/s, one at a time | 8,038, 6,649, 6,673 | 6,345, 6,581, 6,153 |
+| The same, 16 at a time | 12,021, 9,239, 9,475 | 8,323, 8,571, 7,970 |
+
 ## Result
 
 Latency and network reads did not change. Durable writes are 11 to 13% slower; which fix causes that was not measured. Embedded reads are a quarter to a third slower, because they verify more checksums.
@@ -67,5 +80,7 @@ The bugs' own entries have the costs that this benchmark does not show:
 | A fleet's peak of changes/s | 66,000 | 18,500 |
 | `apply` of a million keys | 8.0 s | 9.8 s |
 | A linearizable etcd read in `cache` mode at a connected site | Local | One or two round trips to the leader |
+| [Pipelined Redis writes](bug-redis-writes-fail-only-in-pipeline.md) a second, one run each | 105,000; 126,000 on 300 keys | 75,000; 26,000 |
+| A site that starts while there is no leader | Ready beside a running site | Not ready, unless it has `serve-stale-on-start` |
 | A member change | | 250 ms longer |
 | A vouch | | Waits for the whole download from a site that is ahead |
