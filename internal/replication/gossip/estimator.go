@@ -71,6 +71,8 @@ type inboundEstimator struct {
 	arrivedBytes                 int
 	arrivalRate, peakArrivalRate float64
 	arrivalSampledAt, updatedAt  time.Duration
+	// measuredPeakRate is peakArrivalRate without the increases for samples that showed no overflow.
+	measuredPeakRate float64
 
 	// assemblyTime is the time from the arrival of half of a block to its completion.
 	assemblyTime  durationEstimator
@@ -111,6 +113,7 @@ func (e *inboundEstimator) update(now time.Duration) {
 		e.arrivedBytes, e.arrivalSampledAt = 0, now
 	}
 	e.peakArrivalRate = max(e.arrivalRate, e.peakArrivalRate*127/128)
+	e.measuredPeakRate = min(max(e.arrivalRate, e.measuredPeakRate*127/128), e.peakArrivalRate)
 	e.intervalBytes, e.updatedAt = 0, now
 	if now-e.sampledAt < lossSampleInterval || e.expectedCount < minLossSampleCount {
 		return

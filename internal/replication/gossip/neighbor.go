@@ -23,8 +23,10 @@ const (
 	solicitationTimeout = 10 * time.Second
 	// defaultRetryTimeout applies until a round trip has been measured.
 	defaultRetryTimeout = 200 * time.Millisecond
-	// maxRoundTrip covers a geostationary link. A longer sample measured a pause.
+	// maxRoundTrip covers a geostationary link. A longer sample measured a pause, unless later probes repeat it.
 	maxRoundTrip = 750 * time.Millisecond
+	// maxSteadyRoundTrip is the longest round trip that a deployment may have.
+	maxSteadyRoundTrip = 3 * time.Second
 )
 
 // labels holds the hashes of a node's region and failure domain.
@@ -54,6 +56,8 @@ type neighbor struct {
 	roundTrip                   durationEstimator
 	// minRoundTrip follows decreases at once and increases slowly.
 	minRoundTrip time.Duration
+	// Every round trip since steadySince has been near steadyRoundTrip.
+	steadySince, steadyRoundTrip time.Duration
 
 	// unansweredCount probes were sent from unansweredSince to probedAt.
 	unansweredCount           int
@@ -118,13 +122,25 @@ func (n *neighbor) hasPushed(id blockID) bool {
 }
 
 func (n *neighbor) addRoundTrip(sample time.Duration) {
-	sample = min(sample, maxRoundTrip)
+	sample = min(sample, max(n.minRoundTrip+silenceTimeout, maxRoundTrip), maxSteadyRoundTrip)
 	// A far smaller sample shows that the earlier ones included a handshake.
 	if !n.roundTrip.hasSample || sample < n.minRoundTrip*2/3 {
 		n.roundTrip, n.minRoundTrip = durationEstimator{}, sample
 	}
 	n.roundTrip.addSample(sample)
 	n.minRoundTrip = min(sample, n.minRoundTrip+(sample-n.minRoundTrip)/256)
+}
+
+// adoptSteadyRoundTrip takes a sample above maxRoundTrip for the path's own if a probe that was sent after an
+// earlier reply repeats it. One pause cannot have delayed both.
+func (n *neighbor) adoptSteadyRoundTrip(sentAt, now time.Duration) {
+	sample := now - sentAt
+	if (sample - n.steadyRoundTrip).Abs() > sample/8 {
+		n.steadySince, n.steadyRoundTrip = now, sample
+	} else if sentAt >= n.steadySince && sample > maxRoundTrip && sample-n.minRoundTrip > longQueueDelay {
+		n.minRoundTrip = min(sample, n.steadyRoundTrip, maxSteadyRoundTrip)
+		n.steadySince, n.steadyRoundTrip = now, sample
+	}
 }
 
 type neighborTable struct {

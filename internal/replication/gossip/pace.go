@@ -36,9 +36,12 @@ func (e *environment) isPullPaced() bool { return e.now < e.pullsPacedUntil }
 // getPullRate returns the bytes a second of paced pulls.
 func (e *environment) getPullRate() int {
 	rate := e.inbound.peakArrivalRate
-	if e.inbound.responseLoss.isCalibrating || e.inbound.queueingDelay > longQueueDelay {
+	switch {
+	case e.inbound.responseLoss.isCalibrating:
+		rate = e.inbound.measuredPeakRate * drainGain
+	case e.inbound.queueingDelay > longQueueDelay:
 		rate *= drainGain
-	} else if e.inbound.queueingDelay <= maxPullQueueDelay {
+	case e.inbound.queueingDelay <= maxPullQueueDelay:
 		// Random loss takes its share of the responses, and then idles the link while pulls are repeated.
 		deliveredFraction := 1 - min(e.inbound.loss, maxRandomLoss)
 		rate *= pullRateGain / (deliveredFraction * deliveredFraction)

@@ -1,6 +1,7 @@
 package gossip
 
 import (
+	"math"
 	"time"
 )
 
@@ -41,12 +42,13 @@ func (p *prober) sendProbe(to *neighbor) {
 		stripeRequest: p.upstream.getRequest(to), loss: p.inbound.getLossRate(),
 		// Without backups, a loss on the first hop affects the whole mesh, so no near peer can repair it.
 		isCritical: !p.upstream.leaf.isFed && p.upstream.leaf.census.meshSize < minMeshSize,
-		distance:   uint8(to.minRoundTrip / distanceUnit),
 	}}
+	distance := to.minRoundTrip / distanceUnit
 	if message.subscription.stripes&p.upstream.servedStripes != 0 {
 		// The shards have another hop to go.
-		message.subscription.distance += uint8(2 * hopCost / distanceUnit)
+		distance += 2 * hopCost / distanceUnit
 	}
+	message.subscription.distance = uint8(min(distance, math.MaxUint8))
 	p.nextNonce++
 	mark := p.uplink.addMark(p.now, p.getRetryTimeout(to)+uplinkProbeAllowance)
 	*p.getSlot(message.nonce) = sentProbe{message.nonce, to, mark}
@@ -138,6 +140,7 @@ func (p *prober) matchReply(from *neighbor, nonce uint64) (sentAt time.Duration,
 	p.uplink.confirmMark(p.now, slot.uplinkMark)
 	*slot, p.isUnanswered = sentProbe{}, false
 	from.addRoundTrip(p.now - sentAt)
+	from.adoptSteadyRoundTrip(sentAt, p.now)
 	if from.isParent() || p.isPushSuspended {
 		p.inbound.addQueueingDelay(p.now - sentAt - from.minRoundTrip)
 	}

@@ -10,7 +10,7 @@ import (
 
 const (
 	// maxRequestedBytes bounds the pulled bytes in flight. It carries 4 MB/s over
-	// a round trip of 250 ms.
+	// a round trip of 250 ms. On a longer one, the bound follows the pace.
 	maxRequestedBytes = 1 << 20
 	// congestedRequestedBytes applies instead while pulled shards would displace
 	// pushed ones from a full link.
@@ -60,6 +60,9 @@ func (r *repairer) requestRepairs(jumpTarget blockID) {
 	budget, pushedAt := maxRequestedBytes, minTime
 	if r.inbound.isCongested(r.now) && r.upstream.hasPush() && r.mayBlameLink() && !r.isPushSuspended {
 		budget = max(congestedRequestedBytes, 2*r.inbound.meanBlockSize)
+	} else if n := r.latestHolder; n != nil {
+		// The oldest gaps count until a repeated pull has filled them, which takes a second round trip.
+		budget = max(budget, int(float64(r.getPullRate())*2*n.minRoundTrip.Seconds()))
 	}
 	visitGap := func(id blockID) {
 		g := r.gaps.byID[id]

@@ -11,6 +11,8 @@ const (
 	lossTolerance = 0.01
 	// maxRandomLoss bounds the loss that responses attribute to the path.
 	maxRandomLoss = 0.3
+	// maxUncalibratedLoss applies until a calibration, since the loss that push has measured may include overflow.
+	maxUncalibratedLoss = 0.07
 )
 
 // responseLossMeter counts the indexes that responses with a whole block skip.
@@ -22,8 +24,8 @@ type responseLossMeter struct {
 	expectedCount, lostCount int
 	// isCalibrating is set from calibrationStart, when a sample exceeded the random loss, until the next
 	// sample. The pace is then below the rate that the link has carried, so the loss that remains is random.
-	isCalibrating    bool
-	calibrationStart time.Duration
+	isCalibrating, isCalibrated bool
+	calibrationStart            time.Duration
 }
 
 func (m *responseLossMeter) addShard(s *shard) {
@@ -50,15 +52,21 @@ func (e *inboundEstimator) countPacedShard(now, pulledAt time.Duration, s *shard
 		return
 	}
 	sample := float64(max(m.lostCount, 0)) / float64(m.expectedCount)
-	deviation := math.Sqrt(e.loss * (1 - e.loss) / float64(m.expectedCount))
+	randomLoss := e.loss
+	if !m.isCalibrated {
+		randomLoss = min(randomLoss, maxUncalibratedLoss)
+	}
+	deviation := math.Sqrt(randomLoss * (1 - randomLoss) / float64(m.expectedCount))
 	m.expectedCount, m.lostCount = 0, 0
+	// Samples of correlated loss vary widely, so no single low sample replaces the estimate.
 	switch {
 	case m.isCalibrating:
-		e.loss, m.isCalibrating = min(sample, maxRandomLoss), false
-	case sample > e.loss+2*deviation+lossTolerance:
+		e.loss = min(max(sample, (e.loss+sample)/2), maxRandomLoss)
+		m.isCalibrating, m.isCalibrated = false, true
+	case sample > randomLoss+2*deviation+lossTolerance:
 		m.isCalibrating, m.calibrationStart = true, now
 	default:
-		e.loss = min((e.loss+sample)/2, maxRandomLoss)
+		e.loss = min(e.loss+(sample-e.loss)/4, maxRandomLoss)
 		if e.queueingDelay <= maxPullQueueDelay {
 			// The link has carried the pace, although lost pulls and wrongly assumed sizes left it idle at times.
 			e.peakArrivalRate = max(e.peakArrivalRate, min(e.peakArrivalRate, e.arrivalRate*pullRateGain)*pullRateGain)

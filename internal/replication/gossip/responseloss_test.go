@@ -6,34 +6,63 @@ import (
 	"time"
 )
 
-func TestOnlyLossThatOutlastsALowerPaceIsRandom(t *testing.T) {
-	const linkRate = 1_000_000
-	for _, isRandom := range []bool{false, true} {
-		e := environment{inbound: inboundEstimator{arrivalRate: linkRate, peakArrivalRate: linkRate}}
-		// receiveSample passes one sample, in which every fifth shard is lost if hasLoss is set.
-		receiveSample := func(pulledAt time.Duration, hasLoss bool) {
-			for position := range 9 * 25 {
-				if !hasLoss || position%5 != 2 {
-					e.inbound.countPacedShard(time.Second, pulledAt,
-						&shard{segment: position / 25, index: uint8(position % 25)})
+const testLinkRate = 1_000_000
+
+// newPacedEnvironment returns a replica whose shards arrive at testLinkRate, and for which push has measured loss.
+func newPacedEnvironment(loss float64) *environment {
+	return &environment{inbound: inboundEstimator{
+		loss: loss, arrivalRate: testLinkRate, peakArrivalRate: testLinkRate, measuredPeakRate: testLinkRate,
+	}}
+}
+
+// receiveLossSample passes one sample, in which lostCount of every five shards are lost.
+func receiveLossSample(e *environment, pulledAt time.Duration, lostCount int) {
+	for position := 0; ; position++ {
+		if remainder := position % 5; remainder >= 1 && remainder <= lostCount {
+			continue
+		}
+		m := &e.inbound.responseLoss
+		previousCount := m.expectedCount
+		e.inbound.countPacedShard(time.Second, pulledAt, &shard{segment: position / 25, index: uint8(position % 25)})
+		if m.expectedCount < previousCount || position > 2*minLossSampleCount {
+			return
+		}
+	}
+}
+
+func TestOverflowOfResponsesDoesNotRaiseThePace(t *testing.T) {
+	for _, pushLoss := range []float64{0, 0.05, 0.25} {
+		for cleanSampleCount := range 3 {
+			e := newPacedEnvironment(pushLoss)
+			for range cleanSampleCount {
+				receiveLossSample(e, 0, 0)
+			}
+			before := e.inbound
+			for range 2 { // The pulls of the second sample had the higher pace too.
+				receiveLossSample(e, 0, 1)
+				if rate := e.getPullRate(); rate >= testLinkRate || e.inbound.loss > before.loss ||
+					e.inbound.peakArrivalRate > before.peakArrivalRate {
+					t.Errorf("push loss %v, %d clean samples: pace = %d, loss = %v and peakArrivalRate = %v, "+
+						"expected under %d, at most %v and at most %v", pushLoss, cleanSampleCount, rate,
+						e.inbound.loss, e.inbound.peakArrivalRate, testLinkRate, before.loss, before.peakArrivalRate)
 				}
 			}
 		}
-		receiveSample(0, true)
-		receiveSample(0, true) // These pulls had the higher pace too.
-		if rate := e.getPullRate(); rate >= linkRate || e.inbound.loss != 0 {
-			t.Fatalf("pace = %d and loss = %v after an overflow, expected under %d and 0", rate, e.inbound.loss,
-				linkRate)
+	}
+}
+
+func TestOnlyLossThatOutlastsALowerPaceIsRandom(t *testing.T) {
+	for lostCount, expectedLoss := range []float64{0, 0.2, 0.3, 0.3} {
+		e := newPacedEnvironment(0)
+		receiveLossSample(e, 0, 1)
+		receiveLossSample(e, time.Second, lostCount)
+		if math.Abs(e.inbound.loss-expectedLoss) > 0.02 || e.inbound.peakArrivalRate != testLinkRate {
+			t.Errorf("%d of 5 lost: loss = %v and peakArrivalRate = %v, expected %v and %v", lostCount, e.inbound.loss,
+				e.inbound.peakArrivalRate, expectedLoss, testLinkRate)
 		}
-		receiveSample(time.Second, isRandom)
-		expectedLoss := 0.0
-		if isRandom {
-			expectedLoss = 0.2
-		}
-		arrivalRate := float64(e.getPullRate()) * (1 - expectedLoss)
-		if math.Abs(e.inbound.loss-expectedLoss) > 0.02 || arrivalRate < linkRate*pullRateGain {
-			t.Errorf("loss = %v and %.0f bytes/s would arrive, expected %v and at least %.0f", e.inbound.loss,
-				arrivalRate, expectedLoss, linkRate*pullRateGain)
+		if rate := float64(e.getPullRate()) * (1 - expectedLoss); rate < testLinkRate*pullRateGain {
+			t.Errorf("%d of 5 lost: %.0f bytes/s would arrive, expected at least %.0f", lostCount, rate,
+				testLinkRate*pullRateGain)
 		}
 	}
 }

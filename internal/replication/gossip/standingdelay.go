@@ -34,7 +34,7 @@ func (d *standingDelayDetector) addSample(now, delay time.Duration, isDraining b
 // shorter round trip to a neighbor undoes that.
 func (e *environment) addPathDelay(delay time.Duration) {
 	for _, n := range e.neighbors.all {
-		n.minRoundTrip = min(n.minRoundTrip+delay, maxRoundTrip)
+		n.minRoundTrip = min(n.minRoundTrip+delay, maxSteadyRoundTrip)
 	}
 	e.inbound.queueingDelay -= delay
 	for i, recent := range e.inbound.recentDelays {

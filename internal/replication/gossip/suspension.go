@@ -60,6 +60,10 @@ func (s *pushSuspension) isLinkFull(next *gap) bool {
 	if next == nil || len(s.gaps.byID) < minSuspensionGapCount || pushDuration <= resumptionGracePeriod {
 		return false
 	}
+	// The subscription takes one round trip, and the pulls for the blocks before it take another.
+	if next.lastHolder != nil && pushDuration <= 2*next.lastHolder.minRoundTrip {
+		return false
+	}
 	isFullAgain := pushDuration < resumptionTrialPeriod && s.inbound.arrivalRate > s.inbound.peakArrivalRate*2/3
 	return (s.isOverdue(next, suspensionDelay) || s.inbound.queueingDelay > longQueueDelay) && s.upstream.hasPush() &&
 		s.isHeldByMostPeers(next) && (s.mayBlameLink() || isFullAgain)

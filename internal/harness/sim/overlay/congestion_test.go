@@ -26,6 +26,34 @@ func setSiteLoss(fleet *Fleet, site *Node, loss float64) {
 	}
 }
 
+// setCorrelatedSiteLoss drops every packet of site in intervals of meanDuration, which cover the fraction loss.
+func setCorrelatedSiteLoss(fleet *Fleet, site *Node, loss float64, meanDuration time.Duration) {
+	isLossy := false
+	var toggleLoss func()
+	toggleLoss = func() {
+		isLossy = !isLossy
+		mean := float64(meanDuration)
+		if !isLossy {
+			mean *= (1 - loss) / loss
+		}
+		fleet.ScheduleAfter(time.Duration(fleet.Random.ExpFloat64()*mean), toggleLoss)
+	}
+	toggleLoss()
+	fleet.IsBlocked = func(from, to *simnet.Host) bool { return isLossy && (from == site.Host || to == site.Host) }
+}
+
+// measureCorrelatedLoss returns the highest staleness of a site with 25% loss, beside 2 MB of log a second.
+func measureCorrelatedLoss(seed uint64) time.Duration {
+	fleet := startLosslessFleet(seed, Load{BytesPerSecond: 2_000_000, BlockInterval: 20 * time.Millisecond})
+	site := fleet.Replicas[0]
+	site.Host.ExtraDelay = 40 * time.Millisecond
+	fleet.RunFor(3 * time.Second)
+	setCorrelatedSiteLoss(fleet, site, 0.25, 10*time.Millisecond)
+	fleet.maxStaleness = 0
+	fleet.RunFor(20 * time.Second)
+	return fleet.maxStaleness
+}
+
 // measureCongestion limits the link of site to 2 Mbit/s for a second.
 func measureCongestion(t *testing.T, fleet *Fleet, site *Node) Report {
 	site.Host.LinkRate = 2_000_000 / 8
@@ -80,4 +108,38 @@ func TestNarrowLinkWithJitterWorksOffABacklog(t *testing.T) {
 	restartNode(fleet, site, 3*time.Second)
 	fleet.RunFor(15 * time.Second)
 	requireAtMost(t, "staleness", measureFleet(t, fleet, time.Second).MaxStaleness, freshnessPromise)
+}
+
+// The round trip is constant, and the link has neither loss nor a rate limit.
+func TestSiteWithALongRoundTripStaysFresh(t *testing.T) {
+	for _, extraDelay := range []time.Duration{time.Second, 1400 * time.Millisecond} {
+		t.Run(extraDelay.String(), func(t *testing.T) {
+			t.Parallel()
+			config := buildConfig(simnet.RegionCount, simnet.RegionCount)
+			config.Seed, config.Conditions.Loss = *seedFlag, 0
+			fleet := NewFleet(config)
+			fleet.Replicas[0].Host.ExtraDelay = extraDelay
+			fleet.RunFor(10 * time.Second)
+			fleet.Load = floorLoad
+			fleet.RunFor(5 * time.Second)
+			requireAtMost(t, "staleness", measureFleet(t, fleet, 10*time.Second).MaxStaleness, freshnessPromise)
+		})
+	}
+}
+
+func TestSiteRecoversWhenItsRoundTripRisesAboveASecond(t *testing.T) {
+	t.Parallel()
+	fleet := startLosslessFleet(*seedFlag, floorLoad)
+	fleet.RunFor(3 * time.Second)
+	fleet.Replicas[0].Host.ExtraDelay = 1200 * time.Millisecond
+	fleet.RunFor(12 * time.Second)
+	requireAtMost(t, "staleness", measureFleet(t, fleet, 5*time.Second).MaxStaleness, freshnessPromise)
+}
+
+// Each seed once exceeded the promise.
+func TestNoisyLossSamplesDoNotKeepSiteBehind(t *testing.T) {
+	t.Parallel()
+	for _, seed := range []uint64{3, 7} {
+		requireAtMost(t, "staleness", measureCorrelatedLoss(seed), freshnessPromise)
+	}
 }

@@ -44,3 +44,33 @@ func TestDistantSiteStaysFreshAfterItsLinkWasFull(t *testing.T) {
 		return nil
 	})
 }
+
+func TestSiteStaysFreshWithHeavyCorrelatedLoss(t *testing.T) {
+	t.Parallel()
+	testutil.ExpectFailure(t, "Heavy loss in bursts can delay a site beside a large log", func() error {
+		// About half of the seeds fail.
+		for seed := range uint64(8) {
+			if staleness := measureCorrelatedLoss(seed); staleness > freshnessPromise {
+				return fmt.Errorf("seed %d: staleness = %v, expected at most %v", seed, staleness, freshnessPromise)
+			}
+		}
+		return nil
+	})
+}
+
+func TestSiteStaysFreshWhenItsRouteBecomesMuchLonger(t *testing.T) {
+	t.Parallel()
+	testutil.ExpectFailure(t, "A route that becomes much longer can delay its site", func() error {
+		for seed := range uint64(8) {
+			fleet := startLosslessFleet(seed, Load{BytesPerSecond: 2_000_000, BlockInterval: 50 * time.Millisecond})
+			fleet.RunFor(3 * time.Second)
+			site := fleet.Replicas[0]
+			site.Host.ExtraDelay = 600 * time.Millisecond
+			fleet.RunFor(10 * time.Second)
+			if staleness := measureCongestion(t, fleet, site).MaxStaleness; staleness > freshnessPromise {
+				return fmt.Errorf("seed %d: staleness = %v, expected at most %v", seed, staleness, freshnessPromise)
+			}
+		}
+		return nil
+	})
+}
