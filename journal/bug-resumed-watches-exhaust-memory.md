@@ -12,4 +12,6 @@ because thousands were each decoding a block. So only one block for each core is
 
 **Cost.** A replay is sent block by block. A client that stops reading still holds one block outside the memory budget, until its watch ends after 30 s.
 
-**Test.** `TestReplayingWatcherHoldsOneBlockAtATime`. Only the tester's script shows the limit on concurrent reads.
+At first the check of a repeated block, on the path that applies, waited for that limit too. An independent tester (a model) saw it by reading, and it now reads the log directly.
+
+**Tests.** `TestReplayingWatcherHoldsOneBlockAtATime` and `TestRepeatedBlockDoesNotWaitForReplayingWatchers`. Only the tester's script shows the limit on concurrent reads.

@@ -148,7 +148,7 @@ func (g *generation) classifyNonSuccessor(offered *block.Block) error {
 		return ErrDiverged
 	}
 	// A block that is trimmed or unreadable cannot be compared.
-	if applied, err := g.loadBlock(offered.Sequence); err == nil && applied.Position != offered.Position() {
+	if applied, err := g.readBlock(offered.Sequence); err == nil && applied.Position() != offered.Position() {
 		return ErrDiverged
 	}
 	return nil

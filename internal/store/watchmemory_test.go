@@ -27,3 +27,16 @@ func TestReplayingWatcherHoldsOneBlockAtATime(t *testing.T) {
 		}
 	}
 }
+
+func TestRepeatedBlockDoesNotWaitForReplayingWatchers(t *testing.T) {
+	t.Parallel()
+	s, chain := openStore(t, Options{Directory: t.TempDir()}), blocktest.NewChain()
+	repeated := chain.SealOps(blocktest.Put("key", "first"))
+	requireNoError(t, s.Apply(repeated))
+	requireNoError(t, s.Apply(chain.SealOps(blocktest.Put("key", "second"))))
+	slots := s.generation.Load().replaySlots
+	for range cap(slots) {
+		slots <- struct{}{}
+	}
+	requireNoError(t, s.Apply(repeated)) // It blocks if it needs a slot.
+}
