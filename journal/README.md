@@ -172,6 +172,7 @@ Each entry says who found the bug, how it showed, its cause, its fix and its tes
 - [busy-sites-hide-awaited-site](bug-busy-sites-hide-awaited-site.md): Other busy sites ended a vouched leader's wait for the one with newer writes
 - [callers-share-cursors-and-copy-values](bug-callers-share-cursors-and-copy-values.md): One caller could expire another's Redis cursors, and each stalled watch held its own copy of a value
 - [catalog-link-error-blocks-repair](bug-catalog-link-error-blocks-repair.md): A catalog that could not be linked blocked a repair
+- [catch-up-misses-added-voter](bug-catch-up-misses-added-voter.md): Catch-up did not ask a voter that was added during the node's absence
 - [catch-up-never-ends](bug-catch-up-never-ends.md): A catch-up never ended on a link with a quarter to spare
 - [certificate-beyond-head-panics](bug-certificate-beyond-head-panics.md): A peer's poll crashed a node with a damaged manifest and log
 - [chunk-repair-waits-without-source](bug-chunk-repair-waits-without-source.md): A damaged node waited 10 s for chunks that no peer had
@@ -184,6 +185,7 @@ Each entry says who found the bug, how it showed, its cause, its fix and its tes
 - [connections-exhaust-descriptors](bug-connections-exhaust-descriptors.md): Idle client connections took every file descriptor
 - [container-has-no-tmp](bug-container-has-no-tmp.md): `restore --overwrite` could not run in the container
 - [coredns-waits-in-cache-mode](bug-coredns-waits-in-cache-mode.md): CoreDNS waited for the leader at every query
+- [correlated-loss-delays-site](bug-correlated-loss-delays-site.md): Heavy loss in bursts can delay a site beside a large log (open)
 - [corrupt-catalog-hides-read-error-from-vouch](bug-corrupt-catalog-hides-read-error-from-vouch.md): Other damage hid a read error from a vouched voter
 - [crash-after-election-delays-expiry](bug-crash-after-election-delays-expiry.md): A crash just after an election added the outage to every `ttl`
 - [cut-off-peer-makes-restarted-site-ready](bug-cut-off-peer-makes-restarted-site-ready.md): A cut-off peer made a restarted site ready
@@ -195,6 +197,7 @@ Each entry says who found the bug, how it showed, its cause, its fix and its tes
 - [delayed-response-undoes-vouch](bug-delayed-response-undoes-vouch.md): A delayed Raft response undid a vouch
 - [delete-beside-unchanged-replacement](bug-delete-beside-unchanged-replacement.md): A delete beside an unchanged `replace_prefix` was skipped
 - [delete-leaves-other-spelling](bug-delete-leaves-other-spelling.md): `del` of an address left it blocked as a /32
+- [deleted-shared-file-goes-back](bug-deleted-shared-file-goes-back.md): A deleted shared file can go back to an older index (open)
 - [diff-too-large](bug-diff-too-large.md): `diff` failed with `too_large` where `apply` succeeded
 - [directory-sync-is-not-repeated](bug-directory-sync-is-not-repeated.md): A failed sync of a new directory was not repeated
 - [disk-error-stops-starting-node](bug-disk-error-stops-starting-node.md): A read error or a full disk stopped a starting node
@@ -250,10 +253,12 @@ Each entry says who found the bug, how it showed, its cause, its fix and its tes
 - [go-client-short-deadline](bug-go-client-short-deadline.md): A Go client with short deadlines never left a hung endpoint
 - [go-client-short-deadline-misses-rebuild](bug-go-client-short-deadline-misses-rebuild.md): A Go client with short deadlines never noticed a rebuilt cluster
 - [go-client-stale-guard-refusal](bug-go-client-stale-guard-refusal.md): `CheckRuleSet` returned a stale endpoint's refusal
+- [go-client-stays-at-endpoint-beyond-its-deadline](bug-go-client-stays-at-endpoint-beyond-its-deadline.md): A Go client moved to an endpoint that could not answer within its deadline
 - [go-client-stays-at-stale-site](bug-go-client-stays-at-stale-site.md): A Go client with short deadlines never left a stale site
 - [go-redis-repeats-pipeline](bug-go-redis-repeats-pipeline.md): go-redis applied a write four times, and reported that it failed
 - [grown-state-never-replaces-old-one](bug-grown-state-never-replaces-old-one.md): A site stayed stale although the new state fitted on its disk
 - [guard-counts-across-rule-sets](bug-guard-counts-across-rule-sets.md): A nested rule set diluted a guard, and an expiry passed a guard on another prefix
+- [guard-refusal-locks-prefix](bug-guard-refusal-locks-prefix.md): A percentage guard's refusal locks a large prefix (open)
 - [guard-reveals-key-count](bug-guard-reveals-key-count.md): A narrow token can estimate the number of keys under a wider guard
 - [guard-set-drops-concurrent-rule](bug-guard-set-drops-concurrent-rule.md): `guard set` dropped a rule that was set while it ran
 - [haproxy-map-rewrites-networks](bug-haproxy-map-rewrites-networks.md): `haproxy-map` changed its keys if every one was a network
@@ -277,11 +282,12 @@ Each entry says who found the bug, how it showed, its cause, its fix and its tes
 - [large-blocks-slow-pulls](bug-large-blocks-slow-pulls.md): Blocks larger than the queue of a narrow link left that link half idle
 - [large-pipeline-deadlock](bug-large-pipeline-deadlock.md): A large Redis pipeline deadlocked
 - [large-redis-writes-wait-for-each-other](bug-large-redis-writes-wait-for-each-other.md): A few large Redis writes at once were refused at an idle node
-- [late-founder-is-listed](bug-late-founder-is-listed.md): A founder that starts late is listed before it can vote (open)
+- [late-founder-is-listed](bug-late-founder-is-listed.md): A founder that started late was listed before it could vote
 - [late-retry-applies-write-twice](bug-late-retry-applies-write-twice.md): The Go client retried after its request ID had expired
 - [leader-behind-sites](bug-leader-behind-sites.md): A leader that was behind the sites acknowledged writes, and then lost them
 - [leader-gossip-port-blocked](bug-leader-gossip-port-blocked.md): One blocked port at the leader made every site stale
 - [libreoffice-error-and-yaml-number-pass-silently](bug-libreoffice-error-and-yaml-number-pass-silently.md): LibreOffice's errors were stored, and nested numbers changed without a notice
+- [long-round-trip-keeps-site-behind](bug-long-round-trip-keeps-site-behind.md): A site with a round trip of a second fell 20 s behind
 - [lost-log-pages-need-restart](bug-lost-log-pages-need-restart.md): A failed fsync that lost its pages stopped a cluster until a restart
 - [lost-member-add-stays-trusted](bug-lost-member-add-stays-trusted.md): A voter stays trusted after its addition is lost (open)
 - [lost-pulls-delay-distant-site](bug-lost-pulls-delay-distant-site.md): A flood delayed a distant site with a lossy, narrow link and a long queue
@@ -297,6 +303,7 @@ Each entry says who found the bug, how it showed, its cause, its fix and its tes
 - [member-change-counts-voters-that-cannot-acknowledge](bug-member-change-counts-voters-that-cannot-acknowledge.md): Member changes and status counted voters that could not acknowledge
 - [min-index-zero-forgets-write](bug-min-index-zero-forgets-write.md): `EPILOG.MININDEX 0` made a Redis connection forget its last write
 - [mtu-drop-delays-each-hop](bug-mtu-drop-delays-each-hop.md): After a silent drop of the MTU, each hop of a write found it in turn
+- [much-longer-route-delays-site](bug-much-longer-route-delays-site.md): A route that becomes much longer can delay its site (open)
 - [narrow-uplink-makes-relay-stale](bug-narrow-uplink-makes-relay-stale.md): A site with a narrow uplink fell behind for good
 - [narrow-watches-read-whole-transaction](bug-narrow-watches-read-whole-transaction.md): After one large transaction, 1,000 narrow watches were 25 s behind
 - [nested-marks-memory](bug-nested-marks-memory.md): Nested version marks exhausted the leader's memory
@@ -310,6 +317,7 @@ Each entry says who found the bug, how it showed, its cause, its fix and its tes
 - [old-voter-ignores-guard-rules](bug-old-voter-ignores-guard-rules.md): A voter of the second release ignored the newer guard rules
 - [older-snapshot-hides-retained-store](bug-older-snapshot-hides-retained-store.md): Voters did not return to their files after an older snapshot
 - [one-token-fills-the-loop](bug-one-token-fills-the-loop.md): One token's expensive small writes made all other writes time out
+- [overflow-raises-pace](bug-overflow-raises-pace.md): Overflow could raise the pace of a site's pulls
 - [overlapping-range-watches-stall-every-watch](bug-overlapping-range-watches-stall-every-watch.md): 10,000 overlapping range watches silenced every watch of a node
 - [overload-alert-ignores-redis](bug-overload-alert-ignores-redis.md): `EpilogOverloaded` never fired for writers that use the Redis protocol
 - [overload-scenario-timeout](bug-overload-scenario-timeout.md): The overload scenario's timeout was raised after it failed
@@ -318,6 +326,7 @@ Each entry says who found the bug, how it showed, its cause, its fix and its tes
 - [partial-rollback-splits-rule-set](bug-partial-rollback-splits-rule-set.md): A rollback of part of a rule set split that part off
 - [past-reads-after-range-deletes](bug-past-reads-after-range-deletes.md): A past read walked every later range deletion of each key
 - [past-reads-exhaust-mappings](bug-past-reads-exhaust-mappings.md): Reads at a past index used up the memory mappings
+- [percentage-guard-scans-temporary-keys](bug-percentage-guard-scans-temporary-keys.md): A percentage guard beside many temporary blocks allowed about 20 writes a second
 - [pipeline-removes-permanent-block](bug-pipeline-removes-permanent-block.md): A Redis pipeline removed a permanent block
 - [poll-trusts-claimed-name](bug-poll-trusts-claimed-name.md): A poll trusted the name that its responder claimed
 - [prefix-deletes-stall-watches](bug-prefix-deletes-stall-watches.md): Small prefix deletes stalled every watch of a node
@@ -328,6 +337,7 @@ Each entry says who found the bug, how it showed, its cause, its fix and its tes
 - [pruning-rollback-does-not-ask](bug-pruning-rollback-does-not-ask.md): `rollback --prune` emptied a rule set without asking
 - [pruning-rollback-keeps-bad-nested-value](bug-pruning-rollback-keeps-bad-nested-value.md): `rollback --prune` kept a bad expiring value in a nested rule set
 - [publication-deletes-concurrent-blocks](bug-publication-deletes-concurrent-blocks.md): `apply` and `rollback` deleted temporary blocks that arrived while they ran
+- [queued-jobs-starve-expiry](bug-queued-jobs-starve-expiry.md): No key of a prefix expired while small writes to it kept becoming jobs
 - [raft-directory-sync-panics](bug-raft-directory-sync-panics.md): One failed sync of the Raft directory crashed a voter
 - [raft-log-open-error-counts-as-damage](bug-raft-log-open-error-counts-as-damage.md): A lack of file descriptors at a start counted as damage to the Raft log
 - [range-deletes-refuse-other-writes](bug-range-deletes-refuse-other-writes.md): Staged range deletes made the leader refuse other tokens' puts
@@ -348,6 +358,7 @@ Each entry says who found the bug, how it showed, its cause, its fix and its tes
 - [redis-lost-write-at-late-restore](bug-redis-lost-write-at-late-restore.md): A lost Redis write went unreported at a node that restored late
 - [redis-pipeline-at-stale-site](bug-redis-pipeline-at-stale-site.md): At a stale site, one `DEL` failed the `SET`s of its pipeline
 - [redis-pipeline-commits-after-client-left](bug-redis-pipeline-commits-after-client-left.md): One invalid command made a Redis pipeline commit long after its client had left
+- [redis-pipeline-keeps-old-read-error](bug-redis-pipeline-keeps-old-read-error.md): A Redis pipeline kept getting `too_stale` from a site that was current again
 - [redis-pipeline-limit-counts-executed-requests](bug-redis-pipeline-limit-counts-executed-requests.md): Executed requests counted toward the limit of a Redis pipeline
 - [redis-pool-misses-write-after-start](bug-redis-pool-misses-write-after-start.md): Just after a start, another Redis connection missed an acknowledged write
 - [redis-read-ahead-keeps-expired-deadline](bug-redis-read-ahead-keeps-expired-deadline.md): A streaming Redis pipeline hung 30 s after one large request
@@ -360,6 +371,7 @@ Each entry says who found the bug, how it showed, its cause, its fix and its tes
 - [render-never-reloads-after-once](bug-render-never-reloads-after-once.md): A proxy kept its old rules after `render --once`
 - [render-omits-network-and-wait-passes](bug-render-omits-network-and-wait-passes.md): `--wait` passed although a rendered file lacked a network
 - [render-output-through-link-parent-writes-other-file](bug-render-output-through-link-parent-writes-other-file.md): `--output LINK/../FILE` rendered another file
+- [render-skips-reload-of-restored-file](bug-render-skips-reload-of-restored-file.md): `render` confirmed without a reload once another program had restored its file
 - [render-stays-at-paused-endpoint](bug-render-stays-at-paused-endpoint.md): `render` took 8 s to leave a paused endpoint
 - [renderer-lost-with-data-directory](bug-renderer-lost-with-data-directory.md): `--wait` passed with a dead `render` after its node lost its data
 - [renderers-share-a-name](bug-renderers-share-a-name.md): A live `render` hid a dead one with the same host name and path
@@ -369,7 +381,9 @@ Each entry says who found the bug, how it showed, its cause, its fix and its tes
 - [repeated-site-add-erases-labels](bug-repeated-site-add-erases-labels.md): A repeated `site add` erased labels in a bundle
 - [replaced-voter-rejoins-with-revoked-key](bug-replaced-voter-rejoins-with-revoked-key.md): A replaced voter rejoined with its revoked key
 - [responses-overflow-short-queue](bug-responses-overflow-short-queue.md): Pulls recovered too slowly on a narrow link with a short or long queue
+- [restart-during-dns-outage-loses-voters](bug-restart-during-dns-outage-loses-voters.md): A node that restarted while DNS failed refused every write
 - [restart-forgets-failed-fsync](bug-restart-forgets-failed-fsync.md): A restart forgot a failed fsync, and a later power loss destroyed acknowledged writes
+- [restarted-staging-locks-prefix](bug-restarted-staging-locks-prefix.md): One put made a large publication stage everything again under its lock
 - [restore-beside-unreachable-majority](bug-restore-beside-unreachable-majority.md): A restore took silence for a stopped cluster
 - [restore-forgets-removed-voter-address](bug-restore-forgets-removed-voter-address.md): After a restore, an old image of a removed voter became a second leader
 - [restore-keeps-dropped-voters-trusted](bug-restore-keeps-dropped-voters-trusted.md): Voters that a restore left out stayed trusted
@@ -380,14 +394,18 @@ Each entry says who found the bug, how it showed, its cause, its fix and its tes
 - [restore-revokes-rotated-token](bug-restore-revokes-rotated-token.md): A restore revoked a token that had only been rotated
 - [restore-skips-unresolved-voters](bug-restore-skips-unresolved-voters.md): While DNS failed, `restore` did not notice that the old cluster had a leader
 - [restored-voter-founds-empty-cluster](bug-restored-voter-founds-empty-cluster.md): A restored voter with an unreadable store founded an empty cluster
+- [resumed-watches-exhaust-memory](bug-resumed-watches-exhaust-memory.md): Watches that resumed at different indexes ran a node out of memory
 - [resumed-watches-fall-behind](bug-resumed-watches-fall-behind.md): Watches that resumed before the last checkpoint never caught up
 - [retired-site-enrolled-again](bug-retired-site-enrolled-again.md): The API could enrol a site that was retired for good
+- [returning-log-deadlocks-vouch](bug-returning-log-deadlocks-vouch.md): A log that returned during a vouch blocked every election
 - [revoke-all-raises-false-alarm](bug-revoke-all-raises-false-alarm.md): A restore that revoked every certificate raised a false alarm
 - [revoked-token-keeps-streams-and-connection](bug-revoked-token-keeps-streams-and-connection.md): A revoked token kept etcd streams and a busy Redis connection
 - [rollback-beside-apply-deletes-keys](bug-rollback-beside-apply-deletes-keys.md): A rollback beside a feed's apply left 1 of 20,000 keys
 - [rollback-guesses-owners](bug-rollback-guesses-owners.md): A rollback over 200 applies gave a key the wrong owner
 - [rollback-hides-emptied-rule-sets](bug-rollback-hides-emptied-rule-sets.md): A rollback of an unmarked parent left its rule sets empty, and said nothing
 - [rollback-livelocks-when-restored-keys-expire](bug-rollback-livelocks-when-restored-keys-expire.md): A rollback never committed if many restored keys expired beside another writer
+- [rollback-misjudges-http-publications](bug-rollback-misjudges-http-publications.md): `--to previous` went back two versions, or refused, for publications over HTTP
+- [rollback-passes-deletion-of-second-release](bug-rollback-passes-deletion-of-second-release.md): A rollback can undo the edits before a deletion by the second release (open)
 - [rollback-passes-earlier-deletion](bug-rollback-passes-earlier-deletion.md): A rollback past a `del --prefix` of the third release undid the edits before it
 - [rollback-passes-later-guard](bug-rollback-passes-later-guard.md): A rollback put a protected network back
 - [rollback-previous-keeps-bad-feed-across-upgrade](bug-rollback-previous-keeps-bad-feed-across-upgrade.md): `--to previous` kept a bad feed that was renewed after an upgrade
@@ -395,6 +413,7 @@ Each entry says who found the bug, how it showed, its cause, its fix and its tes
 - [rollback-previous-skips-version](bug-rollback-previous-skips-version.md): `rollback --to previous` went back two versions
 - [rollback-restores-expired-key](bug-rollback-restores-expired-key.md): A large rollback restored a key that had just expired
 - [rollback-restores-wrong-blocks](bug-rollback-restores-wrong-blocks.md): Undoing `apply --prune` or `del --prefix` lost recent keys and revived a lifted block
+- [rollback-takes-conditional-publication-for-repeat](bug-rollback-takes-conditional-publication-for-repeat.md): A rollback can take a program's conditional publication for a repeat (open)
 - [rotated-secret-outlives-grace-after-restore](bug-rotated-secret-outlives-grace-after-restore.md): A rotated secret outlived its grace period at a site after a restore
 - [rotation-excludes-catch-up-sources](bug-rotation-excludes-catch-up-sources.md): A site that caught up during a rotation of the authority refused reads for a minute
 - [schema-check-stall](bug-schema-check-stall.md): The schema check of one small value stopped all writes
@@ -411,6 +430,7 @@ Each entry says who found the bug, how it showed, its cause, its fix and its tes
 - [slow-etcd-watches-block-other-tokens](bug-slow-etcd-watches-block-other-tokens.md): One token's slow etcd watches delayed those of other tokens
 - [slow-link-blocks-writes-after-restart](bug-slow-link-blocks-writes-after-restart.md): With a round trip over 1 s, a restarted cluster never committed
 - [slow-link-prevents-election](bug-slow-link-prevents-election.md): With a round trip over 600 ms, no leader ever committed
+- [slow-reader-test-sees-its-own-waiter](bug-slow-reader-test-sees-its-own-waiter.md): A test of slow readers took its own set-up for a waiting watch
 - [slow-readers-of-several-tokens-delay-a-watch](bug-slow-readers-of-several-tokens-delay-a-watch.md): Slow readers of several tokens can delay another token's etcd watch (open)
 - [slow-recovery-after-full-link](bug-slow-recovery-after-full-link.md): A distant site can briefly pass 3 s after its link was full (open)
 - [slow-transaction-expires-early](bug-slow-transaction-expires-early.md): A key of a slow transaction expired early while the clock slewed
@@ -466,7 +486,7 @@ Each entry says who found the bug, how it showed, its cause, its fix and its tes
 - [vouch-loses-writes-of-damaged-site](bug-vouch-loses-writes-of-damaged-site.md): A vouch lost the writes that a site with a damaged checkpoint or log held
 - [vouch-loses-writes-of-downloading-old-site](bug-vouch-loses-writes-of-downloading-old-site.md): A vouch lost the writes that a downloading site of an earlier release held
 - [vouch-misses-only-newer-site](bug-vouch-misses-only-newer-site.md): A vouched leader gave up before it had polled the only newer site
-- [vouch-misses-site-without-log](bug-vouch-misses-site-without-log.md): A vouch loses the writes of a site without a log (open)
+- [vouch-misses-site-without-log](bug-vouch-misses-site-without-log.md): A vouch lost the writes of a site without a log
 - [vouch-reuses-index](bug-vouch-reuses-index.md): After a vouch, one index named two writes
 - [vouch-starts-empty-history-from-provisional-store](bug-vouch-starts-empty-history-from-provisional-store.md): A vouch started an empty history from a provisional store
 - [vouch-with-outdated-members](bug-vouch-with-outdated-members.md): A vouch with an outdated member list
