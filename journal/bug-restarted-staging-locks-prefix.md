@@ -14,4 +14,6 @@ range deletions that cover no put. In the same run, all 815 puts commit, the slo
 
 **Cost.** The publication still takes twice as long, and longer if large transactions restart it again. A fourth restart keeps the lock, so that the job ends.
 
+**Later.** It missed [a rollback](bug-temporary-puts-restart-rollback.md) and [a prefix delete](bug-expiry-restarts-whole-prefix-publication.md).
+
 **Tests.** `TestPutsOfPublishedValuesRestartTheStagingOnceWithoutItsLock` and `TestReplacementWithRangeDeletionsIsStagedOnce`.

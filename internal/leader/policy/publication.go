@@ -92,9 +92,10 @@ func (r *Resolution) selectTTLOps(requestOps []kv.Op, prefix []byte) []kv.Op {
 }
 
 // ResolvePublication decides what publication does in state at unixTime. ops is those of its
-// request, and writes their net effect.
+// request, and writes their net effect. Without allowsPrefixDelete, each deleted key has its own operation.
 func ResolvePublication(
 	state kv.Reader, publication *txn.Publication, ops []kv.Op, writes *writeset.Set, unixTime int64,
+	allowsPrefixDelete bool,
 ) (*Resolution, error) {
 	r, err := newResolver(state, publication, unixTime)
 	if err == nil {
@@ -144,7 +145,7 @@ func ResolvePublication(
 			return nil, err
 		}
 	}
-	r.buildOps(changes, systemOps)
+	r.buildOps(changes, systemOps, allowsPrefixDelete)
 	if r.intent.Target != "" {
 		err = r.findRestoredTTLDigests()
 	}
@@ -264,7 +265,7 @@ func (r *resolver) describeFreeze(ops []kv.Op) error {
 
 // buildOps sets Ops to the deletes and puts of changes, systemOps, and the records of the owners.
 // The transaction is also a publication of each nested rule set that it changes.
-func (r *resolver) buildOps(changes []entry, systemOps []kv.Op) {
+func (r *resolver) buildOps(changes []entry, systemOps []kv.Op, allowsPrefixDelete bool) {
 	root, isRollback := r.ownership.Root, r.intent.Target != ""
 	r.Ops = make([]kv.Op, 0, len(changes)+len(systemOps)+4)
 	var puts []*kv.Op
@@ -294,7 +295,7 @@ func (r *resolver) buildOps(changes []entry, systemOps []kv.Op) {
 			r.Ops = append(r.Ops, *change.op)
 		}
 	}
-	if r.planner.DeletesWholePrefix() {
+	if allowsPrefixDelete && r.planner.DeletesWholePrefix() {
 		r.Ops = append(r.Ops[:0], kv.DeletePrefix(kv.User, r.publication.Prefix))
 	}
 	for _, put := range puts {

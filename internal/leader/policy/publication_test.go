@@ -39,7 +39,7 @@ func (f *fixture) commitOps(ops ...kv.Op) uint64 {
 func (f *fixture) resolvePuts(publication *txn.Publication, puts string) (*Resolution, error) {
 	publication.Prefix, publication.IsComplete = testPrefix, true
 	ops := parseOps("-r/* " + puts + " @r/")
-	return ResolvePublication(f.state, publication, ops, writeset.New(ops), 0)
+	return ResolvePublication(f.state, publication, ops, writeset.New(ops), 0, true)
 }
 
 func (f *fixture) publishPuts(puts string) uint64 {

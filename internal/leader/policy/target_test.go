@@ -18,7 +18,7 @@ func (f *fixture) resolveRollback(index uint64, past *txn.PastState, unixTime in
 	intent := &txn.Intent{Target: strconv.FormatUint(index, 10), PastState: past}
 	ops := parseOps("-r/* @r/")
 	return ResolvePublication(f.state, &txn.Publication{Prefix: testPrefix, IsComplete: true, Intent: intent},
-		ops, writeset.New(ops), unixTime)
+		ops, writeset.New(ops), unixTime, true)
 }
 
 func TestRollbackRestoresNoKeyWhoseDeadlineHasPassed(t *testing.T) {

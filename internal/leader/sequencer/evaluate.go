@@ -191,7 +191,7 @@ func (e *Evaluation) enforceRules(
 		}
 		version := versions.Version{
 			Time: time.Unix(0, e.blockTime).UTC(), Author: e.writer.Name, Message: request.Message,
-			Override: request.Override, UndoID: e.undoID,
+			Override: request.Override, UndoID: e.undoID, IsDeletion: e.replacesWithoutPuts(rule.Keys),
 		}
 		if e.resolution != nil {
 			e.resolution.LabelVersion(rule.Keys.Start, e.submission.Request.Ops, &version)

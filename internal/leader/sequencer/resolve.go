@@ -18,9 +18,11 @@ func (e *Evaluation) resolveOps(state kv.Reader) (branch, policy.Rules, error) {
 	var err error
 	switch {
 	case request.Publication != nil:
+		// A prefix delete cannot follow staged puts, so it would restart a staging that has none.
+		allowsPrefixDelete := len(e.stagedOps) == 0 || e.stagedOps[0].Kind == kv.DeleteRange
 		// The evaluations of one staging use the same time, so that expiry does not outdate its operations.
 		e.resolution, err = policy.ResolvePublication(state, request.Publication, submitted.ops, submitted.writes,
-			e.resolutionTime)
+			e.resolutionTime, allowsPrefixDelete)
 		if err == nil {
 			ops = e.resolution.Ops
 		}
@@ -45,6 +47,18 @@ func (e *Evaluation) resolveOps(state kv.Reader) (branch, policy.Rules, error) {
 		rules, err = rules.ExemptRollback(state, e.resolution, resolved.writes, e.writer.Admin)
 	}
 	return resolved, rules, err
+}
+
+// replacesWithoutPuts reports whether the request has a replacement, deletes all of keys and puts none of them.
+func (e *Evaluation) replacesWithoutPuts(keys kv.Range) bool {
+	writes := e.submission.then.writes
+	if e.conditionFailed || !e.submission.hasReplacement || e.submission.Request.Publication != nil {
+		return false
+	}
+	for range writes.ScanPuts(kv.User, keys) {
+		return false
+	}
+	return writes.DeletesRange(kv.User, keys)
 }
 
 // getResolvedRequest returns the request as the log and the audit record it. A rollback names the index it restores.

@@ -43,6 +43,11 @@ func (j *job) isMadeObsoleteBy(put *kv.Op) bool {
 		if request.KeepsPermanentKeys {
 			return staged.ExpiresAt != 0 && put.ExpiresAt == 0
 		}
+		intent := request.GetIntent()
+		keepsTemporaryKeys := intent != nil && intent.Target != "" && !request.Publication.Prune
+		if keepsTemporaryKeys && staged.ExpiresAt != 0 && put.ExpiresAt != 0 {
+			return true // A rollback keeps a temporary key, whatever its value.
+		}
 		return bytes.Equal(staged.Value, put.Value) && (staged.ExpiresAt == 0) == (put.ExpiresAt == 0)
 	}
 	return request.Publication != nil && put.ExpiresAt != 0 // It does not delete a temporary key.

@@ -84,3 +84,36 @@ func TestReplacementWithRangeDeletionsIsStagedOnce(t *testing.T) {
 		t.Errorf("the replacement left %d keys, expected exactly its %d puts", len(items), len(puts))
 	}
 }
+
+func TestTemporaryPutsRestartARollbackOnceWithoutItsLock(t *testing.T) {
+	const keyCount, valueSize = 500, 8000
+	h, puts := newHarness(t), buildPuts("app/", keyCount, valueSize)
+	for i := range puts {
+		puts[i].TTL = 24 * time.Hour
+	}
+	h.expectCode(buildPublication(txn.Publication{}, puts...), "")
+	h.expectCode(buildPublication(txn.Publication{}, puts[keyCount-1]), "")
+	reply, logSize := h.writeDuringJob(buildPreviousRollback(), func(number int) kv.Op {
+		return buildExpiringPut(string(puts[number].Key), time.Hour)
+	})
+	if reply.Err != nil || logSize > 2*keyCount*valueSize*11/10 {
+		t.Fatalf("reply = %+v with %d bytes of log, expected 2 copies", reply, logSize)
+	}
+}
+
+func TestPublicationIsStagedOnceIfTheLastKeptKeyExpires(t *testing.T) {
+	const keyCount, valueSize = 500, 8000
+	h := newHarness(t)
+	h.expectCode(buildPublication(txn.Publication{}, buildPuts("app/old/", 10, 1)...), "")
+	h.writeOps(buildExpiringPut("app/temporary", 50*time.Millisecond))
+	h.log = nil
+	request := buildPublication(txn.Publication{}, buildPuts("app/", keyCount, valueSize)...)
+	reply := h.awaitReply(h.submitRequest(request))
+	if logSize, _ := h.measureLog(); reply.Err != nil || logSize > keyCount*valueSize*11/10 {
+		t.Fatalf("reply = %+v with %d bytes of log, expected 1 copy", reply, logSize)
+	}
+	requireExactVersion(h, "app/", reply.Result.Index, reply.Result.Index-1)
+	if count := len(h.listItems("app/")); count != keyCount {
+		t.Errorf("key count = %d, expected %d", count, keyCount)
+	}
+}

@@ -171,7 +171,8 @@ func linkVersion(state kv.Reader, version *Version, isApplied bool) error {
 
 // AppendOps appends the operations that record the effect of writes on prefix
 // as its next version, and drop the versions that are no longer retained. It passes the size
-// of each undo entry to reserveMemory, unless that is nil, and ends at its error.
+// of each undo entry to reserveMemory, unless that is nil, and ends at its error. The caller sets
+// version.IsDeletion if writes is the difference that a deletion of the whole prefix was reduced to.
 func AppendOps(
 	ops []kv.Op, state kv.Reader, prefix []byte, writes *writeset.Set, version Version,
 	reserveMemory func(size int) error,
@@ -179,7 +180,7 @@ func AppendOps(
 	version.prefix = prefix
 	keys := kv.PrefixRange(prefix)
 	putsMark := writes.ContainsKey(kv.System, Marks.Key(string(prefix)))
-	version.IsDeletion = !putsMark && writes.DeletesRange(kv.User, keys)
+	version.IsDeletion = !putsMark && (version.IsDeletion || writes.DeletesRange(kv.User, keys))
 	if err := linkVersion(state, &version, putsMark || version.IsDeletion); err != nil {
 		return nil, err
 	}
