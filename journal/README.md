@@ -222,6 +222,7 @@ Each entry says who found the bug, how it showed, its cause, its fix and its tes
 - [etcd-watch-at-current-revision](bug-etcd-watch-at-current-revision.md): An etcd watch at the current revision is canceled as compacted (open)
 - [expiry-bypasses-admission](bug-expiry-bypasses-admission.md): The expiry of many keys made a site stale
 - [expiry-late-under-write-limits](bug-expiry-late-under-write-limits.md): Keys expired ever later while writes were limited
+- [expiry-restarts-whole-prefix-publication](bug-expiry-restarts-whole-prefix-publication.md): One expiry restarted a publication that replaces every key, and delayed all temporary blocks
 - [failed-fsync-deletes-live-chunk](bug-failed-fsync-deletes-live-chunk.md): A failed fsync deleted a chunk of the current checkpoint
 - [failed-site-lookup-is-cached](bug-failed-site-lookup-is-cached.md): A failed lookup of a site's name was cached for an hour
 - [first-nested-apply-deletes-added-key](bug-first-nested-apply-deletes-added-key.md): The first nested `apply` deleted an added key without asking
@@ -405,6 +406,7 @@ Each entry says who found the bug, how it showed, its cause, its fix and its tes
 - [rollback-hides-emptied-rule-sets](bug-rollback-hides-emptied-rule-sets.md): A rollback of an unmarked parent left its rule sets empty, and said nothing
 - [rollback-livelocks-when-restored-keys-expire](bug-rollback-livelocks-when-restored-keys-expire.md): A rollback never committed if many restored keys expired beside another writer
 - [rollback-misjudges-http-publications](bug-rollback-misjudges-http-publications.md): `--to previous` went back two versions, or refused, for publications over HTTP
+- [rollback-misses-deletion-by-replace-prefix](bug-rollback-misses-deletion-by-replace-prefix.md): A rollback after an empty `replace_prefix` restored an older version
 - [rollback-passes-deletion-of-second-release](bug-rollback-passes-deletion-of-second-release.md): A rollback can undo the edits before a deletion by the second release (open)
 - [rollback-passes-earlier-deletion](bug-rollback-passes-earlier-deletion.md): A rollback past a `del --prefix` of the third release undid the edits before it
 - [rollback-passes-later-guard](bug-rollback-passes-later-guard.md): A rollback put a protected network back
@@ -449,6 +451,7 @@ Each entry says who found the bug, how it showed, its cause, its fix and its tes
 - [template-changes-stored-text](bug-template-changes-stored-text.md): Templates rendered wrong text, and let a value be HAProxy syntax
 - [template-json-changes-text-or-breaks-yaml](bug-template-json-changes-text-or-breaks-yaml.md): A template's `json` changed text or broke YAML
 - [template-orders-decimals-as-text](bug-template-orders-decimals-as-text.md): A template took 10.0 for less than 9.5
+- [temporary-puts-restart-rollback](bug-temporary-puts-restart-rollback.md): Small puts restarted the rollback of an expiring feed until it locked the prefix
 - [tests-share-default-transport](bug-tests-share-default-transport.md): A test's HTTP request failed when another test closed its server
 - [third-slow-snapshot-download-restarts](bug-third-slow-snapshot-download-restarts.md): Beside two slow snapshot downloads, a third started again (open)
 - [token-change-repeats-write](bug-token-change-repeats-write.md): The Go client applied a write twice after its token changed

@@ -1,6 +1,6 @@
 # An uplink that collapses into a deep queue makes its site stale once (open)
 
-**Found by** the lead (a model): the guarantees excused it, with no known issue or test. It is what remained of [an earlier bug](bug-uplink-collapse-makes-relay-stale.md).
+**Found by** a developer (a model): the guarantees excused it, with no known issue or test. It is what remained of [an earlier bug](bug-uplink-collapse-makes-relay-stale.md).
 
 **How it shows.** In the simulator, a relay's uplink drops to a low rate with a queue of a minute. The table has the worst of 30 runs, with groups of 5 to 40 and up to 5% loss.
 

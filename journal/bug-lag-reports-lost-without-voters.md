@@ -1,6 +1,6 @@
 # A flood left a site behind because its lag reports did not reach the leader
 
-**Found by** the lead (a model), by reading. On real processes, a site with a quarter to spare was cut off from the voters, and followed the log through other regions.
+**Found by** a developer (a model), by reading. On real processes, a site with a quarter to spare was cut off from the voters, and followed the log through other regions.
 About 5 s into a flood it passed 3 s, and 30 reads missed a commit that was older than that.
 
 **Cause.** Reports took one fixed path: two parents in the region, and from the region's first two sites to the voters. Membership counts a site as alive if any peer reaches it, so
