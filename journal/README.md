@@ -164,6 +164,7 @@ Each entry says who found the bug, how it showed, its cause, its fix and its tes
 - [apply-deletes-just-added-key](bug-apply-deletes-just-added-key.md): `apply` deleted a permanent key that was put just before its commit
 - [audit-misses-rule-set-deletion](bug-audit-misses-rule-set-deletion.md): The audit missed the deletion of a rule set beside a temporary block
 - [audit-prefix-matches-shorter-keys](bug-audit-prefix-matches-shorter-keys.md): `audit --prefix` listed overrides of shorter keys
+- [background-check-moves-client-beyond-its-timeout](bug-background-check-moves-client-beyond-its-timeout.md): A Go client can stay at an endpoint beyond its timeout (open)
 - [background-tab-title-is-late](bug-background-tab-title-is-late.md): The title of a dashboard in a background tab was 20 s late
 - [batches-take-staging-reserve](bug-batches-take-staging-reserve.md): Batches on a versioned prefix took the reserved rate of a rule set
 - [binary-prefix-of-policy](bug-binary-prefix-of-policy.md): A freeze of a prefix that is not UTF-8 froze other keys
@@ -303,6 +304,7 @@ Each entry says who found the bug, how it showed, its cause, its fix and its tes
 - [member-change-beside-second-release](bug-member-change-beside-second-release.md): Member changes were unsafe beside voters of the second release
 - [member-change-counts-voters-that-cannot-acknowledge](bug-member-change-counts-voters-that-cannot-acknowledge.md): Member changes and status counted voters that could not acknowledge
 - [min-index-zero-forgets-write](bug-min-index-zero-forgets-write.md): `EPILOG.MININDEX 0` made a Redis connection forget its last write
+- [moved-rendered-file-is-not-reloaded](bug-moved-rendered-file-is-not-reloaded.md): A rendered file that was moved away and back is not reloaded (open)
 - [mtu-drop-delays-each-hop](bug-mtu-drop-delays-each-hop.md): After a silent drop of the MTU, each hop of a write found it in turn
 - [much-longer-route-delays-site](bug-much-longer-route-delays-site.md): A route that becomes much longer can delay its site (open)
 - [narrow-uplink-makes-relay-stale](bug-narrow-uplink-makes-relay-stale.md): A site with a narrow uplink fell behind for good
