@@ -135,11 +135,20 @@ func (c *Client) failOverIfFresher(ctx context.Context, state endpointState) err
 // startEndpointCheck makes later calls start at a current endpoint, if the one at position is hung or stale.
 // It runs in the background, because the call that was waiting for that endpoint has ended.
 // preferred is the field of c that selected the first endpoint of that call.
-// If hasLeaderTimedOut, calls for the leader also leave a current one, since it may reach no voter.
-func (c *Client) startEndpointCheck(position int, preferred *atomic.Int64, hasLeaderTimedOut bool) {
-	first := preferred.Load()
+// exceededTimeout is the timeout of that call if it passed its deadline, and otherwise 0. Calls for the leader then
+// also leave a current endpoint, since it may reach no voter. Other calls leave one whose latency exceeds it.
+func (c *Client) startEndpointCheck(
+	position int, preferred *atomic.Int64, needsLeader bool, exceededTimeout time.Duration,
+) {
+	first, hasTimedOut := preferred.Load(), exceededTimeout > 0
 	c.freshness.probes.DoChan(c.endpoints[position], func() (any, error) {
 		state, _ := c.fetchEndpointState(context.Background(), position)
+		if hasTimedOut && !needsLeader && state.latency > exceededTimeout {
+			if best := c.probeEndpoints(exceededTimeout); best.index > 0 {
+				preferred.CompareAndSwap(first, int64(best.position))
+				return state, nil
+			}
+		}
 		if !state.isCurrent() {
 			if best := c.findFreshestEndpoint(context.Background(), state); best.isFresherThan(state) {
 				preferred.CompareAndSwap(first, int64(best.position))
@@ -147,7 +156,7 @@ func (c *Client) startEndpointCheck(position int, preferred *atomic.Int64, hasLe
 				c.preferredForLeader.CompareAndSwap(int64(position), int64(best.position))
 			}
 		}
-		if hasLeaderTimedOut && (state.isCurrent() || c.preferredForLeader.Load() >= 0) {
+		if hasTimedOut && needsLeader && (state.isCurrent() || c.preferredForLeader.Load() >= 0) {
 			c.preferredForLeader.Store(int64(c.findNextCurrentEndpoint(position)))
 		}
 		return state, nil
@@ -214,16 +223,16 @@ func (c *Client) findFreshestEndpoint(ctx context.Context, stale endpointState) 
 // startProbe runs probeEndpoints, unless it is running already.
 func (c *Client) startProbe() <-chan singleflight.Result {
 	return c.freshness.probes.DoChan("", func() (any, error) {
-		best := c.probeEndpoints()
+		best := c.probeEndpoints(c.probeTimeout)
 		c.freshness.lastProbe.Store(&probeResult{best: best, finishedAt: time.Now()})
 		return best, nil
 	})
 }
 
-// probeEndpoints asks all endpoints at once. It returns the first that is current,
-// or else the one with the highest index.
-func (c *Client) probeEndpoints() endpointState {
-	ctx, cancel := context.WithCancel(context.Background())
+// probeEndpoints asks all endpoints at once. Of those that answer within timeout, it returns the first that is
+// current, or else the one with the highest index.
+func (c *Client) probeEndpoints(timeout time.Duration) endpointState {
+	ctx, cancel := context.WithTimeout(context.Background(), timeout)
 	defer cancel()
 	states := make(chan endpointState, len(c.endpoints))
 	for position := range c.endpoints {

@@ -389,3 +389,30 @@ func TestReadsStayAtAStaleEndpointIfTheCurrentOneExceedsTheirTimeout(t *testing.
 		return probeCount.Load() > 3
 	})
 }
+
+func TestReadsReturnFromAnEndpointThatExceedsTheirTimeout(t *testing.T) {
+	const timeout = 100 * time.Millisecond
+	for name, staleness := range map[string]time.Duration{"current site": 0, "stale site": time.Minute} {
+		t.Run(name, func(t *testing.T) {
+			node, serveSite := startNodeWithValues(t, time.Minute, "value")
+			_, serveDistant := startNodeWithValues(t, 0, "value")
+			config, _ := newLoggedConfig()
+			config.ProbeTimeout = time.Hour
+			c := connectClient(t, config, serveSite, func(w http.ResponseWriter, r *http.Request) {
+				time.Sleep(2 * timeout)
+				serveDistant(w, r)
+			})
+			// A check in the background has no deadline.
+			if position := c.HandleStaleAnswer(t.Context()); position != 1 {
+				t.Fatalf("preferred position = %d, expected 1", position)
+			}
+			node.SetStaleness(staleness)
+			node.WaitUntil("a read succeeds", func() bool {
+				ctx, cancel := context.WithTimeout(t.Context(), timeout)
+				defer cancel()
+				_, err := c.Get(ctx, "a")
+				return err == nil
+			})
+		})
+	}
+}

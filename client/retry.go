@@ -111,6 +111,7 @@ func (c *Client) execute(ctx context.Context, request *call) error {
 	var deadline time.Time
 	var reported error
 	var hasTransientRefusal bool
+	startTime := time.Now()
 	request.clusterID = cmp.Or(request.clusterID, c.ClusterID())
 	isTried, backoff := make([]bool, len(c.endpoints)), minBackoff
 	needsLeader, preferred := request.kind == kindWrite || request.query.Has("consistency"), &c.preferred
@@ -138,7 +139,7 @@ func (c *Client) execute(ctx context.Context, request *call) error {
 		}
 		// The end of its context is how a stream that has started normally ends.
 		if ctx.Err() != nil && len(c.endpoints) > 1 && (!request.isStream || request.header == nil) {
-			c.startEndpointCheck(position, preferred, needsLeader && errors.Is(ctx.Err(), context.DeadlineExceeded))
+			c.startEndpointCheck(position, preferred, needsLeader, getExceededTimeout(ctx, startTime))
 		}
 		if c.isTooLateToResend(request) {
 			return c.finishCall(request, err)
@@ -163,6 +164,14 @@ func (c *Client) execute(ctx context.Context, request *call) error {
 			return fmt.Errorf("%w (%w)", c.finishCall(request, reported), ctx.Err())
 		}
 	}
+}
+
+// getExceededTimeout returns the time from startTime to the deadline of ctx if that ended ctx, and otherwise 0.
+func getExceededTimeout(ctx context.Context, startTime time.Time) time.Duration {
+	if deadline, _ := ctx.Deadline(); errors.Is(ctx.Err(), context.DeadlineExceeded) {
+		return max(deadline.Sub(startTime), 0)
+	}
+	return 0
 }
 
 // isTransient reports whether the same node may soon give another answer.
