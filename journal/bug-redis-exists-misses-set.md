@@ -25,7 +25,8 @@ So no rule on the stored format is right for both histories, which also store th
 - Taking names with only `:` for sets swaps one wrong answer for another: `GET block:2001:db8::1` would fail beside `block:2001:db8::1/128`.
 - Refusing `SADD` and `HSET` for such names leaves no wrong answer, but stops programs whose `SISMEMBER` and `HGET` are right today.
 
-The record of names remains the only exact way for new sets. Without removal by the leader, any writer could grow the state by records that nobody can delete.
+The record of names was considered a third time, and is not exact for new sets either. `export` and `import`, `apply` and a rollback all bring members back without it, so `EXISTS` of the same keys
+would depend on how they arrived. Without removal by the leader, any writer could also grow the state by records that nobody can delete. It was not built.
 
 **A fault of the fix.** `SETNX` gained a second condition, so a `MULTI` of 6,000 was refused. Another tester (a model) found that. Past the limit of conditions, only the node's own state
 is now checked for members (`TestMultiOfSETNXMayDependOnAsManyKeysAsTheLimit`).
