@@ -36,6 +36,10 @@ type File struct {
 	// CommandTimeout bounds each command, so that one that hangs cannot stop updates.
 	CommandTimeout time.Duration
 
+	// isWatched is set by Run, whose reports confirm the file. It cannot know what the proxy loaded before its start.
+	isWatched bool
+	// lastRecordedIndex is the index of the fileState that was last seen. It outlasts the deletion of that state.
+	lastRecordedIndex atomic.Uint64
 	// loadedVersion is the version of the reloadRecord that last needed no further reload, or nil.
 	loadedVersion atomic.Pointer[string]
 	// fingerprintAfterReload keeps a ReloadCommand that only touches the file from causing another reload.
@@ -107,6 +111,9 @@ func (f *File) applyMode(file *os.File) error {
 	if f.Mode == 0 {
 		return nil
 	}
+	if status, err := file.Stat(); err == nil && status.Mode() == f.Mode {
+		return nil // Chmod would update the change time, and so cause a reload.
+	}
 	return file.Chmod(f.Mode)
 }
 
@@ -136,8 +143,12 @@ func (f *File) commitCandidate(candidate *candidate, snapshot *Snapshot, superse
 	if err != nil {
 		return err
 	}
-	if candidate.existing != nil && state.Index > snapshot.Index && state.Index != supersededIndex {
-		return fmt.Errorf("%s is at index %d, above index %d: %w", f.Path, state.Index, snapshot.Index, errFileIsNewer)
+	if index := f.trackRecordedIndex(state); index > snapshot.Index && index != supersededIndex {
+		cause := errFileIsNewer
+		if _, err := os.Stat(candidate.path); err != nil {
+			cause = errFileIsOverwritten
+		}
+		return fmt.Errorf("%s was rendered at index %d, above index %d: %w", f.Path, index, snapshot.Index, cause)
 	}
 	if !candidate.isChanged && !candidate.isExistingInstalled() {
 		return fmt.Errorf("another process has replaced %s meanwhile", f.Path)
@@ -160,6 +171,7 @@ func (f *File) commitCandidate(candidate *candidate, snapshot *Snapshot, superse
 	if err := writeFileState(candidate.path, state); err != nil {
 		return err
 	}
+	f.trackRecordedIndex(state)
 	if !candidate.isChanged {
 		return nil
 	}
@@ -169,19 +181,18 @@ func (f *File) commitCandidate(candidate *candidate, snapshot *Snapshot, superse
 	return directory.Sync()
 }
 
-// readState returns the recorded state of the file, and whether it has content. A
-// file that is missing has no state.
+// readState returns the recorded state of the file, also of one that was deleted, and whether it has content.
 func (f *File) readState() (state fileState, hasContent bool, err error) {
 	path, err := resolveLinks(f.Path)
 	if err != nil {
 		return fileState{}, false, err
 	}
 	status, err := os.Stat(path)
-	if errors.Is(err, fs.ErrNotExist) {
-		return fileState{}, false, nil
-	} else if err != nil {
+	if err != nil && !errors.Is(err, fs.ErrNotExist) {
 		return fileState{}, false, err
 	}
+	hasContent = err == nil && status.Size() > 0
 	state, err = readFileState(path)
-	return state, status.Size() > 0, err
+	state.Index = f.trackRecordedIndex(state)
+	return state, hasContent, err
 }

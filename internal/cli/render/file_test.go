@@ -224,14 +224,43 @@ func TestFileThatAnotherProgramHasRestoredIsReloadedOnce(t *testing.T) {
 	requireReloads("xx")
 }
 
+func TestSingleRunReloadsOnlyAFileThatWasMovedAwayAndBack(t *testing.T) {
+	path := filepath.Join(t.TempDir(), "routes.map")
+	requireReloads := func(expected string) {
+		t.Helper()
+		file := &File{Path: path, Mode: 0o640, ReloadCommand: "printf x >> " + path + ".count"}
+		file.CommandTimeout = time.Minute
+		testutil.RequireNoError(t, installContent(t, file, 1, "live"))
+		if reloads := readFile(path + ".count"); reloads != expected {
+			t.Fatalf("reloads = %q, expected %q", reloads, expected)
+		}
+	}
+	requireReloads("x")
+	requireReloads("x")
+	var before, after unix.Stat_t
+	testutil.RequireNoError(t, unix.Stat(path, &before))
+	testutil.WaitUntil(t, "the change time differs", func() bool {
+		testutil.RequireNoError(t,
+			errors.Join(os.Rename(path, path+".saved"), os.Rename(path+".saved", path), unix.Stat(path, &after)))
+		return after.Ctim != before.Ctim
+	})
+	requireReloads("xx")
+	requireReloads("xx")
+}
+
 func TestDeletedFileIsNotRecreatedAtAnOlderIndex(t *testing.T) {
 	path := filepath.Join(t.TempDir(), "routes.map")
-	testutil.RequireNoError(t, installContent(t, &File{Path: path}, 2, "newer"))
-	testutil.RequireNoError(t, os.Remove(path))
-	testutil.ExpectFailure(t, "A deleted shared file can go back to an older index", func() error {
-		if installContent(t, &File{Path: path}, 1, "older") == nil {
-			return errors.New("index 1 was installed after index 2")
+	stale := &File{Path: path}
+	requireRefusal := func() {
+		t.Helper()
+		if err := installContent(t, stale, 1, "older"); !errors.Is(err, errFileIsOverwritten) || readFile(path) != "" {
+			t.Fatalf("error = %v, file = %q, expected a refusal of index 1", err, readFile(path))
 		}
-		return nil
-	})
+	}
+	testutil.RequireNoError(t, errors.Join(installContent(t, &File{Path: path}, 2, "newer"), os.Remove(path)))
+	requireRefusal()
+	testutil.RequireNoError(t, os.Remove(buildSiblingPath(path, stateSuffix)))
+	requireRefusal()
+	testutil.RequireNoError(t, installContent(t, &File{Path: path}, 1, "accepted by a new process"))
+	testutil.RequireNoError(t, errors.Join(os.Remove(path), installContent(t, stale, 1, "at the recorded index")))
 }

@@ -13,12 +13,13 @@ import (
 	"strings"
 
 	"github.com/google/renameio/v2"
+	"golang.org/x/sys/unix"
 
 	"github.com/hulvane/epilog/internal/service/apitypes"
 )
 
 // reloadRecord lists the proxies that have loaded an output file. It is replaced before each rename, so a
-// restart repeats a reload that failed, was interrupted, or ran only for another proxy.
+// single run repeats a reload that failed, was interrupted, or ran only for another proxy.
 type reloadRecord struct {
 	// version differs for each rename. It is a repair ID, a period and random text.
 	version  string
@@ -99,10 +100,13 @@ func (f *File) reloadIfPending(ctx context.Context, resolvedPath string, minInde
 	// The same command may reach another program from another container or directory.
 	namespace, _ := os.Readlink("/proc/self/ns/pid") // Only Linux has one.
 	workingDirectory, _ := os.Getwd()
-	proxyID := f.identifyProxy(namespace, workingDirectory)
+	// Only the change time shows that the file was moved away and back, while the proxy loaded another.
+	var status unix.Stat_t
+	_ = unix.Stat(resolvedPath, &status) // A failure gives another ID, and so a reload.
+	proxyID := f.identifyProxy(namespace, workingDirectory, fmt.Sprint(status.Ctim.Nano()))
 	var pending reloadRecord
 	err := useReloadRecord(resolvedPath, func(record reloadRecord) error {
-		if pending = record; minIndex != 0 && !isRenderedSince(resolvedPath, minIndex) {
+		if pending = record; minIndex != 0 && !f.isRenderedSince(resolvedPath, minIndex) {
 			return fmt.Errorf("%s is not reloaded: %w", f.Path, errFileIsOverwritten)
 		}
 		return nil
@@ -110,9 +114,12 @@ func (f *File) reloadIfPending(ctx context.Context, resolvedPath string, minInde
 	if err != nil {
 		return err
 	}
-	// Only a start relies on the ID alone, since a script may choose its proxy in ways that the ID misses.
-	loadedVersion := f.loadedVersion.Load()
-	if slices.Contains(pending.proxyIDs, proxyID) && (loadedVersion == nil || *loadedVersion == pending.version) {
+	// Only a single run relies on the ID, since a script may choose its proxy in ways that the ID misses.
+	isLoaded := !f.isWatched && slices.Contains(pending.proxyIDs, proxyID)
+	if loadedVersion := f.loadedVersion.Load(); loadedVersion != nil {
+		isLoaded = *loadedVersion == pending.version
+	}
+	if isLoaded {
 		f.loadedVersion.Store(&pending.version)
 		return nil
 	}
@@ -126,8 +133,9 @@ func (f *File) reloadIfPending(ctx context.Context, resolvedPath string, minInde
 	}
 	f.loadedVersion.Store(&pending.version)
 	return useReloadRecord(resolvedPath, func(record reloadRecord) error {
-		if record.version != pending.version {
-			return nil // Another process has replaced the file during the reload.
+		// Another process may have replaced the file during the reload.
+		if record.version != pending.version || slices.Contains(record.proxyIDs, proxyID) {
+			return nil
 		}
 		record.proxyIDs = append(record.proxyIDs, proxyID)
 		return writeReloadRecord(resolvedPath, record)

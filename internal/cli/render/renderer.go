@@ -74,7 +74,7 @@ func (r *Renderer) RenderOnce(ctx context.Context) error {
 // good file and retries, unless the token is refused and cannot change. The file
 // stays registered at the site's node afterwards; see Unregister.
 func (r *Renderer) Run(ctx context.Context) error {
-	r.reporter = newReporter(r)
+	r.reporter, r.File.isWatched = newReporter(r), true
 	reportContext, stopReports := context.WithCancel(ctx)
 	var reports sync.WaitGroup
 	reports.Go(func() { r.reporter.run(reportContext) })
@@ -133,6 +133,9 @@ func (r *Renderer) loadMirror(ctx context.Context) (*mirror, error) {
 		m, _ = scanPrefix(ctx, r.Client, r.Prefix, client.WithLinearizable()) // The first error explains more.
 	}
 	switch {
+	case m == nil && !hasContent && code == client.IndexNotReached:
+		return nil, fmt.Errorf("%s is not written, because it was rendered at index %d; to accept an older index, "+
+			"delete the hidden %s file beside it and start again: %w", r.File.Path, state.Index, stateSuffix, err)
 	case m == nil && hasContent && (code == client.IndexNotReached || code == client.TooStale):
 		return nil, fmt.Errorf("%s is unchanged, because it may be newer than every endpoint: %w", r.File.Path, err)
 	case m == nil:

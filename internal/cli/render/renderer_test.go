@@ -164,6 +164,19 @@ func TestRunRepairsAFileThatAnotherProgramChanges(t *testing.T) {
 	}
 }
 
+func TestRunReloadsAtItsStart(t *testing.T) {
+	node, path := startNode(t), filepath.Join(t.TempDir(), "routes.map")
+	node.CommitOps(blocktest.Put("p/a", "1"))
+	first, second := node.newRenderer(path), node.newRenderer(path)
+	for _, file := range []*File{&first.File, &second.File} {
+		file.ReloadCommand, file.CommandTimeout = `cp "$EPILOG_RENDER_FILE" `+path+".loaded", time.Minute
+	}
+	testutil.RequireNoError(t, first.RenderOnce(t.Context()))
+	testutil.RequireNoError(t, os.WriteFile(path+".loaded", []byte("maintenance"), 0o600))
+	runUntilCleanup(t, second)
+	waitForLines(t, path+".loaded", "a 1\n")
+}
+
 func TestRunReloadsAFileThatAnotherRenderHasRepaired(t *testing.T) {
 	node, path := startNode(t), filepath.Join(t.TempDir(), "routes.map")
 	renderer := node.newRenderer(path)
@@ -216,7 +229,8 @@ func TestForeignOrOlderFileIsNeitherReloadedNorConfirmed(t *testing.T) {
 			return errors.Join(os.WriteFile(path, nil, 0o600), os.Remove(buildSiblingPath(path, reloadSuffix)))
 		},
 		"older render": func(path string) error {
-			return errors.Join(os.Remove(path), installContent(t, &File{Path: path}, 1, "older"))
+			return errors.Join(os.Remove(path), os.Remove(buildSiblingPath(path, stateSuffix)),
+				installContent(t, &File{Path: path}, 1, "older"))
 		},
 	} {
 		node, path := startNode(t), filepath.Join(t.TempDir(), "routes.map")
@@ -286,6 +300,15 @@ func TestFileFollowsAReplacedCluster(t *testing.T) {
 	node, path := startNode(t), filepath.Join(t.TempDir(), "map")
 	node.CommitOps(blocktest.Put("p/a", "new"))
 	testutil.RequireNoError(t, os.WriteFile(path, []byte("a old\n"), 0o600))
+	testutil.RequireNoError(t, writeFileState(path, fileState{[]byte("p/"), 1_000_000, "", ""}))
+	testutil.RequireNoError(t, node.newRenderer(path).RenderOnce(t.Context()))
+	waitForLines(t, path, "a new\n")
+}
+
+func TestDeletedFileFollowsAReplacedCluster(t *testing.T) {
+	t.Parallel()
+	node, path := startNode(t), filepath.Join(t.TempDir(), "map")
+	node.CommitOps(blocktest.Put("p/a", "new"))
 	testutil.RequireNoError(t, writeFileState(path, fileState{[]byte("p/"), 1_000_000, "", ""}))
 	testutil.RequireNoError(t, node.newRenderer(path).RenderOnce(t.Context()))
 	waitForLines(t, path, "a new\n")

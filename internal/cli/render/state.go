@@ -54,14 +54,24 @@ func (f *File) isOverwritten(minIndex uint64) bool {
 	if errors.Is(syscall.Flock(int(directory.Fd()), syscall.LOCK_SH|syscall.LOCK_NB), syscall.EWOULDBLOCK) {
 		return false // The state may already describe a file that is not yet renamed.
 	}
-	return !isRenderedSince(path, minIndex)
+	return !f.isRenderedSince(path, minIndex)
 }
 
 // isRenderedSince reports whether the file at path is a rendering of minIndex or later. The caller holds the
 // directory's lock.
-func isRenderedSince(path string, minIndex uint64) bool {
+func (f *File) isRenderedSince(path string, minIndex uint64) bool {
 	state, err := readFileState(path)
+	f.trackRecordedIndex(state)
 	return err == nil && state.describesFile(path) && state.Index >= minIndex
+}
+
+// trackRecordedIndex returns the index of state, or the last one seen if state is the zero value.
+func (f *File) trackRecordedIndex(state fileState) uint64 {
+	if state.Index == 0 {
+		return f.lastRecordedIndex.Load()
+	}
+	f.lastRecordedIndex.Store(state.Index)
+	return state.Index
 }
 
 // describesFile reports whether the file at path is the one that s was recorded for.
