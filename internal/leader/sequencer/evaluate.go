@@ -194,6 +194,7 @@ func (e *Evaluation) enforceRules(
 			Override: request.Override, UndoID: e.undoID, IsDeletion: e.replacesWithoutPuts(rule.Keys),
 		}
 		if e.resolution != nil {
+			version.TTLStart = e.submission.unixTime
 			e.resolution.LabelVersion(rule.Keys.Start, e.submission.Request.Ops, &version)
 		}
 		versionOps, err = versions.AppendOps(versionOps, state, rule.Keys.Start, writes, version, reserveMemory)

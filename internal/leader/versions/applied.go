@@ -24,7 +24,7 @@ func (s *Scope) SelectApplied(kept []Version) []Version {
 
 // markEarlierDeletions sets IsDeletion, which the third release did not store, in the versions of prefix. Any other
 // applied version puts the mark. So a deletion follows the current mark, or lies between a publication and the
-// mark that it replaced, whose index names its retirement.
+// mark that it replaced, whose index names its retirement. Before the oldest of those marks it sets isKindUnknown.
 func markEarlierDeletions(state kv.Reader, prefix []byte, kept []Version) error {
 	mayBeDeletion := func(v Version) bool { return v.IsApplied() && v.UndoSize > 0 && !v.IsLabeled && !v.IsDeletion }
 	if !slices.ContainsFunc(kept, mayBeDeletion) {
@@ -39,13 +39,17 @@ func markEarlierDeletions(state kv.Reader, prefix []byte, kept []Version) error 
 	}
 	mark, _ := state.GetItem(kv.System, Marks.Key(string(prefix)))
 	markBetween(mark.ModIndex, math.MaxUint64)
-	retirements := getRetirementRange(prefix)
+	retirements, oldestMarkIndex := getRetirementRange(prefix), mark.ModIndex
 	for item := range state.Scan(kv.System, retirements) {
 		markIndex, err := strconv.ParseUint(string(item.Key[len(retirements.Start):]), 16, 64)
 		if err != nil {
 			return fmt.Errorf("decode the index of retirement record %q: %w", item.Key, err)
 		}
 		markBetween(markIndex, item.ModIndex)
+		oldestMarkIndex = min(oldestMarkIndex, markIndex)
+	}
+	for i := range kept {
+		kept[i].isKindUnknown = kept[i].Index < oldestMarkIndex && mayBeDeletion(kept[i])
 	}
 	return nil
 }

@@ -2,10 +2,12 @@ package versions
 
 import (
 	"fmt"
+	"strings"
 	"testing"
 	"time"
 
 	"github.com/hulvane/epilog/internal/base/testutil"
+	"github.com/hulvane/epilog/internal/model/errcode"
 	"github.com/hulvane/epilog/internal/model/kv"
 	"github.com/hulvane/epilog/internal/model/txn"
 )
@@ -63,26 +65,73 @@ func (f *upgradeFixture) checkPreviousIndex(expectedIndex uint64) error {
 	return err
 }
 
-func TestPreviousUndoesADeletionThatTheSecondReleaseRecorded(t *testing.T) {
-	f := &upgradeFixture{fixture: fixture{t: t, index: 1}, indexes: map[string]uint64{}}
-	f.runStep("apply a=1")
-	f.runStep("put c=1")
-	f.commitEarlierDeletion()
-	f.indexes["deletion"] = f.index
-	f.runStep("apply a=2")
-	f.index++ // The second release wrote no retirement records.
-	f.state = f.state.ApplyOps(f.index, []kv.Op{kv.DeletePrefix(kv.System, getRetirementRange(testPrefix).Start)})
-	f.runStep("upgrade")
-	f.runStep("rollback deletion")
-	testutil.ExpectFailure(t, "A rollback can undo the edits before a deletion by the second release", func() error {
-		return f.checkPreviousIndex(f.indexes["deletion"] - 1)
-	})
+func TestPreviousRefusesToGuessWhetherTheSecondReleaseDeleted(t *testing.T) {
+	for name, test := range map[string]struct {
+		steps          []string
+		expectsRefusal bool
+	}{
+		"deletion after an edit":    {[]string{"put c=1", "delete"}, true},
+		"empty apply after an edit": {[]string{"put c=1", "apply"}, true},
+		"deletion without an edit":  {[]string{"delete"}, false},
+		"apply that keeps a key":    {[]string{"put c=1", "apply a=1"}, false},
+	} {
+		t.Run(name, func(t *testing.T) {
+			f := &upgradeFixture{fixture: fixture{t: t, index: 1}, indexes: map[string]uint64{}}
+			f.runStep("first: apply a=1 b=1")
+			for _, step := range test.steps {
+				if f.indexes["last"] = f.index + 1; step == "delete" {
+					f.commitEarlierDeletion()
+				} else {
+					f.runStep(step)
+				}
+			}
+			f.runStep("apply a=2")
+			f.index++ // The second release wrote no retirement records.
+			retirements := kv.DeletePrefix(kv.System, getRetirementRange(testPrefix).Start)
+			f.state = f.state.ApplyOps(f.index, []kv.Op{retirements})
+			f.runStep("upgrade")
+			f.runStep("rollback last")
+			err := f.checkPreviousIndex(f.indexes["first"])
+			if !test.expectsRefusal {
+				testutil.RequireNoError(t, err)
+				return
+			}
+			for _, index := range []uint64{f.indexes["last"] - 1, f.indexes["first"]} {
+				if errcode.Of(err) != errcode.NotFound || !strings.Contains(err.Error(), fmt.Sprint("--to ", index)) {
+					t.Errorf("error = %v, expected a refusal that names index %d", err, index)
+				}
+			}
+		})
+	}
 }
 
-// The leader labels such a publication as it does one of the third release's command.
-func TestPreviousUndoesAConditionalPublicationThatChangesATTLSlightly(t *testing.T) {
+// The leader labels a conditional publication as it does one of the third release's command.
+func TestPreviousComparesTheLifetimesOfConditionalPublicationsExactly(t *testing.T) {
+	const target, renewed = "target: apply p=2 a=1/200h", "apply p=3 a=1/200h d=1@99h"
+	for name, steps := range map[string][]string{
+		"ttl within 1%":        {target, "apply p=2 a=1/201h"},
+		"deadline within 5 s":  {target, "apply p=2 a=1/199h59m2s"},
+		"after a rollback":     {"b: apply p=2 a=1/200h", "apply p=3", "target: rollback b", "apply p=2 a=1/201h"},
+		"expires_at within 1%": {target + " d=1@999h", "apply p=2 a=1/200h d=1@998h"},
+		"renewals":             {target, renewed, renewed, "upgrade", renewed},
+		"renewed rollback":     {target, "b: " + renewed, "apply p=4", "step-clock", "rollback b", renewed},
+	} {
+		t.Run(name, func(t *testing.T) {
+			f := &upgradeFixture{fixture: fixture{t: t, index: 1}, now: time.Unix(1, 0), indexes: map[string]uint64{}}
+			for _, step := range append([]string{"upgrade-leader", "apply p=1"}, steps...) {
+				f.runStep(step)
+			}
+			testutil.RequireNoError(t, f.checkPreviousIndex(f.indexes["target"]))
+		})
+	}
+}
+
+// The request is the one that the third release's command sends for an unchanged expires_at after a delay of 3 s.
+func TestPreviousUndoesAConditionalPublicationThatMovesADeadlineSlightly(t *testing.T) {
 	f := &upgradeFixture{fixture: fixture{t: t, index: 1}, now: time.Unix(1, 0), indexes: map[string]uint64{}}
-	for _, step := range []string{"upgrade-leader", "apply p=1", "target: apply p=2 a=1/200h", "apply p=2 a=1/201h"} {
+	for _, step := range []string{
+		"upgrade-leader", "apply p=1", "target: apply p=2 a=1/200h500us", "apply p=2 a=1/199h59m3s500us",
+	} {
 		f.runStep(step)
 	}
 	testutil.ExpectFailure(t, "A rollback can take a program's conditional publication for a repeat", func() error {

@@ -17,6 +17,9 @@ import (
 // earlierDeadlineTolerance is how far the third release moved an expires_at, which it sent as a time to live.
 const earlierDeadlineTolerance = 5 * time.Second
 
+// maxTTLAdjustment is the most that AdjustTTLDeadline adds.
+const maxTTLAdjustment = time.Nanosecond
+
 // comparison is the relation of an applied version's rule set to that of the preceding one.
 type comparison uint8
 
@@ -29,13 +32,15 @@ const (
 
 // MarkEarlierRepeats returns the applied versions of the Root among kept, with IsRepeat also set where a rollback to
 // the previous version must pass a repeat of the third release, or one of its versions. That release stored neither
-// IsRepeat nor a TTLDigest. It fails if the result of that rollback at unixTime depends on entries that have expired.
+// IsRepeat nor a TTLDigest. It fails if the result of that rollback at unixTime depends on entries that have expired,
+// or on whether a version of the second release was a deletion.
 // reserveMemory, unless it is nil, gets the total that the comparisons need.
 func (o *Ownership) MarkEarlierRepeats(
 	kept []Version, unixTime int64, reserveMemory func(size int) error,
 ) ([]Version, error) {
 	applied := o.GetScope(o.Root).SelectApplied(kept)
-	states := &pastStates{ownership: o, kept: kept, reserveMemory: reserveMemory}
+	steps, err := system.LoadClockSteps(o.state)
+	states := &pastStates{ownership: o, kept: kept, clockSteps: steps, reserveMemory: reserveMemory, err: err}
 	// firstResult is applied as it was before the first unknown comparison was taken for a repeat.
 	var firstResult []Version
 	var firstIndex, firstDigest uint64
@@ -43,6 +48,9 @@ func (o *Ownership) MarkEarlierRepeats(
 		index, position, _ := findPreviousIndex(applied)
 		if index == 0 {
 			break
+		}
+		if err := o.checkKindIsKnown(kept, applied[position:]); err != nil {
+			return nil, err
 		}
 		result := states.compareWithPreceding(applied[position:])
 		if result == comparisonUnknown && firstResult == nil {
@@ -64,11 +72,33 @@ func (o *Ownership) MarkEarlierRepeats(
 	return applied, states.err
 }
 
+// checkKindIsKnown fails if the first of applied may be either a deletion or an apply of an empty file, and edits
+// precede it. A rollback restores those edits only for a deletion, and the second release stored both alike.
+func (o *Ownership) checkKindIsKnown(kept, applied []Version) error {
+	version := &applied[0]
+	if !version.isKindUnknown || version.PutCount > 0 || version.Tag != "" ||
+		len(applied) == 1 || applied[1].number+1 == version.number {
+		return nil
+	}
+	hasKeys := false
+	err := scanState(o.state, kept, kv.PrefixRange(o.Root.Prefix), version.Index, func(kv.Item) bool {
+		hasKeys = true
+		return false
+	})
+	if hasKeys || err != nil {
+		return err
+	}
+	return errcode.New(errcode.NotFound, "an earlier release emptied prefix %q at index %d, and did not record "+
+		"whether by a deletion or an apply; pass --to %d for the state just before it, or --to %d for the "+
+		"preceding apply without later edits", o.Root.Prefix, version.Index, version.Index-1, applied[1].Index)
+}
+
 // pastStates reads the states of the Root of an Ownership, without the keys that no kept version
 // has changed. Check err after the last call.
 type pastStates struct {
 	ownership     *Ownership
 	kept          []Version
+	clockSteps    system.ClockSteps
 	reserveMemory func(size int) error
 	reservedSize  int
 	// items is the state at index, or index is 0. laterItems is the state read before it.
@@ -120,11 +150,9 @@ func (s *pastStates) wasTemporary(item *kv.Item, index uint64) bool {
 
 // computeDigest identifies the keys and values that a rollback to index would leave at unixTime.
 func (s *pastStates) computeDigest(index uint64, unixTime int64) (digest uint64) {
-	steps, err := system.LoadClockSteps(s.ownership.state)
-	s.err = cmp.Or(s.err, err)
 	for _, item := range s.readState(index) {
 		if item.ExpiresAt == 0 && s.ownership.FindRuleSet(item.Key) == s.ownership.Root ||
-			steps.ComputeDeadline(item.ExpiresAt, item.ModIndex) > unixTime && !s.wasTemporary(&item, index) {
+			s.clockSteps.ComputeDeadline(item.ExpiresAt, item.ModIndex) > unixTime && !s.wasTemporary(&item, index) {
 			digest += xxhash.Sum64(item.Key) * (xxhash.Sum64(item.Value) | 1)
 		}
 	}
@@ -263,11 +291,37 @@ func (p *versionPair) isSameEntry(precedingItem, item *kv.Item) bool {
 	if !bytes.Equal(precedingItem.Value, item.Value) || (precedingItem.ExpiresAt == 0) != (item.ExpiresAt == 0) {
 		return false
 	}
-	if time.Duration(item.ExpiresAt-precedingItem.ExpiresAt).Abs() <= earlierDeadlineTolerance {
+	isNear := time.Duration(item.ExpiresAt-precedingItem.ExpiresAt).Abs() <= earlierDeadlineTolerance
+	if p.version.TTLStart != 0 && p.origin != nil && p.origin.TTLStart != 0 {
+		precedingTTL, ttl := p.computeTTL(p.origin, precedingItem), p.computeTTL(p.version, item)
+		// The third release's leader can have stored a deadline that looks named.
+		isNamed := isNamedDeadline(item.ExpiresAt)
+		areBothNamed := isNamed && isNamedDeadline(precedingItem.ExpiresAt) && p.isFromLabeledVersion(precedingItem)
+		mayBeShifted := !areBothNamed && !hasWholeTTL(precedingItem, precedingTTL) && !hasWholeTTL(item, ttl)
+		return IsSameDeadline(item.ExpiresAt, precedingItem.ExpiresAt) || isNear && mayBeShifted ||
+			!isNamed && (ttl-precedingTTL).Abs() <= maxTTLAdjustment
+	}
+	if isNear {
 		return true
 	}
 	mayHaveTTL := !p.version.IsLabeled || p.version.TTLDigest != 0
 	return mayHaveTTL && (p.origin == nil || hasSameTTL(p.origin, precedingItem.ExpiresAt, p.version, item.ExpiresAt))
+}
+
+// computeTTL returns the time from the TTLStart of version to the deadline of item, which a rollback may have restored.
+func (s *pastStates) computeTTL(version *Version, item *kv.Item) time.Duration {
+	return time.Duration(item.ExpiresAt-version.TTLStart) +
+		s.clockSteps.ComputeDelay(item.ModIndex) - s.clockSteps.ComputeDelay(version.Index)
+}
+
+// hasWholeTTL reports whether item was put with a ttl of whole milliseconds, unlike the remaining time of an
+// expires_at. ttl is the result of computeTTL.
+func hasWholeTTL(item *kv.Item, ttl time.Duration) bool {
+	return !isNamedDeadline(item.ExpiresAt) && ttl%time.Millisecond <= maxTTLAdjustment
+}
+
+func (s *pastStates) isFromLabeledVersion(item *kv.Item) bool {
+	return slices.ContainsFunc(s.kept, func(v Version) bool { return v.Index == item.ModIndex && v.IsLabeled })
 }
 
 // wereReaddedKeysChanged reports whether preceding changed each of readdedKeys, as it did every entry with a ttl.

@@ -10,6 +10,7 @@ import (
 	"github.com/hulvane/epilog/internal/base/testutil"
 	"github.com/hulvane/epilog/internal/model/errcode"
 	"github.com/hulvane/epilog/internal/model/kv"
+	"github.com/hulvane/epilog/internal/model/system"
 	"github.com/hulvane/epilog/internal/model/txn"
 )
 
@@ -33,11 +34,11 @@ func (f *upgradeFixture) parseEntries(entries []string) (ops []kv.Op) {
 		op := buildPut("r/"+key, value)
 		if deadline, _ := time.ParseDuration(deadlineText); hasDeadline {
 			if op.ExpiresAt = int64(deadline); !f.isUpgraded || f.isCommandOld {
-				op.ExpiresAt += int64(time.Millisecond + 1) // The third release added the commit's latency.
+				op.ExpiresAt += int64(time.Millisecond + 1234) // The third release added the commit's latency.
 			}
 		}
 		if op.TTL, _ = time.ParseDuration(ttl); op.TTL != 0 {
-			op.ExpiresAt = f.now.Add(op.TTL).UnixNano()
+			op.ExpiresAt = AdjustTTLDeadline(f.now.Add(op.TTL).UnixNano())
 		}
 		ops = append(ops, op)
 	}
@@ -48,6 +49,7 @@ func (f *upgradeFixture) applyEntries(version Version, desired []kv.Op) {
 	version.MayShiftDeadlines = f.isCommandOld
 	if version.Time, version.IsLabeled = f.now, f.isUpgraded; f.isUpgraded {
 		version.SetTTLDigest(desired)
+		version.TTLStart = f.now.UnixNano()
 	}
 	scope, err := LoadScope(f.state, testPrefix)
 	testutil.RequireNoError(f.t, err)
@@ -76,11 +78,18 @@ func (f *upgradeFixture) runStep(step string) {
 	case "rollback":
 		items, err := f.readItems(f.indexes[words[1]])
 		testutil.RequireNoError(f.t, err)
+		steps, err := system.LoadClockSteps(f.state)
+		testutil.RequireNoError(f.t, err)
 		var ops []kv.Op
 		for _, item := range items {
-			ops = append(ops, kv.Op{Key: item.Key, Value: item.Value, ExpiresAt: item.ExpiresAt})
+			deadline := steps.ComputeDeadline(item.ExpiresAt, item.ModIndex)
+			ops = append(ops, kv.Op{Key: item.Key, Value: item.Value, ExpiresAt: deadline})
 		}
 		f.applyEntries(Version{RestoredIndex: f.indexes[words[1]]}, ops)
+	case "step-clock":
+		steps := system.ClockSteps{{Index: f.index, Size: 300*time.Millisecond + 77}}
+		f.index++
+		f.state = f.state.ApplyOps(f.index, []kv.Op{system.ClockStepRecords.Put("", steps)})
 	case "put":
 		f.commitVersion(Version{Time: f.now}, f.parseEntries(words[1:])...)
 	case "upgrade", "upgrade-leader":

@@ -61,6 +61,8 @@ type Version struct {
 	// MayShiftDeadlines is set for a publication that may be from the third release's command,
 	// which sends an expires_at as a time to live, and only if it has changed. TTLDigest then misses a repeat.
 	MayShiftDeadlines bool `json:"may_shift_deadlines,omitempty"`
+	// TTLStart is the block time, in Unix nanoseconds, from which a publication's times to live count.
+	TTLStart int64 `json:"ttl_start,omitempty"`
 	// InheritedIndex is set for a first version that only marks the prefix. It is what FindInheritedIndex returned.
 	InheritedIndex uint64 `json:"inherited_index,omitempty"`
 	// Summary is that of a complete publication.
@@ -70,6 +72,8 @@ type Version struct {
 	number uint64
 	// ttlKeyHash is the sum of the hashes of the keys of TTLDigest.
 	ttlKeyHash uint64
+	// isKindUnknown is set if no record shows whether an applied version put the mark or deleted the whole prefix.
+	isKindUnknown bool
 }
 
 // IsApplied reports whether v is an applied version, and not an edit.
