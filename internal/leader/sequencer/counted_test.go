@@ -1,12 +1,10 @@
 package sequencer
 
 import (
-	"errors"
 	"fmt"
 	"testing"
 	"time"
 
-	"github.com/hulvane/epilog/internal/base/testutil"
 	"github.com/hulvane/epilog/internal/leader/versions"
 	"github.com/hulvane/epilog/internal/model/block/blocktest"
 	"github.com/hulvane/epilog/internal/model/errcode"
@@ -49,18 +47,30 @@ func TestPercentageGuardScansTemporaryKeysOnlyOnce(t *testing.T) {
 	}
 }
 
-func TestPercentageGuardRefusesWithoutALock(t *testing.T) {
+func TestPercentageGuardRepeatsARefusalWithoutALock(t *testing.T) {
 	h := newHarness(t)
-	h.writeOps(buildPuts("app/", maxInlineStepCount+1, 1)...)
-	h.writeOps(system.Guards.Put("app/", system.Guard{MaxAddPercent: new(0)}))
-	refused := h.submitRequest(txn.Request{Ops: []kv.Op{blocktest.Put("app/new", "1")}})
-	testutil.ExpectFailure(t, "A percentage guard's refusal locks a large prefix", func() error {
-		if h.core.jobs.findKeyLockHolder([]byte("app/other")) != nil {
-			return errors.New("app/other is locked while a put of app/new is refused")
+	h.writeOps(buildPuts("app/", 2*maxInlineStepCount, 1)...)
+	h.writeOps(system.Guards.Put("app/", system.Guard{MaxAddPercent: new(0), MaxChangePercent: new(1)}))
+	refused := []kv.Op{blocktest.Put("app/new", "1")}
+	// One percent of more keys than an inline evaluation reads.
+	changeCount := maxInlineStepCount/100 + 1
+	for i, step := range []struct {
+		ops          []kv.Op
+		expectedCode errcode.Code
+		expectsLock  bool
+	}{
+		{refused, errcode.GuardFailed, true},
+		{refused, errcode.GuardFailed, false},
+		{refused, errcode.GuardFailed, false},
+		{buildPuts("app/", changeCount, 2), "", false},
+		{buildPuts("app/", changeCount, 3), "", true},
+	} {
+		submission := h.submitRequest(txn.Request{Ops: step.ops})
+		if isLocked := h.core.jobs.findKeyLockHolder([]byte("app/other")) != nil; isLocked != step.expectsLock {
+			t.Errorf("step %d: app/other is locked = %v, expected %v", i, isLocked, step.expectsLock)
 		}
-		return nil
-	})
-	if err := h.awaitReply(refused).Err; errcode.Of(err) != errcode.GuardFailed {
-		t.Errorf("error = %v, expected code %q", err, errcode.GuardFailed)
+		if err := h.awaitReply(submission).Err; errcode.Of(err) != step.expectedCode {
+			t.Errorf("step %d: error = %v, expected code %q", i, err, step.expectedCode)
+		}
 	}
 }

@@ -54,9 +54,9 @@ var (
 //  4. The difference from what is staged follows, with the version record, and it commits.
 //
 // A small request takes the lock before step 1, so the writes behind it wait instead of
-// repeating the same expensive reads. A job that finds much left to stage after an
-// evaluation releases its lock and returns to step 2. Expensive schema checks never run under
-// the lock, and expensive conditions only after lockConditionsIfStarved.
+// repeating the same expensive reads, unless a guard has refused its token's last job.
+// A job that finds much left to stage after an evaluation releases its lock and returns to step 2.
+// Expensive schema checks never run under the lock, and expensive conditions only after lockConditionsIfStarved.
 type job struct {
 	// submissions is the request, then its retries.
 	submissions []*Submission
@@ -129,6 +129,8 @@ type jobQueue struct {
 	// the undo records that they have built.
 	running  []*Evaluation
 	undoSize atomic.Int64
+	// refusedTokens holds the names of the tokens whose last evaluated job a guard has refused.
+	refusedTokens map[string]bool
 	// hasReleasedLock is set if a job may proceed that advanceJobs has already visited.
 	hasReleasedLock bool
 	// isPaused keeps new stagings from starting.
@@ -267,8 +269,10 @@ func (c *Core) startEvaluation(j *job) {
 	}
 	j.predecessor = nil
 	hasFreeSlot := c.jobs.canStartEvaluation(j.evaluation)
-	isSmall := j.submissions[0].size <= maxInlineSize
-	if j.lock != lockHeld && (!hasFreeSlot || j.blocker != nil && (isSmall || j.locksConditions)) {
+	// A refusal needs no lock, and a client may repeat it without end.
+	isLikelyRefused := j.lock == lockUnneeded && c.jobs.refusedTokens[j.evaluation.writer.Name]
+	locksFirst := j.submissions[0].size <= maxInlineSize && !isLikelyRefused
+	if j.lock != lockHeld && (!hasFreeSlot || j.blocker != nil && (locksFirst || j.locksConditions)) {
 		return
 	}
 	outcome := c.findCurrentOutcome(j)
@@ -284,7 +288,7 @@ func (c *Core) startEvaluation(j *job) {
 		if !hasFreeSlot {
 			return
 		}
-	case (isSmall || needsScan) && !c.jobs.acquireLock(j):
+	case (locksFirst || needsScan) && !c.jobs.acquireLock(j):
 		return
 	case j.lock == lockHeld && !c.hasCurrentInputs(j):
 		c.releaseLock(j) // Other rules read other keys.
@@ -343,6 +347,7 @@ func (c *Core) FinishEvaluation(evaluation *Evaluation) {
 		return
 	}
 	evaluation.stagedOps = nil
+	c.jobs.recordGuardOutcome(evaluation)
 	if ops, dueCount := c.listExpiryOps(&evaluation.decision); !evaluation.startsWithStagedOps && dueCount > len(ops) {
 		// The staging restarts anyway, so it can omit the keys that have expired.
 		c.abortStaging(j)
@@ -367,6 +372,17 @@ func (c *Core) FinishEvaluation(evaluation *Evaluation) {
 	if !evaluation.startsWithStagedOps || evaluation.refusal != nil {
 		c.abortStaging(j)
 	}
+}
+
+func (q *jobQueue) recordGuardOutcome(evaluation *Evaluation) {
+	if errcode.Of(evaluation.refusal) != errcode.GuardFailed {
+		delete(q.refusedTokens, evaluation.writer.Name)
+		return
+	}
+	if q.refusedTokens == nil {
+		q.refusedTokens = map[string]bool{}
+	}
+	q.refusedTokens[evaluation.writer.Name] = true
 }
 
 func (q *jobQueue) measureDecisions() (size int) {
