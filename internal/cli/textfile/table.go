@@ -20,6 +20,8 @@ const separators = ",;\t|"
 
 var (
 	quotedPattern = regexp.MustCompile(`"[^"]*"`)
+	// markdownDelimiterPattern matches the joined fields of the row below the header of a Markdown table.
+	markdownDelimiterPattern = regexp.MustCompile(`^\|?(\s*:?-+:?\s*\|)+\|*$`)
 	// declaredSeparatorPattern matches the line by which a file tells Excel its separator.
 	declaredSeparatorPattern = regexp.MustCompile(`^sep=([` + separators + `]+)\r?\n`)
 )
@@ -252,6 +254,8 @@ func (t *Table) ScanRows(visit func(Row) error) error {
 			continue
 		case usedCount == 1 && len(row.fields) > 1 && row.fields[0] == "sep=" && !row.IsQuoted(0):
 			return Errorf(row.Line, `"sep=" is valid only on the first line; remove it, or quote the field`)
+		case t.records.Comma == '|' && isMarkdownDelimiter(row):
+			return Errorf(row.Line, "this is the delimiter row of a Markdown table; remove it, or quote a field")
 		case usedCount > len(t.columns) || len(row.fields) < len(t.columns):
 			return Errorf(row.Line, "row has %d fields, expected %d; quote a field that contains %q",
 				len(row.fields), len(t.columns), t.records.Comma)
@@ -260,6 +264,11 @@ func (t *Table) ScanRows(visit func(Row) error) error {
 			return err
 		}
 	}
+}
+
+func isMarkdownDelimiter(row Row) bool {
+	return !slices.Contains(row.isQuoted, true) &&
+		markdownDelimiterPattern.MatchString(strings.Join(row.fields, "|")+"|")
 }
 
 func (t *Table) checkComment(line int, text []byte) error {

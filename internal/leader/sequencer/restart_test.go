@@ -8,6 +8,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/hulvane/epilog/internal/base/testutil"
 	"github.com/hulvane/epilog/internal/leader/versions"
 	"github.com/hulvane/epilog/internal/model/block/blocktest"
 	"github.com/hulvane/epilog/internal/model/kv"
@@ -99,6 +100,29 @@ func TestTemporaryPutsRestartARollbackOnceWithoutItsLock(t *testing.T) {
 	if reply.Err != nil || logSize > 2*keyCount*valueSize*11/10 {
 		t.Fatalf("reply = %+v with %d bytes of log, expected 2 copies", reply, logSize)
 	}
+}
+
+func TestPutOfARestoredKeyDoesNotWaitForTheRollback(t *testing.T) {
+	const keyCount, valueSize, maxWait = 2000, 8000, 300 * time.Millisecond
+	h, puts := newHarness(t), buildPuts("app/", keyCount, valueSize)
+	for i := range puts {
+		puts[i].TTL = 24 * time.Hour
+	}
+	h.expectCode(buildPublication(txn.Publication{}, puts...), "")
+	h.expectCode(buildPublication(txn.Publication{}, puts[keyCount-1]), "")
+	rollback, longestWait := h.submitRequest(buildPreviousRollback()), time.Duration(0)
+	for number := 0; !h.hasReply(rollback); number++ {
+		startTime := h.now
+		h.writeOps(buildExpiringPut(string(puts[number].Key), time.Hour))
+		longestWait = max(longestWait, h.now-startTime)
+		h.runFor(50 * time.Millisecond)
+	}
+	testutil.ExpectFailure(t, "Puts of keys that a large rollback restores can time out", func() error {
+		if longestWait > maxWait {
+			return fmt.Errorf("a put waited %v, expected at most %v", longestWait, maxWait)
+		}
+		return nil
+	})
 }
 
 func TestPublicationIsStagedOnceIfTheLastKeptKeyExpires(t *testing.T) {

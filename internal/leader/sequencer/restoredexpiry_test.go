@@ -129,3 +129,17 @@ func TestRollbackOfExpiringKeysCommitsBesideAWriter(t *testing.T) {
 		})
 	}
 }
+
+func TestPreviousUndoesAConditionalPublicationThatChangesATTLSlightly(t *testing.T) {
+	h := newHarness(t)
+	indexes := []uint64{h.expectCode(buildPublication(txn.Publication{}, buildPuts("app/", 1, 1)...), "").Index}
+	for i, ttl := range []time.Duration{200 * time.Hour, 201 * time.Hour} {
+		request := buildPublication(txn.Publication{NotPublishedSince: indexes[i]}, buildExpiringPut("app/a", ttl))
+		request.Publication.IsComplete, request.Ops = false, request.Ops[1:]
+		indexes = append(indexes, h.expectCode(request, "").Index)
+	}
+	h.expectCode(buildPreviousRollback(), "")
+	if count := len(h.listItems("app/")); count != 2 {
+		t.Errorf("key count = %d, expected the 2 keys at index %d", count, indexes[1])
+	}
+}

@@ -221,6 +221,7 @@ var tableCases = []fileCase{
 	{name: "zone.csv", content: "key,value,expires_at\na,b,2200-01-01 00:00\n", refusal: "line 2: expires_at is"},
 	{name: "sorted.csv", content: "a,1\nkey,value\nz,2\n", refusal: "line 1: a row is above the header"},
 	{name: "calc.csv", content: "key,value\na,Err:502\n", refusal: "line 2: Err:502 is a spreadsheet's error"},
+	{name: "dashes.csv", content: "key|value\na|---\n\"-\"|-\n", expected: "p/-=- p/a=---"},
 	{name: "calc-quoted.csv", content: "key,value\na,\"Err:502\"\n", expected: "p/a=Err:502"},
 	{name: "formula.csv", content: "key,value\na,#N/A\n", refusal: "line 2: #N/A is a spreadsheet's error"},
 	{name: "rounded.csv", content: "key,value\n1.92169E+11,a\n", refusal: "line 2: key 1.92169E+11 was rounded"},

@@ -46,6 +46,8 @@ func TestFilesWithOtherMeaningsAreRefused(t *testing.T) {
 		{"rules.csv", "key,value,verdict\na,1,\nb,1,allow", 3},
 		{"unnamed.csv", "key,,value\na,allow,1", 2},
 		{"sorted.csv", "a,1\n\nkey,value\nz,2", 1},
+		{"markdown.csv", "| key | value |\n| --- | --- |\n| a | 1 |", 2},
+		{"aligned-markdown.csv", "key | value\n:-- | --:\na | 1", 2},
 		{"hidden.map", ".example.com a\nwww.example.com b", 2},
 		{"expression.map", "/a x\n^/a/[0-9]+ y", 2},
 		{"suffix.map", "a.example b;\n.example.com c;", 2},
