@@ -10,6 +10,6 @@
 **Fix.** Each publication's retirement record is named after the mark that it replaced. An applied version between the two did not put the mark, so it is a deletion.
 `versions.List` infers this, so the rollback of an enclosing rule set sees it too.
 
-**Cost.** Listing versions also reads the keys of up to 200 such records, while a version of an earlier release is kept. The second release wrote none, so [a deletion that one of its applies follows](bug-rollback-passes-deletion-of-second-release.md) is still taken for an apply.
+**Cost.** Listing versions also reads the keys of up to 200 such records, while a version of an earlier release is kept. The second release wrote none, so [a deletion that one of its applies follows](bug-rollback-passes-deletion-of-second-release.md) cannot be told from an apply.
 
 **Test.** `TestPreviousUndoesADeletionThatTheThirdReleaseRecorded`.

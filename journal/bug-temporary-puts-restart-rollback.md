@@ -8,6 +8,6 @@
 
 **Fix.** After its first restart, a rollback without `--prune` defers every put with an expiry on a key that it restores with one.
 
-**Cost.** The rollback is still staged twice. Those puts wait for the second staging, and can time out.
+**Cost.** The rollback is still staged twice. Those puts wait for the second staging, and [can time out](bug-puts-of-restored-keys-time-out.md).
 
 **Test.** `TestTemporaryPutsRestartARollbackOnceWithoutItsLock`.

@@ -17,7 +17,7 @@ Comparing whole versions was rejected: under a stream of commits one of two proc
 
 **Fourth fix.** A tester (a model) showed two regressions of the second. That check reloaded another program's file, which had not passed `--check`, once the reload record was deleted too.
 It also loaded and confirmed an older index that a cut-off site's process had written after the file was deleted. A process now reloads a file that it has not just installed only if the state describes it, at its own index or later.
-Otherwise it renders again. A deleted file can still hold the older index for about a second: a cut-off site must be able to create a missing file.
+Otherwise it renders again. The older index in the file itself was [fixed later](bug-deleted-shared-file-goes-back.md).
 
 **Cost.** A manual edit lasts about a second. A `--reload` command that rewrites the file makes `render` repeat itself, and never confirm. A report that was sent before the change counts for up to a second.
 
