@@ -23,7 +23,7 @@ import (
 //     a vouched voter. A vouched voter follows only a vouched leader. So a majority that
 //     depends on a vouch consists of vouched voters.
 //  2. A vouched voter reports only the blocks that it knew to be committed before the vouch, and as
-//     the leader accepts no proposal but the first block of a branch.
+//     the leader accepts no proposal but the first block of a branch. A majority has that branch's state by then.
 //  3. Once that block has committed, each voter whose log holds it continues from there in the
 //     new history, and is no longer vouched. Any other voter rejoins, as after a restore.
 //  4. A leader accepts blocks once a majority of the stores has the branch.
@@ -44,6 +44,9 @@ type BranchRequest struct {
 	Pending []*block.Block
 	// LogHead is the position of the last block in the Raft log.
 	LogHead block.Position
+	// Voters have elected the leader. The branch must be durable on QuorumSize of them before it is proposed.
+	Voters     []Member
+	QuorumSize int
 }
 
 // Branch answers a BranchRequest.
@@ -225,6 +228,8 @@ func (c *Core) advanceBranch() {
 		leader.isBranchRequested = true
 		c.emitEvent(Event{Branch: &BranchRequest{
 			Term: c.election.term, Pending: c.listPendingBlocks(), LogHead: c.log.applied.Position,
+			Voters:     slices.DeleteFunc(slices.Clone(c.log.active.Members), func(m Member) bool { return m.Learner }),
+			QuorumSize: c.log.active.computeQuorumSize(),
 		}})
 	}
 }
@@ -360,7 +365,7 @@ func (l *raftLog) isAtBranch() bool {
 }
 
 // canReplaceBranch reports whether a further vouch may start from the store although that lacks the branch with
-// which the log ends. The only copy of that branch's state may be lost.
+// which the log ends. Every copy of that branch's state may be lost.
 func (c *Core) canReplaceBranch() bool {
 	return c.isVouched() && c.log.isAtBranch() && c.store.Head != block.Origin &&
 		c.store.Head.History < c.log.compacted.History

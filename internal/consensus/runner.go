@@ -30,7 +30,7 @@ type Store interface {
 	CheckCheckpoints() error
 	// GetKnownHead returns StoreState.KnownHead.
 	GetKnownHead() block.Position
-	// PrepareBranch durably writes the first state of a branch.
+	// PrepareBranch durably writes the first state of a branch, on a majority of the voters.
 	PrepareBranch(context.Context, *BranchRequest) (Branch, error)
 	// InstallBranch switches to the prepared branch, if it has the given history.
 	InstallBranch(ctx context.Context, history uint64) error

@@ -23,8 +23,8 @@ const (
 	branchStallTimeout = 30 * time.Second
 )
 
-// prepareBranch writes the first state of the history that follows a vouch. It first lets the
-// store fetch what reachable nodes hold, since every later write is lost, revocations included.
+// prepareBranch writes the first state of the history that follows a vouch, on a majority of the voters. It first
+// lets the store fetch what reachable nodes hold, since every later write is lost, revocations included.
 func (n *Node) prepareBranch(
 	ctx context.Context, request *consensus.BranchRequest,
 ) (branch consensus.Branch, err error) {
@@ -38,6 +38,7 @@ func (n *Node) prepareBranch(
 	if err := waitForSurvivingWrites(ctx, n.getBranchProgress, n.config.Logger); err != nil {
 		return branch, err
 	}
+	head := n.store.Head()
 	if branch.Members, err = n.listMembersAfter(request.LogHead); err != nil {
 		return branch, err
 	}
@@ -48,6 +49,14 @@ func (n *Node) prepareBranch(
 			return n.voter.proveBlockAge(sequence, blockTime, request.Pending)
 		},
 	})
+	if err == nil {
+		err = n.voter.replicateBranch(ctx, request)
+	}
+	// A node with later writes may have started meanwhile. A term has only one branch, so the next one takes them.
+	progress := n.getBranchProgress()
+	if err == nil && max(progress.head.Index, progress.newerHead.Index) > head.Index {
+		err = fmt.Errorf("writes after index %d became reachable while it was prepared", head.Index)
+	}
 	return branch, err
 }
 
@@ -110,7 +119,7 @@ func waitForSurvivingWrites(ctx context.Context, getProgress func() branchProgre
 	return ctx.Err()
 }
 
-// listBranchAlarms names the node for whose state a vouch waits.
+// listBranchAlarms names the nodes for which a vouch waits.
 func (n *Node) listBranchAlarms() []string {
 	if !n.needsSurvivingState() {
 		return nil
@@ -118,7 +127,7 @@ func (n *Node) listBranchAlarms() []string {
 	if progress := n.getBranchProgress(); progress.newerPeer != "" {
 		return []string{progress.describeWait()}
 	}
-	return nil
+	return n.voter.branchReplication.Load().listAlarms()
 }
 
 // needsSurvivingState reports whether a vouch depends on this node's catch-up, although the newest blocks may be lost.

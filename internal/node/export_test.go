@@ -84,6 +84,23 @@ func (n *Node) ListRecordedMembers() ([]consensus.Member, error) { return n.list
 
 func (n *Node) IsRevoked(identity transport.Identity) bool { return n.peerRegistry.IsRevoked(identity) }
 
+// IsolateEndpoints drops all peer traffic from now on.
+func (n *Node) IsolateEndpoints() {
+	for _, endpoint := range n.endpoints {
+		endpoint.SetIsolated(true)
+	}
+}
+
+// FailBranchRequests makes the voter answer each request on transport.ChannelBranch with err, or as usual if it is nil.
+func (n *Node) FailBranchRequests(err error) {
+	if err == nil {
+		n.voter.serveBranchCopies()
+		return
+	}
+	n.voter.endpoint.HandleCalls(transport.ChannelBranch,
+		func(context.Context, transport.Identity, []byte) ([]byte, error) { return nil, err })
+}
+
 var MarkUnrecordedLearner = markUnrecordedLearner
 
 // DeliverBlock passes a block to the applier, as gossip does.

@@ -35,6 +35,8 @@ type voter struct {
 	origins      originCounter
 	logAge       *logtime.AgeTracker
 	appliedTerms *termSignal
+	// branchReplication is nil unless replicateBranch runs.
+	branchReplication atomic.Pointer[branchReplication]
 	// isOpen is set once consensus exists.
 	isOpen atomic.Bool
 	logger *slog.Logger
@@ -82,6 +84,7 @@ func openVoter(n *Node, listenAddress netip.AddrPort) (v *voter, err error) {
 		Store: n.store, ListPeers: v.listDigestPeers, Propose: v.proposeCertificate, OnSplit: v.sequencer.NoteSplit,
 	})
 	v.serveQuorumQueries()
+	v.serveBranchCopies()
 	return v, nil
 }
 

@@ -16,8 +16,8 @@ import (
 )
 
 // A branch is a new history whose first state is this store's. PrepareBranch
-// writes it beside the current state, where nothing reads it. Once the voters have
-// committed its first block, InstallBranch switches to it, and peers fetch it as a snapshot.
+// writes it beside the current state, where no read sees it, and CopyBranch does so on other voters. Once
+// they have committed its first block, InstallBranch switches to it, and peers fetch it as a snapshot.
 const (
 	branchName           = "branch"
 	branchCheckpointName = "checkpoint"
@@ -231,9 +231,10 @@ func (s *Store) InstallBranch(ctx context.Context, history uint64) error {
 		return fmt.Errorf("read the prepared history: %w", err)
 	case prepared.Certificate.History > history:
 		return nil
-	case prepared.Certificate.History == history && s.Head().History < history:
-		s.rebuildMutex.Lock()
-		defer s.rebuildMutex.Unlock()
+	}
+	s.rebuildMutex.Lock() // Catch-up may be installing the same history.
+	defer s.rebuildMutex.Unlock()
+	if prepared.Certificate.History == history && s.Head().History < history {
 		err := s.rebuildGeneration(ctx, prepared.Manifest, filepath.Join(directory, chunksName),
 			singleBlockSource{prepared.Certificate})
 		if err != nil {

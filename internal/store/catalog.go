@@ -50,6 +50,11 @@ func readEnvelope(path string) (version byte, payload *wire.Reader, err error) {
 	if err != nil {
 		return 0, nil, err
 	}
+	return openEnvelope(path, sealed)
+}
+
+// openEnvelope is readEnvelope for the content of the file at path.
+func openEnvelope(path string, sealed []byte) (version byte, payload *wire.Reader, err error) {
 	payload = wire.NewReader(sealed)
 	checksum, version := payload.Uint32(), payload.Byte()
 	if payload.Err() != nil || checksum != wire.Checksum(sealed[4:]) {

@@ -46,6 +46,7 @@ const (
 	ChannelLag
 	ChannelLogAge
 	ChannelReceipt
+	ChannelBranch
 )
 
 // Payload limits in bytes.
