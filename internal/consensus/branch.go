@@ -34,6 +34,9 @@ import (
 // lostTermMargin exceeds the number of elections that a majority holds without a surviving voter.
 const lostTermMargin = 100
 
+// branchAppendTimeout bounds the wait for a responsive voter that does not store the first block of a branch.
+const branchAppendTimeout = 2 * time.Second
+
 var errBranched = errors.New("a new history has started")
 
 // BranchRequest asks for the first block of a branch, once the store has caught up with the
@@ -271,7 +274,7 @@ func (c *Core) ProposeBranch(now time.Duration, term uint64, branch Branch, err 
 	if !c.IsBranchNeeded(term) {
 		return
 	}
-	c.leader.isBranchProposed = true
+	c.leader.isBranchProposed, c.leader.branchAppendDeadline = true, now+branchAppendTimeout+c.scheduling.margin
 	next := c.promoteVouchedLearners(c.log.applied.Configuration).reconcileMembers(branch.Members)
 	if err = cmp.Or(err, validateMembers(next.Members)); err == nil && !next.isVoter(c.log.id) {
 		err = fmt.Errorf("the newest state does not list %s as a voter", c.config.Name)
@@ -286,6 +289,17 @@ func (c *Core) ProposeBranch(now time.Duration, term uint64, branch Branch, err 
 		c.logger.Error("cannot start a new history after the vouch", "error", err)
 		c.resignLeadership(fmt.Sprintf("start a new history: %v", err))
 	}
+}
+
+// isBranchCommitDeferred reports whether response acknowledges a branch that a responsive voter has yet to store. That
+// voter would have to rejoin, so the history would start with a bare majority. The next heartbeat repeats response.
+func (c *Core) isBranchCommitDeferred(response *raftpb.Message) bool {
+	branch := entryID{term: c.election.term, index: c.log.applied.Index + 1}
+	return c.leader != nil && c.now < c.leader.branchAppendDeadline && isAppendAccepted(response) &&
+		response.GetIndex() >= branch.index && slices.ContainsFunc(c.log.active.Members, func(member Member) bool {
+			return member.ID != c.log.id && c.isResponsive(member) &&
+				c.probes.peers[member.Name].acknowledged.getEntry().compare(branch) < 0
+		})
 }
 
 // reconcileMembers returns c with the names and addresses of recorded, unless that is empty.

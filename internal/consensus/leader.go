@@ -72,6 +72,8 @@ type leaderState struct {
 	knownAtElection block.Position
 	// A vouched leader sets these in turn.
 	isBranchRequested, isBranchProposed bool
+	// branchAppendDeadline ends isBranchCommitDeferred. It is 0 until a branch is proposed.
+	branchAppendDeadline time.Duration
 }
 
 type followerState struct {

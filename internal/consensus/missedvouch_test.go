@@ -2,6 +2,7 @@ package consensus
 
 import (
 	"fmt"
+	"slices"
 	"testing"
 	"time"
 )
@@ -149,6 +150,32 @@ func TestBranchOfNoHigherHistoryIsRefused(t *testing.T) {
 			if core.IsBranchNeeded(core.election.term) {
 				t.Errorf("%s has proposed a branch of history %d, expected it to resign", voter.name, first.History)
 			}
+		}
+	}
+}
+
+func TestBranchWaitsBrieflyForEveryResponsiveVoter(t *testing.T) {
+	for stallDuration, expectedCount := range map[time.Duration]int{500 * time.Millisecond: 5, time.Minute: 3} {
+		c := startTestCluster(t, 1)
+		c.vouchFor("abcde")
+		var leader *testVoter
+		c.waitUntil(time.Minute, "a proposed branch", func() bool {
+			return slices.ContainsFunc(c.voters, func(voter *testVoter) bool {
+				leader = voter
+				return voter.core.leader != nil && voter.core.leader.isBranchProposed
+			})
+		})
+		for _, voter := range c.selectVoters(removeNames("abcde", leader.name)[:2]) {
+			voter.isDiskStalled = true
+			c.scheduleInput(voter, stallDuration, func() { voter.isDiskStalled = false })
+		}
+		c.waitForBranch()
+		c.advanceTime(500 * time.Millisecond)
+		followers := slices.DeleteFunc(slices.Clone(c.voters), func(voter *testVoter) bool {
+			return voter.core.stats.Recoveries > 0
+		})
+		if len(followers) != expectedCount {
+			t.Errorf("stall of %v: %d voters kept their IDs, expected %d", stallDuration, len(followers), expectedCount)
 		}
 	}
 }

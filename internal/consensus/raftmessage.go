@@ -41,7 +41,7 @@ func (c *Core) receiveRaftMessage(from string, isSenderVouched bool, reader *wir
 		return c.receiveSnapshot(message)
 	case kind == raftpb.MsgHeartbeat:
 		c.receiveHeartbeat(from, message)
-	case !c.isBacklogged(message) && !c.isElectionMessageRefused(message):
+	case !c.isBacklogged(message) && !c.isElectionMessageRefused(message) && !c.isBranchCommitDeferred(message):
 		if kind == raftpb.MsgTimeoutNow && string(message.GetContext()) == requestedTransferContext {
 			c.election.requestedTerm = message.GetTerm() + 1
 		}
