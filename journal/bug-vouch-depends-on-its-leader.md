@@ -1,17 +1,25 @@
-# A vouch depends on its leader until another node has the state (open)
+# A vouch depended on its leader until another node had the state
 
 **Found by** an independent tester (a model).
 
-**How it shows.** The leader is killed as soon as the new history has started. Four running voters commit nothing until it returns. A vouch for all of them did not help either. No loss was seen.
+**How it showed.** The leader was killed as soon as the new history had started. Four running voters committed nothing until it returned. A second vouch lost the writes that
+only that leader had applied, and the blocks that only Raft logs had held.
 
-**Cause.** The first block commits while only the leader has its checkpoint. A further branch needed a store of the newest history.
+**Cause.** There were two. The first block committed while only the leader had its checkpoint, and that commit ends the old Raft logs. It also committed as soon as a bare majority
+had the entry. The other voters heard of the history first and had to rejoin, so the leader was needed for a majority too.
 
-**Fixed part.** After a further vouch, a voter whose log ends with the branch may lead with its earlier store. It polls every peer as usual, so it takes the branch's state if any node has it.
-A branch whose history is not higher, as with a slow clock, is refused.
+**Fix.** The leader sends the checkpoint to the other voters, which fetch the chunks that they lack into their own `store/branch`. It proposes the block once a majority has synced a copy,
+and each of them installs its own after the commit. The leader also counts no acknowledgement of that entry until every responsive voter has it, for up to 2 s. To Raft that is a lost message.
 
-**Cost.** That vouch takes 30 s longer. It loses the blocks that only Raft logs held before the first one. It cannot fetch the earlier history from a site, so it waits for a site that is ahead, and names it.
+The copy can take long. If a node with later writes starts meanwhile, the leader ends its term and the next one takes them.
 
-**Why the rest is open.** Continuing without an operator would lose those blocks. The checkpoint would have to reach a majority before its block commits, but catch-up transfers only committed state. That was not built.
+A further vouch still works if every copy is lost: a voter whose log ends with the branch may then lead with its earlier store. A branch whose history is not higher, as with a slow clock, is refused.
 
-**Tests.** `TestVouchAfterTheOnlyHolderOfABranchHasCrashed` was an expected failure. `TestBranchOfNoHigherHistoryIsRefused` covers the clock.
-Expected to fail: `TestWritesContinueAfterTheOnlyHolderOfABranchHasCrashed`.
+**Failed attempt.** The copies alone lost nothing, but the tester's script still found no leader: two of the four survivors were waiting to rejoin.
+
+**Cost.** One more channel between voters. A majority needs the disk space for the chunks that it lacks beside its old state, and otherwise the vouch waits and names the voter. Whole chunks are copied, not differences,
+and an empty voter may fetch the old history too meanwhile. With four empty voters, 40 MB and a leader's link of 100 Mbit/s, the first write took 45 s (one run, on crowded cores).
+The simulator's model still gives the branch only to the leader.
+
+**Tests.** `TestWritesContinueAfterTheLeaderOfABranchIsLost`, `TestVouchWaitsForCopiesAndTakesWritesThatReturnMeanwhile` and `TestBranchWaitsBrieflyForEveryResponsiveVoter` failed without the fix.
+`TestCopiedBranchSurvivesPowerLoss` covers the syncs, and `TestVouchAfterTheOnlyHolderOfABranchHasCrashed` the further vouch.
