@@ -237,6 +237,12 @@ func (s *Service) CheckIndex(index uint64) error {
 	return s.checkHistory(view, index)
 }
 
+// IsIndexLost reports whether a restore or a vouch has lost index. A key that a vouch has kept may still have it.
+func (r *Read) IsIndexLost(index uint64) bool {
+	restores, _ := system.Restores.List(r.view) // Err reports damage.
+	return system.CheckIndex(restores, index) != nil
+}
+
 // checkHistory fails if index belongs to a history that a restore discarded.
 func (s *Service) checkHistory(view *store.View, index uint64) error {
 	restores, err := s.listRestores(view)

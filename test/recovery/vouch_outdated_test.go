@@ -3,7 +3,9 @@ package recovery_test
 import (
 	"encoding/json"
 	"errors"
+	"fmt"
 	"io"
+	"net"
 	"net/http"
 	"os"
 	"path/filepath"
@@ -108,10 +110,9 @@ func TestVouchKeepsMemberChangesThatNoRaftLogHas(t *testing.T) {
 	waitForVoters(t, cluster, added)
 }
 
-// The write is in the Raft log of a leader without a majority, at an index that the majority may have used otherwise.
-func TestVouchGivesAnUncommittedWriteANewIndex(t *testing.T) {
-	t.Parallel()
-	cluster := testcluster.Start(t, 2, 0)
+// vouchAfterUncommittedWrite has the first of two voters propose a request that cannot commit, and then vouches for
+// the second without its data. It returns the index of the write before that request.
+func vouchAfterUncommittedWrite(t *testing.T, cluster *testcluster.Cluster, method, path, content string) string {
 	survivor, vouched := cluster.Nodes[0], cluster.Nodes[1]
 	var lastIndex string
 	testcluster.WaitUntil(t, "the leader has proposed a write that cannot commit", func() bool {
@@ -121,8 +122,7 @@ func TestVouchGivesAnUncommittedWriteANewIndex(t *testing.T) {
 		lastIndex = cluster.RequireCommit("put", "key", "committed", "--retry-timeout", "1m")
 		vouched.Signal(syscall.SIGSTOP)
 		// The command would repeat the request, and report the last attempt's refusal.
-		request, err := http.NewRequest(http.MethodPut, "http://"+survivor.HTTP+"/v1/kv/key?timeout=5s",
-			strings.NewReader("uncommitted"))
+		request, err := http.NewRequest(method, "http://"+survivor.HTTP+path+"?timeout=5s", strings.NewReader(content))
 		testutil.RequireNoError(t, err)
 		request.Header.Set("Authorization", "Bearer "+cluster.AdminToken)
 		response, err := testutil.HTTPClient.Do(request)
@@ -140,6 +140,14 @@ func TestVouchGivesAnUncommittedWriteANewIndex(t *testing.T) {
 	vouchFor(cluster, vouched)
 	testcluster.StartNodes(t, vouched)
 	cluster.RequireCommit("put", "other", "value", "--retry-timeout", "1m")
+	return lastIndex
+}
+
+// The write is in the Raft log of a leader without a majority, at an index that the majority may have used otherwise.
+func TestVouchGivesAnUncommittedWriteANewIndex(t *testing.T) {
+	t.Parallel()
+	cluster := testcluster.Start(t, 2, 0)
+	lastIndex := vouchAfterUncommittedWrite(t, cluster, http.MethodPut, "/v1/kv/key", "uncommitted")
 	cluster.RequireExit(0, "uncommitted", "get", "key", "--linearizable")
 	var item struct {
 		ModIndex json.Number `json:"mod_index"`
@@ -150,4 +158,29 @@ func TestVouchGivesAnUncommittedWriteANewIndex(t *testing.T) {
 		t.Errorf("mod_index = %s, expected an index of the new history", item.ModIndex)
 	}
 	cluster.RequireSuccess("get", "key", "--min-index", item.ModIndex.String())
+}
+
+// A publication keeps its index, which counts as lost.
+func TestRuleSetThatAVouchHasKeptCanBeChanged(t *testing.T) {
+	t.Parallel()
+	cluster := testcluster.Start(t, 2, 0)
+	vouchAfterUncommittedWrite(t, cluster, http.MethodPost, "/v1/txn",
+		`{"rule_set": {"prefix": "routes/", "complete": true, "confirmed": {}}, "ops": [
+			{"op": "put", "key": "routes/a", "value": "1"},
+			{"op": "put", "key": "routes/b", "value": "1", "ttl": "1h"}]}`)
+	cluster.RequireSuccess("wait", cluster.RequireCommit("put", "routes/added", "1"))
+
+	connection, err := net.Dial("tcp", cluster.Nodes[0].RESP)
+	testutil.RequireNoError(t, err)
+	defer connection.Close()
+	_, err = fmt.Fprintf(connection, "AUTH %s\r\nPERSIST routes/b\r\nQUIT\r\n", cluster.AdminToken)
+	testutil.RequireNoError(t, err)
+	if replies, err := io.ReadAll(connection); string(replies) != "+OK\r\n:1\r\n+OK\r\n" {
+		t.Errorf("replies = %q (error %v), expected 1 for PERSIST", replies, err)
+	}
+
+	cluster.WriteFile("routes.json", `{"a": "2", "b": "2"}`)
+	cluster.RequireExit(0, "routes/added", "diff", "--prefix", "routes/", "routes.json")
+	cluster.RequireExit(6, "routes/added", "apply", "--prefix", "routes/", "routes.json")
+	cluster.RequireSuccess("apply", "--prefix", "routes/", "routes.json", "--delete-added")
 }

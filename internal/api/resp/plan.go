@@ -392,6 +392,10 @@ func (p *writePlan) requireState(key *plannedKey, needed dependency) error {
 	key.checked = needed
 	condition := txn.RequireModIndex(kv.User, key.key, 0)
 	switch {
+	case needed == dependsOnExpiry && p.read.IsIndexLost(key.modIndex): // No condition may name that index.
+		p.request.Conditions = append(p.request.Conditions,
+			service.RequireUnchanged(kv.User, condition.Keys, p.read.Index, 1)...)
+		return nil
 	case needed == dependsOnExpiry:
 		condition.Number = key.modIndex
 	case needed == dependsOnValue:

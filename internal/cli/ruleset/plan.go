@@ -142,7 +142,10 @@ func (p *Plan) loadOwners(ctx context.Context, connection *client.Client, index 
 func (p *Plan) excludeEditedKeys(ctx context.Context, connection *client.Client) error {
 	return p.Planner.ExcludeEditedKeys(func(index uint64, visit func(key string, modIndex uint64) bool) error {
 		for item, err := range connection.Scan(ctx, p.Prefix, client.WithIndex(index), client.WithVersions()) {
-			if err != nil {
+			if client.CodeOf(err) == client.HistoryMismatch {
+				// A vouch has kept that version, but no read may name its index. Every edited key then counts as added.
+				break
+			} else if err != nil {
 				return fmt.Errorf("read prefix %q at index %d: %w", p.Prefix, index, err)
 			}
 			if item.ExpiresAt.IsZero() && !visit(item.Key, item.ModIndex) {
