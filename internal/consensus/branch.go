@@ -297,9 +297,9 @@ func (c *Core) isBranchCommitDeferred(response *raftpb.Message) bool {
 	branch := entryID{term: c.election.term, index: c.log.applied.Index + 1}
 	return c.leader != nil && c.now < c.leader.branchAppendDeadline && isAppendAccepted(response) &&
 		response.GetIndex() >= branch.index && slices.ContainsFunc(c.log.active.Members, func(member Member) bool {
-			return member.ID != c.log.id && c.isResponsive(member) &&
-				c.probes.peers[member.Name].acknowledged.getEntry().compare(branch) < 0
-		})
+		return member.ID != c.log.id && c.isResponsive(member) &&
+			c.probes.peers[member.Name].acknowledged.getEntry().compare(branch) < 0
+	})
 }
 
 // reconcileMembers returns c with the names and addresses of recorded, unless that is empty.

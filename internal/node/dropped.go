@@ -78,7 +78,9 @@ func (n *Node) listDroppedAddresses(ctx context.Context, cache *addressCache) (a
 		var revocations []system.Revocation
 		revocations, err = system.Revocations.List(view)
 		for _, revocation := range revocations {
-			addAddress(revocation.FormerAddress)
+			for _, address := range revocation.ListAddresses() {
+				addAddress(address)
+			}
 		}
 	}
 	return addresses, errors.Join(restoreErr, err)

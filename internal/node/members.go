@@ -108,7 +108,7 @@ func (v *voter) revokeAndReplace(ctx context.Context, change peer.MemberChange, 
 	if err != nil {
 		return err
 	}
-	replaced := system.Site{Name: change.Name, Address: revocation.FormerAddress}
+	replaced := system.Site{Name: change.Name}
 	for _, voter := range v.getVoterSet().Voters {
 		if voter.Name == change.Name && voter.Address != member.Address {
 			replaced = voter

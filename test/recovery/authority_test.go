@@ -114,7 +114,11 @@ func TestReplacementUnderTheSameNameKeepsTheMajority(t *testing.T) {
 	}
 }
 
-func TestOldImageOfARemovedVoterDoesNotLead(t *testing.T) {
+func TestOldImageOfARemovedVoterDoesNotLead(t *testing.T) { checkOldImageOfRemovedVoter(t, false) }
+
+func TestOldImageOfATwiceRemovedVoterDoesNotLead(t *testing.T) { checkOldImageOfRemovedVoter(t, true) }
+
+func checkOldImageOfRemovedVoter(t *testing.T, isRemovedAgain bool) {
 	t.Parallel()
 	cluster := testcluster.Start(t, 2, 0)
 	first, second := cluster.Nodes[0], cluster.Nodes[1]
@@ -132,6 +136,13 @@ func TestOldImageOfARemovedVoterDoesNotLead(t *testing.T) {
 		return cluster.RunCommand("member", "remove", first.Name, "--endpoints", second.HTTP).ExitCode == 0
 	})
 	first.Kill()
+	if isRemovedAgain {
+		cluster.RequireSuccess("member", "add", first.Name, "--endpoints", second.HTTP,
+			"--address", testcluster.FormatAddress(testcluster.ReservePorts(t)))
+		cluster.RequireSuccess("member", "remove", first.Name, "--endpoints", second.HTTP)
+		second.Stop() // Its transport would still deliver an earlier notice.
+		testcluster.StartNodes(t, second)
+	}
 	restoreImage()
 	testutil.RequireNoError(t, first.Start())
 	testcluster.WaitUntil(t, "the old image learns of its removal", func() bool {

@@ -31,8 +31,8 @@ type AccessState struct {
 	voterKeys           []system.VoterKey
 	restores            map[uint64]system.Restore
 	revokedBefore       system.RevocationTimes
-	// formerAddresses holds each system.Revocation.FormerAddress by name.
-	formerAddresses map[string]string
+	// formerAddresses holds the result of system.Revocation.ListAddresses by name.
+	formerAddresses map[string][]string
 	// compressionTable is set only for a backup; see Plan.CompressionTable.
 	compressionTable []byte
 }
@@ -40,7 +40,7 @@ type AccessState struct {
 func newAccessState(source string) *AccessState {
 	return &AccessState{
 		Source: source, revokedBefore: system.RevocationTimes{}, restores: map[uint64]system.Restore{},
-		formerAddresses: map[string]string{},
+		formerAddresses: map[string][]string{},
 	}
 }
 
@@ -124,7 +124,7 @@ func (s *AccessState) collectRecord(space kv.Space, item kv.Item) error {
 		revocation, err := system.Revocations.Decode(item)
 		s.revokedBefore.AddRevocation(revocation.Name, revocation.IssuedBefore)
 		if revocation.FormerAddress != "" {
-			s.formerAddresses[revocation.Name] = revocation.FormerAddress
+			s.formerAddresses[revocation.Name] = revocation.ListAddresses()
 		}
 		return err
 	}

@@ -56,8 +56,8 @@ type Plan struct {
 	RotatedTokens []string               `json:"rotated_tokens,omitempty"`
 	RetiredSites  []system.Site          `json:"retired_sites,omitempty"`
 	RevokedBefore system.RevocationTimes `json:"revoked_before,omitempty"`
-	// RemovedAddresses holds the system.Revocation.FormerAddress of names in RevokedBefore.
-	RemovedAddresses map[string]string `json:"removed_addresses,omitempty"`
+	// RemovedAddresses holds the former addresses of names in RevokedBefore, oldest first.
+	RemovedAddresses map[string][]string `json:"removed_addresses,omitempty"`
 	// LaterVoterKeys are the keys that only the later states name. The leader marks those that are revoked.
 	LaterVoterKeys []system.VoterKey `json:"later_voter_keys,omitempty"`
 	// CompressionTable is that of the backup, which has it only after the items that it compresses.
@@ -181,9 +181,8 @@ func (p *Plan) buildRecords() []kv.Item {
 		ops = append(ops, system.Sites.Put(site.Name, site))
 	}
 	for name, issuedBefore := range p.RevokedBefore {
-		ops = append(ops, system.Revocations.Put(name, system.Revocation{
-			Name: name, IssuedBefore: issuedBefore, FormerAddress: p.RemovedAddresses[name],
-		}))
+		revocation := system.Revocation{Name: name, IssuedBefore: issuedBefore}
+		ops = append(ops, system.Revocations.Put(name, revocation.AddAddresses(p.RemovedAddresses[name]...)))
 	}
 	items := make([]kv.Item, len(ops))
 	for i, op := range ops {

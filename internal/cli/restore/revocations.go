@@ -95,9 +95,11 @@ func (p *Plan) chooseAccess(saved *AccessState, options Options) error {
 			p.RevokedBefore.AddRevocation(name, issuedBefore)
 		}
 	}
-	p.RemovedAddresses = map[string]string{}
+	p.RemovedAddresses = map[string][]string{}
 	for _, state := range slices.Backward(append(p.listLaterStates(), saved)) { // The newest state comes last.
-		maps.Copy(p.RemovedAddresses, state.formerAddresses)
+		for name, addresses := range state.formerAddresses {
+			p.RemovedAddresses[name] = append(p.RemovedAddresses[name], addresses...)
+		}
 	}
 	if p.LaterState != nil {
 		p.Voters = p.LaterState.voters

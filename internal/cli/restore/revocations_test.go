@@ -130,7 +130,8 @@ func TestVersion1BackupRestoresBeyondTheLaterState(t *testing.T) {
 
 func TestPlanKeepsTheAddressOfARemovedVoter(t *testing.T) {
 	content, later := readVersion1Backup(t)
-	op := system.Revocation{}.Extend(system.Site{Name: "v0", Address: "127.0.0.1:7400"}, later.Time)
+	earlier := system.Revocation{FormerAddress: "127.0.0.2:7400"}
+	op := earlier.Extend(system.Site{Name: "v0", Address: "127.0.0.1:7400"}, later.Time)
 	testutil.RequireNoError(t, later.collectRecord(kv.System, kv.Item{Key: op.Key, Value: op.Value}))
 	plan, err := CreatePlan(bytes.NewReader(content), Options{LaterStates: []*AccessState{later}}, later.Time)
 	testutil.RequireNoError(t, err)

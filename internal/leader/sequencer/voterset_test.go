@@ -2,6 +2,7 @@ package sequencer
 
 import (
 	"maps"
+	"reflect"
 	"strings"
 	"testing"
 	"time"
@@ -18,7 +19,7 @@ func TestNextLeaderRevokesRemovedVoter(t *testing.T) {
 	h.core.SetVoterSet(system.VoterSet{Leader: "b", Voters: []system.Site{{Name: "b"}}}, wallTime)
 	h.runFor(time.Second)
 	revocations, err := system.Revocations.List(h.state)
-	if err != nil || len(revocations) != 1 || revocations[0] != (system.Revocation{Name: "a", IssuedBefore: wallTime}) {
+	if err != nil || !reflect.DeepEqual(revocations, []system.Revocation{{Name: "a", IssuedBefore: wallTime}}) {
 		t.Errorf("revocations = %v (error %v), expected that of a", revocations, err)
 	}
 	if actual := h.state.Position().Index; actual != index+1 {

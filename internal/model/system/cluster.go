@@ -55,15 +55,36 @@ type Revocation struct {
 	IssuedBefore time.Time `json:"issued_before"`
 	// FormerAddress is where a voter ran when it was removed or replaced.
 	FormerAddress string `json:"former_address,omitempty"`
+	// EarlierAddresses are the previous values of FormerAddress, oldest first.
+	EarlierAddresses []string `json:"earlier_addresses,omitempty"`
+}
+
+// ListAddresses returns each address at which a voter of this name was removed or replaced, oldest first.
+func (r Revocation) ListAddresses() []string {
+	if r.FormerAddress == "" {
+		return nil
+	}
+	return append(slices.Clone(r.EarlierAddresses), r.FormerAddress)
+}
+
+// AddAddresses returns r with addresses as its newest ones. It ignores an empty one.
+func (r Revocation) AddAddresses(addresses ...string) Revocation {
+	for _, added := range addresses {
+		if added != "" {
+			r.EarlierAddresses = slices.DeleteFunc(r.ListAddresses(), func(other string) bool { return other == added })
+			r.FormerAddress = added
+		}
+	}
+	return r
 }
 
 // Extend returns the operation that makes r, which may be the zero Revocation, also cover the certificates
 // of voter that were issued before issuedBefore, and records that voter's address.
 func (r Revocation) Extend(voter Site, issuedBefore time.Time) kv.Op {
-	if r.Name, r.FormerAddress = voter.Name, voter.Address; issuedBefore.After(r.IssuedBefore) {
+	if r.Name = voter.Name; issuedBefore.After(r.IssuedBefore) {
 		r.IssuedBefore = issuedBefore.UTC()
 	}
-	return Revocations.Put(r.Name, r)
+	return Revocations.Put(r.Name, r.AddAddresses(voter.Address))
 }
 
 // ComputeRemovalTime returns the IssuedBefore for a voter that is removed at wallTime. It is after the previous

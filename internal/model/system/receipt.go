@@ -104,8 +104,7 @@ func (c RevokedCredential) BuildOp(state kv.Reader) (op kv.Op, isNeeded bool, er
 		site.RevokedBefore = c.IssuedBefore
 		op = Sites.Put(c.Name, site)
 	default:
-		voter := Site{Name: c.Name, Address: cmp.Or(c.FormerAddress, revocation.FormerAddress)}
-		op = revocation.Extend(voter, c.IssuedBefore)
+		op = revocation.Extend(Site{Name: c.Name, Address: c.FormerAddress}, c.IssuedBefore)
 	}
 	return op, isNeeded, errors.Join(siteErr, revocationErr, allErr)
 }
