@@ -40,6 +40,10 @@ func (v *voter) fetchMajorityTime() (time.Time, bool) {
 	return logtime.FetchMajorityTime(listPeerCalls[logtime.Peer](v, transport.ChannelClock), v.logger)
 }
 
+func (v *voter) fetchInitialTime() (time.Time, bool) {
+	return logtime.FetchInitialTime(listPeerCalls[logtime.Peer](v, transport.ChannelClock), v.logger)
+}
+
 // isFollowing reports whether another voter is known to lead term now.
 func (v *voter) isFollowing(term uint64) bool {
 	status := v.consensus.Status()

@@ -39,8 +39,14 @@ func startVoters(t *testing.T) *voterCluster { return startVoterCount(t, 3) }
 
 func startVoterCount(t *testing.T, count int) *voterCluster { return startVotersAndSites(t, count, 0) }
 
-// startVotersAndSites lists the sites after the voters in configs and nodes.
 func startVotersAndSites(t *testing.T, voterCount, siteCount int) *voterCluster {
+	c := createVotersAndSites(t, voterCount, siteCount)
+	c.startNodes(func(*node.Node) {})
+	return c
+}
+
+// createVotersAndSites lists the sites after the voters in configs and nodes.
+func createVotersAndSites(t *testing.T, voterCount, siteCount int) *voterCluster {
 	t.Parallel()
 	c, directory, basePort := &voterCluster{t: t}, t.TempDir(), testcluster.ReservePorts(t)
 	c.directory = directory
@@ -64,7 +70,6 @@ func startVotersAndSites(t *testing.T, voterCount, siteCount int) *voterCluster 
 	secret, err := os.ReadFile(filepath.Join(directory, bundle.AdminTokenFile))
 	testutil.RequireNoError(t, err)
 	c.adminToken = strings.TrimSpace(string(secret))
-	c.startNodes(func(*node.Node) {})
 	return c
 }
 
@@ -144,6 +149,21 @@ func TestBlockTimeResumesFromMajorityTime(t *testing.T) {
 	defer view.Release()
 	if lag := time.Since(time.Unix(0, view.Time())); lag < downtime/3 {
 		t.Errorf("block time is %v behind the leader's clock, expected about %v", lag, downtime)
+	}
+}
+
+func TestFirstBlockHasTheTimeOfAMajority(t *testing.T) {
+	for _, offset := range []time.Duration{-2 * time.Hour, 2 * time.Hour} {
+		t.Run(offset.String(), func(t *testing.T) {
+			c, peerTime := createVotersAndSites(t, 3, 0), time.Now().Add(offset)
+			// Whichever voter leads, its clock differs from both peers'.
+			c.startNodes(func(n *node.Node) { n.ReportWallTime(peerTime) })
+			view := c.commitOp(blocktest.Put("key", "value")).GetStore().Acquire()
+			defer view.Release()
+			if blockTime := time.Unix(0, view.Time()); blockTime.Sub(peerTime).Abs() > time.Hour {
+				t.Errorf("block time = %v, expected about %v", blockTime, peerTime)
+			}
+		})
 	}
 }
 

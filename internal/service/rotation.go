@@ -25,7 +25,10 @@ func (s *Service) RotateToken(
 	if err := cmp.Or(graceErr, lifetimeErr); err != nil {
 		return created, err
 	}
-	now := time.Now().UTC()
+	now, err := s.fetchClusterTime(ctx, caller)
+	if err != nil {
+		return created, err
+	}
 	created.Index, err = updateTable(ctx, s, caller, system.Tokens, "rotate token "+name,
 		func(state kv.Reader) ([]kv.Op, error) {
 			secrets, others, err := findSecrets(state, name)

@@ -7,6 +7,7 @@ import (
 	"slices"
 	"time"
 
+	"github.com/hulvane/epilog/internal/base/syncutil"
 	"github.com/hulvane/epilog/internal/model/errcode"
 	"github.com/hulvane/epilog/internal/model/kv"
 	"github.com/hulvane/epilog/internal/model/system"
@@ -94,10 +95,14 @@ func (s *Service) CreateToken(
 	if !request.ExpiresAt.IsZero() {
 		return created, errcode.New(errcode.InvalidRequest, "expires_at is set by the server; send expires_in")
 	}
-	token.SetLifetime(time.Now(), lifetime)
 	if err := validateToken(&token); err != nil {
 		return created, err
 	}
+	now, err := s.fetchClusterTime(ctx, caller)
+	if err != nil {
+		return created, err
+	}
+	token.SetLifetime(now, lifetime)
 	created.Index, err = updateTable(ctx, s, caller, system.Tokens, "create token "+token.Name,
 		func(state kv.Reader) ([]kv.Op, error) {
 			tokens, err := system.Tokens.List(state)
@@ -111,6 +116,36 @@ func (s *Service) CreateToken(
 			return []kv.Op{system.Tokens.Put(token.SecretHash, token)}, err
 		})
 	return created, err
+}
+
+// fetchClusterTime returns the time from which a lifetime counts at every node. Only the voters need a correct clock,
+// so the local one counts only if it agrees with the leader's last block.
+func (s *Service) fetchClusterTime(ctx context.Context, caller *Caller) (time.Time, error) {
+	// maxBlockAge covers the interval between heartbeat blocks and their delivery.
+	const maxBlockAge = time.Second
+	if err := cmp.Or(caller.CheckAdmin(), s.node.CheckReady()); err != nil {
+		return time.Time{}, err
+	}
+	ctx, cancel := context.WithTimeout(ctx, DefaultReadTimeout)
+	defer cancel()
+	target, err := s.leader.ReadPosition(ctx)
+	if err != nil {
+		return time.Time{}, err
+	}
+	for {
+		changed, view := s.store.Changed(), s.store.Acquire()
+		order, blockTime, now := view.Position().Compare(target), time.Unix(0, view.Time()), time.Now()
+		view.Release()
+		switch {
+		case order >= 0 && now.Sub(blockTime).Abs() <= maxBlockAge:
+			return now.UTC(), nil
+		case order > 0: // The block at target may precede an outage, but a later one was sealed during this call.
+			return blockTime.UTC(), nil
+		case !syncutil.Wait(ctx, changed):
+			return time.Time{}, errcode.New(errcode.IndexNotReached,
+				"this node did not pass the leader's block %d within %v", target.Sequence, DefaultReadTimeout)
+		}
+	}
 }
 
 func isSameToken(a, b *system.Token) bool {

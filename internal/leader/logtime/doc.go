@@ -3,5 +3,6 @@
 //
 // Block time never decreases and an expiry cannot be undone, so both results err toward the past.
 // A minority of voters whose clocks are ahead cannot advance FetchMajorityTime, which the sequencer
-// calls if it has not seen a live log. No wall clock affects an AgeTracker.
+// calls if it has not seen a live log. No minority can move FetchInitialTime either way.
+// No wall clock affects an AgeTracker.
 package logtime

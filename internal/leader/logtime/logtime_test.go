@@ -65,3 +65,37 @@ func TestFetchMajorityTime(t *testing.T) {
 		})
 	}
 }
+
+func TestFetchInitialTime(t *testing.T) {
+	var (
+		ahead, behind = newPeerWithOffset(time.Hour), newPeerWithOffset(-time.Hour)
+		equal, nearby = newPeerWithOffset(0), newPeerWithOffset(-20 * time.Second)
+		silent        = func(ctx context.Context) ([]byte, error) { <-ctx.Done(); return nil, ctx.Err() }
+	)
+	const unknown = time.Duration(math.MinInt64)
+	for name, test := range map[string]struct {
+		peers                         []Peer
+		expectedOffset, expectedDelay time.Duration
+	}{
+		"single voter":                 {nil, 0, 0},
+		"a bare majority agrees":       {[]Peer{equal, equal, silent, silent}, 0, 0},
+		"it nearly agrees":             {[]Peer{nearby, nearby, silent, silent}, -20 * time.Second, majorityTimeout},
+		"it disagrees":                 {[]Peer{equal, behind, silent, silent}, unknown, majorityTimeout},
+		"leader and a peer are ahead":  {[]Peer{equal, behind, behind, behind}, -time.Hour, 0},
+		"leader and a peer are behind": {[]Peer{equal, ahead, ahead, ahead}, time.Hour, 0},
+		"one of four is behind":        {[]Peer{behind, equal, equal, silent}, 0, 0},
+		"two voters disagree":          {[]Peer{behind}, -time.Hour, 0},
+		"no majority answers":          {[]Peer{equal, silent, silent, silent}, unknown, majorityTimeout},
+	} {
+		virtualtime.RunTest(t, func(t *testing.T) {
+			start, offset := time.Now(), unknown
+			if initialTime, isKnown := FetchInitialTime(test.peers, slog.New(slog.DiscardHandler)); isKnown {
+				offset = time.Until(initialTime)
+			}
+			if delay := time.Since(start); offset != test.expectedOffset || delay != test.expectedDelay {
+				t.Errorf("%s: offset %v after %v, expected %v after %v",
+					name, offset, delay, test.expectedOffset, test.expectedDelay)
+			}
+		})
+	}
+}

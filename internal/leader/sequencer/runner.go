@@ -40,6 +40,8 @@ type Config struct {
 	// FetchMajorityTime returns a time that a majority of voters has reached, if a majority answers.
 	// It may block briefly, and is called only if this voter leads before seeing a live log.
 	FetchMajorityTime func() (time.Time, bool)
+	// FetchInitialTime, if not nil, replaces FetchMajorityTime for an empty store. The default is the local clock.
+	FetchInitialTime func() (time.Time, bool)
 	// FetchSealTime, if not nil, returns a time by which the last applied block was sealed. It may block briefly.
 	FetchSealTime func() time.Time
 	// IsFollowing, if not nil, reports whether another voter leads term now.
@@ -341,11 +343,9 @@ func (r *Runner) updateLeadership() {
 	}
 	wallTime := time.Now()
 	now := wallTime.Sub(r.startTime)
-	// An empty store uses the local clock. It has no key that could expire early, and no
-	// log time to serve as a lower bound if the peers' clocks are slow.
-	if !r.clock.isSet && r.view.Time() != 0 {
+	if !r.clock.isSet {
 		var isKnown bool
-		if wallTime, isKnown = r.config.FetchMajorityTime(); !isKnown {
+		if wallTime, isKnown = r.fetchStartTime(); !isKnown {
 			term = 0 // The next turn of the loop asks again, if this voter still leads.
 			syncutil.Notify(r.leadershipChanged)
 			return
@@ -360,6 +360,18 @@ func (r *Runner) updateLeadership() {
 	}
 	core.ProveLogAge(now - sealTime.Sub(r.startTime))
 	r.core, r.nextMaintenanceTime, r.training = core, now, newTrainingSchedule(r.view, now)
+}
+
+// fetchStartTime returns the time from which a voter that has seen no live log continues.
+func (r *Runner) fetchStartTime() (time.Time, bool) {
+	switch {
+	case r.view.Time() != 0:
+		return r.config.FetchMajorityTime()
+	case r.config.FetchInitialTime != nil:
+		return r.config.FetchInitialTime()
+	default:
+		return time.Now(), true
+	}
 }
 
 // tickCore carries out the Core's effects and returns the time until its next

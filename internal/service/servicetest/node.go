@@ -46,6 +46,8 @@ type Options struct {
 	Fleet        service.Fleet
 	// AnonymousRead allows every key if it is nil.
 	AnonymousRead []string
+	// LogTimeOffset is how far the first block's time is ahead of the local clock.
+	LogTimeOffset time.Duration
 }
 
 // Node is a cluster of one voter. It implements service.Node and service.Leader.
@@ -85,6 +87,7 @@ func Start(t testing.TB, options Options) *Node {
 	}
 	n := &Node{Store: opened, t: t, directory: options.Directory, Runner: sequencer.NewRunner(sequencer.Config{
 		FetchMajorityTime: func() (time.Time, bool) { return time.Now(), true },
+		FetchInitialTime:  func() (time.Time, bool) { return time.Now().Add(options.LogTimeOffset), true },
 		Settings: sequencer.Settings{
 			Signer: blocktest.Key{}, CheckpointInterval: options.Retention, MaxLogBytesPerSecond: 1 << 30,
 			MaxKeysPerSecond: 1 << 30,
