@@ -12,7 +12,7 @@ const (
 	// maxRandomLoss bounds the loss that responses attribute to the path.
 	maxRandomLoss = 0.3
 	// maxUncalibratedLoss applies until a calibration, since the loss that push has measured may include overflow.
-	maxUncalibratedLoss = 0.07
+	maxUncalibratedLoss = 0.06
 )
 
 // responseLossMeter counts the indexes that responses with a whole block skip.
@@ -64,7 +64,7 @@ func (e *inboundEstimator) countPacedShard(now, pulledAt time.Duration, s *shard
 		e.loss = min(max(sample, (e.loss+sample)/2), maxRandomLoss)
 		m.isCalibrating, m.isCalibrated = false, true
 	case sample > randomLoss+2*deviation+lossTolerance:
-		m.isCalibrating, m.calibrationStart = true, now
+		e.loss, m.isCalibrating, m.calibrationStart = randomLoss, true, now
 	default:
 		e.loss = min(e.loss+(sample-e.loss)/4, maxRandomLoss)
 		if e.queueingDelay <= maxPullQueueDelay {

@@ -6,7 +6,11 @@ import (
 	"time"
 )
 
-const testLinkRate = 1_000_000
+const (
+	testLinkRate = 1_000_000
+	// maxExpectedLoss bounds the estimate after an overflow, unless a lower pace has shown more random loss.
+	maxExpectedLoss = 0.06
+)
 
 // newPacedEnvironment returns a replica whose shards arrive at testLinkRate, and for which push has measured loss.
 func newPacedEnvironment(loss float64) *environment {
@@ -45,6 +49,33 @@ func TestOverflowOfResponsesDoesNotRaiseThePace(t *testing.T) {
 					t.Errorf("push loss %v, %d clean samples: pace = %d, loss = %v and peakArrivalRate = %v, "+
 						"expected under %d, at most %v and at most %v", pushLoss, cleanSampleCount, rate,
 						e.inbound.loss, e.inbound.peakArrivalRate, testLinkRate, before.loss, before.peakArrivalRate)
+				}
+				if loss := e.inbound.loss; loss > maxExpectedLoss || pushLoss > 0 && loss == 0 {
+					t.Errorf("push loss %v, %d clean samples: loss = %v, expected at most %v, and 0 only without "+
+						"push loss", pushLoss, cleanSampleCount, loss, maxExpectedLoss)
+				}
+			}
+		}
+	}
+}
+
+func TestOverflowAfterACalibrationDoesNotRaiseThePace(t *testing.T) {
+	for _, pushLoss := range []float64{0, 0.05, 0.25} {
+		for randomLostCount, maxLoss := range []float64{maxExpectedLoss, 0.21} {
+			e := newPacedEnvironment(pushLoss)
+			receiveLossSample(e, 0, randomLostCount+1)
+			receiveLossSample(e, time.Second, randomLostCount)
+			before := e.inbound
+			if !before.responseLoss.isCalibrated {
+				t.Fatalf("push loss %v: isCalibrated = false after an overflow and another sample", pushLoss)
+			}
+			for range 2 { // The pulls of the second sample had the higher pace too.
+				receiveLossSample(e, 0, randomLostCount+1)
+				if rate := e.getPullRate(); rate >= testLinkRate || e.inbound.loss > min(before.loss, maxLoss) ||
+					e.inbound.peakArrivalRate > testLinkRate {
+					t.Errorf("push loss %v, %d of 5 lost at random: pace = %d, loss = %v and peakArrivalRate = %v, "+
+						"expected under %d, at most %v and at most %d", pushLoss, randomLostCount, rate, e.inbound.loss,
+						e.inbound.peakArrivalRate, testLinkRate, min(before.loss, maxLoss), testLinkRate)
 				}
 			}
 		}
