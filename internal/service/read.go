@@ -32,6 +32,11 @@ func (r *Read) Release() { r.view.Release() }
 // without a Release.
 func (r *Read) Owner() *store.View { return r.view }
 
+// TrackStream is store.Store.TrackStream for the view that Read.Owner has returned.
+func (s *Service) TrackStream(owner *store.View, abort func()) (release func()) {
+	return s.store.TrackStream(owner, abort)
+}
+
 // Err fails once any read of the state has detected damage, or was refused memory. An adapter that sends
 // part of a scan before the scan returns must call it first.
 func (r *Read) Err() error {

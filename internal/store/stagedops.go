@@ -47,7 +47,7 @@ func (s *stagedOps) VisitFragments(ctx context.Context, visit func([]kv.Op) bool
 	}
 	var isVisited bool
 	if view.canRewind(s.index - 1) {
-		isVisited, err = s.visitCurrentLayers(view, visit)
+		isVisited, err = s.visitCurrentLayers(ctx, view, visit)
 	} else {
 		isVisited, err = s.visitRebuiltLayer(ctx, g, visit)
 	}
@@ -74,11 +74,14 @@ func (s *stagedOps) visitAllFragments(ctx context.Context, g *generation, visit 
 	return s.visitState(ctx, g, visitSelected)
 }
 
-func (s *stagedOps) visitCurrentLayers(view *View, visit func([]kv.Op) bool) (isVisited bool, err error) {
+func (s *stagedOps) visitCurrentLayers(
+	ctx context.Context, view *View, visit func([]kv.Op) bool,
+) (isVisited bool, err error) {
 	defer view.Release()
 	if s.hasOtherOps || !view.canRewind(s.index) {
 		return false, nil
 	}
+	defer s.store.trackEventStream(ctx, view.base)()
 	// The staged operations come first, so the oldest layer with the index has all of them.
 	for i := range slices.Backward(view.layers) {
 		if view.layers[i].HasIndex(s.index) {
@@ -108,6 +111,7 @@ func (s *stagedOps) visitRebuiltLayer(
 	if !layer.HasIndex(s.index) {
 		return true, nil // Only system records were staged.
 	}
+	defer s.store.trackEventStream(ctx, layer)()
 	isVisited, err = s.visitLayer(&layer.Snapshot, visit, mapped.Guard)
 	if err != nil {
 		cache.dropLayer(id)
@@ -152,6 +156,7 @@ func (s *stagedOps) visitState(ctx context.Context, g *generation, visit func([]
 		return err
 	}
 	defer view.Release()
+	defer s.store.trackEventStream(ctx, view.base)()
 	for number := uint64(1); number <= s.staged.FragmentCount; number++ {
 		canContinue, err := g.fragments.visitFragment(fragmentID{s.index, number}, func() ([]kv.Op, int, error) {
 			return loadFragment(view, getFragmentKey(s.staged.ID, number))

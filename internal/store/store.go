@@ -96,6 +96,7 @@ type Store struct {
 	installer    atomic.Pointer[Installer]
 	repairSource atomic.Pointer[BlockSource]
 	history      history
+	streams      streamTable
 	leases       checkpointLeases
 
 	// startReadError is constant after Open; see GetStartReadError.

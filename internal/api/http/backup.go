@@ -10,6 +10,7 @@ func serveBackup(x *exchange) error {
 		return err
 	}
 	defer read.Release()
+	x.releaseView() // An administrator's backup can take hours, and other readers must not end it.
 	x.setContentType(typeBinary)
 	output := &stream{exchange: x}
 	if err = x.service.WriteBackup(&read, output); err != nil && output.isStarted {

@@ -13,6 +13,7 @@ import (
 	"github.com/hulvane/epilog/internal/service"
 	"github.com/hulvane/epilog/internal/service/apitypes"
 	"github.com/hulvane/epilog/internal/service/budget"
+	"github.com/hulvane/epilog/internal/store"
 )
 
 // Config configures a Handler.
@@ -138,6 +139,11 @@ type exchange struct {
 	maxBodyMemory int
 	// responseMemory is the part of reservation that reserveResponse has added.
 	responseMemory int
+	// view is the state that the response keeps in memory, or nil. releaseStream is set once it is tracked.
+	view          *store.View
+	releaseStream func()
+	// isAborted makes every further write of the response fail.
+	isAborted atomic.Bool
 	// isBodyConsumed is set once the request body has been read to its end.
 	isBodyConsumed bool
 	bodyDeadline   time.Time
@@ -167,6 +173,7 @@ func (h *Handler) ServeHTTP(writer http.ResponseWriter, request *http.Request) {
 
 func (h *Handler) serveRoute(x *exchange, matched *route) (err error) {
 	defer x.reservation.Release()
+	defer x.releaseView()
 	if matched.recordLatency != nil {
 		defer func(start time.Time) { matched.recordLatency(time.Since(start)) }(time.Now())
 	}

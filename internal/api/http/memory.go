@@ -1,9 +1,6 @@
 package http
 
 import (
-	"net/http"
-	"time"
-
 	"github.com/hulvane/epilog/internal/model/kv"
 	"github.com/hulvane/epilog/internal/service"
 	"github.com/hulvane/epilog/internal/service/budget"
@@ -76,8 +73,7 @@ func (x *exchange) getItem(read *service.Read, key []byte) (item kv.Item, found 
 // writeReserved is writeBytes for a response that holds memory. It ends the connection of a client
 // that pauses while another waits for that memory.
 func (x *exchange) writeReserved(data []byte) error {
-	abort := func() { _ = http.NewResponseController(x.writer).SetWriteDeadline(time.Now()) }
-	return x.reservation.WriteResponse(deadlineWriter{x}, abort, data)
+	return x.reservation.WriteResponse(deadlineWriter{x}, x.abortResponse, data)
 }
 
 // deadlineWriter gives each write of a response writeTimeout.

@@ -42,6 +42,7 @@ func (x *exchange) openRead(options *service.ReadOptions) (service.Read, error) 
 	read, err := x.service.OpenRead(x.request.Context(), x.caller, options)
 	if err == nil {
 		x.setFreshness(read.Freshness)
+		x.view = read.Owner()
 	}
 	return read, err
 }

@@ -15,7 +15,7 @@ import (
 
 const (
 	// A client must accept each writeSize bytes within writeTimeout. That bounds
-	// how long a stalled one holds a view.
+	// how long a stalled one holds a view, and Service.TrackStream how many views slow ones hold.
 	writeSize    = 64 << 10
 	writeTimeout = 30 * time.Second
 )
@@ -71,9 +71,29 @@ func (x *exchange) setContentType(contentType []string) {
 func (x *exchange) renewWriteDeadline() {
 	// Only test recorders lack deadlines.
 	_ = http.NewResponseController(x.writer).SetWriteDeadline(time.Now().Add(writeTimeout))
+	if x.isAborted.Load() {
+		x.abortResponse()
+	}
+}
+
+// abortResponse makes the current write and all later ones fail. Any goroutine may call it until the handler returns.
+func (x *exchange) abortResponse() {
+	x.isAborted.Store(true)
+	_ = http.NewResponseController(x.writer).SetWriteDeadline(time.Now())
+}
+
+// releaseView ends the tracking of x.view.
+func (x *exchange) releaseView() {
+	if x.releaseStream != nil {
+		x.releaseStream()
+	}
+	x.view, x.releaseStream = nil, nil
 }
 
 func (x *exchange) writeBytes(data []byte) error {
+	if len(data) >= writeSize && x.view != nil && x.releaseStream == nil {
+		x.releaseStream = x.service.TrackStream(x.view, x.abortResponse)
+	}
 	if x.responseMemory > 0 {
 		return x.writeReserved(data)
 	}
