@@ -163,7 +163,7 @@ func (s *Service) readHistoryWindow(
 
 func summarizeEvent(ctx context.Context, event *watch.Event, keyLimit int) (apitypes.HistoryEntry, error) {
 	entry := apitypes.HistoryEntry{Commit: DescribeCommit(event)}
-	err := event.VisitOps(ctx, func(op *kv.Op) bool {
+	err := event.VisitOps(ctx, func(op *kv.Op, _ watch.ValueParts) bool {
 		switch op.Kind {
 		case kv.Put:
 			entry.PutCount++

@@ -28,7 +28,7 @@ type generation struct {
 	chunkDamage atomic.Pointer[chunkDamage] // nil unless the base awaits chunks from peers.
 	closed      chan struct{}
 	blocks      boundedCache[uint64, *watch.Block]
-	fragments   fragmentCache
+	fragments   boundedCache[fragmentID, *block.Fragment]
 	// oldBlocks holds blocks that were read from the log, for watchers that lag together.
 	oldBlocks boundedCache[uint64, *watch.Block]
 	// replaySlots bounds the blocks that are being read for it. Thousands of watchers would

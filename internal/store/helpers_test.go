@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"cmp"
 	"context"
+	"errors"
 	"fmt"
 	"os"
 	"path/filepath"
@@ -235,7 +236,7 @@ func checkWatch(t testingT, s *Store, m *model, options WatchOptions, checksChan
 				t.Fatalf("events %v do not start at index %d", events, next)
 			}
 			var actual []kv.Op
-			err := events[0].VisitOps(t.Context(), func(op *kv.Op) bool {
+			err := visitJoinedOps(t.Context(), &events[0], func(op *kv.Op) bool {
 				actual = append(actual, *op)
 				return true
 			})
@@ -253,6 +254,19 @@ func checkWatch(t testingT, s *Store, m *model, options WatchOptions, checksChan
 		requireEqual(t, "surplus events", events, nil)
 	}
 	return err
+}
+
+// visitJoinedOps is event.VisitOps with complete values.
+func visitJoinedOps(ctx context.Context, event *watch.Event, visit func(*kv.Op) bool) error {
+	var partErr error
+	err := event.VisitOps(ctx, func(op *kv.Op, parts watch.ValueParts) bool {
+		joined := *op
+		if parts != nil {
+			joined.Value, partErr = parts.AppendValue(nil, op.Value)
+		}
+		return partErr == nil && visit(&joined)
+	})
+	return errors.Join(err, partErr)
 }
 
 // checkChanges requires that the changes of event, in either order, turn the state before it into the state after it.

@@ -11,6 +11,7 @@ import (
 
 	"github.com/hulvane/epilog/internal/model/kv"
 	"github.com/hulvane/epilog/internal/store/delta"
+	"github.com/hulvane/epilog/internal/store/watch"
 )
 
 const (
@@ -134,9 +135,15 @@ func (s *stagedOps) buildLayer(ctx context.Context, g *generation) (*stagedLayer
 	var data []byte
 	var writeErr error
 	all := stagedOps{store: s.store, position: s.position, index: s.index, staged: s.staged}
-	err := all.visitAllFragments(ctx, g, func(ops []kv.Op) bool {
-		data = data[:0]
-		for i := range ops {
+	err := all.visitAllFragments(ctx, g, func(ops []kv.Op, parts watch.ValueParts) bool {
+		if data, writeErr = parts.AppendValue(data[:0], ops[0].Value); writeErr != nil {
+			return false
+		}
+		if parts != nil {
+			ops = slices.Clone(ops)
+			ops[0].Value = data
+		}
+		for i := 1; i < len(ops); i++ {
 			data = append(data, ops[i].Value...)
 		}
 		var stored delta.StoredValue

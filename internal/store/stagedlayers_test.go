@@ -94,7 +94,7 @@ func (l *tenantLog) checkWatch(t *testing.T, prefix string) {
 		var events []watch.Event
 		events, progressIndex, err = watcher.Next(t.Context())
 		for i := 0; i < len(events) && err == nil; i++ {
-			err = events[i].VisitOps(t.Context(), func(op *kv.Op) bool {
+			err = visitJoinedOps(t.Context(), &events[i], func(op *kv.Op) bool {
 				actual = kv.AppendOp(actual, op)
 				return true
 			})

@@ -1,7 +1,6 @@
 package store
 
 import (
-	"bytes"
 	"context"
 	"errors"
 	"fmt"
@@ -33,13 +32,11 @@ type stagedOps struct {
 type loggedFragment struct {
 	sequence uint64
 	ordinal  int
-	// number is its position in the staging, from 1.
-	number uint64
 }
 
 // VisitFragments selects the operations from a layer if they are a small part of the transaction.
 // Otherwise each of many narrow watches would read all of it.
-func (s *stagedOps) VisitFragments(ctx context.Context, visit func([]kv.Op) bool) (err error) {
+func (s *stagedOps) VisitFragments(ctx context.Context, visit watch.FragmentVisitor) (err error) {
 	g := s.store.generation.Load()
 	view := g.view.Load()
 	if err := watch.CheckHistory(view.position, s.position.History); err != nil {
@@ -59,23 +56,19 @@ func (s *stagedOps) VisitFragments(ctx context.Context, visit func([]kv.Op) bool
 
 // visitAllFragments has two sources. The fragments are in the state just before the commit,
 // which is cheaper unless it takes a replay, and in the log unless they were trimmed.
-func (s *stagedOps) visitAllFragments(ctx context.Context, g *generation, visit func([]kv.Op) bool) error {
-	visitSelected := func(ops []kv.Op) bool {
-		selected := watch.SelectOps(ops, s.keys)
-		return len(selected) == 0 || visit(selected)
-	}
+func (s *stagedOps) visitAllFragments(ctx context.Context, g *generation, visit watch.FragmentVisitor) error {
 	if !g.view.Load().canRewind(s.index - 1) {
 		if err := s.searchLog(ctx, g); err == nil {
-			return s.visitLog(g, visitSelected)
+			return s.visitLog(g, visit)
 		} else if !errors.Is(err, ErrCompacted) {
 			return err
 		}
 	}
-	return s.visitState(ctx, g, visitSelected)
+	return s.visitState(ctx, g, visit)
 }
 
 func (s *stagedOps) visitCurrentLayers(
-	ctx context.Context, view *View, visit func([]kv.Op) bool,
+	ctx context.Context, view *View, visit watch.FragmentVisitor,
 ) (isVisited bool, err error) {
 	defer view.Release()
 	if s.hasOtherOps || !view.canRewind(s.index) {
@@ -97,7 +90,7 @@ func (s *stagedOps) visitCurrentLayers(
 }
 
 func (s *stagedOps) visitRebuiltLayer(
-	ctx context.Context, g *generation, visit func([]kv.Op) bool,
+	ctx context.Context, g *generation, visit watch.FragmentVisitor,
 ) (isVisited bool, err error) {
 	if s.staged.FragmentCount < minRebuiltFragmentCount {
 		return false, nil
@@ -122,9 +115,9 @@ func (s *stagedOps) visitRebuiltLayer(
 
 // visitLayer finds the operations on s.keys in layer, if they are few. guard runs each read of its values.
 func (s *stagedOps) visitLayer(
-	layer *delta.Snapshot, visit func([]kv.Op) bool, guard func(read func() error) error,
+	layer *delta.Snapshot, visit watch.FragmentVisitor, guard func(read func() error) error,
 ) (isVisited bool, err error) {
-	// Each watch has its own copy of a batch. Larger values are shared through the fragments.
+	// Each watch has its own copy of a batch. Larger values are read in parts from the fragments.
 	const maxValueSize, maxBatchSize = 256 << 10, 64 << 10
 	selected, isSelective := layer.SelectOps(s.index, s.keys, maxValueSize)
 	if !isSelective {
@@ -142,14 +135,14 @@ func (s *stagedOps) visitLayer(
 			}
 			return nil
 		})
-		if err != nil || !visit(batch) {
+		if err != nil || !visit(batch, nil) {
 			return true, err
 		}
 	}
 	return true, nil
 }
 
-func (s *stagedOps) visitState(ctx context.Context, g *generation, visit func([]kv.Op) bool) error {
+func (s *stagedOps) visitState(ctx context.Context, g *generation, visit watch.FragmentVisitor) error {
 	// The cache is shared, so the view must hold the operations on every key.
 	view, err := s.store.AcquireAt(ctx, s.index-1, kv.Range{})
 	if err != nil {
@@ -157,26 +150,12 @@ func (s *stagedOps) visitState(ctx context.Context, g *generation, visit func([]
 	}
 	defer view.Release()
 	defer s.store.trackEventStream(ctx, view.base)()
-	for number := uint64(1); number <= s.staged.FragmentCount; number++ {
-		canContinue, err := g.fragments.visitFragment(fragmentID{s.index, number}, func() ([]kv.Op, int, error) {
-			return loadFragment(view, getFragmentKey(s.staged.ID, number))
-		}, visit)
-		if !canContinue {
-			return err
-		}
-	}
-	return nil
-}
-
-// loadFragment copies the operations of a stored fragment to the heap, and returns their size there.
-func loadFragment(view *View, key []byte) (ops []kv.Op, size int, err error) {
-	err = view.Guard(func() error {
-		item, _ := view.GetItem(stagingSpace, key)
-		fragment, err := decodeFragment(bytes.Clone(item.Value))
-		ops, size = fragment.ops, estimateDecodedSize(len(item.Value), len(fragment.ops))
-		return err
-	})
-	return ops, size, err
+	return visitSelectedOps(int(s.staged.FragmentCount), func(index, partsSize int) (*block.Fragment, error) {
+		number := uint64(index) + 1
+		return g.fragments.getOrLoad(fragmentID{s.index, number}, func() (*block.Fragment, int, error) {
+			return loadFragment(view, getFragmentKey(s.staged.ID, number), partsSize)
+		})
+	}, s.keys, visit)
 }
 
 // searchLog reads backward from the commit, and sets s.logged to the fragments that hold
@@ -198,7 +177,7 @@ func (s *stagedOps) searchLog(ctx context.Context, g *generation) error {
 			}
 			count++
 			if needsPartialValue || len(watch.SelectOps(fragment.Ops, s.keys)) > 0 {
-				found = append(found, loggedFragment{sequence, ordinal, s.staged.FragmentCount - count + 1})
+				found = append(found, loggedFragment{sequence, ordinal})
 			}
 			if len(fragment.Ops) > 0 {
 				needsPartialValue = len(watch.SelectOps(fragment.Ops[:1], s.keys)) > 0
@@ -210,50 +189,12 @@ func (s *stagedOps) searchLog(ctx context.Context, g *generation) error {
 	return nil
 }
 
-func (s *stagedOps) visitLog(g *generation, visit func([]kv.Op) bool) error {
-	// The fragments from partIndex on hold the start of the next operation's value, if hasParts.
-	partIndex, hasParts := 0, false
-	for i, location := range s.logged {
-		fragment, err := location.load(g)
+func (s *stagedOps) visitLog(g *generation, visit watch.FragmentVisitor) error {
+	return visitSelectedOps(len(s.logged), func(index, _ int) (*block.Fragment, error) {
+		source, err := g.loadBlock(s.logged[index].sequence)
 		if err != nil {
-			return err
+			return nil, err
 		}
-		if len(fragment.Ops) == 0 {
-			hasParts = true
-			continue
-		}
-		var canContinue bool
-		if hasParts && len(watch.SelectOps(fragment.Ops[:1], s.keys)) > 0 {
-			canContinue, err = g.fragments.visitFragment(fragmentID{s.index, location.number},
-				func() ([]kv.Op, int, error) { return assembleLogged(g, s.logged[partIndex:i+1]) }, visit)
-		} else {
-			canContinue = visit(fragment.Ops)
-		}
-		if !canContinue {
-			return err
-		}
-		partIndex, hasParts = i, len(fragment.PartialValue) > 0
-	}
-	return nil
-}
-
-func (l loggedFragment) load(g *generation) (*block.Fragment, error) {
-	source, err := g.loadBlock(l.sequence)
-	if err != nil {
-		return nil, err
-	}
-	return &source.Fragments[l.ordinal], nil
-}
-
-// assembleLogged returns the complete operations of the last of consecutive fragments, and their size.
-func assembleLogged(g *generation, locations []loggedFragment) (ops []kv.Op, size int, err error) {
-	var pending []byte
-	for _, location := range locations {
-		fragment, err := location.load(g)
-		if err != nil {
-			return nil, 0, err
-		}
-		ops, pending = fragment.Assemble(pending)
-	}
-	return ops, estimateDecodedSize(kv.SumSizes(ops), len(ops)), nil
+		return &source.Fragments[s.logged[index].ordinal], nil
+	}, s.keys, visit)
 }

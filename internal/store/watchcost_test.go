@@ -1,7 +1,6 @@
 package store
 
 import (
-	"bytes"
 	"fmt"
 	"runtime"
 	"testing"
@@ -48,7 +47,7 @@ func checkNarrowWatch(t *testing.T, minStackedOpCount int) error {
 	var actual []kv.Op
 	var before, after runtime.MemStats
 	runtime.ReadMemStats(&before)
-	requireNoError(t, events[0].VisitOps(t.Context(), func(op *kv.Op) bool {
+	requireNoError(t, visitJoinedOps(t.Context(), &events[0], func(op *kv.Op) bool {
 		actual = append(actual, *op)
 		return true
 	}))
@@ -63,51 +62,5 @@ func checkNarrowWatch(t *testing.T, minStackedOpCount int) error {
 func TestNarrowWatchReadsOnlyItsPartOfALargeTransaction(t *testing.T) {
 	for _, minStackedOpCount := range []int{1, 1 << 30} {
 		requireNoError(t, checkNarrowWatch(t, minStackedOpCount))
-	}
-}
-
-func TestStalledWatchesShareALargeValue(t *testing.T) {
-	const partSize, partCount = 128 << 10, 56
-	for _, isInCheckpoint := range []bool{false, true} {
-		s := openStore(t, Options{Directory: t.TempDir(), Voter: true, Retention: 100 * 365 * 24 * time.Hour})
-		chain, reference := blocktest.NewChain(), block.StagedReference{ID: 1}
-		var expected []byte
-		for _, key := range []string{"a", "b"} { // Together they are more than the cache holds.
-			expected = nil
-			for number := range partCount {
-				part := bytes.Repeat([]byte{byte(number)}, partSize)
-				fragment := block.Fragment{StagingID: reference.ID, PartialValue: part}
-				if expected = append(expected, part...); number == partCount-1 {
-					fragment.Ops, fragment.PartialValue = []kv.Op{{Key: []byte(key), Value: part}}, nil
-				}
-				reference.FragmentCount, reference.Hash = reference.FragmentCount+1, fragment.ExtendHash(reference.Hash)
-				requireNoError(t, s.Apply(chain.SealBody(&block.Body{Fragments: []block.Fragment{fragment}})))
-			}
-		}
-		requireNoError(t, s.Apply(chain.SealBody(&block.Body{
-			Transactions: []block.Transaction{{Modifies: true, Staged: &reference}}, Checkpoint: true,
-		})))
-		if isInCheckpoint {
-			writePendingCheckpoint(t, s)
-		}
-		visitValues := func(visit func(value []byte)) {
-			watcher, err := s.Watch(WatchOptions{})
-			requireNoError(t, err)
-			defer watcher.Close()
-			events, _, err := watcher.Next(t.Context())
-			requireNoError(t, err)
-			requireNoError(t, events[0].VisitOps(t.Context(), func(op *kv.Op) bool {
-				requireEqual(t, "whether the value is complete", bytes.Equal(op.Value, expected), true)
-				visit(op.Value)
-				return true
-			}))
-		}
-		visitValues(func(held []byte) {
-			runtime.GC()
-			isShared := false
-			visitValues(func([]byte) {})
-			visitValues(func(value []byte) { isShared = isShared || &value[0] == &held[0] })
-			requireEqual(t, "whether a later watch has the copy that a stalled one holds", isShared, true)
-		})
 	}
 }

@@ -104,7 +104,7 @@ func estimateBodySize(body *block.Body) int {
 	}
 	for i := range body.Fragments {
 		opCount += len(body.Fragments[i].Ops)
-		dataSize += kv.SumSizes(body.Fragments[i].Ops)
+		dataSize += kv.SumSizes(body.Fragments[i].Ops) + len(body.Fragments[i].PartialValue)
 	}
 	return estimateDecodedSize(dataSize, opCount)
 }

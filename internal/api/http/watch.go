@@ -96,11 +96,23 @@ func (s *stream) writeEvents(ctx context.Context, events []watch.Event) error {
 func (s *stream) appendEvent(ctx context.Context, event *watch.Event, spill apitypes.SpillFunc) error {
 	commit, separator := apitypes.Marshal(service.DescribeCommit(event)), ""
 	s.buffer = append(append(s.buffer, commit[:len(commit)-1]...), `,"ops":[`...)
-	err := event.VisitOps(ctx, func(op *kv.Op) bool {
+	var partErr error
+	err := event.VisitOps(ctx, func(op *kv.Op, parts watch.ValueParts) bool {
 		described := describeOp(op)
-		s.buffer, separator = spill(described.AppendJSON(append(s.buffer, separator...), spill)), ","
-		return s.err == nil
+		s.buffer, separator = append(s.buffer, separator...), ","
+		if parts == nil {
+			s.buffer = spill(described.AppendJSON(s.buffer, spill))
+			return s.err == nil
+		}
+		lastPart := op.Value
+		s.buffer = spill(described.AppendSplitPut(s.buffer, func(yield func([]byte) bool) {
+			if partErr == nil {
+				partErr = parts.VisitValue(lastPart, func(part []byte) bool { return s.err == nil && yield(part) })
+			}
+		}, spill))
+		return s.err == nil && partErr == nil
 	})
+	err = cmp.Or(err, partErr)
 	if err == nil {
 		s.buffer = append(s.buffer, "]}\n"...)
 	}

@@ -122,3 +122,28 @@ func TestDeletedRangeNamesNoKeyOutsideThePrefix(t *testing.T) {
 		t.Errorf("history %s names a key outside its prefix", history)
 	}
 }
+
+// The test is not parallel, because it measures the heap of the process.
+func TestWatchesOfDifferentLargeValuesDoNotEachHoldTheirValue(t *testing.T) {
+	const valueCount, valueSize = 8, kv.MaxValueSize
+	f := newFixture(t)
+	indexes := make([]uint64, valueCount)
+	for i := range indexes {
+		indexes[i] = f.CommitOps(blocktest.Put("feed", strings.Repeat(fmt.Sprint(i), valueSize)))
+	}
+	var count atomic.Int32
+	var watchers sync.WaitGroup
+	ctx, cancel := context.WithCancel(t.Context())
+	defer watchers.Wait()
+	defer cancel()
+	heapSize := testutil.MeasureHeapSize()
+	for _, index := range indexes {
+		request := httptest.NewRequestWithContext(ctx, http.MethodGet,
+			fmt.Sprint("http://localhost/v1/watch?from_index=", index), nil)
+		watchers.Go(func() { f.handler.ServeHTTP(stalledWriter{httptest.NewRecorder(), ctx, &count}, request) })
+	}
+	f.WaitUntil("every watcher stalls", func() bool { return count.Load() == valueCount })
+	if growth, limit := testutil.MeasureHeapSize()-heapSize, 2*valueSize; growth > limit {
+		t.Errorf("the heap grew by %d bytes, expected at most %d", growth, limit)
+	}
+}

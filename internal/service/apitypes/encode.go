@@ -3,6 +3,7 @@ package apitypes
 import (
 	"encoding/base64"
 	"fmt"
+	"iter"
 	"slices"
 	"strconv"
 	"time"
@@ -43,28 +44,73 @@ func appendExpiry(buffer []byte, expiresAt time.Time) []byte {
 // be six times its size.
 type SpillFunc func(buffer []byte) []byte
 
+// pieceSize is the most bytes of a value that are encoded between two calls of a SpillFunc.
+const pieceSize = 48 << 10
+
 func appendValue(buffer, value []byte, spill SpillFunc) []byte {
-	const pieceSize = 48 << 10 // A multiple of 3, so that base64 pieces concatenate.
 	if spill == nil || len(value) <= pieceSize {
 		return appendBytesMember(append(buffer, ','), "value", value)
 	}
-	if !utf8.Valid(value) {
+	return appendSplitValue(buffer, slices.Values([][]byte{value}), spill)
+}
+
+// appendSplitValue iterates twice over the parts of a value: first to choose its encoding.
+func appendSplitValue(buffer []byte, parts iter.Seq[[]byte], spill SpillFunc) []byte {
+	if !isValidUTF8(parts) {
 		buffer = append(buffer, `,"value_base64":"`...)
-		for piece := range slices.Chunk(value, pieceSize) {
+		for piece := range alignPieces(parts, func(data []byte) int { return len(data) / 3 * 3 }) {
 			buffer = spill(base64.StdEncoding.AppendEncode(buffer, piece))
 		}
 		return append(buffer, '"')
 	}
 	buffer = append(buffer, `,"value":"`...)
-	for len(value) > 0 {
-		length, start := min(pieceSize, len(value)), len(buffer)
-		for length < len(value) && !utf8.RuneStart(value[length]) {
-			length--
-		}
-		quoted, _ := jsontext.AppendQuote(buffer, value[:length]) // The piece is valid UTF-8.
-		buffer, value = spill(append(quoted[:start], quoted[start+1:len(quoted)-1]...)), value[length:]
+	for piece := range alignPieces(parts, measureWholeRunes) {
+		start := len(buffer)
+		quoted, _ := jsontext.AppendQuote(buffer, piece) // The piece is valid UTF-8.
+		buffer = spill(append(quoted[:start], quoted[start+1:len(quoted)-1]...))
 	}
 	return append(buffer, '"')
+}
+
+func isValidUTF8(parts iter.Seq[[]byte]) bool {
+	for piece := range alignPieces(parts, measureWholeRunes) {
+		if !utf8.Valid(piece) {
+			return false
+		}
+	}
+	return true
+}
+
+// measureWholeRunes returns the length of data without a final incomplete rune.
+func measureWholeRunes(data []byte) int {
+	for i := len(data) - 1; i >= max(0, len(data)-utf8.UTFMax); i-- {
+		if utf8.RuneStart(data[i]) && !utf8.FullRune(data[i:]) {
+			return i
+		}
+	}
+	return len(data)
+}
+
+// alignPieces yields the bytes of parts in pieces of about pieceSize at most. Each but the last has the
+// length that measurePiece returns for the bytes that are available.
+func alignPieces(parts iter.Seq[[]byte], measurePiece func([]byte) int) iter.Seq[[]byte] {
+	return func(yield func([]byte) bool) {
+		var remainder []byte
+		for part := range parts {
+			for data := range slices.Chunk(part, pieceSize) {
+				if len(remainder) > 0 {
+					remainder = append(remainder, data...)
+					data = remainder
+				}
+				length := measurePiece(data)
+				if !yield(data[:length]) {
+					return
+				}
+				remainder = append(remainder[:0], data[length:]...)
+			}
+		}
+		yield(remainder)
+	}
 }
 
 // AppendItem appends the JSON of an Item with these fields, without allocating.
@@ -90,14 +136,27 @@ func (i Item) MarshalJSON() ([]byte, error) {
 
 // AppendJSON appends the JSON of op. spill may be nil.
 func (op *Op) AppendJSON(buffer []byte, spill SpillFunc) []byte {
-	buffer = appendBytesMember(append(buffer, '{'), "op", string(op.Kind))
-	buffer = appendBytesMember(append(buffer, ','), "key", op.Key)
+	buffer = op.appendStart(buffer)
 	switch op.Kind {
 	case OpPut:
 		buffer = appendValue(buffer, op.Value, spill)
 	case OpDeleteRange:
 		buffer = appendBytesMember(append(buffer, ','), "end", op.End)
 	}
+	return op.appendEnd(buffer)
+}
+
+// AppendSplitPut is AppendJSON for a put whose value is the concatenation of parts, which it iterates twice.
+func (op *Op) AppendSplitPut(buffer []byte, parts iter.Seq[[]byte], spill SpillFunc) []byte {
+	return op.appendEnd(appendSplitValue(op.appendStart(buffer), parts, spill))
+}
+
+func (op *Op) appendStart(buffer []byte) []byte {
+	buffer = appendBytesMember(append(buffer, '{'), "op", string(op.Kind))
+	return appendBytesMember(append(buffer, ','), "key", op.Key)
+}
+
+func (op *Op) appendEnd(buffer []byte) []byte {
 	if op.TTL != 0 {
 		buffer = append(append(append(buffer, `,"ttl":"`...), op.TTL.String()...), '"')
 	}

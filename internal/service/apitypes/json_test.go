@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"encoding/json"
 	"reflect"
+	"slices"
 	"testing"
 	"time"
 )
@@ -50,6 +51,19 @@ func TestIsLoopbackHost(t *testing.T) {
 	} {
 		if actual := IsLoopbackHost(host); actual != expected {
 			t.Errorf("IsLoopbackHost(%q) = %t, expected %t", host, actual, expected)
+		}
+	}
+}
+
+func TestSplitPutEqualsWholePut(t *testing.T) {
+	text := bytes.Repeat([]byte("€\"\x00😀a"), 10_000)
+	for _, value := range [][]byte{text, append(text[:len(text):len(text)], 0xe2, 0x82), text[1:], {}} {
+		for _, partSize := range []int{1, 2, 7, pieceSize + 1, len(text)} {
+			op := Op{Kind: OpPut, Key: "key", Value: value, ExpiresAt: time.Unix(5, 0)}
+			actual := op.AppendSplitPut(nil, slices.Chunk(value, partSize), func(buffer []byte) []byte { return buffer })
+			if !bytes.Equal(actual, op.AppendJSON(nil, nil)) {
+				t.Errorf("a value of %d bytes differs when it is encoded in parts of %d", len(value), partSize)
+			}
 		}
 	}
 }

@@ -59,17 +59,18 @@ func (c *Change) DecodeValues(includesPrevious bool) {
 
 // VisitOps visits the operations on kv.User that overlap the watched range. A DeleteRange
 // is clipped to that range, because its own bounds may be keys that the watcher has no right
-// to read. The bytes stay valid and must not be modified.
-func (e *Event) VisitOps(ctx context.Context, visit func(*kv.Op) bool) (err error) {
+// to read. The bytes stay valid and must not be modified. The value of a put is
+// its ValueParts, which are valid only during the call of visit, followed by its Value.
+func (e *Event) VisitOps(ctx context.Context, visit func(*kv.Op, ValueParts) bool) (err error) {
 	canContinue := true
-	visitAll := func(ops []kv.Op) bool {
+	visitAll := func(ops []kv.Op, parts ValueParts) bool {
 		for i := 0; i < len(ops) && canContinue; i++ {
 			op := &ops[i]
 			if op.Kind == kv.DeleteRange {
 				clipped := e.keys.Intersect(op.Range())
 				op = &kv.Op{Kind: kv.DeleteRange, Key: clipped.Start, End: clipped.End}
 			}
-			canContinue = visit(op)
+			canContinue, parts = visit(op, parts), nil
 		}
 		return canContinue
 	}
@@ -77,7 +78,7 @@ func (e *Event) VisitOps(ctx context.Context, visit func(*kv.Op) bool) (err erro
 		err = e.staged.VisitFragments(ctx, visitAll)
 	}
 	if err == nil {
-		visitAll(e.ops)
+		visitAll(e.ops, nil)
 	}
 	return err
 }
@@ -85,7 +86,7 @@ func (e *Event) VisitOps(ctx context.Context, visit func(*kv.Op) bool) (err erro
 // FindSpan returns the smallest range that holds every watched key that an operation names or covers.
 func (e *Event) FindSpan(ctx context.Context) (span kv.Range, err error) {
 	isFirst := true
-	err = e.VisitOps(ctx, func(op *kv.Op) bool {
+	err = e.VisitOps(ctx, func(op *kv.Op, _ ValueParts) bool {
 		switch {
 		case isFirst:
 			span, isFirst = op.Range(), false
@@ -110,7 +111,7 @@ func (e *Event) VisitChanges(ctx context.Context, visit func(*Change) bool) erro
 			isVisited[string(key)] = true
 			return visit(&states.change)
 		}
-		return e.VisitOps(ctx, func(op *kv.Op) bool {
+		return e.VisitOps(ctx, func(op *kv.Op, _ ValueParts) bool {
 			if op.Kind != kv.DeleteRange {
 				return visitKey(op.Key)
 			}
@@ -144,7 +145,7 @@ func (e *Event) VisitSortedChanges(ctx context.Context, visit func(*Change) bool
 // listSortedTargets returns the distinct keys of the puts and deletes in ascending
 // order, and the deleted ranges by ascending start.
 func (e *Event) listSortedTargets(ctx context.Context) (keys [][]byte, ranges []kv.Range, err error) {
-	err = e.VisitOps(ctx, func(op *kv.Op) bool {
+	err = e.VisitOps(ctx, func(op *kv.Op, _ ValueParts) bool {
 		// The clones let the values of a fragment be collected.
 		if op.Kind == kv.DeleteRange {
 			ranges = append(ranges, cloneRange(op.Range()))

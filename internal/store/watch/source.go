@@ -58,8 +58,11 @@ type State interface {
 type StagedOps interface {
 	// VisitFragments calls visit with the operations of each fragment that has any, in
 	// order, until it returns false. Their bytes stay valid and must not be modified.
-	VisitFragments(ctx context.Context, visit func([]kv.Op) bool) error
+	VisitFragments(ctx context.Context, visit FragmentVisitor) error
 }
+
+// FragmentVisitor receives at least one operation. parts belongs to the first, and is valid only during the call.
+type FragmentVisitor func(ops []kv.Op, parts ValueParts) bool
 
 // SelectOps returns the operations on the user keys in keys. It shares ops if it can.
 func SelectOps(ops []kv.Op, keys kv.Range) (selected []kv.Op) {

@@ -229,7 +229,7 @@ func (w *Watcher) findStagedOps(
 		return nil, nil
 	}
 	staged := w.store.OpenStagedOps(position, transaction, w.options.Range)
-	err = staged.VisitFragments(ctx, func([]kv.Op) bool {
+	err = staged.VisitFragments(ctx, func([]kv.Op, ValueParts) bool {
 		found = staged
 		return false
 	})
