@@ -8,6 +8,6 @@ Found by a model that followed what a caller controls through each route, and sh
 Both paths now use the cache, which also finds, through a weak pointer, an evicted fragment that a watch still holds. The memory is then bounded by the distinct values in the log, and not by the connections.
 Charging each watch to the budget was the alternative, but stalled ones would then delay the others, for memory that they share.
 
-**Tests.** `TestScansOfOneTokenExpireNoCursorOfAnother`, `TestStalledWatchesShareALargeValue`.
+**Tests.** `TestScansOfOneTokenExpireNoCursorOfAnother`. Watches [no longer assemble a value](bug-watches-of-large-values-exhaust-memory.md), which replaced that cache and its test.
 
 **Cost.** A cursor no longer works under another token's name.

@@ -41,7 +41,8 @@ func TestSlowReadersKeepABoundedNumberOfStates(t *testing.T) {
 				_, err := fmt.Fprintf(connection,
 					"GET %s HTTP/1.1\r\nHost: localhost\r\nAuthorization: Bearer %s\r\n\r\n", path, admin)
 				testutil.RequireNoError(t, err)
-				response, err := http.ReadResponse(bufio.NewReader(connection), nil) //nolint:bodyclose // See connection.
+				//nolint:bodyclose // The connection is closed.
+				response, err := http.ReadResponse(bufio.NewReader(connection), nil)
 				testutil.RequireNoError(t, err)
 				body := bufio.NewReader(response.Body)
 				_, err = body.Peek(1)

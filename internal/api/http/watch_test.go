@@ -16,6 +16,7 @@ import (
 	"github.com/hulvane/epilog/internal/base/testutil"
 	"github.com/hulvane/epilog/internal/model/block/blocktest"
 	"github.com/hulvane/epilog/internal/model/kv"
+	"github.com/hulvane/epilog/internal/service/budget"
 	"github.com/hulvane/epilog/internal/service/servicetest"
 )
 
@@ -24,6 +25,8 @@ type watchLine struct {
 	Index    uint64
 	Progress bool
 	Ops      []struct{ Key, End string }
+	// text is the whole line.
+	text []byte
 }
 
 // openWatch returns a function that reads the next line of a watch.
@@ -41,6 +44,7 @@ func (f *fixture) openWatch(query string) (readLine func() watchLine) {
 		text, err := lines.ReadBytes('\n')
 		testutil.RequireNoError(f.t, err)
 		testutil.RequireNoError(f.t, json.Unmarshal(text, &line))
+		line.text = text
 		return line
 	}
 }
@@ -146,4 +150,48 @@ func TestWatchesOfDifferentLargeValuesDoNotEachHoldTheirValue(t *testing.T) {
 	if growth, limit := testutil.MeasureHeapSize()-heapSize, 2*valueSize; growth > limit {
 		t.Errorf("the heap grew by %d bytes, expected at most %d", growth, limit)
 	}
+}
+
+func TestWatchSendsValuesThatSpanFragments(t *testing.T) {
+	f, text := newFixture(t), strings.Repeat("€\"😀a", 100_000)
+	index := f.CommitOps(blocktest.Put("a", text), blocktest.Put("b", text+"\xff"), blocktest.Put("c", "small"))
+	var line struct {
+		Ops []struct {
+			Value  string
+			Binary []byte `json:"value_base64"`
+		}
+	}
+	testutil.RequireNoError(t, json.Unmarshal(f.openWatch(fmt.Sprint("from_index=", index))().text, &line))
+	ops := line.Ops
+	if len(ops) != 3 || ops[0].Value != text || string(ops[1].Binary) != text+"\xff" || ops[2].Value != "small" {
+		t.Errorf("received %d operations, expected the three values as they were put", len(ops))
+	}
+}
+
+// The test is not parallel, because it measures the heap of the process.
+func TestStalledWatchesStayWithinTheMemoryBudget(t *testing.T) {
+	const stalledCount, budgetSize = 400, 8 << 20
+	f := newFixture(t)
+	f.Service.Budget.Reads = budget.NewShare(budget.Tier{MaxSize: budgetSize, Capacity: budgetSize})
+	query := fmt.Sprint("from_index=", f.CommitOps(blocktest.Put("key", strings.Repeat("v", writeSize))))
+	var count atomic.Int32 // It counts the watches that have stalled or ended.
+	var watchers sync.WaitGroup
+	ctx, cancel := context.WithCancel(t.Context())
+	defer watchers.Wait()
+	defer cancel()
+	heapSize := testutil.MeasureHeapSize()
+	for range stalledCount {
+		request := httptest.NewRequestWithContext(ctx, http.MethodGet, "http://localhost/v1/watch?"+query, nil)
+		watchers.Go(func() {
+			f.handler.ServeHTTP(stalledWriter{httptest.NewRecorder(), ctx, &count}, request)
+			count.Add(1)
+		})
+	}
+	f.WaitUntil("every watcher stalls or ends", func() bool { return count.Load() >= stalledCount })
+	testutil.ExpectFailure(t, "Each stalled watch holds memory outside the budget", func() error {
+		if growth := testutil.MeasureHeapSize() - heapSize; growth > 3*budgetSize {
+			return fmt.Errorf("the heap grew by %d bytes, expected at most %d", growth, 3*budgetSize)
+		}
+		return nil
+	})
 }

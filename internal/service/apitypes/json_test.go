@@ -60,7 +60,7 @@ func TestSplitPutEqualsWholePut(t *testing.T) {
 	for _, value := range [][]byte{text, append(text[:len(text):len(text)], 0xe2, 0x82), text[1:], {}} {
 		for _, partSize := range []int{1, 2, 7, pieceSize + 1, len(text)} {
 			op := Op{Kind: OpPut, Key: "key", Value: value, ExpiresAt: time.Unix(5, 0)}
-			actual := op.AppendSplitPut(nil, slices.Chunk(value, partSize), func(buffer []byte) []byte { return buffer })
+			actual := op.AppendSplitPut(nil, slices.Chunk(value, partSize), func(data []byte) []byte { return data })
 			if !bytes.Equal(actual, op.AppendJSON(nil, nil)) {
 				t.Errorf("a value of %d bytes differs when it is encoded in parts of %d", len(value), partSize)
 			}

@@ -143,9 +143,12 @@ func TestPausedReplicaOnlyLearnsTheHead(t *testing.T) {
 }
 
 // startFleetWithLeaf returns a loaded fleet, and a replica that is slow enough to have left its mesh.
-func startFleetWithLeaf() (*Fleet, *Node) {
+func startFleetWithLeaf() (*Fleet, *Node) { return startFleetWithSlowReplica(*seedFlag) }
+
+// startFleetWithSlowReplica returns a replica that has been slow for 6 s. It takes 5 to 7 s to leave its mesh.
+func startFleetWithSlowReplica(seed uint64) (*Fleet, *Node) {
 	config := buildConfig(24, 1)
-	config.HasCPUCost = true
+	config.Seed, config.HasCPUCost = seed, true
 	fleet := startLoadedFleet(config)
 	leaf := fleet.Replicas[0]
 	leaf.Host.Slowdown = 2 * maxSlowdown
@@ -164,6 +167,22 @@ func TestLeafTakesTheLogFromTwoFeedersAndSurvivesTheirLoss(t *testing.T) {
 		stopNodes(fleet.FilterReplicas(func(n *Node) bool { return n.Info.Name == stats.Parents[0].Name }))
 		requireAtMost(t, "latency after the loss of a feeder", measureFleet(t, fleet, 2*time.Second).Max,
 			300*time.Millisecond)
+	}
+}
+
+// With these seeds, the replica still relays when it loses the first of its parents.
+func TestReplicaThatIsLeavingItsMeshSurvivesTheLossOfParents(t *testing.T) {
+	t.Parallel()
+	for _, seed := range []uint64{5, 8} {
+		fleet, replica := startFleetWithSlowReplica(seed)
+		for range 2 {
+			stopNodes(fleet.FilterReplicas(replica.hasParent)[:1])
+			requireAtMost(t, "latency after the loss of a parent", measureFleet(t, fleet, 2*time.Second).Max,
+				300*time.Millisecond)
+		}
+		if !replica.Core.Stats().IsBusy {
+			t.Errorf("seed %d: IsBusy = false, expected the slow replica to be a leaf", seed)
+		}
 	}
 }
 
