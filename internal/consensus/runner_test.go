@@ -334,8 +334,10 @@ func TestRunnerRejectsReplicaIdentity(t *testing.T) {
 			configuration: Configuration{History: 1, Index: 1, Members: assignInitialIDs(c.members)},
 		},
 	)
-	requireNoError(t, replica.SendMessage(voter.endpoint.LocalAddress(), transport.ChannelRaft, payload))
-	c.waitUntil("a rejection", func() bool { return voter.Stats().RejectedMessages > 0 })
+	c.waitUntil("a rejection", func() bool { // The endpoint discards messages until Run has set its handler.
+		requireNoError(t, replica.SendMessage(voter.endpoint.LocalAddress(), transport.ChannelRaft, payload))
+		return voter.Stats().RejectedMessages > 0
+	})
 	if count := voter.Stats().Recoveries; count != 0 {
 		t.Errorf("Recoveries = %d after a replica's probe, expected 0", count)
 	}
