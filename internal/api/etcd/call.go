@@ -65,6 +65,13 @@ func (c *call) readMetadata() (err error) {
 	return c.checkLeader()
 }
 
+func (c *call) getMaxRequestSize() int {
+	if c.caller == nil {
+		return maxPublicRequestSize
+	}
+	return maxRequestSize
+}
+
 func (c *call) getReadShare() *budget.Share {
 	return c.service.Budget.Reads.GetTokenShare(c.caller.Name())
 }

@@ -28,7 +28,8 @@ func FuzzEncodings(f *testing.F) {
 		for _, e := range []encoding{protobufEncoding{}, jsonEncoding{}} {
 			requireEncoding := func(actual []byte, message proto.Message) {
 				t.Helper()
-				if expected, err := e.encodeMessage(message); err != nil || !bytes.Equal(actual, expected) {
+				parts, err := e.encodeResponse(message)
+				if expected := slices.Concat(parts...); err != nil || !bytes.Equal(actual, expected) {
 					t.Fatalf("%T encoded %.300q, expected %.300q, %v", e, actual, expected, err)
 				}
 			}
@@ -54,4 +55,33 @@ func FuzzEncodings(f *testing.F) {
 			requireEncoding(slices.Concat(parts...), response)
 		}
 	})
+}
+
+func TestLargeJSONResponseIsEncodedInSmallParts(t *testing.T) {
+	t.Parallel()
+	header := &pb.ResponseHeader{Revision: 7}
+	small := &mvccpb.KeyValue{Key: []byte("a"), Value: make([]byte, 10_000), ModRevision: 7}
+	large := &mvccpb.KeyValue{Key: []byte("b"), Value: make([]byte, chunkSize), Version: 2}
+	items := append(slices.Repeat([]*mvccpb.KeyValue{small}, 300), large)
+	nested := &pb.TxnResponse{Responses: []*pb.ResponseOp{
+		{Response: &pb.ResponseOp_ResponsePut{ResponsePut: &pb.PutResponse{PrevKv: large}}},
+		{Response: &pb.ResponseOp_ResponseDeleteRange{ResponseDeleteRange: &pb.DeleteRangeResponse{PrevKvs: items}}},
+		{Response: &pb.ResponseOp_ResponseTxn{ResponseTxn: &pb.TxnResponse{}}},
+	}}
+	response := &pb.TxnResponse{Header: header, Succeeded: true, Responses: []*pb.ResponseOp{
+		{Response: &pb.ResponseOp_ResponseRange{ResponseRange: &pb.RangeResponse{Kvs: items, More: true, Count: 9}}},
+		{Response: &pb.ResponseOp_ResponseTxn{ResponseTxn: nested}},
+	}}
+	expected, err := jsonEncoding{}.encodeMessage(response)
+	requireError(t, err, nil)
+	parts, err := jsonEncoding{}.encodeResponse(response)
+	requireError(t, err, nil)
+	if actual := slices.Concat(parts...); !bytes.Equal(actual, expected) {
+		t.Errorf("text has %d bytes, and differs from the %d of encodeMessage", len(actual), len(expected))
+	}
+	for i, part := range parts {
+		if cap(part) > 2*chunkSize {
+			t.Errorf("part %d holds %d bytes, expected at most %d", i, cap(part), 2*chunkSize)
+		}
+	}
 }

@@ -11,6 +11,7 @@ import (
 	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
 	"google.golang.org/protobuf/encoding/protojson"
 	"google.golang.org/protobuf/proto"
+	"google.golang.org/protobuf/reflect/protoreflect"
 
 	"github.com/hulvane/epilog/internal/model/kv"
 	"github.com/hulvane/epilog/internal/store/watch"
@@ -30,6 +31,73 @@ func (jsonEncoding) encodeMessage(message proto.Message) ([]byte, error) {
 		return nil, fmt.Errorf("encode the response: %w", err)
 	}
 	return compact.Bytes(), nil
+}
+
+// encodeResponse encodes a large message field by field, because encodeMessage takes several times its result.
+func (e jsonEncoding) encodeResponse(message proto.Message) ([][]byte, error) {
+	var parts jsonParts
+	err := e.writeMessage(&parts, message.ProtoReflect())
+	return parts, err
+}
+
+// jsonParts is a text in parts of about chunkSize bytes.
+type jsonParts [][]byte
+
+// write may retain and extend text.
+func (p *jsonParts) write(text []byte) {
+	if last := len(*p) - 1; last >= 0 && len((*p)[last])+len(text) <= chunkSize {
+		(*p)[last] = append((*p)[last], text...)
+	} else {
+		*p = append(*p, text)
+	}
+}
+
+func (e jsonEncoding) writeMessage(parts *jsonParts, message protoreflect.Message) error {
+	if proto.Size(message.Interface()) <= chunkSize {
+		text, err := e.encodeMessage(message.Interface())
+		parts.write(text)
+		return err
+	}
+	separator, fields := byte('{'), message.Descriptor().Fields()
+	for i := range fields.Len() {
+		if field := fields.Get(i); message.Has(field) {
+			parts.write([]byte{separator})
+			if err := e.writeField(parts, message, field); err != nil {
+				return err
+			}
+			separator = ','
+		}
+	}
+	parts.write([]byte("}"))
+	return nil
+}
+
+// writeField writes the name and the value of a field that is set. No response has a map.
+func (e jsonEncoding) writeField(
+	parts *jsonParts, message protoreflect.Message, field protoreflect.FieldDescriptor,
+) error {
+	value := message.Get(field)
+	if field.Message() == nil {
+		single := message.New()
+		single.Set(field, value)
+		text, err := e.encodeOpenObject(single.Interface())
+		parts.write(bytes.TrimPrefix(text, []byte("{")))
+		return err
+	}
+	parts.write(fmt.Appendf(nil, "%q:", field.Name()))
+	if !field.IsList() {
+		return e.writeMessage(parts, value.Message())
+	}
+	separator := byte('[')
+	for i := range value.List().Len() {
+		parts.write([]byte{separator})
+		if err := e.writeMessage(parts, value.List().Get(i).Message()); err != nil {
+			return err
+		}
+		separator = ','
+	}
+	parts.write([]byte("]"))
+	return nil
 }
 
 // encodeOpenObject encodes a message with at least one field, without the closing brace.

@@ -18,8 +18,9 @@ const maxEnvelopeSize = 64
 // rpc.proto and kv.proto.
 type protobufEncoding struct{}
 
-func (protobufEncoding) encodeMessage(message proto.Message) ([]byte, error) {
-	return proto.Marshal(message)
+func (protobufEncoding) encodeResponse(message proto.Message) ([][]byte, error) {
+	encoded, err := proto.Marshal(message)
+	return [][]byte{encoded}, err
 }
 
 func (protobufEncoding) encodeRange(result *rangeResult, header *pb.ResponseHeader) ([]byte, error) {

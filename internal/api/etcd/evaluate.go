@@ -136,13 +136,23 @@ func (e *evaluation) findRecord(item *kv.Item) (chunk.Record, error) {
 	return record, err
 }
 
-// evaluateRequest is evaluateTxn for the outermost Txn. Its response holds no bytes of the store.
-func (e *evaluation) evaluateRequest(request *pb.TxnRequest) (response *pb.TxnResponse, err error) {
-	err = e.base.read.Guard(func() (err error) {
-		response, err = e.evaluateTxn(request)
+// evaluateRequest evaluates the outermost Txn on read. Its response holds no bytes of the store.
+func (c *call) evaluateRequest(
+	read *service.Read, request *pb.TxnRequest,
+) (finished *evaluation, response *pb.TxnResponse, err error) {
+	err = c.buildWithinBudget(func() error {
+		e := c.newEvaluation(read)
+		var evaluated *pb.TxnResponse
+		err := read.Guard(func() (err error) {
+			evaluated, err = e.evaluateTxn(request)
+			return err
+		})
+		if err == nil {
+			finished, response = e, evaluated
+		}
 		return err
 	})
-	return response, err
+	return finished, response, err
 }
 
 // evaluateTxn follows etcd: the comparisons, even those of a nested Txn, see the

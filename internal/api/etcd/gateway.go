@@ -61,10 +61,8 @@ func convertHeaders(request *http.Request) context.Context {
 
 // startCall reads the whole body, which may be large only if the call is authenticated.
 func (g *gatewayStream) startCall(c *call) (err error) {
-	maxSize, host := int64(maxRequestSize), g.request.Host
-	if c.caller == nil {
-		maxSize = maxHeaderSize
-	} else if !c.caller.HasToken() && host != "" && !apitypes.IsLoopbackHost(host) {
+	maxSize, host := int64(c.getMaxRequestSize()), g.request.Host
+	if c.caller != nil && !c.caller.HasToken() && host != "" && !apitypes.IsLoopbackHost(host) {
 		// A web page can point its own DNS name at loopback, but cannot change the Host header.
 		return status.Errorf(codes.PermissionDenied,
 			"epilog: Host is %.200q; without a token it must be localhost or a loopback address", host)

@@ -99,7 +99,8 @@ type messageReader interface {
 
 // grpcStream is the stream of a gRPC call.
 type grpcStream struct {
-	stream grpc.ServerStream
+	stream         grpc.ServerStream
+	maxRequestSize int
 	// hasSent is set after the first small message, for which flow control always has room.
 	hasSent    bool
 	stallTimer *time.Timer
@@ -107,7 +108,10 @@ type grpcStream struct {
 
 func (g *grpcStream) getEncoding() encoding { return protobufEncoding{} }
 
-func (g *grpcStream) startCall(*call) error { return nil }
+func (g *grpcStream) startCall(c *call) error {
+	g.maxRequestSize = c.getMaxRequestSize()
+	return nil
+}
 
 func (g *grpcStream) setStaleness(text string) {
 	_ = g.stream.SetHeader(metadata.MD{stalenessKey: {text}}) // It fails only once the call has ended.
@@ -127,7 +131,7 @@ func (g *grpcStream) receiveRequest(request proto.Message, held *budget.Reservat
 	if !isReader {
 		return status.Errorf(codes.Internal, "epilog: %T of grpc-go %s is not supported", transportStream, grpc.Version)
 	}
-	size, err := readMessageSize(reader)
+	size, err := readMessageSize(reader, g.maxRequestSize)
 	if err != nil {
 		return err
 	}
@@ -149,7 +153,7 @@ func (g *grpcStream) receiveRequest(request proto.Message, held *budget.Reservat
 	return nil
 }
 
-func readMessageSize(reader messageReader) (int, error) {
+func readMessageSize(reader messageReader, maxSize int) (int, error) {
 	var header [5]byte
 	if err := reader.ReadMessageHeader(header[:]); err != nil {
 		return 0, err
@@ -158,9 +162,9 @@ func readMessageSize(reader messageReader) (int, error) {
 	switch {
 	case isCompressed:
 		return 0, newUnsupportedError("a compressed request")
-	case size > maxRequestSize:
+	case int64(size) > int64(maxSize):
 		return 0, status.Errorf(codes.ResourceExhausted,
-			"epilog: the request has %d bytes, over the limit of %d", size, maxRequestSize)
+			"epilog: the request has %d bytes, over the limit of %d", size, maxSize)
 	}
 	return int(size), nil
 }

@@ -53,9 +53,14 @@ func (s *Server) serveCall(ctx context.Context, m *method, stream stream) error 
 	client := stream.getConnection()
 	client.updateCounts(1, 0)
 	defer client.updateCounts(-1, 0)
-	defer s.openCallCount.Add(-1)
-	if s.openCallCount.Add(1) > maxOpenCalls {
-		return s.finishCall(errcode.New(errcode.Overloaded, "the node is at its limit of %d open calls", maxOpenCalls))
+	if m.kind == kindPublic {
+		defer s.publicCalls.addCall(client)()
+	} else {
+		defer s.openCallCount.Add(-1)
+		if s.openCallCount.Add(1) > maxOpenCalls {
+			return s.finishCall(
+				errcode.New(errcode.Overloaded, "the node is at its limit of %d open calls", maxOpenCalls))
+		}
 	}
 	c := &call{ctx: ctx, server: s, service: s.config.Service, stream: stream, isStreaming: m.kind == kindStream}
 	c.reservation.Share = c.service.Budget.Reads

@@ -9,7 +9,6 @@ import (
 	"go.etcd.io/etcd/api/v3/mvccpb"
 	"go.etcd.io/etcd/api/v3/v3rpc/rpctypes"
 
-	"github.com/hulvane/epilog/internal/model/errcode"
 	"github.com/hulvane/epilog/internal/model/kv"
 	"github.com/hulvane/epilog/internal/service"
 	"github.com/hulvane/epilog/internal/service/budget"
@@ -73,11 +72,13 @@ func validateRange(request *pb.RangeRequest) error {
 func (c *call) serveRange(request *pb.RangeRequest) error {
 	var response []byte
 	err := c.useRangeState(request, func(read *service.Read, currentIndex uint64) error {
-		result, err := c.selectItems(read, request)
-		if err == nil {
-			response, err = c.stream.getEncoding().encodeRange(&result, c.server.newHeader(currentIndex))
-		}
-		return err
+		return c.buildWithinBudget(func() error {
+			result, err := c.selectItems(read, request)
+			if err == nil {
+				response, err = c.stream.getEncoding().encodeRange(&result, c.server.newHeader(currentIndex))
+			}
+			return err
+		})
 	})
 	if err != nil {
 		return err
@@ -250,34 +251,6 @@ func sortAndLimit(items []kv.Item, request *pb.RangeRequest) []kv.Item {
 		return slices.Delete(items, int(request.Limit), len(items))
 	}
 	return items
-}
-
-// growResponse accounts for size more bytes of response. Beyond unmeteredSize they are
-// reserved, in multiples of budget.PieceSize, until the call ends.
-func (c *call) growResponse(size int) error {
-	c.responseSize += size
-	switch {
-	case c.responseSize <= max(unmeteredSize, c.reservation.Size()):
-		return nil
-	case c.responseSize > maxResponseSize:
-		return errcode.New(errcode.TooLarge,
-			"response size in bytes is over the limit of %d; set a limit or use RangeStream", maxResponseSize)
-	}
-	return c.reservation.Resize(c.ctx, (c.responseSize/budget.PieceSize+1)*budget.PieceSize)
-}
-
-// growChunk is growResponse for size more bytes of a streamed message, which is empty unless they fit in
-// chunkMemory. It waits with no reservation beyond the first tier, because streams would wait for each other.
-func (c *call) growChunk(size int) error {
-	total := c.responseSize + size
-	if total > chunkMemory {
-		c.reservation.Release()
-	} else if total > budget.SmallSize && c.reservation.Size() < chunkMemory {
-		if err := c.reservation.Resize(c.ctx, chunkMemory); err != nil {
-			return err
-		}
-	}
-	return c.growResponse(size)
 }
 
 // serveRangeStream sends a range of any size from one state, in bounded memory.

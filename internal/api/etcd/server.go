@@ -64,6 +64,7 @@ type Server struct {
 
 	revisions     *revisionCache
 	openCallCount atomic.Int64
+	publicCalls   publicCalls
 
 	// stopping ends at Shutdown or Close.
 	stopping  context.Context

@@ -49,7 +49,8 @@ type stream interface {
 // encoding is protobuf or JSON. Items and events are encoded straight from the store, which
 // copies each value once and lets watchers share the result. Implementations are comparable.
 type encoding interface {
-	encodeMessage(message proto.Message) ([]byte, error)
+	// encodeResponse takes a message of any size, and holds no second copy of its result.
+	encodeResponse(message proto.Message) (parts [][]byte, err error)
 	encodeRange(result *rangeResult, header *pb.ResponseHeader) ([]byte, error)
 	// appendEvent appends one element of WatchResponse.Events.
 	appendEvent(buffer []byte, change *watch.Change, includesPrevious bool) []byte
@@ -75,11 +76,11 @@ func reserveRequest(ctx context.Context, held *budget.Reservation, encodedSize, 
 }
 
 func (c *call) sendMessage(response proto.Message) error {
-	encoded, err := c.stream.getEncoding().encodeMessage(response)
+	parts, err := c.stream.getEncoding().encodeResponse(response)
 	if err != nil {
 		return err
 	}
-	return c.sendEncoded(encoded)
+	return c.sendEncoded(parts...)
 }
 
 // sendEncoded makes the call's reservation cover the response, unless growResponse has done so.

@@ -62,7 +62,8 @@ func (c *call) serveTxn(request *pb.TxnRequest) (*pb.TxnResponse, error) {
 			return nil, err
 		}
 		defer read.Release()
-		return c.newEvaluation(&read).evaluateRequest(request)
+		_, response, err := c.evaluateRequest(&read, request)
+		return response, err
 	}
 	if err := c.checkWrite(summary); err != nil {
 		return nil, err
@@ -130,8 +131,8 @@ func (c *call) planTxn(request *pb.TxnRequest) (*txn.Request, error) {
 		return nil, err
 	}
 	defer read.Release()
-	trial := c.newEvaluation(&read)
-	if _, err := trial.evaluateRequest(request); err != nil {
+	trial, _, err := c.evaluateRequest(&read, request)
+	if err != nil {
 		return nil, err
 	}
 	c.responseSize = 0 // The response of the trial is discarded.
@@ -195,7 +196,7 @@ func (c *call) describeCommit(request *pb.TxnRequest, summary *txnSummary, resul
 		return nil, err
 	}
 	defer read.Release()
-	response, err := c.newEvaluation(&read).evaluateRequest(request)
+	_, response, err := c.evaluateRequest(&read, request)
 	if err == nil && !summary.needsPlanning && response.Succeeded == result.ConditionFailed {
 		return nil, fmt.Errorf("the comparisons yield %t at this node, but %t at the leader", response.Succeeded,
 			!result.ConditionFailed)
