@@ -8,6 +8,6 @@
 
 **Fix.** It waits for the leader's last block, and uses its own clock only if that is within a second of the block's time. Otherwise it takes the time of the next block, since the last one may precede an outage.
 
-**Cost.** One more round trip to the leader, and up to a heartbeat interval with a wrong clock. If a slow leader's clock has held the log's time back, a new token ends that much earlier at nodes with a correct one.
+**Cost.** One more round trip to the leader, and up to a heartbeat interval with a wrong clock.
 
 **Test.** `TestTokenLifetimesCountFromTheLogTime` failed without the fix.

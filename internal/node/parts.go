@@ -39,6 +39,7 @@ func (n *Node) listParts() []part {
 		n.repeatTask("follow the node's own address", settingsInterval, n.followOwnAddress),
 		n.repeatTask("ask for a checkpoint", checkpointRequestInterval, n.requestCheckpointIfNeeded),
 		n.repeatTask("repeat lost revocations", receiptInterval, n.submitLostRevocations),
+		n.repeatTask("observe the log's time", settingsInterval, n.service.ObserveLogTime),
 		n.repeatTask("observe connectivity", settingsInterval, n.observeConnectivity),
 		n.repeatTask("reload credentials", settingsInterval, func(context.Context) error {
 			return n.credentials.Reload()
@@ -58,6 +59,7 @@ func (n *Node) listParts() []part {
 				n.voter.recordLogAge),
 			n.repeatTask("report where writes come from", originInterval, n.voter.reportWriteShares),
 			n.repeatTask("fetch a confirmation", confirmationInterval, n.fetchConfirmationIfStale),
+			n.repeatTask("compare the voters' clocks", clockBoundsInterval, n.voter.updateClockBounds),
 			n.repeatTask("resign", leaderInterval, n.voter.transferLeadershipIfSequencerStopped))
 		parts = append(parts, n.notifyDroppedVoters(n.binding.Listen.Addr()))
 	} else {

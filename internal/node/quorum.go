@@ -2,12 +2,20 @@ package node
 
 import (
 	"context"
+	"slices"
 	"time"
 
 	"github.com/hulvane/epilog/internal/leader/attestation"
 	"github.com/hulvane/epilog/internal/leader/logtime"
 	"github.com/hulvane/epilog/internal/model/block"
 	"github.com/hulvane/epilog/internal/transport"
+)
+
+const (
+	// wallTimeRequest asks for the wall clock instead of the block time. Earlier releases ignore the request.
+	wallTimeRequest byte = 1
+	// clockBoundsInterval limits how long a new leader slews toward a wrong local clock.
+	clockBoundsInterval = time.Second
 )
 
 // serveQuorumQueries answers the calls with which a leader polls the other voters.
@@ -18,19 +26,27 @@ func (v *voter) serveQuorumQueries() {
 		})
 	}
 	serveChannel(transport.ChannelCheckpoint, v.attester.EncodeDigest)
-	serveChannel(transport.ChannelClock, func() []byte { return logtime.EncodeTime(v.sequencer.EstimateTime()) })
 	serveChannel(transport.ChannelLogAge, v.logAge.EncodeAge)
+	v.endpoint.HandleCalls(transport.ChannelClock,
+		func(_ context.Context, _ transport.Identity, request []byte) ([]byte, error) {
+			if slices.Equal(request, []byte{wallTimeRequest}) {
+				return logtime.EncodeTime(time.Now()), nil
+			}
+			return logtime.EncodeTime(v.sequencer.EstimateTime()), nil
+		})
 }
 
 // listPeerCalls returns a function that calls on channel for each other member that counts toward the
 // size of a majority. That includes a learner while it replaces a voter.
-func listPeerCalls[Call ~func(context.Context) ([]byte, error)](v *voter, channel transport.Channel) (calls []Call) {
+func listPeerCalls[Call ~func(context.Context) ([]byte, error)](
+	v *voter, channel transport.Channel, request ...byte,
+) (calls []Call) {
 	for _, member := range v.consensus.Status().Members {
 		if member.Learner && member.RetiredID == 0 || member.Name == v.name {
 			continue
 		}
 		calls = append(calls, func(ctx context.Context) ([]byte, error) {
-			return v.endpoint.Call(ctx, v.peerRegistry.GetConsensusAddress(member.Address), channel, nil)
+			return v.endpoint.Call(ctx, v.peerRegistry.GetConsensusAddress(member.Address), channel, request)
 		})
 	}
 	return calls
@@ -42,6 +58,18 @@ func (v *voter) fetchMajorityTime() (time.Time, bool) {
 
 func (v *voter) fetchInitialTime() (time.Time, bool) {
 	return logtime.FetchInitialTime(listPeerCalls[logtime.Peer](v, transport.ChannelClock), v.logger)
+}
+
+// updateClockBounds compares, on the leader, the voters' wall clocks.
+func (v *voter) updateClockBounds(ctx context.Context) error {
+	if !v.sequencer.IsLeading() {
+		return nil
+	}
+	peers := listPeerCalls[logtime.Peer](v, transport.ChannelClock, wallTimeRequest)
+	if bounds, isKnown := logtime.FetchBounds(ctx, peers); isKnown {
+		v.sequencer.SetClockBounds(bounds)
+	}
+	return nil
 }
 
 // isFollowing reports whether another voter is known to lead term now.

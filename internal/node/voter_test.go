@@ -167,6 +167,19 @@ func TestFirstBlockHasTheTimeOfAMajority(t *testing.T) {
 	}
 }
 
+func TestBlockTimeSlewsTowardTheMajoritysClock(t *testing.T) {
+	c := startVoters(t)
+	c.commitOp(blocktest.Put("key", "value"))
+	for _, voter := range c.nodes { // Whichever voter leads, its clock is behind both peers'.
+		voter.ReportWallTime(time.Now().Add(time.Hour))
+	}
+	testutil.WaitUntil(t, "block time is ahead of the leader's clock", func() bool {
+		view := c.nodes[0].GetStore().Acquire()
+		defer view.Release()
+		return time.Until(time.Unix(0, view.Time())) > 100*time.Millisecond
+	})
+}
+
 func TestInterruptedRemovalRevokesAndCanBeRepeated(t *testing.T) {
 	c := startVoters(t)
 	leader := c.commitOp(blocktest.Put("key", "value"))

@@ -156,7 +156,7 @@ func (c *Caller) checkRange(keys kv.Range) error {
 func (c *Caller) checkPrefix(prefix []byte) error { return c.checkKey(prefix) }
 
 // checkValid fails if the token was revoked or has expired. It costs one lookup per index.
-func (c *Caller) checkValid(view *store.View, index uint64) error {
+func (c *Caller) checkValid(view *store.View, index uint64, clock *logClock) error {
 	if !c.HasToken() {
 		return nil
 	}
@@ -171,8 +171,9 @@ func (c *Caller) checkValid(view *store.View, index uint64) error {
 		return nil
 	}
 	// A token expires by the local clock or by the time in the log, whichever is later. So it also
-	// expires at a node that is cut off, and at one whose clock is slow.
-	return record.CheckExpiry(time.Unix(0, max(time.Now().UnixNano(), view.Time())))
+	// expires at a node that is cut off, or whose clock is slow, or both.
+	now := time.Now()
+	return record.CheckExpiry(time.Unix(0, max(now.UnixNano(), clock.estimateTime(view, now))))
 }
 
 func (c *Caller) refreshRecord(view *store.View) error {
@@ -196,7 +197,7 @@ func (c *Caller) refreshRecord(view *store.View) error {
 func (s *Service) CheckCaller(caller *Caller) error {
 	view := s.store.Acquire()
 	defer view.Release()
-	return caller.checkValid(view, view.Position().Index)
+	return caller.checkValid(view, view.Position().Index, &s.logClock)
 }
 
 // LimitToToken returns a context that ends within tokenCheckInterval of an Unauthenticated error
@@ -261,7 +262,7 @@ func (s *Service) loadCaller(hash secretHash, secret string) (*Caller, error) {
 	item, _ := view.GetItem(kv.System, caller.recordKey)
 	caller.recordCreateIndex = item.CreateIndex
 	caller.record.Store(&tokenRecord{token, view.Position().History, item.ModIndex})
-	if err := caller.checkValid(view, view.Position().Index); err != nil {
+	if err := caller.checkValid(view, view.Position().Index, &s.logClock); err != nil {
 		return nil, err
 	}
 

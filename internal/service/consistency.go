@@ -84,7 +84,7 @@ func (s *Service) OpenRead(ctx context.Context, caller *Caller, options *ReadOpt
 	staleness, known := s.node.Staleness()
 	view := s.store.Acquire()
 	read := Read{Freshness: Freshness{view.Position().Index, staleness, known}, view: view, caller: caller}
-	err := caller.checkValid(view, read.Index)
+	err := caller.checkValid(view, read.Index, &s.logClock)
 	if err == nil && s.maxStaleness|options.MaxStaleness != 0 {
 		err = read.checkStaleness(options.MaxStaleness, "max_staleness")
 		if err == nil && (!options.AllowDiverged || options.MaxStaleness != 0) {

@@ -75,6 +75,7 @@ type Service struct {
 	// tokenLookups limits the leader round trips that unknown tokens can cause.
 	tokenLookups *rate.Limiter
 	restores     atomic.Pointer[restoreList]
+	logClock     logClock
 	backupMutex  sync.Mutex
 	renderers    rendererTable
 	barrier      sharedBarrier

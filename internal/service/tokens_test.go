@@ -1,6 +1,7 @@
 package service_test
 
 import (
+	"strings"
 	"testing"
 	"time"
 
@@ -33,4 +34,16 @@ func TestTokenLifetimesCountFromTheLogTime(t *testing.T) {
 			}
 		}
 	}
+}
+
+func TestTokenExpiresAtACutOffNodeWithASlowClock(t *testing.T) {
+	t.Parallel()
+	node := servicetest.Start(t, servicetest.Options{LogTimeOffset: time.Hour})
+	secret := node.CreateToken(apitypes.Token{Name: "brief", Admin: true, ExpiresIn: "1s"})
+	node.SetLeadership(1, false)
+	node.WaitUntil("the token expires", func() bool {
+		testutil.RequireNoError(t, node.Service.ObserveLogTime(t.Context()))
+		_, err := node.Service.Authenticate(t.Context(), secret)
+		return err != nil && strings.Contains(err.Error(), "expired")
+	})
 }

@@ -99,3 +99,34 @@ func TestFetchInitialTime(t *testing.T) {
 		})
 	}
 }
+
+func TestBlockTimeFollowsOnlyAMajoritysClock(t *testing.T) {
+	var (
+		ahead, behind = newPeerWithOffset(time.Hour), newPeerWithOffset(-time.Hour)
+		equal, nearby = newPeerWithOffset(0), newPeerWithOffset(-80 * time.Millisecond)
+		silent        = func(ctx context.Context) ([]byte, error) { <-ctx.Done(); return nil, ctx.Err() }
+	)
+	// All offsets are from the local clock before its jump.
+	const blockOffset, elapsed = -time.Minute, 5 * time.Second
+	for name, test := range map[string]struct {
+		peers                []Peer
+		jump, expectedOffset time.Duration
+	}{
+		"single voter":              {nil, 0, 0},
+		"clocks agree":              {[]Peer{nearby, nearby, silent, silent}, 0, 0},
+		"two peers are wrong":       {[]Peer{ahead, behind, equal, equal}, 0, 0},
+		"the leader's clock jumps":  {[]Peer{equal, equal}, time.Hour, 0},
+		"it is ahead, with a peer":  {[]Peer{equal, behind, behind, behind}, 0, -time.Hour},
+		"it is behind, with a peer": {[]Peer{equal, ahead, ahead, ahead}, 0, time.Hour},
+		"a bare majority disagrees": {[]Peer{equal, behind, silent, silent}, 0, blockOffset},
+	} {
+		virtualtime.RunTest(t, func(t *testing.T) {
+			bounds, isKnown := FetchBounds(t.Context(), test.peers)
+			now := time.Now().Add(elapsed)
+			target := bounds.SelectTarget(now.Add(blockOffset).UnixNano(), now.Add(test.jump).UnixNano(), elapsed)
+			if offset := time.Unix(0, target).Sub(now); !isKnown || offset != test.expectedOffset {
+				t.Errorf("%s: offset = %v (known: %v), expected %v", name, offset, isKnown, test.expectedOffset)
+			}
+		})
+	}
+}

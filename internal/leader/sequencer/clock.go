@@ -33,7 +33,7 @@ type Clock struct {
 // ObserveLog follows the time of another leader's blocks while it advances at
 // the rate of real time, which it does not during a replay or an outage.
 func (c *Clock) ObserveLog(now time.Duration, logTime int64) {
-	if c.isSet && logTime > c.unixTime+int64(now-c.updatedAt) {
+	if c.isSet && logTime > c.extrapolateTime(now) {
 		c.setTime(now, logTime)
 	}
 	elapsed := now - c.sampledAt
@@ -45,6 +45,9 @@ func (c *Clock) ObserveLog(now time.Duration, logTime int64) {
 	}
 	c.sampledLogTime, c.sampledAt = logTime, now
 }
+
+// extrapolateTime returns the block time at now without a slew.
+func (c *Clock) extrapolateTime(now time.Duration) int64 { return c.unixTime + int64(now-c.updatedAt) }
 
 func (c *Clock) setTime(now time.Duration, unixTime int64) {
 	c.isSet, c.unixTime, c.updatedAt = true, unixTime, now

@@ -106,7 +106,7 @@ func (c *Core) hasWaitingDeadline(unixTime int64) bool {
 // forward while a step is held, so that a crash loses no more slew than ProveLogAge adds.
 func (c *Core) ReadClock(clock *Clock, now time.Duration, wallTime int64) int64 {
 	if c.clockSteps.heldSince != 0 {
-		wallTime = min(wallTime, clock.unixTime+int64(now-clock.updatedAt))
+		wallTime = min(wallTime, clock.extrapolateTime(now))
 	}
 	return clock.ReadTime(now, wallTime)
 }

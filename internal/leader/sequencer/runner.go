@@ -8,6 +8,7 @@ import (
 	"time"
 
 	"github.com/hulvane/epilog/internal/base/syncutil"
+	"github.com/hulvane/epilog/internal/leader/logtime"
 	"github.com/hulvane/epilog/internal/leader/pacing"
 	"github.com/hulvane/epilog/internal/model/block"
 	"github.com/hulvane/epilog/internal/model/errcode"
@@ -63,6 +64,8 @@ type Runner struct {
 	// knownOffset is clockOffset whichever voter leads, or 0 until this one has seen a live log.
 	knownOffset atomic.Int64
 	endedTerm   atomic.Uint64
+	// clockBounds is nil until SetClockBounds.
+	clockBounds atomic.Pointer[logtime.Bounds]
 	// progressTime is when the loop last read the monotonic clock, or 0 before Run.
 	progressTime atomic.Int64
 	submissions  submissionQueue
@@ -106,6 +109,9 @@ func (r *Runner) GetEndedTerm() uint64 { return r.endedTerm.Load() }
 
 // IsLeading reports, without a lock, whether the Runner sequences writes.
 func (r *Runner) IsLeading() bool { return r.leadingTerm.Load() != 0 && r.clockOffset.Load() != 0 }
+
+// SetClockBounds keeps block time from following a local clock that differs from the majority's.
+func (r *Runner) SetClockBounds(bounds logtime.Bounds) { r.clockBounds.Store(&bounds) }
 
 // EstimateTime returns the block time, or the wall time until this voter has seen a live log.
 func (r *Runner) EstimateTime() time.Time {
@@ -290,7 +296,11 @@ func (r *Runner) updateTime() time.Duration {
 	r.progressTime.Store(int64(now))
 	var unixTime, clockOffset int64
 	if r.core != nil && !r.core.hasSteppedDown {
-		unixTime = max(r.core.ReadClock(&r.clock, now, wallTime.UnixNano()), r.core.blockTime)
+		target := wallTime.UnixNano()
+		if bounds := r.clockBounds.Load(); bounds != nil {
+			target = bounds.SelectTarget(r.clock.extrapolateTime(now), target, wallTime.Sub(bounds.MeasuredAt))
+		}
+		unixTime = max(r.core.ReadClock(&r.clock, now, target), r.core.blockTime)
 		clockOffset = unixTime - int64(now)
 		r.clock.AdvanceTo(unixTime)
 	} else {
