@@ -3,6 +3,7 @@ package client_test
 import (
 	"net/http"
 	"testing"
+	"time"
 
 	"github.com/hulvane/epilog/client"
 	"github.com/hulvane/epilog/internal/service/apitypes"
@@ -21,5 +22,14 @@ func TestGetKeepsNothingOfAFailedAttempt(t *testing.T) {
 		if item := result.Item; string(item.Value) != expectedValue || !item.ExpiresAt.IsZero() || item.ModIndex == 99 {
 			t.Errorf("item = %+v, error = %v, expected the value %q without an expiry", item, err, expectedValue)
 		}
+	}
+}
+
+func TestIndexZeroKeepsTheMinimumIndex(t *testing.T) {
+	_, serve := startNodeWithValues(t, 0, "old")
+	result, err := connectClient(t, client.Config{}, serve).
+		Get(t.Context(), "a", client.WithMinIndex(100), client.WithIndex(0), client.WithTimeout(time.Millisecond))
+	if client.CodeOf(err) != client.IndexNotReached {
+		t.Errorf("result = %+v, error = %v, expected %s", result, err, client.IndexNotReached)
 	}
 }

@@ -35,8 +35,11 @@ func WithMaxStaleness(maximum time.Duration) Option {
 // WithLinearizable makes a read reflect every write acknowledged before it began.
 func WithLinearizable() Option { return withParameter("consistency", "linearizable") }
 
-// WithIndex reads the state at exactly index. History ends at index.
+// WithIndex reads the state at exactly index. History ends at index. Index 0 selects the current state.
 func WithIndex(index uint64) Option {
+	if index == 0 {
+		return func(*call) {}
+	}
 	return func(c *call) {
 		if c.kind == kindRead {
 			c.kind = kindQuery // The caller asks for older data on purpose.

@@ -17,7 +17,7 @@ import (
 
 const (
 	// maxConcurrentEncodings bounds the sorted keys in memory, which no budget covers.
-	// An encoding never waits for a client or for memory.
+	// An encoding never waits for a client, for memory or for the replay of its states.
 	maxConcurrentEncodings = 4
 	// eventOverhead is the memory of an event's entries in eventChunk.keys and offsets.
 	eventOverhead = 32
@@ -212,13 +212,19 @@ func (c *revisionCache) shareChunks(revision *encodedRevision) (isShared bool) {
 func (c *revisionCache) encodeInSlot(
 	ctx context.Context, revision *encodedRevision, event *watch.Event,
 ) (requiredSize int, err error) {
-	select {
-	case c.encodingSlots <- struct{}{}:
-		defer func() { <-c.encodingSlots }()
-		return revision.encodeEvents(ctx, event)
-	case <-ctx.Done():
-		return 0, ctx.Err()
+	err = event.HoldStates(ctx, func() (err error) {
+		select {
+		case c.encodingSlots <- struct{}{}:
+			defer func() { <-c.encodingSlots }()
+			requiredSize, err = revision.encodeEvents(ctx, event)
+		case <-ctx.Done():
+		}
+		return err
+	})
+	if err := cmp.Or(ctx.Err(), service.ConvertEventError(event, err)); err != nil {
+		return 0, err
 	}
+	return requiredSize, nil
 }
 
 // waitForMemory reserves size bytes. After a timeout it returns nil, and the reservation is unchanged.
@@ -274,7 +280,7 @@ func (r *encodedRevision) encodeEvents(ctx context.Context, event *watch.Event) 
 		pending.data = append(pending.data, encoded...)
 		return true
 	})
-	if err := cmp.Or(ctx.Err(), service.ConvertEventError(event, err)); err != nil {
+	if err := cmp.Or(ctx.Err(), err); err != nil {
 		return 0, err
 	}
 	if finishChunk(); hasMemory {

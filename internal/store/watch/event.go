@@ -26,6 +26,8 @@ type Event struct {
 	// staged precedes ops. It is nil unless it has an operation on keys.
 	staged StagedOps
 	ops    []kv.Op
+	// heldStates is set during HoldStates.
+	heldStates *comparison
 }
 
 // Change is the net effect of a transaction on one key. It and its bytes are valid only
@@ -210,7 +212,20 @@ func (c *comparison) findChange(key []byte) (found bool) {
 	return wasPresent || isPresent
 }
 
+// HoldStates acquires the states around e, which may wait for a replay, and then calls use. VisitChanges and
+// VisitSortedChanges do not acquire them again during that call.
+func (e *Event) HoldStates(ctx context.Context, use func() error) error {
+	return e.compareStates(ctx, func(states *comparison) error {
+		e.heldStates = states
+		defer func() { e.heldStates = nil }()
+		return use()
+	})
+}
+
 func (e *Event) compareStates(ctx context.Context, compare func(*comparison) error) error {
+	if e.heldStates != nil {
+		return compare(e.heldStates)
+	}
 	before, err := e.store.AcquireState(ctx, e.Index-1, e.keys)
 	if err != nil {
 		return err

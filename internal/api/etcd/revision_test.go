@@ -1,0 +1,42 @@
+package etcd
+
+import (
+	"context"
+	"sync"
+	"testing"
+
+	"github.com/hulvane/epilog/internal/model/kv"
+	"github.com/hulvane/epilog/internal/store"
+)
+
+func TestRevisionsThatWaitForTheirStatesDelayNoOther(t *testing.T) {
+	t.Parallel()
+	const waiterCount = 4 * maxConcurrentEncodings
+	f := startLoopbackServer(t)
+	revision := f.putKeys(2*maxPrivateSize, "a")
+	watcher, err := f.Store.Watch(store.WatchOptions{FromIndex: uint64(revision)})
+	requireError(t, err, nil)
+	defer watcher.Close()
+	events, _, err := watcher.Next(f.ctx)
+	requireError(t, err, nil)
+
+	var waiters sync.WaitGroup
+	defer waiters.Wait()
+	ctx, cancel := context.WithCancel(f.ctx)
+	defer cancel()
+	cache := f.server.revisions
+	for i := range uint64(waiterCount) {
+		event := events[0]
+		event.Index += 100 + i // A future state stands in for one that waits for its replay.
+		waiters.Go(func() {
+			_, err := cache.acquireRevision(ctx, &event, kv.Range{}, eventFormat{}, f.Service.Budget.Reads)
+			requireError(t, err, context.Canceled)
+		})
+	}
+	f.WaitUntil("the revisions are waiting", func() bool {
+		cache.mutex.Lock()
+		defer cache.mutex.Unlock()
+		return len(cache.revisions) == waiterCount
+	})
+	f.requireRevision("a", revision, 1)
+}
