@@ -140,7 +140,7 @@ func (s *AccessState) acceptsToken(token system.Token) bool {
 func (s *AccessState) listSecrets(token system.Token) []system.Token {
 	return slices.DeleteFunc(slices.Clone(s.tokens), func(other system.Token) bool {
 		other.SecretHash, other.IsPrevious = token.SecretHash, token.IsPrevious
-		other.CreatedAt, other.ExpiresAt = token.CreatedAt, token.ExpiresAt
+		other.CreatedAt, other.ExpiresAt, other.Lifetime = token.CreatedAt, token.ExpiresAt, token.Lifetime
 		return !reflect.DeepEqual(other, token)
 	})
 }

@@ -52,7 +52,7 @@ func (p *Plan) listLaterStates() []*AccessState {
 }
 
 // listLaterSecrets returns the secrets of token in the later states, without those that one of them
-// has revoked. The secrets of saved are known to all, so one that a state lacks is revoked.
+// has revoked. A state has revoked a secret that it lacks if saved has that secret, or if it has a newer one.
 func (p *Plan) listLaterSecrets(token system.Token, saved []system.Token) (secrets []system.Token) {
 	states := p.listLaterStates()
 	for _, state := range states {
@@ -69,8 +69,11 @@ func (p *Plan) listLaterSecrets(token system.Token, saved []system.Token) (secre
 	})
 	return slices.DeleteFunc(secrets, func(secret system.Token) bool {
 		isSame := func(other system.Token) bool { return other.SecretHash == secret.SecretHash }
-		return slices.ContainsFunc(saved, isSame) && slices.ContainsFunc(states, func(state *AccessState) bool {
-			return !slices.ContainsFunc(state.tokens, isSame)
+		isNewer := func(other system.Token) bool { return other.CreatedAt.After(secret.CreatedAt) }
+		return slices.ContainsFunc(states, func(state *AccessState) bool {
+			held := state.listSecrets(token)
+			return !slices.ContainsFunc(held, isSame) &&
+				(slices.ContainsFunc(saved, isSame) || slices.ContainsFunc(held, isNewer))
 		})
 	})
 }

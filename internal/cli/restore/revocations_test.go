@@ -139,3 +139,28 @@ func TestPlanKeepsTheAddressOfARemovedVoter(t *testing.T) {
 		t.Errorf("the plan's records lack the revocation %s", op.Value)
 	}
 }
+
+func TestSecretThatALaterStateHasReplacedStaysRevoked(t *testing.T) {
+	// Each letter is a secret, in the order of creation. The backup has "a".
+	buildState := func(hashes string) *AccessState {
+		state := &AccessState{}
+		for _, hash := range hashes {
+			state.tokens = append(state.tokens,
+				system.Token{Name: "app", SecretHash: string(hash), CreatedAt: time.Unix(int64(hash), 0)})
+		}
+		return state
+	}
+	for _, test := range []struct{ newest, lost, expected string }{
+		{"c", "b", "c"}, {"b", "c", "c"}, {"bc", "b", "bc"}, {"a", "b", "b"}, {"a", "ab", "ab"},
+	} {
+		plan := &Plan{LaterState: buildState(test.newest), LostStates: []*AccessState{buildState(test.lost)}}
+		saved := buildState("a").tokens
+		var hashes []byte
+		for _, secret := range plan.listLaterSecrets(saved[0], saved) {
+			hashes = append(hashes, secret.SecretHash...)
+		}
+		if slices.Sort(hashes); string(slices.Compact(hashes)) != test.expected {
+			t.Errorf("secrets = %q for %+v", hashes, test)
+		}
+	}
+}

@@ -82,6 +82,7 @@ func (c RevokedCredential) BuildOp(state kv.Reader) (op kv.Op, isNeeded bool, er
 			return Tokens.Delete(c.SecretHash), isNeeded, err
 		}
 		isNeeded = isNeeded && (token.ExpiresAt.IsZero() || token.ExpiresAt.After(c.ExpiresAt))
+		token.Lifetime = new(token.GetLifetime())
 		token.ExpiresAt = c.ExpiresAt
 		return Tokens.Put(c.SecretHash, token), isNeeded, err
 	}

@@ -30,13 +30,16 @@ type Token struct {
 	CreatedAt time.Time `json:"created_at,omitzero"`
 	// ExpiresAt, unless zero, is when the secret stops being valid.
 	ExpiresAt time.Time `json:"expires_at,omitzero"`
+	// Lifetime is nil unless the grace period of a lost rotation has changed ExpiresAt. It is then what
+	// SetLifetime was given, which the next rotation keeps.
+	Lifetime *time.Duration `json:"lifetime_ns,omitempty"`
 	// IsPrevious is set once a rotation has given Name a newer secret.
 	IsPrevious bool `json:"previous,omitempty"`
 }
 
 // SetLifetime makes t a secret that is created at now. With a lifetime of 0 it does not expire.
 func (t *Token) SetLifetime(now time.Time, lifetime time.Duration) {
-	t.CreatedAt, t.ExpiresAt = now.UTC().Truncate(time.Millisecond), time.Time{}
+	t.CreatedAt, t.ExpiresAt, t.Lifetime = now.UTC().Truncate(time.Millisecond), time.Time{}, nil
 	if lifetime != 0 {
 		t.ExpiresAt = t.CreatedAt.Add(lifetime)
 	}
@@ -44,7 +47,9 @@ func (t *Token) SetLifetime(now time.Time, lifetime time.Duration) {
 
 // GetLifetime returns what SetLifetime was given.
 func (t *Token) GetLifetime() time.Duration {
-	if t.ExpiresAt.IsZero() {
+	if t.Lifetime != nil {
+		return *t.Lifetime
+	} else if t.ExpiresAt.IsZero() {
 		return 0
 	}
 	return t.ExpiresAt.Sub(t.CreatedAt)
