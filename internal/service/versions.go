@@ -74,7 +74,8 @@ func (r *Read) DescribeRuleSet(prefix []byte, removedSince uint64, removedStart 
 	ruleSet := apitypes.RuleSet{
 		Index: r.Index, OwnerIndexes: scope.OwnerIndexes, RestoredDeadlines: scope.RestoredDeadlines,
 	}
-	var inheritedErr, retiredErr, removedErr error
+	var delaysErr, inheritedErr, retiredErr, removedErr error
+	ruleSet.RestoredDelays, delaysErr = versions.LoadRestoredDelays(r.view, prefix)
 	ruleSet.InheritedIndex, ruleSet.KeptIndex, inheritedErr = versions.FindInheritedIndex(r.view, prefix)
 	ruleSet.RetiredIndexes, ruleSet.RetiredDeadlines, retiredErr = versions.LoadRetiredOwners(r.view, prefix, kept)
 	if removedSince != 0 {
@@ -88,7 +89,7 @@ func (r *Read) DescribeRuleSet(prefix []byte, removedSince uint64, removedStart 
 		ruleSet.Versions = append(ruleSet.Versions, summarizeVersion(&version))
 	}
 	ruleSet.Edited = len(kept) > 0 && (len(ruleSet.Versions) == 0 || ruleSet.Versions[0].Index != kept[0].Index)
-	return ruleSet, cmp.Or(r.Err(), scopeErr, listErr, inheritedErr, retiredErr, removedErr)
+	return ruleSet, cmp.Or(r.Err(), scopeErr, listErr, delaysErr, inheritedErr, retiredErr, removedErr)
 }
 
 // MarkVersioned starts keeping the versions of a prefix.

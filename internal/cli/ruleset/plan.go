@@ -127,6 +127,7 @@ func (p *Plan) loadOwners(ctx context.Context, connection *client.Client, index 
 		scope.NestedPrefixes = append(scope.NestedPrefixes, string(nested))
 	}
 	p.Planner.Scope = scope.Extend(ruleSet.RetiredIndexes, ruleSet.RetiredDeadlines)
+	p.Planner.RestoredDelays = ruleSet.RestoredDelays
 	for _, version := range ruleSet.Versions {
 		if version.Index <= index {
 			p.Planner.AppliedIndex = version.Index

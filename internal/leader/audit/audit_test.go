@@ -133,3 +133,13 @@ func TestEntryIsBounded(t *testing.T) {
 		t.Errorf("%d bytes list %d sites and omit %d", size, listedCount, draft.entry.OmittedCount)
 	}
 }
+
+func TestDetailShowsALateDifferenceOfALongField(t *testing.T) {
+	log, networks := &testLog{}, slices.Repeat([]string{"198.18.0.0/24"}, 300)
+	log.commitOps(system.Guards.Put("block/", system.Guard{Protect: slices.Concat(networks, []string{"192.0.2.1"})}))
+	log.commitOps(system.Guards.Put("block/", system.Guard{Protect: networks}))
+	line := log.listChanges(t, system.AuditFilter{})[1]
+	if !strings.Contains(line, "protect=...") || !strings.Contains(line, `"192.0.2.1"]->...`) {
+		t.Errorf("change = %q, expected the removed network", line)
+	}
+}

@@ -119,12 +119,37 @@ func formatFields[T any](before, after *T) string {
 	for _, name := range slices.Sorted(maps.Keys(union)) {
 		switch {
 		case before == nil || after == nil:
-			parts = append(parts, name+"="+union[name])
+			parts = append(parts, fmt.Sprintf("%s=%.*s", name, maxFieldLength, union[name]))
 		case previous[name] != next[name]:
-			parts = append(parts, name+"="+cmp.Or(previous[name], "unset")+"->"+cmp.Or(next[name], "unset"))
+			parts = append(parts, name+"="+formatChange(cmp.Or(previous[name], "unset"), cmp.Or(next[name], "unset")))
 		}
 	}
 	return strings.Join(parts, " ")
+}
+
+// formatChange returns "previous->next". If one exceeds maxFieldLength, both start shortly before their
+// first difference, and "..." marks each omission.
+func formatChange(previous, next string) string {
+	const contextLength = 100
+	texts, start := [...][]rune{[]rune(previous), []rune(next)}, 0
+	if max(len(texts[0]), len(texts[1])) > maxFieldLength {
+		for start < min(len(texts[0]), len(texts[1])) && texts[0][start] == texts[1][start] {
+			start++
+		}
+		start = max(0, start-contextLength)
+	}
+	formatExcerpt := func(text []rune) string {
+		end := min(len(text), start+maxFieldLength)
+		excerpt := string(text[start:end])
+		if start > 0 {
+			excerpt = "..." + excerpt
+		}
+		if end < len(text) {
+			excerpt += "..."
+		}
+		return excerpt
+	}
+	return formatExcerpt(texts[0]) + "->" + formatExcerpt(texts[1])
 }
 
 // omittedFields lists the hash of a secret, and what an entry says elsewhere.
@@ -137,7 +162,7 @@ func collectFields[T any](record *T) map[string]string {
 	fields := map[string]string{}
 	for name, value := range encodedFields {
 		if !slices.Contains(omittedFields, name) {
-			fields[name] = fmt.Sprintf("%.*s", maxFieldLength, value)
+			fields[name] = string(value)
 		}
 	}
 	return fields

@@ -50,6 +50,8 @@ type Planner struct {
 	Prefix string
 	Prune  bool
 	Scope  *versions.Scope
+	// RestoredDelays may be nil.
+	RestoredDelays versions.RestoredDelays
 	// AppliedIndex is the result of versions.FindInheritedIndex, or else that of the newest applied version, or 0.
 	AppliedIndex uint64
 	// KeptIndex is the other result of versions.FindInheritedIndex.
@@ -73,7 +75,7 @@ func (p *Planner) PlanKey(key string, stored, desired *KeyState, hasSameValue bo
 	isOwn := stored != nil && !isNested && !stored.IsTemporary
 	// Only a put changes the owner of an expiring key, and an apply does not choose it in a nested rule set.
 	isUnchanged := stored != nil && desired != nil && hasSameValue &&
-		versions.IsSameDeadline(stored.ExpiresAt, desired.ExpiresAt) &&
+		p.RestoredDelays.IsSameDeadline(stored.ModIndex, stored.ExpiresAt, desired.ExpiresAt) &&
 		(stored.IsTemporary == desired.IsTemporary || isNested && !p.isRollback)
 	switch {
 	case stored == nil && desired == nil:

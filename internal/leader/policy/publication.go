@@ -147,7 +147,9 @@ func ResolvePublication(
 	}
 	r.buildOps(changes, systemOps, allowsPrefixDelete)
 	if r.intent.Target != "" {
-		err = r.findRestoredTTLDigests()
+		if r.Ops, err = r.deadlines.AppendOps(r.Ops, state, r.ownership.Root.Prefix); err == nil {
+			err = r.findRestoredTTLDigests()
+		}
 	}
 	return r.Resolution, cmp.Or(err, r.ownership.Err())
 }

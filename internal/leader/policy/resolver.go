@@ -32,6 +32,7 @@ type resolver struct {
 	// intent is the zero Intent if the publication has none.
 	intent    txn.Intent
 	ownership *versions.Ownership
+	deadlines *versions.Deadlines
 	// kept is the versions of the prefix, and applied the applied ones.
 	kept, applied []versions.Version
 	planner       Planner
@@ -66,9 +67,12 @@ func newResolver(state kv.Reader, publication *txn.Publication, unixTime int64) 
 		scope = *r.ownership.GetScope(r.ownership.Root)
 		scope.NestedPrefixes, r.isEdit = nestedPrefixes, scope.MarkIndex != 0
 	}
+	if r.deadlines, err = versions.LoadDeadlines(state, publication.Prefix); err != nil {
+		return nil, err
+	}
 	r.omittedIndex = r.intent.OmittedIndex
 	r.planner = Planner{
-		Prefix: string(publication.Prefix), Prune: publication.Prune, Scope: &scope,
+		Prefix: string(publication.Prefix), Prune: publication.Prune, Scope: &scope, RestoredDelays: r.deadlines.Restored,
 		isRollback: r.intent.Target != "" || publication.RestoredIndex != 0,
 	}
 	r.planner.skipsNestedChanges = r.planner.isRollback || publication.Intent == nil

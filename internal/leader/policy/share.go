@@ -58,7 +58,9 @@ type shareCheck struct {
 	countedKeys *countedKeyCache
 	// versionTimes caches, in Unix nanoseconds, the time of the newest version of each kind.
 	versionTimes map[versionKind]int64
-	err          error
+	// deadlines is nil until it is needed.
+	deadlines *versions.Deadlines
+	err       error
 }
 
 // checkShares enforces the percentages of g. Changes to a rule set are measured against that rule set
@@ -158,9 +160,16 @@ func (c *shareCheck) findExcess(changes *changeCount, maxPercent int) (count, ke
 // of its remaining lifetime or than the time since the last version of op's kind. A smaller step may be the rounding
 // of a feed that counts its lifetimes down, and repeating such steps at most halves a lifetime.
 func (c *shareCheck) hastensExpiry(kind versionKind, item *kv.Item, op *kv.Op) bool {
-	step := item.ExpiresAt - op.ExpiresAt
-	if op.ExpiresAt == 0 || item.ExpiresAt == 0 || step <= 0 || versions.IsSameDeadline(item.ExpiresAt, op.ExpiresAt) {
-		return op.ExpiresAt != 0 && item.ExpiresAt == 0
+	if op.ExpiresAt == 0 || item.ExpiresAt == 0 {
+		return op.ExpiresAt != 0
+	}
+	if c.deadlines == nil {
+		deadlines, err := versions.LoadDeadlines(c.state, c.keys.Start)
+		c.deadlines, c.err = deadlines, cmp.Or(c.err, err)
+	}
+	step, deadline := c.deadlines.ComputeAdvance(item, op)
+	if step <= 0 {
+		return false
 	}
 	versionTime, isCached := c.versionTimes[kind]
 	if !isCached {
@@ -176,5 +185,5 @@ func (c *shareCheck) hastensExpiry(kind versionKind, item *kv.Item, op *kv.Op) b
 		}
 		c.versionTimes[kind], c.err = versionTime, cmp.Or(c.err, err)
 	}
-	return step > min((item.ExpiresAt-c.unixTime)/2, c.unixTime-versionTime)
+	return step > min((deadline-c.unixTime)/2, c.unixTime-versionTime)
 }

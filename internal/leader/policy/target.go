@@ -20,8 +20,7 @@ const entryMemory = 160
 // targetEntries collects the entries of a rollback.
 type targetEntries struct {
 	*resolver
-	clockSteps system.ClockSteps
-	entries    []entry
+	entries []entry
 	// size counts the keys and values of entries.
 	size, reservedSize int
 }
@@ -45,9 +44,6 @@ func (r *resolver) listTargetEntries() (_ []entry, err error) {
 	}
 	r.Outcome.RestoredIndex, r.omittedIndex = index, index
 	t := targetEntries{resolver: r}
-	if t.clockSteps, err = system.LoadClockSteps(r.state); err != nil {
-		return nil, err
-	}
 	if err := t.addReplacedKeys(index, isVersion); err != nil {
 		return nil, err
 	}
@@ -68,8 +64,7 @@ func (t *targetEntries) sortEntries() {
 
 // addEntry adds a put of replaced, which was stored at index, unless it has expired.
 func (t *targetEntries) addEntry(replaced *versions.Replaced, index, nestedTarget uint64) error {
-	// The put gets a new mod_index, so its deadline must include the steps since the old one.
-	deadline := t.clockSteps.ComputeDeadline(replaced.ExpiresAt, replaced.ModIndex)
+	deadline := t.deadlines.RestoreDeadline(&replaced.Item)
 	if deadline != 0 && deadline <= t.unixTime {
 		return nil
 	}
@@ -164,7 +159,7 @@ func (t *targetEntries) replaceTemporaryBlocks(index uint64) (failure error) {
 		position, isNamed := slices.BinarySearchFunc(versionEntries, block.Key, func(e entry, key []byte) int {
 			return bytes.Compare(e.op.Key, key)
 		})
-		if t.clockSteps.ComputeDeadline(block.ExpiresAt, block.ModIndex) <= t.unixTime ||
+		if t.deadlines.Steps.ComputeDeadline(block.ExpiresAt, block.ModIndex) <= t.unixTime ||
 			isNamed && t.entries[position].op.ExpiresAt == 0 ||
 			t.publication.Prune && (!isNamed || !t.entries[position].isTemporary) {
 			continue

@@ -55,6 +55,7 @@ type repeatCheck struct {
 	writes             *writeset.Set
 	scope              Scope
 	kept               []Version
+	delays             RestoredDelays
 	version, preceding *Version
 	// editPrefix is the result of formatEditPrefix for preceding.
 	editPrefix []byte
@@ -72,13 +73,14 @@ func newRepeatCheck(state kv.Reader, writes *writeset.Set, version *Version) (*r
 	}
 	scope, scopeErr := LoadScope(state, version.prefix)
 	kept, listErr := List(state, version.prefix)
+	delays, delaysErr := LoadRestoredDelays(state, version.prefix)
 	applied := scope.SelectApplied(kept)
-	if err := cmp.Or(scopeErr, listErr); err != nil || len(applied) == 0 {
+	if err := cmp.Or(scopeErr, listErr, delaysErr); err != nil || len(applied) == 0 {
 		return nil, err
 	}
 	return &repeatCheck{
 		state: state, writes: writes, scope: scope, kept: kept, version: version, preceding: &applied[0],
-		editPrefix: formatEditPrefix(version.prefix, applied[0].Index),
+		editPrefix: formatEditPrefix(version.prefix, applied[0].Index), delays: delays,
 	}, nil
 }
 
@@ -95,7 +97,7 @@ func (c *repeatCheck) addChange(change *writeset.Change) {
 	switch {
 	case change.Deleted: // A rollback can undo the pruning of another owner's key.
 		c.hasDifference = wasApplied || c.scope.findItemOwner(&change.Previous) != OwnerRuleSet
-	case wasApplied && IsSameDeadline(applied.ExpiresAt, put.ExpiresAt):
+	case wasApplied && c.delays.IsSameDeadline(applied.ModIndex, applied.ExpiresAt, put.ExpiresAt):
 		c.hasDifference = !bytes.Equal(applied.Value, put.Value)
 	case put.ExpiresAt == 0 || wasApplied && applied.ExpiresAt == 0:
 		c.hasDifference = true
@@ -120,7 +122,7 @@ func (c *repeatCheck) findAppliedItem(change *writeset.Change) (item kv.Item, fo
 }
 
 func (c *repeatCheck) hasExpired(item *kv.Item) bool {
-	return item.ExpiresAt != 0 && !c.version.Time.Before(time.Unix(0, item.ExpiresAt))
+	return item.ExpiresAt != 0 && !c.version.Time.Before(time.Unix(0, c.delays.computeNamedDeadline(item)))
 }
 
 // mayLackTTLDigest reports whether v may be an apply of the third release, which stored no TTLDigest.

@@ -74,7 +74,10 @@ type RuleSet struct {
 	// RestoredDeadlines holds, in order and in Unix nanoseconds, the expires_at of the keys that
 	// have one of OwnerIndexes, but that a rollback has restored for another writer.
 	RestoredDeadlines []int64 `json:"restored_deadlines,omitempty"`
-	// RetiredIndexes and RetiredDeadlines extend those two lists to the keys of earlier states.
+	// RestoredDelays holds, by the mod_index of a rollback, the nanoseconds of clock steps by which
+	// the expires_at of its keys may exceed those that were requested.
+	RestoredDelays map[uint64][]int64 `json:"restored_delays,omitempty"`
+	// RetiredIndexes and RetiredDeadlines extend OwnerIndexes and RestoredDeadlines to earlier states.
 	RetiredIndexes   []uint64 `json:"retired_indexes"`
 	RetiredDeadlines []int64  `json:"retired_deadlines,omitempty"`
 	// RemovedKeys holds, in order, the other writers' keys that the applied versions after the
