@@ -57,11 +57,11 @@ func (r *Resolution) LabelVersion(prefix []byte, requestOps []kv.Op, version *ve
 	}
 }
 
-// mayBeFromEarlierCommand reports whether a request may be the third release's apply of a file with an expires_at.
-// That command always sets NotPublishedSince, and names no deadline. It sends the remaining time to the nanosecond,
-// or omits the entry from a publication that is not complete.
+// mayBeFromEarlierCommand reports whether a request may be the third release's rollback, or its apply of a file with
+// an expires_at. That command sets RestoredIndex or NotPublishedSince, and names no deadline. It sends the remaining
+// time to the nanosecond, or omits the entry from a publication that is not complete.
 func mayBeFromEarlierCommand(publication *txn.Publication, requestOps []kv.Op) bool {
-	if publication.Intent != nil || publication.NotPublishedSince == 0 {
+	if publication.Intent != nil || publication.NotPublishedSince|publication.RestoredIndex == 0 {
 		return false
 	}
 	hasComputedTTL := false

@@ -21,6 +21,7 @@ func TestOnlyARequestLikeTheEarlierCommandsMayShiftDeadlines(t *testing.T) {
 		"omitted deadline":  {partial, []kv.Op{wholeTTL}, true},
 		"no deadline":       {complete, []kv.Op{wholeTTL}, false},
 		"named deadline":    {partial, []kv.Op{computedTTL, deadline}, false},
+		"complete rollback": {txn.Publication{IsComplete: true, RestoredIndex: 1}, []kv.Op{computedTTL}, true},
 		"no condition":      {txn.Publication{}, []kv.Op{computedTTL}, false},
 		"intent":            {txn.Publication{NotPublishedSince: 1, Intent: &txn.Intent{}}, nil, false},
 	} {

@@ -72,8 +72,9 @@ func newResolver(state kv.Reader, publication *txn.Publication, unixTime int64) 
 	}
 	r.omittedIndex = r.intent.OmittedIndex
 	r.planner = Planner{
-		Prefix: string(publication.Prefix), Prune: publication.Prune, Scope: &scope, RestoredDelays: r.deadlines.Restored,
-		isRollback: r.intent.Target != "" || publication.RestoredIndex != 0,
+		Prefix: string(publication.Prefix), Prune: publication.Prune, Scope: &scope,
+		RestoredDelays: r.deadlines.Restored,
+		isRollback:     r.intent.Target != "" || publication.RestoredIndex != 0,
 	}
 	r.planner.skipsNestedChanges = r.planner.isRollback || publication.Intent == nil
 	r.kept, err = versions.List(state, publication.Prefix)

@@ -160,16 +160,19 @@ func (s *pastStates) computeDigest(index uint64, unixTime int64) (digest uint64)
 }
 
 // findOrigin returns the first of applied, or the version that it restores if it is a rollback, or nil.
-func findOrigin(applied []Version) *Version {
+// shiftCount counts the rollbacks on the way that the third release's command made, each of which can move a deadline.
+func findOrigin(applied []Version) (_ *Version, shiftCount int) {
 	var restoredIndex uint64
 	for i := range applied {
 		if restoredIndex == 0 || applied[i].Index <= restoredIndex {
 			if restoredIndex = applied[i].RestoredIndex; restoredIndex == 0 {
-				return &applied[i]
+				return &applied[i], shiftCount
+			} else if !applied[i].IsLabeled || applied[i].MayShiftDeadlines {
+				shiftCount++
 			}
 		}
 	}
-	return nil
+	return nil, shiftCount
 }
 
 // mayHideRepeat reports whether v may be an apply of the third release's leader or command.
@@ -179,13 +182,17 @@ func (v *Version) mayHideRepeat() bool {
 
 // compareWithPreceding compares the first of applied with the second, or else with the state just before it.
 func (s *pastStates) compareWithPreceding(applied []Version) comparison {
-	version, origin := &applied[0], findOrigin(applied[1:])
+	version := &applied[0]
+	origin, shiftCount := findOrigin(applied[1:])
 	// The first apply after such a version renews its entries with a ttl, and corrects each expires_at.
-	mayRenewOrigin := origin != nil && origin.mayHideRepeat()
+	mayRenewOrigin := shiftCount > 0 || origin != nil && origin.mayHideRepeat()
 	if version.IsDeletion || !version.mayHideRepeat() && !mayRenewOrigin {
 		return comparisonDifferent
 	}
-	pair := &versionPair{pastStates: s, version: version, preceding: &Version{Index: version.Index - 1}, origin: origin}
+	pair := &versionPair{
+		pastStates: s, version: version, preceding: &Version{Index: version.Index - 1}, origin: origin,
+		maxShift: time.Duration(shiftCount) * earlierDeadlineTolerance,
+	}
 	if len(applied) > 1 {
 		pair.preceding = &applied[1]
 	}
@@ -197,6 +204,8 @@ type versionPair struct {
 	*pastStates
 	// origin gave the entries of preceding their deadlines. It is nil if it is no longer kept.
 	version, preceding, origin *Version
+	// maxShift is how far the rollbacks since origin can have moved those deadlines.
+	maxShift time.Duration
 	// readdedKeys holds, in order, the keys that version put and preceding lacks, and missingCount counts the
 	// keys that only preceding has. In a repeat, expiry has deleted the other item of each.
 	readdedKeys  [][]byte
@@ -299,7 +308,7 @@ func (p *versionPair) isSameEntry(precedingItem, item *kv.Item) bool {
 		areBothNamed := isNamed && isNamedDeadline(precedingItem.ExpiresAt) && p.isFromLabeledVersion(precedingItem)
 		mayBeShifted := !areBothNamed && !hasWholeTTL(precedingItem, precedingTTL) && !hasWholeTTL(item, ttl)
 		return IsSameDeadline(item.ExpiresAt, precedingItem.ExpiresAt) || isNear && mayBeShifted ||
-			!isNamed && (ttl-precedingTTL).Abs() <= maxTTLAdjustment
+			!isNamed && (ttl-precedingTTL).Abs() <= maxTTLAdjustment+p.maxShift
 	}
 	if isNear {
 		return true

@@ -83,6 +83,9 @@ func (f *upgradeFixture) runStep(step string) {
 		var ops []kv.Op
 		for _, item := range items {
 			deadline := steps.ComputeDeadline(item.ExpiresAt, item.ModIndex)
+			if f.isCommandOld && deadline != 0 {
+				deadline = item.ExpiresAt + int64(time.Millisecond+1234) // It sends the remaining time.
+			}
 			ops = append(ops, kv.Op{Key: item.Key, Value: item.Value, ExpiresAt: deadline})
 		}
 		f.applyEntries(Version{RestoredIndex: f.indexes[words[1]]}, ops)
@@ -144,6 +147,13 @@ func TestPreviousSkipsEveryRenewalAroundAnUpgrade(t *testing.T) {
 		"later deadline":         {good, "target: apply d=1@99h", "upgrade", "apply d=1@99h2m"},
 		"renewed rollback":       {"target: " + good, "b: " + bad, good, "rollback b", bad},
 		"renewed new rollback":   {"target: " + good, "b: " + bad, good, "upgrade", "rollback b", bad},
+		"old command's rollback": {"upgrade-leader", "target: " + good, "b: " + bad, good, "rollback b", bad},
+		"only the rollback is old": {
+			"upgrade", "target: " + good, "b: " + bad, good, "upgrade-leader", "rollback b", "upgrade", bad,
+		},
+		"change after an old rollback": {
+			"upgrade-leader", good, "b: " + bad, good, "target: rollback b", "upgrade", "apply p=1 a=bad/59m50s",
+		},
 		"lapse decides":          {"apply p=good", lapsing, "upgrade", lapsing},
 		"earlier lapse decides":  {"apply p=good", lapsing, lapsing},
 		"lapse without effect":   {"apply a=good/30s", "target: apply a=bad/30s", "upgrade", "apply a=bad/30s"},

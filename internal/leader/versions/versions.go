@@ -114,7 +114,8 @@ func BuildUnmarkOps(prefix []byte) []kv.Op {
 	id := formatPrefixID(prefix)
 	return []kv.Op{
 		Marks.Delete(string(prefix)), lastNumbers.Delete(string(prefix)), ownerIndexes.Delete(string(prefix)),
-		restoredDeadlines.Delete(string(prefix)), kv.DeletePrefix(kv.System, retiredOwners.Key(id)),
+		restoredDeadlines.Delete(string(prefix)), delayRecords.Delete(string(prefix)),
+		kv.DeletePrefix(kv.System, retiredOwners.Key(id)),
 		kv.DeletePrefix(kv.System, records.Key(id)), kv.DeletePrefix(kv.System, []byte(undoPrefix+id)),
 	}
 }
