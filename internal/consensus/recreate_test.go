@@ -179,8 +179,11 @@ func TestVouchWithoutLogsBesideAVoterOfAnEarlierRelease(t *testing.T) {
 	}
 	c.startVoters("e")
 	c.vouchFor("abc")
-	testutil.ExpectFailure(t, "A vouched majority can fail to elect a leader", c.checkLeaderElection)
-	c.crashVoters("e")
+	expected := c.committed[len(c.committed)-1].Position()
+	c.waitForBranch()
+	if c.genesis.Sequence < expected.Sequence {
+		t.Errorf("the branch starts from block %d, expected at least %d", c.genesis.Sequence, expected.Sequence)
+	}
 	requireNoError(t, c.checkLeaderElection())
 }
 
