@@ -93,8 +93,28 @@ func (v *Verifier) checkSigningKey(verified *block.Block) error {
 	if !isRevoked || verified.Position().Compare(v.loadedPosition) <= 0 || v.confirmedTerms[signer] {
 		return nil
 	}
-	return fmt.Errorf("%w: the revoked key %v of %s is %w", block.ErrUntrustedSigner, signer.key, name,
-		auth.ErrUntrusted)
+	return buildRevokedKeyError(signer.key, name)
+}
+
+func buildRevokedKeyError(key auth.PublicKey, name string) error {
+	return fmt.Errorf("%w: the revoked key %v of %s is %w", block.ErrUntrustedSigner, key, name, auth.ErrUntrusted)
+}
+
+// SignProof implements gossip.ProofKey.
+func (v *Verifier) SignProof(message []byte) []byte { return v.config.Credentials.SignProof(message) }
+
+// VerifyProof implements gossip.ProofKey. It refuses every revoked key.
+func (v *Verifier) VerifyProof(message, signature []byte) error {
+	if err := v.config.Credentials.VerifyProof(message, signature); err != nil {
+		return err
+	}
+	v.mutex.RLock()
+	defer v.mutex.RUnlock()
+	key := auth.PublicKey(signature)
+	if name, isRevoked := v.revokedKeys[key.String()]; isRevoked {
+		return buildRevokedKeyError(key, name)
+	}
+	return nil
 }
 
 // LoadRevokedKeys reads the store's current state. A damaged or emptied store leaves the previous keys in force.

@@ -110,6 +110,13 @@ func readSuspendedSinceBoot() time.Duration { return readClockDifference(bootClo
 
 func readSlewSinceBoot() time.Duration { return readClockDifference(unslewedClockID, awakeClockID) }
 
+// readHardwareTime reads a clock that no daemon slews. A suspension can only make it lose time.
+func readHardwareTime() time.Duration {
+	var reading unix.Timespec
+	_ = unix.ClockGettime(unslewedClockID, &reading) // A clock that stays at zero only overstates staleness.
+	return time.Duration(reading.Nano())
+}
+
 // readClockDifference returns 0 if the system lacks one of the two clocks.
 func readClockDifference(firstID, secondID int32) time.Duration {
 	// A delay between the two readings can only lower their difference.

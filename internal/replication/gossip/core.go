@@ -25,7 +25,13 @@ type CoreConfig struct {
 	Applied block.Position
 	// OpenBlock parses and verifies a block from a peer. See NewBlockOpener.
 	OpenBlock func(encoded []byte) (*block.Block, error)
+	ProofKey  ProofKey
 	Random    *rand.Rand
+	// Secret makes the nonces of challenges unpredictable.
+	Secret string
+	// GetHardwareTime returns a reading of a clock that never runs over 0.1% fast, taken after the current
+	// event and before its now. Only a voter calls it. If it is nil, now is that reading.
+	GetHardwareTime func() time.Duration
 	// UplinkBytesPerSecond paces shards and limits the number of children. Zero
 	// selects a default for the role and address of Self.
 	UplinkBytesPerSecond int64
@@ -62,6 +68,7 @@ type Core struct {
 	prober     *prober
 	discovery  *discovery
 	staleness  *stalenessTracker
+	prover     *prover
 	route      leaderRoute
 	voter      voterState
 	leaf       *leafMode
@@ -106,6 +113,7 @@ func NewCore(config CoreConfig, now time.Duration) *Core {
 	c.prober = &prober{
 		environment: e, upstream: c.upstream, buildSummary: c.buildSummary, nextNonce: config.Random.Uint64()>>2 + 1,
 	}
+	c.prover = newProver(e, c.staleness, c.prober.nextNonce)
 	c.discovery = &discovery{environment: e, upstream: c.upstream, prober: c.prober}
 	c.SetPeers(nil)
 	return c
@@ -132,6 +140,10 @@ func (c *Core) SetPaused(isPaused bool) {
 	c.isPaused = isPaused && c.config.Self.Role != peer.Voter
 }
 
+// SetAcceptsUnproven makes the node trust confirmations without a proof. It must while a voter
+// runs a release that signs no proofs.
+func (c *Core) SetAcceptsUnproven(isAccepted bool) { c.prover.acceptsUnproven = isAccepted }
+
 // NoteSpare records the latest measurement of the host.
 func (c *Core) NoteSpare(spare capacity.Spare) { c.leaf.spare = spare }
 
@@ -149,7 +161,7 @@ func (c *Core) Publish(now time.Duration, committed *block.Block) {
 // position was the newest committed state at asOf.
 func (c *Core) Confirm(now time.Duration, position block.Position, asOf time.Duration) {
 	c.now = now
-	c.staleness.addConfirmation(confirmation{position, min(asOf, now)})
+	c.staleness.addConfirmation(confirmation{position: position, asOf: min(asOf, now)})
 	c.route.addConfirmation(netip.AddrPort{}, min(asOf, now))
 }
 
@@ -189,6 +201,7 @@ func (c *Core) Tick(now time.Duration) {
 		c.repairer.expireParkedPulls()
 		c.sender.dropBlockedShards()
 		c.window.trim(now - c.sender.pushes.getBacklog(now))
+		c.prover.maintainChallenges()
 		c.staleness.updateFreshness()
 	}
 	if now >= c.gaps.repairAt {
@@ -244,7 +257,7 @@ func (c *Core) maintainLinks() {
 		c.prober.sendProbe(n)
 	}
 	c.prober.syncSubscriptions()
-	c.discovery.sendProbes(c.voter.isLeader, c.staleness.newest.asOf)
+	c.discovery.sendProbes(c.voter.isLeader, c.staleness.newest.asOf, c.prover.lacksProofs())
 }
 
 // getDepths returns the depths at which this node offers the stripes.

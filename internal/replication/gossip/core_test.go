@@ -20,7 +20,7 @@ var testPeer = peer.Info{Name: "peer", Role: peer.Voter, Address: netip.MustPars
 func newTestCore(role peer.Role) *Core {
 	core := NewCore(CoreConfig{
 		Self: peer.Info{Name: "self", Role: role}, Applied: block.Origin, OpenBlock: NewBlockOpener(blocktest.Key{}),
-		Random: rand.New(rand.NewPCG(1, 1)),
+		ProofKey: blocktest.Key{}, Random: rand.New(rand.NewPCG(1, 1)),
 	}, 0)
 	core.SetPeers([]peer.Info{testPeer})
 	core.getNeighbor(testPeer).solicitedUntil = never

@@ -23,10 +23,12 @@ const (
 	kindProbe
 	kindReply
 	kindPull
+	kindChallenge
+	kindChallengeResponse
 )
 
 // maxControlSize is the capacity that holds a probe or a reply.
-const maxControlSize = 256
+const maxControlSize = 512
 
 // maxSequence keeps arithmetic on a peer's sequence numbers from overflowing.
 const maxSequence = math.MaxInt64
@@ -207,22 +209,32 @@ type reply struct {
 	// pacesResponses says that the sender follows the rate of a pull, and meanwhile ignores a copy
 	// of that pull. It is optional.
 	pacesResponses bool
+	// proof is a voter's signature for confirmed. It is optional.
+	proof *proof
 }
 
 func appendReply(buffer []byte, r *reply) []byte {
 	buffer = appendSummary(binary.LittleEndian.AppendUint64(append(buffer, byte(kindReply)), r.nonce), &r.summary)
 	buffer = appendStripeSets(buffer, r.granted, r.offered)
 	buffer = appendDuration(block.AppendPosition(buffer, r.confirmed), r.confirmedAge)
-	return wire.AppendBool(wire.AppendBool(buffer, r.canFeed), r.pacesResponses)
+	buffer = wire.AppendBool(wire.AppendBool(buffer, r.canFeed), r.pacesResponses)
+	if r.proof != nil {
+		buffer = appendProof(buffer, r.proof)
+	}
+	return buffer
 }
 
 func readReply(reader *wire.Reader) reply {
-	return reply{
+	r := reply{
 		nonce: reader.Uint64(), summary: readSummary(reader), granted: readStripeSet(reader),
 		offered:   readStripeSet(reader),
 		confirmed: block.ReadPosition(reader), confirmedAge: readDuration(reader, never/2),
 		canFeed: reader.Len() > 0 && reader.Bool(), pacesResponses: reader.Len() > 0 && reader.Bool(),
 	}
+	if reader.Len() > 0 {
+		r.proof = readProof(reader, r.confirmed)
+	}
+	return r
 }
 
 // shardRange names count consecutive repair shards of one segment.

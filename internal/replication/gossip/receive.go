@@ -59,6 +59,14 @@ func (c *Core) dispatchMessage(from *neighbor, payload []byte) error {
 		if message := readPull(reader); reader.Err() == nil {
 			c.repairer.handlePull(from, message)
 		}
+	case kindChallenge:
+		if message := readChallenge(reader); reader.Err() == nil {
+			c.prover.handleChallenge(from, message)
+		}
+	case kindChallengeResponse:
+		if message := readChallengeResponse(reader); reader.Err() == nil {
+			c.prover.handleResponse(from, &message)
+		}
 	default:
 		reader.Failf("message type %#x is not in protocol version %d", byte(kind), protocolVersion)
 	}
@@ -79,6 +87,7 @@ func (c *Core) handleProbe(from *neighbor, message *probe) {
 	}
 	if newest := c.staleness.newest; newest.asOf != minTime {
 		response.confirmed, response.confirmedAge = newest.position, addDriftMargin(c.now-newest.asOf)
+		response.proof = c.prover.getNewestProof()
 	}
 	c.sendControl(from, appendReply(make([]byte, 0, maxControlSize), &response))
 }
@@ -102,8 +111,9 @@ func (c *Core) handleReply(from *neighbor, message *reply) {
 	from.pacesResponses = message.pacesResponses
 	if message.confirmed.History != 0 && c.isUsable(from) {
 		// The peer measured the age after sentAt, so this time is not too late.
-		c.staleness.addConfirmation(confirmation{message.confirmed, sentAt - message.confirmedAge})
-		c.route.addConfirmation(from.address, sentAt-message.confirmedAge)
+		claim := confirmation{position: message.confirmed, asOf: sentAt - message.confirmedAge, proof: message.proof}
+		c.prover.handleClaim(from, claim, message.confirmedAge)
+		c.route.addConfirmation(from.address, claim.asOf)
 	}
 	if message.nonce >= from.requestNonce {
 		from.unansweredCount = 0

@@ -2,6 +2,7 @@ package gossip
 
 import (
 	"context"
+	cryptorand "crypto/rand"
 	"log/slog"
 	"math/rand/v2"
 	"slices"
@@ -33,11 +34,17 @@ type Log interface {
 	ReadBlocks(from uint64, maxBytes int) ([]*block.Block, error)
 }
 
+// Verifier checks the signatures of blocks and of proofs.
+type Verifier interface {
+	block.Verifier
+	ProofKey
+}
+
 // Config configures a Runner.
 type Config struct {
 	Self     peer.Info
 	Endpoint *transport.Endpoint
-	Verifier block.Verifier
+	Verifier Verifier
 	Log      Log
 	// Deliver receives verified blocks on one goroutine, in ascending order and
 	// contiguous except after a jump. A failed call is retried.
@@ -61,11 +68,12 @@ type Runner struct {
 	config Config
 	clock  *clock
 
-	// mutex guards core, timer and timerDeadline.
+	// mutex guards core, timer, timerDeadline and hardwareTime.
 	mutex         sync.Mutex
 	core          *Core
 	timer         *time.Timer
 	timerDeadline time.Duration
+	hardwareTime  time.Duration
 
 	// Inputs from Raft and the store, which must not wait for mutex. The next
 	// tick reads the atomic ones.
@@ -89,6 +97,8 @@ func NewRunner(config Config) *Runner {
 	}
 	r.core = NewCore(CoreConfig{
 		Self: config.Self, Applied: config.Log.Head(), OpenBlock: NewBlockOpener(config.Verifier),
+		ProofKey: config.Verifier, Secret: cryptorand.Text(),
+		GetHardwareTime:      func() time.Duration { return r.hardwareTime },
 		Random:               rand.New(rand.NewPCG(rand.Uint64(), rand.Uint64())),
 		UplinkBytesPerSecond: config.UplinkBytesPerSecond, DisablePush: config.DisablePush, Logger: config.Logger,
 	}, 0)
@@ -148,6 +158,9 @@ func (r *Runner) runTick() {
 func (r *Runner) updateCore(update func(now time.Duration)) {
 	r.mutex.Lock()
 	defer r.mutex.Unlock()
+	if r.config.Self.Role == peer.Voter {
+		r.hardwareTime = readHardwareTime()
+	}
 	update(r.clock.readTime())
 	if datagrams := r.core.TakeDatagrams(); len(datagrams) > 0 {
 		r.config.Endpoint.SendBatch(transport.ChannelGossip, datagrams)
@@ -239,6 +252,11 @@ func (r *Runner) SetPeers(peers []peer.Info) {
 	r.updateCore(func(time.Duration) { r.core.SetPeers(peers) })
 }
 
+// SetAcceptsUnproven is Core.SetAcceptsUnproven.
+func (r *Runner) SetAcceptsUnproven(isAccepted bool) {
+	r.updateCore(func(time.Duration) { r.core.SetAcceptsUnproven(isAccepted) })
+}
+
 // Publish spreads a block that Raft has committed. Call it before the block is
 // applied. It never blocks.
 func (r *Runner) Publish(committed *block.Block) {
@@ -252,7 +270,7 @@ func (r *Runner) Publish(committed *block.Block) {
 // asOf, which must carry a monotonic clock reading. It never blocks.
 func (r *Runner) Confirm(position block.Position, asOf time.Time) {
 	if converted, isValid := r.clock.convertTime(asOf); isValid {
-		r.confirmed.Store(&confirmation{position, converted})
+		r.confirmed.Store(&confirmation{position: position, asOf: converted})
 	}
 }
 

@@ -13,6 +13,7 @@ const (
 	// and TLS signatures that the same keys make.
 	endorsementPrefix = "epilog voter key v1\x00"
 	blockPrefix       = "epilog block v1\x00"
+	proofPrefix       = "epilog staleness proof v1\x00"
 
 	endorsedKeySize = ed25519.PublicKeySize + ed25519.SignatureSize
 	// SignatureSize is the length of a block signature: the voter's public key,
@@ -29,12 +30,25 @@ func buildEndorsementMessage(voterKey []byte) []byte {
 
 func buildBlockMessage(hash block.Hash) []byte { return append([]byte(blockPrefix), hash[:]...) }
 
+func buildProofMessage(message []byte) []byte { return append([]byte(proofPrefix), message...) }
+
 // Sign implements block.Signer. A replica has no endorsement, so Verify rejects
 // its signatures.
-func (c *Credentials) Sign(hash block.Hash) []byte {
+func (c *Credentials) Sign(hash block.Hash) []byte { return c.signMessage(buildBlockMessage(hash)) }
+
+// SignProof signs a statement about staleness. The signature has the form of a block's.
+func (c *Credentials) SignProof(message []byte) []byte {
+	return c.signMessage(buildProofMessage(message))
+}
+
+// VerifyProof checks that a voter's key, revoked or not, has signed message with SignProof.
+func (c *Credentials) VerifyProof(message, signature []byte) error {
+	return c.verifyMessage(buildProofMessage(message), signature)
+}
+
+func (c *Credentials) signMessage(message []byte) []byte {
 	m := c.current.Load()
-	return slices.Concat([]byte(m.key.Public().(ed25519.PublicKey)), m.endorsement,
-		ed25519.Sign(m.key, buildBlockMessage(hash)))
+	return slices.Concat([]byte(m.key.Public().(ed25519.PublicKey)), m.endorsement, ed25519.Sign(m.key, message))
 }
 
 // VerifyBlock implements block.Verifier. It accepts the key of any voter, revoked or not.
@@ -47,6 +61,10 @@ func GetSigningKey(verified *block.Block) PublicKey { return PublicKey(verified.
 
 // Verify checks that a voter's key has signed hash. Its errors wrap ErrUntrusted.
 func (c *Credentials) Verify(hash block.Hash, signature []byte) error {
+	return c.verifyMessage(buildBlockMessage(hash), signature)
+}
+
+func (c *Credentials) verifyMessage(message, signature []byte) error {
 	if len(signature) != SignatureSize {
 		return fmt.Errorf("signature has %d bytes, expected %d: %w", len(signature), SignatureSize, ErrUntrusted)
 	}
@@ -54,8 +72,8 @@ func (c *Credentials) Verify(hash block.Hash, signature []byte) error {
 	if !c.current.Load().isEndorsed(endorsedKey(signature)) {
 		return fmt.Errorf("%w: its key %x is %w", block.ErrUntrustedSigner, voterKey, ErrUntrusted)
 	}
-	if !ed25519.Verify(voterKey, buildBlockMessage(hash), signature[endorsedKeySize:]) {
-		return fmt.Errorf("signature does not match hash %x: %w", hash[:], ErrUntrusted)
+	if !ed25519.Verify(voterKey, message, signature[endorsedKeySize:]) {
+		return fmt.Errorf("signature of key %x does not match the signed data: %w", voterKey, ErrUntrusted)
 	}
 	return nil
 }

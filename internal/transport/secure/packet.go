@@ -11,7 +11,7 @@ import (
 // uses its additions with peers that announce them, so that a fleet can be upgraded node by node.
 const (
 	Version    = 2
-	MaxVersion = 3
+	MaxVersion = 4
 )
 
 // PacketType is the second byte of every packet.

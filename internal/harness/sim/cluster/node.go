@@ -81,7 +81,7 @@ func (n *node) startProcess() {
 	p.logger.Info("process starts", "head", n.store.head, "first", n.store.first, "checkpoints", n.store.checkpoints)
 	n.running, n.host.Receive = p, p.receiveDatagram
 	p.gossip = gossip.NewCore(gossip.CoreConfig{
-		Self: n.info, Applied: n.getState().Position(), OpenBlock: p.openBlock,
+		Self: n.info, Applied: n.getState().Position(), OpenBlock: p.openBlock, ProofKey: blocktest.Key{},
 		Random: n.NewRandom(), Logger: p.logger,
 	}, 0)
 	p.gossip.SetPeers(n.peers)

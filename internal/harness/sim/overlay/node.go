@@ -6,6 +6,7 @@ import (
 
 	"github.com/hulvane/epilog/internal/harness/sim/simnet"
 	"github.com/hulvane/epilog/internal/model/block"
+	"github.com/hulvane/epilog/internal/model/block/blocktest"
 	"github.com/hulvane/epilog/internal/model/peer"
 	"github.com/hulvane/epilog/internal/replication/gossip"
 )
@@ -41,7 +42,7 @@ type Node struct {
 func (n *Node) Start() {
 	fleet := n.fleet
 	n.Core = gossip.NewCore(gossip.CoreConfig{
-		Self: n.Info, Applied: n.Applied, OpenBlock: fleet.openBlock,
+		Self: n.Info, Applied: n.Applied, OpenBlock: fleet.openBlock, ProofKey: blocktest.Key{},
 		Random: fleet.NewRandom(), DisablePush: fleet.config.DisablePush,
 	}, fleet.Now())
 	n.Core.SetPeers(fleet.peers)

@@ -3,6 +3,7 @@ package blocktest
 
 import (
 	"bytes"
+	"crypto/sha256"
 	"errors"
 	"time"
 
@@ -21,6 +22,20 @@ func (Key) Sign(hash block.Hash) []byte { return hash[:] }
 func (k Key) VerifyBlock(signed *block.Block) error {
 	if !bytes.Equal(k.Sign(signed.Hash()), signed.Signature()) {
 		return errors.New("signature does not match the block hash")
+	}
+	return nil
+}
+
+// SignProof implements gossip.ProofKey. The result has the length of a real signature.
+func (Key) SignProof(message []byte) []byte {
+	hash := sha256.Sum256(message)
+	return bytes.Repeat(hash[:], 5)
+}
+
+// VerifyProof implements gossip.ProofKey.
+func (k Key) VerifyProof(message, signature []byte) error {
+	if !bytes.Equal(k.SignProof(message), signature) {
+		return errors.New("signature does not match the proof")
 	}
 	return nil
 }

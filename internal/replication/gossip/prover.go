@@ -1,0 +1,304 @@
+package gossip
+
+import (
+	"cmp"
+	"crypto/sha256"
+	"encoding/binary"
+	"slices"
+	"time"
+
+	"github.com/hulvane/epilog/internal/model/peer"
+)
+
+const (
+	// maxClockCount bounds the table of voters' clocks.
+	maxClockCount = 32
+	// A node challenges a voter once its proofs give a bound that is maxOffsetError above a peer's claim.
+	maxOffsetError = 100 * time.Millisecond
+	// It does so at most once in offsetRefreshInterval, or in challengeRetryInterval while it has no offset.
+	offsetRefreshInterval  = time.Second
+	challengeRetryInterval = 150 * time.Millisecond
+	// minChallengeInterval limits the challenges, own and forwarded, that a node sends for one clock.
+	minChallengeInterval = maintenanceInterval / 2
+	// challengeTimeout is how long a response is accepted. A voter whose newest proof is older gets no challenge.
+	challengeTimeout = 10 * time.Second
+	// A node probes the voters while its newest proof trails a claim without one by maxProofDelay.
+	maxProofDelay = 400 * time.Millisecond
+	// relativeDriftDivisor allows for two oscillators that each err by 0.1%.
+	relativeDriftDivisor = 500
+)
+
+// voterClock relates the hardware clock of one voter process to the local clock.
+type voterClock struct {
+	id clockID
+	// The voter's clock read remoteTime no earlier than localTime, which is minTime until a challenge is answered.
+	remoteTime, localTime time.Duration
+	// nextHop sent the proof with the highest time, newestSignedAt. It had that proof first, so the hops
+	// have no cycle.
+	nextHop        *neighbor
+	newestSignedAt time.Duration
+
+	challengedAt time.Duration
+	// queued has at most one challenge of each peer, for the next batch.
+	queued []queuedChallenge
+	// sent ascends in sentAt.
+	sent []sentChallenge
+}
+
+type queuedChallenge struct {
+	from  *neighbor
+	nonce challengeNonce
+}
+
+type sentChallenge struct {
+	sentAt time.Duration
+	// nonce is the hash of batch, which has a nonce of this node and those of forwarded.
+	nonce     challengeNonce
+	batch     []challengeNonce
+	forwarded []queuedChallenge
+}
+
+// convertTime returns the earliest local time at which the voter's clock can have read remoteTime, or minTime.
+func (v *voterClock) convertTime(remoteTime time.Duration) time.Duration {
+	elapsed := remoteTime - v.remoteTime
+	if v.localTime == minTime || elapsed < 0 {
+		return minTime
+	}
+	return v.localTime + elapsed - elapsed/relativeDriftDivisor
+}
+
+// computeAsOf returns the local time of the confirmation that p proves, or minTime. v may be nil.
+func (v *voterClock) computeAsOf(p *proof) time.Duration {
+	if v == nil {
+		return minTime
+	}
+	return max(v.convertTime(p.signedAt)-p.age-maxUnnoticedSlew, minTime)
+}
+
+// prover lets a node use the confirmations that replicas forward, without trusting those replicas. A voter signs
+// each confirmation with a reading of its clock. A signed answer to a challenge bounds that clock's offset.
+type prover struct {
+	*environment
+	staleness *stalenessTracker
+	// acceptsUnproven is set by Core.SetAcceptsUnproven.
+	acceptsUnproven bool
+	// unsignedAsOf is the time of the newest claim that had no proof.
+	unsignedAsOf time.Duration
+
+	ownClock clockID
+	// ownProof is the cached proof of the confirmation at ownProofAsOf.
+	ownProof     *proof
+	ownProofAsOf time.Duration
+
+	// Each nonce is a hash of seed and nonceCount.
+	seed       []byte
+	nonceCount uint64
+	clocks     []*voterClock
+}
+
+// newProver takes a processID that differs at each start, so that a simulation needs no CoreConfig.Secret.
+func newProver(e *environment, staleness *stalenessTracker, processID uint64) *prover {
+	p := &prover{environment: e, staleness: staleness, ownProofAsOf: minTime, unsignedAsOf: minTime}
+	p.seed = binary.LittleEndian.AppendUint64([]byte(e.config.Secret), processID)
+	nonce := p.generateNonce()
+	p.ownClock = clockID(binary.LittleEndian.Uint64(nonce[:]))
+	return p
+}
+
+func (p *prover) generateNonce() challengeNonce {
+	p.nonceCount++
+	hash := sha256.Sum256(binary.LittleEndian.AppendUint64(slices.Clip(p.seed), p.nonceCount))
+	return challengeNonce(hash[:])
+}
+
+// getNewestProof returns the proof of the newest confirmation, or nil if it has none.
+func (p *prover) getNewestProof() *proof {
+	newest := &p.staleness.newest
+	if p.config.Self.Role != peer.Voter {
+		return newest.proof
+	}
+	if p.ownProofAsOf != newest.asOf {
+		p.ownProof, p.ownProofAsOf = p.signNewest(challengeNonce{}), newest.asOf
+	}
+	return p.ownProof
+}
+
+// signNewest returns nil if there is no confirmation, or if it rests on a claim without a proof.
+func (p *prover) signNewest(nonce challengeNonce) *proof {
+	newest := &p.staleness.newest
+	if newest.asOf == minTime || newest.isUnproven {
+		return nil
+	}
+	signed := &proof{
+		clock: p.ownClock, signedAt: p.now, age: addDriftMargin(p.now - newest.asOf), position: newest.position,
+		nonce: nonce,
+	}
+	if p.config.GetHardwareTime != nil {
+		signed.signedAt = p.config.GetHardwareTime()
+	}
+	signed.signature = p.config.ProofKey.SignProof(signed.encodeMessage())
+	return signed
+}
+
+// handleClaim processes the confirmation in a reply of from, which was age old when from replied.
+func (p *prover) handleClaim(from *neighbor, claim confirmation, age time.Duration) {
+	switch {
+	case claim.proof == nil:
+		p.unsignedAsOf = max(p.unsignedAsOf, claim.asOf)
+	case from.isVoter:
+		// The session authenticates the claim, which then needs no offset.
+		p.recordProof(from, claim.proof)
+		p.staleness.addConfirmation(claim)
+	default:
+		p.handleForwardedProof(from, claim, age)
+	}
+	if p.acceptsUnproven {
+		claim.isUnproven = true
+		p.staleness.addConfirmation(claim)
+	}
+}
+
+// lacksProofs reports whether peers are fresh but forward no proofs, as those of an earlier release do.
+func (p *prover) lacksProofs() bool {
+	return !p.acceptsUnproven && p.now-p.unsignedAsOf < challengeTimeout &&
+		p.unsignedAsOf > p.staleness.newest.asOf+maxProofDelay
+}
+
+func (p *prover) handleForwardedProof(from *neighbor, claim confirmation, age time.Duration) {
+	if claim.proof.clock == p.ownClock {
+		return
+	}
+	clock := p.findClock(claim.proof.clock)
+	provenAsOf, newestAsOf := clock.computeAsOf(claim.proof), p.staleness.newest.asOf
+	// With the earlier of the two times, a voter's clock that runs too fast deceives no node.
+	proven := claim
+	proven.asOf = min(claim.asOf, provenAsOf)
+	if clock == nil || claim.proof.signedAt > clock.newestSignedAt || proven.asOf > newestAsOf {
+		if !p.verifyProof(from, claim.proof) {
+			return
+		}
+		clock = p.recordProof(from, claim.proof)
+		p.staleness.addConfirmation(proven)
+	}
+	interval := offsetRefreshInterval
+	if clock.localTime == minTime {
+		interval = challengeRetryInterval
+	} else if claim.asOf <= max(provenAsOf+maxOffsetError, newestAsOf) {
+		return
+	}
+	if age < challengeTimeout && p.now-clock.challengedAt >= interval {
+		// The senders of replies vary, so one that drops challenges only delays the response.
+		p.sendChallenge(clock, from, nil)
+	}
+}
+
+func (p *prover) verifyProof(from *neighbor, received *proof) bool {
+	err := p.config.ProofKey.VerifyProof(received.encodeMessage(), received.signature)
+	if err != nil {
+		// Honest peers forward the proofs of a voter whose revocation they have not applied.
+		p.config.Logger.Debug("dropped a proof of staleness", "peer", from.name, "error", err)
+	}
+	return err == nil
+}
+
+func (p *prover) findClock(id clockID) *voterClock {
+	if index := slices.IndexFunc(p.clocks, func(clock *voterClock) bool { return clock.id == id }); index >= 0 {
+		return p.clocks[index]
+	}
+	return nil
+}
+
+// recordProof returns the clock of an authentic proof, and updates the route to its voter.
+func (p *prover) recordProof(from *neighbor, authentic *proof) *voterClock {
+	clock := p.findClock(authentic.clock)
+	if clock == nil {
+		if len(p.clocks) == maxClockCount {
+			// Only a running voter answers challenges, so replayed proofs evict no offset of one.
+			oldest := slices.MinFunc(p.clocks, func(a, b *voterClock) int {
+				return cmp.Compare(a.convertTime(a.newestSignedAt), b.convertTime(b.newestSignedAt))
+			})
+			p.clocks = slices.DeleteFunc(p.clocks, func(clock *voterClock) bool { return clock == oldest })
+		}
+		clock = &voterClock{id: authentic.clock, localTime: minTime, newestSignedAt: minTime, challengedAt: minTime}
+		p.clocks = append(p.clocks, clock)
+	}
+	if authentic.signedAt > clock.newestSignedAt {
+		clock.nextHop, clock.newestSignedAt = from, authentic.signedAt
+	}
+	return clock
+}
+
+func (p *prover) sendChallenge(clock *voterClock, to *neighbor, forwarded []queuedChallenge) {
+	sent := sentChallenge{sentAt: p.now, batch: []challengeNonce{p.generateNonce()}, forwarded: forwarded}
+	for _, queued := range forwarded {
+		sent.batch = append(sent.batch, queued.nonce)
+	}
+	sent.nonce = hashBatch(sent.batch)
+	clock.sent, clock.challengedAt = append(clock.sent, sent), p.now
+	p.sendControl(to, appendChallenge(nil, &challenge{clock: clock.id, nonce: sent.nonce}))
+}
+
+func (p *prover) handleChallenge(from *neighbor, message challenge) {
+	if message.clock == p.ownClock && p.config.Self.Role == peer.Voter {
+		if signed := p.signNewest(message.nonce); signed != nil {
+			p.sendControl(from, appendChallengeResponse(nil, &challengeResponse{nonce: message.nonce, proof: signed}))
+		}
+		return
+	}
+	clock := p.findClock(message.clock)
+	if clock == nil || len(clock.queued) == maxBatchSize-1 ||
+		slices.ContainsFunc(clock.queued, func(queued queuedChallenge) bool { return queued.from == from }) {
+		return
+	}
+	clock.queued = append(clock.queued, queuedChallenge{from, message.nonce})
+	p.forwardChallenges(clock)
+}
+
+func (p *prover) forwardChallenges(clock *voterClock) {
+	if len(clock.queued) > 0 && p.now-clock.challengedAt >= minChallengeInterval {
+		p.sendChallenge(clock, clock.nextHop, clock.queued)
+		clock.queued = nil
+	}
+}
+
+// maintainChallenges runs once in each maintenance interval.
+func (p *prover) maintainChallenges() {
+	for _, clock := range p.clocks {
+		for len(clock.sent) > 0 && p.now-clock.sent[0].sentAt > challengeTimeout {
+			clock.sent = clock.sent[1:]
+		}
+		p.forwardChallenges(clock)
+	}
+}
+
+func (p *prover) handleResponse(from *neighbor, message *challengeResponse) {
+	clock := p.findClock(message.proof.clock)
+	if clock == nil {
+		return
+	}
+	index := slices.IndexFunc(clock.sent, func(sent sentChallenge) bool { return sent.nonce == message.nonce })
+	if index < 0 {
+		return
+	}
+	sent := clock.sent[index]
+	clock.sent = slices.Delete(clock.sent, index, index+1)
+	if !message.coversNonce() || !p.verifyProof(from, message.proof) {
+		return
+	}
+	// The voter has signed a hash of the nonce, so it read its clock after sentAt.
+	if signedAt := message.proof.signedAt; signedAt >= clock.remoteTime && sent.sentAt > clock.convertTime(signedAt) {
+		clock.remoteTime, clock.localTime = signedAt, sent.sentAt
+	}
+	p.recordProof(from, message.proof)
+	p.staleness.addConfirmation(confirmation{
+		position: message.proof.position, asOf: sent.sentAt - message.proof.age, proof: message.proof,
+	})
+	if len(message.batches) == maxBatchCount {
+		return
+	}
+	response := challengeResponse{batches: slices.Insert(message.batches, 0, sent.batch), proof: message.proof}
+	for _, queued := range sent.forwarded {
+		response.nonce = queued.nonce
+		p.sendControl(queued.from, appendChallengeResponse(nil, &response))
+	}
+}
