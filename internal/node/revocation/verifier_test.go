@@ -142,3 +142,17 @@ func TestNodeWithoutVotersAcceptsTheEndedTermsOfANewHistory(t *testing.T) {
 	f.serveBlock(f.network.Credentials("voter-1", peer.Voter), sealRestored(3, 3, f.chain.Signer))
 	expectConfirmation("against a voter", sealRestored(3, 3, f.revokedVoter), false)
 }
+
+func TestOnlyATrustedVoterSignsAProof(t *testing.T) {
+	f := newFixture(t)
+	voter, hash := f.network.Credentials("voter-1", peer.Voter), f.earlierBlock.Hash()
+	testutil.RequireNoError(t, f.VerifyProof(hash[:], voter.SignProof(hash[:])))
+	for description, signature := range map[string][]byte{
+		"a revoked key": f.revokedVoter.SignProof(hash[:]), "a replica's key": f.SignProof(hash[:]),
+		"another message": voter.SignProof(nil), "the signature of a block": voter.Sign(hash), "no signature": nil,
+	} {
+		if err := f.VerifyProof(hash[:], signature); !errors.Is(err, auth.ErrUntrusted) {
+			t.Errorf("%s: error = %v, expected %v", description, err, auth.ErrUntrusted)
+		}
+	}
+}

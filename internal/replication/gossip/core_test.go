@@ -89,6 +89,7 @@ func TestBlocksThatRaftCannotApplyAreDelivered(t *testing.T) {
 func TestStalenessCountsFromProbeAndWaitsForStore(t *testing.T) {
 	core, first := newTestCore(peer.Replica), sealBlocks(1)[0]
 	response := reply{nonce: core.prober.nextNonce, confirmed: first.Position(), confirmedAge: time.Second}
+	response.proof = &proof{} // A voter's own proof is not verified.
 	core.prober.sendProbe(core.getNeighbor(testPeer))
 	core.HandleDatagram(2*time.Second, testPeer, appendReply(nil, &response))
 	core.HandleDatagram(3*time.Second, testPeer, encodeOnlyShard(first))
@@ -157,8 +158,10 @@ func FuzzHandleDatagram(f *testing.F) {
 	for _, datagram := range [][]byte{
 		appendReply(nil, &reply{
 			nonce: newTestCore(peer.Replica).prober.nextNonce, summary: claim, offered: allStripes,
-			confirmed: claim.head,
+			confirmed: claim.head, proof: &proof{},
 		}),
+		appendChallenge(nil, &challenge{}),
+		appendChallengeResponse(nil, &challengeResponse{batches: [][]challengeNonce{{{}}}, proof: &proof{}}),
 		appendProbe(nil, &probe{
 			nonce: 1, summary: claim, subscription: subscription{stripeRequest: stripeRequest{allStripes, 1}, loss: 20},
 		}),

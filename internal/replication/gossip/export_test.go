@@ -57,7 +57,22 @@ func BuildFaults() map[string]Rewriter {
 			r.summary.head.Sequence += 20
 			r.summary.first = r.summary.head.Sequence
 		}),
-		"false confirmation": rewriteReplies(func(r *reply) { r.confirmed.Sequence, r.confirmedAge = 1<<40, 0 }),
+		"false confirmation":        rewriteReplies(func(r *reply) { r.confirmed.Sequence, r.confirmedAge = 1<<40, 0 }),
+		"false age":                 rewriteReplies(func(r *reply) { r.confirmedAge = 0 }),
+		"false age without a proof": rewriteReplies(func(r *reply) { r.confirmedAge, r.proof = 0, nil }),
+		"false proof": rewriteReplies(func(r *reply) {
+			if r.proof != nil {
+				r.proof.signedAt += r.confirmedAge
+				r.confirmedAge = 0
+			}
+		}),
+		"no proof": rewriteReplies(func(r *reply) { r.proof = nil }),
+		"dropped challenges": func(payload []byte) []byte {
+			if kind := messageKind(payload[0]); kind == kindChallenge || kind == kindChallengeResponse {
+				return nil
+			}
+			return payload
+		},
 		"false offer": rewriteReplies(func(r *reply) {
 			r.summary.depths, r.offered, r.granted = fillDepths(0), allStripes, allStripes
 		}),

@@ -40,3 +40,71 @@ func TestFaultyEntryCostsOnlyRepairs(t *testing.T) {
 		})
 	}
 }
+
+func startIdleFleet(replicaCount, regionCount int) *overlay.Fleet {
+	fleet := overlay.NewFleet(overlay.Config{
+		Seed: 1, VoterCount: 5, ReplicaCount: replicaCount, RegionCount: regionCount,
+		Conditions: simnet.Conditions{Loss: 0.05},
+	})
+	fleet.RunFor(3 * time.Second)
+	return fleet
+}
+
+// The fleet checks every reported staleness against the commit times.
+func TestFalseAgeDeceivesNoNodeOfAnIsland(t *testing.T) {
+	for _, name := range []string{"false age", "false age without a proof", "false proof"} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			fleet := startIdleFleet(12, 1)
+			faulty, restarted := fleet.Replicas[0], fleet.Replicas[1]
+			faulty.RewriteDatagram = gossip.BuildFaults()[name]
+			fleet.IsBlocked = func(from, to *simnet.Host) bool {
+				return from.Index < len(fleet.Voters) != (to.Index < len(fleet.Voters))
+			}
+			fleet.RunFor(3 * time.Second)
+			restarted.Stop()
+			restarted.Start()
+			fleet.RunFor(6 * time.Second)
+			if err := fleet.Err(); err != nil {
+				t.Error(err)
+			}
+			if staleness, isKnown := restarted.Core.Staleness(fleet.Now()); isKnown {
+				t.Errorf("staleness after a restart = %v, expected it to be unknown", staleness)
+			}
+		})
+	}
+}
+
+func TestSiteAmongReplicasOfAnEarlierReleaseStaysFresh(t *testing.T) {
+	t.Parallel()
+	fleet := startIdleFleet(56, 1)
+	site := fleet.FilterReplicas(func(n *overlay.Node) bool { return !n.Core.Stats().IsEntry })[0]
+	for _, node := range fleet.FilterReplicas(func(n *overlay.Node) bool { return n != site }) {
+		node.RewriteDatagram = gossip.BuildFaults()["no proof"]
+		node.Core.SetAcceptsUnproven(true)
+	}
+	expectFreshFleet(t, fleet, 1200*time.Millisecond)
+}
+
+func TestRegionWithoutVotersFollowsTheirRestarts(t *testing.T) {
+	t.Parallel()
+	fleet := startIdleFleet(36, simnet.RegionCount)
+	isCut := func(replica, voter *simnet.Host) bool {
+		return voter.Index < len(fleet.Voters) && replica.Index >= len(fleet.Voters) &&
+			replica.Region == simnet.RegionCount-1
+	}
+	fleet.IsBlocked = func(from, to *simnet.Host) bool { return isCut(from, to) || isCut(to, from) }
+	fleet.RunFor(3 * time.Second)
+	for _, voter := range fleet.Voters {
+		voter.Stop()
+		voter.Start()
+	}
+	expectFreshFleet(t, fleet, 3*time.Second)
+}
+
+func expectFreshFleet(t *testing.T, fleet *overlay.Fleet, maximum time.Duration) {
+	t.Helper()
+	if report, err := fleet.Measure(8 * time.Second); err != nil || report.MaxStaleness > maximum {
+		t.Errorf("staleness = %v and error = %v, expected at most %v and none", report.MaxStaleness, err, maximum)
+	}
+}
