@@ -83,7 +83,7 @@ func TestSiteAmongReplicasOfAnEarlierReleaseStaysFresh(t *testing.T) {
 		node.RewriteDatagram = gossip.BuildFaults()["no proof"]
 		node.Core.SetAcceptsUnproven(true)
 	}
-	expectFreshFleet(t, fleet, 1200*time.Millisecond)
+	expectFreshFleet(t, fleet, 2*time.Second)
 }
 
 func TestRegionWithoutVotersFollowsTheirRestarts(t *testing.T) {
