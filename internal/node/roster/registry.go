@@ -64,7 +64,7 @@ type snapshot struct {
 	// isFormerVoter holds the names that have a revocation and are not in voters.
 	isFormerVoter map[string]bool
 	revokedBefore system.RevocationTimes
-	// minVoterVersion is the lowest protocol version of a voter, or 0 if the state has no voters.
+	// minVoterVersion is the lowest protocol version of a voter, or 0 if the state names no leader.
 	minVoterVersion byte
 }
 
@@ -161,7 +161,10 @@ func (r *Registry) reloadSnapshot() error {
 }
 
 func findMinVersion(voterSet system.VoterSet) byte {
-	if len(voterSet.ProtocolVersions) == 0 { // An earlier release wrote the record.
+	if voterSet.Leader == "" { // A restore wrote the record.
+		return 0
+	}
+	if len(voterSet.ProtocolVersions) == 0 { // A leader of an earlier release wrote it.
 		return transport.ThirdReleaseVersion
 	}
 	return slices.Min(slices.Collect(maps.Values(voterSet.ProtocolVersions)))

@@ -14,7 +14,8 @@
 //   - upstream chooses a parent for each stripe, and downstream serves the children;
 //   - prober exchanges summaries, subscriptions and confirmations;
 //   - gapTable assembles shards, repairer pulls them, and jumper skips what no peer holds;
-//   - window holds the verified blocks, and stalenessTracker bounds the store's age.
+//   - window holds the verified blocks, and stalenessTracker bounds the store's age;
+//   - prover accepts a replica's confirmation only with a voter's signature.
 //
 // Invariants:
 //   - Only a block with a voter's signature enters the window. Shards are relayed unverified.

@@ -1,11 +1,13 @@
 package gossip
 
 import (
+	"fmt"
 	"math/rand/v2"
 	"net/netip"
 	"testing"
 	"time"
 
+	"github.com/hulvane/epilog/internal/base/testutil"
 	"github.com/hulvane/epilog/internal/model/block"
 	"github.com/hulvane/epilog/internal/model/block/blocktest"
 	"github.com/hulvane/epilog/internal/model/peer"
@@ -136,6 +138,18 @@ func TestOffsetAllowsForOppositeDriftOfBothClocks(t *testing.T) {
 	now := receivedAt - receivedAt/1000
 	f.claimZeroAge(f.site, now, f.signProof(signedAt+signedAt/1000))
 	f.expectStaleness("10 s after the proof", now, receivedAt-signedAt, receivedAt-signedAt+100*time.Millisecond)
+}
+
+func TestNodeWithAStateOfAnEarlierReleaseRefusesAnInventedConfirmation(t *testing.T) {
+	testutil.ExpectFailure(t, "a stolen replica key can deceive a node that lacks the voters' upgrade", func() error {
+		f := newProofFixture(t)
+		f.site.SetAcceptsUnproven(true)
+		f.claimZeroAge(f.site, time.Hour, nil)
+		if staleness, isKnown := f.site.Staleness(time.Hour); isKnown {
+			return fmt.Errorf("staleness = %v without a proof, expected it to be unknown", staleness)
+		}
+		return nil
+	})
 }
 
 func TestVoterSignsNoClaimThatHadNoProof(t *testing.T) {
