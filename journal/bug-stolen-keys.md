@@ -1,6 +1,6 @@
 # Two powers of a stolen key
 
-**Found by** a model that read the manual, which listed both. Each needs a changed program and a stolen key. The first is fixed.
+**Found by** a model that read the manual, which listed both. Each needs a changed program and a stolen key. Both are fixed, with the limits below.
 
 ## A removed voter's signatures stayed valid
 
@@ -35,7 +35,7 @@ A restore plan carries the keys that only the later states name, or it would for
 
 ## A replica can make others understate their staleness
 
-This stays open, and `TestReplicaCannotInventAConfirmation` shows it. A confirmation is a peer's claim about an age. Two small fixes were built and dropped. Each ran against the overlay simulator's tests, and against a replica that claims an age of zero once a second for an hour, either for one block or for the next old block each time.
+[Signed proofs](bug-unsigned-confirmations.md) have since fixed this. These were the earlier attempts. A confirmation was a peer's claim about an age. Two small fixes were built and dropped. Each ran against the overlay simulator's tests, and against a replica that claims an age of zero once a second for an hour, either for one block or for the next old block each time.
 
 | Prototype | False bounds under 3 s, of 3,600: one block | Old blocks, one a second | Honest fleets |
 |---|---|---|---|
@@ -53,5 +53,3 @@ The first turns an ordinary partition into refused reads. Accepting replicas aga
 A later review found one smaller form, and did not build it. Only a voter's reply would count, and a node that reaches none would send its nonce along [the path of its confirmations](bug-lag-reports-lost-without-voters.md)
 for a voter to sign. Every node would then probe the voters, so their load would grow with the fleet. A liar could attract that path and drop the nonces, which makes current nodes refuse reads.
 So a fix is possible, but only as a new protocol.
-
-The lie changes no data, and no `min_index` or linearizable read. That did not justify the risk of the new protocol. A test of a real fix needs the replay, and a peer with a replica's role; the present test's peer has a voter's.
