@@ -211,6 +211,8 @@ type reply struct {
 	pacesResponses bool
 	// proof is a voter's signature for confirmed. It is optional.
 	proof *proof
+	// hardwareTime follows proof. It is the time of the reply on the clock of proof if a voter sends it, or else zero.
+	hardwareTime time.Duration
 }
 
 func appendReply(buffer []byte, r *reply) []byte {
@@ -219,7 +221,7 @@ func appendReply(buffer []byte, r *reply) []byte {
 	buffer = appendDuration(block.AppendPosition(buffer, r.confirmed), r.confirmedAge)
 	buffer = wire.AppendBool(wire.AppendBool(buffer, r.canFeed), r.pacesResponses)
 	if r.proof != nil {
-		buffer = appendProof(buffer, r.proof)
+		buffer = binary.AppendUvarint(appendProof(buffer, r.proof), uint64(r.hardwareTime))
 	}
 	return buffer
 }
@@ -232,7 +234,7 @@ func readReply(reader *wire.Reader) reply {
 		canFeed: reader.Len() > 0 && reader.Bool(), pacesResponses: reader.Len() > 0 && reader.Bool(),
 	}
 	if reader.Len() > 0 {
-		r.proof = readProof(reader, r.confirmed)
+		r.proof, r.hardwareTime = readProof(reader, r.confirmed), readHardwareTimeField(reader)
 	}
 	return r
 }

@@ -73,10 +73,14 @@ func appendProof(buffer []byte, p *proof) []byte {
 	return wire.AppendBytes(appendProofFields(buffer, p), p.signature)
 }
 
+func readHardwareTimeField(reader *wire.Reader) time.Duration {
+	return time.Duration(readBounded(reader, "hardware time", uint64(maxHardwareTime)))
+}
+
 func readProof(reader *wire.Reader, position block.Position) *proof {
 	return &proof{
 		position: position, clock: clockID(reader.Uint64()),
-		signedAt: time.Duration(readBounded(reader, "hardware time", uint64(maxHardwareTime))),
+		signedAt: readHardwareTimeField(reader),
 		age:      readDuration(reader, never/2), nonce: readNonce(reader), signature: slices.Clone(reader.Bytes()),
 	}
 }

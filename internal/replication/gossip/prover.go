@@ -31,7 +31,7 @@ const (
 // voterClock relates the hardware clock of one voter process to the local clock.
 type voterClock struct {
 	id clockID
-	// The voter's clock read remoteTime no earlier than localTime, which is minTime until a challenge is answered.
+	// The voter's clock read remoteTime no earlier than localTime, which is minTime until the voter answers.
 	remoteTime, localTime time.Duration
 	// nextHop sent the proof with the highest time, newestSignedAt. It had that proof first, so the hops
 	// have no cycle.
@@ -65,6 +65,13 @@ func (v *voterClock) convertTime(remoteTime time.Duration) time.Duration {
 		return minTime
 	}
 	return v.localTime + elapsed - elapsed/relativeDriftDivisor
+}
+
+// addReading records that the voter's clock read remoteTime no earlier than localTime, if that is a tighter bound.
+func (v *voterClock) addReading(remoteTime, localTime time.Duration) {
+	if remoteTime >= v.remoteTime && localTime > v.convertTime(remoteTime) {
+		v.remoteTime, v.localTime = remoteTime, localTime
+	}
 }
 
 // computeAsOf returns the local time of the confirmation that p proves, or minTime. v may be nil.
@@ -123,6 +130,17 @@ func (p *prover) getNewestProof() *proof {
 	return p.ownProof
 }
 
+// getHardwareTime returns zero on a replica.
+func (p *prover) getHardwareTime() time.Duration {
+	switch {
+	case p.config.Self.Role != peer.Voter:
+		return 0
+	case p.config.GetHardwareTime == nil:
+		return p.now
+	}
+	return p.config.GetHardwareTime()
+}
+
 // signNewest returns nil if there is no confirmation, or if it rests on a claim without a proof.
 func (p *prover) signNewest(nonce challengeNonce) *proof {
 	newest := &p.staleness.newest
@@ -130,27 +148,24 @@ func (p *prover) signNewest(nonce challengeNonce) *proof {
 		return nil
 	}
 	signed := &proof{
-		clock: p.ownClock, signedAt: p.now, age: addDriftMargin(p.now - newest.asOf), position: newest.position,
-		nonce: nonce,
-	}
-	if p.config.GetHardwareTime != nil {
-		signed.signedAt = p.config.GetHardwareTime()
+		clock: p.ownClock, signedAt: p.getHardwareTime(), age: addDriftMargin(p.now - newest.asOf),
+		position: newest.position, nonce: nonce,
 	}
 	signed.signature = p.config.ProofKey.SignProof(signed.encodeMessage())
 	return signed
 }
 
-// handleClaim processes the confirmation in a reply of from, which was age old when from replied.
-func (p *prover) handleClaim(from *neighbor, claim confirmation, age time.Duration) {
+// handleClaim processes the confirmation in the reply to a probe that was sent at sentAt.
+func (p *prover) handleClaim(from *neighbor, claim confirmation, sentAt, hardwareTime time.Duration) {
 	switch {
 	case claim.proof == nil:
 		p.unsignedAsOf = max(p.unsignedAsOf, claim.asOf)
 	case from.isVoter:
-		// The session authenticates the claim, which then needs no offset.
-		p.recordProof(from, claim.proof)
+		// The session authenticates the reply, so it also replaces a challenge.
+		p.recordProof(from, claim.proof).addReading(hardwareTime, sentAt)
 		p.staleness.addConfirmation(claim)
 	default:
-		p.handleForwardedProof(from, claim, age)
+		p.handleForwardedProof(from, claim, sentAt-claim.asOf)
 	}
 	if p.acceptsUnproven {
 		claim.isUnproven = true
@@ -286,9 +301,7 @@ func (p *prover) handleResponse(from *neighbor, message *challengeResponse) {
 		return
 	}
 	// The voter has signed a hash of the nonce, so it read its clock after sentAt.
-	if signedAt := message.proof.signedAt; signedAt >= clock.remoteTime && sent.sentAt > clock.convertTime(signedAt) {
-		clock.remoteTime, clock.localTime = signedAt, sent.sentAt
-	}
+	clock.addReading(message.proof.signedAt, sent.sentAt)
 	p.recordProof(from, message.proof)
 	p.staleness.addConfirmation(confirmation{
 		position: message.proof.position, asOf: sent.sentAt - message.proof.age, proof: message.proof,

@@ -87,7 +87,7 @@ func (c *Core) handleProbe(from *neighbor, message *probe) {
 	}
 	if newest := c.staleness.newest; newest.asOf != minTime {
 		response.confirmed, response.confirmedAge = newest.position, addDriftMargin(c.now-newest.asOf)
-		response.proof = c.prover.getNewestProof()
+		response.proof, response.hardwareTime = c.prover.getNewestProof(), c.prover.getHardwareTime()
 	}
 	c.sendControl(from, appendReply(make([]byte, 0, maxControlSize), &response))
 }
@@ -112,7 +112,7 @@ func (c *Core) handleReply(from *neighbor, message *reply) {
 	if message.confirmed.History != 0 && c.isUsable(from) {
 		// The peer measured the age after sentAt, so this time is not too late.
 		claim := confirmation{position: message.confirmed, asOf: sentAt - message.confirmedAge, proof: message.proof}
-		c.prover.handleClaim(from, claim, message.confirmedAge)
+		c.prover.handleClaim(from, claim, sentAt, message.hardwareTime)
 		c.route.addConfirmation(from.address, claim.asOf)
 	}
 	if message.nonce >= from.requestNonce {

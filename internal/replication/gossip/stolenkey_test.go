@@ -131,6 +131,17 @@ func TestDelayedResponseOnlyRaisesTheBound(t *testing.T) {
 	f.expectStaleness("after the next challenge", 7*time.Second, 0, 20*time.Millisecond)
 }
 
+func TestReplyOfAVoterReplacesAChallenge(t *testing.T) {
+	f := newProofFixture(t)
+	f.voter.Confirm(time.Second, f.head, time.Second)
+	f.site.now = time.Second
+	f.site.prober.sendProbe(f.site.getNeighbor(testPeer))
+	f.voter.HandleDatagram(time.Second, mockReplica, f.site.TakeDatagrams()[0].Payload)
+	f.site.HandleDatagram(time.Second, testPeer, f.voter.TakeDatagrams()[0].Payload)
+	f.claimZeroAge(f.site, 5*time.Second, f.signProof(3*time.Second))
+	f.expectStaleness("2 s after a proof", 5*time.Second, 2*time.Second, 2100*time.Millisecond)
+}
+
 func TestOffsetAllowsForOppositeDriftOfBothClocks(t *testing.T) {
 	f := newProofFixture(t)
 	f.connectSite(0)
