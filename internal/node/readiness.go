@@ -54,16 +54,20 @@ func (n *Node) checkCaughtUp() bool {
 		return true
 	}
 	// Before the first leader's records, the state has no tokens and no roster.
-	isCurrent := n.gossip.IsCurrent() && n.peerRegistry.GetLeader().Name != "" &&
-		(n.config.ServeStaleOnStart || n.isConfirmedSinceStart())
+	isCurrent := (n.config.ServeStaleOnStart && n.gossip.MatchesPeers() ||
+		n.gossip.IsCurrent() && n.isConfirmedSinceStart()) && n.peerRegistry.GetLeader().Name != ""
 	if isCurrent {
+		// Cut-off peers can prove no bound, so a node without a record needs an estimate.
+		view := n.store.Acquire()
+		defer view.Release()
+		n.confirmedAtStart.CompareAndSwap(nil, new(time.Unix(0, view.Time())))
 		n.hasCaughtUp.Store(true)
 	}
 	return isCurrent
 }
 
-// isConfirmedSinceStart reports whether the store has every commit from before the start. A peer that
-// is cut off also makes the staleness known, but only with an older confirmation.
+// isConfirmedSinceStart reports whether the store has every commit from before the start. A voter that
+// has no leader also makes the staleness known, but only with an older confirmation.
 func (n *Node) isConfirmedSinceStart() bool {
 	uptime := time.Since(n.startTime)
 	staleness, isKnown := n.Staleness()

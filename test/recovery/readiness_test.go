@@ -16,8 +16,15 @@ import (
 
 func TestCutOffPeerDoesNotMakeARestartedSiteReady(t *testing.T) {
 	t.Parallel()
-	cluster := testcluster.Start(t, 1, 3)
-	voter, defaultSite, staleServingSite := cluster.Nodes[0], cluster.Nodes[1], cluster.Nodes[2]
+	t.Run("only a site runs", func(t *testing.T) { checkReadinessWithoutLeader(t, 1) })
+	t.Run("a voter runs too", func(t *testing.T) { checkReadinessWithoutLeader(t, 3) })
+}
+
+func checkReadinessWithoutLeader(t *testing.T, voterCount int) {
+	t.Parallel()
+	cluster := testcluster.Start(t, voterCount, 3)
+	majority, sites := cluster.Nodes[:voterCount/2+1], cluster.Nodes[voterCount:]
+	defaultSite, staleServingSite, runningSite := sites[0], sites[1], sites[2]
 	cluster.RequireSuccess("wait", cluster.RequireCommit("put", "key", "value"))
 	getStatus := func(node *devcluster.Node) (status client.Status) {
 		if response, err := testutil.HTTPClient.Get("http://" + node.HTTP + "/v1/status"); err == nil {
@@ -34,9 +41,11 @@ func TestCutOffPeerDoesNotMakeARestartedSiteReady(t *testing.T) {
 	}
 	defaultSite.Stop()
 	staleServingSite.Stop()
-	voter.Kill()
+	for _, voter := range majority {
+		voter.Kill()
+	}
 	testcluster.WaitUntil(t, "the running site is stale", func() bool {
-		return getStaleness(cluster.Nodes[3]) > 4*time.Second
+		return getStaleness(runningSite) > 4*time.Second
 	})
 
 	// Without its record, only the running peer can tell this site that its state is complete.
@@ -47,9 +56,18 @@ func TestCutOffPeerDoesNotMakeARestartedSiteReady(t *testing.T) {
 	testcluster.WaitUntil(t, "the site that may serve a stale state is ready", func() bool {
 		return getStatus(staleServingSite).Ready
 	})
+	if status := getStatus(staleServingSite); status.StalenessMs == nil && status.StalenessEstimateMs == nil {
+		t.Error("the ready site reports no staleness, expected a bound or an estimate")
+	}
+	// Only a voter can prove a bound to a site that has restarted.
+	observedSite := defaultSite
+	if voterCount == 1 {
+		observedSite = runningSite
+		testcluster.WaitUntil(t, "the other site has started", func() bool { return getStatus(defaultSite).Name != "" })
+	}
 	var firstStaleness time.Duration
-	testcluster.WaitUntil(t, "the other site has known its staleness for a second", func() bool {
-		staleness := getStaleness(defaultSite)
+	testcluster.WaitUntil(t, "the staleness has been known for a second", func() bool {
+		staleness := getStaleness(observedSite)
 		firstStaleness = cmp.Or(firstStaleness, staleness)
 		return staleness > firstStaleness+time.Second
 	})
@@ -57,6 +75,12 @@ func TestCutOffPeerDoesNotMakeARestartedSiteReady(t *testing.T) {
 		t.Error("the site is ready, although no leader has confirmed its state since it started")
 	}
 
-	testutil.RequireNoError(t, voter.Start())
+	if staleness := getStaleness(staleServingSite); voterCount == 1 && staleness != 0 {
+		t.Errorf("staleness = %v from the claim of a site, expected it to be unknown", staleness)
+	}
+
+	for _, voter := range majority {
+		testutil.RequireNoError(t, voter.Start())
+	}
 	testcluster.WaitUntil(t, "the site is ready", func() bool { return getStatus(defaultSite).Ready })
 }

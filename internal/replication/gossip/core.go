@@ -286,7 +286,7 @@ func (c *Core) NoteApplied(now time.Duration, position block.Position) {
 	c.now = now
 	if position.Compare(c.window.applied) < 0 {
 		// The store was replaced by an older state, for which no bound is known.
-		c.staleness.appliedAsOf = minTime
+		c.staleness.appliedAsOf, c.staleness.isClaimApplied = minTime, false
 	}
 	c.window.applied = position
 	if position.Compare(c.window.head) > 0 {

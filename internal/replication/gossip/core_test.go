@@ -161,7 +161,7 @@ func FuzzHandleDatagram(f *testing.F) {
 			confirmed: claim.head, proof: &proof{},
 		}),
 		appendChallenge(nil, &challenge{}),
-		appendChallengeResponse(nil, &challengeResponse{batches: [][]challengeNonce{{{}}}, proof: &proof{}}),
+		encodeChallengeResponse(&challengeResponse{batches: [][]challengeNonce{{{}}}, proof: &proof{}}),
 		appendProbe(nil, &probe{
 			nonce: 1, summary: claim, subscription: subscription{stripeRequest: stripeRequest{allStripes, 1}, loss: 20},
 		}),

@@ -119,8 +119,8 @@ func (r *challengeResponse) coversNonce() bool {
 	return nonce == r.proof.nonce
 }
 
-func appendChallengeResponse(buffer []byte, r *challengeResponse) []byte {
-	buffer = wire.AppendList(appendNonce(append(buffer, byte(kindChallengeResponse)), &r.nonce), r.batches, appendBatch)
+func encodeChallengeResponse(r *challengeResponse) []byte {
+	buffer := wire.AppendList(appendNonce([]byte{byte(kindChallengeResponse)}, &r.nonce), r.batches, appendBatch)
 	return appendProof(block.AppendPosition(buffer, r.proof.position), r.proof)
 }
 

@@ -256,7 +256,7 @@ func (p *prover) sendChallenge(clock *voterClock, to *neighbor, forwarded []queu
 func (p *prover) handleChallenge(from *neighbor, message challenge) {
 	if message.clock == p.ownClock && p.config.Self.Role == peer.Voter {
 		if signed := p.signNewest(message.nonce); signed != nil {
-			p.sendControl(from, appendChallengeResponse(nil, &challengeResponse{nonce: message.nonce, proof: signed}))
+			p.sendControl(from, encodeChallengeResponse(&challengeResponse{nonce: message.nonce, proof: signed}))
 		}
 		return
 	}
@@ -312,6 +312,6 @@ func (p *prover) handleResponse(from *neighbor, message *challengeResponse) {
 	response := challengeResponse{batches: slices.Insert(message.batches, 0, sent.batch), proof: message.proof}
 	for _, queued := range sent.forwarded {
 		response.nonce = queued.nonce
-		p.sendControl(queued.from, appendChallengeResponse(nil, &response))
+		p.sendControl(queued.from, encodeChallengeResponse(&response))
 	}
 }

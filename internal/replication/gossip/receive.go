@@ -113,6 +113,7 @@ func (c *Core) handleReply(from *neighbor, message *reply) {
 		// The peer measured the age after sentAt, so this time is not too late.
 		claim := confirmation{position: message.confirmed, asOf: sentAt - message.confirmedAge, proof: message.proof}
 		c.prover.handleClaim(from, claim, sentAt, message.hardwareTime)
+		c.staleness.noteClaim(claim.position)
 		c.route.addConfirmation(from.address, claim.asOf)
 	}
 	if message.nonce >= from.requestNonce {

@@ -82,9 +82,9 @@ type Runner struct {
 	confirmed atomic.Pointer[confirmation]
 	isLeader  atomic.Bool
 
-	// Copies of Core state for lock-free reads. The first two are durations.
-	appliedAsOf, currentUntil atomic.Int64
-	knownHead                 atomic.Pointer[block.Position]
+	// Copies of Core state for lock-free reads. The first three are durations.
+	appliedAsOf, currentUntil, matchedUntil atomic.Int64
+	knownHead                               atomic.Pointer[block.Position]
 
 	deliverable chan struct{}
 }
@@ -185,6 +185,9 @@ func (r *Runner) exportState() {
 	}
 	if until := int64(r.core.staleness.getCurrentUntil()); until != r.currentUntil.Load() {
 		r.currentUntil.Store(until)
+	}
+	if until := int64(r.core.staleness.getMatchedUntil()); until != r.matchedUntil.Load() {
+		r.matchedUntil.Store(until)
 	}
 	if exported := r.knownHead.Load(); exported == nil || *exported != r.core.KnownHead() {
 		r.knownHead.Store(new(r.core.KnownHead()))
@@ -291,6 +294,11 @@ func (r *Runner) Staleness() (time.Duration, bool) {
 // IsCurrent is Core.IsCurrent without a lock.
 func (r *Runner) IsCurrent() bool {
 	return r.clock.readTime() < time.Duration(r.currentUntil.Load())
+}
+
+// MatchesPeers is IsCurrent, except that the peers' word suffices and staleness may be unknown.
+func (r *Runner) MatchesPeers() bool {
+	return r.clock.readTime() < time.Duration(r.matchedUntil.Load())
 }
 
 // KnownHead is Core.KnownHead without a lock.

@@ -51,6 +51,9 @@ type stalenessTracker struct {
 	heldAt          time.Duration
 	isHeldFromStart bool
 
+	// isClaimApplied is set once the store has a position that a peer has called confirmed, even without a proof.
+	isClaimApplied bool
+
 	// target was the newest head of this node and its peers at targetAt.
 	// claimant is the peer that reported it, or nil.
 	target   block.Position
@@ -77,6 +80,11 @@ func (s *stalenessTracker) addConfirmation(added confirmation) {
 	}
 	s.unverified = append(s.unverified, added)
 	s.verifyConfirmations()
+}
+
+func (s *stalenessTracker) noteClaim(position block.Position) {
+	s.isClaimApplied = s.isClaimApplied || position.History == s.window.applied.History &&
+		position.Compare(s.window.applied) <= 0 && !s.window.contradicts(position)
 }
 
 // verifyConfirmations accepts the confirmations that the head has reached. Only
@@ -127,7 +135,7 @@ func (s *stalenessTracker) noteApplied(applied block.Position) {
 // has now. Under load the store never equals their heads at one instant.
 func (s *stalenessTracker) updateFreshness() {
 	switch {
-	case s.appliedAsOf == minTime:
+	case s.appliedAsOf == minTime && !s.isClaimApplied:
 		return
 	case s.window.applied.Compare(s.target) >= 0:
 		s.reachedTargetAt = s.targetAt
@@ -152,6 +160,14 @@ func computeStaleness(now, asOf time.Duration) (time.Duration, bool) {
 		return 0, false
 	}
 	return addDriftMargin(now - asOf), true
+}
+
+// getMatchedUntil is getCurrentUntil, except that staleness may be unknown.
+func (s *stalenessTracker) getMatchedUntil() time.Duration {
+	if !s.isClaimApplied {
+		return s.getCurrentUntil()
+	}
+	return s.reachedTargetAt + freshnessTimeout
 }
 
 func (s *stalenessTracker) getCurrentUntil() time.Duration {

@@ -67,7 +67,7 @@ func (f *proofFixture) fetchResponse(now time.Duration) challengeResponse {
 func (f *proofFixture) connectSite(now time.Duration) challengeResponse {
 	f.claimZeroAge(f.site, now, f.signProof(now))
 	response := f.fetchResponse(now)
-	f.site.HandleDatagram(now, mockReplica, appendChallengeResponse(nil, &response))
+	f.site.HandleDatagram(now, mockReplica, encodeChallengeResponse(&response))
 	f.expectStaleness("after a challenge", now, 0, 0)
 	return response
 }
@@ -109,7 +109,7 @@ func TestReplayedProofsGiveAStartedNodeNoBound(t *testing.T) {
 		for now := 2 * time.Second; now < 10*time.Second; now += time.Second {
 			f.claimZeroAge(f.site, time.Hour+now, f.signProof(now))
 			edit(&response, f.challenge.nonce)
-			f.site.HandleDatagram(time.Hour+now, mockReplica, appendChallengeResponse(nil, &response))
+			f.site.HandleDatagram(time.Hour+now, mockReplica, encodeChallengeResponse(&response))
 		}
 		if staleness, isKnown := f.site.Staleness(2 * time.Hour); isKnown {
 			t.Errorf("%s: staleness = %v, expected it to be unknown", name, staleness)
@@ -121,12 +121,12 @@ func TestDelayedResponseOnlyRaisesTheBound(t *testing.T) {
 	f := newProofFixture(t)
 	f.claimZeroAge(f.site, time.Second, f.signProof(time.Second))
 	response := f.fetchResponse(2 * time.Second)
-	f.site.HandleDatagram(5*time.Second, mockReplica, appendChallengeResponse(nil, &response))
+	f.site.HandleDatagram(5*time.Second, mockReplica, encodeChallengeResponse(&response))
 	f.claimZeroAge(f.site, 6*time.Second, f.signProof(3*time.Second))
 	f.expectStaleness("after a delayed response", 6*time.Second, 4*time.Second, 4100*time.Millisecond)
 
 	response = f.fetchResponse(6 * time.Second)
-	f.site.HandleDatagram(6*time.Second, mockReplica, appendChallengeResponse(nil, &response))
+	f.site.HandleDatagram(6*time.Second, mockReplica, encodeChallengeResponse(&response))
 	f.claimZeroAge(f.site, 7*time.Second, f.signProof(7*time.Second))
 	f.expectStaleness("after the next challenge", 7*time.Second, 0, 20*time.Millisecond)
 }
@@ -196,7 +196,7 @@ func TestLargestChallengeResponseFitsInADatagram(t *testing.T) {
 	for range maxBatchCount {
 		response.batches = append(response.batches, make([]challengeNonce, maxBatchSize))
 	}
-	if size := len(appendChallengeResponse(nil, &response)); size > transport.MaxDatagramPayload {
+	if size := len(encodeChallengeResponse(&response)); size > transport.MaxDatagramPayload {
 		t.Errorf("size = %d, expected at most %d", size, transport.MaxDatagramPayload)
 	}
 }

@@ -1,6 +1,7 @@
 package overlay
 
 import (
+	"fmt"
 	"slices"
 	"testing"
 	"time"
@@ -157,8 +158,19 @@ func startFleetWithSlowReplica(seed uint64) (*Fleet, *Node) {
 }
 
 func TestLeafTakesTheLogFromTwoFeedersAndSurvivesTheirLoss(t *testing.T) {
+	for seed := *seedFlag; seed < *seedFlag+3; seed++ {
+		t.Run(fmt.Sprint(seed), func(t *testing.T) { checkLossOfFeeders(t, seed) })
+	}
+}
+
+func checkLossOfFeeders(t *testing.T, seed uint64) {
 	t.Parallel()
-	fleet, leaf := startFleetWithLeaf()
+	fleet, leaf := startFleetWithSlowReplica(seed)
+	// The replica leaves its mesh at a random time, and then hands over its stripes.
+	fleet.RunUntil(2*time.Second, func() bool {
+		stats := leaf.Core.Stats()
+		return len(stats.Parents) == 2 && stats.ChildCount == 0
+	})
 	for range 3 {
 		stats := leaf.Core.Stats()
 		if len(stats.Parents) != 2 || stats.ChildCount != 0 {
