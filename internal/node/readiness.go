@@ -56,14 +56,17 @@ func (n *Node) checkCaughtUp() bool {
 	// Before the first leader's records, the state has no tokens and no roster.
 	isCurrent := (n.config.ServeStaleOnStart && n.gossip.MatchesPeers() ||
 		n.gossip.IsCurrent() && n.isConfirmedSinceStart()) && n.peerRegistry.GetLeader().Name != ""
-	if isCurrent {
+	if !isCurrent {
+		return false
+	}
+	if _, isKnown := n.Staleness(); !isKnown {
 		// Cut-off peers can prove no bound, so a node without a record needs an estimate.
 		view := n.store.Acquire()
 		defer view.Release()
 		n.confirmedAtStart.CompareAndSwap(nil, new(time.Unix(0, view.Time())))
-		n.hasCaughtUp.Store(true)
 	}
-	return isCurrent
+	n.hasCaughtUp.Store(true)
+	return true
 }
 
 // isConfirmedSinceStart reports whether the store has every commit from before the start. A voter that
