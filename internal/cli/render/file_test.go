@@ -264,3 +264,17 @@ func TestDeletedFileIsNotRecreatedAtAnOlderIndex(t *testing.T) {
 	testutil.RequireNoError(t, installContent(t, &File{Path: path}, 1, "accepted by a new process"))
 	testutil.RequireNoError(t, errors.Join(os.Remove(path), installContent(t, stale, 1, "at the recorded index")))
 }
+
+func TestSingleRunAllowsForAReloadThatUpdatesTheChangeTime(t *testing.T) {
+	path := filepath.Join(t.TempDir(), "routes.map")
+	// The loop lasts until the next tick of the file system's clock.
+	command := `before=$(stat -c %z FILE); until [ "$(stat -c %z FILE)" != "$before" ]; do chmod 644 FILE; done; ` +
+		"printf x >> FILE.count"
+	for range 2 {
+		file := &File{Path: path, ReloadCommand: strings.ReplaceAll(command, "FILE", path), CommandTimeout: time.Minute}
+		testutil.RequireNoError(t, installContent(t, file, 1, "live"))
+	}
+	if reloads := readFile(path + ".count"); reloads != "x" {
+		t.Errorf("reloads = %q, expected one", reloads)
+	}
+}

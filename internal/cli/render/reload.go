@@ -101,9 +101,12 @@ func (f *File) reloadIfPending(ctx context.Context, resolvedPath string, minInde
 	namespace, _ := os.Readlink("/proc/self/ns/pid") // Only Linux has one.
 	workingDirectory, _ := os.Getwd()
 	// Only the change time shows that the file was moved away and back, while the proxy loaded another.
-	var status unix.Stat_t
-	_ = unix.Stat(resolvedPath, &status) // A failure gives another ID, and so a reload.
-	proxyID := f.identifyProxy(namespace, workingDirectory, fmt.Sprint(status.Ctim.Nano()))
+	computeProxyID := func() string {
+		var status unix.Stat_t
+		_ = unix.Stat(resolvedPath, &status) // A failure gives another ID, and so a reload.
+		return f.identifyProxy(namespace, workingDirectory, fmt.Sprint(status.Ctim.Nano()))
+	}
+	proxyID := computeProxyID()
 	var pending reloadRecord
 	err := useReloadRecord(resolvedPath, func(record reloadRecord) error {
 		if pending = record; minIndex != 0 && !f.isRenderedSince(resolvedPath, minIndex) {
@@ -131,6 +134,7 @@ func (f *File) reloadIfPending(ctx context.Context, resolvedPath string, minInde
 	if status, err := os.Stat(resolvedPath); err == nil {
 		f.fingerprintAfterReload = formatFingerprint(status)
 	}
+	proxyID = computeProxyID() // The command may have set the file's group or mode.
 	f.loadedVersion.Store(&pending.version)
 	return useReloadRecord(resolvedPath, func(record reloadRecord) error {
 		// Another process may have replaced the file during the reload.
