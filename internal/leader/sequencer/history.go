@@ -30,6 +30,9 @@ func (c *Core) checkHistory(request *txn.Request) (err error) {
 		checkIndex(publication.NotPublishedSince)
 		checkIndex(publication.UnchangedSince)
 	}
+	if intent := request.GetIntent(); intent != nil {
+		checkIndex(txn.ParseTargetIndex(intent.Target))
+	}
 	for i := range request.Conditions {
 		// Every key that the new history has reverted would pass for unchanged since a lost index.
 		condition := &request.Conditions[i]

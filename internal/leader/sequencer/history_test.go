@@ -1,6 +1,7 @@
 package sequencer
 
 import (
+	"strconv"
 	"testing"
 
 	"github.com/hulvane/epilog/internal/model/block"
@@ -31,6 +32,11 @@ func TestLeaderRefusesConditionsOnLostIndexes(t *testing.T) {
 	h.expectCode(requireUnchanged(lostIndex), errcode.HistoryMismatch)
 	h.expectCode(requireUnchanged(lostIndex, firstIndex), errcode.HistoryMismatch)
 	h.expectCode(txn.Request{Ops: []kv.Op{blocktest.Put("other", "1")}, BaseIndex: lostIndex}, errcode.HistoryMismatch)
+	rollback := buildPublication(txn.Publication{
+		NotPublishedSince: firstIndex, Intent: &txn.Intent{Target: strconv.Itoa(lostIndex)},
+	})
+	rollback.BaseIndex = firstIndex
+	h.expectCode(rollback, errcode.HistoryMismatch)
 	if result := h.expectCode(requireUnchanged(backupIndex, firstIndex), ""); result.ConditionFailed {
 		t.Error("a condition on indexes of this history failed")
 	}

@@ -14,7 +14,7 @@ func TestEachRevocationHasAReceiptThatRepeatsIt(t *testing.T) {
 	now := time.Unix(1000, 0).UTC()
 	token := system.Token{Name: "t", SecretHash: "hash", ReadPrefixes: []string{""}, CreatedAt: now}
 	rotated, site := token, system.Site{Name: "s", Address: "127.0.0.1:1"}
-	rotated.ExpiresAt = now.Add(time.Hour)
+	rotated.ExpiresAt, rotated.Lifetime = now.Add(time.Hour), new(token.GetLifetime())
 	retired, renewed := site, site
 	retired.Retired, renewed.RevokedBefore = true, now
 	for name, revocation := range map[string]kv.Op{
