@@ -16,6 +16,22 @@
 
 On real processes, one run with 20% loss then peaked at 1.6 s. Two of the six earlier runs had also stayed under 3 s.
 
-**What remains.** The needless suspension: without a queue, this loss looks like that of a full link with a short one. Both copies of a pull are also lost together.
+**A later attempt, not kept.** The site waited 1.5 s instead of 0.3 s before it suspended push, if most blocks beyond its head had arrived and fewer than four gaps were half complete.
+A link that is slightly too narrow drops a little of many blocks, and a narrower one leaves few complete.
 
-**Tests.** `TestNoisyLossSamplesDoNotKeepSiteBehind` guards the estimate. `TestSiteStaysFreshWithHeavyCorrelatedLoss` is expected to fail.
+| Build | Simulated runs past 3 s | A link narrowed to 70%, worst of ten |
+|---|---|---|
+| Before | 13 of 24, up to 14.2 s | 1.5 s |
+| Only the share of missing blocks, at a third | 10 of 24 | 1.5 s |
+| Only that share, at half | 0 of 24 | 2.9 s |
+| Also the half-complete gaps | 0 of those 24, and 3 of 64, up to 6.9 s | 1.5 s |
+
+On real processes with 20% loss, three runs peaked at 0.9 to 1.2 s, and two without the change at 0.4 and 1.2 s. With 28%, two runs reached 2.6 and 9.5 s, and two without it 24 s.
+
+The narrow links in the simulator were no worse, and the burst simulations passed on 48 seeds. But the scenario `feeder-loss` failed in three of three runs with it, and passed in two of two without.
+In the two that were read, a replica on a busy core did not become a leaf with two feeders within a minute. A suspension is one reason to become a leaf, so the change may be the cause.
+The machine was also overloaded, and there was no time to tell these apart.
+
+**What remains.** The needless suspension. Pulls then carry less than the log for as long as the loss lasts: their estimate misses a response that is lost whole, and both copies of a pull are lost together.
+
+**Tests.** `TestNoisyLossSamplesDoNotKeepSiteBehind` and `TestOneLowSampleDoesNotReplaceTheLossEstimate` guard the estimate. `TestSiteStaysFreshWithHeavyCorrelatedLoss` is expected to fail.

@@ -107,3 +107,14 @@ func TestReorderedShardsAreNotLost(t *testing.T) {
 		t.Errorf("%d of %d shards are lost, expected 1 of 7", m.lostCount, m.expectedCount)
 	}
 }
+
+func TestOneLowSampleDoesNotReplaceTheLossEstimate(t *testing.T) {
+	e := newPacedEnvironment(0)
+	receiveLossSample(e, 0, 1)
+	receiveLossSample(e, time.Second, 1)
+	calibratedLoss := e.inbound.loss
+	receiveLossSample(e, time.Second, 0)
+	if minLoss := 0.7 * calibratedLoss; e.inbound.loss < minLoss || e.inbound.loss >= calibratedLoss {
+		t.Errorf("loss = %v, expected from %v to under %v", e.inbound.loss, minLoss, calibratedLoss)
+	}
+}
