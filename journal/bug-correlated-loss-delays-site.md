@@ -16,22 +16,24 @@
 
 On real processes, one run with 20% loss then peaked at 1.6 s. Two of the six earlier runs had also stayed under 3 s.
 
-**A later attempt, not kept.** The site waited 1.5 s instead of 0.3 s before it suspended push, if most blocks beyond its head had arrived and fewer than four gaps were half complete.
+**Second partial fix.** The site waits 1.5 s instead of 0.3 s before it suspends push, if most blocks beyond its head have arrived and fewer than four gaps are half complete.
 A link that is slightly too narrow drops a little of many blocks, and a narrower one leaves few complete.
 
 | Build | Simulated runs past 3 s | A link narrowed to 70%, worst of ten |
 |---|---|---|
 | Before | 13 of 24, up to 14.2 s | 1.5 s |
-| Only the share of missing blocks, at a third | 10 of 24 | 1.5 s |
-| Only that share, at half | 0 of 24 | 2.9 s |
+| Only the share of missing blocks, at a third (not kept) | 10 of 24 | 1.5 s |
+| Only that share, at half (not kept) | 0 of 24 | 2.9 s |
 | Also the half-complete gaps | 0 of those 24, and 3 of 64, up to 6.9 s | 1.5 s |
 
 On real processes with 20% loss, three runs peaked at 0.9 to 1.2 s, and two without the change at 0.4 and 1.2 s. With 28%, two runs reached 2.6 and 9.5 s, and two without it 24 s.
 
 The narrow links in the simulator were no worse, and the burst simulations passed on 48 seeds. But the scenario `feeder-loss` failed in three of three runs with it, and passed in two of two without.
-In the two that were read, a replica on a busy core did not become a leaf with two feeders within a minute. A suspension is one reason to become a leaf, so the change may be the cause.
-The machine was also overloaded, and there was no time to tell these apart.
+In the two that were read, a replica on a busy core did not become a leaf with two feeders within a minute. The machine was overloaded. On a later commit, with five cores to itself, the scenario passed
+in two of two runs with the change and in one without. The earlier failures were not explained further.
 
-**What remains.** The needless suspension. Pulls then carry less than the log for as long as the loss lasts: their estimate misses a response that is lost whole, and both copies of a pull are lost together.
+**Cost.** In 460 simulated floods of narrow links, as many runs passed 3 s as before. Behind a queue of 500 ms, the mean peak rose by up to 0.2 s.
 
-**Tests.** `TestNoisyLossSamplesDoNotKeepSiteBehind` and `TestOneLowSampleDoesNotReplaceTheLossEstimate` guard the estimate. `TestSiteStaysFreshWithHeavyCorrelatedLoss` is expected to fail.
+**What remains.** A gap can still outlast 1.5 s. Pulls then carry less than the log for as long as the loss lasts: their estimate misses a response that is lost whole, and both copies of a pull are lost together.
+
+**Tests.** `TestCorrelatedLossDoesNotPassForAFullLink` failed without the second fix. `TestNoisyLossSamplesDoNotKeepSiteBehind` and `TestOneLowSampleDoesNotReplaceTheLossEstimate` guard the estimate. `TestSiteStaysFreshWithHeavyCorrelatedLoss` is expected to fail.

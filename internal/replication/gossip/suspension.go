@@ -7,6 +7,8 @@ const (
 	// its pull, and minSuspensionGapCount blocks are missing. Random loss leaves single gaps.
 	suspensionDelay       = 300 * time.Millisecond
 	minSuspensionGapCount = 4
+	// Gaps that look like correlated loss get correlatedLossDelay instead, since push carries more of that than pulls.
+	correlatedLossDelay = 1500 * time.Millisecond
 	// Behind a queue of longQueueDelay, each pull takes too long to wait for its timeout.
 	longQueueDelay = 100 * time.Millisecond
 	// minSuspensionDuration lets the pushed shards that are on their way drain.
@@ -65,8 +67,25 @@ func (s *pushSuspension) isLinkFull(next *gap) bool {
 		return false
 	}
 	isFullAgain := pushDuration < resumptionTrialPeriod && s.inbound.arrivalRate > s.inbound.peakArrivalRate*2/3
-	return (s.isOverdue(next, suspensionDelay) || s.inbound.queueingDelay > longQueueDelay) && s.upstream.hasPush() &&
+	delay := suspensionDelay
+	if s.isLossCorrelated() {
+		delay = correlatedLossDelay
+	}
+	return (s.isOverdue(next, delay) || s.inbound.queueingDelay > longQueueDelay) && s.upstream.hasPush() &&
 		s.isHeldByMostPeers(next) && (s.mayBlameLink() || isFullAgain)
+}
+
+// isLossCorrelated reports whether most blocks beyond the head have arrived, and most of each gap has not.
+// A link that is slightly too narrow drops a little of many blocks, and a narrower one leaves few complete.
+func (s *pushSuspension) isLossCorrelated() bool {
+	halfCompleteCount := 0
+	for _, g := range s.gaps.byID {
+		if g.halfAt != never {
+			halfCompleteCount++
+		}
+	}
+	return halfCompleteCount < minSuspensionGapCount &&
+		s.window.head.Sequence+2*uint64(len(s.gaps.byID)) < s.window.highest.Sequence
 }
 
 // hasPullBacklog reports whether a gap has waited for the pace of the pulls. isOverdue can miss

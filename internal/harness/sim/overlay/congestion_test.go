@@ -143,3 +143,11 @@ func TestNoisyLossSamplesDoNotKeepSiteBehind(t *testing.T) {
 		requireAtMost(t, "staleness", measureCorrelatedLoss(seed), freshnessPromise)
 	}
 }
+
+// Each seed once exceeded the promise, after the site had suspended push.
+func TestCorrelatedLossDoesNotPassForAFullLink(t *testing.T) {
+	t.Parallel()
+	for _, seed := range []uint64{0, 4} {
+		requireAtMost(t, "staleness", measureCorrelatedLoss(seed), freshnessPromise)
+	}
+}

@@ -48,8 +48,8 @@ func TestDistantSiteStaysFreshAfterItsLinkWasFull(t *testing.T) {
 func TestSiteStaysFreshWithHeavyCorrelatedLoss(t *testing.T) {
 	t.Parallel()
 	testutil.ExpectFailure(t, "Heavy loss in bursts can delay a site beside a large log", func() error {
-		// About half of the seeds fail.
-		for seed := range uint64(8) {
+		// About one seed in twenty fails, as these do.
+		for _, seed := range []uint64{52, 40, 33} {
 			if staleness := measureCorrelatedLoss(seed); staleness > freshnessPromise {
 				return fmt.Errorf("seed %d: staleness = %v, expected at most %v", seed, staleness, freshnessPromise)
 			}
