@@ -33,8 +33,8 @@ func (r *Read) Release() { r.view.Release() }
 func (r *Read) Owner() *store.View { return r.view }
 
 // TrackStream is store.Store.TrackStream for the view that Read.Owner has returned.
-func (s *Service) TrackStream(owner *store.View, abort func()) (release func()) {
-	return s.store.TrackStream(owner, abort)
+func (s *Service) TrackStream(owner *store.View, stream store.Stream) (release func()) {
+	return s.store.TrackStream(owner, stream)
 }
 
 // Err fails once any read of the state has detected damage, or was refused memory. An adapter that sends

@@ -20,7 +20,7 @@ const (
 	// maxUnsharedReadCount watchers read a transaction's fragments before its layer is rebuilt, which costs about
 	// as much as their reads. So a single watcher never pays for it, and evictions cost at most a constant factor.
 	maxUnsharedReadCount = 3
-	// The rebuilt layers stay within these sizes, apart from the newest one.
+	// The rebuilt layers stay within these sizes, apart from the newest one. That includes those in use.
 	maxRebuiltMemorySize, maxRebuiltFileSize = 128 << 20, 1 << 30
 )
 
@@ -39,6 +39,8 @@ type transactionID struct{ history, index uint64 }
 type stagedLayerEntry struct {
 	readCount int
 	usedAt    time.Time
+	// pinCount is the number of watchers that use the entry. Evicting its layer would free no memory.
+	pinCount int
 	// layer is nil until a build has succeeded.
 	layer     *stagedLayer
 	hasFailed bool
@@ -50,11 +52,10 @@ type stagedLayer struct {
 	memorySize, fileSize int64
 }
 
-// acquireLayer returns nil if the caller must read the fragments itself. isFullRead is set if it would read all.
+// acquireLayer returns nil if the caller must read the fragments itself. entry is from pinEntry.
 func (c *stagedLayerCache) acquireLayer(
-	ctx context.Context, id transactionID, isFullRead bool, build func() (*stagedLayer, error),
+	ctx context.Context, entry *stagedLayerEntry, build func() (*stagedLayer, error),
 ) *stagedLayer {
-	entry := c.recordRead(id, isFullRead)
 	if layer, needsBuild := c.getLayer(entry); !needsBuild {
 		return layer
 	}
@@ -64,18 +65,19 @@ func (c *stagedLayerCache) acquireLayer(
 	case <-ctx.Done():
 		return nil
 	}
-	if layer, needsBuild := c.getLayer(entry); !needsBuild {
+	if layer, needsBuild := c.getLayer(entry); !needsBuild || !c.evictLayers() {
 		return layer
 	}
 	layer, err := build() // After an error, such as a full disk, the fragments still serve.
 	c.mutex.Lock()
-	defer c.mutex.Unlock()
 	entry.layer, entry.hasFailed, entry.usedAt = layer, err != nil && ctx.Err() == nil, time.Now()
-	c.evictLayersLocked()
+	c.mutex.Unlock()
+	c.evictLayers()
 	return layer
 }
 
-func (c *stagedLayerCache) recordRead(id transactionID, isFullRead bool) *stagedLayerEntry {
+// pinEntry keeps the entry of id until unpinEntry. isFullRead is set if the caller would read all fragments.
+func (c *stagedLayerCache) pinEntry(id transactionID, isFullRead bool) *stagedLayerEntry {
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
 	if c.entries == nil {
@@ -88,7 +90,14 @@ func (c *stagedLayerCache) recordRead(id transactionID, isFullRead bool) *staged
 	if entry.usedAt = time.Now(); isFullRead {
 		entry.readCount++
 	}
+	entry.pinCount++
 	return entry
+}
+
+func (c *stagedLayerCache) unpinEntry(entry *stagedLayerEntry) {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	entry.pinCount--
 }
 
 func (c *stagedLayerCache) getLayer(entry *stagedLayerEntry) (layer *stagedLayer, needsBuild bool) {
@@ -97,20 +106,32 @@ func (c *stagedLayerCache) getLayer(entry *stagedLayerEntry) (layer *stagedLayer
 	return entry.layer, entry.layer == nil && !entry.hasFailed && entry.readCount > maxUnsharedReadCount
 }
 
-// evictLayersLocked drops the least recently used layers that exceed the size limits.
-func (c *stagedLayerCache) evictLayersLocked() {
-	ids := slices.SortedFunc(maps.Keys(c.entries), func(a, b transactionID) int {
-		return c.entries[b].usedAt.Compare(c.entries[a].usedAt)
-	})
+// evictLayers drops the least recently used layers that exceed the size limits. It returns false
+// if the pinned layers alone exceed them.
+func (c *stagedLayerCache) evictLayers() (isWithinLimits bool) {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
 	var memorySize, fileSize int64
-	for i, id := range ids {
-		if layer := c.entries[id].layer; layer != nil {
-			memorySize, fileSize = memorySize+layer.memorySize, fileSize+layer.fileSize
-			if i > 0 && (memorySize > maxRebuiltMemorySize || fileSize > maxRebuiltFileSize) {
+	addLayer := func(layer *stagedLayer) {
+		memorySize, fileSize = memorySize+layer.memorySize, fileSize+layer.fileSize
+	}
+	exceedsLimits := func() bool { return memorySize > maxRebuiltMemorySize || fileSize > maxRebuiltFileSize }
+	for _, entry := range c.entries {
+		if entry.layer != nil && entry.pinCount > 0 {
+			addLayer(entry.layer)
+		}
+	}
+	isWithinLimits = !exceedsLimits()
+	for _, id := range slices.SortedFunc(maps.Keys(c.entries), func(a, b transactionID) int {
+		return c.entries[b].usedAt.Compare(c.entries[a].usedAt)
+	}) {
+		if entry := c.entries[id]; entry.layer != nil && entry.pinCount == 0 {
+			if addLayer(entry.layer); exceedsLimits() {
 				delete(c.entries, id)
 			}
 		}
 	}
+	return isWithinLimits
 }
 
 func (c *stagedLayerCache) dropLayer(id transactionID) {
@@ -124,7 +145,7 @@ func (c *stagedLayerCache) expireLayers(now time.Time) {
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
 	maps.DeleteFunc(c.entries, func(_ transactionID, entry *stagedLayerEntry) bool {
-		return now.Sub(entry.usedAt) > retainedViewIdleTimeout
+		return entry.pinCount == 0 && now.Sub(entry.usedAt) > retainedViewIdleTimeout
 	})
 }
 

@@ -144,3 +144,45 @@ func TestWatchesOfAnyWidthBehindACheckpointReceiveTheirOperations(t *testing.T) 
 		requireEqual(t, "entries after their expiry", len(l.history.stagedLayers.entries), 0)
 	}
 }
+
+func TestLayersInUseCountTowardTheSizeLimit(t *testing.T) {
+	t.Parallel()
+	cache := stagedLayerCache{buildSlot: make(chan struct{}, 1)}
+	acquireLayer := func(index uint64) (entry *stagedLayerEntry, isBuilt bool) {
+		for range maxUnsharedReadCount {
+			cache.unpinEntry(cache.pinEntry(transactionID{index: index}, true))
+		}
+		entry = cache.pinEntry(transactionID{index: index}, true)
+		return entry, nil != cache.acquireLayer(t.Context(), entry, func() (*stagedLayer, error) {
+			return &stagedLayer{memorySize: maxRebuiltMemorySize * 2 / 3}, nil
+		})
+	}
+	first, _ := acquireLayer(1)
+	_, isBuilt := acquireLayer(2)
+	requireEqual(t, "whether a layer is built within the limit", isBuilt, true)
+	cache.expireLayers(time.Now().Add(time.Hour))
+	_, isBuilt = acquireLayer(3)
+	requireEqual(t, "whether a layer is built beyond the limit", isBuilt, false)
+	cache.unpinEntry(first)
+	_, isBuilt = acquireLayer(3)
+	requireEqual(t, "whether a layer is built after a release", isBuilt, true)
+	requireEqual(t, "entry count", len(cache.entries), 2)
+}
+
+func TestWatchOfARebuiltLayerKeepsNoStreamedState(t *testing.T) {
+	l := openTenantLog(t)
+	for range maxUnsharedReadCount + 1 {
+		l.checkWatch(t, "199/")
+	}
+	watcher, err := l.Watch(WatchOptions{Range: kv.PrefixRange([]byte("199/")), FromIndex: l.lastIndex})
+	requireNoError(t, err)
+	defer watcher.Close()
+	events, _, err := watcher.Next(t.Context())
+	requireNoError(t, err)
+	requireNoError(t, events[0].VisitOps(WithStream(t.Context(), &fakeStream{}), func(*kv.Op, watch.ValueParts) bool {
+		l.history.expireViews(time.Now().Add(time.Hour))
+		requireEqual(t, "pinned entry count", len(l.history.stagedLayers.entries), 1)
+		requireEqual(t, "streamed state count", len(l.streams.states), 0)
+		return false
+	}))
+}

@@ -74,7 +74,7 @@ func (s *stagedOps) visitCurrentLayers(
 	if s.hasOtherOps || !view.canRewind(s.index) {
 		return false, nil
 	}
-	defer s.store.trackEventStream(ctx, view.base)()
+	defer s.store.trackEventStream(ctx, view)()
 	// The staged operations come first, so the oldest layer with the index has all of them.
 	for i := range slices.Backward(view.layers) {
 		if view.layers[i].HasIndex(s.index) {
@@ -97,14 +97,15 @@ func (s *stagedOps) visitRebuiltLayer(
 	}
 	cache, id := &s.store.history.stagedLayers, transactionID{s.position.History, s.index}
 	build := func() (*stagedLayer, error) { return s.buildLayer(ctx, g) }
-	layer := cache.acquireLayer(ctx, id, !s.isLogSearched, build)
+	entry := cache.pinEntry(id, !s.isLogSearched)
+	defer cache.unpinEntry(entry)
+	layer := cache.acquireLayer(ctx, entry, build)
 	if layer == nil {
 		return false, nil
 	}
 	if !layer.HasIndex(s.index) {
 		return true, nil // Only system records were staged.
 	}
-	defer s.store.trackEventStream(ctx, layer)()
 	isVisited, err = s.visitLayer(&layer.Snapshot, visit, mapped.Guard)
 	if err != nil {
 		cache.dropLayer(id)
@@ -149,7 +150,7 @@ func (s *stagedOps) visitState(ctx context.Context, g *generation, visit watch.F
 		return err
 	}
 	defer view.Release()
-	defer s.store.trackEventStream(ctx, view.base)()
+	defer s.store.trackEventStream(ctx, view)()
 	return visitSelectedOps(int(s.staged.FragmentCount), func(index, partsSize int) (*block.Fragment, error) {
 		number := uint64(index) + 1
 		return g.fragments.getOrLoad(fragmentID{s.index, number}, func() (*block.Fragment, int, error) {

@@ -1,25 +1,52 @@
 package store
 
-import "testing"
+import (
+	"testing"
+	"time"
+)
+
+type fakeStream struct {
+	waitTime   time.Duration
+	abortCount int
+}
+
+func (s *fakeStream) GetWaitTime() time.Duration { return s.waitTime }
+
+func (s *fakeStream) Abort() { s.abortCount++ }
 
 func TestOnlyStreamsOfTheOldestExcessStateAreAborted(t *testing.T) {
 	t.Parallel()
-	const current = -1
+	current, oldest := new(base), new(base)
 	var table streamTable
-	abortCounts := map[int]int{}
-	addStream := func(owner int) (release func()) {
-		return table.addStream(owner, current, func() { abortCounts[owner]++ })
+	var streams []*fakeStream
+	addStream := func(owner *base, waitTime time.Duration) (release func()) {
+		stream := &fakeStream{waitTime: time.Hour} // The waits of a watch for earlier events do not count.
+		release = table.addStream(owner, current, stream)
+		stream.waitTime, streams = stream.waitTime+waitTime, append(streams, stream)
+		return release
 	}
-	addStream(current)
-	addStream(0)()
-	releaseAborted := addStream(1)
-	addStream(1)
-	for owner := 2; owner <= maxStreamedStateCount; owner++ {
-		addStream(owner)
+	listAborted := func() (indexes []int) {
+		for i, stream := range streams {
+			for range stream.abortCount {
+				indexes = append(indexes, i)
+			}
+		}
+		return indexes
 	}
-	requireEqual(t, "aborts within the limit", abortCounts, map[int]int{})
-	addStream(maxStreamedStateCount + 1)
-	requireEqual(t, "aborts beyond the limit", abortCounts, map[int]int{1: 2})
+	addStream(current, slowStreamWaitTime)
+	addStream(new(base), slowStreamWaitTime)()
+	releaseAborted := addStream(oldest, slowStreamWaitTime)
+	addStream(oldest, slowStreamWaitTime)
+	releaseFast := addStream(oldest, slowStreamWaitTime-1)
+	for range maxStreamedStateCount {
+		addStream(new(base), 0)
+		addStream(new(base), slowStreamWaitTime)
+	}
+	requireEqual(t, "aborts within the limit", listAborted(), []int(nil))
+	addStream(new(base), 0)
+	addStream(new(base), 0)
+	requireEqual(t, "aborts beyond the limit", listAborted(), []int{2, 3})
 	releaseAborted()
-	requireEqual(t, "state count", len(table.states), maxStreamedStateCount+1)
+	releaseFast()
+	requireEqual(t, "state count", len(table.states), 2*maxStreamedStateCount+3)
 }

@@ -144,6 +144,8 @@ type exchange struct {
 	releaseStream func()
 	// isAborted makes every further write of the response fail.
 	isAborted atomic.Bool
+	// writeTimer measures the writes of the response, which wait for the client.
+	writeTimer waitTimer
 	// isBodyConsumed is set once the request body has been read to its end.
 	isBodyConsumed bool
 	bodyDeadline   time.Time

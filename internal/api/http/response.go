@@ -92,8 +92,10 @@ func (x *exchange) releaseView() {
 
 func (x *exchange) writeBytes(data []byte) error {
 	if len(data) >= writeSize && x.view != nil && x.releaseStream == nil {
-		x.releaseStream = x.service.TrackStream(x.view, x.abortResponse)
+		x.releaseStream = x.service.TrackStream(x.view, trackedStream{x})
 	}
+	x.writeTimer.startWait()
+	defer x.writeTimer.stopWait()
 	if x.responseMemory > 0 {
 		return x.writeReserved(data)
 	}

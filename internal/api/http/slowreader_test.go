@@ -7,6 +7,7 @@ import (
 	"net/http"
 	"strings"
 	"testing"
+	"time"
 
 	"github.com/hulvane/epilog/internal/base/syncutil/virtualtime"
 	"github.com/hulvane/epilog/internal/base/testutil"
@@ -15,11 +16,21 @@ import (
 
 // Each response is paused before the next checkpoint, and so keeps another state in memory.
 func TestSlowReadersKeepABoundedNumberOfStates(t *testing.T) {
-	const responseCount, maxKeptCount = 8, 6
+	checkPausedResponses(t, time.Second, pausedResponseCount-6)
+}
+
+func TestReadersThatWaitLessThanASecondAreNotDisconnected(t *testing.T) {
+	checkPausedResponses(t, time.Second/(2*pausedResponseCount), 0)
+}
+
+const pausedResponseCount = 8
+
+// checkPausedResponses starts a response every interval of virtual time, and then reads them all.
+func checkPausedResponses(t *testing.T, interval time.Duration, excessCount int) {
 	for target, abortedCount := range map[string]int{
-		"/v1/scan?prefix=large": responseCount - maxKeptCount,
-		"/v1/kv/large":          responseCount - maxKeptCount,
-		"/v1/watch?from_index=": responseCount - maxKeptCount,
+		"/v1/scan?prefix=large": excessCount,
+		"/v1/kv/large":          excessCount,
+		"/v1/watch?from_index=": excessCount,
 		"/v1/backup":            0,
 	} {
 		virtualtime.RunTest(t, func(t *testing.T) {
@@ -29,7 +40,7 @@ func TestSlowReadersKeepABoundedNumberOfStates(t *testing.T) {
 			defer server.Close()
 			isWatch := strings.HasPrefix(target, "/v1/watch")
 			var bodies []*bufio.Reader
-			for number := range responseCount {
+			for number := range pausedResponseCount {
 				f.CommitCompressed(blocktest.Put("sample", strings.Repeat(fmt.Sprint("origin=", number), 20)))
 				index := f.CommitOps(blocktest.Put("large", strings.Repeat(fmt.Sprint(number), 5*writeSize)))
 				path := target
@@ -48,6 +59,7 @@ func TestSlowReadersKeepABoundedNumberOfStates(t *testing.T) {
 				_, err = body.Peek(1)
 				testutil.RequireNoError(t, err)
 				bodies = append(bodies, body)
+				time.Sleep(interval)
 			}
 			for number, body := range bodies {
 				var err error

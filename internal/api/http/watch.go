@@ -42,7 +42,7 @@ func serveWatch(x *exchange) error {
 		x.observeWatch(ctx)
 	}
 	output := &stream{exchange: x}
-	ctx = store.WithStreamAbort(ctx, x.abortResponse)
+	ctx = store.WithStream(ctx, trackedStream{x})
 	if options.FromIndex == 0 || options.ProgressOnly {
 		output.writeProgress(source.Progress) // It tells the client where to resume.
 	}
