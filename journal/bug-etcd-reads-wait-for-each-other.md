@@ -8,6 +8,9 @@
 
 **Fix.** A response grows only without waiting. If it cannot, the call discards it, releases its memory, waits for up to twice as much, and evaluates the same state again.
 
+**A gap in the fix.** A second tester (a model) found that a request of over 8 KiB kept its own few kilobytes in the last tier while it waited. Two such calls that each asked for the whole tier
+waited for each other. The request is now charged again in the tier of its size (`TestCallThatWaitsForMemoryLeavesTheLastTier`).
+
 **Cost.** A call that meets a full budget repeats a part of its scan.
 
 **Test.** `TestConcurrentReadsOfALargePrefixTakeTurns` fails without the fix. In the tester's script all 24 clients now have their answer within 6 s, and the three within 4 s.

@@ -41,22 +41,20 @@ func (c *call) buildWithinBudget(build func() error) error {
 	for {
 		c.responseSize = 0
 		if err := build(); !errors.Is(err, errMemoryInUse) {
-			c.shrinkReservation(max(requestSize, c.getResponseCharge()))
+			if size := max(requestSize, c.getResponseCharge()); size < c.reservation.Size() {
+				c.reservation.TryResize(size) // A decrease cannot fail.
+			}
 			return err
 		}
 		charge := c.getResponseCharge()
-		c.shrinkReservation(requestSize)
-		if err := c.reservation.Grow(c.ctx, charge, 2*charge); err != nil {
+		c.reservation.Release() // After a decrease it would stay in its tier, all of which another call may need.
+		if err := c.reservation.Resize(c.ctx, requestSize); err != nil {
+			return err
+		} else if err := c.reservation.Grow(c.ctx, charge, 2*charge); err != nil {
 			return err
 		} else if c.reservation.Size() < charge { // Grow stops at the size of the last tier.
 			return c.reservation.Resize(c.ctx, charge)
 		}
-	}
-}
-
-func (c *call) shrinkReservation(size int) {
-	if size < c.reservation.Size() {
-		c.reservation.TryResize(size) // A decrease cannot fail.
 	}
 }
 

@@ -1,10 +1,13 @@
 package etcd
 
 import (
+	"cmp"
 	"testing"
 
 	clientv3 "go.etcd.io/etcd/client/v3"
 	"golang.org/x/sync/errgroup"
+
+	"github.com/hulvane/epilog/internal/service/budget"
 )
 
 // Any two of the responses exceed the budget.
@@ -34,4 +37,23 @@ func TestConcurrentReadsOfALargePrefixTakeTurns(t *testing.T) {
 	}
 	requireError(t, group.Wait(), nil)
 	f.waitUntilReleased()
+}
+
+func TestCallThatWaitsForMemoryLeavesTheLastTier(t *testing.T) {
+	t.Parallel()
+	const size = 1 << 20
+	share := budget.NewShare(budget.Tier{MaxSize: budget.SmallSize, Capacity: size},
+		budget.Tier{MaxSize: size, Capacity: size})
+	other, c := budget.Reservation{Share: share}, &call{ctx: t.Context(), reservation: budget.Reservation{Share: share}}
+	requireError(t, other.Resize(t.Context(), size/2), nil)
+	requireError(t, c.reservation.Resize(t.Context(), 2*unmeteredSize), nil)
+	// A stalled transfer gives way only to a waiter.
+	defer other.AbortOnStall(&budget.ProgressClock{}, 0, func() {
+		if !other.TryResize(size) {
+			t.Error("the waiting call holds a part of the last tier")
+		}
+		other.Release()
+	})()
+	build := func() error { return cmp.Or(c.growResponse(size/4), c.growResponse(size/2)) }
+	requireError(t, c.buildWithinBudget(build), nil)
 }

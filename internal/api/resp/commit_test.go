@@ -163,6 +163,22 @@ func checkRepliesBetweenCommits(t *testing.T, lastRequest, expectedReply string)
 	c.checkReply("the last request => "+expectedReply, c.readReply())
 }
 
+func TestPipelinePausesAfterASlowCommand(t *testing.T) {
+	for name, test := range map[string]struct{ setup, slowRequests string }{
+		"read that waits": {"EPILOG.MININDEX 100 1", "GET a\r\n"},
+		"MULTI block":     {"MULTI", "SET a 1\r\nEXEC\r\n"},
+		"scan":            {"EPILOG.MININDEX 0", "SCARD a\r\n"},
+	} {
+		s := startAdminSession(t, servicetest.Start(t, servicetest.Options{}))
+		requireReply(t, s, test.setup, "+OK")
+		s.server.maxReplyDelay = 0
+		if size := s.executeRequests([]byte(test.slowRequests + "GET b\r\n")); size > len(test.slowRequests) {
+			t.Errorf("%s: %d bytes were executed, expected at most %d", name, size, len(test.slowRequests))
+		}
+		s.releaseBuffers()
+	}
+}
+
 // The node may become ready before it has applied the write.
 func TestWriteAtANodeThatIsNotReadyWaitsForTheLocalApply(t *testing.T) {
 	t.Parallel()

@@ -3,6 +3,7 @@ package resp
 import (
 	"errors"
 	"sync/atomic"
+	"time"
 
 	"github.com/hulvane/epilog/internal/model/errcode"
 	"github.com/hulvane/epilog/internal/service"
@@ -86,10 +87,10 @@ func (s *session) releaseBuffers() {
 }
 
 // executeRequests executes the complete requests at the start of input, until
-// the replies reach flushSize or are charged to a budget, or a flush of writes pauses. It returns
-// the number of bytes consumed.
+// the replies reach flushSize or are charged to a budget, a flush of writes pauses, or slow commands have
+// taken maxReplyDelay. Only sending replies reveals that the client has left. It returns the number of bytes consumed.
 func (s *session) executeRequests(input []byte) (consumed int) {
-	totalCount := 0
+	totalCount, startTime := 0, time.Now()
 	s.useShare(&s.reply.buffer, s.readShare) // An event loop lends its buffer to each session in turn.
 	for consumed < len(input) && !s.isClosing && len(s.reply.data) < flushSize {
 		size, count := s.executeGets(input[consumed:])
@@ -107,6 +108,9 @@ func (s *session) executeRequests(input []byte) (consumed int) {
 		}
 		if s.reply.chargedSize > 0 {
 			break // The next reply may belong to another share.
+		}
+		if s.quickCommandCount == 0 && len(s.reply.data) > 0 && time.Since(startTime) >= s.server.maxReplyDelay {
+			break
 		}
 	}
 	s.flushWrites()
