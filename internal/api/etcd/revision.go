@@ -15,13 +15,8 @@ import (
 	"github.com/hulvane/epilog/internal/store/watch"
 )
 
-const (
-	// maxConcurrentEncodings bounds the sorted keys in memory, which no budget covers.
-	// An encoding never waits for a client, for memory or for the replay of its states.
-	maxConcurrentEncodings = 4
-	// eventOverhead is the memory of an event's entries in eventChunk.keys and offsets.
-	eventOverhead = 32
-)
+// eventOverhead is the memory of an event's entries in eventChunk.keys and offsets.
+const eventOverhead = 32
 
 // eventFormat is everything but the range that determines the bytes of a watch's events.
 type eventFormat struct {
@@ -42,8 +37,7 @@ func (f *eventFormat) appendChange(buffer []byte, change *watch.Change) []byte {
 // for as long as its client takes. Each token has its own encodedRevision, so it is charged for what its
 // watches retain, and never waits for the memory of another token. It is safe for concurrent use.
 type revisionCache struct {
-	// encodingSlots has one element for each running encoding.
-	encodingSlots chan struct{}
+	encodingSlots *encodingSlots
 
 	// mutex guards revisions, and their referenceCount and isShareable.
 	mutex     sync.Mutex
@@ -57,7 +51,7 @@ type revisionID struct {
 
 func newRevisionCache() *revisionCache {
 	return &revisionCache{
-		encodingSlots: make(chan struct{}, maxConcurrentEncodings),
+		encodingSlots: &encodingSlots{running: make(chan struct{}, maxConcurrentEncodings)},
 		revisions:     map[revisionID][]*encodedRevision{},
 	}
 }
@@ -213,12 +207,9 @@ func (c *revisionCache) encodeInSlot(
 	ctx context.Context, revision *encodedRevision, event *watch.Event,
 ) (requiredSize int, err error) {
 	err = event.HoldStates(ctx, func() (err error) {
-		select {
-		case c.encodingSlots <- struct{}{}:
-			defer func() { <-c.encodingSlots }()
+		c.encodingSlots.runInSlot(ctx, revision.reservation.Share, func() {
 			requiredSize, err = revision.encodeEvents(ctx, event)
-		case <-ctx.Done():
-		}
+		})
 		return err
 	})
 	if err := cmp.Or(ctx.Err(), service.ConvertEventError(event, err)); err != nil {

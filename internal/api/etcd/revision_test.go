@@ -4,8 +4,11 @@ import (
 	"context"
 	"sync"
 	"testing"
+	"time"
 
+	"github.com/hulvane/epilog/internal/base/syncutil/virtualtime"
 	"github.com/hulvane/epilog/internal/model/kv"
+	"github.com/hulvane/epilog/internal/service/budget"
 	"github.com/hulvane/epilog/internal/store"
 )
 
@@ -39,4 +42,21 @@ func TestRevisionsThatWaitForTheirStatesDelayNoOther(t *testing.T) {
 		return len(cache.revisions) == waiterCount
 	})
 	f.requireRevision("a", revision, 1)
+}
+
+func TestOneTokenCannotTakeEveryEncodingSlot(t *testing.T) {
+	virtualtime.RunTest(t, func(t *testing.T) {
+		slots, reads := newRevisionCache().encodingSlots, budget.New().Reads
+		var encodings sync.WaitGroup
+		defer encodings.Wait()
+		for range 10 * maxConcurrentEncodings {
+			encodings.Go(func() { slots.runInSlot(t.Context(), reads, func() { time.Sleep(time.Minute) }) })
+		}
+		time.Sleep(time.Second)
+		startTime := time.Now()
+		slots.runInSlot(t.Context(), reads.GetTokenShare("other"), func() {})
+		if delay := time.Since(startTime); delay != 0 {
+			t.Errorf("the other token waited %v, expected a free slot", delay)
+		}
+	})
 }
