@@ -11,3 +11,5 @@
 **Cost.** One more round trip to the leader, and up to a heartbeat interval with a wrong clock.
 
 **Test.** `TestTokenLifetimesCountFromTheLogTime` failed without the fix.
+
+**Replaced.** That fix [expired new tokens after a step of all clocks](bug-new-token-is-expired-after-clock-step.md). The leader now reports the time.

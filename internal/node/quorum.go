@@ -7,6 +7,7 @@ import (
 
 	"github.com/hulvane/epilog/internal/leader/attestation"
 	"github.com/hulvane/epilog/internal/leader/logtime"
+	"github.com/hulvane/epilog/internal/leader/sequencer"
 	"github.com/hulvane/epilog/internal/model/block"
 	"github.com/hulvane/epilog/internal/transport"
 )
@@ -16,6 +17,8 @@ const (
 	wallTimeRequest byte = 1
 	// clockBoundsInterval limits how long a new leader slews toward a wrong local clock.
 	clockBoundsInterval = time.Second
+	// fetchTimeTimeout ends the wait for more voters than a majority before the caller's timeout.
+	fetchTimeTimeout = 1500 * time.Millisecond
 )
 
 // serveQuorumQueries answers the calls with which a leader polls the other voters.
@@ -65,11 +68,26 @@ func (v *voter) updateClockBounds(ctx context.Context) error {
 	if !v.sequencer.IsLeading() {
 		return nil
 	}
-	peers := listPeerCalls[logtime.Peer](v, transport.ChannelClock, wallTimeRequest)
-	if bounds, isKnown := logtime.FetchBounds(ctx, peers); isKnown {
+	if bounds, isKnown := v.fetchClockBounds(ctx); isKnown {
 		v.sequencer.SetClockBounds(bounds)
 	}
 	return nil
+}
+
+func (v *voter) fetchClockBounds(ctx context.Context) (logtime.Bounds, bool) {
+	return logtime.FetchBounds(ctx, listPeerCalls[logtime.Peer](v, transport.ChannelClock, wallTimeRequest))
+}
+
+// FetchTime implements forward.Leader. It polls the voters, whose clocks may have stepped since updateClockBounds.
+func (v *voter) FetchTime(ctx context.Context) (time.Time, error) {
+	ctx, cancel := context.WithTimeout(ctx, fetchTimeTimeout)
+	defer cancel()
+	bounds, isKnown := v.fetchClockBounds(ctx)
+	if !isKnown || !v.sequencer.IsLeading() {
+		return time.Time{}, v.classifyError(sequencer.ErrNotLeader)
+	}
+	blockTime := v.sequencer.EstimateTime().UnixNano()
+	return time.Unix(0, max(blockTime, bounds.SelectTarget(blockTime, bounds.MeasuredAt.UnixNano(), 0))), nil
 }
 
 // isFollowing reports whether another voter is known to lead term now.

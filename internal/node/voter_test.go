@@ -21,6 +21,7 @@ import (
 	"github.com/hulvane/epilog/internal/model/system"
 	"github.com/hulvane/epilog/internal/model/txn"
 	"github.com/hulvane/epilog/internal/node"
+	"github.com/hulvane/epilog/internal/service/apitypes"
 	"github.com/hulvane/epilog/test/testcluster"
 )
 
@@ -178,6 +179,44 @@ func TestBlockTimeSlewsTowardTheMajoritysClock(t *testing.T) {
 		defer view.Release()
 		return time.Until(time.Unix(0, view.Time())) > 100*time.Millisecond
 	})
+}
+
+func TestNewSecretsAreValidWhileBlockTimeIsBehindTheClocks(t *testing.T) {
+	c := createVotersAndSites(t, 3, 1)
+	c.startNodes(func(n *node.Node) {
+		if n.Status().Role == "voter" {
+			n.ReportWallTime(time.Now().Add(-2 * time.Hour))
+		}
+	})
+	c.commitOp(blocktest.Put("key", "value"))
+	for _, voter := range c.nodes[:3] {
+		voter.ReportWallTime(time.Now())
+	}
+	for i, asked := range c.nodes {
+		api, name := asked.Service(), fmt.Sprint("token-", i)
+		var created, rotated apitypes.CreatedToken
+		request := apitypes.TokenRequest{
+			Token: apitypes.Token{Name: name, Admin: true, ExpiresIn: "1h"}, SecretHash: system.HashSecret(name),
+		}
+		rotation := apitypes.Rotation{Grace: "1h", SecretHash: system.HashSecret(name + "-rotated")}
+		testutil.WaitUntil(t, "the token is created and rotated", func() bool {
+			admin, err := api.Authenticate(t.Context(), c.adminToken)
+			if err == nil && created.Index == 0 {
+				created, err = api.CreateToken(t.Context(), admin, request)
+			}
+			if err == nil {
+				rotated, err = api.RotateToken(t.Context(), admin, name, rotation)
+			}
+			return err == nil
+		})
+		testutil.WaitUntil(t, "the rotation is applied", func() bool {
+			return asked.GetStore().Head().Index >= rotated.Index
+		})
+		for _, secret := range []string{name, name + "-rotated"} {
+			_, err := api.Authenticate(t.Context(), secret)
+			testutil.RequireNoError(t, err)
+		}
+	}
 }
 
 func TestInterruptedRemovalRevokesAndCanBeRepeated(t *testing.T) {

@@ -170,10 +170,7 @@ func (c *Caller) checkValid(view *store.View, index uint64, clock *logClock) err
 	if record.ExpiresAt.IsZero() {
 		return nil
 	}
-	// A token expires by the local clock or by the time in the log, whichever is later. So it also
-	// expires at a node that is cut off, or whose clock is slow, or both.
-	now := time.Now()
-	return record.CheckExpiry(time.Unix(0, max(now.UnixNano(), clock.estimateTime(view, now))))
+	return record.CheckExpiry(clock.readExpiryTime(view))
 }
 
 func (c *Caller) refreshRecord(view *store.View) error {

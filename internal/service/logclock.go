@@ -27,6 +27,13 @@ func (c *logClock) estimateTime(view *store.View, now time.Time) int64 {
 	return view.Time()
 }
 
+// readExpiryTime returns the time by which this node ends tokens: the local clock or the time in the log, whichever
+// is later. So a token also expires at a node that is cut off, or whose clock is slow, or both.
+func (c *logClock) readExpiryTime(view *store.View) time.Time {
+	now := time.Now()
+	return time.Unix(0, max(now.UnixNano(), c.estimateTime(view, now)))
+}
+
 // ObserveLogTime notes when the last block was applied. At a cut-off node with a slow clock, a token
 // outlives its expiry by up to the interval between two calls. It never fails.
 func (s *Service) ObserveLogTime(context.Context) error {

@@ -3,11 +3,12 @@ package service
 import (
 	"cmp"
 	"context"
+	"errors"
 	"regexp"
 	"slices"
 	"time"
 
-	"github.com/hulvane/epilog/internal/base/syncutil"
+	"github.com/hulvane/epilog/internal/leader/forward"
 	"github.com/hulvane/epilog/internal/model/errcode"
 	"github.com/hulvane/epilog/internal/model/kv"
 	"github.com/hulvane/epilog/internal/model/system"
@@ -118,34 +119,21 @@ func (s *Service) CreateToken(
 	return created, err
 }
 
-// fetchClusterTime returns the time from which a lifetime counts at every node. Only the voters need a correct clock,
-// so the local one counts only if it agrees with the leader's last block.
+// fetchClusterTime returns the time from which a lifetime counts: the one by which the voters end it. Only they
+// need a correct clock, so the local one counts only while the leader's release cannot report that time.
 func (s *Service) fetchClusterTime(ctx context.Context, caller *Caller) (time.Time, error) {
-	// maxBlockAge covers the interval between heartbeat blocks and their delivery.
-	const maxBlockAge = time.Second
 	if err := cmp.Or(caller.CheckAdmin(), s.node.CheckReady()); err != nil {
 		return time.Time{}, err
 	}
 	ctx, cancel := context.WithTimeout(ctx, DefaultReadTimeout)
 	defer cancel()
-	target, err := s.leader.ReadPosition(ctx)
-	if err != nil {
-		return time.Time{}, err
+	now, err := s.leader.FetchTime(ctx)
+	if errors.Is(err, forward.ErrLeaderOutdated) {
+		view := s.store.Acquire()
+		defer view.Release()
+		return s.logClock.readExpiryTime(view).UTC(), nil
 	}
-	for {
-		changed, view := s.store.Changed(), s.store.Acquire()
-		order, blockTime, now := view.Position().Compare(target), time.Unix(0, view.Time()), time.Now()
-		view.Release()
-		switch {
-		case order >= 0 && now.Sub(blockTime).Abs() <= maxBlockAge:
-			return now.UTC(), nil
-		case order > 0: // The block at target may precede an outage, but a later one was sealed during this call.
-			return blockTime.UTC(), nil
-		case !syncutil.Wait(ctx, changed):
-			return time.Time{}, errcode.New(errcode.IndexNotReached,
-				"this node did not pass the leader's block %d within %v", target.Sequence, DefaultReadTimeout)
-		}
-	}
+	return now.UTC(), err
 }
 
 func isSameToken(a, b *system.Token) bool {

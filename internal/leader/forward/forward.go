@@ -14,6 +14,7 @@ import (
 	"context"
 	"errors"
 	"net/netip"
+	"time"
 
 	"github.com/hulvane/epilog/internal/model/block"
 	"github.com/hulvane/epilog/internal/model/peer"
@@ -26,6 +27,8 @@ type Leader interface {
 	Write(ctx context.Context, request *txn.Request) (txn.Result, error)
 	// ReadPosition returns a position that includes every acknowledged write.
 	ReadPosition(ctx context.Context) (block.Position, error)
+	// FetchTime returns the later of the block time and the wall time of a majority of the voters.
+	FetchTime(ctx context.Context) (time.Time, error)
 	ChangeMembers(ctx context.Context, change peer.MemberChange) ([]peer.Member, error)
 }
 

@@ -27,6 +27,8 @@ func (f writeFunc) Write(ctx context.Context, request *txn.Request) (txn.Result,
 
 func (writeFunc) ReadPosition(context.Context) (block.Position, error) { return block.Origin, nil }
 
+func (writeFunc) FetchTime(context.Context) (time.Time, error) { return time.Now(), nil }
+
 func (writeFunc) ChangeMembers(_ context.Context, change peer.MemberChange) ([]peer.Member, error) {
 	return []peer.Member{change.Member}, nil
 }

@@ -6,6 +6,7 @@ import (
 	"errors"
 	"fmt"
 	"strings"
+	"time"
 
 	"github.com/hulvane/epilog/internal/model/block"
 	"github.com/hulvane/epilog/internal/model/errcode"
@@ -29,6 +30,7 @@ const (
 	methodProbe
 	// methodChangeMembersAndRevoke is methodChangeMembers with RevokeBefore, which an older leader would ignore.
 	methodChangeMembersAndRevoke
+	methodFetchTime
 )
 
 // decodeFailure starts the message with which every release refuses a method or a part of a
@@ -79,6 +81,13 @@ func (l remoteLeader) ReadPosition(ctx context.Context) (position block.Position
 		position = block.ReadPosition(response)
 	})
 	return position, err
+}
+
+func (l remoteLeader) FetchTime(ctx context.Context) (now time.Time, err error) {
+	err = l.sendCall(ctx, l.startRequest(methodFetchTime, 0), func(response *wire.Reader) {
+		now = time.Unix(0, int64(response.Uvarint()))
+	})
+	return now, err
 }
 
 // memberChangeMessage adds the fields that the JSON of a peer.MemberChange omits. Earlier releases ignore them.

@@ -105,15 +105,27 @@ func (r *Router) sendWrite(ctx context.Context, through path, request *txn.Reque
 }
 
 // ReadPosition implements Leader.
-func (r *Router) ReadPosition(ctx context.Context) (position block.Position, err error) {
+func (r *Router) ReadPosition(ctx context.Context) (block.Position, error) {
+	return queryLeader(ctx, r, Leader.ReadPosition)
+}
+
+// FetchTime implements Leader.
+func (r *Router) FetchTime(ctx context.Context) (time.Time, error) {
+	return queryLeader(ctx, r, Leader.FetchTime)
+}
+
+// queryLeader calls query, which has no effect and so is safe to repeat.
+func queryLeader[Result any](
+	ctx context.Context, r *Router, query func(Leader, context.Context) (Result, error),
+) (result Result, err error) {
 	err = r.callLeader(ctx, func(ctx context.Context, through path) (isRetryable bool, err error) {
-		position, err = r.getLeader(through).ReadPosition(ctx)
+		result, err = query(r.getLeader(through), ctx)
 		if isOutcomeUnknown(err) {
 			err = errcode.New(errcode.NoQuorum, "%v", err)
 		}
 		return false, err
 	})
-	return position, err
+	return result, err
 }
 
 // ChangeMembers implements Leader.

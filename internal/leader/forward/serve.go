@@ -19,7 +19,7 @@ func (r *Router) serveCall(ctx context.Context, from transport.Identity, request
 	if version := reader.Byte(); version != formatVersion {
 		reader.Failf("format version %d, expected %d", version, formatVersion)
 	}
-	mayRelay, method := reader.Bool(), reader.Enum(methodChangeMembersAndRevoke)
+	mayRelay, method := reader.Bool(), reader.Enum(methodFetchTime)
 	if mayRelay && reader.Err() == nil && !r.local.IsLeading() {
 		response, err = r.relayCall(ctx, method, request)
 	} else {
@@ -70,6 +70,11 @@ func (r *Router) answerCall(ctx context.Context, method byte, arguments *wire.Re
 		if arguments.Finish() == nil {
 			position, err := r.local.ReadPosition(ctx)
 			return block.AppendPosition(nil, position), err
+		}
+	case methodFetchTime:
+		if arguments.Finish() == nil {
+			now, err := r.local.FetchTime(ctx)
+			return wire.AppendUvarints(nil, uint64(now.UnixNano())), err
 		}
 	case methodChangeMembers, methodChangeMembersAndRevoke:
 		var message memberChangeMessage

@@ -31,8 +31,9 @@ type Clock struct {
 }
 
 // ObserveLog follows the time of another leader's blocks while it advances at
-// the rate of real time, which it does not during a replay or an outage.
-func (c *Clock) ObserveLog(now time.Duration, logTime int64) {
+// the rate of real time, and isLogLive reports that their leader still leads. The rate
+// alone does not suffice: a replay of old blocks during an outage can match it.
+func (c *Clock) ObserveLog(now time.Duration, logTime int64, isLogLive func() bool) {
 	if c.isSet && logTime > c.extrapolateTime(now) {
 		c.setTime(now, logTime)
 	}
@@ -40,7 +41,7 @@ func (c *Clock) ObserveLog(now time.Duration, logTime int64) {
 	if elapsed < clockSampleInterval {
 		return
 	}
-	if (time.Duration(logTime-c.sampledLogTime) - elapsed).Abs() < clockSampleInterval/4 {
+	if (time.Duration(logTime-c.sampledLogTime)-elapsed).Abs() < clockSampleInterval/4 && isLogLive() {
 		c.setTime(now, logTime)
 	}
 	c.sampledLogTime, c.sampledAt = logTime, now

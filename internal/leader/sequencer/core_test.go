@@ -268,11 +268,26 @@ func TestClockIgnoresWallClockJumps(t *testing.T) {
 	const logStart = int64(1000 * time.Hour)
 	var blockClock Clock
 	for now := time.Duration(0); now <= 10*time.Second; now += heartbeatInterval {
-		blockClock.ObserveLog(now, logStart+int64(now))
+		blockClock.ObserveLog(now, logStart+int64(now), func() bool { return true })
 	}
 	if actual := time.Duration(
 		blockClock.ReadTime(20*time.Second, logStart+int64(time.Hour)) - logStart,
 	); actual != 20*time.Second+heartbeatInterval/clockSlewDivisor {
 		t.Errorf("block time after 20 s = %v, expected it to gain only the slew of one heartbeat", actual)
+	}
+}
+
+func TestClockIgnoresOldBlocksDuringAnOutage(t *testing.T) {
+	const logStart, wallStart = int64(1000 * time.Hour), int64(1001 * time.Hour)
+	var restarted, running Clock
+	running.ReadTime(0, wallStart)
+	for name, blockClock := range map[string]*Clock{"restarted": &restarted, "running": &running} {
+		for _, now := range []time.Duration{clockSampleInterval, 2 * clockSampleInterval} {
+			blockClock.ObserveLog(now, logStart+int64(now), func() bool { return false })
+		}
+		expected := wallStart + int64(time.Minute)
+		if actual := blockClock.ReadTime(time.Minute, expected); actual != expected {
+			t.Errorf("%s voter: block time is %v behind the wall time", name, time.Duration(expected-actual))
+		}
 	}
 }

@@ -305,7 +305,7 @@ func (r *Runner) updateTime() time.Duration {
 		r.clock.AdvanceTo(unixTime)
 	} else {
 		r.endedTerm.Store(r.coreTerm)
-		r.clock.ObserveLog(now, r.view.Time())
+		r.clock.ObserveLog(now, r.view.Time(), r.isLogLive)
 		if !r.clock.isSet && r.isLogLive() {
 			r.clock.setTime(now, r.view.Time())
 		}

@@ -189,6 +189,9 @@ func (n *Node) Status() apitypes.Status {
 // ReadPosition implements service.Leader.
 func (n *Node) ReadPosition(context.Context) (block.Position, error) { return n.Store.Head(), nil }
 
+// FetchTime implements service.Leader. The voter's wall clock agrees with its block time.
+func (n *Node) FetchTime(context.Context) (time.Time, error) { return n.EstimateTime(), nil }
+
 // ChangeMembers implements service.Leader. It changes nothing.
 func (n *Node) ChangeMembers(context.Context, peer.MemberChange) ([]peer.Member, error) {
 	return []peer.Member{{Name: Name, IsLeader: true}}, nil

@@ -93,7 +93,8 @@ func (v *voterDriver) updateTime() {
 		l.blockTime = max(l.blockTime, l.core.ReadClock(&l.clock, v.readClock(), v.readWallClock()))
 		l.clock.AdvanceTo(l.blockTime)
 	} else {
-		l.clock.ObserveLog(v.readClock(), v.getState().Time())
+		l.clock.ObserveLog(v.readClock(), v.getState().Time(),
+			func() bool { return v.core.Status().Leader.Name != "" })
 	}
 	if l.core != nil {
 		l.core.SetTime(v.readClock(), l.blockTime)
