@@ -81,8 +81,8 @@ type Node struct {
 	isPreparingBranch atomic.Bool
 	// hasCaughtUp stays set: a node that is cut off later keeps serving.
 	hasCaughtUp atomic.Bool
-	// confirmedAtStart is when the state was last confirmed before this start, or nil.
-	confirmedAtStart atomic.Pointer[time.Time]
+	// estimateBasis is nil until the node has a complete state without a bound on its staleness.
+	estimateBasis atomic.Pointer[estimateBasis]
 	// isCaughtUpRecordPending is set while a read error postpones loadCaughtUpRecord.
 	isCaughtUpRecordPending bool
 }

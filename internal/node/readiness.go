@@ -13,6 +13,7 @@ import (
 	"github.com/hulvane/epilog/internal/model/errcode"
 	"github.com/hulvane/epilog/internal/model/wire"
 	"github.com/hulvane/epilog/internal/service"
+	"github.com/hulvane/epilog/internal/store"
 )
 
 const (
@@ -63,7 +64,7 @@ func (n *Node) checkCaughtUp() bool {
 		// Cut-off peers can prove no bound, so a node without a record needs an estimate.
 		view := n.store.Acquire()
 		defer view.Release()
-		n.confirmedAtStart.CompareAndSwap(nil, new(time.Unix(0, view.Time())))
+		n.estimateBasis.CompareAndSwap(nil, buildEstimateBasis(view))
 	}
 	n.hasCaughtUp.Store(true)
 	return true
@@ -77,17 +78,46 @@ func (n *Node) isConfirmedSinceStart() bool {
 	return isKnown && staleness <= uptime
 }
 
-// EstimateStaleness returns how long ago the state was last confirmed before this
-// start. It is no bound, because only the wall clock runs while the node is down.
+// estimateBasis states that position was the newest committed state at the wall time confirmedAt, which
+// precedes the monotonic time observedAt.
+type estimateBasis struct {
+	position                block.Position
+	confirmedAt, observedAt time.Time
+}
+
+// EstimateStaleness returns how long ago the state was last confirmed. It is no bound, because
+// only the wall clock runs while the node is down, and cut-off peers can prove no time.
 func (n *Node) EstimateStaleness() (estimate time.Duration, isKnown bool) {
-	confirmedAt := n.confirmedAtStart.Load()
-	if confirmedAt == nil {
+	basis := n.refreshEstimateBasis()
+	if basis == nil {
 		return 0, false
 	}
-	if estimate = time.Since(*confirmedAt); estimate < 0 { // A host without a hardware clock starts in the past.
+	if estimate = time.Since(basis.confirmedAt); estimate < 0 { // A host without a hardware clock starts in the past.
 		return 0, false
 	}
-	return max(estimate, time.Since(n.startTime)), true
+	return max(estimate, time.Since(basis.observedAt)), true
+}
+
+// refreshEstimateBasis returns the basis for the store's current state, or nil.
+func (n *Node) refreshEstimateBasis() *estimateBasis {
+	basis := n.estimateBasis.Load()
+	if basis == nil {
+		return nil
+	}
+	view := n.store.Acquire()
+	defer view.Release()
+	current := buildEstimateBasis(view)
+	isNewer := current.confirmedAt.After(basis.confirmedAt) && !current.confirmedAt.After(current.observedAt)
+	if order := current.position.Compare(basis.position); order < 0 || order > 0 && isNewer {
+		n.estimateBasis.CompareAndSwap(basis, current)
+		return current
+	}
+	return basis
+}
+
+// buildEstimateBasis uses the leader's time of the last block.
+func buildEstimateBasis(view *store.View) *estimateBasis {
+	return &estimateBasis{position: view.Position(), confirmedAt: time.Unix(0, view.Time()), observedAt: time.Now()}
 }
 
 // recordCatchUp notices that the node has caught up even if nothing reads from it,
@@ -113,15 +143,20 @@ func (n *Node) saveCaughtUpRecord(completePosition block.Position) error {
 	// The time is taken first: it then holds for the later position too.
 	now := time.Now()
 	staleness, isKnown := n.Staleness()
+	confirmedAt := now.Add(-staleness)
 	if !isKnown {
-		return nil
+		basis := n.refreshEstimateBasis()
+		if basis == nil {
+			return nil
+		}
+		confirmedAt = basis.confirmedAt
 	}
 	position, err := n.store.Sync()
 	if err != nil {
 		return err
 	}
 	encoded := block.AppendPosition(block.AppendPosition(nil, completePosition), position)
-	encoded = binary.LittleEndian.AppendUint64(encoded, uint64(now.Add(-staleness).UnixNano()))
+	encoded = binary.LittleEndian.AppendUint64(encoded, uint64(confirmedAt.UnixNano()))
 	return fsutil.WriteFileAtomic(filepath.Join(n.config.DataDirectory, caughtUpFileName), encoded, 0o600)
 }
 
@@ -143,7 +178,9 @@ func (n *Node) loadCaughtUpRecord() {
 	if reader.Finish() != nil || view.Position().Compare(confirmedPosition) < 0 {
 		confirmedAt = view.Time() // The leader's time of the last block is the next best.
 	}
-	n.confirmedAtStart.Store(new(time.Unix(0, confirmedAt)))
+	n.estimateBasis.Store(&estimateBasis{
+		position: view.Position(), confirmedAt: time.Unix(0, confirmedAt), observedAt: n.startTime,
+	})
 	if n.config.ServeStaleOnStart {
 		n.hasCaughtUp.Store(true)
 	}

@@ -8,12 +8,15 @@ import (
 
 	"github.com/hulvane/epilog/internal/model/block"
 	"github.com/hulvane/epilog/internal/model/wire"
+	"github.com/hulvane/epilog/internal/transport"
 )
 
 const (
-	// A challenge combines at most maxBatchSize nonces, and passes at most maxBatchCount nodes.
-	// The response then fits in one datagram.
-	maxBatchSize, maxBatchCount = 8, 8
+	// A challenge combines at most maxBatchSize nonces. One datagram has room for a response with
+	// 8 full batches, or with 34 batches of two nonces.
+	maxBatchSize = 8
+	// maxBatchCount only bounds the decoder.
+	maxBatchCount = transport.MaxDatagramPayload / len(challengeNonce{})
 	// maxHardwareTime keeps arithmetic on a signed time from overflowing.
 	maxHardwareTime = never / 4
 )
@@ -126,7 +129,7 @@ func encodeChallengeResponse(r *challengeResponse) []byte {
 
 func readChallengeResponse(reader *wire.Reader) challengeResponse {
 	response := challengeResponse{nonce: readNonce(reader)}
-	for range readBounded(reader, "batch count", maxBatchCount) {
+	for range readBounded(reader, "batch count", uint64(maxBatchCount)) {
 		batch := make([]challengeNonce, readBounded(reader, "batch size", maxBatchSize))
 		for i := range batch {
 			batch[i] = readNonce(reader)

@@ -8,6 +8,7 @@ import (
 	"time"
 
 	"github.com/hulvane/epilog/internal/model/peer"
+	"github.com/hulvane/epilog/internal/transport"
 )
 
 const (
@@ -20,7 +21,7 @@ const (
 	challengeRetryInterval = 150 * time.Millisecond
 	// minChallengeInterval limits the challenges, own and forwarded, that a node sends for one clock.
 	minChallengeInterval = maintenanceInterval / 2
-	// challengeTimeout is how long a response is accepted. A voter whose newest proof is older gets no challenge.
+	// challengeTimeout is how long a response is accepted, and how long a clock is challenged after its newest proof.
 	challengeTimeout = 10 * time.Second
 	// A node probes the voters while its newest proof trails a claim without one by maxProofDelay.
 	maxProofDelay = 400 * time.Millisecond
@@ -33,10 +34,10 @@ type voterClock struct {
 	id clockID
 	// The voter's clock read remoteTime no earlier than localTime, which is minTime until the voter answers.
 	remoteTime, localTime time.Duration
-	// nextHop sent the proof with the highest time, newestSignedAt. It had that proof first, so the hops
-	// have no cycle.
-	nextHop        *neighbor
-	newestSignedAt time.Duration
+	// nextHop sent the proof with the highest time, newestSignedAt, at newestReceivedAt. It had that proof first,
+	// so the hops have a cycle only after a restart, until the next proof.
+	nextHop                          *neighbor
+	newestSignedAt, newestReceivedAt time.Duration
 
 	challengedAt time.Duration
 	// queued has at most one challenge of each peer, for the next batch.
@@ -72,6 +73,16 @@ func (v *voterClock) addReading(remoteTime, localTime time.Duration) {
 	if remoteTime >= v.remoteTime && localTime > v.convertTime(remoteTime) {
 		v.remoteTime, v.localTime = remoteTime, localTime
 	}
+}
+
+// getLastActiveTime returns the latest local time at which the voter is proven to have run, or minTime.
+func (v *voterClock) getLastActiveTime() time.Duration {
+	return max(v.localTime, v.convertTime(v.newestSignedAt))
+}
+
+// isActive reports whether new proofs of the voter still arrive.
+func (v *voterClock) isActive(now time.Duration) bool {
+	return now-v.newestReceivedAt < challengeTimeout
 }
 
 // computeAsOf returns the local time of the confirmation that p proves, or minTime. v may be nil.
@@ -165,7 +176,7 @@ func (p *prover) handleClaim(from *neighbor, claim confirmation, sentAt, hardwar
 		p.recordProof(from, claim.proof).addReading(hardwareTime, sentAt)
 		p.staleness.addConfirmation(claim)
 	default:
-		p.handleForwardedProof(from, claim, sentAt-claim.asOf)
+		p.handleForwardedProof(from, claim)
 	}
 	if p.acceptsUnproven {
 		claim.isUnproven = true
@@ -179,7 +190,7 @@ func (p *prover) lacksProofs() bool {
 		p.unsignedAsOf > p.staleness.newest.asOf+maxProofDelay
 }
 
-func (p *prover) handleForwardedProof(from *neighbor, claim confirmation, age time.Duration) {
+func (p *prover) handleForwardedProof(from *neighbor, claim confirmation) {
 	if claim.proof.clock == p.ownClock {
 		return
 	}
@@ -201,7 +212,7 @@ func (p *prover) handleForwardedProof(from *neighbor, claim confirmation, age ti
 	} else if claim.asOf <= max(provenAsOf+maxOffsetError, newestAsOf) {
 		return
 	}
-	if age < challengeTimeout && p.now-clock.challengedAt >= interval {
+	if clock.isActive(p.now) && p.now-clock.challengedAt >= interval {
 		// The senders of replies vary, so one that drops challenges only delays the response.
 		p.sendChallenge(clock, from, nil)
 	}
@@ -228,19 +239,33 @@ func (p *prover) recordProof(from *neighbor, authentic *proof) *voterClock {
 	clock := p.findClock(authentic.clock)
 	if clock == nil {
 		if len(p.clocks) == maxClockCount {
-			// Only a running voter answers challenges, so replayed proofs evict no offset of one.
-			oldest := slices.MinFunc(p.clocks, func(a, b *voterClock) int {
-				return cmp.Compare(a.convertTime(a.newestSignedAt), b.convertTime(b.newestSignedAt))
-			})
-			p.clocks = slices.DeleteFunc(p.clocks, func(clock *voterClock) bool { return clock == oldest })
+			p.evictClock()
 		}
 		clock = &voterClock{id: authentic.clock, localTime: minTime, newestSignedAt: minTime, challengedAt: minTime}
 		p.clocks = append(p.clocks, clock)
 	}
 	if authentic.signedAt > clock.newestSignedAt {
-		clock.nextHop, clock.newestSignedAt = from, authentic.signedAt
+		clock.nextHop, clock.newestSignedAt, clock.newestReceivedAt = from, authentic.signedAt, p.now
 	}
 	return clock
+}
+
+// evictClock reserves half of the table for clocks with an offset, and half for those without. So replayed
+// proofs evict no offset of a running voter, and the offsets of stopped voters evict no pending challenge.
+func (p *prover) evictClock() {
+	hasOffset := func(clock *voterClock) bool { return clock.localTime != minTime }
+	var evicted *voterClock
+	if pending := slices.DeleteFunc(slices.Clone(p.clocks), hasOffset); len(pending) >= maxClockCount/2 {
+		evicted = slices.MinFunc(pending, func(a, b *voterClock) int {
+			return cmp.Compare(a.newestReceivedAt, b.newestReceivedAt)
+		})
+	} else {
+		converted := slices.DeleteFunc(slices.Clone(p.clocks), func(clock *voterClock) bool { return !hasOffset(clock) })
+		evicted = slices.MinFunc(converted, func(a, b *voterClock) int {
+			return cmp.Compare(a.getLastActiveTime(), b.getLastActiveTime())
+		})
+	}
+	p.clocks = slices.DeleteFunc(p.clocks, func(clock *voterClock) bool { return clock == evicted })
 }
 
 func (p *prover) sendChallenge(clock *voterClock, to *neighbor, forwarded []queuedChallenge) {
@@ -261,7 +286,7 @@ func (p *prover) handleChallenge(from *neighbor, message challenge) {
 		return
 	}
 	clock := p.findClock(message.clock)
-	if clock == nil || len(clock.queued) == maxBatchSize-1 ||
+	if clock == nil || !clock.isActive(p.now) || len(clock.queued) == maxBatchSize-1 ||
 		slices.ContainsFunc(clock.queued, func(queued queuedChallenge) bool { return queued.from == from }) {
 		return
 	}
@@ -306,12 +331,11 @@ func (p *prover) handleResponse(from *neighbor, message *challengeResponse) {
 	p.staleness.addConfirmation(confirmation{
 		position: message.proof.position, asOf: sent.sentAt - message.proof.age, proof: message.proof,
 	})
-	if len(message.batches) == maxBatchCount {
-		return
-	}
 	response := challengeResponse{batches: slices.Insert(message.batches, 0, sent.batch), proof: message.proof}
 	for _, queued := range sent.forwarded {
 		response.nonce = queued.nonce
-		p.sendControl(queued.from, encodeChallengeResponse(&response))
+		if encoded := encodeChallengeResponse(&response); len(encoded) <= transport.MaxDatagramPayload {
+			p.sendControl(queued.from, encoded)
+		}
 	}
 }
