@@ -84,7 +84,7 @@ func TestTestsDetectMutations(t *testing.T) {
 			"sequencer", "ExpiryOfAnEqualValue", "app/key expired",
 		},
 		"a restart forgets the staleness": {
-			mutation{"node", `now\.Add\(-staleness\)\.UnixNano`, "now.Add(0 * staleness).UnixNano"},
+			mutation{"node", `now\.Add\(-staleness\)`, "now.Add(0 * staleness)"},
 			"test/recovery", "StalenessBeforeTheStop", "estimated staleness",
 		},
 		"a rotation extends the previous secret": {

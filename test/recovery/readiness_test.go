@@ -56,7 +56,9 @@ func checkReadinessWithoutLeader(t *testing.T, voterCount int) {
 	observedSite := defaultSite
 	if voterCount == 1 {
 		observedSite = runningSite
-		testcluster.WaitUntil(t, "the other site has started", func() bool { return getStatus(t, defaultSite).Name != "" })
+		testcluster.WaitUntil(t, "the other site has started", func() bool {
+			return getStatus(t, defaultSite).Name != ""
+		})
 	}
 	var firstStaleness time.Duration
 	testcluster.WaitUntil(t, "the staleness has been known for a second", func() bool {

@@ -260,7 +260,8 @@ func (p *prover) evictClock() {
 			return cmp.Compare(a.newestReceivedAt, b.newestReceivedAt)
 		})
 	} else {
-		converted := slices.DeleteFunc(slices.Clone(p.clocks), func(clock *voterClock) bool { return !hasOffset(clock) })
+		lacksOffset := func(clock *voterClock) bool { return !hasOffset(clock) }
+		converted := slices.DeleteFunc(slices.Clone(p.clocks), lacksOffset)
 		evicted = slices.MinFunc(converted, func(a, b *voterClock) int {
 			return cmp.Compare(a.getLastActiveTime(), b.getLastActiveTime())
 		})
