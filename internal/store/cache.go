@@ -1,6 +1,10 @@
 package store
 
-import "sync"
+import (
+	"maps"
+	"sync"
+	"weak"
+)
 
 // cacheCapacity holds several seconds of changes at the reference write rate.
 const cacheCapacity = 12 << 20
@@ -55,4 +59,31 @@ func (c *boundedCache[K, V]) getOrLoad(key K, load func() (value V, size int, er
 		c.add(key, value, size)
 	}
 	return value, err
+}
+
+// weakCache finds values for as long as they are reachable from elsewhere. The zero value is ready
+// and safe for concurrent use.
+type weakCache[K comparable, V any] struct {
+	mutex  sync.Mutex
+	values map[K]weak.Pointer[V]
+	// sweptCount is the number of values after the last removal of collected ones.
+	sweptCount int
+}
+
+func (c *weakCache[K, V]) get(key K) *V {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	return c.values[key].Value()
+}
+
+func (c *weakCache[K, V]) add(key K, value *V) {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	if c.values == nil {
+		c.values = map[K]weak.Pointer[V]{}
+	}
+	if c.values[key] = weak.Make(value); len(c.values) > 2*c.sweptCount {
+		maps.DeleteFunc(c.values, func(_ K, held weak.Pointer[V]) bool { return held.Value() == nil })
+		c.sweptCount = len(c.values)
+	}
 }

@@ -31,6 +31,8 @@ type generation struct {
 	fragments   boundedCache[fragmentID, *block.Fragment]
 	// oldBlocks holds blocks that were read from the log, for watchers that lag together.
 	oldBlocks boundedCache[uint64, *watch.Block]
+	// heldBlocks finds those that it has evicted while a watcher still sends them.
+	heldBlocks weakCache[uint64, watch.Block]
 	// replaySlots bounds the blocks that are being read for it. Thousands of watchers would
 	// otherwise each hold one while they wait for the disk or the garbage collector.
 	replaySlots chan struct{}

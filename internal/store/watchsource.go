@@ -120,6 +120,9 @@ func (g *generation) loadBlock(sequence uint64) (*watch.Block, error) {
 	}
 	g.replaySlots <- struct{}{}
 	defer func() { <-g.replaySlots }()
+	if held := g.heldBlocks.get(sequence); held != nil {
+		return held, nil
+	}
 	logged, err := g.readBlock(sequence)
 	if errors.Is(err, blocklog.ErrCorrupt) {
 		err = fmt.Errorf("%w: %w", ErrCompacted, err) // The remedy is the same: list again.
@@ -133,6 +136,7 @@ func (g *generation) loadBlock(sequence uint64) (*watch.Block, error) {
 	}
 	decoded := newDecodedBlock(logged, body)
 	decoded.IsReplayed = true
+	g.heldBlocks.add(sequence, decoded)
 	g.oldBlocks.add(sequence, decoded, estimateBodySize(body))
 	if _, found := g.summaries.get(sequence); !found {
 		summary, size := summarizeBlock(body)

@@ -93,7 +93,7 @@ func serveGet(x *exchange) error {
 // in memory, so the last piece is sent only if the copies match the value as the lookup verified it.
 func (x *exchange) sendValue(read *service.Read, item *kv.Item) error {
 	output := &stream{exchange: x}
-	defer output.borrowBuffer()()
+	defer output.borrowBuffer(&streamBuffers)()
 	expected, actual := read.Owner().ComputeChecksum(item.Value), uint32(0)
 	for rest := item.Value; output.err == nil && (len(rest) > 0 || !output.isStarted); {
 		piece := output.buffer[:min(len(rest), cap(output.buffer))]
@@ -275,7 +275,7 @@ func (p *pageWriter) endPage() {
 // sendPage sends the items of read that fill adds.
 func (x *exchange) sendPage(read *service.Read, fill func(*pageWriter) error) error {
 	page := &pageWriter{stream: stream{exchange: x, checkIntact: read.Err}}
-	defer page.borrowBuffer()()
+	defer page.borrowBuffer(&streamBuffers)()
 	page.isBinary = x.request.Header.Get("Accept") == apitypes.BinaryPageType
 	contentType := page.startPage(read.Index)
 	x.setContentType(contentType)

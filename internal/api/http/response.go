@@ -18,6 +18,9 @@ const (
 	// how long a stalled one holds a view, and Service.TrackStream how many views slow ones hold.
 	writeSize    = 64 << 10
 	writeTimeout = 30 * time.Second
+	// One commit can make every watch wait for its client. Those beyond maxLargeWatchBufferCount
+	// use smallWriteSize, which takes less memory and more system calls.
+	smallWriteSize, maxLargeWatchBufferCount = 16 << 10, 256
 )
 
 // Header values that all responses share, to save their allocation.
@@ -164,10 +167,12 @@ func (x *exchange) sendError(err error) {
 	x.sendBytes(status, typeJSON, encodeError(err))
 }
 
-// stream sends a response of any size through a buffer of about writeSize.
+// stream sends a response of any size through a buffer of constant size.
 type stream struct {
 	exchange *exchange
 	buffer   []byte
+	// spillSize is the length at which spill sends the buffer.
+	spillSize int
 	// checkIntact, if set, must succeed before any bytes leave.
 	checkIntact func() error
 	isStarted   bool
@@ -175,21 +180,24 @@ type stream struct {
 	err error
 }
 
-var streamBuffers = sync.Pool{New: func() any { return new([2 * writeSize]byte) }}
+var (
+	streamBuffers = sync.Pool{New: func() any { return new(make([]byte, 0, 2*writeSize)) }}
+	smallBuffers  = sync.Pool{New: func() any { return new(make([]byte, 0, 2*smallWriteSize)) }}
+)
 
-// borrowBuffer gives s a pooled buffer until the returned function is called.
-func (s *stream) borrowBuffer() (release func()) {
-	array := streamBuffers.Get().(*[2 * writeSize]byte)
-	s.buffer = array[:0]
+// borrowBuffer gives s a buffer of pool until the returned function is called.
+func (s *stream) borrowBuffer(pool *sync.Pool) (release func()) {
+	borrowed := pool.Get().(*[]byte)
+	s.buffer, s.spillSize = *borrowed, cap(*borrowed)/2
 	return func() {
 		s.buffer = nil
-		streamBuffers.Put(array)
+		pool.Put(borrowed)
 	}
 }
 
 // spill is an apitypes.SpillFunc.
 func (s *stream) spill(buffer []byte) []byte {
-	if len(buffer) < writeSize {
+	if len(buffer) < s.spillSize {
 		return buffer
 	}
 	s.write(buffer)

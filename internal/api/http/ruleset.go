@@ -37,7 +37,7 @@ func serveRollbackPreview(x *exchange) error {
 	defer read.Release()
 	read.MeterMemory(x.reserveResponse)
 	output, separator := &stream{exchange: x, checkIntact: read.Err}, ""
-	defer output.borrowBuffer()()
+	defer output.borrowBuffer(&streamBuffers)()
 	x.setContentType(typeJSON)
 	output.buffer = append(appendIndexMember(output.buffer, read.Index), `,"changes":[`...)
 	appendChange := func(stored *kv.Item, op *kv.Op) bool {

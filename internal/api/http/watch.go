@@ -7,6 +7,7 @@ import (
 	"math"
 	"net/http"
 	"strconv"
+	"sync/atomic"
 
 	"github.com/hulvane/epilog/internal/model/kv"
 	"github.com/hulvane/epilog/internal/service"
@@ -16,6 +17,9 @@ import (
 )
 
 const defaultHistoryLimit, maxHistoryLimit = 100, 1000
+
+// sendingWatchCount is the number of watches of the process that hold a buffer.
+var sendingWatchCount atomic.Int32
 
 func serveWatch(x *exchange) error {
 	ctx, readOptions := x.request.Context(), x.query.getReadOptions()
@@ -74,7 +78,12 @@ func (s *stream) writeProgress(progress service.Freshness) {
 // cannot read an event it returns the error, or aborts the response if a part of that
 // line has been sent.
 func (s *stream) writeEvents(ctx context.Context, events []watch.Event) error {
-	defer s.borrowBuffer()() // An idle watch holds no buffer.
+	pool := &streamBuffers
+	if sendingWatchCount.Add(1) > maxLargeWatchBufferCount {
+		pool = &smallBuffers
+	}
+	defer sendingWatchCount.Add(-1)
+	defer s.borrowBuffer(pool)() // An idle watch holds no buffer.
 	defer func() { s.write(s.buffer) }()
 	for i := range events {
 		lineStart, isLineStarted := len(s.buffer), false

@@ -8,6 +8,7 @@ import (
 	"fmt"
 	"net/http"
 	"net/http/httptest"
+	"runtime"
 	"strings"
 	"sync"
 	"sync/atomic"
@@ -76,7 +77,7 @@ type stalledWriter struct {
 }
 
 func (w stalledWriter) Write(data []byte) (int, error) {
-	if len(data) < writeSize {
+	if len(data) < smallWriteSize {
 		return len(data), nil
 	}
 	w.stalledCount.Add(1)
@@ -168,28 +169,42 @@ func TestWatchSendsValuesThatSpanFragments(t *testing.T) {
 	}
 }
 
-// The test is not parallel, because it measures the heap of the process.
-func TestStalledWatchesStayWithinTheMemoryBudget(t *testing.T) {
-	const stalledCount, budgetSize = 400, 8 << 20
-	f := newFixture(t)
-	f.Service.Budget.Reads = budget.NewShare(budget.Tier{MaxSize: budgetSize, Capacity: budgetSize})
+// measureStalledWatches returns the growth of the heap with watchCount watches that stall in one value.
+// Its callers must not be parallel.
+func measureStalledWatches(t *testing.T, f *fixture, watchCount int32) (growth int) {
 	query := fmt.Sprint("from_index=", f.CommitOps(blocktest.Put("key", strings.Repeat("v", writeSize))))
 	var count atomic.Int32 // It counts the watches that have stalled or ended.
 	var watchers sync.WaitGroup
 	ctx, cancel := context.WithCancel(t.Context())
 	defer watchers.Wait()
 	defer cancel()
+	runtime.GC() // Pooled buffers of earlier tests survive one collection.
 	heapSize := testutil.MeasureHeapSize()
-	for range stalledCount {
+	for range watchCount {
 		request := httptest.NewRequestWithContext(ctx, http.MethodGet, "http://localhost/v1/watch?"+query, nil)
 		watchers.Go(func() {
 			f.handler.ServeHTTP(stalledWriter{httptest.NewRecorder(), ctx, &count}, request)
 			count.Add(1)
 		})
 	}
-	f.WaitUntil("every watcher stalls or ends", func() bool { return count.Load() >= stalledCount })
+	f.WaitUntil("every watcher stalls or ends", func() bool { return count.Load() >= watchCount })
+	return testutil.MeasureHeapSize() - heapSize
+}
+
+func TestManyStalledWatchesHoldSmallBuffers(t *testing.T) {
+	const watchCount, maxSize = 2000, 64 << 10
+	if size := measureStalledWatches(t, newFixture(t), watchCount) / watchCount; size > maxSize {
+		t.Errorf("the heap grew by %d bytes for each watch, expected at most %d", size, maxSize)
+	}
+}
+
+func TestStalledWatchesStayWithinTheMemoryBudget(t *testing.T) {
+	const watchCount, budgetSize = 2000, 8 << 20
+	f := newFixture(t)
+	f.Service.Budget.Reads = budget.NewShare(budget.Tier{MaxSize: budgetSize, Capacity: budgetSize})
+	growth := measureStalledWatches(t, f, watchCount)
 	testutil.ExpectFailure(t, "Each stalled watch holds memory outside the budget", func() error {
-		if growth := testutil.MeasureHeapSize() - heapSize; growth > 3*budgetSize {
+		if growth > 3*budgetSize {
 			return fmt.Errorf("the heap grew by %d bytes, expected at most %d", growth, 3*budgetSize)
 		}
 		return nil

@@ -26,6 +26,8 @@ type Event struct {
 	// staged precedes ops. It is nil unless it has an operation on keys.
 	staged StagedOps
 	ops    []kv.Op
+	// replayed, if set, is the block of ops. While it is reachable, the Log gives other watchers the same copy.
+	replayed *Block
 	// heldStates is set during HoldStates.
 	heldStates *comparison
 }

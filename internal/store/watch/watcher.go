@@ -201,6 +201,10 @@ func (w *Watcher) readEvents(ctx context.Context, log Log, head block.Position) 
 
 // listEvents returns the transactions of source that concern the watcher.
 func (w *Watcher) listEvents(ctx context.Context, log Log, source *Block) (events []Event, err error) {
+	var replayed *Block
+	if source.IsReplayed {
+		replayed = source
+	}
 	for i := range source.Transactions {
 		transaction := &source.Transactions[i]
 		if !transaction.Modifies || transaction.Index < w.options.FromIndex || transaction.Index > w.options.ToIndex {
@@ -215,6 +219,7 @@ func (w *Watcher) listEvents(ctx context.Context, log Log, source *Block) (event
 				Index: transaction.Index, Time: source.Time, RequestID: transaction.RequestID,
 				Author: transaction.Author, Message: transaction.Message, Override: transaction.Override,
 				store: w.store, history: source.Position.History, keys: w.options.Range, staged: staged, ops: ops,
+				replayed: replayed,
 			})
 		}
 	}
