@@ -142,7 +142,8 @@ func describeVotingFault(raft *consensus.Status, stalenessMs *int64) string {
 func (n *Node) describeDisk(stats *Stats) apitypes.Disk {
 	disk := apitypes.Disk{UsedBytes: stats.Store.DiskBytes + stats.Applier.SpoolBytes}
 	disk.FreeBytes, _ = fsutil.MeasureFreeSpace(n.config.DataDirectory) // 0 if it is unknown.
-	if err := cmp.Or(n.store.CheckIntegrity(), stats.Applier.Failure, n.store.CheckCheckpoints()); err != nil {
+	if err := cmp.Or(n.store.CheckIntegrity(), stats.Applier.Failure, n.store.CheckCheckpoints(),
+		n.store.CheckSnapshotSpace()); err != nil {
 		disk.Error = err.Error()
 	}
 	return disk

@@ -141,7 +141,8 @@ func (n *Installer) SetTarget(target Checkpoint) error {
 		return fmt.Errorf("checkpoint %d is of history %d, expected at least %d", position.Sequence, position.History,
 			history)
 	}
-	if err := n.store.makeRoom(target.Manifest, n.received); err != nil {
+	err := n.store.makeRoom(target.Manifest, n.received)
+	if n.store.recordSnapshotSpace(err); err != nil {
 		return err
 	}
 	if err := disk.makeDirectory(n.chunkDirectory); err != nil {

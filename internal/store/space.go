@@ -134,6 +134,35 @@ func (s *Store) makeRoom(target *Manifest, received chunkSizes) error {
 		shortage, syscall.ENOSPC)
 }
 
+// snapshotRefusalTTL exceeds the interval between the attempts of a node that needs a snapshot.
+const snapshotRefusalTTL = time.Minute
+
+// snapshotRefusal is the last time at which a snapshot did not fit, while the store was at head.
+type snapshotRefusal struct {
+	head  block.Position
+	at    time.Time
+	cause error
+}
+
+// recordSnapshotSpace takes the result of makeRoom.
+func (s *Store) recordSnapshotSpace(err error) {
+	var refusal *snapshotRefusal
+	if IsDiskFull(err) {
+		refusal = &snapshotRefusal{head: s.Head(), at: time.Now(), cause: err}
+	}
+	s.refusal.Store(refusal)
+}
+
+// CheckSnapshotSpace returns an error if the last snapshot did not fit, unless the store has
+// advanced since, or no longer tries to install one.
+func (s *Store) CheckSnapshotSpace() error {
+	refusal := s.refusal.Load()
+	if refusal == nil || refusal.head != s.Head() || time.Since(refusal.at) > snapshotRefusalTTL {
+		return nil
+	}
+	return fmt.Errorf("no snapshot fits: %w", refusal.cause)
+}
+
 // diskShortage is the first time at which no snapshot fitted, while the generation was at head.
 type diskShortage struct {
 	head  block.Position

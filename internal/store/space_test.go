@@ -76,6 +76,7 @@ func TestSnapshotTakesTheSpaceOfObsoleteFiles(t *testing.T) {
 			load.keyCount = keyCount
 			requireEqual(t, "the old state is served", s.CheckIntegrity() == nil && countFailedReads(t, s, load) == 0,
 				test.isServedUntilSnapshotIsInstalled)
+			requireEqual(t, "the shortage is reported", IsDiskFull(s.CheckSnapshotSpace()), !test.isAccepted)
 			if !test.isAccepted {
 				requireEqual(t, "error is ENOSPC", errors.Is(err, syscall.ENOSPC), true)
 				requireEqual(t, "head after a restart", reopenStore(t, s).Head(), head)
@@ -95,6 +96,27 @@ func TestSnapshotTakesTheSpaceOfObsoleteFiles(t *testing.T) {
 			requireEqual(t, "head", s.Head(), source.Head())
 			requireEqual(t, "failed reads", countFailedReads(t, s, load), 0)
 		})
+	}
+}
+
+func TestSnapshotShortageIsReportedUntilItEnds(t *testing.T) {
+	t.Parallel()
+	source, load := openStore(t, Options{Directory: t.TempDir()}), newWorkload(1000, 100)
+	first := load.sealPuts(100, load.drawUniform, false)
+	requireNoError(t, errors.Join(source.Apply(first), source.Apply(load.sealPuts(100, load.drawUniform, true))))
+	target, freeSize := certifyCheckpoint(t, source, load.chain), int64(0)
+	s := openStore(t, Options{Directory: t.TempDir(), freeSpace: func() int64 { return freeSize }})
+	installer, err := s.OpenInstaller()
+	requireNoError(t, err)
+	for _, endShortage := range []func(){
+		func() { s.refusal.Load().at = time.Now().Add(-2 * snapshotRefusalTTL) },
+		func() { requireNoError(t, s.Apply(first)) },
+		func() { freeSize = 1 << 40; requireNoError(t, installer.SetTarget(target)) },
+	} {
+		requireEqual(t, "the snapshot is refused", IsDiskFull(installer.SetTarget(target)), true)
+		requireEqual(t, "the shortage is reported", IsDiskFull(s.CheckSnapshotSpace()), true)
+		endShortage()
+		requireNoError(t, s.CheckSnapshotSpace())
 	}
 }
 

@@ -97,6 +97,7 @@ type Store struct {
 	repairSource atomic.Pointer[BlockSource]
 	history      history
 	streams      streamTable
+	refusal      atomic.Pointer[snapshotRefusal]
 	leases       checkpointLeases
 
 	// startReadError is constant after Open; see GetStartReadError.
