@@ -222,6 +222,13 @@ func (c *Core) advanceBranch() {
 	if c.log.applied.Term != c.election.term || !c.isStoreUsable() || leader.isBranchProposed {
 		return
 	}
+	if promoted := c.promoteVouchedLearners(c.log.active); !slices.Equal(promoted.Members, c.log.active.Members) {
+		if leader.isBranchRequested { // A term has only one BranchRequest.
+			c.stepDown("a learner was vouched for after the branch was requested")
+			return
+		}
+		c.log.activateConfiguration(promoted)
+	}
 	if successor, found := c.findSuccessor(func(member Member) bool {
 		response := c.getRecentResponse(member.Name)
 		return response != nil && response.genesis.Compare(c.store.Head) > 0
@@ -383,6 +390,13 @@ func (l *raftLog) isAtBranch() bool {
 func (c *Core) canReplaceBranch() bool {
 	return c.isVouched() && c.log.isAtBranch() && c.store.Head != block.Origin &&
 		c.store.Head.History < c.log.compacted.History
+}
+
+// canBranchBeforeLog reports whether this leader may request a branch although its store is behind the compacted log.
+// No surviving store need ever reach that log, and the branch first waits for the newest reachable state.
+func (c *Core) canBranchBeforeLog() bool {
+	return c.leader != nil && c.isVouched() && c.store.Head != block.Origin &&
+		c.store.Head.History == c.log.compacted.History
 }
 
 // isBranchUnreplicated reports whether the log ends with the first block of a branch that

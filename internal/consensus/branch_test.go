@@ -4,6 +4,7 @@ import (
 	"errors"
 	"fmt"
 	"slices"
+	"strings"
 	"testing"
 	"time"
 
@@ -23,6 +24,10 @@ func (c *testCluster) prepareBranch(voter *testVoter, request *BranchRequest) {
 	voter.branch = block.Seal(position, request.Term, int64(c.now), &block.Body{}, blocktest.Key{})
 	first := voter.branch
 	c.preparedBranchCount++
+	isFull := func(member Member) bool { return strings.Contains(c.fullStores, member.Name) }
+	if c.fullStores != "" && len(slices.DeleteFunc(slices.Clone(request.Voters), isFull)) < request.QuorumSize {
+		return
+	}
 	c.scheduleInput(voter, time.Second+c.drawDuration(time.Second), func() {
 		voter.core.ProposeBranch(c.now, request.Term, Branch{First: first}, nil)
 	})
@@ -245,4 +250,43 @@ func TestDelayedResponsesDoNotUndoAVouch(t *testing.T) {
 	}
 	c.startVoters("cd")
 	c.waitForConvergence()
+}
+
+func TestVouchContinuesFromAStoreBehindTheCompactedLog(t *testing.T) {
+	for seed := range uint64(5) {
+		c := startClusterWithSpares(t, seed, "abc")
+		c.appliedTerms = nil
+		c.advanceTime(time.Second)
+		expected := c.committed[len(c.committed)-1].Position()
+		c.advanceTime(10 * time.Second) // The Raft logs are compacted.
+		c.crashVoters("abc")
+		c.destroyDisks("bc")
+		c.isolatedStores = "abc"
+		for _, voter := range c.selectVoters("abc") {
+			voter.store = StoreState{Head: expected, Durable: expected}
+		}
+		c.vouchFor("abc")
+		c.waitForBranch()
+		if c.genesis.Hash != expected.Hash {
+			t.Errorf("the branch starts from block %d, expected %d", c.genesis.Sequence, expected.Sequence)
+		}
+		c.isolatedStores = ""
+		c.assertVoters("abc")
+	}
+}
+
+func TestBranchCountsALearnerThatIsVouchedForLater(t *testing.T) {
+	for seed := range uint64(5) {
+		c := startClusterWithSpares(t, seed, "abc")
+		c.appliedTerms, c.fullStores = nil, "b"
+		c.moveLeadership("a")
+		c.admitEmptiedVoters("c")
+		c.crashVoters("bc")
+		c.destroyDisks("b")
+		c.vouchFor("b")
+		c.waitUntil(30*time.Second, "a branch is requested", func() bool { return c.preparedBranchCount > 0 })
+		c.vouchFor("c")
+		c.waitForBranch()
+		c.assertVoters("abc")
+	}
 }

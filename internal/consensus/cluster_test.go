@@ -47,7 +47,9 @@ type testCluster struct {
 	lossyVoters string
 	// The stores of the voters in isolatedStores get nothing through gossip and catch-up.
 	isolatedStores string
-	isIdle         bool
+	// The stores of the voters in fullStores cannot copy a branch.
+	fullStores string
+	isIdle     bool
 	// isReordering also reorders and loses the messages that the transport would
 	// deliver in order.
 	isReordering bool

@@ -111,8 +111,8 @@ func (c *Core) canCampaign() bool {
 func (c *Core) isStoreUsable() bool {
 	head, applied := c.store.Head, c.log.applied.Position
 	hasDiverged := head.Compare(applied) == 0 && head != applied && !c.isVouched()
-	return !c.store.Failing && !hasDiverged && (head.Compare(c.log.compacted) >= 0 || c.canReplaceBranch()) &&
-		c.log.retainedBytes <= maxRetainedBytes
+	isRecent := head.Compare(c.log.compacted) >= 0 || c.canReplaceBranch() || c.canBranchBeforeLog()
+	return !c.store.Failing && !hasDiverged && isRecent && c.log.retainedBytes <= maxRetainedBytes
 }
 
 // computeRank returns how many voters should campaign before this one.
