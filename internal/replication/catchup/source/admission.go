@@ -52,6 +52,8 @@ type Admission struct {
 
 	transferCount int
 	backlogSize   int64
+	// reservedUntil is MaxBacklog after the last request of a voter.
+	reservedUntil time.Duration
 }
 
 // NewAdmission returns the Admission of a node whose uplink carries uplinkBytesPerSecond.
@@ -104,13 +106,27 @@ func (a *Admission) GetOfferedRate() uint64 {
 // AdmitTransfer decides whether to serve a chunk or log of about size bytes. If it admits,
 // call ReleaseTransfer once the response has arrived or was abandoned.
 func (a *Admission) AdmitTransfer(size int64) bool {
-	maxSize := min(float64(a.GetOfferedRate())*protocol.MaxBacklog.Seconds(), maxBacklogSize)
-	if float64(a.backlogSize) >= maxSize || a.transferCount >= maxTransferCount {
+	if float64(a.backlogSize) >= a.getMaxBacklogSize() || a.transferCount >= maxTransferCount {
 		return false
 	}
 	a.transferCount++
 	a.backlogSize += size
 	return true
+}
+
+// AdmitTransferFor is AdmitTransfer for a receiver with role. Writes may wait for a voter, so while one
+// is downloading, sites get only the first half of the backlog.
+func (a *Admission) AdmitTransferFor(now time.Duration, role peer.Role, size int64) bool {
+	if role == peer.Voter {
+		a.reservedUntil = now + protocol.MaxBacklog
+	} else if now < a.reservedUntil && float64(a.backlogSize) >= a.getMaxBacklogSize()/2 {
+		return false
+	}
+	return a.AdmitTransfer(size)
+}
+
+func (a *Admission) getMaxBacklogSize() float64 {
+	return min(float64(a.GetOfferedRate())*protocol.MaxBacklog.Seconds(), maxBacklogSize)
 }
 
 // ResizeTransfer corrects the size of an admitted transfer.

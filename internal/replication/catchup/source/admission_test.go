@@ -99,3 +99,30 @@ func TestBacklogIsBounded(t *testing.T) {
 		}
 	}
 }
+
+func TestSitesLeaveHalfOfTheBacklogToADownloadingVoter(t *testing.T) {
+	const size = 1 << 20
+	admission := NewAdmission(peer.Replica, 0)
+	countAdmitted := func(now time.Duration, role peer.Role) (count int64) {
+		for admission.AdmitTransferFor(now, role, size) {
+			count++
+		}
+		return count
+	}
+	releaseAll := func() {
+		for admission.transferCount > 0 {
+			admission.ReleaseTransfer(size)
+		}
+	}
+	fullCount := countAdmitted(0, peer.Replica)
+	countAdmitted(0, peer.Voter)
+	releaseAll()
+	siteCount, voterCount := countAdmitted(time.Second, peer.Replica), countAdmitted(time.Second, peer.Voter)
+	if siteCount != fullCount/2 || voterCount != fullCount/2 {
+		t.Errorf("sites got %d transfers and the voter %d, expected %d each", siteCount, voterCount, fullCount/2)
+	}
+	releaseAll()
+	if count := countAdmitted(time.Second+protocol.MaxBacklog, peer.Replica); count != fullCount {
+		t.Errorf("sites got %d transfers after the voter's download, expected %d", count, fullCount)
+	}
+}

@@ -109,7 +109,7 @@ func (s *Server) ServeCall(ctx context.Context, from transport.Identity, encoded
 	case protocol.FetchCheckpoint:
 		response = s.buildCheckpointResponse(request)
 	default:
-		if response, err = s.serveTransfer(ctx, request); err != nil {
+		if response, err = s.serveTransfer(ctx, from.Role, request); err != nil {
 			return nil, err
 		}
 	}
@@ -123,13 +123,13 @@ func (s *Server) ServeCall(ctx context.Context, from transport.Identity, encoded
 }
 
 // serveTransfer returns nil if the chunk or log is not here.
-func (s *Server) serveTransfer(ctx context.Context, request protocol.Request) ([]byte, error) {
+func (s *Server) serveTransfer(ctx context.Context, role peer.Role, request protocol.Request) ([]byte, error) {
 	size := int64(protocol.LogResponseSize / 2)
 	info, checkpointSize, isKnownChunk := s.checkpoints.findChunk(request.Hash)
 	if isKnownChunk {
 		size = int64(info.Size)
 	}
-	if !s.admitTransfer(size) {
+	if !s.admitTransfer(role, size) {
 		return []byte{byte(protocol.Busy)}, nil
 	}
 	var response []byte
@@ -155,11 +155,11 @@ func (s *Server) serveTransfer(ctx context.Context, request protocol.Request) ([
 	return response, ctx.Err()
 }
 
-func (s *Server) admitTransfer(size int64) bool {
+func (s *Server) admitTransfer(role peer.Role, size int64) bool {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
 	s.updateRate()
-	if !s.admission.AdmitTransfer(size) {
+	if !s.admission.AdmitTransferFor(time.Since(s.startedAt), role, size) {
 		s.stats.RefusedTransfers++
 		return false
 	}
