@@ -57,3 +57,25 @@ func TestCallThatWaitsForMemoryLeavesTheLastTier(t *testing.T) {
 	build := func() error { return cmp.Or(c.growResponse(size/4), c.growResponse(size/2)) }
 	requireError(t, c.buildWithinBudget(build), nil)
 }
+
+func TestRequestStaysChargedWhileItsCallWaitsForMemory(t *testing.T) {
+	t.Parallel()
+	const size, requestSize = 1 << 20, 2 * unmeteredSize
+	share := budget.NewShare(budget.Tier{MaxSize: budget.SmallSize, Capacity: budget.SmallSize},
+		budget.Tier{MaxSize: size, Capacity: size})
+	small, large := budget.Reservation{Share: share}, budget.Reservation{Share: share}
+	c := &call{ctx: t.Context(), reservation: budget.Reservation{Share: share}}
+	requireError(t, large.Resize(t.Context(), size/2), nil)
+	requireError(t, c.reservation.Resize(t.Context(), requestSize), nil)
+	// A stalled transfer gives way only to a waiter.
+	defer large.AbortOnStall(&budget.ProgressClock{}, 0, func() {
+		if charge := share.ReservedBytes.Load() - size/2 - budget.SmallSize; charge != requestSize {
+			t.Errorf("the waiting call holds %d bytes, expected the %d of its request", charge, requestSize)
+		}
+		large.Release()
+	})()
+	build := func() error {
+		return cmp.Or(c.growResponse(size/4), small.Resize(t.Context(), budget.SmallSize), c.growResponse(size/2))
+	}
+	requireError(t, c.buildWithinBudget(build), nil)
+}
