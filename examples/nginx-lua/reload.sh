@@ -29,6 +29,7 @@ until old_workers=$(list_accepting_workers); do
 done
 nginx "$@" -s reload
 # The master gives no sign of a rejection, so this loop then runs until the --command-timeout of epilog render.
-while list_accepting_workers | grep -qxF "$old_workers"; do
-  sleep 0.1
+# The workers of a master that has died are no longer listed, but still serve the old configuration.
+until workers=$(list_accepting_workers) && ! echo "$workers" | grep -qxF "$old_workers"; do
+  wait_for_master
 done
