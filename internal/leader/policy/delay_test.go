@@ -1,6 +1,7 @@
 package policy
 
 import (
+	"errors"
 	"testing"
 	"time"
 
@@ -118,4 +119,57 @@ func TestGuardMeasuresAShorterLifetimeAcrossAClockStep(t *testing.T) {
 			t.Errorf("error of %+v = %v", test, err)
 		}
 	}
+}
+
+// restoreMixedDelays rolls back to r/old, which was put before a clock step of an hour, and r/new, put after it.
+func restoreMixedDelays(t *testing.T) *fixture {
+	t.Helper()
+	f := &fixture{t: t, index: 1}
+	f.applyFeed("r/p=1 r/old~1", feedDeadline)
+	f.addClockStep(time.Hour)
+	index := f.applyFeed("r/p=1 r/old~1 r/new~1", feedDeadline)
+	f.applyFeed("r/p=1", feedDeadline)
+	f.commitRollback(index)
+	return f
+}
+
+// isRepeatAt applies puts at unixTime, and returns the IsRepeat of that version.
+func (f *fixture) isRepeatAt(puts string, unixTime int64) bool {
+	f.t.Helper()
+	ops, intent := parseFeedOps("-r/* "+puts+" @r/", feedDeadline), &txn.Intent{Confirmed: txn.Confirmation{All: true}}
+	resolution, err := ResolvePublication(f.state,
+		&txn.Publication{Prefix: testPrefix, IsComplete: true, Intent: intent}, ops, writeset.New(ops), unixTime, true)
+	testutil.RequireNoError(f.t, err)
+	ops, err = versions.AppendOps(resolution.Ops, f.state, testPrefix, writeset.New(resolution.Ops),
+		versions.Version{Time: time.Unix(0, unixTime)}, nil)
+	testutil.RequireNoError(f.t, err)
+	kept, err := versions.List(f.state.ApplyOps(f.index+1, ops), testPrefix)
+	testutil.RequireNoError(f.t, err)
+	return kept[0].IsRepeat
+}
+
+func TestRestoredKeyDoesNotTakeTheDelayOfAnOlderOne(t *testing.T) {
+	const unixTime = feedDeadline - int64(30*time.Minute)
+	f := restoreMixedDelays(t)
+	if f.isRepeatAt("r/p=1 r/old~1", unixTime) {
+		t.Error("IsRepeat = true for an apply that deletes r/new before its deadline")
+	}
+	f.commitOps(system.Guards.Put("r/", system.Guard{MaxDeletePercent: new(0)}))
+	rules, err := Load(f.state)
+	testutil.RequireNoError(t, err)
+	writes := writeset.New(parseFeedOps("r/new~1", unixTime+int64(time.Second)))
+	if rules[0].Check(f.state, writes, unixTime, nil) == nil {
+		t.Error("the guard accepted a cut of the lifetime of r/new from 30m to 1s")
+	}
+}
+
+func TestApplyThatDropsARestoredKeyPastItsNamedDeadlineIsARepeat(t *testing.T) {
+	f := restoreMixedDelays(t)
+	f.state = f.state.ApplyOps(f.index, parseOps("-r/new")) // Expiry makes no version.
+	testutil.ExpectFailure(t, "After a long outage, `--to previous` can stay on a restored feed", func() error {
+		if !f.isRepeatAt("r/p=1", feedDeadline+int64(time.Minute)) {
+			return errors.New("IsRepeat = false for an apply that omits only entries past their expires_at")
+		}
+		return nil
+	})
 }

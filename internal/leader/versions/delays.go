@@ -57,10 +57,11 @@ func (d RestoredDelays) IsSameDeadline(modIndex uint64, expiresAt, desired int64
 		desired != 0 && isNamedDeadline(desired) && slices.Contains(d[modIndex], expiresAt-desired)
 }
 
-// computeNamedDeadline returns the earliest ExpiresAt that a request can have named for item.
+// computeNamedDeadline returns the latest ExpiresAt that a request can have named for item.
+// An earlier one would take a live key for expired, and hide a shorter lifetime from a guard.
 func (d RestoredDelays) computeNamedDeadline(item *kv.Item) int64 {
 	if delays := d[item.ModIndex]; len(delays) > 0 && isNamedDeadline(item.ExpiresAt) {
-		return item.ExpiresAt - slices.Max(delays)
+		return item.ExpiresAt - slices.Min(delays)
 	}
 	return item.ExpiresAt
 }

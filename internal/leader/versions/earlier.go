@@ -300,7 +300,13 @@ func (p *versionPair) isSameEntry(precedingItem, item *kv.Item) bool {
 	if !bytes.Equal(precedingItem.Value, item.Value) || (precedingItem.ExpiresAt == 0) != (item.ExpiresAt == 0) {
 		return false
 	}
-	isNear := time.Duration(item.ExpiresAt-precedingItem.ExpiresAt).Abs() <= earlierDeadlineTolerance
+	// This release's rollback adds the clock steps to a deadline, and the third release's command does not.
+	var restoredDelay time.Duration
+	if p.origin != nil && precedingItem.ModIndex > p.origin.Index {
+		restoredDelay = p.clockSteps.ComputeDelay(p.origin.Index) - p.clockSteps.ComputeDelay(precedingItem.ModIndex)
+	}
+	shift := time.Duration(item.ExpiresAt - precedingItem.ExpiresAt)
+	isNear := min(shift.Abs(), (shift+restoredDelay).Abs()) <= earlierDeadlineTolerance
 	if p.version.TTLStart != 0 && p.origin != nil && p.origin.TTLStart != 0 {
 		precedingTTL, ttl := p.computeTTL(p.origin, precedingItem), p.computeTTL(p.version, item)
 		// The third release's leader can have stored a deadline that looks named.
@@ -308,7 +314,8 @@ func (p *versionPair) isSameEntry(precedingItem, item *kv.Item) bool {
 		areBothNamed := isNamed && isNamedDeadline(precedingItem.ExpiresAt) && p.isFromLabeledVersion(precedingItem)
 		mayBeShifted := !areBothNamed && !hasWholeTTL(precedingItem, precedingTTL) && !hasWholeTTL(item, ttl)
 		return IsSameDeadline(item.ExpiresAt, precedingItem.ExpiresAt) || isNear && mayBeShifted ||
-			!isNamed && (ttl-precedingTTL).Abs() <= maxTTLAdjustment+p.maxShift
+			!isNamed && (ttl-precedingTTL).Abs() <= maxTTLAdjustment+p.maxShift ||
+			!isNamed && p.maxShift > 0 && (ttl-precedingTTL-restoredDelay).Abs() <= p.maxShift
 	}
 	if isNear {
 		return true

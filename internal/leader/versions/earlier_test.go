@@ -91,6 +91,9 @@ func (f *upgradeFixture) runStep(step string) {
 		f.applyEntries(Version{RestoredIndex: f.indexes[words[1]]}, ops)
 	case "step-clock":
 		steps := system.ClockSteps{{Index: f.index, Size: 300*time.Millisecond + 77}}
+		if len(words) > 1 {
+			steps[0].Size, _ = time.ParseDuration(words[1])
+		}
 		f.index++
 		f.state = f.state.ApplyOps(f.index, []kv.Op{system.ClockStepRecords.Put("", steps)})
 	case "put":
@@ -171,5 +174,30 @@ func TestPreviousSkipsEveryRenewalAroundAnUpgrade(t *testing.T) {
 				t.Errorf("previous = %d, error = %v, expected %d", index, err, f.indexes["target"])
 			}
 		})
+	}
+}
+
+func TestPreviousSkipsARepeatOfARollbackAfterALongClockStep(t *testing.T) {
+	const good, named, renewed = "apply p=good", "apply p=bad d=1@99h", "apply p=bad d=1/1h"
+	const step, rollback = "step-clock 15s", "rollback b"
+	for name, steps := range map[string][]string{
+		"old leader":   {"target: " + good, "b: " + named, good, "upgrade", step, rollback, named},
+		"old command":  {"upgrade-leader", "target: " + good, "b: " + named, good, "upgrade", step, rollback, named},
+		"old repeat":   {"upgrade", "target: " + good, "b: " + named, good, step, rollback, "upgrade-leader", named},
+		"old rollback": {"upgrade-leader", "target: " + good, "b: " + renewed, good, step, rollback, renewed},
+		"other deadline": {
+			good, "b: " + named, good, "upgrade", step, "target: " + rollback, "apply p=bad d=1@98h59m",
+		},
+		"other ttl": {
+			"upgrade-leader", good, "b: " + renewed, good, step, "target: " + rollback, "apply p=bad d=1/59m",
+		},
+	} {
+		f := &upgradeFixture{fixture: fixture{t: t}, now: time.Unix(0, 0), indexes: map[string]uint64{}}
+		for _, step := range steps {
+			f.runStep(step)
+		}
+		if index, err := f.findPreviousIndex(); err != nil || index != f.indexes["target"] {
+			t.Errorf("%s: index = %d, error = %v, expected %d", name, index, err, f.indexes["target"])
+		}
 	}
 }
