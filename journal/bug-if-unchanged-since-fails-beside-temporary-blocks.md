@@ -1,4 +1,4 @@
-# Temporary blocks made `apply --if-unchanged-since` fail after a long review
+# Temporary blocks can make `apply --if-unchanged-since` fail (open)
 
 **Found by** an independent tester (a model).
 
@@ -6,12 +6,10 @@
 
 **Cause.** It read the prefix at exactly that index, which the blocks had displaced from the kept versions.
 
-**Fix.** An edit of only temporary blocks and nested rule sets records the index of the last change of the rule set's own keys. If that is not after the reviewed index, the command
-compares with the newest state. The leader checks the condition against the reviewed index, as before.
+**Failed attempt.** An edit of only temporary blocks and nested rule sets recorded the index of the last change of the rule set's own keys, and the command then compared with the newest state.
+That [let the condition pass wrongly](bug-if-unchanged-since-passes-after-mark-and-unmark.md), which is worse than a refusal, so it was undone.
+Another attempt would have to count each mark and unmark of a nested prefix as a change.
 
 **Rejected.** Comparing with the applied version before that index would miss the deletion of a key that was added between the two.
 
-**Cost.** One more field in such an edit's version record, which earlier releases ignore, and one search of the marks for most other edits.
-If the rule set has changed, with `--prune`, or after an edit that an earlier release's leader recorded, the exit code is still 3.
-
-**Tests.** `TestIfUnchangedSinceOutlivesTheLogBesideKeptKeys`. The tester's script passes.
+**Test.** The first case of `TestIfUnchangedSinceOutlivesTheLogBesideKeptKeys` is expected to fail.

@@ -88,9 +88,6 @@ func (r *Read) DescribeRuleSet(prefix []byte, removedSince uint64, removedStart 
 	for _, version := range scope.SelectApplied(kept) {
 		ruleSet.Versions = append(ruleSet.Versions, summarizeVersion(&version))
 	}
-	if len(kept) > 0 {
-		ruleSet.UnchangedSince = kept[0].GetLastChangeIndex()
-	}
 	ruleSet.Edited = len(kept) > 0 && (len(ruleSet.Versions) == 0 || ruleSet.Versions[0].Index != kept[0].Index)
 	return ruleSet, cmp.Or(r.Err(), scopeErr, listErr, delaysErr, inheritedErr, retiredErr, removedErr)
 }

@@ -17,7 +17,10 @@ func TestIfUnchangedSinceOutlivesTheLogBesideKeptKeys(t *testing.T) {
 	t.Parallel()
 	cluster := testcluster.Start(t, 1, 0, func(options *devcluster.Options) { options.LogRetention = time.Second })
 	connection := cluster.NewClient()
-	edits := []string{"", "del P/manual", "put P/a 2", "put P/block 1", "del P/own", "put P/own 1 --ttl 1h"}
+	edits := []string{
+		"", "del P/manual", "put P/a 2", "put P/block 1", "del P/own", "put P/own 1 --ttl 1h",
+		"history mark --prefix P/man;del P/manual;history unmark --prefix P/man --yes",
+	}
 	indexes := make([]string, len(edits))
 	var lastIndex uint64
 	for i, edit := range edits {
@@ -29,7 +32,9 @@ func TestIfUnchangedSinceOutlivesTheLogBesideKeptKeys(t *testing.T) {
 		indexes[i] = cluster.RequireCommit("put", prefix+"block", "1", "--ttl", "1h")
 		cluster.RequireSuccess("put", prefix+"nested/a", "2")
 		if edit != "" {
-			cluster.RequireSuccess(strings.Fields(strings.ReplaceAll(edit, "P/", prefix))...)
+			for command := range strings.SplitSeq(strings.ReplaceAll(edit, "P/", prefix), ";") {
+				cluster.RequireSuccess(strings.Fields(command)...)
+			}
 		}
 		for range versions.RetainedCount + 1 {
 			var err error
@@ -46,8 +51,14 @@ func TestIfUnchangedSinceOutlivesTheLogBesideKeptKeys(t *testing.T) {
 	cluster.Nodes[0].Kill() // A restart drops the views that a node retains for running scans.
 	testcluster.StartNodes(t, cluster.Nodes[0])
 	const input = "a: 1\nb: 1\nmanual: 1\n"
-	applyText(cluster, "p0/", input, "--if-unchanged-since", indexes[0])
-	requireKeys(t, cluster, "p0/", "a=1 b=1 block=1 manual=1 nested/a=2 other=1")
+	testutil.ExpectFailure(t, "Temporary blocks can make `apply --if-unchanged-since` fail", func() error {
+		result := cluster.RunCommand("apply", "--prefix", "p0/", cluster.WriteFile("rules.yaml", input),
+			"--if-unchanged-since", indexes[0])
+		if result.ExitCode != 0 {
+			return fmt.Errorf("exit code %d: %s", result.ExitCode, result.Stderr)
+		}
+		return nil
+	})
 	for i := 1; i < len(edits); i++ {
 		cluster.RequireExit(3, "compacted", "apply", "--prefix", fmt.Sprintf("p%d/", i),
 			cluster.WriteFile("rules.yaml", input), "--yes", "--if-unchanged-since", indexes[i])

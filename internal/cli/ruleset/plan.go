@@ -87,7 +87,11 @@ func BuildPlan(
 	defer runtime.KeepAlive(make([]byte, 192<<20))
 	plan := &Plan{Options: options, Planner: policy.Planner{Prefix: options.Prefix, Prune: options.Prune}}
 	pages, stop := syncutil.ReadAhead(ctx, pageCount, func(ctx context.Context) iter.Seq2[client.Page, error] {
-		return options.scanBasePages(ctx, connection)
+		if options.UnchangedSince == 0 {
+			return connection.ScanPages(ctx, options.Prefix, client.WithLinearizable())
+		}
+		return connection.ScanPages(ctx, options.Prefix,
+			client.WithIndex(options.UnchangedSince), client.WithVersions())
 	})
 	defer stop()
 	desired, err := loadEntries()
@@ -113,44 +117,6 @@ func BuildPlan(
 		return nil, err
 	}
 	return plan, plan.excludeEditedKeys(ctx, connection)
-}
-
-// scanBasePages yields the state to compare with. Writes to the kept keys can displace UnchangedSince from the
-// kept versions. The newest state then stands for it, if the rule set's own keys are the same in both.
-func (o *Options) scanBasePages(ctx context.Context, connection *client.Client) iter.Seq2[client.Page, error] {
-	newestPages := connection.ScanPages(ctx, o.Prefix, client.WithLinearizable())
-	if o.UnchangedSince == 0 {
-		return newestPages
-	}
-	return func(yield func(client.Page, error) bool) {
-		var compactedErr error
-		isFirst := true
-		pages := connection.ScanPages(ctx, o.Prefix, client.WithIndex(o.UnchangedSince), client.WithVersions())
-		for page, err := range pages {
-			if isFirst && !o.Prune && client.CodeOf(err) == client.Compacted {
-				compactedErr = err
-				break
-			}
-			if isFirst = false; !yield(page, err) {
-				return
-			}
-		}
-		if compactedErr == nil {
-			return
-		}
-		for page, err := range newestPages {
-			if isFirst && err == nil {
-				var ruleSet client.RuleSet
-				ruleSet, err = connection.GetRuleSet(ctx, o.Prefix, client.WithMinIndex(page.Index))
-				if err == nil && (ruleSet.UnchangedSince == 0 || ruleSet.UnchangedSince > o.UnchangedSince) {
-					err = compactedErr
-				}
-			}
-			if isFirst = false; !yield(page, err) || err != nil {
-				return
-			}
-		}
-	}
 }
 
 // loadOwners prepares Planner for the keys at index. The node describes a later state.

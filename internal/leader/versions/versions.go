@@ -41,9 +41,6 @@ type Version struct {
 	// BaseIndex is 0 for an applied version. For an edit it is the index of the
 	// preceding applied version.
 	BaseIndex uint64 `json:"base_index,omitempty"`
-	// UnchangedSince is set for an edit of only temporary blocks and nested rule sets. It is the
-	// GetLastChangeIndex of the preceding version.
-	UnchangedSince uint64 `json:"unchanged_since,omitempty"`
 	// UndoSize is the bytes that it takes to return to the preceding applied version.
 	UndoSize int `json:"undo_size,omitempty"`
 	// UndoID, if set, replaces the version's number in the keys of its undo records. So
@@ -173,8 +170,6 @@ func linkVersion(state kv.Reader, version *Version, isApplied bool) error {
 	}
 	if isApplied {
 		version.BaseIndex = 0
-	} else {
-		version.UnchangedSince = last.GetLastChangeIndex()
 	}
 	return err
 }
@@ -199,11 +194,7 @@ func AppendOps(
 	if err != nil {
 		return nil, err
 	}
-	keptKeys := keptKeyCheck{state: state, writes: writes, prefix: prefix}
 	for change := range writes.Diff(state, kv.User, keys) {
-		if version.UnchangedSince != 0 && !keptKeys.isKept(&change) {
-			version.UnchangedSince = 0
-		}
 		if reserveMemory != nil {
 			if err := reserveMemory(len(change.Key) + len(change.Previous.Value)); err != nil {
 				return nil, err

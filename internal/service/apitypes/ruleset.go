@@ -62,8 +62,6 @@ type RuleSet struct {
 	Versions []HistoryEntry `json:"versions"`
 	// Edited is set if another write has changed the prefix since the first of Versions.
 	Edited bool `json:"edited,omitzero"`
-	// UnchangedSince, unless 0, is an index after which only expiry has changed the rule set's own keys.
-	UnchangedSince uint64 `json:"unchanged_since,omitzero"`
 	// InheritedIndex is set until the first publication of a prefix within a rule set. It is the last
 	// applied version of that rule set that included the keys under the prefix.
 	InheritedIndex uint64 `json:"inherited_index,omitzero"`
