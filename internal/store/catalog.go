@@ -206,6 +206,10 @@ func (s *Store) commitCatalog(g *generation, next catalog) error {
 // replaceCatalog makes next durable, publishes it with its opened base, and removes
 // the files that it made obsolete. The caller holds filesMutex.
 func (s *Store) replaceCatalog(g *generation, next catalog, nextBase *base) error {
+	// next may omit a checkpoint because a later one is certified, so that certificate must survive a power loss.
+	if err := g.syncLog(); err != nil {
+		return err
+	}
 	if err := s.commitCatalog(g, next); err != nil {
 		return err
 	}

@@ -185,3 +185,30 @@ func TestPowerLossAfterAnUnsyncedCatalogFindsAGeneration(t *testing.T) {
 		}
 	}
 }
+
+// Peers accept only a certified checkpoint, and after a vouch this store may be the only source.
+func TestCertifiedCheckpointSurvivesPowerLossAfterARemoval(t *testing.T) {
+	t.Parallel()
+	for name, removeCheckpoints := range map[string]func(*Store) error{
+		"retention": (*Store).dropOldCheckpoints, "full disk": (*Store).dropHistory,
+	} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			disk, m := powerloss.NewDisk(t), newModel(1)
+			s := openStore(t, Options{Directory: filepath.Join(disk.Root, "store"), Retention: time.Nanosecond})
+			addCertifiedCheckpoint(t, s, m, 10)
+			addCertifiedCheckpoint(t, s, m, 10)
+			m.extendLog(5, false)
+			applyLog(t, s, m)
+			snapshots := disk.RecordSyncs(func() { requireNoError(t, removeCheckpoints(s)) })
+			requireEqual(t, "checkpoint count", len(s.generation.Load().checkpoints), 1)
+			for i, snapshot := range append(snapshots, disk.TakeSnapshot()) {
+				image := snapshot.WriteImage(t, powerloss.KeepSynced)
+				recovered := openStore(t, Options{Directory: filepath.Join(image, "store")})
+				if _, found := recovered.CertifiedCheckpoint(); !found {
+					t.Errorf("no certified checkpoint remains after a power loss before sync %d", i)
+				}
+			}
+		})
+	}
+}

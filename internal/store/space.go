@@ -46,7 +46,9 @@ func (s *Store) dropHistory() error {
 			return manifest != g.getNewestCheckpoint() && manifest != certified
 		})
 		// Writing the catalog needs space, so it comes last. Recovery skips a checkpoint without a manifest.
-		err := g.log.Trim(next.checkpoints[0].Position.Sequence+1, time.Unix(0, g.view.Load().time+1))
+		// The sync is that of replaceCatalog, which must precede the removals.
+		err := errors.Join(g.log.Sync(),
+			g.log.Trim(next.checkpoints[0].Position.Sequence+1, time.Unix(0, g.view.Load().time+1)))
 		if len(next.checkpoints) == len(g.checkpoints) {
 			return err
 		}

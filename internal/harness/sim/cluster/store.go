@@ -183,6 +183,9 @@ func (p *process) maintainStore() {
 			kept = append(kept, sequence)
 		}
 	}
+	if len(kept) < len(store.checkpoints) {
+		store.durable = store.head // store.replaceCatalog syncs the log.
+	}
 	store.checkpoints = kept
 	oldest := store.base
 	if len(store.checkpoints) > 0 {
