@@ -2,6 +2,7 @@ package forward
 
 import (
 	"context"
+	"errors"
 	"sync"
 	"sync/atomic"
 	"testing"
@@ -113,4 +114,21 @@ func TestWriteIsRelayedAroundBrokenLink(t *testing.T) {
 			}
 		})
 	}
+}
+
+func TestRelayedRefusalOfAnOutdatedLeaderIsRecognized(t *testing.T) {
+	virtualtime.RunTest(t, func(t *testing.T) {
+		network := transporttest.NewNetwork(t)
+		leader, relay := network.Listen("leader", peer.Voter), network.Listen("relay", peer.Voter)
+		serveLeader(leader, func(context.Context, *txn.Request) (txn.Result, error) {
+			return txn.Result{}, errcode.New(errcode.InvalidRequest, decodeFailure+"trailing bytes")
+		})
+		direct := Route{Address: leader.LocalAddress()}
+		NewRouter(Config{Local: &follower{}, Endpoint: relay, GetRoute: func() Route { return direct }})
+		site := network.Listen("site", peer.Replica)
+		router := newSiteRouter(t, site, func() Route { return Route{} }, relay.LocalAddress())
+		if _, err := router.Write(t.Context(), &txn.Request{}); !errors.Is(err, ErrLeaderOutdated) {
+			t.Errorf("error = %v, expected ErrLeaderOutdated", err)
+		}
+	})
 }

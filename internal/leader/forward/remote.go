@@ -133,7 +133,9 @@ func (l remoteLeader) sendCall(ctx context.Context, request []byte, readResponse
 func (l remoteLeader) exchangeBytes(ctx context.Context, request []byte) ([]byte, error) {
 	response, err := l.endpoint.Call(ctx, l.path.Address, transport.ChannelForward, request)
 	refusal, isFromLeader := errors.AsType[*errcode.Error](err)
-	if isFromLeader && refusal.Code == errcode.InvalidRequest && strings.HasPrefix(refusal.Message, decodeFailure) {
+	// A relay of this release has already replaced the leader's message with that of ErrLeaderOutdated.
+	if isFromLeader && refusal.Code == errcode.InvalidRequest &&
+		(strings.HasPrefix(refusal.Message, decodeFailure) || refusal.Message == ErrLeaderOutdated.Message) {
 		return nil, ErrLeaderOutdated
 	}
 	if err == nil || isFromLeader {
