@@ -10,6 +10,6 @@
 
 **Cost.** A new forwarded method, and one poll of the voters for each `create` or `rotate`: up to 1.5 s if a bare majority disagrees. If the leader or the relaying voter runs an earlier release, the asked node uses the time by which it ends tokens itself.
 
-**Rejected.** Stepping the block time forward with the clocks. It never goes back, so a brief error of a majority would expire keys early. So after such a step, a new `expires_at` is late until the slew has caught up, as in earlier releases.
+**Rejected.** Stepping the block time forward with the clocks. It never goes back, so a brief error of a majority would expire keys early. So after such a step, [a new `expires_at` is late](bug-cluster-time-follows-forward-step-slowly.md) until the slew has caught up, as in earlier releases.
 
 **Tests.** `TestNewSecretsAreValidWhileBlockTimeIsBehindTheClocks` failed without the fix. `TestNewTokenIsValidWithAnOutdatedLeader` covers the upgrade.

@@ -8,6 +8,6 @@
 
 **Fix.** A sample counts only if the last block is of the term of a leader that the voter follows now.
 
-**Not covered.** By reading, a voter that is still catching up with a live leader has the time of its last block. That matters only if the other voters stop before it has caught up. Expiry is then late, never early.
+**Not covered.** [A voter that is still catching up](bug-cluster-time-lags-after-catch-up-and-outage.md) with a live leader has the time of its last block. That matters only if the other voters stop before it has caught up. Expiry is then late, never early.
 
 **Test.** `TestClockIgnoresOldBlocksDuringAnOutage` failed without the fix.

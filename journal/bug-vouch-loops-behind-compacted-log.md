@@ -10,6 +10,6 @@
 
 **Cost.** As after any vouch, writes that only a stopped node holds are lost. The loop used to wait for that node by accident.
 
-**Not covered.** By reading, the leader still waits if every surviving state is of an earlier history than a Raft log that has continued beyond its branch.
+**Not covered.** [The vouch still waits](bug-vouch-waits-with-states-of-earlier-history.md) if every surviving state is of an earlier history than a Raft log that has continued beyond its branch.
 
 **Test.** `TestVouchContinuesFromAStoreBehindTheCompactedLog` failed without the fix.

@@ -8,6 +8,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/hulvane/epilog/internal/base/testutil"
 	"github.com/hulvane/epilog/internal/model/block"
 	"github.com/hulvane/epilog/internal/model/block/blocktest"
 )
@@ -289,4 +290,29 @@ func TestBranchCountsALearnerThatIsVouchedForLater(t *testing.T) {
 		c.waitForBranch()
 		c.assertVoters("abc")
 	}
+}
+
+func TestVouchContinuesFromStoresOfAnEarlierHistory(t *testing.T) {
+	c := startClusterWithSpares(t, 1, "abc")
+	c.appliedTerms = nil
+	earlier := c.committed[len(c.committed)-1].Position()
+	c.crashVoters("abc")
+	c.destroyDisks("bc")
+	c.vouchFor("abc")
+	c.waitForBranch()
+	c.assertVoters("abc")
+	c.crashVoters("abc")
+	c.destroyDisks("bc")
+	c.isolatedStores = "abc"
+	for _, voter := range c.selectVoters("abc") {
+		voter.store = StoreState{Head: earlier, Durable: earlier}
+	}
+	history := c.genesis.History
+	c.vouchFor("abc")
+	testutil.ExpectFailure(t, "A vouch waits if only states of an earlier history survive", func() error {
+		if !c.stepUntil(time.Minute, func() bool { return c.genesis.History > history }) {
+			return errors.New("no new history has started 1 minute after the vouch")
+		}
+		return nil
+	})
 }
