@@ -69,9 +69,22 @@ The runs of 9de40e7 waited 71, 69 and 56 s for a processor, and those of 87dfe0d
 | Embedded skewed reads, 1,000/s, one at a time | 8,038, 6,649, 6,673 | 6,345, 6,581, 6,153 |
 | The same, 16 at a time | 12,021, 9,239, 9,475 | 8,323, 8,571, 7,970 |
 
+## Commit fb98ebd
+
+The second run of fb98ebd waited 48 s for a processor, and no other run over 15 s.
+
+| Measure | 9de40e7 | fb98ebd |
+|---|---|---|
+| Publish-to-fleet p99, ms | 183, 164, 165 | 166, 167, 166 |
+| Durable writes/s | 52,603, 50,921, 52,085 | 45,095, 40,977, 45,021 |
+| RESP reads, 1,000/s | 2,036, 1,906, 2,047 | 2,017, 1,733, 2,111 |
+| etcd reads, 1,000/s | 78.5, 76.9, 91.9 | 88.3, 78.8, 89.8 |
+| Embedded skewed reads, 1,000/s, one at a time | 8,187, 8,318, 8,630 | 6,892, 5,611, 7,210 |
+| The same, 16 at a time | 12,025, 11,445, 11,915 | 9,129, 7,248, 9,051 |
+
 ## Result
 
-Latency and network reads did not change. Durable writes are 11 to 13% slower; which fix causes that was not measured. Embedded reads are a quarter to a third slower, because they verify more checksums.
+Latency and network reads did not change. Durable writes are 11 to 14% slower; which fix causes that was not measured. Embedded reads are a sixth to a third slower, because they verify more checksums.
 
 The bugs' own entries have the costs that this benchmark does not show:
 
@@ -83,4 +96,5 @@ The bugs' own entries have the costs that this benchmark does not show:
 | [Pipelined Redis writes](bug-redis-writes-fail-only-in-pipeline.md) a second, one run each | 105,000; 126,000 on 300 keys | 75,000; 26,000 |
 | A site that starts while there is no leader | Ready beside a running site | Not ready, unless it has `serve-stale-on-start` |
 | A member change | | 250 ms longer |
-| A vouch | | Waits for the whole download from a site that is ahead |
+| A vouch | | Waits for the whole download from a site that is ahead, and for [a majority's copies](bug-vouch-depends-on-its-leader.md) |
+| [Reported staleness](bug-unsigned-confirmations.md) at 1,000 simulated replicas | 931 ms | 985 ms |

@@ -176,10 +176,11 @@ func (n *Node) loadCaughtUpRecord() {
 	}
 	confirmedPosition, confirmedAt := block.ReadPosition(reader), int64(reader.Uint64())
 	if reader.Finish() != nil || view.Position().Compare(confirmedPosition) < 0 {
-		confirmedAt = view.Time() // The leader's time of the last block is the next best.
+		// The leader's time of the last block is the next best.
+		confirmedPosition, confirmedAt = view.Position(), view.Time()
 	}
 	n.estimateBasis.Store(&estimateBasis{
-		position: view.Position(), confirmedAt: time.Unix(0, confirmedAt), observedAt: n.startTime,
+		position: confirmedPosition, confirmedAt: time.Unix(0, confirmedAt), observedAt: n.startTime,
 	})
 	if n.config.ServeStaleOnStart {
 		n.hasCaughtUp.Store(true)
