@@ -415,11 +415,13 @@ func (c *Core) retireAbsentVoters() {
 	next := current
 	for _, member := range current.Members {
 		response := c.getRecentResponse(member.Name)
-		if !member.Learner && member.ID != c.log.id && (response == nil || response.joinID != 0) {
+		isAbsent := response == nil && !c.isResponsive(member) || response != nil && response.joinID != 0
+		if !member.Learner && member.ID != c.log.id && isAbsent {
 			next = next.replaceMember(member.Name, buildLearner(member, 0, member))
 		}
 	}
-	if !slices.Equal(next.Members, current.Members) && next.hasQuorum(c.isReachable) {
+	// Only a Raft response proves that a remaining voter has a log. A founder without one is about to rejoin.
+	if !slices.Equal(next.Members, current.Members) && next.hasQuorum(c.isResponsive) {
 		c.proposeConfiguration(next)
 	}
 }

@@ -316,3 +316,18 @@ func TestVouchContinuesFromStoresOfAnEarlierHistory(t *testing.T) {
 		return nil
 	})
 }
+
+// Probe responses are datagrams, and the last one of a founder can precede the revocation of its ID.
+func TestFirstLeaderKeepsAMajorityOfVotersWithARaftLog(t *testing.T) {
+	for name, response := range map[string]*probe{"lost response": nil, "outdated request to rejoin": {joinID: 1}} {
+		c := startClusterWithSpares(t, 1, "abc")
+		c.moveLeadership("a")
+		leader := c.getVoter("a").core
+		leader.probes.peers["b"].response = response
+		leader.ensurePeerID("c", 0) // It answers probes, but has sent no Raft response.
+		leader.retireAbsentVoters()
+		if leader.HasPendingChange() {
+			t.Errorf("%s: the leader retires b, expected it to keep its only acknowledging follower", name)
+		}
+	}
+}
