@@ -1,4 +1,4 @@
-# A crash after a catch-up brought back the old estimate of staleness
+# A crash after a catch-up brought back the old estimate of staleness (open)
 
 **Found by** an independent tester (a model), as a remaining regression of [the proofs of staleness](bug-unsigned-confirmations.md).
 
@@ -6,6 +6,9 @@
 
 **Cause.** At a start, the saved time was paired with the store's position instead of the saved one. So the later blocks did not count as newer.
 
-**Fix.** It is paired with the saved position.
+**Failed attempt (ccaa8d8b, undone).** With the saved position, the last block's time replaced the saved one. Another tester (a model) started the voters with clocks 25 s ahead, and corrected them.
+A site that crashed and restarted cut off then saw its estimate fall from 25 s to 1 s, and served past its `max-staleness`. That is worse than a refusal, and follows nearly every crash while the cluster's time is ahead.
 
-**Test.** The last case of `TestSiteThatCatchesUpFromACutOffSiteEstimatesItsNewState`.
+By reading, a catch-up from cut-off sites lowers the estimate in the same way while the cluster's time is ahead. Such a site has no other evidence of its new state's age. The guarantees name that effect of wrong clocks on a majority.
+
+**Tests.** `TestFutureBlockTimeDoesNotLowerASavedEstimate` failed with the attempt. `TestEstimateSurvivesACrashAfterACatchUp` is expected to fail.

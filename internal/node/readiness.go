@@ -176,11 +176,10 @@ func (n *Node) loadCaughtUpRecord() {
 	}
 	confirmedPosition, confirmedAt := block.ReadPosition(reader), int64(reader.Uint64())
 	if reader.Finish() != nil || view.Position().Compare(confirmedPosition) < 0 {
-		// The leader's time of the last block is the next best.
-		confirmedPosition, confirmedAt = view.Position(), view.Time()
+		confirmedAt = view.Time() // The leader's time of the last block is the next best.
 	}
 	n.estimateBasis.Store(&estimateBasis{
-		position: confirmedPosition, confirmedAt: time.Unix(0, confirmedAt), observedAt: n.startTime,
+		position: view.Position(), confirmedAt: time.Unix(0, confirmedAt), observedAt: n.startTime,
 	})
 	if n.config.ServeStaleOnStart {
 		n.hasCaughtUp.Store(true)

@@ -89,9 +89,6 @@ func TestSiteThatCatchesUpFromACutOffSiteEstimatesItsNewState(t *testing.T) {
 	restartedSite.Stop()
 	siteWithoutRecord.Stop()
 	testutil.RequireNoError(t, os.RemoveAll(filepath.Join(siteWithoutRecord.DataDirectory, "caught-up")))
-	recordPath := filepath.Join(restartedSite.DataDirectory, "caught-up")
-	earlierRecord, err := os.ReadFile(recordPath)
-	testutil.RequireNoError(t, err)
 	writtenAt := time.Now()
 	cluster.RequireCommit("put", "key", "new")
 	index := getStatus(t, voter).AppliedIndex
@@ -124,12 +121,6 @@ func TestSiteThatCatchesUpFromACutOffSiteEstimatesItsNewState(t *testing.T) {
 	}
 	testutil.RequireNoError(t, siteWithoutRecord.Start())
 	expectNewEstimate(siteWithoutRecord)
-
-	// A crash soon after the catch-up leaves the earlier record.
-	siteWithoutRecord.Stop()
-	testutil.RequireNoError(t, os.WriteFile(recordPath, earlierRecord, 0o600))
-	testutil.RequireNoError(t, restartedSite.Start())
-	expectNewEstimate(restartedSite)
 }
 
 // getStatus returns the zero value if node does not answer.
