@@ -192,7 +192,7 @@ Each entry says who found the bug, how it showed, its cause, its fix and its tes
 - [correlated-loss-delays-site](bug-correlated-loss-delays-site.md): Heavy loss in bursts can delay a site beside a large log (open)
 - [corrupt-catalog-hides-read-error-from-vouch](bug-corrupt-catalog-hides-read-error-from-vouch.md): Other damage hid a read error from a vouched voter
 - [crash-after-election-delays-expiry](bug-crash-after-election-delays-expiry.md): A crash just after an election added the outage to every `ttl`
-- [crash-restores-old-estimate](bug-crash-restores-old-estimate.md): A crash after a catch-up brought back the old estimate of staleness
+- [crash-restores-old-estimate](bug-crash-restores-old-estimate.md): A crash after a catch-up brought back the old estimate of staleness (open)
 - [cut-off-peer-makes-restarted-site-ready](bug-cut-off-peer-makes-restarted-site-ready.md): A cut-off peer made a restarted site ready
 - [cut-off-slow-site-accepts-expired-token](bug-cut-off-slow-site-accepts-expired-token.md): A cut-off site with a slow clock accepted an expired token
 - [cut-off-voter-silences-site-alerts](bug-cut-off-voter-silences-site-alerts.md): A cut-off voter silenced a site's alerts
@@ -238,6 +238,7 @@ Each entry says who found the bug, how it showed, its cause, its fix and its tes
 - [failed-site-lookup-is-cached](bug-failed-site-lookup-is-cached.md): A failed lookup of a site's name was cached for an hour
 - [fast-watches-are-disconnected](bug-fast-watches-are-disconnected.md): Watches that read at full speed were disconnected
 - [first-leader-clock-sets-cluster-time](bug-first-leader-clock-sets-cluster-time.md): The first leader's clock alone set a new cluster's time
+- [first-leader-retires-its-only-follower](bug-first-leader-retires-its-only-follower.md): After a restore, the first leader could retire the only voter that acknowledged its log
 - [first-nested-apply-deletes-added-key](bug-first-nested-apply-deletes-added-key.md): The first nested `apply` deleted an added key without asking
 - [first-nested-apply-keeps-feed-keys](bug-first-nested-apply-keeps-feed-keys.md): The first nested `apply` kept the outer feed's keys
 - [first-status-blames-sites](bug-first-status-blames-sites.md): A first `status` on a loaded node called healthy sites unreachable
@@ -337,6 +338,7 @@ Each entry says who found the bug, how it showed, its cause, its fix and its tes
 - [nginx-blocks-lose-captures-in-cache-update](bug-nginx-blocks-lose-captures-in-cache-update.md): Rendered nginx blocks lost `$1` in a background cache update
 - [nginx-geo-broadcast-network](bug-nginx-geo-broadcast-network.md): A bogon list stopped nginx from starting
 - [nginx-map-ignores-case-by-default](bug-nginx-map-ignores-case-by-default.md): An nginx map ignores case by default (open)
+- [nginx-reload-accepts-respawned-worker](bug-nginx-reload-accepts-respawned-worker.md): nginx's reload script takes a respawned worker for a reload (open)
 - [nginx-reload-succeeds-when-master-dies](bug-nginx-reload-succeeds-when-master-dies.md): nginx's reload script succeeded if the master died
 - [null-prefix](bug-null-prefix.md): A null among a token's prefixes granted every key
 - [old-blocks-set-cluster-time-back](bug-old-blocks-set-cluster-time-back.md): A restart of all nodes could leave the cluster's time behind by the whole outage
