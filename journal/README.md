@@ -288,6 +288,7 @@ Each entry says who found the bug, how it showed, its cause, its fix and its tes
 - [idle-connections-block-new-ones](bug-idle-connections-block-new-ones.md): Idle connections blocked new ones at the descriptor limit and on the etcd port
 - [if-unchanged-since-fails-beside-temporary-blocks](bug-if-unchanged-since-fails-beside-temporary-blocks.md): Temporary blocks can make `apply --if-unchanged-since` fail (open)
 - [if-unchanged-since-passes-after-mark-and-unmark](bug-if-unchanged-since-passes-after-mark-and-unmark.md): `apply --if-unchanged-since` passed after a deletion under a temporary mark
+- [if-unchanged-since-passes-after-unmark](bug-if-unchanged-since-passes-after-unmark.md): A conditional apply misses a deleted expiring key after an unmark (open)
 - [import-moves-deadlines](bug-import-moves-deadlines.md): `import` moved `expires_at` by its host's clock error and by its wait
 - [import-wait-needs-common-prefix](bug-import-wait-needs-common-prefix.md): `import --wait` failed for a token with two prefixes
 - [input-changed-without-notice](bug-input-changed-without-notice.md): Input files were changed or skipped without a notice
@@ -299,6 +300,7 @@ Each entry says who found the bug, how it showed, its cause, its fix and its tes
 - [lagging-site-cuts-staging-reserve](bug-lagging-site-cuts-staging-reserve.md): A lagging site took the reserved rate from large transactions
 - [lagging-store-leads](bug-lagging-store-leads.md): A voter whose store lagged led, and writes stopped
 - [large-blocks-slow-pulls](bug-large-blocks-slow-pulls.md): Blocks larger than the queue of a narrow link left that link half idle
+- [large-etcd-reads-wait-beside-full-tier](bug-large-etcd-reads-wait-beside-full-tier.md): Two very large etcd reads can wait for each other (open)
 - [large-pipeline-deadlock](bug-large-pipeline-deadlock.md): A large Redis pipeline deadlocked
 - [large-redis-writes-wait-for-each-other](bug-large-redis-writes-wait-for-each-other.md): A few large Redis writes at once were refused at an idle node
 - [late-founder-is-listed](bug-late-founder-is-listed.md): A founder that started late was listed before it could vote

@@ -2,11 +2,13 @@ package etcd
 
 import (
 	"cmp"
+	"errors"
 	"testing"
 
 	clientv3 "go.etcd.io/etcd/client/v3"
 	"golang.org/x/sync/errgroup"
 
+	"github.com/hulvane/epilog/internal/base/testutil"
 	"github.com/hulvane/epilog/internal/service/budget"
 )
 
@@ -78,4 +80,22 @@ func TestRequestStaysChargedWhileItsCallWaitsForMemory(t *testing.T) {
 		return cmp.Or(c.growResponse(size/4), small.Resize(t.Context(), budget.SmallSize), c.growResponse(size/2))
 	}
 	requireError(t, c.buildWithinBudget(build), nil)
+}
+
+func TestCallLeavesTheLastTierWhileThatOfItsRequestIsFull(t *testing.T) {
+	t.Parallel()
+	const size = 1 << 20
+	share := budget.NewShare(budget.Tier{MaxSize: budget.SmallSize, Capacity: budget.SmallSize},
+		budget.Tier{MaxSize: size, Capacity: size})
+	small, large := budget.Reservation{Share: share}, budget.Reservation{Share: share}
+	c := &call{ctx: t.Context(), reservation: budget.Reservation{Share: share}}
+	requireError(t, c.reservation.Resize(t.Context(), size/2), nil)
+	requireError(t, small.Resize(t.Context(), budget.SmallSize), nil)
+	c.releaseResponse(2 * unmeteredSize)
+	testutil.ExpectFailure(t, "Two very large etcd reads can wait for each other", func() error {
+		if !large.TryResize(size) {
+			return errors.New("the request of a waiting call keeps another call from the whole last tier")
+		}
+		return nil
+	})
 }
