@@ -331,6 +331,7 @@ Each entry says who found the bug, how it showed, its cause, its fix and its tes
 - [min-index-zero-forgets-write](bug-min-index-zero-forgets-write.md): `EPILOG.MININDEX 0` made a Redis connection forget its last write
 - [moved-rendered-file-is-not-reloaded](bug-moved-rendered-file-is-not-reloaded.md): A rendered file that was moved away and back was not reloaded
 - [mtu-drop-delays-each-hop](bug-mtu-drop-delays-each-hop.md): After a silent drop of the MTU, each hop of a write found it in turn
+- [mtu-test-fails-by-chance](bug-mtu-test-fails-by-chance.md): A test of random loss failed by chance
 - [much-longer-route-delays-site](bug-much-longer-route-delays-site.md): A route that becomes much longer can delay its site (open)
 - [narrow-uplink-makes-relay-stale](bug-narrow-uplink-makes-relay-stale.md): A site with a narrow uplink fell behind for good
 - [narrow-watches-read-whole-transaction](bug-narrow-watches-read-whole-transaction.md): After one large transaction, 1,000 narrow watches were 25 s behind

@@ -154,8 +154,9 @@ func TestReverseTrafficReplacesProbes(t *testing.T) {
 func TestRandomLossKeepsLargePackets(t *testing.T) {
 	runPair(t, transporttest.Conditions{Loss: 0.05}, func(t *testing.T, p *pair) {
 		streamDatagrams(t, p.client, p.server, time.Second)
-		if _, packetCount := streamDatagrams(t, p.client, p.server, time.Minute); packetCount > 1.03 {
-			t.Errorf("%.3f packets for each datagram, expected at most 1.03", packetCount)
+		// Two lost probes in a row split datagrams for a moment. Those events vary too much within one minute.
+		if _, packetCount := streamDatagrams(t, p.client, p.server, 10*time.Minute); packetCount > 1.025 {
+			t.Errorf("%.3f packets for each datagram, expected at most 1.025", packetCount)
 		}
 	})
 }
