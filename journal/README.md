@@ -249,6 +249,7 @@ Each entry says who found the bug, how it showed, its cause, its fix and its tes
 - [forbidden-key-in-large-read](bug-forbidden-key-in-large-read.md): A forbidden key late in a large read broke the connection
 - [fork-beyond-the-log](bug-fork-beyond-the-log.md): Without a common block, a node could not tell whether it held lost writes
 - [forwarding-nodes-overload-leader](bug-forwarding-nodes-overload-leader.md): Many forwarding nodes could overload a leader that refused their writes
+- [founder-that-stops-before-election-is-listed](bug-founder-that-stops-before-election-is-listed.md): A founder that crashes just before the first election stays listed (open)
 - [freeze-of-empty-prefix-blocks-rollback](bug-freeze-of-empty-prefix-blocks-rollback.md): A freeze of an empty prefix refused an outer rollback
 - [full-clock-table](bug-full-clock-table.md): After 32 voter starts, a current site reported up to a minute of staleness
 - [full-disk-deletes-unread-store](bug-full-disk-deletes-unread-store.md): A full disk deleted a store that a read error hid
@@ -309,6 +310,7 @@ Each entry says who found the bug, how it showed, its cause, its fix and its tes
 - [leader-behind-sites](bug-leader-behind-sites.md): A leader that was behind the sites acknowledged writes, and then lost them
 - [leader-clock-drags-cluster-time](bug-leader-clock-drags-cluster-time.md): One leader with a wrong clock moved the cluster's time without bound
 - [leader-gossip-port-blocked](bug-leader-gossip-port-blocked.md): One blocked port at the leader made every site stale
+- [leaderless-member-list-hides-learners](bug-leaderless-member-list-hides-learners.md): Without a leader, the member list shows learners as voters (open)
 - [leaf-test-fails-on-other-seeds](bug-leaf-test-fails-on-other-seeds.md): The test of a leaf's feeders failed on other seeds
 - [libreoffice-error-and-yaml-number-pass-silently](bug-libreoffice-error-and-yaml-number-pass-silently.md): LibreOffice's errors were stored, and nested numbers changed without a notice
 - [long-round-trip-keeps-site-behind](bug-long-round-trip-keeps-site-behind.md): A site with a round trip of a second fell 20 s behind

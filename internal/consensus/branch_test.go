@@ -331,3 +331,18 @@ func TestFirstLeaderKeepsAMajorityOfVotersWithARaftLog(t *testing.T) {
 		}
 	}
 }
+
+func TestFirstLeaderRetiresAFounderThatStoppedWithoutALog(t *testing.T) {
+	c := startClusterWithSpares(t, 1, "abc")
+	c.moveLeadership("a")
+	leader := c.getVoter("a").core
+	leader.ensurePeerID("c", 0) // It has sent no Raft response, and its last probe response is recent.
+	leader.probes.peers["c"].response = &probe{isFounding: true}
+	leader.retireAbsentVoters()
+	testutil.ExpectFailure(t, "A founder that crashes just before the first election stays listed", func() error {
+		if !leader.HasPendingChange() {
+			return errors.New("c stays a voter, although it must rejoin to vote")
+		}
+		return nil
+	})
+}

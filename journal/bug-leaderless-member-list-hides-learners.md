@@ -1,0 +1,11 @@
+# Without a leader, the member list shows learners as voters (open)
+
+**Found by** an independent tester (a model).
+
+**How it shows.** With one voter and one learner of three members running, `member list` showed two reachable voters, above the correct line that only one is.
+
+**Cause.** Without a leader the command builds its rows from the fleet's status, and sets no role.
+
+**Why it is open.** No fix was tried, for lack of time.
+
+**Test,** expected to fail: `TestMemberListWithoutALeaderNamesLearners`.
