@@ -13,3 +13,6 @@ The real store did the same as the model. It removes a checkpoint that soon only
 **Cost.** One more sync of the log for each checkpoint and each removal.
 
 **Test.** `TestCertifiedCheckpointSurvivesPowerLossAfterARemoval` failed without the fix, on the real store with a simulated disk. It was not shown on separate processes.
+
+The mutation step then found two syncs that no test needed. The test now also keeps unsynced removals, which detects the one in `dropHistory`. The one before a checkpoint's files is listed as redundant,
+since `replaceCatalog` repeats it.

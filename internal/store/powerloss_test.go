@@ -203,10 +203,12 @@ func TestCertifiedCheckpointSurvivesPowerLossAfterARemoval(t *testing.T) {
 			snapshots := disk.RecordSyncs(func() { requireNoError(t, removeCheckpoints(s)) })
 			requireEqual(t, "checkpoint count", len(s.generation.Load().checkpoints), 1)
 			for i, snapshot := range append(snapshots, disk.TakeSnapshot()) {
-				image := snapshot.WriteImage(t, powerloss.KeepSynced)
-				recovered := openStore(t, Options{Directory: filepath.Join(image, "store")})
-				if _, found := recovered.CertifiedCheckpoint(); !found {
-					t.Errorf("no certified checkpoint remains after a power loss before sync %d", i)
+				for _, survives := range []powerloss.Survival{powerloss.KeepSynced, powerloss.KeepEntries} {
+					image := snapshot.WriteImage(t, survives)
+					recovered := openStore(t, Options{Directory: filepath.Join(image, "store")})
+					if _, found := recovered.CertifiedCheckpoint(); !found {
+						t.Errorf("no certified checkpoint remains after a power loss before sync %d", i)
+					}
 				}
 			}
 		})

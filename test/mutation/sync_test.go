@@ -38,6 +38,7 @@ var redundantSyncs = map[string]string{
 	"membership.savePeers:fsutil.WriteFileAtomic":   "the list of peers is only a hint",
 	"render.prepareCandidate:candidate.Sync": "the rename syncs again; this call only shortens the time " +
 		"under the lock",
+	"store.writeFiles:g.syncLog": "replaceCatalog syncs the log again before a catalog lists the checkpoint",
 }
 
 // syncCall is a call that makes a change durable and returns only an error.
