@@ -64,6 +64,9 @@ func (v *View) Position() block.Position { return v.position }
 // Time returns the leader's clock at Position in Unix nanoseconds, or 0 in a past view.
 func (v *View) Time() int64 { return v.time }
 
+// Elapsed returns block.Header.Elapsed at Position, or 0 in a past view.
+func (v *View) Elapsed() int64 { return v.time }
+
 // Err returns an error that wraps ErrCorrupt once damage has been detected.
 func (v *View) Err() error { return v.health.getError() }
 

@@ -84,8 +84,11 @@ type Header struct {
 	Term uint64
 	// The modifying transactions have the indexes in (PreviousIndex, Index].
 	PreviousIndex, Index uint64
-	// Time is the leader's clock in Unix nanoseconds. It never decreases.
-	Time         int64
+	// Time is wall time in Unix nanoseconds. It may step in either direction.
+	Time int64
+	// Elapsed is in nanoseconds. It never decreases, and advances only as monotonic clocks prove.
+	// A block of format 1 or 2 has Elapsed = Time, so the scale continues from the last of those.
+	Elapsed      int64
 	PreviousHash Hash
 }
 
@@ -116,7 +119,7 @@ type Draft struct {
 func NewDraft(previous Position, term uint64, time int64, body *Body) *Draft {
 	header := Header{
 		History: previous.History, Sequence: previous.Sequence + 1, Term: term,
-		PreviousIndex: previous.Index, Index: body.assignIndexes(previous.Index), Time: time,
+		PreviousIndex: previous.Index, Index: body.assignIndexes(previous.Index), Time: time, Elapsed: time,
 	}
 	return &Draft{header: header, body: body, compressBody: sync.OnceValues(func() ([]byte, error) {
 		encoded := body.encode()
@@ -166,6 +169,7 @@ func Parse(encoded []byte) (*Block, error) {
 		PreviousIndex: reader.Uvarint(), Index: reader.Uvarint(),
 		Time: int64(reader.Uvarint()), PreviousHash: ReadHash(reader),
 	}}
+	parsed.Elapsed = parsed.Time
 	parsed.compressedBody, parsed.signature = reader.Bytes(), reader.Rest()
 	if err := reader.Err(); err != nil {
 		return nil, fmt.Errorf("parse block: %w", err)

@@ -38,8 +38,15 @@ type Item struct {
 	// ModIndex and CreateIndex are the indexes of the last put and of the first
 	// put since the key was last absent. Version counts those puts.
 	ModIndex, CreateIndex, Version uint64
-	// ExpiresAt is when the leader deletes the key, in Unix nanoseconds, or 0.
+	// ExpiresAt is the wall time, in Unix nanoseconds, at which the key is expected to end. It is
+	// nonzero for every expiring key, and it is what clients see.
 	ExpiresAt int64
+	// ElapsedDeadline is on the scale of block.Header.Elapsed. If it is nonzero, as for a ttl, it
+	// alone ends the key. If it is zero, as for an expires_at, ExpiresAt ends the key by wall time.
+	// An item of format 2 has ElapsedDeadline = ExpiresAt.
+	ElapsedDeadline int64
+	// IsPublished is set if a publication of a rule set put the item.
+	IsPublished bool
 }
 
 // Reader reads one immutable state. Callers must not modify returned bytes.

@@ -23,10 +23,13 @@ type Op struct {
 	// IsReplacement marks a DeleteRange in a request that leaves a key untouched if the request
 	// puts its value again. The leader resolves it, so AppendOp does not encode it.
 	IsReplacement bool
-	Key           []byte
-	Value         []byte // Put only.
-	End           []byte // DeleteRange only.
-	ExpiresAt     int64  // Put only, and never in a request; see Item.ExpiresAt.
+	// IsPublished is for a Put only, and never in a request; see Item.
+	IsPublished bool
+	Key         []byte
+	Value       []byte // Put only.
+	End         []byte // DeleteRange only.
+	// ExpiresAt and ElapsedDeadline are for a Put only, and never in a request; see Item.
+	ExpiresAt, ElapsedDeadline int64
 	// TTL is the time to live of a Put in a request. The leader replaces it by
 	// ExpiresAt, so AppendOp does not encode it.
 	TTL time.Duration

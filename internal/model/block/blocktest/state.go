@@ -40,6 +40,9 @@ func (s State) StartHistory(position block.Position) State {
 // Time returns the Time of the last applied block.
 func (s State) Time() int64 { return s.time }
 
+// Elapsed returns the Elapsed of the last applied block.
+func (s State) Elapsed() int64 { return s.time }
+
 // CountOpenStagings returns the number of stagings that are neither committed nor aborted.
 func (s State) CountOpenStagings() int { return len(s.stagings) }
 
