@@ -144,7 +144,7 @@ func (e *Evaluation) decide(state kv.Reader) {
 			versionOps, undoOpCount = versions.MoveUndoOpsFirst(versionOps)
 			e.unlockedOpCount += undoOpCount
 		}
-		e.ops, e.writes = slices.Concat(e.ops, versionOps), append(e.writes, writeset.New(versionOps))
+		e.ops, e.writes = kv.ConcatOps(e.ops, versionOps), append(e.writes, writeset.New(versionOps))
 	}
 	e.size = measureOps(e.ops)
 	e.floorUsage = computeFloorUsage(len(chosen.ops), measureOps(chosen.ops), measureOps(versionOps))

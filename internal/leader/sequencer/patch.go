@@ -35,7 +35,7 @@ func (e *Evaluation) reuseStagedOps(state kv.Reader) bool {
 	}
 	patch, isPossible := buildPatch(e.stagedOps[commonCount:], e.ops[commonCount:e.unlockedOpCount], revertOp)
 	if isPossible {
-		e.ops = slices.Concat(e.stagedOps, patch, e.ops[e.unlockedOpCount:])
+		e.ops = kv.ConcatOps(e.stagedOps, patch, e.ops[e.unlockedOpCount:])
 		e.unlockedOpCount, e.size = len(e.stagedOps)+len(patch), measureOps(e.ops)
 	}
 	return isPossible
@@ -109,7 +109,7 @@ func buildPatch(staged, desired []kv.Op, revertOp func(*kv.Op) ([]kv.Op, bool)) 
 		case previous != nil && op.Space == kv.User:
 			return nil, false
 		default:
-			patch = append(patch, op)
+			patch = append(kv.GrowOps(patch, 1), op)
 		}
 	}
 	for i := range staged {
@@ -121,7 +121,7 @@ func buildPatch(staged, desired []kv.Op, revertOp func(*kv.Op) ([]kv.Op, bool)) 
 		if !isPossible {
 			return nil, false
 		}
-		patch = append(patch, reverts...)
+		patch = append(kv.GrowOps(patch, len(reverts)), reverts...)
 	}
 	return patch, true
 }

@@ -1,0 +1,42 @@
+package kv
+
+import "runtime"
+
+// copyStepOpCount is the number of operations, about 400 KiB, that are copied between two yields.
+const copyStepOpCount = 4096
+
+// ConcatOps is slices.Concat for lists that may hold millions of operations. With one list, it clones.
+//
+// The runtime cannot preempt a goroutine inside one copy of a slice that holds pointers. A garbage
+// collection that starts or ends meanwhile stops every other goroutine and waits for that copy. One copy of
+// 2,000,000 operations takes about 0.5 s, which exceeds the election timeout, so it would depose the leader.
+// ConcatOps therefore copies in steps, and yields between them.
+func ConcatOps(lists ...[]Op) []Op {
+	opCount := 0
+	for _, ops := range lists {
+		opCount += len(ops)
+	}
+	joined := GrowOps(nil, opCount)
+	for _, ops := range lists {
+		joined = appendInSteps(joined, ops)
+	}
+	return joined
+}
+
+// GrowOps is slices.Grow for a list that may hold millions of operations: it returns ops with capacity for
+// opCount more. Call it before append, whose reallocation is one copy of the kind that ConcatOps avoids.
+func GrowOps(ops []Op, opCount int) []Op {
+	if opCount <= cap(ops)-len(ops) {
+		return ops
+	}
+	return appendInSteps(make([]Op, 0, max(len(ops)+opCount, len(ops)+len(ops)/2)), ops)
+}
+
+// appendInSteps appends source to target, which must have the capacity for it.
+func appendInSteps(target, source []Op) []Op {
+	for ; len(source) > copyStepOpCount; source = source[copyStepOpCount:] {
+		target = append(target, source[:copyStepOpCount]...)
+		runtime.Gosched()
+	}
+	return append(target, source...)
+}
