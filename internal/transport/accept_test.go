@@ -2,13 +2,20 @@ package transport_test
 
 import (
 	"bytes"
+	"context"
+	"fmt"
 	"net/netip"
+	"sync"
+	"sync/atomic"
 	"testing"
 	"time"
 
+	"github.com/hulvane/epilog/internal/base/syncutil/virtualtime"
 	"github.com/hulvane/epilog/internal/model/peer"
+	"github.com/hulvane/epilog/internal/transport"
 	"github.com/hulvane/epilog/internal/transport/secure"
 	"github.com/hulvane/epilog/internal/transport/transporttest"
+	"github.com/hulvane/epilog/internal/transport/udp"
 )
 
 // buildHello returns the first packet of a handshake that is never finished.
@@ -60,4 +67,50 @@ func TestUnfinishedHandshakesOfOneHostLeaveRoomForOthers(t *testing.T) {
 			})
 		})
 	}
+}
+
+// slowReplySocket models a node that is short of CPU: each answer to a hello takes replyDuration.
+type slowReplySocket struct {
+	udp.Socket
+	replyDuration time.Duration
+}
+
+func (s slowReplySocket) Send(batch *udp.Batch) error {
+	if header, _ := secure.ParseHeader(batch.Packet(0)); header.Type == secure.TypeReply {
+		time.Sleep(s.replyDuration)
+	}
+	return s.Socket.Send(batch)
+}
+
+// The clients repeat their hellos about 16 times as fast as the server answers them.
+func TestHandshakesCompleteWhileHellosArriveFasterThanTheyAreAnswered(t *testing.T) {
+	const clientCount, replyDuration, timeout = 100, 20 * time.Millisecond, 30 * time.Second
+	virtualtime.RunTest(t, func(t *testing.T) {
+		network := transporttest.NewNetwork(t)
+		network.SetConditions(transporttest.Conditions{Delay: oneWayDelay})
+		server := network.ListenWith(transport.Config{
+			Socket:      slowReplySocket{network.NewSocket(netip.MustParseAddrPort("192.0.2.1:7400")), replyDuration},
+			Credentials: network.Credentials("server", peer.Voter),
+		})
+		server.HandleCalls(echoChannel, echoRequest)
+		ctx, cancel := context.WithTimeout(t.Context(), timeout)
+		defer cancel()
+		var connectedCount atomic.Int64
+		var group sync.WaitGroup
+		for number := range clientCount {
+			client := network.Listen(fmt.Sprint("client-", number), peer.Replica)
+			group.Go(func() {
+				for ctx.Err() == nil {
+					if _, err := client.Call(ctx, server.LocalAddress(), echoChannel, nil); err == nil {
+						connectedCount.Add(1)
+						return
+					}
+				}
+			})
+		}
+		group.Wait()
+		if actual := connectedCount.Load(); actual != clientCount {
+			t.Errorf("%d clients connected within %v, expected %d", actual, timeout, clientCount)
+		}
+	})
 }
