@@ -156,6 +156,9 @@ func (c *Client) buildRequest(ctx context.Context, endpoint string, request *cal
 	if request.kind == kindRead && request.clusterID != "" { // Another cluster may never reach min_index.
 		httpRequest.Header.Set(apitypes.HeaderCluster, request.clusterID)
 	}
+	if c.hasExactKeys {
+		httpRequest.Header.Set(apitypes.HeaderExactKeys, "true")
+	}
 	if request.fileID != "" {
 		httpRequest.Header.Set(apitypes.HeaderFileID, request.fileID)
 	}

@@ -53,6 +53,9 @@ type Config struct {
 	// long triggers a health check, and fails over if the check is unanswered for
 	// as long again. The default is 2 s.
 	ProbeTimeout time.Duration
+	// ExactKeys allows a put of a key that ends in an address or network which no
+	// CIDR lookup matches, such as "eth0/10.1.2.3/24". By default it is refused.
+	ExactKeys bool
 	// Logger receives a warning when every endpoint becomes stale, and an
 	// informational record at each failover from a stale endpoint. The default is
 	// slog.Default().
@@ -67,6 +70,7 @@ type Client struct {
 	retryTimeout time.Duration
 	probeTimeout time.Duration
 	resendWindow time.Duration
+	hasExactKeys bool
 	transport    *http.Transport
 	// preferred is the position in endpoints at which calls start.
 	preferred atomic.Int64
@@ -92,6 +96,7 @@ func New(config Config) (*Client, error) {
 		retryTimeout: min(cmp.Or(config.RetryTimeout, defaultRetryTimeout), maxRetryTimeout),
 		probeTimeout: cmp.Or(config.ProbeTimeout, defaultProbeTimeout),
 		resendWindow: defaultResendWindow,
+		hasExactKeys: config.ExactKeys,
 		transport: &http.Transport{
 			Proxy:               http.ProxyFromEnvironment,
 			TLSClientConfig:     config.TLS,

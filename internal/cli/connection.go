@@ -40,6 +40,7 @@ func (f *clientFlags) connect(_ context.Context, streams *console) (*client.Clie
 func (f *clientFlags) connectWithLogger(streams *console, logger *slog.Logger) (*client.Client, error) {
 	config := client.Config{
 		Endpoints: f.Endpoints, Token: f.Token, RetryTimeout: max(f.RetryTimeout, time.Nanosecond), Logger: logger,
+		ExactKeys: true, // The commands have already converted or refused each key, as their flags say.
 	}
 	err := f.readCredentials(&config)
 	if err == nil {

@@ -35,6 +35,7 @@ type guardSetCommand struct {
 	MaxChangePercent *int     `placeholder:"PERCENT" help:"Largest share of the keys that one transaction may give another value."`
 	NetworkKeys      bool     `help:"Refuse a key that is not the prefix plus an IP address or network that CIDR lookups can match."`
 	HostKeys         bool     `help:"Refuse a key that is not the prefix plus a host name as lookups spell it. With --network-keys, either is allowed."`
+	ExactKeys        bool     `help:"Allow a key that ends in an address or network which no CIDR lookup matches, such as 10.1.2.3/24."`
 	MinPrefixLength  []int    `placeholder:"IPV4,IPV6" help:"Refuse a network with a shorter prefix length, such as 8,16."`
 	Protect          []string `placeholder:"CIDR" help:"Refuse a key that overlaps this address or network. Repeatable."`
 	messageFlags
@@ -55,7 +56,7 @@ func (c *guardSetCommand) Run(ctx context.Context, streams *console, connection 
 	guard := client.Guard{
 		Prefix: c.Prefix, MaxValueSize: c.MaxValueSize, NoEmptyValues: c.NoEmptyValues,
 		MaxDeletePercent: c.MaxDeletePercent, MaxAddPercent: c.MaxAddPercent, MaxChangePercent: c.MaxChangePercent,
-		NetworkKeys: c.NetworkKeys, HostKeys: c.HostKeys, Protect: c.Protect,
+		NetworkKeys: c.NetworkKeys, HostKeys: c.HostKeys, ExactKeys: c.ExactKeys, Protect: c.Protect,
 	}
 	if c.MinPrefixLength != nil && len(c.MinPrefixLength) != len(guard.MinPrefixLength) {
 		return newExitError(exitUsage, "--min-prefix-length needs one length for IPv4 and one for IPv6, such as 8,16")
@@ -140,6 +141,7 @@ func listGuardRules(guard *client.Guard) (rules []guardRule) {
 	addShare("change", guard.MaxChangePercent)
 	addRule(guard.NetworkKeys, "network keys", "")
 	addRule(guard.HostKeys, "host keys", "")
+	addRule(guard.ExactKeys, "exact keys", "")
 	addRule(lengths != [2]int{}, "networks", " no wider than /%d (IPv4) and /%d (IPv6)", lengths[0], lengths[1])
 	for _, network := range guard.Protect {
 		addRule(true, "protect "+network, "")

@@ -32,6 +32,9 @@ type Watch struct {
 	watcher      *watch.Watcher
 	history      uint64
 	maxStaleness time.Duration
+	// resumeIndex must have existed at openedAt. It is 0 without WatchOptions.RefusesFutureIndex.
+	resumeIndex uint64
+	openedAt    time.Time
 }
 
 // WatchOptions selects what a Watch returns. A FromIndex of 0 starts after the
@@ -40,6 +43,9 @@ type WatchOptions struct {
 	store.WatchOptions
 	// ProgressOnly makes Next return no events, as soon as the node's index grows.
 	ProgressOnly bool
+	// RefusesFutureIndex makes Next fail with HistoryMismatch once the node knows that the index
+	// before FromIndex had not been committed when the watch was opened.
+	RefusesFutureIndex bool
 }
 
 // OpenWatch starts a watch. The MaxStaleness of readOptions applies throughout.
@@ -65,6 +71,9 @@ func (s *Service) OpenWatch(
 	opened := &Watch{
 		Start: read.Freshness, Progress: Freshness{Index: options.FromIndex - 1},
 		service: s, caller: caller, history: read.view.Position().History, maxStaleness: readOptions.MaxStaleness,
+	}
+	if options.RefusesFutureIndex {
+		opened.resumeIndex, opened.openedAt = options.FromIndex-1, time.Now()
 	}
 	if options.ProgressOnly {
 		opened.advanceProgress(read.Index, read.Freshness)
@@ -102,6 +111,7 @@ func (w *Watch) Next(ctx context.Context) ([]watch.Event, error) {
 	if w.service.draining.Err() != nil {
 		return nil, errDraining
 	}
+	age := time.Since(w.openedAt)
 	read, err := w.service.OpenRead(ctx, w.caller, &ReadOptions{MaxStaleness: w.maxStaleness})
 	if err != nil {
 		return nil, err
@@ -109,6 +119,12 @@ func (w *Watch) Next(ctx context.Context) ([]watch.Event, error) {
 	defer read.Release()
 	if read.view.Position().History != w.history {
 		return nil, errcode.New(errcode.HistoryMismatch, "the cluster was restored from a backup during the watch")
+	}
+	// A node that merely lags has a staleness above the watch's age. One with a lower staleness holds every
+	// index that a client can have seen in this cluster before it opened the watch.
+	if isCaughtUp := read.IsStalenessKnown && read.Staleness < age; isCaughtUp && read.Index < w.resumeIndex {
+		return nil, errcode.New(errcode.HistoryMismatch, "the watch resumes after index %d, but the newest index is %d",
+			w.resumeIndex, read.Index)
 	}
 	if storeErr != nil && !errors.Is(storeErr, context.DeadlineExceeded) {
 		return nil, convertStoreError(storeErr, w.Progress.Index+1)

@@ -19,6 +19,9 @@ func (s *Service) Write(ctx context.Context, caller *Caller, request *txn.Reques
 	if err := cmp.Or(caller.CheckWriter(), request.Validate()); err != nil {
 		return txn.Result{}, err
 	}
+	if err := s.checkKeySpellings(ctx, request); err != nil {
+		return txn.Result{}, err
+	}
 	if _, hasDeadline := ctx.Deadline(); !hasDeadline {
 		timeout := txn.EstimateTimeout(request.Size(), len(request.Ops)+len(request.ElseOps))
 		var cancel context.CancelFunc

@@ -61,6 +61,11 @@ func convertHeaders(request *http.Request) context.Context {
 
 // startCall reads the whole body, which may be large only if the call is authenticated.
 func (g *gatewayStream) startCall(c *call) (err error) {
+	for _, name := range [...]string{"If-Match", "If-None-Match", "If-Unmodified-Since"} {
+		if g.request.Header[name] != nil {
+			return errcode.New(errcode.InvalidRequest, "the header %s is not supported; use a txn with a comparison", name)
+		}
+	}
 	maxSize, host := int64(c.getMaxRequestSize()), g.request.Host
 	if c.caller != nil && !c.caller.HasToken() && host != "" && !apitypes.IsLoopbackHost(host) {
 		// A web page can point its own DNS name at loopback, but cannot change the Host header.

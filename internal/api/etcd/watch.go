@@ -159,8 +159,13 @@ func (s *watchStream) createWatch(request *pb.WatchCreateRequest) {
 		s.refuseWatch(reason)
 		return
 	}
-	source, err := s.call.service.OpenWatch(s.ctx, s.call.caller,
-		service.WatchOptions{WatchOptions: store.WatchOptions{Range: keys, FromIndex: uint64(request.StartRevision)}},
+	options := service.WatchOptions{
+		WatchOptions: store.WatchOptions{Range: keys, FromIndex: uint64(request.StartRevision)},
+		// etcd would wait for a future revision. But a client resumes at one after the cluster was rebuilt, and its
+		// request names no cluster. It would keep the old cluster's keys, whereas a cancellation makes it read again.
+		RefusesFutureIndex: true,
+	}
+	source, err := s.call.service.OpenWatch(s.ctx, s.call.caller, options,
 		&service.ReadOptions{MinIndex: s.call.minIndex, MaxStaleness: s.call.maxStaleness})
 	switch errcode.Of(err) {
 	case "":

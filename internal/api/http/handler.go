@@ -1,6 +1,7 @@
 package http
 
 import (
+	"cmp"
 	"context"
 	"maps"
 	"net/http"
@@ -132,9 +133,10 @@ type exchange struct {
 	caller  *service.Caller
 	access  Access
 	// wildcard is the decoded part of the path that the route's "*" matched.
-	wildcard    string
-	query       query
-	reservation budget.Reservation
+	wildcard      string
+	query         query
+	preconditions preconditions
+	reservation   budget.Reservation
 	// maxBodyMemory is the most that the decoded body can take.
 	maxBodyMemory int
 	// responseMemory is the part of reservation that reserveResponse has added.
@@ -195,7 +197,7 @@ func (h *Handler) serveRoute(x *exchange, matched *route) (err error) {
 			return err
 		}
 	}
-	if err := x.checkCluster(); err != nil {
+	if err := cmp.Or(x.checkCluster(), x.parsePreconditions(matched)); err != nil {
 		return err
 	}
 	// The leader ends a write, and only it knows the outcome.

@@ -85,6 +85,9 @@ func serveGet(x *exchange) error {
 		x.sendBytes(http.StatusNotFound, typeJSON, keyNotFoundBody)
 		return nil
 	}
+	if isAnswered, err := x.checkReadPreconditions(item.ModIndex); isAnswered || err != nil {
+		return err
+	}
 	return x.sendValue(&read, &item)
 }
 

@@ -157,6 +157,8 @@ func (x *exchange) sendError(err error) {
 		header.Set("WWW-Authenticate", "Bearer")
 	case code == errcode.Overloaded:
 		header.Set("Retry-After", "1")
+	case code == errcode.ConditionFailed && x.preconditions != (preconditions{}):
+		status = http.StatusPreconditionFailed
 	case header["Allow"] != nil:
 		status = http.StatusMethodNotAllowed
 	}

@@ -11,6 +11,7 @@ import (
 	"github.com/hulvane/epilog/internal/model/kv"
 	"github.com/hulvane/epilog/internal/model/system"
 	"github.com/hulvane/epilog/internal/model/txn"
+	"github.com/hulvane/epilog/internal/service"
 	"github.com/hulvane/epilog/internal/service/apitypes"
 )
 
@@ -34,8 +35,13 @@ func serveDelete(x *exchange) error {
 }
 
 func (x *exchange) commitOp(op kv.Op) error {
+	conditions, err := x.buildKeyConditions(op.Key)
+	if err != nil {
+		return err
+	}
 	return x.commitRequest(&txn.Request{
 		ID: x.request.Header.Get(apitypes.HeaderRequestID), Message: x.query.Get("message"), Ops: []kv.Op{op},
+		Conditions: conditions,
 	})
 }
 
@@ -48,6 +54,9 @@ func (x *exchange) commitRequest(request *txn.Request) error {
 		var cancel context.CancelFunc
 		ctx, cancel = context.WithTimeout(ctx, timeout)
 		defer cancel()
+	}
+	if x.request.Header.Get(apitypes.HeaderExactKeys) == "true" {
+		ctx = service.WithExactKeys(ctx)
 	}
 	result, err := x.service.Publish(ctx, x.caller, request, &x.reservation)
 	if err == nil && result.ConditionFailed {

@@ -1,6 +1,9 @@
 package system
 
-import "time"
+import (
+	"strings"
+	"time"
+)
 
 // The policies that the leader enforces, each by its prefix.
 const (
@@ -26,10 +29,18 @@ type Guard struct {
 	NetworkKeys bool `json:"network_keys,omitempty"`
 	// HostKeys likewise requires a host name as lookups spell it. With both, a key may be either.
 	HostKeys bool `json:"host_keys,omitzero"`
+	// ExactKeys allows keys that end in an address or network which no lookup matches, such as "10.1.2.3/24".
+	ExactKeys bool `json:"exact_keys,omitzero"`
 	// MinPrefixLength refuses a key that ends in a wider network, for IPv4 and for IPv6.
 	MinPrefixLength [2]int `json:"min_prefix_length,omitzero"`
 	// Protect refuses a key that ends in an address or network that overlaps one of these.
 	Protect []string `json:"protect,omitempty"`
+}
+
+// DecidesSpelling reports whether g replaces, for key, the default refusal of a misspelled network:
+// it allows any spelling, or has a key type that the leader enforces.
+func (g *Guard) DecidesSpelling(key string) bool {
+	return (g.ExactKeys || g.NetworkKeys || g.HostKeys) && strings.HasPrefix(key, g.Prefix)
 }
 
 // Freeze refuses every change under Prefix, short of an override.

@@ -17,6 +17,8 @@ const (
 	HeaderModIndex          = "Epilog-Mod-Index"
 	HeaderExpiresAt         = "Epilog-Expires-At"
 	HeaderRequestID         = "Idempotency-Key"
+	// HeaderExactKeys, if "true", allows a put of a key that ends in a misspelled network.
+	HeaderExactKeys = "Epilog-Exact-Keys"
 )
 
 // WatchProgressInterval is the longest that a watch stays silent.

@@ -61,20 +61,33 @@ func ParseNetworkName(name string) (network netip.Prefix, isValid bool) {
 // FindNetworkName returns the end of key that ParseNetwork accepts, or "". It is
 // the whole key, or follows a slash or a namespace.
 func FindNetworkName(key string) string {
-	last := strings.LastIndexByte(key, '/') + 1
-	previous := strings.LastIndexByte(key[:max(last-1, 0)], '/') + 1
-	for _, name := range [...]string{key[previous:], key[last:]} {
-		address, _, _ := strings.Cut(name, "/")
-		colonCount := strings.Count(address, ":")
-		if colonCount < 2 && strings.Count(address, ".") < 3 {
+	for _, name := range listCandidateNames(key) {
+		if !hasAddressSeparators(name) {
 			continue // Most keys end here, without the allocation of a parse error.
 		}
-		if colonCount > 0 {
-			name = name[len(namespacePattern.FindString(name)):]
-		}
+		name = trimNamespace(name)
 		if _, isValid := ParseNetwork(name); isValid {
 			return name
 		}
 	}
 	return ""
+}
+
+// listCandidateNames returns the last two segments of key, which may be a network, and the last, which may be an address.
+func listCandidateNames(key string) [2]string {
+	last := strings.LastIndexByte(key, '/') + 1
+	previous := strings.LastIndexByte(key[:max(last-1, 0)], '/') + 1
+	return [...]string{key[previous:], key[last:]}
+}
+
+func hasAddressSeparators(name string) bool {
+	address, _, _ := strings.Cut(name, "/")
+	return strings.Count(address, ":") >= 2 || strings.Count(address, ".") >= 3
+}
+
+func trimNamespace(name string) string {
+	if address, _, _ := strings.Cut(name, "/"); !strings.Contains(address, ":") {
+		return name
+	}
+	return name[len(namespacePattern.FindString(name)):]
 }

@@ -3,6 +3,7 @@ package notation
 import (
 	"errors"
 	"fmt"
+	"slices"
 	"strings"
 	"unicode"
 
@@ -92,13 +93,12 @@ func (r Rules) ResolveNewKey(key string) ([]string, error) {
 	if _, keyType := r.FindKeyType(key); keyType != 0 || r.Exact {
 		return r.ResolveKey(key)
 	}
-	name := match.FindNetworkName(key)
-	if name == "" || match.IsNetworkName(name) {
+	name, canonical, isMisspelled := match.FindMisspelledNetwork(key)
+	isDecidedByGuard := func(guard system.Guard) bool { return guard.DecidesSpelling(key) }
+	if !isMisspelled || slices.ContainsFunc(r.Guards, isDecidedByGuard) {
 		return nil, nil
 	}
-	network, _ := match.ParseNetwork(name)
-	return nil, fmt.Errorf("key %.200q ends in an address or network that lookups spell %s; write that, %s", key,
-		match.Network{Network: network, IsBareAddress: !strings.Contains(name, "/")}.AppendName(nil),
+	return nil, fmt.Errorf("key %.200q ends in an address or network that lookups spell %s; write that, %s", key, canonical,
 		DescribeChoice(strings.TrimSuffix(key, name), Networks))
 }
 

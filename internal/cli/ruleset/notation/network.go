@@ -13,6 +13,8 @@ import (
 
 	"go4.org/netipx"
 	"golang.org/x/text/width"
+
+	"github.com/hulvane/epilog/internal/store/match"
 )
 
 // mappedPrefixBits is the length of ::ffff:0:0/96, the IPv4-mapped addresses.
@@ -23,8 +25,6 @@ var (
 	wildcardPattern   = regexp.MustCompile(`^((?:\d{1,3}\.){1,3})(?:\*|[xX]{1,3})(?:\.(?:\*|[xX]{1,3})){0,2}$`)
 	// malformedIPv4Pattern matches an abbreviated network such as 10/8 or 10.0., and three or more dotted numbers.
 	malformedIPv4Pattern = regexp.MustCompile(`^\d{1,3}((\.\d*)*/\d+|(\.\d+)+\.\d*)$`)
-	// hardwareIDPattern matches an EUI-64 or a World Wide Name, which also parses as IPv6.
-	hardwareIDPattern = regexp.MustCompile(`^[[:xdigit:]]{2}(:[[:xdigit:]]{2}){7}$`)
 
 	errNotAddress = errors.New("is not an address")
 )
@@ -101,7 +101,7 @@ func parseAddress(text string) (netip.Addr, error) {
 	if strings.HasPrefix(text, "[") && strings.HasSuffix(text, "]") {
 		text = text[1 : len(text)-1]
 	}
-	if address, err := netip.ParseAddr(text); err == nil && !hardwareIDPattern.MatchString(text) {
+	if address, err := netip.ParseAddr(text); err == nil && !match.IsHardwareID(text) {
 		return address, nil
 	}
 	if !dottedQuadPattern.MatchString(text) {

@@ -71,9 +71,10 @@ var keyCases = []conversionCase{
 	{"geo:v6:2001:DB8::1", `error: --prefix "geo:v6:" --network-keys`}, {"10.1.2.3/24", "error: spell 10.1.2.0/24"},
 	{"ban:10.1.2.3/24", "error: spell 10.1.2.0/24"}, {"a/::ffff:192.0.2.7", "error: spell 192.0.2.7"},
 	{"a/fe80::1%eth0", "error: spell fe80::1"}, {"orders/2024::0001", "error: spell 2024::1"},
+	{"block/192.000.002.007", "error: spell 192.0.2.7"},
 	// Every other key is kept.
 	{"block/Ads.Example", ""}, {"cms/blocks/Footer.md", ""}, {"deny/files/.env.prod", ""}, {"versions/1.2.3.x", ""},
-	{"firmware/001.002.003.004", ""}, {"block/192.0.2.1-192.0.2.4", ""}, {"block/192.0.2.1:8080", ""},
+	{"block/192.0.2.1-192.0.2.4", ""}, {"block/192.0.2.1:8080", ""},
 	{"block/192.0.2.0/24", ""}, {"block/2001:db8::1", ""}, {"services/10.0.0.1/8080", ""}, {"a/../b c", ""},
 	{"block/http://ads.example/a", ""}, {"\xff.\xfe", ""}, {"", ""},
 }

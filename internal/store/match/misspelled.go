@@ -1,0 +1,55 @@
+package match
+
+import (
+	"net"
+	"regexp"
+	"strconv"
+	"strings"
+)
+
+var (
+	hardwareIDPattern = regexp.MustCompile(`^[[:xdigit:]]{2}(:[[:xdigit:]]{2}){7}$`)
+	// paddingPattern matches the leading zeros of an octet or a prefix length.
+	paddingPattern = regexp.MustCompile(`(^|[./])0{1,2}(\d)`)
+	// bracketRemover undoes "[2001:db8::1]" and "192[.]0[.]2[.]7".
+	bracketRemover = strings.NewReplacer("[", "", "]", "")
+)
+
+// IsHardwareID reports whether text is an EUI-64 or a World Wide Name, which also parses as IPv6.
+func IsHardwareID(text string) bool { return hardwareIDPattern.MatchString(text) }
+
+// FindMisspelledNetwork reports whether key ends in an address or a network that CIDR cannot find
+// as it is written. It returns that end of key, and the spelling that CIDR would find.
+//
+// It recognizes what programs and logs print for one address or network: IPv6 in upper case,
+// uncompressed, IPv4-mapped or with a zone, host bits, a dotted mask, padding zeros, brackets and
+// surrounding white space. An address with a port, a range or a pattern is another kind of key.
+func FindMisspelledNetwork(key string) (name, canonical string, isMisspelled bool) {
+	for _, name := range listCandidateNames(key) {
+		if !hasAddressSeparators(name) {
+			continue
+		}
+		if name = trimNamespace(name); IsNetworkName(name) || IsHardwareID(name) {
+			return "", "", false
+		}
+		text := normalizeNetwork(name)
+		if network, isValid := ParseNetwork(text); isValid {
+			spelling := Network{Network: network, IsBareAddress: !strings.Contains(text, "/")}
+			return name, string(spelling.AppendName(nil)), true
+		}
+	}
+	return "", "", false
+}
+
+// normalizeNetwork rewrites the spellings of a network that ParseNetwork rejects.
+func normalizeNetwork(name string) string {
+	text := bracketRemover.Replace(strings.TrimSpace(name))
+	if strings.Contains(text, "0") {
+		text = paddingPattern.ReplaceAllString(text, "$1$2")
+	}
+	address, maskText, _ := strings.Cut(text, "/")
+	if prefixLength, size := net.IPMask(net.ParseIP(maskText).To4()).Size(); size > 0 {
+		return address + "/" + strconv.Itoa(prefixLength)
+	}
+	return text
+}
