@@ -99,7 +99,7 @@ func (c *Client) RevokeCertificates(
 // Revocation revokes the certificates of a voter or a former voter, or of every node if Name is "*".
 type Revocation = system.Revocation
 
-// ListRevocations returns the revocations that are not part of a Site. Older releases answer NotFound.
+// ListRevocations returns the revocations that are not part of a Site.
 func (c *Client) ListRevocations(ctx context.Context, options ...Option) ([]Revocation, error) {
 	return fetchList[Revocation](ctx, c, "/v1/revocations", options)
 }

@@ -310,7 +310,7 @@ Each entry says who found the bug, how it showed, its cause, its fix and its tes
 - [leader-behind-sites](bug-leader-behind-sites.md): A leader that was behind the sites acknowledged writes, and then lost them
 - [leader-clock-drags-cluster-time](bug-leader-clock-drags-cluster-time.md): One leader with a wrong clock moved the cluster's time without bound
 - [leader-gossip-port-blocked](bug-leader-gossip-port-blocked.md): One blocked port at the leader made every site stale
-- [leaderless-member-list-hides-learners](bug-leaderless-member-list-hides-learners.md): Without a leader, the member list shows learners as voters (open)
+- [leaderless-member-list-hides-learners](bug-leaderless-member-list-hides-learners.md): Without a leader, the member list shows learners as voters
 - [leaf-test-fails-on-other-seeds](bug-leaf-test-fails-on-other-seeds.md): The test of a leaf's feeders failed on other seeds
 - [libreoffice-error-and-yaml-number-pass-silently](bug-libreoffice-error-and-yaml-number-pass-silently.md): LibreOffice's errors were stored, and nested numbers changed without a notice
 - [long-round-trip-keeps-site-behind](bug-long-round-trip-keeps-site-behind.md): A site with a round trip of a second fell 20 s behind
@@ -387,7 +387,7 @@ Each entry says who found the bug, how it showed, its cause, its fix and its tes
 - [reader-changes-result-of-wait](bug-reader-changes-result-of-wait.md): A read-only token made another team's `--wait` pass
 - [readmission-outlives-membership](bug-readmission-outlives-membership.md): A removed voter was accepted after a restore or a vouch had lost its return
 - [reads-and-writes-share-cells](bug-reads-and-writes-share-cells.md): etcd reads took the memory of writes, and Redis writes that of reads
-- [recreated-log-counts-unstarted-member](bug-recreated-log-counts-unstarted-member.md): A recreated Raft log counts a member that never ran, after a leader of an earlier release (open)
+- [recreated-log-counts-unstarted-member](bug-recreated-log-counts-unstarted-member.md): A recreated Raft log counts a member that never ran, after a leader of an earlier release
 - [recreated-log-ignores-vouched-learner](bug-recreated-log-ignores-vouched-learner.md): A vouch for a member without a Raft ID did not count
 - [recreated-token-inherits-debt](bug-recreated-token-inherits-debt.md): A token that was created again could not write
 - [redis-connection-fails-after-restore](bug-redis-connection-fails-after-restore.md): After a restore, a Redis connection failed every read

@@ -1,4 +1,4 @@
-# Without a leader, the member list shows learners as voters (open)
+# Without a leader, the member list shows learners as voters
 
 **Found by** an independent tester (a model).
 
@@ -6,6 +6,6 @@
 
 **Cause.** Without a leader the command builds its rows from the fleet's status, and sets no role.
 
-**Why it is open.** No fix was tried, for lack of time.
+**Fix.** The log's voter record names every learner, and the fleet's status reports it.
 
-**Test,** expected to fail: `TestMemberListWithoutALeaderNamesLearners`.
+**Test.** `TestMemberListWithoutALeaderNamesLearners`.

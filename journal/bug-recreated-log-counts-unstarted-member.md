@@ -1,4 +1,4 @@
-# A recreated Raft log counts a member that never ran, after a leader of an earlier release (open)
+# A recreated Raft log counts a member that never ran, after a leader of an earlier release
 
 **Found by** an independent tester (a model).
 
@@ -10,6 +10,4 @@ listed as a voter, and three voters commit no write. No data is lost.
 **Partial fix.** If exactly one of an even number of recorded voters has no key in `VoterKeys`, it is taken for a learner. That is safe even if it was promoted, because the two lists differ by one voter.
 It covers a fleet in which this release has led before, which was the regression. `TestOnlyMemberWithoutAKeyIsALearnerIfTheirNumberIsEven` covers the rule.
 
-**Why it is open.** If only an earlier release has led, the state is the same whether or not the member has run. Leaving out any absent member would let two halves each start a history.
-
-**Test,** expected to fail: `TestVouchWithoutLogsAfterAnEarlierReleaseAddedALearner`.
+**Outcome.** Releases without `AddedLearners` can no longer join a fleet, so the partial fix was removed. An upgrade with a stop from such a release must finish its member changes first.

@@ -78,7 +78,8 @@ func (c *memberListCommand) printLastKnown(streams *console, fleet *client.Fleet
 	members := make([]polledMember, len(fleet.Sites))
 	for i, voter := range fleet.Sites {
 		members[i] = polledMember{
-			client.Member{Name: voter.Name, Address: voter.Address, Region: voter.Region}, voter.HasAnswered(),
+			client.Member{Name: voter.Name, Address: voter.Address, Region: voter.Region, Learner: voter.Learner},
+			voter.HasAnswered(),
 		}
 	}
 	defer streams.printNotice("%s", fleet.Writes.Message)

@@ -103,7 +103,7 @@ func (c *restorePlanCommand) listRunningNodes(ctx context.Context, streams *cons
 	return running, nil
 }
 
-// fetchAccessState streams a backup, which also a node of the first release serves.
+// fetchAccessState streams a backup.
 func (n runningNode) fetchAccessState(ctx context.Context, streams *console) (*restore.AccessState, error) {
 	progress := terminal.StartByteProgress(streams.stderr, "reading the state at "+n.endpoint, 0)
 	defer progress.Stop()

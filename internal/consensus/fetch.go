@@ -79,17 +79,7 @@ func (c *Core) findFetchSource() (source Member, found bool) {
 // isLogDurable reports whether Raft holds no entry or snapshot beyond the durable log.
 func (c *Core) isLogDurable() bool { return len(c.pendingWrites) == 0 && !c.log.node.HasReady() }
 
-// lacksVouchedLeader reports whether this voter is vouched for with an empty log, and no voter that has a log has
-// become its leader. One of an earlier release cannot, because it rejects vouched votes.
-func (c *Core) lacksVouchedLeader() bool {
-	return c.isVouched() && c.log.applied.Index == 0 && !c.isVouchNeedless() &&
-		c.now-max(c.election.leaderContactAt, c.recovery.startedAt) > logRecreationDelay
-}
-
 func (c *Core) requestFetch() {
-	if c.lacksVouchedLeader() {
-		c.fetch.activeUntil = c.now + fetchDuration
-	}
 	source, found := c.findFetchSource()
 	if !found || c.now < c.fetch.nextRequestAt || !c.isLogDurable() {
 		return

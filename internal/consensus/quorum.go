@@ -21,7 +21,7 @@ import (
 // voter cannot be elected. docs/design/consensus.md has the whole argument.
 
 // afterBarrierID is the ConfChange.Id of a change that was proposed after a barrier had
-// committed. Earlier releases propose no barrier, and neither set nor read the field.
+// committed. A stored log of version 1 or 2 may hold a change without it, which takes effect only when applied.
 const afterBarrierID uint64 = 1
 
 // findPendingConfiguration returns the first unapplied Configuration in the durable log

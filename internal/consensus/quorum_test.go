@@ -259,9 +259,9 @@ func TestChangeDoesNotCountWhileItsReplacementIsUnsynced(t *testing.T) {
 }
 
 // After two promotions, a, d and e would be a majority of five voters, while b and c are a
-// majority of the three that b has applied. A voter of an earlier release campaigns with those.
+// majority of the three that b has applied. The test makes b campaign with those.
 func TestConsecutiveChangesCommitOneLog(t *testing.T) {
-	for name, hasBarrier := range map[string]bool{"with a barrier": true, "from an earlier release": false} {
+	for name, hasBarrier := range map[string]bool{"with a barrier": true, "without a barrier": false} {
 		t.Run(name, func(t *testing.T) {
 			c := startClusterWithSpares(t, 1, "abc")
 			c.moveLeadership("a")

@@ -278,7 +278,7 @@ func (c *Core) applyEntry(entry *raftpb.Entry) error {
 	case members != nil:
 		c.applyMembers(entry.GetIndex(), members)
 	case committed != nil:
-		// The first block of a branch skips ahead, as did a leader of an earlier release after a vouch.
+		// The first block of a branch skips ahead. So may, in a stored log, the block that follows a vouch.
 		if previous := committed.Previous(); previous != log.applied.Position &&
 			previous.Compare(log.applied.Position) <= 0 {
 			return fmt.Errorf("block %d does not follow block %d", committed.Sequence, log.applied.Position.Sequence)

@@ -304,7 +304,7 @@ func (c *Core) describeRecovery() string {
 			c.recovery.cause,
 		)
 	case c.isVouched():
-		return "after a vouch, waiting for a majority of voters of this release to start a new history, " +
+		return "after a vouch, waiting for a majority of voters to start a new history, " +
 			"or for a leader to admit this voter under a new ID"
 	case self.Learner:
 		return "catching up as a learner"

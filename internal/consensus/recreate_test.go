@@ -6,7 +6,6 @@ import (
 	"testing"
 	"time"
 
-	"github.com/hulvane/epilog/internal/base/testutil"
 	"github.com/hulvane/epilog/internal/model/block"
 )
 
@@ -171,25 +170,9 @@ func TestRecreatedLogWithALaterTermYieldsToANewerMemberList(t *testing.T) {
 	c.assertVoters("abcde")
 }
 
-func TestVouchWithoutLogsBesideAVoterOfAnEarlierRelease(t *testing.T) {
-	c := loseLogsOfMajority(t)
-	// An earlier release rejects kindVouched.
-	c.isDropped = func(_ *testVoter, message Message) bool {
-		return message.To == "e" && message.Payload[0] == kindVouched
-	}
-	c.startVoters("e")
-	c.vouchFor("abc")
-	expected := c.committed[len(c.committed)-1].Position()
-	c.waitForBranch()
-	if c.genesis.Sequence < expected.Sequence {
-		t.Errorf("the branch starts from block %d, expected at least %d", c.genesis.Sequence, expected.Sequence)
-	}
-	requireNoError(t, c.checkLeaderElection())
-}
-
 // vouchWithRecordedLearner adds a member that stays a learner, and then vouches for the members in vouched without
-// their Raft logs. Their stores record the added member with Learner set to isMarked.
-func vouchWithRecordedLearner(t *testing.T, founders, added, vouched string, isMarked bool) *testCluster {
+// their Raft logs. Their stores record the added member as a learner.
+func vouchWithRecordedLearner(t *testing.T, founders, added, vouched string) *testCluster {
 	c := startClusterWithSpares(t, 1, founders)
 	c.appliedTerms, c.isolatedStores = nil, added
 	c.moveLeadership("a")
@@ -199,7 +182,7 @@ func vouchWithRecordedLearner(t *testing.T, founders, added, vouched string, isM
 	c.isolatedStores = ""
 	c.removeLogs(vouched)
 	member := buildTestMember(added)
-	member.Learner = isMarked
+	member.Learner = true
 	for _, voter := range c.selectVoters(vouched) {
 		voter.recordedMembers = append(slices.Clone(voter.recordedMembers), member)
 	}
@@ -208,19 +191,16 @@ func vouchWithRecordedLearner(t *testing.T, founders, added, vouched string, isM
 }
 
 func TestVouchWithoutLogsForAConnectedLearner(t *testing.T) {
-	requireNoError(t, vouchWithRecordedLearner(t, "abcd", "e", "abc", true).checkLeaderElection())
-	c := vouchWithRecordedLearner(t, "abcd", "e", "abe", true)
+	requireNoError(t, vouchWithRecordedLearner(t, "abcd", "e", "abc").checkLeaderElection())
+	c := vouchWithRecordedLearner(t, "abcd", "e", "abe")
 	c.waitForBranch()
 	c.waitForConvergence()
 	c.startVoters("cd")
 	c.assertVoters("abcde")
 }
 
-// A cluster that only an earlier release has led records neither system.VoterSet.AddedLearners nor system.VoterKeys.
-func TestVouchWithoutLogsAfterAnEarlierReleaseAddedALearner(t *testing.T) {
-	requireNoError(t, vouchWithRecordedLearner(t, "abc", "d", "ab", true).checkLeaderElection())
-	c := vouchWithRecordedLearner(t, "abc", "d", "ab", false)
-	testutil.ExpectFailure(t, "A vouched majority can fail to elect a leader", c.checkLeaderElection)
+func TestVouchWithoutLogsIgnoresALearnerThatNeverRan(t *testing.T) {
+	requireNoError(t, vouchWithRecordedLearner(t, "abc", "d", "ab").checkLeaderElection())
 }
 
 // In the log of a, only c has the ID under which the vouched voters have elected a leader.

@@ -71,7 +71,7 @@ type Witness struct {
 	ID         uint64
 	// Acknowledged is the term, the vote and the last entry of the Log.
 	Acknowledged Acknowledgement
-	// Genesis is the only position at which PermissionBootstrap applies. An earlier release left it zero, for any.
+	// Genesis is the only position at which PermissionBootstrap applies. Zero permits any position.
 	Genesis block.Position
 	// Reached outlasts the Log and the ID, so that a restore can start beyond it.
 	Reached Progress

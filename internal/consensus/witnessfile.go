@@ -43,7 +43,7 @@ func encodeWitnessRecord(record witnessRecord) []byte {
 	frame := encodeFrame(wire.AppendUvarints([]byte{byte(record.Permission)},
 		record.ID, acknowledged.Term, acknowledged.Vote, acknowledged.Index,
 		record.sequence, record.identity.inode, record.identity.birthTime, acknowledged.LogTerm))
-	// Earlier releases ignore a second frame.
+	// The second frame is optional in a stored witness of version 1 or 2.
 	reached := wire.AppendUvarints(nil, record.Reached.History, record.Reached.Index)
 	return append(frame, encodeFrame(block.AppendPosition(reached, record.Genesis))...)
 }

@@ -85,7 +85,7 @@ func (n *Node) getBranchProgress() branchProgress {
 
 func (p branchProgress) describeWait() string {
 	return fmt.Sprintf("the vouch waits for the state of %s at index %d. If it does not arrive, check this voter's "+
-		"disk space. Upgrade that node, free its CPU, repair its disk or restore its backup, or stop it to continue "+
+		"disk space. Free that node's CPU, repair its disk or restore its backup, or stop it to continue "+
 		"without its writes", p.newerPeer, p.newerHead.Index)
 }
 
@@ -157,27 +157,5 @@ func (n *Node) listMembersAfter(position block.Position) (members []consensus.Me
 
 // listRecordedMembers is consensus.Config.ListRecordedMembers.
 func (n *Node) listRecordedMembers() ([]consensus.Member, error) {
-	members, err := n.listMembersAfter(block.Origin)
-	if err != nil {
-		return nil, err
-	}
-	view := n.store.Acquire()
-	defer view.Release()
-	var keys []system.VoterKey
-	err = view.Guard(func() (err error) { keys, err = system.VoterKeys.List(view); return err })
-	markUnrecordedLearner(members, keys)
-	return members, err
-}
-
-// markUnrecordedLearner marks the only one of an even number of voters that has no key in keys, as after a leader of
-// an earlier release has added it. Even if it was promoted, every majority intersects a majority of the others.
-func markUnrecordedLearner(members []consensus.Member, keys []system.VoterKey) {
-	lacksKey := func(member consensus.Member) bool {
-		return !slices.ContainsFunc(keys, func(key system.VoterKey) bool { return key.Name == member.Name })
-	}
-	index := slices.IndexFunc(members, lacksKey)
-	if index >= 0 && len(members)%2 == 0 && !slices.ContainsFunc(members[index+1:], lacksKey) &&
-		!slices.ContainsFunc(members, func(member consensus.Member) bool { return member.Learner }) {
-		members[index].Learner = true
-	}
+	return n.listMembersAfter(block.Origin)
 }

@@ -8,10 +8,8 @@ import (
 	"strings"
 	"testing"
 	"time"
-	"unicode"
 
 	"github.com/hulvane/epilog/internal/base/testutil"
-	"github.com/hulvane/epilog/internal/consensus"
 	"github.com/hulvane/epilog/internal/model/block"
 	"github.com/hulvane/epilog/internal/model/block/blocktest"
 	"github.com/hulvane/epilog/internal/model/peer"
@@ -76,26 +74,6 @@ func TestStatusNamesTheSiteForWhichAVouchWaits(t *testing.T) {
 			return strings.HasPrefix(alarm, "the vouch waits for the state of site-1 ")
 		})
 	})
-}
-
-func TestOnlyMemberWithoutAKeyIsALearnerIfTheirNumberIsEven(t *testing.T) {
-	keys := []system.VoterKey{{Name: "a"}, {Name: "b"}, {Name: "c"}}
-	// An upper-case letter is a learner.
-	for recorded, expected := range map[string]string{
-		"abcd": "abcD", "abd": "abd", "abde": "abde", "aBcd": "aBcd", "ab": "ab",
-	} {
-		var members []consensus.Member
-		for _, letter := range recorded {
-			name := string(unicode.ToLower(letter))
-			members = append(members, consensus.Member{Name: name, Learner: unicode.IsUpper(letter)})
-		}
-		node.MarkUnrecordedLearner(members, keys)
-		for i, member := range members {
-			if member.Learner != unicode.IsUpper(rune(expected[i])) {
-				t.Errorf("members of %s = %+v, expected %s", recorded, members, expected)
-			}
-		}
-	}
 }
 
 func TestConnectedLearnerIsRecordedAsALearner(t *testing.T) {

@@ -101,8 +101,6 @@ func (n *Node) FailBranchRequests(err error) {
 		func(context.Context, transport.Identity, []byte) ([]byte, error) { return nil, err })
 }
 
-var MarkUnrecordedLearner = markUnrecordedLearner
-
 // DeliverBlock passes a block to the applier, as gossip does.
 func (n *Node) DeliverBlock(delivered *block.Block) error { return n.applier.Deliver(delivered) }
 

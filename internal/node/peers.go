@@ -161,7 +161,6 @@ func (n *Node) publishPeers(ctx context.Context, lagReports *lag.Runner) error {
 			n.adoptParentAddresses(peers)
 		}
 		n.publishLagPeers(lagReports, peers)
-		n.gossip.SetAcceptsUnproven(n.peerRegistry.HasVoterWithoutProofs())
 		n.gossip.SetPeers(slices.Collect(maps.Values(peers)))
 		liveness := n.getLiveness()
 		addSessionVoters(n.endpoint, peers)

@@ -13,7 +13,7 @@ import (
 )
 
 const (
-	// wallTimeRequest asks for the wall clock instead of the block time. Earlier releases ignore the request.
+	// wallTimeRequest asks for the wall clock instead of the block time.
 	wallTimeRequest byte = 1
 	// clockBoundsInterval limits how long a new leader slews toward a wrong local clock.
 	clockBoundsInterval = time.Second

@@ -40,7 +40,7 @@ func (n *Node) checkRedundancy(ctx context.Context, minPosition block.Position) 
 }
 
 // savesWritesAfter reports whether this node may have to save a state at or beyond index, once the later
-// history has replaced it. later is empty if it comes from an earlier release.
+// history has replaced it. A lineage without a record of that replacement proves nothing.
 func (n *Node) savesWritesAfter(index uint64, later system.Lineage) bool {
 	return len(later.Restores) == 0 || slices.ContainsFunc(later.Restores, func(restore system.Restore) bool {
 		return restore.FirstIndex > index && n.savesWritesLostBy(restore)

@@ -97,7 +97,7 @@ func convertToMembers(voters []system.Site) (members []consensus.Member) {
 
 // isRefused lets a voter that may have started from an old machine image hear from the voters
 // that its log has as removed. Those that were added again know the current members, and
-// have no ReadmittedAfter if an earlier release added them.
+// their certificates need not have ReadmittedAfter.
 func (v *voter) isRefused(identity transport.Identity) bool {
 	if !v.peerRegistry.IsRevoked(identity) {
 		return false
@@ -129,16 +129,15 @@ func (v *voter) getRoute() forward.Route {
 }
 
 func (v *voter) getVoterSet() system.VoterSet {
-	voterSet := system.VoterSet{Leader: v.name, ProtocolVersions: map[string]byte{}}
+	voterSet := system.VoterSet{Leader: v.name}
 	for _, member := range v.consensus.Status().Members {
 		voterSet.Voters = append(voterSet.Voters, system.Site{
 			Name: member.Name, Address: member.Address, Region: member.Region,
 		})
 		if member.Learner && member.RetiredID == 0 {
 			voterSet.AddedLearners = append(voterSet.AddedLearners, member.Name)
-		}
-		if version, found := v.endpoint.GetPeerVersion(member.Name); found {
-			voterSet.ProtocolVersions[member.Name] = version
+		} else if member.Learner {
+			voterSet.RejoiningLearners = append(voterSet.RejoiningLearners, member.Name)
 		}
 	}
 	return voterSet

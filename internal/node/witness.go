@@ -15,7 +15,7 @@ import (
 )
 
 const (
-	// InitialWitnessFileName is the witness that the first release kept in the bundle. It is only read.
+	// InitialWitnessFileName is the witness of version 1, which is in the bundle. It is only read.
 	InitialWitnessFileName = "witness"
 	// WitnessFileName is the witness that a running voter writes.
 	WitnessFileName = "witness.current"

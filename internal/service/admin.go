@@ -136,9 +136,6 @@ func (s *Service) SetGuard(
 			return 0, errcode.New(errcode.InvalidRequest, "schema: %s", errcode.From(err).Message)
 		}
 	}
-	if err := s.checkVotersEnforce(ctx, caller, &guard); err != nil {
-		return 0, err
-	}
 	message := "set guard " + guard.Prefix
 	return updateTable(ctx, s, caller, system.Guards, message, func(state kv.Reader) ([]kv.Op, error) {
 		// A guard exempts the rollback of what it has accepted since its record was written.
@@ -160,31 +157,6 @@ func (s *Service) checkGuardUnchanged(state kv.Reader, prefix string, index uint
 			"index %d; nothing was changed", prefix, stored.ModIndex, index)
 	}
 	return s.CheckIndex(index)
-}
-
-// checkVotersEnforce refuses a guard with a rule that one of the voters would ignore once it leads.
-func (s *Service) checkVotersEnforce(ctx context.Context, caller *Caller, guard *system.Guard) error {
-	if !guard.HostKeys && guard.MinPrefixLength == [2]int{} && len(guard.Protect) == 0 {
-		return nil
-	}
-	if err := cmp.Or(caller.CheckAdmin(), s.node.CheckReady()); err != nil {
-		return err
-	}
-	running, unreachable, err := s.fleet.ListSecondReleaseVoters(ctx)
-	return cmp.Or(err, refuseOlderVoters(running, unreachable, "ignores host_keys, min_prefix_length and protect"))
-}
-
-// refuseOlderVoters fails if a result of Fleet.ListSecondReleaseVoters has a name. defect describes that release.
-func refuseOlderVoters(running, unreachable []string, defect string) error {
-	switch {
-	case len(running) > 0:
-		return errcode.New(errcode.InvalidRequest, "the voters %q run an older release, which %s; upgrade them first",
-			running, defect)
-	case len(unreachable) > 0:
-		return errcode.New(errcode.InvalidRequest, "the voters %q are unreachable and may run an older release, "+
-			"which %s; first start them with this release, or remove or replace them", unreachable, defect)
-	}
-	return nil
 }
 
 // DeleteGuard removes the guard of prefix. Unless unchangedSince is 0, it keeps one that was set after that index.
@@ -227,9 +199,6 @@ func (s *Service) ChangeMembers(
 		if err := cmp.Or(caller.CheckAdmin(), validateMemberChange(&change)); err != nil {
 			return nil, err
 		}
-		if err := s.checkVoterReleases(ctx, &change); err != nil {
-			return nil, err
-		}
 		change.RequestID, change.ChangeDigest = identifyChange(ctx)
 		s.recordMemberRequest(ctx, caller, &change)
 		timeout = memberChangeTimeout
@@ -245,23 +214,6 @@ func (s *Service) ChangeMembers(
 		_, _ = s.writeChange(ctx, caller, &txn.Request{})
 	}
 	return members, err
-}
-
-// checkVoterReleases refuses to change the members beside a voter that may run the second release, unless
-// it is the one that leaves. Such a voter can leave nobody electable, as the leader or as a source of entries.
-func (s *Service) checkVoterReleases(ctx context.Context, change *peer.MemberChange) error {
-	if change.Action == peer.MemberTransfer {
-		return nil
-	}
-	// Without a leader or a roster the poll may fail, and the change then does too.
-	running, unreachable, _ := s.fleet.ListSecondReleaseVoters(ctx)
-	if change.Action != peer.MemberAdd {
-		running = slices.DeleteFunc(running, func(name string) bool { return name == change.Name })
-		if slices.Contains(unreachable, change.Name) {
-			unreachable = nil // Otherwise each of two lost voters would prevent the replacement of the other.
-		}
-	}
-	return refuseOlderVoters(running, unreachable, "cannot change the members safely")
 }
 
 func validateMemberChange(change *peer.MemberChange) error {

@@ -2,12 +2,10 @@ package service
 
 import (
 	"context"
-	"errors"
 	"slices"
 
 	"github.com/cespare/xxhash/v2"
 
-	"github.com/hulvane/epilog/internal/leader/forward"
 	"github.com/hulvane/epilog/internal/model/txn"
 	"github.com/hulvane/epilog/internal/service/apitypes"
 )
@@ -37,16 +35,11 @@ func identifyChange(ctx context.Context) (requestID string, digest uint64) {
 	return requestID, max(1, xxhash.Sum64(apitypes.Marshal(ctx.Value(argumentsKey{}))))
 }
 
-// writeChange is Write under the request ID of ctx. A leader of an earlier release gets request without that ID.
-// Without an ID and without Ops nothing is sent, and the result is zero.
+// writeChange is Write under the request ID of ctx. Without an ID and without Ops nothing is sent, and the
+// result is zero.
 func (s *Service) writeChange(ctx context.Context, caller *Caller, request *txn.Request) (txn.Result, error) {
-	identified := *request
-	if identified.ID, identified.ChangeDigest = identifyChange(ctx); identified.ID != "" {
-		if result, err := s.Write(ctx, caller, &identified); !errors.Is(err, forward.ErrLeaderOutdated) {
-			return result, err
-		}
-	}
-	if len(request.Ops) == 0 {
+	request.ID, request.ChangeDigest = identifyChange(ctx)
+	if request.ID == "" && len(request.Ops) == 0 {
 		return txn.Result{}, nil
 	}
 	return s.Write(ctx, caller, request)

@@ -35,8 +35,6 @@ type Fleet interface {
 	VerifyState(ctx context.Context, selector apitypes.SiteSelector) (apitypes.VerifyResult, error)
 	// CheckToken asks the voters whether secret is that of a valid token.
 	CheckToken(ctx context.Context, secret string) error
-	// ListSecondReleaseVoters returns the voters that are not known to run a release after the second.
-	ListSecondReleaseVoters(ctx context.Context) (running, unreachable []string, err error)
 	// ScanVoter returns a voter's first items of keys at index, at most limit.
 	ScanVoter(ctx context.Context, index uint64, keys kv.Range, limit int) (items []kv.Item, hasMore bool, err error)
 }

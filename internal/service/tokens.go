@@ -3,12 +3,10 @@ package service
 import (
 	"cmp"
 	"context"
-	"errors"
 	"regexp"
 	"slices"
 	"time"
 
-	"github.com/hulvane/epilog/internal/leader/forward"
 	"github.com/hulvane/epilog/internal/model/errcode"
 	"github.com/hulvane/epilog/internal/model/kv"
 	"github.com/hulvane/epilog/internal/model/system"
@@ -120,7 +118,7 @@ func (s *Service) CreateToken(
 }
 
 // fetchClusterTime returns the time from which a lifetime counts: the one by which the voters end it. Only they
-// need a correct clock, so the local one counts only while the leader's release cannot report that time.
+// need a correct clock, so the local one does not count.
 func (s *Service) fetchClusterTime(ctx context.Context, caller *Caller) (time.Time, error) {
 	if err := cmp.Or(caller.CheckAdmin(), s.node.CheckReady()); err != nil {
 		return time.Time{}, err
@@ -128,11 +126,6 @@ func (s *Service) fetchClusterTime(ctx context.Context, caller *Caller) (time.Ti
 	ctx, cancel := context.WithTimeout(ctx, DefaultReadTimeout)
 	defer cancel()
 	now, err := s.leader.FetchTime(ctx)
-	if errors.Is(err, forward.ErrLeaderOutdated) {
-		view := s.store.Acquire()
-		defer view.Release()
-		return s.logClock.readExpiryTime(view).UTC(), nil
-	}
 	return now.UTC(), err
 }
 

@@ -1,15 +1,12 @@
 package service_test
 
 import (
-	"context"
 	"strings"
 	"testing"
 	"time"
 
 	"github.com/hulvane/epilog/internal/base/testutil"
-	"github.com/hulvane/epilog/internal/leader/forward"
 	"github.com/hulvane/epilog/internal/model/system"
-	"github.com/hulvane/epilog/internal/service"
 	"github.com/hulvane/epilog/internal/service/apitypes"
 	"github.com/hulvane/epilog/internal/service/servicetest"
 )
@@ -49,21 +46,4 @@ func TestTokenExpiresAtACutOffNodeWithASlowClock(t *testing.T) {
 		_, err := node.Service.Authenticate(t.Context(), secret)
 		return err != nil && strings.Contains(err.Error(), "expired")
 	})
-}
-
-type outdatedClockLeader struct{ forward.Leader }
-
-func (outdatedClockLeader) FetchTime(context.Context) (time.Time, error) {
-	return time.Time{}, forward.ErrLeaderOutdated
-}
-
-func TestNewTokenIsValidWithAnOutdatedLeader(t *testing.T) {
-	t.Parallel()
-	for _, offset := range []time.Duration{-48 * time.Hour, 48 * time.Hour} {
-		node := servicetest.Start(t, servicetest.Options{LogTimeOffset: offset})
-		node.Service = service.New(service.Config{Store: node.Store, Node: node, Leader: outdatedClockLeader{node}})
-		secret := node.CreateToken(apitypes.Token{Name: "created", Admin: true, ExpiresIn: "1h"})
-		_, err := node.Service.Authenticate(t.Context(), secret)
-		testutil.RequireNoError(t, err)
-	}
 }

@@ -50,7 +50,7 @@ func (s *Store) migrateStore(reader *wire.Reader) (catalog, error) {
 	}
 	if isDamage(err) && s.options.Voter {
 		// Unlike a replica, a voter may hold the only copy, so it must not start empty.
-		return catalog{}, fmt.Errorf("%w: %w; let the previous release repair it, "+
+		return catalog{}, fmt.Errorf("%w: %w; let the release that wrote it repair it, "+
 			"or restore a backup, or empty the data directory if a majority of voters is intact",
 			errVoterMigration, err)
 	}

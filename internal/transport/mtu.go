@@ -26,9 +26,6 @@ const (
 	// exponentially, by up to maxProbeBackoffShift doublings.
 	maxProbeCount        = 2
 	maxProbeBackoffShift = 6
-
-	// sizeFeedbackVersion is the first protocol version whose feedback byte is a size.
-	sizeFeedbackVersion = 3
 )
 
 // mtuDiscovery learns whether the path to one peer carries large packets, without ICMP, in the
@@ -68,13 +65,12 @@ func (m *mtuDiscovery) recordFrame(size int) {
 	}
 }
 
-// recordPacket takes an authenticated packet of a peer that supports peerVersion.
-func (m *mtuDiscovery) recordPacket(packet udp.Packet, peerVersion byte) {
+// recordPacket takes an authenticated packet.
+func (m *mtuDiscovery) recordPacket(packet udp.Packet) {
 	if isLargePacket(packet) {
 		m.receivedExcess = max(m.receivedExcess, byte(len(packet.Data)-udp.BasePacketSize))
 	}
-	if peerVersion >= sizeFeedbackVersion && m.unconfirmedExcess > 0 &&
-		secure.GetFeedback(packet.Data) >= m.unconfirmedExcess {
+	if m.unconfirmedExcess > 0 && secure.GetFeedback(packet.Data) >= m.unconfirmedExcess {
 		m.confirmLargePackets()
 	}
 }

@@ -98,7 +98,7 @@ func (l *link) openPacket(id secure.SessionID, packet udp.Packet, now time.Durat
 	s.isConfirmed, l.lastReceivedAt = true, now
 	l.endpoint.counters.packetsAuthenticated.Add(1)
 	l.probe.recordPacket(advance, now)
-	l.mtu.recordPacket(packet, s.PeerMaxVersion)
+	l.mtu.recordPacket(packet)
 	if frame[0] == frameFirstHalf || frame[0] == frameSecondHalf {
 		frame = s.reassembleFrame(frame, secure.GetCounter(packet.Data))
 	}

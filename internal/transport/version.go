@@ -43,12 +43,6 @@ func (m *mismatchLog) inspectPacket(packet udp.Packet, logger *slog.Logger) {
 		"peer", packet.From, "peer_version", version, "own_version", secure.Version)
 }
 
-// ThirdReleaseVersion is the protocol version that the third release was the first to announce.
-const ThirdReleaseVersion = 3
-
-// ProofVersion is the first protocol version whose voters sign their confirmations of staleness.
-const ProofVersion = 4
-
 // GetPeerVersion returns the newest protocol version that the peer called name announced in its
 // last session with e, even if that has ended. For e's own name it returns the version that e announces.
 func (e *Endpoint) GetPeerVersion(name string) (version byte, found bool) {

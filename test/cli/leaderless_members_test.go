@@ -1,11 +1,9 @@
 package cli_test
 
 import (
-	"fmt"
 	"strings"
 	"testing"
 
-	"github.com/hulvane/epilog/internal/base/testutil"
 	"github.com/hulvane/epilog/internal/cli/devcluster"
 	"github.com/hulvane/epilog/test/testcluster"
 )
@@ -27,10 +25,9 @@ func TestMemberListWithoutALeaderNamesLearners(t *testing.T) {
 		output = cluster.RunCommand("member", "list", survivor).Stdout
 		return strings.Contains(output, "REACHABLE") && strings.Contains(output, "added")
 	})
-	testutil.ExpectFailure(t, "Without a leader, the member list shows learners as voters", func() error {
-		if !strings.Contains(output, "learner") {
-			return fmt.Errorf("the list has no learner:\n%s", output)
+	for row := range strings.Lines(output) {
+		if isLearner := strings.HasPrefix(row, "added "); strings.Contains(row, "learner") != isLearner {
+			t.Errorf("expected only the added member as a learner:\n%s", output)
 		}
-		return nil
-	})
+	}
 }

@@ -162,7 +162,7 @@ func TestTestsDetectMutations(t *testing.T) {
 			mutation{"consensus", `c\.leader\.queuedMembers, next = .*`, "c.leader.queuedMembers = next.Members; return"},
 			"consensus", "ConsecutiveChanges", "committed a second entry",
 		},
-		"a candidate uses a member change of an earlier release": {
+		"a candidate uses a member change that follows no barrier": {
 			mutation{"consensus", `\|\| change\.GetId\(\) != afterBarrierID`, ""},
 			"consensus", "ConsecutiveChanges", "committed a second entry",
 		},

@@ -12,7 +12,6 @@ import (
 	"time"
 
 	"github.com/hulvane/epilog/internal/base/testutil"
-	"github.com/hulvane/epilog/internal/service"
 	"github.com/hulvane/epilog/internal/service/servicetest"
 )
 
@@ -44,17 +43,10 @@ var extremeTexts = []string{
 	strings.Repeat("[", 2000) + strings.Repeat("]", 2000),
 }
 
-// emptyFleet has no voter of an older release, which would refuse some guards.
-type emptyFleet struct{ service.Fleet }
-
-func (emptyFleet) ListSecondReleaseVoters(context.Context) (_, _ []string, _ error) {
-	return nil, nil, nil
-}
-
 // The requests reach guards, schemas and the leader, where a panic has the status 500.
 func TestMutatedBodiesFailCleanly(t *testing.T) {
 	const baseAllocation, allocationPerByte = 32 << 20, 1000
-	node, random := servicetest.Start(t, servicetest.Options{Fleet: emptyFleet{}}), rand.New(rand.NewPCG(1, 2))
+	node, random := servicetest.Start(t, servicetest.Options{}), rand.New(rand.NewPCG(1, 2))
 	handler := New(Config{Service: node.Service})
 	statusCounts := map[int]int{}
 	for round := range 2000 {

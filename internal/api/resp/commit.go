@@ -170,7 +170,7 @@ func (s *session) commitPlan(plan *writePlan, minIndex uint64) (txn.Result, erro
 	if err := s.completePlan(plan, minIndex); err != nil {
 		return txn.Result{}, err
 	}
-	return s.server.service.WriteSteps(s.server.ctx, s.caller, &plan.request, plan.reserveMemory)
+	return s.server.service.Write(s.server.ctx, s.caller, &plan.request)
 }
 
 func (s *session) completePlan(plan *writePlan, minIndex uint64) error {

@@ -1,7 +1,6 @@
 package resp
 
 import (
-	"context"
 	"fmt"
 	"math/rand/v2"
 	"strings"
@@ -9,13 +8,10 @@ import (
 	"time"
 
 	"github.com/hulvane/epilog/internal/base/testutil"
-	"github.com/hulvane/epilog/internal/leader/forward"
 	"github.com/hulvane/epilog/internal/leader/versions"
 	"github.com/hulvane/epilog/internal/model/system"
 	"github.com/hulvane/epilog/internal/model/txn"
-	"github.com/hulvane/epilog/internal/service"
 	"github.com/hulvane/epilog/internal/service/budget"
-	"github.com/hulvane/epilog/internal/service/servicetest"
 )
 
 // generateWrites returns commands on few keys. No two have the same ttl, which GT and LT would compare by latency.
@@ -184,21 +180,9 @@ func TestMultiOfSETNXMayDependOnAsManyKeysAsTheLimit(t *testing.T) {
 		"EXEC => *[:1 :1 ...")
 }
 
-// outdatedLeader is a leader of the previous release, which knows no steps.
-type outdatedLeader struct{ *servicetest.Node }
-
-func (l outdatedLeader) Write(ctx context.Context, request *txn.Request) (txn.Result, error) {
-	if len(request.StepOpCounts) > 0 {
-		return txn.Result{}, forward.ErrLeaderOutdated
-	}
-	return l.Node.Write(ctx, request)
-}
-
-func TestPipelineSharesCommitsAndIsCheckedBesideAnOlderLeader(t *testing.T) {
+func TestPipelineSharesCommitsAndIsChecked(t *testing.T) {
 	const memberCount = 100
-	f := startFixture(t, Config{}, func(f *fixture) {
-		f.server.service = service.New(service.Config{Store: f.Store, Node: f.Node, Leader: outdatedLeader{f.Node}})
-	})
+	f := startFixture(t, Config{})
 	start := f.CommitOps(versions.BuildMarkOp([]byte("marked/")))
 	var script strings.Builder
 	for i := range memberCount {

@@ -173,7 +173,7 @@ func waitForRevocationTime(
 	ctx context.Context, connection *client.Client, name string,
 ) (revokedBefore time.Time, err error) {
 	revocations, err := connection.ListRevocations(ctx, client.WithLinearizable())
-	if err != nil && errcode.Of(err) != errcode.NotFound { // An older release has no such list.
+	if err != nil {
 		return time.Time{}, err
 	}
 	for _, revocation := range revocations {

@@ -27,9 +27,9 @@ type fileState struct {
 	// Prefix is a byte slice because it need not be UTF-8.
 	Prefix []byte `json:"prefix_base64"`
 	Index  uint64 `json:"index"`
-	// ClusterID is empty if the node or the program that wrote the file is of the third release.
+	// ClusterID is optional in version 1 of the state.
 	ClusterID string `json:"cluster_id,omitempty"`
-	// Fingerprint is the result of formatFingerprint for the file. The third release leaves it empty.
+	// Fingerprint is the result of formatFingerprint for the file. It is optional too.
 	Fingerprint string `json:"fingerprint,omitempty"`
 }
 

@@ -171,11 +171,7 @@ func (r *run) startCluster(scenario Scenario) {
 	r.runLoad(warmUpDuration)
 }
 
-// foundCluster does nothing with a release whose voters found the cluster at their first start.
 func (r *run) foundCluster() {
-	if help, _ := r.captureEpilog("member", "--help"); !strings.Contains(help, "member found") {
-		return
-	}
 	for _, voter := range r.voters {
 		r.runEpilog(append([]string{"member", "found"}, voter.listStateFlags()...)...)
 	}

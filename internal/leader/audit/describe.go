@@ -169,7 +169,7 @@ func describePublication(publication *txn.Publication, summary opSummary) system
 	return change
 }
 
-// describeMark covers the apply of the first release, which is a transaction with a mark.
+// describeMark also covers a transaction that changes keys beside its mark.
 func describeMark(prefix string, summary opSummary) system.AuditChange {
 	if summary.totalCount == 0 {
 		return describePrefixChange("history mark", prefix, "")

@@ -28,7 +28,7 @@ const (
 	methodReadPosition
 	methodChangeMembers
 	methodProbe
-	// methodChangeMembersAndRevoke is methodChangeMembers with RevokeBefore, which an older leader would ignore.
+	// methodChangeMembersAndRevoke means methodChangeMembers. A node of protocol version 4 sends it with RevokeBefore.
 	methodChangeMembersAndRevoke
 	methodFetchTime
 )
@@ -90,7 +90,7 @@ func (l remoteLeader) FetchTime(ctx context.Context) (now time.Time, err error) 
 	return now, err
 }
 
-// memberChangeMessage adds the fields that the JSON of a peer.MemberChange omits. Earlier releases ignore them.
+// memberChangeMessage adds the fields that the JSON of a peer.MemberChange omits.
 type memberChangeMessage struct {
 	peer.MemberChange
 	RequestID    string `json:"request_id,omitempty"`
@@ -104,11 +104,7 @@ func (l remoteLeader) ChangeMembers(
 	if err != nil {
 		return nil, err
 	}
-	method := methodChangeMembers
-	if !change.RevokeBefore.IsZero() {
-		method = methodChangeMembersAndRevoke
-	}
-	request := append(l.startRequest(method, len(encoded)), encoded...)
+	request := append(l.startRequest(methodChangeMembers, len(encoded)), encoded...)
 	err = l.sendCall(ctx, request, func(response *wire.Reader) {
 		readJSON(response, &members)
 	})
@@ -133,7 +129,7 @@ func (l remoteLeader) sendCall(ctx context.Context, request []byte, readResponse
 func (l remoteLeader) exchangeBytes(ctx context.Context, request []byte) ([]byte, error) {
 	response, err := l.endpoint.Call(ctx, l.path.Address, transport.ChannelForward, request)
 	refusal, isFromLeader := errors.AsType[*errcode.Error](err)
-	// A relay of this release has already replaced the leader's message with that of ErrLeaderOutdated.
+	// A relay has already replaced the leader's message with that of ErrLeaderOutdated.
 	if isFromLeader && refusal.Code == errcode.InvalidRequest &&
 		(strings.HasPrefix(refusal.Message, decodeFailure) || refusal.Message == ErrLeaderOutdated.Message) {
 		return nil, ErrLeaderOutdated

@@ -42,7 +42,7 @@ func (r *Router) relayCall(ctx context.Context, method byte, request []byte) (re
 	}
 	request[relayFlagOffset] = 0
 	_, err = r.attemptOnce(ctx, path{Route: route}, func(attemptContext context.Context, through path) (bool, error) {
-		if method == methodChangeMembers {
+		if method == methodChangeMembers || method == methodChangeMembersAndRevoke {
 			attemptContext = ctx // See ChangeMembers.
 		}
 		response, err = remoteLeader{endpoint: r.endpoint, path: through}.exchangeBytes(attemptContext, request)

@@ -40,7 +40,7 @@ func (c *Core) answerRetry(submission *Submission, author *writer) bool {
 	return true
 }
 
-// findAppliedRequest also finds a record without an author, as the first release wrote
+// findAppliedRequest also finds a record without an author, as blocks of format 1 have
 // them. Such a record of a different request may belong to another token, so it is ignored.
 func (c *Core) findAppliedRequest(key string, submission *Submission) (block.RequestRecord, bool) {
 	if record, found := c.log.FindRequest(key); found {

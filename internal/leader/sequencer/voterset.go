@@ -2,7 +2,6 @@ package sequencer
 
 import (
 	"bytes"
-	"cmp"
 	"time"
 
 	"github.com/hulvane/epilog/internal/leader/audit"
@@ -17,7 +16,6 @@ import (
 func (c *Core) SetVoterSet(voters system.VoterSet, wallTime time.Time) {
 	// Read errors are ignored: the leader proposes no block that has read a damaged state.
 	previous, _, _ := system.VoterSets.Get(&c.state, "")
-	voters.ProtocolVersions = mergeProtocolVersions(previous, voters)
 	op := system.VoterSets.Put("", voters)
 	if item, _ := c.state.GetItem(op.Space, op.Key); c.hasSteppedDown || bytes.Equal(item.Value, op.Value) {
 		return
@@ -32,22 +30,6 @@ func (c *Core) SetVoterSet(voters system.VoterSet, wallTime time.Time) {
 	auditOps := audit.DescribeVoterSet(&c.state, voters, revocations).BuildOps(&c.state, index, c.blockTime)
 	transaction.Ops = append(append(auditOps, revocations...), op)
 	c.appendTransaction(transaction, nil, writeset.New(transaction.Ops))
-}
-
-// mergeProtocolVersions returns the versions of next, and the previous ones of the voters that had no session with
-// this leader. A voter that joins has the leader's version until its first session, which precedes its promotion.
-func mergeProtocolVersions(previous, next system.VoterSet) map[string]byte {
-	merged := map[string]byte{}
-	for _, voter := range next.Voters {
-		version := cmp.Or(next.ProtocolVersions[voter.Name], previous.ProtocolVersions[voter.Name])
-		if version == 0 && len(previous.Voters) > 0 && !previous.Contains(voter.Name) {
-			version = next.ProtocolVersions[next.Leader]
-		}
-		if version != 0 {
-			merged[voter.Name] = version
-		}
-	}
-	return merged
 }
 
 func (c *Core) buildRevocations(previous, next system.VoterSet, wallTime time.Time) (ops []kv.Op) {

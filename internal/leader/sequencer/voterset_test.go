@@ -1,9 +1,7 @@
 package sequencer
 
 import (
-	"maps"
 	"reflect"
-	"strings"
 	"testing"
 	"time"
 
@@ -35,29 +33,5 @@ func TestRemovalAdvancesARevocationThatIsAheadOfTheClock(t *testing.T) {
 	h.runFor(time.Second)
 	if revocation, _, err := system.Revocations.Get(h.state, "b"); !revocation.IssuedBefore.After(previous) {
 		t.Errorf("IssuedBefore = %v (error %v), expected a time after %v", revocation.IssuedBefore, err, previous)
-	}
-}
-
-func TestProtocolVersionsOutlastTheLeader(t *testing.T) {
-	h := newHarness(t)
-	for term, step := range []struct {
-		leader, names       string
-		announced, expected map[string]byte
-	}{
-		{"a", "a b c d", map[string]byte{"a": 3, "b": 3, "c": 2}, map[string]byte{"a": 3, "b": 3, "c": 2}},
-		{"b", "a b c d", map[string]byte{"b": 3}, map[string]byte{"a": 3, "b": 3, "c": 2}},
-		{"c", "b c d e", map[string]byte{"c": 3}, map[string]byte{"b": 3, "c": 3, "e": 3}},
-		{"c", "b c d e", map[string]byte{"c": 3, "e": 2}, map[string]byte{"b": 3, "c": 3, "e": 2}},
-	} {
-		voters := system.VoterSet{Leader: step.leader, ProtocolVersions: step.announced}
-		for name := range strings.FieldsSeq(step.names) {
-			voters.Voters = append(voters.Voters, system.Site{Name: name})
-		}
-		h.electLeader(uint64(term + 2))
-		h.core.SetVoterSet(voters, time.Unix(1000, 0))
-		h.runFor(time.Second)
-		if recorded, _, _ := system.VoterSets.Get(h.state, ""); !maps.Equal(recorded.ProtocolVersions, step.expected) {
-			t.Errorf("step %d: versions = %v, expected %v", term, recorded.ProtocolVersions, step.expected)
-		}
 	}
 }

@@ -50,7 +50,7 @@ type Transaction struct {
 	Override  bool
 	RequestID string
 	// IsRequestIDScoped is set if RequestID is unique only among those of Author. It is
-	// clear in blocks of the first release, whose IDs were shared by all tokens.
+	// clear in blocks of format 1, whose IDs were shared by all tokens.
 	IsRequestIDScoped bool
 	// RequestDigest tells a retry from a different request with the same ID.
 	RequestDigest   uint64

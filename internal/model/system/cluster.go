@@ -115,11 +115,15 @@ func (r RevocationTimes) IsRevoked(name string, issuedAt time.Time) bool {
 type VoterSet struct {
 	Leader string `json:"leader"`
 	Voters []Site `json:"voters"`
-	// AddedLearners names the Voters that count toward no majority yet. A leader of an earlier release removes it.
+	// AddedLearners names the Voters that count toward no majority yet.
 	AddedLearners []string `json:"added_learners,omitempty"`
-	// ProtocolVersions holds, by name, the newest protocol version that each voter announced in its last
-	// session with a leader. A leader of the second or third release, which would not update it, removes it.
-	ProtocolVersions map[string]byte `json:"protocol_versions,omitempty"`
+	// RejoiningLearners names the Voters that do not vote, but still count toward the size of a majority.
+	RejoiningLearners []string `json:"rejoining_learners,omitempty"`
+}
+
+// IsLearner reports whether the member called name does not vote.
+func (s VoterSet) IsLearner(name string) bool {
+	return slices.Contains(s.AddedLearners, name) || slices.Contains(s.RejoiningLearners, name)
 }
 
 // Contains reports whether s has a voter called name.

@@ -92,7 +92,7 @@ func (v *Verifier) fetchVoterBlocks(ctx context.Context, position block.Position
 	return blocks
 }
 
-// fetchVoterBlock uses a request of catch-up, which voters of every release answer.
+// fetchVoterBlock uses a request of catch-up.
 func (v *Verifier) fetchVoterBlock(
 	ctx context.Context, address netip.AddrPort, position block.Position,
 ) (name string, encoded []byte, err error) {

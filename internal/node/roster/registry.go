@@ -5,7 +5,6 @@ import (
 	"context"
 	"errors"
 	"log/slog"
-	"maps"
 	"slices"
 	"sync"
 	"sync/atomic"
@@ -64,8 +63,6 @@ type snapshot struct {
 	// isFormerVoter holds the names that have a revocation and are not in voters.
 	isFormerVoter map[string]bool
 	revokedBefore system.RevocationTimes
-	// minVoterVersion is the lowest protocol version of a voter, or 0 if the state names no leader.
-	minVoterVersion byte
 }
 
 type leaderRecord struct {
@@ -139,8 +136,7 @@ func (r *Registry) reloadSnapshot() error {
 	}
 	loaded := &snapshot{
 		index: view.Position().Index, fingerprint: fingerprint, voters: voterSet.Voters,
-		minVoterVersion: findMinVersion(voterSet),
-		isRetired:       map[string]bool{}, isFormerVoter: map[string]bool{}, revokedBefore: system.RevocationTimes{},
+		isRetired: map[string]bool{}, isFormerVoter: map[string]bool{}, revokedBefore: system.RevocationTimes{},
 	}
 	for _, site := range sites {
 		loaded.revokedBefore.AddRevocation(site.Name, site.RevokedBefore)
@@ -158,22 +154,6 @@ func (r *Registry) reloadSnapshot() error {
 	syncutil.Notify(r.changed)
 	syncutil.Notify(r.namesChanged)
 	return nil
-}
-
-func findMinVersion(voterSet system.VoterSet) byte {
-	if voterSet.Leader == "" { // A restore wrote the record.
-		return 0
-	}
-	if len(voterSet.ProtocolVersions) == 0 { // A leader of an earlier release wrote it.
-		return transport.ThirdReleaseVersion
-	}
-	return slices.Min(slices.Collect(maps.Values(voterSet.ProtocolVersions)))
-}
-
-// HasVoterWithoutProofs reports whether the state names a voter whose release signs no confirmation of staleness.
-func (r *Registry) HasVoterWithoutProofs() bool {
-	version := r.snapshot.Load().minVoterVersion
-	return version != 0 && version < transport.ProofVersion
 }
 
 // IsRevoked reports whether identity is a retired site or a removed voter, whenever its

@@ -140,10 +140,6 @@ func (c *Core) SetPaused(isPaused bool) {
 	c.isPaused = isPaused && c.config.Self.Role != peer.Voter
 }
 
-// SetAcceptsUnproven makes the node trust confirmations without a proof. It must while a voter
-// runs a release that signs no proofs.
-func (c *Core) SetAcceptsUnproven(isAccepted bool) { c.prover.acceptsUnproven = isAccepted }
-
 // NoteSpare records the latest measurement of the host.
 func (c *Core) NoteSpare(spare capacity.Spare) { c.leaf.spare = spare }
 
@@ -257,7 +253,7 @@ func (c *Core) maintainLinks() {
 		c.prober.sendProbe(n)
 	}
 	c.prober.syncSubscriptions()
-	c.discovery.sendProbes(c.voter.isLeader, c.staleness.newest.asOf, c.prover.lacksProofs())
+	c.discovery.sendProbes(c.voter.isLeader, c.staleness.newest.asOf)
 }
 
 // getDepths returns the depths at which this node offers the stripes.

@@ -79,7 +79,7 @@ func (d *discovery) probePeer(info *peer.Info, interval time.Duration) {
 
 // sendProbes runs once in each maintenance interval. confirmedAt is the time of the newest
 // confirmation.
-func (d *discovery) sendProbes(isLeader bool, confirmedAt time.Duration, lacksProofs bool) {
+func (d *discovery) sendProbes(isLeader bool, confirmedAt time.Duration) {
 	for _, suspect := range d.upstream.listSuspects() {
 		if suspect.unansweredCount == 0 {
 			d.prober.sendProbe(suspect)
@@ -88,9 +88,6 @@ func (d *discovery) sendProbes(isLeader bool, confirmedAt time.Duration, lacksPr
 	if d.now >= d.refreshAt && !isLeader && !d.isPaused {
 		d.refreshAt = d.now + refreshInterval - maintenanceInterval/2
 		d.refreshParents()
-		if lacksProofs {
-			d.probePeer(d.topology.sampleVoter(d.config.Random), refreshInterval)
-		}
 	}
 	if d.now >= d.contactAt {
 		d.probeContact(d.now-confirmedAt > cutOffStaleness)

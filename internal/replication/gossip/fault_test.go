@@ -75,17 +75,6 @@ func TestFalseAgeDeceivesNoNodeOfAnIsland(t *testing.T) {
 	}
 }
 
-func TestSiteAmongReplicasOfAnEarlierReleaseStaysFresh(t *testing.T) {
-	t.Parallel()
-	fleet := startIdleFleet(56, 1)
-	site := fleet.FilterReplicas(func(n *overlay.Node) bool { return !n.Core.Stats().IsEntry })[0]
-	for _, node := range fleet.FilterReplicas(func(n *overlay.Node) bool { return n != site }) {
-		node.RewriteDatagram = gossip.BuildFaults()["no proof"]
-		node.Core.SetAcceptsUnproven(true)
-	}
-	expectFreshFleet(t, fleet, 2*time.Second)
-}
-
 func TestRegionWithoutVotersFollowsTheirRestarts(t *testing.T) {
 	t.Parallel()
 	fleet := startIdleFleet(36, simnet.RegionCount)

@@ -231,7 +231,7 @@ func readReply(reader *wire.Reader) reply {
 		nonce: reader.Uint64(), summary: readSummary(reader), granted: readStripeSet(reader),
 		offered:   readStripeSet(reader),
 		confirmed: block.ReadPosition(reader), confirmedAge: readDuration(reader, never/2),
-		canFeed: reader.Len() > 0 && reader.Bool(), pacesResponses: reader.Len() > 0 && reader.Bool(),
+		canFeed: reader.Bool(), pacesResponses: reader.Bool(),
 	}
 	if reader.Len() > 0 {
 		r.proof, r.hardwareTime = readProof(reader, r.confirmed), readHardwareTimeField(reader)

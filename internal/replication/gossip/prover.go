@@ -23,8 +23,6 @@ const (
 	minChallengeInterval = maintenanceInterval / 2
 	// challengeTimeout is how long a response is accepted, and how long a clock is challenged after its newest proof.
 	challengeTimeout = 10 * time.Second
-	// A node probes the voters while its newest proof trails a claim without one by maxProofDelay.
-	maxProofDelay = 400 * time.Millisecond
 	// relativeDriftDivisor allows for two oscillators that each err by 0.1%.
 	relativeDriftDivisor = 500
 )
@@ -98,10 +96,6 @@ func (v *voterClock) computeAsOf(p *proof) time.Duration {
 type prover struct {
 	*environment
 	staleness *stalenessTracker
-	// acceptsUnproven is set by Core.SetAcceptsUnproven.
-	acceptsUnproven bool
-	// unsignedAsOf is the time of the newest claim that had no proof.
-	unsignedAsOf time.Duration
 
 	ownClock clockID
 	// ownProof is the cached proof of the confirmation at ownProofAsOf.
@@ -116,7 +110,7 @@ type prover struct {
 
 // newProver takes a processID that differs at each start, so that a simulation needs no CoreConfig.Secret.
 func newProver(e *environment, staleness *stalenessTracker, processID uint64) *prover {
-	p := &prover{environment: e, staleness: staleness, ownProofAsOf: minTime, unsignedAsOf: minTime}
+	p := &prover{environment: e, staleness: staleness, ownProofAsOf: minTime}
 	p.seed = binary.LittleEndian.AppendUint64([]byte(e.config.Secret), processID)
 	nonce := p.generateNonce()
 	p.ownClock = clockID(binary.LittleEndian.Uint64(nonce[:]))
@@ -152,10 +146,10 @@ func (p *prover) getHardwareTime() time.Duration {
 	return p.config.GetHardwareTime()
 }
 
-// signNewest returns nil if there is no confirmation, or if it rests on a claim without a proof.
+// signNewest returns nil if there is no confirmation.
 func (p *prover) signNewest(nonce challengeNonce) *proof {
 	newest := &p.staleness.newest
-	if newest.asOf == minTime || newest.isUnproven {
+	if newest.asOf == minTime {
 		return nil
 	}
 	signed := &proof{
@@ -170,7 +164,7 @@ func (p *prover) signNewest(nonce challengeNonce) *proof {
 func (p *prover) handleClaim(from *neighbor, claim confirmation, sentAt, hardwareTime time.Duration) {
 	switch {
 	case claim.proof == nil:
-		p.unsignedAsOf = max(p.unsignedAsOf, claim.asOf)
+		// The holder of a stolen replica key can claim any time, so only a voter's signature counts.
 	case from.isVoter:
 		// The session authenticates the reply, so it also replaces a challenge.
 		p.recordProof(from, claim.proof).addReading(hardwareTime, sentAt)
@@ -178,16 +172,6 @@ func (p *prover) handleClaim(from *neighbor, claim confirmation, sentAt, hardwar
 	default:
 		p.handleForwardedProof(from, claim)
 	}
-	if p.acceptsUnproven {
-		claim.isUnproven = true
-		p.staleness.addConfirmation(claim)
-	}
-}
-
-// lacksProofs reports whether peers are fresh but forward no proofs, as those of an earlier release do.
-func (p *prover) lacksProofs() bool {
-	return !p.acceptsUnproven && p.now-p.unsignedAsOf < challengeTimeout &&
-		p.unsignedAsOf > p.staleness.newest.asOf+maxProofDelay
 }
 
 func (p *prover) handleForwardedProof(from *neighbor, claim confirmation) {

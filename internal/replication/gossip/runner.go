@@ -255,11 +255,6 @@ func (r *Runner) SetPeers(peers []peer.Info) {
 	r.updateCore(func(time.Duration) { r.core.SetPeers(peers) })
 }
 
-// SetAcceptsUnproven is Core.SetAcceptsUnproven.
-func (r *Runner) SetAcceptsUnproven(isAccepted bool) {
-	r.updateCore(func(time.Duration) { r.core.SetAcceptsUnproven(isAccepted) })
-}
-
 // Publish spreads a block that Raft has committed. Call it before the block is
 // applied. It never blocks.
 func (r *Runner) Publish(committed *block.Block) {

@@ -24,9 +24,8 @@ const (
 type confirmation struct {
 	position block.Position
 	asOf     time.Duration
-	// proof may be nil. isUnproven is set if asOf rests on a peer's claim alone.
-	proof      *proof
-	isUnproven bool
+	// proof may be nil.
+	proof *proof
 }
 
 // addDriftMargin allows for an oscillator that runs 0.1% slow, and for a slew that

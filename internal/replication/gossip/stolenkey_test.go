@@ -1,13 +1,11 @@
 package gossip
 
 import (
-	"fmt"
 	"math/rand/v2"
 	"net/netip"
 	"testing"
 	"time"
 
-	"github.com/hulvane/epilog/internal/base/testutil"
 	"github.com/hulvane/epilog/internal/model/block"
 	"github.com/hulvane/epilog/internal/model/block/blocktest"
 	"github.com/hulvane/epilog/internal/model/peer"
@@ -151,25 +149,18 @@ func TestOffsetAllowsForOppositeDriftOfBothClocks(t *testing.T) {
 	f.expectStaleness("10 s after the proof", now, receivedAt-signedAt, receivedAt-signedAt+100*time.Millisecond)
 }
 
+// No state, however old, makes a node accept a claim without a proof.
 func TestNodeWithAStateOfAnEarlierReleaseRefusesAnInventedConfirmation(t *testing.T) {
-	testutil.ExpectFailure(t, "a stolen replica key can deceive a node that lacks the voters' upgrade", func() error {
-		f := newProofFixture(t)
-		f.site.SetAcceptsUnproven(true)
-		f.claimZeroAge(f.site, time.Hour, nil)
-		if staleness, isKnown := f.site.Staleness(time.Hour); isKnown {
-			return fmt.Errorf("staleness = %v without a proof, expected it to be unknown", staleness)
-		}
-		return nil
-	})
+	f := newProofFixture(t)
+	f.claimZeroAge(f.site, time.Hour, nil)
+	if staleness, isKnown := f.site.Staleness(time.Hour); isKnown {
+		t.Errorf("staleness = %v without a proof, expected it to be unknown", staleness)
+	}
 }
 
 func TestVoterSignsNoClaimThatHadNoProof(t *testing.T) {
 	f := newProofFixture(t)
-	f.voter.SetAcceptsUnproven(true)
 	f.claimZeroAge(f.voter, time.Second, nil)
-	if _, isKnown := f.voter.Staleness(time.Second); !isKnown {
-		t.Error("staleness is unknown, expected the claim to count beside voters of an earlier release")
-	}
 	if signed := f.voter.prover.getNewestProof(); signed != nil {
 		t.Errorf("proof = %+v, expected none", signed)
 	}

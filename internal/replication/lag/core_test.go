@@ -150,14 +150,6 @@ func TestVoterLearnsOfTheLeastSpareCPUAmongReplicasThatCount(t *testing.T) {
 	expectLeast(1)
 }
 
-func TestReportWithoutSpareCPULimitsNothing(t *testing.T) {
-	report, err := decodeReport([]byte("\x01\x06site-1\x07"))
-	expected := Report{Replica: "site-1", LogTime: 7, SpareCores: maxSpareCores}
-	if err != nil || report != expected {
-		t.Errorf("report = %+v, %v; expected %+v", report, err, expected)
-	}
-}
-
 func TestTrafficOfANodeDoesNotGrowWithTheFleet(t *testing.T) {
 	const seconds = 5
 	for _, replicaCount := range []int{150, 1500} {

@@ -12,7 +12,7 @@ import (
 	"github.com/hulvane/epilog/internal/transport"
 )
 
-// The first bytes of the datagrams other than a report. Earlier releases ignore them.
+// The first bytes of the datagrams other than a report.
 const (
 	kindAcknowledgement = 0x80
 	kindRelayedReport   = 0x81

@@ -15,7 +15,7 @@ const (
 	maxNameSize = 255
 	// maxLogTime, in the year 2116, keeps sums of times from overflowing.
 	maxLogTime = 1 << 62
-	// maxSpareCores limits nothing. It stands in for the field in a report of an earlier release.
+	// maxSpareCores limits nothing.
 	maxSpareCores = 1000
 )
 
@@ -39,10 +39,7 @@ func encodeReport(report Report) []byte {
 func decodeReport(payload []byte) (Report, error) {
 	reader := wire.NewReader(payload)
 	version, replica, logTime := reader.Byte(), reader.Text(), reader.Uvarint()
-	spareCores := float64(maxSpareCores)
-	if reader.Len() > 0 {
-		spareCores = min(spareCores, float64(reader.Uvarint())/100)
-	}
+	spareCores := min(maxSpareCores, float64(reader.Uvarint())/100)
 	if version != reportVersion {
 		reader.Failf("version %d, expected %d", version, reportVersion)
 	}

@@ -23,6 +23,8 @@ type SiteStatus struct {
 	State   SiteState `json:"state"`
 	// Reason says why State is not SiteCurrent.
 	Reason string `json:"reason,omitempty"`
+	// Learner says that this voter does not vote, according to the log of the asked node.
+	Learner bool `json:"learner,omitzero"`
 	// Maintenance says that the site is expected to be down.
 	Maintenance     bool        `json:"maintenance,omitzero"`
 	MaintenanceNote system.Note `json:"maintenance_note,omitzero"`

@@ -6,7 +6,7 @@ import "time"
 const AlarmSequencerStalled = "the write path has hung, so this voter cannot lead; restart it if that lasts"
 
 // ReasonDiverged is the NotReadyReason of a node whose log the cluster's has contradicted. Nodes recognize it by its
-// text, which the third release also sends.
+// text.
 const ReasonDiverged = "the node's log differs from the cluster's, so it holds writes that the cluster does not; " +
 	"save them with `epilog backup --allow-stale` before you empty its data directory"
 
@@ -27,7 +27,6 @@ type Status struct {
 	AppliedIndex     uint64 `json:"applied_index"`
 	KnownCommitIndex uint64 `json:"known_commit_index"`
 	// KnownHistory exceeds History while the node downloads the history that has replaced its own.
-	// It is 0 in the report of an earlier release.
 	KnownHistory uint64 `json:"-"`
 	// StalenessMs is nil while the staleness is unknown; see ToMilliseconds.
 	StalenessMs *int64 `json:"staleness_ms"`

@@ -30,8 +30,7 @@ func (f *Fleet) callDirectly(ctx context.Context, target *site, r request) (*wir
 	return openResponse(target, response)
 }
 
-// openResponse checks the name that the responder gives. A relay of the third release does not
-// check its certificate.
+// openResponse checks the name that the responder gives. A relayed call has no session with the responder.
 func openResponse(target *site, response []byte) (*wire.Reader, error) {
 	reader := wire.NewReader(response)
 	if name := reader.Text(); name != target.name {

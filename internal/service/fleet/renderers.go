@@ -101,8 +101,6 @@ func (f *Fleet) fetchCopies(ctx context.Context) (copies [][]byte, isMajority bo
 	for range voters {
 		if result := <-results; result.err == nil {
 			copies = append(copies, result.response.Bytes())
-		} else if errcode.Of(result.err) == errcode.InvalidRequest {
-			copies = append(copies, nil) // The voter's release keeps no copies.
 		}
 		if !isMajority && len(copies) > len(voters)/2 {
 			isMajority = true

@@ -12,7 +12,7 @@ import (
 )
 
 // FetchLineage returns the Lineage of the first of the nodes at addresses that has reached history
-// and minIndex. Otherwise it returns an empty one if a node of an earlier release has refused.
+// and minIndex.
 func (f *Fleet) FetchLineage(
 	ctx context.Context, history, minIndex uint64, addresses []netip.AddrPort,
 ) (system.Lineage, error) {
@@ -36,16 +36,10 @@ func (f *Fleet) FetchLineage(
 			results <- fetched
 		}()
 	}
-	var isUnknownMethod bool
 	for range addresses {
-		fetched := <-results
-		if fetched.err == nil {
+		if fetched := <-results; fetched.err == nil {
 			return fetched.lineage, nil
 		}
-		isUnknownMethod = isUnknownMethod || errcode.Of(fetched.err) == errcode.InvalidRequest
-	}
-	if isUnknownMethod {
-		return system.Lineage{}, nil
 	}
 	return system.Lineage{}, fmt.Errorf("none of %d nodes has reported which indexes history %d has lost",
 		len(addresses), history)

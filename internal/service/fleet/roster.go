@@ -16,9 +16,7 @@ import (
 // roster is the voters and the sites that are not retired. It is immutable.
 type roster struct {
 	fingerprint uint64
-	leader      string
-	// protocolVersions is system.VoterSet.ProtocolVersions.
-	protocolVersions map[string]byte
+	voterSet    system.VoterSet
 	// sites holds the voters, then the replicas, each ordered by name.
 	sites []*site
 	// voters is the start of sites.
@@ -120,10 +118,7 @@ func decodeRoster(state kv.Reader, previous *roster) (*roster, error) {
 	for _, existing := range previous.sites {
 		known[existing.enrolment] = existing
 	}
-	decoded := &roster{
-		leader: voterSet.Leader, protocolVersions: voterSet.ProtocolVersions,
-		maintenanceNotes: map[string]system.Note{},
-	}
+	decoded := &roster{voterSet: voterSet, maintenanceNotes: map[string]system.Note{}}
 	isListed := map[string]bool{}
 	addSites := func(records []system.Site, role peer.Role) {
 		for _, record := range records {

@@ -24,7 +24,7 @@ func (f *Fleet) ScanVoter(
 		return nil, false, err
 	}
 	leaderIndex := slices.IndexFunc(current.sites, func(s *site) bool {
-		return s.role == peer.Voter && s.name == current.leader
+		return s.role == peer.Voter && s.name == current.voterSet.Leader
 	})
 	voter := current.sites[max(leaderIndex, 0)]
 	ctx, cancel := context.WithTimeout(ctx, voterScanTimeout)

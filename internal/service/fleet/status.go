@@ -122,6 +122,7 @@ func (f *Fleet) describeSites(
 			observed = observation{report: self, reportedAt: time.Now()}
 		}
 		status := describeSite(s.enrolment, observed, oldest)
+		status.Learner = current.voterSet.IsLearner(s.name)
 		status.MaintenanceNote, status.Maintenance = current.maintenanceNotes[s.name]
 		switch isAlive, isKnown := liveness[s.name]; {
 		case self.CutOffMs > 0 && s.name != self.Name:

@@ -19,8 +19,8 @@ import (
 )
 
 // attributeScheme is the scheme of the URI name that carries what X.509 has no
-// field for: the issue time in nanoseconds, and a voter's endorsement. Its query, which
-// earlier releases ignore, holds Subject.ReadmittedAfter and Subject.ReadmissionIndex.
+// field for: the issue time in nanoseconds, and a voter's endorsement. Its optional query
+// holds Subject.ReadmittedAfter and Subject.ReadmissionIndex.
 const attributeScheme = "epilog"
 
 // MaxNameSize admits any DNS name and keeps a handshake flight within one packet.

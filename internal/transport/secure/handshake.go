@@ -71,6 +71,10 @@ func (h *Handshake) Complete(packet []byte) (session *Session, finish []byte, er
 	if !h.isComplete {
 		return nil, nil, errors.New("handshake flight is incomplete")
 	}
+	if version := h.session.PeerMaxVersion; version < MinVersion {
+		return nil, nil, fmt.Errorf("%s supports protocol version %d, expected at least %d; upgrade that node",
+			h.session.Peer.Name, version, MinVersion)
+	}
 	const materialSize = keySize + nonceSize
 	state := h.conn.ConnectionState()
 	material, err := state.ExportKeyingMaterial(exporterLabel, nil, 2*materialSize)

@@ -136,3 +136,24 @@ func BenchmarkHandshake(b *testing.B) {
 		}
 	}
 }
+
+func TestPeerBelowMinVersionIsRefused(t *testing.T) {
+	authority, err := auth.NewAuthority()
+	testutil.RequireNoError(t, err)
+	credentials, err := authority.Issue("node", peer.Replica)
+	testutil.RequireNoError(t, err)
+	for version, isAccepted := range map[byte]bool{MinVersion - 1: false, MinVersion: true, MaxVersion + 1: true} {
+		initiator, hello, err := Initiate(credentials, 7, 1)
+		testutil.RequireNoError(t, err)
+		t.Cleanup(initiator.Close)
+		responder, reply, err := Respond(credentials, 7, 2, hello)
+		testutil.RequireNoError(t, err)
+		t.Cleanup(responder.Close)
+		responder.session.PeerMaxVersion = version // The hello has announced it.
+		_, finish, err := initiator.Complete(reply)
+		testutil.RequireNoError(t, err)
+		if _, _, err := responder.Complete(finish); (err == nil) != isAccepted {
+			t.Errorf("version %d: error = %v, expected acceptance to be %t", version, err, isAccepted)
+		}
+	}
+}

@@ -6,11 +6,12 @@ import (
 	"github.com/hulvane/epilog/internal/transport/udp"
 )
 
-// A build supports the protocol versions from Version to MaxVersion, and the handshake exchanges
-// both. Version is the first byte of every packet. A later protocol raises only MaxVersion, and
+// Version is the first byte of every packet. A build supports the protocol versions from MinVersion to MaxVersion,
+// and the handshake announces the latter. A later protocol raises only MaxVersion, and
 // uses its additions with peers that announce them, so that a fleet can be upgraded node by node.
 const (
 	Version    = 2
+	MinVersion = 4
 	MaxVersion = 4
 )
 

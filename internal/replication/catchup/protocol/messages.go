@@ -53,7 +53,7 @@ type Request struct {
 }
 
 // OmitTarget makes a Poll ask for the source's newest complete checkpoint, even during its own download.
-// It is encoded in Span.Last, which earlier releases ignore in a Poll.
+// It is encoded in Span.Last, which a Poll does not otherwise use.
 func (r *Request) OmitTarget() { r.Span.Last = 1 }
 
 // OmitsTarget reports whether OmitTarget was called on this Poll.
