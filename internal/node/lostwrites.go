@@ -136,9 +136,7 @@ func writeBackupFile(path string, view *store.View) error {
 		return err
 	}
 	defer os.Remove(temporaryPath)
-	header := backup.Header{
-		History: view.Position().History, Index: view.Position().Index, Time: time.Unix(0, view.Time()),
-	}
+	header := backup.NewHeader(view.Position(), view.Stamp())
 	err = view.Guard(func() error { return backup.Write(file, header, view) })
 	if err := errors.Join(err, file.Sync(), file.Close()); err != nil {
 		return err

@@ -2,7 +2,6 @@ package service
 
 import (
 	"io"
-	"time"
 
 	"github.com/hulvane/epilog/internal/model/backup"
 	"github.com/hulvane/epilog/internal/model/errcode"
@@ -18,8 +17,6 @@ func (s *Service) WriteBackup(read *Read, output io.Writer) error {
 		return errcode.New(errcode.Overloaded, "the node is writing another backup")
 	}
 	defer s.backupMutex.Unlock()
-	header := backup.Header{
-		History: read.view.Position().History, Index: read.Index, Time: time.Unix(0, read.view.Time()),
-	}
+	header := backup.NewHeader(read.view.Position(), read.view.Stamp())
 	return read.Guard(func() error { return backup.Write(output, header, read.view) })
 }

@@ -53,7 +53,7 @@ func (g *generation) applyBlock(next *block.Block) error {
 		return err
 	}
 	g.values.Commit(stored)
-	g.head, g.headTime = next.Position(), next.Time
+	g.head, g.headStamp = next.Position(), next.Stamp
 	g.applyOps(stored)
 	g.finishBlock(body)
 	if isWatched {
@@ -121,7 +121,7 @@ func (g *generation) applyOp(op *indexedOp, value delta.StoredValue) {
 	case op.Space == kv.System && bytes.Equal(op.Key, compressionTableKey):
 		g.isTableChanged = true
 	case op.Kind == kv.Put:
-		g.health.reportDamage(g.indexPrivateItem(op.Space, op.Key, value, op.ExpiresAt))
+		g.health.reportDamage(g.indexPrivateItem(op.Space, op.Key, value, op.ElapsedDeadline))
 	case op.Space == stagingSpace:
 		delete(g.stagings, parseStagingID(op.Key))
 	}

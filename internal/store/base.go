@@ -22,7 +22,7 @@ type base struct {
 	// The shards of each space are ordered and cover every key exactly once.
 	spaces   [spaceCount][]shard
 	position block.Position
-	time     int64
+	stamp    block.Stamp
 
 	size, userKeyCount int64
 	userIndex          rangeIndex
@@ -71,7 +71,7 @@ func isDamage(err error) bool {
 
 // newBase returns the base of a checkpoint. Its chunks are not opened.
 func newBase(manifest *Manifest) *base {
-	b := &base{position: manifest.Position, time: manifest.Time, size: manifest.Size()}
+	b := &base{position: manifest.Position, stamp: manifest.Stamp, size: manifest.Size()}
 	files := make([]chunkFile, len(manifest.Chunks)) // Contiguous, for the processor's cache.
 	for i, info := range manifest.Chunks {
 		files[i].info = info

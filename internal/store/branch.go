@@ -31,9 +31,9 @@ type BranchOptions struct {
 	Pending []*block.Block
 	// IsIndexRecorded reports whether the values of system records may name the index of a transaction.
 	IsIndexRecorded func(block.Transaction) bool
-	// ProveAge, which may be nil, returns a lower bound of the time since the block with sequence and blockTime
+	// ProveAge, which may be nil, returns a lower bound of the time since the block with sequence and elapsed
 	// was sealed. The time of the branch is that much after the last block's, so the outage counts toward each TTL.
-	ProveAge func(sequence uint64, blockTime int64) time.Duration
+	ProveAge func(sequence uint64, elapsed int64) time.Duration
 	// Term is that of the leader. It makes the history differ from that of any other leader's branch.
 	Term   uint64
 	Now    time.Time
@@ -68,7 +68,7 @@ func (s *Store) writeBranch(ctx context.Context, directory string, options Branc
 	if err != nil {
 		return nil, err
 	}
-	first := block.Seal(position, options.Term, view.time, &block.Body{
+	first := block.SealWithStamp(position, options.Term, view.stamp, &block.Body{
 		Certificate: &block.CheckpointAttestation{Sequence: position.Sequence, ManifestHash: manifest.Hash()},
 	}, options.Signer)
 	encoded := Checkpoint{Manifest: manifest, Certificate: first}.encode()
@@ -80,9 +80,9 @@ func (s *Store) writeBranchCheckpoint(
 	ctx context.Context, chunkDirectory string, view *View, position block.Position,
 ) (*Manifest, error) {
 	c := checkpointWriter{
-		chunkWriter: newChunkWriter(s.disk, 0, position, view.time, s.options.layout.chunkSize),
-		layout:      s.options.layout, mark: checkpointMark{position: position, blockTime: view.time},
-		pacer: noPacer{}, view: view, requestCutoff: view.getRequestCutoff(view.time),
+		chunkWriter: newChunkWriter(s.disk, 0, position, view.stamp, s.options.layout.chunkSize),
+		layout:      s.options.layout, mark: checkpointMark{position: position, stamp: view.stamp},
+		pacer: noPacer{}, view: view, requestCutoff: view.getRequestCutoff(view.Elapsed()),
 	}
 	c.directory, c.userTable, c.onChunk = chunkDirectory, view.GetTable(), ctx.Err
 	if err := s.disk.makeDirectory(chunkDirectory); err != nil {
@@ -148,18 +148,19 @@ func (s *Store) buildBranchView(
 		return nil, 0, err
 	}
 	body := &block.Body{Transactions: []block.Transaction{{Ops: ops}}}
-	branchTime := g.headTime
+	var age int64
 	if options.ProveAge != nil {
-		branchTime += int64(options.ProveAge(g.head.Sequence, g.headTime))
+		age = int64(options.ProveAge(g.head.Sequence, g.headStamp.Elapsed))
 	}
-	err = g.applyBlock(block.Seal(g.head, options.Term, branchTime, body, options.Signer))
+	stamp := block.NewStamp(g.headStamp.Time+age, g.headStamp.Elapsed+age)
+	err = g.applyBlock(block.SealWithStamp(g.head, options.Term, stamp, body, options.Signer))
 	g.publishView()
 	return g.view.Load(), history, err
 }
 
 // applyPendingBlocks applies those of options.Pending that continue g, and returns the history of the branch.
 func (g *generation) applyPendingBlocks(options BranchOptions) (history uint64, err error) {
-	head, headTime := g.head, g.headTime
+	head, headTime := g.head, g.headStamp.Time
 	for _, pending := range options.Pending {
 		if pending.Follows(head) {
 			head, headTime = pending.Position(), pending.Time
@@ -198,7 +199,7 @@ func (o BranchOptions) ReindexPending(head block.Position, firstIndex uint64) (b
 		if previous.Index = firstIndex; i > unchangedCount {
 			previous = blocks[i-1].Position()
 		}
-		blocks[i] = block.Seal(previous, blocks[i].Term, blocks[i].Time, bodies[i], o.Signer)
+		blocks[i] = block.SealWithStamp(previous, blocks[i].Term, blocks[i].Stamp, bodies[i], o.Signer)
 	}
 	return blocks, nil
 }

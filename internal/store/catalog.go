@@ -108,7 +108,7 @@ func (d disk) writeCatalog(c catalog) error {
 	buffer = wire.AppendList(buffer, c.earlierCertificates, func(buffer []byte, logged *loggedCertificate) []byte {
 		return append(wire.AppendUvarints(buffer, logged.blockSequence, logged.Sequence), logged.ManifestHash[:]...)
 	})
-	path, sealed := d.getPath(catalogName), sealEnvelope(formatVersion, buffer)
+	path, sealed := d.getPath(catalogName), sealEnvelope(c.getNewestCheckpoint().getVersion(), buffer)
 	if existing, _ := os.ReadFile(path); bytes.Equal(existing, sealed) {
 		return d.syncRoot()
 	}
@@ -165,7 +165,7 @@ func (g *generation) checkUnreadManifests() error {
 		isPassed := func(logged loggedCertificate) bool {
 			return logged.ManifestHash == hash && logged.Sequence <= g.head.Sequence
 		}
-		if hash != (&Manifest{Position: block.Origin}).Hash() && !slices.ContainsFunc(g.certificates, isPassed) {
+		if hash != newOriginManifest().Hash() && !slices.ContainsFunc(g.certificates, isPassed) {
 			return g.manifestReadError
 		}
 	}

@@ -14,7 +14,7 @@ import (
 // checkpointMark is a block that asked for a checkpoint.
 type checkpointMark struct {
 	position  block.Position
-	blockTime int64
+	stamp     block.Stamp
 	appliedAt time.Time
 	isFull    bool // See block.Body.IsFullCheckpoint.
 }
@@ -54,9 +54,9 @@ func (s *Store) writeCheckpoint(ctx context.Context, pacer pacer) error {
 	startedAt, mark := time.Now(), marks[0]
 	view.layers = view.layers[view.countLayersAfter(mark.position.Sequence):]
 	c := checkpointWriter{
-		chunkWriter: newChunkWriter(s.disk, g.number, mark.position, mark.blockTime, s.options.layout.chunkSize),
+		chunkWriter: newChunkWriter(s.disk, g.number, mark.position, mark.stamp, s.options.layout.chunkSize),
 		layout:      s.options.layout, mark: mark, pacer: pacer, view: &view,
-		requestCutoff: view.getRequestCutoff(mark.blockTime),
+		requestCutoff: view.getRequestCutoff(mark.stamp.Elapsed),
 	}
 	c.userTable, c.durable = view.GetTable(), *g.liveChunks.Load()
 	c.onChunk = func() error {
@@ -170,7 +170,7 @@ func (c *checkpointWriter) isChanged(space kv.Space, source *shard) bool {
 	if space == requestSpace {
 		// Records are in order of expiry, after the one hold.
 		for item := range c.view.Scan(space, source.keys) {
-			if item.ExpiresAt < c.requestCutoff {
+			if item.ElapsedDeadline < c.requestCutoff {
 				return true
 			}
 			if !slices.Equal(item.Key, requestHoldKey) {
@@ -190,7 +190,7 @@ func (c *checkpointWriter) copyItems(space kv.Space, source *shard) error {
 // addRange adds the items of keys, without the request records that expire before requestCutoff.
 func (w *chunkWriter) addRange(view *View, space kv.Space, keys kv.Range, requestCutoff int64) error {
 	for item := range view.ScanRecords(space, keys) {
-		if space == requestSpace && item.ExpiresAt < requestCutoff {
+		if space == requestSpace && item.ElapsedDeadline < requestCutoff {
 			continue
 		}
 		if err := w.addRecord(space, item); err != nil {
@@ -207,7 +207,7 @@ func (s *Store) commitCheckpoint(g *generation, mark checkpointMark, manifest *M
 	}
 	previous, certificates := g.view.Load(), s.getCertificates()
 	next := catalog{number: g.number}
-	next.checkpoints = s.selectCheckpoints(append(slices.Clip(g.checkpoints), manifest), manifest.Time)
+	next.checkpoints = s.selectCheckpoints(append(slices.Clip(g.checkpoints), manifest), manifest.Elapsed)
 	next.earlierCertificates = slices.DeleteFunc(slices.Clone(certificates), func(logged loggedCertificate) bool {
 		return logged.blockSequence > mark.position.Sequence || logged.Sequence < next.checkpoints[0].Position.Sequence
 	})

@@ -103,7 +103,7 @@ func (g *generation) isReplayLong() bool {
 func (s *Store) NeedsCheckpoint() bool {
 	g := s.lockGeneration()
 	defer s.applyMutex.Unlock()
-	isSpaced := time.Duration(g.headTime-g.base.time) >= minCheckpointInterval
+	isSpaced := time.Duration(g.headStamp.Elapsed-g.base.stamp.Elapsed) >= minCheckpointInterval
 	return len(g.marks) == 0 && (isSpaced && g.isReplayLong() || g.measureMemoryLoad() >= 1 || g.isTableChanged)
 }
 

@@ -34,10 +34,13 @@ type chunkWriter struct {
 	buffer *mapped.Region
 }
 
-func newChunkWriter(target disk, generation uint64, position block.Position, time int64, cutSize int) *chunkWriter {
+func newChunkWriter(
+	target disk, generation uint64, position block.Position, stamp block.Stamp, cutSize int,
+) *chunkWriter {
+	stamp.Format = max(stamp.Format, block.Format2) // A mark of format 1 gets a checkpoint of format 2.
 	w := &chunkWriter{
 		disk: target, directory: target.getChunkDirectory(generation), cutSize: cutSize,
-		manifest: Manifest{Position: position, Time: time}, unsynced: chunkSizes{},
+		manifest: Manifest{Position: position, Stamp: stamp}, unsynced: chunkSizes{},
 		buffer: mapped.Allocate(3 * cutSize), // A compaction cuts at up to twice cutSize.
 	}
 	w.builder.SetBuffer(w.buffer.Data)

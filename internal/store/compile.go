@@ -10,7 +10,7 @@ import (
 )
 
 // commitStaging is the kind of the operation that applies the staging in its Key.
-const commitStaging = kv.DeleteRange + 1
+const commitStaging = kv.Restate + 1
 
 type indexedOp struct {
 	kv.Op
@@ -50,16 +50,18 @@ func (g *generation) compileOps(source *block.Block, body *block.Body) error {
 	for _, id := range body.AbortedStagings {
 		c.closeStaging(id, source.Index)
 	}
-	expiresAt := source.Time + int64(block.RequestRetention)
-	if g.head != block.Origin && source.Time-g.headTime > maxBlockTimeStep {
-		c.addOp(source.Index, &kv.Op{Space: requestSpace, Key: requestHoldKey, ExpiresAt: expiresAt})
+	// A request record ends by elapsed time. No client sees its ExpiresAt, and an equal one takes no bytes.
+	deadline := source.Elapsed + int64(block.RequestRetention)
+	if g.head != block.Origin && source.Elapsed-g.headStamp.Elapsed > maxBlockTimeStep {
+		c.addOp(source.Index,
+			&kv.Op{Space: requestSpace, Key: requestHoldKey, ExpiresAt: deadline, ElapsedDeadline: deadline})
 	}
 	start := len(c.records)
 	c.records = appendRequests(c.records, body.Transactions)
 	if len(c.records) > start {
 		c.addOp(source.Index, &kv.Op{
 			Space: requestSpace, Key: binary.BigEndian.AppendUint64(nil, source.Sequence),
-			Value: c.records[start:], ExpiresAt: expiresAt,
+			Value: c.records[start:], ExpiresAt: deadline, ElapsedDeadline: deadline,
 		})
 	}
 	return nil

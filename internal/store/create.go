@@ -16,15 +16,16 @@ import (
 // must be ordered by space, then key. An item's Version is at least 1. It
 // returns os.ErrExist if directory already holds a store.
 func Create(directory string, position block.Position, time int64, items iter.Seq2[kv.Space, kv.Item]) error {
-	return CreateCompressed(directory, position, time, nil, items)
+	return CreateCompressed(directory, position, block.NewStamp(time, time), nil, items)
 }
 
-// CreateCompressed is Create with the user items compressed by table. Unless items include the
-// record of BuildTableOp for it, the first checkpoint rewrites them.
+// CreateCompressed is Create with any stamp, and with the user items compressed by table. Unless items
+// include the record of BuildTableOp for it, the first checkpoint rewrites them.
 func CreateCompressed(
-	directory string, position block.Position, time int64, table *codec.Table, items iter.Seq2[kv.Space, kv.Item],
+	directory string, position block.Position, stamp block.Stamp, table *codec.Table,
+	items iter.Seq2[kv.Space, kv.Item],
 ) error {
-	writer := newChunkWriter(disk{root: directory}, firstGeneration, position, time, defaultLayout.chunkSize)
+	writer := newChunkWriter(disk{root: directory}, firstGeneration, position, stamp, defaultLayout.chunkSize)
 	writer.userTable = table
 	if err := createStore(writer, items); err != nil {
 		return fmt.Errorf("create store %s: %w", directory, err)

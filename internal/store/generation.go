@@ -63,7 +63,7 @@ type generation struct {
 	// readHealth is the child of health that views share.
 	readHealth *health
 	head       block.Position
-	headTime   int64
+	headStamp  block.Stamp
 	// layers is oldest first. None has operations from both sides of a checkpoint.
 	layers []stackedLayer
 	// activeLayer is the last layer, or nil if the next operation starts one.
@@ -159,7 +159,7 @@ func (g *generation) classifyNonSuccessor(offered *block.Block) error {
 // finishBlock applies what a block has besides operations.
 func (g *generation) finishBlock(body *block.Body) {
 	if g.requests != nil {
-		g.requests.dropExpiredBuckets(g.headTime)
+		g.requests.dropExpiredBuckets(g.headStamp.Elapsed)
 	}
 	if body.Certificate != nil {
 		g.addCertificate(loggedCertificate{*body.Certificate, g.head.Sequence})
@@ -171,7 +171,7 @@ func (g *generation) finishBlock(body *block.Body) {
 
 func (g *generation) markCheckpoint(isFull bool) {
 	g.marks = append(g.marks,
-		checkpointMark{position: g.head, blockTime: g.headTime, appliedAt: time.Now(), isFull: isFull})
+		checkpointMark{position: g.head, stamp: g.headStamp, appliedAt: time.Now(), isFull: isFull})
 	syncutil.Notify(g.markApplied)
 	g.activeLayer, g.isTableChanged = nil, false
 	g.values.Seal()
@@ -194,7 +194,7 @@ func (g *generation) measureLayerMemory() (size int64) {
 
 func (g *generation) publishView() {
 	view := &View{
-		position: g.head, time: g.headTime, base: g.base, health: g.readHealth,
+		position: g.head, stamp: g.headStamp, base: g.base, health: g.readHealth,
 		layers: make([]viewLayer, len(g.layers)), replaced: make(chan struct{}),
 	}
 	for i, layer := range g.layers {

@@ -50,7 +50,7 @@ func requireItems(t testingT, subject string, actual, expected []kv.Item) {
 
 func areItemsEqual(a, b kv.Item) bool {
 	return bytes.Equal(a.Key, b.Key) && bytes.Equal(a.Value, b.Value) && a.ModIndex == b.ModIndex &&
-		a.CreateIndex == b.CreateIndex && a.Version == b.Version && a.ExpiresAt == b.ExpiresAt
+		a.CreateIndex == b.CreateIndex && a.Version == b.Version && a.GetAttributes() == b.GetAttributes()
 }
 
 // openStore opens a store with small chunks and layers.

@@ -71,7 +71,8 @@ func (n *Installer) resume() error {
 
 // encode returns the content of a file for readEnvelope and readCheckpoint.
 func (c Checkpoint) encode() []byte {
-	return sealEnvelope(formatVersion, append(c.Manifest.Encode(), c.Certificate.Bytes()...))
+	return sealEnvelope(max(c.Manifest.getVersion(), c.Certificate.Format),
+		append(c.Manifest.Encode(), c.Certificate.Bytes()...))
 }
 
 func readCheckpoint(reader *wire.Reader) (Checkpoint, error) {

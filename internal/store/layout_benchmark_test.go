@@ -82,15 +82,16 @@ func (r *layoutRun) createStore(directory string, chain *blocktest.Chain) error 
 		samples, size = append(samples, key, value), size+len(key)+len(value)
 	}
 	table := codec.Train(samples)
-	return CreateCompressed(directory, chain.Head, chain.Time, table, func(yield func(kv.Space, kv.Item) bool) {
-		for key, value := range r.data.GenerateItems() {
-			if !yield(kv.User, kv.Item{Key: key, Value: r.replaceValue(value), ModIndex: 2, CreateIndex: 2}) {
-				return
+	return CreateCompressed(directory, chain.Head, block.NewStamp(chain.Time, chain.Time),
+		table, func(yield func(kv.Space, kv.Item) bool) {
+			for key, value := range r.data.GenerateItems() {
+				if !yield(kv.User, kv.Item{Key: key, Value: r.replaceValue(value), ModIndex: 2, CreateIndex: 2}) {
+					return
+				}
 			}
-		}
-		record := BuildTableOp(table)
-		yield(kv.System, kv.Item{Key: record.Key, Value: record.Value, ModIndex: 2, CreateIndex: 2})
-	})
+			record := BuildTableOp(table)
+			yield(kv.System, kv.Item{Key: record.Key, Value: record.Value, ModIndex: 2, CreateIndex: 2})
+		})
 }
 
 func (r *layoutRun) buildTransaction(scheduled schedule.Transaction) block.Transaction {

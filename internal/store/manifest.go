@@ -14,9 +14,11 @@ import (
 	"github.com/hulvane/epilog/internal/store/delta"
 )
 
-// formatVersion covers manifests, chunks, the catalog and the rules that derive
-// one checkpoint from the previous one.
-const formatVersion = 2
+// formatVersion is the newest version of manifests, chunks, the catalog and the rules that derive one
+// checkpoint from the previous one. A checkpoint has the version of the block that marks it, and the catalog
+// that of its newest checkpoint. So until the log switches, a release that knows only format 2 computes
+// the same manifests, and can open these files.
+const formatVersion = block.FormatVersion
 
 // The private key spaces put bookkeeping into views, checkpoints and snapshots
 // without further code.
@@ -63,10 +65,17 @@ type patchTotals struct {
 // computes the same one. It must not be modified.
 type Manifest struct {
 	Position block.Position
-	Time     int64
+	block.Stamp
 	// Chunks has the shards in order of space and key. Each is a base chunk, then its patches, oldest first.
 	Chunks []ChunkInfo
 }
+
+// newOriginManifest returns the checkpoint of an empty store, which is the same in every release since format 2.
+func newOriginManifest() *Manifest {
+	return &Manifest{Position: block.Origin, Stamp: block.NewFormat2Stamp(0)}
+}
+
+func (m *Manifest) getVersion() byte { return max(m.Format, block.Format2) }
 
 // Hash returns the digest that a block.CheckpointAttestation names.
 func (m *Manifest) Hash() block.Hash { return sha256.Sum256(m.Encode()) }
@@ -81,7 +90,7 @@ func (m *Manifest) Size() (size int64) {
 
 // Encode returns the canonical encoding of m.
 func (m *Manifest) Encode() []byte {
-	buffer := wire.AppendUvarints(block.AppendPosition([]byte{formatVersion}, m.Position), uint64(m.Time))
+	buffer := m.AppendTimes(block.AppendPosition([]byte{m.getVersion()}, m.Position))
 	return wire.AppendList(buffer, m.Chunks, appendChunkInfo)
 }
 
@@ -97,11 +106,12 @@ func DecodeManifest(encoded []byte) (*Manifest, error) {
 
 func readManifest(reader *wire.Reader) *Manifest {
 	const minChunkInfoSize = 39
-	if version := reader.Byte(); version != formatVersion {
-		reader.Failf("manifest format version %d, expected %d", version, formatVersion)
+	version := reader.Byte()
+	if version < block.Format2 || version > formatVersion {
+		reader.Failf("manifest format version %d, expected %d to %d", version, block.Format2, formatVersion)
 	}
 	manifest := &Manifest{
-		Position: block.ReadPosition(reader), Time: int64(reader.Uvarint()),
+		Position: block.ReadPosition(reader), Stamp: block.ReadStamp(reader, version),
 		Chunks: wire.ReadList(reader, minChunkInfoSize, readChunkInfo),
 	}
 	var previous *ChunkInfo // The last base chunk.

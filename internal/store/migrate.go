@@ -7,6 +7,7 @@ import (
 	"slices"
 	"time"
 
+	"github.com/hulvane/epilog/internal/model/block"
 	"github.com/hulvane/epilog/internal/model/kv"
 	"github.com/hulvane/epilog/internal/model/wire"
 	"github.com/hulvane/epilog/internal/store/blocklog"
@@ -37,7 +38,7 @@ func (s *Store) migrateStore(reader *wire.Reader) (catalog, error) {
 		return catalog{}, err
 	}
 	startedAt := time.Now()
-	s.options.Logger.Info("migrating the store", "from_version", format1.Version, "to_version", formatVersion)
+	s.options.Logger.Info("migrating the store", "from_version", format1.Version, "to_version", block.Format2)
 	// These are a cache of the log and a download that starts again. The new chunks need their space.
 	err = errors.Join(s.disk.removeAll(s.disk.getGenerationPath(old.Generation, "delta")),
 		s.disk.removeAll(s.disk.getPath(installName)), s.disk.makeDirectory(s.disk.getChunkDirectory(old.Generation)))
@@ -73,9 +74,10 @@ func (s *Store) wrapMigrationError(err error) error {
 	return fmt.Errorf("migrate the store: %w", err)
 }
 
-// convertChunks writes the items of every old range in the current format.
+// convertChunks writes the items of every old range in format 2.
 func (s *Store) convertChunks(old *format1.Catalog) (*Manifest, error) {
-	writer := newChunkWriter(s.disk, old.Generation, old.Oldest, old.OldestTime, s.options.layout.chunkSize)
+	stamp := block.NewFormat2Stamp(old.OldestTime)
+	writer := newChunkWriter(s.disk, old.Generation, old.Oldest, stamp, s.options.layout.chunkSize)
 	for _, source := range old.Ranges {
 		err := source.VisitItems(writer.directory, func(item *kv.Item) error {
 			return writer.addItem(source.Space, item)
@@ -120,8 +122,8 @@ func (s *Store) alignRanges(old *format1.Catalog, converted *Manifest) (aligned 
 	g.publishView()
 	view := g.view.Load()
 	defer view.Release()
-	writer := newChunkWriter(s.disk, old.Generation, g.head, g.headTime, s.options.layout.chunkSize)
-	requestCutoff := view.getRequestCutoff(g.headTime)
+	writer := newChunkWriter(s.disk, old.Generation, g.head, g.headStamp, s.options.layout.chunkSize)
+	requestCutoff := view.getRequestCutoff(g.headStamp.Elapsed)
 	for _, source := range old.Ranges {
 		partial := *view
 		partial.layers = view.layers[:view.countLayersAfter(source.Sequence)]

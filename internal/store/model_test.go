@@ -23,6 +23,12 @@ func (m modelState) applyOps(ops []kv.Op, index uint64) modelState {
 	next := modelState{maps.Clone(m[0]), maps.Clone(m[1])}
 	for _, op := range ops {
 		items := next[op.Space]
+		if item, found := items[string(op.Key)]; op.Kind == kv.Restate {
+			if item.SetAttributes(op.GetAttributes()); found {
+				items[string(op.Key)] = item
+			}
+			continue
+		}
 		if op.Kind != kv.Put {
 			maps.DeleteFunc(items, func(key string, _ kv.Item) bool { return op.Range().Contains([]byte(key)) })
 			continue
@@ -31,7 +37,8 @@ func (m modelState) applyOps(ops []kv.Op, index uint64) modelState {
 		if !found {
 			item = kv.Item{Key: op.Key, CreateIndex: index}
 		}
-		item.Value, item.ExpiresAt, item.ModIndex, item.Version = op.Value, op.ExpiresAt, index, item.Version+1
+		item.Value, item.ModIndex, item.Version = op.Value, index, item.Version+1
+		item.SetAttributes(op.GetAttributes())
 		items[string(op.Key)] = item
 	}
 	return next
@@ -115,6 +122,7 @@ func (m *model) drawOps() (ops []kv.Op) {
 			op.Kind = kv.Delete
 		default:
 			op.Value, op.ExpiresAt = m.drawValue(), max(0, int64(choice)-27)
+			op.ElapsedDeadline, op.IsPublished = op.ExpiresAt*int64(len(op.Value)%3), choice%4 == 0
 		}
 		if op.Space == kv.System && m.random.IntN(3) == 0 {
 			op = system.CompressionTables.Put("", system.CompressionTable{Tokens: m.drawTable()})
@@ -164,6 +172,22 @@ func (m *model) drawTransaction(index uint64) block.Transaction {
 	return transaction
 }
 
+// drawRestatements returns a transaction that changes the state at index, of keys that may be absent. It has
+// a generator of its own, so it leaves the rest of the seed's log as it is.
+func (m *model) drawRestatements(index uint64) (transaction block.Transaction) {
+	source := model{random: rand.New(rand.NewPCG(index, 1))}
+	for range 8 {
+		key := source.drawKey()
+		expiresAt := m.states[index][kv.User][string(key)].ExpiresAt
+		transaction.Ops = append(transaction.Ops, kv.Op{
+			Kind: kv.Restate, Key: key, ExpiresAt: expiresAt, ElapsedDeadline: expiresAt * source.random.Int64N(9),
+			IsPublished: source.random.IntN(2) == 0,
+		})
+	}
+	m.states[index] = m.states[index].applyOps(transaction.Ops, index)
+	return transaction
+}
+
 // sealRandomBlock adds random content to body and seals it.
 func (m *model) sealRandomBlock(body block.Body) *block.Block {
 	m.chain.Time += m.random.Int64N(int64(20 * time.Second))
@@ -174,9 +198,12 @@ func (m *model) sealRandomBlock(body block.Body) *block.Block {
 	for range m.random.IntN(3) {
 		body.Fragments = append(body.Fragments, m.drawFragment())
 	}
-	for index, count := m.chain.Head.Index, m.random.IntN(3); len(body.Transactions) < count; {
+	for index, count := m.chain.Head.Index, m.random.IntN(3); count > 0; count-- {
 		transaction := m.drawTransaction(index)
 		body.Transactions, index = append(body.Transactions, transaction), transaction.Index
+		if transaction.Modifies && index%3 == 0 {
+			body.Transactions = append(body.Transactions, m.drawRestatements(index))
+		}
 	}
 	if id := m.random.Uint64N(40); id < 4 {
 		body.AbortedStagings = []uint64{id}

@@ -8,6 +8,7 @@ import (
 
 	"github.com/hulvane/epilog/internal/base/fsutil"
 	"github.com/hulvane/epilog/internal/model/block"
+	"github.com/hulvane/epilog/internal/store/format1"
 )
 
 // buildProvisionalCatalog returns an empty generation after the unreadable one, keptNumber.
@@ -17,7 +18,7 @@ func (s *Store) buildProvisionalCatalog(keptNumber uint64, damage error) catalog
 	if isReadFailure(damage) {
 		s.startReadError = damage
 	}
-	return catalog{number: keptNumber + 1, checkpoints: []*Manifest{{Position: block.Origin}}, isProvisional: true}
+	return catalog{number: keptNumber + 1, checkpoints: []*Manifest{newOriginManifest()}, isProvisional: true}
 }
 
 // GetStartReadError returns the I/O error for which the store has started empty, or nil.
@@ -79,7 +80,7 @@ func (s *Store) resumeGeneration(ctx context.Context, source disk, kept catalog)
 // readKeptCatalog is loadCatalog without any change to the files, and so without a migration.
 func (s *Store) readKeptCatalog() (kept catalog, err error) {
 	version, payload, err := readEnvelope(s.disk.getPath(catalogName))
-	if err == nil && version != formatVersion {
+	if err == nil && version == format1.Version {
 		return kept, ErrUnknownVersion
 	} else if err == nil {
 		kept, err = s.disk.readCatalog(payload)

@@ -36,12 +36,13 @@ func openReferenceStore(b *testing.B) *referenceStore {
 	}
 	directory, table := b.TempDir(), codec.Train(samples)
 	requireNoError(b,
-		CreateCompressed(directory, block.Origin, r.chain.Time, table, func(yield func(kv.Space, kv.Item) bool) {
-			for key, value := range r.data.GenerateItems() {
-				yield(kv.User, kv.Item{Key: key, Value: value, ModIndex: 1, CreateIndex: 1})
-			}
-			yield(kv.System, kv.Item{Key: compressionTableKey, Value: BuildTableOp(table).Value})
-		}))
+		CreateCompressed(directory, block.Origin, block.NewStamp(r.chain.Time, r.chain.Time),
+			table, func(yield func(kv.Space, kv.Item) bool) {
+				for key, value := range r.data.GenerateItems() {
+					yield(kv.User, kv.Item{Key: key, Value: value, ModIndex: 1, CreateIndex: 1})
+				}
+				yield(kv.System, kv.Item{Key: compressionTableKey, Value: BuildTableOp(table).Value})
+			}))
 	r.Store = openBenchmarkStore(b, directory)
 	b.Cleanup(func() { r.Close() })
 	return r

@@ -91,7 +91,7 @@ func (s *Store) loadCatalog() (files catalog, err error) {
 	case err != nil:
 		return files, err
 	case files.number == 0:
-		return s.disk.writeFirstCatalog(firstGeneration, &Manifest{Position: block.Origin})
+		return s.disk.writeFirstCatalog(firstGeneration, newOriginManifest())
 	case files.checkpoints == nil && isReadFailure(damage) && s.isUnmigratedVoter(files.number):
 		return files, damage // Only a start can migrate, so the caller must repeat it.
 	case files.checkpoints == nil:
@@ -179,7 +179,7 @@ func (s *Store) newGeneration(
 ) (*generation, error) {
 	manifest := files.getNewestCheckpoint()
 	g := &generation{
-		catalog: files, base: newBase(manifest), head: manifest.Position, headTime: manifest.Time, requests: requests,
+		catalog: files, base: newBase(manifest), head: manifest.Position, headStamp: manifest.Stamp, requests: requests,
 		certificates: files.earlierCertificates, markApplied: s.markApplied,
 		stagings: map[uint64]*staging{},
 		values: delta.Heap{
@@ -239,7 +239,7 @@ func (g *generation) indexPrivateSpaces() error {
 		for item := range view.Scan(space, kv.Range{}) {
 			region := ranges[findRange(ranges, item.Key)].getBaseChunk().region
 			value := delta.StoredValue{Data: region.Data, Region: region}.Slice(item.Value)
-			if err := g.indexPrivateItem(space, item.Key, value, item.ExpiresAt); err != nil {
+			if err := g.indexPrivateItem(space, item.Key, value, item.ElapsedDeadline); err != nil {
 				return err
 			}
 		}

@@ -26,12 +26,12 @@ const maxBlockTimeStep = int64(time.Minute)
 // ends. Its value is empty, and it takes the unused sequence 0.
 var requestHoldKey = make([]byte, 8)
 
-// getRequestCutoff returns the time before which an item of requestSpace must expire to be dropped at blockTime.
-func (v *View) getRequestCutoff(blockTime int64) int64 {
-	if hold, found := v.GetItem(requestSpace, requestHoldKey); found && hold.ExpiresAt >= blockTime {
+// getRequestCutoff returns the time before which an item of requestSpace must expire to be dropped at elapsed.
+func (v *View) getRequestCutoff(elapsed int64) int64 {
+	if hold, found := v.GetItem(requestSpace, requestHoldKey); found && hold.ElapsedDeadline >= elapsed {
 		return math.MinInt64
 	}
-	return blockTime
+	return elapsed
 }
 
 // appendRequests appends a value of requestSpace, which is empty if no transaction has an ID.
@@ -111,10 +111,10 @@ func (r *requestIndex) addRecords(encoded []byte, expiresAt int64) error {
 	return nil
 }
 
-func (r *requestIndex) dropExpiredBuckets(blockTime int64) {
+func (r *requestIndex) dropExpiredBuckets(elapsed int64) {
 	r.mutex.Lock()
 	defer r.mutex.Unlock()
-	for len(r.buckets) > 0 && max(r.buckets[0].expiresAt, r.holdEnd) < blockTime {
+	for len(r.buckets) > 0 && max(r.buckets[0].expiresAt, r.holdEnd) < elapsed {
 		r.buckets = slices.Delete(r.buckets, 0, 1)
 	}
 }

@@ -8,7 +8,7 @@ import (
 	"github.com/hulvane/epilog/internal/model/block"
 )
 
-// selectCheckpoints returns the checkpoints worth keeping at block time now.
+// selectCheckpoints returns the checkpoints worth keeping at the elapsed time now.
 //
 // A voter keeps them from the last one that is older than Retention, so that
 // AcquireAt reaches every index since. A replica keeps half of that period, for the
@@ -25,7 +25,7 @@ func (s *Store) selectCheckpoints(checkpoints []*Manifest, now int64) []*Manifes
 		certified = nil // Only a voter must be able to serve the whole log in place of a snapshot.
 	}
 	first := 0
-	for checkpoints[first] != newest && checkpoints[first+1].Time < now-int64(retention) {
+	for checkpoints[first] != newest && checkpoints[first+1].Elapsed < now-int64(retention) {
 		first++
 	}
 	selected := slices.Clone(checkpoints[first:])
@@ -136,7 +136,7 @@ func (s *Store) dropOldCheckpoints() error {
 	}
 	return s.changeFiles(g, func() error {
 		next := g.catalog
-		next.checkpoints = s.selectCheckpoints(next.checkpoints, g.view.Load().time)
+		next.checkpoints = s.selectCheckpoints(next.checkpoints, g.view.Load().Elapsed())
 		if len(next.checkpoints) == len(g.checkpoints) {
 			return nil
 		}
@@ -145,10 +145,10 @@ func (s *Store) dropOldCheckpoints() error {
 }
 
 // trimLog drops the blocks that are outside Retention and precede every
-// checkpoint. It measures block time, so the local clock has no effect.
+// checkpoint. It measures the log's elapsed time, so a wall clock has no effect.
 func (s *Store) trimLog() error {
 	g := s.lockGeneration()
-	oldest, cutoff := g.checkpoints[0].Position, time.Unix(0, g.headTime).Add(-s.options.Retention)
+	oldest, cutoff := g.checkpoints[0].Position, time.Unix(0, g.headStamp.Elapsed).Add(-s.options.Retention)
 	s.applyMutex.Unlock()
 	return g.log.Trim(oldest.Sequence+1, cutoff)
 }

@@ -48,7 +48,7 @@ func (s *Store) dropHistory() error {
 		// Writing the catalog needs space, so it comes last. Recovery skips a checkpoint without a manifest.
 		// The sync is that of replaceCatalog, which must precede the removals.
 		err := errors.Join(g.log.Sync(),
-			g.log.Trim(next.checkpoints[0].Position.Sequence+1, time.Unix(0, g.view.Load().time+1)))
+			g.log.Trim(next.checkpoints[0].Position.Sequence+1, time.Unix(0, g.view.Load().Elapsed()+1)))
 		if len(next.checkpoints) == len(g.checkpoints) {
 			return err
 		}
@@ -201,7 +201,7 @@ func (s *Store) supersede(g *generation, target block.Position) error {
 func (s *Store) discardState(g *generation, kept chunkSizes) (err error) {
 	g.health.reportDamage(errors.New("the outdated state was removed to make room for a snapshot"))
 	s.applyMutex.Lock()
-	g.base = newBase(&Manifest{Position: g.base.position, Time: g.base.time})
+	g.base = newBase(&Manifest{Position: g.base.position, Stamp: g.base.stamp})
 	g.layers, g.activeLayer = nil, nil
 	clear(g.stagings)
 	g.values.Release(math.MaxUint64)

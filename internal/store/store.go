@@ -40,7 +40,7 @@ var (
 type Options struct {
 	// Directory belongs to this Store alone.
 	Directory string
-	// Retention is the least block time that the log covers.
+	// Retention is the least elapsed time that the log covers.
 	Retention time.Duration
 	// Voter indexes request IDs, and keeps the older checkpoints that AcquireAt
 	// needs to reach every index within Retention.

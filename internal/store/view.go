@@ -28,7 +28,7 @@ type View struct {
 	base     *base
 	health   *health
 	position block.Position
-	time     int64
+	stamp    block.Stamp
 	// replaced is closed when the next view is published. It is nil in a past view.
 	replaced chan struct{}
 	// admitCopy is set by WithCopyAdmission.
@@ -61,11 +61,14 @@ func (v *View) Release() { runtime.KeepAlive(v) }
 // inside a block, so it has only History and Index.
 func (v *View) Position() block.Position { return v.position }
 
-// Time returns the leader's clock at Position in Unix nanoseconds, or 0 in a past view.
-func (v *View) Time() int64 { return v.time }
+// Time returns the wall time at Position in Unix nanoseconds, or 0 in a past view.
+func (v *View) Time() int64 { return v.stamp.Time }
 
-// Elapsed returns block.Header.Elapsed at Position, or 0 in a past view.
-func (v *View) Elapsed() int64 { return v.time }
+// Elapsed returns the elapsed time at Position, or 0 in a past view.
+func (v *View) Elapsed() int64 { return v.stamp.Elapsed }
+
+// Stamp returns that of the block at Position. It is zero in a past view.
+func (v *View) Stamp() block.Stamp { return v.stamp }
 
 // Err returns an error that wraps ErrCorrupt once damage has been detected.
 func (v *View) Err() error { return v.health.getError() }
@@ -210,7 +213,10 @@ func mergeRecord(record, item *chunk.Record) (err error) {
 		return nil
 	}
 	if item.Version == 0 {
-		item.Value, item.ModIndex, item.ExpiresAt = record.Value, record.ModIndex, record.ExpiresAt
+		item.Value, item.ModIndex = record.Value, record.ModIndex
+		if !item.IsRestated {
+			item.Attributes = record.Attributes
+		}
 		err = record.VerifyValue()
 	}
 	item.CreateIndex = record.CreateIndex

@@ -95,7 +95,8 @@ func CreatePlan(input io.Reader, options Options, now time.Time) (plan *Plan, er
 	}
 	plan.chooseLaterStates(saved, options.LaterStates)
 	newest := cmp.Or(plan.LaterState, saved)
-	if plan.History, err = system.ChooseHistory(system.HistorySource(newest.Header), options.AfterIndex,
+	source := system.HistorySource{History: newest.History, Index: newest.Index, Time: newest.Time}
+	if plan.History, err = system.ChooseHistory(source, options.AfterIndex,
 		plan.CreatedAt); err != nil {
 		return nil, err
 	}

@@ -8,6 +8,7 @@ import (
 	"io"
 
 	"github.com/hulvane/epilog/internal/model/backup"
+	"github.com/hulvane/epilog/internal/model/block"
 	"github.com/hulvane/epilog/internal/model/kv"
 	"github.com/hulvane/epilog/internal/model/system"
 	"github.com/hulvane/epilog/internal/store"
@@ -23,7 +24,8 @@ func (p *Plan) createStore(directory string, input io.Reader) error {
 	var summary backup.Summary
 	var readErr error
 	table, _ := codec.LoadTable(p.CompressionTable) // Without a valid one, every node stores items uncompressed.
-	createErr := store.CreateCompressed(directory, p.computePosition(), p.Backup.Time.UnixNano(), table,
+	stamp := block.NewStamp(p.Backup.Time.UnixNano(), p.Backup.Elapsed)
+	createErr := store.CreateCompressed(directory, p.computePosition(), stamp, table,
 		func(yield func(kv.Space, kv.Item) bool) {
 			merger := &recordMerger{records: p.buildRecords(), omitsRoster: p.RevokesAll(), yield: yield}
 			if summary, readErr = backup.Read(input, merger.mergeItem); readErr == nil {

@@ -25,7 +25,7 @@ func (s fakeStore) CertifiedCheckpoint() (store.Checkpoint, bool) {
 var (
 	older        = &store.Manifest{Position: block.Position{History: 1, Sequence: 10}}
 	correct      = &store.Manifest{Position: block.Position{History: 1, Sequence: 20}}
-	diverged     = &store.Manifest{Position: correct.Position, Time: 1}
+	diverged     = &store.Manifest{Position: correct.Position, Stamp: block.NewStamp(1, 1)}
 	otherHistory = &store.Manifest{Position: block.Position{History: 2, Sequence: 20}}
 )
 

@@ -13,7 +13,7 @@ import (
 
 func TestAgeOfTheLogIsProvedAcrossAnOutage(t *testing.T) {
 	const outage = time.Hour
-	seen := block.Header{History: 1, Term: 7, Time: int64(1000 * time.Hour)}
+	seen := block.Header{History: 1, Term: 7, Stamp: block.NewFormat2Stamp(int64(1000 * time.Hour))}
 	later, nextTerm := seen, seen
 	later.Time, nextTerm.Term = seen.Time+int64(9*time.Second), 8
 	for name, test := range map[string]struct {

@@ -145,6 +145,6 @@ func buildRevertOps(state kv.Reader, op *kv.Op) (reverts []kv.Op, isPossible boo
 }
 
 func areOpsEqual(a, b kv.Op) bool {
-	return a.Kind == b.Kind && a.Space == b.Space && a.ExpiresAt == b.ExpiresAt &&
+	return a.Kind == b.Kind && a.Space == b.Space && a.GetAttributes() == b.GetAttributes() &&
 		bytes.Equal(a.Key, b.Key) && bytes.Equal(a.End, b.End) && bytes.Equal(a.Value, b.Value)
 }

@@ -128,17 +128,19 @@ func appendUndoEntry(buffer []byte, change *writeset.Change) []byte {
 	if !change.Existed {
 		return append(buffer, entryAbsent)
 	}
-	return appendPreviousItem(append(buffer, entryExisted), &change.Previous)
+	return appendPreviousItem(append(buffer, change.Previous.GetAttributes().GetFlags().PackWith(entryExisted)),
+		&change.Previous)
 }
 
+// appendPreviousItem follows a byte that has the kv.AttributeFlags of item.
 func appendPreviousItem(buffer []byte, item *kv.Item) []byte {
-	buffer = wire.AppendUvarints(buffer, item.ModIndex, item.CreateIndex, item.Version, uint64(item.ExpiresAt))
-	return wire.AppendBytes(buffer, item.Value)
+	buffer = wire.AppendUvarints(buffer, item.ModIndex, item.CreateIndex, item.Version)
+	return wire.AppendBytes(item.GetAttributes().AppendDeadlines(buffer), item.Value)
 }
 
 func readUndoEntry(reader *wire.Reader, recordIndex uint64) undoEntry {
 	change := writeset.Change{Key: reader.Bytes()}
-	kind := reader.Enum(entryExistedWithIndex)
+	flags, kind := kv.ReadFlagsAndEnum(reader, entryExistedWithIndex)
 	if kind == entryExistedWithIndex {
 		recordIndex = reader.Uvarint()
 	}
@@ -146,8 +148,9 @@ func readUndoEntry(reader *wire.Reader, recordIndex uint64) undoEntry {
 	if change.Existed {
 		change.Previous = kv.Item{
 			Key: change.Key, ModIndex: reader.Uvarint(), CreateIndex: reader.Uvarint(), Version: reader.Uvarint(),
-			ExpiresAt: int64(reader.Uvarint()), Value: reader.Bytes(),
 		}
+		change.Previous.SetAttributes(kv.ReadAttributes(reader, flags))
+		change.Previous.Value = reader.Bytes()
 	}
 	return undoEntry{Change: change, index: recordIndex}
 }

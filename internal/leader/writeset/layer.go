@@ -86,6 +86,9 @@ func mergePoints(olderPoints []point, newer *spaceSet, indexDistance uint32) []p
 
 // combinePoints returns the net effect of two points of one key.
 func combinePoints(older, newer point) point {
+	if newer.op.Kind == kv.Restate {
+		return older.restate(newer.op)
+	}
 	if newer.followsDelete {
 		return newer
 	}
@@ -95,6 +98,15 @@ func combinePoints(older, newer point) point {
 		newer.createAge = older.createAge
 	}
 	return newer
+}
+
+// restate returns the net effect of p and a later kv.Restate of its key.
+func (p point) restate(restatement *kv.Op) point {
+	if p.op.Kind != kv.Delete {
+		p.op = new(*p.op)
+		p.op.SetAttributes(restatement.GetAttributes())
+	}
+	return p
 }
 
 // appendUnapplied appends the parts of l whose blocks come after sequence.
@@ -113,11 +125,18 @@ func (l *Layer) applyPoint(p *point, previous kv.Item, found bool) (kv.Item, boo
 	if p.op.Kind == kv.Delete {
 		return kv.Item{}, false
 	}
+	if p.op.Kind == kv.Restate {
+		if found {
+			previous.SetAttributes(p.op.GetAttributes())
+		}
+		return previous, found
+	}
 	if !found || p.followsDelete {
 		previous = kv.Item{CreateIndex: l.Index - uint64(p.createAge)}
 	}
 	return kv.Item{
-		Key: p.op.Key, Value: p.op.Value, ExpiresAt: p.op.ExpiresAt, ModIndex: l.Index - uint64(p.modAge),
+		Key: p.op.Key, Value: p.op.Value, ModIndex: l.Index - uint64(p.modAge),
+		ExpiresAt: p.op.ExpiresAt, ElapsedDeadline: p.op.ElapsedDeadline, IsPublished: p.op.IsPublished,
 		CreateIndex: previous.CreateIndex, Version: previous.Version + uint64(p.putCount),
 	}, true
 }

@@ -116,11 +116,17 @@ func foldPoints(points []point) []point {
 	folded := points[:0]
 	for _, next := range points {
 		if last := len(folded) - 1; last >= 0 && bytes.Equal(folded[last].op.Key, next.op.Key) {
+			if next.op.Kind == kv.Restate {
+				folded[last] = folded[last].restate(next.op)
+				continue
+			}
 			next.putCount, next.followsDelete = folded[last].putCount, folded[last].followsDelete
 			folded = folded[:last]
 		}
-		next.putCount++
-		if next.op.Kind == kv.Delete {
+		switch next.op.Kind {
+		case kv.Put:
+			next.putCount++
+		case kv.Delete:
 			next.putCount, next.followsDelete = 0, true
 		}
 		folded = append(folded, next)

@@ -61,6 +61,10 @@ func TestStackMatchesModel(t *testing.T) {
 		for index := uint64(2); index < 70; index++ {
 			ops := drawOps(random)
 			ops = ops[:min(len(ops), 1+int(seed%8))]
+			if index%3 == 0 {
+				restatement := kv.Op{Kind: kv.Restate, Key: drawKey(random), ElapsedDeadline: int64(index)}
+				ops = slices.Insert(ops, random.IntN(len(ops)+1), restatement)
+			}
 			model = model.ApplyOps(index, ops)
 			stack.Push(Layer{Set: New(ops), Sequence: uint64(len(blockModels)), Index: index})
 			if random.IntN(2) == 0 {

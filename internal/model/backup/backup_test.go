@@ -7,10 +7,10 @@ import (
 	"reflect"
 	"slices"
 	"testing"
-	"time"
 
 	"github.com/klauspost/compress/zstd"
 
+	"github.com/hulvane/epilog/internal/model/block"
 	"github.com/hulvane/epilog/internal/model/kv"
 )
 
@@ -32,13 +32,14 @@ func (s *fixedState) addItem(space kv.Space, item kv.Item) error {
 	return nil
 }
 
-var testHeader = Header{History: 3, Index: 9, Time: time.Unix(1_800_000_000, 5).UTC()}
+var testHeader = NewHeader(block.Position{History: 3, Index: 9}, block.NewStamp(1_800_000_000_000_000_005, 77))
 
 func buildState() *fixedState {
 	return &fixedState{items: [2][]kv.Item{
 		{
 			{Key: []byte("a"), Value: []byte{}, ModIndex: 9, CreateIndex: 2, Version: 3, ExpiresAt: 1 << 60},
 			{Key: []byte("b\xff\x00"), Value: []byte("value"), ModIndex: 4, CreateIndex: 4, Version: 1},
+			{Key: []byte("c"), Value: []byte{}, Version: 1, ExpiresAt: 5, ElapsedDeadline: 6, IsPublished: true},
 		},
 		{{Key: []byte("a"), Value: []byte("{}"), ModIndex: 1, CreateIndex: 1, Version: 1}},
 	}}
@@ -91,11 +92,12 @@ func TestReadRefusesTruncatedExtendedAndDamagedInput(t *testing.T) {
 }
 
 func TestReadAcceptsOnlyKnownVersions(t *testing.T) {
-	encoded := encodeState(t, testHeader, buildState())
-	if version := encoded[len(magic)]; version < 2 {
-		t.Errorf("Write used version %d, whose readers would restore expired tokens as valid", version)
-	}
-	for version, isKnown := range map[byte]bool{0: false, 1: true, formatVersion: true, formatVersion + 1: false} {
+	for version, isKnown := range map[byte]bool{0: false, 1: true, 2: true, 3: true, formatVersion + 1: false} {
+		encoded := encodeState(t, Header{Format: version}, &fixedState{})
+		if actual, expected := encoded[len(magic)], max(version, 2); actual != expected {
+			// A reader of version 1 would restore expired tokens as valid.
+			t.Errorf("Write used version %d for a state of format %d, expected %d", actual, version, expected)
+		}
 		encoded[len(magic)] = version
 		if _, err := Verify(bytes.NewReader(encoded)); (err == nil) != isKnown {
 			t.Errorf("version %d: error %v, expected success=%t", version, err, isKnown)

@@ -11,16 +11,16 @@ import (
 	"hash"
 	"io"
 	"slices"
-	"time"
 
 	"github.com/klauspost/compress/zstd"
 
+	"github.com/hulvane/epilog/internal/model/block"
 	"github.com/hulvane/epilog/internal/model/kv"
 	"github.com/hulvane/epilog/internal/model/wire"
 )
 
-// maxRecordSize holds the largest item, its space and five varints.
-const maxRecordSize = kv.MaxStoredKeySize + kv.MaxStoredValueSize + 1 + 5*binary.MaxVarintLen64
+// maxRecordSize holds the largest item, its space and six varints.
+const maxRecordSize = kv.MaxStoredKeySize + kv.MaxStoredValueSize + 1 + 6*binary.MaxVarintLen64
 
 // ErrInvalid reports input that is not a complete and intact backup.
 var ErrInvalid = errors.New("invalid backup")
@@ -44,7 +44,8 @@ func Verify(input io.Reader) (Summary, error) {
 // Read calls visit for each item, ordered by space and then key. The checksum
 // comes last, so the caller must not rely on any item until Read has succeeded.
 func Read(input io.Reader, visit Visitor) (Summary, error) {
-	if err := readPreamble(input); err != nil {
+	version, err := readPreamble(input)
+	if err != nil {
 		return Summary{}, fmt.Errorf("%w: %w", ErrInvalid, err)
 	}
 	decompressor, err := zstd.NewReader(input, zstd.WithDecoderConcurrency(1), zstd.WithDecoderMaxWindow(windowSize),
@@ -54,7 +55,7 @@ func Read(input io.Reader, visit Visitor) (Summary, error) {
 	}
 	defer decompressor.Close()
 	d := &decoder{input: bufio.NewReader(decompressor), digest: sha256.New()}
-	for d.readHeader(); d.readItem(); {
+	for d.readHeader(version); d.readItem(); {
 		if err := visit(d.space, d.item); err != nil {
 			return Summary{}, err
 		}
@@ -69,18 +70,18 @@ func Read(input io.Reader, visit Visitor) (Summary, error) {
 	return d.summary, nil
 }
 
-func readPreamble(input io.Reader) error {
+func readPreamble(input io.Reader) (version byte, err error) {
 	preamble, err := io.ReadAll(io.LimitReader(input, int64(len(magic))+1))
 	switch {
 	case err != nil:
-		return err
+		return 0, err
 	case len(preamble) <= len(magic) || string(preamble[:len(magic)]) != magic:
-		return errors.New("it was not written by `epilog backup`")
+		return 0, errors.New("it was not written by `epilog backup`")
 	case preamble[len(magic)] < 1 || preamble[len(magic)] > formatVersion:
-		return fmt.Errorf("format version is %d, expected 1 to %d; use the release that wrote it",
+		return 0, fmt.Errorf("format version is %d, expected 1 to %d; use the release that wrote it",
 			preamble[len(magic)], formatVersion)
 	}
-	return nil
+	return preamble[len(magic)], nil
 }
 
 type decoder struct {
@@ -118,11 +119,10 @@ func (d *decoder) readRecord() []byte {
 	return d.buffer
 }
 
-func (d *decoder) readHeader() {
+func (d *decoder) readHeader(version byte) {
 	if fields := wire.NewReader(d.readRecord()); d.err == nil {
-		d.summary.Header = Header{
-			History: fields.Uvarint(), Index: fields.Uvarint(), Time: time.Unix(0, int64(fields.Uvarint())).UTC(),
-		}
+		position := block.Position{History: fields.Uvarint(), Index: fields.Uvarint()}
+		d.summary.Header = NewHeader(position, block.ReadStamp(fields, version))
 		d.err = fields.Finish()
 	}
 }
@@ -134,12 +134,11 @@ func (d *decoder) readItem() bool {
 		return false
 	}
 	fields := wire.NewReader(record)
-	space := kv.Space(fields.Enum(byte(kv.System)))
-	d.item = kv.Item{
-		ModIndex: fields.Uvarint(), CreateIndex: fields.Uvarint(), Version: fields.Uvarint(),
-		ExpiresAt: int64(fields.Uvarint()),
-		Key:       fields.Bytes(), Value: fields.Rest(),
-	}
+	flags, spaceNumber := kv.ReadFlagsAndEnum(fields, byte(kv.System))
+	space := kv.Space(spaceNumber)
+	d.item = kv.Item{ModIndex: fields.Uvarint(), CreateIndex: fields.Uvarint(), Version: fields.Uvarint()}
+	d.item.SetAttributes(kv.ReadAttributes(fields, flags))
+	d.item.Key, d.item.Value = fields.Bytes(), fields.Rest()
 	if space < d.space || space == d.space && d.previousKey != nil && bytes.Compare(d.item.Key, d.previousKey) <= 0 {
 		fields.Failf("key %.64q is out of order", d.item.Key)
 	}

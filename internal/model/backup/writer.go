@@ -8,15 +8,16 @@ import (
 
 	"github.com/klauspost/compress/zstd"
 
+	"github.com/hulvane/epilog/internal/model/block"
 	"github.com/hulvane/epilog/internal/model/kv"
 	"github.com/hulvane/epilog/internal/model/wire"
 )
 
 const (
 	magic = "EPILOG BACKUP\n"
-	// formatVersion 2 has the layout of version 1. Its system records have members that a reader of
-	// version 1 would drop, such as a token's expiry, so that reader must refuse the file.
-	formatVersion = 2
+	// formatVersion is the newest version. A backup has the version of its state, so one from before
+	// the switch stays readable by a release that knows only format 2.
+	formatVersion = block.FormatVersion
 	// windowSize is the compressor's, and so bounds the memory of a reader.
 	windowSize = 4 << 20
 )
@@ -25,8 +26,18 @@ const (
 type Header struct {
 	History uint64 `json:"history"`
 	Index   uint64 `json:"index"`
-	// Time is that of the state's last block.
-	Time time.Time `json:"time"`
+	// Time, Elapsed and Format are those of the state's last block; see block.Stamp.
+	Time    time.Time `json:"time"`
+	Elapsed int64     `json:"elapsed"`
+	Format  byte      `json:"format"`
+}
+
+// NewHeader returns the Header of the state at position, whose last block has stamp.
+func NewHeader(position block.Position, stamp block.Stamp) Header {
+	return Header{
+		History: position.History, Index: position.Index, Time: time.Unix(0, stamp.Time).UTC(),
+		Elapsed: stamp.Elapsed, Format: stamp.Format,
+	}
 }
 
 // State is an immutable state. *store.View implements it.
@@ -44,13 +55,16 @@ func Write(output io.Writer, header Header, state State) error {
 		return err
 	}
 	records := &recordWriter{output: compressor, digest: sha256.New()}
-	_, records.err = output.Write(append([]byte(magic), formatVersion))
-	record := wire.AppendUvarints(nil, header.History, header.Index, uint64(header.Time.UnixNano()))
+	// The system records of version 2 have members that a reader of version 1 would drop, such as a token's expiry.
+	stamp := block.Stamp{Format: max(header.Format, block.Format2), Time: header.Time.UnixNano(), Elapsed: header.Elapsed}
+	_, records.err = output.Write(append([]byte(magic), stamp.Format))
+	record := stamp.AppendTimes(wire.AppendUvarints(nil, header.History, header.Index))
 	records.writeRecord(record)
 	for _, space := range []kv.Space{kv.User, kv.System} {
 		for item := range state.Scan(space, kv.Range{}) {
-			record = wire.AppendUvarints(append(record[:0], byte(space)), item.ModIndex, item.CreateIndex, item.Version,
-				uint64(item.ExpiresAt))
+			attributes := item.GetAttributes()
+			record = append(record[:0], attributes.GetFlags().PackWith(byte(space)))
+			record = attributes.AppendDeadlines(wire.AppendUvarints(record, item.ModIndex, item.CreateIndex, item.Version))
 			record = append(wire.AppendBytes(record, item.Key), item.Value...)
 			records.writeRecord(record)
 			if records.err != nil {

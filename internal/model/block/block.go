@@ -12,9 +12,6 @@ import (
 )
 
 const (
-	// FormatVersion is the first byte of every new block, and the newest that Parse accepts.
-	// Version 2 only adds values to the bytes of version 1, so one decoder reads both.
-	FormatVersion = 2
 	// MaxBodySize bounds a decompressed body. The leader stays far below it, and
 	// splits larger transactions and values into fragments.
 	MaxBodySize = 4 << 20
@@ -84,11 +81,7 @@ type Header struct {
 	Term uint64
 	// The modifying transactions have the indexes in (PreviousIndex, Index].
 	PreviousIndex, Index uint64
-	// Time is wall time in Unix nanoseconds. It may step in either direction.
-	Time int64
-	// Elapsed is in nanoseconds. It never decreases, and advances only as monotonic clocks prove.
-	// A block of format 1 or 2 has Elapsed = Time, so the scale continues from the last of those.
-	Elapsed      int64
+	Stamp
 	PreviousHash Hash
 }
 
@@ -100,9 +93,14 @@ type Block struct {
 	encoded, compressedBody, signature []byte
 }
 
-// Seal returns the signed block that holds body and follows previous.
+// Seal is SealWithStamp for a block of FormatVersion whose wall time and elapsed time are both time.
 func Seal(previous Position, term uint64, time int64, body *Body, signer Signer) *Block {
-	return NewDraft(previous, term, time, body).Seal(previous.Hash, signer)
+	return SealWithStamp(previous, term, NewStamp(time, time), body, signer)
+}
+
+// SealWithStamp returns the signed block that holds body and follows previous.
+func SealWithStamp(previous Position, term uint64, stamp Stamp, body *Body, signer Signer) *Block {
+	return NewDraft(previous, term, stamp, body).Seal(previous.Hash, signer)
 }
 
 // Draft is a block without its link to the hash chain, so several can be
@@ -116,10 +114,10 @@ type Draft struct {
 
 // NewDraft returns the Draft that follows previous, whose Hash it ignores. body
 // must not change afterwards.
-func NewDraft(previous Position, term uint64, time int64, body *Body) *Draft {
+func NewDraft(previous Position, term uint64, stamp Stamp, body *Body) *Draft {
 	header := Header{
 		History: previous.History, Sequence: previous.Sequence + 1, Term: term,
-		PreviousIndex: previous.Index, Index: body.assignIndexes(previous.Index), Time: time, Elapsed: time,
+		PreviousIndex: previous.Index, Index: body.assignIndexes(previous.Index), Stamp: stamp,
 	}
 	return &Draft{header: header, body: body, compressBody: sync.OnceValues(func() ([]byte, error) {
 		encoded := body.encode()
@@ -141,9 +139,10 @@ func (d *Draft) Seal(previousHash Hash, signer Signer) *Block {
 	compressedBody, _ := d.compressBody()
 	header.PreviousHash = previousHash
 	const headerAndSignatureSize = 256
-	encoded := append(make([]byte, 0, len(compressedBody)+headerAndSignatureSize), FormatVersion)
+	encoded := append(make([]byte, 0, len(compressedBody)+headerAndSignatureSize), header.Format)
 	encoded = wire.AppendUvarints(encoded, header.History, header.Sequence, header.Term,
-		header.PreviousIndex, header.Index, uint64(header.Time))
+		header.PreviousIndex, header.Index)
+	encoded = header.AppendTimes(encoded)
 	encoded = wire.AppendBytes(append(encoded, header.PreviousHash[:]...), compressedBody)
 
 	signedSize, hash := len(encoded), Hash(sha256.Sum256(encoded))
@@ -161,15 +160,15 @@ func Parse(encoded []byte) (*Block, error) {
 	if len(encoded) > MaxSize {
 		reader.Failf("size %d exceeds the limit of %d bytes", len(encoded), MaxSize)
 	}
-	if version := reader.Byte(); version < 1 || version > FormatVersion {
+	version := reader.Byte()
+	if version < 1 || version > FormatVersion {
 		reader.Failf("format version %d, expected 1 to %d", version, FormatVersion)
 	}
 	parsed := &Block{encoded: encoded, Header: Header{
 		History: reader.Uvarint(), Sequence: reader.Uvarint(), Term: reader.Uvarint(),
 		PreviousIndex: reader.Uvarint(), Index: reader.Uvarint(),
-		Time: int64(reader.Uvarint()), PreviousHash: ReadHash(reader),
+		Stamp: ReadStamp(reader, version), PreviousHash: ReadHash(reader),
 	}}
-	parsed.Elapsed = parsed.Time
 	parsed.compressedBody, parsed.signature = reader.Bytes(), reader.Rest()
 	if err := reader.Err(); err != nil {
 		return nil, fmt.Errorf("parse block: %w", err)

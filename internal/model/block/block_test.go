@@ -17,6 +17,8 @@ import (
 func buildFullBody() *block.Body {
 	ops := []kv.Op{
 		{Kind: kv.Put, Key: []byte("a"), Value: []byte("1"), ExpiresAt: 99},
+		{Kind: kv.Put, Key: []byte("b"), Value: []byte("2"), ExpiresAt: 99, ElapsedDeadline: 99},
+		{Kind: kv.Restate, Key: []byte("b"), ExpiresAt: 99, ElapsedDeadline: 7, IsPublished: true},
 		{Kind: kv.Delete, Space: kv.System, Key: []byte("b")},
 		kv.DeletePrefix(kv.User, []byte("c/")), kv.DeletePrefix(kv.User, []byte("\xff")),
 	}
@@ -95,7 +97,7 @@ func TestOversizedBodyIsRefused(t *testing.T) {
 func FuzzDecode(f *testing.F) {
 	f.Add(blocktest.NewChain().SealBody(buildFullBody()).Bytes())
 	f.Add([]byte{0, 1, 1, 0, 0, 0, 0, 0, 0, 1, 0, 0, 1, 'a', 1, 'b', 0, 0, 0, 0})
-	header := slices.Concat([]byte{block.FormatVersion, 1, 1, 1, 1, 2, 0}, make([]byte, len(block.Hash{})))
+	header := slices.Concat([]byte{block.FormatVersion, 1, 1, 1, 1, 2, 0, 0}, make([]byte, len(block.Hash{})))
 	f.Fuzz(func(t *testing.T, data []byte) {
 		for _, encoded := range [][]byte{data, wire.AppendBytes(slices.Clip(header), wire.Compress(data))} {
 			parsed, err := block.Parse(encoded)

@@ -43,7 +43,7 @@ type Transaction struct {
 	// derive it from Modifies.
 	Index uint64
 	// Modifies is set if the transaction takes the next index. Otherwise its
-	// operations, if any, are the cluster's own maintenance of kv.System.
+	// operations, if any, are the cluster's own maintenance: of kv.System, or a kv.Restate.
 	Modifies        bool
 	ConditionFailed bool
 	// Override is set if an administrator bypassed guards and freezes.
@@ -182,8 +182,8 @@ const (
 	incrementalCheckpoint
 )
 
-// manifestVersion is the store format whose manifests an attestation names. One of an
-// older format says nothing about today's manifests, so it is decoded as absent.
+// manifestVersion marks an attestation of a manifest of format 2 or later, whose hash covers its own
+// version. A store converts a manifest of format 1 when it opens, so an attestation of one is decoded as absent.
 const manifestVersion = 2
 
 func (d *Decoder) readBody(reader *wire.Reader) *Body {

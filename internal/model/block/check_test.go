@@ -26,7 +26,7 @@ func TestCheckerRefusesExactlyWhatANodeRefuses(t *testing.T) {
 	}{
 		"large body":        {[]block.Body{buildOpBody(kv.Op{Key: key, Value: value[64:]})}, true},
 		"oversized body":    {[]block.Body{buildOpBody(kv.Op{Key: key, Value: value})}, false},
-		"unknown kind":      {[]block.Body{buildOpBody(kv.Op{Key: key, Kind: kv.DeleteRange + 1})}, false},
+		"unknown kind":      {[]block.Body{buildOpBody(kv.Op{Key: key, Kind: kv.Restate + 1})}, false},
 		"private space":     {[]block.Body{buildOpBody(kv.Op{Key: key, Space: kv.System + 1})}, false},
 		"complete staging":  {[]block.Body{stage, commit}, true},
 		"unknown staging":   {[]block.Body{commit}, false},
@@ -38,7 +38,7 @@ func TestCheckerRefusesExactlyWhatANodeRefuses(t *testing.T) {
 		var checkErr, applyErr error
 		state := blocktest.NewState()
 		for _, body := range test.bodies {
-			draft := block.NewDraft(state.Position(), 1, 0, &body)
+			draft := block.NewDraft(state.Position(), 1, block.NewStamp(0, 0), &body)
 			checkErr = checker.CheckDraft(draft)
 			state, _, applyErr = state.ApplyBlock(draft.Seal(state.Position().Hash, blocktest.Key{}))
 		}

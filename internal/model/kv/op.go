@@ -14,6 +14,10 @@ const (
 	Put OpKind = iota
 	Delete
 	DeleteRange
+	// Restate replaces the ElapsedDeadline and IsPublished of a key, and does nothing if the key is
+	// absent. The value, the indexes and the Version stay, and ExpiresAt must be the item's. It is never
+	// in a request. It belongs in a transaction that takes no index, which watchers do not see.
+	Restate
 )
 
 // Op is one change. The operations of a transaction apply in order.
@@ -23,12 +27,12 @@ type Op struct {
 	// IsReplacement marks a DeleteRange in a request that leaves a key untouched if the request
 	// puts its value again. The leader resolves it, so AppendOp does not encode it.
 	IsReplacement bool
-	// IsPublished is for a Put only, and never in a request; see Item.
+	// IsPublished is for a Put or a Restate, and never in a request; see Item.
 	IsPublished bool
 	Key         []byte
 	Value       []byte // Put only.
 	End         []byte // DeleteRange only.
-	// ExpiresAt and ElapsedDeadline are for a Put only, and never in a request; see Item.
+	// ExpiresAt and ElapsedDeadline are for a Put or a Restate, and never in a request; see Item.
 	ExpiresAt, ElapsedDeadline int64
 	// TTL is the time to live of a Put in a request. The leader replaces it by
 	// ExpiresAt, so AppendOp does not encode it.
@@ -80,10 +84,16 @@ func AppendOps(buffer []byte, ops []Op) []byte { return wire.AppendList(buffer, 
 
 // AppendOp appends the encoding of op.
 func AppendOp(buffer []byte, op *Op) []byte {
-	buffer = wire.AppendBytes(append(buffer, byte(op.Kind), byte(op.Space)), op.Key)
+	var attributes Attributes
+	if op.Kind == Put || op.Kind == Restate {
+		attributes = op.GetAttributes()
+	}
+	buffer = wire.AppendBytes(append(buffer, attributes.GetFlags().PackWith(byte(op.Kind)), byte(op.Space)), op.Key)
 	switch op.Kind {
 	case Put:
-		return wire.AppendUvarints(wire.AppendBytes(buffer, op.Value), uint64(op.ExpiresAt))
+		return attributes.AppendDeadlines(wire.AppendBytes(buffer, op.Value))
+	case Restate:
+		return attributes.AppendDeadlines(buffer)
 	case DeleteRange:
 		return wire.AppendBytes(buffer, op.End)
 	default:
@@ -108,10 +118,14 @@ func ReadOpsInto(buffer []Op, reader *wire.Reader) []Op {
 }
 
 func readOp(reader *wire.Reader) Op {
-	op := Op{Kind: OpKind(reader.Enum(byte(DeleteRange))), Space: Space(reader.Enum(byte(System))), Key: reader.Bytes()}
+	flags, kind := ReadFlagsAndEnum(reader, byte(Restate))
+	op := Op{Kind: OpKind(kind), Space: Space(reader.Enum(byte(System))), Key: reader.Bytes()}
 	switch op.Kind {
 	case Put:
-		op.Value, op.ExpiresAt = reader.Bytes(), int64(reader.Uvarint())
+		op.Value = reader.Bytes()
+		op.SetAttributes(ReadAttributes(reader, flags))
+	case Restate:
+		op.SetAttributes(ReadAttributes(reader, flags))
 	case DeleteRange:
 		if end := reader.Bytes(); len(end) > 0 {
 			op.End = end

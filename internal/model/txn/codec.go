@@ -92,17 +92,22 @@ func (r *Request) Digest() uint64 {
 	return digest.Sum64()
 }
 
-// appendRequestOp encodes the TTL of op where a block has its ExpiresAt.
+// appendRequestOp encodes the TTL of op where a block of format 2 has its ExpiresAt. Digests and
+// leaders that read only that format depend on these bytes.
 func appendRequestOp(buffer []byte, op *kv.Op) []byte {
 	encoded := *op
-	encoded.ExpiresAt = int64(op.TTL)
+	encoded.SetAttributes(kv.NewFormat2Attributes(int64(op.TTL)))
 	return kv.AppendOp(buffer, &encoded)
 }
 
 func readRequestOps(reader *wire.Reader) []kv.Op {
 	ops := kv.ReadOps(reader)
 	for i := range ops {
-		ops[i].TTL, ops[i].ExpiresAt = time.Duration(ops[i].ExpiresAt), 0
+		if ops[i].Kind == kv.Restate {
+			reader.Failf("operation %d restates a key, which no request may do", i)
+		}
+		ops[i].TTL = time.Duration(ops[i].ExpiresAt)
+		ops[i].SetAttributes(kv.Attributes{})
 	}
 	return ops
 }

@@ -20,7 +20,7 @@ func (s *segment) writeIndex() {
 		return
 	}
 	encoded := wire.AppendList(make([]byte, 4), s.entries, func(buffer []byte, e *entry) []byte {
-		return wire.AppendUvarints(buffer, uint64(e.endOffset), e.index, uint64(e.time))
+		return wire.AppendUvarints(buffer, uint64(e.endOffset), e.index, uint64(e.elapsed))
 	})
 	binary.LittleEndian.PutUint32(encoded, wire.Checksum(encoded[4:]))
 	_ = os.WriteFile(s.getIndexPath(), encoded, 0o600)
@@ -39,7 +39,7 @@ func (s *segment) loadIndex(size int64) (isLoaded bool, err error) {
 		return false, nil
 	}
 	s.entries = wire.ReadList(reader, minEntrySize, func(reader *wire.Reader) entry {
-		return entry{endOffset: int64(reader.Uvarint()), index: reader.Uvarint(), time: int64(reader.Uvarint())}
+		return entry{endOffset: int64(reader.Uvarint()), index: reader.Uvarint(), elapsed: int64(reader.Uvarint())}
 	})
 	if reader.Finish() != nil || len(s.entries) == 0 || s.size() != size {
 		return false, nil
@@ -47,7 +47,7 @@ func (s *segment) loadIndex(size int64) (isLoaded bool, err error) {
 	for _, sequence := range []uint64{s.firstSequence, s.endSequence() - 1} {
 		actual, err := s.readBlock(sequence)
 		expected := s.entries[sequence-s.firstSequence]
-		if err != nil || actual.Index != expected.index || actual.Time != expected.time {
+		if err != nil || actual.Index != expected.index || actual.Elapsed != expected.elapsed {
 			return false, err
 		}
 	}

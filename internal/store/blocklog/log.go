@@ -87,7 +87,8 @@ func (l *Log) appendBlock(appended *block.Block) (err error) {
 		next = *previous
 	}
 	data, offset := l.buffer[:0], next.active.size()
-	isNewSegment := next.active.file == nil || offset >= l.segmentSize
+	version := getSegmentVersion(appended.Stamp)
+	isNewSegment := next.active.file == nil || offset >= l.segmentSize || version != getSegmentVersion(next.last.Stamp)
 	if isNewSegment {
 		if next.active.file != nil {
 			next.sealed = append(slices.Clip(next.sealed), next.active)
@@ -97,7 +98,7 @@ func (l *Log) appendBlock(appended *block.Block) (err error) {
 		if next.active.file, err = os.OpenFile(path, os.O_RDWR|os.O_CREATE|os.O_TRUNC, 0o600); err != nil {
 			return err
 		}
-		data, offset = appendSegmentHeader(data, formatVersion), 0
+		data, offset = appendSegmentHeader(data, version), 0
 	}
 	data = appendRecord(data, appended)
 	if cap(data) <= maxRetainedBufferSize {
@@ -112,7 +113,8 @@ func (l *Log) appendBlock(appended *block.Block) (err error) {
 		}
 		return errors.Join(err, file.Truncate(offset))
 	}
-	next.active.entries = append(next.active.entries, entry{offset + int64(len(data)), appended.Index, appended.Time})
+	added := entry{endOffset: offset + int64(len(data)), index: appended.Index, elapsed: appended.Elapsed}
+	next.active.entries = append(next.active.entries, added)
 	next.last, next.head = appended.Header, appended.Position()
 	l.current.Store(&next)
 	return nil
@@ -181,7 +183,7 @@ func (c *contents) evictOldPages() {
 }
 
 // Trim drops the blocks that are both before beforeSequence and older than
-// olderThan, except the last block. Files are removed whole, so the next Open
+// olderThan, on the scale of elapsed time, except the last block. Files are removed whole, so the next Open
 // may recover some trimmed blocks.
 func (l *Log) Trim(beforeSequence uint64, olderThan time.Time) error {
 	l.maintenanceMutex.Lock()
@@ -190,7 +192,7 @@ func (l *Log) Trim(beforeSequence uint64, olderThan time.Time) error {
 	if current == nil {
 		return nil
 	}
-	firstRecent := current.searchEntries(func(e entry) bool { return !time.Unix(0, e.time).Before(olderThan) })
+	firstRecent := current.searchEntries(func(e entry) bool { return !time.Unix(0, e.elapsed).Before(olderThan) })
 	sequence := min(beforeSequence, firstRecent, current.last.Sequence)
 	if sequence <= current.first.Sequence {
 		return l.removeObsoleteFiles()

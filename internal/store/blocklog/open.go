@@ -139,8 +139,9 @@ func checkVersion(path string) error {
 	}
 	defer file.Close()
 	header, err := io.ReadAll(io.LimitReader(file, int64(segmentHeaderSize)))
-	if version, valid := parseSegmentHeader(header); valid && version != formatVersion {
-		return fmt.Errorf("%w: %s has version %d, expected %d", ErrUnknownVersion, path, version, formatVersion)
+	if version, valid := parseSegmentHeader(header); valid && version > formatVersion {
+		return fmt.Errorf("%w: %s has version %d, expected at most %d", ErrUnknownVersion, path, version,
+			formatVersion)
 	}
 	return err
 }

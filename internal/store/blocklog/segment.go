@@ -15,7 +15,9 @@ import (
 
 // docs/design/catch-up.md describes the format.
 const (
-	formatVersion     = 1
+	// A segment has version 1 while its blocks are of format 1 or 2, and formatVersion otherwise. The layouts are
+	// equal. A release that cannot parse a later block thus refuses the log before it changes any file.
+	formatVersion     = 2
 	segmentMagic      = "EPILOGLG"
 	segmentHeaderSize = len(segmentMagic) + 8
 	segmentSuffix     = ".log"
@@ -30,7 +32,7 @@ const (
 type entry struct {
 	endOffset int64
 	index     uint64
-	time      int64
+	elapsed   int64
 }
 
 // segment is one file of consecutive blocks. Copies share the backing array of
@@ -89,6 +91,13 @@ func (s *segment) readBlock(sequence uint64) (*block.Block, error) {
 	return blocks[0], nil
 }
 
+func getSegmentVersion(stamp block.Stamp) uint32 {
+	if stamp.IsAfterSwitch() {
+		return formatVersion
+	}
+	return 1
+}
+
 func appendSegmentHeader(buffer []byte, version uint32) []byte {
 	start := len(buffer)
 	buffer = binary.LittleEndian.AppendUint32(append(buffer, segmentMagic...), version)
@@ -107,7 +116,7 @@ func parseSegmentHeader(data []byte) (version uint32, valid bool) {
 func appendRecord(buffer []byte, appended *block.Block) []byte {
 	start := len(buffer)
 	buffer = binary.LittleEndian.AppendUint32(append(buffer, 0, 0, 0, 0), uint32(len(appended.Bytes())))
-	for _, field := range [...]uint64{appended.Sequence, appended.Index, uint64(appended.Time)} {
+	for _, field := range [...]uint64{appended.Sequence, appended.Index, uint64(appended.Elapsed)} {
 		buffer = binary.LittleEndian.AppendUint64(buffer, field)
 	}
 	buffer = append(buffer, appended.Bytes()...)
@@ -119,7 +128,7 @@ func appendRecord(buffer []byte, appended *block.Block) []byte {
 func parseRecord(data []byte, expectedSequence uint64) (parsed entry, encoded []byte, valid bool) {
 	reader := wire.NewReader(data)
 	checksum, length, sequence := reader.Uint32(), reader.Uint32(), reader.Uint64()
-	parsed = entry{index: reader.Uint64(), time: int64(reader.Uint64())}
+	parsed = entry{index: reader.Uint64(), elapsed: int64(reader.Uint64())}
 	encoded = reader.Fixed(int(length))
 	valid = reader.Err() == nil && sequence == expectedSequence &&
 		checksum == wire.Checksum(data[4:recordHeaderSize+len(encoded)])

@@ -26,7 +26,7 @@ func generateItems(itemCount int) (items []kv.Item) {
 		item := kv.Item{
 			Key: fmt.Appendf(nil, "key/%05d", i), Value: fmt.Append(bytes.Repeat([]byte("value "), i%4), i*i),
 			ModIndex: uint64(i + 300), CreateIndex: uint64(300 + i*(i%2)), Version: uint64(i % 3),
-			ExpiresAt: int64(i % 5),
+			ExpiresAt: int64(i % 5), ElapsedDeadline: int64(i % 3), IsPublished: i%2 == 0,
 		}
 		switch i % 100 {
 		case 3:

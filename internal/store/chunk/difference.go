@@ -17,6 +17,9 @@ var ErrMissingItem = errors.New("the base lacks an item that the difference omit
 // million is mistaken for the next omitted one, which the chunk's hash then reveals.
 const tagSize = 3
 
+// differenceFlagShift puts an item's kv.AttributeFlags above the count of omitted items, which MaxSize bounds.
+const differenceFlagShift = 31
+
 func computeTag(key []byte) [tagSize]byte {
 	hash := HashKey(key)
 	return [tagSize]byte{byte(hash), byte(hash >> 8), byte(hash >> 16)}
@@ -50,8 +53,9 @@ func (r *Reader) AppendDifference(buffer []byte, baseIndex uint64) ([]byte, erro
 		if record.CreateIndex == record.ModIndex {
 			createIndex = 0
 		}
-		buffer = wire.AppendUvarints(buffer, omittedCount, record.ModIndex, createIndex, record.Version,
-			uint64(record.ExpiresAt), uint64(record.Value.Size))
+		buffer = wire.AppendUvarints(buffer, omittedCount|uint64(record.GetFlags())<<differenceFlagShift,
+			record.ModIndex, createIndex, record.Version)
+		buffer = wire.AppendUvarints(record.AppendDeadlines(buffer), uint64(record.Value.Size))
 		buffer, omittedCount = wire.AppendBytes(wire.AppendBytes(buffer, record.Key), record.Value.Data), 0
 	}
 	if err != nil {
@@ -124,10 +128,11 @@ func (d *differenceDecoder) readItem() {
 	if !d.hasNext {
 		return
 	}
-	d.omittedCount = d.items.Uvarint()
+	countAndFlags := d.items.Uvarint()
+	d.omittedCount = countAndFlags & (1<<differenceFlagShift - 1)
 	d.next = Record{
 		ModIndex: d.items.Uvarint(), CreateIndex: d.items.Uvarint() - 1, Version: d.items.Uvarint(),
-		ExpiresAt: int64(d.items.Uvarint()),
+		Attributes: kv.ReadAttributes(d.items, kv.AttributeFlags(countAndFlags>>differenceFlagShift)),
 	}
 	d.next.Value = codec.Value{Size: int(d.items.Uvarint()), Table: d.builder.Table}
 	d.next.Key, d.next.Value.Data = d.items.Bytes(), d.items.Bytes()

@@ -10,7 +10,7 @@ import (
 	"github.com/hulvane/epilog/internal/store/mapped"
 )
 
-// The flags of a record.
+// The low bits of a record's flags. The others hold its kv.AttributeFlags.
 const (
 	isKeyCompressed = 1 << iota
 	isValueCompressed
@@ -38,7 +38,9 @@ type Record struct {
 	Key                            []byte
 	Value                          codec.Value
 	ModIndex, CreateIndex, Version uint64
-	ExpiresAt                      int64
+	kv.Attributes
+	// IsRestated is set while a view merges its layers, once a newer one has replaced the Attributes.
+	IsRestated bool
 
 	valueChecksum     uint32
 	isValueUnverified bool
@@ -48,7 +50,7 @@ type Record struct {
 func NewRecord(item *kv.Item) Record {
 	return Record{
 		Key: item.Key, Value: codec.Plain(item.Value), ModIndex: item.ModIndex, CreateIndex: item.CreateIndex,
-		Version: item.Version, ExpiresAt: item.ExpiresAt,
+		Version: item.Version, Attributes: item.GetAttributes(),
 	}
 }
 
@@ -56,7 +58,7 @@ func NewRecord(item *kv.Item) Record {
 func (r *Record) BuildItem(value []byte) kv.Item {
 	return kv.Item{
 		Key: r.Key, Value: value, ModIndex: r.ModIndex, CreateIndex: r.CreateIndex, Version: r.Version,
-		ExpiresAt: r.ExpiresAt,
+		ExpiresAt: r.ExpiresAt, ElapsedDeadline: r.ElapsedDeadline, IsPublished: r.IsPublished,
 	}
 }
 
@@ -89,8 +91,8 @@ func appendRecord(data []byte, record *Record, key, value codec.Value) []byte {
 	if record.Version != 1 || record.CreateIndex != record.ModIndex {
 		flags, data = flags|hasHistory, wire.AppendUvarints(data, record.CreateIndex, record.Version)
 	}
-	if record.ExpiresAt != 0 {
-		flags, data = flags|hasExpiry, wire.AppendUvarints(data, uint64(record.ExpiresAt))
+	if record.ExpiresAt != 0 || record.ElapsedDeadline != 0 {
+		flags, data = flags|hasExpiry, record.AppendDeadlines(data)
 	}
 	data = append(data, key.Data...)
 	checkedEnd := len(data) + len(value.Data)
@@ -99,7 +101,7 @@ func appendRecord(data []byte, record *Record, key, value codec.Value) []byte {
 		checkedEnd = len(data)
 	}
 	data = append(data, value.Data...)
-	data[start+checksumSize] = flags
+	data[start+checksumSize] = record.GetFlags().PackWith(flags)
 	littleEndian.PutUint32(data[start:], computeChecksum(data[start+checksumSize:checkedEnd], start))
 	return data
 }
@@ -125,7 +127,7 @@ func (r *Reader) decodeRecord(offset int, record *Record, scratch *keyBuffer) (k
 		return nil, 0
 	}
 	data := r.records[offset:]
-	flags := data[checksumSize]
+	attributeFlags, flags := kv.UnpackFlags(data[checksumSize])
 	keySize, end := readUvarint(data, checksumSize+1)
 	storedSize, end := readUvarint(data, end)
 	record.ModIndex, end = readUvarint(data, end)
@@ -140,6 +142,12 @@ func (r *Reader) decodeRecord(offset int, record *Record, scratch *keyBuffer) (k
 	}
 	if flags&hasExpiry != 0 {
 		expiresAt, end = readUvarint(data, end)
+	}
+	record.Attributes = attributeFlags.BuildAttributes(int64(expiresAt))
+	if attributeFlags&kv.HasElapsedDeadline != 0 {
+		var deadline uint64
+		deadline, end = readUvarint(data, end)
+		record.ElapsedDeadline = int64(deadline)
 	}
 	if max(keySize, storedSize, size) > MaxSize || flags&(isKeyCompressed|isValueCompressed) != 0 && r.table == nil {
 		return nil, 0
@@ -158,7 +166,7 @@ func (r *Reader) decodeRecord(offset int, record *Record, scratch *keyBuffer) (k
 		record.valueChecksum = littleEndian.Uint32(data[keyEnd:])
 	}
 	record.Value = codec.Value{Data: data[valueStart:valueEnd:valueEnd], Size: int(size), Table: r.table}
-	record.ExpiresAt, key = int64(expiresAt), data[end:keyEnd:keyEnd]
+	key = data[end:keyEnd:keyEnd]
 	if flags&isKeyCompressed != 0 {
 		decodedSize, isValid := r.table.DecodeInto(scratch[:], key)
 		if !isValid {

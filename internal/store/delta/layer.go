@@ -17,19 +17,25 @@ const SpaceCount = 4
 
 // version records one operation. It is immutable once published.
 type version struct {
-	index     uint64
-	expiresAt int64
+	index                      uint64
+	expiresAt, elapsedDeadline int64
 	// The value is regions[region].Data[offset:offset+size].
 	region, offset, size, checksum uint32
 	// keyID indexes Layer.deletedRanges if kind is kv.DeleteRange.
 	keyID uint32
-	// previous and jump are older versions of the key, and depth counts them all.
+	// previous and jump are older versions of the key, and depth counts the puts and deletes.
 	// The jumps form a skew-binary list, which is searched in O(log depth).
 	previous, jump, depth uint32
-	// firstPut starts the run of puts, without a deletion, that this put ends.
-	firstPut uint32
-	kind     kv.OpKind
-	space    kv.Space
+	// firstPut starts the run of puts, without a deletion, that this put ends. In a kv.Restate
+	// it is instead the newest earlier version of another kind, or 0.
+	firstPut    uint32
+	kind        kv.OpKind
+	space       kv.Space
+	isPublished bool
+}
+
+func (v *version) getAttributes() kv.Attributes {
+	return kv.Attributes{ExpiresAt: v.expiresAt, ElapsedDeadline: v.elapsedDeadline, IsPublished: v.isPublished}
 }
 
 // Layer is a sequence of operations with non-decreasing indexes. Its methods
@@ -64,7 +70,8 @@ func (l *Layer) Add(op *kv.Op, index uint64, value StoredValue) {
 		l.addTombstone(added, kv.Range{Start: bytes.Clone(op.Key), End: bytes.Clone(op.End)})
 		return
 	}
-	added.expiresAt, added.checksum = op.ExpiresAt, wire.Checksum(value.Data)
+	added.expiresAt, added.elapsedDeadline, added.isPublished = op.ExpiresAt, op.ElapsedDeadline, op.IsPublished
+	added.checksum = wire.Checksum(value.Data)
 	added.offset, added.size = uint32(value.Offset), uint32(len(value.Data))
 	l.addVersion(added, op.Key, value.Region)
 }
@@ -105,6 +112,9 @@ func (l *Layer) addVersion(added version, key []byte, region *mapped.Region) {
 	added.keyID = l.keys.intern(added.space, key, chunk.HashKey(key))
 	head := l.keys.getHead(added.keyID)
 	added.previous, added.jump, added.depth, added.firstPut = head.Load(), id, 0, id
+	if added.kind == kv.Restate {
+		added.firstPut = l.skipRestatements(added.previous)
+	}
 	if added.previous == 0 {
 		l.orders[added.space].newestKeyVersion.Store(id)
 	} else {
@@ -117,14 +127,30 @@ func (l *Layer) addVersion(added version, key []byte, region *mapped.Region) {
 // linkVersion derives the fields of added that depend on its predecessor.
 func (l *Layer) linkVersion(added *version, key []byte, id uint32) {
 	previous := l.versions.get(added.previous)
+	if added.kind == kv.Restate { // The Version of an item is a difference of depths, so this must not count.
+		added.jump, added.depth = previous.jump, previous.depth
+		return
+	}
 	added.jump, added.depth = added.previous, previous.depth+1
 	target := l.versions.get(previous.jump)
 	if previous.depth-target.depth == target.depth-l.versions.get(target.jump).depth {
 		added.jump = target.jump
 	}
-	if previous.kind == kv.Put && l.tombstones[added.space].findVersion(key, id) < added.previous {
-		added.firstPut = previous.firstPut
+	if changeID := l.skipRestatements(added.previous); changeID > l.tombstones[added.space].findVersion(key, id) {
+		if change := l.versions.get(changeID); change.kind == kv.Put {
+			added.firstPut = change.firstPut
+		}
 	}
+}
+
+// skipRestatements returns the newest put or delete of a key up to its version id, or 0. id may be 0.
+func (l *Layer) skipRestatements(id uint32) uint32 {
+	if id != 0 {
+		if v := l.versions.get(id); v.kind == kv.Restate {
+			return v.firstPut
+		}
+	}
+	return id
 }
 
 func (l *Layer) addTombstone(added version, keys kv.Range) {

@@ -62,12 +62,17 @@ func (l *Layer) findNewestVersion(keyID, limit uint32) uint32 {
 	return id
 }
 
-// findPut returns the visible put of key, or else Unchanged or Deleted.
-func (s *Snapshot) findPut(space kv.Space, key []byte, keyID uint32) (*version, State) {
-	var id uint32
-	if keyID != 0 {
-		id = s.layer.findNewestVersion(keyID, s.limit)
+// findVisibleVersion returns the newest version of a key in s, or 0. keyID may be 0.
+func (s *Snapshot) findVisibleVersion(keyID uint32) uint32 {
+	if keyID == 0 {
+		return 0
 	}
+	return s.layer.findNewestVersion(keyID, s.limit)
+}
+
+// findPut returns the visible put of key, whose newest version is id, or else Unchanged or Deleted.
+func (s *Snapshot) findPut(space kv.Space, key []byte, id uint32) (*version, State) {
+	id = s.layer.skipRestatements(id)
 	if s.layer.tombstones[space].findVersion(key, s.limit) > id {
 		return nil, Deleted
 	}
@@ -114,7 +119,7 @@ func (s *Snapshot) MayHaveKey(hash uint64) bool { return s.layer.keys.findByHash
 func (s *Snapshot) GetValue(
 	space kv.Space, key []byte, hash uint64,
 ) (value codec.Value, modIndex uint64, state State, err error) {
-	put, state := s.findPut(space, key, s.layer.keys.find(space, key, hash))
+	put, state := s.findPut(space, key, s.findVisibleVersion(s.layer.keys.find(space, key, hash)))
 	if put == nil {
 		return codec.Value{}, 0, state, nil
 	}
@@ -130,18 +135,25 @@ func (s *Snapshot) MergeItem(space kv.Space, hash uint64, item *chunk.Record) (S
 }
 
 func (s *Snapshot) mergeItem(space kv.Space, keyID uint32, item *chunk.Record) (state State, err error) {
-	put, state := s.findPut(space, item.Key, keyID)
+	id := s.findVisibleVersion(keyID)
+	// The newest put or restatement in any layer has the attributes.
+	if id != 0 && item.Version == 0 && !item.IsRestated {
+		newest := s.layer.versions.get(id)
+		item.Attributes, item.IsRestated = newest.getAttributes(), newest.kind == kv.Restate
+	}
+	put, state := s.findPut(space, item.Key, id)
 	if put == nil {
 		return state, nil
 	}
 	if item.Version == 0 {
-		item.ModIndex, item.ExpiresAt = s.getIndex(put), put.expiresAt
+		item.ModIndex = s.getIndex(put)
 		item.Value, err = s.readValue(put)
 	}
 	first := s.layer.versions.get(put.firstPut)
 	item.CreateIndex = s.getIndex(first)
 	item.Version += uint64(put.depth-first.depth) + 1
-	if first.previous != 0 || s.layer.tombstones[space].findVersion(item.Key, put.firstPut) != 0 {
+	followsDelete := s.layer.skipRestatements(first.previous) != 0
+	if followsDelete || s.layer.tombstones[space].findVersion(item.Key, put.firstPut) != 0 {
 		state = Recreated
 	}
 	return state, err

@@ -32,10 +32,11 @@ func (s *Snapshot) SelectOps(index uint64, keys kv.Range, maxValueSize int) (lis
 		}
 		id := s.layer.findNewestVersion(cursor.batch[cursor.offset], lastID)
 		for ; id >= firstID; id = s.layer.versions.get(id).previous {
-			if int(s.layer.versions.get(id).size) > maxValueSize {
+			if v := s.layer.versions.get(id); int(v.size) > maxValueSize {
 				return OpList{}, false
+			} else if v.kind != kv.Restate { // It shares the index of the transaction before it.
+				list.ids = append(list.ids, id)
 			}
-			list.ids = append(list.ids, id)
 		}
 	}
 	if published := s.layer.tombstones[kv.User].published.Load(); published != nil {
@@ -61,7 +62,8 @@ func (l OpList) CopyOp(i int) (kv.Op, error) {
 	if v.kind == kv.DeleteRange {
 		return kv.Op{Kind: v.kind, Key: s.deletedRanges[v.keyID].Start, End: s.deletedRanges[v.keyID].End}, nil
 	}
-	op := kv.Op{Kind: v.kind, Key: slices.Clone(s.layer.keys.getKey(v.keyID)), ExpiresAt: v.expiresAt}
+	op := kv.Op{Kind: v.kind, Key: slices.Clone(s.layer.keys.getKey(v.keyID))}
+	op.SetAttributes(v.getAttributes())
 	if v.kind == kv.Delete {
 		return op, nil
 	}

@@ -120,7 +120,8 @@ func readRecord(reader *wire.Reader) (item kv.Item) {
 	header := wire.NewReader(reader.Fixed(int(binary.LittleEndian.Uint32(prefix[4:])) - prefixSize))
 	valueSize := header.Uvarint()
 	item.ModIndex, item.CreateIndex, item.Version = header.Uvarint(), header.Uvarint(), header.Uvarint()
-	item.ExpiresAt, _ = int64(header.Uvarint()), header.Uvarint() // The second is the record's ordinal.
+	item.SetAttributes(kv.NewFormat2Attributes(int64(header.Uvarint())))
+	_ = header.Uvarint() // The record's ordinal.
 	item.Key, item.Value = header.Rest(), reader.Fixed(int(valueSize))
 	if err := header.Err(); err != nil {
 		reader.Failf("%v", err)

@@ -42,10 +42,13 @@ func (k Key) VerifyProof(message, signature []byte) error {
 
 // Chain seals consecutive blocks. Tests may change its fields between blocks.
 type Chain struct {
-	Head   block.Position
-	Term   uint64
-	Time   int64
-	Signer block.Signer
+	Head block.Position
+	Term uint64
+	// Time is the wall time of the last block. Its elapsed time is ElapsedOffset more.
+	Time, ElapsedOffset int64
+	// IsBeforeSwitch selects block.Format2, which has no ElapsedOffset.
+	IsBeforeSwitch bool
+	Signer         block.Signer
 }
 
 // NewChain returns a Chain at block.Origin that signs with Key.
@@ -58,7 +61,11 @@ func NewChain() *Chain {
 // SealBody returns the next block, one millisecond after the last.
 func (c *Chain) SealBody(body *block.Body) *block.Block {
 	c.Time += int64(time.Millisecond)
-	sealed := block.Seal(c.Head, c.Term, c.Time, body, c.Signer)
+	stamp := block.NewStamp(c.Time, c.Time+c.ElapsedOffset)
+	if c.IsBeforeSwitch {
+		stamp = block.NewFormat2Stamp(c.Time)
+	}
+	sealed := block.SealWithStamp(c.Head, c.Term, stamp, body, c.Signer)
 	c.Head = sealed.Position()
 	return sealed
 }

@@ -14,7 +14,7 @@ import (
 type State struct {
 	kvtest.Model
 	position block.Position
-	time     int64
+	stamp    block.Stamp
 	term     uint64
 	stagings map[uint64]staging
 }
@@ -38,10 +38,13 @@ func (s State) StartHistory(position block.Position) State {
 }
 
 // Time returns the Time of the last applied block.
-func (s State) Time() int64 { return s.time }
+func (s State) Time() int64 { return s.stamp.Time }
 
 // Elapsed returns the Elapsed of the last applied block.
-func (s State) Elapsed() int64 { return s.time }
+func (s State) Elapsed() int64 { return s.stamp.Elapsed }
+
+// Stamp returns the Stamp of the last applied block.
+func (s State) Stamp() block.Stamp { return s.stamp }
 
 // CountOpenStagings returns the number of stagings that are neither committed nor aborted.
 func (s State) CountOpenStagings() int { return len(s.stagings) }
@@ -86,7 +89,7 @@ func (s State) ApplyBlock(next *block.Block) (State, []AppliedTransaction, error
 		delete(stagings, id)
 	}
 	return State{
-		Model: s.Model, position: next.Position(), time: next.Time, term: next.Term, stagings: stagings,
+		Model: s.Model, position: next.Position(), stamp: next.Stamp, term: next.Term, stagings: stagings,
 	}, applied, nil
 }
 

@@ -27,8 +27,14 @@ func (m Model) ApplyOps(index uint64, ops []kv.Op) Model {
 			if !found {
 				item = kv.Item{Key: op.Key, CreateIndex: index}
 			}
-			item.Value, item.ExpiresAt, item.ModIndex, item.Version = op.Value, op.ExpiresAt, index, item.Version+1
+			item.Value, item.ModIndex, item.Version = op.Value, index, item.Version+1
+			item.SetAttributes(op.GetAttributes())
 			items[string(op.Key)] = item
+		case kv.Restate:
+			if item, found := items[string(op.Key)]; found {
+				item.SetAttributes(op.GetAttributes())
+				items[string(op.Key)] = item
+			}
 		case kv.Delete:
 			delete(items, string(op.Key))
 		case kv.DeleteRange:

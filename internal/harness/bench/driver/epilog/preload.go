@@ -27,7 +27,8 @@ var initialPosition = block.Position{History: 2, Sequence: 1, Index: 2}
 func (s system) Preload(ctx context.Context, nodes []plan.Node) error {
 	firstStore := filepath.Join(s.GetDataDirectory(nodes[0]), storeSubdirectory)
 	table := trainTable(s.Plan.Dataset)
-	err := store.CreateCompressed(firstStore, initialPosition, s.Plan.CreatedAt.UnixNano(), table,
+	createdAt := s.Plan.CreatedAt.UnixNano()
+	err := store.CreateCompressed(firstStore, initialPosition, block.NewStamp(createdAt, createdAt), table,
 		func(yield func(kv.Space, kv.Item) bool) {
 			for key, value := range s.Plan.Dataset.GenerateItems() {
 				item := kv.Item{
