@@ -89,8 +89,8 @@ type pipeline struct {
 	result  Transfer
 }
 
-// ImportNonAtomic is Import in many transactions, with bounded memory. The last of
-// several entries for a key wins. After an error, part of the input may have been written.
+// ImportNonAtomic is Import in many transactions, and holds no entry beyond those in flight. The last of
+// several entries for a key wins, with a notice. After an error, part of the input may have been written.
 func ImportNonAtomic(
 	ctx context.Context, connection *client.Client, source *input.Source, template client.Txn,
 ) (Transfer, error) {

@@ -50,13 +50,17 @@ type Options struct {
 	// KeyColumn and ValueColumn name columns of a CSV file or members of a record.
 	// In a list, and with NoHeader, they are numbers that start at 1.
 	KeyColumn, ValueColumn string
+	// LastColumn names the column of the last address of a range, whose first is the key.
+	LastColumn string
+	// HAProxyMatch is the match type of HAProxy's maps. It also makes each list an ACL file.
+	HAProxyMatch MatchType
 	// IgnoredColumns name the columns and members to leave out without a notice.
 	IgnoredColumns []string
 	// NoHeader says that the first row of a CSV file is data.
 	NoHeader bool
 	// Flatten makes each scalar of a nested mapping or array one key.
 	Flatten bool
-	// SkipInvalid leaves out the keys, and the lines of lists and maps, that would be refused.
+	// SkipInvalid leaves out the keys, records, and lines of lists and maps that would be refused.
 	SkipInvalid bool
 	// TTL applies to each entry that has no expiry of its own.
 	TTL time.Duration
@@ -76,6 +80,8 @@ type origin struct {
 	// isUnescaped is set by formats without escape sequences. An invisible character
 	// in such a key was pasted by accident, and no lookup would match it.
 	isUnescaped bool
+	// isListedNetwork is set for a networkEntry that came without a value, like a listEntry.
+	isListedNetwork bool
 }
 
 // parser converts one file to entries.
@@ -87,9 +93,28 @@ type parser struct {
 	records recordDecoder
 	now     time.Time
 	list    listClassifier
+	// isACL is set for a list whose extension says that it may be HAProxy's.
+	isACL bool
+	// addressRules are the ranges and networks that checkAddressRules has yet to compare.
+	addressRules []addressRule
+	// keylessErr refuses the first skipped record without a key, unless hasKeyedRecord is set in the end.
+	keylessErr     error
+	hasKeyedRecord bool
+}
+
+// finishFile makes the decisions that need every entry of the file.
+func (p *parser) finishFile() error {
+	if p.keylessErr != nil && !p.hasKeyedRecord {
+		return p.keylessErr
+	}
+	if err := p.checkAddressRules(); err != nil {
+		return err
+	}
+	return p.flushList()
 }
 
 func (p *parser) getListValue() string {
+	p.markApplied(listValueFlag)
 	if p.ListValue == nil {
 		return "1"
 	}
@@ -126,9 +151,9 @@ func (p *parser) addKeys(entry Entry, from origin) error {
 		p.addNotice(from.line, "key %.200q has already expired by this host's clock; an expired key is left out",
 			entry.Key)
 	}
+	isListed := from.kind == listEntry || from.kind == hostName || from.isListedNetwork
 	for _, entry.Key = range keys {
-		if (from.kind == listEntry || from.kind == hostName) && coversAllAddresses(entry.Key) &&
-			p.ConfirmAllAddresses != nil {
+		if isListed && coversAllAddresses(entry.Key) && p.ConfirmAllAddresses != nil {
 			if err := p.ConfirmAllAddresses(entry.Key); err != nil {
 				return &textfile.LineError{Line: from.line, Err: err}
 			}

@@ -9,7 +9,6 @@ import (
 	"regexp"
 	"strings"
 
-	"github.com/go-json-experiment/json"
 	"github.com/go-json-experiment/json/jsontext"
 
 	"github.com/hulvane/epilog/internal/cli/textfile"
@@ -72,22 +71,25 @@ func (p *parser) parseText(input io.Reader, extension string) error {
 		return &textfile.LineError{Line: 1, Err: errEtcdctlOutput}
 	}
 	if p.Format == "" || p.Format == AutoFormat {
-		p.Format = detectFormat(strings.ToLower(extension), head)
+		p.Format, p.isACL = p.detectFormat(strings.ToLower(extension), head), strings.EqualFold(extension, ".acl")
 	}
 	parse, isKnown := parsersByFormat[p.Format]
 	if !isKnown {
 		return fmt.Errorf("extension %q is not a known format; pass --format, or first unpack an archive "+
 			"or save a spreadsheet as CSV", extension)
 	}
+	if p.Format == JSONLines || p.Format == JSON || p.Format == YAML || p.Format == TOML {
+		p.markApplied(flattenFlag)
+	}
 	p.records.Options = p.Options
 	return parse(p, text)
 }
 
 // detectFormat returns the format of a file that starts with head, or "".
-func detectFormat(extension string, head []byte) Format {
+func (o *Options) detectFormat(extension string, head []byte) Format {
 	format := formatsByExtension[extension]
 	switch {
-	case format != YAML && startsWithRecord(head): // Such as the output of `export > dump.json`.
+	case format != YAML && o.startsWithRecord(head): // Such as the output of `export > dump.json`.
 		return JSONLines
 	case format == JSONLines && bytes.HasPrefix(bytes.TrimSpace(head), []byte("[")):
 		return JSON
@@ -101,16 +103,34 @@ func detectFormat(extension string, head []byte) Format {
 	return format
 }
 
-// startsWithRecord reports whether head starts with an object that has a key and a
-// value, or with one that fills its line and is followed by another.
-func startsWithRecord(head []byte) bool {
+// startsWithRecord reports whether head starts with a record of JSON Lines, and not with a mapping.
+//
+// Only the options and the first object decide that, never what follows it. Otherwise a feed that shrinks
+// to one record would become a mapping, and its field names would replace the keys that it still lists.
+func (o *Options) startsWithRecord(head []byte) bool {
 	head = bytes.TrimSpace(head)
-	decoder := jsontext.NewDecoder(bytes.NewReader(head))
-	var members map[string]jsontext.Value
-	if err := json.UnmarshalDecode(decoder, &members); err != nil {
-		return recordPattern.Match(head)
+	decoder := jsontext.NewDecoder(bytes.NewReader(head), jsontext.AllowDuplicateNames(true))
+	if opening, err := decoder.ReadToken(); err != nil || opening.Kind() != '{' {
+		return false
 	}
-	object, rest := head[:decoder.InputOffset()], bytes.TrimSpace(head[decoder.InputOffset():])
-	return members["key"] != nil && members["value"] != nil ||
-		!bytes.Contains(object, []byte("\n")) && (recordPattern.Match(object) || bytes.HasPrefix(rest, []byte("{")))
+	var fields record
+	var err error
+	for err == nil && decoder.PeekKind() == '"' {
+		var name jsontext.Token
+		if name, err = decoder.ReadToken(); err == nil {
+			found, _ := o.findRole(name.String())
+			fields.has[found], err = true, decoder.SkipValue()
+		}
+	}
+	if err == nil {
+		_, err = decoder.ReadToken()
+	}
+	isOneLine := !bytes.Contains(head[:decoder.InputOffset()], []byte("\n"))
+	// A member that is longer than head hides those after it.
+	mayHaveMore := isOneLine && errors.Is(err, io.ErrUnexpectedEOF)
+	hasEntry := fields.hasKey() && (fields.hasValue() || o.ListValue != nil || mayHaveMore) ||
+		fields.hasValue() && mayHaveMore
+	// A feed may start with a record of metadata, which has no key.
+	isDeclared := o.KeyColumn != "" && o.getKeyColumnNumber() == 0
+	return hasEntry || fields.has[namedKeyRole] || isOneLine && (isDeclared || recordPattern.Match(head))
 }

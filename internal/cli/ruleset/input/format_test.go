@@ -307,7 +307,7 @@ var foreignCases = []fileCase{
 
 	{name: "haproxy.map", content: "# note\n  a.example \t pool a \n192.0.2.0/24 b\n",
 		expected: "p/192.0.2.0/24=b p/a.example=pool a"},
-	{name: "mask.map", content: "a b\n192.0.2.0/255.255.255.0 b\n", refusal: "lookups spell 192.0.2.0/24"},
+	{name: "mask.map", content: "a b\n192.0.2.0/255.255.255.0 b\n", refusal: "a spelling that lookups do not find"},
 	{name: "valueless.map", content: "a b\nc\n", refusal: `line 2: key "c" has no value`},
 	{name: "nginx.map", content: "# note\n\"a b\" 'x;\\'y'; \\default z;\n/c#d\n  \"\"; # note",
 		expected: "p//c#d= p/a b=x;'y p/default=z"},

@@ -3,7 +3,6 @@ package input
 import (
 	"cmp"
 	"encoding/binary"
-	"fmt"
 	"math"
 	"math/rand/v2"
 	"slices"
@@ -143,13 +142,9 @@ func compactEntries(entries []sortItem) {
 }
 
 func (s *Source) describeConflict(first, second sortItem) error {
-	firstLocation := fmt.Sprintf("line %d", first.line)
-	if first.file != second.file {
-		firstLocation += " of " + s.paths[first.file]
-	}
 	return &Error{Path: s.paths[second.file], Err: textfile.Errorf(second.line,
 		"duplicate key %.200q, first on %s, has two values: %.60q and %.60q; remove one",
-		first.Key, firstLocation, first.Value, second.Value)}
+		first.Key, first.describeFrom(second.location, s.paths), first.Value, second.Value)}
 }
 
 // transactionSize counts entries against the limits of one transaction.

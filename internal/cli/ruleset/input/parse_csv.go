@@ -10,6 +10,7 @@ import (
 	"strconv"
 	"strings"
 
+	"github.com/hulvane/epilog/internal/cli/ruleset/notation"
 	"github.com/hulvane/epilog/internal/cli/textfile"
 )
 
@@ -23,6 +24,7 @@ var (
 
 // parseCSV reads a table in which each row is a record.
 func (p *parser) parseCSV(input io.Reader) error {
+	isValueColumnImplied := p.ValueColumn == ""
 	table, err := p.openTable(input)
 	if err != nil {
 		return err
@@ -34,18 +36,22 @@ func (p *parser) parseCSV(input io.Reader) error {
 	if err := p.checkTitles(table); err != nil {
 		return err
 	}
-	table.VisitComment = p.checkComment
-	return table.ScanRows(func(row textfile.Row) error {
-		if err := checkUnknownColumns(table, row, unknownColumns); err != nil {
+	comments := &commentChecker{parser: p}
+	table.VisitComment = comments.checkComment
+	err = table.ScanRows(func(row textfile.Row) error {
+		if err := comments.checkRow(row); err != nil {
 			return err
 		}
 		if row.HasConvertedLineEnds {
 			p.addNotice(row.Line, "the file's lines end in CRLF, so a CRLF between quotes is stored as LF; "+
 				"use the column value_base64 to keep it")
 		}
-		var fields record
+		fields := record{layoutErr: checkUnknownColumns(table, row, unknownColumns)}
 		for column, role := range roles {
-			if role == ignoredRole {
+			if role == droppedRole || role == namedValueRole && isValueColumnImplied {
+				fields.dropField(getColumnName(table, column), row.Field(column))
+			}
+			if role == ignoredRole || role == droppedRole {
 				continue
 			}
 			text, err := p.readCell(row, column, role)
@@ -56,13 +62,19 @@ func (p *parser) parseCSV(input io.Reader) error {
 		}
 		return p.addRecord(&fields, origin{line: row.Line, isUnescaped: true})
 	})
+	if err != nil {
+		return err
+	}
+	return comments.reportPending()
 }
 
 func (p *parser) openTable(input io.Reader) (*textfile.Table, error) {
 	if p.NoHeader {
 		table, err := textfile.OpenTableWithoutHeader(input, strings.EqualFold(filepath.Ext(p.path), ".tsv"))
 		p.KeyColumn = cmp.Or(p.KeyColumn, "1")
-		if p.ValueColumn == "" && p.ListValue == nil && p.KeyColumn == "1" {
+		p.markApplied(noHeaderFlag | ignoreColumnFlag) // Only the first row says how many columns there are.
+		isSecondColumnTaken := p.LastColumn == "2" || p.isIgnored("2")
+		if p.ValueColumn == "" && p.ListValue == nil && p.KeyColumn == "1" && !isSecondColumnTaken {
 			p.ValueColumn = "2"
 		}
 		return table, err
@@ -87,6 +99,8 @@ func (p *parser) findColumnRoles(table *textfile.Table) (roles []role, unknownCo
 		found, isKnown := p.findRole(getColumnName(table, column))
 		if !isKnown {
 			unknownColumns = append(unknownColumns, column)
+		} else if found == droppedRole {
+			p.markApplied(ignoreColumnFlag)
 		} else if found != ignoredRole && hasRole[found] {
 			return nil, nil, textfile.Errorf(table.HeaderLine, "column %q appears twice", getColumnName(table, column))
 		}
@@ -112,7 +126,7 @@ func checkUnknownColumns(table *textfile.Table, row textfile.Row, unknownColumns
 	if names == nil {
 		return nil
 	}
-	return &textfile.LineError{Line: row.Line, Err: describeUnknownFields(names...)}
+	return describeUnknownFields(names...)
 }
 
 // checkTitles refuses a line above the header that could be a row, as sorting leaves them.
@@ -127,14 +141,49 @@ func (p *parser) checkTitles(table *textfile.Table) error {
 	return nil
 }
 
-// checkComment receives each line that starts with # and has a field for each column.
-func (p *parser) checkComment(row textfile.Row) error {
-	if first := row.Field(0); len(first) > 1 && first[1] != ' ' && first[1] != '\t' && strings.Trim(first, "#") != "" {
-		return p.refuseLine(row.Line, fmt.Errorf(
-			`%.200q may start a row or a comment; write it between quotes for a row, or with "# " for a comment`,
-			first))
+// commentChecker decides about the lines that start with # and have a field for each column.
+//
+// "#promo,pool-a" may be a row with the key "#promo", or a row that is commented out. It is a comment if the
+// first column holds addresses or host names, as in a geofeed (RFC 8805), because none of those starts with #.
+type commentChecker struct {
+	*parser
+	hasRow, hasNameColumn bool
+	// pending holds the comments above the first row, which shows what the first column holds.
+	pending []textfile.Row
+}
+
+func isAddressOrHost(text string) bool {
+	text = strings.Trim(text, ` "`)
+	return notation.IsNetwork(text) || notation.IsHost(text)
+}
+
+func (c *commentChecker) checkRow(row textfile.Row) error {
+	if c.hasRow {
+		return nil
 	}
-	p.addNotice(row.Line, "a line that starts with # is left out as a comment")
+	c.hasRow, c.hasNameColumn = true, isAddressOrHost(row.Field(0))
+	return c.reportPending()
+}
+
+func (c *commentChecker) checkComment(row textfile.Row) error {
+	if c.pending = append(c.pending, row); !c.hasRow {
+		return nil
+	}
+	return c.reportPending()
+}
+
+func (c *commentChecker) reportPending() error {
+	for _, row := range c.pending {
+		text := strings.TrimLeft(row.Field(0), "#")
+		isProse := text == "" || row.Field(0)[1] == ' ' || row.Field(0)[1] == '\t'
+		if isProse || c.hasNameColumn || isAddressOrHost(text) {
+			c.addNotice(row.Line, "a line that starts with # is left out as a comment")
+		} else if err := c.refuseLine(row.Line, fmt.Errorf(`%.200q may start a row or a comment; `+
+			`write it between quotes for a row, or with "# " for a comment`, row.Field(0))); err != nil {
+			return err
+		}
+	}
+	c.pending = c.pending[:0]
 	return nil
 }
 

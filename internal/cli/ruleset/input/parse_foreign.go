@@ -40,6 +40,9 @@ func (o *Options) describeUnknownMember(name string) error {
 }
 
 func (p *parser) addForeignRecord(fields *record, line int) error {
+	if err := cmp.Or(fields.layoutErr, fields.invalidErr); err != nil {
+		return &textfile.LineError{Line: line, Err: err}
+	}
 	if attribute := cmp.Or(fields.fields[zeroRole], "0"); attribute != "0" && p.Format == Consul {
 		return textfile.Errorf(line, "key %.200q has flags %s, which cannot be stored; pass --ignore-column=flags",
 			fields.fields[keyRole], attribute)

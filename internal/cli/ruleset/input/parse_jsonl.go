@@ -2,6 +2,7 @@ package input
 
 import (
 	"bytes"
+	"cmp"
 	"errors"
 	"fmt"
 	"io"
@@ -16,12 +17,21 @@ type recordDecoder struct {
 	Options
 	decoder jsontext.Decoder
 	source  bytes.Buffer
-	// roles is indexed by a member's name as written, with its quotes.
-	roles map[string]role
+	// members is indexed by a member's name as written, with its quotes.
+	members map[string]member
+}
+
+// member is what is known about every member with one name.
+type member struct {
+	name string
+	role role
+	// unknownErr is set if the member has no role, and is not to be ignored.
+	unknownErr error
 }
 
 // addDecodedRecord takes the results of decodeRecord.
 func (p *parser) addDecodedRecord(fields *record, err error, line int) error {
+	p.markApplied(ignoreColumnFlag) // A member may be absent from all of today's records.
 	switch {
 	case errors.Is(err, io.ErrUnexpectedEOF):
 		return textfile.Errorf(line, "record is incomplete; expected all of it on one line, as `jq -c` prints it")
@@ -46,17 +56,15 @@ func (d *recordDecoder) decodeRecord(fields *record, text []byte) error {
 		if err != nil {
 			return err
 		}
-		role, err := d.findMemberRole(name)
+		found, err := d.findMember(name)
 		if err != nil {
 			return err
 		}
 		value, err := decoder.ReadValue()
-		if err == nil && role != ignoredRole {
-			err = fields.setMember(role, value)
-		}
 		if err != nil {
 			return err
 		}
+		fields.setMember(found, value)
 	}
 	if _, err := decoder.ReadToken(); err != nil || int(decoder.InputOffset()) == len(text) {
 		return err
@@ -64,35 +72,41 @@ func (d *recordDecoder) decodeRecord(fields *record, text []byte) error {
 	return errors.New("text follows the record; expected one record on each line, without a comma")
 }
 
-func (d *recordDecoder) findMemberRole(quotedName jsontext.Value) (role, error) {
-	if cached, found := d.roles[string(quotedName)]; found {
+func (d *recordDecoder) findMember(quotedName jsontext.Value) (member, error) {
+	if cached, found := d.members[string(quotedName)]; found {
 		return cached, nil
 	}
 	name, err := decodeJSONValue(quotedName)
 	if err != nil {
-		return 0, err
+		return member{}, err
 	}
 	found, isKnown := d.findRole(name)
+	result := member{name: name, role: found}
 	if !isKnown {
-		return 0, d.describeUnknownMember(name)
+		result.unknownErr = d.describeUnknownMember(name)
 	}
-	if d.roles == nil {
-		d.roles = map[string]role{}
+	if d.members == nil {
+		d.members = map[string]member{}
 	}
-	d.roles[string(quotedName)] = found
-	return found, nil
+	d.members[string(quotedName)] = result
+	return result, nil
 }
 
-func (r *record) setMember(role role, value jsontext.Value) error {
-	// Consul writes an empty value as null.
-	if value.Kind() == 'n' && role != valueRole && role != namedValueRole {
-		return nil
+func (r *record) setMember(found member, value jsontext.Value) {
+	switch role := found.role; {
+	case role == droppedRole:
+		r.layoutErr = cmp.Or(r.layoutErr, found.unknownErr)
+		if value.Kind() == '"' {
+			r.dropField(found.name, string(value[1:len(value)-1]))
+		}
+	case role == ignoredRole:
+	case value.Kind() == 'n' && role != valueRole && role != namedValueRole: // Consul writes an empty value as null.
+	case r.has[role]:
+		r.layoutErr = errors.New("record has two members whose names differ only in case or punctuation")
+	default:
+		text, err := decodeJSONValue(value)
+		r.setField(role, text)
+		r.isNested[role] = value.Kind() == '{' || value.Kind() == '['
+		r.invalidErr = cmp.Or(r.invalidErr, simplifyJSONError(err))
 	}
-	if r.has[role] {
-		return errors.New("record has two members whose names differ only in case or punctuation")
-	}
-	text, err := decodeJSONValue(value)
-	r.setField(role, text)
-	r.isNested[role] = value.Kind() == '{' || value.Kind() == '['
-	return err
 }

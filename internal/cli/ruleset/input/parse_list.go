@@ -1,7 +1,6 @@
 package input
 
 import (
-	"cmp"
 	"fmt"
 	"io"
 	"regexp"
@@ -24,38 +23,58 @@ var (
 	// syntaxPattern matches a word that is a statement and not a key: a negation, a filter
 	// rule, a [section], NAME=VALUE, a heading, a labeled range, or columns between bars.
 	syntaxPattern = regexp.MustCompile(`^(!|@@|\||\[[^:]*\]$|[\w-]+=[^=]|[\w-]+:$)|:[\d.]{7,}-[\d.]{7,}$|\|.*\|`)
-	// columnSeparatorPattern separates the columns of a list, if some are selected.
-	columnSeparatorPattern = regexp.MustCompile(`\s*[,;#]\s*|\s+`)
 )
 
 // parseList reads one key on each line, or the lines of a hosts file.
 func (p *parser) parseList(input io.Reader) error {
-	// A KeyColumn that is not a number is for the tables in the same directory.
-	keyColumn, _ := strconv.Atoi(p.KeyColumn)
+	if p.getKeyColumnNumber() > 0 {
+		p.markApplied(keyColumnFlag | valueColumnFlag | lastColumnFlag | ignoreColumnFlag)
+	} else if p.isACL || p.HAProxyMatch != "" {
+		return p.parseHAProxyACL(input)
+	}
+	return textfile.ScanLines(input, func(line int, text []byte) error { return p.addListLine(string(text), line) })
+}
+
+// getKeyColumnNumber returns 0 if KeyColumn is a name, which is for the tables in the same directory.
+func (o *Options) getKeyColumnNumber() int {
+	if o.KeyColumn == "" {
+		return 0
+	}
+	number, _ := strconv.Atoi(o.KeyColumn)
+	return max(number, 0)
+}
+
+func (p *parser) addListLine(text string, line int) error {
+	words := splitWords(text)
+	if len(words) == 0 {
+		return nil
+	}
 	// With --key-column=1, a range or a hosts file in the same directory keeps its meaning.
-	canReadWholeLine := keyColumn < 1 || keyColumn == 1 && p.ValueColumn == ""
-	return textfile.ScanLines(input, func(line int, text []byte) error {
-		words := splitWords(string(text))
-		if len(words) == 0 {
-			return nil
-		}
-		entry := Entry{Key: joinNetwork(words), Value: p.getListValue()}
-		var err error
-		switch {
-		case canReadWholeLine && entry.Key != "":
-		case canReadWholeLine && isHostsLine(words):
-			return p.addHostNames(words[1:], line)
-		case keyColumn > 0:
-			err = p.selectColumns(&entry, strings.Join(words, " "), keyColumn)
-		default:
-			entry.Key = strings.Join(words, " ")
-			err = p.checkListEntry(entry.Key)
-		}
-		if err != nil {
+	keyColumn := p.getKeyColumnNumber()
+	canReadWholeLine := keyColumn == 0 || keyColumn == 1 && p.ValueColumn == "" && p.LastColumn == ""
+	key := joinNetwork(words)
+	switch {
+	case canReadWholeLine && key != "":
+	case canReadWholeLine && isHostsLine(words):
+		return p.addHostNames(words[1:], line)
+	case keyColumn > 0:
+		return p.addColumns(cutAfterWords(text, words), line)
+	default:
+		key = strings.Join(words, " ")
+		if err := p.checkListEntry(key); err != nil {
 			return p.refuseLine(line, err)
 		}
-		return p.addEntry(entry, origin{line: line, kind: listEntry, isUnescaped: true})
-	})
+	}
+	return p.addEntry(Entry{Key: key, Value: p.getListValue()}, origin{line: line, kind: listEntry, isUnescaped: true})
+}
+
+// cutAfterWords returns text from the first to the last of words, which are its first words.
+func cutAfterWords(text string, words []string) string {
+	end := 0
+	for _, word := range words {
+		end += strings.Index(text[end:], word) + len(word)
+	}
+	return strings.TrimSpace(text[:end])
 }
 
 // splitWords returns the words of a line, without its comment. "!" starts a comment
@@ -113,28 +132,6 @@ func (p *parser) checkListEntry(text string) error {
 			"expected only the address, host name or other key", text)
 	}
 	return nil
-}
-
-// selectColumns sets entry from the columns of text that KeyColumn and ValueColumn select.
-func (p *parser) selectColumns(entry *Entry, text string, keyColumn int) error {
-	columns := columnSeparatorPattern.Split(text, -1)
-	valueColumn, err := strconv.Atoi(cmp.Or(p.ValueColumn, p.KeyColumn))
-	if err != nil || valueColumn < 1 || max(keyColumn, valueColumn) > len(columns) {
-		return fmt.Errorf("%.200q has %d columns, expected --key-column and --value-column among them",
-			text, len(columns))
-	}
-	entry.Key = strings.Trim(columns[keyColumn-1], `"`)
-	if p.ValueColumn != "" {
-		entry.Value = columns[valueColumn-1]
-	}
-	if rest := columns[keyColumn:]; len(rest) > 0 && valueColumn != keyColumn+1 &&
-		notation.IsNetwork(entry.Key) && (rest[0] == "-" || rest[0] == "to" || notation.IsNetwork(rest[0])) {
-		return fmt.Errorf("%.200q has two addresses; write one on each line, or FIRST-LAST for a range", text)
-	}
-	if text[0] == '!' {
-		return p.checkListEntry(columns[0])
-	}
-	return p.checkListEntry(entry.Key)
 }
 
 // isHostsLine reports whether words block names, or define only local names. After an address,

@@ -9,6 +9,7 @@ import (
 	"strings"
 	"time"
 
+	"github.com/hulvane/epilog/internal/cli/ruleset/notation"
 	"github.com/hulvane/epilog/internal/cli/textfile"
 )
 
@@ -24,9 +25,12 @@ const (
 	ttlRole
 	expiresAtRole
 	exactRole
-	// namedKeyRole and namedValueRole are Options.KeyColumn and Options.ValueColumn.
+	// namedKeyRole, namedValueRole and lastAddressRole are Options.KeyColumn, ValueColumn and LastColumn.
 	namedKeyRole
 	namedValueRole
+	lastAddressRole
+	// droppedRole is a field that Options.IgnoredColumns names, or that has no role.
+	droppedRole
 	// zeroRole is an attribute of Consul or etcd that a key can do without only if it is 0.
 	zeroRole
 	roleCount
@@ -58,18 +62,28 @@ func (o *Options) findRole(name string) (found role, isKnown bool) {
 		return namedKeyRole, true
 	case isSelected(o.ValueColumn) && simple != "value":
 		return namedValueRole, true
-	case slices.ContainsFunc(o.IgnoredColumns, isSelected):
-		return ignoredRole, true
+	case isSelected(o.LastColumn) && simple != "key":
+		return lastAddressRole, true
+	case o.isIgnored(name):
+		return droppedRole, true
+	case !isKnown:
+		return droppedRole, false
 	}
-	return found, isKnown
+	return found, true
+}
+
+func (o *Options) isIgnored(name string) bool {
+	return slices.ContainsFunc(o.IgnoredColumns, func(ignored string) bool {
+		return simplifyName(ignored) == simplifyName(name)
+	})
 }
 
 // describeUnknownFields refuses columns or members without a role, since any of them may
 // hold an expiry, part of the key, or an action that reverses the entry.
 func describeUnknownFields(names ...string) error {
 	return fmt.Errorf(`unknown field %.200q; rename it to "key", "value", "ttl", "expires_at" or "comment", or select `+
-		"it with --key-column or --value-column. If every entry applies whatever the field holds, name it in "+
-		"--ignore-column", strings.Join(names, ","))
+		"it with --key-column, --value-column or, for the last address of a range, --last-column. If every entry "+
+		"applies whatever the field holds, name it in --ignore-column", strings.Join(names, ","))
 }
 
 // record is a CSV row or a JSON record, indexed by role.
@@ -78,6 +92,26 @@ type record struct {
 	has    [roleCount]bool
 	// isNested is set for a field that is the JSON text of an object or array.
 	isNested [roleCount]bool
+	// droppedAddresses holds the fields of droppedRole that are addresses.
+	droppedAddresses []namedText
+	// layoutErr is a fault that other records of the file are likely to share, such as an unknown field.
+	// Unlike invalidErr, which is a fault of one field's content, SkipInvalid does not skip it.
+	layoutErr, invalidErr error
+}
+
+type namedText struct{ name, text string }
+
+func (r *record) hasKey() bool { return r.has[keyRole] || r.has[keyBase64Role] || r.has[namedKeyRole] }
+
+func (r *record) hasValue() bool {
+	return r.has[valueRole] || r.has[valueBase64Role] || r.has[namedValueRole]
+}
+
+// dropField leaves out a field. It keeps an address, which may be the last of a range.
+func (r *record) dropField(name, text string) {
+	if strings.ContainsAny(text, ".:") && notation.ParseAddress(text).IsValid() {
+		r.droppedAddresses = append(r.droppedAddresses, namedText{name, text})
+	}
 }
 
 func (r *record) setField(role role, text string) { r.fields[role], r.has[role] = text, true }
@@ -106,22 +140,32 @@ func (r *record) selectField(name string, named, plain, encoded role) (text stri
 
 // addRecord adds the entries of r. from.isFull applies to a key called "key".
 func (p *parser) addRecord(r *record, from origin) error {
+	if !r.hasKey() {
+		return p.refuseKeylessRecord(r, from.line)
+	}
+	p.hasKeyedRecord = true
 	key, keySource, keyErr := r.selectField("key", namedKeyRole, keyRole, keyBase64Role)
 	value, valueSource, valueErr := r.selectField("value", namedValueRole, valueRole, valueBase64Role)
 	ttl, expiresAt, expiryErr := parseExpiry(r.fields[ttlRole], r.fields[expiresAtRole])
 	switch {
-	case keySource == ignoredRole:
-		keyErr = cmp.Or(keyErr, fmt.Errorf("record has no %q; pass --key-column with the member that holds the key, "+
-			"or --flatten to make each member a key", cmp.Or(p.KeyColumn, "key")))
 	case r.isNested[keySource]:
 		keyErr = fmt.Errorf("key is %.100s, expected a string", key)
 	case valueSource == ignoredRole:
 		value, from.kind = p.getListValue(), listEntry
-		valueErr = cmp.Or(valueErr, p.checkListValue())
+		if valueErr == nil && r.invalidErr == nil {
+			r.layoutErr = cmp.Or(r.layoutErr, p.checkListValue())
+		}
 	}
-	if err := cmp.Or(keyErr, valueErr, expiryErr); err != nil {
-		return &textfile.LineError{Line: from.line, Err: err}
+	for _, dropped := range r.droppedAddresses {
+		r.layoutErr = cmp.Or(p.checkDroppedAddress(key, dropped.name, dropped.text), r.layoutErr)
 	}
+	if r.layoutErr != nil {
+		return &textfile.LineError{Line: from.line, Err: r.layoutErr}
+	}
+	if err := cmp.Or(r.invalidErr, keyErr, valueErr, expiryErr); err != nil {
+		return p.refuseLine(from.line, err)
+	}
+	p.markSelectedFields(r)
 	if keySource == namedKeyRole {
 		from.isFull = false
 	}
@@ -129,10 +173,44 @@ func (p *parser) addRecord(r *record, from origin) error {
 		from.kind, from.isUnescaped = exactKey, false
 	}
 	entry := Entry{Key: key, Value: value, TTL: ttl, ExpiresAt: expiresAt}
+	if p.LastColumn != "" && (r.has[lastAddressRole] || p.isKeyColumnLast()) {
+		return p.addRange(entry, r.fields[lastAddressRole], from)
+	}
 	if p.Flatten && r.isNested[valueSource] {
 		return p.flattenJSON(newJSONDocument([]byte(value), from.line), entry, from)
 	}
 	return p.addEntry(entry, from)
+}
+
+// markSelectedFields marks each option whose field r has. A field called "key" or "value" needs none.
+func (p *parser) markSelectedFields(r *record) {
+	if r.has[namedKeyRole] || strings.EqualFold(p.KeyColumn, "key") {
+		p.markApplied(keyColumnFlag)
+	}
+	if r.has[namedValueRole] || strings.EqualFold(p.ValueColumn, "value") {
+		p.markApplied(valueColumnFlag)
+	}
+	if r.has[lastAddressRole] || p.LastColumn != "" && p.isKeyColumnLast() {
+		p.markApplied(lastColumnFlag)
+	}
+}
+
+// isKeyColumnLast reports whether the user has declared that each range ends at its key.
+func (o *Options) isKeyColumnLast() bool {
+	return simplifyName(o.LastColumn) == simplifyName(cmp.Or(o.KeyColumn, "key"))
+}
+
+// refuseKeylessRecord refuses a record that is no entry, such as the metadata that ends a feed. SkipInvalid
+// leaves it out only beside records with keys: if the feed renames the field, no block may be lifted.
+func (p *parser) refuseKeylessRecord(r *record, line int) error {
+	name := cmp.Or(p.KeyColumn, "key")
+	err := cmp.Or(r.layoutErr, fmt.Errorf("record has no %q; pass --key-column with the member that holds the key, "+
+		"or --flatten to make each member a key", name))
+	if p.hasKeyedRecord || p.KeyColumn != "" {
+		err = fmt.Errorf("record has no %q; --skip-invalid leaves out such records, if others have it", name)
+	}
+	p.keylessErr = cmp.Or(p.keylessErr, error(&textfile.LineError{Line: line, Err: err}))
+	return p.refuseLine(line, err)
 }
 
 // checkListValue decides whether a record without a value may get the list value.

@@ -5,12 +5,11 @@ import (
 	"cmp"
 	"errors"
 	"fmt"
+	"hash/maphash"
 	"io"
 	"os"
 	"path/filepath"
-	"regexp"
 	"slices"
-	"strings"
 	"time"
 
 	"github.com/hulvane/epilog/internal/cli/ruleset/notation"
@@ -19,13 +18,6 @@ import (
 
 // StandardInput is the path that selects standard input.
 const StandardInput = "-"
-
-// maxDirectoryDepth stops a cycle of symbolic links.
-const maxDirectoryDepth = 32
-
-var ignoredFilePattern = regexp.MustCompile(
-	`(?i)^(\.|~\$|thumbs\.db$|desktop\.ini$)|(~|\.bak|\.orig|\.swp)$|` +
-		`^readme(\.txt|\.html|(\..*)?\.(md|markdown|rst|adoc))?$`)
 
 // Error reports a file that cannot be read or is not a valid rule set.
 type Error struct {
@@ -51,15 +43,13 @@ type Source struct {
 	// OpenFile opens each file. It is os.Open unless the caller replaces it.
 	OpenFile func(path string) (io.ReadCloser, error)
 
-	root  string
-	paths []string
-	// skippedPaths are the ignored files that could have been meant as input.
-	skippedPaths  []string
-	size          int64
+	root string
+	listing
 	stdin         io.Reader
 	options       Options
 	unguardedType notation.KeyType
 	notices       []notice
+	appliedFlags  flagSet
 }
 
 // OpenSource lists the files at path. In a directory it skips hidden files,
@@ -67,6 +57,9 @@ type Source struct {
 func OpenSource(path string, stdin io.Reader, options Options) (*Source, error) {
 	source := &Source{root: path, stdin: stdin, options: options}
 	source.OpenFile = func(path string) (io.ReadCloser, error) { return os.Open(path) }
+	if err := options.checkFlagConflicts(); err != nil {
+		return nil, &Error{Path: path, Err: err}
+	}
 	if path == StandardInput {
 		source.paths = []string{path}
 	} else if err := source.addPath(path, 0); err != nil {
@@ -78,39 +71,58 @@ func OpenSource(path string, stdin io.Reader, options Options) (*Source, error) 
 	return source, nil
 }
 
-// addPath follows symbolic links, as a mounted Kubernetes ConfigMap requires.
-func (s *Source) addPath(path string, depth int) error {
-	info, err := os.Stat(path)
-	if err != nil {
-		return err
-	}
-	if !info.IsDir() {
-		s.paths, s.size = append(s.paths, path), s.size+info.Size()
-		return nil
-	}
-	if depth == maxDirectoryDepth {
-		return fmt.Errorf("directory %s is nested more than %d levels deep", path, maxDirectoryDepth)
-	}
-	children, err := os.ReadDir(path)
-	for i := 0; i < len(children) && err == nil; i++ {
-		if name := children[i].Name(); !ignoredFilePattern.MatchString(name) {
-			err = s.addPath(filepath.Join(path, name), depth+1)
-		} else if !strings.HasPrefix(name, ".git") && !strings.HasPrefix(name, "..") {
-			s.skippedPaths = append(s.skippedPaths, filepath.Join(path, name))
-		}
-	}
-	return err
-}
-
 // Size returns the total size of the files in bytes, or 0 for a pipe.
-func (s *Source) Size() int64 { return s.size }
+func (s *Source) Size() (size int64) {
+	for _, status := range s.statuses {
+		size += status.Size()
+	}
+	return size
+}
 
 // location is where an entry was read: a line of Source.paths[file].
 type location struct{ file, line int }
 
-// Scan calls visit with each entry in input order, duplicates included.
+// describeFrom names l in a message about other.
+func (l location) describeFrom(other location, paths []string) string {
+	if l.file == other.file {
+		return fmt.Sprintf("line %d", l.line)
+	}
+	return fmt.Sprintf("line %d of %s", l.line, paths[l.file])
+}
+
+// Scan calls visit with each entry in input order, duplicates included. It reports
+// the duplicates that differ through Options.Notify.
 func (s *Source) Scan(visit func(Entry) error) error {
-	return s.scanEntries(func(entry Entry, _ location) error { return visit(entry) })
+	duplicates := &duplicateFinder{seed: maphash.MakeSeed()}
+	// visit may write each entry at once, so a flag is refused as early as that is certain.
+	canCheckFlags := len(s.paths) == 1
+	err := s.scanEntries(func(entry Entry, at location) error {
+		if canCheckFlags {
+			if err := s.checkFlags(s.appliedFlags | perEntryFlags); err != nil {
+				return err
+			}
+			canCheckFlags = false
+		}
+		duplicates.addEntry(entry, at)
+		return visit(entry)
+	})
+	if err == nil {
+		s.sendNotice(duplicates.describeReplacements(s.paths))
+	}
+	return err
+}
+
+func (s *Source) checkFlags(applied flagSet) error {
+	if err := s.options.checkFlagsApplied(applied); err != nil {
+		return &Error{Path: s.root, Err: err}
+	}
+	return nil
+}
+
+func (s *Source) sendNotice(message notice) {
+	if s.options.Notify != nil && message.count > 0 {
+		s.options.Notify(message.String())
+	}
 }
 
 // scanEntries calls visit with each entry in input order. It returns the first
@@ -120,25 +132,42 @@ func (s *Source) scanEntries(visit func(Entry, location) error) error {
 		text := s.skippedPaths[0] + ": a hidden file, README or backup is left out"
 		s.notices = []notice{{text: text, count: len(s.skippedPaths)}}
 	}
-	for file, path := range s.paths {
-		var visitErr error
-		fileParser := &parser{Options: s.options, source: s, path: path, now: time.Now()}
-		fileParser.visit = func(entry Entry, line int) error {
-			visitErr = visit(entry, location{file, line})
-			return visitErr
-		}
-		err := s.parseFile(fileParser, path)
-		if err == nil {
-			err = fileParser.flushList()
-		}
-		if err != nil {
-			return cmp.Or(visitErr, error(&Error{Path: path, Err: err}))
+	for file := range s.paths {
+		if err := s.scanFile(file, visit); err != nil {
+			return err
 		}
 	}
-	for _, notice := range s.notices {
-		if s.options.Notify != nil {
-			s.options.Notify(notice.String())
+	if s.root != StandardInput {
+		if err := s.checkUnchanged(s.root); err != nil {
+			return err
 		}
+	}
+	if err := s.checkFlags(s.appliedFlags); err != nil && len(s.paths) > 0 {
+		return err
+	}
+	for _, message := range s.notices {
+		s.sendNotice(message)
+	}
+	return nil
+}
+
+func (s *Source) scanFile(file int, visit func(Entry, location) error) error {
+	var visitErr error
+	path, hasEntries := s.paths[file], false
+	fileParser := &parser{Options: s.options, source: s, path: path, now: time.Now()}
+	fileParser.visit = func(entry Entry, line int) error {
+		visitErr, hasEntries = visit(entry, location{file, line}), true
+		return visitErr
+	}
+	err := s.parseFile(fileParser, path)
+	if err == nil {
+		err = fileParser.finishFile()
+	}
+	if err != nil {
+		return cmp.Or(visitErr, error(&Error{Path: path, Err: err}))
+	}
+	if !hasEntries {
+		s.appliedFlags = allFlags // A feed that is empty today must not fail the command that reads it every day.
 	}
 	return nil
 }

@@ -108,22 +108,37 @@ func TestDuplicatesDoNotCountTowardTheLimits(t *testing.T) {
 }
 
 func FuzzLoad(f *testing.F) {
-	for _, seed := range slices.Concat(recordCases, documentCases, tableCases, listCases, foreignCases) {
+	for _, seed := range slices.Concat(recordCases, documentCases, tableCases, listCases, foreignCases,
+		columnCases, rangeCases, haproxyCases, nginxCases) {
 		f.Add(seed.content, seed.options.Flatten)
 	}
 	f.Fuzz(func(t *testing.T, content string, flatten bool) {
 		for format := range parsersByFormat {
-			options := Options{Prefix: "p/", Format: format, Flatten: flatten, NoHeader: flatten}
-			source, _ := OpenSource(StandardInput, strings.NewReader(content), options)
-			entries, _ := source.Load()
-			for i, entry := range entries {
-				if !strings.HasPrefix(entry.Key, "p/") || i > 0 && entries[i-1].Key >= entry.Key || entry.TTL < 0 {
-					t.Fatalf("format %s: entry %d of %+v is outside the prefix, out of order or has a negative TTL",
-						format, i, entries)
-				}
-			}
+			checkLoadedEntries(t, content, Options{
+				Format: format, Flatten: flatten && slices.Contains([]Format{JSONLines, JSON, YAML, TOML}, format),
+				NoHeader: flatten && format == CSV,
+			})
+		}
+		checkLoadedEntries(t, content, Options{})
+		checkLoadedEntries(t, content, Options{Format: List, KeyColumn: "1", ValueColumn: "2", SkipInvalid: true})
+		checkLoadedEntries(t, content, Options{Format: List, KeyColumn: "1", LastColumn: "2", SkipInvalid: true})
+		for _, matchType := range []MatchType{"end", "int", "ip", "sub"} {
+			checkLoadedEntries(t, content, Options{Format: HAProxyMap, HAProxyMatch: matchType})
+			checkLoadedEntries(t, content, Options{Format: List, HAProxyMatch: matchType})
 		}
 	})
+}
+
+func checkLoadedEntries(t *testing.T, content string, options Options) {
+	options.Prefix = "p/"
+	source, _ := OpenSource(StandardInput, strings.NewReader(content), options)
+	entries, _ := source.Load()
+	for i, entry := range entries {
+		if !strings.HasPrefix(entry.Key, "p/") || i > 0 && entries[i-1].Key >= entry.Key || entry.TTL < 0 {
+			t.Fatalf("options %+v: entry %d of %+v is outside the prefix, out of order or has a negative TTL",
+				options, i, entries)
+		}
+	}
 }
 
 func FuzzExportedLineRoundTrips(f *testing.F) {

@@ -33,8 +33,9 @@ type listClassifier struct {
 	// transaction, so only a non-atomic import is judged in several parts.
 	pending     []pendingEntry
 	pendingSize transactionSize
-	// The counts cover every entry so far. Hosts count only as lookups spell them.
-	entryCount, networkCount, hostCount int
+	// The counts cover every entry so far. hostCount counts the host names that are spelled as
+	// lookups find them, and misspelledHostCount the others.
+	entryCount, networkCount, hostCount, misspelledHostCount int
 	// majority is the type of most of them.
 	majority notation.KeyType
 }
@@ -57,6 +58,8 @@ func (p *parser) addListEntry(entry Entry, from origin) error {
 		list.networkCount++
 	} else if match.IsHostName(name) && notation.IsHost(name) {
 		list.hostCount++
+	} else if notation.IsMisspelledHost(name) {
+		list.misspelledHostCount++
 	}
 	list.entryCount++
 	list.pending = append(list.pending, pendingEntry{entry, from})
@@ -72,7 +75,7 @@ func (p *parser) flushList() error {
 	list.pending, list.pendingSize, list.majority = nil, transactionSize{}, 0
 	if 2*list.networkCount >= list.entryCount {
 		list.majority = notation.Networks
-	} else if 2*list.hostCount > list.entryCount {
+	} else if list.hostCount > 0 && 2*(list.hostCount+list.misspelledHostCount) > list.entryCount {
 		list.majority = notation.Hosts
 	}
 	if list.entryCount > len(pending) && list.majority != previous {
@@ -92,7 +95,11 @@ func (p *parser) convertKey(fullKey string, from origin) ([]string, error) {
 	if from.kind == exactKey || p.Format == Consul || p.Format == Etcdctl || p.Notation.Exact {
 		return nil, nil
 	}
-	if _, declared := p.Notation.FindKeyType(fullKey); declared != 0 || from.kind == ordinaryKey {
+	_, declared := p.Notation.FindKeyType(fullKey)
+	if declared != 0 || from.kind != ordinaryKey {
+		p.markApplied(widenFlag)
+	}
+	if declared != 0 || from.kind == ordinaryKey {
 		return p.Notation.ResolveNewKey(fullKey)
 	}
 	name := fullKey[len(p.Prefix):]
@@ -106,6 +113,14 @@ func (p *parser) convertKey(fullKey string, from origin) ([]string, error) {
 			"rarer kind; %s", name, notation.DescribeChoice(p.Prefix, p.list.majority|notation.Networks))
 	case p.list.majority == notation.Networks:
 		return p.convertUnguardedName(name, notation.Networks)
+	case notation.IsMisspelledHost(name):
+		// It is converted or refused, but never stored as written, so no other line can change its key.
+		// HAProxy compares the patterns of an ACL file as they are written.
+		if p.list.majority == notation.Hosts && !p.isACL {
+			return p.convertUnguardedName(name, notation.Hosts)
+		}
+		return nil, fmt.Errorf("%.200q may be a host name in a spelling that lookups do not find; %s", name,
+			notation.DescribeChoice(p.Prefix, notation.Hosts))
 	case p.list.majority == notation.Hosts && !match.IsHostName(name):
 		return nil, fmt.Errorf("most entries are lowercase host names, but %.200q is not; %s", name,
 			notation.DescribeChoice(p.Prefix, notation.Hosts))

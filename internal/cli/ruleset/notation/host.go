@@ -18,6 +18,7 @@ var (
 	hostProfile = idna.New(idna.MapForLookup(), idna.StrictDomainName(false), idna.CheckHyphens(false))
 	// privateDomains are top-level domains that the public suffix list lacks.
 	privateDomains = []string{"example", "test", "invalid", "localhost", "local", "internal", "lan", "corp", "home"}
+	commonDomains  = []string{"com", "net", "org"}
 
 	urlPattern = regexp.MustCompile(`^[a-zA-Z][a-zA-Z0-9+]*://(?:[^/?#@]*@)?([^/?#]*)`)
 )
@@ -45,6 +46,18 @@ func IsHost(text string) bool {
 	_, isListed := publicsuffix.PublicSuffix("example.co" + host[dot:])
 	_, isTopLevelListed := publicsuffix.PublicSuffix(host[dot+1:])
 	return isListed || isTopLevelListed || slices.Contains(privateDomains, host[dot+1:])
+}
+
+// IsMisspelledHost reports whether text is a host name with capitals, a trailing dot or letters outside ASCII.
+// A capitalized last label, as in Orders.Read, marks an identifier instead, unless it is a common domain.
+func IsMisspelledHost(text string) bool {
+	if !strings.Contains(text, ".") || match.IsHostName(text) || !IsHost(text) {
+		return false
+	}
+	name := strings.TrimSuffix(text, ".")
+	label := name[strings.LastIndexByte(name, '.')+1:]
+	lowerCase := strings.ToLower(label)
+	return label == lowerCase || label == strings.ToUpper(label) || slices.Contains(commonDomains, lowerCase)
 }
 
 // splitPartialName returns the host or address in text, and describes the rest.

@@ -95,6 +95,12 @@ func (r Rules) convertAddress(text string) ([]string, error) {
 	return names, nil
 }
 
+// ParseAddress returns the address that text is in any notation that is converted, or else the zero value.
+func ParseAddress(text string) netip.Addr {
+	address, _ := parseAddress(cleanName(text))
+	return address.Unmap()
+}
+
 // parseAddress also accepts brackets, and leading zeros that cannot mean octal.
 func parseAddress(text string) (netip.Addr, error) {
 	text = strings.TrimSpace(text)

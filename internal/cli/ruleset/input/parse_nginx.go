@@ -1,13 +1,19 @@
 package input
 
 import (
+	"cmp"
 	"errors"
 	"fmt"
 	"io"
 	"regexp"
 	"slices"
 	"strings"
+	"unicode"
+	"unicode/utf8"
 
+	"go4.org/netipx"
+
+	"github.com/hulvane/epilog/internal/cli/ruleset/notation"
 	"github.com/hulvane/epilog/internal/cli/textfile"
 )
 
@@ -15,56 +21,13 @@ var (
 	// nginxTokenPattern matches the first token of a line: a comment, a quoted
 	// string, punctuation or a word.
 	nginxTokenPattern = regexp.MustCompile(`^(?:#.*|"(?:[^"\\]|\\.)*"|'(?:[^'\\]|\\.)*'|[;{}]|` +
-		`(?:[^\s;{}"'\\]|\\.)(?:[^\s;{\\]|\\.)*)`)
+		`(?:[^ \t;{}"'\\]|\\.)(?:[^ \t;{\\]|\\.)*)`)
 	// nginxModifiers change no entry that checkStatement accepts.
 	nginxModifiers = []string{"hostnames", "volatile", "ranges"}
 	// nginxDirectives have the shape of an entry.
 	nginxDirectives = []string{"default", "include", "delete", "proxy", "allow", "deny"}
 	nginxUnescaper  = strings.NewReplacer(`\\`, `\`, `\"`, `"`, `\'`, `'`, `\n`, "\n", `\r`, "\r", `\t`, "\t")
 )
-
-// parseHAProxyMap reads lines of a key, white space and a value.
-func (p *parser) parseHAProxyMap(input io.Reader) error {
-	suffixValues := map[string]string{}
-	return textfile.ScanLines(input, func(line int, raw []byte) error {
-		text := strings.Trim(string(raw), " \t")
-		if text == "" || text[0] == '#' {
-			return nil
-		}
-		end := strings.IndexAny(text, " \t")
-		if end < 0 {
-			return p.refuseLine(line, fmt.Errorf("key %.200q has no value", text))
-		}
-		entry := Entry{Key: text[:end], Value: strings.TrimLeft(text[end:], " \t")}
-		if err := checkRuleOrder(entry, suffixValues); err != nil {
-			return p.refuseLine(line, err)
-		}
-		if strings.Contains(entry.Value, " #") {
-			p.addNotice(line, "value %.200q includes the text after #, as it does in HAProxy", entry.Value)
-		}
-		return p.addEntry(entry, origin{line: line, isUnescaped: true})
-	})
-}
-
-// checkRuleOrder refuses an entry whose effect depends on the order of the lines, which keys do
-// not have. HAProxy takes the first regular expression or suffix that matches, and a rendered map
-// starts with the longest keys. suffixValues holds the earlier keys that start with a dot.
-func checkRuleOrder(entry Entry, suffixValues map[string]string) error {
-	if entry.Key[0] == '^' || strings.HasSuffix(entry.Key, "$") || strings.Contains(entry.Key, `\.`) {
-		return fmt.Errorf("%.200q is a regular expression, but stored keys are literal and have no order; "+
-			"keep it in HAProxy's configuration", entry.Key)
-	}
-	for start := 1; start < len(entry.Key) && len(suffixValues) > 0; start++ {
-		if value, found := suffixValues[entry.Key[start:]]; found && value != entry.Value {
-			return fmt.Errorf("%.200q comes after the suffix %.200q, which hides it in this file but would not "+
-				"in a rendered one; remove the line, or move it above the suffix", entry.Key, entry.Key[start:])
-		}
-	}
-	if entry.Key[0] == '.' {
-		suffixValues[entry.Key] = entry.Value
-	}
-	return nil
-}
 
 // nginxMapParser holds the state of a map or geo block between lines.
 type nginxMapParser struct {
@@ -81,7 +44,7 @@ type nginxMapParser struct {
 func (p *parser) parseNginxMap(input io.Reader) error {
 	block := &nginxMapParser{parser: p}
 	err := textfile.ScanLines(input, func(line int, raw []byte) error {
-		for text := strings.TrimSpace(string(raw)); text != "" && text[0] != '#'; {
+		for text := strings.Trim(string(raw), " \t"); text != "" && text[0] != '#'; {
 			token := nginxTokenPattern.FindString(text)
 			if token == "" {
 				return textfile.Errorf(line, "%.200q has no closing quote on its line", text)
@@ -89,7 +52,7 @@ func (p *parser) parseNginxMap(input io.Reader) error {
 			if err := block.addToken(token, line); err != nil {
 				return err
 			}
-			text = strings.TrimSpace(text[len(token):])
+			text = strings.TrimLeft(text[len(token):], " \t")
 		}
 		return nil
 	})
@@ -126,17 +89,73 @@ func (n *nginxMapParser) addToken(token string, line int) error {
 
 func (n *nginxMapParser) addStatement(words []string) error {
 	if len(words) == 1 && slices.Contains(nginxModifiers, words[0]) {
-		n.hasRanges = n.hasRanges || words[0] == "ranges"
+		if words[0] == "ranges" {
+			n.hasRanges = true
+		} else {
+			n.addNotice(n.line, "%q is not stored; keep it in the block that includes the rendered file", words[0])
+		}
 		return nil
 	}
 	if err := checkStatement(words); err != nil {
 		return n.refuseLine(n.line, err)
 	}
-	from := origin{line: n.line}
+	entry, from := Entry{Key: strings.TrimPrefix(words[0], `\`), Value: words[1]}, origin{line: n.line}
 	if n.block == "geo" || n.hasRanges {
 		from.kind = networkEntry
+	} else {
+		entry.Key = n.foldCase(entry.Key)
 	}
-	return n.addEntry(Entry{Key: strings.TrimPrefix(words[0], `\`), Value: words[1]}, from)
+	if err := cmp.Or(checkProxyText(entry), n.checkNetwork(entry, from.kind)); err != nil {
+		return n.refuseLine(n.line, err)
+	}
+	return n.addEntry(entry, from)
+}
+
+// foldCase returns key as nginx stores it: with its ASCII letters in lower case. nginx folds the subject
+// too, so the key Shop.Example matches the $host shop.example, which a stored key with capitals would not.
+func (n *nginxMapParser) foldCase(key string) string {
+	prefixSize := 0
+	if n.Keys == FullKeys && strings.HasPrefix(key, n.Prefix) {
+		prefixSize = len(n.Prefix)
+	}
+	folded := key[:prefixSize] + strings.Map(func(character rune) rune {
+		if character < utf8.RuneSelf {
+			return unicode.ToLower(character)
+		}
+		return character
+	}, key[prefixSize:])
+	if folded == key || n.Notation.Exact {
+		return key
+	}
+	n.addNotice(n.line, "%.200q is stored as %.200q, because nginx ignores its case; so does a map that is "+
+		"rendered with --nginx-ignore-case", key, folded)
+	return folded
+}
+
+// checkNetwork applies the rules of a geo block to an entry that is in one, or that a geo block may include.
+func (n *nginxMapParser) checkNetwork(entry Entry, kind keyKind) error {
+	if kind != networkEntry {
+		if n.block == "map" || !notation.IsNetwork(entry.Key) {
+			return nil
+		}
+		const remedy = "put the entries in their geo or map block, or declare the prefix's key type"
+		if err := n.checkUndeclaredNetwork(entry.Key, remedy); err != nil {
+			return err
+		}
+	}
+	rule := addressRule{value: entry.Value, line: n.line}
+	if first, last, isRange := strings.Cut(entry.Key, "-"); isRange {
+		rule.addresses, rule.overridesEarlier = parseRange(first, last), true
+	} else if network, err := parseProxyNetwork(entry.Key); err == nil && network.Addr().Is4In6() {
+		return fmt.Errorf("%.200q never matches in nginx, which looks up a mapped address as IPv4, but would "+
+			"match once stored; write it as IPv4, or remove it", entry.Key)
+	} else if err == nil {
+		rule.addresses = netipx.RangeOfPrefix(network)
+	}
+	if !rule.addresses.IsValid() {
+		return nil // The conversion of the key accepts or refuses any other notation.
+	}
+	return n.addAddressRule(rule)
 }
 
 // checkStatement refuses what only nginx can evaluate. Whether "hostnames" makes a key a
@@ -145,11 +164,13 @@ func checkStatement(words []string) error {
 	if len(words) != 2 {
 		return errors.New(`expected "KEY VALUE;"`)
 	}
-	switch key := words[0]; {
+	// A backslash protects a key from being a directive or a regular expression, but not from "hostnames".
+	key, name := words[0], strings.TrimPrefix(words[0], `\`)
+	isWildcard := strings.HasPrefix(name, ".") || strings.HasPrefix(name, "*.") || strings.HasSuffix(name, ".*")
+	switch {
 	case slices.Contains(nginxDirectives, key):
 		return fmt.Errorf("%q is a directive of nginx, not a key; keep it in nginx's configuration", key)
-	case strings.HasPrefix(key, "~") || strings.HasPrefix(key, ".") || strings.HasPrefix(key, "*.") ||
-		strings.HasSuffix(key, ".*"):
+	case strings.HasPrefix(key, "~") || isWildcard:
 		return fmt.Errorf("%.200q is a pattern, but stored keys are literal; keep it in nginx's configuration", key)
 	case strings.Contains(words[1], "$"):
 		return fmt.Errorf("value %.200q has a variable, but stored values are literal", words[1])
