@@ -183,6 +183,9 @@ func describeReason(site *client.SiteStatus) string {
 		return site.Reason
 	}
 	duration := (time.Duration(site.FailingForMs) * time.Millisecond).Truncate(time.Second)
+	if site.IsOutageDated {
+		return fmt.Sprintf("%s for about %s", site.Reason, duration)
+	}
 	return fmt.Sprintf("%s for at least %s", site.Reason, duration)
 }
 
@@ -221,8 +224,8 @@ func printSiteDetail(streams *console, site *client.SiteStatus) error {
 	report := site.Report
 	if !site.HasAnswered() {
 		if report != nil {
-			addRow("Last answer", "%s ago, at index %d and version %s", formatMilliseconds(site.ReportAgeMs),
-				report.AppliedIndex, report.Version)
+			// The report's age only says when somebody last asked, and would pass for that of the outage.
+			addRow("Last report", "index %d, version %s", report.AppliedIndex, report.Version)
 		}
 		return table.Flush()
 	}

@@ -67,6 +67,19 @@ func (e *Endpoint) FindSessionAddress(name string) (address netip.AddrPort, foun
 	return address, found
 }
 
+// MeasureSilence returns how long ago the open session with the peer called name last received a packet.
+func (e *Endpoint) MeasureSilence(name string) (silence time.Duration, isKnown bool) {
+	address, _ := e.FindSessionAddress(name)
+	l := e.findLink(address)
+	if l == nil {
+		return 0, false
+	}
+	l.mutex.Lock()
+	defer l.mutex.Unlock()
+	isSamePeer := len(l.sessions) > 0 && l.sessions[0].Peer.Name == name // Another peer may have taken the address.
+	return e.now() - l.lastReceivedAt, isSamePeer
+}
+
 // ListSessionAddresses returns the result of FindSessionAddress for each peer with an open session.
 func (e *Endpoint) ListSessionAddresses() map[string]netip.AddrPort {
 	addresses := map[string]netip.AddrPort{}

@@ -26,7 +26,7 @@ func TestChecksPassWithoutASiteInMaintenance(t *testing.T) {
 		append(apply, "--wait", "--min-percent=60")...)
 	cluster.RequireExit(0, "goes to every site, and is applied at 1 of 1 checked node",
 		append(apply, "--wait", "--site", "replica-1")...)
-	cluster.RequireExit(9, "no response for at least", "status", "--stale")
+	cluster.RequireExit(9, "no response for about", "status", "--stale")
 	cluster.RequireSuccess("status", "--stale", "--min-percent", "60")
 	cluster.RequireExit(9, "not confirmed by replica-2", "cert", "check", deployment)
 	cluster.RequireSuccess("cert", "check", deployment, "--site", "replica-1,voter-1")

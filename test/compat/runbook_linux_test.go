@@ -30,29 +30,41 @@ type troubledFleet struct {
 	nodes            []*siteNode
 }
 
-func startTroubledFleet(t *testing.T) *troubledFleet {
+// newFleet returns a fleet without nodes, whose core host routes between all others.
+func newFleet(t *testing.T) *troubledFleet {
 	for _, name := range []string{"unshare", "nsenter", "ip", "nft"} {
 		requireProgram(t, name)
 	}
 	f := &troubledFleet{t: t, shell: testcluster.NewShell(t)}
 	f.core = startHost(t, "unshare", "--map-root-user", "--net", "--mount")
-	addHost := func(parent *host, link, subnet string) *host {
-		child := startHost(t, f.core.buildCommand("unshare", "--net", "--mount").Args...)
-		parent.runScript(fmt.Sprintf("ip link add %[1]s type veth peer name eth0 netns %[2]s; "+
-			"ip address add %[3]s.1/24 dev %[1]s; ip link set %[1]s up", link, child.processID, subnet))
-		child.runScript(fmt.Sprintf(
-			"ip address add %[1]s.2/24 dev eth0; ip link set eth0 up; ip route add default via %[1]s.1", subnet))
-		return child
-	}
-	router := addHost(f.core, "router", "10.0.0")
-	natHost := addHost(router, "private", "192.168.0")
-	f.cutOffHost = addHost(f.core, "remote", "10.0.1")
 	f.core.runScript("echo 1 > /proc/sys/net/ipv4/ip_forward")
+	return f
+}
+
+// addHost returns a host with the address subnet.2, whose gateway is parent.
+func (f *troubledFleet) addHost(parent *host, link, subnet string) *host {
+	child := startHost(f.t, f.core.buildCommand("unshare", "--net", "--mount").Args...)
+	parent.runScript(fmt.Sprintf("ip link add %[1]s type veth peer name eth0 netns %[2]s; "+
+		"ip address add %[3]s.1/24 dev %[1]s; ip link set %[1]s up", link, child.processID, subnet))
+	child.runScript(fmt.Sprintf(
+		"ip address add %[1]s.2/24 dev eth0; ip link set eth0 up; ip route add default via %[1]s.1", subnet))
+	return child
+}
+
+// addNATHost returns a host with the address 192.168.0.2, behind a router of its own that drops port 7430.
+func (f *troubledFleet) addNATHost(link, publicSubnet string) *host {
+	router := f.addHost(f.core, link, publicSubnet)
 	router.runScript(`echo 1 > /proc/sys/net/ipv4/ip_forward; nft 'add table ip site
 		add chain ip site out { type nat hook postrouting priority 100; }
 		add rule ip site out oif eth0 masquerade random
 		add chain ip site pass { type filter hook forward priority 0; }; add rule ip site pass udp dport 7430 drop'`)
+	return f.addHost(router, "private", "192.168.0")
+}
 
+func startTroubledFleet(t *testing.T) *troubledFleet {
+	f := newFleet(t)
+	natHost := f.addNATHost("router", "10.0.0")
+	f.cutOffHost = f.addHost(f.core, "remote", "10.0.1")
 	for i, name := range []string{"voter-1", "voter-2", "voter-3", "plain", "dead"} {
 		f.nodes = append(f.nodes, &siteNode{
 			name: name, address: fmt.Sprint("10.0.0.1:", 7400+10*i), httpAddress: fmt.Sprint("127.0.0.1:", 7100+i),
@@ -62,6 +74,11 @@ func startTroubledFleet(t *testing.T) *troubledFleet {
 	f.nodes = append(f.nodes,
 		&siteNode{name: "cut-off", address: "10.0.1.2:7400", httpAddress: "127.0.0.1:7100", host: f.cutOffHost},
 		&siteNode{name: "nat", address: "10.0.0.2:7400", httpAddress: "127.0.0.1:7100", host: natHost})
+	f.startNodes()
+	return f
+}
+
+func (f *troubledFleet) startNodes() {
 	lists := map[string]string{}
 	for _, node := range f.nodes {
 		node.role = "replica"
@@ -81,7 +98,6 @@ func startTroubledFleet(t *testing.T) *troubledFleet {
 		}
 		f.startNode(node)
 	}
-	return f
 }
 
 func (f *troubledFleet) buildCommand(on *host, arguments ...string) *exec.Cmd {
@@ -199,4 +215,38 @@ func TestRunbooksWithSitesDownAndBehindNAT(t *testing.T) {
 		f.requireOutput(plain, "site maintenance "+node.name+" off", true)
 	}
 	f.requireOutput(plain, "verify", true, "all 7 nodes are equal")
+}
+
+func TestSitesBehindSeparateNATsShareAPrivateAddress(t *testing.T) {
+	t.Parallel()
+	f := newFleet(t)
+	f.nodes = []*siteNode{{name: "voter-1", address: "10.0.0.1:7400", httpAddress: "127.0.0.1:7100", host: f.core}}
+	for i := range 3 {
+		name := fmt.Sprint("shop-", i)
+		f.nodes = append(f.nodes, &siteNode{
+			name: name, address: "192.168.0.2:7400", httpAddress: "127.0.0.1:7100",
+			host: f.addNATHost(name, fmt.Sprint("10.0.", i)),
+		})
+	}
+	f.startNodes()
+	for _, node := range f.nodes {
+		f.waitForSuccess(node, "status --stale")
+		f.shell.WriteFile("routes.yaml", "api: "+node.name)
+		f.requireOutput(node, "apply --prefix routes/ routes.yaml --wait", true, "all 4 nodes")
+	}
+	f.requireOutput(f.nodes[1], "verify", true)
+	// A call to the shared address reaches the caller itself, which must not pass for the stopped site.
+	f.stopNode(f.nodes[2])
+	f.requireOutput(f.nodes[1], "status --stale", false, "not current: shop-1", "no response for about")
+	f.requireOutput(f.nodes[0], "put other value", true)
+	f.startNode(f.nodes[2])
+	f.waitForSuccess(f.nodes[1], "status --stale")
+	f.requireOutput(f.nodes[2], "get routes/api", true, "shop-2")
+	f.requireOutput(f.nodes[0], "site add shop-3 --address 192.168.0.2:7400", true)
+	f.requireOutput(f.nodes[0], "site add shop-4 --address 10.0.0.1:7400", false, "both use address")
+	for _, node := range f.nodes {
+		if log := f.shell.ReadFile(node.name + ".log"); strings.Contains(log, "level=WARN") {
+			t.Errorf("%s has logged a warning", node.name)
+		}
+	}
 }

@@ -15,10 +15,14 @@ import (
 	"github.com/hulvane/epilog/internal/cli/textfile"
 	"github.com/hulvane/epilog/internal/model/peer"
 	"github.com/hulvane/epilog/internal/model/system"
+	"github.com/hulvane/epilog/internal/service/apitypes"
 )
 
 // maxLabelSize keeps a node's description within a membership message.
 const maxLabelSize = 63
+
+// voterPortCount covers gossip and consensus.
+const voterPortCount = 2
 
 var (
 	// A name is also a directory name, so it cannot hold a separator or start with a dot.
@@ -70,11 +74,11 @@ func parseSites(input io.Reader) ([]system.Site, error) {
 	return sites, err
 }
 
-// validateSites checks each node, and that no two share a name or a port.
+// validateSites checks each node, and that no two share a name, or a port that only one of them can have.
 func validateSites(voters, replicas []system.Site) error {
 	claimed := claimSet{}
 	for _, voter := range voters {
-		if err := claimed.addSite(voter, 2); err != nil {
+		if err := claimed.addSite(voter, voterPortCount); err != nil {
 			return err
 		}
 	}
@@ -116,13 +120,19 @@ func (c claimSet) addSite(site system.Site, portCount int) error {
 		return fmt.Errorf("address %q of %s is invalid: expected the host:port at which peers reach it", site.Address,
 			site.Name)
 	}
+	// Sites behind separate NATs may have the same private address, and those behind one NAT the same public
+	// one. Nodes identify each other by certificate, so that is harmless. But every node must reach a
+	// voter at its address, and sites on loopback share one host.
+	isExclusive := portCount == voterPortCount || apitypes.IsLoopbackHost(site.Address)
 	for offset := range portCount {
 		address := net.JoinHostPort(host, strconv.Itoa(port+offset))
 		if owner, found := c[address]; found {
 			return fmt.Errorf("%s and %s both use address %s (a voter also uses the port after its own)", owner,
 				site.Name, address)
 		}
-		c[address] = site.Name
+		if isExclusive {
+			c[address] = site.Name
+		}
 	}
 	return nil
 }

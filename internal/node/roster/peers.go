@@ -14,8 +14,11 @@ import (
 // newer than its enrolment, unless it does not know its own address.
 func (r *Registry) ListPeers(members []membership.Member) map[string]peer.Info {
 	current, peers := r.snapshot.Load(), map[string]peer.Info{}
+	ownAddress := r.getResolution(r.config.Self.Address).address
 	addPeer := func(info peer.Info) {
-		if info.Address.IsValid() && info.Name != r.config.Self.Name && !current.isRetired[info.Name] {
+		// Sites behind separate NATs may share a private address. A call to it would reach this node itself.
+		isReachable := info.Address.IsValid() && (info.Address != ownAddress || info.Role == peer.Voter)
+		if isReachable && info.Name != r.config.Self.Name && !current.isRetired[info.Name] {
 			peers[info.Name] = info
 		}
 	}

@@ -31,6 +31,9 @@ type SiteStatus struct {
 	// FailingForMs is how long the site has been behind or unreachable, as far as
 	// the asked node has observed. It is 0 if that is unknown.
 	FailingForMs int64 `json:"failing_for_ms,omitzero"`
+	// IsOutageDated is set if FailingForMs starts at an unreachable site's last contact with a voter,
+	// which may precede the outage by 10 s. Otherwise FailingForMs is a lower bound.
+	IsOutageDated bool `json:"outage_dated,omitzero"`
 	// StalenessMs is the staleness that the site reported ReportAgeMs ago. It is nil
 	// if that was unknown, or if the site no longer answers.
 	StalenessMs *int64 `json:"staleness_ms"`

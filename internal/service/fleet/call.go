@@ -16,6 +16,9 @@ import (
 // addressLifetime is how long a resolved host name is reused.
 const addressLifetime = time.Minute
 
+// errOwnAddress is for a site behind another NAT with this node's private address. Only its relays can reach it.
+var errOwnAddress = errors.New("no response")
+
 // callDirectly is callSite without relays.
 func (f *Fleet) callDirectly(ctx context.Context, target *site, r request) (*wire.Reader, error) {
 	start := time.Now()
@@ -65,6 +68,9 @@ func (f *Fleet) sendRequest(ctx context.Context, target *site, r request) (respo
 	if !usesSession {
 		if address, err = f.resolveAddress(ctx, target); err != nil {
 			return nil, err
+		}
+		if address == f.config.Endpoint.LocalAddress() {
+			return nil, errOwnAddress
 		}
 	}
 	return f.callAddress(ctx, target.name, address, r)

@@ -60,6 +60,8 @@ type site struct {
 	isRelayed atomic.Bool
 
 	observation
+	// contactedAt is when this node or a voter last heard from the site, apart from observation. It may be zero.
+	contactedAt time.Time
 	// declaredDeadAt is when SWIM was first seen to consider the site dead, or zero.
 	declaredDeadAt time.Time
 	// changed is closed and replaced at the end of each poll.

@@ -32,6 +32,8 @@ const (
 	// methodLoadRenderers returns the caller's copy of its registered renderers, which methodStoreRenderers replaces.
 	methodLoadRenderers
 	methodStoreRenderers
+	// methodContacts returns how long ago the responder last heard from each site.
+	methodContacts
 )
 
 type request struct {
@@ -61,7 +63,7 @@ func decodeRequest(encoded []byte) (request, error) {
 		reader.Failf("format version %d, expected %d", version, formatVersion)
 	}
 	decoded := request{
-		method: method(reader.Enum(byte(methodStoreRenderers))), index: reader.Uvarint(), limit: reader.Uvarint(),
+		method: method(reader.Enum(byte(methodContacts))), index: reader.Uvarint(), limit: reader.Uvarint(),
 		keys: kv.Range{Start: reader.Bytes(), End: reader.Bytes()}, secretHash: reader.Text(), relayTo: reader.Text(),
 	}
 	if decoded.method == methodStoreRenderers {
@@ -86,6 +88,7 @@ func (f *Fleet) handleCall(ctx context.Context, caller transport.Identity, encod
 	defer cancel()
 	defer context.AfterFunc(f.lifetime, cancel)()
 
+	f.recordContact(caller.Name, time.Now())
 	response := wire.AppendBytes(nil, f.config.Name)
 	if decoded.method == methodLoadRenderers || decoded.method == methodStoreRenderers {
 		return f.serveCopy(response, caller.Name, decoded) // A relay would pass for the owner.
@@ -99,6 +102,8 @@ func (f *Fleet) handleCall(ctx context.Context, caller transport.Identity, encod
 		return f.appendDigest(ctx, response, decoded.index)
 	case methodLineage:
 		return f.appendLineage(response, decoded.index, decoded.limit)
+	case methodContacts:
+		return f.appendContacts(response)
 	case methodCheckToken:
 		return response, f.checkLocalToken(decoded.secretHash)
 	default:

@@ -39,9 +39,7 @@ func (f *Fleet) Run(ctx context.Context) error {
 			pause = retryInterval // The node has not received the roster yet.
 			continue
 		}
-		if !slices.ContainsFunc(current.voters, func(voter *site) bool { return voter.name == f.config.Name }) {
-			f.contactRelays(ctx, current)
-		}
+		f.contactRelays(ctx, current) // A voter needs no relay, but these calls also date its outages.
 		f.recordLiveness(current)
 		pause = contactInterval - rand.N(contactInterval/5)
 	}

@@ -18,7 +18,8 @@ type roster struct {
 	fingerprint uint64
 	voterSet    system.VoterSet
 	// sites holds the voters, then the replicas, each ordered by name.
-	sites []*site
+	sites       []*site
+	sitesByName map[string]*site
 	// voters is the start of sites.
 	voters []*site
 	// maintenanceNotes has the name of each site in maintenance.
@@ -118,22 +119,22 @@ func decodeRoster(state kv.Reader, previous *roster) (*roster, error) {
 	for _, existing := range previous.sites {
 		known[existing.enrolment] = existing
 	}
-	decoded := &roster{voterSet: voterSet, maintenanceNotes: map[string]system.Note{}}
-	isListed := map[string]bool{}
+	decoded := &roster{
+		voterSet: voterSet, maintenanceNotes: map[string]system.Note{}, sitesByName: map[string]*site{},
+	}
 	addSites := func(records []system.Site, role peer.Role) {
 		for _, record := range records {
-			if record.Retired || isListed[record.Name] {
+			if record.Retired || decoded.sitesByName[record.Name] != nil {
 				continue
 			}
 			key := enrolment{record.Name, record.Region, record.Address, role}
-			isListed[record.Name] = true
 			if record.Maintenance {
 				decoded.maintenanceNotes[record.Name] = record.MaintenanceNote
 			}
 			if known[key] == nil {
 				known[key] = &site{enrolment: key, changed: make(chan struct{})}
 			}
-			decoded.sites = append(decoded.sites, known[key])
+			decoded.sites, decoded.sitesByName[record.Name] = append(decoded.sites, known[key]), known[key]
 		}
 	}
 	slices.SortFunc(voterSet.Voters, func(a, b system.Site) int { return cmp.Compare(a.Name, b.Name) })

@@ -42,6 +42,11 @@ func (f *Fleet) GetStatus(ctx context.Context, query apitypes.StatusQuery) (apit
 	finishVoterPolls := f.keepPolling(ctx, current.voters)
 	f.pollSites(ctx, mergeSites(current.voters, selected.matched), oldest)
 	finishVoterPolls()
+	hasSilentSite := false
+	f.visitSites(selected.matched, func(s *site) { hasSilentSite = hasSilentSite || !s.isRecent(oldest) })
+	if hasSilentSite {
+		f.fetchContacts(ctx, current)
+	}
 
 	status := apitypes.FleetStatus{Node: f.config.Status()}
 	status.Node.Counters = apitypes.Counters{}
@@ -132,13 +137,25 @@ func (f *Fleet) describeSites(
 			status.MembershipHint = "alive"
 		case isKnown:
 			status.MembershipHint = "dead"
-			if status.State == apitypes.SiteUnreachable && !s.declaredDeadAt.IsZero() {
-				status.FailingForMs = max(status.FailingForMs, time.Since(s.declaredDeadAt).Milliseconds())
-			}
+		}
+		if status.State == apitypes.SiteUnreachable {
+			s.dateOutageLocked(&status)
 		}
 		described = append(described, status)
 	})
 	return described
+}
+
+// dateOutageLocked extends the duration in status, which covers only the failed polls, back to the last contact.
+// Without one, or if the site still sends although it answers no poll, the duration remains a lower bound.
+func (s *site) dateOutageLocked(status *apitypes.SiteStatus) {
+	if status.MembershipHint == "dead" && !s.declaredDeadAt.IsZero() {
+		status.FailingForMs = max(status.FailingForMs, time.Since(s.declaredDeadAt).Milliseconds())
+	}
+	silenceMs := min(time.Since(s.contactedAt), time.Since(s.reportedAt)).Milliseconds()
+	if !s.contactedAt.IsZero() && silenceMs >= status.FailingForMs {
+		status.FailingForMs, status.IsOutageDated = silenceMs, true
+	}
 }
 
 func describeSite(enrolled enrolment, observed observation, oldest time.Time) apitypes.SiteStatus {

@@ -110,7 +110,7 @@ function renderDetails(site) {
 function listReportFields(site) {
   const report = getLiveReport(site);
   const age = `${formatDuration(site.report_age_ms)} ago`;
-  if (!report) return [["Last answer", site.report ? `${age}, at index ${site.report.applied_index}` : "none"]];
+  if (!report) return [["Last report", site.report ? `index ${site.report.applied_index}` : "none"]];
   const parents = report.parents?.map(
     (parent) => `${parent.name} (${formatDuration(parent.round_trip_ms)}, ${Math.round(100 * parent.loss)}% loss)`,
   );

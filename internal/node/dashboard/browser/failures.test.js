@@ -120,7 +120,7 @@ testPage("a failing site can be found and judged, and confirms a change once it 
   await openHealthySite(page);
   changeNetwork("isolate", "replica-2");
   await requireNotice(page, context, "no response");
-  await waitForText(page, "#problems", /replica-2for at least [\d.]+ s/);
+  await waitForText(page, "#problems", /replica-2for about [\d.]+ s/);
   runEpilog("put", "routes/b", "1");
   runEpilog("freeze", "--prefix", "routes/", "--reason", "release week");
   await waitForText(page, "#changes .row:first-child", /confirmed by 7 of 8 nodes.*routes\/b/);
