@@ -59,6 +59,8 @@ type jsonDocument struct {
 	offset, line int
 	// sourceLines, if set, maps each line to that of the file from which text was converted.
 	sourceLines []int
+	// literalLines has the lines of text whose string was an unquoted number or boolean in that file.
+	literalLines map[int]bool
 }
 
 func newJSONDocument(text []byte, firstLine int) *jsonDocument {

@@ -73,7 +73,7 @@ func (p *parser) addYAMLDocument(root *yaml.Node) error {
 	} else if root.Kind == yaml.ScalarNode {
 		return textfile.Errorf(root.Line, `expected "key: value" or "- key"`)
 	}
-	converter := &yamlConverter{parser: p, entryDepth: 1}
+	converter := &yamlConverter{parser: p, entryDepth: 1, literalLines: map[int]bool{}}
 	if root.Kind == yaml.SequenceNode {
 		converter.entryDepth = 2 // The fields of its records.
 	}
@@ -81,6 +81,6 @@ func (p *parser) addYAMLDocument(root *yaml.Node) error {
 		return err
 	}
 	document := newJSONDocument(converter.output, 0)
-	document.sourceLines = converter.sourceLines
+	document.sourceLines, document.literalLines = converter.sourceLines, converter.literalLines
 	return p.addJSONDocument(document)
 }

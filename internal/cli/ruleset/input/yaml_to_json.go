@@ -40,6 +40,8 @@ type yamlConverter struct {
 	// output has each node on a line of its own, and sourceLines the line of that node in the file.
 	output      []byte
 	sourceLines []int
+	// literalLines becomes that of the jsonDocument. Only flattening needs it.
+	literalLines map[int]bool
 }
 
 func resolveAlias(node *yaml.Node) *yaml.Node {
@@ -112,6 +114,7 @@ func (c *yamlConverter) appendNode(node *yaml.Node, depth int) error {
 	c.startLine(node)
 	node = resolveAlias(node)
 	err := c.enterNode(node, depth)
+	isLiteral := node.Tag == "!!bool" || node.Tag == "!!int" || node.Tag == "!!float"
 	switch {
 	case err != nil:
 	case node.Kind == yaml.MappingNode:
@@ -135,7 +138,10 @@ func (c *yamlConverter) appendNode(node *yaml.Node, depth int) error {
 		c.output = append(bytes.TrimSuffix(c.output, []byte(",")), ']')
 	case node.Tag == "!!null":
 		c.output = append(c.output, "null"...)
-	case depth > c.entryDepth && !c.Flatten && (node.Tag == "!!bool" || node.Tag == "!!int" || node.Tag == "!!float"):
+	case isLiteral && c.Flatten:
+		c.literalLines[len(c.sourceLines)-1] = true
+		c.appendString(node.Value)
+	case isLiteral && depth > c.entryDepth:
 		c.appendLiteral(node)
 	default:
 		c.appendString(node.Value)
