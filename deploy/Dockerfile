@@ -8,12 +8,11 @@ ARG TARGETARCH
 ARG VERSION
 RUN CGO_ENABLED=0 GOARCH=$TARGETARCH go build -trimpath -o /epilog \
       -ldflags "-s -w -X github.com/hulvane/epilog/internal/base/buildinfo.releaseVersion=$VERSION" ./cmd/epilog \
-    && mkdir /data /root-directories && mkdir -m 1777 /root-directories/tmp
+    && mkdir /data
 
-FROM scratch
+# epilog render runs --check and --reload with /bin/sh.
+FROM busybox:1.37-musl
 COPY --from=build /etc/ssl/certs/ca-certificates.crt /etc/ssl/certs/
-# restore and member found read a store through a copy in /tmp.
-COPY --from=build /root-directories/ /
 COPY --from=build /epilog /usr/bin/epilog
 COPY --from=build --chown=65532:65532 /data /var/lib/epilog
 USER 65532:65532

@@ -1,4 +1,4 @@
-# An nginx map ignores case by default (open)
+# An nginx map ignored case by default
 
 **Found by** an independent tester (a model). The [first fix](bug-proxies-match-other-keys.md) needs `--nginx-source`.
 
@@ -19,4 +19,6 @@ A silent misroute of every request after an upgrade is worse than a match that t
 
 **Rejected.** Reading nginx's configuration for the source and for `$1`: `render` may run where that is not, and the file would differ between sites. Keeping the old form for an existing file: a rebuilt site would answer differently.
 
-**Test.** See the known issue's test in `internal/cli/render/format_test.go`, which is expected to fail.
+**Fix.** There is no default: `nginx-map` needs `--nginx-source` or `--nginx-ignore-case`.
+
+**Test.** `TestNginxMapMatchesTheCaseOfEveryKey`.

@@ -30,6 +30,6 @@ The manual and the example use this form.
 
 **Cost.** With 100,000 keys, in three alternating runs, a request that matches takes 32 to 33 µs of CPU time instead of 21 to 23. nginx starts in 0.18 s instead of 0.07, and peaks at 45 MiB instead of 29.
 
-**Still open.** A file of entries for the user's own block ignores case, which `TestNginxMapMatchesTheCaseOfEveryKey` shows. A `map` has only those two kinds of key, so no such file both matches exactly and keeps `$1`.
+**Limit.** A file of entries for the user's own block ignores case, so it needs `--nginx-ignore-case`. A `map` has only those two kinds of key, so no such file both matches exactly and keeps `$1`.
 
 **Tests.** `TestNginxMapKeepsShortKeysInItsHashTable`, and on the real programs `TestNginxMapAgreesWithLookups`, `TestNginxBlocksMatchTheCaseOfEveryKey`, `TestNginxBlocksKeepTheCapturesOfALocation` and `TestHAProxyIPMapIgnoresEmbeddedIPv4Addresses`.

@@ -16,8 +16,9 @@ render_blocks=(epilog render --prefix block/ --format haproxy-ip-map --output "$
   --check 'BLOCK_MAP=$EPILOG_RENDER_FILE haproxy -c -q -f "$HAPROXY_CONFIG"')
 reload='"$EXAMPLE_DIRECTORY/reload.sh" "$MASTER_SOCKET"'
 
-"${render_routes[@]}" --once
-"${render_blocks[@]}" --once
+# Exit code 9 means that the file is installed, but an entry cannot be rendered.
+"${render_routes[@]}" --once || [[ $? == 9 ]]
+"${render_blocks[@]}" --once || [[ $? == 9 ]]
 haproxy -W -db -f "$HAPROXY_CONFIG" -S "$MASTER_SOCKET" &
 "${render_routes[@]}" --reload "$reload" &
 "${render_blocks[@]}" --reload "$reload" &

@@ -15,7 +15,8 @@ done
 nginx=(nginx -e stderr -p "$directory" -c nginx.conf)
 render=(epilog render --prefix edge/redirects/ --format nginx-map --nginx-bucket-size 256 --allow-empty
   --nginx-source "\$uri" --nginx-variable redirect --output "$directory/redirects.map")
-"${render[@]}" --once
+# Exit code 9 means that the file is installed, but an entry cannot be rendered.
+"${render[@]}" --once || [[ $? == 9 ]]
 "${nginx[@]}" &
 "${render[@]}" --reload "$(printf '%q ' "$(dirname "$0")/reload.sh" "$directory/nginx.pid" "${nginx[@]:1}")" &
 wait -n

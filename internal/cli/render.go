@@ -32,12 +32,14 @@ type renderCommand struct {
 	NginxSource     *string       `placeholder:"TEXT" help:"Make an nginx-map whole map blocks that look up this text, such as '$$uri', and respect case."`
 	NginxVariable   string        `placeholder:"NAME" help:"The variable that those blocks set."`
 	NginxDefault    string        `placeholder:"VALUE" help:"Its value if no key matches."`
+	NginxIgnoreCase bool          `help:"Make an nginx-map only the entries of your own map block, whose keys nginx matches in any case."`
 	Check           string        `placeholder:"COMMAND" help:"Shell command that must accept the new file before it is installed. EPILOG_RENDER_FILE holds its path."`
 	Reload          string        `placeholder:"COMMAND" help:"Shell command to run after the file has changed."`
 	CommandTimeout  time.Duration `default:"1m" help:"Time limit of each command."`
 	MinInterval     time.Duration `default:"1s" help:"Least time between two updates."`
 	Once            bool          `help:"Render once and exit."`
 	AllowEmpty      bool          `help:"Render the prefix even if it has never had keys."`
+	Strict          bool          `help:"Keep the last good file, without any later change, while an entry cannot be rendered."`
 	clientFlags
 }
 
@@ -54,7 +56,9 @@ func (m *fileMode) UnmarshalText(text []byte) error {
 }
 
 func (*renderCommand) Help() string {
-	return `Each version of the file holds the prefix at one index, and replaces the last by an atomic rename. If a key or value cannot be written safely, the check fails, or every endpoint is behind the file, the last good file stays.
+	return `Each version of the file holds the prefix at one index, and replaces the last by an atomic rename. If the check fails, or every endpoint is behind the file, the last good file stays.
+
+A value that the format cannot hold is written as epilog-unrenderable, and such a key is omitted. The other entries are installed, but --wait fails, and --once exits with code 9.
 
 The file is registered at the first endpoint, and --wait waits for it from then on. Only Ctrl-C or 'epilog site forget-render' ends that.
 
@@ -70,6 +74,13 @@ Examples:
 }
 
 func (c *renderCommand) Run(ctx context.Context, streams *console) error {
+	if os.Getpid() == 1 && !c.Once {
+		exitCode, err := render.RunAsInit()
+		if err != nil {
+			return err
+		}
+		os.Exit(exitCode) // The child process has printed any error.
+	}
 	format, err := c.chooseFormatter(ctx, streams)
 	if err != nil {
 		return newExitError(exitUsage, "%w", err)
@@ -84,11 +95,19 @@ func (c *renderCommand) Run(ctx context.Context, streams *console) error {
 		AllowEmpty: c.AllowEmpty, MinInterval: c.MinInterval, IsTokenRotated: c.TokenFile != "",
 		File: render.File{
 			Path: expandOutputPath(c.Output), Mode: c.Mode.permissions,
-			CheckCommand: c.Check, ReloadCommand: c.Reload, CommandTimeout: c.CommandTimeout,
+			CheckCommand: c.Check, ReloadCommand: c.Reload, CommandTimeout: c.CommandTimeout, IsStrict: c.Strict,
 		},
 	}
+	if len(c.Endpoints) > 0 {
+		renderer.FirstEndpoint = c.Endpoints[0]
+	}
 	if c.Once {
-		return renderer.RenderOnce(ctx)
+		err := renderer.RenderOnce(ctx)
+		if errors.Is(err, render.ErrUnrenderable) {
+			// With a code of its own, a start script can still start the proxy on the installed file.
+			return newExitError(exitCheckFailed, "%w", err)
+		}
+		return err
 	}
 	// SIGINT is a user's decision to stop. SIGTERM also precedes every restart, which may fail.
 	interrupts := make(chan os.Signal, 1)
@@ -126,8 +145,18 @@ func (c *renderCommand) chooseFormatter(ctx context.Context, streams *console) (
 	if c.NginxBucketSize <= 0 {
 		return nil, fmt.Errorf("--nginx-bucket-size is %d, expected a positive number", c.NginxBucketSize)
 	}
-	if c.NginxSource != nil || c.NginxVariable+c.NginxDefault != "" {
-		if c.NginxSource == nil || c.Format == nil || *c.Format != "nginx-map" {
+	isNginxMap := c.Format != nil && *c.Format == "nginx-map"
+	hasBlockFlags := c.NginxSource != nil || c.NginxVariable+c.NginxDefault != ""
+	switch {
+	case c.NginxIgnoreCase && (!isNginxMap || hasBlockFlags):
+		return nil, errors.New("--nginx-ignore-case needs --format nginx-map, " +
+			"and cannot be combined with --nginx-source, --nginx-variable or --nginx-default")
+	case isNginxMap && !hasBlockFlags && !c.NginxIgnoreCase:
+		return nil, errors.New("nginx ignores the case of the entries in a map block, so the key /sale would also " +
+			"match /SALE; pass --nginx-source and --nginx-variable for whole blocks that match exactly, " +
+			"or --nginx-ignore-case for the entries of your own block")
+	case hasBlockFlags:
+		if c.NginxSource == nil || !isNginxMap {
 			return nil, errors.New("whole map blocks need --format nginx-map, --nginx-source and --nginx-variable")
 		}
 		return render.NewNginxBlocksFormatter(c.NginxBucketSize,

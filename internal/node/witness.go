@@ -79,10 +79,15 @@ func LockWitness(config Config) (io.Closer, error) {
 	if err != nil {
 		return nil, err
 	}
-	if err := fsutil.CreateDirectory(filepath.Dir(path)); err != nil {
-		return nil, err
+	var lock io.Closer
+	if err = fsutil.CreateDirectory(filepath.Dir(path)); err == nil {
+		lock, err = lockPath(path+".lock", os.O_RDONLY|os.O_CREATE, "witness "+path)
 	}
-	return lockPath(path+".lock", os.O_RDONLY|os.O_CREATE, "witness "+path)
+	if errors.Is(err, syscall.EROFS) || errors.Is(err, os.ErrPermission) {
+		return nil, fmt.Errorf("%w; a voter must write its witness, so set --witness (the setting `witness`) to a "+
+			"file on a writable, persistent volume outside the data directory, and move any existing one there", err)
+	}
+	return lock, err
 }
 
 // ReadProgress returns how far the witness of a stopped voter shows that it has come.

@@ -103,3 +103,52 @@ func TestRenderResolvesALinkBeforeItsParentDirectory(t *testing.T) {
 		"--once")
 	requireEqual(t, "the file has the key", strings.HasSuffix(cluster.ReadFile("releases/r.map"), "a 1\n"), true)
 }
+
+// A file of entries cannot be exact, so the user must choose it.
+func TestNginxMapMatchesTheCaseOfEveryKey(t *testing.T) {
+	t.Parallel()
+	cluster := testcluster.Start(t, 1, 0)
+	cluster.RequireSuccess("put", "r//sale", "1")
+	render := []string{"render", "--once", "--prefix", "r/", "--format", "nginx-map", "--output", "r.map"}
+	cluster.RequireExit(2, "--nginx-ignore-case", render...)
+	cluster.RequireExit(2, "--nginx-ignore-case", append(render, "--nginx-ignore-case", "--nginx-source", "$uri")...)
+	cluster.RequireExit(2, "--nginx-ignore-case", buildRenderCommand("--once", "--nginx-ignore-case")...)
+	requireEqual(t, "file after the refusals", cluster.ReadFile("r.map"), "")
+	cluster.RequireSuccess(append(render, "--nginx-ignore-case")...)
+	waitForRenderedLines(t, cluster, `"/sale" "1";`+"\n")
+}
+
+func TestUnrenderableValueFailsWaitButLetsLaterKeysThrough(t *testing.T) {
+	t.Parallel()
+	cluster := testcluster.Start(t, 1, 0)
+	cluster.RequireSuccess("put", "r/a", "1")
+	cluster.StartCommand("", buildRenderCommand()...)
+	waitForRenderedLines(t, cluster, "a 1\n")
+	cluster.RequireSuccess("put", "r/a", "botnet\n")
+	cluster.RequireExit(9, "format", "wait", cluster.RequireCommit("put", "r/b", "2"), "--prefix", "r/")
+	waitForRenderedLines(t, cluster, "a epilog-unrenderable\nb 2\n")
+	cluster.RequireExit(9, `key "r/a"`, buildRenderCommand("--once")...)
+	cluster.RequireSuccess("wait", cluster.RequireCommit("put", "r/a", "botnet"), "--prefix", "r/")
+	waitForRenderedLines(t, cluster, "a botnet\nb 2\n")
+}
+
+func TestRenderRunsOnlyOnceItsFirstEndpointHasRegisteredTheFile(t *testing.T) {
+	t.Parallel()
+	cluster := testcluster.Start(t, 1, 1)
+	voter, site := cluster.Nodes[0], cluster.Nodes[1]
+	cluster.RequireSuccess("wait", cluster.RequireCommit("put", "r/a", "1"))
+	closedAddress := testcluster.FormatAddress(testcluster.ReservePorts(t))
+	for _, first := range []string{"https://" + site.HTTP, closedAddress} {
+		cluster.RequireExit(7, "registration", buildRenderCommand("--endpoints", first+","+voter.HTTP)...)
+	}
+	requireEqual(t, "file without a registration", cluster.ReadFile("r.map"), "")
+
+	render := buildRenderCommand("--endpoints", site.HTTP+","+voter.HTTP)
+	renderer := cluster.StartCommand("", render...)
+	waitForRenderedLines(t, cluster, "a 1\n")
+	renderer.Terminate()
+	site.Kill()
+	cluster.RequireSuccess("put", "r/a", "2")
+	cluster.StartCommand("", render...)
+	waitForRenderedLines(t, cluster, "a 2\n")
+}

@@ -124,12 +124,14 @@ func TestWaitFailsWhileARenderedFileLacksANetwork(t *testing.T) {
 	cluster.RequireSuccess("wait", cluster.RequireCommit("del", "b/2001:DB8::1", "--exact-keys"), "--prefix", "b/")
 }
 
-func TestSingleRenderingThatLacksANetworkLetsTheProxyStart(t *testing.T) {
+func TestSingleRenderingThatLacksANetworkInstallsTheFileAndFails(t *testing.T) {
 	t.Parallel()
 	cluster := testcluster.Start(t, 1, 0)
 	cluster.RequireSuccess("put", "b/2001:DB8::1", "1", "--exact-keys")
-	cluster.RequireExit(0, "lacks a rule",
+	cluster.RequireSuccess("put", "b/192.0.2.1", "1")
+	cluster.RequireExit(9, `key "b/2001:DB8::1" is omitted`,
 		"render", "--once", "--prefix", "b/", "--format", "nginx-geo", "--output", "b.geo")
+	requireEqual(t, "the file has the other network", strings.Contains(cluster.ReadFile("b.geo"), "192.0.2.1"), true)
 	cluster.RequireExit(9, "", "status", "--stale")
 }
 

@@ -65,6 +65,7 @@ func TestRenderFollowsThePrefix(t *testing.T) {
 	cluster := testcluster.Start(t, 1, 0)
 	render := []string{
 		"render", "--prefix", "r/", "--format", "haproxy-map", "--output", "r.map", "--reload", "cp r.map loaded.map",
+		"--strict",
 	}
 	waitForMap := func(expected string) {
 		t.Helper()
@@ -77,8 +78,9 @@ func TestRenderFollowsThePrefix(t *testing.T) {
 	waitForMap("a 1\n")
 
 	cluster.RequireSuccess("wait", cluster.RequireCommit("put", "r/b", "2\nc 3"))
-	cluster.RequireExit(1, `render key "r/b"`, append(render, "--once")...)
+	cluster.RequireExit(1, `key "r/b"`, append(render, "--once")...)
 	requireEqual(t, "file after an unsafe value", cluster.ReadFile("r.map"), cluster.ReadFile("loaded.map"))
+	waitForMap("a 1\n")
 
 	cluster.Nodes[0].Kill()
 	requireEqual(t, "restart error", cluster.Nodes[0].Start(), nil)

@@ -90,9 +90,13 @@ func (m *mapTest) storeKeys(prefix string, keys []string) map[string]string {
 
 // renderPrefix returns the path of a new file, and what the command logged.
 func (m *mapTest) renderPrefix(prefix, format string, arguments ...string) (path, log string) {
+	return m.renderWithExitCode(0, prefix, format, arguments...)
+}
+
+func (m *mapTest) renderWithExitCode(exitCode int, prefix, format string, arguments ...string) (path, log string) {
 	path = filepath.Join(m.t.TempDir(), "rendered.map")
 	command := []string{"render", "--once", "--prefix", prefix, "--format", format, "--output", path}
-	return path, m.RequireExit(0, "", append(command, arguments...)...).Stderr
+	return path, m.RequireExit(exitCode, "", append(command, arguments...)...).Stderr
 }
 
 func (m *mapTest) startHAProxy(converter, mapPath string) (address string) {
@@ -263,14 +267,14 @@ func TestNginxMapAgreesWithLookups(t *testing.T) {
 		}
 		return m.lookUpExactKey(subject)
 	}
-	path, log := m.renderPrefix("routes/", "nginx-map")
+	path, log := m.renderPrefix("routes/", "nginx-map", "--nginx-ignore-case")
 	m.compareAnswers("map with default settings", m.startNginx("", "map", path), subjects, findExpected)
 
 	advice := regexp.MustCompile(`map_hash_bucket_size (\d+);`).FindStringSubmatch(log)
 	if advice == nil {
 		t.Fatalf("log = %q, expected a value for map_hash_bucket_size", log)
 	}
-	path, log = m.renderPrefix("routes/", "nginx-map", "--nginx-bucket-size", advice[1])
+	path, log = m.renderPrefix("routes/", "nginx-map", "--nginx-ignore-case", "--nginx-bucket-size", advice[1])
 	if strings.Contains(log, "WARN") {
 		t.Errorf("log = %q, expected no warning after following the advice", log)
 	}
@@ -399,7 +403,7 @@ func TestHAProxyIPMapAgreesWithLookups(t *testing.T) {
 	keys, subjects := m.drawNetworks()
 	m.storeKeys("block/", keys)
 	m.storeKeys("block/", invalidNetworkKeys)
-	path, _ := m.renderPrefix("block/", "haproxy-ip-map")
+	path, _ := m.renderWithExitCode(9, "block/", "haproxy-ip-map")
 	m.compareAnswers("haproxy-ip-map", m.startHAProxy("map_ip", path), subjects, m.lookUpAddress)
 }
 
@@ -422,6 +426,6 @@ func TestNginxGeoAgreesWithLookups(t *testing.T) {
 	m.storeKeys("block/", append(keys, invalidNetworkKeys...))
 	_, err := m.client.Put(t.Context(), "block/10.9.9.9", []byte("$remote_addr"))
 	testutil.RequireNoError(t, err)
-	path, _ := m.renderPrefix("block/", "nginx-geo")
+	path, _ := m.renderWithExitCode(9, "block/", "nginx-geo")
 	m.compareAnswers("geo", m.startNginx("", "geo", path), subjects, m.lookUpAddress)
 }

@@ -33,7 +33,8 @@ type candidate struct {
 	isChanged        bool
 	comparisonBuffer []byte
 	warnings         []string
-	omission         error
+	// unrenderable is set if the content differs from the stored entries. It wraps ErrUnrenderable.
+	unrenderable error
 }
 
 // writeCandidate formats snapshot into a private temporary file beside path. It
@@ -72,7 +73,7 @@ func writeCandidate(path string, format Formatter, snapshot *Snapshot) (*candida
 		_, err := existing.Read(make([]byte, 1))
 		c.isChanged = !errors.Is(err, io.EOF)
 	}
-	c.warnings, c.omission = output.Warnings, output.omission
+	c.warnings, c.unrenderable = output.Warnings, output.unrenderable.buildError()
 	return c, nil
 }
 

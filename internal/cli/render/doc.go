@@ -8,7 +8,7 @@
 // Invariants:
 //   - Each version of the file holds the whole prefix at one index.
 //   - The program that loads the file answers as Epilog's own lookup does. If a
-//     format cannot represent an item, the last good file stays.
+//     format cannot represent an item, the rendering fails; see unrenderableEntries.
 //   - The file never returns to an older index, even across processes: a state file
 //     beside it records the index before each rename.
 //   - Replacing the file changes its content and nothing else.

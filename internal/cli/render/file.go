@@ -21,9 +21,6 @@ var errFileIsNewer = errors.New("the file is newer")
 // errFileIsOverwritten reports content that must not reach the proxy.
 var errFileIsOverwritten = errors.New("another program has changed or deleted the file")
 
-// errRuleOmitted reports that the file is installed and reloaded without a key that cannot match.
-var errRuleOmitted = errors.New("lacks a rule")
-
 // File is an output file and the shell commands that validate and activate it.
 type File struct {
 	// Path may be a symbolic link, whose target is then replaced.
@@ -35,6 +32,8 @@ type File struct {
 	CheckCommand, ReloadCommand string
 	// CommandTimeout bounds each command, so that one that hangs cannot stop updates.
 	CommandTimeout time.Duration
+	// IsStrict keeps the last good file while any entry cannot be rendered as it is stored.
+	IsStrict bool
 
 	// isWatched is set by Run, whose reports confirm the file. It cannot know what the proxy loaded before its start.
 	isWatched bool
@@ -69,22 +68,27 @@ func (f *File) install(
 	}
 	defer candidate.close()
 	result.warnings = candidate.warnings
+	var incompleteErr error
+	if candidate.unrenderable != nil {
+		if f.IsStrict {
+			return result, stepError{apitypes.RenderFormat, fmt.Errorf("%s is unchanged because of --strict: %s",
+				f.Path, candidate.unrenderable.Error())}
+		}
+		incompleteErr = stepError{
+			apitypes.RenderFormat, fmt.Errorf("%s is installed, but %w", f.Path, candidate.unrenderable),
+		}
+	}
 	if err := f.prepareCandidate(ctx, candidate); err != nil {
 		return result, fmt.Errorf("%s is unchanged: %w", f.Path, err)
 	}
 	if err := f.commitCandidate(candidate, snapshot, supersededIndex); errors.Is(err, errFileIsNewer) {
-		// The other process may have no reload command.
-		return result, cmp.Or(f.reloadIfPending(ctx, path, snapshot.Index), err)
+		// The other process may have no reload command, and its file may lack the same entries.
+		return result, cmp.Or(f.reloadIfPending(ctx, path, snapshot.Index), incompleteErr, err)
 	} else if err != nil {
 		return result, err
 	}
 	result.isChanged = candidate.isChanged
-	if err := f.reloadIfPending(ctx, path, 0); err != nil || candidate.omission == nil {
-		return result, err
-	}
-	return result, stepError{
-		apitypes.RenderFormat, fmt.Errorf("%s is installed, but %w: %w", f.Path, errRuleOmitted, candidate.omission),
-	}
+	return result, cmp.Or(f.reloadIfPending(ctx, path, 0), incompleteErr)
 }
 
 // prepareCandidate sets the metadata of the file that will be in use, and checks

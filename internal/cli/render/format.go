@@ -28,19 +28,13 @@ func (s *Snapshot) hasKey(key string) bool {
 	return found
 }
 
-func (s *Snapshot) wrapItemError(item Item, err error) error {
-	return fmt.Errorf("render key %q: %w", s.Prefix+item.Key, err)
-}
-
 // Output receives the content of a file. The Writer keeps its first error for
 // Flush, so a Formatter need not check its writes.
 type Output struct {
 	*bufio.Writer
 	// Warnings tells the operator what to change. The file is correct regardless.
-	Warnings []string
-	// omission, if set, fails the rendering once the file is installed. Keeping the last file
-	// would let one such key hold back every later rule.
-	omission error
+	Warnings     []string
+	unrenderable unrenderableEntries
 }
 
 func (o *Output) addWarning(format string, arguments ...any) {
@@ -55,8 +49,8 @@ func (o *Output) writeStrings(parts ...string) {
 	_, _ = o.Write(buffer)
 }
 
-// Formatter writes the content of a file. It fails if the file's syntax cannot
-// represent an item, because omitting the item would publish part of a rule set.
+// Formatter writes the content of a file. It records each item that the file's syntax
+// cannot represent in Output.unrenderable. After an error, the last good file stays.
 type Formatter func(*Output, *Snapshot) error
 
 // fileHeader omits the index, so that equal rule sets give equal files.

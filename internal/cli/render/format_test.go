@@ -3,34 +3,88 @@ package render
 import (
 	"bufio"
 	"cmp"
-	"errors"
+	"fmt"
 	"strings"
 	"testing"
 
 	"github.com/hulvane/epilog/internal/base/testutil"
 )
 
+// formatItems returns the lines after the header.
+func formatItems(format Formatter, items ...Item) (content string, output *Output, err error) {
+	var text strings.Builder
+	output = &Output{Writer: bufio.NewWriter(&text)}
+	if err := cmp.Or(format(output, &Snapshot{Prefix: "p/", Items: items}), output.Flush()); err != nil {
+		return "", output, err
+	}
+	return strings.TrimSuffix(strings.TrimPrefix(text.String(), fileHeader), "\n"), output, nil
+}
+
 // checkFormat compares the lines after the header with expected, which is empty
-// for an error. It returns the warnings.
+// if the rendering must fail. It returns the warnings.
 func checkFormat(t *testing.T, format Formatter, expected string, items ...Item) string {
 	t.Helper()
-	var content strings.Builder
-	output := &Output{Writer: bufio.NewWriter(&content)}
-	err := format(output, &Snapshot{Prefix: "p/", Items: items})
-	if err == nil {
-		err = output.Flush()
-	} else {
-		content.Reset()
+	actual, output, err := formatItems(format, items...)
+	if err = cmp.Or(err, output.unrenderable.buildError()); err != nil {
+		actual = ""
 	}
-	actual := strings.TrimSuffix(strings.TrimPrefix(content.String(), fileHeader), "\n")
 	if actual != expected || (err != nil) != (expected == "") {
 		t.Errorf("items %.200q: content = %s, error = %v, expected %s",
 			items, actual, err, cmp.Or(expected, "an error"))
 	}
-	if output.omission != nil {
-		return "error: " + output.omission.Error() + "\n" + strings.Join(output.Warnings, "\n")
+	return strings.Join(output.Warnings, "\n")
+}
+
+// checkIncompleteFormat is checkFormat for a file that is written although the entries of expectedKeys are not.
+func checkIncompleteFormat(t *testing.T, format Formatter, expected string, expectedKeys []string, items ...Item) string {
+	t.Helper()
+	actual, output, err := formatItems(format, items...)
+	if actual != expected || err != nil || output.unrenderable.count != len(expectedKeys) {
+		t.Fatalf("items %.200q: content = %s, error = %v, unrenderable = %v, expected %s and the keys %q",
+			items, actual, err, output.unrenderable.buildError(), expected, expectedKeys)
+	}
+	for _, key := range expectedKeys {
+		if err := output.unrenderable.buildError(); !strings.Contains(err.Error(), fmt.Sprintf("key %q", "p/"+key)) {
+			t.Errorf("error = %v, expected it to name the key %q", err, key)
+		}
 	}
 	return strings.Join(output.Warnings, "\n")
+}
+
+func TestUnrenderableValueKeepsItsKeyAndTheOtherEntries(t *testing.T) {
+	template, err := ParseTemplate("", "{{range .Items}}{{.Key}}={{.Value | nginx}},{{end}}")
+	testutil.RequireNoError(t, err)
+	for _, value := range []string{"deny\n", "\xff", strings.Repeat("x", 20000)} {
+		items := []Item{{"10.0.0.0/8", "allow"}, {"10.1.0.0/16", value}, {"10.2.0.1", "deny"}, {"a\tb", "deny"}}
+		for _, test := range []struct {
+			format       Formatter
+			expected     string
+			expectedKeys []string
+		}{
+			{FormatHAProxyMap, "10.1.0.0/16 ?\n10.0.0.0/8 allow\n10.2.0.1 deny", []string{"a\tb"}},
+			{FormatHAProxyIPMap, "::ffff:10.0.0.0/104 allow\n::ffff:10.1.0.0/112 ?\n::ffff:10.2.0.1/128 deny", nil},
+			{FormatNginxGeo, "10.0.0.0/8 \"allow\";\n10.1.0.0/16 \"?\";\n10.2.0.1 \"deny\";", nil},
+			{
+				NewNginxMapFormatter(64), `"10.0.0.0/8" "allow";` + "\n" + `"10.1.0.0/16" "?";` + "\n" + `"10.2.0.1" "deny";`,
+				[]string{"a\tb"},
+			},
+			{template, `10.0.0.0/8="allow",10.1.0.0/16="?",10.2.0.1="deny",`, []string{"a\tb"}},
+		} {
+			checkIncompleteFormat(t, test.format, strings.ReplaceAll(test.expected, "?", placeholderValue),
+				append(test.expectedKeys, "10.1.0.0/16"), items...)
+		}
+	}
+}
+
+func TestTemplateNeverOmitsAKeyBecauseOfItsValue(t *testing.T) {
+	format, err := ParseTemplate("", "{{range .Items}}{{.Key | nginx}} {{(fromJSON .Value).action}};{{end}}")
+	testutil.RequireNoError(t, err)
+	for _, key := range []string{"b", "b c"} {
+		content, _, err := formatItems(format, Item{"a", `{"action":"allow"}`}, Item{key, `{"action":"deny"`})
+		if err == nil || !strings.Contains(err.Error(), `"p/`+key+`"`) {
+			t.Errorf("content = %q, error = %v, expected an error that names the key %q", content, err, key)
+		}
+	}
 }
 
 func TestMapsEscapeOrRefuseSyntax(t *testing.T) {
@@ -87,18 +141,6 @@ func TestNginxMapKeepsShortKeysInItsHashTable(t *testing.T) {
 	}
 }
 
-func TestNginxMapMatchesTheCaseOfEveryKey(t *testing.T) {
-	testutil.ExpectFailure(t, "nginx ignores the case of a map's keys", func() error {
-		var content strings.Builder
-		output, snapshot := &Output{Writer: bufio.NewWriter(&content)}, &Snapshot{Items: []Item{{Key: "/sale"}}}
-		testutil.RequireNoError(t, cmp.Or(NewNginxMapFormatter(64)(output, snapshot), output.Flush()))
-		if strings.Contains(content.String(), `"/sale"`) {
-			return errors.New("the key /sale is in the hash table, so it also matches /SALE")
-		}
-		return nil
-	})
-}
-
 func TestNginxBlocksRefuseParametersThatWouldBeSyntax(t *testing.T) {
 	for _, lookup := range []NginxLookup{
 		{"", "pool", ""}, {"uri", "pool", ""}, {"$uri\n", "pool", ""}, {"$uri", "", ""}, {"$uri", "a;b", ""},
@@ -115,12 +157,14 @@ func TestNetworkFormatsOmitKeysThatNeverMatch(t *testing.T) {
 		{"10.0.0.0/8", "a $b"}, {"10.0.0.1", "bare"}, {"10.0.0.1/32", "shadowed"}, {"10.0.0.1/8", "host bits"},
 		{"2001:DB8::1", "upper case"}, {"::ffff:10.0.0.2", "mapped"}, {"default", "word"},
 	}
+	malformedKeys := []string{"10.0.0.1/8", "2001:DB8::1", "::ffff:10.0.0.2"}
 	for _, warnings := range []string{
-		checkFormat(t, FormatNginxGeo, "10.0.0.0/8 \"a $b\";\n10.0.0.1 \"bare\";", items...),
-		checkFormat(t, FormatHAProxyIPMap, "::ffff:10.0.0.0/104 a $b\n::ffff:10.0.0.1/128 bare", items...),
+		checkIncompleteFormat(t, FormatNginxGeo, "10.0.0.0/8 \"a $b\";\n10.0.0.1 \"bare\";", malformedKeys, items...),
+		checkIncompleteFormat(t, FormatHAProxyIPMap, "::ffff:10.0.0.0/104 a $b\n::ffff:10.0.0.1/128 bare",
+			malformedKeys, items...),
 	} {
-		if !strings.HasPrefix(warnings, `error: key "p/10.0.0.1/8"`) || !strings.Contains(warnings, "omitted 1 key") {
-			t.Errorf("warnings = %q, expected an error for the first network and a warning for the word", warnings)
+		if !strings.Contains(warnings, "omitted 1 key") {
+			t.Errorf("warnings = %q, expected a warning for the word", warnings)
 		}
 	}
 }
@@ -134,10 +178,11 @@ func TestNetworkFormatsFailForMalformedNetworks(t *testing.T) {
 		"10.0.0.": true, "10.0.": true, "1.2.3.4,": true, "1.2.3.0/24;": true, `"1.2.3.4"`: true, "1.": false,
 		"1.2.3.4,5.6.7.8": true, "1.2.3.4 # scanner": true, "2001:db8::1,": true, "ads.example,": false, ",": false,
 	} {
-		warnings := checkFormat(t, FormatNginxGeo, `192.0.2.1 "x";`, Item{"192.0.2.1", "x"}, Item{key, "x"})
-		if strings.HasPrefix(warnings, "error: ") != isFailure {
-			t.Errorf("key %q: warnings = %q, expected a failure: %t", key, warnings, isFailure)
+		var expectedKeys []string
+		if isFailure {
+			expectedKeys = []string{key}
 		}
+		checkIncompleteFormat(t, FormatNginxGeo, `192.0.2.1 "x";`, expectedKeys, Item{"192.0.2.1", "x"}, Item{key, "x"})
 	}
 }
 

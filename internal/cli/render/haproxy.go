@@ -13,15 +13,23 @@ import (
 // line as another entry.
 const maxHAProxyLineSize = 16000
 
+// maxNetworkTextSize is the size of the longest key in a map of networks.
+const maxNetworkTextSize = len("ffff:ffff:ffff:ffff:ffff:ffff:ffff:ffff/128")
+
 // FormatHAProxyMap writes an HAProxy map file with the longest keys first, because
 // map_end, map_sub, map_dir and map_dom return the first match.
 func FormatHAProxyMap(output *Output, snapshot *Snapshot) error {
 	output.writeStrings(fileHeader)
 	for _, position := range orderByDescendingKeyLength(snapshot.Items) {
 		item := snapshot.Items[position]
-		if err := writeHAProxyLine(output, item); err != nil {
-			return snapshot.wrapItemError(item, err)
+		if err := checkHAProxyKey(item.Key); err != nil {
+			output.unrenderable.omitKey(snapshot.Prefix+item.Key, err)
+			continue
 		}
+		if err := checkHAProxyValue(item.Value, len(item.Key)); err != nil {
+			item.Value = output.unrenderable.replaceValue(snapshot.Prefix+item.Key, err)
+		}
+		writeHAProxyLine(output, item)
 	}
 	return nil
 }
@@ -62,15 +70,17 @@ func FormatHAProxyIPMap(output *Output, snapshot *Snapshot) error {
 	output.writeStrings(fileHeader)
 	enclosingItemsByBits := map[int]Item{}
 	for network, item := range listNetworks(output, snapshot) {
-		written := item
+		if err := checkHAProxyValue(item.Value, maxNetworkTextSize); err != nil {
+			item.Value = output.unrenderable.replaceValue(snapshot.Prefix+item.Key, err)
+		}
 		if network.Addr().Is4() {
-			written.Key = netip.PrefixFrom(netip.AddrFrom16(network.Addr().As16()),
+			item.Key = netip.PrefixFrom(netip.AddrFrom16(network.Addr().As16()),
 				ipv4MappedRange.Bits()+network.Bits()).String()
 		}
 		if network.Contains(ipv4MappedRange.Addr()) {
 			enclosingItemsByBits[network.Bits()] = item
-		} else if err := writeHAProxyLine(output, written); err != nil {
-			return snapshot.wrapItemError(item, err)
+		} else {
+			writeHAProxyLine(output, item)
 		}
 	}
 	var innermost Item
@@ -79,31 +89,34 @@ func FormatHAProxyIPMap(output *Output, snapshot *Snapshot) error {
 			innermost = item
 		}
 		part := findSiblingNetwork(netip.PrefixFrom(ipv4MappedRange.Addr(), bits).Masked()).String()
-		if innermost.Key == "" || snapshot.hasKey(part) {
-			continue
-		}
-		if err := writeHAProxyLine(output, Item{part, innermost.Value}); err != nil {
-			return snapshot.wrapItemError(innermost, err)
+		if innermost.Key != "" && !snapshot.hasKey(part) {
+			writeHAProxyLine(output, Item{part, innermost.Value})
 		}
 	}
 	return nil
 }
 
-// writeHAProxyLine writes one entry of a map file. That syntax has no escapes.
-func writeHAProxyLine(output *Output, item Item) error {
-	switch size := len(item.Key) + len(item.Value); {
-	case item.Key == "" || item.Key[0] == '#' || strings.IndexByte(item.Key, ' ') >= 0:
-		return fmt.Errorf("map key %q is empty, starts with # or contains a space", item.Key)
-	case strings.HasPrefix(item.Value, " ") || strings.HasSuffix(item.Value, " "):
-		return fmt.Errorf("value %.200q starts or ends with a space, which HAProxy removes", item.Value)
+// writeHAProxyLine writes one entry of a map file. That syntax has no escapes, so the caller checks item.
+func writeHAProxyLine(output *Output, item Item) {
+	output.writeStrings(item.Key, " ", item.Value, "\n")
+}
+
+func checkHAProxyKey(key string) error {
+	if key == "" || key[0] == '#' || strings.IndexByte(key, ' ') >= 0 {
+		return errors.New("it is empty, starts with # or contains a space")
+	}
+	return checkPrintable(key)
+}
+
+// checkHAProxyValue fails unless value can follow a key of keySize bytes in a line.
+func checkHAProxyValue(value string, keySize int) error {
+	switch size := keySize + len(value); {
+	case strings.HasPrefix(value, " ") || strings.HasSuffix(value, " "):
+		return fmt.Errorf("value %.200q starts or ends with a space, which HAProxy removes", value)
 	case size > maxHAProxyLineSize:
 		return fmt.Errorf("key and value have %d bytes, over the limit of %d", size, maxHAProxyLineSize)
 	}
-	if err := checkPrintable(item.Key); err != nil {
-		return err
-	}
-	output.writeStrings(item.Key, " ", item.Value, "\n")
-	return checkPrintable(item.Value)
+	return checkPrintable(value)
 }
 
 // quoteHAProxy returns one argument of an HAProxy configuration line. Nothing is interpreted

@@ -1,7 +1,7 @@
 package render
 
 import (
-	"fmt"
+	"errors"
 	"iter"
 	"net/netip"
 	"strings"
@@ -14,9 +14,12 @@ import (
 // ipv4MappedRange holds the IPv6 forms of IPv4 addresses.
 var ipv4MappedRange = netip.MustParsePrefix("::ffff:0:0/96")
 
+var errMalformedNetwork = errors.New("it is not in the form that lookups match; write it as `epilog put` would " +
+	"under a guard with --network-keys, and delete it with --exact-keys")
+
 // listNetworks yields each item that a CIDR lookup can return, with its network.
 // It omits the others, which match no address in Epilog either. A malformed or misspelled
-// network is a rule that has no effect, so it sets Output.omission. Other keys get a warning.
+// network is a rule that has no effect, so it fails the rendering. Other keys get a warning.
 func listNetworks(output *Output, snapshot *Snapshot) iter.Seq2[netip.Prefix, Item] {
 	return func(yield func(netip.Prefix, Item) bool) {
 		var invalidCount int
@@ -24,11 +27,7 @@ func listNetworks(output *Output, snapshot *Snapshot) iter.Seq2[netip.Prefix, It
 		for _, item := range snapshot.Items {
 			network, isValid := match.ParseNetworkName(item.Key)
 			if !isValid && notation.ResemblesNetwork(item.Key) {
-				if output.omission == nil {
-					output.omission = fmt.Errorf("key %.200q is not in the form that lookups match; write it as "+
-						"`epilog put` would under a guard with --network-keys, and delete it with --exact-keys",
-						snapshot.Prefix+item.Key)
-				}
+				output.unrenderable.omitKey(snapshot.Prefix+item.Key, errMalformedNetwork)
 				continue
 			} else if !isValid {
 				if invalidCount == 0 {

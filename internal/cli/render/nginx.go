@@ -1,7 +1,6 @@
 package render
 
 import (
-	"cmp"
 	"fmt"
 	"math/bits"
 	"regexp"
@@ -34,16 +33,14 @@ var nginxEscaper = strings.NewReplacer(`\`, `\\`, `"`, `\"`)
 func NewNginxMapFormatter(bucketSize int) Formatter {
 	return func(output *Output, snapshot *Snapshot) error {
 		output.writeStrings(fileHeader)
-		_, err := writeNginxEntries(output, snapshot, bucketSize, false)
-		return err
+		writeNginxEntries(output, snapshot, bucketSize, false)
+		return nil
 	}
 }
 
 // writeNginxEntries writes the lines of a map block. If isCaseSensitive, it returns the keys that it has left to the
 // hash table, whose case the caller must check. Each is valid as a value.
-func writeNginxEntries(
-	output *Output, snapshot *Snapshot, bucketSize int, isCaseSensitive bool,
-) (hashedKeys []string, err error) {
+func writeNginxEntries(output *Output, snapshot *Snapshot, bucketSize int, isCaseSensitive bool) (hashedKeys []string) {
 	longKeyOperator := `~*^`
 	if isCaseSensitive {
 		longKeyOperator = `~^`
@@ -52,25 +49,32 @@ func writeNginxEntries(
 	var longKeyCount, requiredBucketSize, totalEntrySize int
 	for _, item := range snapshot.Items {
 		entrySize := computeNginxEntrySize(item.Key)
-		totalEntrySize += entrySize
+		needsExactCase := caseConflicts[item.Key] || isCaseSensitive && strings.Contains(item.Key, "$")
+		isLong := entrySize+nginxPointerSize > bucketSize
 		var pattern string
 		switch {
-		case caseConflicts[item.Key], isCaseSensitive && strings.Contains(item.Key, "$"):
+		case needsExactCase:
 			pattern = `~^` + regexp.QuoteMeta(item.Key) + `\z`
-		case entrySize+nginxPointerSize > bucketSize:
+		case isLong:
 			pattern = longKeyOperator + regexp.QuoteMeta(item.Key) + `\z`
-			longKeyCount++
-			requiredBucketSize = max(requiredBucketSize, roundUpToPowerOfTwo(entrySize+nginxPointerSize))
 		default:
 			pattern = protectNginxKey(item.Key)
-			if isCaseSensitive {
-				hashedKeys = append(hashedKeys, item.Key)
-			}
 		}
-		key, keyErr := escapeNginxLiteral(pattern)
-		value, valueErr := escapeNginxValue(item.Value)
-		if keyErr != nil || valueErr != nil {
-			return nil, snapshot.wrapItemError(item, cmp.Or(keyErr, valueErr))
+		key, err := escapeNginxLiteral(pattern)
+		if err != nil {
+			output.unrenderable.omitKey(snapshot.Prefix+item.Key, err)
+			continue
+		}
+		value, err := escapeNginxValue(item.Value)
+		if err != nil {
+			value = output.unrenderable.replaceValue(snapshot.Prefix+item.Key, err)
+		}
+		totalEntrySize += entrySize
+		if !needsExactCase && isLong {
+			longKeyCount++
+			requiredBucketSize = max(requiredBucketSize, roundUpToPowerOfTwo(entrySize+nginxPointerSize))
+		} else if !needsExactCase && isCaseSensitive {
+			hashedKeys = append(hashedKeys, item.Key)
 		}
 		output.writeStrings(`"`, key, `" "`, value, "\";\n")
 	}
@@ -83,7 +87,7 @@ func writeNginxEntries(
 		output.addWarning("a map of this size needs 'map_hash_max_size %d;' or more before the first map block",
 			roundUpToPowerOfTwo(len(snapshot.Items)))
 	}
-	return hashedKeys, nil
+	return hashedKeys
 }
 
 // computeNginxEntrySize returns the size of key in a hash bucket: a pointer, a
@@ -136,7 +140,7 @@ func FormatNginxGeo(output *Output, snapshot *Snapshot) error {
 	for _, item := range listNetworks(output, snapshot) {
 		value, err := escapeNginxLiteral(item.Value)
 		if err != nil {
-			return snapshot.wrapItemError(item, err)
+			value = output.unrenderable.replaceValue(snapshot.Prefix+item.Key, err)
 		}
 		if item.Key == "255.255.255.255/32" { // nginx takes this address for a parse error, unless it stands alone.
 			item.Key = "255.255.255.255"

@@ -53,10 +53,7 @@ func NewNginxBlocksFormatter(bucketSize int, lookup NginxLookup) (Formatter, err
 	name := match[1]
 	return func(output *Output, snapshot *Snapshot) error {
 		output.writeStrings(fileHeader, `map "`, source, `" $epilog_value_`, name, " {\ndefault ", defaultValue, ";\n")
-		hashedKeys, err := writeNginxEntries(output, snapshot, bucketSize, true)
-		if err != nil {
-			return err
-		}
+		hashedKeys := writeNginxEntries(output, snapshot, bucketSize, true)
 		output.writeStrings("}\n", `map "`, source, `" $epilog_key_`, name, " {\n")
 		for _, key := range hashedKeys {
 			pattern := nginxEscaper.Replace(protectNginxKey(key))

@@ -25,9 +25,11 @@ const (
 // Renderer writes the keys under Prefix to File. It is not safe for concurrent use.
 type Renderer struct {
 	Client *client.Client
-	Prefix string
-	Format Formatter
-	File   File
+	// FirstEndpoint identifies the endpoint of Client that receives the reports.
+	FirstEndpoint string
+	Prefix        string
+	Format        Formatter
+	File          File
 	// AllowEmpty renders a prefix that is not known to have had keys, which is
 	// otherwise an error: a mistyped prefix must not remove every route.
 	AllowEmpty bool
@@ -62,17 +64,13 @@ func (r *Renderer) RenderOnce(ctx context.Context) error {
 	if errors.Is(err, errFileIsNewer) {
 		r.Logger.Info("another process has rendered a later index", "path", r.File.Path)
 		return nil
-	} else if errors.Is(err, errRuleOmitted) {
-		// The site's status has the failure. An exit code would keep a start script from starting the proxy.
-		r.Logger.Warn(err.Error())
-		return nil
 	}
 	return err
 }
 
 // Run keeps the file current until ctx ends. After a failure it keeps the last
-// good file and retries, unless the token is refused and cannot change. The file
-// stays registered at the site's node afterwards; see Unregister.
+// good file and retries, unless the token is refused and cannot change, or the file
+// cannot be registered. The file stays registered at the site's node afterwards; see Unregister.
 func (r *Renderer) Run(ctx context.Context) error {
 	r.reporter, r.File.isWatched = newReporter(r), true
 	reportContext, stopReports := context.WithCancel(ctx)
@@ -91,6 +89,11 @@ func (r *Renderer) keepCurrent(ctx context.Context) error {
 		var err error
 		if m == nil {
 			m, err = r.loadMirror(ctx)
+		}
+		if err == nil && !hasLoaded {
+			if err := r.requireRegistration(ctx); err != nil && ctx.Err() == nil {
+				return err
+			}
 		}
 		if err == nil {
 			hasLoaded = true

@@ -28,14 +28,16 @@ type stepError struct {
 
 func (e stepError) Unwrap() error { return e.error }
 
-// reporter tells the site's node how far a Renderer has got. No failure to report
-// affects the file. It is safe for concurrent use.
+// reporter tells the site's node how far a Renderer has got. Once the file is registered,
+// no failure to report affects it. It is safe for concurrent use.
 type reporter struct {
 	renderer *Renderer
 	output   string
 	proxyID  string
 	changed  chan struct{}
-	// hasWarned and fileID belong to the goroutine that sends.
+
+	// sendMutex is held during a report, and guards hasWarned and fileID.
+	sendMutex sync.Mutex
 	hasWarned bool
 	fileID    string
 
@@ -122,7 +124,7 @@ func (r *reporter) run(ctx context.Context) {
 	syncutil.Repeat(ctx, apitypes.RendererReportInterval, r.changed, func() {
 		r.checkFile()
 		// A request that was cancelled could arrive after Unregister.
-		r.sendReport(context.WithoutCancel(ctx), r.buildReport())
+		_ = r.sendReport(context.WithoutCancel(ctx), r.buildReport()) // The next report is the retry.
 	})
 }
 
@@ -131,22 +133,13 @@ func (r *reporter) sendSingleReport(ctx context.Context) {
 	if ctx.Err() == nil {
 		report := r.buildReport()
 		report.Once = true
-		r.sendReport(ctx, report)
+		_ = r.sendReport(ctx, report) // The exit code has the same result.
 	}
 }
 
-// Unregister removes the file from the site's status, after Run has returned.
-func (r *Renderer) Unregister(ctx context.Context) {
-	ctx, cancel := context.WithTimeout(context.WithoutCancel(ctx), reportTimeout)
-	defer cancel()
-	err := r.Client.RemoveRenderer(ctx, r.reporter.output, client.WithFileID(r.reporter.fileID))
-	if err != nil && client.CodeOf(err) != client.NotFound {
-		r.Logger.Warn("cannot unregister the file; run `epilog site forget-render`",
-			"output", r.reporter.output, "error", err)
-	}
-}
-
-func (r *reporter) sendReport(ctx context.Context, report client.RendererReport) {
+func (r *reporter) sendReport(ctx context.Context, report client.RendererReport) error {
+	r.sendMutex.Lock()
+	defer r.sendMutex.Unlock()
 	ctx, cancel := context.WithTimeout(ctx, reportTimeout)
 	defer cancel()
 	r.fileID = cmp.Or(identifyFile(r.renderer.File.Path, r.proxyID), r.fileID)
@@ -156,4 +149,5 @@ func (r *reporter) sendReport(ctx context.Context, report client.RendererReport)
 		r.renderer.Logger.Warn("cannot report to the first endpoint, so it cannot confirm this file", "error", err)
 	}
 	r.hasWarned = err != nil
+	return err
 }

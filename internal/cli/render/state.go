@@ -19,6 +19,8 @@ const (
 	stateSuffix = ".state"
 	// reloadSuffix names the file that holds a reloadRecord.
 	reloadSuffix = ".reloaded"
+	// registrationSuffix names the file that holds the endpoint at which the output is registered.
+	registrationSuffix = ".registered"
 )
 
 // fileState records what an output file was last rendered from. It is written

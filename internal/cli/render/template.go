@@ -57,14 +57,6 @@ func (i storedInteger) Format(state fmt.State, verb rune) {
 	fmt.Fprintf(state, fmt.FormatString(state, verb), operand)
 }
 
-type templateItem struct{ Key, FullKey, Value storedText }
-
-type templateData struct {
-	Prefix string
-	Index  uint64
-	Items  []templateItem
-}
-
 // The functions that guardActions adds to a template.
 const (
 	markUnprintableName = "_markUnprintable"
@@ -194,36 +186,6 @@ func guardActions(list *parse.ListNode, guardsOutput bool) {
 		guardActions(branch.List, guardsOutput)
 		guardActions(branch.ElseList, guardsOutput)
 	}
-}
-
-// ParseTemplate returns a Formatter that executes a text/template. Stored text
-// that is not a plain word must pass through an escaping function.
-func ParseTemplate(name, text string) (Formatter, error) {
-	parsed, err := template.New(name).Funcs(templateFunctions).Option("missingkey=error").Parse(text)
-	if err != nil {
-		return nil, err
-	}
-	for _, definition := range parsed.Templates() {
-		// A template without fromJSON is spared a call for each action.
-		guardActions(definition.Root, strings.Contains(text, "fromJSON"))
-	}
-	return func(output *Output, snapshot *Snapshot) error {
-		data := templateData{Prefix: snapshot.Prefix, Index: snapshot.Index}
-		data.Items = make([]templateItem, len(snapshot.Items))
-		for i, item := range snapshot.Items {
-			fullKey := snapshot.Prefix + item.Key
-			data.Items[i] = templateItem{storedText(item.Key), storedText(fullKey), storedText(item.Value)}
-		}
-		var content strings.Builder
-		if err := parsed.Execute(&content, data); err != nil {
-			return err
-		}
-		if err := checkEscaped(content.String()); err != nil {
-			return fmt.Errorf("template %s %w", name, err)
-		}
-		_, err := output.WriteString(content.String())
-		return err
-	}, nil
 }
 
 func unwrapText(value any) string {

@@ -1,0 +1,92 @@
+package render
+
+import (
+	"fmt"
+	"strings"
+	"text/template"
+)
+
+type templateItem struct{ Key, FullKey, Value storedText }
+
+type templateData struct {
+	Prefix string
+	Index  uint64
+	Items  []templateItem
+}
+
+// ParseTemplate returns a Formatter that executes a text/template. Stored text
+// that is not a plain word must pass through an escaping function.
+func ParseTemplate(name, text string) (Formatter, error) {
+	parsed, err := template.New(name).Funcs(templateFunctions).Option("missingkey=error").Parse(text)
+	if err != nil {
+		return nil, err
+	}
+	for _, definition := range parsed.Templates() {
+		// A template without fromJSON is spared a call for each action.
+		guardActions(definition.Root, strings.Contains(text, "fromJSON"))
+	}
+	return func(output *Output, snapshot *Snapshot) error {
+		data := templateData{Prefix: snapshot.Prefix, Index: snapshot.Index}
+		data.Items = make([]templateItem, len(snapshot.Items))
+		for i, item := range snapshot.Items {
+			fullKey := snapshot.Prefix + item.Key
+			data.Items[i] = templateItem{storedText(item.Key), storedText(fullKey), storedText(item.Value)}
+		}
+		content, err := executeTemplate(parsed, data)
+		if err != nil {
+			if data.Items, err = replaceUnrenderableItems(parsed, data, &output.unrenderable); err != nil {
+				return err
+			}
+			if content, err = executeTemplate(parsed, data); err != nil {
+				return err
+			}
+		}
+		output.writeStrings(content)
+		return nil
+	}, nil
+}
+
+func executeTemplate(parsed *template.Template, data templateData) (string, error) {
+	var content strings.Builder
+	if err := parsed.Execute(&content, data); err != nil {
+		return "", err
+	}
+	if err := checkEscaped(content.String()); err != nil {
+		return "", fmt.Errorf("template %s %w", parsed.Name(), err)
+	}
+	return content.String(), nil
+}
+
+// replaceUnrenderableItems returns data.Items under the rules of unrenderableEntries. A template does not tell which
+// item it has failed on, so it is executed with each item alone, and then with a plain word for its value or its key.
+//
+// It fails if neither word helps, as for a value that is not the JSON that the template reads. The proxy may have
+// a rule for that key, which an omission would remove.
+func replaceUnrenderableItems(
+	parsed *template.Template, data templateData, unrenderable *unrenderableEntries,
+) (items []templateItem, err error) {
+	checkItem := func(item templateItem) error {
+		_, err := executeTemplate(parsed, templateData{Prefix: data.Prefix, Index: data.Index, Items: []templateItem{item}})
+		return err
+	}
+	plainKey, plainFullKey := storedText(placeholderValue), storedText(data.Prefix+placeholderValue)
+	for _, item := range data.Items {
+		cause := checkItem(item)
+		if cause == nil {
+			items = append(items, item)
+			continue
+		}
+		if checkItem(templateItem{item.Key, item.FullKey, placeholderValue}) == nil {
+			item.Value = storedText(unrenderable.replaceValue(string(item.FullKey), cause))
+			items = append(items, item)
+			continue
+		}
+		acceptsPlainKey := checkItem(templateItem{plainKey, plainFullKey, item.Value}) == nil ||
+			checkItem(templateItem{plainKey, plainFullKey, placeholderValue}) == nil
+		if wordPattern.MatchString(string(item.Key)) || !acceptsPlainKey {
+			return nil, fmt.Errorf("render key %.200q: %w", string(item.FullKey), cause)
+		}
+		unrenderable.omitKey(string(item.FullKey), cause)
+	}
+	return items, nil
+}
