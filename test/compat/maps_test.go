@@ -402,6 +402,7 @@ func TestHAProxyIPMapAgreesWithLookups(t *testing.T) {
 	m := startMapTest(t, "haproxy")
 	keys, subjects := m.drawNetworks()
 	m.storeKeys("block/", keys)
+	m.RequireSuccess("guard", "set", "--prefix", "block/", "--exact-keys")
 	m.storeKeys("block/", invalidNetworkKeys)
 	path, _ := m.renderWithExitCode(9, "block/", "haproxy-ip-map")
 	m.compareAnswers("haproxy-ip-map", m.startHAProxy("map_ip", path), subjects, m.lookUpAddress)
@@ -423,6 +424,7 @@ func TestHAProxyIPMapIgnoresEmbeddedIPv4Addresses(t *testing.T) {
 func TestNginxGeoAgreesWithLookups(t *testing.T) {
 	m := startMapTest(t, "nginx")
 	keys, subjects := m.drawNetworks()
+	m.RequireSuccess("guard", "set", "--prefix", "block/", "--exact-keys")
 	m.storeKeys("block/", append(keys, invalidNetworkKeys...))
 	_, err := m.client.Put(t.Context(), "block/10.9.9.9", []byte("$remote_addr"))
 	testutil.RequireNoError(t, err)
