@@ -42,6 +42,7 @@ entries cite, and `reports/` the full output of their runs.
 - [replace-prefix](replace-prefix.md): Publishing a whole prefix while logging only the difference
 - [checking-proposals](checking-proposals.md): The leader checks each block before it proposes it
 - [request-id-scope](request-id-scope.md): Request IDs belong to a token
+- [two-clocks](two-clocks.md): Elapsed time and wall time, in place of one slewed time with clock steps
 - [write-throughput](write-throughput.md): Durable writes per second against etcd
 
 ## Admission

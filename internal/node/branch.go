@@ -45,8 +45,8 @@ func (n *Node) prepareBranch(
 	branch.First, err = n.store.PrepareBranch(ctx, store.BranchOptions{
 		Pending: request.Pending, Term: request.Term, Now: time.Now(), Signer: n.credentials,
 		IsIndexRecorded: sequencer.IsIndexRecorded,
-		ProveAge: func(sequence uint64, blockTime int64) time.Duration {
-			return n.voter.proveBlockAge(sequence, blockTime, request.Pending)
+		ProveAge: func(sequence uint64, elapsed int64) time.Duration {
+			return n.voter.proveBlockAge(sequence, elapsed, request.Pending)
 		},
 	})
 	if err == nil {

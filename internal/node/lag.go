@@ -36,7 +36,7 @@ func (n *Node) getProgress() (lag.Progress, time.Time) {
 	view := n.store.Acquire()
 	defer view.Release()
 	progress := lag.Progress{
-		BlockTime: view.Time(), KnownHead: n.gossip.KnownHead(), IsCatchingUp: n.describeCatchup() != nil,
+		BlockTime: view.Elapsed(), KnownHead: n.gossip.KnownHead(), IsCatchingUp: n.describeCatchup() != nil,
 		IsBacklogged: n.store.NeedsSlowerLog(), SpareCores: n.capacity.GetSpare().Sustained,
 		ShardCount: n.gossip.Stats().ShardsAdded,
 	}

@@ -48,27 +48,28 @@ func (v *voter) recordLogAge(context.Context) error {
 }
 
 // fetchSealTime implements sequencer.Config.FetchSealTime.
-func (v *voter) fetchSealTime() time.Time {
+func (v *voter) fetchSealTime(bounds logtime.Bounds) time.Duration {
+	if !bounds.AgreesWith(time.Now().UnixNano(), logtime.ReadHostTime()) {
+		v.logger.Warn("this leader's wall clock differs from a majority of the voters', so it uses theirs",
+			"offset", time.Since(time.Unix(0, bounds.Lower).Add(logtime.ReadHostTime())))
+	}
 	last, found := v.readLastHeader()
 	if !found {
-		return time.Now()
+		return logtime.ReadHostTime()
 	}
-	return v.fetchSealTimeOf(last)
+	return v.logAge.FetchSealTime(last, bounds, listPeerCalls[logtime.Peer](v, transport.ChannelLogAge))
 }
 
 // proveBlockAge is store.BranchOptions.ProveAge for a block of the store or of pending.
-// It is at most the age by the wall clock, so that block time does not get ahead of that.
-func (v *voter) proveBlockAge(sequence uint64, blockTime int64, pending []*block.Block) time.Duration {
+func (v *voter) proveBlockAge(sequence uint64, elapsed int64, pending []*block.Block) time.Duration {
 	stored, _ := v.store.ReadBlocks(sequence, 1) // An unreadable block proves nothing.
 	for _, held := range slices.Concat(stored, pending) {
-		if held.Sequence == sequence && held.Time == blockTime {
-			return max(0, min(time.Since(v.fetchSealTimeOf(held.Header)), time.Since(time.Unix(0, blockTime))))
+		if held.Sequence == sequence && held.Elapsed == elapsed {
+			// No time agrees with the zero Bounds, so every peer is asked.
+			peers := listPeerCalls[logtime.Peer](v, transport.ChannelLogAge)
+			sealedBy := v.logAge.FetchSealTime(held.Header, logtime.Bounds{}, peers)
+			return logtime.ReadHostTime() - sealedBy
 		}
 	}
 	return 0
-}
-
-func (v *voter) fetchSealTimeOf(last block.Header) time.Time {
-	expectedAge := v.sequencer.EstimateTime().Sub(time.Unix(0, last.Time))
-	return v.logAge.FetchSealTime(last, expectedAge, listPeerCalls[logtime.Peer](v, transport.ChannelLogAge))
 }

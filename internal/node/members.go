@@ -13,6 +13,7 @@ import (
 	"github.com/hulvane/epilog/internal/model/peer"
 	"github.com/hulvane/epilog/internal/model/system"
 	"github.com/hulvane/epilog/internal/model/txn"
+	"github.com/hulvane/epilog/internal/store"
 )
 
 // memberChangeTimeout covers an election and a few commits.
@@ -134,12 +135,12 @@ func (v *voter) revokeAndReplace(ctx context.Context, change peer.MemberChange, 
 }
 
 // checkMemberChange checks the caller's rights, and that peers would accept an added voter.
-func checkMemberChange(state kv.Reader, change peer.MemberChange) error {
+func checkMemberChange(state *store.View, change peer.MemberChange) error {
 	token, err := system.Authenticate(state, change.Token)
 	if err != nil {
 		return err
 	}
-	if err := token.CheckExpiry(time.Now()); err != nil {
+	if err := token.CheckExpiry(state.GetTime().GetWallTime()); err != nil {
 		return err
 	}
 	if !token.Admin {

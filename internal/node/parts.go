@@ -59,7 +59,6 @@ func (n *Node) listParts() []part {
 				n.voter.recordLogAge),
 			n.repeatTask("report where writes come from", originInterval, n.voter.reportWriteShares),
 			n.repeatTask("fetch a confirmation", confirmationInterval, n.fetchConfirmationIfStale),
-			n.repeatTask("compare the voters' clocks", clockBoundsInterval, n.voter.updateClockBounds),
 			n.repeatTask("resign", leaderInterval, n.voter.transferLeadershipIfSequencerStopped))
 		parts = append(parts, n.notifyDroppedVoters(n.binding.Listen.Addr()))
 	} else {

@@ -5,20 +5,11 @@ import (
 	"slices"
 	"time"
 
+	"github.com/hulvane/epilog/internal/consensus"
 	"github.com/hulvane/epilog/internal/leader/attestation"
 	"github.com/hulvane/epilog/internal/leader/logtime"
-	"github.com/hulvane/epilog/internal/leader/sequencer"
 	"github.com/hulvane/epilog/internal/model/block"
 	"github.com/hulvane/epilog/internal/transport"
-)
-
-const (
-	// wallTimeRequest asks for the wall clock instead of the block time.
-	wallTimeRequest byte = 1
-	// clockBoundsInterval limits how long a new leader slews toward a wrong local clock.
-	clockBoundsInterval = time.Second
-	// fetchTimeTimeout ends the wait for more voters than a majority before the caller's timeout.
-	fetchTimeTimeout = 1500 * time.Millisecond
 )
 
 // serveQuorumQueries answers the calls with which a leader polls the other voters.
@@ -30,70 +21,39 @@ func (v *voter) serveQuorumQueries() {
 	}
 	serveChannel(transport.ChannelCheckpoint, v.attester.EncodeDigest)
 	serveChannel(transport.ChannelLogAge, v.logAge.EncodeAge)
-	v.endpoint.HandleCalls(transport.ChannelClock,
-		func(_ context.Context, _ transport.Identity, request []byte) ([]byte, error) {
-			if slices.Equal(request, []byte{wallTimeRequest}) {
-				return logtime.EncodeTime(time.Now()), nil
-			}
-			return logtime.EncodeTime(v.sequencer.EstimateTime()), nil
-		})
+	serveChannel(transport.ChannelClock, func() []byte { return logtime.EncodeTime(time.Now()) })
 }
 
 // listPeerCalls returns a function that calls on channel for each other member that counts toward the
 // size of a majority. That includes a learner while it replaces a voter.
-func listPeerCalls[Call ~func(context.Context) ([]byte, error)](
-	v *voter, channel transport.Channel, request ...byte,
-) (calls []Call) {
+func listPeerCalls[Call ~func(context.Context) ([]byte, error)](v *voter, channel transport.Channel) (calls []Call) {
 	for _, member := range v.consensus.Status().Members {
 		if member.Learner && member.RetiredID == 0 || member.Name == v.name {
 			continue
 		}
 		calls = append(calls, func(ctx context.Context) ([]byte, error) {
-			return v.endpoint.Call(ctx, v.peerRegistry.GetConsensusAddress(member.Address), channel, request)
+			return v.endpoint.Call(ctx, v.peerRegistry.GetConsensusAddress(member.Address), channel, nil)
 		})
 	}
 	return calls
 }
 
-func (v *voter) fetchMajorityTime() (time.Time, bool) {
-	return logtime.FetchMajorityTime(listPeerCalls[logtime.Peer](v, transport.ChannelClock), v.logger)
-}
-
-func (v *voter) fetchInitialTime() (time.Time, bool) {
-	return logtime.FetchInitialTime(listPeerCalls[logtime.Peer](v, transport.ChannelClock), v.logger)
-}
-
-// updateClockBounds compares, on the leader, the voters' wall clocks.
-func (v *voter) updateClockBounds(ctx context.Context) error {
-	if !v.sequencer.IsLeading() {
-		return nil
-	}
-	if bounds, isKnown := v.fetchClockBounds(ctx); isKnown {
-		v.sequencer.SetClockBounds(bounds)
-	}
-	return nil
-}
-
+// fetchClockBounds implements sequencer.Config.FetchClockBounds.
 func (v *voter) fetchClockBounds(ctx context.Context) (logtime.Bounds, bool) {
-	return logtime.FetchBounds(ctx, listPeerCalls[logtime.Peer](v, transport.ChannelClock, wallTimeRequest))
-}
-
-// FetchTime implements forward.Leader. It polls the voters, whose clocks may have stepped since updateClockBounds.
-func (v *voter) FetchTime(ctx context.Context) (time.Time, error) {
-	ctx, cancel := context.WithTimeout(ctx, fetchTimeTimeout)
-	defer cancel()
-	bounds, isKnown := v.fetchClockBounds(ctx)
-	if !isKnown || !v.sequencer.IsLeading() {
-		return time.Time{}, v.classifyError(sequencer.ErrNotLeader)
+	// A voter that does not know the members yet would take its own clock for a majority.
+	if !slices.ContainsFunc(v.consensus.Status().Members, func(m consensus.Member) bool { return m.Name == v.name }) {
+		return logtime.Bounds{}, false
 	}
-	blockTime := v.sequencer.EstimateTime().UnixNano()
-	return time.Unix(0, max(blockTime, bounds.SelectTarget(blockTime, bounds.MeasuredAt.UnixNano(), 0))), nil
+	return logtime.FetchBounds(ctx, listPeerCalls[logtime.Peer](v, transport.ChannelClock))
 }
 
-// isFollowing reports whether another voter is known to lead term now.
-func (v *voter) isFollowing(term uint64) bool {
-	status := v.consensus.Status()
-	return status.Term == term && status.Leader.Name != "" && status.Leader.Name != v.name
+// FetchTime implements forward.Leader.
+func (v *voter) FetchTime(ctx context.Context) (time.Time, error) {
+	now, err := v.sequencer.FetchTime(ctx)
+	if err != nil {
+		return now, v.classifyError(err)
+	}
+	return now, nil
 }
 
 func (v *voter) listDigestPeers() []attestation.Peer {

@@ -73,8 +73,8 @@ func openVoter(n *Node, listenAddress netip.AddrPort) (v *voter, err error) {
 	v.logAge = logtime.OpenAgeTracker(filepath.Join(n.config.DataDirectory, logAgeFileName))
 	v.sequencer = sequencer.NewRunner(sequencer.Config{
 		Store: n.store, Propose: v.consensus.Propose, GetVoterSet: v.getVoterSet,
-		FetchMajorityTime: v.fetchMajorityTime, IsFollowing: v.isFollowing, FetchSealTime: v.fetchSealTime,
-		FetchInitialTime: v.fetchInitialTime, ListVoterKeys: n.listVoterKeys, Logger: n.config.Logger,
+		FetchClockBounds: v.fetchClockBounds, FetchSealTime: v.fetchSealTime,
+		ListVoterKeys: n.listVoterKeys, Logger: n.config.Logger,
 		Settings: sequencer.Settings{
 			Signer: n.credentials, Genesis: n.genesis, CheckpointInterval: n.config.LogRetention,
 			MaxLogBytesPerSecond: n.config.MaxLogBytesPerSecond, MaxKeysPerSecond: n.config.MaxKeysPerSecond,

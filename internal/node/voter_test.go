@@ -168,7 +168,7 @@ func TestFirstBlockHasTheTimeOfAMajority(t *testing.T) {
 	}
 }
 
-func TestBlockTimeSlewsTowardTheMajoritysClock(t *testing.T) {
+func TestBlockTimeStepsToTheMajoritysClock(t *testing.T) {
 	c := startVoters(t)
 	c.commitOp(blocktest.Put("key", "value"))
 	for _, voter := range c.nodes { // Whichever voter leads, its clock is behind both peers'.
@@ -177,11 +177,11 @@ func TestBlockTimeSlewsTowardTheMajoritysClock(t *testing.T) {
 	testutil.WaitUntil(t, "block time is ahead of the leader's clock", func() bool {
 		view := c.nodes[0].GetStore().Acquire()
 		defer view.Release()
-		return time.Until(time.Unix(0, view.Time())) > 100*time.Millisecond
+		return time.Until(time.Unix(0, view.Time())) > 59*time.Minute
 	})
 }
 
-func TestNewSecretsAreValidWhileBlockTimeIsBehindTheClocks(t *testing.T) {
+func TestNewSecretsAreValidJustAfterAStepOfTheClocks(t *testing.T) {
 	c := createVotersAndSites(t, 3, 1)
 	c.startNodes(func(n *node.Node) {
 		if n.Status().Role == "voter" {

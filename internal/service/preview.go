@@ -3,7 +3,6 @@ package service
 import (
 	"cmp"
 	"context"
-	"time"
 
 	"github.com/hulvane/epilog/internal/leader/sequencer"
 	"github.com/hulvane/epilog/internal/model/kv"
@@ -31,7 +30,7 @@ func (r *Read) CheckPublication(ctx context.Context, request *txn.Request, share
 		if err := r.meter.reserveRetained(size); err != nil {
 			return err
 		}
-		err := sequencer.PreviewRules(ctx, r.view, request, time.Now().UnixNano(), r.caller.readGrant, shares,
+		err := sequencer.PreviewRules(ctx, r.view, request, r.view.GetTime(), r.caller.readGrant, shares,
 			func(schemaSize int) error { return r.meter.reserveRetained(min(size+schemaSize, budget.MaxSize)) })
 		return cmp.Or(r.Err(), err)
 	})

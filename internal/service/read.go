@@ -7,7 +7,6 @@ import (
 	"time"
 
 	"github.com/hulvane/epilog/internal/model/kv"
-	"github.com/hulvane/epilog/internal/model/system"
 	"github.com/hulvane/epilog/internal/store"
 	"github.com/hulvane/epilog/internal/store/chunk"
 	"github.com/hulvane/epilog/internal/store/codec"
@@ -56,11 +55,10 @@ func (r *Read) Guard(use func() error) error {
 	return nil
 }
 
-// MeasureLifetime returns how long a key that was put at modIndex with expiresAt had left when the state was
-// committed. Both times are the log's, because the node's wall clock may be wrong. It must be called inside Guard.
-func (r *Read) MeasureLifetime(expiresAt int64, modIndex uint64) (time.Duration, error) {
-	steps, err := system.LoadClockSteps(r.view)
-	return time.Duration(steps.ComputeDeadline(expiresAt, modIndex) - r.view.Time()), cmp.Or(r.Err(), err)
+// MeasureLifetime returns how long a key with deadline had left when the state was committed.
+// It uses the log's time, because the node's wall clock may be wrong.
+func (r *Read) MeasureLifetime(deadline kv.Deadline) time.Duration {
+	return r.view.GetTime().MeasureLifetime(deadline)
 }
 
 // CheckRange fails unless the caller may read every key of keys.

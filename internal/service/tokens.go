@@ -31,7 +31,7 @@ func (r *Read) ListTokens() ([]apitypes.Token, error) {
 				ReadPrefixes: record.ReadPrefixes, WritePrefixes: record.WritePrefixes,
 				CreatedAt: record.CreatedAt, ExpiresAt: record.ExpiresAt,
 			})
-		} else if record.CheckExpiry(time.Now()) == nil && record.ExpiresAt.After(tokens[last].PreviousExpiresAt) {
+		} else if record.CheckExpiry(r.view.GetTime().GetWallTime()) == nil && record.ExpiresAt.After(tokens[last].PreviousExpiresAt) {
 			tokens[last].PreviousExpiresAt = record.ExpiresAt
 		}
 	}

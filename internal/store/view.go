@@ -70,6 +70,9 @@ func (v *View) Elapsed() int64 { return v.stamp.Elapsed }
 // Stamp returns that of the block at Position. It is zero in a past view.
 func (v *View) Stamp() block.Stamp { return v.stamp }
 
+// GetTime returns Time and Elapsed.
+func (v *View) GetTime() kv.Instant { return kv.Instant{Wall: v.Time(), Elapsed: v.Elapsed()} }
+
 // Err returns an error that wraps ErrCorrupt once damage has been detected.
 func (v *View) Err() error { return v.health.getError() }
 

@@ -32,7 +32,7 @@ func TestTestsDetectMutations(t *testing.T) {
 			"test", "UnderFaults/kill-leader", "VIOLATED availability",
 		},
 		"no key expires": {
-			returnEarly("sequencer", "findDueExpiries", "nil"), "test", "UnderFaults/kill-leader", "VIOLATED expiry",
+			returnEarly("expiry", "findDueQueue", "nil"), "test", "UnderFaults/kill-leader", "VIOLATED expiry",
 		},
 		"a damaged store proposes": {
 			mutation{"sequencer", `if r\.view\.Err\(\) != nil \|\| r\.config\.Store\.\w+\(\) != nil \|\|`, "if"},
@@ -46,11 +46,11 @@ func TestTestsDetectMutations(t *testing.T) {
 			"node", "SequencerStops", "another term begins",
 		},
 		"a new leader does not ask for the majority's time": {
-			returnEarly("node", "fetchMajorityTime", "time.Now(), true"),
+			returnEarly("node", "fetchClockBounds", "logtime.FetchBounds(ctx, nil)"),
 			"node", "MajorityTime", "behind the leader's clock",
 		},
 		"the sequencer ignores the majority's time": {
-			mutation{"sequencer", `r\.config\.FetchMajorityTime\(\)`, "time.Now(), true"},
+			mutation{"sequencer", `r\.config\.FetchClockBounds\(ctx\)`, "logtime.FetchBounds(ctx, nil)"},
 			"node", "MajorityTime", "behind the leader's clock",
 		},
 		"any token changes the voters": {
@@ -69,7 +69,7 @@ func TestTestsDetectMutations(t *testing.T) {
 			"server", "WildcardListener", "isLoopback = true",
 		},
 		"a cached token never expires at the leader": {
-			mutation{"sequencer", `cached\.CheckExpiry\(time\.Unix\(0, c\.blockTime\)\)`, "nil"},
+			mutation{"sequencer", `cached\.CheckExpiry\(c\.time\.GetWallTime\(\)\)`, "nil"},
 			"sequencer", "ExpiresAfterItsFirstWrite", "unauthenticated",
 		},
 		"the log forgets a failed fsync": {
@@ -247,7 +247,7 @@ func TestSimulatorDetectsMutations(t *testing.T) {
 			"refused writes",
 		},
 		"a new leader finds no expiring key": {
-			insertStatement("sequencer", "FinishExpiryScan", "expiries = Expiries{}"), "expiry",
+			insertStatement("sequencer", "FinishExpiryScan", "list = expiry.List{}"), "expiry",
 		},
 		"a node is current from its start": {
 			mutation{"gossip", `return now < c\.staleness\.getCurrentUntil\(\)`, "return true"}, "readiness",

@@ -93,11 +93,7 @@ func (s *session) writeTTL(key []byte, unit time.Duration) error {
 	case item.ExpiresAt == 0:
 		s.reply.writeInteger(noExpiry)
 	default:
-		lifetime, lifetimeErr := s.read.MeasureLifetime(item.ExpiresAt, item.ModIndex)
-		if lifetimeErr != nil {
-			return lifetimeErr
-		}
-		remaining := lifetime - s.read.Staleness
+		remaining := s.read.MeasureLifetime(item.GetDeadline()) - s.read.Staleness
 		s.reply.writeInteger(int64(max(0, remaining.Round(unit)/unit)))
 	}
 	return err

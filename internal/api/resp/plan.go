@@ -367,11 +367,7 @@ func (p *writePlan) requireState(key *plannedKey, needed dependency) error {
 		}
 		key.isKnown, key.exists, key.storedValue, key.modIndex = true, found, item.Value, item.ModIndex
 		if item.ExpiresAt != 0 {
-			lifetime, err := p.read.MeasureLifetime(item.ExpiresAt, item.ModIndex)
-			if err != nil {
-				return err
-			}
-			key.ttl = max(lifetime, time.Nanosecond)
+			key.ttl = max(p.read.MeasureLifetime(item.GetDeadline()), time.Nanosecond)
 			if key.maxTTLError = key.ttl; p.read.IsStalenessKnown {
 				key.maxTTLError = min(key.ttl, p.read.Staleness+maxBlockInterval)
 			}

@@ -20,27 +20,32 @@ import (
 
 // startRestoredNode returns a node whose restore lost the indexes 11 to 99.
 // Its log's time is logTime, and it has the key k with an hour to live.
-func startRestoredNode(t *testing.T, logTime time.Time, records ...kv.Op) *servicetest.Node {
+// The key late has the same ExpiresAt, but two hours of its ttl are left.
+func startRestoredNode(t *testing.T, logTime time.Time) *servicetest.Node {
 	directory := filepath.Join(t.TempDir(), "store")
-	records = append([]kv.Op{
+	records := []kv.Op{
 		system.Restores.Put("2", system.Restore{BackupIndex: 10, FirstIndex: 100}),
 		system.Tokens.Put(system.HashSecret(servicetest.AdminToken), system.Token{Name: "admin", Admin: true}),
-	}, records...)
+	}
 	slices.SortFunc(records, func(a, b kv.Op) int { return bytes.Compare(a.Key, b.Key) })
 	testutil.RequireNoError(t, store.Create(directory, block.Position{History: 2, Sequence: 1, Index: 100},
 		logTime.UnixNano(), func(yield func(kv.Space, kv.Item) bool) {
 			yield(kv.User, kv.Item{
 				Key: []byte("k"), ModIndex: 5, CreateIndex: 5, Version: 1, ExpiresAt: logTime.Add(time.Hour).UnixNano(),
 			})
+			yield(kv.User, kv.Item{
+				Key: []byte("late"), ModIndex: 5, CreateIndex: 5, Version: 1, ExpiresAt: logTime.Add(time.Hour).UnixNano(),
+				ElapsedDeadline: logTime.Add(2 * time.Hour).UnixNano(),
+			})
 			for _, record := range records {
 				yield(kv.System, kv.Item{Key: record.Key, Value: record.Value})
 			}
 		}))
-	return servicetest.Start(t, servicetest.Options{Directory: directory})
+	return servicetest.Start(t, servicetest.Options{Directory: directory, LogTimeOffset: time.Until(logTime)})
 }
 
-func startRestoredSession(t *testing.T, logTime time.Time, records ...kv.Op) *session {
-	return startAdminSession(t, startRestoredNode(t, logTime, records...))
+func startRestoredSession(t *testing.T, logTime time.Time) *session {
+	return startAdminSession(t, startRestoredNode(t, logTime))
 }
 
 func startAdminSession(t *testing.T, node *servicetest.Node) *session {
@@ -80,12 +85,10 @@ func TestLifetimesUseTheTimeOfTheLog(t *testing.T) {
 	requireReply(t, s, "EXPIRE k 7200 LT", ":0")
 }
 
-func TestLifetimesIncludeLaterClockSteps(t *testing.T) {
-	s := startRestoredSession(t, time.Now(), system.ClockStepRecords.Put("", system.ClockSteps{
-		{Index: 4, Size: 100 * time.Hour}, {Index: 5, Size: time.Hour},
-	}))
-	requireReply(t, s, "TTL k", ":7")
-	requireReply(t, s, "EXPIRE k 5400 GT", ":0")
+func TestLifetimeOfATTLFollowsElapsedTime(t *testing.T) {
+	s := startRestoredSession(t, time.Now())
+	requireReply(t, s, "TTL late", ":7")
+	requireReply(t, s, "EXPIRE late 5400 GT", ":0")
 }
 
 func TestLostMinIndexIsReportedAfterALaterWrite(t *testing.T) {

@@ -12,8 +12,8 @@ func (a *analysis) checkExpiringWrite(write *ExpiringWrite) {
 	if write.ErrorCode == "" {
 		a.Counts["expiring keys put"] += write.KeyCount
 	}
-	// A leader with a wrong clock changes a TTL by up to 10%.
-	earliest, latest := write.Start+write.TTL*8/10, write.End+write.TTL*12/10+ExpiryBound
+	// No wall clock affects a TTL, but two hosts' monotonic clocks may differ by 0.1%.
+	earliest, latest := write.Start+write.TTL*999/1000, write.End+write.TTL*12/10+ExpiryBound
 	for _, probe := range write.Probes {
 		_, isHealthy := a.findHealthyPeriod(Call{Node: write.Node, Start: write.Start, End: probe.End})
 		if !isHealthy || probe.ErrorCode != "" || probe.End >= earliest && probe.Start <= latest {

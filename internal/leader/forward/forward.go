@@ -27,7 +27,7 @@ type Leader interface {
 	Write(ctx context.Context, request *txn.Request) (txn.Result, error)
 	// ReadPosition returns a position that includes every acknowledged write.
 	ReadPosition(ctx context.Context) (block.Position, error)
-	// FetchTime returns the later of the block time and the wall time of a majority of the voters.
+	// FetchTime returns the cluster's wall time, after a poll of the voters' clocks.
 	FetchTime(ctx context.Context) (time.Time, error)
 	ChangeMembers(ctx context.Context, change peer.MemberChange) ([]peer.Member, error)
 }

@@ -4,98 +4,101 @@ import (
 	"context"
 	"encoding/binary"
 	"os"
-	"sync"
+	"sync/atomic"
 	"time"
-
-	"golang.org/x/sys/unix"
 
 	"github.com/hulvane/epilog/internal/model/block"
 	"github.com/hulvane/epilog/internal/model/wire"
 )
 
-// SlewDivisor lets block time gain or lose 10% within a term, to approach the leader's wall clock.
-const SlewDivisor = 10
+const (
+	// proofVersion rejects the proofs of format 2, which a suspend could make wrong.
+	proofVersion = 3
+	// maxProofSpan is how much later than its own block a Proof still covers one.
+	maxProofSpan = 10 * time.Second
+	// rateMarginDivisor allows for a leader's clock that runs 10% slow, as while it is slewed.
+	rateMarginDivisor = 9
+)
 
-// sealBound states that the block at logTime of a term was sealed at or before sealedBy, on the boot clock.
-type sealBound struct {
+// Proof states that a term's block with the Elapsed time elapsed was sealed by the host time sealedBy.
+//
+// The last block before a crash is often one that no voter has recorded. A leader's elapsed time
+// has the rate of real time, so a Proof also covers later blocks of its term: one that is 200 ms
+// later was sealed about 200 ms later. A pause that a hypervisor hides from the leader breaks that
+// assumption, so it is used for maxProofSpan only.
+type Proof struct {
 	history, term uint64
-	logTime       int64
+	elapsed       int64
 	sealedBy      time.Duration
 }
 
-// deriveBound returns the bound for header, which exists at now.
-func (b sealBound) deriveBound(header block.Header, now time.Duration) sealBound {
-	derived := sealBound{history: header.History, term: header.Term, logTime: header.Time, sealedBy: now}
-	if b.history == header.History && b.term == header.Term {
-		elapsed := time.Duration(max(header.Time-b.logTime, 0))
-		derived.sealedBy = min(now, b.sealedBy+elapsed+elapsed/(SlewDivisor-1))
+// ComputeSealTime returns a host time by which the block of header, which exists at now, was sealed.
+func (p Proof) ComputeSealTime(header block.Header, now time.Duration) time.Duration {
+	span := time.Duration(max(header.Elapsed-p.elapsed, 0))
+	if p.history != header.History || p.term != header.Term || span > maxProofSpan {
+		return now
 	}
-	return derived
+	return min(now, p.sealedBy+span+span/rateMarginDivisor)
 }
 
-// appendTo encodes sealedBy as its distance from origin.
-func (b sealBound) appendTo(buffer []byte, origin time.Duration) []byte {
-	return wire.AppendUvarints(buffer, b.history, b.term, uint64(b.logTime), uint64(origin-b.sealedBy))
-}
-
-func readSealBound(reader *wire.Reader, origin time.Duration) sealBound {
-	return sealBound{
-		history: reader.Uvarint(), term: reader.Uvarint(), logTime: int64(reader.Uvarint()),
-		sealedBy: origin - time.Duration(reader.Uvarint()),
+// AddBlock returns the better of p and the Proof that the block of header exists at now.
+func (p Proof) AddBlock(header block.Header, now time.Duration) Proof {
+	if p.ComputeSealTime(header, now) < now {
+		return p
 	}
+	return Proof{history: header.History, term: header.Term, elapsed: header.Elapsed, sealedBy: now}
 }
 
-// AgeTracker proves how old the log's last block is at least, without any wall clock. It uses the
-// clock that has run since the host booted, so its file stays valid across restarts until the next boot.
-// It is safe for concurrent use.
+// Shift converts p for a host whose time is later by offset.
+func (p Proof) Shift(offset time.Duration) Proof {
+	p.sealedBy += offset
+	return p
+}
+
+func (p Proof) appendTo(buffer []byte) []byte {
+	return wire.AppendUvarints(buffer, proofVersion, p.history, p.term, uint64(p.elapsed), uint64(p.sealedBy))
+}
+
+// readProof returns the zero Proof, which covers no block, unless the rest of reader is a valid one.
+func readProof(reader *wire.Reader) Proof {
+	version := reader.Uvarint()
+	p := Proof{reader.Uvarint(), reader.Uvarint(), int64(reader.Uvarint()), time.Duration(reader.Uvarint())}
+	if version != proofVersion || reader.Finish() != nil {
+		return Proof{}
+	}
+	return p
+}
+
+// AgeTracker keeps a voter's Proof in a file, which is valid until the next boot. It is safe for concurrent use.
 type AgeTracker struct {
 	path, bootID string
-	readClock    func() time.Duration
-
-	mutex sync.Mutex
-	bound sealBound
-}
-
-func readBootClock() time.Duration {
-	var now unix.Timespec
-	_ = unix.ClockGettime(bootClockID, &now) // A clock that stays at 0 proves nothing.
-	return time.Duration(now.Nano())
+	readHostTime func() time.Duration
+	proof        atomic.Pointer[Proof]
 }
 
 // OpenAgeTracker ignores a file at path that is missing, damaged or from an earlier boot.
-func OpenAgeTracker(path string) *AgeTracker {
-	return openAgeTracker(path, readBootID(), readBootClock)
-}
+func OpenAgeTracker(path string) *AgeTracker { return openAgeTracker(path, readBootID(), ReadHostTime) }
 
-func openAgeTracker(path, bootID string, readClock func() time.Duration) *AgeTracker {
-	t := &AgeTracker{path: path, bootID: bootID, readClock: readClock}
+func openAgeTracker(path, bootID string, readHostTime func() time.Duration) *AgeTracker {
+	t := &AgeTracker{path: path, bootID: bootID, readHostTime: readHostTime}
 	content, _ := os.ReadFile(path)
 	reader := wire.NewReader(content)
-	checksum, savedID, bound := reader.Uint32(), reader.Text(), readSealBound(reader, 0)
-	if reader.Finish() == nil && checksum == wire.Checksum(content[4:]) && savedID == bootID && bootID != "" {
-		t.bound = bound
+	checksum, savedID, proof := reader.Uint32(), reader.Text(), readProof(reader)
+	if reader.Err() != nil || checksum != wire.Checksum(content[4:]) || savedID != bootID || bootID == "" {
+		proof = Proof{}
 	}
+	t.proof.Store(&proof)
 	return t
-}
-
-func (t *AgeTracker) getBound() sealBound {
-	t.mutex.Lock()
-	defer t.mutex.Unlock()
-	return t.bound
 }
 
 // RecordBlock notes that the block of header exists. Only one goroutine may call it. The
 // file needs no sync, because a power loss makes it invalid anyway.
 func (t *AgeTracker) RecordBlock(header block.Header) error {
-	previous := t.getBound()
-	bound := previous.deriveBound(header, t.readClock())
-	if bound == previous {
+	proof := t.proof.Load().AddBlock(header, t.readHostTime())
+	if *t.proof.Swap(&proof) == proof {
 		return nil
 	}
-	t.mutex.Lock()
-	t.bound = bound
-	t.mutex.Unlock()
-	content := bound.appendTo(wire.AppendBytes(make([]byte, 4), t.bootID), 0)
+	content := proof.appendTo(wire.AppendBytes(make([]byte, 4), t.bootID))
 	binary.LittleEndian.PutUint32(content, wire.Checksum(content[4:]))
 	if err := os.WriteFile(t.path+".tmp", content, 0o600); err != nil {
 		return err
@@ -103,35 +106,28 @@ func (t *AgeTracker) RecordBlock(header block.Header) error {
 	return os.Rename(t.path+".tmp", t.path)
 }
 
-// EncodeAge returns the response to a Peer call of FetchSealTime.
-func (t *AgeTracker) EncodeAge() []byte { return t.getBound().appendTo(nil, t.readClock()) }
+// EncodeAge returns the response to a Peer call of FetchSealTime, in which the current host time is 0.
+func (t *AgeTracker) EncodeAge() []byte { return t.proof.Load().Shift(-t.readHostTime()).appendTo(nil) }
 
-// FetchSealTime returns a time by which the block of last was certainly sealed. It asks
-// peers, whose hosts may have kept running, unless it can prove about expectedAge by itself.
-func (t *AgeTracker) FetchSealTime(last block.Header, expectedAge time.Duration, peers []Peer) time.Time {
-	startTime, start := time.Now(), t.readClock()
-	age := start - t.getBound().deriveBound(last, start).sealedBy
-	if age >= expectedAge-clockTolerance {
-		return startTime.Add(-age)
+// FetchSealTime returns a host time by which the block of last was sealed. It asks peers, whose
+// hosts may have kept running, until the proved age explains the gap between last and bounds.
+func (t *AgeTracker) FetchSealTime(last block.Header, bounds Bounds, peers []Peer) time.Duration {
+	sealedBy := t.proof.Load().ComputeSealTime(last, t.readHostTime())
+	if bounds.AgreesWith(last.Time, sealedBy) {
+		return sealedBy
 	}
 	ctx, cancel := context.WithTimeout(context.Background(), clockTolerance)
 	defer cancel()
-	ages := make(chan time.Duration, len(peers))
+	answers := make(chan time.Duration, len(peers))
 	for _, fetchAge := range peers {
 		go func() {
-			response, err := fetchAge(ctx)
-			reader := wire.NewReader(response)
-			bound := readSealBound(reader, t.readClock())
-			if err != nil || reader.Finish() != nil {
-				bound = sealBound{}
-			}
-			ages <- start - bound.deriveBound(last, start).sealedBy
+			response, _ := fetchAge(ctx) // A failure has no response, which proves nothing.
+			now := t.readHostTime()
+			answers <- readProof(wire.NewReader(response)).Shift(now).ComputeSealTime(last, now)
 		}()
 	}
-	for range peers {
-		if age = max(age, <-ages); age >= expectedAge-clockTolerance {
-			break
-		}
+	for i := 0; i < len(peers) && !bounds.AgreesWith(last.Time, sealedBy); i++ {
+		sealedBy = min(sealedBy, <-answers)
 	}
-	return startTime.Add(-age)
+	return sealedBy
 }

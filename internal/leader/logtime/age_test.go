@@ -9,13 +9,17 @@ import (
 	"github.com/hulvane/epilog/internal/base/syncutil/virtualtime"
 	"github.com/hulvane/epilog/internal/base/testutil"
 	"github.com/hulvane/epilog/internal/model/block"
+	"github.com/hulvane/epilog/internal/model/wire"
 )
+
+func buildHeader(term uint64, elapsed time.Duration) (header block.Header) {
+	header.History, header.Term, header.Time, header.Elapsed = 1, term, int64(1000*time.Hour), int64(elapsed)
+	return header
+}
 
 func TestAgeOfTheLogIsProvedAcrossAnOutage(t *testing.T) {
 	const outage = time.Hour
-	seen := block.Header{History: 1, Term: 7, Stamp: block.NewFormat2Stamp(int64(1000 * time.Hour))}
-	later, nextTerm := seen, seen
-	later.Time, nextTerm.Term = seen.Time+int64(9*time.Second), 8
+	seen := buildHeader(7, 0)
 	for name, test := range map[string]struct {
 		bootID      string
 		hasPeer     bool
@@ -25,24 +29,47 @@ func TestAgeOfTheLogIsProvedAcrossAnOutage(t *testing.T) {
 		"restart":                       {"first", false, seen, outage},
 		"reboot":                        {"second", false, seen, 0},
 		"reboot beside a running voter": {"second", true, seen, outage},
-		"a later block of a slow clock": {"first", false, later, outage - 10*time.Second},
-		"a block of an unseen term":     {"first", true, nextTerm, 0},
+		"a later block of a slow clock": {"first", false, buildHeader(7, 9*time.Second), outage - 10*time.Second},
+		"a much later block":            {"first", true, buildHeader(7, maxProofSpan+1), 0},
+		"a block of an unseen term":     {"first", true, buildHeader(8, 0), 0},
 	} {
 		virtualtime.RunTest(t, func(t *testing.T) {
 			path, bootTime := filepath.Join(t.TempDir(), "log-age"), time.Now().Add(-time.Minute)
-			readClock := func() time.Duration { return time.Since(bootTime) }
-			running := openAgeTracker(path, "first", readClock)
-			testutil.RequireNoError(t, running.RecordBlock(seen))
+			readHostTime := func() time.Duration { return time.Since(bootTime) }
+			readPeerTime := func() time.Duration { return readHostTime() + 100*time.Hour }
+			peer := openAgeTracker(path+"-peer", "peer", readPeerTime)
+			testutil.RequireNoError(t, peer.RecordBlock(seen))
+			testutil.RequireNoError(t, openAgeTracker(path, "first", readHostTime).RecordBlock(seen))
 			time.Sleep(outage)
-			var peers []Peer
+			peers := []Peer{malformed}
 			if test.hasPeer {
-				peers = append(peers, func(context.Context) ([]byte, error) { return running.EncodeAge(), nil })
+				peers = append(peers, func(context.Context) ([]byte, error) { return peer.EncodeAge(), nil })
 			}
-			restarted := openAgeTracker(path, test.bootID, readClock)
+			restarted := openAgeTracker(path, test.bootID, readHostTime)
 			testutil.RequireNoError(t, restarted.RecordBlock(test.last))
-			if age := time.Since(restarted.FetchSealTime(test.last, 2*outage, peers)); age != test.expectedAge {
+			if age := readHostTime() - restarted.FetchSealTime(test.last, Bounds{}, peers); age != test.expectedAge {
 				t.Errorf("%s: age = %v, expected %v", name, age, test.expectedAge)
 			}
 		})
+	}
+}
+
+// The leader's clock misses a pause that the observer's counts.
+func TestProofForgetsAPauseOfTheLeadersClock(t *testing.T) {
+	const pause, interval = time.Hour, 250 * time.Millisecond
+	proof, elapsed := Proof{}.AddBlock(buildHeader(7, 0), 0), time.Duration(0)
+	for elapsed <= maxProofSpan {
+		elapsed += interval
+		proof = proof.AddBlock(buildHeader(7, elapsed), pause+elapsed)
+	}
+	if sealedBy := proof.ComputeSealTime(buildHeader(7, elapsed), 2*pause); sealedBy != pause+elapsed {
+		t.Errorf("the last block was sealed by %v, expected %v", sealedBy, pause+elapsed)
+	}
+}
+
+func TestProofOfFormat2IsIgnored(t *testing.T) {
+	encoded := wire.AppendUvarints(nil, proofVersion, 7, uint64(time.Hour), uint64(time.Minute))
+	if proof := readProof(wire.NewReader(encoded)); proof != (Proof{}) {
+		t.Errorf("proof = %+v, expected none", proof)
 	}
 }

@@ -1,8 +1,8 @@
-// Package logtime tells a new leader the time from which it continues block time, and how much of
-// the gap since the log's last block has certainly passed.
+// Package logtime gives a leader the two clocks of kv.Instant.
 //
-// Block time never decreases and an expiry cannot be undone, so both results err toward the past.
-// A minority of voters whose clocks are ahead cannot advance FetchMajorityTime, which the sequencer
-// calls if it has not seen a live log. No minority can move FetchInitialTime either way.
-// No wall clock affects an AgeTracker.
+// A Clock continues both from the log's last block at the rate of the host's boot clock. An
+// AgeTracker proves how much of the gap since that block has passed. Bounds, from a poll of the
+// voters, then move wall time alone. An expiry cannot be undone, so each errs toward the past.
+//
+// A "host time" is a result of ReadHostTime.
 package logtime

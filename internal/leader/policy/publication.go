@@ -276,6 +276,7 @@ func (r *resolver) buildOps(changes []entry, systemOps []kv.Op, allowsPrefixDele
 		if op := change.op; isRollback || op.Kind == kv.Delete || change.isTemporary {
 			change.op = &kv.Op{
 				Kind: op.Kind, Key: bytes.Clone(op.Key), Value: bytes.Clone(op.Value), ExpiresAt: op.ExpiresAt,
+				ElapsedDeadline: op.ElapsedDeadline,
 			}
 		}
 		if isRollback {

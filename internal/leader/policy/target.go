@@ -70,7 +70,7 @@ func (t *targetEntries) addEntry(replaced *versions.Replaced, index, nestedTarge
 	}
 	isTemporary, err := t.ownership.WasTemporary(&replaced.Item, index)
 	t.entries = append(t.entries, entry{
-		op:          &kv.Op{Key: replaced.Key, Value: replaced.Value, ExpiresAt: deadline},
+		op:          &kv.Op{Key: replaced.Key, Value: replaced.Value, ExpiresAt: deadline, ElapsedDeadline: replaced.ElapsedDeadline},
 		undoneIndex: replaced.Index, nestedTarget: nestedTarget, isTemporary: isTemporary,
 	})
 	if t.size += len(replaced.Key) + len(replaced.Value); t.size > versions.MaxUndoSize ||

@@ -136,7 +136,7 @@ func (a *admission) getBackgroundTime(reserve bucket) time.Duration {
 
 func (c *Core) nextExpiryTime() (at time.Duration, hasWork bool) {
 	return max(c.backgroundBlockTime, c.admission.getBackgroundTime(c.admission.expiryReserve)),
-		c.inFlightSize <= maxInFlightSize && c.findDueExpiries() != nil
+		c.inFlightSize <= maxInFlightSize && c.expiries.HasDue(c.time)
 }
 
 // nextStagingTime leaves most of the in-flight limit to ordinary writes, which

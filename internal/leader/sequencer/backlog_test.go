@@ -60,7 +60,7 @@ func TestReadsVisitFewLayersOfABacklog(t *testing.T) {
 
 func TestCancelledSubmissionIsNotSequenced(t *testing.T) {
 	h := newHarness(t)
-	submission, err := Prepare(&txn.Request{Token: adminSecret, Ops: buildPuts("a", 1, 1)}, 0)
+	submission, err := Prepare(&txn.Request{Token: adminSecret, Ops: buildPuts("a", 1, 1)}, kv.Instant{})
 	testutil.RequireNoError(t, err)
 	isWithdrawn := submission.Cancel()
 	h.core.Submit(submission)
@@ -74,7 +74,7 @@ func TestCancelledSubmissionIsNotSequenced(t *testing.T) {
 
 func TestSubmissionQueueIsBoundedInBytes(t *testing.T) {
 	queue := submissionQueue{added: make(chan struct{}, 1)}
-	submission, err := Prepare(&txn.Request{Ops: []kv.Op{{Key: []byte("a"), Value: make([]byte, 4<<20)}}}, 0)
+	submission, err := Prepare(&txn.Request{Ops: []kv.Op{{Key: []byte("a"), Value: make([]byte, 4<<20)}}}, kv.Instant{})
 	testutil.RequireNoError(t, err)
 	acceptedCount := 0
 	for ; err == nil; acceptedCount++ {

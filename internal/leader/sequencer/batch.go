@@ -103,7 +103,7 @@ func (c *Core) sealBlock() { c.SealDrafts(c.closeBatch()) }
 // closeBatch fixes the content of the next block.
 func (c *Core) closeBatch() *block.Draft {
 	closed := c.open
-	stamp := block.NewStamp(c.blockTime, c.blockTime)
+	stamp := block.NewStamp(c.time.Wall, c.time.Elapsed)
 	closed.draft, closed.usages = block.NewDraft(c.head, c.term, stamp, &closed.body), c.admission.takeUsages()
 	closed.position, closed.closedAt = closed.draft.Position(), c.now
 	c.open, c.head, c.lastSealTime = batch{}, closed.position, c.now

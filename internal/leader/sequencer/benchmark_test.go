@@ -40,7 +40,7 @@ func startRunner(b *testing.B, commitLatency time.Duration) func(ops ...kv.Op) e
 			MaxKeysPerSecond:     1 << 30,
 			Genesis:              system.Genesis{Tokens: []system.Token{admin}},
 		},
-		Store: opened, Logger: logger, FetchMajorityTime: func() (time.Time, bool) { return time.Now(), true },
+		Store: opened, Logger: logger,
 		GetVoterSet: func() system.VoterSet { return system.VoterSet{} },
 		Propose: func(_ uint64, proposed *block.Block) error {
 			proposals <- proposal{proposed, time.Now().Add(commitLatency)}

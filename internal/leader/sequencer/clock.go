@@ -1,73 +1,103 @@
 package sequencer
 
 import (
+	"context"
+	"errors"
 	"time"
 
+	"github.com/hulvane/epilog/internal/base/syncutil"
 	"github.com/hulvane/epilog/internal/leader/logtime"
+	"github.com/hulvane/epilog/internal/model/kv"
+	"github.com/hulvane/epilog/internal/model/system"
 )
 
 const (
-	// clockSampleInterval spans several heartbeats, so that network jitter is a
-	// small part of it.
-	clockSampleInterval = 2 * time.Second
-	clockSlewDivisor    = logtime.SlewDivisor
-	// clockSlewThreshold exceeds the jitter between two readings of the wall and the monotonic clock.
-	clockSlewThreshold = time.Millisecond
+	// clockPollInterval is how long wall time takes to follow a step of the voters' clocks.
+	// Followers poll too, so that a new leader need not wait a round trip before its first write.
+	clockPollInterval = 500 * time.Millisecond
+	// maxClockPollAge is how long a poll serves to start a term. It exceeds the
+	// interval between two polls that each wait for a dead voter.
+	maxClockPollAge = 2 * time.Second
 )
 
-// Clock produces block time. Expiry, request IDs and log retention depend on it,
-// so it must not follow a wall clock that jumps, or a new leader's that is wrong.
-// It continues the log's time at the rate of the monotonic clock, and slews
-// toward the wall clock. Only a voter that has not seen a live log starts from
-// a wall clock.
-type Clock struct {
-	isSet bool
-	// unixTime is the block time at the monotonic time updatedAt.
-	unixTime  int64
-	updatedAt time.Duration
-
-	sampledLogTime int64
-	sampledAt      time.Duration
+// clockPoll is the result of Config.FetchClockBounds, as of the host time endedAt.
+type clockPoll struct {
+	bounds  logtime.Bounds
+	endedAt time.Duration
 }
 
-// ObserveLog follows the time of another leader's blocks while it advances at
-// the rate of real time, and isLogLive reports that their leader still leads. The rate
-// alone does not suffice: a replay of old blocks during an outage can match it.
-func (c *Clock) ObserveLog(now time.Duration, logTime int64, isLogLive func() bool) {
-	if c.isSet && logTime > c.extrapolateTime(now) {
-		c.setTime(now, logTime)
-	}
-	elapsed := now - c.sampledAt
-	if elapsed < clockSampleInterval {
-		return
-	}
-	if (time.Duration(logTime-c.sampledLogTime)-elapsed).Abs() < clockSampleInterval/4 && isLogLive() {
-		c.setTime(now, logTime)
-	}
-	c.sampledLogTime, c.sampledAt = logTime, now
+// StartClock returns the clock of a term that continues state, whose last block was sealed by the host time sealedBy.
+//
+// No monotonic clock spans the time between a backup and its restore. Without the wall time in between, a backup of
+// last year would bring back every key that had a ttl then. So that gap counts as elapsed, once, before the restored
+// history has its own checkpoint request. An empty store counts it too, which starts elapsed time at wall time.
+func StartClock(state State, sealedBy time.Duration, bounds logtime.Bounds) (logtime.Clock, error) {
+	history := state.Position().History
+	lastRequest, _, requestErr := checkpointRequests.Get(state, "")
+	restore, isRestored, restoreErr := system.FindRestore(state, history)
+	followsBackup := isRestored && !restore.IsVouch && lastRequest.History != history
+	last := state.GetTime()
+	return logtime.StartClock(last, sealedBy, bounds, followsBackup || last == kv.Instant{}),
+		errors.Join(requestErr, restoreErr)
 }
 
-// extrapolateTime returns the block time at now without a slew.
-func (c *Clock) extrapolateTime(now time.Duration) int64 { return c.unixTime + int64(now-c.updatedAt) }
-
-func (c *Clock) setTime(now time.Duration, unixTime int64) {
-	c.isSet, c.unixTime, c.updatedAt = true, unixTime, now
+// ReadTime returns the cluster's time, or false unless the Runner sequences writes. It takes no lock.
+// It reads the host's clock itself, because the loop may not have run since the host resumed from a suspend.
+func (r *Runner) ReadTime() (now kv.Instant, isLeading bool) {
+	clock := r.clock.Load()
+	if clock == nil {
+		return now, false
+	}
+	return clock.Adjust(r.lastClockPoll.Load().bounds).ReadTime(logtime.ReadHostTime()), true
 }
 
-// ReadTime returns the block time at the monotonic time now, in Unix nanoseconds.
-func (c *Clock) ReadTime(now time.Duration, wallTime int64) int64 {
-	if !c.isSet {
-		c.setTime(now, wallTime)
+// FetchTime is ReadTime after a new poll of the voters, whose clocks may have stepped since the last one.
+func (r *Runner) FetchTime(ctx context.Context) (time.Time, error) {
+	if r.IsLeading() && r.pollClocks(ctx) {
+		if now, isLeading := r.ReadTime(); isLeading {
+			return now.GetWallTime(), nil
+		}
 	}
-	elapsed := int64(now - c.updatedAt)
-	c.unixTime, c.updatedAt = c.unixTime+elapsed, now
-	// A leader reads the time at each heartbeat. A longer interval is one in which it did not lead.
-	maxSlew := min(elapsed, int64(heartbeatInterval)) / clockSlewDivisor
-	if difference := wallTime - c.unixTime; time.Duration(difference).Abs() > clockSlewThreshold {
-		c.unixTime += min(max(difference, -maxSlew), maxSlew)
-	}
-	return c.unixTime
+	return time.Time{}, ErrNotLeader
 }
 
-// AdvanceTo makes the clock continue from unixTime if the last ReadTime returned less.
-func (c *Clock) AdvanceTo(unixTime int64) { c.unixTime = max(c.unixTime, unixTime) }
+// pollClocks reports whether a majority has answered.
+func (r *Runner) pollClocks(ctx context.Context) bool {
+	bounds, isKnown := r.config.FetchClockBounds(ctx)
+	if isKnown {
+		r.lastClockPoll.Store(&clockPoll{bounds: bounds, endedAt: logtime.ReadHostTime()})
+	}
+	return isKnown
+}
+
+func (r *Runner) runClockPolls(ctx context.Context) {
+	for syncutil.Sleep(ctx, clockPollInterval) {
+		r.pollClocks(ctx)
+	}
+}
+
+// fetchStartBounds returns the bounds with which a term starts, or false if it must wait for more voters.
+func (r *Runner) fetchStartBounds(ctx context.Context) (logtime.Bounds, bool) {
+	isFirstBlock, last := r.view.GetTime() == kv.Instant{}, r.lastClockPoll.Load()
+	isRecent := last != nil && logtime.ReadHostTime()-last.endedAt <= maxClockPollAge
+	if (isFirstBlock || !isRecent) && !r.pollClocks(ctx) {
+		return logtime.Bounds{}, false
+	}
+	bounds := r.lastClockPoll.Load().bounds
+	if isFirstBlock && !bounds.CanStartCluster() {
+		r.config.Logger.Warn("the first block waits until a majority of the voters' clocks agree; correct them, or "+
+			"start the other voters", "difference", time.Duration(bounds.Upper-bounds.Lower))
+		return bounds, false
+	}
+	return bounds, true
+}
+
+// advanceClock keeps the last poll's step of wall time, and returns the time. The Runner must have a clock.
+func (r *Runner) advanceClock() kv.Instant {
+	previous := r.clock.Load()
+	clock := previous.Adjust(r.lastClockPoll.Load().bounds)
+	if clock != *previous {
+		r.clock.Store(new(clock))
+	}
+	return clock.ReadTime(logtime.ReadHostTime())
+}

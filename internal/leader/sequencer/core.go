@@ -4,6 +4,7 @@ import (
 	"errors"
 	"time"
 
+	"github.com/hulvane/epilog/internal/leader/expiry"
 	"github.com/hulvane/epilog/internal/leader/pacing"
 	"github.com/hulvane/epilog/internal/leader/writeset"
 	"github.com/hulvane/epilog/internal/model/block"
@@ -21,8 +22,8 @@ var ErrNotLeader = errors.New("not the leader")
 type State interface {
 	kv.Reader
 	Position() block.Position
-	// Time is the Time of the last applied block.
-	Time() int64
+	// GetTime returns the time of the last applied block.
+	GetTime() kv.Instant
 }
 
 // Log is the applied log. It is at least as new as the newest State.
@@ -63,7 +64,7 @@ type Effects struct {
 	// SealDrafts.
 	Drafts []*block.Draft
 	// NeedsExpiryScan asks for a call of FinishExpiryScan with the result of
-	// CollectExpiries on the applied state, or on a newer one.
+	// expiry.CollectItems on the applied state, or on a newer one.
 	NeedsExpiryScan bool
 	// Failure is set if the Core has stepped down instead of sealing an invalid block.
 	Failure error
@@ -77,10 +78,10 @@ type Core struct {
 	settings Settings
 	log      Log
 	term     uint64
-	// now is monotonic. blockTime is in Unix nanoseconds and never decreases.
-	now       time.Duration
-	blockTime int64
-	effects   Effects
+	// now is the process's monotonic time, for timers. time is the cluster's, which the next block gets.
+	now     time.Duration
+	time    kv.Instant
+	effects Effects
 
 	// state is the applied state plus every sequenced transaction.
 	state           writeset.Stack
@@ -107,9 +108,7 @@ type Core struct {
 	admission admission
 	jobs      jobQueue
 	deferred  deferredQueue
-	expiries  expirySchedule
-
-	clockSteps clockSteps
+	expiries  *expiry.Schedule
 
 	// restores is nil until checkHistory has read them.
 	restores              []system.Restore
@@ -122,40 +121,39 @@ type Core struct {
 }
 
 // NewCore starts to lead in term. state must include every earlier proposal that
-// can still commit.
-func NewCore(settings Settings, log Log, term uint64, state State, now time.Duration, unixTime int64) (*Core, error) {
+// can still commit. clusterTime comes from StartClock.
+func NewCore(
+	settings Settings, log Log, term uint64, state State, now time.Duration, clusterTime kv.Instant,
+) (*Core, error) {
 	c := &Core{
-		settings: settings, log: log, term: term, now: now, blockTime: max(unixTime, state.Time()),
+		settings: settings, log: log, term: term, time: state.GetTime(),
 		state: writeset.Stack{Base: state}, appliedSequence: state.Position().Sequence,
 		head: state.Position(), sealed: state.Position(), lastSealTime: now - heartbeatInterval,
 		pendingRequests: map[string]block.RequestRecord{},
-		expiries:        expirySchedule{current: newExpiryQueue(), nextScanTime: now},
+		expiries:        expiry.NewSchedule(),
 	}
-	c.admission = admission{accounts: map[string]*account{}, fleet: pacing.NewController(time.Duration(c.blockTime))}
-	if err := c.startClockSteps(state.Time()); err != nil {
-		return nil, err
-	}
+	c.SetTime(now, clusterTime)
+	c.admission = admission{accounts: map[string]*account{}, fleet: pacing.NewController(time.Duration(c.time.Elapsed))}
 	c.admission.backgroundBurst = defaultBackgroundBurst
 	if err := c.startHistory(); err != nil {
 		return nil, err
 	}
 	c.updateLimits()
 	position := state.Position()
-	start := system.TermStart{Index: position.Index, BlockHash: position.Hash.String(), Time: c.blockTime}
+	start := system.TermStart{Index: position.Index, BlockHash: position.Hash.String(), Time: c.time.Wall}
 	c.appendMaintenance(start.BuildOps(&c.state)...)
 	return c, nil
 }
 
 // SetTime advances the clocks that later calls use.
-func (c *Core) SetTime(now time.Duration, unixTime int64) {
-	c.clockSteps.unloggedSize += max(0, time.Duration(unixTime-c.blockTime)-(now-c.now))
-	c.now, c.blockTime = now, max(c.blockTime, unixTime)
+func (c *Core) SetTime(now time.Duration, clusterTime kv.Instant) {
+	c.now, c.time = now, kv.Instant{Wall: clusterTime.Wall, Elapsed: max(c.time.Elapsed, clusterTime.Elapsed)}
 }
 
 // UpdatePacing adapts admission to the fleet's current reports, and returns the result.
 // Call it every pacing.UpdateInterval, or with the next Tick after that.
 func (c *Core) UpdatePacing(reports []lag.Report) pacing.State {
-	c.admission.fleet.Update(time.Duration(c.blockTime), reports)
+	c.admission.fleet.Update(time.Duration(c.time.Elapsed), reports)
 	return c.admission.fleet.GetState()
 }
 
@@ -165,10 +163,9 @@ func (c *Core) Tick() Effects {
 	if c.hasSteppedDown {
 		c.abandonInFlight()
 	} else {
-		c.logClockStepIfDue()
 		c.dropCancelled()
 		c.resumeDeferred()
-		c.requestExpiryScanIfDue()
+		c.effects.NeedsExpiryScan = c.expiries.StartScanIfDue(c.time, c.head.Sequence+1, c.appliedSequence)
 		c.sealDueBlock()
 	}
 	if c.effects.Failure != nil {

@@ -84,7 +84,7 @@ func TestDraftsAreSealedInOrderUntilStepDown(t *testing.T) {
 	for _, prefix := range []string{"a", "b", "c"} {
 		submissions = append(submissions, h.submitRequest(txn.Request{Ops: buildPuts(prefix, 1, 1)}))
 		h.now += maxBlockInterval
-		h.core.SetTime(h.now, int64(h.now))
+		h.core.SetTime(h.now, h.getTime())
 		drafts = append(drafts, h.core.Tick().Drafts...)
 	}
 	h.core.SealDrafts(drafts[1])
@@ -261,33 +261,5 @@ func TestOnlyTheCheckpointAfterASplitIsFull(t *testing.T) {
 	h.core.NoteSplit(h.core.lastCheckpointRequest.Sequence)
 	if next, later := markCheckpoint(), markCheckpoint(); before || !next || later {
 		t.Errorf("IsFullCheckpoint = %v, %v, %v, expected only the second", before, next, later)
-	}
-}
-
-func TestClockIgnoresWallClockJumps(t *testing.T) {
-	const logStart = int64(1000 * time.Hour)
-	var blockClock Clock
-	for now := time.Duration(0); now <= 10*time.Second; now += heartbeatInterval {
-		blockClock.ObserveLog(now, logStart+int64(now), func() bool { return true })
-	}
-	if actual := time.Duration(
-		blockClock.ReadTime(20*time.Second, logStart+int64(time.Hour)) - logStart,
-	); actual != 20*time.Second+heartbeatInterval/clockSlewDivisor {
-		t.Errorf("block time after 20 s = %v, expected it to gain only the slew of one heartbeat", actual)
-	}
-}
-
-func TestClockIgnoresOldBlocksDuringAnOutage(t *testing.T) {
-	const logStart, wallStart = int64(1000 * time.Hour), int64(1001 * time.Hour)
-	var restarted, running Clock
-	running.ReadTime(0, wallStart)
-	for name, blockClock := range map[string]*Clock{"restarted": &restarted, "running": &running} {
-		for _, now := range []time.Duration{clockSampleInterval, 2 * clockSampleInterval} {
-			blockClock.ObserveLog(now, logStart+int64(now), func() bool { return false })
-		}
-		expected := wallStart + int64(time.Minute)
-		if actual := blockClock.ReadTime(time.Minute, expected); actual != expected {
-			t.Errorf("%s voter: block time is %v behind the wall time", name, time.Duration(expected-actual))
-		}
 	}
 }

@@ -68,8 +68,8 @@ func TestRunnerProposesNothingFromDamagedStore(t *testing.T) {
 
 	var proposed sync.Map
 	runner := sequencer.NewRunner(sequencer.Config{
-		Settings: sequencer.Settings{Signer: blocktest.Key{}, CheckpointInterval: time.Hour},
-		Store:    state, FetchMajorityTime: func() (time.Time, bool) { return time.Now(), true },
+		Settings:    sequencer.Settings{Signer: blocktest.Key{}, CheckpointInterval: time.Hour},
+		Store:       state,
 		Logger:      slog.New(slog.DiscardHandler),
 		GetVoterSet: func() system.VoterSet { return system.VoterSet{Leader: "voter"} },
 		Propose: func(_ uint64, proposal *block.Block) error {

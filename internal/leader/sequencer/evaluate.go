@@ -3,9 +3,9 @@ package sequencer
 import (
 	"runtime/debug"
 	"slices"
-	"time"
 
 	"github.com/hulvane/epilog/internal/leader/audit"
+	"github.com/hulvane/epilog/internal/leader/expiry"
 	"github.com/hulvane/epilog/internal/leader/policy"
 	"github.com/hulvane/epilog/internal/leader/versions"
 	"github.com/hulvane/epilog/internal/leader/writeset"
@@ -18,9 +18,9 @@ type Evaluation struct {
 	submission           *Submission
 	writer               *writer
 	thenRules, elseRules policy.Rules
-	blockTime            int64
-	// resolutionTime is the Unix time with which a publication compares deadlines.
-	resolutionTime int64
+	time                 kv.Instant
+	// resolutionTime is the time with which a publication compares deadlines.
+	resolutionTime kv.Instant
 	// sequenced is the leader's state when the evaluation of a job was issued.
 	sequenced writeset.Stack
 	// budget is unlimited. Cancelling it ends Run early.
@@ -64,9 +64,9 @@ type decision struct {
 	size            int
 	floorUsage      floorUsage
 	writes          []*writeset.Set
-	expiries        Expiries
-	// restoredExpiries holds, in time order, the expiring puts of a rollback that have no expiry operation.
-	restoredExpiries []expiry
+	expiries        expiry.List
+	// restoredExpiries holds the expiring puts of a rollback that have no expiry operation.
+	restoredExpiries expiry.List
 	// resolution is set for a publication.
 	resolution *policy.Resolution
 	// skippedPermanentCount counts the puts that KeepsPermanentKeys drops.
@@ -85,7 +85,7 @@ func (c *Core) newEvaluation(submission *Submission) (Evaluation, error) {
 		return Evaluation{}, err
 	}
 	evaluation := Evaluation{
-		submission: submission, writer: writer, blockTime: c.blockTime, resolutionTime: submission.unixTime,
+		submission: submission, writer: writer, time: c.time, resolutionTime: submission.time,
 	}
 	evaluation.thenRules = rules.MatchSorted(submission.then.writes)
 	if len(submission.otherwise.ops) > 0 {
@@ -150,12 +150,9 @@ func (e *Evaluation) decide(state kv.Reader) {
 	e.floorUsage = computeFloorUsage(len(chosen.ops), measureOps(chosen.ops), measureOps(versionOps))
 	e.auditDraft = audit.DescribeCommit(state, e.getResolvedRequest(), e.writer.Name, chosen.ops,
 		audit.DescribeDeletions(state, rules, chosen.ops, chosen.writes)...)
-	for i := range chosen.ops {
-		e.expiries.addKey(chosen.ops[i].Key, chosen.ops[i].ExpiresAt, e.blockTime)
-	}
-	e.expiries.sortEntries()
+	e.expiries = expiry.CollectOps(chosen.ops, e.time)
 	if e.resolution != nil && e.resolution.Outcome.RestoredIndex != 0 {
-		e.restoredExpiries = listRestoredExpiries(chosen.ops)
+		e.restoredExpiries = expiry.CollectAllOps(chosen.ops)
 	}
 }
 
@@ -190,11 +187,11 @@ func (e *Evaluation) enforceRules(
 			continue
 		}
 		version := versions.Version{
-			Time: time.Unix(0, e.blockTime).UTC(), Author: e.writer.Name, Message: request.Message,
+			Time: e.time.GetWallTime(), Author: e.writer.Name, Message: request.Message,
 			Override: request.Override, UndoID: e.undoID, IsDeletion: e.replacesWithoutPuts(rule.Keys),
 		}
 		if e.resolution != nil {
-			version.TTLStart = e.submission.unixTime
+			version.TTLStart = e.submission.time.Wall
 			e.resolution.LabelVersion(rule.Keys.Start, e.submission.Request.Ops, &version)
 		}
 		versionOps, err = versions.AppendOps(versionOps, state, rule.Keys.Start, writes, version, reserveMemory)
@@ -208,7 +205,7 @@ func (e *Evaluation) enforceRules(
 // checkRules returns the error with which a guard or a freeze refuses writes.
 func (e *Evaluation) checkRules(state kv.Reader, rules policy.Rules, writes *writeset.Set) error {
 	for _, rule := range rules {
-		if err := rule.Check(state, writes, e.blockTime, e.writer.readGrant); err != nil {
+		if err := rule.Check(state, writes, e.time.Wall, e.writer.readGrant); err != nil {
 			return err
 		}
 	}
@@ -249,7 +246,7 @@ func (e *Evaluation) listReads() []*writeset.Set {
 		reads = append(reads, e.submission.deletes)
 	}
 	for _, candidate := range []branch{e.submission.then, e.submission.otherwise} {
-		if !candidate.writes.HasPut() || e.submission.Request.KeepsPermanentKeys {
+		if !candidate.writes.HasPut() || e.submission.hasExpiredPuts || e.submission.Request.KeepsPermanentKeys {
 			reads = append(reads, candidate.writes) // Deletes modify only existing keys.
 		}
 	}

@@ -1,10 +1,10 @@
 package sequencer
 
 import (
-	"bytes"
 	"testing"
 	"time"
 
+	"github.com/hulvane/epilog/internal/leader/expiry"
 	"github.com/hulvane/epilog/internal/leader/versions"
 	"github.com/hulvane/epilog/internal/model/kv"
 	"github.com/hulvane/epilog/internal/model/txn"
@@ -17,7 +17,7 @@ func buildExpiringPut(key string, ttl time.Duration) kv.Op {
 func TestKeyThatTwoScansFoundIsDeletedOnce(t *testing.T) {
 	h := newHarness(t)
 	h.writeOps(buildExpiringPut("ban", time.Second))
-	h.core.AddExpiries(CollectExpiries(h.state.Scan(kv.User, kv.Range{}), int64(h.now)))
+	h.core.expiries.AddList(expiry.CollectItems(h.state.Scan(kv.User, kv.Range{}), h.getTime()))
 	h.runFor(2 * time.Second)
 	deleteCount := 0
 	for _, transaction := range h.transactions {
@@ -30,28 +30,36 @@ func TestKeyThatTwoScansFoundIsDeletedOnce(t *testing.T) {
 	}
 }
 
-func TestRenewalsOfOneKeyTakeBoundedMemory(t *testing.T) {
-	const ttl, opsPerRequest = 30 * time.Second, 20
-	h := newHarness(t)
-	ops := make([]kv.Op, opsPerRequest)
-	for i := range ops {
-		ops[i] = buildExpiringPut(string(bytes.Repeat([]byte("k"), kv.MaxKeySize)), ttl)
-	}
-	for range 3 * minExpiryRescanSize / (opsPerRequest * kv.MaxKeySize) {
-		h.expectCode(txn.Request{Ops: ops}, "")
-	}
-	h.runFor(time.Second)
-	queuedSize := 0
-	h.core.expiries.current.lists.Scan(func(list expiryList) bool {
-		queuedSize += len(list.entries) * kv.MaxKeySize
-		return true
-	})
-	if queuedSize > minExpiryRescanSize || h.core.expiries.replaced != nil {
-		t.Errorf("the expiry queue holds %d bytes for one key, expected at most %d", queuedSize, minExpiryRescanSize)
-	}
-	h.runFor(ttl)
-	if items := h.listItems(""); len(items) > 0 {
-		t.Error("the key did not expire after its last renewal")
+func TestPutWhoseDeadlineHasPassedEndsItsKey(t *testing.T) {
+	expired := kv.Op{Key: []byte("app/key"), Value: []byte("new"), ExpiresAt: 1}
+	permanent := kv.Op{Key: expired.Key, Value: []byte("old")}
+	temporary := kv.Op{Key: expired.Key, Value: []byte("old"), TTL: time.Hour}
+	large := append(buildPuts("bulk/", 2000, 100), expired)
+	for name, test := range map[string]struct {
+		stored  kv.Op
+		request txn.Request
+		isKept  bool
+	}{
+		"permanent key":             {permanent, txn.Request{Ops: []kv.Op{expired}}, false},
+		"temporary key":             {temporary, txn.Request{Ops: []kv.Op{expired}}, false},
+		"after a put":               {temporary, txn.Request{Ops: []kv.Op{permanent, expired}}, false},
+		"before a put":              {temporary, txn.Request{Ops: []kv.Op{expired, permanent}}, true},
+		"staged":                    {permanent, txn.Request{Ops: large}, false},
+		"replacement":               {permanent, txn.Request{Ops: []kv.Op{kv.ReplacePrefix([]byte("app/")), expired}}, false},
+		"keep_permanent, permanent": {permanent, txn.Request{Ops: []kv.Op{expired}, KeepsPermanentKeys: true}, true},
+		"keep_permanent, temporary": {temporary, txn.Request{Ops: []kv.Op{expired}, KeepsPermanentKeys: true}, false},
+		"reported as skipped":       {temporary, txn.Request{Ops: []kv.Op{expired}, CountsSkipped: true}, true},
+	} {
+		h := newHarness(t)
+		h.writeOps(test.stored)
+		result := h.expectCode(test.request, "")
+		if test.request.CountsSkipped && result.Outcome.SkippedExpired != 1 {
+			t.Errorf("%s: outcome = %+v, expected 1 expired put", name, result.Outcome)
+		}
+		items := h.listItems("app/")
+		if isKept := len(items) > 0; isKept != test.isKept || isKept && string(items[0].Value) != "old" {
+			t.Errorf("%s: items = %+v, expected the old value to stay: %t", name, items, test.isKept)
+		}
 	}
 }
 

@@ -31,8 +31,7 @@ func TestDiskErrorInTheLoopEndsOnlyTheTerm(t *testing.T) {
 	runner := sequencer.NewRunner(sequencer.Config{
 		Settings: sequencer.Settings{Signer: blocktest.Key{}, CheckpointInterval: time.Hour},
 		Store:    state, Logger: slog.New(slog.DiscardHandler),
-		FetchMajorityTime: func() (time.Time, bool) { return time.Now(), true },
-		Propose:           func(_ uint64, proposal *block.Block) error { return state.Apply(proposal) },
+		Propose: func(_ uint64, proposal *block.Block) error { return state.Apply(proposal) },
 		// The loop calls it. It uses a value after its lookup, as an evaluation does.
 		GetVoterSet: func() system.VoterSet {
 			item, _ := state.Acquire().GetItem(kv.User, []byte("key"))

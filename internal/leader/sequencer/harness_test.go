@@ -5,6 +5,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/hulvane/epilog/internal/leader/expiry"
 	"github.com/hulvane/epilog/internal/model/block"
 	"github.com/hulvane/epilog/internal/model/block/blocktest"
 	"github.com/hulvane/epilog/internal/model/errcode"
@@ -21,9 +22,11 @@ type harness struct {
 	logBytesPerSecond int
 	core              *Core
 	now               time.Duration
-	state             blocktest.State
-	log               []*block.Block
-	requests          map[string]block.RequestRecord
+	// wallOffset is how far wall time is ahead of now, which is also the elapsed time.
+	wallOffset time.Duration
+	state      blocktest.State
+	log        []*block.Block
+	requests   map[string]block.RequestRecord
 	// transactions is the content of log.
 	transactions []blocktest.AppliedTransaction
 
@@ -58,7 +61,7 @@ func (h *harness) electLeader(term uint64) {
 		},
 	}}
 	settings.MaxLogBytesPerSecond = h.logBytesPerSecond
-	core, err := NewCore(settings, h, term, h.state, h.now, int64(h.now))
+	core, err := NewCore(settings, h, term, h.state, h.now, h.getTime())
 	if err != nil {
 		h.Fatal(err)
 	}
@@ -74,9 +77,13 @@ func (h *harness) FindRequest(id string) (block.RequestRecord, bool) {
 
 func (h *harness) ReadBlocks(from uint64, _ int) ([]*block.Block, error) { return h.log[from-1:], nil }
 
+func (h *harness) getTime() kv.Instant {
+	return kv.Instant{Wall: int64(h.now + h.wallOffset), Elapsed: int64(h.now)}
+}
+
 func (h *harness) runFor(duration time.Duration) {
 	for end := h.now + duration; h.now < end; h.now += time.Millisecond {
-		h.core.SetTime(h.now, int64(h.now))
+		h.core.SetTime(h.now, h.getTime())
 		h.tickCore()
 	}
 }
@@ -94,7 +101,7 @@ func (h *harness) tickCore() {
 		h.core.FinishEvaluation(evaluation)
 	}
 	if effects.NeedsExpiryScan {
-		h.core.FinishExpiryScan(CollectExpiries(h.state.Scan(kv.User, kv.Range{}), int64(h.now)))
+		h.core.FinishExpiryScan(expiry.CollectItems(h.state.Scan(kv.User, kv.Range{}), h.getTime()))
 	}
 	h.proposed = append(h.proposed, effects.Blocks...)
 	if !h.isStalled {
@@ -126,7 +133,7 @@ func (h *harness) submitRequest(request txn.Request) *Submission {
 	if request.Token == "" {
 		request.Token = adminSecret
 	}
-	submission, err := Prepare(&request, int64(h.now))
+	submission, err := Prepare(&request, h.getTime())
 	if err != nil {
 		h.Fatal(err)
 	}

@@ -96,7 +96,7 @@ func TestConditionsEndUnderConstantWrites(t *testing.T) {
 		h.writeOps(blocktest.Put("block/late", ""))
 		conditional := h.submitRequest(test.request)
 		for deadline := h.now + time.Second; !h.hasReply(conditional) && h.now < deadline; h.now += time.Millisecond {
-			h.core.SetTime(h.now, int64(h.now))
+			h.core.SetTime(h.now, h.getTime())
 			held := h.holdEvaluations()
 			h.submitRequest(txn.Request{Ops: []kv.Op{blocktest.Put("block/late", "")}})
 			h.tickCore()
@@ -139,13 +139,13 @@ func TestConditionsHaveTheirOutcomeAtTheIndexOfTheResult(t *testing.T) {
 func TestRepeatedConditionsAreReadOnce(t *testing.T) {
 	request := buildBlocklistRequest(txn.Greater, 1)
 	request.Conditions = slices.Repeat(request.Conditions, 2400)
-	if submission, err := Prepare(&request, 0); err != nil || len(submission.conditions) != 1 {
+	if submission, err := Prepare(&request, kv.Instant{}); err != nil || len(submission.conditions) != 1 {
 		t.Fatalf("error = %v, expected one condition to evaluate", err)
 	}
 	for i := range request.Conditions {
 		request.Conditions[i].Number = uint64(i)
 	}
-	if _, err := Prepare(&request, 0); errcode.Of(err) != errcode.TooLarge {
+	if _, err := Prepare(&request, kv.Instant{}); errcode.Of(err) != errcode.TooLarge {
 		t.Errorf("error for different conditions on the same keys = %v, expected too_large", err)
 	}
 }

@@ -7,6 +7,7 @@ import (
 	"sync/atomic"
 	"time"
 
+	"github.com/hulvane/epilog/internal/leader/expiry"
 	"github.com/hulvane/epilog/internal/leader/policy"
 	"github.com/hulvane/epilog/internal/leader/writeset"
 	"github.com/hulvane/epilog/internal/model/block"
@@ -101,15 +102,14 @@ type job struct {
 	// hasReleasedForExpiry is set once queueExpiryOps has released the lock.
 	hasReleasedForExpiry bool
 	// resolutionTime is that of the next evaluation. It advances only while nothing is staged.
-	resolutionTime int64
+	resolutionTime kv.Instant
 
 	lock lockState
 	// blocker is the job that this one waits for while its lock is requested.
 	blocker *job
-	// deferred and deferredExpiries wait for this job's lock, the latter since expiryDeferralTime.
-	deferred           []deferredSubmission
-	deferredExpiries   Expiries
-	expiryDeferralTime time.Duration
+	// deferred and deferredExpiries wait for this job's lock.
+	deferred         []deferredSubmission
+	deferredExpiries expiry.Deferred
 }
 
 type jobPhase uint8
@@ -293,7 +293,7 @@ func (c *Core) startEvaluation(j *job) {
 	case j.lock == lockHeld && !c.hasCurrentInputs(j):
 		c.releaseLock(j) // Other rules read other keys.
 	}
-	if j.lock == lockHeld && c.mustWaitForExpiry(j) {
+	if j.lock == lockHeld && c.expiries.HasTurn(c.time, j.readsAnyOf) {
 		return
 	}
 	evaluation, err := c.newEvaluation(j.submissions[0])
@@ -351,7 +351,7 @@ func (c *Core) FinishEvaluation(evaluation *Evaluation) {
 	if ops, dueCount := c.listExpiryOps(&evaluation.decision); !evaluation.startsWithStagedOps && dueCount > len(ops) {
 		// The staging restarts anyway, so it can omit the keys that have expired.
 		c.abortStaging(j)
-		j.phase, j.resolutionTime = phaseQueued, max(j.resolutionTime, c.computeDueTime())
+		j.phase, j.resolutionTime = phaseQueued, c.time
 		return
 	}
 	if !evaluation.startsWithStagedOps && len(evaluation.ops) > 0 && j.restartCount < maxUnlockedRestartCount {

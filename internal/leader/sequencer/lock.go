@@ -3,6 +3,7 @@ package sequencer
 import (
 	"slices"
 
+	"github.com/hulvane/epilog/internal/leader/expiry"
 	"github.com/hulvane/epilog/internal/leader/writeset"
 	"github.com/hulvane/epilog/internal/model/kv"
 )
@@ -86,8 +87,8 @@ func (q *jobQueue) acquireLock(j *job) bool {
 // releaseLock lets the writes and expiries that have waited for j continue.
 func (c *Core) releaseLock(j *job) {
 	c.deferred.released = append(c.deferred.released, j.deferred...)
-	c.startExpiryTurn(j)
-	j.lock, j.blocker, j.deferred, j.deferredExpiries = lockUnneeded, nil, nil, Expiries{}
+	c.expiries.StartTurn(j.deferredExpiries, j.reads, c.now)
+	j.lock, j.blocker, j.deferred, j.deferredExpiries = lockUnneeded, nil, nil, expiry.Deferred{}
 	for _, other := range c.jobs.list {
 		if other.blocker == j {
 			other.blocker = nil

@@ -28,7 +28,7 @@ type checkpointRequest struct {
 	History  uint64 `json:"history"`
 	Sequence uint64 `json:"sequence"`
 	Index    uint64 `json:"index"`
-	Time     int64  `json:"time"`
+	Elapsed  int64  `json:"time"`
 }
 
 // appendMaintenance sequences changes to system records that take no index.
@@ -54,7 +54,7 @@ func (c *Core) startHistory() (err error) {
 		if err != nil {
 			return err
 		}
-		c.appendMaintenance(draft.BuildOps(&c.state, c.getLastIndex(), c.blockTime)...)
+		c.appendMaintenance(draft.BuildOps(&c.state, c.getLastIndex(), c.time.Wall)...)
 		c.putCheckpointRequest(0)
 		return nil
 	}
@@ -69,7 +69,7 @@ func (c *Core) startHistory() (err error) {
 
 func (c *Core) putCheckpointRequest(sequence uint64) {
 	c.lastCheckpointRequest = checkpointRequest{
-		History: c.head.History, Sequence: sequence, Index: c.getLastIndex(), Time: c.blockTime,
+		History: c.head.History, Sequence: sequence, Index: c.getLastIndex(), Elapsed: c.time.Elapsed,
 	}
 	c.appendMaintenance(checkpointRequests.Put("", c.lastCheckpointRequest))
 }
@@ -77,7 +77,7 @@ func (c *Core) putCheckpointRequest(sequence uint64) {
 // ConsiderCheckpoint requests a checkpoint if one is due. newestSequence
 // is that of the local store's newest checkpoint. Call it periodically.
 func (c *Core) ConsiderCheckpoint(newestSequence uint64, isUrgent bool) {
-	elapsed := time.Duration(c.blockTime - c.lastCheckpointRequest.Time)
+	elapsed := time.Duration(c.time.Elapsed - c.lastCheckpointRequest.Elapsed)
 	if c.hasSteppedDown || newestSequence < c.lastCheckpointRequest.Sequence && elapsed < checkpointTimeout {
 		return
 	}

@@ -12,14 +12,14 @@ import (
 )
 
 // PreviewRules returns the error with which the guards and freezes of state would refuse
-// request, which has no Conditions, at unixTime. It changes nothing, so any node can run it.
+// request, which has no Conditions, at now. It changes nothing, so any node can run it.
 // It first passes what its schema checks may hold to reserveMemory. It ends early with ctx.
 // shares is as in policy.Rules.CarryShares.
 func PreviewRules(
-	ctx context.Context, state kv.Reader, request *txn.Request, unixTime int64, readGrant system.Grant,
+	ctx context.Context, state kv.Reader, request *txn.Request, now kv.Instant, readGrant system.Grant,
 	shares *[]txn.ShareCount, reserveMemory func(size int) error,
 ) error {
-	submission, err := Prepare(request, unixTime)
+	submission, err := Prepare(request, now)
 	if err != nil {
 		return err
 	}
@@ -29,7 +29,7 @@ func PreviewRules(
 	}
 	evaluation := Evaluation{
 		submission: submission, writer: &writer{readGrant: readGrant}, thenRules: rules.Match(submission.then.writes),
-		blockTime: unixTime, resolutionTime: unixTime, schemaBudget: kv.NewBudget(math.MaxInt64),
+		time: now, resolutionTime: now, schemaBudget: kv.NewBudget(math.MaxInt64),
 	}
 	defer context.AfterFunc(ctx, evaluation.schemaBudget.Cancel)()
 	if err := reserveMemory(evaluation.thenRules.EstimateSchemaMemory(submission.maxValueSize)); err != nil {

@@ -3,7 +3,7 @@ package sequencer
 import "time"
 
 // stallTimeout is twice the longest sleep of the loop. The work of one turn takes far less.
-const stallTimeout = 2 * clockSampleInterval
+const stallTimeout = 2 * idleInterval
 
 // IsStalled reports whether the loop has hung, so that this voter must not lead. It never blocks.
 func (r *Runner) IsStalled() bool { return r.isStalledAt(time.Since(r.startTime)) }

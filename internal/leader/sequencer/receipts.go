@@ -67,7 +67,7 @@ func (c *Core) RepeatRevocation(credential system.RevokedCredential, lostIndex u
 	}
 	request := &txn.Request{Message: transaction.Message}
 	draft := audit.DescribeCommit(&c.state, request, transaction.Author, transaction.Ops)
-	transaction.Ops = append(transaction.Ops, draft.BuildOps(&c.state, c.getLastIndex()+1, c.blockTime)...)
+	transaction.Ops = append(transaction.Ops, draft.BuildOps(&c.state, c.getLastIndex()+1, c.time.Wall)...)
 	c.appendTransaction(transaction, nil, writeset.New(transaction.Ops))
 	c.sealIfFull()
 }

@@ -1,8 +1,6 @@
 package sequencer
 
 import (
-	"time"
-
 	"github.com/hulvane/epilog/internal/leader/policy"
 	"github.com/hulvane/epilog/internal/leader/writeset"
 	"github.com/hulvane/epilog/internal/model/kv"
@@ -19,7 +17,7 @@ type recordCache struct {
 
 func (c *Core) findWriter(secret string) (*writer, error) {
 	if cached := c.records.writers[secret]; cached != nil {
-		return cached, cached.CheckExpiry(time.Unix(0, c.blockTime))
+		return cached, cached.CheckExpiry(c.time.GetWallTime())
 	}
 	token, err := system.Authenticate(&c.state, secret)
 	if err != nil {
@@ -33,7 +31,7 @@ func (c *Core) findWriter(secret string) (*writer, error) {
 		account: c.admission.getAccount(token.Name),
 	}
 	c.records.writers[secret] = found
-	return found, found.CheckExpiry(time.Unix(0, c.blockTime))
+	return found, found.CheckExpiry(c.time.GetWallTime())
 }
 
 func (c *Core) loadRules() (policy.Rules, error) {

@@ -22,7 +22,7 @@ func (e *Evaluation) resolveOps(state kv.Reader) (branch, policy.Rules, error) {
 		allowsPrefixDelete := len(e.stagedOps) == 0 || e.stagedOps[0].Kind == kv.DeleteRange
 		// The evaluations of one staging use the same time, so that expiry does not outdate its operations.
 		e.resolution, err = policy.ResolvePublication(state, request.Publication, submitted.ops, submitted.writes,
-			e.resolutionTime, allowsPrefixDelete)
+			e.resolutionTime.Wall, allowsPrefixDelete)
 		if err == nil {
 			ops = e.resolution.Ops
 		}
@@ -31,6 +31,8 @@ func (e *Evaluation) resolveOps(state kv.Reader) (branch, policy.Rules, error) {
 		e.skippedPermanentCount = len(submitted.ops) - len(ops)
 	case e.submission.hasReplacement:
 		ops = policy.ResolveReplacements(state, submitted.ops, submitted.writes)
+	case e.submission.hasExpiredPuts:
+		ops, err = submitted.ops, e.checkSteps(state)
 	default:
 		return submitted, e.thenRules, e.checkSteps(state)
 	}
@@ -40,6 +42,9 @@ func (e *Evaluation) resolveOps(state kv.Reader) (branch, policy.Rules, error) {
 	}
 	if err != nil {
 		return branch{}, nil, err
+	}
+	if e.submission.hasExpiredPuts {
+		ops = endExpiredPuts(ops, e.submission.time)
 	}
 	resolved := branch{ops: ops, writes: writeset.New(ops)}
 	rules := e.thenRules.Match(resolved.writes)

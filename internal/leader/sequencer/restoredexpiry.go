@@ -1,33 +1,18 @@
 package sequencer
 
 import (
-	"cmp"
-	"slices"
-	"sort"
-
 	"github.com/hulvane/epilog/internal/leader/writeset"
 	"github.com/hulvane/epilog/internal/model/kv"
 )
 
 // A deadline can pass between the resolution of a rollback and its commit, and a staged put cannot be
 // withdrawn. The transaction then also deletes that key, so no index holds it. Such an expiry operation is
-// no part of the version, like any other expiry. It has the ExpiresAt of its put, which the log omits.
+// no part of the version, like any other expiry. A nonzero ExpiresAt marks it, which the log omits.
 
 // maxLockedExpiryCount is the number of due expiry operations above which a job releases its lock, once.
 const maxLockedExpiryCount = 4 * maxExpiryStepCount
 
 func isExpiryOp(op *kv.Op) bool { return op.Kind == kv.Delete && op.ExpiresAt != 0 }
-
-// listRestoredExpiries returns the expiring puts among ops, in time order.
-func listRestoredExpiries(ops []kv.Op) (expiries []expiry) {
-	for i := range ops {
-		if ops[i].ExpiresAt != 0 {
-			expiries = append(expiries, expiry{unixTime: ops[i].ExpiresAt, key: ops[i].Key})
-		}
-	}
-	slices.SortStableFunc(expiries, func(a, b expiry) int { return cmp.Compare(a.unixTime, b.unixTime) })
-	return expiries
-}
 
 // adoptStagedExpiryOps adds the expiry operations among e.stagedOps to the decision of a repeated evaluation.
 func (e *Evaluation) adoptStagedExpiryOps() {
@@ -40,42 +25,33 @@ func (e *Evaluation) adoptStagedExpiryOps() {
 	}
 	if len(ops) > 0 {
 		e.writes = append(e.writes, writeset.New(ops))
-		e.restoredExpiries = slices.DeleteFunc(e.restoredExpiries, func(restored expiry) bool {
-			return isDeleted[string(restored.key)]
-		})
+		e.restoredExpiries.DeleteKeys(func(key []byte) bool { return isDeleted[string(key)] })
 	}
-}
-
-// computeDueTime returns the latest ExpiresAt that has passed for a key of the next transaction.
-func (c *Core) computeDueTime() int64 {
-	return c.blockTime - int64(c.clockSteps.computeDelay(c.getLastIndex()+1))
 }
 
 // listExpiryOps returns the operations for the first of the dueCount restoredExpiries
 // of d whose time has come, up to the limits of an expiry transaction.
 func (c *Core) listExpiryOps(d *decision) (ops []kv.Op, dueCount int) {
-	if len(d.restoredExpiries) == 0 {
-		return nil, 0
-	}
-	dueTime := c.computeDueTime()
-	isLater := func(i int) bool { return d.restoredExpiries[i].unixTime > dueTime }
-	dueCount = sort.Search(len(d.restoredExpiries), isLater)
+	remaining, dueCount := d.restoredExpiries, d.restoredExpiries.CountDue(c.time)
 	for size := 0; len(ops) < min(dueCount, maxExpiryStepCount) && size < maxInlineSize; {
-		due := d.restoredExpiries[len(ops)]
-		ops, size = append(ops, kv.Op{Kind: kv.Delete, Key: due.key, ExpiresAt: due.unixTime}), size+len(due.key)
+		due, _ := remaining.PopDue(c.time)
+		ops, size = append(ops, kv.Op{Kind: kv.Delete, Key: due.Key, ExpiresAt: c.time.Wall}), size+len(due.Key)
 	}
 	return ops, dueCount
 }
 
-// recordExpiryOps adds a result of listExpiryOps to the net effect of d.
-func (d *decision) recordExpiryOps(ops []kv.Op) {
-	d.restoredExpiries, d.writes = d.restoredExpiries[len(ops):], append(d.writes, writeset.New(ops))
+// recordExpiryOps adds the last result of listExpiryOps to the net effect of d.
+func (c *Core) recordExpiryOps(d *decision, ops []kv.Op) {
+	for range ops {
+		d.restoredExpiries.PopDue(c.time)
+	}
+	d.writes = append(d.writes, writeset.New(ops))
 }
 
 // takeExpiryOps returns the expiry operations that the commit of d must carry, and records them.
 func (c *Core) takeExpiryOps(d *decision) (allOps []kv.Op) {
 	for ops, _ := c.listExpiryOps(d); len(ops) > 0; ops, _ = c.listExpiryOps(d) {
-		d.recordExpiryOps(ops)
+		c.recordExpiryOps(d, ops)
 		allOps = append(allOps, ops...)
 	}
 	return allOps
@@ -98,8 +74,8 @@ func (c *Core) queueExpiryOps(j *job) bool {
 		j.hasReleasedForExpiry = true
 		c.releaseLock(j)
 	}
-	d.recordExpiryOps(ops)
-	d.ops = slices.Insert(d.ops, j.staging.opCount, ops...)
+	c.recordExpiryOps(d, ops)
+	d.ops = kv.ConcatOps(d.ops[:j.staging.opCount], ops, d.ops[j.staging.opCount:])
 	d.unlockedOpCount, d.size = j.staging.opCount+len(ops), d.size+measureOps(ops)
 	return true
 }

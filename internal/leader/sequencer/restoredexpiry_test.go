@@ -44,7 +44,7 @@ func TestRollbackOmitsAKeyThatExpiresDuringItsStaging(t *testing.T) {
 					h.submitRequest(txn.Request{Ops: []kv.Op{buildExpiringPut("app/block", time.Hour)}})
 				}
 			}
-			commitTime, feedKeys := h.core.blockTime, kv.PrefixRange([]byte("app/feed/"))
+			commitTime, feedKeys := h.core.time.Wall, kv.PrefixRange([]byte("app/feed/"))
 			sequencedItems := slices.Collect(h.core.state.Scan(kv.User, feedKeys))
 			h.core.sealBlock()
 			h.applyBlocks(append(h.proposed, h.core.effects.Blocks...)...)
@@ -76,14 +76,15 @@ func TestRollbackOmitsAKeyThatExpiresBeforeItIsSequenced(t *testing.T) {
 		h := newHarness(t)
 		h.expectCode(buildPublication(txn.Publication{}, buildExpiringPut("app/feed", time.Second)), "")
 		h.expectCode(buildPublication(txn.Publication{}), "")
-		rollback, err := Prepare(new(buildPreviousRollback()), int64(h.now))
+		rollback, err := Prepare(new(buildPreviousRollback()), h.getTime())
 		if err != nil {
 			t.Fatal(err)
 		}
 		if clockStep == 0 {
 			h.runFor(time.Second)
 		}
-		h.core.SetTime(h.now, int64(h.now+clockStep))
+		h.wallOffset = clockStep
+		h.core.SetTime(h.now, h.getTime())
 		h.core.Submit(rollback)
 		if items := slices.Collect(h.core.state.Scan(kv.User, kv.Range{})); len(items) != expectedCount {
 			t.Errorf("clock step of %v: keys = %+v, expected %d", clockStep, items, expectedCount)

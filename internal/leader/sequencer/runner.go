@@ -8,6 +8,7 @@ import (
 	"time"
 
 	"github.com/hulvane/epilog/internal/base/syncutil"
+	"github.com/hulvane/epilog/internal/leader/expiry"
 	"github.com/hulvane/epilog/internal/leader/logtime"
 	"github.com/hulvane/epilog/internal/leader/pacing"
 	"github.com/hulvane/epilog/internal/model/block"
@@ -21,6 +22,9 @@ import (
 
 // maintenanceInterval bounds the delay of a checkpoint request or a new voter set.
 const maintenanceInterval = 250 * time.Millisecond
+
+// idleInterval is how often the loop of a voter that does not lead shows that it runs.
+const idleInterval = 2 * time.Second
 
 // maxTurnDuration is several times what a turn of ordinary submissions takes.
 const maxTurnDuration = 10 * time.Millisecond
@@ -38,16 +42,12 @@ type Config struct {
 	GetVoterSet func() system.VoterSet
 	// ListVoterKeys, if not nil, returns the key that Signer has now, and those of the voters that it has met.
 	ListVoterKeys func() (own system.VoterKey, others []system.VoterKey)
-	// FetchMajorityTime returns a time that a majority of voters has reached, if a majority answers.
-	// It may block briefly, and is called only if this voter leads before seeing a live log.
-	FetchMajorityTime func() (time.Time, bool)
-	// FetchInitialTime, if not nil, replaces FetchMajorityTime for an empty store. The default is the local clock.
-	FetchInitialTime func() (time.Time, bool)
-	// FetchSealTime, if not nil, returns a time by which the last applied block was sealed. It may block briefly.
-	FetchSealTime func() time.Time
-	// IsFollowing, if not nil, reports whether another voter leads term now.
-	IsFollowing func(term uint64) bool
-	Logger      *slog.Logger
+	// FetchClockBounds polls the voters' wall clocks, as logtime.FetchBounds does. The default is a single voter's.
+	FetchClockBounds func(context.Context) (logtime.Bounds, bool)
+	// FetchSealTime returns a host time by which the last applied block was sealed, as
+	// logtime.AgeTracker does. It may block briefly. The default is the current host time.
+	FetchSealTime func(logtime.Bounds) time.Duration
+	Logger        *slog.Logger
 }
 
 // Runner drives a Core for each term in which this voter leads.
@@ -59,13 +59,10 @@ type Runner struct {
 	// leadingTerm is 0 while this voter does not lead.
 	leadingTerm       atomic.Uint64
 	leadershipChanged chan struct{}
-	// clockOffset is block time minus monotonic time, or 0 while no Core leads.
-	clockOffset atomic.Int64
-	// knownOffset is clockOffset whichever voter leads, or 0 until this one has seen a live log.
-	knownOffset atomic.Int64
-	endedTerm   atomic.Uint64
-	// clockBounds is nil until SetClockBounds.
-	clockBounds atomic.Pointer[logtime.Bounds]
+	// clock is nil while no Core leads. Only the loop sets it, and only after the first lastClockPoll.
+	clock         atomic.Pointer[logtime.Clock]
+	lastClockPoll atomic.Pointer[clockPoll]
+	endedTerm     atomic.Uint64
 	// progressTime is when the loop last read the monotonic clock, or 0 before Run.
 	progressTime atomic.Int64
 	submissions  submissionQueue
@@ -76,7 +73,6 @@ type Runner struct {
 
 	// The remaining fields belong to the loop.
 	view                *store.View
-	clock               Clock
 	core                *Core
 	coreTerm            uint64
 	nextMaintenanceTime time.Duration
@@ -87,6 +83,12 @@ type Runner struct {
 
 // NewRunner returns a Runner that does not lead.
 func NewRunner(config Config) *Runner {
+	if config.FetchClockBounds == nil {
+		config.FetchClockBounds = func(ctx context.Context) (logtime.Bounds, bool) { return logtime.FetchBounds(ctx, nil) }
+	}
+	if config.FetchSealTime == nil {
+		config.FetchSealTime = func(logtime.Bounds) time.Duration { return logtime.ReadHostTime() }
+	}
 	return &Runner{
 		config: config, startTime: time.Now(), leadershipChanged: make(chan struct{}, 1),
 		submissions: submissionQueue{added: make(chan struct{}, 1)},
@@ -108,18 +110,7 @@ func (r *Runner) SetLeadership(term uint64, isLeading bool) {
 func (r *Runner) GetEndedTerm() uint64 { return r.endedTerm.Load() }
 
 // IsLeading reports, without a lock, whether the Runner sequences writes.
-func (r *Runner) IsLeading() bool { return r.leadingTerm.Load() != 0 && r.clockOffset.Load() != 0 }
-
-// SetClockBounds keeps block time from following a local clock that differs from the majority's.
-func (r *Runner) SetClockBounds(bounds logtime.Bounds) { r.clockBounds.Store(&bounds) }
-
-// EstimateTime returns the block time, or the wall time until this voter has seen a live log.
-func (r *Runner) EstimateTime() time.Time {
-	if offset := r.knownOffset.Load(); offset != 0 {
-		return time.Unix(0, offset+int64(time.Since(r.startTime)))
-	}
-	return time.Now()
-}
+func (r *Runner) IsLeading() bool { return r.leadingTerm.Load() != 0 && r.clock.Load() != nil }
 
 // FollowFleet makes admission follow the reports that listReports returns. Call it before Run.
 func (r *Runner) FollowFleet(listReports func() []lag.Report) { r.listLagReports = listReports }
@@ -134,11 +125,11 @@ func (r *Runner) GetPacing() (state pacing.State, isActive bool) {
 
 // Write commits request. Its error is ErrNotLeader or has an errcode.Code.
 func (r *Runner) Write(ctx context.Context, request *txn.Request) (txn.Result, error) {
-	clockOffset, now := r.clockOffset.Load(), time.Since(r.startTime)
-	if clockOffset == 0 || r.isStalledAt(now) {
+	now, isLeading := r.ReadTime()
+	if !isLeading || r.isStalledAt(time.Since(r.startTime)) {
 		return txn.Result{}, ErrNotLeader
 	}
-	submission, err := Prepare(request, clockOffset+int64(now))
+	submission, err := Prepare(request, now)
 	if err != nil {
 		return txn.Result{}, err
 	}
@@ -204,6 +195,7 @@ func (r *Runner) Run(ctx context.Context) error {
 		r.background.Wait()
 		r.view.Release()
 	}()
+	r.background.Go(func() { r.runClockPolls(ctx) })
 	for ctx.Err() == nil {
 		// A fault may have interrupted the Core in the middle of a change.
 		if err := r.config.Store.CatchFault(func() { r.runLoop(ctx) }); err != nil {
@@ -223,7 +215,7 @@ func (r *Runner) runLoop(ctx context.Context) {
 			return
 		case <-timer.C:
 		case <-r.leadershipChanged:
-			r.updateLeadership()
+			r.updateLeadership(ctx)
 		case <-storeChanged:
 			storeChanged = r.config.Store.Changed()
 			r.updateTime()
@@ -258,7 +250,7 @@ func (r *Runner) submitQueued(maxCount int) {
 
 // discardCore ends the term, and replies to the submissions that the Core holds.
 func (r *Runner) discardCore() {
-	r.clockOffset.Store(0)
+	r.clock.Store(nil)
 	if r.core != nil {
 		r.core.StepDown(nil)
 		r.core.failInFlight(0, errOutcomeUnknown)
@@ -291,45 +283,21 @@ func (r *Runner) refreshView() {
 
 // updateTime passes the current time to the Core, and returns its monotonic part.
 func (r *Runner) updateTime() time.Duration {
-	wallTime := time.Now()
-	now := wallTime.Sub(r.startTime)
+	now := time.Since(r.startTime)
 	r.progressTime.Store(int64(now))
-	var unixTime, clockOffset int64
 	if r.core != nil && !r.core.hasSteppedDown {
-		target := wallTime.UnixNano()
-		if bounds := r.clockBounds.Load(); bounds != nil {
-			target = bounds.SelectTarget(r.clock.extrapolateTime(now), target, wallTime.Sub(bounds.MeasuredAt))
-		}
-		unixTime = max(r.core.ReadClock(&r.clock, now, target), r.core.blockTime)
-		clockOffset = unixTime - int64(now)
-		r.clock.AdvanceTo(unixTime)
-	} else {
-		r.endedTerm.Store(r.coreTerm)
-		r.clock.ObserveLog(now, r.view.Time(), r.isLogLive)
-		if !r.clock.isSet && r.isLogLive() {
-			r.clock.setTime(now, r.view.Time())
-		}
+		r.core.SetTime(now, r.advanceClock())
+		return now
 	}
-	if r.clock.isSet {
-		r.knownOffset.Store(r.clock.unixTime - int64(r.clock.updatedAt))
-	}
-	r.clockOffset.Store(clockOffset)
+	r.endedTerm.Store(r.coreTerm)
+	r.clock.Store(nil)
 	if r.core != nil {
-		r.core.SetTime(now, unixTime)
+		r.core.SetTime(now, r.core.time)
 	}
 	return now
 }
 
-// isLogLive reports whether the last applied block is one of the current leader.
-func (r *Runner) isLogLive() bool {
-	if r.config.IsFollowing == nil {
-		return false
-	}
-	blocks, _ := r.config.Store.ReadBlocks(r.view.Position().Sequence, 1)
-	return len(blocks) > 0 && r.config.IsFollowing(blocks[0].Term)
-}
-
-func (r *Runner) updateLeadership() {
+func (r *Runner) updateLeadership(ctx context.Context) {
 	term := r.leadingTerm.Load()
 	if term == r.coreTerm {
 		return
@@ -347,41 +315,30 @@ func (r *Runner) updateLeadership() {
 		r.core.failInFlight(0, errOutcomeUnknown)
 		r.tickCore()
 	}
-	sealTime := time.Now()
-	if r.config.FetchSealTime != nil {
-		sealTime = r.config.FetchSealTime()
-	}
-	wallTime := time.Now()
-	now := wallTime.Sub(r.startTime)
-	if !r.clock.isSet {
-		var isKnown bool
-		if wallTime, isKnown = r.fetchStartTime(); !isKnown {
-			term = 0 // The next turn of the loop asks again, if this voter still leads.
-			syncutil.Notify(r.leadershipChanged)
-			return
-		}
-		now = time.Since(r.startTime)
-	}
-	unixTime := r.clock.ReadTime(now, wallTime.UnixNano())
-	core, err := NewCore(r.config.Settings, r.config.Store, term, r.view, now, unixTime)
-	if err != nil {
-		r.config.Logger.Error("cannot sequence writes", "term", term, "error", err)
+	bounds, isKnown := r.fetchStartBounds(ctx)
+	if !isKnown {
+		term = 0 // The next turn of the loop asks again, if this voter still leads.
+		syncutil.Notify(r.leadershipChanged)
 		return
 	}
-	core.ProveLogAge(now - sealTime.Sub(r.startTime))
-	r.core, r.nextMaintenanceTime, r.training = core, now, newTrainingSchedule(r.view, now)
+	if err := r.startCore(term, bounds); err != nil {
+		r.config.Logger.Error("cannot sequence writes", "term", term, "error", err)
+	}
 }
 
-// fetchStartTime returns the time from which a voter that has seen no live log continues.
-func (r *Runner) fetchStartTime() (time.Time, bool) {
-	switch {
-	case r.view.Time() != 0:
-		return r.config.FetchMajorityTime()
-	case r.config.FetchInitialTime != nil:
-		return r.config.FetchInitialTime()
-	default:
-		return time.Now(), true
+func (r *Runner) startCore(term uint64, bounds logtime.Bounds) error {
+	clock, err := StartClock(r.view, r.config.FetchSealTime(bounds), bounds)
+	if err != nil {
+		return err
 	}
+	now := time.Since(r.startTime)
+	core, err := NewCore(r.config.Settings, r.config.Store, term, r.view, now, clock.ReadTime(logtime.ReadHostTime()))
+	if err != nil {
+		return err
+	}
+	r.core, r.nextMaintenanceTime, r.training = core, now, newTrainingSchedule(r.view, now)
+	r.clock.Store(&clock)
+	return nil
 }
 
 // tickCore carries out the Core's effects and returns the time until its next
@@ -389,7 +346,7 @@ func (r *Runner) fetchStartTime() (time.Time, bool) {
 func (r *Runner) tickCore() time.Duration {
 	now, core := r.updateTime(), r.core
 	if core == nil {
-		return clockSampleInterval
+		return idleInterval
 	}
 	if !core.hasSteppedDown {
 		r.runMaintenance(now)
@@ -415,9 +372,9 @@ func (r *Runner) tickCore() time.Duration {
 		})
 	}
 	if effects.NeedsExpiryScan {
-		blockTime := core.blockTime
+		scanTime := core.time
 		r.readInBackground(func(view *store.View) func() {
-			expiries := CollectExpiries(view.ScanExpiring(), blockTime)
+			expiries := expiry.CollectItems(view.ScanExpiring(), scanTime)
 			return func() { core.FinishExpiryScan(expiries) }
 		})
 	}
@@ -430,7 +387,7 @@ func (r *Runner) tickCore() time.Duration {
 		}
 	}
 	if core.IsFinished() {
-		return clockSampleInterval
+		return idleInterval
 	}
 	return core.NextDeadline() - time.Since(r.startTime)
 }

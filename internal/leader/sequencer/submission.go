@@ -32,9 +32,10 @@ type Submission struct {
 	then, otherwise branch
 	hasReplacement  bool
 	maxValueSize    int
-	unixTime        int64
-	// hasDeadline is set if a key's expiry may count from unixTime.
-	hasDeadline bool
+	// time is when the request arrived. Each ttl counts from it.
+	time kv.Instant
+	// hasExpiredPuts is set if then has a put whose expires_at had passed at time, and which must end its key.
+	hasExpiredPuts bool
 	// conditions is those of Request without repetitions, and conditionReads their keys.
 	conditions     []txn.Condition
 	conditionReads *writeset.Set
@@ -52,28 +53,29 @@ type branch struct {
 }
 
 // Prepare validates and indexes request, and counts its times to live from
-// unixTime. Its cost grows with the request, so call it outside the Core's loop.
-func Prepare(request *txn.Request, unixTime int64) (*Submission, error) {
+// now. Its cost grows with the request, so call it outside the Core's loop.
+func Prepare(request *txn.Request, now kv.Instant) (*Submission, error) {
 	if err := request.Validate(); err != nil {
 		return nil, err
 	}
 	partCount := len(request.Ops) + len(request.ElseOps) + len(request.Conditions) + len(request.ListPastItems())
-	ops, hasExpired := request.Ops, func(op kv.Op) bool { return op.ExpiresAt != 0 && op.ExpiresAt <= unixTime }
-	// For a publication, such a put says that its key is not desired.
-	if request.Publication == nil && len(request.StepOpCounts) == 0 && slices.ContainsFunc(ops, hasExpired) {
-		ops = slices.DeleteFunc(slices.Clone(ops), hasExpired)
+	ops, hasExpired := request.Ops, func(op kv.Op) bool { return now.HasReached(op.GetDeadline()) }
+	// For a publication, an expired put says that its key is not desired.
+	hasExpiredPuts := request.Publication == nil && slices.ContainsFunc(ops, hasExpired)
+	if hasExpiredPuts && request.CountsSkipped && len(request.StepOpCounts) == 0 {
+		// The caller is told of them. An import of an old export must not end the keys that were renewed since.
+		ops, hasExpiredPuts = slices.DeleteFunc(kv.ConcatOps(ops), hasExpired), false
 	}
 	submission := &Submission{
 		Request: request, size: request.Size() + recordOverhead*partCount,
-		then:           prepareBranch(ops, unixTime, request.Publication != nil),
-		otherwise:      prepareBranch(request.ElseOps, unixTime, false),
-		hasReplacement: request.HasReplacement(), conditions: request.ListDistinctConditions(), unixTime: unixTime,
-		hasDeadline: request.Publication != nil,
+		then:           prepareBranch(ops, now, request.Publication != nil),
+		otherwise:      prepareBranch(request.ElseOps, now, false),
+		hasReplacement: request.HasReplacement(), conditions: request.ListDistinctConditions(),
+		time: now, hasExpiredPuts: hasExpiredPuts,
 	}
 	for _, ops := range [...][]kv.Op{request.Ops, request.ElseOps} {
 		for i := range ops {
 			submission.maxValueSize = max(submission.maxValueSize, len(ops[i].Value))
-			submission.hasDeadline = submission.hasDeadline || ops[i].TTL != 0 || ops[i].ExpiresAt != 0
 		}
 	}
 	submission.conditionReads = listConditionReads(submission.conditions)
@@ -94,15 +96,15 @@ func Prepare(request *txn.Request, unixTime int64) (*Submission, error) {
 
 var emptyWrites = writeset.New(nil)
 
-func prepareBranch(ops []kv.Op, unixTime int64, isPublication bool) branch {
+func prepareBranch(ops []kv.Op, now kv.Instant, isPublication bool) branch {
 	if len(ops) == 0 {
 		return branch{writes: emptyWrites}
 	}
 	if slices.ContainsFunc(ops, func(op kv.Op) bool { return op.TTL != 0 }) {
-		ops = slices.Clone(ops) // The caller may retry with the same request.
+		ops = kv.ConcatOps(ops) // The caller may retry with the same request.
 		for i := range ops {
 			if ops[i].TTL != 0 {
-				ops[i].ExpiresAt, ops[i].TTL = unixTime+int64(ops[i].TTL), 0
+				ops[i].SetDeadline(now.ComputeDeadline(ops[i].TTL))
 				if isPublication {
 					ops[i].ExpiresAt = versions.AdjustTTLDeadline(ops[i].ExpiresAt)
 				}

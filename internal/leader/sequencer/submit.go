@@ -142,12 +142,12 @@ func (c *Core) commitDecision(evaluation *Evaluation, staged *block.StagedRefere
 			transaction.Ops = slices.Concat(transaction.Ops, expiryOps)
 		}
 		writes := evaluation.writes
-		if auditOps := evaluation.auditDraft.BuildOps(&c.state, result.Index+1, c.blockTime); len(auditOps) > 0 {
+		if auditOps := evaluation.auditDraft.BuildOps(&c.state, result.Index+1, c.time.Wall); len(auditOps) > 0 {
 			transaction.Ops = slices.Concat(transaction.Ops, auditOps)
 			writes = append(slices.Clip(writes), writeset.New(auditOps))
 		}
 		result = buildResult(c.appendTransaction(transaction, evaluation.writer.account, writes...))
-		c.AddExpiries(evaluation.expiries)
+		c.expiries.AddList(evaluation.expiries)
 		if evaluation.submission.isDifference() {
 			evaluation.writer.chargeWriteRate(c.now, len(evaluation.ops))
 		}

@@ -27,7 +27,7 @@ func (c *Core) SetVoterSet(voters system.VoterSet, wallTime time.Time) {
 		transaction = block.Transaction{Modifies: true, Author: audit.ClusterAuthor, Message: "revoke former voters"}
 		index++
 	}
-	auditOps := audit.DescribeVoterSet(&c.state, voters, revocations).BuildOps(&c.state, index, c.blockTime)
+	auditOps := audit.DescribeVoterSet(&c.state, voters, revocations).BuildOps(&c.state, index, c.time.Wall)
 	transaction.Ops = append(append(auditOps, revocations...), op)
 	c.appendTransaction(transaction, nil, writeset.New(transaction.Ops))
 }

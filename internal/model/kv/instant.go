@@ -29,6 +29,9 @@ func (i *Item) GetDeadline() Deadline { return Deadline{i.ExpiresAt, i.ElapsedDe
 // GetDeadline returns when the key of a Put ends. It ignores TTL.
 func (op *Op) GetDeadline() Deadline { return Deadline{op.ExpiresAt, op.ElapsedDeadline} }
 
+// GetDeadline returns when a key with a ends.
+func (a Attributes) GetDeadline() Deadline { return Deadline{a.ExpiresAt, a.ElapsedDeadline} }
+
 // SetDeadline sets when the key of a Put ends, and clears TTL.
 func (op *Op) SetDeadline(deadline Deadline) {
 	op.ExpiresAt, op.ElapsedDeadline, op.TTL = deadline.ExpiresAt, deadline.ElapsedDeadline, 0

@@ -23,7 +23,7 @@ func (m *logRateMeter) addBlock(added *block.Block) {
 	defer m.mutex.Unlock()
 	if added.History == m.previous.History && added.Sequence == m.previous.Sequence+1 {
 		m.bytes = m.bytes*rateDecay + float64(len(added.Bytes()))
-		m.seconds = m.seconds*rateDecay + time.Duration(added.Time-m.previous.Time).Seconds()
+		m.seconds = m.seconds*rateDecay + time.Duration(added.Elapsed-m.previous.Elapsed).Seconds()
 	}
 	m.previous = added.Header
 }

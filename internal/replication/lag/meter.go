@@ -25,7 +25,7 @@ const (
 
 // Progress is the state of the local replica.
 type Progress struct {
-	// BlockTime is the Time of the last applied block, and AppliedAt when it was applied.
+	// BlockTime is the Elapsed of the last applied block, and AppliedAt when it was applied.
 	BlockTime int64
 	AppliedAt time.Duration
 	// KnownHead is the newest block that the replica has heard of.

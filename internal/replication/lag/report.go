@@ -25,7 +25,7 @@ type Report struct {
 	Sender string
 	// Replica is empty if no replica of the subtree is keeping up.
 	Replica string
-	// LogTime is that of Replica, in Unix nanoseconds.
+	// LogTime is the elapsed time that Replica has reached; see kv.Instant.
 	LogTime int64
 	// SpareCores is the least sustained spare CPU of the subtree, which may be another replica's.
 	SpareCores float64

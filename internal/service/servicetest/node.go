@@ -14,6 +14,7 @@ import (
 	"time"
 
 	"github.com/hulvane/epilog/internal/base/testutil"
+	"github.com/hulvane/epilog/internal/leader/logtime"
 	"github.com/hulvane/epilog/internal/leader/sequencer"
 	"github.com/hulvane/epilog/internal/model/block"
 	"github.com/hulvane/epilog/internal/model/block/blocktest"
@@ -46,7 +47,7 @@ type Options struct {
 	Fleet        service.Fleet
 	// AnonymousRead allows every key if it is nil.
 	AnonymousRead []string
-	// LogTimeOffset is how far the first block's time is ahead of the local clock.
+	// LogTimeOffset is how far the cluster's wall time is ahead of the local clock.
 	LogTimeOffset time.Duration
 }
 
@@ -86,8 +87,11 @@ func Start(t testing.TB, options Options) *Node {
 		t.Fatal(err)
 	}
 	n := &Node{Store: opened, t: t, directory: options.Directory, Runner: sequencer.NewRunner(sequencer.Config{
-		FetchMajorityTime: func() (time.Time, bool) { return time.Now(), true },
-		FetchInitialTime:  func() (time.Time, bool) { return time.Now().Add(options.LogTimeOffset), true },
+		FetchClockBounds: func(ctx context.Context) (logtime.Bounds, bool) {
+			bounds, isKnown := logtime.FetchBounds(ctx, nil)
+			bounds.Lower, bounds.Upper = bounds.Lower+int64(options.LogTimeOffset), bounds.Upper+int64(options.LogTimeOffset)
+			return bounds, isKnown
+		},
 		Settings: sequencer.Settings{
 			Signer: blocktest.Key{}, CheckpointInterval: options.Retention, MaxLogBytesPerSecond: 1 << 30,
 			MaxKeysPerSecond: 1 << 30,
@@ -188,9 +192,6 @@ func (n *Node) Status() apitypes.Status {
 
 // ReadPosition implements service.Leader.
 func (n *Node) ReadPosition(context.Context) (block.Position, error) { return n.Store.Head(), nil }
-
-// FetchTime implements service.Leader. The voter's wall clock agrees with its block time.
-func (n *Node) FetchTime(context.Context) (time.Time, error) { return n.EstimateTime(), nil }
 
 // ChangeMembers implements service.Leader. It changes nothing.
 func (n *Node) ChangeMembers(context.Context, peer.MemberChange) ([]peer.Member, error) {

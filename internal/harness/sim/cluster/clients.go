@@ -25,6 +25,8 @@ const (
 type clientState struct {
 	// writes is keyed by Request.Message, which is unique and equals any Request.ID.
 	writes map[string]*write
+	// timesToLive is keyed by the ElapsedDeadline that a leader has computed.
+	timesToLive map[int64]timeToLive
 	// lastAcknowledged is the highest sequence of an acknowledged write in the current history.
 	lastAcknowledged uint64
 	isStopped        bool
@@ -70,6 +72,11 @@ func (p *process) startWrites() {
 	w := &write{
 		request:  txn.Request{Token: adminSecret, Message: name, Ops: p.drawOps(name)},
 		minIndex: p.history.getHead().Index,
+	}
+	if p.drawChance(4) { // The expires_at may have passed. The other put makes the request modify the state even then.
+		expiresAt := p.readTrueTime() + int64(p.drawDuration(maxTimeToLive)-maxTimeToLive/8)
+		w.request.Ops = append(w.request.Ops, kv.Op{Key: p.drawKey(), Value: []byte(name)},
+			kv.Op{Key: p.drawKey(), Value: []byte(name), ExpiresAt: expiresAt})
 	}
 	if p.drawChance(2) {
 		key := p.drawKey()

@@ -93,8 +93,12 @@ type simulation struct {
 	// keptLostIndexes are those that a vouch has lost, although keys still have them.
 	keptLostIndexes map[uint64]bool
 	isVouchPending  bool
-	clients         clientState
-	faults          faultState
+	// lastRestoredOrdinal is that of the last history that a restore began, or 0.
+	lastRestoredOrdinal int
+	// hasHadWrongMajority is set once half of the voters that one poll asked have had a wrong clock.
+	hasHadWrongMajority bool
+	clients             clientState
+	faults              faultState
 }
 
 // Run injects faults under load, heals them and waits for convergence.
@@ -131,7 +135,7 @@ func newSimulation(config Config) *simulation {
 		report:      Report{Counts: map[string]int{}},
 		nodesByName: map[string]*node{}, transport: transportState{messages: map[uint64]*message{}},
 		history: newHistory(), preparedHistories: map[uint64]*history{}, keptLostIndexes: map[uint64]bool{},
-		clients: clientState{writes: map[string]*write{}},
+		clients: clientState{writes: map[string]*write{}, timesToLive: map[int64]timeToLive{}},
 	}
 	s.histories = []*history{s.history}
 	s.random, s.logger = s.NewRandom(), s.newLogger("simulator")
@@ -192,6 +196,7 @@ func (s *simulation) addNode(role peer.Role, region simnet.Region, linkRate int6
 			7000),
 	}
 	added := &node{simulation: s, info: info, host: s.AddHost(info.Address, region, linkRate)}
+	added.rebootHost()
 	added.store, added.backup.store = s.newStoreModel(), s.newStoreModel()
 	s.nodes, s.peers, s.nodesByName[info.Name] = append(s.nodes, added), append(s.peers, info), added
 	return added

@@ -46,7 +46,8 @@ func TestFixedSeedsPass(t *testing.T) {
 	}
 	for _, event := range []string{
 		"writes acknowledged", "writes refused", "writes with an unknown outcome", "staged transactions committed",
-		"keys expired",
+		"keys expired by a ttl", "keys expired by an expires_at", "puts that had expired", "outages of all voters",
+		"forward steps of wall time", "outages that a monotonic clock proved",
 		"linearizable reads", "snapshots installed", "log ranges fetched", "member changes", "torn WAL writes",
 		"crashes with data loss on a voter",
 		"runs with the longest block interval",

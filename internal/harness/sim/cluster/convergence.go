@@ -23,6 +23,7 @@ const (
 // node up to date under load, and then to delete the keys that have expired.
 func (s *simulation) awaitConvergence() {
 	s.logger.Info("every fault has ended")
+	s.correctWallClocks()
 	healed, healedSequence := s.history, s.history.getHead().Sequence
 	isBehind := func(n *node) bool { return !n.hasConverged(healedSequence) }
 	if !s.RunUntil(convergenceTimeout, func() bool {
@@ -40,6 +41,7 @@ func (s *simulation) awaitConvergence() {
 			s.describeNodes(isBehind))
 	}
 	s.clients.isStopped = true
+	s.checkWallTime()
 	if !s.RunUntil(convergenceTimeout, func() bool { return s.findExpiredKey() == nil }) {
 		s.failCheck(checkExpiry, "%s has expired, but is not deleted", s.findExpiredKey())
 	}
@@ -72,7 +74,7 @@ func (n *node) hasConverged(healedSequence uint64) bool {
 func (s *simulation) findExpiredKey() []byte {
 	state := s.history.getLastCommit().state
 	for item := range state.Scan(kv.User, kv.Range{}) {
-		if item.ExpiresAt != 0 && item.ExpiresAt+int64(maxExpiryDelay) < state.Time() {
+		if state.GetTime().MeasureLifetime(item.GetDeadline()) < -maxExpiryDelay {
 			return item.Key
 		}
 	}

@@ -181,8 +181,9 @@ func (s *simulation) buildHistory(parent *history, sequence uint64, request *con
 			}
 		}
 	}
+	stamp := block.NewStamp(state.Time(), state.Elapsed())
 	// Its term of 0 ends the open stagings.
-	applyBlock(block.Seal(state.Position(), 0, state.Time(), &block.Body{Transactions: []block.Transaction{
+	applyBlock(block.SealWithStamp(state.Position(), 0, stamp, &block.Body{Transactions: []block.Transaction{
 		{Ops: []kv.Op{system.VoterSets.Put("", system.VoterSet{}), system.PutRestore(h.number, restore)}},
 	}}, blocktest.Key{}))
 	genesis := state.Position()
@@ -195,7 +196,7 @@ func (s *simulation) buildHistory(parent *history, sequence uint64, request *con
 	h.lastKeptIndex = restore.BackupIndex
 	h.genesisSequence, h.modelsByIndex[genesis.Index] = genesis.Sequence, state.Model
 	if request != nil {
-		first := block.Seal(genesis, request.Term, state.Time(), &block.Body{}, blocktest.Key{})
+		first := block.SealWithStamp(genesis, request.Term, stamp, &block.Body{}, blocktest.Key{})
 		applyBlock(first)
 		h.commits = append(h.commits, &commit{block: first, state: state, checkpointMark: genesis.Sequence})
 		h.certifiedAt[genesis.Sequence] = first.Sequence
@@ -253,6 +254,7 @@ func (s *simulation) restoreBackup(members []*node) {
 	s.countEvent("histories started by a restore")
 	restored := s.buildHistory(source, sequence, nil)
 	s.startHistory(restored)
+	s.lastRestoredOrdinal = restored.ordinal
 	s.consensusConfig.InitialMembers = nil
 	restoredCount := len(members) - s.random.IntN((len(members)+1)/2)
 	for i, n := range members {

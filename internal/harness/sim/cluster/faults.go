@@ -31,7 +31,7 @@ type fault struct {
 }
 
 // recoverableFaultCount is how many of allFaults come before those that destroy data or change the members.
-const recoverableFaultCount = 14
+const recoverableFaultCount = 16
 
 var allFaults = []fault{
 	{"loss", func(n *node, duration time.Duration) {
@@ -67,7 +67,9 @@ var allFaults = []fault{
 		n.addPartition(duration, func(from, to *simnet.Host) bool { return n.HashPath(from, to, salt) < fraction })
 	}},
 	{"pause", func(n *node, duration time.Duration) { n.host.Pause(duration) }},
-	{"clock jump", func(n *node, _ time.Duration) { n.wallClockOffset = n.drawDuration(4*time.Hour) - 2*time.Hour }},
+	{"clock step", func(n *node, duration time.Duration) { n.stepWallClocks([]*node{n}, duration) }},
+	{"clock step of voters", (*node).stepVoterClocks},
+	{"outage of all voters", (*node).stopAllVoters},
 	{"crash", (*node).crashFor},
 	{"crash of a group", func(n *node, duration time.Duration) {
 		for index, isIncluded := range n.drawGroup() {
@@ -155,9 +157,14 @@ func (s *simulation) addPartition(duration time.Duration, isBlocked func(from, t
 	})
 }
 
-func (n *node) crashFor(duration time.Duration) {
+func (n *node) crashFor(duration time.Duration) { n.stopFor(duration, n.drawChance(2)) }
+
+func (n *node) stopFor(duration time.Duration, isRebooted bool) {
 	n.countEvent("crashes")
 	n.crashProcess()
+	if isRebooted {
+		n.rebootHost()
+	}
 	n.ScheduleAfter(duration, n.startProcess)
 }
 

@@ -25,6 +25,7 @@ const (
 	checkRetries          = "retries"
 	checkResults          = "results"
 	checkExpiry           = "expiry"
+	checkClocks           = "clocks"
 	checkLinearizableRead = "linearizable reads"
 	checkStaleness        = "staleness"
 	checkReadiness        = "readiness"
@@ -139,10 +140,7 @@ func (n *node) recordCommit(committed *block.Block) {
 		n.failCheck(checkOneHistory, "%s committed a block of term %d that contradicts the history: %v", n.info.Name,
 			committed.Term, err)
 	}
-	if committed.Time < previous.state.Time() {
-		n.failCheck(checkExpiry, "block %d has time %d, its predecessor %d", committed.Sequence, committed.Time,
-			previous.state.Time())
-	}
+	n.checkBlockTime(previous.state.GetTime(), committed)
 	n.checkDurableCopies(committed)
 	added := &commit{
 		block: committed, state: state, time: n.Now(), checkpointMark: previous.checkpointMark,
@@ -208,13 +206,11 @@ func (s *simulation) checkTransaction(committed *block.Block, transaction *block
 		if op.Space != kv.User {
 			continue
 		}
-		s.countEvent("keys expired")
-		item, _ := transaction.Before.GetItem(kv.User, op.Key)
-		if transaction.Author != sequencer.ExpiryAuthor || op.Kind != kv.Delete || item.ExpiresAt == 0 ||
-			item.ExpiresAt > committed.Time {
-			s.failCheck(checkExpiry, "block %d at time %d changes %s, which expires at %d, without a request",
-				committed.Sequence, committed.Time, op.Key, item.ExpiresAt)
+		if transaction.Author != sequencer.ExpiryAuthor || op.Kind != kv.Delete {
+			s.failCheck(checkExpiry, "block %d changes %s without a request", committed.Sequence, op.Key)
 		}
+		item, _ := transaction.Before.GetItem(kv.User, op.Key)
+		s.checkExpiredItem(committed, item)
 	}
 }
 
@@ -227,7 +223,7 @@ func (s *simulation) checkClientTransaction(w *write, sequence uint64, transacti
 	case w.unrefusedCount == 0:
 		s.failCheck(checkRefusedWrites, "%s is in block %d, but every attempt was refused", name, sequence)
 	case conditionFailed != transaction.ConditionFailed || transaction.Modifies != (len(ops) > 0) ||
-		!slices.EqualFunc(ops, transaction.Ops, isSameOp):
+		!slices.EqualFunc(ops, transaction.Ops, s.isSameOp):
 		s.failCheck(checkResults,
 			"%s in block %d has ConditionFailed %t and %d operations, expected %t and the request's %d",
 			name, sequence, transaction.ConditionFailed, len(transaction.Ops), conditionFailed, len(ops))
@@ -260,9 +256,16 @@ func evaluateRequest(request *txn.Request, state kvtest.Model) (ops []kv.Op, con
 	return nil, conditionFailed
 }
 
-// isSameOp allows for the leader's conversion of a time to live into a time.
-func isSameOp(requested, logged kv.Op) bool {
+// isSameOp allows for the leader's conversion of a time to live into deadlines, and of an expired put into a delete.
+func (s *simulation) isSameOp(requested, logged kv.Op) bool {
+	if requested.ExpiresAt != 0 && logged.Kind == kv.Delete && s.mayHavePassed(requested.ExpiresAt) {
+		s.countEvent("puts that had expired")
+		requested = kv.Op{Kind: kv.Delete, Key: requested.Key}
+	}
+	hasSameDeadline := requested.ExpiresAt == logged.ExpiresAt && logged.ElapsedDeadline == 0
+	if requested.TTL != 0 {
+		hasSameDeadline = logged.ExpiresAt != 0 && logged.ElapsedDeadline != 0
+	}
 	return requested.Kind == logged.Kind && bytes.Equal(requested.Key, logged.Key) &&
-		bytes.Equal(requested.Value, logged.Value) && bytes.Equal(requested.End, logged.End) &&
-		(requested.TTL == 0) == (logged.ExpiresAt == 0)
+		bytes.Equal(requested.Value, logged.Value) && bytes.Equal(requested.End, logged.End) && hasSameDeadline
 }

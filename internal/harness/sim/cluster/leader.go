@@ -1,10 +1,13 @@
 package cluster
 
 import (
+	"slices"
 	"time"
 
 	"github.com/hulvane/epilog/internal/consensus"
 	"github.com/hulvane/epilog/internal/harness/sim/installer"
+	"github.com/hulvane/epilog/internal/leader/expiry"
+	"github.com/hulvane/epilog/internal/leader/logtime"
 	"github.com/hulvane/epilog/internal/leader/sequencer"
 	"github.com/hulvane/epilog/internal/model/block"
 	"github.com/hulvane/epilog/internal/model/kv"
@@ -20,8 +23,6 @@ const (
 	maxEvaluationDelay = 30 * time.Millisecond
 	// maxCompressionDelay exceeds the interval between blocks, so drafts finish out of order.
 	maxCompressionDelay = 10 * time.Millisecond
-	// startUnixTime is the wall clock at the start of a run.
-	startUnixTime = 1_800_000_000 * time.Second
 )
 
 type leadershipState struct {
@@ -30,8 +31,12 @@ type leadershipState struct {
 	// core stays after its term, to answer the remaining submissions.
 	core           *sequencer.Core
 	hasSteppedDown bool
-	clock          sequencer.Clock
-	blockTime      int64
+	clock          logtime.Clock
+	// time is the last reading of clock.
+	time kv.Instant
+	// poll is nil until a majority has answered one. It is the lastPollNumber of pollCount that have started.
+	poll                      *clockPoll
+	pollCount, lastPollNumber int
 	// tickAt is the deadline for which a timer is scheduled.
 	tickAt     time.Duration
 	responders map[*sequencer.Submission]func(sequencer.Reply)
@@ -63,13 +68,16 @@ func (v *voterDriver) updateLeadership() {
 		l.stepDown(nil)
 		v.tickSequencer()
 	}
-	l.coreTerm = l.leadingTerm
-	if l.coreTerm == 0 {
+	if l.coreTerm = l.leadingTerm; l.coreTerm == 0 {
 		return
 	}
-	state := *v.getState()
-	l.blockTime = max(v.readBlockTime(), state.Time())
-	core, err := sequencer.NewCore(v.settings, v.node, l.coreTerm, state, v.readClock(), l.blockTime)
+	if !v.startClock() {
+		l.coreTerm = 0
+		v.scheduleAfter(clockPollInterval/4, v.updateLeadership)
+		return
+	}
+	l.time = l.clock.ReadTime(v.readHostTime())
+	core, err := sequencer.NewCore(v.settings, v.node, l.coreTerm, *v.getState(), v.readClock(), l.time)
 	if err != nil {
 		v.failCheck(checkConvergence, "%s cannot sequence term %d: %v", v.info.Name, l.coreTerm, err)
 	}
@@ -79,25 +87,14 @@ func (v *voterDriver) updateLeadership() {
 	v.runLeaderMaintenance()
 }
 
-func (v *voterDriver) readBlockTime() int64 {
-	return v.leadership.clock.ReadTime(v.readClock(), v.readWallClock())
-}
-
-func (v *voterDriver) readWallClock() int64 {
-	return int64(startUnixTime + v.Now() + v.wallClockOffset)
-}
-
 func (v *voterDriver) updateTime() {
 	l := &v.leadership
 	if l.isSequencing() {
-		l.blockTime = max(l.blockTime, l.core.ReadClock(&l.clock, v.readClock(), v.readWallClock()))
-		l.clock.AdvanceTo(l.blockTime)
-	} else {
-		l.clock.ObserveLog(v.readClock(), v.getState().Time(),
-			func() bool { return v.core.Status().Leader.Name != "" })
+		l.clock = l.clock.Adjust(l.poll.bounds)
+		l.time = l.clock.ReadTime(v.readHostTime())
 	}
 	if l.core != nil {
-		l.core.SetTime(v.readClock(), l.blockTime)
+		l.core.SetTime(v.readClock(), l.time)
 	}
 }
 
@@ -108,11 +105,12 @@ func (v *voterDriver) submitWrite(request *txn.Request, respond func(sequencer.R
 		return
 	}
 	v.updateTime()
-	submission, err := sequencer.Prepare(request, l.blockTime)
+	submission, err := sequencer.Prepare(request, l.time)
 	if err != nil {
 		respond(sequencer.Reply{Err: err})
 		return
 	}
+	v.recordTimesToLive(slices.Concat(request.Ops, request.ElseOps), l.time)
 	l.responders[submission] = respond
 	l.core.Submit(submission)
 	v.tickSequencer()
@@ -141,7 +139,7 @@ func (v *voterDriver) tickSequencer() {
 		})
 	}
 	if effects.NeedsExpiryScan {
-		expiries := sequencer.CollectExpiries(v.getState().Scan(kv.User, kv.Range{}), l.blockTime)
+		expiries := expiry.CollectItems(v.getState().Scan(kv.User, kv.Range{}), l.time)
 		v.scheduleAfter(v.drawDuration(maxEvaluationDelay), func() {
 			core.FinishExpiryScan(expiries)
 			v.tickSequencer()
@@ -199,7 +197,7 @@ func (v *voterDriver) runLeaderMaintenance() {
 		voterSet.Voters = append(voterSet.Voters, system.Site{Name: member.Name})
 	}
 	v.updateTime()
-	l.core.SetVoterSet(voterSet, time.Unix(0, l.blockTime))
+	l.core.SetVoterSet(voterSet, l.time.GetWallTime())
 	l.core.ConsiderCheckpoint(v.store.getNewestCheckpoint(), false)
 	if v.store.getNewestCheckpoint() > l.certified {
 		v.certifyCheckpoint(status.Members)

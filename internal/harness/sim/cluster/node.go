@@ -38,7 +38,7 @@ type node struct {
 		store   storeModel
 		raftLog consensus.Log
 	}
-	wallClockOffset time.Duration
+	clocks hostClocks
 	// The store fails until storeFullUntil, and no WAL sync ends before walStalledUntil.
 	storeFullUntil, walStalledUntil time.Duration
 	// hasLostData is set from a disk fault until the node has recovered lostSequence

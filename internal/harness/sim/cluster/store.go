@@ -174,12 +174,12 @@ func (p *process) maintainStore() {
 	if mark := commits[store.head].checkpointMark; mark > store.base && (p.voter != nil || p.drawChance(3)) {
 		store.checkpoints, store.base, store.durable = append(store.checkpoints, mark), mark, store.head
 	}
-	cutoff := p.getState().Time() - int64(p.settings.CheckpointInterval)
+	cutoff := p.getState().Elapsed() - int64(p.settings.CheckpointInterval)
 	certified := p.findCertifiedCheckpoint()
 	var kept []uint64
 	for index, sequence := range store.checkpoints {
 		if index == len(store.checkpoints)-1 || sequence == certified && sequence != 0 ||
-			p.voter != nil && (sequence == certified || commits[store.checkpoints[index+1]].state.Time() >= cutoff) {
+			p.voter != nil && (sequence == certified || commits[store.checkpoints[index+1]].state.Elapsed() >= cutoff) {
 			kept = append(kept, sequence)
 		}
 	}
@@ -191,7 +191,7 @@ func (p *process) maintainStore() {
 	if len(store.checkpoints) > 0 {
 		oldest = store.checkpoints[0]
 	}
-	for store.first <= oldest && store.first < store.head && commits[store.first].state.Time() < cutoff {
+	for store.first <= oldest && store.first < store.head && commits[store.first].state.Elapsed() < cutoff {
 		store.first++
 	}
 }

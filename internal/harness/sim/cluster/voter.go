@@ -48,6 +48,8 @@ func (p *process) startVoter() {
 	p.scheduleEvery(storePollInterval, v.scheduleApply)
 	p.scheduleEvery(storeSyncInterval, v.syncStore)
 	p.scheduleEvery(leaderInterval, v.runLeaderMaintenance)
+	p.scheduleEvery(clockPollInterval, v.pollClocks)
+	p.scheduleEvery(logAgeInterval, v.recordLogAge)
 }
 
 func (v *voterDriver) receivePayload(from string, payload []byte) {

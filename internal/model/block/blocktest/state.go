@@ -46,6 +46,9 @@ func (s State) Elapsed() int64 { return s.stamp.Elapsed }
 // Stamp returns the Stamp of the last applied block.
 func (s State) Stamp() block.Stamp { return s.stamp }
 
+// GetTime returns Time and Elapsed.
+func (s State) GetTime() kv.Instant { return kv.Instant{Wall: s.Time(), Elapsed: s.Elapsed()} }
+
 // CountOpenStagings returns the number of stagings that are neither committed nor aborted.
 func (s State) CountOpenStagings() int { return len(s.stagings) }
 
