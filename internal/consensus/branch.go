@@ -252,13 +252,10 @@ func (c *Core) IsBranchNeeded(term uint64) bool {
 	return c.leader != nil && c.leader.phase == leaderElected && c.isVouched() && term == c.election.term
 }
 
-func (c *Core) listPendingBlocks() (pending []*block.Block) {
-	for _, entry := range c.log.listEntries() {
-		if held, _, _ := decodeEntry(entry); held != nil && held.Position().Compare(c.store.Head) > 0 {
-			pending = append(pending, held)
-		}
-	}
-	return pending
+func (c *Core) listPendingBlocks() []*block.Block {
+	return decodeBlocks(c.log.listEntries(), func(held *block.Block) bool {
+		return held.Position().Compare(c.store.Head) > 0
+	})
 }
 
 // listEntries returns the durable entries that are not compacted.

@@ -56,6 +56,9 @@ type Config struct {
 	OnLeadership func(term uint64, leading bool)
 	// OnLogIncomplete, which may be nil, is called for Event.IsLogIncomplete.
 	OnLogIncomplete func()
+	// BeforeDiscard, which may be nil, receives ListLogBlocks before a vouch or a restore removes entries of the Raft
+	// log. It may block, and is called again until it succeeds.
+	BeforeDiscard func([]*block.Block) error
 	// ListRecordedMembers, which may be nil, returns the argument of Core.ReportRecordedMembers. It may block.
 	ListRecordedMembers func() ([]Member, error)
 	// IsRevoked, which may be nil, is asked for each request to join.
@@ -77,6 +80,8 @@ type Runner struct {
 	startTime time.Time
 	network   *network
 	disk      *disk
+	// diskLogMutex guards disk.log, which only runDisk changes.
+	diskLogMutex sync.Mutex
 	// isLogUnread is set if an I/O error kept the start from reading the Raft log.
 	isLogUnread bool
 

@@ -55,7 +55,9 @@ func (r *Runner) runDisk(ctx context.Context) {
 			continue
 		}
 		for _, write := range writes {
-			r.disk.stageWrite(write)
+			if !r.stageWrite(ctx, write) {
+				return
+			}
 		}
 		startTime := time.Now()
 		if !r.flushUntilDurable(ctx) {
@@ -87,7 +89,9 @@ func (r *Runner) rereadLog(ctx context.Context) {
 		r.updateCore(func(now time.Duration) {
 			isDone = r.core.recovery.phase != phaseRejoining || len(r.core.pendingWrites) > 0
 			if !isDone && err == nil && !isFailedCall(state.Damage) {
+				r.diskLogMutex.Lock()
 				r.disk.setState(state)
+				r.diskLogMutex.Unlock()
 				r.core.now, r.core.recovery, isDone = now, recoveryState{startedAt: now}, true
 				r.core.inspectDisk(state)
 			}

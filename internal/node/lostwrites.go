@@ -10,6 +10,7 @@ import (
 	"path/filepath"
 	"slices"
 	"strings"
+	"syscall"
 	"time"
 
 	"github.com/hulvane/epilog/internal/base/fsutil"
@@ -24,24 +25,25 @@ import (
 // The name of a backup in the data directory has the index of its state between these.
 const lostWritesPrefix, lostWritesSuffix = "lost-writes-", ".backup"
 
-// holdsLostWrites reports whether replaced may be the only copy of writes that next
-// lacks. A restore discards writes on purpose, so then only a voter's state counts: it may have
-// acknowledged some that the operator could not know of.
-func (n *Node) holdsLostWrites(replaced, next *store.View) (bool, error) {
+// hasForked reports whether replaced has writes that the same history lacks in the state with the lineage later.
+func (n *Node) hasForked(replaced *store.View, later system.Lineage) bool {
 	position := replaced.Position()
-	// A damaged state proves nothing, and saveLostWrites reports it.
-	local, localErr := loadLineage(replaced)
-	later, err := n.fetchLaterLineage(position, next)
-	if n.divergence.coversPosition(position) && !local.IsContainedIn(position.Index, position.Hash.String(), later) ||
-		localErr == nil && len(later.TermStarts) > 0 && local.HasForked(position.Index, later) {
-		return true, nil
-	}
+	local, localErr := loadLineage(replaced) // A damaged state proves nothing, and writeLostState reports it.
+	isContradicted := n.divergence.coversPosition(position) &&
+		!local.IsContainedIn(position.Index, position.Hash.String(), later)
+	return isContradicted || localErr == nil && len(later.TermStarts) > 0 && local.HasForked(position.Index, later)
+}
+
+// savesWritesAt reports whether a restore or a vouch in later has lost the last write before position, and this node
+// must save it. A restore discards writes on purpose, so then only a voter's state counts: it may have
+// acknowledged some that the operator could not know of.
+func (n *Node) savesWritesAt(position block.Position, later system.Lineage) bool {
 	isDiscarded := slices.ContainsFunc(later.Restores, func(restore system.Restore) bool {
 		return position.History == restore.DiscardedHistory && position.Index <= restore.DiscardedIndex
 	})
 	return !isDiscarded && slices.ContainsFunc(later.Restores, func(restore system.Restore) bool {
 		return restore.HasLost(position.Index) && n.savesWritesLostBy(restore)
-	}), err
+	})
 }
 
 func (n *Node) savesWritesLostBy(restore system.Restore) bool {
@@ -100,31 +102,72 @@ func (n *Node) saveRetainedState(replaced, next *store.View) error {
 	return n.saveReplacedState(replaced, next, "free disk space, and keep the data directory, which holds the writes")
 }
 
-// saveReplacedState writes a backup of replaced if that holds lost writes. The alarm of a failure ends with advice.
+// saveReplacedState saves the writes and the revocations of replaced that next lacks. The alarm of a failure ends
+// with advice.
 func (n *Node) saveReplacedState(replaced, next *store.View, advice string) error {
-	position := replaced.Position()
-	isLost, err := n.holdsLostWrites(replaced, next)
-	if err == nil && (isLost || next != nil || n.getKnownHistory() > position.History) {
-		err = n.saveLostRevocations(replaced, next)
-	}
-	if err != nil || !isLost {
+	later, err := n.fetchLaterLineage(replaced.Position(), next)
+	if err != nil && !n.hasForked(replaced, later) {
 		return err
 	}
-	path := filepath.Join(n.config.DataDirectory, fmt.Sprint(lostWritesPrefix, position.Index, lostWritesSuffix))
+	lost, err := n.findLostState(replaced, later)
+	if err != nil {
+		return n.reportLostWritesFailure(err, advice)
+	}
+	if lost != nil || next != nil || n.getKnownHistory() > replaced.Position().History {
+		err = n.saveLostRevocations(cmp.Or(lost, replaced), next)
+	}
+	if err != nil || lost == nil {
+		return err
+	}
+	return n.reportLostWritesFailure(n.writeLostState(lost), advice)
+}
+
+// findLostState returns this node's newest state, if that may be the only copy of writes that the state with the
+// lineage later lacks. Otherwise it returns nil. That state is replaced, plus the blocks of a voter's Raft log.
+func (n *Node) findLostState(replaced *store.View, later system.Lineage) (*store.View, error) {
+	blocks, err := n.listLostBlocks(replaced.Position(), later)
+	if err != nil {
+		return nil, err
+	}
+	if len(blocks) > 0 {
+		extended, err := n.store.BuildExtendedView(context.Background(), blocks)
+		if err == nil && extended.Position() == blocks[len(blocks)-1].Position() {
+			return extended, nil
+		} else if _, isSystemError := errors.AsType[syscall.Errno](err); isSystemError {
+			return nil, err // A later attempt may succeed, as after the operator has freed disk space.
+		}
+		n.config.Logger.Error("cannot add the lost writes of the Raft log to the replaced state",
+			"index", replaced.Position().Index, "last_index", blocks[len(blocks)-1].Index, "error", err)
+	}
+	if n.hasForked(replaced, later) || n.savesWritesAt(replaced.Position(), later) {
+		return replaced, nil
+	}
+	return nil, nil //nolint:nilnil // Nothing is lost.
+}
+
+// reportLostWritesFailure raises an alarm and returns its error, or ends the alarm if err is nil.
+func (n *Node) reportLostWritesFailure(err error, advice string) error {
+	if err != nil {
+		err = fmt.Errorf("save the writes that the cluster has lost: %w; %s", err, advice)
+	}
+	n.lostWritesFailure.Store(&err)
+	return err
+}
+
+// writeLostState writes a backup of lost, unless an earlier call has.
+func (n *Node) writeLostState(lost *store.View) error {
+	name := fmt.Sprint(lostWritesPrefix, lost.Position().Index, lostWritesSuffix)
+	path := filepath.Join(n.config.DataDirectory, name)
 	if _, err := os.Stat(path); err == nil {
 		return nil
 	}
-	err = writeBackupFile(path, replaced)
-	switch {
-	case replaced.Err() != nil:
-		n.config.Logger.Error("cannot save the writes that the cluster has lost", "error", replaced.Err())
-		err = nil
-	case err != nil:
-		err = fmt.Errorf("save the writes that the cluster has lost: %w; %s", err, advice)
-	default:
+	err := writeBackupFile(path, lost)
+	if lost.Err() != nil {
+		n.config.Logger.Error("cannot save the writes that the cluster has lost", "error", lost.Err())
+		return nil //nolint:nilerr // The store retains the files of an unreadable state.
+	} else if err == nil {
 		n.config.Logger.Warn("saved the writes that the cluster has lost", "path", path)
 	}
-	n.lostWritesFailure.Store(&err)
 	return err
 }
 

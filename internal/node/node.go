@@ -77,6 +77,8 @@ type Node struct {
 	// unsavedReceipts wait for room on the disk. receiptsMutex also guards their file.
 	receiptsMutex   sync.Mutex
 	unsavedReceipts []system.RevocationReceipt
+	// discardedBlocksMutex guards the changes of the file discardedBlocksFileName.
+	discardedBlocksMutex sync.Mutex
 	// isPreparingBranch is set during prepareBranch.
 	isPreparingBranch atomic.Bool
 	// hasCaughtUp stays set: a node that is cut off later keeps serving.

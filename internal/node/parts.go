@@ -57,6 +57,7 @@ func (n *Node) listParts() []part {
 			n.repeatTask("replace untrusted checkpoint", settingsInterval, n.replaceUntrustedCheckpoint),
 			n.repeatTaskOnEvent("record the age of the log", logAgeInterval, n.voter.appliedTerms.changed,
 				n.voter.recordLogAge),
+			n.repeatTask("remove discarded blocks", settingsInterval, n.removeDiscardedBlocks),
 			n.repeatTask("report where writes come from", originInterval, n.voter.reportWriteShares),
 			n.repeatTask("fetch a confirmation", confirmationInterval, n.fetchConfirmationIfStale),
 			n.repeatTask("resign", leaderInterval, n.voter.transferLeadershipIfSequencerStopped))

@@ -59,6 +59,7 @@ func openVoter(n *Node, listenAddress netip.AddrPort) (v *voter, err error) {
 		OnLogIncomplete:     func() { n.divergence.recordDivergence(n.store.Head()) },
 		IsRevoked:           v.isRevokedInStore,
 		ListRecordedMembers: n.listRecordedMembers,
+		BeforeDiscard:       n.saveDiscardedBlocks,
 		OnLeadership: func(term uint64, isLeading bool) {
 			n.gossip.SetLeader(isLeading)
 			v.sequencer.SetLeadership(term, isLeading)

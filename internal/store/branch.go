@@ -5,7 +5,6 @@ import (
 	"errors"
 	"fmt"
 	"io/fs"
-	"math"
 	"path/filepath"
 	"slices"
 	"time"
@@ -115,23 +114,19 @@ func (noPacer) restAfterWork(context.Context) {}
 func (s *Store) buildBranchView(
 	ctx context.Context, deltaDirectory string, options BranchOptions,
 ) (view *View, history uint64, err error) {
-	current := s.lockGeneration()
-	files := catalog{number: current.number, checkpoints: []*Manifest{current.getNewestCheckpoint()}}
-	head := current.head
-	s.applyMutex.Unlock()
-	g, err := s.newGeneration(files, deltaDirectory, nil, s.options.Logger)
-	if err != nil {
-		return nil, 0, err
-	}
-	// The mappings outlive the names of the temporary delta files.
-	defer func() { err = errors.Join(err, g.close(), s.disk.removeAll(deltaDirectory)) }()
-	g.markApplied, g.values.MemoryLimit = nil, 0
-	if err := g.replayBlocks(ctx, current.log, math.MaxUint64); err != nil {
-		return nil, 0, err
-	} else if g.head.Compare(head) < 0 {
-		return nil, 0, fmt.Errorf("the log ends at block %d, expected %d: %w", g.head.Sequence, head.Sequence, ErrGap)
-	}
+	err = s.editPrivateCopy(ctx, deltaDirectory, func(g *generation) error {
+		view, history, err = g.startBranch(options)
+		return err
+	})
+	return view, history, err
+}
+
+// startBranch applies the pending blocks and the records of a branch to g, which is a private copy.
+func (g *generation) startBranch(options BranchOptions) (view *View, history uint64, err error) {
 	restore := system.Restore{BackupIndex: g.head.Index, IsVouch: true}
+	if kept := block.SelectChain(g.head, options.Pending); len(kept) > 0 {
+		restore.KeptTerm, restore.KeptIndex = kept[len(kept)-1].Term, kept[len(kept)-1].Index
+	}
 	start := system.TermStart{Index: g.head.Index, BlockHash: g.head.Hash.String(), Time: options.Now.UnixNano()}
 	if history, err = g.applyPendingBlocks(options); err != nil {
 		return nil, 0, err

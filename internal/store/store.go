@@ -88,10 +88,11 @@ type Store struct {
 	generation atomic.Pointer[generation]
 
 	// The mutexes are acquired in this order.
-	branchMutex  sync.Mutex // Held while a branch is prepared or installed.
-	rebuildMutex sync.Mutex // Held while the next generation is built.
-	filesMutex   sync.Mutex // Held while the catalog or chunk files change.
-	applyMutex   sync.Mutex // Guards the mutable fields of the generation.
+	branchMutex    sync.Mutex // Held while a branch is prepared or installed.
+	rebuildMutex   sync.Mutex // Held while the next generation is built.
+	extensionMutex sync.Mutex // Held during BuildExtendedView.
+	filesMutex     sync.Mutex // Held while the catalog or chunk files change.
+	applyMutex     sync.Mutex // Guards the mutable fields of the generation.
 
 	installer    atomic.Pointer[Installer]
 	repairSource atomic.Pointer[BlockSource]

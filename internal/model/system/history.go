@@ -74,6 +74,10 @@ type Restore struct {
 	TrustsBackup bool     `json:"trusts_backup,omitempty"`
 	// IsVouch is set if the first state is that of a leader after a vouch, and no backup's.
 	IsVouch bool `json:"vouch,omitempty"`
+	// KeptTerm and KeptIndex are those of the last block beyond BackupIndex that the leader of a vouch has taken from
+	// its Raft log. The writes of those blocks are kept, although their indexes count as lost.
+	KeptTerm  uint64 `json:"kept_term,omitempty"`
+	KeptIndex uint64 `json:"kept_index,omitempty"`
 }
 
 // PutRestore returns the operation that records how history began.
@@ -88,6 +92,12 @@ func FindRestore(state kv.Reader, history uint64) (Restore, bool, error) {
 
 // HasLost reports whether index belongs to a history that r replaced.
 func (r Restore) HasLost(index uint64) bool { return r.BackupIndex < index && index < r.FirstIndex }
+
+// HasKept reports whether r has kept every write up to the block of term that ends at index. One leader seals
+// all blocks of a term, so that block precedes the last kept one, or adds no write to it.
+func (r Restore) HasKept(term, index uint64) bool {
+	return term == r.KeptTerm && r.BackupIndex < index && index <= r.KeptIndex
+}
 
 // CheckIndex returns HistoryMismatch if one of restores has lost index.
 func CheckIndex(restores []Restore, index uint64) error {
