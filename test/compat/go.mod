@@ -16,6 +16,7 @@ require (
 	github.com/hulvane/epilog v0.0.0
 	github.com/miekg/dns v1.1.73
 	github.com/redis/go-redis/v9 v9.24.0
+	github.com/valkey-io/valkey-go v1.0.81
 	go.etcd.io/etcd/api/v3 v3.7.4
 	go.etcd.io/etcd/client/v3 v3.7.4
 	go.uber.org/zap v1.27.1

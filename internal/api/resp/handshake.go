@@ -125,6 +125,10 @@ func executeClient(s *session, arguments [][]byte) error {
 	case subcommand == "SETNAME" && len(arguments) == 2:
 		s.reply.writeOK()
 		return s.setName(arguments[1])
+	case subcommand == "TRACKING":
+		return s.executeTracking(arguments[1:])
+	case subcommand == "CACHING" && len(arguments) == 2:
+		return s.executeCaching(arguments[1])
 	case subcommand == "GETNAME":
 		s.reply.writeOptional(codec.Plain([]byte(s.name)), s.name != "")
 	case subcommand == "ID":

@@ -16,7 +16,8 @@ func parseGet(input []byte) (key []byte, size int) {
 // executeGets answers consecutive GETs at the start of input with one batched
 // lookup. It is an optimization only: whatever would wait or fail is left unconsumed.
 func (s *session) executeGets(input []byte) (consumed, commandCount int) {
-	if s.caller == nil || s.multi != nil || s.parser.missingCount > 0 || len(s.writes.commands) > 0 {
+	isWithinRequest := s.multi != nil || s.parser.missingCount > 0 || s.cachesNextReply
+	if s.caller == nil || isWithinRequest || len(s.writes.commands) > 0 {
 		return 0, 0
 	}
 	var lookups [store.MaxBatchSize]store.Lookup

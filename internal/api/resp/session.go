@@ -36,6 +36,8 @@ type session struct {
 	quickCommandCount int
 	// mustNotWait is set while an event loop drives the session.
 	mustNotWait bool
+	// isTracking is set by CLIENT TRACKING, and cachesNextReply by CLIENT CACHING.
+	isTracking, cachesNextReply bool
 	// multi is nil outside a MULTI block.
 	multi *multiBlock
 	// writes is empty or paused between calls of executeRequests. Its replies precede any later one.
@@ -143,6 +145,10 @@ func (s *session) executeRequest(input []byte) (consumed int) {
 		if s.mustNotWait {
 			return 0
 		}
+	}
+	if s.cachesNextReply {
+		s.cachesNextReply = false
+		defer s.invalidateCachedReply()
 	}
 	switch {
 	case err == nil && s.caller == nil && selected.class != classHandshake:
