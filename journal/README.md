@@ -108,6 +108,7 @@ entries cite, and `reports/` the full output of their runs.
 - [grpc-server](grpc-server.md): grpc-go in place of a gRPC server of our own
 - [resp-server](resp-server.md): The Redis protocol's parser, I/O model and batched lookups
 - [resp-writes](resp-writes.md): Redis writes in a pipeline
+- [protocol-meanings](protocol-meanings.md): Redis types, misspelled addresses, future watches and client-side caching
 - [stalled-watchers](stalled-watchers.md): Resuming watches, and clients that stop reading
 - [client-memory](client-memory.md): One memory budget for all protocols
 - [client-failover](client-failover.md): Leaving a stale endpoint
@@ -393,7 +394,7 @@ Each entry says who found the bug, how it showed, its cause, its fix and its tes
 - [recreated-log-ignores-vouched-learner](bug-recreated-log-ignores-vouched-learner.md): A vouch for a member without a Raft ID did not count
 - [recreated-token-inherits-debt](bug-recreated-token-inherits-debt.md): A token that was created again could not write
 - [redis-connection-fails-after-restore](bug-redis-connection-fails-after-restore.md): After a restore, a Redis connection failed every read
-- [redis-exists-misses-set](bug-redis-exists-misses-set.md): `EXISTS` said that a set with members was absent (open)
+- [redis-exists-misses-set](bug-redis-exists-misses-set.md): `EXISTS` said that a set with members was absent
 - [redis-expire-exhausts-memory](bug-redis-expire-exhausts-memory.md): `EXPIRE` of a large value ended the node
 - [redis-expire-gt-uses-wall-clock](bug-redis-expire-gt-uses-wall-clock.md): `EXPIRE GT` shortened a block at a site with a fast clock
 - [redis-lost-write-at-late-restore](bug-redis-lost-write-at-late-restore.md): A lost Redis write went unreported at a node that restored late

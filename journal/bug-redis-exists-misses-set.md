@@ -1,4 +1,4 @@
-# `EXISTS` said that a set with members was absent (open)
+# `EXISTS` said that a set with members was absent
 
 **Found by** an independent tester (a model). It had been documented as a limit.
 
@@ -33,4 +33,4 @@ is now checked for members (`TestMultiOfSETNXMayDependOnAsManyKeysAsTheLimit`).
 
 **Cost.** One seek for each lookup of an absent name without those characters. `GET routes` beside `routes/api` is now `WRONGTYPE`; `MGET` still gives null.
 
-**Test.** `TestCommandsOnKeysSeeASetWithMembers`. `TestExistsOfASetWithASeparatorInItsName` is expected to fail.
+**Test.** `TestCommandsOnKeysSeeASetWithMembers`. Names with a separator were [fixed later by a stored type](protocol-meanings.md).

@@ -22,13 +22,14 @@ var commandTemplates = []string{
 	// The second command replaces the time of the first, so that no key is compared with an almost equal one.
 	"EXPIRE k1 4500 GT|LT XX|_ ; EXPIRE k1 2500|8500 XX",
 	"DEL|UNLINK k1|k2|k3 k1|k2|_|_",
-	"SADD s1|s2 a|b|c|_ a|d|_ e|_", "SREM s1|s2 a|b|c|d d|e|_",
-	"HSET|HMSET h1|h2 f|g|h 1|2 f|i|_ 3", "HSETNX h1|h2 f|g 4", "HDEL h1|h2 f|g|h|i f|i|_",
+	"SADD s1|app:s2 a|b|c|_ a|d|_ e|_", "SREM s1|app:s2 a|b|c|d d|e|_",
+	"HSET|HMSET h1|pools/h.2 f|g|h 1|2 f|i|_ 3", "HSETNX h1|pools/h.2 f|g 4", "HDEL h1|pools/h.2 f|g|h|i f|i|_",
 }
 
 var readTemplates = []string{
-	"MGET k1 k2 k3", "TTL k1|k2|k3", "SMEMBERS|SCARD s1|s2", "SSCAN s1|s2 0 MATCH *|[a-c]", "HGET h1|h2 f|g|h|i",
-	"HSCAN h1|h2 0 MATCH *|f NOVALUES|_", "HLEN h1|h2",
+	"MGET k1 k2 k3", "TTL k1|k2|k3", "SMEMBERS|SCARD s1|app:s2", "SSCAN s1|app:s2 0 MATCH *|[a-c]", "HGET h1|pools/h.2 f|g|h|i",
+	"HSCAN h1|pools/h.2 0 MATCH *|f NOVALUES|_", "HLEN h1|pools/h.2",
+	"EXISTS|TYPE|TTL|GET s1|app:s2|h1|pools/h.2|k1",
 }
 
 func drawCommands(random *rand.Rand, templates []string) (commands [][]any) {

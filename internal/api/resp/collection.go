@@ -5,7 +5,7 @@ import (
 
 	"github.com/hulvane/epilog/internal/model/errcode"
 	"github.com/hulvane/epilog/internal/model/kv"
-	"github.com/hulvane/epilog/internal/service"
+	"github.com/hulvane/epilog/internal/model/system"
 	"github.com/hulvane/epilog/internal/store/chunk"
 	"github.com/hulvane/epilog/internal/store/codec"
 )
@@ -37,27 +37,37 @@ func newCollectionError(name []byte) error {
 		name, string(appendCollectionPrefix(nil, name))+"MEMBER")
 }
 
-// isPlainName reports whether a lookup of name, if no such key exists, refers to a set or hash. Any
-// other name may be a path, host or address that only precedes longer keys, as 10.0.0.0 does 10.0.0.0/8.
+// isPlainName reports whether the keys under name form a collection even without a stored type, as those
+// of a rule set or of format 2 do. Any other name may be a path, host or address that only precedes longer
+// keys, as 10.0.0.0 does 10.0.0.0/8.
 func isPlainName(name []byte) bool {
 	return len(name) > 0 && len(name) < kv.MaxKeySize && !bytes.ContainsAny(name, "/:.")
 }
 
-// hasStoredMembers reports whether the set or hash name has a member in read.
-func hasStoredMembers(read *service.Read, name []byte) (hasMembers bool, err error) {
-	err = read.ScanRecords(kv.PrefixRange(appendCollectionPrefix(nil, name)), func(*chunk.Record) bool {
+// getStoredType returns the type that a command has declared for name, or "". It may have no members any more.
+func (s *session) getStoredType(name []byte) (system.CollectionType, error) {
+	if len(name) == 0 || len(name) >= kv.MaxKeySize {
+		return "", nil
+	}
+	s.keyBuffer = appendCollectionPrefix(s.keyBuffer[:0], name)
+	return s.read.GetCollectionType(s.keyBuffer)
+}
+
+// findCollection reports whether name is a set or hash. found and lookupErr are the result of looking up its key.
+func (s *session) findCollection(name []byte, found bool, lookupErr error) (hasMembers bool, err error) {
+	if found || lookupErr != nil {
+		return false, lookupErr
+	}
+	if !isPlainName(name) {
+		if storedType, err := s.getStoredType(name); storedType == "" {
+			return false, err
+		}
+	}
+	err = s.read.ScanRecords(kv.PrefixRange(appendCollectionPrefix(nil, name)), func(*chunk.Record) bool {
 		hasMembers = true
 		return false
 	})
 	return hasMembers, err
-}
-
-// findCollection reports whether name is a set or hash. found and lookupErr are the result of looking up its key.
-func (s *session) findCollection(name []byte, found bool, lookupErr error) (bool, error) {
-	if found || lookupErr != nil || !isPlainName(name) {
-		return false, lookupErr
-	}
-	return hasStoredMembers(&s.read, name)
 }
 
 // buildMemberKey returns a key that is valid until the next call.

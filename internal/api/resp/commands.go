@@ -10,6 +10,7 @@ import (
 	"time"
 
 	"github.com/hulvane/epilog/internal/model/errcode"
+	"github.com/hulvane/epilog/internal/model/system"
 )
 
 // commandClass says when a command is allowed and what it needs.
@@ -80,12 +81,12 @@ func init() {
 		"EXPIRE":  {classWrite, 2, 6, newExpire(time.Second)},
 		"PEXPIRE": {classWrite, 2, 6, newExpire(time.Millisecond)},
 		"PERSIST": {classWrite, 1, 1, executePersist},
-		"SADD":    {classWrite, 2, unlimited, newMemberWrite(effectPutIfAbsent)},
-		"SREM":    {classWrite, 2, unlimited, newMemberWrite(effectDelete)},
+		"SADD":    {classWrite, 2, unlimited, newMemberWrite(effectPutIfAbsent, system.Set)},
+		"SREM":    {classWrite, 2, unlimited, newMemberWrite(effectDelete, "")},
 		"HSET":    {classWrite, 3, unlimited, newFieldWrite(effectPut, replyCount)},
 		"HMSET":   {classWrite, 3, unlimited, newFieldWrite(effectPut, replyOK)},
 		"HSETNX":  {classWrite, 3, 3, newFieldWrite(effectPutIfAbsent, replyCount)},
-		"HDEL":    {classWrite, 2, unlimited, newMemberWrite(effectDelete)},
+		"HDEL":    {classWrite, 2, unlimited, newMemberWrite(effectDelete, "")},
 
 		"MULTI":   {classMulti, 0, 0, executeMulti},
 		"EXEC":    {classMulti, 0, 0, executeExec},

@@ -8,6 +8,7 @@ import (
 
 	"github.com/hulvane/epilog/internal/model/errcode"
 	"github.com/hulvane/epilog/internal/model/kv"
+	"github.com/hulvane/epilog/internal/model/system"
 	"github.com/hulvane/epilog/internal/model/txn"
 	"github.com/hulvane/epilog/internal/service"
 	"github.com/hulvane/epilog/internal/service/budget"
@@ -17,6 +18,8 @@ const (
 	// Pipelined writes are committed together up to these sizes, at which the leader
 	// still evaluates a transaction at once.
 	maxPipelinedKeyCount, maxPipelinedSize = 900, 64 << 10
+	// maxTypedPrefixSize keeps the key of a type's record within the limit of a request.
+	maxTypedPrefixSize = kv.MaxKeySize - len(system.Collections)
 	// retryTimeout bounds the retries of one batch. Clients give up after about 3 s.
 	retryTimeout = 2 * time.Second
 	// localApplyTimeout bounds waitForLocalApply, for the same reason.
@@ -39,6 +42,8 @@ var errNeedsOwnCommit = errors.New("without the local state, a command needs a c
 type writeQueue struct {
 	commands       []writeCommand
 	keyCount, size int
+	// typedPrefixes has the prefix of each command with a collectionType.
+	typedPrefixes map[string]bool
 	// batches holds the parts of commands that a flush has yet to commit, the next one last.
 	batches [][]writeCommand
 	// readErr is why the local state could not be read. The other batches do not wait for it again.
@@ -67,10 +72,32 @@ func (q *writeQueue) isFull() bool {
 
 // queueWrite defers the command and its reply to flushWrites, or to the end of EXEC.
 func (s *session) queueWrite(command writeCommand) error {
+	s.resolveCollections(&command)
 	s.writes.commands = append(s.writes.commands, command)
 	s.writes.keyCount += len(command.names)
 	s.writes.size += command.measureSize()
 	return nil
+}
+
+// resolveCollections sets mayNameCollection, and drops a collectionType that the leader would refuse.
+func (s *session) resolveCollections(command *writeCommand) {
+	isConditional := command.effect == effectPutIfAbsent || command.effect == effectPutIfPresent
+	switch {
+	case command.collectionType == "":
+		if isConditional {
+			name := command.names[0]
+			prefix := appendCollectionPrefix(nil, name)
+			command.mayNameCollection = isPlainName(name) || s.writes.typedPrefixes[string(prefix)] ||
+				s.server.service.MayHaveCollectionType(prefix)
+		}
+	case !s.server.service.AcceptsCollectionTypes() || s.caller.CheckWriteKey(command.prefix) != nil ||
+		len(command.prefix) > maxTypedPrefixSize:
+		command.collectionType = ""
+	case s.writes.typedPrefixes == nil:
+		s.writes.typedPrefixes = map[string]bool{string(command.prefix): true}
+	default:
+		s.writes.typedPrefixes[string(command.prefix)] = true
+	}
 }
 
 func (s *session) takeWrites() []writeCommand {

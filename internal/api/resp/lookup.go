@@ -1,6 +1,7 @@
 package resp
 
 import (
+	"cmp"
 	"net/netip"
 	"slices"
 	"time"
@@ -62,7 +63,11 @@ func executeType(s *session, arguments [][]byte) error {
 	isCollection, err := s.findCollection(arguments[0], found, err)
 	switch {
 	case isCollection:
-		return newCollectionError(arguments[0])
+		storedType, err := s.getStoredType(arguments[0])
+		if storedType == "" { // Its members are a set and a hash alike.
+			return cmp.Or(err, newCollectionError(arguments[0]))
+		}
+		s.reply.writeLine("+" + string(storedType))
 	case found:
 		s.reply.writeLine("+string")
 	default:

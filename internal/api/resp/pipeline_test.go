@@ -7,7 +7,6 @@ import (
 	"testing"
 	"time"
 
-	"github.com/hulvane/epilog/internal/base/testutil"
 	"github.com/hulvane/epilog/internal/leader/versions"
 	"github.com/hulvane/epilog/internal/model/system"
 	"github.com/hulvane/epilog/internal/model/txn"
@@ -199,12 +198,18 @@ func TestPipelineSharesCommitsAndIsChecked(t *testing.T) {
 func TestExistsOfASetWithASeparatorInItsName(t *testing.T) {
 	c := startFixture(t, Config{}).connect()
 	c.runScript(authenticate + "SADD app:blocklist a => :1")
-	testutil.ExpectFailure(t, "Redis commands on keys miss a set with a separator in its name", func() error {
-		if reply := c.call("EXISTS app:blocklist"); reply == ":0" {
-			return fmt.Errorf("EXISTS = %s, expected :1", reply)
-		}
-		return nil
-	})
+	c.runScript(`
+		EXISTS app:blocklist => :1
+		TYPE app:blocklist => +set
+		TTL app:blocklist => :-1
+		GET app:blocklist => -WRONGTYPE...
+		SETNX app:blocklist x => :0
+		SET app:blocklist x XX => -ERR invalid_request: "app:blocklist" is a set or hash...
+		SET app:other/a 1 => +OK
+		EXISTS app:other => :0
+		SREM app:blocklist a => :1
+		EXISTS app:blocklist => :0`[1:])
+	c.runPipeline("HSET pools/a.test f 1 => :1\nSETNX pools/a.test x => :0\nTYPE pools/a.test => +hash")
 }
 
 func TestPipelineDoesNotRepeatALargeValueInOneCommit(t *testing.T) {

@@ -10,6 +10,7 @@ import (
 
 	"github.com/hulvane/epilog/internal/model/errcode"
 	"github.com/hulvane/epilog/internal/model/kv"
+	"github.com/hulvane/epilog/internal/model/system"
 	"github.com/hulvane/epilog/internal/model/txn"
 	"github.com/hulvane/epilog/internal/service"
 	"github.com/hulvane/epilog/internal/store/chunk"
@@ -72,6 +73,9 @@ type writePlan struct {
 	request    txn.Request
 	// stepKeys holds the keys that the current step changes.
 	stepKeys []*plannedKey
+	// stepTypeOps declare the types of the collections to which the current step adds. declaredTypes covers all steps.
+	stepTypeOps   []kv.Op
+	declaredTypes map[string]system.CollectionType
 	// putKeys holds the keys that the commands have put, and not deleted since.
 	putKeys btree.Set[string]
 	// repeatedSize counts the bytes of the values that steps put again, which no reservation covers.
@@ -97,7 +101,8 @@ type writePlan struct {
 func newWritePlan(commands []writeCommand, isPipeline bool) *writePlan {
 	return &writePlan{
 		commands: commands, isPipeline: isPipeline, counts: make([]int64, len(commands)),
-		keys: map[string]*plannedKey{}, isAssumed: len(commands) == 1 && canBeAssumed(commands[0]),
+		keys: map[string]*plannedKey{}, declaredTypes: map[string]system.CollectionType{},
+		isAssumed: len(commands) == 1 && canBeAssumed(commands[0]),
 	}
 }
 
@@ -111,7 +116,7 @@ func isUnconditionalPut(command writeCommand) bool { return command.effect == ef
 
 func canBeAssumed(command writeCommand) bool {
 	return len(command.names) == 1 && (command.effect == effectPutIfAbsent ||
-		command.effect == effectPutIfPresent && !isPlainName(command.names[0]))
+		command.effect == effectPutIfPresent && !command.mayNameCollection)
 }
 
 func deletesMembers(command writeCommand) bool {
@@ -182,10 +187,20 @@ func (p *writePlan) finishStep() {
 		}
 		p.request.Ops, key.isInStep = append(p.request.Ops, op), false
 	}
+	p.request.Ops = append(p.request.Ops, p.stepTypeOps...)
 	if len(p.stepKeys) > 0 {
-		p.request.StepOpCounts = append(p.request.StepOpCounts, uint64(len(p.stepKeys)))
+		p.request.StepOpCounts = append(p.request.StepOpCounts, uint64(len(p.stepKeys)+len(p.stepTypeOps)))
 	}
-	p.stepKeys = p.stepKeys[:0]
+	p.stepKeys, p.stepTypeOps = p.stepKeys[:0], p.stepTypeOps[:0]
+}
+
+// declareType accompanies the put of a member. It does so even if the local state has the type,
+// because the leader may have removed that record since.
+func (p *writePlan) declareType(command *writeCommand) {
+	if command.collectionType != "" && p.declaredTypes[string(command.prefix)] != command.collectionType {
+		p.declaredTypes[string(command.prefix)] = command.collectionType
+		p.stepTypeOps = append(p.stepTypeOps, system.BuildCollectionOp(command.prefix, command.collectionType))
+	}
 }
 
 func (p *writePlan) getKey(prefix, name []byte) *plannedKey {
@@ -228,7 +243,7 @@ func (p *writePlan) planKey(commandIndex int, key *plannedKey, value []byte) (er
 		if err := p.requireState(key, dependsOnExistence); err != nil {
 			return err
 		}
-		if !key.exists && len(command.prefix) == 0 && isPlainName(key.key) {
+		if !key.exists && command.mayNameCollection {
 			if mustExist {
 				return p.refuseCollection(key)
 			}
@@ -258,6 +273,7 @@ func (p *writePlan) planKey(commandIndex int, key *plannedKey, value []byte) (er
 	}
 	key.exists, key.value, key.ttl, key.maxTTLError = exists, value, ttl, 0
 	p.recordChange(key)
+	p.declareType(command)
 	if isCounted {
 		p.counts[commandIndex]++
 	}

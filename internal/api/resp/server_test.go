@@ -191,7 +191,7 @@ func TestLookupsDoNotAllocate(t *testing.T) {
 	f.putPairs("s/a", "1")
 	s := f.server.newSession()
 	input := []byte(strings.Repeat(encodeRequest("GET", "s/a"), 17) + encodeRequest("mget", "s/a", "b") +
-		encodeRequest("SISMEMBER", "s", "a"))
+		encodeRequest("SISMEMBER", "s", "a") + encodeRequest("GET", "s/absent"))
 	if count := testing.AllocsPerRun(1000, func() { s.executeRequests(input); s.reply.discardAll() }); count != 0 {
 		t.Errorf("allocation count = %v, expected 0", count)
 	}

@@ -9,6 +9,7 @@ import (
 	"time"
 
 	"github.com/hulvane/epilog/internal/model/errcode"
+	"github.com/hulvane/epilog/internal/model/system"
 )
 
 // writeEffect is what a write command does to each of its keys.
@@ -45,6 +46,10 @@ type writeCommand struct {
 	// prefix, that of a set or hash, precedes each of names in a key.
 	prefix []byte
 	names  [][]byte
+	// collectionType is what the command declares for prefix if it puts a member, or "".
+	collectionType system.CollectionType
+	// mayNameCollection is set if the outcome of NX or XX may depend on a set or hash with the name of the key.
+	mayNameCollection bool
 	// values has one element for each name, or none.
 	values [][]byte
 	ttl    time.Duration
@@ -182,7 +187,7 @@ func executePersist(s *session, keys [][]byte) error {
 }
 
 // newMemberWrite returns the command that applies effect to members of the set or hash arguments[0].
-func newMemberWrite(effect writeEffect) func(*session, [][]byte) error {
+func newMemberWrite(effect writeEffect, collectionType system.CollectionType) func(*session, [][]byte) error {
 	return func(s *session, arguments [][]byte) error {
 		prefix, err := s.buildMemberKey(arguments[0], nil)
 		if err != nil {
@@ -190,6 +195,7 @@ func newMemberWrite(effect writeEffect) func(*session, [][]byte) error {
 		}
 		return s.queueWrite(writeCommand{
 			effect: effect, prefix: bytes.Clone(prefix), names: cloneArguments(arguments[1:]),
+			collectionType: collectionType,
 		})
 	}
 }
@@ -201,6 +207,7 @@ func newFieldWrite(effect writeEffect, reply replyKind) func(*session, [][]byte)
 		if err != nil {
 			return err
 		}
-		return s.queuePairs(writeCommand{effect: effect, reply: reply, prefix: bytes.Clone(prefix)}, arguments[1:]...)
+		command := writeCommand{effect: effect, reply: reply, prefix: bytes.Clone(prefix), collectionType: system.Hash}
+		return s.queuePairs(command, arguments[1:]...)
 	}
 }

@@ -179,7 +179,7 @@ func (a *admission) admit(now time.Duration, w *writer, submission *Submission) 
 			return permitNone, errcode.New(errcode.Overloaded,
 				"token %q exceeds its write rate of %d keys/s; retry later", w.Name, w.WriteRate)
 		}
-		keyCount := submission.countOps()
+		keyCount := max(1, submission.countOps()-submission.countCollectionOps())
 		if submission.isDifference() {
 			keyCount = 1 // commitDecision charges the rest.
 		}

@@ -57,7 +57,10 @@ func (w *writer) buildRefusal(op *kv.Op) error {
 func (w *writer) allowsOp(op *kv.Op) bool {
 	switch {
 	case op.Space == kv.System:
-		// A writer may start keeping versions of its own prefix, and nothing else.
+		// A writer may declare the Redis type of its own prefix, or start keeping its versions, and nothing else.
+		if prefix, isCollectionOp := system.ParseCollectionOp(op); isCollectionOp {
+			return w.writeGrant.AllowsRange(kv.PrefixRange(prefix))
+		}
 		prefix := bytes.TrimPrefix(op.Key, []byte(versions.Marks))
 		mark := versions.BuildMarkOp(prefix)
 		return op.Kind == kv.Put && op.TTL == 0 && bytes.Equal(op.Key, mark.Key) &&

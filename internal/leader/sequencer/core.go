@@ -113,6 +113,8 @@ type Core struct {
 	// restores is nil until checkHistory has read them.
 	restores              []system.Restore
 	lastCheckpointRequest checkpointRequest
+	// lastSweptCollection is the key after which SweepCollections continues, or nil.
+	lastSweptCollection []byte
 	// splitSequence is the last checkpoint on whose manifest no majority of the voters agreed.
 	splitSequence uint64
 

@@ -61,6 +61,6 @@ func (c *Core) matchesLostIndex(condition *txn.Condition) bool {
 // name its index or an earlier one in a way that decides a later result. A vouch must then keep these indexes.
 func IsIndexRecorded(transaction block.Transaction) bool {
 	return transaction.Staged != nil || slices.ContainsFunc(transaction.Ops, func(op kv.Op) bool {
-		return !versions.IsEditOp(&op)
+		return !versions.IsEditOp(&op) && !isCollectionOp(&op)
 	})
 }

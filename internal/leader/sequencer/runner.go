@@ -410,6 +410,7 @@ func (r *Runner) runMaintenance(now time.Duration) {
 			core.RecordVoterKeys(r.config.ListVoterKeys())
 		}
 		r.considerTraining(now)
+		core.SweepCollections()
 		core.SetBacklogged(r.config.Store.IsBacklogged())
 		var newestSequence uint64
 		if manifest, found := r.config.Store.NewestCheckpoint(); found {
