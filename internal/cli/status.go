@@ -131,9 +131,9 @@ func summarizeFleet(fleet *client.FleetStatus) string {
 			inMaintenance = append(inMaintenance, site.Name)
 		}
 	}
-	if common, isKnown := fleet.FindCommonLogFormat(); isKnown && common < fleet.Node.LogFormat {
-		notes += fmt.Sprintf("\nSome nodes read only log format %d, so format %d is not in use yet.", common,
-			fleet.Node.LogFormat)
+	if fleet.LogFormat != 0 && fleet.LogFormat < fleet.Node.LogFormat {
+		notes += fmt.Sprintf("\nThe log is in format %d, and switches to format %d once no old voter responds. "+
+			"Not upgraded: %s.", fleet.LogFormat, fleet.Node.LogFormat, describeOldSites(fleet))
 	}
 	leader := "no leader"
 	if fleet.Leader != "" {
@@ -141,6 +141,21 @@ func summarizeFleet(fleet *client.FleetStatus) string {
 	}
 	return fmt.Sprintf("index %d, %s, %d of %d nodes current%s\n%s%s", fleet.Index, leader, currentCount,
 		len(fleet.Sites), describeExceptions(nil, inMaintenance), fleet.Writes.Message, notes)
+}
+
+// describeOldSites names the first few nodes that read an older log format than the asked one.
+func describeOldSites(fleet *client.FleetStatus) string {
+	const maxNameCount = 10
+	var names []string
+	for i := range fleet.Sites {
+		if site := &fleet.Sites[i]; site.IsOlderThan(fleet.Node.LogFormat) {
+			names = append(names, site.Name)
+		}
+	}
+	if len(names) > maxNameCount {
+		return fmt.Sprintf("%s and %d more", strings.Join(names[:maxNameCount], ", "), len(names)-maxNameCount)
+	}
+	return cmp.Or(strings.Join(names, ", "), "none of the nodes that answer")
 }
 
 // describeAdmission returns "" unless report is that of a leader with sites.

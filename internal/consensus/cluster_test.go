@@ -50,6 +50,8 @@ type testCluster struct {
 	// The stores of the voters in fullStores cannot copy a branch.
 	fullStores string
 	isIdle     bool
+	// hasOldVoters makes the stores report the format of their blocks.
+	hasOldVoters bool
 	// isReordering also reorders and loses the messages that the transport would
 	// deliver in order.
 	isReordering bool
@@ -94,6 +96,8 @@ type testVoter struct {
 	pausedUntil              time.Duration
 	leadingTerm              uint64
 	proposed                 block.Position
+	// isOld selects the release that reads only format 2.
+	isOld bool
 	// isStoreSlow leaves the store to the test.
 	isStoreSlow       bool
 	inboundEntryCount int
@@ -196,6 +200,9 @@ func (c *testCluster) startVoters(names string) {
 		if voter.core, err = NewCore(config, disk, voter.store.Head, c.now); err != nil {
 			c.t.Fatal(err)
 		}
+		if c.hasOldVoters {
+			c.reportStore(voter)
+		}
 		c.dispatchEffects(voter)
 		c.schedulePeriodically(voter, TickInterval, func() { voter.core.Tick(c.now) })
 		c.schedulePeriodically(voter, 40*time.Millisecond, func() { c.proposeBlock(voter) })
@@ -204,7 +211,7 @@ func (c *testCluster) startVoters(names string) {
 				!strings.Contains(c.isolatedStores, voter.name) {
 				voter.store.Head = c.committed[len(c.committed)-1].Position()
 			}
-			voter.core.ReportStore(c.now, voter.store)
+			c.reportStore(voter)
 			voter.core.ReportRecordedMembers(voter.recordedMembers)
 		})
 	}
@@ -227,7 +234,11 @@ func (c *testCluster) proposeBlock(voter *testVoter) {
 	if voter.leadingTerm == 0 || c.isIdle {
 		return
 	}
-	sealed := block.Seal(voter.proposed, voter.leadingTerm, int64(c.now), &block.Body{}, blocktest.Key{})
+	stamp := block.NewStamp(int64(c.now), int64(c.now))
+	if voter.isOld {
+		stamp = block.NewFormat2Stamp(int64(c.now))
+	}
+	sealed := block.SealWithStamp(voter.proposed, voter.leadingTerm, stamp, &block.Body{}, blocktest.Key{})
 	if voter.core.Propose(c.now, voter.leadingTerm, sealed) == nil {
 		voter.proposed = sealed.Position()
 	}
@@ -252,7 +263,7 @@ func (c *testCluster) dispatchEffects(voter *testVoter) {
 		voter.store.Durable = voter.store.Head
 	}
 	if effects.SyncStore || len(effects.Events) > 0 {
-		voter.core.ReportStore(c.now, voter.store)
+		c.reportStore(voter)
 		c.dispatchEffects(voter)
 	}
 }
@@ -327,7 +338,11 @@ func (c *testCluster) sendMessage(from *testVoter, message Message) {
 		delay += c.drawDuration(slowLinkJitter)
 	}
 	// Rejections are routine here: IDs change while messages are in flight.
-	deliverMessage := func() { _ = to.core.Receive(c.now, from.name, message.Payload) }
+	isSenderOld := from.isOld
+	deliverMessage := func() {
+		to.core.ReportPeerFormat(from.name, isSenderOld && !to.isOld)
+		_ = to.core.Receive(c.now, from.name, message.Payload)
+	}
 	if !message.Datagram && !c.isReordering {
 		if c.random.Float64() < c.loss*c.loss {
 			delay *= 3 // Parity did not suffice, so the transport retransmits.

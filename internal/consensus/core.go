@@ -58,6 +58,8 @@ type StoreState struct {
 	// IsImpaired is set while the store applies blocks but cannot write checkpoints.
 	// Such a voter leads only if no other can.
 	IsImpaired bool
+	// IsBeforeSwitch is set while the store is empty, or its last block is of format 1 or 2; see formatswitch.go.
+	IsBeforeSwitch bool
 }
 
 // Message is a payload for the Core of the voter called To.
@@ -155,12 +157,13 @@ type Core struct {
 	// reported as committed again.
 	startHead block.Position
 
-	recovery   recoveryState
-	probes     probeState
-	election   electionState
-	fetch      fetchState
-	scheduling schedulingMonitor
-	storeLag   storeLagMeter
+	recovery     recoveryState
+	probes       probeState
+	election     electionState
+	fetch        fetchState
+	scheduling   schedulingMonitor
+	storeLag     storeLagMeter
+	formatSwitch formatSwitchState
 	// newest is the newest Configuration applied here or reported by a peer.
 	newest Configuration
 	// pendingWrites are the Writes that CompleteWrites has not reported yet.
@@ -186,11 +189,12 @@ func NewCore(config CoreConfig, disk DiskState, head block.Position, now time.Du
 	c := &Core{
 		config: config, logger: cmp.Or(config.Logger, slog.New(slog.DiscardHandler)), now: now,
 		store: StoreState{Head: head, Durable: head}, startHead: head,
-		newest:     Configuration{Members: config.InitialMembers},
-		recovery:   recoveryState{startedAt: now},
-		probes:     probeState{nonce: config.Rand.Uint64(), nextAt: now, peers: map[string]*peerState{}},
-		scheduling: schedulingMonitor{lastTickAt: now},
-		storeLag:   storeLagMeter{committedAt: now},
+		newest:       Configuration{Members: config.InitialMembers},
+		recovery:     recoveryState{startedAt: now},
+		probes:       probeState{nonce: config.Rand.Uint64(), nextAt: now, peers: map[string]*peerState{}},
+		scheduling:   schedulingMonitor{lastTickAt: now},
+		storeLag:     storeLagMeter{committedAt: now},
+		formatSwitch: formatSwitchState{peers: map[string]peerFormat{}},
 	}
 	c.inspectDisk(disk)
 	return c, nil
@@ -224,6 +228,7 @@ func (c *Core) Tick(now time.Duration) {
 // not retain it. An error means that the payload was rejected.
 func (c *Core) Receive(now time.Duration, from string, payload []byte) error {
 	c.now = now
+	c.recordPeerMessage(from)
 	var err error
 	reader := wire.NewReader(payload)
 	kind := reader.Byte()

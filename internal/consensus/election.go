@@ -191,5 +191,8 @@ func (c *Core) observeRole() {
 	if c.leader == nil && isLeader {
 		c.leader = newLeaderState(c.now)
 		c.leader.knownAtElection = c.store.KnownHead
+		if c.store.IsBeforeSwitch {
+			c.probes.nextAt = c.now // See transferToOldVoter.
+		}
 	}
 }

@@ -119,6 +119,9 @@ func (c *Core) receiveFetchRequest(from string, reader *wire.Reader) error {
 			message.Entries = entries
 		}
 	}
+	if c.isUnreadableTo(from, message.GetEntries()) {
+		return nil
+	}
 	payload := appendRaftMessage(
 		wire.AppendUvarints(c.encodeKind(kindFetchResponse), last.term, last.index),
 		history,

@@ -177,8 +177,11 @@ func (c *Core) BeginShutdown(now time.Duration) bool {
 // log only if this leader is already deposed, and then nothing it proposes commits.
 func (c *Core) announceLeadership() {
 	applied := c.log.applied
-	if c.leader.phase == leaderElected && applied.Term == c.election.term && !c.isVouched() &&
-		c.store.Head.Compare(applied.Position) >= 0 && c.isStoreUsable() && !c.isBranchUnreplicated() {
+	if c.leader.phase == leaderElected && c.hasAppliedEarlierTerms() && !c.isVouched() &&
+		c.isStoreUsable() && !c.isBranchUnreplicated() && !c.isSwitchDeferred() {
+		if c.store.IsBeforeSwitch && c.store.Head != block.Origin {
+			c.logger.Info("switching the log to format 3, which no voter of an older release can follow")
+		}
 		c.leader.phase, c.leader.initial, c.leader.proposed = leaderAccepting, c.store.Head, c.store.Head
 		c.leader.lagSamples = [2]uint64{applied.Index, applied.Index}
 		c.emitEvent(Event{Leadership: &Leadership{Term: c.election.term, Leading: true}})
@@ -186,6 +189,11 @@ func (c *Core) announceLeadership() {
 			c.retireAbsentVoters()
 		}
 	}
+}
+
+// hasAppliedEarlierTerms reports whether this leader's first entry has committed, and its store has every block.
+func (c *Core) hasAppliedEarlierTerms() bool {
+	return c.log.applied.Term == c.election.term && c.store.Head.Compare(c.log.applied.Position) >= 0
 }
 
 func (c *Core) stopLeading(reason string) {
@@ -235,7 +243,9 @@ func (c *Core) findSuccessor(matches func(Member) bool) (best Member, found bool
 
 func (c *Core) isEligibleSuccessor(member Member) bool {
 	response := c.getRecentResponse(member.Name)
-	return !member.Learner && response != nil && response.canLead && c.leader.followers[member.ID].isCaughtUp
+	canReadLog := !c.isOldVoter(member.Name) || c.store.IsBeforeSwitch && !c.isLeading()
+	return !member.Learner && canReadLog && response != nil && response.canLead &&
+		c.leader.followers[member.ID].isCaughtUp
 }
 
 // isResponsive reports whether member has recently answered this leader.
@@ -265,6 +275,7 @@ func (c *Core) tickLeader() {
 		c.log.node.Tick()
 	}
 	c.updateFollowers()
+	c.measureSwitchDelay()
 	if leader.phase == leaderResigning {
 		if c.now >= leader.transferDeadline+margin {
 			c.stepDown("the transfer timed out")
@@ -281,6 +292,11 @@ func (c *Core) tickLeader() {
 	case c.isLeading():
 		c.advanceMemberChange()
 		c.moveToBetterPlacement()
+	case c.isSwitchDeferred():
+		// Entries that are not applied yet may hold the switch, and could not be sent to an old voter.
+		if c.hasAppliedEarlierTerms() || c.isVouched() {
+			c.transferToOldVoter()
+		}
 	case c.isVouched():
 		c.advanceBranch()
 	}

@@ -175,7 +175,7 @@ func (c *Core) receiveProbe(from string, reader *wire.Reader) error {
 		peer.responseCounts.recordResponse(c.now, message.sentAt, c.probes.nextAt-probeInterval)
 	}
 	c.advanceRecovery()
-	if message.joinID != 0 {
+	if message.joinID != 0 && !c.isOldVoter(from) {
 		c.admitLearner(from, message)
 	}
 	if !message.isResponse {

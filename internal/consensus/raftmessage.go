@@ -94,7 +94,7 @@ func (c *Core) stepMessage(message *raftpb.Message) {
 
 func (c *Core) sendRaftMessage(message *raftpb.Message) {
 	recipient, found := c.findID(message.GetTo())
-	if !found {
+	if !found || c.isUnreadableTo(recipient.Name, message.GetEntries()) {
 		return
 	}
 	kind := message.GetType()

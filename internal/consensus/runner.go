@@ -13,6 +13,7 @@ import (
 	"github.com/hulvane/epilog/internal/model/block"
 	"github.com/hulvane/epilog/internal/model/peer"
 	"github.com/hulvane/epilog/internal/transport"
+	"github.com/hulvane/epilog/internal/transport/secure"
 )
 
 // Store is the state machine that committed blocks are applied to. Gossip and
@@ -23,6 +24,8 @@ type Store interface {
 	// Sync makes the store durable up to the returned position.
 	Sync() (block.Position, error)
 	Head() block.Position
+	// HeadStamp returns the Stamp of the block at Head.
+	HeadStamp() block.Stamp
 	// Changed returns a channel that is closed when Head next changes.
 	Changed() <-chan struct{}
 	// A voter does not lead while CheckIntegrity fails. CheckCheckpoints sets StoreState.IsImpaired.
@@ -215,7 +218,11 @@ func (r *Runner) receivePayload(from transport.Identity, payload []byte) {
 	}
 	r.network.recordSource(from)
 	var err error
-	r.updateCore(func(now time.Duration) { err = r.core.Receive(now, from.Name, payload) })
+	version, _ := r.config.Endpoint.GetPeerVersion(from.Name)
+	r.updateCore(func(now time.Duration) {
+		r.core.ReportPeerFormat(from.Name, version < secure.LogFormat3Version)
+		err = r.core.Receive(now, from.Name, payload)
+	})
 	if err != nil {
 		r.logger.Debug("consensus message rejected", "error", err)
 	}

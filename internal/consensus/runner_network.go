@@ -16,6 +16,7 @@ type Endpoint interface {
 	HandleDatagrams(channel transport.Channel, handler func(from transport.Identity, payload []byte))
 	SendMessage(to netip.AddrPort, channel transport.Channel, payload []byte) error
 	HandleMessages(channel transport.Channel, handler func(from transport.Identity, payload []byte))
+	GetPeerVersion(name string) (version byte, found bool)
 }
 
 // network sends Messages to voters by name.

@@ -39,6 +39,7 @@ func (r *Runner) reportStore(update func(*storeTracker)) {
 		r.core.ReportStore(now, StoreState{
 			Head: r.store.head, Durable: r.store.durable, Failing: r.store.applyErr != nil || r.store.syncErr != nil,
 			IsImpaired: r.store.isImpaired, KnownHead: r.store.knownHead,
+			IsBeforeSwitch: !r.config.Store.HeadStamp().IsAfterSwitch(),
 		})
 	})
 }

@@ -58,6 +58,8 @@ func (s *positionStore) Head() block.Position {
 	return s.head
 }
 
+func (*positionStore) HeadStamp() block.Stamp { return block.NewStamp(0, 0) }
+
 func (*positionStore) CheckIntegrity() error   { return nil }
 func (*positionStore) CheckCheckpoints() error { return nil }
 

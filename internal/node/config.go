@@ -57,6 +57,8 @@ type Config struct {
 	// WitnessPath has the default of GetWitnessPath.
 	WitnessPath           string
 	PreferredLeaderRegion string
+	// ForceUpgrade skips checkSiteFormats.
+	ForceUpgrade bool
 	// MaxLogBytesPerSecond and MaxKeysPerSecond are the admission limits, in
 	// compressed log bytes and changed keys. 0 selects a limit that replicas on
 	// 200 Mbit/s links can relay, or a higher one while the roster is empty.

@@ -244,12 +244,19 @@ func (n *Node) Run(ctx context.Context) error {
 
 	var err error
 	if n.voter != nil {
-		err = n.voter.consensus.Run(ctx)
+		err = n.runConsensus(ctx)
 	} else {
 		<-ctx.Done()
 	}
 	stopParts()
 	return errors.Join(err, parts.Wait(), n.closeParts())
+}
+
+func (n *Node) runConsensus(ctx context.Context) error {
+	if err := n.checkSiteFormats(ctx); err != nil {
+		return errors.Join(err, n.voter.consensus.Close())
+	}
+	return n.voter.consensus.Run(ctx)
 }
 
 func (n *Node) closeParts() (err error) {

@@ -306,6 +306,7 @@ func checkChanges(t testingT, m *model, event *watch.Event, keys kv.Range) error
 		if isSorted && !slices.IsSorted(changedKeys) {
 			t.Fatalf("keys %q of VisitSortedChanges are not sorted", changedKeys)
 		}
+		state = state.applyOps(m.restatements[event.Index], event.Index) // No watcher sees these.
 		requireItems(t, "state after changes", state.listItems(kv.User, keys),
 			m.states[event.Index].listItems(kv.User, keys))
 	}

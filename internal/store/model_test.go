@@ -74,12 +74,15 @@ type model struct {
 	ops      map[uint64][]kv.Op    // By index.
 	requests []modelRequest
 	stagings map[uint64]*modelStaging
+	// hasRestatements adds kv.Restate, after which a chunk may not be rebuilt from its difference.
+	hasRestatements bool
+	restatements    map[uint64][]kv.Op // By index.
 }
 
 func newModel(seed uint64) *model {
 	return &model{
 		random: rand.New(rand.NewPCG(seed, 0)), chain: blocktest.NewChain(), stagings: map[uint64]*modelStaging{},
-		states: map[uint64]modelState{1: {{}, {}}}, ops: map[uint64][]kv.Op{},
+		states: map[uint64]modelState{1: {{}, {}}}, ops: map[uint64][]kv.Op{}, restatements: map[uint64][]kv.Op{},
 	}
 }
 
@@ -184,7 +187,7 @@ func (m *model) drawRestatements(index uint64) (transaction block.Transaction) {
 			IsPublished: source.random.IntN(2) == 0,
 		})
 	}
-	m.states[index] = m.states[index].applyOps(transaction.Ops, index)
+	m.states[index], m.restatements[index] = m.states[index].applyOps(transaction.Ops, index), transaction.Ops
 	return transaction
 }
 
@@ -201,7 +204,7 @@ func (m *model) sealRandomBlock(body block.Body) *block.Block {
 	for index, count := m.chain.Head.Index, m.random.IntN(3); count > 0; count-- {
 		transaction := m.drawTransaction(index)
 		body.Transactions, index = append(body.Transactions, transaction), transaction.Index
-		if transaction.Modifies && index%3 == 0 {
+		if m.hasRestatements && transaction.Modifies && index%3 == 0 {
 			body.Transactions = append(body.Transactions, m.drawRestatements(index))
 		}
 	}

@@ -254,6 +254,9 @@ func (s *Store) CatchFault(use func()) error {
 // Head returns the position of the newest view.
 func (s *Store) Head() block.Position { return s.getSharedView().position }
 
+// HeadStamp returns the Stamp of the block at Head.
+func (s *Store) HeadStamp() block.Stamp { return s.getSharedView().stamp }
+
 // Changed returns a channel that is closed when the next view is published.
 // Call it before reading the state that it is to watch.
 func (s *Store) Changed() <-chan struct{} { return s.getSharedView().replaced }

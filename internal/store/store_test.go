@@ -82,6 +82,7 @@ func TestStoreMatchesModel(t *testing.T) {
 		directory, err := os.MkdirTemp(root, "")
 		requireNoError(t, err)
 		c := &storeMachine{model: newModel(rapid.Uint64().Draw(t, "seed"))}
+		c.model.hasRestatements = rapid.Bool().Draw(t, "hasRestatements")
 		c.store = openStore(t, Options{
 			Directory: directory, Voter: rapid.Bool().Draw(t, "voter"), Retention: 2 * time.Minute,
 		})
@@ -112,7 +113,7 @@ func TestCreateWritesKnownManifest(t *testing.T) {
 			}
 		}
 	}
-	requireNoError(t, Create(directory, position, 5, items))
+	requireNoError(t, CreateCompressed(directory, position, block.NewFormat2Stamp(5), nil, items))
 	if err := Create(directory, position, 5, items); !errors.Is(err, os.ErrExist) {
 		t.Errorf("second Create error = %v, expected os.ErrExist", err)
 	}

@@ -63,6 +63,8 @@ type Config struct {
 	LeaderRegion     string `yaml:"leader-region,omitempty" group:"Voters only:" help:"Region in which the leader should run."`
 	MaxLogMbit       int    `yaml:"max-log-mbit,omitempty" group:"Voters only:" help:"Upper limit on writes, in Mbit/s of compressed log; the sites' lag can lower it (default: 96 with sites)."`
 	MaxKeysPerSecond int    `yaml:"max-keys-per-second,omitempty" group:"Voters only:" help:"Upper limit on writes, in changed keys per second (default: 500000)."`
+
+	ForceUpgrade bool `yaml:"force-upgrade,omitempty" group:"Voters only:" help:"Start for the first time after an upgrade although some sites cannot read the new log format."`
 }
 
 // LoadConfig reads a configuration file and resolves its paths against the
@@ -126,7 +128,7 @@ func (c *Config) BuildNodeConfig(role peer.Role) (node.Config, error) {
 		LogRetention: c.LogRetention, UplinkBytesPerSecond: c.UplinkMbit * bytesPerMegabit,
 		MaxStaleness: c.MaxStaleness, ServeStaleOnStart: c.ServeStaleOnStart, IsolationFile: c.IsolationFile,
 		AnonymousRead: anonymousPrefixes,
-		WitnessPath:   c.Witness, PreferredLeaderRegion: c.LeaderRegion,
+		WitnessPath:   c.Witness, PreferredLeaderRegion: c.LeaderRegion, ForceUpgrade: c.ForceUpgrade,
 		MaxLogBytesPerSecond: c.MaxLogMbit * bytesPerMegabit, MaxKeysPerSecond: c.MaxKeysPerSecond,
 	}, nil
 }

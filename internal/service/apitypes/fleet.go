@@ -23,6 +23,8 @@ type SiteStatus struct {
 	State   SiteState `json:"state"`
 	// Reason says why State is not SiteCurrent.
 	Reason string `json:"reason,omitempty"`
+	// NeedsUpgrade says that the site's release cannot read the log.
+	NeedsUpgrade bool `json:"needs_upgrade,omitzero"`
 	// Learner says that this voter does not vote, according to the log of the asked node.
 	Learner bool `json:"learner,omitzero"`
 	// Maintenance says that the site is expected to be down.
@@ -65,6 +67,8 @@ type FleetStatus struct {
 	// Leader is empty unless writes are available.
 	Leader string            `json:"leader,omitempty"`
 	Writes WriteAvailability `json:"writes"`
+	// LogFormat is the version of the newest block that the asked node has applied, or 0 if it has none.
+	LogFormat int `json:"log_format,omitzero"`
 	// Node is the asked node's report on itself.
 	Node Status `json:"node"`
 	// Sites holds the selected voters, then the replicas, each ordered by name.

@@ -1,18 +1,18 @@
 package apitypes
 
-// FindCommonLogFormat returns the newest version of the log's format that every listed node
-// reads, apart from those in maintenance. isKnown is false if one of them has not answered.
-// A leader must not write a newer version.
-func (s *FleetStatus) FindCommonLogFormat() (version int, isKnown bool) {
-	version = s.Node.LogFormat
-	for i := range s.Sites {
-		switch site := &s.Sites[i]; {
-		case site.Maintenance:
-		case !site.HasAnswered():
-			return 0, false
-		default:
-			version = min(version, site.Report.LogFormat)
-		}
+import "fmt"
+
+// IsOlderThan reports whether the site has answered that it cannot read blocks of logFormat.
+func (s *SiteStatus) IsOlderThan(logFormat int) bool {
+	return s.HasAnswered() && s.Report.LogFormat != 0 && s.Report.LogFormat < logFormat
+}
+
+// CheckLogFormat marks the site as behind if it cannot read a log of logFormat. Its own report cannot say
+// that: to a node of an older release, the newer blocks are only invalid packets.
+func (s *SiteStatus) CheckLogFormat(logFormat int) {
+	if s.IsOlderThan(logFormat) {
+		s.State, s.NeedsUpgrade = SiteBehind, true
+		s.Reason = fmt.Sprintf("needs the upgrade: it reads log format %d, and the log is in format %d",
+			s.Report.LogFormat, logFormat)
 	}
-	return version, true
 }

@@ -1,27 +1,28 @@
 package apitypes_test
 
 import (
+	"strings"
 	"testing"
 
 	"github.com/hulvane/epilog/internal/service/apitypes"
 )
 
-func TestCommonLogFormatWaitsForEveryNodeOutsideMaintenance(t *testing.T) {
-	upgraded := apitypes.SiteStatus{State: apitypes.SiteCurrent, Report: &apitypes.Status{LogFormat: 3}}
+func TestSiteNeedsUpgradeOnlyIfItCannotReadTheLog(t *testing.T) {
 	for name, test := range map[string]struct {
-		site            apitypes.SiteStatus
-		expectedVersion int
+		state, expectedState  apitypes.SiteState
+		siteFormat, logFormat int
 	}{
-		"upgraded":       {upgraded, 3},
-		"older":          {apitypes.SiteStatus{State: apitypes.SiteCurrent, Report: &apitypes.Status{LogFormat: 2}}, 2},
-		"unreachable":    {apitypes.SiteStatus{State: apitypes.SiteUnreachable}, 0},
-		"in maintenance": {apitypes.SiteStatus{State: apitypes.SiteUnreachable, Maintenance: true}, 3},
+		"upgraded":                {apitypes.SiteCurrent, apitypes.SiteCurrent, 3, 3},
+		"old, before the switch":  {apitypes.SiteCurrent, apitypes.SiteCurrent, 2, 2},
+		"old, after the switch":   {apitypes.SiteCurrent, apitypes.SiteBehind, 2, 3},
+		"old, but no longer live": {apitypes.SiteUnreachable, apitypes.SiteUnreachable, 2, 3},
 	} {
-		fleet := apitypes.FleetStatus{Node: *upgraded.Report, Sites: []apitypes.SiteStatus{upgraded, test.site}}
-		version, isKnown := fleet.FindCommonLogFormat()
-		if version != test.expectedVersion || isKnown != (version > 0) {
-			t.Errorf("%s: version = %d and isKnown = %t, expected version %d", name, version, isKnown,
-				test.expectedVersion)
+		site := apitypes.SiteStatus{State: test.state, Report: &apitypes.Status{LogFormat: test.siteFormat}}
+		site.CheckLogFormat(test.logFormat)
+		isExpected := test.expectedState == apitypes.SiteBehind
+		if site.State != test.expectedState || site.NeedsUpgrade != isExpected ||
+			strings.Contains(site.Reason, "upgrade") != isExpected {
+			t.Errorf("%s: site = %+v, expected state %s and NeedsUpgrade=%t", name, site, test.expectedState, isExpected)
 		}
 	}
 }

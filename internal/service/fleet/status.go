@@ -48,7 +48,7 @@ func (f *Fleet) GetStatus(ctx context.Context, query apitypes.StatusQuery) (apit
 		f.fetchContacts(ctx, current)
 	}
 
-	status := apitypes.FleetStatus{Node: f.config.Status()}
+	status := apitypes.FleetStatus{Node: f.config.Status(), LogFormat: int(f.config.Store.HeadStamp().Format)}
 	status.Node.Counters = apitypes.Counters{}
 	status.Index = max(status.Node.AppliedIndex, status.Node.KnownCommitIndex)
 	status.Sites = f.describeSites(current, selected.matched, oldest, &status.Node)
@@ -127,6 +127,7 @@ func (f *Fleet) describeSites(
 			observed = observation{report: self, reportedAt: time.Now()}
 		}
 		status := describeSite(s.enrolment, observed, oldest)
+		status.CheckLogFormat(int(f.config.Store.HeadStamp().Format))
 		status.Learner = current.voterSet.IsLearner(s.name)
 		status.MaintenanceNote, status.Maintenance = current.maintenanceNotes[s.name]
 		switch isAlive, isKnown := liveness[s.name]; {

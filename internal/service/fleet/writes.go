@@ -22,7 +22,7 @@ func assessWrites(voters []apitypes.SiteStatus, self *apitypes.Status) (_ apityp
 		if !voter.HasAnswered() {
 			continue
 		}
-		if voter.Report.IsVoting {
+		if voter.Report.IsVoting && !voter.NeedsUpgrade {
 			writes.ReachableVoters++
 		}
 		if voter.Report.VoterCount > 0 && (newest == nil || voter.Report.Term > newest.Term) {

@@ -12,7 +12,9 @@ import (
 const (
 	Version    = 2
 	MinVersion = 4
-	MaxVersion = 4
+	MaxVersion = LogFormat3Version
+	// LogFormat3Version has the packets of version 4. It tells the peer that this node reads blocks of format 3.
+	LogFormat3Version = 5
 )
 
 // PacketType is the second byte of every packet.

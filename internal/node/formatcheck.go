@@ -1,0 +1,108 @@
+package node
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"os"
+	"path/filepath"
+	"strings"
+	"time"
+
+	"github.com/hulvane/epilog/internal/base/fsutil"
+	"github.com/hulvane/epilog/internal/base/syncutil"
+	"github.com/hulvane/epilog/internal/model/block"
+	"github.com/hulvane/epilog/internal/model/peer"
+	"github.com/hulvane/epilog/internal/service/apitypes"
+)
+
+const (
+	// formatCheckFileName exists once checkSiteFormats has passed, so that a site that is down does not keep
+	// a voter from restarting later in the upgrade.
+	formatCheckFileName = "format-3-checked"
+	// formatCheckTimeout lets sites behind NAT reach the voter again, and lets its store learn of
+	// a maintenance that began while it was down.
+	formatCheckTimeout  = 8 * time.Second
+	formatCheckInterval = 250 * time.Millisecond
+	maxNamedSiteCount   = 10
+)
+
+// ErrSitesNotUpgraded is the result of Run for a voter that was upgraded before the sites.
+var ErrSitesNotUpgraded = errors.New("the sites must be upgraded before the voters")
+
+// checkSiteFormats must pass before an upgraded voter first takes part in Raft. Any such voter can
+// switch the log to format 3, as soon as no old voter responds, and every old site would then go stale.
+func (n *Node) checkSiteFormats(ctx context.Context) error {
+	if n.store.HeadStamp().IsAfterSwitch() || n.store.Head() == block.Origin {
+		return nil
+	}
+	path := filepath.Join(n.config.DataDirectory, formatCheckFileName)
+	if _, err := os.Stat(path); err == nil {
+		return nil
+	}
+	if !n.config.ForceUpgrade {
+		if err := n.waitForUpgradedSites(ctx); err != nil || ctx.Err() != nil {
+			return err
+		}
+	}
+	if err := fsutil.WriteFileAtomic(path, nil, 0o600); err != nil {
+		n.config.Logger.Warn("the next start will check the sites' log formats again", "error", err)
+	}
+	return nil
+}
+
+// waitForUpgradedSites returns nil if ctx ends.
+func (n *Node) waitForUpgradedSites(ctx context.Context) error {
+	for deadline := time.Now().Add(formatCheckTimeout); ; {
+		status, err := n.fleet.GetStatus(ctx, apitypes.StatusQuery{})
+		if err != nil {
+			// A damaged store is repaired from the peers, and must not keep the voter from starting.
+			n.config.Logger.Warn("cannot check the sites' log formats", "error", err)
+			return nil
+		}
+		sites := listSitesToUpgrade(status.Sites)
+		switch {
+		case len(sites) == 0 || n.store.HeadStamp().IsAfterSwitch():
+			return nil
+		case time.Now().After(deadline) && ctx.Err() == nil:
+			return newSitesNotUpgradedError(sites)
+		case !syncutil.Sleep(ctx, formatCheckInterval):
+			return nil
+		}
+	}
+}
+
+// listSitesToUpgrade describes the replicas outside maintenance that may not read format 3. A silent one counts
+// only while an old voter answers. Otherwise this is an upgrade with a stop, in which the sites may start after
+// the voters, and no leader exists that could put one into maintenance.
+func listSitesToUpgrade(nodes []apitypes.SiteStatus) []string {
+	var old, silent []string
+	isRollingUpgrade := false
+	for i := range nodes {
+		site := &nodes[i]
+		isOld := site.IsOlderThan(block.FormatVersion)
+		switch {
+		case site.Role == string(peer.Voter):
+			isRollingUpgrade = isRollingUpgrade || isOld
+		case site.Maintenance:
+		case isOld:
+			old = append(old, site.Name+" reads only log format 2")
+		case !site.HasAnswered():
+			silent = append(silent, site.Name+" does not answer")
+		}
+	}
+	if isRollingUpgrade {
+		return append(old, silent...)
+	}
+	return old
+}
+
+func newSitesNotUpgradedError(sites []string) error {
+	description := strings.Join(sites[:min(len(sites), maxNamedSiteCount)], ", ")
+	if len(sites) > maxNamedSiteCount {
+		description += fmt.Sprintf(", and %d more", len(sites)-maxNamedSiteCount)
+	}
+	return fmt.Errorf("%w: %s. Upgrade each, or run `epilog site maintenance NAME on`; meanwhile this voter can "+
+		"run the previous release. With --force-upgrade it starts anyway, and those sites stop receiving changes "+
+		"once no old voter is left", ErrSitesNotUpgraded, description)
+}
