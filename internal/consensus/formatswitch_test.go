@@ -191,7 +191,7 @@ func TestNewClusterStartsInFormat3WithoutItsAbsentFounders(t *testing.T) {
 // The cluster's own checks find any lost or forked block.
 func TestRandomUpgradesAndFaultsLoseNothing(t *testing.T) {
 	t.Parallel()
-	for seed := range uint64(18) {
+	for seed := range *seedCount {
 		c := startOldCluster(t, seed)
 		c.isBatching, c.loss = seed%2 == 0, float64(seed%3)/20
 		for range 20 {

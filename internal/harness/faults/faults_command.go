@@ -20,7 +20,7 @@ type Command struct {
 	Parallel  int      `default:"1" help:"Scenarios to run at once. Allow eight cores for each."`
 	Repeat    int      `default:"1" help:"Runs of each scenario, with consecutive seeds."`
 	BinDir    string   `type:"existingdir" default:"${binary_directory}" placeholder:"DIR" help:"Directory of the epilog program (default: that of this program)."`
-	Previous  string   `type:"existingfile" placeholder:"FILE" help:"The epilog program of the previous release, for rolling-upgrade."`
+	Previous  string   `type:"existingfile" placeholder:"FILE" help:"The epilog program of the previous release, for the upgrade scenarios."`
 	Output    string   `type:"existingdir" placeholder:"DIR" help:"Where to create each run's directory, which is kept if the run fails (default: the temporary directory)."`
 	Verbose   bool     `short:"v" help:"Print the events and counts of passing runs too."`
 	Keep      bool     `help:"Keep the directories of passing runs too."`

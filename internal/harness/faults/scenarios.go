@@ -194,6 +194,8 @@ func listFamilies() []family {
 			newScenario("rolling-restart", "SIGTERM and restart of each node", restartEachNode),
 			newScenario("rolling-upgrade", "Sites and then voters roll from the --previous release",
 				upgradeFleet, network, (*run).useUpgradeRetention).withSlowGroup().fromPreviousRelease(),
+			newScenario("interrupted-upgrade", "Leaders die or are cut off during a roll from the --previous release",
+				interruptUpgrade, network, (*run).useUpgradeRetention).fromPreviousRelease(),
 		}},
 		{"restore", []Scenario{
 			newScenario("backup-restore", "A backup taken under load is restored while replicas run or are cut off",
