@@ -43,6 +43,12 @@ func (c *Client) sendAttempt(callContext context.Context, position int, request 
 			return err
 		}
 	}
+	if request.isAdministrative {
+		var err error
+		if request.deadline, err = c.fetchDeadline(callContext, position, request); err != nil {
+			return err
+		}
+	}
 	endpoint := c.endpoints[position]
 	ctx, cancel := context.WithCancelCause(callContext)
 	defer cancel(nil)
@@ -167,6 +173,9 @@ func (c *Client) buildRequest(ctx context.Context, endpoint string, request *cal
 	}
 	if request.requestID != "" {
 		httpRequest.Header.Set(apitypes.HeaderRequestID, request.requestID)
+	}
+	if request.deadline != "" {
+		httpRequest.Header.Set(apitypes.HeaderDeadline, request.deadline)
 	}
 	return httpRequest, nil
 }

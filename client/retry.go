@@ -63,6 +63,8 @@ type call struct {
 	isStream bool
 	// isAdministrative marks a change whose ConditionFailed is not recorded under requestID.
 	isAdministrative bool
+	// deadline is that of the current attempt of an administrative change, or "".
+	deadline string
 	// isProbe marks the status request that finds out whether an endpoint is stale.
 	isProbe bool
 	// receive consumes a successful response. If it fails, the attempt has failed.

@@ -21,4 +21,15 @@ the prefix again. When the node resumed, it executed the request in its socket b
 
 **Cost.** One more commit for a member change, and for a request that changes nothing. A forwarded write has a new extension.
 
-**What remains.** As for any write, an attempt that is delayed beyond the 10 minutes for which IDs last applies again. The client, the asked nodes and the leader must all be upgraded.
+**Delays beyond the life of an ID.** An attempt that arrived after an hour still created a revoked token again: `TestDelayedChangeNeverUndoesARevocation` failed so. Each attempt now has a deadline.
+
+| Source of the deadline | Why not |
+|---|---|
+| The client's wall clock | A slow clock refuses every change, and a fast one protects nothing. |
+| The asked node, on receipt | The delay is in its socket buffer, before that. |
+| The asked node's last block | A node with a stalled disk could no longer remove a voter. |
+| **The leader's elapsed clock, fetched before each attempt** | Chosen. It is the clock that ends the IDs. It costs a round trip for each administrative change. |
+
+A deadline lasts 2 minutes, and an ID 12, so any attempt that starts within the promised 10 minutes meets either its ID or its deadline.
+
+**What remains.** An ordinary write has no deadline, because the round trip would double its latency. Nor has a request of a program that sends none.

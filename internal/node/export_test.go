@@ -23,6 +23,9 @@ import (
 // GetLeaderInterface returns what other nodes call, without the checks of their service.
 func (n *Node) GetLeaderInterface() forward.Leader { return n.voter }
 
+// GetRouter returns the leader as the node's service reaches it.
+func (n *Node) GetRouter() forward.Leader { return n.leader }
+
 func (n *Node) GetStore() *store.Store { return n.store }
 
 func (n *Node) GetFleet() *fleet.Fleet { return n.fleet }

@@ -1,6 +1,7 @@
 package node
 
 import (
+	"cmp"
 	"context"
 	"slices"
 	"time"
@@ -69,6 +70,7 @@ func (v *voter) applyMemberChangeOnce(ctx context.Context, change peer.MemberCha
 func (v *voter) applyMemberChange(ctx context.Context, change peer.MemberChange) error {
 	view := v.store.Acquire()
 	isFormerVoter, err := v.isFormerVoter(view, change.Name), checkMemberChange(view, change)
+	err = cmp.Or(err, change.Deadline.Check(view.Position().History, view.Elapsed()))
 	view.Release()
 	if err != nil {
 		return err

@@ -15,6 +15,7 @@ import (
 	"github.com/hulvane/epilog/internal/leader/sequencer"
 	"github.com/hulvane/epilog/internal/model/block"
 	"github.com/hulvane/epilog/internal/model/errcode"
+	"github.com/hulvane/epilog/internal/model/requestid"
 	"github.com/hulvane/epilog/internal/model/system"
 	"github.com/hulvane/epilog/internal/model/txn"
 	"github.com/hulvane/epilog/internal/node/roster"
@@ -167,6 +168,14 @@ func (v *voter) ReadPosition(ctx context.Context) (block.Position, error) {
 		err = errcode.New(errcode.NoQuorum, "voter %s could not confirm its leadership: %v", v.name, err)
 	}
 	return position, err
+}
+
+// IssueDeadline implements forward.Leader.
+func (v *voter) IssueDeadline(ctx context.Context) (requestid.Deadline, error) {
+	if !v.consensus.Status().IsLeader { // Its store may be far behind.
+		return requestid.Deadline{}, v.classifyError(consensus.ErrNotLeader)
+	}
+	return v.sequencer.IssueDeadline(ctx)
 }
 
 func (v *voter) classifyError(err error) error {

@@ -18,6 +18,7 @@ import (
 	"github.com/hulvane/epilog/internal/model/errcode"
 	"github.com/hulvane/epilog/internal/model/kv"
 	"github.com/hulvane/epilog/internal/model/peer"
+	"github.com/hulvane/epilog/internal/model/requestid"
 	"github.com/hulvane/epilog/internal/model/system"
 	"github.com/hulvane/epilog/internal/model/txn"
 	"github.com/hulvane/epilog/internal/node"
@@ -124,6 +125,31 @@ func TestLeaderRefusesMemberChangesOfOtherTokens(t *testing.T) {
 			if _, err := leader.ChangeMembers(t.Context(), change); errcode.Of(err) != expected {
 				t.Fatalf("member %s: error = %v, expected %v", change.Action, err, expected)
 			}
+		}
+	}
+}
+
+func TestLeaderRefusesAForwardedChangeAfterItsDeadline(t *testing.T) {
+	c := startVotersAndSites(t, 1, 1)
+	c.commitOp(blocktest.Put("key", "value"))
+	leader, current := c.nodes[1].GetRouter(), requestid.Deadline{}
+	testutil.WaitUntil(t, "the site gets a deadline", func() bool {
+		current, _ = leader.IssueDeadline(t.Context())
+		return current != requestid.Deadline{}
+	})
+	passed := requestid.Deadline{History: current.History, Elapsed: current.Elapsed - int64(time.Hour)}
+	added := peer.Member{Name: "added", Address: testcluster.FormatAddress(testcluster.ReservePorts(t))}
+	// The last attempt finds the recorded result of the one before.
+	for i, deadline := range []requestid.Deadline{passed, current, passed} {
+		_, writeErr := leader.Write(t.Context(), &txn.Request{
+			Token: c.adminToken, ID: "write", Deadline: deadline, Ops: []kv.Op{blocktest.Put("key", "changed")},
+		})
+		_, memberErr := leader.ChangeMembers(t.Context(), peer.MemberChange{
+			Action: peer.MemberAdd, Member: added, Token: c.adminToken, RequestID: "add", Deadline: deadline,
+		})
+		expected := []errcode.Code{errcode.NotReady, "", ""}[i]
+		if errcode.Of(writeErr) != expected || errcode.Of(memberErr) != expected {
+			t.Errorf("attempt %d: errors = %v and %v, expected the code %q", i, writeErr, memberErr, expected)
 		}
 	}
 }

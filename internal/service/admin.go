@@ -200,6 +200,7 @@ func (s *Service) ChangeMembers(
 			return nil, err
 		}
 		change.RequestID, change.ChangeDigest = identifyChange(ctx)
+		change.Deadline = getAttemptDeadline(ctx)
 		s.recordMemberRequest(ctx, caller, &change)
 		timeout = memberChangeTimeout
 	}

@@ -51,6 +51,7 @@ func (s *Service) recordMemberRequest(ctx context.Context, caller *Caller, chang
 		Added: system.Site{Name: change.Member.Name, Address: change.Member.Address},
 	})
 	request := &txn.Request{Message: getMessage(ctx, "member "+string(change.Action)), Ops: []kv.Op{op}}
+	request.Deadline = change.Deadline
 	if change.RequestID != "" { // That ID itself marks the completed change.
 		request.ID = fmt.Sprintf("audit-%x-%x", xxhash.Sum64String(change.RequestID), change.ChangeDigest)
 	}

@@ -2,10 +2,13 @@ package service
 
 import (
 	"context"
+	"errors"
 	"slices"
 
 	"github.com/cespare/xxhash/v2"
 
+	"github.com/hulvane/epilog/internal/leader/forward"
+	"github.com/hulvane/epilog/internal/model/requestid"
 	"github.com/hulvane/epilog/internal/model/txn"
 	"github.com/hulvane/epilog/internal/service/apitypes"
 )
@@ -13,12 +16,35 @@ import (
 type (
 	requestIDKey struct{}
 	argumentsKey struct{}
+	deadlineKey  struct{}
 )
 
 // WithRequestID returns a context whose administrative change applies at most once under requestID, unless
 // that is empty. WithArguments must describe the change.
 func WithRequestID(ctx context.Context, requestID string) context.Context {
 	return context.WithValue(ctx, requestIDKey{}, requestID)
+}
+
+// WithAttemptDeadline returns a context whose administrative change the leader refuses once deadline has passed.
+func WithAttemptDeadline(ctx context.Context, deadline requestid.Deadline) context.Context {
+	return context.WithValue(ctx, deadlineKey{}, deadline)
+}
+
+func getAttemptDeadline(ctx context.Context) requestid.Deadline {
+	deadline, _ := ctx.Value(deadlineKey{}).(requestid.Deadline)
+	return deadline
+}
+
+// IssueDeadline returns an argument for WithAttemptDeadline. It asks the leader, because this node's state may be
+// stale. The result is zero while a voter of protocol version 4 leads, which would refuse a request with a deadline.
+func (s *Service) IssueDeadline(ctx context.Context) (requestid.Deadline, error) {
+	ctx, cancel := context.WithTimeout(ctx, DefaultReadTimeout)
+	defer cancel()
+	deadline, err := s.leader.IssueDeadline(ctx)
+	if errors.Is(err, forward.ErrLeaderOutdated) {
+		return requestid.Deadline{}, nil
+	}
+	return deadline, err
 }
 
 // WithArguments adds arguments to what every attempt under the request ID of ctx must repeat.
@@ -39,6 +65,7 @@ func identifyChange(ctx context.Context) (requestID string, digest uint64) {
 // result is zero.
 func (s *Service) writeChange(ctx context.Context, caller *Caller, request *txn.Request) (txn.Result, error) {
 	request.ID, request.ChangeDigest = identifyChange(ctx)
+	request.Deadline = getAttemptDeadline(ctx)
 	if request.ID == "" && len(request.Ops) == 0 {
 		return txn.Result{}, nil
 	}

@@ -24,6 +24,7 @@ var accessTable = []struct {
 	{accesstest.Roster, "GET /v1/sites"},
 	{accesstest.Roster, "GET /v1/revocations"},
 	{accesstest.Roster, "GET /v1/members"},
+	{accesstest.Admin, "GET /v1/deadline"},
 	{accesstest.ReadAny, "GET /v1/caller"},
 	{accesstest.ReadAny, "GET /v1/guards"},
 	{accesstest.ReadAny, "GET /v1/freezes"},

@@ -9,6 +9,7 @@ import (
 	"github.com/hulvane/epilog/internal/model/errcode"
 	"github.com/hulvane/epilog/internal/model/kv"
 	"github.com/hulvane/epilog/internal/model/peer"
+	"github.com/hulvane/epilog/internal/model/requestid"
 	"github.com/hulvane/epilog/internal/model/system"
 	"github.com/hulvane/epilog/internal/model/txn"
 	"github.com/hulvane/epilog/internal/service"
@@ -18,7 +19,8 @@ import (
 // changeFunc is a method of service.Service that commits an administrative change.
 type changeFunc[T any] func(*service.Service, context.Context, *service.Caller, T) (uint64, error)
 
-// passMessage gives the parameter message and the request ID to the administrative change that serve commits.
+// passMessage gives the parameter message, the request ID and the deadline to the administrative change that
+// serve commits.
 func passMessage(serve func(*exchange) error) func(*exchange) error {
 	return func(x *exchange) error {
 		message := x.query.Get("message")
@@ -30,11 +32,21 @@ func passMessage(serve func(*exchange) error) func(*exchange) error {
 		if err := (&txn.Request{ID: requestID}).Validate(); err != nil {
 			return err
 		}
+		deadline, err := requestid.ParseDeadline(x.request.Header.Get(apitypes.HeaderDeadline))
+		if err != nil {
+			return err
+		}
 		ctx := service.WithRequestID(service.WithMessage(x.request.Context(), message), requestID)
+		ctx = service.WithAttemptDeadline(ctx, deadline)
 		x.request = x.request.WithContext(
 			service.WithArguments(ctx, x.request.Method, x.request.URL.EscapedPath(), x.request.URL.Query().Encode()))
 		return serve(x)
 	}
+}
+
+func serveDeadline(x *exchange) error {
+	deadline, err := x.service.IssueDeadline(x.request.Context())
+	return x.sendResult(apitypes.DeadlineResponse{Deadline: deadline.String()}, err)
 }
 
 // passBody gives the strictly decoded request body to serve.

@@ -18,6 +18,7 @@ import (
 
 	"github.com/hulvane/epilog/internal/model/block"
 	"github.com/hulvane/epilog/internal/model/peer"
+	"github.com/hulvane/epilog/internal/model/requestid"
 	"github.com/hulvane/epilog/internal/model/txn"
 )
 
@@ -29,6 +30,8 @@ type Leader interface {
 	ReadPosition(ctx context.Context) (block.Position, error)
 	// FetchTime returns the cluster's wall time, after a poll of the voters' clocks.
 	FetchTime(ctx context.Context) (time.Time, error)
+	// IssueDeadline returns the deadline for an attempt of an administrative change that starts now.
+	IssueDeadline(ctx context.Context) (requestid.Deadline, error)
 	ChangeMembers(ctx context.Context, change peer.MemberChange) ([]peer.Member, error)
 }
 

@@ -13,6 +13,7 @@ import (
 	"github.com/hulvane/epilog/internal/model/errcode"
 	"github.com/hulvane/epilog/internal/model/kv"
 	"github.com/hulvane/epilog/internal/model/peer"
+	"github.com/hulvane/epilog/internal/model/requestid"
 	"github.com/hulvane/epilog/internal/model/txn"
 	"github.com/hulvane/epilog/internal/transport"
 	"github.com/hulvane/epilog/internal/transport/transporttest"
@@ -26,6 +27,10 @@ func (f writeFunc) Write(ctx context.Context, request *txn.Request) (txn.Result,
 }
 
 func (writeFunc) ReadPosition(context.Context) (block.Position, error) { return block.Origin, nil }
+
+func (writeFunc) IssueDeadline(context.Context) (requestid.Deadline, error) {
+	return requestid.Deadline{}, nil
+}
 
 func (writeFunc) FetchTime(context.Context) (time.Time, error) { return time.Now(), nil }
 

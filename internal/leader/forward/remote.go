@@ -11,6 +11,7 @@ import (
 	"github.com/hulvane/epilog/internal/model/block"
 	"github.com/hulvane/epilog/internal/model/errcode"
 	"github.com/hulvane/epilog/internal/model/peer"
+	"github.com/hulvane/epilog/internal/model/requestid"
 	"github.com/hulvane/epilog/internal/model/txn"
 	"github.com/hulvane/epilog/internal/model/wire"
 	"github.com/hulvane/epilog/internal/transport"
@@ -31,6 +32,7 @@ const (
 	// methodChangeMembersAndRevoke means methodChangeMembers. A node of protocol version 4 sends it with RevokeBefore.
 	methodChangeMembersAndRevoke
 	methodFetchTime
+	methodIssueDeadline
 )
 
 // decodeFailure starts the message with which every release refuses a method or a part of a
@@ -90,17 +92,25 @@ func (l remoteLeader) FetchTime(ctx context.Context) (now time.Time, err error) 
 	return now, err
 }
 
+func (l remoteLeader) IssueDeadline(ctx context.Context) (deadline requestid.Deadline, err error) {
+	err = l.sendCall(ctx, l.startRequest(methodIssueDeadline, 0), func(response *wire.Reader) {
+		deadline = requestid.ReadDeadline(response)
+	})
+	return deadline, err
+}
+
 // memberChangeMessage adds the fields that the JSON of a peer.MemberChange omits.
 type memberChangeMessage struct {
 	peer.MemberChange
-	RequestID    string `json:"request_id,omitempty"`
-	ChangeDigest uint64 `json:"change_digest,omitzero"`
+	RequestID    string             `json:"request_id,omitempty"`
+	ChangeDigest uint64             `json:"change_digest,omitzero"`
+	Deadline     requestid.Deadline `json:"deadline,omitzero"`
 }
 
 func (l remoteLeader) ChangeMembers(
 	ctx context.Context, change peer.MemberChange,
 ) (members []peer.Member, err error) {
-	encoded, err := json.Marshal(memberChangeMessage{change, change.RequestID, change.ChangeDigest})
+	encoded, err := json.Marshal(memberChangeMessage{change, change.RequestID, change.ChangeDigest, change.Deadline})
 	if err != nil {
 		return nil, err
 	}

@@ -114,6 +114,11 @@ func (r *Router) FetchTime(ctx context.Context) (time.Time, error) {
 	return queryLeader(ctx, r, Leader.FetchTime)
 }
 
+// IssueDeadline implements Leader.
+func (r *Router) IssueDeadline(ctx context.Context) (requestid.Deadline, error) {
+	return queryLeader(ctx, r, Leader.IssueDeadline)
+}
+
 // queryLeader calls query, which has no effect and so is safe to repeat.
 func queryLeader[Result any](
 	ctx context.Context, r *Router, query func(Leader, context.Context) (Result, error),

@@ -7,6 +7,7 @@ import (
 
 	"github.com/hulvane/epilog/internal/model/block"
 	"github.com/hulvane/epilog/internal/model/errcode"
+	"github.com/hulvane/epilog/internal/model/requestid"
 	"github.com/hulvane/epilog/internal/model/txn"
 	"github.com/hulvane/epilog/internal/model/wire"
 	"github.com/hulvane/epilog/internal/transport"
@@ -19,7 +20,7 @@ func (r *Router) serveCall(ctx context.Context, from transport.Identity, request
 	if version := reader.Byte(); version != formatVersion {
 		reader.Failf("format version %d, expected %d", version, formatVersion)
 	}
-	mayRelay, method := reader.Bool(), reader.Enum(methodFetchTime)
+	mayRelay, method := reader.Bool(), reader.Enum(methodIssueDeadline)
 	if mayRelay && reader.Err() == nil && !r.local.IsLeading() {
 		response, err = r.relayCall(ctx, method, request)
 	} else {
@@ -76,11 +77,16 @@ func (r *Router) answerCall(ctx context.Context, method byte, arguments *wire.Re
 			now, err := r.local.FetchTime(ctx)
 			return wire.AppendUvarints(nil, uint64(now.UnixNano())), err
 		}
+	case methodIssueDeadline:
+		if arguments.Finish() == nil {
+			deadline, err := r.local.IssueDeadline(ctx)
+			return requestid.AppendDeadline(nil, deadline), err
+		}
 	case methodChangeMembers, methodChangeMembersAndRevoke:
 		var message memberChangeMessage
 		readJSON(arguments, &message)
 		change := message.MemberChange
-		change.RequestID, change.ChangeDigest = message.RequestID, message.ChangeDigest
+		change.RequestID, change.ChangeDigest, change.Deadline = message.RequestID, message.ChangeDigest, message.Deadline
 		if arguments.Finish() == nil {
 			members, err := r.local.ChangeMembers(ctx, change)
 			if err != nil {

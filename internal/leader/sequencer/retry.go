@@ -1,8 +1,11 @@
 package sequencer
 
 import (
+	"context"
+
 	"github.com/hulvane/epilog/internal/model/block"
 	"github.com/hulvane/epilog/internal/model/errcode"
+	"github.com/hulvane/epilog/internal/model/requestid"
 	"github.com/hulvane/epilog/internal/model/txn"
 )
 
@@ -65,4 +68,12 @@ func (c *Core) attachRetry(running *job, submission *Submission) {
 
 func buildResult(record block.RequestRecord) txn.Result {
 	return txn.Result{Index: record.Index, Modified: record.Modifies, ConditionFailed: record.ConditionFailed}
+}
+
+// IssueDeadline returns the deadline for an attempt that starts now. It counts from the last applied block, and so
+// also works while the loop is stalled.
+func (r *Runner) IssueDeadline(context.Context) (requestid.Deadline, error) {
+	view := r.config.Store.Acquire()
+	defer view.Release()
+	return requestid.NewDeadline(view.Position().History, view.Elapsed()), nil
 }

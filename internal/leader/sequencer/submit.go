@@ -100,7 +100,7 @@ func (c *Core) checkFirstAttempt(request *txn.Request) error {
 		return errcode.New(errcode.InvalidRequest,
 			"a condition refers to index %d, but the newest index is %d", request.BaseIndex, c.getLastIndex())
 	default:
-		return c.checkHistory(request)
+		return cmp.Or(request.Deadline.Check(c.head.History, c.time.Elapsed), c.checkHistory(request))
 	}
 }
 

@@ -3,16 +3,14 @@ package block
 import (
 	"encoding/binary"
 	"fmt"
-	"time"
 
 	"github.com/hulvane/epilog/internal/model/kv"
+	"github.com/hulvane/epilog/internal/model/requestid"
 	"github.com/hulvane/epilog/internal/model/wire"
 )
 
-// RequestRetention is the least block time for which request IDs are remembered.
-// Clients are promised 10 minutes. Block time can run 10% fast while it
-// approaches a wall clock, and the store ignores a small jump.
-const RequestRetention = 12 * time.Minute
+// RequestRetention is the least elapsed time for which request IDs are remembered.
+const RequestRetention = requestid.PromisedLifetime + requestid.AttemptLifetime
 
 // Body is the content of a block. It holds effects only: applying it takes no
 // decision. A store applies Fragments, then Transactions, then AbortedStagings.

@@ -1,6 +1,10 @@
 package peer
 
-import "time"
+import (
+	"time"
+
+	"github.com/hulvane/epilog/internal/model/requestid"
+)
 
 // Member is a voter, or a learner that is becoming one.
 type Member struct {
@@ -36,7 +40,8 @@ type MemberChange struct {
 	// Token is the caller's secret. The service sets it from the request's
 	// credentials, and the leader authorizes every action but MemberList with it.
 	Token string `json:"token,omitempty"`
-	// RequestID and ChangeDigest are as in txn.Request, and set by the service. They are not part of the HTTP body.
-	RequestID    string `json:"-"`
-	ChangeDigest uint64 `json:"-"`
+	// These are as in txn.Request, and set by the service. They are not part of the HTTP body.
+	RequestID    string             `json:"-"`
+	ChangeDigest uint64             `json:"-"`
+	Deadline     requestid.Deadline `json:"-"`
 }

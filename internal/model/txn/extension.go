@@ -3,6 +3,7 @@ package txn
 import (
 	"slices"
 
+	"github.com/hulvane/epilog/internal/model/requestid"
 	"github.com/hulvane/epilog/internal/model/wire"
 )
 
@@ -36,6 +37,11 @@ var extensions = []extension{
 		tag: 51, isSet: func(r *Request) bool { return r.ChangeDigest != 0 },
 		appendTo: func(buffer []byte, r *Request) []byte { return wire.AppendUvarints(buffer, r.ChangeDigest) },
 		readInto: func(reader *wire.Reader, r *Request) { r.ChangeDigest = reader.Uvarint() },
+	},
+	{
+		tag: 52, isDerived: true, isSet: func(r *Request) bool { return r.Deadline != requestid.Deadline{} },
+		appendTo: func(buffer []byte, r *Request) []byte { return requestid.AppendDeadline(buffer, r.Deadline) },
+		readInto: func(reader *wire.Reader, r *Request) { r.Deadline = requestid.ReadDeadline(reader) },
 	},
 }
 

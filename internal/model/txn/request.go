@@ -7,6 +7,7 @@ import (
 
 	"github.com/hulvane/epilog/internal/model/errcode"
 	"github.com/hulvane/epilog/internal/model/kv"
+	"github.com/hulvane/epilog/internal/model/requestid"
 )
 
 // Limits on the parts of a request that package kv does not cover.
@@ -52,6 +53,8 @@ type Request struct {
 	// ChangeDigest, unless 0, is the Digest of an administrative change, whose Ops and Conditions a node derives
 	// from its state at each attempt. A false condition is then not recorded under ID.
 	ChangeDigest uint64
+	// Deadline refuses an attempt that has no recorded result and arrives too late.
+	Deadline requestid.Deadline
 }
 
 // Result is the committed outcome of a Request.

@@ -17,12 +17,20 @@ const (
 	HeaderModIndex          = "Epilog-Mod-Index"
 	HeaderExpiresAt         = "Epilog-Expires-At"
 	HeaderRequestID         = "Idempotency-Key"
+	// HeaderDeadline holds the Deadline of a DeadlineResponse, in an administrative change.
+	HeaderDeadline = "Epilog-Deadline"
 	// HeaderExactKeys, if "true", allows a put of a key that ends in a misspelled network.
 	HeaderExactKeys = "Epilog-Exact-Keys"
 )
 
 // WatchProgressInterval is the longest that a watch stays silent.
 const WatchProgressInterval = time.Second
+
+// DeadlineResponse is the response of GET /v1/deadline.
+type DeadlineResponse struct {
+	// Deadline is opaque. It is empty while the leader cannot enforce one.
+	Deadline string `json:"deadline"`
+}
 
 // ErrorResponse is the body of every failure.
 type ErrorResponse struct {
