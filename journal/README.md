@@ -119,6 +119,7 @@ entries cite, and `reports/` the full output of their runs.
 - [input-notation](input-notation.md): Storing entries so that they match; partly replaced by the next
 - [key-types](key-types.md): Converting a key only if its type is declared
 - [input-readers](input-readers.md): Readers that account for all of their input
+- [declared-input-meaning](declared-input-meaning.md): An input's meaning is declared, or the input is refused
 - [rule-set-publication](rule-set-publication.md): Publishing among other writers
 - [temporary-blocks](temporary-blocks.md): Temporary blocks beside a rule set
 - [key-owners](key-owners.md): Who owns a key, and what may remove it

@@ -73,3 +73,14 @@ func (d *decoder) decodeCharacter(input []byte) (character rune, size int, isVal
 	}
 	return 0, 2, false
 }
+
+// ReplaceCarriageReturns returns input with an LF in place of each CR.
+func ReplaceCarriageReturns(input io.Reader) io.Reader { return carriageReturnReplacer{input} }
+
+type carriageReturnReplacer struct{ input io.Reader }
+
+func (r carriageReturnReplacer) Read(buffer []byte) (int, error) {
+	size, err := r.input.Read(buffer)
+	copy(buffer, bytes.ReplaceAll(buffer[:size], []byte("\r"), []byte("\n")))
+	return size, err
+}

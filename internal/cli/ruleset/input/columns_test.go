@@ -31,6 +31,11 @@ var columnCases = []fileCase{
 		content: "#prefix,country,region,city,postal\n192.0.2.0/24,NZ,NZ-AUK,Auckland,\n" +
 			"#198.51.100.0/24,NZ,NZ-WGN,Wellington,\n",
 		expected: "p/192.0.2.0/24=NZ", notice: "left out as a comment (and 1 more"},
+	{name: "quoted-geofeed.csv", content: "\"192.0.2.0/24\",\"NZ\"\n\"#198.51.100.0/24\",\"NZ\"\n",
+		options: Options{NoHeader: true}, expected: "p/192.0.2.0/24=NZ", notice: "line 2: "},
+	{name: "titled-geofeed.csv", content: "Our networks,\n,\n192.0.2.0/24,NZ\n", options: Options{NoHeader: true},
+		refusal: "line 1: the row may be a title"},
+	{name: "remarks.csv", content: "key,value,Remarks\na,b,c\n", expected: "p/a=b"},
 	{name: "disabled.csv", content: "key,value\n#192.0.2.0/24,a\n", notice: "left out as a comment"},
 	{name: "hashtags.csv", content: "key,value\n#promo,a\n", refusal: `line 2: "#promo" may start a row`},
 }

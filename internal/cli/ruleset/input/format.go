@@ -67,6 +67,12 @@ func (p *parser) parseText(input io.Reader, extension string) error {
 	if err != nil && len(bytes.TrimSpace(head)) == 0 {
 		return nil
 	}
+	// Excel's "CSV (Macintosh)" ends each line in CR. Beside an LF, a CR is refused as part of a line.
+	if bytes.IndexByte(head, '\n') < 0 && bytes.IndexByte(bytes.TrimRight(head, "\r"), '\r') >= 0 {
+		p.addNotice(1, "the lines end in a carriage return (CR), and each is read as LF")
+		text = bufio.NewReaderSize(textfile.ReplaceCarriageReturns(text), headSize)
+		head, _ = text.Peek(len(head))
+	}
 	if p.Format != Etcdctl && etcdctlPattern.Match(head) {
 		return &textfile.LineError{Line: 1, Err: errEtcdctlOutput}
 	}

@@ -56,6 +56,8 @@ func (t *renderedTail) findOvertaken(rule mapRule) (earlier mapRule, found bool)
 //	unknown         Any two keys, but see isWholeKey.
 type ruleOrder struct {
 	rulesByKey map[string]mapRule
+	// hasKeySize is indexed by the size of a key. It spares findNestedRule most lookups.
+	hasKeySize [maxHAProxyLineSize]bool
 	// all covers every rule, and fragments those whose key is not whole.
 	all, fragments renderedTail
 }
@@ -88,7 +90,7 @@ func (o *ruleOrder) addRule(p *parser, rule mapRule) (err error) {
 	if isConflict {
 		return describeReordering(rule, earlier, matchType)
 	}
-	o.rulesByKey[rule.key] = rule
+	o.rulesByKey[rule.key], o.hasKeySize[len(rule.key)] = rule, true
 	if o.all.addRule(rule); !isWhole {
 		o.fragments.addRule(rule)
 	}
@@ -119,11 +121,14 @@ func (o *ruleOrder) findNestedRule(rule mapRule, matchType MatchType) (earlier m
 	if matchType == "" && notation.IsNetwork(rule.key) {
 		return mapRule{}, false // 192.0.2.1 starts 192.0.2.10 only as text.
 	}
-	for split := 1; split < len(rule.key); split++ {
-		if earlier, found = o.rulesByKey[rule.key[split:]]; found && earlier.value != rule.value {
+	for size := 1; size < len(rule.key); size++ {
+		if !o.hasKeySize[size] {
+			continue
+		}
+		if earlier, found = o.rulesByKey[rule.key[len(rule.key)-size:]]; found && earlier.value != rule.value {
 			return earlier, true
 		}
-		if earlier, found = o.rulesByKey[rule.key[:split]]; found && earlier.value != rule.value && matchType == "" {
+		if earlier, found = o.rulesByKey[rule.key[:size]]; found && earlier.value != rule.value && matchType == "" {
 			return earlier, true
 		}
 	}

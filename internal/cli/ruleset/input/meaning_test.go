@@ -114,9 +114,7 @@ func TestResavedFilesGiveTheSameEntries(t *testing.T) {
 			"no last newline": strings.TrimSpace(content),
 		} {
 			actual, err := loadPairs(filepath.Join(writeFiles(t, map[string]string{name: resaved}), name), Options{})
-			namesCause := variant == "CR" && (strings.Contains(fmt.Sprint(err), "carriage return") ||
-				strings.Contains(fmt.Sprint(err), `\r`))
-			if actual != expected && !namesCause {
+			if actual != expected {
 				t.Errorf("%s with %s: entries = %q, error = %v, expected %q", name, variant, actual, err, expected)
 			}
 		}

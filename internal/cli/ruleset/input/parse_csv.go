@@ -36,9 +36,14 @@ func (p *parser) parseCSV(input io.Reader) error {
 	if err := p.checkTitles(table); err != nil {
 		return err
 	}
-	comments := &commentChecker{parser: p}
+	isKeyFirst := roles[0] == keyRole || roles[0] == namedKeyRole
+	comments := &commentChecker{parser: p, columnCount: len(roles)}
 	table.VisitComment = comments.checkComment
 	err = table.ScanRows(func(row textfile.Row) error {
+		// A spreadsheet that quotes every field also quotes a network that is commented out.
+		if first := row.Field(0); strings.HasPrefix(first, "#") && notation.IsNetwork(first[1:]) && isKeyFirst {
+			return comments.checkComment(row)
+		}
 		if err := comments.checkRow(row); err != nil {
 			return err
 		}
@@ -141,13 +146,16 @@ func (p *parser) checkTitles(table *textfile.Table) error {
 	return nil
 }
 
-// commentChecker decides about the lines that start with # and have a field for each column.
+// commentChecker decides about titles, and about the lines that start with # and have a field for each column.
 //
 // "#promo,pool-a" may be a row with the key "#promo", or a row that is commented out. It is a comment if the
 // first column holds addresses or host names, as in a geofeed (RFC 8805), because none of those starts with #.
 type commentChecker struct {
 	*parser
+	columnCount           int
 	hasRow, hasNameColumn bool
+	// titleLine is the first row of a file without a header, if only its first field has text.
+	titleLine int
 	// pending holds the comments above the first row, which shows what the first column holds.
 	pending []textfile.Row
 }
@@ -161,7 +169,16 @@ func (c *commentChecker) checkRow(row textfile.Row) error {
 	if c.hasRow {
 		return nil
 	}
+	isOnlyText := c.NoHeader && row.CountFields() == 1 && !row.IsQuoted(1) && !isAddressOrHost(row.Field(0))
+	if isOnlyText && c.columnCount > 1 {
+		c.titleLine = cmp.Or(c.titleLine, row.Line)
+		return nil
+	}
 	c.hasRow, c.hasNameColumn = true, isAddressOrHost(row.Field(0))
+	if c.hasNameColumn && c.titleLine != 0 {
+		return textfile.Errorf(c.titleLine, `the row may be a title, or a key without a value; start a title `+
+			`with "# ", or write "" for an empty value`)
+	}
 	return c.reportPending()
 }
 

@@ -140,9 +140,7 @@ func (f *haproxyFile) addPattern(entry Entry, from origin) error {
 
 // checkNetwork applies the rules of map_ip to an entry that HAProxy may read as a network.
 func (f *haproxyFile) checkNetwork(entry Entry, line int) error {
-	mayBeNetwork := f.HAProxyMatch == "" && strings.Trim(entry.Key, "0123456789abcdefABCDEF.:/") == "" &&
-		notation.IsNetwork(entry.Key)
-	if f.HAProxyMatch != addressMatch && !mayBeNetwork {
+	if f.HAProxyMatch != addressMatch && (f.HAProxyMatch != "" || !isHAProxyNetwork(entry.Key)) {
 		return nil
 	}
 	network, err := parseProxyNetwork(entry.Key)
@@ -163,6 +161,15 @@ func (f *haproxyFile) checkNetwork(entry Entry, line int) error {
 			"without to a narrower one; write all in one notation")
 	}
 	return f.addAddressRule(addressRule{addresses: netipx.RangeOfPrefix(network), value: entry.Value, line: line})
+}
+
+// isHAProxyNetwork reports whether map_ip would load key. It takes any address as a mask, but no range or wildcard.
+func isHAProxyNetwork(key string) bool {
+	if strings.Trim(key, "0123456789abcdefABCDEF.:/") != "" {
+		return false
+	}
+	address, mask, _ := strings.Cut(key, "/")
+	return notation.IsNetwork(key) || notation.IsNetwork(address) && notation.IsNetwork(mask)
 }
 
 // checkProxyText refuses an entry of a proxy's file that could not be rendered for that proxy again.

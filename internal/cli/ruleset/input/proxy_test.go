@@ -35,6 +35,7 @@ var haproxyCases = []fileCase{
 	{name: "ip.map", content: "192.0.2.0/255.255.255.0 a", options: Options{HAProxyMatch: "ip"},
 		expected: "p/192.0.2.0/24=a"},
 	{name: "wildcard-mask.acl", content: "192.0.2.0/0.0.0.255", refusal: "is not a netmask"},
+	{name: "sparse-mask.map", content: "10.0.0.0/255.0.0.255 a", refusal: "is not a netmask"},
 	{name: "equal.map", content: "192.0.2.1/32 a\n192.0.2.1 b", refusal: "line 2: the addresses overlap those of line 1"},
 	{name: "fallback.map", content: "192.0.2.0/24 allow\n::/0 deny", refusal: "line 2: the network contains"},
 	{name: "defaults.map", content: "0.0.0.0/0 a\n::/0 b", expected: "p/0.0.0.0/0=a p/::/0=b"},
@@ -61,5 +62,7 @@ var nginxCases = []fileCase{
 	{name: "mapped.conf", content: "geo $a {\n::ffff:192.0.2.1 a;\n}", refusal: "never matches in nginx"},
 	{name: "override.map", content: "ranges;\n10.1.0.0-10.1.255.255 a;\n10.0.0.0-10.3.255.255 b;",
 		refusal: "line 3: the addresses overlap"},
+	{name: "one-line.map", content: "ranges;\n10.1.0.0-10.1.255.255 a; 10.0.0.0-10.3.255.255 b;",
+		refusal: "line 2: the addresses overlap"},
 	{name: "included.map", content: "10.0.0.0-10.0.0.3 a;", refusal: "put the entries in their geo or map block"},
 }

@@ -20,7 +20,8 @@ import (
 type addressRule struct {
 	addresses netipx.IPRange
 	value     string
-	line      int
+	// index is the rule's position in the file, in which several can share a line.
+	line, index int
 	// overridesEarlier is set if the file's program prefers a later line to a narrower range.
 	overridesEarlier bool
 }
@@ -28,6 +29,7 @@ type addressRule struct {
 // addAddressRule keeps rule for checkAddressRules. To bound the memory, a non-atomic import is checked
 // in parts of the size of one transaction.
 func (p *parser) addAddressRule(rule addressRule) error {
+	rule.index = len(p.addressRules)
 	if p.addressRules = append(p.addressRules, rule); len(p.addressRules) > kv.MaxTransactionOps {
 		return p.checkAddressRules()
 	}
@@ -44,7 +46,7 @@ func (p *parser) checkAddressRules() error {
 	p.addressRules = nil
 	slices.SortFunc(rules, func(a, b addressRule) int {
 		return cmp.Or(a.addresses.From().Compare(b.addresses.From()), b.addresses.To().Compare(a.addresses.To()),
-			a.line-b.line)
+			a.index-b.index)
 	})
 	var enclosing []addressRule
 	for _, inner := range rules {
@@ -54,7 +56,7 @@ func (p *parser) checkAddressRules() error {
 		if len(enclosing) > 0 {
 			outer := enclosing[len(enclosing)-1]
 			isNested := outer.addresses != inner.addresses && outer.addresses.Contains(inner.addresses.To())
-			isOverridden := outer.overridesEarlier && outer.line > inner.line
+			isOverridden := outer.overridesEarlier && outer.index > inner.index
 			if !isNested && outer.value != inner.value || isNested && isOverridden {
 				return textfile.Errorf(max(outer.line, inner.line), "the addresses overlap those of line %d, so their "+
 					"value depends on the order of the lines, which stored keys do not have; make the two disjoint",

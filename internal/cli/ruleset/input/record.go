@@ -42,7 +42,8 @@ var rolesByName = map[string]role{
 	"key": keyRole, "keybase64": keyBase64Role, "value": valueRole, "valuebase64": valueBase64Role,
 	"ttl": ttlRole, "expiresat": expiresAtRole, "exactkey": exactRole,
 	"comment": ignoredRole, "comments": ignoredRole, "note": ignoredRole, "notes": ignoredRole,
-	"description": ignoredRole, "modindex": ignoredRole, "index": ignoredRole, "stalenessms": ignoredRole,
+	"remark": ignoredRole, "remarks": ignoredRole, "description": ignoredRole,
+	"modindex": ignoredRole, "index": ignoredRole, "stalenessms": ignoredRole,
 }
 
 // simplifyName makes "Expires At", "expires_at" and "expiresAt" equal.

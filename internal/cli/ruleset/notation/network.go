@@ -32,6 +32,9 @@ var (
 // IsNetwork reports whether text is in a notation for an address, a network or a range,
 // even if converting it is an error.
 func IsNetwork(text string) bool {
+	if text != "" && text[0] <= '9' && !strings.Contains(text, ":") && match.IsNetworkName(text) {
+		return true // Most entries of a list end here, without a conversion.
+	}
 	names, err := Rules{}.convertNetwork(cleanName(text))
 	return names != nil || err != nil
 }
@@ -68,10 +71,10 @@ func (r Rules) convertNetwork(text string) (names []string, err error) {
 		names, err = r.convertMasked(addressText, maskText)
 	} else if first, last, isRange := strings.Cut(text, "-"); isRange && !strings.Contains(first, "%") {
 		names, err = convertRange(first, last)
-	} else if match := wildcardPattern.FindStringSubmatch(text); match != nil {
+	} else if parts := wildcardPattern.FindStringSubmatch(text); parts != nil {
 		if strings.Count(text, ".") <= 3 {
-			octetCount := strings.Count(match[1], ".")
-			addressText := match[1] + strings.Repeat("0.", 3-octetCount) + "0"
+			octetCount := strings.Count(parts[1], ".")
+			addressText := parts[1] + strings.Repeat("0.", 3-octetCount) + "0"
 			names, err = r.convertMasked(addressText, strconv.Itoa(8*octetCount))
 		}
 	} else {
