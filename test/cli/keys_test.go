@@ -24,6 +24,20 @@ func TestOrdinaryKeysAreUsedAsWritten(t *testing.T) {
 			"tunnels/10.0.0.1-10.0.0.9\tup\ntunnels/10.1.2.3/24\tup\n")
 }
 
+func TestGuardAllowsExactKeys(t *testing.T) {
+	t.Parallel()
+	cluster := testcluster.Start(t, 1, 0)
+	connection := cluster.NewClient()
+	if _, err := connection.Put(t.Context(), "eth0/10.1.2.3/24", nil); client.CodeOf(err) != client.InvalidRequest {
+		t.Errorf("error without a guard = %v, expected invalid_request", err)
+	}
+	cluster.RequireSuccess("guard", "set", "--prefix", "eth0/", "--exact-keys")
+	cluster.RequireSuccess("put", "eth0/10.1.2.4/24", "1")
+	if _, err := connection.Put(t.Context(), "eth0/10.1.2.3/24", nil); err != nil {
+		t.Errorf("error under the guard = %v, expected none", err)
+	}
+}
+
 func TestGuardRefusesWideAndProtectedNetworks(t *testing.T) {
 	t.Parallel()
 	cluster := testcluster.Start(t, 1, 0)
@@ -35,7 +49,14 @@ func TestGuardRefusesWideAndProtectedNetworks(t *testing.T) {
 	cluster.RequireSuccess(append(setGuard, "--protect", "2001:db8::1")...)
 	cluster.RequireExit(6, "pass --yes", setGuard...)
 
-	connection := cluster.NewClient(cluster.Nodes[0])
+	// Without ExactKeys, the other spellings would be refused before they reach the guard.
+	connection, err := client.New(client.Config{
+		Endpoints: cluster.ListEndpoints(), Token: cluster.AdminToken, ExactKeys: true,
+	})
+	if err != nil {
+		t.Fatal(err)
+	}
+	defer connection.Close()
 	for name, isAllowed := range map[string]bool{
 		"11.0.0.0/8": true, "10.2.0.0/16": true, "2002::/16": true, "2001:db8::2": true, "ads.example": true,
 		"0.0.0.0/0": false, "12.0.0.0/7": false, "::/0": false, "2002::/15": false, "v4/0.0.0.0/0": false,

@@ -80,7 +80,8 @@ func (g *traefikGenerator) drawObject() (section, value string) {
 		return "http middlewares", m("errors", m("service", `"noop@internal"`, "status", g.drawArray(`"5%d"`, `404|0x194`),
 			"statusRewrites", m(g.chooseRarely("500-599", "418"), "404")))
 	case 5:
-		return "http middlewares", m("compress", g.choose("{}|"+m("excludedContentTypes", g.drawArray(`"a/b%d"`, `"a,b"`))))
+		return "http middlewares", m("compress",
+			g.choose("{}|"+m("excludedContentTypes", g.drawArray(`"a/b%d"`, `"a,b"`))))
 	case 6:
 		return "http services", m("loadBalancer", m("sticky", m("cookie", "{}"), "passHostHeader", g.choose("true|false"),
 			"servers", g.drawArray(m("url", `"http://127.0.0.1:1%d"`), "{}")))
@@ -151,7 +152,7 @@ func TestFlattenGivesTraefikWhatItsFileProviderReads(t *testing.T) {
 				if result.ExitCode == 0 {
 					accepted[section], acceptedCount = append(accepted[section], name, value), acceptedCount+1
 				} else if !g.isUnusual || !refusalPattern.MatchString(result.Stderr) {
-					t.Errorf("apply of %s failed with %s, expected success, or a line and a reason", text, result.Stderr)
+					t.Errorf("apply of %s failed with %s, expected success or a located refusal", text, result.Stderr)
 				}
 			}
 			path := cluster.WriteFile(syntax.file, g.formatFile(accepted))
@@ -170,7 +171,7 @@ func TestFlattenGivesTraefikWhatItsFileProviderReads(t *testing.T) {
 			})
 			expected, actual := fetchTraefikObjects(address, "file"), fetchTraefikObjects(address, "etcd")
 			if len(expected) != acceptedCount || len(actual) != acceptedCount {
-				t.Errorf("the file gives %d objects and etcd %d, expected %d", len(expected), len(actual), acceptedCount)
+				t.Errorf("file gives %d objects and etcd %d, expected %d", len(expected), len(actual), acceptedCount)
 			}
 			for name, object := range expected {
 				if actual[name] != object {

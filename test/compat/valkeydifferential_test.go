@@ -27,7 +27,8 @@ var commandTemplates = []string{
 }
 
 var readTemplates = []string{
-	"MGET k1 k2 k3", "TTL k1|k2|k3", "SMEMBERS|SCARD s1|app:s2", "SSCAN s1|app:s2 0 MATCH *|[a-c]", "HGET h1|pools/h.2 f|g|h|i",
+	"MGET k1 k2 k3", "TTL k1|k2|k3", "SMEMBERS|SCARD s1|app:s2", "SSCAN s1|app:s2 0 MATCH *|[a-c]",
+	"HGET h1|pools/h.2 f|g|h|i",
 	"HSCAN h1|pools/h.2 0 MATCH *|f NOVALUES|_", "HLEN h1|pools/h.2",
 	"EXISTS|TYPE|TTL|GET s1|app:s2|h1|pools/h.2|k1",
 }

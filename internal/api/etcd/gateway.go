@@ -63,7 +63,7 @@ func convertHeaders(request *http.Request) context.Context {
 func (g *gatewayStream) startCall(c *call) (err error) {
 	for _, name := range [...]string{"If-Match", "If-None-Match", "If-Unmodified-Since"} {
 		if g.request.Header[name] != nil {
-			return errcode.New(errcode.InvalidRequest, "the header %s is not supported; use a txn with a comparison", name)
+			return errcode.New(errcode.InvalidRequest, "the header %s is not supported; use a txn comparison", name)
 		}
 	}
 	maxSize, host := int64(c.getMaxRequestSize()), g.request.Host

@@ -37,7 +37,8 @@ func TestPreconditionsOnAKeyFollowRFC9110(t *testing.T) {
 		return tags
 	}
 	matchesAny := func(tags []string, accepted ...string) bool {
-		return currentTag != "" && slices.ContainsFunc(tags, func(tag string) bool { return slices.Contains(accepted, tag) })
+		isAccepted := func(tag string) bool { return slices.Contains(accepted, tag) }
+		return currentTag != "" && slices.ContainsFunc(tags, isAccepted)
 	}
 	statusCounts := map[int]int{}
 	for step := range 600 {
@@ -71,7 +72,8 @@ func TestPreconditionsOnAKeyFollowRFC9110(t *testing.T) {
 			currentValue = map[string]string{"PUT": fmt.Sprint(step)}[method]
 		}
 		stored := f.sendWithHeaders("GET", "/v1/kv/key?consistency=linearizable", "", http.Header{})
-		if exists := stored.Code == http.StatusOK; exists != (currentValue != "") || exists && stored.Body.String() != currentValue {
+		exists := stored.Code == http.StatusOK
+		if exists != (currentValue != "") || exists && stored.Body.String() != currentValue {
 			t.Fatalf("value after %s with %v is %s, expected %q", method, header, stored.Body, currentValue)
 		}
 		if currentTag = stored.Header().Get("ETag"); currentTag != "" {

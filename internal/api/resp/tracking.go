@@ -33,7 +33,7 @@ func (s *session) executeCaching(argument []byte) error {
 	return nil
 }
 
-// invalidateCachedReply follows the command after CLIENT CACHING YES. If that starts a MULTI block, it waits for the end.
+// invalidateCachedReply follows the command after CLIENT CACHING YES. A MULTI block counts as one.
 func (s *session) invalidateCachedReply() {
 	if s.multi != nil {
 		s.cachesNextReply = true

@@ -30,7 +30,8 @@ func TestOutageIsDatedFromTheLastContactWithAVoter(t *testing.T) {
 		t.Fatal(err)
 	}
 	site := status.Sites[0]
-	minimum, maximum := (pause + pollTimeout).Milliseconds(), (time.Since(beforeContact) + contactsTimeout).Milliseconds()
+	minimum := (pause + pollTimeout).Milliseconds()
+	maximum := (time.Since(beforeContact) + contactsTimeout).Milliseconds()
 	if site.FailingForMs < minimum || site.FailingForMs > maximum || !site.IsOutageDated {
 		t.Errorf("site %s, expected an outage of %d to %d ms", apitypes.Marshal(site), minimum, maximum)
 	}

@@ -20,14 +20,18 @@ func listSpellings(random *rand.Rand) map[string][]string {
 	network4, network6 := netip.PrefixFrom(v4, 1+random.IntN(32)), netip.PrefixFrom(v6, 16+random.IntN(113))
 	return map[string][]string{
 		v4.String(): {
-			"::ffff:" + v4.String(), netip.AddrFrom16(v4.As16()).StringExpanded(), v4.String() + "\r\n", " " + v4.String(),
+			"::ffff:" + v4.String(), netip.AddrFrom16(v4.As16()).StringExpanded(),
+			v4.String() + "\r\n", " " + v4.String(),
 			fmt.Sprintf("%03d.%03d.%03d.%03d", octets[0], octets[1], octets[2], octets[3]),
 			strings.ReplaceAll(v4.String(), ".", "[.]"),
 		},
-		v6.String(): {strings.ToUpper(v6.String()), v6.StringExpanded(), "[" + v6.String() + "]", v6.String() + "%eth0"},
+		v6.String(): {
+			strings.ToUpper(v6.String()), v6.StringExpanded(), "[" + v6.String() + "]", v6.String() + "%eth0",
+		},
 		network4.Masked().String(): {
 			network4.String(), fmt.Sprintf("::ffff:%s/%d", v4, 96+network4.Bits()),
-			fmt.Sprintf("%s/%s", v4, net.IP(net.CIDRMask(network4.Bits(), 32))), fmt.Sprintf("%s/0%d", v4, network4.Bits()),
+			fmt.Sprintf("%s/%s", v4, net.IP(net.CIDRMask(network4.Bits(), 32))),
+			fmt.Sprintf("%s/0%d", v4, network4.Bits()),
 		},
 		network6.Masked().String(): {network6.String(), strings.ToUpper(network6.String())},
 	}
@@ -39,7 +43,8 @@ func TestEverySpellingIsCanonicalOrReported(t *testing.T) {
 			for _, prefix := range []string{"", "block/", "a/b/", "geo:v6:"} {
 				for _, spelling := range append(spellings, expected) {
 					name, canonical, isMisspelled := FindMisspelledNetwork(prefix + spelling)
-					if isMisspelled != (spelling != expected) || isMisspelled && (name != spelling || canonical != expected) {
+					isDescribed := name == spelling && canonical == expected
+					if isMisspelled != (spelling != expected) || isMisspelled && !isDescribed {
 						t.Fatalf("key %q: name %q, canonical %q, isMisspelled %t; expected the spelling %q",
 							prefix+spelling, name, canonical, isMisspelled, expected)
 					}

@@ -73,7 +73,7 @@ func FindNetworkName(key string) string {
 	return ""
 }
 
-// listCandidateNames returns the last two segments of key, which may be a network, and the last, which may be an address.
+// listCandidateNames returns the last two segments of key, for a network, and the last one, for an address.
 func listCandidateNames(key string) [2]string {
 	last := strings.LastIndexByte(key, '/') + 1
 	previous := strings.LastIndexByte(key[:max(last-1, 0)], '/') + 1

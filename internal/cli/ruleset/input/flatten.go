@@ -64,7 +64,7 @@ func (p *parser) flattenValue(document *jsonDocument, entry Entry, from origin, 
 	case err != nil || childCount > 0:
 		return err
 	case isTraefikKey && isElement:
-		return newTraefikError(from.line, entry.Key, errors.New("would take this empty element for a scalar; remove it"))
+		return newTraefikError(from.line, entry.Key, errors.New("would reject this empty element; remove it"))
 	case isArray && !isTraefikKey:
 		p.addNotice(from.line, "%.200q is an empty array, and gives no key", entry.Key)
 		return nil

@@ -22,8 +22,8 @@ import (
 // refuses what has no such form. Other keys are not Traefik's, and none of this applies to them.
 
 var (
-	traefikSectionPattern = regexp.MustCompile(`(?i)(^|/)((http|tcp|udp)/(routers|services|middlewares|serversTransports)|` +
-		`tls/(certificates|options|stores))(/|$)`)
+	traefikSectionPattern = regexp.MustCompile(`(?i)(^|/)(` +
+		`(http|tcp|udp)/(routers|services|middlewares|serversTransports)|tls/(certificates|options|stores))(/|$)`)
 	// unchangedLiteralPattern matches the unquoted numbers and booleans that the file provider prints as they are written.
 	unchangedLiteralPattern = regexp.MustCompile(`^(true|false|0|-?[1-9]\d*)$`)
 	fractionPattern         = regexp.MustCompile(`^-?(0|[1-9]\d*)\.\d{0,5}[1-9]$`)
@@ -66,7 +66,8 @@ func (c *traefikCollection) checkName(name string) error {
 	foldedName := strings.ToLower(strings.ToUpper(name))
 	switch earlier, isRepeated := c.names[foldedName]; {
 	case strings.Trim(name, "0123456789") == "":
-		return fmt.Errorf("would take the name %.100q for an array index, and reject every key; add a letter to it", name)
+		return fmt.Errorf("would take the name %.100q for an array index, and reject every key; add a letter to it",
+			name)
 	case strings.Contains(name, "/"):
 		return fmt.Errorf("would split the name %.100q at its slash; rename it", name)
 	case isRepeated && earlier != name:
@@ -89,13 +90,13 @@ func checkTraefikScalar(key, value string, isElement, isLiteral bool) error {
 	isEqualRatio := fractionPattern.MatchString(value) && !strings.Contains(strings.ToLower(key), "headers/")
 	switch {
 	case isElement && strings.Contains(value, ","):
-		return fmt.Errorf("would split the array element %.100q at its comma; write separate elements, or in a regular "+
-			`expression \x2C for a comma and (a|aa) for a{1,2}`, value)
+		return fmt.Errorf("would split the array element %.100q at its comma; write separate elements, or in a "+
+			`regular expression \x2C for a comma and (a|aa) for a{1,2}`, value)
 	case isElement && value == "":
 		return errors.New("may drop an empty array element; remove it")
 	case isLiteral && !unchangedLiteralPattern.MatchString(value) && !isEqualRatio:
-		return fmt.Errorf("would not convert %.100s, as its file provider does; write a decimal integer, true or false, "+
-			"or put text between quotes", value)
+		return fmt.Errorf("would not convert %.100s, as its file provider does; write a decimal integer, "+
+			"true or false, or put text between quotes", value)
 	}
 	return checkTraefikText(value)
 }

@@ -98,8 +98,8 @@ func (r Rules) ResolveNewKey(key string) ([]string, error) {
 	if !isMisspelled || slices.ContainsFunc(r.Guards, isDecidedByGuard) {
 		return nil, nil
 	}
-	return nil, fmt.Errorf("key %.200q ends in an address or network that lookups spell %s; write that, %s", key, canonical,
-		DescribeChoice(strings.TrimSuffix(key, name), Networks))
+	return nil, fmt.Errorf("key %.200q ends in an address or network that lookups spell %s; write that, %s", key,
+		canonical, DescribeChoice(strings.TrimSuffix(key, name), Networks))
 }
 
 // DescribeChoice returns the two ways to settle whether the keys under prefix have keyType.
