@@ -126,6 +126,7 @@ entries cite, and `reports/` the full output of their runs.
 - [rule-set-speed](rule-set-speed.md): Speed of the rule-set commands
 - [rule-set-check](rule-set-check.md): The memory and time of asking the guards
 - [rendered-files](rendered-files.md): Files that give the same answers in nginx and HAProxy
+- [proxy-fingerprint](proxy-fingerprint.md): Asking the proxy which rules it serves
 - [unrenderable-entries](unrenderable-entries.md): One entry that a file cannot hold, without holding back the others
 - [renderer-registration](renderer-registration.md): A renderer stays registered until it confirms
 
@@ -347,7 +348,7 @@ Each entry says who found the bug, how it showed, its cause, its fix and its tes
 - [nginx-blocks-lose-captures-in-cache-update](bug-nginx-blocks-lose-captures-in-cache-update.md): Rendered nginx blocks lost `$1` in a background cache update
 - [nginx-geo-broadcast-network](bug-nginx-geo-broadcast-network.md): A bogon list stopped nginx from starting
 - [nginx-map-ignores-case-by-default](bug-nginx-map-ignores-case-by-default.md): An nginx map ignored case by default
-- [nginx-reload-accepts-respawned-worker](bug-nginx-reload-accepts-respawned-worker.md): nginx's reload script takes a respawned worker for a reload (open)
+- [nginx-reload-accepts-respawned-worker](bug-nginx-reload-accepts-respawned-worker.md): nginx's reload script took a respawned worker for a reload
 - [nginx-reload-succeeds-when-master-dies](bug-nginx-reload-succeeds-when-master-dies.md): nginx's reload script succeeded if the master died
 - [null-prefix](bug-null-prefix.md): A null among a token's prefixes granted every key
 - [old-blocks-set-cluster-time-back](bug-old-blocks-set-cluster-time-back.md): A restart of all nodes could leave the cluster's time behind by the whole outage

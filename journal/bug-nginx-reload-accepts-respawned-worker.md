@@ -1,4 +1,4 @@
-# nginx's reload script takes a respawned worker for a reload (open)
+# nginx's reload script took a respawned worker for a reload
 
 **Found by** an independent tester (a model).
 
@@ -7,6 +7,6 @@ With a valid map of two million networks, a kill during its load made `--wait` p
 
 **Cause.** The script takes new workers without any old one for a reload. The master replaces a dead worker with one of the old configuration.
 
-**Why it is open.** No fix was tried, for lack of time. The two cases have the same processes, so the script needs another sign, such as a value that the running configuration serves.
+**Fix.** `render` [asks the proxy for a fingerprint](proxy-fingerprint.md), and the script needs to see both generations of workers at once.
 
-**Test,** expected to fail: `TestNginxReloadScriptIgnoresARespawnedWorker`.
+**Tests.** `TestNginxReloadScriptIgnoresARespawnedWorker` and `TestWaitFailsAfterNginxRespawnsItsWorkers`.

@@ -8,6 +8,7 @@ directory=$(mktemp -d)
 trap 'kill -INT $(jobs -p) 2>/dev/null || true; wait; rm -r "$directory"' EXIT
 EXAMPLE_DIRECTORY=$(dirname "$0")
 export EXAMPLE_DIRECTORY HAPROXY_CONFIG=$EXAMPLE_DIRECTORY/haproxy.cfg PROXY_PORT=${PROXY_PORT:-8080}
+export PROBE_PORT=$((PROXY_PORT + 1))
 export MASTER_SOCKET=$directory/master.sock ROUTES_MAP=$directory/routes.map BLOCK_MAP=$directory/block.map
 
 render_routes=(epilog render --prefix hosts/ --format haproxy-map --output "$ROUTES_MAP"
@@ -20,6 +21,6 @@ reload='"$EXAMPLE_DIRECTORY/reload.sh" "$MASTER_SOCKET"'
 "${render_routes[@]}" --once || [[ $? == 9 ]]
 "${render_blocks[@]}" --once || [[ $? == 9 ]]
 haproxy -W -db -f "$HAPROXY_CONFIG" -S "$MASTER_SOCKET" &
-"${render_routes[@]}" --reload "$reload" &
-"${render_blocks[@]}" --reload "$reload" &
+"${render_routes[@]}" --reload "$reload" --probe "http://127.0.0.1:$PROBE_PORT/routes" &
+"${render_blocks[@]}" --reload "$reload" --probe "http://127.0.0.1:$PROBE_PORT/block" &
 wait -n

@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"io/fs"
 	"log/slog"
+	"net/url"
 	"os"
 	"os/signal"
 	"path/filepath"
@@ -29,13 +30,14 @@ type renderCommand struct {
 	Template        string        `xor:"format" required:"" placeholder:"FILE" help:"Go text/template to render instead of a --format."`
 	Mode            fileMode      `placeholder:"OCTAL" help:"Permissions of the file (default: those that it has, or 0600 if it is new)."`
 	NginxBucketSize int           `default:"64" help:"The map_hash_bucket_size of the nginx that loads an nginx-map."`
-	NginxSource     *string       `placeholder:"TEXT" help:"Make an nginx-map whole map blocks that look up this text, such as '$$uri', and respect case."`
-	NginxVariable   string        `placeholder:"NAME" help:"The variable that those blocks set."`
+	NginxSource     *string       `placeholder:"TEXT" help:"Make an nginx-map whole map blocks that look up this text, such as '$$uri', and respect case. For nginx-geo, the variable with the address."`
+	NginxVariable   string        `placeholder:"NAME" help:"The variable that those blocks set. It makes an nginx-geo a whole geo block."`
 	NginxDefault    string        `placeholder:"VALUE" help:"Its value if no key matches."`
 	NginxIgnoreCase bool          `help:"Make an nginx-map only the entries of your own map block, whose keys nginx matches in any case."`
 	Check           string        `placeholder:"COMMAND" help:"Shell command that must accept the new file before it is installed. EPILOG_RENDER_FILE holds its path."`
 	Reload          string        `placeholder:"COMMAND" help:"Shell command to run after the file has changed."`
-	CommandTimeout  time.Duration `default:"1m" help:"Time limit of each command."`
+	Probe           string        `placeholder:"URL" help:"Where the proxy answers with the fingerprint of the file that it serves. --wait then passes only on that answer."`
+	CommandTimeout  time.Duration `default:"1m" help:"Time limit of each command, and of the wait for --probe."`
 	MinInterval     time.Duration `default:"1s" help:"Least time between two updates."`
 	Once            bool          `help:"Render once and exit."`
 	AllowEmpty      bool          `help:"Render the prefix even if it has never had keys."`
@@ -66,9 +68,11 @@ Examples:
 
 	epilog render --prefix routes/ --format nginx-map \
 	    --nginx-source '$uri' --nginx-variable pool --nginx-default none \
-	    --output /etc/nginx/routes.map --reload './reload.sh /run/nginx.pid'
+	    --output /etc/nginx/routes.map --reload 'nginx -s reload' \
+	    --probe http://127.0.0.1:8099/
 	epilog render --prefix block/ --format haproxy-ip-map --allow-empty \
-	    --output block.map --mode 0640 --reload ./reload.sh
+	    --output block.map --mode 0640 --reload ./reload.sh \
+	    --probe http://127.0.0.1:8099/block
 	epilog render --prefix pools/ --template pools.tmpl --output pools.cfg \
 	    --check 'haproxy -c -f haproxy.cfg -f "$EPILOG_RENDER_FILE"' --once`
 }
@@ -85,6 +89,9 @@ func (c *renderCommand) Run(ctx context.Context, streams *console) error {
 	if err != nil {
 		return newExitError(exitUsage, "%w", err)
 	}
+	if c.Probe != "" && !isHTTPURL(c.Probe) {
+		return newExitError(exitUsage, "--probe is %q, expected a URL such as http://127.0.0.1:8099/", c.Probe)
+	}
 	logger := newLogger(streams.stderr, slog.LevelInfo, c.JSON)
 	connection, err := c.connectWithLogger(streams, logger)
 	if err != nil {
@@ -95,7 +102,8 @@ func (c *renderCommand) Run(ctx context.Context, streams *console) error {
 		AllowEmpty: c.AllowEmpty, MinInterval: c.MinInterval, IsTokenRotated: c.TokenFile != "",
 		File: render.File{
 			Path: expandOutputPath(c.Output), Mode: c.Mode.permissions,
-			CheckCommand: c.Check, ReloadCommand: c.Reload, CommandTimeout: c.CommandTimeout, IsStrict: c.Strict,
+			CheckCommand: c.Check, ReloadCommand: c.Reload, ProbeURL: c.Probe,
+			CommandTimeout: c.CommandTimeout, IsStrict: c.Strict,
 		},
 	}
 	if len(c.Endpoints) > 0 {
@@ -118,6 +126,11 @@ func (c *renderCommand) Run(ctx context.Context, streams *console) error {
 		renderer.Unregister(ctx)
 	}
 	return err
+}
+
+func isHTTPURL(text string) bool {
+	parsed, err := url.Parse(text)
+	return err == nil && parsed.Host != "" && (parsed.Scheme == "http" || parsed.Scheme == "https")
 }
 
 // expandOutputPath is kong.ExpandPath, except that it keeps a ".." whose lexical removal would select
@@ -145,7 +158,15 @@ func (c *renderCommand) chooseFormatter(ctx context.Context, streams *console) (
 	if c.NginxBucketSize <= 0 {
 		return nil, fmt.Errorf("--nginx-bucket-size is %d, expected a positive number", c.NginxBucketSize)
 	}
-	isNginxMap := c.Format != nil && *c.Format == "nginx-map"
+	var formatName string
+	if c.Format != nil {
+		formatName = *c.Format
+	}
+	lookup := render.NginxLookup{Variable: c.NginxVariable, Default: c.NginxDefault}
+	if c.NginxSource != nil {
+		lookup.Source = *c.NginxSource
+	}
+	isNginxMap := formatName == "nginx-map"
 	hasBlockFlags := c.NginxSource != nil || c.NginxVariable+c.NginxDefault != ""
 	switch {
 	case c.NginxIgnoreCase && (!isNginxMap || hasBlockFlags):
@@ -155,18 +176,17 @@ func (c *renderCommand) chooseFormatter(ctx context.Context, streams *console) (
 		return nil, errors.New("nginx ignores the case of the entries in a map block, so the key /sale would also " +
 			"match /SALE; pass --nginx-source and --nginx-variable for whole blocks that match exactly, " +
 			"or --nginx-ignore-case for the entries of your own block")
+	case hasBlockFlags && formatName == "nginx-geo":
+		return render.NewNginxGeoBlockFormatter(lookup)
+	case hasBlockFlags && isNginxMap:
+		return render.NewNginxBlocksFormatter(c.NginxBucketSize, lookup)
 	case hasBlockFlags:
-		if c.NginxSource == nil || !isNginxMap {
-			return nil, errors.New("whole map blocks need --format nginx-map, --nginx-source and --nginx-variable")
-		}
-		return render.NewNginxBlocksFormatter(c.NginxBucketSize,
-			render.NginxLookup{Source: *c.NginxSource, Variable: c.NginxVariable, Default: c.NginxDefault})
-	}
-	if c.Format != nil {
+		return nil, errors.New("--nginx-source, --nginx-variable and --nginx-default need --format nginx-map or nginx-geo")
+	case formatName != "":
 		return map[string]render.Formatter{
 			"nginx-map": render.NewNginxMapFormatter(c.NginxBucketSize), "nginx-geo": render.FormatNginxGeo,
 			"haproxy-map": render.FormatHAProxyMap, "haproxy-ip-map": render.FormatHAProxyIPMap,
-		}[*c.Format], nil
+		}[formatName], nil
 	}
 	text, err := streams.readText(ctx, c.Template, maxTemplateSize)
 	if err != nil {

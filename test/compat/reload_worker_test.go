@@ -1,7 +1,6 @@
 package compat
 
 import (
-	"errors"
 	"os"
 	"os/exec"
 	"path/filepath"
@@ -27,10 +26,7 @@ func TestNginxReloadScriptIgnoresARespawnedWorker(t *testing.T) {
 		return exec.CommandContext(t.Context(), "sh", "-c", `pgrep -P "$(cat `+directory+`/nginx.pid)"`).Run() == nil
 	})
 	reload := "PATH=" + directory + ":$PATH timeout 3 " + formatNginxReload(directory, nil)
-	testutil.ExpectFailure(t, "nginx's reload script takes a respawned worker for a reload", func() error {
-		if exec.CommandContext(t.Context(), "sh", "-c", reload).Run() == nil {
-			return errors.New("exit code = 0, although the master has loaded no configuration")
-		}
-		return nil
-	})
+	if exec.CommandContext(t.Context(), "sh", "-c", reload).Run() == nil {
+		t.Error("exit code = 0, although the master has loaded no configuration")
+	}
 }

@@ -33,13 +33,14 @@ type candidate struct {
 	isChanged        bool
 	comparisonBuffer []byte
 	warnings         []string
+	fingerprint      fingerprint
 	// unrenderable is set if the content differs from the stored entries. It wraps ErrUnrenderable.
 	unrenderable error
 }
 
 // writeCandidate formats snapshot into a private temporary file beside path. It
 // holds neither that content nor the existing one in memory.
-func writeCandidate(path string, format Formatter, snapshot *Snapshot) (*candidate, error) {
+func writeCandidate(path string, format Formatter, snapshot *Snapshot, needsFingerprint bool) (*candidate, error) {
 	if status, err := os.Stat(path); err == nil && !status.Mode().IsRegular() {
 		return nil, fmt.Errorf("%s is not a regular file", path)
 	}
@@ -60,7 +61,9 @@ func writeCandidate(path string, format Formatter, snapshot *Snapshot) (*candida
 		existing.Close()
 		return nil, err
 	}
-	output := &Output{Writer: bufio.NewWriterSize(writerFunc(c.writeAndCompare), outputBufferSize)}
+	output := &Output{
+		Writer: bufio.NewWriterSize(writerFunc(c.writeAndCompare), outputBufferSize), needsFingerprint: needsFingerprint,
+	}
 	formatErr := format(output, snapshot)
 	if err := output.Flush(); err != nil {
 		c.close()
@@ -73,7 +76,7 @@ func writeCandidate(path string, format Formatter, snapshot *Snapshot) (*candida
 		_, err := existing.Read(make([]byte, 1))
 		c.isChanged = !errors.Is(err, io.EOF)
 	}
-	c.warnings, c.unrenderable = output.Warnings, output.unrenderable.buildError()
+	c.warnings, c.fingerprint, c.unrenderable = output.Warnings, output.fingerprint, output.unrenderable.buildError()
 	return c, nil
 }
 

@@ -2,13 +2,16 @@
 //
 // A Renderer scans the prefix once into a mirror, and then applies watch events to
 // it. After each change a Formatter writes a Snapshot of the mirror to a candidate
-// file, which File checks, renames over the output and activates. A reporter sends
-// each outcome to the site's node, for its status and for `apply --wait`.
+// file, which File checks, renames over the output and activates. With a probe, File
+// then asks the proxy for the fingerprint in that content. A reporter sends each
+// outcome to the site's node, for its status and for `apply --wait`.
 //
 // Invariants:
 //   - Each version of the file holds the whole prefix at one index.
 //   - The program that loads the file answers as Epilog's own lookup does. If a
 //     format cannot represent an item, the rendering fails; see unrenderableEntries.
+//   - With a probe, an index is confirmed only while the proxy answers from a version
+//     that has it.
 //   - The file never returns to an older index, even across processes: a state file
 //     beside it records the index before each rename.
 //   - Replacing the file changes its content and nothing else.

@@ -30,7 +30,10 @@ type File struct {
 	Mode fs.FileMode
 	// CheckCommand and ReloadCommand are optional.
 	CheckCommand, ReloadCommand string
-	// CommandTimeout bounds each command, so that one that hangs cannot stop updates.
+	// ProbeURL, if set, is where the proxy answers with the fingerprint of the version that it serves. Without it,
+	// the exit code of ReloadCommand is the only evidence of a reload.
+	ProbeURL string
+	// CommandTimeout bounds each command and each wait for the proxy, so that one that hangs cannot stop updates.
 	CommandTimeout time.Duration
 	// IsStrict keeps the last good file while any entry cannot be rendered as it is stored.
 	IsStrict bool
@@ -41,8 +44,10 @@ type File struct {
 	lastRecordedIndex atomic.Uint64
 	// loadedVersion is the version of the reloadRecord that last needed no further reload, or nil.
 	loadedVersion atomic.Pointer[string]
-	// fingerprintAfterReload keeps a ReloadCommand that only touches the file from causing another reload.
-	fingerprintAfterReload string
+	// servedFingerprint is the one that the proxy last confirmed, or nil.
+	servedFingerprint atomic.Pointer[fingerprint]
+	// identityAfterReload keeps a ReloadCommand that only touches the file from causing another reload.
+	identityAfterReload string
 }
 
 // installResult describes an installation, also one that failed at the reload.
@@ -62,7 +67,7 @@ func (f *File) install(
 	if err != nil {
 		return result, err
 	}
-	candidate, err := writeCandidate(path, format, snapshot)
+	candidate, err := writeCandidate(path, format, snapshot, f.ProbeURL != "")
 	if err != nil {
 		return result, err
 	}
@@ -165,14 +170,17 @@ func (f *File) commitCandidate(candidate *candidate, snapshot *Snapshot, superse
 	}
 	isRepair := !state.describesFile(candidate.path)
 	// The proxy may have loaded other content before another program restored this one.
-	if candidate.isChanged || isRepair && formatFingerprint(status) != f.fingerprintAfterReload {
+	if candidate.isChanged || isRepair && formatFileIdentity(status) != f.identityAfterReload {
 		// Also without a ReloadCommand, because a later run may have one.
 		if err := renewReloadRecord(candidate.path, isRepair); err != nil {
 			return err
 		}
 	}
-	state = fileState{[]byte(snapshot.Prefix), snapshot.Index, snapshot.clusterID, formatFingerprint(status)}
-	if err := writeFileState(candidate.path, state); err != nil {
+	state = fileState{
+		Prefix: []byte(snapshot.Prefix), Index: snapshot.Index, ClusterID: snapshot.clusterID,
+		FileIdentity: formatFileIdentity(status), Fingerprint: candidate.fingerprint,
+	}
+	if err := writeFileState(candidate.path, state, status); err != nil {
 		return err
 	}
 	f.trackRecordedIndex(state)

@@ -35,6 +35,10 @@ type Output struct {
 	// Warnings tells the operator what to change. The file is correct regardless.
 	Warnings     []string
 	unrenderable unrenderableEntries
+	// needsFingerprint requires the Formatter to write a fingerprint, even as an entry of its own.
+	needsFingerprint bool
+	// fingerprint is the one that the Formatter has written, if any.
+	fingerprint fingerprint
 }
 
 func (o *Output) addWarning(format string, arguments ...any) {

@@ -31,6 +31,9 @@ func FormatHAProxyMap(output *Output, snapshot *Snapshot) error {
 		}
 		writeHAProxyLine(output, item)
 	}
+	if output.needsFingerprint {
+		writeHAProxyFingerprint(output, computeDigest(snapshot, "haproxy-map").buildTextFingerprint())
+	}
 	return nil
 }
 
@@ -93,7 +96,16 @@ func FormatHAProxyIPMap(output *Output, snapshot *Snapshot) error {
 			writeHAProxyLine(output, Item{part, innermost.Value})
 		}
 	}
+	if output.needsFingerprint {
+		writeHAProxyFingerprint(output, computeDigest(snapshot, "haproxy-ip-map").buildAddressFingerprint())
+	}
 	return nil
+}
+
+func writeHAProxyFingerprint(output *Output, entry fingerprint) {
+	output.fingerprint = entry
+	output.writeStrings(fingerprintComment)
+	writeHAProxyLine(output, Item(entry))
 }
 
 // writeHAProxyLine writes one entry of a map file. That syntax has no escapes, so the caller checks item.

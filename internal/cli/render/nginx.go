@@ -34,8 +34,16 @@ func NewNginxMapFormatter(bucketSize int) Formatter {
 	return func(output *Output, snapshot *Snapshot) error {
 		output.writeStrings(fileHeader)
 		writeNginxEntries(output, snapshot, bucketSize, false)
+		if output.needsFingerprint {
+			writeNginxFingerprintEntry(output, computeDigest(snapshot, "nginx-map", bucketSize).buildTextFingerprint())
+		}
 		return nil
 	}
+}
+
+func writeNginxFingerprintEntry(output *Output, entry fingerprint) {
+	output.fingerprint = entry
+	output.writeStrings(fingerprintComment, entry.Key, " ", entry.Value, ";\n")
 }
 
 // writeNginxEntries writes the lines of a map block. If isCaseSensitive, it returns the keys that it has left to the
@@ -137,6 +145,14 @@ func toLowerASCII(character rune) rune {
 // variables in its values.
 func FormatNginxGeo(output *Output, snapshot *Snapshot) error {
 	output.writeStrings(fileHeader)
+	writeNginxNetworks(output, snapshot)
+	if output.needsFingerprint {
+		writeNginxFingerprintEntry(output, computeDigest(snapshot, "nginx-geo").buildAddressFingerprint())
+	}
+	return nil
+}
+
+func writeNginxNetworks(output *Output, snapshot *Snapshot) {
 	for _, item := range listNetworks(output, snapshot) {
 		value, err := escapeNginxLiteral(item.Value)
 		if err != nil {
@@ -147,7 +163,6 @@ func FormatNginxGeo(output *Output, snapshot *Snapshot) error {
 		}
 		output.writeStrings(item.Key, ` "`, value, "\";\n")
 	}
-	return nil
 }
 
 // quoteNginx returns one argument of an nginx directive.

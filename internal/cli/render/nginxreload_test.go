@@ -3,6 +3,7 @@ package render
 import (
 	"os"
 	"path/filepath"
+	"runtime"
 	"strings"
 	"testing"
 	"time"
@@ -27,26 +28,23 @@ func TestNginxReloadScriptFailsForAStalePIDFile(t *testing.T) {
 	}
 }
 
-func TestNginxReloadScriptRequiresANewWorker(t *testing.T) {
-	for name, test := range map[string]struct{ nginx, expectedError string }{
-		"new worker":           {`echo 12 > "$WORKERS"`, ""},
-		"master that has died": {`: > "$WORKERS"; echo 2 > "$EPILOG_RENDER_FILE"`, "is not the running nginx"},
+func TestNginxReloadScriptFailsIfTheMasterDies(t *testing.T) {
+	if runtime.GOOS != "linux" {
+		t.Skip("the script reads /proc")
+	}
+	directory := t.TempDir()
+	pidPath := filepath.Join(directory, "nginx.pid")
+	// The script waits for a master that blocks no signal, which grep tells it.
+	for file, text := range map[string]string{
+		"pgrep": `grep . "$WORKERS"`, "nginx": `: > "$WORKERS"; echo 2 > "$EPILOG_RENDER_FILE"`, "workers": "1\n",
+		"grep": `case $2 in ^SigBlk*) exit 1; esac; PATH=${PATH#*:}; exec grep "$@"`,
 	} {
-		directory := t.TempDir()
-		pidPath := filepath.Join(directory, "nginx.pid")
-		// The script waits for a master that blocks no signal, which grep tells it.
-		for file, text := range map[string]string{
-			"pgrep": `grep . "$WORKERS"`, "nginx": test.nginx, "workers": "11\n",
-			"grep": `case $2 in ^SigBlk*) exit 1; esac; PATH=${PATH#*:}; exec grep "$@"`,
-		} {
-			testutil.RequireNoError(t, os.WriteFile(filepath.Join(directory, file), []byte(text), 0o700))
-		}
-		command := "echo $$ > " + pidPath + "; WORKERS=" + directory + "/workers PATH=" + directory +
-			":$PATH exec ../../../examples/nginx-lua/reload.sh " + pidPath
-		err := runCommand(t.Context(), command, pidPath, 20*time.Second)
-		if (err == nil) != (test.expectedError == "") ||
-			err != nil && !strings.Contains(err.Error(), test.expectedError) {
-			t.Errorf("%s: error = %v, expected %q", name, err, test.expectedError)
-		}
+		testutil.RequireNoError(t, os.WriteFile(filepath.Join(directory, file), []byte(text), 0o700))
+	}
+	command := "echo $$ > " + pidPath + "; WORKERS=" + directory + "/workers PATH=" + directory +
+		":$PATH exec ../../../examples/nginx-lua/reload.sh " + pidPath
+	err := runCommand(t.Context(), command, pidPath, 20*time.Second)
+	if err == nil || !strings.Contains(err.Error(), "is not the running nginx") {
+		t.Errorf("error = %v, expected one that names the stale PID", err)
 	}
 }

@@ -85,16 +85,16 @@ func useReloadRecord(path string, use func(reloadRecord) error) error {
 }
 
 // identifyProxy tells apart the processes that render one file for different programs, by their
-// commands and qualifiers.
+// commands, probes and qualifiers.
 func (f *File) identifyProxy(qualifiers ...string) string {
-	return fmt.Sprintf("%.8x", sha256.Sum256(fmt.Appendln(nil, os.ExpandEnv(f.ReloadCommand), qualifiers)))
+	return fmt.Sprintf("%.8x", sha256.Sum256(fmt.Appendln(nil, os.ExpandEnv(f.ReloadCommand)+f.ProbeURL, qualifiers)))
 }
 
-// reloadIfPending runs the reload command, unless it has succeeded for the file that is now at resolvedPath.
-// minIndex is 0 if the caller has just installed that file. Otherwise it fails with errFileIsOverwritten unless
-// the file is a rendering of minIndex or later.
+// reloadIfPending runs the reload command and waits for the proxy's confirmation, unless both have succeeded for the
+// file that is now at resolvedPath and the proxy still serves it. minIndex is 0 if the caller has just installed that
+// file. Otherwise it fails with errFileIsOverwritten unless the file is a rendering of minIndex or later.
 func (f *File) reloadIfPending(ctx context.Context, resolvedPath string, minIndex uint64) error {
-	if f.ReloadCommand == "" {
+	if f.ReloadCommand == "" && f.ProbeURL == "" {
 		return nil
 	}
 	// The same command may reach another program from another container or directory.
@@ -108,11 +108,16 @@ func (f *File) reloadIfPending(ctx context.Context, resolvedPath string, minInde
 	}
 	proxyID := computeProxyID()
 	var pending reloadRecord
-	err := useReloadRecord(resolvedPath, func(record reloadRecord) error {
+	var installed fileState
+	err := useReloadRecord(resolvedPath, func(record reloadRecord) (err error) {
 		if pending = record; minIndex != 0 && !f.isRenderedSince(resolvedPath, minIndex) {
 			return fmt.Errorf("%s is not reloaded: %w", f.Path, errFileIsOverwritten)
 		}
-		return nil
+		installed, err = readFileState(resolvedPath)
+		if err == nil && f.ProbeURL != "" && installed.Fingerprint.Value == "" {
+			return fmt.Errorf("%s is not reloaded: %w", f.Path, errFingerprintRemoved)
+		}
+		return err
 	})
 	if err != nil {
 		return err
@@ -124,7 +129,12 @@ func (f *File) reloadIfPending(ctx context.Context, resolvedPath string, minInde
 	}
 	if isLoaded {
 		f.loadedVersion.Store(&pending.version)
-		return nil
+		// A proxy that has restarted on an old file needs another reload. One that does not answer may be
+		// overloaded, which a reload would make worse.
+		err := f.waitUntilServed(ctx, resolvedPath, installed, 0, probeRequestTimeout)
+		if !errors.Is(err, errOtherVersion) {
+			return err
+		}
 	}
 	if err := runCommand(ctx, f.ReloadCommand, f.Path, f.CommandTimeout); err != nil {
 		return stepError{
@@ -132,7 +142,10 @@ func (f *File) reloadIfPending(ctx context.Context, resolvedPath string, minInde
 		}
 	}
 	if status, err := os.Stat(resolvedPath); err == nil {
-		f.fingerprintAfterReload = formatFingerprint(status)
+		f.identityAfterReload = formatFileIdentity(status)
+	}
+	if err := f.waitUntilServed(ctx, resolvedPath, installed, handoverDuration, f.CommandTimeout); err != nil {
+		return err
 	}
 	proxyID = computeProxyID() // The command may have set the file's group or mode.
 	f.loadedVersion.Store(&pending.version)

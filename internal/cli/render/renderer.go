@@ -73,6 +73,9 @@ func (r *Renderer) RenderOnce(ctx context.Context) error {
 // cannot be registered. The file stays registered at the site's node afterwards; see Unregister.
 func (r *Renderer) Run(ctx context.Context) error {
 	r.reporter, r.File.isWatched = newReporter(r), true
+	if r.File.ReloadCommand != "" && r.File.ProbeURL == "" {
+		r.Logger.Warn("without --probe, --wait trusts the reload command, and can pass while the proxy serves older rules")
+	}
 	reportContext, stopReports := context.WithCancel(ctx)
 	var reports sync.WaitGroup
 	reports.Go(func() { r.reporter.run(reportContext) })
@@ -186,8 +189,9 @@ func (r *Renderer) followMirror(ctx context.Context, m *mirror) error {
 	}
 }
 
-// reloadReplacedFile reloads if another render has replaced the file since the installation of m, as
-// when it repairs the file. Rendering it too could make two processes replace each other's content without end.
+// reloadReplacedFile reloads if the proxy serves another version, or if another render has replaced the file since
+// the installation of m, as when it repairs the file. Rendering it too could make two processes replace each other's
+// content without end.
 func (r *Renderer) reloadReplacedFile(ctx context.Context, m *mirror) error {
 	path, err := resolveLinks(r.File.Path)
 	if err == nil {
@@ -195,6 +199,9 @@ func (r *Renderer) reloadReplacedFile(ctx context.Context, m *mirror) error {
 	}
 	if errors.Is(err, errFileIsOverwritten) {
 		return nil // The reporter requests the repair.
+	} else if errors.Is(err, errFingerprintRemoved) {
+		syncutil.Notify(m.changed) // The other process has no probe, so it accepts the file with a fingerprint.
+		return nil
 	}
 	if err != nil && ctx.Err() == nil {
 		r.Logger.Error("render failed", "index", r.snapshot.Index, "error", err)

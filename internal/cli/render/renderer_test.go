@@ -300,7 +300,7 @@ func TestFileFollowsAReplacedCluster(t *testing.T) {
 	node, path := startNode(t), filepath.Join(t.TempDir(), "map")
 	node.CommitOps(blocktest.Put("p/a", "new"))
 	testutil.RequireNoError(t, os.WriteFile(path, []byte("a old\n"), 0o600))
-	testutil.RequireNoError(t, writeFileState(path, fileState{[]byte("p/"), 1_000_000, "", ""}))
+	testutil.RequireNoError(t, writeFileState(path, fileState{Prefix: []byte("p/"), Index: 1_000_000}, nil))
 	testutil.RequireNoError(t, node.newRenderer(path).RenderOnce(t.Context()))
 	waitForLines(t, path, "a new\n")
 }
@@ -309,7 +309,7 @@ func TestDeletedFileFollowsAReplacedCluster(t *testing.T) {
 	t.Parallel()
 	node, path := startNode(t), filepath.Join(t.TempDir(), "map")
 	node.CommitOps(blocktest.Put("p/a", "new"))
-	testutil.RequireNoError(t, writeFileState(path, fileState{[]byte("p/"), 1_000_000, "", ""}))
+	testutil.RequireNoError(t, writeFileState(path, fileState{Prefix: []byte("p/"), Index: 1_000_000}, nil))
 	testutil.RequireNoError(t, node.newRenderer(path).RenderOnce(t.Context()))
 	waitForLines(t, path, "a new\n")
 }

@@ -119,12 +119,25 @@ func (r *reporter) buildReport() client.RendererReport {
 	return report
 }
 
+func (r *reporter) isInstallationServed(ctx context.Context) bool {
+	r.mutex.Lock()
+	index := r.index
+	r.mutex.Unlock()
+	return r.renderer.File.isServed(ctx, index)
+}
+
 // run repeats the report until ctx ends.
 func (r *reporter) run(ctx context.Context) {
 	syncutil.Repeat(ctx, apitypes.RendererReportInterval, r.changed, func() {
 		r.checkFile()
+		report := r.buildReport()
+		// Each confirmation rests on a new answer of the proxy, which may have restarted since the installation.
+		isConfirmation := report.Index != 0 && report.Failure == ""
+		if isConfirmation && !r.isInstallationServed(context.WithoutCancel(ctx)) {
+			report.Index = 0
+		}
 		// A request that was cancelled could arrive after Unregister.
-		_ = r.sendReport(context.WithoutCancel(ctx), r.buildReport()) // The next report is the retry.
+		_ = r.sendReport(context.WithoutCancel(ctx), report) // The next report is the retry.
 	})
 }
 

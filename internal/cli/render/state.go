@@ -31,12 +31,14 @@ type fileState struct {
 	Index  uint64 `json:"index"`
 	// ClusterID is optional in version 1 of the state.
 	ClusterID string `json:"cluster_id,omitempty"`
-	// Fingerprint is the result of formatFingerprint for the file. It is optional too.
-	Fingerprint string `json:"fingerprint,omitempty"`
+	// FileIdentity is the result of formatFileIdentity for the file. It is optional too.
+	FileIdentity string `json:"fingerprint,omitempty"`
+	// Fingerprint is the one in the file's content, if any.
+	Fingerprint fingerprint `json:"content_fingerprint,omitzero"`
 }
 
-// formatFingerprint returns text that changes when a file is written or replaced.
-func formatFingerprint(status fs.FileInfo) string {
+// formatFileIdentity returns text that changes when a file is written or replaced.
+func formatFileIdentity(status fs.FileInfo) string {
 	return fmt.Sprintf("%d-%d-%d", status.Sys().(*syscall.Stat_t).Ino, status.Size(), status.ModTime().UnixNano())
 }
 
@@ -79,7 +81,7 @@ func (f *File) trackRecordedIndex(state fileState) uint64 {
 // describesFile reports whether the file at path is the one that s was recorded for.
 func (s fileState) describesFile(path string) bool {
 	status, err := os.Stat(path)
-	return err == nil && s.Index != 0 && (s.Fingerprint == "" || s.Fingerprint == formatFingerprint(status))
+	return err == nil && s.Index != 0 && (s.FileIdentity == "" || s.FileIdentity == formatFileIdentity(status))
 }
 
 // isFromOtherCluster is false if either ID is unknown.
@@ -103,11 +105,29 @@ func readFileState(path string) (state fileState, err error) {
 	return state, err
 }
 
-func writeFileState(path string, state fileState) error {
+// writeFileState records state beside the output file at path, which has outputStatus.
+func writeFileState(path string, state fileState, outputStatus fs.FileInfo) error {
 	content, err := json.Marshal(state)
 	if err != nil {
 		return err
 	}
-	return renameio.WriteFile(buildSiblingPath(path, stateSuffix), content, 0o644,
-		renameio.WithTempDir(filepath.Dir(path)))
+	// The key of a fingerprint matches in the proxy, so it is as private as the file's other keys.
+	isPrivate, mode := state.Fingerprint.Key != "", fs.FileMode(0o644)
+	if isPrivate {
+		mode = newFileMode
+	}
+	file, err := renameio.NewPendingFile(buildSiblingPath(path, stateSuffix),
+		renameio.WithTempDir(filepath.Dir(path)), renameio.WithPermissions(mode))
+	if err != nil {
+		return err
+	}
+	defer func() { _ = file.Cleanup() }()
+	if isPrivate {
+		// After a run as root, the output's owner must still be able to render. Only root can change the owner.
+		_ = file.Chown(int(outputStatus.Sys().(*syscall.Stat_t).Uid), -1)
+	}
+	if _, err := file.Write(content); err != nil {
+		return err
+	}
+	return file.CloseAtomicallyReplace()
 }

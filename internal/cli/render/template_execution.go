@@ -12,6 +12,8 @@ type templateData struct {
 	Prefix string
 	Index  uint64
 	Items  []templateItem
+	// Fingerprint and FingerprintKey are the fields of a fingerprint.
+	Fingerprint, FingerprintKey string `json:",omitempty"`
 }
 
 // ParseTemplate returns a Formatter that executes a text/template. Stored text
@@ -32,6 +34,8 @@ func ParseTemplate(name, text string) (Formatter, error) {
 			fullKey := snapshot.Prefix + item.Key
 			data.Items[i] = templateItem{storedText(item.Key), storedText(fullKey), storedText(item.Value)}
 		}
+		entry := computeTemplateFingerprint(text, snapshot)
+		data.Fingerprint, data.FingerprintKey = entry.Value, entry.Key
 		content, err := executeTemplate(parsed, data)
 		if err != nil {
 			if data.Items, err = replaceUnrenderableItems(parsed, data, &output.unrenderable); err != nil {
@@ -41,9 +45,30 @@ func ParseTemplate(name, text string) (Formatter, error) {
 				return err
 			}
 		}
-		output.writeStrings(content)
-		return nil
+		if entry.Value != "" && strings.Contains(content, entry.Value) {
+			output.fingerprint = entry
+		} else if output.needsFingerprint {
+			return fmt.Errorf("template %s does not print .Fingerprint, which --probe asks the proxy for", name)
+		}
+		_, err = output.WriteString(content)
+		return err
 	}, nil
+}
+
+// computeTemplateFingerprint returns the fields of a fingerprint that the template with text may print.
+func computeTemplateFingerprint(text string, snapshot *Snapshot) fingerprint {
+	if !strings.Contains(text, ".Fingerprint") {
+		return fingerprint{}
+	}
+	var printedIndex uint64
+	if strings.Contains(text, ".Index") {
+		printedIndex = snapshot.Index
+	}
+	entry := computeDigest(snapshot, text, printedIndex).buildTextFingerprint()
+	if !strings.Contains(text, ".FingerprintKey") {
+		entry.Key = ""
+	}
+	return entry
 }
 
 func executeTemplate(parsed *template.Template, data templateData) (string, error) {
@@ -66,7 +91,9 @@ func replaceUnrenderableItems(
 	parsed *template.Template, data templateData, unrenderable *unrenderableEntries,
 ) (items []templateItem, err error) {
 	checkItem := func(item templateItem) error {
-		_, err := executeTemplate(parsed, templateData{Prefix: data.Prefix, Index: data.Index, Items: []templateItem{item}})
+		single := data
+		single.Items = []templateItem{item}
+		_, err := executeTemplate(parsed, single)
 		return err
 	}
 	plainKey, plainFullKey := storedText(placeholderValue), storedText(data.Prefix+placeholderValue)

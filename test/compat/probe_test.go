@@ -1,0 +1,307 @@
+package compat
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"io"
+	"net/http"
+	"net/http/httptest"
+	"os"
+	"path/filepath"
+	"regexp"
+	"slices"
+	"strconv"
+	"strings"
+	"syscall"
+	"testing"
+
+	"github.com/hulvane/epilog/internal/base/testutil"
+	"github.com/hulvane/epilog/test/testcluster"
+)
+
+// Both programs answer with the value of the header Subject at ADDRESS, and with the fingerprint at PROBE.
+const (
+	nginxProbeConfig = `daemon off;
+pid proxy.pid;
+worker_processes 2;
+events {}
+http {
+    access_log off;
+    client_body_temp_path temp; proxy_temp_path temp; fastcgi_temp_path temp; uwsgi_temp_path temp; scgi_temp_path temp;
+    %s
+    server { listen ADDRESS; return 200 $answer; }
+    server { listen PROBE; return 200 %s; }
+}
+`
+	haproxyProbeConfig = `defaults
+    mode http
+    timeout connect 5s
+    timeout client 30s
+    timeout server 30s
+frontend edge
+    bind ADDRESS
+    http-request return content-type text/plain lf-string "%%[req.hdr(subject),%s(FILE,` + noMatch + `)]"
+frontend probe
+    bind PROBE
+    http-request return content-type text/plain lf-string "%%[req.hdr(epilog-fingerprint-key),%s(FILE)]"
+`
+	// probedKey is valid in every format.
+	probedKey = "192.0.2.1"
+	// probeFailure is part of the alarm of a file that its proxy does not confirm.
+	probeFailure = "does not confirm"
+)
+
+// probeSetup is one of the configurations in docs/render.md.
+type probeSetup struct{ program, config, renderFlags, template string }
+
+func formatNginxEntriesConfig(block string) string {
+	return fmt.Sprintf(nginxProbeConfig, block+" $http_epilog_fingerprint_key $fingerprint { include FILE; }\n"+
+		block+" $http_subject $answer { default "+noMatch+"; include FILE; }", "$fingerprint")
+}
+
+const nginxBlockFlags = " --nginx-source $http_subject --nginx-variable answer --nginx-default " + noMatch
+
+var nginxBlocksConfig = fmt.Sprintf(nginxProbeConfig, "include FILE;", "$epilog_loaded_answer")
+
+var probeSetups = map[string]probeSetup{
+	"nginx map blocks":  {"nginx", nginxBlocksConfig, "--format nginx-map" + nginxBlockFlags, ""},
+	"nginx geo block":   {"nginx", nginxBlocksConfig, "--format nginx-geo" + nginxBlockFlags, ""},
+	"nginx map entries": {"nginx", formatNginxEntriesConfig("map"), "--format nginx-map --nginx-ignore-case", ""},
+	"nginx geo entries": {"nginx", formatNginxEntriesConfig("geo"), "--format nginx-geo", ""},
+	"nginx template": {
+		"nginx", nginxBlocksConfig, "--template template",
+		"map $http_subject $answer { default " + noMatch + "; {{range .Items}}{{.Key}} {{.Value}};{{end}} }\n" +
+			"geo $epilog_loaded_answer { default {{.Fingerprint}}; }\n",
+	},
+	"haproxy map":    {"haproxy", fmt.Sprintf(haproxyProbeConfig, "map_sub", "map"), "--format haproxy-map", ""},
+	"haproxy ip map": {"haproxy", fmt.Sprintf(haproxyProbeConfig, "map_ip", "map_ip"), "--format haproxy-ip-map", ""},
+	"haproxy template": {
+		"haproxy", fmt.Sprintf(haproxyProbeConfig, "map_reg", "map"), "--template template",
+		"{{range .Items}}^{{.Key}}$ {{.Value}}\n{{end}}{{.FingerprintKey}} {{.Fingerprint}}\n",
+	},
+}
+
+// probeTest is a real proxy and its `epilog render --probe`.
+type probeTest struct {
+	*testcluster.Cluster
+	t     *testing.T
+	setup probeSetup
+	// The proxy reads the output through the symbolic link loadedPath.
+	directory, address, probeAddress, outputPath, loadedPath string
+	versionCount                                             int
+}
+
+// startProbeTest starts the proxy on the first version of the rules.
+func startProbeTest(t *testing.T, setupName string) *probeTest {
+	setup := probeSetups[setupName]
+	requireProgram(t, setup.program)
+	requireProgram(t, "socat")
+	t.Parallel()
+	directory, err := os.MkdirTemp("", "edge") // A path under t.TempDir can be too long for a socket.
+	testutil.RequireNoError(t, err)
+	t.Cleanup(func() { os.RemoveAll(directory) })
+	port := testcluster.ReservePorts(t)
+	p := &probeTest{
+		Cluster: testcluster.Start(t, 1, 0), t: t, setup: setup, directory: directory,
+		address: testcluster.FormatAddress(port), probeAddress: testcluster.FormatAddress(port + 1),
+		outputPath: filepath.Join(directory, "rules"), loadedPath: filepath.Join(directory, "loaded"),
+	}
+	p.WriteFile("template", setup.template)
+	p.publishVersion()
+	p.RequireSuccess(p.buildRenderCommand("--once")...)
+	p.linkLoadedFile(p.outputPath)
+	p.writeConfig("")
+	p.startProxy()
+	return p
+}
+
+func (p *probeTest) buildRenderCommand(arguments ...string) []string {
+	return slices.Concat([]string{"render", "--prefix", "r/", "--output", p.outputPath, "--min-interval", "10ms"},
+		strings.Fields(p.setup.renderFlags), arguments)
+}
+
+// formatSilentReload returns a reload command that succeeds whatever the proxy does, so only the probe can fail.
+func (p *probeTest) formatSilentReload() string {
+	if p.setup.program == "haproxy" {
+		return getExamplePath("haproxy/reload.sh") + " " + p.directory + "/master.sock; true"
+	}
+	return "kill -HUP $(cat " + p.directory + "/proxy.pid); true"
+}
+
+func (p *probeTest) startRender(reload string) {
+	renderer := p.StartCommand("", p.buildRenderCommand(
+		"--reload", reload, "--probe", "http://"+p.probeAddress, "--command-timeout", "3s")...)
+	p.t.Cleanup(func() {
+		if log := renderer.Terminate().Stderr; p.t.Failed() {
+			p.t.Logf("log of render:\n%s", log)
+		}
+	})
+	testcluster.WaitUntil(p.t, "the file is registered", func() bool {
+		return strings.Contains(p.RunCommand("status", "--site", p.Nodes[0].Name).Stdout, "Rendered")
+	})
+}
+
+func (p *probeTest) writeConfig(suffix string) {
+	config := strings.NewReplacer("ADDRESS", p.address, "PROBE", p.probeAddress, "FILE", p.loadedPath).
+		Replace(p.setup.config + suffix)
+	testutil.RequireNoError(p.t, os.WriteFile(filepath.Join(p.directory, "proxy.conf"), []byte(config), 0o600))
+}
+
+func (p *probeTest) startProxy() {
+	config := filepath.Join(p.directory, "proxy.conf")
+	arguments := []string{"-e", "stderr", "-p", p.directory, "-c", config}
+	if p.setup.program == "haproxy" {
+		arguments = []string{"-W", "-db", "-f", config, "-S", p.directory + "/master.sock", "-p", p.directory + "/proxy.pid"}
+	}
+	startProgram(p.t, nil, p.setup.program, arguments...)
+	testcluster.WaitUntil(p.t, "the proxy answers", func() bool { return p.fetchAnswer("192.0.2.2") == noMatch })
+}
+
+func (p *probeTest) stopProxy() {
+	text, err := os.ReadFile(filepath.Join(p.directory, "proxy.pid"))
+	testutil.RequireNoError(p.t, err)
+	processID, err := strconv.Atoi(strings.TrimSpace(string(text)))
+	testutil.RequireNoError(p.t, err)
+	testutil.RequireNoError(p.t, syscall.Kill(processID, syscall.SIGTERM))
+	testcluster.WaitUntil(p.t, "the proxy has exited", func() bool {
+		status, _ := os.ReadFile(fmt.Sprintf("/proc/%d/status", processID))
+		return strings.Contains(string(status), "zombie") // startProgram waits for it when the test ends.
+	})
+}
+
+func (p *probeTest) linkLoadedFile(target string) {
+	testutil.RequireNoError(p.t, os.Symlink(target, p.loadedPath+".new"))
+	testutil.RequireNoError(p.t, os.Rename(p.loadedPath+".new", p.loadedPath))
+}
+
+// openOutput returns a path of the output's present inode, which like a bind mount does not follow a rename.
+func (p *probeTest) openOutput() string {
+	file, err := os.Open(p.outputPath)
+	testutil.RequireNoError(p.t, err)
+	p.t.Cleanup(func() { file.Close() })
+	return fmt.Sprintf("/proc/%d/fd/%d", os.Getpid(), file.Fd())
+}
+
+// fetchAnswer uses a new connection, and returns the text of any error.
+func (p *probeTest) fetchAnswer(subject string) string {
+	request, err := http.NewRequestWithContext(p.t.Context(), http.MethodGet, "http://"+p.address, nil)
+	testutil.RequireNoError(p.t, err)
+	request.Header.Set("Subject", subject)
+	request.Close = true
+	response, err := testutil.HTTPClient.Do(request)
+	if err != nil {
+		return err.Error()
+	}
+	defer response.Body.Close()
+	body, _ := io.ReadAll(response.Body)
+	return string(body)
+}
+
+func (p *probeTest) publishVersion() (index, value string) {
+	p.versionCount++
+	value = fmt.Sprint("version-", p.versionCount)
+	return p.RequireCommit("put", "r/"+probedKey, value), value
+}
+
+// requireConfirmedChange checks that the proxy gives only new answers as soon as the wait has passed.
+func (p *probeTest) requireConfirmedChange() (index, value string) {
+	p.t.Helper()
+	index, value = p.publishVersion()
+	p.RequireSuccess("wait", index, "--prefix", "r/")
+	for range 10 {
+		if answer, other := p.fetchAnswer(probedKey), p.fetchAnswer("100::1"); answer != value || other != noMatch {
+			p.t.Fatalf("answers after the wait = %q and %q, expected %q and %q", answer, other, value, noMatch)
+		}
+	}
+	return index, value
+}
+
+func (p *probeTest) requireUnconfirmedChange() {
+	p.t.Helper()
+	index, value := p.publishVersion()
+	p.RequireExit(9, probeFailure, "wait", index, "--prefix", "r/")
+	if p.fetchAnswer(probedKey) == value {
+		p.t.Fatalf("the proxy serves %s, expected the fault to prevent that", value)
+	}
+}
+
+func TestWaitFailsWhileTheProxyReadsAReplacedFile(t *testing.T) {
+	t.Parallel()
+	for name := range probeSetups {
+		t.Run(name, func(t *testing.T) {
+			p := startProbeTest(t, name)
+			p.startRender(p.formatSilentReload())
+			p.requireConfirmedChange()
+			p.linkLoadedFile(p.openOutput())
+			p.requireUnconfirmedChange()
+			p.linkLoadedFile(p.outputPath)
+			p.requireConfirmedChange()
+		})
+	}
+}
+
+func TestWaitFailsAfterARejectedReloadOrARestartOnAnOldFile(t *testing.T) {
+	t.Parallel()
+	for _, name := range []string{"nginx geo block", "haproxy ip map"} {
+		t.Run(name, func(t *testing.T) {
+			p := startProbeTest(t, name)
+			p.startRender(p.formatSilentReload())
+			p.requireConfirmedChange()
+			oldFile := p.openOutput()
+			p.writeConfig("unknown-keyword;\n")
+			p.requireUnconfirmedChange()
+			p.writeConfig("")
+			index, value := p.requireConfirmedChange()
+
+			p.linkLoadedFile(oldFile)
+			p.stopProxy()
+			p.startProxy()
+			waitForIndex := func() bool {
+				return p.RunCommand("wait", index, "--prefix", "r/", "--timeout", "500ms").ExitCode == 0
+			}
+			testcluster.WaitUntil(t, "the confirmation is withdrawn", func() bool { return !waitForIndex() })
+			p.RequireExit(9, probeFailure, "wait", index, "--prefix", "r/")
+			p.linkLoadedFile(p.outputPath)
+			testcluster.WaitUntil(t, "render has reloaded without a change", waitForIndex)
+			if answer := p.fetchAnswer(probedKey); answer != value {
+				t.Errorf("answer after the repair = %q, expected %q", answer, value)
+			}
+		})
+	}
+}
+
+// The reload command kills the workers instead of signalling the master, which thus keeps its configuration.
+func TestWaitFailsAfterNginxRespawnsItsWorkers(t *testing.T) {
+	p := startProbeTest(t, "nginx map blocks")
+	p.startRender("kill -KILL $(pgrep -P $(cat " + p.directory + "/proxy.pid))")
+	p.requireUnconfirmedChange()
+}
+
+func TestNginxRecipeEndsAnOldWorkerThatHasAnOpenStream(t *testing.T) {
+	p := startProbeTest(t, "nginx geo block")
+	manual, err := os.ReadFile(filepath.Join(repositoryRoot, "docs", "render.md"))
+	testutil.RequireNoError(t, err)
+	upstream := httptest.NewServer(http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
+		_ = http.NewResponseController(w).Flush()
+		<-r.Context().Done()
+	}))
+	defer upstream.Close()
+	p.setup.config = strings.Replace(p.setup.config, "return 200 $answer;", "location = / { return 200 $answer; } "+
+		"location /events { proxy_buffering off; proxy_read_timeout 1h; proxy_pass "+upstream.URL+"; }", 1)
+	p.writeConfig(regexp.MustCompile(`(?m)^worker_shutdown_timeout \w+;`).FindString(string(manual)))
+	p.startRender(p.formatSilentReload())
+	p.requireConfirmedChange()
+
+	ctx, cancel := context.WithTimeout(t.Context(), testcluster.Timeout)
+	defer cancel()
+	request, err := http.NewRequestWithContext(ctx, http.MethodGet, "http://"+p.address+"/events", nil)
+	testutil.RequireNoError(t, err)
+	response, err := testutil.HTTPClient.Transport.RoundTrip(request)
+	testutil.RequireNoError(t, err)
+	defer response.Body.Close()
+	p.requireConfirmedChange()
+	if _, err := io.ReadAll(response.Body); !errors.Is(err, io.ErrUnexpectedEOF) {
+		t.Errorf("error of the stream = %v, expected the old worker to close it", err)
+	}
+}
