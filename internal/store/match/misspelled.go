@@ -32,6 +32,9 @@ func FindMisspelledNetwork(key string) (name, canonical string, isMisspelled boo
 		if name = trimNamespace(name); IsNetworkName(name) || IsHardwareID(name) {
 			return "", "", false
 		}
+		if address, _, _ := strings.Cut(name, "%"); strings.ContainsFunc(address, isNonHexLetter) {
+			continue // Host names end here, before the cost of normalizing them.
+		}
 		text := normalizeNetwork(name)
 		if network, isValid := ParseNetwork(text); isValid {
 			spelling := Network{Network: network, IsBareAddress: !strings.Contains(text, "/")}
@@ -40,6 +43,8 @@ func FindMisspelledNetwork(key string) (name, canonical string, isMisspelled boo
 	}
 	return "", "", false
 }
+
+func isNonHexLetter(r rune) bool { return 'g' <= r && r <= 'z' || 'G' <= r && r <= 'Z' }
 
 // normalizeNetwork rewrites the spellings of a network that ParseNetwork rejects.
 func normalizeNetwork(name string) string {

@@ -24,7 +24,7 @@ import (
 var (
 	traefikSectionPattern = regexp.MustCompile(`(?i)(^|/)(` +
 		`(http|tcp|udp)/(routers|services|middlewares|serversTransports)|tls/(certificates|options|stores))(/|$)`)
-	// unchangedLiteralPattern matches the unquoted numbers and booleans that the file provider prints as they are written.
+	// unchangedLiteralPattern matches the unquoted numbers and booleans that the file provider keeps as written.
 	unchangedLiteralPattern = regexp.MustCompile(`^(true|false|0|-?[1-9]\d*)$`)
 	fractionPattern         = regexp.MustCompile(`^-?(0|[1-9]\d*)\.\d{0,5}[1-9]$`)
 )
