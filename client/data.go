@@ -1,6 +1,7 @@
 package client
 
 import (
+	"cmp"
 	"context"
 	"io"
 	"iter"
@@ -116,10 +117,15 @@ func (c *Client) fetchPage(ctx context.Context, request *call) (Page, error) {
 	receiveJSON(request, &page)
 	receiveJSONPage := request.receive
 	request.receive = func(response *http.Response) (err error) {
-		if response.Header.Get("Content-Type") != apitypes.BinaryPageType {
+		switch response.Header.Get("Content-Type") {
+		case apitypes.BinaryPageType:
+			page, err = apitypes.ReadBinaryPage(response.Body)
+		case apitypes.OwnerPageType:
+			page, err = apitypes.ReadOwnerPage(response.Body)
+		default:
 			return receiveJSONPage(response)
 		}
-		if page, err = apitypes.ReadBinaryPage(response.Body); err == nil {
+		if err == nil {
 			_, _ = io.Copy(io.Discard, response.Body) // Reaching EOF makes the connection reusable.
 		}
 		return err
@@ -148,7 +154,7 @@ func (c *Client) Read(ctx context.Context, keys []string, options ...Option) (Pa
 // page, then the Cursor of the previous one.
 func (c *Client) ScanPage(ctx context.Context, prefix, cursor string, options ...Option) (Page, error) {
 	request := newCall(kindRead, http.MethodGet, "/v1/scan", nil, options...)
-	request.accept = apitypes.BinaryPageType
+	request.accept = cmp.Or(request.accept, apitypes.BinaryPageType)
 	request.query.Set("prefix", prefix)
 	if cursor != "" {
 		request.kind = kindQuery // The cursor fixes the index, whatever c has seen since.

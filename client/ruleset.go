@@ -22,13 +22,8 @@ type (
 	RollbackPreview = apitypes.RollbackPreview
 )
 
-// WithRemovedKeys makes GetRuleSet fill RemovedKeys for the applied versions after index, from startKey on.
-func WithRemovedKeys(index uint64, startKey string) Option {
-	return func(c *call) {
-		withNumber("removed_since", index)(c)
-		c.query.Set("removed_start", startKey)
-	}
-}
+// WithOwners makes a scan set IsPublished and Hidden in each Item. A page from the kept versions has no Hidden.
+func WithOwners() Option { return func(c *call) { c.accept = apitypes.OwnerPageType } }
 
 // GetRuleSet describes the rule set under prefix. It has no versions unless prefix is marked.
 func (c *Client) GetRuleSet(ctx context.Context, prefix string, options ...Option) (RuleSet, error) {

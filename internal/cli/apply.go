@@ -33,7 +33,7 @@ func (p nonEmptyPrefix) AfterApply() error {
 // scopeFlags is embedded by apply, diff and rollback.
 type scopeFlags struct {
 	requiredPrefix
-	Prune bool `help:"Also delete nested rule sets and other writers' expiring keys."`
+	Prune bool `help:"Also delete nested rule sets and temporary keys."`
 }
 
 func (f *scopeFlags) buildOptions() ruleset.Options {
@@ -121,9 +121,19 @@ func (f *waitFlags) reportCommit(
 
 // publishFlags is embedded by apply and rollback.
 type publishFlags struct {
+	DeleteAdded bool `help:"Do not ask before deleting permanent keys that were added since the last apply."`
 	writeFlags
 	confirmFlags
 	waitFlags
+}
+
+// buildConfirmation returns what the flags accept.
+func (f *publishFlags) buildConfirmation() client.Confirmation {
+	confirmed := client.Confirmation{All: f.Yes}
+	if f.DeleteAdded {
+		confirmed.AddedIndex = math.MaxInt64
+	}
+	return confirmed
 }
 
 // publication is the result of apply and rollback.
@@ -167,12 +177,11 @@ type applyCommand struct {
 	planFlags
 	Tag              versionTag `placeholder:"NAME" help:"Name this version, for 'epilog rollback --to NAME'."`
 	IfUnchangedSince uint64     `placeholder:"INDEX" help:"Fail if the rule set has changed since this index, such as the one that diff printed."`
-	DeleteAdded      bool       `help:"Do not ask before deleting permanent keys that were added since the last apply."`
 	publishFlags
 }
 
 func (*applyCommand) Help() string {
-	return `Deletes the keys that the input lacks, but keeps nested rule sets and other writers' expiring keys. Nothing is applied if a line is invalid. It needs confirmation to delete more than half of the keys and leave fewer than before, or to delete permanent keys that were added since the last apply.
+	return `Deletes the keys that the input lacks, but keeps nested rule sets and what other writers have put with a ttl. Nothing is applied if a line is invalid. It needs confirmation to delete more than half of the keys and leave fewer than before, or to delete permanent keys that were added since the last apply.
 
 The input is JSON Lines of {"key", "value"} with full keys, or JSON, YAML, CSV or a plain list with keys relative to the prefix.
 
@@ -207,10 +216,7 @@ func (c *applyCommand) Run(ctx context.Context, streams *console, connection *cl
 func (c *applyCommand) askForConfirmation(
 	ctx context.Context, streams *console, plan *ruleset.Plan,
 ) (confirmed client.Confirmation, err error) {
-	if confirmed.All = c.Yes; c.DeleteAdded {
-		confirmed.AddedIndex = math.MaxInt64
-	}
-	if !streams.isInteractive() {
+	if confirmed = c.buildConfirmation(); !streams.isInteractive() {
 		return confirmed, nil
 	}
 	if consequence := plan.Planner.DescribeRemovedAdditions(confirmed.AddedIndex); consequence != "" {

@@ -75,6 +75,7 @@ type changeRecord struct {
 func describeChange(change *ruleset.Change, now time.Time) changeRecord {
 	record := changeRecord{Action: change.Action, Old: change.Stored}
 	if change.Action == ruleset.Delete {
+		record.New = change.Remaining
 		return record
 	}
 	record.New = &client.Item{Key: change.Desired.Key, Value: []byte(change.Desired.Value)}

@@ -22,7 +22,7 @@ type rollbackCommand struct {
 }
 
 func (*rollbackCommand) Help() string {
-	return `The rollback is a new commit, and other writers cannot make it fail. It reaches any index in the retained log and the last 20 applied versions. It keeps nested rule sets and other writers' expiring keys, and does not restore keys that have expired since.
+	return `The rollback is a new commit. It needs confirmation to delete permanent keys that were added since the last apply. It reaches any index in the retained log and the last 20 applied versions. It keeps nested rule sets and what other writers have put with a ttl, and does not restore keys that have expired since.
 
 Examples:
 
@@ -39,7 +39,7 @@ func (c *rollbackCommand) Run(ctx context.Context, streams *console, connection 
 		return c.printPreview(ctx, streams, connection)
 	}
 	c.RequestID = cmp.Or(c.RequestID, new(requestid.Generator).GenerateID())
-	result, err := c.commitRollback(ctx, streams, connection, client.Confirmation{All: c.Yes})
+	result, err := c.commitRollback(ctx, streams, connection, c.buildConfirmation())
 	if client.CodeOf(err) == client.GuardFailed && !c.Yes && streams.isInteractive() {
 		result, err = c.confirmAndRetry(ctx, streams, connection, err)
 	}
@@ -70,12 +70,19 @@ func (c *rollbackCommand) confirmAndRetry(
 	if err != nil || len(preview.Rollback.Consequences) == 0 {
 		return client.PublishResult{}, refusal
 	}
-	for _, consequence := range preview.Rollback.Consequences {
+	confirmed, consequences := preview.Rollback.Confirmation, preview.Rollback.Consequences
+	if c.DeleteAdded {
+		if confirmed.AddedIndex != 0 {
+			consequences = consequences[1:] // The added keys come first.
+		}
+		confirmed.AddedIndex = c.buildConfirmation().AddedIndex
+	}
+	for _, consequence := range consequences {
 		if err := c.confirm(ctx, streams, consequence); err != nil {
 			return client.PublishResult{}, err
 		}
 	}
-	return c.commitRollback(ctx, streams, connection, preview.Rollback.Confirmation)
+	return c.commitRollback(ctx, streams, connection, confirmed)
 }
 
 func (c *rollbackCommand) printPreview(ctx context.Context, streams *console, connection *client.Client) error {
@@ -88,6 +95,9 @@ func (c *rollbackCommand) printPreview(ctx context.Context, streams *console, co
 	}
 	for _, notice := range preview.Rollback.Notices {
 		streams.printNotice("%s", notice)
+	}
+	for _, consequence := range preview.Rollback.Consequences {
+		streams.printNotice("rollback would ask for confirmation, because it would %s.", consequence)
 	}
 	record := planRecord{
 		Index: preview.Index, Summary: *cmp.Or(preview.Rollback.Summary, &txn.Summary{}),

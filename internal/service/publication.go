@@ -4,7 +4,6 @@ import (
 	"bytes"
 	"cmp"
 	"context"
-	"time"
 
 	"github.com/hulvane/epilog/internal/leader/policy"
 	"github.com/hulvane/epilog/internal/leader/versions"
@@ -85,51 +84,72 @@ func (s *Service) fetchPastState(
 func (s *Service) readPastState(
 	ctx context.Context, current *Read, rollback *txn.Publication, omitsStoredKeys bool,
 ) (*txn.PastState, error) {
-	const voterBatchSize = 10_000
-	index, keys := txn.ParseTargetIndex(rollback.Intent.Target), kv.PrefixRange(rollback.Prefix)
-	var scan ScanFunc
-	read, err := s.OpenRead(ctx, current.caller, &ReadOptions{Index: index, Keys: keys})
-	if err == nil {
-		defer read.Release()
-		read.useMeter(current.meter)
-		scan = func(visit func(kv.Item) bool) error {
-			return read.Guard(func() error { return read.Scan(keys, visit) })
-		}
-	} else if errcode.Of(err) == errcode.Compacted {
-		scan, err = s.FindVersion(ctx, current, keys, index, voterBatchSize)
-	}
-	if err != nil {
-		return nil, err
-	}
 	past, size, reservedSize := &txn.PastState{}, 0, 0
+	index := txn.ParseTargetIndex(rollback.Intent.Target)
 	return past, current.Guard(func() error {
-		scope, failure := versions.LoadScope(current.view, rollback.Prefix)
-		err := scan(func(item kv.Item) bool {
-			if _, isNested := scope.FindNestedPrefix(string(item.Key)); isNested && !rollback.Prune {
-				return true
+		ownership := versions.LoadOwnership(current.view, rollback.Prefix)
+		err := s.scanPastItems(ctx, current, kv.PrefixRange(rollback.Prefix), index, func(item txn.PastItem) error {
+			if !rollback.Prune && ownership.FindRuleSet(item.Key) != ownership.Root {
+				return nil
 			}
 			if omitsStoredKeys && item.ExpiresAt == 0 {
 				if stored, found := current.view.GetItem(kv.User, item.Key); found && stored.ModIndex <= index {
 					past.OmittedCount++
-					return true
+					return nil
 				}
 			}
 			if size += budget.OpMemory + len(item.Key) + len(item.Value); size > reservedSize {
 				reservedSize = max(size, min(2*size, budget.MaxSize))
-				failure = cmp.Or(failure, current.meter.reserveRetained(reservedSize))
+				if err := current.meter.reserveRetained(reservedSize); err != nil {
+					return err
+				}
 			}
 			item.Key, item.Value = bytes.Clone(item.Key), bytes.Clone(item.Value)
 			past.Items = append(past.Items, item)
-			return failure == nil
+			return nil
 		})
-		return cmp.Or(current.Err(), failure, err)
+		return cmp.Or(current.Err(), err)
 	})
 }
 
-// PreviewRollback passes each change that rollback would make in the state of read to visit, until that returns
-// false. stored is nil for a new key.
+// scanPastItems passes the values of keys at index to visit, from this node's log or else from a voter's.
+func (s *Service) scanPastItems(
+	ctx context.Context, current *Read, keys kv.Range, index uint64, visit func(txn.PastItem) error,
+) error {
+	if err := current.caller.checkRange(keys); err != nil {
+		return err
+	}
+	read, err := s.OpenRead(ctx, current.caller, &ReadOptions{Index: index, Keys: keys})
+	if err == nil {
+		defer read.Release()
+		read.useMeter(current.meter)
+		return read.Guard(func() (failure error) {
+			for item := range versions.ScanPastItems(read.view, keys, &failure) {
+				if failure = cmp.Or(failure, read.Err(), visit(item)); failure != nil {
+					break
+				}
+			}
+			return cmp.Or(read.Err(), failure)
+		})
+	} else if errcode.Of(err) != errcode.Compacted {
+		return err
+	}
+	for {
+		items, hasMore, err := s.fleet.ScanVoterValues(ctx, index, keys)
+		for i := 0; err == nil && i < len(items); i++ {
+			err = visit(items[i])
+		}
+		if err != nil || !hasMore {
+			return err
+		}
+		keys.Start = kv.KeyRange(items[len(items)-1].Key).End
+	}
+}
+
+// PreviewRollback passes each change that rollback would make in the state of read to visit, as
+// policy.PreviewRollback does.
 func (s *Service) PreviewRollback(
-	ctx context.Context, read *Read, rollback *txn.Publication, visit func(stored *kv.Item, op *kv.Op) bool,
+	ctx context.Context, read *Read, rollback *txn.Publication, visit func(stored, next *kv.Item) bool,
 ) (preview txn.RollbackPreview, err error) {
 	index := txn.ParseTargetIndex(rollback.Intent.Target)
 	err = cmp.Or(read.caller.checkPrefix(rollback.Prefix), txn.ValidateTarget(rollback.Intent.Target),
@@ -142,8 +162,8 @@ func (s *Service) PreviewRollback(
 	}
 	read.reserveLargestValue(kv.PrefixRange(rollback.Prefix)) // A refusal must precede the first call of visit.
 	runPreview := func() (err error) {
-		preview, err = policy.PreviewRollback(read.view, rollback, time.Now().UnixNano(), read.meter.reserveRetained,
-			visit)
+		preview, err = policy.PreviewRollback(read.view, read.Index, rollback, read.view.GetTime(),
+			read.meter.reserveRetained, visit)
 		return cmp.Or(read.Err(), err)
 	}
 	if err = read.Guard(runPreview); isPastStateNeeded(err) {

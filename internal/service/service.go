@@ -11,6 +11,7 @@ import (
 	"github.com/hulvane/epilog/internal/leader/forward"
 	"github.com/hulvane/epilog/internal/model/errcode"
 	"github.com/hulvane/epilog/internal/model/kv"
+	"github.com/hulvane/epilog/internal/model/txn"
 	"github.com/hulvane/epilog/internal/service/apitypes"
 	"github.com/hulvane/epilog/internal/service/budget"
 	"github.com/hulvane/epilog/internal/store"
@@ -37,6 +38,8 @@ type Fleet interface {
 	CheckToken(ctx context.Context, secret string) error
 	// ScanVoter returns a voter's first items of keys at index, at most limit.
 	ScanVoter(ctx context.Context, index uint64, keys kv.Range, limit int) (items []kv.Item, hasMore bool, err error)
+	// ScanVoterValues is ScanVoter with the owner of each item, and with hidden values.
+	ScanVoterValues(ctx context.Context, index uint64, keys kv.Range) (items []txn.PastItem, hasMore bool, err error)
 }
 
 // Config configures a Service.

@@ -64,32 +64,37 @@ func (r *Read) ListVersioned() ([]apitypes.VersionedPrefix, error) {
 }
 
 // DescribeRuleSet returns the applied versions of prefix, and which of its keys are its own.
-// Unless removedSince is 0, it also lists the removed keys from the key removedStart on.
-func (r *Read) DescribeRuleSet(prefix []byte, removedSince uint64, removedStart []byte) (apitypes.RuleSet, error) {
+func (r *Read) DescribeRuleSet(prefix []byte) (apitypes.RuleSet, error) {
 	if err := r.caller.checkRange(kv.PrefixRange(prefix)); err != nil {
 		return apitypes.RuleSet{}, err
 	}
-	scope, scopeErr := versions.LoadScope(r.view, prefix)
+	ruleSet := apitypes.RuleSet{Index: r.Index, NestedPrefixes: versions.LoadOwnership(r.view, prefix).ListNestedPrefixes()}
+	if changeIndex, isCovered := versions.FindLastChangeIndex(r.view, prefix, false); isCovered {
+		ruleSet.LastChangeIndex = changeIndex
+	}
 	kept, listErr := versions.List(r.view, prefix)
-	ruleSet := apitypes.RuleSet{
-		Index: r.Index, OwnerIndexes: scope.OwnerIndexes, RestoredDeadlines: scope.RestoredDeadlines,
-	}
-	var delaysErr, inheritedErr, retiredErr, removedErr error
-	ruleSet.RestoredDelays, delaysErr = versions.LoadRestoredDelays(r.view, prefix)
-	ruleSet.InheritedIndex, ruleSet.KeptIndex, inheritedErr = versions.FindInheritedIndex(r.view, prefix)
-	ruleSet.RetiredIndexes, ruleSet.RetiredDeadlines, retiredErr = versions.LoadRetiredOwners(r.view, prefix, kept)
-	if removedSince != 0 {
-		ruleSet.RemovedKeys, ruleSet.NextRemovedKey, removedErr = versions.ListRemovedKeys(r.view, kept,
-			scope.Extend(ruleSet.RetiredIndexes, ruleSet.RetiredDeadlines), kv.Range{Start: removedStart}, removedSince)
-	}
-	for _, nested := range scope.NestedPrefixes {
-		ruleSet.NestedPrefixes = append(ruleSet.NestedPrefixes, []byte(nested))
-	}
-	for _, version := range scope.SelectApplied(kept) {
+	for _, version := range versions.SelectApplied(kept) {
 		ruleSet.Versions = append(ruleSet.Versions, summarizeVersion(&version))
 	}
-	ruleSet.Edited = len(kept) > 0 && (len(ruleSet.Versions) == 0 || ruleSet.Versions[0].Index != kept[0].Index)
-	return ruleSet, cmp.Or(r.Err(), scopeErr, listErr, delaysErr, inheritedErr, retiredErr, removedErr)
+	ruleSet.Edited = len(kept) > 0 && !kept[0].IsApplied()
+	baseline, baselineErr := versions.FindBaseline(r.view, prefix)
+	if len(ruleSet.Versions) == 0 || ruleSet.Versions[0].Index != baseline.Index {
+		ruleSet.InheritedIndex, ruleSet.KeptIndex = baseline.Index, baseline.KeptIndex
+	}
+	return ruleSet, cmp.Or(r.Err(), listErr, baselineErr)
+}
+
+// MatchHiddenValues returns a function that returns the hidden value of a key under prefix, or nil.
+// The caller must be allowed to read that key.
+func (r *Read) MatchHiddenValues(prefix []byte) func(key []byte) (*kv.Item, error) {
+	hasRecords := versions.HasHiddenRecords(r.view, prefix)
+	return func(key []byte) (hidden *kv.Item, err error) {
+		var values versions.Values
+		if hasRecords {
+			err = values.LoadRecord(r.view, key)
+		}
+		return values.Hidden, err
+	}
 }
 
 // MarkVersioned starts keeping the versions of a prefix.

@@ -73,15 +73,15 @@ func TestCommandsKeepABlockThatArrivesJustBeforeTheirCommit(t *testing.T) {
 	t.Parallel()
 	cluster, deadline := testcluster.Start(t, 1, 0), time.Now().Add(time.Hour)
 	cluster.RequireSuccess("apply", "--prefix", "b/", writeFeed(cluster, deadline, "a b c d e f g"))
-	cluster.RequireExit(0, "0 added, 0 updated, 1 deleted, 5 unchanged, 1 kept (expiring",
+	cluster.RequireExit(0, "0 added, 0 updated, 2 deleted, 5 unchanged",
 		"apply", "--prefix", "b/", writeFeed(cluster, deadline, "c d e f g"),
 		"--endpoints", startRacingProxy(t, cluster, "put b/a attack --ttl 1h"))
-	cluster.RequireExit(0, "0 added, 0 updated, 0 deleted, 5 unchanged, 2 kept (expiring",
+	cluster.RequireExit(0, "0 added, 2 updated, 0 deleted, 5 unchanged",
 		"rollback", "--prefix", "b/", "--to", "previous",
 		"--endpoints", startRacingProxy(t, cluster, "put b/b attack --ttl 1h"))
 	requireKeys(t, cluster, "b/", "a=attack b=attack c=feed d=feed e=feed f=feed g=feed")
 
-	cluster.RequireExit(0, "2 added, 0 updated, 0 deleted, 4 unchanged",
+	cluster.RequireExit(0, "2 added, 0 updated, 2 deleted, 4 unchanged",
 		"apply", "--prefix", "b/", writeFeed(cluster, deadline, "c d e f g h"),
 		"--endpoints", startRacingProxy(t, cluster, "del b/c"))
 	requireKeys(t, cluster, "b/", "a=attack b=attack c=feed d=feed e=feed f=feed g=feed h=feed")
@@ -90,15 +90,23 @@ func TestCommandsKeepABlockThatArrivesJustBeforeTheirCommit(t *testing.T) {
 func TestIfUnchangedSinceSeesChangesToExpiringKeys(t *testing.T) {
 	t.Parallel()
 	cluster, deadline := testcluster.Start(t, 1, 0), time.Now().Add(time.Hour)
-	for _, command := range []string{"del b/a", "put b/a challenge --ttl 5m"} {
+	for _, command := range []string{"del b/a", "put b/a challenge"} {
 		index := cluster.RequireCommit("apply", "--prefix", "b/", writeFeed(cluster, deadline, "a b c d"))
 		cluster.RequireSuccess(strings.Fields(command)...)
 		requireEdits(t, cluster.NewClient(), "other")
 		cluster.RequireExit(4, "has changed", "apply", "--prefix", "b/", writeFeed(cluster, deadline, "a b c d e"),
 			"--if-unchanged-since", index)
 	}
+	// A temporary value changes no entry, and outlasts the apply.
+	index := cluster.RequireCommit("apply", "--prefix", "t/", cluster.WriteFile("t.yaml", "a: 1\nb: 1\n"), "--ttl", "1h")
+	cluster.RequireSuccess("put", "t/a", "challenge", "--ttl", "5m")
+	applyText(cluster, "t/", "a: 2\nb: 1\n", "--ttl", "1h", "--if-unchanged-since", index)
+	requireKeys(t, cluster, "t/", "a=2 b=1")
+	applyText(cluster, "t/", "b: 1\n")
+	requireKeys(t, cluster, "t/", "a=challenge b=1")
+
 	const rows = "key,value,ttl\na,1,\nb,1,\nc,1,\n"
-	index := cluster.RequireCommit("apply", "--prefix", "e/", cluster.WriteFile("rows.csv", rows+"brief,1,300ms\n"))
+	index = cluster.RequireCommit("apply", "--prefix", "e/", cluster.WriteFile("rows.csv", rows+"brief,1,300ms\n"))
 	testcluster.WaitUntil(t, "the key expires", func() bool {
 		return cluster.RunCommand("get", "e/brief").ExitCode == 3
 	})
@@ -244,7 +252,7 @@ func TestGuardJudgesTheUndoingOfOlderChanges(t *testing.T) {
 	cluster.RequireSuccess("put", "r/10.0.0.1", "edited")
 	cluster.RequireSuccess("guard", "set", "--prefix", "r/", "--max-delete-percent", "0")
 	cluster.RequireSuccess("import", "--prefix", "r/", writeBlocklist(cluster, "more.txt", 4, 10))
-	cluster.RequireExit(0, "1 updated, 6 deleted", "rollback", "--prefix", "r/", "--to", "v1")
+	cluster.RequireExit(0, "1 updated, 6 deleted", "rollback", "--prefix", "r/", "--to", "v1", "--delete-added")
 }
 
 func TestRollbackIsRepeatedSafelyAfterAnUnknownOutcome(t *testing.T) {
@@ -270,7 +278,7 @@ func TestRollbackIsRepeatedSafelyAfterAnUnknownOutcome(t *testing.T) {
 	requireKeys(t, cluster, "r/", "a=2")
 }
 
-func TestRollbackRefusesToGuessTheOwnerOfAKey(t *testing.T) {
+func TestRollbackRestoresTheOwnerOfAKeyAfterAnyNumberOfVersions(t *testing.T) {
 	t.Parallel()
 	cluster := testcluster.Start(t, 1, 0)
 	connection := cluster.NewClient()
@@ -289,7 +297,10 @@ func TestRollbackRefusesToGuessTheOwnerOfAKey(t *testing.T) {
 	cluster.RequireSuccess("rollback", "--prefix", "b/", "--to", index)
 	publishVersions(105)
 	requireKeys(t, cluster, "b/", "other=104")
-	cluster.RequireExit(3, "is no longer known", "rollback", "--prefix", "b/", "--to", index)
+	cluster.RequireSuccess("rollback", "--prefix", "b/", "--to", index)
+	requireKeys(t, cluster, "b/", "listed=1")
+	publishVersions(1)
+	requireKeys(t, cluster, "b/", "other=0")
 }
 
 func TestEmptyFirstApplyMarksItsPrefix(t *testing.T) {
@@ -301,7 +312,7 @@ func TestEmptyFirstApplyMarksItsPrefix(t *testing.T) {
 	requireKeys(t, cluster, "b/", "a=1 auto/x=1")
 }
 
-func TestRestoredBlockJoinsTheRuleSetWithItsOwnDeadline(t *testing.T) {
+func TestRestoredBlockOutlastsAnEntryWithItsDeadline(t *testing.T) {
 	t.Parallel()
 	cluster := testcluster.Start(t, 1, 0)
 	applyText(cluster, "b/", "a: 1\nb: 1\n")
@@ -312,7 +323,7 @@ func TestRestoredBlockJoinsTheRuleSetWithItsOwnDeadline(t *testing.T) {
 	cluster.RequireExit(0, "1 updated", "apply", "--prefix", "b/", exported)
 	cluster.RequireExit(0, "3 unchanged", "apply", "--prefix", "b/", exported)
 	applyText(cluster, "b/", "a: 1\nb: 1\n")
-	requireKeys(t, cluster, "b/", "a=1 b=1")
+	requireKeys(t, cluster, "b/", "a=1 b=1 ban=1")
 }
 
 func TestKeepVersionsDoesNotLetAPermanentKeyExpire(t *testing.T) {

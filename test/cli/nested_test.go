@@ -2,6 +2,7 @@ package cli_test
 
 import (
 	"fmt"
+	"strings"
 	"testing"
 
 	"github.com/hulvane/epilog/internal/base/testutil"
@@ -23,13 +24,17 @@ func TestFirstNestedApplyAsksBeforeDeletingAnAddedKey(t *testing.T) {
 		plan, err := ruleset.BuildPlan(t.Context(), cluster.NewClient(), ruleset.Options{Prefix: prefix + "n/"},
 			func() ([]ruleset.Entry, error) { return nil, nil })
 		testutil.RequireNoError(t, err)
-		requireEqual(t, "consequence", plan.Planner.DescribeRemovedAdditions(0),
-			`delete or expire 1 permanent key added since the last apply: "`+prefix+`n/added"`)
+		expected := `delete or expire 1 permanent key added since the last apply: "` + prefix + `n/added"`
+		if marks != nil { // A key that was put between the outer version and the mark counts too.
+			expected = strings.Replace(expected, "1 permanent key", "2 permanent keys", 1) + `, "` + prefix + `n/edited"`
+		}
+		requireEqual(t, "consequence", plan.Planner.DescribeRemovedAdditions(0), expected)
 
 		const input = "a: 1\nb: 1\n"
 		cluster.RequireExit(6, "n/added", "apply", "--prefix", prefix+"n/", cluster.WriteFile("n.yaml", input))
-		applyText(cluster, prefix+"n/", input+"added: 1\n")
-		requireKeys(t, cluster, prefix+"n/", "a=1 added=1 b=1")
+		applyText(cluster, prefix+"n/", input+"added: 1\nedited: 2\n")
+		requireKeys(t, cluster, prefix+"n/", "a=1 added=1 b=1 edited=2")
+		applyText(cluster, prefix+"n/", input+"edited: 3\n")
 		applyText(cluster, prefix+"n/", input)
 	}
 }
@@ -46,18 +51,19 @@ func TestFirstNestedApplyAsksAfterTheOuterVersionsAreDropped(t *testing.T) {
 	for i := range keptVersionCount + 1 {
 		applyText(cluster, "f/", fmt.Sprintf("a: %d\n", i+1))
 	}
+	expected := `delete or expire 1 permanent key added since the last apply: "f/n/m/added"`
 	requireAddition := func(prefix string) {
 		t.Helper()
 		plan, err := ruleset.BuildPlan(t.Context(), cluster.NewClient(), ruleset.Options{Prefix: prefix},
 			func() ([]ruleset.Entry, error) { return nil, nil })
 		testutil.RequireNoError(t, err)
-		const expected = `delete or expire 1 permanent key added since the last apply: "f/n/m/added"`
 		requireEqual(t, "consequence", plan.Planner.DescribeRemovedAdditions(0), expected)
 		cluster.RequireExit(6, expected, "apply", "--prefix", prefix, cluster.WriteFile("n.yaml", "a: 1\nb: 1\nc: 1\n"))
 	}
 	requireAddition("f/n/")
 	requireAddition("f/n/m/")
 	cluster.RequireSuccess("history", "mark", "--prefix", "f/n/m/")
+	expected = `delete or expire 2 permanent keys added since the last apply: "f/n/m/added", "f/n/m/edited"`
 	requireAddition("f/n/m/")
 }
 

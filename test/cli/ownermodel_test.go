@@ -25,11 +25,35 @@ const (
 	temporaryBlock keyKind = "block"
 )
 
-type modelKey struct {
+// modelValue is absent if Kind is empty.
+type modelValue struct {
 	Kind  keyKind
 	Value string
-	// putIndex tells equal temporary blocks apart.
+	// putIndex tells equal temporary values apart.
 	putIndex uint64
+}
+
+// modelKey is the visible value of a key, and the hidden one.
+type modelKey struct {
+	modelValue
+	hidden modelValue
+}
+
+func (k modelKey) splitValues() (entry, block modelValue) {
+	if k.Kind == temporaryBlock {
+		return k.hidden, k.modelValue
+	}
+	return k.modelValue, k.hidden
+}
+
+// setKey shows first, unless it is absent or second is permanent.
+func (s modelState) setKey(name string, first, second modelValue) {
+	if first.Kind == "" || second.Kind == permanentKey {
+		first, second = second, first
+	}
+	if s[name] = (modelKey{first, second}); first.Kind == "" {
+		delete(s, name)
+	}
 }
 
 type modelState map[string]modelKey
@@ -51,13 +75,13 @@ type ownerModel struct {
 	// commits holds the state after every commit, and applied that after each applied version.
 	commits, applied []modelSnapshot
 	// removals holds, by key, the last temporary block that an applied version removed,
-	// unless an edit has superseded that removal.
+	// unless the key has been deleted or has had another one since.
 	removals map[string]modelRemoval
 }
 
 type modelRemoval struct {
 	index uint64
-	block modelKey
+	block modelValue
 }
 
 const modelKeyCount = 8
@@ -67,15 +91,23 @@ func (m *ownerModel) pickValue() string { return strconv.Itoa(m.random.IntN(8) /
 
 // cloneBlocks returns what a publication keeps.
 func (m *ownerModel) cloneBlocks(isPruned bool) modelState {
-	kept := maps.Clone(m.keys)
-	maps.DeleteFunc(kept, func(_ string, key modelKey) bool { return isPruned || key.Kind != temporaryBlock })
+	kept := modelState{}
+	for name, key := range m.keys {
+		if _, block := key.splitValues(); !isPruned {
+			kept.setKey(name, block, modelValue{})
+		}
+	}
 	return kept
 }
 
 func (m *ownerModel) recordVersion(index uint64, tag string, keys modelState) {
-	for name, key := range m.keys {
-		if key.Kind == temporaryBlock && keys[name] != key {
-			m.removals[name] = modelRemoval{index, key}
+	for i := range modelKeyCount {
+		name := m.prefix + strconv.Itoa(i)
+		_, block := m.keys[name].splitValues()
+		if _, next := keys[name].splitValues(); next.Kind != "" {
+			delete(m.removals, name)
+		} else if block.Kind != "" {
+			m.removals[name] = modelRemoval{index, block}
 		}
 	}
 	m.keys = keys
@@ -99,7 +131,8 @@ func (m *ownerModel) applyRandomInput(tag string) string {
 		default:
 			continue
 		}
-		entries, keys[entry.Key] = append(entries, entry), modelKey{Kind: kind, Value: entry.Value}
+		entries = append(entries, entry)
+		keys.setKey(entry.Key, modelValue{Kind: kind, Value: entry.Value}, keys[entry.Key].modelValue)
 	}
 	var expectedAdditions []string
 	for _, name := range slices.Sorted(maps.Keys(m.keys)) {
@@ -119,6 +152,9 @@ func (m *ownerModel) applyRandomInput(tag string) string {
 		requireEqual(m.t, "removed additions", names, strings.Join(expectedAdditions, ", "))
 	}
 	m.recordVersion(result.Index, tag, keys)
+	ruleSet, err := m.connection.GetRuleSet(m.t.Context(), m.prefix, client.WithMinIndex(result.Index))
+	testutil.RequireNoError(m.t, err)
+	requireEqual(m.t, "tag of the newest version", ruleSet.Versions[0].Tag, tag)
 	return fmt.Sprintf("apply %+v", options)
 }
 
@@ -129,24 +165,19 @@ func (m *ownerModel) rollBackToRandomTarget() string {
 		target = m.commits[m.random.IntN(len(m.commits))]
 		target.tag = ""
 	}
-	keys := m.cloneBlocks(options.Prune)
-	desired := maps.Clone(target.keys)
-	if target.tag != "" {
-		maps.DeleteFunc(desired, func(_ string, key modelKey) bool { return key.Kind == temporaryBlock })
-		for i := range modelKeyCount {
-			name := m.prefix + strconv.Itoa(i)
-			switch kind := target.keys[name].Kind; {
-			case kind == permanentKey || options.Prune && kind != temporaryBlock:
-			case m.keys[name].Kind == temporaryBlock:
-				desired[name] = m.keys[name]
-			case m.removals[name].index > target.index:
-				desired[name] = m.removals[name].block
-			}
+	keys := modelState{}
+	for i := range modelKeyCount {
+		name := m.prefix + strconv.Itoa(i)
+		entry, pastBlock := target.keys[name].splitValues()
+		_, block := m.keys[name].splitValues()
+		switch isIndex := target.tag == ""; {
+		case options.Prune && (isIndex || pastBlock.Kind == ""), isIndex && block.Kind == "":
+			block = pastBlock
+		case block.Kind == "" && m.removals[name].index > target.index:
+			block = m.removals[name].block
 		}
-	}
-	for name, key := range desired {
-		if keys[name].Kind != temporaryBlock || key.Kind == permanentKey {
-			keys[name] = key
+		if keys.setKey(name, block, entry); target.keys[name].hidden == block {
+			keys.setKey(name, entry, block)
 		}
 	}
 	argument := target.tag
@@ -182,33 +213,33 @@ func (m *ownerModel) editKey(key string, kind keyKind) string {
 		return "refused block " + op.Key
 	}
 	testutil.RequireNoError(m.t, err)
-	_, isInVersion := m.applied[len(m.applied)-1].keys[op.Key]
-	if _, isStored := m.keys[op.Key]; isStored && (isInVersion || kind == "") {
+	if _, isStored := m.keys[op.Key]; kind == temporaryBlock || isStored && kind == "" {
 		delete(m.removals, op.Key)
 	}
-	if m.keys[op.Key] = (modelKey{kind, string(op.Value), index}); kind == "" {
-		delete(m.keys, op.Key)
-	}
+	entry, block := m.keys[op.Key].splitValues()
+	hidden := map[keyKind]modelValue{permanentKey: block, temporaryBlock: entry}[kind]
+	m.keys.setKey(op.Key, modelValue{kind, string(op.Value), index}, hidden)
 	m.commits = append(m.commits, modelSnapshot{index: index, keys: maps.Clone(m.keys)})
 	return fmt.Sprint(op.Kind, " ", op.Key, " ", kind)
 }
 
-// readKeys returns the cluster's keys. Those that an empty input would keep are the temporary blocks.
+func convertModelValue(item *client.Item) modelValue {
+	switch {
+	case item == nil:
+		return modelValue{}
+	case item.ExpiresAt.IsZero():
+		return modelValue{Kind: permanentKey, Value: string(item.Value)}
+	case item.IsPublished:
+		return modelValue{Kind: ownExpiringKey, Value: string(item.Value)}
+	}
+	return modelValue{Kind: temporaryBlock, Value: string(item.Value)}
+}
+
 func (m *ownerModel) readKeys() modelState {
 	keys := modelState{}
-	for item, err := range m.connection.Scan(m.t.Context(), m.prefix, client.WithLinearizable()) {
+	for item, err := range m.connection.Scan(m.t.Context(), m.prefix, client.WithLinearizable(), client.WithOwners()) {
 		testutil.RequireNoError(m.t, err)
-		keys[item.Key] = modelKey{Kind: temporaryBlock, Value: string(item.Value)}
-	}
-	plan, err := ruleset.BuildPlan(m.t.Context(), m.connection, ruleset.Options{Prefix: m.prefix},
-		func() ([]ruleset.Entry, error) { return nil, nil })
-	testutil.RequireNoError(m.t, err)
-	for _, change := range plan.Changes {
-		key := modelKey{Kind: ownExpiringKey, Value: string(change.Stored.Value)}
-		if change.Stored.ExpiresAt.IsZero() {
-			key.Kind = permanentKey
-		}
-		keys[change.Stored.Key] = key
+		keys[item.Key] = modelKey{convertModelValue(&item), convertModelValue(item.Hidden)}
 	}
 	return keys
 }
@@ -243,7 +274,10 @@ func TestOwnersMatchTheModel(t *testing.T) {
 					description = m.editKey(m.pickKey(), permanentKey)
 				}
 				t.Logf("step %d: %s: %v", step, description, m.keys)
-				isSame := func(a, b modelKey) bool { return a.Kind == b.Kind && a.Value == b.Value }
+				isSame := func(actual, expected modelKey) bool {
+					expected.putIndex, expected.hidden.putIndex = 0, 0
+					return actual == expected
+				}
 				if actual := m.readKeys(); !maps.EqualFunc(actual, m.keys, isSame) {
 					t.Fatalf("keys = %v, expected %v", actual, m.keys)
 				}

@@ -116,7 +116,10 @@ func TestApplyAsksAboutAddedPermanentKeys(t *testing.T) {
 		requireKeys(t, cluster, "b/", "a=2 b=1 c=1")
 		cluster.RequireSuccess("put", "b/manual", "1")
 	}
-	cluster.RequireSuccess("rollback", "--prefix", "b/", "--to", "v1")
+	rollBack := []string{"rollback", "--prefix", "b/", "--to", "v1"}
+	cluster.RequireExit(0, `"b/manual"`, append(rollBack, "--dry-run")...)
+	cluster.RequireExit(6, `"b/manual"`, rollBack...)
+	cluster.RequireExit(0, `"b/manual"`, append(rollBack, "--delete-added")...)
 	requireKeys(t, cluster, "b/", "a=1 b=1 c=1 edited=1")
 }
 

@@ -48,13 +48,13 @@ func TestRollbackOfAPartOfAFeedKeepsItsOwners(t *testing.T) {
 	cluster := testcluster.Start(t, 1, 0)
 	goodIndex := applyText(cluster, "f/", goodRegions, "--ttl", "1h")
 	applyText(cluster, "f/", badRegions+"asia/a: bad\n", "--ttl", "1h")
-	for _, flag := range []string{"--dry-run", "--yes"} {
-		cluster.RequireExit(2, `roll back "f/"`, "rollback", "--prefix", "f/eu/", "--to", goodIndex, flag)
-	}
+	cluster.RequireSuccess("rollback", "--prefix", "f/eu/", "--to", goodIndex)
 	cluster.RequireSuccess("rollback", "--prefix", "f/asia/", "--to", goodIndex, "--yes")
-	requireKeys(t, cluster, "f/", "eu/a=bad eu/c=bad us/a=bad")
+	requireKeys(t, cluster, "f/", "eu/a=good eu/b=good us/a=bad")
 	cluster.RequireSuccess("rollback", "--prefix", "f/", "--to", "previous")
 	requireKeys(t, cluster, "f/", "eu/a=good eu/b=good us/a=good")
+	applyText(cluster, "f/", "other: 1\n", "--yes")
+	requireKeys(t, cluster, "f/", "other=1")
 }
 
 func TestRollbackOfAnUnmarkedParentNamesTheRuleSetsThatStayEmpty(t *testing.T) {

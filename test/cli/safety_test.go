@@ -64,7 +64,7 @@ func TestAppliedVersionsOutliveEditsAndTheLog(t *testing.T) {
 	})
 	cluster.RequireExit(0, `{"key":"routes/wiki.test","value":"a"}`, "export", "routes/", "--index", goodIndex)
 	cluster.RequireExit(0, "routes/shop.test\ta\n", "list", "routes/", "--index", goodIndex)
-	cluster.RequireSuccess("rollback", "--prefix", "routes/", "--to", goodIndex)
+	cluster.RequireSuccess("rollback", "--prefix", "routes/", "--to", goodIndex, "--delete-added")
 	requireKeys(t, cluster, "routes/", "shop.test=a wiki.test=a")
 }
 
@@ -167,8 +167,8 @@ func TestRollbackToNamedVersions(t *testing.T) {
 	requireEqual(t, "count of lines in "+listing, strings.Count(listing, "\n"), 4)
 
 	cluster.RequireSuccess("freeze", "--prefix", "r/")
-	cluster.RequireExit(6, "is frozen", append(rollBack, "previous")...)
-	cluster.RequireExit(0, "restored index "+fixIndex, append(rollBack, "previous", "--freeze")...)
+	cluster.RequireExit(6, "is frozen", append(rollBack, "previous", "--delete-added")...)
+	cluster.RequireExit(0, "restored index "+fixIndex, append(rollBack, "previous", "--freeze", "--delete-added")...)
 	cluster.RequireExit(6, "already rolled back", append(rollBack, "previous", "--freeze")...)
 	requireKeys(t, cluster, "r/", "a=fix")
 	cluster.RequireSuccess(append(rollBack, "v1", "--freeze")...)

@@ -2,12 +2,13 @@ package cli_test
 
 import (
 	"cmp"
+	"fmt"
 	"maps"
 	"slices"
 	"strings"
 )
 
-// This file is a sequential model of docs/rule-sets.md. It keeps every state and uses no code of the product.
+// This file is a sequential model of docs/ownership.md and the guards. It keeps every state and uses no code of the product.
 
 const (
 	serialOuterPrefix  = "t/"
@@ -31,9 +32,25 @@ type serialContent struct {
 	owner        string
 }
 
+// serialEntry is the visible and the hidden value of a key.
 type serialEntry struct {
 	serialContent
-	createIndex, modIndex uint64
+	hidden   serialContent
+	modIndex uint64
+}
+
+// serialRemoval is a temporary value that a version removed at index.
+type serialRemoval struct {
+	block serialContent
+	index uint64
+}
+
+// serialVersion is what a commit is for one rule set.
+type serialVersion struct {
+	previousIndex        uint64
+	input                string
+	tags                 []string
+	isRepeat, isRollback bool
 }
 
 type serialState map[string]serialEntry
@@ -41,7 +58,8 @@ type serialState map[string]serialEntry
 type serialCommit struct {
 	index         uint64
 	before, after serialState
-	versionOf     []string // The prefixes for which the commit is an applied version.
+	versions      map[string]serialVersion // By the prefixes for which the commit is an applied version.
+	removals      map[string]serialRemoval // By key, after the commit.
 	command       *serialCommand
 	// emptiedIndex is the index to which a rollback restores a nested rule set that an undone version emptied, or 0.
 	restoredIndex, emptiedIndex uint64
@@ -106,33 +124,73 @@ func listSerialKeys(prefix string, states ...serialState) []string {
 
 func (c *serialCommand) isPublication() bool { return c.name == "apply" || c.name == "rollback" }
 
-func (e serialEntry) isPresent() bool   { return e.value != "" }
-func (e serialEntry) isPermanent() bool { return e.isPresent() && e.lifetime == serialPermanent }
-func (e serialEntry) isBlock() bool     { return e.owner == serialBlockOwner }
+func (c serialContent) isPresent() bool   { return c.value != "" }
+func (c serialContent) isPermanent() bool { return c.isPresent() && c.lifetime == serialPermanent }
+func (c serialContent) isBlock() bool     { return c.owner == serialBlockOwner }
 
-// setKey puts content, or deletes key if content is empty.
-func (s serialState) setKey(key string, content serialContent, index uint64) {
-	if content.value == "" {
-		delete(s, key)
-		return
+// splitValues returns the entry and the temporary value of a key.
+func (e serialEntry) splitValues() (entry, block serialContent) {
+	if e.isBlock() {
+		return e.hidden, e.serialContent
 	}
-	s[key] = serialEntry{content, cmp.Or(s[key].createIndex, index), index}
+	return e.serialContent, e.hidden
+}
+
+func (e serialEntry) getEntry() serialContent {
+	entry, _ := e.splitValues()
+	return entry
+}
+
+func (e serialEntry) getBlock() serialContent {
+	_, block := e.splitValues()
+	return block
+}
+
+// combineSerialValues returns a key that shows first if it is present.
+func combineSerialValues(first, second serialContent) serialEntry {
+	if !first.isPresent() || second.isPermanent() {
+		first, second = second, first
+	}
+	return serialEntry{serialContent: first, hidden: second}
+}
+
+// setKey stores values, or deletes key if they are empty.
+func (s serialState) setKey(key string, values serialEntry, index uint64) {
+	if values.modIndex = index; values.isPresent() {
+		s[key] = values
+	} else {
+		delete(s, key)
+	}
 }
 
 func (s serialState) selectOwned(owner string) map[string]serialContent {
 	contents := map[string]serialContent{}
-	for key, entry := range s {
-		if entry.owner == owner {
-			contents[key] = entry.serialContent
+	for key, values := range s {
+		if entry := values.getEntry(); entry.isPresent() && entry.owner == owner {
+			contents[key] = entry
 		}
 	}
 	return contents
 }
 
+func (c serialContent) omitExpired() serialContent {
+	if c.lifetime == serialShortTTL {
+		return serialContent{}
+	}
+	return c
+}
+
 func (s serialState) cloneUnexpired() serialState {
-	state := maps.Clone(s)
-	maps.DeleteFunc(state, func(_ string, entry serialEntry) bool { return entry.lifetime == serialShortTTL })
+	state := serialState{}
+	for key, values := range s {
+		state.setKey(key, combineSerialValues(values.omitExpired(), values.hidden.omitExpired()), values.modIndex)
+	}
 	return state
+}
+
+func (c *serialCommit) isVersionOf(prefix string) bool {
+	_, isVersion := c.versions[prefix]
+	return isVersion
 }
 
 func (m *serialModel) getState(index uint64) serialState {
@@ -153,7 +211,7 @@ func (m *serialModel) getLastIndex() uint64 {
 
 func (m *serialModel) listVersions(prefix string) []serialCommit {
 	return slices.DeleteFunc(slices.Clone(m.commits), func(commit serialCommit) bool {
-		return !slices.Contains(commit.versionOf, prefix)
+		return !commit.isVersionOf(prefix)
 	})
 }
 
@@ -161,11 +219,14 @@ func (m *serialModel) listCommitsAfter(index uint64) []serialCommit {
 	return slices.DeleteFunc(slices.Clone(m.commits), func(commit serialCommit) bool { return commit.index <= index })
 }
 
-// isNewestVersion reports whether the rule set in state is that of the newest applied version.
-func (m *serialModel) isNewestVersion(prefix string, state serialState) bool {
+// findUnchangedVersion returns the newest version of prefix, and whether the rule set has not changed since.
+func (m *serialModel) findUnchangedVersion(prefix string) (version serialVersion, isUnchanged bool) {
 	versions := m.listVersions(prefix)
-	return len(versions) > 0 &&
-		maps.Equal(state.selectOwned(prefix), m.getState(versions[len(versions)-1].index).selectOwned(prefix))
+	if len(versions) == 0 {
+		return version, false
+	}
+	newest := versions[len(versions)-1]
+	return newest.versions[prefix], !m.hasChangedSince(prefix, newest.index)
 }
 
 // runCommand executes command, which started at startIndex. If it commits, it does so at index.
@@ -174,7 +235,13 @@ func (m *serialModel) runCommand(command *serialCommand, startIndex, index uint6
 		index++ // It reports the index that it has read.
 	}
 	before := m.getState(m.getLastIndex())
-	commit := serialCommit{index: index, before: before, after: maps.Clone(before), command: command}
+	commit := serialCommit{
+		index: index, before: before, after: maps.Clone(before), command: command,
+		versions: map[string]serialVersion{}, removals: map[string]serialRemoval{},
+	}
+	if len(m.commits) > 0 {
+		commit.removals = maps.Clone(m.commits[len(m.commits)-1].removals)
+	}
 	var outcome serialOutcome
 	switch command.name {
 	case "guard":
@@ -200,22 +267,81 @@ func (m *serialModel) runCommand(command *serialCommand, startIndex, index uint6
 		return outcome
 	}
 	if outcome.IsVersion {
-		commit.versionOf = []string{command.prefix}
+		m.linkVersions(&commit)
 	}
-	if command.name == "del" && command.prefix != "" {
-		for _, prefix := range []string{serialOuterPrefix, serialNestedPrefix} {
-			if strings.HasPrefix(prefix, command.prefix) && len(listSerialKeys(prefix, before)) > 0 {
-				commit.versionOf = append(commit.versionOf, prefix)
-			}
+	for _, prefix := range []string{serialOuterPrefix, serialNestedPrefix} {
+		if command.deletesRuleSet(prefix) && len(listSerialKeys(prefix, before)) > 0 {
+			commit.versions[prefix] = serialVersion{previousIndex: index - 1}
 		}
-	}
-	if command.isPublication() && command.prefix == serialOuterPrefix && commit.changesPrefix(serialNestedPrefix) {
-		commit.versionOf = append(commit.versionOf, serialNestedPrefix) // It is a version of that rule set too.
 	}
 	if outcome.IsVersion || !maps.Equal(before, commit.after) {
 		m.commits = append(slices.Clip(m.commits), commit)
 	}
 	return outcome
+}
+
+func (c *serialCommand) deletesRuleSet(prefix string) bool {
+	return c.name == "del" && c.prefix != "" && strings.HasPrefix(prefix, c.prefix)
+}
+
+// formatInput returns the entries of c under prefix, without what the cluster gave them.
+func (c *serialCommand) formatInput(prefix string) string {
+	input := "input"
+	for _, key := range slices.Sorted(maps.Keys(c.entries)) {
+		if strings.HasPrefix(key, prefix) {
+			input += fmt.Sprint(" ", key, "=", c.entries[key].value, "@", c.entries[key].lifetime)
+		}
+	}
+	return input
+}
+
+// linkVersions makes a publication a version of its rule set, and of the nested one if it changes that.
+func (m *serialModel) linkVersions(commit *serialCommit) {
+	command, prefixes := commit.command, []string{commit.command.prefix}
+	newest, isUnchanged := m.findUnchangedVersion(command.prefix)
+	isRepeat := newest.input == command.formatInput(command.prefix) || isUnchanged && !commit.changesPrefix("")
+	if command.prefix == serialOuterPrefix && commit.changesPrefix(serialNestedPrefix) {
+		prefixes = append(prefixes, serialNestedPrefix)
+		nested, isUnchanged := m.findUnchangedVersion(serialNestedPrefix)
+		isRepeat = isRepeat && isUnchanged && nested.input == command.formatInput(serialNestedPrefix)
+	}
+	for key, values := range commit.before {
+		isRepeat = isRepeat && (!values.getBlock().isPresent() || commit.after[key].getBlock().isPresent())
+	}
+	for _, prefix := range prefixes {
+		versions, version := m.listVersions(prefix), serialVersion{input: command.formatInput(prefix)}
+		switch {
+		case command.name == "rollback":
+			version = serialVersion{isRollback: true}
+			var baseIndex uint64
+			for _, older := range versions {
+				restored := older.versions[prefix]
+				if older.index > commit.getRestoredIndex(prefix) && !restored.isRepeat {
+					break
+				}
+				version.previousIndex, version.input = restored.previousIndex, restored.input
+				if older.index <= commit.getRestoredIndex(prefix) {
+					baseIndex = older.index
+				}
+			}
+			isEdit := func(c serialCommit) bool { return c.index <= commit.getRestoredIndex(prefix) && c.writesEntry(prefix) }
+			if slices.ContainsFunc(m.listCommitsAfter(baseIndex), isEdit) {
+				version.input = ""
+			}
+		case len(versions) == 0 && commit.changesPrefix(prefix):
+			version.previousIndex = commit.index - 1
+		case len(versions) > 0 && isRepeat:
+			last := versions[len(versions)-1].versions[prefix]
+			version.previousIndex, version.isRollback = last.previousIndex, last.isRollback
+			version.tags, version.isRepeat = slices.Clip(last.tags), true
+		case len(versions) > 0:
+			version.previousIndex = versions[len(versions)-1].index
+		}
+		if command.name == "apply" && command.tag != "" && prefix == command.prefix {
+			version.tags = append(version.tags, command.tag)
+		}
+		commit.versions[prefix] = version
+	}
 }
 
 func (c *serialCommit) changesPrefix(prefix string) bool {
@@ -241,20 +367,33 @@ func planSerialEdit(commit *serialCommit) serialOutcome {
 	command := commit.command
 	if command.prefix != "" {
 		for _, key := range listSerialKeys(command.prefix, commit.before) {
-			delete(commit.after, key)
+			block, ruleSet := commit.before[key].getBlock(), findSerialRuleSet(key)
+			if delete(commit.after, key); !command.deletesRuleSet(ruleSet) {
+				delete(commit.removals, key)
+			} else if block.isPresent() {
+				commit.removals[key] = serialRemoval{block, commit.index}
+			}
 		}
 	}
 	for key := range command.entries {
-		content := commit.resolveEntry(key, serialBlockOwner)
-		if content.lifetime != serialPermanent && commit.before[key].isPermanent() {
-			if command.name == "import" {
-				continue
-			}
-			if findSerialRuleSet(key) != "" {
-				return serialOutcome{ExitCode: serialExitRefused}
+		content, stored := commit.resolveEntry(key, serialBlockOwner), commit.before[key]
+		var hidden serialContent
+		switch {
+		case !content.isPresent() && !stored.isPresent():
+			continue
+		case content.isBlock() && stored.isPermanent() && command.name == "import":
+			continue
+		case findSerialRuleSet(key) == "":
+		case content.isBlock() && stored.isPermanent():
+			return serialOutcome{ExitCode: serialExitRefused}
+		case content.isPermanent():
+			hidden = stored.getBlock()
+		default:
+			if delete(commit.removals, key); content.isBlock() {
+				hidden = stored.getEntry()
 			}
 		}
-		commit.after.setKey(key, content, commit.index)
+		commit.after.setKey(key, serialEntry{serialContent: content, hidden: hidden}, commit.index)
 	}
 	return serialOutcome{}
 }
@@ -264,16 +403,21 @@ func (c *serialCommit) publishState(target serialState) (outcome serialOutcome) 
 	for _, key := range listSerialKeys(c.command.prefix, c.before, target) {
 		current, next := c.before[key], target[key]
 		switch {
-		case !next.isPresent():
-			outcome.Deleted++
+		case current.serialContent == next.serialContent && current.hidden == next.hidden:
+			continue
 		case !current.isPresent():
 			outcome.Added++
-		case current.serialContent != next.serialContent:
-			outcome.Updated++
+		case !next.isPresent() || current.getEntry().isPresent() && !next.getEntry().isPresent():
+			outcome.Deleted++
 		default:
-			continue
+			outcome.Updated++
 		}
-		c.after.setKey(key, next.serialContent, c.index)
+		if next.getBlock().isPresent() {
+			delete(c.removals, key)
+		} else if block := current.getBlock(); block.isPresent() {
+			c.removals[key] = serialRemoval{block, c.index}
+		}
+		c.after.setKey(key, next, c.index)
 	}
 	outcome.IsVersion = outcome != serialOutcome{}
 	return outcome
@@ -281,24 +425,33 @@ func (c *serialCommit) publishState(target serialState) (outcome serialOutcome) 
 
 func (m *serialModel) planApply(commit *serialCommit, startIndex uint64) serialOutcome {
 	command, before, prefix := commit.command, commit.before, commit.command.prefix
-	target := maps.Clone(before)
-	maps.DeleteFunc(target, func(_ string, entry serialEntry) bool { return command.isPruned || entry.owner == prefix })
-	for key := range command.entries {
+	target := serialState{}
+	for _, key := range serialKeys {
+		var entry, block serialContent
 		ruleSet := findSerialRuleSet(key)
-		target[key] = serialEntry{serialContent: commit.resolveEntry(key, ruleSet)}
-		if ruleSet != prefix && !command.isPruned && target[key].serialContent != before[key].serialContent {
-			return serialOutcome{ExitCode: serialExitInvalid}
+		if _, isListed := command.entries[key]; isListed {
+			entry = commit.resolveEntry(key, ruleSet)
 		}
+		if ruleSet != prefix && !command.isPruned {
+			if target[key] = before[key]; entry.isPresent() && entry != before[key].serialContent {
+				return serialOutcome{ExitCode: serialExitInvalid}
+			}
+			continue
+		}
+		if !command.isPruned {
+			block = before[key].getBlock()
+		}
+		target[key] = combineSerialValues(entry, block)
 	}
 	outcome := commit.publishState(target)
-	outcome.IsVersion = outcome.IsVersion || command.tag != "" || !m.isNewestVersion(prefix, before)
+	_, isUnchanged := m.findUnchangedVersion(prefix)
+	outcome.IsVersion = outcome.IsVersion || command.tag != "" || !isUnchanged
 
 	versions := m.listVersions(prefix)
 	if len(versions) == 0 {
 		return outcome
 	}
-	newest := versions[len(versions)-1]
-	isConcurrent := func(c serialCommit) bool { return c.index > startIndex && c.command.isPublication() }
+	isConcurrent := func(c serialCommit) bool { return c.index > startIndex }
 	if slices.ContainsFunc(versions, isConcurrent) || command.index != 0 && m.hasChangedSince(prefix, command.index) {
 		return serialOutcome{ExitCode: serialExitConflict}
 	}
@@ -306,11 +459,8 @@ func (m *serialModel) planApply(commit *serialCommit, startIndex uint64) serialO
 		return outcome
 	}
 	ownedBefore, remainingCount := before.selectOwned(prefix), len(commit.after.selectOwned(prefix))
-	for key := range ownedBefore {
-		isAdded := before[key].isPermanent() && !newest.after[key].isPermanent()
-		if isAdded && !commit.after[key].isPermanent() && !command.deleteAdded {
-			return serialOutcome{ExitCode: serialExitRefused}
-		}
+	if m.removesAddedKey(commit) {
+		return serialOutcome{ExitCode: serialExitRefused}
 	}
 	isTruncated := 2*outcome.Deleted > len(ownedBefore) && remainingCount < len(ownedBefore)
 	if isTruncated || outcome.Deleted > 0 && remainingCount == 0 {
@@ -319,19 +469,36 @@ func (m *serialModel) planApply(commit *serialCommit, startIndex uint64) serialO
 	return outcome
 }
 
-func (m *serialModel) hasChangedSince(prefix string, index uint64) bool {
-	for _, commit := range m.listCommitsAfter(index) {
-		if commit.command.isPublication() && slices.Contains(commit.versionOf, prefix) {
+// removesAddedKey reports whether a publication needs --delete-added, and lacks it.
+func (m *serialModel) removesAddedKey(commit *serialCommit) bool {
+	versions := m.listVersions(commit.command.prefix)
+	for key, entry := range commit.before.selectOwned(commit.command.prefix) {
+		isAdded := entry.isPermanent() && !versions[len(versions)-1].after[key].isPermanent()
+		if isAdded && !commit.after[key].isPermanent() && !commit.command.deleteAdded {
 			return true
-		}
-		for _, key := range listSerialKeys(prefix, commit.before, commit.after) {
-			before, after := commit.before[key], commit.after[key]
-			if before != after && (before.owner == prefix || after.owner == prefix) {
-				return true
-			}
 		}
 	}
 	return false
+}
+
+func (m *serialModel) hasChangedSince(prefix string, index uint64) bool {
+	for _, commit := range m.listCommitsAfter(index) {
+		// The first apply of each rule set marks it, and the two prefixes overlap.
+		isMark := commit.command.tag == "v0" && commit.command.name == "apply"
+		if isMark || commit.isVersionOf(prefix) || commit.writesEntry(prefix) {
+			return true
+		}
+	}
+	return false
+}
+
+// writesEntry reports whether c puts or deletes an entry of the rule set of prefix.
+func (c *serialCommit) writesEntry(prefix string) bool {
+	return slices.ContainsFunc(listSerialKeys(prefix, c.before, c.after), func(key string) bool {
+		before, after := c.before[key], c.after[key]
+		isWritten := before.getEntry() != after.getEntry() || after.isPermanent() && after.modIndex == c.index
+		return isWritten && findSerialRuleSet(key) == prefix
+	})
 }
 
 // getRestoredIndex returns the index to which the rollback c restores the rule set of prefix.
@@ -342,110 +509,16 @@ func (c *serialCommit) getRestoredIndex(prefix string) uint64 {
 	return c.restoredIndex
 }
 
-// findPrevious returns the index that `--to previous` restores if the current state is that of index, or 0.
-func (m *serialModel) findPrevious(prefix string, index uint64) (previousIndex uint64, followsRollback bool) {
-	versions := slices.DeleteFunc(m.listVersions(prefix), func(c serialCommit) bool { return c.index > index })
-	if len(versions) == 0 {
-		return 0, false
-	}
-	current := versions[len(versions)-1]
-	hasChanges := !maps.Equal(current.before, current.after)
-	switch {
-	case current.command.name == "rollback":
-		previousIndex, _ = m.findPrevious(prefix, current.getRestoredIndex(prefix))
-		return previousIndex, true
-	case len(versions) == 1 && !hasChanges:
-		return 0, false
-	case len(versions) == 1 || current.command.name == "del":
-		return current.index - 1, false
-	}
-	preceding := versions[len(versions)-2].index
-	ttlEntries := current.command.selectTTLEntries(prefix)
-	precedingTTLEntries := m.findRestoredVersion(versions[:len(versions)-1], prefix).command.selectTTLEntries(prefix)
-	if (!hasChanges || maps.Equal(ttlEntries, precedingTTLEntries)) &&
-		current.isRepeatOf(m.getState(preceding), prefix) {
-		return m.findPrevious(prefix, preceding)
-	}
-	return preceding, false
-}
-
-// findRestoredVersion returns the last of versions, or the one in effect at its target if it is a rollback
-// and no edit up to the target changed that version's entries with a ttl.
-func (m *serialModel) findRestoredVersion(versions []serialCommit, prefix string) *serialCommit {
-	last := &versions[len(versions)-1]
-	restoredIndex := last.getRestoredIndex(prefix)
-	position := slices.IndexFunc(versions, func(c serialCommit) bool { return c.index > restoredIndex }) - 1
-	if last.command.name != "rollback" || position < 0 {
-		return last
-	}
-	restored := m.findRestoredVersion(versions[:position+1], prefix)
-	applied := m.getState(versions[position].index).selectOwned(prefix)
-	target := m.getState(restoredIndex).selectOwned(prefix)
-	for key := range restored.command.selectTTLEntries(prefix) {
-		if applied[key] != target[key] {
-			return last
-		}
-	}
-	return restored
-}
-
-// selectTTLEntries returns the entries of the input under prefix that are sent with a ttl.
-func (c *serialCommand) selectTTLEntries(prefix string) map[string]serialContent {
-	entries := map[string]serialContent{}
-	for key, content := range c.entries {
-		hasTTL := content.lifetime == serialShortTTL || content.lifetime == serialLongTTL
-		if hasTTL && strings.HasPrefix(key, prefix) {
-			entries[key] = serialContent{value: content.value, lifetime: content.lifetime}
-		}
-	}
-	return entries
-}
-
-// isRepeatOf reports whether the apply c leaves the rule set as in preceding, apart from the entries
-// with a ttl, and deletes no key of another owner.
-func (c *serialCommit) isRepeatOf(preceding serialState, prefix string) bool {
-	ttlEntries := c.command.selectTTLEntries(prefix)
-	return !slices.ContainsFunc(listSerialKeys(prefix, preceding, c.before, c.after), func(key string) bool {
-		past, before, after := preceding[key], c.before[key], c.after[key]
-		switch {
-		case ttlEntries[key].value != "":
-			return past.isPermanent()
-		case before.isPresent() && !after.isPresent() && before.owner != prefix:
-			return true
-		}
-		isCompared := past.owner == prefix || after.owner == prefix || after.modIndex == c.index
-		return isCompared && past.serialContent != after.serialContent
-	})
-}
-
-// findRemovedBlock returns the temporary block that returns to key when the versions after index are undone.
-func (m *serialModel) findRemovedBlock(prefix, key string, index uint64) (block serialEntry) {
-	var applied serialEntry
-	for _, commit := range m.listCommitsAfter(index) {
-		before, after := commit.before[key], commit.after[key]
-		switch {
-		case slices.Contains(commit.versionOf, prefix):
-			applied = after
-			if before != after && before.isBlock() {
-				block = before
-			}
-		case before != after && (!after.isPresent() || before.isPresent() && before == applied):
-			block = serialEntry{}
-		}
-	}
-	return block
-}
-
 // findEmptiedNestedSet returns the index just before a version after index emptied the nested rule set. It returns 0
 // if none did, or if that rule set was written since.
 func (m *serialModel) findEmptiedNestedSet(index uint64) (emptiedIndex uint64) {
 	for _, commit := range m.listCommitsAfter(index) {
 		isChanged := commit.changesPrefix(serialNestedPrefix)
-		if isChanged || slices.Contains(commit.versionOf, serialNestedPrefix) {
+		if isChanged || commit.isVersionOf(serialNestedPrefix) {
 			emptiedIndex = 0
 		}
 		isEmptied := isChanged && len(listSerialKeys(serialNestedPrefix, commit.after)) == 0
-		if isEmptied && slices.Contains(commit.versionOf, serialOuterPrefix) {
+		if isEmptied && commit.isVersionOf(serialOuterPrefix) {
 			emptiedIndex = commit.index - 1
 		}
 	}
@@ -459,10 +532,11 @@ func (m *serialModel) planRollback(commit *serialCommit) serialOutcome {
 	commit.restoredIndex = command.index
 	followsRollback := false
 	if isPrevious {
-		commit.restoredIndex, followsRollback = m.findPrevious(prefix, commit.index)
+		newest := versions[len(versions)-1].versions[prefix]
+		commit.restoredIndex, followsRollback = newest.previousIndex, newest.isRollback
 	}
 	for _, version := range versions {
-		if command.tag != "" && version.command.name == "apply" && version.command.tag == command.tag {
+		if slices.Contains(version.versions[prefix].tags, command.tag) {
 			commit.restoredIndex = version.index
 		}
 	}
@@ -473,58 +547,69 @@ func (m *serialModel) planRollback(commit *serialCommit) serialOutcome {
 	if prefix == serialOuterPrefix && !command.isPruned {
 		commit.emptiedIndex = m.findEmptiedNestedSet(commit.restoredIndex)
 	}
-	restored, emptied := m.getState(commit.restoredIndex), m.getState(commit.emptiedIndex)
 	target := serialState{}
 	for _, key := range serialKeys {
-		past, block := restored[key], before[key]
-		if !block.isBlock() {
-			if block = past; command.index == 0 {
-				block = m.findRemovedBlock(prefix, key, commit.restoredIndex)
+		index, isVersion := commit.restoredIndex, command.index == 0
+		if findSerialRuleSet(key) != prefix && !command.isPruned {
+			if index, isVersion = commit.emptiedIndex, true; index == 0 {
+				target[key] = before[key]
+				continue
 			}
 		}
-		switch isNested := findSerialRuleSet(key) != prefix; {
-		case isNested && commit.emptiedIndex != 0:
-			target[key] = emptied[key]
-		case isNested && !command.isPruned:
-			target[key] = before[key]
-		case past.isPermanent() || command.isPruned && (command.index != 0 || !past.isBlock()):
-			target[key] = past
-		case block.isBlock():
-			target[key] = block
-		case !past.isBlock():
-			target[key] = past
+		past, block := m.getState(index)[key], before[key].getBlock()
+		switch {
+		case command.isPruned && (!isVersion || !past.getBlock().isPresent()):
+			block = past.getBlock()
+		case block.isPresent():
+		case !isVersion:
+			block = past.getBlock()
+		case commit.removals[key].index > index:
+			block = commit.removals[key].block.omitExpired()
+		}
+		if target[key] = combineSerialValues(block, past.getEntry()); past.hidden == block {
+			target[key] = combineSerialValues(past.getEntry(), block)
 		}
 	}
-	maps.DeleteFunc(target, func(_ string, entry serialEntry) bool { return !entry.isPresent() })
 	outcome := commit.publishState(target)
-	outcome.IsVersion = outcome.IsVersion || isPrevious || !m.isNewestVersion(prefix, before)
+	_, isUnchanged := m.findUnchangedVersion(prefix)
+	outcome.IsVersion = outcome.IsVersion || isPrevious || !isUnchanged
 
 	isEmptied := outcome.Deleted > 0 && len(commit.after.selectOwned(prefix)) == 0
-	if (followsRollback || isEmptied) && !command.isConfirmed && !command.isPreview {
+	if (followsRollback || isEmptied || m.removesAddedKey(commit)) && !command.isConfirmed && !command.isPreview {
 		return serialOutcome{ExitCode: serialExitRefused}
 	}
 	return outcome
 }
 
-// classifyChanges returns what a guard counts for key.
-func (c *serialCommit) classifyChanges(key string) (kinds []serialChangeKind) {
+// classifyChanges returns, for each kind of change, the value of key that a guard counts, or an empty one.
+func (c *serialCommit) classifyChanges(key string) (counted [3]serialContent) {
 	before, after := c.before[key], c.after[key]
-	switch {
-	case before == after:
-		return nil
-	case !before.isPresent():
-		return []serialChangeKind{serialAddition}
-	case !after.isPresent():
-		return []serialChangeKind{serialDeletion}
+	pairs := [][2]serialContent{{before.getEntry(), after.getEntry()}, {before.getBlock(), after.getBlock()}}
+	if !before.hidden.isPresent() && !after.hidden.isPresent() {
+		pairs = [][2]serialContent{{before.serialContent, after.serialContent}}
 	}
-	expiresEarlier := after.lifetime != serialPermanent && (before.isPermanent() || after.lifetime < before.lifetime)
-	if expiresEarlier {
-		kinds = append(kinds, serialDeletion)
+	count := func(kind serialChangeKind, value serialContent) { counted[kind] = cmp.Or(counted[kind], value) }
+	for _, pair := range pairs {
+		switch stored, next := pair[0], pair[1]; {
+		case stored == next:
+		case !stored.isPresent() && next.isBlock() && before.isPresent():
+			if next.value != before.value {
+				count(serialValueChange, before.serialContent)
+			}
+		case !stored.isPresent():
+			count(serialAddition, next)
+		case !next.isPresent():
+			count(serialDeletion, stored)
+		default:
+			if !next.isPermanent() && (stored.isPermanent() || next.lifetime < stored.lifetime) {
+				count(serialDeletion, stored)
+			}
+			if stored.value != next.value {
+				count(serialValueChange, stored)
+			}
+		}
 	}
-	if before.value != after.value {
-		kinds = append(kinds, serialValueChange)
-	}
-	return kinds
+	return counted
 }
 
 func (c *serialCommit) violatesGuard(guard serialGuard) bool {
@@ -535,29 +620,29 @@ func (c *serialCommit) violatesGuard(guard serialGuard) bool {
 	keyCounts, changeCounts := map[string]int{}, map[string][3]int{}
 	var hasBlockChange [3]bool
 	for _, key := range listSerialKeys(guard.prefix, c.before, c.after) {
-		before, after := c.before[key], c.after[key]
-		owner := before.owner
-		if !before.isPresent() {
-			owner = after.owner
-		}
-		measures := []string{allKeys}
-		if owner != serialBlockOwner {
-			measures = append(measures, allRuleSets)
-			if before.isPresent() || c.command.name == "apply" || len(owner) <= len(guard.prefix) {
-				measures = append(measures, owner)
+		if before := c.before[key]; before.isPresent() {
+			if keyCounts[allKeys]++; before.getEntry().isPresent() {
+				keyCounts[allRuleSets]++
+				keyCounts[before.getEntry().owner]++
 			}
 		}
-		kinds := c.classifyChanges(key)
-		for _, measure := range measures {
-			if before.isPresent() {
-				keyCounts[measure]++
+		for kind, value := range c.classifyChanges(key) {
+			if !value.isPresent() {
+				continue
 			}
-			counts := changeCounts[measure]
-			for _, kind := range kinds {
+			measures := []string{allKeys}
+			if hasBlockChange[kind] = hasBlockChange[kind] || value.isBlock(); !value.isBlock() {
+				measures = append(measures, allRuleSets)
+				isAddition := serialChangeKind(kind) == serialAddition
+				if !isAddition || c.command.name == "apply" || len(value.owner) <= len(guard.prefix) {
+					measures = append(measures, value.owner)
+				}
+			}
+			for _, measure := range measures {
+				counts := changeCounts[measure]
 				counts[kind]++
-				hasBlockChange[kind] = hasBlockChange[kind] || owner == serialBlockOwner
+				changeCounts[measure] = counts
 			}
-			changeCounts[measure] = counts
 		}
 	}
 	for measure, keyCount := range keyCounts {

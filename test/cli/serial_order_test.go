@@ -207,7 +207,7 @@ func (s *serialScenario) generateCommand() *serialCommand {
 			command.index = model.commits[max(0, len(model.commits)-1-s.random.IntN(2))].index
 		}
 	case choice < 55:
-		command.name = "rollback"
+		command.name, command.deleteAdded = "rollback", s.inputRandom.IntN(2) == 0
 		switch s.random.IntN(4) {
 		case 0:
 			command.index = model.commits[1+s.random.IntN(len(model.commits)-1)].index
@@ -331,21 +331,24 @@ func formatSerialState(state serialState) (text string) {
 	return text
 }
 
-// readKeys formats the stored keys, except those with serialShortTTL, which it counts.
+// readKeys formats the stored keys as they are without the values with serialShortTTL, which it counts.
 func (s *serialScenario) readKeys(consistency client.Option) (text string, shortTTLCount int) {
-	for item, err := range s.connection.Scan(s.t.Context(), s.root, consistency) {
+	for item, err := range s.connection.Scan(s.t.Context(), s.root, consistency, client.WithOwners()) {
 		if err != nil {
 			s.t.Fatal(err)
 		}
-		lifetime := serialPermanent
-		if !item.ExpiresAt.IsZero() {
-			lifetime = int(item.ExpiresAt.Sub(s.startTime).Round(serialLifetimeStep * time.Hour).Hours())
-			if lifetime == 0 {
-				shortTTLCount++
-				continue
+		for value := &item; value != nil; value = value.Hidden {
+			lifetime := serialPermanent
+			if !value.ExpiresAt.IsZero() {
+				lifetime = int(value.ExpiresAt.Sub(s.startTime).Round(serialLifetimeStep * time.Hour).Hours())
+				if lifetime == 0 {
+					shortTTLCount++
+					continue
+				}
 			}
+			text += formatSerialKey(strings.TrimPrefix(item.Key, s.root), string(value.Value), lifetime)
+			break
 		}
-		text += formatSerialKey(strings.TrimPrefix(item.Key, s.root), string(item.Value), lifetime)
 	}
 	return text, shortTTLCount
 }
@@ -376,7 +379,7 @@ func (s *serialScenario) runRound(commands ...*serialCommand) {
 		s.decodeResult(execution)
 		input := serialState{}
 		for key, content := range execution.command.entries {
-			input.setKey(key, content, 0)
+			input.setKey(key, serialEntry{serialContent: content}, 0)
 		}
 		s.transcript = append(s.transcript, fmt.Sprintf("  %s <%s\n    exit code %d: %s\n    keys:%s",
 			strings.Join(execution.arguments, " "), formatSerialState(input), execution.outcome.ExitCode,

@@ -1,10 +1,8 @@
 package cli_test
 
 import (
-	"fmt"
 	"testing"
 
-	"github.com/hulvane/epilog/internal/base/testutil"
 	"github.com/hulvane/epilog/test/testcluster"
 )
 
@@ -16,11 +14,11 @@ func TestIfUnchangedSinceDetectsADeletionAfterAnUnmark(t *testing.T) {
 	index := cluster.RequireCommit("put", "other", "1")
 	cluster.RequireSuccess("history", "unmark", "--prefix", "p/", "--yes")
 	cluster.RequireSuccess("del", "p/own")
-	testutil.ExpectFailure(t, "A conditional apply misses a deleted expiring key after an unmark", func() error {
-		result := cluster.RunCommand("apply", "--prefix", "p/", path, "--if-unchanged-since", index)
-		if result.ExitCode != 4 {
-			return fmt.Errorf("exit code = %d, expected 4", result.ExitCode)
-		}
-		return nil
-	})
+	cluster.RequireExit(4, "has changed", "apply", "--prefix", "p/", path, "--if-unchanged-since", index)
+
+	// The review may also follow the unmark.
+	cluster.RequireSuccess("apply", "--prefix", "p/", path)
+	index = cluster.RequireCommit("history", "unmark", "--prefix", "p/", "--yes")
+	cluster.RequireSuccess("del", "p/own")
+	cluster.RequireExit(4, "has changed", "apply", "--prefix", "p/", path, "--if-unchanged-since", index)
 }

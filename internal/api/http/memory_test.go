@@ -70,13 +70,12 @@ func TestRefusedReadCopiesNoLargeValue(t *testing.T) {
 		return f.CommitOps(blocktest.Put("rule/a", strings.Repeat(text, valueSize/len(text))),
 			versions.BuildMarkOp([]byte("rule/")))
 	}
-	index := publish("origin=blue;")
+	publish("origin=blue;")
 	publish("origin=green;")
 	f.CommitCompressed(blocktest.Put("sample", strings.Repeat("origin=green;", 20)))
 	f.Service.Budget.Reads = budget.NewShare(budget.Tier{MaxSize: valueSize / 2, Capacity: valueSize / 2})
 	for _, request := range []string{
 		"GET /v1/ruleset/rollback?prefix=rule/&to=previous&changes=true",
-		fmt.Sprint("GET /v1/ruleset?prefix=rule/&removed_since=", index),
 		`POST /v1/ruleset/check {"rule_set":{"prefix":"rule/","complete":true},"ops":[]}`,
 		"GET /v1/keys?prefix=rule/",
 	} {

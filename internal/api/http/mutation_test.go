@@ -25,8 +25,8 @@ var validRequests = []struct{ path, body string }{
 	{"/v1/txn", `{"conditions":[{"prefix":"c/","unchanged_since":1,"key_count":0}],"keep_permanent":false,` +
 		`"ops":[{"op":"replace_prefix","key":"a/"},{"op":"put","key":"a/1","value":"[6]"},` +
 		`{"op":"delete_range","key":"b","end":"c"}]}`},
-	{"/v1/txn", `{"rule_set":{"prefix":"a/","complete":true,"prune":false,"tag":"v1","restored_index":0,` +
-		`"other_writer_op_count":0},"ops":[{"op":"put","key":"a/2","value":"[8]"}]}`},
+	{"/v1/txn", `{"rule_set":{"prefix":"a/","complete":true,"prune":false,"tag":"v1","restored_index":0},` +
+		`"ops":[{"op":"put","key":"a/2","value":"[8]"}]}`},
 	{"/v1/txn", `{"rule_set":{"prefix":"a/","rollback_to":"previous"},"ops":[],"override":false}`},
 	{"/v1/ruleset/check", `{"rule_set":{"prefix":"a/","complete":true},"ops":[{"op":"put","key":"a/3","value":"[2]"}]}`},
 	{"/v1/read", `{"keys":["a/1","b"],"keys_base64":["YS8y"]}`},

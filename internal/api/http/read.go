@@ -235,7 +235,9 @@ type pageWriter struct {
 	itemCount int
 	cursor    string
 	// isBinary selects apitypes.BinaryPageType instead of JSON.
-	isBinary bool
+	// hasOwners makes that apitypes.OwnerPageType, whose hidden values findHidden returns if it is set.
+	isBinary, hasOwners bool
+	findHidden          func(key []byte) (*kv.Item, error)
 }
 
 // addItem reports whether the response can continue.
@@ -243,6 +245,9 @@ func (p *pageWriter) addItem(item kv.Item) bool {
 	p.itemCount++
 	if p.isBinary {
 		p.buffer = p.spill(apitypes.StreamBinaryItem(p.buffer, &item, p.spill))
+		if p.hasOwners {
+			p.addOwner(&item)
+		}
 		return p.err == nil
 	}
 	if p.itemCount > 1 {
@@ -253,10 +258,23 @@ func (p *pageWriter) addItem(item kv.Item) bool {
 	return p.err == nil
 }
 
+func (p *pageWriter) addOwner(item *kv.Item) {
+	if p.buffer = apitypes.AppendOwner(p.buffer, item, false); p.findHidden == nil {
+		return
+	}
+	hidden, err := p.findHidden(item.Key)
+	if p.err = cmp.Or(p.err, err); hidden != nil {
+		p.buffer = apitypes.AppendOwner(apitypes.StreamBinaryItem(p.buffer, hidden, p.spill), hidden, true)
+	}
+}
+
 // startPage returns the content type.
 func (p *pageWriter) startPage(index uint64) []string {
 	if p.isBinary {
 		p.buffer = apitypes.AppendBinaryPageStart(p.buffer, index)
+		if p.hasOwners {
+			return typeOwnerPage
+		}
 		return typeBinaryPage
 	}
 	p.buffer = append(appendIndexMember(p.buffer, index), `,"items":[`...)
@@ -279,7 +297,9 @@ func (p *pageWriter) endPage() {
 func (x *exchange) sendPage(read *service.Read, fill func(*pageWriter) error) error {
 	page := &pageWriter{stream: stream{exchange: x, checkIntact: read.Err}}
 	defer page.borrowBuffer(&streamBuffers)()
-	page.isBinary = x.request.Header.Get("Accept") == apitypes.BinaryPageType
+	accepted := x.request.Header.Get("Accept")
+	page.hasOwners = accepted == apitypes.OwnerPageType
+	page.isBinary = accepted == apitypes.BinaryPageType || page.hasOwners
 	contentType := page.startPage(read.Index)
 	x.setContentType(contentType)
 	err := read.Guard(func() error { return fill(page) })

@@ -31,6 +31,7 @@ var (
 	typeJSON       = []string{"application/json"}
 	typeLines      = []string{"application/x-ndjson"}
 	typeBinaryPage = []string{apitypes.BinaryPageType}
+	typeOwnerPage  = []string{apitypes.OwnerPageType}
 	typeBinary     = []string{"application/octet-stream"}
 )
 

@@ -14,14 +14,13 @@ import (
 
 func serveRuleSet(x *exchange) error {
 	options, prefix := x.query.getReadOptions(), x.query.getPrefix()
-	removedSince := x.query.getUint("removed_since")
 	read, err := x.openRead(&options)
 	if err != nil {
 		return err
 	}
 	defer read.Release()
 	read.MeterMemory(x.reserveResponse)
-	return x.sendResult(read.DescribeRuleSet(prefix, removedSince, []byte(x.query.Get("removed_start"))))
+	return x.sendResult(read.DescribeRuleSet(prefix))
 }
 
 // serveRollbackPreview streams an apitypes.RollbackPreview.
@@ -40,9 +39,9 @@ func serveRollbackPreview(x *exchange) error {
 	defer output.borrowBuffer(&streamBuffers)()
 	x.setContentType(typeJSON)
 	output.buffer = append(appendIndexMember(output.buffer, read.Index), `,"changes":[`...)
-	appendChange := func(stored *kv.Item, op *kv.Op) bool {
+	appendChange := func(stored, next *kv.Item) bool {
 		if listsChanges {
-			output.buffer = streamChange(append(output.buffer, separator...), stored, op, output.spill)
+			output.buffer = streamChange(append(output.buffer, separator...), stored, next, output.spill)
 			separator = ","
 		}
 		return output.err == nil
@@ -57,15 +56,15 @@ func serveRollbackPreview(x *exchange) error {
 }
 
 // streamChange appends the JSON of an apitypes.KeyChange.
-func streamChange(buffer []byte, stored *kv.Item, op *kv.Op, spill apitypes.SpillFunc) []byte {
+func streamChange(buffer []byte, stored, next *kv.Item, spill apitypes.SpillFunc) []byte {
 	buffer, separator := append(buffer, '{'), ""
 	if stored != nil {
 		buffer, separator = apitypes.StreamItem(append(buffer, `"old":`...), stored.Key, stored.Value, stored.ModIndex,
 			apitypes.ConvertExpiry(stored.ExpiresAt), spill), ","
 	}
-	if op.Kind == kv.Put {
-		buffer = apitypes.StreamItem(append(append(buffer, separator...), `"new":`...), op.Key, op.Value, 0,
-			apitypes.ConvertExpiry(op.ExpiresAt), spill)
+	if next != nil {
+		buffer = apitypes.StreamItem(append(append(buffer, separator...), `"new":`...), next.Key, next.Value, 0,
+			apitypes.ConvertExpiry(next.ExpiresAt), spill)
 	}
 	return spill(append(buffer, '}'))
 }
@@ -89,7 +88,6 @@ func (x *exchange) addPublication(request *txn.Request, decoded *apitypes.Public
 		Prefix: prefix, IsComplete: decoded.Complete || decoded.RollbackTo != "", Prune: decoded.Prune,
 		Tag: decoded.Tag, RestoredIndex: decoded.RestoredIndex, NotPublishedSince: decoded.NotPublishedSince,
 		UnchangedSince: decoded.UnchangedSince, PermanentKeyCount: decoded.PermanentKeyCount,
-		OtherWriterOpCount: decoded.OtherWriterOpCount,
 	}
 	if decoded.Confirmed != nil || decoded.RollbackTo != "" || decoded.OmittedIndex|decoded.OmittedHash != 0 {
 		request.Publication.Intent = &txn.Intent{
@@ -97,9 +95,10 @@ func (x *exchange) addPublication(request *txn.Request, decoded *apitypes.Public
 			Confirmed: *cmp.Or(decoded.Confirmed, &txn.Confirmation{}),
 		}
 	}
-	request.Ops = append(request.Ops, versions.BuildMarkOp(prefix))
+	var deletion []kv.Op
 	if request.Publication.IsComplete {
-		request.Ops = slices.Insert(request.Ops, 0, kv.DeletePrefix(kv.User, prefix))
+		deletion = []kv.Op{kv.DeletePrefix(kv.User, prefix)}
 	}
+	request.Ops = kv.ConcatOps(deletion, request.Ops, []kv.Op{versions.BuildMarkOp(prefix)})
 	return nil
 }

@@ -70,6 +70,9 @@ func serveScan(x *exchange) error {
 	}
 	defer read.Release()
 	return x.sendPage(&read, func(page *pageWriter) error {
+		if page.hasOwners {
+			page.findHidden = read.MatchHiddenValues(options.prefix)
+		}
 		return page.fillFromScan(read.Index, options, func(visit func(kv.Item) bool) error {
 			return read.ScanBorrowed(options.Keys, x.reserveValue, visit)
 		})

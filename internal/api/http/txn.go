@@ -9,7 +9,6 @@ import (
 	"github.com/go-json-experiment/json"
 	"github.com/go-json-experiment/json/jsontext"
 
-	"github.com/hulvane/epilog/internal/leader/versions"
 	"github.com/hulvane/epilog/internal/model/errcode"
 	"github.com/hulvane/epilog/internal/model/kv"
 	"github.com/hulvane/epilog/internal/model/system"
@@ -205,7 +204,7 @@ func (d *opDecoder) addOp(decoded *apitypes.Op) error {
 	}
 	if !decoded.ExpiresAt.IsZero() {
 		// Sub saturates, and a deadline before 1970 has passed like any other.
-		op.ExpiresAt = versions.TruncateDeadline(max(int64(decoded.ExpiresAt.Sub(time.Unix(0, 0))), 1))
+		op.ExpiresAt = max(int64(decoded.ExpiresAt.Sub(time.Unix(0, 0)).Truncate(time.Microsecond)), 1)
 	}
 	d.size += op.Size()
 	switch {

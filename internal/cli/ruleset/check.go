@@ -74,15 +74,23 @@ func (p *Plan) listRefusableChanges(guards []client.Guard, freezes []client.Free
 		}
 		parts = append(parts,
 			p.selectExcess(guard.Prefix, guard.MaxDeletePercent, func(change Change) bool {
-				return change.Action == Delete || change.Action == Update &&
-					(change.Desired.TTL != 0 || change.Desired.ExpiresAt != 0)
+				return change.Action == Delete || change.hasTemporaryValue() ||
+					change.Action == Update && (change.Desired.TTL != 0 || change.Desired.ExpiresAt != 0)
 			}),
-			p.selectExcess(guard.Prefix, guard.MaxAddPercent, func(change Change) bool { return change.Action == Add }),
+			p.selectExcess(guard.Prefix, guard.MaxAddPercent, func(change Change) bool {
+				return change.Action == Add || change.hasTemporaryValue()
+			}),
 			p.selectExcess(guard.Prefix, guard.MaxChangePercent, func(change Change) bool {
-				return change.Action == Update && change.Desired.Value != string(change.Stored.Value)
+				return change.hasTemporaryValue() ||
+					change.Action == Update && change.Desired.Value != string(change.Stored.Value)
 			}))
 	}
 	return parts
+}
+
+// hasTemporaryValue reports whether c updates a key with a temporary value. A guard may count that as any change.
+func (c *Change) hasTemporaryValue() bool {
+	return c.Action == Update && (c.Stored.Hidden != nil || !c.Stored.ExpiresAt.IsZero() && !c.Stored.IsPublished)
 }
 
 // selectChanges returns those of the ordered changes whose keys are under prefix.
@@ -125,7 +133,7 @@ func (p *Plan) selectExcess(prefix string, maxPercent *int, isCounted func(Chang
 		}
 	}
 	// A guard counts at least the permanent keys of the rule set, unless that is new or spans several.
-	isOneRuleSet := p.Planner.AppliedIndex != 0 && (!p.Prune || len(p.Planner.Scope.NestedPrefixes) == 0) &&
+	isOneRuleSet := p.Planner.Baseline.Index != 0 && (!p.Prune || !p.Planner.Ownership.HasNested()) &&
 		strings.HasPrefix(p.Prefix, prefix)
 	if isOneRuleSet && 100*len(selected) <= *maxPercent*int(p.permanentKeyCount) {
 		return nil

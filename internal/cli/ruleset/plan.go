@@ -13,6 +13,7 @@ import (
 	"github.com/hulvane/epilog/internal/cli/ruleset/input"
 	"github.com/hulvane/epilog/internal/leader/policy"
 	"github.com/hulvane/epilog/internal/leader/versions"
+	"github.com/hulvane/epilog/internal/model/kv"
 )
 
 // Entry is one key of a rule set.
@@ -31,9 +32,11 @@ const (
 // Change is one difference between the stored and the desired rule set.
 type Change struct {
 	Action Action
-	// Stored is nil for Add, and Desired for Delete.
+	// Stored is nil for Add. For Delete it is the entry if the key has one, and Desired is nil.
 	Stored  *client.Item
 	Desired *Entry
+	// Remaining is the temporary value that a Delete leaves, or nil.
+	Remaining *client.Item
 }
 
 func (c *Change) getKey() string {
@@ -46,12 +49,11 @@ func (c *Change) getKey() string {
 // Options select the keys that a Plan may change, and its conditions.
 type Options struct {
 	Prefix string
-	// Prune includes nested rule sets and other writers' expiring keys.
+	// Prune includes nested rule sets and temporary values.
 	Prune bool
 	// Tag names the resulting version.
 	Tag string
-	// UnchangedSince, unless 0, is the index to compare with, instead of the newest.
-	// The commit then fails if the rule set has changed since.
+	// UnchangedSince, unless 0, makes the commit fail if the rule set has changed since that index.
 	UnchangedSince uint64
 }
 
@@ -73,6 +75,11 @@ type Plan struct {
 	// permanentKeyCount counts the stored permanent keys that the plan may change.
 	permanentKeyCount uint64
 	startTime         time.Time
+	// scratch saves planKey its allocations.
+	scratch struct {
+		key                    []byte
+		visible, hidden, input kv.Item
+	}
 }
 
 // BuildPlan compares the rule set that options select with the result of loadEntries, which must
@@ -85,13 +92,9 @@ func BuildPlan(
 	const pageCount = 100
 	// Most of what a plan allocates stays live. This ballast is never resident, and delays the useless collections.
 	defer runtime.KeepAlive(make([]byte, 192<<20))
-	plan := &Plan{Options: options, Planner: policy.Planner{Prefix: options.Prefix, Prune: options.Prune}}
+	plan := &Plan{Options: options, Planner: policy.Planner{Prune: options.Prune}}
 	pages, stop := syncutil.ReadAhead(ctx, pageCount, func(ctx context.Context) iter.Seq2[client.Page, error] {
-		if options.UnchangedSince == 0 {
-			return connection.ScanPages(ctx, options.Prefix, client.WithLinearizable())
-		}
-		return connection.ScanPages(ctx, options.Prefix,
-			client.WithIndex(options.UnchangedSince), client.WithVersions())
+		return scanStored(ctx, connection, options)
 	})
 	defer stop()
 	desired, err := loadEntries()
@@ -119,23 +122,33 @@ func BuildPlan(
 	return plan, plan.excludeEditedKeys(ctx, connection)
 }
 
+// scanStored yields the keys with which to compare. Those are the newest, because the leader knows when a rule set
+// last changed. Outside any rule set it does not, and needs the number of keys at the reviewed index.
+func scanStored(ctx context.Context, connection *client.Client, options Options) iter.Seq2[client.Page, error] {
+	if options.UnchangedSince != 0 {
+		ruleSet, err := connection.GetRuleSet(ctx, options.Prefix, client.WithLinearizable())
+		if err != nil {
+			return func(yield func(client.Page, error) bool) { yield(client.Page{}, err) }
+		} else if ruleSet.LastChangeIndex == 0 {
+			return connection.ScanPages(ctx, options.Prefix,
+				client.WithOwners(), client.WithIndex(options.UnchangedSince), client.WithVersions())
+		}
+	}
+	return connection.ScanPages(ctx, options.Prefix, client.WithOwners(), client.WithLinearizable())
+}
+
 // loadOwners prepares Planner for the keys at index. The node describes a later state.
 func (p *Plan) loadOwners(ctx context.Context, connection *client.Client, index uint64) error {
 	ruleSet, err := connection.GetRuleSet(ctx, p.Prefix, client.WithMinIndex(index))
-	scope := versions.Scope{OwnerIndexes: ruleSet.OwnerIndexes, RestoredDeadlines: ruleSet.RestoredDeadlines}
-	for _, nested := range ruleSet.NestedPrefixes {
-		scope.NestedPrefixes = append(scope.NestedPrefixes, string(nested))
-	}
-	p.Planner.Scope = scope.Extend(ruleSet.RetiredIndexes, ruleSet.RetiredDeadlines)
-	p.Planner.RestoredDelays = ruleSet.RestoredDelays
+	p.Planner.Ownership = versions.NewOwnership([]byte(p.Prefix), ruleSet.NestedPrefixes)
 	for _, version := range ruleSet.Versions {
 		if version.Index <= index {
-			p.Planner.AppliedIndex = version.Index
+			p.Planner.Baseline = versions.Baseline{Index: version.Index, KeptIndex: version.Index}
 			break
 		}
 	}
 	if ruleSet.InheritedIndex != 0 && ruleSet.InheritedIndex <= index {
-		p.Planner.AppliedIndex, p.Planner.KeptIndex = ruleSet.InheritedIndex, ruleSet.KeptIndex
+		p.Planner.Baseline = versions.Baseline{Index: ruleSet.InheritedIndex, KeptIndex: ruleSet.KeptIndex}
 	}
 	return err
 }
@@ -183,38 +196,64 @@ func (p *Plan) addEntries(entries []Entry) error {
 	return nil
 }
 
+// convertItem stores in converted what a policy.Planner needs of item, and returns it. It returns nil for nil.
+func convertItem(item *client.Item, converted *kv.Item) *kv.Item {
+	if item == nil {
+		return nil
+	}
+	*converted = kv.Item{Value: item.Value, ModIndex: item.ModIndex, IsPublished: item.IsPublished}
+	if !item.ExpiresAt.IsZero() {
+		converted.ExpiresAt = item.ExpiresAt.UnixNano()
+	}
+	return converted
+}
+
+// convertEntry is convertItem for an entry of the input. The result is valid until the next call.
+func (p *Plan) convertEntry(entry *Entry) *kv.Item {
+	if entry == nil {
+		return nil
+	}
+	input := &p.scratch.input
+	*input = kv.Item{Value: append(input.Value[:0], entry.Value...), ExpiresAt: entry.ExpiresAt}
+	if entry.TTL != 0 { // Any ElapsedDeadline says that it is a ttl.
+		input.ExpiresAt, input.ElapsedDeadline = p.startTime.Add(entry.TTL).UnixNano(), int64(entry.TTL)
+	}
+	input.IsPublished = input.ExpiresAt != 0
+	return input
+}
+
 // planKey plans one key. item is nil if it is not stored, and entry if it is not desired.
 func (p *Plan) planKey(key string, item *client.Item, entry *Entry) error {
-	var stored, desired *policy.KeyState
+	var stored versions.Values
 	if item != nil {
-		stored = &policy.KeyState{ModIndex: item.ModIndex}
-		if !item.ExpiresAt.IsZero() {
-			stored.ExpiresAt = item.ExpiresAt.UnixNano()
-			stored.IsTemporary = p.Planner.Scope.IsTemporary(item.ModIndex, stored.ExpiresAt)
-		}
+		stored.Visible, stored.Hidden = convertItem(item, &p.scratch.visible), convertItem(item.Hidden, &p.scratch.hidden)
 	}
 	if entry != nil && entry.HasExpired(p.startTime) {
 		p.undecidedEntries, entry = append(p.undecidedEntries, entry), nil
 	}
-	if entry != nil {
-		if desired = (&policy.KeyState{ExpiresAt: entry.ExpiresAt}); entry.TTL != 0 {
-			desired.ExpiresAt = p.startTime.Add(entry.TTL).UnixNano()
-		}
-	}
-	hasSameValue := item != nil && entry != nil && entry.Value == string(item.Value)
-	action, err := p.Planner.PlanKey(key, stored, desired, hasSameValue)
-	if action != policy.Keep && item != nil && stored.ExpiresAt == 0 {
+	p.scratch.key = append(p.scratch.key[:0], key...)
+	next, action, err := p.Planner.PlanApply(p.scratch.key, &stored, p.convertEntry(entry))
+	if action != policy.Keep && item != nil && item.ExpiresAt.IsZero() {
 		p.permanentKeyCount++
 	}
 	switch {
 	case action == policy.Keep && entry != nil:
 		p.undecidedEntries = append(p.undecidedEntries, entry)
 	case action == policy.Unchanged:
-		p.unchangedHash += policy.HashKey(key)
+		p.unchangedHash += policy.HashKey(p.scratch.key)
 	case action == Add:
 		p.Changes = append(p.Changes, Change{Action: Add, Desired: entry})
-	case action != policy.Keep:
-		p.Changes = append(p.Changes, Change{Action: action, Stored: new(*item), Desired: entry})
+	case action == Update:
+		p.Changes = append(p.Changes, Change{Action: Update, Stored: new(*item), Desired: entry})
+	case action == Delete:
+		change := Change{Action: Delete, Stored: new(*item), Remaining: item.Hidden}
+		if item.Hidden != nil && item.Hidden.IsPublished {
+			change.Stored, change.Remaining = change.Remaining, change.Stored
+		}
+		if next.Visible == nil {
+			change.Remaining = nil
+		}
+		p.Changes = append(p.Changes, change)
 	}
 	return err
 }

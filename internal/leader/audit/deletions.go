@@ -30,27 +30,28 @@ func DescribeDeletions(
 	return changes
 }
 
-// describeDeletion counts the keys of the rule set, so that neither a temporary block nor a nested
+// describeDeletion counts the entries of the rule set, so that neither a temporary key nor a nested
 // rule set hides their deletion. Without such keys, it counts all of them.
 func describeDeletion(state kv.Reader, keys kv.Range, writes *writeset.Set) (change system.AuditChange, found bool) {
 	ownership := versions.LoadOwnership(state, keys.Start)
 	isOwn := func(item *kv.Item) bool {
-		return ownership.FindRuleSet(item.Key) == ownership.Root && !ownership.IsTemporary(item)
+		return item != nil && ownership.FindRuleSet(item.Key) == ownership.Root && !versions.IsTemporary(item)
 	}
 	var putCount, deleteCount, ownDeleteCount int
-	for difference := range writes.Diff(state, kv.User, keys) {
-		if !difference.Deleted {
+	var failure error // The write has already failed on a malformed record.
+	for difference := range versions.DiffValues(state, writes, keys.Start, &failure) {
+		if difference.After.Visible != nil {
 			putCount++
-		} else if deleteCount++; isOwn(&difference.Previous) {
+		} else if deleteCount++; isOwn(difference.Before.GetEntry()) {
 			ownDeleteCount++
 		}
 	}
 	keyCount := 0
-	for item := range state.Scan(kv.User, keys) {
-		if ownDeleteCount > 0 && !isOwn(&item) {
+	for key, values := range versions.ScanValues(state, keys, &failure) {
+		if values.Visible == nil || ownDeleteCount > 0 && !isOwn(values.GetEntry()) {
 			continue
 		}
-		if !writes.ContainsKey(kv.User, item.Key) {
+		if !writes.ContainsKey(kv.User, key) {
 			return change, false
 		}
 		keyCount++

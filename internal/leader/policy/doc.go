@@ -1,12 +1,12 @@
 // Package policy holds what the leader enforces for a prefix: guards, freezes,
-// version keeping, and which keys the publication of a rule set may change.
+// version keeping, and which values of its keys a write may change. docs/ownership.md is its specification.
 //
-// Every function is a pure function of a state and a transaction. The sequencer
-// calls Load whenever IsChangedBy says so. For each request it resolves a
-// publication to its operations, selects rules with Match, and calls Check and CheckSchema on each.
-// So guards and freezes judge what a publication really changes, not what it sent.
+// Every function is a pure function of a state and a transaction. The sequencer calls Load whenever
+// IsChangedBy says so. For each request it selects rules with Match, and resolves the request to its
+// operations: with ResolvePublication for an apply or a rollback, and with BuildHidingOps for any other write.
+// It then calls Check and CheckSchema on each rule, and BuildVersionOps. So guards and freezes judge what a
+// request really changes, not what it sent. BuildExpiryOps ends the keys whose time has come.
 //
-// ResolvePublication is the one place that decides what an apply or a rollback does. It lists the desired
-// entries, from the request or from the kept versions, and joins them with the stored keys. A Planner decides
-// each key by its owner, and names the consequences that the request must have confirmed.
+// ResolvePublication joins the desired values, from the request or from the kept versions, with the
+// stored ones. A Planner counts each key, and names the consequences that the request must have confirmed.
 package policy

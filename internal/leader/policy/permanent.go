@@ -3,7 +3,6 @@ package policy
 import (
 	"github.com/tidwall/btree"
 
-	"github.com/hulvane/epilog/internal/leader/versions"
 	"github.com/hulvane/epilog/internal/leader/writeset"
 	"github.com/hulvane/epilog/internal/model/errcode"
 	"github.com/hulvane/epilog/internal/model/kv"
@@ -60,12 +59,11 @@ func expiresPermanentKey(state kv.Reader, op *kv.Op) bool {
 	return found && item.ExpiresAt == 0
 }
 
-// checkPermanentKeys refuses to give an expiry to a permanent key of the rule set under keys,
-// unless writes publishes a prefix of that key. Otherwise a temporary block would lift a permanent one.
+// checkPermanentKeys refuses to give an expiry to a permanent key of the rule set under keys, as only
+// a publication may. A permanent entry is never hidden, so it would vanish with the temporary value.
 func checkPermanentKeys(state kv.Reader, writes *writeset.Set, keys kv.Range) error {
-	isPublished := versions.MatchPublishedKeys(writes)
 	for op := range writes.ScanPuts(kv.User, keys) {
-		if !isPublished(op.Key) && expiresPermanentKey(state, op) {
+		if expiresPermanentKey(state, op) {
 			return errcode.New(errcode.GuardFailed, "key %q is permanent in the rule set %q, and a ttl would "+
 				"remove it; change it with `epilog apply`, or delete it first", op.Key, keys.Start)
 		}

@@ -17,7 +17,7 @@ import (
 )
 
 // parseOps reads operations such as "a=1" (a put), "a~1" (a put with an
-// expiry), "-a" (a delete), "-a*" (a prefix delete), "@a" (a mark) and "!a" (the records of a publication).
+// expiry), "-a" (a delete), "-a*" (a prefix delete) and "@a" (a mark).
 func parseOps(text string) (ops []kv.Op) {
 	for field := range strings.FieldsSeq(text) {
 		var op kv.Op
@@ -28,9 +28,6 @@ func parseOps(text string) (ops []kv.Op) {
 			}
 		} else if field[0] == '@' {
 			op = versions.BuildMarkOp([]byte(field[1:]))
-		} else if field[0] == '!' {
-			ops = append(ops, new(versions.Scope).NewOwners().BuildOps(kvtest.Model{}, []byte(field[1:]), nil)...)
-			continue
 		} else if prefix, isPrefix := strings.CutSuffix(field[1:], "*"); isPrefix {
 			op = kv.DeletePrefix(kv.User, []byte(prefix))
 		} else {
@@ -62,7 +59,7 @@ func requireRefusal(t *testing.T, state kv.Reader, ops, expected string) {
 	testutil.RequireNoError(t, err)
 	writes := writeset.New(parseOps(ops))
 	for _, rule := range rules.Match(writes) {
-		if err = rule.Check(state, writes, 0, system.Grant{{}}); err != nil {
+		if err = rule.Check(state, writes, kv.Instant{}, system.Grant{{}}); err != nil {
 			break
 		}
 	}
@@ -101,19 +98,21 @@ func TestKeepPermanentJudgesEachPutAfterThePrecedingOps(t *testing.T) {
 func TestOnlyAPublicationMakesARuleSetsPermanentKeyExpire(t *testing.T) {
 	state := kvtest.Model{}.ApplyOps(2, parseOps("@r/ @r/n/ r/a=1 r/n/a=1 r/own~1 other=1"))
 	for ops, expected := range map[string]string{
-		"r/a~1":         `key "r/a" is permanent in the rule set "r/"`,
-		"-r/* r/a~1":    `key "r/a" is permanent`,
-		"!r/n/ r/a~1":   `key "r/a" is permanent`,
-		"r/n/a~1":       `key "r/n/a" is permanent`,
-		"@r/ r/a~1":     `key "r/a" is permanent`,
-		"!r/ r/a~1":     "",
-		"!r/n/ r/n/a~1": "",
-		"r/a~1 r/a=2":   "",
-		"r/new~1":       "",
-		"r/own~1":       "",
-		"other~1":       "",
+		"r/a~1":       `key "r/a" is permanent in the rule set "r/"`,
+		"-r/* r/a~1":  `key "r/a" is permanent`,
+		"r/n/a~1":     `key "r/n/a" is permanent`,
+		"@r/ r/a~1":   `key "r/a" is permanent`,
+		"r/a~1 r/a=2": "",
+		"r/new~1":     "",
+		"r/own~1":     "",
+		"other~1":     "",
 	} {
 		requireRefusal(t, state, ops, expected)
+	}
+	f := &fixture{t: t, index: 1}
+	f.publishPuts("r/a=1")
+	if f.publishPuts("r/a~1"); formatState(f.state) != "r/a~1" {
+		t.Errorf("keys = %q, expected that a publication makes r/a expire", formatState(f.state))
 	}
 }
 
@@ -136,7 +135,7 @@ func TestAnExpiryCountsAsADeletion(t *testing.T) {
 func TestShorteningALifetimeCountsAsADeletion(t *testing.T) {
 	const unixTime, lifetime = 5000, 1000
 	buildPut := func(key string, lifetime int64) kv.Op {
-		return kv.Op{Key: []byte(key), ExpiresAt: unixTime + lifetime}
+		return kv.Op{Key: []byte(key), ExpiresAt: unixTime + lifetime, IsPublished: key == "r/own"}
 	}
 	guard := system.Guards.Put("r/", system.Guard{MaxDeletePercent: new(0)})
 	state := kvtest.Model{}.ApplyOps(2, append(parseOps("@r/"), guard, buildPut("r/own", lifetime))).
@@ -152,7 +151,8 @@ func TestShorteningALifetimeCountsAsADeletion(t *testing.T) {
 		{buildPut("r/own", 2*lifetime), false},
 		{buildPut("r/temporary", 1), true},
 	} {
-		if err := rules[0].Check(state, writeset.New([]kv.Op{test.op}), unixTime, nil); (err != nil) != test.isRefused {
+		err := rules[0].Check(state, writeset.New([]kv.Op{test.op}), kv.Instant{Wall: unixTime}, nil)
+		if (err != nil) != test.isRefused {
 			t.Errorf("error of %s until %d = %v, expected refusal = %t", test.op.Key, test.op.ExpiresAt, err,
 				test.isRefused)
 		}

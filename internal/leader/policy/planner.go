@@ -1,23 +1,26 @@
 package policy
 
 import (
-	"cmp"
+	"bytes"
 	"fmt"
 	"slices"
 	"strings"
+	"time"
 
 	"github.com/cespare/xxhash/v2"
 
 	"github.com/hulvane/epilog/internal/base/plural"
 	"github.com/hulvane/epilog/internal/leader/versions"
 	"github.com/hulvane/epilog/internal/model/errcode"
+	"github.com/hulvane/epilog/internal/model/kv"
 	"github.com/hulvane/epilog/internal/model/txn"
 )
 
 // Action is what a publication does to one key.
 type Action string
 
-// The actions. A key that the publication may not change is kept.
+// The actions. Delete removes the entry, or the whole key. A key that is kept has no entry that the publication
+// may change.
 const (
 	Add       Action = "add"
 	Update    Action = "update"
@@ -26,16 +29,8 @@ const (
 	Keep      Action = "keep"
 )
 
-// KeyState is a key as it is stored or desired, apart from its value.
-type KeyState struct {
-	// ModIndex is that of a stored key.
-	ModIndex  uint64
-	ExpiresAt int64
-	// IsTemporary is as in versions.Scope.
-	IsTemporary bool
-	// restoresNestedRuleSet is set for a desired key of a nested rule set that a rollback may write.
-	restoresNestedRuleSet bool
-}
+// IsChange reports whether a writes anything.
+func (a Action) IsChange() bool { return a != Unchanged && a != Keep }
 
 // addition is a permanent key that another writer has put.
 type addition struct {
@@ -43,88 +38,122 @@ type addition struct {
 	modIndex uint64
 }
 
-// Planner decides what a complete publication does to each key, and what needs confirmation. The leader's
+// Planner decides what an apply does to each key, and what a publication needs confirmed. The leader's
 // Planner, which sees the state at the commit, is the one that counts. A command runs one
 // for diff and for its questions.
 type Planner struct {
-	Prefix string
-	Prune  bool
-	Scope  *versions.Scope
-	// RestoredDelays may be nil.
-	RestoredDelays versions.RestoredDelays
-	// AppliedIndex is the result of versions.FindInheritedIndex, or else that of the newest applied version, or 0.
-	AppliedIndex uint64
-	// KeptIndex is the other result of versions.FindInheritedIndex.
-	KeptIndex uint64
+	Ownership *versions.Ownership
+	Prune     bool
+	Baseline  versions.Baseline
 	txn.Summary
 
 	isRollback, skipsNestedChanges bool
-	// ownKeyCount counts the stored keys that belong to the rule set without Prune, and
-	// ownDeleteCount those of them that are deleted. desiredCount counts its resulting keys.
-	ownKeyCount, ownDeleteCount, desiredCount int
+	// ownEntryCount counts the stored entries outside nested rule sets, and
+	// ownDeleteCount those of them that are deleted. desiredCount counts the resulting entries.
+	ownEntryCount, ownDeleteCount, desiredCount int
+	// survivorCount counts the keys that exist both before and after.
+	survivorCount int
 	// removedAdditions is in key order.
 	removedAdditions []addition
 }
 
 // HashKey returns what key adds to the OmittedHash of a txn.Intent.
-func HashKey(key string) uint64 { return xxhash.Sum64String(key) }
+func HashKey(key []byte) uint64 { return xxhash.Sum64(key) }
 
-// PlanKey takes each key that is stored or desired, in order. Either state may be nil.
-func (p *Planner) PlanKey(key string, stored, desired *KeyState, hasSameValue bool) (Action, error) {
-	nestedPrefix, isNested := p.Scope.FindNestedPrefix(key)
-	isOwn := stored != nil && !isNested && !stored.IsTemporary
-	// Only a put changes the owner of an expiring key, and an apply does not choose it in a nested rule set.
-	isUnchanged := stored != nil && desired != nil && hasSameValue &&
-		p.RestoredDelays.IsSameDeadline(stored.ModIndex, stored.ExpiresAt, desired.ExpiresAt) &&
-		(stored.IsTemporary == desired.IsTemporary || isNested && !p.isRollback)
-	switch {
-	case stored == nil && desired == nil:
-		return Keep, nil
-	case isOwn:
-		p.ownKeyCount++
-	case p.Prune:
-	case isNested && desired != nil && desired.restoresNestedRuleSet:
-		p.Added++
-		return Add, nil
-	case isNested && desired != nil && !isUnchanged && !p.skipsNestedChanges:
-		// Skipping the entry would drop it silently.
-		return Keep, errcode.New(errcode.InvalidRequest, "the input would change key %.200q of the nested rule set "+
-			"%q; apply it there, pass --prune to replace that rule set too, or end its separation with "+
-			"`epilog history unmark`", strings.Clone(key), nestedPrefix)
-	case isNested:
-		if stored != nil {
-			p.KeptNested++
-		}
-		return Keep, nil
-	case stored != nil && (desired == nil || p.isRollback && desired.ExpiresAt != 0):
-		p.KeptExpiring++
-		return Keep, nil
-	}
-	if isOwn && !p.isRollback && p.AppliedIndex != 0 && stored.ModIndex > p.AppliedIndex && stored.ExpiresAt == 0 &&
-		(desired == nil || desired.ExpiresAt != 0) {
-		p.removedAdditions = append(p.removedAdditions, addition{strings.Clone(key), stored.ModIndex})
-	}
-	if desired != nil && !desired.IsTemporary && (!isNested || !p.isRollback) {
-		p.desiredCount++
-	}
-	switch {
-	case desired == nil:
-		if p.Deleted++; isOwn {
-			p.ownDeleteCount++
-		}
-		return Delete, nil
-	case stored == nil:
-		p.Added++
-		return Add, nil
-	case isUnchanged:
-		p.Unchanged++
-		return Unchanged, nil
-	}
-	p.Updated++
-	return Update, nil
+// isEqualToInput reports whether an apply may leave stored as it is. The ElapsedDeadline of input is set
+// only for a ttl, which is always renewed. An expires_at is stored to the microsecond.
+func isEqualToInput(stored, input *kv.Item) bool {
+	return stored != nil && input.ElapsedDeadline == 0 && hasSameExpiresAt(stored, input) &&
+		bytes.Equal(stored.Value, input.Value)
 }
 
-// ExcludeEditedKeys must follow the last PlanKey. A permanent key that was put after AppliedIndex is no addition
+func hasSameExpiresAt(a, b *kv.Item) bool {
+	const precision = int64(time.Microsecond)
+	return (a.ExpiresAt == 0) == (b.ExpiresAt == 0) && a.ExpiresAt/precision == b.ExpiresAt/precision
+}
+
+// PlanApply takes each key that is stored or in the input, in order, and returns its next values.
+// input is nil if the input lacks the key. If it expires, it must have IsPublished.
+func (p *Planner) PlanApply(key []byte, stored *versions.Values, input *kv.Item) (versions.Values, Action, error) {
+	set := p.Ownership.FindRuleSet(key)
+	if set != p.Ownership.Root && !p.Prune {
+		if input == nil || p.skipsNestedChanges || isEqualToInput(stored.Visible, input) {
+			return *stored, p.keepNestedKey(stored), nil
+		}
+		// Skipping the entry would drop it silently.
+		return *stored, Keep, errcode.New(errcode.InvalidRequest, "the input would change key %.200q of the nested "+
+			"rule set %q; apply it there, pass --prune to replace that rule set too, or end its separation with "+
+			"`epilog history unmark`", key, set.Prefix)
+	}
+	if entry := stored.GetEntry(); input != nil && isEqualToInput(entry, input) {
+		input = entry
+	}
+	next := replaceEntry(stored, input, p.Prune)
+	return next, p.countKey(key, stored, &next), nil
+}
+
+// replaceEntry returns stored with entry, which may be nil, as its visible value.
+func replaceEntry(stored *versions.Values, entry *kv.Item, isPruned bool) versions.Values {
+	temporary, removed := stored.GetTemporary(), stored.Removed
+	if isPruned && temporary != nil {
+		temporary, removed = nil, temporary
+	}
+	next := versions.CombineValues(entry, temporary, true)
+	next.Removed = removed
+	return next
+}
+
+func (p *Planner) keepNestedKey(stored *versions.Values) Action {
+	if stored.Visible != nil {
+		p.KeptNested++
+	}
+	return Keep
+}
+
+// countKey classifies the change of a key that the publication may change. An unchanged value has one pointer.
+func (p *Planner) countKey(key []byte, stored, next *versions.Values) Action {
+	entry, nextEntry := stored.GetEntry(), next.GetEntry()
+	isOwn := p.Ownership.FindRuleSet(key) == p.Ownership.Root
+	if nextEntry != nil && (isOwn || !p.isRollback) {
+		p.desiredCount++
+	}
+	if stored.Visible != nil && next.Visible != nil {
+		p.survivorCount++
+	}
+	if isOwn && entry != nil {
+		p.countOwnEntry(key, entry, nextEntry)
+	}
+	switch {
+	case stored.Visible == nil && next.Visible == nil:
+		return Keep
+	case stored.Visible == nil:
+		p.Added++
+		return Add
+	case next.Visible == nil || entry != nil && nextEntry == nil:
+		p.Deleted++
+		return Delete
+	case stored.Visible != next.Visible || stored.Hidden != next.Hidden:
+		p.Updated++
+		return Update
+	case entry != nil:
+		p.Unchanged++
+		return Unchanged
+	}
+	p.KeptExpiring++
+	return Keep
+}
+
+func (p *Planner) countOwnEntry(key []byte, entry, nextEntry *kv.Item) {
+	if p.ownEntryCount++; nextEntry == nil {
+		p.ownDeleteCount++
+	}
+	mayBeAdded := p.Baseline.Index != 0 && entry.ModIndex > p.Baseline.Index && entry.ExpiresAt == 0
+	if staysPermanent := nextEntry != nil && nextEntry.ExpiresAt == 0; mayBeAdded && !staysPermanent {
+		p.removedAdditions = append(p.removedAdditions, addition{string(key), entry.ModIndex})
+	}
+}
+
+// ExcludeEditedKeys must follow the last key. A permanent key that was put after the Baseline is no addition
 // if only its value was edited. scanApplied visits the permanent keys at index in order.
 func (p *Planner) ExcludeEditedKeys(
 	scanApplied func(index uint64, visit func(key string, modIndex uint64) bool) error,
@@ -134,9 +163,9 @@ func (p *Planner) ExcludeEditedKeys(
 		return nil
 	}
 	p.removedAdditions = nil
-	err := scanApplied(cmp.Or(p.KeptIndex, p.AppliedIndex), func(key string, modIndex uint64) bool {
+	err := scanApplied(p.Baseline.KeptIndex, func(key string, modIndex uint64) bool {
 		for ; len(candidates) > 0 && candidates[0].key <= key; candidates = candidates[1:] {
-			if candidates[0].key != key || modIndex > p.AppliedIndex {
+			if candidates[0].key != key || modIndex > p.Baseline.Index {
 				p.removedAdditions = append(p.removedAdditions, candidates[0])
 			}
 		}
@@ -168,14 +197,14 @@ func (p *Planner) DescribeRemovedAdditions(index uint64) string {
 // DescribeLoss returns the consequence that needs txn.Confirmation.Loss, or "". A rollback has no
 // input that could be truncated, and must not wait in an incident.
 func (p *Planner) DescribeLoss() string {
-	switch {
+	switch prefix := p.Ownership.Root.Prefix; {
 	case p.desiredCount == 0 && p.Deleted == 1:
-		return fmt.Sprintf("delete the only key of the rule set %q", p.Prefix)
+		return fmt.Sprintf("delete the only key of the rule set %q", prefix)
 	case p.desiredCount == 0 && p.Deleted > 1:
-		return fmt.Sprintf("delete all %d keys of the rule set %q", p.Deleted, p.Prefix)
-	case !p.isRollback && 2*p.ownDeleteCount > p.ownKeyCount && p.desiredCount < p.ownKeyCount:
+		return fmt.Sprintf("delete all %d keys of the rule set %q", p.Deleted, prefix)
+	case !p.isRollback && 2*p.ownDeleteCount > p.ownEntryCount && p.desiredCount < p.ownEntryCount:
 		return fmt.Sprintf("delete %d of the %d keys of the rule set %q, so the input may be truncated",
-			p.ownDeleteCount, p.ownKeyCount, p.Prefix)
+			p.ownDeleteCount, p.ownEntryCount, prefix)
 	}
 	return ""
 }
@@ -183,5 +212,5 @@ func (p *Planner) DescribeLoss() string {
 // DeletesWholePrefix reports whether one prefix delete replaces the single deletes of a complete publication.
 // It does not if there is a nested rule set: even an empty one's guard or freeze would apply to it.
 func (p *Planner) DeletesWholePrefix() bool {
-	return p.Deleted > 1 && p.Updated+p.Unchanged+p.KeptExpiring == 0 && len(p.Scope.NestedPrefixes) == 0
+	return p.Deleted > 1 && p.survivorCount == 0 && !p.Ownership.HasNested()
 }

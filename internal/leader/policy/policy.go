@@ -23,8 +23,12 @@ type Rule struct {
 	IsVersioned bool
 	// isNewMark is set if the rule exists only because the matched writes put its mark.
 	isNewMark bool
-	guard     *compiledGuard
-	freeze    *system.Freeze
+	// wasUnmarked is set if the prefix was ever unmarked.
+	wasUnmarked bool
+	guard       *compiledGuard
+	freeze      *system.Freeze
+	// publication is set by BindPublication.
+	publication *Resolution
 	// guardedWrites, if set, is the part of a rollback that guard judges.
 	guardedWrites *writeset.Set
 	// carriedShares is set by CarryShares.
@@ -36,7 +40,9 @@ type Rule struct {
 // Rules is a list of rules, one for each prefix.
 type Rules []*Rule
 
-var recordRanges = []kv.Range{system.Guards.Range(), system.Freezes.Range(), versions.Marks.Range()}
+var recordRanges = []kv.Range{
+	system.Guards.Range(), system.Freezes.Range(), versions.Marks.Range(), versions.Unmarks.Range(),
+}
 
 // IsChangedBy reports whether writes can change the result of Load.
 func IsChangedBy(writes *writeset.Set) bool {
@@ -69,6 +75,9 @@ func Load(state kv.Reader) (Rules, error) {
 	for item := range state.Scan(kv.System, versions.Marks.Range()) {
 		getRule(item.Key[len(versions.Marks):]).IsVersioned = true
 	}
+	for item := range state.Scan(kv.System, versions.Unmarks.Range()) {
+		getRule(item.Key[len(versions.Unmarks):]).wasUnmarked = true
+	}
 	return slices.SortedFunc(maps.Values(byPrefix), func(a, b *Rule) int {
 		return bytes.Compare(a.Keys.Start, b.Keys.Start)
 	}), nil
@@ -78,8 +87,11 @@ func Load(state kv.Reader) (Rules, error) {
 // transaction, unlike a guard or a freeze.
 func (rules Rules) Match(writes *writeset.Set) Rules {
 	var matched Rules
+	changesHiddenValues := writes.Overlaps(kv.System, versions.HiddenRecords)
 	for _, rule := range rules {
-		if !rule.isNewMark && writes.Overlaps(kv.User, rule.Keys) {
+		isAffected := writes.Overlaps(kv.User, rule.Keys) ||
+			changesHiddenValues && writes.Overlaps(kv.System, versions.GetHiddenRange(rule.Keys.Start))
+		if isAffected && !rule.isNewMark {
 			matched = append(matched, rule)
 		}
 	}
@@ -96,23 +108,23 @@ func (rules Rules) Match(writes *writeset.Set) Rules {
 func (rules Rules) Equal(other Rules) bool {
 	return slices.EqualFunc(rules, other, func(a, b *Rule) bool {
 		return bytes.Equal(a.Keys.Start, b.Keys.Start) && a.IsVersioned == b.IsVersioned &&
-			reflect.DeepEqual(a.freeze, b.freeze) &&
+			a.wasUnmarked == b.wasUnmarked && reflect.DeepEqual(a.freeze, b.freeze) &&
 			(a.guard == b.guard || a.guard != nil && b.guard != nil && reflect.DeepEqual(a.guard.Guard, b.guard.Guard))
 	})
 }
 
 // ReadsState reports whether enforcing r depends on the keys under its prefix.
 func (r *Rule) ReadsState() bool {
-	return r.IsVersioned || r.freeze != nil || r.guard != nil && r.guard.limitsShares()
+	return r.hidesValues() || r.freeze != nil || r.guard != nil && r.guard.limitsShares()
 }
 
-// Check returns a GuardFailed error if applying writes to state at unixTime violates r.
+// Check returns a GuardFailed error if applying writes to state at now violates r.
 // The error counts the stored keys only if readGrant allows all of them.
-func (r *Rule) Check(state kv.Reader, writes *writeset.Set, unixTime int64, readGrant system.Grant) error {
+func (r *Rule) Check(state kv.Reader, writes *writeset.Set, now kv.Instant, readGrant system.Grant) error {
 	if r.freeze != nil && r.isChangedBy(state, writes) {
 		return errcode.New(errcode.GuardFailed, "prefix %q is frozen (reason: %.1000q)", r.Keys.Start, r.freeze.Reason)
 	}
-	if r.IsVersioned {
+	if r.IsVersioned && r.publication == nil {
 		if err := checkPermanentKeys(state, writes, r.Keys); err != nil {
 			return err
 		}
@@ -122,8 +134,7 @@ func (r *Rule) Check(state kv.Reader, writes *writeset.Set, unixTime int64, read
 	}
 	err := r.guard.checkPuts(r.scanGuardedPuts(writes), r.Keys.Start)
 	if err == nil && r.guard.limitsShares() {
-		err = r.guard.checkShares(state, cmp.Or(r.guardedWrites, writes), r.Keys, unixTime,
-			readGrant.AllowsRange(r.Keys), r.carriedShares, r.stepCounts)
+		err = r.checkShares(state, cmp.Or(r.guardedWrites, writes), now, readGrant.AllowsRange(r.Keys))
 	}
 	if err != nil {
 		return errcode.New(errcode.GuardFailed, "guard on prefix %q: %v", r.Keys.Start, err)
@@ -131,12 +142,20 @@ func (r *Rule) Check(state kv.Reader, writes *writeset.Set, unixTime int64, read
 	return nil
 }
 
-// scanGuardedPuts yields the puts of writes that the guard of r judges. Those include
-// each overridden put, because watchers receive it and it restores no version.
+// scanGuardedPuts yields the new values of writes that the guard of r judges. Those include each
+// overridden put, because watchers receive it, and each hidden one, because expiry reveals it unchecked.
 func (r *Rule) scanGuardedPuts(writes *writeset.Set) iter.Seq[*kv.Op] {
+	guarded, publication := cmp.Or(r.guardedWrites, writes), cmp.Or(r.publication, noPublication)
 	return func(yield func(*kv.Op) bool) {
-		for op := range cmp.Or(r.guardedWrites, writes).ScanPuts(kv.User, r.Keys) {
-			if !yield(op) {
+		for op := range guarded.ScanPuts(kv.User, r.Keys) {
+			if !publication.revealedKeys[string(op.Key)] && !yield(op) {
+				return
+			}
+		}
+		for i := range publication.hiddenPuts {
+			op := &publication.hiddenPuts[i]
+			isGuarded := r.Keys.Contains(op.Key) && guarded.ContainsKey(kv.System, versions.FormatHiddenKey(op.Key))
+			if isGuarded && !yield(op) {
 				return
 			}
 		}
@@ -144,7 +163,9 @@ func (r *Rule) scanGuardedPuts(writes *writeset.Set) iter.Seq[*kv.Op] {
 	}
 }
 
-// isChangedBy reports whether writes puts a key of r or deletes a stored one.
+var noPublication = &Resolution{}
+
+// isChangedBy reports whether writes puts a value of a key of r, or deletes a stored one.
 func (r *Rule) isChangedBy(state kv.Reader, writes *writeset.Set) bool {
 	for range writes.ScanPuts(kv.User, r.Keys) {
 		return true
@@ -152,8 +173,11 @@ func (r *Rule) isChangedBy(state kv.Reader, writes *writeset.Set) bool {
 	for range writes.ScanOverriddenPuts(kv.User, r.Keys) {
 		return true
 	}
-	for range writes.Diff(state, kv.User, r.Keys) {
-		return true
+	var failure error
+	for change := range versions.DiffValues(state, writes, r.Keys.Start, &failure) {
+		if change.IsVisible || change.Before.Hidden != nil || change.After.Hidden != nil {
+			return true
+		}
 	}
-	return false
+	return failure != nil
 }

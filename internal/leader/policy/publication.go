@@ -4,10 +4,6 @@ import (
 	"bytes"
 	"cmp"
 	"errors"
-	"maps"
-	"slices"
-	"sort"
-	"time"
 
 	"github.com/hulvane/epilog/internal/leader/versions"
 	"github.com/hulvane/epilog/internal/leader/writeset"
@@ -20,197 +16,122 @@ import (
 // ErrPublicationConflict reports that a condition of a txn.Publication is false.
 var ErrPublicationConflict = errors.New("the rule set has changed")
 
+// Submission is a request with a publication.
+type Submission struct {
+	*txn.Publication
+	// Writes is the net effect of the request. Its times to live count from StartTime.
+	Writes    *writeset.Set
+	StartTime kv.Instant
+}
+
 // Resolution is what a publication does in one state. It holds no reference into that state.
 type Resolution struct {
 	// Ops is empty if the rule set is already as desired.
 	Ops     []kv.Op
 	Outcome txn.Outcome
 
-	publication *txn.Publication
-	// nestedTargets holds, by prefix, the index to which a rollback restores a nested rule set.
-	nestedTargets map[string]uint64
+	// labels holds, by prefix, the fields that the publication gives each applied version that it makes.
+	labels map[string]versions.Version
+	// revealedKeys holds the keys whose put only reveals a stored value. hiddenPuts holds the new
+	// values that are hidden at once. Guards must judge the second, and not the first.
+	revealedKeys map[string]bool
+	hiddenPuts   []kv.Op
+	// hidingKeys holds the keys that are put and then have a hidden value.
+	hidingKeys map[string]bool
 	// undoneChanges is that of a rollback to a Target.
 	undoneChanges []undoneChange
 	hasPastState  bool
-	// restoredTTLDigests holds, by prefix, that of the version that a rollback restores, which an apply may renew.
-	restoredTTLDigests map[string]uint64
-	// sortedTTLOps holds the requested puts with a ttl in key order, once a nested version has needed them.
-	sortedTTLOps []kv.Op
-	// mayShiftDeadlines caches the result of mayBeFromEarlierCommand for the nested versions.
-	mayShiftDeadlines *bool
 }
 
-// LabelVersion completes the version that the publication makes of the marked prefix. requestOps still
-// have their times to live.
-func (r *Resolution) LabelVersion(prefix []byte, requestOps []kv.Op, version *versions.Version) {
-	version.IsLabeled, version.TTLDigest = true, r.restoredTTLDigests[string(prefix)]
-	if r.mayShiftDeadlines == nil {
-		r.mayShiftDeadlines = new(mayBeFromEarlierCommand(r.publication, requestOps))
-	}
-	version.MayShiftDeadlines = *r.mayShiftDeadlines
-	if version.RestoredIndex = r.nestedTargets[string(prefix)]; bytes.Equal(prefix, r.publication.Prefix) {
-		version.Tag, version.RestoredIndex = r.publication.Tag, r.Outcome.RestoredIndex
-		version.Summary = r.Outcome.Summary
-		version.SetTTLDigest(requestOps)
-	} else if bytes.HasPrefix(prefix, r.publication.Prefix) {
-		version.SetTTLDigest(r.selectTTLOps(requestOps, prefix))
-	}
-}
+// HasHiddenValue reports whether a key that r puts then has a hidden value, so that its expiry is no deletion.
+func (r *Resolution) HasHiddenValue(key []byte) bool { return r.hidingKeys[string(key)] }
 
-// mayBeFromEarlierCommand reports whether a request may be the third release's rollback, or its apply of a file with
-// an expires_at. That command sets RestoredIndex or NotPublishedSince, and names no deadline. It sends the remaining
-// time to the nanosecond, or omits the entry from a publication that is not complete.
-func mayBeFromEarlierCommand(publication *txn.Publication, requestOps []kv.Op) bool {
-	if publication.Intent != nil || publication.NotPublishedSince|publication.RestoredIndex == 0 {
-		return false
-	}
-	hasComputedTTL := false
-	for i := range requestOps {
-		op := &requestOps[i]
-		if op.TTL == 0 && op.ExpiresAt != 0 {
-			return false
-		}
-		hasComputedTTL = hasComputedTTL || op.TTL%time.Millisecond != 0
-	}
-	return hasComputedTTL || !publication.IsComplete
-}
-
-// selectTTLOps returns the puts with a ttl under prefix. requestOps must be the same in each call.
-func (r *Resolution) selectTTLOps(requestOps []kv.Op, prefix []byte) []kv.Op {
-	if r.sortedTTLOps == nil {
-		r.sortedTTLOps = []kv.Op{}
-		for i := range requestOps {
-			if requestOps[i].TTL != 0 {
-				r.sortedTTLOps = append(r.sortedTTLOps, requestOps[i])
-			}
-		}
-		slices.SortFunc(r.sortedTTLOps, func(a, b kv.Op) int { return bytes.Compare(a.Key, b.Key) })
-	}
-	ops := r.sortedTTLOps
-	ops = ops[sort.Search(len(ops), func(i int) bool { return bytes.Compare(ops[i].Key, prefix) >= 0 }):]
-	return ops[:sort.Search(len(ops), func(i int) bool { return !bytes.HasPrefix(ops[i].Key, prefix) })]
-}
-
-// ResolvePublication decides what publication does in state at unixTime. ops is those of its
-// request, and writes their net effect. Without allowsPrefixDelete, each deleted key has its own operation.
+// ResolvePublication decides what submission does in state at now.
+// Without allowsPrefixDelete, each deleted key has its own operation.
 func ResolvePublication(
-	state kv.Reader, publication *txn.Publication, ops []kv.Op, writes *writeset.Set, unixTime int64,
-	allowsPrefixDelete bool,
+	state kv.Reader, submission Submission, now kv.Instant, allowsPrefixDelete bool,
 ) (*Resolution, error) {
-	r, err := newResolver(state, publication, unixTime)
+	r, err := newResolver(state, submission, now)
 	if err == nil {
 		err = r.checkConditions()
 	}
 	if err != nil {
 		return nil, err
 	}
-	if !publication.IsComplete {
-		r.Ops = slices.Concat(ops, r.buildOwnerOps(r.ownership.Root, publication.SelectOtherWriterOps(ops)))
-		return r.Resolution, r.ownership.Err()
+	switch {
+	case r.intent.Target != "":
+		err = r.planRollback(r.addChange)
+	case r.IsComplete:
+		err = r.planApply()
+	default:
+		err = r.planPartialApply()
 	}
-	var entries []entry
-	if r.intent.Target != "" {
-		entries, err = r.listTargetEntries()
-	} else {
-		entries = listRequestEntries(writes, r.keys, publication.SelectOtherWriterOps(ops))
-	}
-	var changes []entry
-	if err == nil {
-		err = r.planKeys(entries, func(_ *kv.Item, change entry) bool {
-			changes = append(changes, change)
-			return true
-		})
-	}
-	if err == nil && publication.Intent != nil {
+	if err == nil && r.Intent != nil {
 		err = r.checkConfirmation()
 	}
 	if err != nil {
 		return nil, err
 	}
-	var systemOps []kv.Op
-	mark := versions.BuildMarkOp(publication.Prefix)
-	for i := range ops {
-		if ops[i].Space == kv.System && (!r.isEdit || !bytes.Equal(ops[i].Key, mark.Key)) {
-			systemOps = append(systemOps, ops[i])
-		}
+	systemOps, err := r.listSystemOps()
+	if err != nil || len(systemOps) == 1 && r.isCurrentVersion() { // That operation is the mark.
+		return r.Resolution, err
 	}
-	// One of systemOps is the mark, except in an edit.
-	if len(changes) == 0 && len(systemOps) == 1 && publication.Intent != nil && !r.isEdit {
-		if isCurrent, err := r.isCurrentVersion(); isCurrent || err != nil {
-			return r.Resolution, err
-		}
+	if allowsPrefixDelete && r.IsComplete && r.planner.DeletesWholePrefix() {
+		r.deletes = []kv.Op{kv.DeletePrefix(kv.User, r.Prefix)}
 	}
-	if r.intent.Target != "" {
-		if err := r.describeFreeze(systemOps); err != nil {
-			return nil, err
-		}
+	for _, nested := range r.changedNestedSets {
+		systemOps = append(systemOps, versions.BuildMarkOp(nested.Prefix))
 	}
-	r.buildOps(changes, systemOps, allowsPrefixDelete)
-	if r.intent.Target != "" {
-		if r.Ops, err = r.deadlines.AppendOps(r.Ops, state, r.ownership.Root.Prefix); err == nil {
-			err = r.findRestoredTTLDigests()
-		}
-	}
-	return r.Resolution, cmp.Or(err, r.ownership.Err())
+	r.Ops = kv.ConcatOps(r.deletes, r.puts, r.recordOps, systemOps)
+	return r.Resolution, r.labelVersions()
 }
 
-// findRestoredTTLDigests sets restoredTTLDigests, after buildOps.
-func (r *resolver) findRestoredTTLDigests() error {
-	targets := maps.Clone(r.nestedTargets)
-	targets[string(r.publication.Prefix)], r.restoredTTLDigests = r.Outcome.RestoredIndex, map[string]uint64{}
-	for prefix, index := range targets {
-		ownership := versions.LoadOwnership(r.state, []byte(prefix))
-		kept, listErr := versions.List(r.state, ownership.Root.Prefix)
-		digest, err := ownership.FindTTLDigest(ownership.GetScope(ownership.Root).SelectApplied(kept), index)
-		if err := cmp.Or(listErr, err, ownership.Err()); err != nil {
-			return err
-		}
-		r.restoredTTLDigests[prefix] = digest
+// checkConditions decides the conditions of the publication from the stored indexes.
+func (r *resolver) checkConditions() error {
+	if r.NotPublishedSince != 0 && versions.FindLastVersionIndex(r.state, r.Prefix, r.applied) > r.NotPublishedSince {
+		return ErrPublicationConflict
+	}
+	if r.UnchangedSince == 0 {
+		return nil
+	}
+	changeIndex, isCovered := versions.FindLastChangeIndex(r.state, r.Prefix, r.Prune)
+	if changeIndex > r.UnchangedSince || !isCovered && !r.hasReviewedKeys() {
+		return ErrPublicationConflict
 	}
 	return nil
 }
 
-// checkConditions ignores expiry.
-func (r *resolver) checkConditions() error {
-	p, scope := r.publication, r.planner.Scope
-	if p.NotPublishedSince != 0 && scope.MarkIndex > p.NotPublishedSince {
-		return ErrPublicationConflict
-	}
-	if p.UnchangedSince == 0 {
-		return nil
-	}
-	if len(r.applied) > 0 && r.applied[0].IsDeletion && r.applied[0].Index > p.UnchangedSince {
-		return ErrPublicationConflict
-	}
+// hasReviewedKeys decides UnchangedSince for a prefix outside any rule set, whose changes no record shows.
+func (r *resolver) hasReviewedKeys() bool {
 	var permanentKeyCount uint64
-	for item := range r.state.Scan(kv.User, r.keys) {
-		if !r.mayChange(&item) {
+	for item := range r.state.Scan(kv.User, kv.PrefixRange(r.Prefix)) {
+		if !r.Prune && (r.isNested(item.Key) || versions.IsTemporary(&item)) {
 			continue
 		}
-		if item.ModIndex > p.UnchangedSince {
-			return ErrPublicationConflict
+		if item.ModIndex > r.UnchangedSince {
+			return false
 		}
 		if item.ExpiresAt == 0 {
 			permanentKeyCount++
 		}
 	}
-	hasLostKey, err := scope.HasLostExpiringKey(r.state, p.Prefix, p.UnchangedSince, r.unixTime)
-	if hasLostKey || permanentKeyCount != p.PermanentKeyCount {
-		return ErrPublicationConflict
-	}
-	return err
+	return permanentKeyCount == r.PermanentKeyCount
 }
 
-// checkConfirmation refuses the first consequence that the user has not accepted.
-func (r *resolver) checkConfirmation() error {
-	err := r.planner.ExcludeEditedKeys(func(index uint64, visit func(key string, modIndex uint64) bool) error {
-		scan, err := versions.ScanAt(r.state, r.keys, index)
+// excludeEditedKeys must follow the last key.
+func (r *resolver) excludeEditedKeys() error {
+	return r.planner.ExcludeEditedKeys(func(index uint64, visit func(key string, modIndex uint64) bool) error {
+		scan, err := versions.ScanAt(r.state, kv.PrefixRange(r.Prefix), index)
 		if err != nil {
 			return err
 		}
 		return scan(func(item kv.Item) bool { return item.ExpiresAt != 0 || visit(string(item.Key), item.ModIndex) })
 	})
-	if err != nil {
+}
+
+// checkConfirmation refuses the first consequence that the user has not accepted.
+func (r *resolver) checkConfirmation() error {
+	if err := r.excludeEditedKeys(); err != nil {
 		return err
 	}
 	if consequence := r.planner.DescribeRemovedAdditions(0); consequence != "" {
@@ -221,8 +142,11 @@ func (r *resolver) checkConfirmation() error {
 		return nil
 	}
 	if consequence := r.planner.DescribeRemovedAdditions(confirmed.AddedIndex); consequence != "" {
-		return errcode.New(errcode.GuardFailed, "this would %s; add them to the input, or pass --delete-added",
-			consequence)
+		remedy := "add them to the input, or pass --delete-added"
+		if r.intent.Target != "" {
+			remedy = "pass --delete-added, and put them again if they must stay"
+		}
+		return errcode.New(errcode.GuardFailed, "this would %s; %s", consequence, remedy)
 	}
 	var consequence string
 	if confirmed.RestoredIndex != r.Outcome.RestoredIndex {
@@ -237,90 +161,86 @@ func (r *resolver) checkConfirmation() error {
 	return nil
 }
 
-// isCurrentVersion reports whether a publication that changes no key would add nothing. Edits may have produced
-// the desired keys, as when a manual fix is then added to the file. They must become a version that a rollback
-// can return to. A rollback to the previous version always counts, so that the next one goes further.
-func (r *resolver) isCurrentVersion() (bool, error) {
-	if tag := r.publication.Tag; len(r.applied) == 0 || tag != "" && tag != r.applied[0].Tag ||
-		r.intent.Target == txn.PreviousVersion {
-		return false, nil
+// isCurrentVersion reports whether the publication would add nothing. That it changes no key is not enough: edits
+// may have produced the desired keys, as when a manual fix is then added to the file, and they must become a
+// version that a rollback can return to. A rollback to the previous version always counts, so that the next
+// one goes further.
+func (r *resolver) isCurrentVersion() bool {
+	if r.Intent == nil || r.changeCount > 0 || len(r.applied) == 0 || r.intent.Target == txn.PreviousVersion {
+		return false
 	}
-	return versions.IsUnedited(r.state, r.publication.Prefix)
+	adoptsAddedKeys := r.applied[0].InheritedIndex != 0 && r.intent.Target == ""
+	return !adoptsAddedKeys && (r.Tag == "" || r.applied[0].HasTag(r.Tag)) && r.isUnedited(r.Prefix, r.applied)
 }
 
-// describeFreeze adds the restored index to the reason of a freeze of the prefix among ops.
-func (r *resolver) describeFreeze(ops []kv.Op) error {
-	prefix := string(r.publication.Prefix)
-	for i := range ops {
-		if ops[i].Kind != kv.Put || !bytes.Equal(ops[i].Key, system.Freezes.Key(prefix)) {
-			continue
+// isUnedited reports whether the rule set of prefix has not changed since the first of applied.
+func (r *resolver) isUnedited(prefix []byte, applied []versions.Version) bool {
+	changeIndex, _ := versions.FindLastChangeIndex(r.state, prefix, false)
+	return len(applied) > 0 && changeIndex <= applied[0].Index
+}
+
+// listSystemOps returns the system operations of the request. An edit omits its mark, and the freeze
+// of a rollback gets the restored index in its reason.
+func (r *resolver) listSystemOps() (ops []kv.Op, err error) {
+	for op := range r.Writes.ScanPoints(kv.System, kv.Range{}) {
+		isFreeze := op.Kind == kv.Put && bytes.Equal(op.Key, system.Freezes.Key(string(r.Prefix)))
+		switch {
+		case r.isEdit && bytes.Equal(op.Key, versions.Marks.Key(string(r.Prefix))):
+		case isFreeze && r.intent.Target != "":
+			freeze, err := system.Freezes.Decode(kv.Item{Key: op.Key, Value: op.Value})
+			if err != nil {
+				return nil, err
+			}
+			freeze.Reason = txn.FormatRollbackMessage(r.Outcome.RestoredIndex, freeze.Reason)
+			ops = append(ops, system.Freezes.Put(string(r.Prefix), freeze))
+		default:
+			ops = append(ops, *op)
 		}
-		freeze, err := system.Freezes.Decode(kv.Item{Key: ops[i].Key, Value: ops[i].Value})
+	}
+	return ops, nil
+}
+
+// labelVersions sets labels. The publication is also an applied version of each nested rule set that it changes.
+func (r *resolver) labelVersions() error {
+	// A repeat displaces the state before it, so it must not be the only record of another owner's values.
+	isRepeat := !r.hasRemovedTemporary
+	for _, set := range r.changedNestedSets {
+		applied, err := versions.ListApplied(r.state, set.Prefix)
 		if err != nil {
 			return err
 		}
-		freeze.Reason = txn.FormatRollbackMessage(r.Outcome.RestoredIndex, freeze.Reason)
-		ops[i] = system.Freezes.Put(prefix, freeze)
+		isRepeat = isRepeat && r.hasSameInput(set, applied) && r.isUnedited(set.Prefix, applied)
+	}
+	root := r.planner.Ownership.Root
+	switch hasSameInput := r.hasSameInput(root, r.applied); {
+	case r.IsComplete && hasSameInput:
+	case hasSameInput || r.changeCount == 0: // Edits of the keys that a partial input omits would join the version.
+		isRepeat = isRepeat && r.isUnedited(r.Prefix, r.applied)
+	default:
+		isRepeat = false
+	}
+	r.labels = map[string]versions.Version{}
+	for _, set := range append(r.changedNestedSets, root) {
+		label := versions.Version{IsPublication: true, IsRepeat: isRepeat, InputDigest: r.getInputDigest(set)}
+		if r.Outcome.RestoredIndex != 0 {
+			label = versions.Version{IsPublication: true, RestoredIndex: r.findTargetIndex(set.Prefix)}
+		}
+		if set == root {
+			label.Tag, label.Summary = r.Tag, r.Outcome.Summary
+		}
+		r.labels[string(set.Prefix)] = label
 	}
 	return nil
 }
 
-// buildOps sets Ops to the deletes and puts of changes, systemOps, and the records of the owners.
-// The transaction is also a publication of each nested rule set that it changes.
-func (r *resolver) buildOps(changes []entry, systemOps []kv.Op, allowsPrefixDelete bool) {
-	root, isRollback := r.ownership.Root, r.intent.Target != ""
-	r.Ops = make([]kv.Op, 0, len(changes)+len(systemOps)+4)
-	var puts []*kv.Op
-	sets, temporaryOps := []*versions.RuleSet{root}, map[*versions.RuleSet][]kv.Op{root: nil}
-	for _, change := range changes {
-		if op := change.op; isRollback || op.Kind == kv.Delete || change.isTemporary {
-			change.op = &kv.Op{
-				Kind: op.Kind, Key: bytes.Clone(op.Key), Value: bytes.Clone(op.Value), ExpiresAt: op.ExpiresAt,
-				ElapsedDeadline: op.ElapsedDeadline,
-			}
-		}
-		if isRollback {
-			r.undoneChanges = append(r.undoneChanges, undoneChange{change.op, change.undoneIndex})
-		}
-		set := r.ownership.FindRuleSet(change.op.Key)
-		if _, isListed := temporaryOps[set]; !isListed {
-			sets, temporaryOps[set] = append(sets, set), nil
-			r.nestedTargets[string(set.Prefix)] = cmp.Or(change.nestedTarget, r.Outcome.RestoredIndex)
-			systemOps = append(systemOps, versions.BuildMarkOp(set.Prefix))
-		}
-		if change.isTemporary {
-			change.op.ExpiresAt = versions.AdjustRestoredDeadline(change.op.ExpiresAt)
-			temporaryOps[set] = append(temporaryOps[set], kv.Op{ExpiresAt: change.op.ExpiresAt})
-		}
-		if change.op.Kind == kv.Put {
-			puts = append(puts, change.op)
-		} else {
-			r.Ops = append(r.Ops, *change.op)
-		}
+// getInputDigest never returns 0, which would mean that the version had no input.
+func (r *resolver) getInputDigest(set *versions.RuleSet) uint64 {
+	if set == r.planner.Ownership.Root {
+		return cmp.Or(r.inputDigest, 1)
 	}
-	if allowsPrefixDelete && r.planner.DeletesWholePrefix() {
-		r.Ops = append(r.Ops[:0], kv.DeletePrefix(kv.User, r.publication.Prefix))
-	}
-	for _, put := range puts {
-		r.Ops = append(r.Ops, *put)
-	}
-	r.Ops = append(r.Ops, systemOps...)
-	if r.isEdit {
-		sets = sets[1:]
-	}
-	for _, set := range sets {
-		r.Ops = append(r.Ops, r.buildOwnerOps(set, temporaryOps[set])...)
-	}
+	return cmp.Or(r.nestedDigests[set], 1)
 }
 
-// buildOwnerOps returns the operations that make the transaction a publication of set.
-func (r *resolver) buildOwnerOps(set *versions.RuleSet, temporaryOps []kv.Op) []kv.Op {
-	owners := r.rootOwners
-	if set != r.ownership.Root || owners == nil {
-		owners = r.ownership.GetScope(set).NewOwners()
-		for item := range r.state.Scan(kv.User, kv.PrefixRange(set.Prefix)) {
-			owners.AddItem(&item)
-		}
-	}
-	return owners.BuildOps(r.state, set.Prefix, temporaryOps)
+func (r *resolver) hasSameInput(set *versions.RuleSet, applied []versions.Version) bool {
+	return len(applied) > 0 && applied[0].InputDigest == r.getInputDigest(set)
 }

@@ -4,50 +4,18 @@ import (
 	"errors"
 	"fmt"
 	"math/rand/v2"
-	"slices"
 	"strings"
 	"testing"
 
 	"github.com/hulvane/epilog/internal/base/testutil"
 	"github.com/hulvane/epilog/internal/leader/versions"
 	"github.com/hulvane/epilog/internal/leader/writeset"
+	"github.com/hulvane/epilog/internal/model/errcode"
 	"github.com/hulvane/epilog/internal/model/kv"
 	"github.com/hulvane/epilog/internal/model/kv/kvtest"
 	"github.com/hulvane/epilog/internal/model/system"
 	"github.com/hulvane/epilog/internal/model/txn"
 )
-
-var testPrefix = []byte("r/")
-
-// fixture is a state whose transactions keep the versions of testPrefix.
-type fixture struct {
-	t     *testing.T
-	state kvtest.Model
-	index uint64
-}
-
-func (f *fixture) commitOps(ops ...kv.Op) uint64 {
-	f.t.Helper()
-	ops, err := versions.AppendOps(slices.Clip(ops), f.state, testPrefix, writeset.New(ops), versions.Version{}, nil)
-	testutil.RequireNoError(f.t, err)
-	f.index++
-	f.state = f.state.ApplyOps(f.index, ops)
-	return f.index
-}
-
-// resolvePuts returns the operations of a complete publication of puts.
-func (f *fixture) resolvePuts(publication *txn.Publication, puts string) (*Resolution, error) {
-	publication.Prefix, publication.IsComplete = testPrefix, true
-	ops := parseOps("-r/* " + puts + " @r/")
-	return ResolvePublication(f.state, publication, ops, writeset.New(ops), 0, true)
-}
-
-func (f *fixture) publishPuts(puts string) uint64 {
-	f.t.Helper()
-	resolution, err := f.resolvePuts(&txn.Publication{}, puts)
-	testutil.RequireNoError(f.t, err)
-	return f.commitOps(resolution.Ops...)
-}
 
 // newOwnersFixture has a key of each owner. Its publication is at index 2, and the others' keys at 3.
 func newOwnersFixture(t *testing.T) *fixture {
@@ -70,16 +38,15 @@ func TestPublicationChangesOnlyItsOwnKeys(t *testing.T) {
 		{"r/n/b=2", true, "r/n/b=2"},
 	} {
 		f := newOwnersFixture(t)
-		resolution, err := f.resolvePuts(&txn.Publication{Prune: test.isPruned}, test.puts)
-		testutil.RequireNoError(t, err)
-		if f.commitOps(resolution.Ops...); formatState(f.state) != test.expected {
+		_, err := f.publishOps(&txn.Publication{Prune: test.isPruned}, parseOps(test.puts))
+		if testutil.RequireNoError(t, err); formatState(f.state) != test.expected {
 			t.Errorf("keys after %+v = %q", test, formatState(f.state))
 		}
 	}
 }
 
 func TestPublicationConditions(t *testing.T) {
-	unchanged := txn.Publication{UnchangedSince: 3, PermanentKeyCount: 2}
+	unchanged, pruning := txn.Publication{UnchangedSince: 3}, txn.Publication{UnchangedSince: 3, Prune: true}
 	for _, test := range []struct {
 		publication txn.Publication
 		edit        string
@@ -87,17 +54,29 @@ func TestPublicationConditions(t *testing.T) {
 	}{
 		{unchanged, "r/next~1 r/n/a=2 -r/block", false},
 		{unchanged, "-r/own", true},
-		{unchanged, "r/own~1", true},
+		{unchanged, "r/own~2", false},
+		{unchanged, "@r/new/", true},
+		{unchanged, "@r", true},
+		{unchanged, "@s/", false},
 		{unchanged, "r/a=1", true},
 		{unchanged, "-r/a", true},
 		{unchanged, "-r/a r/c=1", true},
-		{txn.Publication{UnchangedSince: 3, PermanentKeyCount: 3, Prune: true}, "r/next~1", true},
+		{pruning, "other=1", false},
+		{pruning, "r/next~1", true},
+		{pruning, "-r/n/a", true},
+		{pruning, "-r/n/own", true},
 		{txn.Publication{NotPublishedSince: 2}, "r/a=2 @r/n/", false},
-		{txn.Publication{NotPublishedSince: 3}, "@r/", true},
+		{txn.Publication{NotPublishedSince: 3}, "@r/ r/a=2", true},
+		{txn.Publication{NotPublishedSince: 3}, "-r/*", true},
 	} {
 		f := newOwnersFixture(t)
+		if test.edit == "-r/n/own" {
+			_, err := f.publishOps(&txn.Publication{Prefix: []byte("r/n/")}, parseOps("r/n/own~1"))
+			testutil.RequireNoError(t, err)
+			test.publication.UnchangedSince = f.index
+		}
 		f.commitOps(parseOps(test.edit)...)
-		if _, err := f.resolvePuts(&test.publication, ""); errors.Is(err, ErrPublicationConflict) != test.isConflict {
+		if _, err := f.publishOps(&test.publication, nil); errors.Is(err, ErrPublicationConflict) != test.isConflict {
 			t.Errorf("error of %+v = %v", test, err)
 		}
 	}
@@ -108,46 +87,73 @@ func TestPrefixDeletionIsAChangeEvenIfItRestoresTheReviewedKeys(t *testing.T) {
 	index := f.publishPuts("")
 	f.commitOps(parseOps("r/a=1")...)
 	f.commitOps(parseOps("-r/*")...)
-	if _, err := f.resolvePuts(&txn.Publication{UnchangedSince: index}, ""); !errors.Is(err, ErrPublicationConflict) {
+	if _, err := f.publishOps(&txn.Publication{UnchangedSince: index}, nil); !errors.Is(err, ErrPublicationConflict) {
 		t.Errorf("error = %v, expected a conflict", err)
 	}
 }
 
-func TestRollbackIsExemptOnlyIfItRestoresItsTarget(t *testing.T) {
+func TestRollbackIsExemptOnlyFromAGuardThatSawTheChange(t *testing.T) {
 	f := &fixture{t: t, index: 1}
 	goodIndex := f.publishPuts("r/a=1 r/b=1")
 	f.commitOps(system.Guards.Put("r/", system.Guard{MaxDeletePercent: new(0)}))
-	grownIndex := f.publishPuts("r/a=1 r/b=1 r/c=1")
-	f.publishPuts("r/a=1 r/b=1 r/c=1 r/d=1")
+	f.publishPuts("r/a=1 r/b=1 r/c=1")
+	claimed, guardedLater := *f, *f
+	if _, err := f.rollBack(fmt.Sprint(goodIndex), false); err != nil {
+		t.Errorf("error = %v, expected that the guard accepts the rollback of what it accepted", err)
+	}
+	_, claimedErr := claimed.publishOps(&txn.Publication{RestoredIndex: goodIndex}, parseOps("r/a=1"))
+	guardedLater.commitOps(system.Guards.Put("r/", system.Guard{MaxDeletePercent: new(1)}))
+	_, laterErr := guardedLater.rollBack(fmt.Sprint(goodIndex), false)
+	if errcode.Of(claimedErr) != errcode.GuardFailed || errcode.Of(laterErr) != errcode.GuardFailed {
+		t.Errorf("errors = %v and %v, expected refusals of a claimed rollback and by a later guard", claimedErr, laterErr)
+	}
+}
+
+func TestGuardsAndFreezesJudgeHiddenValues(t *testing.T) {
+	f := &fixture{t: t, index: 1}
+	goodIndex := f.publishPuts("r/a~long r/b~1 r/c~1 r/d~1")
+	f.publishPuts("r/a~1 r/b~1 r/c~1 r/d~1")
+	f.commitOps(parseOps("r/a~2 r/b~2 r/c~toolong")...)
 	for _, test := range []struct {
-		restoredIndex      uint64
-		puts               string
-		hasNewerGuard      bool
-		expectedToBeExempt bool
+		record   kv.Op
+		puts     string
+		expected string
 	}{
-		{goodIndex, "r/a=1 r/b=1", false, true},
-		{grownIndex, "r/a=1 r/b=1 r/c=1", false, true},
-		{goodIndex, "r/a=1", false, false},
-		{goodIndex, "r/a=1 r/b=2", false, false},
-		{goodIndex, "r/a=1 r/b~1", false, false},
-		{goodIndex, "r/a=1 r/b=1 r/e=1", false, false},
-		{goodIndex, "r/a=1 r/b=1", true, false},
+		{system.Guards.Put("r/", system.Guard{MaxDeletePercent: new(25)}), "r/a~1 r/b~1 r/d~1", ""},
+		{system.Guards.Put("r/", system.Guard{MaxDeletePercent: new(25)}), "r/a~1 r/d~1", "deletes 2 keys where 4 exist"},
+		{system.Freezes.Put("r/c", system.Freeze{}), "r/a~1 r/b~1 r/d~1", "frozen"},
+		{system.Guards.Put("r/", system.Guard{MaxValueSize: 1}), "rollback", "has 4 bytes"},
+		{system.Guards.Put("r/", system.Guard{MaxValueSize: 1}), "reveal", ""},
 	} {
 		f := *f
-		if test.hasNewerGuard {
-			f.commitOps(system.Guards.Put("r/", system.Guard{MaxDeletePercent: new(1)}))
+		if test.puts == "reveal" {
+			f.publishPuts("r/c=1 r/d~1")
+			test.puts = "r/d~1"
 		}
-		rollback := &txn.Publication{RestoredIndex: test.restoredIndex}
-		resolution, err := f.resolvePuts(rollback, test.puts)
-		testutil.RequireNoError(t, err)
-		rules, err := Load(f.state)
-		testutil.RequireNoError(t, err)
-		writes := writeset.New(resolution.Ops)
-		rules, err = rules.Match(writes).ExemptRollback(f.state, resolution, writes, false)
-		testutil.RequireNoError(t, err)
-		if err := rules[0].Check(f.state, writes, 0, nil); (err == nil) != test.expectedToBeExempt {
-			t.Errorf("error of %+v = %v", test, err)
+		f.commitOps(test.record)
+		var err error
+		if test.puts == "rollback" {
+			_, err = f.rollBack(fmt.Sprint(goodIndex), false)
+		} else {
+			_, err = f.publishOps(&txn.Publication{}, parseOps(test.puts))
 		}
+		if (err == nil) != (test.expected == "") || err != nil && !strings.Contains(err.Error(), test.expected) {
+			t.Errorf("error of %q under %s = %v, expected %q", test.puts, test.record.Value, err, test.expected)
+		}
+	}
+}
+
+func TestOnlyAPermanentEntryHidesALargeValue(t *testing.T) {
+	f := &fixture{t: t, index: 1}
+	f.publishPuts("")
+	f.commitOps(kv.Op{Key: []byte("r/a"), Value: make([]byte, versions.MaxRevealedSize+1), ExpiresAt: 1})
+	if _, err := f.publishOps(&txn.Publication{}, parseOps("r/a~1")); errcode.Of(err) != errcode.TooLarge {
+		t.Errorf("error = %v, expected too_large", err)
+	}
+	f.publishPuts("r/a=1")
+	f.publishPuts("")
+	if item, _ := f.state.GetItem(kv.User, []byte("r/a")); len(item.Value) != versions.MaxRevealedSize+1 {
+		t.Errorf("value has %d bytes, expected the temporary value again", len(item.Value))
 	}
 }
 

@@ -63,7 +63,7 @@ func ResolveReplacements(state kv.Reader, ops []kv.Op, writes *writeset.Set) []k
 	for _, op := range ops {
 		if keys := op.Range(); op.Space != kv.User || !isCovered(ranges, keys) {
 			op.IsReplacement = false
-			resolved = append(resolved, op)
+			resolved = append(kv.GrowOps(resolved, 1), op)
 		}
 	}
 	for _, keys := range ranges {
@@ -75,7 +75,7 @@ func ResolveReplacements(state kv.Reader, ops []kv.Op, writes *writeset.Set) []k
 // listReplacedRanges returns, in order, the disjoint ranges that ops replace. It omits one
 // that a wider delete overlaps, since that removes keys whatever their values.
 func listReplacedRanges(ops []kv.Op) (replaced []kv.Range) {
-	deletes := slices.DeleteFunc(slices.Clone(ops), func(op kv.Op) bool {
+	deletes := slices.DeleteFunc(kv.ConcatOps(ops), func(op kv.Op) bool {
 		return op.Kind != kv.DeleteRange || op.Space != kv.User
 	})
 	slices.SortFunc(deletes, func(a, b kv.Op) int { return bytes.Compare(a.Key, b.Key) })
@@ -107,13 +107,13 @@ func appendDifference(ops []kv.Op, pairs iter.Seq[keyPair]) []kv.Op {
 		if pair.put != nil {
 			runLength = 0
 			if !pair.isUnchanged() {
-				ops = append(ops, *pair.put)
+				ops = append(kv.GrowOps(ops, 1), *pair.put)
 			}
 			continue
 		}
 		runLength++
 		if runLength < minRangeDeleteCount {
-			ops = append(ops, kv.Op{Kind: kv.Delete, Key: bytes.Clone(pair.stored.Key)})
+			ops = append(kv.GrowOps(ops, 1), kv.Op{Kind: kv.Delete, Key: bytes.Clone(pair.stored.Key)})
 			continue
 		}
 		if runLength == minRangeDeleteCount {

@@ -3,185 +3,246 @@ package policy
 import (
 	"bytes"
 	"cmp"
+	"slices"
 
 	"github.com/hulvane/epilog/internal/leader/versions"
-	"github.com/hulvane/epilog/internal/leader/writeset"
-	"github.com/hulvane/epilog/internal/model/errcode"
 	"github.com/hulvane/epilog/internal/model/kv"
 	"github.com/hulvane/epilog/internal/model/txn"
 )
 
-// entry is what a publication asks for one key. A delete says that the key is not desired.
-type entry struct {
-	op *kv.Op
-	// undoneIndex is the index of the first change that a rollback undoes by op.
-	undoneIndex uint64
-	// nestedTarget, unless 0, is the index to which op restores an emptied nested rule set.
-	nestedTarget uint64
-	isTemporary  bool
-	// keepsStoredBlock desires a stored temporary block as it is, whatever op says.
-	keepsStoredBlock bool
-}
-
-// resolver joins the entries of a publication with the stored keys.
+// resolver joins the desired values of a publication with the stored ones.
 type resolver struct {
 	*Resolution
-	state    kv.Reader
-	unixTime int64
-	keys     kv.Range
+	Submission
+	state kv.Reader
+	now   kv.Instant
 	// intent is the zero Intent if the publication has none.
-	intent    txn.Intent
-	ownership *versions.Ownership
-	deadlines *versions.Deadlines
+	intent txn.Intent
 	// kept is the versions of the prefix, and applied the applied ones.
 	kept, applied []versions.Version
 	planner       Planner
-	// rootOwners is complete after planKeys.
-	rootOwners *versions.Owners
-	// Stored keys up to omittedIndex need no entry. omittedHash and omittedCount sum those that have none.
-	omittedIndex, omittedHash, omittedCount uint64
-	followsRollback                         bool
-	// isEdit is set for a rollback of an unmarked prefix within a rule set, which is then the Root of ownership.
+	// isEdit is set for a rollback of an unmarked prefix within a rule set.
 	// It makes no applied version, because that would adopt the edits elsewhere in the rule set.
 	isEdit bool
-	// reserveMemory, if set, gets the total that the entries of a rollback need.
-	reserveMemory func(size int) error
+	// target is set for a rollback.
+	target target
+
+	// inputDigest covers the whole input, and nestedDigests the part under each nested rule set.
+	inputDigest   uint64
+	nestedDigests map[*versions.RuleSet]uint64
+
+	// addChange collects the remaining fields.
+	deletes, puts, recordOps []kv.Op
+	changeCount              int
+	hasRemovedTemporary      bool
+	changedNestedSets        []*versions.RuleSet
+	isChangedSet             map[*versions.RuleSet]bool
 }
 
-func newResolver(state kv.Reader, publication *txn.Publication, unixTime int64) (r *resolver, err error) {
-	r = &resolver{
+// keyPlan is what a publication does to one key. Its values are valid only until the next key.
+type keyPlan struct {
+	key []byte
+	// live is stored without the expired values. The plan starts from live, and leaves a key that it
+	// does not change to expiry.
+	stored, live, next versions.Values
+	action             Action
+	// put is the operation of the request whose value next.Visible is, or nil.
+	put *kv.Op
+	// undoneIndex is the index of the first change of the key that a rollback undoes.
+	undoneIndex uint64
+}
+
+func newResolver(state kv.Reader, submission Submission, now kv.Instant) (*resolver, error) {
+	r := &resolver{
 		Resolution: &Resolution{
-			publication: publication, nestedTargets: map[string]uint64{},
-			Outcome: txn.Outcome{RestoredIndex: publication.RestoredIndex},
+			Outcome:      txn.Outcome{RestoredIndex: submission.RestoredIndex},
+			revealedKeys: map[string]bool{}, hidingKeys: map[string]bool{},
 		},
-		state: state, unixTime: unixTime, keys: kv.PrefixRange(publication.Prefix),
-		ownership: versions.LoadOwnership(state, publication.Prefix),
+		Submission: submission, state: state, now: now,
+		nestedDigests: map[*versions.RuleSet]uint64{}, isChangedSet: map[*versions.RuleSet]bool{},
 	}
-	if publication.Intent != nil {
-		r.intent = *publication.Intent
+	if r.Intent != nil {
+		r.intent = *r.Intent
 	}
-	scope := *r.ownership.GetScope(r.ownership.Root)
-	if r.intent.Target != "" && scope.MarkIndex == 0 {
-		nestedPrefixes := scope.NestedPrefixes
-		r.ownership = versions.LoadStoredOwnership(state, publication.Prefix)
-		scope = *r.ownership.GetScope(r.ownership.Root)
-		scope.NestedPrefixes, r.isEdit = nestedPrefixes, scope.MarkIndex != 0
-	}
-	if r.deadlines, err = versions.LoadDeadlines(state, publication.Prefix); err != nil {
-		return nil, err
-	}
-	r.omittedIndex = r.intent.OmittedIndex
+	marked, isCovered := versions.FindInnermostMark(state, r.Prefix)
+	r.isEdit = r.intent.Target != "" && isCovered && len(marked) < len(r.Prefix)
 	r.planner = Planner{
-		Prefix: string(publication.Prefix), Prune: publication.Prune, Scope: &scope,
-		RestoredDelays: r.deadlines.Restored,
-		isRollback:     r.intent.Target != "" || publication.RestoredIndex != 0,
+		Ownership: versions.LoadOwnership(state, r.Prefix), Prune: r.Prune,
+		isRollback: r.intent.Target != "", skipsNestedChanges: r.Intent == nil,
 	}
-	r.planner.skipsNestedChanges = r.planner.isRollback || publication.Intent == nil
-	r.kept, err = versions.List(state, publication.Prefix)
-	if r.applied = r.planner.Scope.SelectApplied(r.kept); len(r.applied) > 0 && publication.Intent != nil {
-		r.planner.AppliedIndex = r.applied[0].Index
+	var listErr, baselineErr error
+	r.kept, listErr = versions.List(state, r.Prefix)
+	if r.applied = versions.SelectApplied(r.kept); r.Intent != nil {
+		r.planner.Baseline, baselineErr = versions.FindBaseline(state, r.Prefix)
 	}
-	if err == nil && publication.Intent != nil {
-		var inheritedIndex uint64
-		inheritedIndex, r.planner.KeptIndex, err = versions.FindInheritedIndex(state, publication.Prefix)
-		r.planner.AppliedIndex = cmp.Or(inheritedIndex, r.planner.AppliedIndex)
-	}
-	return r, cmp.Or(err, r.ownership.Err())
+	return r, cmp.Or(listErr, baselineErr)
 }
 
-// mayChange reports whether item counts as a key of the rule set.
-func (r *resolver) mayChange(item *kv.Item) bool {
-	return r.publication.Prune ||
-		r.planner.Scope.FindOwner(string(item.Key), item.ModIndex, item.ExpiresAt) == versions.OwnerRuleSet
+func (r *resolver) isNested(key []byte) bool {
+	return r.planner.Ownership.FindRuleSet(key) != r.planner.Ownership.Root
 }
 
-// listRequestEntries returns the entries for the keys that writes names. temporaryOps is some of its operations.
-func listRequestEntries(writes *writeset.Set, keys kv.Range, temporaryOps []kv.Op) (entries []entry) {
-	isTemporary := make(map[*kv.Op]bool, len(temporaryOps))
-	for i := range temporaryOps {
-		isTemporary[&temporaryOps[i]] = true
-	}
-	for op := range writes.ScanPoints(kv.User, keys) {
-		entries = append(entries, entry{op: op, isTemporary: isTemporary[op]})
-	}
-	return entries
-}
-
-// planKeys passes each change to visit, in key order, until that returns false. entries is in key order.
-// stored is nil for a new key, and valid only during the call.
-func (r *resolver) planKeys(entries []entry, visit func(stored *kv.Item, change entry) bool) (err error) {
-	planKey := func(stored *kv.Item, named entry) bool {
-		var isChange bool
-		named, isChange, err = r.planKey(stored, named)
-		return err == nil && (!isChange || visit(stored, named))
-	}
-	r.rootOwners = r.planner.Scope.NewOwners()
-	var stored kv.Item
-	for stored = range r.state.Scan(kv.User, r.keys) {
-		r.rootOwners.AddItem(&stored)
-		for ; len(entries) > 0 && bytes.Compare(entries[0].op.Key, stored.Key) < 0; entries = entries[1:] {
-			if !planKey(nil, entries[0]) {
-				return err
-			}
+// joinStored calls planKey, in order, for each key that is stored or that one of desired has, with those of
+// desired. desired must be in key order. It ends at the first error, and sets the Summary.
+func joinStored[T any](
+	r *resolver, desired []T, getKey func(*T) []byte, planKey func(plan *keyPlan, desired []T) error,
+) (failure error) {
+	var plan keyPlan
+	visit := func(key []byte, stored versions.Values) bool {
+		count := 0
+		for count < len(desired) && bytes.Equal(getKey(&desired[count]), key) {
+			count++
 		}
-		var named entry
-		if len(entries) > 0 && bytes.Equal(entries[0].op.Key, stored.Key) {
-			named, entries = entries[0], entries[1:]
+		plan = keyPlan{key: key, stored: stored, live: stored.RemoveExpired(r.now)}
+		if failure == nil {
+			failure = planKey(&plan, desired[:count])
 		}
-		if !planKey(&stored, named) {
-			return err
+		desired = desired[count:]
+		return failure == nil
+	}
+	for key, stored := range versions.ScanValues(r.state, kv.PrefixRange(r.Prefix), &failure) {
+		for len(desired) > 0 && bytes.Compare(getKey(&desired[0]), key) < 0 {
+			visit(getKey(&desired[0]), versions.Values{})
+		}
+		if !visit(key, stored) {
+			return failure
 		}
 	}
-	for _, named := range entries {
-		if !planKey(nil, named) {
-			return err
-		}
+	for len(desired) > 0 {
+		visit(getKey(&desired[0]), versions.Values{})
 	}
 	r.Outcome.Summary = new(r.planner.Summary)
-	switch {
-	case r.intent.OmittedIndex != 0 && r.omittedHash != r.intent.OmittedHash:
-		return ErrPublicationConflict
-	case r.hasPastState && r.omittedCount < r.intent.PastState.OmittedCount:
-		return txn.ErrPastStateNeeded
-	}
-	return r.ownership.Err()
+	return failure
 }
 
-// planKey returns the change of one key. named.op is nil if no entry names it.
-func (r *resolver) planKey(item *kv.Item, named entry) (change entry, isChange bool, err error) {
-	var key []byte
-	var stored, desired *KeyState
-	hasSameValue := true
-	if item != nil {
-		key = item.Key
-		stored = &KeyState{
-			ModIndex: item.ModIndex, ExpiresAt: item.ExpiresAt, IsTemporary: r.ownership.IsTemporary(item),
+// planApply plans a complete input.
+func (r *resolver) planApply() error {
+	var omittedHash uint64
+	var inputItem kv.Item
+	ops := slices.Collect(r.Writes.ScanPoints(kv.User, kv.PrefixRange(r.Prefix)))
+	err := joinStored(r, ops, func(op **kv.Op) []byte { return (*op).Key }, func(plan *keyPlan, ops []*kv.Op) (err error) {
+		var input *kv.Item
+		if len(ops) > 0 {
+			input = r.readInput(plan, ops[0], &inputItem)
+		} else if stored := plan.live.Visible; r.isOmitted(plan.key, stored) {
+			inputItem, input = kv.Item{Value: stored.Value, ExpiresAt: stored.ExpiresAt}, &inputItem
+			omittedHash += HashKey(plan.key)
+			r.addToDigests(plan.key, versions.HashEntry(plan.key, stored.Value, 0, stored.ExpiresAt))
+		}
+		if plan.next, plan.action, err = r.planner.PlanApply(plan.key, &plan.live, input); plan.next.Visible != input {
+			plan.put = nil
+		}
+		return cmp.Or(err, r.addChange(plan))
+	})
+	if err == nil && r.intent.OmittedIndex != 0 && omittedHash != r.intent.OmittedHash {
+		return ErrPublicationConflict
+	}
+	return err
+}
+
+// isOmitted reports whether an abbreviated input desires the visible value of a key that it does not name.
+func (r *resolver) isOmitted(key []byte, visible *kv.Item) bool {
+	if visible == nil || visible.ModIndex > r.intent.OmittedIndex {
+		return false
+	}
+	return !versions.IsTemporary(visible) && (r.Prune || !r.isNested(key))
+}
+
+// planPartialApply plans an input that names only the keys that it changes, in any rule set.
+func (r *resolver) planPartialApply() (err error) {
+	const partialSalt = 0x7061727469616c // It separates the digest from that of a complete input.
+	r.inputDigest = partialSalt
+	var inputItem kv.Item
+	var plan keyPlan
+	for op := range r.Writes.ScanPoints(kv.User, kv.PrefixRange(r.Prefix)) {
+		plan = keyPlan{key: op.Key, action: Update}
+		if plan.stored, err = versions.LoadValues(r.state, op.Key); err != nil {
+			return err
+		}
+		plan.live = plan.stored.RemoveExpired(r.now)
+		plan.next = replaceEntry(&plan.live, r.readInput(&plan, op, &inputItem), r.Prune)
+		if plan.next.Visible == plan.live.Visible && plan.next.Hidden == plan.live.Hidden {
+			plan.action = Keep
+		}
+		if op.Kind == kv.Delete {
+			r.inputDigest += HashKey(op.Key)
+		}
+		if err := r.addChange(&plan); err != nil {
+			return err
 		}
 	}
-	switch op := named.op; {
-	case op == nil && item.ModIndex <= r.omittedIndex && r.mayChange(item):
-		desired = stored
-		r.omittedHash += HashKey(string(key))
-		if item.ExpiresAt == 0 {
-			r.omittedCount++
+	return nil
+}
+
+// readInput returns the entry that op desires, which it stores in item, or nil. An entry whose deadline has
+// passed is not desired. It still counts in the digest, so that the same file stays the same input.
+func (r *resolver) readInput(plan *keyPlan, op *kv.Op, item *kv.Item) *kv.Item {
+	if op.Kind != kv.Put {
+		return nil
+	}
+	if op.ElapsedDeadline != 0 {
+		r.addToDigests(op.Key, versions.HashEntry(op.Key, op.Value, op.ElapsedDeadline-r.StartTime.Elapsed, 0))
+	} else {
+		r.addToDigests(op.Key, versions.HashEntry(op.Key, op.Value, 0, op.ExpiresAt))
+	}
+	if r.now.HasReached(op.GetDeadline()) {
+		return nil
+	}
+	*item, plan.put = versions.BuildItem(op), op
+	item.IsPublished = op.ExpiresAt != 0
+	return item
+}
+
+func (r *resolver) addToDigests(key []byte, hash uint64) {
+	r.inputDigest += hash
+	for set := r.planner.Ownership.FindRuleSet(key); set.Outer != nil; set = set.Outer {
+		r.nestedDigests[set] += hash
+	}
+}
+
+// addChange collects the operations of plan.
+func (r *resolver) addChange(plan *keyPlan) (err error) {
+	if !plan.action.IsChange() {
+		// Nothing else ever deletes the record of a removed value whose key is gone.
+		if plan.stored.Removed != nil && plan.live.Removed == nil {
+			r.recordOps, err = versions.AppendRecordOp(r.recordOps, plan.key, &plan.stored, &versions.Values{})
 		}
-	case op == nil:
-	case named.keepsStoredBlock && stored != nil && stored.IsTemporary:
-		desired = stored
-	case op.Kind == kv.Put && (op.ExpiresAt == 0 || op.ExpiresAt > r.unixTime):
-		key, hasSameValue = op.Key, item != nil && bytes.Equal(item.Value, op.Value)
-		desired = &KeyState{
-			ExpiresAt: op.ExpiresAt, IsTemporary: named.isTemporary, restoresNestedRuleSet: named.nestedTarget != 0,
-		}
+		return err
 	}
-	action, err := r.planner.PlanKey(string(key), stored, desired, hasSameValue)
-	if action == Delete {
-		named = entry{op: &kv.Op{Kind: kv.Delete, Key: key}, undoneIndex: findAddedIndex(item, r.Outcome.RestoredIndex)}
+	r.changeCount++
+	stored, next := &plan.stored, &plan.next
+	r.hasRemovedTemporary = r.hasRemovedTemporary || plan.live.GetTemporary() != nil && next.GetTemporary() == nil
+	if set := r.planner.Ownership.FindRuleSet(plan.key); set.Outer != nil && r.IsComplete && !r.isChangedSet[set] {
+		r.isChangedSet[set], r.changedNestedSets = true, append(r.changedNestedSets, set)
 	}
-	if r.isEdit && (action == Add || action == Update) && desired.ExpiresAt != 0 && !desired.IsTemporary &&
-		r.ownership.FindRuleSet(key) == r.ownership.Root {
-		err = errcode.New(errcode.InvalidRequest, "key %.200q expires, so only an applied version of its rule set "+
-			"can restore it; roll back %q as a whole", key, r.ownership.Root.Prefix)
+	if next.Visible != stored.Visible {
+		r.addVisibleOp(plan)
 	}
-	return named, action != Keep && action != Unchanged, err
+	if next.Hidden != nil && next.Hidden != stored.Hidden && next.Hidden != stored.Visible {
+		r.hiddenPuts = append(kv.GrowOps(r.hiddenPuts, 1), versions.BuildPutOp(plan.key, next.Hidden))
+	}
+	if r.intent.Target != "" {
+		r.undoneChanges = append(r.undoneChanges, undoneChange{bytes.Clone(plan.key), plan.undoneIndex})
+	}
+	r.recordOps, err = versions.AppendRecordOp(r.recordOps, plan.key, stored, next)
+	return err
+}
+
+func (r *resolver) addVisibleOp(plan *keyPlan) {
+	next := &plan.next
+	switch {
+	case next.Visible == nil:
+		r.deletes = append(kv.GrowOps(r.deletes, 1), versions.BuildPutOp(plan.key, nil))
+	case plan.put != nil: // The request outlives its operations, so its value needs no copy.
+		r.puts = append(kv.GrowOps(r.puts, 1), *plan.put)
+		r.puts[len(r.puts)-1].IsPublished = next.Visible.IsPublished
+	default:
+		r.puts = append(kv.GrowOps(r.puts, 1), versions.BuildPutOp(plan.key, next.Visible))
+	}
+	if next.Visible != nil && next.Visible == plan.stored.Hidden {
+		r.revealedKeys[string(plan.key)] = true
+	}
+	if next.Hidden != nil {
+		r.hidingKeys[string(plan.key)] = true
+	}
 }

@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"maps"
 	"slices"
+	"time"
 
 	"github.com/dustin/go-humanize/english"
 
@@ -13,20 +14,21 @@ import (
 	"github.com/hulvane/epilog/internal/leader/versions"
 	"github.com/hulvane/epilog/internal/leader/writeset"
 	"github.com/hulvane/epilog/internal/model/kv"
-	"github.com/hulvane/epilog/internal/model/txn"
 )
 
 // changeCount counts the keys that a transaction adds, deletes or gives another value.
-// Temporary keys are as in versions.Scope.
 type changeCount struct {
 	// byRuleSet is the part of ruleSets that is also measured against the keys of its own rule set.
 	byRuleSet           map[*versions.RuleSet]int
 	ruleSets, temporary int
 }
 
-// addKey counts a key of set, which may be nil.
-func (c *changeCount) addKey(set *versions.RuleSet, isTemporary bool) {
-	if isTemporary {
+// addKey counts the key of value, unless that is nil. set may be nil.
+func (c *changeCount) addKey(set *versions.RuleSet, value *kv.Item) {
+	if value == nil {
+		return
+	}
+	if versions.IsTemporary(value) {
 		c.temporary++
 		return
 	}
@@ -50,70 +52,85 @@ type versionKind struct {
 
 // shareCheck measures one transaction under one guard.
 type shareCheck struct {
-	state       kv.Reader
-	keys        kv.Range
-	unixTime    int64
-	ownership   *versions.Ownership
-	stepCounts  *StepCounts
-	countedKeys *countedKeyCache
+	*Rule
+	state     kv.Reader
+	now       kv.Instant
+	ownership *versions.Ownership
 	// versionTimes caches, in Unix nanoseconds, the time of the newest version of each kind.
 	versionTimes map[versionKind]int64
-	// deadlines is nil until it is needed.
-	deadlines *versions.Deadlines
-	err       error
+	// hasHiddenRecords is nil until it is needed.
+	hasHiddenRecords *bool
+	err              error
+
+	added, deleted, changed changeCount
+	setsExpiry              bool
 }
 
-// checkShares enforces the percentages of g. Changes to a rule set are measured against that rule set
-// alone, so that neither another one nor a flood of temporary blocks weakens its guard.
-func (g *compiledGuard) checkShares(
-	state kv.Reader, writes *writeset.Set, keys kv.Range, unixTime int64, mayReadKeys bool,
-	carriedShares *[]txn.ShareCount, stepCounts *StepCounts,
-) error {
-	ownership := versions.LoadStoredOwnership(state, keys.Start)
-	c := shareCheck{
-		state: state, keys: keys, unixTime: unixTime, ownership: ownership, stepCounts: stepCounts,
-		countedKeys: g.countedKeys,
+// countKey counts a key at most once for each kind of change, and for its entry before its temporary value.
+func (c *shareCheck) countKey(change *versions.KeyChange) {
+	before, after := change.Before.RemoveExpired(c.now), change.After.RemoveExpired(c.now)
+	type replacement struct{ stored, next *kv.Item }
+	replacements := []replacement{{before.GetEntry(), after.GetEntry()}, {before.GetTemporary(), after.GetTemporary()}}
+	if before.Hidden == nil && after.Hidden == nil { // One value replaces the other, whatever their kinds.
+		replacements = []replacement{{before.Visible, after.Visible}}
 	}
-	var added, deleted, changed changeCount
-	for change := range writes.Diff(state, kv.User, keys) {
-		if change.Deleted {
-			deleted.addKey(ownership.FindRuleSet(change.Key), ownership.IsTemporary(&change.Previous))
-		}
-	}
-	deleteVerb, isPublished := "deletes", versions.MatchPublishedKeys(writes)
-	for op := range writes.ScanPuts(kv.User, keys) {
-		set := ownership.FindRuleSet(op.Key)
-		item, found := state.GetItem(kv.User, op.Key)
-		if !found {
-			if set != ownership.Root && !isPublished(op.Key) {
-				set = nil // Automation could never add the second key of its nested rule set.
+	set := c.ownership.FindRuleSet(change.Key)
+	var added, deleted, changed *kv.Item
+	for _, r := range replacements {
+		if r.stored == nil && r.next != nil && versions.IsTemporary(r.next) && before.Visible != nil {
+			if r.next == after.Visible && !bytes.Equal(before.Visible.Value, r.next.Value) {
+				changed = cmp.Or(changed, before.Visible) // It hides the entry.
 			}
-			added.addKey(set, op.ExpiresAt != 0 && !isPublished(op.Key))
 			continue
 		}
-		isTemporary := ownership.IsTemporary(&item)
-		if c.hastensExpiry(versionKind{set, isPublished(op.Key)}, &item, op) {
-			deleted.addKey(set, isTemporary) // No guard is checked when the key expires.
-			deleteVerb = "deletes or sets an expiry on"
+		switch {
+		case r.stored == nil:
+			added = cmp.Or(added, r.next)
+		case r.next == nil:
+			deleted = cmp.Or(deleted, r.stored)
+		default:
+			if c.hastensExpiry(set, r.stored, r.next) { // No guard is checked when the key expires.
+				deleted, c.setsExpiry = cmp.Or(deleted, r.stored), true
+			}
+			if !bytes.Equal(r.stored.Value, r.next.Value) {
+				changed = cmp.Or(changed, r.stored)
+			}
 		}
-		if !bytes.Equal(item.Value, op.Value) {
-			changed.addKey(set, isTemporary)
-		}
+	}
+	c.deleted.addKey(set, deleted)
+	c.changed.addKey(set, changed)
+	if set != c.ownership.Root && c.publication == nil {
+		set = nil // Automation could never add the second key of its nested rule set.
+	}
+	c.added.addKey(set, added)
+}
+
+// checkShares enforces the percentages of the guard of r. Changes to a rule set are measured against that rule
+// set alone, so that neither another one nor a flood of temporary keys weakens its guard.
+func (r *Rule) checkShares(state kv.Reader, writes *writeset.Set, now kv.Instant, mayReadKeys bool) error {
+	g, ownership := r.guard, versions.LoadStoredOwnership(state, r.Keys.Start)
+	c := shareCheck{Rule: r, state: state, now: now, ownership: ownership}
+	for change := range versions.DiffValues(state, writes, r.Keys.Start, &c.err) {
+		c.countKey(change)
+	}
+	deleteVerb := "deletes"
+	if c.setsExpiry {
+		deleteVerb = "deletes or sets an expiry on"
 	}
 	for _, limit := range [...]struct {
 		kind, verb string
 		count      *changeCount
 		maxPercent *int
 	}{
-		{"delete", deleteVerb, &deleted, g.MaxDeletePercent},
-		{"add", "adds", &added, g.MaxAddPercent},
-		{"change", "changes the values of", &changed, g.MaxChangePercent},
+		{"delete", deleteVerb, &c.deleted, g.MaxDeletePercent},
+		{"add", "adds", &c.added, g.MaxAddPercent},
+		{"change", "changes the values of", &c.changed, g.MaxChangePercent},
 	} {
 		if limit.maxPercent == nil {
 			continue
 		}
-		if carriedShares != nil {
-			limit.count.carryCount(carriedShares, keys.Start, limit.kind, ownership)
+		if r.carriedShares != nil {
+			limit.count.carryCount(r.carriedShares, r.Keys.Start, limit.kind, ownership)
 		}
 		if count, keyCount := c.findExcess(limit.count, *limit.maxPercent); count > 0 {
 			counts := plural.FormatCount(count, "key")
@@ -123,14 +140,29 @@ func (g *compiledGuard) checkShares(
 			return fmt.Errorf("transaction %s %s, over the limit of %d%%", limit.verb, counts, *limit.maxPercent)
 		}
 	}
-	return cmp.Or(c.err, ownership.Err())
+	return c.err
+}
+
+// hasEntry reports whether the key of a visible item has an entry.
+func (c *shareCheck) hasEntry(item *kv.Item) bool {
+	if !versions.IsTemporary(item) {
+		return true
+	}
+	if c.hasHiddenRecords == nil {
+		c.hasHiddenRecords = new(versions.HasHiddenRecords(c.state, c.Keys.Start))
+	}
+	var values versions.Values
+	if *c.hasHiddenRecords {
+		c.err = cmp.Or(c.err, values.LoadRecord(c.state, item.Key))
+	}
+	return values.RemoveExpired(c.now).Visible != nil
 }
 
 // findExcess returns the first count that is over maxPercent of its keyCount, or 0.
 func (c *shareCheck) findExcess(changes *changeCount, maxPercent int) (count, keyCount int) {
 	isOver := func(name measure, keys kv.Range, isCounted func(*kv.Item) bool, measuredCount int) (isOver bool) {
-		count, name.guardPrefix = measuredCount, string(c.keys.Start)
-		keyCount, isOver = c.stepCounts.measureShare(c.countedKeys, name, c.state, keys, isCounted, count, maxPercent)
+		count, name.guardPrefix = measuredCount, string(c.Keys.Start)
+		keyCount, isOver = c.stepCounts.measureShare(c.guard.countedKeys, name, c.state, keys, isCounted, count, maxPercent)
 		return isOver
 	}
 	sets := slices.SortedFunc(maps.Keys(changes.byRuleSet), func(a, b *versions.RuleSet) int {
@@ -139,43 +171,40 @@ func (c *shareCheck) findExcess(changes *changeCount, maxPercent int) (count, ke
 	isCovered := len(sets) == 1 && changes.byRuleSet[sets[0]] == changes.ruleSets
 	for _, set := range sets {
 		isOwn := func(item *kv.Item) bool {
-			return c.ownership.FindRuleSet(item.Key) == set && !c.ownership.IsTemporary(item)
+			return c.ownership.FindRuleSet(item.Key) == set && c.hasEntry(item)
 		}
 		name := measure{ruleSetPrefix: string(set.Prefix), isOneSet: true}
-		if isOver(name, kv.PrefixRange(set.Prefix).Intersect(c.keys), isOwn, changes.byRuleSet[set]) {
+		if isOver(name, kv.PrefixRange(set.Prefix).Intersect(c.Keys), isOwn, changes.byRuleSet[set]) {
 			return count, keyCount
 		}
 		isCovered = isCovered && keyCount > 0
 	}
-	isInRuleSet := func(item *kv.Item) bool { return !c.ownership.IsTemporary(item) }
 	isAny := func(*kv.Item) bool { return true }
-	if !isCovered && isOver(measure{}, c.keys, isInRuleSet, changes.ruleSets) || changes.temporary > 0 &&
-		isOver(measure{hasTemporary: true}, c.keys, isAny, changes.ruleSets+changes.temporary) {
+	if !isCovered && isOver(measure{}, c.Keys, c.hasEntry, changes.ruleSets) || changes.temporary > 0 &&
+		isOver(measure{hasTemporary: true}, c.Keys, isAny, changes.ruleSets+changes.temporary) {
 		return count, keyCount
 	}
 	return 0, 0
 }
 
-// hastensExpiry reports whether op makes a permanent item expire, or moves its deadline earlier by more than half
-// of its remaining lifetime or than the time since the last version of op's kind. A smaller step may be the rounding
-// of a feed that counts its lifetimes down, and repeating such steps at most halves a lifetime.
-func (c *shareCheck) hastensExpiry(kind versionKind, item *kv.Item, op *kv.Op) bool {
-	if op.ExpiresAt == 0 || item.ExpiresAt == 0 {
-		return op.ExpiresAt != 0
+// hastensExpiry reports whether next makes a permanent value expire, or moves its deadline earlier by more than
+// half of its remaining lifetime or than the time since the last version of its kind. A smaller step may be the
+// rounding of a feed that counts its lifetimes down, and repeating such steps at most halves a lifetime.
+func (c *shareCheck) hastensExpiry(set *versions.RuleSet, stored, next *kv.Item) bool {
+	if next.ExpiresAt == 0 || stored.ExpiresAt == 0 {
+		return next.ExpiresAt != 0
 	}
-	if c.deadlines == nil {
-		deadlines, err := versions.LoadDeadlines(c.state, c.keys.Start)
-		c.deadlines, c.err = deadlines, cmp.Or(c.err, err)
-	}
-	step, deadline := c.deadlines.ComputeAdvance(item, op)
-	if step <= 0 {
+	lifetime := c.now.MeasureLifetime(stored.GetDeadline())
+	step := lifetime - c.now.MeasureLifetime(next.GetDeadline())
+	if step <= 0 || hasSameExpiresAt(stored, next) {
 		return false
 	}
+	kind := versionKind{set, c.publication != nil}
 	versionTime, isCached := c.versionTimes[kind]
 	if !isCached {
 		kept, err := versions.List(c.state, kind.set.Prefix)
 		if kind.isApplied {
-			kept = c.ownership.GetScope(kind.set).SelectApplied(kept)
+			kept = versions.SelectApplied(kept)
 		}
 		if len(kept) > 0 {
 			versionTime = kept[0].Time.UnixNano()
@@ -185,5 +214,5 @@ func (c *shareCheck) hastensExpiry(kind versionKind, item *kv.Item, op *kv.Op) b
 		}
 		c.versionTimes[kind], c.err = versionTime, cmp.Or(c.err, err)
 	}
-	return step > min((deadline-c.unixTime)/2, c.unixTime-versionTime)
+	return step > min(lifetime/2, time.Duration(c.now.Wall-versionTime))
 }

@@ -3,8 +3,10 @@ package policy
 import (
 	"bytes"
 	"cmp"
+	"errors"
 	"fmt"
 	"iter"
+	"math"
 	"slices"
 
 	"github.com/hulvane/epilog/internal/leader/versions"
@@ -14,198 +16,222 @@ import (
 	"github.com/hulvane/epilog/internal/model/txn"
 )
 
-// entryMemory is what an entry of a rollback takes, beside the copy of its key and value.
-const entryMemory = 160
+const (
+	// replacedMemory is what a value of a target takes, beside the copy of its key and bytes.
+	replacedMemory = 160
+	// maxRestoredCount covers the largest rule set and as many temporary values.
+	maxRestoredCount = 2 * kv.MaxTransactionOps
+)
 
-// targetEntries collects the entries of a rollback.
-type targetEntries struct {
-	*resolver
-	entries []entry
-	// size counts the keys and values of entries.
+// target is the state that a rollback restores. A stored value that is no newer than
+// the target is part of it, so only the replaced ones are listed.
+type target struct {
+	// isVersion is set if a tag or txn.PreviousVersion names it.
+	isVersion, followsRollback bool
+	// emptiedIndexes holds, by prefix, the index to which an emptied nested rule set returns.
+	emptiedIndexes map[string]uint64
+	replaced       []versions.Replaced
+	// size counts the keys and values of replaced. reserveMemory, if set, gets the total that they need.
 	size, reservedSize int
+	reserveMemory      func(size int) error
 }
 
-// listTargetEntries returns, in key order, the entries that restore the Target. A stored key
-// that is no newer than the Target is part of it, so only the replaced keys have one.
-func (r *resolver) listTargetEntries() (_ []entry, err error) {
-	index := txn.ParseTargetIndex(r.intent.Target)
-	isVersion := index == 0
-	applied := r.applied
-	if r.intent.Target == txn.PreviousVersion {
-		if applied, err = r.ownership.MarkEarlierRepeats(r.kept, r.unixTime, r.reserveMemory); err != nil {
-			return nil, err
+// findTargetIndex returns the index to which the rollback restores key, or 0 if the key stays.
+func (r *resolver) findTargetIndex(key []byte) uint64 {
+	set := r.planner.Ownership.FindRuleSet(key)
+	if set.Outer == nil || r.Prune {
+		return r.Outcome.RestoredIndex
+	}
+	for set.Outer.Outer != nil {
+		set = set.Outer
+	}
+	return r.target.emptiedIndexes[string(set.Prefix)]
+}
+
+// planRollback passes the plan of each key to visit, in order.
+func (r *resolver) planRollback(visit func(*keyPlan) error) error {
+	if err := r.loadTarget(); err != nil {
+		return err
+	}
+	var omittedCount uint64
+	getKey := func(replaced *versions.Replaced) []byte { return replaced.Key }
+	err := joinStored(r, r.target.replaced, getKey, func(plan *keyPlan, replaced []versions.Replaced) error {
+		index := r.findTargetIndex(plan.key)
+		if index == 0 {
+			r.planner.keepNestedKey(&plan.live)
+			return nil
 		}
-	}
-	if isVersion {
-		index, r.followsRollback, err = versions.FindTarget(r.publication.Prefix, applied, r.intent.Target)
-		if err != nil {
-			return nil, err
+		if stored := plan.stored.Visible; stored != nil && stored.ModIndex <= index && stored.ExpiresAt == 0 {
+			omittedCount++
 		}
-	}
-	r.Outcome.RestoredIndex, r.omittedIndex = index, index
-	t := targetEntries{resolver: r}
-	if err := t.addReplacedKeys(index, isVersion); err != nil {
-		return nil, err
-	}
-	// An index names a whole state, but a version names only the rule set.
-	if isVersion {
-		err = t.replaceTemporaryBlocks(index)
-	}
-	if err == nil && !r.publication.Prune {
-		err = t.addEmptiedRuleSets(index)
-	}
-	t.sortEntries()
-	return t.entries, err
-}
-
-func (t *targetEntries) sortEntries() {
-	slices.SortFunc(t.entries, func(a, b entry) int { return bytes.Compare(a.op.Key, b.op.Key) })
-}
-
-// addEntry adds a put of replaced, which was stored at index, unless it has expired.
-func (t *targetEntries) addEntry(replaced *versions.Replaced, index, nestedTarget uint64) error {
-	deadline := t.deadlines.RestoreDeadline(&replaced.Item)
-	if deadline != 0 && deadline <= t.unixTime {
-		return nil
-	}
-	isTemporary, err := t.ownership.WasTemporary(&replaced.Item, index)
-	t.entries = append(t.entries, entry{
-		op:          &kv.Op{Key: replaced.Key, Value: replaced.Value, ExpiresAt: deadline, ElapsedDeadline: replaced.ElapsedDeadline},
-		undoneIndex: replaced.Index, nestedTarget: nestedTarget, isTemporary: isTemporary,
+		r.planRestoredKey(plan, index, replaced)
+		return visit(plan)
 	})
-	if t.size += len(replaced.Key) + len(replaced.Value); t.size > versions.MaxUndoSize ||
-		len(t.entries) > maxRestoredCount {
-		return errcode.New(errcode.TooLarge, "the rollback of prefix %q would restore over %d keys or %d bytes; "+
-			"roll back longer prefixes one by one", t.publication.Prefix, maxRestoredCount, versions.MaxUndoSize)
-	}
-	if size := t.size + len(t.entries)*entryMemory; err == nil && t.reserveMemory != nil && size > t.reservedSize {
-		t.reservedSize = size + size/4
-		err = t.reserveMemory(t.reservedSize)
+	if err == nil && r.hasPastState && omittedCount < r.intent.PastState.OmittedCount {
+		return txn.ErrPastStateNeeded
 	}
 	return err
 }
 
-// maxRestoredCount covers the largest rule set and as many temporary blocks.
-const maxRestoredCount = 2 * kv.MaxTransactionOps
-
-// isOutOfScope reports whether key belongs to a nested rule set, and the rollback keeps those.
-func (r *resolver) isOutOfScope(key []byte) bool {
-	return !r.publication.Prune && r.ownership.FindRuleSet(key) != r.ownership.Root
+// planRestoredKey returns one key to index. replaced holds its values at index that are no longer stored.
+func (r *resolver) planRestoredKey(plan *keyPlan, index uint64, replaced []versions.Replaced) {
+	var past versions.Values
+	plan.undoneIndex = math.MaxUint64
+	for i := range replaced {
+		if plan.undoneIndex = min(plan.undoneIndex, replaced[i].Index); replaced[i].IsHidden {
+			past.Hidden = &replaced[i].Item
+		} else {
+			past.Visible = &replaced[i].Item
+		}
+	}
+	if stored := plan.stored.Visible; stored != nil && stored.ModIndex <= index {
+		past.Visible = stored
+	}
+	if stored := plan.stored.Hidden; stored != nil && stored.ModIndex <= index {
+		past.Hidden = stored
+	}
+	past = past.RemoveExpired(r.now)
+	live := &plan.live
+	entry := preferStored(live.GetEntry(), past.GetEntry())
+	temporary := preferStored(live.GetTemporary(), r.chooseTemporary(live, past.GetTemporary(), index))
+	plan.next = versions.CombineValues(entry, temporary, versions.IsSameValue(past.Hidden, temporary))
+	if temporary == nil {
+		plan.next.Removed = cmp.Or(live.GetTemporary(), live.Removed)
+	}
+	plan.action = r.planner.countKey(plan.key, live, &plan.next)
+	if live.Visible != nil && past.Visible == nil {
+		plan.undoneIndex = findAddedIndex(live.Visible, index)
+	}
+	for _, item := range [...]*kv.Item{live.Visible, live.Hidden, live.Removed} {
+		if item != nil && item.ModIndex > index {
+			plan.undoneIndex = min(plan.undoneIndex, item.ModIndex)
+		}
+	}
 }
 
-// addReplacedKeys adds the keys at index that have since been overwritten or deleted.
-func (t *targetEntries) addReplacedKeys(index uint64, isVersion bool) (failure error) {
-	kept := t.kept
-	if !isVersion {
-		kept, failure = versions.FindVersions(t.state, t.keys, index)
+// preferStored returns stored if desired equals it, because an unchanged value must keep its pointer.
+func preferStored(stored, desired *kv.Item) *kv.Item {
+	if versions.IsSameValue(stored, desired) {
+		return stored
 	}
-	items := versions.ScanReplaced(t.state, kept, t.keys, index, &failure)
-	if errcode.Of(failure) == errcode.Compacted {
-		if t.intent.PastState == nil {
+	return desired
+}
+
+// chooseTemporary returns the temporary value that a key has after its rollback to index, where it had past.
+//
+// An index names a whole state. A version names only the entries, so its own temporary values never return: one
+// may have been lifted since. Only what a later version has removed returns, and any write of that key forgets it.
+func (r *resolver) chooseTemporary(live *versions.Values, past *kv.Item, index uint64) *kv.Item {
+	isVersion := r.target.isVersion || index != r.Outcome.RestoredIndex
+	switch {
+	case r.Prune && (!isVersion || past == nil):
+		return past
+	case !isVersion:
+		return cmp.Or(live.GetTemporary(), past)
+	case live.Removed != nil && live.Removed.ModIndex > index:
+		return live.Removed
+	}
+	return live.GetTemporary()
+}
+
+// loadTarget finds the index of the Target, and lists its replaced values in key order.
+func (r *resolver) loadTarget() (failure error) {
+	t, keys, kept := &r.target, kv.PrefixRange(r.Prefix), r.kept
+	index := txn.ParseTargetIndex(r.intent.Target)
+	if t.isVersion = index == 0; t.isVersion {
+		index, t.followsRollback, failure = versions.FindTarget(r.Prefix, kept, r.intent.Target)
+	} else {
+		kept, failure = versions.FindVersions(r.state, keys, index)
+	}
+	r.Outcome.RestoredIndex = index
+	values := versions.ScanReplaced(r.state, kept, keys, index, &failure)
+	if r.hasPastState = errcode.Of(failure) == errcode.Compacted; r.hasPastState {
+		if r.intent.PastState == nil {
 			return txn.ErrPastStateNeeded
 		}
-		items, failure, t.hasPastState = t.scanPastState(index), nil, true
+		values, failure = scanPastState(r.intent.PastState, index), nil
 	}
-	for replaced := range items {
-		if t.isOutOfScope(replaced.Key) {
+	if failure != nil {
+		return failure
+	}
+	for value := range values {
+		if !r.Prune && r.isNested(value.Key) {
 			continue
 		}
-		if err := t.addEntry(&replaced, index, 0); err != nil {
+		if err := r.addReplaced(&value); err != nil {
 			return err
 		}
 	}
+	if failure == nil && !r.Prune {
+		failure = r.addEmptiedRuleSets(index)
+	}
+	slices.SortFunc(t.replaced, func(a, b versions.Replaced) int { return bytes.Compare(a.Key, b.Key) })
 	return failure
 }
 
-// scanPastState yields the items of the request that are no longer stored. When they were replaced is unknown,
+// addReplaced adds a value of the target, unless it has expired.
+func (r *resolver) addReplaced(value *versions.Replaced) error {
+	t := &r.target
+	if r.now.HasReached(value.GetDeadline()) {
+		return nil
+	}
+	t.replaced, t.size = append(t.replaced, *value), t.size+len(value.Key)+len(value.Value)
+	if t.size > versions.MaxUndoSize || len(t.replaced) > maxRestoredCount {
+		return errcode.New(errcode.TooLarge, "the rollback of prefix %q would restore over %d keys or %d bytes; "+
+			"roll back longer prefixes one by one", r.Prefix, maxRestoredCount, versions.MaxUndoSize)
+	}
+	if size := t.size + len(t.replaced)*replacedMemory; t.reserveMemory != nil && size > t.reservedSize {
+		t.reservedSize = size + size/4
+		return t.reserveMemory(t.reservedSize)
+	}
+	return nil
+}
+
+// scanPastState yields the values that a node has read at index. When they were replaced is unknown,
 // but it was not at the next index if a guard was set there.
-func (t *targetEntries) scanPastState(index uint64) iter.Seq[versions.Replaced] {
+func scanPastState(past *txn.PastState, index uint64) iter.Seq[versions.Replaced] {
 	return func(yield func(versions.Replaced) bool) {
-		for _, item := range t.intent.PastState.Items {
-			if stored, found := t.state.GetItem(kv.User, item.Key); found && stored.ModIndex <= index {
-				continue
-			}
-			if !yield(versions.Replaced{Item: item, Index: index + 2}) {
+		for _, item := range past.Items {
+			if !yield(versions.Replaced{Item: item.Item, Index: index + 2, IsHidden: item.IsHidden}) {
 				return
 			}
 		}
 	}
 }
 
-// replaceTemporaryBlocks replaces the temporary blocks of the version at index by those that the
-// undone versions removed. With Prune, a block stays or returns only where the version has one.
-func (t *targetEntries) replaceTemporaryBlocks(index uint64) (failure error) {
-	t.sortEntries()
-	versionEntries, firstUndoneIndex := t.entries, index
-	for i := range t.entries {
-		if e := &t.entries[i]; e.isTemporary {
-			e.op.Kind, e.keepsStoredBlock = kv.Delete, true
-		}
-	}
-	for _, version := range t.applied {
-		if version.Index > index {
-			firstUndoneIndex = version.Index
-		}
-	}
-	wasTemporary := func(item *kv.Item) bool {
-		if t.isOutOfScope(item.Key) {
-			return false
-		}
-		isTemporary, err := t.ownership.WasTemporary(item, index)
-		failure = cmp.Or(failure, err)
-		return isTemporary
-	}
-	for block := range versions.ScanRemovedBlocks(t.state, t.kept, wasTemporary, t.keys, index, &failure) {
-		position, isNamed := slices.BinarySearchFunc(versionEntries, block.Key, func(e entry, key []byte) int {
-			return bytes.Compare(e.op.Key, key)
-		})
-		if t.deadlines.Steps.ComputeDeadline(block.ExpiresAt, block.ModIndex) <= t.unixTime ||
-			isNamed && t.entries[position].op.ExpiresAt == 0 ||
-			t.publication.Prune && (!isNamed || !t.entries[position].isTemporary) {
-			continue
-		}
-		if err := t.addEntry(&versions.Replaced{Item: block, Index: firstUndoneIndex}, index, 0); err != nil {
-			return err
-		}
-		added := &t.entries[len(t.entries)-1]
-		if added.keepsStoredBlock = true; isNamed {
-			t.entries[position], t.entries = *added, t.entries[:len(t.entries)-1]
-		}
-	}
-	return failure
-}
-
 // addEmptiedRuleSets adds the keys of each nested rule set that an undone version emptied, and that
 // nothing has changed since. It names the others that such a version changed.
-func (t *targetEntries) addEmptiedRuleSets(index uint64) error {
+func (r *resolver) addEmptiedRuleSets(index uint64) error {
 	const maxNoticeCount = 20
-	for _, prefix := range t.planner.Scope.NestedPrefixes {
-		keys := kv.PrefixRange([]byte(prefix))
-		version, isRestored, failure := versions.FindNestedChange(t.state, t.kept, keys.Start, index)
+	r.target.emptiedIndexes = map[string]uint64{}
+	for _, prefix := range r.planner.Ownership.ListNestedPrefixes() {
+		keys := kv.PrefixRange(prefix)
+		version, isRestored, failure := versions.FindNestedChange(r.state, r.kept, prefix, index)
 		isEmpty := true
-		for range t.state.Scan(kv.User, keys) {
+		for range r.state.Scan(kv.User, keys) {
 			isEmpty, isRestored = false, false
 			break
 		}
 		if version == nil && failure == nil {
 			// Nothing else would mention it. An unmarked prefix has no version that shows who emptied it.
-			version, failure = versions.FindLastDeletion(t.state, keys.Start, index, isEmpty)
+			version, failure = versions.FindLastDeletion(r.state, prefix, index, isEmpty)
 		}
 		if failure != nil {
 			return failure
 		} else if version == nil {
 			continue
 		}
-		if _, isFrozen := t.state.GetItem(kv.System, system.Freezes.Key(prefix)); isFrozen || !isRestored {
-			if version.RestoredIndex == 0 && len(t.Outcome.Notices) < maxNoticeCount {
-				t.Outcome.Notices = append(t.Outcome.Notices, fmt.Sprintf("Index %d also changed the nested rule set "+
+		if _, isFrozen := r.state.GetItem(kv.System, system.Freezes.Key(string(prefix))); isFrozen || !isRestored {
+			if version.RestoredIndex == 0 && len(r.Outcome.Notices) < maxNoticeCount {
+				r.Outcome.Notices = append(r.Outcome.Notices, fmt.Sprintf("Index %d also changed the nested rule set "+
 					"%q, which stays as it is. To undo that, run `epilog rollback --prefix %q --to %d`.",
 					version.Index, prefix, prefix, version.Index-1))
 			}
 			continue
 		}
-		for replaced := range versions.ScanReplaced(t.state, t.kept, keys, version.Index-1, &failure) {
-			if err := t.addEntry(&replaced, version.Index-1, version.Index-1); err != nil {
+		r.target.emptiedIndexes[string(prefix)] = version.Index - 1
+		for value := range versions.ScanReplaced(r.state, r.kept, keys, version.Index-1, &failure) {
+			if err := r.addReplaced(&value); err != nil {
 				return err
 			}
 		}
@@ -218,31 +244,48 @@ func (t *targetEntries) addEmptiedRuleSets(index uint64) error {
 
 // describeFurtherRollback returns the consequence that needs txn.Confirmation.RestoredIndex, or "".
 func (r *resolver) describeFurtherRollback() string {
-	if !r.followsRollback {
+	if !r.target.followsRollback {
 		return ""
 	}
 	return fmt.Sprintf("go back one more version, to index %d, because prefix %q is already rolled back",
-		r.Outcome.RestoredIndex, r.publication.Prefix)
+		r.Outcome.RestoredIndex, r.Prefix)
 }
 
-// PreviewRollback passes each change that the rollback to a Target would make to visit, until that returns false.
-// stored is nil for a new key. reserveMemory gets the total that the preview needs.
+// errPreviewEnded ends the plan of a preview whose reader has gone.
+var errPreviewEnded = errors.New("the preview has ended early")
+
+// PreviewRollback passes each change that the rollback to a Target would make in the state at index to visit,
+// until that returns false. visit gets the visible value before and after, or the hidden one if only that
+// changes. Either may be nil. reserveMemory gets the total that the preview needs.
 func PreviewRollback(
-	state kv.Reader, rollback *txn.Publication, unixTime int64, reserveMemory func(size int) error,
-	visit func(stored *kv.Item, op *kv.Op) bool,
+	state kv.Reader, index uint64, rollback *txn.Publication, now kv.Instant, reserveMemory func(size int) error,
+	visit func(stored, next *kv.Item) bool,
 ) (txn.RollbackPreview, error) {
-	r, err := newResolver(state, rollback, unixTime)
+	r, err := newResolver(state, Submission{Publication: rollback}, now)
 	if err != nil {
 		return txn.RollbackPreview{}, err
 	}
-	r.reserveMemory = reserveMemory
-	entries, err := r.listTargetEntries()
-	if err == nil {
-		err = r.planKeys(entries, func(stored *kv.Item, change entry) bool { return visit(stored, change.op) })
+	r.target.reserveMemory = reserveMemory
+	err = r.planRollback(func(plan *keyPlan) error {
+		stored, next := plan.live.Visible, plan.next.Visible
+		if stored == next {
+			stored, next = plan.live.Hidden, plan.next.Hidden
+		}
+		if plan.action.IsChange() && !visit(stored, next) {
+			return errPreviewEnded
+		}
+		return nil
+	})
+	if err == nil || errors.Is(err, errPreviewEnded) {
+		err = r.excludeEditedKeys()
 	}
 	preview := txn.RollbackPreview{Outcome: r.Outcome}
+	if consequence := r.planner.DescribeRemovedAdditions(0); consequence != "" {
+		preview.Consequences, preview.Confirmation.AddedIndex = append(preview.Consequences, consequence), index
+	}
 	if consequence := r.describeFurtherRollback(); consequence != "" {
-		preview.Consequences, preview.Confirmation.RestoredIndex = []string{consequence}, r.Outcome.RestoredIndex
+		preview.Consequences = append(preview.Consequences, consequence)
+		preview.Confirmation.RestoredIndex = r.Outcome.RestoredIndex
 	}
 	if consequence := r.planner.DescribeLoss(); consequence != "" {
 		preview.Consequences, preview.Confirmation.Loss = append(preview.Consequences, consequence), true

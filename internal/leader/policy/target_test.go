@@ -2,72 +2,92 @@ package policy
 
 import (
 	"errors"
-	"strconv"
+	"fmt"
+	"slices"
 	"testing"
 	"time"
 
 	"github.com/hulvane/epilog/internal/base/testutil"
-	"github.com/hulvane/epilog/internal/leader/writeset"
+	"github.com/hulvane/epilog/internal/leader/versions"
 	"github.com/hulvane/epilog/internal/model/kv"
 	"github.com/hulvane/epilog/internal/model/kv/kvtest"
-	"github.com/hulvane/epilog/internal/model/system"
 	"github.com/hulvane/epilog/internal/model/txn"
 )
 
-func (f *fixture) resolveRollback(index uint64, past *txn.PastState, unixTime int64) (*Resolution, error) {
-	intent := &txn.Intent{Target: strconv.FormatUint(index, 10), PastState: past}
-	ops := parseOps("-r/* @r/")
-	return ResolvePublication(f.state, &txn.Publication{Prefix: testPrefix, IsComplete: true, Intent: intent},
-		ops, writeset.New(ops), unixTime, true)
-}
-
 func TestRollbackRestoresNoKeyWhoseDeadlineHasPassed(t *testing.T) {
 	// Each expiring key has the deadline 1.
-	for unixTime, expected := range map[int64]string{0: "r/a=1 r/b~1 r/c~1", 1: "r/a=1"} {
+	for duration, expected := range map[time.Duration]string{0: "r/a=1 r/b~1 r/c~1", 1: "r/a=1"} {
 		f := &fixture{t: t, index: 1}
 		index := f.publishPuts("r/a=1 r/b~1 r/c~1")
 		f.publishPuts("r/a=2 r/c=2")
-		resolution, err := f.resolveRollback(index, nil, unixTime)
-		testutil.RequireNoError(t, err)
-		if f.commitOps(resolution.Ops...); formatState(f.state) != expected {
-			t.Errorf("keys at time %d = %q, expected %q", unixTime, formatState(f.state), expected)
+		f.advanceTime(duration)
+		_, err := f.rollBack(fmt.Sprint(index), false)
+		if testutil.RequireNoError(t, err); formatState(f.state) != expected {
+			t.Errorf("keys at time %d = %q, expected %q", duration, formatState(f.state), expected)
 		}
-	}
-}
-
-func TestRollbackAddsLaterClockStepsToADeadline(t *testing.T) {
-	f := &fixture{t: t, index: 1}
-	index := f.publishPuts("r/a=1 r/b~1")
-	f.publishPuts("r/a=2")
-	f.commitOps(system.ClockStepRecords.Put("", system.ClockSteps{
-		{Index: index - 1, Size: time.Minute}, {Index: index, Size: time.Hour},
-	}))
-	resolution, err := f.resolveRollback(index, nil, int64(time.Hour))
-	testutil.RequireNoError(t, err)
-	f.commitOps(resolution.Ops...)
-	if item, _ := f.state.GetItem(kv.User, []byte("r/b")); item.ExpiresAt != int64(time.Hour)+1 {
-		t.Errorf("deadline of r/b = %d, expected an hour after 1", item.ExpiresAt)
 	}
 }
 
 func TestRollbackToAnUnkeptIndexNeedsEveryReplacedKey(t *testing.T) {
 	state := kvtest.Model{}.ApplyOps(2, parseOps("r/a=1 r/b=1 r/c=1"))
-	f := &fixture{t: t, index: 4, state: state.ApplyOps(3, parseOps("r/a=2 r/d=2")).ApplyOps(4, parseOps("-r/b"))}
-	var items []kv.Item
-	for item := range state.Scan(kv.User, kv.Range{}) {
-		items = append(items, item)
+	start := fixture{t: t, index: 4, state: state.ApplyOps(3, parseOps("r/a=2 r/d=2")).ApplyOps(4, parseOps("-r/b"))}
+	items := slices.Collect(versions.ScanPastItems(state, kv.Range{}, new(error)))
+	rollBack := func(past *txn.PastState) (string, error) {
+		f := start
+		_, err := f.publishOps(&txn.Publication{Intent: &txn.Intent{Target: "2", PastState: past}}, nil)
+		return formatState(f.state), err
 	}
 	// The second is what a node read at index 3.
 	for _, past := range []*txn.PastState{nil, {Items: items[:1], OmittedCount: 2}} {
-		if _, err := f.resolveRollback(2, past, 0); !errors.Is(err, txn.ErrPastStateNeeded) {
+		if _, err := rollBack(past); !errors.Is(err, txn.ErrPastStateNeeded) {
 			t.Errorf("error for %+v = %v, expected a request for the keys", past, err)
 		}
 	}
 	for _, past := range []*txn.PastState{{Items: items[:2], OmittedCount: 1}, {Items: items}} {
-		resolution, err := f.resolveRollback(2, past, 0)
-		testutil.RequireNoError(t, err)
-		if actual := formatState(f.state.ApplyOps(5, resolution.Ops)); actual != formatState(state) {
-			t.Errorf("keys for %+v = %q, expected %q", past, actual, formatState(state))
+		if actual, err := rollBack(past); err != nil || actual != formatState(state) {
+			t.Errorf("keys for %+v = %q, error = %v, expected %q", past, actual, err, formatState(state))
 		}
 	}
+}
+
+// applyWithTTL applies the permanent puts, and r/ttl with ttl.
+func (f *fixture) applyWithTTL(publication *txn.Publication, puts string, ttl time.Duration) uint64 {
+	f.t.Helper()
+	op := kv.Op{Key: []byte("r/ttl")}
+	op.SetDeadline(f.now.ComputeDeadline(ttl))
+	_, err := f.publishOps(publication, append(parseOps(puts), op))
+	testutil.RequireNoError(f.t, err)
+	return f.index
+}
+
+func (f *fixture) requirePreviousIndex(expected uint64) {
+	f.t.Helper()
+	resolution, err := f.rollBack(txn.PreviousVersion, false)
+	if testutil.RequireNoError(f.t, err); resolution.Outcome.RestoredIndex != expected {
+		f.t.Errorf("previous = %d, expected %d", resolution.Outcome.RestoredIndex, expected)
+	}
+}
+
+func TestPreviousUndoesAConditionalPublicationThatMovesADeadlineSlightly(t *testing.T) {
+	f := &fixture{t: t, index: 1}
+	f.publishPuts("r/p=1")
+	const ttl = 200*time.Hour + 500*time.Microsecond
+	target := f.applyWithTTL(&txn.Publication{NotPublishedSince: f.index}, "r/p=2", ttl)
+	f.advanceTime(time.Minute)
+	f.applyWithTTL(&txn.Publication{NotPublishedSince: f.index}, "r/p=2", ttl-time.Minute+3*time.Second)
+	f.requirePreviousIndex(target)
+}
+
+func TestApplyThatDropsARestoredKeyPastItsNamedDeadlineIsARepeat(t *testing.T) {
+	f := &fixture{t: t, index: 1}
+	goodIndex := f.publishPuts("r/p=0")
+	const feed = "r/p=1 r/named~1"
+	f.applyWithTTL(&txn.Publication{}, feed, time.Hour)
+	f.publishPuts("r/p=2")
+	_, err := f.rollBack(txn.PreviousVersion, false)
+	testutil.RequireNoError(t, err)
+	f.now.Wall += int64(24 * time.Hour) // After an outage of all voters, only the expires_at has passed.
+	f.advanceTime(0)
+	f.applyWithTTL(&txn.Publication{}, feed, time.Hour)
+	f.requirePreviousIndex(goodIndex)
 }

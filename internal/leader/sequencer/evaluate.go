@@ -132,6 +132,9 @@ func (e *Evaluation) decide(state kv.Reader) {
 	if e.refusal != nil || !chosen.writes.Modifies(state) {
 		return
 	}
+	if chosen, e.refusal = e.addHidingOps(state, chosen, rules); e.refusal != nil {
+		return
+	}
 	var versionOps []kv.Op
 	versionOps, e.refusal = e.enforceRules(state, rules, chosen.writes)
 	if e.refusal != nil {
@@ -153,6 +156,7 @@ func (e *Evaluation) decide(state kv.Reader) {
 	e.expiries = expiry.CollectOps(chosen.ops, e.time)
 	if e.resolution != nil && e.resolution.Outcome.RestoredIndex != 0 {
 		e.restoredExpiries = expiry.CollectAllOps(chosen.ops)
+		e.restoredExpiries.DeleteKeys(e.resolution.HasHiddenValue)
 	}
 }
 
@@ -178,34 +182,18 @@ func (e *Evaluation) enforceRules(
 			return nil, err
 		}
 	}
-	var reserveMemory func(size int) error
+	transaction := versions.Transaction{State: state, Writes: writes, Time: e.time}
 	if e.undoMemory != nil {
-		reserveMemory = e.undoMemory.addSize
+		transaction.ReserveMemory = e.undoMemory.addSize
 	}
-	for _, rule := range rules {
-		if !rule.IsVersioned {
-			continue
-		}
-		version := versions.Version{
-			Time: e.time.GetWallTime(), Author: e.writer.Name, Message: request.Message,
-			Override: request.Override, UndoID: e.undoID, IsDeletion: e.replacesWithoutPuts(rule.Keys),
-		}
-		if e.resolution != nil {
-			version.TTLStart = e.submission.time.Wall
-			e.resolution.LabelVersion(rule.Keys.Start, e.submission.Request.Ops, &version)
-		}
-		versionOps, err = versions.AppendOps(versionOps, state, rule.Keys.Start, writes, version, reserveMemory)
-		if err != nil {
-			return nil, err
-		}
-	}
-	return versionOps, nil
+	commit := versions.Version{Author: e.writer.Name, Message: request.Message, Override: request.Override, UndoID: e.undoID}
+	return rules.BuildVersionOps(&transaction, commit, e.matchDeletedPrefixes(writes))
 }
 
 // checkRules returns the error with which a guard or a freeze refuses writes.
 func (e *Evaluation) checkRules(state kv.Reader, rules policy.Rules, writes *writeset.Set) error {
 	for _, rule := range rules {
-		if err := rule.Check(state, writes, e.time.Wall, e.writer.readGrant); err != nil {
+		if err := rule.Check(state, writes, e.time, e.writer.readGrant); err != nil {
 			return err
 		}
 	}
@@ -239,6 +227,7 @@ func (e *Evaluation) listReads() []*writeset.Set {
 		if rule.ReadsState() {
 			addRange(kv.User, rule.Keys)
 			addRange(kv.System, versions.CounterRange(rule.Keys.Start))
+			addRange(kv.System, versions.GetHiddenRange(rule.Keys.Start))
 		}
 	}
 	reads := []*writeset.Set{writeset.New(ranges)}

@@ -5,7 +5,6 @@ import (
 	"time"
 
 	"github.com/hulvane/epilog/internal/leader/expiry"
-	"github.com/hulvane/epilog/internal/leader/versions"
 	"github.com/hulvane/epilog/internal/model/kv"
 	"github.com/hulvane/epilog/internal/model/txn"
 )
@@ -63,9 +62,10 @@ func TestPutWhoseDeadlineHasPassedEndsItsKey(t *testing.T) {
 	}
 }
 
-// publishConcurrently keeps clientCount publications of one key in progress under app/ for duration. Each
+// publishConcurrently keeps clientCount publications in progress under app/ for duration. Each
 // becomes a job. It returns the longest time between two replies.
 func (h *harness) publishConcurrently(clientCount int, duration time.Duration) (maxGap time.Duration) {
+	puts := buildPuts("app/", maxInlineStepCount, 1)
 	pending, lastReplyTime := make([]*Submission, clientCount), h.now
 	for end := h.now + duration; h.now < end; h.runFor(time.Millisecond) {
 		for i, submission := range pending {
@@ -75,10 +75,7 @@ func (h *harness) publishConcurrently(clientCount int, duration time.Duration) (
 			if err := h.replies[submission].Err; err != nil {
 				h.Fatalf("a publication failed: %v", err)
 			}
-			pending[i], lastReplyTime = h.submitRequest(txn.Request{
-				Publication: &txn.Publication{Prefix: []byte("app/")},
-				Ops:         []kv.Op{{Key: []byte("app/edited")}, versions.BuildMarkOp([]byte("app/"))},
-			}), h.now
+			pending[i], lastReplyTime = h.submitRequest(buildPublication(txn.Publication{}, puts...)), h.now
 		}
 		maxGap = max(maxGap, h.now-lastReplyTime)
 	}

@@ -7,6 +7,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/hulvane/epilog/internal/leader/policy"
 	"github.com/hulvane/epilog/internal/leader/versions"
 	"github.com/hulvane/epilog/internal/model/block/blocktest"
 	"github.com/hulvane/epilog/internal/model/errcode"
@@ -274,7 +275,7 @@ func TestNestedMarksAreLimited(t *testing.T) {
 	buildMark := func(prefix string) txn.Request {
 		return txn.Request{Token: writerSecret, Ops: []kv.Op{versions.BuildMarkOp([]byte(prefix))}}
 	}
-	for depth := 1; depth <= maxMarkDepth; depth++ {
+	for depth := 1; depth <= policy.MaxMarkDepth; depth++ {
 		h.expectCode(buildMark("app/"+strings.Repeat("kk", depth)), "")
 		h.expectCode(buildMark(fmt.Sprint("app/sibling", depth)), "")
 	}

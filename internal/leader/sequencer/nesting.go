@@ -8,19 +8,16 @@ import (
 	"github.com/hulvane/epilog/internal/model/errcode"
 )
 
-// maxMarkDepth bounds the marked prefixes of one key. Each keeps its own copy of a replaced value.
-const maxMarkDepth = 8
-
-// checkNewMarks refuses submission if it adds a mark that would put a key under more than maxMarkDepth.
+// checkNewMarks refuses submission if it adds a mark that would put a key under more than policy.MaxMarkDepth.
 func (c *Core) checkNewMarks(submission *Submission) error {
 	for prefix := range versions.ScanNewMarks(submission.then.writes) {
 		rules, err := c.loadRules()
 		if err != nil {
 			return err
 		}
-		if depth, isMarked := measureMarkDepth(rules, prefix); !isMarked && depth >= maxMarkDepth {
+		if depth, isMarked := measureMarkDepth(rules, prefix); !isMarked && depth >= policy.MaxMarkDepth {
 			return errcode.New(errcode.TooLarge, "keeping the versions of prefix %q would nest %d such prefixes, "+
-				"over the limit of %d", prefix, depth+1, maxMarkDepth)
+				"over the limit of %d", prefix, depth+1, policy.MaxMarkDepth)
 		}
 	}
 	return nil

@@ -42,8 +42,10 @@ func TestRulesRefuseAPutThatALaterOperationOverrides(t *testing.T) {
 				}, errcode.GuardFailed)
 			}
 			ops := []kv.Op{invalid, {Kind: kv.Delete, Key: invalid.Key}}
-			rollback := &txn.Publication{Prefix: prefix, RestoredIndex: index}
-			h.expectCode(txn.Request{Ops: ops, Publication: rollback}, errcode.GuardFailed)
+			// A publication commits only its net effect, so no watcher receives the put.
+			if h.expectCode(txn.Request{Ops: ops, Publication: &txn.Publication{Prefix: prefix}}, "").Index != index {
+				t.Error("a publication without a net effect has committed its operations")
+			}
 			h.expectCode(txn.Request{Ops: ops, Override: true}, "")
 			ops = []kv.Op{blocktest.Put("apq", test.value), blocktest.Put("apq", "1"), kv.DeletePrefix(kv.User, prefix)}
 			h.expectCode(txn.Request{Ops: ops}, "")

@@ -158,8 +158,9 @@ func TestVersionsReconstructEarlierStates(t *testing.T) {
 		}
 	}
 	h.writeOps(versions.BuildUnmarkOps(prefix)...)
-	if remaining := slices.Collect(h.state.Scan(kv.System, kv.Range{Start: []byte("u")})); len(remaining) > 0 {
-		t.Errorf("%d version records remain after unmarking", len(remaining))
+	if remaining := slices.Collect(h.state.Scan(kv.System, kv.Range{Start: []byte("u")})); len(remaining) != 1 ||
+		!versions.Unmarks.Contains(remaining[0].Key) {
+		t.Errorf("%d records remain after unmarking, expected only that of the unmark", len(remaining))
 	}
 }
 

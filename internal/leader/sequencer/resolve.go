@@ -12,20 +12,12 @@ import (
 // resolveOps returns what a request whose conditions hold does in state, and the
 // rules that apply to that. A publication reads every key under its prefix, as does
 // a replacement, and KeepsPermanentKeys reads the keys that the request puts.
-func (e *Evaluation) resolveOps(state kv.Reader) (branch, policy.Rules, error) {
+func (e *Evaluation) resolveOps(state kv.Reader) (_ branch, _ policy.Rules, err error) {
 	request, submitted := e.submission.Request, e.submission.then
 	var ops []kv.Op
-	var err error
 	switch {
 	case request.Publication != nil:
-		// A prefix delete cannot follow staged puts, so it would restart a staging that has none.
-		allowsPrefixDelete := len(e.stagedOps) == 0 || e.stagedOps[0].Kind == kv.DeleteRange
-		// The evaluations of one staging use the same time, so that expiry does not outdate its operations.
-		e.resolution, err = policy.ResolvePublication(state, request.Publication, submitted.ops, submitted.writes,
-			e.resolutionTime.Wall, allowsPrefixDelete)
-		if err == nil {
-			ops = e.resolution.Ops
-		}
+		return e.resolvePublication(state)
 	case request.KeepsPermanentKeys:
 		ops = policy.DropExpiringOverwrites(state, submitted.ops)
 		e.skippedPermanentCount = len(submitted.ops) - len(ops)
@@ -36,34 +28,57 @@ func (e *Evaluation) resolveOps(state kv.Reader) (branch, policy.Rules, error) {
 	default:
 		return submitted, e.thenRules, e.checkSteps(state)
 	}
+	if e.submission.hasExpiredPuts {
+		ops = e.thenRules.EndExpiredPuts(state, ops, e.submission.time)
+	}
+	resolved := branch{ops: ops, writes: writeset.New(ops)}
+	return resolved, e.thenRules.Match(resolved.writes), err
+}
+
+func (e *Evaluation) resolvePublication(state kv.Reader) (_ branch, _ policy.Rules, err error) {
+	submission := policy.Submission{
+		Publication: e.submission.Request.Publication, Writes: e.submission.then.writes, StartTime: e.submission.time,
+	}
+	// A prefix delete cannot follow staged puts, so it would restart a staging that has none.
+	allowsPrefixDelete := len(e.stagedOps) == 0 || e.stagedOps[0].Kind == kv.DeleteRange
+	// The evaluations of one staging use the same time, so that expiry does not outdate its operations.
+	e.resolution, err = policy.ResolvePublication(state, submission, e.resolutionTime, allowsPrefixDelete)
 	if errors.Is(err, policy.ErrPublicationConflict) {
 		e.conditionFailed = true
 		return e.submission.otherwise, e.elseRules, nil
-	}
-	if err != nil {
+	} else if err != nil {
 		return branch{}, nil, err
 	}
-	if e.submission.hasExpiredPuts {
-		ops = endExpiredPuts(ops, e.submission.time)
-	}
-	resolved := branch{ops: ops, writes: writeset.New(ops)}
-	rules := e.thenRules.Match(resolved.writes)
-	if e.resolution != nil && e.resolution.Outcome.RestoredIndex != 0 {
-		rules, err = rules.ExemptRollback(state, e.resolution, resolved.writes, e.writer.Admin)
-	}
-	return resolved, rules, err
+	resolved := branch{ops: e.resolution.Ops, writes: writeset.New(e.resolution.Ops)}
+	return resolved, e.thenRules.Match(resolved.writes).BindPublication(e.resolution, resolved.writes, e.writer.Admin), nil
 }
 
-// replacesWithoutPuts reports whether the request has a replacement, deletes all of keys and puts none of them.
-func (e *Evaluation) replacesWithoutPuts(keys kv.Range) bool {
-	writes := e.submission.then.writes
-	if e.conditionFailed || !e.submission.hasReplacement || e.submission.Request.Publication != nil {
-		return false
+// addHidingOps returns chosen with its operations on hidden values. A publication already has them.
+func (e *Evaluation) addHidingOps(state kv.Reader, chosen branch, rules policy.Rules) (branch, error) {
+	if e.resolution != nil {
+		return chosen, nil
 	}
-	for range writes.ScanPuts(kv.User, keys) {
-		return false
+	ops, err := rules.BuildHidingOps(state, chosen.writes, e.time, e.matchDeletedPrefixes(chosen.writes))
+	if len(ops) > 0 {
+		chosen.ops = kv.ConcatOps(chosen.ops, ops)
+		chosen.writes = writeset.New(chosen.ops)
 	}
-	return writes.DeletesRange(kv.User, keys)
+	return chosen, err
+}
+
+// matchDeletedPrefixes returns a function that reports whether writes, which is what the request resolved to,
+// deletes all of keys as a range. A replacement that puts none of them counts, although it became single deletes.
+func (e *Evaluation) matchDeletedPrefixes(writes *writeset.Set) func(keys kv.Range) bool {
+	isReplacement := e.submission.hasReplacement && !e.conditionFailed && e.submission.Request.Publication == nil
+	return func(keys kv.Range) bool {
+		if isDeleted := writes.DeletesRange(kv.User, keys); isDeleted || !isReplacement {
+			return isDeleted
+		}
+		for range e.submission.then.writes.ScanPuts(kv.User, keys) {
+			return false
+		}
+		return e.submission.then.writes.DeletesRange(kv.User, keys)
+	}
 }
 
 // getResolvedRequest returns the request as the log and the audit record it. A rollback names the index it restores.

@@ -61,5 +61,6 @@ func TestOnlyAVerifiedRollbackPassesAGuard(t *testing.T) {
 		h.expectCode(buildPublication(rollback, puts...), errcode.GuardFailed)
 	}
 	h.expectCode(buildPublication(txn.Publication{RestoredIndex: 1}), errcode.GuardFailed)
-	h.expectCode(buildPublication(rollback, good...), "")
+	h.expectCode(buildPublication(rollback, good...), errcode.GuardFailed) // The leader believes no client.
+	h.expectCode(buildPreviousRollback(), "")
 }

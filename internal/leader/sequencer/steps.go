@@ -21,7 +21,12 @@ func (e *Evaluation) checkSteps(state kv.Reader) error {
 		if ops = ops[opCount:]; !writes.Modifies(before) {
 			continue
 		}
-		if err := e.checkRules(before, rules.Match(writes), writes); err != nil {
+		stepRules := rules.Match(writes)
+		hiding, err := e.addHidingOps(before, branch{ops: step, writes: writes}, stepRules)
+		if writes = hiding.writes; err == nil {
+			err = e.checkRules(before, stepRules, writes)
+		}
+		if err != nil {
 			return err
 		}
 		counts.FinishStep(before, step)

@@ -4,7 +4,6 @@ import (
 	"slices"
 	"sync/atomic"
 
-	"github.com/hulvane/epilog/internal/leader/versions"
 	"github.com/hulvane/epilog/internal/leader/writeset"
 	"github.com/hulvane/epilog/internal/model/errcode"
 	"github.com/hulvane/epilog/internal/model/kv"
@@ -68,8 +67,8 @@ func Prepare(request *txn.Request, now kv.Instant) (*Submission, error) {
 	}
 	submission := &Submission{
 		Request: request, size: request.Size() + recordOverhead*partCount,
-		then:           prepareBranch(ops, now, request.Publication != nil),
-		otherwise:      prepareBranch(request.ElseOps, now, false),
+		then:           prepareBranch(ops, now),
+		otherwise:      prepareBranch(request.ElseOps, now),
 		hasReplacement: request.HasReplacement(), conditions: request.ListDistinctConditions(),
 		time: now, hasExpiredPuts: hasExpiredPuts,
 	}
@@ -96,7 +95,7 @@ func Prepare(request *txn.Request, now kv.Instant) (*Submission, error) {
 
 var emptyWrites = writeset.New(nil)
 
-func prepareBranch(ops []kv.Op, now kv.Instant, isPublication bool) branch {
+func prepareBranch(ops []kv.Op, now kv.Instant) branch {
 	if len(ops) == 0 {
 		return branch{writes: emptyWrites}
 	}
@@ -105,9 +104,6 @@ func prepareBranch(ops []kv.Op, now kv.Instant, isPublication bool) branch {
 		for i := range ops {
 			if ops[i].TTL != 0 {
 				ops[i].SetDeadline(now.ComputeDeadline(ops[i].TTL))
-				if isPublication {
-					ops[i].ExpiresAt = versions.AdjustTTLDeadline(ops[i].ExpiresAt)
-				}
 			}
 		}
 	}

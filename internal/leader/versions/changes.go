@@ -46,7 +46,7 @@ func ListChanges(state kv.Reader, prefix []byte, maxKeyCount int) ([]Changes, er
 			switch {
 			case err != nil:
 				return nil, err
-			case !isExact && !changes.hasChanges():
+			case !isExact && changes.PutCount+changes.DeleteCount == 0:
 				continue
 			case isExact || total == nil:
 				changes.IsOfPrefix, byIndex[index] = isExact, &changes
@@ -73,14 +73,14 @@ func describeChanges(
 	if isWhole && version.PutCount+version.DeleteCount > maxKeyCount {
 		return changes, nil
 	}
-	keyPrefixes := [][]byte{version.formatUndoPrefix()}
-	if !version.IsApplied() {
-		keyPrefixes = append(keyPrefixes, formatEditPrefix(version.prefix, version.BaseIndex))
+	names := []string{version.formatUndoName()}
+	for _, index := range version.listBaseIndexes() {
+		names = append(names, formatBaseName(version.prefix, index))
 	}
 	var failure error
 	changeCount, addedCount := 0, 0
-	for _, keyPrefix := range keyPrefixes {
-		for key, entry := range scanUndoEntries(state, keyPrefix, keys, &failure) {
+	for _, name := range names {
+		for key, entry := range visibleUndo.scanEntries(state, name, keys, &failure) {
 			if entry.index != version.Index {
 				continue
 			}

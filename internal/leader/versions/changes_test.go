@@ -18,7 +18,7 @@ func TestChangesCoverEveryRuleSetUnderThePrefixOnce(t *testing.T) {
 		writes := writeset.New(slices.Clone(ops))
 		for _, prefix := range prefixes {
 			var err error
-			ops, err = AppendOps(ops, state, []byte(prefix), writes, Version{}, nil)
+			ops, err = (&Transaction{State: state, Writes: writes}).AppendOps(ops, []byte(prefix), Version{}, isAnyKey)
 			testutil.RequireNoError(t, err)
 		}
 		index++

@@ -17,19 +17,18 @@ func List(state kv.Reader, prefix []byte) ([]Version, error) {
 	var versions []Version
 	keyPrefix := records.Key(formatPrefixID(prefix))
 	for item := range state.Scan(kv.System, kv.PrefixRange(keyPrefix)) {
-		version, err := records.Decode(item)
+		number, err := strconv.ParseUint(string(bytes.TrimSuffix(item.Key[len(keyPrefix):], []byte("/"))), 10, 64)
+		if err != nil {
+			return nil, fmt.Errorf("decode the number of version record %q: %w", item.Key, err)
+		}
+		version, err := decodeVersion(item, prefix, number)
 		if err != nil {
 			return nil, err
 		}
-		number := bytes.TrimSuffix(item.Key[len(keyPrefix):], []byte("/"))
-		if version.number, err = strconv.ParseUint(string(number), 10, 64); err != nil {
-			return nil, fmt.Errorf("decode the number of version record %q: %w", item.Key, err)
-		}
-		version.Index, version.prefix = item.ModIndex, prefix
 		versions = append(versions, version)
 	}
 	slices.SortFunc(versions, func(a, b Version) int { return cmp.Compare(b.number, a.number) })
-	return versions, markEarlierDeletions(state, prefix, versions)
+	return versions, nil
 }
 
 // ScanFunc calls visit for items in ascending key order until it returns false.
@@ -79,34 +78,28 @@ func retainsIndex(versions []Version, index uint64) bool {
 	return false
 }
 
-// listUndoPrefixes returns the key prefixes of the undo records that can hold an item of the state at index.
-func listUndoPrefixes(versions []Version, index uint64) (keyPrefixes [][]byte) {
+// listUndoNamesAt names the undo records that can hold an item of the state at index.
+func listUndoNamesAt(versions []Version, index uint64) (names []string) {
 	for _, version := range versions {
-		if version.Index > index && version.hasChanges() {
-			keyPrefixes = append(keyPrefixes, version.formatUndoPrefix())
+		if version.Index > index {
+			names = append(names, version.listUndoNames()...)
 		}
 		if !version.IsApplied() {
 			continue
 		}
-		keyPrefixes = append(keyPrefixes, formatEditPrefix(version.prefix, version.Index))
-		if version.Index <= index {
+		names = append(names, formatBaseName(version.prefix, version.Index))
+		if version.Index <= index && version.RepeatedIndex == 0 {
 			break
 		}
 	}
-	return keyPrefixes
+	return names
 }
 
 func scanState(state kv.Reader, versions []Version, keys kv.Range, index uint64, visit func(kv.Item) bool) error {
-	return rewindItems(state, state.Scan(kv.User, keys), versions, keys, index, visit)
-}
-
-// rewindItems visits the state at index. items is that after the newest of versions.
-func rewindItems(
-	state kv.Reader, items iter.Seq[kv.Item], versions []Version, keys kv.Range, index uint64, visit func(kv.Item) bool,
-) error {
 	var failure error
-	for _, keyPrefix := range listUndoPrefixes(versions, index) {
-		entries := scanUndoEntries(state, keyPrefix, keys, &failure)
+	items := state.Scan(kv.User, keys)
+	for _, name := range listUndoNamesAt(versions, index) {
+		entries := visibleUndo.scanEntries(state, name, keys, &failure)
 		items = kv.Merge(items, entries, func(entry undoEntry, item kv.Item, found bool) (kv.Item, bool) {
 			if entry.wasLiveAt(index) {
 				return entry.Previous, true
@@ -118,22 +111,25 @@ func rewindItems(
 	return failure
 }
 
-// Replaced is an item, and the index of the version that overwrote or deleted it.
+// Replaced is a value of a past state, and the index of the version that overwrote, deleted, hid or revealed it.
 type Replaced struct {
 	kv.Item
-	Index uint64
+	Index    uint64
+	IsHidden bool
 }
 
-// ScanReplaced yields, in no order, the items of keys at index that versions have since replaced.
-// At a malformed record it sets *failure.
+// ScanReplaced yields, in no order, the visible and the hidden values of keys at index that versions have
+// since replaced. At a malformed record it sets *failure.
 func ScanReplaced(
 	state kv.Reader, versions []Version, keys kv.Range, index uint64, failure *error,
 ) iter.Seq[Replaced] {
 	return func(yield func(Replaced) bool) {
-		for _, keyPrefix := range listUndoPrefixes(versions, index) {
-			for _, entry := range scanUndoEntries(state, keyPrefix, keys, failure) {
-				if entry.wasLiveAt(index) && !yield(Replaced{Item: entry.Previous, Index: entry.index}) {
-					return
+		for _, name := range listUndoNamesAt(versions, index) {
+			for _, table := range [...]undoTable{visibleUndo, hiddenUndo} {
+				for _, entry := range table.scanEntries(state, name, keys, failure) {
+					if entry.wasLiveAt(index) && !yield(Replaced{entry.Previous, entry.index, table == hiddenUndo}) {
+						return
+					}
 				}
 			}
 		}

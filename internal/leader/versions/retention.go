@@ -2,67 +2,60 @@ package versions
 
 import (
 	"bytes"
+	"slices"
 
 	"github.com/hulvane/epilog/internal/model/kv"
 )
 
 const (
-	// RetainedCount is how many versions of a marked prefix are kept, and also how
-	// many applied versions with changes.
+	// RetainedCount is how many transactions of a marked prefix are kept, and also how
+	// many applied versions that are not repeats.
 	RetainedCount = 20
 	// MaxRetainedSize bounds the undo records of the applied versions of one prefix.
 	MaxRetainedSize = 1 << 30
 	// minRetainedCount applied versions are kept whatever their size, so that the
 	// last apply can always be rolled back.
 	minRetainedCount = 2
-	// maxAppliedCount also bounds the applied versions without changes.
-	maxAppliedCount = 200
 )
 
-// appendRetentionOps appends the operations that drop the versions that newest displaces.
-func appendRetentionOps(ops []kv.Op, state kv.Reader, newest *Version) ([]kv.Op, error) {
-	if newest.number > RetainedCount {
-		displaced, found, err := getVersion(state, newest.prefix, newest.number-RetainedCount)
-		if err != nil {
-			return nil, err
-		}
-		if found && !displaced.IsApplied() {
-			ops = appendDropOps(ops, state, &displaced)
-		}
+// listDisplaced returns the versions that are no longer kept beside newest. older is the result of List,
+// which only an applied version needs.
+func listDisplaced(state kv.Reader, newest *Version, older []Version) (displaced []Version, err error) {
+	switch {
+	case !newest.IsApplied():
+	case newest.RepeatedIndex != 0:
+		isKept := func(version Version) bool { return version.Index <= newest.RepeatedIndex }
+		displaced = slices.DeleteFunc(slices.Clone(older), isKept)
+	default:
+		displaced = older[countRetained(newest, older):]
 	}
-	if !newest.IsApplied() {
-		return ops, nil
+	if newest.number <= RetainedCount {
+		return displaced, nil
 	}
-	older, err := List(state, newest.prefix)
-	if err != nil {
-		return nil, err
+	edit, found, err := getVersion(state, newest.prefix, newest.number-RetainedCount)
+	isListed := slices.ContainsFunc(displaced, func(version Version) bool { return version.number == edit.number })
+	if found && !edit.IsApplied() && !isListed {
+		displaced = append(displaced, edit)
 	}
-	for _, version := range older[countRetained(newest, older):] {
-		ops = appendDropOps(ops, state, &version)
-	}
-	return ops, nil
+	return displaced, err
 }
 
-// countRetained returns how many of older, which is newest first, stay beside newest.
-// The last of them is an applied version, because an edit needs its base's records.
+// countRetained returns how many of older, which is newest first, stay beside newest. The last of them is
+// an applied version that is not a repeat, because edits and repeats need its base records.
 func countRetained(newest *Version, older []Version) (retainedCount int) {
-	appliedCount, changingCount, size := 0, 0, 0
-	addVersion := func(version *Version) {
-		appliedCount++
-		size += version.UndoSize
-		if version.hasChanges() {
-			changingCount++
-		}
-	}
-	addVersion(newest)
+	appliedCount, size := 1, newest.UndoSize
 	for i := range older {
-		if !older[i].IsApplied() {
+		version := &older[i]
+		if !version.IsApplied() {
 			continue
 		}
-		isRequired := changingCount < minRetainedCount
-		isFull := changingCount == RetainedCount
-		addVersion(&older[i])
-		if appliedCount > maxAppliedCount || isFull || !isRequired && size > MaxRetainedSize {
+		if size += version.UndoSize; version.FirstRepeatUndoName != "" {
+			size += version.UndoSize // The first repeat has renewed the same entries.
+		}
+		if version.RepeatedIndex != 0 {
+			continue
+		}
+		if appliedCount++; appliedCount > RetainedCount || appliedCount > minRetainedCount && size > MaxRetainedSize {
 			break
 		}
 		retainedCount = i + 1
@@ -70,10 +63,18 @@ func countRetained(newest *Version, older []Version) (retainedCount int) {
 	return retainedCount
 }
 
-func appendDropOps(ops []kv.Op, state kv.Reader, version *Version) []kv.Op {
-	ops = appendDeleteOps(append(ops, records.Delete(version.formatName())), state, version.formatUndoPrefix())
+// appendDropOps appends the operations that delete version and its undo records, apart from those of keptUndoName.
+func appendDropOps(ops []kv.Op, state kv.Reader, version *Version, keptUndoName string) []kv.Op {
+	ops = append(kv.GrowOps(ops, 1), records.Delete(version.formatName()))
+	names := version.listUndoNames()
 	if version.IsApplied() {
-		ops = appendDeleteOps(ops, state, formatEditPrefix(version.prefix, version.Index))
+		names = append(names, formatBaseName(version.prefix, version.Index))
+	}
+	for _, name := range names {
+		if name != keptUndoName {
+			ops = appendDeleteOps(ops, state, visibleUndo.formatKey(name))
+			ops = appendDeleteOps(ops, state, hiddenUndo.formatKey(name))
+		}
 	}
 	return ops
 }
@@ -88,7 +89,7 @@ func appendDeleteOps(ops []kv.Op, state kv.Reader, keyPrefix []byte) []kv.Op {
 		if len(ops)-firstPointIndex == maxPointDeleteCount {
 			return append(ops[:firstPointIndex], deleteAll)
 		}
-		ops = append(ops, kv.Op{Kind: kv.Delete, Space: kv.System, Key: bytes.Clone(item.Key)})
+		ops = append(kv.GrowOps(ops, 1), kv.Op{Kind: kv.Delete, Space: kv.System, Key: bytes.Clone(item.Key)})
 	}
 	return ops
 }

@@ -13,13 +13,13 @@ import (
 func MoveUndoOpsFirst(ops []kv.Op) (reordered []kv.Op, undoOpCount int) {
 	var others []kv.Op
 	for _, op := range ops {
-		if op.Kind == kv.Put && bytes.HasPrefix(op.Key, []byte(undoPrefix)) {
-			reordered = append(reordered, op)
+		if op.Kind == kv.Put && isUndoKey(op.Key) {
+			reordered = append(kv.GrowOps(reordered, 1), op)
 		} else {
 			others = append(others, op)
 		}
 	}
-	return append(reordered, others...), len(reordered)
+	return kv.ConcatOps(reordered, others), len(reordered)
 }
 
 // BuildRewriteOp returns a put that leaves the meaning of a stored system record
@@ -28,7 +28,7 @@ func MoveUndoOpsFirst(ops []kv.Op) (reordered []kv.Op, undoOpCount int) {
 // A staged edit needs it when another edit has meanwhile been the first to change a key
 // since the applied version, and so has written a record that the staging would overwrite.
 func BuildRewriteOp(record kv.Item) (op kv.Op, isPossible bool) {
-	if !bytes.HasPrefix(record.Key, []byte(undoPrefix)) {
+	if !isUndoKey(record.Key) {
 		return kv.Op{}, false
 	}
 	reader := wire.NewReader(record.Value)

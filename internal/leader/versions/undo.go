@@ -10,7 +10,6 @@ import (
 
 	"github.com/hulvane/epilog/internal/leader/writeset"
 	"github.com/hulvane/epilog/internal/model/kv"
-	"github.com/hulvane/epilog/internal/model/system"
 	"github.com/hulvane/epilog/internal/model/wire"
 )
 
@@ -23,95 +22,149 @@ const (
 	MaxUndoSize = 2*kv.MaxTransactionSize + 64<<20
 )
 
-// undoWriter packs changes, which must come in key order, into undo records. A
-// record for each key would double the keys that every node has to index.
+// undoTable is the start of the keys of undo records. It is followed by the name of a series of
+// records, and by the last user key that the record lists.
+type undoTable string
+
+const (
+	visibleUndo undoTable = "undo/"
+	hiddenUndo  undoTable = "undo-hidden/"
+)
+
+func (t undoTable) formatKey(name string) []byte { return []byte(string(t) + name) }
+
+func isUndoKey(key []byte) bool {
+	return bytes.HasPrefix(key, []byte(visibleUndo)) || bytes.HasPrefix(key, []byte(hiddenUndo))
+}
+
+// formatUndoName names the undo records that v has written for itself.
+func (v *Version) formatUndoName() string {
+	if v.UndoID != "" {
+		return formatPrefixID(v.prefix) + "staged-" + v.UndoID + "/"
+	}
+	return v.formatName()
+}
+
+// listUndoNames names the undo records that belong to v, apart from its base records.
+func (v *Version) listUndoNames() (names []string) {
+	if v.hasChanges() {
+		names = append(names, v.formatUndoName())
+	}
+	if v.FirstRepeatUndoName != "" {
+		names = append(names, v.FirstRepeatUndoName)
+	}
+	return names
+}
+
+// formatBaseName names the base records of the applied version at baseIndex.
+func formatBaseName(prefix []byte, baseIndex uint64) string {
+	return fmt.Sprintf("%sedits-%d/", formatPrefixID(prefix), baseIndex)
+}
+
+// listBaseIndexes returns, oldest first, the applied versions for which v writes base records.
+func (v *Version) listBaseIndexes() (indexes []uint64) {
+	isFirstRepeat := v.IsApplied() && v.FirstRepeatUndoName == ""
+	if v.RepeatedIndex != 0 && !isFirstRepeat {
+		indexes = append(indexes, v.RepeatedIndex)
+	}
+	if !v.IsApplied() {
+		indexes = append(indexes, v.BaseIndex)
+	}
+	return indexes
+}
+
+// undoWriter writes the undo records of one version. It takes the changes in key order.
 type undoWriter struct {
-	state     kv.Reader
-	version   *Version
-	keyPrefix []byte
-	ops       []kv.Op
-	// baseSize is the part of totalSize that belongs to the base of an edit.
+	version *Version
+	ops     []kv.Op
+	// baseNames has the name for each of baseIndexes.
+	baseIndexes []uint64
+	baseNames   []string
+	// baseSize is the part of totalSize that is in base records.
 	totalSize, baseSize int
+	visible, hidden     undoSeries
+}
+
+// undoSeries packs entries into records. A record for each key would double the keys that every node has to index.
+type undoSeries struct {
+	table     undoTable
+	keyPrefix []byte
 	// entries is the value of the next record, and lastKey its last user key.
 	entries, lastKey []byte
-	// editPrefix is the result of formatEditPrefix, once needed.
-	editPrefix []byte
-	// mayRestoreBlock is the result of checkRemovedDeadline, once needed.
-	mayRestoreBlock *bool
 }
 
-func newUndoWriter(state kv.Reader, version *Version, ops []kv.Op) undoWriter {
-	return undoWriter{state: state, version: version, keyPrefix: version.formatUndoPrefix(), ops: ops}
-}
-
-func (w *undoWriter) addChange(change *writeset.Change) {
-	if w.version.IsApplied() {
-		w.version.RemovedDeadline = max(w.version.RemovedDeadline, change.Previous.ExpiresAt)
-	} else if change.Existed && (change.Previous.ModIndex <= w.version.BaseIndex || w.isFirstLift(change)) {
-		w.addBaseRecord(change)
-		return
+func newUndoWriter(version *Version, ops []kv.Op) *undoWriter {
+	name := version.formatUndoName()
+	w := &undoWriter{
+		version: version, ops: ops, baseIndexes: version.listBaseIndexes(),
+		visible: undoSeries{table: visibleUndo, keyPrefix: visibleUndo.formatKey(name)},
+		hidden:  undoSeries{table: hiddenUndo, keyPrefix: hiddenUndo.formatKey(name)},
 	}
-	previousSize := len(w.entries)
-	w.entries = appendUndoEntry(w.entries, change)
-	entrySize := len(w.entries) - previousSize
+	for _, index := range w.baseIndexes {
+		w.baseNames = append(w.baseNames, formatBaseName(version.prefix, index))
+	}
+	return w
+}
+
+func (w *undoWriter) addChange(change *KeyChange) {
+	if change.IsVisible {
+		w.addEntry(&w.visible, change.Key, change.Before.Visible)
+	}
+	if change.Before.Hidden != nil {
+		w.addEntry(&w.hidden, change.Key, change.Before.Hidden)
+	}
+}
+
+// addEntry records that key had previous, which is nil if it was absent.
+func (w *undoWriter) addEntry(series *undoSeries, key []byte, previous *kv.Item) {
+	change := writeset.Change{Key: key, Existed: previous != nil}
+	if change.Existed {
+		change.Previous = *previous
+		if i := slices.IndexFunc(w.baseIndexes, func(index uint64) bool { return previous.ModIndex <= index }); i >= 0 {
+			// The entry gets a record of its own, because the base records of all versions must be in key order together.
+			w.addRecord(append(series.table.formatKey(w.baseNames[i]), key...), appendUndoEntry(nil, &change))
+			op := &w.ops[len(w.ops)-1]
+			w.totalSize, w.baseSize = w.totalSize+len(op.Value), w.baseSize+op.Size()
+			return
+		}
+	}
+	previousSize := len(series.entries)
+	series.entries = appendUndoEntry(series.entries, &change)
+	entrySize := len(series.entries) - previousSize
 	w.totalSize += entrySize
-	if len(w.entries) > maxUndoRecordSize {
-		w.flushEntries(previousSize)
+	if len(series.entries) > maxUndoRecordSize {
+		w.flushEntries(series, previousSize)
 	}
-	w.lastKey = change.Key
+	series.lastKey = key
 	// Records also end at keys chosen by hash. So if an entry changes while a transaction
 	// is staged, the records after the next such key stay the same.
-	if xxhash.Sum64(change.Key)%maxUndoRecordSize < uint64(entrySize) {
-		w.flushEntries(len(w.entries))
+	if xxhash.Sum64(key)%maxUndoRecordSize < uint64(entrySize) {
+		w.flushEntries(series, len(series.entries))
 	}
 }
 
-// checkRemovedDeadline reports whether RemovedDeadline may be in the future. It counts every
-// clock step, because the mod_index of that item is unknown.
-func (w *undoWriter) checkRemovedDeadline() bool {
-	steps, err := system.LoadClockSteps(w.state)
-	return err != nil || w.version.Time.UnixNano() < steps.ComputeDeadline(w.version.RemovedDeadline, 0)
-}
-
-// isFirstLift reports whether an edit deletes a key that has no base record yet,
-// while a rollback could restore an earlier block of that key.
-func (w *undoWriter) isFirstLift(change *writeset.Change) bool {
-	if !change.Deleted || w.version.RemovedDeadline == 0 {
-		return false
-	}
-	if w.mayRestoreBlock == nil {
-		w.mayRestoreBlock = new(w.checkRemovedDeadline())
-	}
-	if !*w.mayRestoreBlock {
-		return false
-	}
-	_, found := w.state.GetItem(kv.System, w.formatBaseKey(change.Key))
-	return !found
-}
-
-func (w *undoWriter) formatBaseKey(key []byte) []byte {
-	if w.editPrefix == nil {
-		w.editPrefix = formatEditPrefix(w.version.prefix, w.version.BaseIndex)
-	}
-	return slices.Concat(w.editPrefix, key)
-}
-
-// addBaseRecord gives the entry a record of its own, because the records of all
-// edits of one base must be in key order together.
-func (w *undoWriter) addBaseRecord(change *writeset.Change) {
-	op := kv.Op{Space: kv.System, Key: w.formatBaseKey(change.Key), Value: appendUndoEntry(nil, change)}
-	w.ops = append(w.ops, op)
-	w.totalSize += len(op.Value)
-	w.baseSize += op.Size()
+func (w *undoWriter) addRecord(key, value []byte) {
+	w.ops = append(kv.GrowOps(w.ops, 1), kv.Op{Space: kv.System, Key: key, Value: value})
 }
 
 // flushEntries makes a record of the first size bytes, which end with lastKey's entry.
-func (w *undoWriter) flushEntries(size int) {
+func (w *undoWriter) flushEntries(series *undoSeries, size int) {
 	if size > 0 {
-		key := slices.Concat(w.keyPrefix, w.lastKey)
-		w.ops = append(w.ops, kv.Op{Space: kv.System, Key: key, Value: bytes.Clone(w.entries[:size])})
-		w.entries = append(w.entries[:0], w.entries[size:]...)
+		w.addRecord(slices.Concat(series.keyPrefix, series.lastKey), bytes.Clone(series.entries[:size]))
+		series.entries = append(series.entries[:0], series.entries[size:]...)
 	}
+}
+
+// finishRecords completes the UndoSize of the version, and returns all operations.
+func (w *undoWriter) finishRecords() []kv.Op {
+	w.flushEntries(&w.visible, len(w.visible.entries))
+	w.flushEntries(&w.hidden, len(w.hidden.entries))
+	if w.version.IsApplied() {
+		w.version.UndoSize += w.totalSize
+	} else {
+		w.version.UndoSize += w.baseSize
+	}
+	return w.ops
 }
 
 // The byte that follows the key of an undo entry.
@@ -166,10 +219,12 @@ func (e *undoEntry) wasLiveAt(index uint64) bool {
 	return e.Existed && e.Previous.ModIndex <= index && index < e.index
 }
 
-// scanUndoEntries yields the entries within keys of the records under keyPrefix.
+// scanEntries yields the entries within keys of the records called name.
 // At a malformed record it sets *failure and ends.
-func scanUndoEntries(state kv.Reader, keyPrefix []byte, keys kv.Range, failure *error) iter.Seq2[[]byte, undoEntry] {
-	undoKeys := kv.PrefixRange(keyPrefix)
+func (t undoTable) scanEntries(
+	state kv.Reader, name string, keys kv.Range, failure *error,
+) iter.Seq2[[]byte, undoEntry] {
+	undoKeys := kv.PrefixRange(t.formatKey(name))
 	undoKeys.Start = slices.Concat(undoKeys.Start, keys.Start)
 	return func(yield func([]byte, undoEntry) bool) {
 		for record := range state.Scan(kv.System, undoKeys) {

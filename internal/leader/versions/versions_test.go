@@ -1,6 +1,7 @@
 package versions
 
 import (
+	"bytes"
 	"encoding/json"
 	"fmt"
 	"math/rand/v2"
@@ -33,7 +34,8 @@ func (f *fixture) commitOps(ops ...kv.Op) {
 
 func (f *fixture) commitVersion(version Version, ops ...kv.Op) {
 	f.t.Helper()
-	allOps, err := AppendOps(slices.Clip(ops), f.state, testPrefix, writeset.New(ops), version, nil)
+	transaction := Transaction{State: f.state, Writes: writeset.New(ops)}
+	allOps, err := transaction.AppendOps(slices.Clip(ops), testPrefix, version, isAnyKey)
 	testutil.RequireNoError(f.t, err)
 	f.index++
 	f.state = f.state.ApplyOps(f.index, allOps)
@@ -50,6 +52,8 @@ func (f *fixture) readItems(index uint64) (items []kv.Item, err error) {
 	})
 	return items, err
 }
+
+func isAnyKey([]byte) bool { return true }
 
 func buildPut(key, value string) kv.Op { return kv.Op{Key: []byte(key), Value: []byte(value)} }
 
@@ -95,10 +99,66 @@ func TestAppliedVersionsSurviveAnyNumberOfEdits(t *testing.T) {
 				t.Fatalf("seed %d, index %d: items = %v, error = %v, expected %v", seed, index, items, err, expected)
 			}
 		}
-		for record := range f.state.Scan(kv.System, kv.PrefixRange([]byte(undoPrefix))) {
+		for record := range f.state.Scan(kv.System, kv.PrefixRange([]byte(visibleUndo))) {
 			if record.ModIndex < retained[0] {
 				t.Fatalf("seed %d: record %q of a dropped version remains", seed, record.Key)
 			}
+		}
+	}
+}
+
+// A repeat may change any key here, although a real one changes few, so that every way of storing an item is used.
+func TestRepeatsDisplaceNoVersionAndTakeBoundedSpace(t *testing.T) {
+	for seed := range uint64(10) {
+		f, random := &fixture{t: t, index: 1}, rand.New(rand.NewPCG(seed, 0))
+		states, isRequired := map[uint64][]kv.Item{1: nil}, map[uint64]bool{}
+		commitRandomOps := func(version Version, extraOps ...kv.Op) {
+			f.commitVersion(version, append(buildRandomOps(random, f.index), extraOps...)...)
+			states[f.index] = slices.Collect(f.state.Scan(kv.User, kv.Range{}))
+		}
+		for range 5 {
+			repeatCount := random.IntN(2) * random.IntN(2*RetainedCount)
+			for i := range 1 + repeatCount {
+				commitRandomOps(Version{IsPublication: true, IsRepeat: i > 0}, BuildMarkOp(testPrefix))
+				isRequired[f.index] = i == 0 || i == repeatCount
+				isRequired[f.index-1] = isRequired[f.index-1] || isRequired[f.index]
+				for range random.IntN(2) * random.IntN(RetainedCount+5) {
+					commitRandomOps(Version{})
+				}
+			}
+		}
+		for index, expected := range states {
+			items, err := f.readItems(index)
+			if errcode.Of(err) == errcode.Compacted && !isRequired[index] {
+				continue
+			}
+			if err != nil || !reflect.DeepEqual(items, expected) {
+				t.Fatalf("seed %d, index %d: items = %v, error = %v, expected %v", seed, index, items, err, expected)
+			}
+		}
+		kept, err := List(f.state, testPrefix)
+		if err != nil || len(kept) > 2*5+RetainedCount {
+			t.Fatalf("seed %d: %d versions are kept, error = %v, expected one repeat of each", seed, len(kept), err)
+		}
+		for record := range f.state.Scan(kv.System, kv.PrefixRange([]byte(visibleUndo))) {
+			hasPrefix := func(name string) bool { return bytes.HasPrefix(record.Key, visibleUndo.formatKey(name)) }
+			if !slices.ContainsFunc(listUndoNamesAt(kept, 0), hasPrefix) {
+				t.Fatalf("seed %d: record %q belongs to no kept version", seed, record.Key)
+			}
+		}
+	}
+}
+
+func TestEnclosingMarksAreFoundWithoutReadingTheirSiblings(t *testing.T) {
+	ops := []kv.Op{BuildMarkOp([]byte("r/")), BuildMarkOp([]byte("r/z/"))}
+	for i := range 1000 {
+		ops = append(ops, BuildMarkOp(fmt.Appendf(nil, "r/%d/", i)), BuildMarkOp(fmt.Appendf(nil, "q%d/", i)))
+	}
+	base := kvtest.Model{}.ApplyOps(2, ops)
+	for prefix, expected := range map[string]string{"r/z/a": "r/z/", "r/z": "r/", "r/999/": "r/999/", "r": "", "s/": ""} {
+		state := &writeset.Stack{Base: base, Budget: kv.NewBudget(30)}
+		if actual, _ := FindInnermostMark(state, []byte(prefix)); string(actual) != expected || state.Budget.IsExhausted() {
+			t.Errorf("innermost mark of %q = %q, expected %q within the budget", prefix, actual, expected)
 		}
 	}
 }
@@ -120,7 +180,7 @@ func TestEditsOfOneKeyTakeBoundedSpace(t *testing.T) {
 
 func TestRetentionLimits(t *testing.T) {
 	small, large := Version{PutCount: 1}, Version{PutCount: 1, UndoSize: MaxRetainedSize / 3}
-	huge, unchanged, edit := Version{PutCount: 1, UndoSize: MaxRetainedSize}, Version{}, Version{BaseIndex: 1}
+	huge, repeat, edit := Version{PutCount: 1, UndoSize: MaxRetainedSize}, Version{RepeatedIndex: 1}, Version{BaseIndex: 1}
 	tests := []struct {
 		name          string
 		versions      []Version
@@ -129,8 +189,7 @@ func TestRetentionLimits(t *testing.T) {
 		{"count", slices.Repeat([]Version{small}, 30), RetainedCount},
 		{"size", slices.Repeat([]Version{large}, 10), 3},
 		{"the previous version stays", []Version{huge, edit, huge, edit, huge}, 3},
-		{"unchanged versions displace none", slices.Repeat([]Version{unchanged, small}, 30), 2 * RetainedCount},
-		{"unchanged versions are bounded", slices.Repeat([]Version{unchanged}, 300), maxAppliedCount},
+		{"repeats displace none", slices.Repeat([]Version{small, repeat}, 30), 2*RetainedCount - 1},
 	}
 	for _, test := range tests {
 		if count := 1 + countRetained(&test.versions[0], test.versions[1:]); count != test.expectedCount {
@@ -154,11 +213,6 @@ func TestFormat1VersionsStayReadable(t *testing.T) {
 		testutil.RequireNoError(t, json.Unmarshal([]byte(line), &record))
 		op := kv.Op{Space: record.Space, Key: []byte(record.Key), Value: record.Value, ExpiresAt: record.ExpiresAt}
 		f.state = f.state.ApplyOps(record.ModIndex, []kv.Op{op})
-	}
-	scope, err := LoadScope(f.state, testPrefix)
-	if err != nil || scope.FindOwner("r/own", 3, 1) != OwnerRuleSet ||
-		scope.FindOwner("r/ban", 4, 1) != OwnerOtherWriter {
-		t.Errorf("scope = %+v, error = %v, expected that only the last apply owns expiring keys", scope, err)
 	}
 	for range 2 * RetainedCount {
 		f.commitOps(buildPut("r/a", "edited"), buildPut("r/b", "edited"))

@@ -2,6 +2,7 @@ package writeset
 
 import (
 	"iter"
+	"slices"
 
 	"github.com/hulvane/epilog/internal/model/kv"
 )
@@ -12,6 +13,23 @@ type Change struct {
 	// Previous is the key's item before the change, if Existed.
 	Previous         kv.Item
 	Existed, Deleted bool
+	// Put is the last put of the key, unless Deleted.
+	Put *kv.Op
+}
+
+// ListLastPuts returns, in order, the puts of key after its last deletion, and whether s has such a deletion.
+func (s *Set) ListLastPuts(space kv.Space, key []byte) (puts []*kv.Op, followsDelete bool) {
+	set := &s.spaces[space]
+	index, isPoint := set.findPoint(key)
+	if !isPoint || set.points[index].putCount == 0 {
+		return nil, isPoint || set.isInDeletedRange(key)
+	}
+	last := &set.points[index]
+	if last.putCount > 1 {
+		puts = slices.Collect(s.ScanOverriddenPuts(space, kv.KeyRange(key)))
+		puts = puts[len(puts)+1-int(last.putCount):]
+	}
+	return append(puts, last.op), last.followsDelete || set.isInDeletedRange(key)
 }
 
 // ScanPuts yields the puts that s leaves visible within keys.
@@ -57,6 +75,9 @@ func (s *Set) Diff(state kv.Reader, space kv.Space, keys kv.Range) iter.Seq[Chan
 		yieldPointsBefore := func(end []byte) bool {
 			for ; len(points) > 0 && (kv.Range{End: end}).EndsAfter(points[0].op.Key); points = points[1:] {
 				change := Change{Key: points[0].op.Key, Deleted: points[0].op.Kind == kv.Delete}
+				if !change.Deleted {
+					change.Put = points[0].op
+				}
 				change.Previous, change.Existed = state.GetItem(space, change.Key)
 				if (change.Existed || !change.Deleted) && !yield(change) {
 					return false

@@ -139,6 +139,19 @@ func TestDiffListsExactlyTheChangedKeys(t *testing.T) {
 		}
 		set := New(ops)
 		actual := slices.Collect(set.Diff(before, kv.User, keys))
+		for i := range actual {
+			change := &actual[i]
+			item, _ := after.GetItem(kv.User, change.Key)
+			puts, followsDelete := set.ListLastPuts(kv.User, change.Key)
+			putCount := item.Version - change.Previous.Version
+			if followsDelete {
+				putCount = item.Version
+			}
+			isLast := change.Deleted || change.Put == puts[len(puts)-1] && bytes.Equal(change.Put.Value, item.Value)
+			if change.Put = nil; !isLast || uint64(len(puts)) != putCount {
+				t.Fatalf("seed %d: last puts of %q = %v, expected %d that give %v", seed, change.Key, puts, putCount, item)
+			}
+		}
 		if !reflect.DeepEqual(actual, expected) {
 			t.Fatalf("seed %d: Diff = %v, expected %v", seed, actual, expected)
 		}

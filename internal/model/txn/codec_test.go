@@ -31,7 +31,10 @@ func buildIntentRequest() *Request {
 			Target: "7", OmittedIndex: 1, OmittedHash: 2,
 			Confirmed: Confirmation{All: true, Loss: true, AddedIndex: 3, RestoredIndex: 4},
 			PastState: &PastState{
-				Items: []kv.Item{{Key: []byte("r/b"), Value: []byte("2"), ModIndex: 5, ExpiresAt: 6}}, OmittedCount: 8,
+				Items: []PastItem{{IsHidden: true, Item: kv.Item{
+					Key: []byte("r/b"), Value: []byte("2"), ModIndex: 5, ExpiresAt: 6, ElapsedDeadline: 7, IsPublished: true,
+				}}},
+				OmittedCount: 8,
 			},
 		}},
 	}

@@ -21,6 +21,9 @@ type extension struct {
 	readInto  func(*wire.Reader, *Request)
 }
 
+// pastOwnersTag is required with an expiring PastItem, which would otherwise pass for a temporary value.
+const pastOwnersTag = 5
+
 // extensions is in the order of the tags.
 var extensions = []extension{
 	{tag: 1, isSet: hasIntent, appendTo: appendIntent, readInto: readIntent},
@@ -30,6 +33,10 @@ var extensions = []extension{
 		tag: 4, isSet: func(r *Request) bool { return r.CountsSkipped },
 		appendTo: func(buffer []byte, _ *Request) []byte { return buffer },
 		readInto: func(_ *wire.Reader, r *Request) { r.CountsSkipped = true },
+	},
+	{
+		tag: pastOwnersTag, isDerived: true, isSet: hasExpiringPastItems,
+		appendTo: appendPastOwners, readInto: readPastOwners,
 	},
 
 	stepsExtension,
@@ -56,6 +63,7 @@ func (r *Request) appendExtensions(buffer []byte, includesDerived bool) []byte {
 
 // readExtensions reads the rest of reader.
 func (r *Request) readExtensions(reader *wire.Reader) {
+	hasPastOwners := false
 	for remaining := extensions; reader.Len() > 0; {
 		tag := reader.Byte()
 		index := slices.IndexFunc(remaining, func(e extension) bool { return e.tag == tag })
@@ -64,6 +72,9 @@ func (r *Request) readExtensions(reader *wire.Reader) {
 			return
 		}
 		remaining[index].readInto(reader, r)
-		remaining = remaining[index+1:]
+		remaining, hasPastOwners = remaining[index+1:], hasPastOwners || tag == pastOwnersTag
+	}
+	if !hasPastOwners && hasExpiringPastItems(r) {
+		reader.Failf("expiring past items without extension %d", pastOwnersTag)
 	}
 }

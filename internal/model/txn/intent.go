@@ -37,9 +37,26 @@ type Confirmation struct {
 	RestoredIndex uint64 `json:"restored_index,omitzero"`
 }
 
+// PastItem is one value of a key in a past state.
+type PastItem struct {
+	kv.Item
+	IsHidden bool
+}
+
+// AppendOwner appends what item has beside its key, value, indexes and ExpiresAt.
+func (item *PastItem) AppendOwner(buffer []byte) []byte {
+	buffer = wire.AppendBool(wire.AppendBool(buffer, item.IsPublished), item.IsHidden)
+	return wire.AppendUvarints(buffer, uint64(item.ElapsedDeadline))
+}
+
+// ReadOwner reads what AppendOwner wrote into item.
+func (item *PastItem) ReadOwner(reader *wire.Reader) {
+	item.IsPublished, item.IsHidden, item.ElapsedDeadline = reader.Bool(), reader.Bool(), int64(reader.Uvarint())
+}
+
 // PastState is the keys at the Target of a rollback, which a node has read from the log.
 type PastState struct {
-	Items []kv.Item
+	Items []PastItem
 	// OmittedCount counts the permanent keys that Items lacks because they are still stored.
 	OmittedCount uint64
 }
@@ -55,7 +72,7 @@ type Summary struct {
 	Updated   int `json:"updated"`
 	Deleted   int `json:"deleted"`
 	Unchanged int `json:"unchanged"`
-	// KeptExpiring counts other writers' expiring keys, and KeptNested the keys of nested rule sets.
+	// KeptExpiring counts the keys that have only a temporary value, and KeptNested the keys of nested rule sets.
 	KeptExpiring int `json:"kept_expiring"`
 	KeptNested   int `json:"kept_nested"`
 }
@@ -125,7 +142,7 @@ func (r *Request) GetIntent() *Intent {
 }
 
 // ListPastItems returns the items of the PastState of r.
-func (r *Request) ListPastItems() []kv.Item {
+func (r *Request) ListPastItems() []PastItem {
 	if intent := r.GetIntent(); intent != nil && intent.PastState != nil {
 		return intent.PastState.Items
 	}
@@ -138,9 +155,9 @@ func (r *Request) validateIntent() error {
 	switch {
 	case intent == nil:
 		return nil
-	case !p.IsComplete || p.RestoredIndex|p.OtherWriterOpCount != 0:
+	case !p.IsComplete || p.RestoredIndex != 0:
 		return errcode.New(errcode.InvalidRequest,
-			"confirmed needs complete or rollback_to, and excludes restored_index and other_writer_op_count")
+			"confirmed needs complete or rollback_to, and excludes restored_index")
 	case intent.Target == "":
 		return nil
 	case intent.OmittedIndex != 0 || slices.ContainsFunc(r.Ops[p.countImpliedOps():], isUserOp):
@@ -181,7 +198,7 @@ func appendIntentAdditions(buffer []byte, r *Request) []byte {
 	if past == nil {
 		return buffer
 	}
-	buffer = wire.AppendList(buffer, past.Items, func(buffer []byte, item *kv.Item) []byte {
+	buffer = wire.AppendList(buffer, past.Items, func(buffer []byte, item *PastItem) []byte {
 		buffer = wire.AppendBytes(wire.AppendBytes(buffer, item.Key), item.Value)
 		return wire.AppendUvarints(buffer, item.ModIndex, uint64(item.ExpiresAt))
 	})
@@ -201,12 +218,33 @@ func readIntentAdditions(reader *wire.Reader, r *Request) {
 	if !reader.Bool() {
 		return
 	}
-	items := wire.ReadList(reader, minItemSize, func(reader *wire.Reader) kv.Item {
-		return kv.Item{
+	items := wire.ReadList(reader, minItemSize, func(reader *wire.Reader) PastItem {
+		return PastItem{Item: kv.Item{
 			Key: reader.Bytes(), Value: reader.Bytes(), ModIndex: reader.Uvarint(), ExpiresAt: int64(reader.Uvarint()),
-		}
+		}}
 	})
 	intent.PastState = &PastState{Items: items, OmittedCount: reader.Uvarint()}
+}
+
+func hasExpiringPastItems(r *Request) bool {
+	return slices.ContainsFunc(r.ListPastItems(), func(item PastItem) bool { return item.ExpiresAt != 0 })
+}
+
+func appendPastOwners(buffer []byte, r *Request) []byte {
+	for _, item := range r.ListPastItems() {
+		buffer = item.AppendOwner(buffer)
+	}
+	return buffer
+}
+
+func readPastOwners(reader *wire.Reader, r *Request) {
+	items := r.ListPastItems()
+	for i := range items {
+		items[i].ReadOwner(reader)
+	}
+	if !hasExpiringPastItems(r) {
+		reader.Failf("a list of owners without an expiring past item")
+	}
 }
 
 func hasDeadline(op kv.Op) bool { return op.ExpiresAt != 0 }

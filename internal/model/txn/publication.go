@@ -3,7 +3,6 @@ package txn
 import (
 	"bytes"
 	"regexp"
-	"slices"
 
 	"github.com/hulvane/epilog/internal/model/errcode"
 	"github.com/hulvane/epilog/internal/model/kv"
@@ -16,19 +15,16 @@ type Publication struct {
 	// IsComplete says that Ops delete Prefix and then put every key of the rule set.
 	// The leader replaces them by the difference from its state at the commit.
 	IsComplete bool
-	// Prune makes nested rule sets and other writers' expiring keys part of the rule set.
+	// Prune makes nested rule sets part of the rule set, and removes temporary values.
 	Prune bool
 	Tag   string
 	// RestoredIndex is the target of a rollback, or 0.
 	RestoredIndex uint64
-	// OtherWriterOpCount counts the leading puts with which a rollback restores expiring keys
-	// of other writers. Those keys do not become part of the rule set.
-	OtherWriterOpCount uint64
-	// NotPublishedSince, unless 0, is the condition that Prefix has had no publication
+	// NotPublishedSince, unless 0, is the condition that Prefix has had no applied version
 	// after that index.
 	NotPublishedSince uint64
-	// UnchangedSince, unless 0, is the condition that no key of the rule set was put after that index, that it has
-	// lost an expiring key only by expiry, and that it still has PermanentKeyCount keys that do not expire.
+	// UnchangedSince, unless 0, is the condition that the rule set has not changed after that index. Outside any
+	// rule set nothing records a deletion, so Prefix must also still have PermanentKeyCount keys that do not expire.
 	UnchangedSince, PermanentKeyCount uint64
 	Intent                            *Intent
 }
@@ -62,11 +58,6 @@ func (p *Publication) countImpliedOps() int {
 	return 0
 }
 
-// SelectOtherWriterOps returns the part of a valid request's ops that OtherWriterOpCount counts.
-func (p *Publication) SelectOtherWriterOps(ops []kv.Op) []kv.Op {
-	return ops[p.countImpliedOps():][:p.OtherWriterOpCount]
-}
-
 func (r *Request) validatePublication() error {
 	p, ops := r.Publication, r.Ops
 	if p == nil {
@@ -86,17 +77,14 @@ func (r *Request) validatePublication() error {
 	if p.IsComplete && (len(ops) == 0 || ops[0].Kind != kv.DeleteRange || !bytes.Equal(ops[0].Key, p.Prefix)) {
 		return errcode.New(errcode.InvalidRequest, "a complete rule set must start by deleting its prefix %q", p.Prefix)
 	}
-	isNotExpiringPut := func(op kv.Op) bool { return op.Kind != kv.Put || op.Space != kv.User || op.TTL == 0 }
-	if p.OtherWriterOpCount > uint64(len(ops)-p.countImpliedOps()) ||
-		slices.ContainsFunc(p.SelectOtherWriterOps(ops), isNotExpiringPut) {
-		return errcode.New(errcode.InvalidRequest,
-			"other_writer_op_count is %d, but fewer leading operations are puts with a ttl", p.OtherWriterOpCount)
-	}
 	if err := r.validateIntent(); err != nil || p.Tag == "" {
 		return err
 	}
 	return ValidateTag(p.Tag)
 }
+
+// reservedField ends an encoded Publication. Stored digests and leaders of format 2 depend on it.
+const reservedField = 0
 
 func appendPublication(buffer []byte, p *Publication) []byte {
 	buffer = wire.AppendBool(buffer, p != nil)
@@ -106,18 +94,20 @@ func appendPublication(buffer []byte, p *Publication) []byte {
 	buffer = wire.AppendBytes(wire.AppendBytes(buffer, p.Prefix), p.Tag)
 	buffer = wire.AppendBool(wire.AppendBool(buffer, p.IsComplete), p.Prune)
 	return wire.AppendUvarints(buffer, p.RestoredIndex, p.NotPublishedSince, p.UnchangedSince, p.PermanentKeyCount,
-		p.OtherWriterOpCount)
+		reservedField)
 }
 
 func readPublication(reader *wire.Reader) *Publication {
 	if !reader.Bool() {
 		return nil
 	}
-	return &Publication{
+	p := &Publication{
 		Prefix: reader.Bytes(), Tag: reader.Text(), IsComplete: reader.Bool(), Prune: reader.Bool(),
 		RestoredIndex: reader.Uvarint(), NotPublishedSince: reader.Uvarint(),
-		UnchangedSince: reader.Uvarint(), PermanentKeyCount: reader.Uvarint(), OtherWriterOpCount: reader.Uvarint(),
+		UnchangedSince: reader.Uvarint(), PermanentKeyCount: reader.Uvarint(),
 	}
+	reader.Enum(reservedField)
+	return p
 }
 
 // ShareCount is what the percentages of one guard have counted in the earlier parts of a check.
@@ -125,7 +115,7 @@ type ShareCount struct {
 	Guard []byte `json:"guard_base64"`
 	// Kind is "delete", "add" or "change".
 	Kind string `json:"kind"`
-	// RuleSets counts the keys of all rule sets, Temporary the temporary blocks, and Own the keys of RuleSet.
+	// RuleSets counts the keys of all rule sets, Temporary the temporary keys, and Own the keys of RuleSet.
 	RuleSets  int    `json:"rule_sets,omitzero"`
 	Temporary int    `json:"temporary,omitzero"`
 	RuleSet   []byte `json:"rule_set_base64,omitempty"`

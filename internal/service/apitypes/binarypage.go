@@ -21,6 +21,27 @@ import (
 // A key is never empty, so a page that was cut short cannot be taken for a whole one.
 const BinaryPageType = "application/vnd.epilog.page"
 
+// OwnerPageType is BinaryPageType with one more number after each item: the sum of 1 if it expires and is the
+// entry of a rule set, and 2 if it is the hidden value of the preceding item.
+const OwnerPageType = "application/vnd.epilog.owner-page"
+
+const (
+	ownerPublished = 1 << iota
+	ownerHidden
+)
+
+// AppendOwner appends what follows item in a page of OwnerPageType.
+func AppendOwner(buffer []byte, item *kv.Item, isHidden bool) []byte {
+	var owner byte
+	if item.IsPublished {
+		owner |= ownerPublished
+	}
+	if isHidden {
+		owner |= ownerHidden
+	}
+	return append(buffer, owner)
+}
+
 // AppendBinaryPageStart appends what precedes the items of a page.
 func AppendBinaryPageStart(buffer []byte, index uint64) []byte {
 	return binary.AppendUvarint(buffer, index)
@@ -83,13 +104,25 @@ func (r *pageReader) readValue() []byte {
 }
 
 // ReadBinaryPage decodes a response of BinaryPageType.
-func ReadBinaryPage(input io.Reader) (Page, error) {
+func ReadBinaryPage(input io.Reader) (Page, error) { return readPage(input, false) }
+
+// ReadOwnerPage decodes a response of OwnerPageType.
+func ReadOwnerPage(input io.Reader) (Page, error) { return readPage(input, true) }
+
+func readPage(input io.Reader, hasOwners bool) (Page, error) {
 	reader := pageReader{input: bufio.NewReaderSize(input, 32<<10)}
 	page := Page{Index: reader.readNumber(), Items: []Item{}}
 	for key := reader.readText(); key != "" && reader.err == nil; key = reader.readText() {
 		item := Item{Key: key, ModIndex: reader.readNumber()}
 		item.ExpiresAt = ConvertExpiry(int64(reader.readNumber()))
 		item.Value = reader.readValue()
+		if hasOwners {
+			owner := reader.readNumber()
+			if item.IsPublished = owner&ownerPublished != 0; owner&ownerHidden != 0 && len(page.Items) > 0 {
+				page.Items[len(page.Items)-1].Hidden = new(item)
+				continue
+			}
+		}
 		if len(page.Items) == cap(page.Items) {
 			page.Items = slices.Grow(page.Items, max(128, 3*len(page.Items))) // append would copy five times as much.
 		}

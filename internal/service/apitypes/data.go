@@ -45,6 +45,10 @@ type Item struct {
 	ModIndex uint64
 	// ExpiresAt is zero for a key without a time to live.
 	ExpiresAt time.Time
+	// IsPublished is set if the item expires and is the entry of a rule set. Hidden is the other value of the key,
+	// or nil. Only a page of OwnerPageType has these two.
+	IsPublished bool
+	Hidden      *Item
 }
 
 // ConvertExpiry returns the ExpiresAt of an Item or an Op for that of a kv.Item or a kv.Op.

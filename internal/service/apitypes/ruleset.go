@@ -11,17 +11,15 @@ type Publication struct {
 	// Complete says that the puts are the whole rule set. The leader deletes its other
 	// keys, and leaves a permanent key untouched if its value is the same.
 	Complete bool `json:"complete,omitzero"`
-	// Prune makes nested rule sets and other writers' expiring keys part of the rule set.
+	// Prune makes nested rule sets part of the rule set, and removes temporary values.
 	Prune bool   `json:"prune,omitzero"`
 	Tag   string `json:"tag,omitempty"`
 	// RestoredIndex is the target of a rollback.
 	RestoredIndex uint64 `json:"restored_index,omitzero"`
-	// OtherWriterOpCount counts the leading puts with a TTL whose keys do not join the rule set.
-	OtherWriterOpCount uint64 `json:"other_writer_op_count,omitzero"`
-	// NotPublishedSince is the condition that the prefix has had no publication since.
+	// NotPublishedSince is the condition that the prefix has had no applied version since.
 	NotPublishedSince uint64 `json:"not_published_since,omitzero"`
-	// UnchangedSince is the condition that no key of the rule set was put since, and
-	// that PermanentKeyCount of them do not expire.
+	// UnchangedSince is the condition that the rule set has not changed since. Outside
+	// any rule set, PermanentKeyCount of the keys under the prefix must also not expire.
 	UnchangedSince    uint64 `json:"unchanged_since,omitzero"`
 	PermanentKeyCount uint64 `json:"permanent_key_count,omitzero"`
 	// Confirmed, if set, makes a complete publication or a rollback fail on any other consequence that
@@ -65,25 +63,12 @@ type RuleSet struct {
 	// InheritedIndex is set until the first publication of a prefix within a rule set. It is the last
 	// applied version of that rule set that included the keys under the prefix.
 	InheritedIndex uint64 `json:"inherited_index,omitzero"`
-	// KeptIndex is set if InheritedIndex is no longer a kept version. It is the mark that separated the prefix.
+	// KeptIndex is set with InheritedIndex. It is that version, or the later mark that separated the prefix.
 	KeptIndex uint64 `json:"kept_index,omitzero"`
 	// NestedPrefixes holds the outermost rule sets below the prefix, in order.
 	NestedPrefixes [][]byte `json:"nested_prefixes_base64"`
-	// OwnerIndexes holds, in order, each mod_index that the rule set's own expiring keys can have.
-	OwnerIndexes []uint64 `json:"owner_indexes"`
-	// RestoredDeadlines holds, in order and in Unix nanoseconds, the expires_at of the keys that
-	// have one of OwnerIndexes, but that a rollback has restored for another writer.
-	RestoredDeadlines []int64 `json:"restored_deadlines,omitempty"`
-	// RestoredDelays holds, by the mod_index of a rollback, the nanoseconds of clock steps by which
-	// the expires_at of its keys may exceed those that were requested.
-	RestoredDelays map[uint64][]int64 `json:"restored_delays,omitempty"`
-	// RetiredIndexes and RetiredDeadlines extend OwnerIndexes and RestoredDeadlines to earlier states.
-	RetiredIndexes   []uint64 `json:"retired_indexes"`
-	RetiredDeadlines []int64  `json:"retired_deadlines,omitempty"`
-	// RemovedKeys holds, in order, the other writers' keys that the applied versions after the
-	// parameter removed_since deleted or replaced. It continues at NextRemovedKey, if that is set.
-	RemovedKeys    [][]byte `json:"removed_keys_base64,omitempty"`
-	NextRemovedKey []byte   `json:"next_removed_key_base64,omitempty"`
+	// LastChangeIndex is the least UnchangedSince that holds without Prune. It is 0 outside any rule set.
+	LastChangeIndex uint64 `json:"last_change_index,omitzero"`
 }
 
 // CheckResult is the response of POST /v1/ruleset/check.

@@ -402,7 +402,7 @@ func FuzzDecoders(f *testing.F) {
 		if decoded, err := decodeRequest(data); err == nil && decoded.method > methodCheckToken {
 			t.Errorf("accepted method %d", decoded.method)
 		}
-		if items, hasMore, err := decodePage(wire.NewReader(data)); err == nil && hasMore && len(items) == 0 {
+		if items, hasMore, err := decodePage(wire.NewReader(data), readItem); err == nil && hasMore && len(items) == 0 {
 			t.Error("accepted a page that makes no progress")
 		}
 		observed, err := decodeReport(wire.NewReader(data), time.Now())

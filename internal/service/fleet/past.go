@@ -9,10 +9,12 @@ import (
 	"time"
 
 	"github.com/hulvane/epilog/internal/base/syncutil"
+	"github.com/hulvane/epilog/internal/leader/versions"
 	"github.com/hulvane/epilog/internal/model/block"
 	"github.com/hulvane/epilog/internal/model/errcode"
 	"github.com/hulvane/epilog/internal/model/kv"
 	"github.com/hulvane/epilog/internal/model/system"
+	"github.com/hulvane/epilog/internal/model/txn"
 	"github.com/hulvane/epilog/internal/model/wire"
 	"github.com/hulvane/epilog/internal/store"
 )
@@ -128,6 +130,31 @@ func (p *pastReader) appendPage(ctx context.Context, response []byte, r request)
 		response = wire.AppendList(wire.AppendBool(response, hasMore), items, appendItem)
 	})
 	return response, err
+}
+
+// appendValuePage never separates a hidden value from its visible one, because the next page starts after that key.
+func (p *pastReader) appendValuePage(ctx context.Context, response []byte, r request) ([]byte, error) {
+	var failure error
+	err := p.readState(ctx, r.index, r.keys, func(view *store.View) {
+		var items []txn.PastItem
+		size, hasMore := 0, false
+		for item := range versions.ScanPastItems(view, r.keys, &failure) {
+			if hasMore = !item.IsHidden && size >= maxPageSize; hasMore {
+				break
+			}
+			items, size = append(items, item), size+len(item.Key)+len(item.Value)+minItemSize
+		}
+		response = wire.AppendList(wire.AppendBool(response, hasMore), items, func(b []byte, item *txn.PastItem) []byte {
+			return item.AppendOwner(appendItem(b, &item.Item))
+		})
+	})
+	return response, cmp.Or(err, failure)
+}
+
+func readPastItem(reader *wire.Reader) txn.PastItem {
+	item := txn.PastItem{Item: readItem(reader)}
+	item.ReadOwner(reader)
+	return item
 }
 
 const minItemSize = 6

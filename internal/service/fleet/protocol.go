@@ -34,6 +34,8 @@ const (
 	methodStoreRenderers
 	// methodContacts returns how long ago the responder last heard from each site.
 	methodContacts
+	// methodScanValues is methodScan with the owner of each item, and with hidden values.
+	methodScanValues
 )
 
 type request struct {
@@ -63,7 +65,7 @@ func decodeRequest(encoded []byte) (request, error) {
 		reader.Failf("format version %d, expected %d", version, formatVersion)
 	}
 	decoded := request{
-		method: method(reader.Enum(byte(methodContacts))), index: reader.Uvarint(), limit: reader.Uvarint(),
+		method: method(reader.Enum(byte(methodScanValues))), index: reader.Uvarint(), limit: reader.Uvarint(),
 		keys: kv.Range{Start: reader.Bytes(), End: reader.Bytes()}, secretHash: reader.Text(), relayTo: reader.Text(),
 	}
 	if decoded.method == methodStoreRenderers {
@@ -104,6 +106,8 @@ func (f *Fleet) handleCall(ctx context.Context, caller transport.Identity, encod
 		return f.appendLineage(response, decoded.index, decoded.limit)
 	case methodContacts:
 		return f.appendContacts(response)
+	case methodScanValues:
+		return f.past.appendValuePage(ctx, response, decoded)
 	case methodCheckToken:
 		return response, f.checkLocalToken(decoded.secretHash)
 	default:

@@ -1,0 +1,57 @@
+package versions
+
+import (
+	"github.com/hulvane/epilog/internal/model/kv"
+	"github.com/hulvane/epilog/internal/model/system"
+)
+
+// lastChanges has a record for each prefix that is or was marked. A transaction does not know its own
+// index, so the fact is the ModIndex of the record: that of the last applied version or change of an entry.
+const lastChanges system.Table[bool] = "last-change/"
+
+// BuildChangeOp returns the operation that makes its transaction the last change of prefix.
+func BuildChangeOp(prefix []byte) kv.Op { return lastChanges.Put(string(prefix), true) }
+
+func getModIndex(state kv.Reader, key []byte) uint64 {
+	record, _ := state.GetItem(kv.System, key)
+	return record.ModIndex
+}
+
+// FindLastChangeIndex returns the index after which the rule set under prefix has not changed, as
+// --if-unchanged-since defines it. A mark or an unmark that overlaps prefix counts, because it moves keys
+// between rule sets. With isPruned, every write under prefix counts.
+//
+// If isCovered is false, no mark covers prefix. Nothing has then recorded the writes to its keys
+// outside the prefixes that are or were marked, so the caller must also compare those keys.
+func FindLastChangeIndex(state kv.Reader, prefix []byte, isPruned bool) (index uint64, isCovered bool) {
+	innermost, isCovered := FindInnermostMark(state, prefix)
+	for _, mark := range listOverlapping(state, Marks, prefix) {
+		index = max(index, mark.CreateIndex)
+		marked := string(mark.Key[len(Marks):])
+		isInnermost, isNested := isCovered && len(marked) == len(innermost), len(marked) > len(prefix)
+		if !isInnermost && (!isNested || !isPruned) {
+			continue
+		}
+		changeIndex := getModIndex(state, lastChanges.Key(marked))
+		// A rule set of format 2 has no record until its next change, so its last write stands in.
+		if isPruned || changeIndex == 0 {
+			changeIndex = getModIndex(state, lastNumbers.Key(marked))
+		}
+		index = max(index, changeIndex)
+	}
+	for _, unmark := range listOverlapping(state, Unmarks, prefix) {
+		if index = max(index, unmark.ModIndex); !isCovered {
+			index = max(index, getModIndex(state, lastChanges.Key(string(unmark.Key[len(Unmarks):]))))
+		}
+	}
+	return index, isCovered
+}
+
+// FindLastVersionIndex returns the index after which prefix has had no applied version. applied is
+// the result of ListApplied. An unmark deletes the versions, so it stands in for them.
+func FindLastVersionIndex(state kv.Reader, prefix []byte, applied []Version) uint64 {
+	if len(applied) > 0 {
+		return applied[0].Index
+	}
+	return getModIndex(state, Unmarks.Key(string(prefix)))
+}

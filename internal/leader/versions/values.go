@@ -1,0 +1,311 @@
+package versions
+
+import (
+	"bytes"
+	"cmp"
+	"fmt"
+	"iter"
+	"slices"
+
+	"github.com/hulvane/epilog/internal/leader/writeset"
+	"github.com/hulvane/epilog/internal/model/errcode"
+	"github.com/hulvane/epilog/internal/model/kv"
+	"github.com/hulvane/epilog/internal/model/txn"
+	"github.com/hulvane/epilog/internal/model/wire"
+)
+
+const (
+	// hiddenPrefix is followed by a user key. Its record holds Values.Hidden or Values.Removed.
+	hiddenPrefix = "hidden/"
+	// MaxRevealedSize bounds a value that expiry may have to reveal. That transaction is never
+	// staged, so the value and its copy for each marked prefix must fit in one block.
+	MaxRevealedSize = 256 << 10
+)
+
+// The kinds of a record under hiddenPrefix.
+const (
+	recordHidden byte = iota
+	recordRemoved
+)
+
+// HiddenRecords is the system keys of all hidden values.
+var HiddenRecords = kv.PrefixRange([]byte(hiddenPrefix))
+
+// FormatHiddenKey returns the system key of the hidden value of a user key.
+func FormatHiddenKey(key []byte) []byte { return slices.Concat([]byte(hiddenPrefix), key) }
+
+// GetHiddenRange returns the system keys of the hidden values of the user keys under prefix.
+func GetHiddenRange(prefix []byte) kv.Range { return kv.PrefixRange(FormatHiddenKey(prefix)) }
+
+// IsTemporary reports whether item is a temporary value. Any other item is an entry of a rule set.
+func IsTemporary(item *kv.Item) bool { return item.ExpiresAt != 0 && !item.IsPublished }
+
+// IsSameValue reports whether a and b are both nil, or have the same bytes, deadline and owner.
+func IsSameValue(a, b *kv.Item) bool {
+	if a == nil || b == nil {
+		return a == b
+	}
+	return a.GetDeadline() == b.GetDeadline() && IsTemporary(a) == IsTemporary(b) && bytes.Equal(a.Value, b.Value)
+}
+
+// Values is everything that is stored for one user key. Any field may be nil.
+//
+// Invariants: if Hidden is set, so is Visible, and one of them is the entry and the other the temporary
+// value. Hidden always expires. Removed is set only while the key has no temporary value, so it can share
+// the record of Hidden.
+//
+// A value that a transaction leaves alone keeps its pointer, which is how AppendRecordOp finds the changes.
+type Values struct {
+	Visible, Hidden *kv.Item
+	// Removed is a temporary value that a version has pruned, and that the rollback of that version
+	// puts back. Its ModIndex is the index of that version.
+	Removed *kv.Item
+	// hasRecord is set even if the value in the record has expired.
+	hasRecord bool
+}
+
+// CombineValues returns the Values of a key with an entry and a temporary value, either of which may be nil.
+// A permanent entry is visible whatever isEntryVisible says.
+func CombineValues(entry, temporary *kv.Item, isEntryVisible bool) Values {
+	if entry != nil && (isEntryVisible || temporary == nil || entry.ExpiresAt == 0) {
+		return Values{Visible: entry, Hidden: temporary}
+	}
+	return Values{Visible: temporary, Hidden: entry}
+}
+
+// GetEntry returns the entry, or nil.
+func (v *Values) GetEntry() *kv.Item { return v.selectValue(false) }
+
+// GetTemporary returns the temporary value, or nil.
+func (v *Values) GetTemporary() *kv.Item { return v.selectValue(true) }
+
+func (v *Values) selectValue(isTemporary bool) *kv.Item {
+	for _, item := range [...]*kv.Item{v.Visible, v.Hidden} {
+		if item != nil && IsTemporary(item) == isTemporary {
+			return item
+		}
+	}
+	return nil
+}
+
+// RemoveExpired returns v without the values whose deadline has passed at now.
+func (v *Values) RemoveExpired(now kv.Instant) Values {
+	live := *v
+	for _, item := range [...]**kv.Item{&live.Visible, &live.Hidden, &live.Removed} {
+		if *item != nil && now.HasReached((*item).GetDeadline()) {
+			*item = nil
+		}
+	}
+	if live.Visible == nil {
+		live.Visible, live.Hidden = live.Hidden, nil
+	}
+	return live
+}
+
+// PutValue returns v after an ordinary put of item, which replaces the value of its own kind and hides the other.
+func (v *Values) PutValue(item *kv.Item) Values {
+	if !IsTemporary(item) {
+		return Values{Visible: item, Hidden: v.GetTemporary(), Removed: v.Removed}
+	}
+	if entry := v.GetEntry(); entry != nil && entry.ExpiresAt != 0 {
+		return Values{Visible: item, Hidden: entry}
+	}
+	return Values{Visible: item}
+}
+
+// SetRecord adds the content of a record under hiddenPrefix to v.
+func (v *Values) SetRecord(record *kv.Item) error {
+	reader := wire.NewReader(record.Value)
+	flags, kind := kv.ReadFlagsAndEnum(reader, recordRemoved)
+	item := &kv.Item{Key: record.Key[len(hiddenPrefix):], ModIndex: record.ModIndex}
+	item.SetAttributes(kv.ReadAttributes(reader, flags))
+	if item.Value = reader.Rest(); reader.Err() != nil {
+		return fmt.Errorf("decode hidden value record %q: %w", record.Key, reader.Err())
+	}
+	if v.hasRecord = true; kind == recordRemoved {
+		v.Removed = item
+	} else {
+		v.Hidden = item
+	}
+	return nil
+}
+
+// LoadRecord is SetRecord for the record of key in state, if there is one.
+func (v *Values) LoadRecord(state kv.Reader, key []byte) error {
+	if record, found := state.GetItem(kv.System, FormatHiddenKey(key)); found {
+		return v.SetRecord(&record)
+	}
+	return nil
+}
+
+// LoadValues returns the Values of key.
+func LoadValues(state kv.Reader, key []byte) (values Values, err error) {
+	if item, found := state.GetItem(kv.User, key); found {
+		values.Visible = &item
+	}
+	return values, values.LoadRecord(state, key)
+}
+
+// HasHiddenRecords reports whether any key under prefix has a record. Most rule sets have none,
+// and a caller that visits many keys can then skip a lookup for each.
+func HasHiddenRecords(state kv.Reader, prefix []byte) bool {
+	for range state.Scan(kv.System, GetHiddenRange(prefix)) {
+		return true
+	}
+	return false
+}
+
+// ScanValues yields, in order, those of keys that exist or have a record. Visible is valid
+// only until the next key. At a malformed record it sets *failure.
+func ScanValues(state kv.Reader, keys kv.Range, failure *error) iter.Seq2[[]byte, Values] {
+	recordKeys := kv.Range{Start: FormatHiddenKey(keys.Start), End: HiddenRecords.End}
+	if len(keys.End) > 0 {
+		recordKeys.End = FormatHiddenKey(keys.End)
+	}
+	return func(yield func([]byte, Values) bool) {
+		nextRecord, stop := iter.Pull(state.Scan(kv.System, recordKeys))
+		defer stop()
+		record, hasRecord := nextRecord()
+		compareRecord := func(key []byte) int { return bytes.Compare(record.Key[len(hiddenPrefix):], key) }
+		yieldRecord := func(values Values) bool {
+			key := record.Key[len(hiddenPrefix):]
+			*failure = cmp.Or(*failure, values.SetRecord(&record))
+			record, hasRecord = nextRecord()
+			return yield(key, values)
+		}
+		var item kv.Item
+		for item = range state.Scan(kv.User, keys) {
+			for hasRecord && compareRecord(item.Key) < 0 {
+				if !yieldRecord(Values{}) {
+					return
+				}
+			}
+			isPaired := hasRecord && compareRecord(item.Key) == 0
+			if isPaired && !yieldRecord(Values{Visible: &item}) || !isPaired && !yield(item.Key, Values{Visible: &item}) {
+				return
+			}
+		}
+		for hasRecord {
+			if !yieldRecord(Values{}) {
+				return
+			}
+		}
+	}
+}
+
+// ScanPastItems yields, in key order, the visible and then the hidden value of each of keys.
+// At a malformed record it sets *failure.
+func ScanPastItems(state kv.Reader, keys kv.Range, failure *error) iter.Seq[txn.PastItem] {
+	return func(yield func(txn.PastItem) bool) {
+		for _, values := range ScanValues(state, keys, failure) {
+			for i, item := range [...]*kv.Item{values.Visible, values.Hidden} {
+				if item != nil && !yield(txn.PastItem{Item: *item, IsHidden: i == 1}) {
+					return
+				}
+			}
+		}
+	}
+}
+
+// BuildItem returns the value that put stores, without its indexes.
+func BuildItem(put *kv.Op) kv.Item {
+	item := kv.Item{Key: put.Key, Value: put.Value}
+	item.SetAttributes(put.GetAttributes())
+	return item
+}
+
+// BuildPutOp returns the put of a copy of item, or the deletion of key if item is nil.
+func BuildPutOp(key []byte, item *kv.Item) kv.Op {
+	if item == nil {
+		return kv.Op{Kind: kv.Delete, Key: bytes.Clone(key)}
+	}
+	op := kv.Op{Key: bytes.Clone(key), Value: bytes.Clone(item.Value)}
+	op.SetAttributes(item.GetAttributes())
+	return op
+}
+
+// AppendRecordOp appends the operation, if any, that changes the record of key from that of stored to that of next.
+func AppendRecordOp(ops []kv.Op, key []byte, stored, next *Values) ([]kv.Op, error) {
+	if next.Hidden != nil && next.Visible.ExpiresAt != 0 && len(next.Hidden.Value) > MaxRevealedSize {
+		return nil, errcode.New(errcode.TooLarge, "an expiring value would hide a value of %d bytes in key %.200q, "+
+			"over the limit of %d; delete the key first", len(next.Hidden.Value), key, MaxRevealedSize)
+	}
+	item, storedItem, kind := next.Hidden, stored.Hidden, recordHidden
+	if item == nil {
+		item, storedItem, kind = next.Removed, stored.Removed, recordRemoved
+	}
+	op := kv.Op{Kind: kv.Delete, Space: kv.System}
+	switch {
+	case item == nil && !stored.hasRecord, item != nil && item == storedItem:
+		return ops, nil
+	case item != nil:
+		attributes := item.GetAttributes()
+		op.Kind = kv.Put
+		op.Value = append(attributes.AppendDeadlines([]byte{attributes.GetFlags().PackWith(kind)}), item.Value...)
+	}
+	op.Key = FormatHiddenKey(key)
+	return append(kv.GrowOps(ops, 1), op), nil
+}
+
+// KeyChange is what a transaction does to one key. Before and After hold only the values whose
+// item or record it writes, so a value that it hides or reveals is in both.
+type KeyChange struct {
+	Key           []byte
+	Before, After Values
+	// IsVisible is set if the transaction puts or deletes the user key.
+	IsVisible bool
+}
+
+// ChangesEntry reports whether c puts or removes the entry, and does not merely hide or reveal it.
+func (c *KeyChange) ChangesEntry(now kv.Instant) bool {
+	before, after := c.Before.RemoveExpired(now), c.After.RemoveExpired(now)
+	entry := after.GetEntry()
+	return !IsSameValue(before.GetEntry(), entry) || entry != nil && entry.ExpiresAt == 0
+}
+
+// DiffValues yields, in order, each key under prefix whose Values writes changes. The result is valid only
+// until the next. At a malformed record it sets *failure.
+func DiffValues(state kv.Reader, writes *writeset.Set, prefix []byte, failure *error) iter.Seq[*KeyChange] {
+	return func(yield func(*KeyChange) bool) {
+		records := listRecordChanges(state, writes, prefix, failure)
+		var change KeyChange
+		var previous, next kv.Item
+		for visible := range writes.Diff(state, kv.User, kv.PrefixRange(prefix)) {
+			for ; len(records) > 0 && bytes.Compare(records[0].Key, visible.Key) < 0; records = records[1:] {
+				if !yield(records[0]) {
+					return
+				}
+			}
+			if change = (KeyChange{Key: visible.Key}); len(records) > 0 && bytes.Equal(records[0].Key, visible.Key) {
+				change, records = *records[0], records[1:]
+			}
+			if change.IsVisible = true; visible.Existed {
+				previous, change.Before.Visible = visible.Previous, &previous
+			}
+			if !visible.Deleted {
+				next, change.After.Visible = BuildItem(visible.Put), &next
+			}
+			if !yield(&change) {
+				return
+			}
+		}
+		slices.Values(records)(yield)
+	}
+}
+
+func listRecordChanges(state kv.Reader, writes *writeset.Set, prefix []byte, failure *error) (changes []*KeyChange) {
+	if !writes.Overlaps(kv.System, HiddenRecords) {
+		return nil
+	}
+	for record := range writes.Diff(state, kv.System, GetHiddenRange(prefix)) {
+		change := &KeyChange{Key: record.Key[len(hiddenPrefix):]}
+		if record.Existed {
+			*failure = cmp.Or(*failure, change.Before.SetRecord(&record.Previous))
+		}
+		if !record.Deleted {
+			*failure = cmp.Or(*failure, change.After.SetRecord(new(BuildItem(record.Put))))
+		}
+		changes = append(changes, change)
+	}
+	return changes
+}
