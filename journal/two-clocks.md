@@ -42,4 +42,10 @@ Other uses of the old time:
 - A majority of fast clocks now ends an existing `expires_at` early, and a majority that steps back revives a token. The single time had prevented both.
 - A restore trusts the wall time of its backup. If that was behind, the lag counts toward each `ttl`. It takes a slow majority, or a reboot of all followed by a bare majority with a slow clock.
 - The proofs that format 2 saved are ignored, because they may include a suspend. An upgrade with a stop delays keys by that stop.
-- Five voters make 40 small calls a second instead of 4.
+- Five voters make 40 small calls a second instead of 4. Each write reads the boot clock by a system call, which took 211 ns.
+
+## How it is tested
+
+The simulator steps the wall clocks of minorities and majorities, stops all voters with and without reboots, and compares each expiry with the true time. It runs `logtime`'s
+`Clock`, `Bounds` and `Proof`, and models only their calls. It finds four seeded bugs: wall time from the lower bound alone, or from the fastest clock; wall gaps counted as elapsed;
+and a proof that ignores later blocks. The third first took 155 s to find, because a key of 2 s must be alive across both a step and an election. A direct check of each block's advance was added for it.

@@ -30,7 +30,7 @@ func restartAfterBlock(t *testing.T, confirmedAt, blockTime time.Time) *Node {
 	return n
 }
 
-// The cluster's time stays ahead long after the voters' clocks are corrected.
+// A block keeps the wall time of voters whose clocks were ahead.
 func TestFutureBlockTimeDoesNotLowerASavedEstimate(t *testing.T) {
 	virtualtime.RunTest(t, func(t *testing.T) {
 		n := restartAfterBlock(t, time.Now(), time.Now().Add(time.Hour))

@@ -249,6 +249,17 @@ func TestSimulatorDetectsMutations(t *testing.T) {
 		"a new leader finds no expiring key": {
 			insertStatement("sequencer", "FinishExpiryScan", "list = expiry.List{}"), "expiry",
 		},
+		"wall time follows a slow clock in a bare majority": {
+			mutation{"logtime", `min\(max\(c\.origin\.Wall, bounds\.Lower\), bounds\.Upper\)`, "bounds.Lower"}, "clocks",
+		},
+		"wall time follows the fastest clock": {
+			mutation{"logtime", `lower\[len\(lower\)-quorumSize\], upper\[quorumSize-1\]`,
+				"slices.Max(lower), slices.Max(upper)"}, "clocks",
+		},
+		"wall clocks advance elapsed time": {mutation{"logtime", `if countsWallGap`, "if true"}, "clocks"},
+		"a proof of age ignores the later blocks": {
+			mutation{"logtime", `p\.sealedBy\+span\+span/rateMarginDivisor`, "p.sealedBy"}, "expiry",
+		},
 		"a node is current from its start": {
 			mutation{"gossip", `return now < c\.staleness\.getCurrentUntil\(\)`, "return true"}, "readiness",
 		},

@@ -94,7 +94,7 @@ func (s State) GetBurstDuration() time.Duration {
 	return MaxBurstDuration / 4
 }
 
-// Controller holds the estimate of one leader's term. Its times are block times. It is not
+// Controller holds the estimate of one leader's term. Its block times are elapsed times. It is not
 // safe for concurrent use.
 type Controller struct {
 	state State

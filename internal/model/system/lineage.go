@@ -21,7 +21,7 @@ type TermStart struct {
 	// Index and BlockHash are those of the state's position.
 	Index     uint64 `json:"index"`
 	BlockHash string `json:"block_hash"`
-	// Time is the block time of the term's first block.
+	// Time is the wall time of the term's first block. Elapsed time could be equal on both sides of a fork.
 	Time int64 `json:"time"`
 }
 

@@ -43,6 +43,7 @@ type Request struct {
 	// KeepsPermanentKeys skips each put of Ops that would make a permanent key expire.
 	KeepsPermanentKeys bool
 	// CountsSkipped asks for an Outcome that counts those puts, and the ones whose ExpiresAt has passed.
+	// Without it, such a put ends its key.
 	CountsSkipped bool
 	// BaseIndex is the highest index whose state a condition refers to. The leader
 	// refuses the request if that index does not exist yet.

@@ -2,7 +2,7 @@
 // and how little CPU the busiest one has to spare.
 //
 // A replica's log time is the Time of the block that it applied last, plus the time since.
-// It trails the leader's block time by the replica's delay. A report carries the earliest
+// It trails the leader's elapsed time by the replica's delay. A report carries the earliest
 // log time of a subtree, and each receiver continues it with its own monotonic clock, so
 // no wall clock is compared with another.
 //

@@ -172,17 +172,18 @@ func (v *voterDriver) startClock() bool {
 
 // checkBlockTime compares the times of a newly committed block with its predecessor's and with the true time.
 func (s *simulation) checkBlockTime(previous kv.Instant, committed *block.Block) {
-	step := time.Duration(committed.Time-previous.Wall) - time.Duration(committed.Elapsed-previous.Elapsed)
+	advance := time.Duration(committed.Elapsed - previous.Elapsed)
+	step := time.Duration(committed.Time-previous.Wall) - advance
 	if previous.Wall != 0 && step > maxTimeToLive {
 		s.countEvent("forward steps of wall time")
 	} else if step < -maxTimeToLive {
 		s.countEvent("backward steps of wall time")
 	}
 	lead := time.Duration(committed.Time - s.readTrueTime())
+	mayCountWallGap := committed.Sequence <= 2 // The first block has sequence 1, or 2 after a restore.
 	switch {
-	case committed.Elapsed < previous.Elapsed:
-		s.failCheck(checkClocks, "block %d has elapsed time %d, its predecessor %d", committed.Sequence,
-			committed.Elapsed, previous.Elapsed)
+	case advance < 0 || advance > s.Now() && !mayCountWallGap:
+		s.failCheck(checkClocks, "block %d advances elapsed time by %v", committed.Sequence, advance)
 	case s.hasHadWrongMajority:
 	case lead > driftTolerance:
 		s.failCheck(checkClocks, "a minority of clocks has put block %d %v ahead", committed.Sequence, lead)
@@ -212,11 +213,12 @@ func (s *simulation) mayHavePassed(expiresAt int64) bool {
 func (s *simulation) checkExpiredItem(committed *block.Block, item kv.Item) {
 	isDue, hasPassed := item.ExpiresAt != 0 && item.ExpiresAt <= committed.Time, s.mayHavePassed(item.ExpiresAt)
 	if item.ElapsedDeadline != 0 {
-		put := s.clients.timesToLive[item.ElapsedDeadline]
+		put, isRequested := s.clients.timesToLive[item.ElapsedDeadline]
 		// Only a restore lets wall clocks decide about a ttl.
-		isRestored := put.historyOrdinal < s.lastRestoredOrdinal
-		isDue, hasPassed = item.ElapsedDeadline <= committed.Elapsed, put.end <= s.Now()+driftTolerance ||
-			isRestored && slices.ContainsFunc(s.voters, func(n *node) bool { return n.clocks.hasHadWrongTime })
+		isExcused := put.historyOrdinal < s.lastRestoredOrdinal &&
+			slices.ContainsFunc(s.voters, func(n *node) bool { return n.clocks.hasHadWrongTime })
+		isDue = isRequested && item.ElapsedDeadline <= committed.Elapsed
+		hasPassed = put.end <= s.Now()+driftTolerance || isExcused
 		s.countEvent("keys expired by a ttl")
 	} else {
 		s.countEvent("keys expired by an expires_at")
