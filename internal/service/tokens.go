@@ -22,7 +22,7 @@ func (r *Read) ListTokens() ([]apitypes.Token, error) {
 	}
 	records, err := listRecords(r, system.Tokens)
 	slices.SortFunc(records, compareSecrets)
-	tokens := make([]apitypes.Token, 0, len(records))
+	tokens, now := make([]apitypes.Token, 0, len(records)), r.view.GetTime().GetWallTime()
 	for _, record := range records {
 		last := len(tokens) - 1
 		if last < 0 || tokens[last].Name != record.Name {
@@ -31,7 +31,7 @@ func (r *Read) ListTokens() ([]apitypes.Token, error) {
 				ReadPrefixes: record.ReadPrefixes, WritePrefixes: record.WritePrefixes,
 				CreatedAt: record.CreatedAt, ExpiresAt: record.ExpiresAt,
 			})
-		} else if record.CheckExpiry(r.view.GetTime().GetWallTime()) == nil && record.ExpiresAt.After(tokens[last].PreviousExpiresAt) {
+		} else if record.CheckExpiry(now) == nil && record.ExpiresAt.After(tokens[last].PreviousExpiresAt) {
 			tokens[last].PreviousExpiresAt = record.ExpiresAt
 		}
 	}

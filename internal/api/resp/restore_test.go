@@ -34,8 +34,8 @@ func startRestoredNode(t *testing.T, logTime time.Time) *servicetest.Node {
 				Key: []byte("k"), ModIndex: 5, CreateIndex: 5, Version: 1, ExpiresAt: logTime.Add(time.Hour).UnixNano(),
 			})
 			yield(kv.User, kv.Item{
-				Key: []byte("late"), ModIndex: 5, CreateIndex: 5, Version: 1, ExpiresAt: logTime.Add(time.Hour).UnixNano(),
-				ElapsedDeadline: logTime.Add(2 * time.Hour).UnixNano(),
+				Key: []byte("late"), ModIndex: 5, CreateIndex: 5, Version: 1,
+				ExpiresAt: logTime.Add(time.Hour).UnixNano(), ElapsedDeadline: logTime.Add(2 * time.Hour).UnixNano(),
 			})
 			for _, record := range records {
 				yield(kv.System, kv.Item{Key: record.Key, Value: record.Value})

@@ -49,7 +49,9 @@ func TestEveryKeyIsDueOnTimeWhateverWallTimeDoes(t *testing.T) {
 	const stepCount = 2000
 	for seed := range uint64(50) {
 		m, random := newLeaderModel(), rand.New(rand.NewPCG(seed, 0))
-		drawDuration := func() time.Duration { return 1 + time.Duration(random.Int64N(int64(4*horizon)))>>random.IntN(8) }
+		drawDuration := func() time.Duration {
+			return 1 + time.Duration(random.Int64N(int64(4*horizon)))>>random.IntN(8)
+		}
 		for step := range stepCount {
 			key := fmt.Append(nil, random.IntN(30))
 			switch percentile := random.IntN(100); {
@@ -60,7 +62,7 @@ func TestEveryKeyIsDueOnTimeWhateverWallTimeDoes(t *testing.T) {
 			case percentile < 43:
 				m.putKey(key, kv.Deadline{})
 			case percentile < 50:
-				m.now.Wall += int64(drawDuration() - drawDuration())
+				m.now.Wall += int64(drawDuration()) * (2*random.Int64N(2) - 1)
 			default:
 				m.now = m.now.Add(drawDuration() / 100)
 			}

@@ -40,7 +40,9 @@ func startLeader(t *testing.T, wallOffset *atomic.Int64, blocks ...*block.Block)
 	running.Go(func() { _ = runner.Run(t.Context()) })
 	t.Cleanup(func() { running.Wait(); state.Close() })
 	runner.SetLeadership(2, true)
-	testutil.WaitUntil(t, "the leader seals a block", func() bool { return state.Head().Sequence > uint64(len(blocks)) })
+	testutil.WaitUntil(t, "the leader seals a block", func() bool {
+		return state.Head().Sequence > uint64(len(blocks))
+	})
 	return state
 }
 
@@ -60,8 +62,9 @@ func TestClockFollowsAForwardStepOfAllWallClocks(t *testing.T) {
 		testutil.WaitUntil(t, "wall time follows the clocks", func() bool {
 			return (time.Until(readLogTime(state).GetWallTime()) - offset).Abs() < time.Minute
 		})
-		if elapsed := time.Duration(readLogTime(state).Elapsed - first.Elapsed); elapsed <= 0 || elapsed > time.Since(startTime) {
-			t.Errorf("elapsed time has advanced by %v in %v, across a step to %v", elapsed, time.Since(startTime), offset)
+		elapsed, realTime := time.Duration(readLogTime(state).Elapsed-first.Elapsed), time.Since(startTime)
+		if elapsed <= 0 || elapsed > realTime {
+			t.Errorf("elapsed time has advanced by %v in %v, across a step to %v", elapsed, realTime, offset)
 		}
 	}
 }

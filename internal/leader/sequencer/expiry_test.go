@@ -33,6 +33,7 @@ func TestPutWhoseDeadlineHasPassedEndsItsKey(t *testing.T) {
 	expired := kv.Op{Key: []byte("app/key"), Value: []byte("new"), ExpiresAt: 1}
 	permanent := kv.Op{Key: expired.Key, Value: []byte("old")}
 	temporary := kv.Op{Key: expired.Key, Value: []byte("old"), TTL: time.Hour}
+	replacement := []kv.Op{kv.ReplacePrefix([]byte("app/")), expired}
 	large := append(buildPuts("bulk/", 2000, 100), expired)
 	for name, test := range map[string]struct {
 		stored  kv.Op
@@ -44,7 +45,7 @@ func TestPutWhoseDeadlineHasPassedEndsItsKey(t *testing.T) {
 		"after a put":               {temporary, txn.Request{Ops: []kv.Op{permanent, expired}}, false},
 		"before a put":              {temporary, txn.Request{Ops: []kv.Op{expired, permanent}}, true},
 		"staged":                    {permanent, txn.Request{Ops: large}, false},
-		"replacement":               {permanent, txn.Request{Ops: []kv.Op{kv.ReplacePrefix([]byte("app/")), expired}}, false},
+		"replacement":               {permanent, txn.Request{Ops: replacement}, false},
 		"keep_permanent, permanent": {permanent, txn.Request{Ops: []kv.Op{expired}, KeepsPermanentKeys: true}, true},
 		"keep_permanent, temporary": {temporary, txn.Request{Ops: []kv.Op{expired}, KeepsPermanentKeys: true}, false},
 		"reported as skipped":       {temporary, txn.Request{Ops: []kv.Op{expired}, CountsSkipped: true}, true},

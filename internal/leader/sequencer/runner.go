@@ -84,7 +84,9 @@ type Runner struct {
 // NewRunner returns a Runner that does not lead.
 func NewRunner(config Config) *Runner {
 	if config.FetchClockBounds == nil {
-		config.FetchClockBounds = func(ctx context.Context) (logtime.Bounds, bool) { return logtime.FetchBounds(ctx, nil) }
+		config.FetchClockBounds = func(ctx context.Context) (logtime.Bounds, bool) {
+			return logtime.FetchBounds(ctx, nil)
+		}
 	}
 	if config.FetchSealTime == nil {
 		config.FetchSealTime = func(logtime.Bounds) time.Duration { return logtime.ReadHostTime() }

@@ -42,7 +42,8 @@ func TestStepsShareTheScansOfAPercentageGuard(t *testing.T) {
 		}
 	}
 	state := &scanCounter{Reader: kvtest.Model{}.ApplyOps(2, stored)}
-	testutil.RequireNoError(t, PreviewRules(t.Context(), state, request, kv.Instant{Wall: 1, Elapsed: 1}, nil, nil, func(int) error { return nil }))
+	testutil.RequireNoError(t, PreviewRules(t.Context(), state, request, kv.Instant{Wall: 1, Elapsed: 1}, nil, nil,
+		func(int) error { return nil }))
 	if state.keyCount > 5*len(stored) {
 		t.Errorf("%d steps scanned %d keys, of %d", 2*pairCount, state.keyCount, len(stored))
 	}
@@ -60,7 +61,8 @@ func TestTemporaryBlocksDoNotMakeStepsScanAgain(t *testing.T) {
 		}
 	}
 	state := &scanCounter{Reader: kvtest.Model{}.ApplyOps(2, stored)}
-	testutil.RequireNoError(t, PreviewRules(t.Context(), state, request, kv.Instant{Wall: 1, Elapsed: 1}, nil, nil, func(int) error { return nil }))
+	testutil.RequireNoError(t, PreviewRules(t.Context(), state, request, kv.Instant{Wall: 1, Elapsed: 1}, nil, nil,
+		func(int) error { return nil }))
 	if state.keyCount > 5*len(stored) {
 		t.Errorf("%d steps scanned %d keys, of %d", 2*pairCount, state.keyCount, len(stored))
 	}

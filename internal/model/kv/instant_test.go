@@ -19,12 +19,14 @@ func TestEachDeadlineFollowsOnlyItsOwnClock(t *testing.T) {
 		for deadline, expected := range map[Deadline]time.Duration{
 			ttl: time.Hour - test.elapsedAdvance, expiresAt: time.Hour - test.wallAdvance, {}: InfiniteLifetime,
 		} {
-			if actual := now.MeasureLifetime(deadline); actual != expected || now.HasReached(deadline) != (expected <= 0) {
+			actual := now.MeasureLifetime(deadline)
+			if actual != expected || now.HasReached(deadline) != (expected <= 0) {
 				t.Errorf("%s: %+v has lifetime %v and HasReached %t, expected %v",
 					name, deadline, actual, now.HasReached(deadline), expected)
 			}
 		}
-		if actual, expected := now.EndsLater(ttl, expiresAt), test.elapsedAdvance < test.wallAdvance; actual != expected {
+		actual, expected := now.EndsLater(ttl, expiresAt), test.elapsedAdvance < test.wallAdvance
+		if actual != expected {
 			t.Errorf("%s: EndsLater(ttl, expiresAt) = %t, expected %t", name, actual, expected)
 		}
 	}

@@ -89,7 +89,8 @@ func Start(t testing.TB, options Options) *Node {
 	n := &Node{Store: opened, t: t, directory: options.Directory, Runner: sequencer.NewRunner(sequencer.Config{
 		FetchClockBounds: func(ctx context.Context) (logtime.Bounds, bool) {
 			bounds, isKnown := logtime.FetchBounds(ctx, nil)
-			bounds.Lower, bounds.Upper = bounds.Lower+int64(options.LogTimeOffset), bounds.Upper+int64(options.LogTimeOffset)
+			bounds.Lower += int64(options.LogTimeOffset)
+			bounds.Upper += int64(options.LogTimeOffset)
 			return bounds, isKnown
 		},
 		Settings: sequencer.Settings{

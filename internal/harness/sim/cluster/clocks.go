@@ -127,8 +127,8 @@ func (v *voterDriver) pollClocks() {
 	for _, member := range members {
 		polled := v.nodesByName[member.Name]
 		sendCall(v.process, polled, clockCallTimeout, nil, func(callee *process, respond func(*response)) {
-			clocks := &callee.clocks
-			respond(&response{callee.readTrueTime() + int64(clocks.wallOffset), clocks.proof.Shift(-callee.readHostTime())})
+			wallTime := callee.readTrueTime() + int64(callee.clocks.wallOffset)
+			respond(&response{wallTime, callee.clocks.proof.Shift(-callee.readHostTime())})
 		}, func(answer *response) {
 			if answer == nil || pollNumber < v.leadership.lastPollNumber {
 				return
