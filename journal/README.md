@@ -320,7 +320,7 @@ Each entry says who found the bug, how it showed, its cause, its fix and its tes
 - [libreoffice-error-and-yaml-number-pass-silently](bug-libreoffice-error-and-yaml-number-pass-silently.md): LibreOffice's errors were stored, and nested numbers changed without a notice
 - [long-round-trip-keeps-site-behind](bug-long-round-trip-keeps-site-behind.md): A site with a round trip of a second fell 20 s behind
 - [lost-log-pages-need-restart](bug-lost-log-pages-need-restart.md): A failed fsync that lost its pages stopped a cluster until a restart
-- [lost-member-add-stays-trusted](bug-lost-member-add-stays-trusted.md): A voter stays trusted after its addition is lost (open)
+- [lost-member-add-stays-trusted](bug-lost-member-add-stays-trusted.md): A voter stays trusted after its addition is lost
 - [lost-pulls-delay-distant-site](bug-lost-pulls-delay-distant-site.md): A flood delayed a distant site with a lossy, narrow link and a long queue
 - [lost-revocations](bug-lost-revocations.md): A restore, a vouch or a downgrade revived revoked credentials
 - [lost-rotation-changes-token-lifetime](bug-lost-rotation-changes-token-lifetime.md): After a lost rotation, the next one gave a permanent token an expiry

@@ -1,4 +1,4 @@
-# A voter stays trusted after its addition is lost (open)
+# A voter stays trusted after its addition is lost
 
 **Found by** an independent tester (a model).
 
@@ -7,16 +7,27 @@
 
 **Cause.** Nodes accept every certificate of the authority that no record revokes, and the new history has no record of that name.
 
-**Fixed part.** When the voter replaces a state that lists it by one of a later history that does not, it signs a receipt that revokes its own certificate. By then it has saved its lost writes, and it sends that receipt
-only once the cluster has repeated its other lost revocations. The receipt has its address, so the leader goes on notifying an old image of it. It has no effect if the voter was added again.
+**First fix.** The voter revoked its own certificate when it replaced its state. That did nothing if it never returned with its data, or if a thief held its key.
+It remains for a certificate that a wrong clock has dated after the cutoff.
 
-**Cost.** Adding that voter again now needs its new bundle. A leader of an earlier release refuses the receipt.
+**Fix.** The first leader of each history logs a cutoff time. A voter that the state does not list is refused if its certificate is older. The first leader of format 3 logs one too,
+which covers removals that older logs never recorded.
 
-**Why the rest is open.** If the voter does not return with its data, or must discard its state for space first, nothing revokes it. No surviving record need have its name. Two fixes for that were considered:
+| Option | Why not |
+|---|---|
+| Refuse every voter that the state does not list | A node that was down while the voters were replaced would refuse its only sources. |
+| Use the time of the node's own state as the cutoff | It would refuse a voter whose certificate was issued just before the node stopped, and added just after. |
+| Accept only the keys that the log has recorded | The leader signs with a renewed key before any record names it. A node behind a gap lacks the record too. |
+| Ask the voters about each unknown key | A site that reaches only replicas would stop, and a vouch would refuse the surviving blocks of a lost leader. |
+| Treat the lost voter as a replica | Its key could still read every write. |
 
-- Every node refuses a voter that is no member and whose certificate predates the history. Such voters can be a majority of the lost history. Nobody would answer them, and their addresses
-  are unknown, so they [would acknowledge writes for good](bug-restore-keeps-dropped-voters-trusted.md).
-- Any other node that has applied the addition reports it. The voter could then neither save its lost writes nor return its lost revocations.
+A signature names only a key. So a node fetches the certificate of an unknown key from any peer, which needs no trust, and applies the rule for sessions to it.
 
-**Tests.** `TestVoterWhoseAdditionIsLostRevokesItself` failed without the fix. `TestLostMembershipIsRevokedUnlessTheVoterWasAddedAgain` covers the record.
-Expected to fail: `TestVouchThatLosesAnAdditionRevokesTheVoter`.
+The refusal alone would have been worse than the bug. Such voters can be a majority of the lost history, which [would acknowledge writes for good](bug-restore-keeps-dropped-voters-trusted.md),
+and they could neither save their lost writes nor return their lost revocations. So a voter that refuses one learns its address from the handshake, notifies it, collects its receipts, and then revokes its name.
+
+**Cost.** Each key record has a certificate. When the leader's certificate is renewed, each site makes one call before it accepts the next block. Adding the lost voter again needs its new bundle.
+
+**What remains.** A certificate that `cert renew` issues to a lost voter after the cutoff is accepted, unless that voter has returned before. So is one from a `member add` that was refused.
+
+**Tests.** `TestVouchThatLosesAnAdditionRevokesTheVoter`, which was an expected failure, `TestVoterWhoseAdditionIsLostRevokesItself` and `TestKeyWithoutARecordNeedsAnAcceptedCertificate`.

@@ -30,7 +30,7 @@ the operator has just recovered. The node raises an alarm then too. A removed vo
 
 The first version asked whether that voter answered a call. An independent tester (a model) restarted it for 0.3 s, the next resent receipt revoked it, and the majority was gone.
 `TestRestartOfAVoterDoesNotRepeatItsLostRemoval` shows that. The tester also found that a site with a full disk never followed a restore, because it could not save the receipts
-before it made room. They now wait in memory, so a crash in that interval loses them; see `TestFailedWriteKeepsReceiptsInMemory`.
+before it made room. They first waited in memory, where a crash lost them. The file now has a preallocated reserve; see `TestReceiptsAreSavedOnAFullDisk`.
 
 **Cost.** A signature and about 300 bytes for each revocation, for the last 1,024. A receipt names at most 2,000 credentials. If a rotation was lost, the old secret gets its grace period
 back, and the new one stays lost.

@@ -1,7 +1,6 @@
 package node_test
 
 import (
-	"errors"
 	"os"
 	"path/filepath"
 	"slices"
@@ -16,6 +15,7 @@ import (
 	"github.com/hulvane/epilog/internal/model/system"
 	"github.com/hulvane/epilog/internal/node"
 	"github.com/hulvane/epilog/internal/transport"
+	"github.com/hulvane/epilog/internal/transport/auth"
 	"github.com/hulvane/epilog/test/testcluster"
 )
 
@@ -112,17 +112,24 @@ func TestVouchThatLosesAnAdditionRevokesTheVoter(t *testing.T) {
 		peer.MemberChange{Action: peer.MemberAdd, Member: added, Token: c.adminToken})
 	testutil.RequireNoError(t, err)
 	identity := transport.Identity{Name: added.Name, Role: peer.Voter, IssuedAt: time.Now()}
+	authority, err := auth.LoadAuthority(c.directory)
+	testutil.RequireNoError(t, err)
+	credentials, err := authority.Issue(added.Name, peer.Voter)
+	testutil.RequireNoError(t, err)
 	c.stopNodes()
 	c.configs[0].DataDirectory = imageDirectory
 	testutil.RequireNoError(t, node.Vouch(c.configs[0]))
 	c.startNodes(func(*node.Node) {})
 	leader := c.commitOp(blocktest.Put("key", "after"))
-	testutil.ExpectFailure(t, "A voter stays trusted after its addition is lost", func() error {
-		if !leader.IsRevoked(identity) {
-			return errors.New("voter-1 is no member, but its certificate is accepted")
-		}
-		return nil
-	})
+	testutil.WaitUntil(t, "the certificate of voter-1 is refused", func() bool { return leader.IsRevoked(identity) })
+	next := leader.GetStore().Head()
+	next.Sequence += 1000
+	if err := block.Seal(next, 1000, 0, &block.Body{}, credentials).Verify(leader.GetVerifier()); err == nil {
+		t.Error("voter-1 is no member, but its signature is accepted")
+	}
+	if identity.IssuedAt = time.Now(); leader.IsRevoked(identity) {
+		t.Error("a later certificate is refused, expected a node that is behind to accept a new voter")
+	}
 }
 
 func TestVouchWaitsForANewerSiteWithoutALog(t *testing.T) {

@@ -5,6 +5,7 @@ import (
 	"errors"
 	"net/netip"
 	"slices"
+	"sync"
 	"time"
 
 	"github.com/hulvane/epilog/internal/consensus"
@@ -28,12 +29,16 @@ func (n *Node) notifyDroppedVoters(host netip.Addr) part {
 		// endpoint accepts revoked certificates, and has no handler.
 		var endpoint *transport.Endpoint
 		var cache addressCache
+		var handovers sync.WaitGroup
 		err := n.repeatTask("notify dropped voters", droppedVoterInterval, func(ctx context.Context) error {
 			addresses, err := n.listDroppedAddresses(ctx, &cache)
 			if err == nil && len(addresses) > 0 && endpoint == nil {
 				endpoint, err = transport.Listen(transport.Config{
 					Address: netip.AddrPortFrom(host, 0).String(), Credentials: n.credentials, Logger: n.config.Logger,
 				})
+				if err == nil {
+					handovers.Go(func() { n.runHandovers(ctx, endpoint) })
+				}
 			}
 			if err != nil || n.endpoint.GetConnectivity().IsIsolated {
 				return err
@@ -47,14 +52,14 @@ func (n *Node) notifyDroppedVoters(host netip.Addr) part {
 			}
 			return nil
 		})(ctx)
-		if endpoint != nil {
+		if handovers.Wait(); endpoint != nil {
 			err = errors.Join(err, endpoint.Close())
 		}
 		return err
 	}
 }
 
-// listDroppedAddresses returns the consensus addresses of dropped voters that no member has now.
+// listDroppedAddresses returns the consensus addresses of unlisted voters, and of dropped ones that no member has now.
 // Only the leader lists the removed voters, which every long-lived cluster has.
 func (n *Node) listDroppedAddresses(ctx context.Context, cache *addressCache) (addresses []netip.AddrPort, err error) {
 	view, status := n.store.Acquire(), n.voter.consensus.Status()
@@ -67,6 +72,9 @@ func (n *Node) listDroppedAddresses(ctx context.Context, cache *addressCache) (a
 		if resolved := cache.resolveAddress(ctx, address); resolved.IsValid() {
 			addresses = append(addresses, peer.ConsensusAddress(resolved))
 		}
+	}
+	for _, unlisted := range n.listUnlistedVoters() {
+		addresses = append(addresses, unlisted.Address)
 	}
 	restores, restoreErr := system.Restores.List(view)
 	for _, restore := range restores {

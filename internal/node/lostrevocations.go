@@ -1,6 +1,7 @@
 package node
 
 import (
+	"bytes"
 	"cmp"
 	"context"
 	"encoding/json"
@@ -11,8 +12,8 @@ import (
 	"time"
 
 	"github.com/hulvane/epilog/internal/base/fsutil"
+	"github.com/hulvane/epilog/internal/model/block"
 	"github.com/hulvane/epilog/internal/model/errcode"
-	"github.com/hulvane/epilog/internal/model/kv"
 	"github.com/hulvane/epilog/internal/model/system"
 	"github.com/hulvane/epilog/internal/store"
 	"github.com/hulvane/epilog/internal/transport"
@@ -26,6 +27,9 @@ const (
 	lostRevocationsFileName = "lost-revocations.json"
 	receiptInterval         = time.Second
 	receiptTimeout          = 10 * time.Second
+	// receiptReserveSize holds the 1,024 receipts of a state with their certificates. A node with a full disk must
+	// save them before it discards its state to make room.
+	receiptReserveSize = 2 << 20
 )
 
 func (n *Node) getLostRevocationsPath() string {
@@ -44,14 +48,10 @@ func (n *Node) readSavedReceipts() (receipts []system.RevocationReceipt, err err
 }
 
 // saveLostRevocations adds the receipts of replaced that next lacks to the file. If next is nil, it
-// adds all. A damaged state or file has none to keep.
+// adds all.
 func (n *Node) saveLostRevocations(replaced, next *store.View) error {
-	var held []system.RevocationReceipt
-	if replaced.Guard(func() (err error) { held, err = system.RevocationReceipts.List(replaced); return err }) != nil {
-		return nil //nolint:nilerr // The snapshot repairs that damage.
-	}
 	var added []system.RevocationReceipt
-	for _, receipt := range held {
+	for _, receipt := range listReceipts(replaced) {
 		if next != nil {
 			if lost, err := listLostCredentials(receipt, next); err != nil {
 				return err
@@ -68,8 +68,37 @@ func (n *Node) saveLostRevocations(replaced, next *store.View) error {
 	return nil
 }
 
+// listReceipts returns those of state, each with the certificate of its signer. A damaged state has none.
+func listReceipts(state *store.View) (receipts []system.RevocationReceipt) {
+	err := state.Guard(func() (err error) {
+		receipts, err = system.RevocationReceipts.List(state)
+		for i, receipt := range receipts {
+			if len(receipt.Signature) == auth.SignatureSize {
+				key, _, _ := system.VoterKeys.Get(state, auth.PublicKey(receipt.Signature).String())
+				receipts[i].Certificate = key.Certificate
+			}
+		}
+		return err
+	})
+	if err != nil {
+		return nil
+	}
+	return receipts
+}
+
+// signRemoval returns a receipt that revokes the name of voter, and its certificate from issuedAt, in the state at
+// position. It has no effect while that state lists voter.
+func (n *Node) signRemoval(voter system.Site, issuedAt time.Time, position block.Position) system.RevocationReceipt {
+	receipt := system.RevocationReceipt{Index: position.Index, Credentials: []system.RevokedCredential{{
+		Name: voter.Name, IssuedBefore: issuedAt.Add(time.Nanosecond).UTC(), FormerAddress: voter.Address,
+	}}}
+	receipt.Signature = n.credentials.Sign(receipt.ComputeHash())
+	receipt.Certificate = n.credentials.GetCertificate().Encoded
+	return receipt
+}
+
 // signLostMembership returns a receipt that revokes this voter's certificate, if replaced lists it as a member and the
-// later history of next does not. That history may have no record of the name, and would accept the certificate.
+// later history of next does not. That covers a certificate that a wrong clock has dated after system.VoterCutoff.
 func (n *Node) signLostMembership(replaced, next *store.View) (receipt system.RevocationReceipt, isLost bool) {
 	if n.voter == nil || next == nil || next.Position().History <= replaced.Position().History {
 		return receipt, false
@@ -80,20 +109,18 @@ func (n *Node) signLostMembership(replaced, next *store.View) (receipt system.Re
 	if err != nil || index < 0 {
 		return receipt, false
 	}
-	receipt = system.RevocationReceipt{Index: next.Position().Index, Credentials: []system.RevokedCredential{{
-		Name: n.self.Name, IssuedBefore: n.credentials.IssuedAt().Add(time.Nanosecond).UTC(),
-		FormerAddress: voterSet.Voters[index].Address,
-	}}}
-	receipt.Signature = n.credentials.Sign(receipt.ComputeHash())
+	receipt = n.signRemoval(voterSet.Voters[index], n.credentials.IssuedAt(), next.Position())
 	lost, _ := listLostCredentials(receipt, next) // A damaged state has an alarm of its own.
 	return receipt, len(lost) > 0
 }
 
-// updateReceipts adds receipts to the file, and returns all. Until that succeeds they stay
-// in memory, because a node with a full disk must replace its state to make room.
+// updateReceipts adds receipts to the file, and returns all. If even the file's reserve does not suffice, they
+// stay in memory until a later call succeeds, because a node with a full disk must replace its state to make room.
 func (n *Node) updateReceipts(added []system.RevocationReceipt) (receipts []system.RevocationReceipt, err error) {
 	n.receiptsMutex.Lock()
 	defer n.receiptsMutex.Unlock()
+	file := fsutil.ReservedFile{Path: n.getLostRevocationsPath(), ReserveSize: receiptReserveSize}
+	defer func() { _ = file.AllocateReserve() }() // The next call tries again, and a full disk has its own alarm.
 	receipts, err = n.readSavedReceipts()
 	savedCount := len(receipts)
 	for _, receipt := range slices.Concat(n.unsavedReceipts, added) {
@@ -107,7 +134,7 @@ func (n *Node) updateReceipts(added []system.RevocationReceipt) (receipts []syst
 	}
 	content, err := json.Marshal(receipts)
 	if err == nil {
-		err = fsutil.WriteFileAtomic(n.getLostRevocationsPath(), content, 0o600)
+		err = file.Replace(content)
 	}
 	if err == nil {
 		n.unsavedReceipts = nil
@@ -134,7 +161,7 @@ func (n *Node) submitLostRevocations(ctx context.Context) error {
 		if err != nil || len(lost) == 0 { // A damaged state has an alarm of its own.
 			continue
 		}
-		if lost[0].FormerAddress != "" {
+		if lost[0].FormerAddress != "" && lost[0].Name == n.self.Name {
 			ownReceipt = &receipt
 			continue
 		}
@@ -171,7 +198,10 @@ func (n *Node) sendReceipt(ctx context.Context, receipt system.RevocationReceipt
 
 func (n *Node) serveReceipts() {
 	n.voter.endpoint.HandleCalls(transport.ChannelReceipt,
-		func(_ context.Context, _ transport.Identity, request []byte) ([]byte, error) {
+		func(_ context.Context, from transport.Identity, request []byte) ([]byte, error) {
+			if encoded, isHandover := bytes.CutPrefix(request, []byte{handoverMarker}); isHandover {
+				return n.serveHandover(from, encoded)
+			}
 			var receipt system.RevocationReceipt
 			if err := json.Unmarshal(request, &receipt); err != nil {
 				return nil, errcode.New(errcode.InvalidRequest, "decode receipt: %v", err)
@@ -185,13 +215,13 @@ func (n *Node) repeatRevocations(receipt system.RevocationReceipt) error {
 	if !n.voter.IsLeading() {
 		return errcode.New(errcode.NoQuorum, "voter %s does not lead", n.self.Name)
 	}
+	if err := n.verifier.VerifyReceipt(receipt); err != nil {
+		return errcode.New(errcode.InvalidRequest, "verify its receipt: %v", err)
+	}
 	var lost []system.RevokedCredential
 	var refusal error
 	view := n.store.Acquire()
 	err := view.Guard(func() (err error) {
-		if err := verifyReceipt(receipt, n.credentials, view); err != nil {
-			return err
-		}
 		lost, err = receipt.ListLost(view)
 		for _, credential := range lost {
 			refusal = cmp.Or(refusal, credential.CheckAdministrator(view))
@@ -215,18 +245,6 @@ func (n *Node) repeatRevocations(receipt system.RevocationReceipt) error {
 	return nil
 }
 
-// verifyReceipt refuses the key of a revoked voter too, since its thief could sign any receipt.
-func verifyReceipt(receipt system.RevocationReceipt, credentials *auth.Credentials, state kv.Reader) error {
-	if err := credentials.Verify(receipt.ComputeHash(), receipt.Signature); err != nil {
-		return fmt.Errorf("verify its receipt: %w", err)
-	}
-	key, _, err := system.VoterKeys.Get(state, auth.PublicKey(receipt.Signature).String())
-	if key.IsRevoked {
-		return fmt.Errorf("the key of %s that signed its receipt is revoked", key.Name)
-	}
-	return err
-}
-
 // wouldStopVoter reports whether credential covers the certificate of a member that has had a session with this
 // process. The operator has recovered the cluster with that voter, so the majority may need it, even if it is
 // down now. Any other member has no part in this leader's majority.
@@ -234,8 +252,8 @@ func (n *Node) wouldStopVoter(credential system.RevokedCredential) bool {
 	if credential.SecretHash != "" || !n.voter.getVoterSet().Contains(credential.Name) {
 		return false
 	}
-	subjects := append(n.voter.endpoint.ListVoterSubjects(), n.credentials.GetSubject())
-	return credential.IsRetired || slices.ContainsFunc(subjects, func(subject auth.Subject) bool {
+	subjects := append(n.voter.endpoint.ListVoterCertificates(), n.credentials.GetCertificate())
+	return credential.IsRetired || slices.ContainsFunc(subjects, func(subject auth.VerifiedPeer) bool {
 		return subject.Name == credential.Name && subject.IssuedAt.Before(credential.IssuedBefore)
 	})
 }

@@ -9,38 +9,14 @@ import (
 	"github.com/hulvane/epilog/internal/base/testutil"
 	"github.com/hulvane/epilog/internal/model/block"
 	"github.com/hulvane/epilog/internal/model/block/blocktest"
-	"github.com/hulvane/epilog/internal/model/kv"
-	"github.com/hulvane/epilog/internal/model/kv/kvtest"
-	"github.com/hulvane/epilog/internal/model/peer"
 	"github.com/hulvane/epilog/internal/model/system"
 	"github.com/hulvane/epilog/internal/store"
-	"github.com/hulvane/epilog/internal/transport/transporttest"
 )
 
 func buildReceipt(signer block.Signer) system.RevocationReceipt {
 	receipt := system.RevocationReceipt{Index: 2, Credentials: []system.RevokedCredential{{Name: "s", IsRetired: true}}}
 	receipt.Signature = signer.Sign(receipt.ComputeHash())
 	return receipt
-}
-
-func TestOnlyAValidVotersReceiptIsAccepted(t *testing.T) {
-	network := transporttest.NewNetwork(t)
-	leader, revoked := network.Credentials("leader", peer.Voter), network.Credentials("revoked", peer.Voter)
-	key := describeVoterKey(revoked.GetSubject())
-	key.IsRevoked = true
-	state := kvtest.Model{}.ApplyOps(1, []kv.Op{system.VoterKeys.Put(key.PublicKey, key)})
-	testutil.RequireNoError(t, verifyReceipt(buildReceipt(network.Credentials("lost", peer.Voter)), leader, state))
-	edited := buildReceipt(leader)
-	edited.Credentials[0].Name = "other"
-	for name, receipt := range map[string]system.RevocationReceipt{
-		"edited": edited, "unsigned": {}, "of a revoked voter": buildReceipt(revoked),
-		"of a replica":       buildReceipt(network.Credentials("site", peer.Replica)),
-		"of another cluster": buildReceipt(transporttest.NewNetwork(t).Credentials("leader", peer.Voter)),
-	} {
-		if verifyReceipt(receipt, leader, state) == nil {
-			t.Errorf("receipt %s is accepted, expected an error", name)
-		}
-	}
 }
 
 // openStateWithReceipt returns a state with one receipt, and an earlier one that lacks its revocation.

@@ -156,6 +156,8 @@ func (n *Node) reportLostWritesFailure(err error, advice string) error {
 
 // writeLostState writes a backup of lost, unless an earlier call has.
 func (n *Node) writeLostState(lost *store.View) error {
+	n.lostWritesMutex.Lock()
+	defer n.lostWritesMutex.Unlock()
 	name := fmt.Sprint(lostWritesPrefix, lost.Position().Index, lostWritesSuffix)
 	path := filepath.Join(n.config.DataDirectory, name)
 	if _, err := os.Stat(path); err == nil {

@@ -70,6 +70,8 @@ type Node struct {
 	// closers release what Open acquired. They run in reverse order.
 	closers []func() error
 
+	// lostWritesMutex guards the temporary file of writeLostState.
+	lostWritesMutex sync.Mutex
 	// lostWritesFailure is the last result of saveLostWrites.
 	lostWritesFailure atomic.Pointer[error]
 	// lostRevocationsFailure is the result of the last submitLostRevocations.
@@ -169,12 +171,13 @@ func (n *Node) openReplication() (err error) {
 	roster.ServeInstanceID(n.endpoint, n.self.Name)
 	n.verifier = revocation.NewVerifier(revocation.Config{
 		Credentials: n.credentials, Store: n.store, Endpoint: n.endpoint, IsRevoked: n.peerRegistry.IsRevoked,
-		ListVoterAddresses: n.listVoterGossipAddresses, Logger: n.config.Logger,
+		ListVoterAddresses: n.listVoterGossipAddresses, ListVoterCertificates: n.listVoterCertificates,
+		ListCertificateSources: n.listCertificateSources, Logger: n.config.Logger,
 	})
 	uplink, logger := cmp.Or(int64(n.config.UplinkBytesPerSecond), n.self.GetDefaultUplink()), n.config.Logger
 	n.catchup = catchup.NewRunner(catchup.Config{
-		Self: n.self, Endpoint: n.endpoint, Verifier: n.verifier, Store: n.store, Applier: n.applier,
-		Capacity: &n.capacity, LinkBytesPerSecond: uplink, Logger: logger,
+		Self: n.self, Endpoint: n.endpoint, Verifier: revocation.WaitingVerifier{Verifier: n.verifier},
+		Store: n.store, Applier: n.applier, Capacity: &n.capacity, LinkBytesPerSecond: uplink, Logger: logger,
 		HasDiverged: func() bool { return n.divergence.hasDiverged(n.store) },
 	})
 	n.gossip = gossip.NewRunner(gossip.Config{

@@ -177,7 +177,7 @@ func (n *Node) publishPeers(ctx context.Context, lagReports *lag.Runner) error {
 // addSessionVoters adds each voter that has a session and that peers lacks, and reports whether there was one.
 // A voter that was added during this node's absence may be the only source of the log that names it.
 func addSessionVoters(endpoint *transport.Endpoint, peers map[string]peer.Info) (isChanged bool) {
-	for _, subject := range endpoint.ListVoterSubjects() {
+	for _, subject := range endpoint.ListVoterCertificates() {
 		_, isKnown := peers[subject.Name]
 		if address, found := endpoint.FindSessionAddress(subject.Name); found && !isKnown {
 			peers[subject.Name], isChanged = peer.Info{Name: subject.Name, Role: peer.Voter, Address: address}, true

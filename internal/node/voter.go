@@ -38,6 +38,7 @@ type voter struct {
 	appliedTerms *termSignal
 	// branchReplication is nil unless replicateBranch runs.
 	branchReplication atomic.Pointer[branchReplication]
+	unlisted          unlistedVoters
 	// isOpen is set once consensus exists.
 	isOpen atomic.Bool
 	logger *slog.Logger
@@ -104,7 +105,18 @@ func (v *voter) isRefused(identity transport.Identity) bool {
 	if !v.peerRegistry.IsRevoked(identity) {
 		return false
 	}
-	return v.peerRegistry.IsCertificateRevoked(identity) || v.isOpen.Load() && !v.consensus.Status().IsVerifying
+	if v.peerRegistry.IsCertificateRevoked(identity) {
+		return true
+	} else if !v.isOpen.Load() || v.consensus.Status().IsVerifying {
+		return false
+	} else if !v.peerRegistry.IsUnlistedVoter(identity) {
+		return true
+	}
+	isMember := v.getVoterSet().Contains(identity.Name) // Raft's list is newer than the store's.
+	if !isMember {
+		v.unlisted.addVoter(identity)
+	}
+	return !isMember
 }
 
 // isRevokedInStore reports whether the newest state revokes the certificate of a voter. The registry may trail that.

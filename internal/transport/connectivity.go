@@ -92,11 +92,11 @@ func (e *Endpoint) ListSessionAddresses() map[string]netip.AddrPort {
 	return addresses
 }
 
-// ListVoterSubjects returns the certificate of each voter's last session with e, even if that has ended.
-func (e *Endpoint) ListVoterSubjects() (subjects []auth.Subject) {
-	for _, stored := range e.voterSubjects.Range {
-		subject, _ := stored.(auth.Subject)
-		subjects = append(subjects, subject)
+// ListVoterCertificates returns the certificate of each voter's last session with e, even if that has ended.
+func (e *Endpoint) ListVoterCertificates() (certificates []auth.VerifiedPeer) {
+	for _, stored := range e.voterCertificates.Range {
+		certificate, _ := stored.(auth.VerifiedPeer)
+		certificates = append(certificates, certificate)
 	}
-	return subjects
+	return certificates
 }

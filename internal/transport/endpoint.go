@@ -36,7 +36,7 @@ const (
 	ChannelGossip Channel = iota
 	ChannelMembership
 	ChannelRaft
-	_ // Unassigned.
+	ChannelCertificate
 	ChannelForward
 	ChannelCatchup
 	ChannelFleet
@@ -99,6 +99,14 @@ type Identity struct {
 	ReadmissionIndex uint64
 }
 
+// NewIdentity returns the Identity of the holder of a certificate at address.
+func NewIdentity(subject auth.Subject, address netip.AddrPort) Identity {
+	return Identity{
+		Name: subject.Name, Role: subject.Role, Address: address, IssuedAt: subject.IssuedAt,
+		PublicKey: subject.PublicKey, ReadmittedAfter: subject.ReadmittedAfter, ReadmissionIndex: subject.ReadmissionIndex,
+	}
+}
+
 // Config configures an Endpoint.
 type Config struct {
 	// Address is the "host:port" to bind.
@@ -131,8 +139,8 @@ type Endpoint struct {
 	sessionAddresses sync.Map
 	// peerVersions maps the name of a peer to the PeerMaxVersion of its newest session.
 	peerVersions sync.Map
-	// voterSubjects maps the name of a voter to the auth.Subject of its newest session.
-	voterSubjects sync.Map
+	// voterCertificates maps the name of a voter to the auth.VerifiedPeer of its newest session.
+	voterCertificates sync.Map
 	// warnings keeps a misconfigured peer from flooding the log.
 	warnings rate.Sometimes
 

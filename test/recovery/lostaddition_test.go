@@ -3,6 +3,7 @@ package recovery_test
 import (
 	"path/filepath"
 	"slices"
+	"strings"
 	"testing"
 
 	"github.com/hulvane/epilog/client"
@@ -21,6 +22,7 @@ func TestVoterWhoseAdditionIsLostRevokesItself(t *testing.T) {
 			cluster := testcluster.Start(t, 1, 0)
 			kept, deployment := cluster.Nodes[0], devcluster.BuildDeploymentPath(cluster.Directory)
 			cluster.Environment = append(cluster.Environment, "EPILOG_ENDPOINTS="+kept.HTTP, "EPILOG_DIR="+deployment)
+			cluster.RequireSuccess("token", "create", "leaked", "--admin")
 			index := cluster.RequireCommit("put", "key", "before")
 			cluster.RequireSuccess("backup", "--output", "state.backup", "--min-index", index)
 			kept.Stop()
@@ -31,6 +33,7 @@ func TestVoterWhoseAdditionIsLostRevokesItself(t *testing.T) {
 			configPath := filepath.Join(bundle.BuildPath(deployment, name), filepath.Base(getConfigPath(kept)))
 			command := []string{"voter", "--config", configPath, "--data-dir", dataDirectory, "--http", address}
 			added := cluster.StartCommand("", command...)
+			cluster.RequireSuccess("token", "revoke", "leaked", "--retry-timeout", "1m")
 			cluster.RequireSuccess("get", "key", "--endpoints", address, "--retry-timeout", "1m",
 				"--min-index", cluster.RequireCommit("put", "key", "lost", "--retry-timeout", "1m"))
 			kept.Kill()
@@ -53,6 +56,11 @@ func TestVoterWhoseAdditionIsLostRevokesItself(t *testing.T) {
 			})
 			if saved, err := filepath.Glob(filepath.Join(dataDirectory, "lost-writes-*.backup")); len(saved) != 1 {
 				t.Errorf("saved states = %v (error %v), expected one", saved, err)
+			}
+			if recovery == "vouch" { // The restore has kept every credential on purpose.
+				testcluster.WaitUntil(t, "the revocation that only the added voter held is repeated", func() bool {
+					return !strings.Contains(cluster.RunCommand("token", "list").Stdout, "leaked")
+				})
 			}
 		})
 	}

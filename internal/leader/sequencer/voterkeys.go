@@ -9,8 +9,8 @@ import (
 	"github.com/hulvane/epilog/internal/model/system"
 )
 
-// RecordVoterKeys logs the keys that the log lacks, and marks those that its revocations cover. It never marks
-// own, with which this leader signs the following blocks; the next leader does.
+// RecordVoterKeys logs the keys that the log lacks, and marks those that its revocations or its cutoff cover. It never
+// marks own, with which this leader signs the following blocks; the next leader does.
 func (c *Core) RecordVoterKeys(own system.VoterKey, others []system.VoterKey) {
 	recorded, keyErr := system.VoterKeys.List(&c.state)
 	revocations, revocationErr := system.Revocations.List(&c.state)
@@ -25,8 +25,8 @@ func (c *Core) RecordVoterKeys(own system.VoterKey, others []system.VoterKey) {
 	}
 	updated := map[string]system.VoterKey{}
 	for _, key := range slices.Concat(others, []system.VoterKey{own}, recorded) {
-		key.IsRevoked = key.PublicKey != own.PublicKey &&
-			(isFormerVoter[key.Name] || revokedBefore.IsRevoked(key.Name, key.IssuedAt))
+		isNoMember := isFormerVoter[key.Name] || voters.ExcludesCertificate(key.Name, key.IssuedAt)
+		key.IsRevoked = key.PublicKey != own.PublicKey && (isNoMember || revokedBefore.IsRevoked(key.Name, key.IssuedAt))
 		updated[key.PublicKey] = key
 	}
 	for _, key := range recorded {

@@ -35,3 +35,21 @@ func TestRemovalAdvancesARevocationThatIsAheadOfTheClock(t *testing.T) {
 		t.Errorf("IssuedBefore = %v (error %v), expected a time after %v", revocation.IssuedBefore, err, previous)
 	}
 }
+
+func TestFirstLeaderAfterAnUpgradeSetsTheCutoffOnce(t *testing.T) {
+	h, voters := newHarness(t), system.VoterSet{Leader: "a", Voters: []system.Site{{Name: "a"}}}
+	upgradeTime := h.getTime().GetWallTime().Add(time.Hour)
+	expectCutoff := func(description string, wallTime, expected time.Time) {
+		t.Helper()
+		h.core.SetVoterSet(voters, wallTime)
+		h.runFor(time.Second)
+		recorded, _, err := system.VoterSets.Get(h.state, "")
+		if err != nil || recorded.Cutoff.History != 1 || !recorded.Cutoff.IssuedBefore.Equal(expected) {
+			t.Errorf("%s: cutoff = %+v (error %v), expected %v", description, recorded.Cutoff, err, expected)
+		}
+	}
+	expectCutoff("a new cluster", upgradeTime, time.Time{})
+	h.writeOps(system.VoterSets.Put("", voters)) // A leader of format 2 writes no cutoff.
+	expectCutoff("the upgrade", upgradeTime, upgradeTime)
+	expectCutoff("a later turn", upgradeTime.Add(time.Hour), upgradeTime)
+}

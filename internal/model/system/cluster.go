@@ -119,6 +119,25 @@ type VoterSet struct {
 	AddedLearners []string `json:"added_learners,omitempty"`
 	// RejoiningLearners names the Voters that do not vote, but still count toward the size of a majority.
 	RejoiningLearners []string `json:"rejoining_learners,omitempty"`
+	// Cutoff is zero in a state of format 1 or 2, and in the first state after a restore.
+	Cutoff VoterCutoff `json:"cutoff,omitzero"`
+}
+
+// VoterCutoff tells a voter that a state has lost from one that it does not know yet.
+//
+// A node must accept a voter that its state does not list, because that voter may have been added during the node's
+// absence, and be the only source of the log that says so. But a restore or a vouch may also have lost its addition,
+// or a log of format 1 or 2 may lack a record of its removal. An added voter gets a new certificate, so the time of
+// issue separates the two cases. The first leader of each history sets the cutoff.
+type VoterCutoff struct {
+	History uint64 `json:"history"`
+	// IssuedBefore is zero in a new cluster, which has had no other voter.
+	IssuedBefore time.Time `json:"issued_before,omitzero"`
+}
+
+// ExcludesCertificate reports whether s refuses the voter called name with a certificate from issuedAt.
+func (s VoterSet) ExcludesCertificate(name string, issuedAt time.Time) bool {
+	return issuedAt.Before(s.Cutoff.IssuedBefore) && !s.Contains(name)
 }
 
 // IsLearner reports whether the member called name does not vote.
@@ -137,6 +156,8 @@ type VoterKey struct {
 	PublicKey string    `json:"public_key"`
 	Name      string    `json:"name"`
 	IssuedAt  time.Time `json:"issued_at"`
+	// Certificate is in DER, for nodes whose state lacks this record. It is empty in a record of format 2.
+	Certificate []byte `json:"certificate,omitempty"`
 	// IsRevoked makes the nodes refuse the later blocks that the key signs. Only a leader with another key sets it.
 	IsRevoked bool `json:"revoked,omitempty"`
 }

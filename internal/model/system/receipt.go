@@ -28,6 +28,8 @@ type RevocationReceipt struct {
 	Credentials []RevokedCredential `json:"credentials"`
 	// Signature signs ComputeHash.
 	Signature []byte `json:"signature,omitempty"`
+	// Certificate is that of the signer. A node adds it when it saves r, since the next state may not name that key.
+	Certificate []byte `json:"certificate,omitempty"`
 }
 
 // RevokedCredential is one secret of a token if SecretHash is set, and otherwise certificates of a node.
@@ -41,13 +43,13 @@ type RevokedCredential struct {
 	// IssuedBefore is as in Revocation. IsRetired is set for a retired site.
 	IssuedBefore time.Time `json:"issued_before,omitzero"`
 	IsRetired    bool      `json:"retired,omitempty"`
-	// FormerAddress is as in Revocation. It is set only by a voter whose own addition was lost.
+	// FormerAddress is as in Revocation. It is set only for a voter whose addition was lost.
 	FormerAddress string `json:"former_address,omitempty"`
 }
 
-// ComputeHash returns the digest of everything but Signature. No block has the same prefix.
+// ComputeHash returns the digest of Index and Credentials. No block has the same prefix.
 func (r RevocationReceipt) ComputeHash() [sha256.Size]byte {
-	r.Signature = nil
+	r.Signature, r.Certificate = nil, nil
 	content, _ := json.Marshal(r) // Its times come from JSON records.
 	return sha256.Sum256(append([]byte("epilog revocation receipt\n"), content...))
 }

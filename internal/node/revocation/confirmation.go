@@ -23,8 +23,12 @@ const (
 	queryTimeout = time.Minute
 )
 
-// Run asks the voters for the refused blocks until ctx ends.
+// Run exchanges certificates, and asks the voters for the refused blocks, until ctx ends.
 func (v *Verifier) Run(ctx context.Context) error {
+	v.config.Endpoint.HandleCalls(transport.ChannelCertificate, v.serveCertificate)
+	var group sync.WaitGroup
+	defer group.Wait()
+	group.Go(func() { v.fetchRequestedCertificates(ctx) })
 	for {
 		select {
 		case <-ctx.Done():
@@ -116,7 +120,7 @@ func (v *Verifier) fetchVoterBlock(
 func (v *Verifier) checkVoter(responder transport.Identity) error {
 	v.mutex.RLock()
 	defer v.mutex.RUnlock()
-	_, isKeyRevoked := v.revokedKeys[responder.PublicKey.String()]
+	isKeyRevoked := v.recordedKeys[responder.PublicKey.String()].IsRevoked
 	if responder.Role != peer.Voter || isKeyRevoked || v.config.IsRevoked(responder) {
 		return fmt.Errorf("%s is not a trusted voter", responder.Name)
 	}

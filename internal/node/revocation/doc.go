@@ -1,8 +1,13 @@
-// Package revocation refuses the blocks that a revoked voter's key signs.
+// Package revocation decides which voters' keys may sign blocks and staleness proofs.
 //
-// The leader marks such keys in system.VoterKeys. A Verifier refuses a marked key only for blocks beyond the
-// state in which it has read the mark, so the earlier log stays valid. It accepts every key that is not marked.
+// A signature shows that the authority has endorsed its key, but not whose key it is. So the leader logs each voter's
+// key in system.VoterKeys, and marks those that are revoked. A Verifier refuses a key only for blocks beyond its
+// state, so the earlier log stays valid.
 //
-// An honest leader can still have a marked key, as after a restore from an older backup. So a Verifier asks the
+// The log need not name a key yet: the leader's certificate may have been renewed just now, or the node may be behind.
+// The Verifier then fetches that key's certificate from its peers, and accepts the key only if it would accept a
+// session with that certificate. That refuses a voter whose addition a restore has lost, although no record names it.
+//
+// An honest leader can still have a refused key, as after a restore from an older backup. So a Verifier asks the
 // voters for each block that it refuses. If their log has that block, it accepts the key for that block's term.
 package revocation

@@ -3,6 +3,7 @@ package revocation
 import (
 	"cmp"
 	"context"
+	"errors"
 	"fmt"
 	"log/slog"
 	"maps"
@@ -25,7 +26,11 @@ type Config struct {
 	IsRevoked func(transport.Identity) bool
 	// ListVoterAddresses returns gossip addresses. They are hints, because a responder's certificate decides.
 	ListVoterAddresses func() []netip.AddrPort
-	Logger             *slog.Logger
+	// ListVoterCertificates returns those that the node has without asking.
+	ListVoterCertificates func() []auth.VerifiedPeer
+	// ListCertificateSources returns the peers to ask for another one: the gossip parents, and then others.
+	ListCertificateSources func() (parents, others []netip.AddrPort)
+	Logger                 *slog.Logger
 }
 
 // signingTerm is the use of one key in one term.
@@ -47,11 +52,18 @@ type Verifier struct {
 	config Config
 	// refusedBlocks holds the next block for which Run asks the voters.
 	refusedBlocks chan *block.Block
+	// unknownKeys holds the next key whose certificate Run fetches.
+	unknownKeys chan unknownKey
 
 	mutex sync.RWMutex
-	// revokedKeys maps each key that is marked in the state at loadedPosition to its voter's name.
-	revokedKeys    map[string]string
+	// recordedKeys holds the system.VoterKeys of the state at loadedPosition.
+	recordedKeys   map[string]system.VoterKey
 	loadedPosition block.Position
+	// hasCutoff is set if that state has a system.VoterCutoff. Otherwise its leaders may have logged no certificate,
+	// or no key at all, so a key that it does not name is accepted.
+	hasCutoff bool
+	// certificates holds those that were needed for keys without a record. Only the authority can add to them.
+	certificates map[auth.PublicKey]auth.VerifiedPeer
 	// confirmedTerms holds the terms in which the voters' log has a block of a revoked key.
 	confirmedTerms map[signingTerm]bool
 	// newestTerm is the newest term with a block that VerifyBlock has accepted.
@@ -60,7 +72,10 @@ type Verifier struct {
 
 // NewVerifier returns a Verifier with the revoked keys of the store's current state.
 func NewVerifier(config Config) *Verifier {
-	v := &Verifier{config: config, refusedBlocks: make(chan *block.Block, 1), confirmedTerms: map[signingTerm]bool{}}
+	v := &Verifier{
+		config: config, refusedBlocks: make(chan *block.Block, 1), unknownKeys: make(chan unknownKey, 1),
+		confirmedTerms: map[signingTerm]bool{}, certificates: map[auth.PublicKey]auth.VerifiedPeer{},
+	}
 	_ = v.LoadRevokedKeys(context.Background()) // The next call reports a failure.
 	return v
 }
@@ -70,11 +85,11 @@ func (v *Verifier) VerifyBlock(signed *block.Block) error {
 	if err := v.config.Credentials.VerifyBlock(signed); err != nil {
 		return err
 	}
-	if err := v.checkSigningKey(signed); err != nil {
-		select {
-		case v.refusedBlocks <- signed:
-		default: // A block of the voters' log arrives again.
-		}
+	if err := v.checkSigningKey(signed); errors.Is(err, errUnknownKey) {
+		v.requestCertificate(unknownKey{auth.GetSigningKey(signed), signed})
+		return err
+	} else if err != nil {
+		v.requestConfirmation(signed)
 		return err
 	}
 	v.mutex.Lock()
@@ -85,19 +100,66 @@ func (v *Verifier) VerifyBlock(signed *block.Block) error {
 	return nil
 }
 
-func (v *Verifier) checkSigningKey(verified *block.Block) error {
-	v.mutex.RLock()
-	defer v.mutex.RUnlock()
-	signer := getSigningTerm(verified)
-	name, isRevoked := v.revokedKeys[signer.key.String()]
-	if !isRevoked || verified.Position().Compare(v.loadedPosition) <= 0 || v.confirmedTerms[signer] {
-		return nil
+func (v *Verifier) requestConfirmation(refused *block.Block) {
+	select {
+	case v.refusedBlocks <- refused:
+	default: // A block of the voters' log arrives again.
 	}
-	return buildRevokedKeyError(signer.key, name)
 }
 
-func buildRevokedKeyError(key auth.PublicKey, name string) error {
-	return fmt.Errorf("%w: the revoked key %v of %s is %w", block.ErrUntrustedSigner, key, name, auth.ErrUntrusted)
+func (v *Verifier) checkSigningKey(verified *block.Block) error {
+	signer := getSigningTerm(verified)
+	v.mutex.RLock()
+	isExempt := verified.Position().Compare(v.loadedPosition) <= 0 || v.confirmedTerms[signer]
+	v.mutex.RUnlock()
+	if isExempt {
+		return nil
+	}
+	err := v.checkKey(signer.key)
+	// A voter applies the blocks of Raft unchecked, and may serve one before it has the record of its key.
+	if errors.Is(err, errUnknownKey) && verified.Position().Compare(v.config.Store.Head()) <= 0 {
+		return nil
+	}
+	return err
+}
+
+// checkKey fails unless key may sign now. The authority has endorsed it.
+func (v *Verifier) checkKey(key auth.PublicKey) error {
+	v.mutex.RLock()
+	record, isRecorded := v.recordedKeys[key.String()]
+	hasCutoff := v.hasCutoff
+	v.mutex.RUnlock()
+	if !isRecorded && hasCutoff {
+		if record, isRecorded = v.findRecord(key); !isRecorded {
+			certificate, found := v.findCertificate(key)
+			if !found {
+				return fmt.Errorf("%w: key %v is %w: %w", block.ErrUntrustedSigner, key, auth.ErrUntrusted, errUnknownKey)
+			}
+			record.Name = certificate.Name
+			record.IsRevoked = v.config.IsRevoked(transport.NewIdentity(certificate.Subject, netip.AddrPort{}))
+		}
+	}
+	if record.IsRevoked {
+		return fmt.Errorf("%w: the revoked key %v of %s is %w", block.ErrUntrustedSigner, key, record.Name,
+			auth.ErrUntrusted)
+	}
+	return nil
+}
+
+// VerifyReceipt refuses the key of a revoked voter too, since its thief could sign any receipt.
+func (v *Verifier) VerifyReceipt(receipt system.RevocationReceipt) error {
+	if err := v.config.Credentials.Verify(receipt.ComputeHash(), receipt.Signature); err != nil {
+		return err
+	}
+	key := auth.PublicKey(receipt.Signature)
+	if record, _ := v.findRecord(key); record.IsRevoked { // A revocation cannot wait for LoadRevokedKeys.
+		return fmt.Errorf("the key of %s is revoked", record.Name)
+	}
+	err := v.checkKey(key)
+	if errors.Is(err, errUnknownKey) && v.addCertificate(key, receipt.Certificate) == nil {
+		err = v.checkKey(key)
+	}
+	return err
 }
 
 // SignProof implements gossip.ProofKey.
@@ -108,13 +170,12 @@ func (v *Verifier) VerifyProof(message, signature []byte) error {
 	if err := v.config.Credentials.VerifyProof(message, signature); err != nil {
 		return err
 	}
-	v.mutex.RLock()
-	defer v.mutex.RUnlock()
 	key := auth.PublicKey(signature)
-	if name, isRevoked := v.revokedKeys[key.String()]; isRevoked {
-		return buildRevokedKeyError(key, name)
+	err := v.checkKey(key)
+	if errors.Is(err, errUnknownKey) {
+		v.requestCertificate(unknownKey{key: key})
 	}
-	return nil
+	return err
 }
 
 // LoadRevokedKeys reads the store's current state. A damaged or emptied store leaves the previous keys in force.
@@ -122,18 +183,17 @@ func (v *Verifier) LoadRevokedKeys(context.Context) error {
 	view := v.config.Store.Acquire()
 	defer view.Release()
 	keys, err := system.VoterKeys.List(view)
-	if err = cmp.Or(view.Err(), err); err != nil {
+	voterSet, _, voterErr := system.VoterSets.Get(view, "")
+	if err = cmp.Or(view.Err(), err, voterErr); err != nil {
 		return err
 	}
-	revokedKeys := map[string]string{}
+	recordedKeys := map[string]system.VoterKey{}
 	for _, key := range keys {
-		if key.IsRevoked {
-			revokedKeys[key.PublicKey] = key.Name
-		}
+		recordedKeys[key.PublicKey] = key
 	}
 	v.mutex.Lock()
 	if view.Position().Compare(v.loadedPosition) >= 0 {
-		v.revokedKeys, v.loadedPosition = revokedKeys, view.Position()
+		v.recordedKeys, v.loadedPosition, v.hasCutoff = recordedKeys, view.Position(), voterSet.Cutoff.History != 0
 	}
 	hasConfirmedTerms := len(v.confirmedTerms) > 0
 	v.mutex.Unlock()

@@ -63,6 +63,8 @@ type snapshot struct {
 	// isFormerVoter holds the names that have a revocation and are not in voters.
 	isFormerVoter map[string]bool
 	revokedBefore system.RevocationTimes
+	// voterSet is zero until the store has a roster.
+	voterSet system.VoterSet
 }
 
 type leaderRecord struct {
@@ -135,7 +137,7 @@ func (r *Registry) reloadSnapshot() error {
 		return err
 	}
 	loaded := &snapshot{
-		index: view.Position().Index, fingerprint: fingerprint, voters: voterSet.Voters,
+		index: view.Position().Index, fingerprint: fingerprint, voters: voterSet.Voters, voterSet: voterSet,
 		isRetired: map[string]bool{}, isFormerVoter: map[string]bool{}, revokedBefore: system.RevocationTimes{},
 	}
 	for _, site := range sites {
@@ -157,19 +159,26 @@ func (r *Registry) reloadSnapshot() error {
 }
 
 // IsRevoked reports whether identity is a retired site or a removed voter, whenever its
-// certificate was issued, or has a revoked certificate. A removal no longer applies if
+// certificate was issued, is an unlisted voter, or has a revoked certificate. A removal no longer applies if
 // identity shows a return that the store has not applied yet. A store beyond ReadmissionIndex
 // has applied that return, or is in a history that has lost it.
 func (r *Registry) IsRevoked(identity transport.Identity) bool {
 	current := r.snapshot.Load()
 	isReadmissionPending := current.index <= identity.ReadmissionIndex &&
 		!identity.ReadmittedAfter.Before(current.revokedBefore[identity.Name])
-	return r.IsCertificateRevoked(identity) ||
-		identity.Role == peer.Voter && current.isFormerVoter[identity.Name] && !isReadmissionPending
+	isRemoved := identity.Role == peer.Voter && current.isFormerVoter[identity.Name] && !isReadmissionPending
+	return isRemoved || r.IsUnlistedVoter(identity) || r.IsCertificateRevoked(identity)
 }
 
-// IsCertificateRevoked is IsRevoked, except for a removed voter whose certificate was issued after
-// the removal. The local log may predate its return.
+// IsUnlistedVoter reports whether identity is a voter that system.VoterCutoff refuses, and that no revocation names.
+func (r *Registry) IsUnlistedVoter(identity transport.Identity) bool {
+	current := r.snapshot.Load()
+	return identity.Role == peer.Voter && !current.isFormerVoter[identity.Name] &&
+		current.voterSet.ExcludesCertificate(identity.Name, identity.IssuedAt)
+}
+
+// IsCertificateRevoked is IsRevoked, except for an unlisted voter, and for a removed one whose certificate was
+// issued after the removal. The local log may predate its return.
 func (r *Registry) IsCertificateRevoked(identity transport.Identity) bool {
 	current := r.snapshot.Load()
 	return current.isRetired[identity.Name] || current.revokedBefore.IsRevoked(identity.Name, identity.IssuedAt)

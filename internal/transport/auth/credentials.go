@@ -137,6 +137,12 @@ func (c *Credentials) Save(directory string) error {
 // GetSubject returns what the current certificate states.
 func (c *Credentials) GetSubject() Subject { return c.current.Load().subject }
 
+// GetCertificate returns the Subject and the encoding of the current certificate.
+func (c *Credentials) GetCertificate() VerifiedPeer {
+	m := c.current.Load()
+	return VerifiedPeer{Subject: m.subject, Encoded: m.certificate.Raw}
+}
+
 // Name returns the node's name.
 func (c *Credentials) Name() string { return c.current.Load().subject.Name }
 
@@ -168,6 +174,8 @@ func (c *Credentials) TLSCertificate() *tls.Certificate {
 // VerifiedPeer is the result of VerifyPeer: small enough to keep per session.
 type VerifiedPeer struct {
 	Subject
+	// Encoded is the certificate in DER. It is nil for a replica.
+	Encoded   []byte
 	issuer    *x509.Certificate
 	expiresAt time.Time
 }
@@ -198,5 +206,9 @@ func (m *keyMaterial) verifyCertificate(certificate *x509.Certificate) (Verified
 			err)
 	}
 	subject, _, err := parseSubject(certificate)
-	return VerifiedPeer{Subject: subject, issuer: chains[0][len(chains[0])-1], expiresAt: certificate.NotAfter}, err
+	verified := VerifiedPeer{Subject: subject, issuer: chains[0][len(chains[0])-1], expiresAt: certificate.NotAfter}
+	if subject.Role == peer.Voter {
+		verified.Encoded = certificate.Raw
+	}
+	return verified, err
 }
