@@ -5,7 +5,6 @@ import (
 	"io"
 	"net/http"
 	"os"
-	"strings"
 	"testing"
 
 	"github.com/klauspost/compress/zstd"
@@ -46,7 +45,7 @@ func requirePage(t *testing.T, address, path, token string, expectedStatus int) 
 // decompressBackup returns the records of a backup file.
 func decompressBackup(t *testing.T, content string) string {
 	t.Helper()
-	records, err := zstd.DecodeTo(nil, []byte(strings.TrimPrefix(content, "EPILOG BACKUP\n\x02")))
+	records, err := zstd.DecodeTo(nil, []byte(content[len("EPILOG BACKUP\n")+1:])) // The version follows.
 	testutil.RequireNoError(t, err)
 	return string(records)
 }

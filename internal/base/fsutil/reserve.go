@@ -20,7 +20,7 @@ type ReservedFile struct {
 
 func (f ReservedFile) getReservePath() string { return f.Path + ".reserve" }
 
-// AllocateReserve creates the reserve, unless it exists. Call it again after each Replace and after each failure.
+// AllocateReserve durably creates the reserve, unless it exists. Call it again after each Replace and after each failure.
 func (f ReservedFile) AllocateReserve() error {
 	if status, err := os.Stat(f.getReservePath()); err == nil && status.Size() >= f.ReserveSize {
 		return nil
@@ -29,7 +29,10 @@ func (f ReservedFile) AllocateReserve() error {
 	if err != nil {
 		return err
 	}
-	return errors.Join(fileutil.Preallocate(reserve, f.ReserveSize, true), reserve.Close())
+	if err = fileutil.Preallocate(reserve, f.ReserveSize, true); err == nil {
+		err = errors.Join(reserve.Sync(), SyncDirectory(filepath.Dir(f.Path)))
+	}
+	return errors.Join(err, reserve.Close())
 }
 
 // Replace is WriteFileAtomic through the reserve, which it uses up.
