@@ -171,8 +171,20 @@ func TestTestsDetectMutations(t *testing.T) {
 			"consensus", "ReplacedChange", "waiting for leader a",
 		},
 		"a new leader expects the majority of the applied members": {
-			mutation{"consensus", `c\.log\.active\.hasQuorum`, "c.log.applied.Configuration.hasQuorum"},
+			mutation{"consensus", `!c\.log\.active\.hasQuorum`, "!c.log.applied.Configuration.hasQuorum"},
 			"consensus", "CountsItsMajority", "term of b",
+		},
+		"an upgraded voter switches the format although an old one responds": {
+			returnEarly("consensus", "isSwitchDeferred", "false"),
+			"consensus", "SwitchWaitsForTheLastOldVoter", "although an old voter responds",
+		},
+		"an old voter gets entries of format 3": {
+			returnEarly("consensus", "isUnreadableTo", "false"),
+			"consensus", "MissedTheSwitch", "of format 3",
+		},
+		"an old voter is admitted after the switch": {
+			mutation{"consensus", `&& !c\.isOldVoter\(from\)`, ""},
+			"consensus", "NotAdmittedAfterTheSwitch", "has replaced its log",
 		},
 		"a starting voter waits for a majority that a removal has shrunk": {
 			mutation{"consensus", `>= c\.newest\.countVoters\(\)`, "> c.newest.countVoters()"},
