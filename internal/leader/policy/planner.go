@@ -149,7 +149,7 @@ func (p *Planner) countOwnEntry(key []byte, entry, nextEntry *kv.Item) {
 	}
 	mayBeAdded := p.Baseline.Index != 0 && entry.ModIndex > p.Baseline.Index && entry.ExpiresAt == 0
 	if staysPermanent := nextEntry != nil && nextEntry.ExpiresAt == 0; mayBeAdded && !staysPermanent {
-		p.removedAdditions = append(p.removedAdditions, addition{string(key), entry.ModIndex})
+		p.removedAdditions = append(kv.GrowList(p.removedAdditions, 1), addition{string(key), entry.ModIndex})
 	}
 }
 

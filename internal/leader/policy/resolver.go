@@ -120,7 +120,8 @@ func (r *resolver) planApply() error {
 	var omittedHash uint64
 	var inputItem kv.Item
 	ops := slices.Collect(r.Writes.ScanPoints(kv.User, kv.PrefixRange(r.Prefix)))
-	err := joinStored(r, ops, func(op **kv.Op) []byte { return (*op).Key }, func(plan *keyPlan, ops []*kv.Op) (err error) {
+	getKey := func(op **kv.Op) []byte { return (*op).Key }
+	err := joinStored(r, ops, getKey, func(plan *keyPlan, ops []*kv.Op) (err error) {
 		var input *kv.Item
 		if len(ops) > 0 {
 			input = r.readInput(plan, ops[0], &inputItem)
@@ -222,7 +223,7 @@ func (r *resolver) addChange(plan *keyPlan) (err error) {
 		r.hiddenPuts = append(kv.GrowOps(r.hiddenPuts, 1), versions.BuildPutOp(plan.key, next.Hidden))
 	}
 	if r.intent.Target != "" {
-		r.undoneChanges = append(r.undoneChanges, undoneChange{bytes.Clone(plan.key), plan.undoneIndex})
+		r.undoneChanges = append(kv.GrowList(r.undoneChanges, 1), undoneChange{bytes.Clone(plan.key), plan.undoneIndex})
 	}
 	r.recordOps, err = versions.AppendRecordOp(r.recordOps, plan.key, stored, next)
 	return err

@@ -175,7 +175,7 @@ func (r *resolver) addReplaced(value *versions.Replaced) error {
 	if r.now.HasReached(value.GetDeadline()) {
 		return nil
 	}
-	t.replaced, t.size = append(t.replaced, *value), t.size+len(value.Key)+len(value.Value)
+	t.replaced, t.size = append(kv.GrowList(t.replaced, 1), *value), t.size+len(value.Key)+len(value.Value)
 	if t.size > versions.MaxUndoSize || len(t.replaced) > maxRestoredCount {
 		return errcode.New(errcode.TooLarge, "the rollback of prefix %q would restore over %d keys or %d bytes; "+
 			"roll back longer prefixes one by one", r.Prefix, maxRestoredCount, versions.MaxUndoSize)

@@ -25,15 +25,18 @@ func ConcatOps(lists ...[]Op) []Op {
 
 // GrowOps is slices.Grow for a list that may hold millions of operations: it returns ops with capacity for
 // opCount more. Call it before append, whose reallocation is one copy of the kind that ConcatOps avoids.
-func GrowOps(ops []Op, opCount int) []Op {
-	if opCount <= cap(ops)-len(ops) {
-		return ops
+func GrowOps(ops []Op, opCount int) []Op { return GrowList(ops, opCount) }
+
+// GrowList is GrowOps for any list with an element for each key of a transaction.
+func GrowList[T any](list []T, count int) []T {
+	if count <= cap(list)-len(list) {
+		return list
 	}
-	return appendInSteps(make([]Op, 0, max(len(ops)+opCount, len(ops)+len(ops)/2)), ops)
+	return appendInSteps(make([]T, 0, max(len(list)+count, len(list)+len(list)/2)), list)
 }
 
 // appendInSteps appends source to target, which must have the capacity for it.
-func appendInSteps(target, source []Op) []Op {
+func appendInSteps[T any](target, source []T) []T {
 	for ; len(source) > copyStepOpCount; source = source[copyStepOpCount:] {
 		target = append(target, source[:copyStepOpCount]...)
 		runtime.Gosched()
