@@ -68,7 +68,8 @@ func (r *Read) DescribeRuleSet(prefix []byte) (apitypes.RuleSet, error) {
 	if err := r.caller.checkRange(kv.PrefixRange(prefix)); err != nil {
 		return apitypes.RuleSet{}, err
 	}
-	ruleSet := apitypes.RuleSet{Index: r.Index, NestedPrefixes: versions.LoadOwnership(r.view, prefix).ListNestedPrefixes()}
+	ruleSet := apitypes.RuleSet{Index: r.Index}
+	ruleSet.NestedPrefixes = versions.LoadOwnership(r.view, prefix).ListNestedPrefixes()
 	if changeIndex, isCovered := versions.FindLastChangeIndex(r.view, prefix, false); isCovered {
 		ruleSet.LastChangeIndex = changeIndex
 	}

@@ -98,7 +98,7 @@ func TestIfUnchangedSinceSeesChangesToExpiringKeys(t *testing.T) {
 			"--if-unchanged-since", index)
 	}
 	// A temporary value changes no entry, and outlasts the apply.
-	index := cluster.RequireCommit("apply", "--prefix", "t/", cluster.WriteFile("t.yaml", "a: 1\nb: 1\n"), "--ttl", "1h")
+	index := applyText(cluster, "t/", "a: 1\nb: 1\n", "--ttl", "1h")
 	cluster.RequireSuccess("put", "t/a", "challenge", "--ttl", "5m")
 	applyText(cluster, "t/", "a: 2\nb: 1\n", "--ttl", "1h", "--if-unchanged-since", index)
 	requireKeys(t, cluster, "t/", "a=2 b=1")

@@ -8,7 +8,8 @@ import (
 	"strings"
 )
 
-// This file is a sequential model of docs/ownership.md and the guards. It keeps every state and uses no code of the product.
+// This file is a sequential model of docs/ownership.md and the guards.
+// It keeps every state and uses no code of the product.
 
 const (
 	serialOuterPrefix  = "t/"
@@ -324,7 +325,9 @@ func (m *serialModel) linkVersions(commit *serialCommit) {
 					baseIndex = older.index
 				}
 			}
-			isEdit := func(c serialCommit) bool { return c.index <= commit.getRestoredIndex(prefix) && c.writesEntry(prefix) }
+			isEdit := func(c serialCommit) bool {
+				return c.index <= commit.getRestoredIndex(prefix) && c.writesEntry(prefix)
+			}
 			if slices.ContainsFunc(m.listCommitsAfter(baseIndex), isEdit) {
 				version.input = ""
 			}

@@ -66,8 +66,8 @@ func TestLargeResponseHoldsItsMemoryInTheBudget(t *testing.T) {
 func TestRefusedReadCopiesNoLargeValue(t *testing.T) {
 	const valueSize = 8 << 20
 	f := newFixture(t)
-	publish := func(text string) uint64 {
-		return f.CommitOps(blocktest.Put("rule/a", strings.Repeat(text, valueSize/len(text))),
+	publish := func(text string) {
+		f.CommitOps(blocktest.Put("rule/a", strings.Repeat(text, valueSize/len(text))),
 			versions.BuildMarkOp([]byte("rule/")))
 	}
 	publish("origin=blue;")

@@ -226,7 +226,8 @@ func (p *Plan) convertEntry(entry *Entry) *kv.Item {
 func (p *Plan) planKey(key string, item *client.Item, entry *Entry) error {
 	var stored versions.Values
 	if item != nil {
-		stored.Visible, stored.Hidden = convertItem(item, &p.scratch.visible), convertItem(item.Hidden, &p.scratch.hidden)
+		stored.Visible = convertItem(item, &p.scratch.visible)
+		stored.Hidden = convertItem(item.Hidden, &p.scratch.hidden)
 	}
 	if entry != nil && entry.HasExpired(p.startTime) {
 		p.undecidedEntries, entry = append(p.undecidedEntries, entry), nil

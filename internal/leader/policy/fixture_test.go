@@ -79,7 +79,8 @@ func (f *fixture) publishOps(publication *txn.Publication, puts []kv.Op) (*Resol
 		publication.Prefix = testPrefix
 	}
 	prefix := publication.Prefix
-	submitted := writeset.New(kv.ConcatOps([]kv.Op{kv.DeletePrefix(kv.User, prefix), versions.BuildMarkOp(prefix)}, puts))
+	implied := []kv.Op{kv.DeletePrefix(kv.User, prefix), versions.BuildMarkOp(prefix)}
+	submitted := writeset.New(kv.ConcatOps(implied, puts))
 	resolution, err := ResolvePublication(f.state, Submission{publication, submitted, f.now}, f.now, true)
 	if err != nil {
 		return nil, err

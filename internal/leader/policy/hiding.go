@@ -44,7 +44,8 @@ func (rules Rules) BuildHidingOps(
 			if hasRecords {
 				err = stored.LoadRecord(state, change.Key)
 			}
-			next := applyWrites(writes, change.Key, stored.RemoveExpired(now), isCovered(deleted, kv.KeyRange(change.Key)))
+			isRuleSetDeleted := len(deleted) > 0 && isCovered(deleted, kv.KeyRange(change.Key))
+			next := applyWrites(writes, change.Key, stored.RemoveExpired(now), isRuleSetDeleted)
 			if err == nil {
 				ops, err = versions.AppendRecordOp(ops, change.Key, &stored, &next)
 			}

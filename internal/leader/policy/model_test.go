@@ -94,7 +94,8 @@ func (m *ruleSetModel) writeKeys() {
 		op, value := m.buildPut(name, fmt.Sprint("put", m.index), []time.Duration{0, 3, 3, 50}[m.random.IntN(4)])
 		switch isPermanent := func(key modelKey) bool { return key.entry.text != "" && key.entry.deadline == 0 }; {
 		case m.random.IntN(4) == 0 && key.entry.text+key.temporary.text != "" && len(ops) == 0:
-			op, isEntryWritten, key = kv.Op{Kind: kv.Delete, Key: op.Key}, isEntryWritten || key.entry.text != "", modelKey{}
+			isEntryWritten = isEntryWritten || key.entry.text != ""
+			op, key = kv.Op{Kind: kv.Delete, Key: op.Key}, modelKey{}
 		case value.deadline == 0:
 			key.entry, isEntryWritten = value, true
 		case isPermanent(key) || isPermanent(m.keys[name]):
@@ -179,7 +180,8 @@ func (m *ruleSetModel) mustKeepState(index uint64) bool {
 }
 
 func (m *ruleSetModel) rollBackRandomly() {
-	target, isPruned := []string{txn.PreviousVersion, txn.PreviousVersion, "x", ""}[m.random.IntN(4)], m.random.IntN(4) == 0
+	target := []string{txn.PreviousVersion, txn.PreviousVersion, "x", ""}[m.random.IntN(4)]
+	isPruned := m.random.IntN(4) == 0
 	isIndex, index := target == "", m.versions[len(m.versions)-1].previousIndex
 	if isIndex {
 		index = max(m.index-min(m.index, m.random.Uint64N(60)), m.versions[0].index)
@@ -197,8 +199,8 @@ func (m *ruleSetModel) rollBackRandomly() {
 	if code := errcode.Of(err); (code == errcode.NotFound || code == errcode.Compacted) && !m.mustKeepState(index) {
 		return
 	} else if err != nil || resolution.Outcome.RestoredIndex != index {
-		m.t.Fatalf("rollback to %s: outcome = %+v, error = %v, expected index %d", target, cmp.Or(resolution, noPublication).Outcome,
-			err, index)
+		m.t.Fatalf("rollback to %s: outcome = %+v, error = %v, expected index %d", target,
+			cmp.Or(resolution, noPublication).Outcome, err, index)
 	}
 	for _, name := range modelKeyNames {
 		key, past := m.keys[name], m.normalizeKeys(m.states[index])[name]
@@ -254,8 +256,8 @@ func (m *ruleSetModel) readStoredKeys() modelState {
 func TestValuesAndVersionsMatchAModelThatKeepsEveryState(t *testing.T) {
 	for seed := range uint64(30) {
 		m := &ruleSetModel{
-			fixture: &fixture{t: t, index: 1, now: kv.Instant{Wall: 1e9, Elapsed: 1}}, random: rand.New(rand.NewPCG(seed, 1)),
-			keys: modelState{}, isEditedAt: map[uint64]bool{},
+			fixture: &fixture{t: t, index: 1, now: kv.Instant{Wall: 1e9, Elapsed: 1}},
+			random:  rand.New(rand.NewPCG(seed, 1)), keys: modelState{}, isEditedAt: map[uint64]bool{},
 		}
 		m.versions = []modelVersion{{index: m.commitOps(versions.BuildMarkOp(testPrefix))}}
 		m.states = map[uint64]modelState{m.index: {}}

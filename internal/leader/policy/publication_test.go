@@ -105,7 +105,7 @@ func TestRollbackIsExemptOnlyFromAGuardThatSawTheChange(t *testing.T) {
 	guardedLater.commitOps(system.Guards.Put("r/", system.Guard{MaxDeletePercent: new(1)}))
 	_, laterErr := guardedLater.rollBack(fmt.Sprint(goodIndex), false)
 	if errcode.Of(claimedErr) != errcode.GuardFailed || errcode.Of(laterErr) != errcode.GuardFailed {
-		t.Errorf("errors = %v and %v, expected refusals of a claimed rollback and by a later guard", claimedErr, laterErr)
+		t.Errorf("errors = %v and %v, expected guard_failed twice", claimedErr, laterErr)
 	}
 }
 
@@ -120,7 +120,7 @@ func TestGuardsAndFreezesJudgeHiddenValues(t *testing.T) {
 		expected string
 	}{
 		{system.Guards.Put("r/", system.Guard{MaxDeletePercent: new(25)}), "r/a~1 r/b~1 r/d~1", ""},
-		{system.Guards.Put("r/", system.Guard{MaxDeletePercent: new(25)}), "r/a~1 r/d~1", "deletes 2 keys where 4 exist"},
+		{system.Guards.Put("r/", system.Guard{MaxDeletePercent: new(25)}), "r/a~1 r/d~1", "2 keys where 4 exist"},
 		{system.Freezes.Put("r/c", system.Freeze{}), "r/a~1 r/b~1 r/d~1", "frozen"},
 		{system.Guards.Put("r/", system.Guard{MaxValueSize: 1}), "rollback", "has 4 bytes"},
 		{system.Guards.Put("r/", system.Guard{MaxValueSize: 1}), "reveal", ""},

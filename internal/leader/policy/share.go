@@ -162,7 +162,8 @@ func (c *shareCheck) hasEntry(item *kv.Item) bool {
 func (c *shareCheck) findExcess(changes *changeCount, maxPercent int) (count, keyCount int) {
 	isOver := func(name measure, keys kv.Range, isCounted func(*kv.Item) bool, measuredCount int) (isOver bool) {
 		count, name.guardPrefix = measuredCount, string(c.Keys.Start)
-		keyCount, isOver = c.stepCounts.measureShare(c.guard.countedKeys, name, c.state, keys, isCounted, count, maxPercent)
+		keyCount, isOver = c.stepCounts.measureShare(c.guard.countedKeys, name, c.state, keys, isCounted, count,
+			maxPercent)
 		return isOver
 	}
 	sets := slices.SortedFunc(maps.Keys(changes.byRuleSet), func(a, b *versions.RuleSet) int {

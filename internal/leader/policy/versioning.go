@@ -24,7 +24,8 @@ func (rules Rules) BuildVersionOps(
 				version = rule.publication.labels[string(prefix)]
 			}
 			version.Author, version.Message, version.Override = commit.Author, commit.Message, commit.Override
-			version.Time, version.UndoID, version.IsDeletion = t.Time.GetWallTime(), commit.UndoID, deletesPrefix(rule.Keys)
+			version.Time, version.UndoID = t.Time.GetWallTime(), commit.UndoID
+			version.IsDeletion = deletesPrefix(rule.Keys)
 			ops, err = t.AppendOps(ops, prefix, version, rules.matchOwnKeys(prefix))
 		case rule.wasUnmarked: // Its expiring entries remain, and no count of keys can show that one was deleted.
 			for change := range versions.DiffValues(t.State, t.Writes, prefix, &err) {

@@ -186,7 +186,9 @@ func (e *Evaluation) enforceRules(
 	if e.undoMemory != nil {
 		transaction.ReserveMemory = e.undoMemory.addSize
 	}
-	commit := versions.Version{Author: e.writer.Name, Message: request.Message, Override: request.Override, UndoID: e.undoID}
+	commit := versions.Version{
+		Author: e.writer.Name, Message: request.Message, Override: request.Override, UndoID: e.undoID,
+	}
 	return rules.BuildVersionOps(&transaction, commit, e.matchDeletedPrefixes(writes))
 }
 

@@ -126,7 +126,8 @@ func TestRollbackRestoresValuesThatExpiryHasRevealedSince(t *testing.T) {
 				if index > 1 {
 					h.expectCode(buildRollback(fmt.Sprint(index), true), "")
 					requireSameLines(t, fmt.Sprintf("seed %d, index %d", seed, index),
-						formatValues(t, h.state, h.getTime()), formatValues(t, h.findTransaction(index).After, h.getTime()))
+						formatValues(t, h.state, h.getTime()),
+						formatValues(t, h.findTransaction(index).After, h.getTime()))
 				}
 			}
 		}

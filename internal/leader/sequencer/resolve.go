@@ -50,7 +50,8 @@ func (e *Evaluation) resolvePublication(state kv.Reader) (_ branch, _ policy.Rul
 		return branch{}, nil, err
 	}
 	resolved := branch{ops: e.resolution.Ops, writes: writeset.New(e.resolution.Ops)}
-	return resolved, e.thenRules.Match(resolved.writes).BindPublication(e.resolution, resolved.writes, e.writer.Admin), nil
+	rules := e.thenRules.Match(resolved.writes)
+	return resolved, rules.BindPublication(e.resolution, resolved.writes, e.writer.Admin), nil
 }
 
 // addHidingOps returns chosen with its operations on hidden values. A publication already has them.

@@ -121,7 +121,7 @@ func (w *undoWriter) addEntry(series *undoSeries, key []byte, previous *kv.Item)
 	if change.Existed {
 		change.Previous = *previous
 		if i := slices.IndexFunc(w.baseIndexes, func(index uint64) bool { return previous.ModIndex <= index }); i >= 0 {
-			// The entry gets a record of its own, because the base records of all versions must be in key order together.
+			// The entry gets a record of its own, because all base records must be in key order together.
 			w.addRecord(append(series.table.formatKey(w.baseNames[i]), key...), appendUndoEntry(nil, &change))
 			op := &w.ops[len(w.ops)-1]
 			w.totalSize, w.baseSize = w.totalSize+len(op.Value), w.baseSize+op.Size()

@@ -180,8 +180,11 @@ func ScanValues(state kv.Reader, keys kv.Range, failure *error) iter.Seq2[[]byte
 					return
 				}
 			}
-			isPaired := hasRecord && compareRecord(item.Key) == 0
-			if isPaired && !yieldRecord(Values{Visible: &item}) || !isPaired && !yield(item.Key, Values{Visible: &item}) {
+			if hasRecord && compareRecord(item.Key) == 0 {
+				if !yieldRecord(Values{Visible: &item}) {
+					return
+				}
+			} else if !yield(item.Key, Values{Visible: &item}) {
 				return
 			}
 		}

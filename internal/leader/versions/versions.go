@@ -37,7 +37,7 @@ type Version struct {
 	// BaseIndex is 0 for an applied version. For an edit it is the index of the
 	// preceding applied version.
 	BaseIndex uint64 `json:"base_index,omitempty"`
-	// RepeatedIndex is the version that a repeat stands for, which is not itself a repeat. An edit has that of its base.
+	// RepeatedIndex is the version that a repeat stands for, which is no repeat. An edit has that of its base.
 	RepeatedIndex uint64 `json:"repeated_index,omitempty"`
 	// PriorChangeIndex is the last change of the rule set before this transaction; see lastChanges.
 	PriorChangeIndex uint64 `json:"prior_change_index,omitempty"`

@@ -155,9 +155,12 @@ func TestEnclosingMarksAreFoundWithoutReadingTheirSiblings(t *testing.T) {
 		ops = append(ops, BuildMarkOp(fmt.Appendf(nil, "r/%d/", i)), BuildMarkOp(fmt.Appendf(nil, "q%d/", i)))
 	}
 	base := kvtest.Model{}.ApplyOps(2, ops)
-	for prefix, expected := range map[string]string{"r/z/a": "r/z/", "r/z": "r/", "r/999/": "r/999/", "r": "", "s/": ""} {
+	for prefix, expected := range map[string]string{
+		"r/z/a": "r/z/", "r/z": "r/", "r/999/": "r/999/", "r": "", "s/": "",
+	} {
 		state := &writeset.Stack{Base: base, Budget: kv.NewBudget(30)}
-		if actual, _ := FindInnermostMark(state, []byte(prefix)); string(actual) != expected || state.Budget.IsExhausted() {
+		actual, _ := FindInnermostMark(state, []byte(prefix))
+		if string(actual) != expected || state.Budget.IsExhausted() {
 			t.Errorf("innermost mark of %q = %q, expected %q within the budget", prefix, actual, expected)
 		}
 	}
@@ -180,7 +183,8 @@ func TestEditsOfOneKeyTakeBoundedSpace(t *testing.T) {
 
 func TestRetentionLimits(t *testing.T) {
 	small, large := Version{PutCount: 1}, Version{PutCount: 1, UndoSize: MaxRetainedSize / 3}
-	huge, repeat, edit := Version{PutCount: 1, UndoSize: MaxRetainedSize}, Version{RepeatedIndex: 1}, Version{BaseIndex: 1}
+	huge := Version{PutCount: 1, UndoSize: MaxRetainedSize}
+	repeat, edit := Version{RepeatedIndex: 1}, Version{BaseIndex: 1}
 	tests := []struct {
 		name          string
 		versions      []Version

@@ -149,7 +149,7 @@ func TestDiffListsExactlyTheChangedKeys(t *testing.T) {
 			}
 			isLast := change.Deleted || change.Put == puts[len(puts)-1] && bytes.Equal(change.Put.Value, item.Value)
 			if change.Put = nil; !isLast || uint64(len(puts)) != putCount {
-				t.Fatalf("seed %d: last puts of %q = %v, expected %d that give %v", seed, change.Key, puts, putCount, item)
+				t.Fatalf("seed %d: puts of %q = %v, expected %d up to %v", seed, change.Key, puts, putCount, item)
 			}
 		}
 		if !reflect.DeepEqual(actual, expected) {

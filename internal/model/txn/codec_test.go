@@ -32,7 +32,8 @@ func buildIntentRequest() *Request {
 			Confirmed: Confirmation{All: true, Loss: true, AddedIndex: 3, RestoredIndex: 4},
 			PastState: &PastState{
 				Items: []PastItem{{IsHidden: true, Item: kv.Item{
-					Key: []byte("r/b"), Value: []byte("2"), ModIndex: 5, ExpiresAt: 6, ElapsedDeadline: 7, IsPublished: true,
+					Key: []byte("r/b"), Value: []byte("2"), ModIndex: 5, ExpiresAt: 6,
+					ElapsedDeadline: 7, IsPublished: true,
 				}}},
 				OmittedCount: 8,
 			},

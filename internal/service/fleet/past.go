@@ -144,11 +144,13 @@ func (p *pastReader) appendValuePage(ctx context.Context, response []byte, r req
 			}
 			items, size = append(items, item), size+len(item.Key)+len(item.Value)+minItemSize
 		}
-		response = wire.AppendList(wire.AppendBool(response, hasMore), items, func(b []byte, item *txn.PastItem) []byte {
-			return item.AppendOwner(appendItem(b, &item.Item))
-		})
+		response = wire.AppendList(wire.AppendBool(response, hasMore), items, appendPastItem)
 	})
 	return response, cmp.Or(err, failure)
+}
+
+func appendPastItem(buffer []byte, item *txn.PastItem) []byte {
+	return item.AppendOwner(appendItem(buffer, &item.Item))
 }
 
 func readPastItem(reader *wire.Reader) txn.PastItem {
