@@ -63,7 +63,7 @@ func (v *Version) linkRollback(kept, applied []Version) {
 	}
 	changeIndex := v.PriorChangeIndex
 	for j := 0; j < len(kept) && kept[j].Index > v.RestoredIndex; j++ {
-		changeIndex = kept[j].PriorChangeIndex
+		changeIndex = cmp.Or(kept[j].PriorChangeIndex, kept[j].Index-1) // A record of format 2 lacks it.
 	}
 	restored := &applied[i]
 	isUnedited := restored.Index == v.RestoredIndex || changeIndex <= restored.Index
@@ -72,7 +72,7 @@ func (v *Version) linkRollback(kept, applied []Version) {
 	}
 	// A target with edits is a state of its own, so applying the same input again must not pass for a repeat.
 	if v.PreviousIndex, v.PreviousCandidates = restored.PreviousIndex, restored.PreviousCandidates; isUnedited {
-		v.InputDigest = restored.InputDigest
+		v.InputDigest, v.IsInputUncertain = restored.InputDigest, restored.IsInputUncertain
 	}
 }
 
@@ -87,6 +87,22 @@ func (v *Version) linkRepeat(newest *Version) {
 		return tag == "" || tag == v.Tag
 	})
 	v.EarlierTags = tags[:min(len(tags), maxTagCount-1)]
+}
+
+// linkPossibleRepeat follows linkApplied for an apply that at most renews or adds expiring entries. If the input of its
+// predecessor is uncertain, it may be a repeat, and a rollback to that predecessor would restore the same rule set.
+func (v *Version) linkPossibleRepeat(applied []Version) {
+	if len(applied) > 0 && applied[0].IsInputUncertain && v.RestoredIndex == 0 && v.PreviousIndex == applied[0].Index {
+		v.PreviousIndex, v.PreviousCandidates = 0, applied[0].ListCandidates()
+	}
+}
+
+// ListCandidates returns the PreviousCandidates of a version that may be a repeat of v.
+func (v *Version) ListCandidates() []uint64 {
+	if v.PreviousIndex != 0 {
+		return []uint64{v.Index, v.PreviousIndex}
+	}
+	return append([]uint64{v.Index}, v.PreviousCandidates...)
 }
 
 func (v *Version) isRollback() bool { return v.RestoredIndex != 0 || v.RepeatsRollback }

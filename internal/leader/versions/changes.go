@@ -81,7 +81,7 @@ func describeChanges(
 	changeCount, addedCount := 0, 0
 	for _, name := range names {
 		for key, entry := range visibleUndo.scanEntries(state, name, keys, &failure) {
-			if entry.index != version.Index {
+			if entry.Index != version.Index {
 				continue
 			}
 			if changeCount++; !entry.Existed {
@@ -100,7 +100,7 @@ func describeChanges(
 	changes.PutCount = min(changeCount, version.PutCount)
 	if changes.PutCount > 0 && version.DeleteCount > 0 {
 		var putCount, updateCount int
-		failure = scanState(state, versions, keys, version.Index, func(item kv.Item) bool {
+		failure = ScanState(state, versions, keys, version.Index, func(item kv.Item) bool {
 			if item.ModIndex == version.Index {
 				if putCount++; item.CreateIndex < version.Index {
 					updateCount++

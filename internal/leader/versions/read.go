@@ -42,7 +42,7 @@ func ScanAt(state kv.Reader, keys kv.Range, index uint64) (ScanFunc, error) {
 	if err != nil {
 		return nil, err
 	}
-	return func(visit func(kv.Item) bool) error { return scanState(state, versions, keys, index, visit) }, nil
+	return func(visit func(kv.Item) bool) error { return ScanState(state, versions, keys, index, visit) }, nil
 }
 
 // FindVersions returns the versions from which ScanAt reads, newest first.
@@ -95,12 +95,13 @@ func listUndoNamesAt(versions []Version, index uint64) (names []string) {
 	return names
 }
 
-func scanState(state kv.Reader, versions []Version, keys kv.Range, index uint64, visit func(kv.Item) bool) error {
+// ScanState is ScanAt for versions, which are the result of List and must retain index.
+func ScanState(state kv.Reader, versions []Version, keys kv.Range, index uint64, visit func(kv.Item) bool) error {
 	var failure error
 	items := state.Scan(kv.User, keys)
 	for _, name := range listUndoNamesAt(versions, index) {
 		entries := visibleUndo.scanEntries(state, name, keys, &failure)
-		items = kv.Merge(items, entries, func(entry undoEntry, item kv.Item, found bool) (kv.Item, bool) {
+		items = kv.Merge(items, entries, func(entry UndoEntry, item kv.Item, found bool) (kv.Item, bool) {
 			if entry.wasLiveAt(index) {
 				return entry.Previous, true
 			}
@@ -127,7 +128,7 @@ func ScanReplaced(
 		for _, name := range listUndoNamesAt(versions, index) {
 			for _, table := range [...]undoTable{visibleUndo, hiddenUndo} {
 				for _, entry := range table.scanEntries(state, name, keys, failure) {
-					if entry.wasLiveAt(index) && !yield(Replaced{entry.Previous, entry.index, table == hiddenUndo}) {
+					if entry.wasLiveAt(index) && !yield(Replaced{entry.Previous, entry.Index, table == hiddenUndo}) {
 						return
 					}
 				}

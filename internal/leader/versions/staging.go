@@ -36,8 +36,5 @@ func BuildRewriteOp(record kv.Item) (op kv.Op, isPossible bool) {
 	if reader.Finish() != nil || !entry.Existed {
 		return kv.Op{}, false
 	}
-	kind := entry.Previous.GetAttributes().GetFlags().PackWith(entryExistedWithIndex)
-	value := wire.AppendUvarints(append(wire.AppendBytes(nil, entry.Key), kind), entry.index)
-	value = appendPreviousItem(value, &entry.Previous)
-	return kv.Op{Space: kv.System, Key: bytes.Clone(record.Key), Value: value}, true
+	return kv.Op{Space: kv.System, Key: bytes.Clone(record.Key), Value: AppendIndexedUndoEntry(nil, entry)}, true
 }

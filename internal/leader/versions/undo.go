@@ -171,9 +171,10 @@ func (w *undoWriter) finishRecords() []kv.Op {
 const (
 	entryAbsent byte = iota
 	entryExisted
-	// entryExistedWithIndex is followed by the index of the change, which is otherwise
+	// The last two are followed by the index of the change, which is otherwise
 	// the ModIndex of the record.
 	entryExistedWithIndex
+	entryAbsentWithIndex
 )
 
 func appendUndoEntry(buffer []byte, change *writeset.Change) []byte {
@@ -185,19 +186,29 @@ func appendUndoEntry(buffer []byte, change *writeset.Change) []byte {
 		&change.Previous)
 }
 
+// AppendIndexedUndoEntry appends entry in a form whose meaning does not depend on the ModIndex of its record.
+func AppendIndexedUndoEntry(buffer []byte, entry UndoEntry) []byte {
+	buffer = wire.AppendBytes(buffer, entry.Key)
+	if !entry.Existed {
+		return wire.AppendUvarints(append(buffer, entryAbsentWithIndex), entry.Index)
+	}
+	kind := entry.Previous.GetAttributes().GetFlags().PackWith(entryExistedWithIndex)
+	return appendPreviousItem(wire.AppendUvarints(append(buffer, kind), entry.Index), &entry.Previous)
+}
+
 // appendPreviousItem follows a byte that has the kv.AttributeFlags of item.
 func appendPreviousItem(buffer []byte, item *kv.Item) []byte {
 	buffer = wire.AppendUvarints(buffer, item.ModIndex, item.CreateIndex, item.Version)
 	return wire.AppendBytes(item.GetAttributes().AppendDeadlines(buffer), item.Value)
 }
 
-func readUndoEntry(reader *wire.Reader, recordIndex uint64) undoEntry {
+func readUndoEntry(reader *wire.Reader, recordIndex uint64) UndoEntry {
 	change := writeset.Change{Key: reader.Bytes()}
-	flags, kind := kv.ReadFlagsAndEnum(reader, entryExistedWithIndex)
-	if kind == entryExistedWithIndex {
+	flags, kind := kv.ReadFlagsAndEnum(reader, entryAbsentWithIndex)
+	if kind >= entryExistedWithIndex {
 		recordIndex = reader.Uvarint()
 	}
-	change.Existed = kind != entryAbsent
+	change.Existed = kind == entryExisted || kind == entryExistedWithIndex
 	if change.Existed {
 		change.Previous = kv.Item{
 			Key: change.Key, ModIndex: reader.Uvarint(), CreateIndex: reader.Uvarint(), Version: reader.Uvarint(),
@@ -205,38 +216,52 @@ func readUndoEntry(reader *wire.Reader, recordIndex uint64) undoEntry {
 		change.Previous.SetAttributes(kv.ReadAttributes(reader, flags))
 		change.Previous.Value = reader.Bytes()
 	}
-	return undoEntry{Change: change, index: recordIndex}
+	return UndoEntry{Change: change, Index: recordIndex}
 }
 
-// undoEntry is a change, and the index of the version that made it.
-type undoEntry struct {
+// UndoEntry is a change, and the index of the version that made it.
+type UndoEntry struct {
 	writeset.Change
-	index uint64
+	Index uint64
 }
 
 // wasLiveAt reports whether the previous item of e was stored at index.
-func (e *undoEntry) wasLiveAt(index uint64) bool {
-	return e.Existed && e.Previous.ModIndex <= index && index < e.index
+func (e *UndoEntry) wasLiveAt(index uint64) bool {
+	return e.Existed && e.Previous.ModIndex <= index && index < e.Index
 }
 
 // scanEntries yields the entries within keys of the records called name.
 // At a malformed record it sets *failure and ends.
 func (t undoTable) scanEntries(
 	state kv.Reader, name string, keys kv.Range, failure *error,
-) iter.Seq2[[]byte, undoEntry] {
+) iter.Seq2[[]byte, UndoEntry] {
 	undoKeys := kv.PrefixRange(t.formatKey(name))
 	undoKeys.Start = slices.Concat(undoKeys.Start, keys.Start)
-	return func(yield func([]byte, undoEntry) bool) {
+	return func(yield func([]byte, UndoEntry) bool) {
 		for record := range state.Scan(kv.System, undoKeys) {
-			for reader := wire.NewReader(record.Value); reader.Len() > 0; {
-				entry := readUndoEntry(reader, record.ModIndex)
-				if err := reader.Err(); err != nil {
-					*failure = fmt.Errorf("decode undo record %q: %w", record.Key, err)
-					return
-				}
+			for entry := range ScanUndoRecord(record, failure) {
 				if !keys.EndsAfter(entry.Key) || keys.Contains(entry.Key) && !yield(entry.Key, entry) {
 					return
 				}
+			}
+			if *failure != nil {
+				return
+			}
+		}
+	}
+}
+
+// ScanUndoRecord yields the entries of record. If that is malformed it sets *failure and ends.
+func ScanUndoRecord(record kv.Item, failure *error) iter.Seq[UndoEntry] {
+	return func(yield func(UndoEntry) bool) {
+		for reader := wire.NewReader(record.Value); reader.Len() > 0; {
+			entry := readUndoEntry(reader, record.ModIndex)
+			if err := reader.Err(); err != nil {
+				*failure = fmt.Errorf("decode undo record %q: %w", record.Key, err)
+				return
+			}
+			if !yield(entry) {
+				return
 			}
 		}
 	}

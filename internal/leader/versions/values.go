@@ -26,6 +26,8 @@ const (
 const (
 	recordHidden byte = iota
 	recordRemoved
+	// recordRemovedWithIndex is followed by the index of the removal, which is otherwise the ModIndex of the record.
+	recordRemovedWithIndex
 )
 
 // HiddenRecords is the system keys of all hidden values.
@@ -116,13 +118,16 @@ func (v *Values) PutValue(item *kv.Item) Values {
 // SetRecord adds the content of a record under hiddenPrefix to v.
 func (v *Values) SetRecord(record *kv.Item) error {
 	reader := wire.NewReader(record.Value)
-	flags, kind := kv.ReadFlagsAndEnum(reader, recordRemoved)
+	flags, kind := kv.ReadFlagsAndEnum(reader, recordRemovedWithIndex)
 	item := &kv.Item{Key: record.Key[len(hiddenPrefix):], ModIndex: record.ModIndex}
+	if kind == recordRemovedWithIndex {
+		item.ModIndex = reader.Uvarint()
+	}
 	item.SetAttributes(kv.ReadAttributes(reader, flags))
 	if item.Value = reader.Rest(); reader.Err() != nil {
 		return fmt.Errorf("decode hidden value record %q: %w", record.Key, reader.Err())
 	}
-	if v.hasRecord = true; kind == recordRemoved {
+	if v.hasRecord = true; kind != recordHidden {
 		v.Removed = item
 	} else {
 		v.Hidden = item
@@ -250,6 +255,14 @@ func AppendRecordOp(ops []kv.Op, key []byte, stored, next *Values) ([]kv.Op, err
 	return append(kv.GrowOps(ops, 1), op), nil
 }
 
+// BuildRemovedOp returns the put that makes a copy of item the Removed of its key, as if a version at index had.
+func BuildRemovedOp(item *kv.Item, index uint64) kv.Op {
+	attributes := item.GetAttributes()
+	value := wire.AppendUvarints([]byte{attributes.GetFlags().PackWith(recordRemovedWithIndex)}, index)
+	value = append(attributes.AppendDeadlines(value), item.Value...)
+	return kv.Op{Space: kv.System, Key: FormatHiddenKey(item.Key), Value: value}
+}
+
 // KeyChange is what a transaction does to one key. Before and After hold only the values whose
 // item or record it writes, so a value that it hides or reveals is in both.
 type KeyChange struct {
@@ -264,6 +277,15 @@ func (c *KeyChange) ChangesEntry(now kv.Instant) bool {
 	before, after := c.Before.RemoveExpired(now), c.After.RemoveExpired(now)
 	entry := after.GetEntry()
 	return !IsSameValue(before.GetEntry(), entry) || entry != nil && entry.ExpiresAt == 0
+}
+
+// mayBeRenewal reports whether c leaves an expiring entry, whose value is that of any entry before it.
+func (c *KeyChange) mayBeRenewal() bool {
+	before, after := c.Before.GetEntry(), c.After.GetEntry()
+	if after == nil || after.ExpiresAt == 0 {
+		return false
+	}
+	return before == nil || before.ExpiresAt != 0 && bytes.Equal(before.Value, after.Value)
 }
 
 // DiffValues yields, in order, each key under prefix whose Values writes changes. The result is valid only

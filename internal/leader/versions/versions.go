@@ -54,6 +54,8 @@ type Version struct {
 	EarlierTags []string `json:"earlier_tags,omitempty"`
 	// InputDigest identifies the input; see HashEntry. It is 0 if there was none.
 	InputDigest uint64 `json:"input_digest,omitempty"`
+	// IsInputUncertain is set if a record of format 2 did not determine InputDigest.
+	IsInputUncertain bool `json:"input_uncertain,omitempty"`
 	// PreviousIndex is what a rollback to the previous version restores, or 0. A transaction does not know its
 	// own index, so it stores IsPreviousPreceding for the index before that, and decodeVersion resolves it.
 	PreviousIndex       uint64 `json:"previous_index,omitempty"`
@@ -170,11 +172,16 @@ func (t *Transaction) AppendOps(
 		return nil, err
 	}
 	undo, isChange := newUndoWriter(&version, ops), version.IsApplied()
+	isRenewal := true
 	for change := range DiffValues(t.State, t.Writes, prefix, &err) {
 		if err := t.addChange(undo, change); err != nil {
 			return nil, err
 		}
 		isChange = isChange || change.ChangesEntry(t.Time) && isOwnKey(change.Key)
+		isRenewal = isRenewal && change.mayBeRenewal()
+	}
+	if isRenewal && version.IsPublication {
+		version.linkPossibleRepeat(SelectApplied(kept))
 	}
 	if ops = undo.finishRecords(); err != nil {
 		return nil, err
