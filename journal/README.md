@@ -122,6 +122,7 @@ entries cite, and `reports/` the full output of their runs.
 - [declared-input-meaning](declared-input-meaning.md): An input's meaning is declared, or the input is refused
 - [rule-set-publication](rule-set-publication.md): Publishing among other writers
 - [temporary-blocks](temporary-blocks.md): Temporary blocks beside a rule set
+- [migration-to-format-3](migration-to-format-3.md): Converting owners, deadlines and versions while the cluster serves
 - [key-owners](key-owners.md): Who owns a key, and what may remove it
 - [rule-set-speed](rule-set-speed.md): Speed of the rule-set commands
 - [rule-set-check](rule-set-check.md): The memory and time of asking the guards

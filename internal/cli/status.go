@@ -135,6 +135,10 @@ func summarizeFleet(fleet *client.FleetStatus) string {
 		notes += fmt.Sprintf("\nThe log is in format %d, and switches to format %d once no old voter responds. "+
 			"Not upgraded: %s.", fleet.LogFormat, fleet.Node.LogFormat, describeOldSites(fleet))
 	}
+	if fleet.Migration != "" {
+		notes += fmt.Sprintf("\nMigration: the leader is converting the %s to format 3.",
+			strings.ReplaceAll(fleet.Migration, "_", " "))
+	}
 	leader := "no leader"
 	if fleet.Leader != "" {
 		leader = "leader " + fleet.Leader

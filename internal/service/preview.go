@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"context"
 
+	"github.com/hulvane/epilog/internal/leader/migration"
 	"github.com/hulvane/epilog/internal/leader/sequencer"
 	"github.com/hulvane/epilog/internal/model/kv"
 	"github.com/hulvane/epilog/internal/model/txn"
@@ -30,7 +31,11 @@ func (r *Read) CheckPublication(ctx context.Context, request *txn.Request, share
 		if err := r.meter.reserveRetained(size); err != nil {
 			return err
 		}
-		err := sequencer.PreviewRules(ctx, r.view, request, r.view.GetTime(), r.caller.readGrant, shares,
+		facts, err := migration.LoadFacts(r.view, nil) // A guard may count keys outside the prefix.
+		if err != nil {
+			return err
+		}
+		err = sequencer.PreviewRules(ctx, facts.Wrap(r.view), request, r.view.GetTime(), r.caller.readGrant, shares,
 			func(schemaSize int) error { return r.meter.reserveRetained(min(size+schemaSize, budget.MaxSize)) })
 		return cmp.Or(r.Err(), err)
 	})

@@ -5,6 +5,7 @@ import (
 	"cmp"
 	"context"
 
+	"github.com/hulvane/epilog/internal/leader/migration"
 	"github.com/hulvane/epilog/internal/leader/policy"
 	"github.com/hulvane/epilog/internal/leader/versions"
 	"github.com/hulvane/epilog/internal/model/errcode"
@@ -88,7 +89,11 @@ func (s *Service) readPastState(
 	index := txn.ParseTargetIndex(rollback.Intent.Target)
 	return past, current.Guard(func() error {
 		ownership := versions.LoadOwnership(current.view, rollback.Prefix)
-		err := s.scanPastItems(ctx, current, kv.PrefixRange(rollback.Prefix), index, func(item txn.PastItem) error {
+		facts, err := migration.LoadFacts(current.view, rollback.Prefix)
+		if err != nil {
+			return err
+		}
+		err = s.scanPastItems(ctx, current, kv.PrefixRange(rollback.Prefix), index, func(item txn.PastItem) error {
 			if !rollback.Prune && ownership.FindRuleSet(item.Key) != ownership.Root {
 				return nil
 			}
@@ -104,6 +109,7 @@ func (s *Service) readPastState(
 					return err
 				}
 			}
+			facts.ConvertPastItem(&item.Item, index)
 			item.Key, item.Value = bytes.Clone(item.Key), bytes.Clone(item.Value)
 			past.Items = append(past.Items, item)
 			return nil
@@ -161,9 +167,12 @@ func (s *Service) PreviewRollback(
 		return preview, err
 	}
 	read.reserveLargestValue(kv.PrefixRange(rollback.Prefix)) // A refusal must precede the first call of visit.
-	runPreview := func() (err error) {
-		preview, err = policy.PreviewRollback(read.view, read.Index, rollback, read.view.GetTime(),
-			read.meter.reserveRetained, visit)
+	runPreview := func() error {
+		state, err := migration.WrapRuleSets(read.view, rollback.Prefix)
+		if err == nil {
+			preview, err = policy.PreviewRollback(state, read.Index, rollback, read.view.GetTime(),
+				read.meter.reserveRetained, visit)
+		}
 		return cmp.Or(read.Err(), err)
 	}
 	if err = read.Guard(runPreview); isPastStateNeeded(err) {

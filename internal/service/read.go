@@ -6,6 +6,7 @@ import (
 	"net/netip"
 	"time"
 
+	"github.com/hulvane/epilog/internal/leader/migration"
 	"github.com/hulvane/epilog/internal/model/kv"
 	"github.com/hulvane/epilog/internal/store"
 	"github.com/hulvane/epilog/internal/store/chunk"
@@ -55,10 +56,10 @@ func (r *Read) Guard(use func() error) error {
 	return nil
 }
 
-// MeasureLifetime returns how long a key with deadline had left when the state was committed.
+// MeasureLifetime returns how long the key of record had left when the state was committed.
 // It uses the log's time, because the node's wall clock may be wrong.
-func (r *Read) MeasureLifetime(deadline kv.Deadline) time.Duration {
-	return r.view.GetTime().MeasureLifetime(deadline)
+func (r *Read) MeasureLifetime(record *chunk.Record) time.Duration {
+	return r.view.GetTime().MeasureLifetime(migration.FindDeadline(r.view, record.BuildItem(nil)))
 }
 
 // CheckRange fails unless the caller may read every key of keys.

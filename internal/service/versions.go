@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"context"
 
+	"github.com/hulvane/epilog/internal/leader/migration"
 	"github.com/hulvane/epilog/internal/leader/versions"
 	"github.com/hulvane/epilog/internal/model/errcode"
 	"github.com/hulvane/epilog/internal/model/kv"
@@ -23,8 +24,9 @@ func (s *Service) FindVersion(
 	if err := current.caller.checkRange(keys); err != nil {
 		return nil, err
 	}
-	scan, err := versions.ScanAt(current.view, keys, index)
-	if err = cmp.Or(current.Err(), err); errcode.Of(err) == errcode.Compacted {
+	facts, factsErr := migration.LoadFacts(current.view, kv.FindCommonPrefix(keys.Start, keys.End))
+	scan, err := versions.ScanAt(facts.Wrap(current.view), keys, index)
+	if err = cmp.Or(current.Err(), factsErr, err); errcode.Of(err) == errcode.Compacted {
 		return func(visit func(kv.Item) bool) error { return s.scanVoter(ctx, keys, index, batchSize, visit) }, nil
 	}
 	return func(visit func(kv.Item) bool) error {
@@ -83,6 +85,11 @@ func (r *Read) DescribeRuleSet(prefix []byte) (apitypes.RuleSet, error) {
 		ruleSet.InheritedIndex, ruleSet.KeptIndex = baseline.Index, baseline.KeptIndex
 	}
 	return ruleSet, cmp.Or(r.Err(), listErr, baselineErr)
+}
+
+// LoadMigrationFacts returns what converts the items under prefix that are still of format 2, or nil.
+func (r *Read) LoadMigrationFacts(prefix []byte) (*migration.Facts, error) {
+	return migration.LoadFacts(r.view, prefix)
 }
 
 // MatchHiddenValues returns a function that returns the hidden value of a key under prefix, or nil.

@@ -9,6 +9,7 @@ import (
 	"strconv"
 	"time"
 
+	"github.com/hulvane/epilog/internal/leader/migration"
 	"github.com/hulvane/epilog/internal/model/errcode"
 	"github.com/hulvane/epilog/internal/model/kv"
 	"github.com/hulvane/epilog/internal/model/txn"
@@ -238,6 +239,8 @@ type pageWriter struct {
 	// hasOwners makes that apitypes.OwnerPageType, whose hidden values findHidden returns if it is set.
 	isBinary, hasOwners bool
 	findHidden          func(key []byte) (*kv.Item, error)
+	// facts supplies the owners of the items that the migration to format 3 has yet to reach.
+	facts *migration.Facts
 }
 
 // addItem reports whether the response can continue.
@@ -259,6 +262,7 @@ func (p *pageWriter) addItem(item kv.Item) bool {
 }
 
 func (p *pageWriter) addOwner(item *kv.Item) {
+	p.facts.ConvertItem(item)
 	if p.buffer = apitypes.AppendOwner(p.buffer, item, false); p.findHidden == nil {
 		return
 	}

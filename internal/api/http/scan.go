@@ -72,6 +72,9 @@ func serveScan(x *exchange) error {
 	return x.sendPage(&read, func(page *pageWriter) error {
 		if page.hasOwners {
 			page.findHidden = read.MatchHiddenValues(options.prefix)
+			if page.facts, err = read.LoadMigrationFacts(options.prefix); err != nil {
+				return err
+			}
 		}
 		return page.fillFromScan(read.Index, options, func(visit func(kv.Item) bool) error {
 			return read.ScanBorrowed(options.Keys, x.reserveValue, visit)

@@ -98,7 +98,7 @@ func (s *session) writeTTL(key []byte, unit time.Duration) error {
 	case item.ExpiresAt == 0:
 		s.reply.writeInteger(noExpiry)
 	default:
-		remaining := s.read.MeasureLifetime(item.GetDeadline()) - s.read.Staleness
+		remaining := s.read.MeasureLifetime(&item) - s.read.Staleness
 		s.reply.writeInteger(int64(max(0, remaining.Round(unit)/unit)))
 	}
 	return err

@@ -383,7 +383,7 @@ func (p *writePlan) requireState(key *plannedKey, needed dependency) error {
 		}
 		key.isKnown, key.exists, key.storedValue, key.modIndex = true, found, item.Value, item.ModIndex
 		if item.ExpiresAt != 0 {
-			key.ttl = max(p.read.MeasureLifetime(item.GetDeadline()), time.Nanosecond)
+			key.ttl = max(p.read.MeasureLifetime(&item), time.Nanosecond)
 			if key.maxTTLError = key.ttl; p.read.IsStalenessKnown {
 				key.maxTTLError = min(key.ttl, p.read.Staleness+maxBlockInterval)
 			}

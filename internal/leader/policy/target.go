@@ -9,6 +9,7 @@ import (
 	"math"
 	"slices"
 
+	"github.com/hulvane/epilog/internal/leader/migration"
 	"github.com/hulvane/epilog/internal/leader/versions"
 	"github.com/hulvane/epilog/internal/model/errcode"
 	"github.com/hulvane/epilog/internal/model/kv"
@@ -174,6 +175,9 @@ func (r *resolver) addReplaced(value *versions.Replaced) error {
 	t := &r.target
 	if r.now.HasReached(value.GetDeadline()) {
 		return nil
+	}
+	if err := migration.CheckRestoredItem(r.state, &value.Item, r.Outcome.RestoredIndex); err != nil {
+		return err
 	}
 	t.replaced, t.size = append(kv.GrowList(t.replaced, 1), *value), t.size+len(value.Key)+len(value.Value)
 	if t.size > versions.MaxUndoSize || len(t.replaced) > maxRestoredCount {

@@ -192,7 +192,7 @@ func (j *job) getFloorRate() float64 {
 
 func isAnyJob(*job) bool { return true }
 
-// addBackgroundWork adds the expiry and the fragment that are due to the open block. usedShare is
+// addBackgroundWork adds the expiry, the fragment and the migration that are due to the open block. usedShare is
 // the part of the block's interval that they have taken, which is below 1 if more work did not fit.
 func (c *Core) addBackgroundWork() (usedShare float64) {
 	usedShare = 1
@@ -201,6 +201,9 @@ func (c *Core) addBackgroundWork() (usedShare float64) {
 	}
 	if at, hasWork := c.nextStagingTime(); hasWork && c.now >= at {
 		usedShare = min(usedShare, c.stageFragments())
+	}
+	if at, hasWork := c.nextMigrationTime(); hasWork && c.now >= at {
+		usedShare = min(usedShare, c.addMigrationWork())
 	}
 	return usedShare
 }

@@ -159,7 +159,8 @@ func (c *Core) Advance(state State) {
 		c.finishBatch(settled, err)
 	}
 	c.inFlight = slices.Delete(c.inFlight, 0, settledCount)
-	c.state.Rebase(state, applied.Sequence)
+	c.migration.Advance(state)
+	c.state.Rebase(c.migration.GetFacts().Wrap(state), applied.Sequence)
 	c.appliedSequence = applied.Sequence
 	if settledCount > 0 && !allCommitted || applied.Compare(c.head) > 0 {
 		c.StepDown(nil) // Another leader has extended the log.

@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"github.com/hulvane/epilog/internal/leader/expiry"
+	"github.com/hulvane/epilog/internal/leader/migration"
 	"github.com/hulvane/epilog/internal/leader/pacing"
 	"github.com/hulvane/epilog/internal/leader/writeset"
 	"github.com/hulvane/epilog/internal/model/block"
@@ -66,6 +67,8 @@ type Effects struct {
 	// NeedsExpiryScan asks for a call of FinishExpiryScan with the result of
 	// expiry.CollectItems on the applied state, or on a newer one.
 	NeedsExpiryScan bool
+	// MigrationTask, unless nil, must be run on any goroutine, and then be passed to FinishMigrationTask.
+	MigrationTask *migration.Task
 	// Failure is set if the Core has stepped down instead of sealing an invalid block.
 	Failure error
 	// Panics describes each panic that has failed a request.
@@ -109,6 +112,7 @@ type Core struct {
 	jobs      jobQueue
 	deferred  deferredQueue
 	expiries  *expiry.Schedule
+	migration migrationState
 
 	// restores is nil until checkHistory has read them.
 	restores              []system.Restore
@@ -137,6 +141,9 @@ func NewCore(
 	c.SetTime(now, clusterTime)
 	c.admission = admission{accounts: map[string]*account{}, fleet: pacing.NewController(time.Duration(c.time.Elapsed))}
 	c.admission.backgroundBurst = defaultBackgroundBurst
+	if err := c.startMigration(state); err != nil {
+		return nil, err
+	}
 	if err := c.startHistory(); err != nil {
 		return nil, err
 	}
@@ -169,6 +176,7 @@ func (c *Core) Tick() Effects {
 		c.resumeDeferred()
 		c.effects.NeedsExpiryScan = c.expiries.StartScanIfDue(c.time, c.head.Sequence+1, c.appliedSequence)
 		c.sealDueBlock()
+		c.effects.MigrationTask = c.migration.StartTask()
 	}
 	if c.effects.Failure != nil {
 		c.StepDown(nil)
@@ -181,7 +189,7 @@ func (c *Core) Tick() Effects {
 func (c *Core) sealDueBlock() {
 	usedShare := c.addBackgroundWork()
 	c.advanceJobs()
-	if len(c.open.body.Fragments) > 0 || c.admission.expiry.size > 0 {
+	if len(c.open.body.Fragments) > 0 || c.admission.expiry.size > 0 || c.admission.staging.size > 0 {
 		c.sealBackgroundBlock(usedShare)
 	} else if c.now >= c.nextSealTime() {
 		c.effects.Drafts = append(c.effects.Drafts, c.closeBatch())
@@ -213,6 +221,9 @@ func (c *Core) NextDeadline() time.Duration {
 	}
 	if stagingTime, hasWork := c.nextStagingTime(); hasWork {
 		deadline = min(deadline, stagingTime)
+	}
+	if migrationTime, hasWork := c.nextMigrationTime(); hasWork {
+		deadline = min(deadline, migrationTime)
 	}
 	if resumeTime, isPossible := c.nextResumeTime(); isPossible {
 		deadline = min(deadline, max(resumeTime, c.now))

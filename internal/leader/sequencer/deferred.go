@@ -21,17 +21,19 @@ type deferredSubmission struct {
 // wait for a lock are in job.deferred.
 type deferredQueue struct {
 	released []deferredSubmission
-	// size is the memory of both kinds.
+	// migrating holds those that wait for the migration.
+	migrating []deferredSubmission
+	// size is the memory of all kinds.
 	size int
 }
 
-func (c *Core) deferSubmission(holder *job, submission deferredSubmission) {
+func (c *Core) deferSubmission(waiting *[]deferredSubmission, submission deferredSubmission) {
 	if c.deferred.size >= maxDeferredSize {
 		c.reply(submission.Submission, txn.Result{}, txn.ErrKeysLocked)
 		return
 	}
 	c.deferred.size += submission.measureMemory()
-	holder.deferred = append(holder.deferred, submission)
+	*waiting = append(*waiting, submission)
 }
 
 // nextResumeTime returns when the first released submission may be processed. Released
@@ -73,6 +75,7 @@ func (c *Core) refuseDeferred(err error, isSelected func(*Submission) bool) {
 		return true
 	}
 	c.deferred.released = slices.DeleteFunc(c.deferred.released, refuseIfSelected)
+	c.deferred.migrating = slices.DeleteFunc(c.deferred.migrating, refuseIfSelected)
 	for _, j := range c.jobs.list {
 		j.deferred = slices.DeleteFunc(j.deferred, refuseIfSelected)
 	}

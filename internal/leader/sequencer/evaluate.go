@@ -6,6 +6,7 @@ import (
 
 	"github.com/hulvane/epilog/internal/leader/audit"
 	"github.com/hulvane/epilog/internal/leader/expiry"
+	"github.com/hulvane/epilog/internal/leader/migration"
 	"github.com/hulvane/epilog/internal/leader/policy"
 	"github.com/hulvane/epilog/internal/leader/versions"
 	"github.com/hulvane/epilog/internal/leader/writeset"
@@ -23,6 +24,8 @@ type Evaluation struct {
 	resolutionTime kv.Instant
 	// sequenced is the leader's state when the evaluation of a job was issued.
 	sequenced writeset.Stack
+	// migrationFacts converts the applied state under sequenced, until the migration has.
+	migrationFacts *migration.Facts
 	// budget is unlimited. Cancelling it ends Run early.
 	budget *kv.Budget
 	// schemaBudget is budget, unless the evaluation keeps other writes waiting.
@@ -87,6 +90,7 @@ func (c *Core) newEvaluation(submission *Submission) (Evaluation, error) {
 	evaluation := Evaluation{
 		submission: submission, writer: writer, time: c.time, resolutionTime: submission.time,
 	}
+	evaluation.migrationFacts = c.migration.GetFacts()
 	evaluation.thenRules = rules.MatchSorted(submission.then.writes)
 	if len(submission.otherwise.ops) > 0 {
 		evaluation.elseRules = rules.MatchSorted(submission.otherwise.writes)
@@ -98,7 +102,7 @@ func (c *Core) newEvaluation(submission *Submission) (Evaluation, error) {
 // when it issued e. The result holds no reference into state.
 func (e *Evaluation) Run(state State) {
 	defer e.refuseAfterPanic()
-	e.sequenced.Rebase(state, state.Position().Sequence)
+	e.sequenced.Rebase(e.migrationFacts.Wrap(state), state.Position().Sequence)
 	e.sequenced.Budget = e.budget
 	e.refusal = e.writer.authorize(e.submission.Request)
 	if e.refusal == nil {

@@ -374,10 +374,20 @@ func (r *Runner) tickCore() time.Duration {
 		})
 	}
 	if effects.NeedsExpiryScan {
-		scanTime := core.time
+		scanTime, facts := core.time, core.migration.GetFacts()
 		r.readInBackground(func(view *store.View) func() {
-			expiries := expiry.CollectItems(view.ScanExpiring(), scanTime)
+			expiries := expiry.CollectItems(facts.ConvertItems(view.ScanExpiring()), scanTime)
 			return func() { core.FinishExpiryScan(expiries) }
+		})
+	}
+	if task := effects.MigrationTask; task != nil {
+		r.readInBackground(func(view *store.View) func() {
+			task.Run(view)
+			return func() {
+				if err := core.FinishMigrationTask(task); err != nil {
+					r.config.Logger.Error("stopped the migration to format 3 for this term", "error", err)
+				}
+			}
 		})
 	}
 	for _, proposal := range effects.Blocks {

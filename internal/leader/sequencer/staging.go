@@ -131,14 +131,19 @@ func (c *Core) stageFragments() (usedShare float64) {
 	}
 }
 
+// startStaging returns the reference of a staging whose first fragment the caller adds next.
+func (c *Core) startStaging() *block.StagedReference {
+	if len(c.open.body.Fragments) > 0 {
+		c.sealBlock() // Only a block's first fragment starts a staging, so this ID is unique.
+	}
+	return &block.StagedReference{ID: c.head.Sequence + 1}
+}
+
 // stageFragment adds one fragment of j to the open block. usedShare is the part of the block interval that it has
 // used, which is below 1 if it has ended before its room did.
 func (c *Core) stageFragment(j *job, chargedAccount *account, isFloorOpen bool) (usedShare float64) {
 	if j.staging.reference == nil {
-		if len(c.open.body.Fragments) > 0 {
-			c.sealBlock() // Only a block's first fragment starts a staging, so this ID is unique.
-		}
-		j.staging.reference = &block.StagedReference{ID: c.head.Sequence + 1}
+		j.staging.reference = c.startStaging()
 	}
 	j.staging.lastSequence = c.head.Sequence + 1
 	var floorRate float64

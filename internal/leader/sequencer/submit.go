@@ -74,8 +74,12 @@ func (c *Core) processSubmission(submission *Submission, granted permit) {
 			return
 		}
 	}
+	if c.mustWaitForMigration(&evaluation) {
+		c.deferSubmission(&c.deferred.migrating, deferredSubmission{submission, evaluation.writer.account})
+		return
+	}
 	if holder := c.jobs.findLockHolder(submission); holder != nil {
-		c.deferSubmission(holder, deferredSubmission{submission, evaluation.writer.account})
+		c.deferSubmission(&holder.deferred, deferredSubmission{submission, evaluation.writer.account})
 		return
 	}
 	if granted == permitFloor {

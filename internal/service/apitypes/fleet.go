@@ -69,6 +69,8 @@ type FleetStatus struct {
 	Writes WriteAvailability `json:"writes"`
 	// LogFormat is the version of the newest block that the asked node has applied, or 0 if it has none.
 	LogFormat int `json:"log_format,omitzero"`
+	// Migration names what the leader is converting to format 3, as far as the asked node knows. It is empty otherwise.
+	Migration string `json:"migration,omitempty"`
 	// Node is the asked node's report on itself.
 	Node Status `json:"node"`
 	// Sites holds the selected voters, then the replicas, each ordered by name.

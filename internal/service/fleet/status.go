@@ -9,6 +9,7 @@ import (
 
 	"github.com/hulvane/epilog/internal/base/syncutil"
 	"github.com/hulvane/epilog/internal/model/peer"
+	"github.com/hulvane/epilog/internal/model/system"
 	"github.com/hulvane/epilog/internal/service/apitypes"
 )
 
@@ -24,6 +25,16 @@ const (
 	// highLoss is the packet loss that is worth naming as a cause.
 	highLoss = 0.15
 )
+
+// getMigrationPhase returns "" unless a migration is in progress. The node's own status reports a damaged state.
+func (f *Fleet) getMigrationPhase() string {
+	view := f.config.Store.Acquire()
+	defer view.Release()
+	if progress, _, _ := system.Migrations.Get(view, ""); progress.Phase != system.MigrationFinished {
+		return string(progress.Phase)
+	}
+	return ""
+}
 
 // GetStatus polls the selected sites, and describes them and whether writes are available.
 func (f *Fleet) GetStatus(ctx context.Context, query apitypes.StatusQuery) (apitypes.FleetStatus, error) {
@@ -49,6 +60,7 @@ func (f *Fleet) GetStatus(ctx context.Context, query apitypes.StatusQuery) (apit
 	}
 
 	status := apitypes.FleetStatus{Node: f.config.Status(), LogFormat: int(f.config.Store.HeadStamp().Format)}
+	status.Migration = f.getMigrationPhase()
 	status.Node.Counters = apitypes.Counters{}
 	status.Index = max(status.Node.AppliedIndex, status.Node.KnownCommitIndex)
 	status.Sites = f.describeSites(current, selected.matched, oldest, &status.Node)

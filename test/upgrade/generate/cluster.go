@@ -115,7 +115,9 @@ func (c *cluster) writeInput(name, content string) {
 }
 
 // formatInputName returns the name of the file that was last applied to prefix.
-func formatInputName(prefix string) string { return strings.ReplaceAll(prefix, "/", "-") + "last.jsonl" }
+func formatInputName(prefix string) string {
+	return strings.ReplaceAll(prefix, "/", "-") + "last.jsonl"
+}
 
 // entry is one line of an input file. Its key is relative to the prefix.
 type entry struct {

@@ -56,7 +56,9 @@ func writeFixture(c *cluster, pathPrefix string) {
 	backup, err := os.ReadFile(filepath.Join(c.directory, "final.backup"))
 	requireNoError(err)
 	for suffix, content := range map[string][]byte{
-		fixture.BackupSuffix: backup, fixture.DataSuffix: archiveDataDirectory(c), fixture.RecordSuffix: encodeRecord(c),
+		fixture.BackupSuffix: backup,
+		fixture.DataSuffix:   archiveDataDirectory(c),
+		fixture.RecordSuffix: encodeRecord(c),
 	} {
 		requireNoError(os.WriteFile(pathPrefix+suffix, content, 0o600))
 	}

@@ -4,6 +4,7 @@ import (
 	"bufio"
 	"encoding/json"
 	"fmt"
+	"maps"
 	"net"
 	"slices"
 	"strings"
@@ -100,5 +101,10 @@ func recordExpiryDelays(c *cluster) {
 		_, err = fmt.Fscanf(reader, ":%d\r\n", &milliseconds)
 		requireNoError(err)
 		c.record.ExpiryDelays[item.Key] = time.Duration(milliseconds)*time.Millisecond - time.Until(item.ExpiresAt)
+	}
+	// The keys since the last restart have no delay, so theirs is the offset of the cluster's clock.
+	clockOffset := slices.Min(slices.Collect(maps.Values(c.record.ExpiryDelays)))
+	for key := range c.record.ExpiryDelays {
+		c.record.ExpiryDelays[key] -= clockOffset
 	}
 }

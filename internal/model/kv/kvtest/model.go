@@ -61,3 +61,12 @@ func (m Model) Scan(space kv.Space, keys kv.Range) iter.Seq[kv.Item] {
 	slices.SortFunc(items, func(a, b kv.Item) int { return slices.Compare(a.Key, b.Key) })
 	return slices.Values(items)
 }
+
+// WithItems returns m with items stored as they are, as a restore stores those of a backup.
+func (m Model) WithItems(space kv.Space, items ...kv.Item) Model {
+	m.spaces[space] = maps.Collect(maps.All(m.spaces[space]))
+	for _, item := range items {
+		m.spaces[space][string(item.Key)] = item
+	}
+	return m
+}

@@ -1,0 +1,216 @@
+package migration_test
+
+import (
+	"bytes"
+	"fmt"
+	"math/rand/v2"
+	"slices"
+	"strings"
+	"testing"
+	"time"
+
+	"github.com/hulvane/epilog/internal/base/testutil"
+	"github.com/hulvane/epilog/internal/leader/migration"
+	"github.com/hulvane/epilog/internal/leader/versions"
+	"github.com/hulvane/epilog/internal/model/errcode"
+	"github.com/hulvane/epilog/internal/model/kv"
+	"github.com/hulvane/epilog/internal/model/system"
+	"github.com/hulvane/epilog/internal/model/txn"
+	"github.com/hulvane/epilog/test/upgrade/fixture"
+)
+
+func runForEachRelease(t *testing.T, test func(t *testing.T, release string)) {
+	t.Helper()
+	for _, release := range fixture.Releases {
+		t.Run(release, func(t *testing.T) {
+			t.Parallel()
+			test(t, release)
+		})
+	}
+}
+
+func (h *harness) migrate() {
+	h.Helper()
+	h.electLeader()
+	h.runUntilPhase(system.MigrationFinished)
+}
+
+// disownedKeys holds, by release, the published keys whose owner it did not record. 2d8a7d4 takes them for
+// temporary keys too, so no apply deletes them.
+var disownedKeys = map[string][]string{
+	// It recorded only the last apply of a prefix, which left these keys as they were.
+	fixture.ReleaseB42310f: {"feed/published-deadline", "feed/published-unchanged"},
+	// The first apply of a nested rule set did not inherit the entries of the outer one.
+	fixture.ReleaseCa4a3d0: {"team/eu/published-inherited"},
+}
+
+func TestMigrationChangesOnlyOwnersAndDelays(t *testing.T) {
+	t.Parallel()
+	runForEachRelease(t, func(t *testing.T, release string) {
+		h := newHarness(t, release)
+		before := h.state
+		h.migrate()
+		if index := h.state.Position().Index; index != before.Position().Index {
+			t.Errorf("index = %d, expected %d", index, before.Position().Index)
+		}
+		for expected := range before.Scan(kv.User, kv.Range{}) {
+			actual, _ := h.state.GetItem(kv.User, expected.Key)
+			expected.IsPublished = bytes.Contains(expected.Key, []byte("/published-")) &&
+				!slices.Contains(disownedKeys[release], string(expected.Key))
+			if expected.ExpiresAt != 0 {
+				// The recorded delay has the error of a round trip, and the migration adds 100 ms.
+				delay := time.Duration(actual.ElapsedDeadline - expected.ExpiresAt)
+				extra := delay - h.record.ExpiryDelays[string(actual.Key)]
+				if extra < 90*time.Millisecond || extra > 110*time.Millisecond {
+					t.Errorf("key %q expires %s later than its release would have deleted it", actual.Key, extra)
+				}
+				expected.ElapsedDeadline = actual.ElapsedDeadline
+			}
+			if fmt.Sprint(actual) != fmt.Sprint(expected) {
+				t.Errorf("key %q is %+v, expected %+v", expected.Key, actual, expected)
+			}
+		}
+		for _, table := range []string{"clock-steps", "version-o", "version-r", "version-d", "migration-"} {
+			for record := range h.state.Scan(kv.System, kv.PrefixRange([]byte(table))) {
+				t.Errorf("record %q remains", record.Key)
+			}
+		}
+	})
+}
+
+// addLargeKeptValue gives the first version of feed/ an expiring entry that no block can hold.
+func (h *harness) addLargeKeptValue() {
+	h.Helper()
+	for record := range h.state.Scan(kv.System, kv.PrefixRange([]byte("undo/"))) {
+		var failure error
+		for entry := range versions.ScanUndoRecord(record, &failure) {
+			if string(entry.Key) == "feed/published-good" && entry.Existed {
+				entry.Key, entry.Previous.Value = []byte("feed/~large"), make([]byte, 600<<10)
+				_, _ = rand.NewChaCha8([32]byte{}).Read(entry.Previous.Value) // It never fails.
+				seriesName, _, _ := bytes.Cut(record.Key, []byte("feed/"))
+				record.Key = slices.Concat(seriesName, entry.Key)
+				record.Value = versions.AppendIndexedUndoEntry(nil, entry)
+				h.state.Model = h.state.WithItems(kv.System, record)
+				return
+			}
+		}
+	}
+	h.Fatal("no undo record has feed/published-good")
+}
+
+func TestMigrationSurvivesTheLeadersDeathAtEachBlock(t *testing.T) {
+	t.Parallel()
+	runForEachRelease(t, func(t *testing.T, release string) {
+		reference := newHarness(t, release)
+		reference.addLargeKeptValue()
+		initial := reference.state
+		reference.migrate()
+		expected := describeState(t, reference.state)
+		if !slices.ContainsFunc(expected, func(line string) bool {
+			return strings.Contains(line, "feed/~large") && strings.Contains(line, "IsPublished:true")
+		}) {
+			t.Fatal("the large kept value was not converted")
+		}
+		for blockCount := 1; blockCount < reference.blockCount; blockCount++ {
+			h := newHarness(t, release)
+			h.state, h.fatalBlockCount = initial, blockCount
+			for h.electLeader(); h.term == 1; {
+				h.tickLeader()
+			}
+			description := fmt.Sprintf("after a death at block %d, in phase %q", blockCount, h.getPhase())
+			requireSameState(t, "the view "+description, describeView(t, h.state), expected)
+			h.runUntilPhase(system.MigrationFinished)
+			requireSameState(t, "the result "+description, describeState(t, h.state), expected)
+		}
+	})
+}
+
+// drawRequest returns a write to one of keys, or a command on the rule set of that key.
+func drawRequest(random *rand.Rand, keys [][]byte, commandPercent int) txn.Request {
+	key, value := keys[random.IntN(len(keys))], fmt.Append(nil, random.IntN(3))
+	prefix := key[:bytes.LastIndexByte(key, '/')+1]
+	switch kind := random.IntN(5); {
+	case random.IntN(100) >= commandPercent && kind < 2:
+		return txn.Request{Ops: []kv.Op{{Key: key, Value: value, TTL: time.Hour}}}
+	case random.IntN(100) >= commandPercent && kind < 4:
+		return txn.Request{Ops: []kv.Op{{Key: key, Value: value}}}
+	case random.IntN(100) >= commandPercent:
+		return txn.Request{Ops: []kv.Op{{Kind: kv.Delete, Key: key}}}
+	case kind == 0:
+		return txn.Request{Ops: []kv.Op{kv.DeletePrefix(kv.User, prefix)}}
+	case kind == 1:
+		return txn.Request{Ops: versions.BuildUnmarkOps(prefix)}
+	case kind == 2:
+		return buildPublication(prefix, "", kv.Op{Key: key, Value: value, TTL: time.Hour})
+	default:
+		return buildPublication(prefix, txn.PreviousVersion)
+	}
+}
+
+// buildPublication returns the apply of puts, or the rollback to target.
+func buildPublication(prefix []byte, target string, puts ...kv.Op) txn.Request {
+	intent := &txn.Intent{Target: target, Confirmed: txn.Confirmation{All: true}}
+	ops := slices.Concat([]kv.Op{kv.DeletePrefix(kv.User, prefix)}, puts, []kv.Op{versions.BuildMarkOp(prefix)})
+	return txn.Request{Ops: ops, Publication: &txn.Publication{Prefix: prefix, IsComplete: true, Intent: intent}}
+}
+
+// The oracle is a cluster that gets the same requests after its migration has finished.
+func TestRequestsDuringTheMigrationActAsAfterIt(t *testing.T) {
+	t.Parallel()
+	const seedCount, requestCount = 16, 30
+	phases := []system.MigrationPhase{
+		system.MigratingVersions, system.MigratingRemovedKeys, system.MigratingKeys, system.MigratingKeptValues,
+	}
+	runForEachRelease(t, func(t *testing.T, release string) {
+		reference := newHarness(t, release)
+		keys := [][]byte{[]byte("deleted/temporary-1"), []byte("recreated/temporary-1"), []byte("block/new")}
+		for item := range reference.state.Scan(kv.User, kv.Range{}) {
+			keys = append(keys, item.Key)
+		}
+		reference.migrate()
+		for seed := range seedCount {
+			random := rand.New(rand.NewPCG(uint64(seed), 0))
+			h, oracle := newHarness(t, release), newHarness(t, release)
+			h.random, oracle.state = random, reference.state
+			oracle.electLeader()
+			h.electLeader()
+			h.runUntilPhase(phases[seed%len(phases)])
+			for number := range requestCount {
+				if random.IntN(10) == 0 {
+					h.fatalBlockCount = h.blockCount + 1 + random.IntN(3)
+				}
+				request := drawRequest(random, keys, 2*number)
+				request.ID = fmt.Sprint(number)
+				actual, expected := h.submitRequest(request), oracle.submitRequest(request)
+				if errcode.Of(actual.Err) != errcode.Of(expected.Err) || actual.Result.Index != expected.Result.Index {
+					t.Fatalf("seed %d: request %d has index %d and error %v, expected %d and %v", seed, number,
+						actual.Result.Index, actual.Err, expected.Result.Index, expected.Err)
+				}
+			}
+			h.runUntilPhase(system.MigrationFinished)
+			requireSameState(t, fmt.Sprintf("seed %d", seed), describeState(t, h.state), describeState(t, oracle.state))
+		}
+	})
+}
+
+func TestPutIsNotDelayedByTheConversionOfVersions(t *testing.T) {
+	t.Parallel()
+	h := newHarness(t, fixture.Release2d8a7d4)
+	h.electLeader()
+	reply := h.submitRequest(txn.Request{Ops: []kv.Op{{Key: []byte("block/new"), TTL: time.Hour}}})
+	if reply.Err != nil || h.getPhase() != system.MigratingVersions {
+		t.Errorf("the put ended with error %v in phase %q, expected success in the first", reply.Err, h.getPhase())
+	}
+}
+
+func TestRollbackRefusesAnItemWithoutAnOwner(t *testing.T) {
+	t.Parallel()
+	h := newHarness(t, fixture.Release2d8a7d4)
+	logged, _ := h.state.GetItem(kv.User, []byte("feed/published-ttl"))
+	h.migrate()
+	converted, _ := h.state.GetItem(kv.User, logged.Key)
+	testutil.RequireNoError(t, migration.CheckRestoredItem(h.state, &converted, logged.ModIndex))
+	if err := migration.CheckRestoredItem(h.state, &logged, logged.ModIndex); errcode.Of(err) != errcode.NotFound {
+		t.Errorf("error = %v, expected code %q", err, errcode.NotFound)
+	}
+}

@@ -1,0 +1,25 @@
+package system
+
+// Migrations has one record, called "". A state of format 1 or 2 lacks it.
+const Migrations Table[Migration] = "migration"
+
+// MigrationPhase is what the leader is converting to format 3.
+type MigrationPhase string
+
+// The phases, in order.
+const (
+	MigratingVersions    MigrationPhase = "versions"
+	MigratingRemovedKeys MigrationPhase = "removed_keys"
+	MigratingKeys        MigrationPhase = "keys"
+	MigratingKeptValues  MigrationPhase = "kept_values"
+	MigrationFinished    MigrationPhase = "finished"
+)
+
+// Migration is the progress of the conversion of a state to format 3; see package leader/migration.
+type Migration struct {
+	Phase MigrationPhase `json:"phase"`
+	// NextKey is where the phase continues.
+	NextKey []byte `json:"next_key,omitempty"`
+	// StartIndex is the last index that a leader of format 2 wrote.
+	StartIndex uint64 `json:"start_index"`
+}
