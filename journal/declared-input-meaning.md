@@ -26,10 +26,14 @@
 ## Checks
 
 `TestImportedHAProxyFilesGiveTheSameAnswers` and `TestImportedNginxFilesGiveTheSameAnswers` give each proxy a generated file and its rendered form.
-`-import-files 70` runs 70 seeds of each format instead of 8. They found two faults in the new checks:
+`-import-files 100` runs 100 seeds of each format instead of 8, and at least 31 files of each were accepted. The tests found three faults:
 
 - Two `geo` ranges on one line were ordered by their line, so the later did not count as later.
 - `10.0.0.0/255.0.0.255` is no network to Epilog, so it was stored as text. HAProxy takes any mask.
+- An nginx file whose first line ended inside a statement was read as a HAProxy map.
+
+18 samples were saved again in 397 ways and passed to `diff`. That showed the refusals of bare CR and of a `remarks` column, and two misreads of a
+table without a header: a title row and a quoted row that was commented out both became keys. Such a table still needs other flags if its columns change.
 
 Reading HAProxy's `pattern.c` showed that `map_beg` takes the longest key and not the first, and that `::/0` matches IPv4 clients.
 

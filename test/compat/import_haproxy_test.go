@@ -34,7 +34,8 @@ func (m *mapTest) drawHAProxyKeys(matchType string) (keys, subjects []string) {
 		subjects = strings.Fields("0 5 7 8 9 10 11 99 100 101 404 500")
 	case "ip":
 		drawKey = func() string {
-			return m.drawRarely(m.drawProxyNetwork(), "10.1.0.0/255.255.0.0", "10.0.0.0/0.0.0.255", "10.0.0.0/255.0.0.255")
+			return m.drawRarely(m.drawProxyNetwork(),
+				"10.1.0.0/255.255.0.0", "10.0.0.0/0.0.0.255", "10.0.0.0/255.0.0.255")
 		}
 		subjects = addressSubjects
 	}
@@ -92,7 +93,8 @@ func (test *importTest) compareInHAProxy(matchType string, isMap bool) {
 		if isMap {
 			config += fmt.Sprintf(lookup, matchType, file.originalPath, isOriginal)
 		} else {
-			config += fmt.Sprintf(reply+"string 1 if %s { %s -m %s -f %s }\n", isOriginal, subject, matchType, file.originalPath)
+			config += fmt.Sprintf(reply+"string 1 if %s { %s -m %s -f %s }\n",
+				isOriginal, subject, matchType, file.originalPath)
 		}
 	}
 	config += reply + "string " + noMatch + "\n"

@@ -24,7 +24,8 @@ func (m *mapTest) drawNginxMap() proxyFile {
 	for range 2 + m.random.IntN(4) {
 		name := m.drawText(3, "Shop", "api", "/", "-", "É", "#", strings.Repeat("Long", 8))
 		name = m.drawOne("a", "B", "/") + name + m.drawRarely(m.drawOne("", ".Example"), ";", " ", "'")
-		if slices.ContainsFunc(subjects, func(other string) bool { return foldASCIICase(other) == foldASCIICase(name) }) {
+		isEqual := func(other string) bool { return foldASCIICase(other) == foldASCIICase(name) }
+		if slices.ContainsFunc(subjects, isEqual) {
 			continue // nginx does not start with two such keys.
 		}
 		subjects = append(subjects, name, strings.ToUpper(name), strings.ToLower(name), "www."+name, name+".")
@@ -84,7 +85,8 @@ func (test *importTest) compareInNginx(directive string, isWholeBlock bool, draw
 		if strings.Contains(file.content, "hostnames;") {
 			parameter = "hostnames;"
 		}
-		blocks += fmt.Sprintf("%s $http_subject %s { %s include %s; }\n", directive, rendered, parameter, file.renderedPath)
+		blocks += fmt.Sprintf("%s $http_subject %s { %s include %s; }\n",
+			directive, rendered, parameter, file.renderedPath)
 		for name, variable := range map[string]string{"original": original, "rendered": rendered} {
 			locations += fmt.Sprintf("location = /%d/%s { if (%s = '') { return 200 %s; } return 200 %[3]s; }\n",
 				i, name, variable, noMatch)
@@ -108,7 +110,8 @@ func TestImportedNginxFilesGiveTheSameAnswers(t *testing.T) {
 			t.Run(format.name+extension, func(t *testing.T) {
 				test := startImportTest(t, cluster)
 				test.extension, test.renderFlags = extension, format.renderFlags
-				test.compareInNginx(format.directive, isWholeBlock, func() proxyFile { return format.drawFile(test.mapTest) })
+				test.compareInNginx(format.directive, isWholeBlock,
+					func() proxyFile { return format.drawFile(test.mapTest) })
 			})
 		}
 	}

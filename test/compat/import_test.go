@@ -131,13 +131,14 @@ func (m *mapTest) drawRarely(usual string, choices ...string) string {
 // drawProxyNetwork returns one of a few networks that nest, in a notation that both proxies load.
 func (m *mapTest) drawProxyNetwork() string {
 	return m.drawRarely(m.drawOne(
-		"10.0.0.0/8", "10.1.0.0/16", "10.1.2.0/24", "10.1.2.3", "10.1.2.3/32", "10.1.2.30", "192.0.2.0/25", "192.0.2.200",
-		"2001:db8::/32", "2001:db8:1::/48", "2001:db8:1::1", "2001:db8:1::1/128", "fd00::/8", "128.0.0.0/1",
+		"10.0.0.0/8", "10.1.0.0/16", "10.1.2.0/24", "10.1.2.3", "10.1.2.3/32", "10.1.2.30", "192.0.2.0/25",
+		"192.0.2.200", "2001:db8::/32", "2001:db8:1::/48", "2001:db8:1::1", "2001:db8:1::1/128",
+		"fd00::/8", "128.0.0.0/1",
 	), "0.0.0.0/0", "::/0", "::/8", "10.1.2.3/24", "2001:DB8:0::/33", "::ffff:10.1.0.0/112", "010.1.2.4")
 }
 
 // addressSubjects has no IPv6 address that embeds an IPv4 one. A rendered file deliberately
 // answers those as a lookup does; see TestHAProxyIPMapIgnoresEmbeddedIPv4Addresses.
-var addressSubjects = strings.Fields("9.9.9.9 8.1.2.4 10.0.0.0 10.0.0.5 10.0.0.9 10.0.255.255 10.1.0.0 10.1.2.3 10.1.2.4 " +
-	"10.1.2.30 10.1.3.0 10.2.0.0 10.3.0.7 10.9.9.0 192.0.2.1 192.0.2.200 192.0.2.201 2001:db8::1 2001:db8:1::1 " +
-	"2001:db8:1::2 2001:db8:8000::1 2001:db9::1 fd00::1 64:1::1")
+var addressSubjects = strings.Fields("9.9.9.9 8.1.2.4 10.0.0.0 10.0.0.5 10.0.0.9 10.0.255.255 10.1.0.0 " +
+	"10.1.2.3 10.1.2.4 10.1.2.30 10.1.3.0 10.2.0.0 10.3.0.7 10.9.9.0 192.0.2.1 192.0.2.200 192.0.2.201 " +
+	"2001:db8::1 2001:db8:1::1 2001:db8:1::2 2001:db8:8000::1 2001:db9::1 fd00::1 64:1::1")

@@ -15,7 +15,8 @@ import (
 // mountConfigMap returns a directory as the kubelet writes it, with the second version ready beside the first.
 func mountConfigMap(t *testing.T) string {
 	directory := writeFiles(t, map[string]string{
-		"..v1/a.yaml": "a: 1", "..v1/b.yaml": "b: 1", "..v2/a.yaml": "a: 2", "..v2/b.yaml": "b: 2", "..v2/c.yaml": "c: 2",
+		"..v1/a.yaml": "a: 1", "..v1/b.yaml": "b: 1",
+		"..v2/a.yaml": "a: 2", "..v2/b.yaml": "b: 2", "..v2/c.yaml": "c: 2",
 	})
 	for link, target := range map[string]string{
 		"..data": "..v1", "..data_tmp": "..v2", "a.yaml": "..data/a.yaml", "b.yaml": "..data/b.yaml",

@@ -33,7 +33,8 @@ func TestEveryFlagHasAnEffectOrIsRefused(t *testing.T) {
 			isVacuous := name == "array.json" && flag == "--flatten" || name == "a.txt" && flag == "--widen" ||
 				name == "array.json" && flag == "--widen" // These apply, but the entry needs no change.
 			if actual, err := loadPairs(path, options); err == nil && actual == withoutFlag && !isVacuous {
-				t.Errorf("%s with %s: entries = %q as without it, expected other entries or an error", name, flag, actual)
+				t.Errorf("%s with %s: entries = %q as without it, expected other entries or an error",
+					name, flag, actual)
 			}
 		}
 	}
@@ -72,7 +73,8 @@ func TestFeedMeansTheSameWithAnyRecordCount(t *testing.T) {
 			var content string
 			var pairs []string
 			for count := range 3 {
-				actual, err := loadPairs(filepath.Join(writeFiles(t, map[string]string{name: content}), name), test.options)
+				path := filepath.Join(writeFiles(t, map[string]string{name: content}), name)
+				actual, err := loadPairs(path, test.options)
 				if expected := strings.Join(pairs, " "); err != nil || actual != expected {
 					t.Errorf("%s with %d of %.60s: entries = %.60q, error = %v, expected %.60q",
 						name, count, test.record, actual, err, expected)

@@ -103,7 +103,7 @@ func (o *Options) detectFormat(extension string, head []byte) Format {
 		return JSON
 	case (format == List || format == HAProxyMap) && nginxMapPattern.Match(head):
 		return NginxMap
-	case format == HAProxyMap && statementPattern.Match(head):
+	case format == HAProxyMap && o.HAProxyMatch == "" && statementPattern.Match(head):
 		return NginxMap
 	}
 	return format

@@ -82,7 +82,8 @@ func (o *ruleOrder) addRule(p *parser, rule mapRule) (err error) {
 	earlier, isConflict := rivals.findOvertaken(rule)
 	if overtaken, isReordered := o.all.findOvertaken(rule); isReordered && !isConflict && matchType != integerMatch {
 		earlier, isConflict = o.findNestedRule(rule, matchType)
-		if matchType == "" && !isConflict && !(notation.IsNetwork(rule.key) && notation.IsNetwork(overtaken.key)) {
+		areNetworks := notation.IsNetwork(rule.key) && notation.IsNetwork(overtaken.key)
+		if matchType == "" && !isConflict && !areNetworks {
 			p.addNotice(rule.line, "%.200q is rendered before %.200q, which matters to map_sub, map_dom, map_dir and "+
 				"map_reg if a subject matches both; pass --haproxy-match to check that", rule.key, overtaken.key)
 		}
@@ -136,11 +137,12 @@ func (o *ruleOrder) findNestedRule(rule mapRule, matchType MatchType) (earlier m
 }
 
 func describeReordering(rule, earlier mapRule, matchType MatchType) error {
-	const reordering = "%.200q comes after %.200q of line %d, but a rendered map lists it first, which changes the answer "
+	reordering := fmt.Sprintf("%.200q comes after %.200q of line %d, but a rendered map lists it first",
+		rule.key, earlier.key, earlier.line)
 	if matchType == "" {
-		return fmt.Errorf(reordering+"for a subject that matches both; pass --haproxy-match with the map's match type, "+
-			"such as str for map and beg for map_beg", rule.key, earlier.key, earlier.line)
+		return fmt.Errorf("%s, which changes the answer for a subject that matches both; pass --haproxy-match "+
+			"with the map's match type, such as str for map and beg for map_beg", reordering)
 	}
-	return fmt.Errorf(reordering+"of map_%s for a subject that matches both; move it above that line if it is to win",
-		rule.key, earlier.key, earlier.line, matchType)
+	return fmt.Errorf("%s, which changes the answer of map_%s for a subject that matches both; "+
+		"move it above that line if it is to win", reordering, matchType)
 }

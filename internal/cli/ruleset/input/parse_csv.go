@@ -41,7 +41,7 @@ func (p *parser) parseCSV(input io.Reader) error {
 	table.VisitComment = comments.checkComment
 	err = table.ScanRows(func(row textfile.Row) error {
 		// A spreadsheet that quotes every field also quotes a network that is commented out.
-		if first := row.Field(0); strings.HasPrefix(first, "#") && notation.IsNetwork(first[1:]) && isKeyFirst {
+		if text, hasMark := strings.CutPrefix(row.Field(0), "#"); hasMark && isKeyFirst && notation.IsNetwork(text) {
 			return comments.checkComment(row)
 		}
 		if err := comments.checkRow(row); err != nil {
@@ -102,11 +102,12 @@ func (p *parser) findColumnRoles(table *textfile.Table) (roles []role, unknownCo
 	var hasRole [roleCount]bool
 	for column := range table.Columns() {
 		found, isKnown := p.findRole(getColumnName(table, column))
-		if !isKnown {
+		switch {
+		case !isKnown:
 			unknownColumns = append(unknownColumns, column)
-		} else if found == droppedRole {
+		case found == droppedRole:
 			p.markApplied(ignoreColumnFlag)
-		} else if found != ignoredRole && hasRole[found] {
+		case found != ignoredRole && hasRole[found]:
 			return nil, nil, textfile.Errorf(table.HeaderLine, "column %q appears twice", getColumnName(table, column))
 		}
 		roles, hasRole[found] = append(roles, found), true

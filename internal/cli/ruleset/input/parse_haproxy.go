@@ -47,7 +47,13 @@ type haproxyFile struct {
 // parseHAProxyMap reads lines of a key, white space and a value.
 func (p *parser) parseHAProxyMap(input io.Reader) error {
 	file := &haproxyFile{parser: p}
+	isFormatGuessed := p.source.options.Format != HAProxyMap && p.HAProxyMatch == ""
 	return file.scanLines(input, func(line int, text string) error {
+		// The first line chose this format, but nginx's first statement may end on a later one.
+		if isFormatGuessed && strings.Contains(text, ";") && statementPattern.MatchString(text) {
+			return textfile.Errorf(line, `%.200q ends in ";" like a statement of nginx, and the first entry does `+
+				"not; pass --format=nginx-map or --format=haproxy-map", text)
+		}
 		end := strings.IndexAny(text, " \t")
 		if end < 0 {
 			return p.refuseLine(line, fmt.Errorf("key %.200q has no value", text))
@@ -103,14 +109,16 @@ func (f *haproxyFile) scanLines(input io.Reader, visit func(line int, text strin
 			f.addNotice(line, "an indented # starts a comment here, although HAProxy reads it as a key")
 			return nil
 		case len(raw) > maxHAProxyLineSize:
-			return f.refuseLine(line, fmt.Errorf("line has %d bytes, over the limit of %d", len(raw), maxHAProxyLineSize))
+			return f.refuseLine(line, fmt.Errorf("line has %d bytes, over the limit of %d",
+				len(raw), maxHAProxyLineSize))
 		default:
 			return visit(line, text)
 		}
 	})
 	if err == nil && f.fallbackLine != 0 && !f.hasIPv4Default {
 		return textfile.Errorf(f.fallbackLine, "the network contains %s, so HAProxy also matches it for IPv4 "+
-			"addresses, and lookups do not; add 0.0.0.0/0 if that is meant, or else narrow the network", ipv4MappedRange)
+			"addresses, and lookups do not; add 0.0.0.0/0 if that is meant, or else narrow the network",
+			ipv4MappedRange)
 	}
 	return err
 }
@@ -176,7 +184,8 @@ func isHAProxyNetwork(key string) bool {
 func checkProxyText(entry Entry) error {
 	for _, text := range []string{entry.Key, entry.Value} {
 		if strings.ContainsFunc(text, unicode.IsControl) {
-			return fmt.Errorf("%.200q contains a tab or another control character, which a rendered file cannot hold", text)
+			return fmt.Errorf("%.200q contains a tab or another control character, which a rendered file cannot hold",
+				text)
 		}
 	}
 	return nil

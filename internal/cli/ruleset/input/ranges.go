@@ -128,7 +128,8 @@ func parseProxyNetwork(text string) (netip.Prefix, error) {
 		network, err = netip.ParsePrefix(text)
 	}
 	if err != nil {
-		return network, fmt.Errorf("%.200q is not an address or network without leading zeros, such as 192.0.2.0/24", text)
+		return network, fmt.Errorf("%.200q is not an address or network without leading zeros, such as 192.0.2.0/24",
+			text)
 	}
 	return network.Masked(), nil
 }
