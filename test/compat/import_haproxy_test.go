@@ -28,7 +28,8 @@ func (m *mapTest) drawHAProxyKeys(matchType string) (keys, subjects []string) {
 		drawKey = func() string {
 			return m.drawText(2, "[Bb]ot", "Google", ".*x", "(a|b)", "/api") + m.drawRarely("", "$")
 		}
-		subjects = strings.Fields("bot Bot Googlebot a b x /api/a /apiBot Googlex botbot GoogleGoogle /api/api aa ba xx z")
+		subjects = strings.Fields("bot Bot Googlebot a b x /api/a /apiBot Googlex botbot " +
+			"GoogleGoogle /api/api aa ba xx z")
 	case "int":
 		drawKey = func() string { return m.drawOne("7", "10", "99", "100", "404", "07", "5:10", "9-100", "400:", ":8") }
 		subjects = strings.Fields("0 5 7 8 9 10 11 99 100 101 404 500")
