@@ -207,6 +207,21 @@ func TestBlockTimeStepsToTheMajoritysClock(t *testing.T) {
 	})
 }
 
+func TestLeaderWithASlowClockRefusesAnExpiredTokenForAMemberChange(t *testing.T) {
+	c, hash := startVoters(t), system.HashSecret("brief")
+	leader := c.commitOp(system.Tokens.Put(hash, system.Token{
+		Name: "brief", SecretHash: hash, Admin: true, ExpiresAt: time.Now().Add(30 * time.Minute),
+	}))
+	for _, voter := range c.nodes {
+		voter.ReportWallTime(time.Now().Add(time.Hour))
+	}
+	change := peer.MemberChange{Action: peer.MemberRemove, Name: "absent", Token: "brief"}
+	testutil.WaitUntil(t, "the token is refused", func() bool {
+		_, err := leader.GetLeaderInterface().ChangeMembers(t.Context(), change)
+		return errcode.Of(err) == errcode.Unauthenticated
+	})
+}
+
 func TestNewSecretsAreValidJustAfterAStepOfTheClocks(t *testing.T) {
 	c := createVotersAndSites(t, 3, 1)
 	c.startNodes(func(n *node.Node) {

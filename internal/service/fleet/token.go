@@ -3,6 +3,7 @@ package fleet
 import (
 	"cmp"
 	"context"
+	"time"
 
 	"github.com/hulvane/epilog/internal/model/errcode"
 	"github.com/hulvane/epilog/internal/model/system"
@@ -39,5 +40,5 @@ func (f *Fleet) checkLocalToken(secretHash string) error {
 	if err = cmp.Or(view.Err(), err); err == nil && !found {
 		return errcode.New(errcode.Unauthenticated, "the token is unknown or was revoked")
 	}
-	return cmp.Or(err, token.CheckExpiry(view.GetTime().GetWallTime()))
+	return cmp.Or(err, token.CheckExpiry(time.Now()), token.CheckExpiry(view.GetTime().GetWallTime()))
 }
