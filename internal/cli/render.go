@@ -181,7 +181,8 @@ func (c *renderCommand) chooseFormatter(ctx context.Context, streams *console) (
 	case hasBlockFlags && isNginxMap:
 		return render.NewNginxBlocksFormatter(c.NginxBucketSize, lookup)
 	case hasBlockFlags:
-		return nil, errors.New("--nginx-source, --nginx-variable and --nginx-default need --format nginx-map or nginx-geo")
+		return nil, errors.New(
+			"--nginx-source, --nginx-variable and --nginx-default need --format nginx-map or nginx-geo")
 	case formatName != "":
 		return map[string]render.Formatter{
 			"nginx-map": render.NewNginxMapFormatter(c.NginxBucketSize), "nginx-geo": render.FormatNginxGeo,

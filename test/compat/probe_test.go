@@ -152,7 +152,9 @@ func (p *probeTest) startProxy() {
 	config := filepath.Join(p.directory, "proxy.conf")
 	arguments := []string{"-e", "stderr", "-p", p.directory, "-c", config}
 	if p.setup.program == "haproxy" {
-		arguments = []string{"-W", "-db", "-f", config, "-S", p.directory + "/master.sock", "-p", p.directory + "/proxy.pid"}
+		arguments = []string{
+			"-W", "-db", "-f", config, "-S", p.directory + "/master.sock", "-p", p.directory + "/proxy.pid",
+		}
 	}
 	startProgram(p.t, nil, p.setup.program, arguments...)
 	testcluster.WaitUntil(p.t, "the proxy answers", func() bool { return p.fetchAnswer("192.0.2.2") == noMatch })

@@ -62,7 +62,8 @@ func writeCandidate(path string, format Formatter, snapshot *Snapshot, needsFing
 		return nil, err
 	}
 	output := &Output{
-		Writer: bufio.NewWriterSize(writerFunc(c.writeAndCompare), outputBufferSize), needsFingerprint: needsFingerprint,
+		Writer:           bufio.NewWriterSize(writerFunc(c.writeAndCompare), outputBufferSize),
+		needsFingerprint: needsFingerprint,
 	}
 	formatErr := format(output, snapshot)
 	if err := output.Flush(); err != nil {

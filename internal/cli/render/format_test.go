@@ -36,7 +36,9 @@ func checkFormat(t *testing.T, format Formatter, expected string, items ...Item)
 }
 
 // checkIncompleteFormat is checkFormat for a file that is written although the entries of expectedKeys are not.
-func checkIncompleteFormat(t *testing.T, format Formatter, expected string, expectedKeys []string, items ...Item) string {
+func checkIncompleteFormat(
+	t *testing.T, format Formatter, expected string, expectedKeys []string, items ...Item,
+) string {
 	t.Helper()
 	actual, output, err := formatItems(format, items...)
 	if actual != expected || err != nil || output.unrenderable.count != len(expectedKeys) {
@@ -65,7 +67,8 @@ func TestUnrenderableValueKeepsItsKeyAndTheOtherEntries(t *testing.T) {
 			{FormatHAProxyIPMap, "::ffff:10.0.0.0/104 allow\n::ffff:10.1.0.0/112 ?\n::ffff:10.2.0.1/128 deny", nil},
 			{FormatNginxGeo, "10.0.0.0/8 \"allow\";\n10.1.0.0/16 \"?\";\n10.2.0.1 \"deny\";", nil},
 			{
-				NewNginxMapFormatter(64), `"10.0.0.0/8" "allow";` + "\n" + `"10.1.0.0/16" "?";` + "\n" + `"10.2.0.1" "deny";`,
+				NewNginxMapFormatter(64),
+				`"10.0.0.0/8" "allow";` + "\n" + `"10.1.0.0/16" "?";` + "\n" + `"10.2.0.1" "deny";`,
 				[]string{"a\tb"},
 			},
 			{template, `10.0.0.0/8="allow",10.1.0.0/16="?",10.2.0.1="deny",`, []string{"a\tb"}},

@@ -57,11 +57,12 @@ func (f *File) probeProxy(ctx context.Context, expected fingerprint) error {
 	}
 	defer response.Body.Close()
 	answer, err := io.ReadAll(io.LimitReader(response.Body, maxProbeAnswerSize))
-	if err != nil {
+	switch {
+	case err != nil:
 		return fmt.Errorf("read the answer of %s: %w", f.ProbeURL, err)
-	} else if response.StatusCode != http.StatusOK {
+	case response.StatusCode != http.StatusOK:
 		return fmt.Errorf("%s answers with status %d, expected 200", f.ProbeURL, response.StatusCode)
-	} else if !slices.Contains(strings.Fields(string(answer)), expected.Value) {
+	case !slices.Contains(strings.Fields(string(answer)), expected.Value):
 		return fmt.Errorf("%w: %s answers %.100q, expected the fingerprint %s",
 			errOtherVersion, f.ProbeURL, answer, expected.Value)
 	}

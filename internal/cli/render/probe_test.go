@@ -152,7 +152,9 @@ func TestRunRestoresAFingerprintThatAnotherRenderHasRemoved(t *testing.T) {
 	runUntilCleanup(t, renderer)
 	node.WaitUntil("the proxy serves the file", func() bool { return renderer.File.isServed(t.Context(), 0) })
 	testutil.RequireNoError(t, node.newRenderer(path).RenderOnce(t.Context()))
-	node.WaitUntil("the file has a fingerprint", func() bool { return strings.Contains(readFile(path), fingerprintComment) })
+	node.WaitUntil("the file has a fingerprint", func() bool {
+		return strings.Contains(readFile(path), fingerprintComment)
+	})
 }
 
 func TestProbeAcceptsALaterVersionOfAnotherRender(t *testing.T) {
@@ -181,7 +183,9 @@ func TestProbeNeedsATemplateThatPrintsTheFingerprint(t *testing.T) {
 }
 
 func TestNginxGeoBlockRefusesParametersThatWouldBeSyntax(t *testing.T) {
-	for _, lookup := range []NginxLookup{{"$a$b", "block", ""}, {"$a {", "block", ""}, {"", "", ""}, {"", "block", "\n"}} {
+	for _, lookup := range []NginxLookup{
+		{"$a$b", "block", ""}, {"$a {", "block", ""}, {"", "", ""}, {"", "block", "\n"},
+	} {
 		if _, err := NewNginxGeoBlockFormatter(lookup); err == nil {
 			t.Errorf("%+v is accepted, expected an error", lookup)
 		}

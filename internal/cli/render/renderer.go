@@ -74,7 +74,7 @@ func (r *Renderer) RenderOnce(ctx context.Context) error {
 func (r *Renderer) Run(ctx context.Context) error {
 	r.reporter, r.File.isWatched = newReporter(r), true
 	if r.File.ReloadCommand != "" && r.File.ProbeURL == "" {
-		r.Logger.Warn("without --probe, --wait trusts the reload command, and can pass while the proxy serves older rules")
+		r.Logger.Warn("without --probe, --wait trusts the reload command, and can pass while the proxy has old rules")
 	}
 	reportContext, stopReports := context.WithCancel(ctx)
 	var reports sync.WaitGroup
