@@ -51,6 +51,17 @@ func (n *Node) checkSiteFormats(ctx context.Context) error {
 	return nil
 }
 
+// checkSiteFormatsAfterCatchUp is a part for a voter that starts empty, and so knows no site yet. Without
+// it, replacing each old voter with an upgraded machine would switch the log unchecked.
+func (n *Node) checkSiteFormatsAfterCatchUp(ctx context.Context) error {
+	for !n.hasCaughtUp.Load() {
+		if !syncutil.Sleep(ctx, formatCheckInterval) {
+			return nil
+		}
+	}
+	return n.checkSiteFormats(ctx)
+}
+
 // waitForUpgradedSites returns nil if ctx ends.
 func (n *Node) waitForUpgradedSites(ctx context.Context) error {
 	for deadline := time.Now().Add(formatCheckTimeout); ; {
@@ -82,6 +93,8 @@ func listSitesToUpgrade(nodes []apitypes.SiteStatus) []string {
 		site := &nodes[i]
 		isOld := site.IsOlderThan(block.FormatVersion)
 		switch {
+		case site.HasAnswered() && site.Report.IsLeader && !isOld:
+			return nil // Only the switch lets an upgraded voter lead, so this one has merely missed it.
 		case site.Role == string(peer.Voter):
 			isRollingUpgrade = isRollingUpgrade || isOld
 		case site.Maintenance:

@@ -31,9 +31,14 @@ func TestFirstUpgradedStartNamesTheSitesThatWouldGoStale(t *testing.T) {
 	} {
 		site := describe("replica", test.siteFormat)
 		site.Maintenance = test.isInMaintenance
-		actual := listSitesToUpgrade([]apitypes.SiteStatus{describe("voter", test.voterFormat), site})
-		if !slices.Equal(actual, test.expected) {
+		nodes := []apitypes.SiteStatus{describe("voter", test.voterFormat), site}
+		if actual := listSitesToUpgrade(nodes); !slices.Equal(actual, test.expected) {
 			t.Errorf("%s: sites = %q, expected %q", name, actual, test.expected)
+		}
+		leader := describe("voter", 3)
+		leader.Report.IsLeader = true
+		if actual := listSitesToUpgrade(append(nodes, leader)); actual != nil {
+			t.Errorf("%s: sites = %q after the switch, expected none", name, actual)
 		}
 	}
 }

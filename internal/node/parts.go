@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"github.com/hulvane/epilog/internal/base/syncutil"
+	"github.com/hulvane/epilog/internal/model/block"
 )
 
 // How often a node polls what has no change notification.
@@ -62,6 +63,9 @@ func (n *Node) listParts() []part {
 			n.repeatTask("fetch a confirmation", confirmationInterval, n.fetchConfirmationIfStale),
 			n.repeatTask("resign", leaderInterval, n.voter.transferLeadershipIfSequencerStopped))
 		parts = append(parts, n.notifyDroppedVoters(n.binding.Listen.Addr()))
+		if n.store.Head() == block.Origin {
+			parts = append(parts, n.checkSiteFormatsAfterCatchUp)
+		}
 	} else {
 		parts = append(parts, n.repeatTask("sync the log", logSyncInterval, n.syncLog))
 	}

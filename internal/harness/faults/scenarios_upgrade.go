@@ -165,6 +165,8 @@ func (r *run) expectUpgradeRefused(voter, oldSite *node) {
 type fleetFormats struct {
 	LogFormat int `json:"log_format"`
 	Sites     []siteFormat
+	// Migration is absent once the leader has migrated the state.
+	Migration any
 }
 
 type siteFormat struct {
@@ -231,6 +233,10 @@ func (r *run) publishRuleSetVersions() (expectKept func()) {
 	}
 	expected := listItems()
 	return func() {
+		r.waitUntil(recoveryTimeout, "the migration has finished", func() bool {
+			formats := r.getFormats(r.replicas[0])
+			return formats.LogFormat == block.FormatVersion && formats.Migration == nil
+		})
 		if actual := listItems(); len(actual) != 3 || !slices.Equal(actual, expected) {
 			r.reportFailure("%s holds %v after the upgrade, expected %v", prefix, actual, expected)
 		}
