@@ -124,6 +124,7 @@ entries cite, and `reports/` the full output of their runs.
 - [temporary-blocks](temporary-blocks.md): Temporary blocks beside a rule set
 - [migration-to-format-3](migration-to-format-3.md): Converting owners, deadlines and versions while the cluster serves
 - [key-owners](key-owners.md): Who owns a key, and what may remove it
+- [stored-rule-set-facts](stored-rule-set-facts.md): Storing the owner, the previous version and the last change; replaces the inference of key-owners
 - [rule-set-speed](rule-set-speed.md): Speed of the rule-set commands
 - [rule-set-check](rule-set-check.md): The memory and time of asking the guards
 - [rendered-files](rendered-files.md): Files that give the same answers in nginx and HAProxy
@@ -293,9 +294,9 @@ Each entry says who found the bug, how it showed, its cause, its fix and its tes
 - [http-connection-limit-blocks-health-checks](bug-http-connection-limit-blocks-health-checks.md): Watches and idle connections filled the HTTP connection limit
 - [hung-sequencer-keeps-leading](bug-hung-sequencer-keeps-leading.md): A leader whose sequencer had hung kept leading, unreported
 - [idle-connections-block-new-ones](bug-idle-connections-block-new-ones.md): Idle connections blocked new ones at the descriptor limit and on the etcd port
-- [if-unchanged-since-fails-beside-temporary-blocks](bug-if-unchanged-since-fails-beside-temporary-blocks.md): Temporary blocks can make `apply --if-unchanged-since` fail (open)
+- [if-unchanged-since-fails-beside-temporary-blocks](bug-if-unchanged-since-fails-beside-temporary-blocks.md): Temporary blocks can make `apply --if-unchanged-since` fail; fixed by stored-rule-set-facts
 - [if-unchanged-since-passes-after-mark-and-unmark](bug-if-unchanged-since-passes-after-mark-and-unmark.md): `apply --if-unchanged-since` passed after a deletion under a temporary mark
-- [if-unchanged-since-passes-after-unmark](bug-if-unchanged-since-passes-after-unmark.md): A conditional apply misses a deleted expiring key after an unmark (open)
+- [if-unchanged-since-passes-after-unmark](bug-if-unchanged-since-passes-after-unmark.md): A conditional apply misses a deleted expiring key after an unmark; fixed by stored-rule-set-facts
 - [import-moves-deadlines](bug-import-moves-deadlines.md): `import` moved `expires_at` by its host's clock error and by its wait
 - [import-wait-needs-common-prefix](bug-import-wait-needs-common-prefix.md): `import --wait` failed for a token with two prefixes
 - [input-changed-without-notice](bug-input-changed-without-notice.md): Input files were changed or skipped without a notice
@@ -469,8 +470,8 @@ Each entry says who found the bug, how it showed, its cause, its fix and its tes
 - [rollback-previous-skips-version](bug-rollback-previous-skips-version.md): `rollback --to previous` went back two versions
 - [rollback-restores-expired-key](bug-rollback-restores-expired-key.md): A large rollback restored a key that had just expired
 - [rollback-restores-wrong-blocks](bug-rollback-restores-wrong-blocks.md): Undoing `apply --prune` or `del --prefix` lost recent keys and revived a lifted block
-- [rollback-stays-on-feed-with-mixed-delays](bug-rollback-stays-on-feed-with-mixed-delays.md): After a long outage, `--to previous` can stay on a restored feed (open)
-- [rollback-takes-conditional-publication-for-repeat](bug-rollback-takes-conditional-publication-for-repeat.md): A rollback can take a program's conditional publication for a repeat (open)
+- [rollback-stays-on-feed-with-mixed-delays](bug-rollback-stays-on-feed-with-mixed-delays.md): After a long outage, `--to previous` can stay on a restored feed; fixed by stored-rule-set-facts
+- [rollback-takes-conditional-publication-for-repeat](bug-rollback-takes-conditional-publication-for-repeat.md): A rollback can take a program's conditional publication for a repeat; fixed by stored-rule-set-facts
 - [rotated-secret-outlives-grace-after-restore](bug-rotated-secret-outlives-grace-after-restore.md): A rotated secret outlived its grace period at a site after a restore
 - [rotation-excludes-catch-up-sources](bug-rotation-excludes-catch-up-sources.md): A site that caught up during a rotation of the authority refused reads for a minute
 - [runner-test-sends-before-handler](bug-runner-test-sends-before-handler.md): A test sent its only message before the voter listened

@@ -13,6 +13,8 @@ import (
 	"testing"
 	"time"
 
+	"github.com/hulvane/epilog/internal/base/testutil"
+	"github.com/hulvane/epilog/internal/leader/versions"
 	"github.com/hulvane/epilog/internal/model/block"
 	"github.com/hulvane/epilog/internal/model/block/blocktest"
 	"github.com/hulvane/epilog/internal/model/kv"
@@ -394,12 +396,33 @@ func TestScanVoterReadsAPastState(t *testing.T) {
 	}
 }
 
+func TestScanVoterValuesHasOwnersAndHiddenValues(t *testing.T) {
+	t.Parallel()
+	f := startFleet(t, 2, 2)
+	entry := kv.Item{Key: []byte("a/1"), Value: []byte("entry"), ExpiresAt: 5, ElapsedDeadline: 6, IsPublished: true}
+	values := versions.CombineValues(&entry, &kv.Item{Value: []byte("temporary"), ExpiresAt: 7}, false)
+	visible := []kv.Op{versions.BuildPutOp(entry.Key, values.Visible)}
+	ops, err := versions.AppendRecordOp(visible, entry.Key, &versions.Values{}, &values)
+	testutil.RequireNoError(t, err)
+	f.applyBlock(f.chain.SealOps(ops...), f.nodes[0])
+	f.applyBlock(f.chain.SealOps(kv.DeletePrefix(kv.User, nil)), f.nodes[0])
+	items, hasMore, err := f.nodes[1].ScanVoterValues(t.Context(), 3, kv.PrefixRange([]byte("a/")))
+	if err != nil || hasMore || len(items) != 2 {
+		t.Fatalf("items = %+v, hasMore = %t, error = %v, expected two values", items, hasMore, err)
+	}
+	for i, expected := range []*kv.Item{values.Visible, values.Hidden} {
+		if !versions.IsSameValue(&items[i].Item, expected) || items[i].IsHidden != (i == 1) {
+			t.Errorf("item %d = %+v, expected %+v", i, items[i], expected)
+		}
+	}
+}
+
 func FuzzDecoders(f *testing.F) {
 	f.Add(encodeRequest(request{method: methodScan, index: 3, limit: 1, keys: kv.PrefixRange([]byte("a"))}))
 	f.Add(appendReport(nil, time.Hour, apitypes.Status{Catchup: &apitypes.Catchup{}}))
 	f.Add(wire.AppendList([]byte{1}, []kv.Item{{Key: []byte("a")}}, appendItem))
 	f.Fuzz(func(t *testing.T, data []byte) {
-		if decoded, err := decodeRequest(data); err == nil && decoded.method > methodCheckToken {
+		if decoded, err := decodeRequest(data); err == nil && decoded.method > methodScanValues {
 			t.Errorf("accepted method %d", decoded.method)
 		}
 		if items, hasMore, err := decodePage(wire.NewReader(data), readItem); err == nil && hasMore && len(items) == 0 {
