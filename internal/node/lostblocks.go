@@ -94,7 +94,8 @@ func (n *Node) listLostBlocks(position block.Position, later system.Lineage) ([]
 			return restore.HasKept(held.Term, held.Index)
 		})
 	}
-	if last.Index == position.Index || !n.savesWritesAt(last, later) || slices.ContainsFunc(blocks, provesLastWriteKept) {
+	hasLostWrite := last.Index > position.Index && n.savesWritesAt(last, later)
+	if !hasLostWrite || slices.ContainsFunc(blocks, provesLastWriteKept) {
 		return nil, nil
 	}
 	return blocks, nil

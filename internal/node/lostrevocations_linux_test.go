@@ -20,7 +20,8 @@ func TestReceiptsAreSavedOnAFullDisk(t *testing.T) {
 	n := &Node{config: Config{DataDirectory: directory}}
 	_, err := n.updateReceipts(nil) // A running node does that every second.
 	testutil.RequireNoError(t, err)
-	if err := os.WriteFile(filepath.Join(directory, "filler"), make([]byte, 4<<20), 0o600); !errors.Is(err, unix.ENOSPC) {
+	err = os.WriteFile(filepath.Join(directory, "filler"), make([]byte, 4<<20), 0o600)
+	if !errors.Is(err, unix.ENOSPC) {
 		t.Fatalf("error = %v, expected a full disk", err)
 	}
 	testutil.RequireNoError(t, n.saveLostRevocations(openStateWithReceipt(t)))

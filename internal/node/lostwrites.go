@@ -192,7 +192,7 @@ func writeBackupFile(path string, view *store.View) error {
 	return fsutil.SyncDirectory(filepath.Dir(path))
 }
 
-// listLostWritesAlarms names each backup of saveLostWrites until an operator moves it away.
+// listLostWritesAlarms names each backup of writeLostState until an operator moves it away.
 func (n *Node) listLostWritesAlarms() (alarms []string) {
 	for _, failure := range []*error{n.lostWritesFailure.Load(), n.lostRevocationsFailure.Load()} {
 		if failure != nil && *failure != nil {

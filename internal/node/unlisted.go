@@ -33,7 +33,7 @@ const (
 	handoverMarker byte = 0
 	// handoverTimeout ends a call to a hung voter. The backup continues after it, and the next call waits for it.
 	handoverTimeout = time.Minute
-	// unlistedVoterLifetime is how long a voter is remembered after its last handshake, which it repeats within seconds.
+	// unlistedVoterLifetime is how long a voter is remembered after its last handshake. It repeats that in seconds.
 	unlistedVoterLifetime = time.Minute
 )
 

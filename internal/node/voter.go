@@ -100,16 +100,16 @@ func convertToMembers(voters []system.Site) (members []consensus.Member) {
 
 // isRefused lets a voter that may have started from an old machine image hear from the voters
 // that its log has as removed. Those that were added again know the current members, and
-// their certificates need not have ReadmittedAfter.
+// their certificates need not have ReadmittedAfter. It also remembers each unlisted voter that it refuses.
 func (v *voter) isRefused(identity transport.Identity) bool {
-	if !v.peerRegistry.IsRevoked(identity) {
+	switch {
+	case !v.peerRegistry.IsRevoked(identity):
 		return false
-	}
-	if v.peerRegistry.IsCertificateRevoked(identity) {
+	case v.peerRegistry.IsCertificateRevoked(identity):
 		return true
-	} else if !v.isOpen.Load() || v.consensus.Status().IsVerifying {
+	case !v.isOpen.Load() || v.consensus.Status().IsVerifying:
 		return false
-	} else if !v.peerRegistry.IsUnlistedVoter(identity) {
+	case !v.peerRegistry.IsUnlistedVoter(identity):
 		return true
 	}
 	isMember := v.getVoterSet().Contains(identity.Name) // Raft's list is newer than the store's.

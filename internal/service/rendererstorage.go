@@ -91,7 +91,8 @@ func (t *rendererTable) loadFile(path string, now time.Time) error {
 }
 
 // recordOrigin tells a new data directory from one that predates version 2 of the file. Its table is complete
-// although its file has version 1 or is absent. A new one gets its file at once, because at its next start hasData is set too.
+// although its file has version 1 or is absent. A new one gets its file at once, because at its next start hasData is
+// set too.
 func (t *rendererTable) recordOrigin(hasData bool) error {
 	t.mutex.Lock()
 	defer t.mutex.Unlock()

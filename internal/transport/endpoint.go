@@ -103,7 +103,8 @@ type Identity struct {
 func NewIdentity(subject auth.Subject, address netip.AddrPort) Identity {
 	return Identity{
 		Name: subject.Name, Role: subject.Role, Address: address, IssuedAt: subject.IssuedAt,
-		PublicKey: subject.PublicKey, ReadmittedAfter: subject.ReadmittedAfter, ReadmissionIndex: subject.ReadmissionIndex,
+		PublicKey: subject.PublicKey, ReadmittedAfter: subject.ReadmittedAfter,
+		ReadmissionIndex: subject.ReadmissionIndex,
 	}
 }
 

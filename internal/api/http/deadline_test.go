@@ -61,7 +61,8 @@ func TestDelayedChangeNeverUndoesARevocation(t *testing.T) {
 		if f.handler.ServeHTTP(response, <-changes); response.Code != expectedStatus {
 			t.Errorf("after %v: response %d %s, expected %d", delay, response.Code, response.Body, expectedStatus)
 		}
-		if tokens := f.expectResponse(admin, "GET /v1/tokens", 200, "").Body; strings.Contains(tokens.String(), "leaked") {
+		tokens := f.expectResponse(admin, "GET /v1/tokens", 200, "").Body.String()
+		if strings.Contains(tokens, "leaked") {
 			t.Errorf("after %v: tokens = %s, expected the revoked one to stay absent", delay, tokens)
 		}
 	}

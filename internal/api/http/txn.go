@@ -218,6 +218,6 @@ func (d *opDecoder) addOp(decoded *apitypes.Op) error {
 	if err := txn.ValidateOp(&op); err != nil {
 		return err
 	}
-	d.ops = append(d.ops, op)
+	d.ops = append(kv.GrowOps(d.ops, 1), op)
 	return nil
 }

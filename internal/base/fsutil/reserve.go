@@ -20,7 +20,7 @@ type ReservedFile struct {
 
 func (f ReservedFile) getReservePath() string { return f.Path + ".reserve" }
 
-// AllocateReserve durably creates the reserve, unless it exists. Call it again after each Replace and after each failure.
+// AllocateReserve durably creates the reserve, unless it exists. Call it again after a Replace or a failure.
 func (f ReservedFile) AllocateReserve() error {
 	if status, err := os.Stat(f.getReservePath()); err == nil && status.Size() >= f.ReserveSize {
 		return nil

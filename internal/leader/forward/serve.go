@@ -86,7 +86,8 @@ func (r *Router) answerCall(ctx context.Context, method byte, arguments *wire.Re
 		var message memberChangeMessage
 		readJSON(arguments, &message)
 		change := message.MemberChange
-		change.RequestID, change.ChangeDigest, change.Deadline = message.RequestID, message.ChangeDigest, message.Deadline
+		change.RequestID, change.ChangeDigest = message.RequestID, message.ChangeDigest
+		change.Deadline = message.Deadline
 		if arguments.Finish() == nil {
 			members, err := r.local.ChangeMembers(ctx, change)
 			if err != nil {

@@ -29,9 +29,10 @@ func newFixtureWithCutoff(t *testing.T) (f *fixture, recorded *auth.Credentials)
 // offerCertificate starts a replica that answers every request with the certificate of offered.
 func (f *fixture) offerCertificate(offered *auth.Credentials) {
 	endpoint := f.network.Listen("other-site", peer.Replica)
-	endpoint.HandleCalls(transport.ChannelCertificate, func(context.Context, transport.Identity, []byte) ([]byte, error) {
+	serve := func(context.Context, transport.Identity, []byte) ([]byte, error) {
 		return offered.GetCertificate().Encoded, nil
-	})
+	}
+	endpoint.HandleCalls(transport.ChannelCertificate, serve)
 	f.addresses = append(f.addresses[:0], endpoint.LocalAddress())
 }
 
@@ -91,7 +92,8 @@ func TestOnlyAValidVotersReceiptIsAccepted(t *testing.T) {
 	edited, unnamed := buildReceipt(recorded), buildReceipt(f.network.Credentials("lost", peer.Voter))
 	edited.Credentials[0].Name, unnamed.Certificate = "other", nil
 	for name, receipt := range map[string]system.RevocationReceipt{
-		"edited": edited, "unsigned": {}, "of an unknown key": unnamed, "of a revoked key": buildReceipt(f.revokedVoter),
+		"edited": edited, "unsigned": {}, "of an unknown key": unnamed,
+		"of a revoked key":   buildReceipt(f.revokedVoter),
 		"of a refused voter": buildReceipt(f.network.Credentials("removed", peer.Voter)),
 		"of a replica":       buildReceipt(f.network.Credentials("site", peer.Replica)),
 		"of another cluster": buildReceipt(transporttest.NewNetwork(t).Credentials("leader", peer.Voter)),

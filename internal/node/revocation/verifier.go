@@ -133,7 +133,8 @@ func (v *Verifier) checkKey(key auth.PublicKey) error {
 		if record, isRecorded = v.findRecord(key); !isRecorded {
 			certificate, found := v.findCertificate(key)
 			if !found {
-				return fmt.Errorf("%w: key %v is %w: %w", block.ErrUntrustedSigner, key, auth.ErrUntrusted, errUnknownKey)
+				return fmt.Errorf("%w: key %v is %w: %w", block.ErrUntrustedSigner, key, auth.ErrUntrusted,
+					errUnknownKey)
 			}
 			record.Name = certificate.Name
 			record.IsRevoked = v.config.IsRevoked(transport.NewIdentity(certificate.Subject, netip.AddrPort{}))
