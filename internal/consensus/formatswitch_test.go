@@ -126,7 +126,8 @@ func TestOldVotersThatMissedTheSwitchKeepTheirLogs(t *testing.T) {
 				return voter.core.log != nil && voter.core.log.applied.Position.Sequence+5 >= uint64(len(c.committed))
 			})
 			if voter.disk.Log.ID != id {
-				t.Fatalf("seed %d: %s has ID %d after its upgrade, expected %d", seed, voter.name, voter.disk.Log.ID, id)
+				t.Fatalf("seed %d: %s has ID %d after its upgrade, expected %d", seed, voter.name,
+					voter.disk.Log.ID, id)
 			}
 		}
 		c.waitForConvergence()
@@ -200,8 +201,10 @@ func TestRandomUpgradesAndFaultsLoseNothing(t *testing.T) {
 			case 0, 1:
 				c.restartVoters(voter.name, false)
 			case 2:
-				if !slices.ContainsFunc(c.voters, func(other *testVoter) bool { return !other.isOld && other != voter }) {
-					c.restartVoters(voter.name, voter.isOld || !c.hasSwitched())
+				// The only upgraded voter can go back, since it cannot have proposed the switch.
+				isOtherUpgraded := func(other *testVoter) bool { return !other.isOld && other != voter }
+				if !slices.ContainsFunc(c.voters, isOtherUpgraded) {
+					c.restartVoters(voter.name, true)
 				}
 			case 3:
 				c.crashVoters(voter.name)

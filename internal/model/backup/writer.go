@@ -56,7 +56,9 @@ func Write(output io.Writer, header Header, state State) error {
 	}
 	records := &recordWriter{output: compressor, digest: sha256.New()}
 	// The system records of version 2 have members that a reader of version 1 would drop, such as a token's expiry.
-	stamp := block.Stamp{Format: max(header.Format, block.Format2), Time: header.Time.UnixNano(), Elapsed: header.Elapsed}
+	stamp := block.Stamp{
+		Format: max(header.Format, block.Format2), Time: header.Time.UnixNano(), Elapsed: header.Elapsed,
+	}
 	_, records.err = output.Write(append([]byte(magic), stamp.Format))
 	record := stamp.AppendTimes(wire.AppendUvarints(nil, header.History, header.Index))
 	records.writeRecord(record)
@@ -64,7 +66,8 @@ func Write(output io.Writer, header Header, state State) error {
 		for item := range state.Scan(space, kv.Range{}) {
 			attributes := item.GetAttributes()
 			record = append(record[:0], attributes.GetFlags().PackWith(byte(space)))
-			record = attributes.AppendDeadlines(wire.AppendUvarints(record, item.ModIndex, item.CreateIndex, item.Version))
+			record = wire.AppendUvarints(record, item.ModIndex, item.CreateIndex, item.Version)
+			record = attributes.AppendDeadlines(record)
 			record = append(wire.AppendBytes(record, item.Key), item.Value...)
 			records.writeRecord(record)
 			if records.err != nil {

@@ -22,7 +22,8 @@ func TestSiteNeedsUpgradeOnlyIfItCannotReadTheLog(t *testing.T) {
 		isExpected := test.expectedState == apitypes.SiteBehind
 		if site.State != test.expectedState || site.NeedsUpgrade != isExpected ||
 			strings.Contains(site.Reason, "upgrade") != isExpected {
-			t.Errorf("%s: site = %+v, expected state %s and NeedsUpgrade=%t", name, site, test.expectedState, isExpected)
+			t.Errorf("%s: site = %+v, expected state %s and NeedsUpgrade=%t", name, site, test.expectedState,
+				isExpected)
 		}
 	}
 }
