@@ -288,7 +288,7 @@ func TestProxiesEnforceABlocklistThroughAnIncident(t *testing.T) {
 	i.waitForAnswers(customerAddress, formatIPv4(10, listedCount), "git allowed")
 	attack.Wait()
 
-	i.RequireSuccess("rollback", "--prefix", "block/", "--to", "previous", "--freeze", "--wait")
+	i.RequireSuccess("rollback", "--prefix", "block/", "--to", "previous", "--delete-added", "--freeze", "--wait")
 	i.RequireExit(6, "frozen", bad...)
 	i.waitForAnswers(customerAddress, oddMarker, "allowed git")
 	i.waitForAnswers(liftedAddress, formatIPv4(31, 0), "allowed allowed")
