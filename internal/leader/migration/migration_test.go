@@ -2,6 +2,7 @@ package migration_test
 
 import (
 	"bytes"
+	"crypto/sha256"
 	"fmt"
 	"math/rand/v2"
 	"slices"
@@ -10,6 +11,7 @@ import (
 	"time"
 
 	"github.com/hulvane/epilog/internal/base/testutil"
+	"github.com/hulvane/epilog/internal/leader/expiry"
 	"github.com/hulvane/epilog/internal/leader/migration"
 	"github.com/hulvane/epilog/internal/leader/versions"
 	"github.com/hulvane/epilog/internal/model/errcode"
@@ -111,6 +113,7 @@ func TestMigrationSurvivesTheLeadersDeathAtEachBlock(t *testing.T) {
 		}) {
 			t.Fatal("the large kept value was not converted")
 		}
+		requireSameState(t, "the view before the switch", describeView(t, initial), expected)
 		for blockCount := 1; blockCount < reference.blockCount; blockCount++ {
 			h := newHarness(t, release)
 			h.state, h.fatalBlockCount = initial, blockCount
@@ -213,4 +216,48 @@ func TestRollbackRefusesAnItemWithoutAnOwner(t *testing.T) {
 	if err := migration.CheckRestoredItem(h.state, &logged, logged.ModIndex); errcode.Of(err) != errcode.NotFound {
 		t.Errorf("error = %v, expected code %q", err, errcode.NotFound)
 	}
+}
+
+func TestUnconvertedKeyExpiresAfterItsDelay(t *testing.T) {
+	t.Parallel()
+	h := newHarness(t, fixture.Release2d8a7d4)
+	item, _ := h.state.GetItem(kv.User, []byte("unmarked/temporary-1"))
+	delay := h.record.ExpiryDelays[string(item.Key)]
+	h.electLeader()
+	for _, age := range []time.Duration{0, delay, delay + time.Second} {
+		h.clusterTime.Elapsed = item.ExpiresAt + int64(age)
+		h.core.SetTime(h.now, h.clusterTime)
+		h.core.FinishExpiryScan(expiry.CollectItems(slices.Values([]kv.Item{item}), h.clusterTime))
+		h.tickLeader()
+		h.tickLeader()
+		_, exists := h.state.GetItem(kv.User, item.Key)
+		if exists != (age <= delay) || h.getPhase() != system.MigratingVersions {
+			t.Fatalf("%s after its expires_at, in phase %q, the existence of a key with a delay of %s is %t",
+				age, h.getPhase(), delay, exists)
+		}
+	}
+	if deadline := migration.FindDeadline(h.state, item); deadline.ElapsedDeadline < item.ExpiresAt+int64(delay) {
+		t.Errorf("a site reports the deadline %+v, expected one with a delay of %s", deadline, delay)
+	}
+}
+
+// A rule set of format 2 remembered the owners for its last 200 publications, but an outer one can keep older states.
+func TestRollbackRefusesAKeptValueWhoseOwnerWasForgotten(t *testing.T) {
+	t.Parallel()
+	h := newHarness(t, fixture.Release2d8a7d4)
+	hash := sha256.Sum256([]byte("team/eu/"))
+	keyPrefix, index := fmt.Appendf(nil, "version-retired/%x/", hash[:16]), h.state.Position().Index
+	ops := []kv.Op{kv.DeletePrefix(kv.System, keyPrefix)}
+	for number := range uint64(200) {
+		key := fmt.Appendf(slices.Clip(keyPrefix), "%016x", index+number)
+		ops = append(ops, kv.Op{Space: kv.System, Key: key, Value: []byte("{}")})
+	}
+	h.state.Model = h.state.ApplyOps(index, ops)
+	h.migrate()
+	rollback := buildPublication([]byte("team/"), "whole")
+	rollback.Publication.Prune = true
+	if err := h.submitRequest(rollback).Err; err == nil || !strings.Contains(err.Error(), "team/eu/published-inherited") {
+		t.Errorf("error = %v, expected one that names the nested key", err)
+	}
+	testutil.RequireNoError(t, h.submitRequest(buildPublication([]byte("team/"), "whole")).Err)
 }
