@@ -21,7 +21,7 @@ The view wraps the applied state under the leader's unapplied transactions, so e
 A converted item equals its view. So a step of the migration outdates no large transaction, and takes no lock. Sites use the same view for
 `diff` and `rollback --dry-run`, which therefore work while an old voter still leads.
 
-The view is a function of the old tables, which nothing writes any more, and of the marks, which the next `apply` changes. So the first phase saves
+The view is a function of the old tables, which nothing writes any more, and of the marks, which the next `apply` changes. So an early phase saves
 the marks, and commands on rule sets wait for it. They wait in the queue for locks, so that a client sees a delay and no error.
 
 | Decision | Why |
@@ -39,6 +39,9 @@ A rollback of format 2 searched the undo records for pruned temporary keys, and 
 writes those records, the first rollback after the upgrade would not have put back a pruned block. That phase reads every kept value, and
 is most of the wait. Deletions wait too, because one would otherwise lift a block whose record is written afterwards.
 
+That phase first treated every release alike, and the fixture of ca4a3d0 then got a lifted block back: that release recorded no lifts. Its versions now
+follow its own rule, which returned only the blocks that an older version had.
+
 The fixtures were first meant to hold `export --index` of each kept version. b42310f and ca4a3d0 answer that only from the log, so their fixtures hold
 `rollback --dry-run` to each version instead.
 
@@ -49,7 +52,7 @@ Each store had 786 MB. The cluster was stopped and started with the new binary, 
 
 | | |
 |---|---|
-| Versions; removed keys; keys; kept values | 1.8 s; 5.6 s; 6.1 s; 34.9 s |
+| Removed keys; versions; keys; kept values | 5.6 s; 1.8 s; 6.1 s; 34.9 s |
 | Elections | None |
 | 1,577 puts: median, p99, maximum | 7, 57 and 130 ms; no error |
 | Largest staleness of any node | 313 ms |

@@ -59,7 +59,7 @@ var changedAnswers = map[string]map[string]struct {
 		// Since 2d8a7d4 a mark inherits the entries of the outer rule set, and `previous` undoes only a deletion.
 		"rollback --prefix team/us/ --to 49 --dry-run --json":       {0, `"kept_expiring":1`},
 		"diff --prefix team/us/ other.jsonl --keys relative --json": {0, "team/us/published-inherited"},
-		"rollback --prefix deleted/ --to previous --dry-run --json": {0, "deleted/temporary-1"},
+		"rollback --prefix deleted/ --to previous --dry-run --json": {0, "deleted/added"},
 	},
 }
 

@@ -11,6 +11,7 @@
 // migration only writes out what readers already see, and cannot conflict with a request. A write that gets
 // to a key first wins, because a planned change is dropped unless the key still has the ModIndex that was read.
 //
-// The view does not cover the first two phases, which convert the version records and save what the view needs
-// of each mark. They are short. Until they end, a request that would read or change those records waits.
+// The view does not cover the first two phases, which record the pruned temporary values, convert the version
+// records and save what the view needs of each mark. They write little. Until they end, a request that would
+// read or change those records waits.
 package migration

@@ -98,7 +98,7 @@ type Facts struct {
 // loadProgress returns the record of state, or that of a migration which would start after startIndex.
 func loadProgress(state kv.Reader, startIndex uint64) (progress system.Migration, isStarted bool, err error) {
 	if progress, isStarted, err = system.Migrations.Get(state, ""); !isStarted {
-		progress = system.Migration{Phase: system.MigratingVersions, StartIndex: startIndex}
+		progress = system.Migration{Phase: system.MigratingRemovedKeys, StartIndex: startIndex}
 	}
 	return progress, isStarted, err
 }
@@ -137,9 +137,9 @@ func loadFacts(state kv.Reader, progress system.Migration, prefix []byte) (facts
 	return facts, nil
 }
 
-// listMarks reads the marks themselves while they are being saved, since no request changes them until then.
+// listMarks reads the marks themselves until all are saved, since no request changes them before that.
 func listMarks(state kv.Reader, phase system.MigrationPhase) (marks []mark, err error) {
-	if phase != system.MigratingVersions {
+	if !isConvertingRuleSets(phase) {
 		return savedMarks.List(state)
 	}
 	for record := range state.Scan(kv.System, versions.Marks.Range()) {
@@ -157,7 +157,7 @@ func (s *ruleSet) loadOwners(state kv.Reader, phase system.MigrationPhase) error
 		return err
 	}
 	retired, firstRetirementIndex, err := s.loadRetiredOwners(state)
-	if err == nil && phase == system.MigratingVersions {
+	if err == nil && isConvertingRuleSets(phase) {
 		var applied []version
 		applied, err = listApplied(state, s.Prefix)
 		for i := range applied {

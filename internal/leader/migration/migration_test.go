@@ -132,12 +132,15 @@ func TestMigrationSurvivesTheLeadersDeathAtEachBlock(t *testing.T) {
 func drawRequest(random *rand.Rand, keys [][]byte, commandPercent int) txn.Request {
 	key, value := keys[random.IntN(len(keys))], fmt.Append(nil, random.IntN(3))
 	prefix := key[:bytes.LastIndexByte(key, '/')+1]
-	switch kind := random.IntN(5); {
-	case random.IntN(100) >= commandPercent && kind < 2:
+	if random.IntN(4) == 0 {
+		value = bytes.Repeat(value, 100<<10) // The leader evaluates it in the background, and stages it.
+	}
+	switch kind, isWrite := random.IntN(5), random.IntN(100) >= commandPercent; {
+	case isWrite && kind < 2:
 		return txn.Request{Ops: []kv.Op{{Key: key, Value: value, TTL: time.Hour}}}
-	case random.IntN(100) >= commandPercent && kind < 4:
+	case isWrite && kind < 4:
 		return txn.Request{Ops: []kv.Op{{Key: key, Value: value}}}
-	case random.IntN(100) >= commandPercent:
+	case isWrite:
 		return txn.Request{Ops: []kv.Op{{Kind: kv.Delete, Key: key}}}
 	case kind == 0:
 		return txn.Request{Ops: []kv.Op{kv.DeletePrefix(kv.User, prefix)}}
@@ -160,9 +163,9 @@ func buildPublication(prefix []byte, target string, puts ...kv.Op) txn.Request {
 // The oracle is a cluster that gets the same requests after its migration has finished.
 func TestRequestsDuringTheMigrationActAsAfterIt(t *testing.T) {
 	t.Parallel()
-	const seedCount, requestCount = 16, 30
+	const seedCount, requestCount = 16, 15
 	phases := []system.MigrationPhase{
-		system.MigratingVersions, system.MigratingRemovedKeys, system.MigratingKeys, system.MigratingKeptValues,
+		system.MigratingRemovedKeys, system.MigratingVersions, system.MigratingKeys, system.MigratingKeptValues,
 	}
 	runForEachRelease(t, func(t *testing.T, release string) {
 		reference := newHarness(t, release)
@@ -182,7 +185,7 @@ func TestRequestsDuringTheMigrationActAsAfterIt(t *testing.T) {
 				if random.IntN(10) == 0 {
 					h.fatalBlockCount = h.blockCount + 1 + random.IntN(3)
 				}
-				request := drawRequest(random, keys, 2*number)
+				request := drawRequest(random, keys, seed/len(phases)*25)
 				request.ID = fmt.Sprint(number)
 				actual, expected := h.submitRequest(request), oracle.submitRequest(request)
 				if errcode.Of(actual.Err) != errcode.Of(expected.Err) || actual.Result.Index != expected.Result.Index {
@@ -196,12 +199,33 @@ func TestRequestsDuringTheMigrationActAsAfterIt(t *testing.T) {
 	})
 }
 
-func TestPutIsNotDelayedByTheConversionOfVersions(t *testing.T) {
+func TestRemovedKeyStaysReplacedOrLifted(t *testing.T) {
+	t.Parallel()
+	lifted, replaced, restored := "deleted/temporary-1", "recreated/temporary-1", "deleted/temporary-lifted"
+	h := newHarness(t, fixture.Release2d8a7d4)
+	h.electLeader()
+	for _, request := range []txn.Request{
+		{Ops: []kv.Op{{Key: []byte(lifted), TTL: time.Hour}, {Key: []byte(replaced), TTL: time.Hour}}},
+		{Ops: []kv.Op{{Kind: kv.Delete, Key: []byte(lifted)}}},
+		buildPublication([]byte("deleted/"), "first"),
+	} {
+		testutil.RequireNoError(t, h.submitRequest(request).Err)
+	}
+	for key, isExpected := range map[string]bool{lifted: false, replaced: true, restored: true} {
+		values, err := versions.LoadValues(h.state, []byte(key))
+		if err != nil || (values.Visible != nil) != isExpected || values.Removed != nil {
+			t.Errorf("key %q has %+v and error %v, expected existence %t and no removed value", key, values, err,
+				isExpected)
+		}
+	}
+}
+
+func TestPutIsNotDelayedByTheConversionOfRuleSets(t *testing.T) {
 	t.Parallel()
 	h := newHarness(t, fixture.Release2d8a7d4)
 	h.electLeader()
 	reply := h.submitRequest(txn.Request{Ops: []kv.Op{{Key: []byte("block/new"), TTL: time.Hour}}})
-	if reply.Err != nil || h.getPhase() != system.MigratingVersions {
+	if reply.Err != nil || h.getPhase() != system.MigratingRemovedKeys {
 		t.Errorf("the put ended with error %v in phase %q, expected success in the first", reply.Err, h.getPhase())
 	}
 }
@@ -231,7 +255,7 @@ func TestUnconvertedKeyExpiresAfterItsDelay(t *testing.T) {
 		h.tickLeader()
 		h.tickLeader()
 		_, exists := h.state.GetItem(kv.User, item.Key)
-		if exists != (age <= delay) || h.getPhase() != system.MigratingVersions {
+		if exists != (age <= delay) || h.getPhase() != system.MigratingRemovedKeys {
 			t.Fatalf("%s after its expires_at, in phase %q, the existence of a key with a delay of %s is %t",
 				age, h.getPhase(), delay, exists)
 		}

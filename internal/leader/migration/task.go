@@ -59,8 +59,8 @@ func (t *Task) Run(state kv.Reader) {
 		// plan returns the key at which the phase continues, or nil at its end.
 		plan func(kv.Reader) []byte
 	}{
-		{system.MigratingVersions, t.planVersions},
 		{system.MigratingRemovedKeys, t.planRemovedKeys},
+		{system.MigratingVersions, t.planVersions},
 		{system.MigratingKeys, t.planKeys},
 		{system.MigratingKeptValues, t.planKeptValues},
 		{name: system.MigrationFinished},
@@ -100,6 +100,7 @@ func (t *Task) planVersions(state kv.Reader) (nextKey []byte) {
 
 // planRemovedKeys finds the temporary values that applied versions have deleted or replaced. A rollback of format 2
 // searched the undo records for them, whereas format 3 has a record for each; see versions.Values.Removed.
+// It precedes planVersions, which drops a field that it reads.
 func (t *Task) planRemovedKeys(state kv.Reader) (nextKey []byte) {
 	setsByID := map[string]*ruleSet{}
 	for _, set := range t.facts.ruleSets {
@@ -147,7 +148,10 @@ func (f *Facts) isRemovedValue(state kv.Reader, set *ruleSet, applied []version,
 			break
 		}
 		if applied[i].Index == entry.Index {
-			return applied[i].UndoSize > 0 // A version of format 1 has no size, and may have been a `del`.
+			// ca4a3d0 recorded no lifts, so it put back only the values that the target of a rollback had.
+			// A version of format 1 has no size, and may itself have been a lift.
+			wasInOlderVersion := i+1 < len(applied) && entry.Previous.ModIndex <= applied[i+1].Index
+			return applied[i].RemovedDeadline != 0 || applied[i].UndoSize > 0 && wasInOlderVersion
 		}
 	}
 	return false

@@ -31,6 +31,8 @@ type version struct {
 	TTLDigest uint64 `json:"ttl_digest"`
 	// MayShiftDeadlines is set if the command may have sent an expires_at as a ttl, which hides a repeat.
 	MayShiftDeadlines bool `json:"may_shift_deadlines"`
+	// RemovedDeadline is set if it or an older version removed an expiring key, and its leader then recorded lifts.
+	RemovedDeadline int64 `json:"removed_deadline"`
 
 	number, modIndex uint64
 	// isConverted is set for a record that an earlier leader has converted. It lacks the fields above.

@@ -8,8 +8,8 @@ type MigrationPhase string
 
 // The phases, in order.
 const (
-	MigratingVersions    MigrationPhase = "versions"
 	MigratingRemovedKeys MigrationPhase = "removed_keys"
+	MigratingVersions    MigrationPhase = "versions"
 	MigratingKeys        MigrationPhase = "keys"
 	MigratingKeptValues  MigrationPhase = "kept_values"
 	MigrationFinished    MigrationPhase = "finished"

@@ -141,14 +141,18 @@ func commitNestedRuleSets(c *cluster) {
 	}
 }
 
+// commitDeletions removes temporary keys that a rollback puts back, unless they were lifted since.
 func commitDeletions(c *cluster) {
 	for _, prefix := range []string{"deleted/", "recreated/"} {
-		c.apply(prefix, buildBlocklist("1"))
+		c.apply(prefix, buildBlocklist("1"), "--tag", "first")
 		c.commit("put", prefix+"added", "1")
 		c.commit("put", prefix+"temporary-1", "1", "--ttl", longTTL)
+		c.commit("put", prefix+"temporary-lifted", "1", "--ttl", longTTL)
 		c.commit("del", "--prefix", prefix, "--yes")
 	}
 	c.apply("recreated/", buildBlocklist("2"))
+	c.commit("put", "recreated/temporary-lifted", "2", "--ttl", longTTL)
+	c.commit("del", "recreated/temporary-lifted")
 }
 
 // commitRollbacks ends in a rollback, after which `previous` is the version before the restored one.
