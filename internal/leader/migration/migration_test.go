@@ -128,6 +128,25 @@ func TestMigrationSurvivesTheLeadersDeathAtEachBlock(t *testing.T) {
 	})
 }
 
+func TestLargeKeptValueIsNotWrittenAfterItsDeletion(t *testing.T) {
+	t.Parallel()
+	h := newHarness(t, fixture.Release2d8a7d4)
+	h.addLargeKeptValue()
+	for h.electLeader(); h.state.CountOpenStagings() == 0; {
+		h.tickLeader()
+	}
+	testutil.RequireNoError(t, h.submitRequest(txn.Request{Ops: versions.BuildUnmarkOps([]byte("feed/"))}).Err)
+	h.runUntilPhase(system.MigrationFinished)
+	for record := range h.state.Scan(kv.System, kv.Range{}) {
+		if bytes.HasSuffix(record.Key, []byte("feed/~large")) {
+			t.Errorf("record %q exists after its prefix was unmarked", record.Key)
+		}
+	}
+	if count := h.state.CountOpenStagings(); count != 0 {
+		t.Errorf("%d stagings are open, expected none", count)
+	}
+}
+
 // drawRequest returns a write to one of keys, or a command on the rule set of that key.
 func drawRequest(random *rand.Rand, keys [][]byte, commandPercent int) txn.Request {
 	key, value := keys[random.IntN(len(keys))], fmt.Append(nil, random.IntN(3))
