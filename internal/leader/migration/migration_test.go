@@ -255,6 +255,8 @@ func TestRollbackRefusesAnItemWithoutAnOwner(t *testing.T) {
 	logged, _ := h.state.GetItem(kv.User, []byte("feed/published-ttl"))
 	h.migrate()
 	converted, _ := h.state.GetItem(kv.User, logged.Key)
+	testutil.RequireNoError(t, migration.CheckRestoredItem(h.state, &logged, logged.ModIndex)) // It is still stored.
+	testutil.RequireNoError(t, h.submitRequest(txn.Request{Ops: []kv.Op{{Kind: kv.Delete, Key: logged.Key}}}).Err)
 	testutil.RequireNoError(t, migration.CheckRestoredItem(h.state, &converted, logged.ModIndex))
 	if err := migration.CheckRestoredItem(h.state, &logged, logged.ModIndex); errcode.Of(err) != errcode.NotFound {
 		t.Errorf("error = %v, expected code %q", err, errcode.NotFound)
@@ -299,7 +301,7 @@ func TestRollbackRefusesAKeptValueWhoseOwnerWasForgotten(t *testing.T) {
 	h.migrate()
 	rollback := buildPublication([]byte("team/"), "whole")
 	rollback.Publication.Prune = true
-	if err := h.submitRequest(rollback).Err; err == nil || !strings.Contains(err.Error(), "team/eu/published-inherited") {
+	if err := h.submitRequest(rollback).Err; !strings.Contains(fmt.Sprint(err), "team/eu/published-inherited") {
 		t.Errorf("error = %v, expected one that names the nested key", err)
 	}
 	testutil.RequireNoError(t, h.submitRequest(buildPublication([]byte("team/"), "whole")).Err)

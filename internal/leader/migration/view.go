@@ -155,6 +155,9 @@ func CheckRestoredItem(state kv.Reader, item *kv.Item, index uint64) error {
 	if !hasFormat2Attributes(item.GetAttributes()) {
 		return nil
 	}
+	if stored, _ := state.GetItem(kv.User, item.Key); stored.ModIndex == item.ModIndex {
+		return nil // The rollback keeps the stored item, which is converted.
+	}
 	progress, _, err := system.Migrations.Get(state, "")
 	if err != nil || item.ModIndex > progress.StartIndex {
 		return err
