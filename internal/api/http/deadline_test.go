@@ -20,7 +20,10 @@ import (
 func (f *fixture) advanceElapsedTime(duration time.Duration) {
 	const step = 30 * time.Second
 	f.SetLeadership(1, false)
-	f.WaitUntil("the term has ended", func() bool { return f.GetEndedTerm() == 1 })
+	f.WaitUntil("the term has ended", func() bool {
+		_, hasClock := f.ReadTime() // Unlike IsLeading, that waits for the loop.
+		return !hasClock
+	})
 	for range duration / step {
 		view := f.Store.Acquire()
 		head, stamp := view.Position(), block.NewStamp(view.Time(), view.Elapsed()+int64(step))
