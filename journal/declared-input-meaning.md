@@ -15,8 +15,8 @@
 |---|---|---|
 | A flag that a reader does not use | A table of the flags of each format; readers mark what they apply | Mark. One format has several shapes: `--key-column` applies to a JSON array of records, and not to a JSON mapping. One file of a directory suffices, and so does an empty file, because a feed may be empty for a day. |
 | Record or mapping | The second object; the flags and the first object | The second option. One record of unknown fields without flags is still a mapping, but two such records were never accepted. |
-| The order of a HAProxy map | More patterns; store the order; always require the match type; require it when the order may matter | The last, with `--haproxy-match`. A stored order has no place for a later `put`. Requiring the flag would refuse every table of hosts. |
-| Without a match type | Refuse any change of order; only nested keys; also words and patterns | The last. Under `map_sub` any two keys can match one subject, so the first option refuses nearly every map. Reordered host names and paths get a notice, and that is the one case in which an accepted file can answer differently. |
+| The order of a HAProxy map | More patterns; store the order; always require the match type; require it when the order may matter | The last, with `--haproxy-match`. A stored order has no place for a later `put`. A map of networks, or with one value, needs no flag. |
+| Without a match type | Refuse any change of order; only nested keys; also words and patterns | The first. The last was tried, with a notice for reordered host names and paths, so that a routing table needed no flag. But `/admin deny` before `/public allow` then gave `allow` for `/public/admin` under `map_dir`, with exit code 0. Most tables of hosts now need `--haproxy-match str`. |
 | A changing directory | Resolve each link once; compare listings before and after | Compare. It also covers `git pull` and `rsync`, which swap no link. The command fails instead of reading again, because a non-atomic import has already written. |
 | Duplicates in a non-atomic import | Keep the keys; spill to a file; keep hashes | 16 bytes of hashes for each entry, 64 MB for 4,000,000. A container may have no writable directory. The notice names lines, not the key. |
 | A dropped field that is a higher address | Refuse by the header's name; always refuse | Always, with `--last-column` as the answer in both cases. Headers differ by provider and language. |
@@ -39,13 +39,16 @@ Reading HAProxy's `pattern.c` showed that `map_beg` takes the longest key and no
 
 ## Cost
 
-`diff` of 1,000,000 entries, one run each on a busy machine. About 3 s of the first row's increase is a check of keys that is not part of this change.
+`diff` of 1,000,000 entries, one run each on a busy machine.
 
 | Input | Before | After |
 |---|---|---|
-| HAProxy map of unsorted host names, no match type | 2.5 s | 14.6 s |
-| HAProxy map of addresses | 1.9 s | 5.4 s |
+| HAProxy map of unsorted host names, `--haproxy-match str` | 2.5 s | 2.1 s |
+| The same with `--haproxy-match end` | 2.5 s | 5.1 s |
+| The same with one value, and no match type | 2.5 s | 3.3 s |
+| HAProxy map of addresses, which are sorted to find two values for one network | 2.6 s | 4.4 s |
 | List with `--key-column 1` | 7.8 s | 7.6 s |
 | JSON Lines | 1.6 s | 1.8 s |
 
-Looking up every prefix and suffix of each key took 25 s for the first row. Only sizes that some key has are looked up now, and `--haproxy-match str` skips the check.
+While host names without a match type were checked only for nesting, each key's prefixes and suffixes were looked up: 25 s, and 9.6 to 14.6 s for only the
+sizes that some key has. Refusing every change of order needs no table, so only `end` has one now.

@@ -18,7 +18,7 @@ func TestImportedMapRendersTheSameRules(t *testing.T) {
 	slices.Sort(rules)
 	for _, prefix := range []string{"allow/", "block/", "drop/", "waf/"} {
 		output := filepath.Join(t.TempDir(), "rendered.map")
-		cluster.RequireSuccess("apply", "--prefix", prefix, source)
+		cluster.RequireSuccess("apply", "--prefix", prefix, source, "--haproxy-match", "str")
 		cluster.RequireSuccess("render", "--prefix", prefix, "--format", "haproxy-map", "--output", output, "--once")
 		content, err := os.ReadFile(output)
 		requireEqual(t, "error", err, nil)

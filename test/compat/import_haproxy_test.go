@@ -112,16 +112,15 @@ func TestImportedHAProxyFilesGiveTheSameAnswers(t *testing.T) {
 				test.compareInHAProxy(matchType, extension == ".map")
 			})
 			// Without the flag, these match types stand for the others, which get the same keys.
-			undeclaredTypes := map[string][]string{".map": {"end", "sub", "reg", "int", "ip"}, ".acl": {"sub", "ip"}}
+			undeclaredTypes := map[string][]string{
+				".map": {"end", "sub", "dom", "dir", "reg", "int", "ip"}, ".acl": {"sub", "ip"},
+			}
 			if !slices.Contains(undeclaredTypes[extension], matchType) {
 				continue
 			}
 			t.Run("undeclared-"+matchType+extension, func(t *testing.T) {
 				test := startImportTest(t, cluster)
 				test.extension = extension
-				if matchType == "sub" || matchType == "reg" {
-					test.excuse = "which matters to map_sub, map_dom, map_dir and map_reg"
-				}
 				test.compareInHAProxy(matchType, extension == ".map")
 			})
 		}

@@ -33,8 +33,6 @@ type proxyFile struct {
 type importedFile struct {
 	proxyFile
 	originalPath, renderedPath string
-	// isExcused is set if a notice has said that the answers may differ.
-	isExcused bool
 }
 
 // importTest compares a proxy's answers from generated files with those from what apply and render make of them.
@@ -44,8 +42,6 @@ type importTest struct {
 	extension string
 	// applyFlags go to apply. renderFlags go to render, and start with its format.
 	applyFlags, renderFlags []string
-	// excuse, if set, is the text of a notice after which the answers may differ.
-	excuse string
 }
 
 // importFiles returns those of the files from drawFile that apply accepts. File i has the seed i.
@@ -64,7 +60,6 @@ func (test *importTest) importFiles(drawFile func() proxyFile) (accepted []impor
 			test.t.Fatalf("seed %d: exit code %d with %q, expected 0, or 2 with a line, for\n%s",
 				seed, result.ExitCode, result.Stderr, file.content)
 		}
-		file.isExcused = test.excuse != "" && strings.Contains(result.Stderr, test.excuse)
 		file.renderedPath, _ = test.renderPrefix(name+"/", test.renderFlags[0], test.renderFlags[1:]...)
 		accepted = append(accepted, file)
 	}
@@ -83,7 +78,7 @@ func (test *importTest) compareFiles(address string, files []importedFile) {
 		for _, subject := range file.subjects {
 			expected := test.fetchAnswer(fmt.Sprintf("http://%s/%d/original", address, i), subject)
 			actual := test.fetchAnswer(fmt.Sprintf("http://%s/%d/rendered", address, i), subject)
-			if answers[expected] = true; actual != expected && !file.isExcused {
+			if answers[expected] = true; actual != expected {
 				test.t.Errorf("%s: the rendered file answers %q for %q, expected %q as from\n%s",
 					filepath.Base(file.originalPath), actual, subject, expected, file.content)
 				break

@@ -22,6 +22,8 @@ func BenchmarkLoadMillionShuffledEntries(b *testing.B) {
 		{"quoted csv", CSV, "key,value\n", `"host-%07[1]d.example.com","pool-a"`},
 		{"ipv4 list", List, "", "10.%[2]d.%d.%d"},
 		{"ipv6 list", List, "", "2001:db8:1%[2]x:1%02x:1%02x::/80"},
+		{"haproxy hosts", HAProxyMap, "", "host-%07[1]d.example.com pool-a"},
+		{"haproxy addresses", HAProxyMap, "", "10.%[2]d.%d.%d pool-%[4]d"},
 		{"hosts", List, "", "0.0.0.0 host-%07[1]d.example.com"},
 	} {
 		b.Run(test.name, func(b *testing.B) {

@@ -309,7 +309,7 @@ var foreignCases = []fileCase{
 		options: Options{Format: Etcdctl}, refusal: `key "p/a" has a lease`},
 	{name: "etcd.txt", content: "p/api\npool-a\n", options: Options{Format: Etcdctl}, refusal: "-w json"},
 
-	{name: "haproxy.map", content: "# note\n  a.example \t pool a \n192.0.2.0/24 b\n",
+	{name: "haproxy.map", content: "# note\n192.0.2.0/24 b\n  a.example \t pool a \n",
 		expected: "p/192.0.2.0/24=b p/a.example=pool a"},
 	{name: "mask.map", content: "a b\n192.0.2.0/255.255.255.0 b\n", refusal: "a spelling that lookups do not find"},
 	{name: "valueless.map", content: "a b\nc\n", refusal: `line 2: key "c" has no value`},

@@ -3,8 +3,6 @@ package input
 import (
 	"fmt"
 	"strings"
-
-	"github.com/hulvane/epilog/internal/cli/ruleset/notation"
 )
 
 // mapRule is one line of a HAProxy map.
@@ -34,12 +32,12 @@ func (t *renderedTail) addRule(rule mapRule) {
 	}
 }
 
-// findOvertaken returns an earlier rule with another value that is rendered after rule.
+// findOvertaken returns an earlier rule with another value that is rendered after rule, or has its key.
 func (t *renderedTail) findOvertaken(rule mapRule) (earlier mapRule, found bool) {
 	if earlier = t.last; earlier.value == rule.value {
 		earlier = t.lastOther
 	}
-	return earlier, earlier.line != 0 && rule.isRenderedBefore(earlier)
+	return earlier, earlier.line != 0 && !earlier.isRenderedBefore(rule)
 }
 
 // ruleOrder refuses a map whose answers depend on the order of its lines, which stored keys do not have.
@@ -53,75 +51,53 @@ func (t *renderedTail) findOvertaken(rule mapRule) (earlier mapRule, found bool)
 //	end             Two keys of which one ends the other.
 //	int             A range and any other key.
 //	the others      Any two keys.
-//	unknown         Any two keys, but see isWholeKey.
+//	unknown         Any two keys, unless both are networks: those are taken for keys of map_ip.
+//
+// Host names and paths are no exception. With "/admin deny" before "/public allow", map_dir denies /public/admin.
 type ruleOrder struct {
+	// all covers every rule, and orderedRules those for which isOrderIrrelevant is false.
+	all, orderedRules renderedTail
+	// rulesByKey and hasKeySize serve only map_end. The second is indexed by the size of a key, and spares
+	// addSuffixRule most lookups.
 	rulesByKey map[string]mapRule
-	// hasKeySize is indexed by the size of a key. It spares findNestedRule most lookups.
 	hasKeySize [maxHAProxyLineSize]bool
-	// all covers every rule, and fragments those whose key is not whole.
-	all, fragments renderedTail
 }
 
-func (o *ruleOrder) addRule(p *parser, rule mapRule) (err error) {
-	matchType := p.HAProxyMatch
-	if matchType == exactMatch || matchType == prefixMatch || matchType == addressMatch {
+func (o *ruleOrder) addRule(rule mapRule, matchType MatchType) error {
+	var earlier mapRule
+	var isConflict bool
+	switch {
+	case matchType == exactMatch || matchType == prefixMatch || matchType == addressMatch:
+		return nil
+	case matchType == suffixMatch:
+		earlier, isConflict = o.addSuffixRule(rule)
+	case isOrderIrrelevant(rule.key, matchType):
+		earlier, isConflict = o.orderedRules.findOvertaken(rule)
+	default:
+		earlier, isConflict = o.all.findOvertaken(rule)
+		o.orderedRules.addRule(rule)
+	}
+	o.all.addRule(rule)
+	if !isConflict {
 		return nil
 	}
-	if first, isRepeated := o.rulesByKey[rule.key]; isRepeated && first.value != rule.value {
-		return fmt.Errorf("duplicate key %.200q, first on line %d, has two values; remove one", rule.key, first.line)
-	} else if isRepeated {
-		return nil
+	return describeReordering(rule, earlier, matchType)
+}
+
+// isOrderIrrelevant reports whether key may change its order with any other key for which that holds.
+func isOrderIrrelevant(key string, matchType MatchType) bool {
+	isOneInteger := strings.Trim(key, "0123456789") == "" && (key[0] != '0' || key == "0")
+	return matchType == integerMatch && isOneInteger || matchType == "" && isHAProxyNetwork(key)
+}
+
+// addSuffixRule records rule, and returns an earlier one with another value whose key ends that of rule.
+func (o *ruleOrder) addSuffixRule(rule mapRule) (earlier mapRule, found bool) {
+	if first, isRepeated := o.rulesByKey[rule.key]; isRepeated {
+		return first, first.value != rule.value
 	} else if o.rulesByKey == nil {
 		o.rulesByKey = map[string]mapRule{}
 	}
-	isWhole := isWholeKey(rule.key, matchType)
-	rivals := &o.all
-	if isWhole {
-		rivals = &o.fragments
-	}
-	earlier, isConflict := rivals.findOvertaken(rule)
-	if overtaken, isReordered := o.all.findOvertaken(rule); isReordered && !isConflict && matchType != integerMatch {
-		earlier, isConflict = o.findNestedRule(rule, matchType)
-		areNetworks := notation.IsNetwork(rule.key) && notation.IsNetwork(overtaken.key)
-		if matchType == "" && !isConflict && !areNetworks {
-			p.addNotice(rule.line, "%.200q is rendered before %.200q, which matters to map_sub, map_dom, map_dir and "+
-				"map_reg if a subject matches both; pass --haproxy-match to check that", rule.key, overtaken.key)
-		}
-	}
-	if isConflict {
-		return describeReordering(rule, earlier, matchType)
-	}
 	o.rulesByKey[rule.key], o.hasKeySize[len(rule.key)] = rule, true
-	if o.all.addRule(rule); !isWhole {
-		o.fragments.addRule(rule)
-	}
-	return nil
-}
-
-// isWholeKey reports whether a subject that matches key matches no other whole key, unless one contains the other.
-//
-// If the match type is unknown, that is assumed of host names, paths and networks, so that an ordinary routing
-// table needs no flag. It is not assumed of a word or a pattern, which is usually searched for inside a subject.
-func isWholeKey(key string, matchType MatchType) bool {
-	switch matchType {
-	case suffixMatch:
-		return true
-	case integerMatch:
-		return strings.Trim(key, "0123456789") == "" && (key[0] != '0' || key == "0")
-	case "":
-		isName := key[0] == '/' || strings.Contains(key, ".") || notation.IsNetwork(key)
-		isPattern := strings.ContainsAny(key, `[](){}|+\`) || strings.Contains(key, ".*")
-		return isName && !isPattern
-	}
-	return false
-}
-
-// findNestedRule returns an earlier rule with another value whose key ends that of rule or, if the match
-// type is unknown, starts it.
-func (o *ruleOrder) findNestedRule(rule mapRule, matchType MatchType) (earlier mapRule, found bool) {
-	if matchType == "" && notation.IsNetwork(rule.key) {
-		return mapRule{}, false // 192.0.2.1 starts 192.0.2.10 only as text.
-	}
 	for size := 1; size < len(rule.key); size++ {
 		if !o.hasKeySize[size] {
 			continue
@@ -129,19 +105,19 @@ func (o *ruleOrder) findNestedRule(rule mapRule, matchType MatchType) (earlier m
 		if earlier, found = o.rulesByKey[rule.key[len(rule.key)-size:]]; found && earlier.value != rule.value {
 			return earlier, true
 		}
-		if earlier, found = o.rulesByKey[rule.key[:size]]; found && earlier.value != rule.value && matchType == "" {
-			return earlier, true
-		}
 	}
 	return mapRule{}, false
 }
 
 func describeReordering(rule, earlier mapRule, matchType MatchType) error {
+	if rule.key == earlier.key {
+		return fmt.Errorf("duplicate key %.200q, first on line %d, has two values; remove one", rule.key, earlier.line)
+	}
 	reordering := fmt.Sprintf("%.200q comes after %.200q of line %d, but a rendered map lists it first",
 		rule.key, earlier.key, earlier.line)
 	if matchType == "" {
-		return fmt.Errorf("%s, which changes the answer for a subject that matches both; pass --haproxy-match "+
-			"with the map's match type, such as str for map and beg for map_beg", reordering)
+		return fmt.Errorf("%s, which changes the answer if a subject can match both; pass --haproxy-match "+
+			"with the map's match type: str for map and map_str, beg for map_beg, and so on", reordering)
 	}
 	return fmt.Errorf("%s, which changes the answer of map_%s for a subject that matches both; "+
 		"move it above that line if it is to win", reordering, matchType)

@@ -66,7 +66,7 @@ func (p *parser) parseHAProxyMap(input io.Reader) error {
 			p.addNotice(line, "value %.200q includes the text after #, as it does in HAProxy", entry.Value)
 		}
 		// Leaving out the line would change the answers too, so SkipInvalid does not apply.
-		if err := file.order.addRule(p, mapRule{entry.Key, entry.Value, line}); err != nil {
+		if err := file.order.addRule(mapRule{entry.Key, entry.Value, line}, p.HAProxyMatch); err != nil {
 			return &textfile.LineError{Line: line, Err: err}
 		}
 		return file.addPattern(entry, origin{line: line, isUnescaped: true})
