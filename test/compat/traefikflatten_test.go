@@ -64,7 +64,7 @@ func (g *traefikGenerator) drawObject() (section, value string) {
 		return g.chooseRarely(`"a,b"|" a "|""|"010"|7|true|"1.10"|'a\b'|"é"`, `0x1F|0o17|1_000|+5|1.10|0.5|2.0|1e3|"{{ 1 }}"`)
 	}
 	priority := func() string { return g.chooseRarely("1|100", "0x10|1_0|+7|2.0") }
-	switch g.IntN(9) {
+	switch g.IntN(11) {
 	case 0:
 		tls := g.choose("{}|" + m("domains", g.drawArray(m("main", `"d%d.test"`, "sans", `["x.test"]`), "{}")))
 		return "http routers", m("rule", "'Host(`a.test`)'", "service", `"noop@internal"`, "priority", priority(), "tls", tls)
@@ -87,6 +87,10 @@ func (g *traefikGenerator) drawObject() (section, value string) {
 			"servers", g.drawArray(m("url", `"http://127.0.0.1:1%d"`), "{}")))
 	case 7:
 		return "tcp middlewares", m("ipAllowList", m("sourceRange", g.drawArray(`"10.0.%d.1/24"`, `"::1,::2"`)))
+	case 8, 9:
+		rules := g.drawArray(m("name", `"a%d"`, "roles", `"b,c"`), `"a"|1|`+m("roles", `["b", "c"]`))
+		claims := m("role", g.chooseRarely(`"a,b"|7|true`, `",24,a"|["a"]`))
+		return "http middlewares", m("plugin", m("demo", m("rules", rules, "claims", claims)))
 	default:
 		return "udp services", m("loadBalancer", m("servers", g.drawArray(m("address", `"127.0.0.1:1%d"`), "{}")))
 	}

@@ -25,7 +25,7 @@ func (p *parser) flattenValue(document *jsonDocument, entry Entry, from origin, 
 		}
 		if isTraefikKey {
 			isLiteral = isLiteral || document.literalLines[document.line]
-			if err := checkTraefikScalar(entry.Key, entry.Value, isElement, isLiteral); err != nil {
+			if err := checkTraefikScalar(p.Prefix+entry.Key, entry.Value, isElement, isLiteral); err != nil {
 				return newTraefikError(from.line, entry.Key, err)
 			}
 		}

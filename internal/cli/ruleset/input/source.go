@@ -50,6 +50,7 @@ type Source struct {
 	unguardedType notation.KeyType
 	notices       []notice
 	appliedFlags  flagSet
+	traefik       traefikConfiguration
 }
 
 // OpenSource lists the files at path. In a directory it skips hidden files,
@@ -142,6 +143,9 @@ func (s *Source) scanEntries(visit func(Entry, location) error) error {
 			return err
 		}
 	}
+	if err := s.traefik.checkFindings(); err != nil {
+		return err
+	}
 	if err := s.checkFlags(s.appliedFlags); err != nil && len(s.paths) > 0 {
 		return err
 	}
@@ -156,6 +160,9 @@ func (s *Source) scanFile(file int, visit func(Entry, location) error) error {
 	path, hasEntries := s.paths[file], false
 	fileParser := &parser{Options: s.options, source: s, path: path, now: time.Now()}
 	fileParser.visit = func(entry Entry, line int) error {
+		if s.options.Flatten {
+			fileParser.recordTraefikEntry(entry, line)
+		}
 		visitErr, hasEntries = visit(entry, location{file, line}), true
 		return visitErr
 	}

@@ -15,7 +15,9 @@ import (
 //
 //   - sorts the keys as text, so element 10 of an array precedes element 2;
 //   - takes each segment of digits for an array index, and merges segments that differ only in case;
-//   - joins the scalars of an array with commas, and splits the result at every comma.
+//   - joins the scalars of an array with commas, and splits the result at every comma;
+//   - does not split it in a plugin's configuration, whose types it does not know. A Go plugin's slice field gets
+//     the list later, but an untyped field and a WebAssembly plugin get the text "admin,ops" for [admin, ops].
 //
 // Its file provider also runs the file as a Go template, and parses numbers and booleans before it converts them
 // to text. So in the sections that Traefik reads, flattening writes what gives the file provider's result, and
@@ -24,6 +26,7 @@ import (
 var (
 	traefikSectionPattern = regexp.MustCompile(`(?i)(^|/)(` +
 		`(http|tcp|udp)/(routers|services|middlewares|serversTransports)|tls/(certificates|options|stores))(/|$)`)
+	traefikPluginPattern = regexp.MustCompile(`(?i)(^|/)(http|tcp)/middlewares/[^/]+/plugin/`)
 	// unchangedLiteralPattern matches the unquoted numbers and booleans that the file provider keeps as written.
 	unchangedLiteralPattern = regexp.MustCompile(`^(true|false|0|-?[1-9]\d*)$`)
 	fractionPattern         = regexp.MustCompile(`^-?(0|[1-9]\d*)\.\d{0,5}[1-9]$`)
@@ -88,7 +91,12 @@ func checkTraefikText(text string) error {
 func checkTraefikScalar(key, value string, isElement, isLiteral bool) error {
 	// The file provider prints 0.5 as 0.500000. That is the same ratio, but another header.
 	isEqualRatio := fractionPattern.MatchString(value) && !strings.Contains(strings.ToLower(key), "headers/")
-	switch {
+	switch isPluginSetting := traefikPluginPattern.MatchString(key); {
+	case isPluginSetting && isElement:
+		return errors.New(`would give the plugin this array as one text; write "a,b" for [a, b] if the plugin ` +
+			"declares the field as a Go slice, and otherwise keep this middleware in a file")
+	case isPluginSetting && strings.HasPrefix(value, ","):
+		return fmt.Errorf("may take %.100q for a typed list, because it starts with a comma", value)
 	case isElement && strings.Contains(value, ","):
 		return fmt.Errorf("would split the array element %.100q at its comma; write separate elements, or in a "+
 			`regular expression \x2C for a comma and (a|aa) for a{1,2}`, value)
