@@ -101,7 +101,8 @@ func (r *Read) MatchHiddenValues(prefix []byte) func(key []byte) (*kv.Item, erro
 		if hasRecords {
 			err = values.LoadRecord(r.view, key)
 		}
-		return values.Hidden, err
+		live := values.RemoveExpired(r.view.GetTime()) // A hidden value ends without a commit.
+		return live.Visible, err
 	}
 }
 

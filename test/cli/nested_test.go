@@ -83,3 +83,35 @@ func TestPruningApplyIsAVersionOfTheNestedRuleSet(t *testing.T) {
 	applyText(cluster, "apply/n/", "b: 1\n")
 	requireKeys(t, cluster, "apply/", "a=bad n/b=1")
 }
+
+func TestNestedRuleSetRepeatsWhileTheOuterOneChanges(t *testing.T) {
+	t.Parallel()
+	cluster := testcluster.Start(t, 1, 0)
+	applyText(cluster, "a/x/", "k: good\n")
+	for _, value := range []string{"1", "2"} {
+		applyText(cluster, "a/", "k: "+value+"\nx/k: bad\n", "--ttl", "1h", "--prune")
+	}
+	cluster.RequireSuccess("rollback", "--prefix", "a/x/", "--to", "previous")
+	requireKeys(t, cluster, "a/", "k=2 x/k=good")
+}
+
+func TestRollbackRestoresEachEmptiedRuleSetByItself(t *testing.T) {
+	t.Parallel()
+	cluster := testcluster.Start(t, 1, 0)
+	for _, prefix := range []string{"pruned/", "deleted/", "frozen/"} {
+		for _, nested := range []string{"n/m/", "n/", ""} {
+			applyText(cluster, prefix+nested, "k: good\n")
+		}
+	}
+	applyText(cluster, "pruned/", "k: bad\nn/m/k: good\n", "--prune")
+	cluster.RequireSuccess("del", "--prefix", "deleted/", "--yes")
+	applyText(cluster, "deleted/n/", "k: new\n")
+	cluster.RequireSuccess("del", "--prefix", "frozen/", "--yes")
+	cluster.RequireSuccess("freeze", "--prefix", "frozen/n/")
+	for prefix, expected := range map[string]string{
+		"pruned/": "k=good n/k=good n/m/k=good", "deleted/": "k=good n/k=new n/m/k=good", "frozen/": "k=good",
+	} {
+		cluster.RequireSuccess("rollback", "--prefix", prefix, "--to", "previous")
+		requireKeys(t, cluster, prefix, expected)
+	}
+}

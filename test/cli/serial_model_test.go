@@ -300,14 +300,19 @@ func (c *serialCommand) formatInput(prefix string) string {
 func (m *serialModel) linkVersions(commit *serialCommit) {
 	command, prefixes := commit.command, []string{commit.command.prefix}
 	newest, isUnchanged := m.findUnchangedVersion(command.prefix)
-	isRepeat := newest.input == command.formatInput(command.prefix) || isUnchanged && !commit.changesPrefix("")
+	isRepeat := map[string]bool{
+		command.prefix: newest.input == command.formatInput(command.prefix) || isUnchanged && !commit.changesPrefix(""),
+	}
 	if command.prefix == serialOuterPrefix && commit.changesPrefix(serialNestedPrefix) {
 		prefixes = append(prefixes, serialNestedPrefix)
 		nested, isUnchanged := m.findUnchangedVersion(serialNestedPrefix)
-		isRepeat = isRepeat && isUnchanged && nested.input == command.formatInput(serialNestedPrefix)
+		isRepeat[serialNestedPrefix] = nested.input == command.formatInput(serialNestedPrefix)
+		isRepeat[command.prefix] = isRepeat[command.prefix] && isRepeat[serialNestedPrefix] && isUnchanged
 	}
 	for key, values := range commit.before {
-		isRepeat = isRepeat && (!values.getBlock().isPresent() || commit.after[key].getBlock().isPresent())
+		if values.getBlock().isPresent() && !commit.after[key].getBlock().isPresent() {
+			isRepeat[command.prefix], isRepeat[findSerialRuleSet(key)] = false, false
+		}
 	}
 	for _, prefix := range prefixes {
 		versions, version := m.listVersions(prefix), serialVersion{input: command.formatInput(prefix)}
@@ -333,7 +338,7 @@ func (m *serialModel) linkVersions(commit *serialCommit) {
 			}
 		case len(versions) == 0 && commit.changesPrefix(prefix):
 			version.previousIndex = commit.index - 1
-		case len(versions) > 0 && isRepeat:
+		case len(versions) > 0 && isRepeat[prefix]:
 			last := versions[len(versions)-1].versions[prefix]
 			version.previousIndex, version.isRollback = last.previousIndex, last.isRollback
 			version.tags, version.isRepeat = slices.Clip(last.tags), true

@@ -202,26 +202,28 @@ func (r *resolver) listSystemOps() (ops []kv.Op, err error) {
 
 // labelVersions sets labels. The publication is also an applied version of each nested rule set that it changes.
 func (r *resolver) labelVersions() error {
-	// A repeat displaces the state before it, so it must not be the only record of another owner's values.
-	isRepeat := !r.hasRemovedTemporary
+	root, isRepeat := r.planner.Ownership.Root, map[*versions.RuleSet]bool{}
 	for _, set := range r.changedNestedSets {
 		applied, err := versions.ListApplied(r.state, set.Prefix)
 		if err != nil {
 			return err
 		}
-		isRepeat = isRepeat && r.hasSameInput(set, applied) && r.isUnedited(set.Prefix, applied)
+		if isRepeat[set] = r.hasSameInput(set, applied); !isRepeat[set] || !r.isUnedited(set.Prefix, applied) {
+			r.excludeRepeats(set.Outer)
+		}
 	}
-	root := r.planner.Ownership.Root
 	switch hasSameInput := r.hasSameInput(root, r.applied); {
 	case r.IsComplete && hasSameInput:
+		isRepeat[root] = true
 	case hasSameInput || r.changeCount == 0: // Edits of the keys that a partial input omits would join the version.
-		isRepeat = isRepeat && r.isUnedited(r.Prefix, r.applied)
-	default:
-		isRepeat = false
+		isRepeat[root] = r.isUnedited(r.Prefix, r.applied)
 	}
 	r.labels = map[string]versions.Version{}
 	for _, set := range append(r.changedNestedSets, root) {
-		label := versions.Version{IsPublication: true, IsRepeat: isRepeat, InputDigest: r.getInputDigest(set)}
+		label := versions.Version{
+			IsPublication: true, IsRepeat: isRepeat[set] && !r.changesOtherOwner[set],
+			InputDigest: r.getInputDigest(set),
+		}
 		if r.Outcome.RestoredIndex != 0 {
 			label = versions.Version{IsPublication: true, RestoredIndex: r.findTargetIndex(set.Prefix)}
 		}

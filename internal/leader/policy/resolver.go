@@ -34,9 +34,11 @@ type resolver struct {
 	// addChange collects the remaining fields.
 	deletes, puts, recordOps []kv.Op
 	changeCount              int
-	hasRemovedTemporary      bool
 	changedNestedSets        []*versions.RuleSet
 	isChangedSet             map[*versions.RuleSet]bool
+	// changesOtherOwner holds the rule sets under whose prefix another owner's value changes. That excludes a repeat,
+	// which is dropped at the next one, and so must not be the only record of such a value.
+	changesOtherOwner map[*versions.RuleSet]bool
 }
 
 // keyPlan is what a publication does to one key. Its values are valid only until the next key.
@@ -60,6 +62,7 @@ func newResolver(state kv.Reader, submission Submission, now kv.Instant) (*resol
 		},
 		Submission: submission, state: state, now: now,
 		nestedDigests: map[*versions.RuleSet]uint64{}, isChangedSet: map[*versions.RuleSet]bool{},
+		changesOtherOwner: map[*versions.RuleSet]bool{},
 	}
 	if r.Intent != nil {
 		r.intent = *r.Intent
@@ -212,8 +215,11 @@ func (r *resolver) addChange(plan *keyPlan) (err error) {
 	}
 	r.changeCount++
 	stored, next := &plan.stored, &plan.next
-	r.hasRemovedTemporary = r.hasRemovedTemporary || plan.live.GetTemporary() != nil && next.GetTemporary() == nil
-	if set := r.planner.Ownership.FindRuleSet(plan.key); set.Outer != nil && r.IsComplete && !r.isChangedSet[set] {
+	set := r.planner.Ownership.FindRuleSet(plan.key)
+	if plan.live.GetTemporary() != nil && next.GetTemporary() == nil {
+		r.excludeRepeats(set)
+	}
+	if set.Outer != nil && r.IsComplete && !r.isChangedSet[set] {
 		r.isChangedSet[set], r.changedNestedSets = true, append(r.changedNestedSets, set)
 	}
 	if next.Visible != stored.Visible {
@@ -227,6 +233,13 @@ func (r *resolver) addChange(plan *keyPlan) (err error) {
 	}
 	r.recordOps, err = versions.AppendRecordOp(r.recordOps, plan.key, stored, next)
 	return err
+}
+
+// excludeRepeats adds set and the rule sets that contain it to changesOtherOwner.
+func (r *resolver) excludeRepeats(set *versions.RuleSet) {
+	for ; set != nil; set = set.Outer {
+		r.changesOtherOwner[set] = true
+	}
 }
 
 func (r *resolver) addVisibleOp(plan *keyPlan) {

@@ -29,8 +29,8 @@ const (
 type target struct {
 	// isVersion is set if a tag or txn.PreviousVersion names it.
 	isVersion, followsRollback bool
-	// emptiedIndexes holds, by prefix, the index to which an emptied nested rule set returns.
-	emptiedIndexes map[string]uint64
+	// emptiedIndexes holds the index to which each emptied nested rule set returns.
+	emptiedIndexes map[*versions.RuleSet]uint64
 	replaced       []versions.Replaced
 	// size counts the keys and values of replaced. reserveMemory, if set, gets the total that they need.
 	size, reservedSize int
@@ -43,10 +43,7 @@ func (r *resolver) findTargetIndex(key []byte) uint64 {
 	if set.Outer == nil || r.Prune {
 		return r.Outcome.RestoredIndex
 	}
-	for set.Outer.Outer != nil {
-		set = set.Outer
-	}
-	return r.target.emptiedIndexes[string(set.Prefix)]
+	return r.target.emptiedIndexes[set]
 }
 
 // planRollback passes the plan of each key to visit, in order.
@@ -206,44 +203,60 @@ func scanPastState(past *txn.PastState, index uint64) iter.Seq[versions.Replaced
 // addEmptiedRuleSets adds the keys of each nested rule set that an undone version emptied, and that
 // nothing has changed since. It names the others that such a version changed.
 func (r *resolver) addEmptiedRuleSets(index uint64) error {
-	const maxNoticeCount = 20
-	r.target.emptiedIndexes = map[string]uint64{}
-	for _, prefix := range r.planner.Ownership.ListNestedPrefixes() {
-		keys := kv.PrefixRange(prefix)
-		version, isRestored, failure := versions.FindNestedChange(r.state, r.kept, prefix, index)
-		isEmpty := true
-		for range r.state.Scan(kv.User, keys) {
-			isEmpty, isRestored = false, false
-			break
-		}
-		if version == nil && failure == nil {
-			// Nothing else would mention it. An unmarked prefix has no version that shows who emptied it.
-			version, failure = versions.FindLastDeletion(r.state, prefix, index, isEmpty)
-		}
-		if failure != nil {
-			return failure
-		} else if version == nil {
-			continue
-		}
-		if _, isFrozen := r.state.GetItem(kv.System, system.Freezes.Key(string(prefix))); isFrozen || !isRestored {
-			if version.RestoredIndex == 0 && len(r.Outcome.Notices) < maxNoticeCount {
-				r.Outcome.Notices = append(r.Outcome.Notices, fmt.Sprintf("Index %d also changed the nested rule set "+
-					"%q, which stays as it is. To undo that, run `epilog rollback --prefix %q --to %d`.",
-					version.Index, prefix, prefix, version.Index-1))
-			}
-			continue
-		}
-		r.target.emptiedIndexes[string(prefix)] = version.Index - 1
-		for value := range versions.ScanReplaced(r.state, r.kept, keys, version.Index-1, &failure) {
-			if err := r.addReplaced(&value); err != nil {
-				return err
-			}
-		}
-		if failure != nil {
-			return failure
+	r.target.emptiedIndexes = map[*versions.RuleSet]uint64{}
+	for _, set := range r.planner.Ownership.ListNested() {
+		if err := r.addIfEmptied(set, index); err != nil {
+			return err
 		}
 	}
 	return nil
+}
+
+func (r *resolver) addIfEmptied(set *versions.RuleSet, index uint64) error {
+	const maxNoticeCount = 20
+	keys := kv.PrefixRange(set.Prefix)
+	isOwnKey := func(key []byte) bool { return r.planner.Ownership.FindRuleSet(key) == set }
+	version, isRestored, failure := versions.FindNestedChange(r.state, r.kept, set.Prefix, isOwnKey, index)
+	isEmpty := true
+	for item := range r.state.Scan(kv.User, keys) {
+		if isEmpty, isRestored = false, isRestored && !isOwnKey(item.Key); !isRestored {
+			break
+		}
+	}
+	if version == nil && failure == nil {
+		// Nothing else would mention it. An unmarked prefix has no version that shows who emptied it.
+		version, failure = versions.FindLastDeletion(r.state, set.Prefix, index, isEmpty)
+	}
+	if failure != nil || version == nil {
+		return failure
+	}
+	if !isRestored || r.isFrozen(set) {
+		if version.RestoredIndex == 0 && len(r.Outcome.Notices) < maxNoticeCount {
+			r.Outcome.Notices = append(r.Outcome.Notices, fmt.Sprintf("Index %d also changed the nested rule set "+
+				"%q, which stays as it is. To undo that, run `epilog rollback --prefix %q --to %d`.",
+				version.Index, set.Prefix, set.Prefix, version.Index-1))
+		}
+		return nil
+	}
+	r.target.emptiedIndexes[set] = version.Index - 1
+	for value := range versions.ScanReplaced(r.state, r.kept, keys, version.Index-1, &failure) {
+		if !isOwnKey(value.Key) {
+			continue
+		}
+		if err := r.addReplaced(&value); err != nil {
+			return err
+		}
+	}
+	return failure
+}
+
+// isFrozen reports whether a nested rule set has a freeze, or another nested one that contains it has.
+func (r *resolver) isFrozen(set *versions.RuleSet) bool {
+	if set.Outer == nil {
+		return false
+	}
+	_, hasFreeze := r.state.GetItem(kv.System, system.Freezes.Key(string(set.Prefix)))
+	return hasFreeze || r.isFrozen(set.Outer)
 }
 
 // describeFurtherRollback returns the consequence that needs txn.Confirmation.RestoredIndex, or "".

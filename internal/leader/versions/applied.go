@@ -154,17 +154,20 @@ func FindBaseline(state kv.Reader, prefix []byte) (Baseline, error) {
 	return Baseline{Index: cmp.Or(applied[0].InheritedIndex, applied[0].Index), KeptIndex: applied[0].Index}, err
 }
 
-// FindNestedChange returns the newest applied version among kept that follows index and changed the rule set
-// under nestedPrefix, or nil. isLast is set if nothing has changed that rule set since.
+// FindNestedChange returns the newest applied version among kept that follows index and changed a key of
+// the rule set under nestedPrefix, or nil. isOwnKey selects those keys. isLast is set if nothing has changed
+// any key under nestedPrefix since.
 func FindNestedChange(
-	state kv.Reader, kept []Version, nestedPrefix []byte, index uint64,
+	state kv.Reader, kept []Version, nestedPrefix []byte, isOwnKey func([]byte) bool, index uint64,
 ) (version *Version, isLast bool, err error) {
 	for i := 0; i < len(kept) && kept[i].Index > index; i++ {
 		if version = &kept[i]; !version.IsApplied() || !version.hasChanges() {
 			continue
 		}
-		for range visibleUndo.scanEntries(state, version.formatUndoName(), kv.PrefixRange(nestedPrefix), &err) {
-			return version, getModIndex(state, lastNumbers.Key(string(nestedPrefix))) == version.Index, nil
+		for key := range visibleUndo.scanEntries(state, version.formatUndoName(), kv.PrefixRange(nestedPrefix), &err) {
+			if isOwnKey(key) {
+				return version, getModIndex(state, lastNumbers.Key(string(nestedPrefix))) == version.Index, nil
+			}
 		}
 	}
 	return nil, false, err

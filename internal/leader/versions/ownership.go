@@ -69,6 +69,9 @@ func (o *Ownership) FindRuleSet(key []byte) *RuleSet {
 	return set
 }
 
+// ListNested returns the rule sets below the Root, in order. The caller must not modify the list.
+func (o *Ownership) ListNested() []*RuleSet { return o.nested }
+
 // HasNested reports whether a marked prefix lies below that of o.
 func (o *Ownership) HasNested() bool { return len(o.nested) > 0 }
 
