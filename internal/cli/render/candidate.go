@@ -9,6 +9,7 @@ import (
 	"io/fs"
 	"os"
 	"path/filepath"
+	"sync"
 
 	"github.com/google/renameio/v2"
 
@@ -63,6 +64,7 @@ func writeCandidate(path string, format Formatter, snapshot *Snapshot, needsFing
 	}
 	output := &Output{
 		Writer:           bufio.NewWriterSize(writerFunc(c.writeAndCompare), outputBufferSize),
+		readInstalled:    sync.OnceValues(c.readExisting),
 		needsFingerprint: needsFingerprint,
 	}
 	formatErr := format(output, snapshot)
@@ -79,6 +81,14 @@ func writeCandidate(path string, format Formatter, snapshot *Snapshot, needsFing
 	}
 	c.warnings, c.fingerprint, c.unrenderable = output.Warnings, output.fingerprint, output.unrenderable.buildError()
 	return c, nil
+}
+
+// readExisting does not move the offset that writeAndCompare reads from.
+func (c *candidate) readExisting() ([]byte, error) {
+	if c.existing == nil {
+		return nil, nil
+	}
+	return io.ReadAll(io.NewSectionReader(c.existing, 0, c.existingStatus.Size()))
 }
 
 func (c *candidate) writeAndCompare(data []byte) (int, error) {

@@ -35,6 +35,8 @@ type Output struct {
 	// Warnings tells the operator what to change. The file is correct regardless.
 	Warnings     []string
 	unrenderable unrenderableEntries
+	// readInstalled, if set, returns the content of the file that this one will replace.
+	readInstalled func() ([]byte, error)
 	// needsFingerprint requires the Formatter to write a fingerprint, even as an entry of its own.
 	needsFingerprint bool
 	// fingerprint is the one that the Formatter has written, if any.

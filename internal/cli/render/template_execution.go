@@ -17,7 +17,8 @@ type templateData struct {
 }
 
 // ParseTemplate returns a Formatter that executes a text/template. Stored text
-// that is not a plain word must pass through an escaping function.
+// that is not a plain word must pass through an escaping function. The Formatter
+// remembers its last rendering, so it serves one file and is not safe for concurrent use.
 func ParseTemplate(name, text string) (Formatter, error) {
 	parsed, err := template.New(name).Funcs(templateFunctions).Option("missingkey=error").Parse(text)
 	if err != nil {
@@ -27,6 +28,7 @@ func ParseTemplate(name, text string) (Formatter, error) {
 		// A template without fromJSON is spared a call for each action.
 		guardActions(definition.Root, strings.Contains(text, "fromJSON"))
 	}
+	fallback := &templateFallback{template: parsed, printsKeys: keyFieldPattern.MatchString(text)}
 	return func(output *Output, snapshot *Snapshot) error {
 		data := templateData{Prefix: snapshot.Prefix, Index: snapshot.Index}
 		data.Items = make([]templateItem, len(snapshot.Items))
@@ -38,7 +40,7 @@ func ParseTemplate(name, text string) (Formatter, error) {
 		data.Fingerprint, data.FingerprintKey = entry.Value, entry.Key
 		content, err := executeTemplate(parsed, data)
 		if err != nil {
-			if data.Items, err = replaceUnrenderableItems(parsed, data, &output.unrenderable); err != nil {
+			if data.Items, err = fallback.replaceItems(data, output); err != nil {
 				return err
 			}
 			if content, err = executeTemplate(parsed, data); err != nil {
@@ -50,6 +52,7 @@ func ParseTemplate(name, text string) (Formatter, error) {
 		} else if output.needsFingerprint {
 			return fmt.Errorf("template %s does not print .Fingerprint, which --probe asks the proxy for", name)
 		}
+		fallback.previousItems = data.Items
 		_, err = output.WriteString(content)
 		return err
 	}, nil
@@ -80,40 +83,4 @@ func executeTemplate(parsed *template.Template, data templateData) (string, erro
 		return "", fmt.Errorf("template %s %w", parsed.Name(), err)
 	}
 	return content.String(), nil
-}
-
-// replaceUnrenderableItems returns data.Items under the rules of unrenderableEntries. A template does not tell which
-// item it has failed on, so it is executed with each item alone, and then with a plain word for its value or its key.
-//
-// It fails if neither word helps, as for a value that is not the JSON that the template reads. The proxy may have
-// a rule for that key, which an omission would remove.
-func replaceUnrenderableItems(
-	parsed *template.Template, data templateData, unrenderable *unrenderableEntries,
-) (items []templateItem, err error) {
-	checkItem := func(item templateItem) error {
-		single := data
-		single.Items = []templateItem{item}
-		_, err := executeTemplate(parsed, single)
-		return err
-	}
-	plainKey, plainFullKey := storedText(placeholderValue), storedText(data.Prefix+placeholderValue)
-	for _, item := range data.Items {
-		cause := checkItem(item)
-		if cause == nil {
-			items = append(items, item)
-			continue
-		}
-		if checkItem(templateItem{item.Key, item.FullKey, placeholderValue}) == nil {
-			item.Value = storedText(unrenderable.replaceValue(string(item.FullKey), cause))
-			items = append(items, item)
-			continue
-		}
-		acceptsPlainKey := checkItem(templateItem{plainKey, plainFullKey, item.Value}) == nil ||
-			checkItem(templateItem{plainKey, plainFullKey, placeholderValue}) == nil
-		if wordPattern.MatchString(string(item.Key)) || !acceptsPlainKey {
-			return nil, fmt.Errorf("render key %.200q: %w", string(item.FullKey), cause)
-		}
-		unrenderable.omitKey(string(item.FullKey), cause)
-	}
-	return items, nil
 }

@@ -24,12 +24,12 @@ var ErrUnrenderable = errors.New("cannot be rendered")
 // Refusing the file for one such entry would keep every later change from the proxy, so the other entries are
 // installed, and the rendering is reported as failed. Two rules keep that file safe:
 //
-//   - A key is never dropped because of its value. Suppose that 10.0.0.0/8 is "allow" and 10.1.0.0/16 is
+//   - A key is never removed because of its value. Suppose that 10.0.0.0/8 is "allow" and 10.1.0.0/16 is
 //     "deny\n". Without the second entry, its addresses would get "allow", and in a blocklist an edited reason
 //     would lift the block. With placeholderValue they still match their own entry, and get a value that equals
 //     neither "allow" nor "deny", as in Epilog's own lookup.
-//   - Only a key that the syntax cannot represent is omitted. No earlier version of the file had it either, so
-//     its omission removes no rule from the proxy.
+//   - A key is omitted only if the installed file does not have it either, as when the syntax cannot represent
+//     it. So an omission removes no rule from the proxy.
 type unrenderableEntries struct {
 	count        int
 	descriptions []string
