@@ -273,6 +273,18 @@ func TestWaitFailsAfterARejectedReloadOrARestartOnAnOldFile(t *testing.T) {
 	}
 }
 
+func TestProbeOfAMapWhoseValuesAreAddresses(t *testing.T) {
+	p := startProbeTest(t, "haproxy map")
+	p.RequireSuccess("put", "r/"+probedKey, "10.0.0.1")
+	p.startRender(p.formatSilentReload())
+	p.setup.config = strings.Replace(p.setup.config, "map_sub(FILE,"+noMatch, "map_str_ip(FILE,0.0.0.0", 1)
+	p.writeConfig("")
+	p.RequireSuccess("wait", p.RequireCommit("put", "r/"+probedKey, "10.0.0.2"), "--prefix", "r/")
+	if answer := p.fetchAnswer(probedKey); answer != "10.0.0.2" {
+		t.Errorf("answer = %q, expected 10.0.0.2", answer)
+	}
+}
+
 // The reload command kills the workers instead of signalling the master, which thus keeps its configuration.
 func TestWaitFailsAfterNginxRespawnsItsWorkers(t *testing.T) {
 	p := startProbeTest(t, "nginx map blocks")

@@ -29,7 +29,7 @@ var discardNetwork = netip.MustParsePrefix("100::/64")
 // the whole rule set can compute it, and it changes with each version.
 type fingerprint struct {
 	Key string `json:"key,omitempty"`
-	// Value is a decimal number, so that a map whose values HAProxy parses as integers still loads. It is
+	// Value is a decimal number, or an address if all values of a HAProxy map are. It is
 	// independent of Key, so a server that echoes its request confirms nothing.
 	Value string `json:"value"`
 }

@@ -1,6 +1,7 @@
 package render
 
 import (
+	"crypto/sha256"
 	"errors"
 	"fmt"
 	"net/netip"
@@ -32,7 +33,7 @@ func FormatHAProxyMap(output *Output, snapshot *Snapshot) error {
 		writeHAProxyLine(output, item)
 	}
 	if output.needsFingerprint {
-		writeHAProxyFingerprint(output, computeDigest(snapshot, "haproxy-map").buildTextFingerprint())
+		writeHAProxyFingerprint(output, snapshot, computeDigest(snapshot, "haproxy-map").buildTextFingerprint())
 	}
 	return nil
 }
@@ -97,12 +98,21 @@ func FormatHAProxyIPMap(output *Output, snapshot *Snapshot) error {
 		}
 	}
 	if output.needsFingerprint {
-		writeHAProxyFingerprint(output, computeDigest(snapshot, "haproxy-ip-map").buildAddressFingerprint())
+		writeHAProxyFingerprint(output, snapshot, computeDigest(snapshot, "haproxy-ip-map").buildAddressFingerprint())
 	}
 	return nil
 }
 
-func writeHAProxyFingerprint(output *Output, entry fingerprint) {
+// writeHAProxyFingerprint gives entry a value of the type that the stored values have. With a converter such
+// as map_str_ip or map_str_int, HAProxy does not start if one value of the file has another type.
+func writeHAProxyFingerprint(output *Output, snapshot *Snapshot, entry fingerprint) {
+	hasOtherValue := slices.ContainsFunc(snapshot.Items, func(item Item) bool {
+		_, err := netip.ParseAddr(item.Value)
+		return err != nil
+	})
+	if len(snapshot.Items) > 0 && !hasOtherValue {
+		entry.Value = snapshotDigest(sha256.Sum256([]byte(entry.Value))).buildAddressFingerprint().Key
+	}
 	output.fingerprint = entry
 	output.writeStrings(fingerprintComment)
 	writeHAProxyLine(output, Item(entry))
