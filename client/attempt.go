@@ -168,6 +168,9 @@ func (c *Client) buildRequest(ctx context.Context, endpoint string, request *cal
 	if request.fileID != "" {
 		httpRequest.Header.Set(apitypes.HeaderFileID, request.fileID)
 	}
+	if request.isProbed {
+		httpRequest.Header.Set(apitypes.HeaderProbed, "true")
+	}
 	if request.accept != "" {
 		httpRequest.Header.Set("Accept", request.accept)
 	}

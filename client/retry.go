@@ -57,6 +57,8 @@ type call struct {
 	clientToken string
 	// fileID, if set, identifies a rendered file.
 	fileID string
+	// isProbed is that of a RendererReport.
+	isProbed bool
 	// accept, if set, is the media type to ask for.
 	accept string
 	// isStream exempts the response body from the attempt timeout.

@@ -68,6 +68,10 @@ func (w *fleetWait) reportOutcome(
 	default:
 		err = printSites(streams, result.Behind)
 	}
+	if result.Complete && result.UnprobedCount > 0 && !flags.JSON {
+		err = errors.Join(err, streams.printLine("at %s, no proxy has confirmed that it serves the rendered file, "+
+			"because `epilog render` has no --probe", plural.FormatCount(result.UnprobedCount, "node")))
+	}
 	if result.Complete {
 		return &result, err
 	}

@@ -267,7 +267,7 @@ func (t *rendererTable) listRenderers(now time.Time) (renderers []apitypes.Rende
 	for _, record := range t.records {
 		renderer := apitypes.Renderer{
 			Output: record.Output, Prefix: record.Prefix, Index: record.Index, Failure: record.Failure,
-			Once: record.Once,
+			Once: record.Once, IsProbed: record.IsProbed,
 		}
 		if record.isRepeated() && now.Sub(record.receivedAt) > rendererSilence {
 			renderer.Failure = apitypes.RenderSilent

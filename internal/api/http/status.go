@@ -92,6 +92,7 @@ func serveSetMaintenance(x *exchange, maintenance apitypes.Maintenance) error {
 
 func serveRendererReport(x *exchange, report apitypes.RendererReport) error {
 	report.FileID = x.request.Header.Get(apitypes.HeaderFileID)
+	report.IsProbed = x.request.Header.Get(apitypes.HeaderProbed) == "true"
 	return x.sendResult(healthy, x.service.RecordRenderer(x.caller, report))
 }
 

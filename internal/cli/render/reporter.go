@@ -109,7 +109,10 @@ func (r *reporter) checkFile() {
 func (r *reporter) buildReport() client.RendererReport {
 	r.mutex.Lock()
 	defer r.mutex.Unlock()
-	report := client.RendererReport{Output: r.output, Prefix: []byte(r.renderer.Prefix), Failure: r.installFailure}
+	report := client.RendererReport{
+		Output: r.output, Prefix: []byte(r.renderer.Prefix), Failure: r.installFailure,
+		IsProbed: r.renderer.File.ProbeURL != "",
+	}
 	if r.source != nil && !r.renderer.File.isRepairPending() {
 		report.Index = r.source.extendIndex(r.index)
 	}

@@ -87,6 +87,8 @@ type WaitResult struct {
 	ReachedCount int  `json:"reached_count"`
 	// RenderFailureCount counts the nodes at which a renderer has failed on Index.
 	RenderFailureCount int `json:"render_failure_count,omitzero"`
+	// UnprobedCount counts the nodes with an awaited renderer that does not ask its proxy what it serves.
+	UnprobedCount int `json:"unprobed_count,omitzero"`
 	// Maintenance names the sites that do not count, because they are in maintenance.
 	Maintenance []string     `json:"maintenance,omitempty"`
 	Behind      []SiteStatus `json:"behind"`

@@ -11,6 +11,9 @@ const RendererReportInterval = time.Second
 // HeaderFileID carries RendererReport.FileID, also in the request that ends a registration.
 const HeaderFileID = "Epilog-File-Id"
 
+// HeaderProbed carries RendererReport.IsProbed, as "true". A node that does not know it ignores it.
+const HeaderProbed = "Epilog-Probed"
+
 // ProxySeparator starts the optional part of a file ID that tells apart the proxies which load one file.
 const ProxySeparator = "/"
 
@@ -59,6 +62,8 @@ type RendererReport struct {
 	Failure RenderFailure `json:"failure,omitempty"`
 	// Once marks the report of a single run. It registers only a Failure, until a later run succeeds.
 	Once bool `json:"once,omitzero"`
+	// IsProbed says that an Index without a Failure rests on the proxy's own answer, and not only on the file.
+	IsProbed bool `json:"-"`
 }
 
 // Renderer is a node's record of the last RendererReport of one file.
@@ -70,6 +75,7 @@ type Renderer struct {
 	Failure      RenderFailure `json:"failure,omitempty"`
 	FailingForMs int64         `json:"failing_for_ms,omitzero"`
 	Once         bool          `json:"once,omitzero"`
+	IsProbed     bool          `json:"probed,omitzero"`
 }
 
 // DescribeFailure returns the alarm of a renderer that has a Failure.

@@ -52,6 +52,9 @@ func codeReport(c *codec, s *apitypes.Status) {
 	codeIntegers(c, &s.LogFormat)
 	codeIntegers(c, &s.KnownHistory)
 	codeFlags(c, &s.RenderersIncomplete)
+	for i := range min(len(s.Renderers), maxListLength) {
+		codeFlags(c, &s.Renderers[i].IsProbed)
+	}
 }
 
 // appendReport encodes status, which a site built after holding a poll for held.

@@ -71,6 +71,11 @@ func (f *Fleet) WaitIndex(ctx context.Context, query apitypes.WaitQuery) (apityp
 		f.pollSites(context.WithoutCancel(ctx), pending, oldest) // It shows which other sites have the index.
 		updateResult()
 	}
+	f.visitSites(selected.required, func(s *site) {
+		if s.report != nil && hasUnprobedRenderer(s.report, &query) {
+			result.UnprobedCount++
+		}
+	})
 	self := f.config.Status()
 	result.Behind = f.describeSites(current, pending, oldest, &self)
 	for i := range result.Behind {
@@ -117,6 +122,15 @@ func findPendingRenderer(report *apitypes.Status, query *apitypes.WaitQuery) *ap
 func hasRenderFailed(report *apitypes.Status, query *apitypes.WaitQuery) bool {
 	for renderer := range listRenderers(report, query) {
 		if renderer.Index >= query.Index && renderer.Failure != "" {
+			return true
+		}
+	}
+	return false
+}
+
+func hasUnprobedRenderer(report *apitypes.Status, query *apitypes.WaitQuery) bool {
+	for renderer := range listRenderers(report, query) {
+		if !renderer.IsProbed {
 			return true
 		}
 	}
