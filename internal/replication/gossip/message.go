@@ -204,10 +204,10 @@ type reply struct {
 	// reply. It is the zero Position if the sender knows no such bound.
 	confirmed    block.Position
 	confirmedAge time.Duration
-	// canFeed says that the sender has room to be a feeder of the requester. It is optional.
+	// canFeed says that the sender has room to be a feeder of the requester.
 	canFeed bool
 	// pacesResponses says that the sender follows the rate of a pull, and meanwhile ignores a copy
-	// of that pull. It is optional.
+	// of that pull.
 	pacesResponses bool
 	// proof is a voter's signature for confirmed. It is optional.
 	proof *proof
