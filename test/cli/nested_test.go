@@ -115,3 +115,22 @@ func TestRollbackRestoresEachEmptiedRuleSetByItself(t *testing.T) {
 		requireKeys(t, cluster, prefix, expected)
 	}
 }
+
+func TestNestedEntriesDoNotHideATruncatedInput(t *testing.T) {
+	t.Parallel()
+	cluster := testcluster.Start(t, 1, 0)
+	applyText(cluster, "a/n/", "a: 1\nb: 1\nc: 1\n")
+	applyText(cluster, "a/", "a: 1\nb: 1\nc: 1\nd: 1\ne: 1\n")
+	cluster.RequireExit(6, "3 of the 5 keys", "apply", "--prefix", "a/", "--prune",
+		cluster.WriteFile("short.yaml", "a: 1\nb: 1\nn/a: 1\nn/b: 1\nn/c: 1\n"))
+}
+
+func TestConditionOnAnUnmarkedPrefixIgnoresItsNestedRuleSets(t *testing.T) {
+	t.Parallel()
+	cluster := testcluster.Start(t, 1, 0)
+	applyText(cluster, "a/", "k: 1\n")
+	applyText(cluster, "a/n/", "k: 1\n")
+	index := cluster.RequireCommit("history", "unmark", "--prefix", "a/", "--yes")
+	applyText(cluster, "a/n/", "k: 2\n")
+	applyText(cluster, "a/", "k: 2\n", "--if-unchanged-since", index)
+}

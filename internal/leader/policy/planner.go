@@ -48,9 +48,9 @@ type Planner struct {
 	txn.Summary
 
 	isRollback, skipsNestedChanges bool
-	// ownEntryCount counts the stored entries outside nested rule sets, and
-	// ownDeleteCount those of them that are deleted. desiredCount counts the resulting entries.
-	ownEntryCount, ownDeleteCount, desiredCount int
+	// ownEntryCount counts the stored entries outside nested rule sets, ownDeleteCount those of them that are
+	// deleted, and ownDesiredCount the resulting ones. desiredCount adds those that an apply leaves in nested ones.
+	ownEntryCount, ownDeleteCount, ownDesiredCount, desiredCount int
 	// survivorCount counts the keys that exist both before and after.
 	survivorCount int
 	// removedAdditions is in key order.
@@ -116,6 +116,9 @@ func (p *Planner) countKey(key []byte, stored, next *versions.Values) Action {
 	isOwn := p.Ownership.FindRuleSet(key) == p.Ownership.Root
 	if nextEntry != nil && (isOwn || !p.isRollback) {
 		p.desiredCount++
+	}
+	if nextEntry != nil && isOwn {
+		p.ownDesiredCount++
 	}
 	if stored.Visible != nil && next.Visible != nil {
 		p.survivorCount++
@@ -202,7 +205,7 @@ func (p *Planner) DescribeLoss() string {
 		return fmt.Sprintf("delete the only key of the rule set %q", prefix)
 	case p.desiredCount == 0 && p.Deleted > 1:
 		return fmt.Sprintf("delete all %d keys of the rule set %q", p.Deleted, prefix)
-	case !p.isRollback && 2*p.ownDeleteCount > p.ownEntryCount && p.desiredCount < p.ownEntryCount:
+	case !p.isRollback && 2*p.ownDeleteCount > p.ownEntryCount && p.ownDesiredCount < p.ownEntryCount:
 		return fmt.Sprintf("delete %d of the %d keys of the rule set %q, so the input may be truncated",
 			p.ownDeleteCount, p.ownEntryCount, prefix)
 	}

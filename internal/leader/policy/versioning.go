@@ -28,8 +28,9 @@ func (rules Rules) BuildVersionOps(
 			version.IsDeletion = deletesPrefix(rule.Keys)
 			ops, err = t.AppendOps(ops, prefix, version, rules.matchOwnKeys(prefix))
 		case rule.wasUnmarked: // Its expiring entries remain, and no count of keys can show that one was deleted.
+			isOutsideRuleSets := rules.matchOwnKeys(nil)
 			for change := range versions.DiffValues(t.State, t.Writes, prefix, &err) {
-				if change.ChangesEntry(t.Time) {
+				if change.ChangesEntry(t.Time) && isOutsideRuleSets(change.Key) {
 					ops = append(ops, versions.BuildChangeOp(prefix))
 					break
 				}
