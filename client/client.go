@@ -10,12 +10,9 @@ import (
 	"cmp"
 	"crypto/tls"
 	"errors"
-	"fmt"
 	"log/slog"
 	"net"
 	"net/http"
-	"net/url"
-	"strings"
 	"sync/atomic"
 	"time"
 
@@ -109,28 +106,13 @@ func New(config Config) (*Client, error) {
 	}
 	c.preferredForLeader.Store(-1)
 	for _, endpoint := range config.Endpoints {
-		base, err := parseEndpoint(strings.TrimSpace(endpoint), config.TLS != nil)
+		base, err := apitypes.ParseEndpoint(endpoint, config.TLS != nil)
 		if err != nil {
 			return nil, err
 		}
 		c.endpoints = append(c.endpoints, base)
 	}
 	return c, nil
-}
-
-func parseEndpoint(endpoint string, hasTLSConfig bool) (string, error) {
-	base := endpoint
-	if !strings.Contains(endpoint, "://") {
-		base = "https://" + endpoint
-		if !hasTLSConfig && apitypes.IsLoopbackHost(endpoint) {
-			base = "http://" + endpoint
-		}
-	}
-	parsed, err := url.Parse(base)
-	if err != nil || parsed.Host == "" || parsed.RawQuery != "" || parsed.Scheme != "http" && parsed.Scheme != "https" {
-		return "", fmt.Errorf("endpoint is %q, expected host:port or an http or https URL", endpoint)
-	}
-	return strings.TrimSuffix(base, "/"), nil
 }
 
 // Close closes the idle connections.

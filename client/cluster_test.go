@@ -14,7 +14,8 @@ import (
 func TestWatchDoesNotResumeInAnotherCluster(t *testing.T) {
 	old, serveOld := startNode(t)
 	rebuilt, serveRebuilt := startNode(t)
-	old.Service.ClusterID, rebuilt.Service.ClusterID = "old", "rebuilt"
+	old.Service.SetClusterID("old")
+	rebuilt.Service.SetClusterID("rebuilt")
 	var isRebuilt atomic.Bool
 	c := connectClient(t, client.Config{}, func(w http.ResponseWriter, r *http.Request) {
 		if isRebuilt.Load() {
@@ -39,7 +40,8 @@ func TestWatchDoesNotResumeInAnotherCluster(t *testing.T) {
 func TestClientThatHasOnlyWrittenNoticesAnotherCluster(t *testing.T) {
 	old, serveOld := startNode(t)
 	rebuilt, serveRebuilt := startNode(t)
-	old.Service.ClusterID, rebuilt.Service.ClusterID = "old", "rebuilt"
+	old.Service.SetClusterID("old")
+	rebuilt.Service.SetClusterID("rebuilt")
 	var isRebuilt atomic.Bool
 	c := connectClient(t, client.Config{}, func(w http.ResponseWriter, r *http.Request) {
 		if isRebuilt.Load() {
@@ -64,7 +66,8 @@ func TestClientThatHasOnlyWrittenNoticesAnotherCluster(t *testing.T) {
 func TestReadsWithShortDeadlinesNoticeAnotherCluster(t *testing.T) {
 	old, serveOld := startNodeWithValues(t, 0, "1", "2", "3")
 	rebuilt, serveRebuilt := startNodeWithValues(t, 0, "1")
-	old.Service.ClusterID, rebuilt.Service.ClusterID = "old", "rebuilt"
+	old.Service.SetClusterID("old")
+	rebuilt.Service.SetClusterID("rebuilt")
 	c := connectClient(t, client.Config{}, serveInOrder(serveOld, serveRebuilt))
 	requireSuccess(c.Get(t.Context(), "a"))
 	// The node's wait for the old index would outlast the deadline.

@@ -2,7 +2,8 @@
 // replicated data in process: without a lock, a system call or an allocation.
 //
 // The embedded replica is a full member of the fleet, with its own bundle, peer
-// port and data directory. To write, use package client.
+// port and data directory. OpenFollower embeds a follower instead, which needs
+// only a token. To write, use package client.
 package replica
 
 import (

@@ -3,12 +3,8 @@ package cli
 import (
 	"cmp"
 	"context"
-	"crypto/tls"
-	"crypto/x509"
 	"fmt"
 	"log/slog"
-	"os"
-	"sync"
 	"time"
 
 	"github.com/hulvane/epilog/client"
@@ -56,48 +52,15 @@ func (f *clientFlags) connectWithLogger(streams *console, logger *slog.Logger) (
 	return connection, nil
 }
 
-func (f *clientFlags) readCredentials(config *client.Config) error {
+func (f *clientFlags) readCredentials(config *client.Config) (err error) {
 	if f.TokenFile != "" {
-		var err error
-		config.GetToken, err = followTokenFile(f.TokenFile)
+		config.GetToken, err = bundle.FollowTokenFile(f.TokenFile)
 		if err != nil {
 			return err
 		}
 	}
-	if f.TLSCA == "" {
-		return nil
-	}
-	content, err := os.ReadFile(f.TLSCA)
-	if err != nil {
-		return err
-	}
-	config.TLS = &tls.Config{RootCAs: x509.NewCertPool()}
-	if !config.TLS.RootCAs.AppendCertsFromPEM(content) {
-		return fmt.Errorf("--tls-ca %s holds no PEM certificate", f.TLSCA)
-	}
-	return nil
-}
-
-// followTokenFile returns a function that reads the token at path. While the file
-// is missing or empty, as during a rotation, it returns the last token. A pipe is
-// read only once.
-func followTokenFile(path string) (func() string, error) {
-	token, err := bundle.ReadTokenFile(path)
-	if err != nil {
-		return nil, err
-	}
-	var mutex sync.Mutex
-	return func() string {
-		mutex.Lock()
-		defer mutex.Unlock()
-		if status, err := os.Stat(path); err != nil || !status.Mode().IsRegular() {
-			return token
-		}
-		if newToken, err := bundle.ReadTokenFile(path); err == nil {
-			token = newToken
-		}
-		return token
-	}, nil
+	config.TLS, err = bundle.LoadClientTLS(f.TLSCA)
+	return err
 }
 
 // addDevDefaults completes config from a running `epilog dev`, whose token goes

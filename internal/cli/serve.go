@@ -16,22 +16,35 @@ import (
 	"github.com/hulvane/epilog/internal/node/server"
 )
 
-// nodeFlags is embedded by voter and replica. A flag takes precedence over its
+// nodeFlags is embedded by voter, replica and follower. A flag takes precedence over its
 // EPILOG_* variable, and that over the configuration file.
 type nodeFlags struct {
 	ConfigPath string `name:"config" placeholder:"FILE" help:"Configuration file: the epilog.yaml of the node's bundle."`
 	bundle.Config
 }
 
-// addNodeVariables gives each flag of nodeFlags its environment variable.
+// addNodeVariables removes the flags of nodeFlags that a kind of node lacks, and gives each other
+// one its environment variable.
 func addNodeVariables(application *kong.Application) {
 	for _, command := range application.Children {
-		if role := peer.Role(command.Name); role == peer.Voter || role == peer.Replica {
+		if role := peer.Role(command.Name); role == peer.Voter || role == peer.Replica || role == peer.Follower {
+			command.Flags = slices.DeleteFunc(command.Flags, func(flag *kong.Flag) bool { return !hasFlag(role, flag) })
 			for _, flag := range command.Flags {
 				flag.Envs = []string{"EPILOG_" + strings.ToUpper(strings.ReplaceAll(flag.Name, "-", "_"))}
 				flag.Tag.Envs = flag.Envs
 			}
 		}
+	}
+}
+
+func hasFlag(role peer.Role, flag *kong.Flag) bool {
+	switch group := flag.Tag.Group; {
+	case group == "Upstream:":
+		return role == peer.Follower
+	case group == "Peers:" || group == "Voters only:" || flag.Name == "bundle-dir":
+		return role != peer.Follower
+	default:
+		return true
 	}
 }
 
@@ -68,6 +81,13 @@ func (f *nodeFlags) runNode(ctx context.Context, streams *console, role peer.Rol
 	serverConfig := server.Config{
 		Node: config, HTTP: f.HTTP, Metrics: f.Metrics, TLSCertFile: f.TLSCert, TLSKeyFile: f.TLSKey,
 		RESP: f.RESP, RESPSocket: f.RESPSocket, Etcd: f.Etcd, EtcdMode: etcdapi.Mode(f.EtcdMode),
+	}
+	if role == peer.Follower {
+		upstream, err := f.BuildFollowerConfig()
+		if err != nil {
+			return newExitError(exitUsage, "%w", err)
+		}
+		serverConfig.Follower = &upstream
 	}
 	serverConfig.ConfigureScheduler(config.Logger)
 	return server.Run(ctx, serverConfig)
@@ -108,4 +128,19 @@ func (*replicaCommand) Help() string {
 
 func (c *replicaCommand) Run(ctx context.Context, streams *console) error {
 	return c.runNode(ctx, streams, peer.Replica)
+}
+
+type followerCommand struct{ nodeFlags }
+
+func (*followerCommand) Help() string {
+	return `A follower serves reads from its own disk like a replica, but takes the log from the HTTP listener of another node. It needs only a token and outbound TCP, and honors HTTPS_PROXY.
+
+` + nodeSettingsHelp + `Example:
+
+	epilog follower --upstream fra-1.example.net:7100,fra-2.example.net:7100 \
+	    --token-file /etc/epilog/token --data-dir /var/lib/epilog --resp 127.0.0.1:6379`
+}
+
+func (c *followerCommand) Run(ctx context.Context, streams *console) error {
+	return c.runNode(ctx, streams, peer.Follower)
 }

@@ -72,16 +72,24 @@ func containsPath(directory, path string) bool {
 // A longer log of another cluster would pass for one that is ahead of the peers,
 // and be served as current.
 func checkCluster(directory, clusterID string) error {
-	path := filepath.Join(directory, ClusterFileName)
-	content, err := fsutil.ReadOptionalFile(path)
-	switch recorded := strings.Fields(string(content)); {
+	switch recorded, err := readClusterID(directory); {
 	case err != nil:
 		return err
-	case len(recorded) != 2 || recorded[0] != recorded[1]: // The file is missing or corrupt.
+	case recorded == "":
+		path := filepath.Join(directory, ClusterFileName)
 		return fsutil.WriteFileAtomic(path, []byte(strings.Repeat(clusterID+"\n", 2)), 0o600)
-	case recorded[0] != clusterID:
+	case recorded != clusterID:
 		return fmt.Errorf("data directory %s belongs to cluster %s, but the bundle to cluster %s; use another "+
-			"directory or empty it", directory, recorded[0], clusterID)
+			"directory or empty it", directory, recorded, clusterID)
 	}
 	return nil
+}
+
+// readClusterID returns "" if ClusterFileName is missing or corrupt.
+func readClusterID(directory string) (string, error) {
+	content, err := fsutil.ReadOptionalFile(filepath.Join(directory, ClusterFileName))
+	if recorded := strings.Fields(string(content)); len(recorded) == 2 && recorded[0] == recorded[1] {
+		return recorded[0], err
+	}
+	return "", err
 }

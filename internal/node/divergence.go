@@ -78,13 +78,13 @@ var errStoppedByDivergence = errcode.New(errcode.NotReady,
 
 // failAfterDivergence is the part that enforces Config.DivergenceTimeout. It leaves a node running that can
 // still recover: one that has a new history to load, and one that no peer has contradicted since its start.
-func (n *Node) failAfterDivergence(ctx context.Context) error {
-	interval := min(settingsInterval, n.config.DivergenceTimeout)
+func (s *localState) failAfterDivergence(ctx context.Context) error {
+	interval := min(settingsInterval, s.config.DivergenceTimeout)
 	for startTime := time.Now(); syncutil.Sleep(ctx, interval); {
-		if !n.divergence.isDetected.Load() || !n.divergence.hasDiverged(n.store) ||
-			n.getKnownHistory() > n.store.Head().History {
+		if !s.divergence.isDetected.Load() || !s.divergence.hasDiverged(s.store) ||
+			s.feed.getKnownHistory() > s.store.Head().History {
 			startTime = time.Now()
-		} else if time.Since(startTime) >= n.config.DivergenceTimeout {
+		} else if time.Since(startTime) >= s.config.DivergenceTimeout {
 			return errStoppedByDivergence
 		}
 	}

@@ -80,7 +80,8 @@ func (n *Node) SaveRetainedState(replaced, next *store.View) error {
 }
 
 func SavesWritesAfter(role peer.Role, index uint64, restores ...system.Restore) bool {
-	return (&Node{config: Config{Role: role}}).savesWritesAfter(index, system.Lineage{Restores: restores})
+	n := &Node{localState: localState{config: Config{Role: role}}}
+	return n.savesWritesAfter(index, system.Lineage{Restores: restores})
 }
 
 func (n *Node) ListRecordedMembers() ([]consensus.Member, error) { return n.listRecordedMembers() }

@@ -12,31 +12,26 @@ import (
 // checkedLeader is the leader as the service reaches it. It returns only a position of the node's own log.
 type checkedLeader struct {
 	*forward.Router
-	node *Node
+	state *localState
 }
 
 // ReadPosition implements forward.Leader. The leader's position covers every block that was committed
 // before the call, so a store that was beyond it by then holds blocks that the cluster has lost.
 func (l checkedLeader) ReadPosition(ctx context.Context) (block.Position, error) {
-	head := l.node.store.Head()
+	head := l.state.store.Head()
 	position, err := l.Router.ReadPosition(ctx)
 	if err != nil {
 		return position, err
 	}
-	if known := l.node.getKnownHistory(); position.History < known {
+	if known := l.state.feed.getKnownHistory(); position.History < known {
 		return position, errcode.New(errcode.NoQuorum, "the leader is in history %d, which history %d has replaced",
 			position.History, known)
 	}
 	if position.Compare(head) <= 0 && position != head {
-		l.node.divergence.recordDivergence(head)
+		l.state.divergence.recordDivergence(head)
 		return position, service.ErrDiverged
 	}
 	return position, nil
-}
-
-// getKnownHistory returns the highest history of which the node has a signed block.
-func (n *Node) getKnownHistory() uint64 {
-	return max(n.gossip.KnownHead().History, n.applier.GetHistory())
 }
 
 // buildMismatchCheck returns a task that asks the leader whether the node has diverged, once

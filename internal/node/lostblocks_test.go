@@ -16,7 +16,8 @@ func TestDiscardedBlocksSurvivePowerLossUntilTheStoreHasThem(t *testing.T) {
 	testutil.RequireNoError(t, err)
 	t.Cleanup(func() { testutil.RequireNoError(t, state.Close()) })
 	disk, chain := powerloss.NewDisk(t), blocktest.NewChain()
-	n := &Node{config: Config{DataDirectory: disk.Root, Logger: slog.New(slog.DiscardHandler)}, store: state}
+	config := Config{DataDirectory: disk.Root, Logger: slog.New(slog.DiscardHandler)}
+	n := &Node{localState: localState{config: config, store: state}}
 	var blocks []*block.Block
 	for _, key := range []string{"applied", "second", "third"} {
 		blocks = append(blocks, chain.SealOps(blocktest.Put(key, "value")))

@@ -17,7 +17,7 @@ func TestReceiptsAreSavedOnAFullDisk(t *testing.T) {
 		t.Skipf("mount a tmpfs: %v", err)
 	}
 	t.Cleanup(func() { testutil.RequireNoError(t, unix.Unmount(directory, 0)) })
-	n := &Node{config: Config{DataDirectory: directory}}
+	n := &Node{localState: localState{config: Config{DataDirectory: directory}}}
 	_, err := n.updateReceipts(nil) // A running node does that every second.
 	testutil.RequireNoError(t, err)
 	err = os.WriteFile(filepath.Join(directory, "filler"), make([]byte, 4<<20), 0o600)
@@ -25,7 +25,7 @@ func TestReceiptsAreSavedOnAFullDisk(t *testing.T) {
 		t.Fatalf("error = %v, expected a full disk", err)
 	}
 	testutil.RequireNoError(t, n.saveLostRevocations(openStateWithReceipt(t)))
-	restarted := &Node{config: n.config}
+	restarted := &Node{localState: localState{config: n.config}}
 	if saved, err := restarted.readSavedReceipts(); err != nil || len(saved) != 1 {
 		t.Errorf("receipts = %+v (error %v), expected one", saved, err)
 	}

@@ -33,7 +33,7 @@ func openStateWithReceipt(t *testing.T) (replaced, next *store.View) {
 
 func TestLostRevocationsSurvivePowerLoss(t *testing.T) {
 	disk := powerloss.NewDisk(t)
-	n := &Node{config: Config{DataDirectory: disk.Root}}
+	n := &Node{localState: localState{config: Config{DataDirectory: disk.Root}}}
 	testutil.RequireNoError(t, n.saveLostRevocations(openStateWithReceipt(t)))
 	n.config.DataDirectory = disk.TakeSnapshot().WriteImage(t, powerloss.KeepSynced)
 	if saved, err := n.readSavedReceipts(); err != nil || len(saved) != 1 {
@@ -42,7 +42,7 @@ func TestLostRevocationsSurvivePowerLoss(t *testing.T) {
 }
 
 func TestFailedWriteKeepsReceiptsInMemory(t *testing.T) {
-	n := &Node{config: Config{DataDirectory: filepath.Join(t.TempDir(), "missing")}}
+	n := &Node{localState: localState{config: Config{DataDirectory: filepath.Join(t.TempDir(), "missing")}}}
 	testutil.RequireNoError(t, n.saveLostRevocations(openStateWithReceipt(t)))
 	if receipts, err := n.updateReceipts(nil); err == nil || len(receipts) != 1 {
 		t.Errorf("receipts = %+v (error %v), expected one and the error of the write", receipts, err)

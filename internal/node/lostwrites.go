@@ -10,6 +10,7 @@ import (
 	"path/filepath"
 	"slices"
 	"strings"
+	"sync/atomic"
 	"syscall"
 	"time"
 
@@ -26,10 +27,10 @@ import (
 const lostWritesPrefix, lostWritesSuffix = "lost-writes-", ".backup"
 
 // hasForked reports whether replaced has writes that the same history lacks in the state with the lineage later.
-func (n *Node) hasForked(replaced *store.View, later system.Lineage) bool {
+func (s *localState) hasForked(replaced *store.View, later system.Lineage) bool {
 	position := replaced.Position()
 	local, localErr := loadLineage(replaced) // A damaged state proves nothing, and writeLostState reports it.
-	isContradicted := n.divergence.coversPosition(position) &&
+	isContradicted := s.divergence.coversPosition(position) &&
 		!local.IsContainedIn(position.Index, position.Hash.String(), later)
 	return isContradicted || localErr == nil && len(later.TermStarts) > 0 && local.HasForked(position.Index, later)
 }
@@ -37,17 +38,17 @@ func (n *Node) hasForked(replaced *store.View, later system.Lineage) bool {
 // savesWritesAt reports whether a restore or a vouch in later has lost the last write before position, and this node
 // must save it. A restore discards writes on purpose, so then only a voter's state counts: it may have
 // acknowledged some that the operator could not know of.
-func (n *Node) savesWritesAt(position block.Position, later system.Lineage) bool {
+func (s *localState) savesWritesAt(position block.Position, later system.Lineage) bool {
 	isDiscarded := slices.ContainsFunc(later.Restores, func(restore system.Restore) bool {
 		return position.History == restore.DiscardedHistory && position.Index <= restore.DiscardedIndex
 	})
 	return !isDiscarded && slices.ContainsFunc(later.Restores, func(restore system.Restore) bool {
-		return restore.HasLost(position.Index) && n.savesWritesLostBy(restore)
+		return restore.HasLost(position.Index) && s.savesWritesLostBy(restore)
 	})
 }
 
-func (n *Node) savesWritesLostBy(restore system.Restore) bool {
-	return restore.IsVouch || n.config.Role == peer.Voter
+func (s *localState) savesWritesLostBy(restore system.Restore) bool {
+	return restore.IsVouch || s.config.Role == peer.Voter
 }
 
 func loadLineage(view *store.View) (lineage system.Lineage, err error) {
@@ -146,29 +147,29 @@ func (n *Node) findLostState(replaced *store.View, later system.Lineage) (*store
 }
 
 // reportLostWritesFailure raises an alarm and returns its error, or ends the alarm if err is nil.
-func (n *Node) reportLostWritesFailure(err error, advice string) error {
+func (s *localState) reportLostWritesFailure(err error, advice string) error {
 	if err != nil {
 		err = fmt.Errorf("save the writes that the cluster has lost: %w; %s", err, advice)
 	}
-	n.lostWritesFailure.Store(&err)
+	s.lostWritesFailure.Store(&err)
 	return err
 }
 
 // writeLostState writes a backup of lost, unless an earlier call has.
-func (n *Node) writeLostState(lost *store.View) error {
-	n.lostWritesMutex.Lock()
-	defer n.lostWritesMutex.Unlock()
+func (s *localState) writeLostState(lost *store.View) error {
+	s.lostWritesMutex.Lock()
+	defer s.lostWritesMutex.Unlock()
 	name := fmt.Sprint(lostWritesPrefix, lost.Position().Index, lostWritesSuffix)
-	path := filepath.Join(n.config.DataDirectory, name)
+	path := filepath.Join(s.config.DataDirectory, name)
 	if _, err := os.Stat(path); err == nil {
 		return nil
 	}
 	err := writeBackupFile(path, lost)
 	if lost.Err() != nil {
-		n.config.Logger.Error("cannot save the writes that the cluster has lost", "error", lost.Err())
+		s.config.Logger.Error("cannot save the writes that the cluster has lost", "error", lost.Err())
 		return nil //nolint:nilerr // The store retains the files of an unreadable state.
 	} else if err == nil {
-		n.config.Logger.Warn("saved the writes that the cluster has lost", "path", path)
+		s.config.Logger.Warn("saved the writes that the cluster has lost", "path", path)
 	}
 	return err
 }
@@ -193,22 +194,26 @@ func writeBackupFile(path string, view *store.View) error {
 }
 
 // listLostWritesAlarms names each backup of writeLostState until an operator moves it away.
-func (n *Node) listLostWritesAlarms() (alarms []string) {
-	for _, failure := range []*error{n.lostWritesFailure.Load(), n.lostRevocationsFailure.Load()} {
-		if failure != nil && *failure != nil {
-			alarms = append(alarms, (*failure).Error())
-		}
-	}
-	if err := n.store.GetRetainedFilesError(); err != nil {
+func (s *localState) listLostWritesAlarms() (alarms []string) {
+	alarms = listFailure(&s.lostWritesFailure)
+	if err := s.store.GetRetainedFilesError(); err != nil {
 		alarms = append(alarms, err.Error())
 	}
-	entries, _ := os.ReadDir(n.config.DataDirectory) // The store reports an unreadable directory.
+	entries, _ := os.ReadDir(s.config.DataDirectory) // The store reports an unreadable directory.
 	for _, entry := range entries {
 		name := entry.Name()
 		if strings.HasPrefix(name, lostWritesPrefix) && strings.HasSuffix(name, lostWritesSuffix) {
 			alarms = append(alarms, fmt.Sprintf("%s holds writes that the cluster has lost; move it elsewhere or "+
-				"delete it", filepath.Join(n.config.DataDirectory, name)))
+				"delete it", filepath.Join(s.config.DataDirectory, name)))
 		}
 	}
 	return alarms
+}
+
+// listFailure returns the text of the error in result, if it holds one.
+func listFailure(result *atomic.Pointer[error]) []string {
+	if failure := result.Load(); failure != nil && *failure != nil {
+		return []string{(*failure).Error()}
+	}
+	return nil
 }

@@ -5,10 +5,8 @@ import (
 	"context"
 	"errors"
 	"fmt"
-	"io/fs"
 	"net/netip"
 	"path/filepath"
-	"slices"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -22,9 +20,9 @@ import (
 	"github.com/hulvane/epilog/internal/model/system"
 	"github.com/hulvane/epilog/internal/node/revocation"
 	"github.com/hulvane/epilog/internal/node/roster"
-	"github.com/hulvane/epilog/internal/replication/applier"
 	"github.com/hulvane/epilog/internal/replication/capacity"
 	"github.com/hulvane/epilog/internal/replication/catchup"
+	"github.com/hulvane/epilog/internal/replication/follower"
 	"github.com/hulvane/epilog/internal/replication/gossip"
 	"github.com/hulvane/epilog/internal/replication/membership"
 	"github.com/hulvane/epilog/internal/service"
@@ -37,21 +35,16 @@ import (
 
 // Node is one voter or replica.
 type Node struct {
-	config      Config
+	localState
 	self        peer.Info
-	startTime   time.Time
 	credentials *auth.Credentials
 	verifier    *revocation.Verifier
 
 	capacity   capacity.Meter
-	store      *store.Store
-	divergence *divergenceGuard
 	endpoint   *transport.Endpoint
 	gossip     *gossip.Runner
-	applier    *applier.Applier
 	catchup    *catchup.Runner
 	membership *membership.Membership
-	service    *service.Service
 	fleet      *fleet.Fleet
 	leader     checkedLeader
 
@@ -67,13 +60,7 @@ type Node struct {
 	voter *voter
 	// endpoints is endpoint and, on a voter, the consensus endpoint.
 	endpoints []*transport.Endpoint
-	// closers release what Open acquired. They run in reverse order.
-	closers []func() error
 
-	// lostWritesMutex guards the temporary file of writeLostState.
-	lostWritesMutex sync.Mutex
-	// lostWritesFailure is the last result of saveLostWrites.
-	lostWritesFailure atomic.Pointer[error]
 	// lostRevocationsFailure is the result of the last submitLostRevocations.
 	lostRevocationsFailure atomic.Pointer[error]
 	// unsavedReceipts wait for room on the disk. receiptsMutex also guards their file.
@@ -83,12 +70,6 @@ type Node struct {
 	discardedBlocksMutex sync.Mutex
 	// isPreparingBranch is set during prepareBranch.
 	isPreparingBranch atomic.Bool
-	// hasCaughtUp stays set: a node that is cut off later keeps serving.
-	hasCaughtUp atomic.Bool
-	// estimateBasis is nil until the node has a complete state without a bound on its staleness.
-	estimateBasis atomic.Pointer[estimateBasis]
-	// isCaughtUpRecordPending is set while a read error postpones loadCaughtUpRecord.
-	isCaughtUpRecordPending bool
 }
 
 // Open loads the node's state and binds its peer ports. The caller must then
@@ -99,7 +80,8 @@ func Open(config Config) (*Node, error) {
 			return nil, err
 		}
 	}
-	n := &Node{config: config.withDefaults(), startTime: time.Now()}
+	n := &Node{}
+	n.localState = localState{config: config.withDefaults(), startTime: time.Now(), feed: n}
 	for _, openPart := range []func() error{
 		n.loadIdentity, n.claimDataDirectory, n.openStore, n.openApplier, n.openRoster, n.openReplication,
 		n.openService,
@@ -124,44 +106,15 @@ func (n *Node) loadIdentity() (err error) {
 	return nil
 }
 
-func (n *Node) openStore() (err error) {
-	// Replicas spread their checkpoints, so that few relays are busy at once.
-	// Voters start at once: a checkpoint cannot be served before they certify it.
-	jitter := n.config.LogRetention / 100
-	if n.config.Role == peer.Voter {
-		jitter = 0
-	}
-	if n.divergence, err = loadDivergenceGuard(n.config.DataDirectory); err != nil {
-		return err
-	}
-	n.store, err = store.Open(store.Options{
-		Directory: filepath.Join(n.config.DataDirectory, StoreDirectoryName), Retention: n.config.LogRetention,
-		Voter: n.config.Role == peer.Voter, CheckpointJitter: jitter, Logger: n.config.Logger,
-		OnDiverge: n.divergence.recordDivergence, BeforeReplace: n.saveLostWrites, BeforeDiscard: n.saveRetainedState,
-		HasDiverged: n.divergence.coversPosition, CheckRedundancy: n.checkRedundancy,
+func (n *Node) openStore() error {
+	return n.openStoreWithHooks(store.Options{
+		BeforeReplace: n.saveLostWrites, BeforeDiscard: n.saveRetainedState, CheckRedundancy: n.checkRedundancy,
 		OnApply: func(position block.Position) {
 			if n.gossip != nil { // It is nil during recovery.
 				n.gossip.NoteApplied(position)
 			}
 		},
 	})
-	if err != nil {
-		return err
-	}
-	n.closers = append(n.closers, n.store.Close)
-	n.loadCaughtUpRecord()
-	return nil
-}
-
-func (n *Node) openApplier() (err error) {
-	n.applier, err = applier.Open(applier.Config{
-		Store: n.store, Directory: filepath.Join(n.config.DataDirectory, CatchupDirectoryName, "spool"),
-		MaxSpoolSize: applier.DefaultMaxSpoolSize, Logger: n.config.Logger,
-	})
-	if err == nil {
-		n.closers = append(n.closers, n.applier.Close)
-	}
-	return err
 }
 
 func (n *Node) openReplication() (err error) {
@@ -200,7 +153,7 @@ func (n *Node) openService() error {
 	if n.voter != nil {
 		routing.Local, routing.Endpoint, routing.GetRoute = n.voter, n.voter.endpoint, n.voter.getRoute
 	}
-	n.leader = checkedLeader{Router: forward.NewRouter(routing), node: n}
+	n.leader = checkedLeader{Router: forward.NewRouter(routing), state: &n.localState}
 	// Only the service's status includes readiness, and a peer may poll before it exists.
 	isOpen := make(chan struct{})
 	defer close(isOpen)
@@ -215,22 +168,12 @@ func (n *Node) openService() error {
 		RendererDirectory: rendererDirectory,
 	})
 	n.closers = append(n.closers, func() error { n.fleet.Close(); return nil })
-	n.service = service.New(service.Config{
-		Store: n.store, Node: n, Leader: n.leader, Fleet: n.fleet,
-		MaxStaleness: n.config.MaxStaleness, AnonymousRead: n.config.AnonymousRead,
-		ClusterID: n.credentials.ClusterID(),
+	return n.startService(service.Config{
+		Node: n, Leader: n.leader, Fleet: n.fleet, ClusterID: n.credentials.ClusterID(),
+	}, follower.SourceConfig{
+		Name: n.self.Name, GetAuthorities: n.credentials.GetAuthorities, RequestCheckpoint: n.requestCheckpoint,
 	})
-	err := n.service.LoadRenderers(filepath.Join(n.config.DataDirectory, "renderers.json"))
-	if _, isReadError := errors.AsType[*fs.PathError](err); isReadError {
-		return err
-	} else if err != nil {
-		n.config.Logger.Error("cannot parse the registered renderers; taking the copy at the voters", "error", err)
-	}
-	return nil
 }
-
-// Service returns the layer that client protocols use.
-func (n *Node) Service() *service.Service { return n.service }
 
 // Run replicates until ctx ends or a part fails, and then closes the node.
 func (n *Node) Run(ctx context.Context) error {
@@ -260,13 +203,6 @@ func (n *Node) runConsensus(ctx context.Context) error {
 		return errors.Join(err, n.voter.consensus.Close())
 	}
 	return n.voter.consensus.Run(ctx)
-}
-
-func (n *Node) closeParts() (err error) {
-	for _, closePart := range slices.Backward(n.closers) {
-		err = errors.Join(err, closePart())
-	}
-	return err
 }
 
 // getReplicaRoute trusts the log's leader only while a majority has recently

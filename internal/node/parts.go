@@ -28,9 +28,8 @@ type part func(context.Context) error
 
 func (n *Node) listParts() []part {
 	lagReports := n.openLagReports()
-	parts := []part{
-		n.store.Run, n.capacity.Run, n.applier.Run, n.gossip.Run, n.catchup.Run, n.membership.Run, n.recordCatchUp,
-		n.repeatTaskOnEvent("record a divergence", settingsInterval, n.divergence.changed, n.divergence.savePosition),
+	parts := append(n.listLocalParts(),
+		n.capacity.Run, n.gossip.Run, n.catchup.Run, n.membership.Run,
 		n.repeatTask("compare the log with the leader's", leaderInterval, n.buildMismatchCheck()),
 		n.peerRegistry.Run, n.fleet.Run, lagReports.Run, n.verifier.Run,
 		n.repeatTask("load the revoked keys of voters", revokedKeyInterval, n.verifier.LoadRevokedKeys),
@@ -40,15 +39,11 @@ func (n *Node) listParts() []part {
 		n.repeatTask("follow the node's own address", settingsInterval, n.followOwnAddress),
 		n.repeatTask("ask for a checkpoint", checkpointRequestInterval, n.requestCheckpointIfNeeded),
 		n.repeatTask("repeat lost revocations", receiptInterval, n.submitLostRevocations),
-		n.repeatTask("observe the log's time", settingsInterval, n.service.ObserveLogTime),
 		n.repeatTask("observe connectivity", settingsInterval, n.observeConnectivity),
 		n.repeatTask("reload credentials", settingsInterval, func(context.Context) error {
 			return n.credentials.Reload()
 		}),
-	}
-	if n.config.DivergenceTimeout > 0 {
-		parts = append(parts, n.failAfterDivergence)
-	}
+	)
 	if n.config.IsolationFile != "" {
 		parts = append(parts, n.repeatTask("poll the isolation file", isolationInterval, n.pollIsolationFile))
 	}
@@ -66,20 +61,18 @@ func (n *Node) listParts() []part {
 		if n.store.Head() == block.Origin {
 			parts = append(parts, n.checkSiteFormatsAfterCatchUp)
 		}
-	} else {
-		parts = append(parts, n.repeatTask("sync the log", logSyncInterval, n.syncLog))
 	}
 	return parts
 }
 
 // repeatTask returns a part that calls task at once and then every interval, and
 // logs each new error.
-func (n *Node) repeatTask(description string, interval time.Duration, task func(context.Context) error) part {
-	return n.repeatTaskOnEvent(description, interval, nil, task)
+func (s *localState) repeatTask(description string, interval time.Duration, task func(context.Context) error) part {
+	return s.repeatTaskOnEvent(description, interval, nil, task)
 }
 
 // repeatTaskOnEvent is repeatTask, but also calls task after each event.
-func (n *Node) repeatTaskOnEvent(
+func (s *localState) repeatTaskOnEvent(
 	description string, interval time.Duration, events <-chan struct{}, task func(context.Context) error,
 ) part {
 	return func(ctx context.Context) error {
@@ -89,15 +82,15 @@ func (n *Node) repeatTaskOnEvent(
 				lastFailure = ""
 			} else if err.Error() != lastFailure && ctx.Err() == nil {
 				lastFailure = err.Error()
-				n.config.Logger.Warn("periodic task failed", "task", description, "error", err)
+				s.config.Logger.Warn("periodic task failed", "task", description, "error", err)
 			}
 		})
 		return nil
 	}
 }
 
-func (n *Node) syncLog(context.Context) error {
-	_, err := n.store.Sync()
+func (s *localState) syncLog(context.Context) error {
+	_, err := s.store.Sync()
 	return err
 }
 

@@ -29,52 +29,45 @@ var errCatchingUp = errcode.New(errcode.NotReady,
 	"the node has not caught up with its peers since it started, or no leader has confirmed that")
 
 // CheckReady returns a NotReady error while the node must not answer reads.
-func (n *Node) CheckReady() error {
-	if n.divergence.hasDiverged(n.store) {
+func (s *localState) CheckReady() error {
+	if s.divergence.hasDiverged(s.store) {
 		return service.ErrDiverged
 	}
-	if !n.checkCaughtUp() {
-		if cause := n.connectivity.GetCause(); cause != "" {
-			return errcode.New(errcode.NotReady, "the node has not caught up, because no peer is reachable: %s", cause)
+	if !s.checkCaughtUp() {
+		if cause := s.feed.describeUnreachability(); cause != "" {
+			return errcode.New(errcode.NotReady, "the node has not caught up, because %s", cause)
 		}
 		return errCatchingUp
 	}
 	// A damaged chunk fails only the reads that need it.
-	if err := n.store.Acquire().Err(); err != nil {
+	if err := s.store.Acquire().Err(); err != nil {
 		return errcode.New(errcode.NotReady, "the node is repairing its data: %v", err)
 	}
 	return nil
 }
 
-// Staleness returns an upper bound on how long ago any view that is acquired
-// after the call was the newest committed state.
-func (n *Node) Staleness() (bound time.Duration, isKnown bool) { return n.gossip.Staleness() }
-
-func (n *Node) checkCaughtUp() bool {
-	if n.hasCaughtUp.Load() {
+func (s *localState) checkCaughtUp() bool {
+	if s.hasCaughtUp.Load() {
 		return true
 	}
-	// Before the first leader's records, the state has no tokens and no roster.
-	isCurrent := (n.config.ServeStaleOnStart && n.gossip.MatchesPeers() ||
-		n.gossip.IsCurrent() && n.isConfirmedSinceStart()) && n.peerRegistry.GetLeader().Name != ""
-	if !isCurrent {
+	if !s.feed.isCurrent() {
 		return false
 	}
-	if _, isKnown := n.Staleness(); !isKnown {
+	if _, isKnown := s.feed.Staleness(); !isKnown {
 		// Cut-off peers can prove no bound, so a node without a record needs an estimate.
-		view := n.store.Acquire()
+		view := s.store.Acquire()
 		defer view.Release()
-		n.estimateBasis.CompareAndSwap(nil, buildEstimateBasis(view))
+		s.estimateBasis.CompareAndSwap(nil, buildEstimateBasis(view))
 	}
-	n.hasCaughtUp.Store(true)
+	s.hasCaughtUp.Store(true)
 	return true
 }
 
 // isConfirmedSinceStart reports whether the store has every commit from before the start. A voter that
 // has no leader also makes the staleness known, but only with an older confirmation.
-func (n *Node) isConfirmedSinceStart() bool {
-	uptime := time.Since(n.startTime)
-	staleness, isKnown := n.Staleness()
+func (s *localState) isConfirmedSinceStart() bool {
+	uptime := time.Since(s.startTime)
+	staleness, isKnown := s.feed.Staleness()
 	return isKnown && staleness <= uptime
 }
 
@@ -87,8 +80,8 @@ type estimateBasis struct {
 
 // EstimateStaleness returns how long ago the state was last confirmed. It is no bound, because
 // only the wall clock runs while the node is down, and cut-off peers can prove no time.
-func (n *Node) EstimateStaleness() (estimate time.Duration, isKnown bool) {
-	basis := n.refreshEstimateBasis()
+func (s *localState) EstimateStaleness() (estimate time.Duration, isKnown bool) {
+	basis := s.refreshEstimateBasis()
 	if basis == nil {
 		return 0, false
 	}
@@ -99,17 +92,17 @@ func (n *Node) EstimateStaleness() (estimate time.Duration, isKnown bool) {
 }
 
 // refreshEstimateBasis returns the basis for the store's current state, or nil.
-func (n *Node) refreshEstimateBasis() *estimateBasis {
-	basis := n.estimateBasis.Load()
+func (s *localState) refreshEstimateBasis() *estimateBasis {
+	basis := s.estimateBasis.Load()
 	if basis == nil {
 		return nil
 	}
-	view := n.store.Acquire()
+	view := s.store.Acquire()
 	defer view.Release()
 	current := buildEstimateBasis(view)
 	isNewer := current.confirmedAt.After(basis.confirmedAt) && !current.confirmedAt.After(current.observedAt)
 	if order := current.position.Compare(basis.position); order < 0 || order > 0 && isNewer {
-		n.estimateBasis.CompareAndSwap(basis, current)
+		s.estimateBasis.CompareAndSwap(basis, current)
 		return current
 	}
 	return basis
@@ -122,54 +115,54 @@ func buildEstimateBasis(view *store.View) *estimateBasis {
 
 // recordCatchUp notices that the node has caught up even if nothing reads from it,
 // and from then on keeps caughtUpFileName up to date.
-func (n *Node) recordCatchUp(ctx context.Context) error {
-	for !n.checkCaughtUp() {
+func (s *localState) recordCatchUp(ctx context.Context) error {
+	for !s.checkCaughtUp() {
 		if !syncutil.Sleep(ctx, readinessInterval) {
 			return nil
 		}
-		if n.isCaughtUpRecordPending {
-			n.loadCaughtUpRecord()
+		if s.isCaughtUpRecordPending {
+			s.loadCaughtUpRecord()
 		}
 	}
-	completePosition := n.store.Head()
-	n.config.Logger.Info("node is ready", "index", completePosition.Index, "elapsed", time.Since(n.startTime))
-	save := func(context.Context) error { return n.saveCaughtUpRecord(completePosition) }
-	err := n.repeatTask("record that the state is complete", caughtUpInterval, save)(ctx)
+	completePosition := s.store.Head()
+	s.config.Logger.Info("node is ready", "index", completePosition.Index, "elapsed", time.Since(s.startTime))
+	save := func(context.Context) error { return s.saveCaughtUpRecord(completePosition) }
+	err := s.repeatTask("record that the state is complete", caughtUpInterval, save)(ctx)
 	_ = save(ctx) // A failure leaves the previous record, which only raises the estimate.
 	return err
 }
 
-func (n *Node) saveCaughtUpRecord(completePosition block.Position) error {
+func (s *localState) saveCaughtUpRecord(completePosition block.Position) error {
 	// The time is taken first: it then holds for the later position too.
 	now := time.Now()
-	staleness, isKnown := n.Staleness()
+	staleness, isKnown := s.feed.Staleness()
 	confirmedAt := now.Add(-staleness)
 	if !isKnown {
-		basis := n.refreshEstimateBasis()
+		basis := s.refreshEstimateBasis()
 		if basis == nil {
 			return nil
 		}
 		confirmedAt = basis.confirmedAt
 	}
-	position, err := n.store.Sync()
+	position, err := s.store.Sync()
 	if err != nil {
 		return err
 	}
 	encoded := block.AppendPosition(block.AppendPosition(nil, completePosition), position)
 	encoded = binary.LittleEndian.AppendUint64(encoded, uint64(confirmedAt.UnixNano()))
-	return fsutil.WriteFileAtomic(filepath.Join(n.config.DataDirectory, caughtUpFileName), encoded, 0o600)
+	return fsutil.WriteFileAtomic(filepath.Join(s.config.DataDirectory, caughtUpFileName), encoded, 0o600)
 }
 
 // loadCaughtUpRecord accepts the local state only if it is complete. An interrupted
 // first replay of the log leaves a state that is consistent but nearly empty.
-func (n *Node) loadCaughtUpRecord() {
-	encoded, err := os.ReadFile(filepath.Join(n.config.DataDirectory, caughtUpFileName))
-	if n.isCaughtUpRecordPending = fsutil.IsTransient(err) || n.store.IsProvisional(); n.isCaughtUpRecordPending {
+func (s *localState) loadCaughtUpRecord() {
+	encoded, err := os.ReadFile(filepath.Join(s.config.DataDirectory, caughtUpFileName))
+	if s.isCaughtUpRecordPending = fsutil.IsTransient(err) || s.store.IsProvisional(); s.isCaughtUpRecordPending {
 		return
 	}
 	reader := wire.NewReader(encoded)
 	completePosition := block.ReadPosition(reader)
-	view := n.store.Acquire()
+	view := s.store.Acquire()
 	defer view.Release()
 	if err != nil || reader.Err() != nil || view.Position().Compare(completePosition) < 0 {
 		return
@@ -178,10 +171,10 @@ func (n *Node) loadCaughtUpRecord() {
 	if reader.Finish() != nil || view.Position().Compare(confirmedPosition) < 0 {
 		confirmedAt = view.Time() // The leader's time of the last block is the next best.
 	}
-	n.estimateBasis.Store(&estimateBasis{
-		position: view.Position(), confirmedAt: time.Unix(0, confirmedAt), observedAt: n.startTime,
+	s.estimateBasis.Store(&estimateBasis{
+		position: view.Position(), confirmedAt: time.Unix(0, confirmedAt), observedAt: s.startTime,
 	})
-	if n.config.ServeStaleOnStart {
-		n.hasCaughtUp.Store(true)
+	if s.config.ServeStaleOnStart {
+		s.hasCaughtUp.Store(true)
 	}
 }

@@ -16,11 +16,11 @@ import (
 )
 
 // restartAfterBlock returns a node whose store has a block of blockTime beyond its record of confirmedAt.
-func restartAfterBlock(t *testing.T, confirmedAt, blockTime time.Time) *Node {
+func restartAfterBlock(t *testing.T, confirmedAt, blockTime time.Time) *localState {
 	state, err := store.Open(store.Options{Directory: t.TempDir()})
 	testutil.RequireNoError(t, err)
 	t.Cleanup(func() { testutil.RequireNoError(t, state.Close()) })
-	n := &Node{config: Config{DataDirectory: t.TempDir()}, store: state, startTime: time.Now()}
+	n := &localState{config: Config{DataDirectory: t.TempDir()}, store: state, startTime: time.Now()}
 	record := block.AppendPosition(block.AppendPosition(nil, block.Origin), block.Origin)
 	record = binary.LittleEndian.AppendUint64(record, uint64(confirmedAt.UnixNano()))
 	testutil.RequireNoError(t, os.WriteFile(filepath.Join(n.config.DataDirectory, caughtUpFileName), record, 0o600))

@@ -5,10 +5,7 @@ import (
 	"slices"
 	"time"
 
-	"github.com/hulvane/epilog/internal/base/buildinfo"
-	"github.com/hulvane/epilog/internal/base/fsutil"
 	"github.com/hulvane/epilog/internal/consensus"
-	"github.com/hulvane/epilog/internal/model/block"
 	"github.com/hulvane/epilog/internal/replication/applier"
 	"github.com/hulvane/epilog/internal/replication/catchup"
 	"github.com/hulvane/epilog/internal/replication/gossip"
@@ -63,30 +60,20 @@ func (n *Node) Stats() Stats {
 
 // Status returns the node's report on itself. The service adds its readiness.
 func (n *Node) Status() apitypes.Status {
-	staleness := apitypes.ToMilliseconds(n.Staleness())
-	head, stats := n.store.Head(), n.Stats()
-	status := apitypes.Status{
-		Name: n.self.Name, Role: string(n.self.Role), Region: n.self.Region, Version: buildinfo.GetVersion(),
-		StartedAt: n.startTime, LogFormat: block.FormatVersion,
-		Leader: n.peerRegistry.GetLeader().Name, Term: stats.Applier.Term, History: head.History,
-		KnownHistory: n.getKnownHistory(),
-		AppliedIndex: head.Index, KnownCommitIndex: max(head.Index, n.gossip.KnownHead().Index), StalenessMs: staleness,
-		SnapshotsInstalled: stats.Catchup.Receiver.SnapshotsInstalled, ChildCount: stats.Gossip.ChildCount,
-		Disk: n.describeDisk(&stats), Catchup: n.describeCatchup(), Counters: n.sumCounters(&stats),
-		Alarms:                 slices.Concat(n.clones.ListAlarms(), n.listLostWritesAlarms(), n.listBranchAlarms()),
-		CredentialsFingerprint: n.credentials.Fingerprint(),
-	}
+	status, stats := n.describeLocalState(), n.Stats()
+	staleness := status.StalenessMs
+	status.Name, status.Region, status.Leader = n.self.Name, n.self.Region, n.peerRegistry.GetLeader().Name
+	status.KnownCommitIndex = max(status.AppliedIndex, n.gossip.KnownHead().Index)
+	status.SnapshotsInstalled, status.ChildCount = stats.Catchup.Receiver.SnapshotsInstalled, stats.Gossip.ChildCount
+	status.Catchup, status.Counters = n.describeCatchup(), n.sumCounters(&stats)
+	status.CredentialsFingerprint = n.credentials.Fingerprint()
+	status.Alarms = slices.Concat(n.clones.ListAlarms(), listFailure(&n.lostRevocationsFailure), n.listBranchAlarms(),
+		status.Alarms)
 	for _, parent := range stats.Gossip.Parents[:min(len(stats.Gossip.Parents), maxReportedParents)] {
 		status.Parents = append(status.Parents, apitypes.Parent{
 			Name: parent.Name, Region: parent.Region, Loss: stats.Gossip.Loss,
 			RoundTripMs: float64(parent.RoundTrip) / float64(time.Millisecond),
 		})
-	}
-	if n.divergence.hasDiverged(n.store) {
-		status.Alarms = append(status.Alarms, "the local log differs from the signed log of the peers")
-	}
-	if err := n.store.CheckCheckpoints(); err != nil {
-		status.Alarms = append(status.Alarms, err.Error())
 	}
 	// Silence alone is not enough: a sole voter whose sites are down receives nothing, but is current.
 	silence, cause := n.connectivity.MeasureSilence(n.buildObservation())
@@ -137,16 +124,6 @@ func describeVotingFault(raft *consensus.Status, stalenessMs *int64) string {
 	default:
 		return ""
 	}
-}
-
-func (n *Node) describeDisk(stats *Stats) apitypes.Disk {
-	disk := apitypes.Disk{UsedBytes: stats.Store.DiskBytes + stats.Applier.SpoolBytes}
-	disk.FreeBytes, _ = fsutil.MeasureFreeSpace(n.config.DataDirectory) // 0 if it is unknown.
-	if err := cmp.Or(n.store.CheckIntegrity(), stats.Applier.Failure, n.store.CheckCheckpoints(),
-		n.store.CheckSnapshotSpace()); err != nil {
-		disk.Error = err.Error()
-	}
-	return disk
 }
 
 func (n *Node) describeCatchup() *apitypes.Catchup {

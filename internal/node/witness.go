@@ -112,7 +112,7 @@ func Found(config Config) (err error) {
 	if err := config.resolveWitnessPath(); err != nil {
 		return err
 	}
-	n := &Node{config: config}
+	n := &Node{localState: localState{config: config}}
 	defer func() { err = errors.Join(err, n.closeParts()) }()
 	if err := n.loadIdentity(); err != nil {
 		return err

@@ -87,7 +87,7 @@ func (s *Service) VerifyFleet(
 	}
 	ctx, cancel := s.limitWait(ctx, timeout)
 	defer cancel()
-	result, err := s.fleet.VerifyState(ctx, selector)
+	result, err := s.fleet.VerifyState(context.WithValue(ctx, callerKey{}, caller), selector)
 	if result.Verdict == apitypes.VerdictIncomplete && s.draining.Err() != nil {
 		err = errDraining
 	}

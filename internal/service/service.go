@@ -12,6 +12,7 @@ import (
 	"github.com/hulvane/epilog/internal/model/errcode"
 	"github.com/hulvane/epilog/internal/model/kv"
 	"github.com/hulvane/epilog/internal/model/txn"
+	"github.com/hulvane/epilog/internal/replication/follower"
 	"github.com/hulvane/epilog/internal/service/apitypes"
 	"github.com/hulvane/epilog/internal/service/budget"
 	"github.com/hulvane/epilog/internal/store"
@@ -48,6 +49,8 @@ type Config struct {
 	Node   Node
 	Leader forward.Leader
 	Fleet  Fleet
+	// Source, if set, lets followers use this node as their upstream.
+	Source *follower.Source
 	// ClusterID is the same at every node of a cluster, also after a restore.
 	ClusterID string
 	// MaxStaleness, if positive, applies to every read and to CheckReady.
@@ -61,13 +64,13 @@ type Config struct {
 type Service struct {
 	// Budget is shared by all protocols. An adapter authenticates a request, reserves, and then reads it.
 	Budget budget.Budget
-	// ClusterID is that of the Config.
-	ClusterID string
 
+	clusterID    atomic.Value
 	store        *store.Store
 	node         Node
 	leader       forward.Leader
 	fleet        Fleet
+	source       *follower.Source
 	maxStaleness time.Duration
 
 	loopbackCaller *Caller
@@ -90,17 +93,23 @@ type Service struct {
 // New returns a Service.
 func New(config Config) *Service {
 	s := &Service{
-		store: config.Store, node: config.Node, leader: config.Leader, fleet: config.Fleet,
+		store: config.Store, node: config.Node, leader: config.Leader, fleet: config.Fleet, source: config.Source,
 		maxStaleness:   config.MaxStaleness,
-		ClusterID:      config.ClusterID,
 		loopbackCaller: newLoopbackCaller(config.AnonymousRead),
 		callers:        map[secretHash]*Caller{},
 		tokenLookups:   rate.NewLimiter(tokenLookupsPerSecond, tokenLookupsPerSecond),
 		Budget:         budget.New(),
 	}
+	s.SetClusterID(config.ClusterID)
 	s.draining, s.startDrain = context.WithCancel(context.Background())
 	return s
 }
+
+// GetClusterID returns Config.ClusterID, or the last argument of SetClusterID.
+func (s *Service) GetClusterID() string { return s.clusterID.Load().(string) }
+
+// SetClusterID is for a follower with an empty data directory, which learns its cluster from its first upstream.
+func (s *Service) SetClusterID(clusterID string) { s.clusterID.Store(clusterID) }
 
 var errDraining = errcode.New(errcode.NotReady, "the node is shutting down")
 

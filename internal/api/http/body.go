@@ -84,7 +84,8 @@ func (x *exchange) openBody(subject string, limit, memoryPerByte int64) (body io
 		}
 	}
 	share := x.service.Budget.Writes
-	if x.access == AccessReader {
+	// The polls of followers must not wait behind large writes.
+	if x.access == AccessReader || x.access == AccessFollower && limit <= maxJSONBodySize {
 		share = x.service.Budget.Reads
 	}
 	x.useShare(share)

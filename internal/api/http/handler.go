@@ -29,6 +29,8 @@ type Config struct {
 	NewLatencyRecorder func(endpoint string) func(time.Duration)
 	// ObserveWatch, if set, is called with the context of each request that has opened a watch.
 	ObserveWatch func(context.Context)
+	// ObserveFollower is the same for a request that streams to a follower.
+	ObserveFollower func(context.Context)
 }
 
 // Mount attaches a handler for GET and HEAD requests.
@@ -47,6 +49,8 @@ const (
 	AccessAdmin Access = iota
 	AccessWriter
 	AccessReader
+	// AccessFollower is for the routes that replicate to a follower.
+	AccessFollower
 	// AccessRoster is for the routes that describe other nodes.
 	AccessRoster
 	// AccessStatus is for the routes that hold no stored data. They are open on loopback.
@@ -73,10 +77,10 @@ type route struct {
 // Handler is an http.Handler. It does its own routing, because http.ServeMux
 // cleans paths and keys are never normalized.
 type Handler struct {
-	service      *service.Service
-	isLoopback   bool
-	routes       []route
-	observeWatch func(context.Context)
+	service                       *service.Service
+	isLoopback                    bool
+	routes                        []route
+	observeWatch, observeFollower func(context.Context)
 	// requestCount and errorCounts count all requests and the failed ones.
 	requestCount atomic.Uint64
 	errorCounts  map[errcode.Code]*atomic.Uint64
@@ -87,6 +91,7 @@ func New(config Config) *Handler {
 	h := &Handler{
 		service: config.Service, isLoopback: config.IsLoopback, routes: buildRoutes(),
 		errorCounts: map[errcode.Code]*atomic.Uint64{}, observeWatch: config.ObserveWatch,
+		observeFollower: config.ObserveFollower,
 	}
 	for code := range statusByCode {
 		h.errorCounts[code] = new(atomic.Uint64)
@@ -151,15 +156,18 @@ type exchange struct {
 	// isBodyConsumed is set once the request body has been read to its end.
 	isBodyConsumed bool
 	bodyDeadline   time.Time
-	// observeWatch is Config.ObserveWatch.
-	observeWatch func(context.Context)
+	// These are Config.ObserveWatch and Config.ObserveFollower.
+	observeWatch, observeFollower func(context.Context)
 }
 
 // ServeHTTP implements http.Handler.
 func (h *Handler) ServeHTTP(writer http.ResponseWriter, request *http.Request) {
 	h.requestCount.Add(1)
 	writer.Header()["X-Content-Type-Options"] = noSniff
-	x := &exchange{service: h.service, writer: writer, request: request, observeWatch: h.observeWatch}
+	x := &exchange{
+		service: h.service, writer: writer, request: request,
+		observeWatch: h.observeWatch, observeFollower: h.observeFollower,
+	}
 	matched, err := h.findRoute(x)
 	if err == nil {
 		if err = h.serveRoute(x, matched); err == nil {
@@ -185,7 +193,7 @@ func (h *Handler) serveRoute(x *exchange, matched *route) (err error) {
 		return err
 	}
 	if matched.method != http.MethodGet { // The index of a write belongs to this cluster, as does that of a read.
-		x.writer.Header().Set(apitypes.HeaderCluster, h.service.ClusterID)
+		x.writer.Header().Set(apitypes.HeaderCluster, h.service.GetClusterID())
 	}
 	if !matched.isMount {
 		if x.query, err = parseQuery(x.request.URL.RawQuery, matched.parameters); err != nil {
@@ -283,6 +291,8 @@ func (h *Handler) authorize(x *exchange) (err error) {
 	switch x.access {
 	case AccessReader:
 		return x.caller.CheckReader()
+	case AccessFollower:
+		return h.service.AuthorizeFollower(x.caller)
 	case AccessRoster:
 		return x.caller.CheckRosterReader()
 	case AccessWriter:

@@ -64,7 +64,7 @@ func (x *exchange) parseTagList(name string) (*tagList, error) {
 		isWeak, tag := parts[1] != "", parts[2]
 		digits, _, _ := strings.Cut(tag[1:], "-")
 		modIndex, _ := strconv.ParseUint(digits, 10, 64)
-		isIssued := modIndex > 0 && tag == formatEntityTag(x.service.ClusterID, modIndex)
+		isIssued := modIndex > 0 && tag == formatEntityTag(x.service.GetClusterID(), modIndex)
 		// If-Match uses the strong comparison, which no weak tag passes.
 		if isIssued && (!isWeak || name == headerIfNoneMatch) {
 			list.modIndexes = append(list.modIndexes, modIndex)
@@ -106,7 +106,7 @@ func (x *exchange) parsePreconditions(matched *route) (err error) {
 // checkReadPreconditions sets the ETag of an existing key. If isAnswered, it has sent 304.
 func (x *exchange) checkReadPreconditions(modIndex uint64) (isAnswered bool, err error) {
 	header := x.writer.Header()
-	header["Etag"] = []string{formatEntityTag(x.service.ClusterID, modIndex)}
+	header["Etag"] = []string{formatEntityTag(x.service.GetClusterID(), modIndex)}
 	if required := x.preconditions.ifMatch; required != nil && !required.matchesIndex(modIndex) {
 		return false, errcode.New(errcode.ConditionFailed, "%s is false: the key was last put at index %d",
 			headerIfMatch, modIndex)

@@ -24,7 +24,7 @@ func (f *fixture) sendWithHeaders(method, path, body string, header http.Header)
 // The model is section 13.2.2 of RFC 9110. It knows entity tags only as the strings that GET has returned.
 func TestPreconditionsOnAKeyFollowRFC9110(t *testing.T) {
 	f, random := newFixture(t), rand.New(rand.NewPCG(1, 2))
-	seenTags := []string{`"x"`, `"a,b"`, `""`, formatEntityTag("other", 2), formatEntityTag(f.Service.ClusterID, 0)}
+	seenTags := []string{`"x"`, `"a,b"`, `""`, formatEntityTag("other", 2), formatEntityTag(f.Service.GetClusterID(), 0)}
 	var currentTag, currentValue string
 	drawList := func() (tags []string) {
 		if random.IntN(5) == 0 {

@@ -27,11 +27,11 @@ func validateKey(key []byte) error { return txn.ValidateOp(&kv.Op{Kind: kv.Delet
 // checkCluster refuses a min_index that belongs to another cluster, instead of waiting for it.
 func (x *exchange) checkCluster() error {
 	expected := x.request.Header.Get(apitypes.HeaderCluster)
-	if expected == "" || expected == x.service.ClusterID || !x.query.Has("min_index") {
+	if expected == "" || expected == x.service.GetClusterID() || !x.query.Has("min_index") {
 		return nil
 	}
 	return errcode.New(errcode.HistoryMismatch, "min_index belongs to cluster %.100q, but this node to %q", expected,
-		x.service.ClusterID)
+		x.service.GetClusterID())
 }
 
 // openRead reports an invalid parameter, or opens the state that options select

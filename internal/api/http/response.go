@@ -55,7 +55,7 @@ var statusByCode = map[errcode.Code]int{
 }
 
 func (x *exchange) setFreshness(freshness service.Freshness) {
-	values := []string{strconv.FormatUint(freshness.Index, 10), "unknown", x.service.ClusterID}
+	values := []string{strconv.FormatUint(freshness.Index, 10), "unknown", x.service.GetClusterID()}
 	if milliseconds := apitypes.ToMilliseconds(freshness.Staleness, freshness.IsStalenessKnown); milliseconds != nil {
 		values[1] = strconv.FormatInt(*milliseconds, 10)
 	} else if estimate := apitypes.ToMilliseconds(x.service.EstimateStaleness()); estimate != nil &&

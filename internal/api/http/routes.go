@@ -36,6 +36,7 @@ func buildRoutes() []route {
 	add("GET /v1/keys", AccessReader, read+"index prefix limit after before", serveKeys)
 	add("GET /v1/caller", AccessReader, "", serveCaller)
 	add("GET /v1/backup", AccessAdmin, read, serveBackup)
+	add("POST "+service.FollowPathPrefix+"*", AccessFollower, service.FollowTimeoutParameter, serveFollower)
 
 	add("GET /healthz", AccessPublic, "", serveHealth)
 	add("GET /readyz", AccessPublic, "", serveReadiness)

@@ -28,7 +28,7 @@ const (
 )
 
 // Config is a node's settings. Each field is both a key of ConfigFile and a flag
-// of `epilog voter` and `epilog replica`; its help tag documents it.
+// of `epilog voter`, `epilog replica` and `epilog follower`; its help tag documents it.
 type Config struct {
 	BundleDir string `yaml:"bundle-dir,omitempty" type:"path" placeholder:"DIR" help:"Directory with the node's credentials and genesis.json (default: that of --config)."`
 	DataDir   string `yaml:"data-dir,omitempty" type:"path" placeholder:"DIR" help:"Directory for replicated state."`
@@ -39,12 +39,18 @@ type Config struct {
 	FailureDomain string `yaml:"failure-domain,omitempty" group:"Peers:" help:"Nodes with the same label avoid each other as peers (default: the host of --address)."`
 	UplinkMbit    int    `yaml:"uplink-mbit,omitempty" group:"Peers:" help:"Capacity of the node's link in Mbit/s (default: 1000 for a voter, 200 for a replica)."`
 
+	Upstream  AddressList `yaml:"upstream,omitempty" group:"Upstream:" placeholder:"HOST:PORT" help:"HTTP listeners of the nodes to follow, as addresses or URLs, in order of preference. Each address of a name counts."`
+	TokenFile string      `yaml:"token-file,omitempty" group:"Upstream:" type:"path" placeholder:"FILE" help:"File that holds the token with which to follow. It is read again for each request."`
+	Name      string      `yaml:"name,omitempty" group:"Upstream:" help:"Name of this server (default: the host's)."`
+	TLSCA     string      `yaml:"tls-ca,omitempty" name:"tls-ca" group:"Upstream:" type:"path" placeholder:"FILE" help:"Authority of the upstreams' --tls-cert (default: the system's)."`
+	ClusterCA string      `yaml:"cluster-ca,omitempty" name:"cluster-ca" group:"Upstream:" type:"path" placeholder:"FILE" help:"The cluster's ca.pem, with which to verify the voters' signatures (default: the one that the upstream sends)."`
+
 	HTTP     string `yaml:"http,omitempty" name:"http" group:"Clients:" default:"127.0.0.1:7100" help:"Address of the HTTP API and the dashboard."`
 	TLSCert  string `yaml:"tls-cert,omitempty" name:"tls-cert" group:"Clients:" type:"path" placeholder:"FILE" help:"Certificate of the client listeners. Required on an address other than loopback."`
 	TLSKey   string `yaml:"tls-key,omitempty" name:"tls-key" group:"Clients:" type:"path" placeholder:"FILE" help:"Private key of --tls-cert."`
 	RESP     string `yaml:"resp,omitempty" name:"resp" group:"Clients:" placeholder:"HOST:PORT" help:"Address of the Redis protocol (default: off)."`
 	Etcd     string `yaml:"etcd,omitempty" group:"Clients:" placeholder:"HOST:PORT" help:"Address of the etcd v3 protocol (default: off)."`
-	EtcdMode string `yaml:"etcd-mode,omitempty" group:"Clients:" enum:",local,cache,linearizable" default:"" placeholder:"MODE" help:"Contract of --etcd: local (local reads, no writes), cache (the same, but current while connected) or linearizable (etcd's own; a voter's default). A replica must choose."`
+	EtcdMode string `yaml:"etcd-mode,omitempty" group:"Clients:" enum:",local,cache,linearizable" default:"" placeholder:"MODE" help:"Contract of --etcd: local (local reads, no writes), cache (the same, but current while connected) or linearizable (etcd's own; a voter's default). A replica or a follower must choose."`
 
 	Metrics    string `yaml:"metrics,omitempty" group:"Clients:" placeholder:"HOST:PORT" help:"Address that serves only /metrics, without TLS or a token. It reveals no keys (default: off)."`
 	RESPSocket string `yaml:"resp-socket,omitempty" name:"resp-socket" group:"Clients:" type:"path" placeholder:"FILE" help:"Unix socket of the Redis protocol, open to the node's user and group (default: off)."`
@@ -105,13 +111,13 @@ func (c *Config) FindValue(key string) (text string, found bool) {
 // BuildNodeConfig validates c and converts it for node.Open.
 func (c *Config) BuildNodeConfig(role peer.Role) (node.Config, error) {
 	switch {
-	case c.BundleDir == "":
+	case c.BundleDir == "" && role != peer.Follower:
 		return node.Config{}, errors.New(
 			"no bundle is given; pass --config with the epilog.yaml that `epilog init` or `epilog site add` wrote")
 	case c.DataDir == "":
 		return node.Config{}, errors.New(
 			"data-dir is not set; pass --data-dir, set EPILOG_DATA_DIR, or add data-dir to the configuration file")
-	case c.Address == "":
+	case c.Address == "" && role != peer.Follower:
 		return node.Config{}, errors.New(
 			"address is not set; pass --address with the host:port at which peers reach this node")
 	case min(c.UplinkMbit, c.MaxLogMbit, c.MaxKeysPerSecond) < 0 || min(c.LogRetention, c.MaxStaleness) < 0:

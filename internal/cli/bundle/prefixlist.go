@@ -25,11 +25,7 @@ func (l PrefixList) String() string {
 
 // UnmarshalYAML accepts a sequence, or a string of prefixes separated by commas.
 func (l *PrefixList) UnmarshalYAML(value *yaml.Node) error {
-	if value.Kind == yaml.ScalarNode {
-		*l = strings.FieldsFunc(value.Value, func(r rune) bool { return r == ',' })
-		return nil
-	}
-	if err := value.Decode((*[]string)(l)); err != nil {
+	if err := (*AddressList)(l).UnmarshalYAML(value); err != nil || value.Kind == yaml.ScalarNode {
 		return err
 	}
 	_, err := l.parsePrefixes() // A flag would drop a final empty element.

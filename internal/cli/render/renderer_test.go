@@ -322,7 +322,8 @@ func TestEmptyPrefixOfAnotherClusterKeepsTheFile(t *testing.T) {
 		isRenderRestarted bool
 	}{{"", 0, false}, {"rebuilt", 0, false}, {"rebuilt", 5, false}, {"rebuilt", 5, true}} {
 		old, rebuilt, path := startNode(t), startNode(t), filepath.Join(t.TempDir(), "map")
-		old.Service.ClusterID, rebuilt.Service.ClusterID = "old", test.rebuiltID
+		old.Service.SetClusterID("old")
+		rebuilt.Service.SetClusterID(test.rebuiltID)
 		old.CommitOps(blocktest.Put("p/a", "old"))
 		renderer := old.newRenderer(path)
 		testutil.RequireNoError(t, renderer.RenderOnce(t.Context()))

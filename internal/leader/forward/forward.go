@@ -49,6 +49,8 @@ type Route struct {
 	IsLocal bool
 	// Address is the leader's consensus address, unless IsLocal.
 	Address netip.AddrPort
+	// Upstream replaces Address on a follower. It names the node that passes requests on to the leader.
+	Upstream string
 }
 
 // errNoResponse reports that a request may have reached the leader.

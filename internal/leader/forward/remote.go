@@ -1,6 +1,7 @@
 package forward
 
 import (
+	"cmp"
 	"context"
 	"encoding/json"
 	"errors"
@@ -48,8 +49,9 @@ var ErrLeaderOutdated = &errcode.Error{
 
 // remoteLeader is the calling side of the protocol.
 type remoteLeader struct {
-	endpoint *transport.Endpoint
-	path     path
+	endpoint     *transport.Endpoint
+	callUpstream UpstreamCaller
+	path         path
 }
 
 // startRequest returns the header of a request, with room for argumentSize more bytes.
@@ -129,7 +131,7 @@ func (l remoteLeader) sendCall(ctx context.Context, request []byte, readResponse
 	reader := wire.NewReader(response)
 	readResponse(reader)
 	if err := reader.Finish(); err != nil {
-		return fmt.Errorf("%w at %s: %w", errNoResponse, l.path.Address, err)
+		return fmt.Errorf("%w at %s: %w", errNoResponse, cmp.Or(l.path.Upstream, l.path.Address.String()), err)
 	}
 	return nil
 }
@@ -137,6 +139,9 @@ func (l remoteLeader) sendCall(ctx context.Context, request []byte, readResponse
 // exchangeBytes fails with the leader's error, with NoQuorum if request was not sent,
 // or with errNoResponse.
 func (l remoteLeader) exchangeBytes(ctx context.Context, request []byte) ([]byte, error) {
+	if l.path.Upstream != "" {
+		return l.exchangeWithUpstream(ctx, request)
+	}
 	response, err := l.endpoint.Call(ctx, l.path.Address, transport.ChannelForward, request)
 	refusal, isFromLeader := errors.AsType[*errcode.Error](err)
 	// A relay has already replaced the leader's message with that of ErrLeaderOutdated.

@@ -37,21 +37,24 @@ type Config struct {
 	GetRoute func() Route
 	// ListVoters returns the consensus addresses of the other voters.
 	ListVoters func() []netip.AddrPort
+
+	callUpstream UpstreamCaller
 }
 
 // Router is a Leader that passes each operation to the current leader.
 type Router struct {
-	requestIDs requestid.Generator
-	local      LocalLeader
-	endpoint   *transport.Endpoint
-	finder     pathFinder
-	limiter    limiter
+	requestIDs   requestid.Generator
+	local        LocalLeader
+	endpoint     *transport.Endpoint
+	callUpstream UpstreamCaller
+	finder       pathFinder
+	limiter      limiter
 }
 
 // NewRouter returns a Router. On a voter, it also answers the calls that other nodes
 // forward to config.Endpoint.
 func NewRouter(config Config) *Router {
-	r := &Router{local: config.Local, endpoint: config.Endpoint}
+	r := &Router{local: config.Local, endpoint: config.Endpoint, callUpstream: config.callUpstream}
 	r.finder = pathFinder{
 		getRoute: config.GetRoute, listVoters: config.ListVoters, probePath: r.probePath,
 		watched: map[path]watchedPath{},
@@ -151,14 +154,18 @@ func (r *Router) getLeader(through path) Leader {
 	if through.IsLocal {
 		return r.local
 	}
-	return remoteLeader{endpoint: r.endpoint, path: through}
+	return r.getRemoteLeader(through)
+}
+
+func (r *Router) getRemoteLeader(through path) remoteLeader {
+	return remoteLeader{endpoint: r.endpoint, callUpstream: r.callUpstream, path: through}
 }
 
 func (r *Router) probePath(ctx context.Context, through path) bool {
 	if through.IsLocal {
 		return r.local.IsLeading()
 	}
-	return remoteLeader{endpoint: r.endpoint, path: through}.sendProbe(ctx) == nil
+	return r.getRemoteLeader(through).sendProbe(ctx) == nil
 }
 
 type attemptFunc func(ctx context.Context, through path) (isRetryable bool, err error)
@@ -193,6 +200,8 @@ func (r *Router) callLeader(ctx context.Context, attempt attemptFunc) error {
 // attemptOnce runs attempt, and cancels it if it is slow and another path is found.
 func (r *Router) attemptOnce(ctx context.Context, through path, attempt attemptFunc) (isRetryable bool, err error) {
 	switch {
+	case through == path{} && r.callUpstream != nil:
+		return false, errNoUpstream
 	case through == path{}:
 		return false, errNoLeader
 	case through.IsLocal:

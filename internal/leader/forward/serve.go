@@ -17,22 +17,26 @@ import (
 // nothing: the leader authorizes the client's token.
 func (r *Router) serveCall(ctx context.Context, from transport.Identity, request []byte) (response []byte, err error) {
 	reader := wire.NewReader(request)
-	if version := reader.Byte(); version != formatVersion {
-		reader.Failf("format version %d, expected %d", version, formatVersion)
-	}
-	mayRelay, method := reader.Bool(), reader.Enum(methodIssueDeadline)
+	mayRelay, method := readHeader(reader)
 	if mayRelay && reader.Err() == nil && !r.local.IsLeading() {
 		response, err = r.relayCall(ctx, method, request)
 	} else {
 		if method == methodWrite {
 			r.local.CountWrite(from.Name)
 		}
-		response, err = r.answerCall(ctx, method, reader)
+		response, err = answerCall(ctx, r.local, r.local.IsLeading, method, reader)
 	}
 	if err != nil {
 		return nil, errcode.From(err)
 	}
 	return response, nil
+}
+
+func readHeader(reader *wire.Reader) (mayRelay bool, method byte) {
+	if version := reader.Byte(); version != formatVersion {
+		reader.Failf("format version %d, expected %d", version, formatVersion)
+	}
+	return reader.Bool(), reader.Enum(methodIssueDeadline)
 }
 
 // relayCall makes one attempt to pass request to the leader. The origin retries.
@@ -46,7 +50,7 @@ func (r *Router) relayCall(ctx context.Context, method byte, request []byte) (re
 		if method == methodChangeMembers || method == methodChangeMembersAndRevoke {
 			attemptContext = ctx // See ChangeMembers.
 		}
-		response, err = remoteLeader{endpoint: r.endpoint, path: through}.exchangeBytes(attemptContext, request)
+		response, err = r.getRemoteLeader(through).exchangeBytes(attemptContext, request)
 		return false, err
 	})
 	if errors.Is(err, errNoResponse) {
@@ -55,11 +59,13 @@ func (r *Router) relayCall(ctx context.Context, method byte, request []byte) (re
 	return response, err
 }
 
-func (r *Router) answerCall(ctx context.Context, method byte, arguments *wire.Reader) ([]byte, error) {
+func answerCall(
+	ctx context.Context, leader Leader, isLeading func() bool, method byte, arguments *wire.Reader,
+) ([]byte, error) {
 	switch method {
 	case methodWrite:
 		if request := txn.ReadRequest(arguments); arguments.Finish() == nil {
-			result, err := r.local.Write(ctx, request)
+			result, err := leader.Write(ctx, request)
 			response := wire.AppendBool(wire.AppendUvarints(nil, result.Index), result.Modified)
 			if response = wire.AppendBool(response, result.ConditionFailed); err != nil || result.Outcome == nil {
 				return response, err
@@ -69,17 +75,17 @@ func (r *Router) answerCall(ctx context.Context, method byte, arguments *wire.Re
 		}
 	case methodReadPosition:
 		if arguments.Finish() == nil {
-			position, err := r.local.ReadPosition(ctx)
+			position, err := leader.ReadPosition(ctx)
 			return block.AppendPosition(nil, position), err
 		}
 	case methodFetchTime:
 		if arguments.Finish() == nil {
-			now, err := r.local.FetchTime(ctx)
+			now, err := leader.FetchTime(ctx)
 			return wire.AppendUvarints(nil, uint64(now.UnixNano())), err
 		}
 	case methodIssueDeadline:
 		if arguments.Finish() == nil {
-			deadline, err := r.local.IssueDeadline(ctx)
+			deadline, err := leader.IssueDeadline(ctx)
 			return requestid.AppendDeadline(nil, deadline), err
 		}
 	case methodChangeMembers, methodChangeMembersAndRevoke:
@@ -89,14 +95,14 @@ func (r *Router) answerCall(ctx context.Context, method byte, arguments *wire.Re
 		change.RequestID, change.ChangeDigest = message.RequestID, message.ChangeDigest
 		change.Deadline = message.Deadline
 		if arguments.Finish() == nil {
-			members, err := r.local.ChangeMembers(ctx, change)
+			members, err := leader.ChangeMembers(ctx, change)
 			if err != nil {
 				return nil, err
 			}
 			return json.Marshal(members)
 		}
 	case methodProbe:
-		if !r.local.IsLeading() {
+		if !isLeading() {
 			return nil, errNoLeader
 		}
 		if arguments.Finish() == nil {

@@ -24,6 +24,18 @@ type Hash [sha256.Size]byte
 
 func (h Hash) String() string { return hex.EncodeToString(h[:]) }
 
+// MarshalText implements encoding.TextMarshaler.
+func (h Hash) MarshalText() ([]byte, error) { return hex.AppendEncode(nil, h[:]), nil }
+
+// UnmarshalText implements encoding.TextUnmarshaler.
+func (h *Hash) UnmarshalText(text []byte) error {
+	if len(text) != hex.EncodedLen(len(h)) {
+		return fmt.Errorf("a hash has %d hexadecimal digits, expected %d", len(text), hex.EncodedLen(len(h)))
+	}
+	_, err := hex.Decode(h[:], text)
+	return err
+}
+
 // ReadHash reads a Hash.
 func ReadHash(reader *wire.Reader) (hash Hash) {
 	copy(hash[:], reader.Fixed(len(hash)))
@@ -45,12 +57,12 @@ type Verifier interface {
 // Position identifies the state after one block.
 type Position struct {
 	// History grows with each restore from a backup, and each vouch. The higher one wins.
-	History uint64
+	History uint64 `json:"history"`
 	// Sequence counts blocks.
-	Sequence uint64
+	Sequence uint64 `json:"sequence"`
 	// Index counts modifying transactions. It is the index that clients see.
-	Index uint64
-	Hash  Hash
+	Index uint64 `json:"index"`
+	Hash  Hash   `json:"hash"`
 }
 
 // Origin is the position of an empty store. Its index is 1, as in etcd.

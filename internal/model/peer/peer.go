@@ -5,10 +5,11 @@ import "net/netip"
 // Role is what a node's certificate allows it to do.
 type Role string
 
-// The two roles. A voter is also a replica.
+// The roles. A voter is also a replica. A follower has no certificate, and is no peer.
 const (
-	Voter   Role = "voter"
-	Replica Role = "replica"
+	Voter    Role = "voter"
+	Replica  Role = "replica"
+	Follower Role = "follower"
 )
 
 // Info is what a node needs to choose and contact a peer. It is a hint: only

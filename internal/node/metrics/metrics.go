@@ -36,10 +36,19 @@ type Registry struct {
 
 // NewRegistry returns the metrics of localNode, the Go runtime and the process.
 func NewRegistry(localNode *node.Node) *Registry {
+	return newProcessRegistry(func(output sampleWriter) { writeNode(output, localNode) })
+}
+
+// NewFollowerRegistry is NewRegistry for a follower.
+func NewFollowerRegistry(localNode *node.Follower) *Registry {
+	return newProcessRegistry(func(output sampleWriter) { writeFollower(output, localNode) })
+}
+
+func newProcessRegistry(writeSamples func(sampleWriter)) *Registry {
 	r := newEmptyRegistry()
 	r.registry.MustRegister(collectors.NewGoCollector(),
 		collectors.NewProcessCollector(collectors.ProcessCollectorOpts{}))
-	r.addCollector(func(output sampleWriter) { writeNode(output, localNode) })
+	r.addCollector(writeSamples)
 	return r
 }
 

@@ -9,6 +9,7 @@ import (
 	"github.com/hulvane/epilog/internal/model/peer"
 	"github.com/hulvane/epilog/internal/node"
 	"github.com/hulvane/epilog/internal/replication/catchup"
+	"github.com/hulvane/epilog/internal/replication/follower"
 	"github.com/hulvane/epilog/internal/replication/gossip"
 	"github.com/hulvane/epilog/internal/replication/membership"
 	"github.com/hulvane/epilog/internal/service"
@@ -19,15 +20,9 @@ import (
 
 func writeNode(w sampleWriter, localNode *node.Node) {
 	status, stats := localNode.Service().GetStatus(), localNode.Stats()
-	writeStatus(w, &status)
+	writeLocalState(w, localNode.Service(), &status, &stats.Store, localNode.GetSourceStats())
 	w.addGauge("certificate_expiry_timestamp_seconds", "When the node's peer certificate or its authority expires.",
 		float64(stats.CertificateExpiry.Unix()))
-	if expiry, found := localNode.Service().FindNextTokenExpiry(); found {
-		w.addGauge("token_expiry_timestamp_seconds", "When the next token expires; absent if none will.",
-			float64(expiry.Unix()))
-	}
-	writeService(w, localNode.Service().Stats())
-	writeStore(w, &stats.Store)
 	// Gossip forgets a divergence at a restart.
 	stats.Gossip.IsDiverged = stats.Gossip.IsDiverged || status.NotReadyReason == apitypes.ReasonDiverged
 	writeGossip(w, &stats.Gossip)
@@ -43,6 +38,32 @@ func writeNode(w sampleWriter, localNode *node.Node) {
 			w.addGauge("site_maintenance", "1 for each site that is expected to be down.", 1, "name", name)
 		}
 	}
+}
+
+func writeFollower(w sampleWriter, localNode *node.Follower) {
+	status, stats := localNode.Service().GetStatus(), localNode.Stats()
+	writeLocalState(w, localNode.Service(), &status, &stats.Store, localNode.GetSourceStats())
+	w.addFlag("upstream_connected", "1 while the follower has a stream.", stats.Upstream.Upstream != "")
+	w.addCounter("upstream_sessions_total", "Times that the follower has opened a stream or moved it.",
+		stats.Upstream.SessionCount)
+	w.addCounter("upstream_received_bytes_total", "Bytes of the follower's streams.", stats.Upstream.ReceivedBytes)
+	w.addFlag("upstream_snapshot_active", "1 while the follower loads a snapshot.", status.Catchup != nil)
+}
+
+// writeLocalState writes the metrics of every kind of node.
+func writeLocalState(
+	w sampleWriter, nodeService *service.Service, status *apitypes.Status, stored *store.Stats,
+	source follower.SourceStats,
+) {
+	writeStatus(w, status)
+	if expiry, found := nodeService.FindNextTokenExpiry(); found {
+		w.addGauge("token_expiry_timestamp_seconds", "When the next token expires; absent if none will.",
+			float64(expiry.Unix()))
+	}
+	writeService(w, nodeService.Stats())
+	writeStore(w, stored)
+	w.addGauge("follower_streams", "Followers that take the log from this node.", float64(source.StreamCount))
+	w.addCounter("follower_sent_bytes_total", "Bytes of log and snapshots sent to followers.", source.SentBytes)
 }
 
 func writeStatus(w sampleWriter, status *apitypes.Status) {

@@ -44,6 +44,7 @@ func limitConnections(server *http.Server, socket net.Listener, maxCount int) *c
 		l.recordState(connection, state)
 	}
 	server.ConnContext = func(ctx context.Context, connection net.Conn) context.Context {
+		ctx = context.WithValue(ctx, connectionKey{}, connection)
 		return context.WithValue(ctx, exemptionKey{}, func() { l.recordState(connection, http.StateHijacked) })
 	}
 	return l

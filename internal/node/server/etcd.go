@@ -8,7 +8,8 @@ import (
 )
 
 // errEtcdModeRequired replaces a default: one mode gives old answers, and the other stops a site that is cut off.
-var errEtcdModeRequired = errors.New(`a replica's etcd listener needs etcd-mode. With "local" it refuses writes and ` +
+var errEtcdModeRequired = errors.New(`the etcd listener of a replica or a follower needs etcd-mode. ` +
+	`With "local" it refuses writes and ` +
 	`answers every read locally, even a linearizable one, so a site that is cut off keeps serving old values. ` +
 	`With "cache" such a read first waits for the newest commit, unless the site is cut off. ` +
 	`With "linearizable" it keeps etcd's contract, so such reads fail while no leader is reachable`)

@@ -36,7 +36,7 @@ func (c *Config) selectSchedulerSettings(coreCount int) schedulerSettings {
 		settings.threadCount += respapi.SpareProcessorCount
 	}
 	settings.threadCount = max(settings.threadCount, minThreadCount)
-	if c.Node.Role == peer.Replica && coreCount <= maxSmallCoreCount {
+	if c.Node.Role != peer.Voter && coreCount <= maxSmallCoreCount {
 		settings.timerSlack = replicaTimerSlack
 	}
 	return settings

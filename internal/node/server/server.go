@@ -28,6 +28,8 @@ const (
 // Config configures Run.
 type Config struct {
 	Node node.Config
+	// Follower is set if the role of Node is peer.Follower.
+	Follower *node.FollowerConfig
 	// HTTP is the host:port of the HTTP API. It defaults to DefaultHTTPAddress.
 	HTTP string
 	// RESP is the host:port of the Redis protocol, and RESPSocket the path of a Unix
@@ -80,10 +82,32 @@ func (c *Config) listProtocols() []protocol {
 	}
 }
 
+// openedNode is a voter, a replica or a follower.
+type openedNode struct {
+	service *service.Service
+	metrics *metrics.Registry
+	run     func(context.Context) error
+}
+
+func (c *Config) openNode() (*openedNode, error) {
+	if c.Follower != nil {
+		opened, err := node.OpenFollower(c.Node, *c.Follower)
+		if err != nil {
+			return nil, err
+		}
+		return &openedNode{opened.Service(), metrics.NewFollowerRegistry(opened), opened.Run}, nil
+	}
+	opened, err := node.Open(c.Node)
+	if err != nil {
+		return nil, err
+	}
+	return &openedNode{opened.Service(), metrics.NewRegistry(opened), opened.Run}, nil
+}
+
 // Run serves until ctx ends or a part fails. It then lets the open requests
 // finish before it stops the node, so that a graceful stop fails none of them.
 func Run(ctx context.Context, config Config) error {
-	if config.Node.Role == peer.Replica && config.Etcd != "" && config.EtcdMode == "" {
+	if config.Node.Role != peer.Voter && config.Etcd != "" && config.EtcdMode == "" {
 		return errEtcdModeRequired
 	}
 	limitGarbage(ctx)
@@ -95,9 +119,9 @@ func Run(ctx context.Context, config Config) error {
 			opened.Close()
 		}
 	}()
-	var localNode *node.Node
+	var localNode *openedNode
 	if err == nil {
-		localNode, err = RetryWhileDiskFails(ctx, logger, func() (*node.Node, error) { return node.Open(config.Node) })
+		localNode, err = RetryWhileDiskFails(ctx, logger, config.openNode)
 	}
 	if err != nil && errors.Is(err, ctx.Err()) {
 		return nil
@@ -110,10 +134,10 @@ func Run(ctx context.Context, config Config) error {
 	nodeContext, stopNode := context.WithCancel(context.WithoutCancel(ctx))
 	nodeResult := make(chan error, 1)
 	go func() {
-		nodeResult <- localNode.Run(nodeContext)
+		nodeResult <- localNode.run(nodeContext)
 		stop(nil)
 	}()
-	shared := &backend{service: localNode.Service(), metrics: metrics.NewRegistry(localNode), logger: logger}
+	shared := &backend{service: localNode.service, metrics: localNode.metrics, logger: logger}
 	frontends := make([]frontend, len(listeners))
 	for i, opened := range listeners {
 		frontends[i] = opened.newFrontend(shared, opened)
@@ -128,7 +152,7 @@ func Run(ctx context.Context, config Config) error {
 	if cause := context.Cause(ctx); errors.Is(cause, errListenerFailed) {
 		err = cause
 	}
-	localNode.Service().Drain()
+	localNode.service.Drain()
 	drainFrontends(frontends, logger)
 	stopNode()
 	return errors.Join(err, <-nodeResult)

@@ -6,6 +6,7 @@ import (
 	"net/netip"
 	"time"
 
+	"github.com/hulvane/epilog/internal/base/bootclock"
 	"github.com/hulvane/epilog/internal/model/block"
 	"github.com/hulvane/epilog/internal/model/peer"
 	"github.com/hulvane/epilog/internal/replication/capacity"
@@ -13,7 +14,7 @@ import (
 
 // maintenanceInterval is the resolution of every timeout except those of repair and
 // pacing, which have their own deadlines.
-const maintenanceInterval = 50 * time.Millisecond
+const maintenanceInterval = bootclock.MaxRefreshInterval
 
 // starvationHoldTime bridges the moments in which a starved host runs without a pause.
 const starvationHoldTime = time.Second

@@ -8,6 +8,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/hulvane/epilog/internal/base/bootclock"
 	"github.com/hulvane/epilog/internal/model/block"
 	"github.com/hulvane/epilog/internal/model/block/blocktest"
 	"github.com/hulvane/epilog/internal/model/peer"
@@ -99,7 +100,7 @@ func TestStalenessCountsFromProbeAndWaitsForStore(t *testing.T) {
 	core.NoteApplied(4*time.Second, first.Position())
 	response.confirmedAge = 0
 	core.HandleDatagram(4*time.Second, testPeer, appendReply(nil, &response))
-	if staleness, _ := core.Staleness(4 * time.Second); staleness != addDriftMargin(5*time.Second) {
+	if staleness, _ := core.Staleness(4 * time.Second); staleness != bootclock.AddDriftMargin(5*time.Second) {
 		t.Errorf("staleness = %v, expected 5s and the drift margin", staleness)
 	}
 }

@@ -7,6 +7,7 @@ import (
 	"slices"
 	"time"
 
+	"github.com/hulvane/epilog/internal/base/bootclock"
 	"github.com/hulvane/epilog/internal/model/peer"
 	"github.com/hulvane/epilog/internal/transport"
 )
@@ -88,7 +89,7 @@ func (v *voterClock) computeAsOf(p *proof) time.Duration {
 	if v == nil {
 		return minTime
 	}
-	return max(v.convertTime(p.signedAt)-p.age-maxUnnoticedSlew, minTime)
+	return max(v.convertTime(p.signedAt)-p.age-bootclock.MaxUnnoticedSlew, minTime)
 }
 
 // prover lets a node use the confirmations that replicas forward, without trusting those replicas. A voter signs
@@ -153,7 +154,7 @@ func (p *prover) signNewest(nonce challengeNonce) *proof {
 		return nil
 	}
 	signed := &proof{
-		clock: p.ownClock, signedAt: p.getHardwareTime(), age: addDriftMargin(p.now - newest.asOf),
+		clock: p.ownClock, signedAt: p.getHardwareTime(), age: bootclock.AddDriftMargin(p.now - newest.asOf),
 		position: newest.position, nonce: nonce,
 	}
 	signed.signature = p.config.ProofKey.SignProof(signed.encodeMessage())

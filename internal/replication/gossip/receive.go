@@ -6,6 +6,7 @@ import (
 	"slices"
 	"time"
 
+	"github.com/hulvane/epilog/internal/base/bootclock"
 	"github.com/hulvane/epilog/internal/model/block"
 	"github.com/hulvane/epilog/internal/model/peer"
 	"github.com/hulvane/epilog/internal/model/wire"
@@ -86,7 +87,7 @@ func (c *Core) handleProbe(from *neighbor, message *probe) {
 		pacesResponses: true,
 	}
 	if newest := c.staleness.newest; newest.asOf != minTime {
-		response.confirmed, response.confirmedAge = newest.position, addDriftMargin(c.now-newest.asOf)
+		response.confirmed, response.confirmedAge = newest.position, bootclock.AddDriftMargin(c.now-newest.asOf)
 		response.proof, response.hardwareTime = c.prover.getNewestProof(), c.prover.getHardwareTime()
 	}
 	c.sendControl(from, appendReply(make([]byte, 0, maxControlSize), &response))

@@ -10,6 +10,7 @@ import (
 	"sync/atomic"
 	"time"
 
+	"github.com/hulvane/epilog/internal/base/bootclock"
 	"github.com/hulvane/epilog/internal/base/syncutil"
 	"github.com/hulvane/epilog/internal/model/block"
 	"github.com/hulvane/epilog/internal/model/peer"
@@ -66,7 +67,7 @@ type Config struct {
 // methods are safe for concurrent use.
 type Runner struct {
 	config Config
-	clock  *clock
+	clock  *bootclock.Clock
 
 	// mutex guards core, timer, timerDeadline and hardwareTime.
 	mutex         sync.Mutex
@@ -92,7 +93,7 @@ type Runner struct {
 // NewRunner returns a Runner that handles the gossip channel of config.Endpoint.
 func NewRunner(config Config) *Runner {
 	r := &Runner{
-		config: config, clock: newClock(readSuspendedSinceBoot), timer: time.NewTimer(0),
+		config: config, clock: bootclock.New(), timer: time.NewTimer(0),
 		published: make(chan *block.Block, publishQueueSize), deliverable: make(chan struct{}, 1),
 	}
 	r.core = NewCore(CoreConfig{
@@ -130,7 +131,7 @@ func (r *Runner) Run(ctx context.Context) error {
 }
 
 func (r *Runner) runTick() {
-	r.clock.refreshSample(r.clock.readElapsedTimes())
+	r.clock.Refresh()
 	// A block is published before it is applied. Reading applied first keeps that
 	// order, without which the Core would skip the block.
 	applied, confirmed := r.applied.Load(), r.confirmed.Swap(nil)
@@ -159,15 +160,15 @@ func (r *Runner) updateCore(update func(now time.Duration)) {
 	r.mutex.Lock()
 	defer r.mutex.Unlock()
 	if r.config.Self.Role == peer.Voter {
-		r.hardwareTime = readHardwareTime()
+		r.hardwareTime = bootclock.ReadHardwareTime()
 	}
-	update(r.clock.readTime())
+	update(r.clock.ReadTime())
 	if datagrams := r.core.TakeDatagrams(); len(datagrams) > 0 {
 		r.config.Endpoint.SendBatch(transport.ChannelGossip, datagrams)
 	}
 	if deadline := r.core.NextDeadline(); deadline != r.timerDeadline {
 		r.timerDeadline = deadline
-		r.timer.Reset(deadline - r.clock.readTime())
+		r.timer.Reset(deadline - r.clock.ReadTime())
 	}
 	r.exportState()
 	if r.core.hasDiverged && r.core.window.isDiverged() && r.config.OnDiverge != nil {
@@ -267,7 +268,7 @@ func (r *Runner) Publish(committed *block.Block) {
 // Confirm records, on the leader, that position was the newest committed state at
 // asOf, which must carry a monotonic clock reading. It never blocks.
 func (r *Runner) Confirm(position block.Position, asOf time.Time) {
-	if converted, isValid := r.clock.convertTime(asOf); isValid {
+	if converted, isValid := r.clock.ConvertTime(asOf); isValid {
 		r.confirmed.Store(&confirmation{position: position, asOf: converted})
 	}
 }
@@ -283,17 +284,17 @@ func (r *Runner) NoteApplied(position block.Position) { r.applied.Store(&positio
 // is acquired after the call.
 func (r *Runner) Staleness() (time.Duration, bool) {
 	asOf := time.Duration(r.appliedAsOf.Load())
-	return computeStaleness(r.clock.readTime(), asOf)
+	return computeStaleness(r.clock.ReadTime(), asOf)
 }
 
 // IsCurrent is Core.IsCurrent without a lock.
 func (r *Runner) IsCurrent() bool {
-	return r.clock.readTime() < time.Duration(r.currentUntil.Load())
+	return r.clock.ReadTime() < time.Duration(r.currentUntil.Load())
 }
 
 // MatchesPeers is IsCurrent, except that the peers' word suffices and staleness may be unknown.
 func (r *Runner) MatchesPeers() bool {
-	return r.clock.readTime() < time.Duration(r.matchedUntil.Load())
+	return r.clock.ReadTime() < time.Duration(r.matchedUntil.Load())
 }
 
 // KnownHead is Core.KnownHead without a lock.

@@ -4,6 +4,7 @@ import (
 	"slices"
 	"time"
 
+	"github.com/hulvane/epilog/internal/base/bootclock"
 	"github.com/hulvane/epilog/internal/model/block"
 )
 
@@ -26,12 +27,6 @@ type confirmation struct {
 	asOf     time.Duration
 	// proof may be nil.
 	proof *proof
-}
-
-// addDriftMargin allows for an oscillator that runs 0.1% slow, and for a slew that
-// the clock has not noticed yet.
-func addDriftMargin(elapsed time.Duration) time.Duration {
-	return elapsed + elapsed/1000 + min(elapsed/maxSlewDivisor, maxUnnoticedSlew)
 }
 
 // stalenessTracker moves each confirmation from unverified (beyond the head) to
@@ -158,7 +153,7 @@ func computeStaleness(now, asOf time.Duration) (time.Duration, bool) {
 	if asOf == minTime {
 		return 0, false
 	}
-	return addDriftMargin(now - asOf), true
+	return bootclock.AddDriftMargin(now - asOf), true
 }
 
 // getMatchedUntil is getCurrentUntil, except that staleness may be unknown.

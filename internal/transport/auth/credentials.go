@@ -42,15 +42,15 @@ type keyMaterial struct {
 	expiresAt   time.Time
 	authorities []*x509.Certificate
 	roots       *x509.CertPool
-	// endorsedKeys is the set of verified endorsedKey values. Only an authority
-	// can create an element, so its size is bounded by the voters ever issued.
-	endorsedKeys sync.Map
+	// endorsers holds authorities too.
+	endorsers *Authorities
 }
 
 func newKeyMaterial(
 	certificate *x509.Certificate, key ed25519.PrivateKey, authorities []*x509.Certificate,
 ) (*keyMaterial, error) {
 	m := &keyMaterial{certificate: certificate, key: key, authorities: authorities, roots: x509.NewCertPool()}
+	m.endorsers = &Authorities{certificates: authorities}
 	for _, authority := range authorities {
 		m.roots.AddCert(authority)
 	}
@@ -120,7 +120,7 @@ func (c *Credentials) Reload() error {
 }
 
 // ClusterID identifies the cluster. A rotation of the authority does not change it.
-func (c *Credentials) ClusterID() string { return getClusterID(c.current.Load().authorities[0]) }
+func (c *Credentials) ClusterID() string { return c.GetAuthorities().GetClusterID() }
 
 // Save writes ca.pem, node.pem and node-key.pem, creating directory if necessary.
 func (c *Credentials) Save(directory string) error {

@@ -47,11 +47,14 @@ func writeKey(directory, name string, key ed25519.PrivateKey) error {
 }
 
 func writeCertificates(directory, name string, certificates ...*x509.Certificate) error {
-	var content []byte
+	return fsutil.WriteFileAtomic(filepath.Join(directory, name), encodeCertificates(certificates), 0o644)
+}
+
+func encodeCertificates(certificates []*x509.Certificate) (content []byte) {
 	for _, certificate := range certificates {
 		content = append(content, pem.EncodeToMemory(&pem.Block{Type: "CERTIFICATE", Bytes: certificate.Raw})...)
 	}
-	return fsutil.WriteFileAtomic(filepath.Join(directory, name), content, 0o644)
+	return content
 }
 
 // ParseCertificates returns at least one certificate. It rejects a partial last

@@ -2,7 +2,6 @@ package auth
 
 import (
 	"crypto/ed25519"
-	"fmt"
 	"slices"
 
 	"github.com/hulvane/epilog/internal/model/block"
@@ -43,7 +42,7 @@ func (c *Credentials) SignProof(message []byte) []byte {
 
 // VerifyProof checks that a voter's key, revoked or not, has signed message with SignProof.
 func (c *Credentials) VerifyProof(message, signature []byte) error {
-	return c.verifyMessage(buildProofMessage(message), signature)
+	return c.GetAuthorities().verifyMessage(buildProofMessage(message), signature)
 }
 
 func (c *Credentials) signMessage(message []byte) []byte {
@@ -61,34 +60,5 @@ func GetSigningKey(verified *block.Block) PublicKey { return PublicKey(verified.
 
 // Verify checks that a voter's key has signed hash. Its errors wrap ErrUntrusted.
 func (c *Credentials) Verify(hash block.Hash, signature []byte) error {
-	return c.verifyMessage(buildBlockMessage(hash), signature)
-}
-
-func (c *Credentials) verifyMessage(message, signature []byte) error {
-	if len(signature) != SignatureSize {
-		return fmt.Errorf("signature has %d bytes, expected %d: %w", len(signature), SignatureSize, ErrUntrusted)
-	}
-	voterKey := signature[:ed25519.PublicKeySize]
-	if !c.current.Load().isEndorsed(endorsedKey(signature)) {
-		return fmt.Errorf("%w: its key %x is %w", block.ErrUntrustedSigner, voterKey, ErrUntrusted)
-	}
-	if !ed25519.Verify(voterKey, message, signature[endorsedKeySize:]) {
-		return fmt.Errorf("signature of key %x does not match the signed data: %w", voterKey, ErrUntrusted)
-	}
-	return nil
-}
-
-func (m *keyMaterial) isEndorsed(candidate endorsedKey) bool {
-	if _, cached := m.endorsedKeys.Load(candidate); cached {
-		return true
-	}
-	message := buildEndorsementMessage(candidate[:ed25519.PublicKeySize])
-	for _, authority := range m.authorities {
-		authorityKey, ok := authority.PublicKey.(ed25519.PublicKey)
-		if ok && ed25519.Verify(authorityKey, message, candidate[ed25519.PublicKeySize:]) {
-			m.endorsedKeys.Store(candidate, struct{}{})
-			return true
-		}
-	}
-	return false
+	return c.GetAuthorities().verifyMessage(buildBlockMessage(hash), signature)
 }

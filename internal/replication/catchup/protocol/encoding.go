@@ -105,8 +105,20 @@ func AppendCheckpoint(buffer []byte, checkpoint store.Checkpoint) []byte {
 	return append(wire.AppendBytes(buffer, checkpoint.Certificate.Bytes()), checkpoint.Manifest.Encode()...)
 }
 
-// DecodeCheckpoint trusts a manifest only through a voter-signed block that attests it.
+// DecodeCheckpoint is ParseCheckpoint for the checkpoint of an offer.
 func DecodeCheckpoint(encoded []byte, expected CheckpointSummary, verifier block.Verifier) (store.Checkpoint, error) {
+	checkpoint, err := ParseCheckpoint(encoded, verifier)
+	if err != nil {
+		return checkpoint, err
+	}
+	if actual := SummarizeCheckpoint(checkpoint); actual != expected {
+		return checkpoint, fmt.Errorf("received checkpoint %v, expected %v", actual, expected)
+	}
+	return checkpoint, nil
+}
+
+// ParseCheckpoint trusts a manifest only through a voter-signed block that attests it.
+func ParseCheckpoint(encoded []byte, verifier block.Verifier) (store.Checkpoint, error) {
 	reader := wire.NewReader(encoded)
 	attestation, attestationError := block.Parse(reader.Bytes())
 	manifest, manifestError := store.DecodeManifest(reader.Rest())
@@ -121,9 +133,6 @@ func DecodeCheckpoint(encoded []byte, expected CheckpointSummary, verifier block
 	if attestation.Position().Compare(manifest.Position) <= 0 {
 		return checkpoint, fmt.Errorf("block %d of history %d attests checkpoint %d of history %d, but is not later",
 			attestation.Sequence, attestation.History, manifest.Position.Sequence, manifest.Position.History)
-	}
-	if actual := SummarizeCheckpoint(checkpoint); actual != expected {
-		return checkpoint, fmt.Errorf("received checkpoint %v, expected %v", actual, expected)
 	}
 	return checkpoint, nil
 }

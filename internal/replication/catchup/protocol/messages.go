@@ -107,3 +107,16 @@ func (b Bitmap) Add(index int) { b[index/8] |= 1 << (index % 8) }
 
 // Contains reports whether index is in the set.
 func (b Bitmap) Contains(index int) bool { return index/8 < len(b) && b[index/8]&(1<<(index%8)) != 0 }
+
+const (
+	// A snapshot makes every watcher list again, so it must skip at least minSkippedLogBytes
+	// of log, and a checkpointToLogRatio-th of the checkpoint's size. A store that has
+	// most of the keys then fetches and applies much less than that log.
+	minSkippedLogBytes   = 32 << 20
+	checkpointToLogRatio = 8
+)
+
+// ComputeSnapshotThreshold returns the bytes of log above which a checkpoint of checkpointSize is the cheaper way.
+func ComputeSnapshotThreshold(checkpointSize uint64) uint64 {
+	return max(minSkippedLogBytes, checkpointSize/checkpointToLogRatio)
+}

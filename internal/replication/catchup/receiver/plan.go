@@ -15,11 +15,6 @@ const (
 	// targetLossTimeout is the same before the target of a download changes. It is
 	// longer than maxVoterDelay, so the voters have been asked too.
 	targetLossTimeout = 3 * time.Second
-	// A snapshot makes every watcher list again, so it must skip at least minSkippedLogBytes
-	// of log, and a checkpointToLogRatio-th of the checkpoint's size. A store that has
-	// most of the keys then fetches and applies much less than that log.
-	minSkippedLogBytes   = 32 << 20
-	checkpointToLogRatio = 8
 )
 
 // planInstallation starts, moves, discards or finishes the installation. A target stays
@@ -88,7 +83,7 @@ func (c *Core) getSpliceSequence() uint64 {
 // log is preferred, so that no download starts that planInstallation would discard for that log.
 func (c *Core) isSnapshotCheaper(s *source) bool {
 	skipped := block.Span{First: s.offerRequest.Span.First, Last: s.offer.Checkpoint.Position.Sequence}
-	threshold := max(minSkippedLogBytes, s.offer.Checkpoint.Size/checkpointToLogRatio)
+	threshold := protocol.ComputeSnapshotThreshold(s.offer.Checkpoint.Size)
 	if len(c.missing.gaps) == 0 || skipped.First > skipped.Last || !c.isCurrent(s) ||
 		s.offer.SkippedLogBytes <= threshold || c.attempt.usesOutdatedSources {
 		return false

@@ -1,4 +1,5 @@
-package gossip
+// Package bootclock measures staleness. Its clock never runs slower than real time by more than AddDriftMargin.
+package bootclock
 
 import (
 	"slices"
@@ -15,20 +16,22 @@ const (
 	minClockStep = time.Millisecond
 	// clockSampleInterval bounds how long a slew goes unnoticed.
 	clockSampleInterval = 100 * time.Millisecond
-	// clockRefreshAge plus maintenanceInterval is less than clockSampleInterval.
+	// MaxRefreshInterval is how often the owner of a Clock calls Refresh.
+	MaxRefreshInterval = 50 * time.Millisecond
+	// clockRefreshAge plus MaxRefreshInterval is less than clockSampleInterval.
 	clockRefreshAge = clockSampleInterval / 3
 	// A slewed clock loses at most 1/maxSlewDivisor of the time that it shows. Linux
 	// allows a rate of 90%, and chrony by default uses 91.7% until its error is gone.
 	maxSlewDivisor = 8
-	// maxUnnoticedSlew is what a clock may have lost that it has not yet added.
-	maxUnnoticedSlew = clockSampleInterval/maxSlewDivisor + minClockStep
+	// MaxUnnoticedSlew is what a clock may have lost that it has not yet added.
+	MaxUnnoticedSlew = clockSampleInterval/maxSlewDivisor + minClockStep
 )
 
-// clock is a monotonic clock that adds what Go's clock misses: the time in which the
+// Clock is a monotonic clock that adds what Go's clock misses: the time in which the
 // machine was suspended, and what it lost while an NTP daemon slowed it. Those take
 // system calls to read, so they are read every clockSampleInterval, and when the wall
 // clock has moved against Go's clock, which every suspension causes.
-type clock struct {
+type Clock struct {
 	startedAt time.Time
 	// readSuspended returns how long the machine has been suspended since startedAt.
 	readSuspended func() time.Duration
@@ -51,31 +54,36 @@ type clockSample struct {
 	slew, slewLoss time.Duration
 }
 
-func newClock(readSuspendedSinceBoot func() time.Duration) *clock {
+// New returns a Clock that starts at zero.
+func New() *Clock { return newClock(readSuspendedSinceBoot) }
+
+func newClock(readSuspendedSinceBoot func() time.Duration) *Clock {
 	initial := readSuspendedSinceBoot()
-	c := &clock{startedAt: time.Now(), readSlew: readSlewSinceBoot}
+	c := &Clock{startedAt: time.Now(), readSlew: readSlewSinceBoot}
 	c.readSuspended = func() time.Duration { return readSuspendedSinceBoot() - initial }
 	c.sample.Store(&clockSample{slew: c.readSlew()})
 	return c
 }
 
-// readTime returns the time since startedAt.
-func (c *clock) readTime() time.Duration { return c.addMissedTime(c.readElapsedTimes()) }
+// ReadTime returns the time since startedAt.
+func (c *Clock) ReadTime() time.Duration { return c.addMissedTime(c.readElapsedTimes()) }
 
-func (c *clock) readElapsedTimes() (awake, wallElapsed time.Duration) {
+func (c *Clock) readElapsedTimes() (awake, wallElapsed time.Duration) {
 	now := time.Now()
 	return now.Sub(c.startedAt), time.Duration(now.UnixNano() - c.startedAt.UnixNano())
 }
 
-// refreshSample replaces the sample before it expires. If it is called in each maintenanceInterval,
-// readTime takes no lock, makes no system call and does not allocate.
-func (c *clock) refreshSample(awake, wallElapsed time.Duration) {
+// Refresh replaces the sample before it expires. If it is called in each MaxRefreshInterval,
+// ReadTime takes no lock, makes no system call and does not allocate.
+func (c *Clock) Refresh() { c.refreshSample(c.readElapsedTimes()) }
+
+func (c *Clock) refreshSample(awake, wallElapsed time.Duration) {
 	if awake-c.sample.Load().takenAt >= clockRefreshAge {
 		c.takeSample(awake, wallElapsed)
 	}
 }
 
-func (c *clock) addMissedTime(awake, wallElapsed time.Duration) time.Duration {
+func (c *Clock) addMissedTime(awake, wallElapsed time.Duration) time.Duration {
 	sample := c.sample.Load()
 	if (wallElapsed-awake-sample.wallOffset).Abs() >= minClockStep || awake-sample.takenAt >= clockSampleInterval {
 		sample = c.takeSample(awake, wallElapsed)
@@ -83,7 +91,7 @@ func (c *clock) addMissedTime(awake, wallElapsed time.Duration) time.Duration {
 	return awake + sample.suspended + sample.slewLoss
 }
 
-func (c *clock) takeSample(awake, wallElapsed time.Duration) *clockSample {
+func (c *Clock) takeSample(awake, wallElapsed time.Duration) *clockSample {
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
 	next := *c.sample.Load()
@@ -98,9 +106,9 @@ func (c *clock) takeSample(awake, wallElapsed time.Duration) *clockSample {
 	return &next
 }
 
-// convertTime converts a past reading of Go's clock, erring toward the past. It
+// ConvertTime converts a past reading of Go's clock, erring toward the past. It
 // returns false if the reading may precede a suspension.
-func (c *clock) convertTime(past time.Time) (time.Duration, bool) {
+func (c *Clock) ConvertTime(past time.Time) (time.Duration, bool) {
 	awake, sample := past.Sub(c.startedAt), c.sample.Load()
 	laterLoss := min(sample.slewLoss, max(sample.takenAt-awake, 0)/maxSlewDivisor)
 	return awake + sample.suspended + sample.slewLoss - laterLoss, awake >= sample.resumedAt
@@ -110,8 +118,8 @@ func readSuspendedSinceBoot() time.Duration { return readClockDifference(bootClo
 
 func readSlewSinceBoot() time.Duration { return readClockDifference(unslewedClockID, awakeClockID) }
 
-// readHardwareTime reads a clock that no daemon slews. A suspension can only make it lose time.
-func readHardwareTime() time.Duration {
+// ReadHardwareTime reads a clock that no daemon slews. A suspension can only make it lose time.
+func ReadHardwareTime() time.Duration {
 	var reading unix.Timespec
 	_ = unix.ClockGettime(unslewedClockID, &reading) // A clock that stays at zero only overstates staleness.
 	return time.Duration(reading.Nano())
@@ -130,4 +138,10 @@ func readClockDifference(firstID, secondID int32) time.Duration {
 		differences[i] = time.Duration(first.Nano() - second.Nano())
 	}
 	return slices.Max(differences[:])
+}
+
+// AddDriftMargin allows for an oscillator that runs 0.1% slow, and for a slew that
+// the clock has not noticed yet.
+func AddDriftMargin(elapsed time.Duration) time.Duration {
+	return elapsed + elapsed/1000 + min(elapsed/maxSlewDivisor, MaxUnnoticedSlew)
 }

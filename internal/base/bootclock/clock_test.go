@@ -1,4 +1,4 @@
-package gossip
+package bootclock
 
 import (
 	"testing"
@@ -17,10 +17,10 @@ func TestClockCountsSuspensionButNoWallClockJump(t *testing.T) {
 	if now := c.addMissedTime(time.Second, 6*time.Hour); now != time.Hour+time.Second {
 		t.Errorf("time after a suspension = %v, expected 1h0m1s", now)
 	}
-	if converted, isValid := c.convertTime(beforeSuspension); isValid {
+	if converted, isValid := c.ConvertTime(beforeSuspension); isValid {
 		t.Errorf("a time before the suspension was converted to %v", converted)
 	}
-	if converted, isValid := c.convertTime(time.Now()); !isValid || converted < time.Hour {
+	if converted, isValid := c.ConvertTime(time.Now()); !isValid || converted < time.Hour {
 		t.Errorf("a time after the suspension = %v, %t, expected at least 1h", converted, isValid)
 	}
 }
@@ -36,9 +36,9 @@ func TestStalenessIsNotUnderstatedWhileTheClockIsSlewed(t *testing.T) {
 		actualStart, asOf := actual, c.addMissedTime(awake, awake)
 		for range 10_000 {
 			actual, awake = actual+step, awake+step*ratePercent/100
-			bound, _ := computeStaleness(c.addMissedTime(awake, awake), asOf)
+			bound := AddDriftMargin(c.addMissedTime(awake, awake) - asOf)
 			elapsed := actual - actualStart
-			if bound < elapsed || ratePercent <= 100 && bound > elapsed+elapsed/500+2*maxUnnoticedSlew {
+			if bound < elapsed || ratePercent <= 100 && bound > elapsed+elapsed/500+2*MaxUnnoticedSlew {
 				t.Fatalf("at a rate of %d%%, the bound is %v after %v", ratePercent, bound, elapsed)
 			}
 		}
@@ -46,7 +46,7 @@ func TestStalenessIsNotUnderstatedWhileTheClockIsSlewed(t *testing.T) {
 }
 
 func TestTicksSpareReadersTheSamples(t *testing.T) {
-	for tickInterval := time.Millisecond; tickInterval <= maintenanceInterval; tickInterval += time.Millisecond {
+	for tickInterval := time.Millisecond; tickInterval <= MaxRefreshInterval; tickInterval += time.Millisecond {
 		c := newClock(func() time.Duration { return 0 })
 		for awake := time.Duration(0); awake < time.Second; awake += time.Millisecond {
 			sample := c.sample.Load()

@@ -1,4 +1,4 @@
-package gossip
+package bootclock
 
 import "golang.org/x/sys/unix"
 

@@ -1,0 +1,208 @@
+package node
+
+import (
+	"context"
+	"crypto/tls"
+	"errors"
+	"fmt"
+	"net/url"
+	"os"
+	"time"
+
+	"golang.org/x/sync/errgroup"
+
+	"github.com/hulvane/epilog/internal/base/syncutil"
+	"github.com/hulvane/epilog/internal/leader/forward"
+	"github.com/hulvane/epilog/internal/model/errcode"
+	"github.com/hulvane/epilog/internal/model/peer"
+	"github.com/hulvane/epilog/internal/replication/follower"
+	"github.com/hulvane/epilog/internal/service"
+	"github.com/hulvane/epilog/internal/service/apitypes"
+	"github.com/hulvane/epilog/internal/store"
+)
+
+// chunkRepairInterval bounds how long a follower's damaged chunk waits for its request.
+const chunkRepairInterval = 250 * time.Millisecond
+
+// FollowerConfig is what a follower has in place of a bundle.
+type FollowerConfig struct {
+	// Name defaults to the host's.
+	Name string
+	// Upstreams holds HTTP listeners, as host:port or URLs, in order of preference.
+	Upstreams []string
+	// GetToken is called for each request, possibly concurrently.
+	GetToken func() string
+	// TLS, if set, replaces the default configuration for the upstreams, such as the trusted roots.
+	TLS *tls.Config
+	// AuthorityFile, if set, is a copy of the cluster's ca.pem. Otherwise each upstream names the authorities.
+	AuthorityFile string
+}
+
+// Follower is a node that takes the log from an upstream. It is not on the roster, and has no certificate.
+type Follower struct {
+	localState
+	name     string
+	trust    *followerTrust
+	receiver *follower.FullReceiver
+	runner   *follower.Runner
+	leader   checkedLeader
+	// contradicted signals that an upstream's position does not fit the store.
+	contradicted chan struct{}
+}
+
+// OpenFollower loads a follower's state. Of config it uses the data directory and the settings of reads. The
+// caller must then call Run, which releases the directory.
+func OpenFollower(config Config, upstream FollowerConfig) (*Follower, error) {
+	config.Role = peer.Follower
+	f := &Follower{name: upstream.Name, contradicted: make(chan struct{}, 1)}
+	f.localState = localState{config: config.withDefaults(), startTime: time.Now(), feed: f}
+	if err := f.openParts(&upstream); err != nil {
+		return nil, errors.Join(err, f.closeParts())
+	}
+	return f, nil
+}
+
+func (f *Follower) openParts(config *FollowerConfig) error {
+	upstreams, err := config.parseUpstreams()
+	if err == nil && f.name == "" {
+		f.name, err = os.Hostname()
+	}
+	if err != nil {
+		return err
+	}
+	lock, err := LockDataDirectory(f.config.DataDirectory)
+	if err != nil {
+		return err
+	}
+	f.closers = append(f.closers, lock.Close)
+	if f.trust, err = loadFollowerTrust(f.config.DataDirectory, config.AuthorityFile); err != nil {
+		return err
+	}
+	if err := f.openStoreWithHooks(store.Options{
+		BeforeReplace: f.saveLostWrites, BeforeDiscard: f.saveLostWrites,
+	}); err != nil {
+		return err
+	}
+	if err := f.openApplier(); err != nil {
+		return err
+	}
+	f.receiver = &follower.FullReceiver{
+		Store: f.store, Applier: f.applier, Verifier: f.trust,
+		HasDiverged: func() bool { return f.divergence.hasDiverged(f.store) },
+	}
+	f.runner = follower.NewRunner(follower.Config{
+		Name: f.name, Upstreams: upstreams, TLS: config.TLS, GetToken: config.GetToken, Receiver: f.receiver,
+		GetClusterID: f.trust.getClusterID, AcceptHello: f.acceptHello, Logger: f.config.Logger,
+		OnContradiction: func() { syncutil.Notify(f.contradicted) },
+	})
+	f.leader = checkedLeader{Router: forward.NewFollowerRouter(f.runner.GetUpstream, f.callLeader), state: &f.localState}
+	err = f.startService(service.Config{
+		Node: f, Leader: f.leader, Fleet: service.UpstreamFleet{Runner: f.runner}, ClusterID: f.trust.getClusterID(),
+	}, follower.SourceConfig{Name: f.name, GetAuthorities: f.trust.authorities.Load})
+	if err != nil {
+		return err
+	}
+	return f.service.MergeRenderers(nil) // The voters hold no copy to wait for.
+}
+
+func (c *FollowerConfig) parseUpstreams() (upstreams []*url.URL, err error) {
+	if len(c.Upstreams) == 0 {
+		return nil, errors.New("a follower needs at least one upstream")
+	}
+	for _, upstream := range c.Upstreams {
+		base, err := apitypes.ParseEndpoint(upstream, c.TLS != nil)
+		if err != nil {
+			return nil, fmt.Errorf("upstream: %w", err)
+		}
+		parsed, _ := url.Parse(base) // ParseEndpoint has parsed it.
+		upstreams = append(upstreams, parsed)
+	}
+	return upstreams, nil
+}
+
+func (f *Follower) acceptHello(hello follower.Hello) error {
+	err := f.trust.acceptAuthorities(hello.Authorities)
+	f.service.SetClusterID(f.trust.getClusterID())
+	return err
+}
+
+// callLeader is a forward.UpstreamCaller. An upstream that refuses the follower, as for a revoked token, has
+// not judged the client's request. So the client gets NoQuorum, and tries another node.
+func (f *Follower) callLeader(ctx context.Context, upstream string, request []byte) ([]byte, error) {
+	response, err := f.runner.CallUpstream(ctx, upstream, follower.MethodLeader, request)
+	if errors.Is(err, follower.ErrNotAttempted) && errcode.Of(err) != errcode.Overloaded {
+		return nil, errcode.New(errcode.NoQuorum, "cannot reach the leader through %s: %v", upstream, err)
+	}
+	return response, err
+}
+
+// Run follows until ctx ends or a part fails, and then closes the follower.
+func (f *Follower) Run(ctx context.Context) error {
+	parts := append(f.listLocalParts(), f.runner.Run, f.checkContradictions,
+		f.repeatTask("repair damaged chunks", chunkRepairInterval, func(ctx context.Context) error {
+			return f.receiver.RepairChunks(ctx, f.runner)
+		}))
+	if f.config.IsolationFile != "" {
+		parts = append(parts, f.repeatTask("poll the isolation file", isolationInterval, func(context.Context) error {
+			_, err := os.Stat(f.config.IsolationFile)
+			f.runner.SetIsolated(err == nil)
+			return nil
+		}))
+	}
+	group, ctx := errgroup.WithContext(ctx)
+	for _, runPart := range parts {
+		group.Go(func() error { return runPart(ctx) })
+	}
+	return errors.Join(group.Wait(), f.closeParts())
+}
+
+// checkContradictions lets the leader decide whether the store has diverged; see checkedLeader.
+func (f *Follower) checkContradictions(ctx context.Context) error {
+	for syncutil.Wait(ctx, f.contradicted) {
+		if !f.divergence.hasDiverged(f.store) {
+			callContext, cancel := context.WithTimeout(ctx, service.DefaultReadTimeout)
+			_, _ = f.leader.ReadPosition(callContext) // The next poll repeats a contradiction that stays.
+			cancel()
+		}
+	}
+	return nil
+}
+
+// saveLostWrites is store.Options.BeforeReplace and BeforeDiscard. A site may have only followers, so one
+// can hold the last copy of writes that the voters have lost.
+func (f *Follower) saveLostWrites(replaced, next *store.View) error {
+	const advice = "free disk space, or save them with `epilog backup --allow-stale` and empty the data directory"
+	if next == nil {
+		// The state must make room before the snapshot shows what it lacks, so only a plain repair may go on.
+		if position := replaced.Position(); f.divergence.coversPosition(position) || f.getKnownHistory() > position.History {
+			return f.reportLostWritesFailure(errors.New("the disk cannot hold both states"), advice)
+		}
+		return nil
+	}
+	later, err := loadLineage(next)
+	if err != nil {
+		return err
+	}
+	if f.hasForked(replaced, later) || f.savesWritesAt(replaced.Position(), later) {
+		err = f.writeLostState(replaced)
+	}
+	return f.reportLostWritesFailure(err, advice)
+}
+
+// Staleness implements feed.
+func (f *Follower) Staleness() (bound time.Duration, isKnown bool) { return f.runner.Staleness() }
+
+func (f *Follower) isCurrent() bool {
+	return f.runner.MatchesUpstream() && (f.config.ServeStaleOnStart || f.isConfirmedSinceStart())
+}
+
+func (f *Follower) describeUnreachability() string {
+	if stats := f.runner.Stats(); stats.Upstream == "" && stats.Failures != "" {
+		return "no upstream is usable: " + stats.Failures
+	}
+	return ""
+}
+
+func (f *Follower) getKnownHistory() uint64 {
+	return max(f.runner.Stats().KnownHead.History, f.store.Head().History)
+}

@@ -1,0 +1,61 @@
+package node
+
+import (
+	"cmp"
+	"time"
+
+	"github.com/hulvane/epilog/internal/replication/catchup/receiver"
+	"github.com/hulvane/epilog/internal/replication/follower"
+	"github.com/hulvane/epilog/internal/service/apitypes"
+	"github.com/hulvane/epilog/internal/store"
+)
+
+// FollowerStats holds the counters and gauges of every part of a follower.
+type FollowerStats struct {
+	Store    store.Stats
+	Upstream follower.Stats
+}
+
+// Stats returns the current counters and gauges.
+func (f *Follower) Stats() FollowerStats {
+	return FollowerStats{Store: f.store.Stats(), Upstream: f.runner.Stats()}
+}
+
+// Status returns the follower's report on itself. The service adds its readiness.
+func (f *Follower) Status() apitypes.Status {
+	status, stats := f.describeLocalState(), f.Stats()
+	upstream := &stats.Upstream
+	status.Name, status.KnownCommitIndex = f.name, max(status.AppliedIndex, upstream.KnownHead.Index)
+	status.SnapshotsInstalled = f.receiver.CountSnapshots()
+	status.Counters = apitypes.Counters{
+		BytesSent: f.source.Stats().SentBytes, BytesReceived: upstream.ReceivedBytes,
+		LogBytesApplied: f.applier.Stats().AppliedBytes, CheckpointsWritten: stats.Store.CheckpointsWritten,
+	}
+	if upstream.Upstream != "" {
+		status.Parents = []apitypes.Parent{{
+			Name: upstream.Upstream, RoundTripMs: float64(upstream.RoundTrip) / float64(time.Millisecond),
+		}}
+	}
+	if upstream.Silence >= cutOffSilence {
+		status.CutOffMs, status.CutOffCause = upstream.Silence.Milliseconds(), cmp.Or(upstream.Failures, "no upstream answers")
+	} else if upstream.Upstream == "" && upstream.Failures != "" && !f.service.IsConnected() {
+		status.Alarms = append(status.Alarms, "no stream lasts: "+upstream.Failures)
+	}
+	if progress := upstream.Progress; progress != nil {
+		status.Catchup = describeSnapshot(progress)
+	}
+	return status
+}
+
+func describeSnapshot(progress *follower.Progress) *apitypes.Catchup {
+	described := &apitypes.Catchup{
+		Phase: string(receiver.PhaseDownloading), DoneBytes: progress.DoneBytes, TotalBytes: progress.TotalBytes,
+		BytesPerSecond: int64(progress.BytesPerSecond),
+	}
+	if progress.IsInstalling {
+		described.Phase = string(receiver.PhaseInstalling)
+	} else if progress.BytesPerSecond > 0 {
+		described.SecondsLeft = float64(progress.TotalBytes-progress.DoneBytes) / progress.BytesPerSecond
+	}
+	return described
+}

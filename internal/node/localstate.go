@@ -1,0 +1,164 @@
+package node
+
+import (
+	"cmp"
+	"errors"
+	"io/fs"
+	"path/filepath"
+	"slices"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"github.com/hulvane/epilog/internal/base/buildinfo"
+	"github.com/hulvane/epilog/internal/base/fsutil"
+	"github.com/hulvane/epilog/internal/model/block"
+	"github.com/hulvane/epilog/internal/model/peer"
+	"github.com/hulvane/epilog/internal/replication/applier"
+	"github.com/hulvane/epilog/internal/replication/follower"
+	"github.com/hulvane/epilog/internal/service"
+	"github.com/hulvane/epilog/internal/service/apitypes"
+	"github.com/hulvane/epilog/internal/store"
+)
+
+// feed is what a localState needs to know of the mechanism that brings it the log: gossip, or an upstream's stream.
+type feed interface {
+	// Staleness returns an upper bound on how long ago any view that is acquired
+	// after the call was the newest committed state.
+	Staleness() (bound time.Duration, isKnown bool)
+	// isCurrent reports whether a node that has just started may begin to answer reads.
+	isCurrent() bool
+	// describeUnreachability returns why no source of the log answers, or "".
+	describeUnreachability() string
+	// getKnownHistory returns the highest history that the node has heard of.
+	getKnownHistory() uint64
+}
+
+// localState is the part that a Node and a Follower share: the data directory, the store in it, and
+// the decision whether that store may answer reads.
+type localState struct {
+	config    Config
+	startTime time.Time
+	feed      feed
+
+	store      *store.Store
+	divergence *divergenceGuard
+	applier    *applier.Applier
+	service    *service.Service
+	// source feeds the followers that use this node as their upstream.
+	source *follower.Source
+	// closers release what the opening has acquired. They run in reverse order.
+	closers []func() error
+
+	// lostWritesMutex guards the temporary file of writeLostState.
+	lostWritesMutex sync.Mutex
+	// lostWritesFailure is the last result of saveLostWrites.
+	lostWritesFailure atomic.Pointer[error]
+	// hasCaughtUp stays set: a node that is cut off later keeps serving.
+	hasCaughtUp atomic.Bool
+	// estimateBasis is nil until the node has a complete state without a bound on its staleness.
+	estimateBasis atomic.Pointer[estimateBasis]
+	// isCaughtUpRecordPending is set while a read error postpones loadCaughtUpRecord.
+	isCaughtUpRecordPending bool
+}
+
+// openStoreWithHooks completes options, which hold the callbacks that differ between the kinds of node.
+func (s *localState) openStoreWithHooks(options store.Options) (err error) {
+	if s.divergence, err = loadDivergenceGuard(s.config.DataDirectory); err != nil {
+		return err
+	}
+	options.Directory = filepath.Join(s.config.DataDirectory, StoreDirectoryName)
+	options.Retention, options.Logger = s.config.LogRetention, s.config.Logger
+	options.OnDiverge, options.HasDiverged = s.divergence.recordDivergence, s.divergence.coversPosition
+	// Replicas spread their checkpoints, so that few relays are busy at once.
+	// Voters start at once: a checkpoint cannot be served before they certify it.
+	if options.Voter = s.config.Role == peer.Voter; !options.Voter {
+		options.CheckpointJitter = s.config.LogRetention / 100
+	}
+	if s.store, err = store.Open(options); err != nil {
+		return err
+	}
+	s.closers = append(s.closers, s.store.Close)
+	s.loadCaughtUpRecord()
+	return nil
+}
+
+// startService completes config and sourceConfig, which hold the ways to the leader and to the other nodes.
+func (s *localState) startService(config service.Config, sourceConfig follower.SourceConfig) error {
+	sourceConfig.Store, sourceConfig.CheckReady, sourceConfig.Staleness = s.store, s.CheckReady, s.feed.Staleness
+	s.source = follower.NewSource(sourceConfig)
+	config.Source = s.source
+	config.Store, config.MaxStaleness, config.AnonymousRead = s.store, s.config.MaxStaleness, s.config.AnonymousRead
+	s.service = service.New(config)
+	err := s.service.LoadRenderers(filepath.Join(s.config.DataDirectory, "renderers.json"))
+	if _, isReadError := errors.AsType[*fs.PathError](err); isReadError {
+		return err
+	} else if err != nil {
+		s.config.Logger.Error("cannot parse the registered renderers; taking the copy at the voters", "error", err)
+	}
+	return nil
+}
+
+// GetSourceStats describes the streams to this node's followers.
+func (s *localState) GetSourceStats() follower.SourceStats { return s.source.Stats() }
+
+// listLocalParts returns the parts that every kind of node runs.
+func (s *localState) listLocalParts() []part {
+	parts := []part{
+		s.store.Run, s.applier.Run, s.recordCatchUp,
+		s.repeatTaskOnEvent("record a divergence", settingsInterval, s.divergence.changed, s.divergence.savePosition),
+		s.repeatTask("observe the log's time", settingsInterval, s.service.ObserveLogTime),
+	}
+	if s.config.DivergenceTimeout > 0 {
+		parts = append(parts, s.failAfterDivergence)
+	}
+	if s.config.Role != peer.Voter {
+		parts = append(parts, s.repeatTask("sync the log", logSyncInterval, s.syncLog))
+	}
+	return parts
+}
+
+// describeLocalState returns the fields of a status that do not depend on the kind of node.
+func (s *localState) describeLocalState() apitypes.Status {
+	staleness := apitypes.ToMilliseconds(s.feed.Staleness())
+	head, applied, stored := s.store.Head(), s.applier.Stats(), s.store.Stats()
+	status := apitypes.Status{
+		Role: string(s.config.Role), Version: buildinfo.GetVersion(), StartedAt: s.startTime,
+		LogFormat: block.FormatVersion, Term: applied.Term, History: head.History,
+		KnownHistory: s.feed.getKnownHistory(), AppliedIndex: head.Index, StalenessMs: staleness,
+		Disk: apitypes.Disk{UsedBytes: stored.DiskBytes + applied.SpoolBytes}, Alarms: s.listLostWritesAlarms(),
+	}
+	status.Disk.FreeBytes, _ = fsutil.MeasureFreeSpace(s.config.DataDirectory) // 0 if it is unknown.
+	if err := cmp.Or(s.store.CheckIntegrity(), applied.Failure, s.store.CheckCheckpoints(),
+		s.store.CheckSnapshotSpace()); err != nil {
+		status.Disk.Error = err.Error()
+	}
+	if s.divergence.hasDiverged(s.store) {
+		status.Alarms = append(status.Alarms, "the local log differs from the signed log of the peers")
+	}
+	if err := s.store.CheckCheckpoints(); err != nil {
+		status.Alarms = append(status.Alarms, err.Error())
+	}
+	return status
+}
+
+func (s *localState) openApplier() (err error) {
+	s.applier, err = applier.Open(applier.Config{
+		Store: s.store, Directory: filepath.Join(s.config.DataDirectory, CatchupDirectoryName, "spool"),
+		MaxSpoolSize: applier.DefaultMaxSpoolSize, Logger: s.config.Logger,
+	})
+	if err == nil {
+		s.closers = append(s.closers, s.applier.Close)
+	}
+	return err
+}
+
+// Service returns the layer that client protocols use.
+func (s *localState) Service() *service.Service { return s.service }
+
+func (s *localState) closeParts() (err error) {
+	for _, closePart := range slices.Backward(s.closers) {
+		err = errors.Join(err, closePart())
+	}
+	return err
+}

@@ -1,0 +1,258 @@
+package follower
+
+import (
+	"slices"
+	"time"
+
+	"github.com/hulvane/epilog/internal/model/block"
+)
+
+const (
+	// pollInterval is what a follower's staleness adds to its upstream's, beside a round trip. While the stream is
+	// in trouble, every upstream is polled that often.
+	pollInterval = 200 * time.Millisecond
+	// standbyPollInterval keeps a connection to each other upstream open, so that a move needs no handshake.
+	standbyPollInterval = 2 * time.Second
+	// firstPollTimeout allows for a proxy and a TLS handshake across the world. Once the round trip is known,
+	// pollTimeout plus timeoutRoundTrips of those replaces it.
+	firstPollTimeout, pollTimeout = 5 * time.Second, 2 * time.Second
+	timeoutRoundTrips             = 4
+
+	// statusInterval is the longest that a working stream is silent at its source.
+	statusInterval = 250 * time.Millisecond
+	// After suspectSilence the other upstreams are polled. After maxSilence, plus timeoutRoundTrips, the follower
+	// moves to one that has answered. That leaves TCP time for two retransmissions, and most of the 3 s promise.
+	suspectSilence, maxSilence = 2 * statusInterval, 3 * statusInterval
+	// snapshotSilenceFactor extends maxSilence during a snapshot, whose chunks an upstream reads from its disk.
+	snapshotSilenceFactor = 4
+
+	// An upstream is fresh up to freshStaleness, which exceeds what a connected replica reports in any region. A
+	// follower leaves one that is not for another that is ahead by minStalenessGain, so noise moves nobody.
+	freshStaleness, minStalenessGain = time.Second, 500 * time.Millisecond
+	// Above slowStaleness, a follower that receives the log more slowly than it is written tries another upstream
+	// after slowWindow. The cause may be its own link, so each further attempt waits twice as long.
+	slowStaleness, slowWindow = 1500 * time.Millisecond, time.Second
+
+	// An upstream that has failed a stream is tried again after retryDelay, and preferred to a working one after it
+	// has been fresh for returnDelay. Each failure doubles both, until a stream has lasted for stableDuration.
+	retryDelay, maxRetryDelay = 50 * time.Millisecond, time.Second
+	returnDelay               = 2500 * time.Millisecond
+	stableDuration            = time.Minute
+	maxDoublingCount          = 6
+)
+
+// Candidate is an upstream. A lower Rank is preferred.
+type Candidate struct {
+	ID   string
+	Rank int
+}
+
+// Observation is the state of the follower and its stream at a tick.
+type Observation struct {
+	Head block.Position
+	// LogTime is the elapsed time of the block at Head.
+	LogTime time.Duration
+	// Silence is how long the session has waited for its next byte. It excludes the follower's own work.
+	Silence time.Duration
+	// IsInSnapshot is set while the session downloads or installs a snapshot.
+	IsInSnapshot bool
+}
+
+// Poll asks the Runner to poll an upstream, and to pass the outcome to HandlePoll.
+type Poll struct {
+	ID        string
+	IsStandby bool
+	Timeout   time.Duration
+}
+
+// Actions is the result of a tick.
+type Actions struct {
+	Polls []Poll
+	// Connect, if set, is the upstream of a session that replaces the current one, for Reason.
+	Connect, Reason string
+	// MustCheckLeader asks for a comparison of the follower's head with the leader's.
+	MustCheckLeader bool
+}
+
+// upstream is what the Core knows of one Candidate.
+type upstream struct {
+	Candidate
+	// polledAt is the start of the last poll, and headWhenPolled the follower's position then.
+	polledAt       time.Duration
+	headWhenPolled block.Position
+	isPolling      bool
+	// status is the answer to the poll of askedAt, or nil after a failure. roundTrip is 0 while it is nil.
+	status             *Status
+	askedAt, roundTrip time.Duration
+	// freshSince is unknownTime unless every poll since then has found the upstream fresh.
+	freshSince time.Duration
+	// failure is that of the last poll, and streamFailure that of the last session.
+	failure, streamFailure error
+	failureCount           int
+	retryAt                time.Duration
+}
+
+// stream is the Core's view of the current session.
+type stream struct {
+	upstream             *upstream
+	startedAt, roundTrip time.Duration
+	// status is the last one within the stream, or nil. Behind a load balancer, the polls may reach another node.
+	status *Status
+	// The follower has been behind, and losing ground, since slowSince, when its LogTime was slowLogTime.
+	slowSince, slowLogTime time.Duration
+}
+
+// Core selects a follower's upstream, and bounds its staleness. It performs no I/O and is not safe for concurrent use.
+type Core struct {
+	// containsPosition reports whether the follower's log has a position before its head.
+	containsPosition func(block.Position) bool
+	upstreams        []*upstream
+	// stream is nil without a session.
+	stream    *stream
+	staleness stalenessTracker
+	// knownHead is the highest position that an upstream has reported.
+	knownHead block.Position
+	// slowMoveCount counts the moves for slowness since the follower was last fresh.
+	slowMoveCount int
+}
+
+// NewCore returns a Core without upstreams.
+func NewCore(containsPosition func(block.Position) bool) *Core {
+	return &Core{containsPosition: containsPosition, staleness: stalenessTracker{asOf: unknownTime, askedAt: unknownTime}}
+}
+
+// SetCandidates replaces the upstreams. That of the current session stays until the session ends.
+func (c *Core) SetCandidates(candidates []Candidate) {
+	var kept []*upstream
+	for _, candidate := range candidates {
+		known := c.findUpstream(candidate.ID)
+		if known == nil {
+			known = &upstream{Candidate: candidate, polledAt: unknownTime, freshSince: unknownTime}
+		}
+		kept = append(kept, known)
+	}
+	if c.stream != nil && !slices.Contains(kept, c.stream.upstream) {
+		kept = append(kept, c.stream.upstream)
+	}
+	c.upstreams = kept
+}
+
+func (c *Core) findUpstream(id string) *upstream {
+	if index := slices.IndexFunc(c.upstreams, func(u *upstream) bool { return u.ID == id }); index >= 0 {
+		return c.upstreams[index]
+	}
+	return nil
+}
+
+// HandlePoll takes the outcome of a Poll that the Core asked for at askedAt.
+func (c *Core) HandlePoll(now time.Duration, id string, askedAt time.Duration, status Status, err error) {
+	polled := c.findUpstream(id)
+	if polled == nil || polled.polledAt != askedAt {
+		return // SetCandidates has removed it meanwhile.
+	}
+	polled.isPolling, polled.failure = false, err
+	if err != nil {
+		polled.status, polled.roundTrip, polled.freshSince = nil, 0, unknownTime
+		return
+	}
+	polled.status, polled.askedAt, polled.roundTrip = &status, askedAt, now-askedAt
+	if !status.isFresh() {
+		polled.freshSince = unknownTime
+	} else if polled.freshSince == unknownTime {
+		polled.freshSince = now
+	}
+	if status.Head.Compare(c.knownHead) > 0 {
+		c.knownHead = status.Head
+	}
+	c.staleness.addStatus(&status, askedAt, polled.headWhenPolled)
+}
+
+// HandleStreamStatus takes a Status from within the current session.
+func (c *Core) HandleStreamStatus(status Status) { c.stream.status = &status }
+
+// HandleSessionEnd takes the error that has ended the current session.
+func (c *Core) HandleSessionEnd(now time.Duration, err error) {
+	c.stream.upstream.streamFailure, c.stream.upstream.status = err, nil
+	c.recordFailure(now)
+	c.stream = nil
+}
+
+// recordFailure delays the next use of the current upstream.
+func (c *Core) recordFailure(now time.Duration) {
+	failed := c.stream.upstream
+	if now-c.stream.startedAt >= stableDuration {
+		failed.failureCount = 0
+	}
+	failed.retryAt, failed.freshSince = now+min(retryDelay<<failed.failureCount, maxRetryDelay), unknownTime
+	failed.failureCount = min(failed.failureCount+1, maxDoublingCount)
+}
+
+// Tick returns what is due. Call it after each event, and at least every 50 ms.
+func (c *Core) Tick(now time.Duration, observed Observation) Actions {
+	c.staleness.noteHead(now, observed.Head, c.containsPosition)
+	actions := Actions{MustCheckLeader: c.staleness.isContradicted}
+	c.staleness.isContradicted = false
+	c.measureProgress(now, observed)
+	actions.Polls = c.startPolls(now, observed)
+	if next, reason := c.selectUpstream(now, observed); next != nil {
+		if c.stream != nil && reason != reasonPreferred {
+			c.recordFailure(now)
+		}
+		if reason == reasonSlow {
+			c.slowMoveCount = min(c.slowMoveCount+1, maxDoublingCount)
+		}
+		c.stream = &stream{
+			upstream: next, startedAt: now, roundTrip: next.roundTrip, slowSince: now, slowLogTime: observed.LogTime,
+		}
+		actions.Connect, actions.Reason = next.ID, reason
+	}
+	return actions
+}
+
+func (c *Core) measureProgress(now time.Duration, observed Observation) {
+	staleness, s := now-c.staleness.asOf, c.stream
+	if staleness <= freshStaleness {
+		c.slowMoveCount = 0
+	}
+	if s == nil {
+		return
+	}
+	isCatchingUp := observed.LogTime-s.slowLogTime > now-s.slowSince
+	if staleness <= freshStaleness || isCatchingUp || observed.IsInSnapshot {
+		s.slowSince, s.slowLogTime = now, observed.LogTime
+	}
+	if observed.IsInSnapshot {
+		s.status = nil // No other follows until the log does.
+	}
+}
+
+func (c *Core) startPolls(now time.Duration, observed Observation) (polls []Poll) {
+	isInTrouble := c.stream == nil || observed.Silence >= suspectSilence || c.isUpstreamStale() ||
+		now-c.stream.slowSince >= pollInterval
+	for _, polled := range c.upstreams {
+		poll := Poll{ID: polled.ID, IsStandby: c.stream == nil || c.stream.upstream != polled, Timeout: firstPollTimeout}
+		interval := pollInterval
+		if poll.IsStandby && !isInTrouble {
+			interval = standbyPollInterval
+		}
+		if polled.isPolling || now-polled.polledAt < interval {
+			continue
+		}
+		if polled.roundTrip > 0 {
+			poll.Timeout = pollTimeout + timeoutRoundTrips*polled.roundTrip
+		}
+		polled.isPolling, polled.polledAt, polled.headWhenPolled = true, now, observed.Head
+		polls = append(polls, poll)
+	}
+	return polls
+}
+
+// RequestPoll makes the next tick poll the current upstream, unless a poll of it is under way.
+func (c *Core) RequestPoll() {
+	if c.stream != nil && !c.stream.upstream.isPolling {
+		c.stream.upstream.polledAt = unknownTime
+	}
+}
+
+// GetAsOf returns a time before which no block beyond the observed head was committed, or unknownTime.
+func (c *Core) GetAsOf() time.Duration { return c.staleness.asOf }

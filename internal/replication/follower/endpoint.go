@@ -1,0 +1,175 @@
+package follower
+
+import (
+	"bytes"
+	"cmp"
+	"context"
+	"encoding/json"
+	"errors"
+	"fmt"
+	"io"
+	"math/rand/v2"
+	"net"
+	"net/http"
+	"net/http/httptrace"
+	"net/netip"
+	"net/url"
+	"slices"
+	"sync/atomic"
+	"time"
+
+	"github.com/hulvane/epilog/internal/base/syncutil"
+	"github.com/hulvane/epilog/internal/model/errcode"
+)
+
+const (
+	// resolveInterval bounds how long a new address of a name goes unused. A failed lookup is repeated sooner.
+	resolveInterval, resolveRetryInterval = 5 * time.Second, 500 * time.Millisecond
+	resolveTimeout                        = 5 * time.Second
+	// maxAddressCount bounds the polls that one name causes. Each follower takes its own random sample.
+	maxAddressCount = 8
+	// maxIdleConnections serves that many concurrent writes without a new handshake.
+	maxIdleConnections = 64
+	// idleConnectionTimeout is below that of the listener and of common load balancers.
+	idleConnectionTimeout = 50 * time.Second
+	maxErrorSize          = 4 << 10
+)
+
+// ErrNotAttempted is wrapped by the error of a call that the upstream has not received, or has refused unread.
+var ErrNotAttempted = errors.New("the upstream has not taken the request")
+
+var errIsolated = errors.New("the isolation file exists")
+
+// endpoint is one address of an upstream, with its connections.
+type endpoint struct {
+	Candidate
+	base      *url.URL
+	transport *http.Transport
+}
+
+// newEndpoint connects to address, if it is valid, in place of the host of base. TLS still verifies that host.
+func (r *Runner) newEndpoint(rank int, base *url.URL, address netip.Addr) *endpoint {
+	dialer := &net.Dialer{Timeout: firstPollTimeout}
+	e := &endpoint{Candidate: Candidate{ID: formatID(base, address), Rank: rank}, base: base, transport: &http.Transport{
+		Proxy: r.config.Proxy, TLSClientConfig: r.config.TLS, TLSHandshakeTimeout: firstPollTimeout,
+		MaxIdleConnsPerHost: maxIdleConnections, IdleConnTimeout: idleConnectionTimeout, DisableCompression: true,
+		DialContext: dialer.DialContext,
+	}}
+	if address.IsValid() {
+		e.transport.DialContext = func(ctx context.Context, network, hostPort string) (net.Conn, error) {
+			_, port, _ := net.SplitHostPort(hostPort) // The transport always passes a port.
+			return dialer.DialContext(ctx, network, net.JoinHostPort(address.String(), port))
+		}
+	}
+	return e
+}
+
+func formatID(base *url.URL, address netip.Addr) string {
+	if address.IsValid() {
+		return fmt.Sprintf("%s%s (%s)", base.Host, base.Path, address)
+	}
+	return base.Host + base.Path
+}
+
+// trackAddresses keeps the endpoints of Config.Upstreams[rank] equal to the addresses of its name, until ctx ends.
+// While the name does not resolve, its last addresses stay.
+func (r *Runner) trackAddresses(ctx context.Context, rank int) {
+	base := r.config.Upstreams[rank]
+	_, parseErr := netip.ParseAddr(base.Hostname())
+	proxy, _ := r.config.Proxy(&http.Request{URL: base}) // Each request reports an invalid proxy.
+	if parseErr == nil || proxy != nil {                 // Behind a proxy, the name need not resolve here.
+		r.setAddresses(rank, []netip.Addr{{}}, nil)
+		return
+	}
+	var used []netip.Addr
+	for interval := time.Duration(0); syncutil.Sleep(ctx, interval); {
+		lookupContext, cancel := context.WithTimeout(ctx, resolveTimeout)
+		resolved, err := r.config.Resolve(lookupContext, base.Hostname())
+		cancel()
+		if interval = resolveRetryInterval; err == nil {
+			used, interval = selectAddresses(used, resolved), resolveInterval
+		}
+		r.setAddresses(rank, used, err)
+	}
+}
+
+// selectAddresses keeps those of used that still resolve, and adds others in random order, which spreads
+// the followers of a site over its replicas.
+func selectAddresses(used, resolved []netip.Addr) (selected []netip.Addr) {
+	rand.Shuffle(len(resolved), func(i, j int) { resolved[i], resolved[j] = resolved[j], resolved[i] })
+	for i := range resolved {
+		resolved[i] = resolved[i].Unmap()
+	}
+	for _, address := range slices.Concat(used, resolved) {
+		if slices.Contains(resolved, address) && !slices.Contains(selected, address) {
+			selected = append(selected, address)
+		}
+	}
+	return selected[:min(len(selected), maxAddressCount)]
+}
+
+// sendRequest returns the body of a successful response, which the caller closes. The upstream stops
+// working on the request after timeout, if that is positive.
+func (r *Runner) sendRequest(
+	ctx context.Context, to *endpoint, method string, body []byte, timeout time.Duration,
+) (io.ReadCloser, error) {
+	if r.isIsolated.Load() {
+		return nil, fmt.Errorf("%w: %w", ErrNotAttempted, errIsolated)
+	}
+	var hasConnection atomic.Bool
+	ctx = httptrace.WithClientTrace(ctx, &httptrace.ClientTrace{
+		GotConn: func(httptrace.GotConnInfo) { hasConnection.Store(true) },
+	})
+	target := to.base.String() + PathPrefix + method
+	if timeout > 0 {
+		target += fmt.Sprintf("?%s=%d", TimeoutParameter, max(timeout.Milliseconds(), 1))
+	}
+	request, err := http.NewRequestWithContext(ctx, http.MethodPost, target, bytes.NewReader(body))
+	if err != nil {
+		return nil, err
+	}
+	request.Header.Set("Authorization", "Bearer "+r.config.GetToken())
+	response, err := to.transport.RoundTrip(request)
+	switch {
+	case err != nil && !hasConnection.Load():
+		return nil, fmt.Errorf("%w: %w", ErrNotAttempted, err)
+	case err != nil:
+		return nil, err
+	case response.StatusCode == http.StatusOK:
+		return response.Body, nil
+	}
+	defer response.Body.Close()
+	return nil, decodeRefusal(response)
+}
+
+// decodeRefusal tells a node's refusal from the status of a load balancer, which may have passed the request on.
+func decodeRefusal(response *http.Response) error {
+	content, _ := io.ReadAll(io.LimitReader(response.Body, maxErrorSize)) // The status alone is an error too.
+	var decoded struct {
+		Error errcode.Error `json:"error"`
+	}
+	if json.Unmarshal(content, &decoded) != nil || decoded.Error.Code == "" {
+		return fmt.Errorf("HTTP status %s: %.200q", response.Status, bytes.TrimSpace(content))
+	}
+	if decoded.Error.Code == errcode.NotFound {
+		decoded.Error.Message += "; the upstream may run a release without followers"
+	}
+	return fmt.Errorf("%w: %w", ErrNotAttempted, &decoded.Error)
+}
+
+// exchangeFrame returns the payload of a response that is one frame of the expected kind.
+func (r *Runner) exchangeFrame(
+	ctx context.Context, to *endpoint, method string, body []byte, timeout time.Duration, expected FrameKind,
+) ([]byte, error) {
+	response, err := r.sendRequest(ctx, to, method, body, timeout)
+	if err != nil {
+		return nil, err
+	}
+	defer response.Close()
+	frame, err := ReadFrame(response)
+	_, _ = io.CopyN(io.Discard, response, maxErrorSize) // Only a connection that was read to its end is used again.
+	if err != nil || frame.Kind != expected {
+		return nil, cmp.Or(err, fmt.Errorf("the response is a frame of kind %d, expected %d", frame.Kind, expected))
+	}
+	return frame.Payload, nil
+}

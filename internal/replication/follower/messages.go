@@ -1,0 +1,77 @@
+package follower
+
+import (
+	"time"
+
+	"github.com/hulvane/epilog/internal/model/block"
+)
+
+// A follower sends each request as POST PathPrefix+method. TimeoutParameter, if present, holds the
+// milliseconds after which it no longer waits for the result.
+const (
+	PathPrefix       = "/v1/follow/"
+	TimeoutParameter = "timeout_ms"
+)
+
+// The methods. Their requests are JSON, except that of MethodLeader.
+const (
+	// MethodPoll answers a PollRequest with one FrameStatus.
+	MethodPoll = "poll"
+	// MethodStream answers a StreamRequest with a FrameHello, and then with the log or one checkpoint.
+	MethodStream = "stream"
+	// MethodChunks answers a ChunkRequest.
+	MethodChunks = "chunks"
+	// MethodLeader carries a call of package forward, and MethodFleet a query about other nodes.
+	MethodLeader = "leader"
+	MethodFleet  = "fleet"
+)
+
+// PollRequest is a follower's report on itself.
+type PollRequest struct {
+	Name string         `json:"name"`
+	Head block.Position `json:"head"`
+	// IsStandby is set if the follower takes its stream from another upstream, or has none.
+	IsStandby bool `json:"is_standby,omitzero"`
+}
+
+// Status is an upstream's report on itself. Only a node that answers reads sends one.
+type Status struct {
+	ClusterID string         `json:"cluster_id"`
+	Name      string         `json:"name"`
+	Head      block.Position `json:"head"`
+	// Staleness bounds how long ago Head was the newest committed state. It is nil if there is no bound.
+	Staleness *time.Duration `json:"staleness_ns"`
+}
+
+// Hello describes the cluster whose log follows.
+type Hello struct {
+	// Authorities holds the PEM certificates that endorse the voters' keys. They also name the cluster.
+	Authorities []byte `json:"authorities"`
+}
+
+// StreamRequest asks for everything after Position.
+type StreamRequest struct {
+	Position block.Position `json:"position"`
+	// IsDamaged asks for a checkpoint, even one before Position.
+	IsDamaged bool `json:"is_damaged,omitzero"`
+	// PrefersSnapshot asks for a checkpoint if there is one beyond Position, although the log could follow.
+	PrefersSnapshot bool `json:"prefers_snapshot,omitzero"`
+	// TargetHash names the manifest of an interrupted download. The upstream offers that one while it has it,
+	// so that a download which takes longer than the interval between checkpoints still ends.
+	TargetHash block.Hash `json:"target_hash,omitzero"`
+}
+
+// maxRequestedChunks bounds the size of a ChunkRequest.
+const maxRequestedChunks = 256
+
+// ChunkRequest asks for chunks of the checkpoint with ManifestHash, which is zero for a repair.
+type ChunkRequest struct {
+	ManifestHash block.Hash       `json:"manifest_hash,omitzero"`
+	Chunks       []RequestedChunk `json:"chunks"`
+}
+
+// RequestedChunk names a chunk. A positive BaseIndex allows a FrameDifference from the state at that index.
+type RequestedChunk struct {
+	Hash      block.Hash `json:"hash"`
+	BaseIndex uint64     `json:"base_index,omitzero"`
+}

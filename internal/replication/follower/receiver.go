@@ -1,0 +1,134 @@
+package follower
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"math"
+	"sync/atomic"
+	"time"
+
+	"github.com/hulvane/epilog/internal/model/block"
+	"github.com/hulvane/epilog/internal/replication/applier"
+	"github.com/hulvane/epilog/internal/replication/catchup/protocol"
+	"github.com/hulvane/epilog/internal/store"
+)
+
+// FullReceiver is the Receiver of a follower that holds everything. It takes blocks and chunks as they are
+// stored, so its checkpoints equal those of every other node.
+type FullReceiver struct {
+	Store    *store.Store
+	Applier  *applier.Applier
+	Verifier block.Verifier
+	// HasDiverged reports whether the cluster's log is known to contradict the store.
+	HasDiverged func() bool
+
+	snapshotCount atomic.Uint64
+	// The remaining fields belong to Receive.
+	installer *store.Installer
+	// isBlockedByLog is set while the log after the head cannot be applied, although a later checkpoint might
+	// be: an authority that has signed it is retired, or the disk is too full for it.
+	isBlockedByLog bool
+}
+
+// GetHead implements Receiver.
+func (f *FullReceiver) GetHead() (block.Position, time.Duration) {
+	return f.Store.Head(), time.Duration(f.Store.HeadStamp().Elapsed)
+}
+
+// ContainsPosition implements Receiver. The next block names its predecessor, even if that is a checkpoint.
+func (f *FullReceiver) ContainsPosition(position block.Position) bool {
+	blocks, _ := f.Store.ReadBlocks(position.Sequence+1, 1) // What is unreadable proves nothing.
+	return len(blocks) > 0 && blocks[0].Follows(position)
+}
+
+// CountSnapshots returns how many snapshots were installed since the start.
+func (f *FullReceiver) CountSnapshots() uint64 { return f.snapshotCount.Load() }
+
+// Receive implements Receiver.
+func (f *FullReceiver) Receive(ctx context.Context, session *Session) (err error) {
+	if f.installer, err = f.Store.OpenInstaller(); err != nil {
+		return err
+	}
+	for {
+		request := StreamRequest{
+			Position: f.Store.Head(), IsDamaged: f.Store.NeedsSnapshot(),
+			PrefersSnapshot: f.isBlockedByLog || f.HasDiverged(),
+		}
+		if target, found := f.installer.Target(); found {
+			request.TargetHash = target.Manifest.Hash()
+		}
+		offered, err := f.readStream(ctx, session, request, func(blocks []*block.Block) (isDone bool, err error) {
+			if f.Store.NeedsSnapshot() != request.IsDamaged {
+				return true, nil
+			}
+			return false, f.applyBlocks(blocks)
+		})
+		if offered != nil {
+			err = f.installSnapshot(ctx, session, *offered)
+		}
+		if errors.Is(err, block.ErrUntrustedSigner) && offered == nil || store.IsDiskFull(err) {
+			f.isBlockedByLog = true
+		}
+		if err != nil {
+			return err
+		}
+	}
+}
+
+// readStream passes the verified blocks of each frame to use, and none for other frames, until use is done. It
+// returns the checkpoint if the upstream offers one instead.
+func (f *FullReceiver) readStream(
+	ctx context.Context, session *Session, request StreamRequest, use func([]*block.Block) (isDone bool, err error),
+) (offered *store.Checkpoint, err error) {
+	response, err := session.Open(ctx, MethodStream, request)
+	if err != nil {
+		return nil, err
+	}
+	defer response.Close()
+	expected := protocol.Request{
+		History: request.Position.History, Span: block.Span{First: request.Position.Sequence + 1, Last: math.MaxUint64},
+	}
+	for isDone := false; !isDone; {
+		frame, err := response.ReadFrame()
+		if err != nil {
+			return nil, err
+		}
+		var blocks []*block.Block
+		switch frame.Kind {
+		case FrameCheckpoint:
+			checkpoint, err := protocol.ParseCheckpoint(frame.Payload, f.Verifier)
+			if err != nil {
+				return nil, err
+			}
+			return &checkpoint, nil
+		case FrameBlocks:
+			if blocks, err = protocol.DecodeBlocks(frame.Payload, expected, f.Verifier); err != nil {
+				return nil, err
+			}
+			expected.Span.First += uint64(len(blocks))
+		}
+		if isDone, err = use(blocks); err != nil {
+			return nil, err
+		}
+	}
+	return nil, nil //nolint:nilnil // No checkpoint was offered.
+}
+
+// applyBlocks fails unless readers see each of blocks. The next session then starts from the head again, so
+// the stream never runs ahead of the store.
+func (f *FullReceiver) applyBlocks(blocks []*block.Block) error {
+	for _, received := range blocks {
+		if err := f.Applier.Deliver(received); err != nil {
+			return err
+		}
+		if f.Store.Head().Compare(received.Position()) < 0 {
+			return fmt.Errorf("block %d waits for the repair of the store", received.Sequence)
+		}
+		f.isBlockedByLog = false
+	}
+	if _, hasTarget := f.installer.Target(); hasTarget && len(blocks) > 0 {
+		return f.installer.Abort() // This upstream has the log that an earlier one lacked.
+	}
+	return nil
+}

@@ -1,0 +1,108 @@
+package follower
+
+import (
+	"cmp"
+	"slices"
+	"time"
+)
+
+// The reasons for a new session.
+const (
+	reasonNoStream  = "there is no stream"
+	reasonSilent    = "the stream is silent"
+	reasonStale     = "the upstream is behind another"
+	reasonSlow      = "the stream is slower than the log"
+	reasonPreferred = "a preferred upstream has recovered"
+)
+
+// maxStatusAge is how long after its arrival the answer to a poll justifies a move.
+const maxStatusAge = 2 * pollInterval
+
+// getStaleness stands in a huge bound for an unknown one.
+func (s *Status) getStaleness() time.Duration {
+	if s.Staleness == nil {
+		return -unknownTime
+	}
+	return *s.Staleness
+}
+
+func (s *Status) isFresh() bool { return s.getStaleness() <= freshStaleness }
+
+func (c *Core) isUpstreamStale() bool { return c.stream.status != nil && !c.stream.status.isFresh() }
+
+// selectUpstream returns the upstream of a new session, or nil to leave things as they are.
+//
+// A session is only ever replaced by one to an upstream that has just answered a poll. So a follower
+// that is cut off keeps its connection, which TCP may revive, and opens no other in vain. The new upstream
+// can be the current one: behind a load balancer, another connection reaches another node.
+func (c *Core) selectUpstream(now time.Duration, observed Observation) (next *upstream, reason string) {
+	findBest := func(isEligible func(*upstream) bool) *upstream { return c.findBest(now, observed, isEligible) }
+	s := c.stream
+	if s == nil {
+		next = findBest(func(*upstream) bool { return true })
+		if next != nil && c.awaitsPreferredAnswer(now, next) {
+			return nil, ""
+		}
+		return next, reasonNoStream
+	}
+
+	silenceTimeout := maxSilence + timeoutRoundTrips*s.roundTrip
+	if observed.IsInSnapshot {
+		silenceTimeout *= snapshotSilenceFactor
+	}
+	if observed.Silence >= silenceTimeout {
+		// An answer from before the silence says nothing about a node that has paused since.
+		overdueAt := now - observed.Silence + statusInterval
+		return findBest(func(u *upstream) bool { return u.askedAt >= overdueAt }), reasonSilent
+	}
+	if next = findBest(func(u *upstream) bool { return s.status != nil && u.isAheadOf(now, s.status) }); next != nil {
+		return next, reasonStale
+	}
+	if now-c.staleness.asOf > slowStaleness && now-s.slowSince >= slowWindow<<c.slowMoveCount {
+		if next = findBest(func(u *upstream) bool { return u != s.upstream && u.status.isFresh() }); next != nil {
+			return next, reasonSlow
+		}
+	}
+	return findBest(func(u *upstream) bool {
+		hasRecovered := u.freshSince != unknownTime && now-u.freshSince >= returnDelay<<u.failureCount
+		return u.Rank < s.upstream.Rank && hasRecovered
+	}), reasonPreferred
+}
+
+// isAheadOf reports whether u is clearly more current than the upstream that has just sent current.
+func (u *upstream) isAheadOf(now time.Duration, current *Status) bool {
+	if u.status.Head.History != current.Head.History {
+		return u.status.Head.History > current.Head.History
+	}
+	staleness := u.status.getStaleness() + now - u.askedAt
+	return !current.isFresh() && staleness+minStalenessGain < current.getStaleness()
+}
+
+// findBest returns the best of the eligible upstreams that have just answered, or nil.
+func (c *Core) findBest(now time.Duration, observed Observation, isEligible func(*upstream) bool) (best *upstream) {
+	for _, u := range c.upstreams {
+		hasAnswered := u.status != nil && now-u.askedAt-u.roundTrip <= maxStatusAge
+		isUsable := hasAnswered && now >= u.retryAt && u.status.Head.History >= observed.Head.History
+		if isUsable && isEligible(u) && (best == nil || u.compare(best) < 0) {
+			best = u
+		}
+	}
+	return best
+}
+
+// compare orders upstreams by history, and then by staleness. Among fresh ones, rank decides.
+func (u *upstream) compare(other *upstream) int {
+	return cmp.Or(
+		cmp.Compare(other.status.Head.History, u.status.Head.History),
+		cmp.Compare(max(u.status.getStaleness(), freshStaleness), max(other.status.getStaleness(), freshStaleness)),
+		cmp.Compare(u.Rank, other.Rank))
+}
+
+// awaitsPreferredAnswer reports whether an upstream that is preferred to next may be about to answer. Without
+// that wait, an empty follower would start its snapshot from whichever upstream has answered first.
+func (c *Core) awaitsPreferredAnswer(now time.Duration, next *upstream) bool {
+	return slices.ContainsFunc(c.upstreams, func(u *upstream) bool {
+		isExpected := u.isPolling && u.failure == nil && now >= u.retryAt && now-u.polledAt < pollInterval
+		return u.Rank < next.Rank && isExpected
+	})
+}

@@ -1,0 +1,124 @@
+package follower
+
+import (
+	"bufio"
+	"context"
+	"encoding/json"
+	"errors"
+	"fmt"
+	"io"
+	"sync/atomic"
+	"time"
+)
+
+// Session is a sequence of requests to one upstream. It lasts until one fails, or the Core selects another.
+type Session struct {
+	runner   *Runner
+	endpoint *endpoint
+	// lifetime ends with the session, and stopped is closed once its Receiver has returned.
+	lifetime context.Context
+	cancel   context.CancelFunc
+	stopped  chan struct{}
+	// waitingSince is the clock's time at which the session began to wait for the upstream, or unknownTime.
+	waitingSince atomic.Int64
+	// progress is nil outside a snapshot.
+	progress atomic.Pointer[Progress]
+}
+
+// Progress describes a snapshot.
+type Progress struct {
+	IsInstalling          bool
+	DoneBytes, TotalBytes int64
+	BytesPerSecond        float64
+}
+
+// SetProgress reports the progress of a snapshot, or its end if progress is nil.
+func (s *Session) SetProgress(progress *Progress) { s.progress.Store(progress) }
+
+func (s *Session) startWait() { s.waitingSince.Store(int64(s.runner.clock.ReadTime())) }
+
+func (s *Session) stopWait() { s.waitingSince.Store(int64(unknownTime)) }
+
+func (s *Session) measureSilence(now time.Duration) time.Duration {
+	if since := time.Duration(s.waitingSince.Load()); since != unknownTime {
+		return now - since
+	}
+	return 0
+}
+
+// Open sends the JSON encoding of request. The caller closes the result before it calls Open again.
+func (s *Session) Open(ctx context.Context, method string, request any) (*Response, error) {
+	encoded, err := json.Marshal(request)
+	if err != nil {
+		return nil, err
+	}
+	s.startWait()
+	defer s.stopWait()
+	body, err := s.runner.sendRequest(ctx, s.endpoint, method, encoded, 0)
+	if err != nil {
+		return nil, err
+	}
+	return &Response{Closer: body, session: s, input: bufio.NewReader(timedReader{s, body})}, nil
+}
+
+// timedReader measures silence between bytes, not between frames, so that a narrow link is not taken for a dead one.
+type timedReader struct {
+	session *Session
+	body    io.Reader
+}
+
+func (t timedReader) Read(buffer []byte) (int, error) {
+	t.session.startWait()
+	count, err := t.body.Read(buffer)
+	t.session.stopWait()
+	if t.session.runner.isIsolated.Load() {
+		return 0, errIsolated
+	}
+	t.session.runner.receivedBytes.Add(uint64(count))
+	return count, err
+}
+
+// Response is the frames that answer one request of a Session.
+type Response struct {
+	io.Closer
+	session *Session
+	input   io.Reader
+}
+
+var errStreamEnded = errors.New("the upstream has ended the response")
+
+// ReadFrame returns the next frame. It has already acted on a FrameHello or a FrameStatus.
+func (r *Response) ReadFrame() (Frame, error) {
+	frame, err := ReadFrame(r.input)
+	switch runner := r.session.runner; {
+	case errors.Is(err, io.EOF):
+		err = errStreamEnded
+	case err != nil:
+	case frame.Kind == FrameHello:
+		var hello Hello
+		if err = json.Unmarshal(frame.Payload, &hello); err == nil {
+			err = runner.config.AcceptHello(hello)
+		}
+	case frame.Kind == FrameStatus:
+		var status Status
+		if status, err = runner.decodeStatus(frame.Payload); err == nil {
+			runner.noteStreamStatus(r.session, status)
+		}
+	}
+	return frame, err
+}
+
+// decodeStatus refuses the status of another cluster, whose positions would pass for those of this one.
+func (r *Runner) decodeStatus(payload []byte) (status Status, err error) {
+	if err := json.Unmarshal(payload, &status); err != nil {
+		return status, fmt.Errorf("decode a status: %w", err)
+	}
+	if staleness := status.getStaleness(); staleness < 0 || staleness > -unknownTime {
+		return status, fmt.Errorf("the upstream's staleness of %v is out of range", staleness)
+	}
+	if own := r.config.GetClusterID(); own != "" && status.ClusterID != own {
+		return status, fmt.Errorf("the upstream belongs to cluster %s, but this follower to cluster %s; to change "+
+			"clusters, empty the data directory", status.ClusterID, own)
+	}
+	return status, nil
+}

@@ -1,0 +1,148 @@
+package service
+
+import (
+	"cmp"
+	"context"
+	"encoding/json"
+	"io"
+
+	"github.com/hulvane/epilog/internal/leader/forward"
+	"github.com/hulvane/epilog/internal/model/errcode"
+	"github.com/hulvane/epilog/internal/model/kv"
+	"github.com/hulvane/epilog/internal/model/txn"
+	"github.com/hulvane/epilog/internal/replication/follower"
+	"github.com/hulvane/epilog/internal/service/budget"
+)
+
+// These are for the adapter that carries the requests of followers.
+const (
+	FollowPathPrefix       = follower.PathPrefix
+	FollowTimeoutParameter = follower.TimeoutParameter
+)
+
+// AuthorizeFollower fails unless caller may follow this node now.
+func (s *Service) AuthorizeFollower(caller *Caller) error {
+	return cmp.Or(caller.CheckAdmin(), s.CheckCaller(caller))
+}
+
+// FollowMethod describes a method of ServeFollower.
+type FollowMethod struct {
+	MaxRequestSize int64
+	// IsStream is set if the response is large or has no end. Its request needs no memory once it is decoded.
+	IsStream bool
+}
+
+// DescribeFollowMethod returns the zero FollowMethod if there is none of that name.
+func DescribeFollowMethod(name string) FollowMethod {
+	switch name {
+	case follower.MethodStream, follower.MethodChunks:
+		return FollowMethod{MaxRequestSize: 64 << 10, IsStream: true}
+	case follower.MethodPoll, follower.MethodFleet:
+		return FollowMethod{MaxRequestSize: 1 << 20}
+	case follower.MethodLeader:
+		return FollowMethod{MaxRequestSize: min(kv.MaxTransactionSize*5/4, budget.MaxSize)}
+	default:
+		return FollowMethod{}
+	}
+}
+
+// ServeFollower writes the frames that answer a request of a follower. It returns an error only if the request has
+// had no effect and nothing was written, which is how a follower knows that a write was not attempted.
+func (s *Service) ServeFollower(
+	ctx context.Context, caller *Caller, method string, request []byte, output io.Writer,
+) error {
+	if s.source == nil {
+		return errcode.New(errcode.NotFound, "this node serves no followers")
+	} else if s.draining.Err() != nil {
+		return errDraining
+	} else if err := s.AuthorizeFollower(caller); err != nil {
+		return err
+	}
+	var result []byte
+	var err error
+	switch method {
+	case follower.MethodPoll:
+		var report follower.PollRequest
+		if err := decodeFollowRequest(request, &report); err != nil {
+			return err
+		}
+		return s.source.WriteStatus(output)
+	case follower.MethodStream:
+		return streamToFollower(ctx, s, caller, request, output, s.source.ServeStream)
+	case follower.MethodChunks:
+		return streamToFollower(ctx, s, caller, request, output, s.source.ServeChunks)
+	case follower.MethodLeader:
+		result, err = forward.AnswerFollower(ctx, followerLeader{s.leader, s}, request)
+	case follower.MethodFleet:
+		result, err = s.answerFleetCall(ctx, request)
+	default:
+		return errcode.New(errcode.NotFound, "no method of followers is called %.40q", method)
+	}
+	// Writing fails only if the follower has disconnected.
+	if err != nil {
+		_ = follower.WriteError(output, err)
+	} else {
+		_ = follower.WriteFrame(output, follower.FrameResult, result)
+	}
+	return nil
+}
+
+// decodeFollowRequest ignores unknown members, which a newer follower may send.
+func decodeFollowRequest(request []byte, target any) error {
+	if err := json.Unmarshal(request, target); err != nil {
+		return errcode.New(errcode.InvalidRequest, "decode the request of a follower: %.200v", err)
+	}
+	return nil
+}
+
+// streamToFollower ends the response when the node drains, or the follower loses its right.
+func streamToFollower[Request any](
+	ctx context.Context, s *Service, caller *Caller, encoded []byte, output io.Writer,
+	serve func(context.Context, Request, io.Writer) error,
+) error {
+	var request Request
+	if err := decodeFollowRequest(encoded, &request); err != nil {
+		return err
+	}
+	ctx, cancel := context.WithCancelCause(ctx)
+	defer cancel(nil)
+	defer context.AfterFunc(s.draining, func() { cancel(errDraining) })()
+	if err := serve(ctx, request, authorizedWriter{s, caller, output}); err != nil {
+		_ = follower.WriteError(output, err) // It fails only if the follower has disconnected.
+	}
+	return nil
+}
+
+// authorizedWriter checks the follower's token after the data was read and before it leaves. So the
+// follower gets no block that was committed after the revocation of that token.
+type authorizedWriter struct {
+	service *Service
+	caller  *Caller
+	output  io.Writer
+}
+
+func (w authorizedWriter) Write(data []byte) (int, error) {
+	if err := w.service.AuthorizeFollower(w.caller); err != nil {
+		return 0, err
+	}
+	return w.output.Write(data)
+}
+
+// followerLeader is the leader as a follower reaches it. The follower's own token grants
+// nothing there: a write holds the token of its client, which the leader authorizes.
+type followerLeader struct {
+	forward.Leader
+	service *Service
+}
+
+// Write refuses what this node would refuse its own clients, before that takes the leader's link.
+func (l followerLeader) Write(ctx context.Context, request *txn.Request) (txn.Result, error) {
+	writer, err := l.service.Authenticate(ctx, request.Token)
+	if err == nil {
+		err = writer.CheckWriter()
+	}
+	if err != nil {
+		return txn.Result{}, err
+	}
+	return l.Leader.Write(ctx, request)
+}

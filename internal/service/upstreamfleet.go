@@ -1,0 +1,152 @@
+package service
+
+import (
+	"context"
+	"encoding/json"
+	"time"
+
+	"github.com/hulvane/epilog/internal/model/errcode"
+	"github.com/hulvane/epilog/internal/model/kv"
+	"github.com/hulvane/epilog/internal/model/txn"
+	"github.com/hulvane/epilog/internal/replication/follower"
+	"github.com/hulvane/epilog/internal/service/apitypes"
+)
+
+// defaultFleetCallTimeout applies to a call without a deadline. It lets a voter replay its log for a scan.
+const defaultFleetCallTimeout = 30 * time.Second
+
+// The methods of a fleetCall, one for each of Fleet.
+const (
+	fleetStatus     = "status"
+	fleetWait       = "wait"
+	fleetVerify     = "verify"
+	fleetCheckToken = "check_token"
+	fleetScan       = "scan"
+	fleetScanValues = "scan_values"
+)
+
+// fleetCall is the request of follower.MethodFleet. Each method uses some of the fields.
+type fleetCall struct {
+	Method   string                `json:"method"`
+	Selector apitypes.SiteSelector `json:"selector,omitzero"`
+	MayReuse bool                  `json:"may_reuse,omitzero"`
+	Index    uint64                `json:"index,omitzero"`
+	// RenderPrefix is not a string, because JSON would replace bytes that are not UTF-8.
+	RenderPrefix *[]byte  `json:"render_prefix,omitzero"`
+	Keys         kv.Range `json:"keys,omitzero"`
+	Limit        int      `json:"limit,omitzero"`
+	// Token is the secret of the follower's client.
+	Token string `json:"token,omitzero"`
+}
+
+type scanPage[Item any] struct {
+	Items   []Item `json:"items"`
+	HasMore bool   `json:"has_more"`
+}
+
+// callerKey is the context key of the Caller of Fleet.VerifyState.
+type callerKey struct{}
+
+// UpstreamFleet is the Fleet of a follower, which reaches no other node itself.
+type UpstreamFleet struct{ Runner *follower.Runner }
+
+func callUpstream[Result any](ctx context.Context, f UpstreamFleet, call fleetCall) (result Result, err error) {
+	encoded, err := json.Marshal(call)
+	if err == nil {
+		encoded, err = f.Runner.Call(ctx, follower.MethodFleet, encoded)
+	}
+	if err == nil {
+		err = json.Unmarshal(encoded, &result)
+	}
+	return result, err
+}
+
+// GetStatus implements Fleet.
+func (f UpstreamFleet) GetStatus(ctx context.Context, query apitypes.StatusQuery) (apitypes.FleetStatus, error) {
+	return callUpstream[apitypes.FleetStatus](ctx, f,
+		fleetCall{Method: fleetStatus, Selector: query.SiteSelector, MayReuse: query.MayReuse})
+}
+
+// WaitIndex implements Fleet.
+func (f UpstreamFleet) WaitIndex(ctx context.Context, query apitypes.WaitQuery) (apitypes.WaitResult, error) {
+	call := fleetCall{Method: fleetWait, Selector: query.SiteSelector, Index: query.Index}
+	if query.RenderPrefix != nil {
+		call.RenderPrefix = new(append([]byte{}, *query.RenderPrefix...))
+	}
+	return callUpstream[apitypes.WaitResult](ctx, f, call)
+}
+
+// VerifyState implements Fleet.
+func (f UpstreamFleet) VerifyState(ctx context.Context, selector apitypes.SiteSelector) (apitypes.VerifyResult, error) {
+	call := fleetCall{Method: fleetVerify, Selector: selector}
+	if caller, found := ctx.Value(callerKey{}).(*Caller); found {
+		call.Token = caller.secret
+	}
+	return callUpstream[apitypes.VerifyResult](ctx, f, call)
+}
+
+// CheckToken implements Fleet.
+func (f UpstreamFleet) CheckToken(ctx context.Context, secret string) error {
+	_, err := callUpstream[struct{}](ctx, f, fleetCall{Method: fleetCheckToken, Token: secret})
+	return err
+}
+
+// ScanVoter implements Fleet.
+func (f UpstreamFleet) ScanVoter(ctx context.Context, index uint64, keys kv.Range, limit int) ([]kv.Item, bool, error) {
+	page, err := callUpstream[scanPage[kv.Item]](ctx, f,
+		fleetCall{Method: fleetScan, Index: index, Keys: keys, Limit: limit})
+	return page.Items, page.HasMore, err
+}
+
+// ScanVoterValues implements Fleet.
+func (f UpstreamFleet) ScanVoterValues(ctx context.Context, index uint64, keys kv.Range) ([]txn.PastItem, bool, error) {
+	page, err := callUpstream[scanPage[txn.PastItem]](ctx, f, fleetCall{Method: fleetScanValues, Index: index, Keys: keys})
+	return page.Items, page.HasMore, err
+}
+
+// answerFleetCall is the upstream's side of UpstreamFleet. The follower has checked its client's rights to what
+// the follower itself may read. A verification loads every site, so it needs the client's own token here too.
+func (s *Service) answerFleetCall(ctx context.Context, request []byte) ([]byte, error) {
+	var call fleetCall
+	if err := decodeFollowRequest(request, &call); err != nil {
+		return nil, err
+	}
+	timeout := defaultFleetCallTimeout
+	if deadline, hasDeadline := ctx.Deadline(); hasDeadline {
+		timeout = time.Until(deadline)
+	}
+	switch call.Method {
+	case fleetStatus:
+		return encodeResult(s.fleet.GetStatus(ctx, apitypes.StatusQuery{SiteSelector: call.Selector, MayReuse: call.MayReuse}))
+	case fleetWait:
+		query := apitypes.WaitQuery{Index: call.Index, SiteSelector: call.Selector}
+		if call.RenderPrefix != nil {
+			query.RenderPrefix = new(string(*call.RenderPrefix))
+		}
+		return encodeResult(s.WaitFleet(ctx, LocalReader, query, timeout))
+	case fleetVerify:
+		caller, err := s.Authenticate(ctx, call.Token)
+		if err != nil {
+			return nil, err
+		}
+		return encodeResult(s.VerifyFleet(ctx, caller, call.Selector, timeout))
+	case fleetCheckToken:
+		_, err := s.Authenticate(ctx, call.Token)
+		return encodeResult(struct{}{}, err)
+	case fleetScan:
+		items, hasMore, err := s.fleet.ScanVoter(ctx, call.Index, call.Keys, call.Limit)
+		return encodeResult(scanPage[kv.Item]{items, hasMore}, err)
+	case fleetScanValues:
+		items, hasMore, err := s.fleet.ScanVoterValues(ctx, call.Index, call.Keys)
+		return encodeResult(scanPage[txn.PastItem]{items, hasMore}, err)
+	default:
+		return nil, errcode.New(errcode.InvalidRequest, "no query about the fleet is called %.40q", call.Method)
+	}
+}
+
+func encodeResult(result any, err error) ([]byte, error) {
+	if err != nil {
+		return nil, err
+	}
+	return json.Marshal(result)
+}
