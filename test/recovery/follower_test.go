@@ -1,0 +1,167 @@
+package recovery_test
+
+import (
+	"os"
+	"path/filepath"
+	"slices"
+	"strings"
+	"testing"
+	"time"
+
+	"github.com/hulvane/epilog/internal/base/testutil"
+	"github.com/hulvane/epilog/internal/cli/devcluster"
+	"github.com/hulvane/epilog/test/testcluster"
+)
+
+// requireEqualExport commits a write, and then compares every key of each follower with the first voter's.
+func requireEqualExport(t *testing.T, cluster *testcluster.Cluster, followers ...*devcluster.Node) {
+	t.Helper()
+	index := cluster.RequireCommit("put", "last", "value", "--endpoints", cluster.Nodes[0].HTTP, "--retry-timeout", "1m")
+	expected := cluster.RequireSuccess("export", "--endpoints", cluster.Nodes[0].HTTP)
+	for _, follower := range followers {
+		cluster.RequireSuccess("get", "last", "--min-index", index, "--endpoints", follower.HTTP, "--retry-timeout", "1m")
+		if actual := cluster.RequireSuccess("export", "--endpoints", follower.HTTP, "--retry-timeout", "1m"); actual != expected {
+			t.Errorf("%s exports %.300q, expected %.300q", follower.Name, actual, expected)
+		}
+	}
+}
+
+func listStoreFiles(t *testing.T, node *devcluster.Node, directory string) (paths []string) {
+	paths, err := filepath.Glob(filepath.Join(node.DataDirectory, "store", "*", directory, "*"))
+	testutil.RequireNoError(t, err)
+	return paths
+}
+
+func flipMiddleBits(t *testing.T, paths []string) {
+	for _, path := range paths {
+		if file, err := os.OpenFile(path, os.O_RDWR, 0); err == nil { // A running node may have removed it.
+			stat, _ := file.Stat()
+			middle := []byte{0}
+			if _, err := file.ReadAt(middle, stat.Size()/2); err == nil {
+				_, err = file.WriteAt([]byte{^middle[0]}, stat.Size()/2)
+				testutil.RequireNoError(t, err)
+			}
+			file.Close()
+		}
+	}
+}
+
+func TestFollowerRecoversFromAnOldEmptyOrDamagedDisk(t *testing.T) {
+	t.Parallel()
+	cluster := testcluster.Start(t, 1, 0, func(options *devcluster.Options) { options.LogRetention = time.Second })
+	voter := cluster.Nodes[0]
+	cluster.RequireCommit("put", "early", strings.Repeat("value", 1000))
+	old, damagedChunks := cluster.StartFollower("old", voter), cluster.StartFollower("chunks", voter)
+	damagedLog := cluster.StartFollower("log", voter)
+	old.Stop()
+	trimLog(t, cluster, voter)
+	requireEqualExport(t, cluster, damagedChunks, damagedLog)
+
+	// The follower has taken no snapshot since its start, so it has written these itself.
+	listManifests := func(node *devcluster.Node) (contents []string) {
+		for _, path := range listStoreFiles(t, node, "manifests") {
+			if content, err := os.ReadFile(path); err == nil {
+				contents = append(contents, string(content))
+			}
+		}
+		return contents
+	}
+	testcluster.WaitUntil(t, "the follower writes the voter's checkpoint", func() bool {
+		cluster.RequireCommit("put", "key", "more")
+		own := listManifests(damagedChunks)
+		return len(listStoreFiles(t, damagedChunks, "chunks")) > 0 &&
+			slices.ContainsFunc(listManifests(voter), func(content string) bool { return slices.Contains(own, content) })
+	})
+	damagedChunks.Kill()
+	damagedLog.Kill()
+	flipMiddleBits(t, listStoreFiles(t, damagedChunks, "chunks"))
+	flipMiddleBits(t, listStoreFiles(t, damagedLog, "log"))
+	testcluster.StartNodes(t, old, damagedChunks, damagedLog)
+	empty := cluster.StartFollower("empty", old)
+	requireEqualExport(t, cluster, old, damagedChunks, damagedLog, empty)
+	waitForSnapshot(t, cluster, old)
+	waitForSnapshot(t, cluster, empty)
+}
+
+// With few writes no later checkpoint exists, so the follower must roll an earlier one forward to its own head.
+func TestRunningFollowerReplacesItsRemovedFiles(t *testing.T) {
+	t.Parallel()
+	cluster := testcluster.Start(t, 1, 0)
+	follower := cluster.StartFollower("follower", cluster.Nodes[0])
+	cluster.RequireCommit("put", "key", "value")
+	requireEqualExport(t, cluster, follower)
+	testutil.RequireNoError(t, os.RemoveAll(filepath.Join(follower.DataDirectory, "store")))
+	testcluster.WaitUntil(t, "the follower has a log again", func() bool {
+		return len(listStoreFiles(t, follower, "log")) > 0
+	})
+	requireEqualExport(t, cluster, follower)
+}
+
+// loseFollowersWrite leaves a follower with a write that the rolled-back voter, which is stopped, does not have.
+func loseFollowersWrite(t *testing.T) (cluster *testcluster.Cluster, follower *devcluster.Node, lostIndex string) {
+	cluster = testcluster.Start(t, 1, 0)
+	voter := cluster.Nodes[0]
+	cluster.RequireCommit("put", "key", "kept")
+	voter.Kill()
+	restoreImage := saveMachineImage(t, voter)
+	testcluster.StartNodes(t, voter)
+	follower = cluster.StartFollower("follower", voter)
+	for range 20 {
+		lostIndex = cluster.RequireCommit("put", "key", "lost")
+	}
+	cluster.RequireSuccess("get", "key", "--min-index", lostIndex, "--endpoints", follower.HTTP)
+	voter.Kill()
+	restoreImage()
+	return cluster, follower, lostIndex
+}
+
+func TestFollowerTakesTheHistoryOfAVouch(t *testing.T) {
+	t.Parallel()
+	cluster, follower, lostIndex := loseFollowersWrite(t)
+	vouchFor(cluster, cluster.Nodes[0])
+	testcluster.StartNodes(t, cluster.Nodes[0])
+	requireEqualExport(t, cluster, follower)
+	if result := cluster.RunCommand("get", "key", "--endpoints", follower.HTTP, "--min-index", lostIndex); !strings.
+		Contains(result.Stderr, "was lost when a vouch") {
+		t.Errorf("a read at the lost index = %+v, expected history_mismatch", result)
+	}
+	cluster.RequireExit(0, "at index "+lostIndex, "backup", "verify",
+		filepath.Join(follower.DataDirectory, "lost-writes-"+lostIndex+".backup"))
+}
+
+// The voter does not know that it was rolled back, so it confirms a position before the follower's.
+func TestFollowerOfAForkedClusterNeverReportsItsLostWriteAsCurrent(t *testing.T) {
+	t.Parallel()
+	cluster, follower, _ := loseFollowersWrite(t)
+	forkedAt := time.Now()
+	testcluster.StartNodes(t, cluster.Nodes[0])
+	testcluster.WaitUntil(t, "the follower takes the cluster's state", func() bool {
+		maxStaleness := time.Since(forkedAt) / 2
+		result := cluster.RunCommand("get", "key", "--endpoints", follower.HTTP, "--retry-timeout", "1ms",
+			"--max-staleness", maxStaleness.String())
+		if strings.Contains(result.Stdout, "lost") {
+			t.Fatalf("the follower serves the lost write within a staleness of %v", maxStaleness)
+		}
+		return strings.Contains(result.Stdout, "kept")
+	})
+	if backups := listLostWrites(t, follower); len(backups) != 1 {
+		t.Errorf("backups = %q, expected one", backups)
+	}
+}
+
+func TestFollowersCatchUpAfterAuthorityRotation(t *testing.T) {
+	t.Parallel()
+	cluster := testcluster.Start(t, 1, 0)
+	cluster.Environment = append(cluster.Environment, "EPILOG_DIR="+devcluster.BuildDeploymentPath(cluster.Directory))
+	running, behind := cluster.StartFollower("running", cluster.Nodes[0]), cluster.StartFollower("behind", cluster.Nodes[0])
+	behind.Stop()
+	for _, stage := range []string{"prepare", "activate", "finish"} {
+		cluster.RequireCommit("put", "before-"+stage, "value")
+		cluster.RequireSuccess("cert", "rotate-ca", stage)
+		testcluster.WaitUntil(t, "the voter loads stage "+stage, func() bool {
+			return cluster.RunCommand("cert", "check").ExitCode == 0
+		})
+	}
+	testcluster.StartNodes(t, behind)
+	requireEqualExport(t, cluster, running, behind)
+}
