@@ -95,7 +95,8 @@ func (f *Follower) openParts(config *FollowerConfig) error {
 		GetClusterID: f.trust.getClusterID, AcceptHello: f.acceptHello, Logger: f.config.Logger,
 		OnContradiction: func() { syncutil.Notify(f.contradicted) },
 	})
-	f.leader = checkedLeader{Router: forward.NewFollowerRouter(f.runner.GetUpstream, f.callLeader), state: &f.localState}
+	router := forward.NewFollowerRouter(f.runner.GetUpstream, f.callLeader)
+	f.leader = checkedLeader{Router: router, state: &f.localState}
 	err = f.startService(service.Config{
 		Node: f, Leader: f.leader, Fleet: service.UpstreamFleet{Runner: f.runner}, ClusterID: f.trust.getClusterID(),
 	}, follower.SourceConfig{Name: f.name, GetAuthorities: f.trust.authorities.Load})
@@ -174,7 +175,8 @@ func (f *Follower) saveLostWrites(replaced, next *store.View) error {
 	const advice = "free disk space, or save them with `epilog backup --allow-stale` and empty the data directory"
 	if next == nil {
 		// The state must make room before the snapshot shows what it lacks, so only a plain repair may go on.
-		if position := replaced.Position(); f.divergence.coversPosition(position) || f.getKnownHistory() > position.History {
+		position := replaced.Position()
+		if f.divergence.coversPosition(position) || f.getKnownHistory() > position.History {
 			return f.reportLostWritesFailure(errors.New("the disk cannot hold both states"), advice)
 		}
 		return nil

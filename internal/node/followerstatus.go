@@ -37,7 +37,8 @@ func (f *Follower) Status() apitypes.Status {
 		}}
 	}
 	if upstream.Silence >= cutOffSilence {
-		status.CutOffMs, status.CutOffCause = upstream.Silence.Milliseconds(), cmp.Or(upstream.Failures, "no upstream answers")
+		status.CutOffMs = upstream.Silence.Milliseconds()
+		status.CutOffCause = cmp.Or(upstream.Failures, "no upstream answers")
 	} else if upstream.Upstream == "" && upstream.Failures != "" && !f.service.IsConnected() {
 		status.Alarms = append(status.Alarms, "no stream lasts: "+upstream.Failures)
 	}

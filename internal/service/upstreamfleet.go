@@ -100,7 +100,8 @@ func (f UpstreamFleet) ScanVoter(ctx context.Context, index uint64, keys kv.Rang
 
 // ScanVoterValues implements Fleet.
 func (f UpstreamFleet) ScanVoterValues(ctx context.Context, index uint64, keys kv.Range) ([]txn.PastItem, bool, error) {
-	page, err := callUpstream[scanPage[txn.PastItem]](ctx, f, fleetCall{Method: fleetScanValues, Index: index, Keys: keys})
+	page, err := callUpstream[scanPage[txn.PastItem]](ctx, f,
+		fleetCall{Method: fleetScanValues, Index: index, Keys: keys})
 	return page.Items, page.HasMore, err
 }
 
@@ -117,7 +118,8 @@ func (s *Service) answerFleetCall(ctx context.Context, request []byte) ([]byte, 
 	}
 	switch call.Method {
 	case fleetStatus:
-		return encodeResult(s.fleet.GetStatus(ctx, apitypes.StatusQuery{SiteSelector: call.Selector, MayReuse: call.MayReuse}))
+		query := apitypes.StatusQuery{SiteSelector: call.Selector, MayReuse: call.MayReuse}
+		return encodeResult(s.fleet.GetStatus(ctx, query))
 	case fleetWait:
 		query := apitypes.WaitQuery{Index: call.Index, SiteSelector: call.Selector}
 		if call.RenderPrefix != nil {

@@ -47,7 +47,8 @@ func TestFollowerMovesWithoutAGapOrARepeat(t *testing.T) {
 			defer cancel()
 			writer.Go(func() {
 				for count := 1; count <= writeCount && ctx.Err() == nil; count++ {
-					if _, err := connection.Put(ctx, "count", []byte(strconv.Itoa(count))); err != nil && ctx.Err() == nil {
+					_, err := connection.Put(ctx, "count", []byte(strconv.Itoa(count)))
+					if err != nil && ctx.Err() == nil {
 						t.Errorf("write %d: %v", count, err)
 					}
 					time.Sleep(5 * time.Millisecond)

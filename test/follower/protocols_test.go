@@ -67,7 +67,8 @@ func TestFollowerOfAFollowerServesEveryProtocol(t *testing.T) {
 	}
 	cluster.RequireSuccess("rollback", "--prefix", "routes/", "--to", "previous", "--yes")
 	cluster.RequireExit(0, "v1", "get", "routes/a", "--linearizable")
-	cluster.RequireSuccess("render", "--prefix", "routes/", "--format", "haproxy-map", "--output", "routes.map", "--once")
+	cluster.RequireSuccess("render", "--prefix", "routes/", "--format", "haproxy-map",
+		"--output", "routes.map", "--once")
 	if rendered := cluster.ReadFile("routes.map"); !strings.Contains(rendered, "v1") {
 		t.Errorf("rendered file = %q", rendered)
 	}

@@ -16,11 +16,12 @@ import (
 // requireEqualExport commits a write, and then compares every key of each follower with the first voter's.
 func requireEqualExport(t *testing.T, cluster *testcluster.Cluster, followers ...*devcluster.Node) {
 	t.Helper()
-	index := cluster.RequireCommit("put", "last", "value", "--endpoints", cluster.Nodes[0].HTTP, "--retry-timeout", "1m")
+	cluster.Environment = append(cluster.Environment, "EPILOG_RETRY_TIMEOUT=1m")
+	index := cluster.RequireCommit("put", "last", "value", "--endpoints", cluster.Nodes[0].HTTP)
 	expected := cluster.RequireSuccess("export", "--endpoints", cluster.Nodes[0].HTTP)
 	for _, follower := range followers {
-		cluster.RequireSuccess("get", "last", "--min-index", index, "--endpoints", follower.HTTP, "--retry-timeout", "1m")
-		if actual := cluster.RequireSuccess("export", "--endpoints", follower.HTTP, "--retry-timeout", "1m"); actual != expected {
+		cluster.RequireSuccess("get", "last", "--min-index", index, "--endpoints", follower.HTTP)
+		if actual := cluster.RequireSuccess("export", "--endpoints", follower.HTTP); actual != expected {
 			t.Errorf("%s exports %.300q, expected %.300q", follower.Name, actual, expected)
 		}
 	}
@@ -70,7 +71,7 @@ func TestFollowerRecoversFromAnOldEmptyOrDamagedDisk(t *testing.T) {
 		cluster.RequireCommit("put", "key", "more")
 		own := listManifests(damagedChunks)
 		return len(listStoreFiles(t, damagedChunks, "chunks")) > 0 &&
-			slices.ContainsFunc(listManifests(voter), func(content string) bool { return slices.Contains(own, content) })
+			slices.ContainsFunc(listManifests(voter), func(text string) bool { return slices.Contains(own, text) })
 	})
 	damagedChunks.Kill()
 	damagedLog.Kill()
@@ -153,7 +154,8 @@ func TestFollowersCatchUpAfterAuthorityRotation(t *testing.T) {
 	t.Parallel()
 	cluster := testcluster.Start(t, 1, 0)
 	cluster.Environment = append(cluster.Environment, "EPILOG_DIR="+devcluster.BuildDeploymentPath(cluster.Directory))
-	running, behind := cluster.StartFollower("running", cluster.Nodes[0]), cluster.StartFollower("behind", cluster.Nodes[0])
+	running := cluster.StartFollower("running", cluster.Nodes[0])
+	behind := cluster.StartFollower("behind", cluster.Nodes[0])
 	behind.Stop()
 	for _, stage := range []string{"prepare", "activate", "finish"} {
 		cluster.RequireCommit("put", "before-"+stage, "value")

@@ -74,6 +74,9 @@ var accessTable = []struct {
 
 	{accesstest.Admin, "GET /v1/audit"},
 	{accesstest.Admin, "GET /v1/backup"},
+	{accesstest.Admin, "POST /v1/follow/poll {}"},
+	{accesstest.Admin, `POST /v1/follow/chunks {"chunks":[]}`},
+	{accesstest.Admin, `POST /v1/follow/fleet {"method":"status"}`},
 	{accesstest.Admin, "POST /v1/fleet/verify"},
 	{accesstest.Admin, `POST /v1/sites {"items":[{"name":"site-1","region":"r","address":"site-1.invalid:7000"}]}`},
 	{accesstest.Admin, `POST /v1/sites/site-1/maintenance {"enabled":true}`},

@@ -118,7 +118,8 @@ type Core struct {
 
 // NewCore returns a Core without upstreams.
 func NewCore(containsPosition func(block.Position) bool) *Core {
-	return &Core{containsPosition: containsPosition, staleness: stalenessTracker{asOf: unknownTime, askedAt: unknownTime}}
+	staleness := stalenessTracker{asOf: unknownTime, askedAt: unknownTime}
+	return &Core{containsPosition: containsPosition, staleness: staleness}
 }
 
 // SetCandidates replaces the upstreams. That of the current session stays until the session ends.
@@ -230,7 +231,8 @@ func (c *Core) startPolls(now time.Duration, observed Observation) (polls []Poll
 	isInTrouble := c.stream == nil || observed.Silence >= suspectSilence || c.isUpstreamStale() ||
 		now-c.stream.slowSince >= pollInterval
 	for _, polled := range c.upstreams {
-		poll := Poll{ID: polled.ID, IsStandby: c.stream == nil || c.stream.upstream != polled, Timeout: firstPollTimeout}
+		isStandby := c.stream == nil || c.stream.upstream != polled
+		poll := Poll{ID: polled.ID, IsStandby: isStandby, Timeout: firstPollTimeout}
 		interval := pollInterval
 		if poll.IsStandby && !isInTrouble {
 			interval = standbyPollInterval

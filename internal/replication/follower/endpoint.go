@@ -50,7 +50,8 @@ type endpoint struct {
 // newEndpoint connects to address, if it is valid, in place of the host of base. TLS still verifies that host.
 func (r *Runner) newEndpoint(rank int, base *url.URL, address netip.Addr) *endpoint {
 	dialer := &net.Dialer{Timeout: firstPollTimeout}
-	e := &endpoint{Candidate: Candidate{ID: formatID(base, address), Rank: rank}, base: base, transport: &http.Transport{
+	candidate := Candidate{ID: formatID(base, address), Rank: rank}
+	e := &endpoint{Candidate: candidate, base: base, transport: &http.Transport{
 		Proxy: r.config.Proxy, TLSClientConfig: r.config.TLS, TLSHandshakeTimeout: firstPollTimeout,
 		MaxIdleConnsPerHost: maxIdleConnections, IdleConnTimeout: idleConnectionTimeout, DisableCompression: true,
 		DialContext: dialer.DialContext,

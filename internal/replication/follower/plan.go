@@ -31,7 +31,8 @@ func planStream(request *StreamRequest, held holdings) (next step, needsCheckpoi
 	position, checkpoint := request.Position, held.checkpoint.Position
 	canContinueLog := held.hasNextBlock && held.head.History == position.History && !request.IsDamaged
 	// A damaged follower can roll an earlier checkpoint forward to its head, so that readers never go back.
-	isCheckpointUseful := checkpoint.Compare(position) > 0 || request.IsDamaged && checkpoint.History == position.History
+	canRepair := request.IsDamaged && checkpoint.History == position.History
+	isCheckpointUseful := canRepair || checkpoint.Compare(position) > 0
 	isCheckpointCheaper := held.skippedLogBytes > protocol.ComputeSnapshotThreshold(held.checkpoint.Size)
 	switch {
 	case held.head.History < position.History:

@@ -18,9 +18,9 @@ const repairTimeout = 10 * time.Second
 // installSnapshot downloads target and switches the store to it. The chunks that have arrived outlast a
 // failure, a move and a restart. The store serves its old state meanwhile.
 func (f *FullReceiver) installSnapshot(ctx context.Context, session *Session, target store.Checkpoint) error {
-	session.SetProgress(&Progress{TotalBytes: target.Manifest.Size()})
+	position, size := target.Manifest.Position, target.Manifest.Size()
+	session.SetProgress(&Progress{TotalBytes: size})
 	defer session.SetProgress(nil)
-	position := target.Manifest.Position
 	f.Applier.DropThrough(block.Position{History: position.History, Sequence: math.MaxUint64})
 	if err := f.installer.SetTarget(target); err != nil {
 		return err
@@ -31,7 +31,7 @@ func (f *FullReceiver) installSnapshot(ctx context.Context, session *Session, ta
 	if !f.Store.NeedsSnapshot() && position.Compare(f.Store.Head()) <= 0 {
 		return f.installer.Abort() // The store has repaired itself.
 	}
-	session.SetProgress(&Progress{IsInstalling: true, DoneBytes: target.Manifest.Size(), TotalBytes: target.Manifest.Size()})
+	session.SetProgress(&Progress{IsInstalling: true, DoneBytes: size, TotalBytes: size})
 	isInstalled, err := f.Applier.InstallSnapshot(ctx, f.installer)
 	if lacksLog := !isInstalled && (err == nil || errors.Is(err, store.ErrGap)); lacksLog {
 		if err = f.spoolLogAfter(ctx, session, position); err == nil {
@@ -85,7 +85,8 @@ func (f *FullReceiver) downloadChunks(ctx context.Context, session *Session, man
 			var isStored bool
 			isStored, err = f.storeChunk(response, request.Chunks[i])
 			if needsWhole[missing[i].Hash] = !isStored; isStored {
-				progress.DoneBytes, receivedBytes = progress.DoneBytes+int64(missing[i].Size), receivedBytes+int64(missing[i].Size)
+				progress.DoneBytes += int64(missing[i].Size)
+				receivedBytes += int64(missing[i].Size)
 				progress.BytesPerSecond = float64(receivedBytes) / time.Since(startTime).Seconds()
 				session.SetProgress(new(progress))
 			}

@@ -223,7 +223,7 @@ func (s *Source) getBlocksFrame(from, head block.Position) (frame blocksFrame, e
 // chain, the signed block that does not follow its head is what proves that to it.
 func (s *Source) readBlocksFrame(from block.Position) (blocksFrame, error) {
 	const maxLengthSize = 4
-	blocks, _ := s.config.Store.ReadBlocks(from.Sequence+1, blocksFrameSize) // A checkpoint replaces what is unreadable.
+	blocks, _ := s.config.Store.ReadBlocks(from.Sequence+1, blocksFrameSize) // A checkpoint replaces a damaged one.
 	if len(blocks) == 0 || blocks[0].History != from.History {
 		return blocksFrame{}, errBlockMissing
 	}

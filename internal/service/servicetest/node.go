@@ -23,9 +23,11 @@ import (
 	"github.com/hulvane/epilog/internal/model/peer"
 	"github.com/hulvane/epilog/internal/model/system"
 	"github.com/hulvane/epilog/internal/model/txn"
+	"github.com/hulvane/epilog/internal/replication/follower"
 	"github.com/hulvane/epilog/internal/service"
 	"github.com/hulvane/epilog/internal/service/apitypes"
 	"github.com/hulvane/epilog/internal/store"
+	"github.com/hulvane/epilog/internal/transport/auth"
 )
 
 const (
@@ -107,7 +109,7 @@ func Start(t testing.TB, options Options) *Node {
 		},
 	})}
 	n.Service = service.New(service.Config{
-		Store: opened, Node: n, Leader: n, Fleet: options.Fleet,
+		Store: opened, Node: n, Leader: n, Fleet: options.Fleet, Source: n.newSource(),
 		MaxStaleness: options.MaxStaleness, AnonymousRead: options.AnonymousRead,
 	})
 
@@ -217,4 +219,20 @@ func (n *Node) certifyCheckpoints(ctx context.Context) error {
 		case <-changed:
 		}
 	}
+}
+
+// newSource names an authority that has endorsed no key, since blocktest.Key signs the blocks.
+func (n *Node) newSource() *follower.Source {
+	authority, err := auth.NewAuthority()
+	if err != nil {
+		n.t.Fatal(err)
+	}
+	credentials, err := authority.Issue(Name, peer.Voter)
+	if err != nil {
+		n.t.Fatal(err)
+	}
+	return follower.NewSource(follower.SourceConfig{
+		Name: Name, Store: n.Store, CheckReady: n.CheckReady, Staleness: n.Staleness,
+		GetAuthorities: credentials.GetAuthorities,
+	})
 }
