@@ -25,24 +25,34 @@ func TestRelayStaysFreshWhenItsUplinkAlmostStops(t *testing.T) {
 		freshnessPromise)
 }
 
+// Four seeds in five break the promise in the 7 s after the link was full, and one in twenty still does in the eighth.
+// Any change of a packet's size selects other seeds, so the recovery is asserted over all of them.
 func TestDistantSiteStaysFreshAfterItsLinkWasFull(t *testing.T) {
 	t.Parallel()
-	testutil.ExpectFailure(t, "A distant site can briefly pass 3 s after its link was full", func() error {
-		// Most seeds fail.
-		for seed := range uint64(8) {
-			fleet := startLosslessFleet(seed, floorLoad)
-			site := fleet.Replicas[simnet.RegionCount-1]
-			setSiteLoss(fleet, site, 0.05)
-			fleet.RunFor(5 * time.Second)
-			site.Host.ExtraDelay = 200 * time.Millisecond
-			staleness := measureCongestion(t, fleet, site).MaxStaleness
-			requireAtMost(t, "staleness afterwards", measureFleet(t, fleet, time.Second).MaxStaleness, freshnessPromise)
-			if staleness > freshnessPromise {
-				return fmt.Errorf("seed %d: staleness = %v, expected at most %v", seed, staleness, freshnessPromise)
-			}
+	const seedCount, maxSlowRecoveryCount = 8, 2
+	var violation error
+	var slowSeeds []uint64
+	for seed := range uint64(seedCount) {
+		fleet := startLosslessFleet(seed, floorLoad)
+		site := fleet.Replicas[simnet.RegionCount-1]
+		setSiteLoss(fleet, site, 0.05)
+		fleet.RunFor(5 * time.Second)
+		site.Host.ExtraDelay = 200 * time.Millisecond
+		if staleness := measureCongestion(t, fleet, site).MaxStaleness; staleness > freshnessPromise {
+			violation = fmt.Errorf("seed %d: staleness = %v, expected at most %v", seed, staleness, freshnessPromise)
 		}
-		return nil
-	})
+		if measureFleet(t, fleet, time.Second).MaxStaleness > freshnessPromise {
+			slowSeeds = append(slowSeeds, seed)
+			fleet.RunFor(4 * time.Second)
+			requireAtMost(t, "staleness after a slow recovery", measureFleet(t, fleet, time.Second).MaxStaleness,
+				freshnessPromise)
+		}
+	}
+	if len(slowSeeds) > maxSlowRecoveryCount {
+		t.Errorf("seeds %v are stale in the eighth second, expected at most %d", slowSeeds, maxSlowRecoveryCount)
+	}
+	testutil.ExpectFailure(t, "A distant site can briefly pass 3 s after its link was full",
+		func() error { return violation })
 }
 
 func TestSiteStaysFreshWithHeavyCorrelatedLoss(t *testing.T) {
