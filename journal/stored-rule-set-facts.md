@@ -60,7 +60,7 @@ every write in the store.
 
 ## What it cost
 
-`leader/versions`, `leader/policy` and `leader/logtime` went from 4,790 to 4,413 lines, with the hidden values included. With 1,000,000 keys, one voter
+`leader/versions`, `leader/policy` and `leader/logtime` went from 4,790 to 4,461 lines, with the hidden values included. With 1,000,000 keys, one voter
 and one replica on 4 shared cores, three alternating runs each, in seconds:
 
 | | Before | After |
