@@ -3,7 +3,7 @@
 ## Problem
 
 `--wait` passed once the reload command exited with 0, and nginx's script inferred a reload from process IDs. Testers (models) made that pass with old rules by
-killing the workers, and with a bind mount of the file. No script can see the second case, nor a proxy that later restarts on an old file.
+killing the workers, and with a bind mount of the file. The reload script sees neither the second case nor a proxy that later restarts on an old file.
 
 ## Where the fingerprint goes
 
@@ -23,7 +23,9 @@ The entry is written only with `--probe`. The state file holds its key, so that 
 One right answer is too few: nginx starts its new workers 100 ms before the old ones stop accepting. Every answer must be right for 250 ms, each on a new connection.
 Each report to the node then rests on a new answer. Another version causes a reload. No answer does not, because the proxy may be overloaded.
 
-`--probe` cannot be a default, since the proxy needs a listener for it. Without it `render` logs a warning.
+`--probe` cannot be a default, since the proxy needs a listener for it. Without it, `--wait` says at how many nodes no proxy has confirmed.
+Failing instead was rejected, because some files have no program that could answer. `render` then also looks for a replaced version of its file in the mount tables of the processes that it can see,
+which catches the usual mistake: `render` on a host, and a container that mounts the file.
 
 ## nginx's script
 

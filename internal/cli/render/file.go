@@ -88,12 +88,21 @@ func (f *File) install(
 	}
 	if err := f.commitCandidate(candidate, snapshot, supersededIndex); errors.Is(err, errFileIsNewer) {
 		// The other process may have no reload command, and its file may lack the same entries.
-		return result, cmp.Or(f.reloadIfPending(ctx, path, snapshot.Index), incompleteErr, err)
+		return result, cmp.Or(f.activateFile(ctx, path, snapshot.Index), incompleteErr, err)
 	} else if err != nil {
 		return result, err
 	}
 	result.isChanged = candidate.isChanged
-	return result, cmp.Or(f.reloadIfPending(ctx, path, 0), incompleteErr)
+	return result, cmp.Or(f.activateFile(ctx, path, 0), incompleteErr)
+}
+
+// activateFile is reloadIfPending for an installation. If that is to be confirmed without a probe, it also looks for
+// mounts that the reload has not renewed. A single run confirms nothing, and may precede the restart of a container.
+func (f *File) activateFile(ctx context.Context, path string, minIndex uint64) error {
+	if err := f.reloadIfPending(ctx, path, minIndex); err != nil || f.ProbeURL != "" || !f.isWatched {
+		return err
+	}
+	return checkBindMounts(path)
 }
 
 // prepareCandidate sets the metadata of the file that will be in use, and checks
