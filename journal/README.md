@@ -239,6 +239,7 @@ Each entry says who found the bug, how it showed, its cause, its fix and its tes
 - [etcd-sort-by-value-exhausts-memory](bug-etcd-sort-by-value-exhausts-memory.md): An etcd range that sorts keys by value ended the node
 - [etcd-success-without-write](bug-etcd-success-without-write.md): An etcd transaction reported a put that was never committed
 - [etcd-watch-at-current-revision](bug-etcd-watch-at-current-revision.md): An etcd watch at the current revision is canceled as compacted (open)
+- [etcd-watch-resumes-in-rebuilt-cluster](bug-etcd-watch-resumes-in-rebuilt-cluster.md): An etcd watch resumes in a rebuilt cluster that has passed its revision
 - [expiry-bypasses-admission](bug-expiry-bypasses-admission.md): The expiry of many keys made a site stale
 - [expiry-late-under-write-limits](bug-expiry-late-under-write-limits.md): Keys expired ever later while writes were limited
 - [expiry-restarts-whole-prefix-publication](bug-expiry-restarts-whole-prefix-publication.md): One expiry restarted a publication that replaces every key, and delayed all temporary blocks

@@ -1,6 +1,7 @@
 package etcd
 
 import (
+	"fmt"
 	"net/http"
 	"net/http/httptest"
 	"strings"
@@ -11,6 +12,7 @@ import (
 	clientv3 "go.etcd.io/etcd/client/v3"
 	"google.golang.org/grpc/codes"
 
+	"github.com/hulvane/epilog/internal/base/testutil"
 	"github.com/hulvane/epilog/internal/service/apitypes"
 	"github.com/hulvane/epilog/internal/service/servicetest"
 )
@@ -55,4 +57,21 @@ func TestWatchAtAFutureRevisionWaitsOnlyWhileTheNodeLags(t *testing.T) {
 	if response := f.receiveResponse(stream); response.WatchId != 1 || response.CompactRevision != revision {
 		t.Fatalf("response = %v, expected the cancellation of watch 1 at revision %d", response, revision)
 	}
+}
+
+// The request of a resumed watch has only a revision, which means nothing in another cluster.
+func TestWatchResumedInAnotherClusterIsCanceled(t *testing.T) {
+	t.Parallel()
+	oldRevision, rebuilt := startLoopbackServer(t).putKeys(2, "a"), startLoopbackServer(t)
+	rebuilt.putKeys(1, "a")
+	rebuilt.putKeys(5, "other")
+	stream := rebuilt.openStream("", &pb.WatchCreateRequest{Key: []byte("a"), StartRevision: oldRevision + 1})
+	rebuilt.receiveResponse(stream)
+	rebuilt.putKeys(1, "a")
+	testutil.ExpectFailure(t, "An etcd watch can resume in a rebuilt cluster", func() error {
+		if response := rebuilt.receiveResponse(stream); !response.Canceled {
+			return fmt.Errorf("response = %v, expected a cancellation, so that the client reads again", response)
+		}
+		return nil
+	})
 }

@@ -1,0 +1,12 @@
+# An etcd watch resumes in a rebuilt cluster that has passed its revision
+
+**Found by** an independent tester (a model). **Not fixed.**
+
+**How it showed.** A cluster was rebuilt at the same addresses, and took 200 writes to other keys before Traefik reconnected. 25 s later Traefik still had only the old cluster's router.
+
+**Cause.** A resumed watch sends only a revision. One beyond the current revision is canceled, but any other may be this cluster's own.
+
+**Options.** Canceling every resumed watch would end the watches that survive a restart. A progress notification that the client has not requested might make Traefik read again,
+but a client that takes the first response for an event would fail. Revisions that differ by cluster would no longer equal indexes. None was tried.
+
+**Test.** `TestWatchResumedInAnotherClusterIsCanceled`, an expected failure.
