@@ -73,8 +73,22 @@ func (c *Client) deletePolicy(ctx context.Context, path, prefix string, options 
 	return c.commitWrite(ctx, newDelete(path, append([]Option{withParameter("prefix", prefix)}, options...)))
 }
 
-// AddSites enrols sites in one transaction, or updates their addresses and labels.
+// LabelSite sets labels of a roster entry, and removes those with an empty value.
+func (c *Client) LabelSite(
+	ctx context.Context, name string, labels map[string]string, options ...Option,
+) (uint64, error) {
+	return c.commitWrite(ctx,
+		newPost("/v1/sites/"+url.PathEscape(name)+"/labels", apitypes.LabelChange{Labels: labels}, options))
+}
+
+// AddSites enrols sites in one transaction, or updates them. An existing site keeps the labels that are not
+// given, and its prefixes if none is.
 func (c *Client) AddSites(ctx context.Context, sites []Site, options ...Option) (uint64, error) {
+	for i := range sites {
+		if err := requireUTF8(sites[i].Prefixes...); err != nil {
+			return 0, err
+		}
+	}
 	return c.commitWrite(ctx, newPost("/v1/sites", apitypes.List[Site]{Items: sites}, options))
 }
 

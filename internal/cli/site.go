@@ -24,7 +24,7 @@ type initCommand struct {
 func (*initCommand) Help() string {
 	return `Works offline. It writes a certificate authority, an administrator's token, and one bundle per node to copy to that node's host. Keep the directory private.
 
-Each CSV file has the header name,address,region,failure_domain; the last two columns are optional. The address is the host and UDP port at which other nodes reach the node. A voter also uses the next port.
+Each CSV file has the header name,address,region,failure_domain; the last two columns are optional, and further columns of --sites are labels. The address is the host and UDP port at which other nodes reach the node. A voter also uses the next port.
 
 Example:
 
@@ -62,7 +62,7 @@ Then start the nodes:
 
 func (c *initCommand) readLayout() (layout bundle.Layout, err error) {
 	layout.LeaderRegion = c.LeaderRegion
-	if layout.Voters, err = bundle.ReadSites(c.Voters); err == nil && c.Sites != "" {
+	if layout.Voters, err = bundle.ReadVoters(c.Voters); err == nil && c.Sites != "" {
 		layout.Sites, err = bundle.ReadSites(c.Sites)
 	}
 	if err != nil {
@@ -73,6 +73,7 @@ func (c *initCommand) readLayout() (layout bundle.Layout, err error) {
 
 type siteCommand struct {
 	Add         siteAddCommand         `cmd:"" help:"Put sites on the roster and write their bundles."`
+	Label       siteLabelCommand       `cmd:"" help:"Set or remove labels of a site."`
 	List        siteListCommand        `cmd:"" help:"List the roster."`
 	Maintenance siteMaintenanceCommand `cmd:"" help:"Mark a site as expected to be down, or end that."`
 	Retire      siteRetireCommand      `cmd:"" help:"Take a site off the roster and revoke its certificates."`
@@ -81,13 +82,27 @@ type siteCommand struct {
 }
 
 type siteAddCommand struct {
-	Name          string `arg:"" optional:"" help:"Name of one site."`
-	Address       string `placeholder:"HOST:PORT" help:"Its peer address."`
-	Region        string `placeholder:"REGION" help:"Its region."`
-	FailureDomain string `placeholder:"LABEL" help:"Its failure domain (default: its host)."`
-	From          string `placeholder:"FILE" help:"CSV file of sites, with the header name,address,region,failure_domain."`
+	Name          string   `arg:"" optional:"" help:"Name of one site."`
+	Address       string   `placeholder:"HOST:PORT" help:"Its peer address."`
+	Region        string   `placeholder:"REGION" help:"Its region."`
+	FailureDomain string   `placeholder:"LABEL" help:"Its failure domain (default: its host)."`
+	From          string   `placeholder:"FILE" help:"CSV file of sites, with the header name,address,region,failure_domain. Further columns are labels."`
+	Follower      bool     `help:"Add a site of only followers. It needs no address and no --dir."`
+	Prefix        []string `sep:"none" placeholder:"PREFIX" help:"With --follower, a prefix that the site stores (default: every key). Repeatable; the list replaces the previous one."`
 	messageFlags
+	confirmFlags
 	deploymentFlags
+}
+
+// connect needs no deployment directory for a site of followers, which has no bundle.
+func (c *siteAddCommand) connect(ctx context.Context, streams *console) (*client.Client, error) {
+	if !c.Follower {
+		return c.deploymentFlags.connect(ctx, streams)
+	}
+	if c.Token == "" && c.Dir != "" {
+		c.Token, _ = bundle.ReadAdminToken(c.Dir) // An operator may keep the token elsewhere.
+	}
+	return c.clientFlags.connect(ctx, streams)
 }
 
 func (*siteAddCommand) Help() string {
@@ -96,21 +111,27 @@ func (*siteAddCommand) Help() string {
 Examples:
 
 	epilog site add fra-1 --address 10.1.0.5:7400 --region europe --dir deployment
-	epilog site add --from sites.csv --dir deployment`
+	epilog site add --from sites.csv --dir deployment
+	epilog site add shop-17 --region europe --follower --prefix routes/ --prefix block/`
 }
 
 func (c *siteAddCommand) readSites() ([]client.Site, error) {
 	site := client.Site{Name: c.Name, Address: c.Address, Region: c.Region, FailureDomain: c.FailureDomain}
 	switch {
-	case c.From != "" && site == client.Site{}:
+	case len(c.Prefix) > 0:
+		return nil, errors.New("--prefix needs --follower, because a replica holds every key")
+	case c.From != "" && c.Name+c.Address+c.Region+c.FailureDomain == "":
 		return bundle.ReadSites(c.From)
 	case c.From == "" && c.Name != "" && c.Address != "":
 		return []client.Site{site}, nil
 	}
-	return nil, errors.New("expected either a name with --address, or --from")
+	return nil, errors.New("expected either a name with --address or --follower, or --from")
 }
 
 func (c *siteAddCommand) Run(ctx context.Context, streams *console, connection *client.Client) error {
+	if c.Follower {
+		return c.addFollowerSite(ctx, streams, connection)
+	}
 	sites, err := c.readSites()
 	if err != nil {
 		return newExitError(exitUsage, "%w", err)
@@ -142,7 +163,7 @@ func (c *siteListCommand) Run(ctx context.Context, streams *console, connection 
 	if err != nil {
 		return err
 	}
-	return printTable(streams, c.outputFlags, sites, "NAME ADDRESS REGION FAILURE-DOMAIN STATE",
+	return printTable(streams, c.outputFlags, sites, "NAME ADDRESS REGION FAILURE-DOMAIN STATE LABELS",
 		func(site client.Site) []any {
 			state := "active"
 			if site.Retired {
@@ -150,7 +171,7 @@ func (c *siteListCommand) Run(ctx context.Context, streams *console, connection 
 			} else if site.Maintenance {
 				state = "maintenance" + describeNote(site.MaintenanceNote)
 			}
-			return []any{site.Name, site.Address, site.Region, site.FailureDomain, state}
+			return []any{site.Name, describeAddress(&site), site.Region, site.FailureDomain, state, formatLabels(site.Labels)}
 		})
 }
 

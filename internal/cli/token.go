@@ -24,6 +24,7 @@ type tokenCreateCommand struct {
 	Name      string        `arg:"" help:"Name of the token, recorded as the author of its writes."`
 	Read      []string      `sep:"none" placeholder:"PREFIX" help:"Allow reads under this prefix. Repeatable; an empty one means every key."`
 	Write     []string      `sep:"none" placeholder:"PREFIX" help:"Allow reads and writes under this prefix. Repeatable."`
+	Join      string        `placeholder:"SITE" help:"Make a join token, with which followers become servers of this site. --read then narrows what they store."`
 	Admin     bool          `help:"Allow everything, including administration and --override."`
 	WriteRate int           `placeholder:"KEYS" help:"Limit of changed keys per second (default: a share of the cluster's rate)."`
 	ExpiresIn *longDuration `placeholder:"DURATION" help:"Lifetime of the token, such as 90d or 12h (default: unlimited)."`
@@ -38,12 +39,13 @@ func (*tokenCreateCommand) Help() string {
 Examples:
 
 	epilog token create deploy-bot --write routes/ --write-rate 1000 --expires-in 90d
-	epilog token create edge-proxy --read routes/ --read block/ > proxy.token`
+	epilog token create edge-proxy --read routes/ --read block/ > proxy.token
+	epilog token create fra-servers --join fra-1 > join.token`
 }
 
 func (c *tokenCreateCommand) Run(ctx context.Context, streams *console, connection *client.Client) error {
-	if !c.Admin && len(c.Read)+len(c.Write) == 0 {
-		return newExitError(exitUsage, "token %q would have no rights; pass --read, --write or --admin", c.Name)
+	if !c.Admin && c.Join == "" && len(c.Read)+len(c.Write) == 0 {
+		return newExitError(exitUsage, "token %q would have no rights; pass --read, --write, --admin or --join", c.Name)
 	}
 	// An unset variable in a script must not silently grant every key.
 	if !c.Admin && (slices.Contains(c.Read, "") || slices.Contains(c.Write, "")) {
@@ -55,7 +57,7 @@ func (c *tokenCreateCommand) Run(ctx context.Context, streams *console, connecti
 	}
 	created, err := connection.CreateToken(ctx, client.Token{
 		Name: c.Name, Admin: c.Admin, ReadPrefixes: c.Read, WritePrefixes: c.Write, WriteRate: c.WriteRate,
-		ExpiresIn: formatOptionalDuration(c.ExpiresIn),
+		Join: c.Join, ExpiresIn: formatOptionalDuration(c.ExpiresIn),
 	}, c.withMessage())
 	return (&secretPrinter{streams: streams, isJSON: c.JSON}).finishOutput(created, err)
 }
@@ -158,6 +160,9 @@ func (c *tokenListCommand) Run(ctx context.Context, streams *console, connection
 		var rights []string
 		if token.Admin {
 			rights = append(rights, "admin")
+		}
+		if token.Join != "" {
+			rights = append(rights, "join "+token.Join)
 		}
 		for _, prefix := range token.ReadPrefixes {
 			rights = append(rights, fmt.Sprintf("read %q", prefix))

@@ -168,7 +168,7 @@ func (v *voter) waitForVoterRecord(ctx context.Context) bool {
 		changed, view := v.store.Changed(), v.store.Acquire()
 		recorded, _, _ := system.VoterSets.Get(view, "")
 		view.Release()
-		if slices.Equal(recorded.Voters, v.getVoterSet().Voters) {
+		if slices.EqualFunc(recorded.Voters, v.getVoterSet().Voters, system.Site.Equal) {
 			return true
 		} else if !syncutil.Wait(ctx, changed) {
 			return false

@@ -39,6 +39,8 @@ type Caller struct {
 	record atomic.Pointer[tokenRecord]
 	// validIndex is an index at which the record existed.
 	validIndex atomic.Uint64
+	// joinedEntryName is the last result of findJoinedEntry, unless that has the site's own name.
+	joinedEntryName atomic.Pointer[string]
 }
 
 type tokenRecord struct {
@@ -214,8 +216,19 @@ func (s *Service) LimitToToken(ctx context.Context, caller *Caller) (context.Con
 	}
 }
 
-// Authenticate returns the Caller whose token has this secret.
+// Authenticate returns the client whose token has this secret. It refuses a join token, so that no
+// route of any protocol has to.
 func (s *Service) Authenticate(ctx context.Context, secret string) (*Caller, error) {
+	caller, err := s.authenticateToken(ctx, secret)
+	if err != nil {
+		return nil, err
+	} else if err := caller.token.CheckClient(); err != nil {
+		return nil, err
+	}
+	return caller, nil
+}
+
+func (s *Service) authenticateToken(ctx context.Context, secret string) (*Caller, error) {
 	if secret == "" {
 		return nil, errTokenRequired
 	}

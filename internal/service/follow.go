@@ -1,7 +1,6 @@
 package service
 
 import (
-	"cmp"
 	"context"
 	"encoding/json"
 	"io"
@@ -20,9 +19,13 @@ const (
 	FollowTimeoutParameter = follower.TimeoutParameter
 )
 
-// AuthorizeFollower fails unless caller may follow this node now.
-func (s *Service) AuthorizeFollower(caller *Caller) error {
-	return cmp.Or(caller.CheckAdmin(), s.CheckCaller(caller))
+// authorizeFullFollower fails unless caller may store every key.
+func (s *Service) authorizeFullFollower(caller *Caller) error {
+	membership, err := s.AuthorizeFollower(caller)
+	if err == nil && !membership.Scope.IsFull() {
+		return errcode.New(errcode.Forbidden, "token %q may follow only some prefixes", caller.Name())
+	}
+	return err
 }
 
 // FollowMethod describes a method of ServeFollower.
@@ -55,7 +58,7 @@ func (s *Service) ServeFollower(
 		return errcode.New(errcode.NotFound, "this node serves no followers")
 	} else if s.draining.Err() != nil {
 		return errDraining
-	} else if err := s.AuthorizeFollower(caller); err != nil {
+	} else if err := s.authorizeFullFollower(caller); err != nil {
 		return err
 	}
 	var result []byte
@@ -122,7 +125,7 @@ type authorizedWriter struct {
 }
 
 func (w authorizedWriter) Write(data []byte) (int, error) {
-	if err := w.service.AuthorizeFollower(w.caller); err != nil {
+	if err := w.service.authorizeFullFollower(w.caller); err != nil {
 		return 0, err
 	}
 	return w.output.Write(data)

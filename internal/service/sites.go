@@ -63,8 +63,8 @@ func (r *Read) ListVoters() ([]system.Site, error) {
 	return voterSet.Voters, cmp.Or(r.Err(), err)
 }
 
-// AddSites enrols sites, or updates their addresses and labels. It never makes a
-// revoked certificate valid again.
+// AddSites enrols sites, or updates them. An existing site keeps the labels that are not given, and its
+// prefixes if none is. It never makes a revoked certificate valid again.
 func (s *Service) AddSites(ctx context.Context, caller *Caller, sites []system.Site) (uint64, error) {
 	return updateTable(ctx, s, caller, system.Sites, "add "+plural.FormatCount(len(sites), "site"),
 		func(state kv.Reader) ([]kv.Op, error) {
@@ -77,12 +77,12 @@ func (s *Service) AddSites(ctx context.Context, caller *Caller, sites []system.S
 				isListed[site.Name] = true
 				existing, _, err := system.Sites.Get(state, site.Name)
 				if err == nil {
-					err = mergeSite(&site, existing)
+					err = cmp.Or(mergeSite(&site, existing), s.validateSite(state, &site))
 				}
 				if err != nil {
 					return nil, err
 				}
-				if site != existing {
+				if !site.Equal(existing) {
 					ops = append(ops, system.Sites.Put(site.Name, site))
 				}
 			}
@@ -90,13 +90,61 @@ func (s *Service) AddSites(ctx context.Context, caller *Caller, sites []system.S
 		})
 }
 
-// mergeSite validates site and carries over the revocations and the maintenance of existing.
+func (s *Service) validateSite(state kv.Reader, site *system.Site) error {
+	err := validateName(site.Name)
+	if site.IsFollower {
+		err = cmp.Or(err, refuseVoter(state, site.Name, "choose another name"))
+	} else {
+		err = validateNode(site.Name, site.Address)
+	}
+	if err == nil && site.UsesFormat3() {
+		err = cmp.Or(site.ValidateLabelsAndScope(), s.requireFormat3("a label or a site of followers"))
+	}
+	return err
+}
+
+// LabelSite sets labels of the roster entry called name, and removes those with an empty value.
+func (s *Service) LabelSite(
+	ctx context.Context, caller *Caller, name string, labels map[string]string,
+) (uint64, error) {
+	return updateTable(ctx, s, caller, system.Sites, "label site "+name, func(state kv.Reader) ([]kv.Op, error) {
+		existing, err := findSite(state, name)
+		if err = cmp.Or(refuseVoter(state, name, "only sites have labels"), err); err != nil {
+			return nil, err
+		}
+		site := existing
+		site.UpdateLabels(labels)
+		_, changesRegion := labels[system.RegionLabel]
+		switch {
+		case site.Retired:
+			return nil, errcode.New(errcode.InvalidRequest, "site %s is retired", name)
+		case len(labels) == 0 || changesRegion:
+			return nil, errcode.New(errcode.InvalidRequest,
+				"expected at least one label, and not %q, which `epilog site add --region` sets", system.RegionLabel)
+		case site.Equal(existing):
+			return nil, nil
+		}
+		return []kv.Op{system.Sites.Put(name, site)}, s.validateSite(state, &site)
+	})
+}
+
+// mergeSite carries over what site omits of existing, which is zero for a new site.
 func mergeSite(site *system.Site, existing system.Site) error {
-	if err := validateNode(site.Name, site.Address); err != nil {
-		return err
+	labels := site.Labels
+	site.Labels = existing.Labels
+	site.UpdateLabels(labels)
+	if len(site.Prefixes) == 0 {
+		site.Prefixes = existing.Prefixes // An omission must not widen the scope. The empty prefix does.
+	} else if scope := system.NewPrefixSet(site.Prefixes); scope.IsFull() {
+		site.Prefixes = nil
+	} else {
+		site.Prefixes = scope.Prefixes
 	}
 	site.Maintenance, site.MaintenanceNote = site.Maintenance || existing.Maintenance, existing.MaintenanceNote
 	switch {
+	case existing.Name != "" && site.IsFollower != existing.IsFollower:
+		return errcode.New(errcode.InvalidRequest,
+			"%s cannot change between a replica and a site of followers; choose another name", site.Name)
 	case site.Retired && !existing.Retired:
 		return errcode.New(errcode.InvalidRequest, "site %s cannot be retired by adding it", site.Name)
 	case existing.Retired && !site.Retired:

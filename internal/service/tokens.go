@@ -28,8 +28,8 @@ func (r *Read) ListTokens() ([]apitypes.Token, error) {
 		if last < 0 || tokens[last].Name != record.Name {
 			tokens = append(tokens, apitypes.Token{
 				Name: record.Name, Admin: record.Admin, WriteRate: record.WriteRate,
-				ReadPrefixes: record.ReadPrefixes, WritePrefixes: record.WritePrefixes,
-				CreatedAt: record.CreatedAt, ExpiresAt: record.ExpiresAt,
+				ReadPrefixes: slices.Concat(record.ReadPrefixes, record.JoinPrefixes), Join: record.Join,
+				WritePrefixes: record.WritePrefixes, CreatedAt: record.CreatedAt, ExpiresAt: record.ExpiresAt,
 			})
 		} else if record.CheckExpiry(now) == nil && record.ExpiresAt.After(tokens[last].PreviousExpiresAt) {
 			tokens[last].PreviousExpiresAt = record.ExpiresAt
@@ -87,6 +87,9 @@ func (s *Service) CreateToken(
 		Name: request.Name, SecretHash: request.SecretHash, Admin: request.Admin, WriteRate: request.WriteRate,
 		ReadPrefixes: request.ReadPrefixes, WritePrefixes: request.WritePrefixes,
 	}
+	if request.Join != "" {
+		token.Join, token.JoinPrefixes, token.ReadPrefixes = request.Join, request.ReadPrefixes, nil
+	}
 	lifetime, err := parseLifetime("expires_in", request.ExpiresIn, 0)
 	if err != nil {
 		return created, err
@@ -112,6 +115,9 @@ func (s *Service) CreateToken(
 					return nil, errcode.New(errcode.InvalidRequest, "token %s already exists", existing.Name)
 				}
 			}
+			if err == nil && token.Join != "" {
+				err = s.checkJoinToken(state, &token)
+			}
 			return []kv.Op{system.Tokens.Put(token.SecretHash, token)}, err
 		})
 	return created, err
@@ -131,7 +137,7 @@ func (s *Service) fetchClusterTime(ctx context.Context, caller *Caller) (time.Ti
 
 func isSameToken(a, b *system.Token) bool {
 	return a.Name == b.Name && a.SecretHash == b.SecretHash && a.Admin == b.Admin && a.WriteRate == b.WriteRate &&
-		a.GetLifetime() == b.GetLifetime() &&
+		a.GetLifetime() == b.GetLifetime() && a.Join == b.Join && slices.Equal(a.JoinPrefixes, b.JoinPrefixes) &&
 		slices.Equal(a.ReadPrefixes, b.ReadPrefixes) && slices.Equal(a.WritePrefixes, b.WritePrefixes)
 }
 
@@ -142,8 +148,10 @@ func validateToken(token *system.Token) error {
 			"secret_hash must be the SHA-256 of a non-empty secret, in lowercase hexadecimal")
 	case token.WriteRate < 0:
 		return errcode.New(errcode.InvalidRequest, "write_rate is %d, expected 0 or more", token.WriteRate)
-	case !token.Admin && len(token.ReadPrefixes)+len(token.WritePrefixes) == 0:
-		return errcode.New(errcode.InvalidRequest, "a token needs admin, read_prefixes or write_prefixes")
+	case token.Join != "" && (token.Admin || len(token.WritePrefixes) > 0 || token.WriteRate > 0):
+		return errcode.New(errcode.InvalidRequest, "a join token cannot have admin, write_prefixes or write_rate")
+	case token.Join == "" && !token.Admin && len(token.ReadPrefixes)+len(token.WritePrefixes) == 0:
+		return errcode.New(errcode.InvalidRequest, "a token needs admin, join, read_prefixes or write_prefixes")
 	}
 	return validateName(token.Name)
 }

@@ -40,6 +40,8 @@ const (
 	Write
 	WriteAll
 	Admin
+	// Follow is the right to follow with every key.
+	Follow
 )
 
 const (
@@ -90,6 +92,9 @@ func listCallerKinds() map[string]callerKind {
 		"revoked token": withInvalidToken(createRevokedToken),
 		"expired token": withInvalidToken(createExpiredToken),
 
+		"join token":                   {Public | Follow, true, everyKey, createJoinToken(false)},
+		"join token of a retired site": withInvalidToken(createJoinToken(true)),
+
 		"writer of another prefix":    withToken(0, apitypes.Token{WritePrefixes: []string{"other/"}}),
 		"writer of a narrower prefix": withToken(0, apitypes.Token{WritePrefixes: []string{"own/narrow/"}}),
 		"reader":                      withToken(Read, apitypes.Token{ReadPrefixes: []string{"own/"}}),
@@ -99,7 +104,7 @@ func listCallerKinds() map[string]callerKind {
 			apitypes.Token{ReadPrefixes: everyKey, WritePrefixes: []string{"other/"}}),
 		"writer":              withToken(Read|Write, apitypes.Token{WritePrefixes: []string{"own/"}}),
 		"writer of every key": withToken(Read|ReadAll|Write|WriteAll, apitypes.Token{WritePrefixes: everyKey}),
-		"administrator":       withToken(Read|ReadAll|Write|WriteAll|Admin, apitypes.Token{Admin: true}),
+		"administrator":       withToken(Read|ReadAll|Write|WriteAll|Admin|Follow, apitypes.Token{Admin: true}),
 	}
 }
 
@@ -111,6 +116,17 @@ func createRevokedToken(t *testing.T, node *servicetest.Node) string {
 	_, err = node.Service.RevokeToken(t.Context(), node.Admin, "caller")
 	testutil.RequireNoError(t, err)
 	return secret
+}
+
+func createJoinToken(isRetired bool) func(*testing.T, *servicetest.Node) string {
+	return func(_ *testing.T, node *servicetest.Node) string {
+		site := system.Site{Name: "shop", IsFollower: true}
+		node.CommitOps(system.Sites.Put(site.Name, site))
+		secret := node.CreateToken(apitypes.Token{Name: "caller", Join: site.Name})
+		site.Retired = isRetired
+		node.CommitOps(system.Sites.Put(site.Name, site))
+		return secret
+	}
 }
 
 func createExpiredToken(_ *testing.T, node *servicetest.Node) string {

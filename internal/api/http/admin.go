@@ -133,6 +133,10 @@ func serveAddSites(x *exchange, sites apitypes.List[system.Site]) error {
 	return x.sendIndex(x.service.AddSites(x.request.Context(), x.caller, sites.Items))
 }
 
+func serveLabelSite(x *exchange, change apitypes.LabelChange) error {
+	return x.sendIndex(x.service.LabelSite(x.request.Context(), x.caller, x.wildcard, change.Labels))
+}
+
 func serveRevokeCertificates(x *exchange, revocation apitypes.Revocation) error {
 	return x.sendIndex(x.service.RevokeCertificates(x.request.Context(), x.caller, x.wildcard, revocation.IssuedBefore))
 }

@@ -276,7 +276,7 @@ func (h *Handler) authorize(x *exchange) (err error) {
 	if x.access == AccessPublic {
 		return nil
 	}
-	x.caller, err = h.authenticate(x.request)
+	x.caller, err = h.authenticate(x.request, x.access)
 	if x.access == AccessStatus && errcode.Of(err) == errcode.NotReady {
 		// A node that is catching up cannot check the token itself.
 		if !h.isLoopback {
@@ -292,7 +292,8 @@ func (h *Handler) authorize(x *exchange) (err error) {
 	case AccessReader:
 		return x.caller.CheckReader()
 	case AccessFollower:
-		return h.service.AuthorizeFollower(x.caller)
+		_, err := h.service.AuthorizeFollower(x.caller)
+		return err
 	case AccessRoster:
 		return x.caller.CheckRosterReader()
 	case AccessWriter:
@@ -304,11 +305,13 @@ func (h *Handler) authorize(x *exchange) (err error) {
 	}
 }
 
-func (h *Handler) authenticate(request *http.Request) (*service.Caller, error) {
+func (h *Handler) authenticate(request *http.Request, access Access) (*service.Caller, error) {
 	if len(request.Header["Authorization"]) == 0 && h.isLoopback {
 		return h.admitWithoutToken(request)
 	}
-	if secret, found := parseBearerToken(request); found {
+	if secret, found := parseBearerToken(request); found && access == AccessFollower {
+		return h.service.AuthenticateFollower(request.Context(), secret)
+	} else if found {
 		return h.service.Authenticate(request.Context(), secret)
 	}
 	return nil, errcode.New(errcode.Unauthenticated, `this request needs the header "Authorization: Bearer TOKEN"`)

@@ -52,6 +52,7 @@ func buildRoutes() []route {
 	addChange("POST /v1/sites", "", passBody(serveAddSites))
 	addChange("DELETE /v1/sites/*", "", serveDeleteByName((*service.Service).RetireSite))
 	addChange("POST /v1/sites/*/maintenance", "", passBody(serveSetMaintenance))
+	addChange("POST /v1/sites/*/labels", "", passBody(serveLabelSite))
 	addChange("POST /v1/sites/*/revoke", "", passBody(serveRevokeCertificates))
 	add("GET /v1/revocations", AccessRoster, read, serveList((*service.Read).ListRevocations))
 	add("GET /v1/tokens", AccessAdmin, read, serveList((*service.Read).ListTokens))

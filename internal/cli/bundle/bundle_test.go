@@ -127,7 +127,7 @@ var invalidSiteRows = map[string]string{
 
 func TestSitesAreValidated(t *testing.T) {
 	for rows, expected := range invalidSiteRows {
-		_, err := parseSites(strings.NewReader("name,address\n" + rows))
+		_, err := parseSites(strings.NewReader("name,address\n" + rows), true)
 		requireErrorText(t, err, expected)
 	}
 	requireErrorText(t, validateSites(testLayout.Voters, []system.Site{{Name: "a", Address: "127.0.0.1:1001"}}),
@@ -142,7 +142,7 @@ func FuzzParseSites(f *testing.F) {
 		f.Add("name,address\n" + rows)
 	}
 	f.Fuzz(func(t *testing.T, text string) {
-		sites, _ := parseSites(strings.NewReader(text))
+		sites, _ := parseSites(strings.NewReader(text), true)
 		for _, site := range sites {
 			if path := BuildPath("d", site.Name); filepath.Dir(path) != "d/nodes" {
 				t.Fatalf("bundle of site %q is %s, expected a child of d/nodes", site.Name, path)

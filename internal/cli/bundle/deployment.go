@@ -177,7 +177,7 @@ func chooseSeeds(site system.Site, roster []system.Site) []system.Site {
 		if other.Region != site.Region {
 			rank |= 1 << 63
 		}
-		if other.Name != site.Name {
+		if other.Name != site.Name && !other.IsFollower {
 			candidates = append(candidates, candidate{rank, &roster[i]})
 		}
 	}

@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"context"
 	"fmt"
+	"maps"
 	"slices"
 	"time"
 
@@ -53,7 +54,7 @@ func (d *Deployment) AddSites(
 		case roster[index].Retired:
 			result.Retired = append(result.Retired, site.Name)
 			continue
-		case !hasSameSettings(site, roster[index]):
+		case !hasSameSettings(site, roster[index]) || !maps.Equal(site.Labels, roster[index].Labels):
 			result.Updated++
 			roster[index], changed = site, append(changed, site)
 		case configured.Address != "" && !hasSameSettings(bundled, configured):
@@ -89,6 +90,9 @@ func hasSameSettings(a, b system.Site) bool {
 func inheritLabels(site, existing system.Site) system.Site {
 	site.Region = cmp.Or(site.Region, existing.Region)
 	site.FailureDomain = cmp.Or(site.FailureDomain, existing.FailureDomain)
+	labels := site.Labels
+	site.Labels = existing.Labels
+	site.UpdateLabels(labels)
 	return site
 }
 

@@ -8,11 +8,13 @@ import (
 	"net/netip"
 	"os"
 	"regexp"
+	"slices"
 	"strconv"
 	"strings"
 	"unicode"
 
 	"github.com/hulvane/epilog/internal/cli/textfile"
+	"github.com/hulvane/epilog/internal/model/errcode"
 	"github.com/hulvane/epilog/internal/model/peer"
 	"github.com/hulvane/epilog/internal/model/system"
 	"github.com/hulvane/epilog/internal/service/apitypes"
@@ -25,6 +27,7 @@ const maxLabelSize = 63
 const voterPortCount = 2
 
 var (
+	settingColumns = []string{"name", "address", "region", "failure_domain"}
 	// A name is also a directory name, so it cannot hold a separator or start with a dot.
 	namePattern = regexp.MustCompile(`^[A-Za-z0-9][A-Za-z0-9._-]{0,62}$`)
 	// A host name has a letter, which tells it from a malformed IPv4 address.
@@ -32,21 +35,26 @@ var (
 )
 
 // ReadSites reads a CSV file with the columns name and address, and optionally
-// region and failure_domain.
-func ReadSites(path string) ([]system.Site, error) {
+// region and failure_domain. Each further column is a label.
+func ReadSites(path string) ([]system.Site, error) { return readNodes(path, true) }
+
+// ReadVoters is ReadSites, but ignores further columns, because a voter has no labels.
+func ReadVoters(path string) ([]system.Site, error) { return readNodes(path, false) }
+
+func readNodes(path string, hasLabels bool) ([]system.Site, error) {
 	file, err := os.Open(path)
 	if err != nil {
 		return nil, err
 	}
 	defer file.Close()
-	sites, err := parseSites(file)
+	sites, err := parseSites(file, hasLabels)
 	if err != nil {
 		return nil, fmt.Errorf("%s: %w", path, err)
 	}
 	return sites, nil
 }
 
-func parseSites(input io.Reader) ([]system.Site, error) {
+func parseSites(input io.Reader, hasLabels bool) ([]system.Site, error) {
 	const expectedHeader = `expected the header "name,address,region,failure_domain"`
 	table, err := textfile.OpenTable(textfile.Decode(input), "name")
 	if errors.Is(err, textfile.ErrNoHeader) {
@@ -65,7 +73,15 @@ func parseSites(input io.Reader) ([]system.Site, error) {
 			Name: getField("name"), Address: getField("address"), Region: getField("region"),
 			FailureDomain: getField("failure_domain"),
 		}
-		if err := claimed.addSite(site, 1); err != nil {
+		for _, column := range table.Columns() {
+			if hasLabels && column != "" && !slices.Contains(settingColumns, column) {
+				site.UpdateLabels(map[string]string{column: getField(column)})
+			}
+		}
+		if err := site.ValidateLabelsAndScope(); err != nil {
+			return textfile.Errorf(row.Line, "%s; each column other than %s is a label", errcode.From(err).Message,
+				strings.Join(settingColumns, ", "))
+		} else if err := claimed.addSite(site, 1); err != nil {
 			return &textfile.LineError{Line: row.Line, Err: err}
 		}
 		sites = append(sites, site)
@@ -115,6 +131,9 @@ func (c claimSet) addSite(site system.Site, portCount int) error {
 		return fmt.Errorf("region %q of %s differs from region %q only in case", site.Region, site.Name, spelling)
 	}
 	c[regionKey] = site.Region
+	if err := site.ValidateLabelsAndScope(); err != nil || site.IsFollower {
+		return err
+	}
 	host, port, ok := parseAddress(site.Address)
 	if !ok || port+portCount > 1<<16 {
 		return fmt.Errorf("address %q of %s is invalid: expected the host:port at which peers reach it", site.Address,

@@ -35,6 +35,8 @@ type AccessState struct {
 	formerAddresses map[string][]string
 	// compressionTable is set only for a backup; see Plan.CompressionTable.
 	compressionTable []byte
+	// followerSites are not among sites, because they have no address.
+	followerSites []system.Site
 }
 
 func newAccessState(source string) *AccessState {
@@ -111,6 +113,8 @@ func (s *AccessState) collectRecord(space kv.Space, item kv.Item) error {
 		s.revokedBefore.AddRevocation(site.Name, site.RevokedBefore)
 		if site.Retired {
 			s.retiredSites = append(s.retiredSites, site)
+		} else if site.IsFollower {
+			s.followerSites = append(s.followerSites, site)
 		} else {
 			s.sites = append(s.sites, site)
 		}
@@ -154,7 +158,7 @@ func (s *AccessState) acceptsVoter(voter system.Site) bool {
 // checkFollows fails unless s is a state of the cluster of earlier, and no older.
 // A backup does not name its cluster, so a shared token or voter identifies it.
 func (s *AccessState) checkFollows(earlier *AccessState) error {
-	isVoter := func(voter system.Site) bool { return slices.Contains(s.voters, voter) }
+	isVoter := func(voter system.Site) bool { return slices.ContainsFunc(s.voters, voter.Equal) }
 	switch {
 	case s.Index < earlier.Index:
 		return fmt.Errorf("%s is at index %d, before the backup's index %d", s.Source, s.Index, earlier.Index)

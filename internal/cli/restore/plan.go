@@ -56,6 +56,9 @@ type Plan struct {
 	RotatedTokens []string               `json:"rotated_tokens,omitempty"`
 	RetiredSites  []system.Site          `json:"retired_sites,omitempty"`
 	RevokedBefore system.RevocationTimes `json:"revoked_before,omitempty"`
+	// FollowerSites are the sites of followers whose prefixes have changed since the backup. Without them a
+	// restore would send a partner the keys that were taken from it.
+	FollowerSites []system.Site `json:"follower_sites,omitempty"`
 	// RemovedAddresses holds the former addresses of names in RevokedBefore, oldest first.
 	RemovedAddresses map[string][]string `json:"removed_addresses,omitempty"`
 	// LaterVoterKeys are the keys that only the later states name. The leader marks those that are revoked.
@@ -178,7 +181,7 @@ func (p *Plan) buildRecords() []kv.Item {
 	for _, key := range p.LaterVoterKeys {
 		ops = append(ops, system.VoterKeys.Put(key.PublicKey, key))
 	}
-	for _, site := range p.RetiredSites {
+	for _, site := range slices.Concat(p.RetiredSites, p.FollowerSites) {
 		ops = append(ops, system.Sites.Put(site.Name, site))
 	}
 	for name, issuedBefore := range p.RevokedBefore {

@@ -78,6 +78,23 @@ func (p *Plan) listLaterSecrets(token system.Token, saved []system.Token) (secre
 	})
 }
 
+// chooseScopes sets FollowerSites from the newest later state that has each site of saved. It needs RetiredSites.
+func (p *Plan) chooseScopes(saved *AccessState) {
+	var laterSites []system.Site
+	for _, later := range p.listLaterStates() {
+		laterSites = append(laterSites, later.followerSites...)
+	}
+	for _, site := range saved.followerSites {
+		isSame := func(other system.Site) bool { return other.Name == site.Name }
+		index := slices.IndexFunc(laterSites, isSame)
+		isChanged := index >= 0 && !slices.Equal(site.Prefixes, laterSites[index].Prefixes)
+		if isChanged && !slices.ContainsFunc(p.RetiredSites, isSame) {
+			site.Prefixes = laterSites[index].Prefixes
+			p.FollowerSites = append(p.FollowerSites, site)
+		}
+	}
+}
+
 // chooseAccess sets the voters, revocations and tokens from the state of the backup and LaterState.
 func (p *Plan) chooseAccess(saved *AccessState, options Options) error {
 	p.Voters, p.RevokedBefore, p.TrustsBackup = saved.voters, saved.revokedBefore, options.TrustBackup
@@ -98,6 +115,7 @@ func (p *Plan) chooseAccess(saved *AccessState, options Options) error {
 			p.RevokedBefore.AddRevocation(name, issuedBefore)
 		}
 	}
+	p.chooseScopes(saved)
 	p.RemovedAddresses = map[string][]string{}
 	for _, state := range slices.Backward(append(p.listLaterStates(), saved)) { // The newest state comes last.
 		for name, addresses := range state.formerAddresses {

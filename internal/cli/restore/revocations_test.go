@@ -164,3 +164,22 @@ func TestSecretThatALaterStateHasReplacedStaysRevoked(t *testing.T) {
 		}
 	}
 }
+
+func TestPlanKeepsTheLaterScopeOfASiteOfFollowers(t *testing.T) {
+	buildState := func(prefixes ...string) *AccessState {
+		state := newAccessState("test")
+		op := system.Sites.Put("shop", system.Site{Name: "shop", IsFollower: true, Prefixes: prefixes})
+		testutil.RequireNoError(t, state.collectRecord(kv.System, kv.Item{Key: op.Key, Value: op.Value}))
+		return state
+	}
+	later := buildState("routes/")
+	plan := &Plan{LaterState: later}
+	plan.chooseScopes(buildState("routes/", "secret/"))
+	expected := system.Sites.Put("shop", later.followerSites[0]).Value
+	if !slices.ContainsFunc(plan.buildRecords(), func(item kv.Item) bool { return bytes.Equal(item.Value, expected) }) {
+		t.Errorf("the plan's records lack %s", expected)
+	}
+	if len(later.sites) > 0 {
+		t.Errorf("sites with an address = %v, expected none", later.sites)
+	}
+}

@@ -86,6 +86,8 @@ func describeSite(before, after *system.Site) system.AuditChange {
 		change.Action = "cert revoke"
 	case after.Maintenance != before.Maintenance || after.MaintenanceNote != before.MaintenanceNote:
 		change.Action = "site maintenance"
+	case !maps.Equal(after.Labels, before.Labels):
+		change.Action = "site label"
 	}
 	return change
 }

@@ -67,7 +67,7 @@ func (u tokenUpdate) describe() system.AuditChange {
 }
 
 func describeToken(action string, token *system.Token, detail string) system.AuditChange {
-	prefixes := slices.Concat(token.ReadPrefixes, token.WritePrefixes)
+	prefixes := slices.Concat(token.ReadPrefixes, token.WritePrefixes, token.JoinPrefixes)
 	if token.Admin {
 		prefixes = []string{""}
 	}

@@ -66,7 +66,10 @@ func (c *Core) invalidateRecords(writes *writeset.Set) {
 // updateLimits fits admission and batching to the size of the roster.
 func (c *Core) updateLimits() {
 	siteCount := 0
-	for range c.state.Scan(kv.System, system.Sites.Range()) {
+	for item := range c.state.Scan(kv.System, system.Sites.Range()) {
+		if site, _ := system.Sites.Decode(item); site.IsFollower {
+			continue // It takes no part in gossip.
+		}
 		siteCount++
 		if siteCount == LargeFleetSiteCount {
 			break

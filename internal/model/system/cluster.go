@@ -1,6 +1,7 @@
 package system
 
 import (
+	"reflect"
 	"slices"
 	"time"
 
@@ -22,13 +23,19 @@ const (
 	Restores Table[Restore] = "restore/"
 )
 
-// Site is a node as an operator enrolled it.
+// Site is a roster entry: a node as an operator enrolled it, or a site of only followers.
 type Site struct {
 	Name string `json:"name"`
 	// Address is the node's peer host:port.
 	Address       string `json:"address"`
 	Region        string `json:"region,omitempty"`
 	FailureDomain string `json:"failure_domain,omitempty"`
+	// Labels omits RegionLabel, and a SiteLabel that equals Name.
+	Labels map[string]string `json:"labels,omitempty"`
+	// IsFollower marks a site of only followers. It has no Address and no certificate, so no node gossips with it.
+	IsFollower bool `json:"follower,omitempty"`
+	// Prefixes limits what the followers of such a site store. Without one, they may store every key.
+	Prefixes []string `json:"prefixes,omitempty"`
 	// Maintenance says that the site is expected to be down, so it fails no check.
 	Maintenance bool `json:"maintenance,omitempty"`
 	// MaintenanceNote is set by the node that starts the maintenance.
@@ -38,6 +45,9 @@ type Site struct {
 	// RevokedBefore revokes the site's certificates that were issued earlier.
 	RevokedBefore time.Time `json:"revoked_before,omitzero"`
 }
+
+// Equal compares every member.
+func (s Site) Equal(other Site) bool { return reflect.DeepEqual(s, other) }
 
 // Note says who made a change, when and why.
 type Note struct {

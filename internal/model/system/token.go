@@ -25,6 +25,10 @@ type Token struct {
 	Admin         bool     `json:"admin,omitempty"`
 	ReadPrefixes  []string `json:"read_prefixes,omitempty"`
 	WritePrefixes []string `json:"write_prefixes,omitempty"`
+	// Join names the site as a server of which the holder may follow. Such a token has no other right, so the
+	// prefixes that narrow its scope are in JoinPrefixes, from which no Grant derives.
+	Join         string   `json:"join,omitempty"`
+	JoinPrefixes []string `json:"join_prefixes,omitempty"`
 	// WriteRate limits changed keys per second. 0 selects the default share.
 	WriteRate int       `json:"write_rate,omitempty"`
 	CreatedAt time.Time `json:"created_at,omitzero"`
@@ -62,6 +66,14 @@ func (t *Token) CheckExpiry(now time.Time) error {
 	}
 	return errcode.New(errcode.Unauthenticated, "this secret of token %q expired at %s", t.Name,
 		t.ExpiresAt.Format(time.RFC3339))
+}
+
+// CheckClient refuses a join token, which is no client's.
+func (t *Token) CheckClient() error {
+	if t.Join == "" {
+		return nil
+	}
+	return errcode.New(errcode.Forbidden, "token %q is a join token, which only `epilog follower` can use", t.Name)
 }
 
 // IsPermanentAdmin reports whether t keeps the cluster manageable. One token always must.

@@ -144,7 +144,7 @@ func (r *Registry) reloadSnapshot() error {
 		loaded.revokedBefore.AddRevocation(site.Name, site.RevokedBefore)
 		if site.Retired {
 			loaded.isRetired[site.Name] = true
-		} else {
+		} else if !site.IsFollower { // Such a site has no peer, so it is not in SWIM, gossip or admission.
 			loaded.sites = append(loaded.sites, site)
 		}
 	}

@@ -25,12 +25,20 @@ type Maintenance struct {
 	Enabled *bool `json:"enabled"`
 }
 
+// LabelChange is the body of POST /v1/sites/{name}/labels.
+type LabelChange struct {
+	// Labels holds the labels to set. An empty value removes one.
+	Labels map[string]string `json:"labels"`
+}
+
 // Token is a token's name and rights.
 type Token struct {
 	Name          string   `json:"name"`
 	Admin         bool     `json:"admin,omitzero"`
 	ReadPrefixes  []string `json:"read_prefixes,omitempty"`
 	WritePrefixes []string `json:"write_prefixes,omitempty"`
+	// Join makes a join token for that site. ReadPrefixes then narrows the site's prefixes, and grants nothing.
+	Join string `json:"join,omitempty"`
 	// WriteRate limits changed keys per second. 0 selects the default share.
 	WriteRate int `json:"write_rate,omitzero"`
 	// ExpiresIn is the lifetime of a new token, such as "720h". If empty, it does not expire.

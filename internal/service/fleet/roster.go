@@ -124,7 +124,7 @@ func decodeRoster(state kv.Reader, previous *roster) (*roster, error) {
 	}
 	addSites := func(records []system.Site, role peer.Role) {
 		for _, record := range records {
-			if record.Retired || decoded.sitesByName[record.Name] != nil {
+			if record.Retired || record.IsFollower || decoded.sitesByName[record.Name] != nil {
 				continue
 			}
 			key := enrolment{record.Name, record.Region, record.Address, role}

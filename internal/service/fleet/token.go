@@ -23,11 +23,15 @@ func (f *Fleet) CheckToken(ctx context.Context, secret string) error {
 		}()
 	}
 	for range voters {
-		if err := <-verdicts; err == nil || errcode.Of(err) == errcode.Unauthenticated {
+		if err := <-verdicts; err == nil || isRefusal(err) {
 			return err
 		}
 	}
 	return errcode.New(errcode.NotReady, "the node is catching up, and reaches no current voter to check the token")
+}
+
+func isRefusal(err error) bool {
+	return errcode.Of(err) == errcode.Unauthenticated || errcode.Of(err) == errcode.Forbidden
 }
 
 func (f *Fleet) checkLocalToken(secretHash string) error {
@@ -40,5 +44,5 @@ func (f *Fleet) checkLocalToken(secretHash string) error {
 	if err = cmp.Or(view.Err(), err); err == nil && !found {
 		return errcode.New(errcode.Unauthenticated, "the token is unknown or was revoked")
 	}
-	return cmp.Or(err, token.CheckExpiry(time.Now()), token.CheckExpiry(view.GetTime().GetWallTime()))
+	return cmp.Or(err, token.CheckClient(), token.CheckExpiry(time.Now()), token.CheckExpiry(view.GetTime().GetWallTime()))
 }
