@@ -41,6 +41,8 @@ func hasFlag(role peer.Role, flag *kong.Flag) bool {
 	switch group := flag.Tag.Group; {
 	case group == "Upstream:":
 		return role == peer.Follower
+	case flag.Name == "uplink-mbit": // A follower may be an upstream.
+		return true
 	case group == "Peers:" || group == "Voters only:" || flag.Name == "bundle-dir":
 		return role != peer.Follower
 	default:

@@ -99,7 +99,9 @@ func (f *Follower) openParts(config *FollowerConfig) error {
 	f.leader = checkedLeader{Router: router, state: &f.localState}
 	err = f.startService(service.Config{
 		Node: f, Leader: f.leader, Fleet: service.UpstreamFleet{Runner: f.runner}, ClusterID: f.trust.getClusterID(),
-	}, follower.SourceConfig{Name: f.name, GetAuthorities: f.trust.authorities.Load})
+	}, follower.SourceConfig{
+		Name: f.name, GetAuthorities: f.trust.authorities.Load, RequestCheckpoint: f.runner.RequestCheckpoint,
+	})
 	if err != nil {
 		return err
 	}

@@ -33,13 +33,15 @@ type FollowMethod struct {
 	MaxRequestSize int64
 	// IsStream is set if the response is large or has no end. Its request needs no memory once it is decoded.
 	IsStream bool
+	// IsBulk is set if the response is a snapshot, which may wait for other traffic.
+	IsBulk bool
 }
 
 // DescribeFollowMethod returns the zero FollowMethod if there is none of that name.
 func DescribeFollowMethod(name string) FollowMethod {
 	switch name {
 	case follower.MethodStream, follower.MethodChunks:
-		return FollowMethod{MaxRequestSize: 64 << 10, IsStream: true}
+		return FollowMethod{MaxRequestSize: 64 << 10, IsStream: true, IsBulk: name == follower.MethodChunks}
 	case follower.MethodPoll, follower.MethodFleet:
 		return FollowMethod{MaxRequestSize: 1 << 20}
 	case follower.MethodLeader:
@@ -69,7 +71,7 @@ func (s *Service) ServeFollower(
 		if err := decodeFollowRequest(request, &report); err != nil {
 			return err
 		}
-		return s.source.WriteStatus(output)
+		return s.source.ServePoll(&report, output)
 	case follower.MethodStream:
 		return streamToFollower(ctx, s, caller, request, output, s.source.ServeStream)
 	case follower.MethodChunks:

@@ -1,6 +1,7 @@
 package recovery_test
 
 import (
+	"errors"
 	"os"
 	"path/filepath"
 	"slices"
@@ -84,17 +85,17 @@ func TestFollowerRecoversFromAnOldEmptyOrDamagedDisk(t *testing.T) {
 	waitForSnapshot(t, cluster, empty)
 }
 
-// With few writes no later checkpoint exists, so the follower must roll an earlier one forward to its own head.
+// The cluster has no checkpoint yet, so the request for one must pass the follower in between.
 func TestRunningFollowerReplacesItsRemovedFiles(t *testing.T) {
 	t.Parallel()
 	cluster := testcluster.Start(t, 1, 0)
-	follower := cluster.StartFollower("follower", cluster.Nodes[0])
+	follower := cluster.StartFollower("follower", cluster.StartFollower("upstream", cluster.Nodes[0]))
 	cluster.RequireCommit("put", "key", "value")
 	requireEqualExport(t, cluster, follower)
-	testutil.RequireNoError(t, os.RemoveAll(filepath.Join(follower.DataDirectory, "store")))
-	testcluster.WaitUntil(t, "the follower has a log again", func() bool {
-		return len(listStoreFiles(t, follower, "log")) > 0
-	})
+	for _, path := range listStoreFiles(t, follower, "log") {
+		testutil.RequireNoError(t, errors.Join(os.Truncate(path, 0), os.Remove(path)))
+	}
+	waitForSnapshot(t, cluster, follower)
 	requireEqualExport(t, cluster, follower)
 }
 

@@ -4,7 +4,10 @@ import (
 	"context"
 	"math"
 	"net/http"
+	"slices"
 	"time"
+
+	"golang.org/x/time/rate"
 
 	"github.com/hulvane/epilog/internal/model/errcode"
 	"github.com/hulvane/epilog/internal/service"
@@ -32,19 +35,40 @@ func serveFollower(x *exchange) error {
 		return x.service.ServeFollower(ctx, x.caller, x.wildcard, request, &stream{exchange: x})
 	}
 	x.reservation.Release()
+	output := flushingWriter{exchange: x}
 	if x.observeFollower != nil {
-		x.observeFollower(ctx)
+		if limiter := x.observeFollower(ctx); method.IsBulk {
+			output.limiter = limiter
+		}
 	}
 	x.writer.Header().Set("X-Accel-Buffering", "no") // nginx would hold small frames back.
-	return x.service.ServeFollower(ctx, x.caller, x.wildcard, request, flushingWriter{x})
+	return x.service.ServeFollower(ctx, x.caller, x.wildcard, request, output)
 }
 
-// flushingWriter sends each write at once.
-type flushingWriter struct{ exchange *exchange }
+// flushingWriter sends each write at once, or as fast as limiter allows if that is set.
+type flushingWriter struct {
+	exchange *exchange
+	limiter  *rate.Limiter
+}
 
 func (w flushingWriter) Write(data []byte) (int, error) {
-	if err := w.exchange.writeBytes(data); err != nil {
-		return 0, err
+	if w.limiter == nil {
+		return len(data), w.sendBytes(data)
 	}
-	return len(data), http.NewResponseController(w.exchange.writer).Flush()
+	for piece := range slices.Chunk(data, w.limiter.Burst()) {
+		if err := w.limiter.WaitN(w.exchange.request.Context(), len(piece)); err != nil {
+			return 0, err
+		}
+		if err := w.sendBytes(piece); err != nil {
+			return 0, err
+		}
+	}
+	return len(data), nil
+}
+
+func (w flushingWriter) sendBytes(data []byte) error {
+	if err := w.exchange.writeBytes(data); err != nil {
+		return err
+	}
+	return http.NewResponseController(w.exchange.writer).Flush()
 }

@@ -10,6 +10,8 @@ import (
 	"sync/atomic"
 	"time"
 
+	"golang.org/x/time/rate"
+
 	"github.com/hulvane/epilog/internal/model/errcode"
 	"github.com/hulvane/epilog/internal/service"
 	"github.com/hulvane/epilog/internal/service/apitypes"
@@ -29,8 +31,9 @@ type Config struct {
 	NewLatencyRecorder func(endpoint string) func(time.Duration)
 	// ObserveWatch, if set, is called with the context of each request that has opened a watch.
 	ObserveWatch func(context.Context)
-	// ObserveFollower is the same for a request that streams to a follower.
-	ObserveFollower func(context.Context)
+	// ObserveFollower is the same for a request that streams to a follower. Unless its result is nil,
+	// the bytes of a snapshot wait for that.
+	ObserveFollower func(context.Context) *rate.Limiter
 }
 
 // Mount attaches a handler for GET and HEAD requests.
@@ -77,10 +80,11 @@ type route struct {
 // Handler is an http.Handler. It does its own routing, because http.ServeMux
 // cleans paths and keys are never normalized.
 type Handler struct {
-	service                       *service.Service
-	isLoopback                    bool
-	routes                        []route
-	observeWatch, observeFollower func(context.Context)
+	service         *service.Service
+	isLoopback      bool
+	routes          []route
+	observeWatch    func(context.Context)
+	observeFollower func(context.Context) *rate.Limiter
 	// requestCount and errorCounts count all requests and the failed ones.
 	requestCount atomic.Uint64
 	errorCounts  map[errcode.Code]*atomic.Uint64
@@ -157,7 +161,8 @@ type exchange struct {
 	isBodyConsumed bool
 	bodyDeadline   time.Time
 	// These are Config.ObserveWatch and Config.ObserveFollower.
-	observeWatch, observeFollower func(context.Context)
+	observeWatch    func(context.Context)
+	observeFollower func(context.Context) *rate.Limiter
 }
 
 // ServeHTTP implements http.Handler.

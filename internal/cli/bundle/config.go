@@ -37,7 +37,7 @@ type Config struct {
 	Listen        string `yaml:"listen,omitempty" group:"Peers:" placeholder:"IP:PORT" help:"UDP address to bind (default: --address if it is local, else its port on every interface)."`
 	Region        string `yaml:"region,omitempty" group:"Peers:" help:"Nodes of one region prefer each other as peers."`
 	FailureDomain string `yaml:"failure-domain,omitempty" group:"Peers:" help:"Nodes with the same label avoid each other as peers (default: the host of --address)."`
-	UplinkMbit    int    `yaml:"uplink-mbit,omitempty" group:"Peers:" help:"Capacity of the node's link in Mbit/s (default: 1000 for a voter, 200 for a replica)."`
+	UplinkMbit    int    `yaml:"uplink-mbit,omitempty" group:"Peers:" help:"Capacity of the node's link in Mbit/s (default: 1000 for a voter, else 200)."`
 
 	Upstream  AddressList `yaml:"upstream,omitempty" group:"Upstream:" placeholder:"HOST:PORT" help:"HTTP listeners of the nodes to follow, as addresses or URLs, in order of preference. Each address of a name counts."`
 	TokenFile string      `yaml:"token-file,omitempty" group:"Upstream:" type:"path" placeholder:"FILE" help:"File that holds the token with which to follow. It is read again for each request."`

@@ -2,4 +2,8 @@
 
 package server
 
+import "time"
+
 func selectBBR(uintptr) {}
+
+func measureMinRoundTrip(uintptr) time.Duration { return 0 }

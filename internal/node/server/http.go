@@ -52,7 +52,8 @@ func listMounts(metrics http.Handler) []httpapi.Mount {
 func newHTTPFrontend(shared *backend, opened *listener) frontend {
 	handler := httpapi.New(httpapi.Config{
 		Service: shared.service, IsLoopback: opened.isLoopback, NewLatencyRecorder: shared.metrics.NewLatencyRecorder,
-		Mounts: listMounts(shared.metrics), ObserveWatch: exemptConnection, ObserveFollower: prepareFollowerConnection,
+		Mounts: listMounts(shared.metrics), ObserveWatch: exemptConnection,
+		ObserveFollower: shared.prepareFollowerConnection,
 	})
 	shared.metrics.AddHTTP(opened.name, handler)
 	return httpFrontend{

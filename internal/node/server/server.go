@@ -10,6 +10,8 @@ import (
 	"sync"
 	"time"
 
+	"golang.org/x/time/rate"
+
 	etcdapi "github.com/hulvane/epilog/internal/api/etcd"
 	"github.com/hulvane/epilog/internal/model/peer"
 	"github.com/hulvane/epilog/internal/node"
@@ -70,6 +72,8 @@ type backend struct {
 	service *service.Service
 	metrics *metrics.Registry
 	logger  *slog.Logger
+	// snapshotLimiter paces the snapshots of distant followers.
+	snapshotLimiter *rate.Limiter
 }
 
 func (c *Config) listProtocols() []protocol {
@@ -137,7 +141,10 @@ func Run(ctx context.Context, config Config) error {
 		nodeResult <- localNode.run(nodeContext)
 		stop(nil)
 	}()
-	shared := &backend{service: localNode.service, metrics: localNode.metrics, logger: logger}
+	shared := &backend{
+		service: localNode.service, metrics: localNode.metrics, logger: logger,
+		snapshotLimiter: config.newSnapshotLimiter(),
+	}
 	frontends := make([]frontend, len(listeners))
 	for i, opened := range listeners {
 		frontends[i] = opened.newFrontend(shared, opened)

@@ -29,6 +29,9 @@ const (
 	// An upstream is fresh up to freshStaleness, which exceeds what a connected replica reports in any region. A
 	// follower leaves one that is not for another that is ahead by minStalenessGain, so noise moves nobody.
 	freshStaleness, minStalenessGain = time.Second, 500 * time.Millisecond
+	// The other must stay ahead for overtakenTimeout. At the end of an outage of the voters each upstream is ahead for
+	// a moment, until the current one's next status arrives, and every follower of the fleet would move at once.
+	overtakenTimeout = 2 * statusInterval
 	// Above slowStaleness, a follower that receives the log more slowly than it is written tries another upstream
 	// after slowWindow. The cause may be its own link, so each further attempt waits twice as long.
 	slowStaleness, slowWindow = 1500 * time.Millisecond, time.Second
@@ -98,6 +101,8 @@ type stream struct {
 	startedAt, roundTrip time.Duration
 	// status is the last one within the stream, or nil. Behind a load balancer, the polls may reach another node.
 	status *Status
+	// overtakenSince is the last time at which no other upstream was ahead of status.
+	overtakenSince time.Duration
 	// The follower has been behind, and losing ground, since slowSince, when its LogTime was slowLogTime.
 	slowSince, slowLogTime time.Duration
 }
@@ -203,7 +208,8 @@ func (c *Core) Tick(now time.Duration, observed Observation) Actions {
 			c.slowMoveCount = min(c.slowMoveCount+1, maxDoublingCount)
 		}
 		c.stream = &stream{
-			upstream: next, startedAt: now, roundTrip: next.roundTrip, slowSince: now, slowLogTime: observed.LogTime,
+			upstream: next, startedAt: now, roundTrip: next.roundTrip, overtakenSince: now,
+			slowSince: now, slowLogTime: observed.LogTime,
 		}
 		actions.Connect, actions.Reason = next.ID, reason
 	}

@@ -32,6 +32,8 @@ type PollRequest struct {
 	Head block.Position `json:"head"`
 	// IsStandby is set if the follower takes its stream from another upstream, or has none.
 	IsStandby bool `json:"is_standby,omitzero"`
+	// CheckpointAfter passes on the need of a follower further down for a checkpoint beyond that sequence.
+	CheckpointAfter *uint64 `json:"checkpoint_after,omitzero"`
 }
 
 // Status is an upstream's report on itself. Only a node that answers reads sends one.

@@ -29,6 +29,9 @@ type FullReceiver struct {
 	// isBlockedByLog is set while the log after the head cannot be applied, although a later checkpoint might
 	// be: an authority that has signed it is retired, or the disk is too full for it.
 	isBlockedByLog bool
+	// isTargetStalled is set from the offer of a checkpoint until a chunk of it arrives. A download that makes no
+	// progress must not insist on its target, which may be damaged at the upstream or too large for the disk.
+	isTargetStalled bool
 }
 
 // GetHead implements Receiver.
@@ -55,7 +58,7 @@ func (f *FullReceiver) Receive(ctx context.Context, session *Session) (err error
 			Position: f.Store.Head(), IsDamaged: f.Store.NeedsSnapshot(),
 			PrefersSnapshot: f.isBlockedByLog || f.HasDiverged(),
 		}
-		if target, found := f.installer.Target(); found {
+		if target, found := f.installer.Target(); found && !f.isTargetStalled {
 			request.TargetHash = target.Manifest.Hash()
 		}
 		offered, err := f.readStream(ctx, session, request, func(blocks []*block.Block) (isDone bool, err error) {
@@ -97,6 +100,7 @@ func (f *FullReceiver) readStream(
 		var blocks []*block.Block
 		switch frame.Kind {
 		case FrameCheckpoint:
+			f.isTargetStalled = true
 			checkpoint, err := protocol.ParseCheckpoint(frame.Payload, f.Verifier)
 			if err != nil {
 				return nil, err

@@ -65,6 +65,8 @@ type Runner struct {
 	asOf, reachedAt             atomic.Int64
 	isIsolated                  atomic.Bool
 	receivedBytes, sessionCount atomic.Uint64
+	// checkpointAfter is the argument of a RequestCheckpoint that no poll has taken yet.
+	checkpointAfter atomic.Pointer[uint64]
 
 	// mutex guards the fields below.
 	mutex     sync.Mutex
@@ -133,6 +135,9 @@ func (r *Runner) runTick(ctx context.Context, tasks *sync.WaitGroup) {
 	for _, poll := range actions.Polls {
 		polled := r.findEndpoint(poll.ID)
 		request := PollRequest{Name: r.config.Name, Head: observed.Head, IsStandby: poll.IsStandby}
+		if !poll.IsStandby {
+			request.CheckpointAfter = r.checkpointAfter.Swap(nil)
+		}
 		tasks.Go(func() { r.sendPoll(ctx, polled, poll.Timeout, &request, now) })
 	}
 	if actions.Connect != "" {
@@ -187,6 +192,9 @@ func (r *Runner) sendPoll(
 	}
 	if err == nil {
 		status, err = r.decodeStatus(payload)
+	} else if pollContext.Err() != nil {
+		// A NAT that has forgotten this connection has forgotten the idle ones too, and each would cost a timeout.
+		to.transport.CloseIdleConnections()
 	}
 
 	r.mutex.Lock()
@@ -254,6 +262,9 @@ func (r *Runner) PollNow() {
 	r.core.RequestPoll()
 	syncutil.Notify(r.events)
 }
+
+// RequestCheckpoint is SourceConfig.RequestCheckpoint on a follower. If the poll is lost, its cause repeats it.
+func (r *Runner) RequestCheckpoint(sequence uint64) { r.checkpointAfter.Store(&sequence) }
 
 // SetIsolated makes all traffic with the upstreams fail, or work again.
 func (r *Runner) SetIsolated(isIsolated bool) { r.isIsolated.Store(isIsolated) }

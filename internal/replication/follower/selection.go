@@ -55,18 +55,25 @@ func (c *Core) selectUpstream(now time.Duration, observed Observation) (next *up
 		overdueAt := now - observed.Silence + statusInterval
 		return findBest(func(u *upstream) bool { return u.askedAt >= overdueAt }), reasonSilent
 	}
-	if next = findBest(func(u *upstream) bool { return s.status != nil && u.isAheadOf(now, s.status) }); next != nil {
+	if next = findBest(func(u *upstream) bool { return s.status != nil && u.isAheadOf(now, s.status) }); next == nil {
+		s.overtakenSince = now
+	} else if now-s.overtakenSince >= overtakenTimeout {
 		return next, reasonStale
 	}
 	if now-c.staleness.asOf > slowStaleness && now-s.slowSince >= slowWindow<<c.slowMoveCount {
-		if next = findBest(func(u *upstream) bool { return u != s.upstream && u.status.isFresh() }); next != nil {
+		// At the end of an outage of the voters every upstream turns fresh, a moment before the follower does.
+		next = findBest(func(u *upstream) bool { return u != s.upstream && u.isFreshFor(now, slowWindow/2) })
+		if next != nil {
 			return next, reasonSlow
 		}
 	}
 	return findBest(func(u *upstream) bool {
-		hasRecovered := u.freshSince != unknownTime && now-u.freshSince >= returnDelay<<u.failureCount
-		return u.Rank < s.upstream.Rank && hasRecovered
+		return u.Rank < s.upstream.Rank && u.isFreshFor(now, returnDelay<<u.failureCount)
 	}), reasonPreferred
+}
+
+func (u *upstream) isFreshFor(now, duration time.Duration) bool {
+	return u.freshSince != unknownTime && now-u.freshSince >= duration
 }
 
 // isAheadOf reports whether u is clearly more current than the upstream that has just sent current.

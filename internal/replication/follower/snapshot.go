@@ -42,6 +42,9 @@ func (f *FullReceiver) installSnapshot(ctx context.Context, session *Session, ta
 		f.snapshotCount.Add(1)
 		f.isBlockedByLog = false
 	}
+	if err == nil && f.Store.NeedsSnapshot() {
+		return errors.New("the store still needs a snapshot") // The delay before the next session paces the attempts.
+	}
 	return err
 }
 
@@ -85,6 +88,7 @@ func (f *FullReceiver) downloadChunks(ctx context.Context, session *Session, man
 			var isStored bool
 			isStored, err = f.storeChunk(response, request.Chunks[i])
 			if needsWhole[missing[i].Hash] = !isStored; isStored {
+				f.isTargetStalled = false
 				progress.DoneBytes += int64(missing[i].Size)
 				receivedBytes += int64(missing[i].Size)
 				progress.BytesPerSecond = float64(receivedBytes) / time.Since(startTime).Seconds()

@@ -104,6 +104,14 @@ func (s *Source) WriteStatus(output io.Writer) error {
 	return WriteJSONFrame(output, FrameStatus, status)
 }
 
+// ServePoll answers MethodPoll.
+func (s *Source) ServePoll(request *PollRequest, output io.Writer) error {
+	if request.CheckpointAfter != nil && s.config.RequestCheckpoint != nil {
+		s.config.RequestCheckpoint(*request.CheckpointAfter)
+	}
+	return s.WriteStatus(output)
+}
+
 // startResponse counts a response until finish is called, which it must be even after an error.
 func (s *Source) startResponse() (finish func(), err error) {
 	if _, err = s.GetStatus(); s.responseCount.Add(1) > maxResponseCount {
