@@ -11,7 +11,8 @@ import (
 
 func waitForRegistration(t *testing.T, cluster *testcluster.Cluster, output string) {
 	testcluster.WaitUntil(t, output+" is registered", func() bool {
-		return strings.Contains(cluster.RunCommand("status", "--site", cluster.Nodes[1].Name).Stdout, output+" at index")
+		status := cluster.RunCommand("status", "--site", cluster.Nodes[1].Name).Stdout
+		return strings.Contains(status, output+" at index")
 	})
 }
 
@@ -33,7 +34,8 @@ func TestWaitSaysWhenNoProxyHasConfirmed(t *testing.T) {
 	rules := cluster.WriteFile("rules.yaml", "a: b")
 	for prefix, isUnconfirmed := range map[string]bool{"probed/": false, "trusted/": true, "other/": false} {
 		result := cluster.RunCommand("apply", "--prefix", prefix, rules, "--wait", "--endpoints", cluster.Nodes[0].HTTP)
-		if result.ExitCode != 0 || strings.Contains(result.Stdout, "at 1 node, no proxy has confirmed") != isUnconfirmed {
+		hasLine := strings.Contains(result.Stdout, "at 1 node, no proxy has confirmed")
+		if result.ExitCode != 0 || hasLine != isUnconfirmed {
 			t.Errorf("wait for %s: %+v, expected success with isUnconfirmed = %t", prefix, result, isUnconfirmed)
 		}
 	}

@@ -83,7 +83,8 @@ func (g *traefikGenerator) drawObject() (section, value string) {
 		return "http middlewares", m("compress",
 			g.choose("{}|"+m("excludedContentTypes", g.drawArray(`"a/b%d"`, `"a,b"`))))
 	case 6:
-		return "http services", m("loadBalancer", m("sticky", m("cookie", "{}"), "passHostHeader", g.choose("true|false"),
+		return "http services", m("loadBalancer", m("sticky", m("cookie", "{}"),
+			"passHostHeader", g.choose("true|false"),
 			"servers", g.drawArray(m("url", `"http://127.0.0.1:1%d"`), "{}")))
 	case 7:
 		return "tcp middlewares", m("ipAllowList", m("sourceRange", g.drawArray(`"10.0.%d.1/24"`, `"::1,::2"`)))

@@ -37,7 +37,8 @@ func TestTraefikReferenceToAnotherFileOfTheDirectoryIsRefused(t *testing.T) {
 	directory := writeFiles(t, map[string]string{
 		"a.yaml": "http: {routers: {r: {service: s@file}}}", "b.yaml": "http: {services: {s: {a: b}}}",
 	})
-	if actual, err := loadPairs(directory, Options{Flatten: true}); !strings.Contains(fmt.Sprint(err), "a.yaml: line 1") {
+	actual, err := loadPairs(directory, Options{Flatten: true})
+	if !strings.Contains(fmt.Sprint(err), "a.yaml: line 1") {
 		t.Errorf("entries = %q, error = %v, expected a refusal of the reference", actual, err)
 	}
 }
