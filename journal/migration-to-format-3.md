@@ -30,7 +30,7 @@ the marks, and commands on rule sets wait for it. They wait in the queue for loc
 | Undo and version records are put again, with their index inside | Their meaning depended on their `ModIndex`. No second operation is needed. |
 | Planning runs off the leader's loop, 8 MiB at a time | The scan of a cold store must not delay heartbeats. The loop only compares each key's `ModIndex`. |
 | An item whose owner is lost keeps the attributes of format 2 | Every converted deadline is at least 100 ms later, so that needs no flag. One check refuses those items and old items from the log. |
-| `previous` is a list of candidates unless two states prove a difference | 2d8a7d4 had 355 lines that recognized unrecorded repeats within tolerances. The proof takes 25. |
+| `previous` is a list of candidates unless two states prove a difference | 2d8a7d4 had 355 lines that recognized unrecorded repeats within tolerances. The proof takes 50. It first ignored every expiring entry that only one state has, and so refused `previous` for any feed with a `ttl` that a program had written with `keep_versions`. It now counts how many of them expiry can explain. |
 | Only two versions of a rule set get an input digest | Each takes a scan. An apply that only renews one of the others gets candidates. |
 
 ## What we had missed

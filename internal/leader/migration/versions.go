@@ -203,25 +203,53 @@ func (c *versionConverter) mayBeDeletion(v *version) bool {
 }
 
 // haveDifferentEntries reports whether the states of both versions prove that v is no repeat of preceding.
-// An expiring entry that only one of them has proves nothing, because expiry may have deleted it from the other.
+//
+// A kept state omits the entries that have expired since, so an expiring entry that only one of them has is no proof
+// by itself. But a version counts its puts. If it put 5 entries and its state has 4 of them, expiry explains one
+// absent entry, and not two.
 func (c *versionConverter) haveDifferentEntries(v, preceding *version) bool {
+	expiredCount, precedingExpiredCount := v.PutCount, preceding.PutCount
 	entries := func(yield func([]byte, kv.Item) bool) {
-		c.scanEntries(v.Index)(func(entry kv.Item) bool { return yield(entry.Key, entry) })
-	}
-	// It yields each entry that only one state has, and a permanent one for each that differs.
-	differences := kv.Merge(c.scanEntries(preceding.Index), entries,
-		func(entry, older kv.Item, found bool) (kv.Item, bool) {
-			if !found {
-				return entry, true
+		for entry := range c.scanEntries(v.Index) {
+			if entry.ModIndex == v.Index {
+				expiredCount--
 			}
-			return kv.Item{}, !bytes.Equal(entry.Value, older.Value) || (entry.ExpiresAt == 0) != (older.ExpiresAt == 0)
-		})
-	for difference := range differences {
-		if difference.ExpiresAt == 0 {
-			return true
+			if !yield(entry.Key, entry) {
+				return
+			}
 		}
 	}
-	return false
+	precedingEntries := func(yield func(kv.Item) bool) {
+		for entry := range c.scanEntries(preceding.Index) {
+			if entry.ModIndex == preceding.Index {
+				precedingExpiredCount--
+			}
+			if !yield(entry) {
+				return
+			}
+		}
+	}
+	addedCount, droppedCount, hasDifference := 0, 0, false
+	dropped := kv.Merge(precedingEntries, entries, func(entry, older kv.Item, found bool) (kv.Item, bool) {
+		if !found {
+			addedCount++
+			hasDifference = hasDifference || entry.ExpiresAt == 0
+		} else if !bytes.Equal(entry.Value, older.Value) || (entry.ExpiresAt == 0) != (older.ExpiresAt == 0) {
+			hasDifference = true
+		}
+		return kv.Item{}, hasDifference // The zero item ends the loop.
+	})
+	for entry := range dropped {
+		if entry.ExpiresAt == 0 {
+			return true
+		}
+		if entry.ExpiresAt > v.Time.UnixNano() { // A repeat too drops an entry whose expires_at has passed.
+			droppedCount++
+		}
+	}
+	// An apply puts each entry that has a ttl. A rollback does not put, or count, one that is unchanged or has expired.
+	isAdditionProof := preceding.RestoredIndex == 0 && !preceding.isEditOfFormat1(c.set)
+	return droppedCount > max(expiredCount, 0) || isAdditionProof && addedCount > max(precedingExpiredCount, 0)
 }
 
 // setInputDigest completes the TTLDigest of v from its other entries, which are stored as the input named them.

@@ -27,6 +27,9 @@ func recordQueries(c *cluster) {
 		recordRuleSet(c, prefix)
 	}
 	if c.isAtLeast(fixture.Release2d8a7d4) {
+		for _, feed := range transactionFeeds {
+			c.recordQuery("rollback", "--prefix", feed.prefix, "--to", "previous", "--dry-run")
+		}
 		recordExpiryDelays(c)
 	}
 }

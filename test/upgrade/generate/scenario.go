@@ -1,6 +1,7 @@
 package main
 
 import (
+	"encoding/json"
 	"fmt"
 	"strconv"
 	"time"
@@ -47,6 +48,9 @@ func commitHistory(c *cluster) {
 	c.commit("put", "block/added", "1")
 	commitDeletions(c)
 	commitRollbacks(c)
+	if c.isAtLeast(fixture.Release2d8a7d4) {
+		commitTransactionFeeds(c)
+	}
 }
 
 func commitRecords(c *cluster) {
@@ -161,4 +165,37 @@ func commitRollbacks(c *cluster) {
 	index := c.apply("reverted/", buildBlocklist("2"))
 	c.apply("reverted/", buildBlocklist("3"))
 	c.commit("rollback", "--prefix", "reverted/", "--to", index, "--yes")
+}
+
+// transactionFeeds lists, by prefix, the keys of each version that a program wrote with keep_versions. Such a
+// version records no input, and these differ in no value. The key "short" expires before the fixture is written.
+var transactionFeeds = []struct {
+	prefix   string
+	versions [][]string
+}{
+	{"grown/", [][]string{{"1"}, {"1", "2"}}},
+	{"shrunk/", [][]string{{"1", "2"}, {"1"}}},
+	{"renewed/", [][]string{{"1"}, {"2", "short"}, {"2", "short"}}},
+}
+
+func commitTransactionFeeds(c *cluster) {
+	const shortTTL = time.Second
+	for _, feed := range transactionFeeds {
+		for _, names := range feed.versions {
+			ops := []map[string]string{{"op": "replace_prefix", "key": feed.prefix}}
+			for _, name := range names {
+				key := feed.prefix + "published-" + name
+				put := map[string]string{"op": "put", "key": key, "value": "1", "ttl": longTTL}
+				if name == "short" {
+					put["ttl"] = shortTTL.String()
+				}
+				ops = append(ops, put)
+			}
+			encoded, err := json.Marshal(map[string]any{"keep_versions": feed.prefix, "ops": ops})
+			requireNoError(err)
+			c.writeInput("txn.json", string(encoded))
+			c.commit("txn", "txn.json")
+		}
+	}
+	time.Sleep(2 * shortTTL)
 }
