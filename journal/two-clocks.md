@@ -23,7 +23,7 @@ and the followers' guess of whether the log is live.
 |---|---|---|
 | Wall time from a poll | Continue it, and step to the nearest time between the majority's lower and upper bound | The lower bound alone. If three of five answer and one is an hour slow, that is the slow clock, which revives tokens. |
 | When to poll | Every voter, twice a second | Only the leader, at the start of its term: one more round trip in each failover. Skipping that poll when its own clock agrees with the log trusts a clock that has stopped. |
-| The clock of a term | The host's boot clock, which the proofs use too | Go's monotonic clock, which misses a suspend. The raw hardware clock is immune to slewing, but 100 ppm end a day's `ttl` 9 s early on every host that has that error. |
+| The clock of a term | The host's boot clock, with the hardware's rate while the two differ by over 0.1%. The proofs use it too. | Go's monotonic clock, which misses a suspend. The raw hardware clock is immune to slewing, but 100 ppm end a day's `ttl` 9 s early on every host that has that error. The boot clock alone was the first choice, but chrony slews it by 8.3%, so the correction of one wrong clock, the leader's, would end an hour's `ttl` after 55 minutes. |
 | The age of a last block that nobody recorded | Extend a proof by at most 10 s of its term, plus a ninth | No limit, as before: a pause that the leader's clock misses stays in the proof for nine times its length. No extension needs a write for each block in the Raft log, since under load the last one is rarely applied. |
 | Keys beyond the ten minutes in memory | Each list notes its first omitted deadline on each clock, and a scan starts five minutes before it | A timer, which a forward step overtakes. A scan after each large step misses a key that was put between a step back and its correction. |
 | A put whose `expires_at` has passed | It deletes its key. With `count_skipped`, as in `import`, it is skipped and counted. | A refusal would fail a whole batch of blocks for one stale entry, and would refuse the retry of a request that has been applied. Storing it shows every site an expired value. |
@@ -40,7 +40,8 @@ Other uses of the old time:
 ## What it costs
 
 - A majority of fast clocks now ends an existing `expires_at` early, and a majority that steps back revives a token. The single time had prevented both.
-- A restore trusts the wall time of its backup. If that was behind, the lag counts toward each `ttl`. It takes a slow majority, or a reboot of all followed by a bare majority with a slow clock.
+- A restore trusts a majority of the wall clocks, at the backup and at the restore. At first it trusted the backup's wall time, which one slow clock in a bare majority keeps behind after a reboot of all:
+  after an outage of 40 s, a `ttl` of 35 s ended after 17. The leader now logs how far its upper bound is ahead, and a restore subtracts that. If the odd clock was a fast one, each `ttl` ends later by its error.
 - The proofs that format 2 saved are ignored, because they may include a suspend. An upgrade with a stop delays keys by that stop.
 - Five voters make 40 small calls a second instead of 4. Each write reads the boot clock by a system call, which took 211 ns.
 

@@ -268,7 +268,7 @@ func TestSimulatorDetectsMutations(t *testing.T) {
 			mutation{"logtime", `lower\[len\(lower\)-quorumSize\], upper\[quorumSize-1\]`,
 				"slices.Max(lower), slices.Max(upper)"}, "clocks",
 		},
-		"wall clocks advance elapsed time": {mutation{"logtime", `if countsWallGap`, "if true"}, "clocks"},
+		"wall clocks advance elapsed time": {mutation{"sequencer", `if followsBackup`, "if true || followsBackup"}, "clocks"},
 		"a proof of age ignores the later blocks": {
 			mutation{"logtime", `p\.sealedBy\+span\+span/rateMarginDivisor`, "p.sealedBy"}, "expiry",
 		},

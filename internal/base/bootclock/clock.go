@@ -1,4 +1,6 @@
-// Package bootclock measures staleness. Its clock never runs slower than real time by more than AddDriftMargin.
+// Package bootclock has the clocks that count a suspension and ignore an NTP daemon's slewing.
+// Clock measures staleness, and never runs slower than real time by more than AddDriftMargin.
+// RealRateClock measures lifetimes.
 package bootclock
 
 import (

@@ -7,6 +7,7 @@ import (
 	"sync/atomic"
 	"time"
 
+	"github.com/hulvane/epilog/internal/base/bootclock"
 	"github.com/hulvane/epilog/internal/model/block"
 	"github.com/hulvane/epilog/internal/model/wire"
 )
@@ -16,7 +17,7 @@ const (
 	proofVersion = 3
 	// maxProofSpan is how much later than its own block a Proof still covers one.
 	maxProofSpan = 10 * time.Second
-	// rateMarginDivisor allows for a leader's clock that runs 10% slow, as while it is slewed.
+	// rateMarginDivisor allows for a leader's clock that runs 10% slow, as that of format 2 did while it was slewed.
 	rateMarginDivisor = 9
 )
 
@@ -70,23 +71,28 @@ func readProof(reader *wire.Reader) Proof {
 }
 
 // AgeTracker keeps a voter's Proof in a file, which is valid until the next boot. It is safe for concurrent use.
+// Host time ends with the process, so the file has the hardware's time, which a slew during an outage does not affect.
 type AgeTracker struct {
-	path, bootID string
-	readHostTime func() time.Duration
-	proof        atomic.Pointer[Proof]
+	path, bootID                   string
+	readHostTime, readHardwareTime func() time.Duration
+	proof                          atomic.Pointer[Proof]
 }
 
 // OpenAgeTracker ignores a file at path that is missing, damaged or from an earlier boot.
-func OpenAgeTracker(path string) *AgeTracker { return openAgeTracker(path, readBootID(), ReadHostTime) }
+func OpenAgeTracker(path string) *AgeTracker {
+	return openAgeTracker(path, readBootID(), ReadHostTime, bootclock.ReadUnslewedBootTime)
+}
 
-func openAgeTracker(path, bootID string, readHostTime func() time.Duration) *AgeTracker {
-	t := &AgeTracker{path: path, bootID: bootID, readHostTime: readHostTime}
+func openAgeTracker(path, bootID string, readHostTime, readHardwareTime func() time.Duration) *AgeTracker {
+	t := &AgeTracker{path: path, bootID: bootID, readHostTime: readHostTime, readHardwareTime: readHardwareTime}
 	content, _ := os.ReadFile(path)
 	reader := wire.NewReader(content)
 	checksum, savedID, proof := reader.Uint32(), reader.Text(), readProof(reader)
 	if reader.Err() != nil || checksum != wire.Checksum(content[4:]) || savedID != bootID || bootID == "" {
 		proof = Proof{}
 	}
+	age := bootclock.SubtractDriftMargin(readHardwareTime() - proof.sealedBy)
+	proof.sealedBy = readHostTime() - age
 	t.proof.Store(&proof)
 	return t
 }
@@ -98,7 +104,8 @@ func (t *AgeTracker) RecordBlock(header block.Header) error {
 	if *t.proof.Swap(&proof) == proof {
 		return nil
 	}
-	content := proof.appendTo(wire.AppendBytes(make([]byte, 4), t.bootID))
+	saved := proof.Shift(t.readHardwareTime() - proof.sealedBy) // A new Proof is one of the current time.
+	content := saved.appendTo(wire.AppendBytes(make([]byte, 4), t.bootID))
 	binary.LittleEndian.PutUint32(content, wire.Checksum(content[4:]))
 	if err := os.WriteFile(t.path+".tmp", content, 0o600); err != nil {
 		return err

@@ -19,6 +19,7 @@ func buildHeader(term uint64, elapsed time.Duration) (header block.Header) {
 
 func TestAgeOfTheLogIsProvedAcrossAnOutage(t *testing.T) {
 	const outage = time.Hour
+	const savedAge = outage * 999 / 1000 // The hardware's clock may be 0.1% fast.
 	seen := buildHeader(7, 0)
 	for name, test := range map[string]struct {
 		bootID      string
@@ -26,26 +27,30 @@ func TestAgeOfTheLogIsProvedAcrossAnOutage(t *testing.T) {
 		last        block.Header
 		expectedAge time.Duration
 	}{
-		"restart":                       {"first", false, seen, outage},
+		"restart":                       {"first", false, seen, savedAge},
 		"reboot":                        {"second", false, seen, 0},
 		"reboot beside a running voter": {"second", true, seen, outage},
-		"a later block of a slow clock": {"first", false, buildHeader(7, 9*time.Second), outage - 10*time.Second},
+		"a later block of a slow clock": {"first", false, buildHeader(7, 9*time.Second), savedAge - 10*time.Second},
 		"a much later block":            {"first", true, buildHeader(7, maxProofSpan+1), 0},
 		"a block of an unseen term":     {"first", true, buildHeader(8, 0), 0},
 	} {
 		virtualtime.RunTest(t, func(t *testing.T) {
 			path, bootTime := filepath.Join(t.TempDir(), "log-age"), time.Now().Add(-time.Minute)
+			hardwareStart := bootTime.Add(time.Second)
 			readHostTime := func() time.Duration { return time.Since(bootTime) }
-			readPeerTime := func() time.Duration { return readHostTime() + 100*time.Hour }
-			peer := openAgeTracker(path+"-peer", "peer", readPeerTime)
+			readPeerTime := func() time.Duration { return time.Since(hardwareStart) + 100*time.Hour }
+			readHardwareTime := func() time.Duration { return time.Since(hardwareStart) }
+			peer := openAgeTracker(path+"-peer", "peer", readPeerTime, readPeerTime)
 			testutil.RequireNoError(t, peer.RecordBlock(seen))
-			testutil.RequireNoError(t, openAgeTracker(path, "first", readHostTime).RecordBlock(seen))
+			testutil.RequireNoError(t, openAgeTracker(path, "first", readHostTime, readHardwareTime).RecordBlock(seen))
 			time.Sleep(outage)
 			peers := []Peer{malformed}
 			if test.hasPeer {
 				peers = append(peers, func(context.Context) ([]byte, error) { return peer.EncodeAge(), nil })
 			}
-			restarted := openAgeTracker(path, test.bootID, readHostTime)
+			// An NTP daemon has slewed the clock from which the next process starts.
+			bootTime = bootTime.Add(-outage / 12)
+			restarted := openAgeTracker(path, test.bootID, readHostTime, readHardwareTime)
 			testutil.RequireNoError(t, restarted.RecordBlock(test.last))
 			if age := readHostTime() - restarted.FetchSealTime(test.last, Bounds{}, peers); age != test.expectedAge {
 				t.Errorf("%s: age = %v, expected %v", name, age, test.expectedAge)

@@ -1,12 +1,6 @@
 package logtime
 
-import (
-	"os"
-
-	"golang.org/x/sys/unix"
-)
-
-const bootClockID = unix.CLOCK_BOOTTIME
+import "os"
 
 // readBootID returns "" if the ID is unknown.
 func readBootID() string {

@@ -54,7 +54,7 @@ func TestWallTimeFollowsOnlyAMajoritysClock(t *testing.T) {
 			start, offset := time.Now(), unknown
 			bounds, isKnown := fetchBounds(t.Context(), test.peers, func() time.Duration { return time.Since(start) })
 			last, delay := kv.Instant{Wall: start.Add(lastOffset).UnixNano(), Elapsed: 7}, time.Since(start)
-			if now := StartClock(last, 0, bounds, false).ReadTime(delay); isKnown {
+			if now := StartClock(last, 0, bounds).ReadTime(delay); isKnown {
 				offset = time.Until(now.GetWallTime())
 				if now.Elapsed != last.Add(delay).Elapsed {
 					t.Errorf("%s: elapsed time = %d, expected it to ignore wall clocks", name, now.Elapsed)
@@ -88,7 +88,7 @@ func TestFirstBlockWaitsForAMajorityThatAgrees(t *testing.T) {
 			start, offset := time.Now(), unknown
 			bounds, isKnown := fetchBounds(t.Context(), test.peers, func() time.Duration { return time.Since(start) })
 			if isKnown && bounds.CanStartCluster() {
-				offset = time.Until(StartClock(kv.Instant{}, 0, bounds, true).ReadTime(time.Since(start)).GetWallTime())
+				offset = time.Until(StartClock(kv.Instant{}, 0, bounds).ReadTime(time.Since(start)).GetWallTime())
 			}
 			if offset != test.expectedOffset {
 				t.Errorf("%s: offset = %v, expected %v", name, offset, test.expectedOffset)

@@ -1,23 +1,17 @@
 package logtime
 
 import (
-	"fmt"
 	"time"
 
-	"golang.org/x/sys/unix"
-
+	"github.com/hulvane/epilog/internal/base/bootclock"
 	"github.com/hulvane/epilog/internal/model/kv"
 )
 
-// ReadHostTime returns the time since the host booted. Unlike Go's monotonic clock it outlasts
-// the process and counts a suspend, so elapsed time and the proofs about it have the same rate.
-func ReadHostTime() time.Duration {
-	var now unix.Timespec
-	if err := unix.ClockGettime(bootClockID, &now); err != nil {
-		panic(fmt.Sprintf("read clock %d: %v", bootClockID, err))
-	}
-	return time.Duration(now.Nano())
-}
+var hostClock = bootclock.NewRealRateClock()
+
+// ReadHostTime reads the one clock of this process for elapsed time and the proofs about it. Unlike
+// Go's monotonic clock it counts a suspend, and keeps its rate while an NTP daemon corrects the wall clock.
+func ReadHostTime() time.Duration { return hostClock.ReadTime() }
 
 // Clock converts host time to the cluster's time, during one term.
 type Clock struct {
@@ -25,14 +19,20 @@ type Clock struct {
 	origin kv.Instant
 }
 
-// StartClock continues last, the time of a block that was sealed by the host time sealedBy. With
-// countsWallGap, the wall time since last counts as elapsed although no monotonic clock proves it.
-func StartClock(last kv.Instant, sealedBy time.Duration, bounds Bounds, countsWallGap bool) Clock {
-	c := Clock{origin: last.Add(-sealedBy)}.Adjust(bounds)
-	if countsWallGap {
-		c.origin.Elapsed = max(c.origin.Elapsed, last.Elapsed+c.origin.Wall-last.Wall)
-	}
+// StartClock continues last, the time of a block that was sealed by the host time sealedBy.
+func StartClock(last kv.Instant, sealedBy time.Duration, bounds Bounds) Clock {
+	return Clock{origin: last.Add(-sealedBy)}.Adjust(bounds)
+}
+
+// CountWallGap counts the wall time since last as elapsed, although no monotonic clock proves it.
+func (c Clock) CountWallGap(last kv.Instant) Clock {
+	c.origin.Elapsed = max(c.origin.Elapsed, last.Elapsed+c.origin.Wall-last.Wall)
 	return c
+}
+
+// MeasureMaxLag returns how far wall time is behind the latest time that bounds allow.
+func (c Clock) MeasureMaxLag(bounds Bounds) time.Duration {
+	return time.Duration(bounds.Upper - c.Adjust(bounds).origin.Wall)
 }
 
 // Adjust steps wall time to the nearest time within bounds.

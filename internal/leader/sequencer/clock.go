@@ -18,6 +18,10 @@ const (
 	// maxClockPollAge is how long a poll serves to start a term. It exceeds the
 	// interval between two polls that each wait for a dead voter.
 	maxClockPollAge = 2 * time.Second
+	// wallTimeLags has at most one record, called "": how far the wall time of the latest block may be behind.
+	wallTimeLags system.Table[time.Duration] = "wall-time-lag"
+	// wallTimeLagTolerance is the least change of that lag that is logged. It exceeds the round trip of a poll.
+	wallTimeLagTolerance = time.Second
 )
 
 // clockPoll is the result of Config.FetchClockBounds, as of the host time endedAt.
@@ -37,11 +41,33 @@ func StartClock(state State, sealedBy time.Duration, bounds logtime.Bounds) (log
 	restore, isRestored, restoreErr := system.FindRestore(state, history)
 	followsBackup := isRestored && !restore.IsVouch && lastRequest.History != history
 	last := state.GetTime()
-	return logtime.StartClock(last, sealedBy, bounds, followsBackup || last == kv.Instant{}),
-		errors.Join(requestErr, restoreErr)
+	clock := logtime.StartClock(last, sealedBy, bounds)
+	var lagErr error
+	if followsBackup || last == (kv.Instant{}) {
+		var lag time.Duration
+		lag, _, lagErr = wallTimeLags.Get(state, "")
+		clock = clock.CountWallGap(kv.Instant{Wall: last.Wall + int64(lag), Elapsed: last.Elapsed})
+	}
+	return clock, errors.Join(requestErr, restoreErr, lagErr)
 }
 
-// ReadTime returns the cluster's time, or false unless the Runner sequences writes. It takes no lock.
+// RecordWallTimeLag logs that the right time may be up to maxLag after the cluster's wall time. Call it periodically.
+//
+// Suppose that every host reboots after an outage of two hours, and that three of five voters return, one with a slow
+// clock. No majority has passed the last block, so wall time continues from it, two hours behind. A key then gets a ttl
+// of an hour, and a backup is taken. Without the record, its restore would count those two hours and end the key.
+func (c *Core) RecordWallTimeLag(maxLag time.Duration) {
+	recorded, _, err := wallTimeLags.Get(&c.state, "")
+	switch {
+	case err == nil && (maxLag-recorded).Abs() <= wallTimeLagTolerance:
+	case maxLag <= wallTimeLagTolerance:
+		c.appendMaintenance(wallTimeLags.Delete(""))
+	default:
+		c.appendMaintenance(wallTimeLags.Put("", maxLag))
+	}
+}
+
+// ReadTime returns the cluster's time, or false unless the Runner sequences writes. It does not wait for the loop.
 // It reads the host's clock itself, because the loop may not have run since the host resumed from a suspend.
 func (r *Runner) ReadTime() (now kv.Instant, isLeading bool) {
 	clock := r.clock.Load()

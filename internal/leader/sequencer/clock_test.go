@@ -10,15 +10,21 @@ import (
 
 	"github.com/hulvane/epilog/internal/base/testutil"
 	"github.com/hulvane/epilog/internal/leader/logtime"
+	"github.com/hulvane/epilog/internal/leader/writeset"
 	"github.com/hulvane/epilog/internal/model/block"
 	"github.com/hulvane/epilog/internal/model/block/blocktest"
 	"github.com/hulvane/epilog/internal/model/kv"
 	"github.com/hulvane/epilog/internal/model/system"
+	"github.com/hulvane/epilog/internal/model/txn"
 	"github.com/hulvane/epilog/internal/store"
 )
 
 // startLeader returns the store of a Runner that leads after blocks. The voters' clocks are ahead by wallOffset.
 func startLeader(t *testing.T, wallOffset *atomic.Int64, blocks ...*block.Block) *store.Store {
+	return startLeaderWithBounds(t, wallOffset, wallOffset, blocks...)
+}
+
+func startLeaderWithBounds(t *testing.T, lowerOffset, upperOffset *atomic.Int64, blocks ...*block.Block) *store.Store {
 	state, err := store.Open(store.Options{Directory: t.TempDir(), Voter: true})
 	testutil.RequireNoError(t, err)
 	for _, applied := range blocks {
@@ -31,8 +37,7 @@ func startLeader(t *testing.T, wallOffset *atomic.Int64, blocks ...*block.Block)
 		GetVoterSet: func() system.VoterSet { return system.VoterSet{} },
 		FetchClockBounds: func(ctx context.Context) (logtime.Bounds, bool) {
 			bounds, isKnown := logtime.FetchBounds(ctx, nil)
-			offset := wallOffset.Load()
-			bounds.Lower, bounds.Upper = bounds.Lower+offset, bounds.Upper+offset
+			bounds.Lower, bounds.Upper = bounds.Lower+lowerOffset.Load(), bounds.Upper+upperOffset.Load()
 			return bounds, isKnown
 		},
 	})
@@ -147,6 +152,74 @@ func TestOnlyARestoreFromABackupExpiresKeysByTheWallClock(t *testing.T) {
 			}
 			h.electLeader(uint64(term) + 2)
 			h.runFor(time.Second)
+		}
+	}
+}
+
+// restoredState is a state as the first leader after its restore finds it.
+type restoredState struct {
+	*store.View
+	records kv.Reader
+}
+
+func (s restoredState) GetItem(space kv.Space, key []byte) (kv.Item, bool) {
+	return s.records.GetItem(space, key)
+}
+
+func (s restoredState) Position() block.Position { return block.Position{History: 2} }
+
+// After an outage in which every host has rebooted, one voter of a bare majority has a slow clock.
+func TestRestoreDoesNotCountTheLagOfItsBackupsWallTime(t *testing.T) {
+	t.Parallel()
+	const outage, backupAge = 2 * time.Hour, 30 * time.Minute
+	var slowOffset atomic.Int64
+	slowOffset.Store(int64(-1000 * time.Hour))
+	chain := blocktest.NewChain()
+	chain.Time = time.Now().Add(-outage).UnixNano()
+	state := startLeaderWithBounds(t, &slowOffset, new(atomic.Int64), chain.SealOps(blocktest.Put("key", "value")))
+	checkRestore := func(stage string) {
+		sequence := state.Head().Sequence
+		testutil.WaitUntil(t, "two more blocks", func() bool { return state.Head().Sequence >= sequence+2 })
+		view := state.Acquire()
+		defer view.Release()
+		records := &writeset.Stack{Base: view}
+		records.Push(writeset.Layer{Set: writeset.New([]kv.Op{system.PutRestore(2, system.Restore{FirstIndex: 100})})})
+		wallTime := time.Now().Add(backupAge).UnixNano()
+		clock, err := StartClock(restoredState{view, records}, 0, logtime.Bounds{Lower: wallTime, Upper: wallTime})
+		testutil.RequireNoError(t, err)
+		counted := time.Duration(clock.ReadTime(0).Elapsed - view.Elapsed())
+		if (counted - backupAge).Abs() > time.Minute {
+			t.Errorf("%s: a restore counts %v since the backup, expected %v", stage, counted, backupAge)
+		}
+	}
+	checkRestore("while wall time lags")
+	slowOffset.Store(0)
+	testutil.WaitUntil(t, "wall time is right", func() bool {
+		return time.Since(readLogTime(state).GetWallTime()) < time.Minute
+	})
+	checkRestore("after its correction")
+}
+
+func TestClockStepExpiresNoKeyOfASlowTransactionEarly(t *testing.T) {
+	const ttl, evaluationDelay = 20 * time.Second, 10 * time.Second
+	for _, step := range []time.Duration{time.Hour, -time.Hour} {
+		h := newHarness(t)
+		h.wallOffset = 1000 * time.Hour
+		h.runFor(time.Second)
+		start := h.now
+		h.submitRequest(txn.Request{Ops: append(buildPuts("bulk/", 20_000, 100), buildExpiringPut("ban", ttl))})
+		held := h.holdEvaluations()
+		h.wallOffset += step
+		h.runFor(evaluationDelay)
+		h.finishEvaluations(held)
+		for len(h.listItems("ban")) == 0 && h.now < start+ttl {
+			h.runFor(10 * time.Millisecond)
+		}
+		storedAfter := h.now - start
+		lifetime := storedAfter + h.measureLifetimes("ban")[0]
+		if storedAfter >= ttl || lifetime < ttl || lifetime > ttl+time.Second {
+			t.Errorf("with a step of %v, the key was stored after %v and deleted after %v, expected its ttl of %v",
+				step, storedAfter, lifetime, ttl)
 		}
 	}
 }

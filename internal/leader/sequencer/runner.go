@@ -421,6 +421,7 @@ func (r *Runner) runMaintenance(now time.Duration) {
 		if r.config.ListVoterKeys != nil {
 			core.RecordVoterKeys(r.config.ListVoterKeys())
 		}
+		core.RecordWallTimeLag(r.clock.Load().MeasureMaxLag(r.lastClockPoll.Load().bounds))
 		r.considerTraining(now)
 		core.SweepCollections()
 		core.SetBacklogged(r.config.Store.IsBacklogged())
