@@ -185,7 +185,8 @@ func isTransient(code Code) bool {
 
 // canFailOver reports whether another node may give another answer.
 func canFailOver(code Code) bool {
-	return isTransient(code) || code == TooStale || code == IndexNotReached || code == Compacted || code == Internal
+	lacksState := code == TooStale || code == IndexNotReached || code == Compacted || code == NotStored
+	return isTransient(code) || lacksState || code == Internal
 }
 
 // finishCall returns the error of a call whose last relevant attempt returned err.

@@ -83,6 +83,7 @@ const (
 	Unauthenticated = errcode.Unauthenticated
 	Forbidden       = errcode.Forbidden
 	NotFound        = errcode.NotFound
+	NotStored       = errcode.NotStored
 	TooLarge        = errcode.TooLarge
 	GuardFailed     = errcode.GuardFailed
 	Overloaded      = errcode.Overloaded

@@ -48,6 +48,8 @@ const (
 	HistoryMismatch = errcode.HistoryMismatch
 	// Compacted means that a watch is older than the retained log.
 	Compacted = errcode.Compacted
+	// NotStored means that a key, or a part of a range, is outside the scope of a follower.
+	NotStored = errcode.NotStored
 )
 
 // CodeOf returns the Code of err, or "" for nil.

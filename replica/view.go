@@ -68,8 +68,8 @@ func (v View) wrapBytes(data codec.Value) Bytes {
 // borrowString converts without a copy, for a callee that only reads.
 func borrowString(text string) []byte { return unsafe.Slice(unsafe.StringData(text), len(text)) }
 
-// Get returns the value of key. Like every read of a View, it fails only if the
-// local files are damaged; the replica then repairs them by itself.
+// Get returns the value of key. Like every read of a View, it fails only outside the scope of a
+// follower, or if the local files are damaged; the replica then repairs them by itself.
 func (v View) Get(key string) (value Bytes, found bool, err error) {
 	return v.GetByBytes(borrowString(key))
 }

@@ -79,7 +79,7 @@ func (f *Follower) openParts(config *FollowerConfig) error {
 		return err
 	}
 	if err := f.openStoreWithHooks(store.Options{
-		BeforeReplace: f.saveLostWrites, BeforeDiscard: f.saveLostWrites,
+		BeforeReplace: f.saveLostWrites, BeforeDiscard: f.saveLostWrites, AllowsScope: true,
 	}); err != nil {
 		return err
 	}
@@ -175,6 +175,9 @@ func (f *Follower) checkContradictions(ctx context.Context) error {
 // can hold the last copy of writes that the voters have lost.
 func (f *Follower) saveLostWrites(replaced, next *store.View) error {
 	const advice = "free disk space, or save them with `epilog backup --allow-stale` and empty the data directory"
+	if replaced.GetScope() != nil {
+		return nil // A restore from such a backup would delete every other key, and it would outlast a narrower scope.
+	}
 	if next == nil {
 		// The state must make room before the snapshot shows what it lacks, so only a plain repair may go on.
 		position := replaced.Position()

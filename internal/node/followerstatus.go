@@ -27,6 +27,9 @@ func (f *Follower) Status() apitypes.Status {
 	upstream := &stats.Upstream
 	status.Name, status.KnownCommitIndex = f.name, max(status.AppliedIndex, upstream.KnownHead.Index)
 	status.SnapshotsInstalled = f.receiver.CountSnapshots()
+	if scope := f.store.GetScope(); scope != nil {
+		status.Prefixes = scope.GetPrefixes()
+	}
 	status.Counters = apitypes.Counters{
 		BytesSent: f.source.Stats().SentBytes, BytesReceived: upstream.ReceivedBytes,
 		LogBytesApplied: f.applier.Stats().AppliedBytes, CheckpointsWritten: stats.Store.CheckpointsWritten,

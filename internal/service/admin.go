@@ -72,6 +72,9 @@ func updateTable[T any](
 func (s *Service) planUpdate(keys kv.Range, plan planFunc) (*txn.Request, uint64, error) {
 	view := s.store.Acquire()
 	defer view.Release()
+	if err := checkUnscoped(view.GetScope(), subjectRecords); err != nil {
+		return nil, 0, err
+	}
 	ops, err := plan(view)
 	var keyCount uint64
 	for range view.Scan(kv.System, keys) {
@@ -83,6 +86,10 @@ func (s *Service) planUpdate(keys kv.Range, plan planFunc) (*txn.Request, uint64
 }
 
 func listRecords[T any](read *Read, table system.Table[T]) ([]T, error) {
+	// A scoped follower lists the guards of its keys, as a token for those would see them. The CLI needs them.
+	if err := read.checkUnscoped(subjectRecords); err != nil && string(table) != string(system.Guards) {
+		return nil, err
+	}
 	records, err := table.List(read.view)
 	return records, cmp.Or(read.Err(), err)
 }

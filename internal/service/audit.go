@@ -20,7 +20,7 @@ const memberRequestTimeout = 3 * time.Second
 
 // ListAudit returns the entries that filter selects, to an administrator.
 func (r *Read) ListAudit(filter system.AuditFilter) (system.Audit, error) {
-	if err := r.caller.CheckAdmin(); err != nil {
+	if err := cmp.Or(r.caller.CheckAdmin(), r.checkUnscoped(subjectRecords)); err != nil {
 		return system.Audit{}, err
 	}
 	listing, err := audit.List(r.view, filter)

@@ -1,6 +1,7 @@
 package service
 
 import (
+	"cmp"
 	"io"
 
 	"github.com/hulvane/epilog/internal/model/backup"
@@ -10,7 +11,7 @@ import (
 // WriteBackup writes the state of read, for an administrator. A node writes one
 // backup at a time, because each takes a core and pins a checkpoint's files.
 func (s *Service) WriteBackup(read *Read, output io.Writer) error {
-	if err := read.caller.CheckAdmin(); err != nil {
+	if err := cmp.Or(read.caller.CheckAdmin(), read.checkUnscoped("all data, which a backup needs")); err != nil {
 		return err
 	}
 	if !s.backupMutex.TryLock() {

@@ -118,9 +118,6 @@ func (c *Caller) CheckWriteKey(key []byte) error {
 	return errcode.New(errcode.Forbidden, "token %q may not write %q", c.token.Name, string(key))
 }
 
-// CheckReadKey refuses a caller that may not read key.
-func (c *Caller) CheckReadKey(key []byte) error { return c.checkKey(key) }
-
 // CheckAdmin refuses a caller that is not an administrator.
 func (c *Caller) CheckAdmin() error {
 	switch {

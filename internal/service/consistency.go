@@ -127,7 +127,9 @@ func (s *Service) openDivergedRead(caller *Caller) (Read, error) {
 // openPastRead reports an unknown staleness: nothing bounds when index was replaced.
 func (s *Service) openPastRead(ctx context.Context, caller *Caller, index uint64, keys kv.Range) (Read, error) {
 	view, err := s.store.AcquireAt(ctx, index, keys)
-	if err != nil {
+	if err != nil && !s.store.GetScope().ContainsKey(keys.Start) {
+		return Read{}, newRangeNotStoredError(keys.Start) // Compacted would suggest that a later index has the keys.
+	} else if err != nil {
 		return Read{}, convertStoreError(err, index)
 	}
 	return Read{Freshness: Freshness{Index: index}, view: view, caller: caller}, nil

@@ -8,6 +8,7 @@ import (
 	"github.com/hulvane/epilog/internal/leader/forward"
 	"github.com/hulvane/epilog/internal/model/errcode"
 	"github.com/hulvane/epilog/internal/model/kv"
+	"github.com/hulvane/epilog/internal/model/system"
 	"github.com/hulvane/epilog/internal/model/txn"
 	"github.com/hulvane/epilog/internal/replication/follower"
 	"github.com/hulvane/epilog/internal/service/budget"
@@ -19,13 +20,16 @@ const (
 	FollowTimeoutParameter = follower.TimeoutParameter
 )
 
-// authorizeFullFollower fails unless caller may store every key.
-func (s *Service) authorizeFullFollower(caller *Caller) error {
+// authorizeScope returns what the follower of caller may store now, or nil for all data. It fails if that is
+// more than this node stores, or is the scope of another site.
+func (s *Service) authorizeScope(caller *Caller) (scope *system.Scope, err error) {
 	membership, err := s.AuthorizeFollower(caller)
-	if err == nil && !membership.Scope.IsFull() {
-		return errcode.New(errcode.Forbidden, "token %q may follow only some prefixes", caller.Name())
+	if err != nil {
+		return nil, err
+	} else if !membership.Scope.IsFull() {
+		scope = system.NewScope(membership.Site, membership.Scope.Prefixes)
 	}
-	return err
+	return scope, follower.CheckCoverage(s.store.GetScope(), scope)
 }
 
 // FollowMethod describes a method of ServeFollower.
@@ -40,7 +44,9 @@ type FollowMethod struct {
 // DescribeFollowMethod returns the zero FollowMethod if there is none of that name.
 func DescribeFollowMethod(name string) FollowMethod {
 	switch name {
-	case follower.MethodStream, follower.MethodChunks:
+	case follower.MethodStream: // It names the follower's scope.
+		return FollowMethod{MaxRequestSize: 4 << 20, IsStream: true}
+	case follower.MethodChunks:
 		return FollowMethod{MaxRequestSize: 64 << 10, IsStream: true, IsBulk: name == follower.MethodChunks}
 	case follower.MethodPoll, follower.MethodFleet:
 		return FollowMethod{MaxRequestSize: 1 << 20}
@@ -60,11 +66,13 @@ func (s *Service) ServeFollower(
 		return errcode.New(errcode.NotFound, "this node serves no followers")
 	} else if s.draining.Err() != nil {
 		return errDraining
-	} else if err := s.authorizeFullFollower(caller); err != nil {
+	}
+	scope, err := s.authorizeScope(caller)
+	if err != nil {
 		return err
 	}
 	var result []byte
-	var err error
+	stream := authorizedWriter{service: s, caller: caller, scope: scope, output: output}
 	switch method {
 	case follower.MethodPoll:
 		var report follower.PollRequest
@@ -73,13 +81,20 @@ func (s *Service) ServeFollower(
 		}
 		return s.source.ServePoll(&report, output)
 	case follower.MethodStream:
-		return streamToFollower(ctx, s, caller, request, output, s.source.ServeStream)
+		return streamToFollower(ctx, stream, request, func(ctx context.Context, decoded follower.StreamRequest) error {
+			return s.source.ServeStream(ctx, decoded, scope, stream)
+		})
 	case follower.MethodChunks:
-		return streamToFollower(ctx, s, caller, request, output, s.source.ServeChunks)
+		if scope != nil {
+			return errcode.New(errcode.Forbidden, "a scoped follower gets no chunk, since one may hold any key")
+		}
+		return streamToFollower(ctx, stream, request, func(ctx context.Context, decoded follower.ChunkRequest) error {
+			return s.source.ServeChunks(ctx, decoded, stream)
+		})
 	case follower.MethodLeader:
 		result, err = forward.AnswerFollower(ctx, followerLeader{s.leader, s}, request)
 	case follower.MethodFleet:
-		result, err = s.answerFleetCall(ctx, request)
+		result, err = s.answerFleetCall(ctx, scope, request)
 	default:
 		return errcode.New(errcode.NotFound, "no method of followers is called %.40q", method)
 	}
@@ -102,8 +117,7 @@ func decodeFollowRequest(request []byte, target any) error {
 
 // streamToFollower ends the response when the node drains, or the follower loses its right.
 func streamToFollower[Request any](
-	ctx context.Context, s *Service, caller *Caller, encoded []byte, output io.Writer,
-	serve func(context.Context, Request, io.Writer) error,
+	ctx context.Context, stream authorizedWriter, encoded []byte, serve func(context.Context, Request) error,
 ) error {
 	var request Request
 	if err := decodeFollowRequest(encoded, &request); err != nil {
@@ -111,24 +125,27 @@ func streamToFollower[Request any](
 	}
 	ctx, cancel := context.WithCancelCause(ctx)
 	defer cancel(nil)
-	defer context.AfterFunc(s.draining, func() { cancel(errDraining) })()
-	if err := serve(ctx, request, authorizedWriter{s, caller, output}); err != nil {
-		_ = follower.WriteError(output, err) // It fails only if the follower has disconnected.
+	defer context.AfterFunc(stream.service.draining, func() { cancel(errDraining) })()
+	if err := serve(ctx, request); err != nil {
+		_ = follower.WriteError(stream.output, err) // It fails only if the follower has disconnected.
 	}
 	return nil
 }
 
 // authorizedWriter checks the follower's token after the data was read and before it leaves. So the
-// follower gets no block that was committed after the revocation of that token.
+// follower gets no block that was committed after the revocation of that token, or after a change of its scope.
 type authorizedWriter struct {
 	service *Service
 	caller  *Caller
+	scope   *system.Scope
 	output  io.Writer
 }
 
 func (w authorizedWriter) Write(data []byte) (int, error) {
-	if err := w.service.authorizeFullFollower(w.caller); err != nil {
+	if scope, err := w.service.authorizeScope(w.caller); err != nil {
 		return 0, err
+	} else if !scope.Equal(w.scope) {
+		return 0, errcode.New(errcode.NotReady, "the follower's scope has changed to %v", scope)
 	}
 	return w.output.Write(data)
 }

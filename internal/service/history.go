@@ -60,7 +60,7 @@ func (q *HistoryQuery) EstimateSize() int {
 func (s *Service) ListHistory(ctx context.Context, read *Read, query HistoryQuery) (apitypes.History, error) {
 	prefix, lastIndex, limit := query.Prefix, query.LastIndex, query.Limit
 	keys, keyLimit := kv.PrefixRange(prefix), query.getKeyLimit()
-	if err := cmp.Or(read.caller.checkRange(keys), s.checkHistory(read.view, lastIndex)); err != nil {
+	if err := cmp.Or(read.checkVersions(keys), s.checkHistory(read.view, lastIndex)); err != nil {
 		return apitypes.History{}, err
 	}
 	history := apitypes.History{NextIndex: min(cmp.Or(lastIndex, read.Index), read.Index)}

@@ -16,7 +16,7 @@ import (
 // It adds request to shares, which holds the earlier parts of the same check.
 func (r *Read) CheckPublication(ctx context.Context, request *txn.Request, shares *[]txn.ShareCount) error {
 	keys := kv.PrefixRange(request.Publication.Prefix)
-	if err := r.caller.checkRange(keys); err != nil {
+	if err := r.checkVersions(keys); err != nil {
 		return err
 	}
 	return r.Guard(func() error {

@@ -122,7 +122,7 @@ func (s *Service) readPastState(
 func (s *Service) scanPastItems(
 	ctx context.Context, current *Read, keys kv.Range, index uint64, visit func(txn.PastItem) error,
 ) error {
-	if err := current.caller.checkRange(keys); err != nil {
+	if err := current.checkVersions(keys); err != nil {
 		return err
 	}
 	read, err := s.OpenRead(ctx, current.caller, &ReadOptions{Index: index, Keys: keys})
@@ -158,7 +158,7 @@ func (s *Service) PreviewRollback(
 	ctx context.Context, read *Read, rollback *txn.Publication, visit func(stored, next *kv.Item) bool,
 ) (preview txn.RollbackPreview, err error) {
 	index := txn.ParseTargetIndex(rollback.Intent.Target)
-	err = cmp.Or(read.caller.checkPrefix(rollback.Prefix), txn.ValidateTarget(rollback.Intent.Target),
+	err = cmp.Or(read.checkVersions(kv.PrefixRange(rollback.Prefix)), txn.ValidateTarget(rollback.Intent.Target),
 		s.checkHistory(read.view, index))
 	if err == nil && index > read.Index {
 		err = errcode.New(errcode.InvalidRequest, "to is index %d, but the newest index is %d", index, read.Index)

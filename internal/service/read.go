@@ -15,7 +15,7 @@ import (
 )
 
 // Read is one immutable state, as one caller may see it. Its methods check the
-// caller's rights and the state's integrity. The bytes that they return are valid
+// node's scope, the caller's rights and the state's integrity. The bytes that they return are valid
 // until Release, must not be modified, and must be read only inside Guard.
 type Read struct {
 	Freshness
@@ -62,12 +62,9 @@ func (r *Read) MeasureLifetime(record *chunk.Record) time.Duration {
 	return r.view.GetTime().MeasureLifetime(migration.FindDeadline(r.view, record.BuildItem(nil)))
 }
 
-// CheckRange fails unless the caller may read every key of keys.
-func (r *Read) CheckRange(keys kv.Range) error { return r.caller.checkRange(keys) }
-
 // Get returns the value of key without decoding it. It is the fastest lookup.
 func (r *Read) Get(key []byte) (value codec.Value, modIndex uint64, found bool, err error) {
-	if err := r.caller.checkKey(key); err != nil {
+	if err := r.CheckKey(key); err != nil {
 		return codec.Value{}, 0, false, err
 	}
 	value, modIndex, found = r.view.Get(key)
@@ -77,7 +74,7 @@ func (r *Read) Get(key []byte) (value codec.Value, modIndex uint64, found bool, 
 // GetBatch is Get for up to store.MaxBatchSize keys, and faster than a Get of each.
 func (r *Read) GetBatch(lookups []store.Lookup) error {
 	for i := range lookups {
-		if err := r.caller.checkKey(lookups[i].Key); err != nil {
+		if err := r.CheckKey(lookups[i].Key); err != nil {
 			return err
 		}
 	}
@@ -87,7 +84,7 @@ func (r *Read) GetBatch(lookups []store.Lookup) error {
 
 // GetItem returns the value of key with all its metadata.
 func (r *Read) GetItem(key []byte) (kv.Item, bool, error) {
-	if err := r.caller.checkKey(key); err != nil {
+	if err := r.CheckKey(key); err != nil {
 		return kv.Item{}, false, err
 	}
 	item, found := r.view.GetItem(kv.User, key)
@@ -96,7 +93,7 @@ func (r *Read) GetItem(key []byte) (kv.Item, bool, error) {
 
 // GetRecord is GetItem without decoding the value.
 func (r *Read) GetRecord(key []byte) (chunk.Record, bool, error) {
-	if err := r.caller.checkKey(key); err != nil {
+	if err := r.CheckKey(key); err != nil {
 		return chunk.Record{}, false, err
 	}
 	record, found := r.view.GetRecord(kv.User, key)
@@ -110,7 +107,7 @@ func (r *Read) Scan(keys kv.Range, visit func(kv.Item) bool) error {
 
 // ScanRecords is Scan without decoding the values. visit must not retain the pointer.
 func (r *Read) ScanRecords(keys kv.Range, visit func(*chunk.Record) bool) error {
-	if err := r.caller.checkRange(keys); err != nil {
+	if err := r.CheckRange(keys); err != nil {
 		return err
 	}
 	r.view.ScanRecords(kv.User, keys)(visit)
@@ -136,7 +133,7 @@ func (r *Read) ScanReverse(keys kv.Range, visit func(kv.Item) bool) error {
 }
 
 func (r *Read) visitItems(keys kv.Range, items iter.Seq[kv.Item], visit func(kv.Item) bool) error {
-	if err := r.caller.checkRange(keys); err != nil {
+	if err := r.CheckRange(keys); err != nil {
 		return err
 	}
 	items(visit)
@@ -145,7 +142,7 @@ func (r *Read) visitItems(keys kv.Range, items iter.Seq[kv.Item], visit func(kv.
 
 // MatchPrefix is match.LongestPrefix.
 func (r *Read) MatchPrefix(prefix, subject []byte) (match.Route, bool, error) {
-	if err := r.caller.checkPrefix(prefix); err != nil {
+	if err := r.checkPrefix(prefix); err != nil {
 		return match.Route{}, false, err
 	}
 	route, found := match.LongestPrefix(r.view, prefix, subject)
@@ -154,7 +151,7 @@ func (r *Read) MatchPrefix(prefix, subject []byte) (match.Route, bool, error) {
 
 // MatchCIDR is match.CIDR.
 func (r *Read) MatchCIDR(prefix []byte, address netip.Addr) (match.Network, bool, error) {
-	if err := r.caller.checkPrefix(prefix); err != nil {
+	if err := r.checkPrefix(prefix); err != nil {
 		return match.Network{}, false, err
 	}
 	network, found := match.CIDR(r.view, prefix, address)

@@ -58,6 +58,7 @@ func (s *Service) ListSitesInMaintenance() (names []string) {
 }
 
 // ListVoters returns the voters that this state records. It does not ask the leader.
+// A scoped follower records none.
 func (r *Read) ListVoters() ([]system.Site, error) {
 	voterSet, _, err := system.VoterSets.Get(r.view, "")
 	return voterSet.Voters, cmp.Or(r.Err(), err)

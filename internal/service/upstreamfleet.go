@@ -7,6 +7,7 @@ import (
 
 	"github.com/hulvane/epilog/internal/model/errcode"
 	"github.com/hulvane/epilog/internal/model/kv"
+	"github.com/hulvane/epilog/internal/model/system"
 	"github.com/hulvane/epilog/internal/model/txn"
 	"github.com/hulvane/epilog/internal/replication/follower"
 	"github.com/hulvane/epilog/internal/service/apitypes"
@@ -107,9 +108,13 @@ func (f UpstreamFleet) ScanVoterValues(ctx context.Context, index uint64, keys k
 
 // answerFleetCall is the upstream's side of UpstreamFleet. The follower has checked its client's rights to what
 // the follower itself may read. A verification loads every site, so it needs the client's own token here too.
-func (s *Service) answerFleetCall(ctx context.Context, request []byte) ([]byte, error) {
+func (s *Service) answerFleetCall(ctx context.Context, scope *system.Scope, request []byte) ([]byte, error) {
 	var call fleetCall
 	if err := decodeFollowRequest(request, &call); err != nil {
+		return nil, err
+	}
+	// Every other answer can name keys, prefixes or sites outside the scope, as in the failure of a renderer.
+	if err := checkUnscoped(scope, "the state of other nodes"); err != nil && call.Method != fleetCheckToken {
 		return nil, err
 	}
 	timeout := defaultFleetCallTimeout

@@ -21,7 +21,7 @@ type ScanFunc = versions.ScanFunc
 func (s *Service) FindVersion(
 	ctx context.Context, current *Read, keys kv.Range, index uint64, batchSize int,
 ) (ScanFunc, error) {
-	if err := current.caller.checkRange(keys); err != nil {
+	if err := current.checkVersions(keys); err != nil {
 		return nil, err
 	}
 	facts, factsErr := migration.LoadFacts(current.view, kv.FindCommonPrefix(keys.Start, keys.End))
@@ -67,7 +67,7 @@ func (r *Read) ListVersioned() ([]apitypes.VersionedPrefix, error) {
 
 // DescribeRuleSet returns the applied versions of prefix, and which of its keys are its own.
 func (r *Read) DescribeRuleSet(prefix []byte) (apitypes.RuleSet, error) {
-	if err := r.caller.checkRange(kv.PrefixRange(prefix)); err != nil {
+	if err := r.checkVersions(kv.PrefixRange(prefix)); err != nil {
 		return apitypes.RuleSet{}, err
 	}
 	ruleSet := apitypes.RuleSet{Index: r.Index}
@@ -89,6 +89,9 @@ func (r *Read) DescribeRuleSet(prefix []byte) (apitypes.RuleSet, error) {
 
 // LoadMigrationFacts returns what converts the items under prefix that are still of format 2, or nil.
 func (r *Read) LoadMigrationFacts(prefix []byte) (*migration.Facts, error) {
+	if err := r.checkVersions(kv.PrefixRange(prefix)); err != nil {
+		return nil, err
+	}
 	return migration.LoadFacts(r.view, prefix)
 }
 

@@ -8,6 +8,7 @@ import (
 	"time"
 
 	"github.com/hulvane/epilog/internal/model/errcode"
+	"github.com/hulvane/epilog/internal/model/kv"
 	"github.com/hulvane/epilog/internal/model/system"
 	"github.com/hulvane/epilog/internal/service/apitypes"
 	"github.com/hulvane/epilog/internal/store"
@@ -30,6 +31,7 @@ type Watch struct {
 	caller  *Caller
 	// watcher is nil for a watch of the index alone.
 	watcher      *watch.Watcher
+	keys         kv.Range
 	history      uint64
 	maxStaleness time.Duration
 	// resumeIndex must have existed at openedAt. It is 0 without WatchOptions.RefusesFutureIndex.
@@ -64,13 +66,14 @@ func (s *Service) OpenWatch(
 	} else if slices.ContainsFunc(restores, func(r system.Restore) bool { return r.FirstIndex == options.FromIndex }) {
 		options.FromIndex++
 	}
-	if err := cmp.Or(caller.checkRange(options.Range), s.checkHistory(read.view, options.FromIndex-1),
+	if err := cmp.Or(read.CheckRange(options.Range), s.checkHistory(read.view, options.FromIndex-1),
 		s.checkHistory(read.view, options.FromIndex)); err != nil {
 		return nil, err
 	}
 	opened := &Watch{
 		Start: read.Freshness, Progress: Freshness{Index: options.FromIndex - 1},
-		service: s, caller: caller, history: read.view.Position().History, maxStaleness: readOptions.MaxStaleness,
+		service: s, caller: caller, keys: options.Range, history: read.view.Position().History,
+		maxStaleness: readOptions.MaxStaleness,
 	}
 	if options.RefusesFutureIndex {
 		opened.resumeIndex, opened.openedAt = options.FromIndex-1, time.Now()
@@ -117,6 +120,9 @@ func (w *Watch) Next(ctx context.Context) ([]watch.Event, error) {
 		return nil, err
 	}
 	defer read.Release()
+	if err := read.CheckRange(w.keys); err != nil { // The scope may have narrowed.
+		return nil, err
+	}
 	if read.view.Position().History != w.history {
 		return nil, errcode.New(errcode.HistoryMismatch, "the cluster was restored from a backup during the watch")
 	}

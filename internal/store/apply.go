@@ -25,6 +25,9 @@ type applyScratch struct {
 // applyBlock logs and applies the successor of the head, without publishing a
 // view. Everything that can fail precedes the first change.
 func (g *generation) applyBlock(next *block.Block) error {
+	if err := g.checkBlockKind(next); err != nil {
+		return err
+	}
 	// Far beyond any checkpoint threshold, and below the range of a layer's 32-bit IDs.
 	const maxLayerMemory = 12 << 30
 	if g.activeLayer != nil && g.activeLayer.MemorySize() > maxLayerMemory {

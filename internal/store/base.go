@@ -11,6 +11,7 @@ import (
 	"github.com/hulvane/epilog/internal/base/fsutil"
 	"github.com/hulvane/epilog/internal/model/block"
 	"github.com/hulvane/epilog/internal/model/kv"
+	"github.com/hulvane/epilog/internal/model/system"
 	"github.com/hulvane/epilog/internal/store/chunk"
 	"github.com/hulvane/epilog/internal/store/codec"
 	"github.com/hulvane/epilog/internal/store/keyshape"
@@ -23,6 +24,7 @@ type base struct {
 	spaces   [spaceCount][]shard
 	position block.Position
 	stamp    block.Stamp
+	scope    *system.Scope
 
 	size, userKeyCount int64
 	userIndex          rangeIndex
@@ -71,7 +73,7 @@ func isDamage(err error) bool {
 
 // newBase returns the base of a checkpoint. Its chunks are not opened.
 func newBase(manifest *Manifest) *base {
-	b := &base{position: manifest.Position, stamp: manifest.Stamp, size: manifest.Size()}
+	b := &base{position: manifest.Position, stamp: manifest.Stamp, scope: manifest.Scope, size: manifest.Size()}
 	files := make([]chunkFile, len(manifest.Chunks)) // Contiguous, for the processor's cache.
 	for i, info := range manifest.Chunks {
 		files[i].info = info

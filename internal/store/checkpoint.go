@@ -58,7 +58,7 @@ func (s *Store) writeCheckpoint(ctx context.Context, pacer pacer) error {
 		layout:      s.options.layout, mark: mark, pacer: pacer, view: &view,
 		requestCutoff: view.getRequestCutoff(mark.stamp.Elapsed),
 	}
-	c.userTable, c.durable = view.GetTable(), *g.liveChunks.Load()
+	c.userTable, c.durable, c.manifest.Scope = view.GetTable(), *g.liveChunks.Load(), view.GetScope()
 	c.onChunk = func() error {
 		pacer.restAfterWork(ctx)
 		if g.isClosed() {

@@ -99,7 +99,9 @@ func (c *blockCompiler) addFragment(fragment *block.Fragment) {
 
 func (c *blockCompiler) addTransaction(transaction *block.Transaction) error {
 	if staged := transaction.Staged; staged != nil {
-		if actual := c.stagings[staged.ID]; actual.fragmentCount != staged.FragmentCount || actual.hash != staged.Hash {
+		// A filtered staging keeps each fragment, but not the content that its hash covers.
+		actual := c.stagings[staged.ID]
+		if actual.fragmentCount != staged.FragmentCount || actual.hash != staged.Hash && !c.source.IsFiltered() {
 			return fmt.Errorf("staging %d has %d fragments with hash %s, expected %d with hash %s: %w",
 				staged.ID, actual.fragmentCount, actual.hash, staged.FragmentCount, staged.Hash, ErrDiverged)
 		}

@@ -16,6 +16,7 @@ const (
 	catalogName      = "catalog"
 	generationPrefix = "generation-"
 	installName      = "install"
+	importName       = "import"
 	replayName       = "replay"
 	// keptCatalogName is a temporary file; see linkKeptCatalog and removeObsoleteFiles.
 	keptCatalogName = "." + catalogName + ".kept"

@@ -9,6 +9,7 @@ import (
 
 	"github.com/hulvane/epilog/internal/model/block"
 	"github.com/hulvane/epilog/internal/model/kv"
+	"github.com/hulvane/epilog/internal/model/system"
 	"github.com/hulvane/epilog/internal/model/wire"
 	"github.com/hulvane/epilog/internal/store/chunk"
 	"github.com/hulvane/epilog/internal/store/delta"
@@ -66,6 +67,8 @@ type patchTotals struct {
 type Manifest struct {
 	Position block.Position
 	block.Stamp
+	// Scope is nil unless the state is that of a scoped follower. Only that follower has such a checkpoint.
+	Scope *system.Scope
 	// Chunks has the shards in order of space and key. Each is a base chunk, then its patches, oldest first.
 	Chunks []ChunkInfo
 }
@@ -91,6 +94,10 @@ func (m *Manifest) Size() (size int64) {
 // Encode returns the canonical encoding of m.
 func (m *Manifest) Encode() []byte {
 	buffer := m.AppendTimes(block.AppendPosition([]byte{m.getVersion()}, m.Position))
+	if m.Scope != nil {
+		buffer[0] |= block.FilteredFlag
+		buffer = system.AppendScope(buffer, m.Scope)
+	}
 	return wire.AppendList(buffer, m.Chunks, appendChunkInfo)
 }
 
@@ -106,14 +113,16 @@ func DecodeManifest(encoded []byte) (*Manifest, error) {
 
 func readManifest(reader *wire.Reader) *Manifest {
 	const minChunkInfoSize = 39
-	version := reader.Byte()
+	firstByte := reader.Byte()
+	version := firstByte &^ block.FilteredFlag
 	if version < block.Format2 || version > formatVersion {
 		reader.Failf("manifest format version %d, expected %d to %d", version, block.Format2, formatVersion)
 	}
-	manifest := &Manifest{
-		Position: block.ReadPosition(reader), Stamp: block.ReadStamp(reader, version),
-		Chunks: wire.ReadList(reader, minChunkInfoSize, readChunkInfo),
+	manifest := &Manifest{Position: block.ReadPosition(reader), Stamp: block.ReadStamp(reader, version)}
+	if firstByte != version {
+		manifest.Scope = system.ReadScope(reader)
 	}
+	manifest.Chunks = wire.ReadList(reader, minChunkInfoSize, readChunkInfo)
 	var previous *ChunkInfo // The last base chunk.
 	for i := range manifest.Chunks {
 		switch next := &manifest.Chunks[i]; {

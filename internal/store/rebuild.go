@@ -105,7 +105,9 @@ func (s *Store) switchGeneration(ctx context.Context, next *generation, source B
 	}
 	isLocalRepair := next.base.position == replaced.base.position
 	// A state of the same history may have forked, which only its unreadable records would show.
-	if replaced.Err() != nil && isAhead && !isLocalRepair && !current.isSuperseded.Load() {
+	// A scoped state could restore nothing, and may have keys that its follower must no longer hold.
+	mayBeOnlyCopy := isAhead && !isLocalRepair && replaced.GetScope() == nil
+	if replaced.Err() != nil && mayBeOnlyCopy && !current.isSuperseded.Load() {
 		if err := s.disk.retainGeneration(current.number); err != nil {
 			return err
 		}
@@ -147,7 +149,7 @@ func (g *generation) rollForward(ctx context.Context, current *generation, sourc
 	if source != nil {
 		sources = append(sources, source)
 	}
-	if current.view.Load().position.History == g.head.History {
+	if view := current.view.Load(); view.position.History == g.head.History && view.GetScope().Equal(g.base.scope) {
 		sources = append(sources, current.log)
 	}
 	var ioError error

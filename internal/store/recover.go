@@ -168,7 +168,7 @@ func (d disk) removeObsoleteFiles(keptGeneration uint64) error {
 	})
 	return errors.Join(err, d.removeEntries(d.root, func(path string) bool {
 		name := filepath.Base(path)
-		return name == replayName || strings.HasPrefix(name, "."+catalogName)
+		return name == replayName || name == importName || strings.HasPrefix(name, "."+catalogName)
 	}))
 }
 

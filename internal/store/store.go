@@ -45,6 +45,8 @@ type Options struct {
 	// Voter indexes request IDs, and keeps the older checkpoints that AcquireAt
 	// needs to reach every index within Retention.
 	Voter bool
+	// AllowsScope lets Open accept a scoped state.
+	AllowsScope bool
 	// CheckpointJitter bounds the random delay before a checkpoint is written.
 	CheckpointJitter time.Duration
 	// ValueMemoryLimit bounds the anonymous memory for the values put since the checkpoint. The
@@ -132,6 +134,9 @@ func Open(options Options) (*Store, error) {
 	}
 	s.history.replaySlot, s.history.stagedLayers.buildSlot = make(chan struct{}, 1), make(chan struct{}, 1)
 	recovered, err := s.recoverGeneration()
+	if err == nil && recovered.base.scope != nil && !options.AllowsScope {
+		err = errors.Join(ErrScoped, recovered.close())
+	}
 	if err != nil {
 		return nil, fmt.Errorf("open store %s: %w", options.Directory, err)
 	}

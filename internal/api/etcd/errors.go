@@ -34,6 +34,7 @@ var statusCodes = map[errcode.Code]codes.Code{
 	errcode.InvalidRequest:  codes.InvalidArgument,
 	errcode.TooLarge:        codes.InvalidArgument,
 	errcode.GuardFailed:     codes.FailedPrecondition,
+	errcode.NotStored:       codes.FailedPrecondition,
 	errcode.Overloaded:      codes.ResourceExhausted,
 }
 

@@ -180,7 +180,7 @@ func (s *watchStream) createWatch(request *pb.WatchCreateRequest) {
 	case errcode.Compacted, errcode.HistoryMismatch:
 		// Clients expect the creation to succeed, and a cancellation to follow.
 		s.handleWatchError(s.addWatch(request, keys, uint64(max(request.StartRevision, 1)-1)), err)
-	case errcode.Forbidden, errcode.Unauthenticated, errcode.Overloaded:
+	case errcode.Forbidden, errcode.Unauthenticated, errcode.Overloaded, errcode.NotStored:
 		s.refuseWatch(convertError(err).Error())
 	default:
 		s.abort(err)
@@ -257,6 +257,8 @@ func (s *watchStream) handleWatchError(w *rangeWatch, err error) {
 		s.call.server.config.Logger.Warn("canceled an etcd watch at a revision that is too large for one response",
 			"after_index", w.sentIndex, "error", err)
 		s.cancelWatchLocked(w, &pb.WatchResponse{CompactRevision: int64(s.call.service.GetFreshness().Index + 1)})
+	case errcode.NotStored: // The other watches of the stream may still be inside the follower's scope.
+		s.cancelWatchLocked(w, &pb.WatchResponse{CancelReason: convertError(err).Error()})
 	default:
 		s.abort(err)
 	}

@@ -151,6 +151,11 @@ func serveRead(x *exchange) error {
 		return err
 	}
 	defer read.Release()
+	for _, key := range keys {
+		if err := read.CheckKey(key); err != nil { // Once the response has started, it can no longer report an error.
+			return err
+		}
+	}
 	if err := x.reserveLargestValue(&read, keys); err != nil {
 		return err
 	}
@@ -179,8 +184,7 @@ func readKeys(x *exchange) ([][]byte, error) {
 	}
 	keys = append(keys, request.KeysBase64...)
 	for _, key := range keys {
-		// Once the response has started, it can no longer report an error.
-		if err := cmp.Or(validateKey(key), x.caller.CheckReadKey(key)); err != nil {
+		if err := validateKey(key); err != nil {
 			return nil, err
 		}
 	}

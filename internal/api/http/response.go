@@ -48,6 +48,7 @@ var statusByCode = map[errcode.Code]int{
 	errcode.Unauthenticated: http.StatusUnauthorized,
 	errcode.Forbidden:       http.StatusForbidden,
 	errcode.NotFound:        http.StatusNotFound,
+	errcode.NotStored:       http.StatusMisdirectedRequest,
 	errcode.TooLarge:        http.StatusRequestEntityTooLarge,
 	errcode.GuardFailed:     http.StatusUnprocessableEntity,
 	errcode.Overloaded:      http.StatusTooManyRequests,

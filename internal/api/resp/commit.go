@@ -141,7 +141,7 @@ func (s *session) commitNextBatch() {
 	code := errcode.Of(err)
 	if len(commands) > 1 && (errors.Is(err, errConflict) || errors.Is(err, errNeedsOwnCommit) ||
 		code == errcode.GuardFailed || code == errcode.Forbidden || code == errcode.InvalidRequest ||
-		code == errcode.TooLarge || code == errcode.HistoryMismatch) {
+		code == errcode.TooLarge || code == errcode.HistoryMismatch || code == errcode.NotStored) {
 		queue.batches = append(queue.batches, commands[len(commands)/2:], commands[:len(commands)/2])
 		return
 	}

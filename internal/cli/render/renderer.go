@@ -111,6 +111,10 @@ func (r *Renderer) keepCurrent(ctx context.Context) error {
 			if !r.IsTokenRotated || !hasLoaded {
 				return err
 			}
+		case client.NotStored:
+			if !hasLoaded {
+				return err
+			}
 		case client.Compacted, client.HistoryMismatch, client.Internal:
 			m = nil // The watch cannot resume.
 		}

@@ -150,13 +150,7 @@ func (d *Draft) Seal(previousHash Hash, signer Signer) *Block {
 	header := d.header
 	compressedBody, _ := d.compressBody()
 	header.PreviousHash = previousHash
-	const headerAndSignatureSize = 256
-	encoded := append(make([]byte, 0, len(compressedBody)+headerAndSignatureSize), header.Format)
-	encoded = wire.AppendUvarints(encoded, header.History, header.Sequence, header.Term,
-		header.PreviousIndex, header.Index)
-	encoded = header.AppendTimes(encoded)
-	encoded = wire.AppendBytes(append(encoded, header.PreviousHash[:]...), compressedBody)
-
+	encoded := header.encodeWithBody(0, compressedBody)
 	signedSize, hash := len(encoded), Hash(sha256.Sum256(encoded))
 	encoded = append(encoded, signer.Sign(hash)...)
 	return &Block{
@@ -165,14 +159,33 @@ func (d *Draft) Seal(previousHash Hash, signer Signer) *Block {
 	}
 }
 
+// encodeWithBody returns a block up to its signature. flag is 0 or FilteredFlag.
+func (h Header) encodeWithBody(flag byte, body []byte) []byte {
+	const headerAndSignatureSize = 256
+	encoded := append(make([]byte, 0, len(body)+headerAndSignatureSize), h.Format+flag)
+	encoded = h.AppendTimes(wire.AppendUvarints(encoded, h.History, h.Sequence, h.Term, h.PreviousIndex, h.Index))
+	return wire.AppendBytes(append(encoded, h.PreviousHash[:]...), body)
+}
+
 // Parse decodes the header of encoded and computes its hash. The block retains
 // encoded. Call Verify before trusting a block from a peer.
 func Parse(encoded []byte) (*Block, error) {
 	reader := wire.NewReader(encoded)
-	if len(encoded) > MaxSize {
-		reader.Failf("size %d exceeds the limit of %d bytes", len(encoded), MaxSize)
+	parsed := readBlock(reader, encoded, 0, MaxSize)
+	parsed.signature = reader.Rest()
+	if err := reader.Err(); err != nil {
+		return nil, fmt.Errorf("parse block: %w", err)
 	}
-	version := reader.Byte()
+	parsed.hash = sha256.Sum256(encoded[:len(encoded)-len(parsed.signature)])
+	return parsed, nil
+}
+
+// readBlock reads what encodeWithBody wrote at the start of encoded.
+func readBlock(reader *wire.Reader, encoded []byte, flag byte, maxSize int) *Block {
+	if len(encoded) > maxSize {
+		reader.Failf("size %d exceeds the limit of %d bytes", len(encoded), maxSize)
+	}
+	version := reader.Byte() - flag
 	if version < 1 || version > FormatVersion {
 		reader.Failf("format version %d, expected 1 to %d", version, FormatVersion)
 	}
@@ -181,12 +194,8 @@ func Parse(encoded []byte) (*Block, error) {
 		PreviousIndex: reader.Uvarint(), Index: reader.Uvarint(),
 		Stamp: ReadStamp(reader, version), PreviousHash: ReadHash(reader),
 	}}
-	parsed.compressedBody, parsed.signature = reader.Bytes(), reader.Rest()
-	if err := reader.Err(); err != nil {
-		return nil, fmt.Errorf("parse block: %w", err)
-	}
-	parsed.hash = sha256.Sum256(encoded[:len(encoded)-len(parsed.signature)])
-	return parsed, nil
+	parsed.compressedBody = reader.Bytes()
+	return parsed
 }
 
 // Bytes returns the encoded block. Callers must not modify it.

@@ -104,7 +104,11 @@ func NewDecoder() *Decoder {
 
 // DecodeBody is Block.DecodeBody, but its result is valid only until the next call.
 func (d *Decoder) DecodeBody(source *Block) (*Body, error) {
-	encoded, err := wire.Decompress(d.encoded, source.compressedBody, MaxBodySize)
+	maxSize := MaxBodySize
+	if source.IsFiltered() {
+		maxSize = MaxFilteredBodySize
+	}
+	encoded, err := wire.Decompress(d.encoded, source.compressedBody, maxSize)
 	if err != nil {
 		return nil, fmt.Errorf("decode block %d: %w", source.Sequence, err)
 	}

@@ -23,6 +23,7 @@ const (
 	Unauthenticated Code = "unauthenticated"
 	Forbidden       Code = "forbidden"
 	NotFound        Code = "not_found"
+	NotStored       Code = "not_stored"
 	TooLarge        Code = "too_large"
 	GuardFailed     Code = "guard_failed"
 	Overloaded      Code = "overloaded"

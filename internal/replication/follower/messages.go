@@ -4,6 +4,7 @@ import (
 	"time"
 
 	"github.com/hulvane/epilog/internal/model/block"
+	"github.com/hulvane/epilog/internal/model/system"
 )
 
 // A follower sends each request as POST PathPrefix+method. TimeoutParameter, if present, holds the
@@ -49,6 +50,8 @@ type Status struct {
 type Hello struct {
 	// Authorities holds the PEM certificates that endorse the voters' keys. They also name the cluster.
 	Authorities []byte `json:"authorities"`
+	// Scope, if set, is what the follower may store. The frames that follow are then those of a scoped stream.
+	Scope *system.Scope `json:"scope,omitzero"`
 }
 
 // StreamRequest asks for everything after Position.
@@ -61,6 +64,10 @@ type StreamRequest struct {
 	// TargetHash names the manifest of an interrupted download. The upstream offers that one while it has it,
 	// so that a download which takes longer than the interval between checkpoints still ends.
 	TargetHash block.Hash `json:"target_hash,omitzero"`
+	// Scope is that of the state at Position. It grants nothing: if the upstream decides on another, it sends a snapshot.
+	Scope *system.Scope `json:"scope,omitzero"`
+	// FragmentCounts describes the open stagings of a scoped state; see loadPartialValues.
+	FragmentCounts map[uint64]uint64 `json:"fragment_counts,omitzero"`
 }
 
 // maxRequestedChunks bounds the size of a ChunkRequest.

@@ -54,15 +54,9 @@ func (f *FullReceiver) Receive(ctx context.Context, session *Session) (err error
 		return err
 	}
 	for {
-		request := StreamRequest{
-			Position: f.Store.Head(), IsDamaged: f.Store.NeedsSnapshot(),
-			PrefersSnapshot: f.isBlockedByLog || f.HasDiverged(),
-		}
-		if target, found := f.installer.Target(); found && !f.isTargetStalled {
-			request.TargetHash = target.Manifest.Hash()
-		}
+		request := f.buildRequest()
 		offered, err := f.readStream(ctx, session, request, func(blocks []*block.Block) (isDone bool, err error) {
-			if f.Store.NeedsSnapshot() != request.IsDamaged {
+			if f.needsSnapshot() != request.IsDamaged {
 				return true, nil
 			}
 			return false, f.applyBlocks(blocks)
@@ -77,6 +71,20 @@ func (f *FullReceiver) Receive(ctx context.Context, session *Session) (err error
 			return err
 		}
 	}
+}
+
+func (f *FullReceiver) buildRequest() StreamRequest {
+	request := StreamRequest{
+		Position: f.Store.Head(), Scope: f.Store.GetScope(), IsDamaged: f.needsSnapshot(),
+		PrefersSnapshot: f.isBlockedByLog || f.HasDiverged(),
+	}
+	if request.Scope != nil {
+		request.Position, request.FragmentCounts = f.Store.CountOpenFragments()
+	}
+	if target, found := f.installer.Target(); found && !f.isTargetStalled {
+		request.TargetHash = target.Manifest.Hash()
+	}
+	return request
 }
 
 // readStream passes the verified blocks of each frame to use, and none for other frames, until use is done. It
@@ -99,6 +107,10 @@ func (f *FullReceiver) readStream(
 		}
 		var blocks []*block.Block
 		switch frame.Kind {
+		case FrameHello:
+			if scope := response.hello.Scope; scope != nil {
+				return nil, f.readScopedStream(ctx, session, response.ReadFrame, scope, request.IsDamaged)
+			}
 		case FrameCheckpoint:
 			f.isTargetStalled = true
 			checkpoint, err := protocol.ParseCheckpoint(frame.Payload, f.Verifier)

@@ -83,6 +83,8 @@ type Response struct {
 	io.Closer
 	session *Session
 	input   io.Reader
+	// hello is set by a FrameHello.
+	hello Hello
 }
 
 var errStreamEnded = errors.New("the upstream has ended the response")
@@ -95,9 +97,8 @@ func (r *Response) ReadFrame() (Frame, error) {
 		err = errStreamEnded
 	case err != nil:
 	case frame.Kind == FrameHello:
-		var hello Hello
-		if err = json.Unmarshal(frame.Payload, &hello); err == nil {
-			err = runner.config.AcceptHello(hello)
+		if err = json.Unmarshal(frame.Payload, &r.hello); err == nil {
+			err = runner.config.AcceptHello(r.hello)
 		}
 	case frame.Kind == FrameStatus:
 		var status Status

@@ -122,6 +122,9 @@ func (f *FullReceiver) storeChunk(response *Response, requested RequestedChunk) 
 // RepairChunks replaces the store's damaged chunks from the current upstream of runner, beside the stream.
 // If that fails for long, the store needs a snapshot, which Receive then fetches.
 func (f *FullReceiver) RepairChunks(ctx context.Context, runner *Runner) error {
+	if f.Store.GetScope() != nil {
+		return nil // See needsSnapshot.
+	}
 	for _, damaged := range f.Store.ListDamagedChunks() {
 		frame, err := runner.fetchChunk(ctx, damaged.Hash)
 		if err != nil {

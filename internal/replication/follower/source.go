@@ -11,6 +11,7 @@ import (
 
 	"github.com/hulvane/epilog/internal/model/block"
 	"github.com/hulvane/epilog/internal/model/errcode"
+	"github.com/hulvane/epilog/internal/model/system"
 	"github.com/hulvane/epilog/internal/model/wire"
 	"github.com/hulvane/epilog/internal/replication/catchup/protocol"
 	"github.com/hulvane/epilog/internal/store"
@@ -44,14 +45,17 @@ type SourceConfig struct {
 // Source is the upstream's end. Each response reads the store by itself, at the speed of its own
 // connection. It is safe for concurrent use.
 type Source struct {
-	config                     SourceConfig
-	differenceSlots            chan struct{}
-	responseCount, streamCount atomic.Int64
-	sentBytes                  atomic.Uint64
+	config                        SourceConfig
+	differenceSlots               chan struct{}
+	responseCount, streamCount    atomic.Int64
+	sentBytes, filteredBlockCount atomic.Uint64
 
 	// sharedMutex guards shared, the newest frame of the live log. Every current follower needs the same one.
 	sharedMutex sync.Mutex
 	shared      blocksFrame
+	// groupsMutex guards groups, which has those of the open scoped streams by their encoded scope.
+	groupsMutex sync.Mutex
+	groups      map[string]*scopeGroup
 }
 
 // blocksFrame is an encoded FrameBlocks with the blocks after from, up to and including to. It is immutable.
@@ -62,7 +66,9 @@ type blocksFrame struct {
 
 // NewSource returns a Source.
 func NewSource(config SourceConfig) *Source {
-	return &Source{config: config, differenceSlots: make(chan struct{}, maxConcurrentDifferences)}
+	return &Source{
+		config: config, differenceSlots: make(chan struct{}, maxConcurrentDifferences), groups: map[string]*scopeGroup{},
+	}
 }
 
 // SourceStats holds the gauges and counters of a Source.
@@ -70,11 +76,16 @@ type SourceStats struct {
 	StreamCount int
 	// SentBytes counts blocks and chunks.
 	SentBytes uint64
+	// FilteredBlockCount counts how often a block was decoded and filtered for a scope.
+	FilteredBlockCount uint64
 }
 
 // Stats returns the current gauges and counters.
 func (s *Source) Stats() SourceStats {
-	return SourceStats{StreamCount: int(s.streamCount.Load()), SentBytes: s.sentBytes.Load()}
+	return SourceStats{
+		StreamCount: int(s.streamCount.Load()), SentBytes: s.sentBytes.Load(),
+		FilteredBlockCount: s.filteredBlockCount.Load(),
+	}
 }
 
 var errUnknownAuthorities = errcode.New(errcode.NotReady, "the follower has reached no upstream since it started")
@@ -121,7 +132,8 @@ func (s *Source) startResponse() (finish func(), err error) {
 }
 
 // ServeStream answers MethodStream, until it has sent a checkpoint, output fails or ctx ends.
-func (s *Source) ServeStream(ctx context.Context, request StreamRequest, output io.Writer) error {
+// scope is what the follower may store. The caller makes output fail once that changes.
+func (s *Source) ServeStream(ctx context.Context, request StreamRequest, scope *system.Scope, output io.Writer) error {
 	finish, err := s.startResponse()
 	defer finish()
 	if err != nil {
@@ -129,10 +141,19 @@ func (s *Source) ServeStream(ctx context.Context, request StreamRequest, output 
 	}
 	s.streamCount.Add(1)
 	defer s.streamCount.Add(-1)
-	if err := WriteJSONFrame(output, FrameHello, Hello{Authorities: s.config.GetAuthorities().Encode()}); err != nil {
+	hello := Hello{Authorities: s.config.GetAuthorities().Encode(), Scope: scope}
+	if err := WriteJSONFrame(output, FrameHello, hello); err != nil {
 		return err
 	}
-	for hasNextBlock := request.Position.Sequence+1 >= s.config.Store.FirstSequence(); ; hasNextBlock = false {
+	if scope != nil {
+		return s.serveScopedStream(ctx, &request, scope, output)
+	}
+	hasNextBlock := request.Position.Sequence+1 >= s.config.Store.FirstSequence()
+	if request.Scope != nil {
+		// A scoped state and its log can neither continue nor roll a checkpoint forward. It needs a later checkpoint.
+		hasNextBlock, request.IsDamaged = false, false
+	}
+	for ; ; hasNextBlock = false {
 		checkpoint, held := s.inspectStore(&request, hasNextBlock)
 		next, needsCheckpoint := planStream(&request, held)
 		if needsCheckpoint && s.config.RequestCheckpoint != nil {
@@ -170,9 +191,23 @@ func (s *Source) inspectStore(request *StreamRequest, hasNextBlock bool) (store.
 // errBlockMissing reports that the next block is trimmed or unreadable, or that another history has replaced it.
 var errBlockMissing = errors.New("the log lacks the follower's next block")
 
-// sendLog sends each block after position as soon as the store has it, and advances position. A follower
-// that is ahead of this node gets only statuses until the node has caught up.
+// sendLog sends each block after position as it is stored, and advances position.
 func (s *Source) sendLog(ctx context.Context, position *block.Position, output io.Writer) error {
+	return s.followLog(ctx, output, position, func(head block.Position) error {
+		frame, err := s.getBlocksFrame(*position, head)
+		if err == nil {
+			*position = frame.to
+			_, err = countingWriter{output, s}.Write(frame.encoded)
+		}
+		return err
+	})
+}
+
+// followLog calls sendBlocks, which advances position, whenever the store's head is beyond that. A follower
+// that is ahead of this node gets only statuses until the node has caught up.
+func (s *Source) followLog(
+	ctx context.Context, output io.Writer, position *block.Position, sendBlocks func(head block.Position) error,
+) error {
 	ticker := time.NewTicker(statusInterval)
 	defer ticker.Stop()
 	isClosed := make(chan struct{})
@@ -183,15 +218,10 @@ func (s *Source) sendLog(ctx context.Context, position *block.Position, output i
 		}
 		changed, head := s.config.Store.Changed(), s.config.Store.Head()
 		if head.Compare(*position) > 0 {
-			frame, err := s.getBlocksFrame(*position, head)
-			if err == nil {
-				_, err = output.Write(frame.encoded)
-			}
-			if err != nil {
+			if err := sendBlocks(head); err != nil {
 				return err
 			}
-			s.sentBytes.Add(uint64(len(frame.encoded)))
-			if *position = frame.to; frame.to != head {
+			if *position != head {
 				changed = isClosed
 			}
 		}

@@ -30,6 +30,8 @@ type Status struct {
 	KnownHistory uint64 `json:"-"`
 	// StalenessMs is nil while the staleness is unknown; see ToMilliseconds.
 	StalenessMs *int64 `json:"staleness_ms"`
+	// Prefixes is set at a scoped follower, which stores only the keys under them.
+	Prefixes []string `json:"prefixes,omitempty"`
 	// StalenessEstimateMs is set only while StalenessMs is nil. It comes from the wall clock.
 	StalenessEstimateMs *int64    `json:"staleness_estimate_ms,omitempty"`
 	SnapshotsInstalled  uint64    `json:"snapshots_installed"`

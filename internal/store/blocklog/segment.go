@@ -25,7 +25,7 @@ const (
 	// defaultSegmentSize is the size at which a segment is closed. It bounds the
 	// disk space that trimmed blocks still occupy.
 	defaultSegmentSize = 16 << 20
-	maxSegmentSize     = defaultSegmentSize + recordHeaderSize + block.MaxSize
+	maxSegmentSize     = defaultSegmentSize + recordHeaderSize + block.MaxFilteredSize
 )
 
 // entry is the in-memory index of one record.
@@ -74,7 +74,7 @@ func (s *segment) readBlocks(blocks []*block.Block, from, to uint64) ([]*block.B
 		if !valid {
 			return blocks, fmt.Errorf("read block %d from %s: %w", sequence, s.file.Name(), ErrCorrupt)
 		}
-		parsed, err := block.Parse(encoded)
+		parsed, err := block.ParseStored(encoded)
 		if err != nil {
 			return blocks, fmt.Errorf("read block %d from %s: %w", sequence, s.file.Name(), err)
 		}

@@ -1,0 +1,66 @@
+package block
+
+import (
+	"errors"
+	"fmt"
+
+	"github.com/hulvane/epilog/internal/model/wire"
+)
+
+// A filtered block is what a scoped follower stores in place of a block of the cluster. It has the header of
+// that block and states its hash, so both have the same Position. Its body keeps only the operations of the
+// scope, and is not signed.
+//
+// Nothing proves that such a body belongs to the stated hash. So Parse, which reads everything that peers
+// send, refuses the format, and only CompressFiltered and ParseStored accept it.
+const (
+	// FilteredFlag is added to the format version of a filtered block, and of the manifest of a scoped state.
+	FilteredFlag = 0x80
+	// MaxFilteredBodySize exceeds MaxBodySize, because a filtered block has whole values, never a PartialValue.
+	MaxFilteredBodySize = 64 << 20
+	// MaxFilteredSize bounds an encoded filtered block.
+	MaxFilteredSize = MaxFilteredBodySize + 1<<20
+)
+
+// IsFiltered reports whether b is a filtered block.
+func (b *Block) IsFiltered() bool { return len(b.encoded) > 0 && b.encoded[0]&FilteredFlag != 0 }
+
+// EncodeFiltered returns the filtered block that replaces the body of source by body. That must have as many
+// modifying transactions. The result is not compressed: a stream does that across many small blocks.
+func EncodeFiltered(source *Block, body *Body) ([]byte, error) {
+	encodedBody := body.encode()
+	if len(encodedBody) > MaxFilteredBodySize {
+		return nil, fmt.Errorf("filtered block %d has %d bytes, over the limit of %d", source.Sequence,
+			len(encodedBody), MaxFilteredBodySize)
+	}
+	return encodeFiltered(source, encodedBody), nil
+}
+
+func encodeFiltered(source *Block, body []byte) []byte {
+	return append(source.encodeWithBody(FilteredFlag, body), source.hash[:]...)
+}
+
+// CompressFiltered turns a result of EncodeFiltered into a block. It does not retain encoded.
+func CompressFiltered(encoded []byte) (*Block, error) {
+	received, err := ParseStored(encoded)
+	if err != nil {
+		return nil, err
+	} else if !received.IsFiltered() {
+		return nil, errors.New("parse block: it is not filtered")
+	}
+	return ParseStored(encodeFiltered(received, wire.Compress(received.compressedBody)))
+}
+
+// ParseStored is Parse for the node's own files, which may hold filtered blocks.
+func ParseStored(encoded []byte) (*Block, error) {
+	if len(encoded) == 0 || encoded[0]&FilteredFlag == 0 {
+		return Parse(encoded)
+	}
+	reader := wire.NewReader(encoded)
+	parsed := readBlock(reader, encoded, FilteredFlag, MaxFilteredSize)
+	parsed.hash = ReadHash(reader)
+	if err := reader.Finish(); err != nil {
+		return nil, fmt.Errorf("parse filtered block: %w", err)
+	}
+	return parsed, nil
+}

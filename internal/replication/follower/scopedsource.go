@@ -1,0 +1,226 @@
+package follower
+
+import (
+	"bytes"
+	"context"
+	"errors"
+	"io"
+	"sync"
+
+	"github.com/hulvane/epilog/internal/model/block"
+	"github.com/hulvane/epilog/internal/model/errcode"
+	"github.com/hulvane/epilog/internal/model/kv"
+	"github.com/hulvane/epilog/internal/model/system"
+	"github.com/hulvane/epilog/internal/model/wire"
+	"github.com/hulvane/epilog/internal/store"
+)
+
+// scopeGroup is what the streams of one scope share, so that each live block is decoded and filtered once.
+type scopeGroup struct {
+	filter *filter
+	// streamCount is guarded by Source.groupsMutex.
+	streamCount int
+	// mutex guards recent, which holds the newest blocks by their sequence modulo its length.
+	mutex  sync.Mutex
+	recent [maxSharedLag]*filteredBlock
+}
+
+// filteredBlock is a block of the log, with its result for a stream that holds no partial value. It is immutable.
+type filteredBlock struct {
+	source  *block.Block
+	body    *block.Body
+	encoded []byte
+}
+
+// joinGroup returns the group of scope, and the function that leaves it.
+func (s *Source) joinGroup(scope *system.Scope) (group *scopeGroup, leave func()) {
+	key := string(system.AppendScope(nil, scope))
+	s.groupsMutex.Lock()
+	defer s.groupsMutex.Unlock()
+	if group = s.groups[key]; group == nil {
+		group = &scopeGroup{filter: newFilter(scope)}
+		s.groups[key] = group
+	}
+	group.streamCount++
+	return group, func() {
+		s.groupsMutex.Lock()
+		defer s.groupsMutex.Unlock()
+		if group.streamCount--; group.streamCount == 0 {
+			delete(s.groups, key)
+		}
+	}
+}
+
+// scopedStream is one response to a scoped follower.
+type scopedStream struct {
+	source *Source
+	group  *scopeGroup
+	// output takes the outer frames, and compressed the inner ones.
+	output     io.Writer
+	compressed *compressedWriter
+	// position is what the follower has once it has applied every frame so far.
+	position block.Position
+	partial  partialValues
+}
+
+// serveScopedStream sends the filtered log after the request's position. Where that cannot continue the follower's
+// state, a filtered snapshot comes first.
+func (s *Source) serveScopedStream(
+	ctx context.Context, request *StreamRequest, scope *system.Scope, output io.Writer,
+) (err error) {
+	group, leave := s.joinGroup(scope)
+	defer leave()
+	stream := &scopedStream{
+		source: s, group: group, output: output, position: request.Position,
+		compressed: newCompressedWriter(countingWriter{output, s}),
+	}
+	err = errBlockMissing
+	if scope.Equal(request.Scope) && !request.IsDamaged && !request.PrefersSnapshot {
+		stream.partial, err = loadPartialValues(ctx, s.config.Store, request.Position, request.FragmentCounts)
+	}
+	for mustAdvance := request.PrefersSnapshot; ; mustAdvance = true {
+		if err == nil {
+			err = s.followLog(ctx, output, &stream.position, stream.sendBlocks)
+		}
+		if !errors.Is(err, errBlockMissing) {
+			return err
+		}
+		err = stream.sendSnapshot(ctx, mustAdvance)
+	}
+}
+
+// countingWriter adds to SourceStats.SentBytes.
+type countingWriter struct {
+	output io.Writer
+	source *Source
+}
+
+func (w countingWriter) Write(data []byte) (int, error) {
+	count, err := w.output.Write(data)
+	w.source.sentBytes.Add(uint64(count))
+	return count, err
+}
+
+// sendBlocks sends at least one of the blocks up to head.
+func (t *scopedStream) sendBlocks(head block.Position) error {
+	if err := t.source.config.CheckReady(); err != nil {
+		return err
+	}
+	blocks, _ := t.source.config.Store.ReadBlocks(t.position.Sequence+1, blocksFrameSize) // A snapshot replaces damage.
+	if len(blocks) == 0 || blocks[0].History != t.position.History || head.History != t.position.History {
+		return errBlockMissing
+	}
+	// The check comes after the read: if this node's own scope has narrowed, its later blocks lack keys.
+	if err := t.checkCoverage(t.source.config.Store.GetScope()); err != nil {
+		return err
+	}
+	for _, next := range blocks {
+		encoded, err := t.encodeBlock(next, next.Sequence+maxSharedLag > head.Sequence)
+		if err != nil {
+			return errors.Join(errBlockMissing, err) // A snapshot also replaces a block that is too large.
+		}
+		if err := t.compressed.writeFrame(FrameFilteredBlock, encoded); err != nil {
+			return err
+		}
+		t.position = next.Position()
+	}
+	return t.compressed.flush()
+}
+
+func (t *scopedStream) checkCoverage(own *system.Scope) error {
+	return CheckCoverage(own, t.group.filter.scope)
+}
+
+// CheckCoverage fails unless an upstream that stores own can feed a follower that must store needed.
+func CheckCoverage(own, needed *system.Scope) error {
+	if own.Covers(needed) {
+		return nil
+	}
+	return errcode.New(errcode.NotStored, "the follower needs %v, which this scoped upstream cannot supply", needed)
+}
+
+// encodeBlock returns the payload of the FrameFilteredBlock for source.
+//
+// A block that completes a withheld value is filtered for this stream alone. The shared result never depends on
+// a stream's state, so a follower that misreports its stagings cannot spoil the values of the others.
+func (t *scopedStream) encodeBlock(source *block.Block, isShared bool) ([]byte, error) {
+	filtered, err := t.getFilteredBlock(source, isShared)
+	if err != nil {
+		return nil, err
+	}
+	if body := t.partial.completeValues(source.Term, filtered.body, t.group.filter); body != filtered.body {
+		return block.EncodeFiltered(source, t.group.filter.filterBody(body))
+	}
+	return filtered.encoded, nil
+}
+
+// getFilteredBlock leaves the mutex to the current streams, unless isShared.
+func (t *scopedStream) getFilteredBlock(source *block.Block, isShared bool) (*filteredBlock, error) {
+	slot := new(*filteredBlock)
+	if isShared {
+		t.group.mutex.Lock()
+		defer t.group.mutex.Unlock()
+		slot = &t.group.recent[source.Sequence%maxSharedLag]
+	}
+	if *slot != nil && (*slot).source.Position() == source.Position() {
+		return *slot, nil
+	}
+	t.source.filteredBlockCount.Add(1)
+	body, err := source.DecodeBody()
+	if err != nil {
+		return nil, err
+	}
+	encoded, err := block.EncodeFiltered(source, t.group.filter.filterBody(body))
+	if err != nil {
+		return nil, err
+	}
+	*slot = &filteredBlock{source: source, body: body, encoded: encoded}
+	return *slot, nil
+}
+
+// sendSnapshot sends this node's newest state, once that does not precede the follower's: its readers must
+// never go back. With mustAdvance, or if the follower is on another chain, it waits for a later one.
+func (t *scopedStream) sendSnapshot(ctx context.Context, mustAdvance bool) error {
+	stored := t.source.config.Store
+	if head := stored.Head(); head.History < t.position.History {
+		return errcode.New(errcode.NotReady, "%s is in history %d, but the follower in history %d",
+			t.source.config.Name, head.History, t.position.History)
+	} else if mustAdvance || head != t.position {
+		errAdvanced := errors.New("the head is beyond the follower")
+		err := t.source.followLog(ctx, t.output, &t.position, func(block.Position) error { return errAdvanced })
+		if !errors.Is(err, errAdvanced) {
+			return err
+		}
+	}
+	view := stored.Acquire()
+	defer view.Release()
+	if err := t.checkCoverage(view.GetScope()); err != nil {
+		return err
+	}
+	if err := view.Guard(func() error { return t.writeState(view) }); err != nil {
+		return err
+	}
+	t.position = view.Position()
+	// A scan that has met damage has omitted keys. Guard has reported that, before the end makes the state count.
+	return errors.Join(t.compressed.writeFrame(FrameStateEnd, nil), t.compressed.flush())
+}
+
+func (t *scopedStream) writeState(view *store.View) error {
+	payload := appendStateStart(nil, view.Position(), view.Stamp())
+	if err := t.compressed.writeFrame(FrameStateStart, payload); err != nil {
+		return err
+	}
+	for space, item := range t.group.filter.scanState(view) {
+		payload = appendStateItem(payload[:0], space, &item)
+		if err := t.compressed.writeFrame(FrameStateItem, payload); err != nil {
+			return err
+		}
+	}
+	t.partial = partialValues{}
+	return view.VisitOpenFragments(func(term uint64, fragment *block.Fragment) error {
+		fragment.PartialValue = bytes.Clone(fragment.PartialValue)
+		t.partial.addFragment(term, fragment)
+		payload = wire.AppendUvarints(payload[:0], term, fragment.StagingID)
+		return t.compressed.writeFrame(FrameStateFragment, kv.AppendOps(payload, t.group.filter.filterOps(fragment.Ops)))
+	})
+}
