@@ -12,6 +12,9 @@ import (
 	"time"
 )
 
+// ClockLinkVariable is the environment variable that a result of BuildMovableClock reads.
+const ClockLinkVariable = "CLOCK_OFFSET_LINK"
+
 // clockOverlay is added to package time. Go reads the clock without libc, and
 // time namespaces do not cover the wall clock, so only a rebuild can move the
 // clock of one process. The offset is the target of a symbolic link.
@@ -25,7 +28,7 @@ import (
 var wallOffsetSeconds atomic.Int64
 
 func init() {
-	path, _ := syscall.Getenv("CLOCK_OFFSET_LINK")
+	path, _ := syscall.Getenv("` + ClockLinkVariable + `")
 	readOffset := func() {
 		var target [32]byte
 		if size, err := syscall.Readlink(path, target[:]); err == nil {
@@ -48,14 +51,24 @@ func (n *node) getClockLinkPath() string { return filepath.Join(n.directory, "cl
 // useMovableClocks makes the nodes run a build of the working directory's source whose wall clock setClockOffset
 // can move.
 func (r *run) useMovableClocks() {
-	executable := filepath.Join(r.Directory, "epilog-movable-clock")
-	overlayPath, err := writeClockOverlay(r.Directory)
+	executable, err := BuildMovableClock(r.Directory)
 	r.skipOnError(err)
-	r.skipOnError(runCommand("go", "build", "-buildvcs=false", "-overlay", overlayPath, "-o", executable,
-		"github.com/hulvane/epilog/cmd/epilog"))
 	for _, n := range r.listNodes() {
-		n.Command = append([]string{"env", "CLOCK_OFFSET_LINK=" + n.getClockLinkPath(), executable}, n.Command[1:]...)
+		environment := ClockLinkVariable + "=" + n.getClockLinkPath()
+		n.Command = append([]string{"env", environment, executable}, n.Command[1:]...)
 	}
+}
+
+// BuildMovableClock builds the working directory's source into directory, and returns the path of the binary. Its wall
+// clock is off by the seconds that are the target of the symbolic link which ClockLinkVariable names.
+func BuildMovableClock(directory string) (executable string, err error) {
+	overlayPath, err := writeClockOverlay(directory)
+	if err != nil {
+		return "", err
+	}
+	executable = filepath.Join(directory, "epilog-movable-clock")
+	return executable, runCommand("go", "build", "-buildvcs=false", "-overlay", overlayPath, "-o", executable,
+		"github.com/hulvane/epilog/cmd/epilog")
 }
 
 func writeClockOverlay(directory string) (overlayPath string, err error) {
