@@ -457,6 +457,7 @@ Each entry says who found the bug, how it showed, its cause, its fix and its tes
 - [rollback-after-election-changes-owner](bug-rollback-after-election-changes-owner.md): After an election, a rollback gave a feed's keys to another owner
 - [rollback-after-election-keeps-bad-feed](bug-rollback-after-election-keeps-bad-feed.md): After an election, a restored key differed from its file
 - [rollback-beside-apply-deletes-keys](bug-rollback-beside-apply-deletes-keys.md): A rollback beside a feed's apply left 1 of 20,000 keys
+- [rollback-commits-empty-edit](bug-rollback-commits-empty-edit.md): A rollback of an unmarked prefix can commit an empty edit (open)
 - [rollback-guesses-owners](bug-rollback-guesses-owners.md): A rollback over 200 applies gave a key the wrong owner
 - [rollback-hides-emptied-rule-sets](bug-rollback-hides-emptied-rule-sets.md): A rollback of an unmarked parent left its rule sets empty, and said nothing
 - [rollback-keeps-bad-feed-after-old-rollback](bug-rollback-keeps-bad-feed-after-old-rollback.md): `--to previous` kept a bad feed after a rollback by the third release's command

@@ -1,0 +1,337 @@
+package ownership
+
+import (
+	"cmp"
+	"errors"
+	"fmt"
+	"maps"
+	"slices"
+	"strings"
+	"time"
+)
+
+// rootChecker replays the commits of one root in the model.
+type rootChecker struct {
+	*record
+	root       string
+	executions map[int]*execution
+	state      *state
+	// expiryIndexes holds the commit at which each value expired.
+	expiryIndexes map[valueID]uint64
+	// deadlines holds the end of each ttl as the cluster first showed it. It must never change.
+	deadlines map[valueID]int64
+	coverage  map[rule]int
+}
+
+func newRootChecker(r *record, root string, coverage map[rule]int) *rootChecker {
+	c := &rootChecker{
+		record: r, root: root, executions: map[int]*execution{}, state: newState(), expiryIndexes: map[valueID]uint64{},
+		deadlines: map[valueID]int64{}, coverage: coverage,
+	}
+	for _, executed := range r.executions {
+		if getRoot(executed.getSubject()) == root {
+			c.executions[executed.ID] = executed
+		}
+	}
+	return c
+}
+
+// verdict is the result of checkRecord.
+type verdict struct {
+	// mismatches has at most one error for each root.
+	mismatches []error
+	coverage   map[rule]int
+	// versionCounts is by prefix.
+	versionCounts map[string]int
+}
+
+// checkRecord compares r with the model.
+func checkRecord(r *record) verdict {
+	result := verdict{coverage: map[rule]int{}, versionCounts: map[string]int{}}
+	roots := map[string]bool{}
+	for _, executed := range r.executions {
+		roots[getRoot(executed.getSubject())] = true
+	}
+	for _, root := range listKeys("", roots) {
+		c := newRootChecker(r, root, result.coverage)
+		if err := c.checkRoot(); err != nil {
+			result.mismatches = append(result.mismatches, err)
+		}
+		for commit := range c.state.listCommitsAfter(0) {
+			for _, prefix := range commit.versionedPrefixes {
+				result.versionCounts[prefix]++
+			}
+		}
+	}
+	return result
+}
+
+func (c *rootChecker) checkRoot() error {
+	isCommitted, executionsByEnd := map[int]bool{}, map[uint64][]*execution{}
+	for _, id := range slices.Sorted(maps.Keys(c.executions)) {
+		executed := c.executions[id]
+		executionsByEnd[executed.endIndex] = append(executionsByEnd[executed.endIndex], executed)
+	}
+	for index := uint64(1); index < uint64(len(c.commits)); index++ {
+		var err error
+		switch executed := c.commits[index].execution; {
+		case executed == nil:
+			err = c.checkExpiry(index)
+		case c.executions[executed.ID] == nil:
+			err = c.compareKeys(c.state, index)
+		case isCommitted[executed.ID]:
+			err = fmt.Errorf("%s has committed twice", executed.command)
+		default:
+			isCommitted[executed.ID] = true
+			err = c.checkCommit(executed, index)
+		}
+		for _, ended := range executionsByEnd[index] {
+			if err == nil && !isCommitted[ended.ID] {
+				err = c.checkUncommitted(ended)
+			}
+			if err == nil {
+				err = c.checkHistories(ended)
+			}
+		}
+		if err != nil {
+			return fmt.Errorf("%sat index %d: %w", c.formatTrace(index), index, err)
+		}
+	}
+	return nil
+}
+
+// findPrediction returns the first prediction that compare accepts, or else the error for the first one.
+func (c *rootChecker) findPrediction(
+	o searchingOracle, command *command, compare func(prediction) error,
+) (prediction, error) {
+	var firstErr error
+	for predicted := range o.listPredictions(c.state.getStateAt(o.index), command, o.index+1) {
+		err := compare(predicted)
+		if err == nil {
+			for _, covered := range predicted.coveredRules {
+				c.coverage[covered]++
+			}
+			return predicted, nil
+		}
+		firstErr = cmp.Or(firstErr, err)
+	}
+	return prediction{}, firstErr
+}
+
+func (c *rootChecker) checkExpiry(index uint64) error {
+	if c.compareKeys(c.state, index) == nil {
+		return nil
+	}
+	o := searchingOracle{checker: c, bounds: c.getTimeBounds(index-1, index), index: index - 1, isExpiry: true}
+	predicted, err := c.findPrediction(o, &command{Kind: kindExpiry}, func(predicted prediction) error {
+		return c.compareKeys(cmp.Or(predicted.after, c.state), index)
+	})
+	if err != nil {
+		return fmt.Errorf("no command has this index, and no expiry explains it: %w", err)
+	}
+	c.state = predicted.after
+	for _, w := range c.state.writes {
+		for _, ended := range []value{w.old.Entry, w.old.Temporary} {
+			if ended.exists() && ended != w.new.Entry && ended != w.new.Temporary {
+				c.expiryIndexes[valueID{w.key, ended.Writer}] = index
+			}
+		}
+	}
+	return nil
+}
+
+func (c *rootChecker) createOracle(executed *execution, index uint64) searchingOracle {
+	bounds := c.getTimeBounds(executed.startIndex, executed.endIndex)
+	bounds.earliest, bounds.latest = executed.startTime, executed.endTime
+	return searchingOracle{checker: c, bounds: bounds, index: index}
+}
+
+func (c *rootChecker) checkCommit(executed *execution, index uint64) error {
+	o := c.createOracle(executed, index-1)
+	predicted, err := c.findPrediction(o, executed.command, func(predicted prediction) error {
+		if predicted.after == nil {
+			return fmt.Errorf("it has committed %q, expected exit code %d and no commit",
+				formatKeys(c.commits[index].keys[c.root]), predicted.exitCode)
+		}
+		if err := c.compareKeys(predicted.after, index); err != nil || executed.exitCode == exitOutcomeUnknown {
+			return err
+		}
+		if err := compareResponse(executed, predicted); err != nil {
+			return err
+		}
+		isIndexRight := executed.PrintedIndex == index && executed.startIndex < index && index <= executed.endIndex
+		if !isIndexRight || executed.PreviousIndex >= index {
+			return fmt.Errorf("it printed index %d and previous_index %d, and ran between the indexes %d and %d",
+				executed.PrintedIndex, executed.PreviousIndex, executed.startIndex, executed.endIndex)
+		}
+		return nil
+	})
+	if err != nil && c.isKnownEmptyEdit(executed, index) {
+		return nil
+	}
+	if err != nil {
+		return fmt.Errorf("%s: %w", executed.command, err)
+	}
+	c.state = predicted.after
+	for key, stored := range c.commits[index].keys[c.root] {
+		if stored.Entry.ExpiresAt != 0 {
+			c.deadlines[valueID{key, c.state.keys[key].Entry.Writer}] = stored.Entry.ExpiresAt
+		}
+		if stored.Temporary.ExpiresAt != 0 {
+			c.deadlines[valueID{key, c.state.keys[key].Temporary.Writer}] = stored.Temporary.ExpiresAt
+		}
+	}
+	return nil
+}
+
+// checkUncommitted looks for a state during the command at which the model gives the same response, without a commit.
+func (c *rootChecker) checkUncommitted(executed *execution) error {
+	if executed.exitCode == exitUnavailable || executed.exitCode == exitOutcomeUnknown {
+		return nil
+	}
+	if executed.Kind == kindApply && executed.exitCode == exitConditionFailed && !executed.UsesHTTP {
+		for commit := range c.state.getStateAt(executed.endIndex).listCommitsAfter(executed.startIndex) {
+			if slices.Contains(commit.versionedPrefixes, executed.Prefix) {
+				return nil // "The rule set gets a version while the command runs."
+			}
+		}
+	}
+	startIndex, endIndex := executed.startIndex, executed.endIndex
+	if executed.Kind == kindDiff && executed.exitCode == 0 {
+		startIndex, endIndex = executed.PrintedIndex, executed.PrintedIndex
+	}
+	var errs []error
+	for before := c.state.getStateAt(endIndex); ; before = before.parent {
+		index := max(before.index, startIndex)
+		_, err := c.findPrediction(c.createOracle(executed, index), executed.command, func(predicted prediction) error {
+			if predicted.after != nil {
+				return errors.New("expected a commit")
+			}
+			isPublication := executed.Kind == kindApply || executed.Kind == kindRollback
+			if isPublication && executed.isCommitted && !executed.mayBeRetried {
+				return errors.New("it has reported a commit")
+			}
+			return compareResponse(executed, predicted)
+		})
+		if err == nil {
+			return nil
+		}
+		if errs = append(errs, fmt.Errorf("  at index %d: %w", index, err)); index == startIndex {
+			return fmt.Errorf("%s committed nothing, with exit code %d and the output %q:\n%w", executed.command,
+				executed.exitCode, executed.output, errors.Join(errs...))
+		}
+	}
+}
+
+func compareResponse(executed *execution, predicted prediction) error {
+	switch {
+	case executed.exitCode != predicted.exitCode:
+		return fmt.Errorf("exit code %d, expected %d", executed.exitCode, predicted.exitCode)
+	case executed.exitCode != 0 || executed.Kind == kindImport:
+		return nil
+	case executed.mayBeRetried && executed.counts == counts{} && executed.RestoredIndex == 0:
+		return nil // The answer to a retry may lack the counts.
+	case executed.counts != predicted.counts:
+		return fmt.Errorf("counts %+v, expected %+v", executed.counts, predicted.counts)
+	case executed.RestoredIndex != predicted.restoredIndex:
+		return fmt.Errorf("restored_index %d, expected %d", executed.RestoredIndex, predicted.restoredIndex)
+	}
+	return nil
+}
+
+func (c *rootChecker) compareKeys(expected *state, index uint64) error {
+	actual := c.commits[index].keys[c.root]
+	for _, key := range mergeKeys(listKeys("", actual), listKeys("", expected.keys)) {
+		stored, modelled := actual[key], expected.keys[key]
+		if stored.Entry.Text == "" || stored.Temporary.Text == "" {
+			modelled = omitShortLivedHiddenValue(modelled)
+		}
+		areValuesSame := c.isSameValue(key, stored.Entry, modelled.Entry, index) &&
+			c.isSameValue(key, stored.Temporary, modelled.Temporary, index)
+		if !areValuesSame || stored.IsEntryHidden != modelled.IsEntryHidden {
+			return fmt.Errorf("key %s is %q, expected %q", key, stored, modelled)
+		}
+	}
+	return nil
+}
+
+// omitShortLivedHiddenValue returns what a scan after the run may show of k. A hidden value ends without a commit, so
+// even a scan of an index before its deadline may lack it.
+func omitShortLivedHiddenValue(k keyState) keyState {
+	switch {
+	case k.IsEntryHidden && k.Entry.isShortLived():
+		return keyState{Temporary: k.Temporary}
+	case !k.IsEntryHidden && k.Entry.exists() && k.Temporary.isShortLived():
+		return keyState{Entry: k.Entry}
+	}
+	return k
+}
+
+func (c *rootChecker) isSameValue(key string, stored storedValue, modelled value, index uint64) bool {
+	if stored.Text != modelled.Text {
+		return false
+	}
+	if modelled.TTL == 0 {
+		return stored.ExpiresAt == modelled.ExpiresAt*int64(time.Microsecond)
+	}
+	if deadline, isKnown := c.deadlines[valueID{key, modelled.Writer}]; isKnown {
+		return stored.ExpiresAt == deadline
+	}
+	// The value is new, so its deadline must be new as well, and a ttl after the commit.
+	old := c.commits[index-1].keys[c.root][key]
+	bounds := c.getTimeBounds(c.executions[modelled.Writer].startIndex, index)
+	writeTime := time.Unix(0, stored.ExpiresAt).Add(-modelled.TTL)
+	return stored != old.Entry && stored != old.Temporary &&
+		writeTime.After(bounds.earliestWall) && writeTime.Before(bounds.latestWall)
+}
+
+// checkHistories compares what was read after executed. The model must have reached its endIndex.
+func (c *rootChecker) checkHistories(executed *execution) error {
+	for _, actual := range executed.histories {
+		prefix, expected := actual.prefix, c.state.getStateAt(actual.Index)
+		var indexes []uint64
+		for _, entry := range actual.Versions {
+			indexes = append(indexes, entry.Index)
+			kept, _ := expected.ruleSets[prefix].findVersionAt(entry.Index)
+			isTagRight := entry.Tag == "" || slices.Contains(kept.tags, entry.Tag)
+			if !isTagRight || entry.Index == kept.index && entry.RestoredIndex != kept.restoredIndex {
+				return fmt.Errorf("version %d of %s has the tag %q and restored_index %d, expected one of %q and %d",
+					entry.Index, prefix, entry.Tag, entry.RestoredIndex, kept.tags, kept.restoredIndex)
+			}
+		}
+		if expectedIndexes := expected.listHistory(prefix); !slices.Equal(indexes, expectedIndexes) {
+			return fmt.Errorf("the versions of %s at index %d are %d, expected %d", prefix, actual.Index, indexes,
+				expectedIndexes)
+		}
+		var targets []uint64
+		for later := range c.state.getStateAt(executed.endIndex).listCommitsAfter(max(expected.index, 1) - 1) {
+			index, isCertain := later.findTarget(prefix, targetPrevious)
+			if targets = append(targets, index); !isCertain {
+				targets = append(targets, 0)
+			}
+		}
+		if expected.index == 0 {
+			targets = append(targets, 0)
+		}
+		if !slices.Contains(targets, actual.previousIndex) {
+			return fmt.Errorf("previous of %s at index %d is %d, expected one of %d", prefix, actual.Index,
+				actual.previousIndex, targets)
+		}
+	}
+	return nil
+}
+
+// formatTrace prints the last commits of the root up to index, as the model has them.
+func (c *rootChecker) formatTrace(index uint64) string {
+	var lines []string
+	for commit := range c.state.getStateAt(index).listCommitsAfter(0) {
+		description := string(kindExpiry)
+		if executed := c.commits[commit.index].execution; executed != nil {
+			description = executed.String()
+		}
+		lines = append(lines, fmt.Sprintf("%5d %s\n        marks %s, versions %s: %s\n", commit.index, description,
+			listKeys("", commit.ruleSets), commit.versionedPrefixes, formatKeys(commit.keys)))
+	}
+	slices.Reverse(lines)
+	return "root " + c.root + ":\n" + strings.Join(takeLast(lines, *traceLength), "")
+}

@@ -1,0 +1,113 @@
+package ownership
+
+import (
+	"iter"
+	"slices"
+	"time"
+)
+
+const (
+	// maxTTLDelay is how far the cluster's elapsed time may fall behind during a ttl, through elections and load.
+	maxTTLDelay = 20 * time.Second
+	// wallTimeMargin is the precision of the cluster's wall time, by docs/guarantees.md.
+	wallTimeMargin = time.Second
+)
+
+// valueID identifies one write of an expiring value.
+type valueID struct {
+	key    string
+	writer int
+}
+
+// timeBounds says when a command was evaluated.
+type timeBounds struct {
+	// earliest and latest are by the test's monotonic clock.
+	earliest, latest time.Time
+	// earliestWall and latestWall are by the cluster's wall time.
+	earliestWall, latestWall time.Time
+}
+
+// getTimeBounds returns the bounds of an evaluation that followed startIndex, and preceded any commit after endIndex.
+func (r *record) getTimeBounds(startIndex, endIndex uint64) (bounds timeBounds) {
+	bounds.latest = time.Now()
+	for _, executed := range r.executions {
+		if executed.startIndex <= startIndex && executed.startTime.After(bounds.earliest) {
+			bounds.earliest = executed.startTime
+		}
+		if executed.endIndex >= endIndex && executed.endTime.Before(bounds.latest) {
+			bounds.latest = executed.endTime
+		}
+	}
+	// Wall time can step either way, so every timestamp from the one before the interval to the one after it counts.
+	var wallTimes []time.Time
+	for startIndex > 0 && r.commits[startIndex].wallTime.IsZero() {
+		startIndex--
+	}
+	for index := startIndex; index < uint64(len(r.commits)); index++ {
+		if wallTime := r.commits[index].wallTime; !wallTime.IsZero() {
+			if wallTimes = append(wallTimes, wallTime); index > endIndex {
+				break
+			}
+		}
+	}
+	bounds.earliestWall = slices.MinFunc(wallTimes, time.Time.Compare).Add(-wallTimeMargin)
+	bounds.latestWall = slices.MaxFunc(wallTimes, time.Time.Compare).Add(wallTimeMargin)
+	return bounds
+}
+
+// searchingOracle answers from the clocks where they are conclusive, and otherwise from a list of decisions.
+type searchingOracle struct {
+	checker *rootChecker
+	bounds  timeBounds
+	// index is that of the state that the command sees.
+	index uint64
+	// isExpiry allows a value to outlive its deadline, because expiry may come late.
+	isExpiry bool
+
+	decisions     []bool
+	decisionCount int
+	answers       map[valueID]bool
+}
+
+func (o *searchingOracle) choose() bool {
+	if o.decisionCount == len(o.decisions) {
+		o.decisions = append(o.decisions, false)
+	}
+	o.decisionCount++
+	return o.decisions[o.decisionCount-1]
+}
+
+func (o *searchingOracle) hasDeadlinePassed(key string, expiring value) bool {
+	id := valueID{key, expiring.Writer}
+	if answer, isKnown := o.answers[id]; isKnown {
+		return answer
+	}
+	deadline := time.UnixMicro(expiring.ExpiresAt)
+	mayHavePassed, mustHavePassed := deadline.Before(o.bounds.latestWall), deadline.Before(o.bounds.earliestWall)
+	if writer := o.checker.executions[expiring.Writer]; expiring.TTL != 0 {
+		mayHavePassed = writer.startTime.Add(expiring.TTL).Before(o.bounds.latest)
+		mustHavePassed = writer.endTime.Add(expiring.TTL + maxTTLDelay).Before(o.bounds.earliest)
+	}
+	expiryIndex, hasExpired := o.checker.expiryIndexes[id]
+	o.answers[id] = hasExpired && expiryIndex <= o.index || mustHavePassed && !o.isExpiry || mayHavePassed && o.choose()
+	return o.answers[id]
+}
+
+// listPredictions yields the prediction of c for each combination of the decisions that the clocks leave open.
+func (o searchingOracle) listPredictions(before *state, c *command, commitIndex uint64) iter.Seq[prediction] {
+	return func(yield func(prediction) bool) {
+		for {
+			o.decisionCount, o.answers = 0, map[valueID]bool{}
+			if !yield(predictCommand(before, c, commitIndex, &o)) {
+				return
+			}
+			for len(o.decisions) > 0 && o.decisions[len(o.decisions)-1] {
+				o.decisions = o.decisions[:len(o.decisions)-1]
+			}
+			if len(o.decisions) == 0 {
+				return
+			}
+			o.decisions[len(o.decisions)-1] = true
+		}
+	}
+}
