@@ -278,7 +278,7 @@ func TestScopedUpstreamFeedsOnlyItsOwnScope(t *testing.T) {
 func TestScopedFollowerRecovers(t *testing.T) {
 	t.Parallel()
 	for name, disturb := range map[string]func(*testing.T, *testcluster.Cluster, *devcluster.Node){
-		"from an upstream without its next block": func(t *testing.T, cluster *testcluster.Cluster, node *devcluster.Node) {
+		"from a log that lacks blocks": func(t *testing.T, cluster *testcluster.Cluster, node *devcluster.Node) {
 			// A scoped upstream that starts later has no log from before its snapshot.
 			cluster.RequireCommit("put", "routes/missed", "1")
 			gateway := cluster.NewFollower("gateway", createToken(cluster, "gateway", "--join", "shop"),

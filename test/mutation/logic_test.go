@@ -106,7 +106,7 @@ func TestTestsDetectMutations(t *testing.T) {
 			mutation{"service", `!read\.caller\.readsAll &&`, "false &&"}, "api/http", "AgainstEachCaller", "reveals a key",
 		},
 		"a reader checks any rule set": {
-			mutation{"service", `Publication\.Prefix\)\s+if err := r\.caller\.checkRange\(keys\); err != nil`, "$0 && false"},
+			mutation{"service", `Publication\.Prefix\)\s+if err := r\.checkVersions\(keys\); err != nil`, "$0 && false"},
 			"api/http", "AgainstEachCaller", "/v1/ruleset/check",
 		},
 		"an etcd write reads any key": {
@@ -114,11 +114,11 @@ func TestTestsDetectMutations(t *testing.T) {
 			"api/etcd", "AgainstEachCaller", "expected no effect",
 		},
 		"a pipelined GET reads any key": {
-			mutation{"service", `checkKey\(lookups\[i\]\.Key\); err != nil`, "$0 && false"},
+			mutation{"service", `CheckKey\(lookups\[i\]\.Key\); err != nil`, "$0 && false"},
 			"api/resp", "AgainstEachCaller", "expected that it was refused",
 		},
 		"a watch needs the right to its first key only": {
-			mutation{"service", `caller\.checkRange\(options\.Range\)`, "caller.checkKey(options.Range.Start)"},
+			mutation{"service", `read\.CheckRange\(options\.Range\)`, "read.CheckKey(options.Range.Start)"},
 			"service", "WholeRange", "expected",
 		},
 		"a diverged node serves a revoked token": {

@@ -89,7 +89,8 @@ func (f *filter) filterOps(ops []kv.Op) (filtered []kv.Op) {
 			for _, keys := range f.keys[op.Space] {
 				if deleted := op.Range(); keys.Overlaps(deleted) {
 					deleted = keys.Intersect(deleted)
-					filtered = append(filtered, kv.Op{Kind: op.Kind, Space: op.Space, Key: deleted.Start, End: deleted.End})
+					clipped := kv.Op{Kind: op.Kind, Space: op.Space, Key: deleted.Start, End: deleted.End}
+					filtered = append(filtered, clipped)
 				}
 			}
 			continue

@@ -64,7 +64,7 @@ type StreamRequest struct {
 	// TargetHash names the manifest of an interrupted download. The upstream offers that one while it has it,
 	// so that a download which takes longer than the interval between checkpoints still ends.
 	TargetHash block.Hash `json:"target_hash,omitzero"`
-	// Scope is that of the state at Position. It grants nothing: if the upstream decides on another, it sends a snapshot.
+	// Scope is that of the state at Position. It grants nothing: an upstream that decides on another sends a snapshot.
 	Scope *system.Scope `json:"scope,omitzero"`
 	// FragmentCounts describes the open stagings of a scoped state; see loadPartialValues.
 	FragmentCounts map[uint64]uint64 `json:"fragment_counts,omitzero"`

@@ -220,7 +220,8 @@ func (t *scopedStream) writeState(view *store.View) error {
 	return view.VisitOpenFragments(func(term uint64, fragment *block.Fragment) error {
 		fragment.PartialValue = bytes.Clone(fragment.PartialValue)
 		t.partial.addFragment(term, fragment)
-		payload = wire.AppendUvarints(payload[:0], term, fragment.StagingID)
-		return t.compressed.writeFrame(FrameStateFragment, kv.AppendOps(payload, t.group.filter.filterOps(fragment.Ops)))
+		ops := t.group.filter.filterOps(fragment.Ops)
+		payload = kv.AppendOps(wire.AppendUvarints(payload[:0], term, fragment.StagingID), ops)
+		return t.compressed.writeFrame(FrameStateFragment, payload)
 	})
 }

@@ -67,7 +67,8 @@ type blocksFrame struct {
 // NewSource returns a Source.
 func NewSource(config SourceConfig) *Source {
 	return &Source{
-		config: config, differenceSlots: make(chan struct{}, maxConcurrentDifferences), groups: map[string]*scopeGroup{},
+		config: config, differenceSlots: make(chan struct{}, maxConcurrentDifferences),
+		groups: map[string]*scopeGroup{},
 	}
 }
 
