@@ -138,6 +138,11 @@ func arePortsFree(start, end int) bool {
 	for port := start; port < end; port++ {
 		for _, socketType := range []int{syscall.SOCK_STREAM, syscall.SOCK_DGRAM} {
 			socket, err := syscall.Socket(syscall.AF_INET, socketType, 0)
+			if err == nil && socketType == syscall.SOCK_STREAM {
+				// Servers set this option too. Without it, the closed connections of a finished test would
+				// occupy its block for a minute, and a fast machine runs more tests than there are blocks.
+				err = syscall.SetsockoptInt(socket, syscall.SOL_SOCKET, syscall.SO_REUSEADDR, 1)
+			}
 			if err == nil {
 				err = errors.Join(syscall.Bind(socket, &syscall.SockaddrInet4{Port: port, Addr: [4]byte{127, 0, 0, 1}}),
 					syscall.Close(socket))

@@ -40,6 +40,7 @@ interface Site {
   maintenance?: boolean;
   maintenance_note?: Note;
   failing_for_ms?: number;
+  outage_dated?: boolean;
   staleness_ms: number | null;
   report_age_ms: number | null;
   report?: NodeStatus;
