@@ -114,7 +114,7 @@ func Run(ctx context.Context, config Config) error {
 	if config.Node.Role != peer.Voter && config.Etcd != "" && config.EtcdMode == "" {
 		return errEtcdModeRequired
 	}
-	limitGarbage(ctx)
+	limitGarbage(ctx, config.Node.Role)
 	logger := cmp.Or(config.Node.Logger, slog.Default())
 	// Listening comes first: a wrong address must not touch the data directory.
 	listeners, err := openListeners(ctx, &config, logger)
