@@ -27,6 +27,7 @@ type AccessState struct {
 
 	tokens              []system.Token
 	voters              []system.Site
+	voterCutoff         system.VoterCutoff
 	sites, retiredSites []system.Site
 	voterKeys           []system.VoterKey
 	restores            map[uint64]system.Restore
@@ -102,7 +103,7 @@ func (s *AccessState) collectRecord(space kv.Space, item kv.Item) error {
 		return err
 	case system.VoterSets.Contains(item.Key):
 		voterSet, err := system.VoterSets.Decode(item)
-		s.voters = voterSet.Voters
+		s.voters, s.voterCutoff = voterSet.Voters, voterSet.Cutoff
 		return err
 	case system.VoterKeys.Contains(item.Key):
 		key, err := system.VoterKeys.Decode(item)

@@ -8,6 +8,7 @@ import (
 	"os"
 	"path/filepath"
 	"slices"
+	"time"
 
 	"github.com/hulvane/epilog/internal/base/fsutil"
 	"github.com/hulvane/epilog/internal/model/peer"
@@ -98,6 +99,10 @@ func (p *Plan) loadVoterCredentials(config node.Config) (*auth.Credentials, erro
 	if p.RevokedBefore.IsRevoked(name, credentials.IssuedAt()) {
 		return nil, fmt.Errorf("the plan revokes this certificate of %s; replace it with `epilog cert renew %[1]s`",
 			name)
+	}
+	if minIssueTime := p.MinIssueTimes[name]; credentials.IssuedAt().Before(minIssueTime) {
+		return nil, fmt.Errorf("%s is no member, so the sites refuse its certificate from before %s; "+
+			"replace it with `epilog cert renew %[1]s`", name, minIssueTime.Format(time.RFC3339))
 	}
 	return credentials, nil
 }

@@ -30,6 +30,9 @@ type Plan struct {
 	History    uint64         `json:"history"`
 	FirstIndex uint64         `json:"first_index"`
 	Voters     []system.Site  `json:"voters"`
+	// MinIssueTimes holds system.VoterCutoff for each of Voters that the newest state does not list. The sites
+	// refuse an older certificate of such a voter, and so would not follow the new history.
+	MinIssueTimes map[string]time.Time `json:"min_issue_times,omitempty"`
 	// FormerVoters holds the addresses of the last known voters, which must have stopped.
 	FormerVoters []string `json:"former_voters,omitempty"`
 	// SampledSites holds the addresses of some sites, which may know a later history.
@@ -117,6 +120,13 @@ func CreatePlan(input io.Reader, options Options, now time.Time) (plan *Plan, er
 	}
 	if err := plan.chooseAccess(saved, options); err != nil {
 		return plan, err
+	}
+	plan.MinIssueTimes = map[string]time.Time{}
+	for _, voter := range plan.Voters {
+		if cutoff := newest.voterCutoff.IssuedBefore; !cutoff.IsZero() &&
+			!(system.VoterSet{Voters: newest.voters}).Contains(voter.Name) {
+			plan.MinIssueTimes[voter.Name] = cutoff
+		}
 	}
 	plan.ID = plan.computeID()
 	return plan, nil
