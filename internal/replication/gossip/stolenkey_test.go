@@ -156,6 +156,12 @@ func TestNodeWithAStateOfAnEarlierReleaseRefusesAnInventedConfirmation(t *testin
 	if staleness, isKnown := f.site.Staleness(time.Hour); isKnown {
 		t.Errorf("staleness = %v without a proof, expected it to be unknown", staleness)
 	}
+	// The same claim counts with a proof, and that proof does not make a later claim count.
+	f.connectSite(time.Hour + time.Second)
+	f.claimZeroAge(f.site, time.Hour+2*time.Second, f.signProof(time.Hour+2*time.Second))
+	f.expectStaleness("with a proof", time.Hour+2*time.Second, 0, 20*time.Millisecond)
+	f.claimZeroAge(f.site, time.Hour+time.Minute, nil)
+	f.expectStaleness("without a newer proof", time.Hour+time.Minute, 58*time.Second, 59*time.Second)
 }
 
 func TestVoterSignsNoClaimThatHadNoProof(t *testing.T) {
