@@ -89,9 +89,12 @@ func listReceipts(state *store.View) (receipts []system.RevocationReceipt) {
 // signRemoval returns a receipt that revokes the name of voter, and its certificate from issuedAt, in the state at
 // position. It has no effect while that state lists voter.
 func (n *Node) signRemoval(voter system.Site, issuedAt time.Time, position block.Position) system.RevocationReceipt {
-	receipt := system.RevocationReceipt{Index: position.Index, Credentials: []system.RevokedCredential{{
+	return n.signReceipt(system.RevocationReceipt{Index: position.Index, Credentials: []system.RevokedCredential{{
 		Name: voter.Name, IssuedBefore: issuedAt.Add(time.Nanosecond).UTC(), FormerAddress: voter.Address,
-	}}}
+	}}})
+}
+
+func (n *Node) signReceipt(receipt system.RevocationReceipt) system.RevocationReceipt {
 	receipt.Signature = n.credentials.Sign(receipt.ComputeHash())
 	receipt.Certificate = n.credentials.GetCertificate().Encoded
 	return receipt

@@ -124,6 +124,9 @@ func (n *Node) openReplication() (err error) {
 	roster.ServeInstanceID(n.endpoint, n.self.Name)
 	n.verifier = revocation.NewVerifier(revocation.Config{
 		Credentials: n.credentials, Store: n.store, Endpoint: n.endpoint, IsRevoked: n.peerRegistry.IsRevoked,
+		IsUnlisted: func(identity transport.Identity) bool {
+			return n.peerRegistry.IsUnlistedVoter(identity) && !n.peerRegistry.IsCertificateRevoked(identity)
+		},
 		ListVoterAddresses: n.listVoterGossipAddresses, ListVoterCertificates: n.listVoterCertificates,
 		ListCertificateSources: n.listCertificateSources, Logger: n.config.Logger,
 	})

@@ -106,7 +106,12 @@ func (n *Node) requestHandover(ctx context.Context, endpoint *transport.Endpoint
 	}
 	address := netip.AddrPortFrom(unlisted.Address.Addr(), unlisted.Address.Port()-1) // See peer.ConsensusAddress.
 	removal := n.signRemoval(system.Site{Name: unlisted.Name, Address: address.String()}, unlisted.IssuedAt, position)
-	_, err = n.updateReceipts(append(n.selectLostReceipts(receipts), removal))
+	// Once the removal applies, the leader refuses what that voter has signed, so this voter signs those again.
+	receipts = n.selectLostReceipts(receipts)
+	for i := range receipts {
+		receipts[i] = n.signReceipt(receipts[i])
+	}
+	_, err = n.updateReceipts(append(receipts, removal))
 	return err
 }
 

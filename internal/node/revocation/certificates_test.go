@@ -103,3 +103,21 @@ func TestOnlyAValidVotersReceiptIsAccepted(t *testing.T) {
 		}
 	}
 }
+
+func TestUnlistedVotersReceiptIsAcceptedOnlyForALostIndex(t *testing.T) {
+	f, _ := newFixtureWithCutoff(t)
+	restore := system.Restore{BackupIndex: 10, FirstIndex: 20}
+	testutil.RequireNoError(t, f.config.Store.Apply(f.chain.SealOps(system.PutRestore(2, restore))))
+	for _, test := range []struct {
+		signerName string
+		index      uint64
+		expected   bool
+	}{{"unlisted", 11, true}, {"unlisted", 10, false}, {"unlisted", 20, false}, {"removed", 11, false}} {
+		signer := f.network.Credentials(test.signerName, peer.Voter)
+		receipt := system.RevocationReceipt{Index: test.index, Certificate: signer.GetCertificate().Encoded}
+		receipt.Signature = signer.Sign(receipt.ComputeHash())
+		if err := f.VerifyReceipt(receipt); (err == nil) != test.expected {
+			t.Errorf("%+v: error = %v", test, err)
+		}
+	}
+}

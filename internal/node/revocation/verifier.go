@@ -24,6 +24,8 @@ type Config struct {
 	Endpoint    *transport.Endpoint
 	// IsRevoked reports whether the log has revoked a peer's certificate.
 	IsRevoked func(transport.Identity) bool
+	// IsUnlisted reports whether IsRevoked refuses a voter only because the log does not name it.
+	IsUnlisted func(transport.Identity) bool
 	// ListVoterAddresses returns gossip addresses. They are hints, because a responder's certificate decides.
 	ListVoterAddresses func() []netip.AddrPort
 	// ListVoterCertificates returns those that the node has without asking.
@@ -145,22 +147,6 @@ func (v *Verifier) checkKey(key auth.PublicKey) error {
 			auth.ErrUntrusted)
 	}
 	return nil
-}
-
-// VerifyReceipt refuses the key of a revoked voter too, since its thief could sign any receipt.
-func (v *Verifier) VerifyReceipt(receipt system.RevocationReceipt) error {
-	if err := v.config.Credentials.Verify(receipt.ComputeHash(), receipt.Signature); err != nil {
-		return err
-	}
-	key := auth.PublicKey(receipt.Signature)
-	if record, _ := v.findRecord(key); record.IsRevoked { // A revocation cannot wait for LoadRevokedKeys.
-		return fmt.Errorf("the key of %s is revoked", record.Name)
-	}
-	err := v.checkKey(key)
-	if errors.Is(err, errUnknownKey) && v.addCertificate(key, receipt.Certificate) == nil {
-		err = v.checkKey(key)
-	}
-	return err
 }
 
 // SignProof implements gossip.ProofKey.

@@ -47,8 +47,11 @@ func newFixture(t *testing.T) *fixture {
 		state.Apply(f.chain.SealOps(system.VoterKeys.Put(key.PublicKey, key)))))
 	f.Verifier = NewVerifier(Config{
 		Credentials: f.network.Credentials("site", peer.Replica), Store: state, Logger: logger,
-		Endpoint:               f.network.Listen("site", peer.Replica),
-		IsRevoked:              func(identity transport.Identity) bool { return identity.Name == "removed" },
+		Endpoint: f.network.Listen("site", peer.Replica),
+		IsRevoked: func(identity transport.Identity) bool {
+			return identity.Name == "removed" || identity.Name == "unlisted"
+		},
+		IsUnlisted:             func(identity transport.Identity) bool { return identity.Name == "unlisted" },
 		ListVoterAddresses:     func() []netip.AddrPort { return f.addresses },
 		ListVoterCertificates:  func() []auth.VerifiedPeer { return nil },
 		ListCertificateSources: func() (parents, others []netip.AddrPort) { return nil, f.addresses },
