@@ -42,7 +42,7 @@ func (n *Node) saveDiscardedBlocks(blocks []*block.Block) error {
 	n.discardedBlocksMutex.Lock()
 	defer n.discardedBlocksMutex.Unlock()
 	head := n.store.Head()
-	if len(blocks) == 0 || blocks[0].History != head.History {
+	if len(blocks) == 0 || blocks[0].History < head.History { // An empty store has the first history.
 		return nil
 	}
 	// A power loss can take the store back to its last sync, and the Raft log would no longer make up for that.
@@ -51,7 +51,7 @@ func (n *Node) saveDiscardedBlocks(blocks []*block.Block) error {
 			return nil
 		}
 		blocks = slices.DeleteFunc(slices.Clone(blocks), func(held *block.Block) bool {
-			return held.Sequence <= durable.Sequence
+			return held.Position().Compare(durable) <= 0
 		})
 	}
 	saved, err := n.readDiscardedBlocks()
@@ -74,17 +74,19 @@ func compareLogs(a, b []*block.Block) int {
 	return cmp.Or(cmp.Compare(x.History, y.History), cmp.Compare(x.Term, y.Term), cmp.Compare(x.Sequence, y.Sequence))
 }
 
-// listLostBlocks returns the blocks of this voter's current or discarded Raft log that continue position, if they
-// have a write that the state with the lineage later lacks. A Raft log does not show whether its last blocks have
-// committed, so they all count.
-func (n *Node) listLostBlocks(position block.Position, later system.Lineage) ([]*block.Block, error) {
+// listLostBlocks returns the blocks of this voter's current or discarded Raft log that selectBlocks takes to follow
+// position, if they have a write that the state with the lineage later lacks. A Raft log does not show whether its
+// last blocks have committed, so they all count.
+func (n *Node) listLostBlocks(
+	position block.Position, later system.Lineage, selectBlocks func(block.Position, []*block.Block) []*block.Block,
+) ([]*block.Block, error) {
 	if n.voter == nil {
 		return nil, nil
 	}
 	// Blocks move from the log to the file, so this order cannot miss them.
-	current := block.SelectChain(position, n.voter.consensus.ListLogBlocks())
+	current := selectBlocks(position, n.voter.consensus.ListLogBlocks())
 	saved, err := n.readDiscardedBlocks()
-	blocks := slices.MaxFunc([][]*block.Block{current, block.SelectChain(position, saved)}, compareLogs)
+	blocks := slices.MaxFunc([][]*block.Block{current, selectBlocks(position, saved)}, compareLogs)
 	if err != nil || len(blocks) == 0 {
 		return nil, err
 	}

@@ -5,6 +5,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"io"
 	"net/netip"
 	"os"
 	"path/filepath"
@@ -117,16 +118,29 @@ func (n *Node) saveReplacedState(replaced, next *store.View, advice string) erro
 	if lost != nil || next != nil || n.getKnownHistory() > replaced.Position().History {
 		err = n.saveLostRevocations(cmp.Or(lost, replaced), next)
 	}
-	if err != nil || lost == nil {
+	if err != nil {
 		return err
 	}
-	return n.reportLostWritesFailure(n.writeLostState(lost), advice)
+	return n.reportLostWritesFailure(n.writeLostWrites(replaced, lost, later), advice)
+}
+
+// writeLostWrites saves lost, which is the result of findLostState, and the lost writes of the Raft log that it lacks.
+func (n *Node) writeLostWrites(replaced, lost *store.View, later system.Lineage) error {
+	savedPosition := replaced.Position()
+	if lost != nil {
+		if err := n.writeLostState(lost); err != nil {
+			return err
+		} else if lost.Err() == nil {
+			savedPosition = lost.Position()
+		}
+	}
+	return n.writeLostTransactions(savedPosition, later)
 }
 
 // findLostState returns this node's newest state, if that may be the only copy of writes that the state with the
 // lineage later lacks. Otherwise it returns nil. That state is replaced, plus the blocks of a voter's Raft log.
 func (n *Node) findLostState(replaced *store.View, later system.Lineage) (*store.View, error) {
-	blocks, err := n.listLostBlocks(replaced.Position(), later)
+	blocks, err := n.listLostBlocks(replaced.Position(), later, block.SelectChain)
 	if err != nil {
 		return nil, err
 	}
@@ -175,6 +189,14 @@ func (s *localState) writeLostState(lost *store.View) error {
 }
 
 func writeBackupFile(path string, view *store.View) error {
+	return writeLostWritesFile(path, func(file io.Writer) error {
+		header := backup.NewHeader(view.Position(), view.Stamp())
+		return view.Guard(func() error { return backup.Write(file, header, view) })
+	})
+}
+
+// writeLostWritesFile creates path atomically and durably. The caller must hold lostWritesMutex.
+func writeLostWritesFile(path string, writeContent func(io.Writer) error) error {
 	// A crash leaves no temporary file under another name.
 	temporaryPath := filepath.Join(filepath.Dir(path), "."+lostWritesPrefix+"incomplete")
 	file, err := os.OpenFile(temporaryPath, os.O_WRONLY|os.O_CREATE|os.O_TRUNC, 0o600)
@@ -182,9 +204,7 @@ func writeBackupFile(path string, view *store.View) error {
 		return err
 	}
 	defer os.Remove(temporaryPath)
-	header := backup.NewHeader(view.Position(), view.Stamp())
-	err = view.Guard(func() error { return backup.Write(file, header, view) })
-	if err := errors.Join(err, file.Sync(), file.Close()); err != nil {
+	if err := errors.Join(writeContent(file), file.Sync(), file.Close()); err != nil {
 		return err
 	}
 	if err := os.Rename(temporaryPath, path); err != nil {
@@ -193,7 +213,7 @@ func writeBackupFile(path string, view *store.View) error {
 	return fsutil.SyncDirectory(filepath.Dir(path))
 }
 
-// listLostWritesAlarms names each backup of writeLostState until an operator moves it away.
+// listLostWritesAlarms names each file of writeLostWrites until an operator moves it away.
 func (s *localState) listLostWritesAlarms() (alarms []string) {
 	alarms = listFailure(&s.lostWritesFailure)
 	if err := s.store.GetRetainedFilesError(); err != nil {
@@ -202,7 +222,8 @@ func (s *localState) listLostWritesAlarms() (alarms []string) {
 	entries, _ := os.ReadDir(s.config.DataDirectory) // The store reports an unreadable directory.
 	for _, entry := range entries {
 		name := entry.Name()
-		if strings.HasPrefix(name, lostWritesPrefix) && strings.HasSuffix(name, lostWritesSuffix) {
+		hasSuffix := strings.HasSuffix(name, lostWritesSuffix) || strings.HasSuffix(name, lostTransactionsSuffix)
+		if strings.HasPrefix(name, lostWritesPrefix) && hasSuffix {
 			alarms = append(alarms, fmt.Sprintf("%s holds writes that the cluster has lost; move it elsewhere or "+
 				"delete it", filepath.Join(s.config.DataDirectory, name)))
 		}

@@ -148,9 +148,10 @@ func (n *Node) serveHandover(from transport.Identity, encoded []byte) ([]byte, e
 	} else if !n.voter.consensus.Status().Recovering {
 		return nil, errors.New("it still votes, so its state may grow")
 	}
-	lost, err := n.findLostState(view, system.Lineage{Restores: request.Restores})
-	if err == nil && lost != nil {
-		err = n.writeLostState(lost)
+	later := system.Lineage{Restores: request.Restores}
+	lost, err := n.findLostState(view, later)
+	if err == nil {
+		err = n.writeLostWrites(view, lost, later)
 	}
 	if err := n.reportLostWritesFailure(err, "free disk space"); err != nil {
 		return nil, err

@@ -1,6 +1,7 @@
 package service
 
 import (
+	"bytes"
 	"cmp"
 	"context"
 	"errors"
@@ -170,4 +171,21 @@ func DescribeCommit(event *watch.Event) apitypes.Commit {
 		Index: event.Index, Time: time.Unix(0, event.Time).UTC(),
 		Author: event.Author, Message: event.Message, RequestID: event.RequestID, Override: event.Override,
 	}
+}
+
+// DescribeOp returns op as a watch reports it.
+func DescribeOp(op *kv.Op) apitypes.Op {
+	described := apitypes.Op{Key: string(op.Key)}
+	switch {
+	case op.Kind == kv.Put:
+		described.Kind, described.Value = apitypes.OpPut, op.Value
+		described.ExpiresAt = apitypes.ConvertExpiry(op.ExpiresAt)
+	case op.Kind == kv.Delete:
+		described.Kind = apitypes.OpDelete
+	case bytes.Equal(op.End, kv.PrefixRange(op.Key).End):
+		described.Kind = apitypes.OpDeletePrefix
+	default:
+		described.Kind, described.End = apitypes.OpDeleteRange, string(op.End)
+	}
+	return described
 }

@@ -1,7 +1,6 @@
 package http
 
 import (
-	"bytes"
 	"cmp"
 	"context"
 	"math"
@@ -107,7 +106,7 @@ func (s *stream) appendEvent(ctx context.Context, event *watch.Event, spill apit
 	s.buffer = append(append(s.buffer, commit[:len(commit)-1]...), `,"ops":[`...)
 	var partErr error
 	err := event.VisitOps(ctx, func(op *kv.Op, parts watch.ValueParts) bool {
-		described := describeOp(op)
+		described := service.DescribeOp(op)
 		s.buffer, separator = append(s.buffer, separator...), ","
 		if parts == nil {
 			s.buffer = spill(described.AppendJSON(s.buffer, spill))
@@ -126,22 +125,6 @@ func (s *stream) appendEvent(ctx context.Context, event *watch.Event, spill apit
 		s.buffer = append(s.buffer, "]}\n"...)
 	}
 	return err
-}
-
-func describeOp(op *kv.Op) apitypes.Op {
-	described := apitypes.Op{Key: string(op.Key)}
-	switch {
-	case op.Kind == kv.Put:
-		described.Kind, described.Value = apitypes.OpPut, op.Value
-		described.ExpiresAt = apitypes.ConvertExpiry(op.ExpiresAt)
-	case op.Kind == kv.Delete:
-		described.Kind = apitypes.OpDelete
-	case bytes.Equal(op.End, kv.PrefixRange(op.Key).End):
-		described.Kind = apitypes.OpDeletePrefix
-	default:
-		described.Kind, described.End = apitypes.OpDeleteRange, string(op.End)
-	}
-	return described
 }
 
 func serveHistory(x *exchange) error {
