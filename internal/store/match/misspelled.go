@@ -11,8 +11,8 @@ var (
 	hardwareIDPattern = regexp.MustCompile(`^[[:xdigit:]]{2}(:[[:xdigit:]]{2}){7}$`)
 	// paddingPattern matches the leading zeros of an octet or a prefix length.
 	paddingPattern = regexp.MustCompile(`(^|[./])0{1,2}(\d)`)
-	// bracketRemover undoes "[2001:db8::1]" and "192[.]0[.]2[.]7".
-	bracketRemover = strings.NewReplacer("[", "", "]", "")
+	// markRemover undoes "[2001:db8::1]", "192[.]0[.]2[.]7" and the byte-order mark of a file's first line.
+	markRemover = strings.NewReplacer("[", "", "]", "", "\ufeff", "")
 )
 
 // IsHardwareID reports whether text is an EUI-64 or a World Wide Name, which also parses as IPv6.
@@ -22,8 +22,8 @@ func IsHardwareID(text string) bool { return hardwareIDPattern.MatchString(text)
 // as it is written. It returns that end of key, and the spelling that CIDR would find.
 //
 // It recognizes what programs and logs print for one address or network: IPv6 in upper case,
-// uncompressed, IPv4-mapped or with a zone, host bits, a dotted mask, padding zeros, brackets and
-// surrounding white space. An address with a port, a range or a pattern is another kind of key.
+// uncompressed, IPv4-mapped or with a zone, host bits, a dotted mask, padding zeros, brackets, a
+// byte-order mark and surrounding white space. An address with a port, a range or a pattern is another kind of key.
 func FindMisspelledNetwork(key string) (name, canonical string, isMisspelled bool) {
 	for _, name := range listCandidateNames(key) {
 		if !hasAddressSeparators(name) {
@@ -48,7 +48,7 @@ func isNonHexLetter(r rune) bool { return 'g' <= r && r <= 'z' || 'G' <= r && r 
 
 // normalizeNetwork rewrites the spellings of a network that ParseNetwork rejects.
 func normalizeNetwork(name string) string {
-	text := bracketRemover.Replace(strings.TrimSpace(name))
+	text := strings.TrimSpace(markRemover.Replace(name))
 	if strings.Contains(text, "0") {
 		text = paddingPattern.ReplaceAllString(text, "$1$2")
 	}

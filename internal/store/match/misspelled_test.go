@@ -21,7 +21,7 @@ func listSpellings(random *rand.Rand) map[string][]string {
 	return map[string][]string{
 		v4.String(): {
 			"::ffff:" + v4.String(), netip.AddrFrom16(v4.As16()).StringExpanded(),
-			v4.String() + "\r\n", " " + v4.String(),
+			v4.String() + "\r\n", " " + v4.String(), "\ufeff" + v4.String(),
 			fmt.Sprintf("%03d.%03d.%03d.%03d", octets[0], octets[1], octets[2], octets[3]),
 			strings.ReplaceAll(v4.String(), ".", "[.]"),
 		},
