@@ -70,3 +70,16 @@ func TestDelayedChangeNeverUndoesARevocation(t *testing.T) {
 		}
 	}
 }
+
+func TestWriteOfKeysRefusesADeadline(t *testing.T) {
+	node := servicetest.Start(t, servicetest.Options{})
+	f := &fixture{node, t, New(Config{Service: node.Service, IsLoopback: true})}
+	request := httptest.NewRequestWithContext(t.Context(), http.MethodPut, "/v1/kv/late", strings.NewReader("1"))
+	request.Header.Set("Authorization", "Bearer "+admin)
+	request.Header.Set("Epilog-Deadline", "1.1")
+	response := httptest.NewRecorder()
+	if f.handler.ServeHTTP(response, request); response.Code != http.StatusBadRequest {
+		t.Errorf("response %d %s, expected 400", response.Code, response.Body)
+	}
+	f.expectResponse(admin, "GET /v1/kv/late", 404, "")
+}

@@ -50,6 +50,10 @@ func (x *exchange) commitRequest(request *txn.Request) error {
 	if x.query.err != nil {
 		return x.query.err
 	}
+	if x.request.Header.Get(apitypes.HeaderDeadline) != "" { // The client would rely on a deadline that is ignored.
+		return errcode.New(errcode.InvalidRequest, "%s applies only to administrative changes; "+
+			"a write of keys takes conditions", apitypes.HeaderDeadline)
+	}
 	if timeout > 0 {
 		var cancel context.CancelFunc
 		ctx, cancel = context.WithTimeout(ctx, timeout)
