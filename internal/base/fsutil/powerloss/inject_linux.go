@@ -54,7 +54,9 @@ func InjectErrors(t testing.TB, action func(), selectError func(call Call, getSt
 		defer close(finished)
 		goroutine, _, _ = strings.Cut(readStacks(false), "[")
 		var err error
-		listener, err = installFilter(0, allowRuntimeWakeUps, numbers...)
+		// Without this flag, a preemption signal makes the kernel drop the response and repeat the call.
+		// selectError would see that call twice, and the injected error would be lost.
+		listener, err = installFilter(unix.SECCOMP_FILTER_FLAG_WAIT_KILLABLE_RECV, allowRuntimeWakeUps, numbers...)
 		if installed <- err; err == nil {
 			action()
 		}
