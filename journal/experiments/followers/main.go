@@ -1,0 +1,163 @@
+// Command followers measures full followers of one replica at the rated load, on one machine: their delay, their
+// cores and their upstream's, and their longest lag when that upstream is paused, cut off or killed.
+package main
+
+import (
+	"context"
+	"flag"
+	"fmt"
+	"log"
+	"math/rand/v2"
+	"os"
+	"path/filepath"
+	"slices"
+	"strconv"
+	"strings"
+	"sync"
+	"syscall"
+	"time"
+
+	"github.com/hulvane/epilog/client"
+	"github.com/hulvane/epilog/internal/cli/devcluster"
+	"github.com/hulvane/epilog/internal/harness/bench/dataset"
+)
+
+var (
+	executable    = flag.String("epilog", "", "absolute path of the binary")
+	followerCount = flag.Int("followers", 40, "number of followers")
+	txnRate       = flag.Int("transactions", 50, "transactions a second, which share 3,000 changes")
+)
+
+const window = 20 * time.Second
+
+func must[T any](value T, err error) T {
+	check(err)
+	return value
+}
+
+func check(err error) {
+	if err != nil {
+		log.Fatal(err)
+	}
+}
+
+// readCPUTime sums the scheduler's nanoseconds over the threads of node.
+func readCPUTime(node *devcluster.Node) (total time.Duration) {
+	for _, path := range must(filepath.Glob(fmt.Sprintf("/proc/%d/task/*/schedstat", node.PID))) {
+		if content, err := os.ReadFile(path); err == nil {
+			total += time.Duration(must(strconv.ParseInt(strings.Fields(string(content))[0], 10, 64)))
+		}
+	}
+	return total
+}
+
+func measureCores(nodes ...*devcluster.Node) (cores []float64) {
+	for _, node := range nodes {
+		cores = append(cores, -readCPUTime(node).Seconds()/window.Seconds())
+	}
+	time.Sleep(window)
+	for i, node := range nodes {
+		cores[i] += readCPUTime(node).Seconds() / window.Seconds()
+	}
+	return cores
+}
+
+// recordArrivals returns when connection first showed each index, during duration.
+func recordArrivals(connection *client.Client, duration time.Duration) map[uint64]time.Time {
+	ctx, cancel := context.WithTimeout(context.Background(), duration)
+	defer cancel()
+	arrivals, last := map[uint64]time.Time{}, uint64(0)
+	for event, err := range connection.Watch(ctx, "", 0, client.WithProgressOnly()) {
+		if err != nil {
+			break
+		}
+		for index := last + 1; last > 0 && index <= event.Index; index++ {
+			arrivals[index] = time.Now()
+		}
+		last = event.Index
+	}
+	return arrivals
+}
+
+func printDelays(name string, reference, follower *client.Client, duration time.Duration) {
+	var first, second map[uint64]time.Time
+	var group sync.WaitGroup
+	group.Go(func() { first = recordArrivals(reference, duration) })
+	group.Go(func() { second = recordArrivals(follower, duration) })
+	group.Wait()
+	var delays []time.Duration
+	for index, arrival := range second {
+		if start, found := first[index]; found {
+			delays = append(delays, arrival.Sub(start))
+		}
+	}
+	slices.Sort(delays)
+	fmt.Printf("%s: %d of %d commits, median %v, p99 %v, maximum %v\n", name, len(delays), len(first),
+		delays[len(delays)/2], delays[len(delays)*99/100], delays[len(delays)-1])
+}
+
+func writeLoad(ctx context.Context, connection *client.Client) {
+	data, random := dataset.Dataset{Seed: 1, KeyCount: 4_000_000, MeanItemSize: 750}, rand.New(rand.NewPCG(1, 1))
+	for version, ticks := uint64(1), time.Tick(time.Second/time.Duration(*txnRate)); ctx.Err() == nil; version++ {
+		var txn client.Txn
+		for range 3000 / *txnRate {
+			id := dataset.NewKeyID(random.Uint64N(4_000_000), dataset.Initial)
+			txn.Ops = append(txn.Ops, client.Op{
+				Kind: client.OpPut, Key: string(data.AppendKey(nil, id)),
+				Value: data.AppendValue(nil, id, version, data.ChooseValueSize(id, version)),
+			})
+		}
+		<-ticks
+		go func() {
+			if _, err := connection.Txn(ctx, txn); err != nil && ctx.Err() == nil {
+				log.Print(err)
+			}
+		}()
+	}
+}
+
+func main() {
+	flag.Parse()
+	directory := must(os.MkdirTemp("", "followers"))
+	defer os.RemoveAll(directory)
+	ctx, cancel := context.WithCancel(context.Background())
+	cluster := must(devcluster.Start(ctx, devcluster.Options{
+		Directory: directory, Executable: *executable, VoterCount: new(1), ReplicaCount: new(4),
+	}))
+	defer cluster.Stop()
+	defer cancel()
+	connect := func(node *devcluster.Node) *client.Client {
+		return must(client.New(client.Config{Endpoints: []string{node.HTTP}, Token: cluster.AdminToken, ExactKeys: true}))
+	}
+	tokenPath, replicas := filepath.Join(directory, "token"), cluster.Nodes[1:]
+	check(os.WriteFile(tokenPath, []byte(cluster.AdminToken), 0o600))
+	var followers []*devcluster.Node
+	for i := range *followerCount {
+		name, address := fmt.Sprint("follower-", i), fmt.Sprint("127.0.0.1:", 8000+i)
+		follower := &devcluster.Node{Name: name, HTTP: address, LogPath: filepath.Join(directory, name+".log")}
+		follower.Command = []string{
+			*executable, "follower", "--name", name, "--upstream", strings.Join(cluster.ListEndpoints()[1:5], ","),
+			"--token-file", tokenPath, "--data-dir", filepath.Join(directory, name), "--http", address,
+		}
+		check(follower.Start())
+		defer follower.Kill()
+		check(follower.WaitReady(ctx))
+		followers = append(followers, follower)
+	}
+	go writeLoad(ctx, connect(cluster.Nodes[0]))
+	time.Sleep(5 * time.Second)
+	fmt.Printf("cores of the upstream, a standby and a follower: %.3f\n", measureCores(replicas[0], replicas[3], followers[0]))
+	observed, last := connect(followers[len(followers)/2]), connect(replicas[3])
+	printDelays("behind its upstream", connect(replicas[0]), observed, window)
+	for i, fault := range []struct {
+		name   string
+		inject func(*devcluster.Node)
+	}{
+		{"killed", (*devcluster.Node).Kill},
+		{"paused", func(node *devcluster.Node) { node.Signal(syscall.SIGSTOP) }},
+		{"cut off", func(node *devcluster.Node) { check(cluster.SetIsolated(node.Name, true)) }},
+	} {
+		time.AfterFunc(time.Second, func() { fault.inject(replicas[i]) })
+		printDelays("upstream "+fault.name, last, observed, 6*time.Second)
+	}
+}

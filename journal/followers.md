@@ -1,0 +1,54 @@
+# One stream from an upstream, and when to leave it
+
+## The problem
+
+Eight servers of one site pulled six to eight copies of the log over the site's link, each needed a certificate from the authority,
+and a site without UDP could not join. A follower had to need only outbound TCP and a token, and keep the promises of a replica.
+
+## Options
+
+These were weighed on paper. Only the last of each group was built.
+
+| Question | Option | Verdict |
+|---|---|---|
+| Transport | An HTTP upgrade, with questions and blocks on one connection | A balancer needs configuration for it, and an answer about staleness would wait behind the blocks. |
+| | A one-way stream that dates each bound from the stream's request | It needs the upstream's clock to run at the right rate for the stream's whole life. |
+| | A one-way stream, and polls beside it | Five small requests a second. The same polls find a better upstream. |
+| Snapshots | Catch-up's receiver, over HTTP | It schedules many sources and estimates their rates. With one source on TCP, none of that applies. |
+| | The upstream decides, and the follower uses the installer directly | It shares the installer, the differences, the decoders and the threshold with catch-up. |
+| Writes | Proxy the client's HTTP request | The Redis and etcd protocols would each need their own. |
+| | `forward.Router`, with the upstream as its route | Request IDs, retries and the limiter come with it. |
+| Authorities | Pin the first upstream's | A rotation does not cross-sign, so it would stop every follower for good. |
+| | Take them from each stream, unless `--cluster-ca` pins them | The default then trusts the upstream as any client does. |
+
+## What failed
+
+- **Every follower moved at the end of an outage of the voters.** The first rule left an upstream as soon as another was 500 ms
+  fresher. The seeded simulation showed two to five sessions in most seeds where one was expected: after the outage, a poll finds
+  a fresh upstream before the stream's next status arrives, and that may even be the same node. The other must now stay ahead for
+  500 ms, which adds that time to the lag behind an upstream that is cut off.
+- **A damaged follower of a follower had no way to get a checkpoint** in a cluster that had none yet, because only a node on the roster could ask
+  the leader for one. The poll now passes that request up.
+- **The first measurement used values of the minimum size** by mistake. It gave 0.198 cores for the upstream and 0.035 for a follower.
+
+## Measurements
+
+`experiments/followers` ran one voter, four replicas and the followers on four cores of a Xeon at 2.8 GHz, over loopback without TLS.
+The load was 3,000 changes a second of 750 bytes, in 50 transactions, into an empty store. Other work shared those cores, and the
+32-core host had a load of 60 to 75. Each column is one run.
+
+| Measure | Target | 4 followers | 40 followers |
+|---|---|---|---|
+| Behind the upstream: median; p99 | p99 of 10 ms | 0.9; 4.3 ms | 3.1; 51 ms |
+| Longest lag when the upstream is killed | 1.5 s | 0.03 s | 0.28 s |
+| The same when it is paused; cut off | 3 s | 0.76; 1.48 s | 0.96; 1.57 s |
+| Cores of a follower | 0.03 | 0.055 | 0.050 |
+| Cores of a replica that only answers standby polls | 0.04 on a quiet host | 0.077 | 0.075 |
+| Cores of the upstream | 0.25 for 40 | 0.111 | 0.249 |
+
+A follower misses its target here, although it takes about 0.7 of a replica's time, which is the target's ratio. Forty of them take
+two of the four cores, and all wake for the same block, so that p99 probably measures the run queue. Neither was profiled.
+
+An empty follower was ready 0.8 s after its start, with 100 MB from a snapshot and the log.
+
+The host's kernel had no `netem`, so nothing was measured under delay or loss: neither the gain from BBR nor the limit on distant snapshots.
