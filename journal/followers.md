@@ -29,6 +29,8 @@ These were weighed on paper. Only the last of each group was built.
   500 ms, which adds that time to the lag behind an upstream that is cut off.
 - **A damaged follower of a follower had no way to get a checkpoint** in a cluster that had none yet, because only a node on the roster could ask
   the leader for one. The poll now passes that request up.
+- **A follower with a wrong `--tls-ca` made four handshakes a second for ever.** Failed polls now back off.
+- **Without a majority, a write through two followers took 6 s to be refused,** since each hop waited 2.5 s for a leader. Now only the last one does.
 - **The first measurement used values of the minimum size** by mistake. It gave 0.198 cores for the upstream and 0.035 for a follower.
 
 ## Measurements

@@ -175,14 +175,17 @@ type attemptFunc func(ctx context.Context, through path) (isRetryable bool, err 
 func (r *Router) callLeader(ctx context.Context, attempt attemptFunc) error {
 	var deadline time.Time
 	for {
-		through := r.finder.getPath()
+		through, startTime := r.finder.getPath(), time.Now()
 		isRetryable, err := r.attemptOnce(ctx, through, attempt)
 		// Late answers mean congestion only if the leader is there. A probe decides.
 		isLate := errors.Is(err, errCongested)
 		if !isRetryable && !isLate && errcode.Of(err) != errcode.NoQuorum {
 			return err
 		}
-		if deadline.IsZero() {
+		if deadline.IsZero() && through.Upstream != "" && errcode.Of(err) == errcode.NoQuorum {
+			// The upstream has already waited for a leader. Each follower in a chain would add as much again.
+			deadline = startTime.Add(leaderTimeout)
+		} else if deadline.IsZero() {
 			deadline = time.Now().Add(leaderTimeout)
 		}
 		waitContext, cancel := context.WithDeadline(ctx, deadline)

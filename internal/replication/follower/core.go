@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"github.com/hulvane/epilog/internal/model/block"
+	"github.com/hulvane/epilog/internal/model/errcode"
 )
 
 const (
@@ -13,6 +14,9 @@ const (
 	pollInterval = 200 * time.Millisecond
 	// standbyPollInterval keeps a connection to each other upstream open, so that a move needs no handshake.
 	standbyPollInterval = 2 * time.Second
+	// Each failed poll doubles the interval, up to maxFailedPollInterval. An upstream that refuses the token asks
+	// the leader about it each time, so that gets maxRefusedPollInterval.
+	maxFailedPollInterval, maxRefusedPollInterval = time.Second, 5 * time.Second
 	// firstPollTimeout allows for a proxy and a TLS handshake across the world. Once the round trip is known,
 	// pollTimeout plus timeoutRoundTrips of those replaces it.
 	firstPollTimeout, pollTimeout = 5 * time.Second, 2 * time.Second
@@ -84,6 +88,8 @@ type upstream struct {
 	polledAt       time.Duration
 	headWhenPolled block.Position
 	isPolling      bool
+	// pollBackoff is the least time between two polls. It is 0 unless the last one has failed.
+	pollBackoff time.Duration
 	// status is the answer to the poll of askedAt, or nil after a failure. roundTrip is 0 while it is nil.
 	status             *Status
 	askedAt, roundTrip time.Duration
@@ -158,9 +164,15 @@ func (c *Core) HandlePoll(now time.Duration, id string, askedAt time.Duration, s
 	}
 	polled.isPolling, polled.failure = false, err
 	if err != nil {
+		maxBackoff := maxFailedPollInterval
+		if errcode.Of(err) == errcode.Unauthenticated {
+			maxBackoff = maxRefusedPollInterval
+		}
+		polled.pollBackoff = min(max(2*polled.pollBackoff, pollInterval/2), maxBackoff)
 		polled.status, polled.roundTrip, polled.freshSince = nil, 0, unknownTime
 		return
 	}
+	polled.pollBackoff = 0
 	polled.status, polled.askedAt, polled.roundTrip = &status, askedAt, now-askedAt
 	if !status.isFresh() {
 		polled.freshSince = unknownTime
@@ -243,7 +255,7 @@ func (c *Core) startPolls(now time.Duration, observed Observation) (polls []Poll
 		if poll.IsStandby && !isInTrouble {
 			interval = standbyPollInterval
 		}
-		if polled.isPolling || now-polled.polledAt < interval {
+		if polled.isPolling || now-polled.polledAt < max(interval, polled.pollBackoff) {
 			continue
 		}
 		if polled.roundTrip > 0 {

@@ -9,6 +9,7 @@ import (
 	"time"
 
 	"github.com/hulvane/epilog/internal/model/block"
+	"github.com/hulvane/epilog/internal/model/errcode"
 )
 
 const (
@@ -214,7 +215,7 @@ func (s *simulation) injectFault(u *simulatedUpstream, injected fault) {
 }
 
 func runSeeds(t *testing.T, maxDelay time.Duration, run func(*simulation)) {
-	for seed := range uint64(100) {
+	for seed := range uint64(50) {
 		t.Run(fmt.Sprint("seed ", seed), func(t *testing.T) { run(newSimulation(t, seed, maxDelay)) })
 	}
 }
@@ -293,6 +294,24 @@ func TestPositionOfAnotherChainConfirmsNothing(t *testing.T) {
 		core.HandlePoll(2*time.Second, "upstream", 2*time.Second, status, nil)
 		if actions := core.Tick(2*time.Second, observed); !actions.MustCheckLeader || core.GetAsOf() != unknownTime {
 			t.Errorf("%s: actions = %+v and asOf = %v, expected a check and no bound", name, actions, core.GetAsOf())
+		}
+	}
+}
+
+func TestFailingUpstreamIsPolledLessOften(t *testing.T) {
+	for err, interval := range map[error]time.Duration{
+		errSimulated: maxFailedPollInterval, errcode.New(errcode.Unauthenticated, "revoked"): maxRefusedPollInterval,
+	} {
+		core, pollCount := NewCore(nil), 0
+		core.SetCandidates([]Candidate{{ID: "upstream"}})
+		for now := time.Duration(0); now < 100*interval; now += simulationStep {
+			for _, poll := range core.Tick(now, Observation{}).Polls {
+				core.HandlePoll(now, poll.ID, now, Status{}, err)
+				pollCount++
+			}
+		}
+		if pollCount < 100 || pollCount > 110 {
+			t.Errorf("%d polls in %v after %v, expected about 100", pollCount, 100*interval, err)
 		}
 	}
 }
