@@ -81,6 +81,7 @@ entries cite, and `reports/` the full output of their runs.
 - [catch-up-differences](catch-up-differences.md): Differences, disk space and the sources' reads
 - [catch-up-spare-capacity](catch-up-spare-capacity.md): Serving with spare capacity
 - [catch-up-without-estimates](catch-up-without-estimates.md): A receiver that does nothing else
+- [followers](followers.md): One stream from an upstream, and when to leave it
 - [short-outage](short-outage.md): A faster return after 20 s, which real hosts did not confirm
 - [snapshot-read-latency](snapshot-read-latency.md): Read latency while serving a snapshot
 

@@ -19,7 +19,7 @@ type rootCommand struct {
 	Init     initCommand     `cmd:"" group:"Run nodes:" help:"Create the credentials and configuration of a new cluster."`
 	Voter    voterCommand    `cmd:"" group:"Run nodes:" help:"Run a voter."`
 	Replica  replicaCommand  `cmd:"" group:"Run nodes:" help:"Run a site's replica."`
-	Follower followerCommand `cmd:"" hidden:"" group:"Run nodes:" help:"Run a server that follows another node."`
+	Follower followerCommand `cmd:"" group:"Run nodes:" help:"Run a server that follows another node."`
 
 	Put    putCommand    `cmd:"" group:"Data:" help:"Set a key."`
 	Get    getCommand    `cmd:"" group:"Data:" help:"Print the value of a key."`
