@@ -104,17 +104,43 @@ func plantData(t *testing.T, cluster *testcluster.Cluster, round string) (outsid
 		{"op": "delete_range", "key": "shop/z", "end": "t%[1]s"}, {"op": "put", "key": "a%[1]s", "value": %[2]q},
 		{"op": "put", "key": "shop/large", "value": %[3]q}, {"op": "put", "key": "u%[1]s", "value": %[2]q}]}`,
 		outsideMarker+round, buildValue(outsideMarker), insideValue)
-	request, err := http.NewRequestWithContext(t.Context(), http.MethodPost, "http://"+cluster.Nodes[0].HTTP+"/v1/txn",
-		strings.NewReader(body))
-	testutil.RequireNoError(t, err)
-	request.Header.Set("Authorization", "Bearer "+cluster.AdminToken)
-	response, err := testutil.HTTPClient.Do(request)
-	testutil.RequireNoError(t, err)
-	defer response.Body.Close()
-	if answer, _ := io.ReadAll(response.Body); response.StatusCode != http.StatusOK {
+	if status, answer := postRequest(t, cluster, cluster.AdminToken, "/v1/txn", body); status != http.StatusOK {
 		t.Fatalf("the transaction has failed: %s", answer)
 	}
 	return outsideSecret
+}
+
+// postRequest sends body to the first voter.
+func postRequest(t *testing.T, cluster *testcluster.Cluster, token, path, body string) (status int, answer string) {
+	request, err := http.NewRequestWithContext(t.Context(), http.MethodPost, "http://"+cluster.Nodes[0].HTTP+path,
+		strings.NewReader(body))
+	testutil.RequireNoError(t, err)
+	request.Header.Set("Authorization", "Bearer "+token)
+	response, err := testutil.HTTPClient.Do(request)
+	testutil.RequireNoError(t, err)
+	defer response.Body.Close()
+	content, err := io.ReadAll(response.Body)
+	testutil.RequireNoError(t, err)
+	return response.StatusCode, string(content)
+}
+
+func TestScopedTokenGetsNoChunkAndNoScan(t *testing.T) {
+	t.Parallel()
+	cluster := testcluster.Start(t, 1, 0)
+	index := cluster.RequireCommit("put", outsideMarker, outsideMarker)
+	setSitePrefixes(cluster, "shop", "shop/")
+	token := createToken(cluster, "tills", "--join", "shop")
+	if status, answer := postRequest(t, cluster, token, follower.PathPrefix+follower.MethodChunks,
+		`{"chunks": []}`); status != http.StatusForbidden {
+		t.Errorf("a request for chunks = %d %q", status, answer)
+	}
+	for _, method := range []string{"scan", "scan_values", "status"} {
+		body := fmt.Sprintf(`{"method": %q, "index": %s, "limit": 10}`, method, index)
+		if _, answer := postRequest(t, cluster, token, follower.PathPrefix+follower.MethodFleet,
+			body); !strings.Contains(answer, "not_stored") {
+			t.Errorf("%s = %q", method, answer)
+		}
+	}
 }
 
 func TestNoDataOutsideTheScopeReachesAFollower(t *testing.T) {

@@ -355,6 +355,37 @@ func TestValueLargerThanABlockArrivesWholeAndSurvivesARestart(t *testing.T) {
 	}
 }
 
+// Voters that have lost the end of their log continue the same history with other blocks.
+func TestScopedFollowerLeavesAForkedChain(t *testing.T) {
+	t.Parallel()
+	scope, receiver := system.NewScope("shop", []string{"a/", "b/"}), newScopedNode(t)
+	lostLog, lost, keptLog, kept := newLogGenerator(1), newScopedNode(t), newLogGenerator(2), newScopedNode(t)
+	for range 20 {
+		testutil.RequireNoError(t, errors.Join(lost.Store.Apply(lostLog.buildBlock(t)),
+			kept.Store.Apply(keptLog.buildBlock(t))))
+	}
+	disconnect := receiver.connect(lost, scope)
+	receiver.waitForHead(lostLog.Head, scope)
+	disconnect()
+
+	next := keptLog.buildBlock(t)
+	encoded, err := block.EncodeFiltered(next, &block.Body{})
+	testutil.RequireNoError(t, err)
+	if err := receiver.applyFilteredBlock(encoded, scope); !errors.Is(err, store.ErrDiverged) {
+		t.Errorf("a block of the other chain = %v, expected %v", err, store.ErrDiverged)
+	}
+	// The snapshot must be beyond the contradicted position, or the follower would stay diverged.
+	receiver.HasDiverged = func() bool { return true }
+	disconnect = receiver.connect(kept, scope)
+	testutil.RequireNoError(t, kept.Store.Apply(next))
+	receiver.waitForHead(keptLog.Head, scope)
+	disconnect()
+	actual, expected := listItems(receiver.Store.Acquire(), nil), listItems(keptLog.model, scope.GetPrefixes())
+	if !slices.Equal(actual, expected) || receiver.CountSnapshots() != 2 {
+		t.Errorf("items after %d snapshots = %q, expected %q", receiver.CountSnapshots(), actual, expected)
+	}
+}
+
 func TestFilterSendsOnlyTheTokensThatOverlapTheScope(t *testing.T) {
 	selection := newFilter(system.NewScope("shop", []string{"a/", "b/"}))
 	for _, test := range []struct{ stored, expected *system.Token }{
