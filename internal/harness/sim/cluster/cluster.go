@@ -39,6 +39,8 @@ type Config struct {
 	FaultDuration time.Duration
 	// Trace, if not nil, receives the faults and the nodes' logs.
 	Trace io.Writer
+	// skipsStalenessCheck serves the search for a stale read, whose cause would nearly always fail that check first.
+	skipsStalenessCheck bool
 }
 
 // Report is the outcome of a run.

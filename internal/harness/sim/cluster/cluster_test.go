@@ -21,7 +21,8 @@ func searchViolation(t *testing.T, check string) {
 	searches.SetLimit(runtime.GOMAXPROCS(0))
 	for seed := uint64(0); seed < maxSeedCount && !t.Failed(); seed++ {
 		searches.Go(func() error {
-			if violation := Run(Config{Seed: seed}).Violation; violation != nil && violation.Check == check {
+			config := Config{Seed: seed, skipsStalenessCheck: check == checkLinearizableRead}
+			if violation := Run(config).Violation; violation != nil && violation.Check == check {
 				t.Error(violation)
 			}
 			return nil

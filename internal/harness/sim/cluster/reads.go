@@ -37,7 +37,7 @@ func (p *process) checkReads() {
 	if commits := p.store.history.commits; p.store.head+1 < uint64(len(commits)) {
 		outdatedAt, isOutdated = commits[p.store.head+1].time, true
 	}
-	if reported, isKnown := p.gossip.Staleness(now); isKnown && isOutdated {
+	if reported, isKnown := p.gossip.Staleness(now); isKnown && isOutdated && !p.config.skipsStalenessCheck {
 		if actual := p.Now() - outdatedAt; reported < actual {
 			p.failCheck(checkStaleness, "%s at block %d reports %v, actual %v", p.info.Name, p.store.head, reported,
 				actual)
