@@ -62,6 +62,7 @@ const (
 	SiteCurrent     = apitypes.SiteCurrent
 	SiteBehind      = apitypes.SiteBehind
 	SiteUnreachable = apitypes.SiteUnreachable
+	SiteExpired     = apitypes.SiteExpired
 	SiteUnknown     = apitypes.SiteUnknown
 
 	VerdictEqual      = apitypes.VerdictEqual

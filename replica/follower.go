@@ -20,6 +20,9 @@ type FollowerConfig struct {
 	DataDirectory string
 	// Name defaults to the host's.
 	Name string
+	// Ephemeral is how long checks of the fleet fail for this server after it has vanished without Close.
+	// The default is 5 minutes.
+	Ephemeral time.Duration
 	// TLS overrides the default TLS configuration, such as the trusted roots.
 	TLS *tls.Config
 	// ClusterCAFile, if set, is the cluster's ca.pem. By default the upstream sends it.
@@ -47,7 +50,7 @@ func OpenFollower(config FollowerConfig) (*Replica, error) {
 		ServeStaleOnStart: config.ServeStaleOnStart, Logger: config.Logger,
 	}, node.FollowerConfig{
 		Name: config.Name, Upstreams: config.Upstreams, GetToken: config.GetToken, TLS: config.TLS,
-		AuthorityFile: config.ClusterCAFile,
+		AuthorityFile: config.ClusterCAFile, Ephemeral: config.Ephemeral,
 	})
 	if err != nil {
 		return nil, fmt.Errorf("open a follower in DataDirectory %q: %w", config.DataDirectory, err)

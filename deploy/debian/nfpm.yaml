@@ -12,6 +12,7 @@ depends: [passwd]
 contents:
   - {src: "${BINARY}", dst: /usr/bin/epilog, expand: true}
   - {src: deploy/epilog@.service, dst: /usr/lib/systemd/system/epilog@.service}
+  - {src: deploy/epilog-follower.service, dst: /usr/lib/systemd/system/epilog-follower.service}
   - {src: deploy/sysctl.conf, dst: /usr/lib/sysctl.d/10-epilog.conf}
   - {src: deploy/alerts.yml, dst: /usr/share/epilog/alerts.yml}
   - {src: examples/haproxy/reload.sh, dst: /usr/share/epilog/reload.sh}

@@ -3,6 +3,7 @@ package cli
 import (
 	"context"
 	"errors"
+	"slices"
 	"time"
 
 	"github.com/dustin/go-humanize/english"
@@ -17,6 +18,7 @@ type certCommand struct {
 	Renew    certRenewCommand  `cmd:"" help:"Give nodes new keys and certificates."`
 	Check    certCheckCommand  `cmd:"" help:"Check that every running node has loaded the certificates in its bundle."`
 	Revoke   certRevokeCommand `cmd:"" help:"Revoke a node's certificates from before its last renewal."`
+	TLS      certTLSCommand    `cmd:"" name:"tls" help:"Issue or renew the TLS certificates of client listeners."`
 	RotateCA certRotateCommand `cmd:"" name:"rotate-ca" help:"Replace the cluster's certificate authority, in three stages."`
 }
 
@@ -111,7 +113,9 @@ func (c *certCheckCommand) Run(ctx context.Context, streams *console, connection
 	if err != nil {
 		return err
 	}
-	check := c.checkSites(fleet.Sites, func(site *client.SiteStatus) bool {
+	// A site of followers has no certificate.
+	nodes := slices.DeleteFunc(fleet.Sites, func(site client.SiteStatus) bool { return isFollowerSite(&site) })
+	check := c.checkSites(nodes, func(site *client.SiteStatus) bool {
 		site.Reason = bundle.ExplainOutdatedCredentials(site, c.Dir)
 		return site.Reason == ""
 	})

@@ -33,6 +33,7 @@ type devCommand struct {
 type devStartCommand struct {
 	Voters       *int          `placeholder:"5" help:"Number of voters."`
 	Replicas     *int          `placeholder:"6" help:"Number of replicas."`
+	Followers    *int          `placeholder:"0" help:"Number of followers of each replica."`
 	DataDir      string        `default:".epilog-dev" help:"Directory of the cluster's data, credentials and logs."`
 	BasePort     int           `placeholder:"7100" help:"First port. Each node takes three consecutive ones."`
 	LogRetention time.Duration `default:"10m" help:"How long nodes keep the replicated log."`
@@ -44,6 +45,7 @@ func (*devStartCommand) Help() string {
 Examples:
 
 	epilog dev
+	epilog dev --followers 2
 	epilog dev --voters 3 --replicas 2 --data-dir /tmp/small --base-port 7200`
 }
 
@@ -87,7 +89,7 @@ func (c *devStartCommand) startCluster(
 	}).Stop()
 	return devcluster.Start(ctx, devcluster.Options{
 		Directory: c.DataDir, Executable: executable, VoterCount: c.Voters, ReplicaCount: c.Replicas,
-		BasePort: c.BasePort, LogRetention: c.LogRetention,
+		FollowerCount: c.Followers, BasePort: c.BasePort, LogRetention: c.LogRetention,
 	})
 }
 

@@ -93,6 +93,7 @@ type newVoterFlags struct {
 	Name    string `arg:"" help:"Name of the new voter."`
 	Address string `required:"" placeholder:"HOST:PORT" help:"Its peer address. It also uses the next port."`
 	Region  string `placeholder:"REGION" help:"Its region."`
+	tlsFlags
 	messageFlags
 	deploymentFlags
 }
@@ -102,6 +103,9 @@ func (f *newVoterFlags) addVoter(
 ) error {
 	members, err := f.deployment.AddVoter(ctx, connection,
 		client.Site{Name: f.Name, Address: f.Address, Region: f.Region}, replacedName, f.withMessage())
+	if err == nil {
+		err = f.enableTLS(streams, f.Dir, []client.Site{{Name: f.Name}})
+	}
 	if err != nil {
 		return err
 	}

@@ -12,7 +12,7 @@ import (
 
 // selectorFlags is embedded by each command that checks the fleet.
 type selectorFlags struct {
-	Site       siteLabels  `group:"Sites:" placeholder:"NAME" help:"Check these nodes, in maintenance or not (default: every node that is not in maintenance)."`
+	Site       siteLabels  `group:"Sites:" placeholder:"NAME" help:"Check these sites or nodes, in maintenance or not (default: every node that is not in maintenance)."`
 	Region     siteLabels  `group:"Sites:" placeholder:"REGION" help:"Check the nodes of these regions."`
 	MinPercent *percentage `group:"Sites:" placeholder:"PERCENT" help:"Share of the checked nodes that must pass (default: 100)."`
 }

@@ -5,6 +5,7 @@ import (
 	"context"
 	"errors"
 	"path/filepath"
+	"slices"
 	"strings"
 
 	"github.com/hulvane/epilog/client"
@@ -18,6 +19,7 @@ type initCommand struct {
 	Voters       string `required:"" placeholder:"FILE" help:"CSV file of the voters, usually five."`
 	Sites        string `placeholder:"FILE" help:"CSV file of the first sites. 'epilog site add' adds more."`
 	LeaderRegion string `placeholder:"REGION" help:"Region in which the leader should run (default: that of the first voter)."`
+	tlsFlags
 	outputFlags
 }
 
@@ -34,7 +36,7 @@ Example:
 	voter-2,10.0.2.10:7400,central
 	voter-3,10.0.3.10:7400,west
 	END
-	epilog init --dir deployment --voters voters.csv`
+	epilog init --dir deployment --voters voters.csv --tls`
 }
 
 func (c *initCommand) Run(streams *console) error {
@@ -45,6 +47,9 @@ func (c *initCommand) Run(streams *console) error {
 	progress := terminal.StartSpinner(streams.stderr, "writing bundles")
 	err = bundle.Init(c.Dir, layout)
 	progress.Stop()
+	if err == nil {
+		err = c.enableTLS(streams, c.Dir, slices.Concat(layout.Voters, layout.Sites))
+	}
 	if err != nil {
 		return err
 	}
@@ -89,6 +94,7 @@ type siteAddCommand struct {
 	From          string   `placeholder:"FILE" help:"CSV file of sites, with the header name,address,region,failure_domain. Further columns are labels."`
 	Follower      bool     `help:"Add a site of only followers. It needs no address and no --dir."`
 	Prefix        []string `sep:"none" placeholder:"PREFIX" help:"With --follower, a prefix that the site stores (default: every key). Repeatable; the list replaces the previous one."`
+	tlsFlags
 	messageFlags
 	confirmFlags
 	deploymentFlags
@@ -139,6 +145,9 @@ func (c *siteAddCommand) Run(ctx context.Context, streams *console, connection *
 	progress := terminal.StartSpinner(streams.stderr, "adding sites")
 	result, err := c.deployment.AddSites(ctx, connection, sites, c.withMessage())
 	progress.Stop()
+	if err == nil {
+		err = c.enableTLS(streams, c.Dir, sites)
+	}
 	if err != nil {
 		return err
 	}
@@ -171,7 +180,9 @@ func (c *siteListCommand) Run(ctx context.Context, streams *console, connection 
 			} else if site.Maintenance {
 				state = "maintenance" + describeNote(site.MaintenanceNote)
 			}
-			return []any{site.Name, describeAddress(&site), site.Region, site.FailureDomain, state, formatLabels(site.Labels)}
+			return []any{
+				site.Name, describeAddress(&site), site.Region, site.FailureDomain, state, formatLabels(site.Labels),
+			}
 		})
 }
 

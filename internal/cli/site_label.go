@@ -67,8 +67,9 @@ func describeAddress(site *client.Site) string {
 }
 
 func (c *siteAddCommand) addFollowerSite(ctx context.Context, streams *console, connection *client.Client) error {
-	if c.Name == "" || c.Address+c.FailureDomain+c.From != "" {
-		return newExitError(exitUsage, "--follower needs a name, and takes no --address, --failure-domain or --from")
+	if c.Name == "" || c.Address+c.FailureDomain+c.From != "" || c.TLS {
+		return newExitError(exitUsage, "--follower needs a name, and takes no --address, --failure-domain, --from or "+
+			"--tls; `epilog cert tls NAME --host HOST` issues a certificate for followers")
 	}
 	// An unset variable in a script must not silently give a partner every key.
 	if slices.Contains(c.Prefix, "") {

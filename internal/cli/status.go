@@ -24,7 +24,7 @@ type statusCommand struct {
 }
 
 func (*statusCommand) Help() string {
-	return `The node that answers polls every site, and says whether writes are available. REPORT is the age of a site's answer. One --site without --stale shows that node in detail: parents, loss, disk, catch-up and rendered files.
+	return `The node that answers polls every site, and says whether writes are available. REPORT is the age of a site's answer. SERVERS counts a site's current and total replicas and followers, and --site lists them. One --site without --stale shows a node in detail: parents, loss, disk, catch-up and rendered files.
 
 Examples:
 
@@ -48,13 +48,15 @@ func (c *statusCommand) Run(ctx context.Context, streams *console, connection *c
 	switch {
 	case err != nil:
 		return err
-	case c.Stale || len(c.Site) != 1 || len(fleet.Sites) != 1:
+	case c.Stale || len(c.Site) != 1 || len(fleet.Sites) != 1 || isFollowerSite(&fleet.Sites[0]) && !c.JSON:
 		return c.printFleet(streams, fleet)
 	case c.JSON:
 		return printJSON(streams.stdout, fleet.Sites[0])
-	default:
-		return printSiteDetail(streams, &fleet.Sites[0])
 	}
+	if err = printSiteDetail(streams, &fleet.Sites[0]); err == nil && len(fleet.Sites[0].Followers) > 0 {
+		err = errors.Join(streams.printLine(""), printSites(streams, listServers(fleet.Sites)[1:]))
+	}
+	return err
 }
 
 // explainDelay prints the asked node's own state, if that is not ready and stop has not
@@ -82,7 +84,7 @@ func isCurrent(site *client.SiteStatus) bool { return site.State == client.SiteC
 // isHealthy needs more than isCurrent: a voter that does not vote is current, yet a
 // rolling restart must wait for it.
 func isHealthy(site *client.SiteStatus) bool {
-	return isCurrent(site) && len(site.Report.Alarms) == 0 && site.Report.Disk.Error == ""
+	return site.IsHealthy() && areFollowersHealthy(site)
 }
 
 func (c *statusCommand) printFleet(streams *console, fleet client.FleetStatus) error {
@@ -90,7 +92,9 @@ func (c *statusCommand) printFleet(streams *console, fleet client.FleetStatus) e
 	var tableErr, staleErr error
 	if c.Stale {
 		check, description := c.checkSites(fleet.Sites, isHealthy), "alarms at:"
-		if slices.ContainsFunc(check.failed, func(site client.SiteStatus) bool { return !isCurrent(&site) }) {
+		if slices.ContainsFunc(check.failed, func(site client.SiteStatus) bool {
+			return !isCurrent(&site) || site.FollowerProblem != ""
+		}) {
 			description = "not current:"
 		}
 		fleet.Sites, staleErr = check.listUnpassed(), check.buildError(description)
@@ -104,8 +108,12 @@ func (c *statusCommand) printFleet(streams *console, fleet client.FleetStatus) e
 			return site.State == client.SiteUnknown
 		})
 	}
-	if !c.JSON && len(fleet.Sites) > 0 {
-		tableErr = printSites(streams, fleet.Sites)
+	switch {
+	case c.JSON || len(fleet.Sites) == 0:
+	case c.Stale || len(c.Site) > 0:
+		tableErr = printSites(streams, listServers(fleet.Sites))
+	default:
+		tableErr = printSiteSummaries(streams, fleet.Sites)
 	}
 	return errors.Join(tableErr, staleErr, c.printResult(streams, fleet, "%s", summary))
 }
@@ -117,7 +125,7 @@ func summarizeFleet(fleet *client.FleetStatus) string {
 			"staleness %s.\n%s", node.Name, node.AppliedIndex, formatMilliseconds(node.StalenessMs),
 			fleet.Writes.Message)
 	}
-	var currentCount int
+	var currentCount, currentFollowerCount, followerCount int
 	var inMaintenance []string
 	var notes string
 	for _, site := range fleet.Sites {
@@ -127,6 +135,8 @@ func summarizeFleet(fleet *client.FleetStatus) string {
 		if isCurrent(&site) {
 			currentCount++
 		}
+		currentFollowerCount += site.CurrentFollowerCount
+		followerCount += site.FollowerCount
 		if site.Maintenance {
 			inMaintenance = append(inMaintenance, site.Name)
 		}
@@ -143,8 +153,9 @@ func summarizeFleet(fleet *client.FleetStatus) string {
 	if fleet.Leader != "" {
 		leader = "leader " + fleet.Leader
 	}
-	return fmt.Sprintf("index %d, %s, %d of %d nodes current%s\n%s%s", fleet.Index, leader, currentCount,
-		len(fleet.Sites), describeExceptions(nil, inMaintenance), fleet.Writes.Message, notes)
+	return fmt.Sprintf("index %d, %s, %d of %d nodes%s current%s\n%s%s", fleet.Index, leader, currentCount,
+		len(fleet.Sites), describeFollowerCoverage(currentFollowerCount, followerCount),
+		describeExceptions(nil, inMaintenance), fleet.Writes.Message, notes)
 }
 
 // describeOldSites names the first few nodes that read an older log format than the asked one.
@@ -182,18 +193,29 @@ func describeAdmission(report *client.Status) string {
 
 func printSites(streams *console, sites []client.SiteStatus) error {
 	return printTable(streams, outputFlags{}, sites, "NAME ROLE REGION STATE INDEX STALENESS REPORT DETAIL",
-		func(site client.SiteStatus) []any {
-			index, staleness, reportAge, details := "", "", "", []string{describeReason(&site)}
-			if site.HasAnswered() {
-				index, reportAge = fmt.Sprint(site.Report.AppliedIndex), formatMilliseconds(site.ReportAgeMs)
-				staleness, details = formatMilliseconds(site.StalenessMs), append(details, site.Report.Alarms...)
-			}
-			if site.Maintenance {
-				details = append(details, "in maintenance"+describeNote(site.MaintenanceNote))
-			}
-			detail := strings.TrimPrefix(strings.Join(details, "; "), "; ")
-			return []any{site.Name, describeRole(&site), site.Region, site.State, index, staleness, reportAge, detail}
-		})
+		func(site client.SiteStatus) []any { return buildSiteRow(&site) })
+}
+
+func buildSiteRow(site *client.SiteStatus) []any {
+	index, staleness, reportAge := "", "", ""
+	if site.HasAnswered() {
+		index, reportAge = fmt.Sprint(site.Report.AppliedIndex), formatMilliseconds(site.ReportAgeMs)
+		staleness = formatMilliseconds(site.StalenessMs)
+	}
+	return []any{
+		site.Name, describeRole(site), site.Region, site.State, index, staleness, reportAge, describeDetails(site),
+	}
+}
+
+func describeDetails(site *client.SiteStatus) string {
+	details := []string{describeReason(site), describeTimeLeft(site)}
+	if site.HasAnswered() {
+		details = append(details, site.Report.Alarms...)
+	}
+	if site.Maintenance {
+		details = append(details, "in maintenance"+describeNote(site.MaintenanceNote))
+	}
+	return strings.Join(slices.DeleteFunc(details, func(detail string) bool { return detail == "" }), "; ")
 }
 
 // describeReason adds the duration of an outage. That of a site that answers is its staleness.
@@ -239,6 +261,7 @@ func printSiteDetail(streams *console, site *client.SiteStatus) error {
 	if site.Maintenance {
 		addRow("Maintenance", "on%s", describeNote(site.MaintenanceNote))
 	}
+	addRow("Followers", "%s", site.FollowerProblem)
 	addRow("Membership", "%s", site.MembershipHint)
 	report := site.Report
 	if !site.HasAnswered() {

@@ -38,18 +38,32 @@ func (c *verifyCommand) Run(ctx context.Context, streams *console, connection *c
 	})
 	if result.Verdict == client.VerdictEqual {
 		var unconfirmed []string
+		var followerCount, unequalFollowerCount int
+		for _, site := range result.Sites {
+			followerCount += site.FollowerCount
+			unequalFollowerCount += len(site.Followers)
+		}
 		for _, site := range unequal {
 			unconfirmed = append(unconfirmed, site.Name)
 		}
 		return c.printResult(streams, result, "%s are equal at index %d: %s, digest %s%s",
-			describeCoverage(len(result.Sites)-len(unequal), len(result.Sites)), result.Index,
+			describeCoverage(len(result.Sites)-len(unequal), len(result.Sites))+
+				describeFollowerCoverage(followerCount-unequalFollowerCount, followerCount), result.Index,
 			plural.FormatCount(result.KeyCount, "key"), result.Digest,
 			describeExceptions(unconfirmed, result.Maintenance))
 	}
 	if c.JSON {
 		err = printJSON(streams.stdout, result)
 	} else {
-		err = printTable(streams, c.outputFlags, unequal, "NAME VERDICT DIGEST REASON",
+		var rows []client.SiteDigest
+		for _, site := range unequal {
+			rows = append(rows, site)
+			for _, follower := range site.Followers {
+				follower.Name = site.Name + "/" + follower.Name
+				rows = append(rows, follower)
+			}
+		}
+		err = printTable(streams, c.outputFlags, rows, "NAME VERDICT DIGEST REASON",
 			func(site client.SiteDigest) []any {
 				return []any{site.Name, site.Verdict, site.Digest, site.Reason}
 			})

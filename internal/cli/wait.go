@@ -20,7 +20,7 @@ type waitCommand struct {
 }
 
 func (*waitCommand) Help() string {
-	return `Every voter and every site that is not in maintenance counts, reachable or not. At the timeout, the command names the rest and exits with code 9.
+	return `Every voter and every site that is not in maintenance counts, reachable or not, and only together with its registered followers. At the timeout, the command names the rest and exits with code 9.
 
 Examples:
 
@@ -53,20 +53,21 @@ func (w *fleetWait) reportOutcome(
 	ctx context.Context, streams *console, flags outputFlags,
 ) (*client.WaitResult, error) {
 	result, err := w.pollFleet(ctx, streams)
+	followers := describeFollowerCoverage(result.ReachedFollowerCount, result.FollowerCount)
 	switch {
 	case err != nil:
 		return nil, err
 	case flags.JSON:
 	case result.Complete && len(w.selector.Sites)+len(w.selector.Regions) > 0:
 		err = streams.printLine("index %d goes to every site, and is applied at %d of %s%s", w.index,
-			result.ReachedCount, plural.FormatCount(result.SiteCount, "checked node"),
+			result.ReachedCount, plural.FormatCount(result.SiteCount, "checked node")+followers,
 			describeExceptions(result.BehindNames, result.Maintenance))
 	case result.Complete:
 		err = streams.printLine("index %d is applied at %s%s", w.index,
-			describeCoverage(result.ReachedCount, result.SiteCount),
+			describeCoverage(result.ReachedCount, result.SiteCount)+followers,
 			describeExceptions(result.BehindNames, result.Maintenance))
 	default:
-		err = printSites(streams, result.Behind)
+		err = printSites(streams, listServers(result.Behind))
 	}
 	if result.Complete && result.UnprobedCount > 0 && !flags.JSON {
 		err = errors.Join(err, streams.printLine("at %s, no proxy has confirmed that it serves the rendered file, "+

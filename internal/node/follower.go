@@ -1,6 +1,7 @@
 package node
 
 import (
+	"cmp"
 	"context"
 	"crypto/tls"
 	"errors"
@@ -18,6 +19,7 @@ import (
 	"github.com/hulvane/epilog/internal/replication/follower"
 	"github.com/hulvane/epilog/internal/service"
 	"github.com/hulvane/epilog/internal/service/apitypes"
+	"github.com/hulvane/epilog/internal/service/registry"
 	"github.com/hulvane/epilog/internal/store"
 )
 
@@ -28,6 +30,8 @@ const chunkRepairInterval = 250 * time.Millisecond
 type FollowerConfig struct {
 	// Name defaults to the host's.
 	Name string
+	// Ephemeral is how long checks wait for the follower after it has vanished. 0 selects the default.
+	Ephemeral time.Duration
 	// Upstreams holds HTTP listeners, as host:port or URLs, in order of preference.
 	Upstreams []string
 	// GetToken is called for each request, possibly concurrently.
@@ -41,11 +45,12 @@ type FollowerConfig struct {
 // Follower is a node that takes the log from an upstream. It is not on the roster, and has no certificate.
 type Follower struct {
 	localState
-	name     string
-	trust    *followerTrust
-	receiver *follower.FullReceiver
-	runner   *follower.Runner
-	leader   checkedLeader
+	name         string
+	trust        *followerTrust
+	receiver     *follower.FullReceiver
+	runner       *follower.Runner
+	leader       checkedLeader
+	registration *registration
 	// contradicted signals that an upstream's position does not fit the store.
 	contradicted chan struct{}
 }
@@ -66,6 +71,10 @@ func (f *Follower) openParts(config *FollowerConfig) error {
 	upstreams, err := config.parseUpstreams()
 	if err == nil && f.name == "" {
 		f.name, err = os.Hostname()
+	}
+	timeout := cmp.Or(config.Ephemeral, registry.DefaultTimeout)
+	if err == nil {
+		err = service.ValidateFollower(f.name, timeout)
 	}
 	if err != nil {
 		return err
@@ -90,22 +99,20 @@ func (f *Follower) openParts(config *FollowerConfig) error {
 		Store: f.store, Applier: f.applier, Verifier: f.trust,
 		HasDiverged: func() bool { return f.divergence.hasDiverged(f.store) },
 	}
+	f.registration = newRegistration(f, timeout)
 	f.runner = follower.NewRunner(follower.Config{
+		CompletePoll: f.registration.completePoll, OnPollResponse: f.registration.handlePollResponse,
 		Name: f.name, Upstreams: upstreams, TLS: config.TLS, GetToken: config.GetToken, Receiver: f.receiver,
 		GetClusterID: f.trust.getClusterID, AcceptHello: f.acceptHello, Logger: f.config.Logger,
 		OnContradiction: func() { syncutil.Notify(f.contradicted) },
 	})
 	router := forward.NewFollowerRouter(f.runner.GetUpstream, f.callLeader)
 	f.leader = checkedLeader{Router: router, state: &f.localState}
-	err = f.startService(service.Config{
+	return f.startService(service.Config{
 		Node: f, Leader: f.leader, Fleet: service.UpstreamFleet{Runner: f.runner}, ClusterID: f.trust.getClusterID(),
 	}, follower.SourceConfig{
 		Name: f.name, GetAuthorities: f.trust.authorities.Load, RequestCheckpoint: f.runner.RequestCheckpoint,
 	})
-	if err != nil {
-		return err
-	}
-	return f.service.MergeRenderers(nil) // The voters hold no copy to wait for.
 }
 
 func (c *FollowerConfig) parseUpstreams() (upstreams []*url.URL, err error) {
@@ -142,6 +149,7 @@ func (f *Follower) callLeader(ctx context.Context, upstream string, request []by
 // Run follows until ctx ends or a part fails, and then closes the follower.
 func (f *Follower) Run(ctx context.Context) error {
 	parts := append(f.listLocalParts(), f.runner.Run, f.checkContradictions,
+		f.registration.recoverRenderers, f.registration.answerDigestRequests,
 		f.repeatTask("repair damaged chunks", chunkRepairInterval, func(ctx context.Context) error {
 			return f.receiver.RepairChunks(ctx, f.runner)
 		}))
@@ -152,11 +160,15 @@ func (f *Follower) Run(ctx context.Context) error {
 			return nil
 		}))
 	}
-	group, ctx := errgroup.WithContext(ctx)
+	group, partContext := errgroup.WithContext(ctx)
 	for _, runPart := range parts {
-		group.Go(func() error { return runPart(ctx) })
+		group.Go(func() error { return runPart(partContext) })
 	}
-	return errors.Join(group.Wait(), f.closeParts())
+	err := group.Wait()
+	if ctx.Err() != nil { // One that has failed still belongs to its site, whose checks must notice.
+		f.registration.leaveSite(ctx)
+	}
+	return errors.Join(err, f.closeParts())
 }
 
 // checkContradictions lets the leader decide whether the store has diverged; see checkedLeader.

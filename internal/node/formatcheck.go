@@ -97,7 +97,7 @@ func listSitesToUpgrade(nodes []apitypes.SiteStatus) []string {
 			return nil // Only the switch lets an upgraded voter lead, so this one has merely missed it.
 		case site.Role == string(peer.Voter):
 			isRollingUpgrade = isRollingUpgrade || isOld
-		case site.Maintenance:
+		case site.Maintenance || site.Role == string(peer.Follower):
 		case isOld:
 			old = append(old, site.Name+" reads only log format 2")
 		case !site.HasAnswered():

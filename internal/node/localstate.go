@@ -18,6 +18,7 @@ import (
 	"github.com/hulvane/epilog/internal/replication/follower"
 	"github.com/hulvane/epilog/internal/service"
 	"github.com/hulvane/epilog/internal/service/apitypes"
+	"github.com/hulvane/epilog/internal/service/registry"
 	"github.com/hulvane/epilog/internal/store"
 )
 
@@ -37,6 +38,8 @@ type feed interface {
 // localState is the part that a Node and a Follower share: the data directory, the store in it, and
 // the decision whether that store may answer reads.
 type localState struct {
+	// followers is shared by the service, which fills it, and the fleet.
+	followers registry.Table
 	config    Config
 	startTime time.Time
 	feed      feed
@@ -87,14 +90,14 @@ func (s *localState) openStoreWithHooks(options store.Options) (err error) {
 func (s *localState) startService(config service.Config, sourceConfig follower.SourceConfig) error {
 	sourceConfig.Store, sourceConfig.CheckReady, sourceConfig.Staleness = s.store, s.CheckReady, s.feed.Staleness
 	s.source = follower.NewSource(sourceConfig)
-	config.Source = s.source
+	config.Source, config.Followers = s.source, &s.followers
 	config.Store, config.MaxStaleness, config.AnonymousRead = s.store, s.config.MaxStaleness, s.config.AnonymousRead
 	s.service = service.New(config)
-	err := s.service.LoadRenderers(filepath.Join(s.config.DataDirectory, "renderers.json"))
+	err := s.service.LoadRegistry(filepath.Join(s.config.DataDirectory, "renderers.json"))
 	if _, isReadError := errors.AsType[*fs.PathError](err); isReadError {
 		return err
 	} else if err != nil {
-		s.config.Logger.Error("cannot parse the registered renderers; taking the copy at the voters", "error", err)
+		s.config.Logger.Error("cannot parse the registry; taking the copy at the voters", "error", err)
 	}
 	return nil
 }
@@ -108,6 +111,7 @@ func (s *localState) listLocalParts() []part {
 		s.store.Run, s.applier.Run, s.recordCatchUp,
 		s.repeatTaskOnEvent("record a divergence", settingsInterval, s.divergence.changed, s.divergence.savePosition),
 		s.repeatTask("observe the log's time", settingsInterval, s.service.ObserveLogTime),
+		s.repeatTask("save the registry", registrySaveInterval, s.service.SaveRegistry),
 	}
 	if s.config.DivergenceTimeout > 0 {
 		parts = append(parts, s.failAfterDivergence)
@@ -162,3 +166,6 @@ func (s *localState) closeParts() (err error) {
 	}
 	return err
 }
+
+// registrySaveInterval is how long a follower that has expired stays in the file, and so could return at a restart.
+const registrySaveInterval = time.Second

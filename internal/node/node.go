@@ -161,14 +161,14 @@ func (n *Node) openService() error {
 	isOpen := make(chan struct{})
 	defer close(isOpen)
 	getStatus := func() apitypes.Status { <-isOpen; return n.service.GetStatus() }
-	var rendererDirectory string
+	var copyDirectory string
 	if n.voter != nil {
-		rendererDirectory = filepath.Join(n.config.DataDirectory, "renderer-copies")
+		copyDirectory = filepath.Join(n.config.DataDirectory, "renderer-copies")
 	}
 	n.fleet = fleet.New(fleet.Config{
 		Name: n.self.Name, Endpoint: n.endpoint, Store: n.store, Status: getStatus, Liveness: n.getLiveness,
 		ListVoters: n.peerRegistry.ListVoters, ResolveAddress: n.peerRegistry.ResolveAddress,
-		RendererDirectory: rendererDirectory,
+		CopyDirectory: copyDirectory, Followers: &n.followers,
 	})
 	n.closers = append(n.closers, func() error { n.fleet.Close(); return nil })
 	return n.startService(service.Config{

@@ -35,7 +35,7 @@ func (n *Node) listParts() []part {
 		n.repeatTask("load the revoked keys of voters", revokedKeyInterval, n.verifier.LoadRevokedKeys),
 		func(ctx context.Context) error { return n.publishPeers(ctx, lagReports) },
 		func(ctx context.Context) error { return n.clones.Run(ctx, n.endpoint, n.config.Logger) },
-		func(ctx context.Context) error { n.fleet.ReplicateRenderers(ctx, n.service); return nil },
+		func(ctx context.Context) error { n.fleet.ReplicateRegistry(ctx, n.service); return nil },
 		n.repeatTask("follow the node's own address", settingsInterval, n.followOwnAddress),
 		n.repeatTask("ask for a checkpoint", checkpointRequestInterval, n.requestCheckpointIfNeeded),
 		n.repeatTask("repeat lost revocations", receiptInterval, n.submitLostRevocations),

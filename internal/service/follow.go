@@ -48,7 +48,7 @@ func DescribeFollowMethod(name string) FollowMethod {
 		return FollowMethod{MaxRequestSize: 4 << 20, IsStream: true}
 	case follower.MethodChunks:
 		return FollowMethod{MaxRequestSize: 64 << 10, IsStream: true, IsBulk: name == follower.MethodChunks}
-	case follower.MethodPoll, follower.MethodFleet:
+	case follower.MethodPoll, follower.MethodFleet, follower.MethodRenderers:
 		return FollowMethod{MaxRequestSize: 1 << 20}
 	case follower.MethodLeader:
 		return FollowMethod{MaxRequestSize: min(kv.MaxTransactionSize*5/4, budget.MaxSize)}
@@ -79,7 +79,11 @@ func (s *Service) ServeFollower(
 		if err := decodeFollowRequest(request, &report); err != nil {
 			return err
 		}
-		return s.source.ServePoll(&report, output)
+		digestRequests, err := s.recordPoll(caller, &report)
+		if err != nil {
+			return err
+		}
+		return s.source.ServePoll(&report, digestRequests, output)
 	case follower.MethodStream:
 		return streamToFollower(ctx, stream, request, func(ctx context.Context, decoded follower.StreamRequest) error {
 			return s.source.ServeStream(ctx, decoded, scope, stream)
@@ -93,6 +97,8 @@ func (s *Service) ServeFollower(
 		})
 	case follower.MethodLeader:
 		result, err = forward.AnswerFollower(ctx, followerLeader{s.leader, s}, request)
+	case follower.MethodRenderers:
+		result, err = s.answerRendererQuery(ctx, caller, request)
 	case follower.MethodFleet:
 		result, err = s.answerFleetCall(ctx, scope, request)
 	default:

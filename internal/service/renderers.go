@@ -59,7 +59,7 @@ type rendererTable struct {
 	mutex sync.Mutex
 	// records is in the order of registration.
 	records []*rendererRecord
-	rendererStorage
+	registryStorage
 }
 
 type rendererRecord struct {

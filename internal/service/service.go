@@ -1,6 +1,7 @@
 package service
 
 import (
+	"cmp"
 	"context"
 	"sync"
 	"sync/atomic"
@@ -15,6 +16,7 @@ import (
 	"github.com/hulvane/epilog/internal/replication/follower"
 	"github.com/hulvane/epilog/internal/service/apitypes"
 	"github.com/hulvane/epilog/internal/service/budget"
+	"github.com/hulvane/epilog/internal/service/registry"
 	"github.com/hulvane/epilog/internal/store"
 )
 
@@ -51,6 +53,8 @@ type Config struct {
 	Fleet  Fleet
 	// Source, if set, lets followers use this node as their upstream.
 	Source *follower.Source
+	// Followers, if set, is the table of those followers, which the Fleet reads.
+	Followers *registry.Table
 	// ClusterID is the same at every node of a cluster, also after a restore.
 	ClusterID string
 	// MaxStaleness, if positive, applies to every read and to CheckReady.
@@ -100,6 +104,7 @@ func New(config Config) *Service {
 		tokenLookups:   rate.NewLimiter(tokenLookupsPerSecond, tokenLookupsPerSecond),
 		Budget:         budget.New(),
 	}
+	s.renderers.followers = cmp.Or(config.Followers, &registry.Table{})
 	s.SetClusterID(config.ClusterID)
 	s.draining, s.startDrain = context.WithCancel(context.Background())
 	return s

@@ -2,6 +2,7 @@ package http
 
 import (
 	"cmp"
+	"slices"
 	"strconv"
 	"strings"
 	"time"
@@ -36,8 +37,8 @@ func (q *query) getSelector() apitypes.SiteSelector {
 		Sites: strings.FieldsFunc(q.Get("site"), isComma), Regions: strings.FieldsFunc(q.Get("region"), isComma),
 		Role: q.Get("role"),
 	}
-	if role := peer.Role(selector.Role); role != "" && role != peer.Voter && role != peer.Replica {
-		q.rejectParameter("role", `"voter" or "replica"`)
+	if !slices.Contains([]peer.Role{"", peer.Voter, peer.Replica, peer.Follower}, peer.Role(selector.Role)) {
+		q.rejectParameter("role", `"voter", "replica" or "follower"`)
 	}
 	if text := q.Get("min_percent"); text != "" {
 		selector.MinPercent, _ = strconv.ParseFloat(text, 64) // A failure gives an invalid percentage.

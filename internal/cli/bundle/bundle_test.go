@@ -127,7 +127,7 @@ var invalidSiteRows = map[string]string{
 
 func TestSitesAreValidated(t *testing.T) {
 	for rows, expected := range invalidSiteRows {
-		_, err := parseSites(strings.NewReader("name,address\n" + rows), true)
+		_, err := parseSites(strings.NewReader("name,address\n"+rows), true)
 		requireErrorText(t, err, expected)
 	}
 	requireErrorText(t, validateSites(testLayout.Voters, []system.Site{{Name: "a", Address: "127.0.0.1:1001"}}),

@@ -39,11 +39,12 @@ type Config struct {
 	FailureDomain string `yaml:"failure-domain,omitempty" group:"Peers:" help:"Nodes with the same label avoid each other as peers (default: the host of --address)."`
 	UplinkMbit    int    `yaml:"uplink-mbit,omitempty" group:"Peers:" help:"Capacity of the node's link in Mbit/s (default: 1000 for a voter, else 200)."`
 
-	Upstream  AddressList `yaml:"upstream,omitempty" group:"Upstream:" placeholder:"HOST:PORT" help:"HTTP listeners of the nodes to follow, as addresses or URLs, in order of preference. Each address of a name counts."`
-	TokenFile string      `yaml:"token-file,omitempty" group:"Upstream:" type:"path" placeholder:"FILE" help:"File that holds the token with which to follow. It is read again for each request."`
-	Name      string      `yaml:"name,omitempty" group:"Upstream:" help:"Name of this server (default: the host's)."`
-	TLSCA     string      `yaml:"tls-ca,omitempty" name:"tls-ca" group:"Upstream:" type:"path" placeholder:"FILE" help:"Authority of the upstreams' --tls-cert (default: the system's)."`
-	ClusterCA string      `yaml:"cluster-ca,omitempty" name:"cluster-ca" group:"Upstream:" type:"path" placeholder:"FILE" help:"The cluster's ca.pem, with which to verify the voters' signatures (default: the one that the upstream sends)."`
+	Upstream  AddressList   `yaml:"upstream,omitempty" group:"Upstream:" placeholder:"HOST:PORT" help:"HTTP listeners of the nodes to follow, as addresses or URLs, in order of preference. Each address of a name counts."`
+	TokenFile string        `yaml:"token-file,omitempty" group:"Upstream:" type:"path" placeholder:"FILE" help:"File that holds the token with which to follow. It is read again for each request."`
+	Name      string        `yaml:"name,omitempty" group:"Upstream:" help:"Name of this server (default: the host's)."`
+	Ephemeral time.Duration `yaml:"ephemeral,omitempty" group:"Upstream:" help:"How long checks such as --wait fail for this server after it has vanished (default: 5m)."`
+	TLSCA     string        `yaml:"tls-ca,omitempty" name:"tls-ca" group:"Upstream:" type:"path" placeholder:"FILE" help:"Authority of the upstreams' --tls-cert (default: the system's)."`
+	ClusterCA string        `yaml:"cluster-ca,omitempty" name:"cluster-ca" group:"Upstream:" type:"path" placeholder:"FILE" help:"The cluster's ca.pem, with which to verify the voters' signatures (default: the one that the upstream sends)."`
 
 	HTTP     string `yaml:"http,omitempty" name:"http" group:"Clients:" default:"127.0.0.1:7100" help:"Address of the HTTP API and the dashboard."`
 	TLSCert  string `yaml:"tls-cert,omitempty" name:"tls-cert" group:"Clients:" type:"path" placeholder:"FILE" help:"Certificate of the client listeners. Required on an address other than loopback."`

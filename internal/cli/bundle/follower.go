@@ -37,7 +37,9 @@ func (c *Config) BuildFollowerConfig() (config node.FollowerConfig, err error) {
 	case c.TokenFile == "":
 		return config, errors.New("token-file is not set; pass --token-file with the file that holds the token")
 	}
-	config = node.FollowerConfig{Name: c.Name, Upstreams: c.Upstream, AuthorityFile: c.ClusterCA}
+	config = node.FollowerConfig{
+		Name: c.Name, Upstreams: c.Upstream, AuthorityFile: c.ClusterCA, Ephemeral: c.Ephemeral,
+	}
 	if config.GetToken, err = FollowTokenFile(c.TokenFile); err == nil {
 		config.TLS, err = LoadClientTLS(c.TLSCA)
 	}

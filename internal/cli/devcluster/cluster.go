@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"os"
 	"path/filepath"
+	"slices"
 	"strings"
 	"sync"
 	"time"
@@ -15,6 +16,7 @@ import (
 
 	"github.com/hulvane/epilog/internal/base/fsutil"
 	"github.com/hulvane/epilog/internal/cli/bundle"
+	"github.com/hulvane/epilog/internal/model/peer"
 )
 
 // DescriptionFile is the name of a cluster's Description in its directory.
@@ -30,14 +32,16 @@ type Options struct {
 	// cluster, or to 5, 6 and 7100.
 	VoterCount, ReplicaCount *int
 	BasePort                 int
-	LogRetention             time.Duration
+	// FollowerCount, that of each replica, defaults to that of the last start, or to 0.
+	FollowerCount *int
+	LogRetention  time.Duration
 }
 
 // Description is the content of DescriptionFile.
 type Description struct {
 	Directory  string `json:"-"`
 	AdminToken string `json:"admin_token"`
-	// Nodes holds the voters, then the replicas.
+	// Nodes holds the voters, then the replicas, then the followers.
 	Nodes []*Node `json:"nodes"`
 }
 
@@ -71,13 +75,14 @@ func (d *Description) FindNode(name string) (*Node, error) {
 // SetIsolated cuts a node off from its peers, or reconnects it. Its client
 // listeners stay reachable. The node notices at its next poll of a file.
 func (d *Description) SetIsolated(name string, isolated bool) error {
-	if _, err := d.FindNode(name); err != nil {
+	node, err := d.FindNode(name)
+	if err != nil {
 		return err
 	}
 	if isolated {
-		return os.WriteFile(buildIsolationPath(d.Directory, name), nil, 0o600)
+		return os.WriteFile(buildIsolationPath(d.Directory, node), nil, 0o600)
 	}
-	return os.RemoveAll(buildIsolationPath(d.Directory, name))
+	return os.RemoveAll(buildIsolationPath(d.Directory, node))
 }
 
 // Cluster is a local cluster that this process started.
@@ -129,36 +134,60 @@ func (c *Cluster) prepareNodes(options *Options) error {
 		return err
 	}
 	if !exists {
-		if err := chosen.createDeployment(c.Directory); err != nil {
-			return err
-		}
+		err = chosen.createDeployment(c.Directory)
+	} else if options.FollowerCount != nil {
+		err = fsutil.WriteJSON(filepath.Join(BuildDeploymentPath(c.Directory), layoutFile), chosen, 0o600)
+	}
+	if err != nil {
+		return err
 	}
 	c.AdminToken, err = bundle.ReadAdminToken(BuildDeploymentPath(c.Directory))
 	return err
 }
 
+// splitFollowers returns the other nodes, and the followers.
+func (c *Cluster) splitFollowers() (others, followers []*Node) {
+	if index := slices.IndexFunc(c.Nodes, func(node *Node) bool { return node.Role == peer.Follower }); index >= 0 {
+		return c.Nodes[:index], c.Nodes[index:]
+	}
+	return c.Nodes, nil
+}
+
 func (c *Cluster) startNodes(ctx context.Context) error {
-	for _, node := range c.Nodes {
-		if err := errors.Join(c.SetIsolated(node.Name, false), node.Start()); err != nil {
-			return err
-		}
-	}
-	group, ctx := errgroup.WithContext(ctx)
-	for _, node := range c.Nodes {
-		group.Go(func() error { return node.WaitReady(ctx) })
-	}
-	if err := group.Wait(); err != nil {
+	others, followers := c.splitFollowers()
+	if err := c.startUntilReady(ctx, others); err != nil {
+		return err
+	} else if err := c.createJoinTokens(ctx, followers); err != nil {
+		return err
+	} else if err := c.startUntilReady(ctx, followers); err != nil {
 		return err
 	}
 	return fsutil.WriteJSON(filepath.Join(c.Directory, DescriptionFile), &c.Description, 0o600)
 }
 
+func (c *Cluster) startUntilReady(ctx context.Context, nodes []*Node) error {
+	for _, node := range nodes {
+		if err := errors.Join(c.SetIsolated(node.Name, false), node.Start()); err != nil {
+			return err
+		}
+	}
+	group, ctx := errgroup.WithContext(ctx)
+	for _, node := range nodes {
+		group.Go(func() error { return node.WaitReady(ctx) })
+	}
+	return group.Wait()
+}
+
 // Stop stops every node that this process started. The directory stays.
 func (c *Cluster) Stop() {
-	var group sync.WaitGroup
-	for _, node := range c.Nodes {
-		group.Go(node.Stop)
+	// A follower can leave its site only while its upstream runs.
+	others, followers := c.splitFollowers()
+	for _, nodes := range [][]*Node{followers, others} {
+		var group sync.WaitGroup
+		for _, node := range nodes {
+			group.Go(node.Stop)
+		}
+		group.Wait()
 	}
-	group.Wait()
 	c.lock.Close()
 }

@@ -8,6 +8,7 @@ import (
 	"net"
 	"os"
 	"path/filepath"
+	"slices"
 	"strings"
 
 	"github.com/hulvane/epilog/internal/base/fsutil"
@@ -34,11 +35,13 @@ const layoutFile = "layout.json"
 
 var regions = []string{"east", "central", "west"}
 
-// layout is what stays fixed for the life of a cluster.
+// layout, apart from FollowerCount, stays fixed for the life of a cluster.
 type layout struct {
 	VoterCount   int `json:"voters"`
 	ReplicaCount int `json:"replicas"`
 	BasePort     int `json:"base_port"`
+	// FollowerCount is that of each replica.
+	FollowerCount int `json:"followers,omitzero"`
 }
 
 // BuildDeploymentPath returns the directory of the authority and the bundles of
@@ -47,8 +50,11 @@ func BuildDeploymentPath(directory string) string { return filepath.Join(directo
 
 func buildDataPath(directory, name string) string { return filepath.Join(directory, "data", name) }
 
-func buildIsolationPath(directory, name string) string {
-	return filepath.Join(bundle.BuildPath(BuildDeploymentPath(directory), name), "isolated")
+func buildIsolationPath(directory string, node *Node) string {
+	if node.Role == peer.Follower { // It has no bundle.
+		return filepath.Join(BuildDeploymentPath(directory), node.Name+".isolated")
+	}
+	return filepath.Join(bundle.BuildPath(BuildDeploymentPath(directory), node.Name), "isolated")
 }
 
 func formatLoopback(port int) string { return fmt.Sprintf("127.0.0.1:%d", port) }
@@ -81,9 +87,16 @@ func (o *Options) chooseLayout() (chosen layout, exists bool, err error) {
 	}
 	chosen = layout{
 		*cmp.Or(o.VoterCount, &stored.VoterCount), *cmp.Or(o.ReplicaCount, &stored.ReplicaCount), stored.BasePort,
+		*cmp.Or(o.FollowerCount, &stored.FollowerCount),
 	}
 	basePort, nodeCount := cmp.Or(o.BasePort, stored.BasePort), chosen.VoterCount+chosen.ReplicaCount
+	nodeCount += chosen.ReplicaCount * min(chosen.FollowerCount, 1<<16)
+	stored.FollowerCount = chosen.FollowerCount // Followers are not in the log, so their number may change.
 	switch {
+	case chosen.FollowerCount < 0 || chosen.FollowerCount > 0 && chosen.ReplicaCount == 0:
+		return chosen, exists, fmt.Errorf(
+			"--followers is %d for each of %d replicas, expected 0, or more with a replica",
+			chosen.FollowerCount, chosen.ReplicaCount)
 	case exists && chosen != stored:
 		return chosen, true, fmt.Errorf(
 			"%s holds a cluster of %s and %s; omit --voters and --replicas to resume it, or choose "+
@@ -136,36 +149,43 @@ func (l *layout) createDeployment(directory string) error {
 func (o *Options) describeNodes(l layout) []*Node {
 	var nodes []*Node
 	for i, site := range l.listSites() {
-		port := cmp.Or(o.BasePort, l.BasePort) + i*PortsPerNode
-		node := &Node{
-			Name: site.Name, Role: peer.Replica, Peer: site.Address,
-			DataDirectory: buildDataPath(o.Directory, site.Name),
-			LogPath:       filepath.Join(o.Directory, "logs", site.Name+".log"),
-			HTTP:          formatLoopback(port), RESP: formatLoopback(port + 1), Etcd: formatLoopback(port + 2),
-		}
-		if i < l.VoterCount {
-			node.Role = peer.Voter
-		}
-		node.Command = []string{
-			o.Executable, string(node.Role),
+		node := o.describeNode(site.Name, cmp.Or(o.BasePort, l.BasePort)+i*PortsPerNode)
+		node.Role, node.Peer = peer.Replica, site.Address
+		flags := []string{
 			"--config", filepath.Join(bundle.BuildPath(BuildDeploymentPath(o.Directory), site.Name), bundle.ConfigFile),
-			"--data-dir", node.DataDirectory, "--http", node.HTTP, "--resp", node.RESP, "--etcd", node.Etcd,
-			"--anonymous-read", bundle.AllPrefixes,
-			"--isolation-file", buildIsolationPath(o.Directory, site.Name),
 			// The defaults assume wide-area links; loopback is far faster.
 			"--uplink-mbit", "8000",
 		}
-		if node.Role == peer.Voter {
-			node.Command = append(node.Command, "--max-log-mbit", "192", "--max-keys-per-second", "300000")
+		if i < l.VoterCount {
+			node.Role, flags = peer.Voter, append(flags, "--max-log-mbit", "192", "--max-keys-per-second", "300000")
 		} else {
-			node.Command = append(node.Command, "--etcd-mode", "cache")
+			flags = append(flags, "--etcd-mode", "cache")
 		}
-		if o.LogRetention != 0 {
-			node.Command = append(node.Command, "--log-retention", o.LogRetention.String())
-		}
+		node.Command = o.buildCommand(node, flags...)
 		nodes = append(nodes, node)
 	}
-	return nodes
+	return append(nodes, o.describeFollowers(l, nodes)...)
+}
+
+// describeNode returns a node without a role and a command, whose listeners start at port.
+func (o *Options) describeNode(name string, port int) *Node {
+	return &Node{
+		Name: name, DataDirectory: buildDataPath(o.Directory, name),
+		LogPath: filepath.Join(o.Directory, "logs", name+".log"),
+		HTTP:    formatLoopback(port), RESP: formatLoopback(port + 1), Etcd: formatLoopback(port + 2),
+	}
+}
+
+// buildCommand adds the flags of every role to roleFlags.
+func (o *Options) buildCommand(node *Node, roleFlags ...string) []string {
+	command := slices.Concat([]string{o.Executable, string(node.Role)}, roleFlags, []string{
+		"--data-dir", node.DataDirectory, "--http", node.HTTP, "--resp", node.RESP, "--etcd", node.Etcd,
+		"--anonymous-read", bundle.AllPrefixes, "--isolation-file", buildIsolationPath(o.Directory, node),
+	})
+	if o.LogRetention != 0 {
+		command = append(command, "--log-retention", o.LogRetention.String())
+	}
+	return command
 }
 
 // checkPortsFree fails if another process serves a client address of nodes. Its

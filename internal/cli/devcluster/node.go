@@ -29,10 +29,12 @@ const (
 // Node is one node of a local cluster. Only the process that called Start can
 // control it; one read from cluster.json is a description.
 type Node struct {
-	Name          string    `json:"name"`
-	Role          peer.Role `json:"role"`
-	PID           int       `json:"pid"`
-	DataDirectory string    `json:"data_dir"`
+	Name string    `json:"name"`
+	Role peer.Role `json:"role"`
+	// Site is set for a follower.
+	Site          string `json:"site,omitempty"`
+	PID           int    `json:"pid"`
+	DataDirectory string `json:"data_dir"`
 	// Command starts the node from any working directory.
 	Command []string `json:"command"`
 	HTTP    string   `json:"http"`

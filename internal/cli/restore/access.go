@@ -112,11 +112,12 @@ func (s *AccessState) collectRecord(space kv.Space, item kv.Item) error {
 	case system.Sites.Contains(item.Key):
 		site, err := system.Sites.Decode(item)
 		s.revokedBefore.AddRevocation(site.Name, site.RevokedBefore)
-		if site.Retired {
+		switch {
+		case site.Retired:
 			s.retiredSites = append(s.retiredSites, site)
-		} else if site.IsFollower {
+		case site.IsFollower:
 			s.followerSites = append(s.followerSites, site)
-		} else {
+		default:
 			s.sites = append(s.sites, site)
 		}
 		return err

@@ -32,10 +32,15 @@ interface NodeStatus {
 
 interface Site {
   name: string;
-  role: "voter" | "replica";
+  role: "voter" | "replica" | "follower";
+  site?: string;
   region?: string;
   address: string;
-  state: "current" | "behind" | "unreachable" | "unknown";
+  state: "current" | "behind" | "unreachable" | "unknown" | "expired";
+  follower_count?: number;
+  current_follower_count?: number;
+  follower_problem?: string;
+  followers?: Site[];
   reason?: string;
   maintenance?: boolean;
   maintenance_note?: Note;

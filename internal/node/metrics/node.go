@@ -63,6 +63,10 @@ func writeLocalState(
 	writeService(w, nodeService.Stats())
 	writeStore(w, stored)
 	w.addGauge("follower_streams", "Followers that take the log from this node.", float64(source.StreamCount))
+	registeredCount, silentCount := nodeService.CountFollowers()
+	w.addGauge("followers_registered", "Followers that report to this node, directly or through others.",
+		float64(registeredCount))
+	w.addGauge("followers_silent", "Those of them from which it has no report of the last 10 s.", float64(silentCount))
 	w.addCounter("follower_sent_bytes_total", "Bytes of log and snapshots sent to followers.", source.SentBytes)
 }
 

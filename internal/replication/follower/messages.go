@@ -1,6 +1,7 @@
 package follower
 
 import (
+	"encoding/json"
 	"time"
 
 	"github.com/hulvane/epilog/internal/model/block"
@@ -25,6 +26,8 @@ const (
 	// MethodLeader carries a call of package forward, and MethodFleet a query about other nodes.
 	MethodLeader = "leader"
 	MethodFleet  = "fleet"
+	// MethodRenderers asks which renderers were registered at an earlier process of a follower.
+	MethodRenderers = "renderers"
 )
 
 // PollRequest is a follower's report on itself.
@@ -33,6 +36,8 @@ type PollRequest struct {
 	Head block.Position `json:"head"`
 	// IsStandby is set if the follower takes its stream from another upstream, or has none.
 	IsStandby bool `json:"is_standby,omitzero"`
+	// Servers describes the follower and those below it, in the encoding of the registry.
+	Servers []byte `json:"servers,omitempty"`
 	// CheckpointAfter passes on the need of a follower further down for a checkpoint beyond that sequence.
 	CheckpointAfter *uint64 `json:"checkpoint_after,omitzero"`
 }
@@ -44,6 +49,8 @@ type Status struct {
 	Head      block.Position `json:"head"`
 	// Staleness bounds how long ago Head was the newest committed state. It is nil if there is no bound.
 	Staleness *time.Duration `json:"staleness_ns"`
+	// DigestRequests, in the answer to a poll, is what the registry asks of the servers of that poll.
+	DigestRequests json.RawMessage `json:"digest_requests,omitempty"`
 }
 
 // Hello describes the cluster whose log follows.

@@ -49,6 +49,8 @@ type Config struct {
 	OnContradiction func()
 	// CompletePoll, if set, adds to each report.
 	CompletePoll func(*PollRequest)
+	// OnPollResponse, if set, sees the answer to each poll. It must not block.
+	OnPollResponse func(*Status)
 	// Proxy defaults to the environment's, and Resolve to the system's resolver.
 	Proxy   func(*http.Request) (*url.URL, error)
 	Resolve func(ctx context.Context, host string) ([]netip.Addr, error)
@@ -196,6 +198,9 @@ func (r *Runner) sendPoll(
 		// A NAT that has forgotten this connection has forgotten the idle ones too, and each would cost a timeout.
 		to.transport.CloseIdleConnections()
 	}
+	if err == nil && r.config.OnPollResponse != nil {
+		r.config.OnPollResponse(&status)
+	}
 
 	r.mutex.Lock()
 	defer r.mutex.Unlock()
@@ -265,6 +270,22 @@ func (r *Runner) PollNow() {
 
 // RequestCheckpoint is SourceConfig.RequestCheckpoint on a follower. If the poll is lost, its cause repeats it.
 func (r *Runner) RequestCheckpoint(sequence uint64) { r.checkpointAfter.Store(&sequence) }
+
+// SendLastPoll sends request to every upstream, and ignores the outcomes. It works after Run has returned.
+func (r *Runner) SendLastPoll(ctx context.Context, request *PollRequest) {
+	payload, _ := json.Marshal(request) // It holds plain fields only.
+	r.mutex.Lock()
+	endpoints := slices.Clone(r.endpoints)
+	r.mutex.Unlock()
+	var polls sync.WaitGroup
+	for _, to := range endpoints {
+		polls.Go(func() {
+			_, _ = r.exchangeFrame(ctx, to, MethodPoll, payload, 0, FrameStatus)
+			to.transport.CloseIdleConnections()
+		})
+	}
+	polls.Wait()
+}
 
 // SetIsolated makes all traffic with the upstreams fail, or work again.
 func (r *Runner) SetIsolated(isIsolated bool) { r.isIsolated.Store(isIsolated) }

@@ -2,6 +2,7 @@ package follower
 
 import (
 	"context"
+	"encoding/json"
 	"errors"
 	"io"
 	"slices"
@@ -117,11 +118,16 @@ func (s *Source) WriteStatus(output io.Writer) error {
 }
 
 // ServePoll answers MethodPoll.
-func (s *Source) ServePoll(request *PollRequest, output io.Writer) error {
+func (s *Source) ServePoll(request *PollRequest, digestRequests json.RawMessage, output io.Writer) error {
 	if request.CheckpointAfter != nil && s.config.RequestCheckpoint != nil {
 		s.config.RequestCheckpoint(*request.CheckpointAfter)
 	}
-	return s.WriteStatus(output)
+	status, err := s.GetStatus()
+	if err != nil {
+		return err
+	}
+	status.DigestRequests = digestRequests
+	return WriteJSONFrame(output, FrameStatus, status)
 }
 
 // startResponse counts a response until finish is called, which it must be even after an error.

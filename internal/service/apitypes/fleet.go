@@ -12,12 +12,17 @@ const (
 	SiteUnreachable SiteState = "unreachable"
 	// SiteUnknown replaces SiteUnreachable while the asked node is itself cut off.
 	SiteUnknown SiteState = "unknown"
+	// SiteExpired is for a follower that was silent for its timeout. No check covers it.
+	SiteExpired SiteState = "expired"
 )
 
-// SiteStatus is what the asked node knows of one site or voter.
+// SiteStatus is what the asked node knows of one voter, roster entry or follower. A site of only followers has
+// the Role "follower", and the Report of its stalest server.
 type SiteStatus struct {
-	Name    string    `json:"name"`
-	Role    string    `json:"role"`
+	Name string `json:"name"`
+	Role string `json:"role"`
+	// Site is the label of that name, which several replicas may share.
+	Site    string    `json:"site,omitempty"`
 	Region  string    `json:"region,omitempty"`
 	Address string    `json:"address"`
 	State   SiteState `json:"state"`
@@ -44,6 +49,20 @@ type SiteStatus struct {
 	Report      *Status `json:"report,omitempty"`
 	// MembershipHint is SWIM's opinion, "alive" or "dead". It never affects State.
 	MembershipHint string `json:"membership_hint,omitempty"`
+	// One entry of each site answers for its followers. The counts omit those that have expired.
+	FollowerCount        int `json:"follower_count,omitzero"`
+	CurrentFollowerCount int `json:"current_follower_count,omitzero"`
+	// FollowerProblem is empty if the followers are known and all are current.
+	FollowerProblem string `json:"follower_problem,omitempty"`
+	// Followers omits those that are current and have no alarm, unless the request names sites.
+	Followers []SiteStatus `json:"followers,omitempty"`
+	// ExpiresInMs is how much longer checks cover a follower that is unreachable.
+	ExpiresInMs int64 `json:"expires_in_ms,omitzero"`
+}
+
+// IsHealthy reports whether the node itself is current, and reports no alarm.
+func (s *SiteStatus) IsHealthy() bool {
+	return s.State == SiteCurrent && len(s.Report.Alarms) == 0 && s.Report.Disk.Error == ""
 }
 
 // HasAnswered reports whether Report describes the site as it is now.
@@ -85,6 +104,9 @@ type WaitResult struct {
 	SiteCount    int  `json:"site_count"`
 	NeededCount  int  `json:"needed_count"`
 	ReachedCount int  `json:"reached_count"`
+	// A node counts only together with the followers for which it answers, of which ReachedFollowerCount have Index.
+	FollowerCount        int `json:"follower_count,omitzero"`
+	ReachedFollowerCount int `json:"reached_follower_count,omitzero"`
 	// RenderFailureCount counts the nodes at which a renderer has failed on Index.
 	RenderFailureCount int `json:"render_failure_count,omitzero"`
 	// UnprobedCount counts the nodes with an awaited renderer that does not ask its proxy what it serves.
@@ -123,8 +145,11 @@ type SiteDigest struct {
 	Verdict  Verdict `json:"verdict"`
 	Digest   string  `json:"digest,omitempty"`
 	KeyCount uint64  `json:"key_count"`
-	// Reason explains a verdict without a Digest.
+	// Reason explains a verdict without a Digest, or one that is due to followers.
 	Reason string `json:"reason,omitempty"`
+	// Verdict covers FollowerCount followers. Followers lists those that are not equal.
+	FollowerCount int          `json:"follower_count,omitzero"`
+	Followers     []SiteDigest `json:"followers,omitempty"`
 }
 
 // VerifyResult is the response of POST /v1/fleet/verify.

@@ -14,9 +14,10 @@ var ErrNothingSelected = errcode.New(errcode.InvalidRequest,
 // SiteSelector says which nodes must pass a check. The zero value requires every
 // voter, and every site that is not in maintenance.
 type SiteSelector struct {
-	// Sites and Regions, unless both are empty, select the nodes that either lists.
+	// Sites and Regions, unless both are empty, select the nodes that either lists. A name in Sites is that of a
+	// node, or the label "site".
 	Sites, Regions []string
-	// Role, if set, narrows the selection to "voter" or "replica".
+	// Role, if set, narrows the selection to "voter", "replica" or "follower", a site of only followers.
 	Role string
 	// MinPercent is the share of the selected nodes that must pass. 0 means 100.
 	MinPercent float64

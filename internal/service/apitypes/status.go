@@ -53,8 +53,11 @@ type Status struct {
 	IsVoting   bool `json:"is_voting,omitzero"`
 	// Renderers lists the `epilog render` processes that report to the node.
 	Renderers []Renderer `json:"renderers,omitempty"`
-	// RenderersIncomplete is set until a node with a new data directory has got its renderers from the voters.
+	// RenderersIncomplete is set until a node with a new data directory has got its registry, its renderers
+	// and its followers, from the voters or its upstream.
 	RenderersIncomplete bool `json:"renderers_incomplete,omitzero"`
+	// EncodedFollowers holds the node's followers, in a report to another node only.
+	EncodedFollowers []byte `json:"-"`
 	// LogFormat is the newest version of the log's format that the node reads.
 	LogFormat int `json:"log_format,omitzero"`
 	// Admission is set on the leader of a cluster with sites.

@@ -6,6 +6,8 @@
 // cannot be called by most nodes, so Fleet.Run keeps each site in contact with two
 // voters, which relay calls to it.
 //
+// Nobody calls a follower. The nodes to which it reports include it in their own reports; see census.
+//
 // Invariants:
 //   - Only a recent report of the site itself makes it current, or counts it as
 //     having an index. SWIM's opinion never does.

@@ -1,6 +1,7 @@
 package fleet
 
 import (
+	"cmp"
 	"context"
 	"net/netip"
 	"sync"
@@ -10,6 +11,7 @@ import (
 
 	"github.com/hulvane/epilog/internal/model/system"
 	"github.com/hulvane/epilog/internal/service/apitypes"
+	"github.com/hulvane/epilog/internal/service/registry"
 	"github.com/hulvane/epilog/internal/store"
 	"github.com/hulvane/epilog/internal/transport"
 )
@@ -42,8 +44,10 @@ type Config struct {
 	Liveness func() map[string]bool
 	// ListVoters, if set, returns the voters even while the store has no roster.
 	ListVoters func() []system.Site
-	// RendererDirectory, on a voter, holds a copy of each other node's registered renderers.
-	RendererDirectory string
+	// CopyDirectory, on a voter, holds a copy of each other node's registry.
+	CopyDirectory string
+	// Followers, if set, is the followers of the local node.
+	Followers *registry.Table
 }
 
 // Fleet is both sides of the protocol. It is safe for concurrent use.
@@ -60,18 +64,24 @@ type Fleet struct {
 	// countHandshakes returns how many sessions the node has opened.
 	countHandshakes func() uint64
 
-	// copyMutex guards the files of Config.RendererDirectory.
-	copyMutex sync.Mutex
+	// copyMutex guards the files of Config.CopyDirectory, and heldCopies, which is nil until they were read.
+	copyMutex  sync.Mutex
+	heldCopies map[string]heldCopy
 
 	// mutex guards the fields below and the mutable fields of each site.
 	mutex  sync.Mutex
 	roster *roster
+	// directory is nil until it was first fetched.
+	directory                               *directory
+	isFetchingDirectory                     bool
+	directoryFailedAt, nextDirectoryFetchAt time.Time
 	// verifications holds those in progress, by the names of their sites.
 	verifications map[string]*verification
 }
 
 // New returns a Fleet that already answers other nodes' calls.
 func New(config Config) *Fleet {
+	config.Followers = cmp.Or(config.Followers, &registry.Table{})
 	f := &Fleet{
 		config: config, limiter: rate.NewLimiter(callsPerSecond, callBurst),
 		unanswered: make(chan struct{}, maxUnansweredCalls), roster: &roster{},

@@ -289,7 +289,8 @@ func TestVerifyCoversTheIndexAtItsOwnStart(t *testing.T) {
 	for _, applied := range []*block.Block{first, second} {
 		f.applyBlock(applied, f.nodes[0])
 		// Each run waits for node-1, which lacks its index.
-		if run, err := f.nodes[0].joinVerification(current.sites); err != nil || run.index != applied.Index {
+		if run, err := f.nodes[0].joinVerification(current, &selection{required: current.sites}); err != nil ||
+			run.index != applied.Index {
 			t.Fatalf("joined a run at index %d with error %v, expected index %d", run.index, err, applied.Index)
 		}
 	}

@@ -70,11 +70,13 @@ var digestedTables = []kv.Range{
 }
 
 // appendDigest waits for the repair of any damage that it meets, which it may be the first to find.
-func (p *pastReader) appendDigest(ctx context.Context, response []byte, index uint64) ([]byte, error) {
+func (p *pastReader) appendDigest(
+	ctx context.Context, response []byte, index uint64, prefixes []string,
+) ([]byte, error) {
 	repairContext, cancel := context.WithTimeout(ctx, repairTimeout)
 	defer cancel()
 	for {
-		extended, err := p.hashState(ctx, response, index)
+		extended, err := p.hashState(ctx, response, index, prefixes)
 		if !errors.Is(err, store.ErrCorrupt) || !p.waitForRepair(repairContext) {
 			return extended, err
 		}
@@ -91,20 +93,27 @@ func (p *pastReader) waitForRepair(ctx context.Context) bool {
 	return false
 }
 
-// hashState hashes every user key and digestedTables, with values and metadata.
-func (p *pastReader) hashState(ctx context.Context, response []byte, index uint64) ([]byte, error) {
+// hashState hashes every user key and digestedTables, with values and metadata. Unless prefixes is nil, it hashes
+// only the user keys under them, which is what a scoped follower has in common with a voter.
+func (p *pastReader) hashState(ctx context.Context, response []byte, index uint64, prefixes []string) ([]byte, error) {
 	const cancellationCheckInterval = 4096
 	hash, keyCount := sha256.New(), uint64(0)
+	userRanges, tables := system.Grant{{}}, digestedTables
+	if prefixes != nil {
+		userRanges, tables = (&system.Token{ReadPrefixes: prefixes}).ReadGrant(), nil
+	}
 	err := p.readState(ctx, index, kv.Range{}, func(view *store.View) {
 		output := bufio.NewWriterSize(hash, 64<<10)
-		for item := range view.Scan(kv.User, kv.Range{}) {
-			keyCount++
-			if keyCount%cancellationCheckInterval == 0 && ctx.Err() != nil {
-				break
+		for _, keys := range userRanges {
+			for item := range view.Scan(kv.User, keys) {
+				keyCount++
+				if keyCount%cancellationCheckInterval == 0 && ctx.Err() != nil {
+					break
+				}
+				_, _ = output.Write(appendItem(output.AvailableBuffer(), &item)) // Writing to a hash never fails.
 			}
-			_, _ = output.Write(appendItem(output.AvailableBuffer(), &item)) // Writing to a hash never fails.
 		}
-		for _, table := range digestedTables {
+		for _, table := range tables {
 			for item := range view.Scan(kv.System, table) {
 				if index > block.Origin.Index { // The genesis records take no index either.
 					_, _ = output.Write(appendItem(output.AvailableBuffer(), &item))

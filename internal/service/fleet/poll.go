@@ -7,7 +7,9 @@ import (
 	"time"
 
 	"github.com/hulvane/epilog/internal/base/syncutil"
+	"github.com/hulvane/epilog/internal/model/peer"
 	"github.com/hulvane/epilog/internal/service/apitypes"
+	"github.com/hulvane/epilog/internal/service/registry"
 )
 
 const (
@@ -30,6 +32,8 @@ const (
 type observation struct {
 	// report is the last one received, or nil. It is immutable.
 	report *apitypes.Status
+	// followers came with report. It is immutable.
+	followers []registry.Follower
 	// reportedAt is no later than the moment at which the site built report. It
 	// comes from the local monotonic clock, so the age is never understated.
 	reportedAt time.Time
@@ -67,6 +71,8 @@ type site struct {
 	// changed is closed and replaced at the end of each poll.
 	changed   chan struct{}
 	isPolling bool
+	// polledAt is when the last poll ended.
+	polledAt time.Time
 	// Polls repeat until the site reports awaitedIndex, or awaitedUntil passes.
 	awaitedIndex uint64
 	awaitedUntil time.Time
@@ -81,7 +87,7 @@ func (s *site) getAwaitedIndexLocked() uint64 {
 }
 
 func (f *Fleet) startPollLocked(target *site) {
-	if target.isPolling || !f.addTaskLocked() {
+	if target.isPolling || target.role == peer.Follower || !f.addTaskLocked() {
 		return
 	}
 	target.isPolling = true
@@ -121,6 +127,11 @@ func (f *Fleet) pollOnce(target *site) (nextPollAt time.Time, shouldRepeat bool)
 	if err == nil {
 		result, err = decodeReport(response, sentAt)
 	}
+	if err == nil {
+		result.followers, err = DecodeFollowers(result.report.EncodedFollowers, result.reportedAt)
+		result.report.EncodedFollowers = nil
+		markCopied(result.followers, result.reportedAt)
+	}
 	if err != nil || result.report.AppliedIndex < index {
 		nextPollAt = sentAt.Add(minPollInterval)
 	}
@@ -135,6 +146,7 @@ func (f *Fleet) pollOnce(target *site) (nextPollAt time.Time, shouldRepeat bool)
 			target.awaitedIndex = 0
 		}
 	}
+	target.polledAt = time.Now()
 	close(target.changed)
 	target.changed, target.isPolling = make(chan struct{}),
 		target.getAwaitedIndexLocked() != 0 && f.lifetime.Err() == nil

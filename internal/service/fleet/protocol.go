@@ -2,6 +2,7 @@ package fleet
 
 import (
 	"context"
+	"encoding/json"
 	"errors"
 	"time"
 
@@ -29,14 +30,22 @@ const (
 	methodCheckToken
 	// methodLineage returns the system.Lineage as JSON, if the history is at least index, and the index at least limit.
 	methodLineage
-	// methodLoadRenderers returns the caller's copy of its registered renderers, which methodStoreRenderers replaces.
-	methodLoadRenderers
-	methodStoreRenderers
+	// methodLoadCopy returns the caller's copy of its registry, which methodStoreCopy replaces.
+	methodLoadCopy
+	methodStoreCopy
 	// methodContacts returns how long ago the responder last heard from each site.
 	methodContacts
 	// methodScanValues is methodScan with the owner of each item, and with hidden values.
 	methodScanValues
+	// methodDirectory returns a voter's hostRecords, with the followers of the hosts in content.
+	methodDirectory
+	// methodFollowerDigests returns the digests at index of the followers in content.
+	methodFollowerDigests
+	// methodScopeDigest is methodDigest for the user keys under the prefixes in content.
+	methodScopeDigest
 )
+
+func (m method) hasContent() bool { return m == methodStoreCopy || m >= methodDirectory }
 
 type request struct {
 	method       method
@@ -45,7 +54,7 @@ type request struct {
 	secretHash   string
 	// relayTo, if set, names the site to which the receiver passes the request.
 	relayTo string
-	// content is encoded only for methodStoreRenderers.
+	// content is encoded only if the method hasContent.
 	content []byte
 }
 
@@ -53,7 +62,7 @@ func encodeRequest(r request) []byte {
 	buffer := wire.AppendUvarints([]byte{formatVersion, byte(r.method)}, r.index, r.limit)
 	buffer = wire.AppendBytes(wire.AppendBytes(buffer, r.keys.Start), r.keys.End)
 	buffer = wire.AppendBytes(wire.AppendBytes(buffer, r.secretHash), r.relayTo)
-	if r.method == methodStoreRenderers {
+	if r.method.hasContent() {
 		buffer = wire.AppendBytes(buffer, r.content)
 	}
 	return buffer
@@ -65,10 +74,10 @@ func decodeRequest(encoded []byte) (request, error) {
 		reader.Failf("format version %d, expected %d", version, formatVersion)
 	}
 	decoded := request{
-		method: method(reader.Enum(byte(methodScanValues))), index: reader.Uvarint(), limit: reader.Uvarint(),
+		method: method(reader.Enum(byte(methodScopeDigest))), index: reader.Uvarint(), limit: reader.Uvarint(),
 		keys: kv.Range{Start: reader.Bytes(), End: reader.Bytes()}, secretHash: reader.Text(), relayTo: reader.Text(),
 	}
-	if decoded.method == methodStoreRenderers {
+	if decoded.method.hasContent() {
 		decoded.content = reader.Bytes()
 	}
 	return decoded, reader.Finish()
@@ -92,7 +101,7 @@ func (f *Fleet) handleCall(ctx context.Context, caller transport.Identity, encod
 
 	f.recordContact(caller.Name, time.Now())
 	response := wire.AppendBytes(nil, f.config.Name)
-	if decoded.method == methodLoadRenderers || decoded.method == methodStoreRenderers {
+	if decoded.method == methodLoadCopy || decoded.method == methodStoreCopy {
 		return f.serveCopy(response, caller.Name, decoded) // A relay would pass for the owner.
 	} else if decoded.relayTo != "" {
 		return f.relayRequest(ctx, decoded)
@@ -101,7 +110,17 @@ func (f *Fleet) handleCall(ctx context.Context, caller transport.Identity, encod
 	case methodStatus:
 		return f.appendStatus(ctx, response, decoded.index), nil
 	case methodDigest:
-		return f.appendDigest(ctx, response, decoded.index)
+		return f.past.appendCheckedDigest(ctx, response, decoded.index, nil, f.config.Status)
+	case methodScopeDigest:
+		var prefixes []string
+		if err := json.Unmarshal(decoded.content, &prefixes); err != nil {
+			return nil, errcode.New(errcode.InvalidRequest, "decode the prefixes of a digest: %v", err)
+		}
+		return f.past.appendCheckedDigest(ctx, response, decoded.index, prefixes, f.config.Status)
+	case methodFollowerDigests:
+		return f.appendFollowerDigests(ctx, response, decoded)
+	case methodDirectory:
+		return f.appendDirectory(response, decoded.content)
 	case methodLineage:
 		return f.appendLineage(response, decoded.index, decoded.limit)
 	case methodContacts:
@@ -117,16 +136,18 @@ func (f *Fleet) handleCall(ctx context.Context, caller transport.Identity, encod
 
 var errClosed = errcode.New(errcode.NotReady, "the node is shutting down")
 
-// appendDigest fails if the node is not ready. The message is apitypes.ReasonDiverged if it will stay so.
-func (f *Fleet) appendDigest(ctx context.Context, response []byte, index uint64) (_ []byte, err error) {
-	status := f.config.Status()
+// appendCheckedDigest fails if the node is not ready. The message is apitypes.ReasonDiverged if it will stay so.
+func (p *pastReader) appendCheckedDigest(
+	ctx context.Context, response []byte, index uint64, prefixes []string, getStatus func() apitypes.Status,
+) (_ []byte, err error) {
+	status := getStatus()
 	// A diverged node reaches no further index, unless a later history replaces its state.
 	if status.NotReadyReason != apitypes.ReasonDiverged || status.KnownHistory > status.History {
-		if response, err = f.past.appendDigest(ctx, response, index); err != nil {
+		if response, err = p.appendDigest(ctx, response, index, prefixes); err != nil {
 			return nil, err
 		}
 		// A diverged node can equal the cluster at the index, and hold other writes after it.
-		status = f.config.Status()
+		status = getStatus()
 	}
 	switch {
 	case status.Ready:
@@ -142,7 +163,10 @@ func (f *Fleet) appendStatus(ctx context.Context, response []byte, index uint64)
 	ctx, cancel := context.WithTimeout(ctx, maxHold)
 	defer cancel()
 	_ = f.config.Store.WaitIndex(ctx, index) // The report shows whether index was reached.
-	return appendReport(response, time.Since(start), f.config.Status())
+	// The status comes first: once it says that the registry is complete, the list is.
+	status, now := f.config.Status(), time.Now()
+	status.EncodedFollowers = EncodeFollowers(f.config.Followers.ListFollowers(now), now)
+	return appendReport(response, now.Sub(start), status)
 }
 
 // describeFailure returns the reason that an operator sees for a failed call.

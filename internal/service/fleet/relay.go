@@ -41,6 +41,7 @@ func (f *Fleet) Run(ctx context.Context) error {
 		}
 		f.contactRelays(ctx, current) // A voter needs no relay, but these calls also date its outages.
 		f.recordLiveness(current)
+		f.pruneCopies(time.Now())
 		pause = contactInterval - rand.N(contactInterval/5)
 	}
 	return nil

@@ -55,6 +55,8 @@ func codeReport(c *codec, s *apitypes.Status) {
 	for i := range min(len(s.Renderers), maxListLength) {
 		codeFlags(c, &s.Renderers[i].IsProbed)
 	}
+	codeTexts(c, &s.EncodedFollowers)
+	codeList(c, &s.Prefixes, func(prefix *string) { codeTexts(c, prefix) })
 }
 
 // appendReport encodes status, which a site built after holding a poll for held.

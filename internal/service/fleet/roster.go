@@ -17,13 +17,15 @@ import (
 type roster struct {
 	fingerprint uint64
 	voterSet    system.VoterSet
-	// sites holds the voters, then the replicas, each ordered by name.
+	// sites holds the voters, then the replicas and the sites of followers, each ordered by name.
 	sites       []*site
 	sitesByName map[string]*site
 	// voters is the start of sites.
 	voters []*site
 	// maintenanceNotes has the name of each site in maintenance.
 	maintenanceNotes map[string]system.Note
+	// isJoinable has the name of each site that has a join token, or only followers.
+	isJoinable map[string]bool
 }
 
 // selection is the sites that an apitypes.SiteSelector matches, in roster order.
@@ -32,13 +34,18 @@ type selection struct {
 	// required is matched without the sites that maintenance exempts, which are in exemptNames.
 	required    []*site
 	exemptNames []string
+	// wholeSites has the sites that are selected with their followers. Naming only a second replica selects none.
+	wholeSites map[string]bool
 }
 
 // selectSites fails if selector names a site or a region that r lacks.
 func (r *roster) selectSites(selector apitypes.SiteSelector) (selected selection, err error) {
 	isSiteKnown, isRegionKnown := map[string]bool{}, map[string]bool{}
+	selected.wholeSites = map[string]bool{}
 	for _, s := range r.sites {
-		if !selector.Matches(s.name, s.region, string(s.role)) {
+		if selector.Matches(s.siteName, s.region, string(s.role)) {
+			selected.wholeSites[s.siteName], isSiteKnown[s.siteName] = true, true
+		} else if !selector.Matches(s.name, s.region, string(s.role)) {
 			continue
 		}
 		selected.matched, isSiteKnown[s.name], isRegionKnown[s.region] = append(selected.matched, s), true, true
@@ -76,8 +83,8 @@ func (f *Fleet) loadSelection(selector apitypes.SiteSelector) (*roster, selectio
 
 // enrolment is the part of a site that the log defines.
 type enrolment struct {
-	name, region, address string
-	role                  peer.Role
+	name, siteName, region, address string
+	role                            peer.Role
 }
 
 // loadRoster returns the roster of the current state, which is never empty.
@@ -103,7 +110,7 @@ func (f *Fleet) loadRoster() (*roster, error) {
 // fingerprintRoster detects a change at a small fraction of the cost of decoding.
 func fingerprintRoster(state kv.Reader) uint64 {
 	digest := xxhash.New()
-	for _, keys := range []kv.Range{system.VoterSets.Range(), system.Sites.Range()} {
+	for _, keys := range []kv.Range{system.VoterSets.Range(), system.Sites.Range(), system.Tokens.Range()} {
 		for item := range state.Scan(kv.System, keys) {
 			_, _ = digest.Write(item.Value) // Writing to a hash never fails.
 		}
@@ -121,13 +128,21 @@ func decodeRoster(state kv.Reader, previous *roster) (*roster, error) {
 	}
 	decoded := &roster{
 		voterSet: voterSet, maintenanceNotes: map[string]system.Note{}, sitesByName: map[string]*site{},
+		isJoinable: map[string]bool{},
+	}
+	tokens, tokenErr := system.Tokens.List(state)
+	for _, token := range tokens {
+		decoded.isJoinable[token.Join] = true
 	}
 	addSites := func(records []system.Site, role peer.Role) {
 		for _, record := range records {
-			if record.Retired || record.IsFollower || decoded.sitesByName[record.Name] != nil {
+			if record.Retired || decoded.sitesByName[record.Name] != nil {
 				continue
 			}
-			key := enrolment{record.Name, record.Region, record.Address, role}
+			key := enrolment{record.Name, record.GetSiteName(), record.Region, record.Address, role}
+			if record.IsFollower {
+				key.role, decoded.isJoinable[record.Name] = peer.Follower, true
+			}
 			if record.Maintenance {
 				decoded.maintenanceNotes[record.Name] = record.MaintenanceNote
 			}
@@ -141,5 +156,5 @@ func decodeRoster(state kv.Reader, previous *roster) (*roster, error) {
 	addSites(voterSet.Voters, peer.Voter)
 	decoded.voters = slices.Clone(decoded.sites)
 	addSites(records, peer.Replica)
-	return decoded, cmp.Or(voterErr, err)
+	return decoded, cmp.Or(voterErr, err, tokenErr)
 }

@@ -11,6 +11,7 @@ import (
 	"github.com/hulvane/epilog/internal/model/peer"
 	"github.com/hulvane/epilog/internal/model/system"
 	"github.com/hulvane/epilog/internal/service/apitypes"
+	"github.com/hulvane/epilog/internal/service/registry"
 )
 
 const (
@@ -51,10 +52,17 @@ func (f *Fleet) GetStatus(ctx context.Context, query apitypes.StatusQuery) (apit
 		oldest = oldest.Add(-reportReuse - current.getSweepDuration())
 	}
 	finishVoterPolls := f.keepPolling(ctx, current.voters)
+	censusQuery := selected.newCensusQuery(current, selected.matched,
+		func(madeAt time.Time, _ uint64) bool { return !madeAt.Before(oldest) })
+	f.takeCensus(censusQuery) // It starts the fetch of the directory beside the polls.
 	f.pollSites(ctx, mergeSites(current.voters, selected.matched), oldest)
+	var followers *census
+	f.completeCensus(ctx, censusQuery, func(taken *census) { followers = taken })
 	finishVoterPolls()
 	hasSilentSite := false
-	f.visitSites(selected.matched, func(s *site) { hasSilentSite = hasSilentSite || !s.isRecent(oldest) })
+	f.visitSites(selected.matched, func(s *site) {
+		hasSilentSite = hasSilentSite || s.role != peer.Follower && !s.isRecent(oldest)
+	})
 	if hasSilentSite {
 		f.fetchContacts(ctx, current)
 	}
@@ -64,6 +72,12 @@ func (f *Fleet) GetStatus(ctx context.Context, query apitypes.StatusQuery) (apit
 	status.Node.Counters = apitypes.Counters{}
 	status.Index = max(status.Node.AppliedIndex, status.Node.KnownCommitIndex)
 	status.Sites = f.describeSites(current, selected.matched, oldest, &status.Node)
+	isListed := func(_ *registry.Follower, s *apitypes.SiteStatus) bool {
+		return len(query.Sites) > 0 || !s.IsHealthy()
+	}
+	for i, entry := range selected.matched {
+		followers.addFollowers(&status.Sites[i], entry, oldest, isListed)
+	}
 	status.Writes, status.Leader = assessWrites(f.describeSites(current, current.voters, oldest, &status.Node),
 		&status.Node)
 	for _, described := range status.Sites {
@@ -117,9 +131,9 @@ func (f *Fleet) keepPolling(ctx context.Context, voters []*site) (finish func())
 	}
 }
 
-// mergeSites returns voters, then the replicas among sites.
+// mergeSites returns voters, then the replicas among sites. A site of followers has no node to call.
 func mergeSites(voters, sites []*site) []*site {
-	replicas := slices.DeleteFunc(slices.Clone(sites), func(s *site) bool { return s.role == peer.Voter })
+	replicas := slices.DeleteFunc(slices.Clone(sites), func(s *site) bool { return s.role != peer.Replica })
 	return slices.Concat(voters, replicas)
 }
 
@@ -174,8 +188,9 @@ func (s *site) dateOutageLocked(status *apitypes.SiteStatus) {
 func describeSite(enrolled enrolment, observed observation, oldest time.Time) apitypes.SiteStatus {
 	report := observed.report
 	status := apitypes.SiteStatus{
-		Name: enrolled.name, Role: string(enrolled.role), Region: enrolled.region, Address: enrolled.address,
-		Report: report, ReportAgeMs: apitypes.ToMilliseconds(time.Since(observed.reportedAt), report != nil),
+		Name: enrolled.name, Role: string(enrolled.role), Site: enrolled.siteName, Region: enrolled.region,
+		Address: enrolled.address, Report: report,
+		ReportAgeMs: apitypes.ToMilliseconds(time.Since(observed.reportedAt), report != nil),
 	}
 	if !observed.isRecent(oldest) {
 		status.State, status.Reason = apitypes.SiteUnreachable, describeFailure(observed.err)

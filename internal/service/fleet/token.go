@@ -44,5 +44,6 @@ func (f *Fleet) checkLocalToken(secretHash string) error {
 	if err = cmp.Or(view.Err(), err); err == nil && !found {
 		return errcode.New(errcode.Unauthenticated, "the token is unknown or was revoked")
 	}
-	return cmp.Or(err, token.CheckClient(), token.CheckExpiry(time.Now()), token.CheckExpiry(view.GetTime().GetWallTime()))
+	return cmp.Or(err, token.CheckClient(), token.CheckExpiry(time.Now()),
+		token.CheckExpiry(view.GetTime().GetWallTime()))
 }

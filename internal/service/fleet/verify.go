@@ -5,18 +5,23 @@ import (
 	"context"
 	"crypto/sha256"
 	"encoding/hex"
+	"fmt"
 	"strings"
 	"sync"
+	"time"
 
 	"github.com/hulvane/epilog/internal/base/syncutil"
 	"github.com/hulvane/epilog/internal/model/errcode"
 	"github.com/hulvane/epilog/internal/model/peer"
 	"github.com/hulvane/epilog/internal/service/apitypes"
+	"github.com/hulvane/epilog/internal/service/registry"
 )
 
 // maxVerifyAttempts allows one repetition at a newer index, for a site that has repaired itself
 // with a snapshot beyond the first.
 const maxVerifyAttempts = 2
+
+const reasonNoReference = "no voter's digest is there to compare with"
 
 // verification is one comparison, shared by everyone who asks while it runs and its index is the newest.
 type verification struct {
@@ -24,7 +29,8 @@ type verification struct {
 	key   string
 	index uint64
 	// sites holds the selected sites and the voters, which are the reference.
-	sites []*site
+	sites     []*site
+	followers followerDigests
 	// digests parallels sites. An entry without a Digest is not comparable.
 	digests          []apitypes.SiteDigest
 	isIndexCompacted bool
@@ -41,7 +47,7 @@ func (f *Fleet) VerifyState(ctx context.Context, selector apitypes.SiteSelector)
 		return apitypes.VerifyResult{}, err
 	}
 	for attempt := 1; ; attempt++ {
-		run, err := f.joinVerification(mergeSites(current.voters, selected.required))
+		run, err := f.joinVerification(current, &selected)
 		if err != nil {
 			return apitypes.VerifyResult{}, err
 		}
@@ -61,10 +67,15 @@ func (f *Fleet) VerifyState(ctx context.Context, selector apitypes.SiteSelector)
 	}
 }
 
-func (f *Fleet) joinVerification(sites []*site) (*verification, error) {
+func (f *Fleet) joinVerification(current *roster, selected *selection) (*verification, error) {
+	sites, start := mergeSites(current.voters, selected.required), time.Now()
+	query := selected.newCensusQuery(current, selected.required,
+		func(madeAt time.Time, _ uint64) bool { return !madeAt.Before(start) })
+	query.polledSince = start
+	first := f.takeCensus(query)
 	var key strings.Builder
-	for _, s := range sites {
-		key.WriteString(s.name + " ")
+	for _, s := range selected.required {
+		fmt.Fprintln(&key, s.name, selected.wholeSites[s.siteName])
 	}
 	f.mutex.Lock()
 	defer f.mutex.Unlock()
@@ -77,9 +88,12 @@ func (f *Fleet) joinVerification(sites []*site) (*verification, error) {
 		run = &verification{
 			key: key.String(), index: index, sites: sites,
 			digests: make([]apitypes.SiteDigest, len(sites)), cancel: cancel, done: make(chan struct{}),
+			followers: followerDigests{
+				census: first, byInstance: map[uint64]registry.Digest{}, references: map[string]string{},
+			},
 		}
 		f.verifications[run.key] = run
-		go f.collectDigests(ctx, run)
+		go f.collectDigests(ctx, run, query)
 	}
 	run.requesterCount++
 	return run, nil
@@ -92,14 +106,20 @@ func (f *Fleet) endVerificationLocked(run *verification) {
 	}
 }
 
-func (f *Fleet) collectDigests(ctx context.Context, run *verification) {
+func (f *Fleet) collectDigests(ctx context.Context, run *verification, query *censusQuery) {
 	defer f.tasks.Done()
-	var calls sync.WaitGroup
+	// The digests of scopes need those of the followers and the voters, but must not wait for a silent replica.
+	var calls, prerequisites sync.WaitGroup
+	prerequisites.Go(func() { f.collectFollowerDigests(ctx, run, query) })
 	for i := 0; i < len(run.sites) && ctx.Err() == nil; i++ {
 		finishCall := f.waitForTurn(ctx, true)
-		calls.Go(func() {
+		group := &calls
+		if run.sites[i].role == peer.Voter {
+			group = &prerequisites
+		}
+		group.Go(func() {
 			defer finishCall()
-			digest, err := f.fetchDigest(ctx, run.sites[i], run.index)
+			digest, err := f.fetchDigest(ctx, run.sites[i], request{method: methodDigest, index: run.index})
 			f.mutex.Lock()
 			defer f.mutex.Unlock()
 			if err != nil {
@@ -108,6 +128,8 @@ func (f *Fleet) collectDigests(ctx context.Context, run *verification) {
 			run.digests[i], run.isIndexCompacted = digest, run.isIndexCompacted || errcode.Of(err) == errcode.Compacted
 		})
 	}
+	prerequisites.Wait()
+	f.fetchReferences(ctx, run)
 	calls.Wait()
 	f.mutex.Lock()
 	defer f.mutex.Unlock()
@@ -115,8 +137,8 @@ func (f *Fleet) collectDigests(ctx context.Context, run *verification) {
 	close(run.done)
 }
 
-func (f *Fleet) fetchDigest(ctx context.Context, target *site, index uint64) (apitypes.SiteDigest, error) {
-	response, err := f.callSite(ctx, target, request{method: methodDigest, index: index})
+func (f *Fleet) fetchDigest(ctx context.Context, target *site, r request) (apitypes.SiteDigest, error) {
+	response, err := f.callSite(ctx, target, r)
 	if err != nil {
 		return apitypes.SiteDigest{}, err
 	}
@@ -146,7 +168,10 @@ func (v *verification) compareDigests(required []*site, neededCount int) apitype
 			digest.Verdict = apitypes.VerdictDifferent
 		}
 		if digest.Verdict == apitypes.VerdictEqual && !hasVoterAnswered {
-			digest.Verdict, digest.Reason = apitypes.VerdictIncomplete, "no voter's digest is there to compare with"
+			digest.Verdict, digest.Reason = apitypes.VerdictIncomplete, reasonNoReference
+		}
+		if hasVoterAnswered {
+			v.followers.addVerdicts(&digest, s, reference.Digest)
 		}
 		counts[digest.Verdict]++
 		result.Sites = append(result.Sites, digest)
@@ -160,6 +185,17 @@ func (v *verification) compareDigests(required []*site, neededCount int) apitype
 		result.Verdict = apitypes.VerdictEqual
 	}
 	return result
+}
+
+// listReferenceVoters returns the voters whose digest is the reference.
+func (v *verification) listReferenceVoters() (voters []*site) {
+	reference := v.chooseReference()
+	for i, s := range v.sites {
+		if s.role == peer.Voter && reference.Digest != "" && v.digests[i].Digest == reference.Digest {
+			voters = append(voters, s)
+		}
+	}
+	return voters
 }
 
 // chooseReference returns the digest of the most voters; replicas break a tie.

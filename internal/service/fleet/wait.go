@@ -4,10 +4,12 @@ import (
 	"context"
 	"fmt"
 	"iter"
+	"slices"
 	"time"
 
 	"github.com/hulvane/epilog/internal/base/syncutil"
 	"github.com/hulvane/epilog/internal/model/kv"
+	"github.com/hulvane/epilog/internal/model/peer"
 	"github.com/hulvane/epilog/internal/service/apitypes"
 )
 
@@ -40,20 +42,20 @@ func (f *Fleet) WaitIndex(ctx context.Context, query apitypes.WaitQuery) (apityp
 		Index: query.Index, SiteCount: len(pending), NeededCount: query.CountNeeded(len(pending)),
 		Maintenance: selected.exemptNames,
 	}
-	hasIndex := func(s *site) bool {
-		return s.isRecent(oldest) && servesHistory(s.report, history) && s.report.AppliedIndex >= query.Index &&
-			findPendingRenderer(s.report, &query) == nil && (query.RenderPrefix == nil || !s.report.RenderersIncomplete)
-	}
+	wait := &followerWait{query: &query, history: history, oldest: oldest, failureOldest: start.Add(-2 * reportReuse)}
+	hasIndex := func(s *site) bool { return s.role == peer.Follower || s.isRecent(oldest) && wait.hasIndex(s.report) }
+	// A follower that registered after a host had the index needs no confirmation: it serves no read before it
+	// has all that was committed at its start. So a report from before this call can list the followers.
+	censusQuery := selected.newCensusQuery(current, selected.required, func(madeAt time.Time, index uint64) bool {
+		return !madeAt.Before(start) || !madeAt.Before(oldest) && index >= query.Index
+	})
+	// pending holds the nodes that lack the index themselves, and behind also those whose followers do.
+	var behind []*site
 	updateResult := func() {
-		pending, result.RenderFailureCount = f.omitSites(pending, hasIndex), 0
-		result.ReachedCount = result.SiteCount - len(pending)
+		pending, wait.census = f.omitSites(pending, hasIndex), f.takeCensus(censusQuery)
+		behind = f.countSites(wait, selected.required, pending, &result)
 		result.Complete = isCommitted && result.ReachedCount >= result.NeededCount &&
 			f.config.Status().KnownHistory <= history
-		f.visitSites(pending, func(s *site) {
-			if s.isRecent(start.Add(-reportReuse)) && hasRenderFailed(s.report, &query) {
-				result.RenderFailureCount++
-			}
-		})
 	}
 	if isCommitted {
 		f.visitSites(pending, func(s *site) {
@@ -61,29 +63,62 @@ func (f *Fleet) WaitIndex(ctx context.Context, query apitypes.WaitQuery) (apityp
 				f.startPollLocked(s)
 			}
 		})
+		f.takeCensus(censusQuery) // It starts the fetch of the directory beside the polls.
 		for isPending := true; isPending; {
 			f.pollForLease(ctx, pending, query.Index, hasIndex)
 			updateResult()
 			isPending = !result.Complete && !result.IsRejected() && f.config.Store.Head().History == history &&
-				ctx.Err() == nil && (len(pending) > 0 || syncutil.Sleep(ctx, waitRoundDuration))
+				ctx.Err() == nil && (len(pending) > 0 || syncutil.Sleep(ctx, current.getCensusInterval()))
 		}
 	} else {
 		f.pollSites(context.WithoutCancel(ctx), pending, oldest) // It shows which other sites have the index.
 		updateResult()
 	}
-	f.visitSites(selected.required, func(s *site) {
-		if s.report != nil && hasUnprobedRenderer(s.report, &query) {
-			result.UnprobedCount++
-		}
-	})
 	self := f.config.Status()
-	result.Behind = f.describeSites(current, pending, oldest, &self)
-	for i := range result.Behind {
-		if behind := &result.Behind[i]; behind.State == apitypes.SiteCurrent {
-			behind.State, behind.Reason = apitypes.SiteBehind, explainPending(behind.Report, &query, history)
+	result.Behind = f.describeSites(current, behind, oldest, &self)
+	for i, entry := range behind {
+		described := &result.Behind[i]
+		wait.census.addFollowers(described, entry, oldest.Add(freshnessLimit), wait.markUnconfirmed)
+		if described.State != apitypes.SiteCurrent {
+			continue
+		} else if described.State = apitypes.SiteBehind; slices.Contains(pending, entry) {
+			described.Reason = explainPending(described.Report, &query, history)
+		} else {
+			described.Reason = described.FollowerProblem
 		}
 	}
 	return result, nil
+}
+
+// countSites sets the counts of result, and returns those of required that have not confirmed: pending, which
+// is in the same order, and those with a follower that has not.
+func (f *Fleet) countSites(
+	wait *followerWait, required, pending []*site, result *apitypes.WaitResult,
+) (behind []*site) {
+	result.FollowerCount, result.ReachedFollowerCount, result.RenderFailureCount, result.UnprobedCount = 0, 0, 0, 0
+	for _, entry := range required {
+		hasConfirmed, hasRenderFailure, isUnprobed := f.countFollowers(wait, entry, result)
+		isPending := len(pending) > 0 && pending[0] == entry
+		if isPending {
+			pending = pending[1:]
+		}
+		f.visitSites([]*site{entry}, func(s *site) {
+			isRecent := isPending && s.isRecent(wait.failureOldest.Add(reportReuse))
+			hasRenderFailure = hasRenderFailure || isRecent && hasRenderFailed(s.report, wait.query)
+			isUnprobed = isUnprobed || s.report != nil && hasUnprobedRenderer(s.report, wait.query)
+		})
+		if isPending || !hasConfirmed {
+			behind = append(behind, entry)
+		}
+		if hasRenderFailure {
+			result.RenderFailureCount++
+		}
+		if isUnprobed {
+			result.UnprobedCount++
+		}
+	}
+	result.ReachedCount = len(required) - len(behind)
+	return behind
 }
 
 // servesHistory reports whether the site of report answers reads from history, and knows no later one.
@@ -147,7 +182,7 @@ func explainPending(report *apitypes.Status, query *apitypes.WaitQuery, history 
 		return fmt.Sprintf("index %d is applied but not rendered to %s", query.Index, renderer.Output)
 	}
 	if report.RenderersIncomplete && report.AppliedIndex >= query.Index {
-		return "its data directory is new, and a majority of the voters has yet to tell it which files it renders"
+		return "its data directory is new, and it has yet to learn which renderers and followers it had"
 	}
 	return fmt.Sprintf("applied index is %d", report.AppliedIndex)
 }

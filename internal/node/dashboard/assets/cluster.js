@@ -64,5 +64,18 @@ export function getLiveReport(site) {
 /** @param {Site} site */
 export function isFailing(site) {
   if (site.maintenance) return false;
+  if (listFollowerProblems(site).length > 0) return true;
   return site.state === "behind" || site.state === "unreachable" || Boolean(getLiveReport(site)?.alarms);
+}
+
+/**
+ * Returns what is wrong with the followers for which a site answers, beyond its own reason.
+ * @param {Site} site
+ */
+export function listFollowerProblems(site) {
+  const alarmed = site.followers?.filter((follower) => follower.state === "current") ?? [];
+  return [
+    ...(site.follower_problem && site.follower_problem !== site.reason ? [site.follower_problem] : []),
+    ...alarmed.map((follower) => `${follower.name}: ${follower.report?.alarms?.join("; ") ?? "its disk fails"}`),
+  ];
 }

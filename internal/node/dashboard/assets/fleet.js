@@ -1,6 +1,8 @@
 // The summary, the voters, and the nodes that need attention.
 
-import { fleetStatus, getLiveReport, isFailing, listSites, nodeStatus, voterStatus } from "./cluster.js";
+import {
+  fleetStatus, getLiveReport, isFailing, listFollowerProblems, listSites, nodeStatus, voterStatus,
+} from "./cluster.js";
 import { createElement, setIdentity, updateChildren } from "./dom.js";
 import { formatBytes, formatCount, formatDuration, formatNote, formatQuantity } from "./format.js";
 import { describeWriteOutage, diagnoseNode } from "./health.js";
@@ -50,7 +52,7 @@ function createSiteTiles(sites) {
     return ["Sites current", "Median staleness"].map((label) => createTile(label, "Unknown", "No other node answers"));
   }
   const active = sites.filter((site) => !site.maintenance);
-  const replicas = active.filter((site) => site.role === "replica");
+  const replicas = active.filter((site) => site.role !== "voter");
   const maintenanceCount = sites.length - active.length;
   const maintenance = maintenanceCount > 0 ? `, ${formatCount(maintenanceCount)} in maintenance` : "";
   const [current, behind, unreachable] = ["current", "behind", "unreachable"].map((state) =>
@@ -122,7 +124,9 @@ function createProblemDescription(site) {
   if (site.maintenance) description.append(createElement("span", "badge", "In maintenance"));
   const transfer = report?.catchup;
   if (!transfer?.total_bytes || report?.disk.error) {
-    const causes = [formatNote(site.maintenance_note), site.reason, ...(report?.alarms ?? [])].filter(Boolean);
+    const causes = [
+      formatNote(site.maintenance_note), site.reason, ...(report?.alarms ?? []), ...listFollowerProblems(site),
+    ].filter(Boolean);
     description.append(createElement("span", "", showText(causes.join("; ") || site.state)));
     return description;
   }

@@ -1,6 +1,6 @@
 // The grid of sites, and the details of the selected one.
 
-import { fleetStatus, getLiveReport, listSites } from "./cluster.js";
+import { fleetStatus, getLiveReport, listFollowerProblems, listSites } from "./cluster.js";
 import { createElement, getElement, setIdentity, updateChildren } from "./dom.js";
 import { formatBytes, formatCount, formatDuration, formatNote } from "./format.js";
 import { createButtonLink, createLink, getParameter } from "./route.js";
@@ -26,7 +26,7 @@ export function classifySite(site) {
   if (site.maintenance) return "unknown";
   if (!getLiveReport(site)) return site.state;
   if (site.state === "behind" && site.report?.catchup) return "catching-up";
-  if (site.state === "behind" || site.report?.alarms) return "stale";
+  if (site.state === "behind" || site.report?.alarms || listFollowerProblems(site).length > 0) return "stale";
   return (site.staleness_ms ?? Infinity) <= freshLimitMs ? "fresh" : "delayed";
 }
 
@@ -35,7 +35,10 @@ export function createSiteFilter() {
   const filter = getParameter("filter")?.trim().toLowerCase() ?? "";
   return (/** @type {Site} */ site) => {
     const maintenance = site.maintenance ? ["In maintenance", formatNote(site.maintenance_note)] : [];
-    const texts = [site.name, site.region, site.state, site.reason, getLiveReport(site)?.alarms, maintenance];
+    const texts = [
+      site.name, site.site, site.region, site.state, site.reason, getLiveReport(site)?.alarms, maintenance,
+      listFollowerProblems(site),
+    ];
     return texts.flat().some((text) => text?.toLowerCase().includes(filter));
   };
 }
@@ -46,7 +49,7 @@ export function renderSites() {
   );
   updateChildren("legend", entries);
   const sites = listSites(fleetStatus);
-  const replicas = sites.filter((site) => site.role === "replica");
+  const replicas = sites.filter((site) => site.role !== "voter");
   const isSparse = replicas.length <= sparseSiteCount;
   const getRegion = (/** @type {Site} */ site) => site.region ?? "No region";
   const groups = [...new Set(replicas.map(getRegion))].sort().map((region) =>
@@ -70,7 +73,7 @@ function createRegion(region, members, isSparse) {
     const cell = createLink({ site: site.name }, `cell ${classifySite(site)}`);
     cell.classList.toggle("excluded", !isIncluded(site));
     cell.classList.toggle("selected", site.name === selectedName);
-    cell.title = `${site.name}: ${site.reason ?? site.state}`;
+    cell.title = `${site.name}: ${site.reason ?? site.follower_problem ?? site.state}`;
     cell.tabIndex = isFocusable && isIncluded(site) ? 0 : -1;
     return setIdentity(site.name, cell);
   });
@@ -96,7 +99,10 @@ function renderDetails(site) {
     ["State", [site.state, site.reason].filter(Boolean).join(": ")],
     ["Failing for", site.failing_for_ms ? `at least ${formatDuration(site.failing_for_ms)}` : ""],
     ["Maintenance", site.maintenance ? formatNote(site.maintenance_note) || "on" : ""],
+    ["Site", site.site === site.name ? "" : site.site ?? ""],
     ["Address", site.address],
+    ["Followers", site.follower_count ? `${site.current_follower_count ?? 0} of ${site.follower_count} current` : ""],
+    ...(site.followers ?? []).map((follower) => ["Follower", describeFollower(follower)]),
     ...listReportFields(site),
   ];
   const rows = fields.filter(([, value]) => value).flatMap(([label, value]) => [
@@ -104,6 +110,12 @@ function renderDetails(site) {
     createElement("dd", "", showText(value)),
   ]);
   updateChildren("site-details", [heading, createElement("dl", "", ...rows)]);
+}
+
+/** @param {Site} follower */
+function describeFollower(follower) {
+  const causes = [follower.reason, ...(getLiveReport(follower)?.alarms ?? [])].filter(Boolean);
+  return `${follower.name} is ${follower.state}: ${causes.join("; ")}`;
 }
 
 /** @param {Site} site */

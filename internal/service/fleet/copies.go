@@ -3,8 +3,6 @@ package fleet
 import (
 	"bytes"
 	"context"
-	"net/url"
-	"path/filepath"
 	"sync"
 	"time"
 
@@ -22,15 +20,15 @@ const (
 	copyRetryInterval = 2 * time.Second
 	// copyRefreshInterval is how long a voter that has lost its data directory lacks a copy.
 	copyRefreshInterval = 30 * time.Second
-	// maxCopySize holds the most renderers of a node, with the longest names and prefixes.
-	maxCopySize = 2 << 20
+	// maxCopySize holds the most renderers of a node, and the most followers with a few renderers each.
+	maxCopySize = 8 << 20
 )
 
-// RendererRegistry is the local node's registered renderers, in an encoding of its own.
-type RendererRegistry interface {
-	MergeRenderers(copies [][]byte) error
-	// ExportRenderers returns nil while there is nothing to keep.
-	ExportRenderers() (content []byte, changed <-chan struct{})
+// StoredRegistry is the local node's registered renderers and followers, in an encoding of its own.
+type StoredRegistry interface {
+	MergeRegistry(copies [][]byte) error
+	// ExportRegistry returns nil while there is nothing to keep.
+	ExportRegistry() (content []byte, changed <-chan struct{})
 }
 
 // sentCopy is the last attempt to give a voter its copy.
@@ -39,11 +37,11 @@ type sentCopy struct {
 	repeatsAt time.Time
 }
 
-// ReplicateRenderers merges the voters' copies into registry, and then keeps those current until ctx ends.
-// So a node that loses its data directory still knows a renderer that no longer reports.
-func (f *Fleet) ReplicateRenderers(ctx context.Context, registry RendererRegistry) {
+// ReplicateRegistry merges the voters' copies into registry, and then keeps those current until ctx ends.
+// So a node that loses its data directory still knows a renderer or a follower that no longer reports.
+func (f *Fleet) ReplicateRegistry(ctx context.Context, registry StoredRegistry) {
 	for delay := copyCheckInterval / 5; ; delay = min(2*delay, copyRetryInterval) {
-		if copies, isMajority := f.fetchCopies(ctx); isMajority && registry.MergeRenderers(copies) == nil {
+		if copies, isMajority := f.fetchCopies(ctx); isMajority && registry.MergeRegistry(copies) == nil {
 			break
 		} else if !syncutil.Sleep(ctx, delay) {
 			return
@@ -53,9 +51,9 @@ func (f *Fleet) ReplicateRenderers(ctx context.Context, registry RendererRegistr
 	defer senders.Wait()
 	// Each voter has at most one call at a time, which holds its token, so copies arrive in order.
 	tokens := map[string]chan sentCopy{}
-	_, changed := registry.ExportRenderers()
+	_, changed := registry.ExportRegistry()
 	syncutil.Repeat(ctx, copyCheckInterval, changed, func() {
-		content, _ := registry.ExportRenderers()
+		content, _ := registry.ExportRegistry()
 		if content == nil {
 			return
 		}
@@ -79,35 +77,45 @@ func (f *Fleet) sendCopy(ctx context.Context, voter system.Site, content []byte,
 	if voter.Name == f.config.Name || bytes.Equal(content, last.content) && time.Now().Before(last.repeatsAt) {
 		return last
 	}
-	_, err := f.callVoter(ctx, voter, request{method: methodStoreRenderers, content: content})
+	_, err := f.callVoter(ctx, voter, request{method: methodStoreCopy, content: content})
 	if err != nil && errcode.Of(err) != errcode.InvalidRequest {
 		return sentCopy{content, time.Now().Add(copyRetryInterval)}
 	}
 	return sentCopy{content, time.Now().Add(copyRefreshInterval)}
 }
 
-// fetchCopies asks every voter. Once a majority has answered, the others get copyCheckInterval more.
 func (f *Fleet) fetchCopies(ctx context.Context) (copies [][]byte, isMajority bool) {
+	responses, isMajority := f.callMajority(ctx, request{method: methodLoadCopy}, copyCheckInterval)
+	for _, response := range responses {
+		copies = append(copies, response.Bytes())
+	}
+	return copies, isMajority
+}
+
+// callMajority asks every voter. Once a majority has answered, the others get gracePeriod more.
+func (f *Fleet) callMajority(
+	ctx context.Context, r request, gracePeriod time.Duration,
+) (responses []*wire.Reader, isMajority bool) {
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
 	voters := f.config.ListVoters()
 	results := make(chan callResult, len(voters))
 	for _, voter := range voters {
 		go func() {
-			response, err := f.callVoter(ctx, voter, request{method: methodLoadRenderers})
+			response, err := f.callVoter(ctx, voter, r)
 			results <- callResult{response: response, err: err}
 		}()
 	}
 	for range voters {
 		if result := <-results; result.err == nil {
-			copies = append(copies, result.response.Bytes())
+			responses = append(responses, result.response)
 		}
-		if !isMajority && len(copies) > len(voters)/2 {
+		if !isMajority && len(responses) > len(voters)/2 {
 			isMajority = true
-			time.AfterFunc(copyCheckInterval, cancel)
+			time.AfterFunc(gracePeriod, cancel)
 		}
 	}
-	return copies, isMajority
+	return responses, isMajority
 }
 
 func (f *Fleet) callVoter(ctx context.Context, voter system.Site, r request) (*wire.Reader, error) {
@@ -120,22 +128,25 @@ func (f *Fleet) callVoter(ctx context.Context, voter system.Site, r request) (*w
 // serveCopy stores or appends the copy of the node called owner.
 func (f *Fleet) serveCopy(response []byte, owner string, r request) ([]byte, error) {
 	if len(r.content) > maxCopySize {
-		return nil, errcode.New(errcode.TooLarge, "the renderers take %d bytes, over the limit of %d",
+		return nil, errcode.New(errcode.TooLarge, "the registry takes %d bytes, over the limit of %d",
 			len(r.content), maxCopySize)
 	}
-	if f.config.RendererDirectory == "" {
+	if f.config.CopyDirectory == "" {
 		return nil, errcode.New(errcode.NotFound, "%s is not a voter", f.config.Name)
 	}
 	f.copyMutex.Lock()
 	defer f.copyMutex.Unlock()
-	path := filepath.Join(f.config.RendererDirectory, url.PathEscape(owner)+".json")
+	path := f.buildCopyPath(owner)
 	stored, err := fsutil.ReadOptionalFile(path)
-	if r.method == methodLoadRenderers {
+	if r.method == methodLoadCopy {
 		return wire.AppendBytes(response, stored), err
-	} else if bytes.Equal(stored, r.content) {
+	} else if f.loadCopiesLocked() == nil { // After a failure, the next attempt reads the file.
+		f.heldCopies[owner] = parseCopy(r.content)
+	}
+	if bytes.Equal(stored, r.content) {
 		return response, nil
 	}
-	if err := fsutil.CreateDirectory(f.config.RendererDirectory); err != nil {
+	if err := fsutil.CreateDirectory(f.config.CopyDirectory); err != nil {
 		return nil, err
 	}
 	return response, fsutil.WriteFileAtomic(path, r.content, 0o600)

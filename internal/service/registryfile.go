@@ -11,10 +11,13 @@ import (
 	"github.com/hulvane/epilog/internal/base/syncutil"
 	"github.com/hulvane/epilog/internal/model/block"
 	"github.com/hulvane/epilog/internal/service/apitypes"
+	"github.com/hulvane/epilog/internal/service/registry"
 )
 
-// rendererStorage keeps a rendererTable in a file, of which the voters hold copies.
-type rendererStorage struct {
+// registryStorage keeps a node's registry, its renderers and its followers, in a file of which the voters hold copies.
+type registryStorage struct {
+	// followers has a lock of its own, so that their polls do not wait for the disk.
+	followers *registry.Table
 	// path is empty if the table is in memory only.
 	path string
 	// isUnsaved is set while the records may differ from saved, the content of the file.
@@ -30,10 +33,11 @@ type rendererStorage struct {
 	changed  chan struct{}
 }
 
-// rendererFile is the content of the file and of its copies.
-type rendererFile struct {
-	Revision  uint64           `json:"revision"`
-	Renderers []storedRenderer `json:"renderers"`
+// registryFile is the content of the file and of its copies.
+type registryFile struct {
+	Revision  uint64            `json:"revision"`
+	Renderers []storedRenderer  `json:"renderers"`
+	Followers []registry.Stored `json:"followers,omitempty"`
 }
 
 type storedRenderer struct {
@@ -46,33 +50,33 @@ type storedRenderer struct {
 	IsSuccessor   bool `json:"is_successor,omitzero"`
 }
 
-func decodeRendererFile(content []byte) (file rendererFile, err error) {
+func decodeRegistryFile(content []byte) (file registryFile, err error) {
 	if bytes.HasPrefix(content, []byte("{")) {
 		err = json.Unmarshal(content, &file)
 	} else {
 		err = json.Unmarshal(content, &file.Renderers) // Version 1 has only the list.
 	}
 	if err != nil {
-		return rendererFile{}, err
+		return registryFile{}, err
 	}
 	return file, nil
 }
 
-// LoadRenderers reads the registered renderers from the file at path, and keeps that file current from
+// LoadRegistry reads the renderers and the followers from the file at path, and keeps that file current from
 // then on, also after an error. Each of them is failing until it reports.
-func (s *Service) LoadRenderers(path string) error {
+func (s *Service) LoadRegistry(path string) error {
 	if err := s.renderers.loadFile(path, time.Now()); err != nil {
 		return err
 	}
 	return s.renderers.recordOrigin(s.store.Head().Index > block.Origin.Index)
 }
 
-// MergeRenderers adds the renderers of the newest of copies, if the file that was loaded is older.
-func (s *Service) MergeRenderers(copies [][]byte) error { return s.renderers.mergeCopies(copies) }
+// MergeRegistry adds the entries of the newest of copies, if the file that was loaded is older.
+func (s *Service) MergeRegistry(copies [][]byte) error { return s.renderers.mergeCopies(copies) }
 
-// ExportRenderers returns what the voters must hold, or nil if no renderer was ever registered, and
+// ExportRegistry returns what the voters must hold, or nil if nothing was ever registered, and
 // a channel that signals each change.
-func (s *Service) ExportRenderers() (content []byte, changed <-chan struct{}) {
+func (s *Service) ExportRegistry() (content []byte, changed <-chan struct{}) {
 	return s.renderers.exportCopy(), s.renderers.changed
 }
 
@@ -84,9 +88,10 @@ func (t *rendererTable) loadFile(path string, now time.Time) error {
 	if err != nil || content == nil {
 		return err
 	}
-	file, err := decodeRendererFile(content)
+	file, err := decodeRegistryFile(content)
 	t.saved, t.revision, t.loadedRevision = content, file.Revision, file.Revision
 	t.addStoredLocked(file.Renderers)
+	t.addStoredFollowers(file.Followers, now)
 	return err
 }
 
@@ -131,11 +136,29 @@ func (t *rendererTable) addStoredLocked(renderers []storedRenderer) {
 	t.records = append(added, t.records...)
 }
 
+// addStoredFollowers starts their timeouts again, because the file does not say when they were last heard.
+func (t *rendererTable) addStoredFollowers(stored []registry.Stored, now time.Time) {
+	if len(stored) > 0 {
+		_, _ = t.followers.RecordFollowers(registry.LoadFollowers(stored, now, now), now) // They had fitted.
+	}
+}
+
+// saveFollowers writes the file if it differs from the table.
+func (t *rendererTable) saveFollowers() error {
+	t.mutex.Lock()
+	defer t.mutex.Unlock()
+	if len(t.followers.ListFollowers(time.Now())) == 0 {
+		return nil // An entry outlasts its registration, so the file has none either.
+	}
+	t.isUnsaved = true
+	return t.saveLocked()
+}
+
 func (t *rendererTable) mergeCopies(copies [][]byte) error {
-	var newest rendererFile
+	var newest registryFile
 	for _, content := range copies {
 		// A damaged copy counts as a missing one.
-		if file, _ := decodeRendererFile(content); file.Revision > newest.Revision {
+		if file, _ := decodeRegistryFile(content); file.Revision > newest.Revision {
 			newest = file
 		}
 	}
@@ -143,6 +166,7 @@ func (t *rendererTable) mergeCopies(copies [][]byte) error {
 	defer t.mutex.Unlock()
 	if newest.Revision > t.loadedRevision {
 		t.addStoredLocked(newest.Renderers)
+		t.addStoredFollowers(newest.Followers, time.Now())
 		t.enforceLimitLocked(t.loadedAt)
 	}
 	if newest.Revision > t.loadedRevision || t.revision == 0 {
@@ -159,7 +183,7 @@ func (t *rendererTable) exportCopy() []byte {
 	return nil
 }
 
-// isIncomplete reports whether renderers may be missing that only the voters know.
+// isIncomplete reports whether entries may be missing that only the voters know.
 func (t *rendererTable) isIncomplete() bool {
 	t.mutex.Lock()
 	defer t.mutex.Unlock()
@@ -171,7 +195,10 @@ func (t *rendererTable) saveLocked() error {
 	if !t.isUnsaved || t.path == "" {
 		return nil
 	}
-	file := rendererFile{Revision: t.revision}
+	file := registryFile{Revision: t.revision}
+	if t.followers != nil {
+		file.Followers = t.followers.ListStored(time.Now())
+	}
 	for position, record := range t.records {
 		stored := storedRenderer{
 			RendererReport: record.RendererReport, ID: record.FileID, Owner: record.owner, TwinIDs: record.twinIDs,
@@ -184,12 +211,12 @@ func (t *rendererTable) saveLocked() error {
 		file.Renderers = append(file.Renderers, stored)
 	}
 	content := apitypes.Marshal(file)
-	previous, _ := decodeRendererFile(t.saved) // A damaged file has revision 0.
+	previous, _ := decodeRegistryFile(t.saved) // A damaged file has revision 0.
 	if file.Revision > 0 && file.Revision == previous.Revision && !bytes.Equal(content, t.saved) {
 		file.Revision++
 		content = apitypes.Marshal(file)
 	}
-	if file.Revision > 1 || len(file.Renderers) > 0 {
+	if file.Revision > 1 || len(file.Renderers)+len(file.Followers) > 0 {
 		t.exported.Store(&content)
 		syncutil.Notify(t.changed)
 	}

@@ -1,0 +1,167 @@
+package node
+
+import (
+	"context"
+	"encoding/json"
+	"math/rand/v2"
+	"slices"
+	"sync"
+	"time"
+
+	"github.com/hulvane/epilog/internal/base/syncutil"
+	"github.com/hulvane/epilog/internal/replication/follower"
+	"github.com/hulvane/epilog/internal/service/apitypes"
+	"github.com/hulvane/epilog/internal/service/fleet"
+	"github.com/hulvane/epilog/internal/service/registry"
+)
+
+const (
+	// leaveTimeout bounds how long an upstream that does not answer delays a stop.
+	leaveTimeout = time.Second
+	// digestRequestLifetime is how long a request outlasts its last mention, which each poll of a standby renews.
+	digestRequestLifetime = 3 * time.Second
+	recoveryRetryInterval = 100 * time.Millisecond
+	// forwardIntervalPerFollower spaces the reports on the followers below, up to maxForwardInterval, so
+	// that a large site behind a narrow link spends little of it on them.
+	forwardIntervalPerFollower, maxForwardInterval = 25 * time.Millisecond, time.Second
+)
+
+// registration is a follower's side of package registry: its reports, and the digests that verify asks for.
+type registration struct {
+	follower *Follower
+	instance uint64
+	timeout  time.Duration
+	digester *fleet.Digester
+	// requests passes the upstreams' digest requests to answerDigestRequests.
+	requests chan []registry.DigestRequest
+
+	// mutex guards the fields below.
+	mutex       sync.Mutex
+	digests     []registry.Digest
+	forwardedAt time.Time
+}
+
+func newRegistration(f *Follower, timeout time.Duration) *registration {
+	return &registration{
+		follower: f, instance: rand.Uint64(), timeout: timeout, digester: fleet.NewDigester(f.store),
+		requests: make(chan []registry.DigestRequest, 1),
+	}
+}
+
+// describeSelf leaves the site to the upstream, which takes it from the token.
+func (r *registration) describeSelf(report *apitypes.Status, now time.Time) registry.Follower {
+	return registry.Follower{
+		Name: r.follower.name, Instance: r.instance, Timeout: r.timeout, StartedAt: r.follower.startTime, HeardAt: now,
+		Report: report,
+	}
+}
+
+// completePoll is follower.Config.CompletePoll.
+func (r *registration) completePoll(poll *follower.PollRequest) {
+	now := time.Now()
+	self := r.describeSelf(new(r.follower.service.GetStatus()), now)
+	below := r.listBelow(now)
+	r.mutex.Lock()
+	self.Digests = slices.Clone(r.digests)
+	interval := min(time.Duration(len(below))*forwardIntervalPerFollower, maxForwardInterval)
+	if !poll.IsStandby && now.Sub(r.forwardedAt) < interval {
+		below = nil
+	} else if !poll.IsStandby {
+		r.forwardedAt = now
+	}
+	r.mutex.Unlock()
+	poll.Servers = fleet.EncodeFollowers(append(below, self), now)
+}
+
+// listBelow omits the entries that say nothing new: those from the file, which the nodes above have kept
+// themselves, and those whose timeout has passed there too.
+func (r *registration) listBelow(now time.Time) []registry.Follower {
+	return slices.DeleteFunc(r.follower.followers.ListFollowers(now), func(entry registry.Follower) bool {
+		return entry.IsLoaded || now.Sub(entry.HeardAt) >= entry.Timeout
+	})
+}
+
+// leaveSite tells every upstream that this process has ended. If none hears it, the entry expires instead.
+func (r *registration) leaveSite(ctx context.Context) {
+	ctx, cancel := context.WithTimeout(context.WithoutCancel(ctx), leaveTimeout)
+	defer cancel()
+	now := time.Now()
+	self := r.describeSelf(&apitypes.Status{}, now)
+	self.HasLeft = true
+	servers := fleet.EncodeFollowers(append(r.listBelow(now), self), now)
+	r.follower.runner.SendLastPoll(ctx, &follower.PollRequest{Name: self.Name, IsStandby: true, Servers: servers})
+}
+
+// recoverRenderers runs until the registry is complete.
+func (r *registration) recoverRenderers(ctx context.Context) error {
+	for r.follower.service.RecoverRenderers(ctx, r.follower.name) != nil {
+		if !syncutil.Sleep(ctx, recoveryRetryInterval) {
+			return nil
+		}
+	}
+	r.follower.runner.PollNow()
+	return nil
+}
+
+// handlePollResponse is follower.Config.OnPollResponse.
+func (r *registration) handlePollResponse(status *follower.Status) {
+	var requests []registry.DigestRequest
+	if json.Unmarshal(status.DigestRequests, &requests) == nil {
+		select {
+		case r.requests <- requests:
+		default: // The next response repeats them.
+		}
+	}
+}
+
+// answerDigestRequests starts each request once, and cancels it when the upstreams no longer repeat it.
+func (r *registration) answerDigestRequests(ctx context.Context) error {
+	var tasks sync.WaitGroup
+	defer tasks.Wait()
+	var expiries sync.Map
+	for {
+		select {
+		case <-ctx.Done():
+			return nil
+		case requests := <-r.requests:
+			for _, request := range requests {
+				if expiry, isKnown := expiries.Load(request.ID); isKnown {
+					expiry.(*time.Timer).Reset(digestRequestLifetime)
+					continue
+				}
+				requestContext, cancel := context.WithCancel(ctx)
+				expiries.Store(request.ID, time.AfterFunc(digestRequestLifetime, cancel))
+				tasks.Go(func() {
+					defer cancel()
+					defer expiries.Delete(request.ID)
+					r.answerDigestRequest(requestContext, &request)
+				})
+			}
+		}
+	}
+}
+
+// answerDigestRequest passes request on to the followers below, and offers its own digest until ctx ends.
+func (r *registration) answerDigestRequest(ctx context.Context, request *registry.DigestRequest) {
+	f := r.follower
+	defer f.followers.AddDigestRequest(*request)()
+	if slices.Contains(request.Instances, r.instance) {
+		digest := r.digester.ComputeDigest(ctx, request, f.listStoredPrefixes(), f.service.GetStatus)
+		r.mutex.Lock()
+		r.digests = append(r.digests, digest)
+		r.mutex.Unlock()
+		f.runner.PollNow()
+	}
+	<-ctx.Done()
+	r.mutex.Lock()
+	defer r.mutex.Unlock()
+	r.digests = slices.DeleteFunc(r.digests, func(d registry.Digest) bool { return d.RequestID == request.ID })
+}
+
+// listStoredPrefixes returns nil unless the follower is scoped.
+func (f *Follower) listStoredPrefixes() []string {
+	if scope := f.store.GetScope(); scope != nil {
+		return scope.GetPrefixes()
+	}
+	return nil
+}

@@ -1,0 +1,214 @@
+package fleet
+
+import (
+	"context"
+	"slices"
+	"time"
+
+	"github.com/hulvane/epilog/internal/base/syncutil"
+	"github.com/hulvane/epilog/internal/model/peer"
+	"github.com/hulvane/epilog/internal/service/registry"
+)
+
+// censusRoundDuration is how often a requester looks whether the polls and the fetch that it awaits have ended.
+const censusRoundDuration = 20 * time.Millisecond
+
+// getCensusInterval grows with the roster, as the cost of a census does.
+func (r *roster) getCensusInterval() time.Duration {
+	return min(censusRoundDuration+r.getSweepDuration(), waitRoundDuration)
+}
+
+// census is the followers of some roster entries, merged from every node that has heard of them.
+type census struct {
+	// followers holds them by the roster entry that answers for them. It omits those that have left.
+	followers map[*site][]registry.Follower
+	// hosts holds the nodes that have an entry of each process, by its Instance.
+	hosts map[uint64][]*site
+	// isUnknown has each roster entry that may have further followers.
+	isUnknown map[*site]bool
+	// isPending is set unless each of those is a node that has failed a poll.
+	isPending bool
+}
+
+// censusQuery says which followers a census has, and how recent its sources must be.
+type censusQuery struct {
+	roster *roster
+	// entries may answer for followers. The first of each site answers for those with a join token.
+	entries []*site
+	// siteNames, unless nil, limits the sites whose followers with a join token count.
+	siteNames map[string]bool
+	// polledSince, unless zero, makes the census poll entries too, and not rely on a failure from before that time.
+	polledSince time.Time
+	// isUsable reports whether a host's report or the directory is recent enough, given when it was made and the
+	// index that its maker had then.
+	isUsable func(madeAt time.Time, index uint64) bool
+}
+
+func (q *censusQuery) hasFailed(host *site) bool {
+	return host.err != nil && !host.polledAt.Before(q.polledSince)
+}
+
+// newCensusQuery returns a query for the followers of entries, which are among those of s.
+func (s *selection) newCensusQuery(
+	current *roster, entries []*site, isUsable func(time.Time, uint64) bool,
+) *censusQuery {
+	// A site's followers are required as long as one of its replicas is, so those come first.
+	var required, exempt []*site
+	for _, entry := range entries {
+		if slices.Contains(s.exemptNames, entry.name) {
+			exempt = append(exempt, entry)
+		} else {
+			required = append(required, entry)
+		}
+	}
+	entries = slices.Concat(required, exempt)
+	return &censusQuery{roster: current, entries: entries, siteNames: s.wholeSites, isUsable: isUsable}
+}
+
+// takeCensus uses what is known now, and starts the polls and the fetch that would add to it.
+func (f *Fleet) takeCensus(query *censusQuery) *census {
+	f.mutex.Lock()
+	defer f.mutex.Unlock()
+	result := &census{
+		followers: map[*site][]registry.Follower{}, hosts: map[uint64][]*site{}, isUnknown: map[*site]bool{},
+	}
+	representatives, isSource := map[string]*site{}, map[string]bool{}
+	for _, entry := range query.entries {
+		isSource[entry.name] = true
+		if !query.polledSince.IsZero() && entry.role != peer.Follower && !f.prepareReportLocked(query, entry) {
+			result.isUnknown[entry], result.isPending = true, result.isPending || !query.hasFailed(entry)
+		}
+		if query.siteNames[entry.siteName] && representatives[entry.siteName] == nil {
+			representatives[entry.siteName] = entry
+		}
+	}
+	for siteName, entry := range representatives {
+		if !query.roster.isJoinable[siteName] {
+			continue // Without a join token it has no follower elsewhere, so the check works without the voters.
+		}
+		isKnown := f.directory != nil && query.isUsable(f.directory.fetchedAt, f.directory.index)
+		if !isKnown || time.Since(f.directory.fetchedAt) > waitReportLifetime/2 {
+			f.startDirectoryFetchLocked()
+		}
+		if f.directory != nil {
+			for _, host := range f.directory.hostsBySite[siteName] {
+				isSource[host], isKnown = true, f.prepareHostLocked(query, host) && isKnown
+			}
+		}
+		if !isKnown {
+			result.isUnknown[entry], result.isPending = true, true
+		}
+	}
+
+	// A follower without a site belongs to the host that has heard from it last.
+	var entries []registry.Follower
+	owners, heardAt := map[uint64]*site{}, map[uint64]time.Time{}
+	for name := range isSource {
+		host := query.roster.sitesByName[name]
+		for _, entry := range f.listHostedLocked(name, host) {
+			isOwn := entry.Site == "" && slices.Contains(query.entries, host)
+			if !isOwn && representatives[entry.Site] == nil {
+				continue
+			} else if host != nil {
+				result.hosts[entry.Instance] = append(result.hosts[entry.Instance], host)
+			}
+			if isOwn && entry.HeardAt.After(heardAt[entry.Instance]) {
+				owners[entry.Instance], heardAt[entry.Instance] = host, entry.HeardAt
+			}
+			entries = append(entries, entry)
+		}
+	}
+	for _, entry := range registry.Merge(entries, time.Now()) {
+		owner := representatives[entry.Site]
+		if entry.Site == "" {
+			owner = owners[entry.Instance]
+		}
+		if !entry.HasLeft {
+			result.followers[owner] = append(result.followers[owner], entry)
+		}
+	}
+	return result
+}
+
+// prepareHostLocked reports whether listHostedLocked has all followers of the host called name, and otherwise asks.
+func (f *Fleet) prepareHostLocked(query *censusQuery, name string) bool {
+	host := query.roster.sitesByName[name]
+	if host != nil && !f.prepareReportLocked(query, host) {
+		if isIncomplete := needsCopy(host) && host.err == nil; !isIncomplete && !query.hasFailed(host) {
+			return false
+		}
+	}
+	if _, hasCopy := f.directory.copies[name]; needsCopy(host) && !hasCopy {
+		f.startDirectoryFetchLocked()
+		return false
+	}
+	return true
+}
+
+// prepareReportLocked reports whether the last report of host lists all its followers, and otherwise polls it.
+func (f *Fleet) prepareReportLocked(query *censusQuery, host *site) bool {
+	isUsable := !needsCopy(host) && host.report != nil && query.isUsable(host.reportedAt, host.report.AppliedIndex)
+	if !isUsable {
+		f.repeatPollLocked(host)
+	}
+	return isUsable
+}
+
+// repeatPollLocked polls host, unless it has just failed.
+func (f *Fleet) repeatPollLocked(host *site) {
+	if !needsCopy(host) || time.Since(host.polledAt) >= minPollInterval {
+		f.startPollLocked(host)
+	}
+}
+
+// listHostedLocked returns the entries of the host called name, which is nil if it has left the roster.
+func (f *Fleet) listHostedLocked(name string, host *site) []registry.Follower {
+	if f.directory != nil && needsCopy(host) {
+		if copied, hasCopy := f.directory.copies[name]; hasCopy && host != nil && host.err == nil {
+			return slices.Concat(copied, host.followers) // Its new data directory has only the newest followers.
+		} else if hasCopy {
+			return copied
+		}
+	}
+	if host == nil {
+		return nil
+	}
+	return host.followers
+}
+
+// completeCensus repeats takeCensus until only failures leave something unknown, or ctx ends. It passes each result to
+// observe, with the mutex held.
+func (f *Fleet) completeCensus(ctx context.Context, query *censusQuery, observe func(*census)) {
+	ctx, cancel := context.WithTimeout(ctx, 3*pollTimeout)
+	defer cancel()
+	for start := time.Now(); ; {
+		result := f.takeCensus(query)
+		f.mutex.Lock()
+		observe(result)
+		hasFailed := f.directoryFailedAt.After(start.Add(-failureLifetime)) && time.Since(start) >= failedSiteTimeout &&
+			(f.directory == nil || f.directory.fetchedAt.Before(f.directoryFailedAt))
+		f.mutex.Unlock()
+		if !result.isPending || hasFailed || !syncutil.Sleep(ctx, query.roster.getCensusInterval()) {
+			return
+		}
+	}
+}
+
+// listRegistered returns the followers of entry that checks must cover.
+func (c *census) listRegistered(entry *site) []registry.Follower {
+	now := time.Now()
+	return slices.DeleteFunc(slices.Clone(c.followers[entry]), func(f registry.Follower) bool {
+		return !f.IsRegistered(now)
+	})
+}
+
+// explainGap says why no check of the followers of entry can pass, or returns "".
+func (c *census) explainGap(entry *site) string {
+	switch {
+	case c.isUnknown[entry]:
+		return "its followers are not known, because a majority of the voters or their upstream has yet to answer"
+	case entry.role == peer.Follower && len(c.listRegistered(entry)) == 0:
+		return "no follower is registered"
+	}
+	return ""
+}

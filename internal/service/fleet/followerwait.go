@@ -1,0 +1,72 @@
+package fleet
+
+import (
+	"time"
+
+	"github.com/hulvane/epilog/internal/service/apitypes"
+	"github.com/hulvane/epilog/internal/service/registry"
+)
+
+// followerWait is the part of one WaitIndex that concerns followers.
+type followerWait struct {
+	query   *apitypes.WaitQuery
+	history uint64
+	// A report from before oldest proves nothing, and one from before failureOldest no failure.
+	oldest, failureOldest time.Time
+	census                *census
+}
+
+// hasIndex reports whether the node of report serves the index of the wait, and has rendered it if that is asked.
+func (w *followerWait) hasIndex(report *apitypes.Status) bool {
+	return servesHistory(report, w.history) && report.AppliedIndex >= w.query.Index && !report.RenderersIncomplete &&
+		findPendingRenderer(report, w.query) == nil
+}
+
+func (w *followerWait) hasConfirmed(entry *registry.Follower) bool {
+	return !entry.IsLoaded && !entry.HeardAt.Before(w.oldest) && w.hasIndex(entry.Report)
+}
+
+// countFollowers adds the followers of entry to result, and says what they allow to conclude about entry. It polls
+// their hosts again unless all have confirmed recently. Any host may hold the successor of one that has not.
+func (f *Fleet) countFollowers(
+	w *followerWait, entry *site, result *apitypes.WaitResult,
+) (haveConfirmed, hasRenderFailure, isUnprobed bool) {
+	haveConfirmed = w.census.explainGap(entry) == ""
+	followers, needsRenewal := w.census.listRegistered(entry), false
+	for _, follower := range followers {
+		hasConfirmed := w.hasConfirmed(&follower)
+		if result.FollowerCount++; hasConfirmed {
+			result.ReachedFollowerCount++
+		}
+		haveConfirmed = haveConfirmed && hasConfirmed
+		isRecent := !follower.IsLoaded && follower.HeardAt.After(w.failureOldest)
+		hasRenderFailure = hasRenderFailure || isRecent && hasRenderFailed(follower.Report, w.query)
+		isUnprobed = isUnprobed || hasUnprobedRenderer(follower.Report, w.query)
+		needsRenewal = needsRenewal || follower.HeardAt.Before(w.oldest.Add(waitReportLifetime/2))
+	}
+	if haveConfirmed && !needsRenewal {
+		return true, hasRenderFailure, isUnprobed
+	}
+	for i := range followers {
+		f.visitSites(w.census.hosts[followers[i].Instance], func(host *site) {
+			if time.Since(host.polledAt) >= waitRoundDuration {
+				f.repeatPollLocked(host)
+			}
+		})
+	}
+	return haveConfirmed, hasRenderFailure, isUnprobed
+}
+
+// markUnconfirmed selects the followers that the wait lacks, and gives a current one the reason.
+func (w *followerWait) markUnconfirmed(entry *registry.Follower, status *apitypes.SiteStatus) bool {
+	switch {
+	case status.State == apitypes.SiteExpired:
+		return false
+	case w.hasConfirmed(entry):
+		status.State = apitypes.SiteCurrent
+		return false
+	case status.State == apitypes.SiteCurrent:
+		status.State, status.Reason = apitypes.SiteBehind, explainPending(entry.Report, w.query, w.history)
+	}
+	return true
+}

@@ -1,0 +1,121 @@
+package registry
+
+import (
+	"cmp"
+	"slices"
+	"time"
+
+	"github.com/hulvane/epilog/internal/service/apitypes"
+)
+
+const (
+	// DefaultTimeout outlasts a reboot.
+	DefaultTimeout = 5 * time.Minute
+	// MinTimeout spans several polls of the current upstream.
+	MinTimeout = time.Second
+	// MaxTimeout bounds how long one lost server can fail every wait.
+	MaxTimeout = 7 * 24 * time.Hour
+	// endRetention is how long an entry stays after its timeout. One that has left hides older entries of its
+	// process at other nodes, and one that has expired is reported by status.
+	endRetention = time.Hour
+	// successionMargin exceeds the error of an age that has crossed a network.
+	successionMargin = time.Second
+)
+
+// Follower is one process of `epilog follower`, as a node last heard of it. What it refers to is immutable.
+type Follower struct {
+	// Site is empty for a follower with an administrator's token, which belongs to the node that has the entry.
+	Site, Name string
+	// Instance is random, and identifies the process.
+	Instance uint64
+	// Timeout is the silence after which the entry expires.
+	Timeout            time.Duration
+	StartedAt, HeardAt time.Time
+	// CopiedAt is zero in a Table. In a copy from another node it is when that was made. Such an entry does not
+	// expire by itself, because that node may have heard from the process since.
+	CopiedAt time.Time
+	// HasLeft is set by the last report of a process that was told to stop.
+	HasLeft bool
+	// IsLoaded marks an entry that was read from a file. Its Report has only renderers, and its times are only
+	// upper bounds. HasTwin then says that the file had another process of the same name.
+	IsLoaded, HasTwin bool
+	// Report is never nil.
+	Report *apitypes.Status
+	// Digests answers the recent requests of verify.
+	Digests []Digest
+}
+
+// Digest describes a follower's state at the index of the DigestRequest with RequestID.
+type Digest struct {
+	RequestID uint64 `json:"request_id"`
+	// Prefixes is nil unless the follower is scoped. Hash then covers only the user keys under them.
+	Prefixes []string `json:"prefixes,omitempty"`
+	KeyCount uint64   `json:"key_count"`
+	Hash     string   `json:"hash,omitempty"`
+	// Failure is set if Hash is not.
+	Failure string `json:"failure,omitempty"`
+}
+
+// IsRegistered reports whether checks must cover f at now.
+func (f *Follower) IsRegistered(now time.Time) bool {
+	return !f.HasLeft && cmp.Or(f.CopiedAt, now).Sub(f.HeardAt) < f.Timeout
+}
+
+// succeeds reports whether f is a later process of the server that earlier was.
+//
+// Two servers may share a name by mistake, as two containers of one host do by default. Taking the fresher report
+// for both would let a wait pass while one is cut off. So f replaces only a process that has been silent since f
+// started. One that is heard again registers again. A follower with a new data directory must also first have
+// taken over the renderers of earlier, or a wait would forget one that has stopped.
+func (f *Follower) succeeds(earlier *Follower) bool {
+	isOtherProcess := f.Site == earlier.Site && f.Name == earlier.Name && f.Instance != earlier.Instance
+	if !isOtherProcess || f.IsLoaded || f.Report.RenderersIncomplete {
+		return false
+	} else if earlier.IsLoaded && !earlier.HasTwin {
+		// The file does not say which started first, and a node may still list a dead predecessor of earlier.
+		return f.HeardAt.After(earlier.StartedAt)
+	}
+	wasSilentAtStart := earlier.HeardAt.Before(f.StartedAt.Add(successionMargin))
+	hasStayedSilent := f.HasLeft || f.HeardAt.Sub(earlier.HeardAt) > successionMargin
+	return earlier.StartedAt.Before(f.StartedAt) && wasSilentAtStart && hasStayedSilent
+}
+
+// overrides reports whether f says more than other, which is an entry of the same process.
+func (f *Follower) overrides(other *Follower, now time.Time) bool {
+	switch {
+	case f.HasLeft != other.HasLeft:
+		return f.HasLeft // A poll that was in flight must not register the process again.
+	case f.IsRegistered(now) != other.IsRegistered(now):
+		return f.IsRegistered(now) // Only one node may have been silent.
+	case f.IsLoaded != other.IsLoaded:
+		return other.IsLoaded
+	}
+	return f.HeardAt.After(other.HeardAt)
+}
+
+// Merge returns one entry for each process of entries that no other has succeeded, ordered by site and name.
+// It reorders entries, and reuses their array.
+func Merge(entries []Follower, now time.Time) []Follower {
+	slices.SortFunc(entries, func(a, b Follower) int {
+		return cmp.Or(cmp.Compare(a.Site, b.Site), cmp.Compare(a.Name, b.Name), cmp.Compare(a.Instance, b.Instance))
+	})
+	merged := entries[:0]
+	var namesakes []Follower
+	for i, entry := range entries {
+		if last := len(namesakes) - 1; last < 0 || namesakes[last].Instance != entry.Instance {
+			namesakes = append(namesakes, entry)
+		} else if entry.overrides(&namesakes[last], now) {
+			namesakes[last] = entry
+		}
+		if i+1 < len(entries) && entries[i+1].Site == entry.Site && entries[i+1].Name == entry.Name {
+			continue
+		}
+		for _, earlier := range namesakes {
+			if !slices.ContainsFunc(namesakes, func(later Follower) bool { return later.succeeds(&earlier) }) {
+				merged = append(merged, earlier)
+			}
+		}
+		namesakes = namesakes[:0]
+	}
+	return merged
+}

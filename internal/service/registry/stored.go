@@ -1,0 +1,76 @@
+package registry
+
+import (
+	"bytes"
+	"slices"
+	"time"
+
+	"github.com/hulvane/epilog/internal/service/apitypes"
+)
+
+// Stored is what the file of a node keeps of a registered Follower. It has no index and no time, so it changes
+// only when a process or one of its renderers comes or goes.
+type Stored struct {
+	Site      string         `json:"site,omitempty"`
+	Name      string         `json:"name"`
+	Instance  uint64         `json:"instance"`
+	TimeoutMs int64          `json:"timeout_ms"`
+	Renderers []RenderedFile `json:"renderers,omitempty"`
+}
+
+// RenderedFile names a renderer that is registered at a follower.
+type RenderedFile struct {
+	Output string `json:"output"`
+	Prefix []byte `json:"prefix_base64"`
+}
+
+// GetTimeout returns TimeoutMs.
+func (s Stored) GetTimeout() time.Duration { return time.Duration(s.TimeoutMs) * time.Millisecond }
+
+func (s Stored) equal(other Stored) bool {
+	return s.Instance == other.Instance && slices.EqualFunc(s.Renderers, other.Renderers, func(a, b RenderedFile) bool {
+		return a.Output == b.Output && bytes.Equal(a.Prefix, b.Prefix)
+	})
+}
+
+// ListStored returns the registered followers, ordered by site and name.
+func (t *Table) ListStored(now time.Time) []Stored {
+	return listStored(Merge(t.ListFollowers(now), now), now)
+}
+
+func listStored(entries []Follower, now time.Time) (list []Stored) {
+	for _, entry := range entries {
+		if !entry.IsRegistered(now) {
+			continue
+		}
+		stored := Stored{Site: entry.Site, Name: entry.Name, Instance: entry.Instance}
+		stored.TimeoutMs = entry.Timeout.Milliseconds()
+		for _, renderer := range entry.Report.Renderers {
+			if !renderer.Once {
+				stored.Renderers = append(stored.Renderers, RenderedFile{renderer.Output, renderer.Prefix})
+			}
+		}
+		list = append(list, stored)
+	}
+	return list
+}
+
+// LoadFollowers returns the entries of list, which existed at listedAt. Their timeouts count from heardAt.
+func LoadFollowers(list []Stored, listedAt, heardAt time.Time) (entries []Follower) {
+	processCounts := map[serverKey]int{}
+	for _, stored := range list {
+		processCounts[serverKey{stored.Site, stored.Name}]++
+	}
+	for _, stored := range list {
+		report := &apitypes.Status{Name: stored.Name}
+		for _, file := range stored.Renderers {
+			report.Renderers = append(report.Renderers, apitypes.Renderer{Output: file.Output, Prefix: file.Prefix})
+		}
+		entries = append(entries, Follower{
+			Site: stored.Site, Name: stored.Name, Instance: stored.Instance, Timeout: stored.GetTimeout(),
+			StartedAt: listedAt, HeardAt: heardAt, IsLoaded: true, Report: report,
+			HasTwin: processCounts[serverKey{stored.Site, stored.Name}] > 1,
+		})
+	}
+	return entries
+}

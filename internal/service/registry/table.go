@@ -1,0 +1,124 @@
+package registry
+
+import (
+	"maps"
+	"slices"
+	"sync"
+	"time"
+
+	"github.com/hulvane/epilog/internal/model/errcode"
+)
+
+// A site has up to 40 servers, and a voter may be the upstream of hundreds of small sites. The limit for one
+// site keeps its token from taking the entries of others.
+const (
+	MaxFollowerCount     = 4096
+	maxSiteFollowerCount = 512
+)
+
+// serverKey names a server. Its processes are rarely more than one.
+type serverKey struct{ site, name string }
+
+// Table is the followers that report to one node. The zero value is empty. It is safe for concurrent use.
+type Table struct {
+	mutex   sync.Mutex
+	servers map[serverKey][]Follower
+	// digestRequests holds the verifications in progress.
+	digestRequests []*DigestRequest
+}
+
+// DigestRequest asks some processes for a Digest of their state at Index.
+type DigestRequest struct {
+	ID        uint64   `json:"id"`
+	Index     uint64   `json:"index"`
+	Instances []uint64 `json:"instances"`
+}
+
+// RecordFollowers takes reports, and returns whether ListStored has changed. At a limit it records the others
+// and fails, so that a follower never becomes ready without being registered.
+func (t *Table) RecordFollowers(reports []Follower, now time.Time) (isChanged bool, err error) {
+	t.mutex.Lock()
+	defer t.mutex.Unlock()
+	if t.servers == nil {
+		t.servers = map[serverKey][]Follower{}
+	}
+	for _, report := range reports {
+		key := serverKey{report.Site, report.Name}
+		previous := t.servers[key]
+		merged := Merge(append(slices.Clone(previous), report), now)
+		if len(merged) > len(previous) && !t.makeRoomLocked(key, now) {
+			err = errcode.New(errcode.Overloaded, "the node tracks at most %d followers, and %d of one site",
+				MaxFollowerCount, maxSiteFollowerCount)
+			continue
+		}
+		t.servers[key] = merged
+		isChanged = isChanged || !slices.EqualFunc(listStored(previous, now), listStored(merged, now), Stored.equal)
+	}
+	return isChanged, err
+}
+
+// makeRoomLocked reports whether the server of key may have another entry. It drops one that has ended if necessary.
+func (t *Table) makeRoomLocked(key serverKey, now time.Time) bool {
+	var totalCount, siteCount int
+	for other, entries := range t.servers {
+		if totalCount += len(entries); other.site == key.site {
+			siteCount += len(entries)
+		}
+	}
+	isSiteFull := siteCount >= maxSiteFollowerCount
+	if !isSiteFull && totalCount < MaxFollowerCount {
+		return true
+	}
+	for other, entries := range t.servers {
+		hasEnded := !slices.ContainsFunc(entries, func(entry Follower) bool { return entry.IsRegistered(now) })
+		if hasEnded && other != key && (other.site == key.site || !isSiteFull) {
+			delete(t.servers, other)
+			return true
+		}
+	}
+	return false
+}
+
+// ListFollowers returns the entries, including those that have ended recently, in no particular order.
+func (t *Table) ListFollowers(now time.Time) (followers []Follower) {
+	t.mutex.Lock()
+	defer t.mutex.Unlock()
+	for key, entries := range t.servers {
+		t.servers[key] = slices.DeleteFunc(entries, func(entry Follower) bool {
+			return now.Sub(entry.HeardAt) > entry.Timeout+endRetention
+		})
+		followers = append(followers, t.servers[key]...)
+	}
+	maps.DeleteFunc(t.servers, func(_ serverKey, entries []Follower) bool { return len(entries) == 0 })
+	return followers
+}
+
+// AddDigestRequest makes ListDigestRequests return request, until remove is called.
+func (t *Table) AddDigestRequest(request DigestRequest) (remove func()) {
+	t.mutex.Lock()
+	defer t.mutex.Unlock()
+	t.digestRequests = append(t.digestRequests, &request)
+	return func() {
+		t.mutex.Lock()
+		defer t.mutex.Unlock()
+		t.digestRequests = slices.DeleteFunc(t.digestRequests, func(r *DigestRequest) bool { return r == &request })
+	}
+}
+
+// ListDigestRequests returns the requests for the processes of reports, without the other instances.
+func (t *Table) ListDigestRequests(reports []Follower) (requests []DigestRequest) {
+	t.mutex.Lock()
+	defer t.mutex.Unlock()
+	for _, request := range t.digestRequests {
+		narrowed := DigestRequest{ID: request.ID, Index: request.Index}
+		for i := range reports {
+			if slices.Contains(request.Instances, reports[i].Instance) {
+				narrowed.Instances = append(narrowed.Instances, reports[i].Instance)
+			}
+		}
+		if len(narrowed.Instances) > 0 {
+			requests = append(requests, narrowed)
+		}
+	}
+	return requests
+}
