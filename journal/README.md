@@ -98,6 +98,7 @@ entries cite, and `reports/` the full output of their runs.
 - [apply-memory](apply-memory.md): What applying a block costs on a virtual machine
 - [replica-allocation](replica-allocation.md): A replica's allocations, page faults and memory
 - [background-priority](background-priority.md): Maintenance that yields the processor
+- [leader-stalls](leader-stalls.md): The garbage collector and a transaction of a million keys
 - [store-self-repair](store-self-repair.md): Repairing a full disk and failing checkpoints
 - [upgrade-from-format-1](upgrade-from-format-1.md): Upgrading a deployment of the first release
 - [format-3-switch](format-3-switch.md): Changing the log's format under a running fleet

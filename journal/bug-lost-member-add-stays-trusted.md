@@ -28,6 +28,11 @@ and they could neither save their lost writes nor return their lost revocations.
 
 **Cost.** Each key record has a certificate. When the leader's certificate is renewed, each site makes one call before it accepts the next block. Adding the lost voter again needs its new bundle.
 
-**What remains.** A certificate that `cert renew` issues to a lost voter after the cutoff is accepted, unless that voter has returned before. So is one from a `member add` that was refused.
+**What remains.** A certificate that `cert renew` issues to a lost voter after the cutoff is accepted, unless that voter has returned before. So is one from a `member add` that was refused
+(`TestRenewedCertificateOfALostVoterIsRefused`). A time of admission that a renewal keeps would refuse the first, but also the spare bundle with which an operator restores.
+
+**Faults of the fix,** found by an independent tester (a model). The leader also refused the receipts that the lost voter had signed, so a token that was revoked while it led stayed valid.
+They now count for lost indexes, until a revocation names that voter. A thief of its key can thereby revoke credentials, but gains none.
+And `epilog restore` accepted a spare bundle from before the cutoff, which the sites refuse. It now asks for a renewal.
 
 **Tests.** `TestVouchThatLosesAnAdditionRevokesTheVoter`, which was an expected failure, `TestVoterWhoseAdditionIsLostRevokesItself` and `TestKeyWithoutARecordNeedsAnAcceptedCertificate`.

@@ -1,6 +1,8 @@
 package node_test
 
 import (
+	"errors"
+	"net/netip"
 	"os"
 	"path/filepath"
 	"slices"
@@ -99,8 +101,9 @@ func TestConnectedLearnerIsRecordedAsALearner(t *testing.T) {
 	}
 }
 
-// No node that has applied the addition returns.
-func TestVouchThatLosesAnAdditionRevokesTheVoter(t *testing.T) {
+// loseAddition returns a leader whose vouch has lost the addition of a voter, and that voter's credentials. No node
+// that has applied the addition returns.
+func loseAddition(t *testing.T) (leader *node.Node, authority *auth.Authority, credentials *auth.Credentials) {
 	c := startVoterCount(t, 1)
 	c.commitOp(blocktest.Put("key", "before"))
 	c.stopNodes()
@@ -111,25 +114,42 @@ func TestVouchThatLosesAnAdditionRevokesTheVoter(t *testing.T) {
 	_, err := c.commitOp(blocktest.Put("key", "lost")).GetLeaderInterface().ChangeMembers(t.Context(),
 		peer.MemberChange{Action: peer.MemberAdd, Member: added, Token: c.adminToken})
 	testutil.RequireNoError(t, err)
-	identity := transport.Identity{Name: added.Name, Role: peer.Voter, IssuedAt: time.Now()}
-	authority, err := auth.LoadAuthority(c.directory)
+	authority, err = auth.LoadAuthority(c.directory)
 	testutil.RequireNoError(t, err)
-	credentials, err := authority.Issue(added.Name, peer.Voter)
+	credentials, err = authority.Issue(added.Name, peer.Voter)
 	testutil.RequireNoError(t, err)
 	c.stopNodes()
 	c.configs[0].DataDirectory = imageDirectory
 	testutil.RequireNoError(t, node.Vouch(c.configs[0]))
 	c.startNodes(func(*node.Node) {})
-	leader := c.commitOp(blocktest.Put("key", "after"))
+	leader = c.commitOp(blocktest.Put("key", "after"))
+	identity := transport.NewIdentity(credentials.GetSubject(), netip.AddrPort{})
 	testutil.WaitUntil(t, "the certificate of voter-1 is refused", func() bool { return leader.IsRevoked(identity) })
+	return leader, authority, credentials
+}
+
+func TestVouchThatLosesAnAdditionRevokesTheVoter(t *testing.T) {
+	leader, _, credentials := loseAddition(t)
 	next := leader.GetStore().Head()
 	next.Sequence += 1000
 	if err := block.Seal(next, 1000, 0, &block.Body{}, credentials).Verify(leader.GetVerifier()); err == nil {
 		t.Error("voter-1 is no member, but its signature is accepted")
 	}
-	if identity.IssuedAt = time.Now(); leader.IsRevoked(identity) {
+	if leader.IsRevoked(transport.Identity{Name: "voter-2", Role: peer.Voter, IssuedAt: time.Now()}) {
 		t.Error("a later certificate is refused, expected a node that is behind to accept a new voter")
 	}
+}
+
+func TestRenewedCertificateOfALostVoterIsRefused(t *testing.T) {
+	leader, authority, credentials := loseAddition(t)
+	renewed, err := authority.Renew(credentials.GetSubject())
+	testutil.RequireNoError(t, err)
+	testutil.ExpectFailure(t, "A new certificate of a voter that is no member is accepted", func() error {
+		if !leader.IsRevoked(transport.NewIdentity(renewed.GetSubject(), netip.AddrPort{})) {
+			return errors.New("voter-1 is no member, but its renewed certificate is accepted")
+		}
+		return nil
+	})
 }
 
 func TestVouchWaitsForANewerSiteWithoutALog(t *testing.T) {

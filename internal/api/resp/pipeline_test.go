@@ -7,6 +7,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/hulvane/epilog/internal/base/testutil"
 	"github.com/hulvane/epilog/internal/leader/versions"
 	"github.com/hulvane/epilog/internal/model/system"
 	"github.com/hulvane/epilog/internal/model/txn"
@@ -219,4 +220,15 @@ func TestPipelineDoesNotRepeatALargeValueInOneCommit(t *testing.T) {
 	if commitCount := f.Store.Head().Index - start; commitCount != 8 {
 		t.Errorf("8 copies of the value took %d commits, expected one each", commitCount)
 	}
+}
+
+func TestRedisKeyCommandsIgnoreUndeclaredPrefixes(t *testing.T) {
+	c := startFixture(t, Config{}).connect()
+	c.runScript(authenticate + "SET a/b 1 => +OK")
+	testutil.ExpectFailure(t, "Redis guesses the type of keys that no Redis command has declared", func() error {
+		if reply := c.call("EXISTS a"); reply != ":0" {
+			return fmt.Errorf("EXISTS = %s, expected :0 as from Valkey", reply)
+		}
+		return nil
+	})
 }
