@@ -73,7 +73,7 @@ func limitGarbage(ctx context.Context, role peer.Role) {
 	runtime.AddCleanup(new(*byte), func(ctx context.Context) { limitGarbage(ctx, role) }, ctx)
 }
 
-// collectAfterGrowth runs a cycle once growthSize bytes have been allocated since start, unless another cycle ends first.
+// collectAfterGrowth runs a cycle once growthSize bytes have been allocated since start, unless another ends first.
 func collectAfterGrowth(ctx context.Context, start heapSample, growthSize uint64) {
 	for syncutil.Sleep(ctx, allocationPollInterval) {
 		if heap := sampleHeap(); heap.cycleCount != start.cycleCount {
