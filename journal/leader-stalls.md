@@ -21,8 +21,9 @@ at the leader, polled every 10 ms. The host was shared, so a process on each of 
 | Copies in steps | 81 (63), 157 (58), 164 (86), 282 (17), 50 (14), 106 (14), 152 (43), 182 (53) | 0 | 1,138 MB |
 | With headroom | 30 (25), 33 (26), 72 (84), 49 (49), 54 (45), 36 (18) | 0 | 1,215 MB |
 | Copies in steps, again | 68 (18), 129 (16), 40 (18), 92 (14) | 0 | 1,140 MB |
-SECOND
-The leader's resident memory peaked at 2.4 GB with headroom, and at 2.6 GB without.
+| With headroom, and `--ttl 24h` | 24 (15), 29 (21), 32 (18), 22 (32), 20 (14), 24 (19) | 0 | 1,362 MB |
+
+Without `--ttl`, the leader's resident memory peaked at 2.4 GB with headroom, and at 2.6 GB without.
 
 **Choice.** While over 32 MiB of a voter's heap holds pointers, its goal gets headroom of twice that size, and the voter starts each cycle itself at the usual point.
 Replicas keep the tight goal, since their memory budgets depend on it and their stalls depose nobody.
@@ -33,4 +34,4 @@ Replicas keep the tight goal, since their memory budgets depend on it and their 
 | A higher `GOGC` | The garbage fills the headroom, so memory grows, and a list still passes the goal whenever it comes late in a cycle. Not measured. |
 | A longer election timeout during large transactions | A real failure would then stop writes for longer. |
 
-**What remains.** Small writes still take up to 0.4 to 1 s beside such a transaction, as before. An operator who sets `GOGC` turns the headroom off.
+**What remains.** The slowest small write beside such a transaction took 0.4 to 1 s with either build, and once 1.6 s with `--ttl`. An operator who sets `GOGC` turns the headroom off.
