@@ -21,12 +21,15 @@ type rootChecker struct {
 	// deadlines holds the end of each ttl as the cluster first showed it. It must never change.
 	deadlines map[valueID]int64
 	coverage  map[rule]int
+	// inputQuestions holds the calls of hasKeptInput in order, and lostInputs those that are answered with false.
+	inputQuestions []inputQuestion
+	lostInputs     map[inputQuestion]bool
 }
 
 func newRootChecker(r *record, root string, coverage map[rule]int) *rootChecker {
 	c := &rootChecker{
-		record: r, root: root, executions: map[int]*execution{}, state: newState(), expiryIndexes: map[valueID]uint64{},
-		deadlines: map[valueID]int64{}, coverage: coverage,
+		record: r, root: root, executions: map[int]*execution{}, coverage: coverage,
+		lostInputs: map[inputQuestion]bool{},
 	}
 	for _, executed := range r.executions {
 		if getRoot(executed.getSubject()) == root {
@@ -66,7 +69,24 @@ func checkRecord(r *record) verdict {
 	return result
 }
 
+// checkRoot replays the commits. After a mismatch, it tries once more with the last input in question lost.
 func (c *rootChecker) checkRoot() error {
+	for {
+		err := c.replayCommits()
+		if err == nil {
+			return nil
+		}
+		last := takeLast(c.inputQuestions, 1)
+		if len(last) == 0 || c.lostInputs[last[0]] {
+			return err
+		}
+		c.lostInputs[last[0]] = true
+	}
+}
+
+func (c *rootChecker) replayCommits() error {
+	c.state, c.inputQuestions = newState(), nil
+	c.expiryIndexes, c.deadlines = map[valueID]uint64{}, map[valueID]int64{}
 	isCommitted, executionsByEnd := map[int]bool{}, map[uint64][]*execution{}
 	for _, id := range slices.Sorted(maps.Keys(c.executions)) {
 		executed := c.executions[id]
@@ -143,6 +163,11 @@ func (c *rootChecker) checkExpiry(index uint64) error {
 func (c *rootChecker) createOracle(executed *execution, index uint64) searchingOracle {
 	bounds := c.getTimeBounds(executed.startIndex, executed.endIndex)
 	bounds.earliest, bounds.latest = executed.startTime, executed.endTime
+	if executed.Kind == kindDiff {
+		// diff commits nothing, and judges an expires_at by the clock of the host that it runs on.
+		bounds.earliestWall = slices.MinFunc([]time.Time{bounds.earliestWall, executed.startTime}, time.Time.Compare)
+		bounds.latestWall = slices.MaxFunc([]time.Time{bounds.latestWall, executed.endTime}, time.Time.Compare)
+	}
 	return searchingOracle{checker: c, bounds: bounds, index: index}
 }
 
@@ -196,14 +221,18 @@ func (c *rootChecker) checkUncommitted(executed *execution) error {
 			}
 		}
 	}
-	startIndex, endIndex := executed.startIndex, executed.endIndex
+	evaluated, startIndex, endIndex := *executed.command, executed.startIndex, executed.endIndex
 	if executed.Kind == kindDiff && executed.exitCode == 0 {
 		startIndex, endIndex = executed.PrintedIndex, executed.PrintedIndex
+		// diff reads the keys at that index, and checks the freezes in a later request.
+		for later := range c.state.getStateAt(executed.endIndex).listCommitsAfter(startIndex) {
+			evaluated.HasOverride = evaluated.HasOverride || len(later.frozen) < len(later.parent.frozen)
+		}
 	}
 	var errs []error
 	for before := c.state.getStateAt(endIndex); ; before = before.parent {
 		index := max(before.index, startIndex)
-		_, err := c.findPrediction(c.createOracle(executed, index), executed.command, func(predicted prediction) error {
+		_, err := c.findPrediction(c.createOracle(executed, index), &evaluated, func(predicted prediction) error {
 			if predicted.after != nil {
 				return errors.New("expected a commit")
 			}

@@ -133,7 +133,10 @@ func (e *evaluation) addAppliedVersion(prefix string) {
 
 func (e *evaluation) hasSameInput(prefix string) bool {
 	set, isMarked := e.before.ruleSets[prefix]
-	return isMarked && set.getNewest().input == encodeInput(prefix, e.command.Input)
+	if !isMarked || set.getNewest().input != encodeInput(prefix, e.command.Input) {
+		return false
+	}
+	return !set.getNewest().mayLackInput || e.oracle.hasKeptInput(prefix, set.getNewest().index)
 }
 
 func (e *evaluation) isRepeat(prefix string) bool {

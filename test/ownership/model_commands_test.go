@@ -27,6 +27,8 @@ type oracle interface {
 	hasDeadlinePassed(key string, expiring value) bool
 	// choose selects one of two permitted behaviours.
 	choose() bool
+	// hasKeptInput reports whether a version of prefix that may lack its input has it.
+	hasKeptInput(prefix string, versionIndex uint64) bool
 }
 
 // prediction is what the page says that a command does.

@@ -176,9 +176,12 @@ func (e *evaluation) addRollbackVersion(prefix string, targetIndex uint64) {
 				return w.isEntryWrite && commit.isOwnKey(prefix, w.key)
 			})
 		}
-		if !isEdited && e.before.areTransactionsKept(prefix, versionIndex, targetIndex) {
+		if !isEdited {
 			added.input = restored.input
 		}
+		isBeforeRepeat := restored.index < targetIndex && targetIndex < restored.latestIndex
+		added.mayLackInput = restored.mayLackInput || isBeforeRepeat ||
+			!e.before.areTransactionsKept(prefix, versionIndex, targetIndex)
 	}
 	e.addVersion(prefix, added, false)
 }

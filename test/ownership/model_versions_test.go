@@ -20,7 +20,9 @@ type version struct {
 	restoredIndex uint64
 	// input is the result of encodeInput, or "" if the version has no input.
 	input string
-	tags  []string
+	// mayLackInput is set if the input depends on transactions that the rule set need not have kept.
+	mayLackInput bool
+	tags         []string
 }
 
 // baseline is what added keys are judged against. The zero value means that no key is added.
@@ -89,7 +91,7 @@ func (e *evaluation) addRepeat(prefix, input string, tags []string) {
 	set := e.after.ruleSets[prefix]
 	set.versions = slices.Clone(set.versions)
 	newest := &set.versions[len(set.versions)-1]
-	newest.latestIndex, newest.input = e.after.index, input
+	newest.latestIndex, newest.input, newest.mayLackInput = e.after.index, input, false
 	newest.tags = takeLast(slices.Concat(newest.tags, tags), keptTagCount)
 	e.storeRuleSet(prefix, set)
 }
@@ -168,7 +170,10 @@ func (s *state) hasChangedSince(prefix string, index uint64, isPruning bool) boo
 		return isEntryDifferent || isPrunedWrite && (hadEntry || current.exists())
 	}
 	for commit := range s.listCommitsAfter(index) {
-		hasVersion := slices.Contains(commit.versionedPrefixes, prefix)
+		// A version is a write under its prefix, even if it changes no key.
+		hasVersion := slices.ContainsFunc(commit.versionedPrefixes, func(versioned string) bool {
+			return versioned == prefix || isPruning && strings.HasPrefix(versioned, prefix)
+		})
 		hasMarkChange := slices.ContainsFunc(commit.remarkedPrefixes, isRelated)
 		if hasVersion || hasMarkChange || slices.ContainsFunc(commit.writes, isChange) {
 			return true

@@ -19,6 +19,11 @@ type valueID struct {
 	writer int
 }
 
+type inputQuestion struct {
+	prefix       string
+	versionIndex uint64
+}
+
 // timeBounds says when a command was evaluated.
 type timeBounds struct {
 	// earliest and latest are by the test's monotonic clock.
@@ -75,6 +80,16 @@ func (o *searchingOracle) choose() bool {
 	}
 	o.decisionCount++
 	return o.decisions[o.decisionCount-1]
+}
+
+// hasKeptInput cannot be settled at the commit that asks, because no key shows whether a version is a repeat.
+// checkRoot therefore tries each answer for the whole replay.
+func (o *searchingOracle) hasKeptInput(prefix string, versionIndex uint64) bool {
+	question := inputQuestion{prefix, versionIndex}
+	if !slices.Contains(o.checker.inputQuestions, question) {
+		o.checker.inputQuestions = append(o.checker.inputQuestions, question)
+	}
+	return !o.checker.lostInputs[question]
 }
 
 func (o *searchingOracle) hasDeadlinePassed(key string, expiring value) bool {

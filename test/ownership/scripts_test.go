@@ -27,6 +27,9 @@ var scripts = []string{
 	 put /4=a@long; rollback / blue prune; put /2=b@long; rollback / age=2 prune; del /2; rollback / age=2`,
 	`apply / /1=a@long /2=a; apply / /1=a@long /2=a; apply / /2=b; rollback / previous; rollback / previous`,
 	`mark /; put /x/1=a@2s; delete-prefix /; put /n/1=a@2s; wait; rollback /x/ age=1; apply /; rollback / age=1`,
+	`apply / /1=a@long; put /2=a@long; apply / /1=a@long; apply / /1=b; rollback / age=3; apply / /1=a@long
+	 apply /n/ /n/1=a; apply /n/ /n/1=a tag=red; apply / /1=a /n/1=a prune yes age=2`,
+	`apply / /1=a@long; mark /; put /2=a@long; apply / /1=a@long; apply / /1=b; rollback / age=4; apply / /1=a@long`,
 	// The visible /4 expires after the hidden value of /3, so that "wait" outlasts both.
 	`put /1=a@long; apply / /1=b@short /2=a; put /3=a@2s; put /3=b; put /4=a@2s; wait; apply / /2=b yes; rollback / previous yes`,
 }
