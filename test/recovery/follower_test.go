@@ -50,16 +50,19 @@ func flipMiddleBits(t *testing.T, paths []string) {
 
 func TestFollowerRecoversFromAnOldEmptyOrDamagedDisk(t *testing.T) {
 	t.Parallel()
-	cluster := testcluster.Start(t, 1, 0, func(options *devcluster.Options) { options.LogRetention = time.Second })
+	cluster := testcluster.Start(t, 1, 0)
 	voter := cluster.Nodes[0]
 	cluster.RequireCommit("put", "early", strings.Repeat("value", 1000))
-	old, damagedChunks := cluster.StartFollower("old", voter), cluster.StartFollower("chunks", voter)
-	damagedLog := cluster.StartFollower("log", voter)
+	old := cluster.StartFollower("old", voter)
 	old.Stop()
+	// A snapshot makes its source keep the log after it for minutes, so no follower runs until the log is trimmed.
+	voter.Stop()
+	voter.Command = testcluster.ReplaceFlags(voter.Command, "--log-retention", "1s")
+	testcluster.StartNodes(t, voter)
 	trimLog(t, cluster, voter)
+	damagedChunks, damagedLog := cluster.StartFollower("chunks", voter), cluster.StartFollower("log", voter)
 	requireEqualExport(t, cluster, damagedChunks, damagedLog)
 
-	// The follower has taken no snapshot since its start, so it has written these itself.
 	listManifests := func(node *devcluster.Node) (contents []string) {
 		for _, path := range listStoreFiles(t, node, "manifests") {
 			if content, err := os.ReadFile(path); err == nil {
@@ -68,9 +71,12 @@ func TestFollowerRecoversFromAnOldEmptyOrDamagedDisk(t *testing.T) {
 		}
 		return contents
 	}
+	installed := listManifests(damagedChunks)
 	testcluster.WaitUntil(t, "the follower writes the voter's checkpoint", func() bool {
 		cluster.RequireCommit("put", "key", "more")
-		own := listManifests(damagedChunks)
+		own := slices.DeleteFunc(listManifests(damagedChunks), func(text string) bool {
+			return slices.Contains(installed, text)
+		})
 		return len(listStoreFiles(t, damagedChunks, "chunks")) > 0 &&
 			slices.ContainsFunc(listManifests(voter), func(text string) bool { return slices.Contains(own, text) })
 	})
