@@ -22,6 +22,7 @@ at the leader, polled every 10 ms. The host was shared, so a process on each of 
 | With headroom | 30 (25), 33 (26), 72 (84), 49 (49), 54 (45), 36 (18) | 0 | 1,215 MB |
 | Copies in steps, again | 68 (18), 129 (16), 40 (18), 92 (14) | 0 | 1,140 MB |
 | With headroom, and `--ttl 24h` | 24 (15), 29 (21), 32 (18), 22 (32), 20 (14), 24 (19) | 0 | 1,362 MB |
+| With headroom, five voters on four shared cores | 42 (18), 74 (30), 205 (255), 181 (117) | 0 | 1,150 MB |
 
 Without `--ttl`, the leader's resident memory peaked at 2.4 GB with headroom, and at 2.6 GB without.
 
@@ -34,4 +35,4 @@ Replicas keep the tight goal, since their memory budgets depend on it and their 
 | A higher `GOGC` | The garbage fills the headroom, so memory grows, and a list still passes the goal whenever it comes late in a cycle. Not measured. |
 | A longer election timeout during large transactions | A real failure would then stop writes for longer. |
 
-**What remains.** The slowest small write beside such a transaction took 0.4 to 1 s with either build, and once 1.6 s with `--ttl`. An operator who sets `GOGC` turns the headroom off.
+**What remains.** The slowest small write beside such a transaction took 0.4 to 1 s with either build, once 1.6 s with `--ttl`, and up to 2.4 s with five voters. An operator who sets `GOGC` turns the headroom off.
