@@ -37,8 +37,6 @@ type FollowMethod struct {
 	MaxRequestSize int64
 	// IsStream is set if the response is large or has no end. Its request needs no memory once it is decoded.
 	IsStream bool
-	// IsBulk is set if the response is a snapshot, which may wait for other traffic.
-	IsBulk bool
 }
 
 // DescribeFollowMethod returns the zero FollowMethod if there is none of that name.
@@ -47,7 +45,7 @@ func DescribeFollowMethod(name string) FollowMethod {
 	case follower.MethodStream: // It names the follower's scope.
 		return FollowMethod{MaxRequestSize: 4 << 20, IsStream: true}
 	case follower.MethodChunks:
-		return FollowMethod{MaxRequestSize: 64 << 10, IsStream: true, IsBulk: name == follower.MethodChunks}
+		return FollowMethod{MaxRequestSize: 64 << 10, IsStream: true}
 	case follower.MethodPoll, follower.MethodFleet, follower.MethodRenderers:
 		return FollowMethod{MaxRequestSize: 1 << 20}
 	case follower.MethodLeader:
@@ -59,8 +57,9 @@ func DescribeFollowMethod(name string) FollowMethod {
 
 // ServeFollower writes the frames that answer a request of a follower. It returns an error only if the request has
 // had no effect and nothing was written, which is how a follower knows that a write was not attempted.
+// bulkOutput leads to the same response as output. It takes snapshots, and may make them wait for other traffic.
 func (s *Service) ServeFollower(
-	ctx context.Context, caller *Caller, method string, request []byte, output io.Writer,
+	ctx context.Context, caller *Caller, method string, request []byte, output, bulkOutput io.Writer,
 ) error {
 	if s.source == nil {
 		return errcode.New(errcode.NotFound, "this node serves no followers")
@@ -73,6 +72,7 @@ func (s *Service) ServeFollower(
 	}
 	var result []byte
 	stream := authorizedWriter{service: s, caller: caller, scope: scope, output: output}
+	bulkStream := authorizedWriter{service: s, caller: caller, scope: scope, output: bulkOutput}
 	switch method {
 	case follower.MethodPoll:
 		var report follower.PollRequest
@@ -86,14 +86,14 @@ func (s *Service) ServeFollower(
 		return s.source.ServePoll(&report, digestRequests, output)
 	case follower.MethodStream:
 		return streamToFollower(ctx, stream, request, func(ctx context.Context, decoded follower.StreamRequest) error {
-			return s.source.ServeStream(ctx, decoded, scope, stream)
+			return s.source.ServeStream(ctx, decoded, scope, stream, bulkStream)
 		})
 	case follower.MethodChunks:
 		if scope != nil {
 			return errcode.New(errcode.Forbidden, "a scoped follower gets no chunk, since one may hold any key")
 		}
 		return streamToFollower(ctx, stream, request, func(ctx context.Context, decoded follower.ChunkRequest) error {
-			return s.source.ServeChunks(ctx, decoded, stream)
+			return s.source.ServeChunks(ctx, decoded, bulkStream)
 		})
 	case follower.MethodLeader:
 		result, err = forward.AnswerFollower(ctx, followerLeader{s.leader, s}, request)

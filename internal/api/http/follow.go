@@ -32,17 +32,16 @@ func serveFollower(x *exchange) error {
 	}
 	x.setContentType(typeBinary)
 	if !method.IsStream {
-		return x.service.ServeFollower(ctx, x.caller, x.wildcard, request, &stream{exchange: x})
+		output := &stream{exchange: x}
+		return x.service.ServeFollower(ctx, x.caller, x.wildcard, request, output, output)
 	}
 	x.reservation.Release()
-	output := flushingWriter{exchange: x}
+	bulkOutput := flushingWriter{exchange: x}
 	if x.observeFollower != nil {
-		if limiter := x.observeFollower(ctx); method.IsBulk {
-			output.limiter = limiter
-		}
+		bulkOutput.limiter = x.observeFollower(ctx)
 	}
 	x.writer.Header().Set("X-Accel-Buffering", "no") // nginx would hold small frames back.
-	return x.service.ServeFollower(ctx, x.caller, x.wildcard, request, output)
+	return x.service.ServeFollower(ctx, x.caller, x.wildcard, request, flushingWriter{exchange: x}, bulkOutput)
 }
 
 // flushingWriter sends each write at once, or as fast as limiter allows if that is set.

@@ -38,6 +38,8 @@ type scopedNode struct {
 	*FullReceiver
 	source *Source
 	close  func()
+	// bulkData holds the frames that upstreams have sent as bulk traffic.
+	bulkData bytes.Buffer
 }
 
 func newScopedNode(t testing.TB) *scopedNode {
@@ -83,7 +85,10 @@ func (n *scopedNode) connect(upstream *scopedNode, scope *system.Scope) (disconn
 	request := n.buildRequest()
 	var received bytes.Buffer
 	var group sync.WaitGroup
-	group.Go(func() { output.CloseWithError(upstream.source.serveScopedStream(ctx, &request, scope, output)) })
+	group.Go(func() {
+		bulkOutput := io.MultiWriter(&n.bulkData, output)
+		output.CloseWithError(upstream.source.serveScopedStream(ctx, &request, scope, output, bulkOutput))
+	})
 	group.Go(func() {
 		readOuter := func() (Frame, error) { return ReadFrame(io.TeeReader(input, &received)) }
 		if err := n.readScopedStream(ctx, &Session{}, readOuter, scope, request.IsDamaged); ctx.Err() == nil {
@@ -323,6 +328,22 @@ func TestStreamsOfOneScopeFilterEachLiveBlockOnce(t *testing.T) {
 	}
 	if count := upstream.source.Stats().FilteredBlockCount; count != blockCount {
 		t.Errorf("%d blocks were filtered %d times", blockCount, count)
+	}
+}
+
+func TestOnlyAScopedSnapshotIsBulkTraffic(t *testing.T) {
+	t.Parallel()
+	chain, upstream, receiver := blocktest.NewChain(), newScopedNode(t), newScopedNode(t)
+	scope := system.NewScope("shop", []string{"a/"})
+	testutil.RequireNoError(t, upstream.Store.Apply(chain.SealOps(blocktest.Put("a/snapshot", "1"))))
+	disconnect := receiver.connect(upstream, scope)
+	receiver.waitForHead(chain.Head, scope)
+	testutil.RequireNoError(t, upstream.Store.Apply(chain.SealOps(blocktest.Put("a/live", "1"))))
+	receiver.waitForHead(chain.Head, scope)
+	disconnect()
+	content := string(decompressStream(receiver.bulkData.Bytes()))
+	if !strings.Contains(content, "a/snapshot") || strings.Contains(content, "a/live") {
+		t.Errorf("bulk traffic = %q, expected the snapshot and no block", content)
 	}
 }
 

@@ -55,9 +55,9 @@ func (s *Source) joinGroup(scope *system.Scope) (group *scopeGroup, leave func()
 type scopedStream struct {
 	source *Source
 	group  *scopeGroup
-	// output takes the outer frames, and compressed the inner ones.
-	output     io.Writer
-	compressed *compressedWriter
+	// output takes the outer frames, or bulkOutput during a snapshot. compressed takes the inner ones.
+	output, bulkOutput io.Writer
+	compressed         *compressedWriter
 	// position is what the follower has once it has applied every frame so far.
 	position block.Position
 	partial  partialValues
@@ -66,12 +66,12 @@ type scopedStream struct {
 // serveScopedStream sends the filtered log after the request's position. Where that cannot continue the follower's
 // state, a filtered snapshot comes first.
 func (s *Source) serveScopedStream(
-	ctx context.Context, request *StreamRequest, scope *system.Scope, output io.Writer,
+	ctx context.Context, request *StreamRequest, scope *system.Scope, output, bulkOutput io.Writer,
 ) (err error) {
 	group, leave := s.joinGroup(scope)
 	defer leave()
 	stream := &scopedStream{
-		source: s, group: group, output: output, position: request.Position,
+		source: s, group: group, output: output, bulkOutput: bulkOutput, position: request.Position,
 		compressed: newCompressedWriter(countingWriter{output, s}),
 	}
 	err = errBlockMissing
@@ -197,6 +197,8 @@ func (t *scopedStream) sendSnapshot(ctx context.Context, mustAdvance bool) error
 	if err := t.checkCoverage(view.GetScope()); err != nil {
 		return err
 	}
+	t.compressed.output = countingWriter{t.bulkOutput, t.source}
+	defer func() { t.compressed.output = countingWriter{t.output, t.source} }()
 	if err := view.Guard(func() error { return t.writeState(view) }); err != nil {
 		return err
 	}

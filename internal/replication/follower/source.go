@@ -140,7 +140,10 @@ func (s *Source) startResponse() (finish func(), err error) {
 
 // ServeStream answers MethodStream, until it has sent a checkpoint, output fails or ctx ends.
 // scope is what the follower may store. The caller makes output fail once that changes.
-func (s *Source) ServeStream(ctx context.Context, request StreamRequest, scope *system.Scope, output io.Writer) error {
+// A scoped snapshot goes to bulkOutput, which leads to the same response.
+func (s *Source) ServeStream(
+	ctx context.Context, request StreamRequest, scope *system.Scope, output, bulkOutput io.Writer,
+) error {
 	finish, err := s.startResponse()
 	defer finish()
 	if err != nil {
@@ -153,7 +156,7 @@ func (s *Source) ServeStream(ctx context.Context, request StreamRequest, scope *
 		return err
 	}
 	if scope != nil {
-		return s.serveScopedStream(ctx, &request, scope, output)
+		return s.serveScopedStream(ctx, &request, scope, output, bulkOutput)
 	}
 	hasNextBlock := request.Position.Sequence+1 >= s.config.Store.FirstSequence()
 	if request.Scope != nil {
