@@ -24,6 +24,9 @@ type FullReceiver struct {
 	HasDiverged func() bool
 
 	snapshotCount atomic.Uint64
+	// trainer belongs to TrainTable, and trained holds its result until the next filtered block.
+	trainer tableTrainer
+	trained atomic.Pointer[trainedTable]
 	// The remaining fields belong to Receive.
 	installer *store.Installer
 	// isBlockedByLog is set while the log after the head cannot be applied, although a later checkpoint might

@@ -105,15 +105,23 @@ func (n *scopedNode) connect(upstream *scopedNode, scope *system.Scope) (disconn
 
 func (n *scopedNode) waitForHead(head block.Position, scope *system.Scope) {
 	n.t.Helper()
-	for timeout := time.After(30 * time.Second); ; {
+	n.waitUntil(fmt.Sprintf("it has block %d of %v", head.Sequence, scope), func() bool {
+		return n.Store.Head() == head && n.Store.GetScope().Equal(scope)
+	})
+}
+
+// waitUntil evaluates condition for each new view.
+func (n *scopedNode) waitUntil(description string, condition func() bool) {
+	n.t.Helper()
+	for timeout := time.After(time.Minute); ; {
 		changed := n.Store.Changed()
-		if n.Store.Head() == head && n.Store.GetScope().Equal(scope) {
+		if condition() {
 			return
 		}
 		select {
 		case <-changed:
 		case <-timeout:
-			n.t.Fatalf("head = %+v with %v, expected %+v with %v", n.Store.Head(), n.Store.GetScope(), head, scope)
+			n.t.Fatalf("the follower is at %+v, expected that %s", n.Store.Head(), description)
 		}
 	}
 }
@@ -328,6 +336,36 @@ func TestStreamsOfOneScopeFilterEachLiveBlockOnce(t *testing.T) {
 	}
 	if count := upstream.source.Stats().FilteredBlockCount; count != blockCount {
 		t.Errorf("%d blocks were filtered %d times", blockCount, count)
+	}
+}
+
+func TestScopedFollowerCompressesWithItsOwnTable(t *testing.T) {
+	t.Parallel()
+	chain, upstream, receiver := blocktest.NewChain(), newScopedNode(t), newScopedNode(t)
+	scope, random := system.NewScope("shop", []string{"a/"}), rand.New(rand.NewPCG(1, 0))
+	for range 3 {
+		var ops []kv.Op
+		for range 2000 {
+			value := strings.Repeat(fmt.Sprintf(`{"origin": "pool-%d.example.net"}`, random.IntN(9)), 30)
+			ops = append(ops, blocktest.Put(fmt.Sprint("a/", random.Uint32()), value))
+		}
+		testutil.RequireNoError(t, upstream.Store.Apply(chain.SealOps(ops...)))
+	}
+	disconnect := receiver.connect(upstream, scope)
+	receiver.waitForHead(chain.Head, scope)
+	plainSize := receiver.Store.Acquire().GetUserBaseSize()
+	testutil.RequireNoError(t, receiver.TrainTable(t.Context()))
+	testutil.RequireNoError(t, upstream.Store.Apply(chain.SealOps(blocktest.Put("a/last", "1"))))
+	receiver.waitUntil("its base has shrunk", func() bool {
+		return receiver.Store.Acquire().GetUserBaseSize() < plainSize/2
+	})
+	disconnect()
+	receiver.close()
+	receiver.open()
+	prefixes := scope.GetPrefixes()
+	if !slices.Equal(listItems(receiver.Store.Acquire(), prefixes), listItems(upstream.Store.Acquire(), prefixes)) ||
+		!receiver.Store.GetScope().Equal(scope) {
+		t.Error("the compressed state differs from the upstream's")
 	}
 }
 

@@ -55,6 +55,9 @@ func (f *FullReceiver) applyFilteredBlock(payload []byte, scope *system.Scope) e
 		return fmt.Errorf("the upstream has sent a block for %v, but the store holds %v", scope, stored)
 	}
 	received, err := block.CompressFiltered(payload)
+	if err == nil {
+		received, err = f.addTrainedTable(received, scope)
+	}
 	if err != nil {
 		return err
 	}
