@@ -82,6 +82,7 @@ entries cite, and `reports/` the full output of their runs.
 - [catch-up-spare-capacity](catch-up-spare-capacity.md): Serving with spare capacity
 - [catch-up-without-estimates](catch-up-without-estimates.md): A receiver that does nothing else
 - [followers](followers.md): One stream from an upstream, and when to leave it
+- [scoped-followers](scoped-followers.md): A scoped follower keeps the cluster's positions
 - [server-registry](server-registry.md): How checks find every follower, without a commit
 - [short-outage](short-outage.md): A faster return after 20 s, which real hosts did not confirm
 - [snapshot-read-latency](snapshot-read-latency.md): Read latency while serving a snapshot
