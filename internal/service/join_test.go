@@ -1,0 +1,41 @@
+package service
+
+import (
+	"log/slog"
+	"strings"
+	"testing"
+	"time"
+
+	"github.com/hulvane/epilog/internal/base/testutil"
+	"github.com/hulvane/epilog/internal/model/system"
+	"github.com/hulvane/epilog/internal/store"
+)
+
+func TestRecordsOfFormat3AreRefusedBeforeTheSwitch(t *testing.T) {
+	opened, err := store.Open(store.Options{
+		Directory: t.TempDir(), Retention: time.Hour, Logger: slog.New(slog.DiscardHandler),
+	})
+	testutil.RequireNoError(t, err)
+	defer opened.Close()
+	s, view := New(Config{Store: opened}), opened.Acquire() // An empty store has not passed the switch.
+	defer view.Release()
+	replica := system.Site{Name: "fra-1", Address: "fra-1.invalid:7400"}
+	testutil.RequireNoError(t, s.validateSite(view, &replica))
+	replica.UpdateLabels(map[string]string{"ring": "canary"})
+	for subject, err := range map[string]error{
+		"a label":             s.validateSite(view, &replica),
+		"a site of followers": s.validateSite(view, &system.Site{Name: "shop", IsFollower: true}),
+		"a join token":        s.checkJoinToken(view, &system.Token{Name: "servers", Join: "fra-1"}),
+	} {
+		if err == nil || !strings.Contains(err.Error(), "needs log format 3") {
+			t.Errorf("%s gave the error %v, expected one that names format 3", subject, err)
+		}
+	}
+}
+
+func TestScopedFollowerCannotReportAnotherSite(t *testing.T) {
+	partner := Membership{Site: "partner", Scope: system.NewPrefixSet([]string{"routes/"})}
+	if site := partner.resolveSite("fra-1"); site != partner.Site {
+		t.Errorf("its report is for site %q, expected %q", site, partner.Site)
+	}
+}
