@@ -113,7 +113,8 @@ export function renderProblems() {
 /** @param {Site} site */
 function createDuration(site) {
   const durationMs = site.failing_for_ms && formatDuration(site.failing_for_ms);
-  const text = site.state === "unreachable" ? `for ${site.outage_dated ? "about" : "at least"} ${durationMs}` : `${durationMs} behind`;
+  const qualifier = site.outage_dated ? "about" : "at least";
+  const text = site.state === "unreachable" ? `for ${qualifier} ${durationMs}` : `${durationMs} behind`;
   return createElement("span", "muted number", durationMs ? text : "");
 }
 

@@ -121,7 +121,6 @@ function describeFollower(follower) {
 /** @param {Site} site */
 function listReportFields(site) {
   const report = getLiveReport(site);
-  const age = `${formatDuration(site.report_age_ms)} ago`;
   if (!report) return [["Last report", site.report ? `index ${site.report.applied_index}` : "none"]];
   const parents = report.parents?.map(
     (parent) => `${parent.name} (${formatDuration(parent.round_trip_ms)}, ${Math.round(100 * parent.loss)}% loss)`,
