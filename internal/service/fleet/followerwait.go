@@ -18,7 +18,9 @@ type followerWait struct {
 
 // hasIndex reports whether the node of report serves the index of the wait, and has rendered it if that is asked.
 func (w *followerWait) hasIndex(report *apitypes.Status) bool {
-	return servesHistory(report, w.history) && report.AppliedIndex >= w.query.Index && !report.RenderersIncomplete &&
+	// The followers that an incomplete registry lacks come from the directory, but its renderers do not.
+	mayLackRenderers := report.RenderersIncomplete && w.query.RenderPrefix != nil
+	return servesHistory(report, w.history) && report.AppliedIndex >= w.query.Index && !mayLackRenderers &&
 		findPendingRenderer(report, w.query) == nil
 }
 
