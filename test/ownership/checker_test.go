@@ -120,11 +120,12 @@ func (c *rootChecker) replayCommits() error {
 	return nil
 }
 
-// findPrediction returns the first prediction that compare accepts, or else the error for the first one.
+// findPrediction returns the first prediction that compare accepts, or else the first few different errors.
 func (c *rootChecker) findPrediction(
 	o searchingOracle, command *command, compare func(prediction) error,
 ) (prediction, error) {
-	var firstErr error
+	const maxErrorCount = 4
+	var errs []error
 	for predicted := range o.listPredictions(c.state.getStateAt(o.index), command, o.index+1) {
 		err := compare(predicted)
 		if err == nil {
@@ -133,9 +134,12 @@ func (c *rootChecker) findPrediction(
 			}
 			return predicted, nil
 		}
-		firstErr = cmp.Or(firstErr, err)
+		isKnown := slices.ContainsFunc(errs, func(other error) bool { return other.Error() == err.Error() })
+		if !isKnown && len(errs) < maxErrorCount {
+			errs = append(errs, err)
+		}
 	}
-	return prediction{}, firstErr
+	return prediction{}, errors.Join(errs...)
 }
 
 func (c *rootChecker) checkExpiry(index uint64) error {
