@@ -47,7 +47,7 @@ type Follower struct {
 	localState
 	name         string
 	trust        *followerTrust
-	receiver     *follower.FullReceiver
+	receiver     *follower.StoreReceiver
 	runner       *follower.Runner
 	leader       checkedLeader
 	registration *registration
@@ -95,7 +95,7 @@ func (f *Follower) openParts(config *FollowerConfig) error {
 	if err := f.openApplier(); err != nil {
 		return err
 	}
-	f.receiver = &follower.FullReceiver{
+	f.receiver = &follower.StoreReceiver{
 		Store: f.store, Applier: f.applier, Verifier: f.trust,
 		HasDiverged: func() bool { return f.divergence.hasDiverged(f.store) },
 	}

@@ -3,7 +3,7 @@
 //
 // On the follower, a Runner polls the upstreams and keeps one Session open to the one that its Core selects.
 // A Receiver turns the frames of that Session into blocks and snapshots. On the upstream, a Source reads
-// those frames from the store.
+// those frames from the store. For a scoped follower, it passes the state and each block through a filter.
 //
 // Invariants:
 //   - An upstream keeps no state for a follower beyond one open response. Each request names the follower's

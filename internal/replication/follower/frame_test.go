@@ -53,7 +53,7 @@ func FuzzReadResponse(f *testing.F) {
 	f.Add(appendFrameHeader(nil, FrameChunk, maxPayloadSize))
 	f.Add(appendFrameHeader(nil, FrameChunk, math.MaxInt32))
 	runner := NewRunner(Config{
-		Receiver: &FullReceiver{}, GetClusterID: func() string { return "own" },
+		Receiver: &StoreReceiver{}, GetClusterID: func() string { return "own" },
 		AcceptHello: func(Hello) error { return nil },
 	})
 	f.Fuzz(func(t *testing.T, encoded []byte) {

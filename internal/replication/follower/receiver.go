@@ -14,9 +14,10 @@ import (
 	"github.com/hulvane/epilog/internal/store"
 )
 
-// FullReceiver is the Receiver of a follower that holds everything. It takes blocks and chunks as they are
-// stored, so its checkpoints equal those of every other node.
-type FullReceiver struct {
+// StoreReceiver is the Receiver that feeds a store. For a follower that holds everything, it takes blocks and
+// chunks as they are stored, so its checkpoints equal those of every other node. If the upstream's Hello names
+// a scope, it reads a scoped stream instead; see readScopedStream.
+type StoreReceiver struct {
 	Store    *store.Store
 	Applier  *applier.Applier
 	Verifier block.Verifier
@@ -38,21 +39,21 @@ type FullReceiver struct {
 }
 
 // GetHead implements Receiver.
-func (f *FullReceiver) GetHead() (block.Position, time.Duration) {
+func (f *StoreReceiver) GetHead() (block.Position, time.Duration) {
 	return f.Store.Head(), time.Duration(f.Store.HeadStamp().Elapsed)
 }
 
 // ContainsPosition implements Receiver. The next block names its predecessor, even if that is a checkpoint.
-func (f *FullReceiver) ContainsPosition(position block.Position) bool {
+func (f *StoreReceiver) ContainsPosition(position block.Position) bool {
 	blocks, _ := f.Store.ReadBlocks(position.Sequence+1, 1) // What is unreadable proves nothing.
 	return len(blocks) > 0 && blocks[0].Follows(position)
 }
 
 // CountSnapshots returns how many snapshots were installed since the start.
-func (f *FullReceiver) CountSnapshots() uint64 { return f.snapshotCount.Load() }
+func (f *StoreReceiver) CountSnapshots() uint64 { return f.snapshotCount.Load() }
 
 // Receive implements Receiver.
-func (f *FullReceiver) Receive(ctx context.Context, session *Session) (err error) {
+func (f *StoreReceiver) Receive(ctx context.Context, session *Session) (err error) {
 	if f.installer, err = f.Store.OpenInstaller(); err != nil {
 		return err
 	}
@@ -76,7 +77,7 @@ func (f *FullReceiver) Receive(ctx context.Context, session *Session) (err error
 	}
 }
 
-func (f *FullReceiver) buildRequest() StreamRequest {
+func (f *StoreReceiver) buildRequest() StreamRequest {
 	request := StreamRequest{
 		Position: f.Store.Head(), Scope: f.Store.GetScope(), IsDamaged: f.needsSnapshot(),
 		PrefersSnapshot: f.isBlockedByLog || f.HasDiverged(),
@@ -92,7 +93,7 @@ func (f *FullReceiver) buildRequest() StreamRequest {
 
 // readStream passes the verified blocks of each frame to use, and none for other frames, until use is done. It
 // returns the checkpoint if the upstream offers one instead.
-func (f *FullReceiver) readStream(
+func (f *StoreReceiver) readStream(
 	ctx context.Context, session *Session, request StreamRequest, use func([]*block.Block) (isDone bool, err error),
 ) (offered *store.Checkpoint, err error) {
 	response, err := session.Open(ctx, MethodStream, request)
@@ -136,7 +137,7 @@ func (f *FullReceiver) readStream(
 
 // applyBlocks fails unless readers see each of blocks. The next session then starts from the head again, so
 // the stream never runs ahead of the store.
-func (f *FullReceiver) applyBlocks(blocks []*block.Block) error {
+func (f *StoreReceiver) applyBlocks(blocks []*block.Block) error {
 	for _, received := range blocks {
 		if err := f.Applier.Deliver(received); err != nil {
 			return err

@@ -40,7 +40,7 @@ type fixture struct {
 	t        *testing.T
 	upstream *servicetest.Node
 	config   follower.Config
-	receiver *follower.FullReceiver
+	receiver *follower.StoreReceiver
 	runner   *follower.Runner
 	// directory holds the follower's store.
 	directory string
@@ -65,7 +65,7 @@ func newFixture(
 	})
 	testutil.RequireNoError(t, err)
 	t.Cleanup(func() { testutil.RequireNoError(t, errors.Join(applied.Close(), stored.Close())) })
-	f.receiver = &follower.FullReceiver{
+	f.receiver = &follower.StoreReceiver{
 		Store: stored, Applier: applied, Verifier: blocktest.Key{}, HasDiverged: func() bool { return false },
 	}
 	f.config = follower.Config{

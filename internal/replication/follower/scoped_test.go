@@ -35,7 +35,7 @@ const secret = "SECRET"
 type scopedNode struct {
 	t         testing.TB
 	directory string
-	*FullReceiver
+	*StoreReceiver
 	source *Source
 	close  func()
 	// bulkData holds the frames that upstreams have sent as bulk traffic.
@@ -56,7 +56,7 @@ func (n *scopedNode) open() {
 		Store: stored, Directory: n.directory + "/spool", Logger: slog.New(slog.DiscardHandler),
 	})
 	testutil.RequireNoError(n.t, err)
-	n.FullReceiver = &FullReceiver{Store: stored, Applier: applied, HasDiverged: func() bool { return false }}
+	n.StoreReceiver = &StoreReceiver{Store: stored, Applier: applied, HasDiverged: func() bool { return false }}
 	n.installer, err = stored.OpenInstaller()
 	testutil.RequireNoError(n.t, err)
 	authority, err := auth.NewAuthority()

@@ -17,13 +17,13 @@ import (
 var errNeedsSnapshot = errors.New("the store is damaged and needs a snapshot")
 
 // needsSnapshot includes a damaged chunk of a scoped state, which no other node has.
-func (f *FullReceiver) needsSnapshot() bool {
+func (f *StoreReceiver) needsSnapshot() bool {
 	return f.Store.NeedsSnapshot() || f.Store.GetScope() != nil && len(f.Store.ListDamagedChunks()) > 0
 }
 
 // readScopedStream applies the frames after a Hello that names scope, until one fails.
 // expectsSnapshot is set if the request has reported damage.
-func (f *FullReceiver) readScopedStream(
+func (f *StoreReceiver) readScopedStream(
 	ctx context.Context, session *Session, readOuter func() (Frame, error), scope *system.Scope, expectsSnapshot bool,
 ) error {
 	input := newCompressedReader(func() (Frame, error) {
@@ -50,7 +50,7 @@ func (f *FullReceiver) readScopedStream(
 	}
 }
 
-func (f *FullReceiver) applyFilteredBlock(payload []byte, scope *system.Scope) error {
+func (f *StoreReceiver) applyFilteredBlock(payload []byte, scope *system.Scope) error {
 	if stored := f.Store.GetScope(); !stored.Equal(scope) {
 		return fmt.Errorf("the upstream has sent a block for %v, but the store holds %v", scope, stored)
 	}
@@ -69,7 +69,7 @@ func (f *FullReceiver) applyFilteredBlock(payload []byte, scope *system.Scope) e
 }
 
 // importState replaces the store's state by the snapshot that begins with the payload start.
-func (f *FullReceiver) importState(
+func (f *StoreReceiver) importState(
 	ctx context.Context, session *Session, input *compressedReader, start []byte, scope *system.Scope,
 ) error {
 	position, stamp, err := decodeStateStart(start)

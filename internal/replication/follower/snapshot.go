@@ -17,7 +17,7 @@ const repairTimeout = 10 * time.Second
 
 // installSnapshot downloads target and switches the store to it. The chunks that have arrived outlast a
 // failure, a move and a restart. The store serves its old state meanwhile.
-func (f *FullReceiver) installSnapshot(ctx context.Context, session *Session, target store.Checkpoint) error {
+func (f *StoreReceiver) installSnapshot(ctx context.Context, session *Session, target store.Checkpoint) error {
 	position, size := target.Manifest.Position, target.Manifest.Size()
 	session.SetProgress(&Progress{TotalBytes: size})
 	defer session.SetProgress(nil)
@@ -50,7 +50,7 @@ func (f *FullReceiver) installSnapshot(ctx context.Context, session *Session, ta
 
 // spoolLogAfter fetches the blocks from a checkpoint up to the head of a damaged store whose own log is unreadable.
 // Readers have seen that head, so the new state must reach it before it replaces the old one.
-func (f *FullReceiver) spoolLogAfter(ctx context.Context, session *Session, checkpoint block.Position) error {
+func (f *StoreReceiver) spoolLogAfter(ctx context.Context, session *Session, checkpoint block.Position) error {
 	offered, err := f.readStream(ctx, session, StreamRequest{Position: checkpoint},
 		func(blocks []*block.Block) (isDone bool, err error) {
 			isDone = len(blocks) > 0 && blocks[len(blocks)-1].Position().Compare(f.Store.Head()) >= 0
@@ -63,7 +63,7 @@ func (f *FullReceiver) spoolLogAfter(ctx context.Context, session *Session, chec
 	return err
 }
 
-func (f *FullReceiver) downloadChunks(ctx context.Context, session *Session, manifest *store.Manifest) error {
+func (f *StoreReceiver) downloadChunks(ctx context.Context, session *Session, manifest *store.Manifest) error {
 	// needsWhole holds the chunks whose difference has failed, for which the store's own items may be the cause.
 	needsWhole := map[block.Hash]bool{}
 	startTime, receivedBytes := time.Now(), int64(0)
@@ -103,7 +103,7 @@ func (f *FullReceiver) downloadChunks(ctx context.Context, session *Session, man
 }
 
 // storeChunk reads the frame that answers requested. It returns false without an error for a useless difference.
-func (f *FullReceiver) storeChunk(response *Response, requested RequestedChunk) (isStored bool, err error) {
+func (f *StoreReceiver) storeChunk(response *Response, requested RequestedChunk) (isStored bool, err error) {
 	frame, err := response.ReadFrame()
 	switch {
 	case err != nil:
@@ -121,7 +121,7 @@ func (f *FullReceiver) storeChunk(response *Response, requested RequestedChunk) 
 
 // RepairChunks replaces the store's damaged chunks from the current upstream of runner, beside the stream.
 // If that fails for long, the store needs a snapshot, which Receive then fetches.
-func (f *FullReceiver) RepairChunks(ctx context.Context, runner *Runner) error {
+func (f *StoreReceiver) RepairChunks(ctx context.Context, runner *Runner) error {
 	if f.Store.GetScope() != nil {
 		return nil // See needsSnapshot.
 	}

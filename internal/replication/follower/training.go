@@ -31,7 +31,7 @@ type tableTrainer struct {
 
 // TrainTable trains a table for a scoped state after each snapshot, and whenever its stored size has
 // doubled. That takes about a second. No two calls may overlap.
-func (f *FullReceiver) TrainTable(context.Context) error {
+func (f *StoreReceiver) TrainTable(context.Context) error {
 	snapshotCount, view := f.snapshotCount.Load(), f.Store.Acquire()
 	defer view.Release()
 	if view.GetScope() == nil {
@@ -51,7 +51,7 @@ func (f *FullReceiver) TrainTable(context.Context) error {
 
 // addTrainedTable returns received, or a copy that also logs a new table and marks the checkpoint that uses it.
 // A table of an earlier scope is dropped, since it may quote keys that the follower must no longer hold.
-func (f *FullReceiver) addTrainedTable(received *block.Block, scope *system.Scope) (*block.Block, error) {
+func (f *StoreReceiver) addTrainedTable(received *block.Block, scope *system.Scope) (*block.Block, error) {
 	trained := f.trained.Swap(nil)
 	if trained == nil || !trained.scope.Equal(scope) {
 		return received, nil
