@@ -195,9 +195,6 @@ func (c *rootChecker) checkCommit(executed *execution, index uint64) error {
 		}
 		return nil
 	})
-	if err != nil && c.isKnownEmptyEdit(executed, index) {
-		return nil
-	}
 	if err != nil {
 		return fmt.Errorf("%s: %w", executed.command, err)
 	}

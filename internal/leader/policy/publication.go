@@ -73,8 +73,14 @@ func ResolvePublication(
 		return nil, err
 	}
 	systemOps, err := r.listSystemOps()
-	if err != nil || len(systemOps) == 1 && r.isCurrentVersion() { // That operation is the mark.
-		return r.Resolution, err
+	if err != nil {
+		return nil, err
+	}
+	// Without a change, recordOps only deletes the records of expired values, which can wait for the next commit.
+	isEmptyEdit := r.isEdit && r.changeCount == 0 && len(systemOps) == 0
+	hasOnlyMark := !r.isEdit && len(systemOps) == 1
+	if isEmptyEdit || hasOnlyMark && r.isCurrentVersion() {
+		return r.Resolution, nil
 	}
 	if allowsPrefixDelete && r.IsComplete && r.planner.DeletesWholePrefix() {
 		r.deletes = []kv.Op{kv.DeletePrefix(kv.User, r.Prefix)}

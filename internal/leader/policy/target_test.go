@@ -91,3 +91,16 @@ func TestApplyThatDropsARestoredKeyPastItsNamedDeadlineIsARepeat(t *testing.T) {
 	f.applyWithTTL(&txn.Publication{}, feed, time.Hour)
 	f.requirePreviousIndex(goodIndex)
 }
+
+func TestUnchangedRollbackOfUnmarkedPrefixCommitsNothing(t *testing.T) {
+	f := &fixture{t: t, index: 1}
+	f.commitOps(parseOps("@r/")...)
+	f.commitOps(parseOps("r/x/1~1")...)
+	index := f.commitOps(parseOps("-r/*")...)
+	f.advanceTime(1) // The deadline of the removed value passes.
+	intent := &txn.Intent{Target: fmt.Sprint(index)}
+	resolution, err := f.publishOps(&txn.Publication{Prefix: []byte("r/x/"), Intent: intent}, nil)
+	if testutil.RequireNoError(t, err); len(resolution.Ops) > 0 {
+		t.Errorf("operations = %v, expected none", resolution.Ops)
+	}
+}
