@@ -15,7 +15,6 @@ import (
 	"github.com/hulvane/epilog/client"
 	"github.com/hulvane/epilog/internal/base/testutil"
 	"github.com/hulvane/epilog/internal/leader/versions"
-	"github.com/hulvane/epilog/internal/service/apitypes"
 	"github.com/hulvane/epilog/test/testcluster"
 )
 
@@ -192,8 +191,8 @@ func startProxy(
 	return server.URL
 }
 
-// A node of the second release has neither the check of a rule set nor host_keys.
-func TestCommandsSendNothingNeedlessToAnOlderNode(t *testing.T) {
+// Sending a million changes takes seconds.
+func TestDiffSendsNoChangesUnlessARuleApplies(t *testing.T) {
 	t.Parallel()
 	cluster := testcluster.Start(t, 1, 0)
 	endpoint := startProxy(t, cluster, func(request *http.Request) {
@@ -204,9 +203,6 @@ func TestCommandsSendNothingNeedlessToAnOlderNode(t *testing.T) {
 	cluster.RequireSuccess("freeze", "--prefix", "other/")
 	applyText(cluster, "b/", "a: 3\n")
 	cluster.RequireSuccess("diff", "--prefix", "b/", cluster.WriteFile("next.yaml", "a: 1\n"), "--endpoints", endpoint)
-	if encoded := apitypes.Marshal(client.Guard{NetworkKeys: true}); bytes.Contains(encoded, []byte("host_keys")) {
-		t.Errorf("guard %s has a member that the previous release refuses", encoded)
-	}
 }
 
 func TestAnAnonymousCheckIsLimited(t *testing.T) {

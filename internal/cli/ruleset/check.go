@@ -12,7 +12,6 @@ import (
 
 	"github.com/hulvane/epilog/client"
 	"github.com/hulvane/epilog/internal/leader/policy"
-	"github.com/hulvane/epilog/internal/model/txn"
 )
 
 // CheckRules returns the error with which the current guards and freezes would refuse Commit.
@@ -50,8 +49,7 @@ func (p *Plan) checkChanges(ctx context.Context, connection *client.Client, chan
 		} else if err != nil {
 			return err
 		}
-		// Even an empty list is sent, so that a node that cannot add up the parts refuses the next.
-		request.Counts = append([]txn.ShareCount{}, result.Counts...)
+		request.Counts = result.Counts
 	}
 	return nil
 }
