@@ -7,6 +7,7 @@ import (
 	"strconv"
 	"strings"
 	"testing"
+	"time"
 
 	"github.com/hulvane/epilog/internal/base/testutil"
 	"github.com/hulvane/epilog/internal/leader/versions"
@@ -14,6 +15,7 @@ import (
 	"github.com/hulvane/epilog/internal/model/kv"
 	"github.com/hulvane/epilog/internal/model/kv/kvtest"
 	"github.com/hulvane/epilog/internal/model/system"
+	"github.com/hulvane/epilog/internal/model/txn"
 )
 
 // parseOps reads operations such as "a=1" (a put), "a~1" (a put with an
@@ -155,6 +157,22 @@ func TestShorteningALifetimeCountsAsADeletion(t *testing.T) {
 		if (err != nil) != test.isRefused {
 			t.Errorf("error of %s until %d = %v, expected refusal = %t", test.op.Key, test.op.ExpiresAt, err,
 				test.isRefused)
+		}
+	}
+}
+
+func TestGuardMeasuresAShorterLifetimeAcrossAClockStep(t *testing.T) {
+	for _, step := range []time.Duration{48 * time.Hour, -48 * time.Hour} {
+		f := &fixture{t: t, index: 1, now: kv.Instant{Wall: int64(1000 * time.Hour), Elapsed: 1}}
+		f.applyWithTTL(&txn.Publication{}, "", time.Hour)
+		f.commitOps(system.Guards.Put("r/", system.Guard{MaxDeletePercent: new(0)}))
+		f.now.Wall += int64(step)
+		for ttl, isRefused := range map[time.Duration]bool{time.Second: true, time.Hour: false} {
+			f, op := *f, kv.Op{Key: []byte("r/ttl")}
+			op.SetDeadline(f.now.ComputeDeadline(ttl))
+			if _, err := f.publishOps(&txn.Publication{}, []kv.Op{op}); (err != nil) != isRefused {
+				t.Errorf("error for a ttl of %v after a step of %v = %v, expected refusal = %t", ttl, step, err, isRefused)
+			}
 		}
 	}
 }
