@@ -37,7 +37,7 @@ type execution struct {
 	startTime, endTime time.Time
 	// startIndex was committed before the command started. Nothing after endIndex was when it ended.
 	startIndex, endIndex uint64
-	// mayBeRetried is set if a leader was killed during the command.
+	// mayBeRetried is set if a leader was killed during the command, or it was slow enough for an attempt to time out.
 	mayBeRetried bool
 	// histories were read after the command, and before endIndex.
 	histories []storedHistory
@@ -109,7 +109,9 @@ func (d *driver) executeCommand(ctx context.Context, c *command) (result *execut
 	if err != nil {
 		return nil, fmt.Errorf("run %s: %w", c, err)
 	}
-	result.endTime, result.mayBeRetried = time.Now(), killEventCount%2 == 1 || d.killEventCount.Load() != killEventCount
+	result.endTime = time.Now()
+	wasLeaderKilled := killEventCount%2 == 1 || d.killEventCount.Load() != killEventCount
+	result.mayBeRetried = wasLeaderKilled || result.endTime.Sub(result.startTime) > time.Second
 	d.mutex.Lock()
 	defer d.mutex.Unlock()
 	root := getRoot(c.getSubject())
