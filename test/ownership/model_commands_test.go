@@ -46,14 +46,16 @@ type evaluation struct {
 	command       *command
 	oracle        oracle
 	before, after *state
-	result        prediction
+	// stored is before with the values that have ended, but that expiry has not removed yet.
+	stored *state
+	result prediction
 	// mustCommit makes the command commit even if it writes no key.
 	mustCommit bool
 }
 
 // predictCommand runs c against before. If c commits, it does so at index.
 func predictCommand(before *state, c *command, index uint64, decisions oracle) prediction {
-	e := &evaluation{command: c, oracle: decisions}
+	e := &evaluation{command: c, oracle: decisions, stored: before}
 	if e.before = before; c.Kind != kindExpiry {
 		e.before = e.omitEndedValues(before)
 	}
