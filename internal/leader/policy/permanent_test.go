@@ -171,7 +171,8 @@ func TestGuardMeasuresAShorterLifetimeAcrossAClockStep(t *testing.T) {
 			f, op := *f, kv.Op{Key: []byte("r/ttl")}
 			op.SetDeadline(f.now.ComputeDeadline(ttl))
 			if _, err := f.publishOps(&txn.Publication{}, []kv.Op{op}); (err != nil) != isRefused {
-				t.Errorf("error for a ttl of %v after a step of %v = %v, expected refusal = %t", ttl, step, err, isRefused)
+				t.Errorf("error for a ttl of %v after a step of %v = %v, expected refusal = %t",
+					ttl, step, err, isRefused)
 			}
 		}
 	}
