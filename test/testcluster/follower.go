@@ -14,7 +14,8 @@ import (
 // killed when the test ends.
 func (c *Cluster) NewFollower(name, token string, upstreams ...string) *devcluster.Node {
 	c.t.Helper()
-	directory, port := c.t.TempDir(), ReservePorts(c.t)
+	c.followerPort -= devcluster.PortsPerNode
+	directory, port := c.t.TempDir(), c.followerPort
 	tokenPath := filepath.Join(directory, "token")
 	testutil.RequireNoError(c.t, os.WriteFile(tokenPath, []byte(token), 0o600))
 	node := &devcluster.Node{

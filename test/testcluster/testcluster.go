@@ -29,8 +29,9 @@ const (
 	Timeout      = 90 * time.Second
 	pollInterval = 25 * time.Millisecond
 
-	// Ports are reserved in blocks, below the range of ephemeral ports.
-	firstPort, lastPort = 20_000, 32_000
+	// Ports are reserved in blocks, below the range of ephemeral ports. On 32 cores the packages together run
+	// about 150 tests at once, most of which hold one block.
+	firstPort, lastPort = 10_000, 32_000
 	portBlockSize       = 100
 )
 
@@ -62,6 +63,9 @@ func Main(m *testing.M) int {
 type Cluster struct {
 	*devcluster.Cluster
 	*Shell
+	// followerPort is the first port of the last result of NewFollower. Followers take the cluster's block
+	// of ports from its end, and the other nodes from its start.
+	followerPort int
 }
 
 // Start starts a cluster that stops when the test ends. If the test has failed,
@@ -93,7 +97,7 @@ func Start(t testing.TB, voterCount, replicaCount int, adjustments ...func(*devc
 	shell := NewShell(t)
 	shell.Environment = append(shell.Environment, "EPILOG_ENDPOINTS="+strings.Join(started.ListEndpoints(), ","),
 		"EPILOG_TOKEN="+started.AdminToken)
-	return &Cluster{Cluster: started, Shell: shell}
+	return &Cluster{Cluster: started, Shell: shell, followerPort: options.BasePort + portBlockSize - 1}
 }
 
 // NewClient returns an administrator's client of nodes, or of every node.
@@ -112,9 +116,19 @@ func (c *Cluster) NewClient(nodes ...*devcluster.Node) *client.Client {
 }
 
 // ReservePorts returns the first of 99 consecutive free ports, enough for 33
-// nodes. No other test, in any process, gets them until this one ends.
-func ReservePorts(t testing.TB) int {
+// nodes. No other test, in any process, gets them until this one ends. If every
+// block is reserved, it waits for another test to end.
+func ReservePorts(t testing.TB) (port int) {
 	t.Helper()
+	WaitUntil(t, fmt.Sprintf("a block of ports between %d and %d is free", firstPort, lastPort), func() bool {
+		port = tryReservePorts(t)
+		return port != 0
+	})
+	return port
+}
+
+// tryReservePorts returns 0 if no block is free.
+func tryReservePorts(t testing.TB) int {
 	for _, blockIndex := range rand.Perm((lastPort - firstPort) / portBlockSize) {
 		// A listener on the first port of a block is the reservation.
 		port := firstPort + blockIndex*portBlockSize
@@ -122,12 +136,12 @@ func ReservePorts(t testing.TB) int {
 		if err != nil {
 			continue
 		}
-		t.Cleanup(func() { reservation.Close() })
 		if arePortsFree(port+1, port+portBlockSize) {
+			t.Cleanup(func() { reservation.Close() })
 			return port + 1
 		}
+		reservation.Close()
 	}
-	t.Fatalf("no block of %d ports is free between %d and %d", portBlockSize, firstPort, lastPort)
 	return 0
 }
 
