@@ -3,6 +3,7 @@ package follower_test
 import (
 	"context"
 	"crypto/rand"
+	"encoding/binary"
 	"errors"
 	"fmt"
 	"io"
@@ -113,15 +114,20 @@ func (f *fixture) fillUpstream(keyCount int) {
 	})
 }
 
-// truncatingWriter breaks its response after remainingSize bytes.
+// truncatingWriter breaks its response within 64 KiB after the first frame. A download resumes at a whole chunk,
+// whose size depends on the timing of the checkpoints, so no fixed limit would let every chunk pass.
 type truncatingWriter struct {
 	http.ResponseWriter
+	hasStarted    bool
 	remainingSize int
 }
 
 func (w *truncatingWriter) Unwrap() http.ResponseWriter { return w.ResponseWriter }
 
 func (w *truncatingWriter) Write(data []byte) (int, error) {
+	if !w.hasStarted { // The header of a frame is its kind and the size of its payload.
+		w.hasStarted, w.remainingSize = true, int(binary.LittleEndian.Uint32(data[1:]))+64<<10
+	}
 	if w.remainingSize -= len(data); w.remainingSize < 0 {
 		return 0, io.ErrClosedPipe
 	}
@@ -129,19 +135,18 @@ func (w *truncatingWriter) Write(data []byte) (int, error) {
 }
 
 func TestSnapshotResumesAfterEachBrokenConnection(t *testing.T) {
-	const maxResponseSize = 4 << 20
 	var requestCount atomic.Int64
 	limiter := rate.NewLimiter(20<<20, 32<<10)
 	f := newFixture(t, time.Second, limiter, func(handler http.Handler) http.Handler {
 		return http.HandlerFunc(func(writer http.ResponseWriter, request *http.Request) {
 			if strings.HasSuffix(request.URL.Path, follower.MethodChunks) {
 				requestCount.Add(1)
-				writer = &truncatingWriter{writer, maxResponseSize}
+				writer = &truncatingWriter{ResponseWriter: writer}
 			}
 			handler.ServeHTTP(writer, request)
 		})
 	})
-	f.fillUpstream(9)
+	f.fillUpstream(13) // A chunk holds at most 6 of these values.
 	f.startRunner()
 	f.waitUntilCurrent()
 	if f.receiver.CountSnapshots() != 1 || requestCount.Load() < 3 {
