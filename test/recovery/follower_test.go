@@ -35,6 +35,7 @@ func listStoreFiles(t *testing.T, node *devcluster.Node, directory string) (path
 }
 
 func flipMiddleBits(t *testing.T, paths []string) {
+	flippedCount := 0
 	for _, path := range paths {
 		if file, err := os.OpenFile(path, os.O_RDWR, 0); err == nil { // A running node may have removed it.
 			stat, _ := file.Stat()
@@ -42,9 +43,13 @@ func flipMiddleBits(t *testing.T, paths []string) {
 			if _, err := file.ReadAt(middle, stat.Size()/2); err == nil {
 				_, err = file.WriteAt([]byte{^middle[0]}, stat.Size()/2)
 				testutil.RequireNoError(t, err)
+				flippedCount++
 			}
 			file.Close()
 		}
+	}
+	if flippedCount == 0 {
+		t.Fatalf("none of the files %q has a byte to damage", paths)
 	}
 }
 
