@@ -457,6 +457,7 @@ Each entry says who found the bug, how it showed, its cause, its fix and its tes
 - [retired-site-enrolled-again](bug-retired-site-enrolled-again.md): The API could enrol a site that was retired for good
 - [returning-log-deadlocks-vouch](bug-returning-log-deadlocks-vouch.md): A log that returned during a vouch blocked every election
 - [revoke-all-raises-false-alarm](bug-revoke-all-raises-false-alarm.md): A restore that revoked every certificate raised a false alarm
+- [revoked-join-token-hides-follower](bug-revoked-join-token-hides-follower.md): A check can miss a follower after its site's last join token is gone (open)
 - [revoked-token-keeps-streams-and-connection](bug-revoked-token-keeps-streams-and-connection.md): A revoked token kept etcd streams and a busy Redis connection
 - [rollback-after-election-changes-owner](bug-rollback-after-election-changes-owner.md): After an election, a rollback gave a feed's keys to another owner
 - [rollback-after-election-keeps-bad-feed](bug-rollback-after-election-keeps-bad-feed.md): After an election, a restored key differed from its file

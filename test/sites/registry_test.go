@@ -78,6 +78,22 @@ func TestWaitFindsASiteOfFollowersAtAnyUpstream(t *testing.T) {
 	f.RequireExit(0, "and 2 followers are equal", "verify", "--site", "shop")
 }
 
+func TestWaitCoversAFollowerWhoseJoinTokenWasRevoked(t *testing.T) {
+	f := startFixture(t, 1, 2)
+	f.startServer("server", f.createJoinToken("replica-1"), f.Nodes[2])
+	f.waitForOutput("replica-1/server", "status", "--site", "replica-1")
+	f.RequireSuccess("token", "revoke", "replica-1-servers")
+	// The upstream is selected too, so this wait finds the follower.
+	f.requireWaitFails("replica-1/server")
+	testutil.ExpectFailure(t, "A check can miss a follower after its site's last join token is gone", func() error {
+		result := f.RunCommand("wait", f.RequireCommit("put", "probe", "3"), "--site", "replica-1", "--timeout", "30s")
+		if result.ExitCode != exitCheckFailed {
+			return fmt.Errorf("wait exited with %d, expected %d: %s", result.ExitCode, exitCheckFailed, result.Stdout)
+		}
+		return nil
+	})
+}
+
 func TestFollowerThatVanishesExpires(t *testing.T) {
 	f := startFixture(t, 1, 1)
 	server := f.newServer("server", f.createJoinToken("replica-1"), f.Nodes[1])
