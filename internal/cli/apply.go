@@ -95,14 +95,30 @@ func (r *waitRecord) setWait(result *client.WaitResult) { r.Wait = result }
 // commitRecord is a pointer to a struct that embeds waitRecord.
 type commitRecord interface{ setWait(*client.WaitResult) }
 
+// chooseRenderPrefix returns the prefix whose renderers --wait checks, for keys that share commonPrefix.
+// The keys of routes/ and rates/ share the prefix r, which their token may not read. "" needs no right.
+func (f *waitFlags) chooseRenderPrefix(ctx context.Context, connection *client.Client, commonPrefix string) string {
+	if f.Wait {
+		_, err := connection.WaitFleet(ctx, 1, time.Millisecond, client.WithRenderers(commonPrefix),
+			client.WithNamesOnly())
+		if client.CodeOf(err) == client.Forbidden {
+			return ""
+		}
+	}
+	return commonPrefix
+}
+
 // reportCommit prints summary, or record with --json, and with --wait waits for index, which changed prefix.
 func (f *waitFlags) reportCommit(
 	ctx context.Context, streams *console, connection *client.Client, index uint64, prefix, summary string,
 	record commitRecord,
 ) error {
 	var printErr, waitErr error
+	if summary != "" {
+		summary = ": " + summary
+	}
 	if !f.JSON {
-		printErr = streams.printLine("index %d: %s", index, summary)
+		printErr = streams.printLine("index %d%s", index, summary)
 	}
 	if f.Wait {
 		wait := fleetWait{connection, index, f.Timeout, f.buildSelector(), &prefix}

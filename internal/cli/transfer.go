@@ -8,7 +8,6 @@ import (
 	"io"
 	"os"
 	"path/filepath"
-	"time"
 
 	"github.com/google/renameio/v2"
 
@@ -70,14 +69,7 @@ func (c *importCommand) Run(ctx context.Context, streams *console, connection *c
 	if result.KeptPermanentCount > 0 {
 		summary += fmt.Sprintf(", %d kept as they are because they are permanent", result.KeptPermanentCount)
 	}
-	prefix := cmp.Or(result.CommonPrefix, c.Prefix)
-	if c.Wait {
-		// The keys of routes/ and rates/ share the prefix r, which their token may not read. "" needs no right.
-		_, err := connection.WaitFleet(ctx, 1, time.Millisecond, client.WithRenderers(prefix), client.WithNamesOnly())
-		if client.CodeOf(err) == client.Forbidden {
-			prefix = ""
-		}
-	}
+	prefix := c.chooseRenderPrefix(ctx, connection, cmp.Or(result.CommonPrefix, c.Prefix))
 	return c.reportCommit(ctx, streams, connection, result.Index, prefix, summary, &importRecord{Transfer: result})
 }
 

@@ -20,7 +20,13 @@ type commitFlags struct {
 	writeFlags
 	RequestID string `name:"request-id" placeholder:"ID" help:"Apply at most once, however often the command is repeated within 10 minutes."`
 	keyFlags
-	clientFlags
+	waitFlags
+}
+
+// writeRecord is the result of put, del and txn.
+type writeRecord struct {
+	Index uint64 `json:"index"`
+	waitRecord
 }
 
 func (f *commitFlags) commitTxn(
@@ -35,7 +41,18 @@ func (f *commitFlags) commitTxn(
 		return err
 	}
 	index, err := connection.Txn(ctx, f.annotateTxn(txn))
-	return f.reportWrite(streams, index, err)
+	if err != nil {
+		return err
+	}
+	var prefix string
+	if len(txn.Ops) > 0 {
+		prefix = txn.Ops[0].Key
+	}
+	for i := range txn.Ops {
+		prefix = kv.FindCommonPrefix(prefix, txn.Ops[i].Key)
+	}
+	prefix = f.chooseRenderPrefix(ctx, connection, prefix)
+	return f.reportCommit(ctx, streams, connection, index, prefix, "", &writeRecord{Index: index})
 }
 
 func buildSingleOpTxn(op client.Op, modIndex *uint64) client.Txn {
@@ -61,7 +78,7 @@ func (*putCommand) Help() string {
 Examples:
 
 	epilog put routes/api 10.0.0.1:8080
-	epilog put block/203.0.113.7 1 --ttl 1h -m 'credential stuffing'
+	epilog put block/203.0.113.7 1 --ttl 1h -m 'credential stuffing' --wait
 	epilog put pages/maintenance --file maintenance.html`
 }
 
