@@ -126,7 +126,13 @@ func (c *Client) sendAttempt(callContext context.Context, position int, request 
 // report how far the node is.
 func isAnswerFromState(response *http.Response) bool {
 	return response.StatusCode == http.StatusOK || response.StatusCode == http.StatusNotFound ||
-		response.StatusCode == http.StatusUnprocessableEntity
+		response.StatusCode == http.StatusUnprocessableEntity || isDenial(response)
+}
+
+// isDenial reports whether response is the 403 of /v1/authorize, which is a result and not an error.
+func isDenial(response *http.Response) bool {
+	return response.StatusCode == http.StatusForbidden &&
+		response.Header.Get(apitypes.HeaderDecision) == apitypes.DecisionDeny
 }
 
 // observeResponse raises HighestIndex to the index of response. A conflict is a false condition,
@@ -187,7 +193,7 @@ func (c *Client) buildRequest(ctx context.Context, endpoint string, request *cal
 // else, such as a proxy's 502, leaves open whether a node got the request.
 func receiveResponse(request *call, response *http.Response) error {
 	request.header = response.Header
-	if response.StatusCode == http.StatusOK {
+	if response.StatusCode == http.StatusOK || isDenial(response) {
 		return request.receive(response)
 	}
 	body, err := io.ReadAll(io.LimitReader(response.Body, maxErrorBodySize))

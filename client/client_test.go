@@ -220,6 +220,14 @@ func TestDataRoundTrip(t *testing.T) {
 			t.Errorf("matched %+v, expected b/10.0.0.0/8", page.Items)
 		}
 	}
+	blocked := netip.MustParseAddr("10.1.1.1")
+	if requireSuccess(c.Authorize(ctx, "b/", "", blocked)) || !requireSuccess(c.Authorize(ctx, "b/", "b/", blocked)) ||
+		!requireSuccess(c.Authorize(ctx, "b/", "", netip.MustParseAddr("192.0.2.1"))) {
+		t.Errorf("Authorize is wrong, expected that it denies only %v without an allow list", blocked)
+	}
+	if isAllowed, err := c.Authorize(ctx, "b/", "", netip.Addr{}); isAllowed || client.CodeOf(err) != client.InvalidRequest {
+		t.Errorf("Authorize without an address = %t, %v, expected InvalidRequest", isAllowed, err)
+	}
 	for item, err := range c.Scan(ctx, "", client.WithLimit(1)) {
 		if err != nil || !bytes.Equal(item.Value, values[item.Key]) {
 			t.Fatalf("scanned key %q with another value, %v", item.Key, err)

@@ -3,6 +3,7 @@ package client
 import (
 	"cmp"
 	"context"
+	"fmt"
 	"io"
 	"iter"
 	"net/http"
@@ -217,6 +218,28 @@ func (c *Client) MatchPrefix(ctx context.Context, prefix, subject string, option
 func (c *Client) MatchCIDR(ctx context.Context, prefix string, address netip.Addr, options ...Option) (Page, error) {
 	options = append([]Option{withParameter("prefix", prefix), withParameter("address", address.String())}, options...)
 	return c.fetchPage(ctx, newCall(kindRead, http.MethodGet, "/v1/match/cidr", nil, options...))
+}
+
+// Authorize reports whether address is in no network under denyPrefix, or in one under allowPrefix, which may
+// be empty. Both lists are read at one index. With an error, isAllowed is false and no decision was made.
+func (c *Client) Authorize(
+	ctx context.Context, denyPrefix, allowPrefix string, address netip.Addr, options ...Option,
+) (isAllowed bool, err error) {
+	request := newCall(kindRead, http.MethodGet, "/v1/authorize", nil, options...)
+	request.query.Set("deny", denyPrefix)
+	request.query.Set("address", address.String())
+	if allowPrefix != "" {
+		request.query.Set("allow", allowPrefix)
+	}
+	request.receive = func(response *http.Response) error {
+		decision := response.Header.Get(apitypes.HeaderDecision)
+		if isAllowed = decision == apitypes.DecisionAllow; !isAllowed && decision != apitypes.DecisionDeny {
+			return fmt.Errorf("header %s is %.64q, expected a decision", apitypes.HeaderDecision, decision)
+		}
+		return nil
+	}
+	err = c.execute(ctx, request)
+	return isAllowed && err == nil, err
 }
 
 // GetHistory returns the newest transactions that changed keys under prefix. While

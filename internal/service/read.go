@@ -157,3 +157,14 @@ func (r *Read) MatchCIDR(prefix []byte, address netip.Addr) (match.Network, bool
 	network, found := match.CIDR(r.view, prefix, address)
 	return network, found, r.Err()
 }
+
+// AuthorizeAddress reports whether address is in no network under denyPrefix, or in one under allowPrefix, which
+// may be nil. It always reads both, so that a missing right shows at once and not at the first blocked client.
+func (r *Read) AuthorizeAddress(denyPrefix, allowPrefix []byte, address netip.Addr) (isAllowed bool, err error) {
+	_, isDenied, err := r.MatchCIDR(denyPrefix, address)
+	var isExempt bool
+	if err == nil && allowPrefix != nil {
+		_, isExempt, err = r.MatchCIDR(allowPrefix, address)
+	}
+	return err == nil && (!isDenied || isExempt), err
+}

@@ -22,6 +22,13 @@ func (c *Caller) SendHTTP(t *testing.T, baseURL, request string) (Outcome, strin
 	testutil.RequireNoError(t, err)
 	defer response.Body.Close()
 	text := fmt.Sprint(ReadResponse(response.Body, strings.HasSuffix(sent.URL.Path, "/watch")), response.Header)
+	if sent.URL.Path == "/v1/authorize" && response.StatusCode != http.StatusOK { // Each of its errors is a 5xx.
+		hasRefusalCode := strings.Contains(text, `"unauthenticated"`) || strings.Contains(text, `"forbidden"`)
+		if response.StatusCode == http.StatusServiceUnavailable && hasRefusalCode {
+			return Refused, text
+		}
+		return Failed, text
+	}
 	switch response.StatusCode {
 	case http.StatusOK:
 		return Succeeded, text

@@ -115,6 +115,12 @@ func TestReadOutsideTheScopeIsNotStoredInEveryProtocol(t *testing.T) {
 			t.Errorf("GET %s = %d %s", path, status, body)
 		}
 	}
+	for _, lists := range []string{"deny=block/", "deny=routes/&allow=block/"} {
+		status, body := fetchPage(t, follower, "/v1/authorize?address=192.0.2.7&"+lists)
+		if status != http.StatusServiceUnavailable || !strings.Contains(body, "not_stored") {
+			t.Errorf("authorize with %s = %d %s, expected 503 with not_stored", lists, status, body)
+		}
+	}
 	for _, command := range []string{
 		"GET block/192.0.2.7", "MGET routes/a block/192.0.2.7", "EXISTS block/192.0.2.7", "TTL block/192.0.2.7",
 		"TYPE block", "SISMEMBER block 192.0.2.7", "SMEMBERS block", "HGET block 192.0.2.7", "SCARD block",

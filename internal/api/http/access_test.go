@@ -44,6 +44,8 @@ var accessTable = []struct {
 	{accesstest.Read, "GET /v1/match/prefix?prefix=own/&subject=key"},
 	{accesstest.ReadAll, "GET /v1/match/prefix?prefix=&subject=own/key"},
 	{accesstest.Read, "GET /v1/match/cidr?prefix=own/&address=10.0.0.1"},
+	{accesstest.Read, "GET /v1/authorize?deny=own/&address=192.0.2.1"},
+	{accesstest.ReadAll, "GET /v1/authorize?deny=own/&allow=public/&address=192.0.2.1"},
 	{accesstest.Read, "GET /v1/watch?prefix=own/&from_index=2"},
 	{accesstest.Read, "HEAD /v1/watch?prefix=own/&progress_only=true"},
 	{accesstest.ReadAll, "GET /v1/watch?from_index=2"},

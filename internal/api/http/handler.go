@@ -73,6 +73,8 @@ type route struct {
 	serve      func(*exchange) error
 	// isMount leaves the query to the mounted handler.
 	isMount bool
+	// isSubrequest marks a route that a proxy calls with parts of its own client's request; see authorize.go.
+	isSubrequest bool
 	// recordLatency is nil without Config.NewLatencyRecorder.
 	recordLatency func(time.Duration)
 }
@@ -141,6 +143,8 @@ type exchange struct {
 	request *http.Request
 	caller  *service.Caller
 	access  Access
+	// isSubrequest is that of the route.
+	isSubrequest bool
 	// wildcard is the decoded part of the path that the route's "*" matched.
 	wildcard      string
 	query         query
@@ -200,12 +204,17 @@ func (h *Handler) serveRoute(x *exchange, matched *route) (err error) {
 	if matched.method != http.MethodGet { // The index of a write belongs to this cluster, as does that of a read.
 		x.writer.Header().Set(apitypes.HeaderCluster, h.service.GetClusterID())
 	}
+	if matched.isSubrequest {
+		if err := x.isolateSubrequest(); err != nil {
+			return err
+		}
+	}
 	if !matched.isMount {
 		if x.query, err = parseQuery(x.request.URL.RawQuery, matched.parameters); err != nil {
 			return err
 		}
 	}
-	if matched.method == http.MethodGet || matched.method == http.MethodDelete {
+	if !matched.isSubrequest && (matched.method == http.MethodGet || matched.method == http.MethodDelete) {
 		if err := x.skipBody(); err != nil {
 			return err
 		}
@@ -251,8 +260,9 @@ func (h *Handler) findRoute(x *exchange) (*route, error) {
 	allowed := map[string]bool{}
 	for i := range h.routes {
 		candidate := &h.routes[i]
-		if wildcard, isMatch := matchPattern(candidate.pattern, path); isMatch && candidate.method == method {
-			x.wildcard, x.access = wildcard, candidate.access
+		wildcard, isMatch := matchPattern(candidate.pattern, path)
+		if isMatch && (candidate.method == method || candidate.isSubrequest) {
+			x.wildcard, x.access, x.isSubrequest = wildcard, candidate.access, candidate.isSubrequest
 			return candidate, nil
 		} else if isMatch {
 			allowed[candidate.method] = true

@@ -81,6 +81,9 @@ func (x *exchange) parseTagList(name string) (*tagList, error) {
 // parsePreconditions sets x.preconditions. It refuses each one that matched would ignore, because
 // the client would take the response as proof that it was true.
 func (x *exchange) parsePreconditions(matched *route) (err error) {
+	if matched.isSubrequest {
+		return nil // They are about the resource that the proxy's client has asked for.
+	}
 	parsed, isRead := &x.preconditions, matched.method == http.MethodGet
 	if parsed.ifMatch, err = x.parseTagList(headerIfMatch); err != nil {
 		return err

@@ -88,6 +88,9 @@ func TestPreconditionsOnAKeyFollowRFC9110(t *testing.T) {
 func TestNoRouteIgnoresAPrecondition(t *testing.T) {
 	f := newFixture(t)
 	for _, candidate := range f.handler.routes {
+		if candidate.isSubrequest {
+			continue // Its headers are those of a proxy's client, and must not change the decision.
+		}
 		headers := []http.Header{{headerIfMatch: {"2"}}, {headerIfMatch: {""}}, {headerIfNoneMatch: {`*, "2"`}}}
 		if candidate.pattern != keyPattern {
 			headers = []http.Header{{headerIfMatch: {`"x"`}}, {headerIfMatch: {"*"}}, {headerIfNoneMatch: {"*"}}}

@@ -155,6 +155,8 @@ func (x *exchange) sendError(err error) {
 	code, header := errcode.Of(err), x.writer.Header()
 	status := cmp.Or(statusByCode[code], http.StatusInternalServerError)
 	switch {
+	case x.isSubrequest && status < http.StatusInternalServerError: // A proxy takes a 4xx as a decision.
+		status = http.StatusServiceUnavailable
 	case code == errcode.Unauthenticated:
 		header.Set("WWW-Authenticate", "Bearer")
 	case code == errcode.Overloaded:
@@ -164,11 +166,16 @@ func (x *exchange) sendError(err error) {
 	case header["Allow"] != nil:
 		status = http.StatusMethodNotAllowed
 	}
+	x.sendBeforeBody(status, typeJSON, encodeError(err))
+}
+
+// sendBeforeBody is sendBytes for a request whose body may be unread. It does not wait for that body.
+func (x *exchange) sendBeforeBody(status int, contentType []string, body []byte) {
 	if x.request.ContentLength != 0 && !x.isBodyConsumed && x.request.ProtoMajor == 1 {
-		header.Set("Connection", "close")
+		x.writer.Header().Set("Connection", "close")
 		defer x.discardBody()
 	}
-	x.sendBytes(status, typeJSON, encodeError(err))
+	x.sendBytes(status, contentType, body)
 }
 
 // stream sends a response of any size through a buffer of constant size.

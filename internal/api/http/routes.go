@@ -27,6 +27,8 @@ func buildRoutes() []route {
 	add("GET /v1/scan", AccessReader, read+"index prefix limit cursor versions", serveScan)
 	add("GET /v1/match/prefix", AccessReader, read+"index prefix subject", serveMatchPrefix)
 	add("GET /v1/match/cidr", AccessReader, read+"index prefix address", serveMatchCIDR)
+	add("GET /v1/authorize*", AccessReader, read+"deny allow address header", serveAuthorize)
+	routes[len(routes)-1].isSubrequest = true
 	add("GET /v1/watch", AccessReader, read+"prefix from_index progress_only", serveWatch)
 	add("GET /v1/ruleset", AccessReader, read+"prefix removed_since removed_start", serveRuleSet)
 	add("POST /v1/ruleset/check", AccessReader, read, serveRuleSetCheck)
