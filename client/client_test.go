@@ -225,7 +225,8 @@ func TestDataRoundTrip(t *testing.T) {
 		!requireSuccess(c.Authorize(ctx, "b/", "", netip.MustParseAddr("192.0.2.1"))) {
 		t.Errorf("Authorize is wrong, expected that it denies only %v without an allow list", blocked)
 	}
-	if isAllowed, err := c.Authorize(ctx, "b/", "", netip.Addr{}); isAllowed || client.CodeOf(err) != client.InvalidRequest {
+	if isAllowed, err := c.Authorize(ctx, "b/", "", netip.Addr{}); isAllowed ||
+		client.CodeOf(err) != client.InvalidRequest {
 		t.Errorf("Authorize without an address = %t, %v, expected InvalidRequest", isAllowed, err)
 	}
 	for item, err := range c.Scan(ctx, "", client.WithLimit(1)) {

@@ -27,6 +27,8 @@ type feed interface {
 	// Staleness returns an upper bound on how long ago any view that is acquired
 	// after the call was the newest committed state.
 	Staleness() (bound time.Duration, isKnown bool)
+	// measureUnconfirmedLag is service.Node.MeasureLag without the help of a leader's confirmation.
+	measureUnconfirmedLag() (lag time.Duration, isKnown bool)
 	// isCurrent reports whether a node that has just started may begin to answer reads.
 	isCurrent() bool
 	// describeUnreachability returns why no source of the log answers, or "".
@@ -89,6 +91,7 @@ func (s *localState) openStoreWithHooks(options store.Options) (err error) {
 // startService completes config and sourceConfig, which hold the ways to the leader and to the other nodes.
 func (s *localState) startService(config service.Config, sourceConfig follower.SourceConfig) error {
 	sourceConfig.Store, sourceConfig.CheckReady, sourceConfig.Staleness = s.store, s.CheckReady, s.feed.Staleness
+	sourceConfig.MeasureLag = s.MeasureLag
 	s.source = follower.NewSource(sourceConfig)
 	config.Source, config.Followers = s.source, &s.followers
 	config.Store, config.MaxStaleness, config.AnonymousRead = s.store, s.config.MaxStaleness, s.config.AnonymousRead

@@ -36,6 +36,7 @@ import (
 // Node is one voter or replica.
 type Node struct {
 	localState
+	lagTracker  lagTracker
 	self        peer.Info
 	credentials *auth.Credentials
 	verifier    *revocation.Verifier

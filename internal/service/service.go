@@ -20,7 +20,7 @@ import (
 	"github.com/hulvane/epilog/internal/store"
 )
 
-// Node is the local node. Reads call every method but Status, so none of those
+// Node is the local node. Reads call every method but Status and MeasureLag, so none of those
 // may lock or allocate while the node is ready.
 type Node interface {
 	// CheckReady returns a NotReady error while the node must not answer reads.
@@ -28,6 +28,9 @@ type Node interface {
 	Staleness() (bound time.Duration, known bool)
 	// EstimateStaleness stands in for an unknown Staleness against Config.MaxStaleness.
 	EstimateStaleness() (estimate time.Duration, isKnown bool)
+	// MeasureLag returns how long ago the node had every commit that it knew of, which needs no leader. That
+	// is unknown while it reaches neither a voter nor a majority of the sites.
+	MeasureLag() (lag time.Duration, isKnown bool)
 	Status() apitypes.Status
 }
 
@@ -138,6 +141,21 @@ func (s *Service) CheckReady() error {
 		return errDraining
 	}
 	return s.CheckRead(context.Background(), LocalReader, &ReadOptions{})
+}
+
+// CheckLag is CheckReady with a limit on the node's lag instead of Config.MaxStaleness.
+func (s *Service) CheckLag(maxLag time.Duration) error {
+	if err := s.CheckReady(); err != nil && errcode.Of(err) != errcode.TooStale {
+		return err
+	}
+	lag, isKnown := s.node.MeasureLag()
+	if !isKnown {
+		return errcode.New(errcode.TooStale,
+			"the lag is unknown: the node reaches neither a voter nor a majority of the sites, or has not caught up")
+	} else if lag > maxLag {
+		return errcode.New(errcode.TooStale, "lag is %v, over max_lag of %v", lag.Round(time.Millisecond), maxLag)
+	}
+	return nil
 }
 
 // GetStatus returns the node's status, with Ready as CheckReady reports it.

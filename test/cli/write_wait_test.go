@@ -42,7 +42,8 @@ func TestPutDelAndTxnWaitForSitesAndRenderers(t *testing.T) {
 	}
 	output := cluster.RequireSuccess("del", "--prefix", "r/", "--yes", "--wait", "--json")
 	testutil.RequireNoError(t, json.Unmarshal([]byte(output), &result))
-	if content := cluster.ReadFile("r.map"); result.Index == 0 || !result.Wait.Complete || strings.Contains(content, "second") {
+	content := cluster.ReadFile("r.map")
+	if result.Index == 0 || !result.Wait.Complete || strings.Contains(content, "second") {
 		t.Errorf("del --wait printed %s while the file held %q", output, content)
 	}
 	renderer.Interrupt()

@@ -57,7 +57,8 @@ func loadRecipe(t *testing.T, language string) string {
 // fetchProxyStatus sends a request whose query and headers would change the decision if the node used them.
 // It returns 0 if the proxy does not answer.
 func fetchProxyStatus(method, address string) int {
-	request, _ := http.NewRequest(method, "http://"+address+"/a?x&allow=block/&address=192.0.2.1", strings.NewReader("body"))
+	request, _ := http.NewRequest(method, "http://"+address+"/a?x&allow=block/&address=192.0.2.1",
+		strings.NewReader("body"))
 	request.Header = http.Header{
 		"X-Forwarded-For": {"192.0.2.1"}, "X-Real-Ip": {"192.0.2.1"}, "Authorization": {"Bearer of-the-backend"},
 		"If-None-Match": {"*"},
@@ -89,8 +90,8 @@ func TestProxiesBlockAndUnblockThroughAuthorize(t *testing.T) {
 				writer.WriteHeader(admitted)
 			}))
 			defer backend.Close()
-			proxy.start(t, cluster.Shell, address, backend.URL,
-				strings.NewReplacer("127.0.0.1:7100", site.HTTP, "TOKEN", token.Secret).Replace(loadRecipe(t, proxy.language)))
+			placeholders := strings.NewReplacer("127.0.0.1:7100", site.HTTP, "TOKEN", token.Secret)
+			proxy.start(t, cluster.Shell, address, backend.URL, placeholders.Replace(loadRecipe(t, proxy.language)))
 			testcluster.WaitUntil(t, "the proxy admits a request", func() bool {
 				return fetchProxyStatus(http.MethodGet, address) == admitted
 			})
@@ -99,8 +100,8 @@ func TestProxiesBlockAndUnblockThroughAuthorize(t *testing.T) {
 				command  string
 				expected int
 			}{
-				{"put block/192.0.2.1 1", admitted}, {"put block/127.0.0.0/8 1", 403}, {"put allow/127.0.0.1 1", admitted},
-				{"del allow/127.0.0.1", 403}, {"del block/127.0.0.0/8", admitted},
+				{"put block/192.0.2.1 1", admitted}, {"put block/127.0.0.0/8 1", 403},
+				{"put allow/127.0.0.1 1", admitted}, {"del allow/127.0.0.1", 403}, {"del block/127.0.0.0/8", admitted},
 			} {
 				cluster.RequireSuccess(strings.Fields(step.command + " --wait")...)
 				for _, method := range []string{http.MethodGet, http.MethodPost, http.MethodDelete} {

@@ -64,7 +64,8 @@ func TestAuthorizeDecidesOnlyFromItsParametersAndTheNamedHeader(t *testing.T) {
 	}
 	for _, test := range tests {
 		for _, method := range []string{"GET", "HEAD", "POST", "DELETE", "OPTIONS", "PROPFIND"} {
-			request := httptest.NewRequest(method, "http://localhost/v1/authorize"+test.target, strings.NewReader("body"))
+			request := httptest.NewRequest(method, "http://localhost/v1/authorize"+test.target,
+				strings.NewReader("body"))
 			request.Header = test.header
 			response := httptest.NewRecorder()
 			f.handler.ServeHTTP(response, request)

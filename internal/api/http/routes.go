@@ -41,7 +41,7 @@ func buildRoutes() []route {
 	add("POST "+service.FollowPathPrefix+"*", AccessFollower, service.FollowTimeoutParameter, serveFollower)
 
 	add("GET /healthz", AccessPublic, "", serveHealth)
-	add("GET /readyz", AccessPublic, "", serveReadiness)
+	add("GET /readyz", AccessPublic, "max_lag", serveReadiness)
 	add("GET /v1/status", AccessStatus, "", serveStatus)
 	add("GET /v1/fleet/status", AccessRoster, "site region role reuse", serveFleetStatus)
 	add("GET /v1/fleet/wait", AccessRoster, selector+"index timeout names_only render_prefix", serveFleetWait)

@@ -23,7 +23,17 @@ var healthy = map[string]bool{"ok": true}
 
 func serveHealth(x *exchange) error { return x.sendResult(healthy, nil) }
 
-func serveReadiness(x *exchange) error { return x.sendResult(healthy, x.service.CheckReady()) }
+func serveReadiness(x *exchange) error {
+	maxLag := x.query.getDuration("max_lag")
+	switch {
+	case x.query.err != nil:
+		return x.query.err
+	case maxLag > 0:
+		return x.sendResult(healthy, x.service.CheckLag(maxLag))
+	default:
+		return x.sendResult(healthy, x.service.CheckReady())
+	}
+}
 
 func serveStatus(x *exchange) error {
 	x.setFreshness(x.service.GetFreshness())

@@ -187,6 +187,9 @@ func (r *Registry) IsCertificateRevoked(identity transport.Identity) bool {
 // ListVoters returns the voters, learners included. The caller must not modify them.
 func (r *Registry) ListVoters() []system.Site { return r.snapshot.Load().voters }
 
+// ListReplicas returns the roster's entries that have a peer. The result is shared.
+func (r *Registry) ListReplicas() []system.Site { return r.snapshot.Load().sites }
+
 // ListFounders returns the voters with which the local voter forms or finds its
 // cluster: those of a restore that it took part in, or else those of Genesis.
 func (r *Registry) ListFounders() []system.Site {

@@ -129,7 +129,9 @@ type Core struct {
 
 // NewCore returns a Core without upstreams.
 func NewCore(containsPosition func(block.Position) bool) *Core {
-	staleness := stalenessTracker{asOf: unknownTime, askedAt: unknownTime}
+	staleness := stalenessTracker{
+		asOf: unknownTime, askedAt: unknownTime, currentAt: unknownTime, connectedAt: unknownTime,
+	}
 	return &Core{containsPosition: containsPosition, staleness: staleness}
 }
 

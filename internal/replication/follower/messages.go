@@ -49,6 +49,8 @@ type Status struct {
 	Head      block.Position `json:"head"`
 	// Staleness bounds how long ago Head was the newest committed state. It is nil if there is no bound.
 	Staleness *time.Duration `json:"staleness_ns"`
+	// Lag is how long ago Head had every commit that the upstream knew of. It is nil while that one is cut off.
+	Lag *time.Duration `json:"lag_ns,omitzero"`
 	// DigestRequests, in the answer to a poll, is what the registry asks of the servers of that poll.
 	DigestRequests json.RawMessage `json:"digest_requests,omitempty"`
 }

@@ -299,6 +299,14 @@ func (r *Runner) Staleness() (bound time.Duration, isKnown bool) {
 	return bootclock.AddDriftMargin(r.clock.ReadTime() - asOf), true
 }
 
+// MeasureLag returns an upstream's lag plus the follower's own. It is unknown while no upstream reports one.
+func (r *Runner) MeasureLag() (lag time.Duration, isKnown bool) {
+	r.mutex.Lock()
+	defer r.mutex.Unlock()
+	now, tracker := r.clock.ReadTime(), &r.core.staleness
+	return now - tracker.currentAt, tracker.currentAt != unknownTime && now-tracker.connectedAt <= currentTimeout
+}
+
 // MatchesUpstream reports whether the follower has all that an upstream had a moment ago, even a stale one.
 func (r *Runner) MatchesUpstream() bool {
 	return r.clock.ReadTime()-time.Duration(r.reachedAt.Load()) <= currentTimeout

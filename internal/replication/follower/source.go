@@ -37,6 +37,8 @@ type SourceConfig struct {
 	// CheckReady and Staleness are those of the node.
 	CheckReady func() error
 	Staleness  func() (bound time.Duration, isKnown bool)
+	// MeasureLag, if set, gives Status.Lag.
+	MeasureLag func() (lag time.Duration, isKnown bool)
 	// GetAuthorities returns nil on a follower that has not opened a stream since its start.
 	GetAuthorities func() *auth.Authorities
 	// RequestCheckpoint, if set, asks the leader for a checkpoint beyond sequence. It must not block.
@@ -103,6 +105,11 @@ func (s *Source) GetStatus() (Status, error) {
 	status := Status{ClusterID: authorities.GetClusterID(), Name: s.config.Name}
 	if staleness, isKnown := s.config.Staleness(); isKnown {
 		status.Staleness = &staleness
+	}
+	if s.config.MeasureLag != nil {
+		if lag, isKnown := s.config.MeasureLag(); isKnown {
+			status.Lag = &lag
+		}
 	}
 	status.Head = s.config.Store.Head() // The bound is taken first: it then holds for this position too.
 	return status, nil

@@ -20,6 +20,8 @@ const (
 type confirmation struct {
 	position      block.Position
 	askedAt, asOf time.Duration
+	// currentAt is to Status.Lag what asOf is to Status.Staleness.
+	currentAt time.Duration
 }
 
 // stalenessTracker derives the follower's staleness from the answers to its polls.
@@ -33,6 +35,9 @@ type stalenessTracker struct {
 	pending []confirmation
 	// asOf and askedAt are the latest of those of the applied confirmations.
 	asOf, askedAt time.Duration
+	// currentAt is the latest of those of the applied confirmations. connectedAt is the time of the last poll
+	// that an upstream has answered with its lag.
+	currentAt, connectedAt time.Duration
 	// head is the follower's position, which it has had at least since headSince.
 	head      block.Position
 	headSince time.Duration
@@ -47,15 +52,21 @@ type stalenessTracker struct {
 // the end of their log, it is their newest position, and the follower's later blocks were never part of the
 // history that continues. Taking its bound would report such a state as current.
 func (t *stalenessTracker) addStatus(status *Status, askedAt time.Duration, headWhenAsked block.Position) {
-	added := confirmation{position: status.Head, askedAt: askedAt, asOf: unknownTime}
+	added := confirmation{position: status.Head, askedAt: askedAt, asOf: unknownTime, currentAt: unknownTime}
+	if status.Lag != nil {
+		added.currentAt, t.connectedAt = askedAt-*status.Lag, max(t.connectedAt, askedAt)
+	}
 	if status.Staleness != nil {
 		added.asOf = askedAt - *status.Staleness
 	}
-	if status.Head.Compare(headWhenAsked) >= 0 {
+	switch {
+	case status.Head.Compare(headWhenAsked) >= 0:
 		// The oldest ones stay, because a follower that is far behind reaches them first.
 		t.pending = append(t.pending[:min(len(t.pending), maxConfirmations-1)], added)
-	} else if status.Head.History == t.head.History && added.asOf > t.headSince {
+	case status.Head.History == t.head.History && added.asOf > t.headSince:
 		t.isContradicted = true
+	case status.Head.History == t.head.History:
+		t.currentAt = max(t.currentAt, added.currentAt) // The follower lags no more than an upstream behind it.
 	}
 }
 
@@ -70,6 +81,7 @@ func (t *stalenessTracker) noteHead(now time.Duration, head block.Position, cont
 			return false
 		case waiting.position == head || contains(waiting.position):
 			t.asOf, t.askedAt = max(t.asOf, waiting.asOf), max(t.askedAt, waiting.askedAt)
+			t.currentAt = max(t.currentAt, waiting.currentAt)
 		case waiting.position.History == head.History:
 			t.isContradicted = true // A snapshot that has skipped the position only causes a needless check.
 		}

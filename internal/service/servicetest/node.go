@@ -236,3 +236,6 @@ func (n *Node) newSource() *follower.Source {
 		GetAuthorities: credentials.GetAuthorities,
 	})
 }
+
+// MeasureLag implements service.Node.
+func (n *Node) MeasureLag() (time.Duration, bool) { return n.Staleness() }

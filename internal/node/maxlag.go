@@ -1,0 +1,129 @@
+package node
+
+import (
+	"context"
+	"sync"
+	"time"
+
+	"github.com/hulvane/epilog/internal/model/block"
+	"github.com/hulvane/epilog/internal/model/peer"
+)
+
+// This file measures a node's lag, for /readyz?max_lag. Staleness cannot serve there: only a leader can
+// confirm that a state is the newest, so without one it grows at every site at once. Lag instead counts from the
+// last time at which the node was connected, and had applied every commit that it had heard of.
+
+const (
+	// lagSampleInterval is the resolution of the lag while there is no leader.
+	lagSampleInterval = 100 * time.Millisecond
+	// connectionTimeout is the freshness promise: a connected node hears of any commit within it.
+	connectionTimeout = 3 * time.Second
+)
+
+// lagSample is what a node observes at one time.
+type lagSample struct {
+	time           time.Time
+	applied, known block.Position
+	isConnected    bool
+}
+
+// lagTracker derives the lag from samples. It performs no I/O.
+//
+// A sample counts only after connectionTimeout of an unbroken connection. A site that returns after an hour has
+// applied all that it knows of for a moment, until its peers tell it of the rest, and must not pass meanwhile.
+type lagTracker struct {
+	mutex          sync.Mutex
+	last           lagSample
+	connectedSince time.Time
+	// target is the oldest sample that counts and whose known position is not applied yet, or zero. Under load
+	// the store never has all that is known at one instant, so a later sample must be able to satisfy it.
+	target lagSample
+	// currentAt is the time of the last sample whose known position has been applied, or zero.
+	currentAt time.Time
+}
+
+func (t *lagTracker) addSample(sample lagSample) {
+	t.mutex.Lock()
+	defer t.mutex.Unlock()
+	wasPaused := sample.time.Sub(t.last.time) > connectionTimeout
+	if !sample.isConnected || !t.last.isConnected || wasPaused {
+		t.connectedSince = sample.time
+	}
+	t.last = sample
+	t.checkTarget()
+	if t.target.time.IsZero() && sample.time.Sub(t.connectedSince) >= connectionTimeout {
+		t.target = sample
+		t.checkTarget()
+	}
+}
+
+// checkTarget compares indexes, because a heartbeat block that a dying leader has only announced changes no key.
+func (t *lagTracker) checkTarget() {
+	applied, known := t.last.applied, t.target.known
+	isApplied := applied.History > known.History || applied.History == known.History && applied.Index >= known.Index
+	if isApplied && !t.target.time.IsZero() {
+		t.currentAt, t.target = t.target.time, lagSample{}
+	}
+}
+
+func (t *lagTracker) measureLag(now time.Time) (lag time.Duration, isKnown bool) {
+	t.mutex.Lock()
+	defer t.mutex.Unlock()
+	return now.Sub(t.currentAt), t.last.isConnected && !t.currentAt.IsZero()
+}
+
+// MeasureLag implements service.Node.
+func (s *localState) MeasureLag() (lag time.Duration, isKnown bool) {
+	lag, isKnown = s.feed.measureUnconfirmedLag()
+	staleness, hasBound := s.feed.Staleness()
+	switch {
+	case hasBound && isKnown:
+		return min(lag, staleness), true
+	case hasBound && staleness <= connectionTimeout:
+		return staleness, true
+	default:
+		return lag, isKnown
+	}
+}
+
+func (f *Follower) measureUnconfirmedLag() (time.Duration, bool) { return f.runner.MeasureLag() }
+
+func (n *Node) measureUnconfirmedLag() (time.Duration, bool) {
+	return n.lagTracker.measureLag(time.Now())
+}
+
+func (n *Node) sampleLag(context.Context) error {
+	n.lagTracker.addSample(lagSample{
+		time: time.Now(), isConnected: n.isConnected(), known: n.gossip.KnownHead(), applied: n.store.Head(),
+	})
+	return nil
+}
+
+// isConnected reports whether the node reaches a voter or a majority of the sites. Membership takes 20 s or more
+// to declare a peer dead, so a node that gets no answer from any peer does not wait for that.
+func (n *Node) isConnected() bool {
+	if staleness, isKnown := n.Staleness(); isKnown && staleness <= connectionTimeout {
+		return true
+	}
+	silence, _ := n.connectivity.MeasureSilence(n.buildObservation())
+	isAlive := map[string]bool{}
+	if max(silence, n.gossip.Stats().ReplySilence) <= connectionTimeout {
+		isAlive = n.getLiveness()
+	}
+	for _, voter := range n.peerRegistry.ListVoters() {
+		if isAlive[voter.Name] && voter.Name != n.self.Name {
+			return true
+		}
+	}
+	isAlive[n.self.Name] = n.self.Role == peer.Replica
+	sites, reachedSites := map[string]bool{}, map[string]bool{}
+	for _, replica := range n.peerRegistry.ListReplicas() {
+		if isAlive[replica.Name] {
+			reachedSites[replica.GetSiteName()] = true
+		}
+		if isAlive[replica.Name] || !replica.Maintenance { // A site in maintenance is expected to be down.
+			sites[replica.GetSiteName()] = true
+		}
+	}
+	return 2*len(reachedSites) > len(sites)
+}

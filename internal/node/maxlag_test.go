@@ -1,0 +1,45 @@
+package node
+
+import (
+	"testing"
+	"time"
+
+	"github.com/hulvane/epilog/internal/model/block"
+)
+
+func TestLagCountsFromTheLastKnownCommitThatWasApplied(t *testing.T) {
+	var tracker lagTracker
+	now := time.Unix(1, 0)
+	// Each step lasts for seconds, with one sample in each.
+	for _, step := range []struct {
+		name            string
+		seconds         int
+		applied, known  uint64
+		isConnected     bool
+		expectedSeconds int // -1 is an unknown lag.
+	}{
+		{"start", 2, 5, 5, true, -1},
+		{"no commits", 60, 5, 5, true, 0},
+		{"behind", 7, 5, 9, true, 7},
+		{"has what it knew of first", 1, 9, 12, true, 7},
+		{"caught up", 1, 12, 12, true, 0},
+		{"cut off", 100, 12, 12, false, -1},
+		{"back, and has heard nothing yet", 2, 12, 12, true, 102},
+		{"downloading", 10, 12, 90, true, 112},
+		{"current again", 1, 90, 90, true, 0},
+	} {
+		for range step.seconds {
+			now = now.Add(time.Second)
+			tracker.addSample(lagSample{
+				now, block.Position{Index: step.applied}, block.Position{Index: step.known}, step.isConnected,
+			})
+		}
+		lag, isKnown := tracker.measureLag(now)
+		if !isKnown {
+			lag = -time.Second
+		}
+		if lag != time.Duration(step.expectedSeconds)*time.Second {
+			t.Errorf("%s: lag is %v, expected %d s", step.name, lag, step.expectedSeconds)
+		}
+	}
+}
