@@ -40,6 +40,8 @@ type node struct {
 	hostIndex int
 	isVoter   bool
 	region    string
+	// upstreams is empty unless the node is a follower.
+	upstreams []*node
 	// directory holds the bundle, with the witness, and DataDirectory.
 	directory string
 	volume    *volume // nil unless the scenario mounted one on directory.
@@ -53,6 +55,8 @@ type node struct {
 }
 
 func (n *node) String() string { return n.Name }
+
+func (n *node) isFollower() bool { return len(n.upstreams) > 0 }
 
 func (n *node) getBundleDirectory() string { return filepath.Join(n.directory, "bundle") }
 
@@ -110,15 +114,23 @@ func (r *run) getMetric(n *node, name string) float64 {
 	return value
 }
 
-func (r *run) listNodes() []*node { return slices.Concat(r.voters, r.replicas) }
+func (r *run) listNodes() []*node { return slices.Concat(r.voters, r.replicas, r.followers) }
+
+// listPeers returns the nodes that gossip.
+func (r *run) listPeers() []*node { return slices.Concat(r.voters, r.replicas) }
 
 func (r *run) getDeploymentDirectory() string { return filepath.Join(r.Directory, "deployment") }
 
 // createCluster writes the deployment and starts no process.
 func (r *run) createCluster(scenario Scenario) {
 	replicaCount := scenario.getReplicaCount()
+	hostCount := voterCount + replicaCount + spareVoterCount
+	if scenario.hasFollowers {
+		hostCount += followerCount
+		r.createListenerCertificate(hostCount)
+	}
 	if r.LoopbackPort == 0 {
-		network, err := netem.New(voterCount+replicaCount+spareVoterCount, r.Seed)
+		network, err := netem.New(hostCount, r.Seed)
 		r.skipOnError(err)
 		r.addCleanup(network.Close)
 		network.UpdatePaths(func(_, _ int, path *netem.Path) { *path = emulatedPath })
@@ -130,6 +142,9 @@ func (r *run) createCluster(scenario Scenario) {
 	for i := range replicaCount {
 		r.replicas = append(r.replicas, r.describeNode("replica", i+1))
 		r.replicas[i].region = cmp.Or(scenario.replicaRegion, r.replicas[i].region)
+	}
+	if scenario.hasFollowers {
+		r.describeFollowers()
 	}
 	r.runEpilog("init", "--dir", r.getDeploymentDirectory(),
 		"--voters", r.writeNodeList("voters.csv", r.voters), "--sites", r.writeNodeList("sites.csv", r.replicas))
@@ -152,9 +167,18 @@ func (r *run) describeNode(role string, number int) *node {
 	n.directory, n.LogPath = filepath.Join(r.Directory, "nodes", n.Name),
 		filepath.Join(r.Directory, "logs", n.Name+".log")
 	n.DataDirectory = filepath.Join(n.directory, "data")
-	n.Command = append([]string{r.executable, role, "--http", n.HTTP, "--resp", n.RESP, "--etcd", n.Etcd},
-		n.listStateFlags()...)
-	n.Command = append(n.Command, "--anonymous-read", "*")
+	n.Command = []string{r.executable, role, "--resp", n.RESP, "--etcd", n.Etcd, "--anonymous-read", "*"}
+	if r.tlsConfig == nil {
+		n.Command = append(n.Command, "--http", n.HTTP)
+	} else {
+		// Followers connect to the host's own address, which n.Peer holds too.
+		n.HTTP = n.Peer
+		n.Command = append(n.Command, "--http", n.HTTP, "--tls-cert", r.getCertificatePath(), "--tls-key",
+			r.getKeyPath())
+	}
+	if role != "follower" {
+		n.Command = append(n.Command, n.listStateFlags()...)
+	}
 	return n
 }
 
@@ -175,7 +199,9 @@ func (r *run) copyBundle(n *node) {
 // installNodes copies each node's bundle to its directory and returns their clients.
 func (r *run) installNodes(nodes ...*node) (endpoints []load.Endpoint) {
 	for _, n := range nodes {
-		r.copyBundle(n)
+		if !n.isFollower() {
+			r.copyBundle(n)
+		}
 		r.addCleanup(func() error {
 			n.Kill()
 			return nil
@@ -184,16 +210,20 @@ func (r *run) installNodes(nodes ...*node) (endpoints []load.Endpoint) {
 		if r.network != nil {
 			dial = r.network.Host(n.hostIndex).DialContext
 		}
-		n.http = load.NewHTTPClient("http://"+n.HTTP, r.token, dial, nil)
+		scheme, dialRESP := "http://", dial
+		if r.tlsConfig != nil {
+			scheme, dialRESP = "https://", addTLS(dial, r.tlsConfig)
+		}
+		n.http = load.NewHTTPClient(scheme+n.HTTP, r.token, dial, r.tlsConfig.Clone())
 		isEtcdCache := !n.isVoter && n.hostIndex%2 == 1
 		if isEtcdCache {
 			n.Command = append(n.Command, "--etcd-mode", "cache")
 		} else {
 			n.Command = append(n.Command, "--etcd-mode", "linearizable")
 		}
-		etcd, err := load.NewEtcdClient(n.Etcd, r.token, dial, nil, isEtcdCache)
+		etcd, err := load.NewEtcdClient(n.Etcd, r.token, dial, r.tlsConfig, isEtcdCache)
 		r.requireNoError(err)
-		for _, client := range []load.Client{n.http, load.NewRESPClient(n.RESP, r.token, dial), etcd} {
+		for _, client := range []load.Client{n.http, load.NewRESPClient(n.RESP, r.token, dialRESP), etcd} {
 			endpoints = append(endpoints, load.Endpoint{Node: n.Name, Client: client})
 		}
 	}
@@ -223,6 +253,9 @@ func (r *run) captureEpilogOnHost(n *node, arguments ...string) (string, error) 
 	var output []byte
 	command := exec.CommandContext(r.ctx, r.executable, arguments...)
 	command.Env = []string{"HOME=" + r.Directory, "EPILOG_ENDPOINTS=" + r.replicas[0].HTTP, "EPILOG_TOKEN=" + r.token}
+	if r.tlsConfig != nil {
+		command.Env = append(command.Env, "EPILOG_TLS_CA="+r.getCertificatePath())
+	}
 	err := r.runOnHost(n, func() (err error) {
 		output, err = command.CombinedOutput()
 		return err

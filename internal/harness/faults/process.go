@@ -95,10 +95,13 @@ func listHostIndexes(nodes []*node) (indexes []int) {
 	return indexes
 }
 
-// isolateNodes leaves nodes connected only to each other. Clients still reach them.
+// isolateNodes leaves nodes connected only to each other. Clients still reach them, and so do the
+// other followers: an upstream that answers with old data is harder to leave than a silent one.
 func (r *run) isolateNodes(nodes ...*node) {
 	r.beginFault("isolate", nodes...)
-	r.network.Partition(listHostIndexes(nodes), listHostIndexes(excludeNodes(r.listNodes(), nodes...)))
+	r.network.Partition(listHostIndexes(nodes), listHostIndexes(excludeNodes(r.listPeers(), nodes...)))
+	r.network.Partition(listHostIndexes(excludeNodes(nodes, r.listPeers()...)),
+		listHostIndexes(excludeNodes(r.followers, nodes...)))
 }
 
 // breakLinks cuts n off from peers. All of them must stay fresh.

@@ -2,6 +2,7 @@ package faults
 
 import (
 	"context"
+	"crypto/tls"
 	"fmt"
 	"math/rand/v2"
 	"net/http"
@@ -89,11 +90,14 @@ type run struct {
 	network              *netem.Network // nil on loopback.
 	hostCount            int
 	voters, replicas     []*node
+	followers            []*node
 	token                string
 	workload             *load.Workload
 	feedBatchSize        int
 	isRuleSetUnversioned bool
 	ruleSetTimeout       time.Duration
+	// tlsConfig is nil unless the scenario has followers, which need listeners outside loopback.
+	tlsConfig *tls.Config
 	// isImpaired is set during a fault that leaves every node healthy, such as a broken link.
 	isImpaired bool
 }
@@ -160,14 +164,17 @@ func (r *run) startCluster(scenario Scenario) {
 	for _, prepare := range scenario.preparations {
 		prepare(r)
 	}
-	endpoints := r.installNodes(r.listNodes()...)
+	endpoints := r.installNodes(r.listPeers()...)
 	r.foundCluster()
-	r.startNodes(r.listNodes()...)
+	r.startNodes(r.listPeers()...)
 	r.waitForFullMembership()
 	r.workload = r.startWorkload(r.ctx,
 		load.Config{Endpoints: endpoints, FeedBatchSize: r.feedBatchSize, RuleSetTimeout: r.ruleSetTimeout})
-	r.waitForRecovery(r.listNodes()...)
+	r.waitForRecovery(r.listPeers()...)
 	r.enableVersions()
+	if scenario.hasFollowers {
+		r.joinFollowers()
+	}
 	r.runLoad(warmUpDuration)
 }
 

@@ -24,6 +24,7 @@ type Scenario struct {
 	// replicaRegion, unless empty, is the region of every replica.
 	replicaRegion           string
 	startsAsPreviousRelease bool
+	hasFollowers            bool
 }
 
 func newScenario(name, description string, injectFaults func(*run), preparations ...func(*run)) Scenario {
@@ -206,6 +207,26 @@ func listFamilies() []family {
 		{"vouch", []Scenario{
 			newScenario("vouch", "Three disks are lost and one is vouched for, with replicas behind, ahead and cut off",
 				vouchForEmptyVoter, network),
+		}},
+		{"upstream", []Scenario{
+			newScenario("upstream-failover", "Followers' upstreams die, pause, lose their peers or become unreachable",
+				interruptUpstreams, network).withFollowers(),
+			newScenario("lagging-upstream", "Upstreams have a slow link, a stalled disk, or an old or empty one",
+				delayUpstreams, network, disks).withFollowers(),
+			newScenario("cut-off-followers", "Followers lose every upstream, a link of their chain, or the quorum",
+				cutOffFollowers, network).withFollowers(),
+			newScenario("follower-disks", "Followers return with an old, empty or damaged disk, or after a power loss",
+				damageFollowerDisks, retention, disks).withFollowers(),
+			newScenario("follower-snapshot", "Followers are out for longer than the log, and their upstreams die",
+				exceedFollowerRetention, network, retention).withFollowers(),
+			newScenario("follower-restore", "backup-restore, while followers can reach the replica that is cut off",
+				restoreBackup, network).withFollowers(),
+			newScenario("follower-repeated-restore", "repeated-restore with followers",
+				restoreRepeatedly).withFollowers(),
+			newScenario("follower-vouch", "vouch, while followers can reach the replica that is cut off",
+				vouchForEmptyVoter, network).withFollowers(),
+			newScenario("random-followers", "random, with followers among the nodes",
+				injectRandomFaults, network, retention).withFollowers(),
 		}},
 		{"random", []Scenario{
 			newScenario("random-power-loss", "The same, and every crash loses unsynced writes",

@@ -301,11 +301,15 @@ func damageCatalogs(r *run) {
 	}
 }
 
-// expectRepair reads every key at n, so that the checker sees any damage that it serves, until that succeeds.
-func (r *run) expectRepair(n *node) {
+// waitUntilEveryKeyIsServed reads every key at n, so that the checker sees any damage that it serves.
+func (r *run) waitUntilEveryKeyIsServed(n *node) {
 	r.waitUntil(recoveryTimeout, n.Name+" serves every key", func() bool {
 		return r.workload.Read(n.getEndpoint(), checker.Query{Prefix: r.workload.GetPrefix()}).ErrorCode == ""
 	})
+}
+
+func (r *run) expectRepair(n *node) {
+	r.waitUntilEveryKeyIsServed(n)
 	r.runLoad(2 * shortRetention) // The next checkpoint reads the old one.
 	r.waitForRecovery(n)
 	r.waitForFullMembership()
