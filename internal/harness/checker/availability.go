@@ -84,7 +84,7 @@ func (a *analysis) visitCalls(visit func(kind string, call Call, isRefusalValid 
 	}
 	for _, read := range a.Reads {
 		isRefusalValid := read.ErrorCode == "compacted" || read.ErrorCode == "history_mismatch" ||
-			read.ErrorCode == "too_stale" && read.MaxStaleness < time.Second
+			read.ErrorCode == CodeNotStored || read.ErrorCode == "too_stale" && read.MaxStaleness < time.Second
 		visit(read.Protocol+" "+read.describeKind(), read.Call, isRefusalValid)
 	}
 }

@@ -23,6 +23,7 @@ const (
 	ReadAtIndex     Check = "read-at-index"
 	MinIndex        Check = "min-index"
 	Watches         Check = "watches"
+	Scopes          Check = "scopes"
 	Staleness       Check = "staleness"
 	Freshness       Check = "freshness"
 	Availability    Check = "availability"
@@ -128,7 +129,8 @@ func (a *analysis) reconstructLog() {
 	}
 	for _, watch := range a.Watches {
 		for _, event := range watch.Events {
-			if event.RequestID != "" {
+			// Every request has a put, but it may be outside a watch's prefix.
+			if event.RequestID != "" && (event.RequestID != UnnamedRequest || watch.Prefix == "") {
 				a.recordCommit(event.RequestID, event.Index, "a watch", watch.Call)
 			}
 			observations = append(observations, observation{event.Time, event.Index})

@@ -29,6 +29,7 @@ type History struct {
 	// Healthy lists the periods without any fault in the cluster, in which operations must succeed.
 	Healthy  []Period
 	Restores []Restore
+	Scopes   []Scope
 	// ExpiringWrites put keys with a TTL, outside the prefix of the other requests.
 	ExpiringWrites []*ExpiringWrite
 }
@@ -137,7 +138,7 @@ type Read struct {
 	Protocol string
 	// NeedsLeader says that the node may have to ask the leader before it answers.
 	NeedsLeader bool `json:",omitempty"`
-	// IsFinal marks a scan of all the workload's keys after the last fault and write.
+	// IsFinal marks a scan of all the workload's keys, or of a prefix of the node's scope, after the last fault and write.
 	IsFinal bool `json:",omitempty"`
 }
 
@@ -150,10 +151,14 @@ type Event struct {
 	Digest uint64 `json:",omitempty"`
 }
 
-// Watch is one stream over all the workload's keys.
+// UnnamedRequest is the RequestID of an event without a put, whose values would name the request.
+const UnnamedRequest = "without a put"
+
+// Watch is one stream over the keys under Prefix or, without one, over all the workload's keys.
 type Watch struct {
 	Call
 	Protocol  string
+	Prefix    string `json:",omitempty"`
 	FromIndex uint64
 	Events    []Event
 }

@@ -27,12 +27,12 @@ type model struct {
 	versions map[string][]version
 	// sortedKeys are the keys that any committed request names.
 	sortedKeys []string
-	// effectDigests holds DigestOps of each transaction's net effect.
-	effectDigests map[uint64]uint64
+	// effects holds each transaction's net effect.
+	effects map[uint64][]Op
 }
 
 func buildModel(log map[uint64]*Request, restores []Restore) *model {
-	m := &model{versions: map[string][]version{}, effectDigests: map[uint64]uint64{}}
+	m := &model{versions: map[string][]version{}, effects: map[uint64][]Op{}}
 	for _, request := range log {
 		for _, op := range request.Ops {
 			if m.versions[op.Key] == nil {
@@ -88,7 +88,7 @@ func (m *model) applyOps(index uint64, ops []Op) {
 			m.versions[key] = append(m.versions[key], version{fromIndex: index})
 		}
 	}
-	m.effectDigests[index] = DigestOps(effects)
+	m.effects[index] = effects
 }
 
 // selectKeys returns those of sortedKeys that start with prefix.

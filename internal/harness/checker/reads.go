@@ -17,6 +17,7 @@ func (r *Read) describe() string {
 
 func (a *analysis) checkRead(read *Read) {
 	a.checkErrorCode(read.Protocol, "reads", read.Call)
+	a.checkReadScope(read)
 	isConnected := slices.ContainsFunc(a.Connected, func(period Period) bool {
 		return period.Node == read.Node && period.Start+FreshnessBound <= read.Start && read.End <= period.End
 	})
@@ -66,6 +67,8 @@ func (a *analysis) isErrorAllowed(read *Read) bool {
 		return read.NeedsLeader
 	case "too_stale":
 		return 0 < read.MaxStaleness && read.MaxStaleness < FreshnessBound
+	case CodeNotStored:
+		return true // checkReadScope judges it.
 	case "compacted":
 		return read.ExactIndex != 0
 	case "history_mismatch":
@@ -140,7 +143,11 @@ func (a *analysis) checkContent(read *Read, claims []Item) bool {
 
 // checkFinalReads requires every node to end with every committed write, and with equal contents.
 func (a *analysis) checkFinalReads() {
-	readsByIndex := map[uint64]*Read{}
+	type state struct {
+		prefix string
+		index  uint64
+	}
+	readsByState := map[state]*Read{}
 	for _, read := range a.Reads {
 		if !read.IsFinal {
 			continue
@@ -151,13 +158,14 @@ func (a *analysis) checkFinalReads() {
 			continue
 		}
 		a.Counts["final states compared"]++
-		if other := readsByIndex[read.Index]; other != nil && !slices.Equal(other.Items, read.Items) {
+		key := state{read.Prefix, read.Index}
+		if other := readsByState[key]; other != nil && !slices.Equal(other.Items, read.Items) {
 			a.addViolation(Convergence, "%s and %s differ at index %d", other.Node, read.Node, read.Index)
 		}
-		readsByIndex[read.Index] = read
+		readsByState[key] = read
 		a.checkDurability(read)
 	}
-	a.checkCoverage(len(readsByIndex))
+	a.checkCoverage(len(readsByState))
 }
 
 // checkCoverage rejects a history that passes only because too little succeeded.

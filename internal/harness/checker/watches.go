@@ -3,14 +3,16 @@ package checker
 import (
 	"fmt"
 	"slices"
+	"strings"
 )
 
 func (a *analysis) checkWatch(watch *Watch) {
 	a.checkErrorCode(watch.Protocol, "watches", watch.Call)
+	a.checkWatchScope(watch)
 	// Every transaction below nextIndex has been delivered or declared absent.
 	nextIndex := watch.FromIndex
 	for _, event := range watch.Events {
-		if err := a.checkEvent(event, nextIndex); err != nil {
+		if err := a.checkEvent(event, watch.Prefix, nextIndex); err != nil {
 			a.addViolation(Watches, "%s watch from index %d %s: %v", watch.Protocol, watch.FromIndex, watch.describe(),
 				err)
 			return
@@ -20,10 +22,22 @@ func (a *analysis) checkWatch(watch *Watch) {
 	a.Counts[watch.Protocol+" watch events"] += len(watch.Events)
 }
 
-func (a *analysis) checkEvent(event Event, nextIndex uint64) error {
+// selectOps returns those of ops that are under prefix.
+func selectOps(ops []Op, prefix string) []Op {
+	if prefix == "" {
+		return ops
+	}
+	return slices.DeleteFunc(slices.Clone(ops), func(op Op) bool { return !strings.HasPrefix(op.Key, prefix) })
+}
+
+func (a *analysis) checkEvent(event Event, prefix string, nextIndex uint64) error {
 	isProgress := event.RequestID == ""
-	if offset, _ := slices.BinarySearch(a.sortedIndexes, nextIndex); offset < len(a.sortedIndexes) {
-		if expected := a.sortedIndexes[offset]; expected < event.Index || isProgress && expected == event.Index {
+	offset, _ := slices.BinarySearch(a.sortedIndexes, nextIndex)
+	for _, expected := range a.sortedIndexes[offset:] {
+		if expected > event.Index || expected == event.Index && !isProgress {
+			break
+		}
+		if len(selectOps(a.model.effects[expected], prefix)) > 0 {
 			return fmt.Errorf("it reached index %d without the transaction at index %d", event.Index, expected)
 		}
 	}
@@ -38,8 +52,12 @@ func (a *analysis) checkEvent(event Event, nextIndex uint64) error {
 	if event.Index < nextIndex {
 		return fmt.Errorf("it delivered index %d, expected at least %d", event.Index, nextIndex)
 	}
-	request := a.log[event.Index]
-	if request == nil || event.Digest != a.model.effectDigests[event.Index] && event.Digest != DigestOps(request.Ops) {
+	var ops []Op
+	if request := a.log[event.Index]; request != nil {
+		ops = selectOps(request.Ops, prefix)
+	}
+	if len(ops) == 0 ||
+		event.Digest != DigestOps(ops) && event.Digest != DigestOps(selectOps(a.model.effects[event.Index], prefix)) {
 		return fmt.Errorf("its operations at index %d are not those of the transaction", event.Index)
 	}
 	return nil

@@ -42,6 +42,8 @@ type node struct {
 	region    string
 	// upstreams is empty unless the node is a follower.
 	upstreams []*node
+	// tokenName names a follower's current join token.
+	tokenName string
 	// directory holds the bundle, with the witness, and DataDirectory.
 	directory string
 	volume    *volume // nil unless the scenario mounted one on directory.

@@ -13,9 +13,10 @@ import (
 
 const fleetCheckInterval = 500 * time.Millisecond
 
-// fleetChecker calls `wait` and `verify` beside a scenario, and compares each verdict with the replicas' own status.
+// fleetChecker calls `wait` and `verify` beside a scenario, and compares each verdict with the servers' own status.
 type fleetChecker struct {
-	replicas []*node
+	// servers are the replicas and the followers.
+	servers []*node
 	// passCounts and failures belong to the goroutine until it has ended.
 	passCounts map[string]int
 	failures   []string
@@ -24,18 +25,19 @@ type fleetChecker struct {
 // appliedPosition is the part of a node's status that only advances while its process runs.
 type appliedPosition struct {
 	StartedAt    time.Time `json:"started_at"`
+	Ready        bool
 	History      uint64
 	AppliedIndex uint64 `json:"applied_index"`
 }
 
-// startFleetChecks runs the checks at each replica in turn, until stop is called.
+// startFleetChecks runs the checks at each server in turn, until stop is called.
 func (r *run) startFleetChecks() (stop func()) {
-	checker := &fleetChecker{replicas: slices.Clone(r.replicas), passCounts: map[string]int{}}
+	checker := &fleetChecker{servers: slices.Concat(r.replicas, r.followers), passCounts: map[string]int{}}
 	ctx, cancel := context.WithCancel(r.ctx)
 	var group sync.WaitGroup
 	group.Go(func() {
 		for turn := 0; syncutil.Sleep(ctx, fleetCheckInterval); turn++ {
-			checker.checkAt(ctx, checker.replicas[turn%len(checker.replicas)])
+			checker.checkAt(ctx, checker.servers[turn%len(checker.servers)])
 		}
 	})
 	return func() {
@@ -59,10 +61,12 @@ func exchangeJSON(ctx context.Context, n *node, method, path string, output any)
 
 func (c *fleetChecker) checkAt(ctx context.Context, asked *node) {
 	before := map[*node]appliedPosition{}
-	for _, replica := range c.replicas {
+	for _, server := range c.servers {
 		var position appliedPosition
-		if exchangeJSON(ctx, replica, http.MethodGet, "/v1/status", &position) {
-			before[replica] = position
+		// A replica is on the roster from the start, but a follower registers itself before it serves reads.
+		if exchangeJSON(ctx, server, http.MethodGet, "/v1/status", &position) &&
+			(position.Ready || !server.isFollower()) {
+			before[server] = position
 		}
 	}
 	expected, isRunning := before[asked]
@@ -86,19 +90,19 @@ func (c *fleetChecker) checkAt(ctx context.Context, asked *node) {
 	}
 }
 
-// checkPassed requires each replica that has run throughout the command to have reached expected.
+// checkPassed requires each server that has run throughout the command to have reached expected.
 func (c *fleetChecker) checkPassed(
 	ctx context.Context, command string, before map[*node]appliedPosition, expected appliedPosition,
 ) {
 	c.passCounts[command]++
-	for replica, previous := range before {
+	for server, previous := range before {
 		var actual appliedPosition
-		if exchangeJSON(ctx, replica, http.MethodGet, "/v1/status", &actual) &&
+		if exchangeJSON(ctx, server, http.MethodGet, "/v1/status", &actual) &&
 			actual.StartedAt.Equal(previous.StartedAt) &&
 			(actual.History < expected.History || actual.AppliedIndex < expected.AppliedIndex) {
 			c.failures = append(c.failures, fmt.Sprintf(
 				"`%s` passed for index %d of history %d, but %s is at index %d of history %d", command,
-				expected.AppliedIndex, expected.History, replica.Name, actual.AppliedIndex, actual.History))
+				expected.AppliedIndex, expected.History, server.Name, actual.AppliedIndex, actual.History))
 		}
 	}
 }

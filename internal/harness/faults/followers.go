@@ -1,13 +1,29 @@
 package faults
 
 import (
+	"encoding/json"
+	"errors"
+	"fmt"
 	"os"
 	"path/filepath"
 	"slices"
 	"strings"
+	"time"
+
+	"github.com/hulvane/epilog/internal/harness/checker"
+	"github.com/hulvane/epilog/internal/harness/netem"
 )
 
-const followerCount = 4
+const (
+	followerCount = 4
+	// scopedSite is the site of follower-3 and follower-4, which has no replica.
+	scopedSite = "shop"
+)
+
+// followerPath is the path to and from a follower: a round trip of 20 ms, at which only BBR carries the log
+// through 5% loss. BBR sizes its window by the shortest round trip that it has seen. On emulatedPath, the
+// emulator's own delays on a busy machine would be several times that, and would throttle the stream.
+var followerPath = netem.Path{Delay: 10 * time.Millisecond, Jitter: emulatedPath.Jitter, Loss: emulatedPath.Loss}
 
 // withFollowers adds the followers of describeFollowers, which join once the load runs.
 func (s Scenario) withFollowers() Scenario {
@@ -21,12 +37,16 @@ func (s Scenario) withFollowers() Scenario {
 //	follower-4 -> follower-3 -> replica-2, replica-1
 //	follower-4 -> follower-1
 //
+// The first two are full followers of the site replica-3. The others are scoped, and follower-4 has a narrower token.
 // The scenarios without followers take out replica-2 and replica-3, and run their commands at replica-1.
 func (r *run) describeFollowers() {
 	first := r.describeFollower(r.replicas[2], r.replicas[0])
 	r.describeFollower(first)
 	third := r.describeFollower(r.replicas[1], r.replicas[0])
 	r.describeFollower(third, first)
+	if r.network != nil {
+		r.setPaths(r.followers, followerPath)
+	}
 }
 
 func (r *run) describeFollower(upstreams ...*node) *node {
@@ -47,12 +67,100 @@ func (r *run) getTokenPath(n *node) string { return filepath.Join(r.Directory, n
 
 // joinFollowers starts the followers under load, and adds their clients to the workload.
 func (r *run) joinFollowers() {
+	r.setSitePrefixes(r.listFirstPrefixes())
 	for _, n := range r.followers {
-		r.requireNoError(os.WriteFile(r.getTokenPath(n), []byte(r.token), 0o600))
+		r.issueToken(n)
 	}
 	r.workload.AddEndpoints(r.installNodes(r.followers...))
 	r.startNodes(r.followers...)
 	r.waitForRecovery(r.followers...)
+}
+
+func (r *run) listScopedFollowers() []*node { return r.followers[2:] }
+
+// qualifyPrefixes puts names under the workload's prefix, and adds the keys that every scope needs.
+func (r *run) qualifyPrefixes(names ...string) (prefixes []string) {
+	for _, name := range append(names, "marker/", probeKey) {
+		prefixes = append(prefixes, r.workload.GetPrefix()+name)
+	}
+	return prefixes
+}
+
+// listFirstPrefixes has one key of a five-key group, so an upstream must split its transactions and prefix deletes.
+func (r *run) listFirstPrefixes() []string {
+	return append(r.qualifyPrefixes("rule/", "group/0/", "group/1/2"), r.workload.GetFeedPrefix())
+}
+
+// listSecondPrefixes differs from listFirstPrefixes by a new, a wider, a narrower and a removed prefix.
+func (r *run) listSecondPrefixes() []string {
+	return r.qualifyPrefixes("register/", "group/", "rule/1")
+}
+
+// listTokenPrefixes returns the --read prefixes of a follower's token, or nil.
+func (r *run) listTokenPrefixes(n *node) []string {
+	if n != r.followers[3] {
+		return nil
+	}
+	return r.qualifyPrefixes("group/", "rule/12")
+}
+
+// setSitePrefixes creates scopedSite, or changes its scope.
+func (r *run) setSitePrefixes(prefixes []string) {
+	for _, n := range r.listScopedFollowers() {
+		r.workload.AddScope(n.Name, intersectPrefixes(prefixes, r.listTokenPrefixes(n)))
+	}
+	arguments := []string{"site", "add", scopedSite, "--follower", "--region", regions[0], "--yes"}
+	r.runEpilog(append(arguments, repeatFlag("--prefix", prefixes)...)...)
+}
+
+// intersectPrefixes takes nil limits for no limit.
+func intersectPrefixes(prefixes, limits []string) (common []string) {
+	if limits == nil {
+		return prefixes
+	}
+	for _, prefix := range slices.Concat(prefixes, limits) {
+		query := checker.Query{Prefix: prefix}
+		if (checker.Scope{Prefixes: prefixes}).ContainsQuery(query) &&
+			(checker.Scope{Prefixes: limits}).ContainsQuery(query) && !slices.Contains(common, prefix) {
+			common = append(common, prefix)
+		}
+	}
+	return common
+}
+
+func repeatFlag(flag string, values []string) (arguments []string) {
+	for _, value := range values {
+		arguments = append(arguments, flag, value)
+	}
+	return arguments
+}
+
+// issueToken writes a new join token to the follower's token file.
+func (r *run) issueToken(n *node) {
+	site := r.followers[0].upstreams[0].Name
+	if slices.Contains(r.listScopedFollowers(), n) {
+		site = scopedSite
+	}
+	n.tokenName = fmt.Sprint(n.Name, "-", r.workload.GetTime().Milliseconds())
+	r.logEvent("create the join token %s", n.tokenName)
+	output, err := r.captureEpilog(append([]string{"token", "create", n.tokenName, "--join", site, "--json"},
+		repeatFlag("--read", r.listTokenPrefixes(n))...)...)
+	var token struct{ Secret string }
+	if err := errors.Join(err, json.NewDecoder(strings.NewReader(output)).Decode(&token)); err != nil {
+		r.abortRun("create the join token %s: %v: %s", n.tokenName, err, output)
+	}
+	r.requireNoError(os.WriteFile(r.getTokenPath(n), []byte(token.Secret), 0o600))
+}
+
+// findCurrentUpstream returns the node whose stream the follower n receives.
+func (r *run) findCurrentUpstream(n *node) *node {
+	var offset int
+	r.waitUntil(recoveryTimeout, n.Name+" has an upstream", func() bool {
+		parents := r.getStatus(n).Parents
+		offset = slices.IndexFunc(n.upstreams, func(u *node) bool { return len(parents) > 0 && parents[0].Name == u.Name })
+		return offset >= 0
+	})
+	return n.upstreams[offset]
 }
 
 // listChainHeads returns the followers whose upstreams are replicas.

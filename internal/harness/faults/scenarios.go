@@ -228,6 +228,14 @@ func listFamilies() []family {
 			newScenario("random-followers", "random, with followers among the nodes",
 				injectRandomFaults, network, retention).withFollowers(),
 		}},
+		{"follower site", []Scenario{
+			newScenario("scope-change", "A site's prefixes change, and join tokens are revoked",
+				changeScopes).withFollowers(),
+			newScenario("interrupted-scope-change", "Followers and their upstreams fail while the prefixes change",
+				interruptScopeChanges, retention, disks).withFollowers(),
+			newScenario("follower-wait", "`wait` runs for a follower that is out, while its upstream and the voters restart",
+				holdBackWait, network).withFollowers(),
+		}},
 		{"random", []Scenario{
 			newScenario("random-power-loss", "The same, and every crash loses unsynced writes",
 				injectRandomFaults, network, retention, disks),

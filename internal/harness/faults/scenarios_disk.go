@@ -304,7 +304,9 @@ func damageCatalogs(r *run) {
 // waitUntilEveryKeyIsServed reads every key at n, so that the checker sees any damage that it serves.
 func (r *run) waitUntilEveryKeyIsServed(n *node) {
 	r.waitUntil(recoveryTimeout, n.Name+" serves every key", func() bool {
-		return r.workload.Read(n.getEndpoint(), checker.Query{Prefix: r.workload.GetPrefix()}).ErrorCode == ""
+		return !slices.ContainsFunc(r.workload.ListStoredPrefixes(n.Name), func(prefix string) bool {
+			return r.workload.Read(n.getEndpoint(), checker.Query{Prefix: prefix}).ErrorCode != ""
+		})
 	})
 }
 

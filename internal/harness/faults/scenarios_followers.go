@@ -8,24 +8,15 @@ import (
 	"github.com/hulvane/epilog/internal/harness/netem"
 )
 
-// interruptUpstreams takes out the upstreams that the chains use. The followers stay undisturbed, so the checker
-// holds them to the freshness promise throughout. Each fault hits another follower's stream than the last, because
-// a follower waits longer before it returns to an upstream that has failed repeatedly.
+// interruptUpstreams takes out the upstream of a full and of a scoped follower in turn, and then a follower that is
+// itself an upstream. The others stay undisturbed, so the checker holds them to the freshness promise throughout.
 func interruptUpstreams(r *run) {
 	defer r.startFleetChecks()()
-	heads := r.listChainHeads()
-	for _, outages := range [][]outage{{crash, pause}, {partition, inboundLoss}, {pause, crash}, {inboundLoss, partition}} {
-		r.waitForPreferredUpstreams(heads...)
-		upstreams := listPreferredUpstreams(heads)
-		for i, upstream := range upstreams {
-			outages[i].begin(r, upstream)
-		}
-		r.runLoad(observationDuration)
-		for i, upstream := range upstreams {
-			outages[i].end(r, upstream)
-		}
-		r.waitForRecovery(upstreams...)
+	heads, outages := r.listChainHeads(), []outage{crash, pause, partition, inboundLoss}
+	for round, offset := range r.random.Perm(len(outages)) {
+		outages[offset].interruptMinority(r, observationDuration, r.findCurrentUpstream(heads[round%len(heads)]))
 	}
+	crash.interruptMinority(r, observationDuration, r.findCurrentUpstream(r.listChainTails()[1]))
 }
 
 // delayUpstreams gives the followers upstreams that answer but are behind, some even behind the followers.

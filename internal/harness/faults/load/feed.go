@@ -18,13 +18,14 @@ const (
 	probesPerSecond = 10
 )
 
-// getFeedPrefix is outside GetPrefix, because the checker's model knows no index at which a key expires.
-func (w *Workload) getFeedPrefix() string { return "epilog-check/" + w.runID + "-feed/" }
+// GetFeedPrefix returns the prefix of the expiring keys.
+// It is outside GetPrefix, because the checker's model knows no index at which a key expires.
+func (w *Workload) GetFeedPrefix() string { return "epilog-check/" + w.runID + "-feed/" }
 
 // ListVersionedPrefixes returns the prefixes that an administrator should make versioned.
 // They receive large transactions, small ones and expiry.
 func (w *Workload) ListVersionedPrefixes(includesRuleSet bool) []string {
-	prefixes := []string{w.GetPrefix() + "group/", w.getFeedPrefix()}
+	prefixes := []string{w.GetPrefix() + "group/", w.GetFeedPrefix()}
 	if includesRuleSet {
 		return append([]string{w.getRulePrefix()}, prefixes...)
 	}
@@ -57,7 +58,7 @@ func (w *Workload) runFeed() {
 func (w *Workload) putExpiringKeys(endpoint Endpoint, number int) (write *checker.ExpiringWrite, lastKey string) {
 	ops := make([]map[string]string, w.config.FeedBatchSize)
 	for i := range ops {
-		lastKey = fmt.Sprint(w.getFeedPrefix(), "block/", number, "/", i)
+		lastKey = fmt.Sprint(w.GetFeedPrefix(), "block/", number, "/", i)
 		ops[i] = map[string]string{"op": "put", "key": lastKey, "value": "deny", "ttl": feedTTL.String()}
 	}
 	call := w.sendTransaction(endpoint, ops, serverTimeout)
@@ -80,7 +81,7 @@ func (w *Workload) probeExpiry(endpoint Endpoint, key string) (probes []checker.
 // randomPercent of them are random letters, and the rest compresses to nothing.
 func (w *Workload) PutBulk(endpoint Endpoint, size, valueSize, randomPercent int, timeout time.Duration) checker.Call {
 	return w.sendTransaction(endpoint,
-		w.generatePuts(w.getFeedPrefix()+"bulk/", 0, size/valueSize, valueSize, randomPercent), timeout)
+		w.generatePuts(w.GetFeedPrefix()+"bulk/", 0, size/valueSize, valueSize, randomPercent), timeout)
 }
 
 // PutValues is like PutBulk, for keyCount keys from number firstKey under a prefix that keeps no versions.

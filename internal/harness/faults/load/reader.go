@@ -1,6 +1,7 @@
 package load
 
 import (
+	"cmp"
 	"context"
 	"fmt"
 	"math/rand/v2"
@@ -95,9 +96,9 @@ func (w *Workload) sendQuery(endpoint Endpoint, query checker.Query, timeout tim
 	return read
 }
 
-// readFinalState waits until the endpoint and its watcher have lastIndex, and records all its keys.
-func (w *Workload) readFinalState(endpoint Endpoint, lastIndex uint64) {
-	query := checker.Query{Prefix: w.GetPrefix(), MinIndex: lastIndex}
+// readFinalState waits until the endpoint and its watchers have lastIndex, and records its keys under prefix.
+func (w *Workload) readFinalState(endpoint Endpoint, prefix string, lastIndex uint64) {
+	query := checker.Query{Prefix: prefix, MinIndex: lastIndex}
 	read := w.sendQuery(endpoint, query, finalReadTimeout)
 	for read.ErrorCode != "" && syncutil.Sleep(w.watchContext, retryInterval) {
 		// The node's last error says more than that of a cancelled call.
@@ -106,53 +107,66 @@ func (w *Workload) readFinalState(endpoint Endpoint, lastIndex uint64) {
 			read = next
 		}
 	}
-	for read.ErrorCode == "" && w.getWatchIndex(endpoint) < lastIndex {
-		if !syncutil.Sleep(w.watchContext, retryInterval) {
-			read.ErrorCode = codeNoResponse
-			read.ErrorMessage = fmt.Sprintf("its %s watch is at index %d, expected %d", read.Protocol,
-				w.getWatchIndex(endpoint), lastIndex)
+	_, watchers := w.listWatchers(endpoint)
+	for _, next := range watchers {
+		for read.ErrorCode == "" && w.getWatchIndex(next) < lastIndex {
+			if !syncutil.Sleep(w.watchContext, retryInterval) {
+				read.ErrorCode = codeNoResponse
+				read.ErrorMessage = fmt.Sprintf("its %s watch is at index %d, expected %d", read.Protocol,
+					w.getWatchIndex(next), lastIndex)
+			}
 		}
 	}
 	read.IsFinal = true
 	w.recordRead(read)
 }
 
-func (w *Workload) getWatchIndex(endpoint Endpoint) (index uint64) {
-	w.withLock(func() { index = w.watchIndexes[endpoint] })
+// watcher follows the keys under prefix or, without one, all the workload's keys.
+type watcher struct {
+	Endpoint
+	prefix string
+}
+
+func (w *Workload) getWatchIndex(source watcher) (index uint64) {
+	w.withLock(func() { index = w.watchIndexes[source] })
 	return index
 }
 
-func (w *Workload) advanceWatchIndex(endpoint Endpoint, index uint64) {
-	w.withLock(func() { w.watchIndexes[endpoint] = max(w.watchIndexes[endpoint], index) })
+func (w *Workload) advanceWatchIndex(source watcher, index uint64) {
+	w.withLock(func() { w.watchIndexes[source] = max(w.watchIndexes[source], index) })
 }
 
-// runWatcher follows the workload's keys as a mirror would: it resumes after an
+// runWatcher follows its keys as a mirror would: it resumes after an
 // error, and takes a new starting index from a read when the node says so.
-func (w *Workload) runWatcher(endpoint Endpoint) {
+func (w *Workload) runWatcher(source watcher) {
 	for mustList := true; w.watchContext.Err() == nil; syncutil.Sleep(w.watchContext, retryInterval) {
 		if w.areWatchesPaused.Load() {
 			continue
 		}
 		if mustList {
-			read := w.Read(endpoint, checker.Query{Prefix: w.GetPrefix() + "group/"})
+			read := w.Read(source.Endpoint, checker.Query{Prefix: cmp.Or(source.prefix, w.GetPrefix()+"group/")})
 			if read.ErrorCode != "" {
 				continue
 			}
-			w.advanceWatchIndex(endpoint, read.Index)
+			w.advanceWatchIndex(source, read.Index)
 		}
-		code := w.recordWatch(endpoint).ErrorCode
+		// After not_stored it keeps its index, so that it asks for the time in which the node lacked its prefix.
+		code := w.recordWatch(source).ErrorCode
 		mustList = code == "compacted" || code == "history_mismatch"
 	}
 }
 
-func (w *Workload) recordWatch(endpoint Endpoint) *checker.Watch {
-	watch := &checker.Watch{Protocol: endpoint.GetFeatures().Protocol, FromIndex: w.getWatchIndex(endpoint) + 1}
-	watch.Call = w.timeCall(endpoint, maxWatchDuration, func(ctx context.Context) error {
+func (w *Workload) recordWatch(source watcher) *checker.Watch {
+	watch := &checker.Watch{
+		Protocol: source.GetFeatures().Protocol, Prefix: source.prefix, FromIndex: w.getWatchIndex(source) + 1,
+	}
+	prefix := cmp.Or(source.prefix, w.GetPrefix())
+	watch.Call = w.timeCall(source.Endpoint, maxWatchDuration, func(ctx context.Context) error {
 		ctx, cancel := context.WithCancel(ctx)
 		defer cancel()
-		return endpoint.Watch(ctx, w.GetPrefix(), watch.FromIndex, func(index uint64, ops []checker.Op) {
+		return source.Watch(ctx, prefix, watch.FromIndex, func(index uint64, ops []checker.Op) {
 			watch.Events = append(watch.Events, buildEvent(w.GetTime(), index, ops))
-			w.advanceWatchIndex(endpoint, index)
+			w.advanceWatchIndex(source, index)
 			if w.areWatchesPaused.Load() {
 				cancel()
 			}
@@ -165,7 +179,7 @@ func (w *Workload) recordWatch(endpoint Endpoint) *checker.Watch {
 func buildEvent(now time.Duration, index uint64, ops []checker.Op) checker.Event {
 	event := checker.Event{Time: now, Index: index}
 	if len(ops) > 0 {
-		event.RequestID, event.Digest = "without a put", checker.DigestOps(ops)
+		event.RequestID, event.Digest = checker.UnnamedRequest, checker.DigestOps(ops)
 		if offset := slices.IndexFunc(ops, func(op checker.Op) bool { return op.Value != "" }); offset >= 0 {
 			event.RequestID = checker.ParseRequestID(checker.ShortenValue(ops[offset].Value))
 		}

@@ -54,15 +54,15 @@ type Workload struct {
 	writerCounts map[string]int
 	// highestIndex is the highest index in any acknowledgement.
 	highestIndex uint64
-	// watchIndexes holds the index that each endpoint's watcher has reached.
-	watchIndexes map[Endpoint]uint64
+	// watchIndexes holds the index that each watcher has reached.
+	watchIndexes map[watcher]uint64
 }
 
 // Start starts the clients. The caller must call Finish, which closes the endpoints.
 func Start(ctx context.Context, config Config) *Workload {
 	w := &Workload{
 		config: config, runID: cryptorand.Text()[:6], epoch: time.Now(),
-		writerCounts: map[string]int{}, watchIndexes: map[Endpoint]uint64{},
+		writerCounts: map[string]int{}, watchIndexes: map[watcher]uint64{},
 	}
 	w.watchContext, w.stopWatches = context.WithCancel(ctx)
 	w.loadContext, w.stopLoad = context.WithCancel(w.watchContext)
@@ -77,7 +77,7 @@ func Start(ctx context.Context, config Config) *Workload {
 	return w
 }
 
-// AddEndpoints starts readers and a watcher at each endpoint, and lets writers use it.
+// AddEndpoints starts readers and watchers at each endpoint, and lets writers use it.
 func (w *Workload) AddEndpoints(endpoints []Endpoint) {
 	w.withLock(func() { w.endpoints = append(w.endpoints, endpoints...) })
 	for _, endpoint := range endpoints {
@@ -86,7 +86,10 @@ func (w *Workload) AddEndpoints(endpoints []Endpoint) {
 		w.startLoop(interval, func(random *rand.Rand) { w.sendLocalRead(random, endpoint) })
 		w.startLoop(interval, func(random *rand.Rand) { w.sendWaitingRead(random, endpoint) })
 		if endpoint.GetFeatures().Ranges {
-			w.watchGroup.Go(func() { w.runWatcher(endpoint) })
+			watchers, _ := w.listWatchers(endpoint)
+			for _, next := range watchers {
+				w.watchGroup.Go(func() { w.runWatcher(next) })
+			}
 		}
 	}
 }
@@ -135,12 +138,17 @@ func (w *Workload) Finish(timeout time.Duration) *checker.History {
 	defer time.AfterFunc(timeout, w.stopWatches).Stop()
 	w.stopLoad()
 	w.loadGroup.Wait()
-	random := w.newRandom()
-	w.sendUntilSettled(random, w.chooseEndpoint(random, hasRequestIDs), w.newMarkedRequest(), 0)
+	random, lastRequest := w.newRandom(), w.newMarkedRequest()
+	for _, prefix := range w.listPartialWatchPrefixes() {
+		appendPut(lastRequest, prefix+"last", "") // Every watch gets an event.
+	}
+	w.sendUntilSettled(random, w.chooseEndpoint(random, hasRequestIDs), lastRequest, 0)
 	lastIndex := w.GetHighestIndex()
 	var group sync.WaitGroup
 	for _, endpoint := range w.listEndpoints(func(features Features) bool { return features.Ranges }) {
-		group.Go(func() { w.readFinalState(endpoint, lastIndex) })
+		for _, prefix := range w.ListStoredPrefixes(endpoint.Node) {
+			group.Go(func() { w.readFinalState(endpoint, prefix, lastIndex) })
+		}
 	}
 	group.Wait()
 	w.stopWatches()
