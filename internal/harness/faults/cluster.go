@@ -145,14 +145,14 @@ func (r *run) createCluster(scenario Scenario) {
 		r.replicas = append(r.replicas, r.describeNode("replica", i+1))
 		r.replicas[i].region = cmp.Or(scenario.replicaRegion, r.replicas[i].region)
 	}
-	if scenario.hasFollowers {
-		r.describeFollowers()
-	}
 	r.runEpilog("init", "--dir", r.getDeploymentDirectory(),
 		"--voters", r.writeNodeList("voters.csv", r.voters), "--sites", r.writeNodeList("sites.csv", r.replicas))
 	token, err := os.ReadFile(filepath.Join(r.getDeploymentDirectory(), "admin-token"))
 	r.requireNoError(err)
 	r.token = strings.TrimSpace(string(token))
+	if scenario.hasFollowers {
+		r.describeFollowers()
+	}
 }
 
 func (r *run) describeNode(role string, number int) *node {
@@ -178,9 +178,7 @@ func (r *run) describeNode(role string, number int) *node {
 		n.Command = append(n.Command, "--http", n.HTTP, "--tls-cert", r.getCertificatePath(), "--tls-key",
 			r.getKeyPath())
 	}
-	if role != "follower" {
-		n.Command = append(n.Command, n.listStateFlags()...)
-	}
+	n.Command = append(n.Command, n.listStateFlags()...)
 	return n
 }
 
@@ -201,9 +199,7 @@ func (r *run) copyBundle(n *node) {
 // installNodes copies each node's bundle to its directory and returns their clients.
 func (r *run) installNodes(nodes ...*node) (endpoints []load.Endpoint) {
 	for _, n := range nodes {
-		if !n.isFollower() {
-			r.copyBundle(n)
-		}
+		r.copyBundle(n)
 		r.addCleanup(func() error {
 			n.Kill()
 			return nil

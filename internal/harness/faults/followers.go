@@ -56,8 +56,13 @@ func (r *run) describeFollower(upstreams ...*node) *node {
 	for _, upstream := range upstreams {
 		addresses = append(addresses, upstream.HTTP)
 	}
-	n.Command = append(n.Command, "--name", n.Name, "--data-dir", n.DataDirectory, "--token-file",
-		r.getTokenPath(n), "--tls-ca", r.getCertificatePath(), "--upstream", strings.Join(addresses, ","))
+	// Its bundle has only a configuration file. JSON is YAML too.
+	directory := filepath.Join(r.getDeploymentDirectory(), "nodes", n.Name)
+	config, err := json.Marshal(map[string]any{
+		"name": n.Name, "upstream": addresses, "token-file": r.getTokenPath(n), "tls-ca": r.getCertificatePath(),
+	})
+	r.requireNoError(errors.Join(err, os.MkdirAll(directory, 0o700),
+		os.WriteFile(filepath.Join(directory, filepath.Base(n.getConfigPath())), config, 0o600)))
 	r.followers = append(r.followers, n)
 	return n
 }

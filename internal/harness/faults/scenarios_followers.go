@@ -186,7 +186,8 @@ func exceedFollowerRetention(r *run) {
 			return r.workload.PutBulk(r.replicas[0].getEndpoint(), bulkSize, bulkValueSize, 50,
 				recoveryTimeout).ErrorCode == ""
 		})
-		r.runLoad(gossipWindowDuration)
+		// An upstream that has sent a snapshot keeps the log after it for five minutes, or until it restarts.
+		crash.interruptMinority(r, 0, r.replicas...)
 		r.waitForCompaction(missedIndex, r.replicas)
 		r.healNetwork()
 		r.resumeNodes(heads...)
