@@ -133,6 +133,10 @@ func RunScenario(ctx context.Context, scenario Scenario, options Options) *Resul
 		history = r.workload.Finish(timeout)
 	}
 	r.result.HostStalls = stopProbes()
+	if r.network != nil {
+		stats := r.network.Stats()
+		r.result.LatePacketPercent = 100 * stats.Late / max(1, stats.Delivered)
+	}
 	if isComplete {
 		runAbortable(r.checkProcesses)
 	}

@@ -13,10 +13,15 @@ import (
 
 // HostStalls holds the longest delays of the machine that ran a scenario. They
 // are evidence for diagnosing a timing failure, and never change a verdict.
-type HostStalls struct{ Scheduling, DiskSync time.Duration }
+type HostStalls struct {
+	Scheduling, DiskSync time.Duration
+	// LatePacketPercent is the share of packets that the network emulator has delivered over 5 ms late.
+	LatePacketPercent uint64
+}
 
 func (s HostStalls) String() string {
-	return fmt.Sprintf("scheduling %d ms, fsync %d ms", s.Scheduling.Milliseconds(), s.DiskSync.Milliseconds())
+	return fmt.Sprintf("scheduling %d ms, fsync %d ms, late packets %d%%", s.Scheduling.Milliseconds(),
+		s.DiskSync.Milliseconds(), s.LatePacketPercent)
 }
 
 // startStallProbes measures how late a timer fires, and how long a sync in directory takes.
