@@ -206,6 +206,9 @@ func (c *etcdClient) Watch(
 		case response.CompactRevision != 0:
 			return &Error{"compacted", response.CancelReason}
 		case response.Canceled:
+			if strings.Contains(response.CancelReason, "epilog: "+checker.CodeNotStored) {
+				return &Error{checker.CodeNotStored, response.CancelReason}
+			}
 			return &Error{"canceled", response.CancelReason}
 		case len(response.Events) > 0:
 			deliverEvents(response.Events, deliver)

@@ -15,6 +15,8 @@ import (
 const (
 	// maxWatchDuration makes watchers resume often, and ends a watch of a host that lost power.
 	maxWatchDuration = 15 * time.Second
+	// notStoredRetryInterval keeps the watchers of prefixes outside a scope from dominating the load.
+	notStoredRetryInterval = 500 * time.Millisecond
 	// finalReadTimeout allows for a scan of the markers of a long run.
 	finalReadTimeout = 30 * time.Second
 	// maxPastDistance is how many indexes before the newest a read of a past state asks for.
@@ -145,7 +147,7 @@ func (w *Workload) runWatcher(source watcher) {
 		}
 		if mustList {
 			read := w.Read(source.Endpoint, checker.Query{Prefix: cmp.Or(source.prefix, w.GetPrefix()+"group/")})
-			if read.ErrorCode != "" {
+			if read.ErrorCode != "" && read.ErrorCode != checker.CodeNotStored { // Then the watch must fail too.
 				continue
 			}
 			w.advanceWatchIndex(source, read.Index)
@@ -153,6 +155,9 @@ func (w *Workload) runWatcher(source watcher) {
 		// After not_stored it keeps its index, so that it asks for the time in which the node lacked its prefix.
 		code := w.recordWatch(source).ErrorCode
 		mustList = code == "compacted" || code == "history_mismatch"
+		if code == checker.CodeNotStored {
+			syncutil.Sleep(w.watchContext, notStoredRetryInterval)
+		}
 	}
 }
 
