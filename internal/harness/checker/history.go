@@ -138,7 +138,8 @@ type Read struct {
 	Protocol string
 	// NeedsLeader says that the node may have to ask the leader before it answers.
 	NeedsLeader bool `json:",omitempty"`
-	// IsFinal marks a scan of all the workload's keys, or of a prefix of the node's scope, after the last fault and write.
+	// IsFinal marks a scan of all the workload's keys, or of a prefix of the node's scope,
+	// after the last fault and write.
 	IsFinal bool `json:",omitempty"`
 }
 

@@ -162,7 +162,9 @@ func (r *run) findCurrentUpstream(n *node) *node {
 	var offset int
 	r.waitUntil(recoveryTimeout, n.Name+" has an upstream", func() bool {
 		parents := r.getStatus(n).Parents
-		offset = slices.IndexFunc(n.upstreams, func(u *node) bool { return len(parents) > 0 && parents[0].Name == u.Name })
+		offset = slices.IndexFunc(n.upstreams, func(upstream *node) bool {
+			return len(parents) > 0 && parents[0].Name == upstream.Name
+		})
 		return offset >= 0
 	})
 	return n.upstreams[offset]

@@ -234,7 +234,7 @@ func listFamilies() []family {
 			newScenario("interrupted-scope-change", "Followers and their upstreams fail while the prefixes change",
 				interruptScopeChanges, retention, disks).withFollowers(),
 			newScenario("follower-wait", "`wait` runs for a follower that is out, while its upstream and the voters restart",
-				holdBackWait, network).withFollowers(),
+				interruptRegisteredFollowers, network).withFollowers(),
 		}},
 		{"random", []Scenario{
 			newScenario("random-power-loss", "The same, and every crash loses unsynced writes",

@@ -26,7 +26,7 @@ func restoreBackup(r *run) {
 	defer resumeWrites()
 	r.runLoad(observationDuration) // Writes with an unknown outcome commit or expire.
 
-	restore := checker.Restore{Start: r.workload.GetTime()}
+	restore := r.beginRestore()
 	r.killNodes(r.voters...)
 	r.runEpilog("restore", "plan", backupPath, "--output", planPath)
 	restore.BackupIndex, restore.FirstIndex = r.readRestorePlan(planPath)

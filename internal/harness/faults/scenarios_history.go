@@ -27,7 +27,7 @@ func vouchForEmptyVoter(r *run) {
 	defer resumeWrites()
 	r.isolateNodes(isolated)
 
-	restore := checker.Restore{Start: r.workload.GetTime()}
+	restore := r.beginRestore()
 	r.killNodes(lost...)
 	for _, n := range lost[1:] {
 		r.emptyData(n)
@@ -46,6 +46,13 @@ func vouchForEmptyVoter(r *run) {
 	r.healNetwork()
 	r.waitForHistoryMismatch(restore.BackupIndex+1, r.listNodes()...)
 	r.expectOneHistory()
+}
+
+// beginRestore exempts the followers from the freshness promise until they have recovered. Each needs a
+// snapshot of the new history, and can start it only when its upstream has installed its own.
+func (r *run) beginRestore() checker.Restore {
+	r.markDisturbed(r.followers...)
+	return checker.Restore{Start: r.workload.GetTime()}
 }
 
 // settleWrites pauses the workload's writes until those with an unknown outcome have committed or expired.
@@ -94,7 +101,7 @@ func restoreRepeatedly(r *run) {
 		lostIndexes = append(lostIndexes, r.waitForCommit(r.replicas[0]))
 		resumeWrites := r.settleWrites()
 		defer resumeWrites() // An aborted run must not leave the writers blocked.
-		restore := checker.Restore{Start: r.workload.GetTime()}
+		restore := r.beginRestore()
 		r.killNodes(r.voters...)
 		planPath := filepath.Join(r.Directory, fmt.Sprintf("plan-%d.json", round))
 		r.runEpilog("restore", "plan", backupPath, "--output", planPath)

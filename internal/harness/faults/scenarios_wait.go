@@ -46,8 +46,8 @@ func (r *run) expectWaitToFail(index uint64, behind *node, action func()) {
 	action()
 }
 
-// holdBackWait takes a follower out, and then removes each record of it that a node could have.
-func holdBackWait(r *run) {
+// interruptRegisteredFollowers takes a follower out, and then removes each record of it that a node could have.
+func interruptRegisteredFollowers(r *run) {
 	heads, tails := r.listChainHeads(), r.listChainTails()
 	for _, step := range []struct {
 		outage
@@ -80,7 +80,8 @@ func holdBackWait(r *run) {
 		r.runEpilog("wait", strconv.FormatUint(index, 10))
 	}
 
-	// A follower that has left holds nobody back. Once it serves reads again, it does, even if its upstream dies at once.
+	// A follower that has left does not block `wait`. Once it is ready again it does,
+	// even if its upstream dies at once.
 	for _, n := range tails {
 		r.stopNodes(n)
 		r.runEpilog("wait", strconv.FormatUint(r.waitForCommit(r.replicas[0]), 10))

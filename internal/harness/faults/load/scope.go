@@ -11,7 +11,8 @@ import (
 // EndEarlierScopes. A scoped node needs its first scope before AddEndpoints. Its clients send the same
 // queries as all others, so many of those are outside the scope.
 func (w *Workload) AddScope(node string, prefixes []string) {
-	scope := checker.Scope{Period: checker.Period{Node: node, Start: w.GetTime(), End: math.MaxInt64}, Prefixes: prefixes}
+	period := checker.Period{Node: node, Start: w.GetTime(), End: math.MaxInt64}
+	scope := checker.Scope{Period: period, Prefixes: prefixes}
 	w.withLock(func() { w.history.Scopes = append(w.history.Scopes, scope) })
 }
 
