@@ -20,10 +20,20 @@ const (
 	scopedSite = "shop"
 )
 
-// followerPath is the path to and from a follower: a round trip of 20 ms, at which only BBR carries the log
-// through 5% loss. BBR sizes its window by the shortest round trip that it has seen. On emulatedPath, the
-// emulator's own delays on a busy machine would be several times that, and would throttle the stream.
-var followerPath = netem.Path{Delay: 10 * time.Millisecond, Jitter: emulatedPath.Jitter, Loss: emulatedPath.Loss}
+// followerDelay gives a follower's links a round trip of 20 ms. BBR sizes its window by the shortest round trip
+// that it has seen. With the delay of emulatedPath, the emulator's own delays on a busy machine would be several
+// times that, and would throttle the stream.
+const followerDelay = 10 * time.Millisecond
+
+func (r *run) restoreFollowerLinks() {
+	r.setPaths(r.followers, netem.Path{Delay: followerDelay, Jitter: emulatedPath.Jitter, Loss: r.followerLoss})
+}
+
+// addFollowerLoss makes the followers' links as lossy as the peers', on each hop of a chain.
+func (r *run) addFollowerLoss() {
+	r.followerLoss = emulatedPath.Loss
+	r.restoreFollowerLinks()
+}
 
 // withFollowers adds the followers of describeFollowers, which join once the load runs.
 func (s Scenario) withFollowers() Scenario {
@@ -45,7 +55,7 @@ func (r *run) describeFollowers() {
 	third := r.describeFollower(r.replicas[1], r.replicas[0])
 	r.describeFollower(third, first)
 	if r.network != nil {
-		r.setPaths(r.followers, followerPath)
+		r.restoreFollowerLinks()
 	}
 }
 

@@ -91,6 +91,7 @@ type run struct {
 	hostCount            int
 	voters, replicas     []*node
 	followers            []*node
+	followerLoss         float64
 	token                string
 	workload             *load.Workload
 	feedBatchSize        int

@@ -211,6 +211,8 @@ func listFamilies() []family {
 		{"upstream", []Scenario{
 			newScenario("upstream-failover", "Followers' upstreams die, pause, lose their peers or become unreachable",
 				interruptUpstreams, network).withFollowers(),
+			newScenario("lossy-upstream-failover", "The same with packet loss on the followers' links",
+				interruptUpstreams, network, (*run).addFollowerLoss).withFollowers(),
 			newScenario("lagging-upstream", "Upstreams have a slow link, a stalled disk, or an old or empty one",
 				delayUpstreams, network, disks).withFollowers(),
 			newScenario("cut-off-followers", "Followers lose every upstream, a link of their chain, or the quorum",
@@ -226,7 +228,7 @@ func listFamilies() []family {
 			newScenario("follower-vouch", "vouch, while followers can reach the replica that is cut off",
 				vouchForEmptyVoter, network).withFollowers(),
 			newScenario("random-followers", "random, with followers among the nodes",
-				injectRandomFaults, network, retention).withFollowers(),
+				injectRandomFaults, network, retention, (*run).addFollowerLoss).withFollowers(),
 		}},
 		{"follower site", []Scenario{
 			newScenario("scope-change", "A site's prefixes change, and join tokens are revoked",

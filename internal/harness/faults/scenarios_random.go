@@ -87,7 +87,7 @@ func (r *run) degradeLinks(nodes ...*node) {
 func (r *run) restoreLinks(nodes ...*node) {
 	r.logEvent("restore the links of %v", nodes)
 	r.setPaths(nodes, emulatedPath)
-	r.setPaths(r.followers, followerPath)
+	r.restoreFollowerLinks()
 }
 
 // setPaths changes the loss and delay of the links of nodes, and keeps partitions.

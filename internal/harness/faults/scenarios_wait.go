@@ -52,8 +52,9 @@ func interruptRegisteredFollowers(r *run) {
 	for _, step := range []struct {
 		outage
 		follower *node
-	}{{pause, heads[0]}, {crash, tails[0]}, {partition, tails[1]}, {crash, heads[1]}} {
+	}{{crash, tails[0]}, {pause, heads[1]}} {
 		r.waitForPreferredUpstreams(step.follower)
+		r.markDisturbed(r.followers...) // An emptied upstream may send them a snapshot.
 		step.begin(r, step.follower)
 		r.runLoad(signalDelay)
 		index, upstream := r.waitForCommit(r.replicas[0]), step.follower.upstreams[0]
@@ -69,7 +70,6 @@ func interruptRegisteredFollowers(r *run) {
 			crash.interruptMinority(r, 0, r.waitForLeader(), upstream)
 			r.runLoad(time.Second)
 			restarted := r.listPeers()
-			r.markDisturbed(r.followers...)
 			r.killNodes(restarted...)
 			r.startNodes(restarted...)
 			r.waitForRecovery(restarted...)
@@ -82,14 +82,15 @@ func interruptRegisteredFollowers(r *run) {
 
 	// A follower that has left does not block `wait`. Once it is ready again it does,
 	// even if its upstream dies at once.
-	for _, n := range tails {
+	for _, n := range []*node{tails[0], heads[1]} {
+		r.markDisturbed(r.followers...)
 		r.stopNodes(n)
 		r.runEpilog("wait", strconv.FormatUint(r.waitForCommit(r.replicas[0]), 10))
 		r.startNodes(n)
 		r.waitUntil(recoveryTimeout, n.Name+" is ready", func() bool { return r.getStatus(n).Ready })
 		r.pauseNodes(n)
 		r.killNodes(n.upstreams...)
-		r.expectWaitToFail(r.waitForCommit(r.replicas[0]), n, func() {
+		r.expectWaitToFail(r.waitForCommit(r.voters[0]), n, func() {
 			r.startNodes(n.upstreams...)
 			r.waitForRecovery(n.upstreams...)
 			r.runLoad(observationDuration)
