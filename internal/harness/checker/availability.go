@@ -76,7 +76,8 @@ func (a *analysis) findHealthyPeriod(call Call) (Period, bool) {
 func (a *analysis) visitCalls(visit func(kind string, call Call, isRefusalValid bool)) {
 	for _, request := range a.Requests {
 		for _, attempt := range request.Attempts {
-			visit(request.Protocol+" "+request.describeKind(), attempt.Call, attempt.Outcome == ConditionFailed)
+			isRefusalValid := attempt.Outcome == ConditionFailed || attempt.ErrorCode == CodeNotStored
+			visit(request.Protocol+" "+request.describeKind(), attempt.Call, isRefusalValid)
 		}
 	}
 	for _, write := range a.ExpiringWrites {

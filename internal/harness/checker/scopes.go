@@ -55,6 +55,28 @@ func (a *analysis) checkReadScope(read *Read) {
 	}
 }
 
+// checkWriteScope allows the refusal of a write only if it deletes or compares a key outside the scope.
+// The response to an etcd delete counts the deleted keys, which the node must read.
+func (a *analysis) checkWriteScope(request *Request, attempt Attempt) {
+	if attempt.ErrorCode != CodeNotStored {
+		return
+	}
+	var query Query
+	for _, op := range request.Ops {
+		if op.Kind != Put {
+			query.Keys = append(query.Keys, op.Key)
+		}
+	}
+	if request.Condition != nil {
+		query.Keys = append(query.Keys, request.Condition.Key)
+	}
+	_, mayBeOutside := a.matchScopes(attempt.Call, attempt.Start, query)
+	if len(query.Keys) == 0 || !mayBeOutside {
+		a.addViolation(Scopes, "request %s %s reads no key outside the node's scope, but got %s", request.ID,
+			attempt.describe(), attempt.ErrorMessage)
+	}
+}
+
 // checkWatchScope also requires a watch to end when its prefix leaves the scope, since silence means "no change".
 func (a *analysis) checkWatchScope(watch *Watch) {
 	query := Query{Prefix: watch.Prefix}

@@ -53,6 +53,9 @@ func TestCheckHistoryAcceptsScopedFollowers(t *testing.T) {
 	for range 2 * minSampleSize {
 		addRefusal(history, 15, registerQuery)
 	}
+	deletion := history.Requests[3]
+	deletion.Ops = append(deletion.Ops, Op{Kind: Delete, Key: "s"})
+	deletion.Attempts[0].Node, deletion.Attempts[0].ErrorCode = follower, CodeNotStored
 	addFollowerRead(history, 15, groupQuery, 3)
 	addRefusal(history, 15, Query{Prefix: "g"})
 	addRefusal(history, 15, Query{Keys: []string{"g/1", "r"}})
@@ -84,6 +87,9 @@ func TestCheckHistoryRejectsWrongFollowerAnswers(t *testing.T) {
 		{"refusal within the scope", Scopes, func(h *History, _ *Watch) { addRefusal(h, 15, groupQuery) }},
 		{"refusal by a node without a scope", Scopes, func(h *History, _ *Watch) {
 			addRefusal(h, 15, groupQuery).Node = "node-1"
+		}},
+		{"refusal of a put", Scopes, func(h *History, _ *Watch) {
+			h.Requests[3].Attempts[0].Node, h.Requests[3].Attempts[0].ErrorCode = follower, CodeNotStored
 		}},
 		{"new prefix is served before it has arrived", ReadAtIndex, func(h *History, _ *Watch) {
 			addFollowerRead(h, 45, registerQuery, 5).Items = nil

@@ -5,6 +5,7 @@ import "slices"
 func (a *analysis) checkRequest(request *Request) {
 	for _, attempt := range request.Attempts {
 		a.checkErrorCode(request.Protocol, "writes", attempt.Call)
+		a.checkWriteScope(request, attempt)
 	}
 	index := a.commitIndexes[request]
 	if index == 0 {
