@@ -1,7 +1,6 @@
 package faults
 
 import (
-	"slices"
 	"time"
 
 	"github.com/hulvane/epilog/internal/harness/checker"
@@ -10,6 +9,10 @@ import (
 func (r *run) markDisturbed(nodes ...*node) {
 	for _, n := range nodes {
 		n.isHealthy = false
+	}
+	// A follower without a healthy upstream is cut off. Each comes after its upstreams in r.followers.
+	for _, n := range r.followers {
+		n.isHealthy = n.isHealthy && countHealthy(n.upstreams) > 0
 	}
 	r.updatePeriods()
 }
@@ -28,13 +31,8 @@ func countHealthy(nodes []*node) (count int) {
 	return count
 }
 
-// isConnected reports whether n is healthy and, if it is a follower, a chain of healthy upstreams leads to a peer.
-func (n *node) isConnected() bool {
-	return n.isHealthy && (!n.isFollower() || slices.ContainsFunc(n.upstreams, (*node).isConnected))
-}
-
-// updatePeriods holds a node to the freshness promise while it is connected and a majority of voters
-// is healthy, and requires its operations to succeed while there is no fault at all.
+// updatePeriods holds a node to the freshness promise while it and a majority of voters
+// are healthy, and requires its operations to succeed while there is no fault at all.
 func (r *run) updatePeriods() {
 	nodes, now := r.listNodes(), r.workload.GetTime()
 	hasQuorum, hasNoFault := countHealthy(r.voters) > len(r.voters)/2,
@@ -49,7 +47,7 @@ func (r *run) updatePeriods() {
 					*start = 0
 				}
 			}
-			updatePeriod(&history.Connected, &n.connectedSince, n.isConnected() && hasQuorum)
+			updatePeriod(&history.Connected, &n.connectedSince, n.isHealthy && hasQuorum)
 			updatePeriod(&history.Healthy, &n.healthySince, hasNoFault)
 		}
 	})
