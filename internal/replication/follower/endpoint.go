@@ -49,20 +49,32 @@ type endpoint struct {
 
 // newEndpoint connects to address, if it is valid, in place of the host of base. TLS still verifies that host.
 func (r *Runner) newEndpoint(rank int, base *url.URL, address netip.Addr) *endpoint {
-	dialer := &net.Dialer{Timeout: firstPollTimeout}
 	candidate := Candidate{ID: formatID(base, address), Rank: rank}
 	e := &endpoint{Candidate: candidate, base: base, transport: &http.Transport{
 		Proxy: r.config.Proxy, TLSClientConfig: r.config.TLS, TLSHandshakeTimeout: firstPollTimeout,
 		MaxIdleConnsPerHost: maxIdleConnections, IdleConnTimeout: idleConnectionTimeout, DisableCompression: true,
-		DialContext: dialer.DialContext,
+		DialContext: dialUpstream,
 	}}
 	if address.IsValid() {
 		e.transport.DialContext = func(ctx context.Context, network, hostPort string) (net.Conn, error) {
 			_, port, _ := net.SplitHostPort(hostPort) // The transport always passes a port.
-			return dialer.DialContext(ctx, network, net.JoinHostPort(address.String(), port))
+			return dialUpstream(ctx, network, net.JoinHostPort(address.String(), port))
 		}
 	}
 	return e
+}
+
+// dialUpstream returns a connection that discards its unsent data when it is closed, or the process dies.
+//
+// Otherwise the kernel keeps retransmitting a poll after that. If the follower is killed and restarted during a
+// partition, the upstream gets the dead process's poll when the partition ends. It then takes the two processes
+// for two servers with one name, and every wait fails until the dead one has expired.
+func dialUpstream(ctx context.Context, network, address string) (net.Conn, error) {
+	connection, err := (&net.Dialer{Timeout: firstPollTimeout}).DialContext(ctx, network, address)
+	if socket, isTCP := connection.(*net.TCPConn); isTCP {
+		_ = socket.SetLinger(0) // It fails only for a closed connection.
+	}
+	return connection, err
 }
 
 func formatID(base *url.URL, address netip.Addr) string {
