@@ -208,7 +208,7 @@ func listFamilies() []family {
 			newScenario("vouch", "Three disks are lost and one is vouched for, with replicas behind, ahead and cut off",
 				vouchForEmptyVoter, network),
 		}},
-		{"upstream", []Scenario{
+		{"followers", []Scenario{
 			newScenario("upstream-failover", "Followers' upstreams die, pause, lose their peers or become unreachable",
 				interruptUpstreams, network).withFollowers(),
 			newScenario("lossy-upstream-failover", "The same with packet loss on the followers' links",
@@ -229,8 +229,6 @@ func listFamilies() []family {
 				vouchForEmptyVoter, network).withFollowers(),
 			newScenario("random-followers", "random, with followers among the nodes",
 				injectRandomFaults, network, retention, (*run).addFollowerLoss).withFollowers(),
-		}},
-		{"follower site", []Scenario{
 			newScenario("scope-change", "A site's prefixes change, and join tokens are revoked",
 				changeScopes).withFollowers(),
 			newScenario("interrupted-scope-change", "Followers and their upstreams fail while the prefixes change",
