@@ -90,6 +90,27 @@ After both fixes, all 38 scenarios passed on one build, as did ten further runs 
 took 7.1 s, while one voter, probably the leader, lost 40% of its packets and delayed them by up to 500 ms. Nothing replaces
 a leader whose links are only degraded.
 
+## Followers
+
+| Question | Options | Choice |
+|---|---|---|
+| What a scoped follower is asked | Only its own keys; the same queries as every node | The same queries. The runner declares each scope and its period, so "not found" outside it fails even for an absent key. |
+| When freshness applies | While the upstream in use is undisturbed; while any is | While any is, so a failover gets no allowance. It lapses when the last one fails and at a restore, until the follower has recovered. At first it resumed with the upstream, which gave two sequential snapshots, or 11 s of missed log, only 3 s. |
+| Loss on followers' links | 5% everywhere; in two scenarios | In two. Plain TCP carried 1.8 MB/s of a 2 MB/s link at 5% loss. But with several clusters on four cores, the emulator stretched round trips of 6 ms to 24 to 38 ms, and of 21 ms to 150 ms. BBR sizes its window by the shortest, so streams fell to about the log's rate, and up to 12 s behind. With one cluster at the full load, the end of a chain of two lossy hops lagged by up to 2.8 s during a failover. |
+
+**A follower that restarted during a partition blocked `wait` and `verify` for five minutes.** `cut-off-followers` ended with
+two processes under each name in the registry. The kernel had kept retransmitting the killed process's poll, which so arrived
+after its successor had started. Connections to an upstream now discard unsent data when they close. A proxy that delays a
+poll could still cause it.
+
+Three bugs were seeded into one build, which ran `scope-change`:
+
+| Bug | Caught by |
+|---|---|
+| A point read skips the check of the scope | `scopes` 688 times, `read-at-index`, `linearizability` and others |
+| A follower ignores its upstream's staleness | `staleness`, at the full followers too |
+| The filter drops a prefix delete that starts before a stored prefix | `epilog verify` |
+
 ## Unexplained
 
 A later [audit](fault-test-audit.md) found the cause of this, and judged the test changes above.
