@@ -5,6 +5,7 @@ import (
 	"os"
 	"path/filepath"
 	"slices"
+	"strconv"
 	"strings"
 	"testing"
 	"time"
@@ -119,8 +120,13 @@ func loseFollowersWrite(t *testing.T) (cluster *testcluster.Cluster, follower *d
 	restoreImage := saveMachineImage(t, voter)
 	testcluster.StartNodes(t, voter)
 	follower = cluster.StartFollower("follower", voter)
+	// The rolled-back voter needs about as long as these writes take to pass the follower's sequence again, and
+	// only then can it replace the follower's state. A process for each write would prolong that on a slow host.
+	connection := cluster.NewClient(voter)
 	for range 20 {
-		lostIndex = cluster.RequireCommit("put", "key", "lost")
+		index, err := connection.Put(t.Context(), "key", []byte("lost"))
+		testutil.RequireNoError(t, err)
+		lostIndex = strconv.FormatUint(index, 10)
 	}
 	cluster.RequireSuccess("get", "key", "--min-index", lostIndex, "--endpoints", follower.HTTP)
 	voter.Kill()
