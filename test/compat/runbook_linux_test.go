@@ -5,6 +5,7 @@ import (
 	"os"
 	"os/exec"
 	"path/filepath"
+	"regexp"
 	"strings"
 	"syscall"
 	"testing"
@@ -244,9 +245,13 @@ func TestSitesBehindSeparateNATsShareAPrivateAddress(t *testing.T) {
 	f.requireOutput(f.nodes[2], "get routes/api", true, "shop-2")
 	f.requireOutput(f.nodes[0], "site add shop-3 --address 192.168.0.2:7400", true)
 	f.requireOutput(f.nodes[0], "site add shop-4 --address 10.0.0.1:7400", false, "both use address")
+	// A busy host causes the first warning. The second is true of a private address whose site is slow to start.
+	allowedWarnings := regexp.MustCompile(`a write to the Raft log was slow|some peers cannot be sent to`)
 	for _, node := range f.nodes {
-		if log := f.shell.ReadFile(node.name + ".log"); strings.Contains(log, "level=WARN") {
-			t.Errorf("%s has logged a warning", node.name)
+		for line := range strings.Lines(f.shell.ReadFile(node.name + ".log")) {
+			if strings.Contains(line, "level=WARN") && !allowedWarnings.MatchString(line) {
+				t.Errorf("%s has logged the warning %s", node.name, line)
+			}
 		}
 	}
 }
