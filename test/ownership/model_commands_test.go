@@ -46,16 +46,14 @@ type evaluation struct {
 	command       *command
 	oracle        oracle
 	before, after *state
-	// stored is before with the values that have ended, but that expiry has not removed yet.
-	stored *state
-	result prediction
+	result        prediction
 	// mustCommit makes the command commit even if it writes no key.
 	mustCommit bool
 }
 
 // predictCommand runs c against before. If c commits, it does so at index.
 func predictCommand(before *state, c *command, index uint64, decisions oracle) prediction {
-	e := &evaluation{command: c, oracle: decisions, stored: before}
+	e := &evaluation{command: c, oracle: decisions}
 	if e.before = before; c.Kind != kindExpiry {
 		e.before = e.omitEndedValues(before)
 	}

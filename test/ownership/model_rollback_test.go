@@ -137,11 +137,6 @@ func (e *evaluation) findEmptyingVersion(nested string, targetIndex uint64) uint
 	if isCovered(nested, e.before.frozen) || e.before.hasOwnKey(nested) {
 		return 0
 	}
-	// The product departs from the page here. By the page, a value is gone from its deadline, but one that expiry has not
-	// removed yet can still keep nested from returning. Delete this choice once that is fixed.
-	if e.stored.hasOwnKey(nested) && e.oracle.choose() {
-		return 0
-	}
 	isOwnKeyRemoval := func(w write) bool { return e.before.isOwnKey(nested, w.key) && !w.new.exists() }
 	for commit := range e.before.listCommitsAfter(targetIndex) {
 		isExpiry := len(commit.writes) > 0 && commit.writes[0].isExpiry

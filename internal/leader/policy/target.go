@@ -218,8 +218,12 @@ func (r *resolver) addIfEmptied(set *versions.RuleSet, index uint64) error {
 	isOwnKey := func(key []byte) bool { return r.planner.Ownership.FindRuleSet(key) == set }
 	version, isRestored, failure := versions.FindNestedChange(r.state, r.kept, set.Prefix, isOwnKey, index)
 	isEmpty := true
-	for item := range r.state.Scan(kv.User, keys) {
-		if isEmpty, isRestored = false, isRestored && !isOwnKey(item.Key); !isRestored {
+	for key, stored := range versions.ScanValues(r.state, keys, &failure) {
+		// A value is gone from its deadline. Otherwise the result would depend on whether its expiry has committed.
+		if stored.RemoveExpired(r.now).Visible == nil {
+			continue
+		}
+		if isEmpty, isRestored = false, isRestored && !isOwnKey(key); !isRestored {
 			break
 		}
 	}

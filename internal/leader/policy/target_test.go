@@ -104,3 +104,47 @@ func TestUnchangedRollbackOfUnmarkedPrefixCommitsNothing(t *testing.T) {
 		t.Errorf("operations = %v, expected none", resolution.Ops)
 	}
 }
+
+func TestExpiredKeyDoesNotKeepAnEmptiedRuleSetFromReturning(t *testing.T) {
+	f := &fixture{t: t, index: 1}
+	_, err := f.publishOps(&txn.Publication{Prefix: []byte("r/n/")}, parseOps("r/n/old=1"))
+	testutil.RequireNoError(t, err)
+	f.publishPuts("r/a=1")
+	_, err = f.publishOps(&txn.Publication{Prune: true}, parseOps("r/a=2 r/n/new~1"))
+	testutil.RequireNoError(t, err)
+	f.now = f.now.Add(1) // The deadline of r/n/new passes, but its expiry is not committed yet.
+	_, err = f.rollBack(txn.PreviousVersion, false)
+	testutil.RequireNoError(t, err)
+	const expected = "r/a=1 r/n/old=1"
+	if f.advanceTime(0); formatState(f.state) != expected {
+		t.Errorf("keys = %q, expected %q", formatState(f.state), expected)
+	}
+}
+
+func TestTagRestoresATemporaryValueThatAPruningRollbackReplaced(t *testing.T) {
+	f := &fixture{t: t, index: 1}
+	f.publishPuts("r/a=1")
+	index := f.commitOps(parseOps("r/block~short")...)
+	long := kv.Op{Key: []byte("r/block"), Value: []byte("long"), ExpiresAt: int64(time.Hour)}
+	f.commitOps(long)
+	_, err := f.publishOps(&txn.Publication{Tag: "good"}, parseOps("r/a=2"))
+	testutil.RequireNoError(t, err)
+	goodIndex := f.index
+	_, err = f.rollBack(fmt.Sprint(index), true)
+	testutil.RequireNoError(t, err)
+	f.advanceTime(1)
+	const expected = "r/a=2 r/block~long"
+	byIndex := *f
+	_, err = byIndex.rollBack(fmt.Sprint(goodIndex), false)
+	if testutil.RequireNoError(t, err); formatState(byIndex.state) != expected {
+		t.Errorf("keys after a rollback to the index = %q, expected %q", formatState(byIndex.state), expected)
+	}
+	_, err = f.rollBack("good", false)
+	testutil.RequireNoError(t, err)
+	testutil.ExpectFailure(t, "A temporary value that a pruning rollback replaced does not return", func() error {
+		if formatState(f.state) != expected {
+			return fmt.Errorf("keys = %q, expected %q", formatState(f.state), expected)
+		}
+		return nil
+	})
+}
