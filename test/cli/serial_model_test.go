@@ -390,6 +390,11 @@ func planSerialEdit(commit *serialCommit) serialOutcome {
 		case !content.isPresent() && !stored.isPresent():
 			continue
 		case content.isBlock() && stored.isPermanent() && command.name == "import":
+			if findSerialRuleSet(key) != "" { // The entry hides it, and is not written.
+				delete(commit.removals, key)
+				stored.hidden = content
+				commit.after[key] = stored
+			}
 			continue
 		case findSerialRuleSet(key) == "":
 		case content.isBlock() && stored.isPermanent():
@@ -601,7 +606,7 @@ func (c *serialCommit) classifyChanges(key string) (counted [3]serialContent) {
 		switch stored, next := pair[0], pair[1]; {
 		case stored == next:
 		case !stored.isPresent() && next.isBlock() && before.isPresent():
-			if next.value != before.value {
+			if isVisible := next == after.serialContent; isVisible && next.value != before.value {
 				count(serialValueChange, before.serialContent)
 			}
 		case !stored.isPresent():

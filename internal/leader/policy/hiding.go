@@ -16,22 +16,29 @@ const maxUncheckedLookupCount = 4
 // hidesValues reports whether the keys of r may have hidden values.
 func (r *Rule) hidesValues() bool { return r.IsVersioned || r.wasUnmarked }
 
+// listHidingRanges returns, in order, the disjoint ranges whose keys may have hidden values.
+func (rules Rules) listHidingRanges() (ranges []kv.Range) {
+	for _, rule := range rules {
+		if rule.hidesValues() {
+			ranges = append(ranges, rule.Keys)
+		}
+	}
+	return selectOutermost(ranges)
+}
+
 // BuildHidingOps returns the operations on hidden values that must accompany writes, which is no publication.
 // rules must be the result of Match for it. deletesPrefix reports whether it deletes the whole of a marked prefix.
 func (rules Rules) BuildHidingOps(
 	state kv.Reader, writes *writeset.Set, now kv.Instant, deletesPrefix func(kv.Range) bool,
 ) (ops []kv.Op, err error) {
-	var hiding, deleted []kv.Range
+	var deleted []kv.Range
 	for _, rule := range rules {
-		if rule.hidesValues() {
-			hiding = append(hiding, rule.Keys)
-		}
 		if rule.IsVersioned && deletesPrefix(rule.Keys) {
 			deleted = append(deleted, rule.Keys)
 		}
 	}
 	deleted = selectOutermost(deleted)
-	for _, keys := range selectOutermost(hiding) {
+	for _, keys := range rules.listHidingRanges() {
 		lookupCount, hasRecords := 0, true
 		for change := range writes.Diff(state, kv.User, keys) {
 			if lookupCount++; lookupCount == maxUncheckedLookupCount {

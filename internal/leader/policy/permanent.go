@@ -3,42 +3,82 @@ package policy
 import (
 	"github.com/tidwall/btree"
 
+	"github.com/hulvane/epilog/internal/leader/versions"
 	"github.com/hulvane/epilog/internal/leader/writeset"
 	"github.com/hulvane/epilog/internal/model/errcode"
 	"github.com/hulvane/epilog/internal/model/kv"
 )
 
 // DropExpiringOverwrites returns ops without the puts that would give an expiry to
-// a key that is permanent after the preceding operations.
-func DropExpiringOverwrites(state kv.Reader, ops []kv.Op) []kv.Op {
+// a key that is permanent after the preceding operations. dropped has, in key order,
+// the last such put of each key, unless a later operation deletes that key.
+func DropExpiringOverwrites(state kv.Reader, ops []kv.Op) (kept, dropped []kv.Op) {
 	// Only the keys of expiring puts need to be exact in permanentKeys.
-	var permanentKeys btree.Set[string]
+	// Its value is the last dropped put of the key, or nil.
+	var permanentKeys btree.Map[string, *kv.Op]
 	for i := range ops {
 		if expiresPermanentKey(state, &ops[i]) {
-			permanentKeys.Insert(string(ops[i].Key))
+			permanentKeys.Set(string(ops[i].Key), nil)
 		}
 	}
-	kept := make([]kv.Op, 0, len(ops))
-	for _, op := range ops {
-		switch key := string(op.Key); {
+	kept = make([]kv.Op, 0, len(ops))
+	for i, op := range ops {
+		key := string(op.Key)
+		lastDropped, isPermanent := permanentKeys.Get(key)
+		switch {
 		case op.Space != kv.User:
 		case op.Kind == kv.Delete:
 			permanentKeys.Delete(key)
 		case op.Kind == kv.DeleteRange:
 			deleteKeyRange(&permanentKeys, op.Range())
 		case op.ExpiresAt == 0:
-			permanentKeys.Insert(key)
-		case permanentKeys.Contains(key):
+			permanentKeys.Set(key, lastDropped)
+		case isPermanent:
+			permanentKeys.Set(key, &ops[i])
 			continue
 		}
 		kept = append(kept, op)
 	}
-	return kept
+	for _, put := range permanentKeys.Values() {
+		if put != nil {
+			dropped = append(kv.GrowOps(dropped, 1), *put)
+		}
+	}
+	return kept, dropped
 }
 
-func deleteKeyRange(set *btree.Set[string], keys kv.Range) {
+// BuildHiddenPutOps returns the operations that make each of puts, which DropExpiringOverwrites has dropped,
+// the temporary value that its permanent entry hides. They must follow those of BuildHidingOps.
+//
+// Discarding such a put would lose a block: an import blocks an address for a day, the feed that also lists
+// it drops it an hour later, and the key would end. Under a prefix that was never marked nothing is hidden,
+// so there the put is discarded. rules must be the result of Match for the whole request.
+func (rules Rules) BuildHiddenPutOps(puts []kv.Op) (ops []kv.Op, err error) {
+	hiding, permanent := rules.listHidingRanges(), &kv.Item{}
+	for i := range puts {
+		if put := &puts[i]; isCovered(hiding, put.Range()) {
+			next := versions.Values{Visible: permanent, Hidden: new(versions.BuildItem(put))}
+			if ops, err = versions.AppendRecordOp(ops, put.Key, &versions.Values{}, &next); err != nil {
+				return nil, err
+			}
+		}
+	}
+	return ops, nil
+}
+
+// BindHiddenPuts returns rules whose guards also judge those of puts that a transaction stores as hidden values.
+func (rules Rules) BindHiddenPuts(puts []kv.Op) Rules {
+	bound := make(Rules, len(rules))
+	for i, rule := range rules {
+		bound[i] = new(*rule)
+		bound[i].hiddenPuts = puts
+	}
+	return bound
+}
+
+func deleteKeyRange(set *btree.Map[string, *kv.Op], keys kv.Range) {
 	var deleted []string
-	set.Ascend(string(keys.Start), func(key string) bool {
+	set.Ascend(string(keys.Start), func(key string, _ *kv.Op) bool {
 		isInside := keys.Contains([]byte(key))
 		if isInside {
 			deleted = append(deleted, key)
@@ -65,7 +105,8 @@ func checkPermanentKeys(state kv.Reader, writes *writeset.Set, keys kv.Range) er
 	for op := range writes.ScanPuts(kv.User, keys) {
 		if expiresPermanentKey(state, op) {
 			return errcode.New(errcode.GuardFailed, "key %q is permanent in the rule set %q, and a ttl would "+
-				"remove it; change it with `epilog apply`, or delete it first", op.Key, keys.Start)
+				"remove it; change it with `epilog apply`, or delete it first. To keep the key for the ttl even if "+
+				"the rule set drops it, use `epilog import --ttl` or keep_permanent", op.Key, keys.Start)
 		}
 	}
 	return nil

@@ -80,18 +80,36 @@ func buildRandomOps(random *rand.Rand) []kv.Op {
 	return parseOps(text.String())
 }
 
+// formatOps returns expiring puts in the notation of parseOps.
+func formatOps(puts []kv.Op) (fields []string) {
+	for _, put := range puts {
+		fields = append(fields, string(put.Key)+"~"+string(put.Value))
+	}
+	return fields
+}
+
 func TestKeepPermanentJudgesEachPutAfterThePrecedingOps(t *testing.T) {
 	for seed := range uint64(2000) {
 		random := rand.New(rand.NewPCG(seed, 0))
 		state, ops := kvtest.Model{}.ApplyOps(2, buildRandomOps(random)), buildRandomOps(random)
 		expected := state
 		var expectedOps []kv.Op
+		var expectedDropped kvtest.Model
 		for _, op := range ops {
 			if item, found := expected.GetItem(kv.User, op.Key); op.ExpiresAt == 0 || !found || item.ExpiresAt != 0 {
 				expected, expectedOps = expected.ApplyOps(3, []kv.Op{op}), append(expectedOps, op)
+				if op.Kind != kv.Put {
+					expectedDropped = expectedDropped.ApplyOps(3, []kv.Op{op})
+				}
+			} else {
+				expectedDropped = expectedDropped.ApplyOps(3, []kv.Op{op})
 			}
 		}
-		if actual := DropExpiringOverwrites(state, ops); fmt.Sprint(actual) != fmt.Sprint(expectedOps) {
+		actual, dropped := DropExpiringOverwrites(state, ops)
+		if !slices.Equal(formatOps(dropped), strings.Fields(formatState(expectedDropped))) {
+			t.Fatalf("seed %d: dropped puts = %v, expected %q", seed, dropped, formatState(expectedDropped))
+		}
+		if fmt.Sprint(actual) != fmt.Sprint(expectedOps) {
 			t.Fatalf("seed %d: operations = %v, expected %v", seed, actual, expectedOps)
 		}
 	}

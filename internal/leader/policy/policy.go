@@ -29,6 +29,8 @@ type Rule struct {
 	freeze      *system.Freeze
 	// publication is set by BindPublication.
 	publication *Resolution
+	// hiddenPuts holds the new values that are hidden at once. BindHiddenPuts sets it.
+	hiddenPuts []kv.Op
 	// guardedWrites, if set, is the part of a rollback that guard judges.
 	guardedWrites *writeset.Set
 	// carriedShares is set by CarryShares.
@@ -152,8 +154,8 @@ func (r *Rule) scanGuardedPuts(writes *writeset.Set) iter.Seq[*kv.Op] {
 				return
 			}
 		}
-		for i := range publication.hiddenPuts {
-			op := &publication.hiddenPuts[i]
+		for i := range r.hiddenPuts {
+			op := &r.hiddenPuts[i]
 			isGuarded := r.Keys.Contains(op.Key) && guarded.ContainsKey(kv.System, versions.FormatHiddenKey(op.Key))
 			if isGuarded && !yield(op) {
 				return

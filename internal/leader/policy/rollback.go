@@ -29,9 +29,8 @@ func findAddedIndex(item *kv.Item, index uint64) uint64 {
 // set, and a freeze that writes sets again does not apply. The kept versions must confirm what is undone.
 // If they do not retain it, only an administrator is believed, who could override anyway.
 func (rules Rules) BindPublication(resolution *Resolution, writes *writeset.Set, isAdmin bool) Rules {
-	bound := make(Rules, len(rules))
+	bound := rules.BindHiddenPuts(resolution.hiddenPuts)
 	for i, rule := range rules {
-		bound[i] = new(*rule)
 		if bound[i].publication = resolution; resolution.Outcome.RestoredIndex == 0 {
 			continue
 		}

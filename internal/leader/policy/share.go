@@ -77,7 +77,11 @@ func (c *shareCheck) countKey(change *versions.KeyChange) {
 	set := c.ownership.FindRuleSet(change.Key)
 	var added, deleted, changed *kv.Item
 	for _, r := range replacements {
-		if r.stored == nil && r.next != nil && versions.IsTemporary(r.next) && before.Visible != nil {
+		isNewTemporaryValue := r.stored == nil && r.next != nil && versions.IsTemporary(r.next)
+		if isNewTemporaryValue && !change.IsVisible {
+			continue // The entry hides it, so no key is added.
+		}
+		if isNewTemporaryValue && before.Visible != nil {
 			if r.next == after.Visible && !bytes.Equal(before.Visible.Value, r.next.Value) {
 				changed = cmp.Or(changed, before.Visible) // It hides the entry.
 			}

@@ -136,8 +136,11 @@ func (e *Evaluation) decide(state kv.Reader) {
 	if e.refusal != nil || !chosen.writes.Modifies(state) {
 		return
 	}
-	if chosen, e.refusal = e.addHidingOps(state, chosen, rules); e.refusal != nil {
-		return
+	hasHidingOps := e.resolution != nil || e.submission.Request.KeepsPermanentKeys && !e.conditionFailed
+	if !hasHidingOps {
+		if chosen, e.refusal = e.addHidingOps(state, chosen, rules); e.refusal != nil {
+			return
+		}
 	}
 	var versionOps []kv.Op
 	versionOps, e.refusal = e.enforceRules(state, rules, chosen.writes)

@@ -12,6 +12,7 @@ import (
 	"github.com/hulvane/epilog/internal/leader/versions"
 	"github.com/hulvane/epilog/internal/model/errcode"
 	"github.com/hulvane/epilog/internal/model/kv"
+	"github.com/hulvane/epilog/internal/model/system"
 	"github.com/hulvane/epilog/internal/model/txn"
 )
 
@@ -66,8 +67,23 @@ func buildLargeRequest(random *rand.Rand) txn.Request {
 	return buildPublication(txn.Publication{Prune: random.IntN(5) == 0}, puts...)
 }
 
+// buildImportOrFeed returns a staged request: an import of temporary values, or an apply of permanent entries.
+func buildImportOrFeed(random *rand.Rand) txn.Request {
+	puts := buildPuts("app/", racingKeyCount, 1000+random.IntN(2))[random.IntN(2)*racingKeyCount/4:]
+	if random.IntN(2) == 0 {
+		return buildPublication(txn.Publication{}, puts...)
+	}
+	for i := range puts {
+		puts[i].TTL = time.Hour
+	}
+	return txn.Request{Ops: puts, KeepsPermanentKeys: true}
+}
+
 // raceRequests commits large requests while small ones write their keys, and returns all in the order of their commits.
-func (h *harness) raceRequests(random *rand.Rand, ttl time.Duration) (requests []txn.Request) {
+// The small puts have ttl, or are permanent if that is 0.
+func (h *harness) raceRequests(
+	random *rand.Rand, buildRequest func(*rand.Rand) txn.Request, ttl time.Duration,
+) (requests []txn.Request) {
 	var submissions []*Submission
 	bySubmission := map[*Submission]txn.Request{}
 	submit := func(request txn.Request) *Submission {
@@ -77,7 +93,7 @@ func (h *harness) raceRequests(random *rand.Rand, ttl time.Duration) (requests [
 	}
 	h.awaitReply(submit(txn.Request{Ops: []kv.Op{versions.BuildMarkOp([]byte("app/"))}}))
 	for range 8 {
-		for large := submit(buildLargeRequest(random)); !h.hasReply(large); h.runFor(15 * time.Millisecond) {
+		for large := submit(buildRequest(random)); !h.hasReply(large); h.runFor(15 * time.Millisecond) {
 			op := buildExpiringPut(fmt.Sprintf("app/%05d", random.IntN(racingKeyCount/10)*7), ttl)
 			if op.Value = fmt.Append(nil, len(submissions)); random.IntN(5) == 0 {
 				op = kv.Op{Kind: kv.Delete, Key: op.Key}
@@ -105,7 +121,19 @@ func TestStagedWritesOfHiddenValuesMatchTheirSerialOrder(t *testing.T) {
 	t.Parallel()
 	for seed := range uint64(6) {
 		h, serial := newHarness(t), newHarness(t)
-		for _, request := range h.raceRequests(rand.New(rand.NewPCG(seed, 0)), time.Hour) {
+		for _, request := range h.raceRequests(rand.New(rand.NewPCG(seed, 0)), buildLargeRequest, time.Hour) {
+			serial.expectCode(request, "")
+		}
+		requireSameLines(t, fmt.Sprint("seed ", seed),
+			formatValues(t, h.state, h.getTime()), formatValues(t, serial.state, serial.getTime()))
+	}
+}
+
+func TestStagedImportOverAChangingFeedMatchesTheSerialOrder(t *testing.T) {
+	t.Parallel()
+	for seed := range uint64(6) {
+		h, serial := newHarness(t), newHarness(t)
+		for _, request := range h.raceRequests(rand.New(rand.NewPCG(seed, 0)), buildImportOrFeed, 0) {
 			serial.expectCode(request, "")
 		}
 		requireSameLines(t, fmt.Sprint("seed ", seed),
@@ -117,7 +145,7 @@ func TestRollbackRestoresValuesThatExpiryHasRevealedSince(t *testing.T) {
 	t.Parallel()
 	for seed := range uint64(6) {
 		h := newHarness(t)
-		h.raceRequests(rand.New(rand.NewPCG(seed, 0)), 100*time.Millisecond)
+		h.raceRequests(rand.New(rand.NewPCG(seed, 0)), buildLargeRequest, 100*time.Millisecond)
 		h.runFor(time.Second)
 		kept, err := versions.ListApplied(h.state, []byte("app/"))
 		testutil.RequireNoError(t, err)
@@ -144,4 +172,30 @@ func TestPutWithAPassedDeadlineEndsOnlyTheTemporaryValue(t *testing.T) {
 	h.expectCode(txn.Request{Ops: []kv.Op{{Key: []byte("app/permanent"), ExpiresAt: 1}}}, errcode.GuardFailed)
 	h.runFor(100 * time.Millisecond)
 	requireSameLines(t, "values", formatValues(t, h.state, kv.Instant{}), expected)
+}
+
+func TestKeepPermanentHidesTheTemporaryValueUnderAPermanentEntry(t *testing.T) {
+	h := newHarness(t)
+	entry, other := kv.Op{Key: []byte("app/a"), Value: []byte("feed")}, kv.Op{Key: []byte("app/b")}
+	h.expectCode(buildPublication(txn.Publication{}, entry, other), "")
+	temporary := kv.Op{Key: entry.Key, Value: []byte("incident"), TTL: time.Hour}
+	request := txn.Request{Ops: []kv.Op{temporary}, KeepsPermanentKeys: true}
+
+	h.writeOps(system.Freezes.Put("app/", system.Freeze{}))
+	h.expectCode(request, errcode.GuardFailed)
+	h.writeOps(system.Freezes.Delete("app/"))
+	for _, guard := range []system.Guard{{MaxValueSize: 4}, {Schema: `{"type":"number"}`}} {
+		h.writeOps(system.Guards.Put("app/", guard))
+		h.expectCode(request, errcode.GuardFailed)
+	}
+
+	h.writeOps(system.Guards.Put("app/", system.Guard{MaxAddPercent: new(0), MaxChangePercent: new(0)}))
+	h.expectCode(request, "")
+	if item, _ := h.state.GetItem(kv.User, entry.Key); string(item.Value) != "feed" || item.ExpiresAt != 0 {
+		t.Fatalf("item = %+v, expected the permanent entry", item)
+	}
+	h.expectCode(buildPublication(txn.Publication{}, other), "")
+	if item, _ := h.state.GetItem(kv.User, entry.Key); string(item.Value) != "incident" || item.ExpiresAt == 0 {
+		t.Fatalf("item after the feed dropped the key = %+v, expected the temporary value", item)
+	}
 }

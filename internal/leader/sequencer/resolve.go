@@ -1,6 +1,7 @@
 package sequencer
 
 import (
+	"cmp"
 	"errors"
 
 	"github.com/hulvane/epilog/internal/leader/policy"
@@ -19,8 +20,7 @@ func (e *Evaluation) resolveOps(state kv.Reader) (_ branch, _ policy.Rules, err 
 	case request.Publication != nil:
 		return e.resolvePublication(state)
 	case request.KeepsPermanentKeys:
-		ops = policy.DropExpiringOverwrites(state, submitted.ops)
-		e.skippedPermanentCount = len(submitted.ops) - len(ops)
+		return e.resolveKeptPermanentKeys(state)
 	case e.submission.hasReplacement:
 		ops = policy.ResolveReplacements(state, submitted.ops, submitted.writes)
 	case e.submission.hasExpiredPuts:
@@ -33,6 +33,21 @@ func (e *Evaluation) resolveOps(state kv.Reader) (_ branch, _ policy.Rules, err 
 	}
 	resolved := branch{ops: ops, writes: writeset.New(ops)}
 	return resolved, e.thenRules.Match(resolved.writes), err
+}
+
+// resolveKeptPermanentKeys resolves a request whose expiring puts leave permanent keys visible.
+// The result includes its operations on hidden values, which may be all that it does.
+func (e *Evaluation) resolveKeptPermanentKeys(state kv.Reader) (branch, policy.Rules, error) {
+	ops, dropped := policy.DropExpiringOverwrites(state, e.submission.then.ops)
+	e.skippedPermanentCount = len(e.submission.then.ops) - len(ops)
+	if e.submission.hasExpiredPuts {
+		ops = e.thenRules.EndExpiredPuts(state, ops, e.submission.time)
+	}
+	resolved := branch{ops: ops, writes: writeset.New(ops)}
+	resolved, hidingErr := e.addHidingOps(state, resolved, e.thenRules.Match(resolved.writes))
+	hiddenOps, err := e.thenRules.BuildHiddenPutOps(dropped)
+	resolved = resolved.appendOps(hiddenOps)
+	return resolved, e.thenRules.Match(resolved.writes).BindHiddenPuts(dropped), cmp.Or(hidingErr, err)
 }
 
 func (e *Evaluation) resolvePublication(state kv.Reader) (_ branch, _ policy.Rules, err error) {
@@ -54,17 +69,19 @@ func (e *Evaluation) resolvePublication(state kv.Reader) (_ branch, _ policy.Rul
 	return resolved, rules.BindPublication(e.resolution, resolved.writes, e.writer.Admin), nil
 }
 
-// addHidingOps returns chosen with its operations on hidden values. A publication already has them.
+// addHidingOps returns chosen with its operations on hidden values.
 func (e *Evaluation) addHidingOps(state kv.Reader, chosen branch, rules policy.Rules) (branch, error) {
-	if e.resolution != nil {
-		return chosen, nil
-	}
 	ops, err := rules.BuildHidingOps(state, chosen.writes, e.time, e.matchDeletedPrefixes(chosen.writes))
+	return chosen.appendOps(ops), err
+}
+
+// appendOps returns b followed by ops.
+func (b branch) appendOps(ops []kv.Op) branch {
 	if len(ops) > 0 {
-		chosen.ops = kv.ConcatOps(chosen.ops, ops)
-		chosen.writes = writeset.New(chosen.ops)
+		b.ops = kv.ConcatOps(b.ops, ops)
+		b.writes = writeset.New(b.ops)
 	}
-	return chosen, err
+	return b
 }
 
 // matchDeletedPrefixes returns a function that reports whether writes, which is what the request resolved to,
