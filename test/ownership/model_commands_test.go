@@ -194,10 +194,16 @@ func (e *evaluation) putKey() int {
 }
 
 func (e *evaluation) importKey() int {
-	if e.coverIf(e.before.keys[e.command.Key].Entry.isPermanent(), ruleImportSkipsPermanentEntry) {
-		return e.checkFreezes()
+	key := e.command.Key
+	entry := e.before.keys[key].Entry
+	if !entry.isPermanent() {
+		return e.putKey()
 	}
-	return e.putKey()
+	if e.coverIf(isCovered(key, e.before.onceMarked), rulePermanentEntryHidesImport) {
+		e.writeKey(key, keyState{Entry: entry, Temporary: e.command.Value}, false)
+		delete(e.after.removals, key)
+	}
+	return e.checkFreezes()
 }
 
 // putVersioned is a transaction with keep_versions and one permanent put.

@@ -19,7 +19,7 @@ var (
 	ruleOverrideReplacesEntry                = defineRule("override replaces entry")
 	ruleTTLReplacesKeyAfterUnmark            = defineRule("ttl replaces key after unmark")
 	ruleTTLHidesExpiringEntry                = defineRule("ttl hides expiring entry")
-	ruleImportSkipsPermanentEntry            = defineRule("import skips permanent entry")
+	rulePermanentEntryHidesImport            = defineRule("permanent entry hides import")
 	ruleKeepVersionsMakesVersion             = defineRule("keep versions makes version")
 	ruleDeleteOfAbsentKeyDoesNothing         = defineRule("delete of absent key does nothing")
 	ruleDeleteRemovesBothValues              = defineRule("delete removes both values")
