@@ -12,6 +12,7 @@ func TestImportedBlockOutlastsAPermanentEntry(t *testing.T) {
 	applyText(cluster, "b/", "a: feed\nb: feed\n")
 	cluster.RequireSuccess("import", "--prefix", "b/", "--ttl", "1h", cluster.WriteFile("blocks.yaml", "a: incident\n"))
 	requireKeys(t, cluster, "b/", "a=feed b=feed")
+	cluster.RequireExit(0, "hidden put", "audit", "--prefix", "b/a")
 	applyText(cluster, "b/", "b: feed\n")
 	requireKeys(t, cluster, "b/", "a=incident b=feed")
 }

@@ -84,6 +84,9 @@ func DescribeCommit(
 		if request.Override {
 			draft.addOverride(ops, summary)
 		}
+		if request.KeepsPermanentKeys && summary.totalCount == 0 {
+			draft.addHiddenPuts(ops)
+		}
 	}
 	for _, change := range describeTokens(state, ops) {
 		draft.addChange(change)
@@ -188,6 +191,21 @@ func (d *Draft) addOverride(ops []kv.Op, summary opSummary) {
 				Action: opNames[op.Kind], Subject: string(op.Key), Prefixes: []string{string(findCoveringPrefix(op))},
 			})
 		}
+	}
+}
+
+// addHiddenPuts describes a transaction whose puts are all hidden by permanent entries. It changes no visible
+// value, so neither a watch nor the history has it, and nothing else would name the author of those values.
+func (d *Draft) addHiddenPuts(ops []kv.Op) {
+	var puts []kv.Op
+	for i := range ops {
+		key, isHidden := bytes.CutPrefix(ops[i].Key, versions.HiddenRecords.Start)
+		if isHidden && ops[i].Kind == kv.Put {
+			puts = append(kv.GrowOps(puts, 1), kv.Op{Key: key})
+		}
+	}
+	if summary := summarizeOps(puts); summary.totalCount > 0 {
+		d.addChange(describePrefixChange("hidden put", string(summary.commonPrefix), summary.String()))
 	}
 }
 
