@@ -36,6 +36,7 @@ func TestCommandsSyncTheirFilesBeforeTheyExit(t *testing.T) {
 	runCommand("init", "--dir", "new/deployment", "--voters", voters)
 	runCommand("member", "found", "--config", "new/deployment/nodes/v1/epilog.yaml", "--data-dir", "new/data")
 	runCommand("cert", "renew", "v1", "--dir", "new/deployment")
+	runCommand("cert", "tls", "server", "--host", "server.example.net", "--dir", "new/deployment")
 	for _, stage := range []string{"prepare", "activate", "finish"} {
 		runCommand("cert", "rotate-ca", stage, "--dir", "new/deployment")
 	}
