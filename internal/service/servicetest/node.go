@@ -7,6 +7,7 @@ package servicetest
 
 import (
 	"context"
+	"errors"
 	"log/slog"
 	"sync"
 	"sync/atomic"
@@ -239,3 +240,15 @@ func (n *Node) newSource() *follower.Source {
 
 // MeasureLag implements service.Node.
 func (n *Node) MeasureLag() (time.Duration, bool) { return n.Staleness() }
+
+// Write implements service.Leader. Unlike a real voter, this one writes its store in the sequencer's loop, so a busy
+// disk can make that loop count as stalled. Write then retries, as the router of a real node does.
+func (n *Node) Write(ctx context.Context, request *txn.Request) (txn.Result, error) {
+	for {
+		result, err := n.Runner.Write(ctx, request)
+		if !errors.Is(err, sequencer.ErrNotLeader) || !n.IsLeading() || ctx.Err() != nil {
+			return result, err
+		}
+		time.Sleep(10 * time.Millisecond)
+	}
+}
