@@ -264,14 +264,24 @@ func TestInterruptedRemovalRevokesAndCanBeRepeated(t *testing.T) {
 	c := startVoters(t)
 	leader := c.commitOp(blocktest.Put("key", "value"))
 	name := fmt.Sprint("voter-", (slices.Index(c.nodes, leader)+1)%len(c.nodes))
-	testutil.RequireNoError(t, leader.RemoveRaftMember(t.Context(), name))
+	// On a slow disk, a founder that started late is still a learner and leaders change. A removal is then refused,
+	// or its outcome is unknown, so both steps repeat at the current leader.
 	testutil.WaitUntil(t, "the removed voter is revoked", func() bool {
-		_, isRevoked, _ := system.Revocations.Get(leader.GetStore().Acquire(), name)
+		leader = c.commitOp(blocktest.Put("key", "value"))
+		view := leader.GetStore().Acquire()
+		_, isRevoked, _ := system.Revocations.Get(view, name)
+		view.Release()
+		if !isRevoked {
+			t.Logf("removal from Raft: error = %v", leader.RemoveRaftMember(t.Context(), name))
+		}
 		return isRevoked
 	})
-	_, err := leader.GetLeaderInterface().ChangeMembers(t.Context(),
-		peer.MemberChange{Action: peer.MemberRemove, Name: name, Token: c.adminToken})
-	testutil.RequireNoError(t, err)
+	testutil.WaitUntil(t, "the repeated removal succeeds", func() bool {
+		_, err := c.commitOp(blocktest.Put("key", "value")).GetLeaderInterface().ChangeMembers(t.Context(),
+			peer.MemberChange{Action: peer.MemberRemove, Name: name, Token: c.adminToken})
+		t.Logf("repeated removal: error = %v", err)
+		return err == nil
+	})
 }
 
 func TestVoterCannotTakeTheNameOfARetiredSite(t *testing.T) {
