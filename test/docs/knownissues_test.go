@@ -19,17 +19,15 @@ var (
 
 func TestKnownIssuesMatchTheExpectedFailures(t *testing.T) {
 	repository := os.DirFS("../..")
-	readme, err := fs.ReadFile(repository, "README.md")
+	page, err := fs.ReadFile(repository, "docs/known-issues.md")
 	testutil.RequireNoError(t, err)
-	_, section, _ := strings.Cut(string(readme), "\n## Known issues\n")
-	section, _, _ = strings.Cut(section, "\n## ")
 	listed, tested := map[string]bool{}, map[string]bool{}
 	addMatches := func(titles map[string]bool, pattern *regexp.Regexp, text string) {
 		for _, match := range pattern.FindAllStringSubmatch(text, -1) {
 			titles[strings.ToLower(strings.ReplaceAll(match[1], "`", ""))] = true
 		}
 	}
-	addMatches(listed, knownIssuePattern, section)
+	addMatches(listed, knownIssuePattern, string(page))
 	testutil.RequireNoError(t, fs.WalkDir(repository, ".", func(name string, _ fs.DirEntry, err error) error {
 		if err != nil || !strings.HasSuffix(name, "_test.go") {
 			return err
@@ -39,7 +37,7 @@ func TestKnownIssuesMatchTheExpectedFailures(t *testing.T) {
 		return err
 	}))
 	if !maps.Equal(listed, tested) {
-		t.Errorf("README.md lists the known issues %q, but the expected failures are %q",
+		t.Errorf("docs/known-issues.md lists the known issues %q, but the expected failures are %q",
 			slices.Sorted(maps.Keys(listed)), slices.Sorted(maps.Keys(tested)))
 	}
 }
