@@ -67,6 +67,8 @@ func (s *Site) ValidateLabelsAndScope() error {
 		switch value := s.Labels[key]; {
 		case key == RegionLabel:
 			return refuse("its bundle holds the region too, so set that with `epilog site add --region`")
+		case key == PercentKey:
+			return refuse("label key is %q, which selectors reserve for a share of the sites", key)
 		case !labelKeyPattern.MatchString(key):
 			return refuse("label key is %.80q, expected a match of %s", key, labelKeyPattern)
 		case !labelValuePattern.MatchString(value):
