@@ -23,7 +23,7 @@ func serveRuleSetCheck(x *exchange) error {
 	}
 	if decoded.RuleSet == nil || len(decoded.Conditions)+len(decoded.Freeze) > 0 || decoded.Override ||
 		decoded.KeepVersions != nil || decoded.KeepPermanent || decoded.CountSkipped ||
-		decoded.RuleSet.RollbackTo != "" {
+		decoded.RuleSet.RollbackTo != "" || decoded.Only != nil {
 		return errcode.New(errcode.InvalidRequest, `expected only the members "rule_set", "ops" and "counts"`)
 	}
 	read, err := x.openRead(&options)

@@ -87,6 +87,9 @@ func serveTxn(x *exchange) error {
 	if decoded.Counts != nil {
 		return errcode.New(errcode.InvalidRequest, `member "counts" is only for a check`)
 	}
+	if decoded.Only != nil || decoded.RuleSet != nil && decoded.RuleSet.Rollout != nil {
+		return errcode.New(errcode.InvalidRequest, `this node does not support the members "only" and "rollout"`)
+	}
 	for _, freeze := range decoded.Freeze {
 		ops = append(ops, system.Freezes.Put(freeze.Prefix, freeze))
 	}

@@ -50,6 +50,7 @@ var extensions = []extension{
 		appendTo: func(buffer []byte, r *Request) []byte { return requestid.AppendDeadline(buffer, r.Deadline) },
 		readInto: func(reader *wire.Reader, r *Request) { r.Deadline = requestid.ReadDeadline(reader) },
 	},
+	overlayExtension,
 }
 
 func (r *Request) appendExtensions(buffer []byte, includesDerived bool) []byte {

@@ -98,6 +98,10 @@ type Outcome struct {
 	// SkippedExpired and SkippedPermanent count the puts that Request.CountsSkipped names.
 	SkippedExpired   int `json:"skipped_expired,omitzero"`
 	SkippedPermanent int `json:"skipped_permanent,omitzero"`
+	// Overridden is set if some sites do not see a key of the write.
+	Overridden *Overridden `json:"overridden,omitzero"`
+	// Conflict explains a Result.ConditionFailed that a rollout or an override has caused.
+	Conflict string `json:"conflict,omitempty"`
 }
 
 // RollbackPreview is what a rollback would do.

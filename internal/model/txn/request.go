@@ -40,6 +40,8 @@ type Request struct {
 	Override bool
 	// Publication, if set, makes Ops a version of a rule set.
 	Publication *Publication
+	// Overlay, if set, makes the request change a rollout or an override instead of the keys of every site.
+	Overlay *OverlayChange
 	// KeepsPermanentKeys skips each put of Ops that would make a permanent key expire.
 	KeepsPermanentKeys bool
 	// CountsSkipped asks for an Outcome that counts those puts, and the ones whose ExpiresAt has passed.
@@ -65,7 +67,8 @@ type Result struct {
 	// Modified is set if the request changed anything, and so created Index.
 	Modified        bool
 	ConditionFailed bool
-	// Outcome is set in the first answer to a request with an Intent or CountsSkipped.
+	// Outcome is set in the first answer to a request with an Intent, CountsSkipped or an override. It is also set
+	// if it has a Conflict or is Overridden.
 	Outcome *Outcome
 }
 
@@ -120,7 +123,7 @@ func (r *Request) Validate() error {
 	if r.KeepsPermanentKeys && r.HasReplacement() {
 		return errcode.New(errcode.InvalidRequest, "keep_permanent cannot be combined with replace_prefix")
 	}
-	return cmp.Or(r.validateConditionOverlap(), r.validatePublication())
+	return cmp.Or(r.validateConditionOverlap(), r.validatePublication(), r.validateOverlay())
 }
 
 func countSystemOps(ops []kv.Op) (count int) {

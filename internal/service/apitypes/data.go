@@ -132,6 +132,9 @@ type Txn struct {
 	KeepVersions *string `json:"keep_versions,omitzero"`
 	// RuleSet, if set, publishes Ops as a version of a rule set.
 	RuleSet *Publication `json:"rule_set,omitzero"`
+	// Only, if set, holds selectors, and makes Ops change the overrides of those sites instead of the ordinary keys.
+	// A put sets an override, and a delete removes one.
+	Only []string `json:"only,omitzero"`
 	// KeepPermanent skips each put with a TTL whose key exists without an expiry.
 	KeepPermanent bool `json:"keep_permanent,omitzero"`
 	// CountSkipped makes the response a PublishResult that counts the skipped puts.
@@ -182,6 +185,8 @@ type HistoryEntry struct {
 	Applied       bool   `json:"applied,omitzero"`
 	Tag           string `json:"tag,omitempty"`
 	RestoredIndex uint64 `json:"restored_index,omitzero"`
+	// Overlays describes the rollouts and the overrides that the commit changed.
+	Overlays []OverlayEvent `json:"overlays,omitempty"`
 }
 
 // DeletedRange is the part of a deleted range that lies under the prefix of a history.

@@ -30,9 +30,13 @@ type Publication struct {
 	// OmittedIndex and OmittedHash are as in txn.Intent.
 	OmittedIndex uint64 `json:"omitted_index,omitzero"`
 	OmittedHash  uint64 `json:"omitted_hash,omitzero"`
+	// Rollout, if set, shows a complete publication only to some sites at first. It implies Confirmed. If the
+	// PublishResult is Committed, its Index is the ID of the rollout.
+	Rollout *RolloutStart `json:"rollout,omitzero"`
 }
 
-// PublishResult is the response to a Publication with Confirmed or RollbackTo, and to Txn.CountSkipped.
+// PublishResult is the response to a Publication with Confirmed or RollbackTo, to Txn.CountSkipped
+// and Txn.Only, and to any write that is Overridden.
 type PublishResult struct {
 	// Index is an index at which the rule set is as desired. Committed is set if the request created it.
 	Index     uint64 `json:"index"`
