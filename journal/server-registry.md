@@ -26,7 +26,12 @@ Renderers stay in the table of the node that they report to, so the limit of 128
 
 Both kinds of entries are in one file, which the voters already copied. It holds no index and no time, so it changes only when a
 process comes or goes. From those copies a majority of the voters answers which nodes host which site, and lists the followers of a host
-that is down. A check asks for that only if a selected site has a join token.
+that is down. A check asks for that only if a selected site has ever had a join token.
+
+At first the condition was that the site has a token now. A follower outlives its token, so `wait --site` passed after the last revocation
+while one served old data at another site's upstream. Asking the voters for every site would fix that, but every check would then need their
+majority, also in a fleet without followers. So the transaction that creates a token also writes a record that is never deleted. A restore or a vouch
+can lose that record together with the token, and no surviving state need know of it, so after one every site counts as marked.
 
 The cost is that a report carries entries instead of counts. They are compressed, and a wait polls a host again only while one
 of its sites has not confirmed. That cost has not been measured at 10,000 servers.

@@ -115,10 +115,11 @@ func (s *Service) CreateToken(
 					return nil, errcode.New(errcode.InvalidRequest, "token %s already exists", existing.Name)
 				}
 			}
+			ops := []kv.Op{system.Tokens.Put(token.SecretHash, token)}
 			if err == nil && token.Join != "" {
-				err = s.checkJoinToken(state, &token)
+				ops, err = append(ops, system.JoinedSites.Put(token.Join, token.Join)), s.checkJoinToken(state, &token)
 			}
-			return []kv.Op{system.Tokens.Put(token.SecretHash, token)}, err
+			return ops, err
 		})
 	return created, err
 }

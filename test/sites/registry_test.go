@@ -85,13 +85,12 @@ func TestWaitCoversAFollowerWhoseJoinTokenWasRevoked(t *testing.T) {
 	f.RequireSuccess("token", "revoke", "replica-1-servers")
 	// The upstream is selected too, so this wait finds the follower.
 	f.requireWaitFails("replica-1/server")
-	testutil.ExpectFailure(t, "A check can miss a follower after its site's last join token is gone", func() error {
-		result := f.RunCommand("wait", f.RequireCommit("put", "probe", "3"), "--site", "replica-1", "--timeout", "30s")
-		if result.ExitCode != exitCheckFailed {
-			return fmt.Errorf("wait exited with %d, expected %d: %s", result.ExitCode, exitCheckFailed, result.Stdout)
-		}
-		return nil
-	})
+	f.requireWaitFails("replica-1/server", "--site", "replica-1")
+	f.RequireExit(exitCheckFailed, "replica-1/server", "verify", "--site", "replica-1")
+
+	f.Nodes[2].Kill()
+	f.RequireCommit("site", "maintenance", "replica-2", "on")
+	f.requireWaitFails("replica-1/server")
 }
 
 func TestFollowerThatVanishesExpires(t *testing.T) {

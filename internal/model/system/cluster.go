@@ -19,6 +19,9 @@ const (
 	Revocations Table[Revocation] = "revocation/"
 	// VoterKeys holds, by PublicKey, each key that a leader has seen in a voter's certificate.
 	VoterKeys Table[VoterKey] = "voter-key/"
+	// JoinedSites holds, under its own name, the name of each site that has ever had a join token. A follower
+	// outlives its token, so this record is never deleted: it makes a check of the site look for followers.
+	JoinedSites Table[string] = "joined-site/"
 	// Restores has one record for each restore or vouch, by its History in decimal.
 	Restores Table[Restore] = "restore/"
 )

@@ -78,22 +78,20 @@ func (f *Fleet) takeCensus(query *censusQuery) *census {
 		if !query.polledSince.IsZero() && entry.role != peer.Follower && !f.prepareReportLocked(query, entry) {
 			result.isUnknown[entry], result.isPending = true, result.isPending || !query.hasFailed(entry)
 		}
+		if query.polledSince.IsZero() && !f.prepareOwnFollowersLocked(query, entry) {
+			result.isUnknown[entry], result.isPending = true, true
+		}
 		if query.siteNames[entry.siteName] && representatives[entry.siteName] == nil {
 			representatives[entry.siteName] = entry
 		}
 	}
 	for siteName, entry := range representatives {
-		if !query.roster.isJoinable[siteName] {
-			continue // Without a join token it has no follower elsewhere, so the check works without the voters.
+		if !query.roster.mayHaveJoined(siteName) {
+			continue
 		}
-		isKnown := f.directory != nil && query.isUsable(f.directory.fetchedAt, f.directory.index)
-		if !isKnown || time.Since(f.directory.fetchedAt) > waitReportLifetime/2 {
-			f.startDirectoryFetchLocked()
-		}
-		if f.directory != nil {
-			for _, host := range f.directory.hostsBySite[siteName] {
-				isSource[host], isKnown = true, f.prepareHostLocked(query, host) && isKnown
-			}
+		isKnown := f.prepareDirectoryLocked(query)
+		for _, host := range f.directory.listHosts(siteName) {
+			isSource[host], isKnown = true, f.prepareHostLocked(query, host) && isKnown
 		}
 		if !isKnown {
 			result.isUnknown[entry], result.isPending = true, true
@@ -128,6 +126,26 @@ func (f *Fleet) takeCensus(query *censusQuery) *census {
 		}
 	}
 	return result
+}
+
+// prepareDirectoryLocked reports whether f.directory is recent enough for query, and renews it before it is not.
+func (f *Fleet) prepareDirectoryLocked(query *censusQuery) bool {
+	isUsable := f.directory != nil && query.isUsable(f.directory.fetchedAt, f.directory.index)
+	if !isUsable || time.Since(f.directory.fetchedAt) > waitReportLifetime/2 {
+		f.startDirectoryFetchLocked()
+	}
+	return isUsable
+}
+
+// prepareOwnFollowersLocked reports whether listHostedLocked has all followers of host that use an administrator's
+// token, and otherwise asks. No record in the log announces those, and the report of host normally lists them. But
+// with a new data directory it lacks the ones that have not polled since, until it has its copy from the voters.
+func (f *Fleet) prepareOwnFollowersLocked(query *censusQuery, host *site) bool {
+	if !query.roster.hasDirectory || host.report == nil || !host.report.RenderersIncomplete {
+		return true
+	}
+	return f.prepareDirectoryLocked(query) &&
+		(!slices.Contains(f.directory.listHosts(""), host.name) || f.prepareHostLocked(query, host.name))
 }
 
 // prepareHostLocked reports whether listHostedLocked has all followers of the host called name, and otherwise asks.

@@ -63,6 +63,14 @@ type directory struct {
 	copies map[string][]registry.Follower
 }
 
+// listHosts returns the hosts of the followers of a site. d may be nil.
+func (d *directory) listHosts(siteName string) []string {
+	if d == nil {
+		return nil
+	}
+	return d.hostsBySite[siteName]
+}
+
 func (f *Fleet) buildCopyPath(owner string) string {
 	return filepath.Join(f.config.CopyDirectory, url.PathEscape(owner)+".json")
 }

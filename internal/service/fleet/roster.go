@@ -24,8 +24,18 @@ type roster struct {
 	voters []*site
 	// maintenanceNotes has the name of each site in maintenance.
 	maintenanceNotes map[string]system.Note
-	// isJoinable has the name of each site that has a join token, or only followers.
+	// isJoinable has the name of each site that has ever had a join token, or has only followers.
 	isJoinable map[string]bool
+	// hasLostWrites is set after a restore or a vouch, which may have lost a record of system.JoinedSites.
+	hasLostWrites bool
+	// hasDirectory is false before format 3, when a voter may run a release that knows no followers.
+	hasDirectory bool
+}
+
+// mayHaveJoined reports whether a follower with a join token of the site may be registered at any node. Only then
+// does a check of the site ask the voters, so that a fleet without followers can be checked without their majority.
+func (r *roster) mayHaveJoined(siteName string) bool {
+	return r.isJoinable[siteName] || r.hasLostWrites && r.hasDirectory
 }
 
 // selection is the sites that an apitypes.SiteSelector matches, in roster order.
@@ -94,12 +104,13 @@ func (f *Fleet) loadRoster() (*roster, error) {
 	fingerprint := fingerprintRoster(view)
 	f.mutex.Lock()
 	defer f.mutex.Unlock()
-	if f.roster.fingerprint != fingerprint {
+	if hasDirectory := view.Stamp().IsAfterSwitch(); f.roster.fingerprint != fingerprint ||
+		f.roster.hasDirectory != hasDirectory {
 		loaded, err := decodeRoster(view, f.roster)
 		if err = cmp.Or(view.Err(), err); err != nil {
 			return nil, errcode.New(errcode.NotReady, "read the roster: %v", err)
 		}
-		loaded.fingerprint, f.roster = fingerprint, loaded
+		loaded.fingerprint, loaded.hasDirectory, f.roster = fingerprint, hasDirectory, loaded
 	}
 	if len(f.roster.voters) == 0 {
 		return nil, errcode.New(errcode.NotReady, "this node has not received the roster yet")
@@ -110,7 +121,9 @@ func (f *Fleet) loadRoster() (*roster, error) {
 // fingerprintRoster detects a change at a small fraction of the cost of decoding.
 func fingerprintRoster(state kv.Reader) uint64 {
 	digest := xxhash.New()
-	for _, keys := range []kv.Range{system.VoterSets.Range(), system.Sites.Range(), system.Tokens.Range()} {
+	for _, keys := range []kv.Range{
+		system.VoterSets.Range(), system.Sites.Range(), system.JoinedSites.Range(), system.Restores.Range(),
+	} {
 		for item := range state.Scan(kv.System, keys) {
 			_, _ = digest.Write(item.Value) // Writing to a hash never fails.
 		}
@@ -130,10 +143,12 @@ func decodeRoster(state kv.Reader, previous *roster) (*roster, error) {
 		voterSet: voterSet, maintenanceNotes: map[string]system.Note{}, sitesByName: map[string]*site{},
 		isJoinable: map[string]bool{},
 	}
-	tokens, tokenErr := system.Tokens.List(state)
-	for _, token := range tokens {
-		decoded.isJoinable[token.Join] = true
+	joinedNames, joinedErr := system.JoinedSites.List(state)
+	for _, name := range joinedNames {
+		decoded.isJoinable[name] = true
 	}
+	restores, restoreErr := system.Restores.List(state)
+	decoded.hasLostWrites = len(restores) > 0
 	addSites := func(records []system.Site, role peer.Role) {
 		for _, record := range records {
 			if record.Retired || decoded.sitesByName[record.Name] != nil {
@@ -156,5 +171,5 @@ func decodeRoster(state kv.Reader, previous *roster) (*roster, error) {
 	addSites(voterSet.Voters, peer.Voter)
 	decoded.voters = slices.Clone(decoded.sites)
 	addSites(records, peer.Replica)
-	return decoded, cmp.Or(voterErr, err, tokenErr)
+	return decoded, cmp.Or(voterErr, err, joinedErr, restoreErr)
 }
