@@ -11,6 +11,7 @@ import (
 
 	"go.etcd.io/raft/v3/raftpb"
 
+	"github.com/hulvane/epilog/internal/base/testutil"
 	"github.com/hulvane/epilog/internal/model/block"
 	"github.com/hulvane/epilog/internal/model/block/blocktest"
 	"github.com/hulvane/epilog/internal/model/wire"
@@ -118,6 +119,7 @@ func buildTestMember(name string) Member {
 
 // newTestCluster returns stopped voters, one for each letter of names.
 func newTestCluster(t testing.TB, seed uint64, names string) *testCluster {
+	testutil.SkipSimulationUnderRace(t)
 	c := &testCluster{
 		t: t, random: rand.New(rand.NewPCG(seed, 0)), genesis: block.Origin, leaders: map[uint64]string{},
 		config:       CoreConfig{RetainedEntryCount: 30},

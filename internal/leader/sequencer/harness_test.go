@@ -5,6 +5,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/hulvane/epilog/internal/base/testutil"
 	"github.com/hulvane/epilog/internal/leader/expiry"
 	"github.com/hulvane/epilog/internal/model/block"
 	"github.com/hulvane/epilog/internal/model/block/blocktest"
@@ -43,6 +44,7 @@ func newHarness(t *testing.T) *harness { return newHarnessWithLimit(t, fixedLogB
 
 // newHarnessWithLimit takes a logBytesPerSecond of 0 for the default limits, which follow the fleet.
 func newHarnessWithLimit(t *testing.T, logBytesPerSecond int) *harness {
+	testutil.SkipSimulationUnderRace(t)
 	h := &harness{
 		T: t, logBytesPerSecond: logBytesPerSecond, state: blocktest.NewState(), replies: map[*Submission]Reply{},
 		requests: map[string]block.RequestRecord{},

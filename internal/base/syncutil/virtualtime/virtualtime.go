@@ -8,11 +8,11 @@ package virtualtime
 
 import (
 	"runtime"
-	"runtime/debug"
-	"slices"
 	"sync"
 	"testing"
 	"testing/synctest"
+
+	"github.com/hulvane/epilog/internal/base/testutil"
 )
 
 // processorMutex is held while GOMAXPROCS is reduced.
@@ -21,8 +21,7 @@ var processorMutex sync.Mutex
 // RunTest is synctest.Test, on one processor if the race detector is enabled.
 func RunTest(t *testing.T, test func(*testing.T)) {
 	t.Helper()
-	build, ok := debug.ReadBuildInfo()
-	if ok && slices.Contains(build.Settings, debug.BuildSetting{Key: "-race", Value: "true"}) {
+	if testutil.IsRaceDetectorEnabled() {
 		processorMutex.Lock()
 		defer processorMutex.Unlock()
 		defer runtime.GOMAXPROCS(runtime.GOMAXPROCS(1))
