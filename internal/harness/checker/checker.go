@@ -53,11 +53,20 @@ type Report struct {
 func (r *Report) HasPassed() bool { return len(r.Violations) == 0 }
 
 // String lists the counts and then the violations, one on each line.
-func (r *Report) String() string {
+func (r *Report) String() string { return r.FormatCounts() + r.FormatViolations() }
+
+// FormatCounts lists how many operations had each outcome, and how many each check covered.
+func (r *Report) FormatCounts() string {
 	var text strings.Builder
 	for _, name := range slices.Sorted(maps.Keys(r.Counts)) {
 		fmt.Fprintf(&text, "%9d %s\n", r.Counts[name], name)
 	}
+	return text.String()
+}
+
+// FormatViolations lists the violated checks, with examples.
+func (r *Report) FormatViolations() string {
+	var text strings.Builder
 	for _, check := range slices.Sorted(maps.Keys(r.Violations)) {
 		violations := r.Violations[check]
 		fmt.Fprintf(&text, "VIOLATED %s (%d):\n    %s\n", check, violations.Count,

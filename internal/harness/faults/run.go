@@ -67,13 +67,17 @@ func (r *Result) HasPassed() bool {
 	return r.SkipReason == "" && len(r.Failures) == 0 && r.Report != nil && r.Report.HasPassed()
 }
 
-// String returns all details, on several lines.
+// String returns all details, on several lines. The causes of a failure come first, so that a truncated log has them.
 func (r *Result) String() string {
-	text := fmt.Sprintf("%s\nlongest stalls of the test host: %s\n", strings.Join(r.Events, "\n"), r.HostStalls)
-	if r.Report != nil {
-		text += r.Report.String()
+	var failures, violations, counts string
+	for _, failure := range r.Failures {
+		failures += "FAILED: " + failure + "\n"
 	}
-	return text
+	if r.Report != nil {
+		violations, counts = r.Report.FormatViolations(), r.Report.FormatCounts()
+	}
+	return fmt.Sprintf("%s%slongest stalls of the test host: %s\nevents:\n%s\n%s", failures, violations, r.HostStalls,
+		strings.Join(r.Events, "\n"), counts)
 }
 
 // run is the state of one scenario. Only the scenario's goroutine may call its
