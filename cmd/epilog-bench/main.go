@@ -13,9 +13,10 @@ import (
 // grammar adds the commands that apply only to Epilog to those shared with the peers.
 type grammar struct {
 	command.Commands
-	Faults   faults.Command      `cmd:"" help:"Inject faults into local clusters under load, and check every answer."`
-	Check    faults.CheckCommand `cmd:"" help:"Load a running cluster and check every answer against the guarantees."`
-	Simulate cluster.Command     `cmd:"" help:"Run the production protocols in a deterministic simulation with faults."`
+	Publish  command.PublishCommand `cmd:"" help:"Time large publications and bursts of writes beside the rated load."`
+	Faults   faults.Command         `cmd:"" help:"Inject faults into local clusters under load, and check every answer."`
+	Check    faults.CheckCommand    `cmd:"" help:"Load a running cluster and check every answer against the guarantees."`
+	Simulate cluster.Command        `cmd:"" help:"Run the production protocols in a deterministic simulation with faults."`
 }
 
 func main() {

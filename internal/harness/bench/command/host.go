@@ -58,11 +58,16 @@ func (*hostCommand) Help() string {
 }
 
 func (c *hostCommand) Run(ctx context.Context, registry driver.Registry) error {
-	config, err := c.loadConfig(registry)
+	config, err := c.loadRunConfig(registry)
 	if err != nil {
 		return err
 	}
+	return host.Run(ctx, config, time.Unix(c.Start, 0))
+}
+
+func (c *hostCommand) loadRunConfig(registry driver.Registry) (host.Config, error) {
+	config, err := c.loadConfig(registry)
 	config.OutputDirectory, config.SharesClock = c.Output, c.SharedClock
 	reduceCollections()
-	return host.Run(ctx, config, time.Unix(c.Start, 0))
+	return config, err
 }

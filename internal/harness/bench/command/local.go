@@ -20,13 +20,18 @@ import (
 	"github.com/hulvane/epilog/internal/harness/netem"
 )
 
+// localFlags describes a fleet on this machine.
+type localFlags struct {
+	Voters   int    `default:"5" help:"Number of voters."`
+	Replicas int    `default:"${replicas=60}" help:"Number of replicas, spread over six regions."`
+	Output   string `type:"path" placeholder:"DIR" help:"New directory for the plan, logs, records and report (default: a temporary one, which is kept)."`
+	WorkDir  string `type:"path" default:"/dev/shm" placeholder:"DIR" help:"Where the nodes keep their data during the run. On a disk, which all nodes then share, its stalls set the p99 (default: ${default}, in memory)."`
+	JSON     bool   `name:"json" help:"Print JSON instead of text."`
+}
+
 type localCommand struct {
-	Voters   int           `default:"5" help:"Number of voters."`
-	Replicas int           `default:"60" help:"Number of replicas, spread over six regions."`
-	Flags    scenarioFlags `embed:"" set:"keys=40000" set:"scenario=baseline" set:"read_every=11" set:"read_batch_size=16" set:"read_protocol=http" set:"startup_time=10s" set:"warm_up_time=10s"` //nolint:staticcheck // kong takes one tag per variable.
-	Output   string        `type:"path" placeholder:"DIR" help:"New directory for the plan, logs, records and report (default: a temporary one, which is kept)."`
-	WorkDir  string        `type:"path" default:"/dev/shm" placeholder:"DIR" help:"Where the nodes keep their data during the run. On a disk, which all nodes then share, its stalls set the p99 (default: ${default}, in memory)."`
-	JSON     bool          `name:"json" help:"Print JSON instead of text."`
+	localFlags
+	Flags scenarioFlags `embed:"" set:"keys=40000" set:"scenario=baseline" set:"read_every=11" set:"read_batch_size=16" set:"read_protocol=http" set:"startup_time=10s" set:"warm_up_time=10s"` //nolint:staticcheck // kong takes one tag per variable.
 }
 
 func (*localCommand) Help() string {
@@ -34,14 +39,11 @@ func (*localCommand) Help() string {
 		"Example:\n\n  go build -o bin/ ./cmd/... && unshare -Urn bin/epilog-bench local --replicas 12"
 }
 
-func (c *localCommand) Run(ctx context.Context, registry driver.Registry) (err error) {
-	if c.Voters < 1 || c.Replicas < 1 || c.Voters+c.Replicas > netem.MaxHostCount {
-		return fmt.Errorf("--voters is %d and --replicas is %d, expected at least 1 each and at most %d in all",
-			c.Voters, c.Replicas, netem.MaxHostCount)
+func (c *localCommand) Run(ctx context.Context, registry driver.Registry) error {
+	hosts, err := c.buildHosts()
+	if err != nil {
+		return err
 	}
-	hosts := plan.BuildReferenceHosts(c.Voters, c.Replicas, func(hostIndex int) string {
-		return netem.GetAddress(hostIndex).String()
-	})
 	p, err := c.Flags.buildPlan(hosts, "local", 0)
 	if err != nil {
 		return err
@@ -49,6 +51,31 @@ func (c *localCommand) Run(ctx context.Context, registry driver.Registry) (err e
 	if slices.ContainsFunc(p.Faults, func(fault plan.Fault) bool { return fault.Action == plan.Steal }) {
 		return errors.New("the scenario has a steal fault, which needs hosts with one core each; use plan and host")
 	}
+	err = c.runFleet(ctx, registry, c.Flags.binaryFlag, p, func(fleet *local.Fleet) error {
+		return c.runHosts(ctx, p, fleet)
+	})
+	if err != nil {
+		return err
+	}
+	return (&reportCommand{
+		Records: []string{c.getPath("records")}, Plan: c.getPath("plan"), Output: c.Output, JSON: c.JSON,
+	}).Run()
+}
+
+func (c *localFlags) buildHosts() ([]plan.Host, error) {
+	if c.Voters < 1 || c.Replicas < 1 || c.Voters+c.Replicas > netem.MaxHostCount {
+		return nil, fmt.Errorf("--voters is %d and --replicas is %d, expected at least 1 each and at most %d in all",
+			c.Voters, c.Replicas, netem.MaxHostCount)
+	}
+	return plan.BuildReferenceHosts(c.Voters, c.Replicas, func(hostIndex int) string {
+		return netem.GetAddress(hostIndex).String()
+	}), nil
+}
+
+// runFleet calls run with the network, the plan directory and the work directory of p in place.
+func (c *localFlags) runFleet(
+	ctx context.Context, registry driver.Registry, binaries binaryFlag, p *plan.Plan, run func(*local.Fleet) error,
+) error {
 	fleet, err := local.NewFleet(p)
 	if err != nil {
 		return err
@@ -60,28 +87,34 @@ func (c *localCommand) Run(ctx context.Context, registry driver.Registry) (err e
 	if err := createEmptyDirectory(c.Output); err != nil {
 		return err
 	}
-	if err := c.Flags.savePlan(ctx, registry, p, c.getPath("plan")); err != nil {
+	if err := binaries.savePlan(ctx, registry, p, c.getPath("plan")); err != nil {
 		return err
 	}
 	if err := c.createWorkDirectory(p); err != nil {
 		return err
 	}
-	if err := errors.Join(c.runHosts(ctx, p, fleet), c.removeWorkDirectory(p)); err != nil {
-		return err
-	}
-	return (&reportCommand{
-		Records: []string{c.getPath("records")}, Plan: c.getPath("plan"), Output: c.Output, JSON: c.JSON,
-	}).Run()
+	return errors.Join(run(fleet), c.removeWorkDirectory(p))
 }
 
-func (c *localCommand) getPath(name string) string { return filepath.Join(c.Output, name) }
+// buildHostCommand returns a subcommand of executable, with the hostFlags of one host.
+func (c *localFlags) buildHostCommand(
+	ctx context.Context, executable, binaryDirectory string, hostIndex int, arguments ...string,
+) *exec.Cmd {
+	command := exec.CommandContext(ctx, executable, arguments...)
+	command.Args = append(command.Args, "--quiet", "--plan", c.getPath("plan"), "--bin-dir", binaryDirectory,
+		"--host-index", strconv.Itoa(hostIndex), "--work-dir", c.getWorkDirectory(hostIndex))
+	command.Stderr = os.Stderr
+	return command
+}
 
-func (c *localCommand) getWorkDirectory(hostIndex int) string {
+func (c *localFlags) getPath(name string) string { return filepath.Join(c.Output, name) }
+
+func (c *localFlags) getWorkDirectory(hostIndex int) string {
 	return filepath.Join(c.WorkDir, strconv.Itoa(hostIndex))
 }
 
 // createWorkDirectory replaces WorkDir with a new directory inside it.
-func (c *localCommand) createWorkDirectory(p *plan.Plan) (err error) {
+func (c *localFlags) createWorkDirectory(p *plan.Plan) (err error) {
 	var filesystem unix.Statfs_t
 	if err := unix.Statfs(c.WorkDir, &filesystem); err != nil {
 		return fmt.Errorf("--work-dir %s: %w", c.WorkDir, err)
@@ -103,11 +136,7 @@ func (c *localCommand) runHosts(ctx context.Context, p *plan.Plan, fleet *local.
 	}
 	runSubcommand := func(arguments ...string) error {
 		return fleet.RunOnHosts(ctx, func(ctx context.Context, hostIndex int) *exec.Cmd {
-			command := exec.CommandContext(ctx, executable, arguments...)
-			command.Args = append(command.Args, "--quiet", "--plan", c.getPath("plan"), "--bin-dir", c.Flags.BinDir,
-				"--host-index", strconv.Itoa(hostIndex), "--work-dir", c.getWorkDirectory(hostIndex))
-			command.Stderr = os.Stderr
-			return command
+			return c.buildHostCommand(ctx, executable, c.Flags.BinDir, hostIndex, arguments...)
 		})
 	}
 	slog.Info("preloading", "nodes", len(p.Nodes), "keys", p.Dataset.KeyCount, "directory", c.Output)
@@ -121,16 +150,19 @@ func (c *localCommand) runHosts(ctx context.Context, p *plan.Plan, fleet *local.
 	scheduleContext, cancel := context.WithCancel(ctx)
 	defer cancel()
 	go fleet.FollowNetworkSchedule(scheduleContext, startTime)
-	err = runSubcommand("host", "--shared-clock", "--start", strconv.FormatInt(startTime.Unix(), 10), "--output",
+	defer logPacketCounts(fleet)
+	return runSubcommand("host", "--shared-clock", "--start", strconv.FormatInt(startTime.Unix(), 10), "--output",
 		c.getPath("records"))
+}
+
+func logPacketCounts(fleet *local.Fleet) {
 	stats := fleet.Stats()
 	slog.Info("emulated packets", "delivered", stats.Delivered, "lost", stats.Lost, "overflowed", stats.Overflowed,
 		"late", stats.Late)
-	return err
 }
 
 // removeWorkDirectory deletes the nodes' state, which takes gigabytes, and moves their logs to Output.
-func (c *localCommand) removeWorkDirectory(p *plan.Plan) (err error) {
+func (c *localFlags) removeWorkDirectory(p *plan.Plan) (err error) {
 	for _, node := range p.Nodes {
 		deployment := driver.Deployment{WorkDirectory: c.getWorkDirectory(node.HostIndex)}
 		err = errors.Join(err, os.RemoveAll(deployment.GetDataDirectory(node)))

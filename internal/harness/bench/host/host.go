@@ -89,7 +89,7 @@ func followPlan(ctx context.Context, config Config, clock timeline) (*record.Hos
 	runContext, cancel := context.WithDeadline(ctx, clock.start.Add(config.Plan.End()+plan.DrainTime))
 	defer cancel()
 	var tasks sync.WaitGroup
-	if err := startClockSync(runContext, config, clock, &tasks, hostRecord); err != nil {
+	if err := StartClockSync(runContext, config, clock.start, &tasks, &hostRecord.ClockSamples); err != nil {
 		return nil, nil, fmt.Errorf("open clock socket: %w", err)
 	}
 
@@ -119,8 +119,9 @@ func followPlan(ctx context.Context, config Config, clock timeline) (*record.Hos
 	return hostRecord, writerRecord, nil
 }
 
-func startClockSync(
-	ctx context.Context, config Config, clock timeline, tasks *sync.WaitGroup, hostRecord *record.Host,
+// StartClockSync serves the time since start on the writer's host. On another, it sets samples when ctx has ended.
+func StartClockSync(
+	ctx context.Context, config Config, start time.Time, tasks *sync.WaitGroup, samples *[]clocksync.Sample,
 ) error {
 	if config.SharesClock {
 		return nil
@@ -129,13 +130,13 @@ func startClockSync(
 	if config.HostIndex == config.Plan.WriterHostIndex {
 		socket, err := net.ListenPacket("udp", plan.FormatListenAddress(writerAddress, config.Plan.BasePort))
 		if err == nil {
-			tasks.Go(func() { clocksync.ServeTime(ctx, socket, clock.start) })
+			tasks.Go(func() { clocksync.ServeTime(ctx, socket, start) })
 		}
 		return err
 	}
 	connection, err := net.Dial("udp", net.JoinHostPort(writerAddress, strconv.Itoa(config.Plan.BasePort)))
 	if err == nil {
-		tasks.Go(func() { hostRecord.ClockSamples = clocksync.CollectSamples(ctx, connection, clock.start) })
+		tasks.Go(func() { *samples = clocksync.CollectSamples(ctx, connection, start) })
 	}
 	return err
 }

@@ -71,7 +71,25 @@ func (f *Fleet) FollowNetworkSchedule(ctx context.Context, startTime time.Time) 
 
 // RunOnHosts runs one command in every host and waits for them all. When one
 // fails or ctx ends, the others get SIGTERM.
-func (f *Fleet) RunOnHosts(ctx context.Context, buildCommand func(ctx context.Context, hostIndex int) *exec.Cmd) error {
+func (f *Fleet) RunOnHosts(ctx context.Context, buildCommand CommandBuilder) error {
+	return f.runCommands(ctx, buildCommand, func() {})
+}
+
+// RunUntilWriterExits is RunOnHosts for commands that, except on the writer's host, run until SIGTERM.
+func (f *Fleet) RunUntilWriterExits(ctx context.Context, buildCommand CommandBuilder) error {
+	hostContext, cancel := context.WithCancel(ctx)
+	defer cancel()
+	err := f.runCommands(hostContext, buildCommand, cancel)
+	if errors.Is(err, context.Canceled) {
+		return ctx.Err()
+	}
+	return err
+}
+
+// CommandBuilder returns the command of one host, created with ctx.
+type CommandBuilder func(ctx context.Context, hostIndex int) *exec.Cmd
+
+func (f *Fleet) runCommands(ctx context.Context, buildCommand CommandBuilder, handleWriterSuccess func()) error {
 	// stopTimeout lets a host stop its nodes and write its record.
 	const stopTimeout = 30 * time.Second
 	group, groupContext := errgroup.WithContext(ctx)
@@ -87,6 +105,9 @@ func (f *Fleet) RunOnHosts(ctx context.Context, buildCommand func(ctx context.Co
 			}
 			if err != nil && ctx.Err() == nil {
 				return fmt.Errorf("host %d: %w", i, err)
+			}
+			if i == f.plan.WriterHostIndex {
+				handleWriterSuccess()
 			}
 			return nil
 		})

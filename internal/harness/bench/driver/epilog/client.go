@@ -10,7 +10,6 @@ import (
 	"net/http"
 	"net/url"
 	"os"
-	"path/filepath"
 	"slices"
 	"strconv"
 	"strings"
@@ -47,7 +46,9 @@ type client struct {
 	keyWriter keyWriter
 }
 
-func (s system) Connect(node plan.Node) driver.Client {
+func (s system) Connect(node plan.Node) driver.Client { return s.connect(node) }
+
+func (s system) connect(node plan.Node) *client {
 	c := &client{
 		nodeName:  node.Name,
 		keyWriter: s.newKeyWriter(node),
@@ -56,7 +57,7 @@ func (s system) Connect(node plan.Node) driver.Client {
 			MaxIdleConnsPerHost: maxIdleConnections, IdleConnTimeout: idleTimeout, DisableCompression: true,
 		},
 		readToken: sync.OnceValues(func() ([]byte, error) {
-			return os.ReadFile(filepath.Join(s.getClusterDirectory(), "admin-token"))
+			return os.ReadFile(s.getAdminTokenPath())
 		}),
 	}
 	if s.usesRESP() {

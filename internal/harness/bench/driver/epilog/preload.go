@@ -53,11 +53,8 @@ func (s system) Preload(ctx context.Context, nodes []plan.Node) error {
 			return fmt.Errorf("clone initial checkpoint for %s: %w", node.Name, err)
 		}
 	}
-	// A voter writes to its bundle, so each run gets a copy.
 	for _, node := range nodes {
-		err := copyDirectory(filepath.Join(s.getClusterDirectory(), "nodes", node.Name), s.getBundleDirectory(node),
-			nil)
-		if err != nil {
+		if err := s.copyBundle(node); err != nil {
 			return fmt.Errorf("copy bundle of %s: %w", node.Name, err)
 		}
 		if node.Role != plan.Voter {
