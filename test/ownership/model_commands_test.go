@@ -114,10 +114,6 @@ func (e *evaluation) replaceKey(key string, updated keyState) {
 	if old.Temporary.exists() && !old.Temporary.equals(updated.Temporary) {
 		e.after.removals[key] = removal{value: old.Temporary, index: e.after.index}
 	}
-	if removed, exists := e.after.removals[key]; exists && updated.Temporary.exists() {
-		removed.isSuperseded = true
-		e.after.removals[key] = removed
-	}
 	e.writeKey(key, updated, old.Entry != updated.Entry)
 }
 

@@ -124,9 +124,6 @@ func (e *evaluation) selectTemporaryValueByVersion(key string, past value, targe
 		e.coverIf(past.exists() && removed.index == 0, ruleLiftedValueStaysLifted)
 		return value{}
 	}
-	if removed.isSuperseded && e.oracle.choose() {
-		return value{}
-	}
 	returned := e.omitExpired(key, removed.value)
 	e.coverIf(returned.exists(), rulePrunedValueReturns)
 	return returned

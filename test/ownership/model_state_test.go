@@ -57,9 +57,6 @@ func (k keyState) equals(other keyState) bool {
 type removal struct {
 	value value
 	index uint64
-	// isSuperseded is set once a rollback to an index has given the key another temporary value. The page does not say
-	// whether value still returns after that one has expired.
-	isSuperseded bool
 }
 
 // write describes what a commit did to one key.

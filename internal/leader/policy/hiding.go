@@ -39,17 +39,21 @@ func (rules Rules) BuildHidingOps(
 	}
 	deleted = selectOutermost(deleted)
 	for _, keys := range rules.listHidingRanges() {
-		lookupCount, hasRecords := 0, true
+		lookupCount, hasHidden, hasRemoved := 0, true, true
 		for change := range writes.Diff(state, kv.User, keys) {
 			if lookupCount++; lookupCount == maxUncheckedLookupCount {
-				hasRecords = versions.HasHiddenRecords(state, keys.Start)
+				hasHidden = versions.HasHiddenRecords(state, keys.Start)
+				hasRemoved = versions.HasRemovedRecords(state, keys.Start)
 			}
 			var stored versions.Values
 			if change.Existed && change.Previous.ExpiresAt != 0 { // A permanent value is never hidden or put back.
 				stored.Visible = new(change.Previous)
 			}
-			if hasRecords {
+			if hasHidden {
 				err = stored.LoadRecord(state, change.Key)
+			}
+			if hasRemoved {
+				err = cmp.Or(err, stored.LoadRemoved(state, change.Key))
 			}
 			isRuleSetDeleted := len(deleted) > 0 && isCovered(deleted, kv.KeyRange(change.Key))
 			next := applyWrites(writes, change.Key, stored.RemoveExpired(now), isRuleSetDeleted)

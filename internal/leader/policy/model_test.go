@@ -69,9 +69,7 @@ func (m *ruleSetModel) normalizeKeys(state modelState) modelState {
 }
 
 func (k *modelKey) setTemporary(value modelValue, index uint64) {
-	if value.text != "" {
-		k.removed = modelValue{}
-	} else if k.temporary.text != "" {
+	if k.temporary.text != "" && k.temporary != value {
 		k.removed, k.removedIndex = k.temporary, index
 	}
 	k.temporary = value
@@ -101,8 +99,7 @@ func (m *ruleSetModel) writeKeys() {
 		case isPermanent(key) || isPermanent(m.keys[name]):
 			continue
 		default:
-			key.setTemporary(value, 0)
-			key.isEntryVisible = false
+			key.temporary, key.removed, key.isEntryVisible = value, modelValue{}, false
 		}
 		ops, next[name] = append(ops, op), key
 	}
@@ -207,7 +204,7 @@ func (m *ruleSetModel) rollBackRandomly() {
 		switch {
 		case isPruned && (isIndex || past.temporary.text == ""), isIndex && key.temporary.text == "":
 			key.setTemporary(past.temporary, m.index)
-		case !isIndex && key.removed.text != "" && key.removedIndex > index:
+		case !isIndex && key.temporary.text == "" && key.removed.text != "" && key.removedIndex > index:
 			key.setTemporary(key.removed, m.index)
 		}
 		key.entry, key.isEntryVisible = past.entry, past.isEntryVisible && past.temporary == key.temporary

@@ -61,6 +61,8 @@ func (rules Rules) BuildHiddenPutOps(puts []kv.Op) (ops []kv.Op, err error) {
 			if ops, err = versions.AppendRecordOp(ops, put.Key, &versions.Values{}, &next); err != nil {
 				return nil, err
 			}
+			// Like any put of a temporary value, it keeps a rollback from returning an earlier one.
+			ops = append(kv.GrowOps(ops, 1), versions.BuildRemovedDeleteOp(put.Key))
 		}
 	}
 	return ops, nil

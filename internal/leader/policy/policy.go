@@ -176,10 +176,8 @@ func (r *Rule) isChangedBy(state kv.Reader, writes *writeset.Set) bool {
 		return true
 	}
 	var failure error
-	for change := range versions.DiffValues(state, writes, r.Keys.Start, &failure) {
-		if change.IsVisible || change.Before.Hidden != nil || change.After.Hidden != nil {
-			return true
-		}
+	for range versions.DiffValues(state, writes, r.Keys.Start, &failure) {
+		return true
 	}
 	return failure != nil
 }

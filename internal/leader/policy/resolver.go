@@ -208,10 +208,8 @@ func (r *resolver) addToDigests(key []byte, hash uint64) {
 func (r *resolver) addChange(plan *keyPlan) (err error) {
 	if !plan.action.IsChange() {
 		// Nothing else ever deletes the record of a removed value whose key is gone.
-		if plan.stored.Removed != nil && plan.live.Removed == nil {
-			r.recordOps, err = versions.AppendRecordOp(r.recordOps, plan.key, &plan.stored, &versions.Values{})
-		}
-		return err
+		r.recordOps = versions.AppendRemovedOp(r.recordOps, plan.key, plan.stored.Removed, plan.live.Removed)
+		return nil
 	}
 	r.changeCount++
 	stored, next := &plan.stored, &plan.next

@@ -93,8 +93,10 @@ func (r *resolver) planRestoredKey(plan *keyPlan, index uint64, replaced []versi
 	entry := preferStored(live.GetEntry(), past.GetEntry())
 	temporary := preferStored(live.GetTemporary(), r.chooseTemporary(live, past.GetTemporary(), index))
 	plan.next = versions.CombineValues(entry, temporary, versions.IsSameValue(past.Hidden, temporary))
-	if temporary == nil {
-		plan.next.Removed = cmp.Or(live.GetTemporary(), live.Removed)
+	if replaced := live.GetTemporary(); replaced != nil && replaced != temporary {
+		plan.next.Removed = replaced
+	} else if temporary != live.Removed {
+		plan.next.Removed = live.Removed
 	}
 	plan.action = r.planner.countKey(plan.key, live, &plan.next)
 	if live.Visible != nil && past.Visible == nil {
@@ -126,7 +128,7 @@ func (r *resolver) chooseTemporary(live *versions.Values, past *kv.Item, index u
 		return past
 	case !isVersion:
 		return cmp.Or(live.GetTemporary(), past)
-	case live.Removed != nil && live.Removed.ModIndex > index:
+	case live.GetTemporary() == nil && live.Removed != nil && live.Removed.ModIndex > index:
 		return live.Removed
 	}
 	return live.GetTemporary()

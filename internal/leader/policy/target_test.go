@@ -141,10 +141,7 @@ func TestTagRestoresATemporaryValueThatAPruningRollbackReplaced(t *testing.T) {
 	}
 	_, err = f.rollBack("good", false)
 	testutil.RequireNoError(t, err)
-	testutil.ExpectFailure(t, "A temporary value that a pruning rollback replaced does not return", func() error {
-		if formatState(f.state) != expected {
-			return fmt.Errorf("keys = %q, expected %q", formatState(f.state), expected)
-		}
-		return nil
-	})
+	if formatState(f.state) != expected {
+		t.Errorf("keys after a rollback to the tag = %q, expected %q", formatState(f.state), expected)
+	}
 }

@@ -237,6 +237,7 @@ func (e *Evaluation) listReads() []*writeset.Set {
 			addRange(kv.User, rule.Keys)
 			addRange(kv.System, versions.CounterRange(rule.Keys.Start))
 			addRange(kv.System, versions.GetHiddenRange(rule.Keys.Start))
+			addRange(kv.System, versions.GetRemovedRange(rule.Keys.Start))
 		}
 	}
 	reads := []*writeset.Set{writeset.New(ranges)}

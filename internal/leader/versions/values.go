@@ -14,19 +14,18 @@ import (
 )
 
 const (
-	// hiddenPrefix is followed by a user key. Its record holds Values.Hidden or Values.Removed.
+	// hiddenPrefix is followed by a user key. Its record holds Values.Hidden.
 	hiddenPrefix = "hidden/"
 	// MaxRevealedSize bounds a value that expiry may have to reveal. That transaction is never
 	// staged, so the value and its copy for each marked prefix must fit in one block.
 	MaxRevealedSize = 256 << 10
 )
 
-// The kinds of a record under hiddenPrefix.
+// The kinds of a record under hiddenPrefix or removedPrefix.
 const (
-	recordHidden byte = iota
-	recordRemoved
-	// recordRemovedWithIndex is followed by the index of the removal, which is otherwise the ModIndex of the record.
-	recordRemovedWithIndex
+	recordPlain byte = iota
+	// recordWithIndex is followed by the ModIndex of the value, which is otherwise that of the record.
+	recordWithIndex
 )
 
 // HiddenRecords is the system keys of all hidden values.
@@ -52,17 +51,14 @@ func IsSameValue(a, b *kv.Item) bool {
 // Values is everything that is stored for one user key. Any field may be nil.
 //
 // Invariants: if Hidden is set, so is Visible, and one of them is the entry and the other the temporary
-// value. Hidden always expires. Removed is set only while the key has no temporary value, so it can share
-// the record of Hidden.
+// value. Hidden always expires.
 //
 // A value that a transaction leaves alone keeps its pointer, which is how AppendRecordOp finds the changes.
 type Values struct {
 	Visible, Hidden *kv.Item
-	// Removed is a temporary value that a version has pruned, and that the rollback of that version
-	// puts back. Its ModIndex is the index of that version.
+	// Removed is the last temporary value that a version has pruned or replaced. The rollback of that
+	// version puts it back if the key has no temporary value then. Its ModIndex is the index of that version.
 	Removed *kv.Item
-	// hasRecord is set even if the value in the record has expired.
-	hasRecord bool
 }
 
 // CombineValues returns the Values of a key with an entry and a temporary value, either of which may be nil.
@@ -114,24 +110,25 @@ func (v *Values) PutValue(item *kv.Item) Values {
 	return Values{Visible: item}
 }
 
-// SetRecord adds the content of a record under hiddenPrefix to v.
-func (v *Values) SetRecord(record *kv.Item) error {
+// decodeRecord returns the value in a record whose key starts with tablePrefix.
+func decodeRecord(record *kv.Item, tablePrefix string) (*kv.Item, error) {
 	reader := wire.NewReader(record.Value)
-	flags, kind := kv.ReadFlagsAndEnum(reader, recordRemovedWithIndex)
-	item := &kv.Item{Key: record.Key[len(hiddenPrefix):], ModIndex: record.ModIndex}
-	if kind == recordRemovedWithIndex {
+	flags, kind := kv.ReadFlagsAndEnum(reader, recordWithIndex)
+	item := &kv.Item{Key: record.Key[len(tablePrefix):], ModIndex: record.ModIndex}
+	if kind == recordWithIndex {
 		item.ModIndex = reader.Uvarint()
 	}
 	item.SetAttributes(kv.ReadAttributes(reader, flags))
 	if item.Value = reader.Rest(); reader.Err() != nil {
-		return fmt.Errorf("decode hidden value record %q: %w", record.Key, reader.Err())
+		return nil, fmt.Errorf("decode value record %q: %w", record.Key, reader.Err())
 	}
-	if v.hasRecord = true; kind != recordHidden {
-		v.Removed = item
-	} else {
-		v.Hidden = item
-	}
-	return nil
+	return item, nil
+}
+
+// SetRecord sets v.Hidden to the content of a record under hiddenPrefix.
+func (v *Values) SetRecord(record *kv.Item) (err error) {
+	v.Hidden, err = decodeRecord(record, hiddenPrefix)
+	return err
 }
 
 // LoadRecord is SetRecord for the record of key in state, if there is one.
@@ -147,56 +144,92 @@ func LoadValues(state kv.Reader, key []byte) (values Values, err error) {
 	if item, found := state.GetItem(kv.User, key); found {
 		values.Visible = &item
 	}
-	return values, values.LoadRecord(state, key)
+	err = cmp.Or(values.LoadRecord(state, key), values.LoadRemoved(state, key))
+	return values, err
 }
 
-// HasHiddenRecords reports whether any key under prefix has a record. Most rule sets have none,
+// HasHiddenRecords reports whether any key under prefix has a hidden value. Most rule sets have none,
 // and a caller that visits many keys can then skip a lookup for each.
 func HasHiddenRecords(state kv.Reader, prefix []byte) bool {
-	for range state.Scan(kv.System, GetHiddenRange(prefix)) {
+	return hasRecords(state, GetHiddenRange(prefix))
+}
+
+func hasRecords(state kv.Reader, recordKeys kv.Range) bool {
+	for range state.Scan(kv.System, recordKeys) {
 		return true
 	}
 	return false
 }
 
+// recordCursor reads the records of hiddenPrefix or removedPrefix in the order of their user keys.
+type recordCursor struct {
+	tablePrefix string
+	readNext    func() (kv.Item, bool)
+	// record is the next one, unless hasRecord is false.
+	record    kv.Item
+	hasRecord bool
+}
+
+func openRecordCursor(state kv.Reader, tablePrefix string, keys kv.Range) (_ *recordCursor, stop func()) {
+	recordKeys := kv.PrefixRange([]byte(tablePrefix))
+	if recordKeys.Start = slices.Concat([]byte(tablePrefix), keys.Start); len(keys.End) > 0 {
+		recordKeys.End = slices.Concat([]byte(tablePrefix), keys.End)
+	}
+	c := &recordCursor{tablePrefix: tablePrefix}
+	c.readNext, stop = iter.Pull(state.Scan(kv.System, recordKeys))
+	c.record, c.hasRecord = c.readNext()
+	return c, stop
+}
+
+func (c *recordCursor) getKey() []byte { return c.record.Key[len(c.tablePrefix):] }
+
+// takeValue returns the value of key and advances, or returns nil if the next record belongs to another key.
+func (c *recordCursor) takeValue(key []byte, failure *error) *kv.Item {
+	if !c.hasRecord || !bytes.Equal(c.getKey(), key) {
+		return nil
+	}
+	item, err := decodeRecord(&c.record, c.tablePrefix)
+	*failure = cmp.Or(*failure, err)
+	c.record, c.hasRecord = c.readNext()
+	return item
+}
+
 // ScanValues yields, in order, those of keys that exist or have a record. Visible is valid
 // only until the next key. At a malformed record it sets *failure.
 func ScanValues(state kv.Reader, keys kv.Range, failure *error) iter.Seq2[[]byte, Values] {
-	recordKeys := kv.Range{Start: FormatHiddenKey(keys.Start), End: HiddenRecords.End}
-	if len(keys.End) > 0 {
-		recordKeys.End = FormatHiddenKey(keys.End)
-	}
 	return func(yield func([]byte, Values) bool) {
-		nextRecord, stop := iter.Pull(state.Scan(kv.System, recordKeys))
-		defer stop()
-		record, hasRecord := nextRecord()
-		compareRecord := func(key []byte) int { return bytes.Compare(record.Key[len(hiddenPrefix):], key) }
-		yieldRecord := func(values Values) bool {
-			key := record.Key[len(hiddenPrefix):]
-			*failure = cmp.Or(*failure, values.SetRecord(&record))
-			record, hasRecord = nextRecord()
-			return yield(key, values)
+		hidden, stopHidden := openRecordCursor(state, hiddenPrefix, keys)
+		defer stopHidden()
+		removed, stopRemoved := openRecordCursor(state, removedPrefix, keys)
+		defer stopRemoved()
+		yieldKey := func(key []byte, visible *kv.Item) bool {
+			return yield(key, Values{
+				Visible: visible, Hidden: hidden.takeValue(key, failure), Removed: removed.takeValue(key, failure),
+			})
+		}
+		// yieldAbsentKeys yields the keys that have only records, up to the key of next if that is not nil.
+		yieldAbsentKeys := func(next *kv.Item) bool {
+			for hidden.hasRecord || removed.hasRecord {
+				first := hidden
+				if !hidden.hasRecord || removed.hasRecord && bytes.Compare(removed.getKey(), hidden.getKey()) < 0 {
+					first = removed
+				}
+				if next != nil && bytes.Compare(first.getKey(), next.Key) >= 0 {
+					break
+				}
+				if !yieldKey(first.getKey(), nil) {
+					return false
+				}
+			}
+			return true
 		}
 		var item kv.Item
 		for item = range state.Scan(kv.User, keys) {
-			for hasRecord && compareRecord(item.Key) < 0 {
-				if !yieldRecord(Values{}) {
-					return
-				}
-			}
-			if hasRecord && compareRecord(item.Key) == 0 {
-				if !yieldRecord(Values{Visible: &item}) {
-					return
-				}
-			} else if !yield(item.Key, Values{Visible: &item}) {
+			if !yieldAbsentKeys(&item) || !yieldKey(item.Key, &item) {
 				return
 			}
 		}
-		for hasRecord {
-			if !yieldRecord(Values{}) {
-				return
-			}
-		}
+		yieldAbsentKeys(nil)
 	}
 }
 
@@ -231,33 +264,24 @@ func BuildPutOp(key []byte, item *kv.Item) kv.Op {
 	return op
 }
 
-// AppendRecordOp appends the operation, if any, that changes the record of key from that of stored to that of next.
+// AppendRecordOp appends the operations, if any, that change the records of key from those of stored to those of next.
 func AppendRecordOp(ops []kv.Op, key []byte, stored, next *Values) ([]kv.Op, error) {
 	if next.Hidden != nil && next.Visible.ExpiresAt != 0 && len(next.Hidden.Value) > MaxRevealedSize {
 		return nil, errcode.New(errcode.TooLarge, "an expiring value would hide a value of %d bytes in key %.200q, "+
 			"over the limit of %d; delete the key first", len(next.Hidden.Value), key, MaxRevealedSize)
 	}
-	item, storedItem, kind := next.Hidden, stored.Hidden, recordHidden
-	if item == nil {
-		item, storedItem, kind = next.Removed, stored.Removed, recordRemoved
+	if next.Hidden != stored.Hidden {
+		ops = append(kv.GrowOps(ops, 1), buildRecordOp(FormatHiddenKey(key), next.Hidden))
 	}
-	op := kv.Op{Kind: kv.Delete, Space: kv.System}
-	switch {
-	case item == nil && !stored.hasRecord, item != nil && item == storedItem:
-		return ops, nil
-	case item != nil:
-		attributes := item.GetAttributes()
-		op.Kind = kv.Put
-		op.Value = append(attributes.AppendDeadlines([]byte{attributes.GetFlags().PackWith(kind)}), item.Value...)
-	}
-	op.Key = FormatHiddenKey(key)
-	return append(kv.GrowOps(ops, 1), op), nil
+	return AppendRemovedOp(ops, key, stored.Removed, next.Removed), nil
 }
 
-// BuildRemovedOp returns the put that makes a copy of item the Removed of its key, as if a version at index had.
-func BuildRemovedOp(item *kv.Item, index uint64) kv.Op {
+// buildRecordOp returns the put of a record with a copy of item, or its deletion if item is nil.
+func buildRecordOp(recordKey []byte, item *kv.Item) kv.Op {
+	if item == nil {
+		return kv.Op{Kind: kv.Delete, Space: kv.System, Key: recordKey}
+	}
 	attributes := item.GetAttributes()
-	value := wire.AppendUvarints([]byte{attributes.GetFlags().PackWith(recordRemovedWithIndex)}, index)
-	value = append(attributes.AppendDeadlines(value), item.Value...)
-	return kv.Op{Space: kv.System, Key: FormatHiddenKey(item.Key), Value: value}
+	value := append(attributes.AppendDeadlines([]byte{attributes.GetFlags().PackWith(recordPlain)}), item.Value...)
+	return kv.Op{Space: kv.System, Key: recordKey, Value: value}
 }

@@ -106,7 +106,8 @@ func IsEditOp(op *kv.Op) bool {
 		return op.Kind != kv.DeleteRange
 	}
 	return records.Contains(op.Key) || lastNumbers.Contains(op.Key) || lastChanges.Contains(op.Key) ||
-		isUndoKey(op.Key) || bytes.HasPrefix(op.Key, []byte(hiddenPrefix))
+		isUndoKey(op.Key) || bytes.HasPrefix(op.Key, []byte(hiddenPrefix)) ||
+		bytes.HasPrefix(op.Key, []byte(removedPrefix))
 }
 
 func decodeVersion(record kv.Item, prefix []byte, number uint64) (Version, error) {
@@ -215,9 +216,7 @@ func (t *Transaction) AppendOps(
 func (t *Transaction) addChange(undo *undoWriter, change *KeyChange) error {
 	switch version := undo.version; {
 	case !change.IsVisible:
-		if change.Before.Hidden != nil || change.After.Hidden != nil {
-			version.HiddenCount++
-		}
+		version.HiddenCount++
 	case change.After.Visible == nil:
 		version.DeleteCount++
 	default:
