@@ -37,7 +37,7 @@ type importRecord struct {
 }
 
 func (*importCommand) Help() string {
-	return `The import is one transaction of up to 1,000,000 keys and 256 MiB, and refuses a key that has two different values. Larger input needs --non-atomic, which keeps the last value of such a key, names its line, and is safe to repeat after a failure.
+	return `The import is one transaction of up to 1,000,000 keys and 256 MiB, and refuses a key that has two different values. Larger input needs --non-atomic, which keeps the last value of such a key except in a HAProxy map, names its line, and is safe to repeat after a failure.
 
 Examples:
 

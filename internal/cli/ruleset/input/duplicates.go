@@ -5,6 +5,8 @@ import (
 	"fmt"
 	"hash/maphash"
 	"slices"
+
+	"github.com/hulvane/epilog/internal/cli/textfile"
 )
 
 // duplicateFinder finds the keys that a stream gives two values or expiries. The stream may be larger
@@ -64,4 +66,23 @@ func (f *duplicateFinder) findLocation(position uint32) location {
 	nextFile, _ := slices.BinarySearch(f.fileOffsets, position)
 	file := max(nextFile-1, 0)
 	return location{file, int(position - f.fileOffsets[file])}
+}
+
+// refuseReplacements returns a function that calls visit, unless the entry gives an earlier key another value.
+//
+// HAProxy answers with the first line of a key, and a stream would store the last. duplicateFinder finds that only at
+// the end, when the wrong value is already written. This takes a map of digests, so only HAProxy's maps use it.
+func refuseReplacements(visit func(entry Entry, line int) error) func(entry Entry, line int) error {
+	type firstEntry struct{ valueHash, line uint32 }
+	seed, byKeyHash := maphash.MakeSeed(), map[uint64]firstEntry{}
+	return func(entry Entry, line int) error {
+		keyHash, valueHash := maphash.String(seed, entry.Key), uint32(maphash.String(seed, entry.Value))
+		if first, isRepeated := byKeyHash[keyHash]; !isRepeated {
+			byKeyHash[keyHash] = firstEntry{valueHash, uint32(line)}
+		} else if first.valueHash != valueHash {
+			return textfile.Errorf(line, "duplicate key %.200q, first on line %d, has two values; HAProxy uses "+
+				"the first, so remove this line", entry.Key, first.line)
+		}
+		return visit(entry, line)
+	}
 }

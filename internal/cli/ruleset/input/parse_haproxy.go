@@ -47,6 +47,9 @@ type haproxyFile struct {
 // parseHAProxyMap reads lines of a key, white space and a value.
 func (p *parser) parseHAProxyMap(input io.Reader) error {
 	file := &haproxyFile{parser: p}
+	if p.source.isStreamed {
+		p.visit = refuseReplacements(p.visit)
+	}
 	isFormatGuessed := p.source.options.Format != HAProxyMap && p.HAProxyMatch == ""
 	return file.scanLines(input, func(line int, text string) error {
 		// The first line chose this format, but nginx's first statement may end on a later one.

@@ -51,6 +51,8 @@ type Source struct {
 	notices       []notice
 	appliedFlags  flagSet
 	traefik       traefikConfiguration
+	// isStreamed is set by Scan, whose caller may write an entry before the next one is read.
+	isStreamed bool
 }
 
 // OpenSource lists the files at path. In a directory it skips hidden files,
@@ -92,8 +94,9 @@ func (l location) describeFrom(other location, paths []string) string {
 }
 
 // Scan calls visit with each entry in input order, duplicates included. It reports
-// the duplicates that differ through Options.Notify.
+// the duplicates that differ through Options.Notify, but refuses those within one HAProxy map.
 func (s *Source) Scan(visit func(Entry) error) error {
+	s.isStreamed = true
 	duplicates := &duplicateFinder{seed: maphash.MakeSeed()}
 	// visit may write each entry at once, so a flag is refused as early as that is certain.
 	canCheckFlags := len(s.paths) == 1
