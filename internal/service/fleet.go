@@ -17,6 +17,9 @@ const writePathTimeout = 2500 * time.Millisecond
 // GetFleetStatus returns the status of the selected nodes. It works on a node that is
 // not ready too, because that is when an operator needs it.
 func (s *Service) GetFleetStatus(ctx context.Context, query apitypes.StatusQuery) (apitypes.FleetStatus, error) {
+	if err := checkUnscoped(s.store.GetScope(), subjectFleet); err != nil {
+		return apitypes.FleetStatus{}, err
+	}
 	// Polls use the gossip port, so they do not show that the path of a write is open.
 	probeContext, cancel := context.WithTimeout(ctx, writePathTimeout)
 	defer cancel()
@@ -50,6 +53,9 @@ func (s *Service) CheckTokenAtVoters(ctx context.Context, secret string) error {
 func (s *Service) WaitFleet(
 	ctx context.Context, caller *Caller, query apitypes.WaitQuery, timeout time.Duration,
 ) (apitypes.WaitResult, error) {
+	if err := checkUnscoped(s.store.GetScope(), subjectFleet); err != nil {
+		return apitypes.WaitResult{}, err
+	}
 	// The result shows whether a renderer's prefix overlaps this one, which would spell it out byte by byte.
 	if prefix := query.RenderPrefix; prefix != nil && *prefix != "" {
 		if err := caller.checkPrefix([]byte(*prefix)); err != nil {
@@ -82,7 +88,7 @@ func (s *Service) WaitFleet(
 func (s *Service) VerifyFleet(
 	ctx context.Context, caller *Caller, selector apitypes.SiteSelector, timeout time.Duration,
 ) (apitypes.VerifyResult, error) {
-	if err := cmp.Or(caller.CheckAdmin(), s.CheckReady()); err != nil {
+	if err := cmp.Or(caller.CheckAdmin(), checkUnscoped(s.store.GetScope(), subjectFleet), s.CheckReady()); err != nil {
 		return apitypes.VerifyResult{}, err
 	}
 	ctx, cancel := s.limitWait(ctx, timeout)

@@ -1,7 +1,8 @@
 package service
 
 import (
-	"cmp"
+	"errors"
+	"fmt"
 
 	"github.com/hulvane/epilog/internal/model/errcode"
 	"github.com/hulvane/epilog/internal/model/kv"
@@ -18,7 +19,13 @@ import (
 const (
 	notStoredAdvice = "; ask a replica, or a follower with a wider scope"
 	subjectRecords  = "the cluster's administrative records"
+	subjectFleet    = "the state of other nodes"
 )
+
+// ErrNeedsFullState is wrapped by the NotStored error of a request for something that no scope includes, such as
+// the history of a key or the roster. Such a request has had no effect, so RelayRequest may pass it on. A read of a
+// key outside the scope does not wrap it: its client must not come to depend on the upstream without noticing.
+var ErrNeedsFullState = errors.New("the request needs a node that stores everything")
 
 // CheckKey fails unless the node stores key, and the caller may read it.
 func (r *Read) CheckKey(key []byte) error {
@@ -52,7 +59,10 @@ func newRangeNotStoredError(start []byte) error {
 // checkVersions is CheckRange for a read that also needs the kept versions, owners or hidden values of keys, or
 // the authors of their commits. A scoped follower has none of those, even for its own keys.
 func (r *Read) checkVersions(keys kv.Range) error {
-	return cmp.Or(r.checkUnscoped("the history of keys and rule sets"), r.caller.checkRange(keys))
+	if scope := r.view.GetScope(); scope != nil && scope.ContainsRange(keys) {
+		return checkUnscoped(scope, "the history of keys and rule sets")
+	}
+	return r.CheckRange(keys)
 }
 
 func (r *Read) checkUnscoped(subject string) error { return checkUnscoped(r.view.GetScope(), subject) }
@@ -60,7 +70,8 @@ func (r *Read) checkUnscoped(subject string) error { return checkUnscoped(r.view
 // checkUnscoped refuses a request that needs subject, unless scope is nil.
 func checkUnscoped(scope *system.Scope, subject string) error {
 	if scope != nil {
-		return errcode.New(errcode.NotStored, "a scoped follower does not store %s; ask a replica", subject)
+		return fmt.Errorf("%w: %w", ErrNeedsFullState, errcode.New(errcode.NotStored,
+			"a scoped follower does not store %s; send a token, with which it asks its upstream", subject))
 	}
 	return nil
 }

@@ -114,7 +114,7 @@ func (s *Service) answerFleetCall(ctx context.Context, scope *system.Scope, requ
 		return nil, err
 	}
 	// Every other answer can name keys, prefixes or sites outside the scope, as in the failure of a renderer.
-	if err := checkUnscoped(scope, "the state of other nodes"); err != nil && call.Method != fleetCheckToken {
+	if err := checkUnscoped(scope, subjectFleet); err != nil && call.Method != fleetCheckToken {
 		return nil, err
 	}
 	timeout := defaultFleetCallTimeout

@@ -154,11 +154,9 @@ func TestReadOutsideTheScopeIsNotStoredInEveryProtocol(t *testing.T) {
 	}
 	cluster.Environment = append(cluster.Environment, "EPILOG_ENDPOINTS="+follower.HTTP)
 	cluster.WriteFile("rules.json", `{"b": "2"}`)
-	// Those that need system records must not act on the few that the follower has.
 	for _, command := range []string{
 		"get block/192.0.2.7", "render --prefix block/ --format haproxy-map --output block.map --once",
-		"token list", "site list", "guard set --prefix routes/ --exact-keys", "audit", "backup --output state.backup",
-		"token revoke reader", "diff --prefix routes/ rules.json", "apply --prefix routes/ rules.json", "status",
+		"diff --prefix block/ rules.json", "apply --prefix block/ rules.json", "history --prefix block/",
 	} {
 		cluster.RequireExit(1, "not_stored", strings.Fields(command)...)
 	}

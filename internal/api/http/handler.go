@@ -222,11 +222,15 @@ func (h *Handler) serveRoute(x *exchange, matched *route) (err error) {
 	if err := cmp.Or(x.checkCluster(), x.parsePreconditions(matched)); err != nil {
 		return err
 	}
+	serve := matched.serve
+	if x.access != AccessFollower && h.service.IsScoped() {
+		serve = relayUnstored(serve)
+	}
 	// The leader ends a write, and only it knows the outcome.
 	if x.access != AccessWriter && x.query.Has("timeout") {
-		return x.serveWhileTokenIsValid(matched.serve)
+		return x.serveWhileTokenIsValid(serve)
 	}
-	return matched.serve(x)
+	return serve(x)
 }
 
 // serveWhileTokenIsValid ends the waits of serve with the caller's token.

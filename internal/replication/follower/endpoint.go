@@ -126,13 +126,6 @@ func selectAddresses(used, resolved []netip.Addr) (selected []netip.Addr) {
 func (r *Runner) sendRequest(
 	ctx context.Context, to *endpoint, method string, body []byte, timeout time.Duration,
 ) (io.ReadCloser, error) {
-	if r.isIsolated.Load() {
-		return nil, fmt.Errorf("%w: %w", ErrNotAttempted, errIsolated)
-	}
-	var hasConnection atomic.Bool
-	ctx = httptrace.WithClientTrace(ctx, &httptrace.ClientTrace{
-		GotConn: func(httptrace.GotConnInfo) { hasConnection.Store(true) },
-	})
 	target := to.base.String() + PathPrefix + method
 	if timeout > 0 {
 		target += fmt.Sprintf("?%s=%d", TimeoutParameter, max(timeout.Milliseconds(), 1))
@@ -142,17 +135,28 @@ func (r *Runner) sendRequest(
 		return nil, err
 	}
 	request.Header.Set("Authorization", "Bearer "+r.config.GetToken())
-	response, err := to.transport.RoundTrip(request)
-	switch {
-	case err != nil && !hasConnection.Load():
-		return nil, fmt.Errorf("%w: %w", ErrNotAttempted, err)
-	case err != nil:
+	response, err := r.exchangeHTTP(to, request)
+	if err != nil {
 		return nil, err
-	case response.StatusCode == http.StatusOK:
+	} else if response.StatusCode == http.StatusOK {
 		return response.Body, nil
 	}
 	defer response.Body.Close()
 	return nil, decodeRefusal(response)
+}
+
+// exchangeHTTP wraps ErrNotAttempted if request has reached no connection.
+func (r *Runner) exchangeHTTP(to *endpoint, request *http.Request) (*http.Response, error) {
+	if r.isIsolated.Load() {
+		return nil, fmt.Errorf("%w: %w", ErrNotAttempted, errIsolated)
+	}
+	var hasConnection atomic.Bool
+	trace := &httptrace.ClientTrace{GotConn: func(httptrace.GotConnInfo) { hasConnection.Store(true) }}
+	response, err := to.transport.RoundTrip(request.WithContext(httptrace.WithClientTrace(request.Context(), trace)))
+	if err != nil && !hasConnection.Load() {
+		return nil, fmt.Errorf("%w: %w", ErrNotAttempted, err)
+	}
+	return response, err
 }
 
 // decodeRefusal tells a node's refusal from the status of a load balancer, which may have passed the request on.
