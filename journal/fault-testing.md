@@ -84,6 +84,12 @@ The 32-core machine ran other work, at load averages of 40 to 140. No safety che
   timeout. Later runs had none, and their slowest commits took 256 and 595 ms. Forwarded writes cross the network before the
   leader refuses them, so clear refusals need the CPU and bandwidth to carry the whole offered load.
 
+One CI run failed `leader-with-replicas` in 40 s, where a pass takes 18. Its log was cut before the violated check, so the cause is not known.
+The two scenarios beside it saw timers 885 and 665 ms late and syncs of 655 ms, just after the mutation tests' builds; those that followed saw under 50 ms.
+Eight more runs passed, as did four with every process paused for 0.9 s of each 2.4, or 0.4 s of each 0.7. On a single core it broke `availability`, with 89% of the
+packets late. CI now runs two scenarios at once instead of three, after a `sync` and before the mutations, and prints each failure's causes first and again at the end.
+No scenario changed.
+
 ## Result
 
 After both fixes, all 38 scenarios passed on one build, as did ten further runs of the random ones. One wait for a commit
