@@ -98,7 +98,7 @@ func Open(config Config) (*Node, error) {
 }
 
 func (n *Node) loadIdentity() (err error) {
-	if n.credentials, err = auth.LoadCredentials(n.config.BundleDirectory); err != nil {
+	if n.credentials, err = auth.LoadCredentialsIgnoringExpiry(n.config.BundleDirectory); err != nil {
 		return err
 	}
 	if role := n.credentials.Role(); role != n.config.Role {

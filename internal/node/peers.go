@@ -124,6 +124,7 @@ func (n *Node) buildObservation() roster.Observation {
 	return roster.Observation{
 		Connectivity: n.endpoint.GetConnectivity(), Time: time.Now(),
 		HasPeers: n.peerRegistry.HasPeers(), NameError: n.peerRegistry.CheckVoterNames(),
+		CertificateError: n.credentials.CheckExpiry(),
 	}
 }
 

@@ -27,6 +27,8 @@ type Observation struct {
 	HasPeers bool
 	// NameError is the result of Registry.CheckVoterNames.
 	NameError error
+	// CertificateError is set once this node's own certificate has expired.
+	CertificateError error
 }
 
 // ConnectivityMonitor logs one warning when the node has lost every peer or cannot
@@ -121,6 +123,8 @@ func (m *ConnectivityMonitor) explainSilence(observed Observation) string {
 	switch failure := observed.SendFailure; {
 	case observed.IsIsolated:
 		return "`epilog dev isolate` has cut this node off"
+	case observed.CertificateError != nil:
+		return observed.CertificateError.Error()
 	case failure != nil && observed.Time.Sub(failure.Time) <= maxFailureAge:
 		return describeSendFailure(failure)
 	case observed.HandshakesRejected > m.latestContact.HandshakesRejected:

@@ -66,6 +66,7 @@ func TestLosingEveryPeerLogsOneWarningWithTheCause(t *testing.T) {
 		"dev isolate":        func(o *Observation) { o.IsIsolated = true },
 		"retired this node":  func(o *Observation) { o.PacketsReceived++ },
 		"rejects its peers'": func(o *Observation) { o.PacketsReceived++; o.HandshakesRejected++ },
+		"has expired":        func(o *Observation) { o.CertificateError = errors.New("has expired") },
 		"no such host":       func(o *Observation) { o.NameError = errors.New("no such host") },
 	} {
 		t.Run(cause, func(t *testing.T) {

@@ -128,7 +128,7 @@ func TestReloadRotatesAuthority(t *testing.T) {
 		}
 	}
 	checkTrust(true, false)
-	if credentials.IsTrusted(oldPeer, time.Now().AddDate(nodeLifetimeYears, 0, 1)) {
+	if credentials.IsTrusted(oldPeer, oldNode.ExpiresAt().Add(time.Second)) {
 		t.Error("an expired certificate is trusted")
 	}
 	concatenateFiles(t, AuthorityFile, directory, directory, saveTemporary(t, newNode))

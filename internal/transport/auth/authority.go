@@ -6,6 +6,7 @@ import (
 	"crypto/x509"
 	"crypto/x509/pkix"
 	"fmt"
+	"hash/crc32"
 	"net/url"
 	"slices"
 	"time"
@@ -18,6 +19,9 @@ const (
 	// Revocation and rotation end a certificate early.
 	authorityLifetimeYears = 30
 	nodeLifetimeYears      = 10
+	// lifetimeSpreadDays is the most that a node's name adds to its lifetime. The certificates of a deployment are
+	// issued together, and would otherwise disconnect every node in the same second.
+	lifetimeSpreadDays = 365
 )
 
 // Authority issues the node certificates of one cluster.
@@ -120,9 +124,10 @@ func (a *Authority) certifyKey(subject Subject, key ed25519.PrivateKey) (*Creden
 	if subject.Role == peer.Voter {
 		endorsement = ed25519.Sign(a.key, buildEndorsementMessage(publicKey))
 	}
+	extraDays := int(crc32.ChecksumIEEE([]byte(subject.Name)) % lifetimeSpreadDays)
 	certificate, err := createCertificate(&x509.Certificate{
 		Subject:   pkix.Name{CommonName: subject.Name, OrganizationalUnit: []string{string(subject.Role)}},
-		NotBefore: subject.IssuedAt, NotAfter: subject.IssuedAt.AddDate(nodeLifetimeYears, 0, 0),
+		NotBefore: subject.IssuedAt, NotAfter: subject.IssuedAt.AddDate(nodeLifetimeYears, 0, extraDays),
 		KeyUsage: x509.KeyUsageDigitalSignature,
 		URIs:     []*url.URL{encodeAttributes(subject, endorsement)},
 	}, a.certificate, publicKey, a.key)
@@ -130,6 +135,9 @@ func (a *Authority) certifyKey(subject Subject, key ed25519.PrivateKey) (*Creden
 		return nil, err
 	}
 	loaded, err := newKeyMaterial(certificate, key, slices.Clone(a.trusted))
+	if err == nil {
+		err = loaded.checkExpiry()
+	}
 	if err != nil {
 		return nil, fmt.Errorf("issue certificate: %w", err)
 	}

@@ -58,12 +58,21 @@ func newKeyMaterial(
 	if m.subject, m.endorsement, err = parseSubject(certificate); err != nil {
 		return nil, err
 	}
-	verified, err := m.verifyCertificate(certificate)
+	// Only the issuer is checked here. The callers decide whether an expired certificate is of use.
+	verified, err := m.verifyCertificate(certificate, certificate.NotBefore)
 	if err != nil {
 		return nil, err
 	}
 	m.expiresAt = slices.MinFunc([]time.Time{certificate.NotAfter, verified.issuer.NotAfter}, time.Time.Compare)
 	return m, nil
+}
+
+func (m *keyMaterial) checkExpiry() error {
+	if time.Now().After(m.expiresAt) {
+		return fmt.Errorf("the certificate of %q, or its authority, expired at %s; run `epilog cert renew`", m.subject.Name,
+			m.expiresAt.Format(time.RFC3339))
+	}
+	return nil
 }
 
 func parseKeyMaterial(authorityContent, certificateContent, keyContent []byte) (*keyMaterial, error) {
@@ -78,8 +87,21 @@ func parseKeyMaterial(authorityContent, certificateContent, keyContent []byte) (
 	return newKeyMaterial(certificates[index], key, authorities)
 }
 
-// LoadCredentials reads what Credentials.Save wrote.
+// LoadCredentials reads what Credentials.Save wrote, and refuses an expired certificate.
 func LoadCredentials(directory string) (*Credentials, error) {
+	credentials, err := LoadCredentialsIgnoringExpiry(directory)
+	if err != nil {
+		return nil, err
+	}
+	if err := credentials.CheckExpiry(); err != nil {
+		return nil, fmt.Errorf("load credentials from %s: %w", directory, err)
+	}
+	return credentials, nil
+}
+
+// LoadCredentialsIgnoringExpiry is for the start of a node. Its peers refuse an expired certificate, which
+// leaves it cut off like any other node: it can serve its own copy, and joins once Reload finds a new one.
+func LoadCredentialsIgnoringExpiry(directory string) (*Credentials, error) {
 	if directory == "" {
 		directory = "."
 	}
@@ -91,8 +113,8 @@ func LoadCredentials(directory string) (*Credentials, error) {
 }
 
 // Reload adopts changed files. If they are inconsistent, as they are midway
-// through a replacement, or name another node, it returns an error and the
-// previous credentials stay in use.
+// through a replacement, name another node or have expired, it returns an error
+// and the previous credentials stay in use.
 func (c *Credentials) Reload() error {
 	if c.directory == "" {
 		return nil
@@ -107,6 +129,9 @@ func (c *Credentials) Reload() error {
 		return nil
 	}
 	loaded, err := parseKeyMaterial(contents[0], contents[1], contents[2])
+	if err == nil && c.fileContents != nil {
+		err = loaded.checkExpiry()
+	}
 	if err != nil {
 		return fmt.Errorf("load credentials from %s: %w", c.directory, err)
 	}
@@ -155,6 +180,9 @@ func (c *Credentials) IssuedAt() time.Time { return c.current.Load().subject.Iss
 // ExpiresAt returns when the certificate or its issuer expires.
 func (c *Credentials) ExpiresAt() time.Time { return c.current.Load().expiresAt }
 
+// CheckExpiry returns an error once ExpiresAt has passed.
+func (c *Credentials) CheckExpiry() error { return c.current.Load().checkExpiry() }
+
 // Fingerprint identifies the current certificate and set of trusted authorities.
 func (c *Credentials) Fingerprint() string {
 	m, digest := c.current.Load(), sha256.New()
@@ -183,7 +211,7 @@ type VerifiedPeer struct {
 // VerifyPeer checks that a trusted authority issued certificate to a node. The
 // caller must check that the peer holds its private key.
 func (c *Credentials) VerifyPeer(certificate *x509.Certificate) (VerifiedPeer, error) {
-	return c.current.Load().verifyCertificate(certificate)
+	return c.current.Load().verifyCertificate(certificate, time.Now())
 }
 
 // IsTrusted reports whether verified's certificate is unexpired at now and its
@@ -192,9 +220,8 @@ func (c *Credentials) IsTrusted(verified VerifiedPeer, now time.Time) bool {
 	return !now.After(verified.expiresAt) && slices.ContainsFunc(c.current.Load().authorities, verified.issuer.Equal)
 }
 
-func (m *keyMaterial) verifyCertificate(certificate *x509.Certificate) (VerifiedPeer, error) {
+func (m *keyMaterial) verifyCertificate(certificate *x509.Certificate, now time.Time) (VerifiedPeer, error) {
 	// NotBefore is not enforced: a slow clock must not disconnect a site.
-	now := time.Now()
 	if now.Before(certificate.NotBefore) {
 		now = certificate.NotBefore
 	}
