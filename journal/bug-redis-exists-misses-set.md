@@ -34,4 +34,4 @@ is now checked for members (`TestMultiOfSETNXMayDependOnAsManyKeysAsTheLimit`).
 **Cost.** One seek for each lookup of an absent name without those characters. `GET routes` beside `routes/api` is now `WRONGTYPE`; `MGET` still gives null.
 
 **Test.** `TestCommandsOnKeysSeeASetWithMembers`. Names with a separator were [fixed later by a stored type](protocol-meanings.md).
-Keys without one are still judged by their name (`TestRedisKeyCommandsIgnoreUndeclaredPrefixes`), because otherwise the set of an `apply` would be absent again.
+A name without one is only a key (`TestRedisKeyCommandsIgnoreUndeclaredPrefixes`).

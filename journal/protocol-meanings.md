@@ -13,8 +13,12 @@
 The record had been rejected before, because the leader would have to remove it with the last member. It need not: a record without members means nothing, so a
 background sweep is enough. Each write of a member puts the record again, so the sweep needs no lock.
 
-Keys without a record keep the old rule for names without a separator. Dropping it would make `EXISTS blocklist` 0 for every set that `apply` fills or format 2 stored.
-So `EXISTS a` is still 1 after `SET a/b 1`, where Redis says 0, and an old set with a separator gets its type only with its next member.
+Keys without a record first kept the old rule for names without a separator, so `EXISTS a` was still 1 after `SET a/b 1`, where Redis says 0. That rule is gone too.
+
+| Keys | Options | Choice |
+|---|---|---|
+| Of format 2, which has no types | Forget their sets; take every prefix for a set; store what the old rule answered | The last, in the migration, which reads every key anyway. No answer changes at the upgrade. Every prefix would make `GET routes/example.com` an error beside `routes/example.com/api`. |
+| Of a later `apply` | Take a marked prefix for a set; no type | No type. A mark says who owns the keys, not that a program uses them as a set, and `GET routes` would still fail. `EXISTS blocklist` is therefore 0 for a new set that only `apply` fills, which the changelog states. |
 
 ## An address in another spelling
 

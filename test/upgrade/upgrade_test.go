@@ -27,6 +27,7 @@ func TestDataOfEachReleaseOpensWhole(t *testing.T) {
 				checkItems(t, cluster)
 				checkAccessRules(t, cluster)
 				checkAppliesAndRollbacks(t, cluster)
+				checkRedisSets(t, cluster)
 			})
 		}
 	}

@@ -37,20 +37,13 @@ func newCollectionError(name []byte) error {
 		name, string(appendCollectionPrefix(nil, name))+"MEMBER")
 }
 
-// isPlainName reports whether the keys under name form a collection even without a stored type, as those
-// of a rule set or of format 2 do. Any other name may be a path, host or address that only precedes longer
-// keys, as 10.0.0.0 does 10.0.0.0/8.
-func isPlainName(name []byte) bool {
-	return len(name) > 0 && len(name) < kv.MaxKeySize && !bytes.ContainsAny(name, "/:.")
-}
-
 // getStoredType returns the type that a command has declared for name, or "". It may have no members any more.
 func (s *session) getStoredType(name []byte) (system.CollectionType, error) {
 	if len(name) == 0 || len(name) >= kv.MaxKeySize {
 		return "", nil
 	}
 	s.keyBuffer = appendCollectionPrefix(s.keyBuffer[:0], name)
-	return s.read.GetCollectionType(s.keyBuffer)
+	return s.read.GetCollectionType(name, s.keyBuffer)
 }
 
 // findCollection reports whether name is a set or hash. found and lookupErr are the result of looking up its key.
@@ -58,10 +51,8 @@ func (s *session) findCollection(name []byte, found bool, lookupErr error) (hasM
 	if found || lookupErr != nil {
 		return false, lookupErr
 	}
-	if !isPlainName(name) {
-		if storedType, err := s.getStoredType(name); storedType == "" {
-			return false, err
-		}
+	if storedType, err := s.getStoredType(name); storedType == "" {
+		return false, err
 	}
 	err = s.read.ScanRecords(kv.PrefixRange(appendCollectionPrefix(nil, name)), func(*chunk.Record) bool {
 		hasMembers = true

@@ -6,6 +6,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/hulvane/epilog/internal/base/testutil"
 	"github.com/hulvane/epilog/internal/model/system"
 	"github.com/hulvane/epilog/internal/service/apitypes"
 )
@@ -48,4 +49,22 @@ func TestTokenDeclaresOnlyTheTypesOfItsOwnPrefixes(t *testing.T) {
 		SADD app:list ::ffff:192.0.2.7 => -ERR invalid_request: key "app:list/::ffff:192.0.2.7" ends in an address...`,
 		"SECRET", secret))
 	f.connect().runScript(authenticate + "SCARD shared:list => :1\nTYPE shared:list => +none")
+}
+
+func TestSETNXAsksTheLeaderForATypeThatTheNodeLacks(t *testing.T) {
+	f := startFixture(t, Config{})
+	prefixes := []string{"app"}
+	secret := f.CreateToken(apitypes.Token{Name: "writer", ReadPrefixes: prefixes, WritePrefixes: prefixes})
+	c := f.connect()
+	c.runScript("AUTH " + secret + " => +OK\nSADD app a => :1\nSETNX apple 1 => :1")
+	// This is the command of a node that has not applied the SADD.
+	plan := newWritePlan([]writeCommand{{
+		effect: effectPutIfAbsent, names: [][]byte{[]byte("app")}, confirmsAbsentType: true,
+	}}, false)
+	caller, err := f.Service.Authenticate(t.Context(), secret)
+	testutil.RequireNoError(t, err)
+	testutil.RequireNoError(t, plan.planCommands(caller))
+	if result, err := f.Service.Write(t.Context(), caller, &plan.request); err != nil || !result.ConditionFailed {
+		t.Errorf("result = %+v, error = %v, expected a failed condition", result, err)
+	}
 }

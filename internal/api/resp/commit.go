@@ -3,6 +3,7 @@ package resp
 import (
 	"cmp"
 	"errors"
+	"maps"
 	"slices"
 	"time"
 
@@ -18,8 +19,6 @@ const (
 	// Pipelined writes are committed together up to these sizes, at which the leader
 	// still evaluates a transaction at once.
 	maxPipelinedKeyCount, maxPipelinedSize = 900, 64 << 10
-	// maxTypedPrefixSize keeps the key of a type's record within the limit of a request.
-	maxTypedPrefixSize = kv.MaxKeySize - len(system.Collections)
 	// retryTimeout bounds the retries of one batch. Clients give up after about 3 s.
 	retryTimeout = 2 * time.Second
 	// localApplyTimeout bounds waitForLocalApply, for the same reason.
@@ -42,8 +41,8 @@ var errNeedsOwnCommit = errors.New("without the local state, a command needs a c
 type writeQueue struct {
 	commands       []writeCommand
 	keyCount, size int
-	// typedPrefixes has the prefix of each command with a collectionType.
-	typedPrefixes map[string]bool
+	// declaredTypes holds, by prefix, what the committed batches have declared. The local state may still lack it.
+	declaredTypes map[string]system.CollectionType
 	// batches holds the parts of commands that a flush has yet to commit, the next one last.
 	batches [][]writeCommand
 	// readErr is why the local state could not be read. The other batches do not wait for it again.
@@ -72,31 +71,37 @@ func (q *writeQueue) isFull() bool {
 
 // queueWrite defers the command and its reply to flushWrites, or to the end of EXEC.
 func (s *session) queueWrite(command writeCommand) error {
-	s.resolveCollections(&command)
+	if command.collectionType != "" && !s.canDeclareType(command.prefix) {
+		command.collectionType = ""
+	}
 	s.writes.commands = append(s.writes.commands, command)
 	s.writes.keyCount += len(command.names)
 	s.writes.size += command.measureSize()
 	return nil
 }
 
-// resolveCollections sets mayNameCollection, and drops a collectionType that the leader would refuse.
-func (s *session) resolveCollections(command *writeCommand) {
-	isConditional := command.effect == effectPutIfAbsent || command.effect == effectPutIfPresent
-	switch {
-	case command.collectionType == "":
-		if isConditional {
-			name := command.names[0]
-			prefix := appendCollectionPrefix(nil, name)
-			command.mayNameCollection = isPlainName(name) || s.writes.typedPrefixes[string(prefix)] ||
-				s.server.service.MayHaveCollectionType(prefix)
+// canDeclareType reports whether the leader would accept a type for prefix from this caller.
+func (s *session) canDeclareType(prefix []byte) bool {
+	return len(prefix) <= system.MaxCollectionPrefixSize && s.caller.CheckWriteKey(prefix) == nil &&
+		s.server.service.AcceptsCollectionTypes()
+}
+
+// resolveCollections sets mayNameCollection and confirmsAbsentType of each NX or XX command on a key.
+// It runs before each attempt, because only a command that has committed declares a type.
+func (s *session) resolveCollections(commands []writeCommand) {
+	for i := range commands {
+		command := &commands[i]
+		isConditional := command.effect == effectPutIfAbsent || command.effect == effectPutIfPresent
+		if !isConditional || len(command.prefix) > 0 {
+			continue
 		}
-	case !s.server.service.AcceptsCollectionTypes() || s.caller.CheckWriteKey(command.prefix) != nil ||
-		len(command.prefix) > maxTypedPrefixSize:
-		command.collectionType = ""
-	case s.writes.typedPrefixes == nil:
-		s.writes.typedPrefixes = map[string]bool{string(command.prefix): true}
-	default:
-		s.writes.typedPrefixes[string(command.prefix)] = true
+		name := command.names[0]
+		prefix := appendCollectionPrefix(nil, name)
+		command.mayNameCollection = s.writes.declaredTypes[string(prefix)] != "" ||
+			s.server.service.MayHaveCollectionType(name, prefix)
+		// A record of the name itself may be system.Untyped, which does not apply to a name that ends in a separator.
+		command.confirmsAbsentType = command.effect == effectPutIfAbsent && len(prefix) > len(name) &&
+			s.canDeclareType(prefix)
 	}
 }
 
@@ -162,6 +167,7 @@ func (s *session) commitWrites(commands []writeCommand, isDivisible, waitsForAdm
 	}
 	minIndex, conflictCount := s.lastWriteIndex, 0
 	for deadline := time.Now().Add(retryTimeout); ; {
+		s.resolveCollections(commands)
 		plan := newWritePlan(commands, isDivisible)
 		result, err := s.commitPlan(plan, minIndex)
 		switch {
@@ -237,6 +243,10 @@ func (s *session) isNodeCurrent() bool {
 func (s *session) finishPlan(plan *writePlan, result txn.Result) error {
 	s.recordWrite(result.Index)
 	s.hasUnawaitedWrite = true
+	if !result.ConditionFailed && s.hasPausedWrites() {
+		maps.Copy(plan.declaredTypes, s.writes.declaredTypes)
+		s.writes.declaredTypes = plan.declaredTypes
+	}
 	if result.ConditionFailed {
 		plan.counts[0] = 0
 	} else if err := s.countChangedKeys(plan, result); err != nil {

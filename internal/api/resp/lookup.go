@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"github.com/hulvane/epilog/internal/model/errcode"
+	"github.com/hulvane/epilog/internal/model/system"
 	"github.com/hulvane/epilog/internal/store"
 	"github.com/hulvane/epilog/internal/store/codec"
 )
@@ -64,7 +65,7 @@ func executeType(s *session, arguments [][]byte) error {
 	switch {
 	case isCollection:
 		storedType, err := s.getStoredType(arguments[0])
-		if storedType == "" { // Its members are a set and a hash alike.
+		if storedType == "" || storedType == system.Untyped { // Its members are a set and a hash alike.
 			return cmp.Or(err, newCollectionError(arguments[0]))
 		}
 		s.reply.writeLine("+" + string(storedType))

@@ -7,7 +7,6 @@ import (
 	"testing"
 	"time"
 
-	"github.com/hulvane/epilog/internal/base/testutil"
 	"github.com/hulvane/epilog/internal/leader/versions"
 	"github.com/hulvane/epilog/internal/model/system"
 	"github.com/hulvane/epilog/internal/model/txn"
@@ -118,11 +117,13 @@ func TestWriterGetsNoErrorThatRepeatsItsPipeline(t *testing.T) {
 
 func TestCommandsOnKeysSeeASetWithMembers(t *testing.T) {
 	f := startFixture(t, Config{})
-	f.putPairs("s/a", "1", "routes/example.com/api", "1", "networks/10.0.0.0/8", "1")
+	f.putPairs("routes/example.com/api", "1", "networks/10.0.0.0/8", "1")
 	f.connect().runScript(authenticate + `
+		SADD s a => :1
+		HSET routes example.org 1 => :1
 		EXISTS s absent => :1
 		TTL s => :-1
-		TYPE s => -ERR invalid_request: "s" is a set or hash...
+		TYPE s => +set
 		GET s => -WRONGTYPE...
 		STRLEN s => -WRONGTYPE...
 		MGET s => *[$-1]
@@ -224,11 +225,14 @@ func TestPipelineDoesNotRepeatALargeValueInOneCommit(t *testing.T) {
 
 func TestRedisKeyCommandsIgnoreUndeclaredPrefixes(t *testing.T) {
 	c := startFixture(t, Config{}).connect()
-	c.runScript(authenticate + "SET a/b 1 => +OK")
-	testutil.ExpectFailure(t, "Redis guesses the type of keys that no Redis command has declared", func() error {
-		if reply := c.call("EXISTS a"); reply != ":0" {
-			return fmt.Errorf("EXISTS = %s, expected :0 as from Valkey", reply)
-		}
-		return nil
-	})
+	c.runScript(authenticate + `
+		SET a/b 1 => +OK
+		EXISTS a => :0
+		TYPE a => +none
+		TTL a => :-2
+		GET a => $-1
+		SET a x XX => $-1
+		SETNX a x => :1
+		GET a => x`[1:])
+	c.runPipeline("SET c/d 1 => +OK\nSETNX c x => :1")
 }

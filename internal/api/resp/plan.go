@@ -243,7 +243,7 @@ func (p *writePlan) planKey(commandIndex int, key *plannedKey, value []byte) (er
 		if err := p.requireState(key, dependsOnExistence); err != nil {
 			return err
 		}
-		if !key.exists && command.mayNameCollection {
+		if !key.exists && p.mayNameCollection(command, key.key) {
 			if mustExist {
 				return p.refuseCollection(key)
 			}
@@ -253,6 +253,9 @@ func (p *writePlan) planKey(commandIndex int, key *plannedKey, value []byte) (er
 			}
 			p.emptySetConditions = append(p.emptySetConditions, p.request.Conditions[count:]...)
 			p.request.Conditions = p.request.Conditions[:count]
+		} else if !key.exists && command.confirmsAbsentType {
+			recordKey := system.Collections.Key(string(appendCollectionPrefix(nil, key.key)))
+			p.emptySetConditions = append(p.emptySetConditions, txn.RequireModIndex(kv.System, recordKey, 0))
 		}
 		if key.exists != mustExist {
 			return nil
@@ -278,6 +281,13 @@ func (p *writePlan) planKey(commandIndex int, key *plannedKey, value []byte) (er
 		p.counts[commandIndex]++
 	}
 	return nil
+}
+
+// mayNameCollection reports whether name, the key of command, has a type after the commands that were planned so far.
+func (p *writePlan) mayNameCollection(command *writeCommand, name []byte) bool {
+	isDeclared := len(command.prefix) == 0 && len(p.declaredTypes) > 0 &&
+		p.declaredTypes[string(appendCollectionPrefix(nil, name))] != ""
+	return command.mayNameCollection || isDeclared
 }
 
 func (p *writePlan) recordChange(key *plannedKey) {

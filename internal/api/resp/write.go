@@ -50,6 +50,8 @@ type writeCommand struct {
 	collectionType system.CollectionType
 	// mayNameCollection is set if the outcome of NX or XX may depend on a set or hash with the name of the key.
 	mayNameCollection bool
+	// confirmsAbsentType is set if the leader can be asked whether another node has just declared that name.
+	confirmsAbsentType bool
 	// values has one element for each name, or none.
 	values [][]byte
 	ttl    time.Duration

@@ -57,10 +57,8 @@ func (c *Core) GetFacts() *Facts { return c.facts }
 
 // Advance takes each applied state, and releases the Facts once that needs none.
 func (c *Core) Advance(applied kv.Reader) {
-	if c.facts != nil && c.progress.Phase == system.MigrationFinished {
-		if progress, _, _ := system.Migrations.Get(applied, ""); progress.Phase == system.MigrationFinished {
-			c.facts = nil
-		}
+	if c.facts != nil && c.progress.Phase == system.MigrationFinished && system.IsMigrated(applied) {
+		c.facts = nil
 	}
 }
 

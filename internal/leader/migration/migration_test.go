@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"crypto/sha256"
 	"fmt"
+	"maps"
 	"math/rand/v2"
 	"slices"
 	"strings"
@@ -305,4 +306,30 @@ func TestRollbackRefusesAKeptValueWhoseOwnerWasForgotten(t *testing.T) {
 		t.Errorf("error = %v, expected one that names the nested key", err)
 	}
 	testutil.RequireNoError(t, h.submitRequest(buildPublication([]byte("team/"), "whole")).Err)
+}
+
+func TestMigrationDeclaresTheCollectionsOfFormat2(t *testing.T) {
+	t.Parallel()
+	runForEachRelease(t, func(t *testing.T, release string) {
+		h := newHarness(t, release)
+		expected := map[string]system.CollectionType{}
+		for item := range h.state.Scan(kv.User, kv.Range{}) {
+			name, _, isMember := strings.Cut(string(item.Key), "/")
+			if isMember && name != "" && !strings.ContainsAny(name, ":.") {
+				expected[name+"/"] = system.Untyped
+			}
+		}
+		h.migrate()
+		reply := h.submitRequest(txn.Request{Ops: []kv.Op{{Key: []byte("later/key"), Value: []byte("1")}}})
+		testutil.RequireNoError(t, reply.Err)
+		actual := map[string]system.CollectionType{}
+		for record := range h.state.Scan(kv.System, system.Collections.Range()) {
+			collectionType, err := system.Collections.Decode(record)
+			testutil.RequireNoError(t, err)
+			actual[string(record.Key[len(system.Collections):])] = collectionType
+		}
+		if len(expected) == 0 || !maps.Equal(actual, expected) {
+			t.Errorf("collections = %v, expected %v", actual, expected)
+		}
+	})
 }

@@ -171,11 +171,18 @@ func (t *Task) addRemovedValue(entry *versions.UndoEntry, positions map[string]i
 	}
 }
 
-// planKeys restates each expiring key, which keeps its value and its indexes.
+// planKeys restates each expiring key, which keeps its value and its indexes. It also declares each collection
+// that format 2 inferred from its name, so that Redis's commands on keys go on finding it.
 func (t *Task) planKeys(state kv.Reader) (nextKey []byte) {
+	var declaredPrefix []byte
 	for item := range state.Scan(kv.User, kv.Range{Start: t.progress.NextKey}) {
 		if t.isFull() {
 			return item.Key
+		}
+		if prefix := system.FindFormat2Collection(item.Key); prefix != nil && !bytes.Equal(prefix, declaredPrefix) {
+			// Without a modIndex, the change replaces no type that a Redis command has declared.
+			declared := change{op: system.BuildCollectionOp(prefix, system.Untyped)}
+			declaredPrefix, t.changes = bytes.Clone(prefix), append(t.changes, declared)
 		}
 		if t.chargeItem(&item); t.facts.convertItem(&item) {
 			op := kv.Op{Kind: kv.Restate, Key: bytes.Clone(item.Key)}

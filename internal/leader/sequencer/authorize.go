@@ -25,7 +25,7 @@ func (w *writer) authorize(request *txn.Request) error {
 		return errcode.New(errcode.Forbidden, "token %q lacks the right to write, or to override guards", w.Name)
 	}
 	for _, condition := range request.Conditions {
-		if condition.Space != kv.User || !w.readGrant.AllowsRange(condition.Keys) {
+		if !w.allowsCondition(&condition) {
 			return errcode.New(errcode.Forbidden, "token %q may not read %q", w.Name, condition.Keys.Start)
 		}
 	}
@@ -37,6 +37,17 @@ func (w *writer) authorize(request *txn.Request) error {
 		}
 	}
 	return nil
+}
+
+func (w *writer) allowsCondition(condition *txn.Condition) bool {
+	if condition.Space == kv.User {
+		return w.readGrant.AllowsRange(condition.Keys)
+	}
+	// Of the system records, a writer may test only the Redis type of a prefix that it may read.
+	key := condition.Keys.Start
+	return condition.Space == kv.System && system.Collections.Contains(key) &&
+		bytes.Equal(condition.Keys.End, kv.KeyRange(key).End) &&
+		w.readGrant.AllowsRange(kv.PrefixRange(key[len(system.Collections):]))
 }
 
 // buildRefusal names the right that w lacks for op.

@@ -1,5 +1,7 @@
 package system
 
+import "github.com/hulvane/epilog/internal/model/kv"
+
 // Migrations has one record, called "". A state of format 1 or 2 lacks it.
 const Migrations Table[Migration] = "migration"
 
@@ -22,4 +24,10 @@ type Migration struct {
 	NextKey []byte `json:"next_key,omitempty"`
 	// StartIndex is the last index that a leader of format 2 wrote.
 	StartIndex uint64 `json:"start_index"`
+}
+
+// IsMigrated reports whether state has been converted to format 3, or was created in it.
+func IsMigrated(state kv.Reader) bool {
+	progress, _, _ := Migrations.Get(state, "")
+	return progress.Phase == MigrationFinished
 }

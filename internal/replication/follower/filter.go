@@ -27,6 +27,8 @@ func newFilter(scope *system.Scope) *filter {
 		system.Tokens.Range(),
 		// These tell which indexes a restore has lost, and whether the follower's state has forked.
 		system.Restores.Range(), system.TermStarts.Range(),
+		// This tells whether a name without a record in system.Collections may still be a Redis set.
+		kv.KeyRange(system.Migrations.Key("")),
 		// A scoped upstream derives the scope of its own followers from this one.
 		kv.KeyRange(system.Sites.Key(scope.GetSite())),
 	}
@@ -45,6 +47,11 @@ func newFilter(scope *system.Scope) *filter {
 
 // filterValue returns the value to send for a key that is in f.keys. A malformed token is not sent.
 func (f *filter) filterValue(space kv.Space, key, value []byte) (filtered []byte, isSent bool) {
+	if space == kv.System && system.Migrations.Contains(key) {
+		// Until the end, the record has a NextKey, which may be outside the scope.
+		progress, _ := system.Migrations.Decode(kv.Item{Key: key, Value: value})
+		return value, progress.Phase == system.MigrationFinished
+	}
 	if space != kv.System || !system.Tokens.Contains(key) {
 		return value, true
 	}
