@@ -177,6 +177,9 @@ func (c *Client) buildRequest(ctx context.Context, endpoint string, request *cal
 	if request.isProbed {
 		httpRequest.Header.Set(apitypes.HeaderProbed, "true")
 	}
+	if request.ephemeral != 0 {
+		httpRequest.Header.Set(apitypes.HeaderEphemeral, request.ephemeral.String())
+	}
 	if request.accept != "" {
 		httpRequest.Header.Set("Accept", request.accept)
 	}

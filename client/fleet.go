@@ -52,7 +52,7 @@ func (c *Client) SetMaintenance(ctx context.Context, name string, isEnabled bool
 // how far a program that renders a prefix has got. It makes one attempt.
 func (c *Client) ReportRenderer(ctx context.Context, report RendererReport) error {
 	request := newCall(kindQuery, http.MethodPut, "/v1/renderers", apitypes.Marshal(report), WithFileID(report.FileID))
-	request.isProbed = report.IsProbed
+	request.isProbed, request.ephemeral = report.IsProbed, report.Ephemeral
 	receiveJSON(request, &struct{}{})
 	return c.sendAttempt(ctx, 0, request)
 }

@@ -57,8 +57,9 @@ type call struct {
 	clientToken string
 	// fileID, if set, identifies a rendered file.
 	fileID string
-	// isProbed is that of a RendererReport.
-	isProbed bool
+	// isProbed and ephemeral are those of a RendererReport.
+	isProbed  bool
+	ephemeral time.Duration
 	// accept, if set, is the media type to ask for.
 	accept string
 	// isStream exempts the response body from the attempt timeout.

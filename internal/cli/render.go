@@ -19,6 +19,7 @@ import (
 
 	"github.com/hulvane/epilog/client"
 	"github.com/hulvane/epilog/internal/cli/render"
+	"github.com/hulvane/epilog/internal/service/apitypes"
 )
 
 const maxTemplateSize = 16 << 20
@@ -37,8 +38,11 @@ type renderCommand struct {
 	Check           string        `placeholder:"COMMAND" help:"Shell command that must accept the new file before it is installed. EPILOG_RENDER_FILE holds its path."`
 	Reload          string        `placeholder:"COMMAND" help:"Shell command to run after the file has changed."`
 	Probe           string        `placeholder:"URL" help:"Where the proxy answers with the fingerprint of the file that it serves. --wait then passes only on that answer."`
+	HaproxySocket   string        `placeholder:"PATH" help:"Change the map in a running HAProxy, without a reload, through this stats socket (or HOST:PORT) of level admin."`
+	HaproxyMap      string        `placeholder:"PATH" help:"The map's path in HAProxy's configuration, if that does not lead to --output here, as in a container."`
+	Ephemeral       time.Duration `placeholder:"DURATION" help:"Unregister the file at SIGTERM too, and once render has vanished for this long. For a server that may never return."`
 	CommandTimeout  time.Duration `default:"1m" help:"Time limit of each command, and of the wait for --probe."`
-	MinInterval     time.Duration `default:"1s" help:"Least time between two updates."`
+	MinInterval     time.Duration `default:"1s" help:"Least time between two updates of the file."`
 	Once            bool          `help:"Render once and exit."`
 	AllowEmpty      bool          `help:"Render the prefix even if it has never had keys."`
 	Strict          bool          `help:"Keep the last good file, without any later change, while an entry cannot be rendered."`
@@ -62,7 +66,9 @@ func (*renderCommand) Help() string {
 
 A value that the format cannot hold is written as epilog-unrenderable, and such a key is omitted. The other entries are installed, but --wait fails, and --once exits with code 9.
 
-The file is registered at the first endpoint, and --wait waits for it from then on. Only Ctrl-C or 'epilog site forget-render' ends that.
+The file is registered at the first endpoint, and --wait waits for it from then on. Only Ctrl-C, --ephemeral or 'epilog site forget-render' ends that.
+
+With --haproxy-socket, each change reaches the running HAProxy at once, and the file follows within seconds, for HAProxy's next start. --wait waits for both.
 
 Examples:
 
@@ -71,8 +77,7 @@ Examples:
 	    --output /etc/nginx/routes.map --reload 'nginx -s reload' \
 	    --probe http://127.0.0.1:8099/
 	epilog render --prefix block/ --format haproxy-ip-map --allow-empty \
-	    --output block.map --mode 0640 --reload ./reload.sh \
-	    --probe http://127.0.0.1:8099/block
+	    --output block.map --haproxy-socket /run/haproxy/admin.sock
 	epilog render --prefix pools/ --template pools.tmpl --output pools.cfg \
 	    --check 'haproxy -c -f haproxy.cfg -f "$EPILOG_RENDER_FILE"' --once`
 }
@@ -92,6 +97,15 @@ func (c *renderCommand) Run(ctx context.Context, streams *console) error {
 	if c.Probe != "" && !isHTTPURL(c.Probe) {
 		return newExitError(exitUsage, "--probe is %q, expected a URL such as http://127.0.0.1:8099/", c.Probe)
 	}
+	liveMap, err := c.buildLiveMap()
+	if err != nil {
+		return newExitError(exitUsage, "%w", err)
+	}
+	if c.Ephemeral != 0 {
+		if err := apitypes.ValidateRendererEphemeral(c.Ephemeral); err != nil {
+			return newExitError(exitUsage, "--%w", err)
+		}
+	}
 	logger := newLogger(streams.stderr, slog.LevelInfo, c.JSON)
 	connection, err := c.connectWithLogger(streams, logger)
 	if err != nil {
@@ -100,6 +114,7 @@ func (c *renderCommand) Run(ctx context.Context, streams *console) error {
 	renderer := &render.Renderer{
 		Client: connection, Prefix: string(c.Prefix), Format: format, Logger: logger,
 		AllowEmpty: c.AllowEmpty, MinInterval: c.MinInterval, IsTokenRotated: c.TokenFile != "",
+		LiveMap: liveMap, Ephemeral: c.Ephemeral,
 		File: render.File{
 			Path: expandOutputPath(c.Output), Mode: c.Mode.permissions,
 			CheckCommand: c.Check, ReloadCommand: c.Reload, ProbeURL: c.Probe,
@@ -122,10 +137,27 @@ func (c *renderCommand) Run(ctx context.Context, streams *console) error {
 	signal.Notify(interrupts, os.Interrupt)
 	err = renderer.Run(ctx)
 	signal.Stop(interrupts)
-	if len(interrupts) > 0 {
+	if len(interrupts) > 0 || c.Ephemeral != 0 && ctx.Err() != nil {
 		renderer.Unregister(ctx)
 	}
 	return err
+}
+
+// buildLiveMap returns nil without --haproxy-socket.
+func (c *renderCommand) buildLiveMap() (*render.LiveMap, error) {
+	switch {
+	case c.HaproxySocket == "" && c.HaproxyMap != "":
+		return nil, errors.New("--haproxy-map needs --haproxy-socket")
+	case c.HaproxySocket == "":
+		return nil, nil
+	case c.Format == nil || !strings.HasPrefix(*c.Format, "haproxy-"):
+		return nil, errors.New("--haproxy-socket needs --format haproxy-map or haproxy-ip-map")
+	case c.Check+c.Reload+c.Probe != "":
+		return nil, errors.New("--haproxy-socket replaces --check, --reload and --probe: " +
+			"the running HAProxy checks, loads and confirms each change")
+	}
+	isNetworkMap := *c.Format == "haproxy-ip-map"
+	return &render.LiveMap{Address: c.HaproxySocket, Name: c.HaproxyMap, IsNetworkMap: isNetworkMap}, nil
 }
 
 func isHTTPURL(text string) bool {

@@ -45,6 +45,8 @@ type storedRenderer struct {
 	ID      string   `json:"file_id,omitempty"`
 	Owner   string   `json:"owner,omitempty"`
 	TwinIDs []string `json:"twin_ids,omitempty"`
+	// EphemeralMs starts again at each load, because the file does not say when the last report arrived.
+	EphemeralMs int64 `json:"ephemeral_ms,omitzero"`
 	// IsPredecessor and IsSuccessor mark the two sides of a succession that awaits successionSilence.
 	IsPredecessor bool `json:"is_predecessor,omitzero"`
 	IsSuccessor   bool `json:"is_successor,omitzero"`
@@ -116,7 +118,7 @@ func (t *rendererTable) addStoredLocked(renderers []storedRenderer) {
 	var added []*rendererRecord
 	beforeLoad := t.loadedAt.Add(-time.Nanosecond)
 	for _, stored := range renderers {
-		stored.FileID = stored.ID
+		stored.FileID, stored.Ephemeral = stored.ID, time.Duration(stored.EphemeralMs)*time.Millisecond
 		record := &rendererRecord{
 			RendererReport: stored.RendererReport, owner: stored.Owner, twinIDs: stored.TwinIDs,
 			receivedAt: t.loadedAt, failingSince: t.loadedAt,
@@ -202,6 +204,7 @@ func (t *rendererTable) saveLocked() error {
 	for position, record := range t.records {
 		stored := storedRenderer{
 			RendererReport: record.RendererReport, ID: record.FileID, Owner: record.owner, TwinIDs: record.twinIDs,
+			EphemeralMs:   record.Ephemeral.Milliseconds(),
 			IsPredecessor: t.hasSuccessorLocked(position),
 			IsSuccessor:   slices.ContainsFunc(t.records[:position], record.canSucceed),
 		}

@@ -53,8 +53,8 @@ func (s *Service) RemoveRenderer(caller *Caller, output, fileID string) error {
 	return s.renderers.removeRenderer(caller, output, fileID, time.Now())
 }
 
-// rendererTable holds the last report of each registered renderer. No time limit and no restart ends a
-// registration, because the proxy keeps running the last file. It is safe for concurrent use.
+// rendererTable holds the last report of each registered renderer. No restart ends a registration, and no
+// time limit but its own Ephemeral, because the proxy keeps running the last file. It is safe for concurrent use.
 type rendererTable struct {
 	mutex sync.Mutex
 	// records is in the order of registration.
@@ -114,6 +114,7 @@ func (t *rendererTable) recordReport(caller *Caller, report apitypes.RendererRep
 	}
 	t.mutex.Lock()
 	defer t.mutex.Unlock()
+	t.removeVanishedLocked(now)
 	position := slices.IndexFunc(t.records, func(r *rendererRecord) bool {
 		return r.isSameFile(record) || r.Once && r.isSameJob(record)
 	})
@@ -146,7 +147,7 @@ func (t *rendererTable) replaceLocked(position int, record *rendererRecord) {
 	}
 	t.isUnsaved = t.isUnsaved || record.Once != previous.Once || record.owner != previous.owner ||
 		record.FileID != previous.FileID || !slices.Equal(record.Prefix, previous.Prefix) ||
-		t.hasSuccessorLocked(position)
+		record.Ephemeral != previous.Ephemeral || t.hasSuccessorLocked(position)
 	t.records[position] = record
 }
 
@@ -159,6 +160,13 @@ func (t *rendererTable) deleteLocked(isDeleted func(*rendererRecord) bool) {
 	count := len(t.records)
 	t.records = slices.DeleteFunc(t.records, isDeleted)
 	t.isUnsaved = t.isUnsaved || len(t.records) < count
+}
+
+// removeVanishedLocked ends the registrations whose Ephemeral has passed without a report.
+func (t *rendererTable) removeVanishedLocked(now time.Time) (isChanged bool) {
+	count := len(t.records)
+	t.deleteLocked(func(r *rendererRecord) bool { return r.Ephemeral != 0 && now.Sub(r.receivedAt) > r.Ephemeral })
+	return len(t.records) < count
 }
 
 // removePredecessorsLocked lets each new renderer of output succeed one that had stopped before it
@@ -264,6 +272,9 @@ func (t *rendererTable) listSecretExpiries() (expiries []time.Time) {
 func (t *rendererTable) listRenderers(now time.Time) (renderers []apitypes.Renderer) {
 	t.mutex.Lock()
 	defer t.mutex.Unlock()
+	if t.removeVanishedLocked(now) {
+		_ = t.saveLocked() // After a failure, a restart waits for that renderer's Ephemeral once more.
+	}
 	for _, record := range t.records {
 		renderer := apitypes.Renderer{
 			Output: record.Output, Prefix: record.Prefix, Index: record.Index, Failure: record.Failure,

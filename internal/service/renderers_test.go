@@ -300,3 +300,22 @@ func TestOnlyANewDataDirectoryAwaitsTheCopiesOfItsRenderers(t *testing.T) {
 		}
 	}
 }
+
+func TestEphemeralRendererEndsAfterItsSilence(t *testing.T) {
+	path, start := filepath.Join(t.TempDir(), "renderers.json"), time.Now()
+	restartNode := func() *rendererTable {
+		table := &rendererTable{}
+		testutil.RequireNoError(t, table.loadFile(path, start))
+		return table
+	}
+	table := restartNode()
+	for output, ephemeral := range map[string]time.Duration{"host:/a": time.Minute, "host:/b": 0} {
+		report := apitypes.RendererReport{Output: output, Prefix: []byte("a/"), Ephemeral: ephemeral}
+		testutil.RequireNoError(t, table.recordReport(LocalReader, report, start))
+	}
+	requireRenderers(t, table, start.Add(time.Minute), "host:/a a/ silent", "host:/b a/ silent")
+	table = restartNode()
+	requireRenderers(t, table, start.Add(time.Minute), "host:/a a/ silent", "host:/b a/ silent")
+	requireRenderers(t, table, start.Add(time.Minute+time.Second), "host:/b a/ silent")
+	requireRenderers(t, restartNode(), start, "host:/b a/ silent")
+}

@@ -93,6 +93,12 @@ func (p *Process) Terminate() Result {
 	return p.Wait()
 }
 
+// Kill sends SIGKILL and waits for the exit.
+func (p *Process) Kill() Result {
+	_ = p.command.Process.Kill() // It fails only after the exit.
+	return p.Wait()
+}
+
 // Interrupt sends SIGINT, as Ctrl-C does, and waits for the exit.
 func (p *Process) Interrupt() Result {
 	_ = p.command.Process.Signal(syscall.SIGINT) // It fails only after the exit.

@@ -104,6 +104,15 @@ func serveSetMaintenance(x *exchange, maintenance apitypes.Maintenance) error {
 func serveRendererReport(x *exchange, report apitypes.RendererReport) error {
 	report.FileID = x.request.Header.Get(apitypes.HeaderFileID)
 	report.IsProbed = x.request.Header.Get(apitypes.HeaderProbed) == "true"
+	if text := x.request.Header.Get(apitypes.HeaderEphemeral); text != "" {
+		var err error
+		if report.Ephemeral, err = time.ParseDuration(text); err == nil {
+			err = apitypes.ValidateRendererEphemeral(report.Ephemeral)
+		}
+		if err != nil {
+			return errcode.New(errcode.InvalidRequest, "header %s: %v", apitypes.HeaderEphemeral, err)
+		}
+	}
 	return x.sendResult(healthy, x.service.RecordRenderer(x.caller, report))
 }
 

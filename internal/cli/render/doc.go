@@ -6,6 +6,8 @@
 // then asks the proxy for the fingerprint in that content. A reporter sends each
 // outcome to the site's node, for its status and for `apply --wait`.
 //
+// A LiveMap sends each change to a running HAProxy first, and the file follows later.
+//
 // Invariants:
 //   - Each version of the file holds the whole prefix at one index.
 //   - The program that loads the file answers as Epilog's own lookup does. If a

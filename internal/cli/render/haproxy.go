@@ -77,10 +77,7 @@ func FormatHAProxyIPMap(output *Output, snapshot *Snapshot) error {
 		if err := checkHAProxyValue(item.Value, maxNetworkTextSize); err != nil {
 			item.Value = output.unrenderable.replaceValue(snapshot.Prefix+item.Key, err)
 		}
-		if network.Addr().Is4() {
-			item.Key = netip.PrefixFrom(netip.AddrFrom16(network.Addr().As16()),
-				ipv4MappedRange.Bits()+network.Bits()).String()
-		}
+		item.Key = formatHAProxyNetwork(network, item.Key)
 		if network.Contains(ipv4MappedRange.Addr()) {
 			enclosingItemsByBits[network.Bits()] = item
 		} else {
@@ -101,6 +98,14 @@ func FormatHAProxyIPMap(output *Output, snapshot *Snapshot) error {
 		writeHAProxyFingerprint(output, snapshot, computeDigest(snapshot, "haproxy-ip-map").buildAddressFingerprint())
 	}
 	return nil
+}
+
+// formatHAProxyNetwork returns the key in the file of network, which is stored as key.
+func formatHAProxyNetwork(network netip.Prefix, key string) string {
+	if !network.Addr().Is4() {
+		return key
+	}
+	return netip.PrefixFrom(netip.AddrFrom16(network.Addr().As16()), ipv4MappedRange.Bits()+network.Bits()).String()
 }
 
 // writeHAProxyFingerprint gives entry a value of the type that the stored values have. With a converter such

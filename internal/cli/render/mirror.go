@@ -34,6 +34,9 @@ type mirror struct {
 	values btree.Map[string, string]
 	// hasHeldKeys is set once any state of the mirror has had a key.
 	hasHeldKeys bool
+	// queue, if set, receives the changes of each transaction. changes collects those of the current one.
+	queue   *deltaQueue
+	changes []keyChange
 }
 
 // scanPrefix returns a mirror of the state that options select.
@@ -97,6 +100,10 @@ func (m *mirror) applyEvent(event *client.Event) error {
 			syncutil.Notify(m.changed)
 		}
 	}
+	if m.queue != nil {
+		m.queue.addTransaction(event.Author, m.changes, m.hasKey)
+		m.changes = nil
+	}
 	m.hasProgressed.Store(true)
 	m.index = max(m.index, event.Index)
 	m.hasHeldKeys = m.hasHeldKeys || m.values.Len() > 0
@@ -113,10 +120,10 @@ func (m *mirror) applyOp(op *client.Op) (isChanged bool) {
 		}
 		m.values.Delete(item.Key) // Set would keep the old key, and with it the old value's memory.
 		m.values.Set(item.Key, item.Value)
+		m.recordChange(keyChange{key: item.Key, oldValue: previous, newValue: item.Value, existed: found, exists: true})
 		return true
 	case client.OpDelete:
-		_, found := m.values.Delete(strings.TrimPrefix(op.Key, m.prefix))
-		return found
+		return m.deleteKey(strings.TrimPrefix(op.Key, m.prefix))
 	case client.OpDeletePrefix:
 		return m.deleteRange(op.Key, string(kv.PrefixRange([]byte(op.Key)).End))
 	default:
@@ -138,9 +145,57 @@ func (m *mirror) deleteRange(start, end string) (isChanged bool) {
 		return true
 	})
 	for _, key := range keys {
-		m.values.Delete(key)
+		m.deleteKey(key)
 	}
 	return len(keys) > 0
+}
+
+func (m *mirror) deleteKey(key string) (isChanged bool) {
+	previous, found := m.values.Delete(key)
+	if found {
+		m.recordChange(keyChange{key: key, oldValue: previous, existed: true})
+	}
+	return found
+}
+
+// recordChange stops at more changes than a queue takes, since the rest cannot alter that outcome.
+func (m *mirror) recordChange(change keyChange) {
+	if m.queue != nil && len(m.changes) <= maxDeltaCount {
+		m.changes = append(m.changes, change)
+	}
+}
+
+func (m *mirror) hasKey(key string) bool {
+	_, found := m.values.Get(key)
+	return found
+}
+
+// takeState returns the current state as a mirror of its own, and empties the queue that leads to it. The two share
+// their tree until one changes, so this takes constant time.
+func (m *mirror) takeState() (*mirror, deltaQueue) {
+	m.mutex.Lock()
+	defer m.mutex.Unlock()
+	state := &mirror{
+		prefix: m.prefix, clusterID: m.clusterID, index: m.index, changedIndex: m.changedIndex,
+		values: *m.values.Copy(), hasHeldKeys: m.hasHeldKeys,
+	}
+	state.hasProgressed.Store(m.hasProgressed.Swap(false))
+	queue := *m.queue
+	m.queue.deltas, m.queue.needsReplacement = nil, false
+	return state, queue
+}
+
+// adoptState makes m equal to state, a result of takeState that is not used afterwards.
+func (m *mirror) adoptState(state *mirror) {
+	m.mutex.Lock()
+	defer m.mutex.Unlock()
+	if m.index == 0 || state.changedIndex > m.changedIndex {
+		syncutil.Notify(m.changed)
+	}
+	m.index, m.changedIndex, m.values, m.hasHeldKeys = state.index, state.changedIndex, state.values, state.hasHeldKeys
+	if state.hasProgressed.Load() {
+		m.hasProgressed.Store(true)
+	}
 }
 
 // extendIndex returns the highest index at which the prefix is known to be as at index.

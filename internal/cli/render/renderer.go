@@ -30,12 +30,16 @@ type Renderer struct {
 	Prefix        string
 	Format        Formatter
 	File          File
+	// LiveMap, if set, also receives each change. Format must be the one that it names.
+	LiveMap *LiveMap
 	// AllowEmpty renders a prefix that is not known to have had keys, which is
 	// otherwise an error: a mistyped prefix must not remove every route.
 	AllowEmpty bool
 	// MinInterval is the least time between two renderings. It bounds the rate
 	// of reloads under a stream of commits.
 	MinInterval time.Duration
+	// Ephemeral, unless it is 0, ends the file's registration once the reports have stopped for that long.
+	Ephemeral time.Duration
 	// IsTokenRotated says that the client's token can change, so that Run outlasts
 	// the refusal of a token that has worked before.
 	IsTokenRotated bool
@@ -59,6 +63,13 @@ func (r *Renderer) RenderOnce(ctx context.Context) error {
 	if err != nil {
 		r.reporter.recordReadFailure()
 		return err
+	}
+	if r.LiveMap != nil {
+		m = r.LiveMap.attachMirror(r, m)
+		if err := r.LiveMap.updateMap(ctx); err != nil {
+			r.reporter.recordInstallation(m, 0, stepError{apitypes.RenderProbe, err})
+			return fmt.Errorf("%s is unchanged: %s", r.File.Path, err.Error())
+		}
 	}
 	err = r.installMirror(ctx, m)
 	if errors.Is(err, errFileIsNewer) {
@@ -163,8 +174,13 @@ func (r *Renderer) loadMirror(ctx context.Context) (*mirror, error) {
 // followMirror installs m after each change, until the watch fails. Events are
 // applied meanwhile, so a slow command delays only the next rendering.
 func (r *Renderer) followMirror(ctx context.Context, m *mirror) error {
+	followPrefix := m.followPrefix
+	if r.LiveMap != nil {
+		m, followPrefix = r.LiveMap.attachMirror(r, m), r.LiveMap.followPrefix
+		defer r.flushMirror(ctx, m)
+	}
 	watchResult := make(chan error, 1)
-	go func() { watchResult <- m.followPrefix(ctx, r.Client) }()
+	go func() { watchResult <- followPrefix(ctx, r.Client) }()
 	var retry <-chan time.Time
 	reloadCheck := time.NewTicker(apitypes.RendererReportInterval)
 	defer reloadCheck.Stop()
@@ -183,13 +199,36 @@ func (r *Renderer) followMirror(ctx context.Context, m *mirror) error {
 			}
 			return err
 		}
-		nextStart := time.Now().Add(r.MinInterval)
+		start := time.Now()
 		retry = nil
 		if err := r.installMirror(ctx, m); err != nil && ctx.Err() == nil {
 			r.Logger.Error("render failed", "index", r.snapshot.Index, "error", err)
 			retry = time.After(installRetryInterval)
 		}
-		syncutil.Sleep(ctx, time.Until(nextStart))
+		select {
+		case <-time.After(r.computeInterval() - time.Since(start)):
+		case err := <-watchResult: // The next watch must not wait for the interval: a LiveMap needs it at once.
+			watchResult <- err
+		}
+	}
+}
+
+// computeInterval returns the least time between two renderings of the current size.
+func (r *Renderer) computeInterval() time.Duration {
+	if r.LiveMap == nil {
+		return r.MinInterval
+	}
+	return max(r.MinInterval, min(time.Duration(len(r.snapshot.Items))*fileIntervalPerKey, maxFileInterval))
+}
+
+// flushMirror writes the changes that only HAProxy has so far. The next scan is bounded by the file's index, so it
+// could otherwise take HAProxy back, as could a restart of HAProxy while no render runs.
+func (r *Renderer) flushMirror(ctx context.Context, m *mirror) {
+	if m.changedIndex <= r.snapshot.Index {
+		return
+	}
+	if err := r.installMirror(context.WithoutCancel(ctx), m); err != nil {
+		r.Logger.Error("render failed", "index", r.snapshot.Index, "error", err)
 	}
 }
 

@@ -50,9 +50,13 @@ type reporter struct {
 
 func newReporter(renderer *Renderer) *reporter {
 	host, _ := os.Hostname() // The path alone still identifies the file.
+	var qualifiers []string
+	if renderer.LiveMap != nil {
+		qualifiers = []string{renderer.LiveMap.Address}
+	}
 	return &reporter{
-		renderer: renderer, output: host + ":" + renderer.File.Path, proxyID: renderer.File.identifyProxy(),
-		changed: make(chan struct{}, 1),
+		renderer: renderer, output: host + ":" + renderer.File.Path,
+		proxyID: renderer.File.identifyProxy(qualifiers...), changed: make(chan struct{}, 1),
 	}
 }
 
@@ -111,13 +115,16 @@ func (r *reporter) buildReport() client.RendererReport {
 	defer r.mutex.Unlock()
 	report := client.RendererReport{
 		Output: r.output, Prefix: []byte(r.renderer.Prefix), Failure: r.installFailure,
-		IsProbed: r.renderer.File.ProbeURL != "",
+		IsProbed: r.renderer.File.ProbeURL != "", Ephemeral: r.renderer.Ephemeral,
 	}
 	if r.source != nil && !r.renderer.File.isRepairPending() {
 		report.Index = r.source.extendIndex(r.index)
 	}
 	if r.readFailure != "" && (r.source == nil || !r.source.hasProgressed.Load()) {
 		report.Failure = r.readFailure
+	}
+	if r.renderer.LiveMap != nil {
+		r.renderer.LiveMap.qualifyReport(&report)
 	}
 	return report
 }

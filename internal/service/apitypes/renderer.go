@@ -14,6 +14,20 @@ const HeaderFileID = "Epilog-File-Id"
 // HeaderProbed carries RendererReport.IsProbed, as "true". A node that does not know it ignores it.
 const HeaderProbed = "Epilog-Probed"
 
+// HeaderEphemeral carries RendererReport.Ephemeral, as in "1m0s". A node that does not know it keeps the registration.
+const HeaderEphemeral = "Epilog-Ephemeral"
+
+// minRendererEphemeral spans several reports, so that a late one does not let a wait pass without the file.
+const minRendererEphemeral = 3 * RendererReportInterval
+
+// ValidateRendererEphemeral checks a RendererReport.Ephemeral that is set.
+func ValidateRendererEphemeral(timeout time.Duration) error {
+	if timeout < minRendererEphemeral {
+		return fmt.Errorf("ephemeral is %s, expected at least %s", timeout, minRendererEphemeral)
+	}
+	return nil
+}
+
 // ProxySeparator starts the optional part of a file ID that tells apart the proxies which load one file.
 const ProxySeparator = "/"
 
@@ -64,6 +78,8 @@ type RendererReport struct {
 	Once bool `json:"once,omitzero"`
 	// IsProbed says that an Index without a Failure rests on the proxy's own answer, and not only on the file.
 	IsProbed bool `json:"-"`
+	// Ephemeral, unless it is 0, ends the registration once no report has arrived for that long.
+	Ephemeral time.Duration `json:"-"`
 }
 
 // Renderer is a node's record of the last RendererReport of one file.

@@ -1,0 +1,195 @@
+package runtimeapi
+
+import (
+	"errors"
+	"fmt"
+	"iter"
+	"regexp"
+	"strconv"
+	"strings"
+)
+
+// maxCommandSize is half of HAProxy's default tune.bufsize, which must hold a command with its payload. HAProxy
+// closes the connection at a larger one. Only an entry that is larger by itself is sent in a larger command.
+const maxCommandSize = 8 << 10
+
+// ErrNeedsReplacement reports a change that only ReplaceEntries can make, or can explain HAProxy's refusal of.
+var ErrNeedsReplacement = errors.New("no command on one entry makes this change")
+
+var (
+	mapPattern = regexp.MustCompile(
+		`(?m)^-?\d+ \((.*?)\) pattern loaded from file .*\. (curr_ver=\d+) next_ver=\d+ (entry_cnt=\d+)$`)
+	// treeLookupPattern matches the lookups that HAProxy answers from a tree, with the most specific entry.
+	treeLookupPattern = regexp.MustCompile(`^type=(str|beg|ip), case=sensitive,`)
+)
+
+// Entry is one line of a map file. Key is not empty, and has no space and no leading #. Value has no space at either
+// end. Neither has a control character: HAProxy has no escape for a newline.
+type Entry struct{ Key, Value string }
+
+// RefusedEntryError names an entry that a converter of the map cannot parse.
+type RefusedEntryError struct {
+	Entry Entry
+	cause error
+}
+
+func (e *RefusedEntryError) Error() string {
+	return fmt.Sprintf("add the key %.200q: %v", e.Entry.Key, e.cause)
+}
+
+func (e *RefusedEntryError) Unwrap() error { return e.cause }
+
+// Map is a map of one Session's process.
+type Map struct {
+	// Name is the path as HAProxy's configuration spells it.
+	Name string
+	// Revision differs from that of an earlier listing if the process is another, a version was committed, or the
+	// number of entries has changed. A new process always has version 0, so once the caller has committed a version,
+	// a restart shows even if the process ID repeats, as it does in a container.
+	Revision  string
+	ProcessID string
+	session   *Session
+}
+
+// ListMaps returns the maps that the process has loaded.
+func (s *Session) ListMaps() (maps []Map, err error) {
+	answer, err := s.sendCommand("show map")
+	if err != nil {
+		return nil, err
+	}
+	if !strings.HasPrefix(answer, "# id") {
+		return nil, fmt.Errorf("%w `show map`: %.300q; the socket needs `level admin`", ErrRefused, answer)
+	}
+	for _, match := range mapPattern.FindAllStringSubmatch(answer, -1) {
+		revision := s.processID + " " + match[2] + " " + match[3]
+		maps = append(maps, Map{Name: match[1], Revision: revision, ProcessID: s.processID, session: s})
+	}
+	return maps, nil
+}
+
+// buildCommand appends the map's name and arguments, as text, to verb.
+func (m Map) buildCommand(verb string, arguments ...string) string {
+	command := verb + " " + argumentEscaper.Replace(m.Name)
+	for _, argument := range arguments {
+		command += " " + argumentEscaper.Replace(argument)
+	}
+	return command
+}
+
+// describeLookups returns a line for each kind of lookup that the configuration makes in the map, with its result
+// for subject.
+func (m Map) describeLookups(subject string) (iter.Seq[string], error) {
+	answer, err := m.session.sendCommand(m.buildCommand("get map", subject))
+	return strings.SplitSeq(answer, "\n"), err
+}
+
+// HasOrderedLookups reports whether some lookup returns the first entry that matches, as map_end and map_sub do.
+// AddEntry makes its entry the last.
+func (m Map) HasOrderedLookups() (bool, error) {
+	lookups, err := m.describeLookups("-")
+	for lookup := range lookups {
+		if !treeLookupPattern.MatchString(lookup) {
+			return true, err
+		}
+	}
+	return false, err
+}
+
+// AddEntry adds an entry whose key the map lacks.
+func (m Map) AddEntry(entry Entry) error { return m.addEntries("add map", []Entry{entry}) }
+
+// addEntries uses a payload, in which nothing is syntax but the newline and the first space.
+// Unlike an argument, it can hold an empty value.
+func (m Map) addEntries(verb string, entries []Entry) error {
+	var command strings.Builder
+	command.WriteString(m.buildCommand(verb) + " <<\n")
+	for _, entry := range entries {
+		command.WriteString(entry.Key)
+		command.WriteByte(' ')
+		command.WriteString(entry.Value)
+		command.WriteByte('\n')
+	}
+	return m.session.sendChange(command.String())
+}
+
+// DeleteEntry deletes an entry that the map has. Before version 2.9, HAProxy visits every entry to find it.
+func (m Map) DeleteEntry(key string) error {
+	command := m.buildCommand("del map", key)
+	if len(command) > maxCommandSize {
+		return ErrNeedsReplacement
+	}
+	return m.session.sendChange(command)
+}
+
+// SetEntry changes the value of an entry that the map has, at the cost of DeleteEntry. subject must match that entry.
+func (m Map) SetEntry(entry Entry, subject string) error {
+	command := m.buildCommand("set map", entry.Key, entry.Value)
+	if entry.Value == "" || len(command) > maxCommandSize {
+		return ErrNeedsReplacement // An argument cannot be empty.
+	}
+	if err := m.session.sendChange(command); err != nil {
+		return err
+	}
+	// If a converter such as map_ip_int cannot parse the value, HAProxy 2.6 keeps the old one and reports no error.
+	lookups, err := m.describeLookups(subject)
+	if err != nil {
+		return err
+	}
+	for lookup := range lookups {
+		acceptsAnyValue := strings.HasSuffix(lookup, `, type="str"`) || strings.HasSuffix(lookup, ", value=none")
+		if !acceptsAnyValue && !strings.Contains(lookup, `key="`+entry.Key+`", value="`+entry.Value+`", type=`) {
+			return ErrNeedsReplacement
+		}
+	}
+	return nil
+}
+
+// ReplaceEntries makes entries the whole map, at once and in that order. After an error the map answers as before,
+// unless only the answer to the commit was lost.
+//
+// The entries of a version that failed take HAProxy's memory until the next commit. They are not cleared, because
+// `clear map` visits all current entries for each 100 that it deletes, while it blocks every lookup.
+func (m Map) ReplaceEntries(entries []Entry) error {
+	answer, err := m.session.sendCommand(m.buildCommand("prepare map"))
+	if err != nil {
+		return err
+	}
+	version := strings.TrimPrefix(answer, "New version created: ")
+	if _, err := strconv.ParseUint(version, 10, 32); err != nil {
+		return fmt.Errorf("%w `prepare map`: %.300q", ErrRefused, answer)
+	}
+	verb := "add map @" + version
+	for len(entries) > 0 {
+		batch := entries[:countBatchEntries(entries)]
+		if err := m.addEntries(verb, batch); errors.Is(err, ErrRefused) {
+			return m.findRefusedEntry(verb, batch, err)
+		} else if err != nil {
+			return err
+		}
+		entries = entries[len(batch):]
+	}
+	return m.session.sendChange(m.buildCommand("commit map @" + version))
+}
+
+// countBatchEntries returns how many of entries, and at least one, the next payload takes.
+func countBatchEntries(entries []Entry) int {
+	var size int
+	for count, entry := range entries {
+		if size += len(entry.Key) + len(entry.Value) + len(" \n"); size > maxCommandSize && count > 0 {
+			return count
+		}
+	}
+	return len(entries)
+}
+
+// findRefusedEntry repeats a refused batch entry by entry, because HAProxy's error does not name the line.
+func (m Map) findRefusedEntry(verb string, batch []Entry, batchErr error) error {
+	for i := range batch {
+		if err := m.addEntries(verb, batch[i:i+1]); errors.Is(err, ErrRefused) {
+			return &RefusedEntryError{batch[i], err}
+		} else if err != nil {
+			return err
+		}
+	}
+	return batchErr
+}
