@@ -29,6 +29,7 @@ import (
 	"github.com/hulvane/epilog/internal/service/apitypes"
 	"github.com/hulvane/epilog/internal/service/fleet"
 	"github.com/hulvane/epilog/internal/store"
+	"github.com/hulvane/epilog/internal/store/overlay"
 	"github.com/hulvane/epilog/internal/transport"
 	"github.com/hulvane/epilog/internal/transport/auth"
 )
@@ -172,8 +173,12 @@ func (n *Node) openService() error {
 		CopyDirectory: copyDirectory, Followers: &n.followers,
 	})
 	n.closers = append(n.closers, func() error { n.fleet.Close(); return nil })
+	var site overlay.Site
+	if n.config.Role != peer.Voter {
+		site = overlay.Site{Name: n.self.Name, IsNode: true}
+	}
 	return n.startService(service.Config{
-		Node: n, Leader: n.leader, Fleet: n.fleet, ClusterID: n.credentials.ClusterID(),
+		Node: n, Leader: n.leader, Fleet: n.fleet, ClusterID: n.credentials.ClusterID(), Site: site,
 	}, follower.SourceConfig{
 		Name: n.self.Name, GetAuthorities: n.credentials.GetAuthorities, RequestCheckpoint: n.requestCheckpoint,
 	})

@@ -34,6 +34,8 @@ type ReadOptions struct {
 	// be read; the smaller the range, the cheaper the state is to rebuild.
 	Index uint64
 	Keys  kv.Range
+	// Site selects whose state is read.
+	Site SiteOption
 	// AllowDiverged lets a diverged node answer, unless another option requires something of the state.
 	// Without MaxStaleness it also lifts the node's own maximum. Such a node may hold the only copy.
 	AllowDiverged bool
@@ -68,6 +70,18 @@ func (s *Service) EstimateStaleness() (estimate time.Duration, isKnown bool) {
 // OpenRead returns the state that options select. Unless it has to wait or
 // rebuild a past state, it neither locks nor allocates.
 func (s *Service) OpenRead(ctx context.Context, caller *Caller, options *ReadOptions) (Read, error) {
+	read, err := s.openBaseRead(ctx, caller, options)
+	if err != nil {
+		return Read{}, err
+	}
+	if err := s.selectSite(&read, options.Site); err != nil {
+		read.Release()
+		return Read{}, err
+	}
+	return read, nil
+}
+
+func (s *Service) openBaseRead(ctx context.Context, caller *Caller, options *ReadOptions) (Read, error) {
 	if err := s.node.CheckReady(); err != nil {
 		isUnconditional := !options.Linearizable && options.MinIndex|options.Index == 0 && options.MaxStaleness == 0
 		if options.AllowDiverged && isUnconditional && errors.Is(err, ErrDiverged) {
@@ -107,7 +121,7 @@ func (s *Service) OpenRead(ctx context.Context, caller *Caller, options *ReadOpt
 
 // CheckRead waits and fails as OpenRead does, for a caller that needs no Read.
 func (s *Service) CheckRead(ctx context.Context, caller *Caller, options *ReadOptions) error {
-	read, err := s.OpenRead(ctx, caller, options)
+	read, err := s.openBaseRead(ctx, caller, options)
 	if err != nil {
 		return err
 	}

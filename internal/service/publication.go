@@ -51,7 +51,7 @@ func isPastStateNeeded(err error) bool {
 // That result stands even if this node cannot read them.
 func (s *Service) rebuildOutcome(ctx context.Context, caller *Caller, prefix []byte, result txn.Result) *txn.Outcome {
 	outcome := &txn.Outcome{}
-	read, err := s.OpenRead(ctx, caller, &ReadOptions{MinIndex: result.Index})
+	read, err := s.OpenRead(ctx, caller, &ReadOptions{MinIndex: result.Index, Site: Base})
 	if err != nil {
 		return outcome
 	}
@@ -72,7 +72,7 @@ func (s *Service) fetchPastState(
 	ctx context.Context, caller *Caller, rollback *txn.Publication, omitsStoredKeys bool,
 	reservation *budget.Reservation,
 ) (*txn.PastState, error) {
-	current, err := s.OpenRead(ctx, caller, &ReadOptions{Linearizable: true})
+	current, err := s.OpenRead(ctx, caller, &ReadOptions{Linearizable: true, Site: Base})
 	if err != nil {
 		return nil, err
 	}
@@ -125,7 +125,7 @@ func (s *Service) scanPastItems(
 	if err := current.checkVersions(keys); err != nil {
 		return err
 	}
-	read, err := s.OpenRead(ctx, current.caller, &ReadOptions{Index: index, Keys: keys})
+	read, err := s.OpenRead(ctx, current.caller, &ReadOptions{Index: index, Keys: keys, Site: Base})
 	if err == nil {
 		defer read.Release()
 		read.useMeter(current.meter)

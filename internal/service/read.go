@@ -1,6 +1,7 @@
 package service
 
 import (
+	"bytes"
 	"cmp"
 	"iter"
 	"net/netip"
@@ -12,15 +13,19 @@ import (
 	"github.com/hulvane/epilog/internal/store/chunk"
 	"github.com/hulvane/epilog/internal/store/codec"
 	"github.com/hulvane/epilog/internal/store/match"
+	"github.com/hulvane/epilog/internal/store/overlay"
 )
 
-// Read is one immutable state, as one caller may see it. Its methods check the
+// Read is one immutable state, as one caller may see it: its user keys are those of one site. Its methods check the
 // node's scope, the caller's rights and the state's integrity. The bytes that they return are valid
 // until Release, must not be modified, and must be read only inside Guard.
 type Read struct {
 	Freshness
 	view   *store.View
 	caller *Caller
+	// site is zero for the base. stack has the overlays that it sees, and is nil if no site sees any.
+	site  overlay.Site
+	stack *overlay.Stack
 	// meter is nil unless MeterMemory was called.
 	meter *memoryMeter
 }
@@ -67,6 +72,10 @@ func (r *Read) Get(key []byte) (value codec.Value, modIndex uint64, found bool, 
 	if err := r.CheckKey(key); err != nil {
 		return codec.Value{}, 0, false, err
 	}
+	if r.stack.Contains(key) {
+		result := r.getSiteState().Resolve(key)
+		return result.Record.Value, result.Record.ModIndex, result.Found, r.Err()
+	}
 	value, modIndex, found = r.view.Get(key)
 	return value, modIndex, found, r.Err()
 }
@@ -79,6 +88,12 @@ func (r *Read) GetBatch(lookups []store.Lookup) error {
 		}
 	}
 	r.view.GetBatch(lookups)
+	for i := 0; r.stack != nil && i < len(lookups); i++ {
+		if lookup := &lookups[i]; r.stack.Contains(lookup.Key) {
+			result := r.getSiteState().Resolve(lookup.Key)
+			lookup.Value, lookup.Found = result.Record.Value, result.Found
+		}
+	}
 	return r.Err()
 }
 
@@ -86,6 +101,12 @@ func (r *Read) GetBatch(lookups []store.Lookup) error {
 func (r *Read) GetItem(key []byte) (kv.Item, bool, error) {
 	if err := r.CheckKey(key); err != nil {
 		return kv.Item{}, false, err
+	}
+	if r.stack.Contains(key) {
+		for item := range r.view.DecodeUserRecords(r.getSiteState().Scan(kv.KeyRange(bytes.Clone(key)), false)) {
+			return item, true, r.Err()
+		}
+		return kv.Item{}, false, r.Err()
 	}
 	item, found := r.view.GetItem(kv.User, key)
 	return item, found, r.Err()
@@ -96,13 +117,27 @@ func (r *Read) GetRecord(key []byte) (chunk.Record, bool, error) {
 	if err := r.CheckKey(key); err != nil {
 		return chunk.Record{}, false, err
 	}
+	if r.stack.Contains(key) {
+		record, found := r.getSiteState().GetRecord(key)
+		return record, found, r.Err()
+	}
 	record, found := r.view.GetRecord(kv.User, key)
 	return record, found, r.Err()
 }
 
 // Scan calls visit for the items of keys, in ascending order, until it returns false.
 func (r *Read) Scan(keys kv.Range, visit func(kv.Item) bool) error {
-	return r.visitItems(keys, r.view.Scan(kv.User, keys), visit)
+	return r.visitItems(keys, r.view.DecodeUserRecords(r.scanSite(keys, false)), visit)
+}
+
+func (r *Read) scanSite(keys kv.Range, isReverse bool) iter.Seq[*chunk.Record] {
+	switch {
+	case r.stack.Overlaps(keys):
+		return r.getSiteState().Scan(keys, isReverse)
+	case isReverse:
+		return r.view.ScanRecordsReverse(kv.User, keys)
+	}
+	return r.view.ScanRecords(kv.User, keys)
 }
 
 // ScanRecords is Scan without decoding the values. visit must not retain the pointer.
@@ -110,8 +145,22 @@ func (r *Read) ScanRecords(keys kv.Range, visit func(*chunk.Record) bool) error 
 	if err := r.CheckRange(keys); err != nil {
 		return err
 	}
-	r.view.ScanRecords(kv.User, keys)(visit)
+	r.scanSite(keys, false)(visit)
 	return r.Err()
+}
+
+// HasKeys reports whether any of keys exists. Outside an overlay it does not allocate.
+func (r *Read) HasKeys(keys kv.Range) (bool, error) {
+	if err := r.CheckRange(keys); err != nil {
+		return false, err
+	} else if r.stack.Overlaps(keys) {
+		hasKeys := r.getSiteState().HasKeys(keys)
+		return hasKeys, r.Err()
+	}
+	for range r.view.ScanRecords(kv.User, keys) {
+		return true, r.Err()
+	}
+	return false, r.Err()
 }
 
 // ScanBorrowed is Scan for a visit that retains no value, so that all are decoded into one buffer.
@@ -129,7 +178,7 @@ func (r *Read) ScanBorrowed(keys kv.Range, admitValue func(codec.Value) error, v
 
 // ScanReverse is Scan in descending order.
 func (r *Read) ScanReverse(keys kv.Range, visit func(kv.Item) bool) error {
-	return r.visitItems(keys, r.view.ScanReverse(kv.User, keys), visit)
+	return r.visitItems(keys, r.view.DecodeUserRecords(r.scanSite(keys, true)), visit)
 }
 
 func (r *Read) visitItems(keys kv.Range, items iter.Seq[kv.Item], visit func(kv.Item) bool) error {
@@ -140,12 +189,19 @@ func (r *Read) visitItems(keys kv.Range, items iter.Seq[kv.Item], visit func(kv.
 	return r.Err()
 }
 
+func (r *Read) getMatchState(prefix []byte) match.State {
+	if r.stack.OverlapsPrefix(prefix) {
+		return store.SiteMatcher{View: r.view, Stack: r.stack}
+	}
+	return r.view
+}
+
 // MatchPrefix is match.LongestPrefix.
 func (r *Read) MatchPrefix(prefix, subject []byte) (match.Route, bool, error) {
 	if err := r.checkPrefix(prefix); err != nil {
 		return match.Route{}, false, err
 	}
-	route, found := match.LongestPrefix(r.view, prefix, subject)
+	route, found := match.LongestPrefix(r.getMatchState(prefix), prefix, subject)
 	return route, found, r.Err()
 }
 
@@ -154,7 +210,7 @@ func (r *Read) MatchCIDR(prefix []byte, address netip.Addr) (match.Network, bool
 	if err := r.checkPrefix(prefix); err != nil {
 		return match.Network{}, false, err
 	}
-	network, found := match.CIDR(r.view, prefix, address)
+	network, found := match.CIDR(r.getMatchState(prefix), prefix, address)
 	return network, found, r.Err()
 }
 

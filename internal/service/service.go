@@ -18,6 +18,7 @@ import (
 	"github.com/hulvane/epilog/internal/service/budget"
 	"github.com/hulvane/epilog/internal/service/registry"
 	"github.com/hulvane/epilog/internal/store"
+	"github.com/hulvane/epilog/internal/store/overlay"
 )
 
 // Node is the local node. Reads call every method but Status and MeasureLag, so none of those
@@ -60,6 +61,8 @@ type Config struct {
 	Followers *registry.Table
 	// ClusterID is the same at every node of a cluster, also after a restore.
 	ClusterID string
+	// Site says whose state the node serves by default. It is zero on a voter.
+	Site overlay.Site
 	// MaxStaleness, if positive, applies to every read and to CheckReady.
 	MaxStaleness time.Duration
 	// AnonymousRead lists the prefixes that loopback clients may read without a
@@ -73,6 +76,7 @@ type Service struct {
 	Budget budget.Budget
 
 	clusterID    atomic.Value
+	site         atomic.Pointer[overlay.Site]
 	store        *store.Store
 	node         Node
 	leader       forward.Leader
@@ -109,6 +113,7 @@ func New(config Config) *Service {
 	}
 	s.renderers.followers = cmp.Or(config.Followers, &registry.Table{})
 	s.SetClusterID(config.ClusterID)
+	s.SetSite(config.Site)
 	s.draining, s.startDrain = context.WithCancel(context.Background())
 	return s
 }

@@ -21,7 +21,7 @@ type ScanFunc = versions.ScanFunc
 func (s *Service) FindVersion(
 	ctx context.Context, current *Read, keys kv.Range, index uint64, batchSize int,
 ) (ScanFunc, error) {
-	if err := current.checkVersions(keys); err != nil {
+	if err := cmp.Or(current.checkVersions(keys), current.checkNeverOverlaid(keys, index)); err != nil {
 		return nil, err
 	}
 	facts, factsErr := migration.LoadFacts(current.view, kv.FindCommonPrefix(keys.Start, keys.End))

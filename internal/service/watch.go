@@ -13,6 +13,7 @@ import (
 	"github.com/hulvane/epilog/internal/model/system"
 	"github.com/hulvane/epilog/internal/service/apitypes"
 	"github.com/hulvane/epilog/internal/store"
+	"github.com/hulvane/epilog/internal/store/overlay"
 	"github.com/hulvane/epilog/internal/store/watch"
 )
 
@@ -23,6 +24,8 @@ const maxWatchCount = 100_000
 type Watch struct {
 	// Start describes the node's state when the watch was opened.
 	Start Freshness
+	// SiteName is the site whose state is watched, or apitypes.BaseSite.
+	SiteName string
 	// Progress says that every change up to its Index has been returned, so a client
 	// resumes after it. Its Index never decreases and is at least FromIndex-1, even on a
 	// node that lags behind that. Its staleness is known while the watch keeps up with the node.
@@ -35,6 +38,9 @@ type Watch struct {
 	keys         kv.Range
 	history      uint64
 	maxStaleness time.Duration
+	// site is what siteOption selected when the watch was opened.
+	siteOption SiteOption
+	site       overlay.Site
 	// resumeIndex must have existed at openedAt. It is 0 without WatchOptions.RefusesFutureIndex.
 	resumeIndex uint64
 	openedAt    time.Time
@@ -60,6 +66,7 @@ func (s *Service) OpenWatch(
 		return nil, err
 	}
 	defer read.Release()
+	options.Site = read.site
 	options.FromIndex = cmp.Or(options.FromIndex, read.Index+1)
 	// The first index of a history changes no key, and no client can have read the index before it.
 	if restores, err := s.listRestores(read.view); err != nil {
@@ -72,9 +79,9 @@ func (s *Service) OpenWatch(
 		return nil, err
 	}
 	opened := &Watch{
-		Start: read.Freshness, Progress: Freshness{Index: options.FromIndex - 1},
+		Start: read.Freshness, SiteName: read.GetSiteName(), Progress: Freshness{Index: options.FromIndex - 1},
 		service: s, caller: caller, keys: options.Range, history: read.view.Position().History,
-		maxStaleness: readOptions.MaxStaleness,
+		maxStaleness: readOptions.MaxStaleness, siteOption: SiteOption{Name: readOptions.Site.Name}, site: read.site,
 	}
 	if options.RefusesFutureIndex {
 		opened.resumeIndex, opened.openedAt = options.FromIndex-1, time.Now()
@@ -116,7 +123,7 @@ func (w *Watch) Next(ctx context.Context) ([]watch.Event, error) {
 		return nil, errDraining
 	}
 	age := time.Since(w.openedAt)
-	read, err := w.service.OpenRead(ctx, w.caller, &ReadOptions{MaxStaleness: w.maxStaleness})
+	read, err := w.service.OpenRead(ctx, w.caller, &ReadOptions{MaxStaleness: w.maxStaleness, Site: w.siteOption})
 	if err != nil {
 		return nil, err
 	}
@@ -126,6 +133,9 @@ func (w *Watch) Next(ctx context.Context) ([]watch.Event, error) {
 	}
 	if read.view.Position().History != w.history {
 		return nil, errcode.New(errcode.HistoryMismatch, "the cluster was restored from a backup during the watch")
+	}
+	if read.site != w.site && w.watcher != nil { // No commit describes that change, so the client has to read again.
+		return nil, errcode.New(errcode.Compacted, "the follower has moved to another site during the watch")
 	}
 	// A node that merely lags has a staleness above the watch's age. One with a lower staleness holds every
 	// index that a client can have seen in this cluster before it opened the watch.

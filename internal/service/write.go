@@ -51,11 +51,11 @@ func RequireUnchanged(space kv.Space, keys kv.Range, index, keyCount uint64) []t
 	}
 }
 
-// CountKeys returns the number of user keys in keys at index.
+// CountKeys returns the number of keys of the base in keys at index.
 func (s *Service) CountKeys(
 	ctx context.Context, caller *Caller, keys kv.Range, index uint64,
 ) (keyCount uint64, err error) {
-	read, err := s.OpenRead(ctx, caller, &ReadOptions{Index: index, Keys: keys})
+	read, err := s.OpenRead(ctx, caller, &ReadOptions{Index: index, Keys: keys, Site: Base})
 	if err != nil {
 		return 0, err
 	}

@@ -8,6 +8,7 @@ import (
 	"github.com/hulvane/epilog/internal/model/block"
 	"github.com/hulvane/epilog/internal/model/kv"
 	"github.com/hulvane/epilog/internal/store/delta"
+	"github.com/hulvane/epilog/internal/store/overlay"
 )
 
 // defaultValueMemoryLimit holds two checkpoint periods of the reference changes, or the largest
@@ -117,6 +118,9 @@ func (g *generation) applyOps(stored delta.StoredValue) {
 }
 
 func (g *generation) applyOp(op *indexedOp, value delta.StoredValue) {
+	if op.Kind == commitStaging || overlay.ChangesCatalog(&op.Op) { // Any operation may have been staged.
+		g.overlays = &overlay.Cache{FirstIndex: op.index}
+	}
 	switch {
 	case op.Kind == commitStaging:
 		g.commitStaging(parseStagingID(op.Key), op.index)

@@ -28,8 +28,8 @@ type base struct {
 
 	size, userKeyCount int64
 	userIndex          rangeIndex
-	// userShapes is set by openChunks.
-	userShapes keyshape.Set
+	// openChunks sets these. entryShapes covers the user keys of the overlays' entries.
+	userShapes, entryShapes keyshape.Set
 }
 
 // chunkFile is a chunk and, once opened, its mapping.
@@ -158,5 +158,6 @@ func (b *base) openChunks(directory string, opened map[block.Hash]*chunkFile, st
 			b.userShapes.Merge(file.reader.Shapes())
 		}
 	}
+	b.collectEntryShapes()
 	return nil
 }

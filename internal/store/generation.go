@@ -11,6 +11,7 @@ import (
 	"github.com/hulvane/epilog/internal/model/kv"
 	"github.com/hulvane/epilog/internal/store/blocklog"
 	"github.com/hulvane/epilog/internal/store/delta"
+	"github.com/hulvane/epilog/internal/store/overlay"
 	"github.com/hulvane/epilog/internal/store/watch"
 )
 
@@ -72,6 +73,8 @@ type generation struct {
 	values      delta.Heap
 	// isTableChanged is set from a change of the compression table until the next mark.
 	isTableChanged bool
+	// overlays belongs to the views since the last change of an overlay's record or of the roster.
+	overlays *overlay.Cache
 	// marks holds the checkpoints that are not written yet, oldest first.
 	marks []checkpointMark
 	// certificates holds the latest certificates in the log, oldest first.
@@ -194,7 +197,7 @@ func (g *generation) measureLayerMemory() (size int64) {
 
 func (g *generation) publishView() {
 	view := &View{
-		position: g.head, stamp: g.headStamp, base: g.base, health: g.readHealth,
+		position: g.head, stamp: g.headStamp, base: g.base, health: g.readHealth, overlays: g.overlays,
 		layers: make([]viewLayer, len(g.layers)), replaced: make(chan struct{}),
 	}
 	for i, layer := range g.layers {

@@ -22,6 +22,7 @@ import (
 	"github.com/hulvane/epilog/internal/store/delta"
 	"github.com/hulvane/epilog/internal/store/format1"
 	"github.com/hulvane/epilog/internal/store/mapped"
+	"github.com/hulvane/epilog/internal/store/overlay"
 	"github.com/hulvane/epilog/internal/store/watch"
 )
 
@@ -180,6 +181,7 @@ func (s *Store) newGeneration(
 	manifest := files.getNewestCheckpoint()
 	g := &generation{
 		catalog: files, base: newBase(manifest), head: manifest.Position, headStamp: manifest.Stamp, requests: requests,
+		overlays:     &overlay.Cache{FirstIndex: manifest.Position.Index},
 		certificates: files.earlierCertificates, markApplied: s.markApplied,
 		stagings: map[uint64]*staging{},
 		values: delta.Heap{

@@ -29,7 +29,7 @@ func (v *View) ScanWithBudget(space kv.Space, keys kv.Range, budget *kv.Budget) 
 
 // ScanReverse yields the items of keys in descending key order.
 func (v *View) ScanReverse(space kv.Space, keys kv.Range) iter.Seq[kv.Item] {
-	return v.decodeRecords(space, scanner{view: v, space: space, reverse: true}.scan(keys))
+	return v.decodeRecords(space, v.ScanRecordsReverse(space, keys))
 }
 
 // ScanExpiring yields the user items that have an expiry, in key order.

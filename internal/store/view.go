@@ -15,6 +15,7 @@ import (
 	"github.com/hulvane/epilog/internal/store/delta"
 	"github.com/hulvane/epilog/internal/store/keyshape"
 	"github.com/hulvane/epilog/internal/store/mapped"
+	"github.com/hulvane/epilog/internal/store/overlay"
 )
 
 // View is the immutable state at one position. It is safe for concurrent use.
@@ -29,6 +30,8 @@ type View struct {
 	health   *health
 	position block.Position
 	stamp    block.Stamp
+	// overlays is shared with the other views that have the same overlays and labels.
+	overlays *overlay.Cache
 	// replaced is closed when the next view is published. It is nil in a past view.
 	replaced chan struct{}
 	// admitCopy is set by WithCopyAdmission.
@@ -247,7 +250,10 @@ func (v *View) rewind(index uint64) *View {
 	}
 	past := &View{
 		layers: make([]viewLayer, len(v.layers)), base: v.base, health: v.health,
-		position: block.Position{History: v.position.History, Index: index},
+		position: block.Position{History: v.position.History, Index: index}, overlays: v.overlays,
+	}
+	if index < v.overlays.FirstIndex {
+		past.overlays = &overlay.Cache{FirstIndex: index}
 	}
 	for i, layer := range v.layers {
 		past.layers[i] = viewLayer{layer.Rewind(index), layer.firstSequence}

@@ -9,6 +9,7 @@ import (
 	"github.com/hulvane/epilog/internal/model/block"
 	"github.com/hulvane/epilog/internal/model/kv"
 	"github.com/hulvane/epilog/internal/store/blocklog"
+	"github.com/hulvane/epilog/internal/store/overlay"
 	"github.com/hulvane/epilog/internal/store/watch"
 )
 
@@ -42,6 +43,10 @@ func (w watchedStore) AcquireState(ctx context.Context, index uint64, keys kv.Ra
 	return view, nil
 }
 
+func (w watchedStore) TrackState(ctx context.Context, state watch.State) (release func()) {
+	return w.store.trackEventStream(ctx, state.(*View))
+}
+
 func (w watchedStore) OpenStagedOps(
 	position block.Position, transaction *block.Transaction, keys kv.Range,
 ) watch.StagedOps {
@@ -62,6 +67,8 @@ func (w watchedLog) GetHead() (block.Position, <-chan struct{}) {
 func (w watchedLog) FindIndex(index uint64) (uint64, error) { return w.g.log.FindIndex(index) }
 
 func (w watchedLog) LoadBlock(sequence uint64) (*watch.Block, error) { return w.g.loadBlock(sequence) }
+
+func (w watchedLog) LoadOverlays() (*overlay.Catalog, error) { return w.g.view.Load().LoadOverlays() }
 
 func (w watchedLog) Closed() <-chan struct{} { return w.g.closed }
 

@@ -12,6 +12,7 @@ import (
 	"github.com/hulvane/epilog/internal/model/kv"
 	"github.com/hulvane/epilog/internal/service"
 	"github.com/hulvane/epilog/internal/service/budget"
+	"github.com/hulvane/epilog/internal/store/overlay"
 	"github.com/hulvane/epilog/internal/store/watch"
 )
 
@@ -47,6 +48,8 @@ type revisionCache struct {
 type revisionID struct {
 	index  uint64
 	format eventFormat
+	// site is zero unless an overlay has a part in the events.
+	site overlay.Site
 }
 
 func newRevisionCache() *revisionCache {
@@ -92,7 +95,7 @@ func (c *revisionCache) acquireRevision(
 	ctx context.Context, event *watch.Event, keys kv.Range, format eventFormat, share *budget.Share,
 ) (*encodedRevision, error) {
 	for ctx.Err() == nil {
-		id := revisionID{event.Index, format}
+		id := revisionID{event.Index, format, event.GetSite()}
 		revision, isNew := c.referenceRevision(id, share, keys, nil)
 		if revision == nil {
 			span, err := event.FindSpan(ctx)

@@ -126,7 +126,7 @@ func (c *call) commitTxn(request *pb.TxnRequest, summary *txnSummary) (txn.Resul
 // planTxn evaluates request on the newest state. It returns the resulting writes,
 // on the condition that the keys that determined them have not changed.
 func (c *call) planTxn(request *pb.TxnRequest) (*txn.Request, error) {
-	read, err := c.service.OpenRead(c.ctx, c.caller, &service.ReadOptions{Linearizable: true})
+	read, err := c.service.OpenRead(c.ctx, c.caller, &service.ReadOptions{Linearizable: true, Site: service.Base})
 	if err != nil {
 		return nil, err
 	}
@@ -170,7 +170,7 @@ func (c *call) commitRequest(request *txn.Request) (txn.Result, error) {
 // describeCommit returns the response of a committed request. It waits for the
 // local apply, as etcd does, so that a serializable read here then sees the write.
 func (c *call) describeCommit(request *pb.TxnRequest, summary *txnSummary, result txn.Result) (*pb.TxnResponse, error) {
-	options := service.ReadOptions{MinIndex: result.Index}
+	options := service.ReadOptions{MinIndex: result.Index, Site: service.Base}
 	branch := selectBranch(request, !result.ConditionFailed)
 	readsState := func(op *pb.RequestOp) bool { return op.GetRequestPut() == nil || op.GetRequestPut().PrevKv }
 	if !summary.needsPlanning && !slices.ContainsFunc(branch, readsState) {

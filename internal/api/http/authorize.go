@@ -39,12 +39,15 @@ func serveAuthorize(x *exchange) error {
 	if x.query.Has("allow") {
 		allowPrefix = x.query.getListPrefix("allow")
 	}
-	options := x.query.getReadOptions()
+	options := x.getSiteOptions()
 	read, err := x.openRead(&options)
 	if err != nil {
 		return err
 	}
 	defer read.Release()
+	if x.describeSite(&read, kv.PrefixRange(denyPrefix)); allowPrefix != nil {
+		x.describeSite(&read, kv.PrefixRange(allowPrefix))
+	}
 	isAllowed, err := read.AuthorizeAddress(denyPrefix, allowPrefix, address)
 	if err != nil {
 		return err

@@ -194,7 +194,7 @@ func TestRights(t *testing.T) {
 		"GET /v1/kv/b", "GET /v1/scan?prefix=a", "GET /v1/watch", "GET /v1/history",
 		`POST /v1/read {"keys":["a/1","b"]}`,
 		"GET /v1/match/prefix?subject=b", "GET /v1/match/cidr?prefix=a&address=10.0.0.1",
-		"GET /v1/scan?cursor=" + encodeCursor(1, 0, []byte("a/")),
+		"GET /v1/scan?cursor=" + encodeCursor(1, 0, []byte("a/"), ""),
 		"GET /v1/tokens", "PUT /v1/kv/a/1 x",
 	} {
 		f.expectResponse(reader, request, 403, "forbidden")
@@ -321,7 +321,7 @@ func FuzzRequest(f *testing.F) {
 				`{"ops":[{"op":"delete","key":"a"}]}`)
 		}
 	}
-	f.Add(uint8(5), "", "cursor="+encodeCursor(1, 1, []byte("ab")), "")
+	f.Add(uint8(5), "", "cursor="+encodeCursor(1, 1, []byte("ab"), ""), "")
 	f.Fuzz(func(t *testing.T, routeIndex uint8, wildcard, query, body string) {
 		ctx, cancel := context.WithTimeout(t.Context(), 20*time.Millisecond)
 		defer cancel()

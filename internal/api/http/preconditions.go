@@ -161,7 +161,7 @@ func (x *exchange) buildKeyConditions(key []byte) (conditions []txn.Condition, e
 // chooseListedIndex reduces several tags to one, since a transaction has no disjunction. The client
 // received each of them before this request, so a key that has none of them now will never have one.
 func (x *exchange) chooseListedIndex(key []byte, required *tagList) (uint64, error) {
-	options := service.ReadOptions{Linearizable: true, Timeout: x.query.getTimeout()}
+	options := service.ReadOptions{Linearizable: true, Timeout: x.query.getTimeout(), Site: service.Base}
 	read, err := x.service.OpenRead(x.request.Context(), x.caller, &options)
 	if err != nil {
 		return 0, err

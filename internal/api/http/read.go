@@ -50,15 +50,15 @@ func (x *exchange) openRead(options *service.ReadOptions) (service.Read, error) 
 
 // openRange is openRead with the query's options, for a read within keys.
 func (x *exchange) openRange(keys kv.Range) (service.Read, error) {
-	options := x.query.getReadOptions()
+	options := x.getSiteOptions()
 	options.Keys = keys
-	return x.openRead(&options)
+	return x.openKeys(&options)
 }
 
 // waitBeforeBody returns the query's options. Unless the request body is small, it first waits for
 // the state that they select, so that the wait holds none of the memory budget.
 func (x *exchange) waitBeforeBody() (service.ReadOptions, error) {
-	options, size := x.query.getReadOptions(), x.request.ContentLength
+	options, size := x.getSiteOptions(), x.request.ContentLength
 	if x.query.err != nil || size >= 0 && size <= budget.SmallSize {
 		return options, x.query.err
 	}
@@ -146,7 +146,7 @@ func serveRead(x *exchange) error {
 			Start: slices.MinFunc(keys, bytes.Compare), End: kv.KeyRange(slices.MaxFunc(keys, bytes.Compare)).End,
 		}
 	}
-	read, err := x.openRead(&options)
+	read, err := x.openKeys(&options)
 	if err != nil {
 		return err
 	}

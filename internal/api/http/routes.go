@@ -8,6 +8,7 @@ import (
 
 func buildRoutes() []route {
 	const read = "min_index timeout max_staleness consistency "
+	const readKeys = read + "site "
 	const selector = "site region role min_percent "
 	var routes []route
 	add := func(endpoint string, access Access, parameters string, serve func(*exchange) error) {
@@ -19,23 +20,24 @@ func buildRoutes() []route {
 	addChange := func(endpoint, parameters string, serve func(*exchange) error) {
 		add(endpoint, AccessAdmin, parameters+" message", passMessage(serve))
 	}
-	add("GET /v1/kv/*", AccessReader, read+"index", serveGet)
+	add("GET /v1/kv/*", AccessReader, readKeys+"index", serveGet)
+	add("GET /v1/explain/*", AccessReader, readKeys+"index", serveExplain)
 	add("PUT /v1/kv/*", AccessWriter, "timeout message ttl", servePut)
 	add("DELETE /v1/kv/*", AccessWriter, "timeout message", serveDelete)
 	add("POST /v1/txn", AccessWriter, "timeout", serveTxn)
-	add("POST /v1/read", AccessReader, read+"index", serveRead)
-	add("GET /v1/scan", AccessReader, read+"index prefix limit cursor versions", serveScan)
-	add("GET /v1/match/prefix", AccessReader, read+"index prefix subject", serveMatchPrefix)
-	add("GET /v1/match/cidr", AccessReader, read+"index prefix address", serveMatchCIDR)
-	add("GET /v1/authorize*", AccessReader, read+"deny allow address header", serveAuthorize)
+	add("POST /v1/read", AccessReader, readKeys+"index", serveRead)
+	add("GET /v1/scan", AccessReader, readKeys+"index prefix limit cursor versions", serveScan)
+	add("GET /v1/match/prefix", AccessReader, readKeys+"index prefix subject", serveMatchPrefix)
+	add("GET /v1/match/cidr", AccessReader, readKeys+"index prefix address", serveMatchCIDR)
+	add("GET /v1/authorize*", AccessReader, readKeys+"deny allow address header", serveAuthorize)
 	routes[len(routes)-1].isSubrequest = true
-	add("GET /v1/watch", AccessReader, read+"prefix from_index progress_only", serveWatch)
+	add("GET /v1/watch", AccessReader, readKeys+"prefix from_index progress_only", serveWatch)
 	add("GET /v1/ruleset", AccessReader, read+"prefix removed_since removed_start", serveRuleSet)
 	add("POST /v1/ruleset/check", AccessReader, read, serveRuleSetCheck)
 	add("GET /v1/ruleset/rollback", AccessReader, read+"prefix to prune changes", serveRollbackPreview)
 	add("GET /v1/audit", AccessAdmin, read+"since prefix author", serveAudit)
 	add("GET /v1/history", AccessReader, read+"index prefix limit key_limit count_deleted", serveHistory)
-	add("GET /v1/keys", AccessReader, read+"index prefix limit after before", serveKeys)
+	add("GET /v1/keys", AccessReader, readKeys+"index prefix limit after before", serveKeys)
 	add("GET /v1/caller", AccessReader, "", serveCaller)
 	add("GET /v1/backup", AccessAdmin, read, serveBackup)
 	add("POST "+service.FollowPathPrefix+"*", AccessFollower, service.FollowTimeoutParameter, serveFollower)

@@ -17,10 +17,13 @@ const (
 )
 
 // encodeCursor returns the cursor of the page that starts at key. A cursor holds
-// no server state, so any node can continue a scan.
-func encodeCursor(index uint64, prefixLength int, key []byte) string {
-	return base64.RawURLEncoding.EncodeToString(wire.AppendBytes(wire.AppendUvarints(nil, index, uint64(prefixLength)),
-		key))
+// no server state, so any node can continue a scan. Under an overlay that takes the name of the site.
+func encodeCursor(index uint64, prefixLength int, key []byte, siteName string) string {
+	cursor := wire.AppendBytes(wire.AppendUvarints(nil, index, uint64(prefixLength)), key)
+	if siteName != "" {
+		cursor = wire.AppendBytes(cursor, siteName)
+	}
+	return base64.RawURLEncoding.EncodeToString(cursor)
 }
 
 // scanRequest is the parameters of one page.
@@ -28,6 +31,8 @@ type scanRequest struct {
 	service.ReadOptions
 	prefix []byte
 	limit  int
+	// cursorSite is set if the rest of the scan depends on the site.
+	cursorSite string
 }
 
 // applyCursor narrows r to the rest of the scan that returned cursor.
@@ -35,6 +40,9 @@ func (r *scanRequest) applyCursor(cursor string) error {
 	decoded, err := base64.RawURLEncoding.DecodeString(cursor)
 	reader := wire.NewReader(decoded)
 	index, prefixLength, key := reader.Uvarint(), reader.Uvarint(), reader.Bytes()
+	if reader.Len() > 0 {
+		r.Site = service.SiteOption{Name: reader.Text()}
+	}
 	switch {
 	case err != nil || reader.Finish() != nil || index == 0 || len(key) > kv.MaxKeySize+1 ||
 		prefixLength > uint64(len(key)):
@@ -53,7 +61,8 @@ func (r *scanRequest) applyCursor(cursor string) error {
 
 func serveScan(x *exchange) error {
 	options := &scanRequest{
-		x.query.getReadOptions(), x.query.getPrefix(), x.query.getLimit(defaultScanLimit, maxScanLimit),
+		ReadOptions: x.getSiteOptions(), prefix: x.query.getPrefix(),
+		limit: x.query.getLimit(defaultScanLimit, maxScanLimit),
 	}
 	options.Keys = kv.PrefixRange(options.prefix)
 	useVersions := x.query.getBool("versions")
@@ -62,13 +71,16 @@ func serveScan(x *exchange) error {
 			return err
 		}
 	}
-	read, err := x.openRead(&options.ReadOptions)
+	read, err := x.openKeys(&options.ReadOptions)
 	if useVersions && errcode.Of(err) == errcode.Compacted {
 		return serveVersionScan(x, options)
 	} else if err != nil {
 		return err
 	}
 	defer read.Release()
+	if read.DependsOnSite(options.Keys) {
+		options.cursorSite = read.GetSiteName()
+	}
 	return x.sendPage(&read, func(page *pageWriter) error {
 		if page.hasOwners {
 			page.findHidden = read.MatchHiddenValues(options.prefix)
@@ -83,11 +95,12 @@ func serveScan(x *exchange) error {
 }
 
 func serveVersionScan(x *exchange, options *scanRequest) error {
-	current, err := x.openRead(&service.ReadOptions{MinIndex: options.Index})
+	current, err := x.openRead(&service.ReadOptions{MinIndex: options.Index, Site: options.Site})
 	if err != nil {
 		return err
 	}
 	defer current.Release()
+	x.describeSite(&current, options.Keys)
 	metered := current // A refusal of memory fails only this copy, so the page can still end.
 	metered.MeterMemory(x.reserveResponse)
 	scan, err := x.service.FindVersion(x.request.Context(), &metered, options.Keys, options.Index, options.limit+1)
@@ -106,14 +119,14 @@ func (p *pageWriter) fillFromScan(index uint64, options *scanRequest, scan servi
 	size := 0
 	err := scan(func(item kv.Item) bool {
 		if p.itemCount == options.limit || size >= maxPageSize {
-			p.cursor = encodeCursor(index, len(options.prefix), item.Key)
+			p.cursor = encodeCursor(index, len(options.prefix), item.Key, options.cursorSite)
 			return false
 		}
 		size, lastKey = size+len(item.Key)+len(item.Value), append(lastKey[:0], item.Key...)
 		return p.addItem(item)
 	})
 	if errcode.Of(err) == errcode.Overloaded && p.itemCount > 0 {
-		p.cursor, err = encodeCursor(index, len(options.prefix), kv.KeyRange(lastKey).End), nil
+		p.cursor, err = encodeCursor(index, len(options.prefix), kv.KeyRange(lastKey).End, options.cursorSite), nil
 	}
 	return err
 }

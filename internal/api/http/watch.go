@@ -21,7 +21,7 @@ const defaultHistoryLimit, maxHistoryLimit = 100, 1000
 var sendingWatchCount atomic.Int32
 
 func serveWatch(x *exchange) error {
-	ctx, readOptions := x.request.Context(), x.query.getReadOptions()
+	ctx, readOptions := x.request.Context(), x.getSiteOptions()
 	options := service.WatchOptions{
 		WatchOptions: store.WatchOptions{
 			Range: kv.PrefixRange(x.query.getPrefix()), FromIndex: x.query.getUint("from_index"),
@@ -37,6 +37,7 @@ func serveWatch(x *exchange) error {
 	}
 	defer source.Close()
 	x.setFreshness(source.Start)
+	x.writer.Header().Set(apitypes.HeaderSite, source.SiteName) // An overlay may start while the watch runs.
 	x.setContentType(typeLines)
 	if x.request.Method == http.MethodHead {
 		return nil

@@ -54,11 +54,7 @@ func (s *session) findCollection(name []byte, found bool, lookupErr error) (hasM
 	if storedType, err := s.getStoredType(name); storedType == "" {
 		return false, err
 	}
-	err = s.read.ScanRecords(kv.PrefixRange(appendCollectionPrefix(nil, name)), func(*chunk.Record) bool {
-		hasMembers = true
-		return false
-	})
-	return hasMembers, err
+	return s.read.HasKeys(kv.PrefixRange(appendCollectionPrefix(nil, name)))
 }
 
 // buildMemberKey returns a key that is valid until the next call.

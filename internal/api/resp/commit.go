@@ -214,7 +214,7 @@ func (s *session) completePlan(plan *writePlan, minIndex uint64) error {
 		s.writes.readErr = nil
 	}
 	read, err := s.server.service.OpenRead(s.server.ctx, s.caller,
-		&service.ReadOptions{MinIndex: minIndex, Timeout: s.writes.chooseReadTimeout()})
+		&service.ReadOptions{MinIndex: minIndex, Timeout: s.writes.chooseReadTimeout(), Site: service.Base})
 	if err == nil {
 		defer read.Release()
 		plan.read = &read
@@ -283,7 +283,8 @@ func (s *session) countChangedKeys(plan *writePlan, result txn.Result) error {
 		return plan.resolveCounts(func([]byte) (bool, error) { return result.Modified, nil })
 	}
 	s.waitForLocalApply()
-	before, err := s.server.service.OpenRead(s.server.ctx, s.caller, &service.ReadOptions{Index: result.Index - 1})
+	before, err := s.server.service.OpenRead(s.server.ctx, s.caller,
+		&service.ReadOptions{Index: result.Index - 1, Site: service.Base})
 	if err != nil {
 		return err
 	}

@@ -10,8 +10,8 @@ import (
 
 // An overlay's entry is an item of kv.System, so it is staged, checkpointed and backed up like any other.
 // Its key is overlayEntryPrefix, the OverlayID and the unchanged user key. So the entries of one overlay are
-// one range, in the order of the user keys. Its value is a tag, and for a put the user's value. Its
-// kv.Attributes are those that the user key has at a site that sees it.
+// one range, in the order of the user keys. Its value is empty for a tombstone, and for a put is
+// putTag and the user's value. Its kv.Attributes are those that the user key has at a site that sees it.
 
 const (
 	overlayEntryPrefix = "overlay-entry/"
@@ -19,7 +19,8 @@ const (
 	// OverlayEntryPrefixSize is the number of bytes that precede the user key in the key of an entry.
 	OverlayEntryPrefixSize = len(overlayEntryPrefix) + overlayIDSize
 
-	entryTombstone, entryPut byte = 0, 1
+	// putTag tells a put of an empty value from a tombstone by its length alone, without a read of mapped memory.
+	putTag byte = 1
 )
 
 // GetAllOverlayEntryKeys returns the keys of the entries of all overlays.
@@ -61,9 +62,9 @@ func (id OverlayID) BuildEntryRange(userKeys kv.Range) kv.Range {
 // BuildEntryOp returns the operation that stores change, which is a kv.Put or a kv.Delete of a user key.
 // The entry of a kv.Delete is a tombstone: it hides the key of the base.
 func (id OverlayID) BuildEntryOp(change *kv.Op) kv.Op {
-	op := kv.Op{Kind: kv.Put, Space: kv.System, Key: id.BuildEntryKey(change.Key), Value: []byte{entryTombstone}}
+	op := kv.Op{Kind: kv.Put, Space: kv.System, Key: id.BuildEntryKey(change.Key)}
 	if change.Kind == kv.Put {
-		op.Value = slices.Concat([]byte{entryPut}, change.Value)
+		op.Value = slices.Concat([]byte{putTag}, change.Value)
 		op.SetAttributes(change.GetAttributes())
 	}
 	return op
@@ -81,7 +82,7 @@ func (id OverlayID) BuildEntriesDeletion() kv.Op {
 
 // ParseOverlayEntryValue returns the user's value, which aliases stored, unless the entry is a tombstone.
 func ParseOverlayEntryValue(stored []byte) (value []byte, isPut bool) {
-	if len(stored) == 0 || stored[0] != entryPut {
+	if len(stored) == 0 {
 		return nil, false
 	}
 	return stored[1:], true

@@ -29,6 +29,8 @@ type Token struct {
 	// prefixes that narrow its scope are in JoinPrefixes, from which no Grant derives.
 	Join         string   `json:"join,omitempty"`
 	JoinPrefixes []string `json:"join_prefixes,omitempty"`
+	// Site, if set, selects the state that the holder's reads see unless they name another. It restricts nothing.
+	Site string `json:"site,omitempty"`
 	// WriteRate limits changed keys per second. 0 selects the default share.
 	WriteRate int       `json:"write_rate,omitempty"`
 	CreatedAt time.Time `json:"created_at,omitzero"`

@@ -5,6 +5,7 @@ import (
 	"sync/atomic"
 
 	"github.com/hulvane/epilog/internal/model/kv"
+	"github.com/hulvane/epilog/internal/model/system"
 	"github.com/hulvane/epilog/internal/model/wire"
 	"github.com/hulvane/epilog/internal/store/chunk"
 	"github.com/hulvane/epilog/internal/store/keyshape"
@@ -50,7 +51,7 @@ type Layer struct {
 	commitIndex uint64
 
 	regions []*mapped.Region
-	// shapes covers the user keys of every put.
+	// shapes covers the user keys of every put, and those of the overlays' entries.
 	shapes        keyshape.Set
 	deletedRanges []kv.Range
 	tombstoneSize int64
@@ -107,6 +108,8 @@ func (l *Layer) addVersion(added version, key []byte, region *mapped.Region) {
 	added.region = uint32(len(l.regions) - 1)
 	if added.kind == kv.Put && added.space == kv.User {
 		l.shapes.Add(key)
+	} else if added.kind == kv.Put && added.space == kv.System && system.IsOverlayEntryKey(key) {
+		l.shapes.Add(key[system.OverlayEntryPrefixSize:])
 	}
 	id := l.versions.allocate(1)
 	added.keyID = l.keys.intern(added.space, key, chunk.HashKey(key))

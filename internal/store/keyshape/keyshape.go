@@ -51,6 +51,18 @@ func (s *Set) Merge(other *Set) {
 	}
 }
 
+// MergeSuffixes adds the shapes that the keys of other have without their first prefixSize bytes.
+func (s *Set) MergeSuffixes(other *Set, prefixSize int) {
+	for length := range lengthCount {
+		if other.HasLength(prefixSize + length) {
+			s.setBit(length)
+		}
+	}
+	for i := lengthCount / 64; i < WordCount; i++ { // A network is at the end of its key, so it stays.
+		s[i] |= other[i]
+	}
+}
+
 // Fill adds every shape.
 func (s *Set) Fill() {
 	for i := range s {

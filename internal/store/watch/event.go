@@ -8,7 +8,9 @@ import (
 	"slices"
 
 	"github.com/hulvane/epilog/internal/model/kv"
+	"github.com/hulvane/epilog/internal/store/chunk"
 	"github.com/hulvane/epilog/internal/store/codec"
+	"github.com/hulvane/epilog/internal/store/overlay"
 )
 
 // Event is one transaction with operations on the watched keys. Its methods read the
@@ -28,6 +30,8 @@ type Event struct {
 	ops    []kv.Op
 	// replayed, if set, is the block of ops. While it is reachable, the Log gives other watchers the same copy.
 	replayed *Block
+	// site is set if the changes are resolved from a site's states; see site.go.
+	site *siteScope
 	// heldStates is set during HoldStates.
 	heldStates *comparison
 }
@@ -65,7 +69,15 @@ func (c *Change) DecodeValues(includesPrevious bool) {
 // is clipped to that range, because its own bounds may be keys that the watcher has no right
 // to read. The bytes stay valid and must not be modified. The value of a put is
 // its ValueParts, which are valid only during the call of visit, followed by its Value.
-func (e *Event) VisitOps(ctx context.Context, visit func(*kv.Op, ValueParts) bool) (err error) {
+// Where an overlay is involved, the operations are a put or a delete of each key that changes at the site.
+func (e *Event) VisitOps(ctx context.Context, visit func(*kv.Op, ValueParts) bool) error {
+	if e.site != nil {
+		return e.visitSiteOps(ctx, visit)
+	}
+	return e.visitLoggedOps(ctx, visit)
+}
+
+func (e *Event) visitLoggedOps(ctx context.Context, visit func(*kv.Op, ValueParts) bool) (err error) {
 	canContinue := true
 	visitAll := func(ops []kv.Op, parts ValueParts) bool {
 		for i := 0; i < len(ops) && canContinue; i++ {
@@ -88,7 +100,11 @@ func (e *Event) VisitOps(ctx context.Context, visit func(*kv.Op, ValueParts) boo
 }
 
 // FindSpan returns the smallest range that holds every watched key that an operation names or covers.
+// If the changes depend on the site, it returns all watched keys.
 func (e *Event) FindSpan(ctx context.Context) (span kv.Range, err error) {
+	if e.site != nil {
+		return e.keys, nil
+	}
 	isFirst := true
 	err = e.VisitOps(ctx, func(op *kv.Op, _ ValueParts) bool {
 		switch {
@@ -106,6 +122,9 @@ func (e *Event) FindSpan(ctx context.Context) (span kv.Range, err error) {
 // keys that are absent both before and after the transaction. It retains the keys that
 // it has visited, and reaches back only as far as Store.AcquireState.
 func (e *Event) VisitChanges(ctx context.Context, visit func(*Change) bool) error {
+	if e.site != nil {
+		return e.visitSiteChanges(ctx, visit)
+	}
 	return e.compareStates(ctx, func(states *comparison) error {
 		isVisited := map[string]bool{}
 		visitKey := func(key []byte) bool {
@@ -132,6 +151,9 @@ func (e *Event) VisitChanges(ctx context.Context, visit func(*Change) bool) erro
 // VisitSortedChanges is VisitChanges in ascending key order. It retains the keys of the
 // operations, but not those that a DeleteRange covers.
 func (e *Event) VisitSortedChanges(ctx context.Context, visit func(*Change) bool) error {
+	if e.site != nil {
+		return e.visitSiteChanges(ctx, visit)
+	}
 	keys, ranges, err := e.listSortedTargets(ctx)
 	if err != nil {
 		return err
@@ -149,7 +171,7 @@ func (e *Event) VisitSortedChanges(ctx context.Context, visit func(*Change) bool
 // listSortedTargets returns the distinct keys of the puts and deletes in ascending
 // order, and the deleted ranges by ascending start.
 func (e *Event) listSortedTargets(ctx context.Context) (keys [][]byte, ranges []kv.Range, err error) {
-	err = e.VisitOps(ctx, func(op *kv.Op, _ ValueParts) bool {
+	err = e.visitLoggedOps(ctx, func(op *kv.Op, _ ValueParts) bool {
 		// The clones let the values of a fragment be collected.
 		if op.Kind == kv.DeleteRange {
 			ranges = append(ranges, cloneRange(op.Range()))
@@ -193,14 +215,21 @@ func mergeKeys(keys [][]byte, ranges []kv.Range, state State) iter.Seq[[]byte] {
 // comparison holds the states around a transaction, and the result of findChange.
 type comparison struct {
 	before, after State
-	change        Change
-	previous      kv.Item
+	// stacks holds what the site of a resolved event sees before and after.
+	stacks   [2]*overlay.Stack
+	change   Change
+	previous kv.Item
 }
 
 // findChange sets c.change, unless key is absent from both states.
 func (c *comparison) findChange(key []byte) (found bool) {
 	previous, wasPresent := c.before.GetRecord(kv.User, key)
 	current, isPresent := c.after.GetRecord(kv.User, key)
+	c.setChange(key, &previous, &current, wasPresent, isPresent)
+	return wasPresent || isPresent
+}
+
+func (c *comparison) setChange(key []byte, previous, current *chunk.Record, wasPresent, isPresent bool) {
 	if !isPresent {
 		current.Key, current.ModIndex = key, c.after.Position().Index
 	}
@@ -211,15 +240,14 @@ func (c *comparison) findChange(key []byte) (found bool) {
 	if wasPresent {
 		c.change.Previous = &c.previous
 	}
-	return wasPresent || isPresent
 }
 
 // HoldStates acquires the states around e, which may wait for a replay, and then calls use. VisitChanges and
 // VisitSortedChanges do not acquire them again during that call.
 func (e *Event) HoldStates(ctx context.Context, use func() error) error {
 	return e.compareStates(ctx, func(states *comparison) error {
+		defer func(outer *comparison) { e.heldStates = outer }(e.heldStates)
 		e.heldStates = states
-		defer func() { e.heldStates = nil }()
 		return use()
 	})
 }
@@ -242,9 +270,15 @@ func (e *Event) compareStates(ctx context.Context, compare func(*comparison) err
 		CheckHistory(after.Position(), e.history)); err != nil {
 		return err
 	}
-	return before.Guard(func() error {
-		return after.Guard(func() error { return compare(&comparison{before: before, after: after}) })
-	})
+	states := &comparison{before: before, after: after}
+	if e.site != nil {
+		for i, state := range []State{before, after} {
+			if states.stacks[i], err = state.LoadStack(e.site.site); err != nil {
+				return err
+			}
+		}
+	}
+	return before.Guard(func() error { return after.Guard(func() error { return compare(states) }) })
 }
 
 func cloneRange(keys kv.Range) kv.Range {

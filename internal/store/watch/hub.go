@@ -12,6 +12,7 @@ import (
 
 	"github.com/hulvane/epilog/internal/model/block"
 	"github.com/hulvane/epilog/internal/model/kv"
+	"github.com/hulvane/epilog/internal/store/overlay"
 )
 
 // MaxMatchCount bounds the memory of a subscription to 2 KiB. A watcher that is more
@@ -29,6 +30,8 @@ type Hub struct {
 	mutex sync.Mutex
 	// position is the last block that was matched.
 	position block.Position
+	// fullyMatched equals position once the block after it has matched every subscription.
+	fullyMatched block.Position
 	// subscriptions and ranges hold the same subscriptions.
 	subscriptions map[rangeID]*subscription
 	ranges        *rangeNode
@@ -247,17 +250,39 @@ func (h *Hub) restartAt(position block.Position) {
 
 func (h *Hub) dispatchTransaction(transaction *block.Transaction) {
 	if transaction.Staged != nil {
-		for _, s := range h.subscriptions {
-			s.addMatch()
-		}
+		h.matchAll()
 	}
 	for i := range transaction.Ops {
 		switch op := &transaction.Ops[i]; {
+		case op.Space != kv.User && !transaction.Modifies: // Without an index it changes no site's state.
 		case op.Space != kv.User:
+			h.dispatchRecord(op)
 		case op.Kind == kv.DeleteRange:
 			h.ranges.visitMatches(op.Range().Overlaps, (*subscription).addMatch)
 		default:
 			h.ranges.visitMatches(func(keys kv.Range) bool { return keys.Contains(op.Key) }, (*subscription).addMatch)
+		}
+	}
+}
+
+// dispatchRecord matches an operation on kv.System that can change a site's state. Such operations are rare,
+// except those on single entries, so the others wake every watcher to decide for itself.
+func (h *Hub) dispatchRecord(op *kv.Op) {
+	switch effect, userKey := overlay.ClassifyOp(op); effect {
+	case overlay.NoEffect:
+	case overlay.ChangesEntry:
+		h.ranges.visitMatches(func(keys kv.Range) bool { return keys.Contains(userKey) }, (*subscription).addMatch)
+	default:
+		h.matchAll()
+	}
+}
+
+// matchAll takes constant time after the first call for a block, which may change a thousand sites.
+func (h *Hub) matchAll() {
+	if h.fullyMatched != h.position {
+		h.fullyMatched = h.position
+		for _, s := range h.subscriptions {
+			s.addMatch()
 		}
 	}
 }

@@ -2,11 +2,10 @@ package watch
 
 import (
 	"context"
-	"iter"
 
 	"github.com/hulvane/epilog/internal/model/block"
 	"github.com/hulvane/epilog/internal/model/kv"
-	"github.com/hulvane/epilog/internal/store/chunk"
+	"github.com/hulvane/epilog/internal/store/overlay"
 )
 
 // Store is what a Watcher needs of a store. It is safe for concurrent use.
@@ -15,6 +14,8 @@ type Store interface {
 	GetHub() (*Hub, error)
 	// AcquireState returns the state at exactly index, valid for the user keys in keys.
 	AcquireState(ctx context.Context, index uint64, keys kv.Range) (State, error)
+	// TrackState registers that the stream of ctx, if it has one, keeps state while it waits for its client.
+	TrackState(ctx context.Context, state State) (release func())
 	// OpenStagedOps returns the staged operations on keys of a transaction in the block at position.
 	OpenStagedOps(position block.Position, transaction *block.Transaction, keys kv.Range) StagedOps
 }
@@ -30,6 +31,8 @@ type Log interface {
 	// FindPossibleChange returns the first block, from sequence on, that may have an
 	// operation on the user keys in keys. It reads no blocks.
 	FindPossibleChange(keys kv.Range, sequence uint64) uint64
+	// LoadOverlays returns the overlays as of the newest block.
+	LoadOverlays() (*overlay.Catalog, error)
 	// Closed is closed when the generation ends.
 	Closed() <-chan struct{}
 }
@@ -46,8 +49,9 @@ type Block struct {
 
 // State is the immutable state at one index. Its bytes may be memory-mapped.
 type State interface {
-	GetRecord(space kv.Space, key []byte) (chunk.Record, bool)
-	ScanRecords(space kv.Space, keys kv.Range) iter.Seq[*chunk.Record]
+	overlay.View
+	// LoadStack returns the overlays that site sees.
+	LoadStack(site overlay.Site) (*overlay.Stack, error)
 	Position() block.Position
 	// Guard calls use, and fails if it faults on the state's bytes or the state is damaged.
 	Guard(use func() error) error

@@ -10,6 +10,7 @@ import (
 	"github.com/hulvane/epilog/internal/model/block"
 	"github.com/hulvane/epilog/internal/model/kv"
 	"github.com/hulvane/epilog/internal/store/blocklog"
+	"github.com/hulvane/epilog/internal/store/overlay"
 )
 
 const (
@@ -34,6 +35,8 @@ type Options struct {
 	// ToIndex, if not 0, is the last index delivered. Once Next has reported it as
 	// progress, it returns at once and without events.
 	ToIndex uint64
+	// Site selects the state whose changes are delivered. The zero value selects the base.
+	Site overlay.Site
 }
 
 // Watcher reads transactions from the log at its own pace. It is not safe for
@@ -168,12 +171,17 @@ func (w *Watcher) readEvents(ctx context.Context, log Log, head block.Position) 
 	if head.Index <= max(w.position.Index, w.options.FromIndex-1) {
 		w.position = head // No block in between matters, even if it was trimmed.
 	}
+	overlaid, err := w.listOverlaidKeys(log)
+	if err != nil {
+		return nil, err
+	}
 	isCovered, size := w.subscription.skipBlocks(&w.position), 0
 	for range maxBatchBlockCount {
 		if size >= maxBatchSize || w.position.Sequence >= head.Sequence || w.isFinished() {
 			break
 		}
-		if !isCovered && w.position.Sequence+minSkippedBlockCount < head.Sequence {
+		// The store can rule out only operations on user keys, and an overlay changes a key without one.
+		if !isCovered && len(overlaid) == 0 && w.position.Sequence+minSkippedBlockCount < head.Sequence {
 			// The last block without a change is still read, to learn its index.
 			lastUnchanged := min(head.Sequence, log.FindPossibleChange(w.options.Range, w.position.Sequence+1)-1)
 			w.position.Sequence = max(w.position.Sequence+1, lastUnchanged) - 1
@@ -182,14 +190,14 @@ func (w *Watcher) readEvents(ctx context.Context, log Log, head block.Position) 
 		if err != nil {
 			return events, err
 		}
-		added, err := w.listEvents(ctx, log, source)
+		added, err := w.listEvents(ctx, log, source, overlaid)
 		if err != nil {
 			return events, err
 		}
 		for i := range added {
 			size += kv.SumSizes(added[i].ops) + opOverhead*len(added[i].ops)
 			// Staged operations take long to find, so they are not held back for others.
-			if added[i].staged != nil || source.IsReplayed {
+			if added[i].staged != nil || added[i].site != nil || source.IsReplayed {
 				size += maxBatchSize
 			}
 		}
@@ -200,7 +208,9 @@ func (w *Watcher) readEvents(ctx context.Context, log Log, head block.Position) 
 }
 
 // listEvents returns the transactions of source that concern the watcher.
-func (w *Watcher) listEvents(ctx context.Context, log Log, source *Block) (events []Event, err error) {
+func (w *Watcher) listEvents(
+	ctx context.Context, log Log, source *Block, overlaid []kv.Range,
+) (events []Event, err error) {
 	var replayed *Block
 	if source.IsReplayed {
 		replayed = source
@@ -214,13 +224,24 @@ func (w *Watcher) listEvents(ctx context.Context, log Log, source *Block) (event
 		if err != nil {
 			return nil, err
 		}
-		if ops := SelectOps(transaction.Ops, w.options.Range); len(ops) > 0 || staged != nil {
-			events = append(events, Event{
-				Index: transaction.Index, Time: source.Time, RequestID: transaction.RequestID,
-				Author: transaction.Author, Message: transaction.Message, Override: transaction.Override,
-				store: w.store, history: source.Position.History, keys: w.options.Range, staged: staged, ops: ops,
-				replayed: replayed,
-			})
+		ops := SelectOps(transaction.Ops, w.options.Range)
+		hasChange := len(ops) > 0 || staged != nil
+		if !hasChange && len(overlaid) == 0 {
+			continue
+		}
+		events = append(events, Event{
+			Index: transaction.Index, Time: source.Time, RequestID: transaction.RequestID,
+			Author: transaction.Author, Message: transaction.Message, Override: transaction.Override,
+			store: w.store, history: source.Position.History, keys: w.options.Range, staged: staged, ops: ops,
+			replayed: replayed,
+		})
+		if len(overlaid) > 0 {
+			hasChange, err = events[len(events)-1].resolveForSite(ctx, w.options.Site, transaction, overlaid)
+		}
+		if err != nil {
+			return nil, err
+		} else if !hasChange {
+			events = events[:len(events)-1]
 		}
 	}
 	return events, nil

@@ -1,0 +1,61 @@
+package http
+
+import (
+	"github.com/hulvane/epilog/internal/model/kv"
+	"github.com/hulvane/epilog/internal/service"
+	"github.com/hulvane/epilog/internal/service/apitypes"
+)
+
+// getSiteOptions is query.getReadOptions for a read of keys, which may name a site.
+//
+// The parameter is for people, so an unknown name is an error. The header is for a client that keeps its site across a
+// failover. An older node ignores it, whereas it would refuse the parameter.
+func (x *exchange) getSiteOptions() service.ReadOptions {
+	options := x.query.getReadOptions()
+	if name := x.query.Get("site"); name != "" {
+		options.Site = service.SiteOption{Name: name, MustExist: name != apitypes.BaseSite}
+	} else if name := x.getRequestedSite(); name != apitypes.QuerySite {
+		options.Site.Name = name
+	}
+	if x.request.Header.Get("Accept") == apitypes.OwnerPageType {
+		options.Site = service.Base // Owners and hidden values exist only there.
+	}
+	return options
+}
+
+// getRequestedSite ignores the header of a proxy's subrequest, which the proxy's client may have written.
+func (x *exchange) getRequestedSite() string {
+	if values := x.request.Header[apitypes.HeaderSite]; len(values) > 0 && !x.isSubrequest {
+		return values[0]
+	}
+	return ""
+}
+
+// describeSite names the site of read in the response, if that matters within keys or the client has asked.
+func (x *exchange) describeSite(read *service.Read, keys kv.Range) {
+	if read.DependsOnSite(keys) || x.getRequestedSite() != "" {
+		x.writer.Header()[apitypes.HeaderSite] = []string{read.GetSiteName()}
+	}
+}
+
+// openKeys is openRead for a read of user keys, which are those of options.
+func (x *exchange) openKeys(options *service.ReadOptions) (service.Read, error) {
+	read, err := x.openRead(options)
+	if err == nil {
+		x.describeSite(&read, options.Keys)
+	}
+	return read, err
+}
+
+func serveExplain(x *exchange) error {
+	key := []byte(x.wildcard)
+	if err := validateKey(key); err != nil {
+		return err
+	}
+	read, err := x.openRange(kv.KeyRange(key))
+	if err != nil {
+		return err
+	}
+	defer read.Release()
+	return x.sendResult(read.ExplainKey(key))
+}

@@ -1,0 +1,152 @@
+package overlay
+
+import (
+	"cmp"
+	"iter"
+	"maps"
+	"sync/atomic"
+
+	"github.com/hulvane/epilog/internal/model/errcode"
+	"github.com/hulvane/epilog/internal/model/kv"
+	"github.com/hulvane/epilog/internal/model/system"
+	"github.com/hulvane/epilog/internal/store/chunk"
+)
+
+// maxCachedStackCount is several times the largest fleet. A client can name any site, so the cache needs a bound.
+const maxCachedStackCount = 4096
+
+// View is the immutable base and system records at one index. *store.View implements it.
+type View interface {
+	kv.Reader
+	GetRecord(space kv.Space, key []byte) (chunk.Record, bool)
+	ScanRecords(space kv.Space, keys kv.Range) iter.Seq[*chunk.Record]
+	ScanRecordsReverse(space kv.Space, keys kv.Range) iter.Seq[*chunk.Record]
+	// CatchFault calls use, which may read memory-mapped bytes of the view.
+	CatchFault(use func()) error
+	// Err is set once a read has met damage, and so may have found nothing.
+	Err() error
+}
+
+// Site says whose state to resolve. The zero Site stands for the base.
+type Site struct {
+	Name string `json:"name,omitempty"`
+	// IsNode is set if Name is that of a replica. Its roster entry then names the site, and may name another later.
+	IsNode bool `json:"is_node,omitempty"`
+}
+
+// IsBase reports whether s sees no overlay.
+func (s Site) IsBase() bool { return s.Name == "" }
+
+// Cache holds the Catalog of consecutive views between which no operation has satisfied ChangesCatalog.
+// The zero value is empty. It is safe for concurrent use, and takes no lock.
+type Cache struct {
+	// FirstIndex is that of the first of those views.
+	FirstIndex uint64
+	catalog    atomic.Pointer[Catalog]
+}
+
+var catalogKeys = [...]kv.Range{system.Overlays.Range(), system.OverlayHorizons.Range(), system.Sites.Range()}
+
+// ChangesCatalog reports whether op may change the records of overlays, or the labels of a site.
+func ChangesCatalog(op *kv.Op) bool {
+	return op.Space == kv.System &&
+		(op.Overlaps(catalogKeys[0]) || op.Overlaps(catalogKeys[1]) || op.Overlaps(catalogKeys[2]))
+}
+
+// Catalog is the overlays of one state. It is safe for concurrent use.
+type Catalog struct {
+	// records includes the ended overlays. horizon is the record of system.OverlayHorizons.
+	records []system.Overlay
+	horizon uint64
+	// live has every overlay that has not ended, whoever sees it. It is nil if there is none.
+	live *Stack
+	// stacks is replaced, never modified, so that a read takes no lock.
+	stacks atomic.Pointer[map[Site]*Stack]
+}
+
+// LoadCatalog returns the Catalog of view, which must be one of the views of c.
+func (c *Cache) LoadCatalog(view View) (*Catalog, error) {
+	if cached := c.catalog.Load(); cached != nil {
+		return cached, nil
+	}
+	records, listErr := system.ListOverlays(view)
+	horizon, _, horizonErr := system.OverlayHorizons.Get(view, "")
+	// A damaged view finds nothing. Taking that for "no overlay" would serve the base in place of the site's state.
+	if err := cmp.Or(view.Err(), listErr, horizonErr); err != nil {
+		return nil, err
+	}
+	loaded := &Catalog{records: records, horizon: horizon}
+	loaded.stacks.Store(&map[Site]*Stack{})
+	var live []system.Overlay
+	for i := range records {
+		if !records[i].HasEnded() {
+			live = append(live, records[i])
+		}
+	}
+	if len(live) > 0 {
+		loaded.live = newStack(live)
+	}
+	c.catalog.Store(loaded)
+	return loaded, nil
+}
+
+// IsEmpty reports whether every site has the state of the base.
+func (c *Catalog) IsEmpty() bool { return c.live == nil }
+
+// Overlaps reports whether some site may see something other than the base in keys.
+func (c *Catalog) Overlaps(keys kv.Range) bool { return c.live.Overlaps(keys) }
+
+// ListKeysOverlaidSince returns ranges outside which, within keys, every site has had the state of the base at
+// each index from index up to that of c. For a watch of keys that no overlay has touched, the result is empty.
+func (c *Catalog) ListKeysOverlaidSince(index uint64, keys kv.Range) (overlaid []kv.Range) {
+	if c.horizon > index {
+		return []kv.Range{keys} // The record of such an overlay may have been removed.
+	}
+	for i := range c.records {
+		if record := &c.records[i]; !record.HasEnded() || record.ModIndex > index {
+			if recordKeys := record.GetKeys(); recordKeys.Overlaps(keys) {
+				overlaid = append(overlaid, recordKeys)
+			}
+		}
+	}
+	return overlaid
+}
+
+// LoadStack returns what site sees. view must be one for which LoadCatalog returns c.
+func (c *Catalog) LoadStack(view View, site Site) (*Stack, error) {
+	known := c.stacks.Load()
+	if cached := (*known)[site]; cached != nil {
+		return cached, nil
+	}
+	stack, err := c.buildStack(view, site)
+	if err := cmp.Or(view.Err(), err); err != nil {
+		return nil, err
+	}
+	extended := map[Site]*Stack{site: stack}
+	if len(*known) < maxCachedStackCount {
+		maps.Copy(extended, *known)
+	}
+	c.stacks.CompareAndSwap(known, &extended) // After a lost race, the next read builds it again.
+	return stack, nil
+}
+
+func (c *Catalog) buildStack(view View, site Site) (*Stack, error) {
+	if site.IsBase() {
+		return newStack(nil), nil
+	}
+	siteName := site.Name
+	if site.IsNode {
+		entry, _, err := system.Sites.Get(view, site.Name)
+		if err != nil {
+			return nil, err
+		}
+		siteName = cmp.Or(entry.GetSiteName(), site.Name)
+	}
+	labels, err := system.FindSiteLabels(view, siteName)
+	stack := newStack(system.SelectOverlays(c.records, labels))
+	stack.SiteName = siteName
+	if _, rosterErr := system.FindSiteEntry(view, siteName); errcode.Of(rosterErr) == errcode.NotFound {
+		stack.RosterErr = rosterErr
+	}
+	return stack, err
+}

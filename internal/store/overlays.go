@@ -1,0 +1,82 @@
+package store
+
+import (
+	"iter"
+
+	"github.com/hulvane/epilog/internal/model/kv"
+	"github.com/hulvane/epilog/internal/model/system"
+	"github.com/hulvane/epilog/internal/store/chunk"
+	"github.com/hulvane/epilog/internal/store/codec"
+	"github.com/hulvane/epilog/internal/store/keyshape"
+	"github.com/hulvane/epilog/internal/store/overlay"
+)
+
+// This file connects a View to package overlay. Every other method of View reads the base.
+
+// LoadOverlays returns the overlays of v. It decodes them only after a change, and otherwise does not allocate.
+func (v *View) LoadOverlays() (*overlay.Catalog, error) {
+	return v.overlays.LoadCatalog(v.withoutAdmission())
+}
+
+// LoadStack returns the overlays that site sees in v.
+func (v *View) LoadStack(site overlay.Site) (*overlay.Stack, error) {
+	catalog, err := v.LoadOverlays()
+	if err != nil {
+		return nil, err
+	}
+	return catalog.LoadStack(v.withoutAdmission(), site)
+}
+
+// withoutAdmission is for reads whose result is cached. A refused copy would look like an absent record to everyone.
+func (v *View) withoutAdmission() *View {
+	if v.admitCopy == nil {
+		return v
+	}
+	return v.WithCopyAdmission(nil)
+}
+
+// ScanRecordsReverse is ScanRecords in descending key order.
+func (v *View) ScanRecordsReverse(space kv.Space, keys kv.Range) iter.Seq[*chunk.Record] {
+	return scanner{view: v, space: space, reverse: true}.scan(keys)
+}
+
+// DecodeUserRecords turns the records of an overlay.State of v into items, as Scan does with its own.
+func (v *View) DecodeUserRecords(records iter.Seq[*chunk.Record]) iter.Seq[kv.Item] {
+	return v.decodeRecords(kv.User, records)
+}
+
+// SiteMatcher is the match.State of one site.
+type SiteMatcher struct {
+	View  *View
+	Stack *overlay.Stack
+}
+
+// GetKeyShapes also covers the user keys of all entries. The layers count those among their own.
+func (m SiteMatcher) GetKeyShapes() keyshape.Set {
+	shapes := m.View.GetKeyShapes()
+	shapes.Merge(&m.View.base.entryShapes)
+	return shapes
+}
+
+// GetFirst is View.GetFirst in the site's state.
+func (m SiteMatcher) GetFirst(keys [][]byte) (index int, value codec.Value, modIndex uint64) {
+	state := overlay.State{View: m.View, Stack: m.Stack}
+	for i, key := range keys {
+		if result := state.Resolve(key); result.Found {
+			return i, result.Record.Value, result.Record.ModIndex
+		}
+	}
+	return -1, codec.Value{}, 0
+}
+
+// collectEntryShapes sets b.entryShapes from the open chunks whose range can hold an overlay's entry.
+func (b *base) collectEntryShapes() {
+	b.entryShapes = keyshape.Set{}
+	for _, source := range b.spaces[kv.System] {
+		for _, file := range source.chunks {
+			if file.region != nil && source.keys.Overlaps(system.GetAllOverlayEntryKeys()) {
+				b.entryShapes.MergeSuffixes(file.reader.Shapes(), system.OverlayEntryPrefixSize)
+			}
+		}
+	}
+}
