@@ -28,8 +28,9 @@ and they could neither save their lost writes nor return their lost revocations.
 
 **Cost.** Each key record has a certificate. When the leader's certificate is renewed, each site makes one call before it accepts the next block. Adding the lost voter again needs its new bundle.
 
-**What remains.** A certificate that `cert renew` issues to a lost voter after the cutoff is accepted, unless that voter has returned before. So is one from a `member add` that was refused
-(`TestRenewedCertificateOfALostVoterIsRefused`). A time of admission that a renewal keeps would refuse the first, but also the spare bundle with which an operator restores.
+**Renewals.** A certificate that `cert renew` issued to a lost voter after the cutoff was still accepted, and so was one from a refused `member add`. The time of issue stood for the time of admission.
+The certificate now states the second, and a renewal keeps it (`TestRenewedCertificateOfALostVoterIsRefused`). `member add` issues a certificate without an admission, and certifies the same key
+again after the commit (`TestRefusedAdditionLeavesACertificateThatNodesRefuse`). A restore onto a lost voter is the one case that needs a new admission without a cluster, hence `cert renew --admit`.
 
 **Faults of the fix,** found by an independent tester (a model). The leader also refused the receipts that the lost voter had signed, so a token that was revoked while it led stayed valid.
 They now count for lost indexes, until a revocation names that voter. A thief of its key can thereby revoke credentials, but gains none.

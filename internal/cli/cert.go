@@ -67,6 +67,7 @@ func (c *certListCommand) Run(streams *console) error {
 type certRenewCommand struct {
 	Names []string `arg:"" optional:"" name:"name" help:"Nodes to renew."`
 	All   bool     `help:"Renew every node."`
+	Admit bool     `help:"Let the sites accept the named voters although they are no members, for a restore onto them."`
 	directoryFlags
 }
 
@@ -83,11 +84,14 @@ func (c *certRenewCommand) Run(streams *console) error {
 	if c.All == (len(c.Names) > 0) {
 		return newExitError(exitUsage, "expected either names of nodes or --all")
 	}
+	if c.All && c.Admit {
+		return newExitError(exitUsage, "--admit needs the names of voters, not --all")
+	}
 	deployment, err := c.openDeployment(streams)
 	if err != nil {
 		return err
 	}
-	renewedCount, err := deployment.RenewCertificates(c.Names)
+	renewedCount, err := deployment.RenewCertificates(c.Names, c.Admit)
 	if err != nil {
 		return err
 	}

@@ -1,7 +1,6 @@
 package node_test
 
 import (
-	"errors"
 	"net/netip"
 	"os"
 	"path/filepath"
@@ -144,12 +143,14 @@ func TestRenewedCertificateOfALostVoterIsRefused(t *testing.T) {
 	leader, authority, credentials := loseAddition(t)
 	renewed, err := authority.Renew(credentials.GetSubject())
 	testutil.RequireNoError(t, err)
-	testutil.ExpectFailure(t, "A new certificate of a voter that is no member is accepted", func() error {
-		if !leader.IsRevoked(transport.NewIdentity(renewed.GetSubject(), netip.AddrPort{})) {
-			return errors.New("voter-1 is no member, but its renewed certificate is accepted")
-		}
-		return nil
-	})
+	if !leader.IsRevoked(transport.NewIdentity(renewed.GetSubject(), netip.AddrPort{})) {
+		t.Error("voter-1 is no member, but its renewed certificate is accepted")
+	}
+	next := leader.GetStore().Head()
+	next.Sequence += 1000
+	if err := block.Seal(next, 1000, 0, &block.Body{}, renewed).Verify(leader.GetVerifier()); err == nil {
+		t.Error("voter-1 is no member, but the signature of its renewed key is accepted")
+	}
 }
 
 func TestVouchWaitsForANewerSiteWithoutALog(t *testing.T) {

@@ -37,7 +37,7 @@ func (n *Node) listVoterCertificates() []auth.VerifiedPeer {
 func describeVoterKey(certificate auth.VerifiedPeer) system.VoterKey {
 	return system.VoterKey{
 		PublicKey: certificate.PublicKey.String(), Name: certificate.Name, IssuedAt: certificate.IssuedAt.UTC(),
-		Certificate: certificate.Encoded,
+		AdmittedAt: certificate.AdmittedAt.UTC(), Certificate: certificate.Encoded,
 	}
 }
 

@@ -94,7 +94,8 @@ type Identity struct {
 	// IssuedAt is when the peer's certificate was issued.
 	IssuedAt  time.Time
 	PublicKey auth.PublicKey
-	// ReadmittedAfter and ReadmissionIndex are as in auth.Subject.
+	// AdmittedAt, ReadmittedAfter and ReadmissionIndex are as in auth.Subject.
+	AdmittedAt       time.Time
 	ReadmittedAfter  time.Time
 	ReadmissionIndex uint64
 }
@@ -104,7 +105,7 @@ func NewIdentity(subject auth.Subject, address netip.AddrPort) Identity {
 	return Identity{
 		Name: subject.Name, Role: subject.Role, Address: address, IssuedAt: subject.IssuedAt,
 		PublicKey: subject.PublicKey, ReadmittedAfter: subject.ReadmittedAfter,
-		ReadmissionIndex: subject.ReadmissionIndex,
+		ReadmissionIndex: subject.ReadmissionIndex, AdmittedAt: subject.AdmittedAt,
 	}
 }
 

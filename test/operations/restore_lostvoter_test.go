@@ -65,8 +65,10 @@ func TestRestoreRefusesACertificateThatTheSitesRefuse(t *testing.T) {
 
 	second := r.createPlan("second.json", "--endpoints", replica.HTTP,
 		"--voters", r.WriteFile("voters.csv", "name,address\nvoter-2,"+spare.Peer))
-	r.RequireExit(1, "epilog cert renew voter-2", r.buildRestoreCommand("second.json", spare, "--yes")...)
-	r.RequireSuccess("cert", "renew", spare.Name, "--dir", devcluster.BuildDeploymentPath(r.Directory))
+	renewal := []string{"cert", "renew", spare.Name, "--dir", devcluster.BuildDeploymentPath(r.Directory)}
+	r.RequireSuccess(renewal...)
+	r.RequireExit(1, "epilog cert renew voter-2 --admit", r.buildRestoreCommand("second.json", spare, "--yes")...)
+	r.RequireSuccess(append(renewal, "--admit")...)
 	r.RequireSuccess(r.buildRestoreCommand("second.json", spare, "--yes")...)
 	r.StartCommand("", "voter", "--config", r.getConfigPath(spare.Name), "--data-dir", spare.DataDirectory, "--http",
 		spare.HTTP)

@@ -111,19 +111,9 @@ func TestRefusedAdditionLeavesAVoterRemoved(t *testing.T) {
 	cluster.Environment = append(cluster.Environment, "EPILOG_DIR="+deployment, "EPILOG_ENDPOINTS="+leader.HTTP)
 	cluster.RequireSuccess("member", "remove", former.Name)
 	former.Kill()
-	forwarder := httputil.NewSingleHostReverseProxy(&url.URL{Scheme: "http", Host: leader.HTTP})
-	forwarder.Transport = testutil.HTTPClient.Transport
 	// The addition is refused, or commits without a response, and is then repeated.
 	for _, isCommitted := range []bool{false, true} {
-		proxy := httptest.NewServer(http.HandlerFunc(func(writer http.ResponseWriter, request *http.Request) {
-			if request.Method == http.MethodGet || !strings.HasPrefix(request.URL.Path, "/v1/members") {
-				forwarder.ServeHTTP(writer, request)
-				return
-			} else if isCommitted {
-				forwarder.ServeHTTP(httptest.NewRecorder(), request)
-			}
-			http.Error(writer, "refused", http.StatusBadRequest)
-		}))
+		proxy := startRefusingProxy(leader.HTTP, isCommitted)
 		result := cluster.RunCommand("member", "add", former.Name, "--address", former.Peer, "--endpoints", proxy.URL,
 			"--retry-timeout", "5s")
 		proxy.Close()
@@ -132,7 +122,7 @@ func TestRefusedAdditionLeavesAVoterRemoved(t *testing.T) {
 		}
 	}
 	expected := readSubject(t, deployment, former.Name)
-	expected.ReadmittedAfter = expected.IssuedAt
+	expected.ReadmittedAfter, expected.AdmittedAt = expected.IssuedAt, time.Time{}
 	cluster.RequireSuccess("member", "add", former.Name, "--address", former.Peer)
 	page, err := cluster.NewClient(leader).Read(t.Context(), []string{"key"}, client.WithLinearizable())
 	testutil.RequireNoError(t, err)
@@ -140,6 +130,42 @@ func TestRefusedAdditionLeavesAVoterRemoved(t *testing.T) {
 	if actual := readSubject(t, deployment, former.Name); actual != expected {
 		t.Errorf("subject = %+v after the repetition, expected %+v", actual, expected)
 	}
+}
+
+// startRefusingProxy returns a proxy of endpoint that refuses each change of the members, after
+// passing it on if isCommitted.
+func startRefusingProxy(endpoint string, isCommitted bool) *httptest.Server {
+	forwarder := httputil.NewSingleHostReverseProxy(&url.URL{Scheme: "http", Host: endpoint})
+	forwarder.Transport = testutil.HTTPClient.Transport
+	return httptest.NewServer(http.HandlerFunc(func(writer http.ResponseWriter, request *http.Request) {
+		if request.Method == http.MethodGet || !strings.HasPrefix(request.URL.Path, "/v1/members") {
+			forwarder.ServeHTTP(writer, request)
+			return
+		} else if isCommitted {
+			forwarder.ServeHTTP(httptest.NewRecorder(), request)
+		}
+		http.Error(writer, "refused", http.StatusBadRequest)
+	}))
+}
+
+func TestRefusedAdditionLeavesACertificateThatNodesRefuse(t *testing.T) {
+	t.Parallel()
+	const name = "refused"
+	cluster := testcluster.Start(t, 1, 0)
+	leader, deployment := cluster.Nodes[0], devcluster.BuildDeploymentPath(cluster.Directory)
+	cluster.Environment = append(cluster.Environment, "EPILOG_DIR="+deployment)
+	proxy := startRefusingProxy(leader.HTTP, false)
+	defer proxy.Close()
+	address := testcluster.FormatAddress(testcluster.ReservePorts(t))
+	if cluster.RunCommand("member", "add", name, "--address", address, "--endpoints", proxy.URL).ExitCode == 0 {
+		t.Fatal("member add exited with 0, expected a refusal")
+	}
+	cluster.RequireSuccess("cert", "renew", name)
+	configPath := filepath.Join(bundle.BuildPath(deployment, name), filepath.Base(getConfigPath(leader)))
+	cluster.StartCommand("", "voter", "--config", configPath, "--data-dir", t.TempDir(), "--http", address)
+	testcluster.WaitUntil(t, "the leader has rejected the handshake", func() bool {
+		return strings.Contains(leader.ReadLogTail(), `certificate of \"`+name+`\" is revoked`)
+	})
 }
 
 func readSubject(t *testing.T, deployment, name string) auth.Subject {

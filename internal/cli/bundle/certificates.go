@@ -11,6 +11,7 @@ import (
 	"time"
 
 	"github.com/hulvane/epilog/internal/base/fsutil"
+	"github.com/hulvane/epilog/internal/model/system"
 	"github.com/hulvane/epilog/internal/transport/auth"
 )
 
@@ -91,8 +92,9 @@ func (d *Deployment) issueCredentials(subject auth.Subject) error {
 }
 
 // RenewCertificates replaces the keys and certificates in the bundles of names,
-// or in every bundle if names is empty. It returns the number of bundles.
-func (d *Deployment) RenewCertificates(names []string) (int, error) {
+// or in every bundle if names is empty. It returns the number of bundles. With
+// admitsVoters, a node that does not list such a voter takes it for one that has just been added.
+func (d *Deployment) RenewCertificates(names []string, admitsVoters bool) (int, error) {
 	all, err := listBundles(d.directory)
 	if err != nil {
 		return 0, err
@@ -113,18 +115,32 @@ func (d *Deployment) RenewCertificates(names []string) (int, error) {
 		} else if subject.Name != name { // The bundle is a copy of another node's.
 			subject = auth.Subject{Name: name, Role: subject.Role}
 		}
+		if admitsVoters {
+			subject.IssuedAt, subject.AdmittedAt = time.Time{}, time.Time{}
+		}
 		return d.issueCredentials(subject)
 	})
 }
 
-// certifyReadmission records, in the certificate of the current voter called name, that no removal up to
-// revokedBefore applies to it at index. The key and the issue time stay the same.
-func (d *Deployment) certifyReadmission(name string, revokedBefore time.Time, index uint64) error {
+// certifyAdmission records, in the certificate of the voter called name, that its addition is committed. Unless
+// revokedBefore is zero, it also records that no removal up to then applies at the result of fetchIndex.
+// The key and the issue time stay the same.
+func (d *Deployment) certifyAdmission(name string, revokedBefore time.Time, fetchIndex func() uint64) error {
 	credentials, err := auth.LoadCredentials(BuildPath(d.directory, name))
-	if err != nil || !revokedBefore.After(credentials.GetSubject().ReadmittedAfter) {
+	if err != nil {
 		return err
 	}
-	if credentials, err = d.authority.CertifyReadmission(credentials, revokedBefore, index); err != nil {
+	subject := credentials.GetSubject()
+	if subject.AdmittedAt.Equal(system.NotAdmitted) {
+		subject.AdmittedAt = time.Time{}
+	}
+	if revokedBefore.After(subject.ReadmittedAfter) {
+		subject.ReadmittedAfter, subject.ReadmissionIndex = revokedBefore, fetchIndex()
+	}
+	if subject == credentials.GetSubject() {
+		return nil
+	}
+	if credentials, err = d.authority.Recertify(credentials, subject); err != nil {
 		return err
 	}
 	return credentials.Save(BuildPath(d.directory, name))
@@ -179,7 +195,7 @@ func (d *Deployment) ActivateRotation() error {
 	if d.authority, err = auth.LoadAuthority(d.directory); err != nil {
 		return err
 	}
-	_, err = d.RenewCertificates(nil)
+	_, err = d.RenewCertificates(nil, false)
 	return err
 }
 

@@ -93,7 +93,8 @@ func Init(directory string, layout Layout) error {
 	adminToken := system.Token{Name: "admin", SecretHash: system.HashSecret(secret), Admin: true}
 	genesis := system.Genesis{Voters: layout.Voters, Sites: layout.Sites, Tokens: []system.Token{adminToken}}
 	err = runConcurrently(layout.Voters, func(voter system.Site) error {
-		return d.writeBundle(voter, peer.Voter, genesis, cmp.Or(layout.LeaderRegion, layout.Voters[0].Region))
+		subject := auth.Subject{Name: voter.Name, Role: peer.Voter}
+		return d.writeBundle(voter, subject, genesis, cmp.Or(layout.LeaderRegion, layout.Voters[0].Region))
 	})
 	if err != nil {
 		return err
@@ -114,7 +115,8 @@ func Open(directory string) (*Deployment, error) {
 // An existing bundle keeps its credentials and the settings added to it.
 func (d *Deployment) writeReplicas(sites, voters, roster []system.Site) error {
 	return runConcurrently(sites, func(site system.Site) error {
-		return d.writeBundle(site, peer.Replica, system.Genesis{Voters: voters, Sites: chooseSeeds(site, roster)}, "")
+		subject := auth.Subject{Name: site.Name, Role: peer.Replica}
+		return d.writeBundle(site, subject, system.Genesis{Voters: voters, Sites: chooseSeeds(site, roster)}, "")
 	})
 }
 
@@ -125,8 +127,8 @@ func (d *Deployment) writeJoiningVoter(voter system.Site, others []system.Site) 
 	for _, other := range others {
 		leaderRegion = cmp.Or(leaderRegion, d.readConfig(other.Name).LeaderRegion)
 	}
-	err := d.writeBundle(voter, peer.Voter, system.Genesis{Voters: append(slices.Clone(others), voter)}, leaderRegion)
-	if err != nil {
+	genesis := system.Genesis{Voters: append(slices.Clone(others), voter)}
+	if err := d.writeBundle(voter, buildJoiningSubject(voter.Name), genesis, leaderRegion); err != nil {
 		return err
 	}
 	path := BuildPath(d.directory, voter.Name)
@@ -135,18 +137,26 @@ func (d *Deployment) writeJoiningVoter(voter system.Site, others []system.Site) 
 		os.RemoveAll(filepath.Join(path, node.WitnessFileName)))
 }
 
+// buildJoiningSubject returns the subject of a voter whose addition may yet be refused; see certifyAdmission.
+func buildJoiningSubject(name string) auth.Subject {
+	return auth.Subject{Name: name, Role: peer.Voter, AdmittedAt: system.NotAdmitted}
+}
+
 // readConfig returns the settings of a bundle, or none if they cannot be read.
 func (d *Deployment) readConfig(name string) Config {
 	config, _ := LoadConfig(filepath.Join(BuildPath(d.directory, name), ConfigFile))
 	return config
 }
 
-func (d *Deployment) writeBundle(site system.Site, role peer.Role, genesis system.Genesis, leaderRegion string) error {
-	directory := BuildPath(d.directory, site.Name)
+// writeBundle issues a certificate for subject, unless the bundle of site has one.
+func (d *Deployment) writeBundle(
+	site system.Site, subject auth.Subject, genesis system.Genesis, leaderRegion string,
+) error {
+	directory, role := BuildPath(d.directory, site.Name), subject.Role
 	existing, err := auth.LoadCredentials(directory)
 	switch {
 	case errors.Is(err, fs.ErrNotExist):
-		err = d.issueCredentials(auth.Subject{Name: site.Name, Role: role})
+		err = d.issueCredentials(subject)
 	case err == nil && (existing.Role() != role || existing.Name() != site.Name):
 		err = fmt.Errorf("bundle %s is that of %s %q, expected %s %q", directory, existing.Role(), existing.Name(),
 			role, site.Name)

@@ -11,7 +11,6 @@ import (
 	"github.com/hulvane/epilog/client"
 	"github.com/hulvane/epilog/internal/base/syncutil"
 	"github.com/hulvane/epilog/internal/model/errcode"
-	"github.com/hulvane/epilog/internal/model/peer"
 	"github.com/hulvane/epilog/internal/model/system"
 	"github.com/hulvane/epilog/internal/transport/auth"
 )
@@ -129,7 +128,7 @@ func (d *Deployment) AddVoter(
 	}
 	// The leader revokes a name that leaves, but cannot tell two certificates of one name apart.
 	if reusesName {
-		if err := d.issueCredentials(auth.Subject{Name: voter.Name, Role: peer.Voter}); err != nil {
+		if err := d.issueCredentials(buildJoiningSubject(voter.Name)); err != nil {
 			return nil, err
 		}
 		if revokedBefore, err = d.ReadIssueTime(voter.Name); err != nil {
@@ -151,11 +150,12 @@ func (d *Deployment) AddVoter(
 	default:
 		members, err = connection.ReplaceMember(ctx, replacedName, member, options...)
 	}
-	if err != nil || revokedBefore.IsZero() {
+	if err != nil {
 		return members, err
 	}
-	// This comes last, so that a refused change leaves a removed voter without a certificate that peers accept.
-	if err := d.certifyReadmission(voter.Name, revokedBefore, fetchCommittedIndex(ctx, connection)); err != nil {
+	// This comes last, so that a refused change leaves the voter without a certificate that peers accept.
+	fetchIndex := func() uint64 { return fetchCommittedIndex(ctx, connection) }
+	if err := d.certifyAdmission(voter.Name, revokedBefore, fetchIndex); err != nil {
 		return nil, fmt.Errorf("%s is a member, but its bundle is incomplete; repeat the command: %w", voter.Name, err)
 	}
 	return members, nil

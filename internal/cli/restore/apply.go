@@ -1,6 +1,7 @@
 package restore
 
 import (
+	"cmp"
 	"errors"
 	"fmt"
 	"io"
@@ -8,7 +9,6 @@ import (
 	"os"
 	"path/filepath"
 	"slices"
-	"time"
 
 	"github.com/hulvane/epilog/internal/base/fsutil"
 	"github.com/hulvane/epilog/internal/model/peer"
@@ -100,9 +100,10 @@ func (p *Plan) loadVoterCredentials(config node.Config) (*auth.Credentials, erro
 		return nil, fmt.Errorf("the plan revokes this certificate of %s; replace it with `epilog cert renew %[1]s`",
 			name)
 	}
-	if minIssueTime := p.MinIssueTimes[name]; credentials.IssuedAt().Before(minIssueTime) {
-		return nil, fmt.Errorf("%s is no member, so the sites refuse its certificate from before %s; "+
-			"replace it with `epilog cert renew %[1]s`", name, minIssueTime.Format(time.RFC3339))
+	admittedAt := cmp.Or(credentials.GetSubject().AdmittedAt, credentials.IssuedAt())
+	if admittedAt.Before(p.MinIssueTimes[name]) || admittedAt.Equal(system.NotAdmitted) {
+		return nil, fmt.Errorf("the sites would refuse the certificate of %s, because its addition was lost or "+
+			"never completed; replace it with `epilog cert renew %[1]s --admit`", name)
 	}
 	return credentials, nil
 }

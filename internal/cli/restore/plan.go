@@ -31,7 +31,7 @@ type Plan struct {
 	FirstIndex uint64         `json:"first_index"`
 	Voters     []system.Site  `json:"voters"`
 	// MinIssueTimes holds system.VoterCutoff for each of Voters that the newest state does not list. The sites
-	// refuse an older certificate of such a voter, and so would not follow the new history.
+	// refuse such a voter if it was admitted earlier, and so would not follow the new history.
 	MinIssueTimes map[string]time.Time `json:"min_issue_times,omitempty"`
 	// FormerVoters holds the addresses of the last known voters, which must have stopped.
 	FormerVoters []string `json:"former_voters,omitempty"`

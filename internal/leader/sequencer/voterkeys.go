@@ -25,7 +25,7 @@ func (c *Core) RecordVoterKeys(own system.VoterKey, others []system.VoterKey) {
 	}
 	updated := map[string]system.VoterKey{}
 	for _, key := range slices.Concat(others, []system.VoterKey{own}, recorded) {
-		isNoMember := isFormerVoter[key.Name] || voters.ExcludesCertificate(key.Name, key.IssuedAt)
+		isNoMember := isFormerVoter[key.Name] || voters.ExcludesCertificate(key.Name, key.IssuedAt, key.AdmittedAt)
 		key.IsRevoked = key.PublicKey != own.PublicKey &&
 			(isNoMember || revokedBefore.IsRevoked(key.Name, key.IssuedAt))
 		updated[key.PublicKey] = key

@@ -1,6 +1,7 @@
 package system
 
 import (
+	"cmp"
 	"reflect"
 	"slices"
 	"time"
@@ -141,16 +142,23 @@ type VoterSet struct {
 // A node must accept a voter that its state does not list, because that voter may have been added during the node's
 // absence, and be the only source of the log that says so. But a restore or a vouch may also have lost its addition,
 // or a log of format 1 or 2 may lack a record of its removal. An added voter gets a new certificate, so the time of
-// issue separates the two cases. The first leader of each history sets the cutoff.
+// its admission, which a renewal keeps, separates the two cases. The first leader of each history sets the cutoff.
 type VoterCutoff struct {
 	History uint64 `json:"history"`
 	// IssuedBefore is zero in a new cluster, which has had no other voter.
 	IssuedBefore time.Time `json:"issued_before,omitzero"`
 }
 
-// ExcludesCertificate reports whether s refuses the voter called name with a certificate from issuedAt.
-func (s VoterSet) ExcludesCertificate(name string, issuedAt time.Time) bool {
-	return issuedAt.Before(s.Cutoff.IssuedBefore) && !s.Contains(name)
+// NotAdmitted is the time of admission in the certificate of a voter whose addition has not been acknowledged.
+var NotAdmitted = time.Unix(0, 0).UTC()
+
+// ExcludesCertificate reports whether s refuses the voter called name, whose certificate has the given
+// times of issue and of admission. A zero admittedAt stands for issuedAt.
+func (s VoterSet) ExcludesCertificate(name string, issuedAt, admittedAt time.Time) bool {
+	isOutdated := cmp.Or(admittedAt, issuedAt).Before(s.Cutoff.IssuedBefore)
+	// A node without a roster lists nobody yet, not even the members.
+	isUnadmitted := admittedAt.Equal(NotAdmitted) && len(s.Voters) > 0
+	return (isOutdated || isUnadmitted) && !s.Contains(name)
 }
 
 // IsLearner reports whether the member called name does not vote.
@@ -169,6 +177,8 @@ type VoterKey struct {
 	PublicKey string    `json:"public_key"`
 	Name      string    `json:"name"`
 	IssuedAt  time.Time `json:"issued_at"`
+	// AdmittedAt is that of the certificate; see VoterSet.ExcludesCertificate.
+	AdmittedAt time.Time `json:"admitted_at,omitzero"`
 	// Certificate is in DER, for nodes whose state lacks this record. It is empty in a record of format 2.
 	Certificate []byte `json:"certificate,omitempty"`
 	// IsRevoked makes the nodes refuse the later blocks that the key signs. Only a leader with another key sets it.

@@ -23,9 +23,13 @@ func (v *Verifier) VerifyReceipt(receipt system.RevocationReceipt) error {
 	record, isRecorded := v.findRecord(key)
 	if !isRecorded && v.addCertificate(key, receipt.Certificate) == nil {
 		certificate, _ := v.findCertificate(key)
-		record = system.VoterKey{Name: certificate.Name, IssuedAt: certificate.IssuedAt}
+		record = system.VoterKey{
+			Name: certificate.Name, IssuedAt: certificate.IssuedAt, AdmittedAt: certificate.AdmittedAt,
+		}
 	}
-	signer := transport.Identity{Name: record.Name, Role: peer.Voter, IssuedAt: record.IssuedAt}
+	signer := transport.Identity{
+		Name: record.Name, Role: peer.Voter, IssuedAt: record.IssuedAt, AdmittedAt: record.AdmittedAt,
+	}
 	switch {
 	case signer.Name != "" && v.config.IsUnlisted(signer) && v.hasLostIndex(receipt.Index):
 		return nil

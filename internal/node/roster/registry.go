@@ -174,7 +174,7 @@ func (r *Registry) IsRevoked(identity transport.Identity) bool {
 func (r *Registry) IsUnlistedVoter(identity transport.Identity) bool {
 	current := r.snapshot.Load()
 	return identity.Role == peer.Voter && !current.isFormerVoter[identity.Name] &&
-		current.voterSet.ExcludesCertificate(identity.Name, identity.IssuedAt)
+		current.voterSet.ExcludesCertificate(identity.Name, identity.IssuedAt, identity.AdmittedAt)
 }
 
 // IsCertificateRevoked is IsRevoked, except for an unlisted voter, and for a removed one whose certificate was

@@ -1,6 +1,7 @@
 package auth
 
 import (
+	"cmp"
 	"crypto/ed25519"
 	"crypto/rand"
 	"crypto/x509"
@@ -104,18 +105,16 @@ func (a *Authority) Renew(subject Subject) (*Credentials, error) {
 	if err != nil {
 		return nil, err
 	}
+	if subject.Role == peer.Voter {
+		subject.AdmittedAt = cmp.Or(subject.AdmittedAt, subject.IssuedAt)
+	}
 	subject.IssuedAt = time.Now()
 	return a.certifyKey(subject, key)
 }
 
-// CertifyReadmission returns a copy of credentials with revokedBefore as ReadmittedAfter and index as ReadmissionIndex.
-func (a *Authority) CertifyReadmission(
-	credentials *Credentials, revokedBefore time.Time, index uint64,
-) (*Credentials, error) {
-	current := credentials.current.Load()
-	subject := current.subject
-	subject.ReadmittedAfter, subject.ReadmissionIndex = revokedBefore, index
-	return a.certifyKey(subject, current.key)
+// Recertify returns credentials with the same key, and a certificate that states subject.
+func (a *Authority) Recertify(credentials *Credentials, subject Subject) (*Credentials, error) {
+	return a.certifyKey(subject, credentials.current.Load().key)
 }
 
 func (a *Authority) certifyKey(subject Subject, key ed25519.PrivateKey) (*Credentials, error) {

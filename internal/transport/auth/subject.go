@@ -20,7 +20,7 @@ import (
 
 // attributeScheme is the scheme of the URI name that carries what X.509 has no
 // field for: the issue time in nanoseconds, and a voter's endorsement. Its optional query
-// holds Subject.ReadmittedAfter and Subject.ReadmissionIndex.
+// holds Subject.ReadmittedAfter and Subject.ReadmissionIndex, and its optional fragment Subject.AdmittedAt.
 const attributeScheme = "epilog"
 
 // MaxNameSize admits any DNS name and keeps a handshake flight within one packet.
@@ -43,6 +43,9 @@ type Subject struct {
 	ReadmittedAfter time.Time
 	// ReadmissionIndex is the index of the cluster at that return. ReadmittedAfter does not apply to a later state.
 	ReadmissionIndex uint64
+	// AdmittedAt is when a voter was issued a certificate in order to become a member. Zero stands for IssuedAt.
+	// A renewal keeps that time, because it says nothing about membership; see system.VoterCutoff.
+	AdmittedAt time.Time
 }
 
 func encodeAttributes(subject Subject, endorsement []byte) *url.URL {
@@ -50,6 +53,9 @@ func encodeAttributes(subject Subject, endorsement []byte) *url.URL {
 	if !subject.ReadmittedAfter.IsZero() {
 		encodedIndex := binary.AppendUvarint(nil, subject.ReadmissionIndex)
 		attributes.RawQuery = encodeAttribute(subject.ReadmittedAfter, encodedIndex)
+	}
+	if !subject.AdmittedAt.IsZero() {
+		attributes.Fragment = encodeAttribute(subject.AdmittedAt, nil)
 	}
 	return attributes
 }
@@ -101,6 +107,9 @@ func parseSubject(certificate *x509.Certificate) (subject Subject, endorsement [
 		var encodedIndex []byte
 		subject.ReadmittedAfter, encodedIndex, err = decodeAttribute(attributes.RawQuery)
 		subject.ReadmissionIndex, _ = binary.Uvarint(encodedIndex) // A failure yields 0, which overrides no removal.
+	}
+	if err == nil && attributes.Fragment != "" {
+		subject.AdmittedAt, _, err = decodeAttribute(attributes.Fragment)
 	}
 	if err != nil {
 		return Subject{}, nil, fmt.Errorf("decode certificate attributes of %q: %w", subject.Name, err)

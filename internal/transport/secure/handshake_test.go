@@ -53,7 +53,10 @@ func TestLargestCertificateFitsInAFlight(t *testing.T) {
 	testutil.RequireNoError(t, err)
 	credentials, err := authority.Issue(strings.Repeat("n", auth.MaxNameSize), peer.Voter)
 	testutil.RequireNoError(t, err)
-	credentials, err = authority.CertifyReadmission(credentials, credentials.IssuedAt(), math.MaxUint64)
+	subject := credentials.GetSubject()
+	subject.AdmittedAt, subject.ReadmittedAfter = subject.IssuedAt, subject.IssuedAt
+	subject.ReadmissionIndex = math.MaxUint64
+	credentials, err = authority.Recertify(credentials, subject)
 	testutil.RequireNoError(t, err)
 	client, _, err := runHandshake(credentials, credentials, bytes.Clone)
 	testutil.RequireNoError(t, err)
