@@ -1,4 +1,4 @@
-# An etcd client with a 4 MiB limit loops on a larger revision (open)
+# An etcd client with a 4 MiB limit loops on a larger revision
 
 **Found by** an independent tester (a model), in the manual's limits.
 

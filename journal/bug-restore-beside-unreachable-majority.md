@@ -23,7 +23,7 @@ A tester (a model) found three gaps in that fix:
 | After two restores, a returning voter saved nothing: it compared its index with one of another history | The record names that history too. |
 
 **What cannot be fixed.** A cut-off majority cannot know of the restore, and acknowledges writes until it reconnects.
-`TestFormerMajorityAcknowledgesNoWriteAfterARestore` shows that, as an expected failure. A drill on hosts that have every production
+`TestCutOffMajorityAcknowledgesAWriteThatTheRestoredHistoryLacks` shows that limit. A drill on hosts that have every production
 voter's address and key cannot be told from a real restore onto empty disks. Requiring the authority's key was rejected: it may be lost in the same disaster, and
 a drill that copies the deployment directory has it too.
 

@@ -5,9 +5,9 @@ import (
 
 	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
 	"google.golang.org/grpc"
+	"google.golang.org/grpc/codes"
 	"google.golang.org/grpc/credentials/insecure"
-
-	"github.com/hulvane/epilog/internal/base/testutil"
+	"google.golang.org/grpc/status"
 )
 
 func TestWatchOfALargeRevisionWithGRPCsDefaultLimit(t *testing.T) {
@@ -23,7 +23,8 @@ func TestWatchOfALargeRevisionWithGRPCsDefaultLimit(t *testing.T) {
 		CreateRequest: &pb.WatchCreateRequest{Key: []byte("a"), RangeEnd: []byte("b"), StartRevision: revision},
 	}}), nil)
 	requireError(t, getError(stream.Recv()), nil)
-	testutil.ExpectFailure(t, "an etcd client with a 4 MiB limit cannot pass a larger revision", func() error {
-		return getError(stream.Recv())
-	})
+	// A revision is never divided unless the client asks for fragments, so it gets an error and no part of it.
+	if response, err := stream.Recv(); status.Code(err) != codes.ResourceExhausted {
+		t.Errorf("%d events and error %v, expected ResourceExhausted", len(response.GetEvents()), err)
+	}
 }

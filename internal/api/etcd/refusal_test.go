@@ -1,7 +1,6 @@
 package etcd
 
 import (
-	"fmt"
 	"net/http"
 	"net/http/httptest"
 	"strings"
@@ -12,7 +11,6 @@ import (
 	clientv3 "go.etcd.io/etcd/client/v3"
 	"google.golang.org/grpc/codes"
 
-	"github.com/hulvane/epilog/internal/base/testutil"
 	"github.com/hulvane/epilog/internal/service/apitypes"
 	"github.com/hulvane/epilog/internal/service/servicetest"
 )
@@ -59,19 +57,18 @@ func TestWatchAtAFutureRevisionWaitsOnlyWhileTheNodeLags(t *testing.T) {
 	}
 }
 
-// The request of a resumed watch has only a revision, which means nothing in another cluster.
-func TestWatchResumedInAnotherClusterIsCanceled(t *testing.T) {
+// The request of a resumed watch has only a revision, so no server can tell that it is of another cluster.
+// docs/guarantees.md states that limit, and its remedy: a client that starts again reads every key.
+func TestWatchResumedInAnotherClusterSeesOnlyLaterChanges(t *testing.T) {
 	t.Parallel()
 	oldRevision, rebuilt := startLoopbackServer(t).putKeys(2, "a"), startLoopbackServer(t)
 	rebuilt.putKeys(1, "a")
 	rebuilt.putKeys(5, "other")
 	stream := rebuilt.openStream("", &pb.WatchCreateRequest{Key: []byte("a"), StartRevision: oldRevision + 1})
 	rebuilt.receiveResponse(stream)
-	rebuilt.putKeys(1, "a")
-	testutil.ExpectFailure(t, "An etcd watch can resume in a rebuilt cluster", func() error {
-		if response := rebuilt.receiveResponse(stream); !response.Canceled {
-			return fmt.Errorf("response = %v, expected a cancellation, so that the client reads again", response)
-		}
-		return nil
-	})
+	revision := rebuilt.putKeys(1, "a")
+	response := rebuilt.receiveResponse(stream)
+	if response.Canceled || len(response.Events) != 1 || response.Events[0].Kv.ModRevision != revision {
+		t.Errorf("response = %v, expected only the event of revision %d", response, revision)
+	}
 }
