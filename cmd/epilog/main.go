@@ -12,7 +12,7 @@ import (
 
 func main() {
 	ctx, stop := signal.NotifyContext(context.Background(), os.Interrupt, syscall.SIGTERM)
-	exitCode := cli.Run(ctx, os.Args[1:], os.Stdin, os.Stdout, os.Stderr)
+	exitCode := cli.RunProcess(ctx)
 	stop()
 	os.Exit(exitCode)
 }

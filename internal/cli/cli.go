@@ -63,7 +63,12 @@ const rootHelp = `Examples:
 
 // Run executes the command that arguments select, and returns its exit code.
 func Run(ctx context.Context, arguments []string, stdin io.Reader, stdout, stderr io.Writer) int {
-	streams := &console{stdin: stdin, stdout: stdout, stderr: stderr}
+	exitCode, _ := runArguments(ctx, arguments, &console{stdin: stdin, stdout: stdout, stderr: stderr})
+	return exitCode
+}
+
+// runArguments has already printed the error that it returns.
+func runArguments(ctx context.Context, arguments []string, streams *console) (exitCode int, err error) {
 	parser := newParser(ctx, streams)
 	kongplete.Complete(parser)
 	if len(arguments) == 0 || arguments[0] == "help" {
@@ -73,7 +78,7 @@ func Run(ctx context.Context, arguments []string, stdin io.Reader, stdout, stder
 	}
 	parsed, err := parser.Parse(arguments)
 	if errors.Is(err, context.Canceled) { // A node was stopped while it retried its configuration file.
-		return 0
+		return 0, nil
 	} else if err != nil {
 		if strings.HasPrefix(arguments[0], "-") {
 			err = fmt.Errorf("%w; flags go after the command", err)
@@ -84,13 +89,13 @@ func Run(ctx context.Context, arguments []string, stdin io.Reader, stdout, stder
 			path = parseErr.Context.Selected().FullPath()
 		}
 		streams.printNotice("epilog: %v\nRun '%s --help' for usage.", err, path)
-		return exitUsage
+		return exitUsage, err
 	}
 	if err := runCommand(ctx, parsed, streams); err != nil {
 		streams.printNotice("epilog: %v%s", err, suggestRemedy(err))
-		return chooseExitCode(err)
+		return chooseExitCode(err), err
 	}
-	return 0
+	return 0, nil
 }
 
 // connector is a command that embeds clientFlags.

@@ -2,15 +2,20 @@ package cli
 
 import (
 	"context"
+	"encoding/json"
+	"fmt"
 	"io"
 	"log/slog"
 	"os"
+	"os/signal"
 	"slices"
 	"strings"
+	"syscall"
 
 	"github.com/alecthomas/kong"
 
 	etcdapi "github.com/hulvane/epilog/internal/api/etcd"
+	"github.com/hulvane/epilog/internal/base/handover"
 	"github.com/hulvane/epilog/internal/cli/bundle"
 	"github.com/hulvane/epilog/internal/model/peer"
 	"github.com/hulvane/epilog/internal/node/server"
@@ -20,6 +25,7 @@ import (
 // EPILOG_* variable, and that over the configuration file.
 type nodeFlags struct {
 	ConfigPath string `name:"config" placeholder:"FILE" help:"Configuration file: the epilog.yaml of the node's bundle."`
+	Check      bool   `help:"Validate the settings and credentials, and exit. It works beside the running node."`
 	bundle.Config
 }
 
@@ -55,7 +61,7 @@ func (*nodeFlags) BeforeResolve(ctx context.Context, streams *console, parsed *k
 	flags := parsed.Flags()
 	path, _ := parsed.FlagValue(
 		flags[slices.IndexFunc(flags, func(flag *kong.Flag) bool { return flag.Name == "config" })]).(string)
-	if path == "" {
+	if inherited, _ := handover.GetInherited(); path == "" || inherited.IsReverted() { // runNode reports the error.
 		return nil
 	}
 	settings, err := server.RetryWhileDiskFails(ctx, newLogger(streams.stderr, slog.LevelError, false),
@@ -70,6 +76,10 @@ func (*nodeFlags) BeforeResolve(ctx context.Context, streams *console, parsed *k
 }
 
 func (f *nodeFlags) runNode(ctx context.Context, streams *console, role peer.Role) error {
+	handoverConfig, err := f.configureHandover()
+	if err != nil {
+		return err
+	}
 	config, err := f.BuildNodeConfig(role)
 	if err != nil {
 		return newExitError(exitUsage, "%w", err)
@@ -83,6 +93,7 @@ func (f *nodeFlags) runNode(ctx context.Context, streams *console, role peer.Rol
 	serverConfig := server.Config{
 		Node: config, HTTP: f.HTTP, Metrics: f.Metrics, TLSCertFile: f.TLSCert, TLSKeyFile: f.TLSKey,
 		RESP: f.RESP, RESPSocket: f.RESPSocket, Etcd: f.Etcd, EtcdMode: etcdapi.Mode(f.EtcdMode),
+		Handover: handoverConfig,
 	}
 	if role == peer.Follower {
 		upstream, err := f.BuildFollowerConfig()
@@ -91,8 +102,35 @@ func (f *nodeFlags) runNode(ctx context.Context, streams *console, role peer.Rol
 		}
 		serverConfig.Follower = &upstream
 	}
-	serverConfig.ConfigureScheduler(config.Logger)
+	if f.Check {
+		if err := server.Check(serverConfig); err != nil {
+			return err
+		}
+		_, err := fmt.Fprintln(streams.stdout, handover.CheckOutput)
+		return err
+	}
+	serverConfig.ConfigureScheduler(config.Logger) // It may execute the program again, which needs systemd's variables.
+	serverConfig.Handover.Activated = handover.TakeActivatedListeners()
 	return server.Run(ctx, serverConfig)
+}
+
+// configureHandover makes SIGHUP request a handover. After a failed one, it restores the settings from before.
+func (f *nodeFlags) configureHandover() (config server.HandoverConfig, err error) {
+	requests := make(chan os.Signal, 1)
+	signal.Notify(requests, syscall.SIGHUP)
+	config.Requests = requests
+	if config.Inherited, err = handover.GetInherited(); err != nil {
+		return config, err
+	}
+	if config.Inherited.IsReverted() {
+		if err := json.Unmarshal(config.Inherited.Settings, &f.Config); err != nil {
+			return config, err
+		}
+	}
+	if config.Path, err = handover.FindPath(config.Inherited); err == nil {
+		config.Settings, err = json.Marshal(f.Config)
+	}
+	return config, err
 }
 
 func newLogger(output io.Writer, level slog.Level, asJSON bool) *slog.Logger {
@@ -104,6 +142,8 @@ func newLogger(output io.Writer, level slog.Level, asJSON bool) *slog.Logger {
 }
 
 const nodeSettingsHelp = `Each flag is also a key of the configuration file, where paths are relative to that file. A flag overrides its variable, which overrides the file.
+
+SIGHUP makes the node hand over to the binary now at its path, with the current file, while its connections stay open.
 
 `
 

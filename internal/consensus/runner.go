@@ -177,7 +177,7 @@ func (r *Runner) Run(ctx context.Context) error {
 	var err error
 	select {
 	case <-ctx.Done():
-		r.transferBeforeShutdown(workerContext)
+		r.TransferBeforeShutdown(workerContext)
 	case err = <-r.failure:
 	}
 	cancel()
@@ -185,7 +185,9 @@ func (r *Runner) Run(ctx context.Context) error {
 	return errors.Join(err, r.disk.Close())
 }
 
-func (r *Runner) transferBeforeShutdown(ctx context.Context) {
+// TransferBeforeShutdown gives up the leadership for good, and waits for a successor. Run calls it when its context
+// ends. A caller that calls it earlier can go on serving its clients during the election.
+func (r *Runner) TransferBeforeShutdown(ctx context.Context) {
 	var isTransferring bool
 	r.updateCore(func(now time.Duration) { isTransferring = r.core.BeginShutdown(now) })
 	if !isTransferring {

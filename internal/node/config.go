@@ -51,6 +51,8 @@ type Config struct {
 	// IsolationFile, if set, drops all peer traffic while that file exists.
 	IsolationFile string
 	Logger        *slog.Logger
+	// Inheritance is nil unless the previous program of this process has handed over.
+	Inheritance *Inheritance
 
 	// The remaining fields apply to voters.
 

@@ -7,8 +7,9 @@ import (
 	"os"
 	"path/filepath"
 	"strings"
+	"sync/atomic"
 
-	"github.com/gofrs/flock"
+	"golang.org/x/sys/unix"
 
 	"github.com/hulvane/epilog/internal/base/fsutil"
 	"github.com/hulvane/epilog/internal/model/peer"
@@ -24,20 +25,56 @@ var ErrInUse = errors.New("in use by a running node; stop it first")
 // LockDataDirectory creates directory if needed, and keeps every other node and
 // restore out of it until the result is closed.
 func LockDataDirectory(directory string) (io.Closer, error) {
-	if err := fsutil.CreateDirectory(directory); err != nil {
-		return nil, err
-	}
-	return lockPath(directory, os.O_RDONLY, "data directory "+directory)
+	return (&Config{DataDirectory: directory}).lockDataDirectory()
 }
 
-func lockPath(path string, openFlags int, description string) (io.Closer, error) {
-	lock := flock.New(path, flock.SetFlag(openFlags), flock.SetPermissions(0o644))
-	if isLocked, err := lock.TryLock(); err != nil {
-		return nil, fmt.Errorf("lock %s: %w", description, err)
-	} else if !isLocked {
+func (c *Config) lockDataDirectory() (*fileLock, error) {
+	return c.lockPath(c.DataDirectory, c.DataDirectory, os.O_RDONLY, "data directory "+c.DataDirectory)
+}
+
+// fileLock is an exclusive flock, which belongs to all descriptors that are duplicates of file.
+type fileLock struct {
+	file *os.File
+	// isShared says that a duplicate may have to keep the lock for another program of this process.
+	isShared atomic.Bool
+}
+
+// Close unlocks explicitly if it may, because a child that another goroutine forks holds a duplicate until its exec.
+func (l *fileLock) Close() (err error) {
+	if !l.isShared.Load() {
+		err = unix.Flock(int(l.file.Fd()), unix.LOCK_UN)
+	}
+	return errors.Join(err, l.file.Close())
+}
+
+// lockPath creates directory and locks path. After a handover it takes the previous program's lock instead.
+func (c *Config) lockPath(directory, path string, openFlags int, description string) (*fileLock, error) {
+	file, err := c.findInheritedLock(path)
+	lock := &fileLock{file: file}
+	if lock.isShared.Store(file != nil); err == nil && file == nil {
+		if err := fsutil.CreateDirectory(directory); err != nil {
+			return nil, err
+		}
+		lock.file, err = os.OpenFile(path, openFlags, 0o644)
+	}
+	if err == nil {
+		if err = unix.Flock(int(lock.file.Fd()), unix.LOCK_EX|unix.LOCK_NB); err == nil {
+			return lock, nil
+		}
+		lock.file.Close()
+	}
+	if errors.Is(err, unix.EWOULDBLOCK) {
 		return nil, fmt.Errorf("%s is %w", description, ErrInUse)
 	}
-	return lock, nil
+	return nil, fmt.Errorf("lock %s: %w", description, err)
+}
+
+// holdLock keeps lock until the node closes, unless err is set.
+func (s *localState) holdLock(lock *fileLock, err error) error {
+	if err == nil {
+		s.locks, s.closers = append(s.locks, lock), append(s.closers, lock.Close)
+	}
+	return err
 }
 
 // claimDataDirectory must precede every other access: recovery truncates and
@@ -47,16 +84,13 @@ func (n *Node) claimDataDirectory() error {
 		return fmt.Errorf("witness file %s is inside data directory %s, so it could not detect a rollback; use a "+
 			"separate data directory", n.config.WitnessPath, n.config.DataDirectory)
 	}
-	lock, err := LockDataDirectory(n.config.DataDirectory)
-	if err != nil {
+	if err := n.holdLock(n.config.lockDataDirectory()); err != nil {
 		return err
 	}
-	n.closers = append(n.closers, lock.Close)
 	if n.config.Role == peer.Voter {
-		if lock, err = LockWitness(n.config); err != nil {
+		if err := n.holdLock(n.config.lockWitness()); err != nil {
 			return err
 		}
-		n.closers = append(n.closers, lock.Close)
 	}
 	return checkCluster(n.config.DataDirectory, n.credentials.ClusterID())
 }

@@ -59,7 +59,7 @@ type Follower struct {
 // caller must then call Run, which releases the directory.
 func OpenFollower(config Config, upstream FollowerConfig) (*Follower, error) {
 	config.Role = peer.Follower
-	f := &Follower{name: upstream.Name, contradicted: make(chan struct{}, 1)}
+	f := &Follower{contradicted: make(chan struct{}, 1)}
 	f.localState = localState{config: config.withDefaults(), startTime: time.Now(), feed: f}
 	if err := f.openParts(&upstream); err != nil {
 		return nil, errors.Join(err, f.closeParts())
@@ -68,22 +68,14 @@ func OpenFollower(config Config, upstream FollowerConfig) (*Follower, error) {
 }
 
 func (f *Follower) openParts(config *FollowerConfig) error {
-	upstreams, err := config.parseUpstreams()
-	if err == nil && f.name == "" {
-		f.name, err = os.Hostname()
-	}
-	timeout := cmp.Or(config.Ephemeral, registry.DefaultTimeout)
-	if err == nil {
-		err = service.ValidateFollower(f.name, timeout)
-	}
+	upstreams, err := config.resolveSettings()
 	if err != nil {
 		return err
 	}
-	lock, err := LockDataDirectory(f.config.DataDirectory)
-	if err != nil {
+	f.name = config.Name
+	if err := f.holdLock(f.config.lockDataDirectory()); err != nil {
 		return err
 	}
-	f.closers = append(f.closers, lock.Close)
 	if f.trust, err = loadFollowerTrust(f.config.DataDirectory, config.AuthorityFile); err != nil {
 		return err
 	}
@@ -99,7 +91,7 @@ func (f *Follower) openParts(config *FollowerConfig) error {
 		Store: f.store, Applier: f.applier, Verifier: f.trust,
 		HasDiverged: func() bool { return f.divergence.hasDiverged(f.store) },
 	}
-	f.registration = newRegistration(f, timeout)
+	f.registration = newRegistration(f, config.Ephemeral)
 	f.runner = follower.NewRunner(follower.Config{
 		CompletePoll: f.registration.completePoll, OnPollResponse: f.registration.handlePollResponse,
 		Name: f.name, Upstreams: upstreams, TLS: config.TLS, GetToken: config.GetToken, Receiver: f.receiver,
@@ -113,6 +105,24 @@ func (f *Follower) openParts(config *FollowerConfig) error {
 	}, follower.SourceConfig{
 		Name: f.name, GetAuthorities: f.trust.authorities.Load, RequestCheckpoint: f.runner.RequestCheckpoint,
 	})
+}
+
+// CheckFollower does the part of OpenFollower that does not need the data directory.
+func CheckFollower(config FollowerConfig) error {
+	_, err := config.resolveSettings()
+	return err
+}
+
+// resolveSettings validates c, and replaces each missing setting with its default.
+func (c *FollowerConfig) resolveSettings() (upstreams []*url.URL, err error) {
+	upstreams, err = c.parseUpstreams()
+	if err == nil && c.Name == "" {
+		c.Name, err = os.Hostname()
+	}
+	if c.Ephemeral = cmp.Or(c.Ephemeral, registry.DefaultTimeout); err == nil {
+		err = service.ValidateFollower(c.Name, c.Ephemeral)
+	}
+	return upstreams, err
 }
 
 func (c *FollowerConfig) parseUpstreams() (upstreams []*url.URL, err error) {
@@ -166,7 +176,8 @@ func (f *Follower) Run(ctx context.Context) error {
 		group.Go(func() error { return runPart(partContext) })
 	}
 	err := group.Wait()
-	if ctx.Err() != nil { // One that has failed still belongs to its site, whose checks must notice.
+	// One that has failed still belongs to its site, whose checks must notice. So does one that hands over.
+	if ctx.Err() != nil && !f.isHandingOver.Load() {
 		f.registration.leaveSite(ctx)
 	}
 	return errors.Join(err, f.closeParts())
@@ -210,7 +221,11 @@ func (f *Follower) saveLostWrites(replaced, next *store.View) error {
 }
 
 // Staleness implements feed.
-func (f *Follower) Staleness() (bound time.Duration, isKnown bool) { return f.runner.Staleness() }
+func (f *Follower) Staleness() (bound time.Duration, isKnown bool) {
+	return f.limitStaleness(f.runner.Staleness())
+}
+
+func (f *Follower) requestCheckpoint(sequence uint64) { f.runner.RequestCheckpoint(sequence) }
 
 func (f *Follower) isCurrent() bool {
 	return f.runner.MatchesUpstream() && (f.config.ServeStaleOnStart || f.isConfirmedSinceStart())

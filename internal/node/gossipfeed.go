@@ -3,7 +3,9 @@ package node
 import "time"
 
 // Staleness implements feed.
-func (n *Node) Staleness() (bound time.Duration, isKnown bool) { return n.gossip.Staleness() }
+func (n *Node) Staleness() (bound time.Duration, isKnown bool) {
+	return n.limitStaleness(n.gossip.Staleness())
+}
 
 func (n *Node) isCurrent() bool {
 	matchesPeers := n.config.ServeStaleOnStart && n.gossip.MatchesPeers()

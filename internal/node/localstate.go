@@ -35,6 +35,8 @@ type feed interface {
 	describeUnreachability() string
 	// getKnownHistory returns the highest history that the node has heard of.
 	getKnownHistory() uint64
+	// requestCheckpoint asks the leader for a checkpoint beyond sequence.
+	requestCheckpoint(sequence uint64)
 }
 
 // localState is the part that a Node and a Follower share: the data directory, the store in it, and
@@ -65,6 +67,15 @@ type localState struct {
 	estimateBasis atomic.Pointer[estimateBasis]
 	// isCaughtUpRecordPending is set while a read error postpones loadCaughtUpRecord.
 	isCaughtUpRecordPending bool
+
+	// locks holds that of the data directory and, on a voter, that of the witness.
+	locks []*fileLock
+	// inheritedStaleness is set from a handover until the feed has a lower bound. inheritedLag may be nil too.
+	inheritedStaleness atomic.Pointer[inheritedAge]
+	inheritedLag       *inheritedAge
+	// isHandingOver says that the end of Run is not the end of the process.
+	isHandingOver   atomic.Bool
+	handoverFailure atomic.Pointer[error]
 }
 
 // openStoreWithHooks completes options, which hold the callbacks that differ between the kinds of node.
@@ -85,6 +96,7 @@ func (s *localState) openStoreWithHooks(options store.Options) (err error) {
 	}
 	s.closers = append(s.closers, s.store.Close)
 	s.loadCaughtUpRecord()
+	s.acceptInheritance()
 	return nil
 }
 
@@ -146,6 +158,7 @@ func (s *localState) describeLocalState() apitypes.Status {
 	if err := s.store.CheckCheckpoints(); err != nil {
 		status.Alarms = append(status.Alarms, err.Error())
 	}
+	status.Alarms = append(status.Alarms, listFailure(&s.handoverFailure)...)
 	return status
 }
 

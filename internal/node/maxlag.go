@@ -74,7 +74,7 @@ func (t *lagTracker) measureLag(now time.Time) (lag time.Duration, isKnown bool)
 
 // MeasureLag implements service.Node.
 func (s *localState) MeasureLag() (lag time.Duration, isKnown bool) {
-	lag, isKnown = s.feed.measureUnconfirmedLag()
+	lag, isKnown = s.measureOwnOrInheritedLag()
 	staleness, hasBound := s.feed.Staleness()
 	switch {
 	case hasBound && isKnown:

@@ -42,8 +42,12 @@ type registration struct {
 }
 
 func newRegistration(f *Follower, timeout time.Duration) *registration {
+	instance := rand.Uint64()
+	if inherited := f.config.Inheritance; inherited != nil {
+		instance = inherited.Instance
+	}
 	return &registration{
-		follower: f, instance: rand.Uint64(), timeout: timeout, digester: fleet.NewDigester(f.store),
+		follower: f, instance: instance, timeout: timeout, digester: fleet.NewDigester(f.store),
 		requests: make(chan []registry.DigestRequest, 1),
 	}
 }

@@ -8,7 +8,6 @@ import (
 	"path/filepath"
 	"syscall"
 
-	"github.com/hulvane/epilog/internal/base/fsutil"
 	"github.com/hulvane/epilog/internal/consensus"
 	"github.com/hulvane/epilog/internal/model/block"
 	"github.com/hulvane/epilog/internal/store"
@@ -74,15 +73,14 @@ func Vouch(config Config) error {
 
 // LockWitness keeps every other process from using the voter's witness, whatever its data
 // directory, until the result is closed. The witness itself is replaced, so it cannot hold the lock.
-func LockWitness(config Config) (io.Closer, error) {
-	path, err := config.GetWitnessPath()
+func LockWitness(config Config) (io.Closer, error) { return config.lockWitness() }
+
+func (c *Config) lockWitness() (*fileLock, error) {
+	path, err := c.GetWitnessPath()
 	if err != nil {
 		return nil, err
 	}
-	var lock io.Closer
-	if err = fsutil.CreateDirectory(filepath.Dir(path)); err == nil {
-		lock, err = lockPath(path+".lock", os.O_RDONLY|os.O_CREATE, "witness "+path)
-	}
+	lock, err := c.lockPath(filepath.Dir(path), path+".lock", os.O_RDONLY|os.O_CREATE, "witness "+path)
 	if errors.Is(err, syscall.EROFS) || errors.Is(err, os.ErrPermission) {
 		return nil, fmt.Errorf("%w; a voter must write its witness, so set --witness (the setting `witness`) to a "+
 			"file on a writable, persistent volume outside the data directory, and move any existing one there", err)

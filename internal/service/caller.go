@@ -77,6 +77,9 @@ func (s *Service) GetLoopbackCaller() *Caller { return s.loopbackCaller }
 // HasToken reports whether the caller presented a token.
 func (c *Caller) HasToken() bool { return c.secret != "" }
 
+// GetSecret returns the secret of the caller's token, or "". A handover passes it on with the caller's connection.
+func (c *Caller) GetSecret() string { return c.secret }
+
 // Name returns the name of the caller's token, or "" if it has none.
 func (c *Caller) Name() string { return c.token.Name }
 

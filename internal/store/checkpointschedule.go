@@ -89,13 +89,8 @@ func (g *generation) isMemoryExhausted() bool {
 
 // isReplayLong reports whether a checkpoint would notably shorten a restart. The caller holds applyMutex.
 func (g *generation) isReplayLong() bool {
-	var opCount int64
-	for _, layer := range g.layers {
-		opCount += int64(layer.OpCount())
-	}
-	return opCount >= max(minReplayOpCount, g.base.userKeyCount/replayFractionOfBase) ||
-		g.log.SizeFrom(g.base.position.Sequence+1) >= max(minReplayLogSize, g.base.size/replayFractionOfBase) ||
-		g.head.Sequence-g.base.position.Sequence >= maxReplayBlockCount
+	return g.exceedsReplayLimits(max(minReplayOpCount, g.base.userKeyCount/replayFractionOfBase),
+		max(minReplayLogSize, g.base.size/replayFractionOfBase), maxReplayBlockCount)
 }
 
 // NeedsCheckpoint reports whether the leader should mark a checkpoint now: much has
@@ -123,6 +118,15 @@ func (s *Store) getCheckpointLoad() (memoryLoad float64, isPending bool) {
 	return g.measureMemoryLoad(), len(g.marks) > 0 && !g.isSuperseded.Load()
 }
 
+// getPacingLoad returns the memory load, or one that ends all pacing during HurryCheckpoints.
+func (s *Store) getPacingLoad() float64 {
+	if s.isHurried.Load() {
+		return unpacedMemoryLoad
+	}
+	load, _ := s.getCheckpointLoad()
+	return load
+}
+
 // shortenRest returns the part of rest that memoryLoad allows. It falls gradually,
 // because every node has the same load, and a threshold would make the whole fleet
 // write at full speed at the same instant.
@@ -134,8 +138,7 @@ func shortenRest(rest time.Duration, memoryLoad float64) time.Duration {
 func (s *Store) restUnlessLoaded(ctx context.Context, rest time.Duration) {
 	const checkInterval = time.Second
 	for startedAt := time.Now(); ; {
-		load, _ := s.getCheckpointLoad()
-		remaining := shortenRest(rest, load) - time.Since(startedAt)
+		remaining := shortenRest(rest, s.getPacingLoad()) - time.Since(startedAt)
 		if remaining <= 0 || !syncutil.Sleep(ctx, min(remaining, checkInterval)) {
 			return
 		}
@@ -177,7 +180,7 @@ func (p *checkpointPacer) runStep(step func()) {
 		step()
 		p.worked += readThreadTime() - p.threadTime
 	}
-	if load, _ := p.store.getCheckpointLoad(); load < unpacedMemoryLoad {
+	if p.store.getPacingLoad() < unpacedMemoryLoad {
 		p.store.runInBackground(measureStep)
 	} else {
 		measureStep()

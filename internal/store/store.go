@@ -113,6 +113,8 @@ type Store struct {
 	// wasDiskFull is set from a write to a full disk until Run checks the retained generations.
 	wasDiskFull        atomic.Bool
 	retainedFilesError atomic.Pointer[error]
+	// isHurried is set during HurryCheckpoints.
+	isHurried atomic.Bool
 	// hasPreloaded belongs to preloadBase.
 	hasPreloaded atomic.Bool
 

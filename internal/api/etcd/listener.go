@@ -1,6 +1,8 @@
 package etcd
 
 import (
+	"bytes"
+	"cmp"
 	"context"
 	"crypto/tls"
 	"errors"
@@ -8,8 +10,10 @@ import (
 	"net"
 	"net/http"
 	"sync"
+	"syscall"
 	"time"
 
+	"github.com/hulvane/epilog/internal/base/handover"
 	"github.com/hulvane/epilog/internal/service/budget"
 )
 
@@ -35,7 +39,8 @@ func (s *Server) acceptConnections(
 		accepted, err := socket.Accept()
 		switch {
 		case err == nil:
-			go s.routeConnection(newConnection(accepted, tlsConfig, observeState), grpcQueue, gatewayQueue)
+			c := newConnection(accepted, tlsConfig, observeState)
+			s.routing.Go(func() { s.routeConnection(c, grpcQueue, gatewayQueue) })
 		case errors.Is(err, net.ErrClosed):
 			return err
 		default:
@@ -46,22 +51,54 @@ func (s *Server) acceptConnections(
 }
 
 func (s *Server) routeConnection(c *connection, grpcQueue, gatewayQueue *connectionQueue) {
-	ctx, cancel := context.WithTimeout(s.stopping, handshakeTimeout)
-	defer cancel()
-	cancelAbort := context.AfterFunc(ctx, c.abort)
-	c.prefix = make([]byte, len(http2Preface))
-	if _, err := io.ReadFull(c.Conn, c.prefix); err != nil || !cancelAbort() {
+	timeout := handshakeTimeout
+	inherited, isInherited := c.socket.(*handover.Conn)
+	if isInherited { // It is an idle connection of the gateway, or one that has not shown its protocol yet.
+		timeout, c.prefix = idleTimeout, inherited.State
+	}
+	err := s.readPrefix(c, timeout)
+	// A TLS connection cannot be passed on. Its client has only just connected, so it gets its first answer here.
+	if keep := s.keep.Load(); keep != nil && c.canPassOn() {
+		(*keep)(c, c.prefix)
+		err = net.ErrClosed
+	}
+	if err != nil {
+		c.abort()
 		return
 	}
-	queue := gatewayQueue
-	if string(c.prefix) == http2Preface {
+	queue, routed := gatewayQueue, net.Conn(c)
+	if bytes.HasPrefix(c.prefix, []byte(http2Preface)) {
 		queue = grpcQueue
+	} else if c.canPassOn() {
+		routed, c.prefix = &handover.Conn{Socket: c, State: c.prefix}, nil // The next handover must find these bytes.
 	}
 	select {
-	case queue.connections <- c:
+	case queue.connections <- routed:
 	case <-queue.closed:
 		c.abort()
 	}
+}
+
+// readPrefix completes c.prefix to at least the size of http2Preface.
+func (s *Server) readPrefix(c *connection, timeout time.Duration) error {
+	// A deadline can fail only on a closed socket, which ends the read too.
+	_ = c.SetDeadline(time.Now().Add(timeout))
+	interrupted := make(chan struct{})
+	cancelInterrupt := context.AfterFunc(s.stopping, func() {
+		defer close(interrupted)
+		if s.keep.Load() != nil && !c.canPassOn() {
+			_ = c.SetDeadline(time.Now().Add(goAwayTimeout))
+		} else {
+			_ = c.SetDeadline(time.Now())
+		}
+	})
+	missing := make([]byte, max(len(http2Preface)-len(c.prefix), 0))
+	size, err := io.ReadFull(c.Conn, missing)
+	c.prefix = append(c.prefix, missing[:size]...)
+	if !cancelInterrupt() {
+		<-interrupted
+	}
+	return cmp.Or(err, c.SetDeadline(time.Time{}))
 }
 
 // connection is a client's connection after TLS.
@@ -115,6 +152,20 @@ func (c *connection) setStateLocked(state http.ConnState) {
 		c.state = state
 		c.observeState(c.socket, state)
 	}
+}
+
+// canPassOn reports whether a handover can pass the connection on, which TLS prevents.
+func (c *connection) canPassOn() bool {
+	_, hasDescriptor := c.Conn.(syscall.Conn)
+	return hasDescriptor
+}
+
+// SyscallConn fails unless canPassOn.
+func (c *connection) SyscallConn() (syscall.RawConn, error) {
+	if !c.canPassOn() {
+		return nil, errors.ErrUnsupported
+	}
+	return c.Conn.(syscall.Conn).SyscallConn()
 }
 
 // abort is Close without TLS's closing message, which could block.

@@ -14,6 +14,8 @@ import (
 
 	"google.golang.org/grpc"
 
+	"github.com/hulvane/epilog/internal/api/http1"
+	"github.com/hulvane/epilog/internal/base/handover"
 	"github.com/hulvane/epilog/internal/base/syncutil"
 	"github.com/hulvane/epilog/internal/service"
 	"github.com/hulvane/epilog/internal/service/budget"
@@ -61,6 +63,8 @@ type Server struct {
 	memberID uint64
 	grpc     *grpc.Server
 	gateway  *http.Server
+	// gatewayServer runs gateway.
+	gatewayServer *http1.Server
 
 	revisions     *revisionCache
 	openCallCount atomic.Int64
@@ -69,6 +73,11 @@ type Server struct {
 	// stopping ends at Shutdown or Close.
 	stopping  context.Context
 	startStop context.CancelFunc
+	// keep is set by Suspend.
+	keep atomic.Pointer[handover.KeepFunc]
+	// acceptStopped is closed when Serve returns. routing counts the calls of routeConnection.
+	acceptStopped chan struct{}
+	routing       sync.WaitGroup
 
 	requestCount atomic.Uint64
 	errorsMutex  sync.Mutex
@@ -81,7 +90,7 @@ func New(config Config) *Server {
 	config.Logger = cmp.Or(config.Logger, slog.Default())
 	s := &Server{
 		config: config, memberID: computeMemberID(nodeStatus.Name), errorCounts: map[string]uint64{},
-		revisions: newRevisionCache(),
+		revisions: newRevisionCache(), acceptStopped: make(chan struct{}),
 	}
 	s.stopping, s.startStop = context.WithCancel(context.Background())
 	methods := listMethods()
@@ -97,6 +106,7 @@ func New(config Config) *Server {
 			}
 		},
 	}
+	s.gatewayServer = http1.New(s.gateway)
 	return s
 }
 
@@ -114,12 +124,13 @@ type StateObserver func(net.Conn, http.ConnState)
 
 // ServeWithObserver is Serve that reports to observeState.
 func (s *Server) ServeWithObserver(socket net.Listener, observeState StateObserver) error {
+	defer close(s.acceptStopped)
 	defer socket.Close()
 	defer context.AfterFunc(s.stopping, func() { socket.Close() })()
 	grpcQueue, gatewayQueue := newConnectionQueue(socket.Addr()), newConnectionQueue(socket.Addr())
 	// Each fails only once it has been stopped.
 	go func() { _ = s.grpc.Serve(grpcQueue) }()
-	go func() { _ = s.gateway.Serve(gatewayQueue) }()
+	go func() { _ = s.gatewayServer.Serve(gatewayQueue) }()
 	return s.acceptConnections(socket, observeState, grpcQueue, gatewayQueue)
 }
 

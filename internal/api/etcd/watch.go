@@ -82,7 +82,9 @@ func (c *call) serveWatch() error {
 		}
 	}
 	s.workers.Wait()
-	syncutil.Sleep(c.ctx, reconnectDelay)
+	if c.server.keep.Load() == nil { // In a handover every client would wait for it, and the next stream waits anyway.
+		syncutil.Sleep(c.ctx, reconnectDelay)
+	}
 	if errcode.Of(context.Cause(s.ctx)) == errcode.Unauthenticated {
 		return rpctypes.ErrGRPCPermissionDenied // A client would retry an invalid token forever.
 	}

@@ -9,6 +9,7 @@ import (
 	"syscall"
 	"time"
 
+	"github.com/hulvane/epilog/internal/base/handover"
 	"github.com/hulvane/epilog/internal/model/errcode"
 )
 
@@ -47,6 +48,8 @@ type connection struct {
 	// readDeadline is zero unless a handshake or a large request is in progress.
 	readDeadline    time.Time
 	canUseEventLoop bool
+	// isAwaitingInput is set if serving has ended in a wait for input, when every complete request is answered.
+	isAwaitingInput bool
 }
 
 func (s *Server) serveSocket(accepted net.Conn) {
@@ -56,11 +59,14 @@ func (s *Server) serveSocket(accepted net.Conn) {
 	}
 	_, hasDescriptor := c.socket.(syscall.Conn)
 	c.canUseEventLoop = hasEventLoops && hasDescriptor
-	for c.serveWithBlockingIO() && c.input.reserveSpace(busyReadSize) == nil {
+	inherited, isInherited := accepted.(*handover.Conn)
+	isUsable := !isInherited || c.restoreSession(inherited.State) == nil
+	for isUsable && c.serveWithBlockingIO() && c.input.reserveSpace(busyReadSize) == nil {
 		c.mustNotWait = true
 		c.canUseEventLoop = s.eventLoops.serveConnection(c) == nil && s.draining.Err() == nil
 		c.mustNotWait, c.quickCommandCount, c.readDeadline = false, 0, time.Time{}
 	}
+	c.passConnection()
 	c.socket.Close()
 	c.input.discardAll()
 	c.releaseBuffers()
@@ -80,11 +86,12 @@ func (c *connection) serveWithBlockingIO() bool {
 				len(c.input.data) == 0 && c.multi == nil {
 				return true
 			}
-			if c.receiveInput() {
+			if c.isAwaitingInput = !c.receiveInput(); !c.isAwaitingInput {
 				continue
 			}
 		}
 		if err := c.checkToken(); err != nil {
+			c.isClosing = true
 			c.reply.replaceWithError(len(c.reply.data), err)
 			c.sendReplies()
 		}

@@ -11,6 +11,7 @@ import (
 	"sync/atomic"
 	"time"
 
+	"github.com/hulvane/epilog/internal/base/handover"
 	"github.com/hulvane/epilog/internal/base/syncutil"
 	"github.com/hulvane/epilog/internal/service"
 	"github.com/hulvane/epilog/internal/service/budget"
@@ -51,6 +52,11 @@ type Server struct {
 	// Serve with Shutdown.
 	goroutines sync.WaitGroup
 	startMutex sync.Mutex
+
+	// keep is set by Suspend.
+	keep atomic.Pointer[handover.KeepFunc]
+	// inheritedID is the highest ID of a connection that the previous program has passed.
+	inheritedID atomic.Int64
 
 	eventLoops eventLoopGroup
 	// cursorTables holds a *cursorTable for each token name.
@@ -96,6 +102,9 @@ func (s *Server) Serve(listener net.Listener) error {
 		case s.openCount.Load() >= maxConnections:
 			s.refuseSocket(socket)
 		default:
+			if inherited, isInherited := socket.(*handover.Conn); isInherited {
+				s.reserveInheritedID(inherited.State)
+			}
 			s.openCount.Add(1)
 			s.goroutines.Go(func() {
 				defer s.openCount.Add(-1)

@@ -59,7 +59,7 @@ type session struct {
 
 func (s *Server) newSession() *session {
 	created := &session{
-		server: s, id: s.acceptedCount.Add(1), reply: replyWriter{buffer: s.newBuffer()},
+		server: s, id: s.inheritedID.Load() + s.acceptedCount.Add(1), reply: replyWriter{buffer: s.newBuffer()},
 		readShare: s.service.Budget.Reads,
 	}
 	created.parser.selectShare = created.selectShare

@@ -7,6 +7,8 @@ import (
 	"net"
 	"net/http"
 	"sync"
+
+	"github.com/hulvane/epilog/internal/api/http1"
 )
 
 // connectionLimiter is a listener that admits maxCount connections, beside those that stream
@@ -50,8 +52,10 @@ func limitConnections(server *http.Server, socket net.Listener, maxCount int) *c
 	return l
 }
 
-// exemptConnection stops counting the connection of the request with ctx, until that request ends.
+// exemptConnection is for a request that streams. Until it ends, its connection counts toward no limit, and
+// no handover waits for it.
 func exemptConnection(ctx context.Context) {
+	http1.MarkStream(ctx)
 	if exempt, found := ctx.Value(exemptionKey{}).(func()); found {
 		exempt()
 	}

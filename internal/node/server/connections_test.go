@@ -25,7 +25,7 @@ func startLimitedFrontend(t *testing.T) (node *servicetest.Node, dial func() net
 	testutil.RequireNoError(t, err)
 	shared := &backend{service: node.Service, metrics: metrics.NewRegistry(nil), logger: slog.Default()}
 	served := newHTTPFrontend(shared, &listener{isLoopback: true}).(httpFrontend)
-	served.maxConnections = 2
+	served.limiter.maxCount = 2
 	go func() { _ = served.Serve(socket) }()
 	t.Cleanup(func() { served.Close() })
 	return node, func() net.Conn {

@@ -36,11 +36,15 @@ type limiterSet struct {
 
 // shareIdleConnections lets every listener evict the idle connections of limiter, which wraps socket.
 func shareIdleConnections(socket net.Listener, limiter *connectionLimiter) {
-	if l, hasDescriptorLimit := socket.(*descriptorLimitListener); hasDescriptorLimit {
-		l.limiters.mutex.Lock()
-		defer l.limiters.mutex.Unlock()
-		l.limiters.limiters = append(l.limiters.limiters, limiter)
+	if l, hasDescriptorLimit := socket.(interface{ addLimiter(*connectionLimiter) }); hasDescriptorLimit {
+		l.addLimiter(limiter)
 	}
+}
+
+func (l *descriptorLimitListener) addLimiter(limiter *connectionLimiter) {
+	l.limiters.mutex.Lock()
+	defer l.limiters.mutex.Unlock()
+	l.limiters.limiters = append(l.limiters.limiters, limiter)
 }
 
 // evictIdleConnection takes it from the listener that has the most.

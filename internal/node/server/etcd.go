@@ -7,6 +7,8 @@ import (
 	etcdapi "github.com/hulvane/epilog/internal/api/etcd"
 )
 
+const etcdProtocol = "etcd"
+
 // errEtcdModeRequired replaces a default: one mode gives old answers, and the other stops a site that is cut off.
 var errEtcdModeRequired = errors.New(`the etcd listener of a replica or a follower needs etcd-mode. ` +
 	`With "local" it refuses writes and ` +

@@ -10,6 +10,7 @@ import (
 	"time"
 
 	httpapi "github.com/hulvane/epilog/internal/api/http"
+	"github.com/hulvane/epilog/internal/api/http1"
 	"github.com/hulvane/epilog/internal/node/dashboard"
 )
 
@@ -33,9 +34,15 @@ const (
 // httpFrontend speaks HTTP/1.1 only. Each HTTP/2 connection would buffer request
 // bodies ahead of authentication and of the memory budget.
 type httpFrontend struct {
-	*http.Server
-	tlsConfig      *tls.Config
-	maxConnections int
+	*http1.Server
+	tlsConfig *tls.Config
+	// limiter gets its Listener in Serve.
+	limiter *connectionLimiter
+}
+
+func buildHTTPFrontend(server *http.Server, tlsConfig *tls.Config, maxConnections int) httpFrontend {
+	limiter := limitConnections(server, nil, maxConnections)
+	return httpFrontend{Server: http1.New(server), tlsConfig: tlsConfig, limiter: limiter}
 }
 
 func listMounts(metrics http.Handler) []httpapi.Mount {
@@ -56,9 +63,7 @@ func newHTTPFrontend(shared *backend, opened *listener) frontend {
 		ObserveFollower: shared.prepareFollowerConnection,
 	})
 	shared.metrics.AddHTTP(opened.name, handler)
-	return httpFrontend{
-		Server: newHTTPServer(handler, shared.logger), tlsConfig: opened.tlsConfig, maxConnections: maxConnections,
-	}
+	return buildHTTPFrontend(newHTTPServer(handler, shared.logger), opened.tlsConfig, maxConnections)
 }
 
 func newMetricsFrontend(shared *backend, _ *listener) frontend {
@@ -66,15 +71,14 @@ func newMetricsFrontend(shared *backend, _ *listener) frontend {
 	routes.Handle("GET /metrics", shared.metrics)
 	server := newHTTPServer(routes, shared.logger)
 	server.ReadTimeout, server.WriteTimeout, server.IdleTimeout = scrapeTimeout, scrapeTimeout, scrapeTimeout
-	return httpFrontend{Server: server, maxConnections: maxScrapeConnections}
+	return buildHTTPFrontend(server, nil, maxScrapeConnections)
 }
 
 func newHTTPServer(handler http.Handler, logger *slog.Logger) *http.Server {
 	server := &http.Server{
 		Handler:           handler,
 		ReadHeaderTimeout: headerTimeout, IdleTimeout: idleTimeout, MaxHeaderBytes: maxHeaderSize,
-		ErrorLog:                     slog.NewLogLogger(logger.Handler(), slog.LevelWarn),
-		DisableGeneralOptionsHandler: true, // It reads a request body without a deadline.
+		ErrorLog: slog.NewLogLogger(logger.Handler(), slog.LevelWarn),
 	}
 	closeUnusedOnShutdown(server)
 	return server
@@ -99,11 +103,9 @@ func closeUnusedOnShutdown(server *http.Server) {
 }
 
 func (f httpFrontend) Serve(socket net.Listener) error {
-	served := socket
-	if f.tlsConfig != nil {
-		served = tls.NewListener(socket, f.tlsConfig)
+	if f.limiter.Listener = socket; f.tlsConfig != nil {
+		f.limiter.Listener = tls.NewListener(socket, f.tlsConfig)
 	}
-	limiter := limitConnections(f.Server, served, f.maxConnections)
-	shareIdleConnections(socket, limiter)
-	return f.Server.Serve(limiter)
+	shareIdleConnections(socket, f.limiter)
+	return f.Server.Serve(f.limiter)
 }

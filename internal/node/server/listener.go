@@ -1,6 +1,7 @@
 package server
 
 import (
+	"cmp"
 	"context"
 	"crypto/tls"
 	"errors"
@@ -12,6 +13,8 @@ import (
 	"time"
 
 	"golang.org/x/sys/unix"
+
+	"github.com/hulvane/epilog/internal/base/handover"
 )
 
 // maxUnsentSize does not count the bytes in flight, so it does not limit a distant client's throughput.
@@ -25,6 +28,10 @@ type listener struct {
 	isLoopback bool
 	// tlsConfig is set unless the protocol runs in plain text. The frontend applies it.
 	tlsConfig *tls.Config
+	// socket is Listener without its wrappers.
+	socket net.Listener
+	// inherited is where socket came from, or nil if this program has created it.
+	inherited *handover.Listener
 }
 
 // openListeners returns what it has opened, even with an error.
@@ -35,13 +42,18 @@ func openListeners(ctx context.Context, config *Config, logger *slog.Logger) ([]
 	if err != nil {
 		return nil, err
 	}
+	inherited, err := config.Handover.openInheritedSockets()
+	defer func() { inherited.closeAll() }()
+	if err != nil {
+		return nil, err
+	}
 	var listeners []*listener
 	limiters := &limiterSet{}
 	for _, row := range config.listProtocols() {
-		if row.address == "" {
+		if row.address = cmp.Or(inherited.findActivatedAddress(row.name), row.address); row.address == "" {
 			continue
 		}
-		opened, err := openListener(row, tlsConfig)
+		opened, err := openListener(row, tlsConfig, &inherited)
 		if err != nil {
 			return listeners, fmt.Errorf("%s listener: %w", row.name, err)
 		}
@@ -50,30 +62,46 @@ func openListeners(ctx context.Context, config *Config, logger *slog.Logger) ([]
 		}
 		listeners = append(listeners, opened)
 	}
-	return listeners, nil
+	return listeners, inherited.checkUnused()
 }
 
-func openListener(row protocol, tlsConfig *tls.Config) (*listener, error) {
-	if row.name == respSocketProtocol {
-		socket, err := listenOnUnixSocket(row.address)
-		return &listener{Listener: socket, protocol: row}, err
+// resolveAddress refuses an address on which tokens would cross a network in plain text.
+func (p *protocol) resolveAddress(tlsConfig *tls.Config) (net.Addr, error) {
+	if p.name == respSocketProtocol {
+		return &net.UnixAddr{Name: p.address, Net: "unix"}, nil
 	}
-	address, err := net.ResolveTCPAddr("tcp", row.address)
+	address, err := net.ResolveTCPAddr("tcp", p.address)
+	if err == nil && p.name != metricsProtocol && !address.IP.IsLoopback() && tlsConfig == nil {
+		err = fmt.Errorf("address %s is not loopback, so it needs a TLS certificate and key", p.address)
+	}
+	return address, err
+}
+
+// openListener takes the socket from inherited if that has one with the address.
+func openListener(row protocol, tlsConfig *tls.Config, inherited *inheritedSockets) (*listener, error) {
+	address, err := row.resolveAddress(tlsConfig)
 	if err != nil {
 		return nil, err
 	}
-	if row.name == metricsProtocol {
-		tlsConfig = nil
-	} else if !address.IP.IsLoopback() && tlsConfig == nil {
-		return nil, fmt.Errorf("address %s is not loopback, so it needs a TLS certificate and key", row.address)
+	opened := &listener{protocol: row}
+	tcpAddress, isTCP := address.(*net.TCPAddr)
+	if opened.isLoopback = isTCP && tcpAddress.IP.IsLoopback(); isTCP && row.name != metricsProtocol {
+		opened.tlsConfig = tlsConfig
 	}
-	config := net.ListenConfig{Control: limitUnsentBytes}
-	config.SetMultipathTCP(false) // Plain connections do not inherit the limit from Go's default listener.
-	socket, err := config.Listen(context.Background(), "tcp", address.String())
-	if err != nil {
-		return nil, err
+	if socket, found := inherited.takeSocket(address); found {
+		opened.socket, opened.inherited = socket.Listener, socket.origin
+		if raw, err := socket.Listener.(syscall.Conn).SyscallConn(); err == nil && isTCP {
+			_ = limitUnsentBytes("", "", raw) // systemd does not set it.
+		}
+	} else if isTCP {
+		config := net.ListenConfig{Control: limitUnsentBytes}
+		config.SetMultipathTCP(false) // Plain connections do not inherit the limit from Go's default listener.
+		opened.socket, err = config.Listen(context.Background(), "tcp", address.String())
+	} else {
+		opened.socket, err = listenOnUnixSocket(row.address)
 	}
-	return &listener{Listener: socket, protocol: row, isLoopback: address.IP.IsLoopback(), tlsConfig: tlsConfig}, nil
+	opened.Listener = opened.socket
+	return opened, err
 }
 
 // limitUnsentBytes makes a write to an accepted connection block once maxUnsentSize bytes wait for the

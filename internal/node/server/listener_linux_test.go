@@ -16,7 +16,7 @@ func TestAcceptedConnectionLimitsItsUnsentBytes(t *testing.T) {
 }
 
 func requireUnsentLimit(t *testing.T, protocolName string) {
-	opened, err := openListener(protocol{name: protocolName, address: "127.0.0.1:0"}, nil)
+	opened, err := openListener(protocol{name: protocolName, address: "127.0.0.1:0"}, nil, new(inheritedSockets))
 	testutil.RequireNoError(t, err)
 	defer opened.Close()
 	client, err := net.Dial("tcp", opened.Addr().String())

@@ -1,6 +1,7 @@
 package server
 
 import (
+	"context"
 	"errors"
 	"io/fs"
 	"net"
@@ -8,6 +9,8 @@ import (
 	"syscall"
 
 	respapi "github.com/hulvane/epilog/internal/api/resp"
+
+	"github.com/hulvane/epilog/internal/base/handover"
 )
 
 const (
@@ -23,7 +26,14 @@ func newRESPFrontend(shared *backend, opened *listener) frontend {
 		TLS: opened.tlsConfig, Logger: shared.logger,
 	})
 	shared.metrics.AddRESP(opened.name, server)
-	return server
+	return respFrontend{server}
+}
+
+type respFrontend struct{ *respapi.Server }
+
+// Suspend needs no cause, because the protocol has no streams.
+func (f respFrontend) Suspend(ctx context.Context, keep handover.KeepFunc, _ error) error {
+	return f.Server.Suspend(ctx, keep)
 }
 
 // listenOnUnixSocket replaces a socket that a killed process left at path, but

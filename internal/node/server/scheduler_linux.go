@@ -1,20 +1,16 @@
 package server
 
 import (
-	"errors"
 	"fmt"
 	"os"
 	"runtime"
 	"syscall"
 	"time"
-	"unsafe"
 
 	"golang.org/x/sys/unix"
-)
 
-// parentDeathSignal is that of the main thread, on which variables are initialized. Other
-// threads have none, so executing from one of them would lose it.
-var parentDeathSignal = getParentDeathSignal()
+	"github.com/hulvane/epilog/internal/base/handover"
+)
 
 // setTimerSlack applies to every thread, and new threads inherit it. A build with cgo cannot
 // reach its other threads, so it executes the program again from a thread that has the slack.
@@ -34,27 +30,18 @@ func setTimerSlack(slack time.Duration) error {
 	if err != nil {
 		return err
 	}
-	if err := errors.Join(unix.Prctl(unix.PR_SET_PDEATHSIG, uintptr(parentDeathSignal), 0, 0, 0),
-		unix.Prctl(unix.PR_SET_TIMERSLACK, uintptr(slack), 0, 0, 0)); err != nil {
+	if err := unix.Prctl(unix.PR_SET_TIMERSLACK, uintptr(slack), 0, 0, 0); err != nil {
 		return os.NewSyscallError("prctl", err)
 	}
 	// The kernel ignores the call for a real-time thread, which would then execute itself forever.
 	if actual := getTimerSlack(); actual != slack {
 		return fmt.Errorf("timer slack is %v, expected %v", actual, slack)
 	}
-	return os.NewSyscallError("execve", syscall.Exec(executable, os.Args, os.Environ()))
+	return handover.ReplaceProgram(executable, os.Environ())
 }
 
 // getTimerSlack returns that of the calling thread.
 func getTimerSlack() time.Duration {
 	slack, _ := unix.PrctlRetInt(unix.PR_GET_TIMERSLACK, 0, 0, 0, 0) // It cannot fail.
 	return time.Duration(slack)
-}
-
-// getParentDeathSignal returns that of the calling thread.
-func getParentDeathSignal() syscall.Signal {
-	var signal int32
-	// It fails only for an invalid address.
-	_, _, _ = syscall.RawSyscall(syscall.SYS_PRCTL, syscall.PR_GET_PDEATHSIG, uintptr(unsafe.Pointer(&signal)), 0)
-	return syscall.Signal(signal)
 }

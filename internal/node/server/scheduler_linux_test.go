@@ -7,6 +7,8 @@ import (
 	"syscall"
 	"testing"
 	"time"
+
+	"github.com/hulvane/epilog/internal/base/handover"
 )
 
 // The check runs in a new process, because a build with cgo executes that process again.
@@ -37,8 +39,8 @@ func TestTimerSlackReachesOtherThreads(t *testing.T) {
 	if err := setTimerSlack(slack); err != nil {
 		t.Fatal(err)
 	}
-	if parentDeathSignal != syscall.SIGKILL {
-		t.Errorf("parent death signal = %d, expected %d", parentDeathSignal, syscall.SIGKILL)
+	if handover.ParentDeathSignal != syscall.SIGKILL {
+		t.Errorf("parent death signal = %d, expected %d", handover.ParentDeathSignal, syscall.SIGKILL)
 	}
 	close(isSet)
 	for range threadCount {

@@ -13,6 +13,7 @@ import (
 	"golang.org/x/time/rate"
 
 	etcdapi "github.com/hulvane/epilog/internal/api/etcd"
+	"github.com/hulvane/epilog/internal/base/handover"
 	"github.com/hulvane/epilog/internal/model/peer"
 	"github.com/hulvane/epilog/internal/node"
 	"github.com/hulvane/epilog/internal/node/metrics"
@@ -48,13 +49,16 @@ type Config struct {
 	// listeners. An address other than loopback requires them. Changes to the files
 	// take effect without a restart.
 	TLSCertFile, TLSKeyFile string
+	Handover                HandoverConfig
 }
 
-// frontend serves one protocol. *http.Server implements it.
+// frontend serves one protocol.
 type frontend interface {
 	Serve(net.Listener) error
 	// Shutdown stops accepting and waits for the open requests, until ctx ends.
 	Shutdown(ctx context.Context) error
+	// Suspend is Shutdown for a handover. It passes the plaintext connections to keep, and ends streams with cause.
+	Suspend(ctx context.Context, keep handover.KeepFunc, cause error) error
 	// Close drops the remaining connections.
 	Close() error
 }
@@ -79,7 +83,7 @@ type backend struct {
 func (c *Config) listProtocols() []protocol {
 	return []protocol{
 		{"http", cmp.Or(c.HTTP, DefaultHTTPAddress), newHTTPFrontend},
-		{"etcd", c.Etcd, c.newEtcdFrontend},
+		{etcdProtocol, c.Etcd, c.newEtcdFrontend},
 		{respProtocol, c.RESP, newRESPFrontend},
 		{respSocketProtocol, c.RESPSocket, newRESPFrontend},
 		{metricsProtocol, c.Metrics, newMetricsFrontend},
@@ -88,6 +92,7 @@ func (c *Config) listProtocols() []protocol {
 
 // openedNode is a voter, a replica or a follower.
 type openedNode struct {
+	handoverNode
 	service *service.Service
 	metrics *metrics.Registry
 	run     func(context.Context) error
@@ -99,70 +104,109 @@ func (c *Config) openNode() (*openedNode, error) {
 		if err != nil {
 			return nil, err
 		}
-		return &openedNode{opened.Service(), metrics.NewFollowerRegistry(opened), opened.Run}, nil
+		return &openedNode{opened, opened.Service(), metrics.NewFollowerRegistry(opened), opened.Run}, nil
 	}
 	opened, err := node.Open(c.Node)
 	if err != nil {
 		return nil, err
 	}
-	return &openedNode{opened.Service(), metrics.NewRegistry(opened), opened.Run}, nil
+	return &openedNode{opened, opened.Service(), metrics.NewRegistry(opened), opened.Run}, nil
+}
+
+func (c *Config) checkEtcdMode() error {
+	if c.Node.Role != peer.Voter && c.Etcd != "" && c.EtcdMode == "" {
+		return errEtcdModeRequired
+	}
+	return nil
+}
+
+// process is the state of Run.
+type process struct {
+	config Config
+	logger *slog.Logger
+	node   *openedNode
+	// frontends[i] serves listeners[i].
+	listeners []*listener
+	frontends []frontend
+	// stopNode returns the result of the node's run.
+	stopNode func() error
 }
 
 // Run serves until ctx ends or a part fails. It then lets the open requests
 // finish before it stops the node, so that a graceful stop fails none of them.
+// After a handover it does not return, because another program runs instead.
 func Run(ctx context.Context, config Config) error {
-	if config.Node.Role != peer.Voter && config.Etcd != "" && config.EtcdMode == "" {
-		return errEtcdModeRequired
-	}
-	limitGarbage(ctx, config.Node.Role)
-	logger := cmp.Or(config.Node.Logger, slog.Default())
-	// Listening comes first: a wrong address must not touch the data directory.
-	listeners, err := openListeners(ctx, &config, logger)
+	p := &process{config: config, logger: cmp.Or(config.Node.Logger, slog.Default())}
 	defer func() {
-		for _, opened := range listeners {
+		for _, opened := range p.listeners {
 			opened.Close()
 		}
 	}()
-	var localNode *openedNode
-	if err == nil {
-		localNode, err = RetryWhileDiskFails(ctx, logger, config.openNode)
-	}
-	if err != nil && errors.Is(err, ctx.Err()) {
+	limitGarbage(ctx, config.Node.Role)
+	if err := p.openParts(ctx); err != nil && errors.Is(err, ctx.Err()) {
 		return nil
 	} else if err != nil {
 		return err
 	}
+	p.commitInheritance()
 
-	ctx, stop := context.WithCancelCause(ctx)
+	servingContext, stop := context.WithCancelCause(ctx)
 	defer stop(nil)
-	nodeContext, stopNode := context.WithCancel(context.WithoutCancel(ctx))
-	nodeResult := make(chan error, 1)
-	go func() {
-		nodeResult <- localNode.run(nodeContext)
-		stop(nil)
-	}()
-	shared := &backend{
-		service: localNode.service, metrics: localNode.metrics, logger: logger,
-		snapshotLimiter: config.newSnapshotLimiter(),
+	p.startParts(ctx, stop)
+	if state := p.waitForHandover(servingContext); state != nil {
+		return p.executeHandover(ctx, state)
 	}
-	frontends := make([]frontend, len(listeners))
-	for i, opened := range listeners {
-		frontends[i] = opened.newFrontend(shared, opened)
-		logger.Info("listening for clients", "protocol", opened.name, "address", opened.Addr(), "tls",
-			opened.tlsConfig != nil)
-		go func() {
-			stop(fmt.Errorf("%w: %s: %w", errListenerFailed, opened.name, frontends[i].Serve(opened.Listener)))
-		}()
-	}
-
-	<-ctx.Done()
-	if cause := context.Cause(ctx); errors.Is(cause, errListenerFailed) {
+	var err error
+	if cause := context.Cause(servingContext); errors.Is(cause, errListenerFailed) {
 		err = cause
 	}
-	localNode.service.Drain()
-	drainFrontends(frontends, logger)
-	stopNode()
-	return errors.Join(err, <-nodeResult)
+	p.node.service.Drain()
+	drainFrontends(p.frontends, p.logger)
+	return errors.Join(err, p.stopNode())
+}
+
+// openParts listens first: a wrong address must not touch the data directory.
+func (p *process) openParts(ctx context.Context) (err error) {
+	if err := p.config.decodeInheritance(); err != nil {
+		return err
+	}
+	if p.listeners, err = openListeners(ctx, &p.config, p.logger); err != nil {
+		return err
+	}
+	for _, opened := range p.listeners { // systemd may have turned on a protocol that has no setting.
+		if opened.name == etcdProtocol {
+			p.config.Etcd = opened.address
+		}
+	}
+	if err = p.config.checkEtcdMode(); err == nil {
+		p.node, err = RetryWhileDiskFails(ctx, p.logger, p.config.openNode)
+	}
+	return err
+}
+
+// startParts calls stop when the node or a frontend ends.
+func (p *process) startParts(ctx context.Context, stop context.CancelCauseFunc) {
+	nodeContext, cancelNode := context.WithCancel(context.WithoutCancel(ctx))
+	nodeResult := make(chan error, 1)
+	go func() {
+		nodeResult <- p.node.run(nodeContext)
+		stop(nil)
+	}()
+	p.stopNode = func() error {
+		cancelNode()
+		return <-nodeResult
+	}
+	shared := &backend{
+		service: p.node.service, metrics: p.node.metrics, logger: p.logger,
+		snapshotLimiter: p.config.newSnapshotLimiter(),
+	}
+	for _, opened := range p.listeners {
+		served := opened.newFrontend(shared, opened)
+		p.frontends = append(p.frontends, served)
+		p.logger.Info("listening for clients", "protocol", opened.name, "address", opened.Addr(), "tls",
+			opened.tlsConfig != nil)
+		go func() { stop(fmt.Errorf("%w: %s: %w", errListenerFailed, opened.name, served.Serve(opened.Listener))) }()
+	}
 }
 
 var errListenerFailed = errors.New("listener failed")

@@ -1,0 +1,48 @@
+package etcd
+
+import (
+	"cmp"
+	"context"
+	"time"
+
+	"github.com/hulvane/epilog/internal/base/handover"
+	"github.com/hulvane/epilog/internal/base/syncutil"
+)
+
+const (
+	// goAwayTimeout is how long a gRPC client without a call has to confirm a GOAWAY. It exceeds a round
+	// trip from any region. grpc-go would wait 5 s for a client that hangs, and every other client with it.
+	goAwayTimeout    = 300 * time.Millisecond
+	callPollInterval = 5 * time.Millisecond
+)
+
+// Suspend is Shutdown for a handover. It passes the plaintext connections of the gateway to keep, and ends that
+// gateway's long requests with cause. HTTP/2 has too much state to pass on, so a gRPC client gets GOAWAY and
+// connects again. Accepting stops first, so that its new connection waits for the next program.
+func (s *Server) Suspend(ctx context.Context, keep handover.KeepFunc, cause error) error {
+	s.keep.Store(&keep)
+	s.startStop()
+	if err := syncutil.StartCall(s.waitForRouting)(ctx); err != nil {
+		return err
+	}
+	grpcContext, cancel := context.WithCancel(ctx)
+	defer cancel()
+	go func() {
+		s.grpc.GracefulStop()
+		cancel()
+	}()
+	err := s.gatewayServer.Suspend(ctx, keep, cause)
+	for lastCallAt := time.Now(); time.Since(lastCallAt) < goAwayTimeout && syncutil.Sleep(grpcContext,
+		callPollInterval); {
+		if s.openCallCount.Load() > 0 {
+			lastCallAt = time.Now()
+		}
+	}
+	return cmp.Or(err, ctx.Err())
+}
+
+// waitForRouting returns once Serve has returned, and each connection that it accepted is routed or passed on.
+func (s *Server) waitForRouting() {
+	<-s.acceptStopped
+	s.routing.Wait()
+}

@@ -1,0 +1,143 @@
+package http1
+
+import (
+	"context"
+	"crypto/tls"
+	"net"
+	"net/http"
+	"sync"
+	"sync/atomic"
+	"syscall"
+	"time"
+
+	"github.com/hulvane/epilog/internal/base/handover"
+)
+
+// Server serves one listener. Shutdown and Close are those of the http.Server.
+type Server struct {
+	http      *http.Server
+	startedAt time.Time
+	// observeState is the http.Server's own ConnState, or does nothing.
+	observeState func(net.Conn, http.ConnState)
+	// keep is set by Suspend.
+	keep atomic.Pointer[handover.KeepFunc]
+	// connections maps each net.Conn that net/http has to its *connection.
+	connections sync.Map
+
+	// mutex orders the start of Serve with Suspend.
+	mutex    sync.Mutex
+	listener net.Listener
+	// hasStopped is set once net/http accepts no more connections.
+	hasStopped atomic.Bool
+}
+
+type connectionKey struct{}
+
+// New takes over server, which must have an IdleTimeout and a ReadHeaderTimeout, and must not change afterwards.
+// Its hooks keep receiving the connections as the listener returns them.
+func New(server *http.Server) *Server {
+	s := &Server{http: server, startedAt: time.Now(), observeState: server.ConnState}
+	if s.observeState == nil {
+		s.observeState = func(net.Conn, http.ConnState) {}
+	}
+	handler, extendContext := server.Handler, server.ConnContext
+	server.ConnState = s.recordState
+	server.ConnContext = func(ctx context.Context, served net.Conn) context.Context {
+		c := s.newConnection(served)
+		if ctx, c.cancel = context.WithCancelCause(ctx); extendContext != nil {
+			ctx = extendContext(ctx, c.Conn)
+		}
+		s.connections.Store(served, c)
+		return context.WithValue(ctx, connectionKey{}, c)
+	}
+	server.Handler = http.HandlerFunc(func(writer http.ResponseWriter, request *http.Request) {
+		c := request.Context().Value(connectionKey{}).(*connection)
+		if request.ContentLength > 0 { // Without a body, net/http's background read has already started.
+			c.bodySize = request.ContentLength
+		}
+		if !c.isPlaintext && s.keep.Load() != nil {
+			writer.Header().Set("Connection", "close")
+		}
+		handler.ServeHTTP(writer, request)
+	})
+	// That handler would read a request's body without a deadline, and without setting bodySize.
+	server.DisableGeneralOptionsHandler = true
+	return s
+}
+
+func (s *Server) newConnection(served net.Conn) *connection {
+	if c, isPlaintext := served.(*connection); isPlaintext {
+		return c
+	}
+	return &connection{Conn: served, server: s}
+}
+
+func (s *Server) readTime() int64 { return int64(time.Since(s.startedAt)) }
+
+func (s *Server) recordState(served net.Conn, state http.ConnState) {
+	stored, _ := s.connections.Load(served)
+	c := stored.(*connection)
+	c.changedAt.Store(s.readTime())
+	c.state.Store(int64(state))
+	c.isStreaming.Store(false)
+	s.observeState(c.Conn, state)
+	switch state {
+	case http.StateNew:
+		if c.isInherited {
+			s.observeState(c.Conn, http.StateIdle)
+		}
+	case http.StateIdle:
+		c.discardDelivered()
+	case http.StateClosed, http.StateHijacked:
+		c.cancel(nil)
+		s.connections.Delete(served)
+	}
+}
+
+// MarkStream says that the response to the request with ctx lasts until ctx ends, so that no handover waits for it.
+func MarkStream(ctx context.Context) {
+	if c, found := ctx.Value(connectionKey{}).(*connection); found {
+		c.isStreaming.Store(true)
+	}
+}
+
+// Serve accepts connections until Suspend, Shutdown or Close, and always returns an error. The State of
+// a *handover.Conn is the start of its input.
+func (s *Server) Serve(listener net.Listener) error {
+	defer s.hasStopped.Store(true)
+	s.mutex.Lock()
+	s.listener = listener
+	s.mutex.Unlock()
+	return s.http.Serve(wrappingListener{listener, s})
+}
+
+// Shutdown is that of the http.Server.
+func (s *Server) Shutdown(ctx context.Context) error { return s.http.Shutdown(ctx) }
+
+// Close is that of the http.Server.
+func (s *Server) Close() error { return s.http.Close() }
+
+// wrappingListener returns a *connection for each socket that a handover can pass on. It returns
+// a *tls.Conn as it is, because net/http performs the handshake only for that type.
+type wrappingListener struct {
+	net.Listener
+	server *Server
+}
+
+func (l wrappingListener) Accept() (net.Conn, error) {
+	accepted, err := l.Listener.Accept()
+	if _, isTLS := accepted.(*tls.Conn); err != nil || isTLS {
+		return accepted, err
+	}
+	socket, hasDescriptor := accepted.(syscall.Conn)
+	if !hasDescriptor {
+		return accepted, nil
+	} else if _, err := socket.SyscallConn(); err != nil {
+		return accepted, nil
+	}
+	c := &connection{Conn: accepted, server: l.server, isPlaintext: true}
+	if inherited, isInherited := accepted.(*handover.Conn); isInherited {
+		c.input, c.isInherited = inherited.State, true
+	}
+	return c, nil
+}

@@ -1,0 +1,102 @@
+package http1
+
+import (
+	"context"
+	"crypto/tls"
+	"net/http"
+	"time"
+
+	"github.com/hulvane/epilog/internal/base/handover"
+	"github.com/hulvane/epilog/internal/base/syncutil"
+)
+
+const (
+	suspendPollInterval = time.Millisecond
+	// longRequestDuration exceeds a write from any region. Every other client would wait for a
+	// longer request during a handover, so it is interrupted.
+	longRequestDuration = 500 * time.Millisecond
+	// interruptTimeout is how long an interrupted request has to send its error.
+	interruptTimeout = 100 * time.Millisecond
+	// firstRequestTimeout is how long after its start a TLS connection may still send its first request. Clients
+	// repeat a request only if the connection had been used before.
+	firstRequestTimeout = 250 * time.Millisecond
+)
+
+func (c *connection) measureStateAge() time.Duration {
+	return time.Duration(c.server.readTime() - c.changedAt.Load())
+}
+
+func (c *connection) hasLongRequest() bool {
+	return c.getState() == http.StateActive && c.measureStateAge() >= longRequestDuration
+}
+
+func (s *Server) visitConnections(yield func(*connection) bool) {
+	s.connections.Range(func(_, stored any) bool { return yield(stored.(*connection)) })
+}
+
+// HasLongRequest reports whether Suspend would now interrupt a request other than a stream.
+func (s *Server) HasLongRequest() bool {
+	for c := range s.visitConnections {
+		if c.hasLongRequest() && !c.isStreaming.Load() {
+			return true
+		}
+	}
+	return false
+}
+
+// Suspend closes the listener of Serve. It passes each plaintext connection to keep once that is between requests,
+// and closes the others then. It ends streams and long requests with cause. It returns when no connection is left
+// or ctx ends.
+func (s *Server) Suspend(ctx context.Context, keep handover.KeepFunc, cause error) error {
+	s.keep.Store(&keep)
+	isLong := map[*connection]bool{}
+	for c := range s.visitConnections {
+		isLong[c] = c.hasLongRequest()
+	}
+	interruptedAt := map[*connection]time.Time{}
+	for {
+		s.mutex.Lock()
+		if s.listener != nil {
+			s.listener.Close()
+			s.listener = nil
+		}
+		s.mutex.Unlock()
+		isFinished := s.hasStopped.Load() // Before that, net/http may add a connection.
+		for c := range s.visitConnections {
+			isFinished = false
+			switch startTime, isInterrupted := interruptedAt[c]; {
+			case c.getState() != http.StateActive:
+				c.stopWaiting()
+			case isInterrupted && time.Since(startTime) >= interruptTimeout:
+				c.abort()
+			case !isInterrupted && (isLong[c] || c.isStreaming.Load()):
+				c.cancel(cause)
+				interruptedAt[c] = time.Now()
+			}
+		}
+		if isFinished {
+			return nil
+		} else if !syncutil.Sleep(ctx, suspendPollInterval) {
+			return ctx.Err()
+		}
+	}
+}
+
+// stopWaiting ends the wait of a connection that is between requests.
+func (c *connection) stopWaiting() {
+	switch {
+	case c.isAwaitingHead.Load():
+		_ = c.SetReadDeadline(time.Now()) // It fails only for a closed socket, which ends the read too.
+	case !c.isPlaintext && (c.getState() != http.StateNew || c.measureStateAge() >= firstRequestTimeout):
+		c.abort()
+	}
+}
+
+// abort is Close without TLS's closing message, which could block.
+func (c *connection) abort() {
+	socket := c.Conn
+	if secured, isTLS := socket.(*tls.Conn); isTLS {
+		socket = secured.NetConn()
+	}
+	socket.Close()
+}

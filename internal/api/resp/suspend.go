@@ -1,0 +1,127 @@
+package resp
+
+import (
+	"context"
+	"encoding/json"
+	"syscall"
+	"time"
+
+	"github.com/hulvane/epilog/internal/base/handover"
+)
+
+// savedSession is all that a connection has between two commands, as a handover passes it to the next program.
+// A field of session that outlasts a command and is missing here silently returns to its default.
+type savedSession struct {
+	ID   int64  `json:"id"`
+	Name []byte `json:"name,omitempty"`
+	// Secret is that of the token, which the next program checks again. Without one, the rights of the connection
+	// come from that program's settings.
+	Secret   string `json:"secret,omitempty"`
+	IsRESP3  bool   `json:"is_resp3,omitempty"`
+	MayWrite bool   `json:"may_write,omitempty"`
+
+	IsTracking      bool `json:"is_tracking,omitempty"`
+	CachesNextReply bool `json:"caches_next_reply,omitempty"`
+
+	MinIndex          uint64        `json:"min_index,omitempty"`
+	RequestedMinIndex uint64        `json:"requested_min_index,omitempty"`
+	LastWriteIndex    uint64        `json:"last_write_index,omitempty"`
+	WriteGaps         [][2]uint64   `json:"write_gaps,omitempty"`
+	IsLinearizable    bool          `json:"is_linearizable,omitempty"`
+	Timeout           time.Duration `json:"timeout,omitempty"`
+	MaxStaleness      time.Duration `json:"max_staleness,omitempty"`
+
+	Multi *savedMultiBlock `json:"multi,omitempty"`
+	// Input holds the bytes that were received and not executed.
+	Input []byte `json:"input,omitempty"`
+}
+
+type savedMultiBlock struct {
+	Requests      []byte `json:"requests,omitempty"`
+	CommandCount  int    `json:"command_count,omitempty"`
+	ArgumentCount int    `json:"argument_count,omitempty"`
+	IsWrite       bool   `json:"is_write,omitempty"`
+	IsAborted     bool   `json:"is_aborted,omitempty"`
+}
+
+// Suspend is Shutdown, but passes each plaintext connection to keep instead of closing it. Serve continues
+// such a connection if it accepts it as a *handover.Conn.
+func (s *Server) Suspend(ctx context.Context, keep handover.KeepFunc) error {
+	s.keep.Store(&keep)
+	return s.Shutdown(ctx)
+}
+
+// passConnection follows the last use of c. Unless Suspend has ended that between two commands, it does nothing.
+func (c *connection) passConnection() {
+	keep := c.server.keep.Load()
+	socket, isPlaintext := c.socket.(syscall.Conn)
+	if keep == nil || !isPlaintext || !c.isAwaitingInput || c.isClosing {
+		return
+	}
+	saved := savedSession{
+		ID: c.id, Name: []byte(c.name), IsRESP3: c.reply.isRESP3, MayWrite: c.reply.mayWrite,
+		IsTracking: c.isTracking, CachesNextReply: c.cachesNextReply,
+		MinIndex: c.options.MinIndex, RequestedMinIndex: c.requestedMinIndex, LastWriteIndex: c.lastWriteIndex,
+		IsLinearizable: c.options.Linearizable, Timeout: c.options.Timeout, MaxStaleness: c.options.MaxStaleness,
+		Input: c.input.data,
+	}
+	if c.caller != nil {
+		saved.Secret = c.caller.GetSecret()
+	}
+	for _, gap := range c.writeGaps {
+		saved.WriteGaps = append(saved.WriteGaps, [2]uint64{gap.lowerIndex, gap.upperIndex})
+	}
+	if m := c.multi; m != nil {
+		saved.Multi = &savedMultiBlock{m.requests.data, m.commandCount, m.argumentCount, m.isWrite, m.isAborted}
+	}
+	encoded, _ := json.Marshal(saved) // It holds plain fields only.
+	(*keep)(socket, encoded)
+}
+
+// restoreSession continues the session that passConnection has encoded. After an error the connection must close.
+func (c *connection) restoreSession(encoded []byte) error {
+	var saved savedSession
+	if err := json.Unmarshal(encoded, &saved); err != nil {
+		return err
+	}
+	c.id, c.name, c.reply.isRESP3, c.reply.mayWrite = saved.ID, string(saved.Name), saved.IsRESP3, saved.MayWrite
+	c.isTracking, c.cachesNextReply = saved.IsTracking, saved.CachesNextReply
+	c.requestedMinIndex, c.lastWriteIndex = saved.RequestedMinIndex, saved.LastWriteIndex
+	c.options.MinIndex, c.options.Linearizable = saved.MinIndex, saved.IsLinearizable
+	c.options.Timeout, c.options.MaxStaleness = saved.Timeout, saved.MaxStaleness
+	for _, gap := range saved.WriteGaps {
+		c.writeGaps = append(c.writeGaps, writeGap{gap[0], gap[1]})
+	}
+	if saved.Secret != "" {
+		if err := c.authenticateToken([]byte(saved.Secret)); err != nil {
+			return err
+		}
+	}
+	if m := saved.Multi; m != nil {
+		c.multi = &multiBlock{c.server.newBuffer(), m.CommandCount, m.ArgumentCount, m.IsWrite, m.IsAborted}
+		if err := c.restoreBuffer(&c.multi.requests, m.Requests); err != nil {
+			return err
+		}
+	}
+	return c.restoreBuffer(&c.input, saved.Input)
+}
+
+func (s *session) restoreBuffer(b *buffer, requests []byte) error {
+	s.useShare(b, s.selectShare(requests))
+	err := b.waitForSpace(s.server.draining, len(requests))
+	if err == nil {
+		b.data = append(b.data, requests...)
+	}
+	return err
+}
+
+// reserveInheritedID keeps the IDs of new connections above that of an inherited one. The listener returns
+// all inherited connections first.
+func (s *Server) reserveInheritedID(encoded []byte) {
+	var saved struct {
+		ID int64 `json:"id"`
+	}
+	if json.Unmarshal(encoded, &saved) == nil && saved.ID > s.inheritedID.Load() {
+		s.inheritedID.Store(saved.ID)
+	}
+}

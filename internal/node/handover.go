@@ -1,0 +1,220 @@
+package node
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"os"
+	"time"
+
+	"github.com/hulvane/epilog/internal/base/bootclock"
+	"github.com/hulvane/epilog/internal/base/handover"
+	"github.com/hulvane/epilog/internal/base/syncutil"
+	"github.com/hulvane/epilog/internal/model/block"
+)
+
+// This file holds what a node passes to the next program of its process, and how it prepares for that.
+//
+// A node that starts cannot know how long it was down, or whether its disk is an old copy, so it catches up before
+// it answers. After a handover it does know: the previous program has held the lock until now, and says in memory
+// which state it left and how stale that was. The new one may therefore answer at once, even without a peer.
+
+const (
+	// shortenTimeout covers minRequestedCheckpointInterval and the writing of a checkpoint.
+	shortenTimeout      = 45 * time.Second
+	shortenPollInterval = 10 * time.Millisecond
+	// inheritedLagLifetime is how long the new program may need to measure the lag itself: it must
+	// first reach its peers, and then stay connected for connectionTimeout.
+	inheritedLagLifetime = 2 * connectionTimeout
+)
+
+// Inheritance is the part of a handover that belongs to the node.
+type Inheritance struct {
+	// Position is that of the store. The other claims hold only if the new program recovers exactly that.
+	Position    block.Position `json:"position"`
+	HasCaughtUp bool           `json:"has_caught_up"`
+	// ConfirmedAt is when Position was last known to be the newest committed state, and CurrentAt is the same
+	// for the lag. Each is a bootclock.ReadUnslewedBootTime, or nil if it is unknown.
+	ConfirmedAt *time.Duration `json:"confirmed_at,omitempty"`
+	CurrentAt   *time.Duration `json:"current_at,omitempty"`
+	// Instance identifies a follower in the registry.
+	Instance uint64 `json:"instance,omitempty"`
+	// Locks holds the locked data directory and witness.
+	Locks []handover.Descriptor `json:"-"`
+}
+
+// inheritedAge is an age that the previous program has proven. It keeps growing.
+type inheritedAge struct {
+	clock   *bootclock.Clock
+	initial time.Duration
+}
+
+func newInheritedAge(since *time.Duration) *inheritedAge {
+	if since == nil {
+		return nil
+	}
+	clock := bootclock.New() // It starts first, so no time goes uncounted.
+	return &inheritedAge{clock: clock, initial: bootclock.ReadUnslewedBootTime() - *since}
+}
+
+func (a *inheritedAge) measureAge() time.Duration {
+	return bootclock.AddDriftMargin(a.initial + a.clock.ReadTime())
+}
+
+// acceptInheritance follows the opening of the store.
+func (s *localState) acceptInheritance() {
+	inherited := s.config.Inheritance
+	if inherited == nil || !inherited.HasCaughtUp {
+		return
+	}
+	if head := s.store.Head(); head != inherited.Position {
+		s.config.Logger.Warn("the store lacks the state from before the handover, so the node must catch up",
+			"sequence", head.Sequence, "expected_sequence", inherited.Position.Sequence)
+		return
+	}
+	s.hasCaughtUp.Store(true)
+	s.inheritedStaleness.Store(newInheritedAge(inherited.ConfirmedAt))
+	s.inheritedLag = newInheritedAge(inherited.CurrentAt)
+}
+
+// limitStaleness returns the lower of the feed's own bound and the inherited one.
+func (s *localState) limitStaleness(bound time.Duration, isKnown bool) (time.Duration, bool) {
+	inherited := s.inheritedStaleness.Load()
+	if inherited == nil {
+		return bound, isKnown
+	}
+	if age := inherited.measureAge(); !isKnown || age < bound {
+		return age, true
+	}
+	s.inheritedStaleness.Store(nil) // Both grow at one rate, so the feed's stays the lower.
+	return bound, true
+}
+
+// measureOwnOrInheritedLag keeps a handover from failing /readyz?max_lag while the voters are down.
+func (s *localState) measureOwnOrInheritedLag() (lag time.Duration, isKnown bool) {
+	lag, isKnown = s.feed.measureUnconfirmedLag()
+	if inherited := s.inheritedLag; !isKnown && inherited != nil && inherited.clock.ReadTime() < inheritedLagLifetime {
+		return inherited.measureAge(), true
+	}
+	return lag, isKnown
+}
+
+// CheckHandover returns why the node must not hand over now. Its successor would wait for the
+// disk, with every client, where this program can still answer from memory.
+func (s *localState) CheckHandover() error {
+	if cause := s.describeLocalState().Disk.Error; cause != "" {
+		return fmt.Errorf("the data directory has an error: %s", cause)
+	}
+	return nil
+}
+
+// ShortenReplay waits for a new checkpoint if the next program would otherwise replay a long log while its clients
+// wait. Only the leader can mark one, so a node that is cut off does without. It reports whether it has waited.
+func (s *localState) ShortenReplay(ctx context.Context) (hasWaited bool) {
+	defer s.store.HurryCheckpoints()()
+	ctx, cancel := context.WithTimeout(ctx, shortenTimeout)
+	defer cancel()
+	head := s.store.Head().Sequence
+	for requestedAt := (time.Time{}); ; hasWaited = true {
+		replay := s.store.DescribeReplay()
+		// Under a heavy load the replay is never short, so a checkpoint from after the start must do.
+		if replay.IsShort || replay.BaseSequence >= head || !replay.IsCheckpointPending && !s.service.IsConnected() {
+			return hasWaited
+		}
+		if !replay.IsCheckpointPending && time.Since(requestedAt) >= checkpointRequestInterval {
+			s.feed.requestCheckpoint(head)
+			requestedAt = time.Now()
+		}
+		if !syncutil.Sleep(ctx, shortenPollInterval) {
+			return true
+		}
+	}
+}
+
+// KeepLocks must precede the end of Run in a handover. It returns descriptors that keep the locks beyond that.
+func (s *localState) KeepLocks() (locks []handover.Descriptor, err error) {
+	for _, lock := range s.locks {
+		descriptor, err := handover.Duplicate(lock.file)
+		if err != nil {
+			for _, kept := range locks {
+				kept.Close()
+			}
+			return nil, err
+		}
+		locks = append(locks, descriptor)
+	}
+	for _, lock := range s.locks {
+		lock.isShared.Store(true)
+	}
+	s.isHandingOver.Store(true)
+	return locks, nil
+}
+
+// BuildInheritance must follow the end of Run, so that the position is final.
+func (s *localState) BuildInheritance() Inheritance {
+	// The clock is read before the ages, which can only move the results into the past.
+	now := bootclock.ReadUnslewedBootTime()
+	subtractAge := func(age time.Duration, isKnown bool) *time.Duration {
+		if !isKnown {
+			return nil
+		}
+		return new(now - age)
+	}
+	return Inheritance{
+		Position: s.store.Head(), HasCaughtUp: s.hasCaughtUp.Load(),
+		ConfirmedAt: subtractAge(s.feed.Staleness()), CurrentAt: subtractAge(s.MeasureLag()),
+	}
+}
+
+// BuildInheritance adds the follower's identity, so that its site sees one process throughout.
+func (f *Follower) BuildInheritance() Inheritance {
+	inheritance := f.localState.BuildInheritance()
+	inheritance.Instance = f.registration.instance
+	return inheritance
+}
+
+// LeaveLeadership returns once a voter that leads has a successor, or has given up on one. Its clients are
+// still served meanwhile, so the election is no part of their wait.
+func (n *Node) LeaveLeadership(ctx context.Context) {
+	if n.voter != nil && len(n.listVoterAddresses()) > 0 {
+		n.voter.consensus.TransferBeforeShutdown(ctx)
+	}
+}
+
+// LeaveLeadership does nothing.
+func (*Follower) LeaveLeadership(context.Context) {}
+
+// ReportHandoverFailure raises an alarm, which lasts until a handover succeeds or the process ends.
+func (s *localState) ReportHandoverFailure(cause error) {
+	s.config.Logger.Error("the handover has failed; the previous program and settings serve on", "error", cause)
+	s.handoverFailure.Store(new(fmt.Errorf("the last handover has failed: %w", cause)))
+}
+
+// CheckIdentity does the part of Open that needs neither the data directory nor a port.
+func CheckIdentity(config Config) error {
+	n := &Node{localState: localState{config: config}}
+	return n.loadIdentity()
+}
+
+// findInheritedLock returns the previous program's lock on path, or nil outside a handover.
+func (c *Config) findInheritedLock(path string) (*os.File, error) {
+	if c.Inheritance == nil {
+		return nil, nil
+	}
+	expected, err := os.Stat(path)
+	for _, descriptor := range c.Inheritance.Locks {
+		file, err := descriptor.OpenFile()
+		if err != nil {
+			return nil, err
+		}
+		if actual, err := file.Stat(); err == nil && expected != nil && os.SameFile(actual, expected) {
+			return file, nil
+		}
+		file.Close()
+	}
+	if err != nil && !errors.Is(err, os.ErrNotExist) {
+		return nil, err
+	}
+	// An empty directory would refuse reads for as long as a snapshot takes, and cost a voter its vote.
+	return nil, errors.New("the path has changed since the start, which needs a restart instead of a handover")
+}
