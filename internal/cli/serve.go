@@ -127,7 +127,7 @@ func (f *nodeFlags) configureHandover() (config server.HandoverConfig, err error
 			return config, err
 		}
 	}
-	if config.Path, err = handover.FindPath(config.Inherited); err == nil {
+	if config.Command, err = handover.FindCommand(config.Inherited); err == nil {
 		config.Settings, err = json.Marshal(f.Config)
 	}
 	return config, err

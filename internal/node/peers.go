@@ -22,7 +22,8 @@ import (
 
 // startResolveTimeout keeps a site that is cut off from its name service from
 // waiting long at its start. It moves to its own address once that is known.
-const startResolveTimeout = 2 * time.Second
+// After a handover, clients wait meanwhile.
+const startResolveTimeout, handoverResolveTimeout = 2 * time.Second, 200 * time.Millisecond
 
 // openRoster loads the peers, and with them chooses the node's own addresses.
 func (n *Node) openRoster() (err error) {
@@ -37,7 +38,11 @@ func (n *Node) openRoster() (err error) {
 	n.clones, n.connectivity.Logger = roster.NewCloneDetector(), n.config.Logger
 	n.membersChanged = make(chan struct{}, 1)
 	if _, err := netip.ParseAddrPort(n.config.Address); err != nil {
-		ctx, cancel := context.WithTimeout(context.Background(), startResolveTimeout)
+		timeout := startResolveTimeout
+		if n.config.Inheritance != nil {
+			timeout = handoverResolveTimeout
+		}
+		ctx, cancel := context.WithTimeout(context.Background(), timeout)
 		defer cancel()
 		n.peerRegistry.ResolveNames(ctx)
 	}

@@ -17,6 +17,8 @@ import (
 type Server struct {
 	http      *http.Server
 	startedAt time.Time
+	// interruptTimeout is defaultInterruptTimeout, except in tests.
+	interruptTimeout time.Duration
 	// observeState is the http.Server's own ConnState, or does nothing.
 	observeState func(net.Conn, http.ConnState)
 	// keep is set by Suspend.
@@ -36,8 +38,8 @@ type connectionKey struct{}
 // New takes over server, which must have an IdleTimeout and a ReadHeaderTimeout, and must not change afterwards.
 // Its hooks keep receiving the connections as the listener returns them.
 func New(server *http.Server) *Server {
-	s := &Server{http: server, startedAt: time.Now(), observeState: server.ConnState}
-	if s.observeState == nil {
+	s := &Server{http: server, startedAt: time.Now(), interruptTimeout: defaultInterruptTimeout}
+	if s.observeState = server.ConnState; s.observeState == nil {
 		s.observeState = func(net.Conn, http.ConnState) {}
 	}
 	handler, extendContext := server.Handler, server.ConnContext

@@ -15,8 +15,8 @@ const (
 	// longRequestDuration exceeds a write from any region. Every other client would wait for a
 	// longer request during a handover, so it is interrupted.
 	longRequestDuration = 500 * time.Millisecond
-	// interruptTimeout is how long an interrupted request has to send its error.
-	interruptTimeout = 100 * time.Millisecond
+	// defaultInterruptTimeout is how long an interrupted request has to send its error.
+	defaultInterruptTimeout = 100 * time.Millisecond
 	// firstRequestTimeout is how long after its start a TLS connection may still send its first request. Clients
 	// repeat a request only if the connection had been used before.
 	firstRequestTimeout = 250 * time.Millisecond
@@ -67,7 +67,7 @@ func (s *Server) Suspend(ctx context.Context, keep handover.KeepFunc, cause erro
 			switch startTime, isInterrupted := interruptedAt[c]; {
 			case c.getState() != http.StateActive:
 				c.stopWaiting()
-			case isInterrupted && time.Since(startTime) >= interruptTimeout:
+			case isInterrupted && time.Since(startTime) >= s.interruptTimeout:
 				c.abort()
 			case !isInterrupted && (isLong[c] || c.isStreaming.Load()):
 				c.cancel(cause)

@@ -23,14 +23,14 @@ const isSupported = true
 // threads have none, so executing from one of them would lose it.
 var ParentDeathSignal = getParentDeathSignal()
 
-// Execute replaces the program with the one at s.Path, or with itself if that fails. It returns only if both do.
+// Execute replaces the program with the one at s.Command.Path, or with itself if that fails. It returns only if both do.
 func (s *State) Execute() error {
 	executable, err := unix.Open("/proc/self/exe", unix.O_PATH|unix.O_CLOEXEC, 0)
 	if err != nil {
 		return fmt.Errorf("open the running program: %w", err)
 	}
 	s.Previous = Descriptor(executable)
-	return s.executePrevious(s.executePath(s.Path).Error())
+	return s.executePrevious(s.executePath(s.Command.Path).Error())
 }
 
 // Revert executes the previous program again, because this one has failed with cause. It returns nil if
@@ -76,16 +76,17 @@ func (s *State) executePath(path string) error {
 	environment := slices.DeleteFunc(os.Environ(), func(variable string) bool {
 		return strings.HasPrefix(variable, stateVariable+"=")
 	})
-	return ReplaceProgram(path, append(environment, fmt.Sprintf("%s=%d", stateVariable, descriptor)))
+	return ReplaceProgram(path, s.Command.listArguments(),
+		append(environment, fmt.Sprintf("%s=%d", stateVariable, descriptor)))
 }
 
-// ReplaceProgram executes path with the arguments of this program. It keeps the signal that the process
-// gets when its parent ends, and returns only after a failure.
-func ReplaceProgram(path string, environment []string) error {
+// ReplaceProgram is execve, but keeps the signal that the process gets when its parent ends.
+// It returns only after a failure.
+func ReplaceProgram(path string, arguments, environment []string) error {
 	runtime.LockOSThread()
 	defer runtime.UnlockOSThread()
 	err := os.NewSyscallError("prctl", unix.Prctl(unix.PR_SET_PDEATHSIG, uintptr(ParentDeathSignal), 0, 0, 0))
-	return errors.Join(err, fmt.Errorf("execute %s: %w", path, syscall.Exec(path, os.Args, environment)))
+	return errors.Join(err, fmt.Errorf("execute %s: %w", path, syscall.Exec(path, arguments, environment)))
 }
 
 // getParentDeathSignal returns that of the calling thread.

@@ -24,12 +24,35 @@ const (
 // CheckOutput tells a program that can take over from any other one that exits with 0.
 var CheckOutput = fmt.Sprintf("The configuration is valid (handover version %d).", Version)
 
-// FindPath returns the path at which the next program will be. Call it early, before an upgrade replaces the file.
-// It keeps the symbolic links of the command, because an upgrade may consist of changing one.
-func FindPath(inherited *State) (string, error) {
-	if inherited != nil {
-		return inherited.Path, nil
+// Command is how the process was started, and so how each of its programs is.
+type Command struct {
+	Path string `json:"path"`
+	// Arguments is os.Args. They are bytes, because JSON would change a string that is not UTF-8.
+	Arguments [][]byte `json:"arguments"`
+}
+
+func (c *Command) listArguments() (arguments []string) {
+	for _, argument := range c.Arguments {
+		arguments = append(arguments, string(argument))
 	}
+	return arguments
+}
+
+// FindCommand returns the Command of this process. inherited may be nil.
+func FindCommand(inherited *State) (command Command, err error) {
+	if inherited != nil {
+		return inherited.Command, nil
+	}
+	for _, argument := range os.Args {
+		command.Arguments = append(command.Arguments, []byte(argument))
+	}
+	command.Path, err = findPath()
+	return command, err
+}
+
+// findPath must run early, before an upgrade replaces the file.
+// It keeps the symbolic links of the command, because an upgrade may consist of changing one.
+func findPath() (string, error) {
 	resolved, err := os.Executable()
 	if err != nil {
 		return "", err
@@ -43,21 +66,21 @@ func FindPath(inherited *State) (string, error) {
 	return filepath.Abs(command)
 }
 
-// CheckProgram runs the program at path with the arguments of this one and CheckFlag, in a child process.
-func CheckProgram(ctx context.Context, path string) error {
+// CheckProgram runs c with CheckFlag, in a child process.
+func (c *Command) CheckProgram(ctx context.Context) error {
 	if !isSupported {
 		return fmt.Errorf("a handover needs Linux: %w", errors.ErrUnsupported)
 	}
 	ctx, cancel := context.WithTimeout(ctx, checkTimeout)
 	defer cancel()
-	command := exec.CommandContext(ctx, path, append(os.Args[1:len(os.Args):len(os.Args)], CheckFlag)...)
+	command := exec.CommandContext(ctx, c.Path, append(c.listArguments()[1:], CheckFlag)...)
 	command.WaitDelay = time.Second
 	output, err := command.CombinedOutput()
 	if err == nil && !bytes.Contains(output, []byte(CheckOutput)) {
 		err = fmt.Errorf("expected the output %q", CheckOutput)
 	}
 	if err != nil {
-		return fmt.Errorf("run %s %s: %w; its output is %.*q", path, CheckFlag, err, maxQuotedOutputSize,
+		return fmt.Errorf("run %s %s: %w; its output is %.*q", c.Path, CheckFlag, err, maxQuotedOutputSize,
 			strings.TrimSpace(string(output)))
 	}
 	return nil

@@ -57,9 +57,8 @@ func (d Descriptor) Close() { _ = unix.Close(int(d)) } // The descriptor is rele
 
 // State is what one program passes to the next.
 type State struct {
-	// Path is where the next handover finds its program.
-	Path string `json:"path"`
-	// Previous is the executable of the program that has handed over. The file may have left Path.
+	Command Command `json:"command"`
+	// Previous is the executable of the program that has handed over. The file may have left Command.Path.
 	Previous Descriptor `json:"previous"`
 	// Failure is set if the State has returned to that program. It says why the other one did not start.
 	Failure   string       `json:"failure,omitempty"`

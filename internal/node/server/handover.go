@@ -34,8 +34,8 @@ var errHandingOver = errcode.New(errcode.NotReady, "the node is handing over to 
 type HandoverConfig struct {
 	// Requests starts a handover.
 	Requests <-chan os.Signal
-	// Path is that of the next program.
-	Path string
+	// Command starts the next program.
+	Command handover.Command
 	// Settings returns as Inherited.Settings if that program fails to start.
 	Settings json.RawMessage
 	// Inherited is nil unless a previous program has handed over.
@@ -139,20 +139,20 @@ func (p *process) waitForHandover(ctx context.Context) *handover.State {
 
 // prepareHandover does the steps during which the node serves as usual. After an error it just goes on.
 func (p *process) prepareHandover(ctx context.Context) (*handover.State, error) {
-	path := p.config.Handover.Path
-	p.logger.Info("preparing a handover", "path", path)
-	if err := errors.Join(p.node.CheckHandover(), handover.CheckProgram(ctx, path)); err != nil {
+	command := p.config.Handover.Command
+	p.logger.Info("preparing a handover", "path", command.Path)
+	if err := errors.Join(p.node.CheckHandover(), command.CheckProgram(ctx)); err != nil {
 		return nil, err
 	}
 	hasWaited := p.waitForLongRequests(ctx)
 	if p.node.ShortenReplay(ctx) || hasWaited {
 		p.waitForLongRequests(ctx)
 		// The binary or the configuration may have changed meanwhile.
-		if err := errors.Join(p.node.CheckHandover(), handover.CheckProgram(ctx, path)); err != nil {
+		if err := errors.Join(p.node.CheckHandover(), command.CheckProgram(ctx)); err != nil {
 			return nil, err
 		}
 	}
-	state := &handover.State{Path: path, Settings: p.config.Handover.Settings}
+	state := &handover.State{Command: command, Settings: p.config.Handover.Settings}
 	var err error
 	for _, opened := range p.listeners {
 		if err == nil {
@@ -204,7 +204,7 @@ func (p *process) executeHandover(stopContext context.Context, state *handover.S
 	if stopContext.Err() != nil {
 		return nil
 	}
-	p.logger.Info("handing over", "path", state.Path, "suspend_duration", suspendDuration,
+	p.logger.Info("handing over", "path", state.Command.Path, "suspend_duration", suspendDuration,
 		"stop_duration", time.Since(suspendedAt)-suspendDuration)
 	return state.Execute()
 }

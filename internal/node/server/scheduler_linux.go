@@ -37,7 +37,7 @@ func setTimerSlack(slack time.Duration) error {
 	if actual := getTimerSlack(); actual != slack {
 		return fmt.Errorf("timer slack is %v, expected %v", actual, slack)
 	}
-	return handover.ReplaceProgram(executable, os.Environ())
+	return handover.ReplaceProgram(executable, os.Args, os.Environ())
 }
 
 // getTimerSlack returns that of the calling thread.
