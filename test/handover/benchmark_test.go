@@ -32,7 +32,7 @@ func BenchmarkUpgrade(b *testing.B) {
 	installed := newInstallation(b)
 	cluster := installed.startCluster(3, 1)
 	replica, data := cluster.Nodes[3], dataset.Dataset{Seed: 1, KeyCount: *keyCount, MeanItemSize: 750}
-	follower := installed.startFollower(cluster, "server", replica)
+	follower := installed.startFollower(cluster, replica)
 	loadDataset(b, cluster.NewClient(), data)
 	writeCount, startedAt := startWrites(b, cluster.NewClient(), data), time.Now()
 	findLeader := func() *devcluster.Node {

@@ -44,9 +44,9 @@ func (i *installation) startCluster(voterCount, replicaCount int) *testcluster.C
 }
 
 func (i *installation) startFollower(
-	cluster *testcluster.Cluster, name string, upstream *devcluster.Node, flags ...string,
+	cluster *testcluster.Cluster, upstream *devcluster.Node, flags ...string,
 ) *devcluster.Node {
-	node := cluster.NewFollower(name, cluster.AdminToken, upstream.HTTP)
+	node := cluster.NewFollower("server", cluster.AdminToken, upstream.HTTP)
 	node.Command = append(node.Command, flags...)
 	node.Command[0] = i.path
 	testcluster.StartNodes(i.t, node)

@@ -97,6 +97,9 @@ var (
 	respReply   = fmt.Sprintf("$%d\r\n%s\r\n", len(probeValue), probeValue)
 )
 
+func readOverHTTP(c *rawConnection) error { return c.exchangeHTTP(httpRequest, 1, probeValue) }
+func readOverRESP(c *rawConnection) error { return c.exchangeRESP(respRequest, respReply) }
+
 func formatPost(path, body string) string {
 	return fmt.Sprintf("POST %s HTTP/1.1\r\nHost: localhost\r\nContent-Length: %d\r\n\r\n%s", path, len(body), body)
 }
@@ -140,13 +143,14 @@ func listReaders(t testing.TB, node *devcluster.Node) map[string]func() error {
 			return use(connection)
 		}
 	}
-	readOverHTTP := func(c *rawConnection) error { return c.exchangeHTTP(httpRequest, 1, probeValue) }
-	readOverRESP := func(c *rawConnection) error { return c.exchangeRESP(respRequest, respReply) }
-	readOverGateway := func(c *rawConnection) error { return c.exchangeHTTP(gatewayRequest, 1, encodeBase64(probeValue)) }
+	readOverGateway := func(c *rawConnection) error {
+		return c.exchangeHTTP(gatewayRequest, 1, encodeBase64(probeValue))
+	}
 	post := formatPost("/v1/read", `{"keys":["`+probeKey+`"]}`)
+	pipeline := httpRequest + post + httpRequest
 	return map[string]func() error{
 		"HTTP":                  func() error { return readOverHTTP(single) },
-		"HTTP, pipelined":       func() error { return pipelined.exchangeHTTP(httpRequest+post+httpRequest, 3, probeValue) },
+		"HTTP, pipelined":       func() error { return pipelined.exchangeHTTP(pipeline, 3, probeValue) },
 		"HTTP, POST":            func() error { return posting.exchangeHTTP(post, 1, probeValue) },
 		"HTTP, new connections": useNewConnection(node.HTTP, readOverHTTP),
 		"Redis":                 func() error { return readOverRESP(redis) },

@@ -70,7 +70,7 @@ func TestEveryKindOfNodeIsUpgradedUnderLoad(t *testing.T) {
 	installed := newInstallation(t)
 	cluster := installed.startCluster(3, 1)
 	replica := cluster.Nodes[3]
-	follower := installed.startFollower(cluster, "server", replica)
+	follower := installed.startFollower(cluster, replica)
 	leader := cluster.Nodes[slices.IndexFunc(cluster.Nodes, func(node *devcluster.Node) bool {
 		return node.Name == getStatus(t, replica).Leader
 	})]
@@ -120,7 +120,7 @@ func TestConnectionsKeepTheirStateAndUnreadBytes(t *testing.T) {
 	installed := newInstallation(t)
 	cluster := installed.startCluster(1, 0)
 	socketPath := filepath.Join(t.TempDir(), "s")
-	node := installed.startFollower(cluster, "server", cluster.Nodes[0], "--resp-socket", socketPath)
+	node := installed.startFollower(cluster, cluster.Nodes[0], "--resp-socket", socketPath)
 
 	authenticated, waiting := connectRaw(t, "tcp", node.RESP), connectRaw(t, "tcp", node.RESP)
 	inMulti, unix := connectRaw(t, "tcp", node.RESP), connectRaw(t, "unix", socketPath)
@@ -207,8 +207,8 @@ func TestTLSClientsReconnectOnce(t *testing.T) {
 	}
 	etcd := newEtcdClient(t, node, tlsConfig)
 	clients := startLoad(t, readPause, map[string]func() error{
-		"HTTP":  reconnectOnce(node.HTTP, func(c *rawConnection) error { return c.exchangeHTTP(httpRequest, 1, probeValue) }),
-		"Redis": reconnectOnce(node.RESP, func(c *rawConnection) error { return c.exchangeRESP(respRequest, respReply) }),
+		"HTTP":  reconnectOnce(node.HTTP, readOverHTTP),
+		"Redis": reconnectOnce(node.RESP, readOverRESP),
 		"etcd":  func() error { return readOverGRPC(etcd) },
 	})
 	node.Signal(syscall.SIGHUP)
@@ -226,7 +226,7 @@ func TestCutOffSiteKeepsItsBoundButNotAfterACrash(t *testing.T) {
 	installed := newInstallation(t)
 	cluster := installed.startCluster(1, 1)
 	replica := cluster.Nodes[1]
-	follower := installed.startFollower(cluster, "server", replica)
+	follower := installed.startFollower(cluster, replica)
 	testutil.RequireNoError(t, cluster.SetIsolated(replica.Name, true))
 	testcluster.WaitUntil(t, "the site is cut off", func() bool { return getStatus(t, replica).CutOffMs > 0 })
 	_, err := cluster.NewClient(cluster.Nodes[0]).Put(t.Context(), "unseen", nil)
@@ -274,7 +274,9 @@ func TestLongReplayIsShortenedByACheckpoint(t *testing.T) {
 	replica := cluster.Nodes[1]
 	index, err := cluster.NewClient().Txn(t.Context(), bulk)
 	testutil.RequireNoError(t, err)
-	testcluster.WaitUntil(t, "the replica has the keys", func() bool { return getStatus(t, replica).AppliedIndex >= index })
+	testcluster.WaitUntil(t, "the replica has the keys", func() bool {
+		return getStatus(t, replica).AppliedIndex >= index
+	})
 	handOver(t, replica)
 	log, err := os.ReadFile(replica.LogPath)
 	testutil.RequireNoError(t, err)

@@ -65,7 +65,7 @@ func TestTestsDetectMutations(t *testing.T) {
 			"sequencer", "AllTokensTogether", "log rate of all tokens",
 		},
 		"a wildcard listener counts as loopback": {
-			mutation{"server", `isLoopback: address\.IP\.IsLoopback\(\)`, "$0 || address.IP.IsUnspecified()"},
+			mutation{"server", `&& tcpAddress\.IP\.IsLoopback\(\)`, "$0 || isTCP && tcpAddress.IP.IsUnspecified()"},
 			"server", "WildcardListener", "isLoopback = true",
 		},
 		"a cached token never expires at the leader": {

@@ -46,7 +46,7 @@ type connection struct {
 	deliveredSize int
 	// bodySize is what remains of a body with a Content-Length.
 	bodySize int64
-	// isInherited is set until the first read, if the connection comes from a handover.
+	// isInherited is set until the first request starts, if the connection comes from a handover.
 	isInherited bool
 	isSuspended bool
 }
@@ -90,30 +90,35 @@ func (c *connection) readBody(buffer []byte) (size int, err error) {
 
 // waitForHead returns once input has bytes for net/http, or a handover has taken the connection.
 func (c *connection) waitForHead() (err error) {
-	if c.isSuspended {
-		return errSuspended
-	}
-	// Suspend sets its flag and then reads isAwaitingHead. Here the order is the reverse, before and after the
-	// read. So either this read is interrupted or it does not start, and no later read meets that deadline.
-	if c.deliveredSize == len(c.input) {
+	for !c.isSuspended {
+		// Suspend sets keep and then reads isAwaitingHead. Here the order is the reverse, before and after each
+		// read. So a read is either interrupted or does not start, and no later read meets that deadline.
+		if keep := c.server.keep.Load(); keep != nil && (err == nil || errors.Is(err, os.ErrDeadlineExceeded)) {
+			(*keep)(c.Conn.(syscall.Conn), c.input)
+			c.isSuspended = true
+			break
+		}
+		if c.deliveredSize == 0 {
+			// Some clients send a line end after a body. net/http skips it only if this program has seen that body.
+			c.deliveredSize = len(c.input) - len(bytes.TrimLeft(c.input, "\r\n"))
+			c.discardDelivered()
+		}
+		if err != nil || c.deliveredSize < len(c.input) {
+			if c.isInherited { // The deadline can fail only on a closed socket, which ends the next read too.
+				_ = c.SetReadDeadline(time.Now().Add(c.server.http.ReadHeaderTimeout))
+				c.isInherited = false
+			}
+			return err
+		}
 		if c.isInherited { // It is idle, but net/http takes it for a new one, which must send a request soon.
-			_ = c.SetReadDeadline(time.Now().Add(c.server.http.IdleTimeout)) // If that fails, so does the read.
+			_ = c.SetReadDeadline(time.Now().Add(c.server.http.IdleTimeout))
 		}
 		if c.isAwaitingHead.Store(true); c.server.keep.Load() == nil {
 			err = c.receiveInput()
 		}
-		if c.isAwaitingHead.Store(false); c.isInherited {
-			_ = c.SetReadDeadline(time.Now().Add(c.server.http.ReadHeaderTimeout))
-		}
+		c.isAwaitingHead.Store(false)
 	}
-	c.isInherited = false
-	if keep := c.server.keep.Load(); keep != nil && (err == nil || errors.Is(err, os.ErrDeadlineExceeded)) {
-		// Some clients send a line end after a body. net/http skips it only if it has seen that body.
-		(*keep)(c.Conn.(syscall.Conn), bytes.TrimLeft(c.input, "\r\n"))
-		c.isSuspended = true
-		return errSuspended
-	}
-	return err
+	return errSuspended
 }
 
 // receiveInput reads once. net/http bounds the size of a head, and so that of input.

@@ -53,18 +53,23 @@ func New(server *http.Server) *Server {
 		return context.WithValue(ctx, connectionKey{}, c)
 	}
 	server.Handler = http.HandlerFunc(func(writer http.ResponseWriter, request *http.Request) {
-		c := request.Context().Value(connectionKey{}).(*connection)
-		if request.ContentLength > 0 { // Without a body, net/http's background read has already started.
-			c.bodySize = request.ContentLength
-		}
-		if !c.isPlaintext && s.keep.Load() != nil {
-			writer.Header().Set("Connection", "close")
+		if c, found := request.Context().Value(connectionKey{}).(*connection); found {
+			c.startRequest(writer, request)
 		}
 		handler.ServeHTTP(writer, request)
 	})
 	// That handler would read a request's body without a deadline, and without setting bodySize.
 	server.DisableGeneralOptionsHandler = true
 	return s
+}
+
+func (c *connection) startRequest(writer http.ResponseWriter, request *http.Request) {
+	if request.ContentLength > 0 { // Without a body, net/http's background read has already started.
+		c.bodySize = request.ContentLength
+	}
+	if !c.isPlaintext && c.server.keep.Load() != nil {
+		writer.Header().Set("Connection", "close")
+	}
 }
 
 func (s *Server) newConnection(served net.Conn) *connection {

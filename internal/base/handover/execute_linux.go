@@ -23,7 +23,8 @@ const isSupported = true
 // threads have none, so executing from one of them would lose it.
 var ParentDeathSignal = getParentDeathSignal()
 
-// Execute replaces the program with the one at s.Command.Path, or with itself if that fails. It returns only if both do.
+// Execute replaces the program with the one at s.Command.Path, or with itself if that fails.
+// It returns only if both fail.
 func (s *State) Execute() error {
 	executable, err := unix.Open("/proc/self/exe", unix.O_PATH|unix.O_CLOEXEC, 0)
 	if err != nil {
