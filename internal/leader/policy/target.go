@@ -74,9 +74,8 @@ func (r *resolver) planRollback(visit func(*keyPlan) error) error {
 // planRestoredKey returns one key to index. replaced holds its values at index that are no longer stored.
 func (r *resolver) planRestoredKey(plan *keyPlan, index uint64, replaced []versions.Replaced) {
 	var past versions.Values
-	plan.undoneIndex = math.MaxUint64
 	for i := range replaced {
-		if plan.undoneIndex = min(plan.undoneIndex, replaced[i].Index); replaced[i].IsHidden {
+		if replaced[i].IsHidden {
 			past.Hidden = &replaced[i].Item
 		} else {
 			past.Visible = &replaced[i].Item
@@ -99,14 +98,29 @@ func (r *resolver) planRestoredKey(plan *keyPlan, index uint64, replaced []versi
 		plan.next.Removed = live.Removed
 	}
 	plan.action = r.planner.countKey(plan.key, live, &plan.next)
-	if live.Visible != nil && past.Visible == nil {
-		plan.undoneIndex = findAddedIndex(live.Visible, index)
+	plan.undoneIndex = findUndoneIndex(plan, index, replaced, past.Visible != nil)
+}
+
+// findUndoneIndex returns the index of the first change that plan undoes, which decides whether a guard judges it.
+// hasExisted reports whether the key existed at index, the target.
+func findUndoneIndex(plan *keyPlan, index uint64, replaced []versions.Replaced, hasExisted bool) uint64 {
+	live, undoneIndex := &plan.live, uint64(math.MaxUint64)
+	for i := range replaced {
+		// A temporary value that was renewed or lifted, and does not come back, is no part of what is undone.
+		past := &replaced[i].Item
+		if !versions.IsTemporary(past) || versions.IsSameValue(past, plan.next.GetTemporary()) {
+			undoneIndex = min(undoneIndex, replaced[i].Index)
+		}
+	}
+	if live.Visible != nil && !hasExisted {
+		undoneIndex = findAddedIndex(live.Visible, index)
 	}
 	for _, item := range [...]*kv.Item{live.Visible, live.Hidden, live.Removed} {
 		if item != nil && item.ModIndex > index {
-			plan.undoneIndex = min(plan.undoneIndex, item.ModIndex)
+			undoneIndex = min(undoneIndex, item.ModIndex)
 		}
 	}
+	return undoneIndex
 }
 
 // preferStored returns stored if desired equals it, because an unchanged value must keep its pointer.

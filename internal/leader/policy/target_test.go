@@ -9,8 +9,10 @@ import (
 
 	"github.com/hulvane/epilog/internal/base/testutil"
 	"github.com/hulvane/epilog/internal/leader/versions"
+	"github.com/hulvane/epilog/internal/model/errcode"
 	"github.com/hulvane/epilog/internal/model/kv"
 	"github.com/hulvane/epilog/internal/model/kv/kvtest"
+	"github.com/hulvane/epilog/internal/model/system"
 	"github.com/hulvane/epilog/internal/model/txn"
 )
 
@@ -143,5 +145,25 @@ func TestTagRestoresATemporaryValueThatAPruningRollbackReplaced(t *testing.T) {
 	testutil.RequireNoError(t, err)
 	if formatState(f.state) != expected {
 		t.Errorf("keys after a rollback to the tag = %q, expected %q", formatState(f.state), expected)
+	}
+}
+
+func TestGuardAcceptsTheReturnOfValuesThatWereRenewedBeforeItAndPrunedAfterIt(t *testing.T) {
+	f := &fixture{t: t, index: 1}
+	f.commitOps(parseOps("r/x~first r/y~first")...)
+	f.publishPuts("r/a=1")
+	f.commitOps(parseOps("r/x~renewed r/y~renewed")...)
+	guard := system.Guards.Put("r/", system.Guard{MaxAddPercent: new(0)})
+	f.commitOps(guard)
+	_, err := f.publishOps(&txn.Publication{Prune: true}, parseOps("r/a=2"))
+	testutil.RequireNoError(t, err)
+	guardedLater := *f
+	const expected = "r/a=1 r/x~renewed r/y~renewed"
+	if _, err = f.rollBack(txn.PreviousVersion, false); err != nil || formatState(f.state) != expected {
+		t.Errorf("keys = %q, error = %v, expected %q", formatState(f.state), err, expected)
+	}
+	guardedLater.commitOps(system.Guards.Put("r/", system.Guard{MaxAddPercent: new(1)}))
+	if _, err = guardedLater.rollBack(txn.PreviousVersion, false); errcode.Of(err) != errcode.GuardFailed {
+		t.Errorf("error = %v, expected guard_failed from a guard that was set after the prune", err)
 	}
 }
