@@ -83,6 +83,7 @@ func (r *Read) DescribeRuleSet(prefix []byte) (apitypes.RuleSet, error) {
 	baseline, baselineErr := versions.FindBaseline(r.view, prefix)
 	if len(ruleSet.Versions) == 0 || ruleSet.Versions[0].Index != baseline.Index {
 		ruleSet.InheritedIndex, ruleSet.KeptIndex = baseline.Index, baseline.KeptIndex
+		ruleSet.AdoptedIndex = baseline.AdoptedIndex
 	}
 	return ruleSet, cmp.Or(r.Err(), listErr, baselineErr)
 }

@@ -148,7 +148,9 @@ func (p *Plan) loadOwners(ctx context.Context, connection *client.Client, index 
 		}
 	}
 	if ruleSet.InheritedIndex != 0 && ruleSet.InheritedIndex <= index {
-		p.Planner.Baseline = versions.Baseline{Index: ruleSet.InheritedIndex, KeptIndex: ruleSet.KeptIndex}
+		p.Planner.Baseline = versions.Baseline{
+			Index: ruleSet.InheritedIndex, KeptIndex: ruleSet.KeptIndex, AdoptedIndex: ruleSet.AdoptedIndex,
+		}
 	}
 	return err
 }

@@ -1,5 +1,5 @@
-// Package audit keeps a record of administrative commits, publications of rule sets
-// and overrides, beyond the log.
+// Package audit keeps a record of administrative commits, publications of rule sets,
+// bypasses of guards and changes of overlays, beyond the log.
 //
 // The sequencer calls DescribeCommit while it evaluates a request, and BuildOps when it
 // sequences the result. Entries are derived from the operations, so no protocol or
@@ -9,6 +9,6 @@
 //   - An entry is a system record in the transaction that it describes. So it exists
 //     exactly if that committed, and it is part of every checkpoint and backup.
 //   - An entry holds no secret, no hash of a secret and no value of a user key.
-//   - Each of the three classes of entries takes at most MaxClassSize, and drops its own
+//   - Each class of entries takes at most MaxClassSize, and drops its own
 //     oldest entries. No number of applies displaces an administrative entry.
 package audit

@@ -22,6 +22,9 @@ const (
 	classAdministration class = "administration"
 	classOverride       class = "override"
 	classRuleSet        class = "rule-set"
+	// classOverlay is for rollouts and the overrides of sites, and classOverlayOverride for those that bypassed guards.
+	classOverlay         class = "overlay"
+	classOverlayOverride class = "overlay-override"
 )
 
 const (
@@ -86,7 +89,7 @@ func matchesEntry(f *system.AuditFilter, entry *system.AuditEntry) bool {
 
 // List returns the entries that filter selects. The caller sets Index.
 func List(state kv.Reader, filter system.AuditFilter) (listing system.Audit, err error) {
-	for _, listed := range []class{classAdministration, classOverride, classRuleSet} {
+	for _, listed := range []class{classAdministration, classOverride, classRuleSet, classOverlay, classOverlayOverride} {
 		kept, _, err := extents.Get(state, string(listed))
 		if err != nil {
 			return system.Audit{}, err
@@ -107,8 +110,12 @@ func List(state kv.Reader, filter system.AuditFilter) (listing system.Audit, err
 			}
 		}
 	}
-	slices.SortStableFunc(listing.Entries, func(a, b system.AuditEntry) int { return cmp.Compare(b.Index, a.Index) })
+	sortNewestFirst(listing.Entries)
 	return listing, nil
+}
+
+func sortNewestFirst(listed []system.AuditEntry) {
+	slices.SortStableFunc(listed, func(a, b system.AuditEntry) int { return cmp.Compare(b.Index, a.Index) })
 }
 
 // FindAdministration returns the entry of the administrative commit at index, or the zero value if

@@ -150,7 +150,7 @@ func (p *Planner) countOwnEntry(key []byte, entry, nextEntry *kv.Item) {
 	if p.ownEntryCount++; nextEntry == nil {
 		p.ownDeleteCount++
 	}
-	mayBeAdded := p.Baseline.Index != 0 && entry.ModIndex > p.Baseline.Index && entry.ExpiresAt == 0
+	mayBeAdded := p.Baseline.Index != 0 && p.Baseline.Precedes(entry.ModIndex) && entry.ExpiresAt == 0
 	if staysPermanent := nextEntry != nil && nextEntry.ExpiresAt == 0; mayBeAdded && !staysPermanent {
 		p.removedAdditions = append(kv.GrowList(p.removedAdditions, 1), addition{string(key), entry.ModIndex})
 	}
@@ -168,7 +168,7 @@ func (p *Planner) ExcludeEditedKeys(
 	p.removedAdditions = nil
 	err := scanApplied(p.Baseline.KeptIndex, func(key string, modIndex uint64) bool {
 		for ; len(candidates) > 0 && candidates[0].key <= key; candidates = candidates[1:] {
-			if candidates[0].key != key || modIndex > p.Baseline.Index {
+			if candidates[0].key != key || p.Baseline.Precedes(modIndex) {
 				p.removedAdditions = append(p.removedAdditions, candidates[0])
 			}
 		}

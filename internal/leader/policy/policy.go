@@ -124,7 +124,7 @@ func (r *Rule) ReadsState() bool {
 // The error counts the stored keys only if readGrant allows all of them.
 func (r *Rule) Check(state kv.Reader, writes *writeset.Set, now kv.Instant, readGrant system.Grant) error {
 	if r.freeze != nil && r.isChangedBy(state, writes) {
-		return errcode.New(errcode.GuardFailed, "prefix %q is frozen (reason: %.1000q)", r.Keys.Start, r.freeze.Reason)
+		return r.buildFreezeError()
 	}
 	if r.IsVersioned && r.publication == nil {
 		if err := checkPermanentKeys(state, writes, r.Keys); err != nil {

@@ -17,12 +17,22 @@ type writer struct {
 	account               *account
 }
 
+func newWriter(token system.Token, admission *admission) *writer {
+	return &writer{
+		Token: token, readGrant: token.ReadGrant(), writeGrant: token.WriteGrant(),
+		account: admission.getAccount(token.Name),
+	}
+}
+
 func (w *writer) authorize(request *txn.Request) error {
 	if w.Admin {
 		return nil
 	}
 	if request.Override || len(w.writeGrant) == 0 {
 		return errcode.New(errcode.Forbidden, "token %q lacks the right to write, or to override guards", w.Name)
+	}
+	if change := request.Overlay; change.NamesRollout() && !w.writeGrant.AllowsRange(kv.PrefixRange(change.Prefix)) {
+		return errcode.New(errcode.Forbidden, "token %q may not write every key under prefix %q", w.Name, change.Prefix)
 	}
 	for _, condition := range request.Conditions {
 		if !w.allowsCondition(&condition) {

@@ -28,7 +28,7 @@ func (c *Core) dropCancelled() {
 // A job also ends with its token.
 func (c *Core) dropCancelledJobs() {
 	for _, j := range slices.Clone(c.jobs.list) {
-		if _, err := c.findWriter(j.submissions[0].Request.Token); err != nil {
+		if _, err := c.findWriter(j.submissions[0]); err != nil {
 			c.refuseJob(j, err)
 			continue
 		}

@@ -65,7 +65,7 @@ type Effects struct {
 	// SealDrafts.
 	Drafts []*block.Draft
 	// NeedsExpiryScan asks for a call of FinishExpiryScan with the result of
-	// expiry.CollectItems on the applied state, or on a newer one.
+	// CollectExpiries on the applied state, or on a newer one.
 	NeedsExpiryScan bool
 	// MigrationTask, unless nil, must be run on any goroutine, and then be passed to FinishMigrationTask.
 	MigrationTask *migration.Task
@@ -73,6 +73,8 @@ type Effects struct {
 	Failure error
 	// Panics describes each panic that has failed a request.
 	Panics []error
+	// Warnings describes each failure of work that no client waits for.
+	Warnings []error
 }
 
 // Core sequences the writes of one term. It performs no I/O and
@@ -114,6 +116,8 @@ type Core struct {
 	expiries  *expiry.Schedule
 	migration migrationState
 
+	overlayUpkeep overlayUpkeep
+
 	// restores is nil until checkHistory has read them.
 	restores              []system.Restore
 	lastCheckpointRequest checkpointRequest
@@ -137,6 +141,7 @@ func NewCore(
 		head: state.Position(), sealed: state.Position(), lastSealTime: now - heartbeatInterval,
 		pendingRequests: map[string]block.RequestRecord{},
 		expiries:        expiry.NewSchedule(),
+		overlayUpkeep:   overlayUpkeep{completions: map[system.OverlayID]*completion{}},
 	}
 	c.SetTime(now, clusterTime)
 	c.admission = admission{accounts: map[string]*account{}, fleet: pacing.NewController(time.Duration(c.time.Elapsed))}
@@ -174,6 +179,7 @@ func (c *Core) Tick() Effects {
 	} else {
 		c.dropCancelled()
 		c.resumeDeferred()
+		c.maintainOverlays()
 		c.effects.NeedsExpiryScan = c.expiries.StartScanIfDue(c.time, c.head.Sequence+1, c.appliedSequence)
 		c.sealDueBlock()
 		c.effects.MigrationTask = c.migration.StartTask()
@@ -235,6 +241,9 @@ func (c *Core) NextDeadline() time.Duration {
 func (c *Core) IsFinished() bool { return c.hasSteppedDown && c.waitingCount == 0 }
 
 func (c *Core) reply(submission *Submission, result txn.Result, err error) {
-	c.waitingCount--
+	if c.waitingCount--; submission.completion != nil {
+		submission.completion.endAttempt(c.now, err, &c.effects)
+		return
+	}
 	c.effects.Replies = append(c.effects.Replies, Reply{Submission: submission, Result: result, Err: err})
 }

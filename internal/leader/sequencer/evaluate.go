@@ -8,6 +8,7 @@ import (
 	"github.com/hulvane/epilog/internal/leader/expiry"
 	"github.com/hulvane/epilog/internal/leader/migration"
 	"github.com/hulvane/epilog/internal/leader/policy"
+	"github.com/hulvane/epilog/internal/leader/rollout"
 	"github.com/hulvane/epilog/internal/leader/versions"
 	"github.com/hulvane/epilog/internal/leader/writeset"
 	"github.com/hulvane/epilog/internal/model/errcode"
@@ -20,6 +21,10 @@ type Evaluation struct {
 	writer               *writer
 	thenRules, elseRules policy.Rules
 	time                 kv.Instant
+	// overlays is the result of catalog.Match. roster is set if a decision about those needs it.
+	catalog  *rollout.Catalog
+	overlays rollout.Overlays
+	roster   *rollout.Roster
 	// resolutionTime is the time with which a publication compares deadlines.
 	resolutionTime kv.Instant
 	// sequenced is the leader's state when the evaluation of a job was issued.
@@ -76,10 +81,11 @@ type decision struct {
 	skippedPermanentCount int
 	// auditDraft is nil for an ordinary write.
 	auditDraft *audit.Draft
+	overlayDecision
 }
 
 func (c *Core) newEvaluation(submission *Submission) (Evaluation, error) {
-	writer, err := c.findWriter(submission.Request.Token)
+	writer, err := c.findWriter(submission)
 	if err != nil {
 		return Evaluation{}, err
 	}
@@ -95,7 +101,8 @@ func (c *Core) newEvaluation(submission *Submission) (Evaluation, error) {
 	if len(submission.otherwise.ops) > 0 {
 		evaluation.elseRules = rules.MatchSorted(submission.otherwise.writes)
 	}
-	return evaluation, nil
+	err = evaluation.matchOverlays(&c.records, &c.state, rules)
+	return evaluation, err
 }
 
 // Run evaluates the request. state must be at least as new as the Core's was
@@ -128,25 +135,47 @@ func (e *Evaluation) decide(state kv.Reader) {
 			return
 		}
 	}
-	if e.outcome == outcomeFalse {
+	switch {
+	case e.outcome == outcomeFalse:
 		chosen, rules, e.conditionFailed = e.submission.otherwise, e.elseRules, true
-	} else {
-		chosen, rules, e.refusal = e.resolveOps(state)
-	}
-	if e.refusal != nil || !chosen.writes.Modifies(state) {
+	case e.decideOverlayRequest(state):
 		return
-	}
-	hasHidingOps := e.resolution != nil || e.submission.Request.KeepsPermanentKeys && !e.conditionFailed
-	if !hasHidingOps {
-		if chosen, e.refusal = e.addHidingOps(state, chosen, rules); e.refusal != nil {
-			return
+	default:
+		if chosen, rules, e.refusal = e.resolveOps(state); e.conditionFailed {
+			e.overlayDecision = overlayDecision{} // A rollback that does not happen aborts nothing.
 		}
 	}
-	var versionOps []kv.Op
-	versionOps, e.refusal = e.enforceRules(state, rules, chosen.writes)
-	if e.refusal != nil {
+	modifies := e.refusal == nil && chosen.writes.Modifies(state)
+	hasHidingOps := e.resolution != nil || e.submission.Request.KeepsPermanentKeys && !e.conditionFailed
+	if modifies && !hasHidingOps {
+		chosen, e.refusal = e.addHidingOps(state, chosen, rules)
+	}
+	var lockedOps []kv.Op
+	if resolvedOpCount := len(chosen.ops); e.refusal == nil && len(e.overlays) > 0 {
+		chosen, lockedOps, e.refusal = e.followOverlays(state, chosen)
+		modifies = modifies || len(chosen.ops)+len(lockedOps) > resolvedOpCount
+	}
+	if e.refusal != nil || !modifies {
 		return
 	}
+	if !e.submission.Request.Override {
+		e.refusal = e.checkRules(state, rules, chosen.writes)
+	}
+	if e.refusal == nil {
+		e.refusal = rollout.CheckDirectVersion(e.submission.Request, rules, chosen.writes)
+	}
+	if e.refusal == nil {
+		e.refusal = e.adoptBranch(state, chosen, rules, lockedOps)
+	}
+}
+
+// adoptBranch makes chosen, which rules have accepted, the decision. Its version records follow, and then lockedOps.
+func (e *Evaluation) adoptBranch(state kv.Reader, chosen branch, rules policy.Rules, lockedOps []kv.Op) error {
+	versionOps, err := e.buildVersionOps(state, rules, chosen.writes)
+	if err != nil {
+		return err
+	}
+	versionOps = append(versionOps, lockedOps...)
 	e.ops, e.unlockedOpCount, e.writes = chosen.ops, len(chosen.ops), []*writeset.Set{chosen.writes}
 	if len(versionOps) > 0 {
 		if e.undoID != "" {
@@ -165,6 +194,7 @@ func (e *Evaluation) decide(state kv.Reader) {
 		e.restoredExpiries = expiry.CollectAllOps(chosen.ops)
 		e.restoredExpiries.DeleteKeys(e.resolution.HasHiddenValue)
 	}
+	return nil
 }
 
 // refuseAfterPanic makes a panic fail only the request, which is safe because an evaluation
@@ -179,16 +209,9 @@ func (e *Evaluation) refuseAfterPanic() {
 	}
 }
 
-// enforceRules checks writes and returns the operations that record its versions.
-func (e *Evaluation) enforceRules(
-	state kv.Reader, rules policy.Rules, writes *writeset.Set,
-) (versionOps []kv.Op, err error) {
+// buildVersionOps returns the operations that record the versions of writes.
+func (e *Evaluation) buildVersionOps(state kv.Reader, rules policy.Rules, writes *writeset.Set) ([]kv.Op, error) {
 	request := e.getResolvedRequest()
-	if !request.Override {
-		if err := e.checkRules(state, rules, writes); err != nil {
-			return nil, err
-		}
-	}
 	transaction := versions.Transaction{State: state, Writes: writes, Time: e.time}
 	if e.undoMemory != nil {
 		transaction.ReserveMemory = e.undoMemory.addSize
@@ -224,9 +247,9 @@ func buildRangeOp(space kv.Space, keys kv.Range) kv.Op {
 }
 
 // listReads returns the keys on which the decision can depend, apart from the
-// token, the rules and the conditions.
+// token, the rules, the records of overlays and the conditions.
 func (e *Evaluation) listReads() []*writeset.Set {
-	var ranges []kv.Op
+	ranges := e.overlays.ListReads()
 	addRange := func(space kv.Space, keys kv.Range) { ranges = append(ranges, buildRangeOp(space, keys)) }
 	if publication := e.submission.Request.Publication; publication != nil {
 		addRange(kv.User, kv.PrefixRange(publication.Prefix))
@@ -252,9 +275,10 @@ func (e *Evaluation) listReads() []*writeset.Set {
 	return reads
 }
 
-// hasSameInputs reports whether both evaluations have the same token and rules.
+// hasSameInputs reports whether both evaluations have the same token, rules and overlays.
 func (e *Evaluation) hasSameInputs(other *Evaluation) bool {
 	return e.writer.Admin == other.writer.Admin && slices.Equal(e.writer.WritePrefixes, other.writer.WritePrefixes) &&
 		slices.Equal(e.writer.ReadPrefixes, other.writer.ReadPrefixes) &&
-		e.thenRules.Equal(other.thenRules) && e.elseRules.Equal(other.elseRules)
+		e.thenRules.Equal(other.thenRules) && e.elseRules.Equal(other.elseRules) &&
+		e.overlays.Equal(other.overlays) && e.roster == other.roster
 }

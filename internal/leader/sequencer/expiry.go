@@ -1,11 +1,15 @@
 package sequencer
 
 import (
+	"iter"
+
 	"github.com/hulvane/epilog/internal/leader/expiry"
 	"github.com/hulvane/epilog/internal/leader/policy"
+	"github.com/hulvane/epilog/internal/leader/rollout"
 	"github.com/hulvane/epilog/internal/leader/writeset"
 	"github.com/hulvane/epilog/internal/model/block"
 	"github.com/hulvane/epilog/internal/model/kv"
+	"github.com/hulvane/epilog/internal/model/system"
 )
 
 const (
@@ -15,6 +19,11 @@ const (
 	maxExpiryStepCount = 1000
 )
 
+// CollectExpiries lists the keys of state that end soon after now. items must yield its expiring user items.
+func CollectExpiries(state kv.Reader, items iter.Seq[kv.Item], now kv.Instant) expiry.List {
+	return expiry.CollectItems(rollout.AppendExpiringEntries(items, state), now)
+}
+
 // FinishExpiryScan takes the result of the scan that Effects.NeedsExpiryScan asked for.
 func (c *Core) FinishExpiryScan(list expiry.List) { c.expiries.FinishScan(list) }
 
@@ -23,12 +32,22 @@ func (c *Core) FinishExpiryScan(list expiry.List) { c.expiries.FinishScan(list) 
 func (c *Core) expireKeys() (hasMore bool) {
 	ended := policy.Expiry{State: &c.state, Time: c.time}
 	budget, size, isEnded := kv.NewBudget(maxExpiryStepCount), 0, map[string]bool{}
+	var entryOps []kv.Op
+	catalog, _ := c.records.loadCatalog(&c.state) // Keys must expire even if a record is damaged.
 	// A block of much more than its interval's share of the limits would overflow the queue of a narrow link.
 	maxSize := int(min(c.admission.getFragmentRoom(c.now, 0), maxInlineSize))
-	for size < maxSize && len(isEnded) < c.admission.getMaxFragmentKeyCount() && !budget.IsExhausted() {
+	for size < maxSize && len(isEnded)+len(entryOps) < c.admission.getMaxFragmentKeyCount() && !budget.IsExhausted() {
 		due, isDue := c.expiries.PopDue(c.time)
 		if !isDue {
 			break
+		}
+		// The schedule does not say to which space a key belongs, so both are checked.
+		if op, isExpired := catalog.BuildExpiryOp(&c.state, due.Key, c.time); isExpired {
+			if holder := c.jobs.findKeyLockHolder(due.Key[system.OverlayEntryPrefixSize:]); holder != nil {
+				holder.deferredExpiries.AddEntry(due, c.now)
+				continue
+			}
+			entryOps, size = append(entryOps, op), size+op.Size()
 		}
 		item, found := c.state.GetItem(kv.User, due.Key)
 		budget.ChargeKey(item.Value)
@@ -42,9 +61,9 @@ func (c *Core) expireKeys() (hasMore bool) {
 		size += ended.EndValue(due.Key)
 		isEnded[string(due.Key)] = true
 	}
-	if len(isEnded) > 0 {
+	if len(isEnded)+len(entryOps) > 0 {
 		rules, _ := c.loadRules() // Keys must expire even if a record is damaged, which every write reports.
-		ops := ended.BuildOps(rules, ExpiryAuthor)
+		ops := append(ended.BuildOps(rules, ExpiryAuthor), entryOps...)
 		transaction := block.Transaction{Modifies: true, Author: ExpiryAuthor, Ops: ops}
 		c.appendTransaction(transaction, &c.admission.expiry, writeset.New(ops))
 		c.expiries.AddList(expiry.CollectOps(ops, c.time))

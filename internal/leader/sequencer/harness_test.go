@@ -6,7 +6,6 @@ import (
 	"time"
 
 	"github.com/hulvane/epilog/internal/base/testutil"
-	"github.com/hulvane/epilog/internal/leader/expiry"
 	"github.com/hulvane/epilog/internal/model/block"
 	"github.com/hulvane/epilog/internal/model/block/blocktest"
 	"github.com/hulvane/epilog/internal/model/errcode"
@@ -103,7 +102,7 @@ func (h *harness) tickCore() {
 		h.core.FinishEvaluation(evaluation)
 	}
 	if effects.NeedsExpiryScan {
-		h.core.FinishExpiryScan(expiry.CollectItems(h.state.Scan(kv.User, kv.Range{}), h.getTime()))
+		h.core.FinishExpiryScan(CollectExpiries(h.state, h.state.Scan(kv.User, kv.Range{}), h.getTime()))
 	}
 	h.proposed = append(h.proposed, effects.Blocks...)
 	if !h.isStalled {

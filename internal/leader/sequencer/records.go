@@ -2,6 +2,7 @@ package sequencer
 
 import (
 	"github.com/hulvane/epilog/internal/leader/policy"
+	"github.com/hulvane/epilog/internal/leader/rollout"
 	"github.com/hulvane/epilog/internal/leader/writeset"
 	"github.com/hulvane/epilog/internal/model/kv"
 	"github.com/hulvane/epilog/internal/model/system"
@@ -13,9 +14,40 @@ type recordCache struct {
 	writers  map[string]*writer
 	rules    policy.Rules
 	hasRules bool
+	// catalog stays when it is outdated, so that the next one decodes only the changed records.
+	catalog    *rollout.Catalog
+	hasCatalog bool
+	// roster is nil until an overlay needs it.
+	roster *rollout.Roster
 }
 
-func (c *Core) findWriter(secret string) (*writer, error) {
+func (r *recordCache) loadCatalog(state kv.Reader) (*rollout.Catalog, error) {
+	if !r.hasCatalog {
+		catalog, err := rollout.LoadCatalog(state, r.catalog)
+		if err != nil {
+			return nil, err
+		}
+		r.catalog, r.hasCatalog = catalog, true
+	}
+	return r.catalog, nil
+}
+
+func (r *recordCache) loadRoster(state kv.Reader) (*rollout.Roster, error) {
+	if r.roster == nil {
+		roster, err := rollout.LoadRoster(state)
+		if err != nil {
+			return nil, err
+		}
+		r.roster = roster
+	}
+	return r.roster, nil
+}
+
+func (c *Core) findWriter(submission *Submission) (*writer, error) {
+	if submission.completion != nil {
+		return submission.completion.writer, nil
+	}
+	secret := submission.Request.Token
 	if cached := c.records.writers[secret]; cached != nil {
 		return cached, cached.CheckExpiry(c.time.GetWallTime())
 	}
@@ -26,10 +58,7 @@ func (c *Core) findWriter(secret string) (*writer, error) {
 	if c.records.writers == nil {
 		c.records.writers = map[string]*writer{}
 	}
-	found := &writer{
-		Token: token, readGrant: token.ReadGrant(), writeGrant: token.WriteGrant(),
-		account: c.admission.getAccount(token.Name),
-	}
+	found := newWriter(token, &c.admission)
 	c.records.writers[secret] = found
 	return found, found.CheckExpiry(c.time.GetWallTime())
 }
@@ -59,7 +88,11 @@ func (c *Core) invalidateRecords(writes *writeset.Set) {
 		c.records.hasRules = false
 	}
 	if writes.Overlaps(kv.System, system.Sites.Range()) {
+		c.records.roster = nil
 		c.updateLimits()
+	}
+	if writes.Overlaps(kv.System, system.Overlays.Range()) {
+		c.records.hasCatalog = false
 	}
 }
 

@@ -12,8 +12,9 @@ import (
 // maxAttemptsPerJob bounds the submissions that wait for one job.
 const maxAttemptsPerJob = 256
 
-// answerRetry handles a submission whose request ID its author has used before.
-func (c *Core) answerRetry(submission *Submission, author *writer) bool {
+// answerRetry handles the submission of a new evaluation if its author has used its request ID before.
+func (c *Core) answerRetry(evaluation *Evaluation) bool {
+	submission, author := evaluation.submission, evaluation.writer
 	id := submission.Request.ID
 	if id == "" {
 		return false
@@ -29,6 +30,10 @@ func (c *Core) answerRetry(submission *Submission, author *writer) bool {
 			return false
 		}
 	}
+	result := buildResult(record)
+	if running == nil {
+		result.Outcome = evaluation.rebuildOverridden(&c.state, result)
+	}
 	switch {
 	case record.Digest != submission.digest:
 		err := errcode.New(errcode.InvalidRequest, "request_id %q was used for a different request", id)
@@ -36,9 +41,9 @@ func (c *Core) answerRetry(submission *Submission, author *writer) bool {
 	case running != nil:
 		c.attachRetry(running, submission)
 	case isPending:
-		c.replyAfterCommit(submission, buildResult(record), nil)
+		c.replyAfterCommit(submission, result, nil)
 	default:
-		c.reply(submission, buildResult(record), nil)
+		c.reply(submission, result, nil)
 	}
 	return true
 }

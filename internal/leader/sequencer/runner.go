@@ -8,7 +8,6 @@ import (
 	"time"
 
 	"github.com/hulvane/epilog/internal/base/syncutil"
-	"github.com/hulvane/epilog/internal/leader/expiry"
 	"github.com/hulvane/epilog/internal/leader/logtime"
 	"github.com/hulvane/epilog/internal/leader/pacing"
 	"github.com/hulvane/epilog/internal/model/block"
@@ -361,6 +360,9 @@ func (r *Runner) tickCore() time.Duration {
 	for _, err := range effects.Panics {
 		r.config.Logger.Error("refused a write whose evaluation panicked", "error", err)
 	}
+	for _, err := range effects.Warnings {
+		r.config.Logger.Warn("background work failed, and will be repeated", "error", err)
+	}
 	for _, draft := range effects.Drafts {
 		r.background.Go(func() {
 			draft.Compress()
@@ -376,7 +378,7 @@ func (r *Runner) tickCore() time.Duration {
 	if effects.NeedsExpiryScan {
 		scanTime, facts := core.time, core.migration.GetFacts()
 		r.readInBackground(func(view *store.View) func() {
-			expiries := expiry.CollectItems(facts.ConvertItems(view.ScanExpiring()), scanTime)
+			expiries := CollectExpiries(view, facts.ConvertItems(view.ScanExpiring()), scanTime)
 			return func() { core.FinishExpiryScan(expiries) }
 		})
 	}

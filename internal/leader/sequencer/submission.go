@@ -40,7 +40,11 @@ type Submission struct {
 	conditionReads *writeset.Set
 	// deletes is the keys that Ops delete, if it has a replacement.
 	deletes *writeset.Set
-	flags   atomic.Uint32
+	// overlayIDSeed is the rollout.Input.IDSeed of a request with an Overlay.
+	overlayIDSeed []byte
+	// completion is set if the leader itself has submitted the request. It gets the Reply.
+	completion *completion
+	flags      atomic.Uint32
 	// replies is where a Runner sends the Reply.
 	replies chan Reply
 }
@@ -123,7 +127,9 @@ func (s *Submission) claim() bool { return s.flags.Or(flagClaimed)&flagCancelled
 func (s *Submission) countOps() int { return max(1, len(s.then.ops), len(s.otherwise.ops)) }
 
 // isDifference reports whether the changes of s are known only after its evaluation.
-func (s *Submission) isDifference() bool { return s.hasReplacement || s.Request.Publication != nil }
+func (s *Submission) isDifference() bool {
+	return s.hasReplacement || s.Request.Publication != nil || s.Request.Overlay != nil
+}
 
 // releaseRequest frees the keys and values of a submission that only waits for its Reply.
 func (s *Submission) releaseRequest() {

@@ -10,6 +10,7 @@ import (
 	"github.com/hulvane/epilog/internal/model/errcode"
 	"github.com/hulvane/epilog/internal/model/kv"
 	"github.com/hulvane/epilog/internal/model/txn"
+	"github.com/hulvane/epilog/internal/model/wire"
 )
 
 const (
@@ -31,7 +32,10 @@ var errTooManyUncommitted = errcode.New(errcode.Overloaded,
 
 // Submit sequences a request. Exactly one Reply follows.
 func (c *Core) Submit(submission *Submission) {
-	c.waitingCount++
+	if c.waitingCount++; submission.Request.Overlay != nil {
+		c.overlayUpkeep.seedCount++
+		submission.overlayIDSeed = wire.AppendUvarints(nil, c.head.History, c.term, c.overlayUpkeep.seedCount)
+	}
 	switch {
 	case c.hasSteppedDown:
 		c.reply(submission, txn.Result{}, ErrNotLeader)
@@ -61,7 +65,7 @@ func (c *Core) processSubmission(submission *Submission, granted permit) {
 		c.replyAfterCommit(submission, txn.Result{}, err)
 		return
 	}
-	if c.answerRetry(submission, evaluation.writer) {
+	if c.answerRetry(&evaluation) {
 		return
 	}
 	if err := cmp.Or(c.checkFirstAttempt(submission.Request), c.checkNewMarks(submission)); err != nil {
@@ -129,11 +133,12 @@ func (c *Core) commitDecision(evaluation *Evaluation, staged *block.StagedRefere
 	if evaluation.panicStack != nil {
 		c.effects.Panics = append(c.effects.Panics, fmt.Errorf("%w\n%s", evaluation.refusal, evaluation.panicStack))
 	}
+	modifies := len(evaluation.ops) > 0 || evaluation.overlayChange.HasRecords()
 	if evaluation.refusal != nil {
 		result = txn.Result{}
-	} else if len(evaluation.ops) > 0 || request.ID != "" && (request.ChangeDigest == 0 || !result.ConditionFailed) {
+	} else if modifies || request.ID != "" && (request.ChangeDigest == 0 || !result.ConditionFailed) {
 		transaction := block.Transaction{
-			Modifies: len(evaluation.ops) > 0, ConditionFailed: evaluation.conditionFailed, Override: request.Override,
+			Modifies: modifies, ConditionFailed: evaluation.conditionFailed, Override: request.Override,
 			RequestID: request.ID, IsRequestIDScoped: request.ID != "", RequestDigest: evaluation.submission.digest,
 			Author: evaluation.writer.Name, Message: request.Message, Staged: staged,
 		}
@@ -146,9 +151,9 @@ func (c *Core) commitDecision(evaluation *Evaluation, staged *block.StagedRefere
 			transaction.Ops = slices.Concat(transaction.Ops, expiryOps)
 		}
 		writes := evaluation.writes
-		if auditOps := evaluation.auditDraft.BuildOps(&c.state, result.Index+1, c.time.Wall); len(auditOps) > 0 {
-			transaction.Ops = slices.Concat(transaction.Ops, auditOps)
-			writes = append(slices.Clip(writes), writeset.New(auditOps))
+		if finalOps := evaluation.buildFinalOps(&c.state, result.Index+1, c.time); len(finalOps) > 0 {
+			transaction.Ops = slices.Concat(transaction.Ops, finalOps)
+			writes = append(slices.Clip(writes), writeset.New(finalOps))
 		}
 		result = buildResult(c.appendTransaction(transaction, evaluation.writer.account, writes...))
 		c.expiries.AddList(evaluation.expiries)
@@ -156,7 +161,7 @@ func (c *Core) commitDecision(evaluation *Evaluation, staged *block.StagedRefere
 			evaluation.writer.chargeWriteRate(c.now, len(evaluation.ops))
 		}
 	}
-	result.Outcome = evaluation.getOutcome()
+	result.Outcome = evaluation.addOverlayOutcome(evaluation.getOutcome())
 	for _, submission := range submissions {
 		c.replyAfterCommit(submission, result, evaluation.refusal)
 	}

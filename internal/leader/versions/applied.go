@@ -139,6 +139,14 @@ type Baseline struct {
 	Index uint64
 	// KeptIndex is a kept version from which to read the keys of Index: that version itself, or a later mark.
 	KeptIndex uint64
+	// AdoptedIndex, unless 0, is the version of a rollout that started at Index. The keys that it put belong to the
+	// Baseline, unlike those that other writers put during the rollout.
+	AdoptedIndex uint64
+}
+
+// Precedes reports whether a key that was put at modIndex is newer than b.
+func (b *Baseline) Precedes(modIndex uint64) bool {
+	return modIndex > b.Index && modIndex != b.AdoptedIndex
 }
 
 // FindBaseline returns the Baseline of the keys under prefix, which need not be marked.
@@ -151,7 +159,12 @@ func FindBaseline(state kv.Reader, prefix []byte) (Baseline, error) {
 	if len(applied) == 0 {
 		return Baseline{}, err
 	}
-	return Baseline{Index: cmp.Or(applied[0].InheritedIndex, applied[0].Index), KeptIndex: applied[0].Index}, err
+	newest := &applied[0]
+	baseline := Baseline{Index: cmp.Or(newest.InheritedIndex, newest.Index), KeptIndex: newest.Index}
+	if newest.RolloutID != 0 {
+		baseline.AdoptedIndex = newest.Index
+	}
+	return baseline, err
 }
 
 // FindNestedChange returns the newest applied version among kept that follows index and changed a key of

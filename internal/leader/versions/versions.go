@@ -71,7 +71,10 @@ type Version struct {
 	// the repeated version, so its undo records outlive it, and pass from each repeat to the next.
 	FirstRepeatUndoName string `json:"first_repeat_undo,omitempty"`
 	// InheritedIndex is set for a first version that only marks the prefix. It is the Baseline.Index before that.
+	// It is also set to RolloutID if the rule set was edited during that rollout.
 	InheritedIndex uint64 `json:"inherited_index,omitempty"`
+	// RolloutID is set if the version went to the sites as a rollout. It is the index of that rollout's start.
+	RolloutID uint64 `json:"rollout_id,omitempty"`
 	// Summary is that of a complete publication.
 	Summary *txn.Summary `json:"summary,omitempty"`
 

@@ -106,6 +106,14 @@ func (s *Set) DeletesRange(space kv.Space, keys kv.Range) bool {
 	return len(ranges) == 1 && ranges[0].Covers(keys)
 }
 
+// ListDeletedRanges returns, in order, the parts of keys that s deletes as a range, before its puts.
+func (s *Set) ListDeletedRanges(space kv.Space, keys kv.Range) (ranges []kv.Range) {
+	for _, deleted := range s.spaces[space].selectRanges(keys) {
+		ranges = append(ranges, deleted.Intersect(keys))
+	}
+	return ranges
+}
+
 // Modifies reports whether s has a put or deletes a key that state holds.
 func (s *Set) Modifies(state kv.Reader) bool {
 	if s.hasPut {

@@ -4,7 +4,6 @@ import (
 	"cmp"
 	"fmt"
 	"slices"
-	"time"
 
 	"github.com/hulvane/epilog/internal/model/errcode"
 	"github.com/hulvane/epilog/internal/model/kv"
@@ -77,20 +76,12 @@ type Overlay struct {
 	ElapsedDeadline int64 `json:"elapsed_deadline,omitempty"`
 	// Rollout is nil for an override. Readers ignore it, and a scoped follower does not receive it.
 	Rollout *Rollout `json:"rollout,omitempty"`
+	// Override is likewise for an override that has not ended.
+	Override *Override `json:"override,omitempty"`
 
 	// CreateIndex and ModIndex are those of the record's item. ListOverlays sets them.
 	CreateIndex uint64 `json:"-"`
 	ModIndex    uint64 `json:"-"`
-}
-
-// Rollout is what the leader needs to turn an overlay into an applied version, and to report on it.
-type Rollout struct {
-	Tag     string    `json:"tag,omitempty"`
-	Author  string    `json:"author,omitempty"`
-	Message string    `json:"message,omitempty"`
-	Time    time.Time `json:"time,omitzero"`
-	// InputDigest is that of the publication.
-	InputDigest uint64 `json:"input_digest,omitempty,string"`
 }
 
 // GetKeys returns the user keys that o can have entries for.

@@ -35,6 +35,9 @@ type Guard struct {
 	MinPrefixLength [2]int `json:"min_prefix_length,omitzero"`
 	// Protect refuses a key that ends in an address or network that overlaps one of these.
 	Protect []string `json:"protect,omitempty"`
+	// RequireStages, if set, is a text for ParseStages. A new version that changes a key under Prefix must then
+	// be a rollout that goes through those stages.
+	RequireStages string `json:"require_stages,omitempty"`
 }
 
 // DecidesSpelling reports whether g replaces, for key, the default refusal of a misspelled network:

@@ -69,6 +69,9 @@ type RuleSet struct {
 	InheritedIndex uint64 `json:"inherited_index,omitzero"`
 	// KeptIndex is set with InheritedIndex. It is that version, or the later mark that separated the prefix.
 	KeptIndex uint64 `json:"kept_index,omitzero"`
+	// AdoptedIndex is set with them if the newest version is a rollout during which the rule set was edited.
+	// InheritedIndex is then the start of that rollout, and the keys put at AdoptedIndex are its own.
+	AdoptedIndex uint64 `json:"adopted_index,omitzero"`
 	// NestedPrefixes holds the outermost rule sets below the prefix, in order.
 	NestedPrefixes [][]byte `json:"nested_prefixes_base64"`
 	// LastChangeIndex is the least UnchangedSince that holds without Prune. It is 0 outside any rule set.

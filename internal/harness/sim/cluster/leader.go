@@ -6,7 +6,6 @@ import (
 
 	"github.com/hulvane/epilog/internal/consensus"
 	"github.com/hulvane/epilog/internal/harness/sim/installer"
-	"github.com/hulvane/epilog/internal/leader/expiry"
 	"github.com/hulvane/epilog/internal/leader/logtime"
 	"github.com/hulvane/epilog/internal/leader/sequencer"
 	"github.com/hulvane/epilog/internal/model/block"
@@ -139,7 +138,7 @@ func (v *voterDriver) tickSequencer() {
 		})
 	}
 	if effects.NeedsExpiryScan {
-		expiries := expiry.CollectItems(v.getState().Scan(kv.User, kv.Range{}), l.time)
+		expiries := sequencer.CollectExpiries(v.getState(), v.getState().Scan(kv.User, kv.Range{}), l.time)
 		v.scheduleAfter(v.drawDuration(maxEvaluationDelay), func() {
 			core.FinishExpiryScan(expiries)
 			v.tickSequencer()

@@ -1,0 +1,98 @@
+package policy
+
+import (
+	"cmp"
+	"iter"
+
+	"github.com/hulvane/epilog/internal/leader/versions"
+	"github.com/hulvane/epilog/internal/leader/writeset"
+	"github.com/hulvane/epilog/internal/model/errcode"
+	"github.com/hulvane/epilog/internal/model/kv"
+	"github.com/hulvane/epilog/internal/model/system"
+	"github.com/hulvane/epilog/internal/model/txn"
+)
+
+// GetInputDigest returns the versions.Version.InputDigest that the publication of prefix would store.
+func (r *Resolution) GetInputDigest(prefix []byte) uint64 {
+	return r.labels[string(prefix)].InputDigest
+}
+
+// ResolveRollout is ResolvePublication for the finished rollout of prefix. changes yields, in key order, the put of
+// each entry that the rollout sets, and the deletion of each that it drops. Every other key stays as it is.
+func ResolveRollout(
+	state kv.Reader, prefix []byte, rollout *system.Rollout, changes iter.Seq[kv.Op], now kv.Instant,
+) (*Resolution, error) {
+	mark := []kv.Op{versions.BuildMarkOp(prefix)}
+	publication := &txn.Publication{Prefix: prefix, IsComplete: true, Tag: rollout.Tag}
+	r, err := newResolver(state, Submission{Publication: publication, Writes: writeset.New(mark)}, now)
+	if err != nil {
+		return nil, err
+	}
+	var plan keyPlan
+	var inputItem kv.Item
+	for change := range changes {
+		plan = keyPlan{key: change.Key}
+		if plan.stored, err = versions.LoadValues(state, change.Key); err != nil {
+			return nil, err
+		}
+		var input *kv.Item
+		if change.Kind == kv.Put && !now.HasReached(change.GetDeadline()) {
+			inputItem, input = versions.BuildItem(&change), &inputItem
+		}
+		plan.live = plan.stored.RemoveExpired(now)
+		plan.next, plan.action, err = r.planner.PlanApply(plan.key, &plan.live, input)
+		if err = cmp.Or(err, r.addChange(&plan)); err != nil {
+			return nil, err
+		}
+	}
+	r.Ops = kv.ConcatOps(r.deletes, r.puts, r.recordOps, mark)
+	r.inputDigest, r.Outcome.Summary = rollout.InputDigest, new(rollout.Summary)
+	if err := r.labelVersions(); err != nil {
+		return nil, err
+	}
+	label := r.labels[string(prefix)]
+	if label.RolloutID = rollout.GetID(); r.isEditedSince(label.RolloutID) {
+		// The version then holds more than its input. The next apply of that input must be no repeat, and
+		// must not remove an emergency block unasked, although the block is older than this version.
+		label.IsRepeat, label.InputDigest, label.InheritedIndex = false, 0, label.RolloutID
+	}
+	r.labels[string(prefix)] = label
+	return r.Resolution, nil
+}
+
+// isEditedSince reports whether an entry of the rule set may have been written after index. Outside any rule set
+// it misses a deletion, which nothing records.
+func (r *resolver) isEditedSince(index uint64) bool {
+	if changeIndex, isCovered := versions.FindLastChangeIndex(r.state, r.Prefix, false); isCovered {
+		return changeIndex > index
+	}
+	for item := range r.state.Scan(kv.User, kv.PrefixRange(r.Prefix)) {
+		if item.ModIndex > index && item.ExpiresAt == 0 && !r.isNested(item.Key) {
+			return true
+		}
+	}
+	return false
+}
+
+// CheckFreezes returns a GuardFailed error for the first frozen rule for whose keys isChanged returns true.
+// It is for changes of overlays, which Check does not see.
+func (rules Rules) CheckFreezes(isChanged func(keys kv.Range) bool) error {
+	for _, rule := range rules {
+		if rule.freeze != nil && isChanged(rule.Keys) {
+			return rule.buildFreezeError()
+		}
+	}
+	return nil
+}
+
+func (r *Rule) buildFreezeError() error {
+	return errcode.New(errcode.GuardFailed, "prefix %q is frozen (reason: %.1000q)", r.Keys.Start, r.freeze.Reason)
+}
+
+// GetRequiredStages returns the system.Guard.RequireStages of r, or "".
+func (r *Rule) GetRequiredStages() string {
+	if r.guard == nil {
+		return ""
+	}
+	return r.guard.RequireStages
+}

@@ -1,0 +1,231 @@
+package rollout
+
+import (
+	"bytes"
+	"cmp"
+	"fmt"
+	"slices"
+
+	"github.com/hulvane/epilog/internal/leader/writeset"
+	"github.com/hulvane/epilog/internal/model/errcode"
+	"github.com/hulvane/epilog/internal/model/kv"
+	"github.com/hulvane/epilog/internal/model/system"
+	"github.com/hulvane/epilog/internal/model/txn"
+)
+
+// OverrideChange is the decision of a txn.ChangeOverride.
+type OverrideChange struct {
+	Change
+	// Puts holds the puts of the request that change an override, which guards must judge.
+	Puts    []kv.Op
+	Summary txn.Summary
+}
+
+// ChangeOverrides decides a txn.ChangeOverride whose net effect is writes.
+func (in *Input) ChangeOverrides(writes *writeset.Set) (change OverrideChange, err error) {
+	selectors, err := system.ParseSelectors(in.Request.Overlay.Selectors)
+	if err == nil && writes.HasPut() { // The overrides of a site that has gone can still be deleted.
+		err = in.Roster.checkSelectors(selectors)
+	}
+	if err != nil {
+		return change, err
+	}
+	groups, isChangedPut := groupSelectors(selectors), map[*kv.Op]bool{}
+	if size := in.Request.Size(); len(groups) > 1 &&
+		(len(groups)*len(in.Request.Ops) > kv.MaxTransactionOps || len(groups)*size > kv.MaxTransactionSize) {
+		return change, errcode.New(errcode.TooLarge, "%d sites would each get a copy of %d bytes, which exceeds the "+
+			"limits of a transaction; give those sites a label", len(groups), size)
+	}
+	var touched Overlays
+	for number, group := range groups {
+		edit := overrideEdit{Input: in, change: &change, keyCountChanges: map[*system.Overlay]int{}}
+		edit.selectOverlays(group, writes, in.buildID(number))
+		edit.deleteEntries(writes)
+		if err := edit.putEntries(writes, isChangedPut); err != nil {
+			return change, err
+		}
+		edit.addRecords()
+		touched = append(touched, edit.overlays...)
+	}
+	for put := range writes.ScanPuts(kv.User, kv.Range{}) {
+		if isChangedPut[put] {
+			change.Puts = append(kv.GrowOps(change.Puts, 1), *put)
+		}
+	}
+	isNew := func(overlay system.Overlay) bool { return overlay.CreateIndex == 0 }
+	if len(in.Catalog.live)-len(in.Catalog.rollouts) >= maxOverrideCount && slices.ContainsFunc(change.records, isNew) {
+		return change, errcode.New(errcode.TooLarge, "there are %d overrides, which is the limit; "+
+			"`epilog override apply` makes one of all keys of a site under a prefix", maxOverrideCount)
+	}
+	return change, cmp.Or(in.checkEntryFreezes(touched, change.EntryOps), change.checkSize())
+}
+
+// groupSelectors returns the selectors of each override that a request changes. A site has its own, because that
+// wins over others. The remaining selectors share one, because they may pick the same site and would then tie.
+func groupSelectors(selectors []system.Selector) (groups [][]system.Selector) {
+	var others []system.Selector
+	for _, selector := range slices.Sorted(slices.Values(selectors)) {
+		if selector.NamesSite() {
+			groups = append(groups, []system.Selector{selector})
+		} else {
+			others = append(others, selector)
+		}
+	}
+	if len(others) > 0 {
+		groups = append(groups, others)
+	}
+	return groups
+}
+
+// overrideEdit applies a request to the overrides that have one list of selectors. Their prefixes may be
+// nested, but at most one of them has an entry for a key.
+type overrideEdit struct {
+	*Input
+	change *OverrideChange
+	// overlays holds those overrides that the request overlaps. target is the one that gets its puts, if it has any.
+	overlays Overlays
+	target   *system.Overlay
+	// rivals holds the overrides that would tie with target for a key.
+	rivals          Overlays
+	keyCountChanges map[*system.Overlay]int
+	// putCount and deleteCount are for the audit.
+	putCount, deleteCount int
+}
+
+func (e *overrideEdit) selectOverlays(selectors []system.Selector, writes *writeset.Set, newID system.OverlayID) {
+	overrides := e.Overlays.selectKind(system.OverlayOverride)
+	e.overlays = overrides.selectIf(func(other *system.Overlay) bool { return slices.Equal(other.Selectors, selectors) })
+	if !writes.HasPut() {
+		return
+	}
+	prefix := findOverridePrefix(e.Request.Ops)
+	for _, overlay := range e.overlays {
+		if bytes.HasPrefix(prefix, overlay.Prefix) && (e.target == nil || len(overlay.Prefix) < len(e.target.Prefix)) {
+			e.target = overlay
+		}
+	}
+	if e.target == nil {
+		e.target = &system.Overlay{
+			ID: newID, Kind: system.OverlayOverride, State: system.OverlayActive, Prefix: prefix,
+			Selectors: selectors, Priority: system.LabelPriority, Override: &system.Override{},
+		}
+		if selectors[0].NamesSite() {
+			e.target.Priority = system.SitePriority
+		}
+		e.overlays = append(e.overlays, e.target)
+	}
+	e.rivals = overrides.selectIf(func(other *system.Overlay) bool {
+		return canTie(e.target, other) && e.Roster.findCommonSite(e.target, other) != ""
+	})
+}
+
+// findOverridePrefix returns the longest prefix of every key that ops put, and of every prefix that they delete.
+// Reads outside it do not pay for the override.
+func findOverridePrefix(ops []kv.Op) (prefix []byte) {
+	isFirst := true
+	for i := range ops {
+		isPrefixDeletion := ops[i].Kind == kv.DeleteRange && bytes.Equal(ops[i].End, kv.PrefixRange(ops[i].Key).End)
+		switch {
+		case ops[i].Kind != kv.Put && !isPrefixDeletion:
+		case isFirst:
+			prefix, isFirst = ops[i].Key, false
+		default:
+			prefix = kv.FindCommonPrefix(prefix, ops[i].Key)
+		}
+	}
+	return prefix
+}
+
+// deleteEntries removes the entries of the keys that writes deletes, and those that move to the target.
+func (e *overrideEdit) deleteEntries(writes *writeset.Set) {
+	for _, overlay := range e.overlays {
+		for key := range scanWrittenEntries(e.State, overlay, writes) {
+			puts, _ := writes.ListLastPuts(kv.User, key)
+			if len(puts) > 0 && overlay == e.target {
+				continue
+			}
+			e.change.EntryOps = append(kv.GrowOps(e.change.EntryOps, 1), overlay.ID.BuildEntryDeletion(key))
+			if e.keyCountChanges[overlay]--; len(puts) == 0 {
+				e.change.Summary.Deleted++
+				e.deleteCount++
+			}
+		}
+	}
+}
+
+// putEntries adds the puts of writes to the target, and sets isChanged for those that change what its sites see.
+func (e *overrideEdit) putEntries(writes *writeset.Set, isChanged map[*kv.Op]bool) error {
+	for put := range writes.ScanPuts(kv.User, kv.Range{}) {
+		holder, value := e.overlays.findEntry(e.State, put.Key)
+		isEqual := holder != nil && bytes.Equal(value, put.Value)
+		switch {
+		case isEqual:
+			e.change.Summary.Unchanged++
+		case holder != nil:
+			e.change.Summary.Updated++
+		default:
+			if rival, _ := e.rivals.findEntry(e.State, put.Key); rival != nil {
+				return newTie(e.target, rival, put.Key, e.Roster.findCommonSite(e.target, rival))
+			}
+			e.change.Summary.Added++
+		}
+		if isEqual && holder == e.target {
+			continue
+		}
+		e.change.EntryOps = append(kv.GrowOps(e.change.EntryOps, 1), e.target.ID.BuildEntryOp(put))
+		if e.keyCountChanges[e.target] += 0; holder != e.target {
+			e.keyCountChanges[e.target]++
+		}
+		if !isEqual {
+			isChanged[put], e.putCount = true, e.putCount+1
+		}
+	}
+	return nil
+}
+
+// findEntry returns the first of overlays that has an entry for key, and its value.
+func (overlays Overlays) findEntry(state kv.Reader, key []byte) (holder *system.Overlay, value []byte) {
+	for _, overlay := range overlays {
+		if overlay.CreateIndex == 0 || !bytes.HasPrefix(key, overlay.Prefix) {
+			continue
+		}
+		if entry, found := state.GetItem(kv.System, overlay.ID.BuildEntryKey(key)); found {
+			return overlay, system.DecodeOverlayEntry(&entry).Value
+		}
+	}
+	return nil, nil
+}
+
+// addRecords puts the record of each changed override again, and ends those that have no key left.
+func (e *overrideEdit) addRecords() {
+	const maxReasonLength = 200
+	var prefixes [][]byte
+	for _, current := range e.overlays {
+		keyCountChange, isChanged := e.keyCountChanges[current]
+		if !isChanged {
+			continue
+		}
+		overlay := *current
+		overlay.Override = &system.Override{
+			Note:     e.buildNote(fmt.Sprintf("%.*s", maxReasonLength, e.Request.Message)),
+			KeyCount: current.Override.KeyCount + keyCountChange,
+		}
+		if overlay.Override.KeyCount == 0 {
+			overlay.State, overlay.Override = system.OverlayAborted, nil
+		}
+		e.change.addRecord(overlay, "", "")
+		prefixes = append(prefixes, overlay.Prefix)
+	}
+	if len(prefixes) == 0 {
+		return
+	}
+	prefix := string(kv.FindCommonPrefix(slices.MinFunc(prefixes, bytes.Compare), slices.MaxFunc(prefixes, bytes.Compare)))
+	if ops := e.Request.Ops; len(ops) == 1 && ops[0].Kind != kv.DeleteRange {
+		prefix = string(ops[0].Key)
+	}
+	e.change.Audit = append(e.change.Audit, system.AuditChange{
+		Action: "override change", Subject: prefix, Prefixes: []string{prefix},
+		Detail: fmt.Sprintf("only=%s puts=%d deletes=%d",
+			formatSelectors(e.overlays[0].Selectors), e.putCount, e.deleteCount),
+	})
+}

@@ -1,0 +1,92 @@
+package rollout
+
+import (
+	"slices"
+	"time"
+
+	"github.com/hulvane/epilog/internal/leader/policy"
+	"github.com/hulvane/epilog/internal/leader/writeset"
+	"github.com/hulvane/epilog/internal/model/errcode"
+	"github.com/hulvane/epilog/internal/model/kv"
+	"github.com/hulvane/epilog/internal/model/system"
+	"github.com/hulvane/epilog/internal/model/txn"
+)
+
+// CheckDirectVersion refuses a version that would reach every site at once, although a guard requires stages.
+// writes is the net effect of request, which starts no rollout. An edit and a rollback pass, because they are
+// how an incident is handled.
+func CheckDirectVersion(request *txn.Request, rules policy.Rules, writes *writeset.Set) error {
+	intent := request.GetIntent()
+	if isRollback := intent != nil && intent.Target != ""; isRollback || request.Override {
+		return nil
+	}
+	for _, rule := range rules {
+		stages := rule.GetRequiredStages()
+		if stages != "" && writes.Overlaps(kv.System, markKeys) && writes.Overlaps(kv.User, rule.Keys) {
+			return errcode.New(errcode.GuardFailed, "guard on prefix %q: a new version must go through stages; "+
+				"pass --stages %s", rule.Keys.Start, stages)
+		}
+	}
+	return nil
+}
+
+// checkRequiredStages returns the error with which a guard refuses the new record of a rollout.
+// isChanged reports whether the rollout changes one of keys.
+func (in *Input) checkRequiredStages(overlay *system.Overlay, isChanged func(keys kv.Range) bool) error {
+	for _, rule := range in.Rules {
+		if rule.GetRequiredStages() == "" || in.Request.Override || !isChanged(rule.Keys) {
+			continue
+		}
+		required, err := system.ParseStages(rule.GetRequiredStages())
+		if err == nil {
+			err = in.checkStages(overlay, required)
+		}
+		if err != nil {
+			return errcode.New(errcode.GuardFailed, "guard on prefix %q requires the stages %s: %s",
+				rule.Keys.Start, rule.GetRequiredStages(), errcode.From(err).Message)
+		}
+	}
+	return nil
+}
+
+// checkStages compares sites, not selectors, so a rollout may take smaller steps than required. Until all sites of a
+// required stage have seen the rollout for its duration, it may reach only those and the sites of the earlier ones.
+func (in *Input) checkStages(overlay *system.Overlay, required []system.Stage) error {
+	var allowed []system.Selector
+	for _, stage := range required {
+		allowed = append(allowed, stage.Selector)
+		if err := in.Roster.checkSelectors([]system.Selector{stage.Selector}); err != nil {
+			return err
+		}
+		duration, isCovered := in.measureExposure(overlay, stage.Selector)
+		if isCovered && duration >= stage.Duration {
+			continue
+		}
+		reached := in.Roster.ListSites(overlay.Selectors...)
+		isForbidden := func(site string) bool { return !in.Roster.isSelected(site, allowed) }
+		switch {
+		case overlay.State == system.OverlayActive && !slices.ContainsFunc(reached, isForbidden):
+			return nil
+		case isCovered:
+			return errcode.New(errcode.GuardFailed, "the sites of %s have had the rollout for %v of %v",
+				stage.Selector, duration.Truncate(time.Millisecond), stage.Duration)
+		default:
+			return errcode.New(errcode.GuardFailed, "all sites of %s must have the rollout before any others",
+				stage.Selector)
+		}
+	}
+	return nil
+}
+
+// measureExposure returns for how long the committed stages of overlay have covered every site of selector.
+func (in *Input) measureExposure(overlay *system.Overlay, selector system.Selector) (_ time.Duration, isCovered bool) {
+	remaining, selectorCount := in.Roster.ListSites(selector), 0
+	for _, stage := range overlay.Rollout.Stages {
+		added := overlay.Selectors[selectorCount:stage.SelectorCount]
+		remaining = slices.DeleteFunc(remaining, func(site string) bool { return in.Roster.isSelected(site, added) })
+		if selectorCount = stage.SelectorCount; len(remaining) == 0 && stage.Index != 0 {
+			return time.Duration(in.Time.Elapsed - stage.Elapsed), true
+		}
+	}
+	return 0, false
+}
