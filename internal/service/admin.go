@@ -138,6 +138,12 @@ func (s *Service) SetGuard(
 	if _, err := policy.CompileKeyRules(&guard); err != nil {
 		return 0, errcode.New(errcode.InvalidRequest, "%v", err)
 	}
+	if guard.RequireStages != "" {
+		_, err := system.ParseStages(guard.RequireStages)
+		if err = cmp.Or(err, s.requireFormat3("a guard that requires stages")); err != nil {
+			return 0, err
+		}
+	}
 	if guard.Schema != "" {
 		if err := schema.CheckText(guard.Schema); err != nil {
 			return 0, errcode.New(errcode.InvalidRequest, "schema: %s", errcode.From(err).Message)

@@ -63,14 +63,19 @@ func (s *Service) ListHistory(ctx context.Context, read *Read, query HistoryQuer
 	if err := cmp.Or(read.checkVersions(keys), s.checkHistory(read.view, lastIndex)); err != nil {
 		return apitypes.History{}, err
 	}
-	history := apitypes.History{NextIndex: min(cmp.Or(lastIndex, read.Index), read.Index)}
+	lastIndex = min(cmp.Or(lastIndex, read.Index), read.Index)
+	history := apitypes.History{NextIndex: lastIndex}
 	err := s.searchLog(ctx, &history, keys, limit, keyLimit)
 	if err == nil {
 		err = labelAppliedVersions(history.Entries, read, prefix)
 	}
+	firstIndex := history.NextIndex + 1
 	if err == nil && history.Compacted {
-		history.CompactedIndex = history.NextIndex
+		history.CompactedIndex, firstIndex = history.NextIndex, 0
 		history.Entries, err = appendVersions(history.Entries, read, prefix, history.NextIndex, keyLimit)
+	}
+	if err == nil {
+		history.Entries, err = addOverlayEvents(history.Entries, read, &query, firstIndex, lastIndex)
 	}
 	if len(history.Entries) >= limit {
 		history.Entries, history.NextIndex = history.Entries[:limit], history.Entries[limit-1].Index-1

@@ -20,6 +20,9 @@ func (s *Service) Publish(
 	ctx context.Context, caller *Caller, request *txn.Request, reservation *budget.Reservation,
 ) (txn.Result, error) {
 	result, err := s.Write(ctx, caller, request)
+	if request.HasOverlayAction(txn.ChangeOverride) {
+		result.Outcome = cmp.Or(result.Outcome, &txn.Outcome{}) // The answer to a retry still says if it committed.
+	}
 	if request.GetIntent() == nil {
 		return result, err
 	}
@@ -37,7 +40,7 @@ func (s *Service) Publish(
 			result, err = s.Write(ctx, caller, request)
 		}
 	}
-	if err == nil && !result.ConditionFailed && result.Outcome == nil {
+	if err == nil && !result.ConditionFailed && (result.Outcome == nil || result.Outcome.Summary == nil) {
 		result.Outcome = s.rebuildOutcome(ctx, caller, request.Publication.Prefix, result)
 	}
 	return result, err
@@ -50,7 +53,7 @@ func isPastStateNeeded(err error) bool {
 // rebuildOutcome returns what the kept versions say about the result of an earlier attempt.
 // That result stands even if this node cannot read them.
 func (s *Service) rebuildOutcome(ctx context.Context, caller *Caller, prefix []byte, result txn.Result) *txn.Outcome {
-	outcome := &txn.Outcome{}
+	outcome := cmp.Or(result.Outcome, &txn.Outcome{})
 	read, err := s.OpenRead(ctx, caller, &ReadOptions{MinIndex: result.Index, Site: Base})
 	if err != nil {
 		return outcome

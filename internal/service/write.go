@@ -19,6 +19,11 @@ func (s *Service) Write(ctx context.Context, caller *Caller, request *txn.Reques
 	if err := cmp.Or(caller.CheckWriter(), request.Validate()); err != nil {
 		return txn.Result{}, err
 	}
+	if request.Overlay != nil {
+		if err := s.requireFormat3("a rollout or an override"); err != nil {
+			return txn.Result{}, err
+		}
+	}
 	if err := s.checkKeySpellings(ctx, request); err != nil {
 		return txn.Result{}, err
 	}

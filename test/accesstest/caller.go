@@ -20,6 +20,7 @@ import (
 	"github.com/hulvane/epilog/internal/model/block/blocktest"
 	"github.com/hulvane/epilog/internal/model/kv"
 	"github.com/hulvane/epilog/internal/model/system"
+	"github.com/hulvane/epilog/internal/model/txn"
 	"github.com/hulvane/epilog/internal/service"
 	"github.com/hulvane/epilog/internal/service/apitypes"
 	"github.com/hulvane/epilog/internal/service/servicetest"
@@ -174,6 +175,25 @@ func seedStore(t *testing.T, node *servicetest.Node) {
 	testutil.RequireNoError(t, node.Service.RecordRenderer(node.Admin, apitypes.RendererReport{
 		Output: "host:/other", Prefix: []byte(after), Failure: apitypes.RenderCheck,
 	}))
+}
+
+// SeedOverlays enrols a site with the label ring=canary, and gives it a rollout and an override outside "own/".
+// The prefix of that override covers "own/" too.
+func (c *Caller) SeedOverlays(t *testing.T) {
+	const before, after = "a-" + hiddenText + "/", "z-" + hiddenText + "/"
+	c.CommitOps(system.Sites.Put("canary", system.Site{Name: "canary", Labels: map[string]string{"ring": "canary"}}))
+	staged, selectors := []byte(after+"staged/"), []string{"ring=canary"}
+	for _, request := range []*txn.Request{{
+		Overlay: &txn.OverlayChange{Action: txn.ChangeOverride, Selectors: selectors},
+		Ops:     []kv.Op{blocktest.Put(before+"key", hiddenText), blocktest.Put(after+"key", hiddenText)},
+	}, {
+		Overlay:     &txn.OverlayChange{Action: txn.StartRollout, Selectors: selectors},
+		Publication: &txn.Publication{Prefix: staged, IsComplete: true, Intent: &txn.Intent{}},
+		Ops:         []kv.Op{kv.DeletePrefix(kv.User, staged), versions.BuildMarkOp(staged)},
+	}} {
+		_, err := c.Service.Write(t.Context(), c.Admin, request)
+		testutil.RequireNoError(t, err)
+	}
 }
 
 // Outcome classifies a response.

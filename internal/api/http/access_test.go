@@ -2,6 +2,7 @@ package http
 
 import (
 	"net/http/httptest"
+	"regexp"
 	"strings"
 	"testing"
 
@@ -10,7 +11,16 @@ import (
 
 const ownRuleSet = `{"rule_set":{"prefix":"own/","complete":true},"ops":[{"op":"put","key":"own/key","value":"1"}]}`
 
-// accessTable runs in order, so a row may depend on the effect of an earlier one.
+const (
+	ownRollout = `POST /v1/txn {"ops":[{"op":"put","key":"own/staged","value":"1"}],` +
+		`"rule_set":{"prefix":"own/","complete":true,"confirmed":{"all":true},"rollout":{"only":["ring=canary"]}}}`
+	ownRolloutChange = `{"prefix":"own/","id":ROLLOUT_ID}`
+)
+
+var indexPattern = regexp.MustCompile(`"index":([0-9]+)`)
+
+// accessTable runs in order, so a row may depend on the effect of an earlier one. ROLLOUT_ID stands for the index
+// of the last ownRollout.
 var accessTable = []struct {
 	needed  accesstest.Right
 	request string
@@ -84,6 +94,15 @@ var accessTable = []struct {
 	{accesstest.Admin, `POST /v1/sites {"items":[{"name":"site-1","region":"r","address":"site-1.invalid:7000"}]}`},
 	{accesstest.Admin, `POST /v1/sites/site-1/maintenance {"enabled":true}`},
 	{accesstest.Admin, `POST /v1/sites/site-1/labels {"labels":{"ring":"canary"}}`},
+	{accesstest.Write, ownRollout},
+	{accesstest.Write, "POST /v1/rollouts/promote " + ownRolloutChange},
+	{accesstest.Write, "POST /v1/rollouts/abort " + ownRolloutChange},
+	{accesstest.Write, ownRollout},
+	{accesstest.Write, "POST /v1/rollouts/finish " + ownRolloutChange},
+	{accesstest.Write, `POST /v1/txn {"only":["ring=canary"],"ops":[{"op":"put","key":"own/key","value":"1"}]}`},
+	{accesstest.WriteAll, `POST /v1/txn {"only":["ring=canary"],"ops":[{"op":"put","key":"public","value":"1"}]}`},
+	{accesstest.ReadAny, "GET /v1/rollouts"},
+	{accesstest.ReadAny, "GET /v1/overrides"},
 	{accesstest.Admin, `POST /v1/sites/site-1/revoke {"issued_before":"2020-01-01T00:00:00Z"}`},
 	{accesstest.Admin, "DELETE /v1/sites/site-1"},
 	{accesstest.Admin, "GET /v1/tokens"},
@@ -104,9 +123,16 @@ func TestEachEndpointAgainstEachCaller(t *testing.T) {
 	accesstest.RunForEachCaller(t, func(t *testing.T, caller *accesstest.Caller) {
 		server := httptest.NewServer(New(Config{Service: caller.Service, IsLoopback: caller.IsLoopback}))
 		defer server.Close()
+		caller.SeedOverlays(t)
+		rolloutID := "1"
 		for _, row := range accessTable {
 			caller.CheckRequest(t, row.request, row.needed, func() (accesstest.Outcome, string) {
-				return caller.SendHTTP(t, server.URL, row.request)
+				request := strings.ReplaceAll(row.request, "ROLLOUT_ID", rolloutID)
+				outcome, text := caller.SendHTTP(t, server.URL, request)
+				if match := indexPattern.FindStringSubmatch(text); row.request == ownRollout && match != nil {
+					rolloutID = match[1]
+				}
+				return outcome, text
 			})
 		}
 	})

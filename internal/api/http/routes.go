@@ -3,6 +3,7 @@ package http
 import (
 	"strings"
 
+	"github.com/hulvane/epilog/internal/model/txn"
 	"github.com/hulvane/epilog/internal/service"
 )
 
@@ -35,6 +36,11 @@ func buildRoutes() []route {
 	add("GET /v1/ruleset", AccessReader, read+"prefix removed_since removed_start", serveRuleSet)
 	add("POST /v1/ruleset/check", AccessReader, read, serveRuleSetCheck)
 	add("GET /v1/ruleset/rollback", AccessReader, read+"prefix to prune changes", serveRollbackPreview)
+	add("GET /v1/rollouts", AccessReader, read+"prefix", serveListRollouts)
+	add("POST /v1/rollouts/promote", AccessWriter, "timeout", serveRolloutChange(txn.PromoteRollout))
+	add("POST /v1/rollouts/finish", AccessWriter, "timeout", serveRolloutChange(txn.FinishRollout))
+	add("POST /v1/rollouts/abort", AccessWriter, "timeout", serveRolloutChange(txn.AbortRollout))
+	add("GET /v1/overrides", AccessReader, read+"prefix limit", serveListOverrides)
 	add("GET /v1/audit", AccessAdmin, read+"since prefix author", serveAudit)
 	add("GET /v1/history", AccessReader, read+"index prefix limit key_limit count_deleted", serveHistory)
 	add("GET /v1/keys", AccessReader, readKeys+"index prefix limit after before", serveKeys)

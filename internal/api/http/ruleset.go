@@ -89,7 +89,11 @@ func (x *exchange) addPublication(request *txn.Request, decoded *apitypes.Public
 		Tag: decoded.Tag, RestoredIndex: decoded.RestoredIndex, NotPublishedSince: decoded.NotPublishedSince,
 		UnchangedSince: decoded.UnchangedSince, PermanentKeyCount: decoded.PermanentKeyCount,
 	}
-	if decoded.Confirmed != nil || decoded.RollbackTo != "" || decoded.OmittedIndex|decoded.OmittedHash != 0 {
+	if decoded.Rollout != nil && !decoded.Complete {
+		return errcode.New(errcode.InvalidRequest, `"rollout" needs "complete"`)
+	}
+	impliesIntent := decoded.RollbackTo != "" || decoded.Rollout != nil || decoded.OmittedIndex|decoded.OmittedHash != 0
+	if decoded.Confirmed != nil || impliesIntent {
 		request.Publication.Intent = &txn.Intent{
 			Target: decoded.RollbackTo, OmittedIndex: decoded.OmittedIndex, OmittedHash: decoded.OmittedHash,
 			Confirmed: *cmp.Or(decoded.Confirmed, &txn.Confirmation{}),

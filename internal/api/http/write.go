@@ -50,24 +50,12 @@ func (x *exchange) commitRequest(request *txn.Request) error {
 	if x.query.err != nil {
 		return x.query.err
 	}
-	if x.request.Header.Get(apitypes.HeaderDeadline) != "" { // The client would rely on a deadline that is ignored.
-		return errcode.New(errcode.InvalidRequest, "%s applies only to administrative changes; "+
-			"a write of keys takes conditions", apitypes.HeaderDeadline)
-	}
 	if timeout > 0 {
 		var cancel context.CancelFunc
 		ctx, cancel = context.WithTimeout(ctx, timeout)
 		defer cancel()
 	}
-	if x.request.Header.Get(apitypes.HeaderExactKeys) == "true" {
-		ctx = service.WithExactKeys(ctx)
-	}
-	result, err := x.service.Publish(ctx, x.caller, request, &x.reservation)
-	if err == nil && result.ConditionFailed {
-		x.writer.Header().Set(apitypes.HeaderIndex, strconv.FormatUint(result.Index, 10))
-		return errcode.New(errcode.ConditionFailed,
-			"a condition is false at index %d; nothing was applied", result.Index)
-	}
+	result, err := x.publishRequest(ctx, request)
 	if err == nil && result.Outcome != nil {
 		published := apitypes.PublishResult{Index: result.Index, Committed: result.Modified, Outcome: *result.Outcome}
 		return x.sendResult(published, nil)
@@ -75,20 +63,49 @@ func (x *exchange) commitRequest(request *txn.Request) error {
 	return x.sendIndex(result.Index, err)
 }
 
+// publishRequest commits request. A false condition is an error.
+func (x *exchange) publishRequest(ctx context.Context, request *txn.Request) (txn.Result, error) {
+	if x.request.Header.Get(apitypes.HeaderDeadline) != "" { // The client would rely on a deadline that is ignored.
+		return txn.Result{}, errcode.New(errcode.InvalidRequest, "%s applies only to administrative changes; "+
+			"a write of keys takes conditions", apitypes.HeaderDeadline)
+	}
+	if x.request.Header.Get(apitypes.HeaderExactKeys) == "true" {
+		ctx = service.WithExactKeys(ctx)
+	}
+	result, err := x.service.Publish(ctx, x.caller, request, &x.reservation)
+	if err != nil || !result.ConditionFailed {
+		return result, err
+	}
+	x.writer.Header().Set(apitypes.HeaderIndex, strconv.FormatUint(result.Index, 10))
+	if result.Outcome != nil && result.Outcome.Conflict != "" {
+		return result, errcode.New(errcode.ConditionFailed, "%s", result.Outcome.Conflict)
+	}
+	return result, errcode.New(errcode.ConditionFailed,
+		"a condition is false at index %d; nothing was applied", result.Index)
+}
+
+// chooseRequestID returns the request ID from the member request_id, which is bodyID, or from the header.
+func (x *exchange) chooseRequestID(bodyID string) (string, error) {
+	headerID := x.request.Header.Get(apitypes.HeaderRequestID)
+	if headerID != "" && bodyID != "" && headerID != bodyID {
+		return "", errcode.New(errcode.InvalidRequest,
+			"request_id differs from the header %s", apitypes.HeaderRequestID)
+	}
+	return cmp.Or(bodyID, headerID), nil
+}
+
 func serveTxn(x *exchange) error {
 	decoded, ops, err := x.readTxn(maxTxnBodySize)
 	if err != nil {
 		return err
 	}
-	headerID := x.request.Header.Get(apitypes.HeaderRequestID)
-	if headerID != "" && decoded.RequestID != "" && headerID != decoded.RequestID {
-		return errcode.New(errcode.InvalidRequest, "request_id differs from the header %s", apitypes.HeaderRequestID)
+	requestID, idErr := x.chooseRequestID(decoded.RequestID)
+	overlay, overlayErr := parseTxnOverlay(&decoded)
+	if err := cmp.Or(idErr, overlayErr); err != nil {
+		return err
 	}
 	if decoded.Counts != nil {
 		return errcode.New(errcode.InvalidRequest, `member "counts" is only for a check`)
-	}
-	if decoded.Only != nil || decoded.RuleSet != nil && decoded.RuleSet.Rollout != nil {
-		return errcode.New(errcode.InvalidRequest, `this node does not support the members "only" and "rollout"`)
 	}
 	for _, freeze := range decoded.Freeze {
 		ops = append(ops, system.Freezes.Put(freeze.Prefix, freeze))
@@ -97,7 +114,7 @@ func serveTxn(x *exchange) error {
 		ops = append(ops, versions.BuildMarkOp([]byte(*decoded.KeepVersions)))
 	}
 	request := &txn.Request{
-		ID: cmp.Or(decoded.RequestID, headerID), Message: decoded.Message, Ops: ops, Override: decoded.Override,
+		ID: requestID, Message: decoded.Message, Ops: ops, Override: decoded.Override, Overlay: overlay,
 		KeepsPermanentKeys: decoded.KeepPermanent, CountsSkipped: decoded.CountSkipped,
 	}
 	if decoded.RuleSet != nil {

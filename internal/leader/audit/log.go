@@ -27,6 +27,8 @@ const (
 	classOverlayOverride class = "overlay-override"
 )
 
+var allClasses = [...]class{classAdministration, classOverride, classRuleSet, classOverlay, classOverlayOverride}
+
 const (
 	// entries is followed by formatName.
 	entries system.Table[system.AuditEntry] = "audit/"
@@ -89,7 +91,7 @@ func matchesEntry(f *system.AuditFilter, entry *system.AuditEntry) bool {
 
 // List returns the entries that filter selects. The caller sets Index.
 func List(state kv.Reader, filter system.AuditFilter) (listing system.Audit, err error) {
-	for _, listed := range []class{classAdministration, classOverride, classRuleSet, classOverlay, classOverlayOverride} {
+	for _, listed := range allClasses {
 		kept, _, err := extents.Get(state, string(listed))
 		if err != nil {
 			return system.Audit{}, err

@@ -47,7 +47,7 @@ func ListOverlayChanges(
 			}
 			return entry
 		}
-		end := sort.Search(int(kept.End-kept.First), func(offset int) bool { return getEntry(offset).Index > lastIndex })
+		end := sort.Search(int(kept.End-kept.First), func(i int) bool { return getEntry(i).Index > lastIndex })
 		for offset, count := end-1, 0; offset >= 0 && count < limit; offset-- {
 			entry := getEntry(offset)
 			if entry.Index < firstIndex || err != nil {

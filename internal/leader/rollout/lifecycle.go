@@ -122,7 +122,8 @@ func (in *Input) ChangeRollout() (change Change, err error) {
 	isActive, isAborted := overlay.State == system.OverlayActive, overlay.State == system.OverlayAborted
 	end := system.RolloutEnd{Note: in.buildNote(in.Request.Message)}
 	switch {
-	case request.Action == txn.AbortRollout && isAborted, request.Action == txn.FinishRollout && !isActive && !isAborted:
+	case request.Action == txn.AbortRollout && isAborted:
+	case request.Action == txn.FinishRollout && !isActive && !isAborted:
 	case request.Action == txn.AbortRollout && !overlay.HasEnded():
 		change.addEnd(overlay, system.OverlayAborted, end)
 	case !isActive:

@@ -86,7 +86,8 @@ type overrideEdit struct {
 	overlays Overlays
 	target   *system.Overlay
 	// rivals holds the overrides that would tie with target for a key.
-	rivals          Overlays
+	rivals Overlays
+	// keyCountChanges has each of overlays whose entries change, even if their number does not.
 	keyCountChanges map[*system.Overlay]int
 	// putCount and deleteCount are for the audit.
 	putCount, deleteCount int
@@ -94,7 +95,9 @@ type overrideEdit struct {
 
 func (e *overrideEdit) selectOverlays(selectors []system.Selector, writes *writeset.Set, newID system.OverlayID) {
 	overrides := e.Overlays.selectKind(system.OverlayOverride)
-	e.overlays = overrides.selectIf(func(other *system.Overlay) bool { return slices.Equal(other.Selectors, selectors) })
+	e.overlays = overrides.selectIf(func(other *system.Overlay) bool {
+		return slices.Equal(other.Selectors, selectors)
+	})
 	if !writes.HasPut() {
 		return
 	}
@@ -173,9 +176,11 @@ func (e *overrideEdit) putEntries(writes *writeset.Set, isChanged map[*kv.Op]boo
 			continue
 		}
 		e.change.EntryOps = append(kv.GrowOps(e.change.EntryOps, 1), e.target.ID.BuildEntryOp(put))
-		if e.keyCountChanges[e.target] += 0; holder != e.target {
-			e.keyCountChanges[e.target]++
+		keyCountChange := e.keyCountChanges[e.target]
+		if holder != e.target {
+			keyCountChange++
 		}
+		e.keyCountChanges[e.target] = keyCountChange
 		if !isEqual {
 			isChanged[put], e.putCount = true, e.putCount+1
 		}
@@ -199,7 +204,7 @@ func (overlays Overlays) findEntry(state kv.Reader, key []byte) (holder *system.
 // addRecords puts the record of each changed override again, and ends those that have no key left.
 func (e *overrideEdit) addRecords() {
 	const maxReasonLength = 200
-	var prefixes [][]byte
+	var prefixes []string
 	for _, current := range e.overlays {
 		keyCountChange, isChanged := e.keyCountChanges[current]
 		if !isChanged {
@@ -214,12 +219,12 @@ func (e *overrideEdit) addRecords() {
 			overlay.State, overlay.Override = system.OverlayAborted, nil
 		}
 		e.change.addRecord(overlay, "", "")
-		prefixes = append(prefixes, overlay.Prefix)
+		prefixes = append(prefixes, string(overlay.Prefix))
 	}
 	if len(prefixes) == 0 {
 		return
 	}
-	prefix := string(kv.FindCommonPrefix(slices.MinFunc(prefixes, bytes.Compare), slices.MaxFunc(prefixes, bytes.Compare)))
+	prefix := kv.FindCommonPrefix(slices.Min(prefixes), slices.Max(prefixes))
 	if ops := e.Request.Ops; len(ops) == 1 && ops[0].Kind != kv.DeleteRange {
 		prefix = string(ops[0].Key)
 	}

@@ -26,7 +26,8 @@ func (in *Input) FollowWrite(submitted, resolved *writeset.Set) (pointOps, range
 	for _, overlay := range rollouts {
 		for _, deleted := range submitted.ListDeletedRanges(kv.User, overlay.GetKeys()) {
 			if keys := overlay.ID.BuildEntryRange(deleted); hasEntry(in.State, overlay.ID, deleted) {
-				rangeOps = append(rangeOps, kv.Op{Kind: kv.DeleteRange, Space: kv.System, Key: keys.Start, End: keys.End})
+				rangeOps = append(rangeOps,
+					kv.Op{Kind: kv.DeleteRange, Space: kv.System, Key: keys.Start, End: keys.End})
 			}
 		}
 		for op := range submitted.ScanPoints(kv.User, overlay.GetKeys()) {

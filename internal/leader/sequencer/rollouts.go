@@ -101,6 +101,7 @@ func (p *completion) endAttempt(now time.Duration, err error, effects *Effects) 
 	if code := errcode.Of(err); code == errcode.Overloaded {
 		p.delay = 0
 	} else if code == errcode.TooLarge || code == errcode.InvalidRequest {
-		effects.Warnings = append(effects.Warnings, fmt.Errorf("make rollout %v an applied version: %w", p.overlayID, err))
+		effects.Warnings = append(effects.Warnings,
+			fmt.Errorf("make rollout %v an applied version: %w", p.overlayID, err))
 	}
 }
