@@ -72,6 +72,7 @@ func (c *Client) sendAttempt(callContext context.Context, position int, request 
 	if minIndex > 0 {
 		withNumber("min_index", minIndex)(request)
 	}
+	c.chooseSite(request, position)
 	httpRequest, err := c.buildRequest(httptrace.WithClientTrace(ctx, trace), endpoint, request)
 	if err != nil {
 		return errcode.New(InvalidRequest, "%v", err)
@@ -84,6 +85,7 @@ func (c *Client) sendAttempt(callContext context.Context, position int, request 
 		defer response.Body.Close()
 		response.Body = monitoredBody{response.Body, &progress.bodySize}
 		if err = c.checkCluster(request, response); err == nil {
+			c.learnSite(request, position, response) // A stale endpoint still knows its site.
 			err = c.checkResponseFreshness(ctx, position, request, response)
 		}
 	}
@@ -167,6 +169,9 @@ func (c *Client) buildRequest(ctx context.Context, endpoint string, request *cal
 	}
 	if request.kind == kindRead && request.clusterID != "" { // Another cluster may never reach min_index.
 		httpRequest.Header.Set(apitypes.HeaderCluster, request.clusterID)
+	}
+	if request.siteHeader != "" {
+		httpRequest.Header.Set(apitypes.HeaderSite, request.siteHeader)
 	}
 	if c.hasExactKeys {
 		httpRequest.Header.Set(apitypes.HeaderExactKeys, "true")

@@ -1,9 +1,9 @@
 // Package client is the Go client of Epilog's HTTP API.
 //
 // A Client retries failed requests, fails over from endpoints that are down or
-// stale, and never reads older data than it has already written or read. If every
-// endpoint is stale, it reads the freshest and logs a warning. A write that returns
-// OutcomeUnknown may still commit; after any other error nothing was applied.
+// stale, keeps reading the state of its first endpoint's site, and never reads older data than it has
+// already written or read. If every endpoint is stale, it reads the freshest and logs a warning.
+// A write that returns OutcomeUnknown may still commit; after any other error nothing was applied.
 package client
 
 import (
@@ -76,6 +76,7 @@ type Client struct {
 	highestIndex       atomic.Uint64
 	unchecked          gapList
 	clusterID          atomic.Value
+	siteName           atomic.Value
 	freshness          freshnessTracker
 }
 

@@ -134,7 +134,7 @@ func (c *Client) fetchPage(ctx context.Context, request *call) (Page, error) {
 	if err := c.execute(ctx, request); err != nil {
 		return Page{}, err
 	}
-	page.StalenessMs = parseStaleness(request.header)
+	page.StalenessMs, page.Site = parseStaleness(request.header), request.header.Get(apitypes.HeaderSite)
 	return page, nil
 }
 
@@ -225,7 +225,7 @@ func (c *Client) MatchCIDR(ctx context.Context, prefix string, address netip.Add
 func (c *Client) Authorize(
 	ctx context.Context, denyPrefix, allowPrefix string, address netip.Addr, options ...Option,
 ) (isAllowed bool, err error) {
-	request := newCall(kindRead, http.MethodGet, "/v1/authorize", nil, options...)
+	request := newCall(kindRead, http.MethodGet, authorizePath, nil, options...)
 	request.query.Set("deny", denyPrefix)
 	request.query.Set("address", address.String())
 	if allowPrefix != "" {

@@ -51,8 +51,8 @@ func (c *Client) SetMaintenance(ctx context.Context, name string, isEnabled bool
 // ReportRenderer tells the first endpoint, which is taken to be the program's own site,
 // how far a program that renders a prefix has got. It makes one attempt.
 func (c *Client) ReportRenderer(ctx context.Context, report RendererReport) error {
-	request := newCall(kindQuery, http.MethodPut, "/v1/renderers", apitypes.Marshal(report), WithFileID(report.FileID))
-	request.isProbed, request.ephemeral = report.IsProbed, report.Ephemeral
+	request := newCall(kindQuery, http.MethodPut, renderersPath, apitypes.Marshal(report), WithFileID(report.FileID))
+	request.isProbed, request.ephemeral, request.siteName = report.IsProbed, report.Ephemeral, report.Site
 	receiveJSON(request, &struct{}{})
 	return c.sendAttempt(ctx, 0, request)
 }
@@ -60,7 +60,7 @@ func (c *Client) ReportRenderer(ctx context.Context, report RendererReport) erro
 // RemoveRenderer ends the registration of a RendererReport's Output at the first endpoint.
 // It makes one attempt.
 func (c *Client) RemoveRenderer(ctx context.Context, output string, options ...Option) error {
-	request := newCall(kindQuery, http.MethodDelete, "/v1/renderers", nil, options...)
+	request := newCall(kindQuery, http.MethodDelete, renderersPath, nil, options...)
 	request.query.Set("output", output)
 	receiveJSON(request, &struct{}{})
 	return c.sendAttempt(ctx, 0, request)

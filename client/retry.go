@@ -51,6 +51,10 @@ type call struct {
 	serverTimeout time.Duration
 	// clusterID is that of the cluster whose indexes the call presents, or "" if any may answer.
 	clusterID string
+	// siteName, if set, is the site whose state every attempt asks for. siteHeader is that header of the
+	// current attempt, and hasAddedSite is set if chooseSite has put it in query too.
+	siteName, siteHeader string
+	hasAddedSite         bool
 	// token, if set, replaces that of the client. newSecret is the secret that the call creates.
 	token, newSecret string
 	// clientToken is that of the client at the last attempt that had no unknownCause.

@@ -1,6 +1,7 @@
 package client
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"iter"
@@ -21,27 +22,34 @@ type watch struct {
 	nextIndex uint64
 	// clusterID is that of the cluster to which nextIndex belongs.
 	clusterID string
+	// siteName is that of the state to which the events so far belong, or "" while it is unknown.
+	siteName  string
 	isStopped bool
 }
 
 // Watch yields each transaction that changes keys under prefix, once and in
 // order, from fromIndex on; 0 starts after the node's current index. While
 // nothing changes it yields progress events. It resumes by itself on any
-// endpoint. An error ends the sequence: after Compacted or HistoryMismatch, scan
+// endpoint, with the state of the same site: SiteName as of this call, if that is known.
+// An error ends the sequence: after Compacted or HistoryMismatch, scan
 // again and watch from the scan's index plus one.
 func (c *Client) Watch(
 	ctx context.Context, prefix string, fromIndex uint64, options ...Option,
 ) iter.Seq2[Event, error] {
-	clusterID := c.ClusterID()
+	clusterID, siteName := c.ClusterID(), c.SiteName()
 	return func(yield func(Event, error) bool) {
-		w := &watch{client: c, yield: yield, nextIndex: fromIndex, clusterID: clusterID}
+		w := &watch{client: c, yield: yield, nextIndex: fromIndex, clusterID: clusterID, siteName: siteName}
 		for {
 			request := newCall(kindRead, http.MethodGet, "/v1/watch", nil, options...)
 			request.query.Set("prefix", prefix)
 			withNumber("from_index", w.nextIndex)(request)
 			request.isStream, request.clusterID = true, w.clusterID
+			if !request.query.Has("site") {
+				request.siteName = cmp.Or(request.siteName, w.siteName)
+			}
 			request.receive = func(response *http.Response) error {
 				w.clusterID = request.clusterID
+				w.siteName = cmp.Or(w.siteName, response.Header.Get(apitypes.HeaderSite))
 				return w.receiveStream(response, request.position)
 			}
 			if err := c.execute(ctx, request); err != nil {

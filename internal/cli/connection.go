@@ -125,10 +125,16 @@ type readFlags struct {
 	MaxStaleness time.Duration `group:"Consistency:" help:"Fail if the node may be further behind than this."`
 	Linearizable bool          `group:"Consistency:" help:"Reflect every acknowledged write. Needs a majority of voters."`
 	Index        uint64        `group:"Consistency:" placeholder:"INDEX" help:"Read the state at exactly this index."`
+	siteFlags
+}
+
+// siteFlags is embedded by each command that can show a site's state.
+type siteFlags struct {
+	AsSite string `placeholder:"NAME" help:"Show this site's state, with its rollouts and overrides. --as-site=- shows the base."`
 }
 
 func (f *readFlags) buildOptions() []client.Option {
-	options := []client.Option{client.WithMinIndex(f.MinIndex)}
+	options := []client.Option{client.WithMinIndex(f.MinIndex), client.WithSite(f.AsSite)}
 	if f.Timeout != 0 {
 		options = append(options, client.WithTimeout(f.Timeout))
 	}

@@ -35,7 +35,7 @@ type confirmFunc func(ctx context.Context, streams *console, consequence string)
 func (f *inputFlags) openSource(
 	ctx context.Context, streams *console, connection *client.Client, path, prefix, verb string, confirm confirmFunc,
 ) (*input.Source, *terminal.Progress, error) {
-	rules, err := f.KeyFlags.fetchRules(ctx, connection, client.WithLinearizable())
+	rules, err := f.KeyFlags.fetchRules(ctx, connection, client.WithLinearizable(), client.WithSite(client.BaseSite))
 	if err != nil {
 		return nil, nil, err
 	}

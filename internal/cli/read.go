@@ -15,7 +15,8 @@ import (
 )
 
 type getCommand struct {
-	Key string `arg:"" help:"Key to read."`
+	Key     string `arg:"" help:"Key to read."`
+	Explain bool   `help:"Say which rollout or override decides the key, instead of printing its value."`
 	keyFlags
 	readFlags
 	clientFlags
@@ -27,12 +28,13 @@ func (*getCommand) Help() string {
 Examples:
 
 	epilog get routes/api
-	epilog get routes/api --min-index 42 --max-staleness 5s --json`
+	epilog get routes/api --min-index 42 --max-staleness 5s --json
+	epilog get routes/origin --as-site fra-1 --explain`
 }
 
 func (c *getCommand) Run(ctx context.Context, streams *console, connection *client.Client) error {
 	current := c.readFlags
-	current.Index = 0
+	current.Index, current.AsSite = 0, ""
 	rules, err := c.fetchRules(ctx, connection, current.buildOptions()...)
 	if err != nil {
 		return err
@@ -43,6 +45,9 @@ func (c *getCommand) Run(ctx context.Context, streams *console, connection *clie
 	}
 	if len(keys) > 1 {
 		return newExitError(exitUsage, "key %q stands for the keys %q; get one of them", c.Key, keys)
+	}
+	if c.Explain {
+		return c.explainKey(ctx, streams, connection, keys[0])
 	}
 	result, err := connection.Get(ctx, keys[0], c.buildOptions()...)
 	switch {
@@ -126,6 +131,7 @@ type watchCommand struct {
 	optionalPrefix
 	FromIndex uint64 `placeholder:"INDEX" help:"First index to print (default: the next commit)."`
 	Count     uint   `short:"n" placeholder:"COUNT" help:"Stop after this many transactions."`
+	siteFlags
 	clientFlags
 }
 
@@ -140,7 +146,7 @@ Examples:
 
 func (c *watchCommand) Run(ctx context.Context, streams *console, connection *client.Client) error {
 	var eventCount uint
-	for event, err := range connection.Watch(ctx, c.getPrefix(), c.FromIndex) {
+	for event, err := range connection.Watch(ctx, c.getPrefix(), c.FromIndex, client.WithSite(c.AsSite)) {
 		switch {
 		case ctx.Err() != nil: // An interrupt is the ordinary end of a watch.
 			return nil

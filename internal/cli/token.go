@@ -25,6 +25,7 @@ type tokenCreateCommand struct {
 	Read      []string      `sep:"none" placeholder:"PREFIX" help:"Allow reads under this prefix. Repeatable; an empty one means every key."`
 	Write     []string      `sep:"none" placeholder:"PREFIX" help:"Allow reads and writes under this prefix. Repeatable."`
 	Join      string        `placeholder:"SITE" help:"Make a join token, with which followers become servers of this site. --read then narrows what they store."`
+	Site      string        `placeholder:"NAME" help:"Let its reads show this site's state at any node, as after a failover to another site."`
 	Admin     bool          `help:"Allow everything, including administration and --override."`
 	WriteRate int           `placeholder:"KEYS" help:"Limit of changed keys per second (default: a share of the cluster's rate)."`
 	ExpiresIn *longDuration `placeholder:"DURATION" help:"Lifetime of the token, such as 90d or 12h (default: unlimited)."`
@@ -57,7 +58,7 @@ func (c *tokenCreateCommand) Run(ctx context.Context, streams *console, connecti
 	}
 	created, err := connection.CreateToken(ctx, client.Token{
 		Name: c.Name, Admin: c.Admin, ReadPrefixes: c.Read, WritePrefixes: c.Write, WriteRate: c.WriteRate,
-		Join: c.Join, ExpiresIn: formatOptionalDuration(c.ExpiresIn),
+		Join: c.Join, Site: c.Site, ExpiresIn: formatOptionalDuration(c.ExpiresIn),
 	}, c.withMessage())
 	return (&secretPrinter{streams: streams, isJSON: c.JSON}).finishOutput(created, err)
 }
@@ -163,6 +164,9 @@ func (c *tokenListCommand) Run(ctx context.Context, streams *console, connection
 		}
 		if token.Join != "" {
 			rights = append(rights, "join "+token.Join)
+		}
+		if token.Site != "" {
+			rights = append(rights, "as site "+token.Site)
 		}
 		for _, prefix := range token.ReadPrefixes {
 			rights = append(rights, fmt.Sprintf("read %q", prefix))

@@ -81,7 +81,7 @@ type exportCommand struct {
 }
 
 func (*exportCommand) Help() string {
-	return `Each line is {"key", "value"}, in key order, so equal states give equal bytes, and import restores exactly these keys. To export one node's copy, pass only its address to --endpoints.
+	return `Each line is {"key", "value"}, in key order, so equal states give equal bytes, and import restores exactly these keys. It has the base, without rollouts and overrides, unless you pass --as-site. To export one node's copy, pass only its address to --endpoints.
 
 Examples:
 
@@ -113,6 +113,7 @@ func (c *exportCommand) exportKeys(
 		defer progress.Stop()
 		output = io.MultiWriter(output, progress)
 	}
+	c.AsSite = cmp.Or(c.AsSite, client.BaseSite) // An import of the result must not spread one site's overrides.
 	return ruleset.Export(ctx, connection, c.getPrefix(), output, c.buildScanOptions()...)
 }
 

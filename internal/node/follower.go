@@ -8,6 +8,7 @@ import (
 	"fmt"
 	"net/url"
 	"os"
+	"sync/atomic"
 	"time"
 
 	"golang.org/x/sync/errgroup"
@@ -51,6 +52,8 @@ type Follower struct {
 	runner       *follower.Runner
 	leader       checkedLeader
 	registration *registration
+	// hasAcceptedSite is set once a stream of this process has named the site.
+	hasAcceptedSite atomic.Bool
 	// contradicted signals that an upstream's position does not fit the store.
 	contradicted chan struct{}
 }
@@ -79,6 +82,10 @@ func (f *Follower) openParts(config *FollowerConfig) error {
 	if f.trust, err = loadFollowerTrust(f.config.DataDirectory, config.AuthorityFile); err != nil {
 		return err
 	}
+	site, err := loadFollowerSite(f.config.DataDirectory)
+	if err != nil {
+		return err
+	}
 	if err := f.openStoreWithHooks(store.Options{
 		BeforeReplace: f.saveLostWrites, BeforeDiscard: f.saveLostWrites, AllowsScope: true,
 	}); err != nil {
@@ -102,6 +109,7 @@ func (f *Follower) openParts(config *FollowerConfig) error {
 	f.leader = checkedLeader{Router: router, state: &f.localState}
 	return f.startService(service.Config{
 		Node: f, Leader: f.leader, Fleet: service.UpstreamFleet{Runner: f.runner}, ClusterID: f.trust.getClusterID(),
+		Site: site,
 	}, follower.SourceConfig{
 		Name: f.name, GetAuthorities: f.trust.authorities.Load, RequestCheckpoint: f.runner.RequestCheckpoint,
 	})
@@ -143,7 +151,10 @@ func (c *FollowerConfig) parseUpstreams() (upstreams []*url.URL, err error) {
 func (f *Follower) acceptHello(hello follower.Hello) error {
 	err := f.trust.acceptAuthorities(hello.Authorities)
 	f.service.SetClusterID(f.trust.getClusterID())
-	return err
+	if err != nil {
+		return err
+	}
+	return f.acceptSite(&hello)
 }
 
 // callLeader is a forward.UpstreamCaller. An upstream that refuses the follower, as for a revoked token, has

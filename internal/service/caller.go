@@ -39,8 +39,6 @@ type Caller struct {
 	record atomic.Pointer[tokenRecord]
 	// validIndex is an index at which the record existed.
 	validIndex atomic.Uint64
-	// joinedEntryName is the last result of findJoinedEntry, unless that has the site's own name.
-	joinedEntryName atomic.Pointer[string]
 }
 
 type tokenRecord struct {

@@ -12,6 +12,7 @@ import (
 	"github.com/hulvane/epilog/internal/model/txn"
 	"github.com/hulvane/epilog/internal/replication/follower"
 	"github.com/hulvane/epilog/internal/service/budget"
+	"github.com/hulvane/epilog/internal/store/overlay"
 )
 
 // These are for the adapter that carries the requests of followers.
@@ -27,7 +28,7 @@ func (s *Service) authorizeScope(caller *Caller) (scope *system.Scope, err error
 	if err != nil {
 		return nil, err
 	} else if !membership.Scope.IsFull() {
-		scope = system.NewScope(membership.Site, membership.Scope.Prefixes)
+		scope = system.NewScope(membership.Site, membership.Scope.Prefixes).WithEntryName(membership.EntryName)
 	}
 	return scope, follower.CheckCoverage(s.store.GetScope(), scope)
 }
@@ -86,7 +87,11 @@ func (s *Service) ServeFollower(
 		return s.source.ServePoll(&report, digestRequests, output)
 	case follower.MethodStream:
 		return streamToFollower(ctx, stream, request, func(ctx context.Context, decoded follower.StreamRequest) error {
-			return s.source.ServeStream(ctx, decoded, scope, stream, bulkStream)
+			hello := follower.Hello{Scope: scope, Site: overlay.Site{Name: caller.token.Join}}
+			if hello.IsUpstreamSite = caller.token.Join == ""; hello.IsUpstreamSite {
+				hello.Site = s.GetSite()
+			}
+			return s.source.ServeStream(ctx, decoded, hello, stream, bulkStream)
 		})
 	case follower.MethodChunks:
 		if scope != nil {

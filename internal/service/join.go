@@ -8,13 +8,17 @@ import (
 	"github.com/hulvane/epilog/internal/model/errcode"
 	"github.com/hulvane/epilog/internal/model/kv"
 	"github.com/hulvane/epilog/internal/model/system"
+	"github.com/hulvane/epilog/internal/store"
+	"github.com/hulvane/epilog/internal/store/overlay"
 )
 
 // Membership is what a token lets a follower be.
 type Membership struct {
 	// Site is empty for an administrator's token, whose follower is a server of its upstream's site.
-	Site  string
-	Scope system.PrefixSet
+	Site string
+	// EntryName is that of the roster entry with the labels of Site.
+	EntryName string
+	Scope     system.PrefixSet
 }
 
 // AuthenticateFollower is Authenticate for the routes of followers, the only ones that accept a join token.
@@ -46,24 +50,17 @@ func (s *Service) AuthorizeFollower(caller *Caller) (Membership, error) {
 		return Membership{}, err
 	}
 	scope, err := computeScope(&entry, &caller.token)
-	return Membership{Site: caller.token.Join, Scope: scope}, err
+	return Membership{Site: caller.token.Join, EntryName: entry.Name, Scope: scope}, err
 }
 
-// findJoinedEntry is system.FindSiteEntry. It runs before each frame, so it remembers the entry of a site
-// that has none of its own name, instead of decoding the whole roster again.
-func (c *Caller) findJoinedEntry(state kv.Reader) (system.Site, error) {
-	if name := c.joinedEntryName.Load(); name != nil {
-		named, _, _ := system.Sites.Get(state, c.token.Join) // FindSiteEntry reports an invalid record.
-		entry, found, _ := system.Sites.Get(state, *name)
-		if isMember := found && !entry.Retired && entry.GetSiteName() == c.token.Join; isMember && !named.IsFollower {
-			return entry, nil
-		}
+// findJoinedEntry is system.FindSiteEntry. It runs before each frame, so it takes the result that the view has
+// cached since the last change of the roster, instead of decoding the whole roster again.
+func (c *Caller) findJoinedEntry(view *store.View) (system.Site, error) {
+	stack, err := view.LoadStack(overlay.Site{Name: c.token.Join})
+	if err != nil {
+		return system.Site{}, err
 	}
-	entry, err := system.FindSiteEntry(state, c.token.Join)
-	if err == nil && entry.Name != c.token.Join {
-		c.joinedEntryName.Store(&entry.Name)
-	}
-	return entry, err
+	return stack.Entry, stack.RosterErr
 }
 
 // computeScope fails if the scope is empty.

@@ -38,7 +38,11 @@ func (s *Service) chooseSite(view *store.View, caller *Caller, option SiteOption
 	switch {
 	case name == apitypes.BaseSite:
 		return overlay.Site{}, nil
-	case scope != nil && name != "" && name != scope.GetSite(): // It has no other site's labels.
+	case scope != nil && name != "" && name != scope.GetSite():
+		// It has no other site's labels. Those do not matter as long as its keys have never had an overlay.
+		if catalog, err := view.LoadOverlays(); err == nil && catalog.IsUnused() && !option.MustExist {
+			return overlay.Site{Name: name}, nil
+		}
 		return overlay.Site{}, errcode.New(errcode.NotStored,
 			"this follower stores only the state of site %s, not that of site %.160q; ask a replica",
 			scope.GetSite(), name)
@@ -66,6 +70,29 @@ func (s *Service) selectSite(r *Read, option SiteOption) (err error) {
 		return errcode.New(errcode.InvalidRequest, "%s", errcode.From(r.stack.RosterErr).Message)
 	}
 	return nil
+}
+
+// GetDefaultSiteName returns the site whose state caller reads unless it names one. It works while the node is not
+// ready, and is empty if the state is damaged.
+func (s *Service) GetDefaultSiteName(caller *Caller) string {
+	read := Read{view: s.store.Acquire(), caller: caller}
+	defer read.Release()
+	if s.selectSite(&read, SiteOption{}) != nil {
+		return ""
+	}
+	return read.GetSiteName()
+}
+
+// SupportsSites reports whether every node that still receives changes can serve another site's state.
+func (s *Service) SupportsSites() bool { return s.requireFormat3("a site's state") == nil }
+
+// checkTokenSite refuses a new token whose Site selects nothing.
+func (s *Service) checkTokenSite(state kv.Reader, token *system.Token) error {
+	if token.Join != "" {
+		return errcode.New(errcode.InvalidRequest, "a join token cannot have a site besides the one that it joins")
+	}
+	_, err := system.FindSiteEntry(state, token.Site)
+	return cmp.Or(s.requireFormat3("a token with a site"), err)
 }
 
 // checkNeverOverlaid fails unless the site of r had the state of the base at index, within keys. Kept versions

@@ -27,7 +27,7 @@ func (r *Read) ListTokens() ([]apitypes.Token, error) {
 		last := len(tokens) - 1
 		if last < 0 || tokens[last].Name != record.Name {
 			tokens = append(tokens, apitypes.Token{
-				Name: record.Name, Admin: record.Admin, WriteRate: record.WriteRate,
+				Name: record.Name, Admin: record.Admin, WriteRate: record.WriteRate, Site: record.Site,
 				ReadPrefixes: slices.Concat(record.ReadPrefixes, record.JoinPrefixes), Join: record.Join,
 				WritePrefixes: record.WritePrefixes, CreatedAt: record.CreatedAt, ExpiresAt: record.ExpiresAt,
 			})
@@ -85,7 +85,7 @@ func (s *Service) CreateToken(
 	ctx = WithArguments(ctx, request.SecretHash) // An attempt with another generated secret is another change.
 	token := system.Token{
 		Name: request.Name, SecretHash: request.SecretHash, Admin: request.Admin, WriteRate: request.WriteRate,
-		ReadPrefixes: request.ReadPrefixes, WritePrefixes: request.WritePrefixes,
+		ReadPrefixes: request.ReadPrefixes, WritePrefixes: request.WritePrefixes, Site: request.Site,
 	}
 	if request.Join != "" {
 		token.Join, token.JoinPrefixes, token.ReadPrefixes = request.Join, request.ReadPrefixes, nil
@@ -119,6 +119,9 @@ func (s *Service) CreateToken(
 			if err == nil && token.Join != "" {
 				ops, err = append(ops, system.JoinedSites.Put(token.Join, token.Join)), s.checkJoinToken(state, &token)
 			}
+			if err == nil && token.Site != "" {
+				err = s.checkTokenSite(state, &token)
+			}
 			return ops, err
 		})
 	return created, err
@@ -139,7 +142,8 @@ func (s *Service) fetchClusterTime(ctx context.Context, caller *Caller) (time.Ti
 func isSameToken(a, b *system.Token) bool {
 	return a.Name == b.Name && a.SecretHash == b.SecretHash && a.Admin == b.Admin && a.WriteRate == b.WriteRate &&
 		a.GetLifetime() == b.GetLifetime() && a.Join == b.Join && slices.Equal(a.JoinPrefixes, b.JoinPrefixes) &&
-		slices.Equal(a.ReadPrefixes, b.ReadPrefixes) && slices.Equal(a.WritePrefixes, b.WritePrefixes)
+		a.Site == b.Site && slices.Equal(a.ReadPrefixes, b.ReadPrefixes) &&
+		slices.Equal(a.WritePrefixes, b.WritePrefixes)
 }
 
 func validateToken(token *system.Token) error {

@@ -52,6 +52,9 @@ type WatchOptions struct {
 	store.WatchOptions
 	// ProgressOnly makes Next return no events, as soon as the node's index grows.
 	ProgressOnly bool
+	// KeepsSiteName makes the watch stay with Watch.SiteName if the replica moves to another site. It is for
+	// a client that will resume under that name.
+	KeepsSiteName bool
 	// RefusesFutureIndex makes Next fail with HistoryMismatch once the node knows that the index
 	// before FromIndex had not been committed when the watch was opened.
 	RefusesFutureIndex bool
@@ -66,7 +69,9 @@ func (s *Service) OpenWatch(
 		return nil, err
 	}
 	defer read.Release()
-	options.Site = read.site
+	if options.Site = read.site; options.KeepsSiteName && read.site.IsNode {
+		options.Site = overlay.Site{Name: read.GetSiteName()}
+	}
 	options.FromIndex = cmp.Or(options.FromIndex, read.Index+1)
 	// The first index of a history changes no key, and no client can have read the index before it.
 	if restores, err := s.listRestores(read.view); err != nil {

@@ -23,18 +23,35 @@ func (x *exchange) getSiteOptions() service.ReadOptions {
 	return options
 }
 
-// getRequestedSite ignores the header of a proxy's subrequest, which the proxy's client may have written.
+// getRequestedSite ignores a name in a proxy's subrequest, whose headers the proxy's client may have written.
 func (x *exchange) getRequestedSite() string {
-	if values := x.request.Header[apitypes.HeaderSite]; len(values) > 0 && !x.isSubrequest {
-		return values[0]
+	values := x.request.Header[apitypes.HeaderSite]
+	if len(values) == 0 || x.isSubrequest && values[0] != apitypes.QuerySite {
+		return ""
 	}
-	return ""
+	return values[0]
+}
+
+// setSite names no site before the switch to format 3. A client would pass it on to nodes that cannot take one.
+func (x *exchange) setSite(name string) {
+	if name != "" && x.service.SupportsSites() {
+		x.writer.Header()[apitypes.HeaderSite] = []string{name}
+	}
+}
+
+// checkRenderedSite withdraws the confirmation of a renderer that has the state of another site than the one
+// that it reports to, as after a start during this node's outage. The response tells it which state to load.
+func (x *exchange) checkRenderedSite(report *apitypes.RendererReport) {
+	own, rendered := x.service.GetDefaultSiteName(x.caller), x.getRequestedSite()
+	if x.setSite(own); rendered != "" && rendered != apitypes.QuerySite && rendered != own {
+		report.Index = 0
+	}
 }
 
 // describeSite names the site of read in the response, if that matters within keys or the client has asked.
 func (x *exchange) describeSite(read *service.Read, keys kv.Range) {
 	if read.DependsOnSite(keys) || x.getRequestedSite() != "" {
-		x.writer.Header()[apitypes.HeaderSite] = []string{read.GetSiteName()}
+		x.setSite(read.GetSiteName())
 	}
 }
 

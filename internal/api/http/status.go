@@ -113,6 +113,7 @@ func serveRendererReport(x *exchange, report apitypes.RendererReport) error {
 			return errcode.New(errcode.InvalidRequest, "header %s: %v", apitypes.HeaderEphemeral, err)
 		}
 	}
+	x.checkRenderedSite(&report)
 	return x.sendResult(healthy, x.service.RecordRenderer(x.caller, report))
 }
 

@@ -26,7 +26,7 @@ func serveWatch(x *exchange) error {
 		WatchOptions: store.WatchOptions{
 			Range: kv.PrefixRange(x.query.getPrefix()), FromIndex: x.query.getUint("from_index"),
 		},
-		ProgressOnly: x.query.getBool("progress_only"),
+		ProgressOnly: x.query.getBool("progress_only"), KeepsSiteName: x.getRequestedSite() == apitypes.QuerySite,
 	}
 	if x.query.err != nil {
 		return x.query.err
@@ -37,7 +37,7 @@ func serveWatch(x *exchange) error {
 	}
 	defer source.Close()
 	x.setFreshness(source.Start)
-	x.writer.Header().Set(apitypes.HeaderSite, source.SiteName) // An overlay may start while the watch runs.
+	x.setSite(source.SiteName) // An overlay may start while the watch runs.
 	x.setContentType(typeLines)
 	if x.request.Method == http.MethodHead {
 		return nil

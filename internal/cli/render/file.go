@@ -186,7 +186,7 @@ func (f *File) commitCandidate(candidate *candidate, snapshot *Snapshot, superse
 		}
 	}
 	state = fileState{
-		Prefix: []byte(snapshot.Prefix), Index: snapshot.Index, ClusterID: snapshot.clusterID,
+		Prefix: []byte(snapshot.Prefix), Index: snapshot.Index, ClusterID: snapshot.clusterID, Site: snapshot.siteName,
 		FileIdentity: formatFileIdentity(status), Fingerprint: candidate.fingerprint,
 	}
 	if err := writeFileState(candidate.path, state, status); err != nil {

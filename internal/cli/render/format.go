@@ -19,6 +19,8 @@ type Snapshot struct {
 	Items  []Item
 	// clusterID is that of the cluster to which Index belongs, or "".
 	clusterID string
+	// siteName is that of the site whose state Items is, or "".
+	siteName string
 }
 
 func (s *Snapshot) hasKey(key string) bool {

@@ -75,7 +75,10 @@ type liveStatus struct {
 func (l *LiveMap) attachMirror(renderer *Renderer, source *mirror) *mirror {
 	if l.source != source {
 		l.renderer, l.source, l.allowsEmpty = renderer, source, renderer.isPrefixKnown || renderer.AllowEmpty
-		l.accepted = &mirror{prefix: source.prefix, clusterID: source.clusterID, changed: make(chan struct{}, 1)}
+		l.accepted = &mirror{
+			prefix: source.prefix, clusterID: source.clusterID, siteName: source.siteName,
+			changed: make(chan struct{}, 1),
+		}
 		source.queue = &deltaQueue{isNetworkMap: l.IsNetworkMap}
 		l.revision = ""
 		l.status.Store(&liveStatus{})

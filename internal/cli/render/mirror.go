@@ -1,6 +1,7 @@
 package render
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -20,6 +21,8 @@ import (
 // concurrent use.
 type mirror struct {
 	prefix, clusterID string
+	// siteName is that of the site whose state this is, or "" if no node has named it.
+	siteName string
 	// changed is signaled after the scan, and after each event that changes a key or a value,
 	// and when the file must be rendered again.
 	changed chan struct{}
@@ -43,12 +46,12 @@ type mirror struct {
 func scanPrefix(
 	ctx context.Context, connection *client.Client, prefix string, options ...client.Option,
 ) (*mirror, error) {
-	m := &mirror{prefix: prefix, changed: make(chan struct{}, 1)}
+	m := &mirror{prefix: prefix, siteName: connection.SiteName(), changed: make(chan struct{}, 1)}
 	for page, err := range connection.ScanPages(ctx, prefix, options...) {
 		if err != nil {
 			return nil, err
 		}
-		m.index = page.Index
+		m.index, m.siteName = page.Index, cmp.Or(page.Site, m.siteName)
 		for _, scanned := range page.Items {
 			item := m.copyItem(scanned.Key, scanned.Value)
 			m.values.Load(item.Key, item.Value)
@@ -63,6 +66,11 @@ func scanPrefix(
 // run at a time.
 func (m *mirror) followPrefix(ctx context.Context, connection *client.Client) error {
 	for event, err := range connection.Watch(ctx, m.prefix, m.index+1) {
+		if name := connection.SiteName(); err == nil && name != m.siteName {
+			// The first endpoint was down during the scan, or has moved to another site. No event leads from one
+			// site's state to another's.
+			err = &client.Error{Code: client.Compacted, Message: "the first endpoint belongs to site " + name}
+		}
 		if err == nil {
 			err = m.applyEvent(&event)
 		}
@@ -176,7 +184,7 @@ func (m *mirror) takeState() (*mirror, deltaQueue) {
 	m.mutex.Lock()
 	defer m.mutex.Unlock()
 	state := &mirror{
-		prefix: m.prefix, clusterID: m.clusterID, index: m.index, changedIndex: m.changedIndex,
+		prefix: m.prefix, clusterID: m.clusterID, siteName: m.siteName, index: m.index, changedIndex: m.changedIndex,
 		values: *m.values.Copy(), hasHeldKeys: m.hasHeldKeys,
 	}
 	state.hasProgressed.Store(m.hasProgressed.Swap(false))
@@ -219,6 +227,6 @@ func (m *mirror) copyTo(snapshot *Snapshot) (hasHeldKeys bool) {
 		return true
 	})
 	clear(items[len(items):cap(items)]) // Deleted keys must not stay reachable.
-	*snapshot = Snapshot{Prefix: m.prefix, Index: m.index, Items: items, clusterID: m.clusterID}
+	*snapshot = Snapshot{Prefix: m.prefix, Index: m.index, Items: items, clusterID: m.clusterID, siteName: m.siteName}
 	return m.hasHeldKeys
 }

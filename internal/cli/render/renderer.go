@@ -141,6 +141,7 @@ func (r *Renderer) loadMirror(ctx context.Context) (*mirror, error) {
 	if err != nil {
 		return nil, err
 	}
+	r.Client.ObserveSite(state.Site)
 	bound := client.WithMinIndex(state.Index)
 	if state.Index == 0 && hasContent {
 		// The file's index is unknown, so only a current state is sure to be as new.

@@ -117,6 +117,9 @@ func (r *reporter) buildReport() client.RendererReport {
 		Output: r.output, Prefix: []byte(r.renderer.Prefix), Failure: r.installFailure,
 		IsProbed: r.renderer.File.ProbeURL != "", Ephemeral: r.renderer.Ephemeral,
 	}
+	if r.source != nil {
+		report.Site = r.source.siteName
+	}
 	if r.source != nil && !r.renderer.File.isRepairPending() {
 		report.Index = r.source.extendIndex(r.index)
 	}

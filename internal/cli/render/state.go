@@ -31,6 +31,8 @@ type fileState struct {
 	Index  uint64 `json:"index"`
 	// ClusterID is optional in version 1 of the state.
 	ClusterID string `json:"cluster_id,omitempty"`
+	// Site is optional too. It lets a start during an outage of the first endpoint load that site's state elsewhere.
+	Site string `json:"site,omitempty"`
 	// FileIdentity is the result of formatFileIdentity for the file. It is optional too.
 	FileIdentity string `json:"fingerprint,omitempty"`
 	// Fingerprint is the one in the file's content, if any.

@@ -157,7 +157,8 @@ func (p *Plan) loadOwners(ctx context.Context, connection *client.Client, index 
 
 func (p *Plan) excludeEditedKeys(ctx context.Context, connection *client.Client) error {
 	return p.Planner.ExcludeEditedKeys(func(index uint64, visit func(key string, modIndex uint64) bool) error {
-		for item, err := range connection.Scan(ctx, p.Prefix, client.WithIndex(index), client.WithVersions()) {
+		options := []client.Option{client.WithIndex(index), client.WithVersions(), client.WithSite(client.BaseSite)}
+		for item, err := range connection.Scan(ctx, p.Prefix, options...) {
 			if client.CodeOf(err) == client.HistoryMismatch {
 				// A vouch has kept that version, but no read may name its index. Every edited key then counts as added.
 				break

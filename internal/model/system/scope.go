@@ -1,6 +1,7 @@
 package system
 
 import (
+	"cmp"
 	"encoding/json"
 	"fmt"
 	"slices"
@@ -13,6 +14,9 @@ import (
 // A nil *Scope is that of every other node: all keys, and all system records.
 type Scope struct {
 	site string
+	// entryName is the roster entry that has the site's labels, unless that is called site. It is a part of the
+	// scope so that a follower takes a new snapshot when another entry, which it has never received, takes that over.
+	entryName string
 	// prefixes is sorted, and none starts with another. keys has the range of each.
 	prefixes []string
 	keys     Grant
@@ -29,6 +33,18 @@ func NewScope(site string, prefixes []string) *Scope {
 
 // GetSite returns the name of the site.
 func (s *Scope) GetSite() string { return s.site }
+
+// WithEntryName returns s for a site whose FindSiteEntry is called entryName.
+func (s *Scope) WithEntryName(entryName string) *Scope {
+	changed := *s
+	if changed.entryName = entryName; entryName == s.site {
+		changed.entryName = ""
+	}
+	return &changed
+}
+
+// GetEntryName returns the name of the site's roster entry.
+func (s *Scope) GetEntryName() string { return cmp.Or(s.entryName, s.site) }
 
 // GetPrefixes returns the prefixes in ascending order. The caller must not modify them.
 func (s *Scope) GetPrefixes() []string { return s.prefixes }
@@ -48,12 +64,12 @@ func (s *Scope) Covers(other *Scope) bool {
 	return s.site == other.site && !slices.ContainsFunc(other.keys, isOutside)
 }
 
-// Equal reports whether both have the same site and keys.
+// Equal reports whether both have the same site, roster entry and keys.
 func (s *Scope) Equal(other *Scope) bool {
 	if s == nil || other == nil {
 		return s == other
 	}
-	return s.site == other.site && slices.Equal(s.prefixes, other.prefixes)
+	return s.site == other.site && s.entryName == other.entryName && slices.Equal(s.prefixes, other.prefixes)
 }
 
 func (s *Scope) String() string {
@@ -65,13 +81,14 @@ func (s *Scope) String() string {
 
 // AppendScope appends the canonical encoding of scope, which must not be nil.
 func AppendScope(buffer []byte, scope *Scope) []byte {
-	return wire.AppendList(wire.AppendBytes(buffer, scope.site), scope.prefixes,
+	return wire.AppendList(wire.AppendBytes(wire.AppendBytes(buffer, scope.site), scope.entryName), scope.prefixes,
 		func(buffer []byte, prefix *string) []byte { return wire.AppendBytes(buffer, *prefix) })
 }
 
 // ReadScope reads what AppendScope wrote.
 func ReadScope(reader *wire.Reader) *Scope {
-	return NewScope(reader.Text(), wire.ReadList(reader, 1, (*wire.Reader).Text))
+	site, entryName := reader.Text(), reader.Text()
+	return NewScope(site, wire.ReadList(reader, 1, (*wire.Reader).Text)).WithEntryName(entryName)
 }
 
 // MarshalJSON uses the binary encoding, because a JSON string would replace bytes that are not UTF-8.

@@ -29,8 +29,9 @@ func newFilter(scope *system.Scope) *filter {
 		system.Restores.Range(), system.TermStarts.Range(),
 		// This tells whether a name without a record in system.Collections may still be a Redis set.
 		kv.KeyRange(system.Migrations.Key("")),
-		// A scoped upstream derives the scope of its own followers from this one.
-		kv.KeyRange(system.Sites.Key(scope.GetSite())),
+		// These hold the site's labels. A scoped upstream also derives the scope of its own followers from them.
+		kv.KeyRange(system.Sites.Key(scope.GetSite())), kv.KeyRange(system.Sites.Key(scope.GetEntryName())),
+		system.Overlays.Range(), system.OverlayHorizons.Range(), allEntryKeys, // See overlayfilter.go.
 	}
 	for _, prefix := range scope.GetPrefixes() {
 		userKeys = append(userKeys, kv.PrefixRange([]byte(prefix)))
@@ -51,6 +52,9 @@ func (f *filter) filterValue(space kv.Space, key, value []byte) (filtered []byte
 		// Until the end, the record has a NextKey, which may be outside the scope.
 		progress, _ := system.Migrations.Decode(kv.Item{Key: key, Value: value})
 		return value, progress.Phase == system.MigrationFinished
+	}
+	if space == kv.System && system.Overlays.Contains(key) {
+		return f.filterOverlay(key, value)
 	}
 	if space != kv.System || !system.Tokens.Contains(key) {
 		return value, true
@@ -78,7 +82,10 @@ func (f *filter) scanState(state kv.Reader) iter.Seq2[kv.Space, kv.Item] {
 		for _, space := range []kv.Space{kv.User, kv.System} {
 			for _, keys := range f.keys[space] {
 				for item := range state.Scan(space, keys) {
-					var isSent bool
+					isSent := f.allowsKey(space, item.Key)
+					if !isSent {
+						continue
+					}
 					if item.Value, isSent = f.filterValue(space, item.Key, item.Value); isSent && !yield(space, item) {
 						return
 					}
@@ -95,14 +102,19 @@ func (f *filter) filterOps(ops []kv.Op) (filtered []kv.Op) {
 			// It is clipped, because its own bounds may be keys outside the scope.
 			for _, keys := range f.keys[op.Space] {
 				if deleted := op.Range(); keys.Overlaps(deleted) {
-					deleted = keys.Intersect(deleted)
-					clipped := kv.Op{Kind: op.Kind, Space: op.Space, Key: deleted.Start, End: deleted.End}
-					filtered = append(filtered, clipped)
+					parts := []kv.Range{keys.Intersect(deleted)}
+					if op.Space == kv.System && allEntryKeys.Covers(keys) {
+						parts = f.clipEntryRange(parts[0])
+					}
+					for _, part := range parts {
+						clipped := kv.Op{Kind: op.Kind, Space: op.Space, Key: part.Start, End: part.End}
+						filtered = append(filtered, clipped)
+					}
 				}
 			}
 			continue
 		}
-		isSent := f.keys[op.Space].AllowsKey(op.Key)
+		isSent := f.allowsKey(op.Space, op.Key)
 		if isSent && op.Kind == kv.Put {
 			op.Value, isSent = f.filterValue(op.Space, op.Key, op.Value)
 		}

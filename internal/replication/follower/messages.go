@@ -6,6 +6,7 @@ import (
 
 	"github.com/hulvane/epilog/internal/model/block"
 	"github.com/hulvane/epilog/internal/model/system"
+	"github.com/hulvane/epilog/internal/store/overlay"
 )
 
 // A follower sends each request as POST PathPrefix+method. TimeoutParameter, if present, holds the
@@ -61,6 +62,9 @@ type Hello struct {
 	Authorities []byte `json:"authorities"`
 	// Scope, if set, is what the follower may store. The frames that follow are then those of a scoped stream.
 	Scope *system.Scope `json:"scope,omitzero"`
+	// Site says whose state the follower serves. IsUpstreamSite is set if its token names none.
+	Site           overlay.Site `json:"site,omitzero"`
+	IsUpstreamSite bool         `json:"is_upstream_site,omitzero"`
 }
 
 // StreamRequest asks for everything after Position.

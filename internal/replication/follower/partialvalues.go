@@ -42,7 +42,7 @@ func (p *partialValues) completeValues(term uint64, body *block.Body, selection 
 	completed := body
 	for i := range body.Fragments {
 		ops, parts := body.Fragments[i].Ops, p.addFragment(term, &body.Fragments[i])
-		if len(parts) == 0 || !selection.keys[ops[0].Space].AllowsKey(ops[0].Key) {
+		if len(parts) == 0 || !selection.allowsKey(ops[0].Space, ops[0].Key) {
 			continue
 		}
 		if completed == body {

@@ -12,7 +12,6 @@ import (
 
 	"github.com/hulvane/epilog/internal/model/block"
 	"github.com/hulvane/epilog/internal/model/errcode"
-	"github.com/hulvane/epilog/internal/model/system"
 	"github.com/hulvane/epilog/internal/model/wire"
 	"github.com/hulvane/epilog/internal/replication/catchup/protocol"
 	"github.com/hulvane/epilog/internal/store"
@@ -146,10 +145,10 @@ func (s *Source) startResponse() (finish func(), err error) {
 }
 
 // ServeStream answers MethodStream, until it has sent a checkpoint, output fails or ctx ends.
-// scope is what the follower may store. The caller makes output fail once that changes.
+// The caller fills hello, but for Authorities. It makes output fail once the follower's Scope changes.
 // A scoped snapshot goes to bulkOutput, which leads to the same response.
 func (s *Source) ServeStream(
-	ctx context.Context, request StreamRequest, scope *system.Scope, output, bulkOutput io.Writer,
+	ctx context.Context, request StreamRequest, hello Hello, output, bulkOutput io.Writer,
 ) error {
 	finish, err := s.startResponse()
 	defer finish()
@@ -158,12 +157,12 @@ func (s *Source) ServeStream(
 	}
 	s.streamCount.Add(1)
 	defer s.streamCount.Add(-1)
-	hello := Hello{Authorities: s.config.GetAuthorities().Encode(), Scope: scope}
+	hello.Authorities = s.config.GetAuthorities().Encode()
 	if err := WriteJSONFrame(output, FrameHello, hello); err != nil {
 		return err
 	}
-	if scope != nil {
-		return s.serveScopedStream(ctx, &request, scope, output, bulkOutput)
+	if hello.Scope != nil {
+		return s.serveScopedStream(ctx, &request, hello.Scope, output, bulkOutput)
 	}
 	hasNextBlock := request.Position.Sequence+1 >= s.config.Store.FirstSequence()
 	if request.Scope != nil {

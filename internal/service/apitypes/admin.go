@@ -39,6 +39,8 @@ type Token struct {
 	WritePrefixes []string `json:"write_prefixes,omitempty"`
 	// Join makes a join token for that site. ReadPrefixes then narrows the site's prefixes, and grants nothing.
 	Join string `json:"join,omitempty"`
+	// Site selects the state that the token's reads see at any node, unless they name another.
+	Site string `json:"site,omitempty"`
 	// WriteRate limits changed keys per second. 0 selects the default share.
 	WriteRate int `json:"write_rate,omitzero"`
 	// ExpiresIn is the lifetime of a new token, such as "720h". If empty, it does not expire.

@@ -61,6 +61,8 @@ func ConvertExpiry(unixNanoseconds int64) time.Time {
 
 // Page is the result of a read, a match or one page of a scan.
 type Page struct {
+	// Site is the response's HeaderSite, if it has one. The Go client sets it.
+	Site  string `json:"-"`
 	Index uint64 `json:"index"`
 	Items []Item `json:"items"`
 	// Cursor is set while a scan has more items.

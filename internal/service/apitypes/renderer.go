@@ -65,6 +65,8 @@ func (f RenderFailure) IsValid() bool { return f == "" || renderFailureDescripti
 
 // RendererReport is the body of PUT /v1/renderers.
 type RendererReport struct {
+	// Site is the site whose state was rendered, if that is known. It travels as HeaderSite.
+	Site string `json:"-"`
 	// Output names the file, as host:path.
 	Output string `json:"output"`
 	// FileID, which is optional, tells apart the files with one Output.

@@ -93,8 +93,8 @@ func (p *pastReader) waitForRepair(ctx context.Context) bool {
 	return false
 }
 
-// hashState hashes every user key and digestedTables, with values and metadata. Unless prefixes is nil, it hashes
-// only the user keys under them, which is what a scoped follower has in common with a voter.
+// hashState hashes every user key, the overlays and digestedTables, with values and metadata. Unless prefixes is
+// nil, it hashes only the keys and overlays under them, which is what a scoped follower has in common with a voter.
 func (p *pastReader) hashState(ctx context.Context, response []byte, index uint64, prefixes []string) ([]byte, error) {
 	const cancellationCheckInterval = 4096
 	hash, keyCount := sha256.New(), uint64(0)
@@ -102,6 +102,7 @@ func (p *pastReader) hashState(ctx context.Context, response []byte, index uint6
 	if prefixes != nil {
 		userRanges, tables = (&system.Token{ReadPrefixes: prefixes}).ReadGrant(), nil
 	}
+	var overlayErr error
 	err := p.readState(ctx, index, kv.Range{}, func(view *store.View) {
 		output := bufio.NewWriterSize(hash, 64<<10)
 		for _, keys := range userRanges {
@@ -120,9 +121,10 @@ func (p *pastReader) hashState(ctx context.Context, response []byte, index uint6
 				}
 			}
 		}
+		overlayErr = hashOverlays(ctx, output, view, userRanges)
 		_ = output.Flush()
 	})
-	return hash.Sum(wire.AppendUvarints(response, keyCount)), err
+	return hash.Sum(wire.AppendUvarints(response, keyCount)), cmp.Or(err, overlayErr)
 }
 
 func (p *pastReader) appendPage(ctx context.Context, response []byte, r request) ([]byte, error) {

@@ -6,7 +6,6 @@ import (
 	"maps"
 	"sync/atomic"
 
-	"github.com/hulvane/epilog/internal/model/errcode"
 	"github.com/hulvane/epilog/internal/model/kv"
 	"github.com/hulvane/epilog/internal/model/system"
 	"github.com/hulvane/epilog/internal/store/chunk"
@@ -93,6 +92,9 @@ func (c *Cache) LoadCatalog(view View) (*Catalog, error) {
 // IsEmpty reports whether every site has the state of the base.
 func (c *Catalog) IsEmpty() bool { return c.live == nil }
 
+// IsUnused reports whether every site has had the state of the base at every index.
+func (c *Catalog) IsUnused() bool { return len(c.records) == 0 && c.horizon == 0 }
+
 // Overlaps reports whether some site may see something other than the base in keys.
 func (c *Catalog) Overlaps(keys kv.Range) bool { return c.live.Overlaps(keys) }
 
@@ -145,8 +147,6 @@ func (c *Catalog) buildStack(view View, site Site) (*Stack, error) {
 	labels, err := system.FindSiteLabels(view, siteName)
 	stack := newStack(system.SelectOverlays(c.records, labels))
 	stack.SiteName = siteName
-	if _, rosterErr := system.FindSiteEntry(view, siteName); errcode.Of(rosterErr) == errcode.NotFound {
-		stack.RosterErr = rosterErr
-	}
+	stack.Entry, stack.RosterErr = system.FindSiteEntry(view, siteName)
 	return stack, err
 }

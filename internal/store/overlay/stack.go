@@ -14,7 +14,8 @@ import (
 type Stack struct {
 	// SiteName is empty for the base.
 	SiteName string
-	// RosterErr says why SiteName is not on the roster, if it is not. The site then has no label but its name.
+	// Entry and RosterErr are the results of system.FindSiteEntry. Without an entry, the site's only label is its name.
+	Entry     system.Site
 	RosterErr error
 
 	// layers is in the order of system.SelectOverlays.
