@@ -167,3 +167,29 @@ func TestGuardAcceptsTheReturnOfValuesThatWereRenewedBeforeItAndPrunedAfterIt(t 
 		t.Errorf("error = %v, expected guard_failed from a guard that was set after the prune", err)
 	}
 }
+
+// An operator freezes the prefix first, and then rolls it back. That must restore as much as without the freeze.
+func TestOnlyAFreezeOfANestedRuleSetKeepsItFromReturning(t *testing.T) {
+	expectedKeys := map[string]string{"r/": "r/a=1 r/n/m/old=1", "r/n/": "r/a=1", "r/n/m/": "r/a=1"}
+	for frozenPrefix, expected := range expectedKeys {
+		f := &fixture{t: t, index: 1}
+		f.commitOps(versions.BuildMarkOp([]byte("r/n/")))
+		_, err := f.publishOps(&txn.Publication{Prefix: []byte("r/n/m/")}, parseOps("r/n/m/old=1"))
+		testutil.RequireNoError(t, err)
+		f.publishPuts("r/a=1")
+		_, err = f.publishOps(&txn.Publication{Prune: true}, parseOps("r/a=2"))
+		testutil.RequireNoError(t, err)
+		f.commitOps(system.Freezes.Put(frozenPrefix, system.Freeze{}))
+		intent := &txn.Intent{Target: txn.PreviousVersion, Confirmed: txn.Confirmation{All: true}}
+		resolution, _ := f.publishOps(&txn.Publication{Intent: intent}, nil)
+		if resolution == nil {
+			t.Fatalf("freeze of %q: the rollback has no plan", frozenPrefix)
+		}
+		if frozenPrefix == string(testPrefix) {
+			f.applyOps(resolution.Ops) // As with --freeze or --override.
+		}
+		if formatState(f.state) != expected {
+			t.Errorf("freeze of %q: keys = %q, expected %q", frozenPrefix, formatState(f.state), expected)
+		}
+	}
+}
