@@ -38,6 +38,26 @@ groups:
         labels: {severity: warning}
         annotations:
           summary: "The leader of {{ $labels.job }} changed over 10 times in 15 minutes."
+      - alert: EpilogRolloutAborted
+        expr: time() - max by (job) (epilog_rollout_abort_timestamp_seconds > 0) < 15 * 60
+        labels: {severity: warning}
+        annotations:
+          summary: "A rollout in {{ $labels.job }} was aborted {{ $value | humanizeDuration }} ago."
+      - alert: EpilogRolloutOverdue
+        expr: max by (job) (epilog_rollouts_overdue) > 0
+        for: 1m
+        labels: {severity: critical}
+        annotations:
+          summary: "The leader of {{ $labels.job }} has not aborted a rollout at its deadline, or not completed one."
+      - alert: EpilogRolloutNotDelivered
+        # The offset keeps a series of prompt changes from looking like one that is late.
+        expr: >-
+          epilog_applied_index < on (job) group_left max by (job) (epilog_rollout_change_index offset 1m)
+          unless on (job, instance) epilog:node_maintenance
+        for: 1m
+        labels: {severity: critical}
+        annotations:
+          summary: "{{ $labels.instance }} lacks the last stage, finish or abort of a rollout."
       - alert: EpilogFleetStale
         expr: avg by (job) (epilog_staleness_seconds > bool 3 unless on (job, instance) epilog:node_maintenance) > 0.1
         for: 1m

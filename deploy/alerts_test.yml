@@ -45,6 +45,27 @@ tests:
         exp_samples:
           - {labels: '{alertname="EpilogRenderFailing"}', value: 1}
           - {labels: '{alertname="EpilogNodeAlarm"}', value: 1}
+  - name: a rollout is aborted at minute 10 and one site misses that, and another is overdue from minute 30
+    interval: 1m
+    input_series:
+      - {series: 'epilog_rollout_abort_timestamp_seconds{job="epilog", instance="voter"}', values: 0+0x9 600+0x30}
+      - {series: 'epilog_rollout_change_index{job="epilog", instance="voter"}', values: 5+0x9 6+0x30}
+      - {series: 'epilog_rollouts_overdue{job="epilog", instance="voter"}', values: 0+0x29 1+0x10}
+      - {series: 'epilog_applied_index{job="epilog", instance="a"}', values: 5+0x9 6+0x30}
+      - {series: 'epilog_applied_index{job="epilog", instance="b"}', values: 5+0x19 6+0x20}
+    promql_expr_test:
+      - expr: *firing
+        eval_time: 9m
+        exp_samples: []
+      - expr: group by (alertname, instance) (ALERTS{alertstate="firing"})
+        eval_time: 15m
+        exp_samples:
+          - {labels: '{alertname="EpilogRolloutAborted"}', value: 1}
+          - {labels: '{alertname="EpilogRolloutNotDelivered", instance="b"}', value: 1}
+      - expr: *firing
+        eval_time: 35m
+        exp_samples:
+          - {labels: '{alertname="EpilogRolloutOverdue"}', value: 1}
   - name: a token expires 7 days and 10 minutes after the start
     interval: 1m
     input_series:

@@ -8,6 +8,7 @@ import (
 
 	"github.com/hulvane/epilog/internal/base/testutil"
 	"github.com/hulvane/epilog/internal/model/system"
+	"github.com/hulvane/epilog/internal/model/txn"
 	"github.com/hulvane/epilog/internal/store"
 )
 
@@ -22,7 +23,13 @@ func TestRecordsOfFormat3AreRefusedBeforeTheSwitch(t *testing.T) {
 	replica := system.Site{Name: "fra-1", Address: "fra-1.invalid:7400"}
 	testutil.RequireNoError(t, s.validateSite(view, &replica))
 	replica.UpdateLabels(map[string]string{"ring": "canary"})
+	admin := &Caller{secret: "secret", token: system.Token{Admin: true}}
+	_, overlayErr := s.Write(t.Context(), admin,
+		&txn.Request{Overlay: &txn.OverlayChange{Action: txn.AbortRollout, Prefix: []byte("a/"), RolloutID: 2}})
+	_, guardErr := s.SetGuard(t.Context(), admin, system.Guard{RequireStages: "ring=canary:5m"}, 0)
 	for subject, err := range map[string]error{
+		"a rollout":           overlayErr,
+		"required stages":     guardErr,
 		"a label":             s.validateSite(view, &replica),
 		"a site of followers": s.validateSite(view, &system.Site{Name: "shop", IsFollower: true}),
 		"a join token":        s.checkJoinToken(view, &system.Token{Name: "servers", Join: "fra-1"}),

@@ -26,7 +26,7 @@ func (p *Plan) Commit(
 		txn.RuleSet.Confirmed = &confirmed
 		result, err = commitWhenAdmitted(ctx, connection.PublishRuleSet, txn,
 			client.WithTimeout(p.estimateTimeout(txn.Ops)))
-		if client.CodeOf(err) != client.ConditionFailed {
+		if !isFalseCondition(err) {
 			return result, err
 		}
 	}
@@ -37,6 +37,10 @@ func (p *Plan) Commit(
 	return result, errcode.New(errcode.ConditionFailed,
 		"prefix %q has changed since index %d by another apply or rollback, so nothing was applied",
 		p.Prefix, p.BaseIndex)
+}
+
+func isFalseCondition(err error) bool {
+	return client.CodeOf(err) == client.ConditionFailed && !txn.IsRolloutConflict(err)
 }
 
 // estimateTimeout replaces the node's estimate from the request's size, which

@@ -30,12 +30,12 @@ func (in *Input) ResolveConflicts(writes *writeset.Set) (change Change, err erro
 			change.addEnd(overlay, system.OverlayAborted, system.RolloutEnd{Note: in.buildNote(reason)})
 		case overlay.State == system.OverlayFinished:
 			return Change{}, newConflict("the leader is still making rollout %d of prefix %q an applied version; "+
-				"retry once `epilog rollout status` shows it as finished, or withdraw it with `epilog rollout abort`",
-				overlay.Rollout.GetID(), overlay.Prefix)
+				"retry once `epilog rollout status` shows it as finished, or withdraw it with `%s`",
+				overlay.Rollout.GetID(), overlay.Prefix, txn.AbortCommand)
 		default:
 			return Change{}, newConflict("prefix %q has rollout %d by %s in progress; end it first with "+
-				"`epilog rollout abort --prefix %q` or `epilog rollout finish --prefix %[4]q`",
-				overlay.Prefix, overlay.Rollout.GetID(), overlay.Rollout.Author, overlay.Prefix)
+				"`%s --prefix %[1]q` or `epilog rollout finish --prefix %[1]q`",
+				overlay.Prefix, overlay.Rollout.GetID(), overlay.Rollout.Author, txn.AbortCommand)
 		}
 	}
 	return change, change.checkSize()

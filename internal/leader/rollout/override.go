@@ -203,7 +203,7 @@ func (overlays Overlays) findEntry(state kv.Reader, key []byte) (holder *system.
 
 // addRecords puts the record of each changed override again, and ends those that have no key left.
 func (e *overrideEdit) addRecords() {
-	const maxReasonLength = 200
+	const maxReasonLength, maxNamedKeyCount = 200, 20
 	var prefixes []string
 	for _, current := range e.overlays {
 		keyCountChange, isChanged := e.keyCountChanges[current]
@@ -225,11 +225,18 @@ func (e *overrideEdit) addRecords() {
 		return
 	}
 	prefix := kv.FindCommonPrefix(slices.Min(prefixes), slices.Max(prefixes))
-	if ops := e.Request.Ops; len(ops) == 1 && ops[0].Kind != kv.DeleteRange {
-		prefix = string(ops[0].Key)
+	covering := []string{prefix}
+	isRange := func(op kv.Op) bool { return op.Kind == kv.DeleteRange }
+	if ops := e.Request.Ops; len(ops) <= maxNamedKeyCount && !slices.ContainsFunc(ops, isRange) {
+		// The history of a prefix that lies between these keys must not show the commit.
+		covering = nil
+		for i := range ops {
+			covering = append(covering, string(ops[i].Key))
+		}
+		prefix = kv.FindCommonPrefix(slices.Min(covering), slices.Max(covering))
 	}
 	e.change.Audit = append(e.change.Audit, system.AuditChange{
-		Action: "override change", Subject: prefix, Prefixes: []string{prefix},
+		Action: "override change", Subject: prefix, Prefixes: covering,
 		Detail: fmt.Sprintf("only=%s puts=%d deletes=%d",
 			formatSelectors(e.overlays[0].Selectors), e.putCount, e.deleteCount),
 	})

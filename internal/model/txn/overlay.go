@@ -2,6 +2,7 @@ package txn
 
 import (
 	"slices"
+	"strings"
 	"time"
 	"unicode/utf8"
 
@@ -60,6 +61,14 @@ func (c *OverlayChange) NamesRollout() bool {
 // HasOverlayAction reports whether r has an OverlayChange with action.
 func (r *Request) HasOverlayAction(action OverlayAction) bool {
 	return r.Overlay != nil && r.Overlay.Action == action
+}
+
+// AbortCommand is in the message of each conflict of a publication with a rollout in progress, and of no other error.
+const AbortCommand = "epilog rollout abort"
+
+// IsRolloutConflict tells such a conflict from a false condition, which has the same code.
+func IsRolloutConflict(err error) bool {
+	return errcode.Of(err) == errcode.ConditionFailed && strings.Contains(err.Error(), AbortCommand)
 }
 
 // Overridden says that a committed write does not show at some sites, because an override of its keys wins there.

@@ -34,6 +34,7 @@ func writeNode(w sampleWriter, localNode *node.Node) {
 			status.IsVoting)
 		writeConsensus(w, &stats.Consensus, &stats.ConsensusStatus)
 		writeTransport(w, &stats.ConsensusTransport, "consensus")
+		writeOverlays(w, localNode.Service().GetOverlayStats())
 		for _, name := range localNode.Service().ListSitesInMaintenance() {
 			w.addGauge("site_maintenance", "1 for each site that is expected to be down.", 1, "name", name)
 		}
