@@ -68,11 +68,11 @@ func (c *overlayCluster) postJSON(path, body string, expectedStatus int, result 
 }
 
 // startRollout stages a=2 and c=2 for the canary, and drops b.
-func (c *overlayCluster) startRollout(revertAfter string) (id uint64) {
+func (c *overlayCluster) startRollout() (id uint64) {
 	c.t.Helper()
 	var result apitypes.PublishResult
 	c.postJSON("/v1/txn", `{"message": "release", "rule_set": {"prefix": "routes/", "complete": true, "tag": "v2",
-		"rollout": {"only": ["ring=canary"], "revert_after": "`+revertAfter+`"}},
+		"rollout": {"only": ["ring=canary"]}},
 		"ops": [{"op": "put", "key": "routes/a", "value": "2"}, {"op": "put", "key": "routes/c", "value": "2"}]}`,
 		http.StatusOK, &result)
 	return result.Index
@@ -155,7 +155,7 @@ func (c *overlayCluster) deleteThroughRedis(key string) {
 
 func TestRolloutBecomesAVersionAcrossAnElection(t *testing.T) {
 	c := startOverlayCluster(t, 3)
-	id := c.startRollout("1h")
+	id := c.startRollout()
 	c.requireRoutes(c.canary, "a=2 c=2")
 	c.requireRoutes(c.other, "a=1 b=1")
 	c.RequireExit(exitConditionFailed, "rollout abort", "apply", "--prefix", "routes/", "v1.json")
@@ -206,7 +206,7 @@ func TestRolloutBecomesAVersionAcrossAnElection(t *testing.T) {
 
 func TestNextLeaderAbortsARolloutAtItsDeadline(t *testing.T) {
 	c := startOverlayCluster(t, 3)
-	id := c.startRollout("1h")
+	id := c.startRollout()
 	c.requireRoutes(c.canary, "a=2 c=2")
 	c.changeRollout("promote", id, `, "revert_after": "2s"`)
 	voter := c.killLeader()
@@ -221,7 +221,7 @@ func TestNextLeaderAbortsARolloutAtItsDeadline(t *testing.T) {
 		t.Error("/metrics does not show the abort")
 	}
 	late := fmt.Sprintf(`{"prefix": "routes/", "id": %d}`, id)
-	c.startRollout("1h")
+	c.startRollout()
 	if text := c.postJSON("/v1/rollouts/finish", late, http.StatusConflict, nil); !strings.Contains(text, "aborted") {
 		t.Errorf("a late finish got %s, expected the reason of the abort", text)
 	}
@@ -264,11 +264,11 @@ func TestRestoreBringsBackOverlaysAndTheirDeadlines(t *testing.T) {
 	voter := c.Nodes[0]
 	c.postJSON("/v1/txn", `{"only": ["ring=canary"], "ops": [{"op": "put", "key": "routes/own", "value": "1"}]}`,
 		http.StatusOK, nil)
-	id := c.startRollout("1h")
+	id := c.startRollout()
 	c.RequireSuccess("backup", "--output", backupFile, "--min-index", fmt.Sprint(id))
 	before := c.listRollouts().Items[0]
 	c.changeRollout("abort", id, "")
-	lostID := c.startRollout("1h")
+	lostID := c.startRollout()
 
 	plan := c.createPlan("plan.json")
 	c.restoreVoters("plan.json", voter)
@@ -289,7 +289,7 @@ func TestRestoreBringsBackOverlaysAndTheirDeadlines(t *testing.T) {
 
 func TestVouchKeepsARolloutAndItsID(t *testing.T) {
 	c := startOverlayCluster(t, 1)
-	voter, id := c.Nodes[0], c.startRollout("1h")
+	voter, id := c.Nodes[0], c.startRollout()
 	c.RequireSuccess("wait", c.RequireCommit("put", "routes/block", "emergency"))
 	voter.Kill()
 	testutil.RequireNoError(t, os.RemoveAll(filepath.Join(voter.DataDirectory, "raft")))
