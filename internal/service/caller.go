@@ -226,15 +226,33 @@ func (s *Service) Authenticate(ctx context.Context, secret string) (*Caller, err
 	return caller, nil
 }
 
+// AuthenticateLocally is Authenticate for a token that has been used at this node, and neither waits nor counts
+// a failure. After an error, only Authenticate can tell whether the token is valid.
+func (s *Service) AuthenticateLocally(secret string) (*Caller, error) {
+	caller := s.findCachedCaller(sha256.Sum256([]byte(secret)))
+	if caller == nil {
+		return nil, errTokenRequired
+	}
+	return caller, caller.token.CheckClient()
+}
+
+// findCachedCaller returns nil unless the caller's token is still valid.
+func (s *Service) findCachedCaller(hash secretHash) *Caller {
+	s.callersMutex.RLock()
+	cached := s.callers[hash]
+	s.callersMutex.RUnlock()
+	if cached == nil || s.CheckCaller(cached) != nil {
+		return nil
+	}
+	return cached
+}
+
 func (s *Service) authenticateToken(ctx context.Context, secret string) (*Caller, error) {
 	if secret == "" {
 		return nil, errTokenRequired
 	}
 	hash := secretHash(sha256.Sum256([]byte(secret)))
-	s.callersMutex.RLock()
-	cached := s.callers[hash]
-	s.callersMutex.RUnlock()
-	if cached != nil && s.CheckCaller(cached) == nil {
+	if cached := s.findCachedCaller(hash); cached != nil {
 		return cached, nil
 	}
 	readyErr := s.node.CheckReady()

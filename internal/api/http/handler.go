@@ -85,6 +85,7 @@ type Handler struct {
 	service         *service.Service
 	isLoopback      bool
 	routes          []route
+	quickRoutes     []*route
 	observeWatch    func(context.Context)
 	observeFollower func(context.Context) *rate.Limiter
 	// requestCount and errorCounts count all requests and the failed ones.
@@ -118,6 +119,7 @@ func New(config Config) *Handler {
 			h.routes[i].recordLatency = config.NewLatencyRecorder(timed.method + " " + timed.pattern)
 		}
 	}
+	h.quickRoutes = listQuickRoutes(h.routes)
 	return h
 }
 
@@ -145,6 +147,8 @@ type exchange struct {
 	access  Access
 	// isSubrequest is that of the route.
 	isSubrequest bool
+	// isQuick is set during TryServeHTTP, when nothing may wait.
+	isQuick bool
 	// wildcard is the decoded part of the path that the route's "*" matched.
 	wildcard      string
 	query         query
@@ -169,14 +173,22 @@ type exchange struct {
 	observeFollower func(context.Context) *rate.Limiter
 }
 
-// ServeHTTP implements http.Handler.
-func (h *Handler) ServeHTTP(writer http.ResponseWriter, request *http.Request) {
-	h.requestCount.Add(1)
+func (h *Handler) newExchange(writer http.ResponseWriter, request *http.Request) *exchange {
 	writer.Header()["X-Content-Type-Options"] = noSniff
-	x := &exchange{
+	return &exchange{
 		service: h.service, writer: writer, request: request,
 		observeWatch: h.observeWatch, observeFollower: h.observeFollower,
 	}
+}
+
+func (x *exchange) selectRoute(matched *route, wildcard string) {
+	x.wildcard, x.access, x.isSubrequest = wildcard, matched.access, matched.isSubrequest
+}
+
+// ServeHTTP implements http.Handler.
+func (h *Handler) ServeHTTP(writer http.ResponseWriter, request *http.Request) {
+	h.requestCount.Add(1)
+	x := h.newExchange(writer, request)
 	matched, err := h.findRoute(x)
 	if err == nil {
 		if err = h.serveRoute(x, matched); err == nil {
@@ -196,7 +208,11 @@ func (h *Handler) serveRoute(x *exchange, matched *route) (err error) {
 	defer x.reservation.Release()
 	defer x.releaseView()
 	if matched.recordLatency != nil {
-		defer func(start time.Time) { matched.recordLatency(time.Since(start)) }(time.Now())
+		defer func(start time.Time) {
+			if err == nil || !x.isQuick { // Otherwise ServeHTTP follows, and records the request.
+				matched.recordLatency(time.Since(start))
+			}
+		}(time.Now())
 	}
 	if err := h.authorize(x); err != nil {
 		return err
@@ -219,10 +235,13 @@ func (h *Handler) serveRoute(x *exchange, matched *route) (err error) {
 			return err
 		}
 	}
-	if err := cmp.Or(x.checkCluster(), x.parsePreconditions(matched)); err != nil {
+	if err := cmp.Or(x.checkQuickQuery(), x.checkCluster(), x.parsePreconditions(matched)); err != nil {
 		return err
 	}
 	serve := matched.serve
+	if x.isQuick { // It neither relays nor waits.
+		return serve(x)
+	}
 	if x.access != AccessFollower && h.service.IsScoped() {
 		serve = relayUnstored(serve)
 	}
@@ -266,7 +285,7 @@ func (h *Handler) findRoute(x *exchange) (*route, error) {
 		candidate := &h.routes[i]
 		wildcard, isMatch := matchPattern(candidate.pattern, path)
 		if isMatch && (candidate.method == method || candidate.isSubrequest) {
-			x.wildcard, x.access, x.isSubrequest = wildcard, candidate.access, candidate.isSubrequest
+			x.selectRoute(candidate, wildcard)
 			return candidate, nil
 		} else if isMatch {
 			allowed[candidate.method] = true
@@ -295,7 +314,7 @@ func (h *Handler) authorize(x *exchange) (err error) {
 	if x.access == AccessPublic {
 		return nil
 	}
-	x.caller, err = h.authenticate(x.request, x.access)
+	x.caller, err = h.authenticate(x)
 	if x.access == AccessStatus && errcode.Of(err) == errcode.NotReady {
 		// A node that is catching up cannot check the token itself.
 		if !h.isLoopback {
@@ -324,12 +343,15 @@ func (h *Handler) authorize(x *exchange) (err error) {
 	}
 }
 
-func (h *Handler) authenticate(request *http.Request, access Access) (*service.Caller, error) {
+func (h *Handler) authenticate(x *exchange) (*service.Caller, error) {
+	request := x.request
 	if len(request.Header["Authorization"]) == 0 && h.isLoopback {
 		return h.admitWithoutToken(request)
 	}
-	if secret, found := parseBearerToken(request); found && access == AccessFollower {
+	if secret, found := parseBearerToken(request); found && x.access == AccessFollower {
 		return h.service.AuthenticateFollower(request.Context(), secret)
+	} else if found && x.isQuick {
+		return h.service.AuthenticateLocally(secret)
 	} else if found {
 		return h.service.Authenticate(request.Context(), secret)
 	}

@@ -57,6 +57,9 @@ func (x *exchange) reserveLargestValue(read *service.Read, keys [][]byte) error 
 // getItem is read.GetItem within the memory budget.
 func (x *exchange) getItem(read *service.Read, key []byte) (item kv.Item, found bool, err error) {
 	record, found, err := read.GetRecord(key)
+	if err == nil {
+		err = x.checkQuickSize(len(key) + record.Value.Size)
+	}
 	if err != nil || !record.Value.IsCompressed() {
 		return record.BuildItem(record.Value.Data), found, err
 	}

@@ -74,6 +74,9 @@ func (x *exchange) setContentType(contentType []string) {
 }
 
 func (x *exchange) renewWriteDeadline() {
+	if x.isQuick {
+		return // The writer only fills a buffer.
+	}
 	// Only test recorders lack deadlines.
 	_ = http.NewResponseController(x.writer).SetWriteDeadline(time.Now().Add(writeTimeout))
 	if x.isAborted.Load() {

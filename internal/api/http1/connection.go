@@ -49,6 +49,8 @@ type connection struct {
 	// isInherited is set until the first request starts, if the connection comes from a handover.
 	isInherited bool
 	isSuspended bool
+	// renewedAt is when quick requests last set the deadlines, or zero if net/http has set them since.
+	renewedAt time.Time
 }
 
 func (c *connection) getState() http.ConnState { return http.ConnState(c.state.Load()) }
@@ -103,11 +105,16 @@ func (c *connection) waitForHead() (err error) {
 			c.deliveredSize = len(c.input) - len(bytes.TrimLeft(c.input, "\r\n"))
 			c.discardDelivered()
 		}
-		if err != nil || c.deliveredSize < len(c.input) {
-			if c.isInherited { // The deadline can fail only on a closed socket, which ends the next read too.
-				_ = c.SetReadDeadline(time.Now().Add(c.server.http.ReadHeaderTimeout))
-				c.isInherited = false
+		if err == nil && c.deliveredSize == 0 && len(c.input) > 0 && c.server.quickHandler != nil {
+			isServed, err := c.serveQuickRequests()
+			if err != nil {
+				return err
+			} else if isServed {
+				continue
 			}
+		}
+		if err != nil || c.deliveredSize < len(c.input) {
+			c.restoreDeadlines()
 			return err
 		}
 		if c.isInherited { // It is idle, but net/http takes it for a new one, which must send a request soon.
@@ -119,6 +126,16 @@ func (c *connection) waitForHead() (err error) {
 		c.isAwaitingHead.Store(false)
 	}
 	return errSuspended
+}
+
+// restoreDeadlines sets those that net/http expects at the start of a request, if others are set. A
+// deadline can fail only on a closed socket, which ends the next read too.
+func (c *connection) restoreDeadlines() {
+	if c.isInherited || !c.renewedAt.IsZero() {
+		_ = c.SetReadDeadline(time.Now().Add(c.server.http.ReadHeaderTimeout))
+		_ = c.SetWriteDeadline(time.Time{})
+		c.isInherited, c.renewedAt = false, time.Time{}
+	}
 }
 
 // receiveInput reads once. net/http bounds the size of a head, and so that of input.

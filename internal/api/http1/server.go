@@ -21,6 +21,8 @@ type Server struct {
 	interruptTimeout time.Duration
 	// observeState is the http.Server's own ConnState, or does nothing.
 	observeState func(net.Conn, http.ConnState)
+	// quickHandler is nil unless the handler of the http.Server is one.
+	quickHandler QuickHandler
 	// keep is set by Suspend.
 	keep atomic.Pointer[handover.KeepFunc]
 	// connections maps each net.Conn that net/http has to its *connection.
@@ -43,6 +45,7 @@ func New(server *http.Server) *Server {
 		s.observeState = func(net.Conn, http.ConnState) {}
 	}
 	handler, extendContext := server.Handler, server.ConnContext
+	s.quickHandler, _ = handler.(QuickHandler)
 	server.ConnState = s.recordState
 	server.ConnContext = func(ctx context.Context, served net.Conn) context.Context {
 		c := s.newConnection(served)
@@ -60,7 +63,18 @@ func New(server *http.Server) *Server {
 	})
 	// That handler would read a request's body without a deadline, and without setting bodySize.
 	server.DisableGeneralOptionsHandler = true
+	server.RegisterOnShutdown(s.closeUnusedConnections)
 	return s
+}
+
+// closeUnusedConnections closes those on which net/http has seen no request: a client's pool has only opened
+// them, or all of their requests were quick. Otherwise Shutdown waits 5 s for them.
+func (s *Server) closeUnusedConnections() {
+	for c := range s.visitConnections {
+		if c.getState() == http.StateNew {
+			c.abort()
+		}
+	}
 }
 
 func (c *connection) startRequest(writer http.ResponseWriter, request *http.Request) {

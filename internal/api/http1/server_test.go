@@ -46,7 +46,12 @@ func (queueListener) Addr() net.Addr { return &net.TCPAddr{} }
 
 // startServer serves one connection.
 func startServer(t *testing.T, handler http.Handler, connection net.Conn) *Server {
-	server := New(&http.Server{Handler: handler, IdleTimeout: testTimeout, ReadHeaderTimeout: testTimeout})
+	return startServerWith(t, &http.Server{Handler: handler, IdleTimeout: testTimeout, ReadHeaderTimeout: testTimeout},
+		connection)
+}
+
+func startServerWith(t *testing.T, settings *http.Server, connection net.Conn) *Server {
+	server := New(settings)
 	server.interruptTimeout = testTimeout
 	listener := queueListener{connections: make(chan net.Conn, 1), closed: make(chan struct{})}
 	listener.close = sync.OnceFunc(func() { close(listener.closed) })

@@ -40,11 +40,7 @@ func newConnectionLimiter(socket net.Listener, maxCount int) *connectionLimiter 
 // limitConnections returns the listener that server must serve directly.
 func limitConnections(server *http.Server, socket net.Listener, maxCount int) *connectionLimiter {
 	l := newConnectionLimiter(socket, maxCount)
-	observeState := server.ConnState
-	server.ConnState = func(connection net.Conn, state http.ConnState) {
-		observeState(connection, state)
-		l.recordState(connection, state)
-	}
+	server.ConnState = l.recordState
 	server.ConnContext = func(ctx context.Context, connection net.Conn) context.Context {
 		ctx = context.WithValue(ctx, connectionKey{}, connection)
 		return context.WithValue(ctx, exemptionKey{}, func() { l.recordState(connection, http.StateHijacked) })

@@ -6,7 +6,6 @@ import (
 	"net"
 	"net/http"
 	"net/http/pprof"
-	"sync"
 	"time"
 
 	httpapi "github.com/hulvane/epilog/internal/api/http"
@@ -75,31 +74,11 @@ func newMetricsFrontend(shared *backend, _ *listener) frontend {
 }
 
 func newHTTPServer(handler http.Handler, logger *slog.Logger) *http.Server {
-	server := &http.Server{
+	return &http.Server{
 		Handler:           handler,
 		ReadHeaderTimeout: headerTimeout, IdleTimeout: idleTimeout, MaxHeaderBytes: maxHeaderSize,
 		ErrorLog: slog.NewLogLogger(logger.Handler(), slog.LevelWarn),
 	}
-	closeUnusedOnShutdown(server)
-	return server
-}
-
-// closeUnusedOnShutdown closes the connections that a client's pool has opened but
-// never used. Otherwise Shutdown waits 5 s for them.
-func closeUnusedOnShutdown(server *http.Server) {
-	var unused sync.Map
-	server.ConnState = func(connection net.Conn, state http.ConnState) {
-		if state == http.StateNew {
-			unused.Store(connection, nil)
-		} else {
-			unused.Delete(connection)
-		}
-	}
-	server.RegisterOnShutdown(func() {
-		for connection := range unused.Range {
-			connection.(net.Conn).Close()
-		}
-	})
 }
 
 func (f httpFrontend) Serve(socket net.Listener) error {
