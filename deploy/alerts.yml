@@ -104,11 +104,17 @@ groups:
         annotations:
           summary: "{{ $labels.instance }} has seen two different blocks at one log position."
       - alert: EpilogNodeAlarm
-        expr: epilog_alarms > epilog_renderers_failing
+        expr: epilog_alarms - (epilog_below_guaranteed_rate or 0 * epilog_alarms) > epilog_renderers_failing
         for: 10m
         labels: {severity: warning}
         annotations:
           summary: "{{ $labels.instance }} reports an alarm, such as a cloned identity."
+      - alert: EpilogBelowGuaranteedRate
+        expr: epilog_below_guaranteed_rate == 1 unless on (job, instance) epilog:node_maintenance
+        for: 2m
+        labels: {severity: warning}
+        annotations:
+          summary: "{{ $labels.instance }} cannot carry the guaranteed write rate, so it falls behind under load."
       - alert: EpilogRenderFailing
         expr: epilog_renderers_failing > 0 unless on (job, instance) epilog:node_maintenance
         for: 1m

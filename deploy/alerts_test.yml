@@ -66,6 +66,17 @@ tests:
         eval_time: 35m
         exp_samples:
           - {labels: '{alertname="EpilogRolloutOverdue"}', value: 1}
+  - name: a replica cannot carry the guaranteed rate, which is its only alarm
+    interval: 1m
+    input_series:
+      - {series: 'epilog_renderers_failing{job="epilog", instance="a"}', values: 0+0x30}
+      - {series: 'epilog_below_guaranteed_rate{job="epilog", instance="a"}', values: 1+0x30}
+      - {series: 'epilog_alarms{job="epilog", instance="a"}', values: 1+0x30}
+    promql_expr_test:
+      - expr: *firing
+        eval_time: 20m
+        exp_samples:
+          - {labels: '{alertname="EpilogBelowGuaranteedRate"}', value: 1}
   - name: a token expires 7 days and 10 minutes after the start
     interval: 1m
     input_series:

@@ -41,6 +41,7 @@ type rootCommand struct {
 	Site   siteCommand   `cmd:"" group:"Fleet:" help:"Add, list and retire sites."`
 	Status statusCommand `cmd:"" group:"Fleet:" help:"Show how current each site is, and why one is behind."`
 	Wait   waitCommand   `cmd:"" group:"Fleet:" help:"Wait until every site has applied an index."`
+	Limits limitsCommand `cmd:"" group:"Fleet:" help:"Show and set the write rate that every site is sized for."`
 	Verify verifyCommand `cmd:"" group:"Fleet:" help:"Check that every site holds the same data."`
 
 	Member     memberCommand     `cmd:"" group:"Administration:" help:"List and change the voters."`

@@ -15,6 +15,7 @@ import (
 	"github.com/hulvane/epilog/client"
 	"github.com/hulvane/epilog/internal/base/syncutil"
 	"github.com/hulvane/epilog/internal/cli/terminal"
+	"github.com/hulvane/epilog/internal/model/system"
 )
 
 type statusCommand struct {
@@ -144,6 +145,9 @@ func summarizeFleet(fleet *client.FleetStatus) string {
 	if fleet.LogFormat != 0 && fleet.LogFormat < fleet.Node.LogFormat {
 		notes += fmt.Sprintf("\nThe log is in format %d, and switches to format %d once no old voter responds. "+
 			"Not upgraded: %s.", fleet.LogFormat, fleet.Node.LogFormat, describeOldSites(fleet))
+	}
+	if rate := fleet.GuaranteedRate; rate.BytesPerSecond > 0 && rate != system.DefaultGuaranteedRate {
+		notes += "\nGuaranteed rate: " + describeRate(rate)
 	}
 	if fleet.Migration != "" {
 		notes += fmt.Sprintf("\nMigration: the leader is converting the %s to format 3.",

@@ -6,12 +6,13 @@ import (
 	"time"
 
 	"github.com/hulvane/epilog/internal/model/peer"
+	"github.com/hulvane/epilog/internal/model/system"
 	"github.com/hulvane/epilog/internal/replication/lag"
 	"github.com/hulvane/epilog/internal/service/apitypes"
 )
 
 // openLagReports starts to receive the fleet's lag. On a voter, admission then follows it.
-func (n *Node) openLagReports() *lag.Runner {
+func (n *Node) openLagReports() error {
 	config := lag.Config{
 		Self: n.self, Endpoint: n.endpoint, GetProgress: n.getProgress, GetRoute: n.getLagRoute,
 		Logger: n.config.Logger,
@@ -19,11 +20,11 @@ func (n *Node) openLagReports() *lag.Runner {
 	if n.voter != nil {
 		config.ConsensusEndpoint, config.ListVoterAddresses = n.voter.endpoint, n.listVoterAddresses
 	}
-	reports := lag.NewRunner(config)
+	n.lagReports = lag.NewRunner(config)
 	if n.voter != nil {
-		n.voter.sequencer.FollowFleet(reports.ListReports)
+		n.voter.sequencer.FollowFleet(n.lagReports.ListReports)
 	}
-	return reports
+	return nil
 }
 
 func (n *Node) getLagRoute() lag.Route {
@@ -38,19 +39,20 @@ func (n *Node) getProgress() (lag.Progress, time.Time) {
 	progress := lag.Progress{
 		BlockTime: view.Elapsed(), KnownHead: n.gossip.KnownHead(), IsCatchingUp: n.describeCatchup() != nil,
 		IsBacklogged: n.store.NeedsSlowerLog(), SpareCores: n.capacity.GetSpare().Sustained,
-		ShardCount: n.gossip.Stats().ShardsAdded,
+		ShardCount: n.gossip.Stats().ShardsAdded, AppliedBytes: n.applier.Stats().AppliedBytes,
+		GuaranteedBytesPerSecond: system.ReadGuaranteedRate(view).GetLogBytesPerSecond(),
 	}
 	progress.Staleness, progress.IsStalenessKnown = n.Staleness()
 	return progress, appliedAt
 }
 
 // publishLagPeers leaves out the replicas that are not known to be alive, since they relay no reports.
-func (n *Node) publishLagPeers(reports *lag.Runner, peers map[string]peer.Info) {
+func (n *Node) publishLagPeers(peers map[string]peer.Info) {
 	liveness := n.getLiveness()
 	live := slices.DeleteFunc(slices.Collect(maps.Values(peers)), func(info peer.Info) bool {
 		return info.Role == peer.Replica && !liveness[info.Name]
 	})
-	reports.SetPeers(live, n.peerRegistry.ListSitesInMaintenance())
+	n.lagReports.SetPeers(live, n.peerRegistry.ListSitesInMaintenance())
 }
 
 // describeAdmission returns nil unless v leads a cluster with sites.

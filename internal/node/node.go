@@ -24,6 +24,7 @@ import (
 	"github.com/hulvane/epilog/internal/replication/catchup"
 	"github.com/hulvane/epilog/internal/replication/follower"
 	"github.com/hulvane/epilog/internal/replication/gossip"
+	"github.com/hulvane/epilog/internal/replication/lag"
 	"github.com/hulvane/epilog/internal/replication/membership"
 	"github.com/hulvane/epilog/internal/service"
 	"github.com/hulvane/epilog/internal/service/apitypes"
@@ -47,6 +48,7 @@ type Node struct {
 	gossip     *gossip.Runner
 	catchup    *catchup.Runner
 	membership *membership.Membership
+	lagReports *lag.Runner
 	fleet      *fleet.Fleet
 	leader     checkedLeader
 
@@ -86,7 +88,7 @@ func Open(config Config) (*Node, error) {
 	n.localState = localState{config: config.withDefaults(), startTime: time.Now(), feed: n}
 	for _, openPart := range []func() error{
 		n.loadIdentity, n.claimDataDirectory, n.openStore, n.openApplier, n.openRoster, n.openReplication,
-		n.openService,
+		n.openLagReports, n.openService,
 	} {
 		if err := openPart(); err != nil {
 			if n.voter != nil {

@@ -27,13 +27,12 @@ const logSyncInterval = time.Second
 type part func(context.Context) error
 
 func (n *Node) listParts() []part {
-	lagReports := n.openLagReports()
 	parts := append(n.listLocalParts(),
 		n.capacity.Run, n.gossip.Run, n.catchup.Run, n.membership.Run,
 		n.repeatTask("compare the log with the leader's", leaderInterval, n.buildMismatchCheck()),
-		n.peerRegistry.Run, n.fleet.Run, lagReports.Run, n.verifier.Run,
+		n.peerRegistry.Run, n.fleet.Run, n.lagReports.Run, n.verifier.Run,
 		n.repeatTask("load the revoked keys of voters", revokedKeyInterval, n.verifier.LoadRevokedKeys),
-		func(ctx context.Context) error { return n.publishPeers(ctx, lagReports) },
+		n.publishPeers,
 		func(ctx context.Context) error { return n.clones.Run(ctx, n.endpoint, n.config.Logger) },
 		func(ctx context.Context) error { n.fleet.ReplicateRegistry(ctx, n.service); return nil },
 		n.repeatTask("follow the node's own address", settingsInterval, n.followOwnAddress),

@@ -16,7 +16,6 @@ import (
 	"github.com/hulvane/epilog/internal/model/peer"
 	"github.com/hulvane/epilog/internal/model/system"
 	"github.com/hulvane/epilog/internal/node/roster"
-	"github.com/hulvane/epilog/internal/replication/lag"
 	"github.com/hulvane/epilog/internal/transport"
 )
 
@@ -144,7 +143,7 @@ func (n *Node) recordSession(identity transport.Identity) (isRevoked bool) {
 }
 
 // publishPeers tells the parts of replication which peers exist, at each change.
-func (n *Node) publishPeers(ctx context.Context, lagReports *lag.Runner) error {
+func (n *Node) publishPeers(ctx context.Context) error {
 	needsSurvivingState := false
 	peers := map[string]peer.Info{}
 	for ticks := time.Tick(settingsInterval); ; {
@@ -166,7 +165,7 @@ func (n *Node) publishPeers(ctx context.Context, lagReports *lag.Runner) error {
 		if n.isHistorySuperseded() {
 			n.adoptParentAddresses(peers)
 		}
-		n.publishLagPeers(lagReports, peers)
+		n.publishLagPeers(peers)
 		n.gossip.SetPeers(slices.Collect(maps.Values(peers)))
 		liveness := n.getLiveness()
 		addSessionVoters(n.endpoint, peers)

@@ -69,6 +69,9 @@ func (n *Node) Status() apitypes.Status {
 	status.CredentialsFingerprint = n.credentials.Fingerprint()
 	status.Alarms = slices.Concat(n.clones.ListAlarms(), listFailure(&n.lostRevocationsFailure), n.listBranchAlarms(),
 		status.Alarms)
+	if n.lagReports.IsBelowGuaranteedRate() {
+		status.Alarms = append(status.Alarms, apitypes.AlarmBelowGuaranteedRate)
+	}
 	for _, parent := range stats.Gossip.Parents[:min(len(stats.Gossip.Parents), maxReportedParents)] {
 		status.Parents = append(status.Parents, apitypes.Parent{
 			Name: parent.Name, Region: parent.Region, Loss: stats.Gossip.Loss,

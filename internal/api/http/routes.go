@@ -80,6 +80,8 @@ func buildRoutes() []route {
 	add("GET /v1/versioned", AccessReader, read, serveList((*service.Read).ListVersioned))
 	addChange("POST /v1/versioned", "", serveSetPolicy((*service.Service).MarkVersioned))
 	addChange("DELETE /v1/versioned", "prefix", serveDeleteByPrefix((*service.Service).UnmarkVersioned))
+	add("GET /v1/limits", AccessRoster, read, serveLimits)
+	addChange("POST /v1/limits", "", passBody(serveSetLimits))
 	add("GET /v1/members", AccessRoster, "", serveListMembers)
 	addChange("POST /v1/members", "", passBody(serveChangeMembers))
 	return routes

@@ -26,6 +26,8 @@ func describeRecordOp(state kv.Reader, op *kv.Op) (change system.AuditChange, is
 		change = describeRecord(state, op, system.Revocations, describeRevocation)
 	case system.MemberRequests.Contains(op.Key):
 		change = describeRecord(state, op, system.MemberRequests, describeMemberRequest)
+	case system.GuaranteedRates.Contains(op.Key):
+		change = describeRecord(state, op, system.GuaranteedRates, describeGuaranteedRate)
 	case system.Guards.Contains(op.Key):
 		change = describePolicy(state, op, system.Guards, "guard set", "guard remove")
 	case system.Freezes.Contains(op.Key):
@@ -109,6 +111,11 @@ func describeMemberRequest(_, request *system.MemberRequest) system.AuditChange 
 		change.Detail += " voter=" + formatVoters([]system.Site{request.Added})
 	}
 	return change
+}
+
+func describeGuaranteedRate(before, after *system.GuaranteedRate) system.AuditChange {
+	detail := formatFields(cmp.Or(before, &system.DefaultGuaranteedRate), cmp.Or(after, &system.DefaultGuaranteedRate))
+	return system.AuditChange{Action: "limits set", Subject: "guaranteed rate", Detail: detail}
 }
 
 // formatFields lists the JSON fields that differ between two records, or those of the

@@ -5,6 +5,8 @@ import (
 	"slices"
 	"testing"
 	"time"
+
+	"github.com/hulvane/epilog/internal/model/system"
 )
 
 // maxAcceptedRate is what maxUnreportedCost allows with oneWayDelay.
@@ -43,7 +45,8 @@ func TestFleetWithRoomAcceptsWhatItApplies(t *testing.T) {
 }
 
 func TestRuleSetIsStagedAtThePaceOfTheFleet(t *testing.T) {
-	compressible, incompressible := ComputeCost(1.6e6, 7.2e6, 10_000), ComputeCost(7.1e6, 7.2e6, 10_000)
+	compressible := ComputeCost(system.DefaultGuaranteedRate, 1.6e6, 7.2e6, 10_000)
+	incompressible := ComputeCost(system.DefaultGuaranteedRate, 7.1e6, 7.2e6, 10_000)
 	for _, test := range []struct {
 		rate, cost          float64
 		maxDuration, maxLag time.Duration
@@ -66,7 +69,7 @@ func TestRuleSetIsStagedAtThePaceOfTheFleet(t *testing.T) {
 }
 
 func TestStagingWithinSpareCPUCausesNoQueue(t *testing.T) {
-	cost := ComputeCost(1.6e6, 7.2e6, 10_000)
+	cost := ComputeCost(system.DefaultGuaranteedRate, 1.6e6, 7.2e6, 10_000)
 	for _, test := range []struct {
 		rate, busyCores float64
 		maxDuration     time.Duration
@@ -123,7 +126,7 @@ func TestOnlyAReplicaThatKeepsUpCostsHeadroom(t *testing.T) {
 		applyFault func(*fleet, *simulatedReplica)
 		isLimiting bool
 	}{
-		"too slow":        {func(_ *fleet, r *simulatedReplica) { r.rate = 0.3 }, true},
+		"nearly too slow": {func(_ *fleet, r *simulatedReplica) { r.rate = 1.05 }, true},
 		"claims to lag":   {func(_ *fleet, r *simulatedReplica) { r.claimedLag = 2 * time.Second }, true},
 		"claims to lead":  {func(_ *fleet, r *simulatedReplica) { r.rate, r.claimedLag = 0.3, -time.Hour }, false},
 		"catching up":     {func(_ *fleet, r *simulatedReplica) { r.rate, r.isCatchingUp = 0.3, true }, false},
@@ -147,6 +150,15 @@ func TestOnlyAReplicaThatKeepsUpCostsHeadroom(t *testing.T) {
 				t.Errorf("accepted %.2f of three times the rated load in state %+v", share, f.state)
 			}
 		})
+	}
+}
+
+func TestReplicaBelowTheGuaranteedRateStopsLimitingTheOthers(t *testing.T) {
+	f := newFleet(t, 20, 20)
+	f.replicas[1].rate, f.floorRate = 0.3, 1
+	f.offerLoad(12*time.Second, 3)
+	if share := f.offerLoad(time.Minute, 3); share != 1 || !f.replicas[1].core.IsBelowGuaranteedRate() {
+		t.Errorf("accepted %.2f of three times the rated load in state %+v, expected all and an alarm", share, f.state)
 	}
 }
 

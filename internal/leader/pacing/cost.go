@@ -4,23 +4,30 @@ import (
 	"slices"
 	"sort"
 	"time"
+
+	"github.com/hulvane/epilog/internal/model/system"
 )
 
 // RatedLogBytesPerSecond is the rated load after compression.
 const RatedLogBytesPerSecond = 550_000
 
-// ComputeCost returns the work that a replica has with a part of the log, in seconds of the
-// rated load: 3,000 keys and 2.3 MB a second, which compress to 0.55 MB. Receiving and relaying
-// grow with compressedSize, and take most of a small host's time. Decoding and storing grow
-// with size and keyCount.
-func ComputeCost(compressedSize float64, size, keyCount int) float64 {
+// ComputeCost returns the work that a replica has with a part of the log, in seconds of the rated load. At the
+// default guaranteed rate, that is 3,000 keys and 2.3 MB a second, which compress to 0.55 MB, and it grows
+// with rate. Receiving and relaying grow with compressedSize, and take most of a small host's time. Decoding
+// and storing grow with size and keyCount.
+func ComputeCost(rate system.GuaranteedRate, compressedSize float64, size, keyCount int) float64 {
 	const secondsPerCompressedByte, secondsPerByte, secondsPerKey = 1.4e-6, 1e-6 / 16, 15e-6
-	return secondsPerCompressedByte*compressedSize + secondsPerByte*float64(size) + secondsPerKey*float64(keyCount)
+	byteScale := float64(rate.BytesPerSecond) / float64(system.DefaultGuaranteedRate.BytesPerSecond)
+	keyScale := float64(rate.ChangesPerSecond) / float64(system.DefaultGuaranteedRate.ChangesPerSecond)
+	return (secondsPerCompressedByte*compressedSize+secondsPerByte*float64(size))/byteScale +
+		secondsPerKey*float64(keyCount)/keyScale
 }
 
 // ComputeLinkCost returns the cost of as much of the rated load as has compressedSize. On a link, any log costs that.
-func ComputeLinkCost(compressedSize float64) float64 {
-	return ComputeCost(RatedLogBytesPerSecond, 2_300_000, 3000) * compressedSize / RatedLogBytesPerSecond
+func ComputeLinkCost(rate system.GuaranteedRate, compressedSize float64) float64 {
+	const ratedCost = 0.959 // That of a second of the rated load.
+	byteScale := float64(rate.BytesPerSecond) / float64(system.DefaultGuaranteedRate.BytesPerSecond)
+	return ratedCost * compressedSize / RatedLogBytesPerSecond / byteScale
 }
 
 // historyDuration exceeds the lag at which a replica leaves the live log.

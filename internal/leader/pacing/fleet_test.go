@@ -144,6 +144,7 @@ func (f *fleet) advanceReplica(replica *simulatedReplica) {
 		BlockTime: int64(blockTime - replica.claimedLag), AppliedAt: replica.appliedAt,
 		KnownHead: block.Position{Sequence: uint64(receivedCount)}, IsCatchingUp: replica.isCatchingUp,
 		Staleness: f.now - blockTime, IsStalenessKnown: true, SpareCores: replica.spare.Sustained,
+		GuaranteedBytesPerSecond: 1,
 	})
 	if payload, _ := replica.core.TakeReport(f.now); payload != nil {
 		f.reports = append(f.reports, reportInFlight{f.now + oneWayDelay, replica.name, payload})

@@ -8,6 +8,7 @@ import (
 	"github.com/hulvane/epilog/internal/leader/pacing"
 	"github.com/hulvane/epilog/internal/model/errcode"
 	"github.com/hulvane/epilog/internal/model/kv"
+	"github.com/hulvane/epilog/internal/model/system"
 )
 
 // LargeFleetSiteCount is the roster size from which blocks have their longest interval.
@@ -32,9 +33,8 @@ const (
 
 	// tokenShare is the part of the capacity that one token can take.
 	tokenShare = 0.9
-	// A load within both floors is admitted whatever the fleet reports. The bytes are those of
-	// the requests, before compression. floorBurst covers the writes that queue during an election.
-	floorKeysPerSecond, floorBytesPerSecond, floorBurst = 3300, 2_500_000, 750 * time.Millisecond
+	// floorBurst covers the writes that queue during an election.
+	floorBurst = 750 * time.Millisecond
 	// writeRateBurst is how far a token may run ahead of its own WriteRate.
 	writeRateBurst = time.Second
 	// rangeDeleteKeyCount is the cost of a range tombstone, in keys. Applying one
@@ -46,6 +46,8 @@ const (
 // A write must be within the fixed limits, and within either the fleet's limit or the floor.
 type admission struct {
 	bytesPerSecond, keysPerSecond float64
+	// guaranteedRate is the floor: a load within it is admitted whatever the fleet reports.
+	guaranteedRate system.GuaranteedRate
 	// fleet supplies further limits if hasSites.
 	fleet    *pacing.Controller
 	hasSites bool
@@ -205,7 +207,7 @@ func (a *admission) chargeExcessVersions(now time.Duration, token *account, size
 
 // addFloorDebt leaves the rest of tokenShare to other tokens when one takes the whole floor.
 func (a *admission) addFloorDebt(now time.Duration, token *account, keyCount, size int) {
-	keySeconds, byteSeconds := float64(keyCount)/floorKeysPerSecond, float64(size)/floorBytesPerSecond
+	keySeconds, byteSeconds := convertToSeconds(a.guaranteedRate, keyCount, size)
 	addDebt(&token.floorKeys, now, keySeconds)
 	addDebt(&token.floorBytes, now, byteSeconds)
 	addDebt(&a.total.floorKeys, now, keySeconds*tokenShare)
@@ -267,7 +269,7 @@ func (a *admission) chargeBlock(now time.Duration, usages []usage, size, compres
 		seconds := max(compressedBytes/a.bytesPerSecond, keySeconds)
 		var cost float64
 		if a.hasSites {
-			cost = pacing.ComputeCost(compressedBytes, used.size, used.keyCount)
+			cost = pacing.ComputeCost(a.guaranteedRate, compressedBytes, used.size, used.keyCount)
 		}
 		switch used.account {
 		case &a.total:
@@ -275,15 +277,15 @@ func (a *admission) chargeBlock(now time.Duration, usages []usage, size, compres
 			a.chargeAccount(&a.total, now, seconds, cost/fleet.WriteLimit)
 			addBoundedDebt(&a.fillFixed, now, pacing.MaxBurstDuration+a.backgroundBurst, seconds)
 			if fleet.IsLimiting() {
-				cost = max(cost, pacing.ComputeLinkCost(compressedBytes))
+				cost = max(cost, pacing.ComputeLinkCost(a.guaranteedRate, compressedBytes))
 			}
 			addBoundedDebt(&a.fillFleet, now, pacing.MaxBurstDuration, cost/fleet.StagingLimit)
 		case &a.staging:
 			addBoundedDebt(&a.stagingReserve, now, a.getBlockInterval(),
 				max(seconds/minStagingShare, cost/fleet.StagingReserve))
 		case &a.expiry:
-			floorSeconds := tokenShare * max(float64(used.keyCount)/floorKeysPerSecond,
-				float64(used.size)/floorBytesPerSecond)
+			keySeconds, byteSeconds := convertToSeconds(a.guaranteedRate, used.keyCount, used.size)
+			floorSeconds := tokenShare * max(keySeconds, byteSeconds)
 			addBoundedDebt(&a.expiryReserve, now, a.getBlockInterval(),
 				max(seconds/expiryShare, min(cost/fleet.WriteLimit/expiryShare, floorSeconds)))
 		default:

@@ -2,11 +2,12 @@ package sequencer
 
 import (
 	"math"
-	"slices"
 	"time"
 
 	"github.com/hulvane/epilog/internal/leader/pacing"
 	"github.com/hulvane/epilog/internal/model/kv"
+	"github.com/hulvane/epilog/internal/model/system"
+	"github.com/hulvane/epilog/internal/model/wire"
 )
 
 const (
@@ -26,10 +27,8 @@ const (
 	expiryShare = 2.0 / 3
 	// versionFloorFactor covers a previous value and two copies of its key for each change of the floor.
 	versionFloorFactor = 2
-	// A link with a quarter to spare carries maxUnpacedSize in 1.5 s, even if it does not compress.
+	// A link with a quarter to spare carries maxUnpacedSize of compressed log in 1.5 s.
 	maxUnpacedSize = 1 << 20
-	// Larger batches form a series if each starts within maxSeriesGap after the commit of another.
-	maxSeriesGap = time.Second
 	// commitAllowance is the part of a write's timeout that is left for all but its staging.
 	commitAllowance = time.Second
 )
@@ -60,14 +59,16 @@ type floorUsage struct {
 }
 
 // computeFloorUsage takes the number and the size of a decision's changes, and the size of its version records.
-func computeFloorUsage(changeCount, changeSize, versionSize int) floorUsage {
-	used := floorUsage{
-		keySeconds:  float64(changeCount) / floorKeysPerSecond * tokenShare,
-		byteSeconds: float64(changeSize) / floorBytesPerSecond * tokenShare,
-	}
-	freeSize := versionFloorFactor * floorBytesPerSecond * used.getSeconds() / tokenShare
+func computeFloorUsage(rate system.GuaranteedRate, changeCount, changeSize, versionSize int) floorUsage {
+	keySeconds, byteSeconds := convertToSeconds(rate, changeCount, changeSize)
+	used := floorUsage{keySeconds: keySeconds * tokenShare, byteSeconds: byteSeconds * tokenShare}
+	freeSize := versionFloorFactor * float64(rate.BytesPerSecond) * used.getSeconds() / tokenShare
 	used.excessVersionSize = max(versionSize-int(freeSize), 0)
 	return used
+}
+
+func convertToSeconds(rate system.GuaranteedRate, keyCount, size int) (keySeconds, byteSeconds float64) {
+	return float64(keyCount) / float64(rate.ChangesPerSecond), float64(size) / float64(rate.BytesPerSecond)
 }
 
 func (u floorUsage) getSeconds() float64 { return max(u.keySeconds, u.byteSeconds) }
@@ -88,7 +89,7 @@ func (a *admission) convertToBytes(multiple float64) float64 {
 	if !a.hasSites {
 		return math.MaxInt64
 	}
-	return multiple / pacing.ComputeCost(1/max(a.compressionRatio, 1), 1, 0)
+	return multiple / pacing.ComputeCost(a.guaranteedRate, 1/max(a.compressionRatio, 1), 1, 0)
 }
 
 // getBackgroundInterval returns the least time from a block to one with background work. That work
@@ -153,7 +154,7 @@ func (c *Core) nextStagingTime() (at time.Duration, hasWork bool) {
 // instead of making a site stale, but one within a second of the floor still meets its default timeout.
 func (c *Core) mayUseFloor(j *job) bool {
 	return j.evaluation.floorUsage.excessVersionSize == 0 &&
-		(!c.jobs.isBurst(j) || j.isWithinFloor() && j.isBehindSchedule(c.now) ||
+		(!j.isBurst() || j.isWithinFloor() && j.isBehindSchedule(c.now) ||
 			j.getFloorRate() <= c.admission.convertToBytes(c.admission.fleet.GetState().FloorLimit))
 }
 
@@ -162,20 +163,22 @@ func (j *job) isBehindSchedule(now time.Duration) bool {
 	return float64(j.staging.size)/float64(j.evaluation.size) < float64(now-j.startTime)/float64(j.maxStagingDuration)
 }
 
-// isBurst reports whether j exceeds a second of the floor, or is a large batch that neither belongs
-// to a series of those nor delays another write.
-func (q *jobQueue) isBurst(j *job) bool {
-	if !j.isLargeBatch() {
-		return !j.isWithinFloor()
-	}
-	return j.lock != lockHeld && j.startTime >= q.seriesEndTime && !slices.ContainsFunc(q.list, func(other *job) bool {
-		return other.predecessor == j || other != j && other.isLargeBatch()
-	})
+// isBurst reports whether j exceeds a second of the floor, or makes much log and holds no lock that delays others.
+func (j *job) isBurst() bool {
+	return !j.isWithinFloor() || j.evaluation.logSize > maxUnpacedSize && j.lock != lockHeld
 }
 
-// isLargeBatch is false while another goroutine writes the decision of j.
-func (j *job) isLargeBatch() bool {
-	return j.phase != phaseEvaluating && j.evaluation.size > maxUnpacedSize && j.isWithinFloor()
+// estimateLogSize returns what ops, which have size, compress to. Up to maxUnpacedSize, it returns size.
+func estimateLogSize(ops []kv.Op, size int) int {
+	const sampleCount, maxSampleSize = 64, 1 << 10
+	if size <= maxUnpacedSize {
+		return size
+	}
+	var samples []byte
+	for i := 0; i < len(ops); i += 1 + len(ops)/sampleCount {
+		samples = append(append(samples, ops[i].Key...), ops[i].Value[:min(len(ops[i].Value), maxSampleSize)]...)
+	}
+	return int(float64(size) * float64(len(wire.Compress(samples))) / float64(max(len(samples), 1)))
 }
 
 func (j *job) isWithinFloor() bool {

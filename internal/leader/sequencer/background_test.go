@@ -144,10 +144,7 @@ func TestSeriesOfIncompressibleBatchesLeavesTheSiteFresh(t *testing.T) {
 		site.submitRequest(txn.Request{Ops: ops})
 	}
 	site.runBesideWrites(0, func() bool { return len(site.core.jobs.list) == 0 })
-	testutil.ExpectFailure(t, "Incompressible values within the floor can overfill a narrow link", func() error {
-		if site.maxLag > 3*time.Second {
-			return fmt.Errorf("lag = %v, expected at most 3s", site.maxLag)
-		}
-		return nil
-	})
+	if site.maxLag > 3*time.Second {
+		t.Errorf("lag = %v, expected at most 3s", site.maxLag)
+	}
 }

@@ -47,6 +47,10 @@ func TestFloorIsCommittedOnAVersionedPrefix(t *testing.T) {
 				h.runWithBusySite(start + time.Duration(len(writes))*interval - h.now)
 			}
 			h.runWithBusySite(maxLatency)
+			if 2*test.batchSize*test.valueSize > maxUnpacedSize { // These wait for the site, within their timeout.
+				timeout := txn.EstimateTimeout(test.batchSize*test.valueSize, test.batchSize)
+				h.runWithBusySite(timeout - interval - maxLatency)
+			}
 			h.requireCommitted(writes)
 		})
 	}
@@ -270,21 +274,6 @@ func TestSingleBatchWithinTheFloorMeetsItsTimeoutWhileASiteLags(t *testing.T) {
 			}
 			h.requireCommitted([]*Submission{batch})
 		})
-	}
-}
-
-func TestConsecutiveLargeBatchesGetTheFloorWhileASiteLags(t *testing.T) {
-	t.Parallel()
-	const batchSize = 1000
-	ops := buildPuts("set/", batchSize, 740)
-	h := startVersionedSite(t, ops).harness
-	for first := h.submitRequest(txn.Request{Ops: ops}); !h.hasReply(first); {
-		h.runWithBusySite(time.Millisecond)
-	}
-	for range 3 {
-		batch := h.submitRequest(txn.Request{Ops: ops})
-		h.runWithBusySite(batchSize * time.Second / 3000)
-		h.requireCommitted([]*Submission{batch})
 	}
 }
 

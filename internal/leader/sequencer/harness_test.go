@@ -16,6 +16,9 @@ import (
 
 const adminSecret, writerSecret = "admin-secret", "writer-secret"
 
+// The default guaranteed rate.
+const floorKeysPerSecond, floorBytesPerSecond = 3300, 2_500_000
+
 // harness plays Raft and the store for one Core, in virtual time.
 type harness struct {
 	*testing.T

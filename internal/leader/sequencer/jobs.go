@@ -135,8 +135,6 @@ type jobQueue struct {
 	hasReleasedLock bool
 	// isPaused keeps new stagings from starting.
 	isPaused bool
-	// seriesEndTime is maxSeriesGap after the last commit of a large batch.
-	seriesEndTime time.Duration
 }
 
 func (q *jobQueue) findByRequestKey(key string) *job {
@@ -412,9 +410,6 @@ func (c *Core) finishJob(j *job) {
 	if isWithdrawn {
 		c.dropJob(j, errCancelled)
 		return
-	}
-	if j.isLargeBatch() {
-		c.jobs.seriesEndTime = c.now + maxSeriesGap
 	}
 	c.removeJob(j)
 	c.commitDecision(j.evaluation, j.staging.reference, j.submissions...)

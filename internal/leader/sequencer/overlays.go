@@ -126,7 +126,9 @@ func (e *Evaluation) decideOverrides(input *rollout.Input) error {
 func (e *Evaluation) adoptEntryOps() {
 	e.ops, e.overlayChange.EntryOps = e.overlayChange.EntryOps, nil
 	e.unlockedOpCount, e.size, e.writes = len(e.ops), measureOps(e.ops), []*writeset.Set{writeset.New(e.ops)}
-	e.floorUsage, e.expiries = computeFloorUsage(len(e.ops), e.size, 0), expiry.CollectOps(e.ops, e.time)
+	e.logSize = estimateLogSize(e.ops, e.size)
+	e.floorUsage = computeFloorUsage(e.guaranteedRate, len(e.ops), e.size, 0)
+	e.expiries = expiry.CollectOps(e.ops, e.time)
 }
 
 func (e *Evaluation) decideCompletion(input *rollout.Input) (err error) {

@@ -89,6 +89,8 @@ func (c *Core) invalidateRecords(writes *writeset.Set) {
 	}
 	if writes.Overlaps(kv.System, system.Sites.Range()) {
 		c.records.roster = nil
+	}
+	if writes.Overlaps(kv.System, system.Sites.Range()) || writes.Overlaps(kv.System, system.GuaranteedRates.Range()) {
 		c.updateLimits()
 	}
 	if writes.Overlaps(kv.System, system.Overlays.Range()) {
@@ -96,7 +98,7 @@ func (c *Core) invalidateRecords(writes *writeset.Set) {
 	}
 }
 
-// updateLimits fits admission and batching to the size of the roster.
+// updateLimits fits admission and batching to the guaranteed rate and the size of the roster.
 func (c *Core) updateLimits() {
 	siteCount := 0
 	for item := range c.state.Scan(kv.System, system.Sites.Range()) {
@@ -108,5 +110,6 @@ func (c *Core) updateLimits() {
 			break
 		}
 	}
+	c.admission.guaranteedRate = system.ReadGuaranteedRate(&c.state)
 	c.admission.setLimits(c.settings, siteCount)
 }

@@ -90,7 +90,10 @@ func (q *jobQueue) findStaging(isEligible func(*job) bool) (next *job) {
 // findPredecessor returns the newest job whose commit would outdate the version records of added, or nil.
 // Only transactions within a second of the floor wait for each other, and a small one takes its lock instead.
 func (q *jobQueue) findPredecessor(added *job) *job {
-	isShort := func(s *Submission) bool { return s.size <= floorBytesPerSecond && s.countOps() <= floorKeysPerSecond }
+	rate := added.evaluation.guaranteedRate
+	isShort := func(s *Submission) bool {
+		return s.size <= rate.BytesPerSecond && s.countOps() <= rate.ChangesPerSecond
+	}
 	submission := added.submissions[0]
 	if submission.size <= maxInlineSize || !isShort(submission) ||
 		!slices.ContainsFunc(added.evaluation.thenRules, func(rule *policy.Rule) bool { return rule.IsVersioned }) {
@@ -114,8 +117,8 @@ func (c *Core) SetBacklogged(isBacklogged bool) { c.jobs.isPaused = isBacklogged
 func (c *Core) stageFragments() (usedShare float64) {
 	a := &c.admission
 	isFloorOpen, isLimitOpen := c.now >= a.getFloorTime(), c.now >= a.getBackgroundTime(a.stagingReserve)
-	shortJob := c.jobs.findStaging(func(j *job) bool { return !c.jobs.isBurst(j) })
-	hasLongJob := c.jobs.findStaging(c.jobs.isBurst) != nil
+	shortJob := c.jobs.findStaging(func(j *job) bool { return !j.isBurst() })
+	hasLongJob := c.jobs.findStaging((*job).isBurst) != nil
 	switch {
 	case isFloorOpen && shortJob != nil && hasLongJob:
 		usedShare = c.stageFragment(shortJob, nil, true)

@@ -54,6 +54,7 @@ interface Site {
 interface Fleet {
   leader?: string;
   writes: { available: boolean; reachable_voters: number; voter_count: number; needed_voters: number; message: string };
+  guaranteed_rate?: { changes_per_second: number; bytes_per_second: number };
   sites: Site[];
 }
 

@@ -1,6 +1,8 @@
 package metrics
 
 import (
+	"slices"
+
 	"math"
 
 	"github.com/prometheus/client_golang/prometheus"
@@ -29,7 +31,14 @@ func writeNode(w sampleWriter, localNode *node.Node) {
 	writeCatchup(w, &stats.Catchup, status.Catchup)
 	writeMembership(w, &stats.Membership)
 	writeTransport(w, &stats.Transport, "peer")
+	w.addFlag("below_guaranteed_rate", "1 while the replica cannot carry the guaranteed rate; it is also an alarm.",
+		slices.Contains(status.Alarms, apitypes.AlarmBelowGuaranteedRate))
 	if peer.Role(status.Role) == peer.Voter {
+		rate := localNode.Service().GetGuaranteedRate()
+		w.addGauge("guaranteed_changes_per_second", "Changes that the leader always accepts.",
+			float64(rate.ChangesPerSecond))
+		w.addGauge("guaranteed_bytes_per_second", "Bytes of those changes, before compression.",
+			float64(rate.BytesPerSecond))
 		w.addFlag("consensus_voting", "0 while the voter is recovering, is a learner or cannot acknowledge.",
 			status.IsVoting)
 		writeConsensus(w, &stats.Consensus, &stats.ConsensusStatus)

@@ -76,6 +76,9 @@ func (c *Core) SetPeers(peers []peer.Info, isInMaintenance map[string]bool) {
 // AddSample measures the local replica.
 func (c *Core) AddSample(now time.Duration, progress Progress) { c.meter.addSample(now, progress) }
 
+// IsBelowGuaranteedRate reports whether the local replica has stopped counting because it is too slow.
+func (c *Core) IsBelowGuaranteedRate() bool { return c.meter.shortfall.hasShortfall }
+
 // ReceiveReport records the datagram payload from the authenticated node sender.
 func (c *Core) ReceiveReport(now time.Duration, sender string, payload []byte) error {
 	report, err := decodeReport(payload)
@@ -114,7 +117,7 @@ func (c *Core) TakeReport(now time.Duration) (payload []byte, recipients []netip
 
 // findSlowest returns the zero entry if no replica of the subtree is keeping up.
 func (c *Core) findSlowest(now time.Duration) (slowest entry) {
-	if c.meter.isKeepingUp {
+	if c.meter.isCounting() {
 		slowest = entry{replica: c.self.Name, offset: c.meter.getOffset(), spareCores: c.meter.spareCores}
 	}
 	c.dropExpired(now)

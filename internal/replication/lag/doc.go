@@ -19,4 +19,5 @@
 //   - Only the leader records a relayed report, which takes at most maxRelayHops.
 //   - A replica sends at most one report to each recipient in each minReportInterval.
 //   - A replica that is cut off, catching up, in maintenance or applies nothing is in no report.
+//     Nor is one that cannot carry the guaranteed rate.
 package lag

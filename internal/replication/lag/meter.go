@@ -40,6 +40,10 @@ type Progress struct {
 	IsBacklogged bool
 	// SpareCores is the host's sustained spare CPU.
 	SpareCores float64
+	// AppliedBytes counts the compressed log that the replica has applied. GuaranteedBytesPerSecond is the
+	// guaranteed rate, in that unit.
+	AppliedBytes             uint64
+	GuaranteedBytesPerSecond float64
 }
 
 // meter measures the local log time, and decides whether the replica is keeping up.
@@ -53,6 +57,7 @@ type meter struct {
 	// offsets holds the last two samples of log time minus monotonic time.
 	offsets    [2]time.Duration
 	spareCores float64
+	shortfall  shortfallDetector
 }
 
 func (m *meter) addSample(now time.Duration, progress Progress) {
@@ -64,11 +69,18 @@ func (m *meter) addSample(now time.Duration, progress Progress) {
 	isCurrent := progress.IsStalenessKnown && progress.Staleness <= maxCurrentStaleness
 	m.isKeepingUp = isFollowing && (m.isKeepingUp || isCurrent)
 	offset := time.Duration(progress.BlockTime) - max(progress.AppliedAt, now-maxBlockGap)
+	m.shortfall.addSample(shortfallSample{
+		at: now, offset: offset, appliedBytes: progress.AppliedBytes, isKeepingUp: m.isKeepingUp,
+		isStale: progress.IsStalenessKnown && !isCurrent,
+	}, progress.GuaranteedBytesPerSecond)
 	if progress.IsBacklogged {
 		offset -= backlogLag
 	}
 	m.offsets, m.spareCores = [2]time.Duration{offset, m.offsets[0]}, progress.SpareCores
 }
+
+// isCounting reports whether the leader should wait for the replica.
+func (m *meter) isCounting() bool { return m.isKeepingUp && !m.shortfall.hasShortfall }
 
 // getOffset returns the better of the last two samples: a queue delays both, while one
 // repaired block or a short pause delays only one.

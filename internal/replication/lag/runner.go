@@ -74,6 +74,13 @@ func (r *Runner) ListReports() []Report {
 	return r.core.ListReports(time.Since(r.startTime))
 }
 
+// IsBelowGuaranteedRate is Core.IsBelowGuaranteedRate.
+func (r *Runner) IsBelowGuaranteedRate() bool {
+	r.mutex.Lock()
+	defer r.mutex.Unlock()
+	return r.core.IsBelowGuaranteedRate()
+}
+
 func (r *Runner) receiveDatagram(from transport.Identity, payload []byte) {
 	r.updateCore(func(now time.Duration, route Route) {
 		if err := r.core.HandleDatagram(now, route, from.Name, from.Address, payload); err != nil {

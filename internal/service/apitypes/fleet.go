@@ -90,6 +90,8 @@ type FleetStatus struct {
 	LogFormat int `json:"log_format,omitzero"`
 	// Migration names what the leader is converting to format 3, as far as the asked node knows. It is empty otherwise.
 	Migration string `json:"migration,omitempty"`
+	// GuaranteedRate is the one that the asked node has applied.
+	GuaranteedRate system.GuaranteedRate `json:"guaranteed_rate,omitzero"`
 	// Node is the asked node's report on itself.
 	Node Status `json:"node"`
 	// Sites holds the selected voters, then the replicas, each ordered by name.

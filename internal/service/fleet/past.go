@@ -66,7 +66,7 @@ func (p *pastReader) readState(ctx context.Context, index uint64, keys kv.Range,
 // the others without taking an index, so two nodes at one index may differ in them.
 var digestedTables = []kv.Range{
 	system.Freezes.Range(), system.Guards.Range(), system.Revocations.Range(), system.Sites.Range(),
-	system.Tokens.Range(),
+	system.Tokens.Range(), system.GuaranteedRates.Range(),
 }
 
 // appendDigest waits for the repair of any damage that it meets, which it may be the first to find.

@@ -28,13 +28,13 @@ const (
 )
 
 // getMigrationPhase returns "" unless a migration is in progress. The node's own status reports a damaged state.
-func (f *Fleet) getMigrationPhase() string {
+func (f *Fleet) addClusterRecords(status *apitypes.FleetStatus) {
 	view := f.config.Store.Acquire()
 	defer view.Release()
 	if progress, _, _ := system.Migrations.Get(view, ""); progress.Phase != system.MigrationFinished {
-		return string(progress.Phase)
+		status.Migration = string(progress.Phase)
 	}
-	return ""
+	status.GuaranteedRate = system.ReadGuaranteedRate(view)
 }
 
 // GetStatus polls the selected sites, and describes them and whether writes are available.
@@ -68,7 +68,7 @@ func (f *Fleet) GetStatus(ctx context.Context, query apitypes.StatusQuery) (apit
 	}
 
 	status := apitypes.FleetStatus{Node: f.config.Status(), LogFormat: int(f.config.Store.HeadStamp().Format)}
-	status.Migration = f.getMigrationPhase()
+	f.addClusterRecords(&status)
 	status.Node.Counters = apitypes.Counters{}
 	status.Index = max(status.Node.AppliedIndex, status.Node.KnownCommitIndex)
 	status.Sites = f.describeSites(current, selected.matched, oldest, &status.Node)

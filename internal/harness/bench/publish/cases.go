@@ -132,7 +132,7 @@ type burst struct {
 func (b burst) run(ctx context.Context, r *runner, name string) error {
 	if b.raisesRate {
 		_, err := r.runCommand(ctx, "limits", "set",
-			"--changes-per-second", "33000", "--bytes-per-second", "25MB", "--yes")
+			"--changes-per-second", "30000", "--bytes-per-second", "25MB")
 		if err != nil {
 			r.config.Logger.Warn("the guaranteed rate stays at its default", "error", err)
 		}

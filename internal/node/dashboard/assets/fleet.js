@@ -69,7 +69,12 @@ function createSiteTiles(sites) {
 
 export function renderSummary() {
   const rate = measureCommitRate();
-  const note = rate === undefined ? "Measuring the rate" : `${formatQuantity(Math.round(rate), "commit")} per second`;
+  let note = rate === undefined ? "Measuring the rate" : `${formatQuantity(Math.round(rate), "commit")} per second`;
+  const guaranteed = voterStatus.value?.guaranteed_rate;
+  if (guaranteed) {
+    const changes = formatQuantity(guaranteed.changes_per_second, "change");
+    note += `; ${changes} and ${formatBytes(guaranteed.bytes_per_second)} are guaranteed`;
+  }
   const indexTile = createTile("Index at this node", String(nodeStatus.value?.applied_index ?? "Unknown"), note);
   updateChildren("summary", [createWritesTile(), ...createSiteTiles(listSites(fleetStatus)), indexTile]);
 }

@@ -1,0 +1,63 @@
+package lag
+
+import "time"
+
+const (
+	// shortfallPeriod exceeds the time that a replica with the guaranteed capacity needs for the most log that
+	// the leader sends ahead. Its lag can grow for that long, but then it shrinks.
+	shortfallPeriod = 3 * time.Second
+	// minLagGrowth exceeds the interval between blocks, by which a sample of the lag varies.
+	minLagGrowth = 60 * time.Millisecond
+	// shortfallHoldDuration keeps a light load, which any replica carries, from clearing a shortfall at once.
+	// Otherwise the replica would slow every later burst again until it was found out.
+	shortfallHoldDuration = 5 * time.Minute
+)
+
+// shortfallDetector decides whether the local replica cannot carry the guaranteed rate.
+//
+// While a replica that counts is far behind, the leader sends no more than the guaranteed rate. So one that is
+// outside the freshness promise, and still falls further behind, is too slow for a load that the leader must
+// accept. Waiting for it would slow every writer without making it fresh.
+type shortfallDetector struct {
+	hasShortfall bool
+	// lastStaleAt is the last sample at which the replica was outside the promise.
+	lastStaleAt time.Duration
+	// periodStart is the first sample of the period that is being judged.
+	periodStart shortfallSample
+}
+
+type shortfallSample struct {
+	at time.Duration
+	// offset is log time minus monotonic time, so it falls as the lag grows.
+	offset       time.Duration
+	appliedBytes uint64
+	// isStale is set if the replica is outside the promise, and isKeepingUp if it follows the live log.
+	isStale, isKeepingUp bool
+}
+
+// addSample takes the compressed bytes a second of the guaranteed rate.
+func (d *shortfallDetector) addSample(sample shortfallSample, guaranteedBytesPerSecond float64) {
+	if sample.isStale {
+		d.lastStaleAt = sample.at
+	}
+	start := d.periodStart
+	// A period is judged only if all its samples agree, so a partition or a pause is no evidence.
+	if !sample.isKeepingUp || !start.isKeepingUp || sample.isStale != start.isStale {
+		d.periodStart = sample
+		return
+	}
+	if sample.at-start.at < shortfallPeriod {
+		return
+	}
+	d.periodStart = sample
+	isFallingBehind := start.offset-sample.offset > minLagGrowth
+	appliedRate := float64(sample.appliedBytes-start.appliedBytes) / (sample.at - start.at).Seconds()
+	// The rated load is a tenth below the guaranteed rate, and must be able to clear a shortfall.
+	hasCarriedRate := !isFallingBehind && appliedRate >= 0.85*guaranteedBytesPerSecond
+	switch {
+	case sample.isStale:
+		d.hasShortfall = d.hasShortfall || isFallingBehind
+	case hasCarriedRate || sample.at-d.lastStaleAt >= shortfallHoldDuration:
+		d.hasShortfall = false
+	}
+}
