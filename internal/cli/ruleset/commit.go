@@ -35,7 +35,7 @@ func (p *Plan) Commit(
 			"prefix %q has changed since index %d, so nothing was applied", p.Prefix, p.UnchangedSince)
 	}
 	return result, errcode.New(errcode.ConditionFailed,
-		"prefix %q has changed since index %d by another apply or rollback, so nothing was applied",
+		"prefix %q has changed since index %d by another apply, a rollback or an unmark, so nothing was applied",
 		p.Prefix, p.BaseIndex)
 }
 

@@ -82,7 +82,7 @@ func ResolvePublication(
 	if isEmptyEdit || hasOnlyMark && r.isCurrentVersion() {
 		return r.Resolution, nil
 	}
-	if allowsPrefixDelete && r.IsComplete && r.planner.DeletesWholePrefix() {
+	if allowsPrefixDelete && r.IsComplete && r.planner.DeletesWholePrefix() && !r.keepsStoredKey {
 		r.deletes = []kv.Op{kv.DeletePrefix(kv.User, r.Prefix)}
 	}
 	for _, nested := range r.changedNestedSets {

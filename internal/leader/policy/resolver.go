@@ -36,6 +36,8 @@ type resolver struct {
 	changeCount              int
 	changedNestedSets        []*versions.RuleSet
 	isChangedSet             map[*versions.RuleSet]bool
+	// keepsStoredKey is set if a stored key stays as it is, even one that only awaits its expiry.
+	keepsStoredKey bool
 	// changesOtherOwner holds the rule sets under whose prefix another owner's value changes. That excludes a repeat,
 	// which is dropped at the next one, and so must not be the only record of such a value.
 	changesOtherOwner map[*versions.RuleSet]bool
@@ -207,6 +209,7 @@ func (r *resolver) addToDigests(key []byte, hash uint64) {
 // addChange collects the operations of plan.
 func (r *resolver) addChange(plan *keyPlan) (err error) {
 	if !plan.action.IsChange() {
+		r.keepsStoredKey = r.keepsStoredKey || plan.stored.Visible != nil
 		// Nothing else ever deletes the record of a removed value whose key is gone.
 		r.recordOps = versions.AppendRemovedOp(r.recordOps, plan.key, plan.stored.Removed, plan.live.Removed)
 		return nil

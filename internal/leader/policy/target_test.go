@@ -193,3 +193,14 @@ func TestOnlyAFreezeOfANestedRuleSetKeepsItFromReturning(t *testing.T) {
 		}
 	}
 }
+
+func TestPublicationThatDeletesEveryEntryLeavesAnExpiredValueToExpiry(t *testing.T) {
+	f := &fixture{t: t, index: 1}
+	f.publishPuts("r/a=1 r/b=1")
+	f.commitOps(parseOps("r/expired~1")...)
+	f.now = f.now.Add(1)
+	f.publishPuts("r/c=1")
+	if expected := "r/c=1 r/expired~1"; formatState(f.state) != expected {
+		t.Errorf("keys = %q, expected %q", formatState(f.state), expected)
+	}
+}
