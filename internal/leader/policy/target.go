@@ -243,6 +243,9 @@ func (r *resolver) addIfEmptied(set *versions.RuleSet, index uint64) error {
 			break
 		}
 	}
+	if isRestored && failure == nil {
+		isRestored, failure = r.hasDeletedOwnKey(set, version.Index)
+	}
 	if version == nil && failure == nil {
 		// Nothing else would mention it. An unmarked prefix has no version that shows who emptied it.
 		version, failure = versions.FindLastDeletion(r.state, set.Prefix, index, isEmpty)
@@ -268,6 +271,28 @@ func (r *resolver) addIfEmptied(set *versions.RuleSet, index uint64) error {
 		}
 	}
 	return failure
+}
+
+// hasDeletedOwnKey reports whether the transaction at index, the last under the prefix of set, deleted a key of set
+// itself. If it only replaced keys, and those have expired since, it is not what emptied set.
+func (r *resolver) hasDeletedOwnKey(set *versions.RuleSet, index uint64) (bool, error) {
+	deleteCount := 0
+	for _, counted := range r.planner.Ownership.ListNested() {
+		if counted != set && counted.Outer != set {
+			continue
+		}
+		kept, err := versions.List(r.state, counted.Prefix)
+		switch {
+		case err != nil:
+			return false, err
+		case len(kept) == 0 || kept[0].Index != index:
+		case counted == set:
+			deleteCount += kept[0].DeleteCount
+		default: // The count of a rule set includes those nested in it.
+			deleteCount -= kept[0].DeleteCount
+		}
+	}
+	return deleteCount > 0, nil
 }
 
 // isFrozen reports whether a nested rule set has a freeze, or another nested one that contains it has.

@@ -204,3 +204,21 @@ func TestPublicationThatDeletesEveryEntryLeavesAnExpiredValueToExpiry(t *testing
 		t.Errorf("keys = %q, expected %q", formatState(f.state), expected)
 	}
 }
+
+func TestNestedRuleSetWhoseReplacedKeysHaveExpiredWasNotEmptied(t *testing.T) {
+	f := &fixture{t: t, index: 1}
+	for prefix, puts := range map[string]string{"r/n/": "r/n/a=old", "r/n/m/": "r/n/m/a=old"} {
+		_, err := f.publishOps(&txn.Publication{Prefix: []byte(prefix)}, parseOps(puts))
+		testutil.RequireNoError(t, err)
+	}
+	f.publishPuts("r/a=1")
+	_, err := f.publishOps(&txn.Publication{Prune: true}, parseOps("r/a=2 r/n/a~new"))
+	testutil.RequireNoError(t, err)
+	f.advanceTime(1)
+	resolution, err := f.rollBack(txn.PreviousVersion, false)
+	testutil.RequireNoError(t, err)
+	const expected = "r/a=1 r/n/m/a=old"
+	if notices := resolution.Outcome.Notices; formatState(f.state) != expected || len(notices) != 1 {
+		t.Errorf("keys = %q, notices = %q, expected %q and a notice of r/n/", formatState(f.state), notices, expected)
+	}
+}
