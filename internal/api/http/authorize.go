@@ -20,17 +20,14 @@ import (
 // the marker, a request for "/?x&allow=block/" would add a parameter that exempts every blocked address.
 const clientPathMarker = "&path="
 
-// isolateSubrequest removes the part of the query that the proxy's client has written.
-func (x *exchange) isolateSubrequest() error {
+// isolateSubrequest returns the query without the part that the proxy's client has written.
+func (x *exchange) isolateSubrequest() (encodedQuery string, err error) {
 	if x.wildcard != "" { // The client's path follows the endpoint's, so the whole query is the client's too.
-		return errcode.New(errcode.InvalidRequest, "the path continues with %.64q; a proxy that appends its "+
+		return "", errcode.New(errcode.InvalidRequest, "the path continues with %.64q; a proxy that appends its "+
 			"client's path needs the prefix /v1/authorize?deny=PREFIX&header=NAME%s", x.wildcard, clientPathMarker)
 	}
-	target := *x.request.URL
-	target.RawQuery, _, _ = strings.Cut(target.RawQuery, clientPathMarker)
-	x.request = x.request.WithContext(x.request.Context()) // A handler must not modify its request.
-	x.request.URL = &target
-	return nil
+	encodedQuery, _, _ = strings.Cut(x.request.URL.RawQuery, clientPathMarker)
+	return encodedQuery, nil
 }
 
 func serveAuthorize(x *exchange) error {
@@ -56,7 +53,7 @@ func serveAuthorize(x *exchange) error {
 	if isAllowed {
 		status, decision = http.StatusOK, apitypes.DecisionAllow
 	}
-	x.writer.Header().Set(apitypes.HeaderDecision, decision)
+	x.setHeader(apitypes.HeaderDecision, decision)
 	x.sendBeforeBody(status, nil, nil)
 	return nil
 }

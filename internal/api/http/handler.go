@@ -154,6 +154,8 @@ type exchange struct {
 	query         query
 	preconditions preconditions
 	reservation   budget.Reservation
+	// headerValues backs the values of setHeader.
+	headerValues []string
 	// maxBodyMemory is the most that the decoded body can take.
 	maxBodyMemory int
 	// responseMemory is the part of reservation that reserveResponse has added.
@@ -173,10 +175,12 @@ type exchange struct {
 	observeFollower func(context.Context) *rate.Limiter
 }
 
-func (h *Handler) newExchange(writer http.ResponseWriter, request *http.Request) *exchange {
+// startExchange overwrites x, and keeps only its storage.
+func (h *Handler) startExchange(x *exchange, writer http.ResponseWriter, request *http.Request) {
 	writer.Header()["X-Content-Type-Options"] = noSniff
-	return &exchange{
+	*x = exchange{
 		service: h.service, writer: writer, request: request,
+		query: query{parameters: x.query.parameters[:0]}, headerValues: x.headerValues[:0],
 		observeWatch: h.observeWatch, observeFollower: h.observeFollower,
 	}
 }
@@ -188,7 +192,8 @@ func (x *exchange) selectRoute(matched *route, wildcard string) {
 // ServeHTTP implements http.Handler.
 func (h *Handler) ServeHTTP(writer http.ResponseWriter, request *http.Request) {
 	h.requestCount.Add(1)
-	x := h.newExchange(writer, request)
+	x := new(exchange)
+	h.startExchange(x, writer, request)
 	matched, err := h.findRoute(x)
 	if err == nil {
 		if err = h.serveRoute(x, matched); err == nil {
@@ -220,13 +225,14 @@ func (h *Handler) serveRoute(x *exchange, matched *route) (err error) {
 	if matched.method != http.MethodGet { // The index of a write belongs to this cluster, as does that of a read.
 		x.writer.Header().Set(apitypes.HeaderCluster, h.service.GetClusterID())
 	}
+	encodedQuery := x.request.URL.RawQuery
 	if matched.isSubrequest {
-		if err := x.isolateSubrequest(); err != nil {
+		if encodedQuery, err = x.isolateSubrequest(); err != nil {
 			return err
 		}
 	}
 	if !matched.isMount {
-		if x.query, err = parseQuery(x.request.URL.RawQuery, matched.parameters); err != nil {
+		if err := x.query.parseParameters(encodedQuery, matched.parameters); err != nil {
 			return err
 		}
 	}

@@ -108,14 +108,13 @@ func (x *exchange) parsePreconditions(matched *route) (err error) {
 
 // checkReadPreconditions sets the ETag of an existing key. If isAnswered, it has sent 304.
 func (x *exchange) checkReadPreconditions(modIndex uint64) (isAnswered bool, err error) {
-	header := x.writer.Header()
-	header["Etag"] = []string{formatEntityTag(x.service.GetClusterID(), modIndex)}
+	x.setHeader("Etag", formatEntityTag(x.service.GetClusterID(), modIndex))
 	if required := x.preconditions.ifMatch; required != nil && !required.matchesIndex(modIndex) {
 		return false, errcode.New(errcode.ConditionFailed, "%s is false: the key was last put at index %d",
 			headerIfMatch, modIndex)
 	}
 	if cached := x.preconditions.ifNoneMatch; cached != nil && cached.matchesIndex(modIndex) {
-		header["Cache-Control"] = noStore
+		x.writer.Header()["Cache-Control"] = noStore
 		x.writer.WriteHeader(http.StatusNotModified)
 		return true, nil
 	}

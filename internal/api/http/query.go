@@ -1,9 +1,11 @@
 package http
 
 import (
+	"cmp"
 	"net/url"
 	"slices"
 	"strconv"
+	"strings"
 	"time"
 
 	"github.com/hulvane/epilog/internal/model/errcode"
@@ -17,27 +19,57 @@ const maxTimeout = time.Hour
 // query holds a request's parameters. A missing or empty parameter has the zero
 // value. Handlers check err once, after their last getter.
 type query struct {
-	url.Values
-	err error
+	// parameters is no url.Values, because building that map takes longer than a lookup in the store.
+	parameters []parameter
+	err        error
 }
 
-func parseQuery(encoded string, allowed []string) (query, error) {
-	if encoded == "" {
-		return query{}, nil
-	}
-	values, err := url.ParseQuery(encoded)
-	if err != nil {
-		return query{}, errcode.New(errcode.InvalidRequest, "query: %v", err)
-	}
-	for name, occurrences := range values {
+type parameter struct{ name, value string }
+
+// parseParameters accepts what url.ParseQuery does, if each name is in allowed and occurs once.
+func (q *query) parseParameters(encoded string, allowed []string) error {
+	for pair := range strings.SplitSeq(encoded, "&") {
+		if pair == "" {
+			continue
+		}
+		name, value, _ := strings.Cut(pair, "=")
+		name, nameErr := url.QueryUnescape(name)
+		value, valueErr := url.QueryUnescape(value)
+		if err := cmp.Or(nameErr, valueErr); err != nil {
+			return errcode.New(errcode.InvalidRequest, "query: %v", err)
+		} else if strings.Contains(pair, ";") { // Some proxies take it for a separator.
+			return errcode.New(errcode.InvalidRequest, "query: invalid semicolon separator in query")
+		}
 		if !slices.Contains(allowed, name) {
-			return query{}, errcode.New(errcode.InvalidRequest, "unknown parameter %.64q; this endpoint accepts %q",
+			return errcode.New(errcode.InvalidRequest, "unknown parameter %.64q; this endpoint accepts %q",
 				name, allowed)
-		} else if len(occurrences) > 1 {
-			return query{}, errcode.New(errcode.InvalidRequest, "parameter %s is repeated", name)
+		} else if q.Has(name) {
+			return errcode.New(errcode.InvalidRequest, "parameter %s is repeated", name)
+		}
+		q.parameters = append(q.parameters, parameter{name, value})
+	}
+	return nil
+}
+
+func (q *query) findParameter(name string) (value string, found bool) {
+	for _, candidate := range q.parameters {
+		if candidate.name == name {
+			return candidate.value, true
 		}
 	}
-	return query{Values: values}, nil
+	return "", false
+}
+
+// Get is that of url.Values.
+func (q *query) Get(name string) string {
+	value, _ := q.findParameter(name)
+	return value
+}
+
+// Has is that of url.Values.
+func (q *query) Has(name string) bool {
+	_, found := q.findParameter(name)
+	return found
 }
 
 func (q *query) rejectParameter(name, expected string) {
@@ -105,7 +137,7 @@ func (q *query) getReadOptions() service.ReadOptions {
 }
 
 func (q *query) parseReadOptions() service.ReadOptions {
-	if q.Values == nil {
+	if len(q.parameters) == 0 {
 		return service.ReadOptions{}
 	}
 	consistency := q.Get("consistency")

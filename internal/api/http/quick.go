@@ -4,6 +4,7 @@ import (
 	"errors"
 	"net/http"
 	"slices"
+	"sync"
 )
 
 // quickPatterns are those of the GET routes that a proxy calls for each of its requests. Each is one lookup.
@@ -15,17 +16,22 @@ const maxQuickItemSize = 8 << 10
 // errNotQuick ends TryServeHTTP before a step that may wait, or that has an effect.
 var errNotQuick = errors.New("the request needs ServeHTTP")
 
+// quickExchanges holds those of TryServeHTTP, which starts nothing that could outlast it.
+var quickExchanges = sync.Pool{New: func() any { return new(exchange) }}
+
 // TryServeHTTP implements http1.QuickHandler. It runs the same code as ServeHTTP, but gives up at any error. So a
 // min_index that the node has reached is quick, and one that it has not fails here at once and waits there.
 func (h *Handler) TryServeHTTP(writer http.ResponseWriter, request *http.Request) (isServed bool) {
 	for _, candidate := range h.quickRoutes {
 		if wildcard, isMatch := matchPattern(candidate.pattern, request.URL.Path); isMatch {
-			x := h.newExchange(writer, request)
+			x := quickExchanges.Get().(*exchange)
+			h.startExchange(x, writer, request)
 			x.selectRoute(candidate, wildcard)
 			x.isQuick = true
 			if isServed = h.serveRoute(x, candidate) == nil; isServed {
 				h.requestCount.Add(1)
 			}
+			quickExchanges.Put(x)
 			return isServed
 		}
 	}

@@ -124,8 +124,9 @@ func (x *exchange) sendValue(read *service.Read, item *kv.Item) error {
 func (x *exchange) describeValue(item *kv.Item) {
 	x.setContentType(typeBinary)
 	header := x.writer.Header()
-	header["Content-Security-Policy"], header["Content-Length"] = sandbox, []string{strconv.Itoa(len(item.Value))}
-	header[apitypes.HeaderModIndex] = []string{strconv.FormatUint(item.ModIndex, 10)}
+	header["Content-Security-Policy"] = sandbox
+	x.setHeader("Content-Length", strconv.Itoa(len(item.Value)))
+	x.setHeader(apitypes.HeaderModIndex, strconv.FormatUint(item.ModIndex, 10))
 	if item.ExpiresAt != 0 {
 		header.Set(apitypes.HeaderExpiresAt, apitypes.ConvertExpiry(item.ExpiresAt).Format(time.RFC3339Nano))
 	}

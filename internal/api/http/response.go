@@ -55,17 +55,27 @@ var statusByCode = map[errcode.Code]int{
 	errcode.Internal:        http.StatusInternalServerError,
 }
 
+// setHeader is Header.Set for a canonical name, without an allocation for each field.
+func (x *exchange) setHeader(name, value string) {
+	const usualCount = 8
+	if len(x.headerValues) == cap(x.headerValues) {
+		x.headerValues = make([]string, 0, usualCount)
+	}
+	x.headerValues = append(x.headerValues, value)
+	x.writer.Header()[name] = slices.Clip(x.headerValues[len(x.headerValues)-1:])
+}
+
 func (x *exchange) setFreshness(freshness service.Freshness) {
-	values := []string{strconv.FormatUint(freshness.Index, 10), "unknown", x.service.GetClusterID()}
+	staleness := "unknown"
 	if milliseconds := apitypes.ToMilliseconds(freshness.Staleness, freshness.IsStalenessKnown); milliseconds != nil {
-		values[1] = strconv.FormatInt(*milliseconds, 10)
+		staleness = strconv.FormatInt(*milliseconds, 10)
 	} else if estimate := apitypes.ToMilliseconds(x.service.EstimateStaleness()); estimate != nil &&
 		freshness.Index == x.service.GetFreshness().Index {
-		x.writer.Header().Set(apitypes.HeaderStalenessEstimate, strconv.FormatInt(*estimate, 10))
+		x.setHeader(apitypes.HeaderStalenessEstimate, strconv.FormatInt(*estimate, 10))
 	}
-	header := x.writer.Header()
-	header[apitypes.HeaderIndex], header[apitypes.HeaderStaleness] = values[:1:1], values[1:2:2]
-	header[apitypes.HeaderCluster] = values[2:]
+	x.setHeader(apitypes.HeaderIndex, strconv.FormatUint(freshness.Index, 10))
+	x.setHeader(apitypes.HeaderStaleness, staleness)
+	x.setHeader(apitypes.HeaderCluster, x.service.GetClusterID())
 }
 
 func (x *exchange) setContentType(contentType []string) {
@@ -74,9 +84,6 @@ func (x *exchange) setContentType(contentType []string) {
 }
 
 func (x *exchange) renewWriteDeadline() {
-	if x.isQuick {
-		return // The writer only fills a buffer.
-	}
 	// Only test recorders lack deadlines.
 	_ = http.NewResponseController(x.writer).SetWriteDeadline(time.Now().Add(writeTimeout))
 	if x.isAborted.Load() {
@@ -99,6 +106,10 @@ func (x *exchange) releaseView() {
 }
 
 func (x *exchange) writeBytes(data []byte) error {
+	if x.isQuick { // The writer only fills a buffer.
+		_, err := x.writer.Write(data)
+		return err
+	}
 	if len(data) >= writeSize && x.view != nil && x.releaseStream == nil {
 		x.releaseStream = x.service.TrackStream(x.view, trackedStream{x})
 	}
@@ -118,7 +129,7 @@ func (x *exchange) writeBytes(data []byte) error {
 
 func (x *exchange) sendBytes(status int, contentType []string, body []byte) {
 	x.setContentType(contentType)
-	x.writer.Header()["Content-Length"] = []string{strconv.Itoa(len(body))}
+	x.setHeader("Content-Length", strconv.Itoa(len(body)))
 	x.writer.WriteHeader(status)
 	_ = x.writeBytes(body) // It fails only if the client has disconnected.
 }

@@ -15,6 +15,8 @@ type quickRequest struct {
 	*http.Request
 	// values backs the values of Header.
 	values []string
+	// plainURL backs URL, unless the target needs decoding.
+	plainURL url.URL
 }
 
 // parseHead returns the size of the request at the start of input, or 0 unless that is a complete and
@@ -34,15 +36,39 @@ func (r *quickRequest) parseHead(input []byte) (size int) {
 	// The handler may keep a string, so all of them share one copy of the head.
 	line, fields, _ := strings.Cut(string(input[len(method):end+len(lineEnd)]), lineEnd)
 	target, hasVersion := strings.CutSuffix(line, version)
-	if !hasVersion || strings.IndexByte(target, ' ') >= 0 || !r.parseFields(fields) {
+	if !hasVersion || !r.parseTarget(target) || !r.parseFields(fields) {
 		return 0
+	}
+	return end + 2*len(lineEnd)
+}
+
+// isPlainByte marks the bytes that package url neither decodes nor escapes in a path.
+var isPlainByte = func() (table [256]bool) {
+	for _, plain := range "abcdefghijklmnopqrstuvwxyzABCDEFGHIJKLMNOPQRSTUVWXYZ0123456789-._~/:@$&+,;=" {
+		table[plain] = true
+	}
+	return table
+}()
+
+func isPlainText(text string) bool {
+	for i := range len(text) {
+		if !isPlainByte[text[i]] {
+			return false
+		}
+	}
+	return true
+}
+
+func (r *quickRequest) parseTarget(target string) (isValid bool) {
+	r.RequestURI = target
+	path, query, hasQuery := strings.Cut(target, "?")
+	if isPlainText(path) && isPlainText(query) {
+		r.plainURL, r.URL = url.URL{Path: path, RawQuery: query, ForceQuery: hasQuery && query == ""}, &r.plainURL
+		return true
 	}
 	var err error
-	if r.URL, err = url.ParseRequestURI(target); err != nil {
-		return 0
-	}
-	r.RequestURI = target
-	return end + 2*len(lineEnd)
+	r.URL, err = url.ParseRequestURI(target)
+	return err == nil && !strings.Contains(target, " ")
 }
 
 // parseFields takes lines that each end with CRLF. A continuation line has no valid name.
