@@ -72,11 +72,7 @@ func (r *Read) Get(key []byte) (value codec.Value, modIndex uint64, found bool, 
 	if err := r.CheckKey(key); err != nil {
 		return codec.Value{}, 0, false, err
 	}
-	if r.stack.Contains(key) {
-		result := r.getSiteState().Resolve(key)
-		return result.Record.Value, result.Record.ModIndex, result.Found, r.Err()
-	}
-	value, modIndex, found = r.view.Get(key)
+	value, modIndex, found = r.getSiteReader().Get(key)
 	return value, modIndex, found, r.Err()
 }
 
@@ -87,13 +83,7 @@ func (r *Read) GetBatch(lookups []store.Lookup) error {
 			return err
 		}
 	}
-	r.view.GetBatch(lookups)
-	for i := 0; r.stack != nil && i < len(lookups); i++ {
-		if lookup := &lookups[i]; r.stack.Contains(lookup.Key) {
-			result := r.getSiteState().Resolve(lookup.Key)
-			lookup.Value, lookup.Found = result.Record.Value, result.Found
-		}
-	}
+	r.getSiteReader().GetBatch(lookups)
 	return r.Err()
 }
 
@@ -117,11 +107,7 @@ func (r *Read) GetRecord(key []byte) (chunk.Record, bool, error) {
 	if err := r.CheckKey(key); err != nil {
 		return chunk.Record{}, false, err
 	}
-	if r.stack.Contains(key) {
-		record, found := r.getSiteState().GetRecord(key)
-		return record, found, r.Err()
-	}
-	record, found := r.view.GetRecord(kv.User, key)
+	record, found := r.getSiteReader().GetRecord(key)
 	return record, found, r.Err()
 }
 
@@ -191,7 +177,7 @@ func (r *Read) visitItems(keys kv.Range, items iter.Seq[kv.Item], visit func(kv.
 
 func (r *Read) getMatchState(prefix []byte) match.State {
 	if r.stack.OverlapsPrefix(prefix) {
-		return store.SiteMatcher{View: r.view, Stack: r.stack}
+		return r.getSiteReader()
 	}
 	return r.view
 }

@@ -111,6 +111,10 @@ func (r *Read) checkNeverOverlaid(keys kv.Range, index uint64) error {
 
 func (r *Read) getSiteState() overlay.State { return overlay.State{View: r.view, Stack: r.stack} }
 
+func (r *Read) getSiteReader() store.SiteReader {
+	return store.SiteReader{View: r.view, Stack: r.stack}
+}
+
 // GetSiteName returns the site whose state r shows, or apitypes.BaseSite. It is empty if the state is damaged.
 func (r *Read) GetSiteName() string {
 	if !r.site.IsNode {

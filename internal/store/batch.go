@@ -21,13 +21,15 @@ type Lookup struct {
 
 // GetBatch is Get for up to MaxBatchSize keys. A lookup is a chain of dependent
 // cache misses; advancing all chains one step at a time overlaps them.
-func (v *View) GetBatch(lookups []Lookup) {
+func (v *View) GetBatch(lookups []Lookup) { v.getBatch(kv.User, lookups) }
+
+func (v *View) getBatch(space kv.Space, lookups []Lookup) {
 	defer v.recoverFault(debug.SetPanicOnFault(true))
 	var batch lookupBatch
 	for i := range lookups {
 		batch.searches[i].key = lookups[i].Key
 	}
-	v.startLookups(&batch, len(lookups))
+	v.startLookups(space, &batch, len(lookups))
 	var isInDelta [MaxBatchSize]bool
 	for i := range v.layers {
 		v.layers[i].PrefetchValues(batch.hashes[:len(lookups)], isInDelta[:])
@@ -38,7 +40,8 @@ func (v *View) GetBatch(lookups []Lookup) {
 		}
 	}
 	for i := range lookups {
-		lookups[i].Value, _, lookups[i].Found = v.finishLookup(lookups[i].Key, batch.hashes[i], batch.sources[i])
+		lookup := &lookups[i]
+		lookup.Value, _, lookup.Found = v.finishLookup(space, lookup.Key, batch.hashes[i], batch.sources[i])
 	}
 }
 
@@ -51,12 +54,12 @@ func (v *View) GetFirst(keys [][]byte) (index int, value codec.Value, modIndex u
 	for i, key := range keys {
 		batch.searches[i].key = key
 	}
-	v.startLookups(&batch, len(keys))
+	v.startLookups(kv.User, &batch, len(keys))
 	for i, key := range keys {
 		if batch.sources[i] == nil && !v.mayHaveChanged(batch.hashes[i]) {
 			continue
 		}
-		if value, modIndex, found := v.finishLookup(key, batch.hashes[i], batch.sources[i]); found {
+		if value, modIndex, found := v.finishLookup(kv.User, key, batch.hashes[i], batch.sources[i]); found {
 			return i, value, modIndex
 		}
 	}
@@ -80,14 +83,20 @@ type lookupBatch struct {
 }
 
 // startLookups finds the shards of the first count keys, and starts loading their buckets and slots.
-func (v *View) startLookups(batch *lookupBatch, count int) {
+func (v *View) startLookups(space kv.Space, batch *lookupBatch, count int) {
 	for i := range count {
 		batch.hashes[i] = chunk.HashKey(batch.searches[i].key)
 	}
-	v.base.userIndex.findRanges(v.base.spaces[kv.User], batch.searches[:count])
+	if space == kv.User {
+		v.base.userIndex.findRanges(v.base.spaces[kv.User], batch.searches[:count])
+	} else {
+		for i := range count {
+			batch.searches[i].index = findRange(v.base.spaces[space], batch.searches[i].key)
+		}
+	}
 	// A prefetch waits for its page walk, so only those in a short loop overlap.
 	for i, hash := range batch.hashes[:count] {
-		for _, file := range v.base.spaces[kv.User][batch.searches[i].index].chunks {
+		for _, file := range v.base.spaces[space][batch.searches[i].index].chunks {
 			file.reader.PrefetchFilter(hash)
 		}
 	}
@@ -97,13 +106,13 @@ func (v *View) startLookups(batch *lookupBatch, count int) {
 		}
 	}
 	for i, hash := range batch.hashes[:count] {
-		batch.sources[i] = v.startLookup(batch.searches[i].index, hash)
+		batch.sources[i] = v.startLookup(space, batch.searches[i].index, hash)
 	}
 }
 
-// startLookup returns a shard of user keys, or nil if it lacks the key of hash, and starts loading its buckets.
-func (v *View) startLookup(rangeIndex int, hash uint64) *shard {
-	if source := &v.base.spaces[kv.User][rangeIndex]; source.prefetchKey(hash) {
+// startLookup returns a shard of space, or nil if it lacks the key of hash, and starts loading its buckets.
+func (v *View) startLookup(space kv.Space, rangeIndex int, hash uint64) *shard {
+	if source := &v.base.spaces[space][rangeIndex]; source.prefetchKey(hash) {
 		return source
 	}
 	return nil

@@ -6,7 +6,6 @@ import (
 	"github.com/hulvane/epilog/internal/model/kv"
 	"github.com/hulvane/epilog/internal/model/system"
 	"github.com/hulvane/epilog/internal/store/chunk"
-	"github.com/hulvane/epilog/internal/store/codec"
 	"github.com/hulvane/epilog/internal/store/keyshape"
 	"github.com/hulvane/epilog/internal/store/overlay"
 )
@@ -43,30 +42,6 @@ func (v *View) ScanRecordsReverse(space kv.Space, keys kv.Range) iter.Seq[*chunk
 // DecodeUserRecords turns the records of an overlay.State of v into items, as Scan does with its own.
 func (v *View) DecodeUserRecords(records iter.Seq[*chunk.Record]) iter.Seq[kv.Item] {
 	return v.decodeRecords(kv.User, records)
-}
-
-// SiteMatcher is the match.State of one site.
-type SiteMatcher struct {
-	View  *View
-	Stack *overlay.Stack
-}
-
-// GetKeyShapes also covers the user keys of all entries. The layers count those among their own.
-func (m SiteMatcher) GetKeyShapes() keyshape.Set {
-	shapes := m.View.GetKeyShapes()
-	shapes.Merge(&m.View.base.entryShapes)
-	return shapes
-}
-
-// GetFirst is View.GetFirst in the site's state.
-func (m SiteMatcher) GetFirst(keys [][]byte) (index int, value codec.Value, modIndex uint64) {
-	state := overlay.State{View: m.View, Stack: m.Stack}
-	for i, key := range keys {
-		if result := state.Resolve(key); result.Found {
-			return i, result.Record.Value, result.Record.ModIndex
-		}
-	}
-	return -1, codec.Value{}, 0
 }
 
 // collectEntryShapes sets b.entryShapes from the open chunks whose range can hold an overlay's entry.

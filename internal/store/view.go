@@ -128,12 +128,14 @@ func (v *View) Get(key []byte) (value codec.Value, modIndex uint64, found bool) 
 	defer v.recoverFault(debug.SetPanicOnFault(true))
 	hash, searches := chunk.HashKey(key), []rangeSearch{{key: key}}
 	v.base.userIndex.findRanges(v.base.spaces[kv.User], searches)
-	return v.finishLookup(key, hash, v.startLookup(searches[0].index, hash))
+	return v.finishLookup(kv.User, key, hash, v.startLookup(kv.User, searches[0].index, hash))
 }
 
-func (v *View) finishLookup(key []byte, hash uint64, source *shard) (value codec.Value, modIndex uint64, found bool) {
+func (v *View) finishLookup(
+	space kv.Space, key []byte, hash uint64, source *shard,
+) (value codec.Value, modIndex uint64, found bool) {
 	for i := range v.layers {
-		value, modIndex, state, err := v.layers[i].GetValue(kv.User, key, hash)
+		value, modIndex, state, err := v.layers[i].GetValue(space, key, hash)
 		v.health.reportDamage(err)
 		if state != delta.Unchanged {
 			return value, modIndex, state != delta.Deleted && err == nil

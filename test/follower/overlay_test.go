@@ -67,7 +67,8 @@ func requireVersion(t *testing.T, cluster *testcluster.Cluster, index, version s
 		if actual := scanByPages(t, node, cluster.Nodes[0]); !slices.Equal(actual, pairs) {
 			t.Errorf("a scan that starts at %s = %q, expected %q", node.Name, actual, pairs)
 		}
-		if _, body := fetchPage(t, node, "/v1/match/cidr?prefix=r/&address=10.1.2.3"); !strings.Contains(body, network) {
+		_, body := fetchPage(t, node, "/v1/match/cidr?prefix=r/&address=10.1.2.3")
+		if !strings.Contains(body, network) {
 			t.Errorf("the match at %s = %s, expected %s", node.Name, body, network)
 		}
 		if reply := sendRedisCommand(t, node, cluster.AdminToken, "SISMEMBER r retired"); reply != retiredReply {

@@ -47,7 +47,8 @@ func buildPuts(values map[string]string) (ops []apitypes.Op) {
 // PutOverrides gives the sites of selector their own values, and returns the index in decimal.
 func (c *Cluster) PutOverrides(selector string, values map[string]string) string {
 	c.t.Helper()
-	return strconv.FormatUint(c.postChange("/v1/txn", apitypes.Txn{Only: []string{selector}, Ops: buildPuts(values)}), 10)
+	index := c.postChange("/v1/txn", apitypes.Txn{Only: []string{selector}, Ops: buildPuts(values)})
+	return strconv.FormatUint(index, 10)
 }
 
 // StartRollout shows the sites of selector the rule set of prefix with exactly values, by their whole keys.

@@ -75,9 +75,11 @@ func (r *run) checkLookups(read *service.Read, expected map[string]value, label 
 	}
 	r.requireNoError(read.GetBatch(lookups))
 	for i, key := range modelKeys {
-		stored, _, found, err := read.Get([]byte(key))
+		stored, modIndex, found, err := read.Get([]byte(key))
 		r.requireNoError(err)
 		item, hasItem, err := read.GetItem([]byte(key))
+		r.requireNoError(err)
+		record, hasRecord, err := read.GetRecord([]byte(key))
 		r.requireNoError(err)
 		plain := value{text: expected[key].text, exists: expected[key].exists}
 		switch {
@@ -85,6 +87,9 @@ func (r *run) checkLookups(read *service.Read, expected map[string]value, label 
 			r.t.Fatalf("%s: Get(%q) = %.8q, %t; expected %v", label, key, stored.Decode(), found, plain)
 		case value{text: string(lookups[i].Value.Decode()), exists: lookups[i].Found} != plain:
 			r.t.Fatalf("%s: GetBatch(%q) found %t, expected %v", label, key, lookups[i].Found, plain)
+		case hasRecord != hasItem || hasItem && (record.ModIndex != modIndex || record.ModIndex != item.ModIndex ||
+			convertItem(new(record.BuildItem(record.Value.Decode()))) != expected[key] || string(record.Key) != key):
+			r.t.Fatalf("%s: GetRecord(%q) = %+v, expected that of the item at index %d", label, key, record, modIndex)
 		case hasItem != plain.exists || hasItem && (convertItem(&item) != expected[key] || string(item.Key) != key):
 			r.t.Fatalf("%s: GetItem(%q) = %v, %t; expected %v", label, key, convertItem(&item), hasItem, expected[key])
 		}

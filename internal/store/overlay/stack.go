@@ -4,7 +4,6 @@ import (
 	"bytes"
 	"iter"
 	"slices"
-	"sort"
 
 	"github.com/hulvane/epilog/internal/model/kv"
 	"github.com/hulvane/epilog/internal/model/system"
@@ -31,6 +30,7 @@ type layer struct {
 	keys   kv.Range
 	// entryPrefix and a user key make the key of an entry.
 	entryPrefix []byte
+	isRollout   bool
 }
 
 // segment is a range of keys that all have the same layers, the deciding one first.
@@ -43,7 +43,10 @@ func newStack(records []system.Overlay) *Stack {
 	stack := &Stack{}
 	var bounds [][]byte
 	for i := range records {
-		added := &layer{record: &records[i], keys: records[i].GetKeys(), entryPrefix: records[i].ID.BuildEntryKey(nil)}
+		added := &layer{
+			record: &records[i], keys: records[i].GetKeys(), entryPrefix: records[i].ID.BuildEntryKey(nil),
+			isRollout: records[i].Kind == system.OverlayRollout,
+		}
 		stack.layers, bounds = append(stack.layers, added), append(bounds, added.keys.Start)
 		if len(added.keys.End) > 0 {
 			bounds = append(bounds, added.keys.End)
@@ -72,7 +75,15 @@ func (s *Stack) listSegmentsFrom(key []byte) []segment {
 	if s == nil {
 		return nil
 	}
-	return s.segments[sort.Search(len(s.segments), func(i int) bool { return s.segments[i].keys.EndsAfter(key) }):]
+	low, high := 0, len(s.segments)
+	for low < high {
+		if middle := (low + high) / 2; s.segments[middle].keys.EndsAfter(key) {
+			high = middle
+		} else {
+			low = middle + 1
+		}
+	}
+	return s.segments[low:]
 }
 
 // findLayers returns the layers that can have an entry for key. With one overlay that is one range comparison.
@@ -81,6 +92,25 @@ func (s *Stack) findLayers(key []byte) []*layer {
 		return rest[0].layers
 	}
 	return nil
+}
+
+// Shortcut says how a lookup can avoid State.Resolve.
+type Shortcut struct {
+	// IsOverlaid is Stack.Contains.
+	IsOverlaid bool
+	// EntryPrefix is set if exactly one overlay can have an entry for the key. It precedes the key in that entry's.
+	// An entry decides, unless IsRollout is set and the key is a temporary one in the base.
+	EntryPrefix []byte
+	IsRollout   bool
+}
+
+// FindShortcut does not allocate.
+func (s *Stack) FindShortcut(key []byte) Shortcut {
+	layers := s.findLayers(key)
+	if len(layers) != 1 {
+		return Shortcut{IsOverlaid: layers != nil}
+	}
+	return Shortcut{true, layers[0].entryPrefix, layers[0].isRollout}
 }
 
 // Contains reports false if key has the state of the base. It does not allocate.
