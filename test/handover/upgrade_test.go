@@ -141,6 +141,11 @@ func TestConnectionsKeepTheirStateAndUnreadBytes(t *testing.T) {
 		"chunked\r\n\r\n12\r\n{\"keys\":[\"probe\"]}\r\n0\r\n\r\n"+httpRequest[:1], 1, probeValue))
 	unused := connectRaw(t, "tcp", node.Etcd)
 
+	// Every client would wait for this read, so it must end with an error and keep its connection.
+	endless := connectRaw(t, "tcp", node.RESP)
+	testutil.RequireNoError(t, endless.exchangeRESP("EPILOG.MININDEX 1000000 60000\r\n", "+OK\r\n"))
+	testutil.RequireNoError(t, endless.sendText(respRequest))
+
 	handOver(t, node)
 	handOver(t, node) // A connection that is idle throughout passes through a program that never serves it.
 
@@ -149,6 +154,10 @@ func TestConnectionsKeepTheirStateAndUnreadBytes(t *testing.T) {
 	if err := waiting.exchangeRESP(respRequest, respReply); err == nil || !strings.Contains(err.Error(), "1000000") {
 		t.Errorf("a read below the connection's minimum index ends with %v", err)
 	}
+	if reply, err := endless.reader.ReadString('\n'); !strings.HasPrefix(reply, "-") {
+		t.Errorf("a read that waits for an index ends with %q, %v", reply, err)
+	}
+	testutil.RequireNoError(t, endless.exchangeRESP("PING\r\n", "+PONG\r\n"))
 	testutil.RequireNoError(t, inMulti.exchangeRESP("be\r\nEXEC\r\n", "+QUEUED\r\n*2\r\n"+respReply+respReply))
 	testutil.RequireNoError(t, unix.exchangeRESP(respRequest, respReply))
 	testutil.RequireNoError(t, connectRaw(t, "unix", socketPath).exchangeRESP(respRequest, respReply))

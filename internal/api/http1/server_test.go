@@ -174,11 +174,11 @@ func TestHandoversLoseNoByteOfAPipeline(t *testing.T) {
 
 func TestSuspendEndsStreamsAndLongRequestsWithItsCause(t *testing.T) {
 	t.Parallel()
-	for _, isStream := range []bool{true, false} {
+	for _, kind := range []string{"stream", "old request", "new request"} {
 		started := make(chan struct{})
 		client, accepted := connectPair(t)
 		server := startServer(t, http.HandlerFunc(func(writer http.ResponseWriter, request *http.Request) {
-			if isStream {
+			if kind == "stream" {
 				MarkStream(request.Context())
 			}
 			close(started)
@@ -186,7 +186,7 @@ func TestSuspendEndsStreamsAndLongRequestsWithItsCause(t *testing.T) {
 			fmt.Fprint(writer, context.Cause(request.Context()))
 		}), accepted)
 		fmt.Fprint(client, "GET / HTTP/1.1\r\nHost: localhost\r\n\r\n")
-		if <-started; !isStream {
+		if <-started; kind == "old request" {
 			testutil.WaitUntil(t, "the request is a long one", server.HasLongRequest)
 		}
 		startServer(t, http.HandlerFunc(echoRequest), suspendServer(t, server))

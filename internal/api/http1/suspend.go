@@ -11,10 +11,10 @@ import (
 )
 
 const (
-	suspendPollInterval = time.Millisecond
-	// longRequestDuration exceeds a write from any region. Every other client would wait for a
+	suspendPollInterval = 2 * time.Millisecond
+	// LongRequestDuration exceeds a write from any region. Every other client would wait for a
 	// longer request during a handover, so it is interrupted.
-	longRequestDuration = 500 * time.Millisecond
+	LongRequestDuration = 500 * time.Millisecond
 	// defaultInterruptTimeout is how long an interrupted request has to send its error.
 	defaultInterruptTimeout = 100 * time.Millisecond
 	// firstRequestTimeout is how long after its start a TLS connection may still send its first request. Clients
@@ -27,7 +27,7 @@ func (c *connection) measureStateAge() time.Duration {
 }
 
 func (c *connection) hasLongRequest() bool {
-	return c.getState() == http.StateActive && c.measureStateAge() >= longRequestDuration
+	return c.getState() == http.StateActive && c.measureStateAge() >= LongRequestDuration
 }
 
 func (s *Server) visitConnections(yield func(*connection) bool) {
@@ -54,7 +54,8 @@ func (s *Server) Suspend(ctx context.Context, keep handover.KeepFunc, cause erro
 		isLong[c] = c.hasLongRequest()
 	}
 	interruptedAt := map[*connection]time.Time{}
-	for {
+	// Counting the polls instead of the time keeps a stall of the process from failing short requests.
+	for waited := time.Duration(0); ; waited += suspendPollInterval {
 		s.mutex.Lock()
 		if s.listener != nil {
 			s.listener.Close()
@@ -69,7 +70,7 @@ func (s *Server) Suspend(ctx context.Context, keep handover.KeepFunc, cause erro
 				c.stopWaiting()
 			case isInterrupted && time.Since(startTime) >= s.interruptTimeout:
 				c.abort()
-			case !isInterrupted && (isLong[c] || c.isStreaming.Load()):
+			case !isInterrupted && (isLong[c] || c.isStreaming.Load() || waited >= LongRequestDuration):
 				c.cancel(cause)
 				interruptedAt[c] = time.Now()
 			}

@@ -12,6 +12,7 @@ import (
 	"syscall"
 	"time"
 
+	"github.com/hulvane/epilog/internal/api/http1"
 	"github.com/hulvane/epilog/internal/base/handover"
 	"github.com/hulvane/epilog/internal/base/syncutil"
 	"github.com/hulvane/epilog/internal/model/errcode"
@@ -209,10 +210,23 @@ func (p *process) executeHandover(stopContext context.Context, state *handover.S
 	return state.Execute()
 }
 
+// endLongWaits fails the reads of any protocol that still wait for an index, since every other client waits for
+// them. Draining at once would also fail PING and the reads that need only a moment. It sleeps in steps, so that
+// a stall of the process does not count.
+func (p *process) endLongWaits(ctx context.Context) {
+	for range http1.LongRequestDuration / longRequestPollInterval {
+		if !syncutil.Sleep(ctx, longRequestPollInterval) {
+			return
+		}
+	}
+	p.node.service.Drain()
+}
+
 // suspendFrontends adds the plaintext connections to state, whose Listeners match p.listeners.
 func (p *process) suspendFrontends(state *handover.State) {
 	ctx, cancel := context.WithTimeout(context.Background(), suspendTimeout)
 	defer cancel()
+	go p.endLongWaits(ctx)
 	var group sync.WaitGroup
 	for i, suspended := range p.frontends {
 		p.listeners[i].setOwnsPath(false)
