@@ -11,6 +11,8 @@ import (
 	"sync/atomic"
 	"syscall"
 	"time"
+
+	"github.com/hulvane/epilog/internal/api/eventloop"
 )
 
 const (
@@ -28,6 +30,8 @@ type connection struct {
 	net.Conn
 	server      *Server
 	isPlaintext bool
+	// lendable is the socket below Conn if that can join an event loop, and otherwise nil.
+	lendable *eventloop.Conn
 	// cancel ends the context of every request.
 	cancel context.CancelCauseFunc
 
@@ -51,6 +55,8 @@ type connection struct {
 	isSuspended bool
 	// renewedAt is when quick requests last set the deadlines, or zero if net/http has set them since.
 	renewedAt time.Time
+	// quickCount counts the consecutive reads whose requests were quick.
+	quickCount int
 }
 
 func (c *connection) getState() http.ConnState { return http.ConnState(c.state.Load()) }
@@ -106,7 +112,7 @@ func (c *connection) waitForHead() (err error) {
 			c.discardDelivered()
 		}
 		if err == nil && c.deliveredSize == 0 && len(c.input) > 0 && c.server.quickHandler != nil {
-			isServed, err := c.serveQuickRequests()
+			isServed, err := c.serveQuickRequests(c.sendBytes)
 			if err != nil {
 				return err
 			} else if isServed {
@@ -115,7 +121,14 @@ func (c *connection) waitForHead() (err error) {
 		}
 		if err != nil || c.deliveredSize < len(c.input) {
 			c.restoreDeadlines()
+			c.quickCount = 0
 			return err
+		}
+		if c.quickCount >= eventloop.JoinThreshold && c.lendable != nil {
+			if err := c.serveInEventLoop(); err != nil {
+				return err
+			}
+			continue
 		}
 		if c.isInherited { // It is idle, but net/http takes it for a new one, which must send a request soon.
 			_ = c.SetReadDeadline(time.Now().Add(c.server.http.IdleTimeout))
@@ -126,6 +139,11 @@ func (c *connection) waitForHead() (err error) {
 		c.isAwaitingHead.Store(false)
 	}
 	return errSuspended
+}
+
+func (c *connection) sendBytes(data []byte) error {
+	_, err := c.Conn.Write(data)
+	return err
 }
 
 // restoreDeadlines sets those that net/http expects at the start of a request, if others are set. A
@@ -171,8 +189,8 @@ func (c *connection) Write(data []byte) (int, error) {
 
 // CloseWrite lets net/http finish a response to a request whose body it has not read.
 func (c *connection) CloseWrite() error {
-	if socket, canCloseWrite := c.Conn.(interface{ CloseWrite() error }); canCloseWrite {
-		return socket.CloseWrite()
+	if c.lendable == nil {
+		return nil
 	}
-	return nil
+	return c.lendable.CloseWrite()
 }

@@ -104,6 +104,11 @@ func (x *quickExchange) serveRequest(handler QuickHandler, input []byte) (size i
 	}
 	clear(x.header)
 	start := len(x.output)
+	defer func() {
+		if recover() != nil { // It would end the process in an event loop. net/http logs it if it happens again.
+			x.output, size = x.output[:start], 0
+		}
+	}()
 	x.bodyStart = 0
 	isServed := handler.TryServeHTTP(x, x.request.Request)
 	if x.WriteHeader(http.StatusOK); !isServed || len(x.output)-x.bodyStart != x.bodySize {
@@ -114,7 +119,7 @@ func (x *quickExchange) serveRequest(handler QuickHandler, input []byte) (size i
 }
 
 // serveQuickRequests answers and removes the quick requests at the start of c.input, none of which net/http has seen.
-func (c *connection) serveQuickRequests() (isServed bool, err error) {
+func (c *connection) serveQuickRequests(send func([]byte) error) (isServed bool, err error) {
 	x, now := quickExchanges.Get().(*quickExchange), time.Now()
 	defer quickExchanges.Put(x)
 	if now.Unix() != x.dateSecond {
@@ -129,16 +134,18 @@ func (c *connection) serveQuickRequests() (isServed bool, err error) {
 		}
 		if len(x.output) > 0 {
 			c.renewDeadlines(now)
-			_, err = c.Conn.Write(x.output)
+			err = send(x.output)
 		}
 	}
-	isServed = c.deliveredSize > 0
+	if isServed = c.deliveredSize > 0; isServed {
+		c.quickCount++
+	}
 	c.discardDelivered()
 	return isServed, err
 }
 
 // renewDeadlines does for quick requests what net/http does after each of its own. A deadline can fail
-// only on a closed socket, which ends the next read or write too.
+// only on a closed socket, which ends the next read or write too, or in an event loop, which needs none.
 func (c *connection) renewDeadlines(now time.Time) {
 	if c.renewedAt.IsZero() || now.Sub(c.renewedAt) >= renewalInterval {
 		c.renewedAt, c.isInherited = now, false

@@ -10,6 +10,7 @@ import (
 	"syscall"
 	"time"
 
+	"github.com/hulvane/epilog/internal/api/eventloop"
 	"github.com/hulvane/epilog/internal/base/handover"
 )
 
@@ -25,6 +26,9 @@ type Server struct {
 	quickHandler QuickHandler
 	// keep is set by Suspend.
 	keep atomic.Pointer[handover.KeepFunc]
+	// suspending ends once keep is set.
+	suspending   context.Context
+	startSuspend context.CancelFunc
 	// connections maps each net.Conn that net/http has to its *connection.
 	connections sync.Map
 
@@ -45,6 +49,7 @@ func New(server *http.Server) *Server {
 		s.observeState = func(net.Conn, http.ConnState) {}
 	}
 	handler, extendContext := server.Handler, server.ConnContext
+	s.suspending, s.startSuspend = context.WithCancel(context.Background())
 	s.quickHandler, _ = handler.(QuickHandler)
 	server.ConnState = s.recordState
 	server.ConnContext = func(ctx context.Context, served net.Conn) context.Context {
@@ -123,7 +128,7 @@ func MarkStream(ctx context.Context) {
 }
 
 // Serve accepts connections until Suspend, Shutdown or Close, and always returns an error. The State of
-// a *handover.Conn is the start of its input.
+// a *handover.Conn is the start of its input. The busy connections of an eventloop.Listener are served in event loops.
 func (s *Server) Serve(listener net.Listener) error {
 	defer s.hasStopped.Store(true)
 	s.mutex.Lock()
@@ -158,7 +163,8 @@ func (l wrappingListener) Accept() (net.Conn, error) {
 	}
 	c := &connection{Conn: accepted, server: l.server, isPlaintext: true}
 	if inherited, isInherited := accepted.(*handover.Conn); isInherited {
-		c.input, c.isInherited = inherited.State, true
+		c.input, c.isInherited, socket = inherited.State, true, inherited.Socket
 	}
+	c.lendable, _ = socket.(*eventloop.Conn)
 	return c, nil
 }

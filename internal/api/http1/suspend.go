@@ -49,6 +49,7 @@ func (s *Server) HasLongRequest() bool {
 // or ctx ends.
 func (s *Server) Suspend(ctx context.Context, keep handover.KeepFunc, cause error) error {
 	s.keep.Store(&keep)
+	s.startSuspend()
 	isLong := map[*connection]bool{}
 	for c := range s.visitConnections {
 		isLong[c] = c.hasLongRequest()

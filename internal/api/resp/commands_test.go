@@ -8,6 +8,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/hulvane/epilog/internal/api/eventloop"
 	"github.com/hulvane/epilog/internal/model/kv"
 	"github.com/hulvane/epilog/internal/service/apitypes"
 	"github.com/hulvane/epilog/internal/service/servicetest"
@@ -112,7 +113,7 @@ func TestWriteCommands(t *testing.T) {
 func TestPipelineReadsItsOwnWrites(t *testing.T) {
 	runInBothModes(t, func(t *testing.T, _ *fixture, c *testClient) {
 		c.runScript(authenticate)
-		const readCount = 2*eventLoopThreshold + 1
+		const readCount = 2*eventloop.JoinThreshold + 1
 		for i := range 10 {
 			value := strconv.Itoa(i)
 			c.sendText(encodeRequest("GET", "other") + encodeRequest("SET", "k", value) +

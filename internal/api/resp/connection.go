@@ -9,15 +9,13 @@ import (
 	"syscall"
 	"time"
 
+	"github.com/hulvane/epilog/internal/api/eventloop"
 	"github.com/hulvane/epilog/internal/base/handover"
 	"github.com/hulvane/epilog/internal/model/errcode"
 )
 
 const (
 	minReadSize, busyReadSize = 4 << 10, 16 << 10
-	// eventLoopThreshold is the number of consecutive quick commands that save the ten system calls of
-	// moving to an event loop and back.
-	eventLoopThreshold = 32
 	// maxCompactionRatio bounds the bytes of input that are moved to free one that has been executed.
 	maxCompactionRatio = 64
 	// maxHandshakeSize bounds a request before authentication.
@@ -58,12 +56,12 @@ func (s *Server) serveSocket(accepted net.Conn) {
 		c.socket = tls.Server(accepted, s.config.TLS)
 	}
 	_, hasDescriptor := c.socket.(syscall.Conn)
-	c.canUseEventLoop = hasEventLoops && hasDescriptor
+	c.canUseEventLoop = eventloop.IsSupported && hasDescriptor
 	inherited, isInherited := accepted.(*handover.Conn)
 	isUsable := !isInherited || c.restoreSession(inherited.State) == nil
 	for isUsable && c.serveWithBlockingIO() && c.input.reserveSpace(busyReadSize) == nil {
 		c.mustNotWait = true
-		c.canUseEventLoop = s.eventLoops.serveConnection(c) == nil && s.draining.Err() == nil
+		c.canUseEventLoop = c.serveInEventLoop() && s.draining.Err() == nil
 		c.mustNotWait, c.quickCommandCount, c.readDeadline = false, 0, time.Time{}
 	}
 	c.passConnection()
@@ -82,7 +80,7 @@ func (c *connection) serveWithBlockingIO() bool {
 	for c.sendReplies() && c.answerInput(c.sendReplies) && c.updateReadDeadline() == nil {
 		// A busy connection can return to an event loop before the first check of interruptAtTokenEnd.
 		if c.checkToken() == nil {
-			if c.canUseEventLoop && c.quickCommandCount >= eventLoopThreshold &&
+			if c.canUseEventLoop && c.quickCommandCount >= eventloop.JoinThreshold &&
 				len(c.input.data) == 0 && c.multi == nil {
 				return true
 			}

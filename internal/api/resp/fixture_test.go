@@ -12,6 +12,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/hulvane/epilog/internal/api/eventloop"
 	"github.com/hulvane/epilog/internal/model/kv"
 	"github.com/hulvane/epilog/internal/service/servicetest"
 )
@@ -145,7 +146,7 @@ func (c *testClient) checkReply(line, actual string) {
 // enterEventLoop makes the connection busy enough to move to an event loop.
 func (c *testClient) enterEventLoop() {
 	c.t.Helper()
-	for range eventLoopThreshold + 1 {
+	for range eventloop.JoinThreshold + 1 {
 		c.runScript("ECHO busy => busy")
 	}
 }
@@ -165,6 +166,6 @@ func runInBothModes(t *testing.T, test func(*testing.T, *fixture, *testClient)) 
 }
 
 func TestMain(m *testing.M) {
-	runtime.GOMAXPROCS(max(runtime.GOMAXPROCS(0), SpareProcessorCount+2))
+	runtime.GOMAXPROCS(max(runtime.GOMAXPROCS(0), eventloop.SpareProcessorCount+2))
 	os.Exit(m.Run())
 }

@@ -18,9 +18,6 @@ import (
 )
 
 const (
-	// SpareProcessorCount is how many of GOMAXPROCS never run an event loop. A process
-	// that adds them to its number of cores can serve reads on every core.
-	SpareProcessorCount = 2
 	// maxConnections is the default of Redis.
 	maxConnections = 10_000
 	// acceptRetryInterval paces Accept while the process is out of descriptors.
@@ -58,7 +55,6 @@ type Server struct {
 	// inheritedID is the highest ID of a connection that the previous program has passed.
 	inheritedID atomic.Int64
 
-	eventLoops eventLoopGroup
 	// cursorTables holds a *cursorTable for each token name.
 	cursorTables sync.Map
 

@@ -8,6 +8,7 @@ import (
 	"net/http/pprof"
 	"time"
 
+	"github.com/hulvane/epilog/internal/api/eventloop"
 	httpapi "github.com/hulvane/epilog/internal/api/http"
 	"github.com/hulvane/epilog/internal/api/http1"
 	"github.com/hulvane/epilog/internal/node/dashboard"
@@ -82,7 +83,7 @@ func newHTTPServer(handler http.Handler, logger *slog.Logger) *http.Server {
 }
 
 func (f httpFrontend) Serve(socket net.Listener) error {
-	if f.limiter.Listener = socket; f.tlsConfig != nil {
+	if f.limiter.Listener = (eventloop.Listener{Listener: socket}); f.tlsConfig != nil {
 		f.limiter.Listener = tls.NewListener(socket, f.tlsConfig)
 	}
 	shareIdleConnections(socket, f.limiter)

@@ -6,7 +6,7 @@ import (
 	"runtime"
 	"time"
 
-	respapi "github.com/hulvane/epilog/internal/api/resp"
+	"github.com/hulvane/epilog/internal/api/eventloop"
 	"github.com/hulvane/epilog/internal/model/peer"
 )
 
@@ -33,7 +33,7 @@ type schedulerSettings struct {
 func (c *Config) selectSchedulerSettings(coreCount int) schedulerSettings {
 	settings := schedulerSettings{threadCount: coreCount}
 	if c.RESP != "" || c.RESPSocket != "" {
-		settings.threadCount += respapi.SpareProcessorCount
+		settings.threadCount += eventloop.SpareProcessorCount
 	}
 	settings.threadCount = max(settings.threadCount, minThreadCount)
 	if c.Node.Role != peer.Voter && coreCount <= maxSmallCoreCount {
