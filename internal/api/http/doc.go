@@ -7,6 +7,7 @@
 //   - A request body is read only within the service's memory budget, and a slow client is
 //     disconnected.
 //   - A scan's cursor holds no server state, so any node can continue the scan.
+//   - The routes of quickPatterns also run in TryServeHTTP, where nothing may wait or have an effect before an error.
 //
 // New returns an http.Handler for one listener. The caller owns the http.Server and TLS. To add
 // an endpoint, add a row to buildRoutes. A handler from another package, such as that of

@@ -14,6 +14,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/hulvane/epilog/internal/api/eventloop"
 	"github.com/hulvane/epilog/internal/base/handover"
 	"github.com/hulvane/epilog/internal/base/testutil"
 )
@@ -56,7 +57,7 @@ func startServerWith(t *testing.T, settings *http.Server, connection net.Conn) *
 	listener := queueListener{connections: make(chan net.Conn, 1), closed: make(chan struct{})}
 	listener.close = sync.OnceFunc(func() { close(listener.closed) })
 	listener.connections <- connection
-	go func() { _ = server.Serve(listener) }()
+	go func() { _ = server.Serve(eventloop.Listener{Listener: listener}) }()
 	t.Cleanup(func() { server.Close() })
 	return server
 }
