@@ -34,7 +34,7 @@ the same bytes, so there is one place that reports errors. A fuzz test compares 
 
 | Change | Measure | Get, µs | Authorize, µs |
 |---|---|---|---|
-| The quick path, with a goroutine for each connection | End to end, medians of three | 58.6 to 21.8 | 57 to 25.6 |
+| The quick path, with a goroutine for each connection | End to end, medians of three | 58.6 to 21.8 | 54.3 to 25.6 |
 | No `url.ParseRequestURI` for a plain target | `BenchmarkQuickRead`, medians of five | 5.9 to 5.7 | 8.9 to 8.4 |
 | The query in a slice instead of a map, and no copy of a subrequest | The same | 5.7 to 5.8 | 8.4 to 6.4 |
 | A pooled exchange, shared storage for header values, no write timer | The same | 5.8 to 4.9 | 6.4 to 5.2 |

@@ -6,8 +6,6 @@ import (
 	"context"
 	"flag"
 	"math/rand/v2"
-	"os"
-	"strings"
 	"sync"
 	"sync/atomic"
 	"testing"
@@ -27,7 +25,7 @@ var (
 )
 
 // BenchmarkUpgrade reports the longest wait of any read during the handover of each kind of node. A failed
-// read fails it. Run it with -benchtime=1x -v, and -count for more rounds.
+// read fails it. Run it with -benchtime=1x, and -count for more rounds.
 func BenchmarkUpgrade(b *testing.B) {
 	installed := newInstallation(b)
 	cluster := installed.startCluster(3, 1)
@@ -59,8 +57,6 @@ func BenchmarkUpgrade(b *testing.B) {
 			b.ReportMetric(float64(clients.longestWait.Load())/1e6, "ms-longest-wait")
 			b.ReportMetric(float64(writeCount.Load())/time.Since(startedAt).Seconds(), "writes/s")
 			b.ReportMetric(0, "ns/op")
-			log, _ := os.ReadFile(node.LogPath) // It only explains the figures.
-			b.Log(string(log[max(strings.LastIndex(string(log), "preparing a handover"), 0):]))
 		})
 	}
 }

@@ -8,8 +8,9 @@ import (
 	"github.com/hulvane/epilog/internal/api/eventloop"
 )
 
-// maxLoopSilence returns a connection to its goroutine, where the idle timeout applies.
-const maxLoopSilence = 10 * time.Second
+// loopSilenceDivisor gives the part of the idle timeout after which a silent connection returns to its
+// goroutine. That timeout starts only there.
+const loopSilenceDivisor = 30
 
 var errSendIncomplete = errors.New("the socket has not taken all responses")
 
@@ -34,7 +35,9 @@ func (c *connection) serveInEventLoop() (err error) {
 	return err
 }
 
-func (m *loopMember) MayStay() bool { return time.Since(m.renewedAt) < maxLoopSilence }
+func (m *loopMember) MayStay() bool {
+	return time.Since(m.renewedAt) < m.server.http.IdleTimeout/loopSilenceDivisor
+}
 
 func (m *loopMember) ServeInput(socket eventloop.Socket) (mayStay bool) {
 	m.input = slices.Grow(m.input, readSize)

@@ -47,7 +47,7 @@ func (queueListener) Addr() net.Addr { return &net.TCPAddr{} }
 
 // startServer serves one connection.
 func startServer(t *testing.T, handler http.Handler, connection net.Conn) *Server {
-	return startServerWith(t, &http.Server{Handler: handler, IdleTimeout: testTimeout, ReadHeaderTimeout: testTimeout},
+	return startServerWith(t, &http.Server{Handler: handler, IdleTimeout: time.Hour, ReadHeaderTimeout: testTimeout},
 		connection)
 }
 
