@@ -34,6 +34,9 @@ func TestDashboard(t *testing.T) {
 	}
 	t.Run("failures", func(t *testing.T) { runBrowser(t, testcluster.Start(t, 5, 3)) })
 	t.Run("data", func(t *testing.T) { runBrowser(t, testcluster.Start(t, 1, 0)) })
+	t.Run("followers", func(t *testing.T) {
+		runBrowser(t, testcluster.Start(t, 1, 2, func(options *devcluster.Options) { options.FollowerCount = new(2) }))
+	})
 	t.Run("compaction", func(t *testing.T) {
 		runBrowser(t, testcluster.Start(t, 1, 0, func(options *devcluster.Options) {
 			options.LogRetention = 2 * time.Second

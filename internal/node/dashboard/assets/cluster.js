@@ -61,6 +61,14 @@ export function getLiveReport(site) {
   return site.state === "current" || site.state === "behind" ? site.report : undefined;
 }
 
+/**
+ * Returns the state of a site with all its servers, as `epilog status` shows it.
+ * @param {Site} site
+ */
+export function getOverallState(site) {
+  return site.state === "current" && site.follower_problem ? "behind" : site.state;
+}
+
 /** @param {Site} site */
 export function isFailing(site) {
   if (site.maintenance) return false;

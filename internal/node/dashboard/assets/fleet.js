@@ -1,7 +1,7 @@
 // The summary, the voters, and the nodes that need attention.
 
 import {
-  fleetStatus, getLiveReport, isFailing, listFollowerProblems, listSites, nodeStatus, voterStatus,
+  fleetStatus, getLiveReport, getOverallState, isFailing, listFollowerProblems, listSites, nodeStatus, voterStatus,
 } from "./cluster.js";
 import { createElement, setIdentity, updateChildren } from "./dom.js";
 import { formatBytes, formatCount, formatDuration, formatNote, formatQuantity } from "./format.js";
@@ -56,7 +56,7 @@ function createSiteTiles(sites) {
   const maintenanceCount = sites.length - active.length;
   const maintenance = maintenanceCount > 0 ? `, ${formatCount(maintenanceCount)} in maintenance` : "";
   const [current, behind, unreachable] = ["current", "behind", "unreachable"].map((state) =>
-    formatCount(replicas.filter((site) => site.state === state).length),
+    formatCount(replicas.filter((site) => getOverallState(site) === state).length),
   );
   const staleness = Float64Array.from(active.filter(getLiveReport), (site) => site.staleness_ms ?? Infinity).sort();
   const [median, worst] = [staleness.length / 2, -1].map((position) => formatDuration(staleness.at(position)));

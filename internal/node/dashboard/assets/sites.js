@@ -1,6 +1,6 @@
 // The grid of sites, and the details of the selected one.
 
-import { fleetStatus, getLiveReport, listFollowerProblems, listSites } from "./cluster.js";
+import { fleetStatus, getLiveReport, getOverallState, listFollowerProblems, listSites } from "./cluster.js";
 import { createElement, getElement, setIdentity, updateChildren } from "./dom.js";
 import { formatBytes, formatCount, formatDuration, formatNote } from "./format.js";
 import { createButtonLink, createLink, getParameter } from "./route.js";
@@ -79,7 +79,7 @@ function createRegion(region, members, isSparse) {
   });
   const isUnknown = members.some((site) => site.state === "unknown");
   const active = members.filter((site) => !site.maintenance);
-  const currentCount = isUnknown ? "?" : active.filter((site) => site.state === "current").length;
+  const currentCount = isUnknown ? "?" : active.filter((site) => getOverallState(site) === "current").length;
   const counter = createElement("span", "muted small number", `${currentCount} / ${active.length}`);
   const heading = createElement("div", "heading", createElement("h3", "small", showText(region)), counter);
   return setIdentity(region, createElement("div", "", heading, createElement("div", "cells", ...cells)));
