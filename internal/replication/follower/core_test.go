@@ -315,3 +315,27 @@ func TestFailingUpstreamIsPolledLessOften(t *testing.T) {
 		}
 	}
 }
+
+// A stream on a congested link still delivers statuses from when its upstream was stale.
+func TestOldStatusInTheStreamMovesAFollowerOnlyToAnotherNode(t *testing.T) {
+	for polledName, expectedSessionCount := range map[string]int{"streaming": 1, "other": 2} {
+		core, sessionCount := NewCore(func(block.Position) bool { return true }), 0
+		core.SetCandidates([]Candidate{{ID: "balancer"}})
+		for now := simulationStart; now < simulationStart+10*time.Second; now += simulationStep {
+			actions := core.Tick(now, Observation{Head: buildPosition(1)})
+			for _, poll := range actions.Polls {
+				fresh := Status{Name: polledName, Head: buildPosition(100), Staleness: new(100 * time.Millisecond)}
+				core.HandlePoll(now+time.Millisecond, poll.ID, now, fresh, nil)
+			}
+			if actions.Connect == "" {
+				continue
+			} else if sessionCount++; sessionCount == 1 {
+				core.HandleStreamStatus(Status{Name: "streaming", Head: buildPosition(1), Staleness: new(5 * time.Second)})
+			}
+		}
+		if sessionCount != expectedSessionCount {
+			t.Errorf("%d sessions while %q answers the polls, expected %d", sessionCount, polledName,
+				expectedSessionCount)
+		}
+	}
+}

@@ -55,7 +55,8 @@ func (c *Core) selectUpstream(now time.Duration, observed Observation) (next *up
 		overdueAt := now - observed.Silence + statusInterval
 		return findBest(func(u *upstream) bool { return u.askedAt >= overdueAt }), reasonSilent
 	}
-	if next = findBest(func(u *upstream) bool { return s.status != nil && u.isAheadOf(now, s.status) }); next == nil {
+	current := s.getUpstreamStatus(now)
+	if next = findBest(func(u *upstream) bool { return current != nil && u.isAheadOf(now, current) }); next == nil {
 		s.overtakenSince = now
 	} else if now-s.overtakenSince >= overtakenTimeout {
 		return next, reasonStale
@@ -70,6 +71,22 @@ func (c *Core) selectUpstream(now time.Duration, observed Observation) (next *up
 	return findBest(func(u *upstream) bool {
 		return u.Rank < s.upstream.Rank && u.isFreshFor(now, returnDelay<<u.failureCount)
 	}), reasonPreferred
+}
+
+// getUpstreamStatus returns the newest report of the node that sends the stream, or nil.
+//
+// A status within the stream waits behind the blocks, so on a congested link it can be seconds old. A poll that the
+// same node has just answered then says more. Comparing the two would find that node ahead of itself, and each new
+// session would discard the queued blocks and what TCP has learned about the link.
+func (s *stream) getUpstreamStatus(now time.Duration) *Status {
+	if s.status != nil && s.upstream.hasJustAnswered(now) && s.upstream.status.Name == s.status.Name {
+		return s.upstream.status
+	}
+	return s.status
+}
+
+func (u *upstream) hasJustAnswered(now time.Duration) bool {
+	return u.status != nil && now-u.askedAt-u.roundTrip <= maxStatusAge
 }
 
 func (u *upstream) isFreshFor(now, duration time.Duration) bool {
@@ -88,8 +105,7 @@ func (u *upstream) isAheadOf(now time.Duration, current *Status) bool {
 // findBest returns the best of the eligible upstreams that have just answered, or nil.
 func (c *Core) findBest(now time.Duration, observed Observation, isEligible func(*upstream) bool) (best *upstream) {
 	for _, u := range c.upstreams {
-		hasAnswered := u.status != nil && now-u.askedAt-u.roundTrip <= maxStatusAge
-		isUsable := hasAnswered && now >= u.retryAt && u.status.Head.History >= observed.Head.History
+		isUsable := u.hasJustAnswered(now) && now >= u.retryAt && u.status.Head.History >= observed.Head.History
 		if isUsable && isEligible(u) && (best == nil || u.compare(best) < 0) {
 			best = u
 		}
