@@ -6,8 +6,10 @@ import (
 	"context"
 	"flag"
 	"fmt"
+	"io"
 	"log"
 	"math/rand/v2"
+	"net/http"
 	"os"
 	"path/filepath"
 	"slices"
@@ -26,9 +28,14 @@ var (
 	executable    = flag.String("epilog", "", "absolute path of the binary")
 	followerCount = flag.Int("followers", 40, "number of followers")
 	txnRate       = flag.Int("transactions", 50, "transactions a second, which share 3,000 changes")
+	profilePath   = flag.String("profiles", "", "directory for CPU profiles of the upstream and a follower")
+	isScoped      = flag.Bool("scoped", false, "measure one follower with a fiftieth of the data instead")
+	hasFaults     = flag.Bool("faults", true, "also kill, pause and cut off the upstream")
 )
 
 const window = 20 * time.Second
+
+var data = dataset.Dataset{Seed: 1, KeyCount: 4_000_000, MeanItemSize: 750}
 
 func must[T any](value T, err error) T {
 	check(err)
@@ -96,16 +103,36 @@ func printDelays(name string, reference, follower *client.Client, duration time.
 		delays[len(delays)/2], delays[len(delays)*99/100], delays[len(delays)-1])
 }
 
+// buildPut puts every fiftieth row under scopePrefix.
+func buildPut(row, version uint64) client.Op {
+	id, prefix := dataset.NewKeyID(row, dataset.Initial), ""
+	if row%scopeDivisor == 0 {
+		prefix = scopePrefix
+	}
+	return client.Op{
+		Kind: client.OpPut, Key: string(data.AppendKey([]byte(prefix), id)),
+		Value: data.AppendValue(nil, id, version, data.ChooseValueSize(id, version)),
+	}
+}
+
+// saveProfile writes a profile of node to the directory of -profiles, if that is set.
+func saveProfile(node *devcluster.Node, token, kind, query string) {
+	if *profilePath == "" {
+		return
+	}
+	request := must(http.NewRequest(http.MethodGet, "http://"+node.HTTP+"/debug/pprof/"+kind+query, nil))
+	request.Header.Set("Authorization", "Bearer "+token)
+	response := must(http.DefaultClient.Do(request))
+	defer response.Body.Close()
+	check(os.WriteFile(filepath.Join(*profilePath, node.Name+"."+kind), must(io.ReadAll(response.Body)), 0o600))
+}
+
 func writeLoad(ctx context.Context, connection *client.Client) {
-	data, random := dataset.Dataset{Seed: 1, KeyCount: 4_000_000, MeanItemSize: 750}, rand.New(rand.NewPCG(1, 1))
+	random := rand.New(rand.NewPCG(1, 1))
 	for version, ticks := uint64(1), time.Tick(time.Second/time.Duration(*txnRate)); ctx.Err() == nil; version++ {
 		var txn client.Txn
 		for range 3000 / *txnRate {
-			id := dataset.NewKeyID(random.Uint64N(4_000_000), dataset.Initial)
-			txn.Ops = append(txn.Ops, client.Op{
-				Kind: client.OpPut, Key: string(data.AppendKey(nil, id)),
-				Value: data.AppendValue(nil, id, version, data.ChooseValueSize(id, version)),
-			})
+			txn.Ops = append(txn.Ops, buildPut(random.Uint64N(data.KeyCount), version))
 		}
 		<-ticks
 		go func() {
@@ -129,8 +156,13 @@ func main() {
 	connect := func(node *devcluster.Node) *client.Client {
 		return must(client.New(client.Config{Endpoints: []string{node.HTTP}, Token: cluster.AdminToken, ExactKeys: true}))
 	}
+	if *isScoped {
+		measureScopedFollower(ctx, cluster, connect)
+		return
+	}
 	tokenPath, replicas := filepath.Join(directory, "token"), cluster.Nodes[1:]
-	check(os.WriteFile(tokenPath, []byte(cluster.AdminToken), 0o600))
+	token := must(connect(cluster.Nodes[0]).CreateToken(ctx, client.Token{Name: "servers", Join: replicas[0].Name}))
+	check(os.WriteFile(tokenPath, []byte(token.Secret), 0o600))
 	var followers []*devcluster.Node
 	for i := range *followerCount {
 		name, address := fmt.Sprint("follower-", i), fmt.Sprint("127.0.0.1:", 8000+i)
@@ -149,6 +181,13 @@ func main() {
 	fmt.Printf("cores of the upstream, a standby and a follower: %.3f\n", measureCores(replicas[0], replicas[3], followers[0]))
 	observed, last := connect(followers[len(followers)/2]), connect(replicas[3])
 	printDelays("behind its upstream", connect(replicas[0]), observed, window)
+	var profiles sync.WaitGroup
+	for _, node := range []*devcluster.Node{replicas[0], followers[0]} {
+		profiles.Go(func() { saveProfile(node, cluster.AdminToken, "profile", "?seconds=30") })
+	}
+	if profiles.Wait(); !*hasFaults {
+		return
+	}
 	for i, fault := range []struct {
 		name   string
 		inject func(*devcluster.Node)
