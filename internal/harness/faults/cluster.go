@@ -42,6 +42,8 @@ type node struct {
 	region    string
 	// upstreams is empty unless the node is a follower.
 	upstreams []*node
+	// lacksUpstream is set while a follower is unhealthy only because all its upstreams are, or were.
+	lacksUpstream bool
 	// tokenName names a follower's current join token.
 	tokenName string
 	// directory holds the bundle, with the witness, and DataDirectory.

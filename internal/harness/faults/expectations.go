@@ -58,9 +58,10 @@ func (r *run) waitForRecovery(nodes ...*node) {
 		r.waitUntil(recoveryTimeout, fmt.Sprintf("%s serves index %d", n, index), func() bool {
 			return r.readProbe(n, checker.Query{MinIndex: index, MaxStaleness: checker.FreshnessBound}).ErrorCode == ""
 		})
-		n.isHealthy = true
+		n.isHealthy, n.lacksUpstream = true, false
 		r.updatePeriods()
 	}
+	r.waitForReconnectedFollowers()
 }
 
 // waitForFullMembership waits until exactly r.voters are members, and none is a learner.

@@ -26,12 +26,17 @@ const (
 const followerDelay = 10 * time.Millisecond
 
 func (r *run) restoreFollowerLinks() {
-	r.setPaths(r.followers, netem.Path{Delay: followerDelay, Jitter: emulatedPath.Jitter, Loss: r.followerLoss})
+	path := netem.Path{Delay: followerDelay, Jitter: emulatedPath.Jitter}
+	if !r.hasLosslessFollowers {
+		path.Loss = emulatedPath.Loss // As on the peers' links, and on each hop of a chain.
+	}
+	r.setPaths(r.followers, path)
 }
 
-// addFollowerLoss makes the followers' links as lossy as the peers', on each hop of a chain.
-func (r *run) addFollowerLoss() {
-	r.followerLoss = emulatedPath.Loss
+// removeFollowerLoss is for the scenario that CI runs. Under loss, the speed of a TCP stream depends on how
+// promptly the emulator runs, so a busy machine would decide the verdict.
+func (r *run) removeFollowerLoss() {
+	r.hasLosslessFollowers = true
 	r.restoreFollowerLinks()
 }
 

@@ -8,13 +8,25 @@ import (
 
 func (r *run) markDisturbed(nodes ...*node) {
 	for _, n := range nodes {
-		n.isHealthy = false
+		n.isHealthy, n.lacksUpstream = false, false
 	}
 	// A follower without a healthy upstream is cut off. Each comes after its upstreams in r.followers.
 	for _, n := range r.followers {
-		n.isHealthy = n.isHealthy && countHealthy(n.upstreams) > 0
+		if n.isHealthy && countHealthy(n.upstreams) == 0 {
+			n.isHealthy, n.lacksUpstream = false, true
+		}
 	}
 	r.updatePeriods()
+}
+
+// waitForReconnectedFollowers holds a follower to the promises again once one of its upstreams has recovered.
+// Otherwise it would stay exempt, and with it the availability of every node, for the rest of the scenario.
+func (r *run) waitForReconnectedFollowers() {
+	for _, n := range r.followers {
+		if n.lacksUpstream && countHealthy(n.upstreams) > 0 {
+			r.waitForRecovery(n)
+		}
+	}
 }
 
 func (r *run) setImpaired(isImpaired bool) {

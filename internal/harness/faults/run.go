@@ -95,7 +95,7 @@ type run struct {
 	hostCount            int
 	voters, replicas     []*node
 	followers            []*node
-	followerLoss         float64
+	hasLosslessFollowers bool
 	token                string
 	workload             *load.Workload
 	feedBatchSize        int
@@ -168,10 +168,6 @@ func runAbortable(action func()) (hasReturned bool) {
 func (r *run) startCluster(scenario Scenario) {
 	if scenario.startsAsPreviousRelease {
 		r.usePreviousRelease()
-	}
-	if scenario.hasFollowers {
-		// Four more nodes and TLS then need about as much CPU as the other scenarios.
-		r.WriteRate, r.ReadRate, r.FeedRate = (r.WriteRate+1)/2, (r.ReadRate+1)/2, r.FeedRate/2
 	}
 	r.createCluster(scenario)
 	for _, prepare := range scenario.preparations {

@@ -170,6 +170,19 @@ func (r *run) expectFollowerRepair(nodes []*node) {
 	r.waitForRecovery(r.followers...)
 }
 
+// fillFollowerDisks requires a follower whose disk is full to stay correct, and to recover by itself once there is
+// space. follower-4 has a second upstream, so it must stay fresh while follower-3 cannot store the log.
+func fillFollowerDisks(r *run) {
+	defer r.startFleetChecks()()
+	for _, restarts := range []bool{false, true} {
+		for _, n := range r.followers {
+			r.runWithFullDisk(n, restarts)
+			r.waitForRecovery(n)
+			r.waitUntilEveryKeyIsServed(n)
+		}
+	}
+}
+
 // exceedFollowerRetention pauses the heads of the chains, so that their watches and the tails' streams stay open
 // across the snapshot. The second time, the upstreams die while they send it.
 func exceedFollowerRetention(r *run) {

@@ -52,9 +52,8 @@ func interruptRegisteredFollowers(r *run) {
 	for _, step := range []struct {
 		outage
 		follower *node
-	}{{crash, tails[0]}, {pause, heads[1]}} {
+	}{{pause, heads[0]}, {crash, tails[0]}, {partition, tails[1]}, {crash, heads[1]}} {
 		r.waitForPreferredUpstreams(step.follower)
-		r.markDisturbed(r.followers...) // An emptied upstream may send them a snapshot.
 		step.begin(r, step.follower)
 		r.runLoad(signalDelay)
 		index, upstream := r.waitForCommit(r.replicas[0]), step.follower.upstreams[0]
@@ -82,8 +81,7 @@ func interruptRegisteredFollowers(r *run) {
 
 	// A follower that has left does not block `wait`. Once it is ready again it does,
 	// even if its upstream dies at once.
-	for _, n := range []*node{tails[0], heads[1]} {
-		r.markDisturbed(r.followers...)
+	for _, n := range append(tails, heads[1]) {
 		r.stopNodes(n)
 		r.runEpilog("wait", strconv.FormatUint(r.waitForCommit(r.replicas[0]), 10))
 		r.startNodes(n)
