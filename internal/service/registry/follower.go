@@ -37,7 +37,7 @@ type Follower struct {
 	// HasLeft is set by the last report of a process that was told to stop.
 	HasLeft bool
 	// IsLoaded marks an entry that was read from a file. Its Report has only renderers, and its times are only
-	// upper bounds. HasTwin then says that the file had another process of the same name.
+	// upper bounds. HasTwin then says that the file had another process of the same name, other than its successor.
 	IsLoaded, HasTwin bool
 	// Report is never nil.
 	Report *apitypes.Status
@@ -75,9 +75,20 @@ func (f *Follower) succeeds(earlier *Follower) bool {
 		// The file does not say which started first, and a node may still list a dead predecessor of earlier.
 		return f.HeardAt.After(earlier.StartedAt)
 	}
-	wasSilentAtStart := earlier.HeardAt.Before(f.StartedAt.Add(successionMargin))
 	hasStayedSilent := f.HasLeft || f.HeardAt.Sub(earlier.HeardAt) > successionMargin
-	return earlier.StartedAt.Before(f.StartedAt) && wasSilentAtStart && hasStayedSilent
+	return earlier.wasSilentAtStartOf(f) && hasStayedSilent
+}
+
+func (f *Follower) wasSilentAtStartOf(later *Follower) bool {
+	return f.StartedAt.Before(later.StartedAt) && f.HeardAt.Before(later.StartedAt.Add(successionMargin))
+}
+
+// awaitsSuccession reports whether namesake will succeed f, unless f is heard again.
+func (f *Follower) awaitsSuccession(namesake *Follower) bool {
+	if f.Instance == namesake.Instance {
+		return false
+	}
+	return f.IsLoaded && !f.HasTwin || !namesake.IsLoaded && f.wasSilentAtStartOf(namesake)
 }
 
 // overrides reports whether f says more than other, which is an entry of the same process.

@@ -129,3 +129,43 @@ func TestOneSiteCannotFillTheTable(t *testing.T) {
 	now = now.Add(time.Minute)
 	testutil.RequireNoError(t, register("partner", maxSiteFollowerCount))
 }
+
+// The host restarts, once or twice, before the earlier process has been silent for successionMargin.
+func TestRestartedFollowerSucceedsItsEarlierProcessAfterItsHostRestarts(t *testing.T) {
+	for _, test := range []struct {
+		isEarlierHeardAgain bool
+		expected            []uint64
+	}{{false, []uint64{2}}, {true, []uint64{1, 2}}} {
+		start, table := time.Unix(1e9, 0), &Table{}
+		var file []Stored
+		sendReport := func(instance uint64, startedAt, heardAt time.Duration) {
+			isChanged, err := table.RecordFollowers([]Follower{{
+				Name: "server", Instance: instance, Timeout: time.Minute,
+				StartedAt: start.Add(startedAt), HeardAt: start.Add(heardAt), Report: &apitypes.Status{},
+			}}, start.Add(heardAt))
+			if testutil.RequireNoError(t, err); isChanged {
+				file = table.ListStored(start.Add(heardAt))
+			}
+		}
+		sendReport(1, 0, 10*time.Second)
+		sendReport(2, 10200*time.Millisecond, 10500*time.Millisecond)
+		if test.isEarlierHeardAgain {
+			sendReport(1, 0, 12*time.Second)
+		}
+		now := start.Add(15 * time.Second)
+		for range 2 {
+			table = &Table{}
+			_, err := table.RecordFollowers(LoadFollowers(file, now, now), now)
+			testutil.RequireNoError(t, err)
+			file = table.ListStored(now)
+		}
+		sendReport(2, 10200*time.Millisecond, 20*time.Second)
+		var actual []uint64
+		for _, stored := range file {
+			actual = append(actual, stored.Instance)
+		}
+		if !slices.Equal(actual, test.expected) {
+			t.Errorf("instances with %+v = %v", test, actual)
+		}
+	}
+}

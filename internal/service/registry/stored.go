@@ -16,6 +16,10 @@ type Stored struct {
 	Instance  uint64         `json:"instance"`
 	TimeoutMs int64          `json:"timeout_ms"`
 	Renderers []RenderedFile `json:"renderers,omitempty"`
+	// IsPredecessor marks a process that has been silent since a later one of its name started, but not yet for long
+	// enough to be dropped. The file has no times, so without the mark the two would load as servers that share a
+	// name. The dead one would then fail every wait until its timeout.
+	IsPredecessor bool `json:"is_predecessor,omitzero"`
 }
 
 // RenderedFile names a renderer that is registered at a follower.
@@ -28,7 +32,8 @@ type RenderedFile struct {
 func (s Stored) GetTimeout() time.Duration { return time.Duration(s.TimeoutMs) * time.Millisecond }
 
 func (s Stored) equal(other Stored) bool {
-	return s.Instance == other.Instance && slices.EqualFunc(s.Renderers, other.Renderers, func(a, b RenderedFile) bool {
+	isSameProcess := s.Instance == other.Instance && s.IsPredecessor == other.IsPredecessor
+	return isSameProcess && slices.EqualFunc(s.Renderers, other.Renderers, func(a, b RenderedFile) bool {
 		return a.Output == b.Output && bytes.Equal(a.Prefix, b.Prefix)
 	})
 }
@@ -39,12 +44,18 @@ func (t *Table) ListStored(now time.Time) []Stored {
 }
 
 func listStored(entries []Follower, now time.Time) (list []Stored) {
+	namesakes := map[serverKey][]*Follower{}
+	for i, entry := range entries {
+		key := serverKey{entry.Site, entry.Name}
+		namesakes[key] = append(namesakes[key], &entries[i])
+	}
 	for _, entry := range entries {
 		if !entry.IsRegistered(now) {
 			continue
 		}
 		stored := Stored{Site: entry.Site, Name: entry.Name, Instance: entry.Instance}
 		stored.TimeoutMs = entry.Timeout.Milliseconds()
+		stored.IsPredecessor = slices.ContainsFunc(namesakes[serverKey{entry.Site, entry.Name}], entry.awaitsSuccession)
 		for _, renderer := range entry.Report.Renderers {
 			if !renderer.Once {
 				stored.Renderers = append(stored.Renderers, RenderedFile{renderer.Output, renderer.Prefix})
@@ -69,7 +80,7 @@ func LoadFollowers(list []Stored, listedAt, heardAt time.Time) (entries []Follow
 		entries = append(entries, Follower{
 			Site: stored.Site, Name: stored.Name, Instance: stored.Instance, Timeout: stored.GetTimeout(),
 			StartedAt: listedAt, HeardAt: heardAt, IsLoaded: true, Report: report,
-			HasTwin: processCounts[serverKey{stored.Site, stored.Name}] > 1,
+			HasTwin: processCounts[serverKey{stored.Site, stored.Name}] > 1 && !stored.IsPredecessor,
 		})
 	}
 	return entries
