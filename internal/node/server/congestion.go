@@ -10,6 +10,7 @@ import (
 
 	"golang.org/x/time/rate"
 
+	"github.com/hulvane/epilog/internal/base/congestion"
 	"github.com/hulvane/epilog/internal/model/peer"
 )
 
@@ -31,8 +32,7 @@ func (c *Config) newSnapshotLimiter() *rate.Limiter {
 	return rate.NewLimiter(rate.Limit(uplink/2), snapshotPieceSize)
 }
 
-// prepareFollowerConnection asks the kernel for BBR on the connection of the request with ctx. The default
-// algorithm takes each loss for congestion, and so carries under 0.4 MB/s at 5% loss and 20 ms: less than the log.
+// prepareFollowerConnection tunes the congestion control of the connection of the request with ctx.
 // It returns snapshotLimiter for a distant follower, and otherwise nil.
 func (b *backend) prepareFollowerConnection(ctx context.Context) *rate.Limiter {
 	exemptConnection(ctx)
@@ -40,17 +40,19 @@ func (b *backend) prepareFollowerConnection(ctx context.Context) *rate.Limiter {
 	if secured, isTLS := connection.(*tls.Conn); isTLS {
 		connection = secured.NetConn()
 	}
-	var roundTrip time.Duration
-	if socket, isSocket := connection.(syscall.Conn); isSocket {
-		if raw, err := socket.SyscallConn(); err == nil {
-			_ = raw.Control(func(descriptor uintptr) { // It fails only for a closed connection.
-				selectBBR(descriptor)
-				roundTrip = measureMinRoundTrip(descriptor)
-			})
-		}
+	socket, isSocket := connection.(syscall.Conn)
+	if !isSocket {
+		return nil
 	}
-	if roundTrip > maxLocalRoundTrip {
-		return b.snapshotLimiter
+	raw, err := socket.SyscallConn()
+	if err != nil {
+		return nil
 	}
-	return nil
+	roundTrip, hasBBR := congestion.SelectBBR(raw)
+	if roundTrip <= maxLocalRoundTrip {
+		return nil
+	} else if hasBBR {
+		go congestion.RestartOnBacklog(ctx, raw)
+	}
+	return b.snapshotLimiter
 }

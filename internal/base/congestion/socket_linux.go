@@ -1,0 +1,21 @@
+package congestion
+
+import (
+	"math"
+	"time"
+
+	"golang.org/x/sys/unix"
+)
+
+func selectAlgorithm(descriptor uintptr, name string) (isSelected bool) {
+	return unix.SetsockoptString(int(descriptor), unix.IPPROTO_TCP, unix.TCP_CONGESTION, name) == nil
+}
+
+func readState(descriptor uintptr) socketState {
+	info, err := unix.GetsockoptTCPInfo(int(descriptor), unix.IPPROTO_TCP, unix.TCP_INFO)
+	if err != nil || info.Min_rtt == math.MaxUint32 {
+		return socketState{}
+	}
+	minRoundTrip := time.Duration(info.Min_rtt) * time.Microsecond
+	return socketState{minRoundTrip: minRoundTrip, unsentSize: int(info.Notsent_bytes)}
+}
