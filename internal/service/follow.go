@@ -38,13 +38,15 @@ type FollowMethod struct {
 	MaxRequestSize int64
 	// IsStream is set if the response is large or has no end. Its request needs no memory once it is decoded.
 	IsStream bool
+	// IsEndless is set if it normally lasts until the connection ends.
+	IsEndless bool
 }
 
 // DescribeFollowMethod returns the zero FollowMethod if there is none of that name.
 func DescribeFollowMethod(name string) FollowMethod {
 	switch name {
 	case follower.MethodStream: // It names the follower's scope.
-		return FollowMethod{MaxRequestSize: 4 << 20, IsStream: true}
+		return FollowMethod{MaxRequestSize: 4 << 20, IsStream: true, IsEndless: true}
 	case follower.MethodChunks:
 		return FollowMethod{MaxRequestSize: 64 << 10, IsStream: true}
 	case follower.MethodPoll, follower.MethodFleet, follower.MethodRenderers:

@@ -40,6 +40,11 @@ func serveFollower(x *exchange) error {
 	if x.observeFollower != nil {
 		bulkOutput.limiter = x.observeFollower(ctx)
 	}
+	if method.IsEndless {
+		// Without chunked encoding a frame takes one write to the socket instead of three, each of which may wake the
+		// follower. The frames have their own lengths, and the connection is of no use after this response.
+		x.writer.Header().Set("Transfer-Encoding", "identity")
+	}
 	x.writer.Header().Set("X-Accel-Buffering", "no") // nginx would hold small frames back.
 	return x.service.ServeFollower(ctx, x.caller, x.wildcard, request, flushingWriter{exchange: x}, bulkOutput)
 }
