@@ -42,6 +42,9 @@ of its sites has not confirmed. That cost has not been measured at 10,000 server
   that is cut off. A later process now replaces an earlier one only if that has been silent since the later one started.
 - **Any process that was heard replaces an entry from the file.** The seeded model failed at its first seed: another node still
   listed the dead predecessor, which then replaced its own successor after a restart of the host. The replacement must have been heard after the load.
+- **Two processes of one name in the file are two servers.** A follower that restarts leaves both there for a second or two. If its upstream
+  restarted in that time, the dead one failed every wait for five minutes. `follower-wait` found that in one of two runs, once it had all its steps again.
+  The file now marks a process that has been silent since its namesake started.
 - **The asked node can compute expiry from its cached report.** With a short `--ephemeral`, a report of 3 s ago made a live follower
   expire. A copy now expires only when its source says so.
 - **An expired entry can hide an older one at another node.** Behind a load balancer, the node that heard last may be the one that restarted.

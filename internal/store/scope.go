@@ -69,12 +69,14 @@ type Importer struct {
 	// previous is the space and the key of the last item.
 	previous       []byte
 	fragmentCounts map[uint64]uint64
+	table          importTable
 }
 
 // AddItem adds an item of kv.User or kv.System. It does not retain the item's bytes.
 func (i *Importer) AddItem(space kv.Space, item *kv.Item) error {
 	isOversized := len(item.Key) > kv.MaxStoredKeySize || len(item.Value) > kv.MaxStoredValueSize
-	if space > kv.System || isOversized || item.Version == 0 {
+	isTable := space == kv.System && bytes.Equal(item.Key, compressionTableKey) // The Importer writes its own.
+	if space > kv.System || isTable || isOversized || item.Version == 0 {
 		return fmt.Errorf("item %.100q of space %d with version %d and %d bytes is invalid", item.Key, space,
 			item.Version, len(item.Value))
 	}
@@ -99,7 +101,7 @@ func (i *Importer) addOrdered(space kv.Space, item *kv.Item) error {
 		return fmt.Errorf("key %.100q of space %d is out of order", item.Key, space)
 	}
 	i.previous = current
-	return i.writer.addItem(space, item)
+	return i.writeItem(space, item)
 }
 
 // ImportState atomically replaces the state by the one of scope that fill adds, at position and stamp. The old
@@ -112,11 +114,12 @@ func (s *Store) ImportState(
 	defer func() { _ = s.disk.removeAll(writer.directory) }() // Otherwise the next call or start removes it.
 	err := cmp.Or(s.disk.removeAll(writer.directory), s.disk.makeDirectory(s.disk.root),
 		s.disk.makeDirectory(writer.directory))
+	importer := &Importer{writer: writer, fragmentCounts: map[uint64]uint64{}}
 	if err == nil {
-		err = fill(&Importer{writer: writer, fragmentCounts: map[uint64]uint64{}})
+		err = fill(importer)
 	}
 	if err == nil {
-		err = writer.flushChunk() // The next generation syncs the chunks.
+		err = importer.finishChunks() // The next generation syncs the chunks.
 	}
 	if err == nil {
 		s.rebuildMutex.Lock()

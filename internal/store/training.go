@@ -12,6 +12,10 @@ import (
 // rewrites its whole base, and a replica that was away cannot reuse its chunks.
 const minTableGainPercent = 15
 
+// scopedSampleDivisor shrinks the sample of a scoped follower, for which the memory of a full training would
+// exceed that of its data.
+const scopedSampleDivisor = 4
+
 // GetUserBaseSize returns the stored size of the user items in the newest checkpoint.
 func (v *View) GetUserBaseSize() (size int64) {
 	for i := range v.base.spaces[kv.User] {
@@ -45,8 +49,11 @@ func (v *View) TrainTable() (table *codec.Table) {
 
 // sampleUserItems returns, in random order, the keys and values of evenly spaced records of the base.
 func (v *View) sampleUserItems() (samples [][]byte, err error) {
-	const sampledSize = 2 * codec.SampleSize
-	ordinal, stride := 0, int(max(1, v.GetUserBaseSize()/sampledSize))
+	sampledSize := 2 * codec.SampleSize
+	if v.GetScope() != nil {
+		sampledSize /= scopedSampleDivisor
+	}
+	ordinal, stride := 0, max(1, int(v.GetUserBaseSize())/sampledSize)
 	for file := range v.base.scanChunks() {
 		if file.info.Space != kv.User {
 			break

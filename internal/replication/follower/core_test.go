@@ -330,7 +330,8 @@ func TestOldStatusInTheStreamMovesAFollowerOnlyToAnotherNode(t *testing.T) {
 			if actions.Connect == "" {
 				continue
 			} else if sessionCount++; sessionCount == 1 {
-				core.HandleStreamStatus(Status{Name: "streaming", Head: buildPosition(1), Staleness: new(5 * time.Second)})
+				stale := Status{Name: "streaming", Head: buildPosition(1), Staleness: new(5 * time.Second)}
+				core.HandleStreamStatus(stale)
 			}
 		}
 		if sessionCount != expectedSessionCount {

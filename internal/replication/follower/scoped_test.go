@@ -343,21 +343,37 @@ func TestScopedFollowerCompressesWithItsOwnTable(t *testing.T) {
 	t.Parallel()
 	chain, upstream, receiver := blocktest.NewChain(), newScopedNode(t), newScopedNode(t)
 	scope, random := system.NewScope("shop", []string{"a/"}), rand.New(rand.NewPCG(1, 0))
-	for range 3 {
-		var ops []kv.Op
-		for range 2000 {
-			value := strings.Repeat(fmt.Sprintf(`{"origin": "pool-%d.example.net"}`, random.IntN(9)), 30)
-			ops = append(ops, blocktest.Put(fmt.Sprint("a/", random.Uint32()), value))
+	// The first table knows only the items of a/1/, which fill the sample of the snapshot. The values of each part
+	// consist of its own random words, so they compress only with a table that has those.
+	var plainSizes [2]int64
+	for part := range plainSizes {
+		var words []string
+		for range 200 {
+			words = append(words, fmt.Sprintf("%016x", random.Uint64()))
 		}
-		testutil.RequireNoError(t, upstream.Store.Apply(chain.SealOps(ops...)))
+		for range 4 {
+			var ops []kv.Op
+			for range 2000 {
+				var value strings.Builder
+				for value.Len() < 800 {
+					value.WriteString(words[random.IntN(len(words))])
+				}
+				ops = append(ops, blocktest.Put(fmt.Sprintf("a/%d/%d", part+1, random.Uint32()), value.String()))
+				plainSizes[part] += int64(value.Len())
+			}
+			testutil.RequireNoError(t, upstream.Store.Apply(chain.SealOps(ops...)))
+		}
 	}
 	disconnect := receiver.connect(upstream, scope)
 	receiver.waitForHead(chain.Head, scope)
-	plainSize := receiver.Store.Acquire().GetUserBaseSize()
+	importedSize := receiver.Store.Acquire().GetUserBaseSize()
+	if limit := plainSizes[0]/2 + plainSizes[1]; importedSize > limit || receiver.Store.Acquire().GetTable() == nil {
+		t.Errorf("the snapshot takes %d bytes, expected a table and at most %d", importedSize, limit)
+	}
 	testutil.RequireNoError(t, receiver.TrainTable(t.Context()))
 	testutil.RequireNoError(t, upstream.Store.Apply(chain.SealOps(blocktest.Put("a/last", "1"))))
 	receiver.waitUntil("its base has shrunk", func() bool {
-		return receiver.Store.Acquire().GetUserBaseSize() < plainSize/2
+		return receiver.Store.Acquire().GetUserBaseSize() < (plainSizes[0]+plainSizes[1])/4
 	})
 	disconnect()
 	receiver.close()

@@ -13,9 +13,7 @@ import (
 // The cluster's compression table quotes keys and values of every prefix, so a scoped follower never gets it. It
 // trains one on its own items instead, as a leader would, and logs it by adding it to the next block that it
 // receives. It may do so because nothing signs that body, and no other node needs the same checkpoints.
-
-// minTrainedSize is the stored size below which a table would save too little.
-const minTrainedSize = 4 << 20
+// A large snapshot already has a table, which the store has trained on its first items only.
 
 // trainedTable is a table for the items of scope.
 type trainedTable struct {
@@ -40,7 +38,7 @@ func (f *StoreReceiver) TrainTable(context.Context) error {
 	size := view.GetUserBaseSize()
 	f.trainer.baseSize = min(f.trainer.baseSize, size) // The last table may have shrunk it.
 	isDue := snapshotCount != f.trainer.snapshotCount || size >= 2*f.trainer.baseSize
-	if isDue && size >= minTrainedSize {
+	if isDue && size >= store.MinTrainedSize {
 		f.trainer = tableTrainer{snapshotCount: snapshotCount, baseSize: size}
 		if table := view.TrainTable(); table != nil {
 			f.trained.Store(&trainedTable{table: table, scope: view.GetScope()})

@@ -13,11 +13,12 @@ import (
 	"os"
 	"path/filepath"
 	"slices"
-	"strconv"
 	"strings"
 	"sync"
 	"syscall"
 	"time"
+
+	"golang.org/x/sys/unix"
 
 	"github.com/hulvane/epilog/client"
 	"github.com/hulvane/epilog/internal/cli/devcluster"
@@ -48,14 +49,12 @@ func check(err error) {
 	}
 }
 
-// readCPUTime sums the scheduler's nanoseconds over the threads of node.
-func readCPUTime(node *devcluster.Node) (total time.Duration) {
-	for _, path := range must(filepath.Glob(fmt.Sprintf("/proc/%d/task/*/schedstat", node.PID))) {
-		if content, err := os.ReadFile(path); err == nil {
-			total += time.Duration(must(strconv.ParseInt(strings.Fields(string(content))[0], 10, 64)))
-		}
-	}
-	return total
+// readCPUTime reads the CPU clock of the process of node, which includes the threads that have ended.
+func readCPUTime(node *devcluster.Node) time.Duration {
+	const schedulerClock = 2
+	var reading unix.Timespec
+	check(unix.ClockGettime(int32(^node.PID<<3|schedulerClock), &reading))
+	return time.Duration(reading.Nano())
 }
 
 func measureCores(nodes ...*devcluster.Node) (cores []float64) {
@@ -122,7 +121,8 @@ func saveProfile(node *devcluster.Node, token, kind, query string) {
 	}
 	request := must(http.NewRequest(http.MethodGet, "http://"+node.HTTP+"/debug/pprof/"+kind+query, nil))
 	request.Header.Set("Authorization", "Bearer "+token)
-	response := must(http.DefaultClient.Do(request))
+	response, err := http.DefaultClient.Do(request)
+	check(err)
 	defer response.Body.Close()
 	check(os.WriteFile(filepath.Join(*profilePath, node.Name+"."+kind), must(io.ReadAll(response.Body)), 0o600))
 }
