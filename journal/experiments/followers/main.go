@@ -121,7 +121,7 @@ func saveProfile(node *devcluster.Node, token, kind, query string) {
 	}
 	request := must(http.NewRequest(http.MethodGet, "http://"+node.HTTP+"/debug/pprof/"+kind+query, nil))
 	request.Header.Set("Authorization", "Bearer "+token)
-	response, err := http.DefaultClient.Do(request)
+	response, err := new(http.Client).Do(request)
 	check(err)
 	defer response.Body.Close()
 	check(os.WriteFile(filepath.Join(*profilePath, node.Name+"."+kind), must(io.ReadAll(response.Body)), 0o600))
