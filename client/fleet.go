@@ -73,6 +73,7 @@ func WithFileID(fileID string) Option { return func(c *call) { c.fileID = fileID
 func WithSites(selector SiteSelector) Option {
 	parameters := map[string]string{
 		"site": strings.Join(selector.Sites, ","), "region": strings.Join(selector.Regions, ","), "role": selector.Role,
+		"only": strings.Join(selector.Only, ","),
 	}
 	if selector.MinPercent != 0 {
 		parameters["min_percent"] = strconv.FormatFloat(selector.MinPercent, 'f', -1, 64)

@@ -35,6 +35,11 @@ func (c *Client) GetRuleSet(ctx context.Context, prefix string, options ...Optio
 // PublishRuleSet is Txn for a RuleSet with Confirmed or RollbackTo, or for CountSkipped.
 // It also returns what was committed.
 func (c *Client) PublishRuleSet(ctx context.Context, txn Txn, options ...Option) (PublishResult, error) {
+	return c.CommitTxn(ctx, txn, options...)
+}
+
+// CommitTxn is Txn with the whole response. Its Overridden names the sites that do not see the write.
+func (c *Client) CommitTxn(ctx context.Context, txn Txn, options ...Option) (PublishResult, error) {
 	if err := requireUTF8Prefixes(txn); err != nil {
 		return PublishResult{}, err
 	}

@@ -5,7 +5,6 @@ import (
 	"errors"
 	"fmt"
 	"math"
-	"time"
 
 	"github.com/hulvane/epilog/client"
 	"github.com/hulvane/epilog/internal/base/plural"
@@ -63,78 +62,6 @@ func (f *planFlags) buildPlan(
 	return plan, err
 }
 
-// waitFlags is embedded by each command that can follow its commit to the sites.
-type waitFlags struct {
-	Wait    bool          `help:"Wait until every site has the result and has rendered it, and name those that do not."`
-	Timeout time.Duration `default:"1m" help:"Time limit of --wait."`
-	selectorFlags
-	clientFlags
-}
-
-// connect refuses a selection that is invalid before anything is committed.
-func (f *waitFlags) connect(ctx context.Context, streams *console) (*client.Client, error) {
-	if f.hasSelection() && !f.Wait {
-		return nil, newExitError(exitUsage,
-			"--site, --region and --min-percent select what --wait checks; a change always goes to every site")
-	}
-	connection, err := f.clientFlags.connect(ctx, streams)
-	if err == nil && len(f.Site)+len(f.Region) > 0 {
-		_, err = connection.WaitFleet(ctx, 1, time.Millisecond, client.WithSites(f.buildSelector()),
-			client.WithNamesOnly())
-	}
-	return connection, err
-}
-
-// waitRecord is embedded by the result of each command with waitFlags.
-type waitRecord struct {
-	Wait *client.WaitResult `json:"wait,omitempty"`
-}
-
-func (r *waitRecord) setWait(result *client.WaitResult) { r.Wait = result }
-
-// commitRecord is a pointer to a struct that embeds waitRecord.
-type commitRecord interface{ setWait(*client.WaitResult) }
-
-// chooseRenderPrefix returns the prefix whose renderers --wait checks, for keys that share commonPrefix.
-// The keys of routes/ and rates/ share the prefix r, which their token may not read. "" needs no right.
-func (f *waitFlags) chooseRenderPrefix(ctx context.Context, connection *client.Client, commonPrefix string) string {
-	if f.Wait {
-		_, err := connection.WaitFleet(ctx, 1, time.Millisecond, client.WithRenderers(commonPrefix),
-			client.WithNamesOnly())
-		if client.CodeOf(err) == client.Forbidden {
-			return ""
-		}
-	}
-	return commonPrefix
-}
-
-// reportCommit prints summary, or record with --json, and with --wait waits for index, which changed prefix.
-func (f *waitFlags) reportCommit(
-	ctx context.Context, streams *console, connection *client.Client, index uint64, prefix, summary string,
-	record commitRecord,
-) error {
-	var printErr, waitErr error
-	if summary != "" {
-		summary = ": " + summary
-	}
-	if !f.JSON {
-		printErr = streams.printLine("index %d%s", index, summary)
-	}
-	if f.Wait {
-		wait := fleetWait{connection, index, f.Timeout, f.buildSelector(), &prefix}
-		result, err := wait.reportOutcome(ctx, streams, f.outputFlags)
-		record.setWait(result)
-		if err != nil {
-			// The commit has succeeded, so no failure of the wait may look retryable.
-			waitErr = newExitError(exitCheckFailed, "index %d is committed, but: %w", index, err)
-		}
-	}
-	if f.JSON {
-		printErr = printJSON(streams.stdout, record)
-	}
-	return errors.Join(printErr, waitErr)
-}
-
 // publishFlags is embedded by apply and rollback.
 type publishFlags struct {
 	DeleteAdded bool `help:"Do not ask before deleting permanent keys that were added since the last apply."`
@@ -160,6 +87,8 @@ type publication struct {
 	PreviousIndex uint64 `json:"previous_index"`
 	RestoredIndex uint64 `json:"restored_index,omitzero"`
 	txn.Summary
+	// Rollout is the last known status of the rollout that apply has started.
+	Rollout *client.Rollout `json:"rollout,omitempty"`
 	waitRecord
 }
 
@@ -167,21 +96,28 @@ type publication struct {
 func (f *publishFlags) reportPublication(
 	ctx context.Context, streams *console, connection *client.Client, prefix string, result client.PublishResult,
 ) error {
+	record, summary := describePublication(streams, result)
+	return f.reportCommit(ctx, streams, connection, result.Index, prefix, summary, record)
+}
+
+// describePublication prints the notices of result, and returns the rest for JSON and as text.
+func describePublication(streams *console, result client.PublishResult) (record *publication, summary string) {
 	for _, notice := range result.Notices {
 		streams.printNotice("%s", notice)
 	}
-	record := &publication{Index: result.Index, PreviousIndex: result.Index, RestoredIndex: result.RestoredIndex}
+	record = &publication{Index: result.Index, PreviousIndex: result.Index, RestoredIndex: result.RestoredIndex}
+	record.Overridden = result.Overridden
 	if result.Committed {
 		record.PreviousIndex--
 	}
-	summary := "done by an earlier attempt"
+	summary = "done by an earlier attempt"
 	if result.Summary != nil {
 		record.Summary, summary = *result.Summary, result.Summary.String()
 	}
 	if result.RestoredIndex != 0 {
 		summary += fmt.Sprintf("; restored index %d", result.RestoredIndex)
 	}
-	return f.reportCommit(ctx, streams, connection, result.Index, prefix, summary, record)
+	return record, summary
 }
 
 // versionTag is refused before the input is read.
@@ -193,6 +129,7 @@ type applyCommand struct {
 	planFlags
 	Tag              versionTag `placeholder:"NAME" help:"Name this version, for 'epilog rollback --to NAME'."`
 	IfUnchangedSince uint64     `placeholder:"INDEX" help:"Fail if the rule set has changed since this index, such as the one that diff printed."`
+	rolloutFlags
 	publishFlags
 }
 
@@ -201,15 +138,19 @@ func (*applyCommand) Help() string {
 
 The input is JSON Lines of {"key", "value"} with full keys, or JSON, YAML, CSV or a plain list with keys relative to the prefix.
 
+With --stages, the version goes to some sites first, and is withdrawn if they fail; the exit code is then 9. With --only, you continue with 'epilog rollout'.
+
 Examples:
 
 	epilog apply --prefix routes/ routes.yaml -m 'move api to pool b' --tag v42 --wait
-	epilog apply --prefix block/ blocklists/`
+	epilog apply --prefix block/ blocklists/
+	epilog apply --prefix routes/ routes.yaml --stages ring=canary:5m,region=europe:10m --check ./health.sh
+	epilog apply --prefix routes/ routes.yaml --only ring=canary --revert-after 10m`
 }
 
 func (c *applyCommand) Run(ctx context.Context, streams *console, connection *client.Client) error {
 	options := c.buildOptions()
-	options.Tag, options.UnchangedSince = string(c.Tag), c.IfUnchangedSince
+	options.Tag, options.UnchangedSince, options.Rollout = string(c.Tag), c.IfUnchangedSince, c.buildRolloutStart()
 	plan, err := c.buildPlan(ctx, streams, connection, options, c.confirm)
 	if err != nil {
 		return err
@@ -221,8 +162,16 @@ func (c *applyCommand) Run(ctx context.Context, streams *console, connection *cl
 	progress := terminal.StartSpinner(streams.stderr, "committing "+plural.FormatCount(len(plan.Changes), "change"))
 	result, err := plan.Commit(ctx, connection, c.annotateTxn(client.Txn{}), confirmed)
 	progress.Stop()
-	if err != nil {
+	switch {
+	case options.Rollout != nil && client.CodeOf(err) == client.OutcomeUnknown:
+		return fmt.Errorf("%w; if the rollout has started, the leader aborts it after %s", err,
+			options.Rollout.RevertAfter)
+	case err != nil:
 		return err
+	case options.Rollout != nil && result.Committed:
+		return c.continueRollout(ctx, streams, connection, result)
+	case options.Rollout != nil:
+		streams.printNotice("Prefix %q already equals the input, so there is no rollout.", plan.Prefix)
 	}
 	return c.reportPublication(ctx, streams, connection, plan.Prefix, result)
 }

@@ -34,6 +34,8 @@ type rootCommand struct {
 	Diff     diffCommand     `cmd:"" group:"Rule sets:" help:"Show what apply would change."`
 	History  historyCommand  `cmd:"" group:"Rule sets:" help:"Show who changed a prefix, when and why."`
 	Rollback rollbackCommand `cmd:"" group:"Rule sets:" help:"Return a prefix to its state at an earlier index."`
+	Rollout  rolloutCommand  `cmd:"" group:"Rule sets:" help:"Show, extend, finish or abort a version that only some sites have."`
+	Override overrideCommand `cmd:"" group:"Rule sets:" help:"Give keys their own values at some sites."`
 	Render   renderCommand   `cmd:"" group:"Rule sets:" help:"Keep a configuration file equal to a prefix."`
 	Guard    guardCommand    `cmd:"" group:"Rule sets:" help:"Make the leader refuse implausible changes to a prefix."`
 	Freeze   freezeCommand   `cmd:"" group:"Rule sets:" help:"Make the leader refuse every change to a prefix."`

@@ -34,8 +34,14 @@ func (c *diffCommand) Run(ctx context.Context, streams *console, connection *cli
 	if err != nil {
 		return err
 	}
-	if err := printPlan(streams.stdout, describePlan(plan, c.Summary), c.outputFlags); err != nil {
+	record := describePlan(plan, c.Summary)
+	record.Rollouts = listRolloutsInProgress(ctx, connection, plan.Prefix)
+	if err := printPlan(streams.stdout, record, c.outputFlags); err != nil {
 		return err
+	}
+	for i := range record.Rollouts {
+		streams.printNotice("In progress: %s. This compares with the version before it, and apply is refused until "+
+			"`epilog rollout finish` or `epilog rollout abort`.", summarizeRollout(&record.Rollouts[i]))
 	}
 	for _, consequence := range []string{plan.Planner.DescribeRemovedAdditions(0), plan.Planner.DescribeLoss()} {
 		if consequence != "" {
@@ -64,6 +70,8 @@ type planRecord struct {
 	Index uint64 `json:"index"`
 	txn.Summary
 	Changes []changeRecord `json:"changes,omitzero"`
+	// Rollouts holds those in progress that overlap the prefix.
+	Rollouts []client.Rollout `json:"rollouts,omitempty"`
 }
 
 type changeRecord struct {

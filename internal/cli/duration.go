@@ -48,3 +48,14 @@ func (t *timeToLive) UnmarshalText(text []byte) error {
 	*t = timeToLive(parsed)
 	return nil
 }
+
+// positiveDuration is a longDuration whose zero value, which selects a default, cannot be given.
+type positiveDuration time.Duration
+
+func (d *positiveDuration) UnmarshalText(text []byte) error {
+	err := (*longDuration)(d).UnmarshalText(text)
+	if err == nil && *d == 0 {
+		return fmt.Errorf("%.64q is not a positive duration", text)
+	}
+	return err
+}

@@ -36,7 +36,7 @@ const exitCodeHelp = `Exit codes:
 	6  a guard, a freeze or a confirmation refused the change
 	7  the cluster is unreachable or unavailable; safe to retry
 	8  the outcome is unknown: the write may still commit
-	9  a check is negative: sites are behind, or states differ`
+	9  a check is negative: sites are behind, states differ, or a stage of a rollout failed`
 
 var exitCodesByErrorCode = map[client.Code]int{
 	client.InvalidRequest: exitUsage, client.TooLarge: exitUsage,

@@ -44,6 +44,9 @@ func (c *historyShowCommand) Run(ctx context.Context, streams *console, connecti
 	}
 	buildRow := func(entry client.HistoryEntry) []any {
 		author, changes := describeAuthor(&entry.Commit), summarizeChanges(&entry)
+		for _, event := range entry.Overlays {
+			changes = strings.TrimPrefix(changes+"; ", "; ") + describeOverlayEvent(event)
+		}
 		return []any{entry.Index, formatTime(entry.Time), author, entry.Tag, changes, entry.Message}
 	}
 	err = printTable(streams, c.outputFlags, history.Entries, "INDEX TIME AUTHOR TAG CHANGES MESSAGE", buildRow)
@@ -65,6 +68,12 @@ func (c *historyShowCommand) fetchHistory(ctx context.Context, connection *clien
 			"prefix %q has no applied version; `epilog history marks` lists those that do", c.Prefix)
 	}
 	return client.History{Entries: ruleSet.Versions[:min(limit, len(ruleSet.Versions))]}, err
+}
+
+// describeOverlayEvent omits the reason of an abort, which is long, and usually the message of the commit.
+func describeOverlayEvent(event client.OverlayEvent) string {
+	detail, _, _ := strings.Cut(event.Detail, " reason=")
+	return fmt.Sprintf("%s %.60s %.200s", event.Action, event.Prefix, detail)
 }
 
 // summarizeChanges names the key of a single change, and counts those of a larger commit.

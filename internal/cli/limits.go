@@ -10,6 +10,7 @@ import (
 	"github.com/dustin/go-humanize"
 
 	"github.com/hulvane/epilog/client"
+	"github.com/hulvane/epilog/internal/base/plural"
 )
 
 type limitsCommand struct {
@@ -97,10 +98,10 @@ func (c *limitsShowCommand) Run(ctx context.Context, streams *console, connectio
 	}
 	sites := "none"
 	if len(result.SitesBelowRate) > 0 {
-		sites = joinNames(result.SitesBelowRate) + "; widen the link, or replace the replica with a scoped follower"
+		sites = plural.JoinNames(result.SitesBelowRate) + "; widen the link, or replace the replica with a scoped follower"
 	}
 	if len(result.SilentSites) > 0 {
-		sites += "; no answer from " + joinNames(result.SilentSites)
+		sites += "; no answer from " + plural.JoinNames(result.SilentSites)
 	}
 	return errors.Join(streams.printLine("Guaranteed rate: %s", describeRate(result.GuaranteedRate)),
 		streams.printLine("Each replica needs: %s", describeLink(result.Limits)),

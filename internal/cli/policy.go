@@ -27,17 +27,18 @@ type policyFlags struct {
 
 type guardSetCommand struct {
 	policyFlags
-	Schema           string   `placeholder:"FILE" help:"JSON Schema that every value must match."`
-	MaxValueSize     int      `placeholder:"BYTES" help:"Largest allowed value."`
-	NoEmptyValues    bool     `help:"Refuse empty values."`
-	MaxDeletePercent *int     `placeholder:"PERCENT" help:"Largest share of the keys that one transaction may delete."`
-	MaxAddPercent    *int     `placeholder:"PERCENT" help:"Most keys that one transaction may add, relative to those present."`
-	MaxChangePercent *int     `placeholder:"PERCENT" help:"Largest share of the keys that one transaction may give another value."`
-	NetworkKeys      bool     `help:"Refuse a key that is not the prefix plus an IP address or network that CIDR lookups can match."`
-	HostKeys         bool     `help:"Refuse a key that is not the prefix plus a host name as lookups spell it. With --network-keys, either is allowed."`
-	ExactKeys        bool     `help:"Allow a key that ends in an address or network which no CIDR lookup matches, such as 10.1.2.3/24."`
-	MinPrefixLength  []int    `placeholder:"IPV4,IPV6" help:"Refuse a network with a shorter prefix length, such as 8,16."`
-	Protect          []string `placeholder:"CIDR" help:"Refuse a key that overlaps this address or network. Repeatable."`
+	Schema           string    `placeholder:"FILE" help:"JSON Schema that every value must match."`
+	MaxValueSize     int       `placeholder:"BYTES" help:"Largest allowed value."`
+	NoEmptyValues    bool      `help:"Refuse empty values."`
+	MaxDeletePercent *int      `placeholder:"PERCENT" help:"Largest share of the keys that one transaction may delete."`
+	MaxAddPercent    *int      `placeholder:"PERCENT" help:"Most keys that one transaction may add, relative to those present."`
+	MaxChangePercent *int      `placeholder:"PERCENT" help:"Largest share of the keys that one transaction may give another value."`
+	NetworkKeys      bool      `help:"Refuse a key that is not the prefix plus an IP address or network that CIDR lookups can match."`
+	HostKeys         bool      `help:"Refuse a key that is not the prefix plus a host name as lookups spell it. With --network-keys, either is allowed."`
+	ExactKeys        bool      `help:"Allow a key that ends in an address or network which no CIDR lookup matches, such as 10.1.2.3/24."`
+	MinPrefixLength  []int     `placeholder:"IPV4,IPV6" help:"Refuse a network with a shorter prefix length, such as 8,16."`
+	Protect          []string  `placeholder:"CIDR" help:"Refuse a key that overlaps this address or network. Repeatable."`
+	RequireStages    stageList `placeholder:"SELECTOR:DURATION,..." help:"Refuse a new version that has not gone through these stages, such as ring=canary:5m."`
 	messageFlags
 	confirmFlags
 }
@@ -49,7 +50,8 @@ Examples:
 
 	epilog guard set --prefix block/ --max-delete-percent 20 --network-keys \
 		--min-prefix-length 8,16 --protect 10.0.0.0/8
-	epilog guard set --prefix routes/ --schema route.schema.json --no-empty-values`
+	epilog guard set --prefix routes/ --schema route.schema.json --no-empty-values
+	epilog guard set --prefix routes/ --require-stages ring=canary:5m`
 }
 
 func (c *guardSetCommand) Run(ctx context.Context, streams *console, connection *client.Client) error {
@@ -57,6 +59,7 @@ func (c *guardSetCommand) Run(ctx context.Context, streams *console, connection 
 		Prefix: c.Prefix, MaxValueSize: c.MaxValueSize, NoEmptyValues: c.NoEmptyValues,
 		MaxDeletePercent: c.MaxDeletePercent, MaxAddPercent: c.MaxAddPercent, MaxChangePercent: c.MaxChangePercent,
 		NetworkKeys: c.NetworkKeys, HostKeys: c.HostKeys, ExactKeys: c.ExactKeys, Protect: c.Protect,
+		RequireStages: string(c.RequireStages),
 	}
 	if c.MinPrefixLength != nil && len(c.MinPrefixLength) != len(guard.MinPrefixLength) {
 		return newExitError(exitUsage, "--min-prefix-length needs one length for IPv4 and one for IPv6, such as 8,16")
@@ -143,6 +146,7 @@ func listGuardRules(guard *client.Guard) (rules []guardRule) {
 	addRule(guard.HostKeys, "host keys", "")
 	addRule(guard.ExactKeys, "exact keys", "")
 	addRule(lengths != [2]int{}, "networks", " no wider than /%d (IPv4) and /%d (IPv6)", lengths[0], lengths[1])
+	addRule(guard.RequireStages != "", "stages", " %s", guard.RequireStages)
 	for _, network := range guard.Protect {
 		addRule(true, "protect "+network, "")
 	}

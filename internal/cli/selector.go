@@ -4,9 +4,9 @@ import (
 	"errors"
 	"fmt"
 	"slices"
-	"strings"
 
 	"github.com/hulvane/epilog/client"
+	"github.com/hulvane/epilog/internal/base/plural"
 	"github.com/hulvane/epilog/internal/service/apitypes"
 )
 
@@ -36,9 +36,9 @@ func (p *percentage) Validate() error {
 	return nil
 }
 
-func (f *selectorFlags) hasSelection() bool {
-	return len(f.Site)+len(f.Region) > 0 || f.MinPercent != nil
-}
+func (f *selectorFlags) namesSites() bool { return len(f.Site)+len(f.Region) > 0 }
+
+func (f *selectorFlags) hasSelection() bool { return f.namesSites() || f.MinPercent != nil }
 
 func (f *selectorFlags) buildSelector() client.SiteSelector {
 	selector := client.SiteSelector{Sites: f.Site, Regions: f.Region}
@@ -93,15 +93,7 @@ func joinSiteNames(sites []client.SiteStatus) string {
 	for i := range sites {
 		names[i] = sites[i].Name
 	}
-	return joinNames(names)
-}
-
-func joinNames(names []string) string {
-	const maxNameCount = 20
-	if len(names) > maxNameCount {
-		return fmt.Sprintf("%s, and %d more", strings.Join(names[:maxNameCount], ", "), len(names)-maxNameCount)
-	}
-	return strings.Join(names, ", ")
+	return plural.JoinNames(names)
 }
 
 // describeCoverage returns "all 12 nodes", or "11 of 12 nodes".
@@ -115,10 +107,10 @@ func describeCoverage(passedCount, siteCount int) string {
 // describeExceptions returns the end of a successful check's line: the sites that it does not vouch for.
 func describeExceptions(unconfirmed, inMaintenance []string) (suffix string) {
 	if len(unconfirmed) > 0 {
-		suffix += "; not confirmed by " + joinNames(unconfirmed)
+		suffix += "; not confirmed by " + plural.JoinNames(unconfirmed)
 	}
 	if len(inMaintenance) > 0 {
-		suffix += "; in maintenance: " + joinNames(inMaintenance)
+		suffix += "; in maintenance: " + plural.JoinNames(inMaintenance)
 	}
 	return suffix
 }

@@ -50,7 +50,11 @@ func (c *statusCommand) Run(ctx context.Context, streams *console, connection *c
 	case err != nil:
 		return err
 	case c.Stale || len(c.Site) != 1 || len(fleet.Sites) != 1 || isFollowerSite(&fleet.Sites[0]) && !c.JSON:
-		return c.printFleet(streams, fleet)
+		var rollouts []client.Rollout
+		if fleet.Node.Ready && fleet.Node.CutOffMs == 0 {
+			rollouts = listRolloutsInProgress(ctx, connection, "")
+		}
+		return c.printFleet(streams, fleet, rollouts)
 	case c.JSON:
 		return printJSON(streams.stdout, fleet.Sites[0])
 	}
@@ -88,8 +92,11 @@ func isHealthy(site *client.SiteStatus) bool {
 	return site.IsHealthy() && areFollowersHealthy(site)
 }
 
-func (c *statusCommand) printFleet(streams *console, fleet client.FleetStatus) error {
+func (c *statusCommand) printFleet(streams *console, fleet client.FleetStatus, rollouts []client.Rollout) error {
 	summary := summarizeFleet(&fleet)
+	for i := range rollouts {
+		summary += "\nIn progress: " + summarizeRollout(&rollouts[i])
+	}
 	var tableErr, staleErr error
 	if c.Stale {
 		check, description := c.checkSites(fleet.Sites, isHealthy), "alarms at:"
@@ -116,7 +123,11 @@ func (c *statusCommand) printFleet(streams *console, fleet client.FleetStatus) e
 	default:
 		tableErr = printSiteSummaries(streams, fleet.Sites)
 	}
-	return errors.Join(tableErr, staleErr, c.printResult(streams, fleet, "%s", summary))
+	record := struct {
+		client.FleetStatus
+		Rollouts []client.Rollout `json:"rollouts,omitempty"`
+	}{fleet, rollouts}
+	return errors.Join(tableErr, staleErr, c.printResult(streams, record, "%s", summary))
 }
 
 // summarizeFleet returns the lines below the table.

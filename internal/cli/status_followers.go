@@ -90,10 +90,10 @@ func describeFollowerProblems(entry *client.SiteStatus) (problems []string) {
 		}
 	}
 	if len(alarmed) > 0 {
-		problems = append(problems, "alarms at "+joinNames(alarmed))
+		problems = append(problems, "alarms at "+plural.JoinNames(alarmed))
 	}
 	if len(expired) > 0 {
-		problems = append(problems, "expired: "+joinNames(expired))
+		problems = append(problems, "expired: "+plural.JoinNames(expired))
 	}
 	return problems
 }

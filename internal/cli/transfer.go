@@ -70,7 +70,8 @@ func (c *importCommand) Run(ctx context.Context, streams *console, connection *c
 		summary += fmt.Sprintf(", %d kept as they are because they are permanent", result.KeptPermanentCount)
 	}
 	prefix := c.chooseRenderPrefix(ctx, connection, cmp.Or(result.CommonPrefix, c.Prefix))
-	return c.reportCommit(ctx, streams, connection, result.Index, prefix, summary, &importRecord{Transfer: result})
+	record := &importRecord{result, waitRecord{Overridden: result.Overridden}}
+	return c.reportCommit(ctx, streams, connection, result.Index, prefix, summary, record)
 }
 
 type exportCommand struct {

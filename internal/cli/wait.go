@@ -29,7 +29,7 @@ Examples:
 }
 
 func (c *waitCommand) Run(ctx context.Context, streams *console, connection *client.Client) error {
-	wait := fleetWait{connection, c.Index, c.Timeout, c.buildSelector(), c.Prefix}
+	wait := fleetWait{connection, c.Index, c.Timeout, c.buildSelector(), c.Prefix, false}
 	result, err := wait.reportOutcome(ctx, streams, c.outputFlags)
 	if result != nil && c.JSON {
 		return errors.Join(err, printJSON(streams.stdout, result))
@@ -45,6 +45,8 @@ type fleetWait struct {
 	selector   client.SiteSelector
 	// renderPrefix, unless nil, extends the wait to the sites' renderers of that prefix.
 	renderPrefix *string
+	// isPartial says that the commit is for only some sites.
+	isPartial bool
 }
 
 // reportOutcome waits and prints the outcome, unless flags select JSON. If too few
@@ -58,8 +60,12 @@ func (w *fleetWait) reportOutcome(
 	case err != nil:
 		return nil, err
 	case flags.JSON:
+	case result.Complete && len(w.selector.Only) > 0:
+		err = streams.printLine("index %d is applied at %d of %s of %s%s", w.index, result.ReachedCount,
+			plural.FormatCount(result.SiteCount, "node")+followers, plural.JoinNames(w.selector.Only),
+			describeExceptions(result.BehindNames, result.Maintenance))
 	case result.Complete && len(w.selector.Sites)+len(w.selector.Regions) > 0:
-		err = streams.printLine("index %d goes to every site, and is applied at %d of %s%s", w.index,
+		err = streams.printLine("index %d%s is applied at %d of %s%s", w.index, w.describeScope(),
 			result.ReachedCount, plural.FormatCount(result.SiteCount, "checked node")+followers,
 			describeExceptions(result.BehindNames, result.Maintenance))
 	case result.Complete:
@@ -82,6 +88,14 @@ func (w *fleetWait) reportOutcome(
 	}
 	return &result, newExitError(exitCheckFailed, "%s, %d of %d nodes have not confirmed index %d: %s",
 		cause, len(result.Behind), result.SiteCount, w.index, joinSiteNames(result.Behind))
+}
+
+// describeScope says that the selection of the checked nodes has not limited the commit.
+func (w *fleetWait) describeScope() string {
+	if w.isPartial {
+		return ""
+	}
+	return " goes to every site, and"
 }
 
 func (w *fleetWait) fetchResult(

@@ -40,7 +40,7 @@ func (f *commitFlags) commitTxn(
 	if err := resolveTxnKeys(streams, rules, &txn); err != nil {
 		return err
 	}
-	index, err := connection.Txn(ctx, f.annotateTxn(txn))
+	result, err := connection.CommitTxn(ctx, f.annotateTxn(txn))
 	if err != nil {
 		return err
 	}
@@ -52,7 +52,11 @@ func (f *commitFlags) commitTxn(
 		prefix = kv.FindCommonPrefix(prefix, txn.Ops[i].Key)
 	}
 	prefix = f.chooseRenderPrefix(ctx, connection, prefix)
-	return f.reportCommit(ctx, streams, connection, index, prefix, "", &writeRecord{Index: index})
+	if txn.Only != nil {
+		return f.reportOverrideChange(ctx, streams, connection, prefix, txn.Only, result)
+	}
+	record := &writeRecord{result.Index, waitRecord{Overridden: result.Overridden}}
+	return f.reportCommit(ctx, streams, connection, result.Index, prefix, "", record)
 }
 
 func buildSingleOpTxn(op client.Op, modIndex *uint64) client.Txn {
@@ -63,10 +67,15 @@ func buildSingleOpTxn(op client.Op, modIndex *uint64) client.Txn {
 	return txn
 }
 
+// keyValueArguments is embedded by put and override put.
+type keyValueArguments struct {
+	Key   string  `arg:"" help:"Key to set."`
+	Value *string `arg:"" optional:"" help:"Its value (default: standard input). Put -- before a value that starts with a dash."`
+	File  string  `short:"f" placeholder:"FILE" help:"Read the value from this file."`
+}
+
 type putCommand struct {
-	Key        string     `arg:"" help:"Key to set."`
-	Value      *string    `arg:"" optional:"" help:"Its value (default: standard input). Put -- before a value that starts with a dash."`
-	File       string     `short:"f" placeholder:"FILE" help:"Read the value from this file."`
+	keyValueArguments
 	TTL        timeToLive `name:"ttl" placeholder:"DURATION" help:"Delete the key after this time."`
 	IfModIndex *uint64    `placeholder:"INDEX" help:"Fail unless the key was last set at this index; 0 means that it is absent."`
 	commitFlags
@@ -91,7 +100,7 @@ func (c *putCommand) Run(ctx context.Context, streams *console, connection *clie
 	return c.commitTxn(ctx, streams, connection, buildSingleOpTxn(op, c.IfModIndex))
 }
 
-func (c *putCommand) readValue(ctx context.Context, streams *console) (value []byte, err error) {
+func (c *keyValueArguments) readValue(ctx context.Context, streams *console) (value []byte, err error) {
 	switch {
 	case c.Value != nil && c.File != "":
 		return nil, newExitError(exitUsage, "pass either a value or --file, not both")
@@ -111,11 +120,32 @@ func (c *putCommand) readValue(ctx context.Context, streams *console) (value []b
 	return value, err
 }
 
-type delCommand struct {
-	Key        string  `arg:"" optional:"" help:"Key to delete."`
-	Prefix     *string `placeholder:"PREFIX" help:"Delete every key under this prefix instead, after confirmation."`
-	IfModIndex *uint64 `placeholder:"INDEX" help:"Fail unless the key was last set at this index."`
+// deletionArguments is embedded by del and override del.
+type deletionArguments struct {
+	Key    string  `arg:"" optional:"" help:"Key to delete."`
+	Prefix *string `placeholder:"PREFIX" help:"Delete every key under this prefix instead, after confirmation."`
 	confirmFlags
+}
+
+func (a *deletionArguments) Validate() error {
+	if (a.Key == "") == (a.Prefix == nil) {
+		return errors.New("expected either a key or --prefix")
+	}
+	return nil
+}
+
+// buildDeletion asks for confirmation before it returns the deletion of a prefix, whose keys subject describes.
+func (a *deletionArguments) buildDeletion(ctx context.Context, streams *console, subject string) (client.Op, error) {
+	if a.Prefix == nil {
+		return client.Op{Kind: client.OpDelete, Key: a.Key}, nil
+	}
+	err := a.confirm(ctx, streams, fmt.Sprintf("delete %s under prefix %q", subject, *a.Prefix))
+	return client.Op{Kind: client.OpDeletePrefix, Key: *a.Prefix}, err
+}
+
+type delCommand struct {
+	deletionArguments
+	IfModIndex *uint64 `placeholder:"INDEX" help:"Fail unless the key was last set at this index."`
 	commitFlags
 }
 
@@ -129,22 +159,16 @@ Examples:
 }
 
 func (c *delCommand) Validate() error {
-	if (c.Key == "") == (c.Prefix == nil) {
-		return errors.New("expected either a key or --prefix")
-	}
 	if c.Prefix != nil && c.IfModIndex != nil {
 		return errors.New("--if-mod-index cannot be combined with --prefix")
 	}
-	return nil
+	return c.deletionArguments.Validate()
 }
 
 func (c *delCommand) Run(ctx context.Context, streams *console, connection *client.Client) error {
-	op := client.Op{Kind: client.OpDelete, Key: c.Key}
-	if c.Prefix != nil {
-		if err := c.confirm(ctx, streams, fmt.Sprintf("delete every key under prefix %q", *c.Prefix)); err != nil {
-			return err
-		}
-		op = client.Op{Kind: client.OpDeletePrefix, Key: *c.Prefix}
+	op, err := c.buildDeletion(ctx, streams, "every key")
+	if err != nil {
+		return err
 	}
 	return c.commitTxn(ctx, streams, connection, buildSingleOpTxn(op, c.IfModIndex))
 }

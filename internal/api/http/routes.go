@@ -10,7 +10,7 @@ import (
 func buildRoutes() []route {
 	const read = "min_index timeout max_staleness consistency "
 	const readKeys = read + "site "
-	const selector = "site region role min_percent "
+	const selector = "site region only role min_percent "
 	var routes []route
 	add := func(endpoint string, access Access, parameters string, serve func(*exchange) error) {
 		method, pattern, _ := strings.Cut(endpoint, " ")
@@ -51,7 +51,7 @@ func buildRoutes() []route {
 	add("GET /healthz", AccessPublic, "", serveHealth)
 	add("GET /readyz", AccessPublic, "max_lag", serveReadiness)
 	add("GET /v1/status", AccessStatus, "", serveStatus)
-	add("GET /v1/fleet/status", AccessRoster, "site region role reuse", serveFleetStatus)
+	add("GET /v1/fleet/status", AccessRoster, "site region only role reuse", serveFleetStatus)
 	add("GET /v1/fleet/wait", AccessRoster, selector+"index timeout names_only render_prefix", serveFleetWait)
 	add("POST /v1/fleet/verify", AccessAdmin, selector+"timeout", serveFleetVerify)
 	add("PUT /v1/renderers", AccessReader, "", passBody(serveRendererReport))

@@ -40,12 +40,12 @@ func serveStatus(x *exchange) error {
 	return x.sendResult(x.service.GetStatus(), nil)
 }
 
-// getSelector returns the parameters site, region, role and min_percent.
+// getSelector returns the parameters site, region, only, role and min_percent.
 func (q *query) getSelector() apitypes.SiteSelector {
 	isComma := func(r rune) bool { return r == ',' }
 	selector := apitypes.SiteSelector{
 		Sites: strings.FieldsFunc(q.Get("site"), isComma), Regions: strings.FieldsFunc(q.Get("region"), isComma),
-		Role: q.Get("role"),
+		Only: strings.FieldsFunc(q.Get("only"), isComma), Role: q.Get("role"),
 	}
 	if !slices.Contains([]peer.Role{"", peer.Voter, peer.Replica, peer.Follower}, peer.Role(selector.Role)) {
 		q.rejectParameter("role", `"voter", "replica" or "follower"`)

@@ -14,6 +14,7 @@ import (
 	"golang.org/x/sys/unix"
 
 	"github.com/hulvane/epilog/internal/base/testutil"
+	"github.com/hulvane/epilog/internal/cli/shell"
 )
 
 // newTestFile changes to a new directory, and returns a File in it.
@@ -201,7 +202,7 @@ func TestInstallRefusesWhatARenameWouldBreak(t *testing.T) {
 
 func TestCommandErrorQuotesBoundedOutput(t *testing.T) {
 	err := runCommand(t.Context(), "echo reason >&2; head -c 1000000 /dev/zero; exit 1", "", time.Minute)
-	if err == nil || !strings.Contains(err.Error(), ": reason") || len(err.Error()) > 2*maxCommandOutputSize {
+	if err == nil || !strings.Contains(err.Error(), ": reason") || len(err.Error()) > 2*shell.MaxOutputSize {
 		t.Errorf("error = %.200v, expected the start of the output", err)
 	}
 }

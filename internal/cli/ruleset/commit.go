@@ -81,7 +81,7 @@ func (p *Plan) buildTxn(txn client.Txn, omitsKeys bool) client.Txn {
 }
 
 func (o *Options) buildPublication() *client.Publication {
-	publication := &client.Publication{Prefix: o.Prefix, Prune: o.Prune, Tag: o.Tag}
+	publication := &client.Publication{Prefix: o.Prefix, Prune: o.Prune, Tag: o.Tag, Rollout: o.Rollout}
 	if !utf8.ValidString(o.Prefix) {
 		publication.Prefix, publication.PrefixBase64 = "", []byte(o.Prefix)
 	}
@@ -118,4 +118,15 @@ func commitWhenAdmitted[Result any](
 			return result, err
 		}
 	}
+}
+
+// CommitOverrides makes entries the only overrides that the selectors of txn have under prefix.
+func CommitOverrides(
+	ctx context.Context, connection *client.Client, prefix string, entries []Entry, txn client.Txn,
+) (client.PublishResult, error) {
+	txn.Ops = append(make([]client.Op, 0, 1+len(entries)), client.Op{Kind: client.OpDeletePrefix, Key: prefix})
+	for i := range entries {
+		txn.Ops = append(txn.Ops, buildPut(&entries[i]))
+	}
+	return commitWhenAdmitted(ctx, connection.CommitTxn, txn)
 }

@@ -55,6 +55,8 @@ type Options struct {
 	Tag string
 	// UnchangedSince, unless 0, makes the commit fail if the rule set has changed since that index.
 	UnchangedSince uint64
+	// Rollout, unless nil, makes the commit show the result only to some sites.
+	Rollout *client.RolloutStart
 }
 
 // Plan is the changes, in key order, that make the rule set under Prefix at BaseIndex equal to a desired one.

@@ -31,6 +31,8 @@ type Transfer struct {
 	KeptPermanentCount int `json:"kept_permanent,omitzero"`
 	// CommonPrefix starts every key of an atomic import.
 	CommonPrefix string `json:"-"`
+	// Overridden is set if some sites do not see an imported key.
+	Overridden *client.Overridden `json:"-"`
 }
 
 // Import writes the unexpired entries of source in one transaction, which is
@@ -62,7 +64,7 @@ func commitImport(ctx context.Context, connection *client.Client, txn client.Txn
 	result, err := commitWhenAdmitted(ctx, connection.PublishRuleSet, txn)
 	return Transfer{
 		Index: result.Index, KeyCount: len(txn.Ops) - result.SkippedExpired - result.SkippedPermanent,
-		KeptPermanentCount: result.SkippedPermanent,
+		KeptPermanentCount: result.SkippedPermanent, Overridden: result.Overridden,
 	}, err
 }
 

@@ -14,9 +14,11 @@ var ErrNothingSelected = errcode.New(errcode.InvalidRequest,
 // SiteSelector says which nodes must pass a check. The zero value requires every
 // voter, and every site that is not in maintenance.
 type SiteSelector struct {
-	// Sites and Regions, unless both are empty, select the nodes that either lists. A name in Sites is that of a
-	// node, or the label "site".
+	// Sites, Regions and Only, unless all are empty, select the nodes that any of them lists. A name in Sites is that
+	// of a node, or the label "site".
 	Sites, Regions []string
+	// Only holds the selectors of a rollout or an override, such as "ring=canary". They match no voter.
+	Only []string
 	// Role, if set, narrows the selection to "voter", "replica" or "follower", a site of only followers.
 	Role string
 	// MinPercent is the share of the selected nodes that must pass. 0 means 100.
@@ -26,9 +28,10 @@ type SiteSelector struct {
 // IsValidPercent reports whether percent is a meaningful MinPercent.
 func IsValidPercent(percent float64) bool { return percent > 0 && percent <= 100 }
 
-// Matches reports whether s selects a node.
-func (s *SiteSelector) Matches(name, region, role string) bool {
-	isListed := len(s.Sites)+len(s.Regions) == 0 || slices.Contains(s.Sites, name) || slices.Contains(s.Regions, region)
+// Matches reports whether s selects a node. matchesOnly says whether the labels of its site match one of Only.
+func (s *SiteSelector) Matches(name, region, role string, matchesOnly bool) bool {
+	isListed := len(s.Sites)+len(s.Regions)+len(s.Only) == 0 || matchesOnly ||
+		slices.Contains(s.Sites, name) || slices.Contains(s.Regions, region)
 	return isListed && (s.Role == "" || s.Role == role)
 }
 

@@ -3,6 +3,7 @@ package fleet
 import (
 	"cmp"
 	"slices"
+	"strings"
 
 	"github.com/cespare/xxhash/v2"
 
@@ -22,6 +23,8 @@ type roster struct {
 	sitesByName map[string]*site
 	// voters is the start of sites.
 	voters []*site
+	// labelsBySite has the labels that selectors match, by the name of the site.
+	labelsBySite map[string]map[string]string
 	// maintenanceNotes has the name of each site in maintenance.
 	maintenanceNotes map[string]system.Note
 	// isJoinable has the name of each site that has ever had a join token, or has only followers.
@@ -48,14 +51,21 @@ type selection struct {
 	wholeSites map[string]bool
 }
 
-// selectSites fails if selector names a site or a region that r lacks.
+// selectSites fails if selector names a site or a region that r lacks, or if its Only matches no site.
 func (r *roster) selectSites(selector apitypes.SiteSelector) (selected selection, err error) {
 	isSiteKnown, isRegionKnown := map[string]bool{}, map[string]bool{}
 	selected.wholeSites = map[string]bool{}
+	only, err := system.ParseSelectors(selector.Only)
+	if err != nil {
+		return selection{}, err
+	}
 	for _, s := range r.sites {
-		if selector.Matches(s.siteName, s.region, string(s.role)) {
+		matchesOnly := s.role != peer.Voter && slices.ContainsFunc(only, func(selector system.Selector) bool {
+			return selector.Matches(r.labelsBySite[s.siteName])
+		})
+		if selector.Matches(s.siteName, s.region, string(s.role), matchesOnly) {
 			selected.wholeSites[s.siteName], isSiteKnown[s.siteName] = true, true
-		} else if !selector.Matches(s.name, s.region, string(s.role)) {
+		} else if !selector.Matches(s.name, s.region, string(s.role), false) {
 			continue
 		}
 		selected.matched, isSiteKnown[s.name], isRegionKnown[s.region] = append(selected.matched, s), true, true
@@ -74,6 +84,10 @@ func (r *roster) selectSites(selector apitypes.SiteSelector) (selected selection
 		if !isRegionKnown[region] {
 			return selection{}, errcode.New(errcode.NotFound, "no site on the roster is in region %.160q", region)
 		}
+	}
+	if len(only) > 0 && len(selected.matched) == 0 {
+		return selection{}, errcode.New(errcode.InvalidRequest, "selector %.200s matches no site",
+			strings.Join(selector.Only, ","))
 	}
 	return selected, nil
 }
@@ -149,6 +163,8 @@ func decodeRoster(state kv.Reader, previous *roster) (*roster, error) {
 	}
 	restores, restoreErr := system.Restores.List(state)
 	decoded.hasLostWrites = len(restores) > 0
+	var labelErr error
+	decoded.labelsBySite, labelErr = system.ListSiteLabels(state)
 	addSites := func(records []system.Site, role peer.Role) {
 		for _, record := range records {
 			if record.Retired || decoded.sitesByName[record.Name] != nil {
@@ -171,5 +187,5 @@ func decodeRoster(state kv.Reader, previous *roster) (*roster, error) {
 	addSites(voterSet.Voters, peer.Voter)
 	decoded.voters = slices.Clone(decoded.sites)
 	addSites(records, peer.Replica)
-	return decoded, cmp.Or(voterErr, err, joinedErr, restoreErr)
+	return decoded, cmp.Or(voterErr, err, joinedErr, restoreErr, labelErr)
 }

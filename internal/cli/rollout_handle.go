@@ -1,0 +1,121 @@
+package cli
+
+import (
+	"cmp"
+	"context"
+	"fmt"
+	"slices"
+	"strings"
+	"time"
+
+	"github.com/hulvane/epilog/client"
+	"github.com/hulvane/epilog/internal/base/plural"
+)
+
+const (
+	// optionalReadTimeout bounds a read that only adds to a command's output.
+	optionalReadTimeout = 3 * time.Second
+	// withdrawalTimeout is how long an abort waits before it names the sites that may still serve the rollout.
+	withdrawalTimeout = 5 * time.Second
+)
+
+// rolloutHandle acts on one rollout, and never on a later one of the same prefix. It implements stages.Cluster.
+type rolloutHandle struct {
+	connection *client.Client
+	// change has the members that all requests share.
+	change     client.RolloutChange
+	minPercent float64
+}
+
+func (h *rolloutHandle) PromoteRollout(ctx context.Context, selectors ...string) (uint64, error) {
+	change := h.change
+	change.Only = selectors
+	result, err := h.connection.PromoteRollout(ctx, change)
+	return result.Index, err
+}
+
+func (h *rolloutHandle) FinishRollout(ctx context.Context) (client.RolloutResult, error) {
+	return h.connection.FinishRollout(ctx, h.change)
+}
+
+func (h *rolloutHandle) AbortRollout(ctx context.Context, reason string) (uint64, error) {
+	change := h.change
+	change.Message, change.Override = strings.ToValidUTF8(reason, "\uFFFD"), false // Nothing refuses an abort.
+	result, err := h.connection.AbortRollout(ctx, change)
+	return result.Index, err
+}
+
+func (h *rolloutHandle) FetchRollout(ctx context.Context) (client.Rollout, error) {
+	list, err := h.connection.ListRollouts(ctx, h.change.Prefix, client.WithLinearizable())
+	for _, rollout := range slices.Concat(list.Items, list.Ended) {
+		if rollout.ID == h.change.ID {
+			return rollout, nil
+		}
+	}
+	return client.Rollout{}, cmp.Or(err,
+		newExitError(exitNotFound, "prefix %q has no rollout %d", h.change.Prefix, h.change.ID))
+}
+
+// findStatus is FetchRollout after a commit, whose outcome no failure of a read may hide. It then returns nil.
+func (h *rolloutHandle) findStatus(ctx context.Context) *client.Rollout {
+	ctx, cancel := context.WithTimeout(ctx, optionalReadTimeout)
+	defer cancel()
+	if rollout, err := h.FetchRollout(ctx); err == nil {
+		return &rollout
+	}
+	return nil
+}
+
+func (h *rolloutHandle) WaitForSites(
+	ctx context.Context, selectors []string, index uint64, timeout time.Duration,
+) (exemptSites []string, err error) {
+	result, err := h.connection.WaitFleet(ctx, index, timeout, client.WithRenderers(h.change.Prefix),
+		client.WithSites(client.SiteSelector{Only: selectors, MinPercent: h.minPercent}))
+	if err != nil || result.Complete {
+		return result.Maintenance, err
+	}
+	return nil, fmt.Errorf("%d of %s did not confirm index %d within %s: %s", len(result.Behind),
+		plural.FormatCount(result.SiteCount, "node"), index, timeout, explainUnconfirmed(result.Behind))
+}
+
+// explainUnconfirmed names each of nodes with its state, the reason for it, and its alarms.
+func explainUnconfirmed(nodes []client.SiteStatus) string {
+	texts := make([]string, len(nodes))
+	for i, node := range nodes {
+		reasons := []string{node.Reason}
+		if node.HasAnswered() {
+			reasons = append(reasons, node.Report.Alarms...)
+		}
+		texts[i] = fmt.Sprintf("%s (%s: %s)", node.Name, node.State, strings.Join(reasons, "; "))
+	}
+	return plural.JoinNames(texts)
+}
+
+// describeWithdrawal waits briefly for the sites that had an aborted rollout, and names those that may still serve it.
+// No minimum percentage excuses any.
+func (h *rolloutHandle) describeWithdrawal(ctx context.Context, selectors []string, abortIndex uint64) string {
+	everySite := rolloutHandle{connection: h.connection, change: h.change}
+	exemptSites, err := everySite.WaitForSites(ctx, selectors, abortIndex, withdrawalTimeout)
+	switch {
+	case err != nil:
+		return "It may still be served, because " + err.Error()
+	case len(exemptSites) > 0:
+		return "Its sites have withdrawn it; not checked, because in maintenance: " + plural.JoinNames(exemptSites)
+	}
+	return "Its sites have withdrawn it."
+}
+
+func listSelectors(rollout *client.Rollout) (selectors []string) {
+	for _, stage := range rollout.Stages {
+		selectors = append(selectors, stage.Only...)
+	}
+	return selectors
+}
+
+// listRolloutsInProgress returns nothing if the node cannot tell, as one of an older release cannot.
+func listRolloutsInProgress(ctx context.Context, connection *client.Client, prefix string) []client.Rollout {
+	ctx, cancel := context.WithTimeout(ctx, optionalReadTimeout)
+	defer cancel()
+	list, _ := connection.ListRollouts(ctx, prefix)
+	return list.Items
+}

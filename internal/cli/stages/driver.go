@@ -1,0 +1,232 @@
+package stages
+
+import (
+	"context"
+	"fmt"
+	"slices"
+	"sync"
+	"time"
+
+	"golang.org/x/sync/errgroup"
+
+	"github.com/hulvane/epilog/client"
+	"github.com/hulvane/epilog/internal/base/plural"
+	"github.com/hulvane/epilog/internal/base/syncutil"
+	"github.com/hulvane/epilog/internal/model/system"
+)
+
+const (
+	// DefaultRevertAfter is how long after its last renewal the leader aborts a driven rollout. It outlasts several
+	// elections, and keeps the abort within 2 minutes of the Driver's death.
+	DefaultRevertAfter = 90 * time.Second
+	// maxRenewalInterval is also how soon the Driver notices an abort or a finish by someone else.
+	maxRenewalInterval = 5 * time.Second
+	// maxSiteDelay is how far a site may fall behind once it has the rollout. A site that is further behind could
+	// not hear of an abort in time either. It is several times the freshness promise, so no election causes it.
+	maxSiteDelay = 10 * time.Second
+	// guardRetryTimeout is how long a stage that a guard refuses is retried. The guard measures the previous stage
+	// in the cluster's elapsed time, which may fall behind the Driver's clock at an election.
+	guardRetryTimeout = 5 * time.Second
+	retryInterval     = time.Second
+)
+
+// Cluster is what a Driver needs of a client, for one rollout.
+type Cluster interface {
+	// PromoteRollout adds the sites of selectors, renews the deadline, and returns the new index that this takes.
+	PromoteRollout(ctx context.Context, selectors ...string) (index uint64, err error)
+	FinishRollout(ctx context.Context) (client.RolloutResult, error)
+	AbortRollout(ctx context.Context, reason string) (index uint64, err error)
+	// FetchRollout returns a status that reflects every earlier call.
+	FetchRollout(ctx context.Context) (client.Rollout, error)
+	// WaitForSites returns an error that names the sites of selectors which have not applied and rendered index
+	// within timeout. It returns those in maintenance, which do not count, as exemptSites.
+	WaitForSites(
+		ctx context.Context, selectors []string, index uint64, timeout time.Duration,
+	) (exemptSites []string, err error)
+}
+
+// Subject is what one run of the check should test.
+type Subject struct {
+	Selector string
+	// Sites holds the sites that the stage has added, and ReachedSites all that have the rollout.
+	Sites, ReachedSites []string
+}
+
+// Driver takes a rollout that has been started for the first of Stages to its finish, or aborts it.
+type Driver struct {
+	Cluster Cluster
+	Stages  []system.Stage
+	// RevertAfter is that of the rollout.
+	RevertAfter time.Duration
+	// Timeout is how long the sites of a stage may take to load the rollout.
+	Timeout time.Duration
+	// RunCheck returns an error if the sites are unhealthy. CheckInterval is the pause between two runs.
+	RunCheck      func(context.Context, Subject) error
+	CheckInterval time.Duration
+	// OverriddenSites holds the sites at which an override hides a key of the rollout.
+	OverriddenSites []string
+	// ReportProgress is given each step, as a sentence.
+	ReportProgress func(format string, arguments ...any)
+}
+
+// Run returns the result of the finish. After any failure, and once ctx ends, it aborts the rollout, and returns
+// an error that has the cause and says what became of the rollout.
+func (d *Driver) Run(ctx context.Context) (client.RolloutResult, error) {
+	err := d.runStages(ctx)
+	if err == nil {
+		var result client.RolloutResult
+		if result, err = retryCall(ctx, d.RevertAfter, d.Cluster.FinishRollout); err == nil {
+			return result, nil
+		}
+		err = fmt.Errorf("finish the rollout: %w", err)
+	}
+	if ctx.Err() != nil {
+		err = interruption{ctx.Err()}
+	}
+	return d.endFailedRollout(context.WithoutCancel(ctx), err)
+}
+
+// interruption is the failure of a Driver whose context has ended.
+type interruption struct{ error }
+
+func (interruption) Error() string   { return "the command was interrupted" }
+func (i interruption) Unwrap() error { return i.error }
+
+// runStages renews the deadline meanwhile, because one wait or one check may take longer than RevertAfter.
+func (d *Driver) runStages(ctx context.Context) error {
+	ctx, cancel := context.WithCancelCause(ctx)
+	var renewals sync.WaitGroup
+	defer renewals.Wait()
+	defer cancel(nil)
+	renewals.Go(func() {
+		for syncutil.Sleep(ctx, min(d.RevertAfter/4, maxRenewalInterval)) {
+			if _, err := d.promoteRollout(ctx); err != nil {
+				cancel(fmt.Errorf("renew the rollout: %w", err))
+			}
+		}
+	})
+	for i, stage := range d.Stages {
+		if err := d.runStage(ctx, i); ctx.Err() != nil {
+			return context.Cause(ctx)
+		} else if err != nil {
+			return fmt.Errorf("stage %d (%s) failed: %w", i+1, stage.Selector, err)
+		}
+	}
+	return nil
+}
+
+func (d *Driver) promoteRollout(ctx context.Context, selectors ...string) (uint64, error) {
+	return retryCall(ctx, d.RevertAfter, func(ctx context.Context) (uint64, error) {
+		return d.Cluster.PromoteRollout(ctx, selectors...)
+	})
+}
+
+func (d *Driver) runStage(ctx context.Context, stageIndex int) error {
+	stage, label := d.Stages[stageIndex], fmt.Sprintf("stage %d of %d", stageIndex+1, len(d.Stages))
+	exemptSites, err := d.confirmSites(ctx, stageIndex, d.Timeout)
+	if err != nil {
+		return err
+	}
+	rollout, err := retryCall(ctx, d.RevertAfter, d.Cluster.FetchRollout)
+	if err != nil {
+		return err
+	}
+	subject := buildSubject(&rollout, string(stage.Selector), exemptSites)
+	if len(removeSites(subject.Sites, d.OverriddenSites)) == 0 {
+		return fmt.Errorf("an override hides a part of the change at each of its sites (%s), so the stage would not "+
+			"test it", plural.JoinNames(subject.Sites))
+	}
+	d.ReportProgress("%s: %s has loaded it (%s); checking for %s", label, stage.Selector, plural.JoinNames(subject.Sites),
+		stage.Duration)
+
+	// The two run side by side, so that neither pauses while the other waits.
+	end := time.Now().Add(stage.Duration)
+	group, ctx := errgroup.WithContext(ctx)
+	group.Go(func() error {
+		return repeatUntil(ctx, end, d.CheckInterval, func() error { return d.RunCheck(ctx, subject) })
+	})
+	group.Go(func() error {
+		return repeatUntil(ctx, end, maxRenewalInterval, func() error {
+			_, err := d.confirmSites(ctx, stageIndex, min(d.Timeout, maxSiteDelay))
+			return err
+		})
+	})
+	if err = group.Wait(); err == nil {
+		d.ReportProgress("%s: passed", label)
+	}
+	return err
+}
+
+// confirmSites selects the sites of the stage, unless that has been done, and waits for the index of that commit.
+// No earlier report of a site can have that index, so a site that was cut off a moment ago does not pass.
+func (d *Driver) confirmSites(ctx context.Context, stageIndex int, timeout time.Duration) ([]string, error) {
+	var reached []string
+	for _, stage := range d.Stages[:stageIndex+1] {
+		reached = append(reached, string(stage.Selector))
+	}
+	index, err := d.promoteRollout(ctx, reached[stageIndex])
+	waitForSites := func(selectors []string) ([]string, error) {
+		return retryCall(ctx, d.RevertAfter, func(ctx context.Context) ([]string, error) {
+			return d.Cluster.WaitForSites(ctx, selectors, index, timeout)
+		})
+	}
+	// The stage's own sites count apart, or a minimum percentage could be met by those of earlier stages alone.
+	if err == nil && stageIndex > 0 {
+		_, err = waitForSites(reached[stageIndex:])
+	}
+	if err != nil {
+		return nil, err
+	}
+	return waitForSites(reached)
+}
+
+// buildSubject leaves out exemptSites, which are expected to be down. A stage that adds no site tests all.
+func buildSubject(rollout *client.Rollout, selector string, exemptSites []string) Subject {
+	subject := Subject{Selector: selector, ReachedSites: removeSites(rollout.Sites, exemptSites)}
+	for _, stage := range rollout.Stages {
+		if slices.Contains(stage.Only, selector) {
+			subject.Sites = removeSites(stage.Sites, exemptSites)
+		}
+	}
+	if len(subject.Sites) == 0 {
+		subject.Sites = subject.ReachedSites
+	}
+	return subject
+}
+
+func removeSites(sites, removed []string) []string {
+	return slices.DeleteFunc(slices.Clone(sites), func(site string) bool { return slices.Contains(removed, site) })
+}
+
+// repeatUntil calls step until it fails. Its last call starts at end or later, so the calls span the whole time.
+func repeatUntil(ctx context.Context, end time.Time, interval time.Duration, step func() error) error {
+	for {
+		isLast := !time.Now().Before(end)
+		if err := step(); err != nil || isLast {
+			return err
+		}
+		if !syncutil.Sleep(ctx, min(interval, time.Until(end))) {
+			return ctx.Err()
+		}
+	}
+}
+
+// retryCall repeats call for up to timeout while the cluster is unavailable. Every call of a Cluster is idempotent.
+func retryCall[Result any](
+	ctx context.Context, timeout time.Duration, call func(context.Context) (Result, error),
+) (Result, error) {
+	for start := time.Now(); ; {
+		result, err := call(ctx)
+		switch client.CodeOf(err) {
+		case client.Unreachable, client.NoQuorum, client.NotReady, client.Overloaded, client.OutcomeUnknown,
+			client.TooStale, client.IndexNotReached:
+		case client.GuardFailed:
+			timeout = min(timeout, guardRetryTimeout)
+		default:
+			return result, err
+		}
+		if time.Since(start) >= timeout || !syncutil.Sleep(ctx, retryInterval) {
+			return result, err
+		}
+	}
+}
