@@ -98,7 +98,8 @@ func (c *limitsShowCommand) Run(ctx context.Context, streams *console, connectio
 	}
 	sites := "none"
 	if len(result.SitesBelowRate) > 0 {
-		sites = plural.JoinNames(result.SitesBelowRate) + "; widen the link, or replace the replica with a scoped follower"
+		sites = plural.JoinNames(result.SitesBelowRate) +
+			"; widen the link, or replace the replica with a scoped follower"
 	}
 	if len(result.SilentSites) > 0 {
 		sites += "; no answer from " + plural.JoinNames(result.SilentSites)

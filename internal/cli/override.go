@@ -157,8 +157,8 @@ func (c *overrideListCommand) Run(ctx context.Context, streams *console, connect
 		selectors := plural.JoinNames(override.Only)
 		for _, item := range override.Items {
 			rows = append(rows, []any{
-				item.Key, fmt.Sprintf("%.60s", item.Value), selectors, plural.JoinNames(override.Sites), override.Author,
-				override.Message,
+				item.Key, fmt.Sprintf("%.60s", item.Value), selectors, plural.JoinNames(override.Sites),
+				override.Author, override.Message,
 			})
 		}
 		if override.HasMore {

@@ -74,8 +74,12 @@ func (h *rolloutHandle) WaitForSites(
 	if err != nil || result.Complete {
 		return result.Maintenance, err
 	}
-	return nil, fmt.Errorf("%d of %s did not confirm index %d within %s: %s", len(result.Behind),
-		plural.FormatCount(result.SiteCount, "node"), index, timeout, explainUnconfirmed(result.Behind))
+	limit := " within " + timeout.String()
+	if result.IsRejected() { // The failure of a renderer has ended the wait early.
+		limit = ""
+	}
+	return nil, fmt.Errorf("%d of %s did not confirm index %d%s: %s", len(result.Behind),
+		plural.FormatCount(result.SiteCount, "node"), index, limit, explainUnconfirmed(result.Behind))
 }
 
 // explainUnconfirmed names each of nodes with its state, the reason for it, and its alarms.

@@ -31,8 +31,8 @@ func (d *Driver) endFailedRollout(ctx context.Context, cause error) (result clie
 	case client.CodeOf(err) == client.ConditionFailed:
 		return result, fmt.Errorf("%w\nThe rollout cannot be aborted: %w", cause, err)
 	case err != nil:
-		return result, fmt.Errorf("%w\nThe abort failed too: %w\nUnless the rollout was finished, the leader aborts it "+
-			"%s after its last renewal; `epilog rollout status` shows its state", cause, err, d.RevertAfter)
+		return result, fmt.Errorf("%w\nThe abort failed too: %w\nUnless the rollout was finished, the leader "+
+			"aborts it %s after its last renewal; `epilog rollout status` shows its state", cause, err, d.RevertAfter)
 	}
 	return result, fmt.Errorf("%w\nThe rollout is aborted at index %d", cause, index)
 }

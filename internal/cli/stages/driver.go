@@ -136,8 +136,8 @@ func (d *Driver) runStage(ctx context.Context, stageIndex int) error {
 		return fmt.Errorf("an override hides a part of the change at each of its sites (%s), so the stage would not "+
 			"test it", plural.JoinNames(subject.Sites))
 	}
-	d.ReportProgress("%s: %s has loaded it (%s); checking for %s", label, stage.Selector, plural.JoinNames(subject.Sites),
-		stage.Duration)
+	d.ReportProgress("%s: %s has loaded it (%s); checking for %s", label, stage.Selector,
+		plural.JoinNames(subject.Sites), stage.Duration)
 
 	// The two run side by side, so that neither pauses while the other waits.
 	end := time.Now().Add(stage.Duration)
