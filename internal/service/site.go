@@ -61,7 +61,7 @@ func (s *Service) selectSite(r *Read, option SiteOption) (err error) {
 	}
 	catalog, err := r.view.LoadOverlays()
 	if err == nil && (!catalog.IsEmpty() || option.MustExist) {
-		r.stack, err = r.view.LoadStack(r.site)
+		r.stack, err = catalog.LoadStack(r.view, r.site) // The view has no meter yet.
 	}
 	if err != nil {
 		return cmp.Or(checkIntact(r.view), err)

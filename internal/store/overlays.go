@@ -2,6 +2,7 @@ package store
 
 import (
 	"iter"
+	"slices"
 
 	"github.com/hulvane/epilog/internal/model/kv"
 	"github.com/hulvane/epilog/internal/model/system"
@@ -37,6 +38,14 @@ func (v *View) withoutAdmission() *View {
 // ScanRecordsReverse is ScanRecords in descending key order.
 func (v *View) ScanRecordsReverse(space kv.Space, keys kv.Range) iter.Seq[*chunk.Record] {
 	return scanner{view: v, space: space, reverse: true}.scan(keys)
+}
+
+// MayHaveJustChanged implements overlay.View. A large transaction has a layer of its own, which makes it exact.
+func (v *View) MayHaveJustChanged(space kv.Space, keys kv.Range) bool {
+	index := v.position.Index
+	return !v.canRewind(index-1) || slices.ContainsFunc(v.layers, func(layer viewLayer) bool {
+		return layer.HasIndex(index) && layer.MayChange(space, keys)
+	})
 }
 
 // DecodeUserRecords turns the records of an overlay.State of v into items, as Scan does with its own.

@@ -251,3 +251,22 @@ func TestReadersKeepTheirSiteAcrossAFailover(t *testing.T) {
 		t.Errorf("wait has passed while the file is %s", content)
 	}
 }
+
+// A site may have no roster entry of its own name. Its labels are then those of its first replica.
+func TestScopedFollowerTakesTheLabelsOfItsSitesReplica(t *testing.T) {
+	t.Parallel()
+	cluster, canary, other := startRuleSet(t)
+	cluster.RequireSuccess("site", "label", canary.Name, "site=fra")
+	cluster.RequireSuccess("site", "label", other.Name, "site=fra")
+	token := createToken(cluster, "dns", "--join", "fra", "--read", "r/")
+	scoped := cluster.NewFollower("dns", token, cluster.Nodes[0].HTTP)
+	testcluster.StartNodes(t, scoped)
+	index := cluster.StartRollout("r/", "ring=canary", newRules).Index
+	requireVersion(t, cluster, index, "new", canary, other, scoped)
+	if status, body := fetchPage(t, scoped, "/v1/kv/r/origin?site=elsewhere"); !strings.Contains(body, "not_stored") {
+		t.Errorf("another site's state at a scoped follower = %d %s", status, body)
+	}
+	index = cluster.RequireCommit("site", "label", canary.Name, "site=ams")
+	requireVersion(t, cluster, index, "new", canary)
+	requireVersion(t, cluster, index, "old", other, scoped)
+}

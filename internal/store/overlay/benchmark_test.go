@@ -128,7 +128,7 @@ func BenchmarkReads(b *testing.B) {
 }
 
 // BenchmarkAbort times an abort of 1,000,000 staged keys, from its block until a point read has the old value, and
-// until a watcher has every change.
+// until a watcher has every change. It also times the first watcher's check that a completion changes nothing.
 func BenchmarkAbort(b *testing.B) {
 	n := startLoadedNode(b)
 	record, old := n.startRollout(1, 1), buildPut("block/", benchmarkKeyCount/2, "old")
@@ -148,6 +148,20 @@ func BenchmarkAbort(b *testing.B) {
 		read := n.openRead("fra", 0)
 		if stored, _, _, err := read.Get(old.Key); string(stored.Decode()) != string(old.Value) {
 			b.Fatalf("value after the abort = %q, %v", stored.Decode(), err)
+		}
+	})
+	defer b.Run("completion-watch", func(b *testing.B) {
+		record.State = system.OverlayFinished
+		n.commitOps(record.BuildPutOp())
+		record.State = system.OverlayApplied
+		ops := []kv.Op{record.BuildPutOp()}
+		for i := range benchmarkKeyCount {
+			ops = append(ops, buildPut("block/", i, "new"))
+		}
+		n.commitStaged(ops)
+		b.ResetTimer()
+		if counts := n.countChanges("fra", n.chain.Head.Index-1); len(counts) > 0 {
+			b.Fatalf("the watch has the operation counts %v, expected none", counts)
 		}
 	})
 	runAborts("watch", func(b *testing.B) {

@@ -6,6 +6,7 @@ import (
 	"maps"
 	"sync/atomic"
 
+	"github.com/hulvane/epilog/internal/model/block"
 	"github.com/hulvane/epilog/internal/model/kv"
 	"github.com/hulvane/epilog/internal/model/system"
 	"github.com/hulvane/epilog/internal/store/chunk"
@@ -20,6 +21,9 @@ type View interface {
 	GetRecord(space kv.Space, key []byte) (chunk.Record, bool)
 	ScanRecords(space kv.Space, keys kv.Range) iter.Seq[*chunk.Record]
 	ScanRecordsReverse(space kv.Space, keys kv.Range) iter.Seq[*chunk.Record]
+	Position() block.Position
+	// MayHaveJustChanged reports false only if the transaction at the view's index has no operation on keys.
+	MayHaveJustChanged(space kv.Space, keys kv.Range) bool
 	// CatchFault calls use, which may read memory-mapped bytes of the view.
 	CatchFault(use func()) error
 	// Err is set once a read has met damage, and so may have found nothing.
@@ -61,6 +65,8 @@ type Catalog struct {
 	live *Stack
 	// stacks is replaced, never modified, so that a read takes no lock.
 	stacks atomic.Pointer[map[Site]*Stack]
+	// usual is that of stacks which most reads need: the node's own, or else the first. It saves them the hashing.
+	usual atomic.Pointer[Stack]
 }
 
 // LoadCatalog returns the Catalog of view, which must be one of the views of c.
@@ -116,6 +122,9 @@ func (c *Catalog) ListKeysOverlaidSince(index uint64, keys kv.Range) (overlaid [
 
 // LoadStack returns what site sees. view must be one for which LoadCatalog returns c.
 func (c *Catalog) LoadStack(view View, site Site) (*Stack, error) {
+	if usual := c.usual.Load(); usual != nil && usual.site == site {
+		return usual, nil
+	}
 	known := c.stacks.Load()
 	if cached := (*known)[site]; cached != nil {
 		return cached, nil
@@ -123,6 +132,9 @@ func (c *Catalog) LoadStack(view View, site Site) (*Stack, error) {
 	stack, err := c.buildStack(view, site)
 	if err := cmp.Or(view.Err(), err); err != nil {
 		return nil, err
+	}
+	if stack.site = site; site.IsNode || len(*known) == 0 {
+		c.usual.Store(stack)
 	}
 	extended := map[Site]*Stack{site: stack}
 	if len(*known) < maxCachedStackCount {

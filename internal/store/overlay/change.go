@@ -3,9 +3,11 @@ package overlay
 import (
 	"bytes"
 	"iter"
+	"slices"
 
 	"github.com/hulvane/epilog/internal/model/kv"
 	"github.com/hulvane/epilog/internal/model/system"
+	"github.com/hulvane/epilog/internal/store/chunk"
 )
 
 var allEntryKeys = system.GetAllOverlayEntryKeys()
@@ -40,30 +42,83 @@ func ClassifyOp(op *kv.Op) (effect Effect, userKey []byte) {
 
 // ListEntryKeys returns ascending sequences of the user keys, within keys, of the entries that only one of before and
 // after sees. Those are the keys that a stage, an abort or a change of labels can change, although no operation
-// names them. With includesShared it also has the entries of the overlays that both see.
-func ListEntryKeys(before, after State, keys kv.Range, includesShared bool) (sequences []iter.Seq[[]byte]) {
+// names them. With includesChanged it also has the changed entries of the overlays that both see.
+func ListEntryKeys(before, after State, keys kv.Range, includesChanged bool) (sequences []iter.Seq[[]byte]) {
 	for _, pair := range [][2]State{{before, after}, {after, before}} {
 		priorities := map[system.OverlayID]int{}
 		for _, other := range pair[1].Stack.layers {
 			priorities[other.record.ID] = other.record.Priority
 		}
 		for _, own := range pair[0].Stack.layers {
-			priority, isShared := priorities[own.record.ID]
-			isSame := isShared && priority == own.record.Priority
-			if own.keys.Overlaps(keys) && (!isSame || includesShared) {
-				sequences = append(sequences, scanEntryKeys(pair[0].View, own.record.ID, own.keys.Intersect(keys)))
+			if !own.keys.Overlaps(keys) {
+				continue
+			}
+			entryKeys := own.record.ID.BuildEntryRange(own.keys.Intersect(keys))
+			if priority, isShared := priorities[own.record.ID]; !isShared || priority != own.record.Priority {
+				sequences = append(sequences, scanEntryKeys(pair[0].View, entryKeys, nil))
+			} else if includesChanged && pair[0] == after {
+				sequences = append(sequences, listChangedEntries(before.View, after.View, entryKeys)...)
 			}
 		}
 	}
 	return sequences
 }
 
-func scanEntryKeys(view View, id system.OverlayID, keys kv.Range) iter.Seq[[]byte] {
+// listChangedEntries returns ascending sequences of the user keys whose entries within entryKeys differ between two
+// consecutive indexes.
+func listChangedEntries(before, after View, entryKeys kv.Range) []iter.Seq[[]byte] {
+	if !after.MayHaveJustChanged(kv.System, entryKeys) {
+		return nil
+	}
+	index := after.Position().Index
+	wasPut := func(record *chunk.Record) bool { return record.ModIndex == index }
+	wasDeleted := func(record *chunk.Record) bool {
+		_, found := after.GetRecord(kv.System, record.Key)
+		return !found
+	}
+	return []iter.Seq[[]byte]{scanEntryKeys(after, entryKeys, wasPut), scanEntryKeys(before, entryKeys, wasDeleted)}
+}
+
+// scanEntryKeys yields the user keys of the entries that pass isSelected, which may be nil.
+func scanEntryKeys(view View, entryKeys kv.Range, isSelected func(*chunk.Record) bool) iter.Seq[[]byte] {
 	return func(yield func([]byte) bool) {
-		for entry := range view.ScanRecords(kv.System, id.BuildEntryRange(keys)) {
-			if !yield(entry.Key[system.OverlayEntryPrefixSize:]) {
+		for record := range view.ScanRecords(kv.System, entryKeys) {
+			if (isSelected == nil || isSelected(record)) && !yield(record.Key[system.OverlayEntryPrefixSize:]) {
 				return
 			}
+		}
+	}
+}
+
+// ScanDifferences yields, in ascending order, the keys within watched for which Differs holds. The base may
+// differ only within span. It merges a scan of each state, so it takes constant memory, and for each key a fraction
+// of the time of the lookups. It reads mapped memory, so the caller must guard it.
+func ScanDifferences(before, after State, watched, span kv.Range) iter.Seq[[]byte] {
+	for _, source := range slices.Concat(before.Stack.layers, after.Stack.layers) {
+		if source.keys.Overlaps(watched) {
+			span = span.Extend(source.keys.Intersect(watched))
+		}
+	}
+	return func(yield func([]byte) bool) {
+		pullPrevious, stop := iter.Pull2(before.scanSources(span, false))
+		defer stop()
+		previous, wasEntry, hasPrevious := pullPrevious()
+		for current, isEntry := range after.scanSources(span, false) {
+			isChanged := true
+			for hasPrevious && bytes.Compare(previous.Key, current.Key) <= 0 {
+				if bytes.Equal(previous.Key, current.Key) {
+					isChanged = differ(previous, current, wasEntry || isEntry)
+				} else if !yield(previous.Key) {
+					return
+				}
+				previous, wasEntry, hasPrevious = pullPrevious()
+			}
+			if isChanged && !yield(current.Key) {
+				return
+			}
+		}
+		for hasPrevious && yield(previous.Key) {
+			previous, _, hasPrevious = pullPrevious()
 		}
 	}
 }
@@ -73,12 +128,16 @@ func scanEntryKeys(view View, id system.OverlayID, keys kv.Range) iter.Seq[[]byt
 // Within the base, every put counts, as it does without overlays. Once an overlay is involved only the value and
 // its expiry do. So no watcher hears that a finished rollout has become the base, or of a write that an override hides.
 func (r *Resolution) Differs(previous *Resolution) bool {
-	switch {
-	case !r.Found || !previous.Found:
+	if !r.Found || !previous.Found {
 		return r.Found != previous.Found
-	case r.Source == nil && previous.Source == nil:
-		return r.Record.ModIndex != previous.Record.ModIndex
 	}
-	return r.Record.ExpiresAt != previous.Record.ExpiresAt || r.Record.Value.Size != previous.Record.Value.Size ||
-		!bytes.Equal(r.Record.Value.Decode(), previous.Record.Value.Decode())
+	return differ(&previous.Record, &r.Record, r.Source != nil || previous.Source != nil)
+}
+
+func differ(previous, current *chunk.Record, involvesEntry bool) bool {
+	if !involvesEntry {
+		return current.ModIndex != previous.ModIndex
+	}
+	return current.ExpiresAt != previous.ExpiresAt || current.Value.Size != previous.Value.Size ||
+		!bytes.Equal(current.Value.Decode(), previous.Value.Decode())
 }

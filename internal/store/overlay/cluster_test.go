@@ -19,23 +19,25 @@ import (
 // testNode is a store under a service. The test takes the leader's part, and seals the blocks itself.
 type testNode struct {
 	service.Node
-	t       testing.TB
-	store   *store.Store
-	service *service.Service
-	chain   *blocktest.Chain
+	t         testing.TB
+	directory string
+	store     *store.Store
+	service   *service.Service
+	chain     *blocktest.Chain
 }
 
 func (*testNode) CheckReady() error                { return nil }
 func (*testNode) Staleness() (time.Duration, bool) { return 0, true }
 
 func startNode(t testing.TB) *testNode {
+	directory := t.TempDir()
 	opened, err := store.Open(store.Options{
-		Directory: t.TempDir(), Retention: time.Hour, Voter: true, Logger: slog.New(slog.DiscardHandler),
+		Directory: directory, Retention: time.Hour, Voter: true, Logger: slog.New(slog.DiscardHandler),
 	})
 	if err != nil {
 		t.Fatal(err)
 	}
-	n := &testNode{t: t, store: opened, chain: blocktest.NewChain()}
+	n := &testNode{t: t, directory: directory, store: opened, chain: blocktest.NewChain()}
 	n.service = service.New(service.Config{Store: opened, Node: n})
 	var group sync.WaitGroup
 	ctx, cancel := context.WithCancel(context.Background())

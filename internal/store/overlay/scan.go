@@ -18,6 +18,13 @@ const minEntryBatchSize, maxEntryBatchSize = 2, 64
 // its bytes stay valid. As with View, the caller checks View.Err afterwards.
 func (s State) Scan(keys kv.Range, isReverse bool) iter.Seq[*chunk.Record] {
 	return func(yield func(*chunk.Record) bool) {
+		s.scanSources(keys, isReverse)(func(record *chunk.Record, _ bool) bool { return yield(record) })
+	}
+}
+
+// scanSources is Scan that also says whether each record is an entry's.
+func (s State) scanSources(keys kv.Range, isReverse bool) iter.Seq2[*chunk.Record, bool] {
+	return func(yield func(*chunk.Record, bool) bool) {
 		segments := slices.Collect(s.Stack.splitRange(keys))
 		if isReverse {
 			slices.Reverse(segments)
@@ -34,7 +41,7 @@ func (s State) Scan(keys kv.Range, isReverse bool) iter.Seq[*chunk.Record] {
 type segmentMerge struct {
 	view      View
 	isReverse bool
-	yield     func(*chunk.Record) bool
+	yield     func(record *chunk.Record, isEntry bool) bool
 	// cursors is in the order of the layers, and omits those that have no further entry.
 	cursors []*entryCursor
 	// winner is the first of the cursors that stand at the next key with an entry, or nil after the last.
@@ -121,21 +128,21 @@ func (m *segmentMerge) yieldThrough(base *chunk.Record) (canContinue bool) {
 	for m.winner != nil {
 		switch order := m.compareKeys(base.Key, m.winner.entries[0].record.Key); {
 		case order < 0:
-			return m.yield(base)
+			return m.yield(base, false)
 		case order == 0 && m.winner.isRollout && isTemporary(base):
-			return m.passWinner() && m.yield(base)
+			return m.passWinner() && m.yield(base, false)
 		case order == 0:
 			return m.yieldWinner()
 		case !m.yieldWinner():
 			return false
 		}
 	}
-	return m.yield(base)
+	return m.yield(base, false)
 }
 
 func (m *segmentMerge) yieldWinner() (canContinue bool) {
 	entry := &m.winner.entries[0]
-	return (!entry.isPut || m.yield(&entry.record)) && m.passWinner()
+	return (!entry.isPut || m.yield(&entry.record, true)) && m.passWinner()
 }
 
 // passWinner moves every cursor past the key of the winner. It reports false after damage: a cursor that meets

@@ -17,6 +17,8 @@ type Stack struct {
 	Entry     system.Site
 	RosterErr error
 
+	// site is the argument of Catalog.LoadStack.
+	site Site
 	// layers is in the order of system.SelectOverlays.
 	layers []*layer
 	// segments are disjoint and in key order. They cover exactly the keys that some layer can have an entry for.

@@ -105,17 +105,21 @@ func (e *Event) FindSpan(ctx context.Context) (span kv.Range, err error) {
 	if e.site != nil {
 		return e.keys, nil
 	}
-	isFirst := true
-	err = e.VisitOps(ctx, func(op *kv.Op, _ ValueParts) bool {
-		switch {
-		case isFirst:
-			span, isFirst = op.Range(), false
+	span, _, err = e.measureOps(ctx)
+	return span, err
+}
+
+func (e *Event) measureOps(ctx context.Context) (span kv.Range, opCount int, err error) {
+	err = e.visitLoggedOps(ctx, func(op *kv.Op, _ ValueParts) bool {
+		switch opCount++; {
+		case opCount == 1:
+			span = op.Range()
 		case op.Kind == kv.DeleteRange || !span.Contains(op.Key):
 			span = span.Extend(op.Range())
 		}
 		return true
 	})
-	return cloneRange(span.Intersect(e.keys)), err
+	return cloneRange(span.Intersect(e.keys)), opCount, err
 }
 
 // VisitChanges visits each changed key once, in the order of the operations. It omits

@@ -24,6 +24,8 @@ const MaxMatchCount = 128
 // block against all of them in time proportional to the block's size.
 type Hub struct {
 	log Log
+	// verdicts has its own mutex.
+	verdicts verdictCache
 	// isRunning changes only under mutex.
 	isRunning atomic.Bool
 	// mutex also guards the variable fields of each subscription.

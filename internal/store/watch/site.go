@@ -5,6 +5,7 @@ import (
 	"cmp"
 	"context"
 	"iter"
+	"runtime/debug"
 	"slices"
 
 	"github.com/hulvane/epilog/internal/model/block"
@@ -18,6 +19,9 @@ import (
 // keys, and a put changes nothing at a site that overrides its key. So where an overlay is involved, the event is
 // resolved: its changes come from a comparison of the site's states around it. Every other event is read from the
 // log alone, as without overlays. A Watcher keeps no state for this, so a resumed watch returns the same events.
+
+// maxSortedOpCount keeps the keys that a resolved event retains to about a megabyte.
+const maxSortedOpCount = 16_384
 
 // siteScope is the part of a resolved Event that names the keys to compare, besides those of its operations.
 type siteScope struct {
@@ -40,19 +44,11 @@ func (w *Watcher) listOverlaidKeys(log Log) ([]kv.Range, error) {
 	return catalog.ListKeysOverlaidSince(max(w.position.Index, w.options.FromIndex-1), w.options.Range), nil
 }
 
-// hasOpWithin reports whether one of the operations of e satisfies overlaps.
-func (e *Event) hasOpWithin(ctx context.Context, overlaps func(op *kv.Op) bool) (found bool, err error) {
-	err = e.visitLoggedOps(ctx, func(op *kv.Op, _ ValueParts) bool {
-		found = overlaps(op)
-		return !found
-	})
-	return found, err
-}
-
 // resolveForSite makes e a resolved event of transaction if the operations do not describe what site sees.
 // It reports whether e changes a watched key there. overlaid is the result of listOverlaidKeys.
 func (e *Event) resolveForSite(
 	ctx context.Context, site overlay.Site, transaction *block.Transaction, overlaid []kv.Range,
+	verdicts *verdictCache,
 ) (hasChange bool, err error) {
 	scope := &siteScope{site: site, mayChangeAnyEntry: transaction.Staged != nil}
 	mayChangeStacks := false
@@ -74,31 +70,45 @@ func (e *Event) resolveForSite(
 		return hasOps, nil
 	}
 
+	// The decision has its own copy of e, and outlasts ctx, because other watchers may wait for it.
+	resolved := *e
+	resolved.site = scope
+	id := verdictID{e.Index, site, rangeID{string(e.keys.Start), string(e.keys.End)}}
+	decided, err := verdicts.loadVerdict(id, func() (verdict, error) {
+		return resolved.decideVerdict(context.WithoutCancel(ctx))
+	})
+	if !decided.isResolved {
+		return hasOps, err
+	}
 	e.site = scope
-	var isResolved bool
+	return decided.hasChange, err
+}
+
+// decideVerdict leaves an event to the log if it has no operation under an overlay of the site, and the overlays
+// change no key. Keys outside every overlay then reach the watcher exactly as they would without any.
+func (e *Event) decideVerdict(ctx context.Context) (decided verdict, err error) {
 	stopAtFirst := func(*Change) bool {
-		hasChange = true
+		decided = verdict{isResolved: true, hasChange: true}
 		return false
 	}
 	err = e.HoldStates(ctx, func() (err error) {
 		states := e.heldStates
-		if !states.stacks[0].Overlaps(e.keys) && !states.stacks[1].Overlaps(e.keys) {
+		isOverlaid := func(keys kv.Range) bool {
+			return states.stacks[0].Overlaps(keys) || states.stacks[1].Overlaps(keys)
+		}
+		if !isOverlaid(e.keys) {
 			return nil
 		}
-		isResolved, err = e.hasOpWithin(ctx, func(op *kv.Op) bool {
-			return states.stacks[0].Overlaps(op.Range()) || states.stacks[1].Overlaps(op.Range())
+		err = e.visitLoggedOps(ctx, func(op *kv.Op, _ ValueParts) bool {
+			decided.isResolved = isOverlaid(op.Range())
+			return !decided.isResolved
 		})
-		if err != nil || isResolved {
-			return cmp.Or(err, e.visitSiteChanges(ctx, stopAtFirst))
+		if err == nil && decided.isResolved {
+			return e.visitSiteChanges(ctx, stopAtFirst)
 		}
-		states.visitSiteKeys(e.listEntryKeys(states), stopAtFirst)
-		isResolved = hasChange
-		return nil
+		return cmp.Or(err, states.visitSiteKeys(ctx, e.listEntryKeys(states), stopAtFirst))
 	})
-	if !isResolved {
-		e.site, hasChange = nil, hasOps
-	}
-	return hasChange, err
+	return decided, err
 }
 
 // GetSite returns the site whose overlays the changes of e depend on. It is zero if they are those of the base.
@@ -116,15 +126,28 @@ func (e *Event) listEntryKeys(states *comparison) []iter.Seq[[]byte] {
 		slices.Values(e.site.entryKeys))
 }
 
-// visitSiteChanges is VisitSortedChanges for a resolved event. It retains no key of an overlay's entries.
-func (e *Event) visitSiteChanges(ctx context.Context, visit func(*Change) bool) error {
-	keys, ranges, err := e.listSortedTargets(ctx)
-	if err != nil {
-		return err
+// listCandidateKeys returns ascending sequences that have every key which e changes.
+//
+// Sorting the operations takes a copy of their keys, which each watcher would hold while it waits for its client.
+// So beyond maxSortedOpCount, the changed keys are found by scans of the two states.
+func (e *Event) listCandidateKeys(ctx context.Context, states *comparison) ([]iter.Seq[[]byte], error) {
+	span, opCount, err := e.measureOps(ctx)
+	if err != nil || opCount > maxSortedOpCount {
+		before, after := states.getSiteStates()
+		return []iter.Seq[[]byte]{overlay.ScanDifferences(before, after, e.keys, span)}, err
 	}
+	keys, ranges, err := e.listSortedTargets(ctx)
+	return append(e.listEntryKeys(states), mergeKeys(keys, ranges, states.before)), err
+}
+
+// visitSiteChanges is VisitSortedChanges for a resolved event.
+func (e *Event) visitSiteChanges(ctx context.Context, visit func(*Change) bool) error {
 	return e.compareStates(ctx, func(states *comparison) error {
-		states.visitSiteKeys(append(e.listEntryKeys(states), mergeKeys(keys, ranges, states.before)), visit)
-		return nil
+		candidates, err := e.listCandidateKeys(ctx, states)
+		if err != nil {
+			return err
+		}
+		return states.visitSiteKeys(ctx, candidates, visit)
 	})
 }
 
@@ -149,12 +172,12 @@ func (c *comparison) getSiteStates() (before, after overlay.State) {
 }
 
 // visitSiteKeys visits the change of each key of sequences that has one, until visit returns false.
-func (c *comparison) visitSiteKeys(sequences []iter.Seq[[]byte], visit func(*Change) bool) {
+func (c *comparison) visitSiteKeys(ctx context.Context, sequences []iter.Seq[[]byte], visit func(*Change) bool) error {
 	before, after := c.getSiteStates()
 	for key := range mergeSequences(sequences) {
 		previous, current := before.Resolve(key), after.Resolve(key)
-		if cmp.Or(c.before.Err(), c.after.Err()) != nil {
-			return // A lookup that meets damage finds nothing. Guard reports it.
+		if err := cmp.Or(c.before.Err(), c.after.Err(), ctx.Err()); err != nil {
+			return err // A lookup that meets damage finds nothing, which must not pass for a deletion.
 		} else if !current.Differs(&previous) {
 			continue
 		}
@@ -171,9 +194,10 @@ func (c *comparison) visitSiteKeys(sequences []iter.Seq[[]byte], visit func(*Cha
 			record.CreateIndex, record.Version = 0, 0
 		}
 		if c.setChange(key, &previous.Record, record, previous.Found, current.Found); !visit(&c.change) {
-			return
+			break
 		}
 	}
+	return nil
 }
 
 // mergeSequences yields, once each and in ascending order, the keys of the ascending sequences.
@@ -185,7 +209,11 @@ func mergeSequences(sequences []iter.Seq[[]byte]) iter.Seq[[]byte] {
 	return func(yield func([]byte) bool) {
 		var cursors []*cursor
 		for _, sequence := range sequences {
-			pull, stop := iter.Pull(sequence)
+			pull, stop := iter.Pull(func(yield func([]byte) bool) {
+				// The setting is per goroutine. pull passes the panic on to the caller's Guard.
+				debug.SetPanicOnFault(true)
+				sequence(yield)
+			})
 			defer stop()
 			if key, found := pull(); found {
 				cursors = append(cursors, &cursor{key, pull})

@@ -52,7 +52,6 @@ type State interface {
 	overlay.View
 	// LoadStack returns the overlays that site sees.
 	LoadStack(site overlay.Site) (*overlay.Stack, error)
-	Position() block.Position
 	// Guard calls use, and fails if it faults on the state's bytes or the state is damaged.
 	Guard(use func() error) error
 	Release()

@@ -236,7 +236,8 @@ func (w *Watcher) listEvents(
 			replayed: replayed,
 		})
 		if len(overlaid) > 0 {
-			hasChange, err = events[len(events)-1].resolveForSite(ctx, w.options.Site, transaction, overlaid)
+			hasChange, err = events[len(events)-1].resolveForSite(ctx, w.options.Site, transaction, overlaid,
+				&w.subscription.hub.verdicts)
 		}
 		if err != nil {
 			return nil, err
