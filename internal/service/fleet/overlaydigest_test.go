@@ -22,7 +22,8 @@ func TestDigestCoversWhatASiteCanSeeOfAnOverlay(t *testing.T) {
 		testutil.RequireNoError(t, err)
 		var content strings.Builder
 		output := bufio.NewWriter(&content)
-		testutil.RequireNoError(t, hashOverlays(t.Context(), output, state, system.Grant{kv.PrefixRange([]byte(prefix))}))
+		userRanges := system.Grant{kv.PrefixRange([]byte(prefix))}
+		testutil.RequireNoError(t, hashOverlays(t.Context(), output, state, userRanges))
 		testutil.RequireNoError(t, output.Flush())
 		return content.String()
 	}
