@@ -29,10 +29,17 @@ func ResolveRollout(
 		return nil, err
 	}
 	var plan keyPlan
-	var inputItem kv.Item
+	var inputItem, storedItem kv.Item
+	var found bool
+	hasRecords := versions.HasHiddenRecords(state, prefix) || versions.HasRemovedRecords(state, prefix)
 	for change := range changes {
 		plan = keyPlan{key: change.Key}
-		if plan.stored, err = versions.LoadValues(state, change.Key); err != nil {
+		if hasRecords {
+			plan.stored, err = versions.LoadValues(state, change.Key)
+		} else if storedItem, found = state.GetItem(kv.User, change.Key); found {
+			plan.stored.Visible = &storedItem
+		}
+		if err != nil {
 			return nil, err
 		}
 		var input *kv.Item

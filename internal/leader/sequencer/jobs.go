@@ -269,7 +269,8 @@ func (c *Core) startEvaluation(j *job) {
 	hasFreeSlot := c.jobs.canStartEvaluation(j.evaluation)
 	// A refusal needs no lock, and a client may repeat it without end.
 	isLikelyRefused := j.lock == lockUnneeded && c.jobs.refusedTokens[j.evaluation.writer.Name]
-	locksFirst := j.submissions[0].size <= maxInlineSize && !isLikelyRefused
+	// The request of a completion is small however many keys it changes.
+	locksFirst := j.submissions[0].size <= maxInlineSize && !isLikelyRefused && j.submissions[0].completion == nil
 	if j.lock != lockHeld && (!hasFreeSlot || j.blocker != nil && (locksFirst || j.locksConditions)) {
 		return
 	}

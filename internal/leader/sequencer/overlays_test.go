@@ -3,6 +3,7 @@ package sequencer
 import (
 	"fmt"
 	"maps"
+	"math/rand/v2"
 	"slices"
 	"strings"
 	"testing"
@@ -363,6 +364,35 @@ func TestNextLeaderCompletesAFinishedRolloutWithoutItsToken(t *testing.T) {
 	author := h.findTransaction(h.awaitCompletion(id)).Author
 	if author != "writer" || !maps.Equal(h.readSite(""), expected) {
 		t.Errorf("the version is by %q, or differs from what the canary saw", author)
+	}
+}
+
+func TestCompletionEndsBesideConstantWritesOfStagedKeysWithoutDelayingOthers(t *testing.T) {
+	const keyCount, valueSize = 2000, 2000 // Staging takes seconds.
+	h := newOverlayHarness(t, buildPuts("app/", keyCount, valueSize)...)
+	puts := buildPuts("app/", keyCount, valueSize+1)
+	for i := range puts {
+		_, _ = rand.NewChaCha8([32]byte{byte(i), byte(i >> 8)}).Read(puts[i].Value)
+	}
+	id := h.expectCode(buildStart("v2", canaries, puts...), "").Index
+	h.expectCode(buildRolloutChange(txn.FinishRollout, id), "")
+	var emergencies []*Submission
+	for i := 0; h.findRollout(id).State != system.OverlayApplied; i++ {
+		if i == keyCount/2 {
+			t.Fatal("the completion has not ended")
+		}
+		emergency := kv.Op{Key: puts[i].Key, Value: []byte("emergency")}
+		emergencies = append(emergencies, h.submitRequest(txn.Request{Ops: []kv.Op{emergency}}))
+		other := h.submitRequest(txn.Request{Ops: parsePuts(fmt.Sprint("block/", i, "=1"))})
+		if h.runFor(300 * time.Millisecond); !h.hasReply(other) {
+			t.Fatalf("put %d of a key that is not staged waits for the completion", i)
+		}
+	}
+	for i, submission := range emergencies {
+		err := h.awaitReply(submission).Err
+		if item, _ := h.state.GetItem(kv.User, puts[i].Key); err != nil || string(item.Value) != "emergency" {
+			t.Fatalf("staged key %d has a value of %d bytes after its put, error %v", i, len(item.Value), err)
+		}
 	}
 }
 

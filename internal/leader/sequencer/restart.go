@@ -39,6 +39,11 @@ func (j *job) isRestartedBy(submission *Submission) bool {
 // isMadeObsoleteBy reports whether j may omit its operation on the key of put once that is stored.
 func (j *job) isMadeObsoleteBy(put *kv.Op) bool {
 	request := j.submissions[0].Request
+	if j.submissions[0].completion != nil {
+		// Any permanent put withdraws its key from the rollout. No client waits for a completion, so such puts go
+		// first until one more restart would stage under the lock, and delay the writes of all other keys too.
+		return put.ExpiresAt == 0 && j.restartCount == maxUnlockedRestartCount
+	}
 	for staged := range j.protectedWrites.ScanPuts(kv.User, put.Range()) {
 		if request.KeepsPermanentKeys {
 			return staged.ExpiresAt != 0 && put.ExpiresAt == 0
