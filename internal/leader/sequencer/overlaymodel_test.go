@@ -384,6 +384,18 @@ func (m *overlayModel) compareSites() {
 		requireSameLines(m.T, fmt.Sprintf("site %q at index %d", site, m.state.Position().Index),
 			formatSite(m.resolveSite(site, overlays)), formatSite(m.predictSite(site)))
 	}
+	var expected []string
+	for _, name := range slices.Sorted(maps.Keys(m.keys)) {
+		key := m.keys[name]
+		values := []modelValue{key.entry, key.temporary}
+		order := map[bool][]int{false: {0, 1}, true: {1, 0}}[key.showsTemporary()]
+		for _, i := range order {
+			if values[i].text != "" {
+				expected = append(expected, fmt.Sprintf("%s=%.8x temporary=%t", name, values[i].text, i == 1))
+			}
+		}
+	}
+	requireSameLines(m.T, "visible and hidden values", formatValues(m.T, m.state, m.getTime()), expected)
 }
 
 func (m *overlayModel) advanceHour() {

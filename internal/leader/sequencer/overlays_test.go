@@ -3,7 +3,6 @@ package sequencer
 import (
 	"fmt"
 	"maps"
-	"math/rand/v2"
 	"slices"
 	"strings"
 	"testing"
@@ -371,9 +370,6 @@ func TestCompletionEndsBesideConstantWritesOfStagedKeysWithoutDelayingOthers(t *
 	const keyCount, valueSize = 2000, 2000 // Staging takes seconds.
 	h := newOverlayHarness(t, buildPuts("app/", keyCount, valueSize)...)
 	puts := buildPuts("app/", keyCount, valueSize+1)
-	for i := range puts {
-		_, _ = rand.NewChaCha8([32]byte{byte(i), byte(i >> 8)}).Read(puts[i].Value)
-	}
 	id := h.expectCode(buildStart("v2", canaries, puts...), "").Index
 	h.expectCode(buildRolloutChange(txn.FinishRollout, id), "")
 	var emergencies []*Submission
@@ -393,6 +389,42 @@ func TestCompletionEndsBesideConstantWritesOfStagedKeysWithoutDelayingOthers(t *
 		if item, _ := h.state.GetItem(kv.User, puts[i].Key); err != nil || string(item.Value) != "emergency" {
 			t.Fatalf("staged key %d has a value of %d bytes after its put, error %v", i, len(item.Value), err)
 		}
+	}
+}
+
+func TestLargeRequestsAreDecidedAgainIfARolloutStartsOrEndsMeanwhile(t *testing.T) {
+	h := newOverlayHarness(t, parsePuts("a=1")...)
+	padding := buildPuts("app/padding/", 1000, 1000)
+	submitDuring := func(large, small txn.Request) (largeResult txn.Result, smallIndex uint64) {
+		submission := h.submitRequest(large)
+		h.runFor(20 * time.Millisecond)
+		if smallIndex = h.expectCode(small, "").Index; h.hasReply(submission) {
+			t.Fatal("the large request has committed first")
+		}
+		return h.awaitReply(submission).Result, smallIndex
+	}
+	start := buildStart("", canaries, parsePuts("a=staged")...)
+	result, id := submitDuring(buildApply("", append(parsePuts("a=2"), padding...)...), start)
+	if !result.ConditionFailed {
+		t.Errorf("an apply beside a new rollout gave %+v, expected a conflict", result)
+	}
+	h.expectCode(buildRolloutChange(txn.AbortRollout, id), "")
+
+	_, id = submitDuring(txn.Request{Ops: append(parsePuts("a=emergency"), padding...)}, start)
+	if value := h.readSite("canary-1")["app/a"]; value != "emergency" {
+		t.Errorf("the canary sees %q, expected the later write", value)
+	}
+	h.expectCode(buildRolloutChange(txn.AbortRollout, id), "")
+
+	before := h.readSite("")
+	id = h.expectCode(buildStart("", canaries, append(parsePuts("a=3"), buildPuts("app/padding/", 1000, 1001)...)...),
+		"").Index
+	h.expectCode(buildRolloutChange(txn.FinishRollout, id), "")
+	h.runFor(20 * time.Millisecond)
+	h.expectCode(buildRolloutChange(txn.AbortRollout, id), "")
+	h.runFor(3 * time.Second)
+	if h.findRollout(id).State != system.OverlayAborted || !maps.Equal(h.readSite(""), before) {
+		t.Errorf("the rollout is %s after an abort during its completion", h.findRollout(id).State)
 	}
 }
 
