@@ -32,3 +32,22 @@ how a staged version stays an ordinary `apply` in every rule, while other writer
 ## Checks
 
 A seeded model replays the log and predicts four views after each round of concurrent rollouts, overrides, label changes, writes, expiries and elections.
+It passed 300 seeds; CI runs 12. Of ten mutations, seven failed a test at once. One more did after the model also compared the owners of keys, and one after a test of large
+requests that race with a start. The last, which drops a rollout's entries from the keys that a large write locks, still passes: it matters only if such an entry expires during that write.
+The cluster simulator has no overlays, because its checker knows no rule sets.
+
+## Measurements
+
+Three voters and two replicas on loopback, 8 cores, 1M keys that all change. Each figure is one run. Another client puts a key under the prefix five times a second.
+
+| Step | Until it is readable | Slowest of those puts |
+|---|---|---|
+| Direct `apply` | 17.6 s and 19.9 s | 6.0 s and 6.9 s |
+| Start | 16.9 to 18.3 s in four runs | 4.7 to 5.3 s |
+| Stage; abort | 5 to 6 ms | Under 10 ms |
+| Completion, while a staged key is also put each second | 73 s | 14.3 s |
+| The same, after the changes below | 57 s | 7.6 s; 17.1 s for a staged key |
+
+Each put of a staged key makes a staged operation obsolete, and restarts the completion. The fourth attempt then staged under the lock of the whole prefix.
+Now only puts of staged keys wait for that attempt, the first evaluation takes no lock, and a rule set without hidden values saves two lookups a key. The three were measured only together.
+The remaining seconds are the one evaluation under the lock that every large publication needs after a concurrent write.

@@ -35,6 +35,7 @@ type overlayUpkeep struct {
 // completion is the leader's attempts to make one finished rollout an applied version.
 type completion struct {
 	overlayID system.OverlayID
+	prefix    []byte
 	// writer has the name of the rollout's author. It needs no token, which may have been revoked since the finish.
 	writer           *writer
 	isRunning        bool
@@ -78,7 +79,7 @@ func (u *overlayUpkeep) listDueCompletions(finished rollout.Overlays, c *Core) (
 		pending := u.completions[overlay.ID]
 		if pending == nil {
 			token := system.Token{Name: overlay.Rollout.Author, Admin: true}
-			pending = &completion{overlayID: overlay.ID, writer: newWriter(token, &c.admission)}
+			pending = &completion{overlayID: overlay.ID, prefix: overlay.Prefix, writer: newWriter(token, &c.admission)}
 			u.completions[overlay.ID] = pending
 		}
 		if pending.isRunning || c.now < pending.retryTime {
@@ -102,6 +103,6 @@ func (p *completion) endAttempt(now time.Duration, err error, effects *Effects) 
 		p.delay = 0
 	} else if code == errcode.TooLarge || code == errcode.InvalidRequest {
 		effects.Warnings = append(effects.Warnings,
-			fmt.Errorf("make rollout %v an applied version: %w", p.overlayID, err))
+			fmt.Errorf("make the rollout of prefix %q an applied version: %w", p.prefix, err))
 	}
 }
