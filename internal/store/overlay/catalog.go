@@ -3,7 +3,7 @@ package overlay
 import (
 	"cmp"
 	"iter"
-	"maps"
+	"sync"
 	"sync/atomic"
 
 	"github.com/hulvane/epilog/internal/model/block"
@@ -12,8 +12,8 @@ import (
 	"github.com/hulvane/epilog/internal/store/chunk"
 )
 
-// maxCachedStackCount is several times the largest fleet. A client can name any site, so the cache needs a bound.
-const maxCachedStackCount = 4096
+// maxCachedStackCount exceeds the largest fleet. A client can name any site, so the cache needs a bound.
+const maxCachedStackCount = 16_384
 
 // View is the immutable base and system records at one index. *store.View implements it.
 type View interface {
@@ -63,8 +63,9 @@ type Catalog struct {
 	horizon uint64
 	// live has every overlay that has not ended, whoever sees it. It is nil if there is none.
 	live *Stack
-	// stacks is replaced, never modified, so that a read takes no lock.
-	stacks atomic.Pointer[map[Site]*Stack]
+	// stacks maps a Site to its *Stack. stackCount counts those that were built.
+	stacks     sync.Map
+	stackCount atomic.Int64
 	// usual is that of stacks which most reads need: the node's own, or else the first. It saves them the hashing.
 	usual atomic.Pointer[Stack]
 }
@@ -81,7 +82,6 @@ func (c *Cache) LoadCatalog(view View) (*Catalog, error) {
 		return nil, err
 	}
 	loaded := &Catalog{records: records, horizon: horizon}
-	loaded.stacks.Store(&map[Site]*Stack{})
 	var live []system.Overlay
 	for i := range records {
 		if !records[i].HasEnded() {
@@ -125,22 +125,21 @@ func (c *Catalog) LoadStack(view View, site Site) (*Stack, error) {
 	if usual := c.usual.Load(); usual != nil && usual.site == site {
 		return usual, nil
 	}
-	known := c.stacks.Load()
-	if cached := (*known)[site]; cached != nil {
-		return cached, nil
+	if cached, found := c.stacks.Load(site); found {
+		return cached.(*Stack), nil
 	}
 	stack, err := c.buildStack(view, site)
 	if err := cmp.Or(view.Err(), err); err != nil {
 		return nil, err
 	}
-	if stack.site = site; site.IsNode || len(*known) == 0 {
+	stack.site = site
+	stackCount := c.stackCount.Add(1)
+	if stackCount <= maxCachedStackCount {
+		c.stacks.Store(site, stack)
+	}
+	if stackCount == 1 || site.IsNode {
 		c.usual.Store(stack)
 	}
-	extended := map[Site]*Stack{site: stack}
-	if len(*known) < maxCachedStackCount {
-		maps.Copy(extended, *known)
-	}
-	c.stacks.CompareAndSwap(known, &extended) // After a lost race, the next read builds it again.
 	return stack, nil
 }
 
