@@ -1,13 +1,16 @@
 package follower_test
 
 import (
+	"context"
 	"encoding/base64"
 	"encoding/json"
 	"fmt"
 	"io"
+	"log/slog"
 	"net/http"
 	"net/netip"
 	"net/url"
+	"runtime"
 	"slices"
 	"strconv"
 	"strings"
@@ -16,6 +19,7 @@ import (
 	"github.com/hulvane/epilog/client"
 	"github.com/hulvane/epilog/internal/base/testutil"
 	"github.com/hulvane/epilog/internal/cli/devcluster"
+	"github.com/hulvane/epilog/replica"
 	"github.com/hulvane/epilog/test/testcluster"
 )
 
@@ -269,4 +273,39 @@ func TestScopedFollowerTakesTheLabelsOfItsSitesReplica(t *testing.T) {
 	index = cluster.RequireCommit("site", "label", canary.Name, "site=ams")
 	requireVersion(t, cluster, index, "new", canary)
 	requireVersion(t, cluster, index, "old", other, scoped)
+}
+
+// It runs alone for the reason of TestEmbeddedFollowerReadsItsIndex.
+func TestEmbeddedFollowerFollowsARollout(t *testing.T) {
+	runtime.LockOSThread()
+	defer runtime.UnlockOSThread()
+	cluster := testcluster.Start(t, 1, 0)
+	setSitePrefixes(cluster, "shop", "r/")
+	cluster.RequireSuccess("apply", "--prefix", "r/", cluster.WriteFile("old.json", oldRules))
+	embedded, err := replica.OpenFollower(replica.FollowerConfig{
+		Upstreams: []string{cluster.Nodes[0].HTTP}, Token: createToken(cluster, "tills", "--join", "shop"),
+		DataDirectory: t.TempDir(), Logger: slog.New(slog.DiscardHandler),
+	})
+	testutil.RequireNoError(t, err)
+	defer func() { testutil.RequireNoError(t, embedded.Close()) }()
+	ctx, cancel := context.WithTimeout(t.Context(), testcluster.Timeout)
+	defer cancel()
+	testutil.RequireNoError(t, embedded.WaitReady(ctx))
+
+	rollout := cluster.StartRollout("r/", "site=shop", newRules)
+	startIndex, _ := strconv.ParseUint(rollout.Index, 10, 64)
+	view, err := embedded.ViewWith(ctx, replica.ViewOptions{MinIndex: startIndex, Timeout: testcluster.Timeout})
+	testutil.RequireNoError(t, err)
+	rollout.Change("abort")
+	for event, err := range embedded.Watch(ctx, "r/origin", startIndex+1) {
+		if err != nil || len(event.Changes) != 1 || string(event.Changes[0].Value) != "old" {
+			t.Errorf("the abort = %+v, %v", event, err)
+		}
+		break
+	}
+	// The view from before the abort keeps its state.
+	network, _, err := view.MatchCIDR("r/", netip.MustParseAddr("10.1.2.3"))
+	if err != nil || !network.Value.Equal("new") {
+		t.Errorf("the match during the rollout = %v, %v", network.Matched, err)
+	}
 }
