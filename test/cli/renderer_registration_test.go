@@ -146,7 +146,8 @@ func TestWaitCountsANewDataDirectoryOnlyAfterTheVotersAnswer(t *testing.T) {
 	index := cluster.RequireCommit("put", "r/a", "1")
 	for range 2 {
 		testcluster.StartNodes(t, site)
-		cluster.RequireSuccess("wait", index)
+		// That copy may list a follower with an administrator's token, which every wait must cover.
+		cluster.RequireExit(9, "its followers are not known", "wait", index, "--timeout", "2s")
 		cluster.RequireExit(9, "data directory is new", "wait", index, "--prefix", "r/", "--timeout", "2s")
 		site.Kill()
 	}
