@@ -12,9 +12,8 @@ import (
 	"github.com/hulvane/epilog/internal/store/match"
 )
 
-// maxDeltaCount bounds the commands that wait for HAProxy. It visits every entry for a deletion, so a few hundred of
-// those cost as much as a replacement of the map, whatever its size.
-const maxDeltaCount = 256
+// maxDeltaCount bounds the memory of the commands that wait for HAProxy. A replacement of the map takes their place.
+const maxDeltaCount = 1024
 
 // keyChange is what one operation did to a key of a mirror.
 type keyChange struct {
@@ -97,7 +96,7 @@ func (q *deltaQueue) addNetworkChange(change keyChange, hasKey func(string) bool
 	if sharesLine || parent.Contains(ipv4MappedRange.Addr()) || !change.hasRenderableValues(maxNetworkTextSize) {
 		return false
 	}
-	entry := runtimeapi.Entry{Key: formatHAProxyNetwork(network, change.key), Value: change.newValue}
+	entry := runtimeapi.Entry{Key: string(appendHAProxyNetwork(nil, network, change.key)), Value: change.newValue}
 	q.deltas = append(q.deltas, delta{entry, change.existed, change.exists, network.Addr().String(), network.Bits()})
 	return true
 }

@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"net/netip"
 	"slices"
+	"strconv"
 	"strings"
 )
 
@@ -77,11 +78,11 @@ func FormatHAProxyIPMap(output *Output, snapshot *Snapshot) error {
 		if err := checkHAProxyValue(item.Value, maxNetworkTextSize); err != nil {
 			item.Value = output.unrenderable.replaceValue(snapshot.Prefix+item.Key, err)
 		}
-		item.Key = formatHAProxyNetwork(network, item.Key)
 		if network.Contains(ipv4MappedRange.Addr()) {
 			enclosingItemsByBits[network.Bits()] = item
 		} else {
-			writeHAProxyLine(output, item)
+			_, _ = output.Write(appendHAProxyNetwork(output.AvailableBuffer(), network, item.Key))
+			output.writeStrings(" ", item.Value, "\n")
 		}
 	}
 	var innermost Item
@@ -100,12 +101,14 @@ func FormatHAProxyIPMap(output *Output, snapshot *Snapshot) error {
 	return nil
 }
 
-// formatHAProxyNetwork returns the key in the file of network, which is stored as key.
-func formatHAProxyNetwork(network netip.Prefix, key string) string {
+// appendHAProxyNetwork appends the key in the file of network, whose canonical form is key.
+func appendHAProxyNetwork(buffer []byte, network netip.Prefix, key string) []byte {
 	if !network.Addr().Is4() {
-		return key
+		return append(buffer, key...)
 	}
-	return netip.PrefixFrom(netip.AddrFrom16(network.Addr().As16()), ipv4MappedRange.Bits()+network.Bits()).String()
+	address, _, _ := strings.Cut(key, "/")
+	buffer = append(append(append(buffer, "::ffff:"...), address...), '/')
+	return strconv.AppendInt(buffer, int64(ipv4MappedRange.Bits()+network.Bits()), 10)
 }
 
 // writeHAProxyFingerprint gives entry a value of the type that the stored values have. With a converter such

@@ -22,8 +22,10 @@ const (
 	liveCheckInterval = 100 * time.Millisecond
 	// liveFailureDelay is how long HAProxy may be unreachable, as during a restart, before that is a failure.
 	liveFailureDelay = 5 * time.Second
-	// fileIntervalPerKey spaces the rewrites of the file beside a LiveMap. Writing a key takes about 0.3 µs, so
-	// the rewrites take 3% of a core. maxFileInterval keeps them well within the default timeout of --wait.
+	// minTimedDeltaCount commands are timed before their speed is judged.
+	minTimedDeltaCount = 4
+	// fileIntervalPerKey spaces the rewrites of the file beside a LiveMap. Writing a key takes about 0.5 µs, so
+	// the rewrites take 5% of a core. maxFileInterval keeps them well within the default timeout of --wait.
 	fileIntervalPerKey = 10 * time.Microsecond
 	maxFileInterval    = 10 * time.Second
 )
@@ -53,6 +55,8 @@ type LiveMap struct {
 	// revision is that of the map after the last update, or "" if its content is unknown.
 	revision          string
 	hasOrderedLookups bool
+	// replacementTime is the duration of the last replacement.
+	replacementTime time.Duration
 	// refusal lasts until HAProxy accepts a state. Its entry is not sent to the same process again, since each
 	// attempt takes memory there.
 	refusal           *runtimeapi.RefusedEntryError
@@ -163,8 +167,15 @@ func (l *LiveMap) sendState(ctx context.Context, state *mirror, queue deltaQueue
 	return err
 }
 
+// sendDeltas gives up once a replacement would be sooner. Before version 2.9, a deletion costs HAProxy a hundredth
+// of one, so a stream of deletions could otherwise delay a later block without bound.
 func (l *LiveMap) sendDeltas(target runtimeapi.Map, deltas []delta) error {
-	for _, change := range deltas {
+	start := time.Now()
+	for sentCount, change := range deltas {
+		if sentCount >= minTimedDeltaCount &&
+			time.Since(start)/time.Duration(sentCount)*time.Duration(len(deltas)-sentCount) > l.replacementTime {
+			return runtimeapi.ErrNeedsReplacement
+		}
 		if err := change.sendTo(target, l.hasOrderedLookups); err != nil {
 			return err
 		}
@@ -174,6 +185,7 @@ func (l *LiveMap) sendDeltas(target runtimeapi.Map, deltas []delta) error {
 
 // replaceMap sends the lines that the file of state has.
 func (l *LiveMap) replaceMap(target runtimeapi.Map, state *mirror) (err error) {
+	start := time.Now()
 	entries, err := l.listEntries(state)
 	if err != nil {
 		return err
@@ -185,6 +197,7 @@ func (l *LiveMap) replaceMap(target runtimeapi.Map, state *mirror) (err error) {
 		return err
 	}
 	err = target.ReplaceEntries(entries)
+	l.replacementTime = time.Since(start)
 	if refusal, isRefused := errors.AsType[*runtimeapi.RefusedEntryError](err); isRefused {
 		l.refusal, l.refusingProcessID = refusal, target.ProcessID
 	}

@@ -369,6 +369,7 @@ func BenchmarkRenderOneChangeInAMillion(b *testing.B) {
 				Format: test.format, File: File{Path: filepath.Join(b.TempDir(), "map")},
 				Logger: slog.New(slog.DiscardHandler),
 			}
+			renderer.reporter = newReporter(renderer)
 			for version := 0; b.Loop(); version++ {
 				putKey(500_000, fmt.Sprint(version))
 				testutil.RequireNoError(b, renderer.installMirror(b.Context(), m))
