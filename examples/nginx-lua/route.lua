@@ -14,7 +14,7 @@ end
 local client = redis:new()
 client:set_timeout(5000)
 -- With --resp-socket: client:connect("unix:/run/epilog/resp.sock")
-local is_connected, err = client:connect("${REPLICA_HOST}", ${REPLICA_PORT})
+local is_connected, err = client:connect("${REPLICA_HOST}", tonumber("${REPLICA_PORT}"))
 if not is_connected then
     return fail_request(err)
 end
@@ -24,9 +24,9 @@ end
 -- The token is optional if the replica's anonymous-read lists edge/.
 local token = os.getenv("EPILOG_TOKEN")
 if token and token ~= "" and client:get_reused_times() == 0 then
-    local is_authenticated, err = client:auth(token)
+    local is_authenticated, auth_error = client:auth(token)
     if not is_authenticated then
-        return fail_request(err)
+        return fail_request(auth_error)
     end
 end
 
@@ -35,9 +35,9 @@ client:multi()
 client["epilog.matchcidr"](client, "edge/blocklist/", ngx.var.remote_addr)
 client["epilog.matchprefix"](client, "edge/routes/", ngx.var.host .. ngx.var.uri)
 client:exec()
-local replies, err = client:commit_pipeline()
+local replies, pipeline_error = client:commit_pipeline()
 if not replies then
-    return fail_request(err)
+    return fail_request(pipeline_error)
 end
 client:set_keepalive(60000, 64)
 

@@ -45,9 +45,9 @@ var authorizingProxies = map[string]struct {
 	}},
 }
 
-// loadRecipe returns the first code block of docs/authorize.md in language.
-func loadRecipe(t *testing.T, language string) string {
-	page, err := os.ReadFile(filepath.Join(repositoryRoot, "docs", "authorize.md"))
+// loadRecipe returns the first code block in language of a page under docs/.
+func loadRecipe(t *testing.T, pageName, language string) string {
+	page, err := os.ReadFile(filepath.Join(repositoryRoot, "docs", pageName))
 	testutil.RequireNoError(t, err)
 	_, rest, _ := strings.Cut(string(page), "```"+language+"\n")
 	recipe, _, _ := strings.Cut(rest, "```")
@@ -91,7 +91,8 @@ func TestProxiesBlockAndUnblockThroughAuthorize(t *testing.T) {
 			}))
 			defer backend.Close()
 			placeholders := strings.NewReplacer("127.0.0.1:7100", site.HTTP, "TOKEN", token.Secret)
-			proxy.start(t, cluster.Shell, address, backend.URL, placeholders.Replace(loadRecipe(t, proxy.language)))
+			recipe := placeholders.Replace(loadRecipe(t, "authorize.md", proxy.language))
+			proxy.start(t, cluster.Shell, address, backend.URL, recipe)
 			testcluster.WaitUntil(t, "the proxy admits a request", func() bool {
 				return fetchProxyStatus(http.MethodGet, address) == admitted
 			})

@@ -1,0 +1,308 @@
+-- Keeps one worker's copy of a prefix current: it scans once, and then follows a watch from one endpoint to the next.
+local Rules = require "epilog.rules"
+local http = require "epilog.http"
+
+-- A node that is staler than the cluster's promise is left for another, if there is a fresh one.
+local FRESHNESS_LIMIT_SECONDS = 3
+-- A quiet watch has a line every second.
+local WATCH_TIMEOUT_MS = 3000
+local SCAN_TIMEOUT_MS = 10000
+-- Decoding a page keeps the worker from its requests for a few milliseconds.
+local PAGE_SIZE = "5000"
+-- A watch ends after this long, so that the first endpoint is tried again, and nginx frees the memory of its timer.
+local FRESH_WATCH_SECONDS, STALE_WATCH_SECONDS = 60, 5
+-- The delay after every endpoint has failed.
+local RETRY_DELAY_SECONDS = 0.25
+-- A transaction is applied without a pause, and each deleted range visits every key. Past these limits a new scan
+-- replaces it, between whose pages the worker serves requests from the previous rules.
+local MAX_LINE_SIZE, MAX_RANGE_COUNT = 4 * 1024 * 1024, 4
+-- After these failures no watch can continue the copy.
+local RESCAN_CODES = { compacted = true, history_mismatch = true, internal = true }
+
+---@class epilog.Options
+---@field prefix string
+---@field endpoints string[] The site's own node first.
+---@field token_file string? Read for each connection, so a replaced token takes effect.
+---@field site string? Whose state to read. The default is the site of the first endpoint.
+---@field tls_name string? The name in the certificates of https endpoints. The default is the endpoint's host.
+---@field max_staleness number? The age in seconds past which get_rules fails. By default the last rules stay in use.
+---@field load_timeout number? How many seconds a request waits for a new worker's first scan. The default is 10.
+
+local OPTION_TYPES = {
+    prefix = "string", endpoints = "table", token_file = "string", site = "string", tls_name = "string",
+    max_staleness = "number", load_timeout = "number",
+}
+
+---@class epilog.Subscription
+---@field private options epilog.Options
+---@field private endpoints epilog.Endpoint[]
+---@field private rules epilog.Rules?
+---@field private index number The newest index at which the prefix is as in rules.
+---@field private cluster_id string? The cluster to which index belongs.
+---@field private site string? The site whose state rules is.
+---@field private fresh_at number A time at which rules was the newest committed state.
+---@field private needs_scan boolean
+---@field private attempt integer Counts through the endpoints twice: with the freshness limit, and then without.
+---@field private is_running boolean
+---@field private round_failure string? Set once every endpoint has failed in turn, to the last failure.
+---@field private failures table<string, string> The code last logged for each endpoint since it was fresh.
+local Subscription = {}
+Subscription.__index = Subscription
+
+---@param options epilog.Options
+---@return epilog.Subscription
+function Subscription.new(options)
+    for name, value in pairs(options) do
+        if type(value) ~= OPTION_TYPES[name] then
+            error(string.format("epilog: the option %s is a %s, expected %s", name, type(value),
+                OPTION_TYPES[name] and "a " .. OPTION_TYPES[name] or "no such option"), 3)
+        end
+    end
+    if not (options.prefix and options.endpoints and options.endpoints[1]) then
+        error("epilog: the options prefix and endpoints are required", 3)
+    elseif options.site and not options.site:match("^%g+$") then
+        error(string.format("epilog: the option site is %q, expected a site's name", options.site), 3)
+    end
+    local endpoints = {}
+    for index, text in ipairs(options.endpoints) do
+        endpoints[index] = http.parse_endpoint(text) or
+            error(string.format("epilog: the endpoint is %q, expected HOST:PORT or https://HOST:PORT", text), 3)
+    end
+    return setmetatable({
+        options = options, endpoints = endpoints, index = 0, fresh_at = 0, needs_scan = true, attempt = 0,
+        is_running = false, failures = {},
+    }, Subscription)
+end
+
+---Returns a member that the API sends as text, or in base64 if it is not UTF-8.
+---@param object table
+---@param name string
+---@return string?
+local function decode_bytes(object, name)
+    local text = object[name]
+    if text then
+        return text
+    end
+    text = object[name .. "_base64"]
+    return text and ngx.decode_base64(text)
+end
+
+---@param prefix string
+---@return string? end_key The first key after those with prefix, if there is one.
+local function compute_prefix_end(prefix)
+    local stem, last = prefix:match("^(.*)([^\255])\255*$")
+    return stem and stem .. string.char(last:byte() + 1)
+end
+
+---@param ops table[]
+---@return epilog.Change[]? changes Absent if a scan must replace the transaction.
+local function decode_changes(ops)
+    local changes, range_count = {}, 0
+    for index, op in ipairs(ops) do
+        local key = decode_bytes(op, "key") or ""
+        if op.op == "put" then
+            changes[index] = { key = key, value = decode_bytes(op, "value") or "" }
+        elseif op.op == "delete" then
+            changes[index] = { key = key }
+        elseif op.op == "delete_prefix" or op.op == "delete_range" then
+            local end_key = op.op == "delete_prefix" and compute_prefix_end(key) or decode_bytes(op, "end")
+            changes[index] = { key = key, is_range = true, end_key = end_key ~= "" and end_key or nil }
+            range_count = range_count + 1
+        else
+            return nil
+        end
+    end
+    return range_count <= MAX_RANGE_COUNT and changes or nil
+end
+
+---@private
+---@param endpoint epilog.Endpoint
+---@return table<string, string>
+function Subscription:build_headers(endpoint)
+    -- Sites can have different rules, so any other endpoint must resolve the site of the first. "?" asks for it.
+    local learned_site = endpoint ~= self.endpoints[1] and self.site or nil
+    local headers = { ["Epilog-Site"] = self.options.site or learned_site or "?", ["Epilog-Cluster"] = self.cluster_id }
+    if self.options.token_file then
+        local file, message = io.open(self.options.token_file)
+        local token = file and (file:read("*a") or ""):gsub("^\239\187\191", ""):match("^%s*(%g+)%s*$")
+        if file then
+            file:close()
+        end
+        headers.Authorization = "Bearer " .. (token or error({
+            code = "unauthenticated", message = message or self.options.token_file .. " does not hold one token",
+        }))
+    end
+    return headers
+end
+
+---Replaces the rules with a scan. query selects the state, and the cursor keeps every page at it.
+---@private
+---@param socket epilog.Socket
+---@param endpoint epilog.Endpoint
+---@param query table<string, string?>
+function Subscription:scan_prefix(socket, endpoint, query)
+    local request = {
+        path = "/v1/scan", query = query, headers = self:build_headers(endpoint), read_timeout_ms = SCAN_TIMEOUT_MS,
+        tls_name = self.options.tls_name,
+    }
+    local started_at, rules, first_headers = ngx.now(), nil, nil
+    repeat
+        request.query.prefix, request.query.limit = self.options.prefix, PAGE_SIZE
+        local headers = http.send_request(socket, endpoint, request)
+        local page = http.decode_object(http.require_result(socket:receive("*a")))
+        socket:close()
+        rules, first_headers = rules or Rules.new(self.options.prefix, page.index), first_headers or headers
+        for _, item in ipairs(page.items) do
+            rules:load_value(decode_bytes(item, "key") or "", decode_bytes(item, "value") or "")
+        end
+        request.query = { cursor = page.cursor }
+    until not page.cursor
+    self.rules, self.index, self.needs_scan = rules, rules.index, false
+    local requested_site = request.headers["Epilog-Site"]
+    self.cluster_id = first_headers["epilog-cluster"]
+    self.site = first_headers["epilog-site"] or requested_site ~= "?" and requested_site or nil
+    self.fresh_at = started_at - (tonumber(first_headers["epilog-staleness-ms"]) or math.huge) / 1000
+end
+
+---Scans a state that is not older than the rules in use.
+---@private
+---@param socket epilog.Socket
+---@param endpoint epilog.Endpoint
+---@param max_staleness string?
+function Subscription:load_rules(socket, endpoint, max_staleness)
+    local min_index = self.rules and string.format("%.0f", self.index)
+    local is_loaded, failure = pcall(self.scan_prefix, self, socket, endpoint,
+        { min_index = min_index, max_staleness = max_staleness })
+    if is_loaded then
+        return
+    elseif type(failure) ~= "table" or failure.code ~= "history_mismatch" and failure.code ~= "index_not_reached" then
+        error(failure, 0)
+    end
+    -- The node is behind, or the cluster was restored or replaced. A state that the leader confirms is right in both.
+    socket:close()
+    self:scan_prefix(socket, endpoint, { consistency = "linearizable" })
+end
+
+---Applies transactions until the watch has lasted its time, or a scan is needed.
+---@private
+---@param socket epilog.Socket
+---@param endpoint epilog.Endpoint
+---@param max_staleness string?
+function Subscription:follow_watch(socket, endpoint, max_staleness)
+    local headers = http.send_request(socket, endpoint, {
+        path = "/v1/watch", headers = self:build_headers(endpoint), read_timeout_ms = WATCH_TIMEOUT_MS,
+        query = {
+            prefix = self.options.prefix, from_index = string.format("%.0f", self.index + 1),
+            max_staleness = max_staleness,
+        },
+        tls_name = self.options.tls_name,
+    })
+    -- A node of a release without rules for single sites names none.
+    local site = headers["epilog-site"] or self.site
+    self.site = self.site or site
+    self.needs_scan = headers["epilog-cluster"] ~= self.cluster_id or site ~= self.site
+    local deadline = ngx.now() + (max_staleness and FRESH_WATCH_SECONDS or STALE_WATCH_SECONDS)
+    while not self.needs_scan and ngx.now() < deadline and not ngx.worker.exiting() do
+        -- A line that the connection has cut short is returned as an error, so no part of it is applied.
+        local line = http.require_result(socket:receive("*l"))
+        self.needs_scan = #line > MAX_LINE_SIZE or not self:apply_event(http.decode_object(line), max_staleness ~= nil)
+        if max_staleness then
+            self.failures[endpoint.name] = nil
+        end
+    end
+end
+
+---@private
+---@param event table
+---@param is_fresh boolean Whether the node ends the watch once it is stale.
+---@return boolean is_applied
+function Subscription:apply_event(event, is_fresh)
+    if event.ops and event.index > self.index then
+        local changes = decode_changes(event.ops)
+        if not changes then
+            return false
+        end
+        self.rules = self.rules:apply_transaction(event.index, changes)
+    end
+    self.index = math.max(self.index, event.index)
+    -- Only a quiet watch has lines with a staleness.
+    local staleness = event.staleness_ms and event.staleness_ms / 1000 or is_fresh and FRESHNESS_LIMIT_SECONDS
+    if staleness then
+        self.fresh_at = math.max(self.fresh_at, ngx.now() - staleness)
+    end
+    return true
+end
+
+---Follows one endpoint until it fails or its watch ends.
+---@private
+---@return boolean can_continue False once every endpoint has failed.
+function Subscription:run_attempt()
+    local count = #self.endpoints
+    local endpoint, socket = self.endpoints[self.attempt % count + 1], ngx.socket.tcp()
+    local max_staleness = self.attempt < count and FRESHNESS_LIMIT_SECONDS .. "s" or nil
+    local is_complete, failure = pcall(function()
+        if self.needs_scan then
+            self:load_rules(socket, endpoint, max_staleness)
+        end
+        self:follow_watch(socket, endpoint, max_staleness)
+    end)
+    socket:close()
+    if is_complete then
+        self.attempt = 0
+        return true
+    end
+    if type(failure) ~= "table" then
+        failure = { code = "internal", message = tostring(failure) }
+    end
+    self.needs_scan = self.needs_scan or RESCAN_CODES[failure.code] == true
+    local description = string.format("%s: %s: %s", endpoint.name, failure.code, failure.message)
+    if self.failures[endpoint.name] ~= failure.code then
+        self.failures[endpoint.name] = failure.code
+        ngx.log(ngx.ERR, "epilog: cannot follow the prefix ", self.options.prefix, " at ", description)
+    end
+    self.attempt = (self.attempt + 1) % (2 * count)
+    if self.attempt > 0 then
+        return true
+    end
+    self.round_failure = description
+    return false
+end
+
+function Subscription:start()
+    ---@param is_exiting boolean
+    local function run_timer(is_exiting)
+        if is_exiting or self.is_running or ngx.worker.exiting() then
+            return
+        end
+        self.is_running = true
+        local is_complete, can_continue = pcall(self.run_attempt, self)
+        self.is_running = false
+        if is_complete and can_continue then
+            ngx.timer.at(0, run_timer)
+        end
+    end
+    -- The periodic timer ends each delay, and also replaces a timer that nginx has dropped at one of its limits.
+    assert(ngx.timer.every(RETRY_DELAY_SECONDS, run_timer))
+    assert(ngx.timer.at(0, run_timer))
+end
+
+---@return epilog.Rules
+function Subscription:get_rules()
+    local options = self.options
+    if not self.rules then
+        local deadline = ngx.now() + (options.load_timeout or 10)
+        while not self.rules and not self.round_failure and ngx.now() < deadline do
+            ngx.sleep(0.01)
+        end
+    end
+    if not self.rules then
+        error(string.format("epilog: the prefix %q is not loaded: %s", options.prefix,
+            self.round_failure or "load_timeout has passed"))
+    elseif options.max_staleness and ngx.now() - self.fresh_at > options.max_staleness then
+        error(string.format("epilog: the prefix %q may be %.1f s old, over the max_staleness of %g s", options.prefix,
+            ngx.now() - self.fresh_at, options.max_staleness))
+    end
+    return self.rules
+end
+
+return Subscription
