@@ -1,0 +1,58 @@
+# Changing HAProxy's map without a reload
+
+## Problem
+
+With 500,000 entries and 20 changes/s, a block took 2.4 to 2.8 s and a whole core to reach HAProxy, because each change rewrote the file and reloaded.
+
+## What HAProxy makes atomic
+
+From the management guide, and `map.c`, `pattern.c` and `cli.c` of 2.6.12:
+
+| Command | Behaviour |
+|---|---|
+| `add map` with a payload | Takes the lock for each entry, so other threads see a part. With transactions sent entry by entry, the test's checker failed within 0.4 s. |
+| `prepare map`, `add map @N`, `commit map` | Atomic, but a version is a whole map. Nothing can be shared with the current one. |
+| `add map` | Appends. That is wrong for lookups that return the first match, since the file has the longest key first. `get map` tells which lookups the configuration makes. |
+| `del map`, `set map` | Visit every entry. `set map` reports success when a converter rejects the value, so `get map` reads it back. An argument cannot be empty. |
+| `clear map @N` | Visits every entry for each 100 that it frees, under the write lock. A failed version is therefore left for the next commit, and a refused entry is not sent twice. |
+| Any connection | Stays with the old process after a reload, so each update opens one. |
+
+A commit takes no lock against lookups. By the source, a lookup of nested networks that straddles it can skip an entry of each version. That window is nanoseconds, was not observed, and no client can close it.
+
+## Transactions of several keys
+
+| Option | Outcome |
+|---|---|
+| One payload | Not atomic |
+| A small map of changes in front of the large one | Would be atomic and fast, but every rule in the configuration would need two lookups and a value for "deleted". Not built. |
+| **A whole new version** | 2.7 to 3.8 s for 500,000 entries, of which HAProxy takes about 2 to add them |
+| The same, with a connection for each payload, which avoids a prompt for each line | 1.2 to 1.6 s against 1.8 to 2.3 s for the adding alone. Each payload would have to prove that it reached the same process. Not adopted. |
+
+Expiry would make a large blocklist replace itself constantly, so its keys go one by one, widest network first. Each lookup then answers as before or as after.
+
+## Deletions
+
+The guess was 5 ms for a deletion among 500,000. HAProxy 2.6 takes 25 to 35 ms on an idle host and 65 on a busy one: about one cache miss for each entry. That is 0.24 to 0.35 cores for ten a second,
+against 0.02 in HAProxy 3.0, which has an index. `del map #REF` would compare only pointers, but needs a dump of the map, and still walks to every recent entry. It was not built.
+A backlog of deletions is timed, and becomes a replacement once that is sooner.
+
+## The file
+
+| Option | Outcome |
+|---|---|
+| Rewrite it every second | A rewrite takes 0.2 to 0.3 s of CPU |
+| Append lines, and comment out deleted ones in place | Cheap, but a reader sees a mixture, and a torn line can be a far wider network |
+| Rewrite it rarely, and confirm from the running map | `--wait` passes at once, and a restart then undoes a confirmed block |
+| **Rewrite it rarely, and confirm only what both have** | `--wait` takes up to 5 s at this size. A restart loses nothing confirmed. |
+
+The file gets only states that HAProxy has not refused, since a value that a converter rejects would also stop its next start. Writing a network without formatting it again took
+a rewrite of a million from 671 to 448 ms, and from 3 million allocations to 700.
+
+## Noticing a restart
+
+A marker entry would be one more line in a user's map. The process ID, the version and the entry count do the same: a new process has version 0, and `render` always commits one.
+Which file that process has read cannot be proved, so it gets the whole map. After a crash of `render`, its next scan is bounded only by the file's index, so a stale endpoint can take back the unconfirmed seconds.
+
+## Result
+
+[Performance](../docs/performance.md#proxies) has the figures. A new block takes 2 ms, of which nginx's figure suggests that 1 is the way to the replica.
