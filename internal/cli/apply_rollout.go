@@ -105,7 +105,7 @@ func (c *applyCommand) continueRollout(
 	ctx context.Context, streams *console, connection *client.Client, started client.PublishResult,
 ) error {
 	rollout := &rolloutHandle{
-		connection: connection, minPercent: c.buildSelector().MinPercent,
+		connection: connection, minPercent: c.buildSelector().MinPercent, versionTimeout: c.Timeout,
 		change: client.RolloutChange{Prefix: string(c.Prefix), ID: started.Index, Override: c.Override},
 	}
 	record, summary := describePublication(streams, started)
@@ -140,9 +140,12 @@ func (c *applyCommand) driveStages(
 	finished, err := driver.Run(ctx)
 	if err != nil {
 		ctx = context.WithoutCancel(ctx)
-		record.Rollout = rollout.findStatus(ctx)
-		if status := record.Rollout; status != nil && status.State == client.RolloutAborted {
-			err = fmt.Errorf("%w. %s", err, rollout.describeWithdrawal(ctx, listSelectors(status), status.End.Index))
+		status, statusErr := rollout.FetchRollout(ctx)
+		if statusErr == nil {
+			record.Rollout = &status
+		}
+		if status.State == client.RolloutAborted {
+			err = fmt.Errorf("%w. %s", err, rollout.describeWithdrawal(ctx, listSelectors(&status), status.End.Index))
 		}
 		if c.JSON {
 			err = errors.Join(err, printJSON(streams.stdout, record))
@@ -152,7 +155,7 @@ func (c *applyCommand) driveStages(
 	record.Index, record.Rollout = max(finished.Index, finished.VersionIndex), rollout.findStatus(ctx)
 	// Writes from during the rollout are part of the state that the version replaces.
 	record.PreviousIndex = record.Index - 1
-	summary += fmt.Sprintf("; rollout %d is finished", rollout.change.ID)
+	summary += "; " + rollout.describeFinish(finished)
 	return c.reportCommit(ctx, streams, rollout.connection, record.Index, string(c.Prefix), summary, record)
 }
 

@@ -69,7 +69,7 @@ func (f *rolloutChangeFlags) findRollout(
 	change := client.RolloutChange{
 		Prefix: prefix, ID: cmp.Or(f.ID, rollouts[index].ID), Message: f.Message, Override: f.Override,
 	}
-	return &rolloutHandle{connection: connection, change: change}, &rollouts[index], nil
+	return &rolloutHandle{connection: connection, change: change, versionTimeout: f.Timeout}, &rollouts[index], nil
 }
 
 type rolloutPromoteCommand struct {
@@ -128,11 +128,8 @@ func (c *rolloutFinishCommand) Run(ctx context.Context, streams *console, connec
 		return err
 	}
 	record := &rolloutRecord{Index: max(result.Index, result.VersionIndex), Rollout: handle.findStatus(ctx)}
-	summary := fmt.Sprintf("rollout %d is finished", handle.change.ID)
-	if result.VersionIndex == 0 {
-		summary += "; the leader is still making it an applied version"
-	}
-	return c.reportCommit(ctx, streams, connection, record.Index, string(c.Prefix), summary, record)
+	return c.reportCommit(ctx, streams, connection, record.Index, string(c.Prefix), handle.describeFinish(result),
+		record)
 }
 
 type rolloutAbortCommand struct{ rolloutChangeFlags }

@@ -10,6 +10,7 @@ import (
 
 	"github.com/hulvane/epilog/client"
 	"github.com/hulvane/epilog/internal/base/plural"
+	"github.com/hulvane/epilog/internal/base/syncutil"
 )
 
 const (
@@ -25,6 +26,8 @@ type rolloutHandle struct {
 	// change has the members that all requests share.
 	change     client.RolloutChange
 	minPercent float64
+	// versionTimeout is how long a finish waits for the applied version.
+	versionTimeout time.Duration
 }
 
 func (h *rolloutHandle) PromoteRollout(ctx context.Context, selectors ...string) (uint64, error) {
@@ -34,8 +37,29 @@ func (h *rolloutHandle) PromoteRollout(ctx context.Context, selectors ...string)
 	return result.Index, err
 }
 
+// FinishRollout also waits for the applied version, because the next apply is refused until that exists. The leader
+// takes longer for a large rollout than one request waits, and a repeated finish only waits again.
 func (h *rolloutHandle) FinishRollout(ctx context.Context) (client.RolloutResult, error) {
-	return h.connection.FinishRollout(ctx, h.change)
+	const minInterval = 100 * time.Millisecond
+	result, err := h.connection.FinishRollout(ctx, h.change)
+	ctx, cancel := context.WithTimeout(ctx, h.versionTimeout)
+	defer cancel()
+	for err == nil && result.VersionIndex == 0 && syncutil.Sleep(ctx, minInterval) {
+		// The finish has committed, so only an abort by someone else is a failure.
+		repeated, repeatErr := h.connection.FinishRollout(ctx, h.change)
+		if result.VersionIndex = repeated.VersionIndex; client.CodeOf(repeatErr) == client.ConditionFailed {
+			err = repeatErr
+		}
+	}
+	return result, err
+}
+
+func (h *rolloutHandle) describeFinish(result client.RolloutResult) string {
+	text := fmt.Sprintf("rollout %d is finished", h.change.ID)
+	if result.VersionIndex == 0 {
+		text += "; the leader is still making it an applied version"
+	}
+	return text
 }
 
 func (h *rolloutHandle) AbortRollout(ctx context.Context, reason string) (uint64, error) {

@@ -37,6 +37,7 @@ func TestDashboard(t *testing.T) {
 	t.Run("followers", func(t *testing.T) {
 		runBrowser(t, testcluster.Start(t, 1, 2, func(options *devcluster.Options) { options.FollowerCount = new(2) }))
 	})
+	t.Run("rollouts", func(t *testing.T) { runBrowser(t, testcluster.Start(t, 1, 3)) })
 	t.Run("compaction", func(t *testing.T) {
 		runBrowser(t, testcluster.Start(t, 1, 0, func(options *devcluster.Options) {
 			options.LogRetention = 2 * time.Second

@@ -96,6 +96,7 @@ interface HistoryEntry {
   deleted_ranges?: DeletedRange[];
   tag?: string;
   restored_index?: number;
+  overlays?: { action: string; prefix: string; detail?: string }[];
 }
 
 interface HistoryPage {
@@ -123,4 +124,32 @@ interface KeyPage {
   items: KeyPreview[];
   has_previous: boolean;
   has_next: boolean;
+}
+
+interface Rollout {
+  id: number;
+  prefix: string;
+  state: "active" | "finishing" | "finished" | "aborted";
+  tag?: string;
+  author: string;
+  message?: string;
+  summary: { added: number; updated: number; deleted: number };
+  stages: { only: string[]; index: number; time: string; sites: string[] }[];
+  sites: string[];
+  site_count: number;
+  revert_at?: string;
+  revert_in_ms?: number;
+  end?: { index: number; time: string; author: string; reason?: string };
+}
+
+interface Override {
+  only: string[];
+  sites: string[];
+  prefix: string;
+  time: string;
+  author: string;
+  message?: string;
+  key_count: number;
+  items: (Item & { key?: string; key_base64?: string })[];
+  has_more?: boolean;
 }

@@ -107,6 +107,9 @@ function createChangeRow(entry, sites) {
 function createEffects(entry) {
   const ranges = entry.deleted_ranges ?? [];
   const lines = ranges.map(createRangeLine);
+  for (const { action, prefix, detail } of entry.overlays ?? []) {
+    lines.push(createElement("div", "effects", action, showKey(prefix), showText(detail ?? "")));
+  }
   const moreRanges = entry.delete_range_count - ranges.length;
   if (moreRanges > 0) lines.push(createElement("div", "effects", `and ${formatQuantity(moreRanges, "more range")}`));
   const { put_count: putCount, delete_count: deleteCount } = entry;

@@ -8,6 +8,7 @@ import { renderProblems, renderSummary, renderVoters } from "./fleet.js";
 import { renderHealth } from "./health.js";
 import { renderKeys, selectPrefix } from "./keys.js";
 import { isAnyLoading, resourceEvents } from "./resource.js";
+import { renderOverrides, renderRollouts } from "./rollouts.js";
 import { buildFragment, getParameter } from "./route.js";
 import { renderSites } from "./sites.js";
 import { renderValue } from "./value.js";
@@ -32,8 +33,8 @@ function renderPage() {
   if (isSignedOut) return;
   // Until the node has answered, it may still ask for a token.
   getElement("dashboard").hidden = !voterStatus.value && !voterStatus.error && !callerRights.value;
-  const views = [renderHealth, renderSummary, renderVoters, renderSites, renderProblems];
-  for (const renderView of [...views, renderKeys, renderValue, renderChanges]) renderView();
+  const views = [renderHealth, renderSummary, renderVoters, renderSites, renderProblems, renderRollouts];
+  for (const renderView of [...views, renderOverrides, renderKeys, renderValue, renderChanges]) renderView();
   if (scrollTarget) getElement(scrollTarget).scrollIntoView({ block: "nearest" });
   if (!isAnyLoading()) scrollTarget = undefined;
 }

@@ -1,0 +1,220 @@
+package stages
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"slices"
+	"strings"
+	"sync"
+	"testing"
+	"time"
+
+	"github.com/hulvane/epilog/client"
+	"github.com/hulvane/epilog/internal/base/syncutil"
+	"github.com/hulvane/epilog/internal/base/syncutil/virtualtime"
+	"github.com/hulvane/epilog/internal/base/testutil"
+	"github.com/hulvane/epilog/internal/model/errcode"
+	"github.com/hulvane/epilog/internal/model/system"
+)
+
+// period is the times from start up to, but excluding, end.
+type period struct{ start, end time.Duration }
+
+const never = 1000 * time.Hour
+
+// faults says what goes wrong when. Times count from the start of the rollout.
+type faults struct {
+	canaryCutOff, checkFails, noQuorum, frozen period
+	// loadDuration is how long the first wait takes, and checkDuration each check.
+	loadDuration, checkDuration time.Duration
+	// At actionTime another user ends the rollout with otherEnd, or else the Driver is interrupted.
+	actionTime      time.Duration
+	otherEnd        client.RolloutState
+	overriddenSites []string
+}
+
+// fakeCluster has one site for each selector, which is named like it. It aborts at the deadline, as the leader does.
+type fakeCluster struct {
+	faults
+	startTime time.Time
+
+	mutex    sync.Mutex
+	rollout  client.Rollout
+	index    uint64
+	deadline time.Duration
+	// events holds each change of what a site sees, with its time.
+	events []string
+}
+
+func (c *fakeCluster) isIn(p period) bool {
+	elapsed := time.Since(c.startTime)
+	return p.start <= elapsed && elapsed < p.end
+}
+
+func (c *fakeCluster) endLocked(state client.RolloutState, author string, elapsed time.Duration) {
+	c.rollout.State, c.rollout.End = state, &client.RolloutEnd{Author: author}
+	c.events = append(c.events, fmt.Sprintf("%v %s by %s", elapsed, state, author))
+}
+
+// commitChange calls change if the rollout is active. One that is already in the state target needs no change.
+func (c *fakeCluster) commitChange(target client.RolloutState, change func() error) (uint64, error) {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	if c.rollout.State == client.RolloutActive && time.Since(c.startTime) >= c.deadline {
+		c.endLocked(client.RolloutAborted, "leader", c.deadline)
+	}
+	switch {
+	case c.isIn(c.noQuorum):
+		return 0, errcode.New(client.NoQuorum, "no leader")
+	case c.rollout.State == client.RolloutActive:
+		c.index++
+		return c.index, change()
+	case c.rollout.State == target:
+		return c.index, nil
+	}
+	return 0, errcode.New(client.ConditionFailed, "the rollout has ended")
+}
+
+func (c *fakeCluster) endRollout(state client.RolloutState, author string) (uint64, error) {
+	return c.commitChange(state, func() error {
+		c.endLocked(state, author, time.Since(c.startTime))
+		return nil
+	})
+}
+
+func (c *fakeCluster) PromoteRollout(_ context.Context, selectors ...string) (uint64, error) {
+	return c.commitChange(client.RolloutActive, func() error {
+		if len(selectors) > 0 && !slices.Contains(c.rollout.Sites, selectors[0]) {
+			if c.isIn(c.frozen) {
+				return errcode.New(client.GuardFailed, "frozen")
+			}
+			c.rollout.Sites = append(c.rollout.Sites, selectors...)
+			c.rollout.Stages = append(c.rollout.Stages, client.RolloutStage{Only: selectors, Sites: selectors})
+			c.events = append(c.events, fmt.Sprintf("%v %s", time.Since(c.startTime), selectors[0]))
+		}
+		c.deadline = time.Since(c.startTime) + DefaultRevertAfter
+		return nil
+	})
+}
+
+func (c *fakeCluster) FinishRollout(context.Context) (client.RolloutResult, error) {
+	index, err := c.endRollout(client.RolloutFinished, "driver")
+	return client.RolloutResult{Index: index}, err
+}
+
+func (c *fakeCluster) AbortRollout(ctx context.Context, _ string) (uint64, error) {
+	if ctx.Err() != nil {
+		return 0, ctx.Err()
+	}
+	return c.endRollout(client.RolloutAborted, "driver")
+}
+
+func (c *fakeCluster) FetchRollout(context.Context) (client.Rollout, error) {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	return c.rollout, nil
+}
+
+func (c *fakeCluster) WaitForSites(
+	ctx context.Context, selectors []string, _ uint64, timeout time.Duration,
+) ([]string, error) {
+	delay := c.loadDuration - time.Since(c.startTime)
+	if slices.Contains(selectors, "ring=canary") && c.isIn(c.canaryCutOff) {
+		delay = c.canaryCutOff.end - time.Since(c.startTime)
+	}
+	if !syncutil.Sleep(ctx, max(0, min(delay, timeout))) {
+		return nil, ctx.Err()
+	} else if delay > timeout {
+		return nil, errors.New("the canary is behind")
+	}
+	return nil, nil
+}
+
+func (c *fakeCluster) runCheck(ctx context.Context, subject Subject) error {
+	if c.isIn(c.checkFails) {
+		return fmt.Errorf("errors at %s", subject.Sites)
+	}
+	syncutil.Sleep(ctx, c.checkDuration)
+	return ctx.Err()
+}
+
+// runDriver returns the events up to well after the end of the Driver, and its error.
+func runDriver(t *testing.T, injected faults) (events string, err error) {
+	cluster := &fakeCluster{faults: injected, startTime: time.Now(), deadline: DefaultRevertAfter}
+	cluster.rollout.State = client.RolloutActive
+	_, err = cluster.PromoteRollout(t.Context(), "ring=canary")
+	stages, parseErr := system.ParseStages("ring=canary:5m,region=europe:10m")
+	testutil.RequireNoError(t, errors.Join(err, parseErr))
+	ctx, cancel := context.WithCancel(t.Context())
+	defer cancel()
+	if injected.otherEnd != "" {
+		time.AfterFunc(injected.actionTime, func() { _, _ = cluster.endRollout(injected.otherEnd, "operator") })
+	} else if injected.actionTime != 0 {
+		time.AfterFunc(injected.actionTime, cancel)
+	}
+	driver := Driver{
+		Cluster: cluster, Stages: stages, RevertAfter: DefaultRevertAfter, Timeout: 3 * time.Minute,
+		RunCheck: cluster.runCheck, CheckInterval: 7 * time.Second, OverriddenSites: injected.overriddenSites,
+		ReportProgress: t.Logf,
+	}
+	_, err = driver.Run(ctx)
+	time.Sleep(2 * time.Minute)
+	_, _ = cluster.PromoteRollout(t.Context()) // It makes the deadline take effect.
+	return strings.Join(cluster.events[1:], ", "), err
+}
+
+func TestDriverFinishesOnlyAHealthyRollout(t *testing.T) {
+	const second, minute = time.Second, time.Minute
+	const onTime = "5m0s region=europe, 15m0s finished by driver"
+	tests := []struct {
+		name                          string
+		faults                        faults
+		expectedEvents, expectedError string
+	}{
+		{"healthy", faults{}, onTime, ""},
+		{"duration starts after loading, with renewals", faults{loadDuration: 2 * minute},
+			"7m0s region=europe, 17m0s finished by driver", ""},
+		{"check longer than the deadline", faults{checkDuration: 143 * second},
+			"7m23s region=europe, 19m46s finished by driver", ""},
+		{"short loss of the canary", faults{canaryCutOff: period{minute, minute + 9*second}}, onTime, ""},
+		{"election", faults{noQuorum: period{minute, minute + 20*second}}, onTime, ""},
+		{"guard whose clock is behind", faults{frozen: period{minute, 5*minute + 2*second}},
+			"5m2s region=europe, 15m2s finished by driver", ""},
+		{"check fails at once", faults{checkFails: period{0, never}},
+			"0s aborted by driver", "stage 1 (ring=canary) failed: errors at [ring=canary]"},
+		{"check fails once", faults{checkFails: period{70 * second, 71 * second}},
+			"1m10s aborted by driver", "errors at"},
+		{"check fails at the very end", faults{checkFails: period{15 * minute, never}},
+			"5m0s region=europe, 15m0s aborted by driver", "errors at [region=europe]"},
+		{"canary never loads it", faults{canaryCutOff: period{0, never}}, "3m0s aborted by driver", "is behind"},
+		{"canary is cut off at the very end", faults{canaryCutOff: period{5*minute - 1, never}},
+			"5m10s aborted by driver", "is behind"},
+		{"canary is cut off in the next stage", faults{canaryCutOff: period{6 * minute, never}},
+			"5m0s region=europe, 6m10s aborted by driver", "stage 2 (region=europe) failed: the canary is behind"},
+		{"freeze", faults{frozen: period{minute, never}}, "5m5s aborted by driver", "frozen"},
+		{"canary is overridden", faults{overriddenSites: []string{"ring=canary"}}, "0s aborted by driver", "override"},
+		{"interrupted", faults{actionTime: 61 * second, checkDuration: 2 * minute},
+			"1m1s aborted by driver", "interrupted"},
+		{"cluster is lost", faults{noQuorum: period{61 * second, never}},
+			"2m30s aborted by leader", "The abort failed too"},
+		{"aborted by another user", faults{actionTime: 61 * second, otherEnd: client.RolloutAborted},
+			"1m1s aborted by operator", "operator aborted the rollout"},
+		{"finished by another user", faults{actionTime: 61 * second, otherEnd: client.RolloutFinished},
+			"1m1s finished by operator", ""},
+	}
+	for _, test := range tests {
+		t.Run(test.name, func(t *testing.T) {
+			virtualtime.RunTest(t, func(t *testing.T) {
+				events, err := runDriver(t, test.faults)
+				if events != test.expectedEvents {
+					t.Errorf("events = %q, expected %q", events, test.expectedEvents)
+				}
+				expectsError := test.expectedError != ""
+				if (err != nil) != expectsError || !strings.Contains(fmt.Sprint(err), test.expectedError) {
+					t.Errorf("error = %v, expected %q", err, test.expectedError)
+				}
+			})
+		})
+	}
+}
