@@ -157,6 +157,7 @@ func TestOverrideCommandsAndTheWritesThatTheyHide(t *testing.T) {
 	f.RequireExit(9, hidden, f.buildApply("v2", "--wait")...)
 	f.RequireExit(9, hidden, "del", "routes/api", "--wait")
 	f.RequireExit(9, hidden, "import", "--prefix", "routes/", "v1.yaml", "--wait")
+	f.RequireExit(9, hidden, "import", "--prefix", "routes/", "v2.yaml", "--wait", "--non-atomic")
 	f.RequireExit(9, hidden, "txn", "--wait",
 		f.WriteFile("txn.json", `{"ops": [{"op": "put", "key": "routes/api", "value": "v3"}]}`))
 	f.RequireExit(0, `"overridden":{"sites":["replica-1"]`, "put", "routes/api", "v4", "--json")

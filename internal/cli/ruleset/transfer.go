@@ -35,6 +35,15 @@ type Transfer struct {
 	Overridden *client.Overridden `json:"-"`
 }
 
+// addOverridden adds the sites of one transaction. The keys, which are only examples, stay those of the first.
+func (t *Transfer) addOverridden(added *client.Overridden) {
+	if added != nil && t.Overridden != nil {
+		t.Overridden.Sites = slices.Compact(slices.Sorted(slices.Values(append(t.Overridden.Sites, added.Sites...))))
+	} else if added != nil {
+		t.Overridden = added
+	}
+}
+
 // Import writes the unexpired entries of source in one transaction, which is
 // template plus their operations. It refuses a key that has two values.
 func Import(
@@ -155,6 +164,7 @@ func (p *pipeline) waitOldest() error {
 		p.result.Index = max(p.result.Index, oldest.result.Index)
 		p.result.KeyCount += oldest.result.KeyCount
 		p.result.KeptPermanentCount += oldest.result.KeptPermanentCount
+		p.result.addOverridden(oldest.result.Overridden)
 	}
 	return oldest.err
 }
