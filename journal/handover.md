@@ -36,3 +36,25 @@ but the next program has not seen that POST and answered 400. Line ends before a
   sync or a lost tail of the log then needs no rule of its own.
 - **The old settings travel along.** An address that is in use passes the check, because the check must bind nothing. The old program then must not read the file again.
 - **So does the command line.** The first version returned with the arguments of the failed program, so a wrapper script with a bad flag failed the old program too.
+
+## The wait
+
+`BenchmarkUpgrade` at 4M keys and 3,000 puts/s, one run of 0895b1e on eight cores: no read failed, and the longest waited 531 ms at a replica, 373 ms at a follower and
+524 ms at the leader. That meets the required 1 s, and misses the goal of 200 ms.
+
+| Part | Time | Source |
+|---|---|---|
+| Suspending the connections and stopping the node | 18 to 27 ms | The nodes' logs |
+| From `execve` to the node's start | 140 to 245 ms | The logs |
+| Of that, the kernel freeing the old memory | 25 ms for 760 MB of mapped chunks, and 70 ms for each 400 MB of heap and values | A program that only maps and executes |
+| Of that, the Go runtime, package initializers and flags | 45 ms | `epilog version` |
+| Opening the node | 190 to 325 ms | The logs |
+| Of that, mapping 1,000 chunks; opening the log | 65 ms; 37 ms | A profile of `store.Open` |
+| Of that, the replay | 5.5 µs for each change, two thirds of it decoding | The same |
+
+The fixed parts alone are about 250 ms, so no shorter replay reaches the goal. It would take opening the store in a second process while the first one serves.
+
+Without a new checkpoint the replay would be up to 180,000 changes, and more while a replica writes its checkpoint at a twelfth of a core: 1 s or more by the rate above.
+With one, written without pacing in 0.6 to 1 s, it was 2,000 to 3,300 changes. A site that is cut off cannot have one, because every node must write the same checkpoints,
+so it can exceed 1 s. A private checkpoint would fix that, at the price of a second kind of base. The leader marks a requested checkpoint at most every 30 s, so a
+rolling upgrade at most doubles the fleet's checkpoints at the rated load.

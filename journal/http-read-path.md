@@ -45,6 +45,18 @@ The second row is within the noise; it saves one allocation of 14. The event loo
 Wrong guess: that the loops would gain no throughput, as they had shown none for Redis. Probably an HTTP request touches more stack, which is cold in
 each of 64 goroutines and warm in one loop; that was not measured.
 
+## The result
+
+Three alternating runs of a9b6628 on reserved cores of the shared machine, as a fraction of Valkey's rate:
+
+| Request | Through `net/http` | Now |
+|---|---|---|
+| Authorize | 0.15, 0.15, 0.19 | 0.84, 0.61, 0.65 |
+| Get | 0.19, 0.15, 0.15 | 0.75, 0.53, 0.59 |
+| Get with a token | 0.18, 0.14, 0.18 | 0.67, 0.48, 0.47 |
+
+Authorize meets 0.6. A get is at that limit, and misses it with a token. The first run had the least interference, by Valkey's own time.
+
 ## What remains
 
 A profile of a get is flat: system calls 52%, the store's lookup and decoding 9%, checksums and the copy of the value 4%, building and writing
