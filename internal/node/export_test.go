@@ -109,6 +109,6 @@ func (n *Node) FailBranchRequests(err error) {
 func (n *Node) DeliverBlock(delivered *block.Block) error { return n.applier.Deliver(delivered) }
 
 func (n *Node) GetSlowestSite() string {
-	state, _ := n.voter.sequencer.GetPacing()
+	state, _ := n.voter.sequencer.GetAdmission()
 	return state.SlowestReplica
 }

@@ -91,7 +91,7 @@ func (f *Follower) openParts(config *FollowerConfig) error {
 	}); err != nil {
 		return err
 	}
-	if err := f.openApplier(); err != nil {
+	if err := f.openApplier(nil); err != nil {
 		return err
 	}
 	f.receiver = &follower.StoreReceiver{

@@ -5,6 +5,7 @@ import (
 	"slices"
 	"time"
 
+	"github.com/hulvane/epilog/internal/model/block"
 	"github.com/hulvane/epilog/internal/model/peer"
 	"github.com/hulvane/epilog/internal/model/system"
 	"github.com/hulvane/epilog/internal/replication/lag"
@@ -25,6 +26,11 @@ func (n *Node) openLagReports() error {
 		n.voter.sequencer.FollowFleet(n.lagReports.ListReports)
 	}
 	return nil
+}
+
+// openReportingApplier precedes openLagReports, but no block is applied until the node runs.
+func (n *Node) openReportingApplier() error {
+	return n.openApplier(func(applied *block.Block) { n.lagReports.AddBlock(applied) })
 }
 
 func (n *Node) getLagRoute() lag.Route {
@@ -57,13 +63,12 @@ func (n *Node) publishLagPeers(peers map[string]peer.Info) {
 
 // describeAdmission returns nil unless v leads a cluster with sites.
 func (v *voter) describeAdmission() *apitypes.Admission {
-	state, isActive := v.sequencer.GetPacing()
+	state, isActive := v.sequencer.GetAdmission()
 	if !isActive {
 		return nil
 	}
 	return &apitypes.Admission{
-		WriteLimit:   max(state.WriteLimit, 1), // The floor always admits the rated load.
-		StagingLimit: state.StagingLimit, SlowestSite: state.SlowestReplica,
+		WriteLimit: state.WriteLimit, StagingLimit: state.StagingLimit, SlowestSite: state.SlowestReplica,
 		QueueDelayMs: state.QueueDelay.Milliseconds(), IsLimiting: state.IsLimiting(),
 	}
 }

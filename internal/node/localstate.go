@@ -162,10 +162,10 @@ func (s *localState) describeLocalState() apitypes.Status {
 	return status
 }
 
-func (s *localState) openApplier() (err error) {
+func (s *localState) openApplier(onApply func(*block.Block)) (err error) {
 	s.applier, err = applier.Open(applier.Config{
 		Store: s.store, Directory: filepath.Join(s.config.DataDirectory, CatchupDirectoryName, "spool"),
-		MaxSpoolSize: applier.DefaultMaxSpoolSize, Logger: s.config.Logger,
+		MaxSpoolSize: applier.DefaultMaxSpoolSize, Logger: s.config.Logger, OnApply: onApply,
 	})
 	if err == nil {
 		s.closers = append(s.closers, s.applier.Close)

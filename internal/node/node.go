@@ -87,7 +87,7 @@ func Open(config Config) (*Node, error) {
 	n := &Node{}
 	n.localState = localState{config: config.withDefaults(), startTime: time.Now(), feed: n}
 	for _, openPart := range []func() error{
-		n.loadIdentity, n.claimDataDirectory, n.openStore, n.openApplier, n.openRoster, n.openReplication,
+		n.loadIdentity, n.claimDataDirectory, n.openStore, n.openReportingApplier, n.openRoster, n.openReplication,
 		n.openLagReports, n.openService,
 	} {
 		if err := openPart(); err != nil {

@@ -12,7 +12,7 @@ import (
 	"github.com/hulvane/epilog/client"
 	"github.com/hulvane/epilog/internal/base/syncutil"
 	"github.com/hulvane/epilog/internal/base/testutil"
-	"github.com/hulvane/epilog/internal/leader/pacing"
+	"github.com/hulvane/epilog/internal/leader/admission"
 	"github.com/hulvane/epilog/internal/service/apitypes"
 	"github.com/hulvane/epilog/test/testcluster"
 )
@@ -40,7 +40,7 @@ func TestStarvedSiteLimitsAdmissionUntilItIsInMaintenance(t *testing.T) {
 		})
 	}
 	waitForAdmission("a limit above the base", func(a *apitypes.Admission) bool {
-		return a.WriteLimit > pacing.BaseWriteLimit && a.SlowestSite == starved.Name
+		return a.WriteLimit > admission.BaseWriteLimit && a.SlowestSite == starved.Name
 	})
 
 	// The site is starved in periods, and recovers between them, since one that drops out of the
@@ -64,7 +64,7 @@ func TestStarvedSiteLimitsAdmissionUntilItIsInMaintenance(t *testing.T) {
 		cluster.RequireSuccess("site", "maintenance", site.Name, "on")
 	}
 	waitForAdmission("the base limit without reports", func(a *apitypes.Admission) bool {
-		return a.SlowestSite == "" && a.WriteLimit == pacing.BaseWriteLimit
+		return a.SlowestSite == "" && a.WriteLimit == admission.BaseWriteLimit
 	})
 	stopLoad()
 	workers.Wait()

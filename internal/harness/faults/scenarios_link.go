@@ -101,6 +101,36 @@ func floodNarrowLink(r *run) {
 	r.network.Host(site.hostIndex).SetLinkRate(0)
 }
 
+// narrowLinkDuringStaging requires a site to stay fresh if its link narrows while the leader's window is at its largest.
+func narrowLinkDuringStaging(r *run) {
+	// The window has reached its limit after a fifth of rampSize.
+	const valueCount, rampSize = 60_000, 20_000_000
+	defer r.workload.PauseWrites()()
+	defer r.startRatedLoad(1)()
+	site := r.replicas[1]
+	host, linkRate := r.network.Host(site.hostIndex), r.narrowLink(site)
+	r.logEvent("widen the link, and narrow it again during a large transaction")
+	host.SetLinkRate(0)
+	r.setImpaired(true)
+	r.runLoad(observationDuration)
+
+	var group sync.WaitGroup
+	defer group.Wait()
+	initialCount := host.CountReceivedBytes()
+	group.Go(func() {
+		call := r.workload.PutValues(r.voters[0].getEndpoint(), 0, valueCount, ratedValueSize, 100, bulkTimeout)
+		if call.ErrorCode != "" {
+			r.reportFailure("the large transaction gave %s: %s", call.ErrorCode, call.ErrorMessage)
+		}
+	})
+	r.waitUntil(bulkTimeout, site.Name+" has received a part of it", func() bool {
+		return host.CountReceivedBytes()-initialCount > rampSize
+	})
+	host.SetLinkRate(linkRate)
+	defer host.SetLinkRate(0)
+	r.expectFreshReads(floodDuration, site)
+}
+
 // floodSiteWithoutVoters requires the same of a site that is alone in its region and reaches no voter.
 func floodSiteWithoutVoters(r *run) {
 	defer r.workload.PauseWrites()()

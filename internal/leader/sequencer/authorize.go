@@ -3,6 +3,7 @@ package sequencer
 import (
 	"bytes"
 
+	"github.com/hulvane/epilog/internal/leader/admission"
 	"github.com/hulvane/epilog/internal/leader/versions"
 	"github.com/hulvane/epilog/internal/model/errcode"
 	"github.com/hulvane/epilog/internal/model/kv"
@@ -14,13 +15,13 @@ import (
 type writer struct {
 	system.Token
 	readGrant, writeGrant system.Grant
-	account               *account
+	account               *admission.Account
 }
 
-func newWriter(token system.Token, admission *admission) *writer {
+func newWriter(token system.Token, limiter *admission.Limiter) *writer {
 	return &writer{
 		Token: token, readGrant: token.ReadGrant(), writeGrant: token.WriteGrant(),
-		account: admission.getAccount(token.Name),
+		account: limiter.GetAccount(token.Name),
 	}
 }
 

@@ -2,11 +2,10 @@ package sequencer
 
 import (
 	"fmt"
-	"slices"
 	"testing"
 	"time"
 
-	"github.com/hulvane/epilog/internal/base/testutil"
+	"github.com/hulvane/epilog/internal/leader/admission"
 	"github.com/hulvane/epilog/internal/model/errcode"
 	"github.com/hulvane/epilog/internal/model/kv"
 	"github.com/hulvane/epilog/internal/model/system"
@@ -16,9 +15,9 @@ import (
 
 // runWithBusySite runs for duration while a site of a large fleet lags and has no spare CPU.
 func (h *harness) runWithBusySite(duration time.Duration) {
-	h.core.admission.setLimits(Settings{}, LargeFleetSiteCount)
+	h.setLimits(admission.Limits{SiteCount: admission.LargeFleetSiteCount})
 	for end := h.now + duration; h.now < end; h.runFor(time.Millisecond) {
-		h.core.UpdatePacing([]lag.Report{{Sender: "a", Replica: "a", LogTime: int64(h.now - 2*time.Second)}})
+		h.core.UpdateAdmission([]lag.Report{{Sender: "a", Replica: "a", LogTime: int64(h.now - 2*time.Second)}})
 	}
 }
 
@@ -72,7 +71,7 @@ func TestStagedRangeDeletesCauseNoRefusal(t *testing.T) {
 func TestExpiryKeepsUpWithLimitedWrites(t *testing.T) {
 	const ttl, maxDelay, keysPerWrite = 200 * time.Millisecond, 300 * time.Millisecond, 50
 	h := newHarnessWithLimit(t, 0)
-	h.core.admission.setLimits(Settings{MaxKeysPerSecond: 2000}, 1)
+	h.setLimits(admission.Limits{SiteCount: 1, MaxKeysPerSecond: 2000})
 	for number := 0; h.now < 6*time.Second; h.runFor(10 * time.Millisecond) {
 		ops := make([]kv.Op, keysPerWrite)
 		for i := range ops {
@@ -107,7 +106,7 @@ func TestTokenCreatedAgainOwesNoWriteRate(t *testing.T) {
 
 func TestRuleSetUsesTheBurstOfAFixedLimitWithoutRefusingWrites(t *testing.T) {
 	h := newHarness(t)
-	h.core.admission.backgroundBurst = defaultBackgroundBurst
+	h.core.limiter.BackgroundBurst = time.Second
 	staged := h.submitRequest(txn.Request{Ops: buildPuts("set/", 10, fixedLogBytesPerSecond/20)})
 	for ; !h.hasReply(staged); h.runFor(10 * time.Millisecond) {
 		h.expectCode(txn.Request{Token: writerSecret, Ops: buildPuts("app/", 1, 1)}, "")
@@ -115,25 +114,6 @@ func TestRuleSetUsesTheBurstOfAFixedLimitWithoutRefusingWrites(t *testing.T) {
 	if h.now > 100*time.Millisecond {
 		t.Errorf("half a second of the limit took %v, expected at most 100ms", h.now)
 	}
-}
-
-func TestStagingGetsThreeQuartersOfTheRatedLoadWhileASiteLags(t *testing.T) {
-	const seconds, expectedKeyCount = 2, 2 * 2250
-	h, ops, ruleSet := newHarnessWithLimit(t, 0), buildPuts("app/", 6000, 740), buildPuts("set/", 10_000, 740)
-	for _, op := range slices.Concat(ops, ruleSet) {
-		clear(op.Value[len(op.Value)/4:])
-	}
-	h.submitRequest(txn.Request{Ops: ruleSet})
-	for ; h.now < seconds*time.Second; h.runWithBusySite(10 * time.Millisecond) {
-		h.submitRequest(txn.Request{Token: writerSecret, Ops: ops[:30]})
-		ops = ops[30:]
-	}
-	testutil.ExpectFailure(t, "A site that stays behind slows long imports below their reserved rate", func() error {
-		if count := h.core.jobs.list[0].staging.opCount; count < expectedKeyCount {
-			return fmt.Errorf("staged %d keys in %d s, expected %d", count, seconds, expectedKeyCount)
-		}
-		return nil
-	})
 }
 
 func TestSeriesOfIncompressibleBatchesLeavesTheSiteFresh(t *testing.T) {

@@ -4,6 +4,7 @@ import (
 	"slices"
 	"time"
 
+	"github.com/hulvane/epilog/internal/leader/admission"
 	"github.com/hulvane/epilog/internal/leader/writeset"
 	"github.com/hulvane/epilog/internal/model/block"
 	"github.com/hulvane/epilog/internal/model/errcode"
@@ -15,6 +16,9 @@ import (
 const (
 	// heartbeatInterval lets replicas tell an idle log from a silent parent.
 	heartbeatInterval = 250 * time.Millisecond
+	// pipelinedBlockInterval is the least interval while an earlier block has yet
+	// to commit. Each block costs every voter a sync, whatever its size.
+	pipelinedBlockInterval = time.Millisecond
 	// maxInFlightSize bounds the sealed bytes that the leader has yet to apply.
 	maxInFlightSize = 32 << 20
 	// settleTimeout is how long a former leader waits to learn whether its last
@@ -35,7 +39,7 @@ type batch struct {
 	position block.Position
 	closedAt time.Duration
 	draft    *block.Draft
-	usages   []usage
+	usages   []admission.Usage
 }
 
 func (b *batch) hasContent() bool {
@@ -54,7 +58,7 @@ func (c *Core) replyAfterCommit(submission *Submission, result txn.Result, err e
 // appendTransaction sequences transaction, whose net effect is that of writes in
 // order, and charges it to chargedAccount.
 func (c *Core) appendTransaction(
-	transaction block.Transaction, chargedAccount *account, writes ...*writeset.Set,
+	transaction block.Transaction, chargedAccount *admission.Account, writes ...*writeset.Set,
 ) block.RequestRecord {
 	transaction.Index = c.getLastIndex()
 	if transaction.Modifies {
@@ -64,7 +68,7 @@ func (c *Core) appendTransaction(
 		len(transaction.RequestID) + len(transaction.Author) + len(transaction.Message)
 	c.open.body.Transactions = append(c.open.body.Transactions, transaction)
 	c.open.size += size
-	c.admission.addUsage(chargedAccount, size, transaction.Ops)
+	c.limiter.AddUsage(chargedAccount, size, transaction.Ops)
 	if transaction.RequestID != "" {
 		c.pendingRequests[transaction.RequestKey()] = transaction.RequestRecord()
 	}
@@ -90,7 +94,7 @@ func (c *Core) getLastIndex() uint64 {
 }
 
 func (c *Core) sealIfFull() {
-	if c.open.size >= fullBlockSize {
+	if c.open.size >= admission.FullBlockSize {
 		c.sealBlock()
 		c.backgroundBlockTime = c.now // A stream of full blocks must not starve background work.
 	}
@@ -104,10 +108,10 @@ func (c *Core) sealBlock() { c.SealDrafts(c.closeBatch()) }
 func (c *Core) closeBatch() *block.Draft {
 	closed := c.open
 	stamp := block.NewStamp(c.time.Wall, c.time.Elapsed)
-	closed.draft, closed.usages = block.NewDraft(c.head, c.term, stamp, &closed.body), c.admission.takeUsages()
+	closed.draft, closed.usages = block.NewDraft(c.head, c.term, stamp, &closed.body), c.limiter.TakeUsages()
 	closed.position, closed.closedAt = closed.draft.Position(), c.now
 	c.open, c.head, c.lastSealTime = batch{}, closed.position, c.now
-	c.backgroundBlockTime = c.now + c.admission.getBackgroundInterval()
+	c.backgroundBlockTime = c.now + c.limiter.GetBackgroundInterval()
 	c.inFlight = append(c.inFlight, &closed)
 	c.inFlightSize += closed.size
 	return closed.draft
@@ -126,7 +130,7 @@ func (c *Core) SealDrafts(last *block.Draft) {
 		}
 		proposal := closed.draft.Seal(c.sealed.Hash, c.settings.Signer)
 		closed.draft, closed.position, c.sealed = nil, proposal.Position(), proposal.Position()
-		c.admission.chargeBlock(c.now, closed.usages, closed.size, len(proposal.Bytes()))
+		c.limiter.ChargeBlock(c.now, time.Duration(proposal.Elapsed), closed.usages, len(proposal.Bytes()))
 		c.effects.Blocks = append(c.effects.Blocks, proposal)
 	}
 }
@@ -155,7 +159,7 @@ func (c *Core) Advance(state State) {
 		if !allCommitted {
 			err = c.checkCommitted(settled.position)
 		}
-		c.admission.recordCommit(c.now - settled.closedAt)
+		c.limiter.RecordCommit(c.now - settled.closedAt)
 		c.finishBatch(settled, err)
 	}
 	c.inFlight = slices.Delete(c.inFlight, 0, settledCount)

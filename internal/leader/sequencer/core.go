@@ -4,15 +4,14 @@ import (
 	"errors"
 	"time"
 
+	"github.com/hulvane/epilog/internal/leader/admission"
 	"github.com/hulvane/epilog/internal/leader/expiry"
 	"github.com/hulvane/epilog/internal/leader/migration"
-	"github.com/hulvane/epilog/internal/leader/pacing"
 	"github.com/hulvane/epilog/internal/leader/writeset"
 	"github.com/hulvane/epilog/internal/model/block"
 	"github.com/hulvane/epilog/internal/model/kv"
 	"github.com/hulvane/epilog/internal/model/system"
 	"github.com/hulvane/epilog/internal/model/txn"
-	"github.com/hulvane/epilog/internal/replication/lag"
 )
 
 // ErrNotLeader reports that a request was not applied and never will be, so it
@@ -110,7 +109,7 @@ type Core struct {
 	nextCancelCheckTime            time.Duration
 
 	records   recordCache
-	admission admission
+	limiter   *admission.Limiter
 	jobs      jobQueue
 	deferred  deferredQueue
 	expiries  *expiry.Schedule
@@ -144,15 +143,15 @@ func NewCore(
 		overlayUpkeep:   overlayUpkeep{completions: map[system.OverlayID]*completion{}},
 	}
 	c.SetTime(now, clusterTime)
-	c.admission = admission{accounts: map[string]*account{}, fleet: pacing.NewController(time.Duration(c.time.Elapsed))}
-	c.admission.backgroundBurst = defaultBackgroundBurst
+	c.limiter = admission.NewLimiter(time.Duration(c.time.Elapsed))
+	c.jobs.lastSequenceByToken = map[string]uint64{}
+	c.updateLimits()
 	if err := c.startMigration(state); err != nil {
 		return nil, err
 	}
 	if err := c.startHistory(); err != nil {
 		return nil, err
 	}
-	c.updateLimits()
 	position := state.Position()
 	start := system.TermStart{Index: position.Index, BlockHash: position.Hash.String(), Time: c.time.Wall}
 	c.appendMaintenance(start.BuildOps(&c.state)...)
@@ -162,13 +161,6 @@ func NewCore(
 // SetTime advances the clocks that later calls use.
 func (c *Core) SetTime(now time.Duration, clusterTime kv.Instant) {
 	c.now, c.time = now, kv.Instant{Wall: clusterTime.Wall, Elapsed: max(c.time.Elapsed, clusterTime.Elapsed)}
-}
-
-// UpdatePacing adapts admission to the fleet's current reports, and returns the result.
-// Call it every pacing.UpdateInterval, or with the next Tick after that.
-func (c *Core) UpdatePacing(reports []lag.Report) pacing.State {
-	c.admission.fleet.Update(time.Duration(c.time.Elapsed), reports)
-	return c.admission.fleet.GetState()
 }
 
 // Tick does the work that is due and returns the effects of all calls since the
@@ -195,7 +187,7 @@ func (c *Core) Tick() Effects {
 func (c *Core) sealDueBlock() {
 	usedShare := c.addBackgroundWork()
 	c.advanceJobs()
-	if len(c.open.body.Fragments) > 0 || c.admission.expiry.size > 0 || c.admission.staging.size > 0 {
+	if len(c.open.body.Fragments) > 0 || c.limiter.HasBackgroundUsage() {
 		c.sealBackgroundBlock(usedShare)
 	} else if c.now >= c.nextSealTime() {
 		c.effects.Drafts = append(c.effects.Drafts, c.closeBatch())
@@ -207,9 +199,9 @@ func (c *Core) nextSealTime() time.Duration {
 	case !c.open.hasContent():
 		return c.lastSealTime + heartbeatInterval
 	case len(c.inFlight) > 0:
-		return c.lastSealTime + max(c.admission.getBlockInterval(), pipelinedBlockInterval)
+		return c.lastSealTime + max(c.limiter.GetBlockInterval(), pipelinedBlockInterval)
 	default:
-		return c.lastSealTime + c.admission.getBlockInterval()
+		return c.lastSealTime + c.limiter.GetBlockInterval()
 	}
 }
 
@@ -231,7 +223,7 @@ func (c *Core) NextDeadline() time.Duration {
 	if migrationTime, hasWork := c.nextMigrationTime(); hasWork {
 		deadline = min(deadline, migrationTime)
 	}
-	if resumeTime, isPossible := c.nextResumeTime(); isPossible {
+	if resumeTime, granted := c.nextResumeTime(); granted != admission.PermitNone {
 		deadline = min(deadline, max(resumeTime, c.now))
 	}
 	return deadline

@@ -9,6 +9,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/hulvane/epilog/internal/leader/admission"
 	"github.com/hulvane/epilog/internal/model/block"
 	"github.com/hulvane/epilog/internal/model/block/blocktest"
 	"github.com/hulvane/epilog/internal/model/errcode"
@@ -83,7 +84,7 @@ func TestDraftsAreSealedInOrderUntilStepDown(t *testing.T) {
 	var drafts []*block.Draft
 	for _, prefix := range []string{"a", "b", "c"} {
 		submissions = append(submissions, h.submitRequest(txn.Request{Ops: buildPuts(prefix, 1, 1)}))
-		h.now += maxBlockInterval
+		h.now += admission.MaxBlockInterval
 		h.core.SetTime(h.now, h.getTime())
 		drafts = append(drafts, h.core.Tick().Drafts...)
 	}
@@ -217,7 +218,7 @@ func TestAdmissionLimitsRunawayWriterAndSparesOperator(t *testing.T) {
 
 func TestStagingFillsTheLimitAndAlwaysProgresses(t *testing.T) {
 	for _, test := range []struct{ ordinaryShare, expectedShare float64 }{
-		{0.01, 1}, {0.2, 1}, {0.8, 0.8 + minStagingShare},
+		{0.01, 1}, {0.2, 1}, {0.8, 0.8 + (1.0 / 3)},
 	} {
 		h := newHarness(t)
 		h.submitRequest(txn.Request{Ops: buildPuts("set/", 6000, 700)})

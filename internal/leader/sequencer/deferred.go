@@ -4,6 +4,7 @@ import (
 	"slices"
 	"time"
 
+	"github.com/hulvane/epilog/internal/leader/admission"
 	"github.com/hulvane/epilog/internal/model/txn"
 )
 
@@ -14,7 +15,7 @@ const maxDeferredSize = 16 << 20
 // deferredSubmission has passed admission, which has yet to charge its account.
 type deferredSubmission struct {
 	*Submission
-	account *account
+	account *admission.Account
 }
 
 // deferredQueue holds the submissions whose lock has been released. Those that still
@@ -36,28 +37,23 @@ func (c *Core) deferSubmission(waiting *[]deferredSubmission, submission deferre
 	*waiting = append(*waiting, submission)
 }
 
-// nextResumeTime returns when the first released submission may be processed. Released
-// submissions use only half of the admitted burst, so that they get no new write refused.
-func (c *Core) nextResumeTime() (resumeTime time.Duration, isPossible bool) {
+// nextResumeTime returns when the first released submission may be processed, and its permit.
+func (c *Core) nextResumeTime() (resumeTime time.Duration, granted admission.Permit) {
 	isBacklogged := c.uncommittedCount > maxUncommittedCount/2 || c.inFlightSize > maxInFlightSize/2
 	if len(c.deferred.released) == 0 || isBacklogged {
-		return 0, false
+		return 0, admission.PermitNone
 	}
-	return c.getResumeTimes().getAdmissionTime(), true
-}
-
-func (c *Core) getResumeTimes() openTimes {
-	const burstShare = 0.5
-	return c.admission.getOpenTimes(c.deferred.released[0].account, burstShare, burstShare)
+	return c.limiter.GetResumeTime(c.now, c.deferred.released[0].account)
 }
 
 // resumeDeferred processes released submissions in order of arrival.
 func (c *Core) resumeDeferred() {
 	for range maxSubmissionsPerTick {
-		if resumeTime, isPossible := c.nextResumeTime(); !isPossible || resumeTime > c.now {
+		resumeTime, granted := c.nextResumeTime()
+		if granted == admission.PermitNone || resumeTime > c.now {
 			return
 		}
-		first, granted := c.deferred.released[0], c.getResumeTimes().getPermit(c.now)
+		first := c.deferred.released[0]
 		c.deferred.released[0], c.deferred.released = deferredSubmission{}, c.deferred.released[1:]
 		c.deferred.size -= first.measureMemory()
 		c.processSubmission(first.Submission, granted)

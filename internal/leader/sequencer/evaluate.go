@@ -4,6 +4,7 @@ import (
 	"runtime/debug"
 	"slices"
 
+	"github.com/hulvane/epilog/internal/leader/admission"
 	"github.com/hulvane/epilog/internal/leader/audit"
 	"github.com/hulvane/epilog/internal/leader/expiry"
 	"github.com/hulvane/epilog/internal/leader/migration"
@@ -13,7 +14,6 @@ import (
 	"github.com/hulvane/epilog/internal/leader/writeset"
 	"github.com/hulvane/epilog/internal/model/errcode"
 	"github.com/hulvane/epilog/internal/model/kv"
-	"github.com/hulvane/epilog/internal/model/system"
 )
 
 // Evaluation decides the outcome of one request from immutable inputs.
@@ -23,10 +23,9 @@ type Evaluation struct {
 	thenRules, elseRules policy.Rules
 	time                 kv.Instant
 	// overlays is the result of catalog.Match. roster is set if a decision about those needs it.
-	catalog        *rollout.Catalog
-	overlays       rollout.Overlays
-	roster         *rollout.Roster
-	guaranteedRate system.GuaranteedRate
+	catalog  *rollout.Catalog
+	overlays rollout.Overlays
+	roster   *rollout.Roster
 	// resolutionTime is the time with which a publication compares deadlines.
 	resolutionTime kv.Instant
 	// sequenced is the leader's state when the evaluation of a job was issued.
@@ -71,8 +70,8 @@ type decision struct {
 	// unlockedOpCount counts the leading ops that a job stages without its lock, because
 	// they outlast most conflicts: those of the request, and the undo records.
 	unlockedOpCount int
-	size, logSize   int
-	floorUsage      floorUsage
+	size            int
+	load            admission.Load
 	writes          []*writeset.Set
 	expiries        expiry.List
 	// restoredExpiries holds the expiring puts of a rollback that have no expiry operation.
@@ -98,7 +97,7 @@ func (c *Core) newEvaluation(submission *Submission) (Evaluation, error) {
 	evaluation := Evaluation{
 		submission: submission, writer: writer, time: c.time, resolutionTime: submission.time,
 	}
-	evaluation.migrationFacts, evaluation.guaranteedRate = c.migration.GetFacts(), c.admission.guaranteedRate
+	evaluation.migrationFacts = c.migration.GetFacts()
 	evaluation.thenRules = rules.MatchSorted(submission.then.writes)
 	if len(submission.otherwise.ops) > 0 {
 		evaluation.elseRules = rules.MatchSorted(submission.otherwise.writes)
@@ -188,8 +187,9 @@ func (e *Evaluation) adoptBranch(state kv.Reader, chosen branch, rules policy.Ru
 		e.ops, e.writes = kv.ConcatOps(e.ops, versionOps), append(e.writes, writeset.New(versionOps))
 	}
 	e.size = measureOps(e.ops)
-	e.logSize = estimateLogSize(e.ops, e.size)
-	e.floorUsage = computeFloorUsage(e.guaranteedRate, len(chosen.ops), measureOps(chosen.ops), measureOps(versionOps))
+	e.load = admission.Load{
+		ChangeCount: len(chosen.ops), ChangeSize: measureOps(chosen.ops), VersionSize: measureOps(versionOps),
+	}
 	e.auditDraft = audit.DescribeCommit(state, e.getResolvedRequest(), e.writer.Name, chosen.ops,
 		audit.DescribeDeletions(state, rules, chosen.ops, chosen.writes)...)
 	e.expiries = expiry.CollectOps(chosen.ops, e.time)

@@ -35,8 +35,8 @@ func (c *Core) expireKeys() (hasMore bool) {
 	var entryOps []kv.Op
 	catalog, _ := c.records.loadCatalog(&c.state) // Keys must expire even if a record is damaged.
 	// A block of much more than its interval's share of the limits would overflow the queue of a narrow link.
-	maxSize := int(min(c.admission.getFragmentRoom(c.now, 0), maxInlineSize))
-	for size < maxSize && len(isEnded)+len(entryOps) < c.admission.getMaxFragmentKeyCount() && !budget.IsExhausted() {
+	maxSize := int(min(c.getExpiryAllowance().GetSize(), maxInlineSize))
+	for size < maxSize && len(isEnded)+len(entryOps) < c.limiter.GetMaxFragmentKeyCount() && !budget.IsExhausted() {
 		due, isDue := c.expiries.PopDue(c.time)
 		if !isDue {
 			break
@@ -65,7 +65,7 @@ func (c *Core) expireKeys() (hasMore bool) {
 		rules, _ := c.loadRules() // Keys must expire even if a record is damaged, which every write reports.
 		ops := append(ended.BuildOps(rules, ExpiryAuthor), entryOps...)
 		transaction := block.Transaction{Modifies: true, Author: ExpiryAuthor, Ops: ops}
-		c.appendTransaction(transaction, &c.admission.expiry, writeset.New(ops))
+		c.appendTransaction(transaction, &c.limiter.GetExpiry().Account, writeset.New(ops))
 		c.expiries.AddList(expiry.CollectOps(ops, c.time))
 	}
 	c.expiries.RemoveEndedTurns(c.now)

@@ -7,7 +7,7 @@ import (
 	"testing"
 	"time"
 
-	"github.com/hulvane/epilog/internal/leader/pacing"
+	"github.com/hulvane/epilog/internal/leader/admission"
 	"github.com/hulvane/epilog/internal/leader/versions"
 	"github.com/hulvane/epilog/internal/model/kv"
 	"github.com/hulvane/epilog/internal/model/txn"
@@ -27,7 +27,7 @@ func TestFloorIsCommittedOnAVersionedPrefix(t *testing.T) {
 		t.Run(fmt.Sprint(test), func(t *testing.T) {
 			t.Parallel()
 			h, ops := newHarnessWithLimit(t, 0), buildPuts("app/", test.keyCount, test.valueSize)
-			h.core.admission.backgroundBurst = defaultBackgroundBurst
+			h.core.limiter.BackgroundBurst = time.Second
 			h.writeOps(ops...)
 			h.writeOps(versions.BuildMarkOp([]byte("app/")))
 			h.runWithBusySite(time.Second)
@@ -47,7 +47,7 @@ func TestFloorIsCommittedOnAVersionedPrefix(t *testing.T) {
 				h.runWithBusySite(start + time.Duration(len(writes))*interval - h.now)
 			}
 			h.runWithBusySite(maxLatency)
-			if 2*test.batchSize*test.valueSize > maxUnpacedSize { // These wait for the site, within their timeout.
+			if 2*test.batchSize*test.valueSize > 1<<20 { // These wait for the site, within their timeout.
 				timeout := txn.EstimateTimeout(test.batchSize*test.valueSize, test.batchSize)
 				h.runWithBusySite(timeout - interval - maxLatency)
 			}
@@ -74,11 +74,16 @@ type simulatedSite struct {
 	// appliedTimes has the time at which the site has applied each block.
 	appliedTimes []time.Duration
 	maxLag       time.Duration
+	// The leader knows of the marks among reportedCount blocks. unmarkedSize is the bytes after the last.
+	reportedCount, unmarkedSize int
+	markTime                    int64
 }
+
+const markSpacing = 120_000
 
 // runBesideWrites writes writeCount keys with ordinary values every 10 ms, until isDone.
 func (s *simulatedSite) runBesideWrites(writeCount int, isDone func() bool) {
-	s.core.admission.setLimits(Settings{}, LargeFleetSiteCount)
+	s.setLimits(admission.Limits{SiteCount: admission.LargeFleetSiteCount})
 	ops := buildOrdinaryPuts("app/", 3000)
 	var writes []*Submission
 	for ; !isDone(); s.runFor(time.Millisecond) {
@@ -88,7 +93,7 @@ func (s *simulatedSite) runBesideWrites(writeCount int, isDone func() bool) {
 		}
 		s.reportProgress()
 	}
-	s.runFor(2 * maxBlockInterval)
+	s.runFor(2 * admission.MaxBlockInterval)
 	s.requireCommitted(writes)
 }
 
@@ -107,14 +112,23 @@ func (s *simulatedSite) reportProgress() {
 		if len(s.appliedTimes) > 0 {
 			start = max(start, s.appliedTimes[len(s.appliedTimes)-1])
 		}
-		end := start + time.Duration(float64(len(next.Bytes()))/pacing.RatedLogBytesPerSecond/s.rate*
+		end := start + time.Duration(float64(len(next.Bytes()))/admission.RatedLogBytesPerSecond/s.rate*
 			float64(time.Second))
 		s.appliedTimes, s.maxLag = append(s.appliedTimes, end), max(s.maxLag, end-time.Duration(next.Time))
 	}
+	// The report is the sample from before the last one, with the last mark that has had time to arrive.
 	sampledAt := (s.now - s.oneWayDelay).Truncate(lag.SampleInterval) - lag.SampleInterval
-	if index, _ := slices.BinarySearch(s.appliedTimes, sampledAt); index > 0 && s.now%pacing.UpdateInterval == 0 {
+	for s.reportedCount < len(s.appliedTimes) && s.appliedTimes[s.reportedCount] <= s.now-s.oneWayDelay {
+		if s.unmarkedSize += len(s.log[s.reportedCount].Bytes()); s.unmarkedSize >= markSpacing {
+			s.unmarkedSize, s.markTime = 0, s.log[s.reportedCount].Elapsed
+		}
+		s.reportedCount++
+	}
+	if index, _ := slices.BinarySearch(s.appliedTimes, sampledAt); index > 0 && s.now%admission.UpdateInterval == 0 {
 		logTime := s.log[index-1].Time + int64(s.now-s.oneWayDelay-s.appliedTimes[index-1])
-		s.core.UpdatePacing([]lag.Report{{Sender: "a", Replica: "a", LogTime: logTime, SpareCores: 4}})
+		s.core.UpdateAdmission([]lag.Report{
+			{Sender: "a", Replica: "a", LogTime: logTime, SpareCores: 4, MarkTime: s.markTime},
+		})
 	}
 }
 
@@ -176,7 +190,7 @@ func TestStagingKeepsItsRateAndTheSiteFresh(t *testing.T) {
 // startVersionedSite returns a site with a quarter to spare, which has applied ops under the versioned prefix "set/".
 func startVersionedSite(t *testing.T, ops []kv.Op) *simulatedSite {
 	site := &simulatedSite{harness: newHarnessWithLimit(t, 0), rate: 1.25, oneWayDelay: 100 * time.Millisecond}
-	site.core.admission.backgroundBurst = defaultBackgroundBurst
+	site.core.limiter.BackgroundBurst = time.Second
 	site.preloadVersioned(ops)
 	start := site.now + 3*time.Second
 	site.runBesideWrites(0, func() bool { return site.now >= start })
@@ -286,7 +300,7 @@ func TestFloorIsCommittedInLongTransactionsWhileTheSiteHasRoom(t *testing.T) {
 	var writes []*Submission
 	for i := range transactionCount {
 		writes = append(writes, site.submitRequest(txn.Request{Ops: ops[i%2*batchSize:][:batchSize]}))
-		end := site.now + batchSize*time.Second/floorKeysPerSecond - 2*maxBlockInterval
+		end := site.now + batchSize*time.Second/floorKeysPerSecond - 2*admission.MaxBlockInterval
 		site.runBesideWrites(0, func() bool { return site.now >= end })
 		site.requireCommitted(writes[:i])
 	}
@@ -346,7 +360,9 @@ func TestRuleSetKeepsItsReserveBesideStagedVersionedWrites(t *testing.T) {
 					writes = append(writes, h.submitRequest(txn.Request{Ops: batch}))
 				}
 				// The site is current, but has no spare CPU.
-				h.core.UpdatePacing([]lag.Report{{Sender: "a", Replica: "a", LogTime: int64(h.now)}})
+				h.core.UpdateAdmission([]lag.Report{
+					{Sender: "a", Replica: "a", LogTime: int64(h.now), MarkTime: int64(h.now)},
+				})
 				h.runFor(time.Millisecond)
 			}
 			h.requireCommitted(writes[:len(writes)-3])

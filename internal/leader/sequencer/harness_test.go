@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"github.com/hulvane/epilog/internal/base/testutil"
+	"github.com/hulvane/epilog/internal/leader/admission"
 	"github.com/hulvane/epilog/internal/model/block"
 	"github.com/hulvane/epilog/internal/model/block/blocktest"
 	"github.com/hulvane/epilog/internal/model/errcode"
@@ -69,9 +70,20 @@ func (h *harness) electLeader(term uint64) {
 	if err != nil {
 		h.Fatal(err)
 	}
-	core.admission.hasSites = h.logBytesPerSecond == 0
-	core.admission.backgroundBurst = 0 // Tests interleave writes with a staging at a steady pace.
+	if h.logBytesPerSecond > 0 {
+		limits := core.limiter.GetLimits()
+		limits.SiteCount = 0
+		core.limiter.SetLimits(limits)
+	}
+	core.limiter.BackgroundBurst = 0 // Tests interleave writes with a staging at a steady pace.
 	h.core = core
+}
+
+// setLimits keeps the guaranteed rate.
+func (h *harness) setLimits(limits admission.Limits) {
+	if limits.GuaranteedRate = h.core.limiter.GetLimits().GuaranteedRate; limits != h.core.limiter.GetLimits() {
+		h.core.limiter.SetLimits(limits)
+	}
 }
 
 func (h *harness) FindRequest(id string) (block.RequestRecord, bool) {

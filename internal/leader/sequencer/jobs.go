@@ -131,6 +131,8 @@ type jobQueue struct {
 	undoSize atomic.Int64
 	// refusedTokens holds the names of the tokens whose last evaluated job a guard has refused.
 	refusedTokens map[string]bool
+	// lastSequenceByToken holds, by the name of a token, the block of the last fragment of any of its jobs.
+	lastSequenceByToken map[string]uint64
 	// hasReleasedLock is set if a job may proceed that advanceJobs has already visited.
 	hasReleasedLock bool
 	// isPaused keeps new stagings from starting.
@@ -206,7 +208,7 @@ func (c *Core) addJob(evaluation Evaluation) {
 	}
 	evaluation.decision = decision{}
 	added.evaluation, added.reads = &evaluation, evaluation.listReads()
-	added.predecessor = c.jobs.findPredecessor(added)
+	added.predecessor = c.jobs.findPredecessor(added, c.limiter.GetLimits().GuaranteedRate)
 	c.jobs.list = append(c.jobs.list, added)
 	c.startEvaluation(added)
 }

@@ -55,14 +55,16 @@ func (c *Core) mustWaitForMigration(e *Evaluation) bool {
 // unless requests wait for it.
 func (c *Core) nextMigrationTime() (at time.Duration, hasWork bool) {
 	isPaused := c.jobs.isPaused && !c.migration.IsConvertingRuleSets()
-	return max(c.backgroundBlockTime, c.admission.getBackgroundTime(c.admission.stagingReserve)),
-		c.migration.HasOps() && !isPaused && c.inFlightSize < maxInFlightSize/8
+	if !c.migration.HasOps() || isPaused || c.inFlightSize >= maxInFlightSize/8 {
+		return 0, false
+	}
+	return max(c.backgroundBlockTime, c.getStagingAllowance().OpenTime), true
 }
 
 // addMigrationWork adds one transaction or fragment to the open block, and returns its usedShare; see stageFragment.
 func (c *Core) addMigrationWork() (usedShare float64) {
-	room := c.admission.getFragmentRoom(c.now, 0)
-	limit := fragmentLimit{int(min(room, fullBlockSize)), c.admission.getMaxFragmentKeyCount()}
+	allowance := c.getStagingAllowance()
+	limit := c.getFragmentLimit(allowance)
 	openSize := c.open.size
 	if op, isLarge := c.migration.GetLargeOp(); isLarge {
 		c.stageMigrationOp(op, limit)
@@ -72,13 +74,13 @@ func (c *Core) addMigrationWork() (usedShare float64) {
 	if !c.migration.IsConvertingRuleSets() {
 		c.deferred.released, c.deferred.migrating = append(c.deferred.released, c.deferred.migrating...), nil
 	}
-	return min(float64(c.open.size-openSize)/room, 1)
+	return min(float64(c.open.size-openSize)/allowance.GetSize(), 1)
 }
 
 // appendMigration outdates no job: it changes only what the jobs already see as changed, or do not read until it has.
 // Otherwise a job that reads a large rule set would be evaluated again after each block.
 func (c *Core) appendMigration(transaction block.Transaction, ops []kv.Op) {
-	c.appendTransaction(transaction, &c.admission.staging)
+	c.appendTransaction(transaction, &c.limiter.GetStaging().Account)
 	c.state.Push(writeset.Layer{Set: writeset.New(ops), Sequence: c.head.Sequence + 1, Index: c.getLastIndex()})
 }
 
@@ -91,7 +93,7 @@ func (c *Core) stageMigrationOp(op kv.Op, limit fragmentLimit) {
 	fragment, size := progress.takeFragment(ops, limit)
 	c.open.body.Fragments = append(c.open.body.Fragments, fragment)
 	c.open.size += size
-	c.admission.addUsage(&c.admission.staging, size, fragment.Ops)
+	c.limiter.AddUsage(&c.limiter.GetStaging().Account, size, fragment.Ops)
 	if progress.opCount == 0 {
 		return
 	}

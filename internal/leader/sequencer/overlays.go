@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"slices"
 
+	"github.com/hulvane/epilog/internal/leader/admission"
 	"github.com/hulvane/epilog/internal/leader/audit"
 	"github.com/hulvane/epilog/internal/leader/expiry"
 	"github.com/hulvane/epilog/internal/leader/policy"
@@ -126,8 +127,7 @@ func (e *Evaluation) decideOverrides(input *rollout.Input) error {
 func (e *Evaluation) adoptEntryOps() {
 	e.ops, e.overlayChange.EntryOps = e.overlayChange.EntryOps, nil
 	e.unlockedOpCount, e.size, e.writes = len(e.ops), measureOps(e.ops), []*writeset.Set{writeset.New(e.ops)}
-	e.logSize = estimateLogSize(e.ops, e.size)
-	e.floorUsage = computeFloorUsage(e.guaranteedRate, len(e.ops), e.size, 0)
+	e.load = admission.Load{ChangeCount: len(e.ops), ChangeSize: e.size}
 	e.expiries = expiry.CollectOps(e.ops, e.time)
 }
 

@@ -1,6 +1,7 @@
 package sequencer
 
 import (
+	"github.com/hulvane/epilog/internal/leader/admission"
 	"github.com/hulvane/epilog/internal/leader/policy"
 	"github.com/hulvane/epilog/internal/leader/rollout"
 	"github.com/hulvane/epilog/internal/leader/writeset"
@@ -58,7 +59,7 @@ func (c *Core) findWriter(submission *Submission) (*writer, error) {
 	if c.records.writers == nil {
 		c.records.writers = map[string]*writer{}
 	}
-	found := newWriter(token, &c.admission)
+	found := newWriter(token, c.limiter)
 	c.records.writers[secret] = found
 	return found, found.CheckExpiry(c.time.GetWallTime())
 }
@@ -106,10 +107,12 @@ func (c *Core) updateLimits() {
 			continue // It takes no part in gossip.
 		}
 		siteCount++
-		if siteCount == LargeFleetSiteCount {
+		if siteCount == admission.LargeFleetSiteCount {
 			break
 		}
 	}
-	c.admission.guaranteedRate = system.ReadGuaranteedRate(&c.state)
-	c.admission.setLimits(c.settings, siteCount)
+	c.limiter.SetLimits(admission.Limits{
+		GuaranteedRate: system.ReadGuaranteedRate(&c.state), SiteCount: siteCount,
+		MaxLogBytesPerSecond: c.settings.MaxLogBytesPerSecond, MaxKeysPerSecond: c.settings.MaxKeysPerSecond,
+	})
 }

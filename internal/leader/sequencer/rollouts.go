@@ -79,7 +79,7 @@ func (u *overlayUpkeep) listDueCompletions(finished rollout.Overlays, c *Core) (
 		pending := u.completions[overlay.ID]
 		if pending == nil {
 			token := system.Token{Name: overlay.Rollout.Author, Admin: true}
-			pending = &completion{overlayID: overlay.ID, prefix: overlay.Prefix, writer: newWriter(token, &c.admission)}
+			pending = &completion{overlayID: overlay.ID, prefix: overlay.Prefix, writer: newWriter(token, c.limiter)}
 			u.completions[overlay.ID] = pending
 		}
 		if pending.isRunning || c.now < pending.retryTime {

@@ -8,8 +8,8 @@ import (
 	"time"
 
 	"github.com/hulvane/epilog/internal/base/syncutil"
+	"github.com/hulvane/epilog/internal/leader/admission"
 	"github.com/hulvane/epilog/internal/leader/logtime"
-	"github.com/hulvane/epilog/internal/leader/pacing"
 	"github.com/hulvane/epilog/internal/model/block"
 	"github.com/hulvane/epilog/internal/model/errcode"
 	"github.com/hulvane/epilog/internal/model/kv"
@@ -63,9 +63,9 @@ type Runner struct {
 	lastClockPoll atomic.Pointer[clockPoll]
 	endedTerm     atomic.Uint64
 	// progressTime is when the loop last read the monotonic clock, or 0 before Run.
-	progressTime atomic.Int64
-	submissions  submissionQueue
-	pacingState  atomic.Pointer[pacing.State]
+	progressTime   atomic.Int64
+	submissions    submissionQueue
+	admissionState atomic.Pointer[admission.State]
 	// results carries the outcomes of background work to the loop.
 	results chan func()
 	stopped chan struct{}
@@ -76,7 +76,7 @@ type Runner struct {
 	coreTerm            uint64
 	nextMaintenanceTime time.Duration
 	training            *trainingSchedule
-	nextPacingTime      time.Duration
+	nextAdmissionTime   time.Duration
 	background          sync.WaitGroup
 }
 
@@ -116,12 +116,12 @@ func (r *Runner) IsLeading() bool { return r.leadingTerm.Load() != 0 && r.clock.
 // FollowFleet makes admission follow the reports that listReports returns. Call it before Run.
 func (r *Runner) FollowFleet(listReports func() []lag.Report) { r.listLagReports = listReports }
 
-// GetPacing returns the limits that follow the fleet's lag, if the Runner leads a fleet.
-func (r *Runner) GetPacing() (state pacing.State, isActive bool) {
-	if current := r.pacingState.Load(); current != nil && r.IsLeading() {
+// GetAdmission returns the limits that follow the fleet's lag, if the Runner leads a fleet.
+func (r *Runner) GetAdmission() (state admission.State, isActive bool) {
+	if current := r.admissionState.Load(); current != nil && r.IsLeading() {
 		return *current, true
 	}
-	return pacing.State{}, false
+	return admission.State{}, false
 }
 
 // Write commits request. Its error is ErrNotLeader or has an errcode.Code.
@@ -408,13 +408,13 @@ func (r *Runner) tickCore() time.Duration {
 
 func (r *Runner) runMaintenance(now time.Duration) {
 	core := r.core
-	if now >= r.nextPacingTime {
-		r.nextPacingTime = now + pacing.UpdateInterval
-		if core.admission.hasSites && r.listLagReports != nil {
-			state := core.UpdatePacing(r.listLagReports())
-			r.pacingState.Store(&state)
+	if now >= r.nextAdmissionTime {
+		r.nextAdmissionTime = now + admission.UpdateInterval
+		if core.limiter.GetLimits().SiteCount > 0 && r.listLagReports != nil {
+			state := core.UpdateAdmission(r.listLagReports())
+			r.admissionState.Store(&state)
 		} else {
-			r.pacingState.Store(nil)
+			r.admissionState.Store(nil)
 		}
 	}
 	if now >= r.nextMaintenanceTime {

@@ -1,11 +1,14 @@
 package sequencer
 
 import (
+	"cmp"
 	"slices"
 
+	"github.com/hulvane/epilog/internal/leader/admission"
 	"github.com/hulvane/epilog/internal/leader/policy"
 	"github.com/hulvane/epilog/internal/model/block"
 	"github.com/hulvane/epilog/internal/model/kv"
+	"github.com/hulvane/epilog/internal/model/system"
 )
 
 // staging is the progress of splitting the operations of one transaction into fragments.
@@ -32,7 +35,7 @@ func (s *staging) takeFragment(ops []kv.Op, limit fragmentLimit) (fragment block
 			break
 		}
 		fragment.Ops = append(fragment.Ops, op)
-		size, keyCount = size+op.Size()+recordOverhead, keyCount+weighOp(&op)
+		size, keyCount = size+op.Size()+recordOverhead, keyCount+admission.WeighOp(&op)
 		s.opCount, s.valueOffset = s.opCount+1, 0
 	}
 	s.size += size
@@ -71,16 +74,27 @@ func (c *Core) abortStaging(j *job) {
 	j.staging = staging{lastSequence: j.staging.lastSequence}
 }
 
-// findStaging returns the job that sends the next fragment, or nil. Jobs take turns, so a rule set does
-// not wait for an import. One that is about to commit goes first, since that outdates what others stage.
-func (q *jobQueue) findStaging(isEligible func(*job) bool) (next *job) {
-	for _, j := range q.list {
-		isPaused := q.isPaused && j.staging.reference == nil && j.lock != lockHeld
+// canStage reports whether j has a fragment to send.
+func (q *jobQueue) canStage(j *job) bool {
+	isPaused := q.isPaused && j.staging.reference == nil && j.lock != lockHeld
+	return j.hasOpsToStage() && !isPaused
+}
+
+// findStaging returns the job that sends the next fragment, or nil. Tokens take turns, and so do the jobs
+// of each, so a rule set does not wait for an import. A batch that is about to commit goes first, since
+// that outdates what others stage.
+func (c *Core) findStaging(isEligible func(*job) bool) (next *job) {
+	compareTurns := func(a, b *job) int {
+		tokenSequences := c.jobs.lastSequenceByToken
+		return cmp.Or(cmp.Compare(tokenSequences[a.evaluation.writer.Name], tokenSequences[b.evaluation.writer.Name]),
+			cmp.Compare(a.staging.lastSequence, b.staging.lastSequence))
+	}
+	for _, j := range c.jobs.list {
 		switch {
-		case !j.hasOpsToStage() || isPaused || !isEligible(j):
-		case j.lock == lockHeld && j.isWithinFloor():
+		case !c.jobs.canStage(j) || !isEligible(j):
+		case j.lock == lockHeld && c.limiter.IsBatch(j.evaluation.load):
 			return j
-		case next == nil || j.staging.lastSequence < next.staging.lastSequence:
+		case next == nil || compareTurns(j, next) < 0:
 			next = j
 		}
 	}
@@ -88,9 +102,8 @@ func (q *jobQueue) findStaging(isEligible func(*job) bool) (next *job) {
 }
 
 // findPredecessor returns the newest job whose commit would outdate the version records of added, or nil.
-// Only transactions within a second of the floor wait for each other, and a small one takes its lock instead.
-func (q *jobQueue) findPredecessor(added *job) *job {
-	rate := added.evaluation.guaranteedRate
+// Only transactions within a second of rate wait for each other, and a small one takes its lock instead.
+func (q *jobQueue) findPredecessor(added *job, rate system.GuaranteedRate) *job {
 	isShort := func(s *Submission) bool {
 		return s.size <= rate.BytesPerSecond && s.countOps() <= rate.ChangesPerSecond
 	}
@@ -112,25 +125,28 @@ func (q *jobQueue) findPredecessor(added *job) *job {
 func (c *Core) SetBacklogged(isBacklogged bool) { c.jobs.isPaused = isBacklogged }
 
 // stageFragments adds the fragments that are due to the open block, and returns their least usedShare.
-// Beside a burst, the other jobs are ordinary writes: the floor pays for a fragment
-// of their own, so they take neither the turn nor the reserve of the others.
+//
+// Within the guaranteed rate, batches are ordinary writes. Beside a longer transaction, one of them gets a
+// fragment of its own, so it takes neither the turn nor the allowance of that transaction.
 func (c *Core) stageFragments() (usedShare float64) {
-	a := &c.admission
-	isFloorOpen, isLimitOpen := c.now >= a.getFloorTime(), c.now >= a.getBackgroundTime(a.stagingReserve)
-	shortJob := c.jobs.findStaging(func(j *job) bool { return !j.isBurst() })
-	hasLongJob := c.jobs.findStaging((*job).isBurst) != nil
+	isGuaranteed := func(j *job) bool { return c.now >= c.getGuaranteedAllowance(j).OpenTime }
+	isLong := func(j *job) bool { return !c.limiter.IsBatch(j.evaluation.load) }
+	staging, allowance := &c.limiter.GetStaging().Account, c.getStagingAllowance()
+	isOpen := c.now >= allowance.OpenTime
+	batchJob := c.findStaging(func(j *job) bool { return !isLong(j) && isGuaranteed(j) })
 	switch {
-	case isFloorOpen && shortJob != nil && hasLongJob:
-		usedShare = c.stageFragment(shortJob, nil, true)
-		if isLimitOpen {
-			otherJob := c.jobs.findStaging(func(j *job) bool { return j != shortJob })
-			usedShare = min(usedShare, c.stageFragment(otherJob, &a.staging, false))
+	case batchJob != nil && c.findStaging(isLong) != nil:
+		usedShare = c.stageFragment(batchJob, nil, admission.Allowance{}, true)
+		if isOpen {
+			otherJob := c.findStaging(func(j *job) bool { return j != batchJob })
+			usedShare = min(usedShare, c.stageFragment(otherJob, staging, allowance, false))
 		}
 		return usedShare
-	case isLimitOpen:
-		return c.stageFragment(c.jobs.findStaging(isAnyJob), &a.staging, isFloorOpen)
+	case isOpen:
+		next := c.findStaging(func(*job) bool { return true })
+		return c.stageFragment(next, staging, allowance, isGuaranteed(next))
 	default:
-		return c.stageFragment(c.jobs.findStaging(c.mayUseFloor), &a.staging, true)
+		return c.stageFragment(c.findStaging(isGuaranteed), staging, allowance, true)
 	}
 }
 
@@ -142,28 +158,29 @@ func (c *Core) startStaging() *block.StagedReference {
 	return &block.StagedReference{ID: c.head.Sequence + 1}
 }
 
-// stageFragment adds one fragment of j to the open block. usedShare is the part of the block interval that it has
-// used, which is below 1 if it has ended before its room did.
-func (c *Core) stageFragment(j *job, chargedAccount *account, isFloorOpen bool) (usedShare float64) {
+// stageFragment adds one fragment of j to the open block, within allowance or, if isGuaranteed, within the
+// guaranteed rate. usedShare is the part of the block interval that it has used, which is below 1 if it has ended
+// before its allowance did.
+func (c *Core) stageFragment(
+	j *job, chargedAccount *admission.Account, allowance admission.Allowance, isGuaranteed bool,
+) (usedShare float64) {
 	if j.staging.reference == nil {
 		j.staging.reference = c.startStaging()
 	}
 	j.staging.lastSequence = c.head.Sequence + 1
-	var floorRate float64
-	if isFloorOpen && c.mayUseFloor(j) {
-		floorRate = j.getFloorRate()
+	c.jobs.lastSequenceByToken[j.evaluation.writer.Name] = j.staging.lastSequence
+	if isGuaranteed {
+		allowance = allowance.Unite(c.getGuaranteedAllowance(j))
 	}
-	room := c.admission.getFragmentRoom(c.now, floorRate)
-	limit := fragmentLimit{int(min(room, fullBlockSize)), c.admission.getMaxFragmentKeyCount()}
-	fragment, size := j.staging.takeFragment(j.getStageableOps(), limit)
+	fragment, size := j.staging.takeFragment(j.getStageableOps(), c.getFragmentLimit(allowance))
 	c.open.body.Fragments = append(c.open.body.Fragments, fragment)
 	c.open.size += size
-	c.admission.addUsage(chargedAccount, size, fragment.Ops)
-	if floorRate > 0 {
-		c.admission.chargeFillFloor(c.now, j.evaluation.floorUsage, float64(size)/float64(j.evaluation.size))
+	c.limiter.AddUsage(chargedAccount, size, fragment.Ops)
+	if isGuaranteed {
+		c.limiter.ChargeGuaranteedFragment(c.now, j.describeTransaction(), size)
 	}
-	if j.hasOpsToStage() && size < fullBlockSize {
+	if j.hasOpsToStage() && size < admission.FullBlockSize {
 		return 1
 	}
-	return min(float64(size)/room, 1)
+	return min(float64(size)/allowance.GetSize(), 1)
 }

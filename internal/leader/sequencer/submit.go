@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"slices"
 
+	"github.com/hulvane/epilog/internal/leader/admission"
 	"github.com/hulvane/epilog/internal/leader/writeset"
 	"github.com/hulvane/epilog/internal/model/block"
 	"github.com/hulvane/epilog/internal/model/errcode"
@@ -42,7 +43,7 @@ func (c *Core) Submit(submission *Submission) {
 	case !c.hasCommitCapacity():
 		c.reply(submission, txn.Result{}, errTooManyUncommitted)
 	default:
-		c.processSubmission(submission, permitNone)
+		c.processSubmission(submission, admission.PermitNone)
 	}
 }
 
@@ -50,9 +51,9 @@ func (c *Core) hasCommitCapacity() bool {
 	return c.uncommittedCount < maxUncommittedCount && c.inFlightSize <= maxInFlightSize
 }
 
-// processSubmission answers, defers or sequences submission. granted is permitNone unless it
+// processSubmission answers, defers or sequences submission. granted is PermitNone unless it
 // was deferred.
-func (c *Core) processSubmission(submission *Submission, granted permit) {
+func (c *Core) processSubmission(submission *Submission, granted admission.Permit) {
 	if submission.isCancelled() {
 		c.reply(submission, txn.Result{}, errCancelled)
 		return
@@ -72,8 +73,8 @@ func (c *Core) processSubmission(submission *Submission, granted permit) {
 		c.replyAfterCommit(submission, txn.Result{}, err)
 		return
 	}
-	if granted == permitNone {
-		if granted, err = c.admission.admit(c.now, evaluation.writer, submission); err != nil {
+	if granted == admission.PermitNone {
+		if granted, err = c.admitSubmission(evaluation.writer, submission); err != nil {
 			c.reply(submission, txn.Result{}, err)
 			return
 		}
@@ -86,9 +87,7 @@ func (c *Core) processSubmission(submission *Submission, granted permit) {
 		c.deferSubmission(&holder.deferred, deferredSubmission{submission, evaluation.writer.account})
 		return
 	}
-	if granted == permitFloor {
-		c.admission.chargeFloor(c.now, evaluation.writer.account, submission)
-	}
+	c.limiter.ChargeWrite(c.now, evaluation.writer.account, granted, submission.measureGuaranteedLoad())
 	switch {
 	case !c.decideInline(&evaluation):
 		c.addJob(evaluation)
@@ -144,8 +143,7 @@ func (c *Core) commitDecision(evaluation *Evaluation, staged *block.StagedRefere
 		}
 		if staged == nil {
 			transaction.Ops = evaluation.ops
-			c.admission.chargeFillFloor(c.now, evaluation.floorUsage, 1)
-			c.admission.chargeExcessVersions(c.now, evaluation.writer.account, evaluation.floorUsage.excessVersionSize)
+			c.limiter.RecordUnstaged(c.now, evaluation.writer.account, evaluation.load)
 		}
 		if expiryOps := c.takeExpiryOps(&evaluation.decision); len(expiryOps) > 0 {
 			transaction.Ops = slices.Concat(transaction.Ops, expiryOps)
@@ -158,7 +156,7 @@ func (c *Core) commitDecision(evaluation *Evaluation, staged *block.StagedRefere
 		result = buildResult(c.appendTransaction(transaction, evaluation.writer.account, writes...))
 		c.expiries.AddList(evaluation.expiries)
 		if evaluation.submission.isDifference() {
-			evaluation.writer.chargeWriteRate(c.now, len(evaluation.ops))
+			evaluation.writer.account.ChargeWriteRate(c.now, &evaluation.writer.Token, len(evaluation.ops))
 		}
 	}
 	result.Outcome = evaluation.addOverlayOutcome(evaluation.getOutcome())

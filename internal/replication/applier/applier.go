@@ -41,6 +41,8 @@ type Config struct {
 	Directory    string
 	MaxSpoolSize int64
 	Logger       *slog.Logger
+	// OnApply, if not nil, is called with each block once it is readable. It must not block.
+	OnApply func(*block.Block)
 }
 
 // Applier is safe for concurrent use.
@@ -87,6 +89,9 @@ func (a *Applier) applyBlock(committed *block.Block) error {
 		a.term.Store(committed.Term)
 		a.appliedAt.Store(time.Now())
 		a.appliedBytes.Add(uint64(len(committed.Bytes())))
+		if a.config.OnApply != nil {
+			a.config.OnApply(committed)
+		}
 	}
 	return err
 }

@@ -18,6 +18,8 @@ const (
 	refreshInterval   = 500 * time.Millisecond
 	minReportInterval = 50 * time.Millisecond
 	minReportedChange = 25 * time.Millisecond
+	// A new mark is reported at once, unless the last report was within minMarkInterval.
+	minMarkInterval = 4 * time.Millisecond
 	// reportLifetime covers two lost reports.
 	reportLifetime = 3*refreshInterval + 2*SampleInterval
 )
@@ -29,7 +31,8 @@ type Core struct {
 	recipients      []netip.AddrPort
 	isInMaintenance map[string]bool
 
-	meter meter
+	meter  meter
+	marker marker
 	// received holds the last report of each sender.
 	received map[string]entry
 	// relayed holds, on the leader, the last relayed report of each origin.
@@ -48,12 +51,16 @@ type entry struct {
 	// offset is log time minus monotonic time.
 	offset     time.Duration
 	spareCores float64
+	markTime   int64
 	// at is when the report was received or sent.
 	at time.Duration
 }
 
 func (e entry) buildReport(sender string, now time.Duration) Report {
-	return Report{Sender: sender, Replica: e.replica, LogTime: int64(now + e.offset), SpareCores: e.spareCores}
+	return Report{
+		Sender: sender, Replica: e.replica, LogTime: int64(now + e.offset), SpareCores: e.spareCores,
+		MarkTime: e.markTime,
+	}
 }
 
 // NewCore returns the Core of self, without peers.
@@ -74,7 +81,14 @@ func (c *Core) SetPeers(peers []peer.Info, isInMaintenance map[string]bool) {
 }
 
 // AddSample measures the local replica.
-func (c *Core) AddSample(now time.Duration, progress Progress) { c.meter.addSample(now, progress) }
+func (c *Core) AddSample(now time.Duration, progress Progress) {
+	c.meter.addSample(now, progress)
+	c.marker.spacing = int(markSpacing * progress.GuaranteedBytesPerSecond)
+}
+
+// AddBlock takes the Elapsed and the compressed size of each block that the local replica has applied.
+// If it returns true, a report may be due.
+func (c *Core) AddBlock(blockTime int64, size int) bool { return c.marker.addBlock(blockTime, size) }
 
 // IsBelowGuaranteedRate reports whether the local replica has stopped counting because it is too slow.
 func (c *Core) IsBelowGuaranteedRate() bool { return c.meter.shortfall.hasShortfall }
@@ -95,23 +109,24 @@ func (c *Core) recordReport(entries map[string]entry, now time.Duration, sender 
 	} else {
 		entries[sender] = entry{
 			replica: report.Replica, offset: time.Duration(report.LogTime) - now, spareCores: report.SpareCores,
-			at: now,
+			markTime: report.MarkTime, at: now,
 		}
 	}
 }
 
 // TakeReport returns the datagram that is due, if any, and its recipients. Call it after
-// AddSample and ReceiveReport.
+// AddSample, AddBlock and ReceiveReport.
 func (c *Core) TakeReport(now time.Duration) (payload []byte, recipients []netip.AddrPort) {
 	elapsed := now - c.lastSent.at
-	if elapsed < minReportInterval || len(c.recipients) == 0 {
+	if elapsed < minMarkInterval || len(c.recipients) == 0 {
 		return nil, nil
 	}
 	slowest := c.findSlowest(now)
-	if elapsed < refreshInterval && (slowest.offset-c.lastSent.offset).Abs() < minReportedChange {
+	hasMoved := elapsed >= minReportInterval && (slowest.offset-c.lastSent.offset).Abs() >= minReportedChange
+	if elapsed < refreshInterval && !hasMoved && slowest.markTime <= c.lastSent.markTime {
 		return nil, nil
 	}
-	c.lastSent = entry{replica: slowest.replica, offset: slowest.offset, at: now}
+	c.lastSent = entry{replica: slowest.replica, offset: slowest.offset, markTime: slowest.markTime, at: now}
 	return encodeReport(slowest.buildReport("", now)), c.recipients
 }
 
@@ -119,6 +134,9 @@ func (c *Core) TakeReport(now time.Duration) (payload []byte, recipients []netip
 func (c *Core) findSlowest(now time.Duration) (slowest entry) {
 	if c.meter.isCounting() {
 		slowest = entry{replica: c.self.Name, offset: c.meter.getOffset(), spareCores: c.meter.spareCores}
+		if !c.meter.isBacklogged { // Otherwise its log time, which includes backlogLag, must hold the window.
+			slowest.markTime = c.marker.markTime
+		}
 	}
 	c.dropExpired(now)
 	for _, candidate := range c.received {
@@ -128,6 +146,7 @@ func (c *Core) findSlowest(now time.Duration) (slowest entry) {
 			slowest.replica, slowest.offset = candidate.replica, candidate.offset
 		}
 		slowest.spareCores = min(slowest.spareCores, candidate.spareCores)
+		slowest.markTime = min(slowest.markTime, candidate.markTime)
 	}
 	return slowest
 }

@@ -25,6 +25,7 @@ type network struct {
 	sentCounts, receiveCounts []int
 	// busyIndex is the replica with 0.25 spare cores. The others have 1.
 	busyIndex int
+	loss      float64
 	routes    []Route
 	isBlocked func(sender, recipient int) bool
 	// kindCounts counts the sent datagrams by their first byte. The other counts are those of direct reports.
@@ -36,7 +37,7 @@ func newNetwork(t *testing.T, replicaCount int) *network {
 	n := &network{
 		T: t, random: rand.New(rand.NewPCG(1, 1)), lags: make([]time.Duration, count), isDown: make([]bool, count),
 		sentCounts: make([]int, count), receiveCounts: make([]int, count), routes: make([]Route, count),
-		isBlocked: func(int, int) bool { return false },
+		isBlocked: func(int, int) bool { return false }, loss: 0.05,
 	}
 	n.routes[0].IsLeader = true
 	for i := range count {
@@ -84,7 +85,7 @@ func (n *network) sendDatagrams(sender int) {
 		if kind == reportVersion {
 			n.sentCounts[sender]++
 		}
-		if n.isDown[recipient] || n.isBlocked(sender, recipient) || n.random.Float64() < 0.05 {
+		if n.isDown[recipient] || n.isBlocked(sender, recipient) || n.random.Float64() < n.loss {
 			continue
 		}
 		if kind == reportVersion {

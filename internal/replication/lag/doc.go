@@ -6,6 +6,9 @@
 // log time of a subtree, and each receiver continues it with its own monotonic clock, so
 // no wall clock is compared with another.
 //
+// A report also carries the last mark that the whole subtree has applied. Marks are blocks at a fixed distance in
+// bytes, and each is reported at once, so the leader learns within a round trip how much log is still on its way.
+//
 // The replicas of a region form a tree of pairs, in the order of their names' hashes. Each
 // reports to both replicas of the parent pair, and the first pair reports to every voter.
 // The tree is independent of the overlay that carries the log. Recipients acknowledge the reports.
@@ -17,7 +20,7 @@
 // Invariants:
 //   - Reports travel only toward lower hashes, so differing member lists cause no cycle.
 //   - Only the leader records a relayed report, which takes at most maxRelayHops.
-//   - A replica sends at most one report to each recipient in each minReportInterval.
+//   - A replica sends at most one report to each recipient in each minMarkInterval.
 //   - A replica that is cut off, catching up, in maintenance or applies nothing is in no report.
 //     Nor is one that cannot carry the guaranteed rate.
 package lag

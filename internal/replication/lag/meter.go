@@ -9,8 +9,8 @@ import (
 const (
 	// maxBlockGap exceeds the leader's heartbeat interval. After it, log time stops.
 	maxBlockGap = 300 * time.Millisecond
-	// MaxDetectionDelay is how long a replica that has stopped applying may report no lag, beyond SampleInterval.
-	MaxDetectionDelay = maxBlockGap + SampleInterval
+	// maxDetectionDelay is how long a replica that has stopped applying may report no lag.
+	maxDetectionDelay = maxBlockGap + 2*SampleInterval
 	// A replica that receives no part of a new block for cutOffTimeout is cut off or was paused.
 	cutOffTimeout = time.Second
 	// A replica that applies nothing for stallTimeout has failed, and a slower log would not help it.
@@ -55,9 +55,10 @@ type meter struct {
 	// isKeepingUp stays set however far the replica falls behind, while it follows the live log.
 	isKeepingUp bool
 	// offsets holds the last two samples of log time minus monotonic time.
-	offsets    [2]time.Duration
-	spareCores float64
-	shortfall  shortfallDetector
+	offsets      [2]time.Duration
+	spareCores   float64
+	isBacklogged bool
+	shortfall    shortfallDetector
 }
 
 func (m *meter) addSample(now time.Duration, progress Progress) {
@@ -73,7 +74,7 @@ func (m *meter) addSample(now time.Duration, progress Progress) {
 		at: now, offset: offset, appliedBytes: progress.AppliedBytes, isKeepingUp: m.isKeepingUp,
 		isStale: progress.IsStalenessKnown && !isCurrent,
 	}, progress.GuaranteedBytesPerSecond)
-	if progress.IsBacklogged {
+	if m.isBacklogged = progress.IsBacklogged; m.isBacklogged {
 		offset -= backlogLag
 	}
 	m.offsets, m.spareCores = [2]time.Duration{offset, m.offsets[0]}, progress.SpareCores

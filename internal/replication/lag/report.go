@@ -29,17 +29,29 @@ type Report struct {
 	LogTime int64
 	// SpareCores is the least sustained spare CPU of the subtree, which may be another replica's.
 	SpareCores float64
+	// MarkTime is the time of the last mark that every replica of the subtree has applied, or 0; see marker.
+	MarkTime int64
 }
+
+// GetConfirmedTime returns the block time up to which the subtree has applied the log.
+//
+// A light log has no marks, and a replica that has died or runs an older release reports none. The log
+// time covers those. It continues while a replica waits for a block, so only an earlier one is evidence.
+func (r Report) GetConfirmedTime() int64 { return max(r.MarkTime, r.LogTime-int64(maxDetectionDelay)) }
 
 func encodeReport(report Report) []byte {
 	return wire.AppendUvarints(wire.AppendBytes([]byte{reportVersion}, report.Replica), uint64(report.LogTime),
-		uint64(math.Round(report.SpareCores*100)))
+		uint64(math.Round(report.SpareCores*100)), uint64(report.MarkTime))
 }
 
 func decodeReport(payload []byte) (Report, error) {
 	reader := wire.NewReader(payload)
 	version, replica, logTime := reader.Byte(), reader.Text(), reader.Uvarint()
 	spareCores := min(maxSpareCores, float64(reader.Uvarint())/100)
+	var markTime uint64
+	if reader.Len() > 0 {
+		markTime = min(reader.Uvarint(), maxLogTime)
+	}
 	if version != reportVersion {
 		reader.Failf("version %d, expected %d", version, reportVersion)
 	}
@@ -50,5 +62,5 @@ func decodeReport(payload []byte) (Report, error) {
 	if err := reader.Err(); err != nil {
 		return Report{}, fmt.Errorf("decode lag report: %w", err)
 	}
-	return Report{Replica: replica, LogTime: int64(logTime), SpareCores: spareCores}, nil
+	return Report{Replica: replica, LogTime: int64(logTime), SpareCores: spareCores, MarkTime: int64(markTime)}, nil
 }

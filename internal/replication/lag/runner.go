@@ -7,6 +7,8 @@ import (
 	"sync"
 	"time"
 
+	"github.com/hulvane/epilog/internal/base/syncutil"
+	"github.com/hulvane/epilog/internal/model/block"
 	"github.com/hulvane/epilog/internal/model/peer"
 	"github.com/hulvane/epilog/internal/transport"
 )
@@ -33,11 +35,13 @@ type Runner struct {
 
 	mutex sync.Mutex
 	core  *Core
+	// markApplied wakes Run.
+	markApplied chan struct{}
 }
 
 // NewRunner returns a Runner that already receives reports.
 func NewRunner(config Config) *Runner {
-	r := &Runner{config: config, startTime: time.Now(), core: NewCore(config.Self)}
+	r := &Runner{config: config, startTime: time.Now(), core: NewCore(config.Self), markApplied: make(chan struct{}, 1)}
 	config.Endpoint.HandleDatagrams(transport.ChannelLag, r.receiveDatagram)
 	if config.ConsensusEndpoint != nil {
 		config.ConsensusEndpoint.HandleDatagrams(transport.ChannelLag, r.receiveDatagram)
@@ -54,11 +58,22 @@ func (r *Runner) Run(ctx context.Context) error {
 		select {
 		case <-ctx.Done():
 			return nil
+		case <-r.markApplied:
+			r.updateCore(func(time.Duration, Route) {})
 		case <-ticks:
 			progress, appliedAt := r.config.GetProgress()
 			progress.AppliedAt = max(appliedAt.Sub(r.startTime), 0)
 			r.updateCore(func(now time.Duration, _ Route) { r.core.AddSample(now, progress) })
 		}
+	}
+}
+
+// AddBlock takes each block that the local node has applied, in order. It sends nothing itself.
+func (r *Runner) AddBlock(applied *block.Block) {
+	r.mutex.Lock()
+	defer r.mutex.Unlock()
+	if r.core.AddBlock(applied.Elapsed, len(applied.Bytes())) {
+		syncutil.Notify(r.markApplied)
 	}
 }
 

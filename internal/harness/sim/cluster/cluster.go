@@ -18,6 +18,7 @@ import (
 
 	"github.com/hulvane/epilog/internal/consensus"
 	"github.com/hulvane/epilog/internal/harness/sim/simnet"
+	"github.com/hulvane/epilog/internal/leader/admission"
 	"github.com/hulvane/epilog/internal/leader/sequencer"
 	"github.com/hulvane/epilog/internal/model/block/blocktest"
 	"github.com/hulvane/epilog/internal/model/peer"
@@ -176,11 +177,11 @@ func (s *simulation) addNodes() {
 		s.addNode(peer.Replica, simnet.Region(i%regionCount), simnet.ReplicaLinkRate)
 	}
 	// The sequencer only counts the roster's sites, so they need not be the simulated replicas.
-	siteCount := min(drawElement(s, replicaCount, sequencer.LargeFleetSiteCount), sequencer.LargeFleetSiteCount)
+	siteCount := min(drawElement(s, replicaCount, admission.LargeFleetSiteCount), admission.LargeFleetSiteCount)
 	for i := range siteCount {
 		s.settings.Genesis.Sites = append(s.settings.Genesis.Sites, system.Site{Name: fmt.Sprint("site", i)})
 	}
-	if siteCount == sequencer.LargeFleetSiteCount {
+	if siteCount == admission.LargeFleetSiteCount {
 		s.countEvent("runs with the longest block interval")
 	}
 	s.logger.Info("cluster", "founders", founderCount, "spares", spareCount, "replicas", replicaCount, "regions",

@@ -1,0 +1,81 @@
+package admission
+
+import (
+	"maps"
+	"math"
+	"time"
+
+	"github.com/hulvane/epilog/internal/replication/capacity"
+	"github.com/hulvane/epilog/internal/replication/lag"
+)
+
+const (
+	// BaseWriteLimit is the rate of the log while no replica reports, in multiples of the rated load.
+	BaseWriteLimit = 2.25
+	// unreportedDelay is when the log then counts as confirmed, so that initialWindow allows BaseWriteLimit.
+	unreportedDelay = initialWindow * 100 / (100 * BaseWriteLimit)
+
+	// Queueing delay up to maxQueueDelay is noise.
+	maxQueueDelay = 100 * time.Millisecond
+	// maxPathDelay covers a commit and a round trip over a satellite. Lag beyond it is a queue.
+	maxPathDelay = 850 * time.Millisecond
+	// No block counts as confirmed before minPathDelay. Otherwise the window of a fleet in one region would allow
+	// any rate without ever being full. With it, maxWindow allows about the default of the fixed limit.
+	minPathDelay = 150 * time.Millisecond
+	// pathDelayRise is how fast a path's delay follows a higher lag while the log is light, in seconds a second.
+	pathDelayRise = 0.02
+
+	// A slow host spends coresPerRatedLoad on each further rated load of the default rate, and its
+	// bursts of work queue unless it has reservedCores to spare on average.
+	coresPerRatedLoad, reservedCores = 0.15, 0.4
+)
+
+// fleetState summarizes the reports of the replicas that count. Its times are block times.
+type fleetState struct {
+	// slowestReplica has the longest queueDelay, which is its lag beyond its path's usual one. It is empty
+	// while no replica reports.
+	slowestReplica string
+	queueDelay     time.Duration
+	// pathDelay is the longest time from sealing a block to its confirmation, without any queue.
+	pathDelay time.Duration
+	// confirmedTime is the time up to which every replica has applied the log.
+	confirmedTime time.Duration
+	// spareCores is the least of any replica.
+	spareCores float64
+	// paths holds the delay between the leader and each sender's subtree, by sender.
+	paths map[string]path
+}
+
+type path struct{ delay, reportedAt time.Duration }
+
+// readReports takes the current report of each sender. A path's delay may rise by maxRise.
+func (f *fleetState) readReports(now, maxRise time.Duration, reports []lag.Report) {
+	*f = fleetState{pathDelay: minPathDelay, confirmedTime: now - minPathDelay, spareCores: math.Inf(1), paths: f.paths}
+	if len(reports) == 0 {
+		f.pathDelay, f.confirmedTime = unreportedDelay, now-unreportedDelay
+	}
+	for _, report := range reports {
+		reportedLag, pathDelay := max(now-time.Duration(report.LogTime), 0), maxPathDelay
+		if known, found := f.paths[report.Sender]; found {
+			pathDelay = min(pathDelay, known.delay+maxRise)
+		}
+		pathDelay = min(pathDelay, reportedLag)
+		f.paths[report.Sender] = path{delay: pathDelay, reportedAt: now}
+		if queueDelay := reportedLag - pathDelay; f.slowestReplica == "" || queueDelay > f.queueDelay {
+			f.slowestReplica, f.queueDelay = report.Replica, queueDelay
+		}
+		f.pathDelay, f.spareCores = max(f.pathDelay, pathDelay), min(f.spareCores, report.SpareCores)
+		f.confirmedTime = min(f.confirmedTime, time.Duration(report.GetConfirmedTime()))
+	}
+	maps.DeleteFunc(f.paths, func(_ string, known path) bool { return now-known.reportedAt > historyDuration })
+}
+
+// getCPUShortage rises from 0 to 1 as the least spare CPU falls from ample to the reserve.
+func (f *fleetState) getCPUShortage() float64 {
+	return min(max(capacity.AmpleCores-f.spareCores, 0)/(capacity.AmpleCores-reservedCores), 1)
+}
+
+// getSpareRate returns the further log that the least spare CPU allows, in rated loads of the default rate.
+func (f *fleetState) getSpareRate() float64 {
+	return (f.spareCores - reservedCores) / coresPerRatedLoad
+}

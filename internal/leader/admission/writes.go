@@ -1,0 +1,141 @@
+package admission
+
+import (
+	"math"
+	"time"
+
+	"github.com/hulvane/epilog/internal/model/errcode"
+	"github.com/hulvane/epilog/internal/model/system"
+)
+
+const (
+	// tokenShare is the part of each limit that one token can take. tokenWeight gives it that part of the window.
+	tokenShare, tokenWeight = 0.9, 9
+	// Writes may run this far ahead of the fixed limits and of the guaranteed rate, which covers
+	// those that queue during an election.
+	fixedBurst, guaranteedBurst = 500 * time.Millisecond, 750 * time.Millisecond
+	// paceBurst is how far a token may run ahead of the pace of the window.
+	paceBurst = 100 * time.Millisecond
+	// adminBurstShare lets an administrator correct an overload.
+	adminBurstShare = 1.5
+	// resumedBurstShare keeps the writes that have waited for a lock from getting a new write refused.
+	resumedBurstShare = 0.5
+	// writeRateBurst is how far a token may run ahead of its own WriteRate.
+	writeRateBurst = time.Second
+)
+
+// Permit names the rule by which a write may be sequenced.
+type Permit uint8
+
+// The permits. The caller passes a write to ChargeWrite once it is sequenced, and not before, because a write
+// that waits for a lock needs another permit.
+const (
+	PermitNone Permit = iota
+	PermitWindow
+	PermitGuaranteed
+)
+
+// getWriteTimes returns when the fixed limits and the guaranteed rate next allow a write of account. It may use
+// tokenBurstShare of each burst, and all writes together totalBurstShare.
+func (l *Limiter) getWriteTimes(
+	account *Account, tokenBurstShare, totalBurstShare float64,
+) (fixedTime, guaranteedTime time.Duration) {
+	getOpenTime := func(ofToken, ofTotal bucket, burst time.Duration) time.Duration {
+		return max(ofToken-time.Duration(tokenBurstShare*float64(burst)),
+			ofTotal-time.Duration(totalBurstShare*float64(burst)))
+	}
+	return getOpenTime(account.fixed, l.total.fixed-l.BackgroundBurst, fixedBurst),
+		getOpenTime(max(account.guaranteedKeys, account.guaranteedBytes),
+			max(l.total.guaranteedKeys, l.total.guaranteedBytes), guaranteedBurst)
+}
+
+func (l *Limiter) hasWindowRoom(now time.Duration, account *Account) bool {
+	return l.limits.SiteCount == 0 || l.window.getRoom(account, tokenWeight) > 0 && account.pace <= now+paceBurst
+}
+
+// AdmitWrite admits a write of token, whose account that is, or refuses it with errcode.Overloaded.
+// keyCount is what it takes of the token's own WriteRate.
+func (l *Limiter) AdmitWrite(now time.Duration, account *Account, token *system.Token, keyCount int) (Permit, error) {
+	totalBurstShare := 1.0
+	if token.Admin {
+		totalBurstShare = adminBurstShare
+	}
+	fixedTime, guaranteedTime := l.getWriteTimes(account, 1, totalBurstShare)
+	permit := PermitWindow
+	switch {
+	case fixedTime > now:
+		return PermitNone, errcode.New(errcode.Overloaded,
+			"writes exceed the cluster's limit of %.0f log bytes/s or %.0f keys/s; retry later", l.bytesPerSecond,
+			l.keysPerSecond)
+	case l.hasWindowRoom(now, account):
+	case guaranteedTime <= now:
+		permit = PermitGuaranteed
+	case l.fleet.slowestReplica == "":
+		return PermitNone, errcode.New(errcode.Overloaded,
+			"writes exceed the limit that applies while no site reports its lag; retry later")
+	default:
+		return PermitNone, errcode.New(errcode.Overloaded,
+			"writes exceed the rate at which the sites apply them; `epilog status` names the slowest; retry later")
+	}
+	if token.WriteRate > 0 {
+		if !token.IsPrevious && !token.CreatedAt.Equal(account.writeRateTokenCreatedAt) {
+			account.writeRate, account.writeRateTokenCreatedAt = now, token.CreatedAt
+		}
+		if account.writeRate-now >= writeRateBurst {
+			return PermitNone, errcode.New(errcode.Overloaded,
+				"token %q exceeds its write rate of %d keys/s; retry later", token.Name, token.WriteRate)
+		}
+		account.ChargeWriteRate(now, token, keyCount)
+	}
+	return permit, nil
+}
+
+// ChargeWriteRate charges the WriteRate of token, whose account a is.
+func (a *Account) ChargeWriteRate(now time.Duration, token *system.Token, keyCount int) {
+	if token.WriteRate > 0 {
+		addDebt(&a.writeRate, now, float64(keyCount)/float64(token.WriteRate))
+	}
+}
+
+// GetResumeTime returns when to proceed with an admitted write of account that has waited for a lock, and
+// its new permit. If that time is after now, the caller asks again then.
+func (l *Limiter) GetResumeTime(now time.Duration, account *Account) (time.Duration, Permit) {
+	fixedTime, guaranteedTime := l.getWriteTimes(account, resumedBurstShare, resumedBurstShare)
+	if l.hasWindowRoom(now, account) {
+		return fixedTime, PermitWindow
+	}
+	return max(fixedTime, min(guaranteedTime, now+UpdateInterval)), PermitGuaranteed
+}
+
+// ChargeWrite charges a write to the guaranteed rate, if it has needed that. When one token takes all of that
+// rate, the rest of tokenShare is left to the others.
+//
+// During a flood, a write that the window has admitted uses up the burst, but causes no debt beyond that.
+// Otherwise the flood could add a whole burst to a full window, which is more than a replica applies in time.
+func (l *Limiter) ChargeWrite(now time.Duration, account *Account, permit Permit, load Load) {
+	maxDebt := time.Duration(math.MaxInt32) * time.Second
+	if permit != PermitGuaranteed {
+		if l.window.unconfirmed <= initialWindow && l.writeRate.mean <= guaranteedLogRate {
+			return
+		}
+		maxDebt = guaranteedBurst
+	}
+	charge := func(debtor *bucket, seconds float64, maxDebt time.Duration) {
+		*debtor = max(*debtor, now+min(max(*debtor-now, 0)+convertSeconds(seconds), maxDebt))
+	}
+	keySeconds, byteSeconds := load.getSeconds(l.limits.GuaranteedRate)
+	charge(&account.guaranteedKeys, keySeconds, maxDebt)
+	charge(&account.guaranteedBytes, byteSeconds, maxDebt)
+	// The other tokens keep a fifth of the burst.
+	charge(&l.total.guaranteedKeys, keySeconds*tokenShare, maxDebt/5*4)
+	charge(&l.total.guaranteedBytes, byteSeconds*tokenShare, maxDebt/5*4)
+}
+
+// RecordUnstaged takes the load of a transaction that is sequenced without staging, whatever its permit. Staging
+// gets what those leave of the guaranteed rate, so it never causes their refusal.
+func (l *Limiter) RecordUnstaged(now time.Duration, account *Account, load Load) {
+	l.chargeFill(now, load, 1)
+	if size := load.getExcessVersionSize(l.limits.GuaranteedRate); size > 0 && !l.hasWindowRoom(now, account) {
+		l.ChargeWrite(now, account, PermitGuaranteed, Load{ChangeSize: size})
+	}
+}
