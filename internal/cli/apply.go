@@ -10,7 +10,6 @@ import (
 	"github.com/hulvane/epilog/internal/base/plural"
 	"github.com/hulvane/epilog/internal/cli/ruleset"
 	"github.com/hulvane/epilog/internal/cli/ruleset/notation"
-	"github.com/hulvane/epilog/internal/cli/terminal"
 	"github.com/hulvane/epilog/internal/model/txn"
 )
 
@@ -159,9 +158,10 @@ func (c *applyCommand) Run(ctx context.Context, streams *console, connection *cl
 	if err != nil {
 		return err
 	}
-	progress := terminal.StartSpinner(streams.stderr, "committing "+plural.FormatCount(len(plan.Changes), "change"))
+	stopProgress := showCommitProgress(ctx, streams, connection,
+		"committing "+plural.FormatCount(len(plan.Changes), "change"))
 	result, err := plan.Commit(ctx, connection, c.annotateTxn(client.Txn{}), confirmed)
-	progress.Stop()
+	stopProgress()
 	switch {
 	case options.Rollout != nil && client.CodeOf(err) == client.OutcomeUnknown:
 		return fmt.Errorf("%w; if the rollout has started, the leader aborts it after %s", err,

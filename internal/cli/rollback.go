@@ -54,7 +54,7 @@ func (c *rollbackCommand) Run(ctx context.Context, streams *console, connection 
 func (c *rollbackCommand) commitRollback(
 	ctx context.Context, streams *console, connection *client.Client, confirmed client.Confirmation,
 ) (client.PublishResult, error) {
-	defer terminal.StartSpinner(streams.stderr, "rolling back").Stop()
+	defer showCommitProgress(ctx, streams, connection, "rolling back")()
 	request := c.annotateTxn(client.Txn{RequestID: c.RequestID})
 	if c.Freeze {
 		request.Freeze = []client.Freeze{{Prefix: string(c.Prefix), Reason: c.Message}}

@@ -70,5 +70,6 @@ func (v *voter) describeAdmission() *apitypes.Admission {
 	return &apitypes.Admission{
 		WriteLimit: state.WriteLimit, StagingLimit: state.StagingLimit, SlowestSite: state.SlowestReplica,
 		QueueDelayMs: state.QueueDelay.Milliseconds(), IsLimiting: state.IsLimiting(),
+		StagedBytes: int64(state.StagedSize), StagingBytes: int64(state.StagingSize),
 	}
 }

@@ -55,6 +55,13 @@ func (p *Progress) Add(amount int) {
 	}
 }
 
+// SetDescription replaces the text before the bar.
+func (p *Progress) SetDescription(description string) {
+	if p.bar != nil {
+		p.bar.Describe(description)
+	}
+}
+
 // Write advances the bar by len(data).
 func (p *Progress) Write(data []byte) (int, error) {
 	p.Add(len(data))

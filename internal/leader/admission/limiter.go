@@ -155,6 +155,8 @@ type State struct {
 	// SlowestReplica has the longest QueueDelay. It is empty while no replica reports.
 	SlowestReplica string
 	QueueDelay     time.Duration
+	// The sequencer has staged StagedSize of the StagingSize bytes of its large transactions.
+	StagedSize, StagingSize int
 }
 
 // IsLimiting reports whether the queue of SlowestReplica is shrinking the window.

@@ -11,7 +11,14 @@ import (
 // Call it every admission.UpdateInterval, or with the next Tick after that.
 func (c *Core) UpdateAdmission(reports []lag.Report) admission.State {
 	c.limiter.Update(time.Duration(c.time.Elapsed), reports)
-	return c.limiter.GetState()
+	state := c.limiter.GetState()
+	for _, j := range c.jobs.list {
+		if j.phase == phaseEvaluated && j.staging.reference != nil {
+			state.StagedSize += min(j.staging.size, j.evaluation.size)
+			state.StagingSize += j.evaluation.size
+		}
+	}
+	return state
 }
 
 func (c *Core) admitSubmission(w *writer, submission *Submission) (admission.Permit, error) {

@@ -57,6 +57,9 @@ func codeReport(c *codec, s *apitypes.Status) {
 	}
 	codeTexts(c, &s.EncodedFollowers)
 	codeList(c, &s.Prefixes, func(prefix *string) { codeTexts(c, prefix) })
+	if s.Admission != nil {
+		codeIntegers(c, &s.Admission.StagedBytes, &s.Admission.StagingBytes)
+	}
 }
 
 // appendReport encodes status, which a site built after holding a poll for held.
