@@ -28,6 +28,8 @@ type Row struct {
 	P50Ms       float64 `json:"p50_ms"`
 	P99Ms       float64 `json:"p99_ms"`
 	MaxSpreadMs float64 `json:"max_spread_ms"`
+	// CommitP99Ms ends at the acknowledgement instead.
+	CommitP99Ms float64 `json:"commit_p99_ms"`
 	// RefusedCount counts the writes within the rated load that got "overloaded" at least once.
 	RefusedCount int `json:"refused_count"`
 	// The remaining fields describe a burst. The shares are of its scheduled changes.
@@ -91,7 +93,7 @@ func (f fleetArrivals) measureLatency(start time.Duration, index uint64) (latenc
 
 func buildRow(measurements []Measurement, writes []Write, fleet fleetArrivals) Row {
 	row := Row{Name: measurements[0].Name}
-	var latencies []time.Duration
+	var latencies, commitLatencies []time.Duration
 	var maxSpread time.Duration
 	var seconds, scheduledCount, acceptedCount, unsentCount float64
 	for _, measurement := range measurements {
@@ -119,13 +121,17 @@ func buildRow(measurements []Measurement, writes []Write, fleet fleetArrivals) R
 			maxSpread = max(maxSpread, fleet.measureLatency(write.AnsweredAt, write.Index))
 			if write.IsTimed {
 				latencies = append(latencies, fleet.measureLatency(write.ScheduledAt, write.Index))
+				commitLatencies = append(commitLatencies, write.AnsweredAt-write.ScheduledAt)
 			}
 		}
 	}
 	slices.Sort(row.Seconds)
 	slices.Sort(latencies)
+	slices.Sort(commitLatencies)
 	if count := len(latencies); count > 0 {
-		row.P50Ms, row.P99Ms = convertToMs(latencies[(count-1)/2]), convertToMs(latencies[(99*count+99)/100-1])
+		p99Index := (99*count+99)/100 - 1
+		row.P50Ms, row.P99Ms = convertToMs(latencies[(count-1)/2]), convertToMs(latencies[p99Index])
+		row.CommitP99Ms = convertToMs(commitLatencies[p99Index])
 	}
 	row.MaxSpreadMs = convertToMs(maxSpread)
 	if scheduledCount > 0 {
@@ -163,7 +169,7 @@ func formatMs(milliseconds float64) string {
 // PrintTable writes rows, of which the first is the steady load.
 func PrintTable(output io.Writer, rows []Row) error {
 	table := tabwriter.NewWriter(output, 0, 0, 2, ' ', 0)
-	fmt.Fprintln(table, "case\tresult\tp50 ms\tp99 ms\tof steady\tmax spread ms\trefused")
+	fmt.Fprintln(table, "case\tresult\tp50 ms\tp99 ms\tof steady\tcommit p99 ms\tmax spread ms\trefused")
 	for _, row := range rows {
 		result := "-"
 		switch count := len(row.Seconds); {
@@ -176,8 +182,9 @@ func PrintTable(output io.Writer, rows []Row) error {
 			result = fmt.Sprintf("%.0f/s, %.1f%% (%.1f%% unsent)", row.AcceptedPerSecond, 100*row.AcceptedShare,
 				100*row.UnsentShare)
 		}
-		fmt.Fprintf(table, "%s\t%s\t%s\t%s\t%.2f\t%s\t%d\n", row.Name, result, formatMs(row.P50Ms), formatMs(row.P99Ms),
-			row.P99Ms/rows[0].P99Ms, formatMs(row.MaxSpreadMs), row.RefusedCount)
+		fmt.Fprintf(table, "%s\t%s\t%s\t%s\t%.2f\t%s\t%s\t%d\n", row.Name, result, formatMs(row.P50Ms),
+			formatMs(row.P99Ms), row.P99Ms/rows[0].P99Ms, formatMs(row.CommitP99Ms), formatMs(row.MaxSpreadMs),
+			row.RefusedCount)
 	}
 	return table.Flush()
 }
