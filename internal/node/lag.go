@@ -7,9 +7,9 @@ import (
 
 	"github.com/hulvane/epilog/internal/model/block"
 	"github.com/hulvane/epilog/internal/model/peer"
-	"github.com/hulvane/epilog/internal/model/system"
 	"github.com/hulvane/epilog/internal/replication/lag"
 	"github.com/hulvane/epilog/internal/service/apitypes"
+	"github.com/hulvane/epilog/internal/store"
 )
 
 // openLagReports starts to receive the fleet's lag. On a voter, admission then follows it.
@@ -46,7 +46,7 @@ func (n *Node) getProgress() (lag.Progress, time.Time) {
 		BlockTime: view.Elapsed(), KnownHead: n.gossip.KnownHead(), IsCatchingUp: n.describeCatchup() != nil,
 		IsBacklogged: n.store.NeedsSlowerLog(), SpareCores: n.capacity.GetSpare().Sustained,
 		ShardCount: n.gossip.Stats().ShardsAdded, AppliedBytes: n.applier.Stats().AppliedBytes,
-		GuaranteedBytesPerSecond: system.ReadGuaranteedRate(view).GetLogBytesPerSecond(),
+		GuaranteedBytesPerSecond: store.ReadGuaranteedRate(n.store).GetLogBytesPerSecond(),
 	}
 	progress.Staleness, progress.IsStalenessKnown = n.Staleness()
 	return progress, appliedAt

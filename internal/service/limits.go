@@ -8,6 +8,7 @@ import (
 	"github.com/hulvane/epilog/internal/model/kv"
 	"github.com/hulvane/epilog/internal/model/system"
 	"github.com/hulvane/epilog/internal/service/apitypes"
+	"github.com/hulvane/epilog/internal/store"
 )
 
 // GetLimits returns the guaranteed rate, and the link that it needs.
@@ -19,11 +20,7 @@ func (r *Read) GetLimits() (apitypes.Limits, error) {
 }
 
 // GetGuaranteedRate returns the rate in force, whether or not the node is ready.
-func (s *Service) GetGuaranteedRate() system.GuaranteedRate {
-	view := s.store.Acquire()
-	defer view.Release()
-	return system.ReadGuaranteedRate(view)
-}
+func (s *Service) GetGuaranteedRate() system.GuaranteedRate { return store.ReadGuaranteedRate(s.store) }
 
 // SetGuaranteedRate changes the members of the guaranteed rate that are not 0 in change.
 func (s *Service) SetGuaranteedRate(ctx context.Context, caller *Caller, change system.GuaranteedRate) (uint64, error) {

@@ -84,12 +84,12 @@ func (e *Endpoint) SetPeerBulkRateLimit(to netip.AddrPort, bytesPerSecond float6
 }
 
 // SetPeerMinBulkRate sets the rate below which the bulk responses to one peer that has a session do not yield
-// to congestion, in the same unit. Both limits override it.
+// to congestion, in the same unit. Both limits override it. The caller must bound a rate that the peer has chosen.
 func (e *Endpoint) SetPeerMinBulkRate(to netip.AddrPort, bytesPerSecond float64) {
 	if l := e.findLink(to); l != nil {
 		l.mutex.Lock()
 		defer l.mutex.Unlock()
-		l.path.MinBackgroundRate = min(bytesPerSecond, reliable.MaxUnyieldingRate)
+		l.path.MinBackgroundRate = bytesPerSecond
 	}
 }
 

@@ -16,7 +16,8 @@ const (
 	// These shares of the fixed limits are reserved for staging and expiry under any other load. A delete costs
 	// no more than the put that it follows, so expiry outpaces any admitted rate of puts.
 	stagingShare, expiryShare = 1.0 / 3, 2.0 / 3
-	// backgroundWeight lets staging take 95% of the window. The rest is room for any token that holds under half as much.
+	// backgroundWeight lets staging take 95% of the window. The rest is room for a token that holds
+	// under half as much.
 	backgroundWeight = 19
 
 	// guaranteedLogRate is the guaranteed rate in multiples of the rated load. Background work fills the log up to

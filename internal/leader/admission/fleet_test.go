@@ -151,7 +151,8 @@ func (f *fleet) sealBlock(compressionRatio float64) {
 	}
 	compressedSize := int(float64(size) / compressionRatio)
 	f.ChargeBlock(f.now, f.now, usages, compressedSize)
-	f.costs = append(f.costs, computeCost(system.DefaultGuaranteedRate, float64(compressedSize), size, keyCount).Seconds())
+	cost := computeCost(system.DefaultGuaranteedRate, float64(compressedSize), size, keyCount)
+	f.costs = append(f.costs, cost.Seconds())
 	f.compressedSizes, f.sealTimes = append(f.compressedSizes, compressedSize), append(f.sealTimes, f.now)
 }
 

@@ -14,7 +14,7 @@ const (
 	UpdateInterval = 5 * time.Millisecond
 	// LargeFleetSiteCount is the roster size from which blocks have their longest interval.
 	LargeFleetSiteCount = 64
-	// FullBlockSize, before compression, ends a block before its interval has passed. It does not
+	// FullBlockSize is the uncompressed size that ends a block before its interval. It does not
 	// depend on the fleet's lag, because more blocks would add work at a site that is behind.
 	FullBlockSize = 192 << 10
 	// MaxBlockInterval is the interval of a large fleet. Every block costs every site packets and a signature

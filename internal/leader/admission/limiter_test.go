@@ -152,7 +152,8 @@ func TestReplicaBelowTheGuaranteedRateStopsLimitingTheOthers(t *testing.T) {
 	f.replicas[1].rate = 0.3
 	f.offerLoad(12*time.Second, 3)
 	if share := f.offerLoad(time.Minute, 3); share != 1 || !f.replicas[1].core.IsBelowGuaranteedRate() {
-		t.Errorf("accepted %.2f of three times the rated load in state %+v, expected all and an alarm", share, f.GetState())
+		t.Errorf("accepted %.2f of three times the rated load in state %+v, expected all and an alarm",
+			share, f.GetState())
 	}
 }
 

@@ -16,8 +16,6 @@ const (
 	minReorderWindow = 25 * time.Millisecond
 	// minLossSampleCount is how many packets make a loss measurement.
 	minLossSampleCount = 32
-	// MaxUnyieldingRate bounds Path.MinBackgroundRate, which a peer chooses. It exceeds the floor of admission.
-	MaxUnyieldingRate = 4e6
 )
 
 // Path holds the measurements of the way to one peer.

@@ -91,6 +91,13 @@ func (s *Server) Stats() Stats {
 	return s.stats
 }
 
+// boundMinRate limits the rate that a peer may claim regardless of congestion. To close a gap, the peer needs more
+// than the live log, which is at most the guaranteed rate while the values do not compress.
+func (s *Server) boundMinRate(requested uint64) float64 {
+	const maxGain = 1.6
+	return min(float64(requested), maxGain*float64(store.ReadGuaranteedRate(s.config.Store).BytesPerSecond))
+}
+
 // ServeCall is the transport.CallHandler of the catch-up channel.
 func (s *Server) ServeCall(ctx context.Context, from transport.Identity, encoded []byte) ([]byte, error) {
 	request, err := protocol.DecodeRequest(encoded)
@@ -104,7 +111,7 @@ func (s *Server) ServeCall(ctx context.Context, from transport.Identity, encoded
 	var response []byte
 	switch request.Kind {
 	case protocol.Poll:
-		s.config.Endpoint.SetPeerMinBulkRate(from.Address, float64(request.MinBytesPerSecond))
+		s.config.Endpoint.SetPeerMinBulkRate(from.Address, s.boundMinRate(request.MinBytesPerSecond))
 		return protocol.AppendOffer([]byte{byte(protocol.Succeeded)}, s.buildOffer(request)), nil
 	case protocol.FetchCheckpoint:
 		response = s.buildCheckpointResponse(request)
