@@ -101,7 +101,7 @@ func floodNarrowLink(r *run) {
 	r.network.Host(site.hostIndex).SetLinkRate(0)
 }
 
-// narrowLinkDuringStaging requires a site to stay fresh if its link narrows while the leader's window is at its largest.
+// narrowLinkDuringStaging requires a site to stay fresh if its link narrows while the window is at its largest.
 func narrowLinkDuringStaging(r *run) {
 	// The window has reached its limit after a fifth of rampSize.
 	const valueCount, rampSize = 60_000, 20_000_000

@@ -52,15 +52,16 @@ func (c *publishLocalCommand) Run(ctx context.Context, registry driver.Registry)
 	if err != nil {
 		return err
 	}
-	report := publishReportCommand{JSON: c.JSON}
 	err = c.runFleet(ctx, registry, c.binaryFlag, p, func(fleet *local.Fleet) error {
 		if last := p.Nodes[len(p.Nodes)-1]; c.NarrowMbit > 0 {
 			fleet.Host(last.HostIndex).SetLinkRate(int64(c.NarrowMbit * 1e6))
-			report.Exclude = []string{last.Name}
+			c.Excluded = append(c.Excluded, last.Name)
 		}
 		return c.runHosts(ctx, fleet)
 	})
-	report.Plan, report.Records = c.getPath("plan"), c.getPath("records")
+	report := publishReportCommand{
+		Plan: c.getPath("plan"), Records: c.getPath("records"), Exclude: c.Excluded, JSON: c.JSON,
+	}
 	return errors.Join(err, report.Run()) // The cases before a failure still have figures.
 }
 
@@ -75,7 +76,8 @@ func (c *publishLocalCommand) runHosts(ctx context.Context, fleet *local.Fleet) 
 	return fleet.RunUntilWriterExits(ctx, func(ctx context.Context, hostIndex int) *exec.Cmd {
 		return c.buildHostCommand(ctx, executable, c.BinDir, hostIndex, "publish", "host", "--shared-clock",
 			"--start", start, "--output", c.getPath("records"),
-			"--cases", strings.Join(c.Cases, ","), "--burst-duration", c.BurstDuration.String())
+			"--cases", strings.Join(c.Cases, ","), "--exclude="+strings.Join(c.Excluded, ","),
+			"--burst-duration", c.BurstDuration.String())
 	})
 }
 

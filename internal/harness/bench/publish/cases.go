@@ -54,6 +54,8 @@ func ListCaseNames() (names []string) {
 type Options struct {
 	Cases         []string      `default:"7mb,7mb-random,100mb,addresses" placeholder:"NAME" help:"Publications (7mb, 7mb-random, 100mb, addresses) and bursts (flood, peak, tenfold, random-8mb) to time (default: the publications)."`
 	BurstDuration time.Duration `default:"60s" help:"Length of each burst."`
+	// Excluded is for replicas that are meant to fall behind.
+	Excluded []string `name:"exclude" placeholder:"NAME" help:"Replicas that the final verify leaves out."`
 }
 
 // Validate reports an unknown case.

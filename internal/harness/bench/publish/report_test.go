@@ -36,7 +36,10 @@ func TestReportTimesWritesToTheLastReplica(t *testing.T) {
 			Name: "7mb", Seconds: []float64{1}, P50Ms: 200, P99Ms: 200, MaxSpreadMs: 160, CommitP99Ms: 40,
 			RefusedCount: 1,
 		},
-		{Name: "peak", P50Ms: -1, P99Ms: -1, MaxSpreadMs: -1, CommitP99Ms: 50, AcceptedPerSecond: 0.5, AcceptedShare: 0.25},
+		{
+			Name: "peak", P50Ms: -1, P99Ms: -1, MaxSpreadMs: -1, CommitP99Ms: 50, AcceptedPerSecond: 0.5,
+			AcceptedShare: 0.25,
+		},
 	}
 	if err != nil || !reflect.DeepEqual(rows, expected) {
 		t.Errorf("rows = %+v and error = %v, expected %+v", rows, err, expected)

@@ -81,7 +81,13 @@ func (r *runner) runCases(ctx context.Context) error {
 	}
 	syncutil.Sleep(ctx, settleDuration)
 	// The cases have checked the content at one replica. This shows that the others have the same.
-	_, err := r.runCommand(ctx, "verify")
+	arguments := []string{"verify"}
+	for _, node := range r.config.Plan.Nodes {
+		if !slices.Contains(r.options.Excluded, node.Name) {
+			arguments = append(arguments, "--site", node.Name)
+		}
+	}
+	_, err := r.runCommand(ctx, arguments...)
 	return err
 }
 
