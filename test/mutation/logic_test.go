@@ -61,7 +61,7 @@ func TestTestsDetectMutations(t *testing.T) {
 			"the replica syncs value",
 		},
 		"the fleet's limit applies only to each token": {
-			mutation{"sequencer", `(chargeAccount\(&a\.total, now, seconds,) cost/fleet\.WriteLimit`, "$1 0"},
+			mutation{"admission", `w\.unconfirmed \+= cost`, ""},
 			"sequencer", "AllTokensTogether", "log rate of all tokens",
 		},
 		"a wildcard listener counts as loopback": {
