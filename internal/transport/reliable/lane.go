@@ -24,10 +24,10 @@ const (
 	// window, so that they never wait behind a transfer.
 	smallAllowance = 256 << 10
 
-	// The accepted probabilities that a group needs another round trip.
-	smallFailureProbability = 1e-4
-	largeFailureProbability = 1e-3
-	bulkFailureProbability  = 2e-2
+	// The accepted probabilities that a group needs another round trip. A large transaction sends hundreds of
+	// groups a second to each voter, and the repair of any one delays every later write at that voter's sites.
+	foregroundFailureProbability = 1e-5
+	bulkFailureProbability       = 2e-2
 )
 
 // lane is a send queue of one priority.
@@ -132,14 +132,12 @@ func (l *lane) scheduleShards(g *group) {
 		return
 	}
 	l.current, l.unsentCount = g, deficit
-	switch loss := min(path.Loss(), maxRandomLoss); {
-	case l.isSmall():
-		l.unsentCount += erasure.ParityCount(deficit, path.getLossBound(), smallFailureProbability)
+	switch {
 	case l.sender.class == classForeground:
-		l.unsentCount += erasure.ParityCount(deficit, loss, largeFailureProbability)
+		l.unsentCount += erasure.ParityCount(deficit, path.getLossBound(), foregroundFailureProbability)
 	case g.isRepairing && !l.canOpenGroup():
 		// Bulk data gets parity only where it displaces no other data.
-		l.unsentCount += erasure.ParityCount(deficit, loss, bulkFailureProbability)
+		l.unsentCount += erasure.ParityCount(deficit, min(path.Loss(), maxRandomLoss), bulkFailureProbability)
 	}
 }
 
