@@ -51,7 +51,7 @@ That machine's noise flattered the second row. Three alternating runs of commit 
 | Inside one that changes 1% | 780 | 6,691 | 997 | 179,700 |
 | Inside one that changes every key | 902 | 9,537 | 1,140 | 448,800 |
 
-A get outside a rollout lost time in the map of stacks, so the node's own stack is now found by one comparison. [Performance](../docs/performance.md#rollouts) has the figures since.
+A get outside a rollout lost time in the map of stacks, so the node's own stack is now found by one comparison. [Performance](../docs/performance.md#rollouts) has the figures since. That host's speed drifted by more than the change's gain, which is therefore not established.
 
 A scan under a rollout of every key must read two records for each one that it yields, so it cannot exceed half of the plain rate. Where the base's shards hold expiring keys, a lookup that finds an entry
 reads the base too, and is then as slow as in the first row.
