@@ -217,8 +217,9 @@ func (c *rootChecker) checkUncommitted(executed *execution) error {
 	}
 	if executed.Kind == kindApply && executed.exitCode == exitConditionFailed && !executed.UsesHTTP {
 		for commit := range c.state.getStateAt(executed.endIndex).listCommitsAfter(executed.startIndex) {
-			if slices.Contains(commit.versionedPrefixes, executed.Prefix) {
-				return nil // "The rule set gets a version while the command runs."
+			isUnmark := commit.parent.isMarked(executed.Prefix) && !commit.isMarked(executed.Prefix)
+			if isUnmark || slices.Contains(commit.versionedPrefixes, executed.Prefix) {
+				return nil // "The rule set gets a version, or is unmarked, while the command runs."
 			}
 		}
 	}

@@ -2,7 +2,10 @@ package ownership
 
 // The section "Rollback" of the page.
 
-import "slices"
+import (
+	"slices"
+	"strings"
+)
 
 const targetPrevious = "previous"
 
@@ -131,7 +134,9 @@ func (e *evaluation) selectTemporaryValueByVersion(key string, past value, targe
 
 // findEmptyingVersion returns the index of the version after targetIndex that emptied nested, if nested returns.
 func (e *evaluation) findEmptyingVersion(nested string, targetIndex uint64) uint64 {
-	if isCovered(nested, e.before.frozen) || e.before.hasOwnKey(nested) {
+	// "They do not if it is frozen, or lies in another nested rule set that is."
+	isFrozenHolder := func(other string) bool { return e.before.frozen[other] && strings.HasPrefix(nested, other) }
+	if slices.ContainsFunc(e.before.listNested(e.command.Prefix), isFrozenHolder) || e.before.hasOwnKey(nested) {
 		return 0
 	}
 	isOwnKeyRemoval := func(w write) bool { return e.before.isOwnKey(nested, w.key) && !w.new.exists() }

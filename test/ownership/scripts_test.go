@@ -30,6 +30,13 @@ var scripts = []string{
 	`apply / /1=a@long; put /2=a@long; apply / /1=a@long; apply / /1=b; rollback / age=3; apply / /1=a@long
 	 apply /n/ /n/1=a; apply /n/ /n/1=a tag=red; apply / /1=a /n/1=a prune yes age=2`,
 	`apply / /1=a@long; mark /; put /2=a@long; apply / /1=a@long; apply / /1=b; rollback / age=4; apply / /1=a@long`,
+	// Each of these freezes another prefix: the rolled-back one, one above it, the emptied rule set, a nested rule set
+	// that holds it, and an unmarked prefix that holds it.
+	`apply /n/ /n/1=a; apply / /1=a; apply / /1=b prune yes; freeze /; rollback / previous override`,
+	`apply /n/m/ /n/m/1=a; apply /n/ /n/1=a; apply /n/ /n/1=b prune yes; freeze /; rollback /n/ previous override`,
+	`apply /n/ /n/1=a; apply / /1=a; apply / /1=b prune yes; freeze /n/; rollback / previous override`,
+	`apply /n/m/ /n/m/1=a; mark /n/; apply / /1=a; apply / /1=b prune yes; freeze /n/; rollback / previous override`,
+	`apply /n/m/ /n/m/1=a; apply / /1=a; apply / /1=b prune yes; freeze /n/; rollback / previous override`,
 	// The visible /4 expires after the hidden value of /3, so that "wait" outlasts both.
 	`put /1=a@long; apply / /1=b@short /2=a; put /3=a@2s; put /3=b; put /4=a@2s; wait; apply / /2=b yes; rollback / previous yes`,
 }
