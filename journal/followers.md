@@ -53,4 +53,26 @@ two of the four cores, and all wake for the same block, so that p99 probably mea
 
 An empty follower was ready 0.8 s after its start, with 100 MB from a snapshot and the log.
 
-The host's kernel had no `netem`, so nothing was measured under delay or loss: neither the gain from BBR nor the limit on distant snapshots.
+The limit on distant snapshots was not measured. [lossy-follower-stream.md](lossy-follower-stream.md) has the stream under loss.
+
+## On quiet cores
+
+The same experiment on an otherwise idle AMD EPYC with 32 cores. The columns are two runs with 40 followers and one with four.
+
+| Measure | Target | 40 | 40 | 4 |
+|---|---|---|---|---|
+| p99 behind the upstream | 10 ms | 2.9 ms | 2.9 ms | 1.4 ms |
+| Longest lag when the upstream is killed; paused; cut off | 1.5 s if it dies | 0.03; 0.76; 1.43 s | | |
+| Cores of a follower | 0.03 | 0.054 | 0.056 | 0.057 |
+| Cores of a replica without streams | | 0.084 | 0.094 | 0.078 |
+| Cores of the upstream | 0.25 for 40 | 0.379 | 0.403 | 0.128 |
+
+So the 51 ms were the run queue. The upstream costs more here than on four shared cores, probably because each write then wakes an idle core.
+
+**The upstream misses its target.** In its profile the writes to sockets were the largest item, and chunked encoding made three of them for each frame.
+Without it, three alternating runs with 20 followers on three cores took 0.171 to 0.178 cores instead of 0.190 to 0.197, of which 0.075 is any replica's.
+That is 15% less for each follower, which would leave about 0.34 for 40 on the idle machine; that was not measured. Fewer writes would need to hold blocks back.
+
+**The follower misses its target.** About half of its profile is the store's background work, such as checkpoints and sorting new keys, and a fifth is applying blocks.
+A replica has both too. Polls and timers are under 5%, and verifying and reading the stream 10 to 15%. The floor without a change of the store is therefore about 0.04 cores. Every put of
+this experiment adds a key to a growing store, which may overstate that work; a store that already holds 3 GB was not measured.

@@ -37,10 +37,24 @@ eight prefixes of 10,000 keys. The load was 240,000 puts of uniformly chosen key
 Training begins after the follower is ready, so the slower starts of the second run were probably the other work on that host. In
 that run the voter sealed fewer blocks, which lowers both byte counts.
 
+## Compressing the snapshot as it arrives
+
+`experiments/followers -scoped` loads 80,000 keys, starts an empty follower under the rated load, and reads its peak after 20 s and a scan. Its data was on a tmpfs,
+and 29 MB of each figure is the program's own pages. Each row is one run on three cores of a busy machine.
+
+| | Time to ready | Resident then | Peak |
+|---|---|---|---|
+| Import uncompressed, train afterwards | 1.03 s | 109 MB | 136 MB |
+| Train on the first 4 MiB, and compress the import | 1.80 s | 73 MB | 117 MB |
+| That, and a quarter of the sample for the later training | 1.93 s | 71 MB | 93 MB |
+
+The last meets both targets, and gives up the goal of 1 s for the start. The first table leaves 21 MB of chunks and the second 13 MB, and both are mapped for a while.
+A sample of the whole scope from the upstream would save that rewrite, but needs a silent scan before the snapshot. It was not built.
+
 ## Wrong guesses
 
 - **A scope is small enough to store uncompressed.** The cluster's table cannot be sent, since it quotes other keys. The first column missed
-  the target for that reason. The follower now trains its own, which took effect 13 s after the start. Until then both copies are mapped,
-  so the peak is still over 100 MB. Training before the import would avoid that, but needs a sample of the whole scope first.
+  the target for that reason. The follower now trains its own, which took effect 13 s after the start. Until then both copies were mapped,
+  so the peak was still over 100 MB. I assumed that training before the import needs a sample of the whole scope, but its first items do.
 - **A follower needs only a guard's flags, and can refuse to list guards.** `epilog put` lists them to spell its key, and failed. A follower now has the
   guards of its prefixes, which any token for those may read.
