@@ -206,6 +206,7 @@ func TestRestoreOnOtherVotersSupersedesARunningMajority(t *testing.T) {
 	reader := strings.TrimSpace(r.RequireSuccess("token", "create", "reader", "--read", "key"))
 	r.RequireExit(5, "forbidden",
 		"member", "add", added.Name, "--address", address, "--dir", deployment, "--token", reader)
+	r.RequireSuccess("cert", "renew", added.Name, "--admit", "--dir", deployment)
 	r.RequireSuccess("backup", "--output", backupFile, "--min-index", r.RequireCommit("put", "key", "saved"))
 	r.RequireCommit("put", "key", "lost")
 
