@@ -13,6 +13,7 @@ import (
 	"github.com/hulvane/epilog/internal/model/block/blocktest"
 	"github.com/hulvane/epilog/internal/model/kv"
 	"github.com/hulvane/epilog/internal/model/system"
+	"github.com/hulvane/epilog/internal/model/undo"
 	"github.com/hulvane/epilog/internal/store/codec"
 )
 
@@ -167,12 +168,38 @@ func (m *model) drawTransaction(index uint64) block.Transaction {
 			transaction.Staged, ops = &open.reference, slices.Concat(open.ops, ops)
 			delete(m.stagings, open.reference.ID)
 		}
+		if index%4 == 0 {
+			reference, record := m.drawUndoRecord(ops, index+1)
+			transaction.Ops, ops = append(slices.Clip(transaction.Ops), reference), append(slices.Clip(ops), record)
+		}
 		m.ops[index+1], m.states[index+1] = ops, m.states[index].applyOps(ops, index+1)
 	}
 	m.requests = append(m.requests, modelRequest{
 		transaction.RequestID, transaction.RequestRecord(), m.chain.Head.Sequence + 1,
 	})
 	return transaction
+}
+
+// drawUndoRecord returns the put of an undo reference for the transaction at index, which has ops, and the put of the
+// record that it stands for. It has a generator of its own, so it leaves the rest of the seed's log as it is.
+func (m *model) drawUndoRecord(ops []kv.Op, index uint64) (reference, record kv.Op) {
+	source := model{random: rand.New(rand.NewPCG(index, 2))}
+	firstKey, lastKey := append(source.drawKey(), 0), source.drawKey()
+	before, after := m.states[index-1][kv.User], m.states[index-1].applyOps(ops, index)[kv.User]
+	record = kv.Op{Space: kv.System, Key: fmt.Append(nil, undo.KeyPrefix, index%3)}
+	keys := slices.Sorted(slices.Values(slices.AppendSeq(slices.Collect(maps.Keys(before)), maps.Keys(after))))
+	for _, key := range slices.Compact(keys) {
+		previous, existed := before[key]
+		next, exists := after[key]
+		switch {
+		case key < string(firstKey) || key > string(lastKey) || exists && next.ModIndex < index:
+		case existed:
+			record.Value = undo.AppendEntry(record.Value, []byte(key), &previous)
+		default:
+			record.Value = undo.AppendEntry(record.Value, []byte(key), nil)
+		}
+	}
+	return kv.Op{Space: kv.System, Key: record.Key, Value: undo.BuildReference(firstKey, lastKey)}, record
 }
 
 // drawRestatements returns a transaction that changes the state at index, of keys that may be absent. It has

@@ -155,6 +155,11 @@ func (s *scanner) readItem(item *chunk.Record) bool {
 		case !isSelected && !s.expiringOnly:
 			err = s.passDeletedKey(key)
 		}
+		if err == nil && isSelected && s.space == kv.System {
+			if err = resolveUndoReference(s.view, s.space, item, s.budget); s.budget.IsExhausted() {
+				return false
+			}
+		}
 		s.view.health.reportDamage(err)
 		if err != nil || isSelected {
 			return err == nil

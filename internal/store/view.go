@@ -179,7 +179,11 @@ func buildItem(space kv.Space, record *chunk.Record, value []byte) kv.Item {
 func (v *View) GetRecord(space kv.Space, key []byte) (chunk.Record, bool) {
 	defer v.recoverFault(debug.SetPanicOnFault(true))
 	record := chunk.Record{Key: key}
-	if err := v.mergeItem(space, &record); err != nil || record.Version == 0 {
+	err := v.mergeItem(space, &record)
+	if err == nil && record.Version != 0 {
+		err = resolveUndoReference(v, space, &record, nil)
+	}
+	if err != nil || record.Version == 0 {
 		v.health.reportDamage(err)
 		return chunk.Record{}, false
 	}

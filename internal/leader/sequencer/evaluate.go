@@ -74,6 +74,8 @@ type decision struct {
 	load            admission.Load
 	writes          []*writeset.Set
 	expiries        expiry.List
+	// omittedSize is the bytes of undo records that writes holds, and for which ops has only references.
+	omittedSize int
 	// restoredExpiries holds the expiring puts of a rollback that have no expiry operation.
 	restoredExpiries expiry.List
 	// resolution is set for a publication.
@@ -172,7 +174,8 @@ func (e *Evaluation) decide(state kv.Reader) {
 
 // adoptBranch makes chosen, which rules have accepted, the decision. Its version records follow, and then lockedOps.
 func (e *Evaluation) adoptBranch(state kv.Reader, chosen branch, rules policy.Rules, lockedOps []kv.Op) error {
-	versionOps, err := e.buildVersionOps(state, rules, chosen.writes)
+	transaction := &versions.Transaction{State: state, Writes: chosen.writes, Time: e.time}
+	versionOps, err := e.buildVersionOps(transaction, rules)
 	if err != nil {
 		return err
 	}
@@ -184,7 +187,16 @@ func (e *Evaluation) adoptBranch(state kv.Reader, chosen branch, rules policy.Ru
 			versionOps, undoOpCount = versions.MoveUndoOpsFirst(versionOps)
 			e.unlockedOpCount += undoOpCount
 		}
-		e.ops, e.writes = kv.ConcatOps(e.ops, versionOps), append(e.writes, writeset.New(versionOps))
+		// The leader reads the records themselves until it has applied the block. During a migration it
+		// reads converted items, which differ from those that a node would resolve a reference to.
+		e.writes = append(e.writes, writeset.New(versionOps))
+		if e.undoID != "" && e.migrationFacts == nil {
+			versionOps, e.omittedSize = transaction.ReplaceUndoRecords(versionOps)
+		}
+		if e.resolution == nil {
+			e.ops = slices.Clip(e.ops) // They may be those of the request, which other evaluations share.
+		}
+		e.ops = kv.ExtendOps(e.ops, versionOps)
 	}
 	e.size = measureOps(e.ops)
 	e.load = admission.Load{
@@ -212,17 +224,16 @@ func (e *Evaluation) refuseAfterPanic() {
 	}
 }
 
-// buildVersionOps returns the operations that record the versions of writes.
-func (e *Evaluation) buildVersionOps(state kv.Reader, rules policy.Rules, writes *writeset.Set) ([]kv.Op, error) {
+// buildVersionOps returns the operations that record the versions of transaction.
+func (e *Evaluation) buildVersionOps(transaction *versions.Transaction, rules policy.Rules) ([]kv.Op, error) {
 	request := e.getResolvedRequest()
-	transaction := versions.Transaction{State: state, Writes: writes, Time: e.time}
 	if e.undoMemory != nil {
 		transaction.ReserveMemory = e.undoMemory.addSize
 	}
 	commit := versions.Version{
 		Author: e.writer.Name, Message: request.Message, Override: request.Override, UndoID: e.undoID,
 	}
-	return rules.BuildVersionOps(&transaction, commit, e.matchDeletedPrefixes(writes))
+	return rules.BuildVersionOps(transaction, commit, e.matchDeletedPrefixes(transaction.Writes))
 }
 
 // checkRules returns the error with which a guard or a freeze refuses writes.

@@ -367,7 +367,7 @@ func (c *Core) FinishEvaluation(evaluation *Evaluation) {
 	if j.lock != lockHeld && (isRoundUseful || j.roundSize == math.MaxInt) {
 		j.roundSize = evaluation.unstagedSize
 	}
-	if evaluation.size > maxInlineSize && c.jobs.measureDecisions() > maxDecisionsSize {
+	if evaluation.size+evaluation.omittedSize > maxInlineSize && c.jobs.measureDecisions() > maxDecisionsSize {
 		evaluation.decision = decision{refusal: errDecisionsTooLarge}
 	}
 	if !evaluation.startsWithStagedOps || evaluation.refusal != nil {
@@ -389,7 +389,7 @@ func (q *jobQueue) recordGuardOutcome(evaluation *Evaluation) {
 func (q *jobQueue) measureDecisions() (size int) {
 	for _, j := range q.list {
 		if j.phase == phaseEvaluated {
-			size += j.evaluation.size
+			size += j.evaluation.size + j.evaluation.omittedSize
 		}
 	}
 	return size

@@ -59,8 +59,8 @@ func TestLargeTransactionIsStagedOnceWhileItsPrefixIsWritten(t *testing.T) {
 		{"new keys", txn.Request{Ops: buildPuts("app/new/", keyCount, valueSize)}, 1, false},
 		{"overwrite", txn.Request{Ops: replacement}, 2, false},
 		{"overwrite of an applied version", txn.Request{Ops: replacement}, 2, true},
-		{"delete prefix", txn.Request{Ops: []kv.Op{deletePrefix}}, 1, true},
-		{"publication", publication, 2, true},
+		{"delete prefix", txn.Request{Ops: []kv.Op{deletePrefix}}, 0, true},
+		{"publication", publication, 1, true},
 	} {
 		t.Run(test.name, func(t *testing.T) {
 			h := newHarness(t)
@@ -84,11 +84,12 @@ func TestLargeTransactionIsStagedOnceWhileItsPrefixIsWritten(t *testing.T) {
 				h.runFor(50 * time.Millisecond)
 			}
 			logSize, _ := h.measureLog()
-			if reply := h.replies[large]; reply.Err != nil || logSize > test.copyCount*keyCount*valueSize*11/10 {
+			maxLogSize := max(test.copyCount*11, 1) * keyCount * valueSize / 10
+			if reply := h.replies[large]; reply.Err != nil || logSize > maxLogSize {
 				t.Errorf("reply = %+v with %d bytes of log, expected %d copies", reply, logSize, test.copyCount)
 			}
 			index := h.replies[large].Result.Index
-			for _, pastIndex := range []uint64{index - 1, index - 5} {
+			for _, pastIndex := range []uint64{index - 1, max(index, baseIndex+5) - 5} {
 				requireExactVersion(h, "app/", index, pastIndex)
 			}
 			if test.isApplied {

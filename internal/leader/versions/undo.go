@@ -10,6 +10,7 @@ import (
 
 	"github.com/hulvane/epilog/internal/leader/writeset"
 	"github.com/hulvane/epilog/internal/model/kv"
+	"github.com/hulvane/epilog/internal/model/undo"
 	"github.com/hulvane/epilog/internal/model/wire"
 )
 
@@ -27,7 +28,7 @@ const (
 type undoTable string
 
 const (
-	visibleUndo undoTable = "undo/"
+	visibleUndo undoTable = undo.KeyPrefix
 	hiddenUndo  undoTable = "undo-hidden/"
 )
 
@@ -117,19 +118,18 @@ func (w *undoWriter) addChange(change *KeyChange) {
 
 // addEntry records that key had previous, which is nil if it was absent.
 func (w *undoWriter) addEntry(series *undoSeries, key []byte, previous *kv.Item) {
-	change := writeset.Change{Key: key, Existed: previous != nil}
-	if change.Existed {
-		change.Previous = *previous
+	if previous != nil {
 		if i := slices.IndexFunc(w.baseIndexes, func(index uint64) bool { return previous.ModIndex <= index }); i >= 0 {
 			// The entry gets a record of its own, because all base records must be in key order together.
-			w.addRecord(append(series.table.formatKey(w.baseNames[i]), key...), appendUndoEntry(nil, &change))
+			recordKey := append(series.table.formatKey(w.baseNames[i]), key...)
+			w.addRecord(recordKey, undo.AppendEntry(nil, key, previous))
 			op := &w.ops[len(w.ops)-1]
 			w.totalSize, w.baseSize = w.totalSize+len(op.Value), w.baseSize+op.Size()
 			return
 		}
 	}
 	previousSize := len(series.entries)
-	series.entries = appendUndoEntry(series.entries, &change)
+	series.entries = undo.AppendEntry(series.entries, key, previous)
 	entrySize := len(series.entries) - previousSize
 	w.totalSize += entrySize
 	if len(series.entries) > maxUndoRecordSize {
@@ -167,56 +167,17 @@ func (w *undoWriter) finishRecords() []kv.Op {
 	return w.ops
 }
 
-// The byte that follows the key of an undo entry.
-const (
-	entryAbsent byte = iota
-	entryExisted
-	// The last two are followed by the index of the change, which is otherwise
-	// the ModIndex of the record.
-	entryExistedWithIndex
-	entryAbsentWithIndex
-)
-
-func appendUndoEntry(buffer []byte, change *writeset.Change) []byte {
-	buffer = wire.AppendBytes(buffer, change.Key)
-	if !change.Existed {
-		return append(buffer, entryAbsent)
-	}
-	return appendPreviousItem(append(buffer, change.Previous.GetAttributes().GetFlags().PackWith(entryExisted)),
-		&change.Previous)
-}
-
 // AppendIndexedUndoEntry appends entry in a form whose meaning does not depend on the ModIndex of its record.
 func AppendIndexedUndoEntry(buffer []byte, entry UndoEntry) []byte {
-	buffer = wire.AppendBytes(buffer, entry.Key)
 	if !entry.Existed {
-		return wire.AppendUvarints(append(buffer, entryAbsentWithIndex), entry.Index)
+		return undo.AppendIndexedEntry(buffer, entry.Key, nil, entry.Index)
 	}
-	kind := entry.Previous.GetAttributes().GetFlags().PackWith(entryExistedWithIndex)
-	return appendPreviousItem(wire.AppendUvarints(append(buffer, kind), entry.Index), &entry.Previous)
+	return undo.AppendIndexedEntry(buffer, entry.Key, &entry.Previous, entry.Index)
 }
 
-// appendPreviousItem follows a byte that has the kv.AttributeFlags of item.
-func appendPreviousItem(buffer []byte, item *kv.Item) []byte {
-	buffer = wire.AppendUvarints(buffer, item.ModIndex, item.CreateIndex, item.Version)
-	return wire.AppendBytes(item.GetAttributes().AppendDeadlines(buffer), item.Value)
-}
-
-func readUndoEntry(reader *wire.Reader, recordIndex uint64) UndoEntry {
-	change := writeset.Change{Key: reader.Bytes()}
-	flags, kind := kv.ReadFlagsAndEnum(reader, entryAbsentWithIndex)
-	if kind >= entryExistedWithIndex {
-		recordIndex = reader.Uvarint()
-	}
-	change.Existed = kind == entryExisted || kind == entryExistedWithIndex
-	if change.Existed {
-		change.Previous = kv.Item{
-			Key: change.Key, ModIndex: reader.Uvarint(), CreateIndex: reader.Uvarint(), Version: reader.Uvarint(),
-		}
-		change.Previous.SetAttributes(kv.ReadAttributes(reader, flags))
-		change.Previous.Value = reader.Bytes()
-	}
-	return UndoEntry{Change: change, Index: recordIndex}
+func readUndoEntry(reader *wire.Reader, recordIndex uint64) (entry UndoEntry) {
+	entry.Key, entry.Existed, entry.Index = undo.ReadEntry(reader, recordIndex, &entry.Previous)
+	return entry
 }
 
 // UndoEntry is a change, and the index of the version that made it.

@@ -140,6 +140,9 @@ type Transaction struct {
 	Time   kv.Instant
 	// ReserveMemory, unless nil, gets the size of each undo entry. Its error ends AppendOps.
 	ReserveMemory func(size int) error
+
+	// resolvablePrefixes holds the key prefix of each series of undo records that references may stand for.
+	resolvablePrefixes [][]byte
 }
 
 // linkVersion makes version the successor of the newest version of its prefix. For an applied
@@ -189,6 +192,9 @@ func (t *Transaction) AppendOps(
 	}
 	if ops = undo.finishRecords(); err != nil {
 		return nil, err
+	}
+	if undo.isResolvable() {
+		t.resolvablePrefixes = append(t.resolvablePrefixes, undo.visible.keyPrefix)
 	}
 	if !version.hasChanges() {
 		version.IsPreviousPreceding = false

@@ -23,6 +23,31 @@ func ConcatOps(lists ...[]Op) []Op {
 	return joined
 }
 
+// ExtendOps is append for lists that may hold millions of operations. It uses the spare capacity of ops.
+func ExtendOps(ops, added []Op) []Op {
+	if len(added) > cap(ops)-len(ops) {
+		return ConcatOps(ops, added)
+	}
+	return appendInSteps(ops, added)
+}
+
+// PrependOps returns added followed by ops. It moves ops within its own array if that has the spare capacity.
+func PrependOps(added, ops []Op) []Op {
+	if len(added) == 0 {
+		return ops
+	} else if len(added) > cap(ops)-len(ops) {
+		return ConcatOps(added, ops)
+	}
+	joined := ops[:len(added)+len(ops)]
+	for end := len(ops); end > 0; end -= copyStepOpCount {
+		start := max(end-copyStepOpCount, 0)
+		copy(joined[len(added)+start:], ops[start:end])
+		runtime.Gosched()
+	}
+	copy(joined, added)
+	return joined
+}
+
 // GrowOps is slices.Grow for a list that may hold millions of operations: it returns ops with capacity for
 // opCount more. Call it before append, whose reallocation is one copy of the kind that ConcatOps avoids.
 func GrowOps(ops []Op, opCount int) []Op { return GrowList(ops, opCount) }

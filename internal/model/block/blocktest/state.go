@@ -8,6 +8,7 @@ import (
 	"github.com/hulvane/epilog/internal/model/block"
 	"github.com/hulvane/epilog/internal/model/kv"
 	"github.com/hulvane/epilog/internal/model/kv/kvtest"
+	"github.com/hulvane/epilog/internal/model/undo"
 )
 
 // State is the immutable reference model of a store.
@@ -52,7 +53,7 @@ func (s State) GetTime() kv.Instant { return kv.Instant{Wall: s.Time(), Elapsed:
 // CountOpenStagings returns the number of stagings that are neither committed nor aborted.
 func (s State) CountOpenStagings() int { return len(s.stagings) }
 
-// AppliedTransaction is a transaction whose Ops include its staged operations.
+// AppliedTransaction is a transaction whose Ops include its staged operations, and have no undo references.
 type AppliedTransaction struct {
 	block.Transaction
 	Before, After kvtest.Model
@@ -84,6 +85,9 @@ func (s State) ApplyBlock(next *block.Block) (State, []AppliedTransaction, error
 			transaction.Ops = slices.Concat(stagings[staged.ID].ops, transaction.Ops)
 			delete(stagings, staged.ID)
 		}
+		if transaction.Ops, err = resolveUndoReferences(s.Model, &transaction); err != nil {
+			return State{}, nil, err
+		}
 		after := s.ApplyOps(transaction.Index, transaction.Ops)
 		applied, s.Model = append(applied, AppliedTransaction{Transaction: transaction, Before: s.Model, After: after}),
 			after
@@ -94,6 +98,21 @@ func (s State) ApplyBlock(next *block.Block) (State, []AppliedTransaction, error
 	return State{
 		Model: s.Model, position: next.Position(), stamp: next.Stamp, term: next.Term, stagings: stagings,
 	}, applied, nil
+}
+
+// resolveUndoReferences returns the operations of transaction with a record in place of each reference.
+func resolveUndoReferences(before kvtest.Model, transaction *block.Transaction) (ops []kv.Op, err error) {
+	isReference := func(op kv.Op) bool { return undo.IsReference(op.Space, op.Key, op.Value) }
+	if !slices.ContainsFunc(transaction.Ops, isReference) {
+		return transaction.Ops, nil
+	}
+	ops, after := slices.Clone(transaction.Ops), before.ApplyOps(transaction.Index, transaction.Ops)
+	for i := 0; i < len(ops) && err == nil; i++ {
+		if isReference(ops[i]) {
+			ops[i].Value, err = undo.ResolveReference(ops[i].Value, transaction.Index, before, after, nil)
+		}
+	}
+	return ops, err
 }
 
 func (s staging) addFragment(fragment block.Fragment) staging {
