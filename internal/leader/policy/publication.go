@@ -26,7 +26,7 @@ type Submission struct {
 
 // Resolution is what a publication does in one state. It holds no reference into that state.
 type Resolution struct {
-	// Ops is empty if the rule set is already as desired.
+	// Ops is empty if the rule set is already as desired. The caller may use its spare capacity.
 	Ops     []kv.Op
 	Outcome txn.Outcome
 
@@ -38,9 +38,10 @@ type Resolution struct {
 	hiddenPuts   []kv.Op
 	// hidingKeys holds the keys that are put and then have a hidden value.
 	hidingKeys map[string]bool
-	// undoneChanges is that of a rollback to a Target.
-	undoneChanges []undoneChange
-	hasPastState  bool
+	// hasUndoneChange is set if a rollback to a Target changes a key. undoneChanges holds
+	// those of its changes that are old enough for any guard to judge.
+	undoneChanges                 []undoneChange
+	hasUndoneChange, hasPastState bool
 }
 
 // HasHiddenValue reports whether a key that r puts then has a hidden value, so that its expiry is no deletion.
@@ -82,13 +83,14 @@ func ResolvePublication(
 	if isEmptyEdit || hasOnlyMark && r.isCurrentVersion() {
 		return r.Resolution, nil
 	}
+	var prefixDelete *kv.Op
 	if allowsPrefixDelete && r.IsComplete && r.planner.DeletesWholePrefix() && !r.keepsStoredKey {
-		r.deletes = []kv.Op{kv.DeletePrefix(kv.User, r.Prefix)}
+		prefixDelete = new(kv.DeletePrefix(kv.User, r.Prefix))
 	}
 	for _, nested := range r.changedNestedSets {
 		systemOps = append(systemOps, versions.BuildMarkOp(nested.Prefix))
 	}
-	r.Ops = kv.ConcatOps(r.deletes, r.puts, r.recordOps, systemOps)
+	r.Ops = r.userOps.buildOps(prefixDelete, r.recordOps, systemOps)
 	return r.Resolution, r.labelVersions()
 }
 

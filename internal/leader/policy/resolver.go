@@ -3,7 +3,6 @@ package policy
 import (
 	"bytes"
 	"cmp"
-	"slices"
 
 	"github.com/hulvane/epilog/internal/leader/versions"
 	"github.com/hulvane/epilog/internal/model/kv"
@@ -32,10 +31,11 @@ type resolver struct {
 	nestedDigests map[*versions.RuleSet]uint64
 
 	// addChange collects the remaining fields.
-	deletes, puts, recordOps []kv.Op
-	changeCount              int
-	changedNestedSets        []*versions.RuleSet
-	isChangedSet             map[*versions.RuleSet]bool
+	userOps           userOps
+	recordOps         []kv.Op
+	changeCount       int
+	changedNestedSets []*versions.RuleSet
+	isChangedSet      map[*versions.RuleSet]bool
 	// keepsStoredKey is set if a stored key stays as it is, even one that only awaits its expiry.
 	keepsStoredKey bool
 	// changesOtherOwner holds the rule sets under whose prefix another owner's value changes. That excludes a repeat,
@@ -43,7 +43,8 @@ type resolver struct {
 	changesOtherOwner map[*versions.RuleSet]bool
 }
 
-// keyPlan is what a publication does to one key. Its values are valid only until the next key.
+// keyPlan is what a publication does to one key. Its values are valid only until the next key, and
+// key for as long as the state.
 type keyPlan struct {
 	key []byte
 	// live is stored without the expired values. The plan starts from live, and leaves a key that it
@@ -124,7 +125,7 @@ func joinStored[T any](
 func (r *resolver) planApply() error {
 	var omittedHash uint64
 	var inputItem kv.Item
-	ops := slices.Collect(r.Writes.ScanPoints(kv.User, kv.PrefixRange(r.Prefix)))
+	ops := r.Writes.ListPoints(kv.User, kv.PrefixRange(r.Prefix))
 	getKey := func(op **kv.Op) []byte { return (*op).Key }
 	err := joinStored(r, ops, getKey, func(plan *keyPlan, ops []*kv.Op) (err error) {
 		var input *kv.Item
@@ -230,7 +231,7 @@ func (r *resolver) addChange(plan *keyPlan) (err error) {
 		r.hiddenPuts = append(kv.GrowOps(r.hiddenPuts, 1), versions.BuildPutOp(plan.key, next.Hidden))
 	}
 	if r.intent.Target != "" {
-		r.undoneChanges = append(kv.GrowList(r.undoneChanges, 1), undoneChange{bytes.Clone(plan.key), plan.undoneIndex})
+		r.addUndoneChange(plan)
 	}
 	r.recordOps, err = versions.AppendRecordOp(r.recordOps, plan.key, stored, next)
 	return err
@@ -245,14 +246,10 @@ func (r *resolver) excludeRepeats(set *versions.RuleSet) {
 
 func (r *resolver) addVisibleOp(plan *keyPlan) {
 	next := &plan.next
-	switch {
-	case next.Visible == nil:
-		r.deletes = append(kv.GrowOps(r.deletes, 1), versions.BuildPutOp(plan.key, nil))
-	case plan.put != nil: // The request outlives its operations, so its value needs no copy.
-		r.puts = append(kv.GrowOps(r.puts, 1), *plan.put)
-		r.puts[len(r.puts)-1].IsPublished = next.Visible.IsPublished
-	default:
-		r.puts = append(kv.GrowOps(r.puts, 1), versions.BuildPutOp(plan.key, next.Visible))
+	if next.Visible == nil {
+		r.userOps.addDelete(plan.key)
+	} else {
+		r.userOps.addPut(plan.key, next.Visible, plan.put)
 	}
 	if next.Visible != nil && next.Visible == plan.stored.Hidden {
 		r.revealedKeys[string(plan.key)] = true

@@ -1,6 +1,7 @@
 package policy
 
 import (
+	"bytes"
 	"slices"
 
 	"github.com/hulvane/epilog/internal/leader/versions"
@@ -13,6 +14,21 @@ import (
 type undoneChange struct {
 	key   []byte
 	index uint64
+}
+
+// findNewestGuardIndex returns the index at which a guard was last set, or 0.
+func findNewestGuardIndex(state kv.Reader) (index uint64) {
+	for record := range state.Scan(kv.System, system.Guards.Range()) {
+		index = max(index, record.ModIndex)
+	}
+	return index
+}
+
+// addUndoneChange omits a change that is newer than every guard, since selectOlderChanges would drop it.
+func (r *resolver) addUndoneChange(plan *keyPlan) {
+	if r.hasUndoneChange = true; plan.undoneIndex <= r.target.newestGuardIndex {
+		r.undoneChanges = append(kv.GrowList(r.undoneChanges, 1), undoneChange{bytes.Clone(plan.key), plan.undoneIndex})
+	}
 }
 
 // findAddedIndex returns the index of the change that a rollback to index undoes by deleting item.
@@ -34,7 +50,7 @@ func (rules Rules) BindPublication(resolution *Resolution, writes *writeset.Set,
 		if bound[i].publication = resolution; resolution.Outcome.RestoredIndex == 0 {
 			continue
 		}
-		isVerified := len(resolution.undoneChanges) > 0 && (!resolution.hasPastState || isAdmin)
+		isVerified := resolution.hasUndoneChange && (!resolution.hasPastState || isAdmin)
 		if rule.guard != nil && isVerified {
 			bound[i].guardedWrites = selectOlderChanges(rule, resolution.undoneChanges, writes)
 		}

@@ -52,7 +52,7 @@ func ResolveRollout(
 			return nil, err
 		}
 	}
-	r.Ops = kv.ConcatOps(r.deletes, r.puts, r.recordOps, mark)
+	r.Ops = r.userOps.buildOps(nil, r.recordOps, mark)
 	r.inputDigest, r.Outcome.Summary = rollout.InputDigest, new(rollout.Summary)
 	if err := r.labelVersions(); err != nil {
 		return nil, err

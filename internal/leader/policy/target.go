@@ -30,8 +30,9 @@ type target struct {
 	// isVersion is set if a tag or txn.PreviousVersion names it.
 	isVersion, followsRollback bool
 	// emptiedIndexes holds the index to which each emptied nested rule set returns.
-	emptiedIndexes map[*versions.RuleSet]uint64
-	replaced       []versions.Replaced
+	emptiedIndexes   map[*versions.RuleSet]uint64
+	replaced         kv.ListBuilder[versions.Replaced]
+	newestGuardIndex uint64
 	// size counts the keys and values of replaced. reserveMemory, if set, gets the total that they need.
 	size, reservedSize int
 	reserveMemory      func(size int) error
@@ -51,9 +52,11 @@ func (r *resolver) planRollback(visit func(*keyPlan) error) error {
 	if err := r.loadTarget(); err != nil {
 		return err
 	}
+	sorted := slices.AppendSeq(make([]*versions.Replaced, 0, r.target.replaced.Len()), r.target.replaced.All())
+	slices.SortFunc(sorted, func(a, b *versions.Replaced) int { return bytes.Compare(a.Key, b.Key) })
 	var omittedCount uint64
-	getKey := func(replaced *versions.Replaced) []byte { return replaced.Key }
-	err := joinStored(r, r.target.replaced, getKey, func(plan *keyPlan, replaced []versions.Replaced) error {
+	getKey := func(replaced **versions.Replaced) []byte { return (*replaced).Key }
+	err := joinStored(r, sorted, getKey, func(plan *keyPlan, replaced []*versions.Replaced) error {
 		index := r.findTargetIndex(plan.key)
 		if index == 0 {
 			r.planner.keepNestedKey(&plan.live)
@@ -72,7 +75,7 @@ func (r *resolver) planRollback(visit func(*keyPlan) error) error {
 }
 
 // planRestoredKey returns one key to index. replaced holds its values at index that are no longer stored.
-func (r *resolver) planRestoredKey(plan *keyPlan, index uint64, replaced []versions.Replaced) {
+func (r *resolver) planRestoredKey(plan *keyPlan, index uint64, replaced []*versions.Replaced) {
 	var past versions.Values
 	for i := range replaced {
 		if replaced[i].IsHidden {
@@ -103,7 +106,7 @@ func (r *resolver) planRestoredKey(plan *keyPlan, index uint64, replaced []versi
 
 // findUndoneIndex returns the index of the first change that plan undoes, which decides whether a guard judges it.
 // hasExisted reports whether the key existed at index, the target.
-func findUndoneIndex(plan *keyPlan, index uint64, replaced []versions.Replaced, hasExisted bool) uint64 {
+func findUndoneIndex(plan *keyPlan, index uint64, replaced []*versions.Replaced, hasExisted bool) uint64 {
 	live, undoneIndex := &plan.live, uint64(math.MaxUint64)
 	for i := range replaced {
 		// A temporary value that was renewed or lifted, and does not come back, is no part of what is undone.
@@ -148,7 +151,7 @@ func (r *resolver) chooseTemporary(live *versions.Values, past *kv.Item, index u
 	return live.GetTemporary()
 }
 
-// loadTarget finds the index of the Target, and lists its replaced values in key order.
+// loadTarget finds the index of the Target, and lists its replaced values.
 func (r *resolver) loadTarget() (failure error) {
 	t, keys, kept := &r.target, kv.PrefixRange(r.Prefix), r.kept
 	index := txn.ParseTargetIndex(r.intent.Target)
@@ -157,7 +160,7 @@ func (r *resolver) loadTarget() (failure error) {
 	} else {
 		kept, failure = versions.FindVersions(r.state, keys, index)
 	}
-	r.Outcome.RestoredIndex = index
+	r.Outcome.RestoredIndex, t.newestGuardIndex = index, findNewestGuardIndex(r.state)
 	values := versions.ScanReplaced(r.state, kept, keys, index, &failure)
 	if r.hasPastState = errcode.Of(failure) == errcode.Compacted; r.hasPastState {
 		if r.intent.PastState == nil {
@@ -179,7 +182,6 @@ func (r *resolver) loadTarget() (failure error) {
 	if failure == nil && !r.Prune {
 		failure = r.addEmptiedRuleSets(index)
 	}
-	slices.SortFunc(t.replaced, func(a, b versions.Replaced) int { return bytes.Compare(a.Key, b.Key) })
 	return failure
 }
 
@@ -192,12 +194,13 @@ func (r *resolver) addReplaced(value *versions.Replaced) error {
 	if err := migration.CheckRestoredItem(r.state, &value.Item, r.Outcome.RestoredIndex); err != nil {
 		return err
 	}
-	t.replaced, t.size = append(kv.GrowList(t.replaced, 1), *value), t.size+len(value.Key)+len(value.Value)
-	if t.size > versions.MaxUndoSize || len(t.replaced) > maxRestoredCount {
+	t.replaced.Append(*value)
+	t.size += len(value.Key) + len(value.Value)
+	if t.size > versions.MaxUndoSize || t.replaced.Len() > maxRestoredCount {
 		return errcode.New(errcode.TooLarge, "the rollback of prefix %q would restore over %d keys or %d bytes; "+
 			"roll back longer prefixes one by one", r.Prefix, maxRestoredCount, versions.MaxUndoSize)
 	}
-	if size := t.size + len(t.replaced)*replacedMemory; t.reserveMemory != nil && size > t.reservedSize {
+	if size := t.size + t.replaced.Len()*replacedMemory; t.reserveMemory != nil && size > t.reservedSize {
 		t.reservedSize = size + size/4
 		return t.reserveMemory(t.reservedSize)
 	}

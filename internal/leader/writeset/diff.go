@@ -1,6 +1,7 @@
 package writeset
 
 import (
+	"bytes"
 	"iter"
 	"slices"
 
@@ -66,37 +67,63 @@ func (s *Set) ScanPoints(space kv.Space, keys kv.Range) iter.Seq[*kv.Op] {
 	}
 }
 
+// ListPoints returns what ScanPoints yields.
+func (s *Set) ListPoints(space kv.Space, keys kv.Range) []*kv.Op {
+	return slices.AppendSeq(make([]*kv.Op, 0, len(s.spaces[space].selectPoints(keys))), s.ScanPoints(space, keys))
+}
+
 // Diff yields, in key order, each key within keys that s puts, or deletes from state.
 func (s *Set) Diff(state kv.Reader, space kv.Space, keys kv.Range) iter.Seq[Change] {
 	set := &s.spaces[space]
 	return func(yield func(Change) bool) {
 		points := set.selectPoints(keys)
-		// A nil end yields all remaining points.
-		yieldPointsBefore := func(end []byte) bool {
-			for ; len(points) > 0 && (kv.Range{End: end}).EndsAfter(points[0].op.Key); points = points[1:] {
-				change := Change{Key: points[0].op.Key, Deleted: points[0].op.Kind == kv.Delete}
-				if !change.Deleted {
-					change.Put = points[0].op
+		// yieldPoint takes the first of points, whose key has the item previous if it exists.
+		yieldPoint := func(previous *kv.Item, exists bool) bool {
+			op := points[0].op
+			points = points[1:]
+			change := Change{Key: op.Key, Previous: *previous, Existed: exists, Deleted: op.Kind == kv.Delete}
+			if !change.Deleted {
+				change.Put = op
+			}
+			return change.Deleted && !exists || yield(change)
+		}
+		// yieldPointsWithin takes the leading points that lie in keys, or before it. Within a deleted range,
+		// the scan has shown that their keys are absent, which saves a lookup for each.
+		yieldPointsWithin := func(keys kv.Range, areAbsent bool) bool {
+			for len(points) > 0 && keys.EndsAfter(points[0].op.Key) {
+				var previous kv.Item
+				var exists bool
+				if !areAbsent {
+					previous, exists = state.GetItem(space, points[0].op.Key)
 				}
-				change.Previous, change.Existed = state.GetItem(space, change.Key)
-				if (change.Existed || !change.Deleted) && !yield(change) {
+				if !yieldPoint(&previous, exists) {
 					return false
 				}
 			}
 			return true
 		}
 		for _, deleted := range set.selectRanges(keys) {
-			for item := range state.Scan(space, deleted.Intersect(keys)) {
-				if _, isPoint := set.findPoint(item.Key); isPoint {
-					continue
+			deleted = deleted.Intersect(keys)
+			if len(deleted.Start) > 0 && !yieldPointsWithin(kv.Range{End: deleted.Start}, false) {
+				return
+			}
+			for item := range state.Scan(space, deleted) {
+				if !yieldPointsWithin(kv.Range{End: item.Key}, true) {
+					return
 				}
-				change := Change{Key: item.Key, Previous: item, Existed: true, Deleted: true}
-				if !yieldPointsBefore(item.Key) || !yield(change) {
+				if len(points) > 0 && bytes.Equal(points[0].op.Key, item.Key) {
+					if item.Key = points[0].op.Key; !yieldPoint(&item, true) {
+						return
+					}
+				} else if !yield(Change{Key: item.Key, Previous: item, Existed: true, Deleted: true}) {
 					return
 				}
 			}
+			if !yieldPointsWithin(deleted, true) {
+				return
+			}
 		}
-		yieldPointsBefore(nil)
+		yieldPointsWithin(kv.Range{}, false)
 	}
 }
 
