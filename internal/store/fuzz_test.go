@@ -37,7 +37,7 @@ func FuzzDecoders(f *testing.F) {
 		_, catalogError := s.disk.readCatalog(wire.NewReader(data))
 		_, oldCatalogError := format1.ReadCatalog(wire.NewReader(data))
 		_, planError := readCheckpoint(wire.NewReader(data))
-		_, fragmentError := decodeFragment(data)
+		_, fragmentError := decodeFragment(data, nil)
 		for _, err := range []error{
 			catalogError, oldCatalogError,
 			planError, fragmentError, newRequestIndex().addRecords(data, 0),

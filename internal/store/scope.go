@@ -51,7 +51,7 @@ func (s *Store) CountOpenFragments() (head block.Position, counts map[uint64]uin
 // Unlike in the log, the values of its operations are complete. It must be called inside Guard.
 func (v *View) VisitOpenFragments(visit func(term uint64, fragment *block.Fragment) error) error {
 	for item := range v.Scan(stagingSpace, kv.Range{}) {
-		stored, err := decodeFragment(item.Value)
+		stored, err := decodeFragment(item.Value, nil)
 		if err != nil {
 			return err
 		}

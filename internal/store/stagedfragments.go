@@ -52,7 +52,7 @@ func visitSelectedOps(count int, load fragmentLoader, keys kv.Range, visit watch
 func loadFragment(view *View, key []byte, partsSize int) (fragment *block.Fragment, size int, err error) {
 	err = view.Guard(func() error {
 		item, _ := view.GetItem(stagingSpace, key)
-		stored, err := decodeFragment(item.Value)
+		stored, err := decodeFragment(item.Value, nil)
 		if err != nil {
 			return err
 		}
@@ -65,7 +65,7 @@ func loadFragment(view *View, key []byte, partsSize int) (fragment *block.Fragme
 			first.Value = first.Value[partsSize:]
 		}
 		encoded := stored.appendTo(nil)
-		copied, err := decodeFragment(encoded)
+		copied, err := decodeFragment(encoded, nil)
 		fragment = &block.Fragment{Ops: copied.ops, PartialValue: copied.pending}
 		size = estimateDecodedSize(cap(encoded), len(copied.ops))
 		return err

@@ -4,6 +4,7 @@ import (
 	"encoding/binary"
 	"fmt"
 	"slices"
+	"sync"
 
 	"github.com/hulvane/epilog/internal/model/block"
 	"github.com/hulvane/epilog/internal/model/kv"
@@ -52,14 +53,15 @@ func (f *storedFragment) appendTo(buffer []byte) []byte {
 	return kv.AppendOps(wire.AppendBool(wire.AppendBytes(buffer, f.pending), f.extendsPending), f.ops)
 }
 
-func decodeFragment(encoded []byte) (storedFragment, error) {
+// decodeFragment overwrites opBuffer, which may be nil, if the operations fit in it.
+func decodeFragment(encoded []byte, opBuffer []kv.Op) (storedFragment, error) {
 	reader := wire.NewReader(encoded)
 	fragment := storedFragment{
 		stagingSummary: stagingSummary{
 			term: reader.Uvarint(), fragmentCount: reader.Uvarint(), hash: block.ReadHash(reader),
 			pending: reader.Bytes(),
 		},
-		extendsPending: reader.Bool(), ops: kv.ReadOps(reader),
+		extendsPending: reader.Bool(), ops: kv.ReadOpsInto(opBuffer, reader),
 	}
 	if err := reader.Finish(); err != nil {
 		return storedFragment{}, fmt.Errorf("decode staged fragment: %w: %w", ErrCorrupt, err)
@@ -67,9 +69,12 @@ func decodeFragment(encoded []byte) (storedFragment, error) {
 	return fragment, nil
 }
 
+var fragmentOpBuffers = sync.Pool{New: func() any { return new([block.ReusedOpCount]kv.Op) }}
+
 // indexFragment adds an item of stagingSpace to the layer of its staging.
 func (g *generation) indexFragment(key []byte, value delta.StoredValue) error {
-	fragment, err := decodeFragment(value.Data)
+	opBuffer := fragmentOpBuffers.Get().(*[block.ReusedOpCount]kv.Op)
+	fragment, err := decodeFragment(value.Data, opBuffer[:])
 	if err != nil {
 		return err
 	}
@@ -87,6 +92,8 @@ func (g *generation) indexFragment(key []byte, value delta.StoredValue) error {
 		open.layer.PrefetchAhead(i, len(ops), func(i int) []byte { return ops[i].Key })
 		open.layer.Add(&ops[i], 0, value.Slice(ops[i].Value))
 	}
+	clear(ops) // They point into a mapping, which may end before the buffer does.
+	fragmentOpBuffers.Put(opBuffer)
 	return nil
 }
 

@@ -95,10 +95,13 @@ type Decoder struct {
 	usedTransactionCount, usedOpCount int
 }
 
-// NewDecoder returns a Decoder with room for a block at ten times the reference load.
+// ReusedOpCount is the operations of the largest fragment of short keys, such as those of a list of addresses.
+const ReusedOpCount = 8 << 10
+
+// NewDecoder returns a Decoder with room for a block at ten times the reference load, or for a fragment.
 func NewDecoder() *Decoder {
 	return &Decoder{
-		encoded: make([]byte, 1<<20), transactions: make([]Transaction, 1<<10), ops: make([]kv.Op, 2<<10),
+		encoded: make([]byte, 1<<20), transactions: make([]Transaction, 1<<10), ops: make([]kv.Op, ReusedOpCount),
 	}
 }
 
@@ -191,7 +194,7 @@ const manifestVersion = 2
 func (d *Decoder) readBody(reader *wire.Reader) *Body {
 	const minFragmentSize, minTransactionSize = 3, 8
 	body := &Body{
-		Fragments:       wire.ReadList(reader, minFragmentSize, readFragment),
+		Fragments:       wire.ReadList(reader, minFragmentSize, d.readFragment),
 		Transactions:    wire.ReadListInto(d.transactions, reader, minTransactionSize, d.readTransaction),
 		AbortedStagings: wire.ReadList(reader, 1, (*wire.Reader).Uvarint),
 	}
@@ -246,7 +249,12 @@ func (d *Decoder) readTransaction(reader *wire.Reader) Transaction {
 	if reader.Bool() {
 		t.Staged = &StagedReference{ID: reader.Uvarint(), FragmentCount: reader.Uvarint(), Hash: ReadHash(reader)}
 	}
-	t.Ops = kv.ReadOpsInto(d.ops[d.usedOpCount:], reader)
-	d.usedOpCount = min(d.usedOpCount+len(t.Ops), len(d.ops))
+	t.Ops = d.readOps(reader)
 	return t
+}
+
+func (d *Decoder) readOps(reader *wire.Reader) []kv.Op {
+	ops := kv.ReadOpsInto(d.ops[d.usedOpCount:], reader)
+	d.usedOpCount = min(d.usedOpCount+len(ops), len(d.ops))
+	return ops
 }

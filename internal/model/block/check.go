@@ -1,6 +1,11 @@
 package block
 
-import "fmt"
+import (
+	"fmt"
+	"sync"
+
+	"github.com/hulvane/epilog/internal/model/kv"
+)
 
 // Checker refuses the blocks of one term that a node could not decode or apply. Such a block
 // would stop every node once it committed. The zero value is ready to use.
@@ -50,6 +55,13 @@ func checkEncodedBody(encoded []byte, header Header) error {
 	if len(encoded) > MaxBodySize {
 		return fmt.Errorf("body has %d bytes, over the limit of %d", len(encoded), MaxBodySize)
 	}
-	_, err := new(Decoder).decodeBody(encoded, header)
+	decoder := checkDecoders.Get().(*Decoder)
+	defer checkDecoders.Put(decoder)
+	_, err := decoder.decodeBody(encoded, header)
+	clear(decoder.ops[:decoder.usedOpCount])
+	decoder.usedOpCount = 0
 	return err
 }
+
+// checkDecoders reuse only their operations, which take four times the bytes of a fragment of short keys.
+var checkDecoders = sync.Pool{New: func() any { return &Decoder{ops: make([]kv.Op, ReusedOpCount)} }}

@@ -55,8 +55,8 @@ func appendFragment(buffer []byte, f *Fragment) []byte {
 	return wire.AppendBytes(kv.AppendOps(wire.AppendUvarints(buffer, f.StagingID), f.Ops), f.PartialValue)
 }
 
-func readFragment(reader *wire.Reader) Fragment {
-	fragment := Fragment{StagingID: reader.Uvarint(), Ops: kv.ReadOps(reader)}
+func (d *Decoder) readFragment(reader *wire.Reader) Fragment {
+	fragment := Fragment{StagingID: reader.Uvarint(), Ops: d.readOps(reader)}
 	if partialValue := reader.Bytes(); len(partialValue) > 0 {
 		fragment.PartialValue = partialValue
 	}

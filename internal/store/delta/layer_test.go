@@ -68,7 +68,10 @@ func TestCursorOrdersKeysOfManyPages(t *testing.T) {
 	for name, getNumber := range map[string]func(int) int{
 		"ascending":  func(i int) int { return i },
 		"descending": func(i int) int { return keyCount - 1 - i },
-		"shuffled":   func(i int) int { return shuffled[i] },
+		// As the deletes and then the puts of a publication, with few and with many keys between two of a run.
+		"two runs":    func(i int) int { return i%(keyCount/2)*2 + 1 - i/(keyCount/2) },
+		"twenty runs": func(i int) int { return i%maxPageLength*20 + i/maxPageLength },
+		"shuffled":    func(i int) int { return shuffled[i] },
 	} {
 		layer := NewLayer()
 		for i := range keyCount {

@@ -72,21 +72,17 @@ func (o *keyOrder) locate(keys *keyTable, key []byte) (page, offset int) {
 // insertKeys adds at most sortBatchSize new keys, and reorders keyIDs.
 func (o *keyOrder) insertKeys(keys *keyTable, keyIDs []uint32) {
 	compareKeys := func(a, b uint32) int { return bytes.Compare(keys.getKey(a), keys.getKey(b)) }
-	slices.SortFunc(keyIDs, compareKeys)
+	isAscending := slices.IsSortedFunc(keyIDs, compareKeys)
+	if !isAscending {
+		slices.SortFunc(keyIDs, compareKeys)
+	}
 	if len(o.pages) == 0 {
 		o.pages = [][]uint32{slices.Clone(keyIDs)}
 		return
 	}
-	pages := searchInLockstep(keys, keyIDs, len(o.pages), func(_, page int) uint32 { return o.pages[page][0] })
-	offsets := searchInLockstep(keys, keyIDs, maxPageLength, func(search, offset int) uint32 {
-		page := o.pages[pages[search]]
-		return page[min(offset, len(page)-1)]
-	})
-	for i, keyID := range keyIDs {
-		// Only a key before all others has no smaller candidate to follow.
-		if page := o.pages[pages[i]]; compareKeys(page[0], keyID) < 0 {
-			offsets[i] = min(offsets[i]+1, len(page))
-		}
+	var pages, offsets [sortBatchSize]int
+	if !isAscending || !o.locateNeighbours(keys, keyIDs, &pages, &offsets) {
+		pages, offsets = o.locateInLockstep(keys, keyIDs)
 	}
 	// Going backward, no insertion or split moves a position that is still needed.
 	for i, keyID := range slices.Backward(keyIDs) {
@@ -97,6 +93,46 @@ func (o *keyOrder) insertKeys(keys *keyTable, keyIDs []uint32) {
 		}
 		o.pages[pages[i]] = page
 	}
+}
+
+// locateNeighbours sets the insertion point of each of the sorted keyIDs by one search and a merge, which suits the
+// keys of a publication: they arrive in order. It reports false if too many other keys lie between them.
+func (o *keyOrder) locateNeighbours(keys *keyTable, keyIDs []uint32, pages, offsets *[sortBatchSize]int) bool {
+	const maxPassedCount = 4 * sortBatchSize
+	page, offset := o.locate(keys, keys.getKey(keyIDs[0]))
+	passedCount := 0
+	for i, keyID := range keyIDs {
+		for key := keys.getKey(keyID); ; passedCount++ {
+			nextPage, nextOffset := page, offset
+			if offset == len(o.pages[page]) {
+				nextPage, nextOffset = page+1, 0
+			}
+			if nextPage == len(o.pages) || bytes.Compare(keys.getKey(o.pages[nextPage][nextOffset]), key) > 0 {
+				break
+			}
+			if page, offset = nextPage, nextOffset+1; passedCount == maxPassedCount {
+				return false
+			}
+		}
+		pages[i], offsets[i] = page, offset
+	}
+	return true
+}
+
+// locateInLockstep returns the insertion point of each of keyIDs, wherever they lie.
+func (o *keyOrder) locateInLockstep(keys *keyTable, keyIDs []uint32) (pages, offsets [sortBatchSize]int) {
+	pages = searchInLockstep(keys, keyIDs, len(o.pages), func(_, page int) uint32 { return o.pages[page][0] })
+	offsets = searchInLockstep(keys, keyIDs, maxPageLength, func(search, offset int) uint32 {
+		page := o.pages[pages[search]]
+		return page[min(offset, len(page)-1)]
+	})
+	for i, keyID := range keyIDs {
+		// Only a key before all others has no smaller candidate to follow.
+		if page := o.pages[pages[i]]; bytes.Compare(keys.getKey(page[0]), keys.getKey(keyID)) < 0 {
+			offsets[i] = min(offsets[i]+1, len(page))
+		}
+	}
+	return pages, offsets
 }
 
 // searchInLockstep returns, for each of keyIDs, the last of count sorted candidates

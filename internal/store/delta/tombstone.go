@@ -128,6 +128,12 @@ func (t *tombstoneSet) findSpan(key []byte, limit uint32) span {
 	if published == nil {
 		return span{}
 	}
+	if only := &published.deletions[0]; len(published.deletions) == 1 { // As in the layer of a publication.
+		if only.tombstone.versionID <= limit && only.Contains(key) {
+			return *only
+		}
+		return span{}
+	}
 	found := findContaining(published.spans, key)
 	for depth := 0; found.tombstone != nil && found.tombstone.versionID > limit; depth++ {
 		if depth == maxSearchDepth {
