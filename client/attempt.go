@@ -185,6 +185,9 @@ func (c *Client) buildRequest(ctx context.Context, endpoint string, request *cal
 	if request.ephemeral != 0 {
 		httpRequest.Header.Set(apitypes.HeaderEphemeral, request.ephemeral.String())
 	}
+	if request.contentType != "" {
+		httpRequest.Header.Set("Content-Type", request.contentType)
+	}
 	if request.accept != "" {
 		httpRequest.Header.Set("Accept", request.accept)
 	}

@@ -64,8 +64,8 @@ type call struct {
 	// isProbed and ephemeral are those of a RendererReport.
 	isProbed  bool
 	ephemeral time.Duration
-	// accept, if set, is the media type to ask for.
-	accept string
+	// accept, if set, is the media type to ask for, and contentType that of body.
+	accept, contentType string
 	// isStream exempts the response body from the attempt timeout.
 	isStream bool
 	// isAdministrative marks a change whose ConditionFailed is not recorded under requestID.

@@ -4,6 +4,7 @@ import (
 	"context"
 	"net/http"
 	"strconv"
+	"strings"
 
 	"github.com/hulvane/epilog/internal/model/txn"
 	"github.com/hulvane/epilog/internal/service/apitypes"
@@ -38,19 +39,40 @@ func (c *Client) PublishRuleSet(ctx context.Context, txn Txn, options ...Option)
 	return c.CommitTxn(ctx, txn, options...)
 }
 
+// minBinaryOpCount operations take about a millisecond to encode and decode as JSON.
+const minBinaryOpCount = 1000
+
 // CommitTxn is Txn with the whole response. Its Overridden names the sites that do not see the write.
 func (c *Client) CommitTxn(ctx context.Context, txn Txn, options ...Option) (PublishResult, error) {
 	if err := requireUTF8Prefixes(txn); err != nil {
 		return PublishResult{}, err
 	}
 	options = append([]Option{WithRequestID(txn.RequestID)}, options...)
-	request := newCall(kindWrite, http.MethodPost, "/v1/txn", apitypes.EncodeTxn(txn), options...)
+	request := newCall(kindWrite, http.MethodPost, "/v1/txn", nil, options...)
 	if request.requestID == "" {
 		request.requestID = requestIDs.GenerateID()
 	}
-	result, err := fetchJSON[PublishResult](ctx, c, request)
+	// A publication has no long list beside its operations, which the binary format could not hold.
+	if len(txn.Ops) >= minBinaryOpCount && txn.RuleSet != nil && len(txn.Conditions)+len(txn.Freeze) == 0 {
+		request.body = apitypes.EncodeBinaryTxn(txn)
+	}
+	var result PublishResult
+	var err error
+	if request.body != nil {
+		request.contentType = apitypes.BinaryTxnType
+		result, err = fetchJSON[PublishResult](ctx, c, request)
+	}
+	if request.body == nil || isBinaryBodyRefused(err) {
+		request.body, request.contentType = apitypes.EncodeTxn(txn), ""
+		result, err = fetchJSON[PublishResult](ctx, c, request)
+	}
 	c.ObserveIndex(result.Index)
 	return result, err
+}
+
+// isBinaryBodyRefused recognizes the answer of a node that reads every body as JSON, as during an upgrade.
+func isBinaryBodyRefused(err error) bool {
+	return CodeOf(err) == InvalidRequest && strings.Contains(err.Error(), "invalid JSON at byte 0:")
 }
 
 // WithChanges makes PreviewRollback fill Changes.

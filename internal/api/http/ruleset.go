@@ -103,6 +103,6 @@ func (x *exchange) addPublication(request *txn.Request, decoded *apitypes.Public
 	if request.Publication.IsComplete {
 		deletion = []kv.Op{kv.DeletePrefix(kv.User, prefix)}
 	}
-	request.Ops = kv.ConcatOps(deletion, request.Ops, []kv.Op{versions.BuildMarkOp(prefix)})
+	request.Ops = kv.ExtendOps(kv.PrependOps(deletion, request.Ops), []kv.Op{versions.BuildMarkOp(prefix)})
 	return nil
 }

@@ -4,7 +4,6 @@ import (
 	"errors"
 	"io"
 	"slices"
-	"time"
 
 	"github.com/go-json-experiment/json"
 	"github.com/go-json-experiment/json/jsontext"
@@ -102,11 +101,15 @@ func decodeFreeze(decoder *jsontext.Decoder) (system.Freeze, error) {
 // readTxn leaves the reservation at the size of the result.
 func (x *exchange) readTxn(maxBodySize int64) (apitypes.Txn, []kv.Op, error) {
 	const minOpJSONSize = int64(len(`{"op":"delete","key":"k"},`))
-	body, err := x.openBody(bodySizeSubject, maxBodySize, 2+budget.OpMemory/minOpJSONSize)
+	decode, minOpSize := decodeTxn, minOpJSONSize
+	if x.request.Header.Get("Content-Type") == apitypes.BinaryTxnType {
+		decode, minOpSize = decodeBinaryTxn, minBinaryOpSize
+	}
+	body, err := x.openBody(bodySizeSubject, maxBodySize, 2+budget.OpMemory/minOpSize)
 	if err != nil {
 		return apitypes.Txn{}, nil, err
 	}
-	decoded, ops, err := decodeTxn(body, x.request.ContentLength, x.reserveBodyMemory)
+	decoded, ops, err := decode(body, x.request.ContentLength, x.reserveBodyMemory)
 	if err == nil {
 		size := max(int(x.request.ContentLength), kv.SumSizes(ops), 1) +
 			budget.OpMemory*(len(ops)+len(decoded.Conditions)+len(decoded.Freeze))
@@ -202,10 +205,7 @@ func (d *opDecoder) addOp(decoded *apitypes.Op) error {
 	case apitypes.OpDeleteRange:
 		op.Kind, op.End = kv.DeleteRange, []byte(decoded.End)
 	}
-	if !decoded.ExpiresAt.IsZero() {
-		// Sub saturates, and a deadline before 1970 has passed like any other.
-		op.ExpiresAt = max(int64(decoded.ExpiresAt.Sub(time.Unix(0, 0)).Truncate(time.Microsecond)), 1)
-	}
+	op.ExpiresAt = apitypes.ConvertDeadline(decoded.ExpiresAt)
 	d.size += op.Size()
 	switch {
 	case decoded.Kind == apitypes.OpDeleteRange && decoded.End == "": // The store takes that for no bound.
