@@ -5,7 +5,6 @@ import (
 	"fmt"
 	"iter"
 	"runtime"
-	"slices"
 	"time"
 
 	"github.com/hulvane/epilog/client"
@@ -192,7 +191,6 @@ func (p *Plan) mergeItem(stored *client.Item, desired []Entry) ([]Entry, error) 
 }
 
 func (p *Plan) addEntries(entries []Entry) error {
-	p.Changes = slices.Grow(p.Changes, len(entries))
 	for i := range entries {
 		if err := p.planKey(entries[i].Key, nil, &entries[i]); err != nil {
 			return err
@@ -227,7 +225,7 @@ func (p *Plan) convertEntry(entry *Entry) *kv.Item {
 	return input
 }
 
-// planKey plans one key. item is nil if it is not stored, and entry if it is not desired.
+// planKey plans one key. item is nil if it is not stored, and entry if it is not desired. It may retain both.
 func (p *Plan) planKey(key string, item *client.Item, entry *Entry) error {
 	var stored versions.Values
 	if item != nil {
@@ -248,18 +246,18 @@ func (p *Plan) planKey(key string, item *client.Item, entry *Entry) error {
 	case action == policy.Unchanged:
 		p.unchangedHash += policy.HashKey(p.scratch.key)
 	case action == Add:
-		p.Changes = append(p.Changes, Change{Action: Add, Desired: entry})
+		p.Changes = append(kv.GrowList(p.Changes, 1), Change{Action: Add, Desired: entry})
 	case action == Update:
-		p.Changes = append(p.Changes, Change{Action: Update, Stored: new(*item), Desired: entry})
+		p.Changes = append(kv.GrowList(p.Changes, 1), Change{Action: Update, Stored: item, Desired: entry})
 	case action == Delete:
-		change := Change{Action: Delete, Stored: new(*item), Remaining: item.Hidden}
+		change := Change{Action: Delete, Stored: item, Remaining: item.Hidden}
 		if item.Hidden != nil && item.Hidden.IsPublished {
 			change.Stored, change.Remaining = change.Remaining, change.Stored
 		}
 		if next.Visible == nil {
 			change.Remaining = nil
 		}
-		p.Changes = append(p.Changes, change)
+		p.Changes = append(kv.GrowList(p.Changes, 1), change)
 	}
 	return err
 }

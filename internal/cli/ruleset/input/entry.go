@@ -82,6 +82,8 @@ type origin struct {
 	isUnescaped bool
 	// isListedNetwork is set for a networkEntry that came without a value, like a listEntry.
 	isListedNetwork bool
+	// isNetworkName is set for a listEntry that is known to be a network as lookups spell it.
+	isNetworkName bool
 }
 
 // parser converts one file to entries.

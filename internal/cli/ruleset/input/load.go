@@ -32,14 +32,17 @@ type sortItem struct {
 // two values, and input that one transaction cannot hold.
 func (s *Source) Load() ([]Entry, error) {
 	var located []sortItem
+	var unsorted kv.ListBuilder[locatedEntry]
 	var size transactionSize
 	err := s.scanEntries(func(entry Entry, at location) (err error) {
 		var keyStart [8]byte
 		copy(keyStart[:], entry.Key[len(s.options.Prefix):])
-		located = append(located, sortItem{binary.BigEndian.Uint64(keyStart[:]), &locatedEntry{entry, at}})
+		item := sortItem{binary.BigEndian.Uint64(keyStart[:]), unsorted.Append(locatedEntry{entry, at})}
+		located = append(kv.GrowList(located, 1), item)
 		// Duplicates do not count toward the limits. The margin keeps their removal infrequent.
 		if size.addEntry(&entry); size.exceedsPercent(125) {
 			located, size, err = s.removeDuplicates(located)
+			unsorted = kv.ListBuilder[locatedEntry]{} // The sort has copied them.
 		}
 		return err
 	})

@@ -2,11 +2,15 @@ package input
 
 import (
 	"fmt"
+	"runtime"
 	"strings"
 	"time"
 
+	"golang.org/x/sync/errgroup"
+
 	"github.com/hulvane/epilog/internal/cli/ruleset/notation"
 	"github.com/hulvane/epilog/internal/cli/textfile"
+	"github.com/hulvane/epilog/internal/model/kv"
 	"github.com/hulvane/epilog/internal/service/apitypes"
 	"github.com/hulvane/epilog/internal/store/match"
 )
@@ -31,13 +35,53 @@ const (
 type listClassifier struct {
 	// pending holds the entries that wait for the decision. pendingSize bounds them by one
 	// transaction, so only a non-atomic import is judged in several parts.
-	pending     []pendingEntry
+	pending     kv.ListBuilder[pendingEntry]
 	pendingSize transactionSize
-	// The counts cover every entry so far. hostCount counts the host names that are spelled as
-	// lookups find them, and misspelledHostCount the others.
-	entryCount, networkCount, hostCount, misspelledHostCount int
-	// majority is the type of most of them.
+	// listCounts covers every entry that has left pending, and majority is the type of most of them.
+	listCounts
 	majority notation.KeyType
+}
+
+// listCounts counts the entries of a list by their type. hostCount counts the host names that are spelled as
+// lookups find them, and misspelledHostCount the others.
+type listCounts struct{ entryCount, networkCount, hostCount, misspelledHostCount int }
+
+// countEntries returns the counts of entries, whose keys start with prefixSize bytes, and sets their isNetworkName.
+func countEntries(entries []pendingEntry, prefixSize int) listCounts {
+	counts := listCounts{entryCount: len(entries)}
+	for i := range entries {
+		name := entries[i].entry.Key[prefixSize:]
+		entries[i].from.isNetworkName = match.IsNetworkName(name)
+		switch {
+		case entries[i].from.isNetworkName || notation.IsNetwork(name):
+			counts.networkCount++
+		case match.IsHostName(name) && notation.IsHost(name):
+			counts.hostCount++
+		case notation.IsMisspelledHost(name):
+			counts.misspelledHostCount++
+		}
+	}
+	return counts
+}
+
+// addSegments counts segments on all cores.
+func (c *listCounts) addSegments(segments [][]pendingEntry, prefixSize int) {
+	results := make([]listCounts, len(segments))
+	var group errgroup.Group
+	group.SetLimit(runtime.GOMAXPROCS(0))
+	for i, segment := range segments {
+		group.Go(func() error {
+			results[i] = countEntries(segment, prefixSize)
+			return nil
+		})
+	}
+	_ = group.Wait() // Every task returns nil.
+	for _, counts := range results {
+		c.entryCount += counts.entryCount
+		c.networkCount += counts.networkCount
+		c.hostCount += counts.hostCount
+		c.misspelledHostCount += counts.misspelledHostCount
+	}
 }
 
 type pendingEntry struct {
@@ -54,15 +98,7 @@ func (p *parser) dependsOnList(fullKey string, kind keyKind) bool {
 // addListEntry holds entry until the type of its list is known.
 func (p *parser) addListEntry(entry Entry, from origin) error {
 	list := &p.list
-	if name := entry.Key[len(p.Prefix):]; match.IsNetworkName(name) || notation.IsNetwork(name) {
-		list.networkCount++
-	} else if match.IsHostName(name) && notation.IsHost(name) {
-		list.hostCount++
-	} else if notation.IsMisspelledHost(name) {
-		list.misspelledHostCount++
-	}
-	list.entryCount++
-	list.pending = append(list.pending, pendingEntry{entry, from})
+	list.pending.Append(pendingEntry{entry, from})
 	if list.pendingSize.addEntry(&entry); list.pendingSize.exceedsPercent(100) {
 		return p.flushList()
 	}
@@ -72,18 +108,19 @@ func (p *parser) addListEntry(entry Entry, from origin) error {
 // flushList decides what the list holds, and adds the entries that waited for that.
 func (p *parser) flushList() error {
 	list, pending, previous := &p.list, p.list.pending, p.list.majority
-	list.pending, list.pendingSize, list.majority = nil, transactionSize{}, 0
+	list.pending, list.pendingSize, list.majority = kv.ListBuilder[pendingEntry]{}, transactionSize{}, 0
+	list.addSegments(pending.GetSegments(), len(p.Prefix))
 	if 2*list.networkCount >= list.entryCount {
 		list.majority = notation.Networks
 	} else if list.hostCount > 0 && 2*(list.hostCount+list.misspelledHostCount) > list.entryCount {
 		list.majority = notation.Hosts
 	}
-	if list.entryCount > len(pending) && list.majority != previous {
-		return textfile.Errorf(pending[0].from.line, "from here on, the list holds another kind of entry; %s",
-			notation.DescribeChoice(p.Prefix, list.majority|previous))
-	}
-	for i := range pending {
-		if err := p.addKeys(pending[i].entry, pending[i].from); err != nil {
+	for next := range pending.All() {
+		if list.entryCount > pending.Len() && list.majority != previous {
+			return textfile.Errorf(next.from.line, "from here on, the list holds another kind of entry; %s",
+				notation.DescribeChoice(p.Prefix, list.majority|previous))
+		}
+		if err := p.addKeys(next.entry, next.from); err != nil {
 			return err
 		}
 	}
@@ -104,6 +141,9 @@ func (p *parser) convertKey(fullKey string, from origin) ([]string, error) {
 	}
 	name := fullKey[len(p.Prefix):]
 	switch {
+	case from.isNetworkName && p.list.majority == notation.Networks:
+		p.source.unguardedType |= notation.Networks
+		return nil, nil
 	case from.kind == networkEntry:
 		return p.convertUnguardedName(name, notation.Networks)
 	case from.kind == hostName || p.Notation.Widen:
