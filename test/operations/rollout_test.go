@@ -259,14 +259,13 @@ func TestOverridesWinAndNeverTie(t *testing.T) {
 	}
 }
 
-func TestRestoreBringsBackOverlaysAndTheirDeadlines(t *testing.T) {
+func TestRestoreAbortsRolloutsAndKeepsOverrides(t *testing.T) {
 	c := startOverlayCluster(t, 1)
 	voter := c.Nodes[0]
 	c.postJSON("/v1/txn", `{"only": ["ring=canary"], "ops": [{"op": "put", "key": "routes/own", "value": "1"}]}`,
 		http.StatusOK, nil)
 	id := c.startRollout()
 	c.RequireSuccess("backup", "--output", backupFile, "--min-index", fmt.Sprint(id))
-	before := c.listRollouts().Items[0]
 	c.changeRollout("abort", id, "")
 	lostID := c.startRollout()
 
@@ -274,15 +273,26 @@ func TestRestoreBringsBackOverlaysAndTheirDeadlines(t *testing.T) {
 	c.restoreVoters("plan.json", voter)
 	testcluster.StartNodes(t, voter)
 	c.waitForHistory(plan.History, c.Nodes...)
-	c.requireRoutes(c.canary, "a=2 c=2 own=1")
+	c.requireRoutes(c.canary, "a=1 b=1 own=1")
 	c.requireRoutes(c.other, "a=1 b=1")
-	after := c.listRollouts().Items[0]
-	if after.ID != id || after.RevertInMs >= before.RevertInMs || after.RevertInMs < 0 {
-		t.Errorf("status = %+v after the restore, expected an earlier deadline than in %+v", after, before)
+	// No state of the new history has the rollout, so the abort is in the first one.
+	list := c.listRollouts()
+	if len(list.Items) != 0 || len(list.Ended) != 1 || list.Ended[0].ID != id ||
+		list.Ended[0].State != apitypes.RolloutAborted || list.Ended[0].End.Index != plan.FirstIndex {
+		t.Fatalf("rollouts = %+v, expected only rollout %d, aborted at index %d", list, id, plan.FirstIndex)
 	}
-	c.postJSON("/v1/rollouts/finish", fmt.Sprintf(`{"prefix": "routes/", "id": %d}`, lostID), http.StatusConflict, nil)
-	c.changeRollout("finish", id, "")
-	c.waitForEnd(id)
+	c.RequireExit(0, fmt.Sprintf(`id=%d reason="the cluster was restored`, id), "audit")
+	for _, ended := range []uint64{id, lostID} {
+		c.postJSON("/v1/rollouts/finish", fmt.Sprintf(`{"prefix": "routes/", "id": %d}`, ended),
+			http.StatusConflict, nil)
+	}
+	// A watcher that has seen the rollout must not continue as if its site still had it.
+	const exitNotFound = 3
+	c.RequireExit(exitNotFound, "history_mismatch", "watch", "--prefix", "routes/", "--from-index", fmt.Sprint(id+1),
+		"--endpoints", c.canary.HTTP)
+	nextID := c.startRollout()
+	c.changeRollout("finish", nextID, "")
+	c.waitForEnd(nextID)
 	c.requireRoutes(voter, "a=2 c=2")
 	c.RequireSuccess("verify")
 }

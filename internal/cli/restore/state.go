@@ -7,6 +7,8 @@ import (
 	"fmt"
 	"io"
 
+	"github.com/hulvane/epilog/internal/leader/audit"
+	"github.com/hulvane/epilog/internal/leader/rollout"
 	"github.com/hulvane/epilog/internal/model/backup"
 	"github.com/hulvane/epilog/internal/model/block"
 	"github.com/hulvane/epilog/internal/model/kv"
@@ -28,7 +30,16 @@ func (p *Plan) createStore(directory string, input io.Reader) error {
 	createErr := store.CreateCompressed(directory, p.computePosition(), stamp, table,
 		func(yield func(kv.Space, kv.Item) bool) {
 			merger := &recordMerger{records: p.buildRecords(), omitsRoster: p.RevokesAll(), yield: yield}
-			if summary, readErr = backup.Read(input, merger.mergeItem); readErr == nil {
+			summary, readErr = backup.Read(input, func(space kv.Space, item kv.Item) (err error) {
+				if space == kv.System && system.Overlays.Contains(item.Key) {
+					now := kv.Instant{Wall: p.CreatedAt.UnixNano(), Elapsed: p.Backup.Elapsed}
+					if item, err = rollout.AbortAtRestore(item, audit.ClusterAuthor, p.FirstIndex, now); err != nil {
+						return err
+					}
+				}
+				return merger.mergeItem(space, item)
+			})
+			if readErr == nil {
 				for _, record := range merger.records {
 					merger.emitItem(kv.System, record)
 				}

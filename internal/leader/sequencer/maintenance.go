@@ -55,6 +55,7 @@ func (c *Core) startHistory() (err error) {
 			return err
 		}
 		c.appendMaintenance(draft.BuildOps(&c.state, c.getLastIndex(), c.time.Wall)...)
+		c.auditRestoreAborts(restore)
 		c.putCheckpointRequest(0)
 		return nil
 	}

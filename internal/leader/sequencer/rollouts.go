@@ -70,6 +70,19 @@ func (c *Core) maintainOverlays() {
 	}
 }
 
+// auditRestoreAborts records the rollouts that the first state after restore has aborted.
+func (c *Core) auditRestoreAborts(restore system.Restore) {
+	catalog, err := c.records.loadCatalog(&c.state)
+	if err != nil {
+		return // Every write reports a damaged record.
+	}
+	changes := catalog.DescribeRestoreAborts(restore.FirstIndex)
+	request := &txn.Request{Message: fmt.Sprint("restore of the backup at index ", restore.BackupIndex)}
+	if draft := audit.DescribeOverlayChanges(request, audit.ClusterAuthor, changes); draft != nil {
+		c.appendMaintenance(draft.BuildOps(&c.state, c.getLastIndex(), c.time.Wall)...)
+	}
+}
+
 // listDueCompletions returns a new attempt for each of finished that has none and need not wait.
 func (u *overlayUpkeep) listDueCompletions(finished rollout.Overlays, c *Core) (due []*Submission) {
 	maps.DeleteFunc(u.completions, func(id system.OverlayID, _ *completion) bool {

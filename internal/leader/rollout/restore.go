@@ -1,0 +1,37 @@
+package rollout
+
+import (
+	"github.com/hulvane/epilog/internal/model/kv"
+	"github.com/hulvane/epilog/internal/model/system"
+)
+
+// AbortAtRestore returns what the first state of a restored history holds for record, an item of system.Overlays
+// in the backup. That state has firstIndex, and is planned at now.
+//
+// An active rollout is aborted there. The lost history may have withdrawn it as broken, and the command that
+// checked its sites has ended. An abort by the new leader would be too late, because sites load the first state
+// whole and would serve the rollout until that commit arrives. A finished rollout stays, as an applied version
+// does: it had passed its stages, and every site had it.
+func AbortAtRestore(record kv.Item, author string, firstIndex uint64, now kv.Instant) (kv.Item, error) {
+	overlay, err := system.Overlays.Decode(record)
+	if err != nil || overlay.Kind != system.OverlayRollout || overlay.State != system.OverlayActive {
+		return record, err
+	}
+	var change Change
+	note := system.Note{Author: author, Reason: "the cluster was restored from a backup in which it was in progress"}
+	change.addEnd(&overlay, system.OverlayAborted, system.RolloutEnd{Note: note})
+	record.Value = change.BuildRecordOps(firstIndex, now)[0].Value
+	record.ModIndex, record.Version = firstIndex, record.Version+1
+	return record, nil
+}
+
+// DescribeRestoreAborts returns the audit's changes for the results of AbortAtRestore with firstIndex.
+func (c *Catalog) DescribeRestoreAborts(firstIndex uint64) []system.AuditChange {
+	var change Change
+	for _, overlay := range c.ended.selectKind(system.OverlayRollout) {
+		if end := overlay.Rollout.End; end.Index == firstIndex {
+			change.addEnd(overlay, system.OverlayAborted, *end)
+		}
+	}
+	return change.Audit
+}
