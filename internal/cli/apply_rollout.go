@@ -93,7 +93,7 @@ func (f *rolloutFlags) getRevertAfter() time.Duration {
 func (f *rolloutFlags) buildRolloutStart() *client.RolloutStart {
 	start := &client.RolloutStart{Only: f.Only, RevertAfter: f.getRevertAfter().String()}
 	if f.Stages != "" {
-		start.Only = []string{string(f.listStages()[0].Selector)}
+		start.Only, start.PlannedStages = []string{string(f.listStages()[0].Selector)}, string(f.Stages)
 	} else if len(f.Only) == 0 {
 		return nil
 	}
@@ -134,9 +134,6 @@ func (c *applyCommand) driveStages(
 			return c.runCheck(ctx, rollout.change.ID, subject)
 		},
 	}
-	if record.Overridden != nil {
-		driver.OverriddenSites = record.Overridden.Sites
-	}
 	finished, err := driver.Run(ctx)
 	if err != nil {
 		ctx = context.WithoutCancel(ctx)
@@ -152,7 +149,7 @@ func (c *applyCommand) driveStages(
 		}
 		return &exitError{err, exitCheckFailed}
 	}
-	record.Index, record.Rollout = max(finished.Index, finished.VersionIndex), rollout.findStatus(ctx)
+	record.Index, record.Rollout = max(finished.Index, finished.VersionIndex), rollout.loadStep(ctx, &record.waitRecord)
 	// Writes from during the rollout are part of the state that the version replaces.
 	record.PreviousIndex = record.Index - 1
 	summary += "; " + rollout.describeFinish(finished)

@@ -47,6 +47,8 @@ type waitRecord struct {
 	Wait *client.WaitResult `json:"wait,omitempty"`
 	// Overridden is set if some sites do not see the commit.
 	Overridden *client.Overridden `json:"overridden,omitempty"`
+	// fetchOverridden is set if Overridden is not known yet.
+	fetchOverridden func(context.Context) (*client.Overridden, error)
 	// only holds the selectors of the sites that the commit is for. It is empty if that is every site.
 	only []string
 }
@@ -102,7 +104,12 @@ func (f *waitFlags) awaitCommit(
 	if !f.namesSites() {
 		wait.selector.Only = record.only
 	}
-	if record.Wait, err = wait.reportOutcome(ctx, streams, f.outputFlags); err != nil || record.Overridden == nil {
+	record.Wait, err = wait.reportOutcome(ctx, streams, f.outputFlags)
+	if err == nil && record.fetchOverridden != nil {
+		record.Overridden, err = record.fetchOverridden(ctx)
+		record.Wait.Complete = err == nil
+	}
+	if err != nil || record.Overridden == nil {
 		return err
 	}
 	// An overridden site has the index, but not what the user is waiting for.

@@ -99,8 +99,8 @@ func (c *rolloutPromoteCommand) Run(ctx context.Context, streams *console, conne
 	if err != nil {
 		return err
 	}
-	record := &rolloutRecord{Index: index, Rollout: handle.findStatus(ctx)}
-	record.only = append(listSelectors(before), c.Only...)
+	record := &rolloutRecord{Index: index}
+	record.Rollout, record.only = handle.loadStep(ctx, &record.waitRecord), append(listSelectors(before), c.Only...)
 	summary := fmt.Sprintf("rollout %d is promoted", handle.change.ID)
 	if record.Rollout != nil {
 		summary = summarizeRollout(record.Rollout)
@@ -127,7 +127,8 @@ func (c *rolloutFinishCommand) Run(ctx context.Context, streams *console, connec
 	if err != nil {
 		return err
 	}
-	record := &rolloutRecord{Index: max(result.Index, result.VersionIndex), Rollout: handle.findStatus(ctx)}
+	record := &rolloutRecord{Index: max(result.Index, result.VersionIndex)}
+	record.Rollout = handle.loadStep(ctx, &record.waitRecord)
 	return c.reportCommit(ctx, streams, connection, record.Index, string(c.Prefix), handle.describeFinish(result),
 		record)
 }
@@ -220,6 +221,10 @@ func describeRollout(rollout *client.Rollout) string {
 	for i, stage := range rollout.Stages {
 		lines = append(lines, fmt.Sprintf("  stage %d at index %d, %s: %s adds %s", i+1, stage.Index,
 			formatTime(stage.Time), plural.JoinNames(stage.Only), cmp.Or(plural.JoinNames(stage.Sites), "no site")))
+	}
+	if overridden := rollout.Overridden; overridden != nil {
+		lines = append(lines, fmt.Sprintf("  overridden at %s (keys: %s)", plural.JoinNames(overridden.Sites),
+			joinQuoted(overridden.Keys)))
 	}
 	end := rollout.End
 	if end == nil {

@@ -90,6 +90,21 @@ func (h *rolloutHandle) findStatus(ctx context.Context) *client.Rollout {
 	return nil
 }
 
+// loadStep is findStatus after a promotion or a finish. It also tells the wait of record where an override hides
+// the rollout. If the status cannot be read at once, that wait reads it again, and does not pass without it.
+func (h *rolloutHandle) loadStep(ctx context.Context, record *waitRecord) *client.Rollout {
+	rollout := h.findStatus(ctx)
+	if rollout != nil {
+		record.Overridden = rollout.Overridden
+	} else {
+		record.fetchOverridden = func(ctx context.Context) (*client.Overridden, error) {
+			status, err := h.FetchRollout(ctx)
+			return status.Overridden, err
+		}
+	}
+	return rollout
+}
+
 func (h *rolloutHandle) WaitForSites(
 	ctx context.Context, selectors []string, index uint64, timeout time.Duration,
 ) (exemptSites []string, err error) {

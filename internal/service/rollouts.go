@@ -25,38 +25,52 @@ var rolloutStates = map[system.OverlayState]apitypes.RolloutState{
 	system.OverlayApplied: apitypes.RolloutFinished, system.OverlayAborted: apitypes.RolloutAborted,
 }
 
-// listOverlays returns the roster, and the records of kind that overlap prefix and a prefix that the caller may
-// read. They are in the order of their prefixes, and then newest first.
-func (r *Read) listOverlays(kind system.OverlayKind, prefix []byte) ([]system.Overlay, *rollout.Roster, error) {
+// listOverlays returns the roster, and by kind the records that overlap a prefix which the caller may read.
+// They are in the order of their prefixes, and then newest first.
+func (r *Read) listOverlays() (map[system.OverlayKind]rollout.Overlays, *rollout.Roster, error) {
 	if err := r.checkUnscoped(subjectOverlays); err != nil {
 		return nil, nil, err
 	}
 	overlays, listErr := system.ListOverlays(r.view)
-	overlays = slices.DeleteFunc(overlays, func(overlay system.Overlay) bool {
-		keys := overlay.GetKeys()
-		isReadable := r.caller.readsAll || slices.ContainsFunc(r.caller.readGrant, keys.Overlaps)
-		return overlay.Kind != kind || !isReadable || !keys.Overlaps(kv.PrefixRange(prefix))
-	})
 	slices.SortFunc(overlays, func(a, b system.Overlay) int {
 		return cmp.Or(bytes.Compare(a.Prefix, b.Prefix), cmp.Compare(b.ModIndex, a.ModIndex))
 	})
+	byKind := map[system.OverlayKind]rollout.Overlays{}
+	for i, overlay := range overlays {
+		if r.caller.readsAll || slices.ContainsFunc(r.caller.readGrant, overlay.GetKeys().Overlaps) {
+			byKind[overlay.Kind] = append(byKind[overlay.Kind], &overlays[i])
+		}
+	}
 	roster, rosterErr := rollout.LoadRoster(r.view)
-	return overlays, roster, cmp.Or(r.Err(), listErr, rosterErr)
+	return byKind, roster, cmp.Or(r.Err(), listErr, rosterErr)
 }
 
 // ListRollouts returns the rollouts in progress that overlap prefix, and the last ended one of each such prefix.
 func (r *Read) ListRollouts(prefix []byte) (apitypes.RolloutList, error) {
 	list := apitypes.RolloutList{Index: r.Index}
-	overlays, roster, err := r.listOverlays(system.OverlayRollout, prefix)
+	overlays, roster, err := r.listOverlays()
 	if err != nil {
 		return list, err
 	}
-	for i := range overlays {
-		switch overlay, count := &overlays[i], len(list.Ended); {
-		case !overlay.HasEnded():
-			list.Items = append(list.Items, describeRollout(overlay, roster, r.view.GetTime()))
-		case count == 0 || list.Ended[count-1].Prefix != string(overlay.Prefix):
-			list.Ended = append(list.Ended, describeRollout(overlay, roster, r.view.GetTime()))
+	overrides := overlays[system.OverlayOverride]
+	for _, overlay := range overlays[system.OverlayRollout] {
+		count := len(list.Ended)
+		hasNewerEnded := overlay.HasEnded() && count > 0 && list.Ended[count-1].Prefix == string(overlay.Prefix)
+		if hasNewerEnded || !overlay.GetKeys().Overlaps(kv.PrefixRange(prefix)) {
+			continue
+		}
+		status := describeRollout(overlay, roster, r.view.GetTime())
+		if overlay.State != system.OverlayAborted {
+			status.Overridden = roster.ResolveHiding(overlay.Rollout.Hiding, overrides)
+		}
+		if status.Overridden != nil {
+			isUnreadable := func(key string) bool { return r.caller.checkKey([]byte(key)) != nil }
+			status.Overridden.Keys = slices.DeleteFunc(status.Overridden.Keys, isUnreadable)
+		}
+		if overlay.HasEnded() {
+			list.Ended = append(list.Ended, status)
+		} else {
+			list.Items = append(list.Items, status)
 		}
 	}
 	return list, nil
@@ -108,13 +122,13 @@ func formatSelectors(selectors []system.Selector) []string {
 // ListOverrides returns the overrides that have a key under prefix which the caller may read, each with its first
 // limit such keys. The total of MeterMemory includes the result.
 func (r *Read) ListOverrides(prefix []byte, limit int) (overrides []apitypes.Override, err error) {
-	overlays, roster, err := r.listOverlays(system.OverlayOverride, prefix)
+	overlays, roster, err := r.listOverlays()
 	if err != nil {
 		return nil, err
 	}
 	size := 0
-	for _, overlay := range overlays {
-		if overlay.HasEnded() {
+	for _, overlay := range overlays[system.OverlayOverride] {
+		if overlay.HasEnded() || !overlay.GetKeys().Overlaps(kv.PrefixRange(prefix)) {
 			continue
 		}
 		override := apitypes.Override{

@@ -101,6 +101,7 @@ func TestStagesFollowTheGuardTheCheckAndTheRenderer(t *testing.T) {
 	f := startRolloutFleet(t)
 	f.RequireSuccess("guard", "set", "--prefix", "routes/", "--require-stages", "ring=canary:100ms")
 	f.RequireExit(6, "--stages ring=canary:100ms", f.buildApply("v2")...)
+	f.RequireExit(6, "none was started", f.buildApply("v2", "--stages=ring=canary:99ms")...)
 
 	// A site in maintenance neither fails its stage nor is named to the check.
 	f.RequireSuccess("site", "maintenance", "replica-3", "on")
@@ -141,6 +142,23 @@ func TestCutOffCanaryFailsItsStageAndIsNamedAtTheAbort(t *testing.T) {
 		f.buildApply("v2", "--stages=ring=canary:0s", "--timeout=1s", "--check=true")...)
 	requireEqual(t, "mentions of the canary in "+result.Stderr, strings.Count(result.Stderr, "replica-1 ("), 2)
 	requireEqual(t, "base", f.RequireSuccess("get", "routes/api", "--linearizable"), "v1")
+}
+
+func TestWaitOfARolloutStepFailsWhereAnOverrideHidesIt(t *testing.T) {
+	f := startRolloutFleet(t)
+	const hidden = "is committed, but: an override hides it at replica-2"
+	f.RequireSuccess("override", "put", "routes/other", "own", "--only=site=replica-3")
+	f.RequireSuccess(f.buildApply("v2", "--only=ring=canary", "--wait")...)
+	f.RequireSuccess("override", "put", "routes/api", "own", "--only=site=replica-2")
+	f.RequireSuccess("rollout", "promote", "--prefix=routes/", "--only=site=replica-3", "--wait")
+	f.RequireExit(9, hidden, "rollout", "promote", "--prefix=routes/", "--only=site=replica-2", "--wait")
+	f.RequireExit(0, `overridden at replica-2 (keys: "routes/api")`, "rollout", "status")
+	for range 2 { // The repetition finds an applied version.
+		f.RequireExit(9, hidden, "rollout", "finish", "--prefix=routes/", "--wait")
+	}
+	f.requireValues("v2 v2 own v2")
+	f.RequireSuccess("override", "del", "routes/api", "--only=site=replica-2")
+	f.RequireSuccess("rollout", "finish", "--prefix=routes/", "--wait")
 }
 
 func TestOverrideCommandsAndTheWritesThatTheyHide(t *testing.T) {

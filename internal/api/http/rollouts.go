@@ -33,7 +33,9 @@ func parseTxnOverlay(decoded *apitypes.Txn) (change *txn.OverlayChange, err erro
 		change, err = parseOverlayChange(txn.ChangeOverride, decoded.Only, "")
 	case decoded.RuleSet != nil && decoded.RuleSet.Rollout != nil:
 		start := decoded.RuleSet.Rollout
-		change, err = parseOverlayChange(txn.StartRollout, start.Only, start.RevertAfter)
+		if change, err = parseOverlayChange(txn.StartRollout, start.Only, start.RevertAfter); err == nil {
+			change.PlannedStages = start.PlannedStages
+		}
 	}
 	return change, err
 }

@@ -63,8 +63,6 @@ type Driver struct {
 	// RunCheck returns an error if the sites are unhealthy. CheckInterval is the pause between two runs.
 	RunCheck      func(context.Context, Subject) error
 	CheckInterval time.Duration
-	// OverriddenSites holds the sites at which an override hides a key of the rollout.
-	OverriddenSites []string
 	// ReportProgress is given each step, as a sentence.
 	ReportProgress func(format string, arguments ...any)
 }
@@ -127,14 +125,9 @@ func (d *Driver) runStage(ctx context.Context, stageIndex int) error {
 	if err != nil {
 		return err
 	}
-	rollout, err := retryCall(ctx, d.RevertAfter, d.Cluster.FetchRollout)
+	subject, err := d.fetchSubject(ctx, stage, exemptSites)
 	if err != nil {
 		return err
-	}
-	subject := buildSubject(&rollout, string(stage.Selector), exemptSites)
-	if len(removeSites(subject.Sites, d.OverriddenSites)) == 0 {
-		return fmt.Errorf("an override hides a part of the change at each of its sites (%s), so the stage would not "+
-			"test it", plural.JoinNames(subject.Sites))
 	}
 	d.ReportProgress("%s: %s has loaded it (%s); checking for %s", label, stage.Selector,
 		plural.JoinNames(subject.Sites), stage.Duration)
@@ -147,7 +140,10 @@ func (d *Driver) runStage(ctx context.Context, stageIndex int) error {
 	})
 	group.Go(func() error {
 		return repeatUntil(ctx, end, maxRenewalInterval, func() error {
-			_, err := d.confirmSites(ctx, stageIndex, min(d.Timeout, maxSiteDelay))
+			exemptSites, err := d.confirmSites(ctx, stageIndex, min(d.Timeout, maxSiteDelay))
+			if err == nil { // An override that is set during the stage would make the check pass for any version.
+				_, err = d.fetchSubject(ctx, stage, exemptSites)
+			}
 			return err
 		})
 	})
@@ -155,6 +151,20 @@ func (d *Driver) runStage(ctx context.Context, stageIndex int) error {
 		d.ReportProgress("%s: passed", label)
 	}
 	return err
+}
+
+// fetchSubject returns an error if none of the sites of stage shows the whole change.
+func (d *Driver) fetchSubject(ctx context.Context, stage system.Stage, exemptSites []string) (Subject, error) {
+	rollout, err := retryCall(ctx, d.RevertAfter, d.Cluster.FetchRollout)
+	if err != nil {
+		return Subject{}, err
+	}
+	subject := buildSubject(&rollout, string(stage.Selector), exemptSites)
+	if rollout.Overridden != nil && len(removeSites(subject.Sites, rollout.Overridden.Sites)) == 0 {
+		err = fmt.Errorf("an override hides a part of the change at each of its sites (%s), so the stage would not "+
+			"test it", plural.JoinNames(subject.Sites))
+	}
+	return subject, err
 }
 
 // confirmSites selects the sites of the stage, unless that has been done, and waits for the index of that commit.

@@ -25,13 +25,12 @@ const never = 1000 * time.Hour
 
 // faults says what goes wrong when. Times count from the start of the rollout.
 type faults struct {
-	canaryCutOff, checkFails, noQuorum, frozen period
+	canaryCutOff, canaryOverridden, checkFails, noQuorum, frozen period
 	// loadDuration is how long the first wait takes, and checkDuration each check.
 	loadDuration, checkDuration time.Duration
 	// At actionTime another user ends the rollout with otherEnd, or else the Driver is interrupted.
-	actionTime      time.Duration
-	otherEnd        client.RolloutState
-	overriddenSites []string
+	actionTime time.Duration
+	otherEnd   client.RolloutState
 }
 
 // fakeCluster has one site for each selector, which is named like it. It aborts at the deadline, as the leader does.
@@ -113,7 +112,11 @@ func (c *fakeCluster) AbortRollout(ctx context.Context, _ string) (uint64, error
 func (c *fakeCluster) FetchRollout(context.Context) (client.Rollout, error) {
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
-	return c.rollout, nil
+	rollout := c.rollout
+	if c.isIn(c.canaryOverridden) {
+		rollout.Overridden = &client.Overridden{Sites: []string{"ring=canary"}}
+	}
+	return rollout, nil
 }
 
 func (c *fakeCluster) WaitForSites(
@@ -155,7 +158,7 @@ func runDriver(t *testing.T, injected faults) (events string, err error) {
 	}
 	driver := Driver{
 		Cluster: cluster, Stages: stages, RevertAfter: DefaultRevertAfter, Timeout: 3 * time.Minute,
-		RunCheck: cluster.runCheck, CheckInterval: 7 * time.Second, OverriddenSites: injected.overriddenSites,
+		RunCheck: cluster.runCheck, CheckInterval: 7 * time.Second,
 		ReportProgress: t.Logf,
 	}
 	_, err = driver.Run(ctx)
@@ -193,7 +196,9 @@ func TestDriverFinishesOnlyAHealthyRollout(t *testing.T) {
 		{"canary is cut off in the next stage", faults{canaryCutOff: period{6 * minute, never}},
 			"5m0s region=europe, 6m10s aborted by driver", "stage 2 (region=europe) failed: the canary is behind"},
 		{"freeze", faults{frozen: period{minute, never}}, "5m5s aborted by driver", "frozen"},
-		{"canary is overridden", faults{overriddenSites: []string{"ring=canary"}}, "0s aborted by driver", "override"},
+		{"canary is overridden", faults{canaryOverridden: period{0, never}}, "0s aborted by driver", "override"},
+		{"canary is overridden during its stage", faults{canaryOverridden: period{61 * second, never}},
+			"1m5s aborted by driver", "override"},
 		{"interrupted", faults{actionTime: 61 * second, checkDuration: 2 * minute},
 			"1m1s aborted by driver", "interrupted"},
 		{"cluster is lost", faults{noQuorum: period{61 * second, never}},

@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"cmp"
 	"fmt"
+	"iter"
 	"slices"
 
 	"github.com/hulvane/epilog/internal/leader/policy"
@@ -64,9 +65,12 @@ func (in *Input) StartRollout(resolution *policy.Resolution, writes *writeset.Se
 		return change, err
 	}
 	isChanged := func(keys kv.Range) bool { return writes.Overlaps(kv.User, keys) }
-	if err = in.checkRequiredStages(&overlay, isChanged); err != nil {
+	if err = cmp.Or(in.checkRequiredStages(&overlay, isChanged), in.checkPlannedStages(isChanged)); err != nil {
 		return change, err
 	}
+	overlay.Rollout.Hiding = in.findHiding(in.Overlays, nil, func(override *system.Overlay) iter.Seq[[]byte] {
+		return scanWrittenEntries(in.State, override, writes)
+	})
 	for difference := range versions.DiffValues(in.State, writes, publication.Prefix, &err) {
 		if userOp, isStaged := convertDifference(difference); isStaged {
 			change.EntryOps = append(kv.GrowOps(change.EntryOps, 1), overlay.ID.BuildEntryOp(&userOp))
@@ -133,6 +137,7 @@ func (in *Input) ChangeRollout() (change Change, err error) {
 			request.RolloutID, request.Prefix)
 	case request.Action == txn.FinishRollout:
 		change.addEnd(overlay, system.OverlayFinished, end)
+		change.records[0].Rollout.Hiding = in.findRolloutHiding(overlay)
 		err = in.checkExtension(&change.records[0])
 	default:
 		return in.promoteRollout(overlay)
@@ -143,6 +148,9 @@ func (in *Input) ChangeRollout() (change Change, err error) {
 func (in *Input) promoteRollout(current *system.Overlay) (change Change, err error) {
 	overlay := copyRollout(current)
 	overlay.Rollout.RevertAfter = cmp.Or(in.Request.Overlay.RevertAfter, overlay.Rollout.RevertAfter)
+	if len(in.Request.Overlay.Selectors) > 0 { // A plain renewal reads no entry, so that no size delays it.
+		overlay.Rollout.Hiding = in.findRolloutHiding(current)
+	}
 	added, err := in.addStage(&overlay)
 	if len(added) == 0 || err != nil {
 		// A renewal changes what no site sees. So no freeze refuses it, and it would only flood the audit.

@@ -17,31 +17,94 @@ const maxOverriddenKeyCount = 5
 // FindOverridden returns the sites at which an override wins over a key of writes, or nil if there is none.
 // isWritten, unless nil, narrows the keys of writes.
 func (in *Input) FindOverridden(writes *writeset.Set, isWritten func(key []byte) bool) *txn.Overridden {
-	var sites, keys []string
-	for _, overlay := range in.Overlays.selectKind(system.OverlayOverride) {
-		var overlayKeys []string
-		for key := range scanWrittenEntries(in.State, overlay, writes) {
+	hiding := in.findHiding(in.Overlays, isWritten, func(override *system.Overlay) iter.Seq[[]byte] {
+		return scanWrittenEntries(in.State, override, writes)
+	})
+	return in.Roster.ResolveHiding(hiding, in.Overlays)
+}
+
+// findRolloutHiding returns the overrides that win over a key which rollout stages, or nil if there is none.
+func (in *Input) findRolloutHiding(rollout *system.Overlay) *system.Hiding {
+	overlapping := in.Catalog.live.selectIf(func(overlay *system.Overlay) bool {
+		return overlay.GetKeys().Overlaps(rollout.GetKeys())
+	})
+	return in.findHiding(overlapping, nil, func(override *system.Overlay) iter.Seq[[]byte] {
+		return scanCommonKeys(in.State, override, rollout)
+	})
+}
+
+// findHiding returns those overrides among overlays that select a site, and for which scanKeys yields a key that
+// isWritten accepts. A nil isWritten accepts all. The result is nil if there is no such override.
+func (in *Input) findHiding(
+	overlays Overlays, isWritten func(key []byte) bool, scanKeys func(override *system.Overlay) iter.Seq[[]byte],
+) *system.Hiding {
+	var ids []system.OverlayID
+	var keys []string
+	for _, override := range overlays.selectKind(system.OverlayOverride) {
+		var overrideKeys []string
+		for key := range scanKeys(override) {
 			if isWritten == nil || isWritten(key) {
-				overlayKeys = append(overlayKeys, strings.ToValidUTF8(string(key), "\uFFFD"))
+				overrideKeys = append(overrideKeys, strings.ToValidUTF8(string(key), "\uFFFD"))
 			}
-			if len(overlayKeys) == maxOverriddenKeyCount {
+			if len(overrideKeys) == maxOverriddenKeyCount {
 				break
 			}
 		}
-		if len(overlayKeys) == 0 {
-			continue
+		if len(overrideKeys) > 0 && len(in.Roster.ListSites(override.Selectors...)) > 0 {
+			ids, keys = append(ids, override.ID), append(keys, overrideKeys...)
 		}
-		if overlaySites := in.Roster.ListSites(overlay.Selectors...); len(overlaySites) > 0 {
-			sites, keys = append(sites, overlaySites...), append(keys, overlayKeys...)
+	}
+	if len(ids) == 0 {
+		return nil
+	}
+	slices.Sort(ids)
+	slices.Sort(keys)
+	keys = slices.Compact(keys)
+	return &system.Hiding{OverrideIDs: ids, Keys: keys[:min(len(keys), maxOverriddenKeyCount)]}
+}
+
+// ResolveHiding returns the sites of those overrides of hiding that are among overlays and have not ended.
+// The result is nil if there is no such site, or if hiding is nil.
+func (r *Roster) ResolveHiding(hiding *system.Hiding, overlays Overlays) *txn.Overridden {
+	if hiding == nil {
+		return nil
+	}
+	var sites []string
+	for _, overlay := range overlays {
+		if _, isHiding := slices.BinarySearch(hiding.OverrideIDs, overlay.ID); isHiding && !overlay.HasEnded() {
+			sites = append(sites, r.ListSites(overlay.Selectors...)...)
 		}
 	}
 	if len(sites) == 0 {
 		return nil
 	}
 	slices.Sort(sites)
-	slices.Sort(keys)
-	keys = slices.Compact(keys)
-	return &txn.Overridden{Sites: slices.Compact(sites), Keys: keys[:min(len(keys), maxOverriddenKeyCount)]}
+	return &txn.Overridden{Sites: slices.Compact(sites), Keys: slices.Clone(hiding.Keys)}
+}
+
+// scanCommonKeys yields the user keys for which both overlays have an entry. A key is valid only until the next.
+// It scans the smaller overlay, so a small override costs little beside a large rollout, and the reverse.
+func scanCommonKeys(state kv.Reader, a, b *system.Overlay) iter.Seq[[]byte] {
+	if estimateEntryCount(a) > estimateEntryCount(b) {
+		a, b = b, a
+	}
+	return func(yield func([]byte) bool) {
+		for entry := range state.Scan(kv.System, a.ID.BuildEntryRange(b.GetKeys())) {
+			key := entry.Key[system.OverlayEntryPrefixSize:]
+			if _, found := state.GetItem(kv.System, b.ID.BuildEntryKey(key)); found && !yield(key) {
+				return
+			}
+		}
+	}
+}
+
+// estimateEntryCount is exact for an override. For a rollout it counts the changes at its start.
+func estimateEntryCount(overlay *system.Overlay) int {
+	if overlay.Kind == system.OverlayOverride {
+		return overlay.Override.KeyCount
+	}
+	summary := overlay.Rollout.Summary
+	return summary.Added + summary.Updated + summary.Deleted
 }
 
 // scanWrittenEntries yields, once each, the user keys that writes can change and for which overlay has an entry.

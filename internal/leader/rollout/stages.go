@@ -49,6 +49,38 @@ func (in *Input) checkRequiredStages(overlay *system.Overlay, isChanged func(key
 	return nil
 }
 
+// checkPlannedStages returns the error with which a guard would refuse a later step of the rollout that the request
+// starts, if each of its planned stages lasts exactly its duration. Without that, the canaries would get a version
+// that is certain to be withdrawn. Each real step is still checked, because labels and guards may change.
+func (in *Input) checkPlannedStages(isChanged func(keys kv.Range) bool) error {
+	if in.Request.Overlay.PlannedStages == "" {
+		return nil
+	}
+	planned, err := system.ParseStages(in.Request.Overlay.PlannedStages)
+	if err != nil {
+		return err
+	}
+	future, overlay := *in, &system.Overlay{State: system.OverlayActive, Rollout: &system.Rollout{}}
+	for _, stage := range planned {
+		overlay.Selectors = append(overlay.Selectors, stage.Selector)
+		if err = future.checkRequiredStages(overlay, isChanged); err != nil {
+			break
+		}
+		// Any Index but 0 makes the stage count as committed.
+		overlay.Rollout.Stages = append(overlay.Rollout.Stages,
+			system.RolloutStage{SelectorCount: len(overlay.Selectors), Index: 1, Elapsed: future.Time.Elapsed})
+		future.Time = future.Time.Add(stage.Duration)
+	}
+	if overlay.State = system.OverlayFinished; err == nil {
+		err = future.checkRequiredStages(overlay, isChanged)
+	}
+	if err != nil {
+		return errcode.New(errcode.GuardFailed, "the stages %s could not finish, so none was started: %s",
+			in.Request.Overlay.PlannedStages, errcode.From(err).Message)
+	}
+	return nil
+}
+
 // checkStages compares sites, not selectors, so a rollout may take smaller steps than required. Until all sites of a
 // required stage have seen the rollout for its duration, it may reach only those and the sites of the earlier ones.
 func (in *Input) checkStages(overlay *system.Overlay, required []system.Stage) error {
@@ -68,8 +100,8 @@ func (in *Input) checkStages(overlay *system.Overlay, required []system.Stage) e
 		case overlay.State == system.OverlayActive && !slices.ContainsFunc(reached, isForbidden):
 			return nil
 		case isCovered:
-			return errcode.New(errcode.GuardFailed, "the sites of %s have had the rollout for %v of %v",
-				stage.Selector, duration.Truncate(time.Millisecond), stage.Duration)
+			return errcode.New(errcode.GuardFailed, "the sites of %s must have the rollout for %v, not %v",
+				stage.Selector, stage.Duration, duration.Truncate(time.Millisecond))
 		default:
 			return errcode.New(errcode.GuardFailed, "all sites of %s must have the rollout before any others",
 				stage.Selector)

@@ -54,25 +54,11 @@ func (in *Input) CheckRosterChange(writes *writeset.Set) error {
 			for _, b := range seen[:i] {
 				if pair := [...]system.OverlayID{a.ID, b.ID}; !isChecked[pair] && canTie(a, b) {
 					isChecked[pair] = true
-					if key := findCommonKey(in.State, a, b); key != nil {
+					for key := range scanCommonKeys(in.State, a, b) {
 						return newTie(a, b, key, site)
 					}
 				}
 			}
-		}
-	}
-	return nil
-}
-
-// findCommonKey returns a key for which both overrides have an entry, or nil.
-func findCommonKey(state kv.Reader, a, b *system.Overlay) []byte {
-	if a.Override.KeyCount > b.Override.KeyCount {
-		a, b = b, a
-	}
-	for entry := range state.Scan(kv.System, a.ID.BuildEntryRange(b.GetKeys())) {
-		key := entry.Key[system.OverlayEntryPrefixSize:]
-		if _, found := state.GetItem(kv.System, b.ID.BuildEntryKey(key)); found {
-			return slices.Clone(key)
 		}
 	}
 	return nil

@@ -351,6 +351,28 @@ func TestGuardRequiresStagesInOrderAndForTheirDurations(t *testing.T) {
 	h.requireSite("", "a=1")
 }
 
+func TestStartIsRefusedIfAGuardWouldRefuseItsPlannedStages(t *testing.T) {
+	h := newOverlayHarness(t, parsePuts("a=1")...)
+	h.writeOps(buildSiteOp("canary-2", "asia", "canary"),
+		system.Guards.Put("app/", system.Guard{Prefix: "app/", RequireStages: "ring=canary:5m,region=europe:1m"}))
+	for plan, expected := range map[string]errcode.Code{
+		"site=canary-1:0s,ring=canary:5m,region=europe:1m":                "",
+		"site=canary-1:0s,ring=canary:3m,ring=canary:2m,site=paris:1m":    "",
+		"site=canary-1:0s,ring=canary:5m,region=europe:0s,percent=100:1m": errcode.GuardFailed,
+		"site=canary-1:5m,ring=canary:299s,region=europe:1h":              errcode.GuardFailed,
+		"site=canary-1:0s,ring=canary:5m,region=europe:59s":               errcode.GuardFailed,
+		"site=canary-1:0s,ring=canary:1h":                                 errcode.GuardFailed,
+		"site=canary-1":                                                   errcode.InvalidRequest,
+	} {
+		start := buildStart("", "site=canary-1", parsePuts("a=2")...)
+		start.Overlay.PlannedStages = plan
+		if result := h.expectCode(start, expected); expected == "" {
+			h.expectCode(buildRolloutChange(txn.AbortRollout, result.Index), "")
+		}
+		h.requireSite("canary-1", "a=1")
+	}
+}
+
 func TestNextLeaderCompletesAFinishedRolloutWithoutItsToken(t *testing.T) {
 	h := newOverlayHarness(t, buildPuts("app/", 2000, 500)...)
 	id := h.expectCode(buildStart("v2", canaries, buildPuts("app/", 2000, 501)...), "").Index

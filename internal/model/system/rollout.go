@@ -26,6 +26,18 @@ type Rollout struct {
 	RevertAt    time.Time     `json:"revert_at,omitzero"`
 	// End is the finish or the abort. The abort of a finished rollout replaces it.
 	End *RolloutEnd `json:"end,omitempty"`
+	// Hiding is as of the start, the last promotion with a selector, or the finish. It is stored because the
+	// entries that it was computed from are deleted after the finish, and a repeated finish must still report it.
+	Hiding *Hiding `json:"hiding,omitempty"`
+}
+
+// Hiding is the overrides that win over some keys of a change. It names no site, so its size does not grow with
+// the fleet.
+type Hiding struct {
+	// OverrideIDs is in order.
+	OverrideIDs []OverlayID `json:"override_ids"`
+	// Keys holds the first few of those keys, for display.
+	Keys []string `json:"keys"`
 }
 
 // RolloutStage is a commit that added sites to a rollout.

@@ -51,6 +51,9 @@ type OverlayChange struct {
 	// RevertAfter is the elapsed time from the commit until the leader aborts the rollout. If it is 0, a start
 	// takes DefaultRevertAfter, and a promotion the previous value.
 	RevertAfter time.Duration
+	// PlannedStages, if set for a start, is the stages that its client will take, such as "ring=canary:5m". The
+	// leader refuses the start if a guard would refuse one of them, or the finish after the last.
+	PlannedStages string
 }
 
 // NamesRollout reports whether c, which may be nil, acts on a rollout that has been started.
@@ -105,6 +108,8 @@ func (r *Request) validateOverlay() error {
 	case change.RevertAfter < 0 || change.RevertAfter > MaxRevertAfter:
 		return refuse("revert_after is %v, expected a positive duration of at most %v",
 			change.RevertAfter, MaxRevertAfter)
+	case change.Action != StartRollout && change.PlannedStages != "":
+		return refuse("planned_stages applies only to the start of a rollout")
 	case change.Action == StartRollout:
 		return r.validateRolloutStart()
 	case change.Action == ChangeOverride:
@@ -155,6 +160,7 @@ var overlayExtension = extension{
 		change := r.Overlay
 		buffer = wire.AppendBytes(append(buffer, byte(change.Action)), change.Prefix)
 		buffer = wire.AppendUvarints(buffer, change.RolloutID, uint64(change.RevertAfter))
+		buffer = wire.AppendBytes(buffer, change.PlannedStages)
 		return wire.AppendList(buffer, change.Selectors, func(buffer []byte, selector *string) []byte {
 			return wire.AppendBytes(buffer, *selector)
 		})
@@ -163,7 +169,7 @@ var overlayExtension = extension{
 		r.Overlay = &OverlayChange{
 			Action: OverlayAction(reader.Enum(byte(ChangeOverride))), Prefix: reader.Bytes(),
 			RolloutID: reader.Uvarint(), RevertAfter: time.Duration(reader.Uvarint()),
-			Selectors: wire.ReadList(reader, 1, (*wire.Reader).Text),
+			PlannedStages: reader.Text(), Selectors: wire.ReadList(reader, 1, (*wire.Reader).Text),
 		}
 	},
 }

@@ -11,7 +11,9 @@ import (
 )
 
 func TestOverlayChangeIsEncodedAndPartOfTheDigest(t *testing.T) {
-	change := OverlayChange{PromoteRollout, []byte("app/"), 7, []string{"ring=canary", "percent=5"}, time.Minute}
+	change := OverlayChange{
+		PromoteRollout, []byte("app/"), 7, []string{"ring=canary", "percent=5"}, time.Minute, "ring=canary:5m",
+	}
 	reader := wire.NewReader(AppendRequest(nil, &Request{Overlay: &change}))
 	decoded := ReadRequest(reader)
 	if err := reader.Finish(); err != nil || !reflect.DeepEqual(decoded.Overlay, &change) {

@@ -137,6 +137,7 @@ interface Rollout {
   stages: { only: string[]; index: number; time: string; sites: string[] }[];
   sites: string[];
   site_count: number;
+  overridden?: { sites: string[] };
   revert_at?: string;
   revert_in_ms?: number;
   end?: { index: number; time: string; author: string; reason?: string };

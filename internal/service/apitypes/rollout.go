@@ -12,6 +12,9 @@ type RolloutStart struct {
 	Only []string `json:"only"`
 	// RevertAfter is a duration such as "10m", after which the leader aborts the rollout. The default is "1h".
 	RevertAfter string `json:"revert_after,omitempty"`
+	// PlannedStages is optional. It is all stages that the client will take, such as "ring=canary:5m,percent=50:1m".
+	// The start then fails if a guard would refuse one of them, or the finish after the last.
+	PlannedStages string `json:"planned_stages,omitempty"`
 }
 
 // RolloutChange is the body of POST /v1/rollouts/promote, /v1/rollouts/finish and /v1/rollouts/abort.
@@ -66,6 +69,9 @@ type Rollout struct {
 	// Sites holds, in order, the sites that see the rollout at the index of the response. SiteCount counts all sites.
 	Sites     []string `json:"sites"`
 	SiteCount int      `json:"site_count"`
+	// Overridden is set if an override wins over a staged key, at sites that have the rollout or will get it. It
+	// covers the overrides from before the start, the last promotion with a selector, or the finish.
+	Overridden *txn.Overridden `json:"overridden,omitzero"`
 	// RevertAt is when the leader is expected to abort an active rollout. RevertInMs is the time until then by the
 	// cluster's elapsed time, which decides. It is negative if the abort is overdue.
 	RevertAt   time.Time `json:"revert_at,omitzero"`

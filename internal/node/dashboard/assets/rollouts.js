@@ -81,6 +81,10 @@ function createRolloutRow(rollout, nodes) {
   const message = createElement("div", "message", showText(rollout.message ?? ""));
   const outcome = createElement("div", "message outcome", showText(describeOutcome(rollout)));
   const row = createElement("div", "row", heading, message, ...stages, outcome);
+  if (rollout.overridden) {
+    row.append(createElement("div", "effects overridden", createElement("span", "", "An override hides a part at:"),
+      ...createSiteLinks(rollout.overridden.sites)));
+  }
   const unconfirmed = listUnconfirmedSites(rollout, nodes);
   if (unconfirmed.length > 0) {
     const label = rollout.state === "aborted" ? "May still be served by:" : "Not confirmed by:";

@@ -24,7 +24,12 @@ testPage("shows the stages, sites and deadline of a rollout, and a canary that m
   await waitForText(page, "#rollouts .outcome", /Reverts in (49|50) min.*Deadline: .*\d/);
   await waitForText(page, "#rollouts .message", markup);
 
-  runEpilog("rollout", "promote", "--prefix", "routes/", "--only", "site=replica-2", "--revert-after", "20m", "--wait");
+  runEpilog("override", "put", "routes/api", "own", "--only", "site=replica-1");
+  runEpilog("rollout", "promote", "--prefix", "routes/", "--only", "site=replica-2", "--revert-after", "20m", "--wait",
+    "--site", "replica-2");
+  await waitForText(page, "#rollouts .overridden", /^An override hides a part at:replica-1$/);
+  runEpilog("override", "del", "routes/api", "--only", "site=replica-1");
+  await page.locator("#rollouts .overridden").waitFor({ state: "detached" });
   await waitForText(page, "#rollouts .stage", /Stage 2.*site=replica-2.*replica-2/);
   await waitForText(page, "#rollouts .outcome", /Reverts in (19|20) min/);
   assert.doesNotMatch(await page.locator("#rollouts").innerText(), /replica-3/);
