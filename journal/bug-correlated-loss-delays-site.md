@@ -1,4 +1,6 @@
-# Heavy loss in bursts can delay a site beside a large log (open)
+# Heavy loss in bursts can delay a site beside a large log
+
+**Closed** by [measuring the rate of the link](link-rate.md). The rest of this entry describes the design before that.
 
 **Found by** an independent tester (a model), as a regression since the third release. With 20% loss in intervals of 10 ms and 2 MB of log a second, four of six runs passed 3 s, and one reached 15 s.
 

@@ -1,4 +1,6 @@
-# A route that becomes much longer can delay its site (open)
+# A route that becomes much longer can delay its site
+
+**Closed** by [measuring the rate of the link](link-rate.md). The rest of this entry describes the design before that.
 
 **Found by** an independent tester (a model), with [a constant long round trip](bug-long-round-trip-keeps-site-behind.md), which is fixed.
 

@@ -1,4 +1,6 @@
-# A distant site can briefly pass 3 s after its link was full (open)
+# A distant site can briefly pass 3 s after its link was full
+
+**Closed** by [measuring the rate of the link](link-rate.md). The rest of this entry describes the design before that.
 
 **Found by** the model that fixed [sites that never recovered](bug-suspended-site-never-recovers.md), in the simulator.
 

@@ -62,6 +62,8 @@ type Core struct {
 	*environment
 	gaps       *gapTable
 	repairer   *repairer
+	holders    *holderSelector
+	stream     *pullStream
 	jumper     *jumper
 	upstream   *upstream
 	downstream *downstream
@@ -76,6 +78,9 @@ type Core struct {
 	suspension *pushSuspension
 
 	maintenanceAt time.Duration
+	// logRate is that of the latest maintenance.
+	logRate    int
+	linkStatus linkStatusMeter
 	// hasDiverged is set once the divergence of the window has been reported.
 	hasDiverged bool
 	// mismatchAlarmAt is the earliest time of the next log line about a peer's hash.
@@ -107,8 +112,12 @@ func NewCore(config CoreConfig, now time.Duration) *Core {
 		staleness: newStalenessTracker(e), route: leaderRoute{asOf: minTime}, maintenanceAt: now,
 		voter: voterState{isSource: config.Self.Role == peer.Voter, published: config.Applied},
 	}
-	c.repairer = &repairer{environment: e, gaps: c.gaps, upstream: c.upstream, sender: c.sender}
-	c.suspension = &pushSuspension{environment: e, gaps: c.gaps, upstream: c.upstream, endedAt: minTime}
+	c.stream = &pullStream{environment: e, gaps: c.gaps}
+	c.holders = &holderSelector{environment: e, gaps: c.gaps, stream: c.stream}
+	c.repairer = &repairer{environment: e, stream: c.stream, gaps: c.gaps, upstream: c.upstream, sender: c.sender}
+	c.suspension = &pushSuspension{
+		environment: e, stream: c.stream, gaps: c.gaps, upstream: c.upstream, endedAt: minTime,
+	}
 	c.jumper = &jumper{environment: e, gaps: c.gaps, progressAt: now, availableAt: now}
 	c.downstream = &downstream{environment: e, sender: c.sender, leaf: leaf, depths: c.getDepths()}
 	c.prober = &prober{
@@ -182,18 +191,21 @@ func (c *Core) Tick(now time.Duration) {
 		if pause := now - c.maintenanceAt; pause > silenceTimeout/2 {
 			c.extendTimeouts(pause)
 		}
+		c.linkStatus.update((now - c.maintenanceAt + maintenanceInterval).Seconds())
 		c.maintenanceAt = now + maintenanceInterval
 		c.inbound.update(now)
+		c.logRate = c.window.measureLogRate(now)
 		c.neighbors.expire(now)
 		if c.config.Self.Role == peer.Voter {
 			c.window.releaseOverdueBlocks(now - raftLagTimeout)
 			c.voter.update(now, c.window.received)
 		} else {
 			c.suspension.update()
-			c.repairer.replaceSlowHolder()
+			c.holders.update()
 		}
 		c.maintainLinks()
 		c.considerJump()
+		c.gaps.updateOpenRate()
 		c.gaps.expireGaps()
 		c.repairer.expireParkedPulls()
 		c.sender.dropBlockedShards()
@@ -213,7 +225,9 @@ func (c *Core) Tick(now time.Duration) {
 func (c *Core) extendTimeouts(pause time.Duration) {
 	extend := func(startedAt *time.Duration) { *startedAt = min(*startedAt+pause, c.now) }
 	extend(&c.jumper.progressAt)
-	c.starvedUntil, c.linkQueue.pauseEndedAt = c.now+starvationHoldTime, c.now
+	extend(&c.inbound.shardAt)
+	extend(&c.inbound.busySince)
+	c.starvedUntil = c.now + starvationHoldTime
 	// The answers to its pulls may wait in the socket.
 	c.repairer.earliestPullAt = c.now + minRepairDelay
 	for _, n := range c.neighbors.all {
@@ -249,8 +263,8 @@ func (c *Core) maintainLinks() {
 	for _, n := range affected {
 		c.prober.sendProbe(n)
 	}
-	// Without parents, only these replies show new blocks and the link's queue in time.
-	if n := c.repairer.latestHolder; c.isPushSuspended && n != nil && c.now-n.probedAt >= refreshInterval {
+	// Without parents, only these replies show new blocks, and the end of the last response.
+	if n := c.stream.holder; n != nil && n.probedAt != c.now && !c.uplink.isQueued(c.now, n.probedAt) {
 		c.prober.sendProbe(n)
 	}
 	c.prober.syncSubscriptions()
@@ -274,7 +288,7 @@ func (c *Core) buildSummary() summary {
 	return summary{
 		labels: c.labels, head: c.window.head, first: c.window.first, heldBeyond: c.window.getHeldBeyond(),
 		depths: c.downstream.depths, sparePercent: uint8(100 * c.leaf.getSpare()), isLeaf: c.leaf.isLeaf,
-		isLeader: c.voter.isLeader,
+		isLeader: c.voter.isLeader, logRate: c.logRate,
 	}
 }
 

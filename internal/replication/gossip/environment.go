@@ -37,7 +37,6 @@ type environment struct {
 	neighbors neighborTable
 	inbound   inboundEstimator
 	uplink    uplinkWindow
-	linkQueue linkQueueDetector
 
 	counters Counters
 	outbox   []Datagram
@@ -68,10 +67,7 @@ func (e *environment) isUsable(n *neighbor) bool {
 	return e.now-n.summaryAt <= summaryLifetime+e.inbound.queueingDelay && !n.isUnreachable && e.now >= n.bannedUntil
 }
 
-// mayBlameLink reports whether delays and gaps can be attributed to the link, and not to a pause of this process.
-func (e *environment) mayBlameLink() bool {
-	return e.now >= e.starvedUntil || e.now < e.linkQueue.provenUntil
-}
+func (e *environment) isPullPaced() bool { return e.now < e.pullsPacedUntil }
 
 func (e *environment) isLocal(n *neighbor) bool { return n.summary.labels.region == e.labels.region }
 

@@ -27,6 +27,12 @@ const (
 	minBurstBytes = 128 << 10
 	burstHoldTime = time.Second
 
+	// The peak of the arrival rate covers the last one to two peakIntervals. A link that stays
+	// too narrow for longer has broken the promise anyway.
+	peakInterval = 1200 * time.Millisecond
+	// A link is saturated if shards have arrived for minSaturationDuration without a silence of maxSaturatedInterval.
+	minSaturationDuration, maxSaturatedInterval = 150 * time.Millisecond, 12 * time.Millisecond
+
 	minRepairDelay = 3 * time.Millisecond
 	maxRepairDelay = 100 * time.Millisecond
 )
@@ -54,7 +60,6 @@ type inboundEstimator struct {
 	sampleCount                  int
 	sampledAt                    time.Duration
 	expectedCount, receivedCount int
-	responseLoss                 responseLossMeter
 	// wasSteep is set if the previous sample was far above loss.
 	wasSteep bool
 	// queueingDelay is the mean excess of round trips to parents over their minimum.
@@ -67,16 +72,30 @@ type inboundEstimator struct {
 	burstUntil                                            time.Duration
 
 	// arrivedBytes counts the pushed and pulled shards since arrivalSampledAt. arrivalRate is their bytes
-	// per second over about 0.2 s, and peakArrivalRate the highest of those, which decays within seconds.
-	arrivedBytes                 int
-	arrivalRate, peakArrivalRate float64
-	arrivalSampledAt, updatedAt  time.Duration
-	// measuredPeakRate is peakArrivalRate without the increases for samples that showed no overflow.
-	measuredPeakRate float64
+	// per second over about 0.2 s.
+	arrivedBytes                int
+	arrivalRate                 float64
+	arrivalSampledAt, updatedAt time.Duration
+	// peakRate is the highest arrivalRate since peakStartedAt, and previousPeakRate that of the interval before.
+	peakRate, previousPeakRate float64
+	peakStartedAt              time.Duration
+	// Shards have arrived without a silence from busySince to shardAt.
+	busySince, shardAt time.Duration
 
 	// assemblyTime is the time from the arrival of half of a block to its completion.
-	assemblyTime  durationEstimator
+	assemblyTime durationEstimator
+	// meanBlockSize covers the last hundred blocks or so.
 	meanBlockSize int
+}
+
+// countArrivedShard takes every shard, pushed or pulled, needed or not.
+func (e *inboundEstimator) countArrivedShard(now time.Duration, size int) {
+	// If update is overdue, this process has paused, and the link may have been busy meanwhile.
+	if now-e.shardAt > maxSaturatedInterval && now-e.updatedAt < 2*maintenanceInterval {
+		e.busySince = now
+	}
+	e.shardAt = now
+	e.arrivedBytes += size
 }
 
 // countReceivedShard counts the shards that every subscription includes. The upstream adds
@@ -112,8 +131,10 @@ func (e *inboundEstimator) update(now time.Duration) {
 		e.arrivalRate += (float64(e.arrivedBytes)/elapsed.Seconds() - e.arrivalRate) / 4
 		e.arrivedBytes, e.arrivalSampledAt = 0, now
 	}
-	e.peakArrivalRate = max(e.arrivalRate, e.peakArrivalRate*127/128)
-	e.measuredPeakRate = min(max(e.arrivalRate, e.measuredPeakRate*127/128), e.peakArrivalRate)
+	if now-e.peakStartedAt >= peakInterval {
+		e.previousPeakRate, e.peakRate, e.peakStartedAt = e.peakRate, 0, now
+	}
+	e.peakRate = max(e.peakRate, e.arrivalRate)
 	e.intervalBytes, e.updatedAt = 0, now
 	if now-e.sampledAt < lossSampleInterval || e.expectedCount < minLossSampleCount {
 		return
@@ -138,8 +159,17 @@ func (e *inboundEstimator) isBursting(now time.Duration) bool { return now < e.b
 
 func (e *inboundEstimator) isCongested(now time.Duration) bool { return now < e.congestedUntil }
 
-func (e *inboundEstimator) getLossRate() lossRate {
-	return lossRate(min(math.Round(e.loss/lossRateUnit), maxLossRate))
+// isSaturated reports whether shards arrive without a break. A link with room delivers each block in a burst.
+func (e *inboundEstimator) isSaturated(now time.Duration) bool {
+	return now-e.shardAt <= maxSaturatedInterval && now-e.busySince >= minSaturationDuration
+}
+
+func (e *inboundEstimator) getPeakArrivalRate() float64 { return max(e.peakRate, e.previousPeakRate) }
+
+func (e *inboundEstimator) getLossRate() lossRate { return convertLoss(e.loss) }
+
+func convertLoss(loss float64) lossRate {
+	return lossRate(min(math.Round(loss/lossRateUnit), maxLossRate))
 }
 
 // getRepairDelay returns how long the next pushed shard of a block may take.

@@ -34,6 +34,16 @@ func rewriteReplies(edit func(*reply)) Rewriter {
 	}
 }
 
+// OmitLogRate is the Rewriter of a peer of the previous release, whose summaries have no logRate.
+func OmitLogRate(payload []byte) []byte {
+	if messageKind(payload[0]) != kindProbe {
+		return rewriteReplies(func(r *reply) { r.summary.logRate = 0 })(payload)
+	}
+	p := readProbe(wire.NewReader(payload[1:]))
+	p.summary.logRate = 0
+	return appendProbe(nil, &p)
+}
+
 func (s *shard) setBlockSize(blockSize int) {
 	s.blockSize, s.data = blockSize, make([]byte, locateSegment(blockSize, 0).getShardSize())
 }

@@ -1,6 +1,7 @@
 package gossip
 
 import (
+	"cmp"
 	"slices"
 	"time"
 
@@ -33,14 +34,12 @@ type gap struct {
 	// progressAt is the time of the latest needed shard, or else of the creation. pushedAt
 	// counts pushed shards only. halfAt is when half of the block had arrived, or never.
 	progressAt, pushedAt, halfAt time.Duration
-	// pulledAt is the time of the latest pull, and retryAt the earliest time of the next.
-	pulledAt, retryAt time.Duration
-	attemptCount      int
-	// requestedBytes estimates the size of the response to the latest pull.
+	// retryAt is the earliest time of the next pull.
+	retryAt      time.Duration
+	attemptCount int
+	// requestedBytes estimates the size of the response to the latest pull, unless that is paced.
 	requestedBytes int
-	// isSizeAssumed is set while the pace has counted recentBlockSize for that response.
-	isSizeAssumed bool
-	lastHolder    *neighbor
+	lastHolder     *neighbor
 	// nextOffset selects repair shards that no earlier pull requested.
 	nextOffset uint8
 }
@@ -54,8 +53,9 @@ type gapTable struct {
 	recentBlockSize int
 	// repairAt is no later than the time at which any gap needs a pull.
 	repairAt time.Duration
-	// responsesEndAt is when the responses to the paced pulls so far end, less a round trip.
-	responsesEndAt time.Duration
+	// openedCount gaps were opened in this maintenance interval. openRate is their number per second, over about 0.8 s.
+	openedCount int
+	openRate    float64
 }
 
 // openGap returns the gap of a missing block. Unless it was pulled before, it is
@@ -65,12 +65,45 @@ func (t *gapTable) openGap(id blockID, delay time.Duration) *gap {
 	if g == nil {
 		g = &gap{openedAt: t.now, halfAt: never, progressAt: t.now, pushedAt: minTime, retryAt: never}
 		t.byID[id] = g
+		t.openedCount++
 	}
 	if g.attemptCount == 0 {
 		g.retryAt = min(g.retryAt, t.now+delay)
 		t.repairAt = min(t.repairAt, t.now+delay)
 	}
 	return g
+}
+
+// updateOpenRate runs once in each maintenance interval. Every block opens one gap.
+func (t *gapTable) updateOpenRate() {
+	t.openRate += (float64(t.openedCount)/maintenanceInterval.Seconds() - t.openRate) / 16
+	t.openedCount = 0
+}
+
+// measurePulledGaps counts the gaps that have been pulled, and the bytes that they still lack.
+func (t *gapTable) measurePulledGaps() (count, size int) {
+	for _, g := range t.byID {
+		if g.attemptCount == 0 {
+			continue
+		}
+		count++
+		if a := findFullestAssembly(g.assemblies); a != nil {
+			size += a.blockSize - len(a.contributions)*locateSegment(a.blockSize, 0).getShardSize()
+		} else {
+			size += t.recentBlockSize
+		}
+	}
+	return count, size
+}
+
+// findFullestAssembly returns nil if assemblies is empty.
+func findFullestAssembly(assemblies []*assembly) *assembly {
+	if len(assemblies) == 0 {
+		return nil
+	}
+	return slices.MaxFunc(assemblies, func(a, b *assembly) int {
+		return cmp.Compare(len(a.contributions), len(b.contributions))
+	})
 }
 
 // isNextBlockExpired reports whether the neighbors that have reached position have all dropped the next
@@ -126,9 +159,6 @@ func (t *gapTable) findAssembly(from *neighbor, s *shard) (*gap, *assembly) {
 	t.assemblyBytes += charge
 	t.recentBlockSize += (s.blockSize - t.recentBlockSize) / 2
 	g := t.openGap(s.id, t.inbound.getRepairDelay()+relayAllowance)
-	if g.isSizeAssumed && from == g.lastHolder {
-		t.correctAssumedSize(g, s.blockSize)
-	}
 	created := newAssembly(s.blockSize, from, g.rejected != nil)
 	g.assemblies = append(g.assemblies, created)
 	return g, created

@@ -1,65 +1,83 @@
 package gossip
 
-import (
-	"cmp"
-	"time"
-)
+import "time"
 
 const (
-	// holderSampleInterval is the length of a holderSample. No holder is slow while the oldest gap is younger.
-	holderSampleInterval = 400 * time.Millisecond
-	// A holder is slow at once if it delivers less than minDeliveryRate of a backlog.
-	minDeliveryRate = requiredLinkRate * 2 / 3
-	// Any other holder is slow once the gaps have increased in maxGrowthSampleCount
-	// more samples than they have decreased. A burst ends sooner.
-	maxGrowthSampleCount = 5
+	// A holder is slow once it has delivered maxHolderDeficit of log less than this node needs. A burst ends sooner.
+	maxHolderDeficit = 500 * time.Millisecond
 	// slowHolderDuration is how long other holders are preferred to a slow one.
 	slowHolderDuration = 30 * time.Second
+	// reserveHolderPenalty is the assumed delay of a replica that is in another region or has no push. It has
+	// proven little of its uplink, or is behind itself.
+	reserveHolderPenalty = time.Second
 )
 
-// holderSample measures the progress of the pulls while push is suspended.
-type holderSample struct {
-	// gapCount blocks were missing at startedAt, and arrivedBytes of shards have arrived since.
-	startedAt              time.Duration
-	gapCount, arrivedBytes int
-	// growthCount is compared with maxGrowthSampleCount.
-	growthCount int
+// holderSelector chooses the one peer that serves the stream. The responses of peers at different distances would
+// lose their pace and their order. The limit that the stream measures may be the path from that peer, and only
+// another holder can show whether it is.
+type holderSelector struct {
+	*environment
+	gaps   *gapTable
+	stream *pullStream
+	// deficit is compared with maxHolderDeficit. It counts from measuredFrom, when the holder's first shards are due.
+	deficit, measuredFrom time.Duration
 }
 
-func (e *environment) isSlowHolder(n *neighbor) bool { return e.now < n.slowUntil }
-
-// computeRatePenalty returns the assumed delay of a holder that has delivered only bytesPerSecond.
-func computeRatePenalty(bytesPerSecond int) time.Duration {
-	return maxRequestedBytes * time.Second / time.Duration(max(bytesPerSecond, minPullRate))
+// mayHoldBlock reports whether a pull for the gap g is worth sending to n. A voter has probably committed what
+// another peer claims, unless it still denies that after claimDelay.
+func (n *neighbor) mayHoldBlock(id blockID, g *gap) bool {
+	return n.holdsBlock(id) || n.isVoter && id.sequence >= n.summary.first && n.summaryAt < g.openedAt+claimDelay
 }
 
-// replaceSlowHolder runs once in each maintenance interval. The pace follows what latestHolder
-// delivers, so only another holder can show whether the limit is that peer's path or this node's link.
-func (r *repairer) replaceSlowHolder() {
-	sample, gapCount := r.holderSample, len(r.gaps.byID)
-	elapsed := r.now - sample.startedAt
-	if r.isPushSuspended && elapsed < holderSampleInterval {
+// update runs once in each maintenance interval.
+func (h *holderSelector) update() {
+	holder, id := h.stream.holder, h.window.getNextID()
+	next := h.gaps.byID[id]
+	if !h.isPullPaced() {
+		if holder != nil {
+			h.stream.setHolder(nil)
+		}
 		return
 	}
-	r.holderSample = holderSample{startedAt: r.now, gapCount: gapCount}
-	id, holder := r.window.getNextID(), r.latestHolder
-	next := r.gaps.byID[id]
-	if !r.isPushSuspended || holder == nil || next == nil || r.now-next.openedAt < holderSampleInterval {
+	if next == nil || holder != nil && h.isWorking(holder, next) {
 		return
 	}
-	r.holderSample.growthCount = max(sample.growthCount+cmp.Compare(gapCount, sample.gapCount), 0)
-	rate := int(float64(sample.arrivedBytes) / elapsed.Seconds())
-	minRate := minDeliveryRate
-	if r.now < r.starvedUntil {
-		minRate /= 2 // The shards that arrive during a pause count in the next sample.
+	best, _ := h.neighbors.findLowestCost(func(n *neighbor) time.Duration {
+		if !h.isUsable(n) || !n.mayHoldBlock(id, next) {
+			return never
+		}
+		cost := h.estimateResponseTime(n)
+		if !n.isVoter && (!h.isLocal(n) || !n.summary.depths.hasPush()) {
+			cost += reserveHolderPenalty
+		}
+		if h.now < n.slowUntil {
+			cost += time.Duration(maxRequestedBytes / max(n.deliveryRate, minPullRate) * float64(time.Second))
+		}
+		return cost
+	})
+	if best != nil && best != holder {
+		h.stream.setHolder(best)
+		h.deficit, h.measuredFrom = 0, h.now+h.stream.roundTrip
 	}
-	isLimited := rate < minRate && (gapCount > sample.gapCount || r.gaps.responsesEndAt > r.now)
-	if !isLimited && r.holderSample.growthCount < maxGrowthSampleCount {
-		return
+}
+
+// isWorking takes the gap after the head.
+func (h *holderSelector) isWorking(holder *neighbor, next *gap) bool {
+	lacksNext := !holder.holdsBlock(h.window.getNextID()) && holder.summaryAt >= next.openedAt+claimDelay
+	return h.isUsable(holder) && !lacksNext && !h.detectSlowHolder(holder, next)
+}
+
+// detectSlowHolder adds the latest maintenance interval to the deficit, and marks holder if that is too large.
+func (h *holderSelector) detectSlowHolder(holder *neighbor, next *gap) bool {
+	// Without a backlog, little arrives because little is pulled.
+	if h.now < h.measuredFrom || h.now-next.openedAt < holder.minRoundTrip+claimDelay {
+		return false
 	}
-	holder.slowUntil, holder.deliveryRate = r.now+slowHolderDuration, rate
-	if replacement := r.selectHolder(id, next, nil); replacement != nil && replacement != holder {
-		r.latestHolder = replacement
-		r.holderSample = holderSample{startedAt: r.now + r.getRetryTimeout(replacement), gapCount: gapCount}
+	rate := h.inbound.arrivalRate
+	h.deficit = max(h.deficit+time.Duration((1-rate/h.stream.getNeededRate())*float64(maintenanceInterval)), 0)
+	if h.deficit < maxHolderDeficit {
+		return false
 	}
+	holder.slowUntil, holder.deliveryRate, h.deficit = h.now+slowHolderDuration, rate, 0
+	return true
 }

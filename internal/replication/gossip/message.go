@@ -119,6 +119,8 @@ type summary struct {
 	// sparePercent is the share of one core that the host leaves unused, at most 100.
 	sparePercent     uint8
 	isLeaf, isLeader bool
+	// logRate is the bytes per second that the node has just added to its log, or zero if it does not report that.
+	logRate int
 }
 
 func (s *summary) getSpare() float64 { return float64(s.sparePercent) / 100 }
@@ -134,7 +136,8 @@ func appendSummary(buffer []byte, s *summary) []byte {
 	if s.isLeaf {
 		level = leafLevel
 	}
-	return wire.AppendBool(append(append(buffer, s.depths[:]...), 0, s.sparePercent, level), s.isLeader)
+	buffer = binary.AppendUvarint(append(buffer, s.depths[:]...), uint64(s.logRate))
+	return wire.AppendBool(append(buffer, s.sparePercent, level), s.isLeader)
 }
 
 func readSummary(reader *wire.Reader) summary {
@@ -145,7 +148,7 @@ func readSummary(reader *wire.Reader) summary {
 	for stripe := range s.depths {
 		s.depths[stripe] = reader.Enum(noDepth)
 	}
-	reader.Uvarint() // Reserved.
+	s.logRate = int(min(reader.Uvarint(), maxPullRate))
 	s.sparePercent, s.isLeaf, s.isLeader = reader.Enum(100), reader.Enum(leafLevel) > 0, reader.Bool()
 	return s
 }

@@ -25,6 +25,8 @@ const (
 	defaultRetryTimeout = 200 * time.Millisecond
 	// maxRoundTrip covers a geostationary link. A longer sample measured a pause, unless later probes repeat it.
 	maxRoundTrip = 750 * time.Millisecond
+	// minRoundTripIncrease is the least step by which such a repeated sample raises the minimum.
+	minRoundTripIncrease = 100 * time.Millisecond
 	// maxSteadyRoundTrip is the longest round trip that a deployment may have.
 	maxSteadyRoundTrip = 3 * time.Second
 )
@@ -76,15 +78,11 @@ type neighbor struct {
 	reportedLoss  lossRate
 	lastPushed    blockID
 	assemblyBytes int
-	// The latest needed shard of a response arrived at pulledShardAt, for a pull that was sent at answeredPullAt.
-	answeredPullAt, pulledShardAt time.Duration
 	// pacesResponses is that of the latest reply.
 	pacesResponses bool
-	// pulledAt is when the peer last became the holder of a gap.
-	pulledAt time.Duration
 	// Until slowUntil, the peer is ranked as a holder by the deliveryRate of its responses, in bytes a second.
 	slowUntil    time.Duration
-	deliveryRate int
+	deliveryRate float64
 	// lateness is the mean time from the completion of a block to its shard from this peer.
 	lateness time.Duration
 	// avoidedUntil is set when the peer did not push or grant what it offered.
@@ -137,7 +135,7 @@ func (n *neighbor) adoptSteadyRoundTrip(sentAt, now time.Duration) {
 	sample := now - sentAt
 	if (sample - n.steadyRoundTrip).Abs() > sample/8 {
 		n.steadySince, n.steadyRoundTrip = now, sample
-	} else if sentAt >= n.steadySince && sample > maxRoundTrip && sample-n.minRoundTrip > longQueueDelay {
+	} else if sentAt >= n.steadySince && sample > maxRoundTrip && sample-n.minRoundTrip > minRoundTripIncrease {
 		n.minRoundTrip = min(sample, n.steadyRoundTrip, maxSteadyRoundTrip)
 		n.steadySince, n.steadyRoundTrip = now, sample
 	}

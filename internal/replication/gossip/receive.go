@@ -104,11 +104,8 @@ func (c *Core) handleReply(from *neighbor, message *reply) {
 	if !isMatched {
 		return
 	}
-	// A later reply has waited for a pause of the process, which Tick has yet to notice.
-	if c.now <= c.maintenanceAt+maintenanceInterval {
-		c.linkQueue.addSample(c.now, c.now-sentAt-from.minRoundTrip, from)
-	}
 	c.handleSummary(from, &message.summary)
+	c.stream.noteReply(from, sentAt)
 	from.pacesResponses = message.pacesResponses
 	if message.confirmed.History != 0 && c.isUsable(from) {
 		// The peer measured the age after sentAt, so this time is not too late.
@@ -128,6 +125,7 @@ func (c *Core) handleReply(from *neighbor, message *reply) {
 func (c *Core) handleSummary(from *neighbor, received *summary) {
 	from.summary, from.summaryAt = *received, c.now
 	from.summary.isLeader = received.isLeader && from.isVoter
+	c.linkStatus.noteSummary(from)
 	if c.window.contradicts(received.head) {
 		c.reportMismatch(from)
 	}
@@ -156,12 +154,9 @@ func (c *Core) handleShard(from *neighbor, s *shard, payload []byte) {
 	if c.now > from.solicitedUntil || c.now < from.bannedUntil {
 		return
 	}
-	c.inbound.arrivedBytes += len(s.data)
-	if sample := &c.repairer.holderSample; c.now >= sample.startedAt {
-		sample.arrivedBytes += len(s.data)
-	}
-	if s.kind == kindPulledShard && c.isPullPaced() {
-		c.inbound.countPacedShard(c.now, from.answeredPullAt, s)
+	c.inbound.countArrivedShard(c.now, len(s.data))
+	if s.kind == kindPulledShard {
+		c.stream.noteShard(from, s)
 	}
 	isFromParent := s.kind == kindPushedShard && c.upstream.notePushedShard(from, s)
 	if !c.window.isMissing(s.id) || (c.window.isDiverged() && s.id.history == c.window.head.History) {
@@ -182,14 +177,13 @@ func (c *Core) handleShard(from *neighbor, s *shard, payload []byte) {
 	}
 	g.progressAt = c.now
 	c.counters.ShardsAdded++
+	c.linkStatus.neededBytes += len(s.data)
 	if 2*len(a.contributions)*len(s.data) > a.blockSize || a.incompleteCount == 0 {
 		g.halfAt = min(g.halfAt, c.now)
 		c.gaps.openGap(s.id, c.inbound.getRepairDelay())
 	}
 	if s.kind == kindPushedShard {
 		g.pushedAt = c.now
-	} else if from == g.lastHolder {
-		from.answeredPullAt, from.pulledShardAt = g.pulledAt, c.now
 	}
 	if a.incompleteCount == 0 {
 		c.completeAssembly(s.id, g, a)
@@ -220,7 +214,7 @@ func (c *Core) completeAssembly(id blockID, g *gap, complete *assembly) {
 	} else if len(complete.segments) == 1 {
 		c.inbound.assemblyTime.addSample(c.now - g.halfAt)
 	}
-	c.inbound.meanBlockSize += (complete.blockSize - c.inbound.meanBlockSize) / 8
+	c.inbound.meanBlockSize += (complete.blockSize - c.inbound.meanBlockSize) / 128
 	c.window.received = selectNewer(c.window.received, opened.Position())
 	c.upstream.noteCompletedBlock(opened, g.pushedAt == c.now)
 	c.acceptBlock(opened)

@@ -1,7 +1,6 @@
 package gossip
 
 import (
-	"cmp"
 	"slices"
 	"time"
 
@@ -9,12 +8,8 @@ import (
 )
 
 const (
-	// maxRequestedBytes bounds the pulled bytes in flight. It carries 4 MB/s over
-	// a round trip of 250 ms. On a longer one, the bound follows the pace.
+	// maxRequestedBytes bounds the bytes of unpaced pulls in flight. It carries 4 MB/s over a round trip of 250 ms.
 	maxRequestedBytes = 1 << 20
-	// congestedRequestedBytes applies instead while pulled shards would displace
-	// pushed ones from a full link.
-	congestedRequestedBytes = 16 << 10
 	// claimDelay is how long push may take to bring a block that a peer already
 	// holds. It exceeds the difference in delay between any two regions.
 	claimDelay = 300 * time.Millisecond
@@ -45,25 +40,17 @@ type repairer struct {
 	gaps     *gapTable
 	upstream *upstream
 	sender   *sender
+	stream   *pullStream
 	// parked holds the pulls of peers for blocks that have not arrived yet.
 	parked []parkedPull
 	// earliestPullAt follows a pause of this process.
 	earliestPullAt time.Duration
-	// latestHolder was the target of a recent pull, or is nil. It gets the pulls while push is suspended.
-	latestHolder *neighbor
-	holderSample holderSample
 }
 
 // requestRepairs pulls the gaps that push has stopped filling, oldest first.
 func (r *repairer) requestRepairs(jumpTarget blockID) {
 	r.gaps.repairAt = never
 	budget, pushedAt := maxRequestedBytes, minTime
-	if r.inbound.isCongested(r.now) && r.upstream.hasPush() && r.mayBlameLink() && !r.isPushSuspended {
-		budget = max(congestedRequestedBytes, 2*r.inbound.meanBlockSize)
-	} else if n := r.latestHolder; n != nil {
-		// The oldest gaps count until a repeated pull has filled them, which takes a second round trip.
-		budget = max(budget, int(float64(r.getPullRate())*2*n.minRoundTrip.Seconds()))
-	}
 	visitGap := func(id blockID) {
 		g := r.gaps.byID[id]
 		if g == nil {
@@ -72,17 +59,17 @@ func (r *repairer) requestRepairs(jumpTarget blockID) {
 		// Parents push in order: while an earlier block progresses, the shards of
 		// this one may still be queued behind it.
 		pushedAt = max(pushedAt, g.pushedAt)
-		idleAt := max(pushedAt, g.progressAt) + r.getIdleTimeout(g)
-		if !r.isPushSuspended {
-			// Pushed shards may also wait in the queue of this node's link, where a pull would only duplicate them.
-			idleAt += r.inbound.queueingDelay
-		}
-		dueAt := max(g.retryAt, r.earliestPullAt, idleAt)
-		if r.isPullPaced() {
-			dueAt = max(dueAt, r.getPacedPullTime(g))
+		dueAt := max(g.retryAt, r.earliestPullAt, max(pushedAt, g.progressAt)+r.getIdleTimeout(g))
+		isPaced := r.isPullPaced() && id != jumpTarget
+		if isPaced {
+			dueAt, g.requestedBytes = max(dueAt, r.stream.getSendTime()), 0
 		}
 		if r.now >= dueAt {
-			r.pullGap(id, g)
+			if isPaced {
+				r.stream.pullGap(id, g)
+			} else {
+				r.pullGap(id, g)
+			}
 			dueAt = g.retryAt
 		}
 		budget -= g.requestedBytes
@@ -112,51 +99,25 @@ func (r *repairer) getIdleTimeout(g *gap) time.Duration {
 }
 
 func (r *repairer) pullGap(id blockID, g *gap) {
-	holder := r.latestHolder
-	if !r.isPushSuspended || !r.isLatestHolderWorking(id, g) {
-		holder = r.selectHolder(id, g, g.lastHolder)
-	}
+	holder := r.selectHolder(id, g, g.lastHolder)
 	if holder == nil {
 		g.retryAt, g.requestedBytes = r.now+maintenanceInterval, 0
 		return
 	}
-	r.sendPull(holder, id, g)
-	// The backoff keeps repairs from adding to the congestion that caused them, unless the pace does.
-	backoff := minRepairDelay << min(g.attemptCount, 6)
-	if r.isPullPaced() {
-		g.isSizeAssumed = len(g.assemblies) == 0
-		r.gaps.responsesEndAt = max(r.gaps.responsesEndAt, r.now) +
-			computeResponseDuration(g.requestedBytes, r.getPullRate())
-		backoff = minRepairDelay + r.gaps.responsesEndAt - r.now
-	}
+	r.sendPull(holder, r.gaps.buildPull(id, g, holder, r.inbound.getLossRate()))
 	timeout := r.getRetryTimeout(holder)
-	if g.requestedBytes <= maxHedgedBytes && r.upstream.hasPush() && !r.inbound.isCongested(r.now) {
+	// A pull that has failed twice probably meets heavy loss, and every later block waits for it.
+	isOrdinary := r.upstream.hasPush() && !r.inbound.isCongested(r.now)
+	if g.requestedBytes <= maxHedgedBytes && (isOrdinary || g.attemptCount > 1) {
 		for _, n := range r.selectHedges(id, g, holder) {
-			r.sendPull(n, id, g)
+			r.sendPull(n, r.gaps.buildPull(id, g, n, r.inbound.getLossRate()))
 			timeout = min(timeout, r.getRetryTimeout(n))
 		}
 	}
-	g.pulledAt, g.retryAt = r.now, r.now+timeout+backoff
+	// The backoff keeps repairs from adding to the congestion that caused them.
+	g.retryAt = r.now + timeout + minRepairDelay<<min(g.attemptCount, 6)
 	g.attemptCount++
-	g.lastHolder, holder.pulledAt = holder, r.now
-	// A peer that is sending responses keeps the pulls for the other gaps.
-	if n := r.latestHolder; n == nil ||
-		!r.isSlowHolder(holder) && r.now-n.pulledShardAt > r.getRetryTimeout(n)+maxPacedShardInterval {
-		r.latestHolder = holder
-	}
-}
-
-// isLatestHolderWorking reports whether the pull for g can go to the same peer as the previous pull.
-// The responses of peers at different distances would lose their pace, and overflow a full link.
-func (r *repairer) isLatestHolderWorking(id blockID, g *gap) bool {
-	n := r.latestHolder
-	if n == nil || !r.isUsable(n) {
-		return false
-	}
-	// A voter has probably committed what another peer claims, although its own summary is older.
-	isLikely := n.holdsBlock(id) || n.isVoter && g.attemptCount == 0
-	isSingleLoss := g.attemptCount == 1 && n.answeredPullAt > g.pulledAt
-	return isLikely && (n != g.lastHolder || g.progressAt > g.pulledAt || isSingleLoss)
+	g.lastHolder = holder
 }
 
 // selectHolder returns a near neighbor that holds id. It returns avoided only if
@@ -173,10 +134,6 @@ func (r *repairer) selectHolder(id blockID, g *gap, avoided *neighbor) *neighbor
 			return never - 1
 		case g.attemptCount > 0 && !n.holdsBlock(id):
 			return never - 2
-		case r.isPushSuspended && r.isSlowHolder(n):
-			return r.estimateResponseTime(n) + computeRatePenalty(n.deliveryRate)
-		case r.isPushSuspended && g.attemptCount > 1 && n.pulledAt > n.pulledShardAt+maxPacedBacklog:
-			return r.estimateResponseTime(n) + computeRatePenalty(0) // It may answer probes, but no pulls.
 		}
 		return r.estimateResponseTime(n)
 	})
@@ -201,32 +158,27 @@ func (r *repairer) selectHedges(id blockID, g *gap, holder *neighbor) []*neighbo
 	return nil
 }
 
-func (r *repairer) sendPull(to *neighbor, id blockID, g *gap) {
-	request := pull{id: id, loss: r.inbound.getLossRate()}
-	if r.isPullPaced() && g.attemptCount > 0 {
-		request.loss = min(request.loss+retryLoss, maxLossRate)
-	}
-	g.requestedBytes = max(r.gaps.recentBlockSize, maxShardSize)
+// buildPull returns a pull for what g lacks, with parity for loss.
+func (t *gapTable) buildPull(id blockID, g *gap, to *neighbor, loss lossRate) pull {
+	request := pull{id: id, loss: loss}
+	g.requestedBytes = max(t.recentBlockSize, maxShardSize)
 	usable := slices.DeleteFunc(slices.Clone(g.assemblies), func(a *assembly) bool {
 		return a.isExclusive && a.creator != to
 	})
-	if len(usable) > 0 {
-		fullest := slices.MaxFunc(usable, func(a, b *assembly) int {
-			return cmp.Compare(len(a.contributions), len(b.contributions))
-		})
+	if fullest := findFullestAssembly(usable); fullest != nil {
 		g.addMissingRanges(&request, fullest)
 	}
-	if r.isPullPaced() {
-		request.bytesPerSecond = r.getPullRate()
-		g.requestedBytes = request.measureResponse(cmp.Or(request.blockSize, r.gaps.recentBlockSize, maxShardSize))
-	}
-	to.solicitedUntil = r.now + solicitationTimeout
-	r.counters.PullsSent++
+	return request
+}
+
+func (e *environment) sendPull(to *neighbor, request pull) {
+	to.solicitedUntil = e.now + solicitationTimeout
+	e.counters.PullsSent++
 	payload := appendPull(make([]byte, 0, maxControlSize), &request)
-	r.sendControl(to, payload)
-	if r.isPullPaced() && to.pacesResponses {
+	e.sendControl(to, payload)
+	if request.bytesPerSecond > 0 && to.pacesResponses {
 		// A lost pull would leave the link idle, and delay every later block by a round trip through its queue.
-		r.sendControl(to, payload)
+		e.sendControl(to, payload)
 	}
 }
 

@@ -57,9 +57,10 @@ type Stats struct {
 	IsBusy bool
 	// IsDiverged is set while the next signed block does not follow the local log.
 	IsDiverged bool
-	// Loss is the measured fraction of pushed shards that were lost at random. It
+	// Loss is the measured fraction of shards that were lost at random, and not to a full link. It
 	// is zero until the first measurement.
 	Loss float64
+	Link LinkStatus
 	// ReplySilence is how long no peer has replied to any probe.
 	ReplySilence time.Duration
 	// BufferedBytes is the memory of held and partly received blocks.
@@ -75,7 +76,10 @@ func (c *Core) Stats() Stats {
 	if c.prober.isUnanswered {
 		stats.ReplySilence = c.now - c.prober.unansweredSince
 	}
-	if c.inbound.sampleCount > 0 {
+	stats.Link = LinkStatus{c.linkStatus.receiveRate, c.linkStatus.logRate, c.isPushSuspended}
+	if c.isPushSuspended {
+		stats.Loss = c.stream.link.loss
+	} else if c.inbound.sampleCount > 0 {
 		stats.Loss = c.inbound.loss
 	}
 	for _, source := range c.upstream.sources {

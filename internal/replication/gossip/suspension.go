@@ -1,110 +1,98 @@
 package gossip
 
-import "time"
+import (
+	"slices"
+	"time"
+)
 
 const (
-	// Push is suspended when the next block has been missing for suspensionDelay beyond the timeout of
-	// its pull, and minSuspensionGapCount blocks are missing. Random loss leaves single gaps.
-	suspensionDelay       = 300 * time.Millisecond
-	minSuspensionGapCount = 4
-	// Gaps that look like correlated loss get correlatedLossDelay instead, since push carries more of that than pulls.
-	correlatedLossDelay = 1500 * time.Millisecond
-	// Behind a queue of longQueueDelay, each pull takes too long to wait for its timeout.
-	longQueueDelay = 100 * time.Millisecond
-	// minSuspensionDuration lets the pushed shards that are on their way drain.
+	// Push is suspended once the next block has been missing for suspensionDelay, if the bytes that pulls have yet
+	// to bring take the link longer than half a round trip plus maxRepairBacklog.
+	suspensionDelay, maxRepairBacklog = 100 * time.Millisecond, 30 * time.Millisecond
+	// It is also suspended, however little is missing, when that block is maxRepairDuration later than one
+	// round trip, and a pull has failed or the link is saturated. A pull that waits in the uplink is no reason.
+	maxRepairDuration = 400 * time.Millisecond
+	// minSuspensionDuration lets the pushed shards that are on their way drain. Pulls stay paced for as long
+	// after a suspension, because the last of them share the link with the push.
 	minSuspensionDuration = time.Second
-	// For resumptionGracePeriod after a suspension, the gaps are still those of the pulls. Until
-	// resumptionTrialPeriod has passed, new gaps near the peak rate need no further proof that the link is full.
-	resumptionGracePeriod, resumptionTrialPeriod = 500 * time.Millisecond, 3 * time.Second
 )
 
 // pushSuspension decides when a replica takes the log by pulls alone. A full link drops a part of
 // every pushed block, and the push of new blocks then leaves little room to repair the old ones.
 // Pulls fetch the oldest block first and need less parity, so the delay is only that of a queue.
+//
+// It does not ask why shards are missing. The stream also keeps up on a link that is merely lossy or long, so a
+// needless suspension costs only a round trip of latency.
 type pushSuspension struct {
 	*environment
 	gaps     *gapTable
 	upstream *upstream
+	stream   *pullStream
 	// The latest suspension lasted from startedAt to endedAt.
 	startedAt, endedAt time.Duration
-	standingDelay      standingDelayDetector
 }
 
 // update runs once in each maintenance interval.
 func (s *pushSuspension) update() {
 	next := s.gaps.byID[s.window.getNextID()]
-	if s.isPushSuspended {
-		isDraining := s.inbound.arrivalRate > minDrainRatio*float64(s.getPullRate())
-		s.addPathDelay(s.standingDelay.addSample(s.now, s.inbound.queueingDelay, isDraining))
-		// When push resumes, it shares the link with the last pulls, which take longer if it is full.
-		holdTime := suspensionDelay
-		if s.inbound.queueingDelay > maxPullQueueDelay {
-			holdTime = minSuspensionDuration
+	if !s.isPushSuspended {
+		if next == nil || !s.isRepairOverloaded(next) || !s.upstream.hasPush() || !s.isHeldByMostPeers(next) {
+			return
 		}
-		s.inbound.congestedUntil = max(s.inbound.congestedUntil, s.now+holdTime)
-		s.isPushSuspended = s.now-s.startedAt < minSuspensionDuration || s.isOverdue(next, suspensionDelay/2) ||
-			s.hasPullBacklog()
-		s.endedAt, s.pullsPacedUntil = s.now, s.now+minSuspensionDuration
-		return
+		s.isPushSuspended, s.startedAt = true, s.now
+		s.stream.start()
 	}
-	if s.isLinkFull(next) {
-		s.isPushSuspended, s.startedAt, s.pullsPacedUntil = true, s.now, s.now+minSuspensionDuration
-		s.inbound.responseLoss = responseLossMeter{}
-		s.standingDelay = standingDelayDetector{}
-		// The link may just have narrowed, but silent parents also lower arrivalRate.
-		s.inbound.peakArrivalRate = max(s.inbound.arrivalRate, min(s.inbound.peakArrivalRate, requiredLinkRate))
+	s.endedAt, s.pullsPacedUntil = s.now, s.now+minSuspensionDuration
+	s.inbound.congestedUntil = max(s.inbound.congestedUntil, s.pullsPacedUntil)
+	if s.now-s.startedAt >= minSuspensionDuration && s.hasCaughtUp(next) {
+		s.isPushSuspended = false
+		// The stream no longer fills the link, so the loss and the delay that remain are those of the path.
+		s.inbound.loss = s.stream.link.loss
+		s.addPathDelay(min(s.inbound.queueingDelay, slices.Min(s.inbound.recentDelays[:])))
 	}
 }
 
-// isLinkFull takes the gap after the head, which may be nil.
-func (s *pushSuspension) isLinkFull(next *gap) bool {
-	pushDuration := s.now - s.endedAt
-	if next == nil || len(s.gaps.byID) < minSuspensionGapCount || pushDuration <= resumptionGracePeriod {
+// isRepairOverloaded reports whether push loses more than pulls repair beside it. next is the gap after the head.
+func (s *pushSuspension) isRepairOverloaded(next *gap) bool {
+	if next.lastHolder == nil {
 		return false
 	}
-	// The subscription takes one round trip, and the pulls for the blocks before it take another.
-	if next.lastHolder != nil && pushDuration <= 2*next.lastHolder.minRoundTrip {
+	// The gaps may still be those of the stream: the subscription takes one round trip, and the pulls for the blocks
+	// before it take another.
+	roundTrip := next.lastHolder.minRoundTrip
+	if s.isPullPaced() || s.now-s.endedAt <= 2*roundTrip+suspensionDelay {
 		return false
 	}
-	isFullAgain := pushDuration < resumptionTrialPeriod && s.inbound.arrivalRate > s.inbound.peakArrivalRate*2/3
-	delay := suspensionDelay
-	if s.isLossCorrelated() {
-		delay = correlatedLossDelay
+	// On a host that keeps pausing, pulls from many peers do better than a stream, unless the link is the limit.
+	isSaturated := s.inbound.isSaturated(s.now)
+	if s.now < s.starvedUntil && !isSaturated {
+		return false
 	}
-	return (s.isOverdue(next, delay) || s.inbound.queueingDelay > longQueueDelay) && s.upstream.hasPush() &&
-		s.isHeldByMostPeers(next) && (s.mayBlameLink() || isFullAgain)
+	// A single gap has no order to gain. On a quiet log, the arrival rate says nothing about the link.
+	gapCount, missingSize := s.gaps.measurePulledGaps()
+	allowedSize := max(s.inbound.arrivalRate, ratedLogRate) * (roundTrip/2 + maxRepairBacklog).Seconds()
+	age := s.now - next.openedAt
+	isBacklogged := age >= suspensionDelay && float64(missingSize) > allowedSize
+	isStuck := (next.attemptCount > 1 || isSaturated) && age > roundTrip+maxRepairDuration
+	return gapCount > 1 && (isBacklogged || isStuck)
 }
 
-// isLossCorrelated reports whether most blocks beyond the head have arrived, and most of each gap has not.
-// A link that is slightly too narrow drops a little of many blocks, and a narrower one leaves few complete.
-func (s *pushSuspension) isLossCorrelated() bool {
-	halfCompleteCount := 0
-	for _, g := range s.gaps.byID {
-		if g.halfAt != never {
-			halfCompleteCount++
-		}
-	}
-	return halfCompleteCount < minSuspensionGapCount &&
-		s.window.head.Sequence+2*uint64(len(s.gaps.byID)) < s.window.highest.Sequence
+// hasCaughtUp reports whether the stream has nothing to send, and next, which may be nil, is not overdue.
+func (s *pushSuspension) hasCaughtUp(next *gap) bool {
+	isOverdue := next != nil && s.now-next.openedAt > s.stream.roundTrip+suspensionDelay
+	return s.now >= s.stream.responsesEndAt && !isOverdue
 }
 
-// hasPullBacklog reports whether a gap has waited for the pace of the pulls. isOverdue can miss
-// that, because pauses of this process lengthen the retry timeouts.
-func (s *pushSuspension) hasPullBacklog() bool {
-	if s.gaps.responsesEndAt < s.endedAt {
-		return false // The pace has been idle since the previous update, so such a gap has no holder.
+// addPathDelay counts delay as part of every path, and no longer as a queue. The next
+// shorter round trip to a neighbor undoes that.
+func (e *environment) addPathDelay(delay time.Duration) {
+	for _, n := range e.neighbors.all {
+		n.minRoundTrip = min(n.minRoundTrip+delay, maxSteadyRoundTrip)
 	}
-	for _, g := range s.gaps.byID {
-		if g.attemptCount == 0 && s.now-g.openedAt > suspensionDelay/2 {
-			return true
-		}
+	e.inbound.queueingDelay -= delay
+	for i, recent := range e.inbound.recentDelays {
+		e.inbound.recentDelays[i] = max(recent-delay, 0)
 	}
-	return false
-}
-
-// isOverdue reports whether g, which may be nil, has outlasted a pull by delay.
-func (s *pushSuspension) isOverdue(g *gap, delay time.Duration) bool {
-	return g != nil && g.lastHolder != nil && s.now-g.openedAt > delay+s.getRetryTimeout(g.lastHolder)
 }
 
 // isHeldByMostPeers tells a fault of this node's link from one upstream, in which a group needs its relays.

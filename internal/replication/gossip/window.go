@@ -166,6 +166,20 @@ func (w *window) getNextDelivery() *block.Block {
 	return w.blocks[sequence].block
 }
 
+// measureLogRate returns the bytes per second of the blocks up to the head that were added in the last
+// maxBlockInterval. That includes a heartbeat, so the rate of an idle log is above zero.
+func (w *window) measureLogRate(now time.Duration) int {
+	size := 0
+	for sequence := w.head.Sequence; sequence >= w.first; sequence-- {
+		held, isHeld := w.blocks[sequence]
+		if !isHeld || now-held.addedAt > maxBlockInterval {
+			break
+		}
+		size += len(held.block.Bytes())
+	}
+	return int(float64(size) / maxBlockInterval.Seconds())
+}
+
 // getHeldBeyond returns summary.heldBeyond.
 func (w *window) getHeldBeyond() (bitmap uint64) {
 	for offset := range min(w.highest.Sequence-w.head.Sequence, 64) {

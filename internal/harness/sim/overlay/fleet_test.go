@@ -27,7 +27,7 @@ func startFleet(config Config) *Fleet {
 func requireAtMost[T time.Duration | float64 | int | uint64](t *testing.T, name string, actual, limit T) {
 	t.Helper()
 	if actual > limit {
-		t.Errorf("seed %d: %s = %v, expected at most %v", *seedFlag, name, actual, limit)
+		t.Errorf("%s = %v, expected at most %v", name, actual, limit)
 	}
 }
 
@@ -51,6 +51,23 @@ func TestPushNeedsFewRepairsAndBytes(t *testing.T) {
 		requireAtMost(t, "repaired fraction", report.RepairFraction, 0.005)
 		requireAtMost(t, "median latency", report.P50, 45*time.Millisecond)
 	}
+}
+
+// A suspension makes a relay a leaf for a long time, and so adds a hop to the ordinary path.
+func TestOrdinaryLossSuspendsNoPush(t *testing.T) {
+	forEachSeed(t, []uint64{2}, func(t *testing.T, seed uint64) {
+		config := buildConfig(120, simnet.RegionCount)
+		config.Seed = seed
+		fleet := NewFleet(config)
+		fleet.ScheduleAfter(3*time.Second, func() { fleet.Load = testLoad })
+		for fleet.Now() < 5*time.Second {
+			fleet.RunFor(500 * time.Millisecond)
+			suspended := fleet.FilterReplicas(func(n *Node) bool { return n.Core.Stats().Link.IsPushSuspended })
+			if len(suspended) > 0 {
+				t.Fatalf("%s has suspended push at %v", suspended[0].Info.Name, fleet.Now())
+			}
+		}
+	})
 }
 
 func TestLargestBlockNeedsNoCatchUp(t *testing.T) {

@@ -25,16 +25,18 @@ func runAdmittedBurst(fleet *Fleet) {
 
 // forEachNarrowLink runs test in fleets of several shapes, after narrowLink.
 func forEachNarrowLink(t *testing.T, test func(t *testing.T, fleet *Fleet, site *Node)) {
+	t.Parallel()
 	for _, size := range []struct{ replicaCount, regionCount int }{{2, 1}, {6, simnet.RegionCount}, {12, 1}} {
 		for _, loss := range []float64{0, 0.05} {
 			t.Run(fmt.Sprint(size, loss), func(t *testing.T) {
-				t.Parallel()
-				config := buildConfig(size.replicaCount, size.regionCount)
-				config.Conditions.Loss = loss
-				fleet := startLoadedFleet(config)
-				site := fleet.Replicas[size.replicaCount-1]
-				narrowLink(fleet, site)
-				test(t, fleet, site)
+				forEachSeed(t, nil, func(t *testing.T, seed uint64) {
+					config := buildConfig(size.replicaCount, size.regionCount)
+					config.Seed, config.Conditions.Loss = seed, loss
+					fleet := startLoadedFleet(config)
+					site := fleet.Replicas[size.replicaCount-1]
+					narrowLink(fleet, site)
+					test(t, fleet, site)
+				})
 			})
 		}
 	}
@@ -54,7 +56,7 @@ func startDistantSite(seed uint64, loss float64) (*Fleet, *Node) {
 func measureRecoveryFromBurst(t *testing.T, fleet *Fleet, site *Node) time.Duration {
 	runAdmittedBurst(fleet)
 	report := measureFleet(t, fleet, 6*time.Second)
-	requireAtMost(t, "staleness", report.MaxStaleness, freshnessPromise)
+	requireFresh(t, report.MaxStaleness)
 	requireAtMost(t, "jumps", report.JumpCount, 0)
 
 	site.Host.LinkRate = simnet.ReplicaLinkRate
@@ -71,13 +73,14 @@ func TestNarrowLinkRecoversFromBurstInOrder(t *testing.T) {
 }
 
 func TestNarrowLinkCarriesBlocksLargerThanItsQueue(t *testing.T) {
-	t.Parallel()
-	config := buildConfig(2, 1)
-	config.Conditions.Loss = 0
-	fleet := startLoadedFleet(config)
-	narrowLink(fleet, fleet.Replicas[1])
-	fleet.Load.BlockInterval = 200 * time.Millisecond
-	requireAtMost(t, "staleness", measureFleet(t, fleet, 15*time.Second).MaxStaleness, freshnessPromise)
+	forEachSeed(t, nil, func(t *testing.T, seed uint64) {
+		config := buildConfig(2, 1)
+		config.Seed, config.Conditions.Loss = seed, 0
+		fleet := startLoadedFleet(config)
+		narrowLink(fleet, fleet.Replicas[1])
+		fleet.Load.BlockInterval = 200 * time.Millisecond
+		requireFresh(t, measureFleet(t, fleet, 15*time.Second).MaxStaleness)
+	})
 }
 
 // Admission allows this burst once the link has carried it.
@@ -93,7 +96,7 @@ func measureBurstOnNarrowingLink(t *testing.T, fleet *Fleet, site *Node) Report 
 func TestLinkThatNarrowsDuringBurstStaysFresh(t *testing.T) {
 	forEachNarrowLink(t, func(t *testing.T, fleet *Fleet, site *Node) {
 		report := measureBurstOnNarrowingLink(t, fleet, site)
-		requireAtMost(t, "staleness", report.MaxStaleness, freshnessPromise)
+		requireFresh(t, report.MaxStaleness)
 		requireAtMost(t, "jumps", report.JumpCount, 0)
 	})
 }
@@ -104,7 +107,7 @@ func TestNarrowLinkRecoversFromRestart(t *testing.T) {
 		restartNode(fleet, site, 2*time.Second)
 		fleet.RunFor(10 * time.Second)
 		report := measureFleet(t, fleet, 5*time.Second)
-		requireAtMost(t, "latency", report.Max, freshnessPromise)
+		requireFresh(t, report.Max)
 		requireAtMost(t, "jumps", site.Core.Stats().Jumps, 0)
 	})
 }
@@ -121,7 +124,7 @@ func TestRelayWithNarrowUplinkStaysFresh(t *testing.T) {
 		fleet.Load = ReferenceLoad
 		report := measureFleet(t, fleet, 12*time.Second)
 		requireAtMost(t, "latency", report.Max, freshnessPromise)
-		requireAtMost(t, "staleness", report.MaxStaleness, freshnessPromise)
+		requireFresh(t, report.MaxStaleness)
 	}
 }
 
@@ -137,7 +140,7 @@ func TestRelayStaysFreshWhenItsUplinkNarrows(t *testing.T) {
 				site.Host.UplinkRate, site.Host.UplinkQueueDelay = 500_000/8, 20*time.Second
 				report := measureFleet(t, fleet, 8*time.Second)
 				requireAtMost(t, "latency", report.Max, freshnessPromise)
-				requireAtMost(t, "staleness", report.MaxStaleness, freshnessPromise)
+				requireFresh(t, report.MaxStaleness)
 			})
 		}
 	}
@@ -151,74 +154,65 @@ func measureBurstWithPauses(t *testing.T, fleet *Fleet, site *Node) Report {
 
 func TestPausingReplicaOnNarrowLinkStaysFreshInBurst(t *testing.T) {
 	forEachNarrowLink(t, func(t *testing.T, fleet *Fleet, site *Node) {
-		requireAtMost(t, "staleness", measureBurstWithPauses(t, fleet, site).MaxStaleness, freshnessPromise)
+		requireFresh(t, measureBurstWithPauses(t, fleet, site).MaxStaleness)
 	})
 }
 
-// Each seed once exceeded the promise.
-func TestDistantLossyLinkWithALongQueueStaysFresh(t *testing.T) {
-	t.Parallel()
-	for _, seed := range []uint64{10, 69} {
-		fleet, site := startDistantSite(seed, 0.05)
-		site.Host.QueueDelay = 500 * time.Millisecond
-		report := measureBurstWithPauses(t, fleet, site)
-		requireAtMost(t, "staleness with pauses", report.MaxStaleness, freshnessPromise)
-	}
-	for _, seed := range []uint64{9, 77, 131} {
-		fleet, site := startDistantSite(seed, 0.05)
-		site.Host.QueueDelay = 500 * time.Millisecond
-		requireAtMost(t, "staleness", measureBurstOnNarrowingLink(t, fleet, site).MaxStaleness, freshnessPromise)
-	}
-}
-
-// Each seed once exceeded its limit.
 func TestDistantSiteRecoversFromBurst(t *testing.T) {
-	t.Parallel()
-	for _, seed := range []uint64{9, 52} {
-		fleet, site := startDistantSite(seed, 0)
-		requireAtMost(t, "staleness with pauses", measureBurstWithPauses(t, fleet, site).MaxStaleness, freshnessPromise)
-	}
-	fleet, site := startDistantSite(127, 0.05)
-	requireAtMost(t, "staleness", measureBurstOnNarrowingLink(t, fleet, site).MaxStaleness, freshnessPromise)
-	fleet, site = startDistantSite(42, 0.05)
-	requireAtMost(t, "latency on a wide link", measureRecoveryFromBurst(t, fleet, site), maxWideLinkLatency)
+	forEachSeed(t, []uint64{42}, func(t *testing.T, seed uint64) {
+		fleet, site := startDistantSite(seed, 0.05)
+		requireAtMost(t, "latency on a wide link", measureRecoveryFromBurst(t, fleet, site), maxWideLinkLatency)
+	})
 }
 
-func TestNarrowLinkStaysFreshWithAShortOrLongQueue(t *testing.T) {
+func TestDistantNarrowLinkStaysFreshWithAnyQueue(t *testing.T) {
+	t.Parallel()
 	measureLargeBlocks := func(t *testing.T, fleet *Fleet, _ *Node) Report {
 		fleet.Load.BlockInterval = 200 * time.Millisecond
 		return measureFleet(t, fleet, 10*time.Second)
 	}
+	const shortQueue, defaultQueue, longQueue = 15 * time.Millisecond, 0, 500 * time.Millisecond
 	for name, test := range map[string]struct {
-		queueDelay time.Duration
-		measure    func(*testing.T, *Fleet, *Node) Report
+		queueDelay      time.Duration
+		loss            float64
+		regressionSeeds []uint64
+		measure         func(*testing.T, *Fleet, *Node) Report
 	}{
-		"short queue, large blocks":   {15 * time.Millisecond, measureLargeBlocks},
-		"short queue, narrowing link": {15 * time.Millisecond, measureBurstOnNarrowingLink},
-		"long queue, narrowing link":  {500 * time.Millisecond, measureBurstOnNarrowingLink},
-		"long queue, pauses":          {500 * time.Millisecond, measureBurstWithPauses},
+		"short queue, large blocks":           {shortQueue, 0, nil, measureLargeBlocks},
+		"short queue, narrowing link":         {shortQueue, 0, nil, measureBurstOnNarrowingLink},
+		"short queue, pauses":                 {shortQueue, 0, nil, measureBurstWithPauses},
+		"default queue, pauses":               {defaultQueue, 0, []uint64{9, 52}, measureBurstWithPauses},
+		"default queue, narrowing link, loss": {defaultQueue, 0.05, []uint64{127}, measureBurstOnNarrowingLink},
+		"long queue, narrowing link":          {longQueue, 0, nil, measureBurstOnNarrowingLink},
+		"long queue, pauses":                  {longQueue, 0, nil, measureBurstWithPauses},
+		"long queue, narrowing link, loss":    {longQueue, 0.05, []uint64{9, 77, 131}, measureBurstOnNarrowingLink},
+		"long queue, pauses, loss":            {longQueue, 0.05, []uint64{10, 69}, measureBurstWithPauses},
 	} {
 		t.Run(name, func(t *testing.T) {
-			t.Parallel()
-			fleet, site := startDistantSite(1, 0)
-			site.Host.QueueDelay = test.queueDelay
-			requireAtMost(t, "staleness", test.measure(t, fleet, site).MaxStaleness, freshnessPromise)
+			forEachSeed(t, test.regressionSeeds, func(t *testing.T, seed uint64) {
+				fleet, site := startDistantSite(seed, test.loss)
+				site.Host.QueueDelay = test.queueDelay
+				requireFresh(t, test.measure(t, fleet, site).MaxStaleness)
+			})
 		})
 	}
 }
 
 func TestPacedPullsKeepUpWithSmallBlocks(t *testing.T) {
-	t.Parallel()
-	fleet := startFleet(buildConfig(2, 1))
-	site := fleet.Replicas[1]
-	fleet.Load = Load{BytesPerSecond: 10_000, BlockInterval: 5 * time.Millisecond}
-	fleet.RunFor(time.Second)
-	// This loss suspends push.
-	fleet.IsBlocked = func(_, to *simnet.Host) bool { return to == site.Host && fleet.Random.Float64() < 0.85 }
-	fleet.ScheduleAfter(time.Second, func() { fleet.IsBlocked = nil })
-	report := measureFleet(t, fleet, 8*time.Second)
-	requireAtMost(t, "staleness", report.MaxStaleness, freshnessPromise)
-	requireAtMost(t, "jumps", report.JumpCount, 0)
+	forEachSeed(t, nil, func(t *testing.T, seed uint64) {
+		config := buildConfig(2, 1)
+		config.Seed = seed
+		fleet := startFleet(config)
+		site := fleet.Replicas[1]
+		fleet.Load = Load{BytesPerSecond: 10_000, BlockInterval: 5 * time.Millisecond}
+		fleet.RunFor(time.Second)
+		// This loss suspends push.
+		fleet.IsBlocked = func(_, to *simnet.Host) bool { return to == site.Host && fleet.Random.Float64() < 0.85 }
+		fleet.ScheduleAfter(time.Second, func() { fleet.IsBlocked = nil })
+		report := measureFleet(t, fleet, 8*time.Second)
+		requireFresh(t, report.MaxStaleness)
+		requireAtMost(t, "jumps", report.JumpCount, 0)
+	})
 }
 
 // limitBusiestPath limits the path from the peer that sends site the most packets in the next 400 ms.
@@ -248,23 +242,25 @@ func limitBusiestPath(fleet *Fleet, site *Node, packetsPerSecond int) {
 }
 
 func TestSiteReplacesSlowHolder(t *testing.T) {
+	t.Parallel()
 	for _, packetsPerSecond := range []int{90, 220, 400} {
 		for _, isWidened := range []bool{false, true} {
 			t.Run(fmt.Sprint(packetsPerSecond, isWidened), func(t *testing.T) {
-				t.Parallel()
-				config := buildConfig(2, 1)
-				config.Conditions.Loss = 0
-				fleet := startLoadedFleet(config)
-				site := fleet.Replicas[1]
-				narrowLink(fleet, site)
-				runAdmittedBurst(fleet)
-				fleet.RunFor(800 * time.Millisecond)
-				fleet.Load = ReferenceLoad
-				limitBusiestPath(fleet, site, packetsPerSecond)
-				if isWidened {
-					site.Host.LinkRate = simnet.ReplicaLinkRate
-				}
-				requireAtMost(t, "staleness", measureFleet(t, fleet, 10*time.Second).MaxStaleness, freshnessPromise)
+				forEachSeed(t, nil, func(t *testing.T, seed uint64) {
+					config := buildConfig(2, 1)
+					config.Seed, config.Conditions.Loss = seed, 0
+					fleet := startLoadedFleet(config)
+					site := fleet.Replicas[1]
+					narrowLink(fleet, site)
+					runAdmittedBurst(fleet)
+					fleet.RunFor(800 * time.Millisecond)
+					fleet.Load = ReferenceLoad
+					limitBusiestPath(fleet, site, packetsPerSecond)
+					if isWidened {
+						site.Host.LinkRate = simnet.ReplicaLinkRate
+					}
+					requireFresh(t, measureFleet(t, fleet, 10*time.Second).MaxStaleness)
+				})
 			})
 		}
 	}
