@@ -31,6 +31,7 @@ type (
 	Member            = peer.Member
 	Status            = apitypes.Status
 	Parent            = apitypes.Parent
+	Link              = apitypes.Link
 	Disk              = apitypes.Disk
 	Catchup           = apitypes.Catchup
 	FleetStatus       = apitypes.FleetStatus

@@ -294,6 +294,10 @@ func printSiteDetail(streams *console, site *client.SiteStatus) error {
 		addRow("Catch-up", "%s, %s of %s", catchup.Phase, formatBytes(catchup.DoneBytes),
 			formatBytes(catchup.TotalBytes))
 	}
+	if link := report.Link; link != nil {
+		addRow("Link", "receives %s/s, the log needs %s/s, loss %.1f%%", formatBytes(link.ReceiveBytesPerSecond),
+			formatBytes(link.LogBytesPerSecond), 100*link.Loss)
+	}
 	for _, parent := range report.Parents {
 		addRow("Parent", "%s, round trip %.1f ms, loss %.1f%%", parent.Name, parent.RoundTripMs, 100*parent.Loss)
 	}

@@ -55,6 +55,7 @@ type Node struct {
 	genesis        system.Genesis
 	peerRegistry   *roster.Registry
 	clones         *roster.CloneDetector
+	link           linkMonitor
 	connectivity   roster.ConnectivityMonitor
 	membersChanged chan struct{}
 	// binding belongs to followOwnAddress once the node runs.

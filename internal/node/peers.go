@@ -121,6 +121,9 @@ func (n *Node) followOwnAddress(context.Context) error {
 
 func (n *Node) observeConnectivity(context.Context) error {
 	n.connectivity.Observe(n.buildObservation())
+	if n.voter == nil {
+		n.link.observeLink(time.Now(), new(n.gossip.Stats()), n.describeCatchup(), n.gossip.IsCurrent())
+	}
 	return nil
 }
 

@@ -78,6 +78,12 @@ func (n *Node) Status() apitypes.Status {
 			RoundTripMs: float64(parent.RoundTrip) / float64(time.Millisecond),
 		})
 	}
+	if n.voter == nil {
+		status.Link = n.link.observeLink(time.Now(), &stats.Gossip, status.Catchup, n.gossip.IsCurrent())
+		if status.Link.LosingForMs > 0 && status.Catchup != nil {
+			status.Catchup.SecondsLeft = 0 // The log grows faster than the transfer.
+		}
+	}
 	// Silence alone is not enough: a sole voter whose sites are down receives nothing, but is current.
 	silence, cause := n.connectivity.MeasureSilence(n.buildObservation())
 	if silence < cutOffSilence && stats.Gossip.ReplySilence >= cutOffReplySilence {

@@ -24,6 +24,7 @@ interface NodeStatus {
   admission?: { write_limit: number; is_limiting?: boolean; slowest_site?: string };
   renderers?: { output: string; index: number; failure?: string }[];
   parents?: { name: string; round_trip_ms: number; loss: number }[];
+  link?: { receive_bytes_per_second: number; log_bytes_per_second: number; loss: number; losing_for_ms?: number };
   child_count: number;
   disk: { used_bytes: number; free_bytes: number; error?: string };
   catchup?: Catchup;

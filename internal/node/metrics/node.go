@@ -152,7 +152,11 @@ func writeGossip(w sampleWriter, stats *gossip.Stats) {
 	w.addGauge("gossip_parents", "Peers that push the log to the node.", float64(len(stats.Parents)))
 	w.addGauge("gossip_children", "Peers to which the node pushes the log.", float64(stats.ChildCount))
 	w.addFlag("gossip_busy", "1 while the node leaves relaying to peers with more spare CPU.", stats.IsBusy)
-	w.addGauge("gossip_loss_ratio", "Fraction of pushed shards that are lost.", stats.Loss)
+	w.addGauge("gossip_loss_ratio", "Fraction of shards that are lost at random.", stats.Loss)
+	w.addGauge("gossip_receive_bytes_per_second", "Rate at which gossip receives the log.", stats.Link.ReceiveRate)
+	w.addGauge("gossip_log_bytes_per_second", "Rate at which the log grows at the peers.", stats.Link.LogRate)
+	w.addFlag("gossip_push_suspended", "1 while the node pulls the log in order, because push loses too much.",
+		stats.Link.IsPushSuspended)
 	w.addGauge("gossip_buffered_bytes", "Memory of held and partly received blocks.", float64(stats.BufferedBytes))
 	w.addFlag("gossip_diverged", "1 while the peers' signed log does not follow the local one.", stats.IsDiverged)
 	w.addCounter("gossip_blocks_received_total", "Verified blocks from peers.", stats.BlocksReceived)

@@ -39,6 +39,8 @@ type Status struct {
 	Parents             []Parent  `json:"parents,omitempty"`
 	ChildCount          int       `json:"child_count"`
 	Disk                Disk      `json:"disk"`
+	// Link is set on a replica.
+	Link *Link `json:"link,omitempty"`
 	// Catchup is set while the node fetches a log range or a snapshot.
 	Catchup *Catchup `json:"catchup,omitempty"`
 	// CredentialsFingerprint identifies the certificate files that the node has loaded.
@@ -92,6 +94,20 @@ type Parent struct {
 	Loss float64 `json:"loss"`
 }
 
+// Link compares what a replica receives with what the log needs. The rates are compressed bytes, over a few seconds.
+type Link struct {
+	// ReceiveBytesPerSecond counts gossip and catch-up, without parity and duplicates.
+	ReceiveBytesPerSecond int64 `json:"receive_bytes_per_second"`
+	// LogBytesPerSecond is the growth of the log at the replica's peers, or 0 if none has reported it.
+	LogBytesPerSecond int64 `json:"log_bytes_per_second"`
+	// Loss is the fraction of packets that are lost at random, and not to a full link, from 0 to 1.
+	Loss float64 `json:"loss"`
+	// IsPushSuspended is set while the replica pulls the log in order from one peer, because push loses too much.
+	IsPushSuspended bool `json:"is_push_suspended,omitzero"`
+	// LosingForMs is positive while the replica is behind and receives less than the log: for that long.
+	LosingForMs int64 `json:"losing_for_ms,omitzero"`
+}
+
 // Disk describes a node's data directory.
 type Disk struct {
 	UsedBytes int64 `json:"used_bytes"`
@@ -106,7 +122,7 @@ type Catchup struct {
 	DoneBytes      int64  `json:"done_bytes"`
 	TotalBytes     int64  `json:"total_bytes"`
 	BytesPerSecond int64  `json:"bytes_per_second"`
-	// SecondsLeft is 0 while the rate is unknown.
+	// SecondsLeft is 0 while the rate is unknown, or the log grows faster.
 	SecondsLeft float64 `json:"seconds_left"`
 }
 

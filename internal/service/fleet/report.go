@@ -60,6 +60,11 @@ func codeReport(c *codec, s *apitypes.Status) {
 	if s.Admission != nil {
 		codeIntegers(c, &s.Admission.StagedBytes, &s.Admission.StagingBytes)
 	}
+	codeOptional(c, &s.Link, func(link *apitypes.Link) {
+		codeIntegers(c, &link.ReceiveBytesPerSecond, &link.LogBytesPerSecond, &link.LosingForMs)
+		codeDecimals(c, &link.Loss)
+		codeFlags(c, &link.IsPushSuspended)
+	})
 }
 
 // appendReport encodes status, which a site built after holding a poll for held.

@@ -7,6 +7,8 @@ import (
 	"strings"
 	"time"
 
+	"github.com/dustin/go-humanize"
+
 	"github.com/hulvane/epilog/internal/base/syncutil"
 	"github.com/hulvane/epilog/internal/model/peer"
 	"github.com/hulvane/epilog/internal/model/system"
@@ -225,6 +227,12 @@ func explainLag(report *apitypes.Status) string {
 	}
 	if report.KnownHistory > report.History {
 		causes = append(causes, "a restore or a vouch has replaced its history")
+	}
+	if link := report.Link; link != nil && link.LosingForMs > 0 {
+		causes = append(causes, fmt.Sprintf("falling further behind for %v: it receives %s/s with %.0f%% packet loss, "+
+			"and the log needs %s/s", (time.Duration(link.LosingForMs)*time.Millisecond).Round(time.Second),
+			humanize.Bytes(uint64(link.ReceiveBytesPerSecond)), 100*link.Loss,
+			humanize.Bytes(uint64(link.LogBytesPerSecond))))
 	}
 	if transfer := report.Catchup; transfer != nil {
 		causes = append(causes,

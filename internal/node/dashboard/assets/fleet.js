@@ -129,7 +129,7 @@ function createProblemDescription(site) {
   const description = createElement("span", "description muted");
   if (site.maintenance) description.append(createElement("span", "badge", "In maintenance"));
   const transfer = report?.catchup;
-  if (!transfer?.total_bytes || report?.disk.error) {
+  if (!transfer?.total_bytes || report?.disk.error || report?.link?.losing_for_ms) {
     const causes = [
       formatNote(site.maintenance_note), site.reason, ...(report?.alarms ?? []), ...listFollowerProblems(site),
     ].filter(Boolean);

@@ -126,10 +126,16 @@ function listReportFields(site) {
     (parent) => `${parent.name} (${formatDuration(parent.round_trip_ms)}, ${Math.round(100 * parent.loss)}% loss)`,
   );
   const { error, used_bytes: usedBytes, free_bytes: freeBytes } = report.disk;
+  const links = (report.link ? [report.link] : []).map(
+    (link) =>
+      `receives ${formatBytes(link.receive_bytes_per_second)}/s, the log needs ` +
+      `${formatBytes(link.log_bytes_per_second)}/s, ${Math.round(100 * link.loss)}% loss`,
+  );
   const rendered = report.renderers?.filter((renderer) => !renderer.failure) ?? [];
   return [
     ["Staleness", formatDuration(report.staleness_ms)],
     ["Applied index", String(report.applied_index)],
+    ...links.map((link) => ["Link", link]),
     ["Parents", parents?.join(", ") ?? "none"],
     ["Children", formatCount(report.child_count)],
     ["Disk", error ?? `${formatBytes(usedBytes)} used, ${formatBytes(freeBytes)} free`],
