@@ -8,6 +8,7 @@ import (
 	"fmt"
 	"os"
 	"path/filepath"
+	"runtime"
 	"sync"
 	"time"
 
@@ -93,6 +94,8 @@ func RunHost(ctx context.Context, config host.Config, options Options, startTime
 
 	var err error
 	if config.HostIndex == config.Plan.WriterHostIndex {
+		// The limit of an emulated host sizes its servers. The writers stand for clients on machines of their own.
+		runtime.GOMAXPROCS(runtime.NumCPU())
 		r := &runner{config: config, options: options, start: start, voter: nodes[0]}
 		r.replicaClient = config.System.Connect(nodes[len(nodes)-1])
 		err, hostRecord.Writer = r.runCases(ctx), &r.record
