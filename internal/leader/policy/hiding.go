@@ -13,13 +13,13 @@ import (
 // maxUncheckedLookupCount is the number of keys after which it pays to ask whether a prefix has any hidden value.
 const maxUncheckedLookupCount = 4
 
-// hidesValues reports whether the keys of r may have hidden values.
-func (r *Rule) hidesValues() bool { return r.IsVersioned || r.wasUnmarked }
+// HidesValues reports whether the keys of r may have hidden values.
+func (r *Rule) HidesValues() bool { return r.IsVersioned || r.wasUnmarked }
 
 // listHidingRanges returns, in order, the disjoint ranges whose keys may have hidden values.
 func (rules Rules) listHidingRanges() (ranges []kv.Range) {
 	for _, rule := range rules {
-		if rule.hidesValues() {
+		if rule.HidesValues() {
 			ranges = append(ranges, rule.Keys)
 		}
 	}

@@ -117,7 +117,7 @@ func (rules Rules) Equal(other Rules) bool {
 
 // ReadsState reports whether enforcing r depends on the keys under its prefix.
 func (r *Rule) ReadsState() bool {
-	return r.hidesValues() || r.freeze != nil || r.guard != nil && r.guard.limitsShares()
+	return r.HidesValues() || r.freeze != nil || r.guard != nil && r.guard.limitsShares()
 }
 
 // Check returns a GuardFailed error if applying writes to state at now violates r.

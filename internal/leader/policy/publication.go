@@ -42,6 +42,8 @@ type Resolution struct {
 	// those of its changes that are old enough for any guard to judge.
 	undoneChanges                 []undoneChange
 	hasUndoneChange, hasPastState bool
+	// isIndependent is the result of ignoresTemporaryKeys.
+	isIndependent bool
 }
 
 // HasHiddenValue reports whether a key that r puts then has a hidden value, so that its expiry is no deletion.
@@ -90,6 +92,7 @@ func ResolvePublication(
 	for _, nested := range r.changedNestedSets {
 		systemOps = append(systemOps, versions.BuildMarkOp(nested.Prefix))
 	}
+	r.isIndependent = r.ignoresTemporaryKeys()
 	r.Ops = r.userOps.buildOps(prefixDelete, r.recordOps, systemOps)
 	return r.Resolution, r.labelVersions()
 }

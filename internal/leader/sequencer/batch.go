@@ -72,12 +72,16 @@ func (c *Core) appendTransaction(
 	if transaction.RequestID != "" {
 		c.pendingRequests[transaction.RequestKey()] = transaction.RequestRecord()
 	}
+	var amendedJobs []*job
+	if transaction.Staged == nil { // A large transaction has too many keys to look up in the loop.
+		amendedJobs = c.jobs.noteTemporaryWrites(&c.state, writes, transaction.Index)
+	}
 	var revoked []system.RevokedCredential
 	for _, set := range writes {
 		revoked = append(revoked, listRevokedCredentials(&c.state, set)...)
 		c.state.Push(writeset.Layer{Set: set, Sequence: c.head.Sequence + 1, Index: transaction.Index})
 		c.invalidateRecords(set)
-		c.jobs.markConflicts(set)
+		c.jobs.markConflicts(set, amendedJobs)
 	}
 	if len(revoked) > 0 && transaction.Modifies {
 		c.appendReceipt(revoked)

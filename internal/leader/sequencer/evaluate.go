@@ -55,6 +55,8 @@ type Evaluation struct {
 	// stage, and could stage without its lock.
 	startsWithStagedOps bool
 	unstagedSize        int
+	// evaluatedIndex is the index of the state that Run has read. The Core sets it to the least one.
+	evaluatedIndex uint64
 	decision
 }
 
@@ -85,6 +87,7 @@ type decision struct {
 	// auditDraft is nil for an ordinary write.
 	auditDraft *audit.Draft
 	overlayDecision
+	amendableDecision
 }
 
 func (c *Core) newEvaluation(submission *Submission) (Evaluation, error) {
@@ -113,7 +116,7 @@ func (c *Core) newEvaluation(submission *Submission) (Evaluation, error) {
 func (e *Evaluation) Run(state State) {
 	defer e.refuseAfterPanic()
 	e.sequenced.Rebase(e.migrationFacts.Wrap(state), state.Position().Sequence)
-	e.sequenced.Budget = e.budget
+	e.sequenced.Budget, e.evaluatedIndex = e.budget, max(e.evaluatedIndex, state.Position().Index)
 	e.refusal = e.writer.authorize(e.submission.Request)
 	if e.refusal == nil {
 		e.decide(&e.sequenced)
@@ -182,14 +185,19 @@ func (e *Evaluation) adoptBranch(state kv.Reader, chosen branch, rules policy.Ru
 	versionOps = append(versionOps, lockedOps...)
 	e.ops, e.unlockedOpCount, e.writes = chosen.ops, len(chosen.ops), []*writeset.Set{chosen.writes}
 	if len(versionOps) > 0 {
+		var undoOpCount int
 		if e.undoID != "" {
-			var undoOpCount int
 			versionOps, undoOpCount = versions.MoveUndoOpsFirst(versionOps)
 			e.unlockedOpCount += undoOpCount
 		}
-		// The leader reads the records themselves until it has applied the block. During a migration it
-		// reads converted items, which differ from those that a node would resolve a reference to.
-		e.writes = append(e.writes, writeset.New(versionOps))
+		if e.undoID != "" && e.isAmendable() && e.resolution.IgnoresTemporaryKeys() {
+			e.writes = append(e.writes, writeset.New(versionOps[:undoOpCount]), writeset.New(versionOps[undoOpCount:]))
+			e.draft, e.draftSetIndex = transaction.GetDraft(), len(e.writes)-1
+		} else {
+			e.writes = append(e.writes, writeset.New(versionOps))
+		}
+		// The leader reads the undo records themselves until it has applied the block. During a migration
+		// it reads converted items, which differ from those that a node would resolve a reference to.
 		if e.undoID != "" && e.migrationFacts == nil {
 			versionOps, e.omittedSize = transaction.ReplaceUndoRecords(versionOps)
 		}

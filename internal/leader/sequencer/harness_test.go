@@ -38,6 +38,18 @@ type harness struct {
 	isStalled bool
 	proposed  []*block.Block
 	replies   map[*Submission]Reply
+
+	// Each evaluation of a job takes evaluationDuration. It reads the state at its end if readsLateState is set.
+	evaluationDuration time.Duration
+	readsLateState     bool
+	evaluations        []runningEvaluation
+	evaluationCount    int
+}
+
+type runningEvaluation struct {
+	*Evaluation
+	endTime time.Duration
+	state   blocktest.State
 }
 
 // fixedLogBytesPerSecond is the only limit on the log of newHarness, whose fleet always has room.
@@ -113,8 +125,16 @@ func (h *harness) tickCore() {
 		h.replies[reply.Submission] = reply
 	}
 	for _, evaluation := range effects.Evaluations {
-		evaluation.Run(h.state)
-		h.core.FinishEvaluation(evaluation)
+		h.evaluations = append(h.evaluations, runningEvaluation{evaluation, h.now + h.evaluationDuration, h.state})
+		h.evaluationCount++
+	}
+	for ; len(h.evaluations) > 0 && h.evaluations[0].endTime <= h.now; h.evaluations = h.evaluations[1:] {
+		finished := h.evaluations[0]
+		if h.readsLateState {
+			finished.state = h.state
+		}
+		finished.Run(finished.state)
+		h.core.FinishEvaluation(finished.Evaluation)
 	}
 	if effects.NeedsExpiryScan {
 		h.core.FinishExpiryScan(CollectExpiries(h.state, h.state.Scan(kv.User, kv.Range{}), h.getTime()))

@@ -52,6 +52,7 @@ var (
 //  2. Its operations and undo records are staged between other writes, without a lock.
 //  3. It locks the keys that it read, except for its conditions, and is evaluated again if one
 //     has changed.
+//     A write of a temporary key that a publication leaves alone is no such change; see amendment.
 //  4. The difference from what is staged follows, with the version record, and it commits.
 //
 // A small request takes the lock before step 1, so the writes behind it wait instead of
@@ -77,6 +78,7 @@ type job struct {
 	evaluationTime time.Duration
 	reads          []*writeset.Set
 	hasConflict    bool
+	amendment      amendment
 	// outcome is that of the conditions, unless hasConditionConflict: one of their keys may have
 	// changed since. conditionScanCount counts the evaluations that have had to find it, apart from
 	// those that interrupt staging, for which isRechecking is set.
@@ -238,7 +240,7 @@ func (c *Core) advanceEvaluatedJob(j *job) {
 		}
 	case !j.hasOpsToStage() && c.queueExpiryOps(j):
 	case !c.jobs.acquireLock(j):
-	case j.hasConflict:
+	case j.hasConflict, !c.amendDecision(j):
 		j.phase = phaseQueued
 	case j.hasOpsToStage():
 	case !c.hasCurrentInputs(j), !c.hasCurrentOutcome(j):
@@ -307,7 +309,8 @@ func (c *Core) startEvaluation(j *job) {
 		c.refuseJob(j, err)
 		return
 	}
-	evaluation.sequenced = c.state.CloneLayers()
+	evaluation.sequenced, evaluation.evaluatedIndex = c.state.CloneLayers(), c.getLastIndex()
+	j.amendment.changes, j.amendment.isDue = nil, false
 	evaluation.budget = kv.NewBudget(math.MaxInt64)
 	evaluation.schemaBudget, evaluation.matchedValues = evaluation.budget, j.matchedValues
 	if j.lock == lockHeld {
@@ -348,6 +351,7 @@ func (c *Core) FinishEvaluation(evaluation *Evaluation) {
 		return
 	}
 	evaluation.stagedOps = nil
+	j.noteEvaluation()
 	c.jobs.recordGuardOutcome(evaluation)
 	if ops, dueCount := c.listExpiryOps(&evaluation.decision); !evaluation.startsWithStagedOps && dueCount > len(ops) {
 		// The staging restarts anyway, so it can omit the keys that have expired.

@@ -26,19 +26,24 @@ func (j *job) isAffectedBy(submission *Submission) bool {
 	return j.readsAnyOf(submission.then.writes) || j.readsAnyOf(submission.otherwise.writes)
 }
 
-// markConflicts outdates the evaluations that have read one of the keys of writes.
-func (q *jobQueue) markConflicts(writes *writeset.Set) {
+// markConflicts outdates the evaluations that have read one of the keys of writes, except those of amendedJobs.
+func (q *jobQueue) markConflicts(writes *writeset.Set, amendedJobs []*job) {
 	for _, j := range q.list {
-		j.hasConflict = j.hasConflict || j.readsAnyOf(writes)
+		if !j.hasConflict && j.readsAnyOf(writes) && !slices.Contains(amendedJobs, j) {
+			if j.hasConflict = true; j.lock == lockHeld && j.phase == phaseEvaluating {
+				j.amendment.failedCount++ // Only a write that letsPass has accepted gets here.
+			}
+		}
 		j.hasConditionConflict = j.hasConditionConflict || j.submissions[0].conditionReads.Intersects(writes)
 	}
 }
 
 // findLockHolder returns a job whose lock covers a key that submission can change, or whose staging
 // it would restart once more, or nil.
-func (q *jobQueue) findLockHolder(submission *Submission) *job {
+func (q *jobQueue) findLockHolder(state kv.Reader, submission *Submission) *job {
 	for _, j := range q.list {
-		if j.lock == lockHeld && j.isAffectedBy(submission) || j.isRestartedBy(submission) {
+		isLocked := j.lock == lockHeld && j.isAffectedBy(submission) && !j.letsPass(state, submission)
+		if isLocked || j.isRestartedBy(submission) {
 			return j
 		}
 	}

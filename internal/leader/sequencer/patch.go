@@ -25,6 +25,10 @@ func (e *Evaluation) reuseStagedOps(state kv.Reader) bool {
 		return false
 	}
 	revertOp := func(op *kv.Op) ([]kv.Op, bool) {
+		// An obsolete operation is harmless only in this state, and e.writes does not show its key to an amendment.
+		if e.draft != nil && !e.draft.OwnsRecord(op) {
+			e.draft = nil
+		}
 		if op.Space == kv.User && op.Kind != kv.Put {
 			return nil, deletesAllKeys(state, e.writes[0], op.Range())
 		}

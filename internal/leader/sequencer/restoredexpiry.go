@@ -74,6 +74,9 @@ func (c *Core) queueExpiryOps(j *job) bool {
 		j.hasReleasedForExpiry = true
 		c.releaseLock(j)
 	}
+	if j.staging.opCount > d.unlockedOpCount {
+		d.draft = nil // Its operations become part of those before unlockedOpCount.
+	}
 	c.recordExpiryOps(d, ops)
 	d.ops = kv.ConcatOps(d.ops[:j.staging.opCount], ops, d.ops[j.staging.opCount:])
 	d.unlockedOpCount, d.size = j.staging.opCount+len(ops), d.size+measureOps(ops)

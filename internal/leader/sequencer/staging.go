@@ -50,7 +50,7 @@ func (j *job) getStageableOps() []kv.Op {
 	switch {
 	case j.phase != phaseEvaluated || j.evaluation.size <= maxInlineSize && j.staging.reference == nil:
 		return nil
-	case j.lock == lockHeld && !j.hasConflict:
+	case j.lock == lockHeld && !j.hasConflict && !j.amendment.isDue:
 		return j.evaluation.ops
 	default:
 		return j.evaluation.ops[:j.evaluation.unlockedOpCount]

@@ -83,7 +83,7 @@ func (c *Core) processSubmission(submission *Submission, granted admission.Permi
 		c.deferSubmission(&c.deferred.migrating, deferredSubmission{submission, evaluation.writer.account})
 		return
 	}
-	if holder := c.jobs.findLockHolder(submission); holder != nil {
+	if holder := c.jobs.findLockHolder(&c.state, submission); holder != nil {
 		c.deferSubmission(&holder.deferred, deferredSubmission{submission, evaluation.writer.account})
 		return
 	}

@@ -9,6 +9,14 @@ import (
 // index, so the fact is the ModIndex of the record: that of the last applied version or change of an entry.
 const lastChanges system.Table[bool] = "last-change/"
 
+// LastChangeRecords is the system keys that change with the entries of any rule set.
+var LastChangeRecords = lastChanges.Range()
+
+// HasChangeRecord reports whether prefix has such a record. A rule set of format 2 has none until its next change.
+func HasChangeRecord(state kv.Reader, prefix []byte) bool {
+	return getModIndex(state, lastChanges.Key(string(prefix))) != 0
+}
+
 // BuildChangeOp returns the operation that makes its transaction the last change of prefix.
 func BuildChangeOp(prefix []byte) kv.Op { return lastChanges.Put(string(prefix), true) }
 

@@ -5,7 +5,6 @@ import (
 	"cmp"
 	"crypto/sha256"
 	"fmt"
-	"slices"
 	"time"
 
 	"github.com/hulvane/epilog/internal/leader/writeset"
@@ -143,20 +142,27 @@ type Transaction struct {
 
 	// resolvablePrefixes holds the key prefix of each series of undo records that references may stand for.
 	resolvablePrefixes [][]byte
+	drafts             []Draft
+}
+
+// followNewest gives v the next number of its prefix, and returns the version that has the last one.
+func (v *Version) followNewest(state kv.Reader) (last Version, err error) {
+	lastNumber, _, err := lastNumbers.Get(state, string(v.prefix))
+	if err != nil {
+		return Version{}, err
+	}
+	last, _, err = getVersion(state, v.prefix, lastNumber)
+	v.PriorChangeIndex = getModIndex(state, lastChanges.Key(string(v.prefix)))
+	if v.number = lastNumber + 1; !last.IsApplied() {
+		v.UndoSize = last.UndoSize
+	}
+	return last, err
 }
 
 // linkVersion makes version the successor of the newest version of its prefix. For an applied
 // version, it returns the kept ones.
 func linkVersion(state kv.Reader, version *Version, isApplied bool) (kept []Version, err error) {
-	lastNumber, _, err := lastNumbers.Get(state, string(version.prefix))
-	if err != nil {
-		return nil, err
-	}
-	last, _, err := getVersion(state, version.prefix, lastNumber)
-	version.PriorChangeIndex = getModIndex(state, lastChanges.Key(string(version.prefix)))
-	if version.number = lastNumber + 1; !last.IsApplied() {
-		version.UndoSize = last.UndoSize
-	}
+	last, err := version.followNewest(state)
 	if err != nil || !isApplied {
 		version.BaseIndex, version.RepeatedIndex = cmp.Or(last.BaseIndex, last.Index), last.RepeatedIndex
 		return nil, err
@@ -209,16 +215,8 @@ func (t *Transaction) AppendOps(
 			return nil, err
 		}
 	}
-	ops = append(kv.GrowOps(ops, 3),
-		records.Put(version.formatName(), version), lastNumbers.Put(string(prefix), version.number))
-	if isChange {
-		ops = append(ops, BuildChangeOp(prefix))
-	}
-	dropped, err := listDisplaced(t.State, &version, kept)
-	for older := range slices.Values(dropped) {
-		ops = appendDropOps(ops, t.State, &older, version.FirstRepeatUndoName)
-	}
-	return ops, err
+	t.drafts = append(t.drafts, Draft{version, undo.totalSize, undo.visible.keyPrefix, undo.hidden.keyPrefix})
+	return appendVersionOps(ops, t.State, &version, kept, isChange)
 }
 
 // addChange counts change in the version of undo, and records the values that it replaces.

@@ -16,7 +16,7 @@ func ConcatOps(lists ...[]Op) []Op {
 	for _, ops := range lists {
 		opCount += len(ops)
 	}
-	joined := GrowOps(nil, opCount)
+	joined := GrowOps(nil, opCount+opCount/copyStepOpCount) // A long list then takes a few more without a copy.
 	for _, ops := range lists {
 		joined = appendInSteps(joined, ops)
 	}

@@ -1,0 +1,65 @@
+package versions
+
+import (
+	"bytes"
+	"slices"
+
+	"github.com/hulvane/epilog/internal/model/kv"
+)
+
+// Draft is an applied version whose undo records are complete, and which has yet to commit.
+type Draft struct {
+	version Version
+	// ownUndoSize is the part of Version.UndoSize that the edits before it have not added.
+	ownUndoSize int
+	// visibleKeyPrefix and hiddenKeyPrefix start the keys of its undo records, apart from base records.
+	visibleKeyPrefix, hiddenKeyPrefix []byte
+}
+
+// GetDraft returns the only version that AppendOps has recorded for t, if that is an applied one, or else nil.
+func (t *Transaction) GetDraft() *Draft {
+	if len(t.drafts) != 1 || !t.drafts[0].version.IsApplied() {
+		return nil
+	}
+	return &t.drafts[0]
+}
+
+// OwnsRecord reports whether op concerns one of the undo records that only d can write.
+func (d *Draft) OwnsRecord(op *kv.Op) bool {
+	if op.Space != kv.System || op.Kind == kv.DeleteRange || d.version.UndoID == "" {
+		return false
+	}
+	return bytes.HasPrefix(op.Key, d.visibleKeyPrefix) || bytes.HasPrefix(op.Key, d.hiddenKeyPrefix)
+}
+
+// BuildOps returns what AppendOps would append after the undo records of d, in a state that has had further edits.
+// Those must have changed neither an entry nor any key that d changes. They then decide only the number of
+// the version, the size of the records before it, and which older versions it displaces.
+func (d *Draft) BuildOps(state kv.Reader, now kv.Instant) ([]kv.Op, error) {
+	version := d.version
+	version.Time, version.UndoSize = now.GetWallTime(), 0
+	if _, err := version.followNewest(state); err != nil {
+		return nil, err
+	}
+	version.UndoSize += d.ownUndoSize
+	kept, err := List(state, version.prefix)
+	if err != nil {
+		return nil, err
+	}
+	return appendVersionOps(nil, state, &version, kept, true)
+}
+
+// appendVersionOps appends the operations that store version, and drop the versions that it displaces. kept is
+// the result of linkVersion. isChange is set if version is a change of the rule set; see lastChanges.
+func appendVersionOps(ops []kv.Op, state kv.Reader, version *Version, kept []Version, isChange bool) ([]kv.Op, error) {
+	ops = append(kv.GrowOps(ops, 3),
+		records.Put(version.formatName(), *version), lastNumbers.Put(string(version.prefix), version.number))
+	if isChange {
+		ops = append(ops, BuildChangeOp(version.prefix))
+	}
+	dropped, err := listDisplaced(state, version, kept)
+	for older := range slices.Values(dropped) {
+		ops = appendDropOps(ops, state, &older, version.FirstRepeatUndoName)
+	}
+	return ops, err
+}
