@@ -176,6 +176,9 @@ func (c *Client) buildRequest(ctx context.Context, endpoint string, request *cal
 	if c.hasExactKeys {
 		httpRequest.Header.Set(apitypes.HeaderExactKeys, "true")
 	}
+	if request.acceptsStoredGuards {
+		httpRequest.Header.Set(apitypes.HeaderStoredGuards, "true")
+	}
 	if request.fileID != "" {
 		httpRequest.Header.Set(apitypes.HeaderFileID, request.fileID)
 	}

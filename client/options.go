@@ -64,6 +64,10 @@ func WithNamesOnly() Option { return withParameter("names_only", "true") }
 // WithDeletedCounts makes GetHistory count the keys of each deleted range, for up to a second.
 func WithDeletedCounts() Option { return withParameter("count_deleted", "true") }
 
+// WithStoredGuards lets a scoped follower answer ListGuards with only the guards of the keys that it stores,
+// which works while it is cut off. Without it, the follower asks its upstream for all.
+func WithStoredGuards() Option { return func(c *call) { c.acceptsStoredGuards = true } }
+
 // WithLimit bounds the items in a scan page, or the entries of History.
 func WithLimit(limit int) Option { return withParameter("limit", strconv.Itoa(limit)) }
 

@@ -64,6 +64,8 @@ type call struct {
 	// isProbed and ephemeral are those of a RendererReport.
 	isProbed  bool
 	ephemeral time.Duration
+	// acceptsStoredGuards is set by WithStoredGuards.
+	acceptsStoredGuards bool
 	// accept, if set, is the media type to ask for, and contentType that of body.
 	accept, contentType string
 	// isStream exempts the response body from the attempt timeout.

@@ -35,7 +35,8 @@ Examples:
 func (c *getCommand) Run(ctx context.Context, streams *console, connection *client.Client) error {
 	current := c.readFlags
 	current.Index, current.AsSite = 0, ""
-	rules, err := c.fetchRules(ctx, connection, current.buildOptions()...)
+	// A scoped follower has the guards of every key that it can answer for.
+	rules, err := c.fetchRules(ctx, connection, append(current.buildOptions(), client.WithStoredGuards())...)
 	if err != nil {
 		return err
 	}

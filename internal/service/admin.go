@@ -86,8 +86,7 @@ func (s *Service) planUpdate(keys kv.Range, plan planFunc) (*txn.Request, uint64
 }
 
 func listRecords[T any](read *Read, table system.Table[T]) ([]T, error) {
-	// A scoped follower lists the guards of its keys, as a token for those would see them. The CLI needs them.
-	if err := read.checkUnscoped(subjectRecords); err != nil && string(table) != string(system.Guards) {
+	if err := read.checkUnscoped(subjectRecords); err != nil {
 		return nil, err
 	}
 	records, err := table.List(read.view)
@@ -97,10 +96,12 @@ func listRecords[T any](read *Read, table system.Table[T]) ([]T, error) {
 // listPolicies omits the policies of prefixes that are hidden from the caller.
 func listPolicies[T any](read *Read, table system.Table[T], getPrefix func(T) string) ([]T, error) {
 	records, err := listRecords(read, table)
-	return slices.DeleteFunc(records, func(record T) bool {
-		return !read.caller.readsAll &&
-			!slices.ContainsFunc(read.caller.readGrant, kv.PrefixRange([]byte(getPrefix(record))).Overlaps)
-	}), err
+	return slices.DeleteFunc(records, func(record T) bool { return read.isHiddenPrefix(getPrefix(record)) }), err
+}
+
+// isHiddenPrefix reports whether the caller may read no key under prefix.
+func (r *Read) isHiddenPrefix(prefix string) bool {
+	return !r.caller.readsAll && !slices.ContainsFunc(r.caller.readGrant, kv.PrefixRange([]byte(prefix)).Overlaps)
 }
 
 func setPolicy[T any](
@@ -123,6 +124,14 @@ func deletePolicy[T any](
 // ListGuards returns the guards on keys that the caller may read.
 func (r *Read) ListGuards() ([]system.Guard, error) {
 	return listPolicies(r, system.Guards, func(guard system.Guard) string { return guard.Prefix })
+}
+
+// ListStoredGuards is ListGuards, except that a scoped follower lists the guards of its own keys instead of failing.
+// That suffices for a read. A write may concern any key, and would take a missing guard for an absent one.
+func (r *Read) ListStoredGuards() ([]system.Guard, error) {
+	guards, err := system.Guards.List(r.view)
+	return slices.DeleteFunc(guards, func(guard system.Guard) bool { return r.isHiddenPrefix(guard.Prefix) }),
+		cmp.Or(r.Err(), err)
 }
 
 // SetGuard creates or replaces a guard. Unless unchangedSince is 0, it keeps one that was set after that index.

@@ -89,6 +89,14 @@ func serveList[T any](list func(*service.Read) ([]T, error)) func(*exchange) err
 	}
 }
 
+// serveListGuards lists only the stored guards to a caller without a token, who can use no other keys at this node.
+func serveListGuards(x *exchange) error {
+	if !x.caller.HasToken() || x.request.Header.Get(apitypes.HeaderStoredGuards) == "true" {
+		return serveList((*service.Read).ListStoredGuards)(x)
+	}
+	return serveList((*service.Read).ListGuards)(x)
+}
+
 // The empty prefix covers every key, so it must never result from an omission.
 var errPrefixMissing = errcode.New(errcode.InvalidRequest, "prefix is missing; an empty prefix selects every key")
 

@@ -70,7 +70,7 @@ func buildRoutes() []route {
 	addChange("POST /v1/tokens/*/rotate", "", passBody(serveRotateToken))
 	addChange("DELETE /v1/tokens/*/previous", "", serveDeleteByName((*service.Service).RevokePreviousSecrets))
 	addChange("DELETE /v1/tokens/*", "", serveDeleteByName((*service.Service).RevokeToken))
-	add("GET /v1/guards", AccessReader, read, serveList((*service.Read).ListGuards))
+	add("GET /v1/guards", AccessReader, read, serveListGuards)
 	addChange("POST /v1/guards", "unchanged_since", passUnchangedSince(serveSetPolicy, (*service.Service).SetGuard))
 	addChange("DELETE /v1/guards", "prefix unchanged_since",
 		passUnchangedSince(serveDeleteByPrefix, (*service.Service).DeleteGuard))

@@ -21,6 +21,9 @@ const (
 	HeaderDeadline = "Epilog-Deadline"
 	// HeaderExactKeys, if "true", allows a put of a key that ends in a misspelled network.
 	HeaderExactKeys = "Epilog-Exact-Keys"
+	// HeaderStoredGuards, if "true", lets a scoped follower list only the guards of its own keys instead of asking
+	// its upstream. It is a header because every other node, of any release, must ignore it.
+	HeaderStoredGuards = "Epilog-Stored-Guards"
 )
 
 // WatchProgressInterval is the longest that a watch stays silent.
