@@ -20,6 +20,7 @@ import (
 	"github.com/hulvane/epilog/internal/base/testutil"
 	"github.com/hulvane/epilog/internal/cli/devcluster"
 	"github.com/hulvane/epilog/replica"
+	"github.com/hulvane/epilog/internal/service/apitypes"
 	"github.com/hulvane/epilog/test/testcluster"
 )
 
@@ -142,6 +143,25 @@ func TestEveryKindOfNodeServesItsSiteThroughARollout(t *testing.T) {
 	} {
 		if actual := listEvents(t, cluster.NewClient(node), start, len(expected)); !slices.Equal(actual, expected) {
 			t.Errorf("the watch at %s = %q, expected %q", node.Name, actual, expected)
+		}
+	}
+}
+
+// Caddy passes its client's headers on. Each of these selects another state in any other read.
+func TestProxyClientCannotEvadeABlockOfItsSite(t *testing.T) {
+	t.Parallel()
+	cluster := testcluster.Start(t, 1, 1)
+	replica := cluster.Nodes[1]
+	cluster.RequireSuccess("override", "put", "block/192.0.2.1", "1", "--only", "site="+replica.Name, "--wait")
+	for name, value := range map[string]string{"Accept": apitypes.OwnerPageType, "Epilog-Site": apitypes.BaseSite} {
+		request, _ := http.NewRequestWithContext(t.Context(), http.MethodGet,
+			"http://"+replica.HTTP+"/v1/authorize?deny=block/&address=192.0.2.1", nil)
+		request.Header.Set(name, value)
+		response, err := testutil.HTTPClient.Do(request)
+		testutil.RequireNoError(t, err)
+		response.Body.Close()
+		if response.StatusCode != http.StatusForbidden {
+			t.Errorf("status with %s: %s = %d, expected 403", name, value, response.StatusCode)
 		}
 	}
 }

@@ -17,7 +17,8 @@ func (x *exchange) getSiteOptions() service.ReadOptions {
 	} else if name := x.getRequestedSite(); name != apitypes.QuerySite {
 		options.Site.Name = name
 	}
-	if x.request.Header.Get("Accept") == apitypes.OwnerPageType {
+	// The Accept of a subrequest is that of the proxy's client, which would evade the blocks of this site with it.
+	if !x.isSubrequest && x.request.Header.Get("Accept") == apitypes.OwnerPageType {
 		options.Site = service.Base // Owners and hidden values exist only there.
 	}
 	return options
