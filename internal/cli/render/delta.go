@@ -63,7 +63,10 @@ func (q *deltaQueue) addTransaction(author string, changes []keyChange, hasKey f
 		q.deltas = nil
 		return
 	}
-	slices.SortStableFunc(q.deltas[start:], func(a, b delta) int { return cmp.Compare(a.specificity, b.specificity) })
+	// Of two matching keys of one length, map_sub returns the first in the file, which must therefore change last.
+	slices.SortFunc(q.deltas[start:], func(a, b delta) int {
+		return cmp.Or(cmp.Compare(a.specificity, b.specificity), cmp.Compare(b.entry.Key, a.entry.Key))
+	})
 }
 
 // addTextChange reports whether FormatHAProxyMap writes the key as it is stored, before and after change.

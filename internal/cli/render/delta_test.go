@@ -9,6 +9,7 @@ import (
 
 	"github.com/hulvane/epilog/client"
 	"github.com/hulvane/epilog/internal/base/testutil"
+	"github.com/hulvane/epilog/internal/cli/render/runtimeapi"
 	"github.com/hulvane/epilog/internal/leader/sequencer"
 )
 
@@ -94,5 +95,26 @@ func TestOnlyExpiryIsDividedAndStartsWithTheWidestNetwork(t *testing.T) {
 			t.Errorf("%s: deltas = %q and needsReplacement = %t, expected %q",
 				author, actual, queue.needsReplacement, expected)
 		}
+	}
+}
+
+// map_sub returns the first line of the file that matches, so a subject with both "aa" and "bb" gets the value of
+// "aa". If that key left first, the subject would get the value of "bb", as in neither state.
+func TestExpiryOfTextKeysFollowsTheReverseOrderOfTheFile(t *testing.T) {
+	m := &mirror{prefix: "p/", queue: &deltaQueue{}}
+	for _, key := range []string{"p/aa", "p/aaa", "p/bb", "p/c"} {
+		applyOps(t, m, "operator", client.Op{Kind: client.OpPut, Key: key})
+	}
+	state, _ := m.takeState()
+	expected, err := (&LiveMap{renderer: &Renderer{Format: FormatHAProxyMap}}).listEntries(state)
+	testutil.RequireNoError(t, err)
+	applyOps(t, m, sequencer.ExpiryAuthor, client.Op{Kind: client.OpDeletePrefix, Key: "p/"})
+	_, queue := m.takeState()
+	var actual []runtimeapi.Entry
+	for _, change := range slices.Backward(queue.deltas) {
+		actual = append(actual, change.entry)
+	}
+	if !slices.Equal(actual, expected) {
+		t.Errorf("deletions from last to first = %q, expected %q", actual, expected)
 	}
 }
