@@ -4,8 +4,8 @@ local http = require "epilog.http"
 
 -- A node that is staler than the cluster's promise is left for another, if there is a fresh one.
 local FRESHNESS_LIMIT_SECONDS = 3
--- A quiet watch has a line every second.
-local WATCH_TIMEOUT_MS = 3000
+-- A node that is silent for this long is left for another. A quiet watch has a line every second.
+local SILENCE_TIMEOUT_MS = 3000
 local SCAN_TIMEOUT_MS = 10000
 -- Decoding a page keeps the worker from its requests for a few milliseconds.
 local PAGE_SIZE = "5000"
@@ -23,7 +23,7 @@ local RESCAN_CODES = { compacted = true, history_mismatch = true, internal = tru
 ---@field prefix string
 ---@field endpoints string[] The site's own node first.
 ---@field token_file string? Read for each connection, so a replaced token takes effect.
----@field site string? Whose state to read. The default is the site of the first endpoint.
+---@field site string? Whose state to read. Required with several endpoints; the default is the endpoint's site.
 ---@field tls_name string? The name in the certificates of https endpoints. The default is the endpoint's host.
 ---@field max_staleness number? The age in seconds past which get_rules fails. By default the last rules stay in use.
 ---@field load_timeout number? How many seconds a request waits for a new worker's first scan. The default is 10.
@@ -60,6 +60,10 @@ function Subscription.new(options)
     end
     if not (options.prefix and options.endpoints and options.endpoints[1]) then
         error("epilog: the options prefix and endpoints are required", 3)
+    elseif options.endpoints[2] and not options.site then
+        -- A worker that starts while the first endpoint is down could not learn its site. It would serve the rollouts
+        -- and overrides of another site instead, without any error.
+        error("epilog: the option site is required with several endpoints", 3)
     elseif options.site and not options.site:match("^%g+$") then
         error(string.format("epilog: the option site is %q, expected a site's name", options.site), 3)
     end
@@ -116,12 +120,10 @@ local function decode_changes(ops)
 end
 
 ---@private
----@param endpoint epilog.Endpoint
 ---@return table<string, string>
-function Subscription:build_headers(endpoint)
-    -- Sites can have different rules, so any other endpoint must resolve the site of the first. "?" asks for it.
-    local learned_site = endpoint ~= self.endpoints[1] and self.site or nil
-    local headers = { ["Epilog-Site"] = self.options.site or learned_site or "?", ["Epilog-Cluster"] = self.cluster_id }
+function Subscription:build_headers()
+    -- "?" makes the endpoint name its own site, so that a change of that site causes a new scan.
+    local headers = { ["Epilog-Site"] = self.options.site or "?", ["Epilog-Cluster"] = self.cluster_id }
     if self.options.token_file then
         local file, message = io.open(self.options.token_file)
         local token = file and (file:read("*a") or ""):gsub("^\239\187\191", ""):match("^%s*(%g+)%s*$")
@@ -142,9 +144,15 @@ end
 ---@param query table<string, string?>
 function Subscription:scan_prefix(socket, endpoint, query)
     local request = {
-        path = "/v1/scan", query = query, headers = self:build_headers(endpoint), read_timeout_ms = SCAN_TIMEOUT_MS,
+        path = "/v1/scan", query = query, headers = self:build_headers(), read_timeout_ms = SCAN_TIMEOUT_MS,
         tls_name = self.options.tls_name,
     }
+    if not self.rules and query.max_staleness then
+        -- Requests wait for this scan, which itself waits for no index. A slow node gets the longer timeout
+        -- in the round without max_staleness.
+        request.read_timeout_ms = SILENCE_TIMEOUT_MS
+    end
+    query.site = self.options.site -- Unlike the header, the parameter refuses a misspelled name.
     local started_at, rules, first_headers = ngx.now(), nil, nil
     repeat
         request.query.prefix, request.query.limit = self.options.prefix, PAGE_SIZE
@@ -190,7 +198,7 @@ end
 ---@param max_staleness string?
 function Subscription:follow_watch(socket, endpoint, max_staleness)
     local headers = http.send_request(socket, endpoint, {
-        path = "/v1/watch", headers = self:build_headers(endpoint), read_timeout_ms = WATCH_TIMEOUT_MS,
+        path = "/v1/watch", headers = self:build_headers(), read_timeout_ms = SILENCE_TIMEOUT_MS,
         query = {
             prefix = self.options.prefix, from_index = string.format("%.0f", self.index + 1),
             max_staleness = max_staleness,

@@ -59,6 +59,8 @@ func (m *mapTest) startLuaLookups(options string, endpoints ...string) (address 
 		fmt.Sprintf(`endpoints = {"%s"}, %s`, strings.Join(endpoints, `", "`), options)))
 }
 
+func formatSiteOption(name string) string { return fmt.Sprintf("site = %q", name) }
+
 func encodeLookup(method, first, second string) string {
 	return method + "," + url.QueryEscape(first) + "," + url.QueryEscape(second)
 }
@@ -165,7 +167,7 @@ func TestLuaModuleFailsOverAndKeepsItsRules(t *testing.T) {
 		testutil.RequireNoError(t, err)
 	}
 	putValue("started")
-	address := m.startLuaLookups("", first.HTTP, second.HTTP, voter.HTTP)
+	address := m.startLuaLookups(formatSiteOption(first.Name), first.HTTP, second.HTTP, voter.HTTP)
 	strict := m.startLuaLookups("max_staleness = 6", first.HTTP)
 	waitForLuaValue(t, address, "p/a", "started")
 	waitForLuaValue(t, strict, "p/a", "started")
@@ -179,7 +181,7 @@ func TestLuaModuleFailsOverAndKeepsItsRules(t *testing.T) {
 	// Only the stale node is left, which must not take the rules back.
 	voter.Kill()
 	second.Kill()
-	late := m.startLuaLookups("", second.HTTP, first.HTTP)
+	late := m.startLuaLookups(formatSiteOption(second.Name), second.HTTP, first.HTTP)
 	waitForLuaValue(t, late, "p/a", "started")
 	if actual := fetchValue(address, encodeLookup("get_value", "p/a", "")); actual != "failed-over" {
 		t.Errorf("nginx answers %q beside a stale node, expected its last rules", actual)
@@ -207,15 +209,38 @@ func TestLuaModuleKeepsItsSiteAfterAFailover(t *testing.T) {
 		}
 	}
 	m.RequireSuccess("put", "p/a", "base", "--wait")
-	address := m.startLuaLookups("", own.HTTP, other.HTTP)
-	waitForLuaValue(t, address, "p/a", "base") // No override exists yet from which the site would show.
+	address := m.startLuaLookups(formatSiteOption(own.Name), own.HTTP, other.HTTP)
+	waitForLuaValue(t, address, "p/a", "base")
 	putOverrides("-first")
 	waitForLuaValue(t, address, "p/a", own.Name+"-first")
 	own.Kill()
 	putOverrides("-second")
 	waitForLuaValue(t, address, "p/a", own.Name+"-second")
-	named := m.startLuaLookups(fmt.Sprintf("site = %q", own.Name), own.HTTP, other.HTTP)
-	waitForLuaValue(t, named, "p/a", own.Name+"-second")
+
+	// A worker that starts now, as after a reload of nginx, cannot ask its own node for the site.
+	for _, test := range []struct{ options, expected string }{
+		{formatSiteOption(own.Name), own.Name + "-second"},
+		{"", "follow_prefix has not succeeded"},
+		{formatSiteOption("misspelled"), "is not loaded"},
+	} {
+		actual := fetchValue(m.startLuaLookups(test.options, own.HTTP, other.HTTP), encodeLookup("get_value", "p/a", ""))
+		if !strings.Contains(actual, test.expected) {
+			t.Errorf("nginx answers %q with the options %q, expected %q", actual, test.options, test.expected)
+		}
+	}
+}
+
+func TestLuaModuleLoadsFromTheNextEndpointWhileTheFirstHangs(t *testing.T) {
+	m := startMapTest(t, "nginx")
+	m.RequireSuccess("put", "p/a", "loaded")
+	silent, err := net.Listen("tcp", "127.0.0.1:0") // The kernel accepts its connections.
+	testutil.RequireNoError(t, err)
+	defer silent.Close()
+	// The request must not spend all of load_timeout on the first endpoint. A large list needs the rest.
+	address := m.startLuaLookups(formatSiteOption("-")+", load_timeout = 9", silent.Addr().String(), m.Nodes[0].HTTP)
+	if actual := fetchValue(address, encodeLookup("get_value", "p/a", "")); actual != "loaded" {
+		t.Errorf("nginx answers %q, expected the value from the second endpoint", actual)
+	}
 }
 
 func TestLuaModuleVerifiesAnHTTPSEndpoint(t *testing.T) {
@@ -244,7 +269,7 @@ func TestLuaModuleFollowsAReplacedCluster(t *testing.T) {
 		m.RequireSuccess("put", "p/a", "old")
 	}
 	replacement.RequireSuccess("put", "p/b", "new")
-	address := m.startLuaLookups("", m.Nodes[0].HTTP, replacement.Nodes[0].HTTP)
+	address := m.startLuaLookups(formatSiteOption("-"), m.Nodes[0].HTTP, replacement.Nodes[0].HTTP)
 	waitForLuaValue(t, address, "p/a", "old")
 	m.Nodes[0].Kill()
 	waitForLuaValue(t, address, "p/b", "new")
@@ -267,7 +292,7 @@ func TestLuaModuleNeverTakesAFailureForNoMatch(t *testing.T) {
 	}
 	admin := formatTokenOption("admin.token", m.AdminToken)
 	blocked := encodeLookup("match_cidr", "p/block/", "192.0.2.1")
-	healthy := m.startLuaLookups(admin, scoped.HTTP, node)
+	healthy := m.startLuaLookups(admin+", "+formatSiteOption("partner"), scoped.HTTP, node)
 	for _, test := range []struct{ address, lookup, expected string }{
 		{healthy, blocked, "p/block/192.0.2.1=1"},
 		{healthy, encodeLookup("match_cidr", "block/", "192.0.2.1"), "outside the followed prefix"},
