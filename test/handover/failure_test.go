@@ -69,6 +69,21 @@ func TestOldProgramServesOnAfterABrokenBinaryOrConfiguration(t *testing.T) {
 	}
 	testutil.RequireNoError(t, connectRaw(t, "tcp", metricsAddress).exchangeHTTP(
 		"GET /metrics HTTP/1.1\r\nHost: localhost\r\n\r\n", 1, "epilog_"))
+	// The counts have passed through every program, whether the check or the start has failed.
+	_, metrics := fetchPage(replica, "/metrics")
+	for _, expected := range []string{
+		`epilog_handovers_total{result="failed"} 7` + "\n", `epilog_handovers_total{result="succeeded"} 1` + "\n",
+	} {
+		if !strings.Contains(metrics, expected) {
+			t.Errorf("the metrics lack %q", expected)
+		}
+	}
+	var pauseSeconds float64
+	_, sample, _ := strings.Cut(metrics, "\nepilog_handover_pause_seconds ")
+	if _, err := fmt.Sscan(sample, &pauseSeconds); err != nil || pauseSeconds <= 0 ||
+		pauseSeconds > testcluster.Timeout.Seconds() {
+		t.Errorf("the pause is %g s (%v), expected a part of the handover's duration", pauseSeconds, err)
+	}
 	clients.waitForProgress()
 	clients.stop()
 	cluster.RequireCommit("put", "last", "value", "--wait")

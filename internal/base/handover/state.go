@@ -9,6 +9,7 @@ import (
 	"strconv"
 	"sync"
 	"syscall"
+	"time"
 
 	"golang.org/x/sys/unix"
 )
@@ -55,6 +56,14 @@ func (d Descriptor) OpenFile() (*os.File, error) {
 // Close releases d.
 func (d Descriptor) Close() { _ = unix.Close(int(d)) } // The descriptor is released even after an error.
 
+// Stats describes the handovers of a process, over all its programs.
+type Stats struct {
+	SuccessCount uint64 `json:"success_count"`
+	FailureCount uint64 `json:"failure_count"`
+	// LastPause is how long the clients waited in the last handover that has suspended them.
+	LastPause time.Duration `json:"last_pause"`
+}
+
 // State is what one program passes to the next.
 type State struct {
 	Command Command `json:"command"`
@@ -67,6 +76,10 @@ type State struct {
 	// Settings holds those of the previous program. It needs them after a Failure, because its configuration
 	// file may be the cause.
 	Settings json.RawMessage `json:"settings,omitempty"`
+	// Stats continues the process's counts, without this handover.
+	Stats Stats `json:"stats"`
+	// SuspendedAt is the bootclock.ReadUnslewedBootTime from which the clients have waited.
+	SuspendedAt time.Duration `json:"suspended_at"`
 	// Payload is the rest of what the caller passes.
 	Payload json.RawMessage `json:"payload,omitempty"`
 

@@ -14,6 +14,7 @@ import (
 	"github.com/prometheus/client_golang/prometheus/collectors"
 	"github.com/prometheus/client_golang/prometheus/promhttp"
 
+	"github.com/hulvane/epilog/internal/base/handover"
 	"github.com/hulvane/epilog/internal/node"
 )
 
@@ -68,6 +69,18 @@ func newEmptyRegistry() *Registry {
 func (r *Registry) NewLatencyRecorder(endpoint string) func(time.Duration) {
 	getObserver := sync.OnceValue(func() prometheus.Observer { return r.latencies.WithLabelValues(endpoint) })
 	return func(elapsed time.Duration) { getObserver().Observe(elapsed.Seconds()) }
+}
+
+// AddHandovers exposes the result of getStats, which must be safe for concurrent use.
+func (r *Registry) AddHandovers(getStats func() handover.Stats) {
+	r.addCollector(func(w sampleWriter) {
+		const help = "Reloads of this process by SIGHUP. After a failed one the previous program serves on."
+		stats := getStats()
+		w.addCounter("handovers_total", help, stats.SuccessCount, "result", "succeeded")
+		w.addCounter("handovers_total", help, stats.FailureCount, "result", "failed")
+		w.addGauge("handover_pause_seconds", "How long clients waited in the last reload that has paused them.",
+			stats.LastPause.Seconds())
+	})
 }
 
 func (r *Registry) addCollector(write func(sampleWriter)) { r.registry.MustRegister(collector(write)) }

@@ -13,6 +13,7 @@ import (
 	"time"
 
 	"github.com/hulvane/epilog/internal/api/http1"
+	"github.com/hulvane/epilog/internal/base/bootclock"
 	"github.com/hulvane/epilog/internal/base/handover"
 	"github.com/hulvane/epilog/internal/base/syncutil"
 	"github.com/hulvane/epilog/internal/model/errcode"
@@ -113,12 +114,22 @@ func (p *process) commitInheritance() {
 			connection.Close()
 		}
 	}
+	stats := inherited.Stats
+	stats.LastPause = bootclock.ReadUnslewedBootTime() - inherited.SuspendedAt
 	if inherited.IsReverted() {
 		handover.RestoreProcessName()
-		p.node.ReportHandoverFailure(errors.New(inherited.Failure))
-	} else {
-		p.logger.Info("took over from the previous program", "connections", connectionCount)
+		p.recordHandoverFailure(stats, errors.New(inherited.Failure))
+		return
 	}
+	stats.SuccessCount++
+	p.handoverStats.Store(&stats)
+	p.logger.Info("took over from the previous program", "connections", connectionCount, "pause", stats.LastPause)
+}
+
+func (p *process) recordHandoverFailure(stats handover.Stats, cause error) {
+	stats.FailureCount++
+	p.handoverStats.Store(&stats)
+	p.node.ReportHandoverFailure(cause)
 }
 
 // waitForHandover returns a State once a handover is ready to suspend the frontends, or nil when ctx ends.
@@ -133,7 +144,7 @@ func (p *process) waitForHandover(ctx context.Context) *handover.State {
 		if err == nil {
 			return state
 		} else if ctx.Err() == nil {
-			p.node.ReportHandoverFailure(err)
+			p.recordHandoverFailure(*p.handoverStats.Load(), err)
 		}
 	}
 }
@@ -190,6 +201,7 @@ func (p *process) waitForLongRequests(ctx context.Context) (hasWaited bool) {
 func (p *process) executeHandover(stopContext context.Context, state *handover.State) error {
 	p.node.LeaveLeadership(stopContext)
 	suspendedAt := time.Now()
+	state.Stats, state.SuspendedAt = *p.handoverStats.Load(), bootclock.ReadUnslewedBootTime()
 	p.suspendFrontends(state)
 	suspendDuration := time.Since(suspendedAt)
 	if err := p.node.service.SaveRegistry(stopContext); err != nil {

@@ -8,6 +8,7 @@ import (
 	"log/slog"
 	"net"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"golang.org/x/time/rate"
@@ -130,6 +131,8 @@ type process struct {
 	frontends []frontend
 	// stopNode returns the result of the node's run.
 	stopNode func() error
+	// handoverStats is written only by the goroutine of Run.
+	handoverStats atomic.Pointer[handover.Stats]
 }
 
 // Run serves until ctx ends or a part fails. It then lets the open requests
@@ -148,6 +151,8 @@ func Run(ctx context.Context, config Config) error {
 	} else if err != nil {
 		return err
 	}
+	p.handoverStats.Store(&handover.Stats{})
+	p.node.metrics.AddHandovers(func() handover.Stats { return *p.handoverStats.Load() })
 	p.commitInheritance()
 
 	servingContext, stop := context.WithCancelCause(ctx)
