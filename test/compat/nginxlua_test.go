@@ -223,7 +223,8 @@ func TestLuaModuleKeepsItsSiteAfterAFailover(t *testing.T) {
 		{"", "follow_prefix has not succeeded"},
 		{formatSiteOption("misspelled"), "is not loaded"},
 	} {
-		actual := fetchValue(m.startLuaLookups(test.options, own.HTTP, other.HTTP), encodeLookup("get_value", "p/a", ""))
+		started := m.startLuaLookups(test.options, own.HTTP, other.HTTP)
+		actual := fetchValue(started, encodeLookup("get_value", "p/a", ""))
 		if !strings.Contains(actual, test.expected) {
 			t.Errorf("nginx answers %q with the options %q, expected %q", actual, test.options, test.expected)
 		}

@@ -19,8 +19,8 @@ import (
 	"github.com/hulvane/epilog/client"
 	"github.com/hulvane/epilog/internal/base/testutil"
 	"github.com/hulvane/epilog/internal/cli/devcluster"
-	"github.com/hulvane/epilog/replica"
 	"github.com/hulvane/epilog/internal/service/apitypes"
+	"github.com/hulvane/epilog/replica"
 	"github.com/hulvane/epilog/test/testcluster"
 )
 
