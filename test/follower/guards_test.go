@@ -33,7 +33,8 @@ func TestCommandsAtAScopedFollowerSeeGuardsOutsideItsScope(t *testing.T) {
 	if result := cluster.RunCommand("get", "hosts/example.com", "--linearizable"); result.ExitCode != exitNotFound {
 		t.Errorf("get of the deleted key exited with %d, expected %d", result.ExitCode, exitNotFound)
 	}
-	if result := runAtFollower("guard set --prefix hosts/ --no-empty-values"); !strings.Contains(result.Stderr, "--yes") {
+	result := runAtFollower("guard set --prefix hosts/ --no-empty-values")
+	if !strings.Contains(result.Stderr, "--yes") {
 		t.Errorf("guard set printed %q, %q, expected a request for confirmation", result.Stdout, result.Stderr)
 	}
 
@@ -42,7 +43,8 @@ func TestCommandsAtAScopedFollowerSeeGuardsOutsideItsScope(t *testing.T) {
 	if result := runAtFollower("get routes/EXAMPLE.com."); result.Stdout != "pool-a" {
 		t.Errorf("get printed %q, %q, expected %q", result.Stdout, result.Stderr, "pool-a")
 	}
-	if status, body := fetchPage(t, follower, "/v1/guards"); status != http.StatusOK || !strings.Contains(body, "routes/") {
+	status, body := fetchPage(t, follower, "/v1/guards")
+	if status != http.StatusOK || !strings.Contains(body, "routes/") {
 		t.Errorf("GET /v1/guards without a token returned %d %q, expected the guard of routes/", status, body)
 	}
 }
