@@ -14,6 +14,7 @@ import (
 // grammar adds the commands that apply only to Epilog to those shared with the peers.
 type grammar struct {
 	command.Commands
+	command.Profiles
 	Publish  command.PublishCommand `cmd:"" help:"Time large publications and bursts of writes beside the rated load."`
 	Proxies  proxies.Command        `cmd:"" help:"Time changes of a large blocklist in HAProxy and nginx, and the cost of a lookup."`
 	Faults   faults.Command         `cmd:"" help:"Inject faults into local clusters under load, and check every answer."`

@@ -81,12 +81,12 @@ func (h *Host) routePacket(p *packet, uplink *linkQueue, random *rand.Rand) bool
 	if receiver == nil {
 		return false
 	}
-	if !uplink.admitPacket(p, h.bitsPerSecond.Load()) {
+	if !uplink.admitPacket(p, h.uplinkBitsPerSecond.Load()) {
 		h.overflowed.Add(1)
 		return false
 	}
 	path := (*h.network.paths.Load())[h.index*len(h.network.hosts)+receiver.index]
-	if path.Blocked || random.Float64() < path.Loss {
+	if path.Blocked || !passFirewalls(p.data[:p.size], h, receiver) || random.Float64() < path.Loss {
 		h.lost.Add(1)
 		return false
 	}
@@ -153,7 +153,7 @@ func (h *Host) takeDuePacket(now time.Duration, downlink *linkQueue) (*packet, t
 			return nil, max(p.due-now, minWait)
 		case p.crossedLink:
 			return heap.Pop(&h.inbound).(*packet), 0
-		case downlink.admitPacket(p, h.bitsPerSecond.Load()):
+		case downlink.admitPacket(p, h.downlinkBitsPerSecond.Load()):
 			p.crossedLink = true
 			heap.Fix(&h.inbound, 0)
 		default:

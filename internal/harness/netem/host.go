@@ -14,7 +14,10 @@ type Host struct {
 	network           *Network
 	index             int
 	namespace, device *os.File
-	bitsPerSecond     atomic.Int64
+
+	downlinkBitsPerSecond, uplinkBitsPerSecond atomic.Int64
+	// firewall is nil if every packet may pass.
+	firewall atomic.Pointer[firewall]
 
 	mutex   sync.Mutex
 	inbound packetHeap // At most maxInboundPackets.
@@ -28,7 +31,13 @@ type Host struct {
 func (h *Host) Address() netip.Addr { return GetAddress(h.index) }
 
 // SetLinkRate limits each direction of the host's link. 0 removes the limit.
-func (h *Host) SetLinkRate(bitsPerSecond int64) { h.bitsPerSecond.Store(bitsPerSecond) }
+func (h *Host) SetLinkRate(bitsPerSecond int64) { h.SetLinkRates(bitsPerSecond, bitsPerSecond) }
+
+// SetLinkRates is SetLinkRate for an asymmetric link.
+func (h *Host) SetLinkRates(downlinkBitsPerSecond, uplinkBitsPerSecond int64) {
+	h.downlinkBitsPerSecond.Store(downlinkBitsPerSecond)
+	h.uplinkBitsPerSecond.Store(uplinkBitsPerSecond)
+}
 
 // CountReceivedBytes returns the size of all packets that have reached the host.
 func (h *Host) CountReceivedBytes() uint64 { return h.receivedBytes.Load() }

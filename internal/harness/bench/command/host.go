@@ -50,6 +50,7 @@ type hostCommand struct {
 	Start       int64  `required:"" placeholder:"UNIX_SECONDS" help:"Start time of the run, the same on every host."`
 	Output      string `required:"" type:"path" placeholder:"DIR" help:"Directory for the record files."`
 	SharedClock bool   `help:"All hosts are on one machine, so do not estimate clock offsets."`
+	Cgroup      string `type:"existingdir" placeholder:"DIR" help:"Cgroup under which the replicas of a plan with a memory limit get their own (default: that of this process)."`
 }
 
 func (*hostCommand) Help() string {
@@ -67,7 +68,7 @@ func (c *hostCommand) Run(ctx context.Context, registry driver.Registry) error {
 
 func (c *hostCommand) loadRunConfig(registry driver.Registry) (host.Config, error) {
 	config, err := c.loadConfig(registry)
-	config.OutputDirectory, config.SharesClock = c.Output, c.SharedClock
+	config.OutputDirectory, config.SharesClock, config.CgroupDirectory = c.Output, c.SharedClock, c.Cgroup
 	reduceCollections()
 	return config, err
 }

@@ -20,13 +20,18 @@ import (
 	"github.com/hulvane/epilog/internal/harness/netem"
 )
 
-// localFlags describes a fleet on this machine.
+// localFlags describes a fleet of voters and replicas on this machine.
 type localFlags struct {
-	Voters   int    `default:"5" help:"Number of voters."`
-	Replicas int    `default:"${replicas=60}" help:"Number of replicas, spread over six regions."`
-	Output   string `type:"path" placeholder:"DIR" help:"New directory for the plan, logs, records and report (default: a temporary one, which is kept)."`
-	WorkDir  string `type:"path" default:"/dev/shm" placeholder:"DIR" help:"Where the nodes keep their data during the run. On a disk, which all nodes then share, its stalls set the p99 (default: ${default}, in memory)."`
-	JSON     bool   `name:"json" help:"Print JSON instead of text."`
+	machineFlags
+	Replicas int `default:"${replicas=60}" help:"Number of replicas, spread over six regions."`
+}
+
+// machineFlags apply to every fleet on this machine.
+type machineFlags struct {
+	Voters  int    `default:"5" help:"Number of voters."`
+	Output  string `type:"path" placeholder:"DIR" help:"New directory for the plan, logs, records and report (default: a temporary one, which is kept)."`
+	WorkDir string `type:"path" default:"${work_directory=/dev/shm}" placeholder:"DIR" help:"Where the nodes keep their data during the run. On a disk, which all nodes then share, its stalls set the p99 (default: ${default})."`
+	JSON    bool   `name:"json" help:"Print JSON instead of text."`
 }
 
 type localCommand struct {
@@ -44,15 +49,22 @@ func (c *localCommand) Run(ctx context.Context, registry driver.Registry) error 
 	if err != nil {
 		return err
 	}
-	p, err := c.Flags.buildPlan(hosts, "local", 0)
+	return c.runProfile(ctx, registry, c.Flags, "local", hosts)
+}
+
+// runProfile runs the scenario of flags on hosts, and prints the report.
+func (c *machineFlags) runProfile(
+	ctx context.Context, registry driver.Registry, flags scenarioFlags, profile string, hosts []plan.Host,
+) error {
+	p, err := flags.buildPlan(hosts, profile, 0)
 	if err != nil {
 		return err
 	}
 	if slices.ContainsFunc(p.Faults, func(fault plan.Fault) bool { return fault.Action == plan.Steal }) {
 		return errors.New("the scenario has a steal fault, which needs hosts with one core each; use plan and host")
 	}
-	err = c.runFleet(ctx, registry, c.Flags.binaryFlag, p, func(fleet *local.Fleet) error {
-		return c.runHosts(ctx, p, fleet)
+	err = c.runFleet(ctx, registry, flags.binaryFlag, p, func(fleet *local.Fleet) error {
+		return c.runHosts(ctx, flags.BinDir, p, fleet)
 	})
 	if err != nil {
 		return err
@@ -67,13 +79,13 @@ func (c *localFlags) buildHosts() ([]plan.Host, error) {
 		return nil, fmt.Errorf("--voters is %d and --replicas is %d, expected at least 1 each and at most %d in all",
 			c.Voters, c.Replicas, netem.MaxHostCount)
 	}
-	return plan.BuildReferenceHosts(c.Voters, c.Replicas, func(hostIndex int) string {
-		return netem.GetAddress(hostIndex).String()
-	}), nil
+	return plan.BuildReferenceHosts(c.Voters, c.Replicas, formatEmulatedAddress), nil
 }
 
+func formatEmulatedAddress(hostIndex int) string { return netem.GetAddress(hostIndex).String() }
+
 // runFleet calls run with the network, the plan directory and the work directory of p in place.
-func (c *localFlags) runFleet(
+func (c *machineFlags) runFleet(
 	ctx context.Context, registry driver.Registry, binaries binaryFlag, p *plan.Plan, run func(*local.Fleet) error,
 ) error {
 	fleet, err := local.NewFleet(p)
@@ -97,7 +109,7 @@ func (c *localFlags) runFleet(
 }
 
 // buildHostCommand returns a subcommand of executable, with the hostFlags of one host.
-func (c *localFlags) buildHostCommand(
+func (c *machineFlags) buildHostCommand(
 	ctx context.Context, executable, binaryDirectory string, hostIndex int, arguments ...string,
 ) *exec.Cmd {
 	command := exec.CommandContext(ctx, executable, arguments...)
@@ -107,20 +119,22 @@ func (c *localFlags) buildHostCommand(
 	return command
 }
 
-func (c *localFlags) getPath(name string) string { return filepath.Join(c.Output, name) }
+func (c *machineFlags) getPath(name string) string { return filepath.Join(c.Output, name) }
 
-func (c *localFlags) getWorkDirectory(hostIndex int) string {
+func (c *machineFlags) getWorkDirectory(hostIndex int) string {
 	return filepath.Join(c.WorkDir, strconv.Itoa(hostIndex))
 }
 
 // createWorkDirectory replaces WorkDir with a new directory inside it.
-func (c *localFlags) createWorkDirectory(p *plan.Plan) (err error) {
+func (c *machineFlags) createWorkDirectory(p *plan.Plan) (err error) {
 	var filesystem unix.Statfs_t
 	if err := unix.Statfs(c.WorkDir, &filesystem); err != nil {
 		return fmt.Errorf("--work-dir %s: %w", c.WorkDir, err)
 	}
 	const minLogSize = 64 << 20
-	minSize := uint64(len(p.Nodes)) * (p.Dataset.KeyCount*uint64(p.Dataset.MeanItemSize) + minLogSize)
+	// The followers of a host share the files of the initial data with its replicas.
+	copyCount := len(p.FilterNodes(func(node plan.Node) bool { return !node.Role.IsFollower() }))
+	minSize := uint64(copyCount)*p.Dataset.KeyCount*uint64(p.Dataset.MeanItemSize) + uint64(len(p.Nodes))*minLogSize
 	if freeSize := filesystem.Bavail * uint64(filesystem.Bsize); freeSize < minSize {
 		return fmt.Errorf("--work-dir %s has %d MiB free, expected at least %d for %d nodes",
 			c.WorkDir, freeSize>>20, minSize>>20, len(p.Nodes))
@@ -129,14 +143,14 @@ func (c *localFlags) createWorkDirectory(p *plan.Plan) (err error) {
 	return err
 }
 
-func (c *localCommand) runHosts(ctx context.Context, p *plan.Plan, fleet *local.Fleet) error {
+func (c *machineFlags) runHosts(ctx context.Context, binaryDirectory string, p *plan.Plan, fleet *local.Fleet) error {
 	executable, err := os.Executable()
 	if err != nil {
 		return err
 	}
 	runSubcommand := func(arguments ...string) error {
 		return fleet.RunOnHosts(ctx, func(ctx context.Context, hostIndex int) *exec.Cmd {
-			return c.buildHostCommand(ctx, executable, c.Flags.BinDir, hostIndex, arguments...)
+			return c.buildHostCommand(ctx, executable, binaryDirectory, hostIndex, arguments...)
 		})
 	}
 	slog.Info("preloading", "nodes", len(p.Nodes), "keys", p.Dataset.KeyCount, "directory", c.Output)
@@ -162,7 +176,7 @@ func logPacketCounts(fleet *local.Fleet) {
 }
 
 // removeWorkDirectory deletes the nodes' state, which takes gigabytes, and moves their logs to Output.
-func (c *localFlags) removeWorkDirectory(p *plan.Plan) (err error) {
+func (c *machineFlags) removeWorkDirectory(p *plan.Plan) (err error) {
 	for _, node := range p.Nodes {
 		deployment := driver.Deployment{WorkDirectory: c.getWorkDirectory(node.HostIndex)}
 		err = errors.Join(err, os.RemoveAll(deployment.GetDataDirectory(node)))

@@ -10,7 +10,7 @@ import (
 )
 
 type planCommand struct {
-	Hosts *os.File `required:"" placeholder:"FILE" help:"CSV with the columns address,region,voters,replicas, or - for standard input."`
+	Hosts *os.File `required:"" placeholder:"FILE" help:"CSV with the columns address,region,voters,replicas and optionally followers,scoped_followers, or - for standard input."`
 	Plan  string   `required:"" type:"path" placeholder:"DIR" help:"Plan directory to create."`
 	scenarioFlags
 	Profile       string `default:"custom" help:"Label of the figures."`

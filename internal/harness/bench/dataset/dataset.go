@@ -21,6 +21,8 @@ type Dataset struct {
 	MeanItemSize int `json:"mean_item_size"`
 	// Incompressible replaces the JSON values with random bytes.
 	Incompressible bool `json:"incompressible"`
+	// EvenUpdates spreads the writes evenly over the rows, instead of by Zipf's law.
+	EvenUpdates bool `json:"even_updates,omitempty"`
 }
 
 const (
@@ -107,14 +109,27 @@ func (d Dataset) AppendKey(buffer []byte, id KeyID) []byte {
 // is equally likely, which approximates Zipf's law with exponent 1. Popular
 // rows are scattered over the key space.
 func (d Dataset) DrawRow(random *rand.Rand) uint64 {
-	// A prime above maxKeyCount is coprime to KeyCount, so it permutes the rows.
-	const stride = 2_654_435_761
 	for {
 		octave := uint64(1) << random.IntN(bits.Len64(d.KeyCount))
 		if rank := octave + random.Uint64N(octave); rank <= d.KeyCount {
-			return rank * stride % d.KeyCount
+			return d.ScatterRank(rank)
 		}
 	}
+}
+
+// ScatterRank maps consecutive ranks to distinct rows that are far apart.
+func (d Dataset) ScatterRank(rank uint64) uint64 {
+	// A prime above maxKeyCount is coprime to KeyCount, so it permutes the rows.
+	const stride = 2_654_435_761
+	return rank % d.KeyCount * stride % d.KeyCount
+}
+
+// DrawUpdatedRow returns the row of a write.
+func (d Dataset) DrawUpdatedRow(random *rand.Rand) uint64 {
+	if d.EvenUpdates {
+		return random.Uint64N(d.KeyCount)
+	}
+	return d.DrawRow(random)
 }
 
 // GenerateItems yields the Initial keys in ascending order with their values.

@@ -53,6 +53,19 @@ type System interface {
 	GetGuarantees() Guarantees
 }
 
+// Administrator is a System that has followers and operations.
+type Administrator interface {
+	// EnrollFollower gives a follower what it needs to start. The cluster is running. It is safe to
+	// repeat, but not to call concurrently.
+	EnrollFollower(ctx context.Context, node plan.Node) error
+	// RunOperation runs operation through a voter on this host. It calls timeStep for each step, with a
+	// function that runs that step.
+	RunOperation(ctx context.Context, voter plan.Node, operation plan.Operation, timeStep StepTimer) error
+}
+
+// StepTimer calls run, records its duration under name, and returns its error.
+type StepTimer func(name string, run func() error) error
+
 // Guarantees are the promises in which the systems differ.
 type Guarantees struct {
 	// AtomicReads is set if reads see whole transactions and report their exact index.

@@ -35,7 +35,10 @@ type Config struct {
 	OutputDirectory string
 	// SharesClock skips clock estimation, for hosts on the writer's machine.
 	SharesClock bool
-	Logger      *slog.Logger
+	// CgroupDirectory is the cgroup under which the nodes with a memory limit get their own. The default
+	// is that of this process.
+	CgroupDirectory string
+	Logger          *slog.Logger
 }
 
 // timeline measures time since the start of the run on the monotonic clock.
@@ -97,16 +100,22 @@ func followPlan(ctx context.Context, config Config, clock timeline) (*record.Hos
 	var clients []driver.Client
 	for _, node := range config.Plan.GetHostNodes(config.HostIndex) {
 		runner := newNodeRunner(config, node, clock)
-		runners, clients = append(runners, runner), append(clients, runner.client)
-		tasks.Go(func() { runner.run(runContext) })
+		runners = append(runners, runner)
+		if !node.Role.IsFollower() {
+			clients = append(clients, runner.client)
+			tasks.Go(func() { runner.run(runContext) })
+		}
 	}
+	tasks.Go(func() { runFollowers(runContext, runners) })
 	startMachineTasks(runContext, config, clock, &tasks, hostRecord, runners[0].reportFailure)
 	initialCPU := readOwnCPUTime()
 	var writerRecord *record.Writer
 	if hasWriter {
 		tasks.Go(func() { runners[0].takeLeadership(runContext) })
+		steps := make(chan []record.Step, 1)
+		go func() { steps <- runners[0].runOperations(runContext) }()
 		writerRecord = runWriter(runContext, config.Plan, clients, clock)
-		writerRecord.Guarantees = config.System.GetGuarantees()
+		writerRecord.Guarantees, writerRecord.Steps = config.System.GetGuarantees(), <-steps
 	}
 	tasks.Wait()
 	hostRecord.ObserverCPU = readOwnCPUTime() - initialCPU

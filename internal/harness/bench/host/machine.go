@@ -64,7 +64,7 @@ func measureMachineUsage(ctx context.Context, p *plan.Plan, steals []plan.Fault,
 	}
 	slices.Sort(ends)
 	usages := make([]record.MachineUsage, len(p.Windows))
-	start, previous := time.Duration(0), ReadMachineTicks()
+	start, previous, previousLink := time.Duration(0), ReadMachineTicks(), readLinkBytes()
 	for _, end := range slices.Compact(ends) {
 		clock.sleepUntil(ctx, end)
 		current, usage := ReadMachineTicks(), &usages[p.FindWindow(start)]
@@ -74,7 +74,10 @@ func measureMachineUsage(ctx context.Context, p *plan.Plan, steals []plan.Fault,
 		if !slices.ContainsFunc(steals, isActive) {
 			usage.OutsideSteals = usage.OutsideSteals.Add(elapsed)
 		}
-		start, previous = end, current
+		link := readLinkBytes()
+		usage.Link.Received += link.Received - previousLink.Received
+		usage.Link.Sent += link.Sent - previousLink.Sent
+		start, previous, previousLink = end, current, link
 	}
 	return usages
 }

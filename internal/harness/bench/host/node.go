@@ -35,6 +35,8 @@ type nodeRunner struct {
 	process atomic.Pointer[process]
 	// servedIndex is the newest observed index, or 0 while the node does not serve.
 	servedIndex atomic.Uint64
+	// cgroup is "" unless the node has a memory limit.
+	cgroup memoryCgroup
 
 	mutex  sync.Mutex
 	record record.Node
@@ -51,6 +53,7 @@ func newNodeRunner(config Config, node plan.Node, clock timeline) *nodeRunner {
 
 // run returns when ctx ends, and leaves the node running for finish.
 func (r *nodeRunner) run(ctx context.Context) {
+	r.limitMemory()
 	r.startNode()
 	var tasks sync.WaitGroup
 	tasks.Go(func() { r.applyFaults(ctx) })
@@ -68,12 +71,19 @@ func (r *nodeRunner) finish(ctx context.Context) record.Node {
 	ctx, cancel := context.WithTimeout(ctx, finalScanTimeout)
 	defer cancel()
 	final := new(record.FinalState)
+	prefixes := []string{""}
+	if r.node.Role.IsScoped() {
+		prefixes = r.Plan.Dataset.ListScopePrefixes()
+	}
 	var err error
-	final.Index, err = r.client.Scan(ctx, "", 0, func(key string, value []byte) {
-		final.Digest.AddItem([]byte(key), value)
-	})
+	for i := 0; i < len(prefixes) && err == nil; i++ {
+		final.Index, err = r.client.Scan(ctx, prefixes[i], 0, func(key string, value []byte) {
+			final.Digest.AddItem([]byte(key), value)
+		})
+	}
 	r.client.Close()
 	r.stopNode()
+	r.cgroup.remove()
 	switch {
 	case err == nil:
 		r.record.Final = final
@@ -88,6 +98,9 @@ func (r *nodeRunner) finish(ctx context.Context) record.Node {
 
 func (r *nodeRunner) startNode() {
 	started, err := startProcess(r.System.BuildCommand(r.node), r.GetNodeDirectory(r.node), r.reportFailure)
+	if err == nil {
+		err = r.cgroup.addProcess(started.Pid)
+	}
 	if err != nil {
 		r.reportFailure(err)
 	}

@@ -29,6 +29,8 @@ type processUsage struct {
 	// cpu is user and system time, with that of reaped children.
 	cpu            time.Duration
 	anonymousBytes int64
+	// writtenBytes went to a block device, or will unless their file is deleted first.
+	writtenBytes int64
 }
 
 // readOwnCPUTime omits the reaped children, which are the servers that a fault killed.

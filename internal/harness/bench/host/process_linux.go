@@ -2,11 +2,14 @@ package host
 
 import (
 	"bytes"
+	"errors"
 	"fmt"
 	"os"
 	"strconv"
 	"syscall"
 	"time"
+
+	"golang.org/x/sys/unix"
 
 	"github.com/hulvane/epilog/internal/harness/bench/record"
 )
@@ -31,7 +34,41 @@ func readProcessUsage(pid int) (usage processUsage) {
 	if fields := readProcessFields(pid, "statm"); len(fields) > sharedField {
 		usage.anonymousBytes = (fields[residentField] - fields[sharedField]) * int64(os.Getpagesize())
 	}
+	const writeBytesField = 11 // Names and values alternate.
+	if fields := readProcessFields(pid, "io"); len(fields) > writeBytesField {
+		usage.writtenBytes = fields[writeBytesField]
+	}
 	return usage
+}
+
+// readLinkBytes returns the traffic of this network namespace, without loopback.
+func readLinkBytes() (link record.LinkBytes) {
+	const receivedField, sentField = 0, 8
+	text, _ := os.ReadFile("/proc/self/net/dev")
+	for line := range bytes.Lines(text) {
+		name, counters, _ := bytes.Cut(bytes.TrimSpace(line), []byte{':'})
+		if fields := parseFields(counters); len(fields) > sentField && string(name) != "lo" {
+			link.Received, link.Sent = link.Received+fields[receivedField], link.Sent+fields[sentField]
+		}
+	}
+	return link
+}
+
+// evictFile removes a file's pages from the page cache.
+func evictFile(path string) error {
+	file, err := os.Open(path)
+	if err != nil {
+		return err
+	}
+	defer file.Close()
+	var filesystem unix.Statfs_t
+	if err := unix.Fstatfs(int(file.Fd()), &filesystem); err == nil && filesystem.Type == unix.TMPFS_MAGIC {
+		return fmt.Errorf("%s is in memory, expected a --work-dir on a disk", path)
+	}
+	// Dirty pages would stay, so they are written first.
+	const writeAndWait = unix.SYNC_FILE_RANGE_WRITE_AND_WAIT
+	return errors.Join(unix.SyncFileRange(int(file.Fd()), 0, 0, writeAndWait),
+		unix.Fadvise(int(file.Fd()), 0, 0, unix.FADV_DONTNEED))
 }
 
 // readProcessFields returns the fields after the command name, if the file has one.

@@ -3,6 +3,7 @@
 package host
 
 import (
+	"errors"
 	"syscall"
 
 	"github.com/hulvane/epilog/internal/harness/bench/record"
@@ -15,3 +16,7 @@ func readProcessUsage(int) processUsage { return processUsage{} }
 
 // ReadMachineTicks returns zeros: only Linux is supported.
 func ReadMachineTicks() record.Ticks { return record.Ticks{} }
+
+func readLinkBytes() record.LinkBytes { return record.LinkBytes{} }
+
+func evictFile(string) error { return errors.ErrUnsupported }

@@ -17,6 +17,10 @@ import (
 const (
 	checkKeyCount = 16
 	checkInterval = 100 * time.Millisecond
+	// followerCheckInterval is longer because a host has up to a hundred followers.
+	followerCheckInterval = 500 * time.Millisecond
+	// hotSetLifetime is the time in which the drift replaces all of the hot keys.
+	hotSetLifetime = 10 * time.Minute
 	// maxIndexLead is how far a checking read's minimum index may be ahead of the
 	// node: some tens of milliseconds of writes, so that the read has to wait.
 	maxIndexLead = 50
@@ -42,18 +46,36 @@ type reader struct {
 
 func newReader(runner *nodeRunner, stream int) *reader {
 	data := runner.Plan.Dataset
-	random := rand.New(rand.NewPCG(data.Seed, uint64(runner.node.FirstPort*streamCount+stream)))
+	nodeSeed := uint64(runner.node.HostIndex)<<16 + uint64(runner.node.FirstPort)
+	random := rand.New(rand.NewPCG(data.Seed, nodeSeed*streamCount+uint64(stream)))
 	return &reader{nodeRunner: runner, random: random, validator: dataset.Validator{Dataset: data}}
 }
 
-// drawKeys returns distinct, skewed keys, about 40% of them absent.
-func (r *reader) drawKeys(count int) []dataset.KeyID {
+// drawSkewedKey returns a key that the node would store. About 40% are absent.
+func (r *reader) drawSkewedKey() dataset.KeyID {
 	// The rest are Initial.
 	classes := [10]dataset.Class{dataset.Missing, dataset.Missing, dataset.Missing, dataset.Inserted}
+	row := r.Plan.Dataset.DrawRow(r.random)
+	if r.node.Role.IsScoped() {
+		row %= r.Plan.Dataset.CountScopedRows()
+	}
+	return dataset.NewKeyID(row, classes[r.random.IntN(len(classes))])
+}
+
+// drawDriftingKey returns an absent key from anywhere nine times in ten, and otherwise one of the hot keys.
+func (r *reader) drawDriftingKey() dataset.KeyID {
+	data, hotKeyCount := r.Plan.Dataset, r.Plan.HotKeyCount
+	if r.random.IntN(10) > 0 {
+		return dataset.NewKeyID(r.random.Uint64N(data.KeyCount), dataset.Missing)
+	}
+	firstRank := uint64(float64(hotKeyCount) * r.clock.now().Seconds() / hotSetLifetime.Seconds())
+	return dataset.NewKeyID(data.ScatterRank(firstRank+r.random.Uint64N(hotKeyCount)), dataset.Initial)
+}
+
+func drawDistinctKeys(count int, drawKey func() dataset.KeyID) []dataset.KeyID {
 	ids := make([]dataset.KeyID, 0, count)
 	for len(ids) < count {
-		id := dataset.NewKeyID(r.Plan.Dataset.DrawRow(r.random), classes[r.random.IntN(len(classes))])
-		if !slices.Contains(ids, id) {
+		if id := drawKey(); !slices.Contains(ids, id) {
 			ids = append(ids, id)
 		}
 	}
@@ -87,6 +109,10 @@ func (r *reader) validateValues(ids []dataset.KeyID, values [][]byte, index uint
 // runLoad sends the open-loop read load while the node serves.
 func (r *reader) runLoad(ctx context.Context) {
 	interval := time.Second * time.Duration(r.Plan.ReadBatchSize) / time.Duration(r.Plan.ReadsPerSecond)
+	drawKey := r.drawSkewedKey
+	if r.Plan.HotKeyCount > 0 {
+		drawKey = r.drawDriftingKey
+	}
 	for scheduledAt := r.Plan.StartupTime; scheduledAt < r.Plan.End() && ctx.Err() == nil; scheduledAt += interval {
 		// Waiting behind an earlier batch counts as latency. A late timer does not.
 		start := scheduledAt
@@ -97,7 +123,7 @@ func (r *reader) runLoad(ctx context.Context) {
 		if r.servedIndex.Load() == 0 {
 			continue
 		}
-		ids := r.drawKeys(r.Plan.ReadBatchSize)
+		ids := drawDistinctKeys(r.Plan.ReadBatchSize, drawKey)
 		values, err := r.client.GetValues(ctx, r.formatKeys(ids))
 		latency := r.clock.now() - start
 		if errors.Is(err, driver.ErrWrongAnswer) {
@@ -125,10 +151,14 @@ func (r *reader) runChecks(ctx context.Context) {
 	if guarantees.MinIndex {
 		checks = append(checks, r.readRandomKeys, r.scanSmallRuleSet)
 	}
+	interval := checkInterval
+	if r.node.Role.IsFollower() {
+		interval = followerCheckInterval
+	}
 	// highestIndex survives the node's restarts, as a client's would.
 	var highestIndex uint64
 	r.clock.sleepUntil(ctx, r.Plan.StartupTime)
-	for round := 0; r.clock.now() < r.Plan.End() && syncutil.Sleep(ctx, checkInterval); round++ {
+	for round := 0; r.clock.now() < r.Plan.End() && syncutil.Sleep(ctx, interval); round++ {
 		var minIndex uint64
 		highestIndex = max(highestIndex, r.servedIndex.Load())
 		if guarantees.MinIndex && r.random.IntN(2) == 0 {
@@ -176,10 +206,11 @@ func (r *reader) readKeys(ctx context.Context, ids []dataset.KeyID, minIndex uin
 }
 
 func (r *reader) readRandomKeys(ctx context.Context, minIndex uint64) ([]record.Sample, error) {
-	return r.readKeys(ctx, r.drawKeys(checkKeyCount), minIndex)
+	return r.readKeys(ctx, drawDistinctKeys(checkKeyCount, r.drawSkewedKey), minIndex)
 }
 
-// readLargeRuleSet reads both ends of the large rule set and one key between them.
+// readLargeRuleSet reads both ends of the large rule set and one key between them. That rule set is
+// outside the scope, so any answer of a scoped follower is wrong.
 func (r *reader) readLargeRuleSet(ctx context.Context, minIndex uint64) ([]record.Sample, error) {
 	const lastMember = dataset.LargeRuleSetKeyCount - 1
 	var ids []dataset.KeyID
@@ -187,11 +218,20 @@ func (r *reader) readLargeRuleSet(ctx context.Context, minIndex uint64) ([]recor
 		ids = append(ids, dataset.NewRuleSetKeyID(dataset.LargeRuleSet, member))
 	}
 	samples, err := r.readKeys(ctx, ids, minIndex)
+	if r.node.Role.IsScoped() {
+		if err == nil {
+			err = fmt.Errorf("%w: a read outside the scope was answered", driver.ErrWrongAnswer)
+		}
+		return nil, err
+	}
 	return r.checkRuleSet(samples), err
 }
 
 func (r *reader) scanSmallRuleSet(ctx context.Context, minIndex uint64) ([]record.Sample, error) {
 	ruleSet := r.random.IntN(dataset.SmallRuleSetCount)
+	if r.node.Role.IsScoped() {
+		ruleSet = dataset.ScopedRuleSet
+	}
 	ids := make([]dataset.KeyID, dataset.SmallRuleSetKeyCount)
 	for member := range ids {
 		ids[member] = dataset.NewRuleSetKeyID(ruleSet, member)

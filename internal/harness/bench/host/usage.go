@@ -17,10 +17,11 @@ const (
 
 // usageBaseline holds the previous readings of one process.
 type usageBaseline struct {
-	process  *process
-	uptime   time.Duration
-	cpu      time.Duration
-	counters map[driver.Counter]uint64
+	process      *process
+	uptime       time.Duration
+	cpu          time.Duration
+	writtenBytes int64
+	counters     map[driver.Counter]uint64
 }
 
 // sampleUsage adds each interval's cost to the window that contains the interval.
@@ -50,16 +51,19 @@ func (r *nodeRunner) sampleUsage(ctx context.Context) {
 
 func (r *nodeRunner) sampleProcess(at time.Duration, baseline *usageBaseline) {
 	current := readProcessUsage(baseline.process.Pid)
-	if current.cpu < baseline.cpu {
+	if current.cpu < baseline.cpu || current.writtenBytes < baseline.writtenBytes {
 		return // The process has exited.
 	}
+	cgroupBytes := r.cgroup.readUsage()
 	uptime := time.Since(baseline.process.startedAt).Round(time.Millisecond)
 	r.updateUsage(at, func(usage *record.Usage) {
 		usage.Uptime += uptime - baseline.uptime
 		usage.CPU += current.cpu - baseline.cpu
 		usage.PeakMemoryMiB = max(usage.PeakMemoryMiB, current.anonymousBytes>>20)
+		usage.PeakCgroupMiB = max(usage.PeakCgroupMiB, cgroupBytes>>20)
+		usage.WrittenBytes += current.writtenBytes - baseline.writtenBytes
 	})
-	baseline.uptime, baseline.cpu = uptime, current.cpu
+	baseline.uptime, baseline.cpu, baseline.writtenBytes = uptime, current.cpu, current.writtenBytes
 }
 
 func (r *nodeRunner) sampleStatus(ctx context.Context, at time.Duration, baseline *usageBaseline) {

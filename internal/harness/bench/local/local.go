@@ -32,9 +32,13 @@ func NewFleet(p *plan.Plan) (*Fleet, error) {
 		return nil, err
 	}
 	for i, planned := range p.Hosts {
-		if planned.VoterCount > 0 {
+		switch {
+		case planned.VoterCount > 0:
 			network.Host(i).SetLinkRate(plan.VoterBitsPerSecond)
-		} else {
+		case planned.RemoteFollowerCount > 0:
+			network.Host(i).SetLinkRates(plan.RemoteDownlinkBitsPerSecond, plan.RemoteUplinkBitsPerSecond)
+			network.Host(i).BlockInbound(i%2 == 0) // Every other one has no UDP at all.
+		default:
 			network.Host(i).SetLinkRate(plan.ReplicaBitsPerSecond)
 		}
 	}

@@ -33,6 +33,9 @@ func PlaceNodes(settings Settings, hosts []Host) (*Plan, error) {
 	}
 	p.addNodes(Voter, func(host Host) int { return host.VoterCount })
 	p.addNodes(Replica, func(host Host) int { return host.ReplicaCount })
+	if err := p.addFollowers(); err != nil {
+		return nil, err
+	}
 	return p, p.validate()
 }
 
@@ -79,7 +82,13 @@ func New(settings Settings, hosts []Host, windows []Window) (*Plan, error) {
 }
 
 func (p *Plan) validate() error {
-	switch lastPort := p.BasePort + len(p.Nodes)*PortsPerNode; {
+	lastPort := p.BasePort
+	for _, node := range p.Nodes {
+		lastPort = max(lastPort, node.FirstPort+PortsPerNode-1)
+	}
+	switch {
+	case p.HotKeyCount > p.Dataset.KeyCount:
+		return fmt.Errorf("the hot key count is %d, expected at most the %d keys", p.HotKeyCount, p.Dataset.KeyCount)
 	case p.BasePort < 1 || lastPort > math.MaxUint16:
 		return fmt.Errorf("%d nodes need ports %d to %d, expected ports in [1, 65535]", len(p.Nodes), p.BasePort,
 			lastPort)
@@ -99,10 +108,15 @@ func (p *Plan) addNodes(role Role, getCount func(Host) int) {
 			p.Nodes = append(p.Nodes, Node{
 				Name: fmt.Sprintf("%s-%d", role, number), Role: role, Region: host.Region,
 				HostIndex: hostIndex, Address: host.Address, FirstPort: p.BasePort + 1 + len(p.Nodes)*PortsPerNode,
-				HasReadLoad: role == Replica && p.ReadsPerSecond > 0 && p.ReadEvery > 0 && number%p.ReadEvery == 0,
+				HasReadLoad: role == Replica && p.hasReadLoad(number),
 			})
 		}
 	}
+}
+
+// hasReadLoad takes a node's number within its role, from 1.
+func (p *Plan) hasReadLoad(number int) bool {
+	return p.ReadsPerSecond > 0 && p.ReadEvery > 0 && number%p.ReadEvery == 0
 }
 
 func (p *Plan) addWindow(window Window, random *rand.Rand) error {
@@ -129,14 +143,17 @@ func (p *Plan) addWindow(window Window, random *rand.Rand) error {
 			p.Faults = append(p.Faults, fault)
 		}
 	}
-	window.Faults = nil
+	if err := p.addOperations(window); err != nil {
+		return err
+	}
+	window.Faults, window.Operations = nil, nil
 	p.Windows = append(p.Windows, window)
 	return nil
 }
 
 func (p *Plan) selectNodes(fault Fault, random *rand.Rand) []string {
 	isRandom := fault.Count > 0 || fault.Fraction > 0
-	skipsFallback := fault.Action != Isolate && len(fault.Nodes) == 0
+	skipsFallback := fault.Action != Isolate && len(fault.Nodes) == 0 && !fault.IncludesFallback
 	var names []string
 	for _, node := range p.Nodes {
 		if node.Role == cmp.Or(fault.Role, Replica) && (!skipsFallback || !p.isWriterFallback(node)) &&

@@ -37,7 +37,19 @@ type Role string
 const (
 	Voter   Role = "voter"
 	Replica Role = "replica"
+	// Follower stores every key, and follows replicas on its own host.
+	Follower Role = "follower"
+	// ScopedFollower is a Follower that stores only the scope of package dataset.
+	ScopedFollower Role = "scoped-follower"
+	// RemoteFollower is a scoped site of one server, which follows replicas on another host.
+	RemoteFollower Role = "remote-follower"
 )
+
+// IsFollower reports whether the node runs "epilog follower".
+func (r Role) IsFollower() bool { return r == Follower || r.IsScoped() }
+
+// IsScoped reports whether the node stores only the scope of package dataset.
+func (r Role) IsScoped() bool { return r == ScopedFollower || r == RemoteFollower }
 
 // Node is one server process.
 type Node struct {
@@ -46,10 +58,17 @@ type Node struct {
 	Region    string `json:"region"`
 	HostIndex int    `json:"host_index"`
 	Address   string `json:"address"`
-	// FirstPort is unique in the plan, so hosts may share a machine.
+	// FirstPort of a voter or replica is unique in the plan, so hosts may share a machine. That of a follower
+	// is unique only among the hosts with one address, since 10,800 servers would otherwise run out of ports.
 	FirstPort int `json:"first_port"`
 	// HasReadLoad is set if the node serves Settings.ReadsPerSecond.
 	HasReadLoad bool `json:"has_read_load,omitempty"`
+	// Upstreams are a follower's replicas in order of preference, as indexes of Plan.Nodes.
+	// They are equal if it has only one.
+	Upstreams [2]int `json:"upstreams,omitzero"`
+	// IsUpstream is set if a follower names this node. FollowerCount counts those that prefer it.
+	IsUpstream    bool `json:"is_upstream,omitempty"`
+	FollowerCount int  `json:"follower_count,omitempty"`
 }
 
 // GetPeerAddress returns one of the node's ports as other hosts reach it.
@@ -84,10 +103,18 @@ type Settings struct {
 	Profile          string          `json:"profile"`
 	Dataset          dataset.Dataset `json:"dataset"`
 	ChangesPerSecond int             `json:"changes_per_second"`
-	// ReadsPerSecond is the load on every ReadEvery-th replica. 0 in either is none.
+	// ReadsPerSecond is the load on every ReadEvery-th replica and full follower. 0 in either is none.
+	// An upstream has no read load, so that its cost is that of its followers.
 	ReadsPerSecond int    `json:"reads_per_second"`
 	ReadEvery      int    `json:"read_every"`
 	ReadProtocol   string `json:"read_protocol"`
+	// HotKeyCount, if positive, replaces the skewed read load: nine tenths of the reads miss, and the
+	// others go to a set of this many keys that drifts.
+	HotKeyCount uint64 `json:"hot_key_count,omitempty"`
+	// MemoryLimitMiB, if positive, limits each replica's memory and page cache through a cgroup.
+	MemoryLimitMiB int64 `json:"memory_limit_mib,omitempty"`
+	// DiskLimitMiB, if positive, fails the run when a replica's files exceed it.
+	DiskLimitMiB int64 `json:"disk_limit_mib,omitempty"`
 	// WriteProtocol is set by the throughput benchmark only.
 	WriteProtocol string `json:"write_protocol,omitempty"`
 	// ReadBatchSize reads share one round trip, whose wakeups cost more than the reads.
@@ -115,12 +142,14 @@ type Plan struct {
 	Hosts []Host `json:"hosts"`
 	// WriterHostIndex is the first host with a voter. Its clock is the reference.
 	WriterHostIndex int `json:"writer_host_index"`
-	// Nodes holds the voters, then the replicas.
+	// Nodes holds the voters, then the replicas, then the followers.
 	Nodes []Node `json:"nodes"`
 	// Windows are contiguous from time 0.
 	Windows []Window `json:"windows"`
 	// Faults ascend in At.
 	Faults []Fault `json:"faults"`
+	// Operations ascend in At.
+	Operations []Operation `json:"operations,omitempty"`
 }
 
 // End returns when the last window ends.

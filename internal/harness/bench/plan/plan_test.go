@@ -14,6 +14,10 @@ import (
 )
 
 func buildPlan(references ...string) (*Plan, error) {
+	return buildPlanOnHosts(BuildReferenceHosts(5, 60, strconv.Itoa), references...)
+}
+
+func buildPlanOnHosts(hosts []Host, references ...string) (*Plan, error) {
 	var windows []Window
 	for _, reference := range references {
 		scenario, err := LoadScenario(reference)
@@ -25,7 +29,7 @@ func buildPlan(references ...string) (*Plan, error) {
 	return New(Settings{
 		Dataset: dataset.Dataset{Seed: 1, KeyCount: 1000, MeanItemSize: 750}, ChangesPerSecond: 3000, Loss: 0.05,
 		StartupTime: 5 * time.Second, WarmUpTime: 5 * time.Second, BasePort: 7000,
-	}, BuildReferenceHosts(5, 60, strconv.Itoa), windows)
+	}, hosts, windows)
 }
 
 func TestEveryBuiltInScenarioIsValidAndRepeatable(t *testing.T) {
@@ -34,16 +38,20 @@ func TestEveryBuiltInScenarioIsValidAndRepeatable(t *testing.T) {
 		t.Fatal(err)
 	}
 	for name := range scenarios {
-		first, err := buildPlan(name)
+		hosts := BuildReferenceHosts(5, 60, strconv.Itoa)
+		if name == "sites" || name == "dense" {
+			hosts = buildTestSiteHosts()
+		}
+		first, err := buildPlanOnHosts(hosts, name)
 		if err != nil {
 			t.Fatalf("%s: %v", name, err)
 		}
 		if slices.ContainsFunc(first.Faults, func(fault Fault) bool {
-			return slices.Contains(fault.Nodes, "replica-1")
+			return slices.Contains(fault.Nodes, "replica-1") != fault.IncludesFallback
 		}) {
-			t.Errorf("%s: a fault selects the writer's fallback", name)
+			t.Errorf("%s: a fault's selection of the writer's fallback contradicts its includes_fallback", name)
 		}
-		if second, _ := buildPlan(name); !reflect.DeepEqual(first.Faults, second.Faults) {
+		if second, _ := buildPlanOnHosts(hosts, name); !reflect.DeepEqual(first.Faults, second.Faults) {
 			t.Errorf("%s: two plans from one seed have different faults", name)
 		}
 	}
@@ -170,7 +178,10 @@ func TestParseHosts(t *testing.T) {
 		"\ufeffRegion;Address;Note;Voters;Replicas\r\neast;a;x;1;0\r\n;;;;\r\nwest ;b;;0;4\r\n",
 	} {
 		hosts, err := ParseHosts(strings.NewReader(input))
-		if expected := []Host{{"a", "east", 1, 0}, {"b", "west", 0, 4}}; err != nil || !slices.Equal(hosts, expected) {
+		expected := []Host{
+			{Address: "a", Region: "east", VoterCount: 1}, {Address: "b", Region: "west", ReplicaCount: 4},
+		}
+		if err != nil || !slices.Equal(hosts, expected) {
 			t.Errorf("%q: hosts = %v with error %v, expected %v", input, hosts, err, expected)
 		}
 	}

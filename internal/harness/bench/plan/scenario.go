@@ -38,6 +38,8 @@ type Window struct {
 	MinAcceptedShare float64 `json:"min_accepted_share" yaml:"min_accepted_share"`
 	// Faults have times relative to the window. New moves them to Plan.Faults.
 	Faults []Fault `json:"-" yaml:"faults"`
+	// Operations have times relative to the window. New moves them to Plan.Operations.
+	Operations []Operation `json:"-" yaml:"operations"`
 }
 
 // End returns when the window ends.
@@ -103,6 +105,8 @@ type Fault struct {
 	Count       int      `json:"-" yaml:"count"`
 	Fraction    float64  `json:"-" yaml:"fraction"`
 	FromRegions []string `json:"from_regions,omitempty" yaml:"from_regions"`
+	// IncludesFallback also selects the replicas on the writer's host.
+	IncludesFallback bool `json:"includes_fallback,omitempty" yaml:"includes_fallback"`
 }
 
 // End returns when the fault ends.

@@ -205,3 +205,56 @@ full:
   - {name: rest, duration: 8s}
   - {name: overload, duration: 15s, load: {changes_per_second: 30000}}
   - *rest
+
+# The profiles with followers.
+
+# The followers of a site prefer its first replica. Those of singapore, the first site, prefer replica-2.
+sites:
+  - {name: steady, duration: 30s}
+  - name: upstream-kill
+    duration: 15s
+    faults: [{action: kill, at: 2s, duration: 4s, nodes: [replica-2]}]
+  - name: scoped-empty
+    duration: 10s
+    faults: [{action: kill, at: 1s, duration: 1s, empty: true, role: scoped-follower}]
+  - {name: burst, duration: 10s, load: *burst, min_accepted_share: 0.5}
+  - name: emptying
+    duration: 5s
+    faults:
+      - &empty-region {action: kill, at: 3s, duration: 2s, empty: true, regions: [singapore]}
+      - {<<: *empty-region, role: follower}
+      - {<<: *empty-region, role: scoped-follower}
+      - {<<: *empty-region, role: remote-follower}
+  - {name: cold-start, duration: 30s}
+
+# The operations come before the kills, because their --wait fails while a server is away.
+dense:
+  - {name: steady, duration: 1m}
+  - {name: status, duration: 10s, operations: [{kind: status}]}
+  - {name: rollout, duration: 30s, operations: [{kind: rollout, keys: 1000}]}
+  - {name: abort, duration: 20s, operations: [{kind: abort, keys: 10000}]}
+  - {name: publication, duration: 40s, operations: [{kind: publish, keys: 143000}]}
+  - name: leader-kill
+    duration: 15s
+    faults: [{action: kill, at: 2s, duration: 5s, role: voter, only_if: leader}]
+  - name: churn
+    duration: 50s
+    faults:
+      - {action: kill, at: 2s, duration: 5s, fraction: 0.02}
+      - {action: kill, at: 2s, duration: 10s, fraction: 0.05, role: follower}
+      - {action: kill, at: 15s, duration: 5s, fraction: 0.02, role: follower, empty: true}
+      - {action: kill, at: 15s, duration: 5s, fraction: 0.05, role: scoped-follower, empty: true}
+
+# The steady window is long enough to hold checkpoints, which cause most of the disk writes.
+large-data:
+  - {name: steady, duration: 10m}
+  - &emptying-all
+    name: emptying
+    duration: 5s
+    faults: [{action: kill, at: 2s, duration: 3s, empty: true, includes_fallback: true}]
+  - {name: cold-start, duration: 11m}
+
+large-data-short:
+  - {name: steady, duration: 40s}
+  - *emptying-all
+  - {name: cold-start, duration: 45s}

@@ -68,6 +68,12 @@ type Host struct {
 	Region       string `json:"region"`
 	VoterCount   int    `json:"voter_count"`
 	ReplicaCount int    `json:"replica_count"`
+	// StandbyCount of the replicas are only the second upstream of a site. Each other replica is a site.
+	StandbyCount int `json:"standby_count,omitempty"`
+	// The followers of each Role on the whole host.
+	FollowerCount       int `json:"follower_count,omitempty"`
+	ScopedFollowerCount int `json:"scoped_follower_count,omitempty"`
+	RemoteFollowerCount int `json:"remote_follower_count,omitempty"`
 }
 
 // BuildReferenceHosts spreads voters over the first three reference regions and
@@ -90,7 +96,8 @@ func BuildReferenceHosts(voterCount, replicaCount int, getAddress func(hostIndex
 	return hosts
 }
 
-// ParseHosts reads CSV with the columns address, region, voters and replicas.
+// ParseHosts reads CSV with the columns address, region, voters and replicas, and optionally
+// followers and scoped_followers.
 func ParseHosts(input io.Reader) ([]Host, error) {
 	table, err := textfile.OpenTable(textfile.Decode(input), "address")
 	if err != nil {
@@ -111,7 +118,21 @@ func ParseHosts(input io.Reader) ([]Host, error) {
 				"voters is %q and replicas is %q, expected integers up to 255 and 1023, not both 0", getField("voters"),
 				getField("replicas"))
 		}
-		host := Host{getField("address"), getField("region"), int(voterCount), int(replicaCount)}
+		host := Host{
+			Address: getField("address"), Region: getField("region"), VoterCount: int(voterCount),
+			ReplicaCount: int(replicaCount),
+		}
+		for column, count := range map[string]*int{
+			"followers": &host.FollowerCount, "scoped_followers": &host.ScopedFollowerCount,
+		} {
+			if table.FindColumn(column) < 0 {
+				continue
+			}
+			parsed, err := strconv.ParseUint(cmp.Or(getField(column), "0"), 10, 10)
+			if *count = int(parsed); err != nil {
+				return textfile.Errorf(row.Line, "%s is %q, expected an integer up to 1023", column, getField(column))
+			}
+		}
 		if host.Address == "" || host.Region == "" {
 			return textfile.Errorf(row.Line, "address or region is empty")
 		}

@@ -26,4 +26,12 @@ type MachineUsage struct {
 	All Ticks `json:"all"`
 	// OutsideSteals omits the periods of the plan's Steal faults.
 	OutsideSteals Ticks `json:"outside_steals"`
+	// Link is the traffic of the host's network interfaces, without loopback.
+	Link LinkBytes `json:"link"`
+}
+
+// LinkBytes counts whole packets, with their headers and retransmissions.
+type LinkBytes struct {
+	Received int64 `json:"received"`
+	Sent     int64 `json:"sent"`
 }

@@ -62,6 +62,8 @@ type Node struct {
 	Final *FinalState `json:"final,omitempty"`
 	// ScanUnsupported is set if that is a limit of the system, not a failure.
 	ScanUnsupported bool `json:"scan_unsupported,omitempty"`
+	// MemoryLimitError says why the host could not enforce the plan's memory limit.
+	MemoryLimitError string `json:"memory_limit_error,omitempty"`
 }
 
 // Progress says that a node served Index at time At.
@@ -98,6 +100,10 @@ type Usage struct {
 	Term            uint64                    `json:"term"`
 	WasLeader       bool                      `json:"was_leader,omitempty"`
 	DeadMemberCount int                       `json:"dead_member_count,omitempty"`
+	// PeakCgroupMiB includes the page cache. It is 0 without a memory limit.
+	PeakCgroupMiB int64 `json:"peak_cgroup_mib,omitempty"`
+	// WrittenBytes is what the process has sent to a block device.
+	WrittenBytes int64 `json:"written_bytes,omitempty"`
 	// LossPermille is the sum of LossSampleCount measurements of paths to parents.
 	LossPermille    int `json:"loss_permille,omitempty"`
 	LossSampleCount int `json:"loss_sample_count,omitempty"`
@@ -129,6 +135,17 @@ type Writer struct {
 	Outcomes []Outcome `json:"-"`
 	// FailedAttempts were retried.
 	FailedAttempts Messages `json:"failed_attempts,omitzero"`
+	// Steps are those of the plan's operations, in order.
+	Steps []Step `json:"steps,omitempty"`
+}
+
+// Step is one timed command of a plan.Operation.
+type Step struct {
+	// OperationIndex is an index of Plan.Operations.
+	OperationIndex int           `json:"operation_index"`
+	Name           string        `json:"name"`
+	Start          time.Duration `json:"start"`
+	End            time.Duration `json:"end"`
 }
 
 // Outcome is the result of one transaction. Its durations count from the scheduled time.

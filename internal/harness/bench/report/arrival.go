@@ -24,19 +24,20 @@ type fleetArrival struct {
 	floor time.Duration
 }
 
-// regionArrivals holds, by rank, when the last eligible replica of a region
+// groupArrivals holds, by rank, when the last eligible server of a region or a role
 // served each committed transaction, or 0 if none was eligible.
-type regionArrivals struct {
+type groupArrivals struct {
 	name     string
 	eligible []time.Duration
 }
 
-// replicaCursor follows one replica through ascending indexes.
+// replicaCursor follows one replica or follower through ascending indexes.
 type replicaCursor struct {
 	*node
-	region   *regionArrivals
-	progress []record.Progress
-	pauses   pauseCursor
+	region, role *groupArrivals
+	progress     []record.Progress
+	pauses       pauseCursor
+	isScoped     bool
 	// minLatency is the result of plan.ComputeMinLatency.
 	minLatency time.Duration
 	// isDisturbedIn has one element for each window.
@@ -52,11 +53,12 @@ func (a *analysis) computeArrivals() {
 		if node.HostIndex == a.plan.WriterHostIndex {
 			writerHost = node.host
 		}
-		if node.Role != plan.Replica {
+		if node.Role == plan.Voter {
 			continue
 		}
 		cursor := replicaCursor{
-			node: node, region: a.ensureRegion(node.Region), progress: node.observed.Progress,
+			node: node, progress: node.observed.Progress, isScoped: node.Role.IsScoped(),
+			region: a.ensureGroup(&a.regions, node.Region), role: a.ensureGroup(&a.roles, string(node.Role)),
 			pauses: pauseCursor{host: node.host}, minLatency: plan.ComputeMinLatency(voters, node.Node),
 		}
 		for _, window := range a.plan.Windows {
@@ -76,12 +78,12 @@ func (a *analysis) computeArrivals() {
 	workers.Wait()
 }
 
-func (a *analysis) ensureRegion(name string) *regionArrivals {
-	i := slices.IndexFunc(a.regions, func(region *regionArrivals) bool { return region.name == name })
+func (a *analysis) ensureGroup(groups *[]*groupArrivals, name string) *groupArrivals {
+	i := slices.IndexFunc(*groups, func(group *groupArrivals) bool { return group.name == name })
 	if i < 0 {
-		i, a.regions = len(a.regions), append(a.regions, &regionArrivals{name, make([]time.Duration, len(a.arrivals))})
+		i, *groups = len(*groups), append(*groups, &groupArrivals{name, make([]time.Duration, len(a.arrivals))})
 	}
-	return a.regions[i]
+	return (*groups)[i]
 }
 
 // computeArrival also updates the regions' arrivals and the replicas' late counts.
@@ -89,6 +91,9 @@ func computeArrival(t *transaction, earliestSend time.Duration, replicas []repli
 	var latest [10]time.Duration // In descending order.
 	for i := range replicas {
 		replica := &replicas[i]
+		if replica.isScoped && !t.isInScope {
+			continue
+		}
 		arrival := replica.applyEligibility(t.ScheduledAt, replica.advanceTo(t.Index))
 		if arrival == 0 {
 			continue
@@ -107,6 +112,7 @@ func computeArrival(t *transaction, earliestSend time.Duration, replicas []repli
 		}
 		fleet.floor = max(fleet.floor, replica.pauses.skipPause(earliestSend+replica.minLatency))
 		replica.region.eligible[t.rank] = max(replica.region.eligible[t.rank], arrival)
+		replica.role.eligible[t.rank] = max(replica.role.eligible[t.rank], arrival)
 		if arrival-t.getAcknowledgementTime() > freshnessLimit {
 			replica.lateCounts[t.windowIndex].Add(1)
 		}

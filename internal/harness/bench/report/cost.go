@@ -1,6 +1,9 @@
 package report
 
 import (
+	"cmp"
+	"fmt"
+	"maps"
 	"slices"
 
 	"github.com/hulvane/epilog/internal/harness/bench/driver"
@@ -25,6 +28,8 @@ type Cost struct {
 	// SnapshotsServed is the chunks that a node served, whole or as differences, in snapshots.
 	SnapshotsServed  Spread  `json:"snapshots_served"`
 	VoterServedShare float64 `json:"voter_served_share"`
+	// VoterSnapshotsServed is the sum of SnapshotsServed over the voters.
+	VoterSnapshotsServed float64 `json:"voter_snapshots_served"`
 	// MeasuredLoss and RoundTripsMs are the nodes' own measurements of the paths
 	// to their parents: the mean, and the whole run's median for each pair of regions.
 	MeasuredLoss    float64            `json:"measured_loss"`
@@ -43,6 +48,10 @@ type GroupCost struct {
 	SentMbitPerSecond        Spread `json:"sent_mbit_per_second"`
 	ReceivedPacketsPerSecond Spread `json:"received_packets_per_second"`
 	ReceivedPerLogByte       Spread `json:"received_per_log_byte"`
+	// TotalMemoryMiB includes the page cache. With a memory limit it is the cgroup's peak. Otherwise it is
+	// the anonymous memory and all of the node's files, as if each were cached.
+	TotalMemoryMiB  Spread `json:"total_memory_mib"`
+	WrittenGBPerDay Spread `json:"written_gb_per_day"`
 }
 
 func addUsage(total *record.Usage, usage record.Usage) {
@@ -56,6 +65,8 @@ func addUsage(total *record.Usage, usage record.Usage) {
 	total.CPU += usage.CPU
 	total.PeakMemoryMiB = max(total.PeakMemoryMiB, usage.PeakMemoryMiB)
 	total.PeakDiskMiB = max(total.PeakDiskMiB, usage.PeakDiskMiB)
+	total.PeakCgroupMiB = max(total.PeakCgroupMiB, usage.PeakCgroupMiB)
+	total.WrittenBytes += usage.WrittenBytes
 	total.WasLeader = total.WasLeader || usage.WasLeader
 	total.DeadMemberCount = usage.DeadMemberCount
 	total.LossPermille += usage.LossPermille
@@ -70,7 +81,7 @@ func (a *analysis) summarizeCost(windowIndexes []int) Cost {
 		RoundTripsMs: a.summarizeRoundTrips(),
 	}
 	var fleet, allVoters record.Usage
-	var voters, replicas, readReplicas []record.Usage
+	groups := map[string][]record.Usage{}
 	var busyPercents, deadMembers, snapshotsServed []float64
 	for _, node := range a.nodes {
 		var usage record.Usage
@@ -82,14 +93,12 @@ func (a *analysis) summarizeCost(windowIndexes []int) Cost {
 		}
 		busyPercents = append(busyPercents, float64(busyPercent))
 		addUsage(&fleet, usage)
-		switch {
-		case node.Role == plan.Voter:
-			voters = append(voters, usage)
+		groups[node.getGroupName()] = append(groups[node.getGroupName()], usage)
+		if node.Role == plan.Voter {
 			addUsage(&allVoters, usage)
-		case node.HasReadLoad:
-			readReplicas = append(readReplicas, usage)
-		default:
-			replicas = append(replicas, usage)
+		}
+		if node.Role.IsFollower() {
+			continue // It has no view of the members, and serves no snapshot.
 		}
 		if usage.WasLeader {
 			cost.Leaders = append(cost.Leaders, node.Name+" ("+node.Region+")")
@@ -97,10 +106,12 @@ func (a *analysis) summarizeCost(windowIndexes []int) Cost {
 		deadMembers = append(deadMembers, float64(usage.DeadMemberCount))
 		snapshotsServed = append(snapshotsServed, float64(usage.Counters[driver.SnapshotPermilleServed])/1000)
 	}
-	cost.Groups = slices.DeleteFunc([]GroupCost{
-		summarizeGroup("replicas without reads", replicas), summarizeGroup("replicas with reads", readReplicas),
-		summarizeGroup("voters", voters),
-	}, func(group GroupCost) bool { return group.NodeCount == 0 })
+	for _, name := range slices.Sorted(maps.Keys(groups)) {
+		if group := summarizeGroup(name, groups[name]); group.NodeCount > 0 {
+			cost.Groups = append(cost.Groups, group)
+		}
+	}
+	cost.VoterSnapshotsServed = float64(allVoters.Counters[driver.SnapshotPermilleServed]) / 1000
 	cost.Counters, cost.FailedReadCount = fleet.Counters, fleet.FailedReadCount
 	cost.MachineBusyPercent, cost.DeadMembers, cost.SnapshotsServed = newSpread(busyPercents), newSpread(deadMembers),
 		newSpread(snapshotsServed)
@@ -111,12 +122,27 @@ func (a *analysis) summarizeCost(windowIndexes []int) Cost {
 	return cost
 }
 
+func (n *node) getGroupName() string {
+	switch {
+	case n.FollowerCount > 0:
+		return fmt.Sprintf("upstreams of %d", n.FollowerCount)
+	case n.HasReadLoad:
+		return string(n.Role) + "s with reads"
+	case n.Role == plan.Replica || n.Role == plan.Follower:
+		return string(n.Role) + "s without reads"
+	}
+	return string(n.Role) + "s"
+}
+
 func summarizeGroup(name string, usages []record.Usage) GroupCost {
-	var cores, memory, disk, sent, packets, overhead []float64
+	var cores, memory, disk, sent, packets, overhead, totalMemory, written []float64
 	for _, usage := range usages {
 		if seconds := usage.Uptime.Seconds(); seconds > 0 {
 			cores = append(cores, usage.CPU.Seconds()/seconds)
 			memory = append(memory, float64(usage.PeakMemoryMiB))
+			totalMemory = append(totalMemory,
+				float64(cmp.Or(usage.PeakCgroupMiB, usage.PeakMemoryMiB+usage.PeakDiskMiB)))
+			written = append(written, float64(usage.WrittenBytes)/1e9/(usage.Uptime.Hours()/24))
 			disk = append(disk, float64(usage.PeakDiskMiB))
 			sent = append(sent, float64(usage.Counters[driver.BytesSent])*8/1e6/seconds)
 			packets = append(packets, float64(usage.Counters[driver.PacketsReceived])/seconds)
@@ -126,7 +152,7 @@ func summarizeGroup(name string, usages []record.Usage) GroupCost {
 	}
 	return GroupCost{
 		name, len(cores), newSpread(cores), newSpread(memory), newSpread(disk), newSpread(sent), newSpread(packets),
-		newSpread(overhead),
+		newSpread(overhead), newSpread(totalMemory), newSpread(written),
 	}
 }
 

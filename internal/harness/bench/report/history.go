@@ -19,6 +19,8 @@ type transaction struct {
 	workload.Transaction
 	record.Outcome
 	windowIndex int
+	// isInScope is set if a scoped follower holds one of the keys.
+	isInScope bool
 	// rank is the position in history.committed, if isCommitted.
 	rank int
 }
@@ -41,7 +43,10 @@ type keyState struct {
 
 // history is the order of writes as the writer's acknowledgements define it.
 type history struct {
-	data       dataset.Dataset
+	plan *plan.Plan
+	data dataset.Dataset
+	// steps are those of the plan's operations.
+	steps      []record.Step
 	guarantees driver.Guarantees
 	// transactions, which excludes the omitted, ascends in ScheduledAt, and committed in Index.
 	transactions, committed []*transaction
@@ -56,12 +61,15 @@ type history struct {
 
 func buildHistory(p *plan.Plan, writer *record.Writer) (*history, error) {
 	h := &history{
-		data: p.Dataset, guarantees: writer.Guarantees,
+		plan: p, data: p.Dataset, steps: writer.Steps, guarantees: writer.Guarantees,
 		states: map[dataset.KeyID][]keyState{}, uncertainKeys: map[dataset.KeyID]bool{},
 	}
 	for scheduled := range workload.GenerateSchedule(p.Dataset, p.GetPhases()) {
 		h.transactions = append(h.transactions, &transaction{
 			Transaction: scheduled, windowIndex: p.FindWindow(scheduled.ScheduledAt),
+			isInScope: slices.ContainsFunc(scheduled.Changes, func(change workload.Change) bool {
+				return p.Dataset.IsInScope(change.Key)
+			}),
 		})
 	}
 	if len(writer.Outcomes) != len(h.transactions) {
@@ -123,14 +131,20 @@ func (h *history) getState(key dataset.KeyID, index uint64) keyState {
 	return keyState{}
 }
 
-// computeDigest generates the whole state at index.
-func (h *history) computeDigest(index uint64) (digest dataset.Digest) {
+// computeDigests generates the state at index, which is after every operation: all of it, and the scope.
+func (h *history) computeDigests(index uint64) (whole, scoped dataset.Digest) {
+	addItem := func(key, value []byte, isInScope bool) {
+		whole.AddItem(key, value)
+		if isInScope {
+			scoped.AddItem(key, value)
+		}
+	}
 	var key, value []byte
 	addKey := func(id dataset.KeyID) {
 		if state := h.getState(id, index); state.valueSize > 0 {
 			data := h.data.WithIncompressible(state.isIncompressible)
 			key, value = data.AppendKey(key[:0], id), data.AppendValue(value[:0], id, state.version, state.valueSize)
-			digest.AddItem(key, value)
+			addItem(key, value, h.data.IsInScope(id))
 		}
 	}
 	for row := range h.data.KeyCount {
@@ -141,5 +155,27 @@ func (h *history) computeDigest(index uint64) (digest dataset.Digest) {
 			addKey(id)
 		}
 	}
-	return digest
+	// Each operation replaces its whole prefix, and an aborted one must leave nothing.
+	lastOperations := map[string]plan.Operation{}
+	for _, operation := range h.plan.Operations {
+		if operation.Kind == plan.Publish || operation.Kind == plan.Rollout {
+			lastOperations[operation.GetPrefix()] = operation
+		}
+	}
+	for prefix, operation := range lastOperations {
+		for key, value := range h.data.GenerateRuleSet(prefix, operation.KeyCount, operation.Version) {
+			addItem(key, value, prefix == dataset.RolloutPrefix)
+		}
+	}
+	return whole, scoped
+}
+
+// overlapsOperation reports whether an operation may have committed between start and end. Its commits
+// have indexes that no acknowledgement names. The leader's last ones can follow the command's exit.
+func (h *history) overlapsOperation(start, end time.Duration) bool {
+	const cleanupTime = 5 * time.Second
+	return slices.ContainsFunc(h.steps, func(step record.Step) bool {
+		return h.plan.Operations[step.OperationIndex].GetPrefix() != "" && step.Start <= end &&
+			start <= step.End+cleanupTime
+	})
 }

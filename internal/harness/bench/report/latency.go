@@ -108,7 +108,7 @@ func (a *analysis) summarizeLatency(transactions []*transaction, windowIndexes [
 	for _, node := range a.nodes {
 		for _, i := range windowIndexes {
 			if count := node.lateCounts[i].Load(); count > 0 {
-				latency.LateReplicas[node.Name] += int(count)
+				latency.LateReplicas[node.getReportedName()] += int(count)
 			}
 		}
 	}
@@ -187,7 +187,7 @@ func (a *analysis) summarizeSizes(transactions []*transaction) (sizes []SizeLate
 	return sizes
 }
 
-func summarizeRegion(transactions []*transaction, region *regionArrivals) RegionLatency {
+func summarizeRegion(transactions []*transaction, region *groupArrivals) RegionLatency {
 	var totals, spreads []time.Duration
 	for _, t := range transactions {
 		if t.isCommitted() && region.eligible[t.rank] != 0 {

@@ -25,6 +25,14 @@ type node struct {
 	lateCounts []atomic.Int64
 }
 
+// getReportedName gives the followers of a host one name, so that a list of late servers stays short.
+func (n *node) getReportedName() string {
+	if n.Role.IsFollower() {
+		return fmt.Sprintf("%ss of host %d", n.Role, n.HostIndex)
+	}
+	return n.Name
+}
+
 func findRecordFiles(paths []string) ([]string, error) {
 	var files []string
 	for _, root := range paths {

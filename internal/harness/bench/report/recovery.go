@@ -12,6 +12,8 @@ import (
 const (
 	recoveryDeadline         = 30 * time.Second
 	snapshotRecoveryDeadline = 5 * time.Minute
+	// recoveryTimePerGB extends snapshotRecoveryDeadline to the 10 minutes that 30 GB may take.
+	recoveryTimePerGB = 20 * time.Second
 	// A node is current once it serves everything acknowledged more than
 	// currentLag ago. This is the required publish-to-fleet p99.
 	currentLag = 500 * time.Millisecond
@@ -43,7 +45,8 @@ func (n *node) findRecoveries(p *plan.Plan, h *history) {
 		o.eligibleAt = min(o.currentAt, o.End+recoveryDeadline)
 		o.needsSnapshot = o.Emptied || o.End-o.Start > p.LogRetention
 		if o.needsSnapshot {
-			o.eligibleAt = min(o.currentAt, o.End+snapshotRecoveryDeadline)
+			sizeInGB := time.Duration(p.Dataset.KeyCount * uint64(p.Dataset.MeanItemSize) / 1e9)
+			o.eligibleAt = min(o.currentAt, o.End+max(snapshotRecoveryDeadline, sizeInGB*recoveryTimePerGB))
 		}
 		n.outages = append(n.outages, o)
 	}
@@ -76,9 +79,11 @@ func (n *node) isDisturbed(window plan.Window) bool {
 // count from the end of each outage.
 type Recovery struct {
 	// Kind is "snapshot" or "log".
-	Kind    string       `json:"kind"`
-	Serving Distribution `json:"serving"`
-	Current Distribution `json:"current"`
+	Kind string `json:"kind"`
+	// FollowerRole is "" for voters and replicas. Followers have no NeededBytes and no Floor.
+	FollowerRole plan.Role    `json:"follower_role,omitempty"`
+	Serving      Distribution `json:"serving"`
+	Current      Distribution `json:"current"`
 	// NeededBytes is the compressed size of the data, or of the longest missed
 	// log. Floor is the time to download it once at a replica's link rate.
 	NeededBytes int64        `json:"needed_bytes"`
@@ -86,27 +91,36 @@ type Recovery struct {
 }
 
 func (a *analysis) summarizeRecoveries(windowIndexes []int) (recoveries []Recovery) {
-	for _, kind := range []string{"log", "snapshot"} {
-		var serving, current []time.Duration
-		var neededBytes float64
-		for _, node := range a.nodes {
-			for _, o := range node.outages {
-				if o.Action.SuspendsEligibility() && o.needsSnapshot == (kind == "snapshot") &&
-					slices.Contains(windowIndexes, a.findEndWindow(o)) {
-					serving, current = append(serving, getElapsed(o.End, o.servingAt)),
-						append(current, getElapsed(o.End, o.currentAt))
+	for _, role := range []plan.Role{"", plan.Follower, plan.ScopedFollower, plan.RemoteFollower} {
+		for _, kind := range []string{"log", "snapshot"} {
+			if recovery := a.summarizeRecovery(kind, role, windowIndexes); recovery.Current.Count > 0 {
+				recoveries = append(recoveries, recovery)
+			}
+		}
+	}
+	return recoveries
+}
+
+func (a *analysis) summarizeRecovery(kind string, followerRole plan.Role, windowIndexes []int) Recovery {
+	var serving, current []time.Duration
+	var neededBytes float64
+	for _, node := range a.nodes {
+		if node.Role != followerRole && (followerRole != "" || node.Role.IsFollower()) {
+			continue
+		}
+		for _, o := range node.outages {
+			if o.Action.SuspendsEligibility() && o.needsSnapshot == (kind == "snapshot") &&
+				slices.Contains(windowIndexes, a.findEndWindow(o)) {
+				serving = append(serving, getElapsed(o.End, o.servingAt))
+				current = append(current, getElapsed(o.End, o.currentAt))
+				if followerRole == "" {
 					neededBytes = max(neededBytes, a.estimateNeededBytes(o))
 				}
 			}
 		}
-		if len(current) > 0 {
-			floor := Milliseconds(neededBytes * 8 / plan.ReplicaBitsPerSecond * float64(time.Second))
-			recoveries = append(recoveries, Recovery{
-				kind, newDistribution(serving), newDistribution(current), int64(neededBytes), floor,
-			})
-		}
 	}
-	return recoveries
+	floor := Milliseconds(neededBytes * 8 / plan.ReplicaBitsPerSecond * float64(time.Second))
+	return Recovery{kind, followerRole, newDistribution(serving), newDistribution(current), int64(neededBytes), floor}
 }
 
 // findEndWindow assigns an outage that ends on a window boundary to the later

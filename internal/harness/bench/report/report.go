@@ -42,10 +42,13 @@ func (m Milliseconds) MarshalJSON() ([]byte, error) {
 // Report holds the figures of one run.
 type Report struct {
 	plan.Settings
-	HostCount        int     `json:"host_count"`
-	VoterCount       int     `json:"voter_count"`
-	ReplicaCount     int     `json:"replica_count"`
-	CompressionRatio float64 `json:"compression_ratio"`
+	HostCount     int `json:"host_count"`
+	VoterCount    int `json:"voter_count"`
+	ReplicaCount  int `json:"replica_count"`
+	FollowerCount int `json:"follower_count,omitempty"`
+	// Notes say how the run differs from the reference scenario.
+	Notes            []string `json:"notes,omitempty"`
+	CompressionRatio float64  `json:"compression_ratio"`
 	// Passed is set if no record is missing, no answer is wrong, no node failed, every window accepted
 	// its plan.Window.MinAcceptedShare, and no measured commit was later than 3 s at an eligible replica.
 	Passed       bool         `json:"passed"`
@@ -64,10 +67,12 @@ type Report struct {
 type Verification struct {
 	record.Checks
 	// SampleCount counts the answers compared with the history at their index.
-	SampleCount      int             `json:"sample_count"`
-	EqualDigestCount int             `json:"equal_digest_count"`
-	MissingRecords   record.Messages `json:"missing_records"`
-	Failures         record.Messages `json:"failures"`
+	SampleCount int `json:"sample_count"`
+	// OperationIndexCount counts the indexes without an acknowledgement that are attributed to operations.
+	OperationIndexCount uint64          `json:"operation_index_count,omitempty"`
+	EqualDigestCount    int             `json:"equal_digest_count"`
+	MissingRecords      record.Messages `json:"missing_records"`
+	Failures            record.Messages `json:"failures"`
 	// RetriedWrites are failed attempts, which cost latency but are not wrong.
 	RetriedWrites record.Messages `json:"retried_writes"`
 }
@@ -94,14 +99,18 @@ type Window struct {
 	Latency
 	Cost
 	Recoveries []Recovery `json:"recoveries,omitempty"`
+	Sites
+	Steps []Step `json:"steps,omitempty"`
 }
 
 // Build computes the report from the record files in or under recordPaths.
 func Build(p *plan.Plan, recordPaths []string) (*Report, error) {
 	report := &Report{
 		Settings: p.Settings, HostCount: len(p.Hosts), VoterCount: len(p.GetVoters()),
-		ReplicaCount: len(p.Nodes) - len(p.GetVoters()), CompressionRatio: p.Dataset.MeasureCompressionRatio(), plan: p,
+		FollowerCount:    len(p.FilterNodes(func(node plan.Node) bool { return node.Role.IsFollower() })),
+		CompressionRatio: p.Dataset.MeasureCompressionRatio(), plan: p,
 	}
+	report.ReplicaCount = len(p.Nodes) - report.VoterCount - report.FollowerCount
 	hosts, writer, err := loadRecords(p, recordPaths, &report.Verification.MissingRecords)
 	if err != nil {
 		return nil, err
@@ -113,6 +122,8 @@ func Build(p *plan.Plan, recordPaths []string) (*Report, error) {
 	nodes := report.collectNodes(hosts)
 	report.Verification.RetriedWrites = writer.FailedAttempts
 	report.Verification.verifyRun(history, nodes)
+	report.addNotes(nodes)
+	report.checkDiskLimit(nodes)
 	for _, node := range nodes {
 		node.findRecoveries(p, history)
 	}
@@ -147,9 +158,9 @@ type analysis struct {
 	nodes            []*node
 	compressionRatio float64
 	// arrivals is indexed by a transaction's rank.
-	arrivals  []fleetArrival
-	regions   []*regionArrivals
-	writeGaps []time.Duration
+	arrivals       []fleetArrival
+	regions, roles []*groupArrivals
+	writeGaps      []time.Duration
 }
 
 func (a *analysis) summarizeWindows(name string, windowIndexes []int) Window {
@@ -166,5 +177,7 @@ func (a *analysis) summarizeWindows(name string, windowIndexes []int) Window {
 	window.Latency = a.summarizeLatency(transactions, windowIndexes)
 	window.Cost = a.summarizeCost(windowIndexes)
 	window.Recoveries = a.summarizeRecoveries(windowIndexes)
+	window.Sites = a.summarizeSites(transactions, windowIndexes)
+	window.Steps = a.listSteps(windowIndexes)
 	return window
 }

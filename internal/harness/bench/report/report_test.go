@@ -36,10 +36,14 @@ type fakeRun struct {
 func newFakeRun(t *testing.T) *fakeRun { return newFakeFleet(t, 2) }
 
 func newFakeFleet(t *testing.T, replicaCount int) *fakeRun {
+	return newFakeHosts(t, plan.BuildReferenceHosts(1, replicaCount, strconv.Itoa), 100)
+}
+
+func newFakeHosts(t *testing.T, hosts []plan.Host, keyCount uint64) *fakeRun {
 	p, err := plan.New(plan.Settings{
-		Dataset: dataset.Dataset{Seed: 1, KeyCount: 100, MeanItemSize: 200}, ChangesPerSecond: 60,
+		Dataset: dataset.Dataset{Seed: 1, KeyCount: keyCount, MeanItemSize: 200}, ChangesPerSecond: 60,
 		StartupTime: time.Second, WarmUpTime: time.Second, LogRetention: time.Minute, BasePort: 7000,
-	}, plan.BuildReferenceHosts(1, replicaCount, strconv.Itoa), []plan.Window{{Name: "steady", Duration: time.Minute}})
+	}, hosts, []plan.Window{{Name: "steady", Duration: time.Minute}})
 	if err != nil {
 		t.Fatal(err)
 	}
@@ -59,7 +63,7 @@ func newFakeFleet(t *testing.T, replicaCount int) *fakeRun {
 		for _, node := range p.GetHostNodes(i) {
 			host.Nodes = append(host.Nodes, record.Node{
 				Name: node.Name, Progress: slices.Clone(progress), Usage: make([]record.Usage, len(p.Windows)),
-				Final: run.replayTransactions(),
+				Final: run.replayTransactions(node.Role),
 			})
 		}
 		run.hosts = append(run.hosts, host)
@@ -68,7 +72,7 @@ func newFakeFleet(t *testing.T, replicaCount int) *fakeRun {
 	return run
 }
 
-func (r *fakeRun) replayTransactions() *record.FinalState {
+func (r *fakeRun) replayTransactions(role plan.Role) *record.FinalState {
 	data, items := r.plan.Dataset, map[string][]byte{}
 	for key, value := range data.GenerateItems() {
 		items[string(key)] = slices.Clone(value)
@@ -84,7 +88,10 @@ func (r *fakeRun) replayTransactions() *record.FinalState {
 	}
 	final := &record.FinalState{Index: uint64(len(r.transactions))}
 	for key, value := range items {
-		final.Digest.AddItem([]byte(key), value)
+		hasPrefix := func(prefix string) bool { return strings.HasPrefix(key, prefix) }
+		if !role.IsScoped() || slices.ContainsFunc(data.ListScopePrefixes(), hasPrefix) {
+			final.Digest.AddItem([]byte(key), value)
+		}
 	}
 	return final
 }

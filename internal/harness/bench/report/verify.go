@@ -1,6 +1,10 @@
 package report
 
-import "github.com/hulvane/epilog/internal/harness/bench/record"
+import (
+	"cmp"
+
+	"github.com/hulvane/epilog/internal/harness/bench/record"
+)
 
 // verifyRun adds up the hosts' own checks and makes those that need the history.
 func (v *Verification) verifyRun(h *history, nodes []*node) {
@@ -30,7 +34,12 @@ func (v *Verification) verifyIndexes(h *history) {
 				current.Version, current.Index)
 			continue
 		}
-		unnamedCount += current.Index - previous.Index - 1
+		gap := current.Index - previous.Index - 1
+		if h.overlapsOperation(previous.ScheduledAt, current.getAcknowledgementTime()) {
+			v.OperationIndexCount += gap
+		} else {
+			unnamedCount += gap
+		}
 		if h.firstAcknowledgements[rank] < previous.ScheduledAt {
 			v.WrongAnswers.Addf("transaction %d got index %d after a higher index had been acknowledged",
 				previous.Version, previous.Index)
@@ -63,16 +72,17 @@ func (v *Verification) verifySamples(h *history, node *node) {
 }
 
 func (v *Verification) verifyFinalStates(h *history, nodes []*node) {
-	var expected *record.FinalState
+	expectedStates := map[bool]*record.FinalState{} // By Role.IsScoped.
 	if len(h.uncertainKeys) == 0 && len(h.committed) > 0 {
 		lastIndex := h.committed[len(h.committed)-1].Index
-		expected = &record.FinalState{Index: lastIndex, Digest: h.computeDigest(lastIndex)}
+		whole, scoped := h.computeDigests(lastIndex)
+		expectedStates[false] = &record.FinalState{Index: lastIndex, Digest: whole}
+		expectedStates[true] = &record.FinalState{Index: lastIndex, Digest: scoped}
 	}
 	for _, node := range nodes {
 		final := node.observed.Final
-		if expected == nil {
-			expected = final
-		}
+		expected := cmp.Or(expectedStates[node.Role.IsScoped()], final)
+		expectedStates[node.Role.IsScoped()] = expected
 		switch {
 		case node.observed.ScanUnsupported:
 		case final == nil:

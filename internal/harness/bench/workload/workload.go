@@ -116,7 +116,7 @@ func (g *generator) generatePhase(phase Phase, yield func(Transaction) bool) boo
 func (g *generator) drawChanges(small bool) (changes []Change, meanChangeCount float64) {
 	if small {
 		return fillDistinct(nil, smallChangeCount, func() Change {
-			return Change{dataset.NewKeyID(g.data.DrawRow(g.random), dataset.Initial), smallValueSize}
+			return Change{dataset.NewKeyID(g.data.DrawUpdatedRow(g.random), dataset.Initial), smallValueSize}
 		}), smallChangeCount
 	}
 	switch percentile := g.random.IntN(100); {
@@ -142,7 +142,7 @@ func fillDistinct(changes []Change, count int, drawChange func() Change) []Chang
 
 // drawPut returns an update of a skewed key or, one time in ten, an insert.
 func (g *generator) drawPut() Change {
-	key := dataset.NewKeyID(g.data.DrawRow(g.random), dataset.Initial)
+	key := dataset.NewKeyID(g.data.DrawUpdatedRow(g.random), dataset.Initial)
 	if g.random.IntN(10) == 0 {
 		key = dataset.NewKeyID(g.random.Uint64N(g.data.KeyCount), dataset.Inserted)
 		g.inserted = append(g.inserted, key)

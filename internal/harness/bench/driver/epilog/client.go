@@ -39,7 +39,9 @@ type client struct {
 	nodeName  string
 	baseURL   string
 	transport *http.Transport
-	readToken func() ([]byte, error)
+	// watchPrefix is a prefix that the node stores.
+	watchPrefix string
+	readToken   func() ([]byte, error)
 	// resp is nil unless the read load uses RESP.
 	resp *respReader
 	// keyWriter is nil if writes use POST /v1/txn.
@@ -59,6 +61,12 @@ func (s system) connect(node plan.Node) *client {
 		readToken: sync.OnceValues(func() ([]byte, error) {
 			return os.ReadFile(s.getAdminTokenPath())
 		}),
+	}
+	if node.IsUpstream {
+		c.baseURL, c.transport.TLSClientConfig = "https://"+node.GetLoopbackAddress(HTTPPortOffset), s.buildTLSConfig()
+	}
+	if node.Role.IsScoped() {
+		c.watchPrefix = s.Plan.Dataset.ListScopePrefixes()[0]
 	}
 	if s.usesRESP() {
 		c.resp = &respReader{address: node.GetLoopbackAddress(RESPPortOffset)}
@@ -94,7 +102,8 @@ func (c *client) openResponse(ctx context.Context, path string, body []byte) (io
 	if strings.HasPrefix(path, scanPath) { // As in the Go client.
 		request.Header.Set("Accept", apitypes.BinaryPageType)
 	}
-	if path == txnPath || path == membersPath {
+	isPublicListener := c.transport.TLSClientConfig != nil // It permits no anonymous request.
+	if path == txnPath || path == membersPath || isPublicListener {
 		request.Header.Set("Authorization", "Bearer "+string(bytes.TrimSpace(token)))
 	}
 	response, err := c.transport.RoundTrip(request)
@@ -157,7 +166,11 @@ func (c *client) Write(ctx context.Context, requestID string, ops []driver.Op) (
 }
 
 func (c *client) WatchProgress(ctx context.Context, report func(index uint64)) error {
-	response, err := c.openResponse(ctx, "/v1/watch?progress_only=true", nil)
+	query := url.Values{"progress_only": {"true"}}
+	if c.watchPrefix != "" {
+		query.Set("prefix", c.watchPrefix)
+	}
+	response, err := c.openResponse(ctx, "/v1/watch?"+query.Encode(), nil)
 	if err != nil {
 		return err
 	}

@@ -7,6 +7,7 @@ import (
 	"math/rand/v2"
 	"os"
 	"path/filepath"
+	"slices"
 
 	"github.com/hulvane/epilog/internal/harness/bench/dataset"
 	"github.com/hulvane/epilog/internal/harness/bench/plan"
@@ -25,6 +26,11 @@ const storeSubdirectory = "store"
 var initialPosition = block.Position{History: 2, Sequence: 1, Index: 2}
 
 func (s system) Preload(ctx context.Context, nodes []plan.Node) error {
+	// A scoped follower starts empty, and loads its scope from its upstream.
+	nodes = slices.DeleteFunc(slices.Clone(nodes), func(node plan.Node) bool { return node.Role.IsScoped() })
+	if len(nodes) == 0 {
+		return nil
+	}
 	firstStore := filepath.Join(s.GetDataDirectory(nodes[0]), storeSubdirectory)
 	table := trainTable(s.Plan.Dataset)
 	createdAt := s.Plan.CreatedAt.UnixNano()
@@ -54,6 +60,9 @@ func (s system) Preload(ctx context.Context, nodes []plan.Node) error {
 		}
 	}
 	for _, node := range nodes {
+		if node.Role.IsFollower() {
+			continue
+		}
 		if err := s.copyBundle(node); err != nil {
 			return fmt.Errorf("copy bundle of %s: %w", node.Name, err)
 		}

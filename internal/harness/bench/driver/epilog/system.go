@@ -43,6 +43,9 @@ func (s system) getBundleDirectory(node plan.Node) string {
 }
 
 func (s system) PreparePlan(ctx context.Context) error {
+	if err := s.createListenerCertificate(); err != nil {
+		return err
+	}
 	arguments := []string{"init", "--dir", s.getClusterDirectory()}
 	for role, flag := range map[plan.Role]string{plan.Voter: "voters", plan.Replica: "sites"} {
 		nodes := s.Plan.FilterNodes(func(node plan.Node) bool { return node.Role == role })
@@ -78,8 +81,17 @@ func writeNodeList(path string, nodes []plan.Node) error {
 func (s system) BuildCommand(node plan.Node) *exec.Cmd {
 	arguments := []string{
 		string(node.Role), "--config", filepath.Join(s.getBundleDirectory(node), "epilog.yaml"),
-		"--data-dir", s.GetDataDirectory(node), "--http", node.GetLoopbackAddress(HTTPPortOffset),
-		"--log-retention", s.Plan.LogRetention.String(),
+	}
+	if node.Role.IsFollower() {
+		arguments = s.buildFollowerArguments(node)
+	}
+	arguments = append(arguments, "--data-dir", s.GetDataDirectory(node),
+		"--log-retention", s.Plan.LogRetention.String())
+	if node.IsUpstream {
+		arguments = append(arguments, "--http", node.GetListenAddress(HTTPPortOffset),
+			"--tls-cert", s.getCertificatePath(), "--tls-key", s.getKeyPath())
+	} else {
+		arguments = append(arguments, "--http", node.GetLoopbackAddress(HTTPPortOffset))
 	}
 	if s.Plan.WriteProtocol == "etcd" {
 		arguments = append(arguments, "--etcd", node.GetLoopbackAddress(EtcdPortOffset), "--etcd-mode", "linearizable")
