@@ -216,7 +216,7 @@ func TestRefusalsAreCountedBesideTheLatency(t *testing.T) {
 	}
 	for _, host := range run.hosts {
 		for i := range host.Nodes {
-			host.Nodes[i].Final = run.replayTransactions()
+			host.Nodes[i].Final = run.replayTransactions(plan.Replica)
 		}
 	}
 	run.plan.Windows[2].MinAcceptedShare = 0.8
