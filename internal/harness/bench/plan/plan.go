@@ -95,6 +95,14 @@ func (n Node) GetLoopbackAddress(portOffset int) string {
 	return net.JoinHostPort("127.0.0.1", strconv.Itoa(n.FirstPort+portOffset))
 }
 
+// GetLocalPeerAddress returns the address at which the node's own host reaches GetListenAddress.
+func (n Node) GetLocalPeerAddress(portOffset int) string {
+	if net.ParseIP(n.Address).IsLoopback() {
+		return n.GetPeerAddress(portOffset)
+	}
+	return n.GetLoopbackAddress(portOffset)
+}
+
 // Settings are the choices that apply to the whole run.
 type Settings struct {
 	// System names the driver of the system under test.

@@ -63,7 +63,8 @@ func (s system) connect(node plan.Node) *client {
 		}),
 	}
 	if node.IsUpstream {
-		c.baseURL, c.transport.TLSClientConfig = "https://"+node.GetLoopbackAddress(HTTPPortOffset), s.buildTLSConfig()
+		c.baseURL = "https://" + node.GetLocalPeerAddress(HTTPPortOffset)
+		c.transport.TLSClientConfig = s.buildTLSConfig()
 	}
 	if node.Role.IsScoped() {
 		c.watchPrefix = s.Plan.Dataset.ListScopePrefixes()[0]

@@ -42,7 +42,7 @@ func (s system) buildTLSConfig() *tls.Config {
 func (s system) getUpstreamURL(follower plan.Node, nodeIndex int) string {
 	upstream := s.Plan.Nodes[nodeIndex]
 	if upstream.HostIndex == follower.HostIndex {
-		return "https://" + upstream.GetLoopbackAddress(HTTPPortOffset)
+		return "https://" + upstream.GetLocalPeerAddress(HTTPPortOffset)
 	}
 	return "https://" + upstream.GetPeerAddress(HTTPPortOffset)
 }
