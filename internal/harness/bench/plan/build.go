@@ -166,7 +166,16 @@ func (p *Plan) selectNodes(fault Fault, random *rand.Rand) []string {
 		return names
 	}
 	random.Shuffle(len(names), func(i, j int) { names[i], names[j] = names[j], names[i] })
-	return names[:min(len(names), max(fault.Count, int(math.Ceil(fault.Fraction*float64(len(names))))))]
+	count := max(fault.Count, int(math.Ceil(fault.Fraction*float64(len(names)))))
+	partners := p.mapUpstreamPartners()
+	var selected []string
+	isSelected := func(name string) bool { return slices.Contains(selected, name) }
+	for _, name := range names {
+		if len(selected) < count && !slices.ContainsFunc(partners[name], isSelected) {
+			selected = append(selected, name)
+		}
+	}
+	return selected
 }
 
 // isWriterFallback reports whether node is a replica that the writer fails over
@@ -179,6 +188,7 @@ func (p *Plan) isWriterFallback(node Node) bool {
 func (p *Plan) addRandomKills(window Window, random *rand.Rand) {
 	// A replica must be back before the final digests are taken.
 	end := min(window.End(), p.End()-randomKillDuration)
+	partners := p.mapUpstreamPartners()
 	for at := window.Start + randomKillInterval/2; window.RandomKills && at < end; at += randomKillInterval {
 		kill := Fault{Action: Kill, At: at, Duration: randomKillDuration}
 		disturbed := map[string]bool{}
@@ -186,6 +196,9 @@ func (p *Plan) addRandomKills(window Window, random *rand.Rand) {
 			if other.OnlyIf == "" && other.At < kill.End()+faultSpacing && at < other.End()+faultSpacing {
 				for _, name := range other.Nodes {
 					disturbed[name] = true
+					for _, partner := range partners[name] {
+						disturbed[partner] = true
+					}
 				}
 			}
 		}

@@ -81,6 +81,20 @@ func (p *Plan) chooseUpstreams(hostIndex int, role Role, position int, replicas 
 	return [2]int{candidates[preferred], candidates[(preferred+1)%len(candidates)]}, true
 }
 
+// mapUpstreamPartners returns, for each upstream's name, the names of the other upstreams of its followers.
+// A random fault must spare those: a follower without any upstream would be late, and still eligible.
+func (p *Plan) mapUpstreamPartners() map[string][]string {
+	partners := map[string][]string{}
+	for _, node := range p.Nodes {
+		preferred, fallback := p.Nodes[node.Upstreams[0]].Name, p.Nodes[node.Upstreams[1]].Name
+		if preferred != fallback && !slices.Contains(partners[preferred], fallback) {
+			partners[preferred] = append(partners[preferred], fallback)
+			partners[fallback] = append(partners[fallback], preferred)
+		}
+	}
+	return partners
+}
+
 // CountSites returns the number of replicas on the host that its followers may prefer.
 func (h Host) CountSites() int { return h.ReplicaCount - h.StandbyCount }
 

@@ -2,6 +2,8 @@ package plan
 
 import (
 	"fmt"
+	"math/rand/v2"
+	"slices"
 	"strconv"
 	"strings"
 	"testing"
@@ -26,6 +28,25 @@ func TestSitesKillsThePreferredUpstreamOfAWholeSite(t *testing.T) {
 		isRemote := preferred.HostIndex != node.HostIndex
 		if preferred == fallback || preferred.Region != node.Region || isRemote != (node.Role == RemoteFollower) {
 			t.Errorf("%+v follows %+v and %+v", node, preferred, fallback)
+		}
+	}
+}
+
+func TestRandomKillsLeaveEveryFollowerAnUpstream(t *testing.T) {
+	p, err := buildPlanOnHosts(buildTestSiteHosts(), "steady")
+	if err != nil {
+		t.Fatal(err)
+	}
+	selections := [][]string{p.selectNodes(Fault{Action: Kill, Fraction: 0.5}, rand.New(rand.NewPCG(1, 1)))}
+	for i := 1; i < len(p.Faults); i++ { // Consecutive kills overlap.
+		selections = append(selections, slices.Concat(p.Faults[i-1].Nodes, p.Faults[i].Nodes))
+	}
+	for _, names := range selections {
+		for _, node := range p.FilterNodes(func(node Node) bool { return node.Role.IsFollower() }) {
+			preferred, fallback := p.Nodes[node.Upstreams[0]], p.Nodes[node.Upstreams[1]]
+			if slices.Contains(names, preferred.Name) && slices.Contains(names, fallback.Name) {
+				t.Fatalf("%v are killed together, which leaves %s no upstream", names, node.Name)
+			}
 		}
 	}
 }
