@@ -142,7 +142,8 @@ func (c *applyCommand) driveStages(
 			record.Rollout = &status
 		}
 		if status.State == client.RolloutAborted {
-			err = fmt.Errorf("%w. %s", err, rollout.describeWithdrawal(ctx, listSelectors(&status), status.End.Index))
+			withdrawal := rollout.describeWithdrawal(ctx, listExposedSelectors(&status), status.End.Index)
+			err = fmt.Errorf("%w. %s", err, withdrawal)
 		}
 		if c.JSON {
 			err = errors.Join(err, printJSON(streams.stdout, record))

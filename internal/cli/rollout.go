@@ -144,7 +144,7 @@ Example:
 }
 
 func (c *rolloutAbortCommand) Run(ctx context.Context, streams *console, connection *client.Client) error {
-	handle, before, err := c.findRollout(ctx, connection)
+	handle, _, err := c.findRollout(ctx, connection)
 	if err != nil {
 		return err
 	}
@@ -153,9 +153,7 @@ func (c *rolloutAbortCommand) Run(ctx context.Context, streams *console, connect
 		return err
 	}
 	record := &rolloutRecord{Index: index, Rollout: handle.findStatus(ctx)}
-	if before.State != client.RolloutFinishing { // Every site had that.
-		record.only = listSelectors(cmp.Or(record.Rollout, before))
-	}
+	record.only = listExposedSelectors(record.Rollout)
 	summary := fmt.Sprintf("rollout %d is aborted", handle.change.ID)
 	err = c.reportCommit(ctx, streams, connection, index, string(c.Prefix), summary, record)
 	if !c.Wait {

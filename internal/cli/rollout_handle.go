@@ -11,6 +11,7 @@ import (
 	"github.com/hulvane/epilog/client"
 	"github.com/hulvane/epilog/internal/base/plural"
 	"github.com/hulvane/epilog/internal/base/syncutil"
+	"github.com/hulvane/epilog/internal/model/system"
 )
 
 const (
@@ -151,6 +152,20 @@ func (h *rolloutHandle) describeWithdrawal(ctx context.Context, selectors []stri
 func listSelectors(rollout *client.Rollout) (selectors []string) {
 	for _, stage := range rollout.Stages {
 		selectors = append(selectors, stage.Only...)
+	}
+	return selectors
+}
+
+// listExposedSelectors returns selectors for every site that may have had an aborted rollout. If its status is nil,
+// or has too many other sites for the URL of a wait, they select all sites.
+func listExposedSelectors(aborted *client.Rollout) []string {
+	const maxNamedSiteCount = 100
+	if aborted == nil || len(aborted.OtherSites) > maxNamedSiteCount {
+		return []string{system.PercentKey + "=100"}
+	}
+	selectors := listSelectors(aborted)
+	for _, site := range aborted.OtherSites {
+		selectors = append(selectors, system.SiteLabel+"="+site)
 	}
 	return selectors
 }

@@ -102,6 +102,7 @@ func describeRollout(overlay *system.Overlay, roster *rollout.Roster, now kv.Ins
 	case system.OverlayApplied:
 		status.Sites, status.VersionIndex = roster.ListAllSites(), overlay.ModIndex
 	case system.OverlayAborted:
+		status.OtherSites = roster.ListOtherExposedSites(overlay)
 	}
 	if end := record.End; end != nil {
 		status.End = &apitypes.RolloutEnd{

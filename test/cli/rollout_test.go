@@ -142,6 +142,11 @@ func TestCutOffCanaryFailsItsStageAndIsNamedAtTheAbort(t *testing.T) {
 		f.buildApply("v2", "--stages=ring=canary:0s", "--timeout=1s", "--check=true")...)
 	requireEqual(t, "mentions of the canary in "+result.Stderr, strings.Count(result.Stderr, "replica-1 ("), 2)
 	requireEqual(t, "base", f.RequireSuccess("get", "routes/api", "--linearizable"), "v1")
+
+	// A canary that is cut off does not hear that it has lost its label either.
+	f.RequireSuccess(f.buildApply("v2", "--only=ring=canary", "--only=site=replica-2")...)
+	f.RequireSuccess("site", "label", "replica-1", "ring-")
+	f.RequireExit(9, "replica-1", "rollout", "abort", "--prefix=routes/", "--wait", "--timeout=1s")
 }
 
 func TestWaitOfARolloutStepFailsWhereAnOverrideHidesIt(t *testing.T) {

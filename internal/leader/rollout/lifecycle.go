@@ -177,6 +177,7 @@ func copyRollout(overlay *system.Overlay) system.Overlay {
 // addEnd adds the record of the finish or the abort of current.
 func (c *Change) addEnd(current *system.Overlay, state system.OverlayState, end system.RolloutEnd) {
 	overlay, action := copyRollout(current), "rollout finish"
+	end.FollowsFinish = current.State == system.OverlayFinished
 	overlay.State, overlay.Rollout.End = state, &end
 	detail := fmt.Sprintf("id=%d", overlay.Rollout.GetID())
 	if state == system.OverlayAborted {

@@ -14,12 +14,33 @@ type Roster struct {
 	// names is in order.
 	names  []string
 	labels map[string]map[string]string
+	// changeIndexes holds, by site, the last index that changed one of its roster entries.
+	changeIndexes map[string]uint64
 }
 
 // LoadRoster reads the roster of state.
 func LoadRoster(state kv.Reader) (*Roster, error) {
 	labels, err := system.ListSiteLabels(state)
-	return &Roster{names: slices.Sorted(maps.Keys(labels)), labels: labels}, err
+	roster := &Roster{names: slices.Sorted(maps.Keys(labels)), labels: labels, changeIndexes: map[string]uint64{}}
+	for item := range state.Scan(kv.System, system.Sites.Range()) {
+		entry, _ := system.Sites.Decode(item) // ListSiteLabels has returned the error.
+		name := entry.GetSiteName()
+		roster.changeIndexes[name] = max(roster.changeIndexes[name], item.ModIndex)
+	}
+	return roster, err
+}
+
+// ListOtherExposedSites returns, in order, the sites that may have had an aborted rollout although its selectors do
+// not pick them now. A site that is cut off keeps the labels that it had, so removing its label withdraws nothing
+// there. Earlier labels are not stored, so each site counts whose roster entry has changed since the start.
+func (r *Roster) ListOtherExposedSites(aborted *system.Overlay) (names []string) {
+	for _, name := range r.names {
+		mayHaveHadIt := aborted.Rollout.End.FollowsFinish || r.changeIndexes[name] > aborted.Rollout.GetID()
+		if mayHaveHadIt && !r.isSelected(name, aborted.Selectors) {
+			names = append(names, name)
+		}
+	}
+	return names
 }
 
 // ListAllSites returns every site, in order. The caller must not modify the list.

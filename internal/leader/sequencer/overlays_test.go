@@ -10,6 +10,7 @@ import (
 
 	"github.com/hulvane/epilog/internal/base/testutil"
 	"github.com/hulvane/epilog/internal/leader/audit"
+	"github.com/hulvane/epilog/internal/leader/rollout"
 	"github.com/hulvane/epilog/internal/leader/versions"
 	"github.com/hulvane/epilog/internal/model/errcode"
 	"github.com/hulvane/epilog/internal/model/kv"
@@ -370,6 +371,27 @@ func TestStartIsRefusedIfAGuardWouldRefuseItsPlannedStages(t *testing.T) {
 			h.expectCode(buildRolloutChange(txn.AbortRollout, result.Index), "")
 		}
 		h.requireSite("canary-1", "a=1")
+	}
+}
+
+func TestAbortConcernsEverySiteThatMayHaveHadTheRollout(t *testing.T) {
+	h := newOverlayHarness(t, buildPuts("app/", 2000, 500)...)
+	for _, test := range []struct {
+		name, expected string
+		step           func(id uint64)
+	}{
+		{"no step", "", func(uint64) {}},
+		{"finish", "paris site-1", func(id uint64) { h.expectCode(buildRolloutChange(txn.FinishRollout, id), "") }},
+		{"loss of the label", "canary-1", func(uint64) { h.writeOps(buildSiteOp("canary-1", "europe", "")) }},
+	} {
+		id := h.expectCode(buildStart("v2", canaries, buildPuts("app/", 2000, 501)...), "").Index
+		test.step(id)
+		h.expectCode(buildRolloutChange(txn.AbortRollout, id), "")
+		roster, err := rollout.LoadRoster(h.state)
+		testutil.RequireNoError(t, err)
+		if actual := strings.Join(roster.ListOtherExposedSites(new(h.findRollout(id))), " "); actual != test.expected {
+			t.Errorf("other sites after %s = %q, expected %q", test.name, actual, test.expected)
+		}
 	}
 }
 

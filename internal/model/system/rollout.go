@@ -56,6 +56,8 @@ type RolloutEnd struct {
 	Index     uint64 `json:"index"`
 	Elapsed   int64  `json:"elapsed"`
 	IsTimeout bool   `json:"timeout,omitempty"`
+	// FollowsFinish is set for the abort of a finished rollout, which every site had.
+	FollowsFinish bool `json:"follows_finish,omitempty"`
 }
 
 // GetID returns the number by which clients name r. It is the index of its start.

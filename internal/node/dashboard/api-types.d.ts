@@ -138,6 +138,7 @@ interface Rollout {
   stages: { only: string[]; index: number; time: string; sites: string[] }[];
   sites: string[];
   site_count: number;
+  other_sites?: string[];
   overridden?: { sites: string[] };
   revert_at?: string;
   revert_in_ms?: number;

@@ -69,6 +69,9 @@ type Rollout struct {
 	// Sites holds, in order, the sites that see the rollout at the index of the response. SiteCount counts all sites.
 	Sites     []string `json:"sites"`
 	SiteCount int      `json:"site_count"`
+	// OtherSites holds, for an aborted rollout, the sites outside Stages that may have had it: all if it had been
+	// finished, and otherwise those whose roster entry, and so perhaps a label, has changed since its start.
+	OtherSites []string `json:"other_sites,omitempty"`
 	// Overridden is set if an override wins over a staged key, at sites that have the rollout or will get it. It
 	// covers the overrides from before the start, the last promotion with a selector, or the finish.
 	Overridden *txn.Overridden `json:"overridden,omitzero"`

@@ -113,9 +113,12 @@ function describeOutcome({ state, end, revert_at: revertAt, revert_in_ms: revert
  */
 function listUnconfirmedSites(rollout, nodes) {
   const stageIndexes = new Map(rollout.stages.flatMap((stage) => stage.sites.map((site) => [site, stage.index])));
+  const otherSites = new Set(rollout.other_sites);
+  const isEverywhere = rollout.state === "finishing" || rollout.state === "finished";
   return nodes.filter((node) => {
-    const stageIndex = stageIndexes.get(node.site ?? node.name);
-    const isConcerned = stageIndex !== undefined || rollout.state === "finishing" || rollout.state === "finished";
+    const site = node.site ?? node.name;
+    const stageIndex = stageIndexes.get(site);
+    const isConcerned = stageIndex !== undefined || isEverywhere || otherSites.has(site);
     // A node that does not answer has at least the index of its last report.
     const appliedIndex = node.report?.applied_index ?? 0;
     return isConcerned && node.state !== "unknown" && appliedIndex < (rollout.end?.index ?? stageIndex ?? 0);
