@@ -66,9 +66,9 @@ and the generator could not send up to 4% in time. It now has every core. Which 
 - **The guaranteed rate's burst came on top of the window.** In the model a flood saved up 750 ms of it while the window admitted everything, and spent it once the window was full: 2.79 s of lag. A flood now uses up the burst.
 - **A window alone oscillates.** It admitted a whole window at once, the first confirmations of each burst showed no queue, and it grew again: 0.98 s of sustained lag at a site that carries three times the rated load. Spreading each
   account's use over the round trip gave 0.83 s, growing by a quarter after a queue removed that case, and a minimum of 0.4 s instead of 1 s brought the slowest site under 0.5 s.
-- **In one region the window was never full,** so it never grew, and its pace stayed at that of the initial size. No block now counts as confirmed within 150 ms.
-- **The size of a fragment came from the last block's compression.** Repetitive small writes made that ratio 20, and the next fragments were eight times too large. Staging and expiry now each measure their own.
-- **The reserve could not go.** Without it, a site with a quarter to spare leaves a rule set only a tenth of the rated load, so a rollback of 7 MB would take over 15 s instead of 4.
+- **In one region the window would never be full,** so it would not grow, and its pace would stay at that of the initial size. No block now counts as confirmed within 150 ms.
+- **The size of a fragment came from the last block's compression.** Repetitive small writes made that ratio 20, and the next fragments were several times too large. Staging and expiry now each measure their own.
+- **The reserve could not go.** Without it, a site with a quarter to spare leaves a rule set at most a quarter of the rated load, so a rollback of 7 MB would take 8 s or more instead of 4.
 
 ## A replica below the guaranteed rate
 
