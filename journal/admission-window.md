@@ -54,6 +54,9 @@ Figures marked † are from eight cores of a busy machine.
 
 The 0.1% were not sent in time; none was refused.
 
+Once previous values had left the log and the command was faster (829d85e2), one run on eight cores of an overloaded machine took 0.97 s for 7 MB, 2.00 s for random values and 8.0 s for 100 MB, with a
+one-key p99 of 1.35, 1.37 and 1.92 times the steady one. Its flood could send only 55% of its load, and the other token's p99 was 1,116 ms.
+
 **The tail beside a publication is not a queue.** The median moves by 0 to 8 ms. Instead a single region now and then gets one block about 85 ms late, and with it every later block. We suspected Raft's
 large messages, whose parity allowed a retransmission once in a thousand fragments, at a point estimate of the loss. With 10^-5 at a pessimistic estimate, eight publications in a row had no such delay, and a p99 of 1.13 times the steady
 one. But it returned in two of the next three runs, so that was at most one cause. The next suspect is a block that gossip has to pull.
