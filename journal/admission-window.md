@@ -81,6 +81,13 @@ With that rule alone, the peak beside such a site was 12,267 changes/s against 1
 
 A series of large incompressible batches cannot both keep the guaranteed rate and leave a narrow site fresh. Each batch now waits for the site within its default timeout, as a single one did. A series that lasts still wins, and the site then raises its alarm.
 
+## Fault scenarios
+
+`narrow-link-flood`, `narrow-link-staging`, their lossy variants, `flood-without-voters`, `floor`, `overload`, `unversioned-overload` and `heavy-loss` passed unchanged.
+
+**`narrow-link-catch-up` failed in its one run,** at 84dc974b on a busy machine. Its narrow site caught up and stayed fresh, but one read at a voter had no response within 3 s. We first suspected a lost HTTP request. The read
+was of a state 13 s old, which a node rebuilds by replaying the log, one at a time. Other such reads of that run took 0.8 to 2.1 s, also over etcd's protocol. That slow replay is not fixed.
+
 ## Changed tests
 
 - The model of a fleet now runs the real limiter, with the real guaranteed rate and its burst. It had assumed a floor of a fifth of the rated load, without a burst. So the lag of a host that runs below the guaranteed rate for 8 s may be
