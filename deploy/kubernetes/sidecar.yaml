@@ -24,8 +24,9 @@ spec:
             - {name: EPILOG_UPSTREAM, value: "fra-1.example.net:7100,fra-2.example.net:7100"}
             - {name: EPILOG_TOKEN_FILE, value: /etc/epilog/secret/join.token}
             - {name: EPILOG_TLS_CA, value: /etc/epilog/secret/tls-ca.crt}
-            - {name: EPILOG_RESP, value: "127.0.0.1:6379"}
-            - {name: EPILOG_ANONYMOUS_READ, value: traefik/}
+            - {name: EPILOG_ETCD, value: "127.0.0.1:2379"}
+            - {name: EPILOG_ETCD_MODE, value: local}
+            - {name: EPILOG_ANONYMOUS_READ, value: traefik} # Traefik reads its root key without a slash.
             - {name: EPILOG_EPHEMERAL, value: 2m}
           startupProbe:
             exec:
@@ -42,7 +43,8 @@ spec:
       containers:
         - name: proxy
           image: traefik:v3
-          args: ["--providers.redis.endpoints=127.0.0.1:6379"]
+          # Its Redis provider needs keyspace notifications, which Epilog refuses.
+          args: ["--providers.etcd.endpoints=127.0.0.1:2379"]
       volumes:
         - name: secret
           secret: {secretName: epilog-follower, defaultMode: 0440}
