@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"slices"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"golang.org/x/sync/errgroup"
@@ -125,27 +126,43 @@ func (d *Driver) runStage(ctx context.Context, stageIndex int) error {
 	if err != nil {
 		return err
 	}
-	subject, err := d.fetchSubject(ctx, stage, exemptSites)
+	subject, testedSites, err := d.fetchSubject(ctx, stage, exemptSites)
 	if err != nil {
 		return err
 	}
 	d.ReportProgress("%s: %s has loaded it (%s); checking for %s", label, stage.Selector,
 		plural.JoinNames(subject.Sites), stage.Duration)
 
+	// Labels and overrides may change during the stage. The check follows them, and at least one site must show the
+	// whole change from the start to the end. Otherwise the check could pass by testing the previous version.
+	var currentSubject atomic.Pointer[Subject]
+	currentSubject.Store(&subject)
+	reviewSites := func(ctx context.Context) error {
+		exemptSites, err := d.confirmSites(ctx, stageIndex, min(d.Timeout, maxSiteDelay))
+		if err != nil {
+			return err
+		}
+		next, showingSites, err := d.fetchSubject(ctx, stage, exemptSites)
+		if err != nil {
+			return err
+		}
+		leftSites := removeSites(testedSites, showingSites)
+		if testedSites = removeSites(testedSites, leftSites); len(testedSites) == 0 {
+			return fmt.Errorf("no site has had the change for the whole stage; a label, an override or maintenance "+
+				"has removed %s", plural.JoinNames(leftSites))
+		}
+		currentSubject.Store(&next)
+		return nil
+	}
+
 	// The two run side by side, so that neither pauses while the other waits.
 	end := time.Now().Add(stage.Duration)
 	group, ctx := errgroup.WithContext(ctx)
 	group.Go(func() error {
-		return repeatUntil(ctx, end, d.CheckInterval, func() error { return d.RunCheck(ctx, subject) })
+		return repeatUntil(ctx, end, d.CheckInterval, func() error { return d.RunCheck(ctx, *currentSubject.Load()) })
 	})
 	group.Go(func() error {
-		return repeatUntil(ctx, end, maxRenewalInterval, func() error {
-			exemptSites, err := d.confirmSites(ctx, stageIndex, min(d.Timeout, maxSiteDelay))
-			if err == nil { // An override that is set during the stage would make the check pass for any version.
-				_, err = d.fetchSubject(ctx, stage, exemptSites)
-			}
-			return err
-		})
+		return repeatUntil(ctx, end, maxRenewalInterval, func() error { return reviewSites(ctx) })
 	})
 	if err = group.Wait(); err == nil {
 		d.ReportProgress("%s: passed", label)
@@ -153,18 +170,23 @@ func (d *Driver) runStage(ctx context.Context, stageIndex int) error {
 	return err
 }
 
-// fetchSubject returns an error if none of the sites of stage shows the whole change.
-func (d *Driver) fetchSubject(ctx context.Context, stage system.Stage, exemptSites []string) (Subject, error) {
+// fetchSubject also returns those sites of the subject that show the whole change. It fails if there is none.
+func (d *Driver) fetchSubject(
+	ctx context.Context, stage system.Stage, exemptSites []string,
+) (subject Subject, showingSites []string, err error) {
 	rollout, err := retryCall(ctx, d.RevertAfter, d.Cluster.FetchRollout)
 	if err != nil {
-		return Subject{}, err
+		return subject, nil, err
 	}
-	subject := buildSubject(&rollout, string(stage.Selector), exemptSites)
-	if rollout.Overridden != nil && len(removeSites(subject.Sites, rollout.Overridden.Sites)) == 0 {
+	subject = buildSubject(&rollout, string(stage.Selector), exemptSites)
+	if showingSites = subject.Sites; rollout.Overridden != nil {
+		showingSites = removeSites(showingSites, rollout.Overridden.Sites)
+	}
+	if len(showingSites) == 0 {
 		err = fmt.Errorf("an override hides a part of the change at each of its sites (%s), so the stage would not "+
 			"test it", plural.JoinNames(subject.Sites))
 	}
-	return subject, err
+	return subject, showingSites, err
 }
 
 // confirmSites selects the sites of the stage, unless that has been done, and waits for the index of that commit.

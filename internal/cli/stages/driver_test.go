@@ -26,6 +26,9 @@ const never = 1000 * time.Hour
 // faults says what goes wrong when. Times count from the start of the rollout.
 type faults struct {
 	canaryCutOff, canaryOverridden, checkFails, noQuorum, frozen period
+	// From relabelTime on, relabeledCanaries are the sites of ring=canary. The check fails for a site named "broken".
+	relabelTime       time.Duration
+	relabeledCanaries []string
 	// loadDuration is how long the first wait takes, and checkDuration each check.
 	loadDuration, checkDuration time.Duration
 	// At actionTime another user ends the rollout with otherEnd, or else the Driver is interrupted.
@@ -113,6 +116,10 @@ func (c *fakeCluster) FetchRollout(context.Context) (client.Rollout, error) {
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
 	rollout := c.rollout
+	if c.relabeledCanaries != nil && c.isIn(period{c.relabelTime, never}) {
+		rollout.Stages = slices.Clone(rollout.Stages)
+		rollout.Stages[0].Sites = c.relabeledCanaries
+	}
 	if c.isIn(c.canaryOverridden) {
 		rollout.Overridden = &client.Overridden{Sites: []string{"ring=canary"}}
 	}
@@ -135,7 +142,7 @@ func (c *fakeCluster) WaitForSites(
 }
 
 func (c *fakeCluster) runCheck(ctx context.Context, subject Subject) error {
-	if c.isIn(c.checkFails) {
+	if c.isIn(c.checkFails) || slices.Contains(subject.Sites, "broken") {
 		return fmt.Errorf("errors at %s", subject.Sites)
 	}
 	syncutil.Sleep(ctx, c.checkDuration)
@@ -199,6 +206,12 @@ func TestDriverFinishesOnlyAHealthyRollout(t *testing.T) {
 		{"canary is overridden", faults{canaryOverridden: period{0, never}}, "0s aborted by driver", "override"},
 		{"canary is overridden during its stage", faults{canaryOverridden: period{61 * second, never}},
 			"1m5s aborted by driver", "override"},
+		{"healthy canary is added", faults{relabelTime: minute, relabeledCanaries: []string{"ring=canary", "new"}},
+			onTime, ""},
+		{"broken canary is added", faults{relabelTime: minute, relabeledCanaries: []string{"ring=canary", "broken"}},
+			"1m3s aborted by driver", "errors at [ring=canary broken]"},
+		{"canary is replaced", faults{relabelTime: 61 * second, relabeledCanaries: []string{"new"}},
+			"1m5s aborted by driver", "no site has had the change for the whole stage"},
 		{"interrupted", faults{actionTime: 61 * second, checkDuration: 2 * minute},
 			"1m1s aborted by driver", "interrupted"},
 		{"cluster is lost", faults{noQuorum: period{61 * second, never}},
