@@ -42,11 +42,16 @@ type lagTracker struct {
 	currentAt time.Time
 }
 
-func (t *lagTracker) addSample(sample lagSample) {
+// addSample takes isInherited if the process has handed over while it was connected and current. Its first sample
+// then continues that connection, since it cannot have missed much. Otherwise each reload without a leader would
+// raise the lag to over connectionTimeout.
+func (t *lagTracker) addSample(sample lagSample, isInherited bool) {
 	t.mutex.Lock()
 	defer t.mutex.Unlock()
 	wasPaused := sample.time.Sub(t.last.time) > connectionTimeout
-	if !sample.isConnected || !t.last.isConnected || wasPaused {
+	if isInherited && sample.isConnected && t.last.time.IsZero() {
+		t.connectedSince = sample.time.Add(-connectionTimeout)
+	} else if !sample.isConnected || !t.last.isConnected || wasPaused {
 		t.connectedSince = sample.time
 	}
 	t.last = sample
@@ -95,7 +100,7 @@ func (n *Node) measureUnconfirmedLag() (time.Duration, bool) {
 func (n *Node) sampleLag(context.Context) error {
 	n.lagTracker.addSample(lagSample{
 		time: time.Now(), isConnected: n.isConnected(), known: n.gossip.KnownHead(), applied: n.store.Head(),
-	})
+	}, n.hasInheritedConnection())
 	return nil
 }
 
@@ -108,6 +113,9 @@ func (n *Node) isConnected() bool {
 	silence, _ := n.connectivity.MeasureSilence(n.buildObservation())
 	isAlive := map[string]bool{}
 	if max(silence, n.gossip.Stats().ReplySilence) <= connectionTimeout {
+		if n.hasInheritedConnection() { // Membership has restarted, and takes every peer for dead at first.
+			return true
+		}
 		isAlive = n.getLiveness()
 	}
 	for _, voter := range n.peerRegistry.ListVoters() {

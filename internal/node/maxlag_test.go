@@ -32,7 +32,7 @@ func TestLagCountsFromTheLastKnownCommitThatWasApplied(t *testing.T) {
 			now = now.Add(time.Second)
 			tracker.addSample(lagSample{
 				now, block.Position{Index: step.applied}, block.Position{Index: step.known}, step.isConnected,
-			})
+			}, false)
 		}
 		lag, isKnown := tracker.measureLag(now)
 		if !isKnown {
@@ -40,6 +40,21 @@ func TestLagCountsFromTheLastKnownCommitThatWasApplied(t *testing.T) {
 		}
 		if lag != time.Duration(step.expectedSeconds)*time.Second {
 			t.Errorf("%s: lag is %v, expected %d s", step.name, lag, step.expectedSeconds)
+		}
+	}
+}
+
+func TestHandoverContinuesTheConnectionOnlyOnce(t *testing.T) {
+	var tracker lagTracker
+	now := time.Unix(1, 0)
+	for index, step := range []struct {
+		isConnected, expectedKnown bool
+		expectedLag                time.Duration
+	}{{true, true, 0}, {true, true, 0}, {false, false, time.Second}, {true, true, 2 * time.Second}} {
+		now = now.Add(time.Second)
+		tracker.addSample(lagSample{time: now, isConnected: step.isConnected}, true)
+		if lag, isKnown := tracker.measureLag(now); lag != step.expectedLag || isKnown != step.expectedKnown {
+			t.Errorf("sample %d: lag = %v and isKnown = %t, expected %+v", index, lag, isKnown, step)
 		}
 	}
 }
