@@ -43,7 +43,7 @@ A backlog of deletions is timed, and becomes a replacement once that is sooner.
 | Rewrite it every second | A rewrite takes 0.2 to 0.3 s of CPU |
 | Append lines, and comment out deleted ones in place | Cheap, but a reader sees a mixture, and a torn line can be a far wider network |
 | Rewrite it rarely, and confirm from the running map | `--wait` passes at once, and a restart then undoes a confirmed block |
-| **Rewrite it rarely, and confirm only what both have** | `--wait` takes up to 5 s at this size. A restart loses nothing confirmed. |
+| **Rewrite it rarely, and confirm only what both have** | `--wait` takes up to 5 s at this size. A later start loses nothing confirmed. |
 
 The file gets only states that HAProxy has not refused, since a value that a converter rejects would also stop its next start. Writing a network without formatting it again took
 a rewrite of a million from 671 to 448 ms, and from 3 million allocations to 700.
@@ -52,6 +52,9 @@ a rewrite of a million from 671 to 448 ms, and from 3 million allocations to 700
 
 A marker entry would be one more line in a user's map. The process ID, the version and the entry count do the same: a new process has version 0, and `render` always commits one.
 Which file that process has read cannot be proved, so it gets the whole map. After a crash of `render`, its next scan is bounded only by the file's index, so a stale endpoint can take back the unconfirmed seconds.
+
+A reload that is still loading is invisible at the socket. With 300,000 entries, a block written just after the signal was confirmed by the old process in one of four tries, and was then missing for 2 s.
+Watching who opens the file was rejected without a trial: inotify does not name the process, and no timeout bounds the rest of HAProxy's start.
 
 ## Result
 

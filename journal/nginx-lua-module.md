@@ -33,6 +33,9 @@ The guess that the large heap causes that cost was wrong: it is the same with 1,
 ## Failures
 
 A failure is a Lua error, and so a 500. Returning `nil, message` is the usual style, but `if rules:match_cidr(...)` would then admit every request in an outage.
-Once loaded, the rules stay in use however old, as a rendered file does, unless `max_staleness` is set. Only the first endpoint decides the site, so a start during its outage is corrected when it returns.
+Once loaded, the rules stay in use however old, as a rendered file does, unless `max_staleness` is set.
+
+At first the module learned its site from the first endpoint. A reload of nginx while that node hung then served another site's rules, without an error, and kept them for up to a minute after the node's return.
+A worker has no memory across a reload unless the configuration adds a shared dictionary, and refusing the other node would turn that outage into 500s. So `site` is now required with several endpoints, which fails at the first start instead.
 
 HTTP/1.0 makes a watch plain lines. Debian packages no HTTP client for nginx's sockets, and this avoids writing a decoder of chunks.
