@@ -2,6 +2,7 @@ package service
 
 import (
 	"context"
+	"fmt"
 	"slices"
 	"strings"
 
@@ -39,6 +40,11 @@ func (s *Service) checkKeySpellings(ctx context.Context, request *txn.Request) (
 			isDecidedByGuard := func(guard system.Guard) bool { return guard.DecidesSpelling(key) }
 			if !isMisspelled || slices.ContainsFunc(guards, isDecidedByGuard) {
 				continue
+			}
+			if !s.store.GetScope().ContainsKey(ops[i].Key) {
+				return fmt.Errorf("%w: %w", ErrNeedsFullState, errcode.New(errcode.NotStored,
+					"this follower does not store the guards that could allow key %.200q, which ends in an address or "+
+						"network that lookups spell %s"+notStoredAdvice, key, canonical))
 			}
 			if guards, err = s.listLocalGuards(); err != nil {
 				return err

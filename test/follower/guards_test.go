@@ -38,6 +38,11 @@ func TestCommandsAtAScopedFollowerSeeGuardsOutsideItsScope(t *testing.T) {
 		t.Errorf("guard set printed %q, %q, expected a request for confirmation", result.Stdout, result.Stderr)
 	}
 
+	cluster.RequireCommit("guard", "set", "--prefix", "interfaces/", "--exact-keys")
+	if _, err := cluster.NewClient(follower).Put(t.Context(), "interfaces/10.1.2.3/24", []byte("up")); err != nil {
+		t.Errorf("put of a key that its guard allows failed: %v", err)
+	}
+
 	// A read of a stored key needs only stored guards, so it works without the upstream.
 	voter.Kill()
 	if result := runAtFollower("get routes/EXAMPLE.com."); result.Stdout != "pool-a" {
