@@ -83,10 +83,16 @@ func (a *analysis) visitCalls(visit func(kind string, call Call, isRefusalValid 
 	for _, write := range a.ExpiringWrites {
 		visit("http writes with a ttl", write.Call, false)
 	}
-	for _, read := range a.Reads {
-		isRefusalValid := read.ErrorCode == "compacted" || read.ErrorCode == "history_mismatch" ||
-			read.ErrorCode == CodeNotStored || read.ErrorCode == "too_stale" && read.MaxStaleness < time.Second
-		visit(read.Protocol+" "+read.describeKind(), read.Call, isRefusalValid)
+	visitReads := func(workload string, reads []*Read) {
+		for _, read := range reads {
+			isRefusalValid := read.ErrorCode == "compacted" || read.ErrorCode == "history_mismatch" ||
+				read.ErrorCode == CodeNotStored || read.ErrorCode == "too_stale" && read.MaxStaleness < time.Second
+			visit(workload+read.Protocol+" "+read.describeKind(), read.Call, isRefusalValid)
+		}
+	}
+	visitReads("", a.Reads)
+	if a.Overlays != nil {
+		visitReads("overlay ", a.Overlays.Reads)
 	}
 }
 

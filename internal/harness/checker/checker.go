@@ -24,6 +24,7 @@ const (
 	MinIndex        Check = "min-index"
 	Watches         Check = "watches"
 	Scopes          Check = "scopes"
+	Rollouts        Check = "rollouts"
 	Staleness       Check = "staleness"
 	Freshness       Check = "freshness"
 	Availability    Check = "availability"
@@ -117,6 +118,7 @@ func CheckHistory(history *History) *Report {
 	for _, write := range a.ExpiringWrites {
 		a.checkExpiringWrite(write)
 	}
+	a.checkOverlays()
 	a.checkAvailability()
 	a.checkFinalReads()
 	a.checkLinearizability()

@@ -32,6 +32,8 @@ type History struct {
 	Scopes   []Scope
 	// ExpiringWrites put keys with a TTL, outside the prefix of the other requests.
 	ExpiringWrites []*ExpiringWrite
+	// Overlays is nil unless the workload ran rollouts and overrides.
+	Overlays *OverlayHistory `json:",omitempty"`
 }
 
 // OpKind is the kind of an Op, spelled as in the HTTP API.
@@ -119,6 +121,8 @@ type Query struct {
 	ExactIndex   uint64        `json:",omitempty"`
 	MaxStaleness time.Duration `json:",omitempty"`
 	Linearizable bool          `json:",omitempty"`
+	// Site asks for the state of another site than the node's own. Only HTTP has it.
+	Site string `json:",omitempty"`
 }
 
 // Answer is the response to a Query.

@@ -11,8 +11,12 @@ import (
 const FreshnessBound = 3 * time.Second
 
 func (r *Read) describe() string {
-	return fmt.Sprintf("%s read of %q %s with index %d", r.Protocol, r.Prefix+strings.Join(r.Keys, ","),
+	description := fmt.Sprintf("%s read of %q %s with index %d", r.Protocol, r.Prefix+strings.Join(r.Keys, ","),
 		r.Call.describe(), r.Index)
+	if r.Site != "" {
+		description += " for site " + r.Site
+	}
+	return description
 }
 
 func (a *analysis) checkRead(read *Read) {

@@ -41,13 +41,8 @@ func (a *analysis) checkEvent(event Event, prefix string, nextIndex uint64) erro
 			return fmt.Errorf("it reached index %d without the transaction at index %d", event.Index, expected)
 		}
 	}
-	for _, restore := range a.Restores {
-		if restore.BackupIndex+1 < nextIndex && nextIndex <= restore.FirstIndex && restore.FirstIndex <= event.Index {
-			return fmt.Errorf("it continued from index %d, which a restore lost, to index %d", nextIndex-1, event.Index)
-		}
-	}
-	if isProgress {
-		return nil
+	if err := a.checkWatchHistory(nextIndex, event.Index); err != nil || isProgress {
+		return err
 	}
 	if event.Index < nextIndex {
 		return fmt.Errorf("it delivered index %d, expected at least %d", event.Index, nextIndex)
@@ -59,6 +54,16 @@ func (a *analysis) checkEvent(event Event, prefix string, nextIndex uint64) erro
 	if len(ops) == 0 ||
 		event.Digest != DigestOps(ops) && event.Digest != DigestOps(selectOps(a.model.effects[event.Index], prefix)) {
 		return fmt.Errorf("its operations at index %d are not those of the transaction", event.Index)
+	}
+	return nil
+}
+
+// checkWatchHistory refuses a watch that moves from a lost index into the history of a restore.
+func (a *analysis) checkWatchHistory(nextIndex, eventIndex uint64) error {
+	for _, restore := range a.Restores {
+		if restore.BackupIndex+1 < nextIndex && nextIndex <= restore.FirstIndex && restore.FirstIndex <= eventIndex {
+			return fmt.Errorf("it continued from index %d, which a restore lost, to index %d", nextIndex-1, eventIndex)
+		}
 	}
 	return nil
 }

@@ -108,7 +108,8 @@ func (r *run) qualifyPrefixes(names ...string) (prefixes []string) {
 
 // listFirstPrefixes has one key of a five-key group, so an upstream must split its transactions and prefix deletes.
 func (r *run) listFirstPrefixes() []string {
-	return append(r.qualifyPrefixes("rule/", "group/0/", "group/1/2"), r.workload.GetFeedPrefix())
+	return slices.Concat(r.qualifyPrefixes("rule/", "group/0/", "group/1/2"), []string{r.workload.GetFeedPrefix()},
+		r.workload.ListScopedOverlayPrefixes())
 }
 
 // listSecondPrefixes differs from listFirstPrefixes by a new, a wider, a narrower and a removed prefix.
@@ -121,7 +122,7 @@ func (r *run) listTokenPrefixes(n *node) []string {
 	if n != r.followers[3] {
 		return nil
 	}
-	return r.qualifyPrefixes("group/", "rule/12")
+	return append(r.qualifyPrefixes("group/", "rule/12"), r.workload.ListScopedOverlayPrefixes()[0])
 }
 
 // setSitePrefixes creates scopedSite, or changes its scope.
@@ -155,12 +156,16 @@ func repeatFlag(flag string, values []string) (arguments []string) {
 	return arguments
 }
 
+func (r *run) getFollowerSite(n *node) string {
+	if slices.Contains(r.listScopedFollowers(), n) {
+		return scopedSite
+	}
+	return r.followers[0].upstreams[0].Name
+}
+
 // issueToken writes a new join token to the follower's token file.
 func (r *run) issueToken(n *node) {
-	site := r.followers[0].upstreams[0].Name
-	if slices.Contains(r.listScopedFollowers(), n) {
-		site = scopedSite
-	}
+	site := r.getFollowerSite(n)
 	n.tokenName = fmt.Sprint(n.Name, "-", r.workload.GetTime().Milliseconds())
 	r.logEvent("create the join token %s", n.tokenName)
 	output, err := r.captureEpilog(append([]string{"token", "create", n.tokenName, "--join", site, "--json"},

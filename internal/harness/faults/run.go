@@ -184,6 +184,9 @@ func (r *run) startCluster(scenario Scenario) {
 	if scenario.hasFollowers {
 		r.joinFollowers()
 	}
+	if scenario.hasOverlays {
+		r.startOverlays()
+	}
 	r.runLoad(warmUpDuration)
 }
 

@@ -25,6 +25,7 @@ type Scenario struct {
 	replicaRegion           string
 	startsAsPreviousRelease bool
 	hasFollowers            bool
+	hasOverlays             bool
 }
 
 func newScenario(name, description string, injectFaults func(*run), preparations ...func(*run)) Scenario {
@@ -240,6 +241,22 @@ func listFamilies() []family {
 				interruptScopeChanges, retention, disks).withFollowers(),
 			newScenario("follower-wait", "`wait` runs for a follower that is out, while its upstream and the voters restart",
 				interruptRegisteredFollowers, network).withFollowers(),
+		}},
+		{"overlays", []Scenario{
+			newScenario("rollout-restarts", "Rollouts, overrides and labels change while the leader and the canary crash",
+				restartDuringRollouts, network, (*run).removeFollowerLoss).withOverlays(),
+			newScenario("rollout-elections", "The same through five elections and a crash of every node",
+				electDuringRollouts, network).withOverlays(),
+			newScenario("rollout-snapshot", "A voter and a replica install a snapshot during a rollout",
+				snapshotDuringRollouts, network, retention).withOverlays(),
+			newScenario("rollout-follower-snapshot", "follower-snapshot, during rollouts",
+				exceedFollowerRetention, network, retention).withOverlays(),
+			newScenario("cut-off-canary", "A rollout ends while its canary is cut off",
+				cutOffCanary, network).withOverlays(),
+			newScenario("rollout-restore", "A restore brings back an ended rollout while its canary is cut off",
+				restoreDuringRollouts, network).withOverlays(),
+			newScenario("random-rollouts", "random-followers, during rollouts",
+				injectRandomFaults, network, retention).withOverlays(),
 		}},
 		{"random", []Scenario{
 			newScenario("random-power-loss", "The same, and every crash loses unsynced writes",

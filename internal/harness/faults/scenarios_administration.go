@@ -15,10 +15,14 @@ import (
 
 // restoreBackup restores a bare majority of voters. The other voters, the running
 // replicas and one that is cut off meanwhile must leave the old history by themselves.
-func restoreBackup(r *run) {
+func restoreBackup(r *run) { restoreBackupWithHook(r, func() {}) }
+
+// restoreBackupWithHook calls afterBackup between the backup and the writes that the restore loses.
+func restoreBackupWithHook(r *run, afterBackup func()) {
 	defer r.startFleetChecks()()
 	backupPath, planPath := filepath.Join(r.Directory, "state.backup"), filepath.Join(r.Directory, "plan.json")
 	r.runEpilog("backup", "--output", backupPath)
+	afterBackup()
 	r.runLoad(warmUpDuration)
 	isolated, lostIndex := r.replicas[1], r.waitForCommit(r.replicas[0])
 	r.isolateNodes(isolated)

@@ -21,6 +21,8 @@ const scanPageSize = 200
 type HTTPClient struct {
 	baseURL, token string
 	transport      *http.Transport
+	// watchSite, unless empty, is the site that each watch names.
+	watchSite string
 }
 
 // NewHTTPClient returns a client of the node at baseURL. tlsConfig may be nil.
@@ -38,10 +40,16 @@ func NewHTTPClient(baseURL, token string, dial DialFunc, tlsConfig *tls.Config) 
 		}
 		return connection, nil
 	}
-	return &HTTPClient{
-		baseURL, token,
-		&http.Transport{DialContext: dialOrRefuse, TLSClientConfig: tlsConfig, MaxIdleConnsPerHost: maxIdleConnections},
-	}
+	return &HTTPClient{baseURL: baseURL, token: token, transport: &http.Transport{
+		DialContext: dialOrRefuse, TLSClientConfig: tlsConfig, MaxIdleConnsPerHost: maxIdleConnections,
+	}}
+}
+
+// withWatchSite returns a client that shares c's connections, and watches the state of site.
+func (c *HTTPClient) withWatchSite(site string) *HTTPClient {
+	result := *c
+	result.watchSite = site
+	return &result
 }
 
 // GetFeatures implements Client.
@@ -157,6 +165,9 @@ func encodeQuery(query checker.Query) url.Values {
 	if query.Linearizable {
 		parameters.Set("consistency", "linearizable")
 	}
+	if query.Site != "" {
+		parameters.Set("site", query.Site)
+	}
 	return parameters
 }
 
@@ -250,6 +261,9 @@ func (c *HTTPClient) Watch(
 	ctx context.Context, prefix string, fromIndex uint64, deliver func(uint64, []checker.Op),
 ) error {
 	parameters := url.Values{"prefix": {prefix}, "from_index": {strconv.FormatUint(fromIndex, 10)}}
+	if c.watchSite != "" {
+		parameters.Set("site", c.watchSite)
+	}
 	response, err := c.sendRequest(ctx, http.MethodGet, "/v1/watch?"+parameters.Encode(), "", nil)
 	if err != nil {
 		return err

@@ -46,6 +46,8 @@ type Workload struct {
 	areWatchesPaused atomic.Bool
 
 	requestCount, streamCount atomic.Uint64
+	// overlays is nil before StartOverlays.
+	overlays *overlayLoad
 
 	mutex     sync.Mutex
 	history   checker.History
@@ -138,6 +140,9 @@ func (w *Workload) Finish(timeout time.Duration) *checker.History {
 	defer time.AfterFunc(timeout, w.stopWatches).Stop()
 	w.stopLoad()
 	w.loadGroup.Wait()
+	if w.overlays != nil {
+		w.overlays.finish()
+	}
 	random, lastRequest := w.newRandom(), w.newMarkedRequest()
 	for _, prefix := range w.listPartialWatchPrefixes() {
 		appendPut(lastRequest, prefix+"last", "") // Every watch gets an event.

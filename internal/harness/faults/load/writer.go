@@ -200,8 +200,12 @@ func (w *Workload) sendAttempt(endpoint Endpoint, request *checker.Request) (att
 }
 
 func (w *Workload) recordRequest(request *checker.Request) {
-	for i := range request.Ops {
-		request.Ops[i].Value = checker.ShortenValue(request.Ops[i].Value)
-	}
+	shortenValues(request.Ops)
 	w.withLock(func() { w.history.Requests = append(w.history.Requests, request) })
+}
+
+func shortenValues(ops []checker.Op) {
+	for i := range ops {
+		ops[i].Value = checker.ShortenValue(ops[i].Value)
+	}
 }
