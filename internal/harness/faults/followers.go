@@ -109,7 +109,7 @@ func (r *run) qualifyPrefixes(names ...string) (prefixes []string) {
 // listFirstPrefixes has one key of a five-key group, so an upstream must split its transactions and prefix deletes.
 func (r *run) listFirstPrefixes() []string {
 	return slices.Concat(r.qualifyPrefixes("rule/", "group/0/", "group/1/2"), []string{r.workload.GetFeedPrefix()},
-		r.workload.ListScopedOverlayPrefixes())
+		r.listScopedOverlayPrefixes(2))
 }
 
 // listSecondPrefixes differs from listFirstPrefixes by a new, a wider, a narrower and a removed prefix.
@@ -122,7 +122,7 @@ func (r *run) listTokenPrefixes(n *node) []string {
 	if n != r.followers[3] {
 		return nil
 	}
-	return append(r.qualifyPrefixes("group/", "rule/12"), r.workload.ListScopedOverlayPrefixes()[0])
+	return append(r.qualifyPrefixes("group/", "rule/12"), r.listScopedOverlayPrefixes(1)...)
 }
 
 // setSitePrefixes creates scopedSite, or changes its scope.

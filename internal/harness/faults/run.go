@@ -96,6 +96,7 @@ type run struct {
 	voters, replicas     []*node
 	followers            []*node
 	hasLosslessFollowers bool
+	hasOverlays          bool
 	token                string
 	workload             *load.Workload
 	feedBatchSize        int
@@ -111,7 +112,7 @@ type run struct {
 func RunScenario(ctx context.Context, scenario Scenario, options Options) *Result {
 	r := &run{
 		Options: options, ctx: ctx, random: rand.New(rand.NewPCG(options.Seed, 0)), feedBatchSize: defaultFeedBatchSize,
-		executable: options.Executable,
+		executable: options.Executable, hasOverlays: scenario.hasOverlays,
 	}
 	r.reportError(os.MkdirAll(r.Directory, 0o700))
 	stopProbes := startStallProbes(r.Directory)

@@ -14,6 +14,14 @@ func (s Scenario) withOverlays() Scenario {
 	return s.withFollowers()
 }
 
+// listScopedOverlayPrefixes returns the first count of the prefixes that a scope has in a scenario with overlays.
+func (r *run) listScopedOverlayPrefixes(count int) []string {
+	if !r.hasOverlays {
+		return nil
+	}
+	return r.workload.ListScopedOverlayPrefixes()[:count]
+}
+
 // getCanary returns the replica that every rollout selects. restoreBackup cuts off the same one.
 func (r *run) getCanary() *node { return r.replicas[1] }
 
