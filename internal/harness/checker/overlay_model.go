@@ -1,8 +1,8 @@
 package checker
 
-// This file restates "What a site sees" of docs/rollouts.md and "Rollouts" of docs/ownership.md as a sequential program.
-// It was written from the manual alone, without reading the implementation. After a mismatch, fix the product or the
-// manual. Change this file only to follow a sentence of the manual.
+// This file restates "What a site sees" of docs/rollouts.md and "Rollouts" of docs/ownership.md as a sequential
+// program. It was written from the manual alone, without reading the implementation. After a mismatch, fix the product
+// or the manual. Change this file only to follow a sentence of the manual.
 
 import (
 	"maps"
@@ -82,9 +82,12 @@ const (
 	sourceStagedRemoval  valueSource = "a staged removal"
 	sourceUncoveredValue valueSource = "a temporary value that a staged removal uncovers"
 	sourceBase           valueSource = "the base"
-	siteSelectorPrefix               = "site="
-	codeConditionFailed              = "condition_failed"
-	codeGuardFailed                  = "guard_failed"
+)
+
+const (
+	siteSelectorPrefix  = "site="
+	codeConditionFailed = "condition_failed"
+	codeGuardFailed     = "guard_failed"
 )
 
 // resolveKey returns the value of key at site, or "".
@@ -129,7 +132,9 @@ func (s *fleetState) findRefusal(step *Step) string {
 	isAccepted := true
 	switch step.Kind {
 	case StepWrite:
-		hitsEntry := func(op Op) bool { return op.Kind == Put && s.findRuleSet(op.Key) != "" && s.base[op.Key].entry != "" }
+		hitsEntry := func(op Op) bool {
+			return op.Kind == Put && s.findRuleSet(op.Key) != "" && s.base[op.Key].entry != ""
+		}
 		if step.TTL != 0 && !step.KeepsPermanent && slices.ContainsFunc(step.Ops, hitsEntry) {
 			return codeGuardFailed
 		}

@@ -2,10 +2,10 @@ package checker
 
 import (
 	"cmp"
+	"fmt"
 	"maps"
 	"slices"
 	"sort"
-	"strings"
 	"time"
 )
 
@@ -88,7 +88,7 @@ func (a *overlayAnalysis) orderSteps() {
 	}
 	for _, step := range a.Overlays.Steps {
 		// A refusal does not settle an earlier attempt, so a value that readers saw shows that one has committed.
-		isUnsettled := slices.ContainsFunc(step.Attempts, func(attempt Attempt) bool { return attempt.Outcome == Unknown })
+		isUnsettled := slices.ContainsFunc(step.Attempts, func(sent Attempt) bool { return sent.Outcome == Unknown })
 		if index := step.GetLastAttempt().Index; index != 0 {
 			addStep(step, index)
 		} else if index = firstIndexes[step.ID]; index != 0 && isUnsettled {
@@ -97,7 +97,8 @@ func (a *overlayAnalysis) orderSteps() {
 	}
 	for _, list := range a.Overlays.Lists {
 		for _, ended := range list.Ended {
-			step := &Step{Kind: stepComplete, Prefix: ended.Prefix, RolloutID: ended.ID, Attempts: []Attempt{{Call: list.Call}}}
+			step := &Step{Kind: stepComplete, Prefix: ended.Prefix, RolloutID: ended.ID}
+			step.Attempts = []Attempt{{Call: list.Call}}
 			index := ended.VersionIndex
 			if ended.End.IsTimeout {
 				step.Kind, index = stepDeadline, ended.End.Index
@@ -223,5 +224,5 @@ func (a *overlayAnalysis) buildSiteModel(site string) *model {
 }
 
 func (s *Step) describe() string {
-	return strings.Join(strings.Fields(strings.Join([]string{string(s.Kind), s.ID, s.Prefix}, " ")), " ")
+	return fmt.Sprintf("%s %q of prefix %q", s.Kind, s.ID, s.Prefix)
 }

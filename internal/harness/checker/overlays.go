@@ -217,7 +217,9 @@ func (a *overlayAnalysis) checkOverlayCoverage() {
 	} {
 		names = append(names, "overlay steps: "+string(kind))
 	}
-	for _, source := range []valueSource{sourceSiteOverride, sourceLabelOverride, sourceStagedEntry, sourceStagedRemoval} {
+	for _, source := range []valueSource{
+		sourceSiteOverride, sourceLabelOverride, sourceStagedEntry, sourceStagedRemoval,
+	} {
 		names = append(names, "keys read from "+string(source))
 	}
 	for _, name := range names {

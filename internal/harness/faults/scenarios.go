@@ -243,7 +243,7 @@ func listFamilies() []family {
 				interruptRegisteredFollowers, network).withFollowers(),
 		}},
 		{"overlays", []Scenario{
-			newScenario("rollout-restarts", "Rollouts, overrides and labels change while the leader and the canary crash",
+			newScenario("rollout-restarts", "The leader and the canary crash while rollouts and overrides change",
 				restartDuringRollouts, network, (*run).removeFollowerLoss).withOverlays(),
 			newScenario("rollout-elections", "The same through five elections and a crash of every node",
 				electDuringRollouts, network).withOverlays(),

@@ -31,7 +31,8 @@ func (r *run) startOverlays() {
 	config := load.OverlayConfig{
 		NodeSites: map[string]string{}, Regions: map[string]string{scopedSite: regions[0]},
 		FixedLabels: map[string]map[string]string{
-			r.replicas[0].Name: {"tier": "large"}, r.getCanary().Name: {label: value}, r.replicas[2].Name: {"tier": "small"},
+			r.replicas[0].Name: {"tier": "large"}, r.replicas[2].Name: {"tier": "small"},
+			r.getCanary().Name: {label: value},
 		},
 	}
 	for _, n := range r.voters {

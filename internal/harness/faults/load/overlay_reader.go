@@ -87,7 +87,8 @@ func (o *overlayLoad) chooseRecentIndex(random *rand.Rand) (index uint64) {
 // runSiteWatcher follows the keys as runWatcher does, until it has the last write. site is empty for the node's own.
 func (o *overlayLoad) runSiteWatcher(site string, chooseEndpoint func(*rand.Rand) Endpoint) {
 	var index uint64
-	random, watch := o.newRandom(), &checker.OverlayWatch{Call: checker.Call{Node: chooseEndpoint(o.newRandom()).Node}}
+	random, watch := o.newRandom(), new(checker.OverlayWatch)
+	watch.Node = chooseEndpoint(random).Node
 	for mustList := true; !o.includesLastWrite(index); {
 		if !syncutil.Sleep(o.watchContext, retryInterval) {
 			incomplete := &checker.OverlayWatch{Call: watch.Call, Site: site, FromIndex: index + 1, IsIncomplete: true}
@@ -97,7 +98,8 @@ func (o *overlayLoad) runSiteWatcher(site string, chooseEndpoint func(*rand.Rand
 		endpoint := chooseEndpoint(random)
 		prefix := o.getWatchedPrefix(endpoint.Node)
 		if mustList {
-			read := o.sendQuery(endpoint, checker.Query{Prefix: prefix, Site: site, MinIndex: o.firstIndex}, callTimeout)
+			query := checker.Query{Prefix: prefix, Site: site, MinIndex: o.firstIndex}
+			read := o.sendQuery(endpoint, query, callTimeout)
 			if o.recordSiteRead(read); read.ErrorCode != "" {
 				continue
 			}

@@ -56,7 +56,7 @@ type rolloutDriver struct {
 
 // HasRunEveryRolloutPlan reports whether each kind of rollout step has been sent, and its rollout has ended.
 func (w *Workload) HasRunEveryRolloutPlan() bool {
-	// The two drivers begin at opposite ends of the plans.
+	// The two drivers begin half of the plans apart.
 	return !slices.ContainsFunc(w.overlays.drivers, func(d *rolloutDriver) bool {
 		return d.startCount.Load() <= int64(len(rolloutPlans)/2)
 	})

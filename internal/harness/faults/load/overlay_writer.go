@@ -17,7 +17,7 @@ import (
 )
 
 const (
-	// Each of the rule sets "a/" and "b/", and the unmarked prefix "c/", has overlayKeyCount keys that all writers share.
+	// Each of the rule sets "a/" and "b/", and the unmarked prefix "c/", has overlayKeyCount keys.
 	overlayKeyCount = 8
 	// Some versions of "b/" also have bulk keys. They exceed a block and a page, and are too few for a delete_range.
 	bulkKeyCount, bulkValueSize = 240, 1200
@@ -34,6 +34,9 @@ const CanarySelector = "ring=canary"
 // varyingLabels holds the values that the label writer draws from. No site has two values of one label, so the
 // overrides by tier never tie.
 var varyingLabels = map[string][]string{"ring": {"canary", "", ""}, "tier": {"large", "small", ""}}
+
+// finalErrorCodes end the retries of a step.
+var finalErrorCodes = []string{"", "condition_failed", "guard_failed", "invalid_request"}
 
 // OverlayConfig describes the sites of StartOverlays.
 type OverlayConfig struct {
@@ -87,7 +90,10 @@ func (w *Workload) StartOverlays(config OverlayConfig) {
 		}
 	}
 	for i, name := range []string{"a/", "b/"} {
-		driver := &rolloutDriver{overlayLoad: o, prefix: w.GetOverlayPrefix() + name, hasBulkKeys: i == 1, planNumber: 2 * i}
+		driver := &rolloutDriver{
+			overlayLoad: o, prefix: w.GetOverlayPrefix() + name, hasBulkKeys: i == 1,
+			planNumber: i * len(rolloutPlans) / 2,
+		}
 		o.drivers = append(o.drivers, driver)
 		o.firstIndex = o.sendStep(random, driver.drawPublication(random, checker.StepApply))
 	}
@@ -156,7 +162,8 @@ func (o *overlayLoad) changeOverrides(random *rand.Rand) {
 	step, prefix := o.newStep(checker.StepOverride), o.choosePrefix(random)
 	step.Only = []string{"tier=" + chooseElement(random, []string{"large", "small"})}
 	if random.IntN(2) == 0 {
-		step.Only = slices.Compact([]string{"site=" + chooseElement(random, o.sites), "site=" + chooseElement(random, o.sites)})
+		first, second := chooseElement(random, o.sites), chooseElement(random, o.sites)
+		step.Only = slices.Compact([]string{"site=" + first, "site=" + second})
 	}
 	put := newPut(step, chooseKey(random, prefix))
 	step.Ops = chooseElement(random, [][]checker.Op{
@@ -236,8 +243,7 @@ func (o *overlayLoad) sendStep(random *rand.Rand, step *checker.Step) uint64 {
 		})
 		step.Attempts = append(step.Attempts,
 			checker.Attempt{Call: call, Outcome: classifyOutcome(call.ErrorCode), Index: result.Index})
-		isSettled = slices.Contains([]string{"", "condition_failed", "guard_failed", "invalid_request"}, call.ErrorCode) ||
-			!syncutil.Sleep(o.watchContext, retryInterval)
+		isSettled = slices.Contains(finalErrorCodes, call.ErrorCode) || !syncutil.Sleep(o.watchContext, retryInterval)
 	}
 	shortenValues(step.Ops)
 	index := step.GetLastAttempt().Index
