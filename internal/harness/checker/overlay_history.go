@@ -45,6 +45,8 @@ type Step struct {
 	// TTL makes the puts of a write temporary values. KeepsPermanent is the transaction's keep_permanent.
 	TTL            time.Duration `json:",omitempty"`
 	KeepsPermanent bool          `json:",omitempty"`
+	// EntryTTLs holds the ttl of each expiring entry of an input, by key.
+	EntryTTLs map[string]time.Duration `json:",omitempty"`
 	// Prefix is that of the rule set, and RolloutID names the rollout of a promotion, a finish or an abort.
 	Prefix    string `json:",omitempty"`
 	RolloutID uint64 `json:",omitempty"`

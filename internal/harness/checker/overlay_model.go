@@ -5,29 +5,53 @@ package checker
 // or the manual. Change this file only to follow a sentence of the manual.
 
 import (
+	"cmp"
 	"maps"
 	"slices"
 	"strings"
 	"time"
 )
 
-// baseKey holds both values of a key, where "" means none. Every entry of the workload is permanent, so an entry
-// always hides the temporary value.
-type baseKey struct {
-	entry, temporary string
-	// earliestEnd is the time before which the temporary value cannot expire.
+// storedValue is an entry or a temporary value. The zero value means that there is none.
+type storedValue struct {
+	text string
+	// earliestEnd is the time before which the value cannot expire, or 0 if it is permanent.
 	earliestEnd time.Duration
 }
 
-func (k baseKey) withoutTemporaryValue() baseKey { return baseKey{entry: k.entry} }
+func (v storedValue) exists() bool      { return v.text != "" }
+func (v storedValue) isPermanent() bool { return v.exists() && v.earliestEnd == 0 }
+
+func (v storedValue) mayHaveEnded(now time.Duration) bool {
+	return v.earliestEnd != 0 && v.earliestEnd <= now
+}
+
+// baseKey holds both values of a key.
+type baseKey struct {
+	entry, temporary storedValue
+	// isEntryHidden is set if the temporary value was put over an expiring entry.
+	isEntryHidden bool
+}
+
+func (k baseKey) showsTemporaryValue() bool {
+	return k.temporary.exists() && (k.isEntryHidden || !k.entry.exists())
+}
+
+// buildValue returns the value that op of step puts.
+func buildValue(step *Step, op Op) storedValue {
+	if ttl := cmp.Or(step.TTL, step.EntryTTLs[op.Key]); ttl != 0 {
+		return storedValue{op.Value, step.Attempts[0].Start + ttl}
+	}
+	return storedValue{text: op.Value}
+}
 
 // rollout is the newest rollout of a rule set.
 type rollout struct {
 	id        uint64
 	state     string
 	selectors []string
-	// staged holds the new entry of each staged key, or "" if the input drops it.
-	staged map[string]string
+	// staged holds the new entry of each staged key, or none if the input drops it.
+	staged map[string]storedValue
 	// earliestDeadline is the time before which the leader must not abort the rollout.
 	earliestDeadline time.Duration
 }
@@ -90,11 +114,11 @@ const (
 	codeGuardFailed     = "guard_failed"
 )
 
-// resolveKey returns the value of key at site, or "".
-func (s *fleetState) resolveKey(site, key string) (string, valueSource) {
-	var labelOverride string
+// resolveKey returns the value of key at site.
+func (s *fleetState) resolveKey(site, key string) (storedValue, valueSource) {
+	var labelOverride storedValue
 	for selector, values := range s.overrides {
-		if value := values[key]; value != "" && s.isSelected(site, selector) {
+		if value := (storedValue{text: values[key]}); value.exists() && s.isSelected(site, selector) {
 			if strings.HasPrefix(selector, siteSelectorPrefix) {
 				return value, sourceSiteOverride
 			}
@@ -104,22 +128,36 @@ func (s *fleetState) resolveKey(site, key string) (string, valueSource) {
 	stored, current := s.base[key], s.ruleSets[s.findRuleSet(key)]
 	stagedEntry, isStaged := current.staged[key]
 	isStaged = isStaged && s.isShownAt(site, current)
-	isTemporaryKey := stored.entry == "" && stored.temporary != ""
 	switch {
-	case labelOverride != "":
+	case labelOverride.exists():
 		return labelOverride, sourceLabelOverride
-	case isStaged && isTemporaryKey:
+	case isStaged && stored.showsTemporaryValue():
 		return stored.temporary, sourceTemporaryValue
-	case isStaged && stagedEntry != "":
+	case isStaged && stagedEntry.exists():
 		return stagedEntry, sourceStagedEntry
-	case isStaged && stored.temporary != "":
+	case isStaged && stored.temporary.exists():
 		return stored.temporary, sourceUncoveredValue
 	case isStaged:
-		return "", sourceStagedRemoval
-	case isTemporaryKey:
+		return storedValue{}, sourceStagedRemoval
+	case stored.showsTemporaryValue():
 		return stored.temporary, sourceBase
 	default:
 		return stored.entry, sourceBase
+	}
+}
+
+// expireValue removes only the value of key whose deadline has passed. An expired staged entry counts as dropped.
+func (s *fleetState) expireValue(key string, ended storedValue) {
+	stored, prefix := s.base[key], s.findRuleSet(key)
+	switch current := s.ruleSets[prefix]; ended {
+	case stored.temporary:
+		s.base[key] = baseKey{entry: stored.entry}
+	case stored.entry:
+		s.base[key] = baseKey{temporary: stored.temporary}
+	default:
+		current.staged = maps.Clone(current.staged)
+		current.staged[key] = storedValue{}
+		s.ruleSets[prefix] = current
 	}
 }
 
@@ -133,7 +171,7 @@ func (s *fleetState) findRefusal(step *Step) string {
 	switch step.Kind {
 	case StepWrite:
 		hitsEntry := func(op Op) bool {
-			return op.Kind == Put && s.findRuleSet(op.Key) != "" && s.base[op.Key].entry != ""
+			return op.Kind == Put && s.findRuleSet(op.Key) != "" && s.base[op.Key].entry.isPermanent()
 		}
 		if step.TTL != 0 && !step.KeepsPermanent && slices.ContainsFunc(step.Ops, hitsEntry) {
 			return codeGuardFailed
@@ -196,26 +234,24 @@ func (s *fleetState) applyStep(step *Step) {
 }
 
 // diffInput returns the keys that an apply of step's input changes, each with its new entry.
-func (s *fleetState) diffInput(step *Step) map[string]string {
-	changes := map[string]string{}
+func (s *fleetState) diffInput(step *Step) map[string]storedValue {
+	changes := map[string]storedValue{}
 	for key := range s.base {
 		if strings.HasPrefix(key, step.Prefix) {
-			changes[key] = ""
+			changes[key] = storedValue{}
 		}
 	}
 	for _, op := range step.Ops {
-		changes[op.Key] = op.Value
+		changes[op.Key] = buildValue(step, op)
 	}
-	maps.DeleteFunc(changes, func(key, entry string) bool { return s.base[key].entry == entry })
+	maps.DeleteFunc(changes, func(key string, entry storedValue) bool { return s.base[key].entry == entry })
 	return changes
 }
 
-// writeEntries keeps every temporary value.
-func (s *fleetState) writeEntries(entries map[string]string) {
+// writeEntries makes entries visible, and keeps every temporary value.
+func (s *fleetState) writeEntries(entries map[string]storedValue) {
 	for key, entry := range entries {
-		stored := s.base[key]
-		stored.entry = entry
-		s.base[key] = stored
+		s.base[key] = baseKey{entry: entry, temporary: s.base[key].temporary}
 	}
 }
 
@@ -225,29 +261,29 @@ func isCoveredBy(op Op, key string) bool {
 }
 
 func (s *fleetState) applyWrite(step *Step, op Op) {
-	stored, isMarked := s.base[op.Key], s.findRuleSet(op.Key) != ""
+	stored, written, isMarked := s.base[op.Key], buildValue(step, op), s.findRuleSet(op.Key) != ""
 	switch {
 	case op.Kind != Put:
 		for key, deleted := range s.base {
 			// A command treats a value as gone from its deadline, and leaves its removal to expiry.
-			mayHaveEnded := deleted.entry == "" && deleted.earliestEnd <= step.GetLastAttempt().End
-			if isCoveredBy(op, key) && !mayHaveEnded {
+			mayBeAbsent := !deleted.entry.exists() && deleted.temporary.mayHaveEnded(step.GetLastAttempt().End)
+			if isCoveredBy(op, key) && !mayBeAbsent {
 				delete(s.base, key)
 			}
 		}
-	case step.TTL == 0 && isMarked:
-		s.writeEntries(map[string]string{op.Key: op.Value})
-	case step.TTL == 0:
-		s.base[op.Key] = baseKey{entry: op.Value}
+	case written.isPermanent() && isMarked:
+		s.writeEntries(map[string]storedValue{op.Key: written})
+	case written.isPermanent():
+		s.base[op.Key] = baseKey{entry: written}
 	case isMarked:
-		s.base[op.Key] = baseKey{stored.entry, op.Value, step.Attempts[0].Start + step.TTL}
+		s.base[op.Key] = baseKey{stored.entry, written, !stored.entry.isPermanent()}
 		return // A temporary value leaves its key staged.
-	case stored.entry == "" || !step.KeepsPermanent:
-		s.base[op.Key] = baseKey{"", op.Value, step.Attempts[0].Start + step.TTL}
+	case !stored.entry.exists() || !step.KeepsPermanent:
+		s.base[op.Key] = baseKey{temporary: written}
 	}
 	for prefix, current := range s.ruleSets {
 		current.staged = maps.Clone(current.staged)
-		maps.DeleteFunc(current.staged, func(key, _ string) bool { return isCoveredBy(op, key) })
+		maps.DeleteFunc(current.staged, func(key string, _ storedValue) bool { return isCoveredBy(op, key) })
 		s.ruleSets[prefix] = current
 	}
 }

@@ -6,6 +6,7 @@ import (
 	"maps"
 	"slices"
 	"sort"
+	"strings"
 	"time"
 )
 
@@ -16,6 +17,7 @@ type overlayAnalysis struct {
 	stepsByIndex     map[uint64][]*Step
 	stepIndexes      map[*Step]uint64
 	sightingsByIndex map[uint64][]sighting
+	expiringKeys     []string
 	// states ascend by index, from 0.
 	states []*fleetState
 	// siteModels holds the same states by site, in the form that the checks of reads use.
@@ -151,10 +153,13 @@ func (a *overlayAnalysis) replaySteps() {
 		for _, step := range a.stepsByIndex[index] {
 			a.replayStep(getWritableState(), step)
 		}
-		for _, key := range a.listExpiredKeys(index) {
-			state := getWritableState()
-			state.base[key] = state.base[key].withoutTemporaryValue()
-			a.Counts["overlay steps: expiry"]++
+		for _, key := range a.expiringKeys {
+			// The value that an expiry uncovers may have ended too.
+			for ended, source := a.findEndedValue(key, index); ended.exists(); {
+				getWritableState().expireValue(key, ended)
+				a.Counts["expiries seen in "+string(source)]++
+				ended, source = a.findEndedValue(key, index)
+			}
 		}
 	}
 }
@@ -174,23 +179,59 @@ func (a *overlayAnalysis) replayStep(state *fleetState, step *Step) {
 	a.Counts["overlay steps: "+string(step.Kind)]++
 }
 
-// listExpiredKeys returns the keys whose temporary values have ended at index.
+// findEndedValue returns a value of key that has ended at index, or none.
 //
 // No response names the index of an expiry. So a value ends at the first index at which a client finds it gone
 // where the model shows it, provided that its ttl may have passed. Every other client must then agree with that index.
-func (a *overlayAnalysis) listExpiredKeys(index uint64) (keys []string) {
+func (a *overlayAnalysis) findEndedValue(key string, index uint64) (storedValue, valueSource) {
 	state := a.getState(index)
-	for key, stored := range state.base {
-		isSeenGone := func(seen sighting) bool {
-			actual, isCovered := findValue(seen.ops, key)
-			expected, _ := state.resolveKey(seen.site, key)
-			return isCovered && expected == stored.temporary && actual != expected && stored.earliestEnd <= seen.time
-		}
-		if stored.temporary != "" && slices.ContainsFunc(a.sightingsByIndex[index], isSeenGone) {
-			keys = append(keys, key)
+	for _, seen := range a.sightingsByIndex[index] {
+		if actual, isCovered := findValue(seen.ops, key); isCovered {
+			expected, source := state.resolveKey(seen.site, key)
+			if actual != expected.text && expected.mayHaveEnded(seen.time) {
+				return expected, source
+			}
 		}
 	}
-	return keys
+	if state.index != index {
+		return storedValue{}, ""
+	}
+	// A value may have ended while no site showed it. A watch then has no event where the model uncovers it.
+	for _, watch := range a.Overlays.Watches {
+		offset := sort.Search(len(watch.Events), func(i int) bool { return watch.Events[i].Index >= index })
+		if index < watch.FromIndex || offset == len(watch.Events) || !strings.HasPrefix(key, watch.Prefix) {
+			continue
+		}
+		event, site := watch.Events[offset], a.Overlays.getSite(watch.Node, watch.Site)
+		expected, source := state.resolveKey(site, key)
+		previous, _ := a.getState(index-1).resolveKey(site, key)
+		_, isWritten := findValue(event.Ops, key)
+		if expected != previous && expected.mayHaveEnded(event.Time) && (!isWritten || event.Index != index) &&
+			!a.isPutAt(expected, index) {
+			return expected, source
+		}
+	}
+	return storedValue{}, ""
+}
+
+// isPutAt reports whether the step at index is the one that put value, which cannot have ended by then.
+func (a *overlayAnalysis) isPutAt(value storedValue, index uint64) bool {
+	return slices.ContainsFunc(a.stepsByIndex[index], func(step *Step) bool {
+		return step.ID == ParseRequestID(value.text)
+	})
+}
+
+// listExpiringKeys returns the keys that any step gives an expiring value.
+func (h *OverlayHistory) listExpiringKeys() []string {
+	keys := map[string]bool{}
+	for _, step := range h.Steps {
+		for _, op := range step.Ops {
+			if buildValue(step, op).earliestEnd != 0 {
+				keys[op.Key] = true
+			}
+		}
+	}
+	return slices.Sorted(maps.Keys(keys))
 }
 
 // findStateOffset returns the offset in a.states of the state at index.
@@ -214,9 +255,9 @@ func (a *overlayAnalysis) buildSiteModel(site string) *model {
 	for _, state := range a.states {
 		for _, key := range m.sortedKeys {
 			value, _ := state.resolveKey(site, key)
-			if versions := m.versions[key]; value != versions[len(versions)-1].value {
-				m.versions[key] = append(versions, version{fromIndex: state.index, value: value})
-				m.effects[state.index] = append(m.effects[state.index], Op{Key: key, Value: value})
+			if versions := m.versions[key]; value.text != versions[len(versions)-1].value {
+				m.versions[key] = append(versions, version{fromIndex: state.index, value: value.text})
+				m.effects[state.index] = append(m.effects[state.index], Op{Key: key, Value: value.text})
 			}
 		}
 	}

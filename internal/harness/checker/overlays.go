@@ -16,6 +16,7 @@ func (a *analysis) checkOverlays() {
 	o := &overlayAnalysis{
 		analysis: a, stepsByIndex: map[uint64][]*Step{}, stepIndexes: map[*Step]uint64{},
 		sightingsByIndex: map[uint64][]sighting{}, siteModels: map[string]*model{},
+		expiringKeys: a.Overlays.listExpiringKeys(),
 	}
 	o.collectSightings()
 	o.orderSteps()

@@ -174,12 +174,26 @@ func addOverlayRestore(h *History) {
 	h.Restores = []Restore{{Start: time.Hour, End: time.Hour, BackupIndex: 11, FirstIndex: 1000}}
 }
 
+// expireStagedEntry makes the canary lose the staged entry of o/1 from index 21 until the rollout ends.
+func expireStagedEntry(h *History) {
+	for _, read := range h.Overlays.Reads {
+		if read.Node == "canary" && read.Index == 21 {
+			read.Items = read.Items[1:]
+		}
+	}
+	findSiteEvent(h, "canary", 21).Ops = []Op{{Kind: Delete, Key: "o/1"}}
+}
+
 func TestCheckHistoryAcceptsValidOverlayHistories(t *testing.T) {
 	for name, modify := range map[string]func(*History){
 		"unchanged":             func(*History) {},
 		"read of another site":  func(h *History) { addSiteRead(h, "voter", 11, "canary", 11).Site = "canary" },
 		"read of the base":      func(h *History) { addSiteRead(h, "canary", 11, "voter", 11).Site = BaseSite },
 		"read without an index": func(h *History) { addSiteRead(h, "canary", 0, "canary", 11) },
+		"staged entry that expires": func(h *History) {
+			findStep(h, 20).EntryTTLs = map[string]time.Duration{"o/1": time.Second}
+			expireStagedEntry(h)
+		},
 		"restored rollout": func(h *History) {
 			addOverlayRestore(h)
 			addSiteRead(h, "canary", 1001, "canary", 11)
@@ -225,6 +239,13 @@ func TestCheckHistoryRejectsFalsifiedOverlayHistories(t *testing.T) {
 		{"ignored deadline", ReadAtIndex, func(h *History) { addSiteRead(h, "canary", 22, "canary", 21) }},
 		{"base before the version", ReadAtIndex, func(h *History) { addSiteRead(h, "voter", 24, "voter", 25) }},
 		{"early expiry", ReadAtIndex, func(h *History) { findStep(h, 13).TTL = time.Hour }},
+		{"permanent staged entry that expires", ReadAtIndex, expireStagedEntry},
+		{"unreported temporary value", Watches, func(h *History) {
+			h.Overlays.Reads = nil
+			for node := range overlayNodeSites {
+				findSiteEvent(h, node, 13).Ops = nil
+			}
+		}},
 		{"value after its expiry", ReadAtIndex, func(h *History) { addSiteRead(h, "canary", 14, "canary", 13) }},
 		{"rollout lost in a restore", ReadAtIndex, func(h *History) {
 			addOverlayRestore(h)

@@ -3,12 +3,14 @@ package load
 import (
 	"context"
 	"fmt"
+	"maps"
 	"math/rand/v2"
 	"net/http"
 	"net/url"
 	"slices"
 	"sync"
 	"sync/atomic"
+	"time"
 
 	"github.com/hulvane/epilog/internal/harness/checker"
 )
@@ -43,7 +45,7 @@ type rolloutDriver struct {
 	prefix      string
 	hasBulkKeys bool
 	planNumber  int
-	// input is the last input, and actions the rest of the plan of rolloutID.
+	// input has the permanent entries of the last input, and actions the rest of the plan of rolloutID.
 	input     map[string]string
 	actions   []rolloutAction
 	rolloutID uint64
@@ -116,24 +118,35 @@ func (d *rolloutDriver) sendNextStep(random *rand.Rand) {
 
 func (d *rolloutDriver) startRollout(random *rand.Rand) {
 	if random.IntN(4) == 0 {
-		d.sendStep(random, d.drawPublication(random, checker.StepApply))
+		d.sendStep(random, d.drawPublication(random, checker.StepApply, longLifetime))
 	}
-	step := d.drawPublication(random, checker.StepStart)
+	// Only a rollout that never finishes has short-lived entries. If the base had one, the model could not tell whether
+	// a later start has staged its removal, or found it expired.
+	plan, entryTTL := rolloutPlans[d.planNumber%len(rolloutPlans)], longLifetime
+	if slices.Contains(plan, actionAbort) || slices.Contains(plan, actionAbandon) {
+		entryTTL = shortLifetime
+	}
+	step := d.drawPublication(random, checker.StepStart, entryTTL)
 	step.Only, step.RevertAfter = []string{CanarySelector}, longLifetime
-	d.rolloutID, d.actions = d.sendStep(random, step), rolloutPlans[d.planNumber%len(rolloutPlans)]
+	d.rolloutID, d.actions = d.sendStep(random, step), plan
 	d.planNumber++
 	d.startCount.Add(1)
 }
 
-// drawPublication changes, keeps and drops some keys of the last input. It always changes one, so that it commits.
-func (d *rolloutDriver) drawPublication(random *rand.Rand, kind checker.StepKind) *checker.Step {
+// drawPublication changes, keeps and drops some keys of the last input, and gives some entryTTL. It always changes
+// one, so that it commits.
+func (d *rolloutDriver) drawPublication(
+	random *rand.Rand, kind checker.StepKind, entryTTL time.Duration,
+) *checker.Step {
 	step, input := d.newStep(kind), map[string]string{}
-	step.Prefix = d.prefix
+	step.Prefix, step.EntryTTLs = d.prefix, map[string]time.Duration{}
 	for i := range overlayKeyCount {
 		switch key, choice := fmt.Sprint(d.prefix, i), random.IntN(4); {
 		case choice == 0 && d.input[key] != "":
 			input[key] = d.input[key]
-		case choice != 1:
+		case choice == 1:
+			input[key], step.EntryTTLs[key] = step.ID+":", entryTTL
+		case choice == 2:
 			input[key] = step.ID + ":"
 		}
 	}
@@ -146,6 +159,8 @@ func (d *rolloutDriver) drawPublication(random *rand.Rand, kind checker.StepKind
 	for key, value := range input {
 		step.Ops = append(step.Ops, checker.Op{Kind: checker.Put, Key: key, Value: value})
 	}
+	// An expiring value is never sent again, since the history could not show that only its expiry has changed.
+	maps.DeleteFunc(input, func(key, _ string) bool { return step.EntryTTLs[key] != 0 })
 	d.input = input
 	return step
 }
@@ -164,7 +179,9 @@ func (d *rolloutDriver) sendAction(random *rand.Rand, action rolloutAction) {
 	case actionAbandon:
 		step.RevertAfter = 2 * shortLifetime
 	case actionApply:
-		step = d.drawPublication(random, checker.StepApply)
+		// No later input repeats a value of this one, or the checker would take that value for its commit.
+		input := d.input
+		step, d.input = d.drawPublication(random, checker.StepApply, longLifetime), input
 	case actionFinish:
 		step = newRolloutStep(checker.StepFinish)
 	case actionRace:

@@ -1,6 +1,7 @@
 package load
 
 import (
+	"cmp"
 	"context"
 	"encoding/json"
 	"fmt"
@@ -95,7 +96,7 @@ func (w *Workload) StartOverlays(config OverlayConfig) {
 			planNumber: i * len(rolloutPlans) / 2,
 		}
 		o.drivers = append(o.drivers, driver)
-		o.firstIndex = o.sendStep(random, driver.drawPublication(random, checker.StepApply))
+		o.firstIndex = o.sendStep(random, driver.drawPublication(random, checker.StepApply, longLifetime))
 	}
 	for _, driver := range o.drivers {
 		o.startWriter(rolloutStepInterval, driver.sendNextStep)
@@ -190,8 +191,8 @@ func encodeStep(step *checker.Step) (path string, body map[string]any) {
 		if op.Kind == checker.Put {
 			encoded["value"] = op.Value
 		}
-		if step.TTL != 0 {
-			encoded["ttl"] = step.TTL.String()
+		if ttl := cmp.Or(step.TTL, step.EntryTTLs[op.Key]); ttl != 0 {
+			encoded["ttl"] = ttl.String()
 		}
 		ops = append(ops, encoded)
 	}
