@@ -264,11 +264,16 @@ func (s *fleetState) applyWrite(step *Step, op Op) {
 	stored, written, isMarked := s.base[op.Key], buildValue(step, op), s.findRuleSet(op.Key) != ""
 	switch {
 	case op.Kind != Put:
-		for key, deleted := range s.base {
-			// A command treats a value as gone from its deadline, and leaves its removal to expiry.
-			mayBeAbsent := !deleted.entry.exists() && deleted.temporary.mayHaveEnded(step.GetLastAttempt().End)
-			if isCoveredBy(op, key) && !mayBeAbsent {
-				delete(s.base, key)
+		for key, deleted := range maps.Clone(s.base) {
+			if !isCoveredBy(op, key) {
+				continue
+			}
+			delete(s.base, key)
+			// A command treats a value as gone from its deadline, and leaves its removal to expiry. So this commit or a
+			// later one removes it.
+			if ended := deleted.temporary; !deleted.entry.exists() && ended.mayHaveEnded(step.GetLastAttempt().End) {
+				ended.earliestEnd = min(ended.earliestEnd, step.Attempts[0].Start)
+				s.base[key] = baseKey{temporary: ended}
 			}
 		}
 	case written.isPermanent() && isMarked:

@@ -206,8 +206,8 @@ func (a *overlayAnalysis) findEndedValue(key string, index uint64) (storedValue,
 		expected, source := state.resolveKey(site, key)
 		previous, _ := a.getState(index-1).resolveKey(site, key)
 		_, isWritten := findValue(event.Ops, key)
-		if expected != previous && expected.mayHaveEnded(event.Time) && (!isWritten || event.Index != index) &&
-			!a.isPutAt(expected, index) {
+		isUnreported := expected.text != previous.text && (!isWritten || event.Index != index)
+		if isUnreported && expected.mayHaveEnded(event.Time) && !a.isPutAt(expected, index) {
 			return expected, source
 		}
 	}

@@ -81,21 +81,29 @@ func (w *Workload) StartOverlays(config OverlayConfig) {
 	}
 	w.overlays = o
 	w.withLock(func() { w.history.Overlays = o.record })
-	random := w.newRandom()
 	for _, site := range o.sites {
 		o.record.Labels[site] = map[string]string{"site": site, "region": config.Regions[site]}
-		if labels := config.FixedLabels[site]; labels != nil {
+	}
+	for i, name := range []string{"a/", "b/"} {
+		o.drivers = append(o.drivers, &rolloutDriver{
+			overlayLoad: o, prefix: w.GetOverlayPrefix() + name, hasBulkKeys: i == 1,
+			planNumber: i * len(rolloutPlans) / 2,
+		})
+	}
+	w.loadGroup.Go(o.startClients)
+}
+
+// startClients first sets the fixed labels and marks the rule sets.
+func (o *overlayLoad) startClients() {
+	random := o.newRandom()
+	for _, site := range o.sites {
+		if labels := o.FixedLabels[site]; labels != nil {
 			step := o.newStep(checker.StepLabel)
 			step.Site, step.Labels = site, labels
 			o.sendStep(random, step)
 		}
 	}
-	for i, name := range []string{"a/", "b/"} {
-		driver := &rolloutDriver{
-			overlayLoad: o, prefix: w.GetOverlayPrefix() + name, hasBulkKeys: i == 1,
-			planNumber: i * len(rolloutPlans) / 2,
-		}
-		o.drivers = append(o.drivers, driver)
+	for _, driver := range o.drivers {
 		o.firstIndex = o.sendStep(random, driver.drawPublication(random, checker.StepApply, longLifetime))
 	}
 	for _, driver := range o.drivers {
