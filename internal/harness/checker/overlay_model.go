@@ -73,6 +73,17 @@ func (s *fleetState) createSuccessor(index uint64) *fleetState {
 	return &fleetState{index, maps.Clone(s.base), maps.Clone(s.ruleSets), maps.Clone(s.overrides), maps.Clone(s.labels)}
 }
 
+// createRestored returns the first state of a restore of s. By docs/backup.md, it has aborted each active rollout.
+func (s *fleetState) createRestored(index uint64) *fleetState {
+	restored := s.createSuccessor(index)
+	for prefix, current := range restored.ruleSets {
+		if current.state == RolloutActive {
+			restored.ruleSets[prefix] = rollout{id: current.id, state: RolloutAborted}
+		}
+	}
+	return restored
+}
+
 // findRuleSet returns the marked prefix of key, or "".
 func (s *fleetState) findRuleSet(key string) string {
 	for prefix := range s.ruleSets {

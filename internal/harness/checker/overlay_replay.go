@@ -148,7 +148,7 @@ func (a *overlayAnalysis) replaySteps() {
 			return a.getState(index)
 		}
 		if backupIndex, isRestore := backupIndexes[index]; isRestore {
-			a.states = append(a.states, a.getState(backupIndex).createSuccessor(index))
+			a.states = append(a.states, a.getState(backupIndex).createRestored(index))
 		}
 		for _, step := range a.stepsByIndex[index] {
 			a.replayStep(getWritableState(), step)

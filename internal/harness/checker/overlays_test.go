@@ -169,7 +169,7 @@ func addRefusedStep(h *History, step Step, errorCode string) {
 	})
 }
 
-// addOverlayRestore returns to the first rollout at index 1000.
+// addOverlayRestore restores, at index 1000, a backup from during the first rollout.
 func addOverlayRestore(h *History) {
 	h.Restores = []Restore{{Start: time.Hour, End: time.Hour, BackupIndex: 11, FirstIndex: 1000}}
 }
@@ -194,9 +194,9 @@ func TestCheckHistoryAcceptsValidOverlayHistories(t *testing.T) {
 			findStep(h, 20).EntryTTLs = map[string]time.Duration{"o/1": time.Second}
 			expireStagedEntry(h)
 		},
-		"restored rollout": func(h *History) {
+		"rollout that a restore aborts": func(h *History) {
 			addOverlayRestore(h)
-			addSiteRead(h, "canary", 1001, "canary", 11)
+			addSiteRead(h, "canary", 1000, "voter", 11)
 		},
 		"apply that a rollout refuses": func(h *History) {
 			addRefusedStep(h, Step{Kind: StepApply, Prefix: "o/"}, codeConditionFailed)
@@ -247,9 +247,9 @@ func TestCheckHistoryRejectsFalsifiedOverlayHistories(t *testing.T) {
 			}
 		}},
 		{"value after its expiry", ReadAtIndex, func(h *History) { addSiteRead(h, "canary", 14, "canary", 13) }},
-		{"rollout lost in a restore", ReadAtIndex, func(h *History) {
+		{"rollout that outlasts a restore", ReadAtIndex, func(h *History) {
 			addOverlayRestore(h)
-			addSiteRead(h, "canary", 1001, "voter", 11)
+			addSiteRead(h, "canary", 1000, "canary", 11)
 		}},
 		{"two mod indexes", ReadAtIndex, func(h *History) {
 			addSiteRead(h, "canary", 11, "canary", 11).Items[0].ModIndex = 10
@@ -280,7 +280,7 @@ func TestCheckHistoryRejectsFalsifiedOverlayHistories(t *testing.T) {
 			addOverlayRestore(h)
 			watch := findSiteWatch(h, "canary")
 			watch.Events = append(watch.Events, OverlayEvent{
-				Index: 1000, Ops: diffItems(listSiteItems("canary", lastOverlayIndex), listSiteItems("canary", 11)),
+				Index: 1000, Ops: diffItems(listSiteItems("canary", lastOverlayIndex), listSiteItems("voter", 11)),
 			})
 		}},
 		{"stalled watch", Convergence, func(h *History) { findSiteWatch(h, "canary").IsIncomplete = true }},

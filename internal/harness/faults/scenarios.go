@@ -253,7 +253,7 @@ func listFamilies() []family {
 				exceedFollowerRetention, network, retention).withOverlays(),
 			newScenario("cut-off-canary", "A rollout ends while its canary is cut off",
 				cutOffCanary, network).withOverlays(),
-			newScenario("rollout-restore", "A restore brings back an ended rollout while its canary is cut off",
+			newScenario("rollout-restore", "A backup with an active rollout is restored while the canary is cut off",
 				restoreDuringRollouts, network).withOverlays(),
 			newScenario("random-rollouts", "random-followers, during rollouts",
 				injectRandomFaults, network, retention).withOverlays(),

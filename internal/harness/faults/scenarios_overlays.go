@@ -98,5 +98,6 @@ func cutOffCanary(r *run) {
 	}
 }
 
-// restoreDuringRollouts restores a backup with a rollout that has ended since, while the canary is cut off.
+// restoreDuringRollouts restores a backup with a rollout that is active there and has ended since,
+// while the canary is cut off.
 func restoreDuringRollouts(r *run) { restoreBackupWithHook(r, r.holdRollout()) }

@@ -90,7 +90,7 @@ func (o *overlayLoad) fetchRollouts(random *rand.Rand, query checker.Query) *che
 }
 
 // sendNextStep decides by a linearizable list. So the history has the end of each rollout before the next one
-// replaces it there, and the driver also continues a rollout that a restore has brought back.
+// replaces it there.
 func (d *rolloutDriver) sendNextStep(random *rand.Rand) {
 	list := d.fetchRollouts(random, checker.Query{Linearizable: true})
 	if list == nil {
@@ -101,11 +101,7 @@ func (d *rolloutDriver) sendNextStep(random *rand.Rand) {
 		d.startRollout(random)
 		return
 	}
-	current := list.Items[offset]
-	if current.ID != d.rolloutID {
-		d.rolloutID, d.actions = current.ID, rolloutPlans[0]
-	}
-	switch {
+	switch current := list.Items[offset]; {
 	case current.State != checker.RolloutActive || len(d.actions) == 0:
 		// The leader ends it.
 	case d.isHeld.Load():

@@ -1,0 +1,39 @@
+# Checking that an index and a site name one state
+
+**Problem.** The history checker rebuilt one state for each index, from requests that all put a marker. With overlays a key's value also depends on the site,
+and three kinds of commit have no client: an expiry, the abort at a deadline, and the version that follows a finish. The overlays' own model tests were written
+with the code, and ran without faults.
+
+The model, `checker/overlay_model.go`, was written by a language model from the manual, and committed before it read the overlays' code. The rules for expiring entries
+were added after it had read `docs/design/overlays.md`, and the abort at a restore once the manual stated that.
+
+## Options
+
+| Question | Options | Chosen |
+|---|---|---|
+| Where do the keys live? | In the existing workload, or under a prefix of their own | Their own. The existing model takes a `mod_index` for the index of a request, which an overlay's entry breaks. The 80 other scenarios also keep their workload. |
+| How are reads checked? | New checks, or one ordinary model for each site | One model for each site, derived from the overlay model. Atomicity, `min_index`, staleness, freshness and availability then apply unchanged. |
+| How does it learn a step's index? | Markers, or retries until the step is settled | Retries. An override, a label and a rollout step cannot carry a marker. A refusal does not settle an earlier attempt, so there the first sighting of the value decides. |
+| And that of the leader's commits? | The audit, or `GET /v1/rollouts` | The list. It has only the last ended rollout of a prefix, so each driver reads it linearizably before the next start. A separate reader covers the time in which a restore pauses the drivers. |
+| And that of an expiry? | Only values that outlast the run, or inference | Inference: the first index at which any client finds the value gone. Without it, nothing would test the values that a staged removal uncovers, which expire at one site while the base has no change. |
+
+Only the chosen options were built. Short-lived entries are confined to rollouts that never finish. If the base had one, a later start might stage its removal or find it
+expired, and the model would have to follow both.
+
+## Does it detect bugs?
+
+Each of these was compiled into the server, and `rollout-restarts` ran once, for 20 to 25 s, at a twentieth of the usual write rate.
+
+| Seeded bug | Violations |
+|---|---|
+| A staged entry hides a temporary value | 208 `read-at-index`, 135 `atomicity`, 189 `watches` |
+| A write leaves its key staged | 377, 334 and 141 |
+| A watcher gets an event when a finished rollout becomes the base | 73 `watches` |
+| An expired staged entry uncovers the base | 99, 96 and 67 |
+
+## What failed
+
+- The first `cut-off-canary` run reported a refused `apply` as committed. The workload had carried that input's values into the next one, so the checker took them for its commit.
+  A refused input is now never reused.
+- The first `random-rollouts` run had 17 processes on three busy cores, and 41% of its packets were late. It failed `freshness` and `availability` at two followers behind lossy links, and no check of contents.
+- The table in `docs/rollouts.md` said that a site sees no key where the input drops it, and `docs/ownership.md` that it sees the hidden temporary value. The model followed the second, as does the product.
