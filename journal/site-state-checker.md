@@ -11,7 +11,7 @@ were added after it had read `docs/design/overlays.md`, and the abort at a resto
 
 | Question | Options | Chosen |
 |---|---|---|
-| Where do the keys live? | In the existing workload, or under a prefix of their own | Their own. The existing model takes a `mod_index` for the index of a request, which an overlay's entry breaks. The 80 other scenarios also keep their workload. |
+| Where do the keys live? | In the existing workload, or under a prefix of their own | Their own. The existing model takes a `mod_index` for the index of a request, which an overlay's entry breaks. The other scenarios also keep their workload. |
 | How are reads checked? | New checks, or one ordinary model for each site | One model for each site, derived from the overlay model. Atomicity, `min_index`, staleness, freshness and availability then apply unchanged. |
 | How does it learn a step's index? | Markers, or retries until the step is settled | Retries. An override, a label and a rollout step cannot carry a marker. A refusal does not settle an earlier attempt, so there the first sighting of the value decides. |
 | And that of the leader's commits? | The audit, or `GET /v1/rollouts` | The list. It has only the last ended rollout of a prefix, so each driver reads it linearizably before the next start. A separate reader covers the time in which a restore pauses the drivers. |
@@ -36,4 +36,6 @@ Each of these was compiled into the server, and `rollout-restarts` ran once, for
 - The first `cut-off-canary` run reported a refused `apply` as committed. The workload had carried that input's values into the next one, so the checker took them for its commit.
   A refused input is now never reused.
 - The first `random-rollouts` run had 17 processes on three busy cores, and 41% of its packets were late. It failed `freshness` and `availability` at two followers behind lossy links, and no check of contents.
+- `rollout-snapshot` first had followers, which `snapshot` is not written for: it sends 64 MB through their lossy links, and waits for a scoped follower to trim a log of keys that it lacks.
+  It now has none, and `rollout-follower-snapshot` covers them.
 - The table in `docs/rollouts.md` said that a site sees no key where the input drops it, and `docs/ownership.md` that it sees the hidden temporary value. The model followed the second, as does the product.

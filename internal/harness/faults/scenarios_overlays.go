@@ -8,10 +8,10 @@ import (
 	"github.com/hulvane/epilog/internal/harness/faults/load"
 )
 
-// withOverlays adds followers, and the workload of rollouts, overrides and label changes.
+// withOverlays adds the workload of rollouts, overrides and label changes.
 func (s Scenario) withOverlays() Scenario {
 	s.hasOverlays = true
-	return s.withFollowers()
+	return s
 }
 
 // listScopedOverlayPrefixes returns the first count of the prefixes that a scope has in a scenario with overlays.
@@ -29,7 +29,7 @@ func (r *run) getCanary() *node { return r.replicas[1] }
 func (r *run) startOverlays() {
 	label, value, _ := strings.Cut(load.CanarySelector, "=")
 	config := load.OverlayConfig{
-		NodeSites: map[string]string{}, Regions: map[string]string{scopedSite: regions[0]},
+		NodeSites: map[string]string{}, Regions: map[string]string{},
 		FixedLabels: map[string]map[string]string{
 			r.replicas[0].Name: {"tier": "large"}, r.replicas[2].Name: {"tier": "small"},
 			r.getCanary().Name: {label: value},
@@ -42,7 +42,7 @@ func (r *run) startOverlays() {
 		config.NodeSites[n.Name], config.Regions[n.Name] = n.Name, n.region
 	}
 	for _, n := range r.followers {
-		config.NodeSites[n.Name] = r.getFollowerSite(n)
+		config.NodeSites[n.Name], config.Regions[scopedSite] = r.getFollowerSite(n), regions[0]
 	}
 	r.workload.StartOverlays(config)
 	r.waitUntil(recoveryTimeout, "every kind of rollout has ended", r.workload.HasRunEveryRolloutPlan)
