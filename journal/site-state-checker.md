@@ -38,4 +38,5 @@ Each of these was compiled into the server, and `rollout-restarts` ran once, for
 - The first `random-rollouts` run had 17 processes on three busy cores, and 41% of its packets were late. It failed `freshness` and `availability` at two followers behind lossy links, and no check of contents.
 - `rollout-snapshot` first had followers, which `snapshot` is not written for: it sends 64 MB through their lossy links, and waits for a scoped follower to trim a log of keys that it lacks.
   It now has none, and `rollout-follower-snapshot` covers them.
+- One `rollout-restore` run had a server that already aborted rollouts at a restore, and a model of the manual from before that. It failed in the first state of the new history, as it should.
 - The table in `docs/rollouts.md` said that a site sees no key where the input drops it, and `docs/ownership.md` that it sees the hidden temporary value. The model followed the second, as does the product.
