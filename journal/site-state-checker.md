@@ -35,8 +35,10 @@ Each of these was compiled into the server, and `rollout-restarts` ran once, for
 
 - The first `cut-off-canary` run reported a refused `apply` as committed. The workload had carried that input's values into the next one, so the checker took them for its commit.
   A refused input is now never reused.
-- The first `random-rollouts` run had 17 processes on three busy cores, and 41% of its packets were late. It failed `freshness` and `availability` at two followers behind lossy links, and no check of contents.
+- Two `random-rollouts` runs had 12 nodes on three busy cores, and about 40% of their packets were late. They failed `freshness` and `availability` at followers behind lossy links, and no check of contents.
 - `rollout-snapshot` first had followers, which `snapshot` is not written for: it sends 64 MB through their lossy links, and waits for a scoped follower to trim a log of keys that it lacks.
   It now has none, and `rollout-follower-snapshot` covers them.
 - One `rollout-restore` run had a server that already aborted rollouts at a restore, and a model of the manual from before that. It failed in the first state of the new history, as it should.
+- One of four `rollout-restarts` runs at the full rates on three busy cores, with 58% late packets, failed `availability` at a follower. One `POST` there also got EOF from a healthy voter.
+  The likely cause, which was not confirmed, is a pooled connection that had never had a request, which a node closes after 15 s. The workload now drops idle connections after 10 s.
 - The table in `docs/rollouts.md` said that a site sees no key where the input drops it, and `docs/ownership.md` that it sees the hidden temporary value. The model followed the second, as does the product.

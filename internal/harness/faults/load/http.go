@@ -10,6 +10,7 @@ import (
 	"net/http"
 	"net/url"
 	"strconv"
+	"time"
 
 	"github.com/hulvane/epilog/internal/harness/checker"
 )
@@ -30,6 +31,9 @@ func NewHTTPClient(baseURL, token string, dial DialFunc, tlsConfig *tls.Config) 
 	// The feed keeps hundreds of requests in flight during a failover. A dial into a network
 	// namespace needs a thread of its own, and thousands of those would stall this process.
 	const maxIdleConnections, maxConcurrentDials = 2048, 8
+	// The transport pools a connection that it dialled for a request which another connection has served meanwhile.
+	// A node closes one without any request after 15 s, and its first request must not arrive at that moment.
+	const idleTimeout = 10 * time.Second
 	dialSlots := make(chan struct{}, maxConcurrentDials)
 	dialOrRefuse := func(ctx context.Context, network, address string) (net.Conn, error) {
 		dialSlots <- struct{}{}
@@ -42,6 +46,7 @@ func NewHTTPClient(baseURL, token string, dial DialFunc, tlsConfig *tls.Config) 
 	}
 	return &HTTPClient{baseURL: baseURL, token: token, transport: &http.Transport{
 		DialContext: dialOrRefuse, TLSClientConfig: tlsConfig, MaxIdleConnsPerHost: maxIdleConnections,
+		IdleConnTimeout: idleTimeout,
 	}}
 }
 
