@@ -244,6 +244,8 @@ func listFamilies() []family {
 		}},
 		{"overlays", []Scenario{
 			newScenario("rollout-restarts", "The leader and the canary crash while rollouts and overrides change",
+				restartDuringRollouts, network).withOverlays(),
+			newScenario("rollout-follower-restarts", "The same with followers, of which one crashes too",
 				restartDuringRollouts, network, (*run).removeFollowerLoss).withFollowers().withOverlays(),
 			newScenario("rollout-elections", "The same through five elections and a crash of every node",
 				electDuringRollouts, network).withFollowers().withOverlays(),

@@ -57,12 +57,16 @@ func (r *run) holdRollout() (release func()) {
 	return release
 }
 
-// restartDuringRollouts makes a new leader continue a rollout, and then restarts the canary and a follower below it.
+// restartDuringRollouts makes a new leader continue a rollout, and then restarts the canary and any follower below it.
 func restartDuringRollouts(r *run) {
 	release := r.holdRollout()
 	crash.interruptMinority(r, 0, r.waitForLeader())
 	release()
-	crash.interruptMinority(r, time.Second, r.getCanary(), r.listScopedFollowers()[0])
+	nodes := []*node{r.getCanary()}
+	if len(r.followers) > 0 {
+		nodes = append(nodes, r.listScopedFollowers()[0])
+	}
+	crash.interruptMinority(r, time.Second, nodes...)
 }
 
 // electDuringRollouts replaces the leader at arbitrary steps, and then restarts every node during a rollout.
