@@ -153,7 +153,7 @@ func (a *overlayAnalysis) checkSiteWatch(watch *OverlayWatch) {
 	}
 	nextIndex := watch.FromIndex
 	for _, event := range watch.Events {
-		if err := a.checkSiteEvent(a.siteModels[site], watch.Prefix, event, nextIndex); err != nil {
+		if err := a.checkSiteEvent(site, watch.Prefix, event, nextIndex); err != nil {
 			a.addViolation(Watches, "%s: %v", description, err)
 			return
 		}
@@ -163,8 +163,8 @@ func (a *overlayAnalysis) checkSiteWatch(watch *OverlayWatch) {
 }
 
 // checkSiteEvent takes the index below which every transaction has been delivered or declared absent.
-func (a *overlayAnalysis) checkSiteEvent(m *model, prefix string, event OverlayEvent, nextIndex uint64) error {
-	isProgress := len(event.Ops) == 0
+func (a *overlayAnalysis) checkSiteEvent(site, prefix string, event OverlayEvent, nextIndex uint64) error {
+	m, isProgress := a.siteModels[site], len(event.Ops) == 0
 	if event.Index+1 < nextIndex || event.Index < nextIndex && !isProgress {
 		return fmt.Errorf("it went back from index %d to index %d", nextIndex-1, event.Index)
 	}
@@ -192,7 +192,7 @@ func (a *overlayAnalysis) checkSiteEvent(m *model, prefix string, event OverlayE
 			case actual != expected.value:
 				return fmt.Errorf("its event at index %d has %s = %q, expected %q", event.Index, key, actual,
 					expected.value)
-			case expected.fromIndex != event.Index && !a.isDeletedByWrite(key, event.Index):
+			case expected.fromIndex != event.Index && (actual != "" || !a.mayDeleteAbsentKey(site, key, event.Index)):
 				return fmt.Errorf("its event at index %d has %s, which stays %q", event.Index, key, actual)
 			}
 		}
@@ -200,12 +200,13 @@ func (a *overlayAnalysis) checkSiteEvent(m *model, prefix string, event OverlayE
 	return nil
 }
 
-// isDeletedByWrite reports whether the transaction at index names a deletion of key. A watch may repeat such an
-// operation although the key was absent.
-func (a *overlayAnalysis) isDeletedByWrite(key string, index uint64) bool {
+// mayDeleteAbsentKey reports whether a watch of site may get a deletion of the absent key at index. By docs/api.md, a
+// write or a version of the base may have one. A step of a rollout, an override or a label must not.
+func (a *overlayAnalysis) mayDeleteAbsentKey(site, key string, index uint64) bool {
 	return slices.ContainsFunc(a.stepsByIndex[index], func(step *Step) bool {
-		value, isWritten := findValue(step.Ops, key)
-		return step.Kind == StepWrite && isWritten && value == ""
+		_, isWritten := findValue(step.Ops, key)
+		isVersion := step.Kind == StepApply || step.Kind == stepComplete && site == BaseSite
+		return step.Kind == StepWrite && isWritten || isVersion && strings.HasPrefix(key, step.Prefix)
 	})
 }
 

@@ -190,6 +190,10 @@ func TestCheckHistoryAcceptsValidOverlayHistories(t *testing.T) {
 		"read of another site":  func(h *History) { addSiteRead(h, "voter", 11, "canary", 11).Site = "canary" },
 		"read of the base":      func(h *History) { addSiteRead(h, "canary", 11, "voter", 11).Site = BaseSite },
 		"read without an index": func(h *History) { addSiteRead(h, "canary", 0, "canary", 11) },
+		"apply that deletes an absent key": func(h *History) {
+			event := findSiteEvent(h, "voter", 10)
+			event.Ops = append(event.Ops, Op{Kind: Delete, Key: "o/3"})
+		},
 		"staged entry that expires": func(h *History) {
 			findStep(h, 20).EntryTTLs = map[string]time.Duration{"o/1": time.Second}
 			expireStagedEntry(h)
@@ -270,6 +274,9 @@ func TestCheckHistoryRejectsFalsifiedOverlayHistories(t *testing.T) {
 		}},
 		{"event at the version", Watches, func(h *History) {
 			findSiteEvent(h, "other", 25).Ops = []Op{{Put, "o/2", "D:"}}
+		}},
+		{"deletion of an absent key by a label", Watches, func(h *History) {
+			findSiteEvent(h, "voter", 15).Ops = []Op{{Kind: Delete, Key: "o/3"}}
 		}},
 		{"key outside the prefix", Watches, func(h *History) { findSiteWatch(h, "canary").Prefix = "o/1" }},
 		{"progress that goes back", Watches, func(h *History) { findSiteEvent(h, "canary", 25).Index = 20 }},
