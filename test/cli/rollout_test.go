@@ -155,6 +155,7 @@ func TestWaitOfARolloutStepFailsWhereAnOverrideHidesIt(t *testing.T) {
 	f.RequireSuccess("override", "put", "routes/other", "own", "--only=site=replica-3")
 	f.RequireSuccess(f.buildApply("v2", "--only=ring=canary", "--wait")...)
 	f.RequireSuccess("override", "put", "routes/api", "own", "--only=site=replica-2")
+	f.RequireExit(0, "this write at replica-2", "rollout", "promote", "--prefix=routes/", "--only=ring=canary")
 	f.RequireSuccess("rollout", "promote", "--prefix=routes/", "--only=site=replica-3", "--wait")
 	f.RequireExit(9, hidden, "rollout", "promote", "--prefix=routes/", "--only=site=replica-2", "--wait")
 	f.RequireExit(0, `overridden at replica-2 (keys: "routes/api")`, "rollout", "status")

@@ -148,10 +148,12 @@ func (in *Input) ChangeRollout() (change Change, err error) {
 func (in *Input) promoteRollout(current *system.Overlay) (change Change, err error) {
 	overlay := copyRollout(current)
 	overlay.Rollout.RevertAfter = cmp.Or(in.Request.Overlay.RevertAfter, overlay.Rollout.RevertAfter)
-	if len(in.Request.Overlay.Selectors) > 0 { // A plain renewal reads no entry, so that no size delays it.
+	added, err := in.addStage(&overlay)
+	// The search reads entries, and writes under the prefix may wait for it. So a plain renewal never searches, and
+	// the repeated selector with which a client confirms its stage does so only if a further site may be overridden.
+	if len(added) > 0 || len(in.Request.Overlay.Selectors) > 0 && in.mayHaveNewHiding(current) {
 		overlay.Rollout.Hiding = in.findRolloutHiding(current)
 	}
-	added, err := in.addStage(&overlay)
 	if len(added) == 0 || err != nil {
 		// A renewal changes what no site sees. So no freeze refuses it, and it would only flood the audit.
 		change.addRecord(overlay, "", "")

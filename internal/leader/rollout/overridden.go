@@ -25,11 +25,24 @@ func (in *Input) FindOverridden(writes *writeset.Set, isWritten func(key []byte)
 
 // findRolloutHiding returns the overrides that win over a key which rollout stages, or nil if there is none.
 func (in *Input) findRolloutHiding(rollout *system.Overlay) *system.Hiding {
-	overlapping := in.Catalog.live.selectIf(func(overlay *system.Overlay) bool {
-		return overlay.GetKeys().Overlaps(rollout.GetKeys())
-	})
-	return in.findHiding(overlapping, nil, func(override *system.Overlay) iter.Seq[[]byte] {
+	return in.findHiding(in.listOverlappingOverrides(rollout), nil, func(override *system.Overlay) iter.Seq[[]byte] {
 		return scanCommonKeys(in.State, override, rollout)
+	})
+}
+
+// mayHaveNewHiding reports whether an override under the prefix of rollout, or a site, has changed since its last
+// stage, at which findRolloutHiding was evaluated.
+func (in *Input) mayHaveNewHiding(rollout *system.Overlay) bool {
+	stageIndex := rollout.Rollout.Stages[len(rollout.Rollout.Stages)-1].Index
+	isNewOverride := func(override *system.Overlay) bool { return override.ModIndex > stageIndex }
+	isChangedSite := func(name string) bool { return in.Roster.changeIndexes[name] > stageIndex }
+	return slices.ContainsFunc(in.listOverlappingOverrides(rollout), isNewOverride) ||
+		slices.ContainsFunc(in.Roster.names, isChangedSite)
+}
+
+func (in *Input) listOverlappingOverrides(rollout *system.Overlay) Overlays {
+	return in.Catalog.live.selectIf(func(overlay *system.Overlay) bool {
+		return overlay.Kind == system.OverlayOverride && overlay.GetKeys().Overlaps(rollout.GetKeys())
 	})
 }
 
