@@ -37,18 +37,22 @@ The table has the highest reported staleness, and the runs past 3 s, of 100 seed
 
 | Scenario | Before | Past 3 s | Now | Past 3 s |
 |---|---|---|---|---|
-| 40% loss on all paths | 5.65 / 8.93 | 100 | 1.99 / 2.70 | 0 |
-| A distant site after a full link | 3.56 / 5.70 | 83 | 1.90 / 2.30 | 0 |
+| 40% loss on all paths | 5.65 / 8.93 | 100 | 1.99 / 2.83 | 0 |
+| A distant site after a full link | 3.56 / 5.70 | 83 | 1.85 / 2.32 | 0 |
 | A much longer route | 3.27 / 9.12 | 67 | 2.39 / 2.68 | 0 |
-| 25% loss in bursts | 1.09 / 7.70 | 8 | 1.40 / 3.17 | 1 |
+| 25% loss in bursts | 1.09 / 7.70 | 8 | 1.32 / 2.27 | 0 |
 | The link of a distant site narrows, queue of 50 ms | 2.36 / 3.21 | 2 | 2.17 / 2.69 | 0 |
 | The same, 15 ms | 2.35 / 2.86 | 0 | 2.40 / 2.93 | 0 |
 | The same, 500 ms | 2.33 / 2.78 | 0 | 2.45 / 2.95 | 0 |
 | A burst on a narrow link with pauses, queue of 15 ms | 2.06 / 2.86 | 0 | 1.83 / 2.59 | 0 |
 | The same, 500 ms | 1.67 / 2.30 | 0 | 2.21 / 2.45 | 0 |
-| Starved hosts whose feeders restart | 2.09 / 3.25 | 1 | 2.05 / 3.53 | 4 |
+| Starved hosts whose feeders restart | 2.09 / 3.25 | 1 | 2.07 / 2.89 | 0 |
 
-On real processes, 40% loss on all paths with 40 ms each way now gives at most 1.2 s of lag, and 1.5 s of reported staleness, in one run of 35 s.
+The other simulations of a site's inbound link also pass on 100 seeds. The worst seeds of a narrowing link are within 0.1 s of the promise.
+
+On real processes, 40% loss on all paths with 40 ms each way gave at most 1.2 and 1.6 s of lag in two runs of 35 s, on two late drafts.
+The ordinary path was compared only in the simulator, where its latency and bytes did not change beyond the spread of the seeds. Six runs of the `local` profile
+were stopped by a timeout that was too short, and gave no figure.
 
 ### What each part gains
 
@@ -67,6 +71,7 @@ Each row changes one thing in the draft of that moment, so rows compare only wit
 | The first phase is a low one | Long queue: 1 of 100 past 3 s | 5 of 100 |
 | A lower gain behind a long queue | Long queue: 0 of 100, worst 2.9 | 1 of 100, 3.2 |
 | A host that pauses suspends only if its link is never idle | Starved hosts: 1 of 13 past 3 s | 4 of 25 |
+| A host that pauses prefers voters as holders, and a low phase that delivers far more than a high one counts its loss | Starved hosts: 0 of 100 past 3 s. Bursts: 0 of 100. | 4 and 1 |
 | Gains of 1.2 and 0.8, instead of 1.25 and 0.75 | Queue of 15 ms: worst of 100 seeds 2.8 | 3.07 of 64 |
 
 ### What failed

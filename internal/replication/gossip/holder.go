@@ -8,7 +8,8 @@ const (
 	// slowHolderDuration is how long other holders are preferred to a slow one.
 	slowHolderDuration = 30 * time.Second
 	// reserveHolderPenalty is the assumed delay of a replica that is in another region or has no push. It has
-	// proven little of its uplink, or is behind itself.
+	// proven little of its uplink, or is behind itself. A host that pauses applies it to every replica, because its
+	// round trips cannot show whether they pause too.
 	reserveHolderPenalty = time.Second
 )
 
@@ -47,7 +48,8 @@ func (h *holderSelector) update() {
 			return never
 		}
 		cost := h.estimateResponseTime(n)
-		if !n.isVoter && (!h.isLocal(n) || !n.summary.depths.hasPush()) {
+		isReserve := !h.isLocal(n) || !n.summary.depths.hasPush() || h.now < h.starvedUntil
+		if !n.isVoter && isReserve {
 			cost += reserveHolderPenalty
 		}
 		if h.now < n.slowUntil {

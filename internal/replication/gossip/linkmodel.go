@@ -88,8 +88,9 @@ func (m *linkModel) addPhase(p *phase) {
 		sample := 1 - float64(p.receivedSize)/float64(p.sentSize)
 		// A low phase that fits delivers lowGain/highGain of what a high one does. If it is closer to delivering as
 		// much, it has filled the link too. Counting that overflow as loss would raise the rate and the parity, and
-		// with them the overflow.
-		if rate > (1+lowGain/highGain)/2*max(m.getDeliveryRate(), m.rates[0]) {
+		// with them the overflow. One that delivers far more only shows that the high one met a burst of loss.
+		highRate := max(m.getDeliveryRate(), m.rates[0])
+		if min(rate, highRate) > (1+lowGain/highGain)/2*max(rate, highRate) {
 			sample = 0
 		}
 		size := min(float64(p.sentSize), lossMemory/2)
