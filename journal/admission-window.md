@@ -94,6 +94,10 @@ was of a state 13 s old, which a node rebuilds by replaying the log, one at a ti
   2.7 s instead of 1.5, and that of a host at exactly that rate 1.6 s instead of 1.5. With the real rate but no burst, the old controller reached 2.14 s in the first case.
 - Incompressible log now costs what it takes on a link, which is a quarter more. A site with three times the rated load may take 7.0 s for a random rule set instead of 6.3. The other durations were tightened.
 
+- A series of batches over 1 MiB used to get the guaranteed rate while a site lagged. With values that do not compress, that contradicts keeping a narrow site fresh, so it is now a known issue. Batches of JSON had lost it too: 1,000
+  versioned keys three times a second took 4.6 s each instead of 0.28 s. The 1 MiB is therefore measured after compression, from a sample of the transaction's own values. The density of the last staged fragment would not do, since it may be another transaction's.
+- A replica that one long burst of loss had excluded stayed excluded for five minutes of light load, so the next flood did not wait for it. Now only a second shortfall excludes a replica that is current. A replica that really is too slow therefore slows two bursts, not one.
+
 ## Not measured
 
 One-core hosts, and a large fleet. There, some replica's report of each mark is nearly always lost, so the confirmations should trail by one or two more marks, and the rate be 10 to 20% lower.

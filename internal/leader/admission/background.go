@@ -29,8 +29,8 @@ const (
 	// maxFragmentGap keeps a replica that lies about its lag from stopping a staging.
 	maxFragmentGap = time.Second
 
-	// maxSmallSeconds is the size of a transaction that never waits for a replica, in seconds of the guaranteed
-	// rate. At the default it is 1 MiB, which the narrowest link carries in 1.5 s even if it does not compress.
+	// maxSmallSeconds is the compressed log of a batch that never waits for a replica, in seconds of the guaranteed
+	// rate. At the default it is 1 MiB, which the narrowest link carries in 1.5 s.
 	maxSmallSeconds = 0.42
 )
 
@@ -190,6 +190,8 @@ type Transaction struct {
 	Load
 	// StagedSize of its Size bytes are staged.
 	Size, StagedSize int
+	// CompressionSaving is the result of EstimateCompressionSaving, or 0.
+	CompressionSaving float64
 	// It must be staged between StartTime and Deadline to meet its default timeout.
 	StartTime, Deadline time.Duration
 	// DelaysWrites is set while it holds a lock.
@@ -213,7 +215,8 @@ func (l *Limiter) GetGuaranteedAllowance(now time.Duration, t Transaction) Allow
 	allowance := l.getBucketAllowance(now, max(l.fill.guaranteedKeys, l.fill.guaranteedBytes), bytesPerSecond).
 		intersect(l.getFixedAllowance(now, &l.staging))
 	isBehindSchedule := float64(t.StagedSize)/float64(t.Size) < float64(now-t.StartTime)/float64(t.Deadline-t.StartTime)
-	isSmall := float64(t.Size) <= maxSmallSeconds*float64(l.limits.GuaranteedRate.BytesPerSecond)
+	compressedSize := float64(t.Size) * (1 - t.CompressionSaving)
+	isSmall := compressedSize <= maxSmallSeconds*float64(l.limits.GuaranteedRate.BytesPerSecond)
 	if l.IsBatch(t.Load) && (isSmall || t.DelaysWrites || isBehindSchedule) {
 		return allowance
 	}

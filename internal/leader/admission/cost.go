@@ -5,6 +5,7 @@ import (
 
 	"github.com/hulvane/epilog/internal/model/kv"
 	"github.com/hulvane/epilog/internal/model/system"
+	"github.com/hulvane/epilog/internal/model/wire"
 )
 
 const (
@@ -46,6 +47,19 @@ func WeighOp(op *kv.Op) int {
 		return rangeDeleteKeyCount
 	}
 	return 1
+}
+
+// EstimateCompressionSaving returns the fraction of the size of ops that compression removes, from at most
+// about 64 KiB of evenly spaced samples.
+func EstimateCompressionSaving(ops []kv.Op) float64 {
+	const sampleCount, maxSampleSize = 64, 1 << 10
+	var samples []byte
+	for i := 0; i < len(ops); i += 1 + len(ops)/sampleCount {
+		// The middle of a large value is more typical of it than a header.
+		value := ops[i].Value[max(len(ops[i].Value)-maxSampleSize, 0)/2:]
+		samples = append(append(samples, ops[i].Key...), value[:min(len(value), maxSampleSize)]...)
+	}
+	return max(1-float64(len(wire.Compress(samples)))/float64(max(len(samples), 1)), 0)
 }
 
 // Load is what a transaction takes of the guaranteed rate.

@@ -52,6 +52,7 @@ func (j *job) describeTransaction() admission.Transaction {
 	return admission.Transaction{
 		Load: j.evaluation.load, Size: j.evaluation.size, StagedSize: j.staging.size,
 		StartTime: j.startTime, Deadline: j.startTime + j.maxStagingDuration, DelaysWrites: j.lock == lockHeld,
+		CompressionSaving: j.evaluation.compressionSaving,
 	}
 }
 

@@ -73,9 +73,11 @@ type decision struct {
 	// they outlast most conflicts: those of the request, and the undo records.
 	unlockedOpCount int
 	size            int
-	load            admission.Load
-	writes          []*writeset.Set
-	expiries        expiry.List
+	// compressionSaving is estimated only for a decision that must be staged.
+	compressionSaving float64
+	load              admission.Load
+	writes            []*writeset.Set
+	expiries          expiry.List
 	// omittedSize is the bytes of undo records that writes holds, and for which ops has only references.
 	omittedSize int
 	// restoredExpiries holds the expiring puts of a rollback that have no expiry operation.
@@ -206,7 +208,9 @@ func (e *Evaluation) adoptBranch(state kv.Reader, chosen branch, rules policy.Ru
 		}
 		e.ops = kv.ExtendOps(e.ops, versionOps)
 	}
-	e.size = measureOps(e.ops)
+	if e.size = measureOps(e.ops); e.size > maxInlineSize {
+		e.compressionSaving = admission.EstimateCompressionSaving(e.ops)
+	}
 	e.load = admission.Load{
 		ChangeCount: len(chosen.ops), ChangeSize: measureOps(chosen.ops), VersionSize: measureOps(versionOps),
 	}

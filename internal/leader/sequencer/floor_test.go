@@ -7,6 +7,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/hulvane/epilog/internal/base/testutil"
 	"github.com/hulvane/epilog/internal/leader/admission"
 	"github.com/hulvane/epilog/internal/leader/versions"
 	"github.com/hulvane/epilog/internal/model/kv"
@@ -48,6 +49,9 @@ func TestFloorIsCommittedOnAVersionedPrefix(t *testing.T) {
 			}
 			h.runWithBusySite(maxLatency)
 			if 2*test.batchSize*test.valueSize > 1<<20 { // These wait for the site, within their timeout.
+				testutil.ExpectFailure(t, "A lagging site slows large batches that do not compress", func() error {
+					return h.checkCommitted(writes)
+				})
 				timeout := txn.EstimateTimeout(test.batchSize*test.valueSize, test.batchSize)
 				h.runWithBusySite(timeout - interval - maxLatency)
 			}
@@ -56,12 +60,22 @@ func TestFloorIsCommittedOnAVersionedPrefix(t *testing.T) {
 	}
 }
 
+func (h *harness) checkCommitted(writes []*Submission) error {
+	for i, write := range writes {
+		if !h.hasReply(write) {
+			return fmt.Errorf("write %d of %d has no reply", i, len(writes))
+		}
+		if err := h.replies[write].Err; err != nil {
+			return fmt.Errorf("write %d of %d has failed: %w", i, len(writes), err)
+		}
+	}
+	return nil
+}
+
 func (h *harness) requireCommitted(writes []*Submission) {
 	h.Helper()
-	for i, write := range writes {
-		if !h.hasReply(write) || h.replies[write].Err != nil {
-			h.Fatalf("write %d of %d has not committed: %v", i, len(writes), h.replies[write].Err)
-		}
+	if err := h.checkCommitted(writes); err != nil {
+		h.Fatal(err)
 	}
 }
 
@@ -289,6 +303,32 @@ func TestSingleBatchWithinTheFloorMeetsItsTimeoutWhileASiteLags(t *testing.T) {
 			h.requireCommitted([]*Submission{batch})
 		})
 	}
+}
+
+// checkConsecutiveBatches writes ops again and again at the rated load, as a writer that waits for each reply does.
+// It returns an error unless each batch commits before the next is due, while a site lags.
+func checkConsecutiveBatches(t *testing.T, ops []kv.Op) error {
+	h := startVersionedSite(t, ops).harness
+	for first := h.submitRequest(txn.Request{Ops: ops}); !h.hasReply(first); {
+		h.runWithBusySite(time.Millisecond)
+	}
+	for range 3 {
+		batch := h.submitRequest(txn.Request{Ops: ops})
+		h.runWithBusySite(time.Duration(len(ops)) * time.Second / 3000)
+		if err := h.checkCommitted([]*Submission{batch}); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+func TestConsecutiveLargeBatchesGetTheFloorWhileASiteLags(t *testing.T) {
+	t.Parallel()
+	const batchSize = 1000
+	testutil.RequireNoError(t, checkConsecutiveBatches(t, buildOrdinaryPuts("set/", batchSize)))
+	testutil.ExpectFailure(t, "A lagging site slows large batches that do not compress", func() error {
+		return checkConsecutiveBatches(t, buildPuts("set/", batchSize, 740))
+	})
 }
 
 func TestFloorIsCommittedInLongTransactionsWhileTheSiteHasRoom(t *testing.T) {

@@ -90,7 +90,7 @@ func (c *Core) AddSample(now time.Duration, progress Progress) {
 // If it returns true, a report may be due.
 func (c *Core) AddBlock(blockTime int64, size int) bool { return c.marker.addBlock(blockTime, size) }
 
-// IsBelowGuaranteedRate reports whether the local replica has stopped counting because it is too slow.
+// IsBelowGuaranteedRate reports whether the local replica has been too slow, and has not since proved otherwise.
 func (c *Core) IsBelowGuaranteedRate() bool { return c.meter.shortfall.hasShortfall }
 
 // ReceiveReport records the datagram payload from the authenticated node sender.

@@ -81,7 +81,7 @@ func (m *meter) addSample(now time.Duration, progress Progress) {
 }
 
 // isCounting reports whether the leader should wait for the replica.
-func (m *meter) isCounting() bool { return m.isKeepingUp && !m.shortfall.hasShortfall }
+func (m *meter) isCounting() bool { return m.isKeepingUp && !m.shortfall.isExcluded() }
 
 // getOffset returns the better of the last two samples: a queue delays both, while one
 // repaired block or a short pause delays only one.

@@ -18,8 +18,15 @@ const (
 // While a replica that counts is far behind, the leader sends no more than the guaranteed rate. So one that is
 // outside the freshness promise, and still falls further behind, is too slow for a load that the leader must
 // accept. Waiting for it would slow every writer without making it fresh.
+//
+// Several seconds of heavy loss look the same, and a light load afterwards cannot prove the replica's capacity. So
+// after its first shortfall a replica counts again as soon as it is current. Otherwise the next flood would leave a
+// healthy replica behind. Only a repeated shortfall excludes a replica that is current.
 type shortfallDetector struct {
 	hasShortfall bool
+	// hasRecovered is set once the replica has been current during the shortfall, and isRepeated if it has
+	// fallen behind again since.
+	hasRecovered, isRepeated bool
 	// lastStaleAt is the last sample at which the replica was outside the promise.
 	lastStaleAt time.Duration
 	// periodStart is the first sample of the period that is being judged.
@@ -39,6 +46,8 @@ type shortfallSample struct {
 func (d *shortfallDetector) addSample(sample shortfallSample, guaranteedBytesPerSecond float64) {
 	if sample.isStale {
 		d.lastStaleAt = sample.at
+	} else if d.hasShortfall && sample.isKeepingUp {
+		d.hasRecovered = true
 	}
 	start := d.periodStart
 	// A period is judged only if all its samples agree, so a partition or a pause is no evidence.
@@ -56,8 +65,15 @@ func (d *shortfallDetector) addSample(sample shortfallSample, guaranteedBytesPer
 	hasCarriedRate := !isFallingBehind && appliedRate >= 0.85*guaranteedBytesPerSecond
 	switch {
 	case sample.isStale:
-		d.hasShortfall = d.hasShortfall || isFallingBehind
+		if isFallingBehind {
+			d.hasShortfall, d.isRepeated = true, d.hasRecovered
+		}
 	case hasCarriedRate || sample.at-d.lastStaleAt >= shortfallHoldDuration:
-		d.hasShortfall = false
+		d.hasShortfall, d.hasRecovered, d.isRepeated = false, false, false
 	}
+}
+
+// isExcluded reports whether the leader should not wait for the replica.
+func (d *shortfallDetector) isExcluded() bool {
+	return d.hasShortfall && (!d.hasRecovered || d.isRepeated)
 }

@@ -32,13 +32,19 @@ func TestReplicaBelowTheGuaranteedRateStopsCounting(t *testing.T) {
 		expectedCounting  bool
 	}
 	tooSlow := phase{9 * time.Second, 1, 0.4, false}
+	firstRecovery, secondRecovery := phase{time.Minute, 0.1, 0.4, true}, phase{time.Minute, 0.1, 0.4, false}
 	for name, phases := range map[string][]phase{
-		"within the promise":      {{4 * time.Second, 1, 0.4, true}},
-		"slightly too slow":       {{40 * time.Second, 1, 0.9, false}},
-		"works off a long lag":    {{5 * time.Second, 1, 0.01, true}, {time.Minute, 1, 1.1, true}},
-		"fresh under light load":  {tooSlow, {time.Minute, 0.1, 0.4, false}, {shortfallHoldDuration, 0.1, 0.4, true}},
+		"within the promise":     {{4 * time.Second, 1, 0.4, true}},
+		"slightly too slow":      {{40 * time.Second, 1, 0.9, false}},
+		"works off a long lag":   {{5 * time.Second, 1, 0.01, true}, {time.Minute, 1, 1.1, true}},
+		"short burst of loss":    {{2 * time.Second, 0.1, 1.25, true}, {5 * time.Second, 0.1, 0.01, true}},
+		"one long burst of loss": {{9 * time.Second, 0.1, 0.01, false}, {2 * time.Second, 0.1, 1.25, true}},
+		"fresh under light load": {
+			tooSlow, firstRecovery, tooSlow, secondRecovery, {shortfallHoldDuration, 0.1, 0.4, true},
+			tooSlow, firstRecovery,
+		},
 		"link has been widened":   {tooSlow, {10 * time.Second, 0.92, 5, true}},
-		"starts to lag once more": {tooSlow, {time.Minute, 0.1, 0.4, false}, {4 * time.Second, 1, 0.88, false}},
+		"starts to lag once more": {tooSlow, firstRecovery, tooSlow, secondRecovery, {4 * time.Second, 1, 0.88, false}},
 	} {
 		t.Run(name, func(t *testing.T) {
 			var replica slowReplica
