@@ -10,6 +10,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/hulvane/epilog/internal/base/testutil"
 	"github.com/hulvane/epilog/internal/leader/audit"
 	"github.com/hulvane/epilog/internal/model/block/blocktest"
 	"github.com/hulvane/epilog/internal/model/errcode"
@@ -422,6 +423,7 @@ func (m *overlayModel) advanceHour() {
 }
 
 func TestSitesSeeWhatAModelOfOverlaysPredicts(t *testing.T) {
+	testutil.SkipSimulationUnderRace(t)
 	eventCounts := map[string]int{}
 	for seed := range uint64(12) {
 		t.Run(fmt.Sprint("seed ", seed), func(t *testing.T) {

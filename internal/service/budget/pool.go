@@ -63,6 +63,10 @@ func (p *pool) acquire(ctx context.Context, size int, isNew bool) (isAcquired bo
 	if (!isNew || !p.hasWaiter()) && p.tryAcquire(size) == nil {
 		return true
 	}
+	// An attempt that cannot wait must not count as a waiter even briefly, or it could abort a stalled transfer.
+	if ctx.Err() != nil {
+		return false
+	}
 	defer p.waiterCount.Add(-1)
 	if p.waiterCount.Add(1) > maxWaitersPerPool {
 		return false
