@@ -103,7 +103,8 @@ func TestTestsDetectMutations(t *testing.T) {
 			"api/http", "AgainstEachCaller", "reveals a key",
 		},
 		"a reader sees the policies of every prefix": {
-			mutation{"service", `!read\.caller\.readsAll &&`, "false &&"}, "api/http", "AgainstEachCaller", "reveals a key",
+			mutation{"service", `!r\.caller\.readsAll && !slices`, "false && !slices"},
+			"api/http", "AgainstEachCaller", "reveals a key",
 		},
 		"a reader checks any rule set": {
 			mutation{"service", `Publication\.Prefix\)\s+if err := r\.checkVersions\(keys\); err != nil`, "$0 && false"},
