@@ -21,6 +21,7 @@ entries cite, and `reports/` the full output of their runs.
 - [small-hosts](small-hosts.md): Store, relay, admission and catch-up together on 67 small hosts
 - [latency-budget](latency-budget.md): Where the time goes from a write to the last replica
 - [ten-times-the-data](ten-times-the-data.md): One voter and one replica with 40 million keys
+- [benchmark-profiles](benchmark-profiles.md): Benchmark profiles with followers and large data
 
 ## Consensus and voters
 
@@ -31,6 +32,7 @@ entries cite, and `reports/` the full output of their runs.
 - [voter-recovery-invariant](voter-recovery-invariant.md): The witness that replaced it, and its invariant
 - [promotion-commit](promotion-commit.md): Electing after a member change whose commit only the lost leader knew of
 - [founding](founding.md): Founding a cluster as an explicit step, and keeping the last copy
+- [voter-leads](voter-leads.md): Three leads about voters that led to no change
 
 ## The leader's write path
 
@@ -44,6 +46,8 @@ entries cite, and `reports/` the full output of their runs.
 - [request-id-scope](request-id-scope.md): Request IDs belong to a token
 - [two-clocks](two-clocks.md): Elapsed time and wall time, in place of one slewed time with clock steps
 - [write-throughput](write-throughput.md): Durable writes per second against etcd
+- [leader-decides-publications](leader-decides-publications.md): The leader decides an apply or a rollback
+- [rollouts-at-the-leader](rollouts-at-the-leader.md): Rollouts and overrides at the leader
 
 ## Admission
 
@@ -52,6 +56,7 @@ entries cite, and `reports/` the full output of their runs.
 - [admission-feedback](admission-feedback.md): Limits that follow the fleet's lag
 - [admission-floor](admission-floor.md): The rated load as the floor
 - [admission-spare-cpu](admission-spare-cpu.md): Pacing by spare CPU, and blocks that lag does not split
+- [admission-window](admission-window.md): A window instead of rate limits
 
 ## Gossip
 
@@ -65,6 +70,7 @@ entries cite, and `reports/` the full output of their runs.
 - [staleness](staleness.md): A bound on staleness that is never too low
 - [replica-cpu](replica-cpu.md): A replica's CPU at the reference write load
 - [replica-wake-ups](replica-wake-ups.md): Halving a replica's wake-ups
+- [link-rate](link-rate.md): Measuring the rate of a full link
 
 ## Transport
 
@@ -86,6 +92,7 @@ entries cite, and `reports/` the full output of their runs.
 - [server-registry](server-registry.md): How checks find every follower, without a commit
 - [short-outage](short-outage.md): A faster return after 20 s, which real hosts did not confirm
 - [snapshot-read-latency](snapshot-read-latency.md): Read latency while serving a snapshot
+- [lossy-follower-stream](lossy-follower-stream.md): A follower's stream under packet loss
 
 ## Storage
 
@@ -103,6 +110,7 @@ entries cite, and `reports/` the full output of their runs.
 - [store-self-repair](store-self-repair.md): Repairing a full disk and failing checkpoints
 - [upgrade-from-format-1](upgrade-from-format-1.md): Upgrading a deployment of the first release
 - [format-3-switch](format-3-switch.md): Changing the log's format under a running fleet
+- [site-states](site-states.md): Reading a site's state
 
 ## Client protocols
 
@@ -117,6 +125,7 @@ entries cite, and `reports/` the full output of their runs.
 - [stalled-watchers](stalled-watchers.md): Resuming watches, and clients that stop reading
 - [client-memory](client-memory.md): One memory budget for all protocols
 - [client-failover](client-failover.md): Leaving a stale endpoint
+- [http-read-path](http-read-path.md): The HTTP read path
 
 ## Rule sets and rendered files
 
@@ -136,6 +145,9 @@ entries cite, and `reports/` the full output of their runs.
 - [proxy-fingerprint](proxy-fingerprint.md): Asking the proxy which rules it serves
 - [unrenderable-entries](unrenderable-entries.md): One entry that a file cannot hold, without holding back the others
 - [renderer-registration](renderer-registration.md): A renderer stays registered until it confirms
+- [haproxy-runtime-map](haproxy-runtime-map.md): Changing HAProxy's map without a reload
+- [nginx-lua-module](nginx-lua-module.md): Lookups in nginx without a round trip
+- [rollout-driver](rollout-driver.md): Driving a rollout from the command line
 
 ## Operations and security
 
@@ -147,6 +159,7 @@ entries cite, and `reports/` the full output of their runs.
 - [authority-rotation](authority-rotation.md): Rotating the certificate authority
 - [restore](restore.md): Restoring into a new history
 - [restore-revocations](restore-revocations.md): Revocations across a restore
+- [handover](handover.md): Handing over to a new program
 
 ## Testing
 
@@ -159,6 +172,8 @@ entries cite, and `reports/` the full output of their runs.
 - [release-3-fault-check](release-3-fault-check.md): The same before the third release, with upgrades, real power loss and a fault in promotions
 - [release-3-second-fault-check](release-3-second-fault-check.md): The same after the last fixes, with scenarios for member changes, catalogs and pausing leaves
 - [promise-check](promise-check.md): Checking the promises after the second release's rewrite
+- [impossible-cases](impossible-cases.md): Faults that no implementation can mask
+- [site-state-checker](site-state-checker.md): Checking that an index and a site name one state
 
 ## Structure of the code
 
@@ -191,8 +206,8 @@ Each entry says who found the bug, how it showed, its cause, its fix and its tes
 - [certificate-beyond-head-panics](bug-certificate-beyond-head-panics.md): A peer's poll crashed a node with a damaged manifest and log
 - [chunk-repair-waits-without-source](bug-chunk-repair-waits-without-source.md): A damaged node waited 10 s for chunks that no peer had
 - [clock-steps-count-only-for-expiry](bug-clock-steps-count-only-for-expiry.md): A rollback, `EXPIRE GT` and a vouch ignored clock steps
-- [cluster-time-follows-forward-step-slowly](bug-cluster-time-follows-forward-step-slowly.md): The cluster's time follows a forward step of the clocks slowly (open)
-- [cluster-time-lags-after-catch-up-and-outage](bug-cluster-time-lags-after-catch-up-and-outage.md): The cluster's time can lag if the other voters stop while one catches up (open)
+- [cluster-time-follows-forward-step-slowly](bug-cluster-time-follows-forward-step-slowly.md): The cluster's time follows a forward step of the clocks slowly
+- [cluster-time-lags-after-catch-up-and-outage](bug-cluster-time-lags-after-catch-up-and-outage.md): The cluster's time can lag if the other voters stop while one catches up
 - [collapsed-uplink-holds-probes](bug-collapsed-uplink-holds-probes.md): An uplink that collapses into a deep queue makes its site stale once (open)
 - [command-ignores-signals-at-named-pipe](bug-command-ignores-signals-at-named-pipe.md): A command that read a named pipe ignored SIGINT and SIGTERM
 - [condition-limit](bug-condition-limit.md): Transactions within the limit of conditions were too large
@@ -201,7 +216,7 @@ Each entry says who found the bug, how it showed, its cause, its fix and its tes
 - [connections-exhaust-descriptors](bug-connections-exhaust-descriptors.md): Idle client connections took every file descriptor
 - [container-has-no-tmp](bug-container-has-no-tmp.md): `restore --overwrite` could not run in the container
 - [coredns-waits-in-cache-mode](bug-coredns-waits-in-cache-mode.md): CoreDNS waited for the leader at every query
-- [correlated-loss-delays-site](bug-correlated-loss-delays-site.md): Heavy loss in bursts can delay a site beside a large log (open)
+- [correlated-loss-delays-site](bug-correlated-loss-delays-site.md): Heavy loss in bursts can delay a site beside a large log
 - [corrupt-catalog-hides-read-error-from-vouch](bug-corrupt-catalog-hides-read-error-from-vouch.md): Other damage hid a read error from a vouched voter
 - [crash-after-election-delays-expiry](bug-crash-after-election-delays-expiry.md): A crash just after an election added the outage to every `ttl`
 - [crash-restores-old-estimate](bug-crash-restores-old-estimate.md): A crash after a catch-up brought back the old estimate of staleness (open)
@@ -233,7 +248,7 @@ Each entry says who found the bug, how it showed, its cause, its fix and its tes
 - [error-injection-hangs-on-signal](bug-error-injection-hangs-on-signal.md): A test of disk errors could hang
 - [estimate-of-replaced-state](bug-estimate-of-replaced-state.md): A site that caught up from cut-off sites kept the estimate of its old state
 - [etcd-calls-without-token-keep-clients-out](bug-etcd-calls-without-token-keep-clients-out.md): Unfinished etcd calls without a token kept other clients out
-- [etcd-client-loops-on-large-revision](bug-etcd-client-loops-on-large-revision.md): An etcd client with a 4 MiB limit loops on a larger revision (open)
+- [etcd-client-loops-on-large-revision](bug-etcd-client-loops-on-large-revision.md): An etcd client with a 4 MiB limit loops on a larger revision
 - [etcd-gateway-txn-takes-six-times-its-charge](bug-etcd-gateway-txn-takes-six-times-its-charge.md): A `Txn` at the JSON gateway took six times its charge
 - [etcd-health-connections-stay-busy](bug-etcd-health-connections-stay-busy.md): Idle health checks on the etcd port held their descriptors for 15 s
 - [etcd-overlapping-range-deletes-get-no-response](bug-etcd-overlapping-range-deletes-get-no-response.md): An etcd `Txn` of many overlapping range deletes got no response
@@ -347,7 +362,7 @@ Each entry says who found the bug, how it showed, its cause, its fix and its tes
 - [moved-rendered-file-is-not-reloaded](bug-moved-rendered-file-is-not-reloaded.md): A rendered file that was moved away and back was not reloaded
 - [mtu-drop-delays-each-hop](bug-mtu-drop-delays-each-hop.md): After a silent drop of the MTU, each hop of a write found it in turn
 - [mtu-test-fails-by-chance](bug-mtu-test-fails-by-chance.md): A test of random loss failed by chance
-- [much-longer-route-delays-site](bug-much-longer-route-delays-site.md): A route that becomes much longer can delay its site (open)
+- [much-longer-route-delays-site](bug-much-longer-route-delays-site.md): A route that becomes much longer can delay its site
 - [narrow-uplink-makes-relay-stale](bug-narrow-uplink-makes-relay-stale.md): A site with a narrow uplink fell behind for good
 - [narrow-watches-read-whole-transaction](bug-narrow-watches-read-whole-transaction.md): After one large transaction, 1,000 narrow watches were 25 s behind
 - [nested-marks-memory](bug-nested-marks-memory.md): Nested version marks exhausted the leader's memory
@@ -457,12 +472,12 @@ Each entry says who found the bug, how it showed, its cause, its fix and its tes
 - [retired-site-enrolled-again](bug-retired-site-enrolled-again.md): The API could enrol a site that was retired for good
 - [returning-log-deadlocks-vouch](bug-returning-log-deadlocks-vouch.md): A log that returned during a vouch blocked every election
 - [revoke-all-raises-false-alarm](bug-revoke-all-raises-false-alarm.md): A restore that revoked every certificate raised a false alarm
-- [revoked-join-token-hides-follower](bug-revoked-join-token-hides-follower.md): A check can miss a follower after its site's last join token is gone (open)
+- [revoked-join-token-hides-follower](bug-revoked-join-token-hides-follower.md): A check can miss a follower after its site's last join token is gone
 - [revoked-token-keeps-streams-and-connection](bug-revoked-token-keeps-streams-and-connection.md): A revoked token kept etcd streams and a busy Redis connection
 - [rollback-after-election-changes-owner](bug-rollback-after-election-changes-owner.md): After an election, a rollback gave a feed's keys to another owner
 - [rollback-after-election-keeps-bad-feed](bug-rollback-after-election-keeps-bad-feed.md): After an election, a restored key differed from its file
 - [rollback-beside-apply-deletes-keys](bug-rollback-beside-apply-deletes-keys.md): A rollback beside a feed's apply left 1 of 20,000 keys
-- [rollback-commits-empty-edit](bug-rollback-commits-empty-edit.md): A rollback of an unmarked prefix can commit an empty edit (open)
+- [rollback-commits-empty-edit](bug-rollback-commits-empty-edit.md): A rollback of an unmarked prefix can commit an empty edit
 - [rollback-guesses-owners](bug-rollback-guesses-owners.md): A rollback over 200 applies gave a key the wrong owner
 - [rollback-hides-emptied-rule-sets](bug-rollback-hides-emptied-rule-sets.md): A rollback of an unmarked parent left its rule sets empty, and said nothing
 - [rollback-keeps-bad-feed-after-old-rollback](bug-rollback-keeps-bad-feed-after-old-rollback.md): `--to previous` kept a bad feed after a rollback by the third release's command
@@ -501,7 +516,7 @@ Each entry says who found the bug, how it showed, its cause, its fix and its tes
 - [slow-link-prevents-election](bug-slow-link-prevents-election.md): With a round trip over 600 ms, no leader ever committed
 - [slow-reader-test-sees-its-own-waiter](bug-slow-reader-test-sees-its-own-waiter.md): A test of slow readers took its own set-up for a waiting watch
 - [slow-readers-of-several-tokens-delay-a-watch](bug-slow-readers-of-several-tokens-delay-a-watch.md): Slow readers of several tokens can delay another token's etcd watch (open)
-- [slow-recovery-after-full-link](bug-slow-recovery-after-full-link.md): A distant site can briefly pass 3 s after its link was full (open)
+- [slow-recovery-after-full-link](bug-slow-recovery-after-full-link.md): A distant site can briefly pass 3 s after its link was full
 - [slow-scans-keep-old-states](bug-slow-scans-keep-old-states.md): Slow scans kept old states in memory without limit
 - [slow-transaction-expires-early](bug-slow-transaction-expires-early.md): A key of a slow transaction expired early while the clock slewed
 - [slow-uploads-fill-budget](bug-slow-uploads-fill-budget.md): One token's slow uploads kept out the writes of all others
