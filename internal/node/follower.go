@@ -82,10 +82,11 @@ func (f *Follower) openParts(config *FollowerConfig) error {
 	if f.trust, err = loadFollowerTrust(f.config.DataDirectory, config.AuthorityFile); err != nil {
 		return err
 	}
-	site, err := loadFollowerSite(f.config.DataDirectory)
+	site, isSiteKnown, err := loadFollowerSite(f.config.DataDirectory)
 	if err != nil {
 		return err
 	}
+	f.lacksSite.Store(!isSiteKnown)
 	if err := f.openStoreWithHooks(store.Options{
 		BeforeReplace: f.saveLostWrites, BeforeDiscard: f.saveLostWrites, AllowsScope: true,
 	}); err != nil {

@@ -1,30 +1,33 @@
 package node
 
 import (
+	"bytes"
 	"encoding/json"
-	"fmt"
 	"path/filepath"
 
 	"github.com/hulvane/epilog/internal/base/fsutil"
+	"github.com/hulvane/epilog/internal/model/errcode"
 	"github.com/hulvane/epilog/internal/replication/follower"
 	"github.com/hulvane/epilog/internal/store/overlay"
 )
 
-// siteFileName holds the overlay.Site of a follower.
+// siteFileName holds the overlay.Site of a follower, on two equal lines, so that damage cannot pass for another site.
 //
 // A follower learns its site from an upstream. It may answer reads after a restart before it has reached one. Without
 // the file it would then serve the base, and so drop its site's overrides just while the site is cut off.
 const siteFileName = "site.json"
 
-func loadFollowerSite(dataDirectory string) (site overlay.Site, err error) {
-	path := filepath.Join(dataDirectory, siteFileName)
-	content, err := fsutil.ReadOptionalFile(path)
-	if err != nil || len(content) == 0 {
-		return site, err
-	} else if err := json.Unmarshal(content, &site); err != nil {
-		return site, fmt.Errorf("decode %s: %w; delete it to continue", path, err)
+var errSiteUnknown = errcode.New(errcode.NotReady,
+	"no upstream has named this follower's site yet, and its file "+siteFileName+" is missing or damaged")
+
+// loadFollowerSite reports a missing or damaged file by isKnown, since the next stream names the site again.
+func loadFollowerSite(dataDirectory string) (site overlay.Site, isKnown bool, err error) {
+	content, err := fsutil.ReadOptionalFile(filepath.Join(dataDirectory, siteFileName))
+	first, second := content[:len(content)/2], content[len(content)/2:]
+	if err != nil || !bytes.Equal(first, second) || json.Unmarshal(first, &site) != nil {
+		return overlay.Site{}, false, err
 	}
-	return site, nil
+	return site, true, nil
 }
 
 // acceptSite takes the site of hello. It is durable before the stream brings a block.
@@ -32,13 +35,15 @@ func loadFollowerSite(dataDirectory string) (site overlay.Site, err error) {
 // With an administrator's token, the site is that of the upstream. Only the first stream of a process then counts,
 // because a failover to another site's node, or to a voter, must not change what the follower's readers see.
 func (f *Follower) acceptSite(hello *follower.Hello) error {
-	if hello.Site != f.service.GetSite() && (!hello.IsUpstreamSite || !f.hasAcceptedSite.Load()) {
+	isChanged := hello.Site != f.service.GetSite() && (!hello.IsUpstreamSite || !f.hasAcceptedSite.Load())
+	if isChanged || f.lacksSite.Load() {
 		content, _ := json.Marshal(hello.Site) // It holds plain fields only.
 		path := filepath.Join(f.config.DataDirectory, siteFileName)
-		if err := fsutil.WriteFileAtomic(path, content, 0o600); err != nil {
+		if err := fsutil.WriteFileAtomic(path, bytes.Repeat(append(content, '\n'), 2), 0o600); err != nil {
 			return err
 		}
 		f.service.SetSite(hello.Site)
+		f.lacksSite.Store(false)
 	}
 	f.hasAcceptedSite.Store(true)
 	return nil

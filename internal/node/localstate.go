@@ -63,6 +63,8 @@ type localState struct {
 	lostWritesFailure atomic.Pointer[error]
 	// hasCaughtUp stays set: a node that is cut off later keeps serving.
 	hasCaughtUp atomic.Bool
+	// lacksSite is set while a follower does not know whose rollouts and overrides to serve.
+	lacksSite atomic.Bool
 	// estimateBasis is nil until the node has a complete state without a bound on its staleness.
 	estimateBasis atomic.Pointer[estimateBasis]
 	// isCaughtUpRecordPending is set while a read error postpones loadCaughtUpRecord.

@@ -39,6 +39,9 @@ func (s *localState) CheckReady() error {
 		}
 		return errCatchingUp
 	}
+	if s.lacksSite.Load() {
+		return errSiteUnknown
+	}
 	// A damaged chunk fails only the reads that need it.
 	if err := s.store.Acquire().Err(); err != nil {
 		return errcode.New(errcode.NotReady, "the node is repairing its data: %v", err)
@@ -117,7 +120,8 @@ func buildEstimateBasis(view *store.View) *estimateBasis {
 // and from then on keeps caughtUpFileName up to date.
 func (s *localState) recordCatchUp(ctx context.Context) error {
 	for !s.checkCaughtUp() {
-		if !syncutil.Sleep(ctx, readinessInterval) {
+		// A read may have found the node ready just before it stops. Its next start still needs the record.
+		if !syncutil.Sleep(ctx, readinessInterval) && !s.hasCaughtUp.Load() {
 			return nil
 		}
 		if s.isCaughtUpRecordPending {
