@@ -27,3 +27,20 @@ so the goal of a fortieth of a replica's WAN bytes is stricter here than its wor
 
 [One site with the full data](reports/sites-one-site-full-data.txt) passed. Its remote followers' p99 was 217 to 377 ms in five windows, and 1.1 s in `upstream-kill`, where 13 commits took over 1 s.
 Their own upstream was not the one killed. A stall of one TCP stream under 5% loss would look like that; the cause was not examined.
+
+The whole profile ran once, at commit a2fc0088 on an AMD EPYC with 32 cores, and **failed**: the burst was 47% accepted (14,208 refused, and 1,670 unsent by a late generator). All 264 final digests
+were right, and no commit was later than 3 s. The emulator delivered 199,000 of 2,962,000 packets over 5 ms late. Times are p99 in ms.
+
+| Window | Publish to fleet | Last replica | Last remote follower | Follower behind its upstream | Machine busy; steal |
+|---|---|---|---|---|---|
+| `steady` | 689 | 638 | 649 | 110 | 63%; 1.2% |
+| `upstream-kill` | 1,144 | 728 | 1,310 | 170 | 64%; 0.4% |
+| `scoped-empty` | Not kept | Not kept | 1,337 | Not kept | Not kept |
+| `burst` | 1,857 | 1,821 | 1,766 | 624 | 87%; 0.2% |
+| `emptying` | 264 | Not kept | 329 | Not kept | Not kept |
+| `cold-start` | 993 | 731 | 660 | 46 | 73%; 0.2% |
+
+The steady median was 161 ms, so the tail comes from stalls. The guess is that 216 full followers do their periodic store work at the same moment, since all apply the same log, and then take every core.
+Real servers would not share those. That was not tested. In the emptied site, the replicas served after 11 s and the 36 full followers after 26 s.
+
+`dense` and `large-data` have run only in small forms, with 23 and 6 nodes. The machine of that `large-data` run offered no cgroup, so it exercised only the report's `NOT ENFORCED`.
