@@ -1,6 +1,6 @@
 # A rollback of an unmarked prefix can commit an empty edit
 
-Found by the model in `test/ownership`. Open.
+Found by the model in `test/ownership`. Fixed.
 
     epilog history mark --prefix a/
     epilog put a/x/1 x --ttl 2s
@@ -11,4 +11,4 @@ Found by the model in `test/ownership`. Open.
 The same rollback commits nothing before the deadline, or when it is run again. Neither does a rollback or an `apply` of `a/`.
 So the likely cause is that dropping the expired record of the removed value counts as a change. That is inferred from outside, not confirmed in the code.
 
-`TestUnchangedRollbackOfUnmarkedPrefixCommitsNothing` is expected to fail. Until it passes, `isKnownEmptyEdit` lets the random runs accept this one commit.
+`TestUnchangedRollbackOfUnmarkedPrefixCommitsNothing` covers it.
