@@ -48,6 +48,7 @@ entries cite, and `reports/` the full output of their runs.
 - [write-throughput](write-throughput.md): Durable writes per second against etcd
 - [leader-decides-publications](leader-decides-publications.md): The leader decides an apply or a rollback
 - [rollouts-at-the-leader](rollouts-at-the-leader.md): Rollouts and overrides at the leader
+- [large-publications](large-publications.md): Large publications inside the log
 
 ## Admission
 
