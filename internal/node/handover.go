@@ -26,9 +26,6 @@ const (
 	// inheritedLagLifetime is how long the new program may need to measure the lag itself: it must
 	// first reach its peers, and then stay connected for connectionTimeout.
 	inheritedLagLifetime = 2 * connectionTimeout
-	// inheritedConnectionLifetime is how long membership may need to find a live peer again. It tries one peer
-	// at a time, and each voter that is down costs it about 5 s.
-	inheritedConnectionLifetime = 30 * time.Second
 )
 
 // Inheritance is the part of a handover that belongs to the node.
@@ -102,11 +99,10 @@ func (s *localState) measureOwnOrInheritedLag() (lag time.Duration, isKnown bool
 	return lag, isKnown
 }
 
-// hasInheritedConnection reports whether the previous program was connected and current until a recent handover.
+// hasInheritedConnection reports whether the previous program was connected and current until the handover.
 func (s *localState) hasInheritedConnection() bool {
 	inherited := s.inheritedLag
-	return inherited != nil && inherited.initial <= connectionTimeout &&
-		inherited.clock.ReadTime() < inheritedConnectionLifetime
+	return inherited != nil && inherited.initial <= connectionTimeout
 }
 
 // CheckHandover returns why the node must not hand over now. Its successor would wait for the

@@ -1,12 +1,10 @@
 package node
 
 import (
-	"context"
 	"sync"
 	"time"
 
 	"github.com/hulvane/epilog/internal/model/block"
-	"github.com/hulvane/epilog/internal/model/peer"
 )
 
 // This file measures a node's lag, for /readyz?max_lag. Staleness cannot serve there: only a leader can
@@ -95,43 +93,4 @@ func (f *Follower) measureUnconfirmedLag() (time.Duration, bool) { return f.runn
 
 func (n *Node) measureUnconfirmedLag() (time.Duration, bool) {
 	return n.lagTracker.measureLag(time.Now())
-}
-
-func (n *Node) sampleLag(context.Context) error {
-	n.lagTracker.addSample(lagSample{
-		time: time.Now(), isConnected: n.isConnected(), known: n.gossip.KnownHead(), applied: n.store.Head(),
-	}, n.hasInheritedConnection())
-	return nil
-}
-
-// isConnected reports whether the node reaches a voter or a majority of the sites. Membership takes 20 s or more
-// to declare a peer dead, so a node that gets no answer from any peer does not wait for that.
-func (n *Node) isConnected() bool {
-	if staleness, isKnown := n.Staleness(); isKnown && staleness <= connectionTimeout {
-		return true
-	}
-	silence, _ := n.connectivity.MeasureSilence(n.buildObservation())
-	isAlive := map[string]bool{}
-	if max(silence, n.gossip.Stats().ReplySilence) <= connectionTimeout {
-		if n.hasInheritedConnection() { // Membership has restarted, and takes every peer for dead at first.
-			return true
-		}
-		isAlive = n.getLiveness()
-	}
-	for _, voter := range n.peerRegistry.ListVoters() {
-		if isAlive[voter.Name] && voter.Name != n.self.Name {
-			return true
-		}
-	}
-	isAlive[n.self.Name] = n.self.Role == peer.Replica
-	sites, reachedSites := map[string]bool{}, map[string]bool{}
-	for _, replica := range n.peerRegistry.ListReplicas() {
-		if isAlive[replica.Name] {
-			reachedSites[replica.GetSiteName()] = true
-		}
-		if isAlive[replica.Name] || !replica.Maintenance { // A site in maintenance is expected to be down.
-			sites[replica.GetSiteName()] = true
-		}
-	}
-	return 2*len(reachedSites) > len(sites)
 }

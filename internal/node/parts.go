@@ -38,7 +38,7 @@ func (n *Node) listParts() []part {
 		n.repeatTask("follow the node's own address", settingsInterval, n.followOwnAddress),
 		n.repeatTask("ask for a checkpoint", checkpointRequestInterval, n.requestCheckpointIfNeeded),
 		n.repeatTask("repeat lost revocations", receiptInterval, n.submitLostRevocations),
-		n.repeatTask("sample the lag", lagSampleInterval, n.sampleLag),
+		newLagSampler(n).run,
 		n.repeatTask("observe connectivity", settingsInterval, n.observeConnectivity),
 		n.repeatTask("reload credentials", settingsInterval, func(context.Context) error {
 			return n.credentials.Reload()

@@ -3,6 +3,7 @@ package follower_test
 import (
 	"fmt"
 	"net/http"
+	"slices"
 	"testing"
 
 	"github.com/hulvane/epilog/internal/base/testutil"
@@ -47,4 +48,34 @@ func TestMaxLagFailsACutOffSiteButNotAnOutageOfTheVoters(t *testing.T) {
 	})
 	waitForStatus(site, "5s", http.StatusOK)
 	cutOffAndReconnect()
+}
+
+func TestMaxLagFailsSitesThatAreCutOffTogether(t *testing.T) {
+	t.Parallel()
+	cluster := testcluster.Start(t, 1, 7)
+	voter, pair, otherSites := cluster.Nodes[0], cluster.Nodes[1:3], cluster.Nodes[3:]
+	setIsolated := func(isIsolated bool, nodes ...*devcluster.Node) {
+		t.Helper()
+		for _, node := range nodes {
+			testutil.RequireNoError(t, cluster.SetIsolated(node.Name, isIsolated))
+		}
+	}
+	// The pair must answer so at a staleness of over minStalenessMs.
+	waitForPair := func(expected int, minStalenessMs int64) {
+		t.Helper()
+		testcluster.WaitUntil(t, fmt.Sprintf("both sites answer max_lag with %d", expected), func() bool {
+			return !slices.ContainsFunc(pair, func(node *devcluster.Node) bool {
+				staleness := getStatus(t, node).StalenessMs
+				status, _ := fetchPage(t, node, "/readyz?max_lag=1h")
+				return status != expected || staleness == nil || *staleness < minStalenessMs
+			})
+		})
+	}
+	// Six of the seven sites pass after the last confirmation has expired. They are all in contact by then.
+	setIsolated(true, voter, otherSites[0])
+	waitForPair(http.StatusOK, 11_000)
+	setIsolated(true, otherSites...)
+	waitForPair(http.StatusServiceUnavailable, 0)
+	setIsolated(false, otherSites[:2]...)
+	waitForPair(http.StatusOK, 0)
 }

@@ -11,7 +11,6 @@ import (
 	"github.com/hashicorp/memberlist"
 
 	"github.com/hulvane/epilog/internal/base/syncutil/virtualtime"
-	"github.com/hulvane/epilog/internal/base/testutil"
 	"github.com/hulvane/epilog/internal/model/wire"
 )
 
@@ -65,24 +64,6 @@ func TestHealedPartitionRevivesEveryMember(t *testing.T) {
 			})
 		})
 	}
-}
-
-// /readyz?max_lag takes a voter for reachable until it is declared dead. The outside nodes may all be voters.
-func TestSmallPartitionSoonDeclaresTheOthersDead(t *testing.T) {
-	virtualtime.RunTest(t, func(t *testing.T) {
-		fleet := startFleet(t, *fleetSize, 0)
-		fleet.waitForAliveCount(fleet.nodes, *fleetSize, 5*time.Minute)
-		island := fleet.nodes[:max(2, *fleetSize/10)]
-		fleet.setSide(island, 1)
-		duration := fleet.waitForAliveCount(island, len(island), 3*time.Hour)
-		t.Logf("%d of %d nodes have declared the others dead after %v", len(island), *fleetSize, duration)
-		testutil.ExpectFailure(t, "Sites that are cut off together stay ready for minutes", func() error {
-			if duration > time.Minute {
-				return fmt.Errorf("the others are dead after %v, expected at most a minute", duration)
-			}
-			return nil
-		})
-	})
 }
 
 func TestRestartedIslandRejoinsWithoutSeeds(t *testing.T) {
