@@ -102,10 +102,25 @@ func (o *searchingOracle) hasDeadlinePassed(key string, expiring value) bool {
 	if writer := o.checker.executions[expiring.Writer]; expiring.TTL != 0 {
 		mayHavePassed = writer.startTime.Add(expiring.TTL).Before(o.bounds.latest)
 		mustHavePassed = writer.endTime.Add(expiring.TTL + maxTTLDelay).Before(o.bounds.earliest)
+	} else if !mayHavePassed {
+		mayHavePassed = o.mayHaveExpiredBeforeStep(key, expiring)
 	}
 	expiryIndex, hasExpired := o.checker.expiryIndexes[id]
 	o.answers[id] = hasExpired && expiryIndex <= o.index || mustHavePassed && !o.isExpiry || mayHavePassed && o.choose()
 	return o.answers[id]
+}
+
+// mayHaveExpiredBeforeStep reports whether key no longer has expiring, and an earlier commit's wall time had passed its
+// expires_at. "Nothing brings an expired value back", so a backward step of wall time need not make it restorable.
+func (o *searchingOracle) mayHaveExpiredBeforeStep(key string, expiring value) bool {
+	current := o.checker.state.getStateAt(o.index).keys[key]
+	writeIndex := o.checker.executions[expiring.Writer].startIndex
+	if current.Entry == expiring || current.Temporary == expiring || writeIndex >= o.index {
+		return false
+	}
+	return slices.ContainsFunc(o.checker.commits[writeIndex+1:o.index+1], func(earlier commit) bool {
+		return time.UnixMicro(expiring.ExpiresAt).Before(earlier.wallTime.Add(wallTimeMargin))
+	})
 }
 
 // listPredictions yields the prediction of c for each combination of the decisions that the clocks leave open.

@@ -33,6 +33,7 @@ type target struct {
 	emptiedIndexes   map[*versions.RuleSet]uint64
 	replaced         kv.ListBuilder[versions.Replaced]
 	newestGuardIndex uint64
+	clockSteps       versions.ClockSteps
 	// size counts the keys and values of replaced. reserveMemory, if set, gets the total that they need.
 	size, reservedSize int
 	reserveMemory      func(size int) error
@@ -146,7 +147,9 @@ func (r *resolver) chooseTemporary(live *versions.Values, past *kv.Item, index u
 	case !isVersion:
 		return cmp.Or(live.GetTemporary(), past)
 	case live.GetTemporary() == nil && live.Removed != nil && live.Removed.ModIndex > index:
-		return live.Removed
+		if _, hasExpired := r.target.clockSteps.FindExpiry(live.Removed, live.Removed.ModIndex); !hasExpired {
+			return live.Removed
+		}
 	}
 	return live.GetTemporary()
 }
@@ -154,6 +157,9 @@ func (r *resolver) chooseTemporary(live *versions.Values, past *kv.Item, index u
 // loadTarget finds the index of the Target, and lists its replaced values.
 func (r *resolver) loadTarget() (failure error) {
 	t, keys, kept := &r.target, kv.PrefixRange(r.Prefix), r.kept
+	if t.clockSteps, failure = versions.LoadClockSteps(r.state); failure != nil {
+		return failure
+	}
 	index := txn.ParseTargetIndex(r.intent.Target)
 	if t.isVersion = index == 0; t.isVersion {
 		index, t.followsRollback, failure = versions.FindTarget(r.Prefix, kept, r.intent.Target)
@@ -175,7 +181,7 @@ func (r *resolver) loadTarget() (failure error) {
 		if !r.Prune && r.isNested(value.Key) {
 			continue
 		}
-		if err := r.addReplaced(&value); err != nil {
+		if err := r.addReplaced(&value, index); err != nil {
 			return err
 		}
 	}
@@ -185,11 +191,26 @@ func (r *resolver) loadTarget() (failure error) {
 	return failure
 }
 
-// addReplaced adds a value of the target, unless it has expired.
-func (r *resolver) addReplaced(value *versions.Replaced) error {
-	t := &r.target
+// hasExpired reports whether value, which its key had at index, has expired since.
+func (r *resolver) hasExpired(value *kv.Item, index uint64) (bool, error) {
 	if r.now.HasReached(value.GetDeadline()) {
-		return nil
+		return true, nil
+	}
+	step, hasExpired := r.target.clockSteps.FindExpiry(value, index)
+	if !hasExpired {
+		return false, nil
+	}
+	// A value that was hidden, or awaited its expiry, outlives the step. Readers may see it, so a rollback keeps it.
+	stored, err := versions.LoadValues(r.state, value.Key)
+	isStored := versions.IsSameValue(stored.Visible, value) || versions.IsSameValue(stored.Hidden, value)
+	return !isStored || stored.Visible.CreateIndex > step.Index, err
+}
+
+// addReplaced adds a value of the state at index, unless it has expired.
+func (r *resolver) addReplaced(value *versions.Replaced, index uint64) error {
+	t := &r.target
+	if hasExpired, err := r.hasExpired(&value.Item, index); hasExpired || err != nil {
+		return err
 	}
 	if err := migration.CheckRestoredItem(r.state, &value.Item, r.Outcome.RestoredIndex); err != nil {
 		return err
@@ -269,7 +290,7 @@ func (r *resolver) addIfEmptied(set *versions.RuleSet, index uint64) error {
 		if !isOwnKey(value.Key) {
 			continue
 		}
-		if err := r.addReplaced(&value); err != nil {
+		if err := r.addReplaced(&value, version.Index-1); err != nil {
 			return err
 		}
 	}

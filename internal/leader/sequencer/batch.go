@@ -63,6 +63,7 @@ func (c *Core) appendTransaction(
 	transaction.Index = c.getLastIndex()
 	if transaction.Modifies {
 		transaction.Index++
+		c.latestWriteWall = max(c.latestWriteWall, c.time.Wall)
 	}
 	size := measureOps(transaction.Ops) + 2*recordOverhead +
 		len(transaction.RequestID) + len(transaction.Author) + len(transaction.Message)

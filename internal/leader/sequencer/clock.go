@@ -3,10 +3,12 @@ package sequencer
 import (
 	"context"
 	"errors"
+	"fmt"
 	"time"
 
 	"github.com/hulvane/epilog/internal/base/syncutil"
 	"github.com/hulvane/epilog/internal/leader/logtime"
+	"github.com/hulvane/epilog/internal/leader/versions"
 	"github.com/hulvane/epilog/internal/model/kv"
 	"github.com/hulvane/epilog/internal/model/system"
 )
@@ -22,6 +24,8 @@ const (
 	wallTimeLags system.Table[time.Duration] = "wall-time-lag"
 	// wallTimeLagTolerance is the least change of that lag that is logged. It exceeds the round trip of a poll.
 	wallTimeLagTolerance = time.Second
+	// wallTimePrecision is the largest backward step that is not recorded. Any poll may cause a smaller one.
+	wallTimePrecision = time.Second
 )
 
 // clockPoll is the result of Config.FetchClockBounds, as of the host time endedAt.
@@ -65,6 +69,20 @@ func (c *Core) RecordWallTimeLag(maxLag time.Duration) {
 	default:
 		c.appendMaintenance(wallTimeLags.Put("", maxLag))
 	}
+}
+
+// recordBackwardStep adds to versions.ClockSteps if wall time is now before that of an earlier commit. The record is in
+// the first block with the earlier time, so no rollback and no later leader sees that time without it.
+func (c *Core) recordBackwardStep() {
+	if c.hasSteppedDown || c.latestWriteWall == 0 || c.latestWriteWall-c.time.Wall <= int64(wallTimePrecision) {
+		return
+	}
+	steps, err := versions.LoadClockSteps(&c.state)
+	if err != nil {
+		c.effects.Warnings = append(c.effects.Warnings, fmt.Errorf("replace the record of wall time steps: %w", err))
+	}
+	c.appendMaintenance(steps.BuildAppendOp(versions.ClockStep{Index: c.getLastIndex(), Wall: c.latestWriteWall}))
+	c.latestWriteWall = 0
 }
 
 // ReadTime returns the cluster's time, or false unless the Runner sequences writes. It does not wait for the loop.

@@ -86,6 +86,8 @@ type Core struct {
 	now     time.Duration
 	time    kv.Instant
 	effects Effects
+	// latestWriteWall is the latest wall time at which a commit may have ended a value, since the last recorded step.
+	latestWriteWall int64
 
 	// state is the applied state plus every sequenced transaction.
 	state           writeset.Stack
@@ -155,12 +157,15 @@ func NewCore(
 	position := state.Position()
 	start := system.TermStart{Index: position.Index, BlockHash: position.Hash.String(), Time: c.time.Wall}
 	c.appendMaintenance(start.BuildOps(&c.state)...)
+	c.latestWriteWall = state.GetTime().Wall
+	c.recordBackwardStep()
 	return c, nil
 }
 
 // SetTime advances the clocks that later calls use.
 func (c *Core) SetTime(now time.Duration, clusterTime kv.Instant) {
 	c.now, c.time = now, kv.Instant{Wall: clusterTime.Wall, Elapsed: max(c.time.Elapsed, clusterTime.Elapsed)}
+	c.recordBackwardStep()
 }
 
 // Tick does the work that is due and returns the effects of all calls since the
