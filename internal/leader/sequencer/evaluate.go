@@ -104,6 +104,10 @@ func (c *Core) newEvaluation(submission *Submission) (Evaluation, error) {
 	evaluation := Evaluation{
 		submission: submission, writer: writer, time: c.time, resolutionTime: submission.time,
 	}
+	if intent := submission.Request.GetIntent(); intent != nil && intent.Target != "" {
+		// With the earlier time of its submission, a rollback would count values that expire while it waits.
+		evaluation.resolutionTime = c.time
+	}
 	evaluation.migrationFacts = c.migration.GetFacts()
 	evaluation.thenRules = rules.MatchSorted(submission.then.writes)
 	if len(submission.otherwise.ops) > 0 {

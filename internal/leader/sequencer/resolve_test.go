@@ -64,3 +64,22 @@ func TestOnlyAVerifiedRollbackPassesAGuard(t *testing.T) {
 	h.expectCode(buildPublication(rollback, good...), errcode.GuardFailed) // The leader believes no client.
 	h.expectCode(buildPreviousRollback(), "")
 }
+
+func TestConditionOfUnmarkedPrefixCountsEveryMarkInItsRuleSet(t *testing.T) {
+	publishAt := func(h *harness, prefix string, unchangedSince uint64) txn.Result {
+		publication := txn.Publication{Prefix: []byte(prefix), IsComplete: true, UnchangedSince: unchangedSince}
+		return h.expectCode(txn.Request{Token: writerSecret, Publication: &publication, Ops: []kv.Op{
+			kv.DeletePrefix(kv.User, publication.Prefix), blocktest.Put(prefix+"a", "1"),
+			versions.BuildMarkOp(publication.Prefix),
+		}}, "")
+	}
+	h := newHarness(t)
+	outerIndex := publishAt(h, "app/", 0).Index
+	siblingIndex := publishAt(h, "app/sibling/", 0).Index
+	if !publishAt(h, "app/unmarked/", outerIndex).ConditionFailed {
+		t.Error("the condition holds, although a prefix in the enclosing rule set was marked after its index")
+	}
+	if publishAt(h, "app/unmarked/", siblingIndex).ConditionFailed {
+		t.Error("the condition fails, although nothing has changed since its index")
+	}
+}

@@ -144,3 +144,23 @@ func TestPreviousUndoesAConditionalPublicationThatChangesATTLSlightly(t *testing
 		t.Errorf("key count = %d, expected the 2 keys at index %d", count, indexes[1])
 	}
 }
+
+func TestRollbackDoesNotCountAKeyThatExpiresBeforeItIsSequenced(t *testing.T) {
+	h, permanent := newHarness(t), kv.Op{Key: []byte("app/permanent")}
+	h.expectCode(buildPublication(txn.Publication{}, buildExpiringPut("app/feed", time.Second), permanent), "")
+	h.expectCode(buildPublication(txn.Publication{}, permanent), "")
+	rollback, err := Prepare(new(buildPreviousRollback()), h.getTime())
+	if err != nil {
+		t.Fatal(err)
+	}
+	h.runFor(time.Second)
+	h.core.Submit(rollback)
+	reply := h.awaitReply(rollback)
+	if reply.Err != nil {
+		t.Fatal(reply.Err)
+	}
+	h.requireKeys("app/", "app/permanent")
+	if summary := reply.Result.Outcome.Summary; summary.Added != 0 || summary.Unchanged != 1 {
+		t.Errorf("summary = %+v, expected only one unchanged key", summary)
+	}
+}

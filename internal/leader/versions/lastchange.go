@@ -33,6 +33,9 @@ func getModIndex(state kv.Reader, key []byte) uint64 {
 // outside the prefixes that are or were marked, so the caller must also compare those keys.
 func FindLastChangeIndex(state kv.Reader, prefix []byte, isPruned bool) (index uint64, isCovered bool) {
 	innermost, isCovered := FindInnermostMark(state, prefix)
+	if isCovered {
+		prefix = innermost // An unmarked prefix changes with the whole rule set that it is in.
+	}
 	for _, mark := range listOverlapping(state, Marks, prefix) {
 		index = max(index, mark.CreateIndex)
 		marked := string(mark.Key[len(Marks):])
