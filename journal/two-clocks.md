@@ -45,6 +45,16 @@ Other uses of the old time:
 - The proofs that format 2 saved are ignored, because they may include a suspend. An upgrade with a stop delays keys by that stop.
 - Five voters make 40 small calls a second instead of 4. Each write reads the boot clock by a system call, which took 211 ns.
 
+## Rollbacks after a backward step
+
+The ownership model found that a rollback restored an entry that expiry had removed, once wall time had stepped back an hour. Expiry leaves the copies in undo records and
+in the log, and the rollback judged them by the present wall time alone. Three fixes were considered, and only the last was built:
+
+- A tombstone for each expired key is exact, but costs a record for every expiry, for as long as any version is kept.
+- One highest wall time for the whole cluster would also end the values that are written after the step.
+- The leader records the index and the earlier wall time of each backward step of over a second. A rollback omits a replaced value whose `expires_at` had passed before a step that follows its target.
+  That is one small record, and no cost without a step. It also omits a value that was replaced before its deadline, and so was never removed by expiry.
+
 ## How it is tested
 
 The simulator steps the wall clocks of minorities and majorities, stops all voters with and without reboots, and compares each expiry with the true time. It runs `logtime`'s

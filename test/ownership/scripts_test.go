@@ -39,6 +39,7 @@ var scripts = []string{
 	`apply /n/m/ /n/m/1=a; apply / /1=a; apply / /1=b prune yes; freeze /n/; rollback / previous override`,
 	// The visible /4 expires after the hidden value of /3, so that "wait" outlasts both.
 	`put /1=a@long; apply / /1=b@short /2=a; put /3=a@2s; put /3=b; put /4=a@2s; wait; apply / /2=b yes; rollback / previous yes`,
+	`apply / /1=a /2=a; import /1=b@long; apply / /2=a`,
 }
 
 // scriptLifetime is the lifetime @2s, which outlasts the start of the next command.
