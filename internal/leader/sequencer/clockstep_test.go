@@ -14,14 +14,14 @@ func buildRollbackToIndex(index uint64) txn.Request {
 	return buildPublication(txn.Publication{Intent: &txn.Intent{Target: strconv.FormatUint(index, 10)}})
 }
 
-func (h *harness) requireKeys(prefix string, expected ...string) {
+func (h *harness) requireAppKeys(expected ...string) {
 	h.Helper()
 	var keys []string
-	for _, item := range h.listItems(prefix) {
+	for _, item := range h.listItems("app/") {
 		keys = append(keys, string(item.Key))
 	}
 	if !slices.Equal(keys, expected) {
-		h.Fatalf("keys under %q = %q, expected %q", prefix, keys, expected)
+		h.Fatalf("keys = %q, expected %q", keys, expected)
 	}
 }
 
@@ -41,7 +41,7 @@ func TestRollbackRestoresNoExpiredValueAfterWallTimeStepsBack(t *testing.T) {
 			publish(permanent)
 			h.expectCode(buildRollbackToIndex(target), "")
 			h.runFor(6 * time.Second)
-			h.requireKeys("app/", "app/pending", "app/permanent", "app/ttl")
+			h.requireAppKeys("app/pending", "app/permanent", "app/ttl")
 			publish(permanent)
 
 			if h.wallOffset -= time.Hour; hasElection {
@@ -50,13 +50,13 @@ func TestRollbackRestoresNoExpiredValueAfterWallTimeStepsBack(t *testing.T) {
 			h.runFor(time.Second)
 			h.electLeader(h.core.term + 1) // The step must outlast the leader that saw it.
 			h.expectCode(buildRollbackToIndex(target), "")
-			h.requireKeys("app/", "app/pending", "app/permanent", "app/ttl")
+			h.requireAppKeys("app/pending", "app/permanent", "app/ttl")
 
 			// A value that is written after the step has not expired, although its deadline is the same.
 			target = publish(expired, permanent)
 			publish(permanent)
 			h.expectCode(buildRollbackToIndex(target), "")
-			h.requireKeys("app/", "app/expired", "app/permanent")
+			h.requireAppKeys("app/expired", "app/permanent")
 		})
 	}
 }

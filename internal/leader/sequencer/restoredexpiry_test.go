@@ -159,7 +159,7 @@ func TestRollbackDoesNotCountAKeyThatExpiresBeforeItIsSequenced(t *testing.T) {
 	if reply.Err != nil {
 		t.Fatal(reply.Err)
 	}
-	h.requireKeys("app/", "app/permanent")
+	h.requireAppKeys("app/permanent")
 	if summary := reply.Result.Outcome.Summary; summary.Added != 0 || summary.Unchanged != 1 {
 		t.Errorf("summary = %+v, expected only one unchanged key", summary)
 	}
