@@ -37,6 +37,8 @@ type Inheritance struct {
 	// for the lag. Each is a bootclock.ReadUnslewedBootTime, or nil if it is unknown.
 	ConfirmedAt *time.Duration `json:"confirmed_at,omitempty"`
 	CurrentAt   *time.Duration `json:"current_at,omitempty"`
+	// IsUnconfirmed says that no bound from after the start of the process has superseded the estimate of staleness.
+	IsUnconfirmed bool `json:"is_unconfirmed,omitempty"`
 	// Instance identifies a follower in the registry.
 	Instance uint64 `json:"instance,omitempty"`
 	// Locks holds the locked data directory and witness.
@@ -73,6 +75,7 @@ func (s *localState) acceptInheritance() {
 		return
 	}
 	s.hasCaughtUp.Store(true)
+	s.wasConfirmedWhileRunning.Store(inherited.ConfirmedAt != nil && !inherited.IsUnconfirmed)
 	s.inheritedStaleness.Store(newInheritedAge(inherited.ConfirmedAt))
 	s.inheritedLag = newInheritedAge(inherited.CurrentAt)
 }
@@ -167,7 +170,7 @@ func (s *localState) BuildInheritance() Inheritance {
 		return new(now - age)
 	}
 	return Inheritance{
-		Position: s.store.Head(), HasCaughtUp: s.hasCaughtUp.Load(),
+		Position: s.store.Head(), HasCaughtUp: s.hasCaughtUp.Load(), IsUnconfirmed: !s.checkBoundSupersedesEstimate(),
 		ConfirmedAt: subtractAge(s.feed.Staleness()), CurrentAt: subtractAge(s.MeasureLag()),
 	}
 }

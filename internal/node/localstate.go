@@ -65,7 +65,9 @@ type localState struct {
 	hasCaughtUp atomic.Bool
 	// lacksSite is set while a follower does not know whose rollouts and overrides to serve.
 	lacksSite atomic.Bool
-	// estimateBasis is nil until the node has a complete state without a bound on its staleness.
+	// wasConfirmedWhileRunning stays set once the feed has had a bound from after the start of the process.
+	wasConfirmedWhileRunning atomic.Bool
+	// estimateBasis is nil until the node has a complete state without such a bound.
 	estimateBasis atomic.Pointer[estimateBasis]
 	// isCaughtUpRecordPending is set while a read error postpones loadCaughtUpRecord.
 	isCaughtUpRecordPending bool

@@ -56,8 +56,8 @@ func (s *localState) checkCaughtUp() bool {
 	if !s.feed.isCurrent() {
 		return false
 	}
-	if _, isKnown := s.feed.Staleness(); !isKnown {
-		// Cut-off peers can prove no bound, so a node without a record needs an estimate.
+	if !s.checkBoundSupersedesEstimate() {
+		// Cut-off peers can prove no recent bound, so a node without a record needs an estimate.
 		view := s.store.Acquire()
 		defer view.Release()
 		s.estimateBasis.CompareAndSwap(nil, buildEstimateBasis(view))
@@ -74,6 +74,21 @@ func (s *localState) isConfirmedSinceStart() bool {
 	return isKnown && staleness <= uptime
 }
 
+// checkBoundSupersedesEstimate reports whether the feed's bound is the only measure of staleness. A bound from
+// before the start is not: it may come from a voter that was isolated long before this node's state was confirmed.
+// The decision is permanent, because the drift margin or a suspend can later raise the bound above the uptime,
+// and a slow wall clock must never lower the staleness of a node that has been confirmed while it ran.
+func (s *localState) checkBoundSupersedesEstimate() bool {
+	if !s.wasConfirmedWhileRunning.Load() {
+		if !s.isConfirmedSinceStart() {
+			return false
+		}
+		s.wasConfirmedWhileRunning.Store(true)
+	}
+	_, isKnown := s.feed.Staleness()
+	return isKnown
+}
+
 // estimateBasis states that position was the newest committed state at the wall time confirmedAt, which
 // precedes the monotonic time observedAt.
 type estimateBasis struct {
@@ -83,7 +98,11 @@ type estimateBasis struct {
 
 // EstimateStaleness returns how long ago the state was last confirmed. It is no bound, because
 // only the wall clock runs while the node is down, and cut-off peers can prove no time.
+// It is unknown once a bound supersedes it.
 func (s *localState) EstimateStaleness() (estimate time.Duration, isKnown bool) {
+	if s.checkBoundSupersedesEstimate() {
+		return 0, false
+	}
 	basis := s.refreshEstimateBasis()
 	if basis == nil {
 		return 0, false
@@ -136,17 +155,26 @@ func (s *localState) recordCatchUp(ctx context.Context) error {
 	return err
 }
 
+// findConfirmationTime returns the latest wall time at which the store's state is known to have been the newest.
+func (s *localState) findConfirmationTime() (confirmedAt time.Time, isKnown bool) {
+	now := time.Now()
+	if staleness, hasBound := s.feed.Staleness(); hasBound {
+		if estimate, hasEstimate := s.EstimateStaleness(); hasEstimate {
+			staleness = min(staleness, estimate)
+		}
+		return now.Add(-staleness), true
+	}
+	if basis := s.refreshEstimateBasis(); basis != nil {
+		return basis.confirmedAt, true
+	}
+	return time.Time{}, false
+}
+
 func (s *localState) saveCaughtUpRecord(completePosition block.Position) error {
 	// The time is taken first: it then holds for the later position too.
-	now := time.Now()
-	staleness, isKnown := s.feed.Staleness()
-	confirmedAt := now.Add(-staleness)
+	confirmedAt, isKnown := s.findConfirmationTime()
 	if !isKnown {
-		basis := s.refreshEstimateBasis()
-		if basis == nil {
-			return nil
-		}
-		confirmedAt = basis.confirmedAt
+		return nil
 	}
 	position, err := s.store.Sync()
 	if err != nil {

@@ -59,12 +59,15 @@ func (s *Service) GetFreshness() Freshness {
 }
 
 // EstimateStaleness returns an estimate from the wall clock, for as long as the
-// node has no bound after its start.
+// node has no bound after its start, or only a higher one from before it.
 func (s *Service) EstimateStaleness() (estimate time.Duration, isKnown bool) {
-	if _, hasBound := s.node.Staleness(); hasBound {
+	if estimate, isKnown = s.node.EstimateStaleness(); !isKnown {
 		return 0, false
 	}
-	return s.node.EstimateStaleness()
+	if bound, hasBound := s.node.Staleness(); hasBound && bound <= estimate {
+		return 0, false
+	}
+	return estimate, true
 }
 
 // OpenRead returns the state that options select. Unless it has to wait or
@@ -152,8 +155,11 @@ func (s *Service) openPastRead(ctx context.Context, caller *Caller, index uint64
 // checkOwnMaxStaleness applies the node's own limit, for which an estimate of the staleness is enough.
 // A client's max_staleness needs a proven bound.
 func (s *Service) checkOwnMaxStaleness(freshness Freshness) error {
-	if !freshness.IsStalenessKnown {
-		freshness.Staleness, freshness.IsStalenessKnown = s.node.EstimateStaleness()
+	if !freshness.IsStalenessKnown || freshness.Staleness > s.maxStaleness {
+		estimate, isKnown := s.node.EstimateStaleness()
+		if isKnown && (!freshness.IsStalenessKnown || estimate < freshness.Staleness) {
+			freshness.Staleness, freshness.IsStalenessKnown = estimate, true
+		}
 	}
 	return freshness.checkStaleness(s.maxStaleness, "the node's maximum")
 }

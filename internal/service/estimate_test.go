@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"github.com/hulvane/epilog/internal/base/testutil"
+	"github.com/hulvane/epilog/internal/model/errcode"
 	"github.com/hulvane/epilog/internal/service"
 	"github.com/hulvane/epilog/internal/service/servicetest"
 )
@@ -23,5 +24,19 @@ func TestOldBoundDoesNotReplaceANewerEstimate(t *testing.T) {
 	node.SetStaleness(servicetest.UnknownStaleness)
 	testutil.RequireNoError(t, checkRead())
 	node.SetStaleness(time.Hour)
-	testutil.ExpectFailure(t, "A restarted site can take the age of an isolated voter", checkRead)
+	testutil.RequireNoError(t, checkRead())
+	if estimate, _ := limited.EstimateStaleness(); estimate != time.Second {
+		t.Errorf("estimate beside a higher bound = %v, expected 1s", estimate)
+	}
+	if bound := limited.GetFreshness().Staleness; bound != time.Hour {
+		t.Errorf("bound = %v, expected 1h", bound)
+	}
+	err := limited.CheckRead(t.Context(), node.Admin, &service.ReadOptions{MaxStaleness: time.Minute})
+	if errcode.Of(err) != errcode.TooStale {
+		t.Errorf("read with max_staleness returned %v, expected too_stale", err)
+	}
+	node.SetStaleness(time.Millisecond)
+	if estimate, isKnown := limited.EstimateStaleness(); isKnown {
+		t.Errorf("estimate beside a lower bound = %v, expected none", estimate)
+	}
 }

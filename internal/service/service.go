@@ -27,7 +27,8 @@ type Node interface {
 	// CheckReady returns a NotReady error while the node must not answer reads.
 	CheckReady() error
 	Staleness() (bound time.Duration, known bool)
-	// EstimateStaleness stands in for an unknown Staleness against Config.MaxStaleness.
+	// EstimateStaleness stands in for an unknown or higher Staleness against Config.MaxStaleness. It comes
+	// from the wall clock, so it must be unknown while Staleness is a bound from after the node's start.
 	EstimateStaleness() (estimate time.Duration, isKnown bool)
 	// MeasureLag returns how long ago the node had every commit that it knew of, which needs no leader. That
 	// is unknown while it reaches neither a voter nor a majority of the sites.

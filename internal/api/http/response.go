@@ -69,7 +69,8 @@ func (x *exchange) setFreshness(freshness service.Freshness) {
 	staleness := "unknown"
 	if milliseconds := apitypes.ToMilliseconds(freshness.Staleness, freshness.IsStalenessKnown); milliseconds != nil {
 		staleness = strconv.FormatInt(*milliseconds, 10)
-	} else if estimate := apitypes.ToMilliseconds(x.service.EstimateStaleness()); estimate != nil &&
+	}
+	if estimate := apitypes.ToMilliseconds(x.service.EstimateStaleness()); estimate != nil &&
 		freshness.Index == x.service.GetFreshness().Index {
 		x.setHeader(apitypes.HeaderStalenessEstimate, strconv.FormatInt(*estimate, 10))
 	}

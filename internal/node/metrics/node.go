@@ -92,7 +92,7 @@ func writeStatus(w sampleWriter, status *apitypes.Status) {
 	if status.StalenessEstimateMs != nil {
 		staleness = float64(*status.StalenessEstimateMs) / 1000
 	}
-	w.addGauge("staleness_estimate_seconds", "That bound, or an estimate from the wall clock while it is unknown.",
+	w.addGauge("staleness_estimate_seconds", "That bound, or after a start a lower estimate from the wall clock.",
 		staleness)
 	w.addGauge("history", "Number of the applied history, which a restore or a vouch changes.", float64(status.History))
 	w.addGauge("applied_index", "Index of the applied state.", float64(status.AppliedIndex))

@@ -12,7 +12,7 @@ import (
 const (
 	HeaderIndex     = "Epilog-Index"
 	HeaderStaleness = "Epilog-Staleness-Ms"
-	// HeaderStalenessEstimate accompanies an unknown staleness after a node's start.
+	// HeaderStalenessEstimate accompanies an unknown or higher staleness after a node's start.
 	HeaderStalenessEstimate = "Epilog-Staleness-Estimate-Ms"
 	HeaderModIndex          = "Epilog-Mod-Index"
 	HeaderExpiresAt         = "Epilog-Expires-At"

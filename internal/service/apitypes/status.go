@@ -32,7 +32,7 @@ type Status struct {
 	StalenessMs *int64 `json:"staleness_ms"`
 	// Prefixes is set at a scoped follower, which stores only the keys under them.
 	Prefixes []string `json:"prefixes,omitempty"`
-	// StalenessEstimateMs is set only while StalenessMs is nil. It comes from the wall clock.
+	// StalenessEstimateMs comes from the wall clock. It is set after a start, while StalenessMs is nil or higher.
 	StalenessEstimateMs *int64    `json:"staleness_estimate_ms,omitempty"`
 	SnapshotsInstalled  uint64    `json:"snapshots_installed"`
 	StartedAt           time.Time `json:"started_at,omitzero"`
