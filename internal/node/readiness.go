@@ -21,8 +21,10 @@ const (
 	// a later position follows, and the wall time at which that was last confirmed.
 	caughtUpFileName = "caught-up"
 	// caughtUpInterval bounds how much a crash adds to the estimate of staleness.
-	caughtUpInterval  = 10 * time.Second
-	readinessInterval = 50 * time.Millisecond
+	caughtUpInterval = 10 * time.Second
+	// caughtUpCheckInterval is how soon the record follows a catch-up that gains more than caughtUpInterval.
+	caughtUpCheckInterval = 250 * time.Millisecond
+	readinessInterval     = 50 * time.Millisecond
 )
 
 var errCatchingUp = errcode.New(errcode.NotReady,
@@ -149,9 +151,20 @@ func (s *localState) recordCatchUp(ctx context.Context) error {
 	}
 	completePosition := s.store.Head()
 	s.config.Logger.Info("node is ready", "index", completePosition.Index, "elapsed", time.Since(s.startTime))
-	save := func(context.Context) error { return s.saveCaughtUpRecord(completePosition) }
-	err := s.repeatTask("record that the state is complete", caughtUpInterval, save)(ctx)
-	_ = save(ctx) // A failure leaves the previous record, which only raises the estimate.
+	var savedAt, savedConfirmedAt time.Time
+	var saveErr error
+	// A start cannot take the age of later blocks from their times, which may be ahead of this node's clock.
+	// So the record must follow a catch-up at once, or a crash would bring back the age from before it.
+	saveIfDue := func(context.Context) error {
+		confirmedAt, _ := s.findConfirmationTime()
+		if time.Since(savedAt) >= caughtUpInterval || confirmedAt.Sub(savedConfirmedAt) >= caughtUpInterval {
+			savedAt, savedConfirmedAt = time.Now(), confirmedAt
+			saveErr = s.saveCaughtUpRecord(completePosition)
+		}
+		return saveErr
+	}
+	err := s.repeatTask("record that the state is complete", caughtUpCheckInterval, saveIfDue)(ctx)
+	_ = s.saveCaughtUpRecord(completePosition) // A failure leaves the previous record, which only raises the estimate.
 	return err
 }
 

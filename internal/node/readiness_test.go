@@ -1,11 +1,12 @@
 package node
 
 import (
+	"context"
 	"encoding/binary"
-	"fmt"
 	"log/slog"
 	"os"
 	"path/filepath"
+	"sync"
 	"testing"
 	"time"
 
@@ -114,11 +115,22 @@ func TestFutureBlockTimeDoesNotLowerASavedEstimate(t *testing.T) {
 }
 
 func TestEstimateSurvivesACrashAfterACatchUp(t *testing.T) {
-	n := restartAfterBlock(t, time.Now().Add(-24*time.Hour), time.Now())
-	testutil.ExpectFailure(t, "A crash just after a catch-up brings back a site's old estimate", func() error {
-		if estimate, _ := n.EstimateStaleness(); estimate > time.Hour {
-			return fmt.Errorf("estimate = %v, expected the age of the last block", estimate)
-		}
-		return nil
+	virtualtime.RunTest(t, func(t *testing.T) {
+		confirmedAt := time.Now().Add(-24 * time.Hour)
+		n := restartAfterBlock(t, confirmedAt, confirmedAt)
+		ctx, cancel := context.WithCancel(t.Context())
+		var recorder sync.WaitGroup
+		defer recorder.Wait()
+		defer cancel()
+		recorder.Go(func() { _ = n.recordCatchUp(ctx) })
+		time.Sleep(time.Second)
+		requireEstimate(t, restartNode(n), 24*time.Hour+time.Second)
+
+		blockTime := time.Now().Add(-time.Minute)
+		next := block.Seal(n.store.Head(), 1, blockTime.UnixNano(), &block.Body{}, blocktest.Key{})
+		testutil.RequireNoError(t, n.store.Apply(next))
+		time.Sleep(time.Second)
+		// The recorder still runs, so this start sees what a crash leaves, without the record of a stop.
+		requireEstimate(t, restartNode(n), time.Minute+time.Second)
 	})
 }
