@@ -6,12 +6,12 @@ import (
 
 	"github.com/hulvane/epilog/internal/base/syncutil"
 	"github.com/hulvane/epilog/internal/model/wire"
-	"github.com/hulvane/epilog/internal/store"
 	"github.com/hulvane/epilog/internal/transport"
 )
 
-// A node with a full disk can replace its log only by a checkpoint beyond its head, and a damaged one needs
-// any. With few writes the leader would mark none for a whole log-retention, so the node asks for one.
+// A node with a full disk, or one that has panicked on a block, can continue only from a checkpoint beyond its
+// head, and a damaged one needs any. With few writes the leader would mark none for a whole log-retention, so
+// the node asks for one.
 
 const (
 	checkpointRequestInterval = 2 * time.Second
@@ -20,7 +20,7 @@ const (
 )
 
 func (n *Node) requestCheckpointIfNeeded(context.Context) error {
-	if store.IsDiskFull(n.applier.Stats().Failure) {
+	if n.applier.NeedsLaterSnapshot() {
 		n.requestCheckpoint(n.store.Head().Sequence)
 	} else if n.store.NeedsSnapshot() {
 		n.requestCheckpoint(0)

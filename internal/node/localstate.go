@@ -159,8 +159,10 @@ func (s *localState) describeLocalState() apitypes.Status {
 	if s.divergence.hasDiverged(s.store) {
 		status.Alarms = append(status.Alarms, "the local log differs from the signed log of the peers")
 	}
-	if err := s.store.CheckCheckpoints(); err != nil {
-		status.Alarms = append(status.Alarms, err.Error())
+	for _, err := range []error{s.store.CheckApplyPanic(), s.store.CheckCheckpoints()} {
+		if err != nil {
+			status.Alarms = append(status.Alarms, err.Error())
+		}
 	}
 	status.Alarms = append(status.Alarms, listFailure(&s.handoverFailure)...)
 	return status

@@ -23,9 +23,9 @@ type applyScratch struct {
 	values, records []byte
 }
 
-// applyBlock logs and applies the successor of the head, without publishing a
-// view. Everything that can fail precedes the first change.
-func (g *generation) applyBlock(next *block.Block) error {
+// executeBlock is applyBlock without the recovery from a panic. Everything that can
+// return an error precedes the first change.
+func (g *generation) executeBlock(next *block.Block) error {
 	if err := g.checkBlockKind(next); err != nil {
 		return err
 	}
@@ -60,6 +60,9 @@ func (g *generation) applyBlock(next *block.Block) error {
 	g.head, g.headStamp = next.Position(), next.Stamp
 	g.applyOps(stored)
 	g.finishBlock(body)
+	if g.afterChanges != nil {
+		g.afterChanges(next)
+	}
 	if isWatched {
 		g.blocks.add(next.Sequence, newDecodedBlock(next, body), estimateBodySize(body))
 	}

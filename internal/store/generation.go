@@ -41,6 +41,8 @@ type generation struct {
 	summaries boundedCache[uint64, blockSummary]
 	hub       *watch.Hub
 
+	// afterChanges is Options.afterChanges.
+	afterChanges      func(*block.Block)
 	minStackedOpCount int
 	// minMemoryLimit is the least size of the layers that demands a checkpoint.
 	minMemoryLimit int64
@@ -52,6 +54,8 @@ type generation struct {
 	// isSuperseded is set once only a snapshot can continue the generation; see Store.supersede.
 	isSuperseded atomic.Bool
 	shortage     atomic.Pointer[diskShortage]
+	// applyPanic is set once a block has panicked; see applyBlock.
+	applyPanic atomic.Pointer[error]
 	// chunkReadError is the last result of Store.requireReadableBase.
 	chunkReadError atomic.Pointer[error]
 	// checkpointFailure is nil unless the last attempt to write a checkpoint failed.
@@ -85,6 +89,16 @@ type generation struct {
 type stackedLayer struct {
 	*delta.Layer
 	firstSequence uint64
+	// pinnedSnapshot, if not nil, excludes the operations of a block that was rolled back.
+	pinnedSnapshot *delta.Snapshot
+}
+
+// takeSnapshot returns the operations that views may show.
+func (l stackedLayer) takeSnapshot() delta.Snapshot {
+	if l.pinnedSnapshot != nil {
+		return *l.pinnedSnapshot
+	}
+	return l.Snapshot()
 }
 
 func (g *generation) isClosed() bool {
@@ -183,7 +197,7 @@ func (g *generation) markCheckpoint(isFull bool) {
 func (g *generation) getActiveLayer() *delta.Layer {
 	if g.activeLayer == nil {
 		g.activeLayer = delta.NewLayer()
-		g.layers = append(g.layers, stackedLayer{g.activeLayer, g.head.Sequence})
+		g.layers = append(g.layers, stackedLayer{Layer: g.activeLayer, firstSequence: g.head.Sequence})
 	}
 	return g.activeLayer
 }
@@ -201,7 +215,7 @@ func (g *generation) publishView() {
 		layers: make([]viewLayer, len(g.layers)), replaced: make(chan struct{}),
 	}
 	for i, layer := range g.layers {
-		view.layers[len(g.layers)-1-i] = viewLayer{layer.Snapshot(), layer.firstSequence}
+		view.layers[len(g.layers)-1-i] = viewLayer{layer.takeSnapshot(), layer.firstSequence}
 	}
 	if previous := g.view.Swap(view); previous != nil {
 		close(previous.replaced)

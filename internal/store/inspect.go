@@ -30,6 +30,9 @@ func Inspect(directory string, read func(*View) error) error {
 		return fmt.Errorf("read a copy of %s: %w", directory, err)
 	}
 	defer opened.Close()
+	if err := opened.CheckApplyPanic(); err != nil { // The view would silently lack the later writes.
+		return fmt.Errorf("read a copy of %s: %w", directory, err)
+	}
 	view := opened.Acquire()
 	defer view.Release()
 	return read(view)

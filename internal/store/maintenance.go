@@ -99,7 +99,7 @@ func (s *Store) sortNewKeys() {
 	var snapshots []delta.Snapshot
 	g := s.lockGeneration()
 	for _, layer := range g.layers {
-		snapshots = append(snapshots, layer.Snapshot())
+		snapshots = append(snapshots, layer.takeSnapshot())
 	}
 	for _, open := range g.stagings {
 		snapshots = append(snapshots, open.layer.Snapshot())

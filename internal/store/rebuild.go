@@ -107,7 +107,8 @@ func (s *Store) switchGeneration(ctx context.Context, next *generation, source B
 	// A state of the same history may have forked, which only its unreadable records would show.
 	// A scoped state could restore nothing, and may have keys that its follower must no longer hold.
 	mayBeOnlyCopy := isAhead && !isLocalRepair && replaced.GetScope() == nil
-	if replaced.Err() != nil && mayBeOnlyCopy && !current.isSuperseded.Load() {
+	isIncomplete := replaced.Err() != nil || s.mayHoldUnappliedWrites(current, next.head)
+	if isIncomplete && mayBeOnlyCopy && !current.isSuperseded.Load() {
 		if err := s.disk.retainGeneration(current.number); err != nil {
 			return err
 		}

@@ -183,7 +183,7 @@ func (s *Store) newGeneration(
 		catalog: files, base: newBase(manifest), head: manifest.Position, headStamp: manifest.Stamp, requests: requests,
 		overlays:     &overlay.Cache{FirstIndex: manifest.Position.Index},
 		certificates: files.earlierCertificates, markApplied: s.markApplied,
-		stagings: map[uint64]*staging{},
+		stagings: map[uint64]*staging{}, afterChanges: s.options.afterChanges,
 		values: delta.Heap{
 			MemoryLimit: cmp.Or(s.options.ValueMemoryLimit, defaultValueMemoryLimit), Directory: deltaDirectory,
 			RunWrite: s.disk.runWrite,
@@ -260,6 +260,9 @@ func (g *generation) recoverChanges() error {
 		}
 	}
 	err := g.replayBlocks(context.Background(), g.log, math.MaxUint64)
+	if errors.Is(err, ErrApplyPanic) {
+		return nil // The rest of the log stays for a binary that can apply it.
+	}
 	if errors.Is(err, ErrDiverged) && g.health.getError() != nil {
 		return nil // A staging of the base is unreadable. The repair needs the rest of the log.
 	}

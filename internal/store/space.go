@@ -85,6 +85,7 @@ func (s *Store) makeRoom(target *Manifest, received chunkSizes) error {
 	baseChunks, isAhead := listChunks(base), target.Position.Compare(g.head) > 0
 	_, valueFileSize := g.values.GetSizes()
 	s.applyMutex.Unlock()
+	isAhead = isAhead && !s.mayHoldUnappliedWrites(g, target.Position)
 	targetChunks, liveChunks := listChunks(target), *g.liveChunks.Load()
 	freeSize, err := s.disk.measureFreeSpace()
 	if err == nil && freeSize < installReserve+targetChunks.sumSizesExcept(received) {

@@ -112,6 +112,7 @@ func (g *generation) commitStaging(id, index uint64) {
 		g.getActiveLayer().AddLayer(committed.layer, index)
 	default:
 		committed.layer.Commit(index)
-		g.layers, g.activeLayer = append(g.layers, stackedLayer{committed.layer, g.head.Sequence}), nil
+		g.layers = append(g.layers, stackedLayer{Layer: committed.layer, firstSequence: g.head.Sequence})
+		g.activeLayer = nil
 	}
 }

@@ -73,6 +73,8 @@ type Options struct {
 
 	// beforeWrite lets tests fail or observe each change to the disk.
 	beforeWrite func() error
+	// afterChanges lets tests panic once a block has changed a generation.
+	afterChanges func(*block.Block)
 	// freeSpace lets tests replace the file system's free bytes.
 	freeSpace func() int64
 	// minMemoryLimit lets tests lower the memory that demands a checkpoint.
@@ -181,7 +183,7 @@ func (s *Store) useGeneration(use func(*generation) error) error {
 // Apply appends a committed block to the log, without fsync, and publishes the
 // view after it. It ignores a block at or before the head. It returns ErrGap
 // for a block beyond the next one and ErrDiverged for one of another hash
-// chain. A failed Apply changes nothing.
+// chain. A failed Apply changes nothing, except that the log may keep a block that returns ErrApplyPanic.
 func (s *Store) Apply(committed *block.Block) error {
 	g := s.lockGeneration()
 	defer s.applyMutex.Unlock()

@@ -103,11 +103,12 @@ func (a *Applier) GetLastApplyTime() time.Time {
 }
 
 // Deliver takes a live block from gossip. It spools the block if earlier ones are
-// missing or the store is damaged.
+// missing, or the store is damaged or has panicked on it.
 func (a *Applier) Deliver(delivered *block.Block) error {
 	a.liveRate.addBlock(delivered)
 	err := a.applyBlock(delivered)
-	if errors.Is(err, store.ErrGap) || err != nil && a.config.Store.CheckIntegrity() != nil {
+	isDamaged := err != nil && a.config.Store.CheckIntegrity() != nil
+	if isDamaged || errors.Is(err, store.ErrGap) || errors.Is(err, store.ErrApplyPanic) {
 		err = a.spoolLiveBlock(delivered)
 	}
 	if err != nil {
@@ -171,9 +172,9 @@ func (a *Applier) Run(ctx context.Context) error {
 // Close releases the spool. Call it after Run has returned, and after the last block was passed.
 func (a *Applier) Close() error { return a.spool.close() }
 
-// applySpooledBlocks leaves the spool of a damaged store to the snapshot that repairs it.
+// applySpooledBlocks leaves the spool of a damaged or stopped store to the snapshot that replaces it.
 func (a *Applier) applySpooledBlocks(ctx context.Context) error {
-	for target := a.config.Store; ctx.Err() == nil && !target.NeedsSnapshot(); {
+	for target := a.config.Store; ctx.Err() == nil && !target.NeedsSnapshot() && target.CheckApplyPanic() == nil; {
 		head := target.Head()
 		a.unreadableSequence.Store(0)
 		a.spool.trimThrough(head)

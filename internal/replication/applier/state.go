@@ -1,6 +1,9 @@
 package applier
 
-import "github.com/hulvane/epilog/internal/model/block"
+import (
+	"github.com/hulvane/epilog/internal/model/block"
+	"github.com/hulvane/epilog/internal/store"
+)
 
 // State is what the store and the spool hold together.
 type State struct {
@@ -46,6 +49,12 @@ func (a *Applier) ReadBlocks(from uint64, maxBytes int) []*block.Block {
 		blocks, _ = a.config.Store.ReadBlocks(from, maxBytes)
 	}
 	return blocks
+}
+
+// NeedsLaterSnapshot reports whether the store cannot apply the log after its head, although a snapshot beyond
+// the head would let it continue: the disk is full, or the next block has caused a panic.
+func (a *Applier) NeedsLaterSnapshot() bool {
+	return store.IsDiskFull(a.Stats().Failure) || a.config.Store.CheckApplyPanic() != nil
 }
 
 // Stats describes the Applier's work since the start.

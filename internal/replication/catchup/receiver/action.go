@@ -12,8 +12,8 @@ type LocalState struct {
 	applier.State
 	// IsDamaged is set if only a snapshot can repair the store.
 	IsDamaged bool
-	// IsDiskFull is set while live blocks are refused for lack of space. A snapshot beyond Head frees it.
-	IsDiskFull bool
+	// NeedsLaterSnapshot is set while only a snapshot beyond Head helps; see applier.Applier.NeedsLaterSnapshot.
+	NeedsLaterSnapshot bool
 	// DamagedChunks are the chunks that the store needs again. It is empty if IsDamaged is set.
 	DamagedChunks []Chunk
 	// ReceivedBytes counts all that this node has received from its peers.

@@ -175,7 +175,7 @@ func (c *Core) isBehind() bool {
 
 // needsSnapshot reports whether no amount of log can make the store current.
 func (c *Core) needsSnapshot() bool {
-	return c.local.IsDamaged || c.local.IsDiskFull || c.local.History > c.local.Head.History
+	return c.local.IsDamaged || c.local.NeedsLaterSnapshot || c.local.History > c.local.Head.History
 }
 
 func (c *Core) isDownloadComplete() bool {

@@ -374,7 +374,7 @@ func TestFullDiskFollowsTheNewestCheckpointBeyondTheHead(t *testing.T) {
 	s := newScript(listReplicas("far", 1)...)
 	// The disk has refused the live blocks, so no gap shows.
 	s.local.Head.Sequence, s.local.Log = liveSequence+1, block.Spans{{First: 1, Last: liveSequence + 1}}
-	s.local.IsDiskFull = true
+	s.local.NeedsLaterSnapshot = true
 	var targets []int
 	for number := range uint64(4) {
 		s.editOffer("far0", func(offer *protocol.Offer) {

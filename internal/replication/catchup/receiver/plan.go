@@ -20,7 +20,7 @@ const (
 // planInstallation starts, moves, discards or finishes the installation. A target stays
 // while sources hold it, however many checkpoints follow, so a slow download ends too.
 func (c *Core) planInstallation(now time.Duration) {
-	if c.control.ID == 0 && c.local.IsDiskFull {
+	if c.control.ID == 0 && c.local.NeedsLaterSnapshot {
 		c.fetchCheckpoint(now, c.isCurrent) // A newer target may be smaller, and replaces more of the spool.
 	}
 	if c.control.ID != 0 || !c.lacksHolder() {

@@ -188,8 +188,9 @@ func (r *Runner) driveCore(ctx context.Context) {
 func (r *Runner) advanceCore() (actions []Action, progress Progress) {
 	local := LocalState{
 		State: r.config.Applier.GetState(), IsDamaged: r.config.Store.NeedsSnapshot(),
-		IsDiskFull:    store.IsDiskFull(r.config.Applier.Stats().Failure),
-		ReceivedBytes: r.config.Endpoint.Stats().BytesReceived, AcceptsOutdatedSources: r.acceptsOutdatedSources.Load(),
+		NeedsLaterSnapshot:     r.config.Applier.NeedsLaterSnapshot(),
+		ReceivedBytes:          r.config.Endpoint.Stats().BytesReceived,
+		AcceptsOutdatedSources: r.acceptsOutdatedSources.Load(),
 	}
 	if known := r.knownHead.Load(); known != nil {
 		local.KnownHead = *known
