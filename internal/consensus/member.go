@@ -97,6 +97,15 @@ func (c Configuration) replaceMember(name string, replacements ...Member) Config
 	return c
 }
 
+// replaceAddresses returns c with a new Address for each member whose ID is in addresses.
+func (c Configuration) replaceAddresses(addresses map[uint64]string) Configuration {
+	c.Members = slices.Clone(c.Members)
+	for i, member := range c.Members {
+		c.Members[i].Address = cmp.Or(addresses[member.ID], member.Address)
+	}
+	return c
+}
+
 func (c Configuration) buildConfState() *raftpb.ConfState {
 	state := &raftpb.ConfState{}
 	for _, member := range c.Members {

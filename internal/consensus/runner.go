@@ -70,6 +70,9 @@ type Config struct {
 	// FindAddresses returns the consensus address for each Member.Address, or an invalid
 	// one while it is unknown. It is required, has its own goroutine, and must not block.
 	FindAddresses func(configured []string) []netip.AddrPort
+	// FindMovedVoter, which may be nil, reports whether a voter has left its Member.Address. Messages then go to,
+	// and are accepted from, the returned address only, which may be invalid. It must not block.
+	FindMovedVoter func(name string) (address netip.AddrPort, hasMoved bool)
 	// Logger may be nil.
 	Logger *slog.Logger
 	// StoreReadError is the I/O error for which Store has started empty, or nil.
@@ -129,7 +132,7 @@ func NewRunner(config Config) (*Runner, error) {
 	}
 	r := &Runner{
 		config: config, logger: core.logger, startTime: time.Now(), disk: opened, core: core,
-		network: newNetwork(config.Endpoint, core.logger),
+		network: newNetwork(config.Endpoint, config.FindMovedVoter, core.logger),
 		writes:  newWorkQueue[Write](), blocks: newWorkQueue[*block.Block](),
 		branches:      newWorkQueue[*BranchRequest](),
 		effectsSignal: newSignal(), syncSignal: newSignal(),
@@ -216,6 +219,9 @@ func (r *Runner) receivePayload(from transport.Identity, payload []byte) {
 	}
 	if from.Role != peer.Voter || r.config.IsRevoked != nil && isJoinRequest(payload) && r.config.IsRevoked(from) {
 		r.updateCore(func(time.Duration) { r.core.stats.RejectedMessages++ })
+		return
+	}
+	if address, hasMoved := r.network.findMovedVoter(from.Name); hasMoved && address != from.Address {
 		return
 	}
 	r.network.recordSource(from)

@@ -23,6 +23,8 @@ type Endpoint interface {
 type network struct {
 	endpoint Endpoint
 	logger   *slog.Logger
+	// findMovedVoter is Config.FindMovedVoter. It overrides resolved and sources.
+	findMovedVoter func(name string) (netip.AddrPort, bool)
 
 	mutex sync.Mutex
 	// resolved holds the members' configured addresses. sources holds where each
@@ -31,12 +33,16 @@ type network struct {
 	resolved, sources map[string]netip.AddrPort
 }
 
-func newNetwork(endpoint Endpoint, logger *slog.Logger) *network {
+func newNetwork(endpoint Endpoint, findMovedVoter func(string) (netip.AddrPort, bool), logger *slog.Logger) *network {
+	if findMovedVoter == nil {
+		findMovedVoter = func(string) (netip.AddrPort, bool) { return netip.AddrPort{}, false }
+	}
 	return &network{
-		endpoint: endpoint,
-		logger:   logger,
-		resolved: map[string]netip.AddrPort{},
-		sources:  map[string]netip.AddrPort{},
+		findMovedVoter: findMovedVoter,
+		endpoint:       endpoint,
+		logger:         logger,
+		resolved:       map[string]netip.AddrPort{},
+		sources:        map[string]netip.AddrPort{},
 	}
 }
 
@@ -47,6 +53,9 @@ func (n *network) recordSource(from transport.Identity) {
 }
 
 func (n *network) findAddress(name string) (netip.AddrPort, bool) {
+	if address, hasMoved := n.findMovedVoter(name); hasMoved {
+		return address, address.IsValid()
+	}
 	n.mutex.Lock()
 	defer n.mutex.Unlock()
 	address, found := n.resolved[name]

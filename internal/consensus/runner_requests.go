@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"slices"
 	"time"
 
 	"github.com/hulvane/epilog/internal/model/block"
@@ -94,6 +95,20 @@ func (r *Runner) ReplaceMember(ctx context.Context, name string, member Member) 
 		return fmt.Errorf("%w: the name of the member to replace is empty", ErrInvalidChange)
 	}
 	return r.changeMembers(ctx, name, &member)
+}
+
+// ProposeAddresses starts to change Member.Address for the IDs in addresses. It does nothing unless this voter
+// leads and no other change is pending, so the caller repeats it until Status has the addresses.
+func (r *Runner) ProposeAddresses(addresses map[uint64]string) {
+	r.updateCore(func(now time.Duration) {
+		if r.core.now = now; !r.core.isLeading() || r.core.HasPendingChange() {
+			return
+		}
+		current := r.core.log.applied.Configuration
+		if next := current.replaceAddresses(addresses); !slices.Equal(next.Members, current.Members) {
+			r.core.proposeConfiguration(next)
+		}
+	})
 }
 
 // CheckReplacement returns what ReplaceMember would refuse now. It too transfers the leadership if name leads.

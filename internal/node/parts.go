@@ -32,7 +32,7 @@ func (n *Node) listParts() []part {
 		n.repeatTask("compare the log with the leader's", leaderInterval, n.buildMismatchCheck()),
 		n.peerRegistry.Run, n.fleet.Run, n.lagReports.Run, n.verifier.Run,
 		n.repeatTask("load the revoked keys of voters", revokedKeyInterval, n.verifier.LoadRevokedKeys),
-		n.publishPeers,
+		n.publishPeers, n.followMovedVoters(),
 		func(ctx context.Context) error { return n.clones.Run(ctx, n.endpoint, n.config.Logger) },
 		func(ctx context.Context) error { n.fleet.ReplicateRegistry(ctx, n.service); return nil },
 		n.repeatTask("follow the node's own address", settingsInterval, n.followOwnAddress),

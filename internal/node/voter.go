@@ -47,6 +47,9 @@ type voter struct {
 func openVoter(n *Node, listenAddress netip.AddrPort) (v *voter, err error) {
 	v = &voter{name: n.self.Name, store: n.store, peerRegistry: n.peerRegistry, logger: n.config.Logger}
 	v.appliedTerms = newTermSignal()
+	if err = n.peerRegistry.LoadMoves(filepath.Join(n.config.DataDirectory, roster.MovesFileName)); err != nil {
+		return nil, err
+	}
 	if v.endpoint, err = n.openEndpoint(listenAddress, v.isRefused); err != nil {
 		return nil, err
 	}
@@ -58,6 +61,7 @@ func openVoter(n *Node, listenAddress netip.AddrPort) (v *voter, err error) {
 		PreferredRegion: n.config.PreferredLeaderRegion,
 		OnCommit:        n.gossip.Publish, OnConfirm: n.gossip.Confirm, Logger: n.config.Logger,
 		FindAddresses:       n.peerRegistry.TrackRaftMembers,
+		FindMovedVoter:      n.peerRegistry.FindMovedVoter,
 		OnLogIncomplete:     func() { n.divergence.recordDivergence(n.store.Head()) },
 		IsRevoked:           v.isRevokedInStore,
 		ListRecordedMembers: n.listRecordedMembers,

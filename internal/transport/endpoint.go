@@ -47,6 +47,7 @@ const (
 	ChannelLogAge
 	ChannelReceipt
 	ChannelBranch
+	ChannelLocation
 )
 
 // Payload limits in bytes.

@@ -7,7 +7,8 @@
 //
 // Registry.ChooseBinding decides which address the node binds and advertises. A
 // ConnectivityMonitor explains in the log why peers are unreachable, and a
-// CloneDetector finds two processes that use one certificate.
+// CloneDetector finds two processes that use one certificate. A Locator finds the voters
+// that were restarted with a new address, and the Registry then directs Raft, writes and gossip there.
 //
 // Invariants: a failed lookup keeps the previous address, a slow lookup delays no
 // revocation, and a damaged store keeps the last roster, so that the node still

@@ -11,7 +11,8 @@ import (
 
 // ListPeers returns, by name, the other nodes whose address is known: those of the
 // roster, and members that are not retired. A live member's own description is
-// newer than its enrolment, unless it does not know its own address.
+// newer than its enrolment, unless it does not know its own address. Membership keeps a voter's
+// old address until it has declared that dead, which can take minutes, so a known move overrides it.
 func (r *Registry) ListPeers(members []membership.Member) map[string]peer.Info {
 	current, peers := r.snapshot.Load(), map[string]peer.Info{}
 	ownAddress := r.getResolution(r.config.Self.Address).address
@@ -26,13 +27,17 @@ func (r *Registry) ListPeers(members []membership.Member) map[string]peer.Info {
 		addPeer(r.describeSite(site, peer.Replica))
 	}
 	for _, voter := range current.voters {
+		voter.Address = r.locateVoter(voter.Address)
 		addPeer(r.describeSite(voter, peer.Voter))
 	}
 	for _, member := range members {
 		enrolled, isEnrolled := peers[member.Name]
 		advertised := member.Address.Addr()
 		isUsable := !advertised.IsUnspecified() && (!advertised.IsLoopback() || enrolled.Address.Addr().IsLoopback())
-		if !isEnrolled || member.Alive && isUsable {
+		_, hasMoved := r.FindMovedVoter(member.Name)
+		former, hasFormer := current.formerAddresses[member.Name]
+		isOutdated := hasMoved || hasFormer && r.getResolution(former).address == member.Address
+		if !isEnrolled || member.Alive && isUsable && !isOutdated {
 			addPeer(member.Info)
 		}
 	}

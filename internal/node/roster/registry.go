@@ -47,6 +47,9 @@ type Registry struct {
 	raftMembers atomic.Pointer[[]string]
 	// resolutions maps a host:port to its resolution.
 	resolutions sync.Map
+	// moves holds the voters that have left their logged address. movesPath is the argument of LoadMoves, or empty.
+	moves     atomic.Pointer[moveSet]
+	movesPath string
 	// savedAddresses is what saveAddressCache last wrote.
 	savedAddresses []byte
 	// changed wakes the owner, and namesChanged the resolver.
@@ -63,6 +66,8 @@ type snapshot struct {
 	// isFormerVoter holds the names that have a revocation and are not in voters.
 	isFormerVoter map[string]bool
 	revokedBefore system.RevocationTimes
+	// formerAddresses holds, by name, the previous address of each voter whose logged address has changed.
+	formerAddresses map[string]string
 	// voterSet is zero until the store has a roster.
 	voterSet system.VoterSet
 }
@@ -81,6 +86,7 @@ func NewRegistry(config Config) *Registry {
 	r.snapshot.Store(&snapshot{voters: config.Genesis.Voters, sites: config.Genesis.Sites})
 	r.leader.Store(&leaderRecord{})
 	r.raftMembers.Store(new([]string))
+	r.moves.Store(&moveSet{})
 	r.loadAddressCache()
 	_ = r.reloadSnapshot() // Run reports a failure.
 	syncutil.Notify(r.changed)
@@ -140,6 +146,7 @@ func (r *Registry) reloadSnapshot() error {
 		index: view.Position().Index, fingerprint: fingerprint, voters: voterSet.Voters, voterSet: voterSet,
 		isRetired: map[string]bool{}, isFormerVoter: map[string]bool{}, revokedBefore: system.RevocationTimes{},
 	}
+	loaded.formerAddresses = r.snapshot.Load().listFormerAddresses(loaded.voters)
 	for _, site := range sites {
 		loaded.revokedBefore.AddRevocation(site.Name, site.RevokedBefore)
 		if site.Retired {
@@ -156,6 +163,20 @@ func (r *Registry) reloadSnapshot() error {
 	syncutil.Notify(r.changed)
 	syncutil.Notify(r.namesChanged)
 	return nil
+}
+
+// listFormerAddresses returns formerAddresses for the snapshot that follows s and has voters.
+func (s *snapshot) listFormerAddresses(voters []system.Site) map[string]string {
+	addresses := map[string]string{}
+	for _, previous := range s.voters {
+		index := slices.IndexFunc(voters, func(voter system.Site) bool { return voter.Name == previous.Name })
+		if index >= 0 && voters[index].Address != previous.Address {
+			addresses[previous.Name] = previous.Address
+		} else if former, found := s.formerAddresses[previous.Name]; found {
+			addresses[previous.Name] = former
+		}
+	}
+	return addresses
 }
 
 // IsRevoked reports whether identity is a retired site or a removed voter, whenever its

@@ -71,9 +71,10 @@ func (r *Registry) ResolveAddress(ctx context.Context, address string, maxAge ti
 }
 
 // GetConsensusAddress returns where the voter with the peer host:port address
-// receives Raft messages and writes. It is invalid until the name has been resolved.
+// in the log receives Raft messages and writes. That follows an agreed move; see Locator. It is invalid until the
+// name has been resolved.
 func (r *Registry) GetConsensusAddress(address string) netip.AddrPort {
-	return peer.ConsensusAddress(r.getResolution(address).address)
+	return peer.ConsensusAddress(r.getResolution(r.locateVoter(address)).address)
 }
 
 // TrackRaftMembers is GetConsensusAddress for the members of the local voter's Raft

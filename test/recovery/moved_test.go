@@ -1,0 +1,106 @@
+package recovery_test
+
+import (
+	"context"
+	"os"
+	"strings"
+	"testing"
+	"time"
+
+	"github.com/hulvane/epilog/internal/base/testutil"
+	"github.com/hulvane/epilog/internal/cli/devcluster"
+	"github.com/hulvane/epilog/test/testcluster"
+)
+
+// No voter is left at a logged address, so the voters can find each other only through the site.
+func TestWritesResumeAfterEveryVoterChangesItsAddress(t *testing.T) {
+	t.Parallel()
+	newPort := testcluster.ReservePorts(t)
+	cluster := testcluster.Start(t, 3, 1)
+	voters, site := cluster.Nodes[:3], cluster.Nodes[3]
+	cluster.Environment = append(cluster.Environment, "EPILOG_ENDPOINTS="+site.HTTP)
+	waitForWrite(t, cluster, "before")
+	waitForPromotions(t, cluster)
+	for i, voter := range voters {
+		changeAddress(voter, newPort+2*i)
+	}
+	testcluster.StartNodes(t, voters...)
+	waitForWrite(t, cluster, "moved")
+	connection := cluster.NewClient(site)
+	testcluster.WaitUntil(t, "the members have their new addresses", func() bool {
+		members, err := connection.ListMembers(t.Context())
+		for i, member := range members {
+			if member.Address != voters[i].Peer {
+				return false
+			}
+		}
+		return err == nil && len(members) == len(voters)
+	})
+	waitForWrite(t, cluster, "logged")
+
+	// The addresses are logged, so a bare majority restarts without the site and without a new agreement.
+	killNodes(cluster)
+	testcluster.StartNodes(t, voters[:2]...)
+	cluster.Environment = append(cluster.Environment, "EPILOG_ENDPOINTS="+voters[0].HTTP)
+	waitForWrite(t, cluster, "restarted")
+	cluster.RequireExit(0, "value", "get", "before")
+}
+
+// The stopped voter could be in contact with another process at the old address, so two of three do not suffice.
+func TestMovedVoterDoesNotVoteWhileAnotherVoterIsDown(t *testing.T) {
+	t.Parallel()
+	newPort := testcluster.ReservePorts(t)
+	cluster := testcluster.Start(t, 3, 0)
+	running, stopped, moved := cluster.Nodes[0], cluster.Nodes[1], cluster.Nodes[2]
+	cluster.Environment = append(cluster.Environment, "EPILOG_ENDPOINTS="+running.HTTP)
+	waitForPromotions(t, cluster)
+	stopped.Kill()
+	changeAddress(moved, newPort)
+	testutil.RequireNoError(t, moved.Start())
+	testcluster.WaitUntil(t, "the running voter has found the moved one", func() bool {
+		log, _ := os.ReadFile(running.LogPath)
+		return strings.Contains(string(log), "a voter has moved")
+	})
+	ctx, cancel := context.WithTimeout(t.Context(), 3*time.Second)
+	defer cancel()
+	if index, err := cluster.NewClient(running).Put(ctx, "early", []byte("value")); err == nil {
+		t.Fatalf("Put committed at index %d, expected no majority", index)
+	}
+	testcluster.StartNodes(t, stopped)
+	testcluster.WaitUntil(t, "the moved voter has its new address", func() bool {
+		return strings.Contains(cluster.RunCommand("member", "list").Stdout, moved.Peer)
+	})
+	waitForWrite(t, cluster, "agreed")
+}
+
+func TestSiteWritesAfterTheOnlyVoterChangesItsAddress(t *testing.T) {
+	t.Parallel()
+	newPort := testcluster.ReservePorts(t)
+	cluster := testcluster.Start(t, 1, 1)
+	cluster.Environment = append(cluster.Environment, "EPILOG_ENDPOINTS="+cluster.Nodes[1].HTTP)
+	changeAddress(cluster.Nodes[0], newPort)
+	testcluster.StartNodes(t, cluster.Nodes[0])
+	waitForWrite(t, cluster, "moved")
+}
+
+// changeAddress kills voter, and makes its next start use port.
+func changeAddress(voter *devcluster.Node, port int) {
+	voter.Kill()
+	voter.Peer = testcluster.FormatAddress(port)
+	voter.Command = testcluster.ReplaceFlags(voter.Command, "--address", voter.Peer)
+}
+
+func waitForWrite(t *testing.T, cluster *testcluster.Cluster, key string) {
+	t.Helper()
+	testcluster.WaitUntil(t, "a write of "+key+" commits", func() bool {
+		return cluster.RunCommand("put", key, "value").ExitCode == 0
+	})
+}
+
+func waitForPromotions(t *testing.T, cluster *testcluster.Cluster) {
+	t.Helper()
+	testcluster.WaitUntil(t, "no member is a learner", func() bool {
+		result := cluster.RunCommand("member", "list")
+		return result.ExitCode == 0 && !strings.Contains(result.Stdout, "learner")
+	})
+}
