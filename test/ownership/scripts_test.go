@@ -97,7 +97,8 @@ const scriptRootPrefix = "script"
 func isScriptRoot(root string) bool { return strings.HasPrefix(root, scriptRootPrefix) }
 
 // runScript runs script under name. Its line "wait" lets each short lifetime end. If the commands before that line were
-// so slow that a value with scriptLifetime may have ended among them, the script starts again under a new root.
+// so slow that a value with scriptLifetime may have ended among them, the script starts again under a new root. So it
+// does after a command without a definite outcome, which exercises no rule. The model still judges the first attempt.
 func (d *driver) runScript(ctx context.Context, script, name string, attempt int) error {
 	root := fmt.Sprintf("%s.%d", name, attempt)
 	var deadline time.Time
@@ -114,6 +115,9 @@ func (d *driver) runScript(ctx context.Context, script, name string, attempt int
 		executed, err := d.executeCommand(ctx, parseScriptLine(root, line))
 		if err != nil {
 			return err
+		}
+		if executed.exitCode == exitUnavailable || executed.exitCode == exitOutcomeUnknown {
+			return d.runScript(ctx, script, name, attempt+1)
 		}
 		if executed.Value.TTL == scriptLifetime && deadline.IsZero() {
 			deadline = executed.startTime.Add(scriptLifetime)
