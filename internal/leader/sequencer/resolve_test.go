@@ -1,9 +1,13 @@
 package sequencer
 
 import (
+	"errors"
+	"fmt"
 	"slices"
 	"testing"
+	"time"
 
+	"github.com/hulvane/epilog/internal/base/testutil"
 	"github.com/hulvane/epilog/internal/leader/versions"
 	"github.com/hulvane/epilog/internal/model/block/blocktest"
 	"github.com/hulvane/epilog/internal/model/errcode"
@@ -65,21 +69,57 @@ func TestOnlyAVerifiedRollbackPassesAGuard(t *testing.T) {
 	h.expectCode(buildPreviousRollback(), "")
 }
 
+// publishKey applies one key to prefix, with the conditions of publication.
+func (h *harness) publishKey(prefix string, publication txn.Publication) txn.Result {
+	publication.Prefix, publication.IsComplete = []byte(prefix), true
+	return h.expectCode(txn.Request{Token: writerSecret, Publication: &publication, Ops: []kv.Op{
+		kv.DeletePrefix(kv.User, publication.Prefix), blocktest.Put(prefix+"a", "1"),
+		versions.BuildMarkOp(publication.Prefix),
+	}}, "")
+}
+
 func TestConditionOfUnmarkedPrefixCountsEveryMarkInItsRuleSet(t *testing.T) {
-	publishAt := func(h *harness, prefix string, unchangedSince uint64) txn.Result {
-		publication := txn.Publication{Prefix: []byte(prefix), IsComplete: true, UnchangedSince: unchangedSince}
-		return h.expectCode(txn.Request{Token: writerSecret, Publication: &publication, Ops: []kv.Op{
-			kv.DeletePrefix(kv.User, publication.Prefix), blocktest.Put(prefix+"a", "1"),
-			versions.BuildMarkOp(publication.Prefix),
-		}}, "")
-	}
 	h := newHarness(t)
-	outerIndex := publishAt(h, "app/", 0).Index
-	siblingIndex := publishAt(h, "app/sibling/", 0).Index
-	if !publishAt(h, "app/unmarked/", outerIndex).ConditionFailed {
+	outerIndex := h.publishKey("app/", txn.Publication{}).Index
+	siblingIndex := h.publishKey("app/sibling/", txn.Publication{}).Index
+	if !h.publishKey("app/unmarked/", txn.Publication{UnchangedSince: outerIndex}).ConditionFailed {
 		t.Error("the condition holds, although a prefix in the enclosing rule set was marked after its index")
 	}
-	if publishAt(h, "app/unmarked/", siblingIndex).ConditionFailed {
+	if h.publishKey("app/unmarked/", txn.Publication{UnchangedSince: siblingIndex}).ConditionFailed {
 		t.Error("the condition fails, although nothing has changed since its index")
 	}
+}
+
+func TestPruningConditionOutsideRuleSetsIgnoresAnExpiredNestedKey(t *testing.T) {
+	h := newHarness(t)
+	index := h.publishKey("app/nested/", txn.Publication{}).Index
+	h.writeOps(buildExpiringPut("app/nested/block", time.Second))
+	h.runFor(2 * time.Second)
+	h.requireAppKeys("app/nested/a")
+	result := h.publishKey("app/", txn.Publication{UnchangedSince: index, Prune: true, PermanentKeyCount: 1})
+	testutil.ExpectFailure(t, "A first apply with --prune can fail its condition for a key that is gone", func() error {
+		if result.ConditionFailed {
+			return errors.New("the condition fails, although the keys equal those at its index")
+		}
+		return nil
+	})
+}
+
+func TestLargeRollbackDoesNotCountAKeyThatExpiresDuringItsStaging(t *testing.T) {
+	const largeValueCount, deadline = 20, 5 * time.Second
+	h, expiring := newHarness(t), kv.Op{Key: []byte("app/feed"), ExpiresAt: int64(deadline)}
+	puts := append(buildPuts("app/", largeValueCount, 74_000), expiring)
+	h.expectCode(buildPublication(txn.Publication{}, puts...), "")
+	h.expectCode(buildPublication(txn.Publication{}, buildPuts("app/", largeValueCount, 1)...), "")
+	h.runFor(deadline - h.now - 20*time.Millisecond)
+	summary := h.expectCode(buildPreviousRollback(), "").Outcome.Summary
+	if items := h.listItems("app/feed"); len(items) > 0 {
+		t.Fatalf("keys = %+v, expected the key to have expired", items)
+	}
+	testutil.ExpectFailure(t, "A large rollback counts a value that expires during it", func() error {
+		if summary.Added > 0 {
+			return fmt.Errorf("summary = %v, expected no added key", summary)
+		}
+		return nil
+	})
 }
