@@ -177,7 +177,7 @@ func (c *rootChecker) createOracle(executed *execution, index uint64) searchingO
 
 func (c *rootChecker) checkCommit(executed *execution, index uint64) error {
 	o := c.createOracle(executed, index-1)
-	predicted, err := c.findPrediction(o, executed.command, func(predicted prediction) error {
+	compare := func(predicted prediction) error {
 		if predicted.after == nil {
 			return fmt.Errorf("it has committed %q, expected exit code %d and no commit",
 				formatKeys(c.commits[index].keys[c.root]), predicted.exitCode)
@@ -194,9 +194,13 @@ func (c *rootChecker) checkCommit(executed *execution, index uint64) error {
 				executed.PrintedIndex, executed.PreviousIndex, executed.startIndex, executed.endIndex)
 		}
 		return nil
-	})
+	}
+	predicted, err := c.findPrediction(o, executed.command, compare)
 	if err != nil {
 		return fmt.Errorf("%s: %w", executed.command, err)
+	}
+	if executed.Kind == kindApply && executed.HasPrune {
+		predicted = c.settleRepeat(o, executed.command, predicted, compare)
 	}
 	c.state = predicted.after
 	for key, stored := range c.commits[index].keys[c.root] {
@@ -208,6 +212,24 @@ func (c *rootChecker) checkCommit(executed *execution, index uint64) error {
 		}
 	}
 	return nil
+}
+
+// settleRepeat returns first, or another prediction that compare accepts and in which other versions are repeats.
+// An apply with --prune is no repeat if it removes a temporary value, and "a hidden value ends without a commit", so
+// only a later history shows whether it had ended. checkRoot tries both answers, as for hasKeptInput.
+func (c *rootChecker) settleRepeat(
+	o searchingOracle, command *command, first prediction, compare func(prediction) error,
+) prediction {
+	hasSameNewest := func(a, b ruleSet) bool { return a.getNewest().index == b.getNewest().index }
+	for other := range o.listPredictions(c.state, command, o.index+1) {
+		if compare(other) == nil && !maps.EqualFunc(first.after.ruleSets, other.after.ruleSets, hasSameNewest) {
+			if o.hasKeptInput("", o.index+1) {
+				return first
+			}
+			return other
+		}
+	}
+	return first
 }
 
 // checkUncommitted looks for a state during the command at which the model gives the same response, without a commit.

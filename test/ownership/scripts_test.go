@@ -40,6 +40,10 @@ var scripts = []string{
 	// The visible /4 expires after the hidden value of /3, so that "wait" outlasts both.
 	`put /1=a@long; apply / /1=b@short /2=a; put /3=a@2s; put /3=b; put /4=a@2s; wait; apply / /2=b yes; rollback / previous yes`,
 	`apply / /1=a /2=a; import /1=b@long; apply / /2=a`,
+	// The last apply is a repeat, because the hidden value of /2 has ended.
+	`apply / /1=a tag=blue; put /2=a@2s; put /2=b; put /3=a@2s; wait; apply / /1=a prune yes`,
+	// The condition ignores the nested rule set, although its prefix was once unmarked.
+	`mark /n/; unmark /n/; mark /n/; apply /n/ /n/1=a; apply / /1=a age=2`,
 }
 
 // scriptLifetime is the lifetime @2s, which outlasts the start of the next command.

@@ -51,8 +51,11 @@ func FindLastChangeIndex(state kv.Reader, prefix []byte, isPruned bool) (index u
 		index = max(index, changeIndex)
 	}
 	for _, unmark := range listOverlapping(state, Unmarks, prefix) {
-		if index = max(index, unmark.ModIndex); !isCovered {
-			index = max(index, getModIndex(state, lastChanges.Key(string(unmark.Key[len(Unmarks):]))))
+		index = max(index, unmark.ModIndex)
+		// If the prefix is in a rule set again, that mark is newer than its changes outside one, and has been counted.
+		unmarked := unmark.Key[len(Unmarks):]
+		if _, isInRuleSet := FindInnermostMark(state, unmarked); !isCovered && !isInRuleSet {
+			index = max(index, getModIndex(state, lastChanges.Key(string(unmarked))))
 		}
 	}
 	return index, isCovered
