@@ -100,13 +100,17 @@ func (f *fixture) waitUntilCurrent() {
 	f.upstream.WaitUntil("the follower is current", func() bool { return f.receiver.Store.Head().Index >= index })
 }
 
-// fillUpstream overwrites keyCount values of 1 MiB until a snapshot is cheaper than the log.
+// fillUpstream overwrites keyCount values of 1 MiB until a snapshot is cheaper than the log. Each commit has two
+// values, so that no checkpoint, whenever it falls, stores a single one as a patch.
 func (f *fixture) fillUpstream(keyCount int) {
-	var index uint64
-	for i := range 36 {
+	buildPut := func(number int) kv.Op {
 		value := make([]byte, 1<<20)
 		_, _ = rand.Read(value) // It never fails.
-		index = f.upstream.CommitOps(blocktest.Put(fmt.Sprint("key", i%keyCount), string(value)))
+		return blocktest.Put(fmt.Sprint("key", number%keyCount), string(value))
+	}
+	var index uint64
+	for i := 0; i < 36; i += 2 {
+		index = f.upstream.CommitOps(buildPut(i), buildPut(i+1))
 	}
 	f.upstream.WaitUntil("a checkpoint is certified", func() bool {
 		checkpoint, found := f.upstream.Store.CertifiedCheckpoint()
