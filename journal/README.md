@@ -33,6 +33,7 @@ entries cite, and `reports/` the full output of their runs.
 - [promotion-commit](promotion-commit.md): Electing after a member change whose commit only the lost leader knew of
 - [founding](founding.md): Founding a cluster as an explicit step, and keeping the last copy
 - [voter-leads](voter-leads.md): Three leads about voters that led to no change
+- [moved-voters](moved-voters.md): Voters that get new addresses
 
 ## The leader's write path
 
@@ -112,6 +113,7 @@ entries cite, and `reports/` the full output of their runs.
 - [upgrade-from-format-1](upgrade-from-format-1.md): Upgrading a deployment of the first release
 - [format-3-switch](format-3-switch.md): Changing the log's format under a running fleet
 - [site-states](site-states.md): Reading a site's state
+- [panic-in-apply](panic-in-apply.md): A release that panics on one block
 
 ## Client protocols
 
@@ -161,6 +163,7 @@ entries cite, and `reports/` the full output of their runs.
 - [restore](restore.md): Restoring into a new history
 - [restore-revocations](restore-revocations.md): Revocations across a restore
 - [handover](handover.md): Handing over to a new program
+- [reachability](reachability.md): Deciding whether a site is cut off
 
 ## Testing
 
@@ -220,7 +223,7 @@ Each entry says who found the bug, how it showed, its cause, its fix and its tes
 - [correlated-loss-delays-site](bug-correlated-loss-delays-site.md): Heavy loss in bursts can delay a site beside a large log
 - [corrupt-catalog-hides-read-error-from-vouch](bug-corrupt-catalog-hides-read-error-from-vouch.md): Other damage hid a read error from a vouched voter
 - [crash-after-election-delays-expiry](bug-crash-after-election-delays-expiry.md): A crash just after an election added the outage to every `ttl`
-- [crash-restores-old-estimate](bug-crash-restores-old-estimate.md): A crash after a catch-up brought back the old estimate of staleness (open)
+- [crash-restores-old-estimate](bug-crash-restores-old-estimate.md): A crash after a catch-up brought back the old estimate of staleness
 - [cut-off-peer-makes-restarted-site-ready](bug-cut-off-peer-makes-restarted-site-ready.md): A cut-off peer made a restarted site ready
 - [cut-off-slow-site-accepts-expired-token](bug-cut-off-slow-site-accepts-expired-token.md): A cut-off site with a slow clock accepted an expired token
 - [cut-off-voter-silences-site-alerts](bug-cut-off-voter-silences-site-alerts.md): A cut-off voter silenced a site's alerts
@@ -376,7 +379,7 @@ Each entry says who found the bug, how it showed, its cause, its fix and its tes
 - [nginx-reload-succeeds-when-master-dies](bug-nginx-reload-succeeds-when-master-dies.md): nginx's reload script succeeded if the master died
 - [null-prefix](bug-null-prefix.md): A null among a token's prefixes granted every key
 - [old-blocks-set-cluster-time-back](bug-old-blocks-set-cluster-time-back.md): A restart of all nodes could leave the cluster's time behind by the whole outage
-- [old-bound-replaces-newer-estimate](bug-old-bound-replaces-newer-estimate.md): A restarted site can take the age of an isolated voter (open)
+- [old-bound-replaces-newer-estimate](bug-old-bound-replaces-newer-estimate.md): A restarted site can take the age of an isolated voter
 - [old-image-becomes-second-leader](bug-old-image-becomes-second-leader.md): An old machine image became a second leader
 - [old-log-segment-discards-later-ones](bug-old-log-segment-discards-later-ones.md): A missing log segment that a checkpoint covered discarded all later ones
 - [old-voter-ignores-guard-rules](bug-old-voter-ignores-guard-rules.md): A voter of the second release ignored the newer guard rules
