@@ -24,12 +24,18 @@ type rootChecker struct {
 	// inputQuestions holds the calls of hasKeptInput in order, and lostInputs those that are answered with false.
 	inputQuestions []inputQuestion
 	lostInputs     map[inputQuestion]bool
+	// hiddenQuestions holds, in order, each time that the clocks left open whether a hidden value had ended.
+	// endedHiddenValues holds the index from which checkRoot takes such a value as ended.
+	hiddenQuestions   []hiddenQuestion
+	endedHiddenValues map[valueID]uint64
+	// replayedIndex is how far the last replay has matched.
+	replayedIndex uint64
 }
 
 func newRootChecker(r *record, root string, coverage map[rule]int) *rootChecker {
 	c := &rootChecker{
 		record: r, root: root, executions: map[int]*execution{}, coverage: coverage,
-		lostInputs: map[inputQuestion]bool{},
+		lostInputs: map[inputQuestion]bool{}, endedHiddenValues: map[valueID]uint64{},
 	}
 	for _, executed := range r.executions {
 		if getRoot(executed.getSubject()) == root {
@@ -69,7 +75,8 @@ func checkRecord(r *record) verdict {
 	return result
 }
 
-// checkRoot replays the commits. After a mismatch, it tries once more with the last input in question lost.
+// checkRoot replays the commits. After a mismatch, it tries the other answer to the recent questions that no key could
+// settle: whether a hidden value had ended, and whether the last input in question was lost.
 func (c *rootChecker) checkRoot() error {
 	for {
 		err := c.replayCommits()
@@ -77,6 +84,9 @@ func (c *rootChecker) checkRoot() error {
 			return nil
 		}
 		last := takeLast(c.inputQuestions, 1)
+		if c.endHiddenValue() {
+			continue
+		}
 		if len(last) == 0 || c.lostInputs[last[0]] {
 			return err
 		}
@@ -84,8 +94,27 @@ func (c *rootChecker) checkRoot() error {
 	}
 }
 
+// endHiddenValue reports whether the replay gets further if one recent hidden value had ended, and then keeps that
+// answer. "A hidden value ends without a commit", so only a later rollback shows whether a deletion has removed it.
+func (c *rootChecker) endHiddenValue() bool {
+	const maxQuestionCount = 8
+	failedIndex, failedState := c.replayedIndex, c.state
+	for _, question := range slices.Backward(takeLast(c.hiddenQuestions, maxQuestionCount)) {
+		if _, isAnswered := c.endedHiddenValues[question.valueID]; isAnswered {
+			continue
+		}
+		c.endedHiddenValues[question.valueID] = question.index
+		if c.replayCommits() == nil || c.replayedIndex > failedIndex {
+			return true
+		}
+		delete(c.endedHiddenValues, question.valueID)
+	}
+	c.state = failedState
+	return false
+}
+
 func (c *rootChecker) replayCommits() error {
-	c.state, c.inputQuestions = newState(), nil
+	c.state, c.inputQuestions, c.hiddenQuestions, c.replayedIndex = newState(), nil, nil, 0
 	c.expiryIndexes, c.deadlines = map[valueID]uint64{}, map[valueID]int64{}
 	isCommitted, executionsByEnd := map[int]bool{}, map[uint64][]*execution{}
 	for _, id := range slices.Sorted(maps.Keys(c.executions)) {
@@ -116,6 +145,7 @@ func (c *rootChecker) replayCommits() error {
 		if err != nil {
 			return fmt.Errorf("%sat index %d: %w", c.formatTrace(index), index, err)
 		}
+		c.replayedIndex = index
 	}
 	return nil
 }

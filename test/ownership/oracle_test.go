@@ -24,6 +24,12 @@ type inputQuestion struct {
 	versionIndex uint64
 }
 
+// hiddenQuestion asks whether a hidden value had ended when a command saw the state at index.
+type hiddenQuestion struct {
+	valueID
+	index uint64
+}
+
 // timeBounds says when a command was evaluated.
 type timeBounds struct {
 	// earliest and latest are by the test's monotonic clock.
@@ -106,8 +112,22 @@ func (o *searchingOracle) hasDeadlinePassed(key string, expiring value) bool {
 		mayHavePassed = o.mayHaveExpiredBeforeStep(key, expiring)
 	}
 	expiryIndex, hasExpired := o.checker.expiryIndexes[id]
-	o.answers[id] = hasExpired && expiryIndex <= o.index || mustHavePassed && !o.isExpiry || mayHavePassed && o.choose()
+	o.answers[id] = hasExpired && expiryIndex <= o.index || mustHavePassed && !o.isExpiry ||
+		mayHavePassed && (o.hasHiddenValueEnded(key, expiring) || o.choose())
 	return o.answers[id]
+}
+
+// hasHiddenValueEnded returns checkRoot's answer if expiring is the hidden value of key, and records the question.
+func (o *searchingOracle) hasHiddenValueEnded(key string, expiring value) bool {
+	c, current := o.checker, o.checker.state.getStateAt(o.index).keys[key]
+	if o.isExpiry || current.Temporary != expiring || current.getVisible() == expiring {
+		return false
+	}
+	id := valueID{key, expiring.Writer}
+	isSameValue := func(earlier hiddenQuestion) bool { return earlier.valueID == id }
+	c.hiddenQuestions = append(slices.DeleteFunc(c.hiddenQuestions, isSameValue), hiddenQuestion{id, o.index})
+	endIndex, hasEnded := c.endedHiddenValues[id]
+	return hasEnded && endIndex <= o.index
 }
 
 // mayHaveExpiredBeforeStep reports whether key no longer has expiring, and an earlier commit's wall time had passed its

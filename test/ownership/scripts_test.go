@@ -42,6 +42,9 @@ var scripts = []string{
 	`apply / /1=a /2=a; import /1=b@long; apply / /2=a`,
 	// The last apply is a repeat, because the hidden value of /2 has ended.
 	`apply / /1=a tag=blue; put /2=a@2s; put /2=b; put /3=a@2s; wait; apply / /1=a prune yes`,
+	// The hidden value of /3 has ended by the deletion, so the last value that was removed there is the long one.
+	`apply / /1=a tag=red; put /3=a@2s; put /3=b; del /3; put /3=b@long; apply / /1=b prune yes; rollback / age=4 yes
+	 put /4=a@2s; wait; delete-prefix /; rollback / red yes`,
 	// The condition ignores the nested rule set, although its prefix was once unmarked.
 	`mark /n/; unmark /n/; mark /n/; apply /n/ /n/1=a; apply / /1=a age=2`,
 }
