@@ -101,3 +101,16 @@ was of a state 13 s old, which a node rebuilds by replaying the log, one at a ti
 ## Not measured
 
 One-core hosts, and a large fleet. There, some replica's report of each mark is nearly always lost, so the confirmations should trail by one or two more marks, and the rate be 10 to 20% lower.
+
+## Three runs of the bursts
+
+`epilog-bench publish --replicas 12 --cases flood,tenfold,random-8mb` at dfaf44ac on 32 cores, with bursts of 60 s. All three passed. Each cell has the accepted share, the p99 and the commit's p99, in ms.
+
+| Run | Wait for the hypervisor, in core-seconds | Flood; the latencies are another token's | Tenfold | 8 MB/s of random values |
+|---|---|---|---|---|
+| 1 | 65 | 13.7%, with 1.6% unsent; 873; 872 | 99.2%, with 0.8% unsent; 485; 500 | All; 264; 120 |
+| 2 | 9 | 17.6%; 734; 701 | All; 282; 241 | All; 263; 121 |
+| 3 | 3 | 19.6%; 485; 406 | All; 236; 118 | All; 265; 124 |
+
+The tenfold load and the random values meet 500 ms. **The flood misses it in two runs of three.** Its tail is still before the commit, although the load generator now has every core, and it grows with the wait for the hypervisor.
+That suggests the leader's CPU time for refusing requests; no profile has confirmed it.

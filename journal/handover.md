@@ -58,3 +58,5 @@ Without a new checkpoint the replay would be up to 180,000 changes, and more whi
 With one, written without pacing in 0.6 to 1 s, it was 2,000 to 3,300 changes. A site that is cut off cannot have one, because every node must write the same checkpoints,
 so it can exceed 1 s. A private checkpoint would fix that, at the price of a second kind of base. The leader marks a requested checkpoint at most every 30 s, so a
 rolling upgrade at most doubles the fleet's checkpoints at the rated load.
+
+A second run of `BenchmarkUpgrade`, at 09521e5c on 32 cores, was stopped after 84 s by a timeout that was too short for it, and gave no figure.

@@ -63,3 +63,15 @@ A profile of a get is flat: system calls 52%, the store's lookup and decoding 9%
 the response's headers 8%, parsing 5%, allocation 5%. Reaching Valkey would take handlers that write bytes instead of an `http.Header`, and so a second copy of each.
 
 A connection with TLS still goes through `net/http`, which performs the handshake only on a `*tls.Conn` of its own. So do HTTP/1.0 and `Connection: close`.
+
+## On an idle machine
+
+One run of `BenchmarkReadsOnOneCore` at 09521e5c, with three rounds and Valkey 9.1.0. Each cell has the microseconds of a read, and the fraction of Valkey's rate.
+
+| Round | Valkey | Authorize | Get | Get with a token | Redis protocol |
+|---|---|---|---|---|---|
+| 1 | 8.4 | 12.4; 0.68 | 12.3; 0.68 | 13.6; 0.62 | 9.1; 0.92 |
+| 2 | 9.4 | 12.6; 0.75 | 14.5; 0.65 | 14.7; 0.64 | 9.0; 1.04 |
+| 3 | 8.7 | 14.3; 0.61 | 14.5; 0.60 | 13.5; 0.65 | 10.3; 0.84 |
+
+All three HTTP requests meet 0.6 here, narrowly. The token's cost is within the spread of the rounds.

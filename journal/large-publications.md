@@ -106,3 +106,20 @@ Permanent writes still wait for an evaluation, and so does a write of a staged k
 - A stored temporary key rules out the prefix delete, so a list that is replaced whole then takes two million operations instead of one.
 - A `kv.Op` has 104 bytes, and the request and the decision each hold a list of them. Garbage collection is the largest CPU term at the leader: 2.4 s, down from 4.8.
 - Parsing, evaluation and staging run one after the other. Bodies would overlap them.
+
+## Three alternating runs
+
+`epilog-bench publish` of dfaf44ac on 32 cores with almost no steal, in the order of the rows, with `--bin-dir` for the release. All six passed, and no write was refused. Each cell has the time in seconds,
+which for 7 MB is the median of three publications, and the one-key p99 in ms. The steady p99 was 157 or 158 ms. Empty cells were not run.
+
+| Commit | 7 MB | The same, random | 100 MB | Addresses | Their rollback |
+|---|---|---|---|---|---|
+| 2d8a7d4 | 3.68; 173 | 11.89; 237 | | | |
+| dfaf44ac | 0.86; 158 | 1.93; 252 | 7.42; 188 | 10.16; 476 | 9.22; 444 |
+| 2d8a7d4 | 3.63; 205 | | | | |
+| dfaf44ac | 0.93; 216 | 1.96; 253 | 6.30; 230 | 8.04; 210 | 8.49; 195 |
+| 2d8a7d4 | 3.61; 198 | | | | |
+| dfaf44ac | 0.86; 214 | 2.04; 555 | 6.40; 232 | 7.46; 197 | 8.34; 193 |
+
+7 MB is 4.2 times as fast as in the release, and random values 6 times. Every target for the time is still missed, and the rollback is about 1 s slower than in the two runs of ade681f6.
+The p99 beside random values is higher than in the release's one run, but lasts a sixth as long. The 555 ms arose after the commit, whose p99 was 91 ms. The 476 and 444 ms arose in the commit. None was traced.

@@ -108,3 +108,20 @@ A wrong guess: that packet trains could measure the link before any suspension. 
 - Behind a queue of 500 ms the median peak is 0.1 to 0.5 s higher than before.
 - The holder is probed every 50 ms instead of 100, and each summary has up to two more bytes.
 - When the voters' followers stall, the p99 of 72 replicas was 634 ms instead of 595, as the mean of six seeds. The other scenarios of `BenchmarkScenario` differ no more than their seeds do.
+
+## The ordinary path on real processes
+
+`epilog-bench local --scenario steady:40s` on 32 cores, in the order of the rows. All six runs passed, and each took 82 s. The earlier timeouts came from `baseline:30s`, which shortens only the last window and so lasts over 140 s.
+Each commit ran its own `epilog-bench`. A small trial of the new one with the old servers failed, because it preloads format 3. The commits differ in much more than the link control.
+
+| Commit | Steal | p50; p99; p99.9, ms | A replica's cores: without; with reads | Bytes per log byte: replica; voter | A voter's packets/s | A replica's MiB |
+|---|---|---|---|---|---|---|
+| 2d8a7d4 | 0.8% | 154.5; 184.8; 205.5 | 0.102; 0.252 | 1.67; 1.75 | 1,696 | 155 |
+| 53fcc628 | 0.5% | 153.6; 167.1; 181.8 | 0.091; 0.250 | 1.68; 1.88 | 1,894 | 166 |
+| 2d8a7d4 | 0.1% | 153.3; 166.6; 184.6 | 0.084; 0.233 | 1.67; 1.74 | 1,690 | 155 |
+| 53fcc628 | 7.2% | 154.6; 170.8; 186.9 | 0.092; 0.260 | 1.68; 1.88 | 1,885 | 166 |
+| 2d8a7d4 | 12.9% | 157.5; 207.9; 224.4 | 0.087; 0.240 | 1.67; 1.74 | 1,676 | 156 |
+| 53fcc628 | 0.2% | 153.0; 166.3; 182.3 | 0.083; 0.229 | 1.67; 1.88 | 1,899 | 166 |
+
+A replica's latency, cores and bytes did not change. The lower median p99 is no gain: the emulator delivered 25,000 and 91,000 packets late in the two slow runs, and at most 6,300 in the others.
+Two costs exceed the spread. A replica has 11 MiB more, and a voter receives 8% more bytes in 12% more packets. Neither was traced; the second may be [Raft's additional parity](admission-window.md#measurements).
