@@ -41,6 +41,7 @@ func startMachineTasks(
 		})
 	}
 	tasks.Go(func() { hostRecord.Machine = measureMachineUsage(ctx, config.Plan, steals, clock) })
+	tasks.Go(func() { hostRecord.Loads = measureLoads(ctx, clock) })
 	if config.SharesClock {
 		return // The hosts are one machine, on which a pause of one core says nothing about a node.
 	}
@@ -51,6 +52,20 @@ func startMachineTasks(
 			config.Logger.Warn("the host's pauses are not measured", "error", err)
 		}
 	})
+}
+
+// measureLoads returns the machine's load in each record.LoadInterval until ctx ends.
+func measureLoads(ctx context.Context, clock timeline) (loads []record.Load) {
+	previous := ReadMachineTicks()
+	for clock.sleepUntil(ctx, time.Duration(len(loads)+1)*record.LoadInterval) {
+		current := ReadMachineTicks()
+		// If the reading is late, it covers several intervals.
+		for elapsedCount := int(clock.now() / record.LoadInterval); len(loads) < elapsedCount; {
+			loads = append(loads, current.Subtract(previous).ComputeLoad())
+		}
+		previous = current
+	}
+	return loads
 }
 
 // measureMachineUsage reads the machine's counters wherever a window or one of steals starts or ends.
@@ -64,7 +79,8 @@ func measureMachineUsage(ctx context.Context, p *plan.Plan, steals []plan.Fault,
 	}
 	slices.Sort(ends)
 	usages := make([]record.MachineUsage, len(p.Windows))
-	start, previous, previousLink := time.Duration(0), ReadMachineTicks(), readLinkBytes()
+	var start time.Duration
+	previous, previousLink, previousCPU := ReadMachineTicks(), readLinkBytes(), readOwnCPUTime()
 	for _, end := range slices.Compact(ends) {
 		clock.sleepUntil(ctx, end)
 		current, usage := ReadMachineTicks(), &usages[p.FindWindow(start)]
@@ -77,7 +93,9 @@ func measureMachineUsage(ctx context.Context, p *plan.Plan, steals []plan.Fault,
 		link := readLinkBytes()
 		usage.Link.Received += link.Received - previousLink.Received
 		usage.Link.Sent += link.Sent - previousLink.Sent
-		start, previous, previousLink = end, current, link
+		ownCPU := readOwnCPUTime()
+		usage.ObserverCPU += ownCPU - previousCPU
+		start, previous, previousLink, previousCPU = end, current, link, ownCPU
 	}
 	return usages
 }

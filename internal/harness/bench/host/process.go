@@ -28,6 +28,7 @@ type process struct {
 type processUsage struct {
 	// cpu is user and system time, with that of reaped children.
 	cpu            time.Duration
+	systemCPU      time.Duration
 	anonymousBytes int64
 	// writtenBytes went to a block device, or will unless their file is deleted first.
 	writtenBytes int64

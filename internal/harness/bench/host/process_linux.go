@@ -24,11 +24,10 @@ func NewChildAttributes() *syscall.SysProcAttr {
 // readProcessUsage returns zero values if the process has exited. See proc(5).
 func readProcessUsage(pid int) (usage processUsage) {
 	// utime, stime, cutime and cstime, counted from the field after the command name.
-	const firstTimeField, timeFieldCount, clockTick = 11, 4, 10 * time.Millisecond
-	if fields := readProcessFields(pid, "stat"); len(fields) >= firstTimeField+timeFieldCount {
-		for _, ticks := range fields[firstTimeField:][:timeFieldCount] {
-			usage.cpu += time.Duration(ticks) * clockTick
-		}
+	const userField, systemField, childUserField, childSystemField = 11, 12, 13, 14
+	if fields := readProcessFields(pid, "stat"); len(fields) > childSystemField {
+		usage.systemCPU = time.Duration(fields[systemField]+fields[childSystemField]) * record.TickDuration
+		usage.cpu = usage.systemCPU + time.Duration(fields[userField]+fields[childUserField])*record.TickDuration
 	}
 	const residentField, sharedField = 1, 2
 	if fields := readProcessFields(pid, "statm"); len(fields) > sharedField {
@@ -90,8 +89,23 @@ func ReadMachineTicks() (ticks record.Ticks) {
 		ticks.Total += field
 	}
 	ticks.Busy = ticks.Total - fields[idleField] - fields[ioWaitField]
-	ticks.Nice, ticks.Hypervisor = fields[niceField], fields[stealField]
+	ticks.Nice, ticks.Hypervisor, ticks.IOWait = fields[niceField], fields[stealField], fields[ioWaitField]
+	// The kernel averages pressure over the cores, and Total sums them.
+	coreCount := time.Duration(bytes.Count(text, []byte("\ncpu")))
+	ticks.CPUPressure = int64(readPressure("cpu") * coreCount / record.TickDuration)
+	ticks.IOPressure = int64(readPressure("io") * coreCount / record.TickDuration)
 	return ticks
+}
+
+// readPressure returns for how long since boot some task has waited for resource. The first line of
+// the file is "some avg10=0.00 avg60=0.00 avg300=0.00 total=MICROSECONDS".
+func readPressure(resource string) time.Duration {
+	text, _ := os.ReadFile("/proc/pressure/" + resource)
+	_, text, _ = bytes.Cut(text, []byte("total="))
+	if fields := parseFields(text); len(fields) > 0 {
+		return time.Duration(fields[0]) * time.Microsecond
+	}
+	return 0
 }
 
 // parseFields returns 0 for a field that is not a number.

@@ -17,11 +17,10 @@ const (
 
 // usageBaseline holds the previous readings of one process.
 type usageBaseline struct {
-	process      *process
-	uptime       time.Duration
-	cpu          time.Duration
-	writtenBytes int64
-	counters     map[driver.Counter]uint64
+	processUsage
+	process  *process
+	uptime   time.Duration
+	counters map[driver.Counter]uint64
 }
 
 // sampleUsage adds each interval's cost to the window that contains the interval.
@@ -59,11 +58,12 @@ func (r *nodeRunner) sampleProcess(at time.Duration, baseline *usageBaseline) {
 	r.updateUsage(at, func(usage *record.Usage) {
 		usage.Uptime += uptime - baseline.uptime
 		usage.CPU += current.cpu - baseline.cpu
+		usage.SystemCPU += current.systemCPU - baseline.systemCPU
 		usage.PeakMemoryMiB = max(usage.PeakMemoryMiB, current.anonymousBytes>>20)
 		usage.PeakCgroupMiB = max(usage.PeakCgroupMiB, cgroupBytes>>20)
 		usage.WrittenBytes += current.writtenBytes - baseline.writtenBytes
 	})
-	baseline.uptime, baseline.cpu, baseline.writtenBytes = uptime, current.cpu, current.writtenBytes
+	baseline.uptime, baseline.processUsage = uptime, current
 }
 
 func (r *nodeRunner) sampleStatus(ctx context.Context, at time.Duration, baseline *usageBaseline) {

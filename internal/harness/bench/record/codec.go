@@ -21,7 +21,7 @@ import (
 // holds varints, mostly small differences. These have a narrow distribution but
 // no repeats, so Huffman coding alone compresses them best.
 const (
-	magic          = "epilog-bench record 2\n"
+	magic          = "epilog-bench record 3\n"
 	maxSectionSize = 256 << 20
 	// finestResolution is the unit of the writer's times, and of a host's if they fit.
 	finestResolution = 100 * time.Microsecond
@@ -134,6 +134,13 @@ var pauseColumns = []column[realtime.Pause]{
 	},
 }
 
+var loadColumns = []column[Load]{
+	{false, func(l Load) int64 { return l.Busy }, func(l *Load, v int64) { l.Busy = v }},
+	{false, func(l Load) int64 { return l.Hypervisor }, func(l *Load, v int64) { l.Hypervisor = v }},
+	{false, func(l Load) int64 { return l.CPUPressure }, func(l *Load, v int64) { l.CPUPressure = v }},
+	{false, func(l Load) int64 { return l.IOPressure }, func(l *Load, v int64) { l.IOPressure = v }},
+}
+
 var outcomeColumns = []column[Outcome]{
 	{true, func(o Outcome) int64 { return int64(o.Index) }, func(o *Outcome, v int64) { o.Index = uint64(v) }},
 	{
@@ -158,6 +165,7 @@ func encodeSections(file File) ([]byte, error) {
 	data := appendSection([]byte(magic), metadata, gzip.BestCompression)
 	if file.Host != nil {
 		data = appendTable(data, file.Host.Pauses, pauseColumns)
+		data = appendTable(data, file.Host.Loads, loadColumns)
 		for _, node := range file.Host.Nodes {
 			data = appendTable(data, node.Progress, getProgressColumns(file.Host.Resolution))
 			data = appendTable(data, node.Samples, sampleColumns)
@@ -182,6 +190,7 @@ func Decode(data []byte) (File, error) {
 	}
 	if file.Host != nil {
 		file.Host.Pauses = readTable(reader, pauseColumns)
+		file.Host.Loads = readTable(reader, loadColumns)
 		for i := range file.Host.Nodes {
 			file.Host.Nodes[i].Progress = readTable(reader, getProgressColumns(file.Host.Resolution))
 			file.Host.Nodes[i].Samples = readTable(reader, sampleColumns)

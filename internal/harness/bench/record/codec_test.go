@@ -14,7 +14,7 @@ var smallFile = File{
 	PlanID: "plan",
 	Host: &Host{Index: 3, Resolution: finestResolution, Pauses: []realtime.Pause{
 		{Start: time.Second, Duration: 7 * time.Millisecond}, {Start: 3 * time.Second, Duration: time.Second},
-	}, Nodes: []Node{{
+	}, Loads: []Load{{40, 3, 12, 0}, {100, 55, 90, 7}}, Nodes: []Node{{
 		Name: "replica-1", Progress: []Progress{{time.Second, 9}, {2 * time.Second, 4}},
 		Samples: []Sample{
 			{Key: 8, Index: 4, Found: true}, {Key: 9, Index: 9}, {Key: 4, Index: 9, Found: true, Version: 7},

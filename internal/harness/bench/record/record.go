@@ -35,6 +35,8 @@ type Host struct {
 	ObserverCPU time.Duration `json:"observer_cpu"`
 	// Machine has one element for each window of the plan.
 	Machine []MachineUsage `json:"machine"`
+	// Loads has one element for each LoadInterval, from time 0.
+	Loads []Load `json:"-"`
 	// Pauses ascend in Start. There are none unless HasPauseMeter is set.
 	Pauses        []realtime.Pause `json:"-"`
 	HasPauseMeter bool             `json:"has_pause_meter,omitempty"`
@@ -100,6 +102,8 @@ type Usage struct {
 	Term            uint64                    `json:"term"`
 	WasLeader       bool                      `json:"was_leader,omitempty"`
 	DeadMemberCount int                       `json:"dead_member_count,omitempty"`
+	// SystemCPU is the part of CPU that the process spent in the kernel.
+	SystemCPU time.Duration `json:"system_cpu"`
 	// PeakCgroupMiB includes the page cache. It is 0 without a memory limit.
 	PeakCgroupMiB int64 `json:"peak_cgroup_mib,omitempty"`
 	// WrittenBytes is what the process has sent to a block device.

@@ -31,13 +31,15 @@ type groupArrivals struct {
 	eligible []time.Duration
 }
 
-// replicaCursor follows one replica or follower through ascending indexes.
+// replicaCursor follows one server through ascending indexes.
 type replicaCursor struct {
 	*node
 	region, role *groupArrivals
-	progress     []record.Progress
-	pauses       pauseCursor
-	isScoped     bool
+	// phaseIndex is the index of the node's role in analysis.phases.
+	phaseIndex int
+	progress   []record.Progress
+	pauses     pauseCursor
+	isScoped   bool
 	// minLatency is the result of plan.ComputeMinLatency.
 	minLatency time.Duration
 	// isDisturbedIn has one element for each window.
@@ -53,25 +55,35 @@ func (a *analysis) computeArrivals() {
 		if node.HostIndex == a.plan.WriterHostIndex {
 			writerHost = node.host
 		}
-		if node.Role == plan.Voter {
-			continue
-		}
 		cursor := replicaCursor{
 			node: node, progress: node.observed.Progress, isScoped: node.Role.IsScoped(),
-			region: a.ensureGroup(&a.regions, node.Region), role: a.ensureGroup(&a.roles, string(node.Role)),
 			pauses: pauseCursor{host: node.host}, minLatency: plan.ComputeMinLatency(voters, node.Node),
+		}
+		cursor.phaseIndex = a.addToPhase(string(node.Role)+"s", cursor.minLatency)
+		if node.Role != plan.Voter {
+			cursor.region = a.ensureGroup(&a.regions, node.Region)
+			cursor.role = a.ensureGroup(&a.roles, string(node.Role))
 		}
 		for _, window := range a.plan.Windows {
 			cursor.isDisturbedIn = append(cursor.isDisturbedIn, node.isDisturbed(window))
 		}
 		cursors = append(cursors, cursor)
 	}
+	for _, cursor := range cursors {
+		if cursor.Role != plan.Voter {
+			a.addToPhase(fleetPhaseName, cursor.minLatency)
+		}
+	}
 	var workers sync.WaitGroup
 	for transactions := range slices.Chunk(committed, len(committed)/runtime.GOMAXPROCS(0)+1) {
 		workers.Go(func() {
 			cursors, writerPauses := slices.Clone(cursors), pauseCursor{host: writerHost}
+			meters := make([]milestoneMeter, len(a.phases))
 			for _, t := range transactions {
-				a.arrivals[t.rank] = computeArrival(t, writerPauses.skipPause(t.ScheduledAt), cursors)
+				a.arrivals[t.rank] = computeArrival(t, writerPauses.skipPause(t.ScheduledAt), cursors, meters)
+				for i := range meters {
+					a.phases[i].milestones[t.rank] = meters[i].takeMilestones()
+				}
 			}
 		})
 	}
@@ -86,8 +98,11 @@ func (a *analysis) ensureGroup(groups *[]*groupArrivals, name string) *groupArri
 	return (*groups)[i]
 }
 
-// computeArrival also updates the regions' arrivals and the replicas' late counts.
-func computeArrival(t *transaction, earliestSend time.Duration, replicas []replicaCursor) (fleet fleetArrival) {
+// computeArrival also updates the regions' arrivals and the replicas' late counts, and adds each arrival
+// to meters, which has one element for each phase.
+func computeArrival(
+	t *transaction, earliestSend time.Duration, replicas []replicaCursor, meters []milestoneMeter,
+) (fleet fleetArrival) {
 	var latest [10]time.Duration // In descending order.
 	for i := range replicas {
 		replica := &replicas[i]
@@ -98,6 +113,11 @@ func computeArrival(t *transaction, earliestSend time.Duration, replicas []repli
 		if arrival == 0 {
 			continue
 		}
+		meters[replica.phaseIndex].addArrival(arrival)
+		if replica.region == nil {
+			continue // A voter is not part of the fleet.
+		}
+		meters[len(meters)-1].addArrival(arrival)
 		if arrival > fleet.last {
 			fleet.last, fleet.lastReplica = arrival, replica.node
 		}

@@ -63,6 +63,7 @@ func addUsage(total *record.Usage, usage record.Usage) {
 	}
 	total.Uptime += usage.Uptime
 	total.CPU += usage.CPU
+	total.SystemCPU += usage.SystemCPU
 	total.PeakMemoryMiB = max(total.PeakMemoryMiB, usage.PeakMemoryMiB)
 	total.PeakDiskMiB = max(total.PeakDiskMiB, usage.PeakDiskMiB)
 	total.PeakCgroupMiB = max(total.PeakCgroupMiB, usage.PeakCgroupMiB)

@@ -2,7 +2,6 @@ package report
 
 import (
 	"cmp"
-	"fmt"
 	"math"
 	"slices"
 	"time"
@@ -35,8 +34,6 @@ type Latency struct {
 	LaterThan1s  int            `json:"later_than_1s"`
 	LaterThan3s  int            `json:"later_than_3s"`
 	LateReplicas map[string]int `json:"late_replicas,omitempty"`
-	// TailHosts counts the commits at or above the p99 by the host of their last replica.
-	TailHosts map[string]int `json:"tail_hosts,omitempty"`
 	// Worst10s is the 10 s period with the highest p99.
 	Worst10s            Distribution `json:"worst_10s"`
 	Worst10sStartSecond int          `json:"worst_10s_start_second"`
@@ -98,7 +95,6 @@ func (a *analysis) summarizeLatency(transactions []*transaction, windowIndexes [
 	latency.AcknowledgementToFleet = newDistribution(spreads)
 	latency.LaterThan1s, latency.LaterThan3s = countAbove(spreads, time.Second), countAbove(spreads, freshnessLimit)
 	a.measureAcceptance(&latency, transactions, windowIndexes)
-	latency.TailHosts = a.countTailHosts(transactions, time.Duration(latency.PublishToFleet.P99))
 	for _, i := range windowIndexes {
 		latency.WriteGap = max(latency.WriteGap, Milliseconds(a.writeGaps[i]))
 	}
@@ -139,17 +135,6 @@ func (a *analysis) measureAcceptance(latency *Latency, transactions []*transacti
 	if scheduledCount > 0 {
 		latency.AcceptedShare = float64(committedCount) / float64(scheduledCount)
 	}
-}
-
-func (a *analysis) countTailHosts(transactions []*transaction, minLatency time.Duration) map[string]int {
-	counts := map[string]int{}
-	for _, t := range transactions {
-		arrival := a.getArrival(t)
-		if arrival.lastReplica != nil && getElapsed(t.ScheduledAt, arrival.last) >= minLatency {
-			counts[fmt.Sprint("host ", arrival.lastReplica.HostIndex)]++
-		}
-	}
-	return counts
 }
 
 func countAbove(sorted []time.Duration, limit time.Duration) int {

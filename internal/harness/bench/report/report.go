@@ -97,6 +97,7 @@ type Window struct {
 	Seconds          float64 `json:"seconds"`
 	ChangesPerSecond float64 `json:"changes_per_second"`
 	Latency
+	Breakdown
 	Cost
 	Recoveries []Recovery `json:"recoveries,omitempty"`
 	Sites
@@ -129,6 +130,7 @@ func Build(p *plan.Plan, recordPaths []string) (*Report, error) {
 	}
 	analysis := analysis{plan: p, history: history, nodes: nodes, compressionRatio: report.CompressionRatio}
 	analysis.computeArrivals()
+	analysis.blockEnds = analysis.findBlockEnds()
 	analysis.writeGaps = analysis.findWriteGaps()
 
 	var measured []int
@@ -161,6 +163,10 @@ type analysis struct {
 	arrivals       []fleetArrival
 	regions, roles []*groupArrivals
 	writeGaps      []time.Duration
+	// phases has one element for each role, and the last is for all replicas and followers together.
+	phases []*phase
+	// blockEnds holds, by rank, when the last transaction of the same block was sent.
+	blockEnds []time.Duration
 }
 
 func (a *analysis) summarizeWindows(name string, windowIndexes []int) Window {
@@ -175,6 +181,7 @@ func (a *analysis) summarizeWindows(name string, windowIndexes []int) Window {
 		window.ChangesPerSecond += float64(len(transaction.Changes)) / window.Seconds
 	}
 	window.Latency = a.summarizeLatency(transactions, windowIndexes)
+	window.Breakdown = a.summarizeBreakdown(transactions, windowIndexes, window.Latency)
 	window.Cost = a.summarizeCost(windowIndexes)
 	window.Recoveries = a.summarizeRecoveries(windowIndexes)
 	window.Sites = a.summarizeSites(transactions, windowIndexes)
