@@ -4,6 +4,7 @@ import (
 	"runtime/debug"
 
 	"github.com/hulvane/epilog/internal/model/kv"
+	"github.com/hulvane/epilog/internal/store/checkpoint"
 	"github.com/hulvane/epilog/internal/store/chunk"
 	"github.com/hulvane/epilog/internal/store/codec"
 	"github.com/hulvane/epilog/internal/store/delta"
@@ -27,7 +28,7 @@ func (v *View) getBatch(space kv.Space, lookups []Lookup) {
 	defer v.recoverFault(debug.SetPanicOnFault(true))
 	var batch lookupBatch
 	for i := range lookups {
-		batch.searches[i].key = lookups[i].Key
+		batch.searches[i].Key = lookups[i].Key
 	}
 	v.startLookups(space, &batch, len(lookups))
 	var isInDelta [MaxBatchSize]bool
@@ -36,7 +37,7 @@ func (v *View) getBatch(space kv.Space, lookups []Lookup) {
 	}
 	for i := range lookups {
 		if !isInDelta[i] && batch.sources[i] != nil {
-			batch.sources[i].prefetchRecord(batch.hashes[i])
+			batch.sources[i].PrefetchRecord(batch.hashes[i])
 		}
 	}
 	for i := range lookups {
@@ -52,7 +53,7 @@ func (v *View) GetFirst(keys [][]byte) (index int, value codec.Value, modIndex u
 	defer v.recoverFault(debug.SetPanicOnFault(true))
 	var batch lookupBatch
 	for i, key := range keys {
-		batch.searches[i].key = key
+		batch.searches[i].Key = key
 	}
 	v.startLookups(kv.User, &batch, len(keys))
 	for i, key := range keys {
@@ -77,27 +78,27 @@ func (v *View) mayHaveChanged(hash uint64) bool {
 
 // lookupBatch is the state of concurrent lookups. The caller sets the keys of searches.
 type lookupBatch struct {
-	searches [MaxBatchSize]rangeSearch
+	searches [MaxBatchSize]checkpoint.ShardSearch
 	hashes   [MaxBatchSize]uint64
-	sources  [MaxBatchSize]*shard
+	sources  [MaxBatchSize]*checkpoint.Shard
 }
 
 // startLookups finds the shards of the first count keys, and starts loading their buckets and slots.
 func (v *View) startLookups(space kv.Space, batch *lookupBatch, count int) {
 	for i := range count {
-		batch.hashes[i] = chunk.HashKey(batch.searches[i].key)
+		batch.hashes[i] = chunk.HashKey(batch.searches[i].Key)
 	}
 	if space == kv.User {
-		v.base.userIndex.findRanges(v.base.spaces[kv.User], batch.searches[:count])
+		v.base.UserIndex.FindShards(v.base.Spaces[kv.User], batch.searches[:count])
 	} else {
 		for i := range count {
-			batch.searches[i].index = findRange(v.base.spaces[space], batch.searches[i].key)
+			batch.searches[i].Index = checkpoint.FindShard(v.base.Spaces[space], batch.searches[i].Key)
 		}
 	}
 	// A prefetch waits for its page walk, so only those in a short loop overlap.
 	for i, hash := range batch.hashes[:count] {
-		for _, file := range v.base.spaces[space][batch.searches[i].index].chunks {
-			file.reader.PrefetchFilter(hash)
+		for _, file := range v.base.Spaces[space][batch.searches[i].Index].Chunks {
+			file.Reader.PrefetchFilter(hash)
 		}
 	}
 	for i := range v.layers {
@@ -106,13 +107,13 @@ func (v *View) startLookups(space kv.Space, batch *lookupBatch, count int) {
 		}
 	}
 	for i, hash := range batch.hashes[:count] {
-		batch.sources[i] = v.startLookup(space, batch.searches[i].index, hash)
+		batch.sources[i] = v.startLookup(space, batch.searches[i].Index, hash)
 	}
 }
 
 // startLookup returns a shard of space, or nil if it lacks the key of hash, and starts loading its buckets.
-func (v *View) startLookup(space kv.Space, rangeIndex int, hash uint64) *shard {
-	if source := &v.base.spaces[space][rangeIndex]; source.prefetchKey(hash) {
+func (v *View) startLookup(space kv.Space, rangeIndex int, hash uint64) *checkpoint.Shard {
+	if source := &v.base.Spaces[space][rangeIndex]; source.PrefetchKey(hash) {
 		return source
 	}
 	return nil

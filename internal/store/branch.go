@@ -78,20 +78,17 @@ func (s *Store) writeBranch(ctx context.Context, directory string, options Branc
 func (s *Store) writeBranchCheckpoint(
 	ctx context.Context, chunkDirectory string, view *View, position block.Position,
 ) (*Manifest, error) {
-	c := checkpointWriter{
-		chunkWriter: newChunkWriter(s.disk, 0, position, view.stamp, s.options.layout.chunkSize),
-		layout:      s.options.layout, mark: checkpointMark{position: position, stamp: view.stamp},
-		pacer: noPacer{}, view: view, requestCutoff: view.getRequestCutoff(view.Elapsed()),
-	}
-	c.directory, c.userTable, c.onChunk = chunkDirectory, view.GetTable(), ctx.Err
+	c := newChunkWriter(s.disk, 0, position, view.stamp, s.options.layout.ChunkSize)
+	c.directory, c.onChunk = chunkDirectory, ctx.Err
 	if err := s.disk.makeDirectory(chunkDirectory); err != nil {
 		return nil, err
 	}
-	if err := c.writeSpaces(); err != nil {
+	mark := checkpointMark{position: position, stamp: view.stamp}
+	if err := c.runJob(s.newCheckpointJob(view, mark, noPacer{})); err != nil {
 		return nil, err
 	}
 	currentDirectory := s.disk.getChunkDirectory(s.generation.Load().number)
-	for hash, size := range listChunks(&c.manifest) {
+	for hash, size := range listChunks(c.getManifest()) {
 		if c.unsynced[hash] > 0 {
 			continue
 		}

@@ -13,6 +13,7 @@ import (
 
 	"github.com/hulvane/epilog/internal/model/block"
 	"github.com/hulvane/epilog/internal/model/wire"
+	"github.com/hulvane/epilog/internal/store/checkpoint"
 )
 
 // catalog is the root of the store's files. Replacing its file is the commit
@@ -108,7 +109,7 @@ func (d disk) writeCatalog(c catalog) error {
 	buffer = wire.AppendList(buffer, c.earlierCertificates, func(buffer []byte, logged *loggedCertificate) []byte {
 		return append(wire.AppendUvarints(buffer, logged.blockSequence, logged.Sequence), logged.ManifestHash[:]...)
 	})
-	path, sealed := d.getPath(catalogName), sealEnvelope(c.getNewestCheckpoint().getVersion(), buffer)
+	path, sealed := d.getPath(catalogName), sealEnvelope(c.getNewestCheckpoint().GetVersion(), buffer)
 	if existing, _ := os.ReadFile(path); bytes.Equal(existing, sealed) {
 		return d.syncRoot()
 	}
@@ -165,7 +166,7 @@ func (g *generation) checkUnreadManifests() error {
 		isPassed := func(logged loggedCertificate) bool {
 			return logged.ManifestHash == hash && logged.Sequence <= g.head.Sequence
 		}
-		if hash != newOriginManifest().Hash() && !slices.ContainsFunc(g.certificates, isPassed) {
+		if hash != checkpoint.NewOriginManifest().Hash() && !slices.ContainsFunc(g.certificates, isPassed) {
 			return g.manifestReadError
 		}
 	}
@@ -205,7 +206,7 @@ func (s *Store) commitCatalog(g *generation, next catalog) error {
 
 // replaceCatalog makes next durable, publishes it with its opened base, and removes
 // the files that it made obsolete. The caller holds filesMutex.
-func (s *Store) replaceCatalog(g *generation, next catalog, nextBase *base) error {
+func (s *Store) replaceCatalog(g *generation, next catalog, nextBase *checkpoint.Base) error {
 	// next may omit a checkpoint because a later one is certified, so that certificate must survive a power loss.
 	if err := g.syncLog(); err != nil {
 		return err
@@ -216,7 +217,7 @@ func (s *Store) replaceCatalog(g *generation, next catalog, nextBase *base) erro
 	g.liveChunks.Store(new(listChunks(next.checkpoints...)))
 	s.applyMutex.Lock()
 	g.base, g.checkpoints, g.earlierCertificates = nextBase, next.checkpoints, next.earlierCertificates
-	sequence := nextBase.position.Sequence
+	sequence := nextBase.Position.Sequence
 	g.layers = slices.DeleteFunc(g.layers, func(layer stackedLayer) bool { return layer.firstSequence <= sequence })
 	g.marks = slices.DeleteFunc(g.marks, func(mark checkpointMark) bool { return mark.position.Sequence <= sequence })
 	g.values.Release(sequence)

@@ -11,6 +11,7 @@ import (
 	"github.com/hulvane/epilog/internal/model/block"
 	"github.com/hulvane/epilog/internal/model/block/blocktest"
 	"github.com/hulvane/epilog/internal/model/kv"
+	"github.com/hulvane/epilog/internal/store/checkpoint"
 )
 
 // certifyCheckpoint writes the pending checkpoints and logs the attestation of the newest.
@@ -77,9 +78,9 @@ func TestFullCheckpointDependsOnlyOnState(t *testing.T) {
 	}
 	m.sealRandomBlock(block.Body{Checkpoint: true, IsFullCheckpoint: true})
 	var manifests []Manifest
-	for _, maxPatchCount := range []int{0, 3} {
+	for _, MaxPatchCount := range []int{0, 3} {
 		options := Options{Directory: t.TempDir(), layout: testLayout}
-		options.layout.maxPatchCount = maxPatchCount
+		options.layout.MaxPatchCount = MaxPatchCount
 		s := openStore(t, options)
 		applyLog(t, s, m)
 		writePendingCheckpoint(t, s)
@@ -89,9 +90,10 @@ func TestFullCheckpointDependsOnlyOnState(t *testing.T) {
 	requireEqual(t, "manifest after other earlier checkpoints", manifests[0], manifests[1])
 }
 
-// smallLayout is defaultLayout with about 50 shards for openLoadedStore.
-var smallLayout = layout{
-	chunkSize: 32 << 10, maxPatchCount: defaultLayout.maxPatchCount, patchPercent: defaultLayout.patchPercent,
+// smallLayout is checkpoint.DefaultLayout with about 50 shards for openLoadedStore.
+var smallLayout = checkpoint.Layout{
+	ChunkSize: 32 << 10, MaxPatchCount: checkpoint.DefaultLayout.MaxPatchCount,
+	PatchPercent: checkpoint.DefaultLayout.PatchPercent,
 }
 
 // openLoadedStore returns a store with 10,000 keys in its base.
@@ -124,7 +126,7 @@ func TestCheckpointsWriteAboutWhatChanged(t *testing.T) {
 		}
 		manifest, _ := s.NewestCheckpoint()
 		for _, info := range manifest.Chunks {
-			digest.Write(appendChunkInfo(nil, &info))
+			digest.Write((&Manifest{Chunks: []ChunkInfo{info}}).Encode()[len(new(Manifest).Encode()):])
 		}
 	}
 	written := int64(s.Stats().CheckpointBytes - initial.CheckpointBytes)
@@ -147,13 +149,13 @@ func TestShardsSplitAndMerge(t *testing.T) {
 			writePendingCheckpoint(t, s)
 		}
 		base := s.Acquire().base
-		shards := base.spaces[kv.User]
-		if meanSize := int(base.size) / len(shards); meanSize < smallLayout.chunkSize/4 {
+		shards := base.Spaces[kv.User]
+		if meanSize := int(base.Size) / len(shards); meanSize < smallLayout.ChunkSize/4 {
 			t.Errorf("%d shards have a mean of %d bytes, expected small ones to merge", len(shards), meanSize)
 		}
-		for file := range base.scanChunks() {
-			if file.info.Size > smallLayout.chunkSize*21/10 {
-				t.Errorf("a chunk has %d bytes, expected it to split", file.info.Size)
+		for _, file := range base.Files {
+			if file.Info.Size > smallLayout.ChunkSize*21/10 {
+				t.Errorf("a chunk has %d bytes, expected it to split", file.Info.Size)
 			}
 		}
 	}

@@ -72,13 +72,13 @@ func (g *generation) recordCheckpointResult(err error) {
 func (g *generation) measureMemoryLoad() float64 {
 	const minValueLimit = 256 << 20
 	memorySize, fileSize := g.values.GetSizes()
-	return max(float64(memorySize+fileSize)/float64(max(minValueLimit, g.base.size/2)), g.measureLayerLoad())
+	return max(float64(memorySize+fileSize)/float64(max(minValueLimit, g.base.Size/2)), g.measureLayerLoad())
 }
 
 // measureLayerLoad is measureMemoryLoad without the values, whose excess goes to files.
 func (g *generation) measureLayerLoad() float64 {
 	const memoryPerBaseKey = 48
-	return float64(g.measureLayerMemory()) / float64(max(g.minMemoryLimit, memoryPerBaseKey*g.base.userKeyCount))
+	return float64(g.measureLayerMemory()) / float64(max(g.minMemoryLimit, memoryPerBaseKey*g.base.UserKeyCount))
 }
 
 // isMemoryExhausted reports whether Apply must wait for a checkpoint. The leader marks one after it
@@ -89,8 +89,8 @@ func (g *generation) isMemoryExhausted() bool {
 
 // isReplayLong reports whether a checkpoint would notably shorten a restart. The caller holds applyMutex.
 func (g *generation) isReplayLong() bool {
-	return g.exceedsReplayLimits(max(minReplayOpCount, g.base.userKeyCount/replayFractionOfBase),
-		max(minReplayLogSize, g.base.size/replayFractionOfBase), maxReplayBlockCount)
+	return g.exceedsReplayLimits(max(minReplayOpCount, g.base.UserKeyCount/replayFractionOfBase),
+		max(minReplayLogSize, g.base.Size/replayFractionOfBase), maxReplayBlockCount)
 }
 
 // NeedsCheckpoint reports whether the leader should mark a checkpoint now: much has
@@ -98,7 +98,7 @@ func (g *generation) isReplayLong() bool {
 func (s *Store) NeedsCheckpoint() bool {
 	g := s.lockGeneration()
 	defer s.applyMutex.Unlock()
-	isSpaced := time.Duration(g.headStamp.Elapsed-g.base.stamp.Elapsed) >= minCheckpointInterval
+	isSpaced := time.Duration(g.headStamp.Elapsed-g.base.Elapsed) >= minCheckpointInterval
 	return len(g.marks) == 0 && (isSpaced && g.isReplayLong() || g.measureMemoryLoad() >= 1 || g.isTableChanged)
 }
 

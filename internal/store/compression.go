@@ -17,9 +17,9 @@ func BuildTableOp(table *codec.Table) kv.Op {
 
 // hasOutdatedTable reports whether a checkpoint would compress the base with another table, as after a restore.
 func (v *View) hasOutdatedTable() bool {
-	first := &v.base.spaces[kv.User][0]
-	return len(first.chunks) > 0 && first.getBaseChunk().region != nil &&
-		first.getBaseChunk().reader.Table() != v.GetTable()
+	first := &v.base.Spaces[kv.User][0]
+	return len(first.Chunks) > 0 && first.GetBaseChunk().Region != nil &&
+		first.GetBaseChunk().Reader.Table() != v.GetTable()
 }
 
 // GetTable returns the table that user items are compressed with, or nil. An invalid record also

@@ -7,6 +7,7 @@ import (
 	"github.com/hulvane/epilog/internal/model/block"
 	"github.com/hulvane/epilog/internal/model/block/blocktest"
 	"github.com/hulvane/epilog/internal/model/kv"
+	"github.com/hulvane/epilog/internal/store/checkpoint"
 	"github.com/hulvane/epilog/internal/store/codec"
 )
 
@@ -34,7 +35,7 @@ func TestStoreWithUnusedTableAsksForOneCheckpoint(t *testing.T) {
 func TestValuesBeyondTheMemoryLimitGoToFiles(t *testing.T) {
 	t.Parallel()
 	const memoryLimit, valueSize, valueCount = 16 << 20, 1 << 20, 24
-	s := openStore(t, Options{Directory: t.TempDir(), ValueMemoryLimit: memoryLimit, layout: defaultLayout})
+	s := openStore(t, Options{Directory: t.TempDir(), ValueMemoryLimit: memoryLimit, layout: checkpoint.DefaultLayout})
 	chain := blocktest.NewChain()
 	buildValue := func(number int) []byte { return bytes.Repeat([]byte{byte(number)}, valueSize) }
 	for number := range valueCount {

@@ -9,6 +9,7 @@ import (
 
 	"github.com/hulvane/epilog/internal/model/block"
 	"github.com/hulvane/epilog/internal/model/kv"
+	"github.com/hulvane/epilog/internal/store/checkpoint"
 	"github.com/hulvane/epilog/internal/store/codec"
 )
 
@@ -25,8 +26,9 @@ func CreateCompressed(
 	directory string, position block.Position, stamp block.Stamp, table *codec.Table,
 	items iter.Seq2[kv.Space, kv.Item],
 ) error {
-	writer := newChunkWriter(disk{root: directory}, firstGeneration, position, stamp, defaultLayout.chunkSize)
-	writer.userTable = table
+	writer := newChunkWriter(disk{root: directory}, firstGeneration, position, stamp,
+		checkpoint.DefaultLayout.ChunkSize)
+	writer.UserTable = table
 	if err := createStore(writer, items); err != nil {
 		return fmt.Errorf("create store %s: %w", directory, err)
 	}
@@ -53,7 +55,7 @@ func createStore(writer *chunkWriter, items iter.Seq2[kv.Space, kv.Item]) error 
 				len(item.Value))
 		}
 		item.Version = max(item.Version, 1)
-		if err := writer.addItem(space, &item); err != nil {
+		if err := writer.AddItem(space, &item); err != nil {
 			return err
 		}
 	}

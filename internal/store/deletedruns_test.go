@@ -9,6 +9,7 @@ import (
 	"github.com/hulvane/epilog/internal/model/block"
 	"github.com/hulvane/epilog/internal/model/block/blocktest"
 	"github.com/hulvane/epilog/internal/model/kv"
+	"github.com/hulvane/epilog/internal/store/checkpoint"
 )
 
 func formatNumberedKey(number int) []byte { return fmt.Appendf(nil, "%06d", number) }
@@ -37,7 +38,8 @@ func TestScanSkipsDeletedRuns(t *testing.T) {
 	}
 	for name, ops := range deletions {
 		for _, isInBase := range []bool{false, true} {
-			s, chain := openStore(t, Options{Directory: t.TempDir(), layout: defaultLayout}), blocktest.NewChain()
+			s := openStore(t, Options{Directory: t.TempDir(), layout: checkpoint.DefaultLayout})
+			chain := blocktest.NewChain()
 			applyOps(t, s, chain, buildRunOps(kv.Put, 0, keyCount), isInBase)
 			writePendingCheckpoint(t, s)
 			applyOps(t, s, chain, ops, false)

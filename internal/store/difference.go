@@ -11,6 +11,7 @@ import (
 	"github.com/hulvane/epilog/internal/base/fsutil"
 	"github.com/hulvane/epilog/internal/model/block"
 	"github.com/hulvane/epilog/internal/model/kv"
+	"github.com/hulvane/epilog/internal/store/checkpoint"
 	"github.com/hulvane/epilog/internal/store/chunk"
 )
 
@@ -21,13 +22,13 @@ var (
 
 // hasDifference reports whether a chunk can travel as a difference. A patch holds little
 // but recent changes, and the spaces other than kv.User also change without a new index.
-func (c *ChunkInfo) hasDifference() bool { return !c.IsPatch && c.Space == kv.User }
+func hasDifference(info *ChunkInfo) bool { return !info.IsPatch && info.Space == kv.User }
 
 // AppendDifference appends to buffer what a store that has applied baseIndex lacks of a
 // chunk. It returns ErrChunkNotFound unless a checkpoint or the open Installer has the
 // chunk, and Installer.GetBaseIndex can ask for its difference.
 func (s *Store) AppendDifference(buffer []byte, info ChunkInfo, baseIndex uint64) (difference []byte, err error) {
-	if !info.hasDifference() {
+	if !hasDifference(&info) {
 		return nil, fmt.Errorf("chunk %s has no difference: %w", info.Hash, ErrChunkNotFound)
 	}
 	data := chunkBuffers.Get().(*[]byte)
@@ -62,7 +63,7 @@ func (n *Installer) GetBaseIndex(info ChunkInfo) uint64 {
 	view := n.store.Acquire()
 	defer view.Release()
 	head := view.Position()
-	if !found || !info.hasDifference() || view.Err() != nil || head == block.Origin ||
+	if !found || !hasDifference(&info) || view.Err() != nil || head == block.Origin ||
 		head.History != target.Manifest.Position.History || head.Index > info.Index {
 		return 0
 	}
@@ -100,7 +101,7 @@ func (n *Installer) findBaseChunk(hash block.Hash) (info ChunkInfo, keys kv.Rang
 	var previous *ChunkInfo
 	for i := range target.Manifest.Chunks {
 		switch candidate := &target.Manifest.Chunks[i]; {
-		case !candidate.hasDifference():
+		case !hasDifference(candidate):
 		case candidate.Hash != hash:
 			previous = candidate
 		default:
@@ -118,11 +119,11 @@ func (n *Installer) findBaseChunk(hash block.Hash) (info ChunkInfo, keys kv.Rang
 func (v *View) scanFromDisk(keys kv.Range) iter.Seq[*chunk.Record] {
 	// After a prefix deletion, keys may span any number of shards.
 	const maxLoadedShards = 4
-	shards := v.base.spaces[kv.User]
-	shards = shards[findRange(shards, keys.Start):]
+	shards := v.base.Spaces[kv.User]
+	shards = shards[checkpoint.FindShard(shards, keys.Start):]
 	for _, source := range shards[:min(len(shards), maxLoadedShards)] {
-		if source.keys.Overlaps(keys) {
-			loadChunks(source.chunks)
+		if source.Keys.Overlaps(keys) {
+			checkpoint.LoadFiles(source.Chunks)
 		}
 	}
 	return v.ScanRecords(kv.User, keys)

@@ -5,6 +5,7 @@ import (
 	"testing"
 
 	"github.com/hulvane/epilog/internal/model/wire"
+	"github.com/hulvane/epilog/internal/store/checkpoint"
 	"github.com/hulvane/epilog/internal/store/format1"
 )
 
@@ -12,15 +13,15 @@ import (
 func FuzzDecoders(f *testing.F) {
 	const envelopeSize = 5
 	m, s := newModel(5), openStore(f, Options{Directory: f.TempDir()})
-	checkpoint := addCertifiedCheckpoint(f, s, m, 6)
-	installer, _, err := transferChunks(s, s, checkpoint, nil)
+	certified := addCertifiedCheckpoint(f, s, m, 6)
+	installer, _, err := transferChunks(s, s, certified, nil)
 	requireNoError(f, err)
 	plan, err := os.ReadFile(installer.targetPath)
 	requireNoError(f, err)
 	files, err := os.ReadFile(s.disk.getPath(catalogName))
 	requireNoError(f, err)
 	for _, seed := range [][]byte{
-		checkpoint.Manifest.Encode(), files[envelopeSize:], plan[envelopeSize:],
+		certified.Manifest.Encode(), files[envelopeSize:], plan[envelopeSize:],
 		(&storedFragment{ops: m.drawOps()}).appendTo(nil),
 	} {
 		f.Add(seed)
@@ -30,8 +31,9 @@ func FuzzDecoders(f *testing.F) {
 			decoded, err := DecodeManifest(manifest.Encode())
 			requireNoError(t, err)
 			requireEqual(t, "manifest after a round trip", *decoded, *manifest)
-			for _, shards := range newBase(manifest).spaces {
-				requireEqual(t, "shard contains key", shards[findRange(shards, data)].keys.Contains(data), true)
+			for _, shards := range checkpoint.NewBase(manifest).Spaces {
+				found := shards[checkpoint.FindShard(shards, data)]
+				requireEqual(t, "shard contains key", found.Keys.Contains(data), true)
 			}
 		}
 		_, catalogError := s.disk.readCatalog(wire.NewReader(data))

@@ -10,6 +10,7 @@ import (
 	"github.com/hulvane/epilog/internal/model/block"
 	"github.com/hulvane/epilog/internal/model/kv"
 	"github.com/hulvane/epilog/internal/store/blocklog"
+	"github.com/hulvane/epilog/internal/store/checkpoint"
 	"github.com/hulvane/epilog/internal/store/delta"
 	"github.com/hulvane/epilog/internal/store/overlay"
 	"github.com/hulvane/epilog/internal/store/watch"
@@ -64,7 +65,7 @@ type generation struct {
 	// The other fields are guarded by Store.applyMutex. A change to the catalog
 	// or base holds Store.filesMutex too, and the catalog's number is constant.
 	catalog
-	base *base
+	base *checkpoint.Base
 	// readHealth is the child of health that views share.
 	readHealth *health
 	head       block.Position

@@ -16,13 +16,14 @@ import (
 	"github.com/hulvane/epilog/internal/base/testutil"
 	"github.com/hulvane/epilog/internal/model/block"
 	"github.com/hulvane/epilog/internal/model/kv"
+	"github.com/hulvane/epilog/internal/store/checkpoint"
 	"github.com/hulvane/epilog/internal/store/watch"
 )
 
 const testTimeout = time.Minute
 
 // testLayout gives the model's keys several shards, which are patched and compacted about equally often.
-var testLayout = layout{chunkSize: 600, maxPatchCount: 3, patchPercent: 200}
+var testLayout = checkpoint.Layout{ChunkSize: 600, MaxPatchCount: 3, PatchPercent: 200}
 
 // testingT is what *testing.T, *testing.B and *rapid.T have in common.
 type testingT interface {
@@ -193,8 +194,8 @@ func checkHead(t testingT, s *Store, m *model) {
 	defer view.Release()
 	checkView(t, view, m, kv.Range{})
 	checkView(t, view, m, m.drawRange())
-	if state, found := m.states[view.base.position.Index]; found {
-		requireEqual(t, "keys in the base", view.base.userKeyCount, int64(len(state[kv.User])))
+	if state, found := m.states[view.base.Position.Index]; found {
+		requireEqual(t, "keys in the base", view.base.UserKeyCount, int64(len(state[kv.User])))
 	}
 	expiring := slices.DeleteFunc(m.states[view.Position().Index].listItems(kv.User, kv.Range{}),
 		func(item kv.Item) bool { return item.ExpiresAt == 0 })

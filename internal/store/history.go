@@ -133,7 +133,7 @@ func (s *Store) AcquireAt(ctx context.Context, index uint64, keys kv.Range) (*Vi
 // checkpoints around index, so that a watcher passing through needs one replay.
 func (s *Store) replayInterval(ctx context.Context, index uint64, keys kv.Range) (view *View, err error) {
 	current := s.lockGeneration()
-	checkpoints, lastIndex := current.checkpoints, current.base.position.Index
+	checkpoints, lastIndex := current.checkpoints, current.base.Position.Index
 	s.applyMutex.Unlock()
 	for len(checkpoints) > 0 && checkpoints[len(checkpoints)-1].Position.Index > index {
 		lastIndex, checkpoints = checkpoints[len(checkpoints)-1].Position.Index, checkpoints[:len(checkpoints)-1]

@@ -39,7 +39,7 @@ func (i *Importer) writeItem(space kv.Space, item *kv.Item) error {
 		if t.heldSize < MinTrainedSize {
 			return nil
 		}
-		i.writer.userTable = trainImportTable(t.held)
+		i.writer.UserTable = trainImportTable(t.held)
 		return i.writeHeldItems()
 	}
 	err := i.writeHeldItems()
@@ -49,7 +49,7 @@ func (i *Importer) writeItem(space kv.Space, item *kv.Item) error {
 	if err != nil {
 		return err
 	}
-	return i.writer.addItem(space, item)
+	return i.writer.AddItem(space, item)
 }
 
 func trainImportTable(items []kv.Item) *codec.Table {
@@ -65,7 +65,7 @@ func (i *Importer) writeHeldItems() error {
 	held := i.table.held
 	i.table.held, i.table.isChosen = nil, true
 	for index := range held {
-		if err := i.writer.addItem(kv.User, &held[index]); err != nil {
+		if err := i.writer.AddItem(kv.User, &held[index]); err != nil {
 			return err
 		}
 	}
@@ -73,12 +73,12 @@ func (i *Importer) writeHeldItems() error {
 }
 
 func (i *Importer) writeTableRecord() error {
-	if i.writer.userTable == nil || i.table.isRecorded {
+	if i.writer.UserTable == nil || i.table.isRecorded {
 		return nil
 	}
 	i.table.isRecorded = true
-	put, index := BuildTableOp(i.writer.userTable), i.writer.manifest.Position.Index
-	return i.writer.addItem(kv.System,
+	put, index := BuildTableOp(i.writer.UserTable), i.writer.manifest.Position.Index
+	return i.writer.AddItem(kv.System,
 		&kv.Item{Key: put.Key, Value: put.Value, ModIndex: index, CreateIndex: index, Version: 1})
 }
 
@@ -89,5 +89,5 @@ func (i *Importer) finishChunks() error {
 	} else if err := i.writeTableRecord(); err != nil {
 		return err
 	}
-	return i.writer.flushChunk()
+	return i.writer.Flush()
 }

@@ -10,6 +10,7 @@ import (
 
 	"github.com/hulvane/epilog/internal/model/block"
 	"github.com/hulvane/epilog/internal/model/wire"
+	"github.com/hulvane/epilog/internal/store/checkpoint"
 )
 
 // ErrUnexpectedChunk reports bytes that give no chunk that the store needs.
@@ -71,12 +72,12 @@ func (n *Installer) resume() error {
 
 // encode returns the content of a file for readEnvelope and readCheckpoint.
 func (c Checkpoint) encode() []byte {
-	return sealEnvelope(max(c.Manifest.getVersion(), c.Certificate.Format),
+	return sealEnvelope(max(c.Manifest.GetVersion(), c.Certificate.Format),
 		append(c.Manifest.Encode(), c.Certificate.Bytes()...))
 }
 
 func readCheckpoint(reader *wire.Reader) (Checkpoint, error) {
-	manifest := readManifest(reader)
+	manifest := checkpoint.ReadManifest(reader)
 	certificate, err := block.Parse(reader.Rest())
 	if err := errors.Join(reader.Finish(), err); err != nil {
 		return Checkpoint{}, fmt.Errorf("decode installation target: %w: %w", ErrCorrupt, err)

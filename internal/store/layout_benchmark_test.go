@@ -21,14 +21,15 @@ import (
 	"github.com/hulvane/epilog/internal/model/block"
 	"github.com/hulvane/epilog/internal/model/block/blocktest"
 	"github.com/hulvane/epilog/internal/model/kv"
+	"github.com/hulvane/epilog/internal/store/checkpoint"
 	"github.com/hulvane/epilog/internal/store/codec"
 )
 
 var (
 	layoutValues   = flag.String("layout.values", "reference", "reference, text, incompressible or tiny")
 	layoutUniform  = flag.Bool("layout.uniform", false, "write keys uniformly instead of with the reference skew")
-	layoutPatches  = flag.Int("layout.patches", defaultLayout.maxPatchCount, "layout.maxPatchCount")
-	layoutPercent  = flag.Int("layout.percent", defaultLayout.patchPercent, "layout.patchPercent")
+	layoutPatches  = flag.Int("layout.patches", checkpoint.DefaultLayout.MaxPatchCount, "layout.MaxPatchCount")
+	layoutPercent  = flag.Int("layout.percent", checkpoint.DefaultLayout.PatchPercent, "layout.PatchPercent")
 	layoutInterval = flag.Duration("layout.interval", time.Minute, "block time between checkpoints")
 	layoutDuration = flag.Duration("layout.duration", 10*time.Minute, "block time to run; the second half is measured")
 	layoutIDs      = flag.Bool("layout.request-ids", true, "give each transaction a request ID, as the Go client does")
@@ -144,7 +145,8 @@ func BenchmarkLayout(b *testing.B) {
 	r, directory, chain := newLayoutRun(b), b.TempDir(), blocktest.NewChain()
 	chain.Head = block.Position{History: 2, Sequence: 1, Index: 2}
 	requireNoError(b, r.createStore(directory, chain))
-	options := Options{Directory: directory, layout: layout{defaultLayout.chunkSize, *layoutPatches, *layoutPercent}}
+	options := Options{Directory: directory, layout: checkpoint.DefaultLayout}
+	options.layout.MaxPatchCount, options.layout.PatchPercent = *layoutPatches, *layoutPercent
 	s, err := Open(options)
 	requireNoError(b, err)
 	rate := cmp.Or(*layoutRate, int(referenceRate*float64(r.data.KeyCount)/referenceKeyCount))

@@ -77,10 +77,10 @@ func (s *Store) wrapMigrationError(err error) error {
 // convertChunks writes the items of every old range in format 2.
 func (s *Store) convertChunks(old *format1.Catalog) (*Manifest, error) {
 	stamp := block.NewFormat2Stamp(old.OldestTime)
-	writer := newChunkWriter(s.disk, old.Generation, old.Oldest, stamp, s.options.layout.chunkSize)
+	writer := newChunkWriter(s.disk, old.Generation, old.Oldest, stamp, s.options.layout.ChunkSize)
 	for _, source := range old.Ranges {
 		err := source.VisitItems(writer.directory, func(item *kv.Item) error {
-			return writer.addItem(source.Space, item)
+			return writer.AddItem(source.Space, item)
 		})
 		if err != nil {
 			return nil, err
@@ -122,13 +122,13 @@ func (s *Store) alignRanges(old *format1.Catalog, converted *Manifest) (aligned 
 	g.publishView()
 	view := g.view.Load()
 	defer view.Release()
-	writer := newChunkWriter(s.disk, old.Generation, g.head, g.headStamp, s.options.layout.chunkSize)
+	writer := newChunkWriter(s.disk, old.Generation, g.head, g.headStamp, s.options.layout.ChunkSize)
 	requestCutoff := view.getRequestCutoff(g.headStamp.Elapsed)
 	for _, source := range old.Ranges {
 		partial := *view
 		partial.layers = view.layers[:view.countLayersAfter(source.Sequence)]
 		err := partial.Guard(func() error {
-			return writer.addRange(&partial, source.Space, source.Keys, requestCutoff)
+			return writer.AddRange(checkpointState{View: &partial}, source.Space, source.Keys, requestCutoff)
 		})
 		if err != nil {
 			return nil, err

@@ -5,9 +5,7 @@ import (
 	"slices"
 
 	"github.com/hulvane/epilog/internal/model/kv"
-	"github.com/hulvane/epilog/internal/model/system"
 	"github.com/hulvane/epilog/internal/store/chunk"
-	"github.com/hulvane/epilog/internal/store/keyshape"
 	"github.com/hulvane/epilog/internal/store/overlay"
 )
 
@@ -51,16 +49,4 @@ func (v *View) MayHaveJustChanged(space kv.Space, keys kv.Range) bool {
 // DecodeUserRecords turns the records of an overlay.State of v into items, as Scan does with its own.
 func (v *View) DecodeUserRecords(records iter.Seq[*chunk.Record]) iter.Seq[kv.Item] {
 	return v.decodeRecords(kv.User, records)
-}
-
-// collectEntryShapes sets b.entryShapes from the open chunks whose range can hold an overlay's entry.
-func (b *base) collectEntryShapes() {
-	b.entryShapes = keyshape.Set{}
-	for _, source := range b.spaces[kv.System] {
-		for _, file := range source.chunks {
-			if file.region != nil && source.keys.Overlaps(system.GetAllOverlayEntryKeys()) {
-				b.entryShapes.MergeSuffixes(file.reader.Shapes(), system.OverlayEntryPrefixSize)
-			}
-		}
-	}
 }

@@ -8,6 +8,7 @@ import (
 
 	"github.com/hulvane/epilog/internal/base/fsutil"
 	"github.com/hulvane/epilog/internal/model/block"
+	"github.com/hulvane/epilog/internal/store/checkpoint"
 	"github.com/hulvane/epilog/internal/store/format1"
 )
 
@@ -18,7 +19,9 @@ func (s *Store) buildProvisionalCatalog(keptNumber uint64, damage error) catalog
 	if isReadFailure(damage) {
 		s.startReadError = damage
 	}
-	return catalog{number: keptNumber + 1, checkpoints: []*Manifest{newOriginManifest()}, isProvisional: true}
+	return catalog{
+		number: keptNumber + 1, checkpoints: []*Manifest{checkpoint.NewOriginManifest()}, isProvisional: true,
+	}
 }
 
 // GetStartReadError returns the I/O error for which the store has started empty, or nil.
@@ -32,7 +35,7 @@ func isReadFailure(err error) bool {
 
 // isUncommitted reports whether g is provisional, and the catalog file does not name it yet.
 func (g *generation) isUncommitted() bool {
-	return g.isProvisional && g.view.Load().base.position == block.Origin
+	return g.isProvisional && g.view.Load().base.Position == block.Origin
 }
 
 // IsProvisional reports whether the store has started empty beside unreadable files, and has yet to

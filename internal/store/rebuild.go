@@ -103,7 +103,7 @@ func (s *Store) switchGeneration(ctx context.Context, next *generation, source B
 			return err
 		}
 	}
-	isLocalRepair := next.base.position == replaced.base.position
+	isLocalRepair := next.base.Position == replaced.base.Position
 	// A state of the same history may have forked, which only its unreadable records would show.
 	// A scoped state could restore nothing, and may have keys that its follower must no longer hold.
 	mayBeOnlyCopy := isAhead && !isLocalRepair && replaced.GetScope() == nil
@@ -150,7 +150,7 @@ func (g *generation) rollForward(ctx context.Context, current *generation, sourc
 	if source != nil {
 		sources = append(sources, source)
 	}
-	if view := current.view.Load(); view.position.History == g.head.History && view.GetScope().Equal(g.base.scope) {
+	if view := current.view.Load(); view.position.History == g.head.History && view.GetScope().Equal(g.base.Scope) {
 		sources = append(sources, current.log)
 	}
 	var ioError error

@@ -19,6 +19,7 @@ import (
 	"github.com/hulvane/epilog/internal/model/block"
 	"github.com/hulvane/epilog/internal/model/kv"
 	"github.com/hulvane/epilog/internal/store/blocklog"
+	"github.com/hulvane/epilog/internal/store/checkpoint"
 	"github.com/hulvane/epilog/internal/store/delta"
 	"github.com/hulvane/epilog/internal/store/format1"
 	"github.com/hulvane/epilog/internal/store/mapped"
@@ -92,7 +93,7 @@ func (s *Store) loadCatalog() (files catalog, err error) {
 	case err != nil:
 		return files, err
 	case files.number == 0:
-		return s.disk.writeFirstCatalog(firstGeneration, newOriginManifest())
+		return s.disk.writeFirstCatalog(firstGeneration, checkpoint.NewOriginManifest())
 	case files.checkpoints == nil && isReadFailure(damage) && s.isUnmigratedVoter(files.number):
 		return files, damage // Only a start can migrate, so the caller must repeat it.
 	case files.checkpoints == nil:
@@ -180,8 +181,8 @@ func (s *Store) newGeneration(
 ) (*generation, error) {
 	manifest := files.getNewestCheckpoint()
 	g := &generation{
-		catalog: files, base: newBase(manifest), head: manifest.Position, headStamp: manifest.Stamp, requests: requests,
-		overlays:     &overlay.Cache{FirstIndex: manifest.Position.Index},
+		catalog: files, base: checkpoint.NewBase(manifest), head: manifest.Position, headStamp: manifest.Stamp,
+		requests: requests, overlays: &overlay.Cache{FirstIndex: manifest.Position.Index},
 		certificates: files.earlierCertificates, markApplied: s.markApplied,
 		stagings: map[uint64]*staging{}, afterChanges: s.options.afterChanges,
 		values: delta.Heap{
@@ -198,7 +199,7 @@ func (s *Store) newGeneration(
 	if err := errors.Join(s.disk.removeAll(deltaDirectory), s.disk.makeDirectory(deltaDirectory)); err != nil {
 		return nil, err
 	}
-	if err := g.base.openChunks(s.disk.getChunkDirectory(files.number), nil, g.readHealth); err != nil {
+	if err := openBase(g.base, s.disk.getChunkDirectory(files.number), nil, g.readHealth); err != nil {
 		return nil, err
 	}
 	g.liveChunks.Store(new(listChunks(files.checkpoints...)))
@@ -237,9 +238,9 @@ func (g *generation) indexPrivateSpaces() error {
 		if space == requestSpace && g.requests == nil {
 			continue
 		}
-		ranges := g.base.spaces[space]
+		ranges := g.base.Spaces[space]
 		for item := range view.Scan(space, kv.Range{}) {
-			region := ranges[findRange(ranges, item.Key)].getBaseChunk().region
+			region := ranges[checkpoint.FindShard(ranges, item.Key)].GetBaseChunk().Region
 			value := delta.StoredValue{Data: region.Data, Region: region}.Slice(item.Value)
 			if err := g.indexPrivateItem(space, item.Key, value, item.ElapsedDeadline); err != nil {
 				return err
@@ -269,7 +270,7 @@ func (g *generation) recoverChanges() error {
 	if errors.Is(err, blocklog.ErrCorrupt) || errors.Is(err, ErrDiverged) {
 		err = g.log.TruncateAfter(g.head.Sequence)
 	}
-	if errors.Is(err, blocklog.ErrCorrupt) && g.head == g.base.position {
+	if errors.Is(err, blocklog.ErrCorrupt) && g.head == g.base.Position {
 		err = g.log.Reset() // The base's own block is damaged too, so the log cannot end with it.
 	}
 	return err

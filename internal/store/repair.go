@@ -9,6 +9,7 @@ import (
 
 	"github.com/hulvane/epilog/internal/base/syncutil"
 	"github.com/hulvane/epilog/internal/model/block"
+	"github.com/hulvane/epilog/internal/store/checkpoint"
 )
 
 const (
@@ -88,8 +89,8 @@ func (s *Store) RepairChunk(hash block.Hash, data []byte) error {
 
 // reopenBase maps the base's files again and forgets the damage that reads have met. The caller holds filesMutex.
 func (s *Store) reopenBase(g *generation) error {
-	reopened, state := newBase(g.getNewestCheckpoint()), g.health.newChild(s.options.Logger)
-	if err := reopened.openChunks(s.disk.getChunkDirectory(g.number), nil, state); err != nil {
+	reopened, state := checkpoint.NewBase(g.getNewestCheckpoint()), g.health.newChild(s.options.Logger)
+	if err := openBase(reopened, s.disk.getChunkDirectory(g.number), nil, state); err != nil {
 		return err
 	}
 	s.applyMutex.Lock()

@@ -17,7 +17,7 @@ func (s *Store) DescribeReplay() Replay {
 	g := s.lockGeneration()
 	defer s.applyMutex.Unlock()
 	return Replay{
-		BaseSequence: g.base.position.Sequence, IsCheckpointPending: len(g.marks) > 0,
+		BaseSequence: g.base.Position.Sequence, IsCheckpointPending: len(g.marks) > 0,
 		IsShort: !g.exceedsReplayLimits(maxShortReplayOpCount, maxShortReplayLogSize, maxShortReplayBlockCount),
 	}
 }
@@ -28,8 +28,8 @@ func (g *generation) exceedsReplayLimits(maxOpCount, maxLogSize int64, maxBlockC
 	for _, layer := range g.layers {
 		opCount += int64(layer.OpCount())
 	}
-	return opCount >= maxOpCount || g.log.SizeFrom(g.base.position.Sequence+1) >= maxLogSize ||
-		g.head.Sequence-g.base.position.Sequence >= maxBlockCount
+	return opCount >= maxOpCount || g.log.SizeFrom(g.base.Position.Sequence+1) >= maxLogSize ||
+		g.head.Sequence-g.base.Position.Sequence >= maxBlockCount
 }
 
 // HurryCheckpoints makes Run write checkpoints without their delay and their rests, until stop is called.

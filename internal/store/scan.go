@@ -6,6 +6,7 @@ import (
 	"runtime/debug"
 
 	"github.com/hulvane/epilog/internal/model/kv"
+	"github.com/hulvane/epilog/internal/store/checkpoint"
 	"github.com/hulvane/epilog/internal/store/chunk"
 	"github.com/hulvane/epilog/internal/store/codec"
 	"github.com/hulvane/epilog/internal/store/delta"
@@ -72,7 +73,7 @@ type scanner struct {
 	remaining, keys kv.Range
 	// cursors[i] belongs to view.layers[i].
 	cursors []*delta.Cursor
-	base    shardCursor
+	base    checkpoint.Cursor
 	deleted deletedRun
 }
 
@@ -111,25 +112,25 @@ func (s *scanner) getKeysAfter(passed kv.Range) kv.Range {
 
 func (s *scanner) openNextShard() {
 	defer s.view.recoverFault(debug.SetPanicOnFault(true))
-	shards := s.view.base.spaces[s.space]
+	shards := s.view.base.Spaces[s.space]
 	index := len(shards) - 1
 	if !s.reverse {
-		index = findRange(shards, s.remaining.Start)
+		index = checkpoint.FindShard(shards, s.remaining.Start)
 	} else if len(s.remaining.End) > 0 {
-		index = findRange(shards, s.remaining.End)
-		if bytes.Equal(shards[index].keys.Start, s.remaining.End) {
+		index = checkpoint.FindShard(shards, s.remaining.End)
+		if bytes.Equal(shards[index].Keys.Start, s.remaining.End) {
 			index--
 		}
 	}
 	source := &shards[index]
-	s.keys, s.cursors = s.remaining.Intersect(source.keys), s.cursors[:0]
-	s.remaining = s.remaining.Intersect(s.getKeysAfter(source.keys))
+	s.keys, s.cursors = s.remaining.Intersect(source.Keys), s.cursors[:0]
+	s.remaining = s.remaining.Intersect(s.getKeysAfter(source.Keys))
 	for i := range s.view.layers {
 		s.cursors = append(s.cursors, s.view.layers[i].NewCursor(s.space, s.keys, s.reverse))
 	}
-	s.base.open(source.chunks, s.reverse)
-	if !s.expiringOnly || source.hasExpiry() {
-		s.view.health.reportDamage(s.base.reset(s.keys))
+	s.base.Open(source.Chunks, s.reverse)
+	if !s.expiringOnly || source.HasExpiry() {
+		s.view.health.reportDamage(s.base.Reset(s.keys))
 	}
 }
 
@@ -172,7 +173,7 @@ func (s *scanner) readItem(item *chunk.Record) bool {
 
 // findNextKey returns the first key, in scan order, at which a cursor stands.
 func (s *scanner) findNextKey() (key []byte, found bool) {
-	key, found = s.base.record.Key, s.base.isValid
+	key, found = s.base.Record.Key, s.base.IsValid
 	for _, cursor := range s.cursors {
 		if cursor.IsValid() && (!found || bytes.Compare(cursor.Key(), key) < 0 != s.reverse) {
 			key, found = cursor.Key(), true
@@ -199,15 +200,15 @@ func (s *scanner) consumeKey(item *chunk.Record) error {
 			return s.skipRange(s.cursors[i+1:], deleted)
 		}
 	}
-	if !s.base.isValid || !bytes.Equal(s.base.record.Key, item.Key) {
+	if !s.base.IsValid || !bytes.Equal(s.base.Record.Key, item.Key) {
 		return nil
 	}
 	if !isComplete {
-		if err := mergeRecord(&s.base.record, item); err != nil {
+		if err := mergeRecord(&s.base.Record, item); err != nil {
 			return err
 		}
 	}
-	return s.base.advance()
+	return s.base.Advance()
 }
 
 // skipRange moves cursors, and the base's cursor, past the deleted keys.
@@ -218,25 +219,8 @@ func (s *scanner) skipRange(cursors []*delta.Cursor, deleted kv.Range) error {
 			cursor.Reset(rest)
 		}
 	}
-	if s.base.isValid && deleted.Contains(s.base.record.Key) {
-		return s.base.reset(rest)
+	if s.base.IsValid && deleted.Contains(s.base.Record.Key) {
+		return s.base.Reset(rest)
 	}
 	return nil
-}
-
-// chunkCursor is a chunk.Cursor that starts readahead during a long scan.
-type chunkCursor struct {
-	chunk.Cursor
-	file      *chunkFile
-	stepCount int
-}
-
-func (c *chunkCursor) advance() error {
-	// Chunks are mapped without readahead. A scan this long probably continues.
-	const stepsBeforeReadahead = 512
-	c.stepCount++
-	if c.stepCount == stepsBeforeReadahead {
-		c.file.region.StartReadahead()
-	}
-	return c.Advance()
 }

@@ -22,17 +22,17 @@ import (
 var ErrScoped = errors.New("the data is that of a scoped follower, which holds only some prefixes")
 
 // GetScope returns nil unless the state is scoped. Reads of other keys find nothing, so callers must refuse them.
-func (v *View) GetScope() *system.Scope { return v.base.scope }
+func (v *View) GetScope() *system.Scope { return v.base.Scope }
 
 // GetScope returns that of the newest view.
 func (s *Store) GetScope() *system.Scope { return s.getSharedView().GetScope() }
 
 // checkBlockKind refuses a filtered block for a full state, and a full one for a scoped state.
 func (g *generation) checkBlockKind(next *block.Block) error {
-	if next.IsFiltered() == (g.base.scope != nil) {
+	if next.IsFiltered() == (g.base.Scope != nil) {
 		return nil
 	}
-	return fmt.Errorf("the state holds %v, but the block has is_filtered=%t: %w", g.base.scope, next.IsFiltered(),
+	return fmt.Errorf("the state holds %v, but the block has is_filtered=%t: %w", g.base.Scope, next.IsFiltered(),
 		ErrGap)
 }
 
@@ -109,7 +109,7 @@ func (i *Importer) addOrdered(space kv.Space, item *kv.Item) error {
 func (s *Store) ImportState(
 	ctx context.Context, position block.Position, stamp block.Stamp, scope *system.Scope, fill func(*Importer) error,
 ) error {
-	writer := newChunkWriter(s.disk, 0, position, stamp, s.options.layout.chunkSize)
+	writer := newChunkWriter(s.disk, 0, position, stamp, s.options.layout.ChunkSize)
 	writer.directory, writer.manifest.Scope, writer.onChunk = s.disk.getPath(importName), scope, ctx.Err
 	defer func() { _ = s.disk.removeAll(writer.directory) }() // Otherwise the next call or start removes it.
 	err := cmp.Or(s.disk.removeAll(writer.directory), s.disk.makeDirectory(s.disk.root),
@@ -124,7 +124,7 @@ func (s *Store) ImportState(
 	if err == nil {
 		s.rebuildMutex.Lock()
 		defer s.rebuildMutex.Unlock()
-		err = s.rebuildGeneration(ctx, new(writer.manifest), writer.directory, nil)
+		err = s.rebuildGeneration(ctx, writer.getManifest(), writer.directory, nil)
 	}
 	if err != nil {
 		s.requestSpaceAfter(err)

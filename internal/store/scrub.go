@@ -3,7 +3,6 @@ package store
 import (
 	"context"
 	"errors"
-	"slices"
 
 	"github.com/hulvane/epilog/internal/base/fsutil"
 	"github.com/hulvane/epilog/internal/model/block"
@@ -95,10 +94,10 @@ func (c *scrubber) verifyChunks(g *generation) error {
 	if c.chunkBudget <= 0 {
 		return nil
 	}
-	chunks := slices.Collect(g.view.Load().base.scanChunks())
+	chunks := g.view.Load().base.Files
 	for count := 0; c.chunkBudget > 0 && count < len(chunks); count++ {
 		c.chunkIndex = (c.chunkIndex + 1) % len(chunks)
-		info := chunks[c.chunkIndex].info
+		info := chunks[c.chunkIndex].Info
 		if err := c.store.useOwnChunk(g, info.Hash, verifyChunkFile); err != nil && !isDamage(err) {
 			return err
 		}
@@ -114,8 +113,8 @@ func (s *Store) useOwnChunk(g *generation, hash block.Hash, read func(directory 
 	before := g.view.Load()
 	err := read(s.disk.getChunkDirectory(g.number), hash)
 	if isDamage(err) && before.base == g.view.Load().base && !g.isClosed() {
-		for file := range before.base.scanChunks() {
-			if file.info.Hash == hash {
+		for _, file := range before.base.Files {
+			if file.Info.Hash == hash {
 				before.health.reportDamage(err)
 			}
 		}

@@ -6,6 +6,7 @@ import (
 
 	"github.com/hulvane/epilog/internal/model/kv"
 	"github.com/hulvane/epilog/internal/model/system"
+	"github.com/hulvane/epilog/internal/store/checkpoint"
 	"github.com/hulvane/epilog/internal/store/chunk"
 	"github.com/hulvane/epilog/internal/store/codec"
 	"github.com/hulvane/epilog/internal/store/keyshape"
@@ -30,9 +31,9 @@ func (r SiteReader) resolveKey(key []byte) overlay.Resolution {
 
 // mayBeTemporary reports false if the base has no expiring item of key. It reads no chunk.
 func (r SiteReader) mayBeTemporary(key []byte) bool {
-	shards, searches := r.View.base.spaces[kv.User], []rangeSearch{{key: key}}
-	r.View.base.userIndex.findRanges(shards, searches)
-	return shards[searches[0].index].hasExpiry() || r.View.mayHaveChanged(chunk.HashKey(key))
+	shards, searches := r.View.base.Spaces[kv.User], []checkpoint.ShardSearch{{Key: key}}
+	r.View.base.UserIndex.FindShards(shards, searches)
+	return shards[searches[0].Index].HasExpiry() || r.View.mayHaveChanged(chunk.HashKey(key))
 }
 
 // isDecisive reports whether the entry of key certainly decides, given that it exists.
@@ -45,7 +46,7 @@ func (r SiteReader) getEntry(entryPrefix, key []byte) (stored codec.Value, modIn
 	defer r.View.recoverFault(debug.SetPanicOnFault(true))
 	entryKey := append(append(make([]byte, 0, typicalEntryKeySize), entryPrefix...), key...)
 	hash := chunk.HashKey(entryKey)
-	source := r.View.startLookup(kv.System, findRange(r.View.base.spaces[kv.System], entryKey), hash)
+	source := r.View.startLookup(kv.System, checkpoint.FindShard(r.View.base.Spaces[kv.System], entryKey), hash)
 	return r.View.finishLookup(kv.System, entryKey, hash, source)
 }
 
@@ -159,7 +160,7 @@ var entryKeyPool = sync.Pool{New: func() any { return new([]byte) }}
 // GetKeyShapes implements match.State. The layers count the user keys of entries among their own.
 func (r SiteReader) GetKeyShapes() keyshape.Set {
 	shapes := r.View.GetKeyShapes()
-	shapes.Merge(&r.View.base.entryShapes)
+	shapes.Merge(&r.View.base.EntryShapes)
 	return shapes
 }
 

@@ -12,6 +12,7 @@ import (
 
 	"github.com/hulvane/epilog/internal/base/syncutil"
 	"github.com/hulvane/epilog/internal/model/block"
+	"github.com/hulvane/epilog/internal/store/checkpoint"
 )
 
 // installReserve is for a new generation's manifest and catalog, and for the first blocks after it.
@@ -202,7 +203,7 @@ func (s *Store) supersede(g *generation, target block.Position) error {
 func (s *Store) discardState(g *generation, kept chunkSizes) (err error) {
 	g.health.reportDamage(errors.New("the outdated state was removed to make room for a snapshot"))
 	s.applyMutex.Lock()
-	g.base = newBase(&Manifest{Position: g.base.position, Stamp: g.base.stamp})
+	g.base = checkpoint.NewBase(&Manifest{Position: g.base.Position, Stamp: g.base.Stamp})
 	g.layers, g.activeLayer = nil, nil
 	clear(g.stagings)
 	g.values.Release(math.MaxUint64)

@@ -27,7 +27,7 @@ type Stats struct {
 func (s *Store) Stats() Stats {
 	g := s.lockGeneration()
 	stats := Stats{
-		BaseKeys: g.base.userKeyCount, BaseBytes: g.base.size,
+		BaseKeys: g.base.UserKeyCount, BaseBytes: g.base.Size,
 		OpenStagings: len(g.stagings), IsCheckpointPending: len(g.marks) > 0,
 		CheckpointsWritten:     s.checkpointsWritten.Load(),
 		LastCheckpointDuration: time.Duration(s.checkpointDuration.Load()),

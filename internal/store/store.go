@@ -13,6 +13,7 @@ import (
 	"github.com/hulvane/epilog/internal/base/syncutil"
 	"github.com/hulvane/epilog/internal/model/block"
 	"github.com/hulvane/epilog/internal/store/blocklog"
+	"github.com/hulvane/epilog/internal/store/checkpoint"
 	"github.com/hulvane/epilog/internal/store/mapped"
 )
 
@@ -80,7 +81,7 @@ type Options struct {
 	// minMemoryLimit lets tests lower the memory that demands a checkpoint.
 	minMemoryLimit int64
 	// These let tests reach many chunks and layers with little data.
-	layout            layout
+	layout            checkpoint.Layout
 	minStackedOpCount int
 }
 
@@ -130,7 +131,7 @@ type Store struct {
 func Open(options Options) (*Store, error) {
 	options.Retention = cmp.Or(options.Retention, DefaultRetention)
 	options.Logger = cmp.Or(options.Logger, slog.New(slog.DiscardHandler))
-	options.layout = cmp.Or(options.layout, defaultLayout)
+	options.layout = cmp.Or(options.layout, checkpoint.DefaultLayout)
 	s := &Store{
 		options:     options,
 		disk:        disk{root: options.Directory, beforeWrite: options.beforeWrite, freeSpace: options.freeSpace},
@@ -138,7 +139,7 @@ func Open(options Options) (*Store, error) {
 	}
 	s.history.replaySlot, s.history.stagedLayers.buildSlot = make(chan struct{}, 1), make(chan struct{}, 1)
 	recovered, err := s.recoverGeneration()
-	if err == nil && recovered.base.scope != nil && !options.AllowsScope {
+	if err == nil && recovered.base.Scope != nil && !options.AllowsScope {
 		err = errors.Join(ErrScoped, recovered.close())
 	}
 	if err != nil {

@@ -54,7 +54,7 @@ func (c *storeMachine) restart(t *rapid.T) { c.store = reopenStore(t, c.store) }
 
 func (c *storeMachine) readHistory(t *rapid.T) {
 	index, keys := 1+c.model.random.Uint64N(c.store.Head().Index), c.model.drawRange()
-	isReachable := index >= c.store.Acquire().base.position.Index
+	isReachable := index >= c.store.Acquire().base.Position.Index
 	for _, applied := range c.model.blocks {
 		if c.store.options.Voter && applied.PreviousIndex <= index &&
 			applied.Time >= c.model.chain.Time-int64(c.store.options.Retention) {

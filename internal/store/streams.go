@@ -5,6 +5,8 @@ import (
 	"slices"
 	"sync"
 	"time"
+
+	"github.com/hulvane/epilog/internal/store/checkpoint"
 )
 
 const (
@@ -33,7 +35,7 @@ type streamTable struct {
 
 type streamedState struct {
 	// owner stands for the layers above it too.
-	owner *base
+	owner *checkpoint.Base
 	// initialWaitTimes has the result of GetWaitTime when each stream was added.
 	initialWaitTimes map[*Stream]time.Duration
 }
@@ -49,7 +51,7 @@ func (s *streamedState) listSlowStreams() (slow []*Stream) {
 
 // addStream aborts stream, at most once and not after release has returned, if it is slow when owner has become
 // the oldest of too many states. current takes no additional memory, so it is neither counted nor aborted.
-func (t *streamTable) addStream(owner, current *base, stream Stream) (release func()) {
+func (t *streamTable) addStream(owner, current *checkpoint.Base, stream Stream) (release func()) {
 	t.mutex.Lock()
 	defer t.mutex.Unlock()
 	index := slices.IndexFunc(t.states, func(s *streamedState) bool { return s.owner == owner })
@@ -66,7 +68,7 @@ func (t *streamTable) addStream(owner, current *base, stream Stream) (release fu
 	}
 }
 
-func (t *streamTable) abortExcessLocked(current *base) {
+func (t *streamTable) abortExcessLocked(current *checkpoint.Base) {
 	if len(t.states) <= maxStreamedStateCount {
 		return
 	}

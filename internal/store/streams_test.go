@@ -3,6 +3,8 @@ package store
 import (
 	"testing"
 	"time"
+
+	"github.com/hulvane/epilog/internal/store/checkpoint"
 )
 
 type fakeStream struct {
@@ -16,10 +18,10 @@ func (s *fakeStream) Abort() { s.abortCount++ }
 
 func TestOnlyStreamsOfTheOldestExcessStateAreAborted(t *testing.T) {
 	t.Parallel()
-	current, oldest := new(base), new(base)
+	current, oldest := new(checkpoint.Base), new(checkpoint.Base)
 	var table streamTable
 	var streams []*fakeStream
-	addStream := func(owner *base, waitTime time.Duration) (release func()) {
+	addStream := func(owner *checkpoint.Base, waitTime time.Duration) (release func()) {
 		stream := &fakeStream{waitTime: time.Hour} // The waits of a watch for earlier events do not count.
 		release = table.addStream(owner, current, stream)
 		stream.waitTime, streams = stream.waitTime+waitTime, append(streams, stream)
@@ -34,17 +36,17 @@ func TestOnlyStreamsOfTheOldestExcessStateAreAborted(t *testing.T) {
 		return indexes
 	}
 	addStream(current, slowStreamWaitTime)
-	addStream(new(base), slowStreamWaitTime)()
+	addStream(new(checkpoint.Base), slowStreamWaitTime)()
 	releaseAborted := addStream(oldest, slowStreamWaitTime)
 	addStream(oldest, slowStreamWaitTime)
 	releaseFast := addStream(oldest, slowStreamWaitTime-1)
 	for range maxStreamedStateCount {
-		addStream(new(base), 0)
-		addStream(new(base), slowStreamWaitTime)
+		addStream(new(checkpoint.Base), 0)
+		addStream(new(checkpoint.Base), slowStreamWaitTime)
 	}
 	requireEqual(t, "aborts within the limit", listAborted(), []int(nil))
-	addStream(new(base), 0)
-	addStream(new(base), 0)
+	addStream(new(checkpoint.Base), 0)
+	addStream(new(checkpoint.Base), 0)
 	requireEqual(t, "aborts beyond the limit", listAborted(), []int{2, 3})
 	releaseAborted()
 	releaseFast()

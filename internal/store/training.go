@@ -5,6 +5,7 @@ import (
 	"math/rand/v2"
 
 	"github.com/hulvane/epilog/internal/model/kv"
+	"github.com/hulvane/epilog/internal/store/checkpoint"
 	"github.com/hulvane/epilog/internal/store/codec"
 )
 
@@ -18,9 +19,9 @@ const scopedSampleDivisor = 4
 
 // GetUserBaseSize returns the stored size of the user items in the newest checkpoint.
 func (v *View) GetUserBaseSize() (size int64) {
-	for i := range v.base.spaces[kv.User] {
-		for _, file := range v.base.spaces[kv.User][i].chunks {
-			size += int64(file.info.Size)
+	for i := range v.base.Spaces[kv.User] {
+		for _, file := range v.base.Spaces[kv.User][i].Chunks {
+			size += int64(file.Info.Size)
 		}
 	}
 	return size
@@ -54,11 +55,11 @@ func (v *View) sampleUserItems() (samples [][]byte, err error) {
 		sampledSize /= scopedSampleDivisor
 	}
 	ordinal, stride := 0, max(1, int(v.GetUserBaseSize())/sampledSize)
-	for file := range v.base.scanChunks() {
-		if file.info.Space != kv.User {
+	for _, file := range v.base.Files {
+		if file.Info.Space != kv.User {
 			break
 		}
-		for cursor := file.reader.NewCursor(false); ordinal < file.reader.ItemCount(); ordinal += stride {
+		for cursor := file.Reader.NewCursor(false); ordinal < file.Reader.ItemCount(); ordinal += stride {
 			if err := cursor.SeekOrdinal(ordinal); err != nil {
 				return nil, err
 			}
@@ -69,7 +70,7 @@ func (v *View) sampleUserItems() (samples [][]byte, err error) {
 			samples = append(samples, bytes.Clone(cursor.Record.Key),
 				bytes.Clone(value[:min(len(value), codec.MaxSampleSize)]))
 		}
-		ordinal -= file.reader.ItemCount()
+		ordinal -= file.Reader.ItemCount()
 	}
 	rand.Shuffle(len(samples), func(i, j int) { samples[i], samples[j] = samples[j], samples[i] })
 	// Compressed chunks yield several times as much as is needed.
@@ -86,7 +87,7 @@ func (v *View) sampleUserItems() (samples [][]byte, err error) {
 func measureStoredSize(table *codec.Table, samples [][]byte) (size int) {
 	encoder := new(codec.Encoder)
 	for _, sample := range samples {
-		size += len(encoder.Encode(table, sample).Data) + recordOverhead/2
+		size += len(encoder.Encode(table, sample).Data) + checkpoint.RecordOverhead/2
 	}
 	return size
 }

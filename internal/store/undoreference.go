@@ -20,9 +20,9 @@ func resolveUndoReference(view *View, space kv.Space, record *chunk.Record, budg
 		return nil
 	}
 	index := record.ModIndex
-	if index <= view.base.position.Index {
+	if index <= view.base.Position.Index {
 		return fmt.Errorf("undo reference %q of index %d is in the base at index %d: %w",
-			record.Key, index, view.base.position.Index, ErrCorrupt)
+			record.Key, index, view.base.Position.Index, ErrCorrupt)
 	}
 	// A refused copy would end a scan early, which would omit entries.
 	after := view.rewind(index).WithCopyAdmission(nil)

@@ -10,6 +10,7 @@ import (
 	"github.com/hulvane/epilog/internal/model/block"
 	"github.com/hulvane/epilog/internal/model/kv"
 	"github.com/hulvane/epilog/internal/model/wire"
+	"github.com/hulvane/epilog/internal/store/checkpoint"
 	"github.com/hulvane/epilog/internal/store/chunk"
 	"github.com/hulvane/epilog/internal/store/codec"
 	"github.com/hulvane/epilog/internal/store/delta"
@@ -26,7 +27,7 @@ import (
 // before using the result.
 type View struct {
 	layers   []viewLayer // Newest first.
-	base     *base
+	base     *checkpoint.Base
 	health   *health
 	position block.Position
 	stamp    block.Stamp
@@ -126,13 +127,13 @@ func (v *View) VerifyChecksum(actual, expected uint32) error {
 // Get returns the value of a user key without decoding it. It does not allocate.
 func (v *View) Get(key []byte) (value codec.Value, modIndex uint64, found bool) {
 	defer v.recoverFault(debug.SetPanicOnFault(true))
-	hash, searches := chunk.HashKey(key), []rangeSearch{{key: key}}
-	v.base.userIndex.findRanges(v.base.spaces[kv.User], searches)
-	return v.finishLookup(kv.User, key, hash, v.startLookup(kv.User, searches[0].index, hash))
+	hash, searches := chunk.HashKey(key), []checkpoint.ShardSearch{{Key: key}}
+	v.base.UserIndex.FindShards(v.base.Spaces[kv.User], searches)
+	return v.finishLookup(kv.User, key, hash, v.startLookup(kv.User, searches[0].Index, hash))
 }
 
 func (v *View) finishLookup(
-	space kv.Space, key []byte, hash uint64, source *shard,
+	space kv.Space, key []byte, hash uint64, source *checkpoint.Shard,
 ) (value codec.Value, modIndex uint64, found bool) {
 	for i := range v.layers {
 		value, modIndex, state, err := v.layers[i].GetValue(space, key, hash)
@@ -145,7 +146,7 @@ func (v *View) finishLookup(
 		return codec.Value{}, 0, false
 	}
 	var record chunk.Record
-	isPresent, err := source.find(key, hash, &record)
+	isPresent, err := source.Find(key, hash, &record)
 	if isPresent {
 		err = record.VerifyValue()
 	}
@@ -192,7 +193,7 @@ func (v *View) GetRecord(space kv.Space, key []byte) (chunk.Record, bool) {
 
 // GetKeyShapes returns a set that covers every user key.
 func (v *View) GetKeyShapes() keyshape.Set {
-	shapes := v.base.userShapes
+	shapes := v.base.UserShapes
 	for i := range v.layers {
 		shapes.Merge(v.layers[i].Shapes())
 	}
@@ -201,15 +202,15 @@ func (v *View) GetKeyShapes() keyshape.Set {
 
 // mergeItem completes item from its Key. Its Version stays 0 if the key is absent.
 func (v *View) mergeItem(space kv.Space, item *chunk.Record) error {
-	ranges, hash := v.base.spaces[space], chunk.HashKey(item.Key)
-	source := &ranges[findRange(ranges, item.Key)]
+	ranges, hash := v.base.Spaces[space], chunk.HashKey(item.Key)
+	source := &ranges[checkpoint.FindShard(ranges, item.Key)]
 	for i := range v.layers {
 		if state, err := v.layers[i].MergeItem(space, hash, item); err != nil || hidesOlderLayers(state) {
 			return err
 		}
 	}
 	var record chunk.Record
-	if found, err := source.find(item.Key, hash, &record); !found {
+	if found, err := source.Find(item.Key, hash, &record); !found {
 		return err
 	}
 	return mergeRecord(&record, item)
@@ -221,7 +222,7 @@ func hidesOlderLayers(state delta.State) bool {
 
 // mergeRecord is delta.Snapshot.MergeItem for an item of the base.
 func mergeRecord(record, item *chunk.Record) (err error) {
-	if isTombstone(record) {
+	if checkpoint.IsTombstone(record) {
 		return nil
 	}
 	if item.Version == 0 {
@@ -246,7 +247,7 @@ func (v *View) countLayersAfter(sequence uint64) (count int) {
 
 // canRewind reports whether the view's layers reach back to index.
 func (v *View) canRewind(index uint64) bool {
-	return v.base.position.Index <= index && index <= v.position.Index
+	return v.base.Position.Index <= index && index <= v.position.Index
 }
 
 // rewind returns the view at an index for which canRewind holds.

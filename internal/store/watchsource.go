@@ -75,7 +75,7 @@ func (w watchedLog) Closed() <-chan struct{} { return w.g.closed }
 // FindPossibleChange rules out blocks up to the base by their cached summaries, and later ones by the layers.
 func (w watchedLog) FindPossibleChange(keys kv.Range, sequence uint64) uint64 {
 	view := w.g.view.Load()
-	for ; sequence <= view.base.position.Sequence; sequence++ {
+	for ; sequence <= view.base.Position.Sequence; sequence++ {
 		if summary, found := w.g.summaries.get(sequence); !found || summary.mayChange(keys) {
 			return sequence
 		}

@@ -77,7 +77,7 @@ func TestTestsDetectMutations(t *testing.T) {
 			"blocklog", "FailedFsync", "expected both to fail",
 		},
 		"a missing chunk has no key shapes": {
-			mutation{"store", `b\.userShapes\.Fill\(\)`, "_ = b"}, "store", "HideKeyShapes", "report no match",
+			mutation{"checkpoint", `b\.UserShapes\.Fill\(\)`, "_ = b"}, "store", "HideKeyShapes", "report no match",
 		},
 		"a replacement keeps the expiry of an equal value": {
 			mutation{"policy", `p\.stored\.ExpiresAt == 0 && (p\.put\.ExpiresAt == 0)`, "$1"},

@@ -1,4 +1,4 @@
-package store
+package checkpoint
 
 import (
 	"bytes"
@@ -7,7 +7,7 @@ import (
 	"testing"
 )
 
-func TestRangeIndexEqualsFindRange(t *testing.T) {
+func TestShardIndexEqualsFindShard(t *testing.T) {
 	random := rand.New(rand.NewPCG(1, 2))
 	drawKey := func() []byte {
 		key := bytes.Repeat([]byte{1}, random.IntN(40))
@@ -22,15 +22,15 @@ func TestRangeIndexEqualsFindRange(t *testing.T) {
 			chunks[i] = ChunkInfo{LastKey: drawKey()}
 		}
 		slices.SortFunc(chunks, func(a, b ChunkInfo) int { return bytes.Compare(a.LastKey, b.LastKey) })
-		ranges := newBase(&Manifest{Chunks: chunks}).spaces[0]
-		searches := make([]rangeSearch, 1000)
+		shards := NewBase(&Manifest{Chunks: chunks}).Spaces[0]
+		searches := make([]ShardSearch, 1000)
 		for i := range searches {
-			searches[i].key = drawKey()
+			searches[i].Key = drawKey()
 		}
-		buildRangeIndex(ranges).findRanges(ranges, searches)
+		buildShardIndex(shards).FindShards(shards, searches)
 		for _, search := range searches {
-			if expected := findRange(ranges, search.key); search.index != expected {
-				t.Fatalf("range of %q among %d = %d, expected %d", search.key, len(ranges), search.index, expected)
+			if expected := FindShard(shards, search.Key); search.Index != expected {
+				t.Fatalf("range of %q among %d = %d, expected %d", search.Key, len(shards), search.Index, expected)
 			}
 		}
 	}

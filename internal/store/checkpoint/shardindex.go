@@ -1,4 +1,4 @@
-package store
+package checkpoint
 
 import (
 	"encoding/binary"
@@ -21,41 +21,41 @@ func buildKeyHead(key []byte) (head keyHead) {
 	return head
 }
 
-// rangeIndex speeds up findRange. It holds the head of the end of each range but
+// ShardIndex speeds up FindShard. It holds the head of the end of each shard but
 // the last, contiguously, and is searched without unpredictable branches.
-type rangeIndex []keyHead
+type ShardIndex []keyHead
 
-func buildRangeIndex(ranges []shard) rangeIndex {
-	index := make(rangeIndex, len(ranges)-1)
+func buildShardIndex(shards []Shard) ShardIndex {
+	index := make(ShardIndex, len(shards)-1)
 	for i := range index {
-		index[i] = buildKeyHead(ranges[i].keys.End)
+		index[i] = buildKeyHead(shards[i].Keys.End)
 	}
 	return index
 }
 
-// rangeSearch is one key of findRanges, which sets the other fields.
-type rangeSearch struct {
-	key   []byte
+// ShardSearch is one key of FindShards, which sets the other fields.
+type ShardSearch struct {
+	Key   []byte
 	head  keyHead
-	index int
+	Index int
 }
 
-// findRanges sets each index to the result of findRange for the ranges that x was built
+// FindShards sets each index to the result of FindShard for the shards that x was built
 // from. The searches advance in lockstep, so the CPU overlaps their dependent loads.
-func (x rangeIndex) findRanges(ranges []shard, searches []rangeSearch) {
+func (x ShardIndex) FindShards(shards []Shard, searches []ShardSearch) {
 	for i := range searches {
-		searches[i].head, searches[i].index = buildKeyHead(searches[i].key), 0
+		searches[i].head, searches[i].Index = buildKeyHead(searches[i].Key), 0
 	}
-	// The result is one of the count ranges from index on.
+	// The result is one of the count shards from index on.
 	for count := len(x) + 1; count > 1; count -= count >> 1 {
 		for i := range searches {
 			s := &searches[i]
-			s.index += count >> 1 & -x[s.index+count>>1-1].compareLess(&s.head)
+			s.Index += count >> 1 & -x[s.Index+count>>1-1].compareLess(&s.head)
 		}
 	}
 	for i := range searches {
-		if s := &searches[i]; s.index < len(x) && x[s.index] == s.head {
-			s.index += findRange(ranges[s.index:], s.key)
+		if s := &searches[i]; s.Index < len(x) && x[s.Index] == s.head {
+			s.Index += FindShard(shards[s.Index:], s.Key)
 		}
 	}
 }

@@ -1,0 +1,109 @@
+package checkpoint
+
+import (
+	"crypto/sha256"
+
+	"github.com/hulvane/epilog/internal/model/block"
+	"github.com/hulvane/epilog/internal/model/kv"
+	"github.com/hulvane/epilog/internal/store/chunk"
+	"github.com/hulvane/epilog/internal/store/codec"
+	"github.com/hulvane/epilog/internal/store/mapped"
+)
+
+// Output stores the bytes of a chunk, and does not retain them.
+type Output func(hash block.Hash, data []byte) error
+
+// ChunkWriter turns items, ordered by space and key, into base chunks.
+type ChunkWriter struct {
+	// Chunks lists the chunks so far.
+	Chunks []ChunkInfo
+	// UserTable compresses the user items, unless it is nil. Other spaces are stored uncompressed.
+	UserTable *codec.Table
+
+	output Output
+	// index is that of the checkpoint.
+	index uint64
+	// cutSize is the size at which AddItem ends a chunk.
+	cutSize int
+	builder chunk.Builder
+	pending ChunkInfo // Describes the items in builder.
+	// buffer keeps the builder's memory mapped. The next checkpoint reuses its pages.
+	buffer *mapped.Region
+}
+
+// NewChunkWriter returns a writer of chunks of cutSize bytes for the checkpoint at index.
+func NewChunkWriter(index uint64, cutSize int, output Output) *ChunkWriter {
+	// A compaction cuts at up to twice cutSize.
+	w := &ChunkWriter{output: output, index: index, cutSize: cutSize, buffer: mapped.Allocate(3 * cutSize)}
+	w.builder.SetBuffer(w.buffer.Data)
+	return w
+}
+
+// AddRange adds the items of keys, without the request records that expire before requestCutoff.
+func (w *ChunkWriter) AddRange(state State, space kv.Space, keys kv.Range, requestCutoff int64) error {
+	for item := range state.ScanRecords(space, keys) {
+		if space == RequestSpace && item.ElapsedDeadline < requestCutoff {
+			continue
+		}
+		if err := w.addRecord(space, item); err != nil {
+			return err
+		}
+	}
+	return state.Err()
+}
+
+// AddItem appends item to the base chunks.
+func (w *ChunkWriter) AddItem(space kv.Space, item *kv.Item) error {
+	record := chunk.NewRecord(item)
+	return w.addRecord(space, &record)
+}
+
+// addRecord is AddItem for a stored record.
+func (w *ChunkWriter) addRecord(space kv.Space, item *chunk.Record) error {
+	if space != w.pending.Space {
+		if err := w.Flush(); err != nil {
+			return err
+		}
+	}
+	w.builder.Table, w.builder.OmitsTable = w.getTable(space), false
+	if err := w.builder.AddRecord(item); err != nil {
+		return err
+	}
+	w.countRecord(space, item.ExpiresAt)
+	w.pending.LastKey, w.pending.Index = append(w.pending.LastKey[:0], item.Key...), w.index
+	if w.builder.Size() >= w.cutSize {
+		return w.Flush()
+	}
+	return nil
+}
+
+func (w *ChunkWriter) getTable(space kv.Space) *codec.Table {
+	if space != kv.User {
+		return nil
+	}
+	return w.UserTable
+}
+
+// countRecord follows each addition to builder.
+func (w *ChunkWriter) countRecord(space kv.Space, expiresAt int64) {
+	w.pending.Space, w.pending.HasExpiry = space, w.pending.HasExpiry || expiresAt != 0
+	w.pending.ItemCount++
+}
+
+func (w *ChunkWriter) discardChunk() {
+	w.builder.Reset()
+	w.pending = ChunkInfo{}
+}
+
+// Flush writes the pending chunk, unless it is empty.
+func (w *ChunkWriter) Flush() error {
+	info := w.pending
+	w.pending = ChunkInfo{}
+	if info.ItemCount == 0 {
+		return nil
+	}
+	data := w.builder.Finish()
+	info.Hash, info.Size = sha256.Sum256(data), len(data)
+	w.Chunks = append(w.Chunks, info)
+	return w.output(info.Hash, data)
+}

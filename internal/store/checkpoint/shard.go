@@ -1,0 +1,92 @@
+package checkpoint
+
+import (
+	"slices"
+
+	"github.com/hulvane/epilog/internal/model/kv"
+	"github.com/hulvane/epilog/internal/store/chunk"
+)
+
+// Shard is the part of a base that holds one key range: a base chunk under up
+// to MaxPatchCount patches. The newest chunk that has a record of a key decides,
+// and a record with Version 0 is a tombstone.
+type Shard struct {
+	Keys kv.Range
+	// Chunks is newest first. It is empty only in a space without items.
+	Chunks []*File
+}
+
+// IsTombstone reports whether record stands for a deleted key.
+func IsTombstone(record *chunk.Record) bool { return record.Version == 0 }
+
+// PrefetchKey speeds up an imminent find of the key that has hash. It reports false if that would find nothing.
+func (s *Shard) PrefetchKey(hash uint64) (mayContain bool) {
+	for _, file := range s.Chunks {
+		mayContain = file.Reader.PrefetchKey(hash) || file.Region == nil || mayContain
+	}
+	return mayContain
+}
+
+// PrefetchRecord speeds up that find further, once the buckets have been loaded.
+func (s *Shard) PrefetchRecord(hash uint64) {
+	for _, file := range s.Chunks {
+		if file.Reader.PrefetchRecord(hash) {
+			return
+		}
+	}
+}
+
+// findRecord reads the newest record of key, which may be a tombstone, and returns
+// its chunk, or nil if there is none. hash must be chunk.HashKey(key).
+func (s *Shard) findRecord(key []byte, hash uint64, record *chunk.Record) (*File, error) {
+	for _, file := range s.Chunks {
+		if file.Region == nil {
+			return nil, file.checkMapped()
+		}
+		found, err := file.Reader.Find(key, hash, record)
+		if err != nil {
+			return nil, err
+		}
+		if found {
+			return file, nil
+		}
+	}
+	return nil, nil
+}
+
+// Find reads the item of key into record, if the key exists.
+func (s *Shard) Find(key []byte, hash uint64, record *chunk.Record) (found bool, err error) {
+	file, err := s.findRecord(key, hash, record)
+	return file != nil && !IsTombstone(record), err
+}
+
+// GetBaseChunk returns the oldest chunk. The shard must not be empty.
+func (s *Shard) GetBaseChunk() *File { return s.Chunks[len(s.Chunks)-1] }
+
+// listChunkInfos returns the shard's part of a manifest.
+func (s *Shard) listChunkInfos() (infos []ChunkInfo) {
+	for _, file := range slices.Backward(s.Chunks) {
+		infos = append(infos, file.Info)
+	}
+	return infos
+}
+
+func (s *Shard) getTotals() patchTotals {
+	switch len(s.Chunks) {
+	case 0:
+		return patchTotals{}
+	case 1:
+		return patchTotals{keyCount: s.Chunks[0].Info.ItemCount}
+	}
+	return s.Chunks[0].Info.patchTotals
+}
+
+// HasExpiry reports false only if no item of the shard expires.
+func (s *Shard) HasExpiry() bool {
+	for _, file := range s.Chunks {
+		if file.Info.HasExpiry {
+			return true
+		}
+	}
+	return false
+}
