@@ -160,7 +160,11 @@ func (n *Node) openService() error {
 	routing := forward.Config{Endpoint: n.endpoint, GetRoute: n.getReplicaRoute, ListVoters: n.listVoterAddresses}
 	if n.voter != nil {
 		routing.Local, routing.Endpoint, routing.GetRoute = n.voter, n.voter.endpoint, n.voter.getRoute
+		routing.TunnelEndpoint = n.endpoint
+	} else {
+		routing.ListTunnels = n.listTunnelAddresses
 	}
+	n.endpoint.RouteTunnels(n.findTunnelHop)
 	n.leader = checkedLeader{Router: forward.NewRouter(routing), state: &n.localState}
 	// Only the service's status includes readiness, and a peer may poll before it exists.
 	isOpen := make(chan struct{})

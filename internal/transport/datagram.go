@@ -49,7 +49,7 @@ func (e *Endpoint) SendBatch(channel Channel, datagrams []Datagram) {
 
 // appendDatagram first sends batch if datagram cannot join it.
 func (e *Endpoint) appendDatagram(batch *udp.Batch, channel Channel, datagram Datagram, now time.Duration) {
-	if len(datagram.Payload) > MaxDatagramPayload {
+	if len(datagram.Payload) > MaxDatagramPayload || IsTunnelAddress(datagram.To) {
 		e.counters.datagramsDropped.Add(1)
 		return
 	}

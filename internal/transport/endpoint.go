@@ -144,6 +144,8 @@ type Endpoint struct {
 	peerVersions sync.Map
 	// voterCertificates maps the name of a voter to the auth.VerifiedPeer of its newest session.
 	voterCertificates sync.Map
+	// tunnels is nil until RouteTunnels.
+	tunnels atomic.Pointer[tunnelRouter]
 	// warnings keeps a misconfigured peer from flooding the log.
 	warnings rate.Sometimes
 
@@ -273,9 +275,15 @@ func (e *Endpoint) addLink(address netip.AddrPort) error {
 
 var batches = sync.Pool{New: func() any { return new(udp.Batch) }}
 
-// sendBatch transmits and empties batch, whose destinations have one IP version.
+// sendBatch transmits and empties batch, whose destinations have one IP version, or are one tunnel address.
 func (e *Endpoint) sendBatch(batch *udp.Batch) {
-	if batch.Len() > 0 && !e.isIsolated.Load() {
+	switch {
+	case batch.Len() == 0 || e.isIsolated.Load():
+	case IsTunnelAddress(batch.Destination(0)):
+		if tunnels := e.tunnels.Load(); tunnels != nil {
+			tunnels.sendBatch(batch)
+		}
+	default:
 		e.counters.packetsSent.Add(uint64(batch.Len()))
 		e.counters.bytesSent.Add(uint64(batch.Size()))
 		socket, err := e.selectSocket(batch.Destination(0).Addr())

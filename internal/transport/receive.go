@@ -48,15 +48,20 @@ func (e *Endpoint) receiveBatch(packets []udp.Packet) {
 	now, size := e.now(), 0
 	for _, packet := range packets {
 		size += len(packet.Data)
-		if header, ok := secure.ParseHeader(packet.Data); !ok {
-			e.counters.packetsRejected.Add(1)
-			e.mismatches.inspectPacket(packet, e.config.Logger)
-		} else if header.Type != secure.TypeData || !e.receiveData(header.SessionID, packet, now) {
-			e.handshaker.enqueuePacket(packet)
-		}
+		e.receivePacket(packet, now)
 	}
 	e.counters.packetsReceived.Add(uint64(len(packets)))
 	e.counters.bytesReceived.Add(uint64(size))
+}
+
+// receivePacket requires receiveMutex.
+func (e *Endpoint) receivePacket(packet udp.Packet, now time.Duration) {
+	if header, ok := secure.ParseHeader(packet.Data); !ok {
+		e.counters.packetsRejected.Add(1)
+		e.mismatches.inspectPacket(packet, e.config.Logger)
+	} else if header.Type != secure.TypeData || !e.receiveData(header.SessionID, packet, now) {
+		e.handshaker.enqueuePacket(packet)
+	}
 }
 
 // receiveData returns false if the packet's session is unknown. The caller
@@ -72,7 +77,7 @@ func (e *Endpoint) receiveData(id secure.SessionID, packet udp.Packet, now time.
 		return false
 	case frame == nil:
 	case frame[0] < reliable.ChannelCount:
-		if handler := e.datagramHandlers[frame[0]].Load(); handler != nil {
+		if handler := e.datagramHandlers[frame[0]].Load(); handler != nil && !IsTunnelAddress(packet.From) {
 			(*handler)(s.identity, frame[1:])
 		}
 	case frame[0] == framePing:

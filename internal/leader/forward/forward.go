@@ -3,11 +3,12 @@
 //
 // A Router sends each request along the node's Route. When a request fails or is
 // slow, one pathFinder per Router probes for a path that works: the leader itself,
-// or a voter that relays to it. Waiting requests sleep until it has found one, so
-// the cost of an outage does not grow with their number.
+// or a voter that relays to it, which a site without a route to any voter calls
+// through a tunnel of the transport. Waiting requests sleep until it has found
+// one, so the cost of an outage does not grow with their number.
 //
 // Invariants: a refusal means that no attempt was or will be applied; a write is
-// repeated only with a request ID; and a request is relayed at most once.
+// repeated only with a request ID; and a request is relayed by at most one voter.
 package forward
 
 import (

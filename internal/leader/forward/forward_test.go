@@ -115,6 +115,39 @@ func TestUnreachableLeaderIsDefiniteRefusal(t *testing.T) {
 	})
 }
 
+func TestSiteWithoutARouteToAnyVoterWritesThroughATunnel(t *testing.T) {
+	virtualtime.RunTest(t, func(t *testing.T) {
+		network := transporttest.NewNetwork(t)
+		site, relay := network.Listen("site", peer.Replica), network.Listen("relay", peer.Replica)
+		leader, leaderGossip := network.Listen("leader", peer.Voter), network.Listen("leader", peer.Voter)
+		network.SetConditions(transporttest.Conditions{Delay: 50 * time.Millisecond,
+			Drop: func(from, to netip.AddrPort, _ []byte) bool {
+				return from == site.LocalAddress() && to != relay.LocalAddress()
+			}})
+		site.RouteTunnels(func(netip.AddrPort) netip.AddrPort { return relay.LocalAddress() })
+		relay.RouteTunnels(func(netip.AddrPort) netip.AddrPort { return leaderGossip.LocalAddress() })
+		leaderGossip.RouteTunnels(func(netip.AddrPort) netip.AddrPort { return netip.AddrPort{} })
+		NewRouter(Config{
+			Endpoint: leader, TunnelEndpoint: leaderGossip, GetRoute: func() Route { return Route{IsLocal: true} },
+			Local: writeFunc(func(context.Context, *txn.Request) (txn.Result, error) {
+				return txn.Result{Index: 7}, nil
+			}),
+		})
+		router := newSiteRouter(t, site, func() Route { return Route{Address: leader.LocalAddress()} })
+		router.finder.listTunnels = func() []netip.AddrPort {
+			return []netip.AddrPort{transport.GetTunnelAddress("leader")}
+		}
+		// Only the first write waits for the search. The others last beyond detourLifetime.
+		for i, timeout := 0, 5*time.Second; i < 50; i, timeout = i+1, time.Second/2 {
+			ctx, cancel := context.WithTimeout(t.Context(), timeout)
+			result, err := router.Write(ctx, &txn.Request{})
+			if cancel(); err != nil || result.Index != 7 {
+				t.Fatalf("write %d = %+v, %v, expected index 7", i, result, err)
+			}
+		}
+	})
+}
+
 // startRouter returns a Router on a replica whose leader is write.
 func startRouter(t *testing.T, write writeFunc) *Router {
 	network := transporttest.NewNetwork(t)

@@ -15,7 +15,7 @@ const (
 	// probeTimeout covers a handshake and a relayed call between the farthest regions.
 	probeTimeout = time.Second
 	// detourLifetime exceeds a search, so a detour that is in use never expires.
-	detourLifetime = 3*probeTimeout + routePollInterval
+	detourLifetime = 4*probeTimeout + routePollInterval
 )
 
 // path is the first hop of a request. The zero path is unknown.
@@ -28,8 +28,9 @@ type path struct {
 // pathFinder searches for a path to the leader while any request needs one. It is
 // safe for concurrent use.
 type pathFinder struct {
-	getRoute   func() Route
-	listVoters func() []netip.AddrPort
+	getRoute func() Route
+	// listVoters and listTunnels may be nil.
+	listVoters, listTunnels func() []netip.AddrPort
 	// probePath reports whether a leader answers through the path.
 	probePath func(context.Context, path) bool
 
@@ -181,17 +182,24 @@ func (f *pathFinder) searchPath(ctx context.Context, route Route) path {
 	f.mutex.Lock()
 	inUse := append(slices.Collect(maps.Keys(f.watched)), f.getPathLocked(route))
 	f.mutex.Unlock()
-	var relays []path
-	for _, address := range f.listVoters() {
-		relays = append(relays, path{Route: Route{Address: address}, isRelay: true})
-	}
 	isProbed := map[path]bool{{}: true}
-	for _, candidates := range [][]path{{{Route: route}}, inUse, relays} {
+	for _, candidates := range [][]path{{{Route: route}}, inUse, listRelayPaths(f.listVoters),
+		listRelayPaths(f.listTunnels)} {
 		if answered := f.probePaths(ctx, candidates, isProbed); answered != (path{}) {
 			return answered
 		}
 	}
 	return path{}
+}
+
+func listRelayPaths(listAddresses func() []netip.AddrPort) (relays []path) {
+	if listAddresses == nil {
+		return nil
+	}
+	for _, address := range listAddresses() {
+		relays = append(relays, path{Route: Route{Address: address}, isRelay: true})
+	}
+	return relays
 }
 
 // probePaths returns the first of candidates to answer, or the zero path. It skips

@@ -37,6 +37,10 @@ type Config struct {
 	GetRoute func() Route
 	// ListVoters returns the consensus addresses of the other voters.
 	ListVoters func() []netip.AddrPort
+	// ListTunnels, if set, returns their tunnel addresses, which are the last resort.
+	ListTunnels func() []netip.AddrPort
+	// TunnelEndpoint, if set on a voter, also answers forwarded calls.
+	TunnelEndpoint *transport.Endpoint
 
 	callUpstream UpstreamCaller
 }
@@ -56,11 +60,14 @@ type Router struct {
 func NewRouter(config Config) *Router {
 	r := &Router{local: config.Local, endpoint: config.Endpoint, callUpstream: config.callUpstream}
 	r.finder = pathFinder{
-		getRoute: config.GetRoute, listVoters: config.ListVoters, probePath: r.probePath,
-		watched: map[path]watchedPath{},
+		getRoute: config.GetRoute, listVoters: config.ListVoters, listTunnels: config.ListTunnels,
+		probePath: r.probePath, watched: map[path]watchedPath{},
 	}
 	if r.local != nil {
 		r.endpoint.HandleCalls(transport.ChannelForward, r.serveCall)
+	}
+	if config.TunnelEndpoint != nil {
+		config.TunnelEndpoint.HandleCalls(transport.ChannelForward, r.serveCall)
 	}
 	return r
 }

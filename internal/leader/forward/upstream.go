@@ -4,7 +4,6 @@ import (
 	"context"
 	"errors"
 	"fmt"
-	"net/netip"
 
 	"github.com/hulvane/epilog/internal/model/errcode"
 	"github.com/hulvane/epilog/internal/model/wire"
@@ -20,8 +19,7 @@ type UpstreamCaller func(ctx context.Context, upstream string, request []byte) (
 // repeats a write across a move as any Router does across an election. getUpstream returns "" if there is none.
 func NewFollowerRouter(getUpstream func() string, call UpstreamCaller) *Router {
 	return NewRouter(Config{
-		GetRoute:   func() Route { return Route{Upstream: getUpstream()} },
-		ListVoters: func() []netip.AddrPort { return nil }, callUpstream: call,
+		GetRoute: func() Route { return Route{Upstream: getUpstream()} }, callUpstream: call,
 	})
 }
 

@@ -74,7 +74,12 @@ func (r *Registry) ResolveAddress(ctx context.Context, address string, maxAge ti
 // in the log receives Raft messages and writes. That follows an agreed move; see Locator. It is invalid until the
 // name has been resolved.
 func (r *Registry) GetConsensusAddress(address string) netip.AddrPort {
-	return peer.ConsensusAddress(r.getResolution(r.locateVoter(address)).address)
+	return peer.ConsensusAddress(r.GetVoterAddress(address))
+}
+
+// GetVoterAddress is GetConsensusAddress for the voter's first port.
+func (r *Registry) GetVoterAddress(address string) netip.AddrPort {
+	return r.getResolution(r.locateVoter(address)).address
 }
 
 // TrackRaftMembers is GetConsensusAddress for the members of the local voter's Raft

@@ -14,6 +14,7 @@ import (
 	"github.com/hulvane/epilog/internal/model/errcode"
 	"github.com/hulvane/epilog/internal/model/peer"
 	"github.com/hulvane/epilog/internal/model/wire"
+	"github.com/hulvane/epilog/internal/transport"
 )
 
 const (
@@ -83,9 +84,9 @@ func rankVoters(current *roster, siteName string) []*site {
 }
 
 // listRelays returns the voters that target keeps contact with, if it reaches the
-// same voters as the local node. A voter has none, since every node must reach it.
+// same voters as the local node.
 func (f *Fleet) listRelays(target *site) (relays []*site) {
-	if target.role == peer.Voter || target.name == f.config.Name {
+	if target.name == f.config.Name {
 		return nil
 	}
 	f.mutex.Lock()
@@ -156,6 +157,9 @@ func (c *callResult) isAnswer() bool {
 // callRelays returns the first answer through a relay. It asks all at once for a
 // report, and one after another for anything that costs the site more.
 func (f *Fleet) callRelays(ctx context.Context, target *site, r request) callResult {
+	if target.role == peer.Voter {
+		return f.callThroughTunnel(ctx, target, r)
+	}
 	relays, result := f.listRelays(target), callResult{err: errNoSession}
 	r.relayTo = target.name
 	results := make(chan callResult, len(relays))
@@ -177,6 +181,20 @@ func (f *Fleet) callRelays(ctx context.Context, target *site, r request) callRes
 			}
 		}
 		result = <-results
+	}
+	return result
+}
+
+// callThroughTunnel reaches a voter from a site that has no route to it. The voter can then call that site
+// over the same session. A voter that SWIM considers dead is not tried, since all sites would do so at once.
+func (f *Fleet) callThroughTunnel(ctx context.Context, voter *site, r request) callResult {
+	result, isDead := callResult{err: errNoSession, isRelayed: true}, false
+	if f.visitSites([]*site{voter}, func(s *site) { isDead = !s.declaredDeadAt.IsZero() }); isDead {
+		return result
+	}
+	response, err := f.callAddress(ctx, voter.name, transport.GetTunnelAddress(voter.name), r)
+	if result.err = err; err == nil {
+		result.response, result.err = openResponse(voter, response)
 	}
 	return result
 }
