@@ -210,3 +210,6 @@ func (r *Read) AuthorizeAddress(denyPrefix, allowPrefix []byte, address netip.Ad
 	}
 	return err == nil && (!isDenied || isExempt), err
 }
+
+// IsPaging reports whether the store exceeds the memory, so that any read may wait for the disk.
+func (s *Service) IsPaging() bool { return s.store.IsPaging() }

@@ -135,7 +135,7 @@ func TestCheckpointsWriteAboutWhatChanged(t *testing.T) {
 			initial.BaseBytes)
 	}
 	requireEqual(t, "keys", s.Stats().BaseKeys, int64(load.keyCount))
-	requireEqual(t, "digest of the manifests", fmt.Sprintf("%x", digest.Sum(nil)[:8]), "b9f59c1b535b9691")
+	requireEqual(t, "digest of the manifests", fmt.Sprintf("%x", digest.Sum(nil)[:8]), "1062bcdb3940a1b8")
 }
 
 func TestShardsSplitAndMerge(t *testing.T) {

@@ -31,7 +31,7 @@ func newChunkWriter(
 		disk: target, directory: target.getChunkDirectory(generation),
 		manifest: Manifest{Position: position, Stamp: stamp}, unsynced: chunkSizes{},
 	}
-	w.ChunkWriter = checkpoint.NewChunkWriter(position.Index, cutSize, w.writeFile)
+	w.ChunkWriter = checkpoint.NewChunkWriter(stamp.Format, position.Index, cutSize, w.writeFile)
 	return w
 }
 
@@ -45,7 +45,7 @@ func (w *chunkWriter) writeFile(hash block.Hash, data []byte) error {
 
 // runJob writes the chunks of job. No item may be added besides.
 func (w *chunkWriter) runJob(job *checkpoint.Job) (err error) {
-	job.Output = w.writeFile
+	job.Format, job.Output = w.manifest.Format, w.writeFile
 	w.Chunks, err = job.Write()
 	return err
 }

@@ -3,29 +3,81 @@ package store
 import (
 	"context"
 	"slices"
+	"sync"
+	"sync/atomic"
 
 	"github.com/hulvane/epilog/internal/store/checkpoint"
+	"github.com/hulvane/epilog/internal/store/chunk"
 	"github.com/hulvane/epilog/internal/store/mapped"
 )
 
-// preloadBase reads and maps the chunks of the base, as far as they fit in three
-// quarters of the available memory. Sequential reads are about a hundred times as
-// fast as the page faults that they prevent. Nothing is locked, so the kernel may
-// evict any page; the call after the next checkpoint restores it.
+// recordCacheDivisor gives the part of the available memory that the record cache takes. Of 4 GiB
+// that is room for 2M records of the reference data.
+const recordCacheDivisor = 10
+
+// residency is the state of preloadBase.
+type residency struct {
+	// mutex is held during preloadBase.
+	mutex        sync.Mutex
+	hasPreloaded bool
+	isPaging     atomic.Bool
+	// cache is nil until the base first exceeds the memory.
+	cache atomic.Pointer[chunk.RecordCache]
+}
+
+func (r *residency) releaseCache() {
+	if cache := r.cache.Load(); cache != nil {
+		cache.Clear()
+	}
+}
+
+// IsPaging reports whether the base exceeds the memory, so that any read may wait for the disk.
+func (s *Store) IsPaging() bool { return s.residency.isPaging.Load() }
+
+// preloadBase adapts the reads to the memory. A base that fits in three quarters of what is available is read
+// and mapped whole: sequential reads are about a hundred times as fast as the page faults that they prevent.
+// Nothing is locked, so the kernel may evict any page; the next call restores it. A larger base is paging: only
+// its indexes and the records in use are sure to stay in memory.
 func (s *Store) preloadBase(ctx context.Context) {
-	budget := mapped.ReadAvailableMemory() / 4 * 3
+	r := &s.residency
+	r.mutex.Lock()
+	defer r.mutex.Unlock()
+	view, available := s.getSharedView(), mapped.ReadAvailableMemory()
+	if s.options.MemoryLimit > 0 {
+		available = min(available, s.options.MemoryLimit)
+	}
+	budget := available / 4 * 3
+	isPaging := view.base.Size > budget
+	if r.isPaging.Swap(isPaging) != isPaging {
+		s.options.Logger.Info("changed how the store is read", "exceeds_memory", isPaging,
+			"store_bytes", view.base.Size, "available_bytes", available)
+	}
+	if isPaging && r.cache.Load() == nil {
+		r.cache.Store(chunk.NewRecordCache(int(min(available, view.base.Size) / recordCacheDivisor)))
+	}
+	for _, file := range view.base.Files {
+		if !isPaging {
+			file.StopPaging()
+		} else if ctx.Err() == nil {
+			view.health.reportDamage(file.StartPaging(r.cache.Load()))
+		}
+	}
+	// Reloading a part of the base again and again would evict the pages that reads chose.
+	if !isPaging || !r.hasPreloaded {
+		loadBase(ctx, view.base, budget)
+	}
+	r.hasPreloaded = true
+}
+
+// loadBase loads up to budget bytes. Patches come first, because they hold the keys in active use.
+func loadBase(ctx context.Context, base *checkpoint.Base, budget int64) {
 	var selected []*checkpoint.File
-	// Patches come first: every lookup probes them, and they hold the keys in active use.
 	for _, isPatch := range []bool{true, false} {
-		for _, file := range s.Acquire().base.Files {
+		for _, file := range base.Files {
 			if file.Info.IsPatch == isPatch {
 				selected = append(selected, file)
 			}
 		}
-	}
-	// Reloading a part of the base again and again would evict the pages that reads chose.
-	if s.hasPreloaded.Swap(true) && s.Acquire().base.Size > budget {
-		return
 	}
 	const batchSize = 4 // Keeps the disk busy, and a page fault's wait behind the batch short.
 	for batch := range slices.Chunk(selected, batchSize) {

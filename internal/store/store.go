@@ -53,6 +53,9 @@ type Options struct {
 	// ValueMemoryLimit bounds the anonymous memory for the values put since the checkpoint. The
 	// rest is in temporary files. The default is 320 MiB.
 	ValueMemoryLimit int64
+	// MemoryLimit, if positive, bounds the memory that the base may expect in the page cache. The host's
+	// available memory and the limits of the process's control groups do so anyway.
+	MemoryLimit int64
 	// OnApply is called, in order, once each new position is readable. It must
 	// not block, and may only read views and the log.
 	OnApply func(block.Position)
@@ -118,8 +121,7 @@ type Store struct {
 	retainedFilesError atomic.Pointer[error]
 	// isHurried is set during HurryCheckpoints.
 	isHurried atomic.Bool
-	// hasPreloaded belongs to preloadBase.
-	hasPreloaded atomic.Bool
+	residency residency
 
 	checkpointsWritten, checkpointBytes       atomic.Uint64
 	localRepairs, chunkRepairs, scrubbedBytes atomic.Uint64
@@ -158,6 +160,7 @@ func (s *Store) Close() error {
 	if g.isClosed() {
 		return nil
 	}
+	s.residency.releaseCache()
 	return errors.Join(g.log.Sync(), g.close())
 }
 

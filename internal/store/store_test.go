@@ -85,6 +85,7 @@ func TestStoreMatchesModel(t *testing.T) {
 		c.model.hasRestatements = rapid.Bool().Draw(t, "hasRestatements")
 		c.store = openStore(t, Options{
 			Directory: directory, Voter: rapid.Bool().Draw(t, "voter"), Retention: 2 * time.Minute,
+			MemoryLimit: rapid.Int64Range(0, 1).Draw(t, "memoryLimit"),
 		})
 		c.model.extendLog(10, true)
 		applyLog(t, c.store, c.model)
@@ -92,6 +93,10 @@ func TestStoreMatchesModel(t *testing.T) {
 		for range 12 {
 			actions[rapid.IntRange(0, len(actions)-1).Draw(t, "action")](t)
 			requireEqual(t, "head", c.store.Head(), c.model.chain.Head)
+			if c.store.options.MemoryLimit > 0 {
+				c.store.preloadBase(t.Context())
+				requireEqual(t, "paging", c.store.IsPaging(), len(c.store.Acquire().base.Files) > 0)
+			}
 			checkHead(t, c.store, c.model)
 		}
 	})

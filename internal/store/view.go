@@ -146,7 +146,7 @@ func (v *View) finishLookup(
 		return codec.Value{}, 0, false
 	}
 	var record chunk.Record
-	isPresent, err := source.Find(key, hash, &record)
+	isPresent, err := source.Find(key, hash, &record, chunk.AddToCache)
 	if isPresent {
 		err = record.VerifyValue()
 	}
@@ -210,7 +210,11 @@ func (v *View) mergeItem(space kv.Space, item *chunk.Record) error {
 		}
 	}
 	var record chunk.Record
-	if found, err := source.Find(item.Key, hash, &record); !found {
+	policy := chunk.AddToCache
+	if item.Version != 0 { // A checkpoint reads each such record, and then replaces it.
+		policy = chunk.BypassCache
+	}
+	if found, err := source.Find(item.Key, hash, &record, policy); !found {
 		return err
 	}
 	return mergeRecord(&record, item)

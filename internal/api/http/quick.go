@@ -62,3 +62,6 @@ func (x *exchange) checkQuickSize(size int) error {
 	}
 	return nil
 }
+
+// MayWaitForDisk implements http1.QuickHandler.
+func (h *Handler) MayWaitForDisk() bool { return h.service.IsPaging() }

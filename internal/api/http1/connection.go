@@ -124,7 +124,7 @@ func (c *connection) waitForHead() (err error) {
 			c.quickCount = 0
 			return err
 		}
-		if c.quickCount >= eventloop.JoinThreshold && c.lendable != nil {
+		if c.quickCount >= eventloop.JoinThreshold && c.lendable != nil && !c.server.quickHandler.MayWaitForDisk() {
 			if err := c.serveInEventLoop(); err != nil {
 				return err
 			}

@@ -36,7 +36,8 @@ func (c *connection) serveInEventLoop() (err error) {
 }
 
 func (m *loopMember) MayStay() bool {
-	return time.Since(m.renewedAt) < m.server.http.IdleTimeout/loopSilenceDivisor
+	return time.Since(m.renewedAt) < m.server.http.IdleTimeout/loopSilenceDivisor &&
+		!m.server.quickHandler.MayWaitForDisk()
 }
 
 func (m *loopMember) ServeInput(socket eventloop.Socket) (mayStay bool) {

@@ -25,7 +25,9 @@ func TestMain(m *testing.M) {
 }
 
 // loopHandler answers /N at once with N bytes, and notes whether an event loop has called it.
-type loopHandler struct{ wasInLoop atomic.Bool }
+type loopHandler struct{ wasInLoop, mayWaitForDisk atomic.Bool }
+
+func (h *loopHandler) MayWaitForDisk() bool { return h.mayWaitForDisk.Load() }
 
 func (*loopHandler) ServeHTTP(writer http.ResponseWriter, _ *http.Request) {
 	fmt.Fprint(writer, "slow")
@@ -102,6 +104,22 @@ func TestConnectionLeavesItsEventLoopWithoutLosingOrder(t *testing.T) {
 	f.expectBodies("qq")
 	fmt.Fprint(f.client, "P/1.1\r\nHost: localhost\r\n\r\n")
 	f.expectBodies("slow")
+}
+
+func TestConnectionStaysOutOfEventLoopsWhileReadsWaitForDisk(t *testing.T) {
+	f := startLoopFixture(t)
+	f.handler.mayWaitForDisk.Store(true)
+	testutil.WaitUntil(t, "the connection has left its loop", func() bool {
+		f.sendRequests("/1")
+		f.expectBodies("q")
+		return !f.handler.wasInLoop.Load()
+	})
+	for range 2 * eventloop.JoinThreshold {
+		f.sendRequests("/1")
+		if f.expectBodies("q"); f.handler.wasInLoop.Load() {
+			t.Fatal("the connection has returned to an event loop")
+		}
+	}
 }
 
 func TestSuspendAndShutdownReachAnEventLoop(t *testing.T) {

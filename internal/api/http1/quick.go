@@ -29,6 +29,9 @@ type QuickHandler interface {
 	// argument. If it returns false, it must have had no effect: its response is dropped, and ServeHTTP follows.
 	// The response must be small, and needs a Content-Length unless its status is 304.
 	TryServeHTTP(http.ResponseWriter, *http.Request) (isServed bool)
+	// MayWaitForDisk reports whether TryServeHTTP often does. No event loop calls it then, because
+	// the loop's other connections would wait too.
+	MayWaitForDisk() bool
 }
 
 // quickExchange is the http.ResponseWriter of a QuickHandler. A connection holds one only while it has requests.

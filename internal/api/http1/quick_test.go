@@ -50,6 +50,8 @@ func FuzzQuickRequest(f *testing.F) {
 // quickEcho answers /quick at once, and copies the parameter echo to a header.
 type quickEcho struct{ http.HandlerFunc }
 
+func (quickEcho) MayWaitForDisk() bool { return false }
+
 func (quickEcho) TryServeHTTP(writer http.ResponseWriter, request *http.Request) bool {
 	writer.Header()["Echo"] = []string{request.URL.Query().Get("echo")}
 	if !request.URL.Query().Has("unsized") {

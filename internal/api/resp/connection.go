@@ -81,7 +81,7 @@ func (c *connection) serveWithBlockingIO() bool {
 		// A busy connection can return to an event loop before the first check of interruptAtTokenEnd.
 		if c.checkToken() == nil {
 			if c.canUseEventLoop && c.quickCommandCount >= eventloop.JoinThreshold &&
-				len(c.input.data) == 0 && c.multi == nil {
+				len(c.input.data) == 0 && c.multi == nil && !c.server.service.IsPaging() {
 				return true
 			}
 			if c.isAwaitingInput = !c.receiveInput(); !c.isAwaitingInput {

@@ -24,7 +24,8 @@ func (c *connection) serveInEventLoop() (wasLent bool) {
 	return returned != nil
 }
 
-func (m loopMember) MayStay() bool { return m.checkToken() == nil }
+// MayStay is false while reads wait for the disk, because the loop's other connections would wait too.
+func (m loopMember) MayStay() bool { return m.checkToken() == nil && !m.server.service.IsPaging() }
 
 func (m loopMember) ServeInput(socket eventloop.Socket) bool {
 	input := m.input.data

@@ -85,7 +85,7 @@ func (b *Base) Open(getPath func(block.Hash) string, opened map[block.Hash]*File
 	var baseTable *codec.Table
 	for _, file := range b.Files {
 		if shared := opened[file.Info.Hash]; shared != nil && shared.Region != nil {
-			file.Region, file.Reader = shared.Region, shared.Reader
+			file.shareMapping(shared)
 		} else if err := file.open(getPath(file.Info.Hash), baseTable); IsDamage(err) {
 			reportDamage(err)
 		} else if err != nil {

@@ -32,10 +32,11 @@ type ChunkWriter struct {
 }
 
 // NewChunkWriter returns a writer of chunks of cutSize bytes for the checkpoint at index.
-func NewChunkWriter(index uint64, cutSize int, output Output) *ChunkWriter {
+func NewChunkWriter(format byte, index uint64, cutSize int, output Output) *ChunkWriter {
 	// A compaction cuts at up to twice cutSize.
 	w := &ChunkWriter{output: output, index: index, cutSize: cutSize, buffer: mapped.Allocate(3 * cutSize)}
 	w.builder.SetBuffer(w.buffer.Data)
+	w.builder.StoresFilter = format > block.Format2
 	return w
 }
 

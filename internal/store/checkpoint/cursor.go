@@ -21,7 +21,7 @@ type Cursor struct {
 func (c *Cursor) Open(chunks []*File, reverse bool) {
 	*c = Cursor{cursors: c.cursors[:0], reverse: reverse}
 	for _, file := range chunks {
-		c.cursors = append(c.cursors, chunkCursor{Cursor: file.Reader.NewCursor(reverse), file: file})
+		c.cursors = append(c.cursors, chunkCursor{Cursor: file.getReader().NewCursor(reverse), file: file})
 	}
 }
 

@@ -4,6 +4,8 @@ import (
 	"errors"
 	"fmt"
 	"os"
+	"runtime"
+	"sync/atomic"
 
 	"github.com/hulvane/epilog/internal/base/fsutil"
 	"github.com/hulvane/epilog/internal/store/chunk"
@@ -15,8 +17,10 @@ import (
 type File struct {
 	// Region is nil if the file is missing or damaged.
 	Region *mapped.Region
-	Reader chunk.Reader
-	Info   ChunkInfo
+	// pagingReader serves the reads instead of Reader while it is not nil.
+	pagingReader atomic.Pointer[chunk.Reader]
+	Reader       chunk.Reader
+	Info         ChunkInfo
 }
 
 // open maps the file. A patch omits its compression table, which is baseTable.
@@ -39,12 +43,38 @@ func (c *File) open(path string, baseTable *codec.Table) error {
 		return err
 	}
 	region.DisableReadahead()
-	region.StartTailReadahead(chunk.GetIndexSize(c.Info.ItemCount))
 	if c.Reader, err = chunk.NewReader(region.Data, c.Info.ItemCount, baseTable); err == nil {
 		c.Region = region
 	}
 	return err
 }
+
+// shareMapping opens c with the mapping of the same chunk in another base.
+func (c *File) shareMapping(opened *File) {
+	c.Region, c.Reader = opened.Region, opened.Reader
+	c.pagingReader.Store(opened.pagingReader.Load())
+}
+
+func (c *File) getReader() *chunk.Reader {
+	if reader := c.pagingReader.Load(); reader != nil {
+		return reader
+	}
+	return &c.Reader
+}
+
+// StartPaging prepares the reads for a chunk that is mostly not in memory; see chunk.Reader.NewPagingReader.
+func (c *File) StartPaging(cache *chunk.RecordCache) error {
+	if c.Region == nil || c.pagingReader.Load() != nil {
+		return nil
+	}
+	reader, err := c.Reader.NewPagingReader(cache)
+	c.pagingReader.Store(reader)
+	runtime.KeepAlive(c.Region)
+	return err
+}
+
+// StopPaging undoes StartPaging.
+func (c *File) StopPaging() { c.pagingReader.Store(nil) }
 
 // checkMapped fails for a file that could not be opened, which must not read as empty.
 func (c *File) checkMapped() error {

@@ -148,7 +148,7 @@ func (p *patchBuilder) addMergedRecord(record *chunk.Record) error {
 // addTombstone adds nothing unless a lower chunk has the key.
 func (p *patchBuilder) addTombstone(key []byte) error {
 	var record chunk.Record
-	found, err := p.lower.Find(key, chunk.HashKey(key), &record)
+	found, err := p.lower.Find(key, chunk.HashKey(key), &record, chunk.BypassCache)
 	if found {
 		p.builder.Add(&kv.Item{Key: key})
 		p.countRecord(p.space, 0)

@@ -22,15 +22,16 @@ func IsTombstone(record *chunk.Record) bool { return record.Version == 0 }
 // PrefetchKey speeds up an imminent find of the key that has hash. It reports false if that would find nothing.
 func (s *Shard) PrefetchKey(hash uint64) (mayContain bool) {
 	for _, file := range s.Chunks {
-		mayContain = file.Reader.PrefetchKey(hash) || file.Region == nil || mayContain
+		mayContain = file.getReader().PrefetchKey(hash) || file.Region == nil || mayContain
 	}
 	return mayContain
 }
 
-// PrefetchRecord speeds up that find further, once the buckets have been loaded.
+// PrefetchRecord speeds up that find further, once the buckets have been loaded. In a chunk that is
+// paging it starts the disk read, so calling it for many keys first makes their reads overlap.
 func (s *Shard) PrefetchRecord(hash uint64) {
 	for _, file := range s.Chunks {
-		if file.Reader.PrefetchRecord(hash) {
+		if file.getReader().PrefetchRecord(hash) {
 			return
 		}
 	}
@@ -39,11 +40,15 @@ func (s *Shard) PrefetchRecord(hash uint64) {
 // findRecord reads the newest record of key, which may be a tombstone, and returns
 // its chunk, or nil if there is none. hash must be chunk.HashKey(key).
 func (s *Shard) findRecord(key []byte, hash uint64, record *chunk.Record) (*File, error) {
+	return s.searchChunks(key, hash, record, chunk.BypassCache)
+}
+
+func (s *Shard) searchChunks(key []byte, hash uint64, record *chunk.Record, policy chunk.CachePolicy) (*File, error) {
 	for _, file := range s.Chunks {
 		if file.Region == nil {
 			return nil, file.checkMapped()
 		}
-		found, err := file.Reader.Find(key, hash, record)
+		found, err := file.getReader().Find(key, hash, record, policy)
 		if err != nil {
 			return nil, err
 		}
@@ -55,8 +60,8 @@ func (s *Shard) findRecord(key []byte, hash uint64, record *chunk.Record) (*File
 }
 
 // Find reads the item of key into record, if the key exists.
-func (s *Shard) Find(key []byte, hash uint64, record *chunk.Record) (found bool, err error) {
-	file, err := s.findRecord(key, hash, record)
+func (s *Shard) Find(key []byte, hash uint64, record *chunk.Record, policy chunk.CachePolicy) (found bool, err error) {
+	file, err := s.searchChunks(key, hash, record, policy)
 	return file != nil && !IsTombstone(record), err
 }
 

@@ -33,8 +33,9 @@ type Job struct {
 	Layout   Layout
 	Previous *Base
 	State    State
-	// Index is that of the mark.
-	Index uint64
+	// Format and Index are those of the mark.
+	Format byte
+	Index  uint64
 	// IsFull makes the chunks depend on State alone.
 	IsFull bool
 	// Table is the compression table of State.
@@ -50,7 +51,7 @@ type Job struct {
 // is reused, patched or compacted. The result depends only on the previous manifest and the log, so every node
 // writes the same bytes.
 func (j *Job) Write() ([]ChunkInfo, error) {
-	w := writer{Job: j, ChunkWriter: NewChunkWriter(j.Index, j.Layout.ChunkSize, j.Output)}
+	w := writer{Job: j, ChunkWriter: NewChunkWriter(j.Format, j.Index, j.Layout.ChunkSize, j.Output)}
 	w.UserTable = j.Table
 	err := w.writeSpaces()
 	return w.Chunks, err

@@ -31,6 +31,8 @@ const (
 	// The footer is the table's ID, the key shapes, the sizes of the records and of the table, the
 	// item count and a checksum.
 	footerSize = len(codec.TableID{}) + 8*keyshape.WordCount + 3*4 + checksumSize
+	// storedFilterFlag is added to the item count of a chunk that stores its filter.
+	storedFilterFlag = 1 << 31
 )
 
 // HashKey returns the hash that Reader.Find takes.
@@ -53,6 +55,8 @@ type Builder struct {
 	Table *codec.Table
 	// OmitsTable leaves Table out of the chunk, so that NewReader has to be given it.
 	OmitsTable bool
+	// StoresFilter selects the layout of format 3, which a release that knows only format 2 cannot read.
+	StoresFilter bool
 
 	data                     []byte
 	offsets                  []uint32
@@ -69,7 +73,7 @@ func (b *Builder) Reset() {
 	b.offsets, b.hashes, b.shapes = b.offsets[:0], b.hashes[:0], keyshape.Set{}
 }
 
-// Size returns about how many bytes Finish would return, without the table.
+// Size returns about how many bytes Finish would return, without the table and the filter.
 func (b *Builder) Size() int {
 	if len(b.offsets) == 0 {
 		return 0
@@ -125,6 +129,9 @@ func (b *Builder) Finish() []byte {
 	bucketsStart := len(b.data)
 	b.data = append(b.data, make([]byte, countBuckets(len(b.offsets))*bucketSize)...)
 	b.fillBuckets(b.data[bucketsStart:], getOffsetMask(recordsEnd))
+	if b.StoresFilter {
+		b.data = appendFilter(b.data, b.hashes)
+	}
 	b.appendFooter(recordsEnd, tableSize)
 	b.Reset()
 	return b.data
@@ -153,8 +160,12 @@ func (b *Builder) appendFooter(recordsEnd, tableSize int) {
 	for _, word := range b.shapes {
 		b.data = littleEndian.AppendUint64(b.data, word)
 	}
-	for _, number := range []int{recordsEnd, tableSize, len(b.offsets)} {
-		b.data = littleEndian.AppendUint32(b.data, uint32(number))
+	countAndFlag := uint32(len(b.offsets))
+	if b.StoresFilter {
+		countAndFlag |= storedFilterFlag
+	}
+	for _, number := range []uint32{uint32(recordsEnd), uint32(tableSize), countAndFlag} {
+		b.data = littleEndian.AppendUint32(b.data, number)
 	}
 	b.data = littleEndian.AppendUint32(b.data, wire.Checksum(b.data[start:]))
 }

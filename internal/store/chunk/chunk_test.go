@@ -68,9 +68,26 @@ func checkReads(t *testing.T, data []byte, items []kv.Item) (failures error) {
 	if err != nil {
 		return err
 	}
+	failures = checkReader(t, &reader, items)
+	if !reader.storesFilter { // Paging does not depend on the layout.
+		return failures
+	}
+	pagingReader, err := reader.NewPagingReader(getTestCache())
+	if err != nil {
+		return errors.Join(failures, err)
+	}
+	for i := 0; i < len(items); i += 2 { // So half of the lookups read from the cache.
+		_, err := pagingReader.Find(items[i].Key, HashKey(items[i].Key), new(Record), AddToCache)
+		failures = errors.Join(failures, err)
+	}
+	return errors.Join(failures, checkReader(t, pagingReader, items))
+}
+
+func checkReader(t *testing.T, reader *Reader, items []kv.Item) (failures error) {
+	t.Helper()
 	checkScan := func(keys kv.Range, expected []kv.Item) {
 		for _, reverse := range []bool{false, true} {
-			actual, err := scanChunk(&reader, keys, reverse)
+			actual, err := scanChunk(reader, keys, reverse)
 			if err == nil && len(actual)+len(expected) > 0 && !reflect.DeepEqual(actual, expected) {
 				t.Fatalf("scan of %q, reverse=%v = %v, expected %v", keys, reverse, actual, expected)
 			}
@@ -81,13 +98,13 @@ func checkReads(t *testing.T, data []byte, items []kv.Item) (failures error) {
 	checkScan(kv.Range{End: items[0].Key}, nil)
 	for i, expected := range items {
 		record := Record{Key: expected.Key}
-		found, err := reader.Find(expected.Key, HashKey(expected.Key), &record)
+		found, err := reader.Find(expected.Key, HashKey(expected.Key), &record, AddToCache)
 		err = errors.Join(err, record.VerifyValue())
 		if err == nil && (!found || !reflect.DeepEqual(record.BuildItem(record.Value.Decode()), expected)) {
 			t.Fatalf("Find = %v, %v, expected %v", record, found, expected)
 		}
 		absent := kv.KeyRange(expected.Key).End
-		if found, _ := reader.Find(absent, HashKey(absent), &record); found {
+		if found, _ := reader.Find(absent, HashKey(absent), &record, AddToCache); found {
 			t.Fatalf("Find(%q) found an absent key", absent)
 		}
 		last := min(i+i%11, len(items)-1)
@@ -99,8 +116,7 @@ func checkReads(t *testing.T, data []byte, items []kv.Item) (failures error) {
 }
 
 func TestReaderFindsEveryItem(t *testing.T) {
-	for _, table := range []*codec.Table{nil, getTestTable()} {
-		builder := Builder{Table: table}
+	for _, builder := range []Builder{{}, {Table: getTestTable()}, {Table: getTestTable(), StoresFilter: true}} {
 		for _, itemCount := range []int{1, 7, 8, 9, 16, 3000} {
 			items := generateItems(itemCount)
 			testutil.RequireNoError(t, checkReads(t, buildChunk(&builder, items), items))
@@ -119,7 +135,7 @@ func TestFilterPassesKeysThatOverflowedTheirBucket(t *testing.T) {
 		reader, err := NewReader(buildChunk(&builder, items), len(items), nil)
 		testutil.RequireNoError(t, err)
 		for _, item := range items {
-			if found, err := reader.Find(item.Key, HashKey(item.Key), new(Record)); !found {
+			if found, err := reader.Find(item.Key, HashKey(item.Key), new(Record), BypassCache); !found {
 				t.Fatalf("Find(%s) = false, %v, expected true", item.Key, err)
 			}
 		}
@@ -128,14 +144,16 @@ func TestFilterPassesKeysThatOverflowedTheirBucket(t *testing.T) {
 
 func TestEveryFlippedBitIsDetectedOrHarmless(t *testing.T) {
 	items := generateItems(10)
-	data := buildChunk(&Builder{Table: getTestTable()}, items)
-	for offset := range data {
-		for bit := offset % 2; bit < 8; bit += 2 {
-			data[offset] ^= 1 << bit
-			if err := checkReads(t, data, items); err != nil && !errors.Is(err, mapped.ErrCorrupt) {
-				t.Fatalf("offset %d, bit %d: error %v, expected ErrCorrupt", offset, bit, err)
+	for storesFilter, bitStep := range map[bool]int{false: 2, true: 8} {
+		data := buildChunk(&Builder{Table: getTestTable(), StoresFilter: storesFilter}, items)
+		for offset := range data {
+			for bit := offset % bitStep; bit < 8; bit += bitStep {
+				data[offset] ^= 1 << bit
+				if err := checkReads(t, data, items); err != nil && !errors.Is(err, mapped.ErrCorrupt) {
+					t.Fatalf("offset %d, bit %d: error %v, expected ErrCorrupt", offset, bit, err)
+				}
+				data[offset] ^= 1 << bit
 			}
-			data[offset] ^= 1 << bit
 		}
 	}
 }
@@ -173,13 +191,14 @@ func TestChunkWithoutItsTableUsesTheBaseTable(t *testing.T) {
 func FuzzReader(f *testing.F) {
 	items := generateItems(10)
 	f.Add(buildChunk(&Builder{Table: getTestTable()}, items), len(items), items[2].Key)
+	f.Add(buildChunk(&Builder{StoresFilter: true}, items), len(items), items[2].Key)
 	f.Fuzz(func(t *testing.T, data []byte, itemCount int, key []byte) {
 		err := mapped.Guard(func() error {
 			reader, err := NewReader(data, itemCount, nil)
 			if err != nil {
 				return err
 			}
-			_, findError := reader.Find(key, HashKey(key), new(Record))
+			_, findError := reader.Find(key, HashKey(key), new(Record), BypassCache)
 			_, forwardError := scanChunk(&reader, kv.Range{Start: key}, false)
 			_, reverseError := scanChunk(&reader, kv.Range{End: key}, true)
 			return errors.Join(findError, forwardError, reverseError)
@@ -202,7 +221,7 @@ func FuzzDecodeRecord(f *testing.F) {
 		}
 		littleEndian.PutUint32(data, computeChecksum(data[checksumSize:], 0))
 		reader := Reader{records: data, table: getTestTable()}
-		if _, next := reader.decodeRecord(0, new(Record), new(keyBuffer)); next < 0 || next > len(data) {
+		if _, next := reader.decodeRecord(data, 0, new(Record), new(keyBuffer)); next < 0 || next > len(data) {
 			t.Errorf("the next record is at %d, expected at most %d", next, len(data))
 		}
 	})

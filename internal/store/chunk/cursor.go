@@ -22,6 +22,7 @@ type Cursor struct {
 	earlierCount, group int
 	// keyBlock has the decoded keys, followed by spare capacity.
 	keyBlock []byte
+	loaded   loadedPages
 }
 
 // NewCursor returns a Cursor that descends if reverse is set.
@@ -85,7 +86,7 @@ func (c *Cursor) Advance() error {
 		c.keyBlock = make([]byte, 0, min(2*max(cap(c.keyBlock), len(keyBuffer{})), maxKeyBlockSize))
 	}
 	spare := c.keyBlock[len(c.keyBlock):cap(c.keyBlock)]
-	c.Record.Key, c.nextOffset = c.reader.decodeRecord(offset, &c.Record, (*keyBuffer)(spare))
+	c.Record.Key, c.nextOffset = c.reader.decodeRecord(c.loadRecord(offset), offset, &c.Record, (*keyBuffer)(spare))
 	if c.nextOffset == 0 {
 		return newCorruptionError("record at offset", offset)
 	}
@@ -100,6 +101,16 @@ func (c *Cursor) Advance() error {
 	return nil
 }
 
+// loadRecord returns the bytes from offset on.
+func (c *Cursor) loadRecord(offset int) []byte {
+	if c.reader.paging != nil {
+		// A scan of 100 typical items then takes one read, which is hardly slower than that of one page.
+		const readaheadSize = 16 << 10
+		c.reader.loadRecord(offset, readaheadSize, &c.loaded)
+	}
+	return c.reader.getRecordsFrom(offset)
+}
+
 // openGroup passes the records of group whose keys are less than bound, and notes their offsets. For
 // a reverse cursor, an empty bound is past every key.
 func (c *Cursor) openGroup(group int, bound []byte) (err error) {
@@ -107,7 +118,7 @@ func (c *Cursor) openGroup(group int, bound []byte) (err error) {
 	c.nextOffset, err = c.reader.getGroupOffset(group)
 	var scratch keyBuffer
 	for err == nil && c.earlierCount < recordsPerGroup && c.nextOffset != len(c.reader.records) {
-		key, next := c.reader.decodeRecord(c.nextOffset, &c.Record, &scratch)
+		key, next := c.reader.decodeRecord(c.loadRecord(c.nextOffset), c.nextOffset, &c.Record, &scratch)
 		if next == 0 {
 			return newCorruptionError("record at offset", c.nextOffset)
 		}
@@ -133,6 +144,7 @@ func (r *Reader) getGroupOffset(group int) (int, error) {
 func (r *Reader) countGroupsBefore(bound []byte) (int, error) {
 	var record Record
 	var scratch keyBuffer
+	var loaded loadedPages
 	low, high := 0, countGroups(r.itemCount)
 	for low < high && len(bound) > 0 {
 		middle := (low + high) / 2
@@ -140,7 +152,10 @@ func (r *Reader) countGroupsBefore(bound []byte) (int, error) {
 		if err != nil {
 			return 0, err
 		}
-		key, next := r.decodeRecord(offset, &record, &scratch)
+		if r.paging != nil {
+			r.loadRecord(offset, 0, &loaded)
+		}
+		key, next := r.decodeRecord(r.getRecordsFrom(offset), offset, &record, &scratch)
 		switch {
 		case next == 0:
 			return 0, newCorruptionError("record at offset", offset)

@@ -61,7 +61,11 @@ func (r *Reader) AppendDifference(buffer []byte, baseIndex uint64) ([]byte, erro
 	if err != nil {
 		return nil, err
 	}
-	littleEndian.PutUint32(buffer[start:], uint32(len(buffer)-start-4))
+	sizeAndFlag := uint32(len(buffer) - start - 4)
+	if r.storesFilter {
+		sizeAndFlag |= storedFilterFlag
+	}
+	littleEndian.PutUint32(buffer[start:], sizeAndFlag)
 	return append(buffer, tags...), nil
 }
 
@@ -87,9 +91,10 @@ func (b *Builder) ApplyDifference(difference []byte, base iter.Seq[*Record], max
 	if err := b.resetWithTable(reader); err != nil {
 		return nil, err
 	}
-	d := differenceDecoder{
-		builder: b, maxSize: maxSize, items: wire.NewReader(reader.Fixed(int(reader.Uint32()))), tags: reader.Rest(),
-	}
+	sizeAndFlag := reader.Uint32()
+	b.StoresFilter = sizeAndFlag&storedFilterFlag != 0
+	items := wire.NewReader(reader.Fixed(int(sizeAndFlag &^ storedFilterFlag)))
+	d := differenceDecoder{builder: b, maxSize: maxSize, items: items, tags: reader.Rest()}
 	if len(d.tags)%tagSize != 0 {
 		reader.Failf("tags have %d bytes, expected a multiple of %d", len(d.tags), tagSize)
 	}

@@ -19,7 +19,7 @@ const testBaseIndex = 10
 // buildDifference returns items as of testBaseIndex, a chunk in which random ones were
 // replaced, deleted or inserted, and that chunk's difference from baseIndex.
 func buildDifference(t testing.TB, seed, baseIndex uint64) (base []*Record, chunk, difference []byte) {
-	builder := Builder{Table: []*codec.Table{nil, getTestTable()}[seed%2]}
+	builder := Builder{Table: []*codec.Table{nil, getTestTable()}[seed%2], StoresFilter: seed%3 == 0}
 	random, itemCount := rand.New(rand.NewPCG(seed, 1)), 0
 	for number := 0; number < int(seed%40) || itemCount == 0; number++ {
 		item := kv.Item{

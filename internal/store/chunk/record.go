@@ -119,14 +119,18 @@ func readUvarint(data []byte, offset int) (number uint64, end int) {
 	return 0, len(data) + 1
 }
 
-// decodeRecord reads the record at offset into record, and returns the offset of the next one, or 0
-// if it is damaged. The key is in scratch if it was compressed. It does not set record.Key, which
-// would move scratch to the heap.
-func (r *Reader) decodeRecord(offset int, record *Record, scratch *keyBuffer) (key []byte, next int) {
-	if offset < 0 || offset+checksumSize >= len(r.records) {
+// getRecordsFrom returns no bytes for an offset outside the records.
+func (r *Reader) getRecordsFrom(offset int) []byte {
+	return r.records[min(uint(offset), uint(len(r.records))):]
+}
+
+// decodeRecord reads the record at offset, with which data starts, into record. It returns the offset
+// of the next one, or 0 if it is damaged. The key is in scratch if it was compressed. It does not set
+// record.Key, which would move scratch to the heap.
+func (r *Reader) decodeRecord(data []byte, offset int, record *Record, scratch *keyBuffer) (key []byte, next int) {
+	if len(data) <= checksumSize {
 		return nil, 0
 	}
-	data := r.records[offset:]
 	attributeFlags, flags := kv.UnpackFlags(data[checksumSize])
 	keySize, end := readUvarint(data, checksumSize+1)
 	storedSize, end := readUvarint(data, end)

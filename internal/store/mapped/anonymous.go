@@ -50,6 +50,21 @@ func Allocate(size int) *Region {
 	return region
 }
 
+// Clone returns a copy of data that the kernel does not evict. Unless that would waste much of a page,
+// it lies outside the Go heap, where it would raise the heap target by its own size.
+func Clone(data []byte) *Region {
+	var region Region
+	if len(data) >= 4*os.Getpagesize() {
+		region.Data = mapAnonymous(len(data))
+	}
+	if region.Data == nil {
+		return &Region{Data: slices.Clone(data)}
+	}
+	runtime.AddCleanup(&region, func(data []byte) { _ = unix.Munmap(data) }, region.Data)
+	copy(region.Data, data)
+	return &region
+}
+
 // PrepareAllocation takes the page faults of the next Allocate of size, so that its caller does not.
 func PrepareAllocation(size int) {
 	data := spares.takeMapping(size)

@@ -27,6 +27,16 @@ func LoadRegions(regions ...*Region) {
 	}
 }
 
+// LoadPages reads and maps the pages of data. A page fault would keep one of the runtime's processors while
+// the disk works, and hold up the garbage collector when that stops the world, and so every other goroutine.
+// A system call does neither.
+func LoadPages(data []byte) {
+	if len(data) > os.Getpagesize() {
+		StartReading(data) // Otherwise the pages are read one after another.
+	}
+	advisePages(data, unix.MADV_POPULATE_READ)
+}
+
 // isResident reports whether every page is in the page cache.
 func (r *Region) isResident() bool {
 	defer runtime.KeepAlive(r)
@@ -50,16 +60,24 @@ func readAvailableMemory(root string) int64 {
 	}
 	membership, _ := os.ReadFile(path.Join(root, "proc/self/cgroup"))
 	for line := range strings.Lines(string(membership)) {
-		group, isUnified := strings.CutPrefix(strings.TrimSpace(line), "0::")
-		for isLast := !isUnified; !isLast; group, isLast = path.Dir(group), group == path.Dir(group) {
-			directory := path.Join(root, "sys/fs/cgroup", group)
-			if limit, found := readNumber(path.Join(directory, "memory.max"), ""); found {
-				anonymous, _ := readNumber(path.Join(directory, "memory.stat"), "anon ")
-				available = min(available, limit-anonymous)
+		for _, version := range cgroupVersions {
+			_, group, isMember := strings.Cut(strings.TrimSpace(line), version.controller)
+			for isLast := !isMember; !isLast; group, isLast = path.Dir(group), group == path.Dir(group) {
+				directory := path.Join(root, version.mountPoint, group)
+				if limit, found := readNumber(path.Join(directory, version.limitFile), ""); found {
+					anonymous, _ := readNumber(path.Join(directory, "memory.stat"), version.anonymousField)
+					available = min(available, limit-anonymous)
+				}
 			}
 		}
 	}
 	return available
+}
+
+// cgroupVersions has the names of versions 1 and 2; see cgroups(7).
+var cgroupVersions = []struct{ controller, mountPoint, limitFile, anonymousField string }{
+	{":memory:", "sys/fs/cgroup/memory", "memory.limit_in_bytes", "total_rss "},
+	{"::", "sys/fs/cgroup", "memory.max", "anon "},
 }
 
 // readNumber returns the number that follows prefix on a line of a file.

@@ -2,6 +2,8 @@
 
 package mapped
 
+import "math"
+
 // LoadRegions hints that whole regions are needed now.
 func LoadRegions(regions ...*Region) {
 	for _, region := range regions {
@@ -9,8 +11,11 @@ func LoadRegions(regions ...*Region) {
 	}
 }
 
+// LoadPages hints that data is needed now.
+func LoadPages(data []byte) { StartReading(data) }
+
 // Deactivate does nothing on this system.
 func (r *Region) Deactivate() {}
 
-// ReadAvailableMemory returns 0 on this system, where nothing is preloaded.
-func ReadAvailableMemory() int64 { return 0 }
+// ReadAvailableMemory knows no limit on this system.
+func ReadAvailableMemory() int64 { return math.MaxInt64 }

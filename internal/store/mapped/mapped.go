@@ -46,21 +46,30 @@ func MapFile(file *os.File, size int) (*Region, error) {
 func (r *Region) DisableReadahead() { r.advise(r.Data, unix.MADV_RANDOM) }
 
 // StartReadahead hints that the whole region is about to be read.
-func (r *Region) StartReadahead() { r.StartTailReadahead(len(r.Data)) }
+func (r *Region) StartReadahead() {
+	StartReading(r.Data)
+	runtime.KeepAlive(r)
+}
 
-// StartTailReadahead hints that the last size bytes are about to be read.
-func (r *Region) StartTailReadahead(size int) {
-	start := max(0, len(r.Data)-size) &^ (os.Getpagesize() - 1)
+// StartReading starts the disk reads of those pages of data that are not in the page cache, and does not wait.
+func StartReading(data []byte) {
 	// Linux truncates each request to the device's readahead window, by default this size.
 	const windowSize = 128 << 10
-	for window := range slices.Chunk(r.Data[start:], windowSize) {
-		r.advise(window, unix.MADV_WILLNEED)
+	for window := range slices.Chunk(data, windowSize) {
+		advisePages(window, unix.MADV_WILLNEED)
 	}
 }
 
 func (r *Region) advise(pages []byte, advice int) {
-	_ = unix.Madvise(pages, advice) // A rejected hint affects speed only.
+	advisePages(pages, advice)
 	runtime.KeepAlive(r)
+}
+
+// advisePages applies advice to every page that data overlaps. A rejected hint affects speed only.
+func advisePages(data []byte, advice int) {
+	address := uintptr(unsafe.Pointer(unsafe.SliceData(data)))
+	start := address &^ uintptr(os.Getpagesize()-1)
+	_, _, _ = unix.Syscall(unix.SYS_MADVISE, start, address-start+uintptr(len(data)), uintptr(advice))
 }
 
 // Guard calls read and returns a memory fault as ErrCorrupt. Reading a mapping
