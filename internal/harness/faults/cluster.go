@@ -249,13 +249,18 @@ func (r *run) captureEpilog(arguments ...string) (string, error) {
 	return r.captureEpilogOnHost(r.replicas[0], arguments...)
 }
 
-func (r *run) captureEpilogOnHost(n *node, arguments ...string) (string, error) {
-	var output []byte
-	command := exec.CommandContext(r.ctx, r.executable, arguments...)
+func (r *run) buildCommand(ctx context.Context, arguments ...string) *exec.Cmd {
+	command := exec.CommandContext(ctx, r.executable, arguments...)
 	command.Env = []string{"HOME=" + r.Directory, "EPILOG_ENDPOINTS=" + r.replicas[0].HTTP, "EPILOG_TOKEN=" + r.token}
 	if r.tlsConfig != nil {
 		command.Env = append(command.Env, "EPILOG_TLS_CA="+r.getCertificatePath())
 	}
+	return command
+}
+
+func (r *run) captureEpilogOnHost(n *node, arguments ...string) (string, error) {
+	var output []byte
+	command := r.buildCommand(r.ctx, arguments...)
 	err := r.runOnHost(n, func() (err error) {
 		output, err = command.CombinedOutput()
 		return err
