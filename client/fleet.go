@@ -27,7 +27,7 @@ func (c *Client) GetFleetStatus(ctx context.Context, options ...Option) (FleetSt
 // WaitFleet returns once every site that is not in maintenance has applied index, or after
 // timeout with Complete false and the sites that are behind. To show progress, call it
 // repeatedly with a short timeout and WithNamesOnly: the node remembers which
-// sites are done.
+// sites are done. It confirms them before it reports Complete, which can prolong that call by a few seconds.
 func (c *Client) WaitFleet(
 	ctx context.Context, index uint64, timeout time.Duration, options ...Option,
 ) (WaitResult, error) {

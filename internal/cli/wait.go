@@ -109,10 +109,11 @@ func (w *fleetWait) fetchResult(
 }
 
 func (w *fleetWait) pollFleet(ctx context.Context, streams *console) (client.WaitResult, error) {
-	// A call returns as soon as enough sites are done, so this only paces the bar.
-	const progressInterval = 250 * time.Millisecond
+	// A call returns as soon as enough sites are done, so these only pace the bar. A later call costs another round
+	// of polls, because it must confirm what sites have reported to an earlier one. So the first covers most waits.
+	const progressDelay, progressInterval = 2 * time.Second, 250 * time.Millisecond
 	deadline := time.Now().Add(w.timeout)
-	result, err := w.fetchResult(ctx, progressInterval, client.WithNamesOnly())
+	result, err := w.fetchResult(ctx, max(min(w.timeout, progressDelay), progressInterval), client.WithNamesOnly())
 	if err != nil || result.Complete {
 		return result, err
 	}

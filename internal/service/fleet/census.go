@@ -55,7 +55,8 @@ func (s *selection) newCensusQuery(
 	// A site's followers are required as long as one of its replicas is, so those come first.
 	var required, exempt []*site
 	for _, entry := range entries {
-		if slices.Contains(s.exemptNames, entry.name) {
+		if _, isInMaintenance := current.maintenanceNotes[entry.name]; isInMaintenance &&
+			slices.Contains(s.exemptNames, entry.name) {
 			exempt = append(exempt, entry)
 		} else {
 			required = append(required, entry)
@@ -73,8 +74,9 @@ func (f *Fleet) takeCensus(query *censusQuery) *census {
 		followers: map[*site][]registry.Follower{}, hosts: map[uint64][]*site{}, isUnknown: map[*site]bool{},
 	}
 	representatives, isSource := map[string]*site{}, map[string]bool{}
+	isEntry := make(map[*site]bool, len(query.entries))
 	for _, entry := range query.entries {
-		isSource[entry.name] = true
+		isSource[entry.name], isEntry[entry] = true, true
 		if !query.polledSince.IsZero() && entry.role != peer.Follower && !f.prepareReportLocked(query, entry) {
 			result.isUnknown[entry], result.isPending = true, result.isPending || !query.hasFailed(entry)
 		}
@@ -104,7 +106,7 @@ func (f *Fleet) takeCensus(query *censusQuery) *census {
 	for name := range isSource {
 		host := query.roster.sitesByName[name]
 		for _, entry := range f.listHostedLocked(name, host) {
-			isOwn := entry.Site == "" && slices.Contains(query.entries, host)
+			isOwn := entry.Site == "" && isEntry[host]
 			if !isOwn && representatives[entry.Site] == nil {
 				continue
 			} else if host != nil {

@@ -7,38 +7,29 @@ import (
 	"github.com/hulvane/epilog/internal/service/registry"
 )
 
-// followerWait is the part of one WaitIndex that concerns followers.
-type followerWait struct {
-	query   *apitypes.WaitQuery
-	history uint64
-	// A report from before oldest proves nothing, and one from before failureOldest no failure.
-	oldest, failureOldest time.Time
-	census                *census
-}
-
 // hasIndex reports whether the node of report serves the index of the wait, and has rendered it if that is asked.
-func (w *followerWait) hasIndex(report *apitypes.Status) bool {
+func (w *indexWait) hasIndex(report *apitypes.Status) bool {
 	// The followers that an incomplete registry lacks come from the directory, but its renderers do not.
 	mayLackRenderers := report.RenderersIncomplete && w.query.RenderPrefix != nil
 	return servesHistory(report, w.history) && report.AppliedIndex >= w.query.Index && !mayLackRenderers &&
 		findPendingRenderer(report, w.query) == nil
 }
 
-func (w *followerWait) hasConfirmed(entry *registry.Follower) bool {
+func (w *indexWait) hasConfirmed(entry *registry.Follower) bool {
 	return !entry.IsLoaded && !entry.HeardAt.Before(w.oldest) && w.hasIndex(entry.Report)
 }
 
-// countFollowers adds the followers of entry to result, and says what they allow to conclude about entry. It polls
-// their hosts again unless all have confirmed recently. Any host may hold the successor of one that has not.
-func (f *Fleet) countFollowers(
-	w *followerWait, entry *site, result *apitypes.WaitResult,
+// countFollowersLocked adds the followers of entry to counted, and says what they allow to conclude about entry. It
+// polls their hosts again unless all have confirmed recently. Any host may hold the successor of one that has not.
+func (f *Fleet) countFollowersLocked(
+	w *indexWait, entry *site, counted *tally,
 ) (haveConfirmed, hasRenderFailure, isUnprobed bool) {
-	haveConfirmed = w.census.explainGap(entry) == ""
-	followers, needsRenewal := w.census.listRegistered(entry), false
+	haveConfirmed = counted.census.explainGap(entry) == ""
+	followers, needsRenewal := counted.census.listRegistered(entry), false
 	for _, follower := range followers {
 		hasConfirmed := w.hasConfirmed(&follower)
-		if result.FollowerCount++; hasConfirmed {
-			result.ReachedFollowerCount++
+		if counted.FollowerCount++; hasConfirmed {
+			counted.ReachedFollowerCount++
 		}
 		haveConfirmed = haveConfirmed && hasConfirmed
 		isRecent := !follower.IsLoaded && follower.HeardAt.After(w.failureOldest)
@@ -50,17 +41,17 @@ func (f *Fleet) countFollowers(
 		return true, hasRenderFailure, isUnprobed
 	}
 	for i := range followers {
-		f.visitSites(w.census.hosts[followers[i].Instance], func(host *site) {
+		for _, host := range counted.census.hosts[followers[i].Instance] {
 			if time.Since(host.polledAt) >= waitRoundDuration {
 				f.repeatPollLocked(host)
 			}
-		})
+		}
 	}
 	return haveConfirmed, hasRenderFailure, isUnprobed
 }
 
 // markUnconfirmed selects the followers that the wait lacks, and gives a current one the reason.
-func (w *followerWait) markUnconfirmed(entry *registry.Follower, status *apitypes.SiteStatus) bool {
+func (w *indexWait) markUnconfirmed(entry *registry.Follower, status *apitypes.SiteStatus) bool {
 	switch {
 	case status.State == apitypes.SiteExpired:
 		return false

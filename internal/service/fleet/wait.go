@@ -1,10 +1,11 @@
 package fleet
 
 import (
+	"cmp"
 	"context"
+	"errors"
 	"fmt"
 	"iter"
-	"slices"
 	"time"
 
 	"github.com/hulvane/epilog/internal/base/syncutil"
@@ -24,101 +25,149 @@ const (
 	waitRoundDuration = 100 * time.Millisecond
 )
 
+// indexWait is one call of WaitIndex.
+type indexWait struct {
+	query    *apitypes.WaitQuery
+	roster   *roster
+	selected selection
+	history  uint64
+	start    time.Time
+	// lifetime is waitReportLifetime, plus the time that polling the whole roster can take.
+	lifetime time.Duration
+	// A report from before oldest proves nothing, and one from before failureOldest no failure.
+	oldest, failureOldest time.Time
+}
+
+// tally is the progress of an indexWait, according to the reports of nodes since a given time.
+type tally struct {
+	apitypes.WaitResult
+	since  time.Time
+	census *census
+	// pending holds the nodes that lack the index themselves, and behind also those whose followers do.
+	pending, behind []*site
+}
+
 // WaitIndex returns once enough of the selected sites have reported the index of
 // query, once too many renderers have failed on it, when the store's history changes, or when ctx ends.
+//
+// A complete result rests only on reports that were made during this call, because an earlier one lacks the followers
+// and renderers that have registered since. Earlier reports do count as progress, which lets a requester repeat calls
+// whose timeout is shorter than a round trip. Once they suffice, the call confirms them, if necessary for one
+// round of polls beyond the deadline of ctx.
 func (f *Fleet) WaitIndex(ctx context.Context, query apitypes.WaitQuery) (apitypes.WaitResult, error) {
-	start := time.Now()
+	w := &indexWait{query: &query, start: time.Now()}
 	// The roster that counts is the one at the index, which may itself add sites. An
 	// index that does not exist yet must not prolong the polls that others share.
 	isCommitted := f.config.Store.WaitIndex(ctx, query.Index) == nil
-	history := f.config.Store.Head().History
-	current, selected, err := f.loadSelection(query.SiteSelector)
-	if err != nil {
+	w.history = f.config.Store.Head().History
+	var err error
+	if w.roster, w.selected, err = f.loadSelection(query.SiteSelector); err != nil {
 		return apitypes.WaitResult{}, err
 	}
-	lifetime := waitReportLifetime + 2*current.getSweepDuration()
-	oldest, pending := start.Add(-lifetime), selected.required
-	result := apitypes.WaitResult{
-		Index: query.Index, SiteCount: len(pending), NeededCount: query.CountNeeded(len(pending)),
-		Maintenance: selected.exemptNames,
-	}
-	wait := &followerWait{query: &query, history: history, oldest: oldest, failureOldest: start.Add(-2 * reportReuse)}
-	hasIndex := func(s *site) bool { return s.role == peer.Follower || s.isRecent(oldest) && wait.hasIndex(s.report) }
-	// A follower that registered after a host had the index needs no confirmation: it serves no read before it
-	// has all that was committed at its start. So a report from before this call can list the followers.
-	censusQuery := selected.newCensusQuery(current, selected.required, func(madeAt time.Time, index uint64) bool {
-		return !madeAt.Before(start) || !madeAt.Before(oldest) && index >= query.Index
-	})
-	// pending holds the nodes that lack the index themselves, and behind also those whose followers do.
-	var behind []*site
-	updateResult := func() {
-		pending, wait.census = f.omitSites(pending, hasIndex), f.takeCensus(censusQuery)
-		behind = f.countSites(wait, selected.required, pending, &result)
-		result.Complete = isCommitted && result.ReachedCount >= result.NeededCount &&
-			f.config.Status().KnownHistory <= history
-	}
+	w.lifetime = waitReportLifetime + 2*w.roster.getSweepDuration()
+	w.oldest, w.failureOldest = w.start.Add(-w.lifetime), w.start.Add(-2*reportReuse)
 	if isCommitted {
-		f.visitSites(pending, func(s *site) {
-			if hasIndex(s) && !s.isRecent(start.Add(-lifetime/2)) {
-				f.startPollLocked(s)
-			}
-		})
-		f.takeCensus(censusQuery) // It starts the fetch of the directory beside the polls.
-		for isPending := true; isPending; {
-			f.pollForLease(ctx, pending, query.Index, hasIndex)
-			updateResult()
-			isPending = !result.Complete && !result.IsRejected() && f.config.Store.Head().History == history &&
-				ctx.Err() == nil && (len(pending) > 0 || syncutil.Sleep(ctx, current.getCensusInterval()))
-		}
-	} else {
-		f.pollSites(context.WithoutCancel(ctx), pending, oldest) // It shows which other sites have the index.
-		updateResult()
+		return f.describeTally(w, f.pollUntilComplete(ctx, w)), nil
 	}
-	self := f.config.Status()
-	result.Behind = f.describeSites(current, behind, oldest, &self)
-	for i, entry := range behind {
+	f.pollSites(context.WithoutCancel(ctx), w.selected.required, w.oldest) // It shows which other sites have the index.
+	counted := f.countSites(w, w.oldest)
+	counted.Complete = false
+	return f.describeTally(w, counted), nil
+}
+
+func (f *Fleet) pollUntilComplete(ctx context.Context, w *indexWait) *tally {
+	f.visitSites(w.selected.required, func(s *site) {
+		if w.hasReported(s, w.oldest) && !s.isRecent(w.start.Add(-w.lifetime/2)) {
+			f.startPollLocked(s)
+		}
+	})
+	// confirmationStart is since when the progress has been complete, or zero.
+	var confirmationStart time.Time
+	counted, roundContext := f.countSites(w, w.oldest), ctx
+	for {
+		f.pollForLease(roundContext, w, counted)
+		if counted, roundContext = f.countSites(w, w.oldest), ctx; !counted.Complete {
+			confirmationStart = time.Time{}
+		} else {
+			confirmationStart = cmp.Or(confirmationStart, time.Now())
+			counted = f.countSites(w, confirmationStart.Add(-min(w.lifetime, confirmationStart.Sub(w.start))))
+			hasTimeLeft := time.Since(confirmationStart) < pollTimeout+w.roster.getSweepDuration()
+			if hasTimeLeft && !errors.Is(ctx.Err(), context.Canceled) {
+				roundContext = f.lifetime
+			}
+		}
+		isDecided := counted.Complete || counted.IsRejected() || f.config.Store.Head().History != w.history
+		if isDecided || roundContext.Err() != nil {
+			return counted
+		} else if len(counted.pending) == 0 {
+			syncutil.Sleep(roundContext, w.roster.getCensusInterval())
+		}
+	}
+}
+
+// hasReported reports whether the node of s has shown the index since the given time. The caller holds the mutex.
+func (w *indexWait) hasReported(s *site, since time.Time) bool {
+	return s.role == peer.Follower || s.isRecent(since) && w.hasIndex(s.report)
+}
+
+// countSites uses what nodes have reported since the given time, and starts the polls that their followers need.
+func (f *Fleet) countSites(w *indexWait, since time.Time) *tally {
+	required := w.selected.required
+	counted := &tally{since: since, WaitResult: apitypes.WaitResult{
+		Index: w.query.Index, SiteCount: len(required), NeededCount: w.query.CountNeeded(len(required)),
+		Maintenance: w.selected.exemptNames,
+	}}
+	// The nodes come first. In the other order, a report that arrives between the two steps would confirm its node
+	// without the followers that it lists.
+	isPending := make([]bool, 0, len(required))
+	f.visitSites(required, func(s *site) { isPending = append(isPending, !w.hasReported(s, since)) })
+	counted.census = f.takeCensus(w.selected.newCensusQuery(w.roster, required,
+		func(madeAt time.Time, index uint64) bool {
+			return !madeAt.Before(since) && (index >= w.query.Index || !madeAt.Before(w.start))
+		}))
+	f.mutex.Lock()
+	for i, s := range required {
+		hasConfirmed, hasRenderFailure, isUnprobed := f.countFollowersLocked(w, s, counted)
+		if isPending[i] {
+			counted.pending = append(counted.pending, s)
+		}
+		if isPending[i] || !hasConfirmed {
+			counted.behind = append(counted.behind, s)
+		}
+		isRecent := isPending[i] && s.isRecent(w.failureOldest.Add(reportReuse))
+		if hasRenderFailure || isRecent && hasRenderFailed(s.report, w.query) {
+			counted.RenderFailureCount++
+		}
+		if isUnprobed || s.report != nil && hasUnprobedRenderer(s.report, w.query) {
+			counted.UnprobedCount++
+		}
+	}
+	f.mutex.Unlock()
+	counted.ReachedCount = len(required) - len(counted.behind)
+	counted.Complete = counted.ReachedCount >= counted.NeededCount && f.config.Status().KnownHistory <= w.history
+	return counted
+}
+
+// describeTally returns the result of counted, with the reason why each site is behind.
+func (f *Fleet) describeTally(w *indexWait, counted *tally) apitypes.WaitResult {
+	result, self, pending := counted.WaitResult, f.config.Status(), counted.pending
+	result.Behind = f.describeSites(w.roster, counted.behind, counted.since, &self)
+	for i, entry := range counted.behind {
+		isPending := len(pending) > 0 && pending[0] == entry // Both lists are in the order of the roster.
+		if isPending {
+			pending = pending[1:]
+		}
 		described := &result.Behind[i]
-		wait.census.addFollowers(described, entry, oldest.Add(freshnessLimit), wait.markUnconfirmed)
+		counted.census.addFollowers(described, entry, w.oldest.Add(freshnessLimit), w.markUnconfirmed)
 		if described.State != apitypes.SiteCurrent {
 			continue
-		} else if described.State = apitypes.SiteBehind; slices.Contains(pending, entry) {
-			described.Reason = explainPending(described.Report, &query, history)
+		} else if described.State = apitypes.SiteBehind; isPending {
+			described.Reason = explainPending(described.Report, w.query, w.history)
 		} else {
 			described.Reason = described.FollowerProblem
 		}
 	}
-	return result, nil
-}
-
-// countSites sets the counts of result, and returns those of required that have not confirmed: pending, which
-// is in the same order, and those with a follower that has not.
-func (f *Fleet) countSites(
-	wait *followerWait, required, pending []*site, result *apitypes.WaitResult,
-) (behind []*site) {
-	result.FollowerCount, result.ReachedFollowerCount, result.RenderFailureCount, result.UnprobedCount = 0, 0, 0, 0
-	for _, entry := range required {
-		hasConfirmed, hasRenderFailure, isUnprobed := f.countFollowers(wait, entry, result)
-		isPending := len(pending) > 0 && pending[0] == entry
-		if isPending {
-			pending = pending[1:]
-		}
-		f.visitSites([]*site{entry}, func(s *site) {
-			isRecent := isPending && s.isRecent(wait.failureOldest.Add(reportReuse))
-			hasRenderFailure = hasRenderFailure || isRecent && hasRenderFailed(s.report, wait.query)
-			isUnprobed = isUnprobed || s.report != nil && hasUnprobedRenderer(s.report, wait.query)
-		})
-		if isPending || !hasConfirmed {
-			behind = append(behind, entry)
-		}
-		if hasRenderFailure {
-			result.RenderFailureCount++
-		}
-		if isUnprobed {
-			result.UnprobedCount++
-		}
-	}
-	result.ReachedCount = len(required) - len(behind)
-	return behind
+	return result
 }
 
 // servesHistory reports whether the site of report answers reads from history, and knows no later one.
@@ -187,26 +236,20 @@ func explainPending(report *apitypes.Status, query *apitypes.WaitQuery, history 
 	return fmt.Sprintf("applied index is %d", report.AppliedIndex)
 }
 
-// pollForLease long-polls the sites that lack index, for one waitRoundDuration.
-func (f *Fleet) pollForLease(ctx context.Context, sites []*site, index uint64, hasIndex func(*site) bool) {
-	leaseEnd := time.Now().Add(waitLease)
-	f.visitSites(sites, func(s *site) {
+// pollForLease long-polls the sites that counted lacks, for one waitRoundDuration.
+func (f *Fleet) pollForLease(ctx context.Context, w *indexWait, counted *tally) {
+	now, index := time.Now(), w.query.Index
+	hasReported := func(s *site) bool { return w.hasReported(s, counted.since) }
+	f.visitSites(counted.pending, func(s *site) {
 		// A site that has answered at once, as one whose renderer is behind does, is not asked in every round.
-		if !hasIndex(s) && (!s.isRecent(time.Now().Add(-minPollInterval)) || s.report.AppliedIndex < index) {
-			s.awaitedIndex, s.awaitedUntil = max(s.getAwaitedIndexLocked(), index), leaseEnd
+		hasJustAnswered := s.isRecent(counted.since) && s.isRecent(now.Add(-minPollInterval)) &&
+			s.report.AppliedIndex >= index
+		if !hasReported(s) && !hasJustAnswered {
+			s.awaitedIndex, s.awaitedUntil = max(s.getAwaitedIndexLocked(), index), now.Add(waitLease)
 			f.startPollLocked(s)
 		}
 	})
 	ctx, cancel := context.WithTimeout(ctx, waitRoundDuration)
 	defer cancel()
-	f.waitForSites(ctx, sites, hasIndex)
-}
-
-func (f *Fleet) omitSites(sites []*site, isOmitted func(*site) bool) (remaining []*site) {
-	f.visitSites(sites, func(s *site) {
-		if !isOmitted(s) {
-			remaining = append(remaining, s)
-		}
-	})
-	return remaining
+	f.waitForSites(ctx, counted.pending, hasReported)
 }
