@@ -4,7 +4,7 @@
 // The node that is asked polls the others, and only while someone asks. Concurrent
 // requesters share the polls: at most one per site is in flight. A site behind NAT
 // cannot be called by most nodes, so Fleet.Run keeps each site in contact with two
-// voters, which relay calls to it.
+// voters, which relay calls to it. A large fleet is polled through them; see gather.go.
 //
 // Nobody calls a follower. The nodes to which it reports include it in their own reports; see census.
 //

@@ -17,7 +17,7 @@ import (
 )
 
 const (
-	// callsPerSecond bounds the calls of one node, whatever the size of the roster
+	// callsPerSecond bounds the direct calls of one node, whatever the size of the roster
 	// and the number of requesters. The responses then take about 40 Mbit/s.
 	callsPerSecond = 2500
 	callBurst      = 250
@@ -56,6 +56,11 @@ type Fleet struct {
 	limiter *rate.Limiter
 	// unanswered is a semaphore of maxUnansweredCalls.
 	unanswered chan struct{}
+	// relayLimiter and the semaphore relayedCalls bound the calls that the node makes for others.
+	relayLimiter *rate.Limiter
+	relayedCalls chan struct{}
+	// minGatherSiteCount is the constant of that name, except in tests.
+	minGatherSiteCount int
 	// lifetime ends at Close, which then waits for tasks.
 	lifetime context.Context
 	stop     context.CancelFunc
@@ -63,6 +68,11 @@ type Fleet struct {
 	past     pastReader
 	// countHandshakes returns how many sessions the node has opened.
 	countHandshakes func() uint64
+
+	// batchMutex guards the batches: those that still take requests, and by their ID those that await results.
+	batchMutex  sync.Mutex
+	openBatches map[batchKey]*batch
+	sentBatches map[uint64]*batch
 
 	// copyMutex guards the files of Config.CopyDirectory, and heldCopies, which is nil until they were read.
 	copyMutex  sync.Mutex
@@ -85,6 +95,9 @@ func New(config Config) *Fleet {
 	f := &Fleet{
 		config: config, limiter: rate.NewLimiter(callsPerSecond, callBurst),
 		unanswered: make(chan struct{}, maxUnansweredCalls), roster: &roster{},
+		relayLimiter: rate.NewLimiter(relayedCallsPerSecond, callBurst),
+		relayedCalls: make(chan struct{}, maxRelayedCalls), minGatherSiteCount: minGatherSiteCount,
+		openBatches: map[batchKey]*batch{}, sentBatches: map[uint64]*batch{},
 		verifications:   map[string]*verification{},
 		countHandshakes: func() uint64 { return config.Endpoint.Stats().Handshakes },
 	}

@@ -48,6 +48,12 @@ type testFleet struct {
 
 // startFleet gives the first storeCount nodes a store each; the rest share the last.
 func startFleet(t testing.TB, nodeCount, storeCount int) *testFleet {
+	return startFleetWithVoters(t, 1, nodeCount, storeCount)
+}
+
+// startFleetWithVoters is startFleet in which the first voterCount nodes are voters.
+func startFleetWithVoters(t testing.TB, voterCount, nodeCount, storeCount int) *testFleet {
+	voterSet := system.VoterSet{Leader: "node-0"}
 	f := &testFleet{t: t, network: transporttest.NewNetwork(t), chain: blocktest.NewChain()}
 	var roster []kv.Op
 	var state *store.Store
@@ -80,11 +86,13 @@ func startFleet(t testing.TB, nodeCount, storeCount int) *testFleet {
 		})
 		t.Cleanup(node.Close)
 		site := system.Site{Name: name, Address: endpoint.LocalAddress().String()}
-		f.nodes, roster = append(f.nodes, node), append(roster, system.Sites.Put(name, site))
-		if i == 0 {
-			roster[0] = system.VoterSets.Put("", system.VoterSet{Leader: name, Voters: []system.Site{site}})
+		if f.nodes = append(f.nodes, node); i < voterCount {
+			voterSet.Voters = append(voterSet.Voters, site)
+		} else {
+			roster = append(roster, system.Sites.Put(name, site))
 		}
 	}
+	roster = append(roster, system.VoterSets.Put("", voterSet))
 	f.applyBlock(f.chain.SealOps(append(roster, system.Sites.Put("old", system.Site{Name: "old", Retired: true}))...),
 		f.nodes...)
 	return f
@@ -423,11 +431,14 @@ func FuzzDecoders(f *testing.F) {
 	f.Add(appendReport(nil, time.Hour, apitypes.Status{Catchup: &apitypes.Catchup{}}))
 	f.Add(wire.AppendList([]byte{1}, []kv.Item{{Key: []byte("a")}}, appendItem))
 	f.Fuzz(func(t *testing.T, data []byte) {
-		if decoded, err := decodeRequest(data); err == nil && decoded.method > methodScanValues {
+		if decoded, err := decodeRequest(data); err == nil && decoded.method > methodDeliver {
 			t.Errorf("accepted method %d", decoded.method)
 		}
 		if items, hasMore, err := decodePage(wire.NewReader(data), readItem); err == nil && hasMore && len(items) == 0 {
 			t.Error("accepted a page that makes no progress")
+		}
+		if results, _ := decodeBatch(wire.Compress(data), readGatherResult); len(results) > maxBatchLength {
+			t.Errorf("accepted a delivery of %d results", len(results))
 		}
 		observed, err := decodeReport(wire.NewReader(data), time.Now())
 		if described := describeSite(enrolment{}, observed, time.Time{}); err == nil && *described.ReportAgeMs < 0 {

@@ -94,11 +94,9 @@ func (f *Fleet) collectFollowerDigests(ctx context.Context, run *verification, q
 	})
 	var calls sync.WaitGroup
 	for host, instances := range instancesByHost {
-		finishCall := f.waitForTurn(ctx, true)
 		calls.Go(func() {
-			defer finishCall()
 			content, _ := json.Marshal(instances) // Integers always encode.
-			response, err := f.callSite(ctx, host,
+			response, err := f.callInTurn(ctx, host,
 				request{method: methodFollowerDigests, index: index, content: content})
 			if err == nil {
 				f.mutex.Lock()

@@ -16,6 +16,8 @@ const (
 	// maxHold is how long a site delays its report for an index. It is short
 	// because status requests share the same poll.
 	maxHold = 500 * time.Millisecond
+	// maxFollowerHold is the part of maxHold that a site spends on its followers. It exceeds their poll interval.
+	maxFollowerHold = 300 * time.Millisecond
 	// pollTimeout covers a handshake and a round trip across the world, with
 	// retransmissions. A poll that the site may hold gets maxHold more.
 	pollTimeout = 2 * time.Second
@@ -103,29 +105,54 @@ func (f *Fleet) startPollLocked(target *site) {
 	}()
 }
 
-func (f *Fleet) pollOnce(target *site) (nextPollAt time.Time, shouldRepeat bool) {
+// pollAttempt is one call of methodStatus.
+type pollAttempt struct {
+	callResult
+	index  uint64
+	sentAt time.Time
+}
+
+func (f *Fleet) beginAttempt(target *site) pollAttempt {
+	f.mutex.Lock()
+	defer f.mutex.Unlock()
+	return pollAttempt{index: target.getAwaitedIndexLocked(), sentAt: time.Now()}
+}
+
+// fetchReport calls target through the tree, and else directly. isBacklogged says that the call may have timed out
+// behind this node's own handshakes.
+func (f *Fleet) fetchReport(target *site) (attempt pollAttempt, isBacklogged bool) {
 	f.mutex.Lock()
 	isAnswerExpected := target.err == nil
 	f.mutex.Unlock()
+	if isAnswerExpected {
+		attempt = f.beginAttempt(target)
+		attempt.callResult = f.callThroughTree(f.lifetime, target, request{method: methodStatus, index: attempt.index})
+		if attempt.isAnswer() {
+			return attempt, false
+		}
+	}
 	defer f.waitForTurn(f.lifetime, isAnswerExpected)()
-
-	f.mutex.Lock()
-	index, timeout := target.getAwaitedIndexLocked(), pollTimeout
-	f.mutex.Unlock()
-	if index != 0 {
+	attempt = f.beginAttempt(target)
+	timeout, handshakeCount := pollTimeout, f.countHandshakes()
+	if attempt.index != 0 {
 		timeout += maxHold
 	}
 	ctx, cancel := context.WithTimeout(f.lifetime, timeout)
 	defer cancel()
-	var result observation
-	sentAt, handshakeCount := time.Now(), f.countHandshakes()
-	response, err := f.callSite(ctx, target, request{method: methodStatus, index: index})
-	if err != nil && isAnswerExpected && errors.Is(ctx.Err(), context.DeadlineExceeded) &&
-		f.countHandshakes()-handshakeCount >= minBacklogHandshakes {
+	attempt.response, attempt.err = f.callSite(ctx, target, request{method: methodStatus, index: attempt.index})
+	hasTimedOut := attempt.err != nil && errors.Is(ctx.Err(), context.DeadlineExceeded)
+	return attempt, hasTimedOut && isAnswerExpected && f.countHandshakes()-handshakeCount >= minBacklogHandshakes
+}
+
+func (f *Fleet) pollOnce(target *site) (nextPollAt time.Time, shouldRepeat bool) {
+	attempt, isBacklogged := f.fetchReport(target)
+	if isBacklogged {
 		return nextPollAt, true
 	}
+	var result observation
+	index, sentAt, err := attempt.index, attempt.sentAt, attempt.err
 	if err == nil {
-		result, err = decodeReport(response, sentAt)
+		result, err = decodeReport(attempt.response, sentAt)
 	}
 	if err == nil {
 		result.followers, err = DecodeFollowers(result.report.EncodedFollowers, result.reportedAt)

@@ -4,12 +4,15 @@ import (
 	"context"
 	"encoding/json"
 	"errors"
+	"slices"
 	"time"
 
+	"github.com/hulvane/epilog/internal/base/syncutil"
 	"github.com/hulvane/epilog/internal/model/errcode"
 	"github.com/hulvane/epilog/internal/model/kv"
 	"github.com/hulvane/epilog/internal/model/wire"
 	"github.com/hulvane/epilog/internal/service/apitypes"
+	"github.com/hulvane/epilog/internal/service/registry"
 	"github.com/hulvane/epilog/internal/transport"
 )
 
@@ -43,7 +46,16 @@ const (
 	methodFollowerDigests
 	// methodScopeDigest is methodDigest for the user keys under the prefixes in content.
 	methodScopeDigest
+	// methodGather passes each gatherRequest in content to its site, with a timeout of limit nanoseconds.
+	// The responder returns their gatherResults in calls of methodDeliver that have the same index.
+	methodGather
+	methodDeliver
 )
+
+// isRelayable is false for the methods that depend on who calls. A relay would pass for its caller.
+func (m method) isRelayable() bool {
+	return m != methodLoadCopy && m != methodStoreCopy && m != methodGather && m != methodDeliver
+}
 
 func (m method) hasContent() bool { return m == methodStoreCopy || m >= methodDirectory }
 
@@ -74,7 +86,7 @@ func decodeRequest(encoded []byte) (request, error) {
 		reader.Failf("format version %d, expected %d", version, formatVersion)
 	}
 	decoded := request{
-		method: method(reader.Enum(byte(methodScopeDigest))), index: reader.Uvarint(), limit: reader.Uvarint(),
+		method: method(reader.Enum(byte(methodDeliver))), index: reader.Uvarint(), limit: reader.Uvarint(),
 		keys: kv.Range{Start: reader.Bytes(), End: reader.Bytes()}, secretHash: reader.Text(), relayTo: reader.Text(),
 	}
 	if decoded.method.hasContent() {
@@ -101,12 +113,16 @@ func (f *Fleet) handleCall(ctx context.Context, caller transport.Identity, encod
 
 	f.recordContact(caller.Name, time.Now())
 	response := wire.AppendBytes(nil, f.config.Name)
-	if decoded.method == methodLoadCopy || decoded.method == methodStoreCopy {
-		return f.serveCopy(response, caller.Name, decoded) // A relay would pass for the owner.
-	} else if decoded.relayTo != "" {
+	if decoded.relayTo != "" && decoded.method.isRelayable() {
 		return f.relayRequest(ctx, decoded)
 	}
 	switch decoded.method {
+	case methodLoadCopy, methodStoreCopy:
+		return f.serveCopy(response, caller.Name, decoded)
+	case methodGather:
+		return response, f.serveBatch(ctx, caller, decoded)
+	case methodDeliver:
+		return response, f.receiveDelivery(caller.Name, decoded)
 	case methodStatus:
 		return f.appendStatus(ctx, response, decoded.index), nil
 	case methodDigest:
@@ -162,11 +178,29 @@ func (f *Fleet) appendStatus(ctx context.Context, response []byte, index uint64)
 	start := time.Now()
 	ctx, cancel := context.WithTimeout(ctx, maxHold)
 	defer cancel()
-	_ = f.config.Store.WaitIndex(ctx, index) // The report shows whether index was reached.
+	if index != 0 && f.config.Store.WaitIndex(ctx, index) == nil { // The report shows whether index was reached.
+		f.waitForFollowers(ctx, index)
+	}
 	// The status comes first: once it says that the registry is complete, the list is.
 	status, now := f.config.Status(), time.Now()
 	status.EncodedFollowers = EncodeFollowers(f.config.Followers.ListFollowers(now), now)
 	return appendReport(response, now.Sub(start), status)
+}
+
+// waitForFollowers returns once the followers that are polling have reported index, or ctx ends. They report a
+// little after their host has it, and a report without them would cost the asked node another round trip.
+func (f *Fleet) waitForFollowers(ctx context.Context, index uint64) {
+	ctx, cancel := context.WithTimeout(ctx, maxFollowerHold)
+	defer cancel()
+	isAwaited := func(entry registry.Follower) bool {
+		isPolling := !entry.IsLoaded && !entry.HasLeft && time.Since(entry.HeardAt) < maxHold
+		return isPolling && entry.Report.AppliedIndex < index
+	}
+	for slices.ContainsFunc(f.config.Followers.ListFollowers(time.Now()), isAwaited) {
+		if !syncutil.Sleep(ctx, censusRoundDuration) {
+			return
+		}
+	}
 }
 
 // describeFailure returns the reason that an operator sees for a failed call.

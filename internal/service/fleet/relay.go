@@ -28,7 +28,7 @@ const (
 	relayDelay = 800 * time.Millisecond
 )
 
-var errNoSession = errcode.New(errcode.NotFound, "the relay has no session with the site")
+var errNoSession = &errcode.Error{Code: errcode.NotFound, Message: "the relay has no session with the site"}
 
 // Run polls the local site's relays, and notes since when SWIM considers sites dead,
 // until ctx ends.
@@ -41,6 +41,11 @@ func (f *Fleet) Run(ctx context.Context) error {
 			continue
 		}
 		f.contactRelays(ctx, current) // A voter needs no relay, but these calls also date its outages.
+		f.visitSites(current.voters, func(voter *site) {
+			if voter.err != nil { // It is no relay until it has answered again.
+				f.startPollLocked(voter)
+			}
+		})
 		f.recordLiveness(current)
 		f.pruneCopies(time.Now())
 		pause = contactInterval - rand.N(contactInterval/5)
@@ -136,16 +141,10 @@ func (f *Fleet) callSite(ctx context.Context, target *site, r request) (*wire.Re
 }
 
 func chooseRelayDelay(target *site, r request) time.Duration {
-	switch {
-	case target.isRelayed.Load():
+	if target.isRelayed.Load() {
 		return 0
-	case r.method != methodStatus:
-		return time.Hour // The site may be computing its answer, and must not do so twice.
-	case r.index != 0:
-		return relayDelay + maxHold
-	default:
-		return relayDelay
 	}
+	return cmp.Or(getGatherTimeout(r), time.Hour)
 }
 
 // isAnswer reports whether the site itself has responded, possibly with a refusal.
@@ -199,14 +198,22 @@ func (f *Fleet) callThroughTunnel(ctx context.Context, voter *site, r request) c
 	return result
 }
 
-// relayRequest passes r on, but only over a session that the site has kept open.
+// relayRequest answers a request that has relayTo.
 func (f *Fleet) relayRequest(ctx context.Context, r request) ([]byte, error) {
-	address, found := f.config.Endpoint.FindSessionAddress(r.relayTo)
+	finishCall, err := f.waitForRelayTurn(ctx)
+	if err != nil {
+		return nil, err
+	}
+	defer finishCall()
+	return f.callOverSession(ctx, r.relayTo, r)
+}
+
+// callOverSession passes r to the site called name, but only over a session that the site has kept open.
+func (f *Fleet) callOverSession(ctx context.Context, name string, r request) ([]byte, error) {
+	address, found := f.config.Endpoint.FindSessionAddress(name)
 	if !found {
 		return nil, errNoSession
 	}
-	defer f.waitForTurn(ctx, false)()
-	name := r.relayTo
 	r.relayTo = ""
 	response, err := f.callAddress(ctx, name, address, r)
 	if _, isRefusal := errors.AsType[*errcode.Error](err); err != nil && !isRefusal {

@@ -13,6 +13,7 @@ import (
 	"github.com/hulvane/epilog/internal/base/syncutil"
 	"github.com/hulvane/epilog/internal/model/errcode"
 	"github.com/hulvane/epilog/internal/model/peer"
+	"github.com/hulvane/epilog/internal/model/wire"
 	"github.com/hulvane/epilog/internal/service/apitypes"
 	"github.com/hulvane/epilog/internal/service/registry"
 )
@@ -112,13 +113,11 @@ func (f *Fleet) collectDigests(ctx context.Context, run *verification, query *ce
 	var calls, prerequisites sync.WaitGroup
 	prerequisites.Go(func() { f.collectFollowerDigests(ctx, run, query) })
 	for i := 0; i < len(run.sites) && ctx.Err() == nil; i++ {
-		finishCall := f.waitForTurn(ctx, true)
 		group := &calls
 		if run.sites[i].role == peer.Voter {
 			group = &prerequisites
 		}
 		group.Go(func() {
-			defer finishCall()
 			digest, err := f.fetchDigest(ctx, run.sites[i], request{method: methodDigest, index: run.index})
 			f.mutex.Lock()
 			defer f.mutex.Unlock()
@@ -137,8 +136,17 @@ func (f *Fleet) collectDigests(ctx context.Context, run *verification, query *ce
 	close(run.done)
 }
 
+// callInTurn is callSite for one of many sites. It tries the tree first.
+func (f *Fleet) callInTurn(ctx context.Context, target *site, r request) (*wire.Reader, error) {
+	if result := f.callThroughTree(ctx, target, r); result.isAnswer() {
+		return result.response, result.err
+	}
+	defer f.waitForTurn(ctx, true)()
+	return f.callSite(ctx, target, r)
+}
+
 func (f *Fleet) fetchDigest(ctx context.Context, target *site, r request) (apitypes.SiteDigest, error) {
-	response, err := f.callSite(ctx, target, r)
+	response, err := f.callInTurn(ctx, target, r)
 	if err != nil {
 		return apitypes.SiteDigest{}, err
 	}
