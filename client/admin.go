@@ -121,7 +121,7 @@ func (c *Client) ListRevocations(ctx context.Context, options ...Option) ([]Revo
 // CreateToken creates a token. Its secret is generated here, only its hash is sent, and it
 // cannot be retrieved later. With OutcomeUnknown the result has the secret too, and no index.
 func (c *Client) CreateToken(ctx context.Context, token Token, options ...Option) (CreatedToken, error) {
-	if err := requireUTF8(slices.Concat(token.ReadPrefixes, token.WritePrefixes)...); err != nil {
+	if err := requireUTF8(slices.Concat(token.ReadPrefixes, token.WritePrefixes, token.OwnedPrefixes)...); err != nil {
 		return CreatedToken{}, err
 	}
 	request := newPost("/v1/tokens", nil, append([]Option{WithSecret(GenerateSecret())}, options...))

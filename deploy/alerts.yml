@@ -76,6 +76,13 @@ groups:
         labels: {severity: warning}
         annotations:
           summary: "A token of {{ $labels.job }} expires in {{ $value | humanizeDuration }}."
+      - alert: EpilogBackupOld
+        # A node forgets its last backup when it restarts, so the rule looks back.
+        expr: time() - max by (job) (max_over_time(epilog_backup_timestamp_seconds[14d])) > 26 * 3600
+        for: 10m
+        labels: {severity: warning}
+        annotations:
+          summary: "The newest backup of {{ $labels.job }} is {{ $value | humanizeDuration }} old."
 
   - name: epilog-node
     rules:

@@ -89,6 +89,22 @@ tests:
         eval_time: 25m
         exp_samples:
           - {labels: '{alertname="EpilogTokenExpiring"}', value: 1}
+  - name: a node sends a backup and restarts an hour later, and another sends the next after 28 hours
+    interval: 5m
+    input_series:
+      - {series: 'epilog_backup_timestamp_seconds{job="epilog", instance="a"}', values: 1+0x12 stale}
+      - {series: 'epilog_backup_timestamp_seconds{job="epilog", instance="b"}', values: _x336 100800+0x24}
+    promql_expr_test:
+      - expr: *firing
+        eval_time: 25h
+        exp_samples: []
+      - expr: *firing
+        eval_time: 27h
+        exp_samples:
+          - {labels: '{alertname="EpilogBackupOld"}', value: 1}
+      - expr: *firing
+        eval_time: 29h
+        exp_samples: []
   - name: two sites stop at minute 5, and one is in maintenance from minute 20 to 60
     interval: 1m
     input_series:

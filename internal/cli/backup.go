@@ -33,7 +33,7 @@ type backupCreateCommand struct {
 }
 
 func (*backupCreateCommand) Help() string {
-	return `Any node serves a backup while it runs. The file holds every key, the roster, guards, freezes, kept versions and the hashes of the tokens, all at one index. It needs an administrator's token.
+	return `Any node serves a backup while it runs. The file holds every key, the roster, guards, freezes, kept versions and the hashes of the tokens, all at one index. It needs a token with --backup, or an administrator's.
 
 Example:
 

@@ -24,6 +24,8 @@ type tokenCreateCommand struct {
 	Name      string        `arg:"" help:"Name of the token, recorded as the author of its writes."`
 	Read      []string      `sep:"none" placeholder:"PREFIX" help:"Allow reads under this prefix. Repeatable; an empty one means every key."`
 	Write     []string      `sep:"none" placeholder:"PREFIX" help:"Allow reads and writes under this prefix. Repeatable."`
+	Own       []string      `sep:"none" placeholder:"PREFIX" help:"As --write, and allow changes of the guards, freezes and marks under this prefix. Repeatable."`
+	Backup    bool          `help:"Allow backups, which hold every key."`
 	Join      string        `placeholder:"SITE" help:"Make a join token, with which followers become servers of this site. --read then narrows what they store."`
 	Site      string        `placeholder:"NAME" help:"Let its reads show this site's state at any node, as after a failover to another site."`
 	Admin     bool          `help:"Allow everything, including administration and --override."`
@@ -41,15 +43,19 @@ Examples:
 
 	epilog token create deploy-bot --write routes/ --write-rate 1000 --expires-in 90d
 	epilog token create edge-proxy --read routes/ --read block/ > proxy.token
+	epilog token create search-team --own search/ > team.token
+	epilog token create nightly-backup --backup > backup.token
 	epilog token create fra-servers --join fra-1 > join.token`
 }
 
 func (c *tokenCreateCommand) Run(ctx context.Context, streams *console, connection *client.Client) error {
-	if !c.Admin && c.Join == "" && len(c.Read)+len(c.Write) == 0 {
-		return newExitError(exitUsage, "token %q would have no rights; pass --read, --write, --admin or --join", c.Name)
+	prefixes := slices.Concat(c.Read, c.Write, c.Own)
+	if !c.Admin && !c.Backup && c.Join == "" && len(prefixes) == 0 {
+		return newExitError(exitUsage,
+			"token %q would have no rights; pass --read, --write, --own, --backup, --admin or --join", c.Name)
 	}
 	// An unset variable in a script must not silently grant every key.
-	if !c.Admin && (slices.Contains(c.Read, "") || slices.Contains(c.Write, "")) {
+	if !c.Admin && slices.Contains(prefixes, "") {
 		err := c.confirm(ctx, streams,
 			fmt.Sprintf("give token %q access to every key, because a prefix is empty", c.Name))
 		if err != nil {
@@ -58,7 +64,7 @@ func (c *tokenCreateCommand) Run(ctx context.Context, streams *console, connecti
 	}
 	created, err := connection.CreateToken(ctx, client.Token{
 		Name: c.Name, Admin: c.Admin, ReadPrefixes: c.Read, WritePrefixes: c.Write, WriteRate: c.WriteRate,
-		Join: c.Join, Site: c.Site, ExpiresIn: formatOptionalDuration(c.ExpiresIn),
+		OwnedPrefixes: c.Own, Backup: c.Backup, Join: c.Join, Site: c.Site, ExpiresIn: formatOptionalDuration(c.ExpiresIn),
 	}, c.withMessage())
 	return (&secretPrinter{streams: streams, isJSON: c.JSON}).finishOutput(created, err)
 }
@@ -162,6 +168,9 @@ func (c *tokenListCommand) Run(ctx context.Context, streams *console, connection
 		if token.Admin {
 			rights = append(rights, "admin")
 		}
+		if token.Backup {
+			rights = append(rights, "backup")
+		}
 		if token.Join != "" {
 			rights = append(rights, "join "+token.Join)
 		}
@@ -173,6 +182,9 @@ func (c *tokenListCommand) Run(ctx context.Context, streams *console, connection
 		}
 		for _, prefix := range token.WritePrefixes {
 			rights = append(rights, fmt.Sprintf("write %q", prefix))
+		}
+		for _, prefix := range token.OwnedPrefixes {
+			rights = append(rights, fmt.Sprintf("own %q", prefix))
 		}
 		writeRate := "default"
 		if token.WriteRate != 0 {

@@ -32,20 +32,40 @@ func planOps(ops ...kv.Op) planFunc {
 	return func(kv.Reader) ([]kv.Op, error) { return ops, nil }
 }
 
-// updateTable commits the result of plan, provided that table is still as plan
-// saw it. The request ID of ctx is recorded even if plan has nothing to change, so that
-// a delayed attempt cannot undo a later update.
+// updateTable is commitPlan for an administrator.
 func updateTable[T any](
 	ctx context.Context, s *Service, caller *Caller, table system.Table[T], message string, plan planFunc,
 ) (uint64, error) {
-	if err := cmp.Or(caller.CheckAdmin(), s.node.CheckReady()); err != nil {
+	if err := caller.CheckAdmin(); err != nil {
+		return 0, err
+	}
+	return s.commitPlan(ctx, caller, table.Range(), message, plan)
+}
+
+// updatePolicy is commitPlan for an owner of prefix, whose record in table plan changes.
+func updatePolicy[T any](
+	ctx context.Context, s *Service, caller *Caller, table system.Table[T], action, prefix string, plan planFunc,
+) (uint64, error) {
+	if err := caller.checkOwnedPrefix(prefix); err != nil {
+		return 0, err
+	}
+	return s.commitPlan(ctx, caller, table.Range(), action+" "+prefix, plan)
+}
+
+// commitPlan commits the result of plan, provided that the system records of keys are still as plan
+// saw them. The request ID of ctx is recorded even if plan has nothing to change, so that
+// a delayed attempt cannot undo a later update.
+func (s *Service) commitPlan(
+	ctx context.Context, caller *Caller, keys kv.Range, message string, plan planFunc,
+) (uint64, error) {
+	if err := s.node.CheckReady(); err != nil {
 		return 0, err
 	}
 	for range maxUpdateAttempts {
 		if err := s.syncWithLeader(ctx, DefaultReadTimeout); err != nil {
 			return 0, err
 		}
-		request, index, err := s.planUpdate(table.Range(), plan)
+		request, index, err := s.planUpdate(keys, plan)
 		if err != nil {
 			// An earlier attempt may have caused the state that plan refuses.
 			if recorded, _ := s.writeChange(ctx, caller, &txn.Request{IsRetryOnly: true}); recorded.Index != 0 {
@@ -107,13 +127,13 @@ func (r *Read) isHiddenPrefix(prefix string) bool {
 func setPolicy[T any](
 	ctx context.Context, s *Service, caller *Caller, table system.Table[T], noun, prefix string, record T,
 ) (uint64, error) {
-	return updateTable(ctx, s, caller, table, "set "+noun+" "+prefix, planOps(table.Put(prefix, record)))
+	return updatePolicy(ctx, s, caller, table, "set "+noun, prefix, planOps(table.Put(prefix, record)))
 }
 
 func deletePolicy[T any](
 	ctx context.Context, s *Service, caller *Caller, table system.Table[T], noun, prefix string, plan planFunc,
 ) (uint64, error) {
-	return updateTable(ctx, s, caller, table, "delete "+noun+" "+prefix, func(state kv.Reader) ([]kv.Op, error) {
+	return updatePolicy(ctx, s, caller, table, "delete "+noun, prefix, func(state kv.Reader) ([]kv.Op, error) {
 		if _, found := state.GetItem(kv.System, table.Key(prefix)); !found {
 			return nil, errcode.New(errcode.NotFound, "prefix %q has no %s", prefix, noun)
 		}
@@ -158,15 +178,15 @@ func (s *Service) SetGuard(
 			return 0, errcode.New(errcode.InvalidRequest, "schema: %s", errcode.From(err).Message)
 		}
 	}
-	message := "set guard " + guard.Prefix
-	return updateTable(ctx, s, caller, system.Guards, message, func(state kv.Reader) ([]kv.Op, error) {
+	plan := func(state kv.Reader) ([]kv.Op, error) {
 		// A guard exempts the rollback of what it has accepted since its record was written.
 		op := system.Guards.Put(guard.Prefix, guard)
 		if stored, found := state.GetItem(kv.System, op.Key); found && bytes.Equal(stored.Value, op.Value) {
 			return nil, nil
 		}
 		return []kv.Op{op}, s.checkGuardUnchanged(state, guard.Prefix, unchangedSince)
-	})
+	}
+	return updatePolicy(ctx, s, caller, system.Guards, "set guard", guard.Prefix, plan)
 }
 
 // checkGuardUnchanged fails if prefix has a guard that was set after index. Index 0 checks nothing.

@@ -104,7 +104,7 @@ func (c *Caller) CheckWriter() error {
 	switch {
 	case !c.HasToken():
 		return errTokenRequired
-	case !c.token.Admin && len(c.token.WritePrefixes) == 0:
+	case !c.token.Admin && len(c.writeGrant) == 0:
 		return errcode.New(errcode.Forbidden, "token %q is read-only", c.token.Name)
 	}
 	return nil
@@ -126,6 +126,34 @@ func (c *Caller) CheckAdmin() error {
 		return errTokenRequired
 	case !c.token.Admin:
 		return errcode.New(errcode.Forbidden, "token %q is not an administrator's", c.token.Name)
+	}
+	return nil
+}
+
+// CheckOwner refuses a caller that may change the policy of no prefix.
+func (c *Caller) CheckOwner() error {
+	if c.HasToken() && len(c.token.OwnerGrant()) == 0 {
+		return errcode.New(errcode.Forbidden, "token %q is neither an administrator's nor an owner's", c.token.Name)
+	}
+	return c.CheckWriter()
+}
+
+// checkOwnedPrefix refuses a caller that may not change the guard, freeze and mark of prefix.
+func (c *Caller) checkOwnedPrefix(prefix string) error {
+	if err := c.CheckOwner(); err != nil || c.token.OwnerGrant().AllowsRange(kv.PrefixRange([]byte(prefix))) {
+		return err
+	}
+	return errcode.New(errcode.Forbidden, "token %q does not own every key under prefix %.200q", c.token.Name, prefix)
+}
+
+// CheckBackup refuses a caller that may not take a backup.
+func (c *Caller) CheckBackup() error {
+	switch {
+	case !c.HasToken():
+		return errTokenRequired
+	case !c.token.Admin && !c.token.Backup:
+		return errcode.New(errcode.Forbidden,
+			"token %q may not take a backup; create one with `epilog token create NAME --backup`", c.token.Name)
 	}
 	return nil
 }

@@ -93,8 +93,10 @@ type Service struct {
 	restores     atomic.Pointer[restoreList]
 	logClock     logClock
 	backupMutex  sync.Mutex
-	renderers    rendererTable
-	barrier      sharedBarrier
+	// lastBackupTime is the result of FindLastBackupTime in Unix nanoseconds, or 0.
+	lastBackupTime atomic.Int64
+	renderers      rendererTable
+	barrier        sharedBarrier
 
 	draining   context.Context
 	startDrain context.CancelFunc

@@ -29,7 +29,8 @@ func (r *Read) ListTokens() ([]apitypes.Token, error) {
 			tokens = append(tokens, apitypes.Token{
 				Name: record.Name, Admin: record.Admin, WriteRate: record.WriteRate, Site: record.Site,
 				ReadPrefixes: slices.Concat(record.ReadPrefixes, record.JoinPrefixes), Join: record.Join,
-				WritePrefixes: record.WritePrefixes, CreatedAt: record.CreatedAt, ExpiresAt: record.ExpiresAt,
+				WritePrefixes: record.WritePrefixes, OwnedPrefixes: record.OwnedPrefixes, Backup: record.Backup,
+				CreatedAt: record.CreatedAt, ExpiresAt: record.ExpiresAt,
 			})
 		} else if record.CheckExpiry(now) == nil && record.ExpiresAt.After(tokens[last].PreviousExpiresAt) {
 			tokens[last].PreviousExpiresAt = record.ExpiresAt
@@ -86,6 +87,7 @@ func (s *Service) CreateToken(
 	token := system.Token{
 		Name: request.Name, SecretHash: request.SecretHash, Admin: request.Admin, WriteRate: request.WriteRate,
 		ReadPrefixes: request.ReadPrefixes, WritePrefixes: request.WritePrefixes, Site: request.Site,
+		OwnedPrefixes: request.OwnedPrefixes, Backup: request.Backup,
 	}
 	if request.Join != "" {
 		token.Join, token.JoinPrefixes, token.ReadPrefixes = request.Join, request.ReadPrefixes, nil
@@ -101,6 +103,9 @@ func (s *Service) CreateToken(
 		return created, err
 	}
 	now, err := s.fetchClusterTime(ctx, caller)
+	if err == nil && (token.Backup || len(token.OwnedPrefixes) > 0) {
+		err = s.requireFormat3("a token with backup or owned_prefixes")
+	}
 	if err != nil {
 		return created, err
 	}
@@ -143,7 +148,8 @@ func isSameToken(a, b *system.Token) bool {
 	return a.Name == b.Name && a.SecretHash == b.SecretHash && a.Admin == b.Admin && a.WriteRate == b.WriteRate &&
 		a.GetLifetime() == b.GetLifetime() && a.Join == b.Join && slices.Equal(a.JoinPrefixes, b.JoinPrefixes) &&
 		a.Site == b.Site && slices.Equal(a.ReadPrefixes, b.ReadPrefixes) &&
-		slices.Equal(a.WritePrefixes, b.WritePrefixes)
+		slices.Equal(a.WritePrefixes, b.WritePrefixes) && slices.Equal(a.OwnedPrefixes, b.OwnedPrefixes) &&
+		a.Backup == b.Backup
 }
 
 func validateToken(token *system.Token) error {
@@ -153,10 +159,12 @@ func validateToken(token *system.Token) error {
 			"secret_hash must be the SHA-256 of a non-empty secret, in lowercase hexadecimal")
 	case token.WriteRate < 0:
 		return errcode.New(errcode.InvalidRequest, "write_rate is %d, expected 0 or more", token.WriteRate)
-	case token.Join != "" && (token.Admin || len(token.WritePrefixes) > 0 || token.WriteRate > 0):
-		return errcode.New(errcode.InvalidRequest, "a join token cannot have admin, write_prefixes or write_rate")
-	case token.Join == "" && !token.Admin && len(token.ReadPrefixes)+len(token.WritePrefixes) == 0:
-		return errcode.New(errcode.InvalidRequest, "a token needs admin, join, read_prefixes or write_prefixes")
+	case token.Join != "" && (len(token.WriteGrant()) > 0 || token.Backup || token.WriteRate > 0):
+		return errcode.New(errcode.InvalidRequest,
+			"a join token cannot have admin, backup, write_prefixes, owned_prefixes or write_rate")
+	case token.Join == "" && !token.Backup && len(token.ReadGrant()) == 0:
+		return errcode.New(errcode.InvalidRequest,
+			"a token needs admin, backup, join, read_prefixes, write_prefixes or owned_prefixes")
 	}
 	return validateName(token.Name)
 }

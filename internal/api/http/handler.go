@@ -50,6 +50,9 @@ type Access uint8
 // The access rules. The zero value is the strictest.
 const (
 	AccessAdmin Access = iota
+	// AccessOwner is for the routes that change the policy of a prefix. The service checks which prefix.
+	AccessOwner
+	AccessBackup
 	AccessWriter
 	AccessReader
 	// AccessFollower is for the routes that replicate to a follower.
@@ -342,6 +345,10 @@ func (h *Handler) authorize(x *exchange) (err error) {
 		return x.caller.CheckRosterReader()
 	case AccessWriter:
 		return x.caller.CheckWriter()
+	case AccessOwner:
+		return x.caller.CheckOwner()
+	case AccessBackup:
+		return x.caller.CheckBackup()
 	case AccessAdmin:
 		return x.caller.CheckAdmin()
 	default:

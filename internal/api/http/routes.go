@@ -21,6 +21,9 @@ func buildRoutes() []route {
 	addChange := func(endpoint, parameters string, serve func(*exchange) error) {
 		add(endpoint, AccessAdmin, parameters+" message", passMessage(serve))
 	}
+	addPolicyChange := func(endpoint, parameters string, serve func(*exchange) error) {
+		add(endpoint, AccessOwner, parameters+" message", passMessage(serve))
+	}
 	add("GET /v1/kv/*", AccessReader, readKeys+"index", serveGet)
 	add("GET /v1/explain/*", AccessReader, readKeys+"index", serveExplain)
 	add("PUT /v1/kv/*", AccessWriter, "timeout message ttl", servePut)
@@ -45,7 +48,7 @@ func buildRoutes() []route {
 	add("GET /v1/history", AccessReader, read+"index prefix limit key_limit count_deleted", serveHistory)
 	add("GET /v1/keys", AccessReader, readKeys+"index prefix limit after before", serveKeys)
 	add("GET /v1/caller", AccessReader, "", serveCaller)
-	add("GET /v1/backup", AccessAdmin, read, serveBackup)
+	add("GET /v1/backup", AccessBackup, read, serveBackup)
 	add("POST "+service.FollowPathPrefix+"*", AccessFollower, service.FollowTimeoutParameter, serveFollower)
 
 	add("GET /healthz", AccessPublic, "", serveHealth)
@@ -57,7 +60,7 @@ func buildRoutes() []route {
 	add("PUT /v1/renderers", AccessReader, "", passBody(serveRendererReport))
 	add("DELETE /v1/renderers", AccessReader, "output", serveRemoveRenderer)
 
-	add("GET /v1/deadline", AccessAdmin, "", serveDeadline)
+	add("GET /v1/deadline", AccessOwner, "", serveDeadline)
 	add("GET /v1/sites", AccessRoster, read, serveList((*service.Read).ListSites))
 	addChange("POST /v1/sites", "", passBody(serveAddSites))
 	addChange("DELETE /v1/sites/*", "", serveDeleteByName((*service.Service).RetireSite))
@@ -71,15 +74,16 @@ func buildRoutes() []route {
 	addChange("DELETE /v1/tokens/*/previous", "", serveDeleteByName((*service.Service).RevokePreviousSecrets))
 	addChange("DELETE /v1/tokens/*", "", serveDeleteByName((*service.Service).RevokeToken))
 	add("GET /v1/guards", AccessReader, read, serveListGuards)
-	addChange("POST /v1/guards", "unchanged_since", passUnchangedSince(serveSetPolicy, (*service.Service).SetGuard))
-	addChange("DELETE /v1/guards", "prefix unchanged_since",
+	addPolicyChange("POST /v1/guards", "unchanged_since",
+		passUnchangedSince(serveSetPolicy, (*service.Service).SetGuard))
+	addPolicyChange("DELETE /v1/guards", "prefix unchanged_since",
 		passUnchangedSince(serveDeleteByPrefix, (*service.Service).DeleteGuard))
 	add("GET /v1/freezes", AccessReader, read, serveList((*service.Read).ListFreezes))
-	addChange("POST /v1/freezes", "", serveSetPolicy((*service.Service).SetFreeze))
-	addChange("DELETE /v1/freezes", "prefix", serveDeleteByPrefix((*service.Service).DeleteFreeze))
+	addPolicyChange("POST /v1/freezes", "", serveSetPolicy((*service.Service).SetFreeze))
+	addPolicyChange("DELETE /v1/freezes", "prefix", serveDeleteByPrefix((*service.Service).DeleteFreeze))
 	add("GET /v1/versioned", AccessReader, read, serveList((*service.Read).ListVersioned))
-	addChange("POST /v1/versioned", "", serveSetPolicy((*service.Service).MarkVersioned))
-	addChange("DELETE /v1/versioned", "prefix", serveDeleteByPrefix((*service.Service).UnmarkVersioned))
+	addPolicyChange("POST /v1/versioned", "", serveSetPolicy((*service.Service).MarkVersioned))
+	addPolicyChange("DELETE /v1/versioned", "prefix", serveDeleteByPrefix((*service.Service).UnmarkVersioned))
 	add("GET /v1/limits", AccessRoster, read, serveLimits)
 	addChange("POST /v1/limits", "", passBody(serveSetLimits))
 	add("GET /v1/members", AccessRoster, "", serveListMembers)

@@ -67,8 +67,8 @@ func (u tokenUpdate) describe() system.AuditChange {
 }
 
 func describeToken(action string, token *system.Token, detail string) system.AuditChange {
-	prefixes := slices.Concat(token.ReadPrefixes, token.WritePrefixes, token.JoinPrefixes)
-	if token.Admin {
+	prefixes := slices.Concat(token.ReadPrefixes, token.WritePrefixes, token.OwnedPrefixes, token.JoinPrefixes)
+	if token.Admin || token.Backup {
 		prefixes = []string{""}
 	}
 	return system.AuditChange{Action: action, Subject: token.Name, Detail: detail, Prefixes: prefixes}

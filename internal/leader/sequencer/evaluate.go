@@ -309,6 +309,7 @@ func (e *Evaluation) listReads() []*writeset.Set {
 func (e *Evaluation) hasSameInputs(other *Evaluation) bool {
 	return e.writer.Admin == other.writer.Admin && slices.Equal(e.writer.WritePrefixes, other.writer.WritePrefixes) &&
 		slices.Equal(e.writer.ReadPrefixes, other.writer.ReadPrefixes) &&
+		slices.Equal(e.writer.OwnedPrefixes, other.writer.OwnedPrefixes) &&
 		e.thenRules.Equal(other.thenRules) && e.elseRules.Equal(other.elseRules) &&
 		e.overlays.Equal(other.overlays) && e.roster == other.roster
 }

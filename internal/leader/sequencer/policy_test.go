@@ -50,6 +50,35 @@ func TestTokenRights(t *testing.T) {
 	}
 }
 
+// A node that forwards a request may be compromised, so the leader must not rely on the checks of the service.
+func TestOwnerChangesOnlyWellFormedPoliciesOfItsPrefix(t *testing.T) {
+	h := newHarness(t)
+	hash := system.HashSecret(writerSecret)
+	h.writeOps(system.Tokens.Put(hash, system.Token{SecretHash: hash, OwnedPrefixes: []string{"app/"}}))
+	unmark := versions.BuildUnmarkOps([]byte("app/"))
+	malformed := kv.Op{Space: kv.System, Key: system.Guards.Key("app/"), Value: []byte("{")}
+	for _, step := range []struct {
+		ops      []kv.Op
+		expected errcode.Code
+	}{
+		{[]kv.Op{system.Guards.Put("app/a/", system.Guard{Prefix: "app/a/"})}, ""},
+		{[]kv.Op{system.Guards.Delete("app/a/")}, ""},
+		{[]kv.Op{system.Guards.Put("app", system.Guard{Prefix: "app"})}, errcode.Forbidden},
+		{[]kv.Op{system.Guards.Put("app/", system.Guard{Prefix: "other/"})}, errcode.Forbidden},
+		{[]kv.Op{malformed}, errcode.Forbidden},
+		{[]kv.Op{{Kind: kv.DeleteRange, Space: kv.System, Key: system.Freezes.Key("app/")}}, errcode.Forbidden},
+		{[]kv.Op{versions.BuildMarkOp([]byte("app/"))}, ""},
+		{unmark[:len(unmark)-1], errcode.Forbidden},
+		{append(slices.Clone(unmark), system.Tokens.Delete(hash)), errcode.Forbidden},
+		{versions.BuildUnmarkOps([]byte("app")), errcode.Forbidden},
+		{unmark, ""},
+	} {
+		h.expectCode(txn.Request{Token: writerSecret, Ops: step.ops}, step.expected)
+	}
+	tokensUnchanged := txn.RequireModIndex(kv.System, system.Tokens.Key(hash), 0)
+	h.expectCode(txn.Request{Token: writerSecret, Conditions: []txn.Condition{tokensUnchanged}}, errcode.Forbidden)
+}
+
 func TestGuardsAndFreezes(t *testing.T) {
 	buildGuard := func(guard system.Guard) kv.Op { return system.Guards.Put("app/", guard) }
 	schema := buildGuard(system.Guard{Schema: `{"type": "object", "required": ["origin"]}`})

@@ -25,6 +25,11 @@ type Token struct {
 	Admin         bool     `json:"admin,omitempty"`
 	ReadPrefixes  []string `json:"read_prefixes,omitempty"`
 	WritePrefixes []string `json:"write_prefixes,omitempty"`
+	// OwnedPrefixes are written like WritePrefixes. The holder also manages the guards, freezes and marks at or
+	// below them, but cannot override any.
+	OwnedPrefixes []string `json:"owned_prefixes,omitempty"`
+	// Backup allows a backup, which holds every key and record. It adds nothing to a Grant.
+	Backup bool `json:"backup,omitempty"`
 	// Join names the site as a server of which the holder may follow. Such a token has no other right, so the
 	// prefixes that narrow its scope are in JoinPrefixes, from which no Grant derives.
 	Join         string   `json:"join,omitempty"`
@@ -105,11 +110,16 @@ type Grant []kv.Range
 
 // ReadGrant returns the keys that t may read, which include those it may write.
 func (t *Token) ReadGrant() Grant {
-	return t.buildGrant(slices.Concat(t.ReadPrefixes, t.WritePrefixes))
+	return t.buildGrant(slices.Concat(t.ReadPrefixes, t.WritePrefixes, t.OwnedPrefixes))
 }
 
 // WriteGrant returns the keys that t may write.
-func (t *Token) WriteGrant() Grant { return t.buildGrant(t.WritePrefixes) }
+func (t *Token) WriteGrant() Grant {
+	return t.buildGrant(slices.Concat(t.WritePrefixes, t.OwnedPrefixes))
+}
+
+// OwnerGrant returns the keys whose guards, freezes and marks t may change.
+func (t *Token) OwnerGrant() Grant { return t.buildGrant(t.OwnedPrefixes) }
 
 func (t *Token) buildGrant(prefixes []string) Grant {
 	if t.Admin {

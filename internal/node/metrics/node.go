@@ -70,6 +70,10 @@ func writeLocalState(
 		w.addGauge("token_expiry_timestamp_seconds", "When the next token expires; absent if none will.",
 			float64(expiry.Unix()))
 	}
+	if stateTime, found := nodeService.FindLastBackupTime(); found {
+		w.addGauge("backup_timestamp_seconds", "Time of the state in the last backup that this process sent.",
+			float64(stateTime.Unix()))
+	}
 	writeService(w, nodeService.Stats())
 	writeStore(w, stored)
 	w.addGauge("follower_streams", "Followers that take the log from this node.", float64(source.StreamCount))

@@ -73,7 +73,8 @@ func (f *filter) narrowToken(token *system.Token) (overlaps bool) {
 	stored := system.PrefixSet{Prefixes: f.scope.GetPrefixes()}
 	token.ReadPrefixes = stored.Intersect(system.PrefixSet{Prefixes: token.ReadPrefixes}).Prefixes
 	token.WritePrefixes = stored.Intersect(system.PrefixSet{Prefixes: token.WritePrefixes}).Prefixes
-	return token.Admin || len(token.ReadPrefixes)+len(token.WritePrefixes) > 0
+	token.OwnedPrefixes = stored.Intersect(system.PrefixSet{Prefixes: token.OwnedPrefixes}).Prefixes
+	return len(token.ReadGrant()) > 0
 }
 
 // scanState yields the items of state that are sent, in order of space and key.

@@ -37,6 +37,10 @@ type Token struct {
 	Admin         bool     `json:"admin,omitzero"`
 	ReadPrefixes  []string `json:"read_prefixes,omitempty"`
 	WritePrefixes []string `json:"write_prefixes,omitempty"`
+	// OwnedPrefixes may be written, and their guards, freezes and marks changed.
+	OwnedPrefixes []string `json:"owned_prefixes,omitempty"`
+	// Backup allows a backup, and no other read.
+	Backup bool `json:"backup,omitzero"`
 	// Join makes a join token for that site. ReadPrefixes then narrows the site's prefixes, and grants nothing.
 	Join string `json:"join,omitempty"`
 	// Site selects the state that the token's reads see at any node, unless they name another.
