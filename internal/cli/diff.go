@@ -16,6 +16,7 @@ import (
 type diffCommand struct {
 	planFlags
 	Summary  bool `help:"Print only the counts."`
+	Unified  bool `help:"Print the changes in the format of diff -u, with JSON values indented, as for a pull request."`
 	ExitCode bool `help:"Exit with code 9 if there is a difference."`
 	clientFlags
 }
@@ -26,17 +27,27 @@ func (*diffCommand) Help() string {
 Examples:
 
 	epilog diff --prefix routes/ routes.yaml
+	epilog diff --prefix routes/ routes.yaml --unified > routes.diff
 	epilog diff --prefix block/ blocklist.txt --summary --exit-code`
 }
 
 func (c *diffCommand) Run(ctx context.Context, streams *console, connection *client.Client) error {
+	if c.Unified && (c.Summary || c.JSON) {
+		return newExitError(exitUsage, "--unified cannot be combined with --summary or --json")
+	}
 	plan, err := c.buildPlan(ctx, streams, connection, c.buildOptions(), announceConfirmation)
 	if err != nil {
 		return err
 	}
 	record := describePlan(plan, c.Summary)
 	record.Rollouts = listRolloutsInProgress(ctx, connection, plan.Prefix)
-	if err := printPlan(streams.stdout, record, c.outputFlags); err != nil {
+	if c.Unified {
+		err = printUnifiedDiff(streams.stdout, record.Changes)
+		streams.printNotice("compared with index %d: %s", record.Index, record.Summary)
+	} else {
+		err = printPlan(streams.stdout, record, c.outputFlags)
+	}
+	if err != nil {
 		return err
 	}
 	for i := range record.Rollouts {
