@@ -26,7 +26,9 @@ func TestUnifiedDiffShowsEveryChange(t *testing.T) {
 			changeRecord{Old: buildItem(`\x1b`), New: buildItem("\x1b")}, header + "@@ -1 +1 @@\n-\\x1b\n+\\x1b\n",
 		},
 		"an added empty value": {changeRecord{New: buildItem("")}, "--- /dev/null\n+++ b/r/a\\nb\n@@ -0,0 +1 @@\n+\n"},
-		"a deleted key":        {changeRecord{Old: buildItem("1")}, "--- a/r/a\\nb\n+++ /dev/null\n@@ -1 +0,0 @@\n-1\n"},
+		"a deleted key": {
+			changeRecord{Old: buildItem("1")}, "--- a/r/a\\nb\n+++ /dev/null\n@@ -1 +0,0 @@\n-1\n",
+		},
 	} {
 		var actual strings.Builder
 		testutil.RequireNoError(t, printUnifiedDiff(&actual, []changeRecord{test.change}))

@@ -64,7 +64,8 @@ func (c *tokenCreateCommand) Run(ctx context.Context, streams *console, connecti
 	}
 	created, err := connection.CreateToken(ctx, client.Token{
 		Name: c.Name, Admin: c.Admin, ReadPrefixes: c.Read, WritePrefixes: c.Write, WriteRate: c.WriteRate,
-		OwnedPrefixes: c.Own, Backup: c.Backup, Join: c.Join, Site: c.Site, ExpiresIn: formatOptionalDuration(c.ExpiresIn),
+		OwnedPrefixes: c.Own, Backup: c.Backup, Join: c.Join, Site: c.Site,
+		ExpiresIn: formatOptionalDuration(c.ExpiresIn),
 	}, c.withMessage())
 	return (&secretPrinter{streams: streams, isJSON: c.JSON}).finishOutput(created, err)
 }

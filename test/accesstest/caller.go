@@ -109,7 +109,8 @@ func listCallerKinds() map[string]callerKind {
 			apitypes.Token{ReadPrefixes: everyKey, WritePrefixes: []string{"other/"}}),
 		"writer":              withToken(Read|Write, apitypes.Token{WritePrefixes: []string{"own/"}}),
 		"writer of every key": withToken(Read|ReadAll|Write|WriteAll, apitypes.Token{WritePrefixes: everyKey}),
-		"administrator":       withToken(Read|ReadAll|Write|WriteAll|Own|OwnAny|Backup|Admin|Follow, apitypes.Token{Admin: true}),
+		"administrator": withToken(Read|ReadAll|Write|WriteAll|Own|OwnAny|Backup|Admin|Follow,
+			apitypes.Token{Admin: true}),
 
 		"owner": withToken(Read|Write|Own|OwnAny, apitypes.Token{OwnedPrefixes: []string{"own/"}}),
 		"writer that owns a narrower prefix": withToken(Read|Write|OwnAny,
@@ -230,7 +231,8 @@ func (c *Caller) CheckRequest(t *testing.T, request string, needed Right, send f
 	if index := c.Store.Head().Index; expected == Refused && index != startIndex {
 		t.Errorf("%s moved the index from %d to %d, expected no effect", request, startIndex, index)
 	}
-	if isBackup := c.Rights&needed&Backup != 0; !isBackup && c.Rights&ReadAll == 0 && containsText(response, hiddenText) {
+	isBackup := c.Rights&needed&Backup != 0
+	if !isBackup && c.Rights&ReadAll == 0 && containsText(response, hiddenText) {
 		t.Errorf("%s reveals a key that the caller may not read: %.1000q", request, response)
 	}
 }

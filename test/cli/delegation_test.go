@@ -19,7 +19,8 @@ func TestOwnerManagesItsPrefixAndStaysBoundByAWiderOne(t *testing.T) {
 	applyText(cluster, "team/search/", "a: good\n", "--token", token)
 	applyText(cluster, "team/search/", "a: bad\n", "--token", token)
 	proposed := cluster.WriteFile("proposed.yaml", "a: better\n")
-	requireExit(0, "+++ b/team/search/a\n@@ -1 +1 @@\n-bad\n+better\n", "diff --unified --prefix team/search/ "+proposed)
+	requireExit(0, "+++ b/team/search/a\n@@ -1 +1 @@\n-bad\n+better\n",
+		"diff --unified --prefix team/search/ "+proposed)
 	requireExit(0, "", "rollback --prefix team/search/ --to previous --freeze")
 	requireExit(6, "frozen", "put team/search/a bad")
 	requireExit(5, "override", "put team/search/a bad --override")

@@ -18,8 +18,8 @@ func buildRoutes() []route {
 			method: method, pattern: pattern, access: access, parameters: strings.Fields(parameters), serve: serve,
 		})
 	}
-	addChange := func(endpoint, parameters string, serve func(*exchange) error) {
-		add(endpoint, AccessAdmin, parameters+" message", passMessage(serve))
+	addChange := func(endpoint string, serve func(*exchange) error) {
+		add(endpoint, AccessAdmin, "message", passMessage(serve))
 	}
 	addPolicyChange := func(endpoint, parameters string, serve func(*exchange) error) {
 		add(endpoint, AccessOwner, parameters+" message", passMessage(serve))
@@ -62,17 +62,17 @@ func buildRoutes() []route {
 
 	add("GET /v1/deadline", AccessOwner, "", serveDeadline)
 	add("GET /v1/sites", AccessRoster, read, serveList((*service.Read).ListSites))
-	addChange("POST /v1/sites", "", passBody(serveAddSites))
-	addChange("DELETE /v1/sites/*", "", serveDeleteByName((*service.Service).RetireSite))
-	addChange("POST /v1/sites/*/maintenance", "", passBody(serveSetMaintenance))
-	addChange("POST /v1/sites/*/labels", "", passBody(serveLabelSite))
-	addChange("POST /v1/sites/*/revoke", "", passBody(serveRevokeCertificates))
+	addChange("POST /v1/sites", passBody(serveAddSites))
+	addChange("DELETE /v1/sites/*", serveDeleteByName((*service.Service).RetireSite))
+	addChange("POST /v1/sites/*/maintenance", passBody(serveSetMaintenance))
+	addChange("POST /v1/sites/*/labels", passBody(serveLabelSite))
+	addChange("POST /v1/sites/*/revoke", passBody(serveRevokeCertificates))
 	add("GET /v1/revocations", AccessRoster, read, serveList((*service.Read).ListRevocations))
 	add("GET /v1/tokens", AccessAdmin, read, serveList((*service.Read).ListTokens))
-	addChange("POST /v1/tokens", "", passBody(serveCreateToken))
-	addChange("POST /v1/tokens/*/rotate", "", passBody(serveRotateToken))
-	addChange("DELETE /v1/tokens/*/previous", "", serveDeleteByName((*service.Service).RevokePreviousSecrets))
-	addChange("DELETE /v1/tokens/*", "", serveDeleteByName((*service.Service).RevokeToken))
+	addChange("POST /v1/tokens", passBody(serveCreateToken))
+	addChange("POST /v1/tokens/*/rotate", passBody(serveRotateToken))
+	addChange("DELETE /v1/tokens/*/previous", serveDeleteByName((*service.Service).RevokePreviousSecrets))
+	addChange("DELETE /v1/tokens/*", serveDeleteByName((*service.Service).RevokeToken))
 	add("GET /v1/guards", AccessReader, read, serveListGuards)
 	addPolicyChange("POST /v1/guards", "unchanged_since",
 		passUnchangedSince(serveSetPolicy, (*service.Service).SetGuard))
@@ -85,8 +85,8 @@ func buildRoutes() []route {
 	addPolicyChange("POST /v1/versioned", "", serveSetPolicy((*service.Service).MarkVersioned))
 	addPolicyChange("DELETE /v1/versioned", "prefix", serveDeleteByPrefix((*service.Service).UnmarkVersioned))
 	add("GET /v1/limits", AccessRoster, read, serveLimits)
-	addChange("POST /v1/limits", "", passBody(serveSetLimits))
+	addChange("POST /v1/limits", passBody(serveSetLimits))
 	add("GET /v1/members", AccessRoster, "", serveListMembers)
-	addChange("POST /v1/members", "", passBody(serveChangeMembers))
+	addChange("POST /v1/members", passBody(serveChangeMembers))
 	return routes
 }

@@ -89,7 +89,8 @@ func (w *writer) allowsOp(op *kv.Op) bool {
 	case op.Space == kv.System && system.Guards.Contains(op.Key):
 		return isOwnedPolicyOp(w.ownerGrant, system.Guards, op, func(guard system.Guard) string { return guard.Prefix })
 	case op.Space == kv.System && system.Freezes.Contains(op.Key):
-		return isOwnedPolicyOp(w.ownerGrant, system.Freezes, op, func(freeze system.Freeze) string { return freeze.Prefix })
+		return isOwnedPolicyOp(w.ownerGrant, system.Freezes, op,
+			func(freeze system.Freeze) string { return freeze.Prefix })
 	case op.Space == kv.System:
 		// Any writer may declare the Redis type of its own prefix, or start keeping its versions, and nothing else.
 		if prefix, isCollectionOp := system.ParseCollectionOp(op); isCollectionOp {
