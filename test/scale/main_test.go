@@ -120,7 +120,7 @@ func logDuration(t *testing.T, description string, operation func()) {
 	t.Logf("%s: %.2f s", description, time.Since(startTime).Seconds())
 }
 
-func restartNode(t *testing.T, node *devcluster.Node) {
+func restartNode(t testing.TB, node *devcluster.Node) {
 	t.Helper()
 	node.Kill()
 	testcluster.StartNodes(t, node)

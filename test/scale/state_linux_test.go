@@ -39,7 +39,7 @@ func trackPeakMemory(node *devcluster.Node) *atomic.Uint64 {
 	return peakSize
 }
 
-func readMetric(t *testing.T, node *devcluster.Node, name string) (value float64) {
+func readMetric(t testing.TB, node *devcluster.Node, name string) (value float64) {
 	t.Helper()
 	response, err := testutil.HTTPClient.Get("http://" + node.HTTP + "/metrics")
 	testutil.RequireNoError(t, err)
