@@ -78,13 +78,14 @@ func (s *Store) writeBranch(ctx context.Context, directory string, options Branc
 func (s *Store) writeBranchCheckpoint(
 	ctx context.Context, chunkDirectory string, view *View, position block.Position,
 ) (*Manifest, error) {
-	c := newChunkWriter(s.disk, 0, position, view.stamp, s.options.layout.ChunkSize)
-	c.directory, c.onChunk = chunkDirectory, ctx.Err
+	c := newChunkWriter(s.disk, 0, position, view.stamp, s.options.layout)
+	c.directory = chunkDirectory
 	if err := s.disk.makeDirectory(chunkDirectory); err != nil {
 		return nil, err
 	}
 	mark := checkpointMark{position: position, stamp: view.stamp}
-	if err := c.runJob(s.newCheckpointJob(view, mark, noPacer{})); err != nil {
+	pacers := slices.Repeat([]pacer{noPacer{}}, countBulkWorkers())
+	if err := c.runJob(s.newCheckpointJob(ctx, s.generation.Load(), view, mark, pacers)); err != nil {
 		return nil, err
 	}
 	currentDirectory := s.disk.getChunkDirectory(s.generation.Load().number)

@@ -20,15 +20,32 @@ type checkpointMark struct {
 	isFull    bool // See block.Body.IsFullCheckpoint.
 }
 
-// pacer decides when and on which thread a checkpoint's work runs.
+// pacer decides when and on which thread one worker of a checkpoint runs.
 type pacer interface {
 	runStep(step func())
-	// restAfterWork is called within a step, after each chunk.
+	// restAfterWork is called within a step; see checkpoint.Pacer.
 	restAfterWork(context.Context)
 }
 
-// writeCheckpoint writes the oldest pending checkpoint, if there is one.
-func (s *Store) writeCheckpoint(ctx context.Context, pacer pacer) error {
+// jobPacer is a checkpoint.Pacer that ends the job with ctx, or when the generation is closed.
+type jobPacer struct {
+	ctx        context.Context
+	generation *generation
+	pacer      pacer
+}
+
+func (p jobPacer) RunStep(step func()) { p.pacer.runStep(step) }
+
+func (p jobPacer) RestAfterWork() error {
+	p.pacer.restAfterWork(p.ctx)
+	if p.generation.isClosed() {
+		return ErrClosed
+	}
+	return p.ctx.Err()
+}
+
+// writeCheckpoint writes the oldest pending checkpoint, if there is one, with one worker for each of pacers.
+func (s *Store) writeCheckpoint(ctx context.Context, pacers ...pacer) error {
 	g := s.lockGeneration()
 	marks, view := slices.Clone(g.marks), *g.view.Load()
 	s.applyMutex.Unlock()
@@ -38,16 +55,9 @@ func (s *Store) writeCheckpoint(ctx context.Context, pacer pacer) error {
 	defer view.Release()
 	startedAt, mark := time.Now(), marks[0]
 	view.layers = view.layers[view.countLayersAfter(mark.position.Sequence):]
-	c := newChunkWriter(s.disk, g.number, mark.position, mark.stamp, s.options.layout.ChunkSize)
+	c := newChunkWriter(s.disk, g.number, mark.position, mark.stamp, s.options.layout)
 	c.durable, c.manifest.Scope = *g.liveChunks.Load(), view.GetScope()
-	c.onChunk = func() error {
-		pacer.restAfterWork(ctx)
-		if g.isClosed() {
-			return ErrClosed
-		}
-		return ctx.Err()
-	}
-	nextBase, err := c.writeFiles(g, &view, s.newCheckpointJob(&view, mark, pacer))
+	nextBase, err := c.writeFiles(g, &view, s.newCheckpointJob(ctx, g, &view, mark, pacers))
 	if err == nil {
 		err = s.changeFiles(g, func() error { return s.commitCheckpoint(g, mark, nextBase) })
 	}
@@ -84,7 +94,7 @@ func (w *chunkWriter) writeFiles(g *generation, view *View, job *checkpoint.Job)
 		return nil, err
 	}
 	next := checkpoint.NewBase(manifest)
-	job.RunStep(func() { err = openBase(next, w.directory, view.base.IndexFiles(), view.health) })
+	job.Pacers[0].RunStep(func() { err = openBase(next, w.directory, view.base.IndexFiles(), view.health) })
 	if err != nil {
 		return nil, err
 	}

@@ -90,16 +90,22 @@ func TestFullCheckpointDependsOnlyOnState(t *testing.T) {
 	requireEqual(t, "manifest after other earlier checkpoints", manifests[0], manifests[1])
 }
 
-// smallLayout is checkpoint.DefaultLayout with about 50 shards for openLoadedStore.
-var smallLayout = checkpoint.Layout{
-	ChunkSize: 32 << 10, MaxPatchCount: checkpoint.DefaultLayout.MaxPatchCount,
-	PatchPercent: checkpoint.DefaultLayout.PatchPercent,
-}
+// smallLayout is DefaultLayout with about 50 shards in 25 key ranges for openLoadedStore.
+var smallLayout = func() checkpoint.Layout {
+	layout := checkpoint.DefaultLayout
+	layout.ChunkSize, layout.RangeChunkCount = 32<<10, 2
+	return layout
+}()
 
 // openLoadedStore returns a store with 10,000 keys in its base.
 func openLoadedStore(t *testing.T, options Options) (*Store, *workload) {
+	return openLoadedStoreOfFormat(t, options, block.FormatVersion)
+}
+
+func openLoadedStoreOfFormat(t *testing.T, options Options, format byte) (*Store, *workload) {
 	options.Directory, options.layout = t.TempDir(), smallLayout
 	s, load, number := openStore(t, options), newWorkload(10_000, 100), -1
+	load.chain.IsBeforeSwitch = format == block.Format2
 	requireNoError(t, s.Apply(load.sealPuts(load.keyCount, func() int { number++; return number }, true)))
 	writePendingCheckpoint(t, s)
 	return s, load
@@ -109,8 +115,13 @@ func openLoadedStore(t *testing.T, options Options) (*Store, *workload) {
 // report each other's checkpoints as damage.
 func TestCheckpointsWriteAboutWhatChanged(t *testing.T) {
 	t.Parallel()
+	requireIncrementalCheckpoints(t, block.Format2, "c4e44f3fdfc16afb")
+	requireIncrementalCheckpoints(t, block.FormatVersion, "8a409e7450c8c3bd")
+}
+
+func requireIncrementalCheckpoints(t *testing.T, format byte, expectedDigest string) {
 	const markCount, changeCount = 60, 100 // Each mark changes 1% of the keys.
-	s, load := openLoadedStore(t, Options{Retention: time.Nanosecond})
+	s, load := openLoadedStoreOfFormat(t, Options{Retention: time.Nanosecond}, format)
 	initial, digest := s.Stats(), sha256.New()
 	for range markCount {
 		before := s.Stats().CheckpointBytes
@@ -125,9 +136,7 @@ func TestCheckpointsWriteAboutWhatChanged(t *testing.T) {
 			t.Errorf("the base grew from %d to %d bytes, expected at most 30%%", initial.BaseBytes, stats.BaseBytes)
 		}
 		manifest, _ := s.NewestCheckpoint()
-		for _, info := range manifest.Chunks {
-			digest.Write((&Manifest{Chunks: []ChunkInfo{info}}).Encode()[len(new(Manifest).Encode()):])
-		}
+		digest.Write((&Manifest{Stamp: block.Stamp{Format: format}, Chunks: manifest.Chunks}).Encode())
 	}
 	written := int64(s.Stats().CheckpointBytes - initial.CheckpointBytes)
 	if written > initial.BaseBytes*markCount/10 {
@@ -135,7 +144,7 @@ func TestCheckpointsWriteAboutWhatChanged(t *testing.T) {
 			initial.BaseBytes)
 	}
 	requireEqual(t, "keys", s.Stats().BaseKeys, int64(load.keyCount))
-	requireEqual(t, "digest of the manifests", fmt.Sprintf("%x", digest.Sum(nil)[:8]), "1062bcdb3940a1b8")
+	requireEqual(t, "digest of the manifests", fmt.Sprintf("%x", digest.Sum(nil)[:8]), expectedDigest)
 }
 
 func TestShardsSplitAndMerge(t *testing.T) {

@@ -3,6 +3,7 @@ package store
 import (
 	"context"
 	"fmt"
+	"math"
 	"math/rand/v2"
 	"runtime"
 	"time"
@@ -13,19 +14,21 @@ import (
 )
 
 const (
-	// A restart replays the log since the base. These limits keep that to a minute
-	// of the reference load. Like those of measureMemoryLoad they grow with the base,
-	// because a checkpoint writes a file for each shard that changed.
-	minReplayOpCount, minReplayLogSize = 180_000, 48 << 20
-	replayFractionOfBase               = 96
+	// A restart replays the log since the base. These limits keep that to a minute of the reference load, whatever
+	// the size of the store.
+	maxReplayOpCount, maxReplayLogSize = 180_000, 48 << 20
 	// maxReplayBlockCount is a day and a half of heartbeats.
 	maxReplayBlockCount = 500_000
 	// minCheckpointInterval leaves the processor to the live log during a burst, while memory allows.
 	minCheckpointInterval = 30 * time.Second
 
-	// A replica's checkpoint takes replicaSlowdown times its processor time. A voter
-	// rests less, because the certificate waits for it.
-	replicaSlowdown, voterSlowdown = 12, 2
+	// A worker takes its slowdown times its processor time. Every node of the fleet starts within seconds, also
+	// those that share a host, so a replica starts slowly. Its slowdown then halves in each slowdownHalfLife, which
+	// ends 0.5 s of work after 15 s, and 5 s of work before the next mark. The certificate waits for a voter.
+	maxReplicaSlowdown, minReplicaSlowdown, voterSlowdown = 40, 4, 2
+	slowdownHalfLife                                      = 20 * time.Second
+	// maxWorkerCount workers outpace the thread that applies the log, and most disks.
+	maxWorkerCount = 12
 	// minWorkDuration between two rests bounds the wake-ups.
 	minWorkDuration = 2 * time.Millisecond
 	// The rests shrink to nothing as the memory load rises from 1 to unpacedMemoryLoad.
@@ -70,15 +73,14 @@ func (g *generation) recordCheckpointResult(err error) {
 // measureMemoryLoad returns the size of the changes since the base, as a fraction
 // of the size that demands a checkpoint. The caller holds applyMutex.
 func (g *generation) measureMemoryLoad() float64 {
-	const minValueLimit = 256 << 20
+	const valueLimit = 256 << 20
 	memorySize, fileSize := g.values.GetSizes()
-	return max(float64(memorySize+fileSize)/float64(max(minValueLimit, g.base.Size/2)), g.measureLayerLoad())
+	return max(float64(memorySize+fileSize)/valueLimit, g.measureLayerLoad())
 }
 
 // measureLayerLoad is measureMemoryLoad without the values, whose excess goes to files.
 func (g *generation) measureLayerLoad() float64 {
-	const memoryPerBaseKey = 48
-	return float64(g.measureLayerMemory()) / float64(max(g.minMemoryLimit, memoryPerBaseKey*g.base.UserKeyCount))
+	return float64(g.measureLayerMemory()) / float64(g.minMemoryLimit)
 }
 
 // isMemoryExhausted reports whether Apply must wait for a checkpoint. The leader marks one after it
@@ -87,19 +89,15 @@ func (g *generation) isMemoryExhausted() bool {
 	return len(g.marks) > 1 && g.measureLayerLoad() >= exhaustedMemoryLoad
 }
 
-// isReplayLong reports whether a checkpoint would notably shorten a restart. The caller holds applyMutex.
-func (g *generation) isReplayLong() bool {
-	return g.exceedsReplayLimits(max(minReplayOpCount, g.base.UserKeyCount/replayFractionOfBase),
-		max(minReplayLogSize, g.base.Size/replayFractionOfBase), maxReplayBlockCount)
-}
-
 // NeedsCheckpoint reports whether the leader should mark a checkpoint now: much has
 // changed since the last one, or the compression table has, and none is waiting to be written.
 func (s *Store) NeedsCheckpoint() bool {
 	g := s.lockGeneration()
 	defer s.applyMutex.Unlock()
 	isSpaced := time.Duration(g.headStamp.Elapsed-g.base.Elapsed) >= minCheckpointInterval
-	return len(g.marks) == 0 && (isSpaced && g.isReplayLong() || g.measureMemoryLoad() >= 1 || g.isTableChanged)
+	isDue := isSpaced &&
+		(g.base.HasMixedTables || g.exceedsReplayLimits(maxReplayOpCount, maxReplayLogSize, maxReplayBlockCount))
+	return len(g.marks) == 0 && (isDue || g.measureMemoryLoad() >= 1 || g.isTableChanged)
 }
 
 // IsBacklogged reports whether writes have outrun the pending checkpoint so far
@@ -153,7 +151,7 @@ func (s *Store) writePendingCheckpoints(ctx context.Context) error {
 			break
 		}
 		s.restUnlessLoaded(ctx, rest)
-		if err := s.writeCheckpoint(ctx, &checkpointPacer{store: s, resumedAt: time.Now()}); err != nil {
+		if err := s.writeCheckpoint(ctx, s.newPacers()...); err != nil {
 			s.requestSpaceAfter(err)
 			return err
 		}
@@ -162,9 +160,37 @@ func (s *Store) writePendingCheckpoints(ctx context.Context) error {
 	return nil
 }
 
-// checkpointPacer gives a checkpoint a bounded share of one core.
+// countBulkWorkers returns the number of cores that applying the log leaves, and at least 1.
+func countBulkWorkers() int {
+	return min(max(min(runtime.NumCPU(), runtime.GOMAXPROCS(0))-1, 1), maxWorkerCount)
+}
+
+// newPacers returns one pacer for each worker of the next checkpoint. A routine one takes a second or two of
+// processor time, and needs only one.
+func (s *Store) newPacers() (pacers []pacer) {
+	mark, workerCount := checkpointMark{appliedAt: time.Now()}, 1
+	if g := s.lockGeneration(); len(g.marks) > 0 {
+		mark = g.marks[0]
+	}
+	s.applyMutex.Unlock()
+	if mark.isFull || s.getPacingLoad() >= 1 {
+		workerCount = countBulkWorkers()
+	}
+	for range workerCount {
+		pacers = append(pacers, &checkpointPacer{store: s, markedAt: mark.appliedAt, resumedAt: time.Now()})
+	}
+	return pacers
+}
+
+// getReplicaSlowdown returns that of a checkpoint whose mark was applied age ago.
+func getReplicaSlowdown(age time.Duration) float64 {
+	return max(maxReplicaSlowdown*math.Exp2(-float64(age)/float64(slowdownHalfLife)), minReplicaSlowdown)
+}
+
+// checkpointPacer gives a worker a bounded share of one core.
 type checkpointPacer struct {
-	store *Store
+	store    *Store
+	markedAt time.Time
 	// worked is the processor time from resumedAt until the step's thread had used threadTime.
 	resumedAt          time.Time
 	worked, threadTime time.Duration
@@ -190,12 +216,12 @@ func (p *checkpointPacer) runStep(step func()) {
 // restAfterWork is called during a step. Time spent waiting for the processor or the
 // disk counts as rest: on a busy host, resting for it too would only build a backlog.
 func (p *checkpointPacer) restAfterWork(ctx context.Context) {
-	slowdown := time.Duration(replicaSlowdown)
+	slowdown := getReplicaSlowdown(time.Since(p.markedAt))
 	if p.store.options.Voter {
 		slowdown = voterSlowdown
 	}
 	if worked := p.worked + readThreadTime() - p.threadTime; worked >= minWorkDuration {
-		p.store.restUnlessLoaded(ctx, slowdown*worked-time.Since(p.resumedAt))
+		p.store.restUnlessLoaded(ctx, time.Duration(slowdown*float64(worked))-time.Since(p.resumedAt))
 		p.resumedAt, p.worked, p.threadTime = time.Now(), 0, readThreadTime()
 	}
 }

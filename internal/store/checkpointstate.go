@@ -2,6 +2,7 @@ package store
 
 import (
 	"bytes"
+	"context"
 	"slices"
 
 	"github.com/hulvane/epilog/internal/model/kv"
@@ -14,12 +15,18 @@ type checkpointState struct {
 	requestCutoff int64
 }
 
-func (s *Store) newCheckpointJob(view *View, mark checkpointMark, pacer pacer) *checkpoint.Job {
+func (s *Store) newCheckpointJob(
+	ctx context.Context, g *generation, view *View, mark checkpointMark, pacers []pacer,
+) *checkpoint.Job {
 	state := checkpointState{View: view, requestCutoff: view.getRequestCutoff(mark.stamp.Elapsed)}
-	return &checkpoint.Job{
-		Layout: s.options.layout, Previous: view.base, State: state, Index: mark.position.Index, IsFull: mark.isFull,
-		Table: view.GetTable(), RequestCutoff: state.requestCutoff, RunStep: pacer.runStep,
+	job := &checkpoint.Job{
+		Layout: s.options.layout, Previous: view.base, State: state, Index: mark.position.Index,
+		Format: mark.stamp.Format, IsFull: mark.isFull, Table: view.GetTable(), RequestCutoff: state.requestCutoff,
 	}
+	for _, pacer := range pacers {
+		job.Pacers = append(job.Pacers, jobPacer{ctx: ctx, generation: g, pacer: pacer})
+	}
+	return job
 }
 
 func (s checkpointState) MayChange(space kv.Space, keys kv.Range) bool {
@@ -45,7 +52,7 @@ func (s checkpointState) AppendChangedKeys(
 		for ; cursor.IsValid() && len(changed)-previousCount <= maxCount; cursor.Advance() {
 			changed = append(changed, cursor.Key())
 		}
-		if len(changed) > previousCount {
+		if previousCount > 0 && len(changed) > previousCount {
 			slices.SortFunc(changed, bytes.Compare)
 			changed = slices.CompactFunc(changed, bytes.Equal)
 		}

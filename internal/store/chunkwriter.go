@@ -3,6 +3,8 @@ package store
 import (
 	"errors"
 	"os"
+	"slices"
+	"sync"
 
 	"github.com/hulvane/epilog/internal/model/block"
 	"github.com/hulvane/epilog/internal/store/checkpoint"
@@ -13,30 +15,35 @@ type chunkWriter struct {
 	*checkpoint.ChunkWriter
 	disk      disk
 	directory string
-	// manifest lacks the chunks until getManifest.
+	layout    checkpoint.Layout
+	// manifest lists only the chunks of runJob.
 	manifest Manifest
 	// onChunk, if not nil, is called after each file is written.
 	onChunk func() error
 
+	// mutex guards unsynced during runJob.
+	mutex    sync.Mutex
 	unsynced chunkSizes
 	// durable holds the chunks in directory that a catalog lists. A checkpoint may produce one again.
 	durable chunkSizes
 }
 
 func newChunkWriter(
-	target disk, generation uint64, position block.Position, stamp block.Stamp, cutSize int,
+	target disk, generation uint64, position block.Position, stamp block.Stamp, layout checkpoint.Layout,
 ) *chunkWriter {
 	stamp.Format = max(stamp.Format, block.Format2) // A mark of format 1 gets a checkpoint of format 2.
 	w := &chunkWriter{
 		disk: target, directory: target.getChunkDirectory(generation),
-		manifest: Manifest{Position: position, Stamp: stamp}, unsynced: chunkSizes{},
+		layout: layout, manifest: Manifest{Position: position, Stamp: stamp}, unsynced: chunkSizes{},
 	}
-	w.ChunkWriter = checkpoint.NewChunkWriter(stamp.Format, position.Index, cutSize, w.writeFile)
+	w.ChunkWriter = checkpoint.NewChunkWriter(stamp.Format, position.Index, layout.ChunkSize, w.writeFile)
 	return w
 }
 
 func (w *chunkWriter) writeFile(hash block.Hash, data []byte) error {
+	w.mutex.Lock()
 	w.unsynced[hash] = len(data)
+	w.mutex.Unlock()
 	if err := w.disk.writeChunk(w.directory, hash, data); err != nil || w.onChunk == nil {
 		return err
 	}
@@ -45,15 +52,18 @@ func (w *chunkWriter) writeFile(hash block.Hash, data []byte) error {
 
 // runJob writes the chunks of job. No item may be added besides.
 func (w *chunkWriter) runJob(job *checkpoint.Job) (err error) {
-	job.Format, job.Output = w.manifest.Format, w.writeFile
-	w.Chunks, err = job.Write()
+	job.Output = w.writeFile
+	w.manifest.Chunks, err = job.Write()
 	return err
 }
 
 // getManifest lists the chunks that have been flushed.
 func (w *chunkWriter) getManifest() *Manifest {
 	manifest := w.manifest
-	manifest.Chunks = w.Chunks
+	if len(w.Chunks) > 0 {
+		manifest.Chunks = slices.Clone(w.Chunks)
+		w.layout.GroupChunks(manifest.Format, manifest.Chunks)
+	}
 	return &manifest
 }
 

@@ -27,7 +27,7 @@ func CreateCompressed(
 	items iter.Seq2[kv.Space, kv.Item],
 ) error {
 	writer := newChunkWriter(disk{root: directory}, firstGeneration, position, stamp,
-		checkpoint.DefaultLayout.ChunkSize)
+		checkpoint.DefaultLayout)
 	writer.UserTable = table
 	if err := createStore(writer, items); err != nil {
 		return fmt.Errorf("create store %s: %w", directory, err)

@@ -23,7 +23,9 @@ import (
 const testTimeout = time.Minute
 
 // testLayout gives the model's keys several shards, which are patched and compacted about equally often.
-var testLayout = checkpoint.Layout{ChunkSize: 600, MaxPatchCount: 3, PatchPercent: 200}
+var testLayout = checkpoint.Layout{
+	ChunkSize: 600, RangeChunkCount: 3, MaxPatchCount: 3, PatchPercent: 200, YoungPatchCount: 3,
+}
 
 // testingT is what *testing.T, *testing.B and *rapid.T have in common.
 type testingT interface {
@@ -108,7 +110,7 @@ func writePendingCheckpoint(t testingT, s *Store) {
 	requireNoError(t, writeCheckpoints(t.Context(), s))
 }
 
-// chunkHook is a pacer that calls itself after each chunk, and never rests.
+// chunkHook is a pacer that calls itself in place of each rest.
 type chunkHook func()
 
 func (chunkHook) runStep(step func()) { step() }
@@ -118,7 +120,9 @@ func (h chunkHook) restAfterWork(context.Context) { h() }
 // writeCheckpoints writes every pending checkpoint without rests.
 func writeCheckpoints(ctx context.Context, s *Store) (err error) {
 	for err == nil && s.Stats().IsCheckpointPending {
-		err = s.writeCheckpoint(ctx, chunkHook(func() {}))
+		// Voters and replicas use different numbers of workers, and must write the same bytes.
+		workerCount := map[bool]int{true: 3, false: 1}[s.options.Voter && s.options.beforeWrite == nil]
+		err = s.writeCheckpoint(ctx, slices.Repeat([]pacer{noPacer{}}, workerCount)...)
 	}
 	return err
 }

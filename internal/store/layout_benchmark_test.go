@@ -30,6 +30,9 @@ var (
 	layoutUniform  = flag.Bool("layout.uniform", false, "write keys uniformly instead of with the reference skew")
 	layoutPatches  = flag.Int("layout.patches", checkpoint.DefaultLayout.MaxPatchCount, "layout.MaxPatchCount")
 	layoutPercent  = flag.Int("layout.percent", checkpoint.DefaultLayout.PatchPercent, "layout.PatchPercent")
+	layoutRange    = flag.Int("layout.range", checkpoint.DefaultLayout.RangeChunkCount, "Layout.RangeChunkCount")
+	layoutYoung    = flag.Int("layout.young", checkpoint.DefaultLayout.YoungPatchCount, "Layout.YoungPatchCount")
+	layoutItemSize = flag.Int("layout.item-size", 750, "mean bytes of a key and its value")
 	layoutInterval = flag.Duration("layout.interval", time.Minute, "block time between checkpoints")
 	layoutDuration = flag.Duration("layout.duration", 10*time.Minute, "block time to run; the second half is measured")
 	layoutIDs      = flag.Bool("layout.request-ids", true, "give each transaction a request ID, as the Go client does")
@@ -47,7 +50,7 @@ type layoutRun struct {
 
 func newLayoutRun(b *testing.B) *layoutRun {
 	r := &layoutRun{random: rand.New(rand.NewPCG(1, 2)), data: dataset.Dataset{
-		Seed: 1, KeyCount: uint64(*benchmarkKeyCount), MeanItemSize: 750,
+		Seed: 1, KeyCount: uint64(*benchmarkKeyCount), MeanItemSize: *layoutItemSize,
 		Incompressible: *layoutValues == "incompressible",
 	}}
 	if *layoutValues == "text" { // The Go distribution's source code.
@@ -147,6 +150,7 @@ func BenchmarkLayout(b *testing.B) {
 	requireNoError(b, r.createStore(directory, chain))
 	options := Options{Directory: directory, layout: checkpoint.DefaultLayout}
 	options.layout.MaxPatchCount, options.layout.PatchPercent = *layoutPatches, *layoutPercent
+	options.layout.RangeChunkCount, options.layout.YoungPatchCount = *layoutRange, *layoutYoung
 	s, err := Open(options)
 	requireNoError(b, err)
 	rate := cmp.Or(*layoutRate, int(referenceRate*float64(r.data.KeyCount)/referenceKeyCount))

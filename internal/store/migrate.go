@@ -77,7 +77,7 @@ func (s *Store) wrapMigrationError(err error) error {
 // convertChunks writes the items of every old range in format 2.
 func (s *Store) convertChunks(old *format1.Catalog) (*Manifest, error) {
 	stamp := block.NewFormat2Stamp(old.OldestTime)
-	writer := newChunkWriter(s.disk, old.Generation, old.Oldest, stamp, s.options.layout.ChunkSize)
+	writer := newChunkWriter(s.disk, old.Generation, old.Oldest, stamp, s.options.layout)
 	for _, source := range old.Ranges {
 		err := source.VisitItems(writer.directory, func(item *kv.Item) error {
 			return writer.AddItem(source.Space, item)
@@ -122,7 +122,7 @@ func (s *Store) alignRanges(old *format1.Catalog, converted *Manifest) (aligned 
 	g.publishView()
 	view := g.view.Load()
 	defer view.Release()
-	writer := newChunkWriter(s.disk, old.Generation, g.head, g.headStamp, s.options.layout.ChunkSize)
+	writer := newChunkWriter(s.disk, old.Generation, g.head, g.headStamp, s.options.layout)
 	requestCutoff := view.getRequestCutoff(g.headStamp.Elapsed)
 	for _, source := range old.Ranges {
 		partial := *view

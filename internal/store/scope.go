@@ -109,7 +109,7 @@ func (i *Importer) addOrdered(space kv.Space, item *kv.Item) error {
 func (s *Store) ImportState(
 	ctx context.Context, position block.Position, stamp block.Stamp, scope *system.Scope, fill func(*Importer) error,
 ) error {
-	writer := newChunkWriter(s.disk, 0, position, stamp, s.options.layout.ChunkSize)
+	writer := newChunkWriter(s.disk, 0, position, stamp, s.options.layout)
 	writer.directory, writer.manifest.Scope, writer.onChunk = s.disk.getPath(importName), scope, ctx.Err
 	defer func() { _ = s.disk.removeAll(writer.directory) }() // Otherwise the next call or start removes it.
 	err := cmp.Or(s.disk.removeAll(writer.directory), s.disk.makeDirectory(s.disk.root),

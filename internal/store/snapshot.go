@@ -94,12 +94,19 @@ func (s *Store) getCertificates() []loggedCertificate {
 
 func (s *Store) findCertified(isSelected func(manifestHash block.Hash) bool) (Checkpoint, bool) {
 	g := s.lockGeneration()
-	checkpoints, certificates := g.checkpoints, g.certificates
+	checkpoints, certificates, base := g.checkpoints, g.certificates, g.base
 	s.applyMutex.Unlock()
 	for _, manifest := range slices.Backward(checkpoints) {
 		for _, certificate := range certificates {
-			if certificate.Sequence != manifest.Position.Sequence || !isSelected(certificate.ManifestHash) ||
-				certificate.ManifestHash != manifest.Hash() {
+			if certificate.Sequence != manifest.Position.Sequence || !isSelected(certificate.ManifestHash) {
+				continue
+			}
+			// This is polled several times a second, and a manifest grows with the store.
+			hash := base.ManifestHash
+			if manifest != base.Manifest {
+				hash = manifest.Hash()
+			}
+			if hash != certificate.ManifestHash {
 				continue
 			}
 			if logged, err := g.readBlock(certificate.blockSequence); err == nil {

@@ -53,7 +53,8 @@ func writeDataset(ctx context.Context, output io.Writer, data dataset.Dataset) e
 					if *isShuffled {
 						id = dataset.NewKeyID(data.ScatterRank(row), dataset.Initial)
 					}
-					key, value = data.AppendKey(key[:0], id), data.AppendValue(value[:0], id, 0, data.ChooseValueSize(id, 0))
+					key = data.AppendKey(key[:0], id)
+					value = data.AppendValue(value[:0], id, 0, data.ChooseValueSize(id, 0))
 					text = input.AppendRecord(text, string(key), value, time.Time{})
 				}
 				result <- text
@@ -199,7 +200,8 @@ func writeRatedLoad(t testing.TB, voters, replica *client.Client, data dataset.D
 func BenchmarkLargeStore(b *testing.B) {
 	cluster := testcluster.Start(b, 1, 1, withLogRetention(*logRetention))
 	voter, replica := cluster.Nodes[0], cluster.Nodes[1]
-	voter.Command = testcluster.ReplaceFlags(voter.Command, "--max-log-mbit", "2000", "--max-keys-per-second", "2000000")
+	voter.Command = testcluster.ReplaceFlags(voter.Command,
+		"--max-log-mbit", "2000", "--max-keys-per-second", "2000000")
 	if *replicaPath != "" {
 		replica.DataDirectory = *replicaPath
 		replica.Command = testcluster.ReplaceFlags(replica.Command, "--data-dir", *replicaPath)

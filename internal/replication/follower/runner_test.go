@@ -100,8 +100,7 @@ func (f *fixture) waitUntilCurrent() {
 	f.upstream.WaitUntil("the follower is current", func() bool { return f.receiver.Store.Head().Index >= index })
 }
 
-// fillUpstream overwrites keyCount values of 1 MiB until a snapshot is cheaper than the log. Each commit has two
-// values, so that no checkpoint, whenever it falls, stores a single one as a patch.
+// fillUpstream overwrites keyCount values of 1 MiB until a snapshot is cheaper than the log.
 func (f *fixture) fillUpstream(keyCount int) {
 	buildPut := func(number int) kv.Op {
 		value := make([]byte, 1<<20)
@@ -112,6 +111,10 @@ func (f *fixture) fillUpstream(keyCount int) {
 	for i := 0; i < 36; i += 2 {
 		index = f.upstream.CommitOps(buildPut(i), buildPut(i+1))
 	}
+	f.waitForCheckpoint(index)
+}
+
+func (f *fixture) waitForCheckpoint(index uint64) {
 	f.upstream.WaitUntil("a checkpoint is certified", func() bool {
 		checkpoint, found := f.upstream.Store.CertifiedCheckpoint()
 		return found && checkpoint.Manifest.Position.Index >= index
@@ -181,7 +184,9 @@ func TestReturningFollowerTakesOnlyTheDifferenceOfAChunk(t *testing.T) {
 	f.startRunner()
 	f.waitUntilCurrent()
 	f.runner.SetIsolated(true)
-	f.fillUpstream(2) // That is too much of a chunk for a patch.
+	f.fillUpstream(2)
+	// Deleting five of the nine keys is too much for a patch, so the other four get new base chunks.
+	f.waitForCheckpoint(f.upstream.CommitOps(kv.Op{Kind: kv.DeleteRange, Key: []byte("key4"), End: []byte("key9")}))
 	receivedBytes := f.runner.Stats().ReceivedBytes
 	f.runner.SetIsolated(false)
 	f.waitUntilCurrent()

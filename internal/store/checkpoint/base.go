@@ -4,10 +4,11 @@ import (
 	"bytes"
 	"slices"
 
+	"golang.org/x/sync/errgroup"
+
 	"github.com/hulvane/epilog/internal/model/block"
 	"github.com/hulvane/epilog/internal/model/kv"
 	"github.com/hulvane/epilog/internal/model/system"
-	"github.com/hulvane/epilog/internal/store/codec"
 	"github.com/hulvane/epilog/internal/store/keyshape"
 )
 
@@ -16,6 +17,8 @@ type Base struct {
 	// The shards of each space are ordered and cover every key exactly once.
 	Spaces [spaceCount][]Shard
 	*Manifest
+	ManifestHash block.Hash
+	ranges       [spaceCount][]keyRange
 	// Files has the chunks in the order of the manifest.
 	Files []*File
 
@@ -24,34 +27,27 @@ type Base struct {
 	UserIndex          ShardIndex
 	// Open sets these. EntryShapes covers the user keys of the overlays' entries.
 	UserShapes, EntryShapes keyshape.Set
+	// HasMixedTables is set while some user keys await a compaction with the current compression table.
+	HasMixedTables bool
 }
 
 // NewBase returns the base of a checkpoint. Its chunks are not opened.
 func NewBase(manifest *Manifest) *Base {
-	b := &Base{Manifest: manifest, Size: manifest.Size()}
+	b := &Base{Manifest: manifest, ManifestHash: manifest.Hash(), Size: manifest.Size()}
 	files := make([]File, len(manifest.Chunks)) // Contiguous, for the processor's cache.
+	var bySpace [spaceCount][]*File
 	for i, info := range manifest.Chunks {
-		files[i].Info, b.Files = info, append(b.Files, &files[i])
-		shards := b.Spaces[info.Space]
-		if !info.IsPatch {
-			added := Shard{Keys: kv.Range{End: kv.KeyRange(info.LastKey).End}}
-			if len(shards) > 0 {
-				added.Keys.Start = shards[len(shards)-1].Keys.End
-			}
-			shards = append(shards, added)
-		}
-		last := &shards[len(shards)-1]
-		last.Chunks, b.Spaces[info.Space] = slices.Insert(last.Chunks, 0, &files[i]), shards
+		files[i].Info = info
+		b.Files, bySpace[info.Space] = append(b.Files, &files[i]), append(bySpace[info.Space], &files[i])
 	}
-	for space, shards := range b.Spaces {
-		if len(shards) == 0 {
-			b.Spaces[space] = []Shard{{}}
-		} else {
-			shards[len(shards)-1].Keys.End = nil
+	for space := range spaceCount {
+		if b.ranges[space] = splitRanges(bySpace[space]); len(bySpace[space]) == 0 {
+			b.ranges[space] = []keyRange{{}}
 		}
+		b.Spaces[space] = buildShards(b.ranges[space])
 	}
-	for i := range b.Spaces[kv.User] {
-		b.UserKeyCount += int64(b.Spaces[kv.User][i].getTotals().keyCount)
+	for i := range b.ranges[kv.User] {
+		b.UserKeyCount += int64(b.ranges[kv.User][i].getTotals().keyCount)
 	}
 	b.UserIndex = buildShardIndex(b.Spaces[kv.User])
 	return b
@@ -79,21 +75,30 @@ func (b *Base) IndexFiles() map[block.Hash]*File {
 	return files
 }
 
-// Open maps every chunk, or shares its mapping if opened has one. A damaged
-// chunk is passed to reportDamage, and fails every read that needs it.
+// Open maps every chunk, or shares its mapping if opened has one. A damaged chunk is passed to
+// reportDamage, which must be safe for concurrent use, and fails every read that needs it.
 func (b *Base) Open(getPath func(block.Hash) string, opened map[block.Hash]*File, reportDamage func(error)) error {
-	var baseTable *codec.Table
-	for _, file := range b.Files {
-		if shared := opened[file.Info.Hash]; shared != nil && shared.Region != nil {
-			file.shareMapping(shared)
-		} else if err := file.open(getPath(file.Info.Hash), baseTable); IsDamage(err) {
-			reportDamage(err)
-		} else if err != nil {
-			return err
+	// A start waits for the disk once or twice for each chunk, so it keeps many reads in flight. A checkpoint has just
+	// written its new chunks, and opens them on the caller's thread, which may have a low priority.
+	const maxConcurrentOpens = 32
+	var group errgroup.Group
+	group.SetLimit(maxConcurrentOpens)
+	for _, ranges := range b.ranges {
+		for i := range ranges {
+			if opened == nil {
+				group.Go(func() error { return ranges[i].open(getPath, nil, reportDamage) })
+			} else if err := ranges[i].open(getPath, opened, reportDamage); err != nil {
+				return err
+			}
 		}
-		baseTable = file.Reader.Table()
+	}
+	if err := group.Wait(); err != nil {
+		return err
 	}
 	b.collectShapes()
+	b.HasMixedTables = slices.ContainsFunc(b.ranges[kv.User][1:], func(other keyRange) bool {
+		return other.files[0].Reader.Table() != b.Files[0].Reader.Table()
+	})
 	return nil
 }
 

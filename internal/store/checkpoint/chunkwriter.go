@@ -10,6 +10,9 @@ import (
 	"github.com/hulvane/epilog/internal/store/mapped"
 )
 
+// maxWorkSize is about a millisecond of work, measured in bytes of values to compress.
+const maxWorkSize = 256 << 10
+
 // Output stores the bytes of a chunk, and does not retain them.
 type Output func(hash block.Hash, data []byte) error
 
@@ -28,14 +31,16 @@ type ChunkWriter struct {
 	builder chunk.Builder
 	pending ChunkInfo // Describes the items in builder.
 	// buffer keeps the builder's memory mapped. The next checkpoint reuses its pages.
-	buffer *mapped.Region
+	buffer     *mapped.Region
+	bufferSize int
+	// afterWork, if not nil, is called after each chunk, and whenever workSize reaches maxWorkSize.
+	afterWork func() error
+	workSize  int
 }
 
 // NewChunkWriter returns a writer of chunks of cutSize bytes for the checkpoint at index.
 func NewChunkWriter(format byte, index uint64, cutSize int, output Output) *ChunkWriter {
-	// A compaction cuts at up to twice cutSize.
-	w := &ChunkWriter{output: output, index: index, cutSize: cutSize, buffer: mapped.Allocate(3 * cutSize)}
-	w.builder.SetBuffer(w.buffer.Data)
+	w := &ChunkWriter{output: output, index: index, cutSize: cutSize, bufferSize: (maxPatchSizeFactor + 1) * cutSize}
 	w.builder.StoresFilter = format > block.Format2
 	return w
 }
@@ -66,11 +71,10 @@ func (w *ChunkWriter) addRecord(space kv.Space, item *chunk.Record) error {
 			return err
 		}
 	}
-	w.builder.Table, w.builder.OmitsTable = w.getTable(space), false
-	if err := w.builder.AddRecord(item); err != nil {
+	w.builder.Table, w.builder.OmitsTable = selectTable(w.UserTable, space), false
+	if err := w.appendRecord(space, item); err != nil {
 		return err
 	}
-	w.countRecord(space, item.ExpiresAt)
 	w.pending.LastKey, w.pending.Index = append(w.pending.LastKey[:0], item.Key...), w.index
 	if w.builder.Size() >= w.cutSize {
 		return w.Flush()
@@ -78,17 +82,36 @@ func (w *ChunkWriter) addRecord(space kv.Space, item *chunk.Record) error {
 	return nil
 }
 
-func (w *ChunkWriter) getTable(space kv.Space) *codec.Table {
+// selectTable returns the table that space is compressed with.
+func selectTable(userTable *codec.Table, space kv.Space) *codec.Table {
 	if space != kv.User {
 		return nil
 	}
-	return w.UserTable
+	return userTable
 }
 
-// countRecord follows each addition to builder.
-func (w *ChunkWriter) countRecord(space kv.Space, expiresAt int64) {
-	w.pending.Space, w.pending.HasExpiry = space, w.pending.HasExpiry || expiresAt != 0
+// appendRecord adds record to the pending chunk.
+func (w *ChunkWriter) appendRecord(space kv.Space, record *chunk.Record) error {
+	if w.buffer == nil {
+		w.buffer = mapped.Allocate(w.bufferSize)
+		w.builder.SetBuffer(w.buffer.Data)
+	}
+	if err := w.builder.AddRecord(record); err != nil {
+		return err
+	}
+	w.pending.Space, w.pending.HasExpiry = space, w.pending.HasExpiry || record.ExpiresAt != 0
 	w.pending.ItemCount++
+	return w.countWork(len(record.Value.Data))
+}
+
+// countWork follows the work on one record whose value has valueSize bytes.
+func (w *ChunkWriter) countWork(valueSize int) error {
+	const workPerRecord = 256
+	if w.workSize += workPerRecord + valueSize; w.workSize < maxWorkSize || w.afterWork == nil {
+		return nil
+	}
+	w.workSize = 0
+	return w.afterWork()
 }
 
 func (w *ChunkWriter) discardChunk() {
@@ -106,5 +129,8 @@ func (w *ChunkWriter) Flush() error {
 	data := w.builder.Finish()
 	info.Hash, info.Size = sha256.Sum256(data), len(data)
 	w.Chunks = append(w.Chunks, info)
-	return w.output(info.Hash, data)
+	if err := w.output(info.Hash, data); err != nil {
+		return err
+	}
+	return w.countWork(maxWorkSize)
 }

@@ -38,9 +38,10 @@ type ChunkInfo struct {
 	Size, ItemCount int
 	Space           kv.Space
 	HasExpiry       bool
-	// IsPatch is set for a chunk that overrides the preceding ones of its shard.
-	// Any other is a base chunk, and begins a shard.
+	// IsPatch is set for a chunk that overrides the preceding ones of its key range. Any other is a base chunk.
 	IsPatch bool
+	// ContinuesRange is set for a base chunk that shares its patches with the preceding one. Format 2 has none.
+	ContinuesRange bool
 
 	// LastKey and Index are set in a base chunk. It holds the items as of Index
 	// that follow the previous base chunk's LastKey, up to and including its own.
@@ -53,12 +54,14 @@ type ChunkInfo struct {
 	mergeCredit int
 }
 
-// patchTotals describes a shard up to and including one of its patches.
+// patchTotals describes a key range up to and including one of its patches.
 type patchTotals struct {
 	// keyCount is the number of keys that exist.
 	keyCount int
-	// replacedSize estimates the bytes of the base chunk that patches override.
+	// replacedSize estimates the bytes of the base chunks that patches override.
 	replacedSize int
+	// patchedCount is the number of checkpoints that have patched the range, or 0 in format 2.
+	patchedCount int
 }
 
 // Manifest lists the chunks that hold the state at Position. Every node
@@ -68,7 +71,7 @@ type Manifest struct {
 	block.Stamp
 	// Scope is nil unless the state is that of a scoped follower. Only that follower has such a checkpoint.
 	Scope *system.Scope
-	// Chunks has the shards in order of space and key. Each is a base chunk, then its patches, oldest first.
+	// Chunks has the key ranges in order of space and key. Each is its base chunks, then its patches, oldest first.
 	Chunks []ChunkInfo
 }
 
@@ -98,7 +101,9 @@ func (m *Manifest) Encode() []byte {
 		buffer[0] |= block.FilteredFlag
 		buffer = system.AppendScope(buffer, m.Scope)
 	}
-	return wire.AppendList(buffer, m.Chunks, appendChunkInfo)
+	return wire.AppendList(buffer, m.Chunks, func(buffer []byte, info *ChunkInfo) []byte {
+		return appendChunkInfo(buffer, info, m.GetVersion())
+	})
 }
 
 // DecodeManifest reverses Manifest.Encode. The result aliases encoded.
@@ -123,7 +128,9 @@ func ReadManifest(reader *wire.Reader) *Manifest {
 	if firstByte != version {
 		manifest.Scope = system.ReadScope(reader)
 	}
-	manifest.Chunks = wire.ReadList(reader, minChunkInfoSize, readChunkInfo)
+	manifest.Chunks = wire.ReadList(reader, minChunkInfoSize, func(reader *wire.Reader) ChunkInfo {
+		return readChunkInfo(reader, version)
+	})
 	var previous *ChunkInfo // The last base chunk.
 	for i := range manifest.Chunks {
 		switch next := &manifest.Chunks[i]; {
@@ -131,6 +138,8 @@ func ReadManifest(reader *wire.Reader) *Manifest {
 			if previous == nil || previous.Space != next.Space || next.Space > kv.System {
 				reader.Failf("patch %d of space %d has no base chunk", i, next.Space)
 			}
+		case next.ContinuesRange && (i == 0 || previous != &manifest.Chunks[i-1] || previous.Space != next.Space):
+			reader.Failf("base chunk %d of space %d continues no key range", i, next.Space)
 		case previous != nil &&
 			cmp.Or(cmp.Compare(previous.Space, next.Space), bytes.Compare(previous.LastKey, next.LastKey)) >= 0:
 			reader.Failf("chunk %d is out of order", i)
@@ -141,16 +150,25 @@ func ReadManifest(reader *wire.Reader) *Manifest {
 	return manifest
 }
 
-func appendChunkInfo(buffer []byte, info *ChunkInfo) []byte {
+func appendChunkInfo(buffer []byte, info *ChunkInfo, version byte) []byte {
 	buffer = wire.AppendUvarints(append(buffer, info.Hash[:]...), uint64(info.Size), uint64(info.ItemCount))
 	buffer = wire.AppendBool(wire.AppendBool(append(buffer, byte(info.Space)), info.HasExpiry), info.IsPatch)
 	if info.IsPatch {
-		return wire.AppendUvarints(buffer, uint64(info.keyCount), uint64(info.replacedSize), uint64(info.mergeCredit))
+		buffer = wire.AppendUvarints(buffer, uint64(info.keyCount), uint64(info.replacedSize), uint64(info.mergeCredit))
+	} else {
+		buffer = wire.AppendUvarints(wire.AppendBytes(buffer, info.LastKey), info.Index)
 	}
-	return wire.AppendUvarints(wire.AppendBytes(buffer, info.LastKey), info.Index)
+	switch {
+	case !hasWideRanges(version, info.Space):
+		return buffer
+	case info.IsPatch:
+		return wire.AppendUvarints(buffer, uint64(info.patchedCount))
+	default:
+		return wire.AppendBool(buffer, info.ContinuesRange)
+	}
 }
 
-func readChunkInfo(reader *wire.Reader) ChunkInfo {
+func readChunkInfo(reader *wire.Reader, version byte) ChunkInfo {
 	hash, size, itemCount := block.ReadHash(reader), reader.Uvarint(), reader.Uvarint()
 	if size > chunk.MaxSize || itemCount == 0 || itemCount > size {
 		reader.Failf("chunk %s has %d items in %d bytes", hash, itemCount, size)
@@ -164,6 +182,13 @@ func readChunkInfo(reader *wire.Reader) ChunkInfo {
 		info.mergeCredit = int(reader.Uvarint())
 	} else {
 		info.LastKey, info.Index = reader.Bytes(), reader.Uvarint()
+	}
+	switch {
+	case !hasWideRanges(version, info.Space):
+	case info.IsPatch:
+		info.patchedCount = int(reader.Uvarint())
+	default:
+		info.ContinuesRange = reader.Bool()
 	}
 	return info
 }

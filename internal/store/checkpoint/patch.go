@@ -2,6 +2,7 @@ package checkpoint
 
 import (
 	"bytes"
+	"cmp"
 	"errors"
 	"slices"
 
@@ -9,79 +10,96 @@ import (
 	"github.com/hulvane/epilog/internal/store/chunk"
 )
 
-// errNeedsCompaction reports that a shard's changes do not fit in its patches.
-var errNeedsCompaction = errors.New("the shard needs compaction")
+// prefetchCount disk reads are few enough that a client's read does not wait long behind them.
+const prefetchCount = 16
 
-// RecordOverhead estimates the bytes of a record besides its key and value. It is part of the format.
-const RecordOverhead = 24
+// errNeedsCompaction reports that a range's changes do not fit in its patches.
+var errNeedsCompaction = errors.New("the key range needs compaction")
 
-// patchBuilder writes one patch: the keys that changed in a shard, merged with its newest patches.
+func isCompactionNeeded(err error) bool { return errors.Is(err, errNeedsCompaction) }
+
+// patchBuilder writes one patch: the keys that changed in a range, merged with its newest patches.
 type patchBuilder struct {
-	*writer
+	*worker
 	space  kv.Space
-	source *Shard
-	// lower has the chunks that stay under the new patch, and merged visits the others.
-	lower  Shard
-	merged Cursor
+	source *keyRange
+	// merged visits the newest mergedCount patches. The other chunks stay under the new one.
+	merged      Cursor
+	mergedCount int
+	// shards starts with the one of the current key.
+	shards []Shard
 	totals patchTotals
 	// patchLimit bounds totals.replacedSize, and sizeLimit the new patch.
 	patchLimit, sizeLimit int
 }
 
-// patchShard adds source to the manifest with a new patch. After errNeedsCompaction
+// patchRange adds source to w.Chunks, with a new patch if it has changed. After errNeedsCompaction
 // it has added nothing, and the caller discards the pending chunk.
-func (w *writer) patchShard(space kv.Space, source *Shard) error {
+func (w *worker) patchRange(space kv.Space, source *keyRange) error {
+	if !w.State.MayChange(space, source.keys) {
+		w.Chunks = append(w.Chunks, listChunkInfos(source.files)...)
+		return nil
+	}
 	// The private spaces change only at their ends.
-	if space > kv.System || len(source.Chunks) == 0 || w.Layout.MaxPatchCount == 0 {
+	if space > kv.System || len(source.files) == 0 || w.Layout.MaxPatchCount == 0 {
 		return errNeedsCompaction
 	}
-	infos := source.listChunkInfos()
-	kept := slices.Concat(infos[:1], w.Layout.selectKeptPatches(infos[1:]))
-	mergedCount := len(infos) - len(kept)
+	kept := w.Layout.selectKeptPatches(listChunkInfos(source.getPatches()))
 	p := patchBuilder{
-		writer: w, space: space, source: source, lower: Shard{Chunks: source.Chunks[mergedCount:]},
-		totals: source.getTotals(), patchLimit: w.Layout.getPatchLimit(&infos[0]),
+		worker: w, space: space, source: source, shards: source.shards, totals: source.getTotals(),
+		mergedCount: len(source.getPatches()) - len(kept),
 	}
-	w.builder.Table, w.builder.OmitsTable = w.getTable(space), true
+	if hasWideRanges(w.Format, space) {
+		p.totals.patchedCount++
+	}
+	p.patchLimit = w.Layout.getPatchLimit(source, p.totals.patchedCount)
 	p.sizeLimit = p.patchLimit
-	for _, patch := range kept[1:] {
+	for _, patch := range kept {
 		p.sizeLimit -= patch.Size
 	}
+	p.sizeLimit = min(p.sizeLimit, w.Layout.getMaxPatchSize(w.Format))
+	w.builder.Table, w.builder.OmitsTable = source.files[0].Reader.Table(), true
 	if err := p.listChangedKeys(); err != nil {
 		return err
 	}
-	LoadFiles(source.Chunks[:mergedCount])
-	p.merged.Open(source.Chunks[:mergedCount], false)
+	merged := source.shards[0].Chunks[:p.mergedCount]
+	LoadFiles(merged)
+	p.merged.Open(merged, false)
 	if err := p.mergeChanges(); err != nil {
 		return err
 	}
-	w.Chunks = append(w.Chunks, kept...)
+	w.Chunks = append(append(w.Chunks, listChunkInfos(source.getBaseChunks())...), kept...)
 	w.pending.IsPatch, w.pending.patchTotals = true, p.totals
 	return w.Flush()
 }
 
 // listChangedKeys sets changedKeys to the keys that a layer puts or deletes, in
-// order. It gives up when they outnumber the keys of a shard, which is then cheaper to compact.
+// order. It gives up when they outnumber the keys of the range, which is then cheaper to compact.
 func (p *patchBuilder) listChangedKeys() error {
 	maxCount := max(p.totals.keyCount, p.patchLimit/RecordOverhead)
-	keys, isComplete := p.State.AppendChangedKeys(p.changedKeys[:0], p.space, p.source.Keys, maxCount)
+	keys, isComplete := p.State.AppendChangedKeys(p.changedKeys[:0], p.space, p.source.keys, maxCount)
 	if !isComplete {
 		return errNeedsCompaction
 	}
-	// A range deletion becomes a tombstone for each key that it removes from the shard.
-	deletedRanges := p.State.ListDeletedRanges(p.space, p.source.Keys)
+	// A range deletion becomes a tombstone for each key that it removes from the range.
+	deletedRanges := p.State.ListDeletedRanges(p.space, p.source.keys)
 	slices.SortFunc(deletedRanges, func(a, b kv.Range) int { return bytes.Compare(a.Start, b.Start) })
 	var cursor Cursor
-	cursor.Open(p.source.Chunks, false)
-	remaining := p.source.Keys
-	for _, deleted := range deletedRanges {
-		err := cursor.Reset(deleted.Intersect(remaining))
-		for ; err == nil && cursor.IsValid; err = cursor.Advance() {
-			keys = append(keys, cursor.Record.Key)
-			remaining.Start = kv.KeyRange(keys[len(keys)-1]).End
-		}
-		if err != nil {
-			return err
+	for _, shard := range p.source.shards {
+		cursor.Open(shard.Chunks, false)
+		remaining := shard.Keys
+		for _, deleted := range deletedRanges {
+			if !deleted.Overlaps(remaining) {
+				continue
+			}
+			err := cursor.Reset(deleted.Intersect(remaining))
+			for ; err == nil && cursor.IsValid; err = cmp.Or(cursor.Advance(), p.countWork(0)) {
+				keys = append(keys, cursor.Record.Key)
+				remaining.Start = kv.KeyRange(keys[len(keys)-1]).End
+			}
+			if err != nil {
+				return err
+			}
 		}
 	}
 	if len(deletedRanges) > 0 {
@@ -90,6 +108,14 @@ func (p *patchBuilder) listChangedKeys() error {
 	}
 	p.changedKeys = keys
 	return nil
+}
+
+// findShard returns the shard of key, which must not precede that of the previous call.
+func (p *patchBuilder) findShard(key []byte) *Shard {
+	for !p.shards[0].Keys.EndsAfter(key) {
+		p.shards = p.shards[1:]
+	}
+	return &p.shards[0]
 }
 
 func (p *patchBuilder) mergeChanges() error {
@@ -102,6 +128,9 @@ func (p *patchBuilder) mergeChanges() error {
 			order = bytes.Compare(keys[0], p.merged.Record.Key)
 		}
 		if order <= 0 {
+			if (len(p.changedKeys)-len(keys))%prefetchCount == 0 {
+				p.prefetchRecords(keys[:min(len(keys), prefetchCount)])
+			}
 			err, keys = p.addChangedKey(keys[0]), keys[1:]
 		} else {
 			err = p.addMergedRecord(&p.merged.Record)
@@ -116,42 +145,61 @@ func (p *patchBuilder) mergeChanges() error {
 	return err
 }
 
+// prefetchRecords overlaps the cache misses, or the disk reads, of the next lookups.
+func (p *patchBuilder) prefetchRecords(keys [][]byte) {
+	var shards [prefetchCount]*Shard
+	var hashes [prefetchCount]uint64
+	for i, key := range keys {
+		shards[i], hashes[i] = &p.shards[FindShard(p.shards, key)], chunk.HashKey(key)
+		if !shards[i].PrefetchKey(hashes[i]) {
+			shards[i] = nil
+		}
+	}
+	for i, shard := range shards {
+		if shard != nil {
+			shard.PrefetchRecord(hashes[i])
+		}
+	}
+}
+
 func (p *patchBuilder) addChangedKey(key []byte) error {
 	var old chunk.Record
-	file, err := p.source.findRecord(key, chunk.HashKey(key), &old)
+	file, err := p.findShard(key).findRecord(key, chunk.HashKey(key), &old)
 	if err != nil {
 		return err
 	}
 	if file != nil && !IsTombstone(&old) {
 		p.totals.keyCount--
 	}
-	if file != nil && !file.Info.IsPatch {
-		p.totals.replacedSize += len(old.Key) + len(old.Value.Data) + RecordOverhead
-	}
 	item, exists := p.State.GetRecord(p.space, key)
+	if file != nil && !file.Info.IsPatch {
+		size := len(old.Key) + len(old.Value.Data) + RecordOverhead
+		if !exists && hasWideRanges(p.Format, p.space) {
+			// No later change may come to end the higher limit of a young range, and scans pass every tombstone.
+			size *= maxYoungLimitFactor
+		}
+		p.totals.replacedSize += size
+	}
 	if !exists {
 		return p.addTombstone(key)
 	}
 	p.totals.keyCount++
-	p.countRecord(p.space, item.ExpiresAt)
-	return p.builder.AddRecord(&item)
+	return p.appendRecord(p.space, &item)
 }
 
 func (p *patchBuilder) addMergedRecord(record *chunk.Record) error {
 	if IsTombstone(record) {
 		return p.addTombstone(record.Key)
 	}
-	p.countRecord(p.space, record.ExpiresAt)
-	return p.builder.AddRecord(record)
+	return p.appendRecord(p.space, record)
 }
 
 // addTombstone adds nothing unless a lower chunk has the key.
 func (p *patchBuilder) addTombstone(key []byte) error {
 	var record chunk.Record
-	found, err := p.lower.Find(key, chunk.HashKey(key), &record, chunk.BypassCache)
-	if found {
-		p.builder.Add(&kv.Item{Key: key})
-		p.countRecord(p.space, 0)
+	lower := Shard{Chunks: p.findShard(key).Chunks[p.mergedCount:]}
+	if found, err := lower.Find(key, chunk.HashKey(key), &record, chunk.BypassCache); !found {
+		return err
 	}
-	return err
+	return p.appendRecord(p.space, &chunk.Record{Key: key})
 }

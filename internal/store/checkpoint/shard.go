@@ -1,15 +1,12 @@
 package checkpoint
 
 import (
-	"slices"
-
 	"github.com/hulvane/epilog/internal/model/kv"
 	"github.com/hulvane/epilog/internal/store/chunk"
 )
 
-// Shard is the part of a base that holds one key range: a base chunk under up
-// to MaxPatchCount patches. The newest chunk that has a record of a key decides,
-// and a record with Version 0 is a tombstone.
+// Shard is one base chunk under the patches of its key range. The newest chunk that has a record of a key decides,
+// and a record with Version 0 is a tombstone. The patches also hold keys of neighbouring shards, outside Keys.
 type Shard struct {
 	Keys kv.Range
 	// Chunks is newest first. It is empty only in a space without items.
@@ -67,24 +64,6 @@ func (s *Shard) Find(key []byte, hash uint64, record *chunk.Record, policy chunk
 
 // GetBaseChunk returns the oldest chunk. The shard must not be empty.
 func (s *Shard) GetBaseChunk() *File { return s.Chunks[len(s.Chunks)-1] }
-
-// listChunkInfos returns the shard's part of a manifest.
-func (s *Shard) listChunkInfos() (infos []ChunkInfo) {
-	for _, file := range slices.Backward(s.Chunks) {
-		infos = append(infos, file.Info)
-	}
-	return infos
-}
-
-func (s *Shard) getTotals() patchTotals {
-	switch len(s.Chunks) {
-	case 0:
-		return patchTotals{}
-	case 1:
-		return patchTotals{keyCount: s.Chunks[0].Info.ItemCount}
-	}
-	return s.Chunks[0].Info.patchTotals
-}
 
 // HasExpiry reports false only if no item of the shard expires.
 func (s *Shard) HasExpiry() bool {
