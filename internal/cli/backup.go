@@ -26,7 +26,7 @@ type backupCommand struct {
 }
 
 type backupCreateCommand struct {
-	Output     string `short:"o" required:"" placeholder:"FILE" help:"File to write. It appears only once it is complete and verified."`
+	Output     string `short:"o" required:"" placeholder:"FILE" help:"File to write. It appears only once it is complete and verified. With -, the backup goes to standard output."`
 	MinIndex   uint64 `placeholder:"INDEX" help:"Never save a state older than this index."`
 	AllowStale bool   `help:"Accept a node that is over a minute stale or has diverged, such as a replica that has outlived the voters."`
 	clientFlags
@@ -35,9 +35,12 @@ type backupCreateCommand struct {
 func (*backupCreateCommand) Help() string {
 	return `Any node serves a backup while it runs. The file holds every key, the roster, guards, freezes, kept versions and the hashes of the tokens, all at one index. It needs a token with --backup, or an administrator's.
 
-Example:
+With --output -, only the exit code tells whether the output is complete, and a download that fails is not repeated.
 
-	epilog backup --output monday.backup`
+Examples:
+
+	epilog backup --output monday.backup
+	epilog backup --output - | gpg --encrypt --recipient ops --output monday.backup.gpg`
 }
 
 func (c *backupCreateCommand) Run(ctx context.Context, streams *console, connection *client.Client) error {
@@ -45,20 +48,52 @@ func (c *backupCreateCommand) Run(ctx context.Context, streams *console, connect
 	if !c.AllowStale {
 		options = append(options, client.WithMaxStaleness(maxBackupStaleness))
 	}
-	download := func(file *os.File) (backup.Summary, error) {
+	download := func(openOutput func() (io.Writer, error)) (backup.Summary, error) {
 		progress := terminal.StartByteProgress(streams.stderr, "saving", 0)
 		defer progress.Stop()
 		return connection.Backup(ctx, func() (io.Writer, error) {
-			return io.MultiWriter(io.NewOffsetWriter(file, 0), progress), file.Truncate(0)
+			output, err := openOutput()
+			return io.MultiWriter(output, progress), err
 		}, options...)
 	}
-	summary, err := writeOutputFile(c.Output, renameio.WithPermissions(0o600), download)
+	var summary backup.Summary
+	var err error
+	switch {
+	case c.Output != "-":
+		summary, err = writeOutputFile(c.Output, renameio.WithPermissions(0o600),
+			func(file *os.File) (backup.Summary, error) {
+				return download(func() (io.Writer, error) { return io.NewOffsetWriter(file, 0), file.Truncate(0) })
+			})
+	case terminal.IsTerminal(streams.stdout):
+		return newExitError(exitUsage, "--output - writes binary data; redirect the standard output")
+	default:
+		summary, err = download((&singleUseOutput{output: streams.stdout}).open)
+		streams = &console{stdout: streams.stderr, stderr: streams.stderr}
+	}
 	if client.CodeOf(err) == client.TooStale && !c.AllowStale {
 		return fmt.Errorf("%w; use another node, or pass --allow-stale", err)
 	} else if err != nil {
 		return err
 	}
 	return c.printResult(streams, summary, "Saved %s.", describeBackup(summary))
+}
+
+// singleUseOutput is a stream, which cannot take back what a failed download has written.
+type singleUseOutput struct {
+	output     io.Writer
+	hasWritten bool
+}
+
+func (o *singleUseOutput) open() (io.Writer, error) {
+	if o.hasWritten {
+		return nil, errors.New("the download was interrupted, so the output is incomplete; run the command again")
+	}
+	return o, nil
+}
+
+func (o *singleUseOutput) Write(data []byte) (int, error) {
+	o.hasWritten = true
+	return o.output.Write(data)
 }
 
 func describeBackup(summary backup.Summary) string {

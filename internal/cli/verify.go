@@ -1,6 +1,7 @@
 package cli
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"slices"
@@ -12,7 +13,8 @@ import (
 )
 
 type verifyCommand struct {
-	Timeout time.Duration `default:"1m" help:"How long to wait for the sites' digests."`
+	Full    bool          `help:"Read every value and every stored byte at every node."`
+	Timeout time.Duration `help:"How long to wait for the sites' digests (default: 1m, and 10m with --full)."`
 	selectorFlags
 	clientFlags
 }
@@ -20,15 +22,21 @@ type verifyCommand struct {
 func (*verifyCommand) Help() string {
 	return `Each node computes a digest of its state at one index, which is compared with the voters'. The exit code is 9 if one differs or could not be compared. --min-percent excuses only the latter.
 
+The digest covers the hashes of the stored files and every change since they were written, so it takes seconds at any size. Each node also checks its newest 1 GiB of files against those hashes, and repairs a damaged one first. Its scrubber checks the rest over time, and --full does so now.
+
 Examples:
 
-	epilog verify --timeout 2m
+	epilog verify --full
 	epilog verify --site fra-1`
 }
 
 func (c *verifyCommand) Run(ctx context.Context, streams *console, connection *client.Client) error {
+	timeout, options := time.Minute, []client.Option{client.WithSites(c.buildSelector())}
+	if c.Full {
+		timeout, options = 10*time.Minute, append(options, client.WithFullVerification())
+	}
 	progress := terminal.StartSpinner(streams.stderr, "comparing digests")
-	result, err := connection.VerifyFleet(ctx, c.Timeout, client.WithSites(c.buildSelector()))
+	result, err := connection.VerifyFleet(ctx, cmp.Or(c.Timeout, timeout), options...)
 	progress.Stop()
 	if err != nil {
 		return err

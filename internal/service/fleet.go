@@ -83,17 +83,17 @@ func (s *Service) WaitFleet(
 	}
 }
 
-// VerifyFleet compares the state of the selected sites. It makes each of them read
+// VerifyFleet compares the state of the selected sites. It loads each of them, and with isFull makes it read
 // its whole state, so it is reserved for administrators.
 func (s *Service) VerifyFleet(
-	ctx context.Context, caller *Caller, selector apitypes.SiteSelector, timeout time.Duration,
+	ctx context.Context, caller *Caller, selector apitypes.SiteSelector, isFull bool, timeout time.Duration,
 ) (apitypes.VerifyResult, error) {
 	if err := cmp.Or(caller.CheckAdmin(), checkUnscoped(s.store.GetScope(), subjectFleet), s.CheckReady()); err != nil {
 		return apitypes.VerifyResult{}, err
 	}
 	ctx, cancel := s.limitWait(ctx, timeout)
 	defer cancel()
-	result, err := s.fleet.VerifyState(context.WithValue(ctx, callerKey{}, caller), selector)
+	result, err := s.fleet.VerifyState(context.WithValue(ctx, callerKey{}, caller), selector, isFull)
 	if result.Verdict == apitypes.VerdictIncomplete && s.draining.Err() != nil {
 		err = errDraining
 	}

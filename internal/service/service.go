@@ -41,7 +41,7 @@ type Node interface {
 type Fleet interface {
 	GetStatus(ctx context.Context, query apitypes.StatusQuery) (apitypes.FleetStatus, error)
 	WaitIndex(ctx context.Context, query apitypes.WaitQuery) (apitypes.WaitResult, error)
-	VerifyState(ctx context.Context, selector apitypes.SiteSelector) (apitypes.VerifyResult, error)
+	VerifyState(ctx context.Context, selector apitypes.SiteSelector, isFull bool) (apitypes.VerifyResult, error)
 	// CheckToken asks the voters whether secret is that of a valid token.
 	CheckToken(ctx context.Context, secret string) error
 	// ScanVoter returns a voter's first items of keys at index, at most limit.

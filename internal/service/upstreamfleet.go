@@ -31,6 +31,7 @@ type fleetCall struct {
 	Method   string                `json:"method"`
 	Selector apitypes.SiteSelector `json:"selector,omitzero"`
 	MayReuse bool                  `json:"may_reuse,omitzero"`
+	IsFull   bool                  `json:"is_full,omitzero"`
 	Index    uint64                `json:"index,omitzero"`
 	// RenderPrefix is not a string, because JSON would replace bytes that are not UTF-8.
 	RenderPrefix *[]byte  `json:"render_prefix,omitzero"`
@@ -78,8 +79,10 @@ func (f UpstreamFleet) WaitIndex(ctx context.Context, query apitypes.WaitQuery) 
 }
 
 // VerifyState implements Fleet.
-func (f UpstreamFleet) VerifyState(ctx context.Context, selector apitypes.SiteSelector) (apitypes.VerifyResult, error) {
-	call := fleetCall{Method: fleetVerify, Selector: selector}
+func (f UpstreamFleet) VerifyState(
+	ctx context.Context, selector apitypes.SiteSelector, isFull bool,
+) (apitypes.VerifyResult, error) {
+	call := fleetCall{Method: fleetVerify, Selector: selector, IsFull: isFull}
 	if caller, found := ctx.Value(callerKey{}).(*Caller); found {
 		call.Token = caller.secret
 	}
@@ -136,7 +139,7 @@ func (s *Service) answerFleetCall(ctx context.Context, scope *system.Scope, requ
 		if err != nil {
 			return nil, err
 		}
-		return encodeResult(s.VerifyFleet(ctx, caller, call.Selector, timeout))
+		return encodeResult(s.VerifyFleet(ctx, caller, call.Selector, call.IsFull, timeout))
 	case fleetCheckToken:
 		_, err := s.Authenticate(ctx, call.Token)
 		return encodeResult(struct{}{}, err)

@@ -118,7 +118,7 @@ func (s *Store) getCheckpointLoad() (memoryLoad float64, isPending bool) {
 
 // getPacingLoad returns the memory load, or one that ends all pacing during HurryCheckpoints.
 func (s *Store) getPacingLoad() float64 {
-	if s.isHurried.Load() {
+	if s.hurryCount.Load() > 0 {
 		return unpacedMemoryLoad
 	}
 	load, _ := s.getCheckpointLoad()

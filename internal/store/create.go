@@ -10,7 +10,9 @@ import (
 	"github.com/hulvane/epilog/internal/model/block"
 	"github.com/hulvane/epilog/internal/model/kv"
 	"github.com/hulvane/epilog/internal/store/checkpoint"
+	"github.com/hulvane/epilog/internal/store/chunk"
 	"github.com/hulvane/epilog/internal/store/codec"
+	"github.com/hulvane/epilog/internal/store/mapped"
 )
 
 // Create writes a new store whose checkpoint at position holds items, which
@@ -26,16 +28,31 @@ func CreateCompressed(
 	directory string, position block.Position, stamp block.Stamp, table *codec.Table,
 	items iter.Seq2[kv.Space, kv.Item],
 ) error {
+	return CreateFromRecords(directory, position, stamp, table, func(yield func(kv.Space, *chunk.Record) bool) {
+		var record chunk.Record
+		for space, item := range items {
+			if record = chunk.NewRecord(&item); !yield(space, &record) {
+				return
+			}
+		}
+	})
+}
+
+// CreateFromRecords is CreateCompressed for stored records. It copies the values that table has compressed.
+func CreateFromRecords(
+	directory string, position block.Position, stamp block.Stamp, table *codec.Table,
+	items iter.Seq2[kv.Space, *chunk.Record],
+) error {
 	writer := newChunkWriter(disk{root: directory}, firstGeneration, position, stamp,
 		checkpoint.DefaultLayout)
 	writer.UserTable = table
-	if err := createStore(writer, items); err != nil {
+	if err := mapped.Guard(func() error { return createStore(writer, items) }); err != nil {
 		return fmt.Errorf("create store %s: %w", directory, err)
 	}
 	return nil
 }
 
-func createStore(writer *chunkWriter, items iter.Seq2[kv.Space, kv.Item]) error {
+func createStore(writer *chunkWriter, items iter.Seq2[kv.Space, *chunk.Record]) error {
 	target := writer.disk
 	if _, err := os.Stat(target.getPath(catalogName)); !errors.Is(err, os.ErrNotExist) {
 		return errors.Join(os.ErrExist, err)
@@ -50,12 +67,12 @@ func createStore(writer *chunkWriter, items iter.Seq2[kv.Space, kv.Item]) error 
 		if space > kv.System || bytes.Compare(previous, current) >= 0 {
 			return fmt.Errorf("key %q of space %d is out of order", item.Key, space)
 		}
-		if len(item.Key) > kv.MaxStoredKeySize || len(item.Value) > kv.MaxStoredValueSize {
+		if len(item.Key) > kv.MaxStoredKeySize || item.Value.Size > kv.MaxStoredValueSize {
 			return fmt.Errorf("item with a key of %d bytes and a value of %d bytes exceeds the limits", len(item.Key),
-				len(item.Value))
+				item.Value.Size)
 		}
 		item.Version = max(item.Version, 1)
-		if err := writer.AddItem(space, &item); err != nil {
+		if err := writer.AddRecord(space, item); err != nil {
 			return err
 		}
 	}

@@ -8,6 +8,7 @@ import (
 	"sync"
 	"time"
 
+	"github.com/hulvane/epilog/internal/model/block"
 	"github.com/hulvane/epilog/internal/model/kv"
 	"github.com/hulvane/epilog/internal/store/blocklog"
 )
@@ -28,6 +29,18 @@ type history struct {
 	views      []retainedView
 	// stagedLayers expires with views.
 	stagedLayers stagedLayerCache
+}
+
+// pastState selects a view.
+type pastState struct {
+	index uint64
+	keys  kv.Range
+	// baseSequence is that of the view's base, or 0 for any.
+	baseSequence uint64
+}
+
+func (p *pastState) acceptsBase(position block.Position) bool {
+	return position.Index <= p.index && (p.baseSequence == 0 || p.baseSequence == position.Sequence)
 }
 
 type retainedView struct {
@@ -70,18 +83,19 @@ func cloneRange(keys kv.Range) kv.Range {
 	return kv.Range{Start: slices.Clone(keys.Start), End: slices.Clone(keys.End)}
 }
 
-// findView returns the state at index in the history of newest, or nil if that needs a replay.
-func (h *history) findView(newest *View, index uint64, keys kv.Range) *View {
-	if newest.canRewind(index) {
-		return newest.rewind(index)
+// findView returns a state in the history of newest, or nil if that needs a replay.
+func (h *history) findView(newest *View, state pastState) *View {
+	if newest.canRewind(state.index) && state.acceptsBase(newest.base.Position) {
+		return newest.rewind(state.index)
 	}
 	h.mutex.Lock()
 	defer h.mutex.Unlock()
 	for i := range h.views {
 		retained := &h.views[i]
-		if retained.reachesIndex(newest, index) && retained.keys.Covers(keys) && retained.Err() == nil {
+		if retained.reachesIndex(newest, state.index) && state.acceptsBase(retained.base.Position) &&
+			retained.keys.Covers(state.keys) && retained.Err() == nil {
 			retained.usedAt = time.Now()
-			return retained.rewind(index)
+			return retained.rewind(state.index)
 		}
 	}
 	return nil
@@ -102,10 +116,14 @@ func (h *history) expireViews(now time.Time) {
 // checkpoint is cheap. An older one replays the log from an older checkpoint,
 // or returns ErrCompacted if none is kept. The caller must Release the view.
 func (s *Store) AcquireAt(ctx context.Context, index uint64, keys kv.Range) (*View, error) {
-	if err := s.WaitIndex(ctx, index); err != nil {
+	return s.acquirePastState(ctx, pastState{index: index, keys: keys})
+}
+
+func (s *Store) acquirePastState(ctx context.Context, state pastState) (*View, error) {
+	if err := s.WaitIndex(ctx, state.index); err != nil {
 		return nil, err
 	}
-	if view := s.history.findView(s.Acquire(), index, keys); view != nil {
+	if view := s.history.findView(s.Acquire(), state); view != nil {
 		return view, nil
 	}
 	select {
@@ -114,28 +132,28 @@ func (s *Store) AcquireAt(ctx context.Context, index uint64, keys kv.Range) (*Vi
 	case <-ctx.Done():
 		return nil, ctx.Err()
 	}
-	if view := s.history.findView(s.Acquire(), index, keys); view != nil {
+	if view := s.history.findView(s.Acquire(), state); view != nil {
 		return view, nil
 	}
-	keys = s.history.chooseReplayRange(s.Acquire(), index, keys)
-	replayed, err := s.replayInterval(ctx, index, keys)
+	state.keys = s.history.chooseReplayRange(s.Acquire(), state.index, state.keys)
+	replayed, err := s.replayInterval(ctx, state)
 	if isDamage(err) || errors.Is(err, blocklog.ErrCorrupt) {
 		err = fmt.Errorf("%w (%s)", ErrCompacted, err.Error()) // The current state does not depend on those files.
 	}
 	if err != nil {
-		return nil, fmt.Errorf("read the state at index %d: %w", index, err)
+		return nil, fmt.Errorf("read the state at index %d: %w", state.index, err)
 	}
-	s.history.retainView(replayed, keys, time.Now())
-	return replayed.rewind(index), nil
+	s.history.retainView(replayed, state.keys, time.Now())
+	return replayed.rewind(state.index), nil
 }
 
 // replayInterval returns a view that can rewind to every index between the two
-// checkpoints around index, so that a watcher passing through needs one replay.
-func (s *Store) replayInterval(ctx context.Context, index uint64, keys kv.Range) (view *View, err error) {
+// checkpoints around state, so that a watcher passing through needs one replay.
+func (s *Store) replayInterval(ctx context.Context, state pastState) (view *View, err error) {
 	current := s.lockGeneration()
 	checkpoints, lastIndex := current.checkpoints, current.base.Position.Index
 	s.applyMutex.Unlock()
-	for len(checkpoints) > 0 && checkpoints[len(checkpoints)-1].Position.Index > index {
+	for len(checkpoints) > 0 && !state.acceptsBase(checkpoints[len(checkpoints)-1].Position) {
 		lastIndex, checkpoints = checkpoints[len(checkpoints)-1].Position.Index, checkpoints[:len(checkpoints)-1]
 	}
 	if len(checkpoints) == 0 {
@@ -152,12 +170,12 @@ func (s *Store) replayInterval(ctx context.Context, index uint64, keys kv.Range)
 	if err != nil {
 		return nil, err
 	}
-	g.userKeys, g.markApplied = keys, nil
+	g.userKeys, g.markApplied = state.keys, nil
 	g.values.MemoryLimit = 0 // Several replayed views can be retained at once, so their values go to files.
 	err = g.replayBlocks(ctx, current.log, lastIndex)
 	g.publishView()
 	view = g.view.Load()
-	if err == nil && !view.canRewind(index) {
+	if err == nil && !view.canRewind(state.index) {
 		err = ErrCompacted
 	}
 	return view, errors.Join(err, view.Err(), g.close(), s.disk.removeAll(directory))

@@ -1,5 +1,7 @@
 package store
 
+import "sync"
+
 // A replay within these limits takes some 50 ms, which is not worth a checkpoint at every node of the fleet.
 const maxShortReplayOpCount, maxShortReplayLogSize, maxShortReplayBlockCount = 15_000, 8 << 20, 10_000
 
@@ -35,6 +37,6 @@ func (g *generation) exceedsReplayLimits(maxOpCount, maxLogSize int64, maxBlockC
 // HurryCheckpoints makes Run write checkpoints without their delay and their rests, until stop is called.
 // Whatever is committed while one is written remains to be replayed.
 func (s *Store) HurryCheckpoints() (stop func()) {
-	s.isHurried.Store(true)
-	return func() { s.isHurried.Store(false) }
+	s.hurryCount.Add(1)
+	return sync.OnceFunc(func() { s.hurryCount.Add(-1) })
 }

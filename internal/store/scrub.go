@@ -3,6 +3,7 @@ package store
 import (
 	"context"
 	"errors"
+	"math/rand/v2"
 
 	"github.com/hulvane/epilog/internal/base/fsutil"
 	"github.com/hulvane/epilog/internal/model/block"
@@ -33,7 +34,8 @@ type scrubber struct {
 func (c *scrubber) runStep(ctx context.Context) error {
 	g := c.store.generation.Load()
 	if g.number != c.generation {
-		*c = scrubber{store: c.store, generation: g.number}
+		// A random start reaches every chunk even if the node restarts before each pass has ended.
+		*c = scrubber{store: c.store, generation: g.number, chunkIndex: rand.IntN(1 << 30)}
 	}
 	switch {
 	case g.isSuperseded.Load() || c.needsSnapshot:

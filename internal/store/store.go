@@ -119,9 +119,9 @@ type Store struct {
 	// wasDiskFull is set from a write to a full disk until Run checks the retained generations.
 	wasDiskFull        atomic.Bool
 	retainedFilesError atomic.Pointer[error]
-	// isHurried is set during HurryCheckpoints.
-	isHurried atomic.Bool
-	residency residency
+	// hurryCount counts the calls of HurryCheckpoints that have not been stopped.
+	hurryCount atomic.Int32
+	residency  residency
 
 	checkpointsWritten, checkpointBytes       atomic.Uint64
 	localRepairs, chunkRepairs, scrubbedBytes atomic.Uint64

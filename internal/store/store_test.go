@@ -99,6 +99,7 @@ func TestStoreMatchesModel(t *testing.T) {
 			}
 			checkHead(t, c.store, c.model)
 		}
+		checkBackup(t, c.store.Acquire())
 	})
 }
 

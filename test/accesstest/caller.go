@@ -289,6 +289,6 @@ func (emptyFleet) WaitIndex(context.Context, apitypes.WaitQuery) (apitypes.WaitR
 	return apitypes.WaitResult{Complete: true}, nil
 }
 
-func (emptyFleet) VerifyState(context.Context, apitypes.SiteSelector) (apitypes.VerifyResult, error) {
+func (emptyFleet) VerifyState(context.Context, apitypes.SiteSelector, bool) (apitypes.VerifyResult, error) {
 	return apitypes.VerifyResult{}, nil
 }

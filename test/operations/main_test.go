@@ -5,11 +5,13 @@ import (
 	"io"
 	"net/http"
 	"os"
+	"strings"
 	"testing"
 
-	"github.com/klauspost/compress/zstd"
-
 	"github.com/hulvane/epilog/internal/base/testutil"
+	"github.com/hulvane/epilog/internal/model/kv"
+	"github.com/hulvane/epilog/internal/store"
+	"github.com/hulvane/epilog/internal/store/chunk"
 	"github.com/hulvane/epilog/test/testcluster"
 )
 
@@ -45,7 +47,11 @@ func requirePage(t *testing.T, address, path, token string, expectedStatus int) 
 // decompressBackup returns the records of a backup file.
 func decompressBackup(t *testing.T, content string) string {
 	t.Helper()
-	records, err := zstd.DecodeTo(nil, []byte(content[len("EPILOG BACKUP\n")+1:])) // The version follows.
+	var records []byte
+	_, err := store.ReadBackup(strings.NewReader(content), func(_ kv.Space, record *chunk.Record) error {
+		records = record.Value.AppendTo(append(records, record.Key...))
+		return nil
+	})
 	testutil.RequireNoError(t, err)
 	return string(records)
 }

@@ -280,6 +280,8 @@ func TestBackupAndRestoreRefuseMisuseWithoutEffect(t *testing.T) {
 	r.RequireSuccess("backup", "--output", backupFile)
 	r.RequireSuccess("backup", "--output", "newer.backup", "--min-index", r.RequireCommit("put", "key", "kept"))
 	r.RequireExit(0, "intact", "backup", "verify", backupFile)
+	r.WriteFile("piped.backup", r.RequireSuccess("backup", "--output", "-"))
+	r.RequireExit(0, "intact: 1 key", "backup", "verify", "piped.backup")
 	r.createPlan("plan.json")
 	r.RequireExit(6, "already exists", "restore", "plan", backupFile, "--output", "plan.json")
 	r.RequireExit(1, "no token", "restore", "plan", backupFile, "--output", "other.json", "--revoke-token",

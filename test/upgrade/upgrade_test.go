@@ -8,8 +8,9 @@ import (
 
 	"github.com/hulvane/epilog/internal/base/testutil"
 	"github.com/hulvane/epilog/internal/cli/devcluster"
-	"github.com/hulvane/epilog/internal/model/backup"
 	"github.com/hulvane/epilog/internal/model/kv"
+	"github.com/hulvane/epilog/internal/store"
+	"github.com/hulvane/epilog/internal/store/chunk"
 	"github.com/hulvane/epilog/test/upgrade/fixture"
 )
 
@@ -37,8 +38,8 @@ func TestDataOfEachReleaseOpensWhole(t *testing.T) {
 func readUserItems(t *testing.T, content []byte) string {
 	t.Helper()
 	var items strings.Builder
-	_, err := backup.Read(bytes.NewReader(content), func(space kv.Space, item kv.Item) error {
-		if space == kv.User {
+	_, err := store.ReadBackup(bytes.NewReader(content), func(space kv.Space, record *chunk.Record) error {
+		if item := record.BuildItem(record.Value.Decode()); space == kv.User {
 			fmt.Fprintf(&items, "%s=%s %d %d %d %d\n", item.Key, item.Value, item.ModIndex, item.CreateIndex,
 				item.Version, item.ExpiresAt)
 		}

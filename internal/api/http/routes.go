@@ -56,7 +56,7 @@ func buildRoutes() []route {
 	add("GET /v1/status", AccessStatus, "", serveStatus)
 	add("GET /v1/fleet/status", AccessRoster, "site region only role reuse", serveFleetStatus)
 	add("GET /v1/fleet/wait", AccessRoster, selector+"index timeout names_only render_prefix", serveFleetWait)
-	add("POST /v1/fleet/verify", AccessAdmin, selector+"timeout", serveFleetVerify)
+	add("POST /v1/fleet/verify", AccessAdmin, selector+"timeout full", serveFleetVerify)
 	add("PUT /v1/renderers", AccessReader, "", passBody(serveRendererReport))
 	add("DELETE /v1/renderers", AccessReader, "output", serveRemoveRenderer)
 

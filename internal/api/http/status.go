@@ -88,10 +88,11 @@ func serveFleetWait(x *exchange) error {
 
 func serveFleetVerify(x *exchange) error {
 	selector, timeout := x.query.getSelector(), cmp.Or(x.query.getTimeout(), defaultVerifyTimeout)
+	isFull := x.query.getBool("full")
 	if err := cmp.Or(x.query.err, x.skipBody()); err != nil {
 		return err
 	}
-	return x.sendResult(x.service.VerifyFleet(x.request.Context(), x.caller, selector, timeout))
+	return x.sendResult(x.service.VerifyFleet(x.request.Context(), x.caller, selector, isFull, timeout))
 }
 
 func serveSetMaintenance(x *exchange, maintenance apitypes.Maintenance) error {

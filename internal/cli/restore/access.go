@@ -50,7 +50,7 @@ func newAccessState(source string) *AccessState {
 // ReadBackupAccess verifies the backup in input and returns its AccessState.
 func ReadBackupAccess(input io.Reader, source string) (*AccessState, backup.Summary, error) {
 	state := newAccessState(source)
-	summary, err := backup.Read(input, state.collectRecord)
+	summary, err := backup.Read(input, state.collectRecord, backup.SkipChunk)
 	state.Header = summary.Header
 	return state, summary, err
 }

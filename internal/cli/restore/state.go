@@ -14,6 +14,7 @@ import (
 	"github.com/hulvane/epilog/internal/model/kv"
 	"github.com/hulvane/epilog/internal/model/system"
 	"github.com/hulvane/epilog/internal/store"
+	"github.com/hulvane/epilog/internal/store/chunk"
 	"github.com/hulvane/epilog/internal/store/codec"
 )
 
@@ -27,21 +28,25 @@ func (p *Plan) createStore(directory string, input io.Reader) error {
 	var readErr error
 	table, _ := codec.LoadTable(p.CompressionTable) // Without a valid one, every node stores items uncompressed.
 	stamp := block.NewStamp(p.Backup.Time.UnixNano(), p.Backup.Elapsed)
-	createErr := store.CreateCompressed(directory, p.computePosition(), stamp, table,
-		func(yield func(kv.Space, kv.Item) bool) {
+	createErr := store.CreateFromRecords(directory, p.computePosition(), stamp, table,
+		func(yield func(kv.Space, *chunk.Record) bool) {
 			merger := &recordMerger{records: p.buildRecords(), omitsRoster: p.RevokesAll(), yield: yield}
-			summary, readErr = backup.Read(input, func(space kv.Space, item kv.Item) (err error) {
-				if space == kv.System && system.Overlays.Contains(item.Key) {
+			summary, readErr = store.ReadBackup(input, func(space kv.Space, record *chunk.Record) (err error) {
+				if space == kv.User {
+					return merger.emitRecord(space, record)
+				}
+				item := record.BuildItem(record.Value.Data)
+				if system.Overlays.Contains(item.Key) {
 					now := kv.Instant{Wall: p.CreatedAt.UnixNano(), Elapsed: p.Backup.Elapsed}
 					if item, err = rollout.AbortAtRestore(item, audit.ClusterAuthor, p.FirstIndex, now); err != nil {
 						return err
 					}
 				}
-				return merger.mergeItem(space, item)
+				return merger.mergeItem(item)
 			})
 			if readErr == nil {
 				for _, record := range merger.records {
-					merger.emitItem(kv.System, record)
+					merger.emitItem(record)
 				}
 			}
 		})
@@ -55,42 +60,47 @@ func (p *Plan) createStore(directory string, input io.Reader) error {
 	return nil
 }
 
-// recordMerger merges the records of a plan into the items of its backup.
+// recordMerger merges the records of a plan into the system items of its backup.
 type recordMerger struct {
 	// records are those not emitted yet, ordered by key.
 	records     []kv.Item
 	omitsRoster bool
-	yield       func(kv.Space, kv.Item) bool
+	yield       func(kv.Space, *chunk.Record) bool
 	err         error
 }
 
-func (m *recordMerger) mergeItem(space kv.Space, item kv.Item) error {
-	isKept := space == kv.User || !system.Tokens.Contains(item.Key)
-	if space == kv.System && m.omitsRoster && system.Sites.Contains(item.Key) {
+func (m *recordMerger) mergeItem(item kv.Item) error {
+	isKept := !system.Tokens.Contains(item.Key)
+	if m.omitsRoster && system.Sites.Contains(item.Key) {
 		site, err := system.Sites.Decode(item)
 		if err != nil {
 			return err
 		}
 		isKept = site.Retired
 	}
-	for space == kv.System && len(m.records) > 0 && bytes.Compare(m.records[0].Key, item.Key) <= 0 {
+	for len(m.records) > 0 && bytes.Compare(m.records[0].Key, item.Key) <= 0 {
 		record := m.records[0]
 		m.records = m.records[1:]
 		if !bytes.Equal(record.Key, item.Key) {
-			m.emitItem(space, record)
+			m.emitItem(record)
 		} else {
 			// The indexes stay: a connection identifies its token by the CreateIndex.
 			item.Value, isKept = record.Value, true
 		}
 	}
 	if isKept {
-		m.emitItem(space, item)
+		m.emitItem(item)
 	}
 	return m.err
 }
 
-func (m *recordMerger) emitItem(space kv.Space, item kv.Item) {
-	if m.err == nil && !m.yield(space, item) {
+func (m *recordMerger) emitItem(item kv.Item) {
+	_ = m.emitRecord(kv.System, new(chunk.NewRecord(&item))) // m.err keeps it.
+}
+
+func (m *recordMerger) emitRecord(space kv.Space, record *chunk.Record) error {
+	if m.err == nil && !m.yield(space, record) {
 		m.err = errStopped
 	}
+	return m.err
 }

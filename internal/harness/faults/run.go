@@ -124,6 +124,7 @@ func RunScenario(ctx context.Context, scenario Scenario, options Options) *Resul
 		r.setImpaired(false)
 		r.runLoad(observationDuration) // Every kind of operation must succeed again.
 		r.runEpilog("verify")
+		r.runEpilog("verify", "--full")
 	})
 	var history *checker.History
 	if r.workload != nil {

@@ -53,7 +53,7 @@ func newHarness(t *testing.T, release string) *harness {
 		item.Key, item.Value = bytes.Clone(item.Key), bytes.Clone(item.Value)
 		items[space] = append(items[space], item)
 		return nil
-	})
+	}, backup.SkipChunk) // No release has written chunks.
 	testutil.RequireNoError(t, err)
 	state := blocktest.NewState().StartHistory(block.Position{History: summary.History, Index: summary.Index})
 	state.Model = state.WithItems(kv.User, items[kv.User]...).WithItems(kv.System, items[kv.System]...)

@@ -61,7 +61,7 @@ func TestReadReturnsWhatWasWritten(t *testing.T) {
 	}
 	for name, expected := range map[string]*fixedState{"empty": {}, "small": buildState(), "largest item": largest} {
 		actual := &fixedState{}
-		summary, err := Read(bytes.NewReader(encodeState(t, testHeader, expected)), actual.addItem)
+		summary, err := Read(bytes.NewReader(encodeState(t, testHeader, expected)), actual.addItem, SkipChunk)
 		if err != nil || summary.Header != testHeader || summary.KeyCount != uint64(len(expected.items[kv.User])) ||
 			!reflect.DeepEqual(actual, expected) {
 			t.Errorf("%s: items differ or summary is wrong: %+v, error %v", name, summary, err)
@@ -84,7 +84,7 @@ func TestReadRefusesTruncatedExtendedAndDamagedInput(t *testing.T) {
 		damaged, actual := bytes.Clone(encoded), &fixedState{}
 		damaged[offset] ^= 1 << (offset % 8)
 		// A few bits of a zstd frame header do not affect the content.
-		summary, err := Read(bytes.NewReader(damaged), actual.addItem)
+		summary, err := Read(bytes.NewReader(damaged), actual.addItem, SkipChunk)
 		if err == nil && (summary.Header != testHeader || !reflect.DeepEqual(actual, buildState())) {
 			t.Errorf("a flipped bit at offset %d changed the content undetected", offset)
 		}
@@ -129,7 +129,7 @@ func FuzzRead(f *testing.F) {
 	f.Fuzz(func(t *testing.T, data []byte) {
 		for _, stream := range [][]byte{data, zstd.EncodeTo(nil, data)} {
 			state := &fixedState{}
-			summary, err := Read(bytes.NewReader(slices.Concat(preamble, stream)), state.addItem)
+			summary, err := Read(bytes.NewReader(slices.Concat(preamble, stream)), state.addItem, SkipChunk)
 			if err != nil {
 				continue
 			}

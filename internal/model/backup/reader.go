@@ -29,7 +29,7 @@ var ErrInvalid = errors.New("invalid backup")
 type Summary struct {
 	Header
 	KeyCount uint64 `json:"key_count"`
-	// Checksum is the SHA-256 of the uncompressed records, in hexadecimal.
+	// Checksum is the SHA-256 of the chunks' frame headers and the uncompressed records, in hexadecimal.
 	Checksum string `json:"checksum"`
 }
 
@@ -38,15 +38,25 @@ type Visitor func(kv.Space, kv.Item) error
 
 // Verify reads a backup and discards its items.
 func Verify(input io.Reader) (Summary, error) {
-	return Read(input, func(kv.Space, kv.Item) error { return nil })
+	return Read(input, func(kv.Space, kv.Item) error { return nil }, SkipChunk)
 }
 
-// Read calls visit for each item, ordered by space and then key. The checksum
-// comes last, so the caller must not rely on any item until Read has succeeded.
-func Read(input io.Reader, visit Visitor) (Summary, error) {
-	version, err := readPreamble(input)
+// SkipChunk is the ChunkVisitor of a caller that needs no user items.
+func SkipChunk(Chunk) error { return nil }
+
+// Read calls visit for each item, ordered by space and then key. If the user items are in chunks, it
+// first calls visitChunk for those instead. The checksum comes last, so the caller must not rely on
+// any item until Read has succeeded.
+func Read(input io.Reader, visit Visitor, visitChunk ChunkVisitor) (Summary, error) {
+	version, hasChunks, err := readPreamble(input)
 	if err != nil {
 		return Summary{}, fmt.Errorf("%w: %w", ErrInvalid, err)
+	}
+	d := &decoder{digest: sha256.New()}
+	for hasChunks && d.readChunk(input) {
+		if err := visitChunk(d.chunk); err != nil {
+			return Summary{}, err
+		}
 	}
 	decompressor, err := zstd.NewReader(input, zstd.WithDecoderConcurrency(1), zstd.WithDecoderMaxWindow(windowSize),
 		zstd.WithDecodeBuffersBelow(0), zstd.WithDecoderLowmem(false))
@@ -54,7 +64,7 @@ func Read(input io.Reader, visit Visitor) (Summary, error) {
 		return Summary{}, err
 	}
 	defer decompressor.Close()
-	d := &decoder{input: bufio.NewReader(decompressor), digest: sha256.New()}
+	d.input = bufio.NewReader(decompressor)
 	for d.readHeader(version); d.readItem(); {
 		if err := visit(d.space, d.item); err != nil {
 			return Summary{}, err
@@ -65,23 +75,24 @@ func Read(input io.Reader, visit Visitor) (Summary, error) {
 		d.err = errors.New("it is truncated")
 	}
 	if d.err != nil {
-		return Summary{}, fmt.Errorf("%w: after %d keys: %w", ErrInvalid, d.summary.KeyCount, d.err)
+		return Summary{}, fmt.Errorf("%w: %w", ErrInvalid, d.err)
 	}
 	return d.summary, nil
 }
 
-func readPreamble(input io.Reader) (version byte, err error) {
+func readPreamble(input io.Reader) (version byte, hasChunks bool, err error) {
 	preamble, err := io.ReadAll(io.LimitReader(input, int64(len(magic))+1))
-	switch {
-	case err != nil:
-		return 0, err
-	case len(preamble) <= len(magic) || string(preamble[:len(magic)]) != magic:
-		return 0, errors.New("it was not written by `epilog backup`")
-	case preamble[len(magic)] < 1 || preamble[len(magic)] > formatVersion:
-		return 0, fmt.Errorf("format version is %d, expected 1 to %d; use the release that wrote it",
-			preamble[len(magic)], formatVersion)
+	if err != nil {
+		return 0, false, err
+	} else if len(preamble) <= len(magic) || string(preamble[:len(magic)]) != magic {
+		return 0, false, errors.New("it was not written by `epilog backup`")
 	}
-	return preamble[len(magic)], nil
+	version, hasChunks = preamble[len(magic)]&^hasChunksFlag, preamble[len(magic)]&hasChunksFlag != 0
+	if version < 1 || version > formatVersion {
+		return 0, false, fmt.Errorf("format version is %d, expected 1 to %d; use the release that wrote it",
+			version, formatVersion)
+	}
+	return version, hasChunks, nil
 }
 
 type decoder struct {
@@ -89,6 +100,7 @@ type decoder struct {
 	digest  hash.Hash
 	buffer  []byte
 	summary Summary
+	chunk   Chunk // The last one read.
 	// space and item are the last item read. previousKey is a copy of its key.
 	space       kv.Space
 	item        kv.Item

@@ -47,7 +47,8 @@ type State interface {
 	Err() error
 }
 
-// Write writes a backup of state. If it fails, Read refuses what it has written.
+// Write writes a backup of state. It copies the chunks of a ChunkState of format 3, and otherwise decodes
+// each item. If it fails, Read refuses what it has written.
 func Write(output io.Writer, header Header, state State) error {
 	compressor, err := zstd.NewWriter(output, zstd.WithEncoderLevel(zstd.SpeedFastest), zstd.WithEncoderConcurrency(1),
 		zstd.WithWindowSize(windowSize))
@@ -59,10 +60,17 @@ func Write(output io.Writer, header Header, state State) error {
 	stamp := block.Stamp{
 		Format: max(header.Format, block.Format2), Time: header.Time.UnixNano(), Elapsed: header.Elapsed,
 	}
-	_, records.err = output.Write(append([]byte(magic), stamp.Format))
+	version, spaces := stamp.Format, []kv.Space{kv.User, kv.System}
+	chunks, hasChunks := state.(ChunkState)
+	if hasChunks = hasChunks && version > block.Format2; hasChunks {
+		version, spaces = version|hasChunksFlag, spaces[1:]
+	}
+	if _, records.err = output.Write(append([]byte(magic), version)); hasChunks && records.err == nil {
+		records.err = writeChunks(output, records.digest, chunks)
+	}
 	record := stamp.AppendTimes(wire.AppendUvarints(nil, header.History, header.Index))
 	records.writeRecord(record)
-	for _, space := range []kv.Space{kv.User, kv.System} {
+	for _, space := range spaces {
 		for item := range state.Scan(space, kv.Range{}) {
 			attributes := item.GetAttributes()
 			record = append(record[:0], attributes.GetFlags().PackWith(byte(space)))

@@ -226,7 +226,7 @@ func TestSiteCannotAnswerForAnother(t *testing.T) {
 	f.applyBlock(f.chain.SealOps(system.Sites.Put("typo", system.Site{
 		Name: "typo", Address: f.nodes[1].config.Endpoint.LocalAddress().String(),
 	})), f.nodes...)
-	result, err := f.nodes[0].VerifyState(t.Context(), everySite)
+	result, err := f.nodes[0].VerifyState(t.Context(), everySite, false)
 	if err != nil || result.Verdict != apitypes.VerdictIncomplete ||
 		!strings.Contains(result.Sites[2].Reason, "node-1") {
 		t.Errorf("result %+v, %v, expected an incomplete one that names node-1", result, err)
@@ -297,7 +297,7 @@ func TestVerifyCoversTheIndexAtItsOwnStart(t *testing.T) {
 	for _, applied := range []*block.Block{first, second} {
 		f.applyBlock(applied, f.nodes[0])
 		// Each run waits for node-1, which lacks its index.
-		if run, err := f.nodes[0].joinVerification(current, &selection{required: current.sites}); err != nil ||
+		if run, err := f.nodes[0].joinVerification(current, &selection{required: current.sites}, false); err != nil ||
 			run.index != applied.Index {
 			t.Fatalf("joined a run at index %d with error %v, expected index %d", run.index, err, applied.Index)
 		}
@@ -308,7 +308,7 @@ func TestVerifyDoesNotPassADivergedSite(t *testing.T) {
 	t.Parallel()
 	f := startFleet(t, 2, 2)
 	f.nodes[1].adjustReport.Store(new(func(report *apitypes.Status) { report.Ready = false }))
-	if result, err := f.nodes[0].VerifyState(t.Context(), everySite); err != nil ||
+	if result, err := f.nodes[0].VerifyState(t.Context(), everySite, false); err != nil ||
 		result.Verdict != apitypes.VerdictIncomplete {
 		t.Fatalf("result %+v, %v, expected the verdict incomplete", result, err)
 	}
@@ -321,7 +321,7 @@ func TestVerifyDoesNotExcuseADivergedSiteThatIsBehind(t *testing.T) {
 	f.nodes[1].adjustReport.Store(new(func(report *apitypes.Status) {
 		report.Ready, report.NotReadyReason = false, apitypes.ReasonDiverged
 	}))
-	if result, err := f.nodes[0].VerifyState(t.Context(), apitypes.SiteSelector{MinPercent: 50}); err != nil ||
+	if result, err := f.nodes[0].VerifyState(t.Context(), apitypes.SiteSelector{MinPercent: 50}, false); err != nil ||
 		result.Verdict != apitypes.VerdictDifferent || result.Sites[1].Reason != apitypes.ReasonDiverged {
 		t.Fatalf("result %+v, %v, expected the verdict different", result, err)
 	}
@@ -332,7 +332,7 @@ func TestVerifyComparesOneIndex(t *testing.T) {
 	f := startFleet(t, 3, 3)
 	expectVerdicts := func(timeout time.Duration, expected string) {
 		t.Helper()
-		result, err := f.nodes[1].VerifyState(f.withTimeout(timeout), everySite)
+		result, err := f.nodes[1].VerifyState(f.withTimeout(timeout), everySite, false)
 		if err != nil ||
 			fmt.Sprintf("%s: %s %s %s", result.Verdict, result.Sites[0].Verdict, result.Sites[1].Verdict,
 				result.Sites[2].Verdict) != expected {
@@ -358,7 +358,7 @@ func TestVerifySurvivesTimeoutOfAnEarlierCall(t *testing.T) {
 	t.Parallel()
 	f := startFleet(t, 2, 2)
 	requireEqualVerdict := func() {
-		result, err := f.nodes[0].VerifyState(t.Context(), everySite)
+		result, err := f.nodes[0].VerifyState(t.Context(), everySite, false)
 		if err != nil || result.Verdict != apitypes.VerdictEqual {
 			t.Fatalf("result %+v, %v, expected the verdict equal", result, err)
 		}
@@ -385,7 +385,7 @@ func TestVerifyComparesPolicies(t *testing.T) {
 	fork := *f.chain
 	f.applyBlock(f.chain.SealOps(system.Freezes.Put("a", system.Freeze{Prefix: "a"})), f.nodes[0])
 	f.applyBlock(fork.SealOps(system.Freezes.Put("b", system.Freeze{Prefix: "b"})), f.nodes[1])
-	result, err := f.nodes[0].VerifyState(f.withTimeout(time.Minute), everySite)
+	result, err := f.nodes[0].VerifyState(f.withTimeout(time.Minute), everySite, false)
 	if err != nil || result.Verdict != apitypes.VerdictDifferent {
 		t.Errorf("result %+v, %v, expected a difference", result, err)
 	}

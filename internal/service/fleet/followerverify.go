@@ -33,7 +33,8 @@ func (d *Digester) ComputeDigest(
 	ctx context.Context, request *registry.DigestRequest, prefixes []string, getStatus func() apitypes.Status,
 ) registry.Digest {
 	digest := registry.Digest{RequestID: request.ID, Prefixes: prefixes}
-	encoded, err := d.past.appendCheckedDigest(ctx, nil, request.Index, prefixes, getStatus)
+	point := digestPoint{request.Index, request.Checkpoint}
+	encoded, err := d.past.appendCheckedDigest(ctx, nil, point, prefixes, getStatus)
 	if err != nil {
 		digest.Failure = describeFailure(err)
 		return digest
@@ -47,7 +48,7 @@ func (d *Digester) ComputeDigest(
 // the responses to its polls, and a later poll brings the digest. It returns once each follower has answered or
 // is silent.
 func (f *Fleet) appendFollowerDigests(ctx context.Context, response []byte, r request) ([]byte, error) {
-	asked := registry.DigestRequest{ID: rand.Uint64(), Index: r.index}
+	asked := registry.DigestRequest{ID: rand.Uint64(), Index: r.index, Checkpoint: r.limit}
 	if err := json.Unmarshal(r.content, &asked.Instances); err != nil {
 		return nil, errcode.New(errcode.InvalidRequest, "decode the followers to verify: %v", err)
 	}
@@ -97,7 +98,7 @@ func (f *Fleet) collectFollowerDigests(ctx context.Context, run *verification, q
 		calls.Go(func() {
 			content, _ := json.Marshal(instances) // Integers always encode.
 			response, err := f.callInTurn(ctx, host,
-				request{method: methodFollowerDigests, index: index, content: content})
+				request{method: methodFollowerDigests, index: index, limit: run.checkpoint, content: content})
 			if err == nil {
 				f.mutex.Lock()
 				defer f.mutex.Unlock()

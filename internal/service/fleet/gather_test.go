@@ -47,7 +47,7 @@ func (f *testFleet) requireChecksPass(asked *testNode) {
 	if err != nil || len(status.Sites) != expectedCount || slices.ContainsFunc(status.Sites, isBehind) {
 		f.t.Fatalf("status = %+v, %v, expected %d current sites", status, err, expectedCount)
 	}
-	verified, err := asked.VerifyState(f.withTimeout(time.Minute), replicas)
+	verified, err := asked.VerifyState(f.withTimeout(time.Minute), replicas, false)
 	if err != nil || verified.Verdict != apitypes.VerdictEqual {
 		f.t.Fatalf("verify = %+v, %v, expected the verdict equal", verified, err)
 	}

@@ -25,7 +25,8 @@ const (
 	// methodStatus waits up to maxHold for index. It returns the nanoseconds that
 	// it waited, and a report.
 	methodStatus method = iota
-	// methodDigest returns the key count and the digest of the state at index.
+	// methodDigest returns the key count and the digest of the state at index. limit is the
+	// digestPoint's checkpoint.
 	methodDigest
 	// methodScan returns whether more items follow, and up to limit items of keys at index.
 	methodScan
@@ -42,7 +43,7 @@ const (
 	methodScanValues
 	// methodDirectory returns a voter's hostRecords, with the followers of the hosts in content.
 	methodDirectory
-	// methodFollowerDigests returns the digests at index of the followers in content.
+	// methodFollowerDigests returns the results of methodDigest of the followers in content.
 	methodFollowerDigests
 	// methodScopeDigest is methodDigest for the user keys under the prefixes in content.
 	methodScopeDigest
@@ -126,13 +127,14 @@ func (f *Fleet) handleCall(ctx context.Context, caller transport.Identity, encod
 	case methodStatus:
 		return f.appendStatus(ctx, response, decoded.index), nil
 	case methodDigest:
-		return f.past.appendCheckedDigest(ctx, response, decoded.index, nil, f.config.Status)
+		point := digestPoint{decoded.index, decoded.limit}
+		return f.past.appendCheckedDigest(ctx, response, point, nil, f.config.Status)
 	case methodScopeDigest:
 		var prefixes []string
 		if err := json.Unmarshal(decoded.content, &prefixes); err != nil {
 			return nil, errcode.New(errcode.InvalidRequest, "decode the prefixes of a digest: %v", err)
 		}
-		return f.past.appendCheckedDigest(ctx, response, decoded.index, prefixes, f.config.Status)
+		return f.past.appendCheckedDigest(ctx, response, digestPoint{index: decoded.index}, prefixes, f.config.Status)
 	case methodFollowerDigests:
 		return f.appendFollowerDigests(ctx, response, decoded)
 	case methodDirectory:
@@ -154,12 +156,12 @@ var errClosed = errcode.New(errcode.NotReady, "the node is shutting down")
 
 // appendCheckedDigest fails if the node is not ready. The message is apitypes.ReasonDiverged if it will stay so.
 func (p *pastReader) appendCheckedDigest(
-	ctx context.Context, response []byte, index uint64, prefixes []string, getStatus func() apitypes.Status,
+	ctx context.Context, response []byte, point digestPoint, prefixes []string, getStatus func() apitypes.Status,
 ) (_ []byte, err error) {
 	status := getStatus()
 	// A diverged node reaches no further index, unless a later history replaces its state.
 	if status.NotReadyReason != apitypes.ReasonDiverged || status.KnownHistory > status.History {
-		if response, err = p.appendDigest(ctx, response, index, prefixes); err != nil {
+		if response, err = p.appendDigest(ctx, response, point, prefixes); err != nil {
 			return nil, err
 		}
 		// A diverged node can equal the cluster at the index, and hold other writes after it.

@@ -114,7 +114,7 @@ func (n *askedNode) waitForCommit(b *testing.B) (responseSize int) {
 }
 
 func (n *askedNode) verifyState(b *testing.B) (responseSize int) {
-	result, err := n.VerifyState(b.Context(), everySite)
+	result, err := n.VerifyState(b.Context(), everySite, false)
 	if err != nil {
 		b.Fatal(err)
 	}

@@ -68,7 +68,8 @@ func TestVerifyComparesOneSiteWithTheVotersAndExcusesNoDifference(t *testing.T) 
 		apitypes.VerdictDifferent: {{Sites: []string{"node-2"}}, {MinPercent: 10}},
 	} {
 		for _, selector := range selectors {
-			if result, err := f.nodes[2].VerifyState(t.Context(), selector); err != nil || result.Verdict != expected {
+			result, err := f.nodes[2].VerifyState(t.Context(), selector, false)
+			if err != nil || result.Verdict != expected {
 				t.Errorf("selector %+v: result %+v, %v, expected %s", selector, result, err, expected)
 			}
 		}
@@ -119,7 +120,7 @@ func TestSiteThatCannotBeCalledIsReachedThroughAVoter(t *testing.T) {
 	f.nodes[2].contactRelays(t.Context(), current)
 	f.nodes[0], f.nodes[1] = f.nodes[1], f.nodes[0] // The replica asks.
 	f.waitForStates(apitypes.SiteCurrent, apitypes.SiteCurrent, apitypes.SiteCurrent)
-	if result, err := f.nodes[0].VerifyState(t.Context(), everySite); result.Verdict != apitypes.VerdictEqual {
+	if result, err := f.nodes[0].VerifyState(t.Context(), everySite, false); result.Verdict != apitypes.VerdictEqual {
 		t.Errorf("result %+v, %v, expected the verdict equal", result, err)
 	}
 }

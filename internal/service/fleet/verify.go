@@ -27,8 +27,8 @@ const reasonNoReference = "no voter's digest is there to compare with"
 // verification is one comparison, shared by everyone who asks while it runs and its index is the newest.
 type verification struct {
 	// key identifies sites in Fleet.verifications.
-	key   string
-	index uint64
+	key string
+	digestPoint
 	// sites holds the selected sites and the voters, which are the reference.
 	sites     []*site
 	followers followerDigests
@@ -41,14 +41,17 @@ type verification struct {
 }
 
 // VerifyState compares the digests of the selected sites' states at one index with
-// the voters'. It returns once all have answered or failed, or when ctx ends.
-func (f *Fleet) VerifyState(ctx context.Context, selector apitypes.SiteSelector) (apitypes.VerifyResult, error) {
+// the voters'. It returns once all have answered or failed, or when ctx ends. With isFull the digests
+// cover every value; see digestPoint.
+func (f *Fleet) VerifyState(
+	ctx context.Context, selector apitypes.SiteSelector, isFull bool,
+) (apitypes.VerifyResult, error) {
 	current, selected, err := f.loadSelection(selector)
 	if err != nil {
 		return apitypes.VerifyResult{}, err
 	}
 	for attempt := 1; ; attempt++ {
-		run, err := f.joinVerification(current, &selected)
+		run, err := f.joinVerification(current, &selected, isFull)
 		if err != nil {
 			return apitypes.VerifyResult{}, err
 		}
@@ -68,7 +71,7 @@ func (f *Fleet) VerifyState(ctx context.Context, selector apitypes.SiteSelector)
 	}
 }
 
-func (f *Fleet) joinVerification(current *roster, selected *selection) (*verification, error) {
+func (f *Fleet) joinVerification(current *roster, selected *selection, isFull bool) (*verification, error) {
 	sites, start := mergeSites(current.voters, selected.required), time.Now()
 	query := selected.newCensusQuery(current, selected.required,
 		func(madeAt time.Time, _ uint64) bool { return !madeAt.Before(start) })
@@ -78,16 +81,20 @@ func (f *Fleet) joinVerification(current *roster, selected *selection) (*verific
 	for _, s := range selected.required {
 		fmt.Fprintln(&key, s.name, selected.wholeSites[s.siteName])
 	}
+	var point digestPoint
+	if point.index, point.checkpoint = f.config.Store.GetDigestPoint(); isFull {
+		point.checkpoint = 0
+	}
 	f.mutex.Lock()
 	defer f.mutex.Unlock()
-	run, index := f.verifications[key.String()], f.config.Store.Head().Index
-	if run == nil || run.index != index {
+	run := f.verifications[key.String()]
+	if run == nil || run.digestPoint != point {
 		if !f.addTaskLocked() {
 			return nil, errClosed
 		}
 		ctx, cancel := context.WithCancel(f.lifetime)
 		run = &verification{
-			key: key.String(), index: index, sites: sites,
+			key: key.String(), digestPoint: point, sites: sites,
 			digests: make([]apitypes.SiteDigest, len(sites)), cancel: cancel, done: make(chan struct{}),
 			followers: followerDigests{
 				census: first, byInstance: map[uint64]registry.Digest{}, references: map[string]string{},
@@ -118,7 +125,8 @@ func (f *Fleet) collectDigests(ctx context.Context, run *verification, query *ce
 			group = &prerequisites
 		}
 		group.Go(func() {
-			digest, err := f.fetchDigest(ctx, run.sites[i], request{method: methodDigest, index: run.index})
+			digest, err := f.fetchDigest(ctx, run.sites[i],
+				request{method: methodDigest, index: run.index, limit: run.checkpoint})
 			f.mutex.Lock()
 			defer f.mutex.Unlock()
 			if err != nil {

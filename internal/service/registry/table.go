@@ -29,9 +29,11 @@ type Table struct {
 
 // DigestRequest asks some processes for a Digest of their state at Index.
 type DigestRequest struct {
-	ID        uint64   `json:"id"`
-	Index     uint64   `json:"index"`
-	Instances []uint64 `json:"instances"`
+	ID    uint64 `json:"id"`
+	Index uint64 `json:"index"`
+	// Checkpoint, unless 0, is the sequence of the checkpoint whose manifest stands for its items in the digest.
+	Checkpoint uint64   `json:"checkpoint,omitzero"`
+	Instances  []uint64 `json:"instances"`
 }
 
 // RecordFollowers takes reports, and returns whether ListStored has changed. At a limit it records the others
@@ -110,7 +112,7 @@ func (t *Table) ListDigestRequests(reports []Follower) (requests []DigestRequest
 	t.mutex.Lock()
 	defer t.mutex.Unlock()
 	for _, request := range t.digestRequests {
-		narrowed := DigestRequest{ID: request.ID, Index: request.Index}
+		narrowed := DigestRequest{ID: request.ID, Index: request.Index, Checkpoint: request.Checkpoint}
 		for i := range reports {
 			if slices.Contains(request.Instances, reports[i].Instance) {
 				narrowed.Instances = append(narrowed.Instances, reports[i].Instance)

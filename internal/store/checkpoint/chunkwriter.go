@@ -51,7 +51,7 @@ func (w *ChunkWriter) AddRange(state State, space kv.Space, keys kv.Range, reque
 		if space == RequestSpace && item.ElapsedDeadline < requestCutoff {
 			continue
 		}
-		if err := w.addRecord(space, item); err != nil {
+		if err := w.AddRecord(space, item); err != nil {
 			return err
 		}
 	}
@@ -61,11 +61,11 @@ func (w *ChunkWriter) AddRange(state State, space kv.Space, keys kv.Range, reque
 // AddItem appends item to the base chunks.
 func (w *ChunkWriter) AddItem(space kv.Space, item *kv.Item) error {
 	record := chunk.NewRecord(item)
-	return w.addRecord(space, &record)
+	return w.AddRecord(space, &record)
 }
 
-// addRecord is AddItem for a stored record.
-func (w *ChunkWriter) addRecord(space kv.Space, item *chunk.Record) error {
+// AddRecord is AddItem for a stored record.
+func (w *ChunkWriter) AddRecord(space kv.Space, item *chunk.Record) error {
 	if space != w.pending.Space {
 		if err := w.Flush(); err != nil {
 			return err

@@ -71,7 +71,7 @@ func (c *compaction) addToPart(record *chunk.Record) (err error) {
 	if c.helper != nil {
 		c.helper.records, err = append(c.helper.records, *record), c.countWork(0)
 	} else {
-		err = c.addRecord(c.space, record)
+		err = c.AddRecord(c.space, record)
 	}
 	c.partSize += estimateRecordSize(record, selectTable(c.Table, c.space))
 	if err != nil || c.partSize < c.Layout.ChunkSize {
@@ -102,7 +102,7 @@ func (c *compaction) endPart() error {
 func (w *worker) writeRecords(space kv.Space) error {
 	w.cutSize = w.Layout.getMaxPartSize()
 	for i := range w.records {
-		if err := w.addRecord(space, &w.records[i]); err != nil {
+		if err := w.AddRecord(space, &w.records[i]); err != nil {
 			return err
 		}
 	}

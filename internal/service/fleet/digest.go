@@ -1,0 +1,145 @@
+package fleet
+
+import (
+	"bufio"
+	"cmp"
+	"context"
+	"crypto/sha256"
+	"errors"
+	"math"
+	"time"
+
+	"github.com/hulvane/epilog/internal/base/syncutil"
+	"github.com/hulvane/epilog/internal/model/block"
+	"github.com/hulvane/epilog/internal/model/kv"
+	"github.com/hulvane/epilog/internal/model/system"
+	"github.com/hulvane/epilog/internal/model/wire"
+	"github.com/hulvane/epilog/internal/store"
+	"github.com/hulvane/epilog/internal/store/chunk"
+)
+
+const (
+	// repairTimeout is how long a digest waits for the node to repair its files.
+	repairTimeout = 30 * time.Second
+	// maxVerifiedChunkSize takes about a second, and holds 5 GB of the reference data.
+	maxVerifiedChunkSize = 1 << 30
+)
+
+// digestPoint names the state that a digest describes, and how.
+//
+// With a checkpoint, the digest covers that checkpoint's manifest and the changes from it to index. Every node
+// writes the same manifest, and it has the hash of each chunk. So equal digests imply equal items as long as
+// the chunks have their hashes. Up to maxVerifiedChunkSize the digest checks that, and the scrubber does for all.
+// With checkpoint 0 it covers every item itself, and checks every chunk.
+type digestPoint struct{ index, checkpoint uint64 }
+
+// digestedTables are the system records that administrators set. The leader changes
+// the others without taking an index, so two nodes at one index may differ in them.
+var digestedTables = []kv.Range{
+	system.Freezes.Range(), system.Guards.Range(), system.Revocations.Range(), system.Sites.Range(),
+	system.Tokens.Range(), system.GuaranteedRates.Range(),
+}
+
+// appendDigest waits for the repair of any damage that it meets, which it may be the first to find.
+func (p *pastReader) appendDigest(
+	ctx context.Context, response []byte, point digestPoint, prefixes []string,
+) ([]byte, error) {
+	for deadline := (time.Time{}); ; {
+		extended, err := p.hashState(ctx, response, point, prefixes)
+		if deadline.IsZero() {
+			deadline = time.Now().Add(repairTimeout)
+		}
+		if !errors.Is(err, store.ErrCorrupt) || !p.waitForRepair(ctx, deadline) {
+			return extended, err
+		}
+	}
+}
+
+func (p *pastReader) waitForRepair(ctx context.Context, deadline time.Time) bool {
+	const pollInterval = 100 * time.Millisecond
+	for time.Now().Before(deadline) && syncutil.Sleep(ctx, pollInterval) {
+		if p.store.CheckIntegrity() == nil {
+			return true
+		}
+	}
+	return false
+}
+
+// hashState hashes the user keys, the overlays and digestedTables, with values and metadata. Unless prefixes is
+// nil, it hashes only the keys and overlays under them, which is what a scoped follower has in common with a
+// voter. Their checkpoints differ, so it then reads every such key.
+func (p *pastReader) hashState(
+	ctx context.Context, response []byte, point digestPoint, prefixes []string,
+) ([]byte, error) {
+	hash := sha256.New()
+	hasher := stateHasher{ctx: ctx, output: bufio.NewWriterSize(hash, 64<<10), userRanges: system.Grant{{}}}
+	tables, hashUserKeys, verifiedSize := digestedTables, hasher.hashItems, int64(math.MaxInt64)
+	acquire := func() (*store.View, error) { return p.store.AcquireAt(ctx, point.index, kv.Range{}) }
+	if prefixes != nil {
+		hasher.userRanges, tables, verifiedSize = (&system.Token{ReadPrefixes: prefixes}).ReadGrant(), nil, 0
+	} else if point.checkpoint != 0 {
+		hashUserKeys, verifiedSize = hasher.hashChanges, maxVerifiedChunkSize
+		acquire = func() (*store.View, error) { return p.store.AcquireSince(ctx, point.index, point.checkpoint) }
+	}
+	if point.index == block.Origin.Index { // The genesis records take no index either.
+		tables = nil
+	}
+	var hashErr error
+	err := p.readView(ctx, point.index, acquire, func(view *store.View) {
+		if verifiedSize > 0 {
+			if hashErr = p.store.VerifyChunks(ctx, verifiedSize); hashErr != nil {
+				return
+			}
+		}
+		hashErr = hashUserKeys(view)
+		for _, table := range tables {
+			for record := range view.ScanRecords(kv.System, table) {
+				hasher.hashRecord(record)
+			}
+		}
+		hashErr = cmp.Or(hashErr, hashOverlays(ctx, hasher.output, view, hasher.userRanges), hasher.output.Flush())
+	})
+	return hash.Sum(wire.AppendUvarints(response, uint64(hasher.keyCount))), cmp.Or(err, hashErr)
+}
+
+type stateHasher struct {
+	ctx        context.Context
+	output     *bufio.Writer
+	userRanges system.Grant
+	keyCount   int64
+	// value is reused from record to record.
+	value []byte
+}
+
+func (h *stateHasher) hashRecord(record *chunk.Record) {
+	h.value = record.Value.AppendTo(h.value[:0])
+	item := record.BuildItem(h.value)
+	_, _ = h.output.Write(appendItem(h.output.AvailableBuffer(), &item)) // Writing to a hash never fails.
+}
+
+func (h *stateHasher) hashItems(view *store.View) error {
+	for _, keys := range h.userRanges {
+		for record := range view.ScanRecords(kv.User, keys) {
+			if err := h.ctx.Err(); err != nil {
+				return err
+			}
+			h.keyCount++
+			h.hashRecord(record)
+		}
+	}
+	return nil
+}
+
+func (h *stateHasher) hashChanges(view *store.View) (err error) {
+	manifestHash := view.GetManifestHash()
+	_, _ = h.output.Write(manifestHash[:])
+	h.keyCount, err = view.VisitChanges(func(change *store.Change) error {
+		// The migration to format 3 restates attributes without an index, so no digest covers those.
+		before, after := &change.Before, &change.After
+		if before.ModIndex != after.ModIndex || before.Version != after.Version || before.ExpiresAt != after.ExpiresAt {
+			h.hashRecord(after)
+		}
+		return h.ctx.Err()
+	})
+	return err
+}
