@@ -275,7 +275,7 @@ func TestBackupAndRestoreRefuseMisuseWithoutEffect(t *testing.T) {
 	r := startRecovery(t, 1, 1)
 	voter, replica := r.Nodes[0], r.Nodes[1]
 	reader := strings.TrimSpace(r.RequireSuccess("token", "create", "reader", "--read", "", "--yes"))
-	r.RequireExit(5, "administrator", "backup", "--output", backupFile, "--token", reader)
+	r.RequireExit(5, "may not take a backup", "backup", "--output", backupFile, "--token", reader)
 	requirePage(t, voter.HTTP, "/v1/backup", "", http.StatusUnauthorized)
 	r.RequireSuccess("backup", "--output", backupFile)
 	r.RequireSuccess("backup", "--output", "newer.backup", "--min-index", r.RequireCommit("put", "key", "kept"))
