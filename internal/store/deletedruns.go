@@ -22,7 +22,7 @@ func (s *scanner) passDeletedKey(key []byte) error {
 	if s.deleted.length%minDeletedRunLength != 0 {
 		return nil
 	}
-	for i := range s.view.layers {
+	for i := range s.cursors {
 		empty, found := s.view.layers[i].FindEmptyRun(s.space, key)
 		if !found {
 			continue

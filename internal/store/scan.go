@@ -71,7 +71,7 @@ type scanner struct {
 
 	// remaining is the part of the scan that no shard has been opened for, and keys that of the current shard.
 	remaining, keys kv.Range
-	// cursors[i] belongs to view.layers[i].
+	// cursors[i] belongs to view.layers[i]. It ends at a layer that has deleted all of keys, and base is then empty.
 	cursors []*delta.Cursor
 	base    checkpoint.Cursor
 	deleted deletedRun
@@ -126,7 +126,12 @@ func (s *scanner) openNextShard() {
 	s.keys, s.cursors = s.remaining.Intersect(source.Keys), s.cursors[:0]
 	s.remaining = s.remaining.Intersect(s.getKeysAfter(source.Keys))
 	for i := range s.view.layers {
-		s.cursors = append(s.cursors, s.view.layers[i].NewCursor(s.space, s.keys, s.reverse))
+		layer := &s.view.layers[i]
+		s.cursors = append(s.cursors, layer.NewCursor(s.space, s.keys, s.reverse))
+		if deleted, found := layer.FindDeletedRange(s.space, s.keys.Start); found && deleted.Covers(s.keys) {
+			s.base.Open(nil, s.reverse)
+			return
+		}
 	}
 	s.base.Open(source.Chunks, s.reverse)
 	if !s.expiringOnly || source.HasExpiry() {
@@ -195,6 +200,10 @@ func (s *scanner) consumeKey(item *chunk.Record) error {
 				isComplete = hidesOlderLayers(state)
 			}
 			cursor.Advance()
+		}
+		hasOlderKeys := i+1 < len(s.cursors) || s.base.IsValid
+		if !cursor.HasDeletedRanges() || !hasOlderKeys {
+			continue
 		}
 		if deleted, found := s.view.layers[i].FindDeletedRange(s.space, item.Key); found {
 			return s.skipRange(s.cursors[i+1:], deleted)

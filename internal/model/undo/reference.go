@@ -34,11 +34,11 @@ func ResolveReference(reference []byte, index uint64, before, after kv.Reader, b
 		key   []byte
 		isPut bool
 	}
-	var remaining []remainingKey
+	// A record has a few hundred entries and at most about 16 KiB, so neither list usually grows.
+	remaining, record := make([]remainingKey, 0, 256), make([]byte, 0, 8<<10)
 	for item := range kv.ScanWithBudget(after, kv.User, keys, budget) {
 		remaining = append(kv.GrowList(remaining, 1), remainingKey{item.Key, item.ModIndex == index})
 	}
-	record := []byte{}
 	for previous := range kv.ScanWithBudget(before, kv.User, keys, budget) {
 		for ; len(remaining) > 0 && bytes.Compare(remaining[0].key, previous.Key) < 0; remaining = remaining[1:] {
 			record = AppendEntry(record, remaining[0].key, nil)

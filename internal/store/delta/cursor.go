@@ -23,13 +23,19 @@ type Cursor struct {
 	offset, count int
 	key           []byte
 	isValid       bool
+	// hasDeletedRanges is false if no range deletion of the snapshot overlaps the keys of NewCursor.
+	hasDeletedRanges bool
 }
 
-// NewCursor returns a Cursor at the first key of keys, or the last if reverse is set.
+// NewCursor returns a Cursor at the first key of keys, or the last if reverse is set. That of an empty
+// snapshot is never valid, so a scan of the state before a large transaction does not visit its keys.
 func (s *Snapshot) NewCursor(space kv.Space, keys kv.Range, reverse bool) *Cursor {
 	s.sortSpace(space, true)
 	cursor := &Cursor{snapshot: s, space: space, reverse: reverse}
-	cursor.Reset(keys)
+	if s.limit > 0 {
+		cursor.hasDeletedRanges = s.layer.tombstones[space].mayOverlap(keys)
+		cursor.Reset(keys)
+	}
 	return cursor
 }
 
@@ -64,6 +70,9 @@ func (c *Cursor) IsValid() bool { return c.isValid }
 
 // Key returns the current key.
 func (c *Cursor) Key() []byte { return c.key }
+
+// HasDeletedRanges reports false if Snapshot.FindDeletedRange finds none for any of the keys of NewCursor.
+func (c *Cursor) HasDeletedRanges() bool { return c.hasDeletedRanges }
 
 // Advance moves to the next key.
 func (c *Cursor) Advance() {

@@ -73,7 +73,8 @@ func (s *Snapshot) findVisibleVersion(keyID uint32) uint32 {
 // findPut returns the visible put of key, whose newest version is id, or else Unchanged or Deleted.
 func (s *Snapshot) findPut(space kv.Space, key []byte, id uint32) (*version, State) {
 	id = s.layer.skipRestatements(id)
-	if s.layer.tombstones[space].findVersion(key, s.limit) > id {
+	if tombstones := &s.layer.tombstones[space]; tombstones.hasVersionAfter(id) &&
+		tombstones.findVersion(key, s.limit) > id {
 		return nil, Deleted
 	}
 	if id == 0 {

@@ -106,6 +106,19 @@ func (t *tombstoneSet) findOverlaps(keys kv.Range) []span {
 	return nil
 }
 
+// mayOverlap reports false if no deletion overlaps keys. Unlike findOverlaps, it takes one search.
+func (t *tombstoneSet) mayOverlap(keys kv.Range) (isFound bool) {
+	published := t.published.Load()
+	if published == nil {
+		return false
+	}
+	published.spans.Ascend(aliasString(keys.Start), func(_ string, next span) bool {
+		isFound = keys.EndsAfter(next.Start)
+		return false
+	})
+	return isFound || findContaining(published.spans, keys.Start).tombstone != nil
+}
+
 func listOverlaps(spans *spanTree, keys kv.Range) (overlaps []span) {
 	start := keys.Start
 	if first := findContaining(spans, start); first.tombstone != nil {
@@ -142,6 +155,12 @@ func (t *tombstoneSet) findSpan(key []byte, limit uint32) span {
 		found = searchSpans(found.tombstone.replaced, key)
 	}
 	return found
+}
+
+// hasVersionAfter reports whether a deletion of any range has a version ID above id. It compares no keys.
+func (t *tombstoneSet) hasVersionAfter(id uint32) bool {
+	published := t.published.Load()
+	return published != nil && published.deletions[len(published.deletions)-1].tombstone.versionID > id
 }
 
 // findVersion returns the version ID of the deletion that findSpan finds, or 0.
