@@ -9,7 +9,9 @@ import (
 	"github.com/hulvane/epilog/client"
 	"github.com/hulvane/epilog/internal/base/plural"
 	"github.com/hulvane/epilog/internal/cli/ruleset"
+	"github.com/hulvane/epilog/internal/cli/ruleset/input"
 	"github.com/hulvane/epilog/internal/cli/ruleset/notation"
+	"github.com/hulvane/epilog/internal/cli/terminal"
 	"github.com/hulvane/epilog/internal/model/txn"
 )
 
@@ -48,15 +50,22 @@ type planFlags struct {
 func (f *planFlags) buildPlan(
 	ctx context.Context, streams *console, connection *client.Client, options ruleset.Options, confirm confirmFunc,
 ) (*ruleset.Plan, error) {
-	source, progress, err := f.openSource(ctx, streams, connection, f.Path, options.Prefix, "comparing", confirm)
-	if err != nil {
-		return nil, err
+	var source *input.Source
+	var progress *terminal.Progress
+	// The key types and the stored keys each take a round trip to a majority of the voters, and these overlap.
+	plan, err := ruleset.BuildPlan(ctx, connection, options, func() (_ []ruleset.Entry, err error) {
+		source, progress, err = f.openSource(ctx, streams, connection, f.Path, options.Prefix, "comparing", confirm)
+		if err != nil {
+			return nil, err
+		}
+		return source.Load()
+	})
+	if progress != nil {
+		progress.Stop()
 	}
-	plan, err := ruleset.BuildPlan(ctx, connection, options, source.Load)
-	progress.Stop()
-	if keyType := source.UnguardedType(); err == nil && keyType != 0 {
+	if err == nil && source.UnguardedType() != 0 {
 		streams.printNotice("prefix %q has no key type, so only this file's keys are converted; declare it with %s",
-			options.Prefix, notation.FormatGuard(options.Prefix, keyType))
+			options.Prefix, notation.FormatGuard(options.Prefix, source.UnguardedType()))
 	}
 	return plan, err
 }
@@ -150,6 +159,7 @@ Examples:
 func (c *applyCommand) Run(ctx context.Context, streams *console, connection *client.Client) error {
 	options := c.buildOptions()
 	options.Tag, options.UnchangedSince, options.Rollout = string(c.Tag), c.IfUnchangedSince, c.buildRolloutStart()
+	options.IsForCommit = true
 	plan, err := c.buildPlan(ctx, streams, connection, options, c.confirm)
 	if err != nil {
 		return err
@@ -159,7 +169,7 @@ func (c *applyCommand) Run(ctx context.Context, streams *console, connection *cl
 		return err
 	}
 	stopProgress := showCommitProgress(ctx, streams, connection,
-		"committing "+plural.FormatCount(len(plan.Changes), "change"))
+		"committing "+plural.FormatCount(plan.ChangeCount, "change"))
 	result, err := plan.Commit(ctx, connection, c.annotateTxn(client.Txn{}), confirmed)
 	stopProgress()
 	switch {

@@ -4,6 +4,7 @@ import (
 	"context"
 	"time"
 	"unicode/utf8"
+	"unsafe"
 
 	"github.com/hulvane/epilog/client"
 	"github.com/hulvane/epilog/internal/model/errcode"
@@ -19,7 +20,7 @@ func (p *Plan) Commit(
 	ctx context.Context, connection *client.Client, txn client.Txn, confirmed client.Confirmation,
 ) (result client.PublishResult, err error) {
 	for _, omitsKeys := range []bool{true, false} {
-		if omitsKeys && p.Planner.Unchanged <= len(p.Changes)+len(p.undecidedEntries) {
+		if omitsKeys && p.Planner.Unchanged <= p.ChangeCount+len(p.undecidedEntries) {
 			continue
 		}
 		txn = p.buildTxn(txn, omitsKeys)
@@ -46,14 +47,9 @@ func isFalseCondition(err error) bool {
 // estimateTimeout replaces the node's estimate from the request's size, which
 // misses the keys that the leader deletes and the previous values that it logs.
 func (p *Plan) estimateTimeout(ops []client.Op) time.Duration {
-	size := 0
+	size := p.replacedSize
 	for i := range ops {
 		size += len(ops[i].Key) + len(ops[i].Value)
-	}
-	for i := range p.Changes {
-		if stored := p.Changes[i].Stored; stored != nil {
-			size += len(stored.Key) + len(stored.Value)
-		}
 	}
 	return txn.EstimateTimeout(size, len(ops)+p.Planner.Deleted)
 }
@@ -99,9 +95,11 @@ func buildChangeOps(changes []Change) []client.Op {
 	return ops
 }
 
+// buildPut does not copy the value, since a client only reads it.
 func buildPut(entry *Entry) client.Op {
 	return client.Op{
-		Kind: client.OpPut, Key: entry.Key, Value: []byte(entry.Value), TTL: entry.TTL,
+		Kind: client.OpPut, Key: entry.Key, TTL: entry.TTL,
+		Value:     unsafe.Slice(unsafe.StringData(entry.Value), len(entry.Value)),
 		ExpiresAt: apitypes.ConvertExpiry(entry.ExpiresAt),
 	}
 }

@@ -56,6 +56,8 @@ type Options struct {
 	UnchangedSince uint64
 	// Rollout, unless nil, makes the commit show the result only to some sites.
 	Rollout *client.RolloutStart
+	// IsForCommit lets a Plan drop its Changes once they are so many that Commit sends the whole input.
+	IsForCommit bool
 }
 
 // Plan is the changes, in key order, that make the rule set under Prefix at BaseIndex equal to a desired one.
@@ -64,7 +66,9 @@ type Plan struct {
 	Options
 	BaseIndex uint64
 	Changes   []Change
-	Planner   policy.Planner
+	// ChangeCount is the length of Changes, unless IsForCommit has dropped them.
+	ChangeCount int
+	Planner     policy.Planner
 
 	// desired is the whole input.
 	desired []Entry
@@ -75,7 +79,9 @@ type Plan struct {
 	unchangedHash uint64
 	// permanentKeyCount counts the stored permanent keys that the plan may change.
 	permanentKeyCount uint64
-	startTime         time.Time
+	// replacedSize counts the stored keys and values that it changes.
+	replacedSize int
+	startTime    time.Time
 	// scratch saves planKey its allocations.
 	scratch struct {
 		key                    []byte
@@ -246,9 +252,9 @@ func (p *Plan) planKey(key string, item *client.Item, entry *Entry) error {
 	case action == policy.Unchanged:
 		p.unchangedHash += policy.HashKey(p.scratch.key)
 	case action == Add:
-		p.Changes = append(kv.GrowList(p.Changes, 1), Change{Action: Add, Desired: entry})
+		p.addChange(Change{Action: Add, Desired: entry})
 	case action == Update:
-		p.Changes = append(kv.GrowList(p.Changes, 1), Change{Action: Update, Stored: item, Desired: entry})
+		p.addChange(Change{Action: Update, Stored: item, Desired: entry})
 	case action == Delete:
 		change := Change{Action: Delete, Stored: item, Remaining: item.Hidden}
 		if item.Hidden != nil && item.Hidden.IsPublished {
@@ -257,7 +263,20 @@ func (p *Plan) planKey(key string, item *client.Item, entry *Entry) error {
 		if next.Visible == nil {
 			change.Remaining = nil
 		}
-		p.Changes = append(kv.GrowList(p.Changes, 1), change)
+		p.addChange(change)
 	}
 	return err
+}
+
+func (p *Plan) addChange(change Change) {
+	if p.ChangeCount++; change.Stored != nil {
+		p.replacedSize += len(change.Stored.Key) + len(change.Stored.Value)
+	}
+	// At most the other entries of the input are unchanged.
+	maxUnchangedCount := len(p.desired) - p.Planner.Added - p.Planner.Updated
+	if p.IsForCommit && p.ChangeCount >= maxUnchangedCount {
+		p.Changes = nil
+	} else {
+		p.Changes = append(kv.GrowList(p.Changes, 1), change)
+	}
 }

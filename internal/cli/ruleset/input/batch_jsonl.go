@@ -12,7 +12,7 @@ const (
 	// A batch of JSON Lines ends at either limit.
 	maxBatchLineCount, maxBatchSize = 1024, 256 << 10
 	// maxPendingBatchCount batches are decoded at once. More would only wait for the parser.
-	maxPendingBatchCount = 6
+	maxPendingBatchCount = 12
 )
 
 // recordBatch is lines whose JSON is decoded in the background. The parser then takes them in order.

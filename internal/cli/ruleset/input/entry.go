@@ -186,7 +186,7 @@ func (p *parser) appendKeys(keys []string, fullKey string, from origin) ([]strin
 	switch {
 	case err != nil:
 		return nil, err
-	case converted == nil && from.isUnescaped && strings.ContainsFunc(key, isInvisible):
+	case converted == nil && from.isUnescaped && !from.isNetworkName && strings.ContainsFunc(key, isInvisible):
 		return nil, fmt.Errorf("key %.200q contains an invisible character", key)
 	case converted == nil:
 		return append(keys, fullKey), nil

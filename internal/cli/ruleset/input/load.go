@@ -31,23 +31,31 @@ type sortItem struct {
 // Load returns the entries in key order, each key once. It refuses a key that has
 // two values, and input that one transaction cannot hold.
 func (s *Source) Load() ([]Entry, error) {
+	// located holds the result of the last sort, and unsorted the entries since.
 	var located []sortItem
 	var unsorted kv.ListBuilder[locatedEntry]
 	var size transactionSize
-	err := s.scanEntries(func(entry Entry, at location) (err error) {
-		var keyStart [8]byte
-		copy(keyStart[:], entry.Key[len(s.options.Prefix):])
-		item := sortItem{binary.BigEndian.Uint64(keyStart[:]), unsorted.Append(locatedEntry{entry, at})}
-		located = append(kv.GrowList(located, 1), item)
+	sortAll := func() (err error) {
+		located = slices.Grow(located, unsorted.Len())
+		for entry := range unsorted.All() {
+			var keyStart [8]byte
+			copy(keyStart[:], entry.Key[len(s.options.Prefix):])
+			located = append(located, sortItem{binary.BigEndian.Uint64(keyStart[:]), entry})
+		}
+		unsorted = kv.ListBuilder[locatedEntry]{} // The sort copies them.
+		located, size, err = s.removeDuplicates(located)
+		return err
+	}
+	err := s.scanEntries(func(entry Entry, at location) error {
+		unsorted.Append(locatedEntry{entry, at})
 		// Duplicates do not count toward the limits. The margin keeps their removal infrequent.
 		if size.addEntry(&entry); size.exceedsPercent(125) {
-			located, size, err = s.removeDuplicates(located)
-			unsorted = kv.ListBuilder[locatedEntry]{} // The sort has copied them.
+			return sortAll()
 		}
-		return err
+		return nil
 	})
 	if err == nil {
-		located, _, err = s.removeDuplicates(located)
+		err = sortAll()
 	}
 	if err != nil {
 		return nil, err

@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"io"
 	"strings"
+	"unsafe"
 
 	"github.com/go-json-experiment/json/jsontext"
 
@@ -24,9 +25,9 @@ func decodeJSONValue(value jsontext.Value) (string, error) {
 	case 'n':
 		return "", errors.New(`value is null; write "" for an empty value`)
 	case '"':
-		var buffer [256]byte
-		text, err := jsontext.AppendUnquote(buffer[:0], value)
-		return string(text), err
+		// The quoted length is enough, so this is the only copy of the value.
+		text, err := jsontext.AppendUnquote(make([]byte, 0, len(value)-len(`""`)), value)
+		return unsafe.String(unsafe.SliceData(text), len(text)), err
 	default:
 		value = value.Clone()
 		err := value.Compact(jsontext.AllowDuplicateNames(false))

@@ -32,7 +32,19 @@ func (p *parser) parseList(input io.Reader) error {
 	} else if p.isACL || p.HAProxyMatch != "" {
 		return p.parseHAProxyACL(input)
 	}
-	return textfile.ScanLines(input, func(line int, text []byte) error { return p.addListLine(string(text), line) })
+	isPlainList := p.getKeyColumnNumber() == 0
+	return textfile.ScanLines(input, func(line int, text []byte) error {
+		if isPlainList && isPlainWord(text) {
+			return p.addListKey(string(text), line)
+		}
+		return p.addListLine(string(text), line)
+	})
+}
+
+// isPlainWord reports whether text is one word that no rule of addListLine concerns, as most lines of a long list are.
+func isPlainWord(text []byte) bool {
+	isOther := func(c byte) bool { return !('-' <= c && c <= '9' || 'a' <= c && c <= 'z') }
+	return len(text) > 0 && text[0] != '/' && !slices.ContainsFunc(text, isOther)
 }
 
 // getKeyColumnNumber returns 0 if KeyColumn is a name, which is for the tables in the same directory.
@@ -65,6 +77,10 @@ func (p *parser) addListLine(text string, line int) error {
 			return p.refuseLine(line, err)
 		}
 	}
+	return p.addListKey(key, line)
+}
+
+func (p *parser) addListKey(key string, line int) error {
 	return p.addEntry(Entry{Key: key, Value: p.getListValue()}, origin{line: line, kind: listEntry, isUnescaped: true})
 }
 
