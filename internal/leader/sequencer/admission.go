@@ -13,9 +13,9 @@ func (c *Core) UpdateAdmission(reports []lag.Report) admission.State {
 	c.limiter.Update(time.Duration(c.time.Elapsed), reports)
 	state := c.limiter.GetState()
 	for _, j := range c.jobs.list {
-		if j.phase == phaseEvaluated && j.staging.reference != nil {
-			state.StagedSize += min(j.staging.size, j.evaluation.size)
-			state.StagingSize += j.evaluation.size
+		if d := j.getStagingDecision(); d != nil && j.staging.reference != nil {
+			state.StagedSize += min(j.staging.size, d.size)
+			state.StagingSize += d.size
 		}
 	}
 	return state

@@ -156,7 +156,9 @@ func TestAmendedPublicationsMatchTheirSerialOrder(t *testing.T) {
 	t.Parallel()
 	for seed := range uint64(8) {
 		h, random := newRecordingHarness(t), rand.New(rand.NewPCG(seed, 0))
-		h.readsLateState = seed%2 == 0
+		if h.readsLateState = seed%2 == 0; seed%4 >= 2 {
+			h.stageAcceptedOps(30 * time.Millisecond)
+		}
 		for range 10 {
 			rarity := []int{4, 20, 1000}[random.IntN(3)]
 			large := h.submitRecorded(drawApplyOrRollback(random, max(h.state.Position().Index-1, 1)))

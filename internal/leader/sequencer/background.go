@@ -47,12 +47,13 @@ func (c *Core) nextStagingTime() (at time.Duration, hasWork bool) {
 	return max(c.backgroundBlockTime, min(at, c.getStagingAllowance().OpenTime)), true
 }
 
-// describeTransaction requires that j is evaluated, since the goroutine of a running evaluation owns its decision.
+// describeTransaction requires that j has operations to stage.
 func (j *job) describeTransaction() admission.Transaction {
+	d := j.getStagingDecision()
 	return admission.Transaction{
-		Load: j.evaluation.load, Size: j.evaluation.size, StagedSize: j.staging.size,
+		Load: d.load, Size: d.size, StagedSize: j.staging.size,
 		StartTime: j.startTime, Deadline: j.startTime + j.maxStagingDuration, DelaysWrites: j.lock == lockHeld,
-		CompressionSaving: j.evaluation.compressionSaving,
+		CompressionSaving: d.compressionSaving,
 	}
 }
 

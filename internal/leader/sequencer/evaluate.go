@@ -57,6 +57,10 @@ type Evaluation struct {
 	unstagedSize        int
 	// evaluatedIndex is the index of the state that Run has read. The Core sets it to the least one.
 	evaluatedIndex uint64
+	// OnAccepted may be set before Run, which calls it at most once. The caller then passes e to
+	// Core.StageAcceptedOps, before FinishEvaluation. accepted does not change from that call on.
+	OnAccepted func()
+	accepted   *decision
 	decision
 }
 
@@ -177,6 +181,7 @@ func (e *Evaluation) decide(state kv.Reader) {
 		e.refusal = rollout.CheckDirectVersion(e.submission.Request, rules, chosen.writes)
 	}
 	if e.refusal == nil {
+		e.announceAcceptedOps(chosen.ops)
 		e.refusal = e.adoptBranch(state, chosen, rules, lockedOps)
 	}
 }

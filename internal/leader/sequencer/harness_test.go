@@ -42,14 +42,17 @@ type harness struct {
 	// Each evaluation of a job takes evaluationDuration. It reads the state at its end if readsLateState is set.
 	evaluationDuration time.Duration
 	readsLateState     bool
-	evaluations        []runningEvaluation
-	evaluationCount    int
+	// undoDuration, unless 0, follows evaluationDuration. The job may stage its accepted operations meanwhile.
+	undoDuration    time.Duration
+	evaluations     []runningEvaluation
+	evaluationCount int
 }
 
 type runningEvaluation struct {
 	*Evaluation
 	endTime time.Duration
 	state   blocktest.State
+	hasRun  bool
 }
 
 // fixedLogBytesPerSecond is the only limit on the log of newHarness, whose fleet always has room.
@@ -125,7 +128,8 @@ func (h *harness) tickCore() {
 		h.replies[reply.Submission] = reply
 	}
 	for _, evaluation := range effects.Evaluations {
-		h.evaluations = append(h.evaluations, runningEvaluation{evaluation, h.now + h.evaluationDuration, h.state})
+		h.evaluations = append(h.evaluations,
+			runningEvaluation{Evaluation: evaluation, endTime: h.now + h.evaluationDuration, state: h.state})
 		h.evaluationCount++
 	}
 	for ; len(h.evaluations) > 0 && h.evaluations[0].endTime <= h.now; h.evaluations = h.evaluations[1:] {
@@ -133,7 +137,14 @@ func (h *harness) tickCore() {
 		if h.readsLateState {
 			finished.state = h.state
 		}
-		finished.Run(finished.state)
+		if h.undoDuration > 0 && !finished.hasRun {
+			finished.OnAccepted = func() { h.core.StageAcceptedOps(finished.Evaluation) }
+			finished.Run(finished.state)
+			h.evaluations[0].hasRun, h.evaluations[0].endTime = true, h.now+h.undoDuration
+			break
+		} else if !finished.hasRun {
+			finished.Run(finished.state)
+		}
 		h.core.FinishEvaluation(finished.Evaluation)
 	}
 	if effects.NeedsExpiryScan {

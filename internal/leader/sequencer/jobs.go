@@ -48,7 +48,7 @@ var (
 
 // job is a request that is too large or too expensive to sequence at once.
 //
-//  1. It is evaluated in the background, so a refused request is never staged.
+//  1. It is evaluated in the background, so a request that a condition or a rule refuses is never staged.
 //  2. Its operations and undo records are staged between other writes, without a lock.
 //  3. It locks the keys that it read, except for its conditions, and is evaluated again if one
 //     has changed.
@@ -79,6 +79,8 @@ type job struct {
 	reads          []*writeset.Set
 	hasConflict    bool
 	amendment      amendment
+	// accepted is the start of the decision of a running evaluation, or nil.
+	accepted *decision
 	// outcome is that of the conditions, unless hasConditionConflict: one of their keys may have
 	// changed since. conditionScanCount counts the evaluations that have had to find it, apart from
 	// those that interrupt staging, for which isRechecking is set.
@@ -340,6 +342,7 @@ func (c *Core) FinishEvaluation(evaluation *Evaluation) {
 		return
 	}
 	j := c.jobs.list[index]
+	j.accepted, evaluation.accepted = nil, nil
 	j.phase, j.outcome, j.needsSchemaCheck = phaseEvaluated, evaluation.outcome, evaluation.schemaBudget.IsExhausted()
 	if evaluation.counterexample.condition != nil {
 		j.counterexample = evaluation.counterexample

@@ -370,8 +370,9 @@ func (r *Runner) tickCore() time.Duration {
 		})
 	}
 	for _, evaluation := range effects.Evaluations {
+		evaluation.OnAccepted = func() { r.runInLoop(func() { core.StageAcceptedOps(evaluation) }) }
 		r.readInBackground(func(view *store.View) func() {
-			evaluation.Run(view)
+			evaluation.Run(readAheadView{view})
 			return func() { core.FinishEvaluation(evaluation) }
 		})
 	}

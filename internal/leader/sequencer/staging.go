@@ -47,13 +47,13 @@ func (s *staging) takeFragment(ops []kv.Op, limit fragmentLimit) (fragment block
 // getStageableOps returns the leading operations of j that may be staged now. Those that
 // any conflict changes need the lock.
 func (j *job) getStageableOps() []kv.Op {
-	switch {
-	case j.phase != phaseEvaluated || j.evaluation.size <= maxInlineSize && j.staging.reference == nil:
+	switch d := j.getStagingDecision(); {
+	case d == nil || d.size <= maxInlineSize && j.staging.reference == nil:
 		return nil
 	case j.lock == lockHeld && !j.hasConflict && !j.amendment.isDue:
-		return j.evaluation.ops
+		return d.ops
 	default:
-		return j.evaluation.ops[:j.evaluation.unlockedOpCount]
+		return d.ops[:d.unlockedOpCount]
 	}
 }
 
@@ -92,7 +92,7 @@ func (c *Core) findStaging(isEligible func(*job) bool) (next *job) {
 	for _, j := range c.jobs.list {
 		switch {
 		case !c.jobs.canStage(j) || !isEligible(j):
-		case j.lock == lockHeld && c.limiter.IsBatch(j.evaluation.load):
+		case j.lock == lockHeld && c.limiter.IsBatch(j.getStagingDecision().load):
 			return j
 		case next == nil || compareTurns(j, next) < 0:
 			next = j
@@ -130,7 +130,7 @@ func (c *Core) SetBacklogged(isBacklogged bool) { c.jobs.isPaused = isBacklogged
 // fragment of its own, so it takes neither the turn nor the allowance of that transaction.
 func (c *Core) stageFragments() (usedShare float64) {
 	isGuaranteed := func(j *job) bool { return c.now >= c.getGuaranteedAllowance(j).OpenTime }
-	isLong := func(j *job) bool { return !c.limiter.IsBatch(j.evaluation.load) }
+	isLong := func(j *job) bool { return !c.limiter.IsBatch(j.getStagingDecision().load) }
 	staging, allowance := &c.limiter.GetStaging().Account, c.getStagingAllowance()
 	isOpen := c.now >= allowance.OpenTime
 	batchJob := c.findStaging(func(j *job) bool { return !isLong(j) && isGuaranteed(j) })

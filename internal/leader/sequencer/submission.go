@@ -65,6 +65,12 @@ func Prepare(request *txn.Request, now kv.Instant) (*Submission, error) {
 	ops, hasExpired := request.Ops, func(op kv.Op) bool { return now.HasReached(op.GetDeadline()) }
 	// For a publication, an expired put says that its key is not desired.
 	hasExpiredPuts := request.Publication == nil && slices.ContainsFunc(ops, hasExpired)
+	// The digest of a large request takes as long as all other steps.
+	var digests chan uint64
+	if request.ID != "" && partCount > maxInlineStepCount {
+		digests = make(chan uint64, 1)
+		go func(digests chan<- uint64) { digests <- request.Digest() }(digests)
+	}
 	if hasExpiredPuts && request.CountsSkipped && len(request.StepOpCounts) == 0 {
 		// The caller is told of them. An import of an old export must not end the keys that were renewed since.
 		ops, hasExpiredPuts = slices.DeleteFunc(kv.ConcatOps(ops), hasExpired), false
@@ -91,7 +97,9 @@ func Prepare(request *txn.Request, now kv.Instant) (*Submission, error) {
 		}
 		submission.deletes = writeset.New(deletes)
 	}
-	if request.ID != "" {
+	if digests != nil {
+		submission.digest = <-digests
+	} else if request.ID != "" {
 		submission.digest = request.Digest()
 	}
 	return submission, nil
@@ -103,13 +111,14 @@ func prepareBranch(ops []kv.Op, now kv.Instant) branch {
 	if len(ops) == 0 {
 		return branch{writes: emptyWrites}
 	}
-	if slices.ContainsFunc(ops, func(op kv.Op) bool { return op.TTL != 0 }) {
-		ops = kv.ConcatOps(ops) // The caller may retry with the same request.
-		for i := range ops {
-			if ops[i].TTL != 0 {
-				ops[i].SetDeadline(now.ComputeDeadline(ops[i].TTL))
-			}
+	for i, isCopied := 0, false; i < len(ops); i++ {
+		if ops[i].TTL == 0 {
+			continue
 		}
+		if !isCopied { // The caller may retry with the same request.
+			ops, isCopied = kv.ConcatOps(ops), true
+		}
+		ops[i].SetDeadline(now.ComputeDeadline(ops[i].TTL))
 	}
 	return branch{ops: ops, writes: writeset.New(ops)}
 }

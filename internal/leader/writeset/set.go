@@ -45,21 +45,31 @@ func New(ops []kv.Op) *Set {
 		set.spaces[ops[0].Space].points = make([]point, 0, len(ops))
 	}
 	var rangeOps [len(set.spaces)][]point
+	// A publication has its range deletion first, and then each key once and in order. Its points are then
+	// final at once, which saves three more passes over a million operations.
+	var needsFolding [len(set.spaces)]bool
 	for i := range ops {
 		op := &ops[i]
-		list := &set.spaces[op.Space].points
+		points := &set.spaces[op.Space].points
 		if op.Kind == kv.DeleteRange {
-			list = &rangeOps[op.Space]
+			rangeOps[op.Space] = append(rangeOps[op.Space], point{op: op, opIndex: int32(i)})
+			needsFolding[op.Space] = needsFolding[op.Space] || len(*points) > 0
+			continue
 		}
-		*list = append(*list, point{op: op, opIndex: int32(i)})
-		set.hasPut = set.hasPut || op.Kind == kv.Put
+		if last := len(*points) - 1; last >= 0 && !needsFolding[op.Space] {
+			needsFolding[op.Space] = bytes.Compare((*points)[last].op.Key, op.Key) >= 0
+		}
+		*points = append(*points, point{op: op, opIndex: int32(i), followsDelete: op.Kind == kv.Delete})
+		if op.Kind == kv.Put {
+			(*points)[len(*points)-1].putCount, set.hasPut = 1, true
+		}
 	}
 	for space := range set.spaces {
-		slices.SortFunc(set.spaces[space].points, comparePoints)
 		slices.SortFunc(rangeOps[space], comparePoints)
-		set.spaces[space] = spaceSet{
-			deletedRanges: mergeRanges(rangeOps[space]),
-			points:        foldPoints(dropDeletedPoints(set.spaces[space].points, rangeOps[space])),
+		set.spaces[space].deletedRanges = mergeRanges(rangeOps[space])
+		if points := set.spaces[space].points; needsFolding[space] {
+			slices.SortFunc(points, comparePoints)
+			set.spaces[space].points = foldPoints(dropDeletedPoints(points, rangeOps[space]))
 		}
 	}
 	set.collectOverriddenPuts(ops)
@@ -120,14 +130,10 @@ func foldPoints(points []point) []point {
 				folded[last] = folded[last].restate(next.op)
 				continue
 			}
-			next.putCount, next.followsDelete = folded[last].putCount, folded[last].followsDelete
+			if next.op.Kind == kv.Put {
+				next.putCount, next.followsDelete = folded[last].putCount+1, folded[last].followsDelete
+			}
 			folded = folded[:last]
-		}
-		switch next.op.Kind {
-		case kv.Put:
-			next.putCount++
-		case kv.Delete:
-			next.putCount, next.followsDelete = 0, true
 		}
 		folded = append(folded, next)
 	}

@@ -43,7 +43,7 @@ func (p *parser) parseList(input io.Reader) error {
 
 // isPlainWord reports whether text is one word that no rule of addListLine concerns, as most lines of a long list are.
 func isPlainWord(text []byte) bool {
-	isOther := func(c byte) bool { return !('-' <= c && c <= '9' || 'a' <= c && c <= 'z') }
+	isOther := func(c byte) bool { return (c < '-' || c > '9') && (c < 'a' || c > 'z') }
 	return len(text) > 0 && text[0] != '/' && !slices.ContainsFunc(text, isOther)
 }
 

@@ -130,6 +130,7 @@ func (v *voterDriver) tickSequencer() {
 	}
 	for _, evaluation := range effects.Evaluations {
 		v.scheduleAfter(v.drawDuration(maxEvaluationDelay), func() {
+			evaluation.OnAccepted = func() { core.StageAcceptedOps(evaluation) }
 			evaluation.Run(*v.getState())
 			v.scheduleAfter(v.drawDuration(maxEvaluationDelay), func() {
 				core.FinishEvaluation(evaluation)
