@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"github.com/hulvane/epilog/internal/model/peer"
+	"github.com/hulvane/epilog/internal/store/mapped"
 )
 
 // GenesisFileName is a file of a bundle directory, beside the credentials.
@@ -40,6 +41,8 @@ type Config struct {
 	LogRetention  time.Duration
 	// UplinkBytesPerSecond is the capacity of the node's link.
 	UplinkBytesPerSecond int
+	// MemoryLimit is the bytes that the process may use. It defaults to what its control groups or its host allow.
+	MemoryLimit int64
 	// MaxStaleness, if positive, fails every read and readiness above it.
 	MaxStaleness time.Duration
 	// ServeStaleOnStart serves a complete local state before reaching any peer.
@@ -70,5 +73,6 @@ type Config struct {
 func (c Config) withDefaults() Config {
 	c.Logger = cmp.Or(c.Logger, slog.Default())
 	c.LogRetention = cmp.Or(c.LogRetention, DefaultLogRetention)
+	c.MemoryLimit = cmp.Or(c.MemoryLimit, mapped.ReadMemoryLimit())
 	return c
 }

@@ -89,6 +89,7 @@ func (s *localState) openStoreWithHooks(options store.Options) (err error) {
 	}
 	options.Directory = filepath.Join(s.config.DataDirectory, StoreDirectoryName)
 	options.Retention, options.Logger = s.config.LogRetention, s.config.Logger
+	options.MemoryLimit = s.config.MemoryLimit
 	options.OnDiverge, options.HasDiverged = s.divergence.recordDivergence, s.divergence.coversPosition
 	// Replicas spread their checkpoints, so that few relays are busy at once.
 	// Voters start at once: a checkpoint cannot be served before they certify it.
@@ -109,7 +110,7 @@ func (s *localState) startService(config service.Config, sourceConfig follower.S
 	sourceConfig.Store, sourceConfig.CheckReady, sourceConfig.Staleness = s.store, s.CheckReady, s.feed.Staleness
 	sourceConfig.MeasureLag = s.MeasureLag
 	s.source = follower.NewSource(sourceConfig)
-	config.Source, config.Followers = s.source, &s.followers
+	config.Source, config.Followers, config.MemoryLimit = s.source, &s.followers, s.config.MemoryLimit
 	config.Store, config.MaxStaleness, config.AnonymousRead = s.store, s.config.MaxStaleness, s.config.AnonymousRead
 	s.service = service.New(config)
 	err := s.service.LoadRegistry(filepath.Join(s.config.DataDirectory, "renderers.json"))

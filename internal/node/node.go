@@ -184,11 +184,15 @@ func (n *Node) openService() error {
 	if n.config.Role != peer.Voter {
 		site = overlay.Site{Name: n.self.Name, IsNode: true}
 	}
-	return n.startService(service.Config{
+	err := n.startService(service.Config{
 		Node: n, Leader: n.leader, Fleet: n.fleet, ClusterID: n.credentials.ClusterID(), Site: site,
 	}, follower.SourceConfig{
 		Name: n.self.Name, GetAuthorities: n.credentials.GetAuthorities, RequestCheckpoint: n.requestCheckpoint,
 	})
+	if n.voter != nil {
+		n.voter.memory.Store(n.service.Budget.Limit)
+	}
+	return err
 }
 
 // Run replicates until ctx ends or a part fails, and then closes the node.

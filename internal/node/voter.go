@@ -15,11 +15,13 @@ import (
 	"github.com/hulvane/epilog/internal/leader/sequencer"
 	"github.com/hulvane/epilog/internal/model/block"
 	"github.com/hulvane/epilog/internal/model/errcode"
+	"github.com/hulvane/epilog/internal/model/kv"
 	"github.com/hulvane/epilog/internal/model/requestid"
 	"github.com/hulvane/epilog/internal/model/system"
 	"github.com/hulvane/epilog/internal/model/txn"
 	"github.com/hulvane/epilog/internal/node/roster"
 	"github.com/hulvane/epilog/internal/replication/applier"
+	"github.com/hulvane/epilog/internal/service/budget"
 	"github.com/hulvane/epilog/internal/store"
 	"github.com/hulvane/epilog/internal/transport"
 )
@@ -39,6 +41,8 @@ type voter struct {
 	// branchReplication is nil unless replicateBranch runs.
 	branchReplication atomic.Pointer[branchReplication]
 	unlisted          unlistedVoters
+	// memory is nil until the service exists.
+	memory atomic.Pointer[budget.Limit]
 	// isOpen is set once consensus exists.
 	isOpen atomic.Bool
 	logger *slog.Logger
@@ -173,6 +177,10 @@ func (v *voter) IsLeading() bool { return v.sequencer.IsLeading() }
 
 // Write implements forward.Leader.
 func (v *voter) Write(ctx context.Context, request *txn.Request) (txn.Result, error) {
+	// The node that has forwarded a request has reserved its own memory for it, but none here.
+	if v.memory.Load().HasPressure() && request.Size() > kv.MaxValueSize {
+		return txn.Result{}, budget.ErrPressure
+	}
 	result, err := v.sequencer.Write(ctx, request)
 	return result, v.classifyError(err)
 }

@@ -69,6 +69,8 @@ type Config struct {
 	// AnonymousRead lists the prefixes that loopback clients may read without a
 	// token. The empty prefix covers every key.
 	AnonymousRead []string
+	// MemoryLimit is that of the process in bytes, or 0 if it has none.
+	MemoryLimit int64
 }
 
 // Service is safe for concurrent use.
@@ -112,7 +114,7 @@ func New(config Config) *Service {
 		loopbackCaller: newLoopbackCaller(config.AnonymousRead),
 		callers:        map[secretHash]*Caller{},
 		tokenLookups:   rate.NewLimiter(tokenLookupsPerSecond, tokenLookupsPerSecond),
-		Budget:         budget.New(),
+		Budget:         budget.New(config.MemoryLimit),
 	}
 	s.renderers.followers = cmp.Or(config.Followers, &registry.Table{})
 	s.SetClusterID(config.ClusterID)
@@ -188,11 +190,13 @@ func (s *Service) GetStatus() apitypes.Status {
 type Stats struct {
 	OpenWatches, ReservedBytes             int64
 	AuthenticationFailures, BudgetRefusals int64
+	HasMemoryPressure                      bool
 }
 
 // Stats returns the current gauges and counters.
 func (s *Service) Stats() Stats {
 	stats := Stats{OpenWatches: s.watchCount.Load(), AuthenticationFailures: s.authenticationFailures.Load()}
+	stats.HasMemoryPressure = s.Budget.Limit.HasPressure()
 	for _, share := range []*budget.Share{s.Budget.Reads, s.Budget.Writes, s.Budget.WriteBuffers} {
 		stats.ReservedBytes += share.ReservedBytes.Load()
 		stats.BudgetRefusals += share.RefusalCount.Load()

@@ -12,6 +12,7 @@ import (
 	"github.com/hulvane/epilog/internal/model/kv"
 	"github.com/hulvane/epilog/internal/model/system"
 	"github.com/hulvane/epilog/internal/service/apitypes"
+	"github.com/hulvane/epilog/internal/service/budget"
 	"github.com/hulvane/epilog/internal/store"
 	"github.com/hulvane/epilog/internal/store/overlay"
 	"github.com/hulvane/epilog/internal/store/watch"
@@ -19,6 +20,9 @@ import (
 
 // maxWatchCount is ten times the tested load. One etcd connection could open millions.
 const maxWatchCount = 100_000
+
+// maxWatchMemory is about what a stalled watch holds without a reservation, with the block that it is sending.
+const maxWatchMemory = 256 << 10
 
 // Watch follows the changes of a range of keys. It is not safe for concurrent use.
 type Watch struct {
@@ -99,9 +103,13 @@ func (s *Service) OpenWatch(
 			return nil, convertStoreError(err, options.FromIndex)
 		}
 	}
-	if s.watchCount.Add(1) > maxWatchCount {
+	switch count := s.watchCount.Add(1); {
+	case count > maxWatchCount:
 		opened.Close()
 		return nil, errcode.New(errcode.Overloaded, "the node is at its limit of %d watches", maxWatchCount)
+	case !s.Budget.Limit.AdmitsCount(count, maxWatchMemory):
+		opened.Close()
+		return nil, budget.ErrPressure
 	}
 	return opened, nil
 }

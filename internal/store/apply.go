@@ -2,8 +2,10 @@ package store
 
 import (
 	"bytes"
+	"cmp"
 	"errors"
 	"io/fs"
+	"math"
 
 	"github.com/hulvane/epilog/internal/model/block"
 	"github.com/hulvane/epilog/internal/model/kv"
@@ -14,6 +16,11 @@ import (
 // defaultValueMemoryLimit holds two checkpoint periods of the reference changes, or the largest
 // transaction. Values beyond it go to files.
 const defaultValueMemoryLimit = 320 << 20
+
+// getValueMemoryLimit gives the values a sixth of a small MemoryLimit. The others then go to files.
+func (o *Options) getValueMemoryLimit() int64 {
+	return cmp.Or(o.ValueMemoryLimit, min(cmp.Or(o.MemoryLimit/6, math.MaxInt64), defaultValueMemoryLimit))
+}
 
 // applyScratch is reused from block to block.
 type applyScratch struct {

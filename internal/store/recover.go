@@ -186,7 +186,7 @@ func (s *Store) newGeneration(
 		certificates: files.earlierCertificates, markApplied: s.markApplied,
 		stagings: map[uint64]*staging{}, afterChanges: s.options.afterChanges,
 		values: delta.Heap{
-			MemoryLimit: cmp.Or(s.options.ValueMemoryLimit, defaultValueMemoryLimit), Directory: deltaDirectory,
+			MemoryLimit: s.options.getValueMemoryLimit(), Directory: deltaDirectory,
 			RunWrite: s.disk.runWrite,
 		},
 		health: &health{logger: logger}, closed: make(chan struct{}),

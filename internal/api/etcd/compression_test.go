@@ -57,7 +57,7 @@ func TestRangeDecodesOnlyWhatItReturns(t *testing.T) {
 func TestRefusedReadDecodesNoLargeValue(t *testing.T) {
 	const valueSize, text = 8 << 20, "origin=blue;"
 	f := startServerWithBudget(t, valueSize/2)
-	f.Service.Budget.Writes = budget.New().Writes
+	f.Service.Budget.Writes = budget.New(0).Writes
 	f.CommitOps(blocktest.Put("a", strings.Repeat(text, valueSize/len(text))))
 	f.CommitCompressed(blocktest.Put("sample", strings.Repeat(text, 20)))
 	for path, body := range map[string]string{

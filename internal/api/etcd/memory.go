@@ -47,22 +47,12 @@ func (c *call) buildWithinBudget(build func() error) error {
 			return err
 		}
 		charge := c.getResponseCharge()
-		c.releaseResponse(requestSize)
+		c.reservation.Shrink(requestSize)
 		if err := c.reservation.Grow(c.ctx, charge, 2*charge); err != nil {
 			return err
 		} else if c.reservation.Size() < charge { // Grow stops at the size of the last tier.
 			return c.reservation.Resize(c.ctx, charge)
 		}
-	}
-}
-
-// releaseResponse reduces the reservation to requestSize, which stays charged throughout. A decrease alone
-// would leave it in the response's tier, all of which another call may need.
-func (c *call) releaseResponse(requestSize int) {
-	c.reservation.TryResize(requestSize) // A decrease cannot fail.
-	if moved := (budget.Reservation{Share: c.reservation.Share}); moved.TryResize(requestSize) {
-		c.reservation.Release()
-		c.reservation = moved
 	}
 }
 

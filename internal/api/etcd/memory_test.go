@@ -2,13 +2,11 @@ package etcd
 
 import (
 	"cmp"
-	"errors"
 	"testing"
 
 	clientv3 "go.etcd.io/etcd/client/v3"
 	"golang.org/x/sync/errgroup"
 
-	"github.com/hulvane/epilog/internal/base/testutil"
 	"github.com/hulvane/epilog/internal/service/budget"
 )
 
@@ -91,11 +89,8 @@ func TestCallLeavesTheLastTierWhileThatOfItsRequestIsFull(t *testing.T) {
 	c := &call{ctx: t.Context(), reservation: budget.Reservation{Share: share}}
 	requireError(t, c.reservation.Resize(t.Context(), size/2), nil)
 	requireError(t, small.Resize(t.Context(), budget.SmallSize), nil)
-	c.releaseResponse(2 * unmeteredSize)
-	testutil.ExpectFailure(t, "Two very large etcd reads can wait for each other", func() error {
-		if !large.TryResize(size) {
-			return errors.New("the request of a waiting call keeps another call from the whole last tier")
-		}
-		return nil
-	})
+	c.reservation.Shrink(2 * unmeteredSize)
+	if !large.TryResize(size) {
+		t.Error("the request of a waiting call keeps another call from the whole last tier")
+	}
 }

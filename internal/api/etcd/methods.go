@@ -11,6 +11,7 @@ import (
 	"google.golang.org/protobuf/proto"
 
 	"github.com/hulvane/epilog/internal/model/errcode"
+	"github.com/hulvane/epilog/internal/service/budget"
 )
 
 // maxOpenCalls bounds the goroutines and unmetered messages of all connections.
@@ -57,9 +58,12 @@ func (s *Server) serveCall(ctx context.Context, m *method, stream stream) error 
 		defer s.publicCalls.addCall(client)()
 	} else {
 		defer s.openCallCount.Add(-1)
-		if s.openCallCount.Add(1) > maxOpenCalls {
+		switch count := s.openCallCount.Add(1); {
+		case count > maxOpenCalls:
 			return s.finishCall(
 				errcode.New(errcode.Overloaded, "the node is at its limit of %d open calls", maxOpenCalls))
+		case !s.config.Service.Budget.Limit.AdmitsCount(count, streamWindowSize):
+			return s.finishCall(budget.ErrPressure)
 		}
 	}
 	c := &call{ctx: ctx, server: s, service: s.config.Service, stream: stream, isStreaming: m.kind == kindStream}

@@ -46,7 +46,7 @@ func TestRevisionsThatWaitForTheirStatesDelayNoOther(t *testing.T) {
 
 func TestOneTokenCannotTakeEveryEncodingSlot(t *testing.T) {
 	virtualtime.RunTest(t, func(t *testing.T) {
-		slots, reads := newRevisionCache().encodingSlots, budget.New().Reads
+		slots, reads := newRevisionCache().encodingSlots, budget.New(0).Reads
 		var encodings sync.WaitGroup
 		defer encodings.Wait()
 		for range 10 * maxConcurrentEncodings {

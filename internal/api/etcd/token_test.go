@@ -3,6 +3,7 @@ package etcd
 import (
 	"context"
 	"errors"
+	"strconv"
 	"testing"
 	"time"
 
@@ -10,7 +11,7 @@ import (
 	"go.etcd.io/etcd/api/v3/v3rpc/rpctypes"
 	"google.golang.org/grpc/metadata"
 
-	"github.com/hulvane/epilog/internal/base/testutil"
+	"github.com/hulvane/epilog/internal/model/kv"
 	"github.com/hulvane/epilog/internal/service/apitypes"
 	"github.com/hulvane/epilog/internal/service/budget"
 )
@@ -104,11 +105,36 @@ func TestSlowReadersOfManyTokensDelayNoSmallerRevision(t *testing.T) {
 	requireError(t, watchBesideSlowTokens(t, 8<<20, 100_000), nil)
 }
 
-func TestSlowReadersOfManyTokensDelayNoRevisionOfTheirSize(t *testing.T) {
+func TestSlowReadersOfManyTokensYieldToARevisionOfTheirSize(t *testing.T) {
 	t.Parallel()
-	testutil.ExpectFailure(t, "Slow readers of several tokens can delay another token's etcd watch", func() error {
-		return watchBesideSlowTokens(t, 2*maxPrivateSize, 2*maxPrivateSize)
-	})
+	for _, size := range []int{2 * maxPrivateSize, kv.MaxValueSize + 8} {
+		t.Run(strconv.Itoa(size), func(t *testing.T) {
+			t.Parallel()
+			f := startLoopbackServer(t)
+			watcher := f.withNewToken("watcher")
+			request := &pb.WatchCreateRequest{
+				Key: []byte("k"), RangeEnd: []byte("l"), Fragment: true,
+				StartRevision: f.putKeys(size/8, listKeys("k", 8)...),
+			}
+			var clock budget.ProgressClock // The slow readers never pause.
+			for _, name := range listKeys("slow", 100) {
+				share := f.Service.Budget.Reads.GetTokenShare(name)
+				for held := (&budget.Reservation{Share: share}); held.TryResize(size); {
+					defer held.AbortOnStall(&clock, budget.ResponseStallTimeout, held.Release)()
+					held = &budget.Reservation{Share: share}
+				}
+			}
+			stream := watcher.openStream("", request)
+			f.receiveResponse(stream)
+			received := make(chan error, 1)
+			go func() { received <- getError(stream.Recv()) }()
+			f.WaitUntil("the watch gets the revision", func() bool {
+				clock.RecordProgress()
+				return len(received) > 0
+			})
+			requireError(t, <-received, nil)
+		})
+	}
 }
 
 func TestTokensShareOneCopyOfARevision(t *testing.T) {

@@ -8,11 +8,13 @@ import (
 )
 
 // useShare makes the reservation a part of what the caller may take of share.
-func (x *exchange) useShare(share *budget.Share) {
-	if x.caller != nil {
-		share = share.GetTokenShare(x.caller.Name())
+func (x *exchange) useShare(share *budget.Share) { x.reservation.Share = x.getTokenShare(share) }
+
+func (x *exchange) getTokenShare(share *budget.Share) *budget.Share {
+	if x.caller == nil {
+		return share
 	}
-	x.reservation.Share = share
+	return share.GetTokenShare(x.caller.Name())
 }
 
 // reserveResponse makes the reservation of a read cover size bytes of its response, beside its

@@ -142,7 +142,7 @@ func TestRefusedValueBreaksNoResponse(t *testing.T) {
 			t.Errorf("%s: status %d, expected 429", request.target, status)
 		}
 	}
-	f.Service.Budget.Reads = budget.New().Reads
+	f.Service.Budget.Reads = budget.New(0).Reads
 	if _, rest := sendRequest("GET", "/v1/scan?cursor="+page.Cursor, nil); len(rest.Items) != 1 {
 		t.Errorf("the next page has %d items, expected the large one", len(rest.Items))
 	}

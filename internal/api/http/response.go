@@ -21,6 +21,9 @@ const (
 	// One commit can make every watch wait for its client. Those beyond maxLargeWatchBufferCount
 	// use smallWriteSize, which takes less memory and more system calls.
 	smallWriteSize, maxLargeWatchBufferCount = 16 << 10, 256
+	// minimalWriteSize is for a watch for which the memory budget has no spare, so it never waits or fails for that.
+	// Its buffer is no larger than the one that net/http has for every connection.
+	minimalWriteSize = 2 << 10
 )
 
 // Header values that all responses share, to save their allocation.
@@ -207,8 +210,9 @@ type stream struct {
 }
 
 var (
-	streamBuffers = sync.Pool{New: func() any { return new(make([]byte, 0, 2*writeSize)) }}
-	smallBuffers  = sync.Pool{New: func() any { return new(make([]byte, 0, 2*smallWriteSize)) }}
+	streamBuffers  = sync.Pool{New: func() any { return new(make([]byte, 0, 2*writeSize)) }}
+	smallBuffers   = sync.Pool{New: func() any { return new(make([]byte, 0, 2*smallWriteSize)) }}
+	minimalBuffers = sync.Pool{New: func() any { return new(make([]byte, 0, 2*minimalWriteSize)) }}
 )
 
 // borrowBuffer gives s a buffer of pool until the returned function is called.

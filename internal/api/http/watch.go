@@ -11,6 +11,7 @@ import (
 	"github.com/hulvane/epilog/internal/model/kv"
 	"github.com/hulvane/epilog/internal/service"
 	"github.com/hulvane/epilog/internal/service/apitypes"
+	"github.com/hulvane/epilog/internal/service/budget"
 	"github.com/hulvane/epilog/internal/store"
 	"github.com/hulvane/epilog/internal/store/watch"
 )
@@ -78,11 +79,15 @@ func (s *stream) writeProgress(progress service.Freshness) {
 // cannot read an event it returns the error, or aborts the response if a part of that
 // line has been sent.
 func (s *stream) writeEvents(ctx context.Context, events []watch.Event) error {
-	pool := &streamBuffers
-	if sendingWatchCount.Add(1) > maxLargeWatchBufferCount {
+	held := budget.Reservation{Share: s.exchange.getTokenShare(s.exchange.service.Budget.Reads)}
+	defer held.Release()
+	defer sendingWatchCount.Add(-1)
+	pool := &minimalBuffers
+	if sendingWatchCount.Add(1) <= maxLargeWatchBufferCount && held.TryReserveSpare(2*writeSize) {
+		pool = &streamBuffers
+	} else if held.TryReserveSpare(2 * smallWriteSize) {
 		pool = &smallBuffers
 	}
-	defer sendingWatchCount.Add(-1)
 	defer s.borrowBuffer(pool)() // An idle watch holds no buffer.
 	defer func() { s.write(s.buffer) }()
 	for i := range events {

@@ -77,7 +77,7 @@ type stalledWriter struct {
 }
 
 func (w stalledWriter) Write(data []byte) (int, error) {
-	if len(data) < smallWriteSize {
+	if len(data) < minimalWriteSize {
 		return len(data), nil
 	}
 	w.stalledCount.Add(1)
@@ -202,11 +202,7 @@ func TestStalledWatchesStayWithinTheMemoryBudget(t *testing.T) {
 	const watchCount, budgetSize = 2000, 8 << 20
 	f := newFixture(t)
 	f.Service.Budget.Reads = budget.NewShare(budget.Tier{MaxSize: budgetSize, Capacity: budgetSize})
-	growth := measureStalledWatches(t, f, watchCount)
-	testutil.ExpectFailure(t, "Each stalled watch holds memory outside the budget", func() error {
-		if growth > 3*budgetSize {
-			return fmt.Errorf("the heap grew by %d bytes, expected at most %d", growth, 3*budgetSize)
-		}
-		return nil
-	})
+	if growth := measureStalledWatches(t, f, watchCount); growth > 3*budgetSize {
+		t.Errorf("the heap grew by %d bytes, expected at most %d", growth, 3*budgetSize)
+	}
 }

@@ -48,6 +48,8 @@ type connection struct {
 	// from its first byte until that head is complete, so that a handover can pass on half a head.
 	input         []byte
 	deliveredSize int
+	// headLineCount is the lines that net/http has read since the last request ended, until the next is complete.
+	headLineCount int
 	// bodySize is what remains of a body with a Content-Length.
 	bodySize int64
 	// isInherited is set until the first request starts, if the connection comes from a handover.
@@ -61,9 +63,11 @@ type connection struct {
 
 func (c *connection) getState() http.ConnState { return http.ConnState(c.state.Load()) }
 
-// Read returns at most one line, or else a part of a body of known size. Every request ends with a line or with
+func (c *connection) Read(buffer []byte) (int, error) { return c.countHeadLines(c.readPart, buffer) }
+
+// readPart returns at most one line, or else a part of a body of known size. Every request ends with a line or with
 // such a body, and net/http reads only while it needs more. So it never holds a part of the next request.
-func (c *connection) Read(buffer []byte) (size int, err error) {
+func (c *connection) readPart(buffer []byte) (size int, err error) {
 	switch {
 	case c.getState() != http.StateActive:
 		err = c.waitForHead()

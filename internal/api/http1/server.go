@@ -53,7 +53,7 @@ func New(server *http.Server) *Server {
 	s.quickHandler, _ = handler.(QuickHandler)
 	server.ConnState = s.recordState
 	server.ConnContext = func(ctx context.Context, served net.Conn) context.Context {
-		c := s.newConnection(served)
+		c := getConnection(served)
 		if ctx, c.cancel = context.WithCancelCause(ctx); extendContext != nil {
 			ctx = extendContext(ctx, c.Conn)
 		}
@@ -91,18 +91,17 @@ func (c *connection) startRequest(writer http.ResponseWriter, request *http.Requ
 	}
 }
 
-func (s *Server) newConnection(served net.Conn) *connection {
-	if c, isPlaintext := served.(*connection); isPlaintext {
-		return c
+func getConnection(served net.Conn) *connection {
+	if opaque, isOpaque := served.(*opaqueConnection); isOpaque {
+		return opaque.state
 	}
-	return &connection{Conn: served, server: s}
+	return served.(*connection)
 }
 
 func (s *Server) readTime() int64 { return int64(time.Since(s.startedAt)) }
 
 func (s *Server) recordState(served net.Conn, state http.ConnState) {
-	stored, _ := s.connections.Load(served)
-	c := stored.(*connection)
+	c := getConnection(served)
 	c.changedAt.Store(s.readTime())
 	c.state.Store(int64(state))
 	c.isStreaming.Store(false)
@@ -113,6 +112,7 @@ func (s *Server) recordState(served net.Conn, state http.ConnState) {
 			s.observeState(c.Conn, http.StateIdle)
 		}
 	case http.StateIdle:
+		c.headLineCount = 0
 		c.discardDelivered()
 	case http.StateClosed, http.StateHijacked:
 		c.cancel(nil)
@@ -143,8 +143,7 @@ func (s *Server) Shutdown(ctx context.Context) error { return s.http.Shutdown(ct
 // Close is that of the http.Server.
 func (s *Server) Close() error { return s.http.Close() }
 
-// wrappingListener returns a *connection for each socket that a handover can pass on. It returns
-// a *tls.Conn as it is, because net/http performs the handshake only for that type.
+// wrappingListener returns a *connection for each socket that a handover can pass on, and else an *opaqueConnection.
 type wrappingListener struct {
 	net.Listener
 	server *Server
@@ -152,16 +151,18 @@ type wrappingListener struct {
 
 func (l wrappingListener) Accept() (net.Conn, error) {
 	accepted, err := l.Listener.Accept()
-	if _, isTLS := accepted.(*tls.Conn); err != nil || isTLS {
-		return accepted, err
+	if err != nil {
+		return nil, err
 	}
+	c := &connection{Conn: accepted, server: l.server}
 	socket, hasDescriptor := accepted.(syscall.Conn)
-	if !hasDescriptor {
-		return accepted, nil
-	} else if _, err := socket.SyscallConn(); err != nil {
-		return accepted, nil
+	if hasDescriptor {
+		_, err = socket.SyscallConn()
 	}
-	c := &connection{Conn: accepted, server: l.server, isPlaintext: true}
+	if c.isPlaintext = hasDescriptor && err == nil; !c.isPlaintext {
+		secured, _ := accepted.(*tls.Conn)
+		return &opaqueConnection{Conn: accepted, state: c, unfinished: secured}, nil
+	}
 	if inherited, isInherited := accepted.(*handover.Conn); isInherited {
 		c.input, c.isInherited, socket = inherited.State, true, inherited.Socket
 	}

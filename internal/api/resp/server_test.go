@@ -154,7 +154,7 @@ func TestStalledClientIsDisconnectedWhenAnotherWaitsForItsMemory(t *testing.T) {
 }
 
 func TestManyArgumentsAreChargedToTheBudget(t *testing.T) {
-	share, input := budget.New().Reads, []byte(encodeRequest(make([]string, unmeteredArgumentCount+1)...))
+	share, input := budget.New(0).Reads, []byte(encodeRequest(make([]string, unmeteredArgumentCount+1)...))
 	p, used := parser{argumentCharge: budget.Reservation{Share: share}}, &share.ReservedBytes
 	if size, err := p.parseRequest(input); size != len(input) || used.Load() == 0 {
 		t.Errorf("size = %d, %v with %d bytes charged, expected %d and a charge", size, err, used.Load(), len(input))

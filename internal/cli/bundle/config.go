@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 	"io/fs"
+	"math"
 	"path/filepath"
 	"reflect"
 	"slices"
@@ -61,6 +62,8 @@ type Config struct {
 	MaxStaleness      time.Duration `yaml:"max-staleness,omitempty" group:"Clients:" help:"Refuse reads while the node is staler than this (default: no limit)."`
 	ServeStaleOnStart bool          `yaml:"serve-stale-on-start,omitempty" group:"Clients:" help:"After a start, serve the local state before any peer is reachable."`
 
+	MemoryLimitMiB int `yaml:"memory-limit-mib,omitempty" name:"memory-limit-mib" placeholder:"MIB" help:"Memory that no client can take the node past (default: the limit of its control group, else the host's memory)."`
+
 	LogRetention  time.Duration `yaml:"log-retention,omitempty" default:"10m" help:"How long the node keeps the replicated log."`
 	LogLevel      string        `yaml:"log-level,omitempty" enum:"debug,info,warn,error" default:"info" help:"Least severe message to log: ${enum}."`
 	LogFormat     string        `yaml:"log-format,omitempty" enum:"text,json" default:"text" help:"Format of log messages: ${enum}."`
@@ -109,6 +112,9 @@ func (c *Config) FindValue(key string) (text string, found bool) {
 	return "", false
 }
 
+// minMemoryLimitMiB is the least at which the budget admits the largest value.
+const minMemoryLimitMiB = 128
+
 // BuildNodeConfig validates c and converts it for node.Open.
 func (c *Config) BuildNodeConfig(role peer.Role) (node.Config, error) {
 	switch {
@@ -124,6 +130,9 @@ func (c *Config) BuildNodeConfig(role peer.Role) (node.Config, error) {
 	case min(c.UplinkMbit, c.MaxLogMbit, c.MaxKeysPerSecond) < 0 || min(c.LogRetention, c.MaxStaleness) < 0:
 		return node.Config{}, errors.New(
 			"uplink-mbit, max-log-mbit, max-keys-per-second, log-retention and max-staleness cannot be negative")
+	case c.MemoryLimitMiB != 0 && (c.MemoryLimitMiB < minMemoryLimitMiB || c.MemoryLimitMiB > math.MaxInt32):
+		return node.Config{}, fmt.Errorf("memory-limit-mib is %d, expected at least %d and at most %d",
+			c.MemoryLimitMiB, minMemoryLimitMiB, math.MaxInt32)
 	}
 	anonymousPrefixes, err := c.AnonymousRead.parsePrefixes()
 	if err != nil {
@@ -134,8 +143,8 @@ func (c *Config) BuildNodeConfig(role peer.Role) (node.Config, error) {
 		Address: c.Address, ListenAddress: c.Listen, Region: c.Region, FailureDomain: c.FailureDomain,
 		LogRetention: c.LogRetention, UplinkBytesPerSecond: c.UplinkMbit * bytesPerMegabit,
 		MaxStaleness: c.MaxStaleness, ServeStaleOnStart: c.ServeStaleOnStart, IsolationFile: c.IsolationFile,
-		AnonymousRead: anonymousPrefixes,
-		WitnessPath:   c.Witness, PreferredLeaderRegion: c.LeaderRegion, ForceUpgrade: c.ForceUpgrade,
+		AnonymousRead: anonymousPrefixes, MemoryLimit: int64(c.MemoryLimitMiB) << 20,
+		WitnessPath: c.Witness, PreferredLeaderRegion: c.LeaderRegion, ForceUpgrade: c.ForceUpgrade,
 		MaxLogBytesPerSecond: c.MaxLogMbit * bytesPerMegabit, MaxKeysPerSecond: c.MaxKeysPerSecond,
 	}, nil
 }

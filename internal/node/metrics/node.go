@@ -127,6 +127,8 @@ func writeStatus(w sampleWriter, status *apitypes.Status) {
 func writeService(w sampleWriter, stats service.Stats) {
 	w.addGauge("client_watches", "Open watches of all protocols.", float64(stats.OpenWatches))
 	w.addGauge("client_reserved_bytes", "Memory reserved for requests and responses.", float64(stats.ReservedBytes))
+	w.addFlag("memory_pressure", "1 while the node refuses and disconnects clients for lack of memory.",
+		stats.HasMemoryPressure)
 	w.addCounter("client_authentication_failures_total", "Requests with an unknown or revoked token.",
 		uint64(stats.AuthenticationFailures))
 	w.addCounter("client_budget_refusals_total", "Requests refused for lack of memory budget.",

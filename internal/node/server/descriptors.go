@@ -10,6 +10,8 @@ import (
 	"time"
 
 	"golang.org/x/sys/unix"
+
+	"github.com/hulvane/epilog/internal/service/budget"
 )
 
 const (
@@ -26,6 +28,8 @@ type descriptorLimitListener struct {
 	limiters *limiterSet
 	logger   *slog.Logger
 	warnedAt time.Time
+	// memory, if set, paces Accept while it has pressure. The other clients wait in the kernel's queue.
+	memory *budget.Limit
 }
 
 // limiterSet holds the connectionLimiters of all listeners, which share the descriptors of the process.
@@ -60,6 +64,9 @@ func (s *limiterSet) evictIdleConnection() (isEvicted bool) {
 // it closes the new connection, so that its client fails over.
 func (l *descriptorLimitListener) Accept() (net.Conn, error) {
 	for {
+		if l.memory.HasPressure() {
+			time.Sleep(pressureAcceptInterval)
+		}
 		connection, err := l.Listener.Accept()
 		if err != nil || !hasReservedDescriptor(connection.(syscall.Conn)) {
 			return connection, err

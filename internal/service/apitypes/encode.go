@@ -45,7 +45,7 @@ func appendExpiry(buffer []byte, expiresAt time.Time) []byte {
 type SpillFunc func(buffer []byte) []byte
 
 // pieceSize is the most bytes of a value that are encoded between two calls of a SpillFunc.
-const pieceSize = 12 << 10
+const pieceSize = 3 << 9
 
 func appendValue(buffer, value []byte, spill SpillFunc) []byte {
 	if spill == nil || len(value) <= pieceSize {

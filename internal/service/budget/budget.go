@@ -3,6 +3,7 @@
 // A Budget has a Share for writes and one for everything else, because reads need no token on
 // loopback and may wait long. Each Share has tiers by size, so that an urgent change or a rule set
 // never queues behind a bulk import. One token cannot fill a tier, so it cannot keep out the others.
+// The tiers together may exceed the memory of a small node, so a Limit bounds their sum.
 package budget
 
 import (
@@ -33,6 +34,9 @@ const (
 	minLargeWriteCharge = 2 << 20
 	// readReserveSize is the reserve of the second tier of reads. It admits the largest reservation of that tier.
 	readReserveSize = 3 * kv.MaxValueSize
+	// fullTierLimit is the least memory limit at which the tiers have their full capacity. A host
+	// of 2 GB has about that much beside its kernel.
+	fullTierLimit = 1800 << 20
 )
 
 // Budget is the memory of a node's clients.
@@ -41,20 +45,22 @@ type Budget struct {
 	// WriteBuffers holds large Redis writes while they arrive and then wait for Writes. Their size is
 	// unknown until the end, and in Writes they would wait for each other.
 	WriteBuffers *Share
+	Limit        *Limit
 }
 
-// New returns an empty Budget.
-func New() Budget {
-	reads := NewShare(Tier{SmallSize, minCharge, 192 << 20}, Tier{kv.MaxValueSize, 0, 192 << 20},
+// New returns an empty Budget for a process with memoryLimit bytes, or without a limit if that is 0.
+func New(memoryLimit int64) Budget {
+	limit := newLimit(memoryLimit)
+	reads := newShare(limit, Tier{SmallSize, minCharge, 192 << 20}, Tier{kv.MaxValueSize, 0, 192 << 20},
 		Tier{MaxSize, 0, MaxSize})
 	// The last tier cannot have one, because its reservations wait to grow.
 	reads.tiers[1].reserve = newPool(readReserveSize)
 	return Budget{
-		Reads: reads,
-		Writes: NewShare(Tier{SmallSize, minCharge, 32 << 20}, Tier{kv.MaxValueSize, minLargeWriteCharge, 64 << 20},
-			Tier{MaxSize, minLargeWriteCharge, MaxSize}),
+		Limit: limit, Reads: reads,
+		Writes: newShare(limit, Tier{SmallSize, minCharge, 32 << 20},
+			Tier{kv.MaxValueSize, minLargeWriteCharge, 64 << 20}, Tier{MaxSize, minLargeWriteCharge, MaxSize}),
 		// A reservation that cannot grow in the second tier moves to the last, where it never waits again.
-		WriteBuffers: NewShare(Tier{kv.MaxValueSize, 0, 128 << 20}, Tier{maxConnectionSize, 0, 256 << 20},
+		WriteBuffers: newShare(limit, Tier{kv.MaxValueSize, 0, 128 << 20}, Tier{maxConnectionSize, 0, 256 << 20},
 			Tier{maxConnectionSize, maxConnectionSize, maxConnectionSize}),
 	}
 }
@@ -71,17 +77,23 @@ type sharedState struct {
 	ReservedBytes, RefusalCount atomic.Int64
 	// byTokenName holds a *Share for each name.
 	byTokenName sync.Map
+	limit       *Limit
 }
 
 // NewShare returns the Share of the clients without a token. It takes tiers in ascending order of MaxSize.
-func NewShare(tiers ...Tier) *Share {
-	share := &Share{sharedState: &sharedState{}}
-	for _, limits := range tiers {
-		total := newPool(limits.Capacity + limits.Capacity/headroomDivisor)
-		share.tiers = append(share.tiers, newTier(limits, total, nil))
+func NewShare(tiers ...Tier) *Share { return newShare(nil, tiers...) }
+
+func newShare(limit *Limit, tiers ...Tier) *Share {
+	share := &Share{sharedState: &sharedState{limit: limit}}
+	for _, full := range tiers {
+		share.addTier(newSharedTier(limit.fitTier(full), limit))
 	}
 	share.byTokenName.Store("", share)
 	return share
+}
+
+func (s *Share) addTier(shared *sharedTier) {
+	s.tiers = append(s.tiers, &tier{sharedTier: shared, own: newPool(shared.Capacity)})
 }
 
 // GetTokenShare returns the same memory as s, as the token called name may use it.
@@ -90,7 +102,7 @@ func (s *Share) GetTokenShare(name string) *Share {
 	if !exists {
 		added := &Share{sharedState: s.sharedState}
 		for _, existing := range s.tiers {
-			added.tiers = append(added.tiers, newTier(existing.Tier, existing.total, existing.reserve))
+			added.addTier(existing.sharedTier)
 		}
 		found, _ = s.byTokenName.LoadOrStore(name, added)
 	}
@@ -123,9 +135,54 @@ func (r *Reservation) Resize(ctx context.Context, size int) error {
 
 // TryResize is Resize that does not wait, for a caller that refuses no client if it fails.
 func (r *Reservation) TryResize(size int) (isResized bool) {
-	ended, cancel := context.WithCancel(context.Background())
+	return r.setSize(endedContext, size) == nil
+}
+
+var endedContext = func() context.Context {
+	ctx, cancel := context.WithCancel(context.Background())
 	cancel()
-	return r.setSize(ended, size) == nil
+	return ctx
+}()
+
+// TryReserveSpare is TryResize for an empty r and for memory that only saves time. It leaves about half
+// of its tier free, so nothing waits for it, and its holder may be slow.
+func (r *Reservation) TryReserveSpare(size int) (isReserved bool) {
+	index := r.Share.findTier(size)
+	if index < 0 || r.Share.limit.HasPressure() {
+		return false
+	}
+	t := r.Share.tiers[index]
+	return t.total.getUsedSize()+size <= t.Capacity/2 && r.TryResize(size)
+}
+
+// Shrink reduces r to size, in the first tier that covers it. A decrease by Resize stays in its tier, all of which
+// another reservation may need. The memory exists already, so Shrink overdraws a full tier, and cannot fail.
+func (r *Reservation) Shrink(size int) {
+	index := r.Share.findTier(size)
+	if size == 0 || index >= r.tierIndex {
+		r.TryResize(size)
+		return
+	}
+	t := r.Share.tiers[index]
+	charge := max(size, t.MinCharge)
+	t.overdraw(charge)
+	r.replaceCharge(size, charge, index, t.total)
+}
+
+// findTier returns the index of the first tier that covers size, or -1.
+func (s *Share) findTier(size int) int {
+	return slices.IndexFunc(s.tiers, func(t *tier) bool { return size <= t.MaxSize })
+}
+
+// replaceCharge releases r, and makes it hold what it has acquired of shared in the tier at tierIndex.
+func (r *Reservation) replaceCharge(size, charge, tierIndex int, shared *pool) {
+	r.Release()
+	r.Share.ReservedBytes.Add(int64(charge))
+	r.size, r.charge, r.tierIndex, r.shared = size, charge, tierIndex, shared
+}
+
+func newTooLargeError(size, maxSize int) error {
+	return errcode.New(errcode.TooLarge, "%d bytes are over the memory budget of %d bytes", size, maxSize)
 }
 
 // TryJoin makes r cover the memory of source instead of its own, without waiting. That memory counts for
@@ -135,9 +192,11 @@ func (r *Reservation) TryJoin(source *Reservation) (isJoined bool) {
 		r.Release()
 		return true
 	}
-	if own := r.Share.tiers[source.tierIndex].own; own.hasWaiter() || own.tryAcquire(source.charge) != nil {
+	joined := r.Share.tiers[source.tierIndex]
+	if joined.own.hasWaiter() || joined.own.tryAcquire(source.charge, 0) != nil {
 		return false
 	}
+	joined.heldSize.Add(int64(source.charge))
 	r.Release()
 	if source.holderCount == nil {
 		source.holderCount = new(atomic.Int64)
@@ -154,11 +213,9 @@ func (r *Reservation) setSize(ctx context.Context, size int) error {
 		r.Release()
 		return nil
 	}
-	tiers := r.Share.tiers
-	index := slices.IndexFunc(tiers, func(t *tier) bool { return size <= t.MaxSize })
+	tiers, index := r.Share.tiers, r.Share.findTier(size)
 	if index < 0 {
-		return errcode.New(errcode.TooLarge, "%d bytes are over the memory budget of %d bytes", size,
-			tiers[len(tiers)-1].MaxSize)
+		return newTooLargeError(size, tiers[len(tiers)-1].MaxSize)
 	}
 	if r.size > 0 && index <= r.tierIndex {
 		if r.resizeWithinTier(ctx, size) {
@@ -169,9 +226,7 @@ func (r *Reservation) setSize(ctx context.Context, size int) error {
 	if index < len(tiers) {
 		charge := max(size, tiers[index].MinCharge)
 		if shared := tiers[index].acquireNew(ctx, charge); shared != nil {
-			r.Release()
-			r.Share.ReservedBytes.Add(int64(charge))
-			r.size, r.charge, r.tierIndex, r.shared = size, charge, index, shared
+			r.replaceCharge(size, charge, index, shared)
 			return nil
 		}
 	}
@@ -184,6 +239,9 @@ func (r *Reservation) setSize(ctx context.Context, size int) error {
 func (r *Reservation) Grow(ctx context.Context, size, finalSize int) error {
 	if size <= r.size {
 		return nil
+	}
+	if limit := r.Share.limit; limit != nil && size > limit.ceilingSize {
+		return newTooLargeError(size, limit.ceilingSize)
 	}
 	tiers := r.Share.tiers
 	for _, t := range tiers[:len(tiers)-1] {
@@ -203,7 +261,7 @@ func (r *Reservation) resizeWithinTier(ctx context.Context, size int) (isResized
 	case increase <= 0:
 		held.release(r.shared, -increase)
 	case held.tryAcquire(r.shared, increase, false):
-	case r.tierIndex < len(r.Share.tiers)-1 || !held.acquire(ctx, increase, false):
+	case r.tierIndex < len(r.Share.tiers)-1 || !held.acquire(ctx, increase, r.charge):
 		return false
 	}
 	r.Share.ReservedBytes.Add(int64(increase))
@@ -217,7 +275,7 @@ func (r *Reservation) Release() {
 		return
 	}
 	if held := r.Share.tiers[r.tierIndex]; r.holderCount != nil && r.holderCount.Add(-1) > 0 {
-		held.own.release(r.charge)
+		held.releaseOwn(r.charge)
 	} else {
 		r.Share.ReservedBytes.Add(-int64(r.charge))
 		held.release(r.shared, r.charge)

@@ -35,7 +35,7 @@ func TestWaitFollowsTheDeadline(t *testing.T) {
 		time.Second: time.Second, 15 * time.Second: waitTimeout, time.Minute: 30 * time.Second,
 	} {
 		virtualtime.RunTest(t, func(t *testing.T) {
-			waiter := Reservation{Share: New().Writes}
+			waiter := Reservation{Share: New(0).Writes}
 			fillTier(waiter.Share, SmallSize)
 			ctx, cancel := context.WithTimeout(t.Context(), timeout)
 			defer cancel()
@@ -49,7 +49,7 @@ func TestWaitFollowsTheDeadline(t *testing.T) {
 }
 
 func TestFullTierBlocksNoOther(t *testing.T) {
-	empty := New()
+	empty := New(0)
 	for _, test := range []struct {
 		share               *Share
 		size, expectedCount int
@@ -64,7 +64,7 @@ func TestFullTierBlocksNoOther(t *testing.T) {
 }
 
 func TestReservationsThatFillATierCanGrow(t *testing.T) {
-	for _, held := range fillTier(New().Writes, 4<<20) {
+	for _, held := range fillTier(New(0).Writes, 4<<20) {
 		testutil.RequireNoError(t, held.Resize(newEndedContext(), 8<<20))
 	}
 }
@@ -72,7 +72,7 @@ func TestReservationsThatFillATierCanGrow(t *testing.T) {
 // A body of 1.25 MiB can take 14 times that once it is decoded, but seldom does.
 func TestUploadsReserveTheirWorstCaseOnlyInTheLastTier(t *testing.T) {
 	for size, expectedCount := range map[int]int{5 << 18: 32, 2 * kv.MaxValueSize: 1} {
-		share, count := New().Writes, 0
+		share, count := New(0).Writes, 0
 		for (&Reservation{Share: share}).Grow(newEndedContext(), size, 14*size) == nil {
 			count++
 		}
@@ -84,7 +84,7 @@ func TestUploadsReserveTheirWorstCaseOnlyInTheLastTier(t *testing.T) {
 
 func TestGrowthDoesNotQueueBehindWaiterThatNeedsItsMemory(t *testing.T) {
 	virtualtime.RunTest(t, func(t *testing.T) {
-		share := New().Reads
+		share := New(0).Reads
 		growing, waiter, small := Reservation{Share: share}, Reservation{Share: share}, Reservation{Share: share}
 		testutil.RequireNoError(t, growing.Resize(t.Context(), MaxSize/4))
 		result := make(chan error)
@@ -131,7 +131,7 @@ func TestRandomResizesStayWithinTheCapacityAndReleaseEverything(t *testing.T) {
 func TestOneTokenLeavesRoomInEachTier(t *testing.T) {
 	for _, size := range []int{SmallSize, kv.MaxValueSize, 4 * kv.MaxValueSize} {
 		virtualtime.RunTest(t, func(t *testing.T) {
-			share := New().Writes
+			share := New(0).Writes
 			ownCount := len(fillTier(share.GetTokenShare("importer"), size))
 			waiter := Reservation{Share: share.GetTokenShare("importer")}
 			result := make(chan error)
@@ -149,7 +149,7 @@ func TestOneTokenLeavesRoomInEachTier(t *testing.T) {
 func TestWriteBuffersThatGrowTogetherAllFinish(t *testing.T) {
 	for _, writerCount := range []int{4, 8, 16, 32} {
 		virtualtime.RunTest(t, func(t *testing.T) {
-			share, results := New().WriteBuffers, make(chan error)
+			share, results := New(0).WriteBuffers, make(chan error)
 			for range writerCount {
 				go func() {
 					held := Reservation{Share: share}
@@ -199,7 +199,7 @@ func TestJoinedMemoryCountsForEachTokenAndOnceInTotal(t *testing.T) {
 func TestReserveAdmitsATokenThatNeedsLessThanThoseThatFillTheTier(t *testing.T) {
 	virtualtime.RunTest(t, func(t *testing.T) {
 		const slowSize = 10 << 20
-		share := New().Reads
+		share := New(0).Reads
 		var held []*Reservation
 		for i := range 100 {
 			held = append(held, fillTier(share.GetTokenShare(strconv.Itoa(i)), slowSize)...)

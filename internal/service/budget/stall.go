@@ -31,16 +31,19 @@ type ProgressClock struct{ sinceOrigin atomic.Int64 }
 func (c *ProgressClock) RecordProgress() { c.sinceOrigin.Store(int64(time.Since(clockOrigin))) }
 
 // AbortOnStall calls abort if, before stop is called, the transfer that clock observes pauses for
-// PauseTimeout, or for stallTimeout while another client waits for the memory of r.
+// PauseTimeout, or for stallTimeout while the memory of r is needed. It also does so if the transfer
+// has lasted for stallTimeout, and its token holds more than its share beside a token that waits.
 func (r *Reservation) AbortOnStall(clock *ProgressClock, stallTimeout time.Duration, abort func()) (stop func()) {
 	if r.size == 0 {
 		return func() {}
 	}
 	clock.RecordProgress()
 	held, stopped, finished := r.Share.tiers[r.tierIndex], make(chan struct{}), make(chan struct{})
+	limit := r.Share.limit
 	isStalled := func() bool {
 		pause := time.Since(clockOrigin) - time.Duration(clock.sinceOrigin.Load())
-		return pause >= PauseTimeout || pause >= stallTimeout && held.hasWaiter()
+		isNeeded := held.hasWaiter() || limit.HasPressure()
+		return pause >= PauseTimeout || pause >= stallTimeout && isNeeded || held.exceedsFairShare()
 	}
 	timer := time.AfterFunc(stallTimeout, func() {
 		defer close(finished)

@@ -2,7 +2,11 @@ package budget
 
 import (
 	"context"
+	"sync"
+	"sync/atomic"
 	"time"
+
+	"github.com/hulvane/epilog/internal/model/kv"
 )
 
 const (
@@ -10,49 +14,110 @@ const (
 	waitTimeout = 10 * time.Second
 	// All tokens together may exceed the Capacity of a Tier by this fraction of it.
 	headroomDivisor = 4
+	// preemptionDelay lets healthy transfers take turns, and ends slow ones before a watch is 3 s late.
+	preemptionDelay = 2 * time.Second
 )
 
 // Tier admits reservations of up to MaxSize bytes, each counted as at least MinCharge, until those
 // of one token fill Capacity.
 type Tier struct{ MaxSize, MinCharge, Capacity int }
 
-// tier is a Tier for one token. A reservation takes from own first, so a token at its limit
-// does not queue ahead of others in total, which all tokens share.
-type tier struct {
+// sharedTier is what all tokens have in common of a Tier.
+type sharedTier struct {
 	Tier
-	own, total *pool
+	total *pool
 	// reserve, if set, replaces total while that is full. A token must leave as much of it free as the
 	// token then holds in the tier. So any number of slow tokens leave room for one that needs less.
 	reserve *pool
+	// limit is nil unless the tier counts toward its ceiling, of which it must leave ceilingHeadroom free.
+	limit           *Limit
+	ceilingHeadroom int
+	// overdueWaits holds each *overdueWait.
+	overdueWaits sync.Map
 }
 
-func newTier(limits Tier, total, reserve *pool) *tier {
-	return &tier{Tier: limits, own: newPool(limits.Capacity), total: total, reserve: reserve}
+// overdueWait is a wait of over preemptionDelay for size bytes that other tokens hold.
+type overdueWait struct {
+	waiter *tier
+	size   int
 }
 
-func (t *tier) hasWaiter() bool { return t.own.hasWaiter() || t.total.hasWaiter() }
+func newSharedTier(limits Tier, limit *Limit) *sharedTier {
+	t := &sharedTier{Tier: limits, total: newPool(limits.Capacity + limits.Capacity/headroomDivisor)}
+	if limit != nil && limits.MaxSize > SmallSize {
+		if t.limit = limit; limits.MaxSize > kv.MaxValueSize {
+			t.ceilingHeadroom = limit.ceilingSize / lastTierHeadroomDivisor
+		}
+	}
+	return t
+}
 
-// release returns size to the token and to shared, which is total or reserve.
+// tier is a Tier for one token. A reservation takes from own first, so a token at its limit
+// does not queue ahead of others in total, which all tokens share. It takes from the ceiling last.
+type tier struct {
+	*sharedTier
+	own *pool
+	// heldSize is the part of own that has been granted. The rest waits for other tokens.
+	heldSize atomic.Int64
+}
+
+func (t *tier) hasWaiter() bool {
+	return t.own.hasWaiter() || t.total.hasWaiter() || t.limit != nil && t.limit.ceiling.hasWaiter()
+}
+
+// exceedsFairShare reports whether another token has an overdue wait, and would hold less than this one
+// afterwards. That token cannot preempt in return, so two tokens never end each other's transfers in turn.
+func (t *tier) exceedsFairShare() bool {
+	for key := range t.overdueWaits.Range {
+		if wait := key.(*overdueWait); wait.waiter.heldSize.Load()+int64(wait.size) < t.heldSize.Load() {
+			return true
+		}
+	}
+	return false
+}
+
+// release returns size to the token, to the ceiling and to shared, which is total or reserve.
 func (t *tier) release(shared *pool, size int) {
+	if t.limit != nil {
+		t.limit.ceiling.release(size)
+	}
 	shared.release(size)
+	t.releaseOwn(size)
+}
+
+func (t *tier) releaseOwn(size int) {
+	t.heldSize.Add(-int64(size))
 	t.own.release(size)
 }
 
 // tryAcquire takes size from the token and from shared, without waiting. Only a new reservation keeps the
 // order of arrival.
 func (t *tier) tryAcquire(shared *pool, size int, isNew bool) (isAcquired bool) {
-	if isNew && (t.own.hasWaiter() || shared.hasWaiter()) || t.own.tryAcquire(size) != nil {
+	if isNew && (t.own.hasWaiter() || shared.hasWaiter()) || t.own.tryAcquire(size, 0) != nil {
 		return false
 	}
 	minFreeSize := 0
 	if shared == t.reserve {
 		minFreeSize = t.own.getUsedSize()
 	}
-	if shared.tryAcquireLeaving(size, minFreeSize) != nil {
-		t.own.release(size)
-		return false
+	if shared.tryAcquire(size, minFreeSize) == nil {
+		if t.limit == nil || t.limit.ceiling.tryAcquire(size, t.ceilingHeadroom) == nil {
+			t.heldSize.Add(int64(size))
+			return true
+		}
+		shared.release(size)
 	}
-	return true
+	t.own.release(size)
+	return false
+}
+
+// overdraw takes size from the token and from total, even if they are full.
+func (t *tier) overdraw(size int) {
+	if t.limit != nil {
+		t.limit.ceiling.release(-size)
+	}
+	t.total.release(-size)
+	t.releaseOwn(-size)
 }
 
 // acquireNew returns the pool that has admitted a new reservation, or nil.
@@ -62,14 +127,17 @@ func (t *tier) acquireNew(ctx context.Context, size int) (shared *pool) {
 		return t.total
 	case t.reserve != nil && t.tryAcquire(t.reserve, size, true):
 		return t.reserve
-	case t.acquire(ctx, size, true):
+	case t.acquire(ctx, size, 0):
 		return t.total
 	}
 	return nil
 }
 
-// acquire waits for the token's memory and for total.
-func (t *tier) acquire(ctx context.Context, size int, isNew bool) (isAcquired bool) {
+// acquire waits for size bytes of the token, of total and of the ceiling. The caller holds heldSize bytes of each.
+func (t *tier) acquire(ctx context.Context, size, heldSize int) (isAcquired bool) {
+	if ctx.Err() != nil {
+		return false // The caller has tried without waiting.
+	}
 	timeout := waitTimeout
 	if deadline, hasDeadline := ctx.Deadline(); hasDeadline {
 		// The client has said how long it waits. The other half is for its request.
@@ -77,12 +145,35 @@ func (t *tier) acquire(ctx context.Context, size int, isNew bool) (isAcquired bo
 	}
 	ctx, cancel := context.WithTimeout(ctx, timeout)
 	defer cancel()
-	if !t.own.acquire(ctx, size, isNew) {
+	needed := demand{size: size, heldSize: heldSize, isOrdered: heldSize == 0}
+	if !t.own.acquire(ctx, needed) {
 		return false
 	}
-	if !t.total.acquire(ctx, size, isNew) {
-		t.own.release(size)
-		return false
+	defer t.reportWhenOverdue(size)()
+	if t.total.acquire(ctx, needed) {
+		// The ceiling keeps no order, since a large reservation would hold up every tier.
+		needed.minFreeSize, needed.isOrdered = t.ceilingHeadroom, false
+		if t.limit == nil || t.limit.ceiling.acquire(ctx, needed) {
+			t.heldSize.Add(int64(size))
+			return true
+		}
+		t.total.release(size)
 	}
-	return true
+	t.own.release(size)
+	return false
+}
+
+// reportWhenOverdue lists a wait for size bytes in overdueWaits, from preemptionDelay until stop is called.
+func (t *tier) reportWhenOverdue(size int) (stop func()) {
+	wait, listed := &overdueWait{waiter: t, size: size}, make(chan struct{})
+	timer := time.AfterFunc(preemptionDelay, func() {
+		t.overdueWaits.Store(wait, nil)
+		close(listed)
+	})
+	return func() {
+		if !timer.Stop() {
+			<-listed
+			t.overdueWaits.Delete(wait)
+		}
+	}
 }

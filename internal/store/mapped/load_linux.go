@@ -53,10 +53,16 @@ func (r *Region) Deactivate() { r.advise(r.Data, unix.MADV_COLD) }
 // process without swapping, within the limits of its control groups.
 func ReadAvailableMemory() int64 { return readAvailableMemory("/") }
 
-func readAvailableMemory(root string) int64 {
-	available := int64(math.MaxInt64)
-	if kibibytes, found := readNumber(path.Join(root, "proc/meminfo"), "MemAvailable:"); found {
-		available = kibibytes << 10
+func readAvailableMemory(root string) int64 { return readMemoryBound(root, "MemAvailable:", true) }
+
+// ReadMemoryLimit returns the memory of the host, or the limit of a control group of this process if that is less.
+func ReadMemoryLimit() int64 { return readMemoryBound("/", "MemTotal:", false) }
+
+// readMemoryBound returns the least of hostField in /proc/meminfo and the limits of the control groups.
+func readMemoryBound(root, hostField string, subtractsAnonymous bool) int64 {
+	bound := int64(math.MaxInt64)
+	if kibibytes, found := readNumber(path.Join(root, "proc/meminfo"), hostField); found {
+		bound = kibibytes << 10
 	}
 	membership, _ := os.ReadFile(path.Join(root, "proc/self/cgroup"))
 	for line := range strings.Lines(string(membership)) {
@@ -64,14 +70,18 @@ func readAvailableMemory(root string) int64 {
 			_, group, isMember := strings.Cut(strings.TrimSpace(line), version.controller)
 			for isLast := !isMember; !isLast; group, isLast = path.Dir(group), group == path.Dir(group) {
 				directory := path.Join(root, version.mountPoint, group)
-				if limit, found := readNumber(path.Join(directory, version.limitFile), ""); found {
+				limit, found := readNumber(path.Join(directory, version.limitFile), "")
+				if found && subtractsAnonymous {
 					anonymous, _ := readNumber(path.Join(directory, "memory.stat"), version.anonymousField)
-					available = min(available, limit-anonymous)
+					limit -= anonymous
+				}
+				if found {
+					bound = min(bound, limit)
 				}
 			}
 		}
 	}
-	return available
+	return bound
 }
 
 // cgroupVersions has the names of versions 1 and 2; see cgroups(7).

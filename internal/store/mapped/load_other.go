@@ -19,3 +19,6 @@ func (r *Region) Deactivate() {}
 
 // ReadAvailableMemory knows no limit on this system.
 func ReadAvailableMemory() int64 { return math.MaxInt64 }
+
+// ReadMemoryLimit returns 0, which means that the limit is unknown.
+func ReadMemoryLimit() int64 { return 0 }

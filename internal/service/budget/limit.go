@@ -1,0 +1,88 @@
+package budget
+
+import (
+	"math"
+	"sync/atomic"
+
+	"github.com/hulvane/epilog/internal/model/errcode"
+)
+
+const (
+	// ceilingPercent of the memory limit is for all reservations beyond the first tiers together. On a node
+	// of 2 GB that admits the largest transaction. Decoding and garbage take up to as much again.
+	ceilingPercent = 32
+	// The last tiers leave 1/lastTierHeadroomDivisor of the ceiling to the others, so that
+	// an import or an export cannot delay a rule set.
+	lastTierHeadroomDivisor = 4
+	// Under pressure, each kind of client memory keeps 1/floorDivisor of the limit. The node's own work
+	// can cause the pressure, and it must then still serve.
+	floorDivisor = 16
+)
+
+// ErrPressure refuses what AdmitsCount does not admit.
+var ErrPressure = errcode.New(errcode.Overloaded, "the node is near its memory limit; retry later")
+
+// Limit is the memory limit of a process, as all Shares see it. A nil *Limit limits nothing.
+// It is safe for concurrent use.
+//
+// Two mechanisms enforce it. The ceiling bounds the sum of the large reservations, which is known before their memory
+// is allocated. Connections, calls and watches take no reservation: each needs little, but how much depends on
+// libraries and on the client. So the process measures itself, and sets the pressure while it is near the limit.
+type Limit struct {
+	size int
+	// ceiling has a capacity of ceilingSize, or of the floor under pressure.
+	ceiling     *pool
+	ceilingSize int
+	hasPressure atomic.Bool
+}
+
+func newLimit(size int64) *Limit {
+	if size <= 0 {
+		return nil
+	}
+	l := &Limit{size: int(min(size, math.MaxInt))}
+	l.ceilingSize = l.size / 100 * ceilingPercent
+	l.ceiling = newPool(l.ceilingSize)
+	return l
+}
+
+// Size returns the limit in bytes, or 0 if there is none.
+func (l *Limit) Size() int64 {
+	if l == nil {
+		return 0
+	}
+	return int64(l.size)
+}
+
+// SetPressure says whether the process is near its limit. Meanwhile clients keep only their floor: further
+// reservations wait, AdmitsCount refuses, and stalled transfers end.
+func (l *Limit) SetPressure(hasPressure bool) {
+	l.hasPressure.Store(hasPressure)
+	if hasPressure {
+		l.ceiling.setCapacity(l.size / floorDivisor)
+	} else {
+		l.ceiling.setCapacity(l.ceilingSize)
+	}
+}
+
+// HasPressure returns the last argument of SetPressure.
+func (l *Limit) HasPressure() bool { return l != nil && l.hasPressure.Load() }
+
+// GetFloorCount returns how many things without a reservation may exist under pressure, if each takes up to size bytes.
+func (l *Limit) GetFloorCount(size int) int { return l.size / floorDivisor / size }
+
+// AdmitsCount reports whether count things without a reservation, of up to size bytes each, may exist now.
+func (l *Limit) AdmitsCount(count int64, size int) bool {
+	return !l.HasPressure() || count <= int64(l.GetFloorCount(size))
+}
+
+// fitTier returns full, reduced for a node with less than fullTierLimit, or with a ceiling below its MaxSize.
+func (l *Limit) fitTier(full Tier) Tier {
+	if l == nil {
+		return full
+	}
+	full.MaxSize = min(full.MaxSize, l.ceilingSize-l.ceilingSize/lastTierHeadroomDivisor)
+	full.MinCharge = min(full.MinCharge, full.MaxSize)
+	full.Capacity = max(full.MaxSize, int(float64(full.Capacity)*min(float64(l.size)/fullTierLimit, 1)))
+	return full
+}
