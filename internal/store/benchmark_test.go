@@ -13,6 +13,7 @@ import (
 
 	"github.com/hulvane/epilog/internal/model/block"
 	"github.com/hulvane/epilog/internal/model/kv"
+	"github.com/hulvane/epilog/internal/store/checkpoint"
 )
 
 var (
@@ -207,5 +208,22 @@ func BenchmarkImport(b *testing.B) {
 		b.ReportMetric(peakMemory, "anonymous-MiB")
 		b.ReportMetric(checkpointCount, "checkpoints")
 		requireNoError(b, s.Close())
+	}
+}
+
+// BenchmarkPastRead reads one key at a quarter of a checkpoint period that no retained view reaches.
+func BenchmarkPastRead(b *testing.B) {
+	load, directory := newWorkload(*benchmarkKeyCount, *benchmarkValueSize), b.TempDir()
+	requireNoError(b, Create(directory, block.Origin, load.chain.Time, load.yieldItems))
+	s := openStore(b, Options{Directory: directory, Voter: true, layout: checkpoint.DefaultLayout})
+	const blockCount = 6000 // One minute.
+	for i := range blockCount {
+		requireNoError(b, s.Apply(load.sealPuts(changesPerBlock, load.drawUniform, i == blockCount-1)))
+	}
+	requireNoError(b, writeCheckpoints(b.Context(), s))
+	for b.Loop() {
+		s.history.expireViews(time.Now().Add(retainedViewMaxAge))
+		_, err := s.AcquireAt(b.Context(), s.Head().Index/4, kv.KeyRange(appendWorkloadKey(nil, 7)))
+		requireNoError(b, err)
 	}
 }

@@ -8,7 +8,6 @@ import (
 	"time"
 
 	"github.com/hulvane/epilog/internal/model/block"
-	"github.com/hulvane/epilog/internal/model/kv"
 	"github.com/hulvane/epilog/internal/store/checkpoint"
 )
 
@@ -113,7 +112,8 @@ func (s *Store) commitCheckpoint(g *generation, mark checkpointMark, nextBase *c
 		return logged.blockSequence > mark.position.Sequence || logged.Sequence < next.checkpoints[0].Position.Sequence
 	})
 	if time.Since(mark.appliedAt) < retainedViewIdleTimeout {
-		s.history.retainView(previous, kv.Range{}, mark.appliedAt)
+		stats := s.Stats()
+		s.history.retainCheckpointView(previous, max(stats.DeltaBytes, stats.DeltaMemoryBytes), mark.appliedAt)
 	}
 	err := s.replaceCatalog(g, next, nextBase)
 	if err == nil {

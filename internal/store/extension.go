@@ -41,7 +41,7 @@ func (s *Store) editPrivateCopy(ctx context.Context, deltaDirectory string, edit
 	files := catalog{number: current.number, checkpoints: []*Manifest{current.getNewestCheckpoint()}}
 	head := current.head
 	s.applyMutex.Unlock()
-	g, err := s.newGeneration(files, deltaDirectory, nil, s.options.Logger)
+	g, err := s.newGeneration(files, nil, deltaDirectory, nil, s.options.Logger)
 	if err != nil {
 		return err
 	}

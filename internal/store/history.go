@@ -18,7 +18,12 @@ const (
 	// while scan cursors keep using it.
 	retainedViewIdleTimeout = 30 * time.Second
 	retainedViewMaxAge      = 10 * time.Minute
-	maxRetainedViews        = 4
+	// maxRetainedViews bounds the replayed views. As many views of checkpoints are kept besides, and more of those
+	// while their changes fit in maxRetainedSize. So frequent small checkpoints do not shorten their reach.
+	maxRetainedViews = 4
+	maxRetainedSize  = 128 << 20
+	// minRetainedSize is what the smallest view may pin: one extent of values.
+	minRetainedSize = 8 << 20
 )
 
 // history holds views that reach indexes before the current base.
@@ -26,7 +31,9 @@ type history struct {
 	// replaySlot admits one replay at a time, which bounds their memory and disk use.
 	replaySlot chan struct{}
 	mutex      sync.Mutex
-	views      []retainedView
+	// views holds the results of replays, and checkpointViews the last view before each recent checkpoint, oldest
+	// first. They do not share a limit: a replay that evicted one of the latter would cause further replays.
+	views, checkpointViews []retainedView
 	// stagedLayers expires with views.
 	stagedLayers stagedLayerCache
 }
@@ -47,6 +54,8 @@ type retainedView struct {
 	*View
 	keys              kv.Range // The user keys for which the view is valid.
 	createdAt, usedAt time.Time
+	// size is that of the changes in one of checkpointViews.
+	size int64
 }
 
 func (r *retainedView) reachesIndex(newest *View, index uint64) bool {
@@ -69,14 +78,31 @@ func (h *history) chooseReplayRange(newest *View, index uint64, keys kv.Range) k
 	return kv.Range{}
 }
 
-func (h *history) retainView(view *View, keys kv.Range, usedAt time.Time) {
+// retainCheckpointView keeps view, which has changes of size bytes, for the indexes before the mark at markedAt.
+func (h *history) retainCheckpointView(view *View, size int64, markedAt time.Time) {
+	h.mutex.Lock()
+	defer h.mutex.Unlock()
+	h.checkpointViews = append(h.checkpointViews,
+		retainedView{View: view, createdAt: markedAt, usedAt: markedAt, size: max(size, minRetainedSize)})
+	var totalSize int64
+	for _, retained := range h.checkpointViews {
+		totalSize += retained.size
+	}
+	for len(h.checkpointViews) > maxRetainedViews && totalSize > maxRetainedSize {
+		totalSize -= h.checkpointViews[0].size
+		h.checkpointViews = slices.Delete(h.checkpointViews, 0, 1)
+	}
+}
+
+func (h *history) retainReplayedView(view *View, keys kv.Range) {
 	h.mutex.Lock()
 	defer h.mutex.Unlock()
 	if len(h.views) == maxRetainedViews {
 		slices.SortFunc(h.views, func(a, b retainedView) int { return a.usedAt.Compare(b.usedAt) })
 		h.views = slices.Delete(h.views, 0, 1)
 	}
-	h.views = append(h.views, retainedView{View: view, keys: cloneRange(keys), createdAt: usedAt, usedAt: usedAt})
+	now := time.Now()
+	h.views = append(h.views, retainedView{View: view, keys: cloneRange(keys), createdAt: now, usedAt: now})
 }
 
 func cloneRange(keys kv.Range) kv.Range {
@@ -90,12 +116,14 @@ func (h *history) findView(newest *View, state pastState) *View {
 	}
 	h.mutex.Lock()
 	defer h.mutex.Unlock()
-	for i := range h.views {
-		retained := &h.views[i]
-		if retained.reachesIndex(newest, state.index) && state.acceptsBase(retained.base.Position) &&
-			retained.keys.Covers(state.keys) && retained.Err() == nil {
-			retained.usedAt = time.Now()
-			return retained.rewind(state.index)
+	for _, views := range [][]retainedView{h.checkpointViews, h.views} {
+		for i := range views {
+			retained := &views[i]
+			if retained.reachesIndex(newest, state.index) && state.acceptsBase(retained.base.Position) &&
+				retained.keys.Covers(state.keys) && retained.Err() == nil {
+				retained.usedAt = time.Now()
+				return retained.rewind(state.index)
+			}
 		}
 	}
 	return nil
@@ -106,9 +134,10 @@ func (h *history) expireViews(now time.Time) {
 	h.stagedLayers.expireLayers(now)
 	h.mutex.Lock()
 	defer h.mutex.Unlock()
-	h.views = slices.DeleteFunc(h.views, func(retained retainedView) bool {
+	isExpired := func(retained retainedView) bool {
 		return now.Sub(retained.usedAt) > retainedViewIdleTimeout || now.Sub(retained.createdAt) > retainedViewMaxAge
-	})
+	}
+	h.views, h.checkpointViews = slices.DeleteFunc(h.views, isExpired), slices.DeleteFunc(h.checkpointViews, isExpired)
 }
 
 // AcquireAt returns the state at exactly index, waiting for it if necessary.
@@ -143,7 +172,7 @@ func (s *Store) acquirePastState(ctx context.Context, state pastState) (*View, e
 	if err != nil {
 		return nil, fmt.Errorf("read the state at index %d: %w", state.index, err)
 	}
-	s.history.retainView(replayed, state.keys, time.Now())
+	s.history.retainReplayedView(replayed, state.keys)
 	return replayed.rewind(state.index), nil
 }
 
@@ -165,8 +194,9 @@ func (s *Store) replayInterval(ctx context.Context, state pastState) (view *View
 	if err := s.disk.removeAll(directory); err != nil {
 		return nil, err
 	}
+	// It has no logger: a full disk may remove the checkpoint meanwhile, which is no damage.
 	g, err := s.newGeneration(catalog{number: current.number, checkpoints: checkpoints[len(checkpoints)-1:]},
-		directory, nil, nil) // A full disk may remove the checkpoint meanwhile, which is no damage.
+		current.view.Load().base.IndexFiles(), directory, nil, nil)
 	if err != nil {
 		return nil, err
 	}

@@ -96,7 +96,7 @@ func (s *Store) alignRanges(old *format1.Catalog, converted *Manifest) (aligned 
 		return nil, err
 	}
 	defer func() { err = errors.Join(err, log.Close()) }()
-	g, err := s.newGeneration(catalog{number: old.Generation, checkpoints: []*Manifest{converted}},
+	g, err := s.newGeneration(catalog{number: old.Generation, checkpoints: []*Manifest{converted}}, nil,
 		s.disk.getPath(replayName), nil, s.options.Logger)
 	if err != nil {
 		return nil, err

@@ -174,10 +174,11 @@ func (d disk) removeObsoleteFiles(keptGeneration uint64) error {
 	}))
 }
 
-// newGeneration returns a generation at its newest checkpoint, without a log. It reports
-// damage to logger, which may be nil.
+// newGeneration returns a generation at its newest checkpoint, without a log. It shares the mappings
+// of opened, and reports damage to logger. Both may be nil.
 func (s *Store) newGeneration(
-	files catalog, deltaDirectory string, requests *requestIndex, logger *slog.Logger,
+	files catalog, opened map[block.Hash]*checkpoint.File, deltaDirectory string, requests *requestIndex,
+	logger *slog.Logger,
 ) (*generation, error) {
 	manifest := files.getNewestCheckpoint()
 	g := &generation{
@@ -199,7 +200,7 @@ func (s *Store) newGeneration(
 	if err := errors.Join(s.disk.removeAll(deltaDirectory), s.disk.makeDirectory(deltaDirectory)); err != nil {
 		return nil, err
 	}
-	if err := openBase(g.base, s.disk.getChunkDirectory(files.number), nil, g.readHealth); err != nil {
+	if err := openBase(g.base, s.disk.getChunkDirectory(files.number), opened, g.readHealth); err != nil {
 		return nil, err
 	}
 	g.liveChunks.Store(new(listChunks(files.checkpoints...)))
@@ -220,7 +221,8 @@ func (s *Store) openGeneration(files catalog) (*generation, error) {
 			return nil, err
 		}
 	}
-	g, err := s.newGeneration(files, s.disk.getGenerationPath(files.number, deltaName), requests, s.options.Logger)
+	g, err := s.newGeneration(files, nil, s.disk.getGenerationPath(files.number, deltaName), requests,
+		s.options.Logger)
 	if err == nil {
 		g.log, err = s.disk.openLog(files)
 	}

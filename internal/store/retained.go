@@ -242,7 +242,7 @@ func (s *Store) loadRetainedState(
 		return nil, minPosition, err
 	}
 	reader := &Store{options: s.options, disk: source}
-	g, err := reader.newGeneration(files, source.getGenerationPath(number, deltaName), nil, nil)
+	g, err := reader.newGeneration(files, nil, source.getGenerationPath(number, deltaName), nil, nil)
 	if err != nil {
 		return nil, minPosition, err
 	}

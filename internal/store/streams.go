@@ -11,7 +11,7 @@ import (
 
 const (
 	// maxStreamedStateCount bounds the states, besides the current base, that slow streams keep in memory.
-	// It covers the retained views and the base that a checkpoint has just replaced.
+	// It covers the replayed views and the base that a checkpoint has just replaced.
 	maxStreamedStateCount = maxRetainedViews + 1
 	// A stream is slow once it has waited for its client for slowStreamWaitTime in total while keeping a state.
 	slowStreamWaitTime = time.Second
