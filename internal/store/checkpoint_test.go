@@ -116,7 +116,7 @@ func openLoadedStoreOfFormat(t *testing.T, options Options, format byte) (*Store
 func TestCheckpointsWriteAboutWhatChanged(t *testing.T) {
 	t.Parallel()
 	requireIncrementalCheckpoints(t, block.Format2, "c4e44f3fdfc16afb")
-	requireIncrementalCheckpoints(t, block.FormatVersion, "8a409e7450c8c3bd")
+	requireIncrementalCheckpoints(t, block.FormatVersion, "c2732c731a84f355")
 }
 
 func requireIncrementalCheckpoints(t *testing.T, format byte, expectedDigest string) {

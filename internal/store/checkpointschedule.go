@@ -116,13 +116,16 @@ func (s *Store) getCheckpointLoad() (memoryLoad float64, isPending bool) {
 	return g.measureMemoryLoad(), len(g.marks) > 0 && !g.isSuperseded.Load()
 }
 
-// getPacingLoad returns the memory load, or one that ends all pacing during HurryCheckpoints.
+// getPacingLoad returns the memory load, or one that ends all pacing. It does so during HurryCheckpoints, and while
+// the node is two checkpoints behind, as after a long snapshot.
 func (s *Store) getPacingLoad() float64 {
-	if s.hurryCount.Load() > 0 {
+	const maxPacedMarkCount = 2
+	g := s.lockGeneration()
+	defer s.applyMutex.Unlock()
+	if s.hurryCount.Load() > 0 || len(g.marks) > maxPacedMarkCount {
 		return unpacedMemoryLoad
 	}
-	load, _ := s.getCheckpointLoad()
-	return load
+	return g.measureMemoryLoad()
 }
 
 // shortenRest returns the part of rest that memoryLoad allows. It falls gradually,

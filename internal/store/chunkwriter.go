@@ -16,12 +16,12 @@ type chunkWriter struct {
 	disk      disk
 	directory string
 	layout    checkpoint.Layout
-	// manifest lists only the chunks of runJob.
+	// manifest lists only the chunks of a checkpoint.Job.
 	manifest Manifest
 	// onChunk, if not nil, is called after each file is written.
 	onChunk func() error
 
-	// mutex guards unsynced during runJob.
+	// mutex guards unsynced during a job.
 	mutex    sync.Mutex
 	unsynced chunkSizes
 	// durable holds the chunks in directory that a catalog lists. A checkpoint may produce one again.

@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"iter"
 	"os"
+	"slices"
 
 	"github.com/hulvane/epilog/internal/model/block"
 	"github.com/hulvane/epilog/internal/model/kv"
@@ -23,7 +24,7 @@ func Create(directory string, position block.Position, time int64, items iter.Se
 }
 
 // CreateCompressed is Create with any stamp, and with the user items compressed by table. Unless items
-// include the record of BuildTableOp for it, the first checkpoint rewrites them.
+// include the record of BuildTableOp for it, the next checkpoints rewrite them.
 func CreateCompressed(
 	directory string, position block.Position, stamp block.Stamp, table *codec.Table,
 	items iter.Seq2[kv.Space, kv.Item],
@@ -43,10 +44,9 @@ func CreateFromRecords(
 	directory string, position block.Position, stamp block.Stamp, table *codec.Table,
 	items iter.Seq2[kv.Space, *chunk.Record],
 ) error {
-	writer := newChunkWriter(disk{root: directory}, firstGeneration, position, stamp,
-		checkpoint.DefaultLayout)
+	writer := newChunkWriter(disk{root: directory}, firstGeneration, position, stamp, checkpoint.DefaultLayout)
 	writer.UserTable = table
-	if err := mapped.Guard(func() error { return createStore(writer, items) }); err != nil {
+	if err := createStore(writer, items); err != nil {
 		return fmt.Errorf("create store %s: %w", directory, err)
 	}
 	return nil
@@ -61,6 +61,32 @@ func createStore(writer *chunkWriter, items iter.Seq2[kv.Space, *chunk.Record]) 
 		target.makeDirectory(writer.directory)); err != nil {
 		return err
 	}
+	if err := writer.writeOrdered(items); err != nil {
+		return err
+	}
+	manifest, err := writer.finish()
+	if err == nil {
+		_, err = target.writeFirstCatalog(firstGeneration, manifest)
+	}
+	return err
+}
+
+// writeOrdered compresses on all cores, except in format 2, where each chunk ends at a stored size.
+func (w *chunkWriter) writeOrdered(items iter.Seq2[kv.Space, *chunk.Record]) (err error) {
+	scan := func(add func(kv.Space, *chunk.Record) error) error { return addOrdered(items, add) }
+	if w.manifest.Format == block.Format2 {
+		return mapped.Guard(func() error { return scan(w.AddRecord) })
+	}
+	job := &checkpoint.Job{
+		Layout: w.layout, Index: w.manifest.Position.Index, Format: w.manifest.Format, Table: w.UserTable,
+		Output: w.writeFile, Pacers: slices.Repeat([]checkpoint.Pacer{fullSpeedPacer{}}, countBulkWorkers()+1),
+	}
+	w.manifest.Chunks, err = job.WriteRecords(scan)
+	return err
+}
+
+// addOrdered passes items to add, and fails at one that is out of order or too large.
+func addOrdered(items iter.Seq2[kv.Space, *chunk.Record], add func(kv.Space, *chunk.Record) error) error {
 	var previous, current []byte // The space, then the key.
 	for space, item := range items {
 		previous, current = current, append(append(previous[:0], byte(space)), item.Key...)
@@ -72,13 +98,16 @@ func createStore(writer *chunkWriter, items iter.Seq2[kv.Space, *chunk.Record]) 
 				item.Value.Size)
 		}
 		item.Version = max(item.Version, 1)
-		if err := writer.AddRecord(space, item); err != nil {
+		if err := add(space, item); err != nil {
 			return err
 		}
 	}
-	manifest, err := writer.finish()
-	if err == nil {
-		_, err = target.writeFirstCatalog(firstGeneration, manifest)
-	}
-	return err
+	return nil
 }
+
+// fullSpeedPacer is a checkpoint.Pacer that never rests.
+type fullSpeedPacer struct{}
+
+func (fullSpeedPacer) RunStep(step func()) { step() }
+
+func (fullSpeedPacer) RestAfterWork() error { return nil }

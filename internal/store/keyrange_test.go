@@ -125,3 +125,23 @@ func TestCheckpointWritesOnePatchForARange(t *testing.T) {
 		slices.Min(sizes) >= 7 && slices.Max(sizes) <= 9, true)
 	requireEqual(t, "patches", countPatches(s.Acquire().base.Manifest), len(sizes))
 }
+
+func TestCreateCopiesRecordsThatItsCallerReuses(t *testing.T) {
+	t.Parallel()
+	const keyCount = 30_000 // Several chunks, which idle workers build.
+	directory, load := t.TempDir(), newWorkload(keyCount, 500)
+	var expected []kv.Item
+	requireNoError(t, Create(directory, block.Origin, 1, func(yield func(kv.Space, kv.Item) bool) {
+		reused := kv.Item{ModIndex: 1, CreateIndex: 1, Version: 1}
+		for _, item := range load.yieldItems {
+			reused.Key, reused.Value = append(reused.Key[:0], item.Key...), append(reused.Value[:0], item.Value...)
+			if expected = append(expected, item); !yield(kv.User, reused) {
+				return
+			}
+		}
+	}))
+	view := openStore(t, Options{Directory: directory}).Acquire()
+	defer view.Release()
+	actual := slices.Collect(view.Scan(kv.User, kv.Range{}))
+	requireEqual(t, "the items are equal", slices.EqualFunc(actual, expected, areItemsEqual), true)
+}

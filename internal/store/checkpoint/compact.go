@@ -1,6 +1,7 @@
 package checkpoint
 
 import (
+	"cmp"
 	"slices"
 	"sync"
 
@@ -16,6 +17,8 @@ import (
 type compaction struct {
 	*worker
 	space kv.Space
+	// copiesBytes is set if the scan reuses the memory of its records.
+	copiesBytes bool
 	// parts holds the chunks of each part, once helpers has finished.
 	parts   []*[]ChunkInfo
 	helpers sync.WaitGroup
@@ -25,63 +28,99 @@ type compaction struct {
 }
 
 // compactRanges returns new base chunks for the current items of ranges, grouped into new ranges.
-func (w *worker) compactRanges(space kv.Space, ranges []keyRange) (chunks []ChunkInfo, err error) {
+func (w *worker) compactRanges(space kv.Space, ranges []keyRange) ([]ChunkInfo, error) {
 	c := &compaction{worker: w, space: space}
-	w.Chunks = nil
-	if err := c.scanRanges(ranges); err != nil {
-		return nil, err
-	}
-	for _, part := range c.parts {
-		chunks = append(chunks, *part...)
-	}
-	w.Layout.GroupChunks(w.Format, chunks)
-	return chunks, nil
+	return c.writeChunks(func() error {
+		for i := range ranges {
+			LoadFiles(ranges[i].files)
+			for record := range w.State.ScanRecords(space, ranges[i].keys) {
+				if err := c.addRecord(space, record); err != nil {
+					return err
+				}
+			}
+			if err := w.State.Err(); err != nil {
+				return err
+			}
+		}
+		return nil
+	})
 }
 
-func (c *compaction) scanRanges(ranges []keyRange) error {
+// WriteRecords is Write for a checkpoint that has no Previous and no State. It holds the records of kv.User and
+// kv.System that scan adds in order. The bytes of a record may change once add has returned.
+func (j *Job) WriteRecords(scan func(add func(kv.Space, *chunk.Record) error) error) (chunks []ChunkInfo, err error) {
+	c := &compaction{worker: <-j.newPool().idle, copiesBytes: true}
+	err = c.runStep(func() (err error) {
+		chunks, err = c.writeChunks(func() error { return scan(c.addRecord) })
+		return err
+	})
+	return chunks, cmp.Or(err, c.pool.getError())
+}
+
+// writeChunks returns the chunks of the records that scan passes to addRecord.
+func (c *compaction) writeChunks(scan func() error) (chunks []ChunkInfo, err error) {
 	defer func() { // A memory fault ends the scan with a panic.
 		if c.helper != nil {
 			c.pool.idle <- c.helper
 		}
 		c.helpers.Wait()
 	}()
-	for i := range ranges {
-		LoadFiles(ranges[i].files)
-		for record := range c.State.ScanRecords(c.space, ranges[i].keys) {
-			if err := c.addToPart(record); err != nil {
-				return err
-			}
-		}
-		if err := c.State.Err(); err != nil {
-			return err
-		}
+	c.Chunks = nil
+	if err := scan(); err != nil {
+		return nil, err
 	}
-	return c.endPart()
+	if err := c.endPart(); err != nil {
+		return nil, err
+	}
+	c.helpers.Wait()
+	for _, part := range c.parts {
+		chunks = append(chunks, *part...)
+	}
+	c.Layout.GroupChunks(c.Format, chunks)
+	return chunks, nil
 }
 
-func (c *compaction) addToPart(record *chunk.Record) (err error) {
+func (c *compaction) addRecord(space kv.Space, record *chunk.Record) (err error) {
+	if space != c.space {
+		if err := c.endPart(); err != nil {
+			return err
+		}
+		c.space = space
+	}
 	if c.partSize == 0 {
 		c.cutSize = c.Layout.getMaxPartSize()
 		select {
 		case c.helper = <-c.pool.idle:
-			c.helper.records = c.helper.records[:0]
+			c.helper.records, c.helper.recordBytes = c.helper.records[:0], c.helper.recordBytes[:0]
 		default:
 		}
 	}
 	if c.helper != nil {
-		c.helper.records, err = append(c.helper.records, *record), c.countWork(0)
+		c.helper.collectRecord(record, c.copiesBytes)
+		err = c.countWork(0)
 	} else {
-		err = c.AddRecord(c.space, record)
+		err = c.AddRecord(space, record)
 	}
-	c.partSize += estimateRecordSize(record, selectTable(c.Table, c.space))
+	c.partSize += estimateRecordSize(record, selectTable(c.Table, space))
 	if err != nil || c.partSize < c.Layout.ChunkSize {
 		return err
 	}
 	return c.endPart()
 }
 
+func (w *worker) collectRecord(record *chunk.Record, copiesBytes bool) {
+	collected := *record
+	if copiesBytes {
+		start := len(w.recordBytes)
+		w.recordBytes = append(append(w.recordBytes, record.Key...), record.Value.Data...)
+		keyEnd := start + len(record.Key)
+		collected.Key, collected.Value.Data = w.recordBytes[start:keyEnd], w.recordBytes[keyEnd:]
+	}
+	w.records = append(w.records, collected)
+}
+
 func (c *compaction) endPart() error {
-	helper, result := c.helper, new([]ChunkInfo)
+	helper, space, result := c.helper, c.space, new([]ChunkInfo)
 	c.parts, c.partSize, c.helper = append(c.parts, result), 0, nil
 	if helper == nil {
 		err := c.Flush()
@@ -90,7 +129,7 @@ func (c *compaction) endPart() error {
 	}
 	c.helpers.Go(func() {
 		helper.runAndRelease(func() error {
-			err := helper.runStep(func() error { return helper.writeRecords(c.space) })
+			err := helper.runStep(func() error { return helper.writePart(space) })
 			*result = helper.Chunks
 			return err
 		})
@@ -98,8 +137,8 @@ func (c *compaction) endPart() error {
 	return nil
 }
 
-// writeRecords writes the chunks of the part in w.records.
-func (w *worker) writeRecords(space kv.Space) error {
+// writePart writes the chunks of the part in w.records.
+func (w *worker) writePart(space kv.Space) error {
 	w.cutSize = w.Layout.getMaxPartSize()
 	for i := range w.records {
 		if err := w.AddRecord(space, &w.records[i]); err != nil {

@@ -10,6 +10,7 @@ import (
 	"github.com/hulvane/epilog/internal/model/kv"
 	"github.com/hulvane/epilog/internal/store/chunk"
 	"github.com/hulvane/epilog/internal/store/codec"
+	"github.com/hulvane/epilog/internal/store/mapped"
 )
 
 // State is the state at a mark: the previous checkpoint under the changes since. It is safe for concurrent use.
@@ -72,10 +73,7 @@ func (j *Job) Write() (chunks []ChunkInfo, err error) {
 	if err != nil {
 		return nil, err
 	}
-	pool := &workerPool{idle: make(chan *worker, len(j.Pacers))}
-	for _, pacer := range j.Pacers {
-		pool.idle <- newWorker(j, pool, pacer)
-	}
+	pool := j.newPool()
 	var group sync.WaitGroup
 	for i := range tasks {
 		w := <-pool.idle
@@ -129,6 +127,14 @@ type workerPool struct {
 	failure atomic.Pointer[error]
 }
 
+func (j *Job) newPool() *workerPool {
+	pool := &workerPool{idle: make(chan *worker, len(j.Pacers))}
+	for _, pacer := range j.Pacers {
+		pool.idle <- newWorker(j, pool, pacer)
+	}
+	return pool
+}
+
 func (p *workerPool) getError() error {
 	if failure := p.failure.Load(); failure != nil {
 		return *failure
@@ -145,6 +151,7 @@ type worker struct {
 	// These buffers are reused from range to range.
 	changedKeys [][]byte
 	records     []chunk.Record
+	recordBytes []byte
 }
 
 func newWorker(job *Job, pool *workerPool, pacer Pacer) *worker {
@@ -171,7 +178,11 @@ func (w *worker) runAndRelease(work func() error) {
 
 // runStep calls step, which may read mapped files, on the thread that the pacer chooses.
 func (w *worker) runStep(step func() error) (err error) {
-	w.pacer.RunStep(func() { err = w.State.Guard(step) })
+	guard := mapped.Guard
+	if w.State != nil {
+		guard = w.State.Guard
+	}
+	w.pacer.RunStep(func() { err = guard(step) })
 	return err
 }
 

@@ -40,7 +40,7 @@ type Layout struct {
 
 // DefaultLayout was chosen by the measurements in journal/incremental-checkpoints.md and journal/large-checkpoints.md.
 var DefaultLayout = Layout{
-	ChunkSize: 2560 << 10, RangeChunkCount: 8, MaxPatchCount: 3, PatchPercent: 30, YoungPatchCount: 24,
+	ChunkSize: 2560 << 10, RangeChunkCount: 8, MaxPatchCount: 3, PatchPercent: 30, YoungPatchCount: 32,
 }
 
 func (l Layout) getRangeSize() int { return l.RangeChunkCount * l.ChunkSize }
