@@ -77,8 +77,25 @@ func (c *Core) addBackgroundWork() (usedShare float64) {
 	return usedShare
 }
 
+// canCompressLater reports whether the open block may be compressed outside the loop. That is over half of the loop's
+// work in an import. Admission charges a block only once it is compressed, so the staging allowance must cover all
+// unsealed blocks with room to spare. Otherwise the next fragment would use the same allowance again.
+func (c *Core) canCompressLater() bool {
+	const maxUnsealedSize, minSpareSize = 4 * admission.FullBlockSize, 2 * admission.FullBlockSize
+	size := c.open.size
+	for i := len(c.inFlight) - 1; i >= 0 && c.inFlight[i].draft != nil; i-- {
+		size += c.inFlight[i].size
+	}
+	isStaging := len(c.open.body.Fragments) > 0
+	return isStaging && size <= maxUnsealedSize && float64(size+minSpareSize) <= c.getStagingAllowance().GetSize()
+}
+
 // sealBackgroundBlock takes the result of addBackgroundWork.
 func (c *Core) sealBackgroundBlock(usedShare float64) {
-	c.sealBlock()
+	if c.canCompressLater() {
+		c.effects.Drafts = append(c.effects.Drafts, c.closeBatch())
+	} else {
+		c.sealBlock()
+	}
 	c.backgroundBlockTime = c.now + time.Duration(usedShare*float64(c.backgroundBlockTime-c.now))
 }
