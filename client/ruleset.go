@@ -39,8 +39,19 @@ func (c *Client) PublishRuleSet(ctx context.Context, txn Txn, options ...Option)
 	return c.CommitTxn(ctx, txn, options...)
 }
 
-// minBinaryOpCount operations take about a millisecond to encode and decode as JSON.
-const minBinaryOpCount = 1000
+// minBinaryOpCount operations, or minBinarySize bytes of values, take about a millisecond to encode and decode as JSON.
+const minBinaryOpCount, minBinarySize = 1000, 256 << 10
+
+// prefersBinary reports whether txn is large, and has no long list beside its operations, which the binary
+// format could not hold.
+func prefersBinary(txn *Txn) bool {
+	size := 0
+	for i := range txn.Ops[:min(len(txn.Ops), minBinaryOpCount)] {
+		size += len(txn.Ops[i].Value)
+	}
+	isLarge := len(txn.Ops) >= minBinaryOpCount || size >= minBinarySize
+	return isLarge && len(txn.Conditions)+len(txn.Freeze)+len(txn.Only) == 0
+}
 
 // CommitTxn is Txn with the whole response. Its Overridden names the sites that do not see the write.
 func (c *Client) CommitTxn(ctx context.Context, txn Txn, options ...Option) (PublishResult, error) {
@@ -52,8 +63,7 @@ func (c *Client) CommitTxn(ctx context.Context, txn Txn, options ...Option) (Pub
 	if request.requestID == "" {
 		request.requestID = requestIDs.GenerateID()
 	}
-	// A publication has no long list beside its operations, which the binary format could not hold.
-	if len(txn.Ops) >= minBinaryOpCount && txn.RuleSet != nil && len(txn.Conditions)+len(txn.Freeze) == 0 {
+	if prefersBinary(&txn) {
 		request.body = apitypes.EncodeBinaryTxn(txn)
 	}
 	var result PublishResult

@@ -36,7 +36,7 @@ var (
 )
 
 // writeDataset writes the initial keys as JSON Lines. Several cores generate them, so the import sets the pace.
-func writeDataset(ctx context.Context, output io.Writer, data dataset.Dataset) error {
+func writeDataset(ctx context.Context, output io.Writer, data dataset.Dataset, atMiddle func()) error {
 	const batchRowCount, pendingBatchCount = 1000, 8
 	batches := make(chan chan []byte, pendingBatchCount)
 	buffers := sync.Pool{New: func() any { return new([]byte) }}
@@ -62,8 +62,12 @@ func writeDataset(ctx context.Context, output io.Writer, data dataset.Dataset) e
 		}
 	}()
 	var err error
+	remainingCount := data.KeyCount / batchRowCount / 2
 	for result := range batches {
 		text := <-result
+		if remainingCount--; remainingCount == 0 && atMiddle != nil {
+			atMiddle()
+		}
 		if err == nil {
 			_, err = output.Write(text)
 		}
@@ -72,8 +76,9 @@ func writeDataset(ctx context.Context, output io.Writer, data dataset.Dataset) e
 	return err
 }
 
-// importDataset runs `epilog import --non-atomic` on a pipe, without a time limit.
-func importDataset(t testing.TB, cluster *testcluster.Cluster, data dataset.Dataset) error {
+// importDataset runs `epilog import --non-atomic` on a pipe, without a time limit. It calls atMiddle, which
+// may be nil, once it has written half of the input.
+func importDataset(t testing.TB, cluster *testcluster.Cluster, data dataset.Dataset, atMiddle func()) error {
 	ctx, cancel := context.WithCancel(t.Context())
 	defer cancel()
 	var output strings.Builder
@@ -83,7 +88,7 @@ func importDataset(t testing.TB, cluster *testcluster.Cluster, data dataset.Data
 	testutil.RequireNoError(t, err)
 	testutil.RequireNoError(t, command.Start())
 	go func() {
-		_ = writeDataset(ctx, pipe, data) // It fails only if the command has.
+		_ = writeDataset(ctx, pipe, data, atMiddle) // It fails only if the command has.
 		pipe.Close()
 	}()
 	if err := command.Wait(); err != nil {
@@ -212,7 +217,7 @@ func BenchmarkLargeStore(b *testing.B) {
 		restartNode(b, node)
 		meters = append(meters, startUsageMeter(b, node))
 	}
-	cluster.RequireSuccess("limits", "set", "--changes-per-second", "100000", "--bytes-per-second", "75MB")
+	cluster.RequireSuccess("limits", "set", "--changes-per-second", "500000", "--bytes-per-second", "100MB")
 
 	data := dataset.Dataset{Seed: 1, KeyCount: uint64(*keyCount), MeanItemSize: *itemSize}
 	sampledRows := make([]uint64, 10_000)
@@ -220,7 +225,7 @@ func BenchmarkLargeStore(b *testing.B) {
 		sampledRows[i] = data.ScatterRank(uint64(i))
 	}
 	startTime := time.Now()
-	testutil.RequireNoError(b, importDataset(b, cluster, data))
+	testutil.RequireNoError(b, importDataset(b, cluster, data, nil))
 	checkRows(b, cluster.NewClient(replica), data, sampledRows[:1])
 	b.ReportMetric(time.Since(startTime).Seconds(), "import-s")
 	fmt.Printf("import until the replica serves it: %.1f s\n", time.Since(startTime).Seconds())
@@ -242,4 +247,25 @@ func BenchmarkLargeStore(b *testing.B) {
 			time.Since(startTime).Seconds(), deltaSize/1e6)
 		checkRows(b, cluster.NewClient(node), data, sampledRows)
 	}
+}
+
+func TestImportSurvivesAnElection(t *testing.T) {
+	cluster := testcluster.Start(t, 3, 1)
+	data := dataset.Dataset{Seed: 1, KeyCount: uint64(2 * *keyCount), MeanItemSize: *itemSize}
+	replica, rows := cluster.NewClient(cluster.Nodes[3]), make([]uint64, data.KeyCount)
+	for row := range rows {
+		rows[row] = uint64(row)
+	}
+	// The input pauses at its middle only until the leader is dead, so batches are in flight at the kill.
+	killLeader := func() {
+		for _, node := range cluster.Nodes {
+			if status, err := cluster.NewClient(node).GetStatus(t.Context()); err == nil && status.IsLeader {
+				node.Kill()
+				return
+			}
+		}
+		t.Error("no voter leads")
+	}
+	testutil.RequireNoError(t, importDataset(t, cluster, data, killLeader))
+	checkRows(t, replica, data, rows)
 }

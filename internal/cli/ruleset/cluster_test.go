@@ -42,6 +42,11 @@ func TestNonAtomicImportKeepsLastValueUnderOverload(t *testing.T) {
 	var mutex sync.Mutex
 	stored, random := map[string]string{}, rand.New(rand.NewPCG(1, 2))
 	connection := startServer(t, func(request *http.Request) (int, any) {
+		if request.Header.Get("Content-Type") == apitypes.BinaryTxnType { // The client then sends JSON.
+			return http.StatusBadRequest, apitypes.ErrorResponse{
+				Error: &client.Error{Code: client.InvalidRequest, Message: "invalid JSON at byte 0: unexpected NUL"},
+			}
+		}
 		var txn client.Txn
 		if err := json.NewDecoder(request.Body).Decode(&txn); err != nil {
 			t.Error(err)

@@ -3,6 +3,7 @@ package ruleset
 import (
 	"context"
 	"fmt"
+	"hash/maphash"
 	"io"
 	"slices"
 	"time"
@@ -19,6 +20,8 @@ const (
 	maxBatchSize      = 512 << 10
 	maxBatchKeys      = 2000
 	maxPendingBatches = 16
+	// batchTimeout outlasts the time for which the leader holds batches back, to write a checkpoint on a slow host.
+	batchTimeout = time.Minute
 )
 
 // Transfer is the result of an import or export.
@@ -65,12 +68,14 @@ func Import(
 }
 
 // commitImport commits txn, and counts its keys. The leader decides which entries to skip, by its clock and state.
-func commitImport(ctx context.Context, connection *client.Client, txn client.Txn) (Transfer, error) {
+func commitImport(
+	ctx context.Context, connection *client.Client, txn client.Txn, options ...client.Option,
+) (Transfer, error) {
 	txn.CountSkipped = slices.ContainsFunc(txn.Ops, func(op client.Op) bool {
 		return op.TTL != 0 || !op.ExpiresAt.IsZero()
 	})
 	txn.KeepPermanent = txn.KeepPermanent && txn.CountSkipped
-	result, err := commitWhenAdmitted(ctx, connection.PublishRuleSet, txn)
+	result, err := commitWhenAdmitted(ctx, connection.PublishRuleSet, txn, options...)
 	return Transfer{
 		Index: result.Index, KeyCount: len(txn.Ops) - result.SkippedExpired - result.SkippedPermanent,
 		KeptPermanentCount: result.SkippedPermanent, Overridden: result.Overridden,
@@ -80,7 +85,7 @@ func commitImport(ctx context.Context, connection *client.Client, txn client.Txn
 // batch is one transaction of a non-atomic import.
 type batch struct {
 	ops       []client.Op
-	keys      map[string]bool
+	keyHashes []uint64
 	byteCount int
 	// result and err are valid once done is closed.
 	done   chan struct{}
@@ -88,7 +93,10 @@ type batch struct {
 	err    error
 }
 
-func newBatch() *batch { return &batch{keys: map[string]bool{}, done: make(chan struct{})} }
+// newBatch returns an empty batch with capacity for opCount operations.
+func newBatch(opCount int) *batch {
+	return &batch{ops: make([]client.Op, 0, opCount), keyHashes: make([]uint64, 0, opCount), done: make(chan struct{})}
+}
 
 // pipeline commits batches concurrently.
 type pipeline struct {
@@ -97,7 +105,10 @@ type pipeline struct {
 	// Invariant: no key is in two of current and pending, so the order in which
 	// the pending batches commit does not matter.
 	pending []*batch
-	result  Transfer
+	// byKeyHash finds the one batch that may have a key. A collision only causes a wait.
+	byKeyHash map[uint64]*batch
+	seed      maphash.Seed
+	result    Transfer
 }
 
 // ImportNonAtomic is Import in many transactions, and holds no entry beyond those in flight. The last of
@@ -105,11 +116,12 @@ type pipeline struct {
 func ImportNonAtomic(
 	ctx context.Context, connection *client.Client, source *input.Source, template client.Txn,
 ) (Transfer, error) {
-	p := &pipeline{current: newBatch(), commit: func(ops []client.Op) (Transfer, error) {
+	p := &pipeline{current: newBatch(0), byKeyHash: map[uint64]*batch{}, seed: maphash.MakeSeed()}
+	p.commit = func(ops []client.Op) (Transfer, error) {
 		txn := template
 		txn.Ops = ops
-		return commitImport(ctx, connection, txn)
-	}}
+		return commitImport(ctx, connection, txn, client.WithTimeout(batchTimeout))
+	}
 	err := source.Scan(func(entry Entry) error { return p.addOp(buildPut(&entry)) })
 	if err == nil {
 		err = p.sendBatch()
@@ -127,12 +139,14 @@ func ImportNonAtomic(
 }
 
 func (p *pipeline) addOp(op client.Op) error {
-	for slices.ContainsFunc(p.pending, func(pending *batch) bool { return pending.keys[op.Key] }) {
+	hash := maphash.String(p.seed, op.Key)
+	for holder := p.byKeyHash[hash]; holder != nil && holder != p.current; holder = p.byKeyHash[hash] {
 		if err := p.waitOldest(); err != nil {
 			return err
 		}
 	}
-	p.current.ops, p.current.keys[op.Key] = append(p.current.ops, op), true
+	p.current.ops, p.current.keyHashes = append(p.current.ops, op), append(p.current.keyHashes, hash)
+	p.byKeyHash[hash] = p.current
 	p.current.byteCount += len(op.Key) + len(op.Value)
 	if p.current.byteCount < maxBatchSize && len(p.current.ops) < maxBatchKeys {
 		return nil
@@ -145,7 +159,7 @@ func (p *pipeline) sendBatch() error {
 	if len(sent.ops) == 0 {
 		return nil
 	}
-	p.current, p.pending = newBatch(), append(p.pending, sent)
+	p.current, p.pending = newBatch(len(sent.ops)*9/8), append(p.pending, sent)
 	go func() {
 		defer close(sent.done)
 		sent.result, sent.err = p.commit(sent.ops)
@@ -159,6 +173,9 @@ func (p *pipeline) sendBatch() error {
 func (p *pipeline) waitOldest() error {
 	oldest := p.pending[0]
 	p.pending = slices.Delete(p.pending, 0, 1)
+	for _, hash := range oldest.keyHashes {
+		delete(p.byKeyHash, hash)
+	}
 	<-oldest.done
 	if oldest.err == nil {
 		p.result.Index = max(p.result.Index, oldest.result.Index)

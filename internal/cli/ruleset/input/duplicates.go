@@ -1,7 +1,6 @@
 package input
 
 import (
-	"cmp"
 	"fmt"
 	"hash/maphash"
 	"slices"
@@ -42,11 +41,14 @@ func (f *duplicateFinder) addEntry(entry Entry, at location) {
 // describeReplacements returns the notice of the entries that replaced a different one. Its count may be 0.
 func (f *duplicateFinder) describeReplacements(paths []string) (result notice) {
 	var replaced, replacement uint32
+	lastByKeyHash := make(map[uint64]int32, len(f.partitions[0]))
 	for _, digests := range f.partitions {
-		slices.SortStableFunc(digests, func(a, b entryDigest) int { return cmp.Compare(a.keyHash, b.keyHash) })
-		for i := 1; i < len(digests); i++ {
-			earlier, later := digests[i-1], digests[i]
-			if earlier.keyHash != later.keyHash || earlier.contentHash == later.contentHash {
+		clear(lastByKeyHash)
+		for i, later := range digests {
+			last, isRepeated := lastByKeyHash[later.keyHash]
+			lastByKeyHash[later.keyHash] = int32(i)
+			earlier := digests[last]
+			if !isRepeated || earlier.contentHash == later.contentHash {
 				continue
 			}
 			if result.count++; result.count == 1 || later.position < replacement {
