@@ -10,7 +10,7 @@ import (
 var compressionTableKey = system.CompressionTables.Key("")
 
 // BuildTableOp returns the operation that makes every node compress with table from then on. The
-// next checkpoint rewrites the items that are stored already.
+// items that are stored already take it when their key range is compacted.
 func BuildTableOp(table *codec.Table) kv.Op {
 	return system.CompressionTables.Put("", system.CompressionTable{Tokens: table.Bytes()})
 }

@@ -133,10 +133,14 @@ func (s *scanner) openNextShard() {
 			return
 		}
 	}
-	s.base.Open(source.Chunks, s.reverse)
-	if !s.expiringOnly || source.HasExpiry() {
-		s.view.health.reportDamage(s.base.Reset(s.keys))
+	chunks := source.Chunks
+	// The oldest chunks hide nothing, so those without an expiry need not be read. One temporary key in a patch
+	// would otherwise cost a scan of its whole key range.
+	for s.expiringOnly && len(chunks) > 0 && !chunks[len(chunks)-1].Info.HasExpiry {
+		chunks = chunks[:len(chunks)-1]
 	}
+	s.base.Open(chunks, s.reverse)
+	s.view.health.reportDamage(s.base.Reset(s.keys))
 }
 
 // readItem reads the next item of the current shard, if there is one.

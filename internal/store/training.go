@@ -10,7 +10,7 @@ import (
 )
 
 // minTableGainPercent is how much smaller a new table must make the data. Every node then
-// rewrites its whole base, and a replica that was away cannot reuse its chunks.
+// rewrites its whole base in steps, and a replica that was away cannot reuse its chunks.
 const minTableGainPercent = 15
 
 // scopedSampleDivisor shrinks the sample of a scoped follower, for which the memory of a full training would
