@@ -243,6 +243,9 @@ func (p *Plan) planKey(key string, item *client.Item, entry *Entry) error {
 	}
 	p.scratch.key = append(p.scratch.key[:0], key...)
 	next, action, err := p.Planner.PlanApply(p.scratch.key, &stored, p.convertEntry(entry))
+	if p.IsForCommit && entry != nil && entry.ExpiresAt != 0 {
+		err = nil // It would change a nested rule set only if it has not expired by the cluster's time.
+	}
 	if action != policy.Keep && item != nil && item.ExpiresAt.IsZero() {
 		p.permanentKeyCount++
 	}
