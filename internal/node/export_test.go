@@ -26,8 +26,6 @@ func (n *Node) GetLeaderInterface() forward.Leader { return n.voter }
 // GetRouter returns the leader as the node's service reaches it.
 func (n *Node) GetRouter() forward.Leader { return n.leader }
 
-func (n *Node) GetStore() *store.Store { return n.store }
-
 func (n *Node) GetFleet() *fleet.Fleet { return n.fleet }
 
 // GetSigner returns the key with which the voter signs blocks.

@@ -175,7 +175,8 @@ func (n *Node) openService() error {
 		copyDirectory = filepath.Join(n.config.DataDirectory, "renderer-copies")
 	}
 	n.fleet = fleet.New(fleet.Config{
-		Name: n.self.Name, Endpoint: n.endpoint, Store: n.store, Status: getStatus, Liveness: n.getLiveness,
+		Name: n.self.Name, Endpoint: n.endpoint, Store: n.store, Status: getStatus,
+		FindMember: n.membership.FindMember,
 		ListVoters: n.peerRegistry.ListVoters, ResolveAddress: n.peerRegistry.ResolveAddress,
 		CopyDirectory: copyDirectory, Followers: &n.followers,
 	})
@@ -194,6 +195,9 @@ func (n *Node) openService() error {
 	}
 	return err
 }
+
+// GetStore returns the replicated state, which only the node may change.
+func (n *Node) GetStore() *store.Store { return n.store }
 
 // Run replicates until ctx ends or a part fails, and then closes the node.
 func (n *Node) Run(ctx context.Context) error {

@@ -63,6 +63,8 @@ type Member struct {
 	peer.Info
 	// Alive is also true while the member is only suspected.
 	Alive bool
+	// DiedAt is when this process declared the member dead. It is zero for one that it has only remembered.
+	DiedAt time.Time
 }
 
 // Stats holds gauges and counters since the start.
@@ -115,8 +117,13 @@ func (m *Membership) SetAddress(address netip.AddrPort) {
 	}
 }
 
-// Members returns every known node, this one included, sorted by name.
+// Members returns every known node, this one included, in no particular order.
 func (m *Membership) Members() []Member { return m.table.listMembers() }
+
+// FindMember returns the known node called name.
+func (m *Membership) FindMember(name string) (member Member, isKnown bool) {
+	return m.table.findMember(name)
+}
 
 // Stats returns the current counters.
 func (m *Membership) Stats() Stats {

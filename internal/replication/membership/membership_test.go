@@ -33,8 +33,9 @@ func TestLossCausesNoDeath(t *testing.T) {
 				if stats.Deaths != 0 {
 					t.Errorf("%d deaths, expected 0", stats.Deaths)
 				}
-				if actual := fleet.nodes[0].Members()[7]; actual != (Member{fleet.nodes[7].info, true}) {
-					t.Errorf("member = %+v, expected %+v alive", actual, fleet.nodes[7].info)
+				expected := Member{Info: fleet.nodes[7].info, Alive: true}
+				if actual, _ := fleet.nodes[0].FindMember(expected.Name); actual != expected {
+					t.Errorf("member = %+v, expected %+v", actual, expected)
 				}
 			})
 		})

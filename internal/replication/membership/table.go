@@ -9,8 +9,8 @@ import (
 	"os"
 	"path/filepath"
 	"slices"
-	"strings"
 	"sync"
+	"time"
 
 	"github.com/hashicorp/memberlist"
 
@@ -62,10 +62,15 @@ func (t *table) setSeeds(seeds []peer.Info) {
 
 func (t *table) listMembers() []Member {
 	t.mutex.Lock()
-	members := slices.AppendSeq(make([]Member, 0, len(t.members)), maps.Values(t.members))
-	t.mutex.Unlock()
-	slices.SortFunc(members, func(a, b Member) int { return strings.Compare(a.Name, b.Name) })
-	return members
+	defer t.mutex.Unlock()
+	return slices.AppendSeq(make([]Member, 0, len(t.members)), maps.Values(t.members))
+}
+
+func (t *table) findMember(name string) (Member, bool) {
+	t.mutex.Lock()
+	defer t.mutex.Unlock()
+	member, isKnown := t.members[name]
+	return member, isKnown
 }
 
 // markOthersDead makes every other member a peer to rejoin, as after a start.
@@ -143,10 +148,11 @@ func (t *table) recordMember(node *memberlist.Node, alive bool) {
 	if t.members[info.Name].Info != info {
 		syncutil.Notify(t.peersChanged)
 	}
+	member := Member{Info: info, Alive: alive}
 	if !alive {
-		t.deathCount++
+		t.deathCount, member.DiedAt = t.deathCount+1, time.Now()
 	}
-	t.members[info.Name] = Member{Info: info, Alive: alive}
+	t.members[info.Name] = member
 	syncutil.Notify(t.membersChanged)
 }
 

@@ -21,12 +21,13 @@ type contact struct {
 	age  time.Duration
 }
 
-// recordContact notes that the site called name, if it is on the roster, was alive at contactedAt.
+// recordContact notes that the node called name was alive at contactedAt. Each name has a certificate, or comes
+// from a voter, which bounds their number.
 func (f *Fleet) recordContact(name string, contactedAt time.Time) {
 	f.mutex.Lock()
 	defer f.mutex.Unlock()
-	if s := f.roster.sitesByName[name]; s != nil && contactedAt.After(s.contactedAt) {
-		s.contactedAt = contactedAt
+	if contactedAt.After(f.contactTimes[name]) {
+		f.contactTimes[name] = contactedAt
 	}
 }
 
@@ -45,8 +46,8 @@ func (f *Fleet) appendContacts(response []byte) ([]byte, error) {
 	var entries []byte
 	var entryCount uint64
 	f.visitSites(current.sites, func(s *site) {
-		if !s.contactedAt.IsZero() {
-			entries = wire.AppendUvarints(wire.AppendBytes(entries, s.name), uint64(time.Since(s.contactedAt)))
+		if contactedAt, isKnown := f.contactTimes[s.name]; isKnown {
+			entries = wire.AppendUvarints(wire.AppendBytes(entries, s.name), uint64(time.Since(contactedAt)))
 			entryCount++
 		}
 	})

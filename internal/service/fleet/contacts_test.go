@@ -17,12 +17,8 @@ func TestOutageIsDatedFromTheLastContactWithAVoter(t *testing.T) {
 		t.Fatal(err)
 	}
 	time.Sleep(pause)
-	current, err := stopped.loadRoster()
-	if err != nil {
-		t.Fatal(err)
-	}
 	beforeContact := time.Now()
-	stopped.contactRelays(t.Context(), current)
+	stopped.contactRelays(t.Context(), stopped.listVoterTargets(nil))
 	stopped.config.Endpoint.SetIsolated(true)
 	time.Sleep(pause)
 	status, err := asked.GetStatus(t.Context(), query)

@@ -9,7 +9,6 @@ import (
 	"github.com/hulvane/epilog/internal/base/fsutil"
 	"github.com/hulvane/epilog/internal/base/syncutil"
 	"github.com/hulvane/epilog/internal/model/errcode"
-	"github.com/hulvane/epilog/internal/model/peer"
 	"github.com/hulvane/epilog/internal/model/system"
 	"github.com/hulvane/epilog/internal/model/wire"
 )
@@ -121,8 +120,7 @@ func (f *Fleet) callMajority(
 func (f *Fleet) callVoter(ctx context.Context, voter system.Site, r request) (*wire.Reader, error) {
 	ctx, cancel := context.WithTimeout(ctx, 2*pollTimeout)
 	defer cancel()
-	target := &site{enrolment: enrolment{name: voter.Name, address: voter.Address, role: peer.Voter}}
-	return f.callDirectly(ctx, target, r)
+	return f.callDirectly(ctx, newVoterTarget(voter), r)
 }
 
 // serveCopy stores or appends the copy of the node called owner.

@@ -10,6 +10,7 @@ import (
 	"golang.org/x/time/rate"
 
 	"github.com/hulvane/epilog/internal/model/system"
+	"github.com/hulvane/epilog/internal/replication/membership"
 	"github.com/hulvane/epilog/internal/service/apitypes"
 	"github.com/hulvane/epilog/internal/service/registry"
 	"github.com/hulvane/epilog/internal/store"
@@ -40,9 +41,9 @@ type Config struct {
 	ResolveAddress func(ctx context.Context, address string, maxAge time.Duration) (netip.AddrPort, error)
 	// Status returns the local node's report.
 	Status func() apitypes.Status
-	// Liveness returns whether SWIM believes each member to be alive.
-	Liveness func() map[string]bool
-	// ListVoters, if set, returns the voters even while the store has no roster.
+	// FindMember returns what SWIM believes of a node.
+	FindMember func(name string) (member membership.Member, isKnown bool)
+	// ListVoters returns the voters even while the store has no roster.
 	ListVoters func() []system.Site
 	// CopyDirectory, on a voter, holds a copy of each other node's registry.
 	CopyDirectory string
@@ -81,6 +82,8 @@ type Fleet struct {
 	// mutex guards the fields below and the mutable fields of each site.
 	mutex  sync.Mutex
 	roster *roster
+	// contactTimes holds, by name, when this node or a voter last heard from a node, apart from its reports.
+	contactTimes map[string]time.Time
 	// directory is nil until it was first fetched.
 	directory                               *directory
 	isFetchingDirectory                     bool
@@ -98,6 +101,7 @@ func New(config Config) *Fleet {
 		relayLimiter: rate.NewLimiter(relayedCallsPerSecond, callBurst),
 		relayedCalls: make(chan struct{}, maxRelayedCalls), minGatherSiteCount: minGatherSiteCount,
 		openBatches: map[batchKey]*batch{}, sentBatches: map[uint64]*batch{},
+		contactTimes:    map[string]time.Time{},
 		verifications:   map[string]*verification{},
 		countHandshakes: func() uint64 { return config.Endpoint.Stats().Handshakes },
 	}

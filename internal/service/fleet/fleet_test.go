@@ -21,6 +21,7 @@ import (
 	"github.com/hulvane/epilog/internal/model/peer"
 	"github.com/hulvane/epilog/internal/model/system"
 	"github.com/hulvane/epilog/internal/model/wire"
+	"github.com/hulvane/epilog/internal/replication/membership"
 	"github.com/hulvane/epilog/internal/service/apitypes"
 	"github.com/hulvane/epilog/internal/store"
 	"github.com/hulvane/epilog/internal/transport"
@@ -68,7 +69,10 @@ func startFleetWithVoters(t testing.TB, voterCount, nodeCount, storeCount int) *
 				return peer.Resolve(ctx, address)
 			},
 			Name: name, Endpoint: endpoint, Store: state,
-			Liveness: func() map[string]bool { return map[string]bool{"node-0": false, "node-2": true} },
+			ListVoters: func() []system.Site { return voterSet.Voters },
+			FindMember: func(name string) (membership.Member, bool) {
+				return membership.Member{Alive: name == "node-2"}, name == "node-0" || name == "node-2"
+			},
 			Status: func() apitypes.Status {
 				status := buildReport(name, state.Head().Index)
 				node.reportCount.Add(1)
@@ -431,7 +435,7 @@ func FuzzDecoders(f *testing.F) {
 	f.Add(appendReport(nil, time.Hour, apitypes.Status{Catchup: &apitypes.Catchup{}}))
 	f.Add(wire.AppendList([]byte{1}, []kv.Item{{Key: []byte("a")}}, appendItem))
 	f.Fuzz(func(t *testing.T, data []byte) {
-		if decoded, err := decodeRequest(data); err == nil && decoded.method > methodDeliver {
+		if decoded, err := decodeRequest(data); err == nil && decoded.method > methodContact {
 			t.Errorf("accepted method %d", decoded.method)
 		}
 		if items, hasMore, err := decodePage(wire.NewReader(data), readItem); err == nil && hasMore && len(items) == 0 {

@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"github.com/hulvane/epilog/internal/model/errcode"
+	"github.com/hulvane/epilog/internal/model/peer"
 	"github.com/hulvane/epilog/internal/model/wire"
 )
 
@@ -72,7 +73,7 @@ type gatherResult struct {
 // may be computing its answer, and must not do so twice.
 func getGatherTimeout(r request) time.Duration {
 	switch {
-	case r.method != methodStatus:
+	case r.method != methodStatus && r.method != methodContact:
 		return 0
 	case r.index != 0:
 		return relayDelay + maxHold
@@ -100,12 +101,10 @@ func (f *Fleet) callThroughTree(ctx context.Context, target *site, r request) ca
 	return result
 }
 
-// listGatherers returns the relays of target if the roster is large. The leader is last, to spare its CPU.
+// listGatherers returns the relays of a replica if the roster is large. The leader is last, to spare its CPU.
 func (f *Fleet) listGatherers(target *site) []*site {
-	f.mutex.Lock()
-	current := f.roster
-	f.mutex.Unlock()
-	if len(current.sites) < f.minGatherSiteCount {
+	current := f.getRoster()
+	if len(current.sites) < f.minGatherSiteCount || target.role == peer.Voter {
 		return nil
 	}
 	voters := f.listRelays(target)

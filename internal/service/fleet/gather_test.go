@@ -23,10 +23,10 @@ func startTree(t *testing.T) (f *testFleet, asked *testNode) {
 	f = startFleetWithVoters(t, treeVoterCount, treeNodeCount, treeVoterCount+2)
 	var contacts sync.WaitGroup
 	for _, node := range f.nodes {
-		current, err := node.loadRoster()
+		_, err := node.loadRoster()
 		testutil.RequireNoError(t, err)
 		node.minGatherSiteCount = 1
-		contacts.Go(func() { node.contactRelays(t.Context(), current) })
+		contacts.Go(func() { node.contactRelays(t.Context(), node.listVoterTargets(nil)) })
 	}
 	contacts.Wait()
 	return f, f.nodes[treeNodeCount-1]

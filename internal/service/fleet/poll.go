@@ -66,10 +66,6 @@ type site struct {
 	isRelayed atomic.Bool
 
 	observation
-	// contactedAt is when this node or a voter last heard from the site, apart from observation. It may be zero.
-	contactedAt time.Time
-	// declaredDeadAt is when SWIM was first seen to consider the site dead, or zero.
-	declaredDeadAt time.Time
 	// changed is closed and replaced at the end of each poll.
 	changed   chan struct{}
 	isPolling bool
@@ -168,7 +164,7 @@ func (f *Fleet) pollOnce(target *site) (nextPollAt time.Time, shouldRepeat bool)
 	if err != nil {
 		target.recordFailure(err, sentAt)
 	} else {
-		target.observation, target.declaredDeadAt = result, time.Time{}
+		target.observation = result
 		if result.report.AppliedIndex >= target.awaitedIndex {
 			target.awaitedIndex = 0
 		}

@@ -51,6 +51,8 @@ const (
 	// The responder returns their gatherResults in calls of methodDeliver that have the same index.
 	methodGather
 	methodDeliver
+	// methodContact does nothing. It keeps the caller's session open, and shows that the caller is alive.
+	methodContact
 )
 
 // isRelayable is false for the methods that depend on who calls. A relay would pass for its caller.
@@ -87,7 +89,7 @@ func decodeRequest(encoded []byte) (request, error) {
 		reader.Failf("format version %d, expected %d", version, formatVersion)
 	}
 	decoded := request{
-		method: method(reader.Enum(byte(methodDeliver))), index: reader.Uvarint(), limit: reader.Uvarint(),
+		method: method(reader.Enum(byte(methodContact))), index: reader.Uvarint(), limit: reader.Uvarint(),
 		keys: kv.Range{Start: reader.Bytes(), End: reader.Bytes()}, secretHash: reader.Text(), relayTo: reader.Text(),
 	}
 	if decoded.method.hasContent() {
@@ -120,6 +122,8 @@ func (f *Fleet) handleCall(ctx context.Context, caller transport.Identity, encod
 	switch decoded.method {
 	case methodLoadCopy, methodStoreCopy:
 		return f.serveCopy(response, caller.Name, decoded)
+	case methodContact:
+		return response, nil
 	case methodGather:
 		return response, f.serveBatch(ctx, caller, decoded)
 	case methodDeliver:

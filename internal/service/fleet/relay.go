@@ -13,6 +13,7 @@ import (
 	"github.com/hulvane/epilog/internal/base/syncutil"
 	"github.com/hulvane/epilog/internal/model/errcode"
 	"github.com/hulvane/epilog/internal/model/peer"
+	"github.com/hulvane/epilog/internal/model/system"
 	"github.com/hulvane/epilog/internal/model/wire"
 	"github.com/hulvane/epilog/internal/transport"
 )
@@ -30,60 +31,62 @@ const (
 
 var errNoSession = &errcode.Error{Code: errcode.NotFound, Message: "the relay has no session with the site"}
 
-// Run polls the local site's relays, and notes since when SWIM considers sites dead,
-// until ctx ends.
+// Run keeps the local node in contact with its relays until ctx ends. It does not read the roster, so it costs the
+// same in a fleet of any size.
 func (f *Fleet) Run(ctx context.Context) error {
 	const retryInterval = time.Second
+	var voters []*site
 	for pause := time.Duration(0); syncutil.Sleep(ctx, pause); {
-		current, err := f.loadRoster()
-		if err != nil {
-			pause = retryInterval // The node has not received the roster yet.
-			continue
+		voters, pause = f.listVoterTargets(voters), contactInterval-rand.N(contactInterval/5)
+		// A voter needs no relay, but these calls also date its outages.
+		if f.contactRelays(ctx, voters) == 0 && f.config.Store.Head().Sequence == 0 {
+			pause = retryInterval // The voters may be starting too.
 		}
-		f.contactRelays(ctx, current) // A voter needs no relay, but these calls also date its outages.
-		f.visitSites(current.voters, func(voter *site) {
-			if voter.err != nil { // It is no relay until it has answered again.
+		f.visitSites(f.getRoster().voters, func(voter *site) {
+			if voter.err != nil { // It is no relay for the polls of this node until it has answered one again.
 				f.startPollLocked(voter)
 			}
 		})
-		f.recordLiveness(current)
 		f.pruneCopies(time.Now())
-		pause = contactInterval - rand.N(contactInterval/5)
 	}
 	return nil
 }
 
-// contactRelays polls voters in the local site's order, until relayCount have answered.
-func (f *Fleet) contactRelays(ctx context.Context, current *roster) {
-	answerCount := 0
-	for _, voter := range rankVoters(current, f.config.Name) {
-		if answerCount == relayCount {
-			return
+// listVoterTargets returns the current voters. It reuses those of previous, which remember how they were reached.
+func (f *Fleet) listVoterTargets(previous []*site) (voters []*site) {
+	for _, voter := range f.config.ListVoters() {
+		target := newVoterTarget(voter)
+		if index := slices.IndexFunc(previous, func(s *site) bool { return s.enrolment == target.enrolment }); index >= 0 {
+			target = previous[index]
 		}
-		f.visitSites([]*site{voter}, f.startPollLocked)
-		f.waitForSites(ctx, []*site{voter}, func(s *site) bool {
-			if !s.isPolling && s.err == nil {
-				answerCount++
-			}
-			return !s.isPolling
-		})
+		voters = append(voters, target)
 	}
+	return voters
 }
 
-func (f *Fleet) recordLiveness(current *roster) {
-	liveness, now := f.config.Liveness(), time.Now()
-	f.visitSites(current.sites, func(s *site) {
-		if isAlive, isKnown := liveness[s.name]; isAlive || !isKnown {
-			s.declaredDeadAt = time.Time{}
-		} else if s.declaredDeadAt.IsZero() {
-			s.declaredDeadAt = now
+func newVoterTarget(voter system.Site) *site {
+	return &site{enrolment: enrolment{name: voter.Name, address: voter.Address, role: peer.Voter}}
+}
+
+// contactRelays calls voters in the local site's order, until relayCount have answered.
+func (f *Fleet) contactRelays(ctx context.Context, voters []*site) (answerCount int) {
+	for _, voter := range rankVoters(voters, f.config.Name) {
+		callContext, cancel := context.WithTimeout(ctx, pollTimeout)
+		var result callResult
+		result.response, result.err = f.callSite(callContext, voter, request{method: methodContact})
+		cancel()
+		if !result.isAnswer() { // The refusal of a release that lacks the method keeps the session open too.
+			continue
+		} else if answerCount++; answerCount == relayCount {
+			break
 		}
-	})
+	}
+	return answerCount
 }
 
-// rankVoters returns the voters in an order that every node computes from siteName.
-func rankVoters(current *roster, siteName string) []*site {
-	return slices.SortedFunc(slices.Values(current.voters), func(a, b *site) int {
+// rankVoters returns voters in an order that every node computes from siteName.
+func rankVoters(voters []*site, siteName string) []*site {
+	return slices.SortedFunc(slices.Values(voters), func(a, b *site) int {
 		return cmp.Compare(xxhash.Sum64String(siteName+" "+a.name), xxhash.Sum64String(siteName+" "+b.name))
 	})
 }
@@ -96,7 +99,7 @@ func (f *Fleet) listRelays(target *site) (relays []*site) {
 	}
 	f.mutex.Lock()
 	defer f.mutex.Unlock()
-	for _, voter := range rankVoters(f.roster, target.name) {
+	for _, voter := range rankVoters(f.roster.voters, target.name) {
 		if voter.err == nil && len(relays) < relayCount {
 			relays = append(relays, voter)
 		}
@@ -187,8 +190,8 @@ func (f *Fleet) callRelays(ctx context.Context, target *site, r request) callRes
 // callThroughTunnel reaches a voter from a site that has no route to it. The voter can then call that site
 // over the same session. A voter that SWIM considers dead is not tried, since all sites would do so at once.
 func (f *Fleet) callThroughTunnel(ctx context.Context, voter *site, r request) callResult {
-	result, isDead := callResult{err: errNoSession, isRelayed: true}, false
-	if f.visitSites([]*site{voter}, func(s *site) { isDead = !s.declaredDeadAt.IsZero() }); isDead {
+	result := callResult{err: errNoSession, isRelayed: true}
+	if member, _ := f.config.FindMember(voter.name); !member.DiedAt.IsZero() {
 		return result
 	}
 	response, err := f.callAddress(ctx, voter.name, transport.GetTunnelAddress(voter.name), r)

@@ -111,6 +111,13 @@ type enrolment struct {
 	role                            peer.Role
 }
 
+// getRoster returns the last result of loadRoster, or an empty roster.
+func (f *Fleet) getRoster() *roster {
+	f.mutex.Lock()
+	defer f.mutex.Unlock()
+	return f.roster
+}
+
 // loadRoster returns the roster of the current state, which is never empty.
 func (f *Fleet) loadRoster() (*roster, error) {
 	view := f.config.Store.Acquire()

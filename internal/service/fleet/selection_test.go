@@ -113,11 +113,7 @@ func TestSiteThatCannotBeCalledIsReachedThroughAVoter(t *testing.T) {
 	t.Parallel()
 	f := startFleet(t, 3, 3)
 	f.updateSite(2, func(site *system.Site) { site.Address = f.network.NewAddress().String() })
-	current, err := f.nodes[2].loadRoster()
-	if err != nil {
-		t.Fatal(err)
-	}
-	f.nodes[2].contactRelays(t.Context(), current)
+	f.nodes[2].contactRelays(t.Context(), f.nodes[2].listVoterTargets(nil))
 	f.nodes[0], f.nodes[1] = f.nodes[1], f.nodes[0] // The replica asks.
 	f.waitForStates(apitypes.SiteCurrent, apitypes.SiteCurrent, apitypes.SiteCurrent)
 	if result, err := f.nodes[0].VerifyState(t.Context(), everySite, false); result.Verdict != apitypes.VerdictEqual {

@@ -144,10 +144,6 @@ func mergeSites(voters, sites []*site) []*site {
 func (f *Fleet) describeSites(
 	current *roster, sites []*site, oldest time.Time, self *apitypes.Status,
 ) []apitypes.SiteStatus {
-	var liveness map[string]bool
-	if len(sites) > 0 {
-		liveness = f.config.Liveness()
-	}
 	described := make([]apitypes.SiteStatus, 0, len(sites))
 	f.visitSites(sites, func(s *site) {
 		observed := s.observation
@@ -158,17 +154,18 @@ func (f *Fleet) describeSites(
 		status.CheckLogFormat(int(f.config.Store.HeadStamp().Format))
 		status.Learner = current.voterSet.IsLearner(s.name)
 		status.MaintenanceNote, status.Maintenance = current.maintenanceNotes[s.name]
-		switch isAlive, isKnown := liveness[s.name]; {
+		member, isKnown := f.config.FindMember(s.name)
+		switch {
 		case self.CutOffMs > 0 && s.name != self.Name:
 			status.State, status.Reason = apitypes.SiteUnknown, self.Name+" is cut off"
 			status.StalenessMs, status.FailingForMs = nil, 0
-		case isAlive:
+		case member.Alive:
 			status.MembershipHint = "alive"
 		case isKnown:
 			status.MembershipHint = "dead"
 		}
 		if status.State == apitypes.SiteUnreachable {
-			s.dateOutageLocked(&status)
+			s.dateOutageLocked(&status, member.DiedAt, f.contactTimes[s.name])
 		}
 		described = append(described, status)
 	})
@@ -177,12 +174,13 @@ func (f *Fleet) describeSites(
 
 // dateOutageLocked extends the duration in status, which covers only the failed polls, back to the last contact.
 // Without one, or if the site still sends although it answers no poll, the duration remains a lower bound.
-func (s *site) dateOutageLocked(status *apitypes.SiteStatus) {
-	if status.MembershipHint == "dead" && !s.declaredDeadAt.IsZero() {
-		status.FailingForMs = max(status.FailingForMs, time.Since(s.declaredDeadAt).Milliseconds())
+// diedAt is when SWIM declared the site dead. It and contactedAt may be zero.
+func (s *site) dateOutageLocked(status *apitypes.SiteStatus, diedAt, contactedAt time.Time) {
+	if diedAt.After(s.reportedAt) {
+		status.FailingForMs = max(status.FailingForMs, time.Since(diedAt).Milliseconds())
 	}
-	silenceMs := min(time.Since(s.contactedAt), time.Since(s.reportedAt)).Milliseconds()
-	if !s.contactedAt.IsZero() && silenceMs >= status.FailingForMs {
+	silenceMs := min(time.Since(contactedAt), time.Since(s.reportedAt)).Milliseconds()
+	if !contactedAt.IsZero() && silenceMs >= status.FailingForMs {
 		status.FailingForMs, status.IsOutageDated = silenceMs, true
 	}
 }

@@ -1,0 +1,169 @@
+package members
+
+import (
+	"bytes"
+	"context"
+	"encoding/binary"
+	"log/slog"
+	"math/rand/v2"
+	"net"
+	"net/netip"
+	"time"
+
+	"github.com/hashicorp/go-msgpack/v2/codec"
+
+	"github.com/hulvane/epilog/internal/harness/sim/simnet"
+	"github.com/hulvane/epilog/internal/model/peer"
+	"github.com/hulvane/epilog/internal/model/system"
+	"github.com/hulvane/epilog/internal/model/wire"
+	"github.com/hulvane/epilog/internal/replication/membership"
+	"github.com/hulvane/epilog/internal/service/apitypes"
+	"github.com/hulvane/epilog/internal/service/fleet"
+	"github.com/hulvane/epilog/internal/transport"
+	"github.com/hulvane/epilog/internal/transport/auth"
+	"github.com/hulvane/epilog/internal/transport/udp"
+)
+
+// The message types of memberlist, and the kinds of calls, in "Wire format" of docs/design/membership.md.
+const (
+	messagePing, messageAck, messageTable, messageCompound, messageChecksum = 0, 2, 6, 7, 12
+	callCheckName, callStream                                               = 1, 2
+)
+
+var msgpackHandle codec.MsgpackHandle
+
+// stub is a member with its own certificate, socket and sessions. It contacts its relays and answers SWIM and the
+// fleet's polls. It takes its state and its member table from the model, and has no part in gossip.
+type stub struct {
+	site     system.Site
+	endpoint *transport.Endpoint
+	fleet    *fleet.Fleet
+}
+
+func (b *benchmark) startStub(name string, region simnet.Region, authority *auth.Authority) (*stub, error) {
+	credentials, err := authority.Issue(name, peer.Replica)
+	if err != nil {
+		return nil, err
+	}
+	connection, err := net.ListenUDP("udp", net.UDPAddrFromAddrPort(netip.MustParseAddrPort("127.0.0.1:0")))
+	if err != nil {
+		return nil, err
+	}
+	socket := &stubSocket{UDPConn: connection}
+	if b.WAN {
+		socket.roundTrip, socket.loss = simnet.RoundTrip(simnet.USEast, region), referenceLoss
+	}
+	s := &stub{site: system.Site{
+		Name: name, Address: socket.LocalAddress().String(), Region: region.String(), FailureDomain: name,
+	}}
+	s.endpoint, err = transport.Listen(transport.Config{
+		Socket: socket, Credentials: credentials, Logger: slog.New(slog.DiscardHandler),
+	})
+	if err != nil {
+		return nil, err
+	}
+	s.fleet = fleet.New(fleet.Config{
+		Name: name, Endpoint: s.endpoint, Store: b.model.GetStore(),
+		FindMember: func(string) (membership.Member, bool) { return membership.Member{}, false },
+		ListVoters: func() []system.Site { return b.voters },
+		ResolveAddress: func(_ context.Context, address string, _ time.Duration) (netip.AddrPort, error) {
+			return netip.ParseAddrPort(address)
+		},
+		Status: func() apitypes.Status {
+			status := *b.modelStatus.Load()
+			status.Name, status.Region, status.AppliedIndex = name, s.site.Region, b.model.GetStore().Head().Index
+			status.CredentialsFingerprint = credentials.Fingerprint()
+			return status
+		},
+	})
+	s.endpoint.HandleDatagrams(transport.ChannelMembership, func(from transport.Identity, payload []byte) {
+		if ack := buildAck(payload); ack != nil {
+			s.endpoint.SendDatagrams(from.Address, transport.ChannelMembership, ack)
+		}
+	})
+	s.endpoint.HandleCalls(transport.ChannelMembership,
+		func(ctx context.Context, _ transport.Identity, request []byte) ([]byte, error) {
+			if request[0] == callCheckName {
+				return []byte(name), nil
+			}
+			return b.callModel(ctx, request)
+		})
+	return s, nil
+}
+
+// callModel passes a call of membership to the model.
+func (b *benchmark) callModel(ctx context.Context, request []byte) ([]byte, error) {
+	return b.stubs[0].endpoint.Call(ctx, b.modelAddress, transport.ChannelMembership, request)
+}
+
+// buildAck returns the answer to the ping in message, or nil. message comes from a node of this benchmark.
+func buildAck(message []byte) []byte {
+	switch message[0] {
+	case messageChecksum:
+		return buildAck(message[5:])
+	case messageCompound: // memberlist puts the ping first.
+		return buildAck(message[2+2*int(message[1]):][:binary.BigEndian.Uint16(message[2:])])
+	case messagePing:
+		var ping struct{ SeqNo uint32 }
+		codec.NewDecoderBytes(message[1:], &msgpackHandle).MustDecode(&ping)
+		ack := bytes.NewBuffer([]byte{messageAck})
+		codec.NewEncoder(ack, &msgpackHandle).MustEncode(ping)
+		return ack.Bytes()
+	}
+	return nil
+}
+
+// encodeTableCall returns the request that announces stubs as alive.
+func encodeTableCall(stubs []*stub) []byte {
+	table := bytes.NewBuffer([]byte{messageTable})
+	encoder := codec.NewEncoder(table, &msgpackHandle)
+	encoder.MustEncode(map[string]any{"Nodes": len(stubs)})
+	for _, s := range stubs {
+		var metadata []byte
+		for _, field := range []string{string(peer.Replica), s.site.Region, s.site.FailureDomain} {
+			metadata = wire.AppendBytes(metadata, field)
+		}
+		address := s.endpoint.LocalAddress()
+		encoder.MustEncode(map[string]any{
+			"Name": s.site.Name, "Addr": address.Addr().AsSlice(), "Port": address.Port(), "Meta": metadata,
+			"Vsn": []byte{1, 5, 2, 0, 0, 0}, "Incarnation": 1,
+		})
+	}
+	return append([]byte{callStream}, wire.Compress(table.Bytes())...)
+}
+
+// referenceLoss is that of the reference network, in each direction.
+const referenceLoss = 0.05
+
+// stubSocket is a udp.Socket without the megabyte of buffers that batching needs. It delays what it sends by a
+// whole round trip.
+type stubSocket struct {
+	*net.UDPConn
+	roundTrip time.Duration
+	loss      float64
+	buffer    [udp.MaxPacketSize]byte
+}
+
+func (s *stubSocket) Receive() ([]udp.Packet, error) {
+	for {
+		length, from, err := s.ReadFromUDPAddrPort(s.buffer[:])
+		if err != nil {
+			return nil, err
+		} else if rand.Float64() >= s.loss {
+			return []udp.Packet{{From: udp.Unmap(from), Data: s.buffer[:length]}}, nil
+		}
+	}
+}
+
+func (s *stubSocket) Send(batch *udp.Batch) error {
+	for index := range batch.Len() {
+		if packet, to := bytes.Clone(batch.Packet(index)), batch.Destination(index); rand.Float64() >= s.loss {
+			time.AfterFunc(s.roundTrip, func() { _, _ = s.WriteToUDPAddrPort(packet, to) }) // A failure is a loss.
+		}
+	}
+	return nil
+}
+
+func (s *stubSocket) LocalAddress() netip.AddrPort {
+	return udp.Unmap(s.LocalAddr().(*net.UDPAddr).AddrPort())
+}
