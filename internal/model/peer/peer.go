@@ -12,6 +12,9 @@ const (
 	Follower Role = "follower"
 )
 
+// MaxReplicaCount bounds the replicas on the roster, since each node keeps a table of all of them.
+const MaxReplicaCount = 16_000
+
 // Info is what a node needs to choose and contact a peer. It is a hint: only
 // the transport's handshake proves a name and a role.
 type Info struct {

@@ -3,6 +3,8 @@ package membership
 import (
 	"bytes"
 	"context"
+	"encoding/binary"
+	"errors"
 	"fmt"
 	"net"
 	"net/netip"
@@ -19,6 +21,7 @@ import (
 const (
 	callCheckName = 1
 	callStream    = 2
+	callGetDigest = 3
 )
 
 // packetQueueLength holds many seconds of traffic. Overflow is packet loss.
@@ -31,13 +34,14 @@ type transportAdapter struct {
 	ctx      context.Context
 	self     peer.Info
 	endpoint Endpoint
+	table    *table
 	packets  chan *memberlist.Packet
 	streams  chan net.Conn
 }
 
-func newTransportAdapter(ctx context.Context, self peer.Info, endpoint Endpoint) *transportAdapter {
+func newTransportAdapter(ctx context.Context, self peer.Info, endpoint Endpoint, members *table) *transportAdapter {
 	adapter := &transportAdapter{
-		ctx: ctx, self: self, endpoint: endpoint,
+		ctx: ctx, self: self, endpoint: endpoint, table: members,
 		packets: make(chan *memberlist.Packet, packetQueueLength), streams: make(chan net.Conn),
 	}
 	endpoint.HandleDatagrams(transport.ChannelMembership, adapter.handleDatagram)
@@ -94,6 +98,20 @@ func (a *transportAdapter) checkName(target peer.Info) error {
 	return err
 }
 
+// hasOtherDigest reports whether target answers, but not with the digest of this node's table. A release that has
+// no digest answers with an error.
+func (a *transportAdapter) hasOtherDigest(target peer.Info) bool {
+	digest, err := a.callPeer(target.Address, callGetDigest, nil, contactTimeout)
+	if errors.Is(err, context.DeadlineExceeded) || errors.Is(err, transport.ErrUnreachable) {
+		return false
+	}
+	return !bytes.Equal(digest, a.encodeDigest())
+}
+
+func (a *transportAdapter) encodeDigest() []byte {
+	return binary.LittleEndian.AppendUint64(nil, a.table.getDigest())
+}
+
 func (a *transportAdapter) callPeer(
 	to netip.AddrPort, kind byte, payload []byte, timeout time.Duration,
 ) ([]byte, error) {
@@ -107,6 +125,8 @@ func (a *transportAdapter) handleCall(ctx context.Context, from transport.Identi
 	switch kind := reader.Byte(); kind {
 	case callCheckName:
 		return []byte(a.self.Name), nil
+	case callGetDigest:
+		return a.encodeDigest(), nil
 	case callStream:
 		accepted := newStream(a.self.Address, from.Address, func([]byte) ([]byte, error) {
 			return decodeStream(reader.Rest(), a.self.Name)

@@ -23,6 +23,10 @@ type testFleet struct {
 	nodes     []*testNode
 	loss      float64
 	sentBytes atomic.Int64
+	// streamCount counts the calls of callStream.
+	streamCount atomic.Int64
+	// dropsAnnouncements makes the network lose each datagram that announces a member.
+	dropsAnnouncements atomic.Bool
 
 	// mutex guards random, and each node's side and handlers.
 	mutex  sync.Mutex
@@ -36,6 +40,8 @@ type testNode struct {
 	info      peer.Info
 	directory string
 	stop      func()
+	// sentBytes counts only datagrams.
+	sentBytes atomic.Int64
 
 	side           int
 	handleDatagram func(transport.Identity, []byte)
@@ -45,12 +51,8 @@ type testNode struct {
 // startFleet starts all nodes at once, with the first two as seeds.
 func startFleet(t *testing.T, nodeCount int, loss float64) *testFleet {
 	fleet := &testFleet{t: t, loss: loss, random: rand.New(rand.NewPCG(1, 1))}
-	for i := range nodeCount {
-		fleet.nodes = append(fleet.nodes, &testNode{fleet: fleet, directory: t.TempDir(), info: peer.Info{
-			Name: fmt.Sprintf("site-%04d", i), Role: peer.Replica, Region: fmt.Sprint("region-", i%6),
-			FailureDomain: fmt.Sprint("host-", i),
-			Address:       netip.AddrPortFrom(netip.MustParseAddr("127.0.0.1"), uint16(i+1)),
-		}})
+	for range nodeCount {
+		fleet.addNode()
 	}
 	for _, node := range fleet.nodes {
 		node.start(fleet.nodes[0].info, fleet.nodes[1].info)
@@ -62,6 +64,18 @@ func startFleet(t *testing.T, nodeCount int, loss float64) *testFleet {
 		time.Sleep(10 * time.Minute) // memberlist's probe and suspicion timers outlive Shutdown.
 	})
 	return fleet
+}
+
+func (f *testFleet) addNode() *testNode {
+	f.mutex.Lock()
+	defer f.mutex.Unlock()
+	i := len(f.nodes)
+	f.nodes = append(f.nodes, &testNode{fleet: f, directory: f.t.TempDir(), info: peer.Info{
+		Name: fmt.Sprintf("site-%04d", i), Role: peer.Replica, Region: fmt.Sprint("region-", i%6),
+		FailureDomain: fmt.Sprint("host-", i),
+		Address:       netip.AddrPortFrom(netip.MustParseAddr("127.0.0.1"), uint16(i+1)),
+	}})
+	return f.nodes[i]
 }
 
 func (n *testNode) start(seeds ...peer.Info) {
@@ -139,6 +153,10 @@ func (n *testNode) SendDatagrams(to netip.AddrPort, _ transport.Channel, payload
 			n.fleet.t.Errorf("datagram of %d bytes exceeds BaseDatagramPayload", len(payload))
 		}
 		n.fleet.sentBytes.Add(int64(len(payload)))
+		n.sentBytes.Add(int64(len(payload)))
+		if n.fleet.dropsAnnouncements.Load() && bytes.Contains(payload, []byte("Meta")) {
+			continue
+		}
 		if receiver, delay := n.routePacket(to); receiver != nil {
 			payload = bytes.Clone(payload)
 			time.AfterFunc(delay, func() {
@@ -150,6 +168,9 @@ func (n *testNode) SendDatagrams(to netip.AddrPort, _ transport.Channel, payload
 
 // Call retransmits after each round trip in which the request was lost.
 func (n *testNode) Call(ctx context.Context, to netip.AddrPort, _ transport.Channel, request []byte) ([]byte, error) {
+	if request[0] == callStream {
+		n.fleet.streamCount.Add(1)
+	}
 	for ctx.Err() == nil {
 		receiver, delay := n.routePacket(to)
 		if syncutil.Sleep(ctx, 2*delay) && receiver != nil {

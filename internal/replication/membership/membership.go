@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"log"
 	"log/slog"
+	"math/bits"
 	"math/rand/v2"
 	"net/netip"
 	"strings"
@@ -30,6 +31,9 @@ const (
 	// rejoinFanIn is how many members together contact each missing peer per
 	// rejoinInterval, so that a returning node is not joined by the whole fleet.
 	rejoinFanIn = 4
+	// comparisonInterval separates the comparisons of a node's table with that of a peer, up to 32 members. Each
+	// doubling beyond that adds as much again, as in memberlist.
+	comparisonInterval = 20 * time.Second
 	// contactTimeout allows a handshake and a call, with retransmissions, on the
 	// longest path.
 	contactTimeout = 3 * time.Second
@@ -50,7 +54,7 @@ type Endpoint interface {
 type Config struct {
 	Self     peer.Info
 	Endpoint Endpoint
-	// Directory holds the file of remembered peers.
+	// Directory holds the file of remembered peers. If it is empty, none are remembered.
 	Directory string
 	// OnChange, if set, is called after Members changed, at most once a second.
 	// It may call any method.
@@ -87,6 +91,8 @@ type Membership struct {
 	// address is the one to advertise, and addressChanged signals a new one.
 	address        atomic.Pointer[netip.AddrPort]
 	addressChanged chan struct{}
+	// hasMassJoin is set from a call of dropAnnouncements until the next comparison.
+	hasMassJoin atomic.Bool
 
 	suspicions, refutations, joins atomic.Uint64
 }
@@ -100,13 +106,15 @@ func New(config Config) (*Membership, error) {
 	}
 	m := &Membership{config: config, table: newTable(config.Self), addressChanged: make(chan struct{}, 1)}
 	m.address.Store(&config.Self.Address)
-	if err := m.table.loadPeers(config.Directory); err != nil {
+	if config.Directory == "" {
+		m.table.pendingFiles = nil
+	} else if err := m.table.loadPeers(config.Directory); err != nil {
 		config.Logger.Warn("cannot load the remembered peers", "error", err)
 	}
 	return m, nil
 }
 
-// SetSeeds replaces the peers to contact in addition to the remembered ones.
+// SetSeeds replaces the peers to contact in addition to the remembered ones. It keeps seeds.
 func (m *Membership) SetSeeds(seeds []peer.Info) { m.table.setSeeds(seeds) }
 
 // SetAddress changes the address that this node advertises. Its peers accept the
@@ -149,7 +157,7 @@ func (m *Membership) runList(ctx context.Context) error {
 	defer cancel()
 	self := m.config.Self
 	self.Address = *m.address.Load()
-	adapter := newTransportAdapter(ctx, self, m.config.Endpoint)
+	adapter := newTransportAdapter(ctx, self, m.config.Endpoint, m.table)
 	list, err := memberlist.Create(m.buildListConfig(adapter))
 	if err != nil {
 		return fmt.Errorf("start membership: %w", err)
@@ -157,9 +165,18 @@ func (m *Membership) runList(ctx context.Context) error {
 	var workers sync.WaitGroup
 	workers.Go(func() { m.rejoinMissingPeers(ctx, list, adapter) })
 	workers.Go(func() { runOnSignal(ctx, m.table.peersChanged, saveInterval, m.savePeers) })
-	if m.config.OnChange != nil {
-		workers.Go(func() { runOnSignal(ctx, m.table.membersChanged, notifyInterval, m.config.OnChange) })
-	}
+	workers.Go(func() { m.compareTables(ctx, list, adapter) })
+	workers.Go(func() {
+		runOnSignal(ctx, m.table.membersChanged, notifyInterval, func() {
+			if joinedNames := m.table.takeJoinedNames(); len(joinedNames) >= minMassJoinCount {
+				dropAnnouncements(list, joinedNames, self.Name)
+				m.hasMassJoin.Store(true)
+			}
+			if m.config.OnChange != nil {
+				m.config.OnChange()
+			}
+		})
+	})
 	syncutil.Wait(ctx, m.addressChanged)
 	cancel()
 	workers.Wait()
@@ -181,8 +198,7 @@ func (m *Membership) buildListConfig(adapter *transportAdapter) *memberlist.Conf
 	config.SuspicionMult = 4
 	// Each new gossip target costs a handshake, so fewer get each message.
 	config.GossipNodes, config.RetransmitMult = 3, 3
-	// memberlist multiplies this by 6 at 1,000 nodes.
-	config.PushPullInterval = 20 * time.Second
+	config.PushPullInterval = 0 // compareTables replaces it.
 	// Certificates protect names, so a dead node may return at a new address.
 	config.DeadNodeReclaimTime = time.Second
 	// LZW allocates 64 KB for each packet. The adapter compresses streams instead.
@@ -218,8 +234,32 @@ func (m *Membership) rejoinMissingPeers(ctx context.Context, list *memberlist.Me
 	}
 }
 
+// compareTables repairs what gossip has missed. It exchanges tables with a random member, but only if their digests
+// differ: a table of 10,000 members takes 100 KB and about 100 ms of CPU on each side.
+//
+// After a mass join, members may be spreading without gossip. The node then compares at short intervals, until
+// an exchange adds nothing.
+func (m *Membership) compareTables(ctx context.Context, list *memberlist.Memberlist, adapter *transportAdapter) {
+	dueAt := time.Now().Add(rand.N(comparisonInterval))
+	for syncutil.Sleep(ctx, rejoinInterval+rand.N(rejoinInterval)) {
+		if !m.hasMassJoin.Swap(false) && time.Now().Before(dueAt) {
+			continue
+		}
+		target, aliveCount := m.table.chooseLivePeer(m.config.Self.Name)
+		dueAt = time.Now().Add(comparisonInterval * time.Duration(max(1, bits.Len(uint(aliveCount-1))-4)))
+		if aliveCount > 1 && adapter.hasOtherDigest(target) {
+			_, _ = list.Join([]string{target.Address.String()}) // The next round tries another member.
+			if m.table.countMembers().AliveMembers > aliveCount {
+				dueAt = time.Now()
+			}
+		}
+	}
+}
+
 func (m *Membership) savePeers() {
-	if err := m.table.savePeers(m.config.Directory); err != nil {
+	if m.config.Directory == "" {
+		return
+	} else if err := m.table.savePeers(m.config.Directory); err != nil {
 		m.config.Logger.Warn("cannot save the known peers", "error", err)
 		syncutil.Notify(m.table.peersChanged)
 	}

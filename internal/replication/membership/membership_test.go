@@ -3,6 +3,7 @@ package membership
 import (
 	"flag"
 	"fmt"
+	"net/netip"
 	"os"
 	"path/filepath"
 	"testing"
@@ -11,6 +12,7 @@ import (
 	"github.com/hashicorp/memberlist"
 
 	"github.com/hulvane/epilog/internal/base/syncutil/virtualtime"
+	"github.com/hulvane/epilog/internal/model/peer"
 	"github.com/hulvane/epilog/internal/model/wire"
 )
 
@@ -108,4 +110,58 @@ func FuzzDecodeStreamAndNode(f *testing.F) {
 			t.Errorf("decodeNode accepted the invalid address %v", info.Address)
 		}
 	})
+}
+
+func TestStartedNodeDoesNotAnnounceTheFleet(t *testing.T) {
+	virtualtime.RunTest(t, func(t *testing.T) {
+		const nodeCount = 100
+		fleet := startFleet(t, nodeCount, 0)
+		fleet.waitForAliveCount(fleet.nodes, nodeCount, time.Hour)
+		restarted := fleet.nodes[nodeCount-1]
+		time.Sleep(time.Minute) // It saves its peers.
+		restarted.stop()
+		fleet.waitForAliveCount(fleet.nodes[:nodeCount-1], nodeCount-1, time.Hour)
+		restarted.sentBytes.Store(0)
+		restarted.start()
+		fleet.waitForAliveCount(fleet.nodes, nodeCount, time.Hour)
+		time.Sleep(time.Minute)
+		// Announcing each member 9 times takes 80 KB.
+		if actual, limit := restarted.sentBytes.Load(), int64(20_000); actual > limit {
+			t.Errorf("the restarted node has sent %d bytes of datagrams, expected at most %d", actual, limit)
+		}
+	})
+}
+
+func TestTablesAreExchangedOnlyIfTheyDiffer(t *testing.T) {
+	virtualtime.RunTest(t, func(t *testing.T) {
+		fleet := startFleet(t, 10, 0)
+		fleet.waitForAliveCount(fleet.nodes, 10, time.Minute)
+		time.Sleep(time.Minute)
+		fleet.streamCount.Store(0)
+		time.Sleep(5 * time.Minute)
+		if actual := fleet.streamCount.Load(); actual != 0 {
+			t.Errorf("equal tables were exchanged %d times, expected 0", actual)
+		}
+		// Without gossip and seeds, only a comparison tells the others about a new member.
+		fleet.dropsAnnouncements.Store(true)
+		fleet.addNode().start(fleet.nodes[0].info)
+		fleet.waitForAliveCount(fleet.nodes, 11, 10*time.Minute)
+	})
+}
+
+func TestFullTableMissesNoSeed(t *testing.T) {
+	members := newTable(peer.Info{Name: "self"})
+	members.maxMemberCount = 2
+	buildNode := func(name string) *memberlist.Node {
+		return &memberlist.Node{Name: name, Addr: []byte{10, 0, 0, 1}, Port: 1, Meta: encodeMetadata(peer.Info{})}
+	}
+	members.setSeeds([]peer.Info{{Name: "b", Address: netip.MustParseAddrPort("10.0.0.2:1")}})
+	members.NotifyJoin(buildNode("a"))
+	if missing, _ := members.listMissingPeers(); len(missing) != 0 || members.NotifyAlive(buildNode("b")) == nil {
+		t.Errorf("a full table misses %v or has admitted b, expected neither", missing)
+	}
+	members.NotifyLeave(buildNode("a"))
+	if missing, _ := members.listMissingPeers(); len(missing) != 2 || members.NotifyAlive(buildNode("b")) != nil {
+		t.Errorf("a table with a dead member misses %v or has refused b, expected a and b, and room", missing)
+	}
 }

@@ -12,6 +12,7 @@ import (
 	"sync"
 	"time"
 
+	"github.com/cespare/xxhash/v2"
 	"github.com/hashicorp/memberlist"
 
 	"github.com/hulvane/epilog/internal/base/fsutil"
@@ -21,9 +22,9 @@ import (
 )
 
 const (
-	// maxMemberCount bounds the table. Dead members leave it only to make room,
-	// because they are how an island finds the fleet again.
-	maxMemberCount = 16384
+	// maxMemberCount bounds the table. It leaves room for the voters, and for sites that still run after their
+	// retirement. Dead members leave it only to make room, because they are how an island finds the fleet again.
+	maxMemberCount = peer.MaxReplicaCount + 384
 	peersFileName  = "peers.json"
 	// unreadFileName is an earlier peersFileName that an I/O error has kept from being loaded.
 	unreadFileName = "peers.unread.json"
@@ -40,24 +41,77 @@ type table struct {
 	pendingFiles []string
 
 	mutex sync.Mutex
-	// members always holds this node, alive.
-	members    map[string]Member
-	seeds      []peer.Info
-	deathCount uint64
+	// members always holds this node, alive. Only putMemberLocked adds to it, which keeps the next fields in step.
+	members map[string]Member
+	// aliveCount is the number of live members, and aliveDigest the sum of their hashMember.
+	aliveCount  int
+	aliveDigest uint64
+	// missing caches the result of listMissingPeers, unless it is nil.
+	missing []peer.Info
+	seeds   []peer.Info
+	// joinedNames has the members that have become alive since the last takeJoinedNames.
+	joinedNames map[string]bool
+	deathCount  uint64
+	// maxMemberCount is the constant of that name, except in tests.
+	maxMemberCount int
 }
 
 func newTable(self peer.Info) *table {
-	return &table{
+	t := &table{
 		membersChanged: make(chan struct{}, 1), peersChanged: make(chan struct{}, 1),
-		members:      map[string]Member{self.Name: {Info: self, Alive: true}},
+		members: map[string]Member{}, joinedNames: map[string]bool{}, maxMemberCount: maxMemberCount,
 		pendingFiles: []string{peersFileName, unreadFileName},
 	}
+	t.putMemberLocked(Member{Info: self, Alive: true})
+	return t
+}
+
+func (t *table) putMemberLocked(member Member) {
+	if previous := t.members[member.Name]; previous.Alive {
+		t.aliveCount, t.aliveDigest = t.aliveCount-1, t.aliveDigest-hashMember(previous.Info)
+	}
+	if member.Alive {
+		t.aliveCount, t.aliveDigest = t.aliveCount+1, t.aliveDigest+hashMember(member.Info)
+	}
+	t.members[member.Name], t.missing = member, nil
+}
+
+func hashMember(info peer.Info) uint64 {
+	encoded := wire.AppendBytes(encodeMetadata(info), info.Name)
+	return xxhash.Sum64(netip.AddrPortFrom(info.Address.Addr().WithZone(""), info.Address.Port()).AppendTo(encoded))
+}
+
+// getDigest returns a number that is equal at two nodes if they know the same live members.
+func (t *table) getDigest() uint64 {
+	t.mutex.Lock()
+	defer t.mutex.Unlock()
+	return t.aliveDigest
+}
+
+// chooseLivePeer returns a live member other than selfName, and the number of live members.
+func (t *table) chooseLivePeer(selfName string) (chosen peer.Info, aliveCount int) {
+	t.mutex.Lock()
+	defer t.mutex.Unlock()
+	for _, member := range t.members { // The order of a map is random.
+		if member.Alive && member.Name != selfName {
+			return member.Info, t.aliveCount
+		}
+	}
+	return peer.Info{}, t.aliveCount
+}
+
+func (t *table) takeJoinedNames() map[string]bool {
+	t.mutex.Lock()
+	defer t.mutex.Unlock()
+	taken := t.joinedNames
+	t.joinedNames = map[string]bool{}
+	return taken
 }
 
 func (t *table) setSeeds(seeds []peer.Info) {
 	t.mutex.Lock()
 	defer t.mutex.Unlock()
-	t.seeds = slices.Clone(seeds)
+	t.seeds, t.missing = seeds, nil
 }
 
 func (t *table) listMembers() []Member {
@@ -78,39 +132,37 @@ func (t *table) markOthersDead(selfName string) {
 	t.mutex.Lock()
 	defer t.mutex.Unlock()
 	for name, member := range t.members {
-		t.members[name] = Member{Info: member.Info, Alive: name == selfName}
+		t.putMemberLocked(Member{Info: member.Info, Alive: name == selfName})
 	}
 }
 
 func (t *table) countMembers() Stats {
 	t.mutex.Lock()
 	defer t.mutex.Unlock()
-	deadCount := len(t.listDeadPeers())
-	return Stats{AliveMembers: len(t.members) - deadCount, DeadMembers: deadCount, Deaths: t.deathCount}
+	return Stats{AliveMembers: t.aliveCount, DeadMembers: len(t.members) - t.aliveCount, Deaths: t.deathCount}
 }
 
-// listDeadPeers requires the mutex.
-func (t *table) listDeadPeers() (dead []peer.Info) {
-	for _, member := range t.members {
-		if !member.Alive {
-			dead = append(dead, member.Info)
-		}
-	}
-	return dead
-}
-
-// listMissingPeers returns the members and seeds that are not alive.
+// listMissingPeers returns the members and seeds that are not alive, which the caller must not modify. While the
+// table is full of live members, no seed is missing: it could never join, and the node would exchange tables with
+// such seeds without end.
 func (t *table) listMissingPeers() (missing []peer.Info, aliveCount int) {
 	t.mutex.Lock()
 	defer t.mutex.Unlock()
-	missing = t.listDeadPeers()
-	aliveCount = len(t.members) - len(missing)
-	for _, seed := range t.seeds {
-		if member := t.members[seed.Name]; !member.Alive && member.Address != seed.Address {
-			missing = append(missing, seed)
+	if t.missing != nil || t.aliveCount >= t.maxMemberCount {
+		return t.missing, t.aliveCount
+	}
+	t.missing = []peer.Info{}
+	for _, member := range t.members {
+		if !member.Alive {
+			t.missing = append(t.missing, member.Info)
 		}
 	}
-	return missing, aliveCount
+	for _, seed := range t.seeds {
+		if member := t.members[seed.Name]; !member.Alive && member.Address != seed.Address {
+			t.missing = append(t.missing, seed)
+		}
+	}
+	return t.missing, t.aliveCount
 }
 
 // NotifyAlive implements memberlist.AliveDelegate. It refuses a malformed member
@@ -121,14 +173,18 @@ func (t *table) NotifyAlive(node *memberlist.Node) error {
 	}
 	t.mutex.Lock()
 	defer t.mutex.Unlock()
-	if _, isKnown := t.members[node.Name]; isKnown || len(t.members) < maxMemberCount {
+	if _, isKnown := t.members[node.Name]; isKnown || len(t.members) < t.maxMemberCount {
 		return nil
+	} else if t.aliveCount == len(t.members) {
+		return fmt.Errorf("member table is full at %d live members", t.aliveCount)
 	}
-	dead := t.listDeadPeers()
-	if len(dead) == 0 {
-		return fmt.Errorf("member table is full at %d live members", maxMemberCount)
+	for name, member := range t.members {
+		if !member.Alive {
+			delete(t.members, name)
+			break
+		}
 	}
-	delete(t.members, dead[0].Name)
+	t.missing = nil
 	return nil
 }
 
@@ -151,8 +207,10 @@ func (t *table) recordMember(node *memberlist.Node, alive bool) {
 	member := Member{Info: info, Alive: alive}
 	if !alive {
 		t.deathCount, member.DiedAt = t.deathCount+1, time.Now()
+	} else if !t.members[info.Name].Alive {
+		t.joinedNames[info.Name] = true
 	}
-	t.members[info.Name] = member
+	t.putMemberLocked(member)
 	syncutil.Notify(t.membersChanged)
 }
 
@@ -193,8 +251,8 @@ func (t *table) loadPeersFile(path string) error {
 	t.mutex.Lock()
 	defer t.mutex.Unlock()
 	for _, info := range peers {
-		if _, isKnown := t.members[info.Name]; !isKnown && info.Address.IsValid() && len(t.members) < maxMemberCount {
-			t.members[info.Name] = Member{Info: info}
+		if _, isKnown := t.members[info.Name]; !isKnown && info.Address.IsValid() && len(t.members) < t.maxMemberCount {
+			t.putMemberLocked(Member{Info: info})
 		}
 	}
 	return err
