@@ -1,13 +1,12 @@
 package node
 
 import (
-	"maps"
-	"slices"
 	"time"
 
 	"github.com/hulvane/epilog/internal/model/block"
 	"github.com/hulvane/epilog/internal/model/peer"
 	"github.com/hulvane/epilog/internal/replication/lag"
+	"github.com/hulvane/epilog/internal/replication/membership"
 	"github.com/hulvane/epilog/internal/service/apitypes"
 	"github.com/hulvane/epilog/internal/store"
 )
@@ -53,11 +52,18 @@ func (n *Node) getProgress() (lag.Progress, time.Time) {
 }
 
 // publishLagPeers leaves out the replicas that are not known to be alive, since they relay no reports.
-func (n *Node) publishLagPeers(peers map[string]peer.Info) {
-	liveness := n.getLiveness()
-	live := slices.DeleteFunc(slices.Collect(maps.Values(peers)), func(info peer.Info) bool {
-		return info.Role == peer.Replica && !liveness[info.Name]
-	})
+func (n *Node) publishLagPeers(peers map[string]peer.Info, members []membership.Member) {
+	live := make([]peer.Info, 0, len(peers))
+	for _, member := range members {
+		if info := peers[member.Name]; member.Alive && info.Role == peer.Replica {
+			live = append(live, info)
+		}
+	}
+	for _, info := range peers {
+		if info.Role != peer.Replica {
+			live = append(live, info)
+		}
+	}
 	n.lagReports.SetPeers(live, n.peerRegistry.ListSitesInMaintenance())
 }
 

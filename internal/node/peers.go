@@ -163,23 +163,32 @@ func (n *Node) publishPeers(ctx context.Context) error {
 		}
 		needsSurvivingState = n.needsSurvivingState()
 		n.catchup.Receiver.SetKnownHead(n.gossip.KnownHead())
-		n.membership.SetSeeds(slices.Collect(maps.Values(n.peerRegistry.ListPeers(nil))))
-		peers = n.peerRegistry.ListPeers(n.membership.Members())
+		n.membership.SetSeeds(listInfos(n.peerRegistry.ListPeers(nil)))
+		members := n.membership.Members()
+		peers = n.peerRegistry.ListPeers(members)
 		if n.isHistorySuperseded() {
 			n.adoptParentAddresses(peers)
 		}
-		n.publishLagPeers(peers)
-		n.gossip.SetPeers(slices.Collect(maps.Values(peers)))
-		liveness := n.getLiveness()
+		n.publishLagPeers(peers, members)
+		n.gossip.SetPeers(listInfos(peers))
+		aliveNames := make([]string, 0, len(members))
+		for _, member := range members {
+			if member.Alive {
+				aliveNames = append(aliveNames, member.Name)
+			}
+		}
 		addSessionVoters(n.endpoint, peers)
 		if needsSurvivingState {
-			addSessionPeers(n.endpoint, peers, liveness)
+			aliveNames = append(aliveNames, addSessionPeers(n.endpoint, peers)...)
 		}
-		n.catchup.Receiver.SetPeers(slices.Collect(maps.Values(peers)))
+		n.catchup.Receiver.SetPeers(listInfos(peers))
 		n.catchup.Receiver.AcceptOutdatedSources(needsSurvivingState) // The search must start with all peers.
-		maps.DeleteFunc(liveness, func(_ string, isAlive bool) bool { return !isAlive })
-		n.catchup.Receiver.SetAlivePeers(slices.Sorted(maps.Keys(liveness)))
+		n.catchup.Receiver.SetAlivePeers(aliveNames)
 	}
+}
+
+func listInfos(peers map[string]peer.Info) []peer.Info {
+	return slices.AppendSeq(make([]peer.Info, 0, len(peers)), maps.Values(peers))
 }
 
 // addSessionVoters adds each voter that has a session and that peers lacks, and reports whether there was one.
@@ -194,15 +203,16 @@ func addSessionVoters(endpoint *transport.Endpoint, peers map[string]peer.Info) 
 	return isChanged
 }
 
-// addSessionPeers marks each peer that has a session as alive, and adds those that peers lacks. After a vouch, the
+// addSessionPeers returns the peers that have a session, and adds those that peers lacks. After a vouch, the
 // site that holds the newest state may be on no roster that the leader has, and membership takes minutes to meet it.
-func addSessionPeers(endpoint *transport.Endpoint, peers map[string]peer.Info, liveness map[string]bool) {
+func addSessionPeers(endpoint *transport.Endpoint, peers map[string]peer.Info) (names []string) {
 	for name, address := range endpoint.ListSessionAddresses() {
 		if _, isKnown := peers[name]; !isKnown {
 			peers[name] = peer.Info{Name: name, Role: peer.Replica, Address: address}
 		}
-		liveness[name] = true
+		names = append(names, name)
 	}
+	return names
 }
 
 func (n *Node) isHistorySuperseded() bool {
@@ -218,12 +228,4 @@ func (n *Node) adoptParentAddresses(peers map[string]peer.Info) {
 			peers[parent.Name] = info
 		}
 	}
-}
-
-func (n *Node) getLiveness() map[string]bool {
-	liveness := map[string]bool{}
-	for _, member := range n.membership.Members() {
-		liveness[member.Name] = member.Alive
-	}
-	return liveness
 }

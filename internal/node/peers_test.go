@@ -18,9 +18,8 @@ func TestPeerWithASessionBecomesACatchUpCandidate(t *testing.T) {
 	})
 	_, err := site.Call(t.Context(), leader.LocalAddress(), transport.ChannelClock, nil)
 	testutil.RequireNoError(t, err)
-	peers, liveness := map[string]peer.Info{}, map[string]bool{}
-	addSessionPeers(leader, peers, liveness)
-	if peers["site"].Address != site.LocalAddress() || !liveness["site"] {
-		t.Errorf("peers = %v and liveness = %v, expected site to be alive at %v", peers, liveness, site.LocalAddress())
+	peers := map[string]peer.Info{}
+	if names := addSessionPeers(leader, peers); peers["site"].Address != site.LocalAddress() || len(names) != 1 {
+		t.Errorf("peers = %v and names = %v, expected site to be alive at %v", peers, names, site.LocalAddress())
 	}
 }

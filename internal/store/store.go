@@ -108,6 +108,7 @@ type Store struct {
 	streams      streamTable
 	refusal      atomic.Pointer[snapshotRefusal]
 	leases       checkpointLeases
+	sites        siteCache
 
 	// startReadError is constant after Open; see GetStartReadError.
 	startReadError error

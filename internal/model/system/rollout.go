@@ -109,6 +109,11 @@ func ParseStages(text string) (stages []Stage, err error) {
 // once, whereas that function may read all of it for each site.
 func ListSiteLabels(state kv.Reader) (map[string]map[string]string, error) {
 	entries, err := Sites.List(state)
+	return BuildSiteLabels(entries), err
+}
+
+// BuildSiteLabels is ListSiteLabels for the roster entries, which are ordered by name.
+func BuildSiteLabels(entries []Site) map[string]map[string]string {
 	labelsBySite, isFollowerSite := map[string]map[string]string{}, map[string]bool{}
 	for _, entry := range entries {
 		isFollowerSite[entry.Name] = entry.IsFollower
@@ -122,5 +127,5 @@ func ListSiteLabels(state kv.Reader) (map[string]map[string]string, error) {
 			labelsBySite[name] = map[string]string{SiteLabel: name} // Unless the site of followers is still to come.
 		}
 	}
-	return labelsBySite, err
+	return labelsBySite
 }

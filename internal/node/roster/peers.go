@@ -1,8 +1,9 @@
 package roster
 
 import (
-	"cmp"
+	"net/netip"
 	"slices"
+	"strings"
 
 	"github.com/hulvane/epilog/internal/model/peer"
 	"github.com/hulvane/epilog/internal/model/system"
@@ -14,7 +15,8 @@ import (
 // newer than its enrolment, unless it does not know its own address. Membership keeps a voter's
 // old address until it has declared that dead, which can take minutes, so a known move overrides it.
 func (r *Registry) ListPeers(members []membership.Member) map[string]peer.Info {
-	current, peers := r.snapshot.Load(), map[string]peer.Info{}
+	current := r.snapshot.Load()
+	peers := make(map[string]peer.Info, len(current.sites)+len(current.voters))
 	ownAddress := r.getResolution(r.config.Self.Address).address
 	addPeer := func(info peer.Info) {
 		// Sites behind separate NATs may share a private address. A call to it would reach this node itself.
@@ -23,15 +25,20 @@ func (r *Registry) ListPeers(members []membership.Member) map[string]peer.Info {
 			peers[info.Name] = info
 		}
 	}
-	for _, site := range current.sites {
-		addPeer(r.describeSite(site, peer.Replica))
+	for i, address := range current.siteAddresses {
+		if !address.IsValid() {
+			address = r.getNameResolution(current.sites[i].Address).address
+		}
+		addPeer(describeSite(&current.sites[i], peer.Replica, address))
 	}
 	for _, voter := range current.voters {
-		voter.Address = r.locateVoter(voter.Address)
-		addPeer(r.describeSite(voter, peer.Voter))
+		addPeer(describeSite(&voter, peer.Voter, r.GetVoterAddress(voter.Address)))
 	}
 	for _, member := range members {
 		enrolled, isEnrolled := peers[member.Name]
+		if isEnrolled && enrolled == member.Info {
+			continue
+		}
 		advertised := member.Address.Addr()
 		isUsable := !advertised.IsUnspecified() && (!advertised.IsLoopback() || enrolled.Address.Addr().IsLoopback())
 		_, hasMoved := r.FindMovedVoter(member.Name)
@@ -58,13 +65,19 @@ func (r *Registry) ListSitesInMaintenance() map[string]bool {
 // FindRegion returns the region of the node called name, or "".
 func (r *Registry) FindRegion(name string) string {
 	current := r.snapshot.Load()
-	for _, sites := range [...][]system.Site{current.voters, current.sites} {
-		if index := slices.IndexFunc(sites, func(site system.Site) bool { return site.Name == name }); index >= 0 {
-			return sites[index].Region
+	for _, voter := range current.voters {
+		if voter.Name == name {
+			return voter.Region
 		}
 	}
-	return ""
+	index, found := slices.BinarySearchFunc(current.sites, system.Site{Name: name}, compareNames)
+	if !found {
+		return ""
+	}
+	return current.sites[index].Region
 }
+
+func compareNames(a, b system.Site) int { return strings.Compare(a.Name, b.Name) }
 
 // HasPeers reports whether the roster names another node, resolved or not.
 func (r *Registry) HasPeers() bool {
@@ -73,10 +86,10 @@ func (r *Registry) HasPeers() bool {
 	return slices.ContainsFunc(current.voters, isOther) || slices.ContainsFunc(current.sites, isOther)
 }
 
-func (r *Registry) describeSite(site system.Site, role peer.Role) peer.Info {
-	address := r.getResolution(site.Address).address
-	return peer.Info{
-		Name: site.Name, Role: role, Region: site.Region, Address: address,
-		FailureDomain: cmp.Or(site.FailureDomain, address.Addr().String()),
+func describeSite(site *system.Site, role peer.Role, address netip.AddrPort) peer.Info {
+	info := peer.Info{Name: site.Name, Role: role, Region: site.Region, Address: address}
+	if info.FailureDomain = site.FailureDomain; info.FailureDomain == "" {
+		info.FailureDomain = address.Addr().String()
 	}
+	return info
 }

@@ -5,6 +5,7 @@ import (
 	"context"
 	"errors"
 	"log/slog"
+	"net/netip"
 	"slices"
 	"sync"
 	"sync/atomic"
@@ -20,7 +21,7 @@ import (
 	"github.com/hulvane/epilog/internal/transport"
 )
 
-// minReloadInterval paces the scans of the roster, since every block changes the
+// minReloadInterval paces the checks of the roster, since every block changes the
 // store. It bounds the delay of a revocation.
 const minReloadInterval = time.Second
 
@@ -59,9 +60,13 @@ type Registry struct {
 // snapshot is an immutable copy of the site, voter and revocation records.
 type snapshot struct {
 	// index is that of the newest state in which the records had this fingerprint.
-	index         uint64
+	index uint64
+	// fingerprint covers the voters and the revocations. siteList is replaced whenever a site changes.
 	fingerprint   uint64
+	siteList      *store.SiteList
 	voters, sites []system.Site
+	// siteAddresses parallels sites, which is ordered by name. It is invalid for a site with a host name.
+	siteAddresses []netip.AddrPort
 	isRetired     map[string]bool
 	// isFormerVoter holds the names that have a revocation and are not in voters.
 	isFormerVoter map[string]bool
@@ -83,7 +88,11 @@ func NewRegistry(config Config) *Registry {
 		config.Resolve = peer.ResolveAll
 	}
 	r := &Registry{config: config, changed: make(chan struct{}, 1), namesChanged: make(chan struct{}, 1)}
-	r.snapshot.Store(&snapshot{voters: config.Genesis.Voters, sites: config.Genesis.Sites})
+	initial := &snapshot{voters: config.Genesis.Voters}
+	for _, site := range slices.SortedFunc(slices.Values(config.Genesis.Sites), compareNames) {
+		initial.addSite(site)
+	}
+	r.snapshot.Store(initial)
 	r.leader.Store(&leaderRecord{})
 	r.raftMembers.Store(new([]string))
 	r.moves.Store(&moveSet{})
@@ -123,21 +132,19 @@ func (r *Registry) reloadSnapshot() error {
 	defer view.Release()
 	voterItem, hasVoters := view.GetItem(kv.System, system.VoterSets.Key(""))
 	fingerprint := xxhash.Sum64(voterItem.Value)
-	for _, keys := range []kv.Range{system.Sites.Range(), system.Revocations.Range()} {
-		for item := range view.Scan(kv.System, keys) {
-			fingerprint += xxhash.Sum64(item.Value)
-		}
+	for item := range view.Scan(kv.System, system.Revocations.Range()) {
+		fingerprint += xxhash.Sum64(item.Value)
 	}
+	siteList, siteErr := r.config.Store.LoadSites(view)
 	if !hasVoters || view.Err() != nil {
 		return view.Err()
 	}
-	if current := *r.snapshot.Load(); fingerprint == current.fingerprint {
+	if current := *r.snapshot.Load(); fingerprint == current.fingerprint && siteList == current.siteList {
 		current.index = view.Position().Index
 		r.snapshot.Store(&current)
 		return nil
 	}
 	voterSet, voterErr := system.VoterSets.Decode(voterItem)
-	sites, siteErr := system.Sites.List(view)
 	revocations, revocationErr := system.Revocations.List(view)
 	if err := errors.Join(voterErr, siteErr, revocationErr, view.Err()); err != nil {
 		return err
@@ -145,14 +152,15 @@ func (r *Registry) reloadSnapshot() error {
 	loaded := &snapshot{
 		index: view.Position().Index, fingerprint: fingerprint, voters: voterSet.Voters, voterSet: voterSet,
 		isRetired: map[string]bool{}, isFormerVoter: map[string]bool{}, revokedBefore: system.RevocationTimes{},
+		siteList: siteList, sites: make([]system.Site, 0, len(siteList.Sites)),
 	}
 	loaded.formerAddresses = r.snapshot.Load().listFormerAddresses(loaded.voters)
-	for _, site := range sites {
+	for _, site := range siteList.Sites {
 		loaded.revokedBefore.AddRevocation(site.Name, site.RevokedBefore)
 		if site.Retired {
 			loaded.isRetired[site.Name] = true
 		} else if !site.IsFollower { // Such a site has no peer, so it is not in SWIM, gossip or admission.
-			loaded.sites = append(loaded.sites, site)
+			loaded.addSite(site)
 		}
 	}
 	for _, revocation := range revocations {
@@ -163,6 +171,10 @@ func (r *Registry) reloadSnapshot() error {
 	syncutil.Notify(r.changed)
 	syncutil.Notify(r.namesChanged)
 	return nil
+}
+
+func (s *snapshot) addSite(site system.Site) {
+	s.sites, s.siteAddresses = append(s.sites, site), append(s.siteAddresses, parseLiteralAddress(site.Address))
 }
 
 // listFormerAddresses returns formerAddresses for the snapshot that follows s and has voters.

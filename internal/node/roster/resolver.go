@@ -45,10 +45,20 @@ type resolution struct {
 	retryDelay time.Duration
 }
 
+// parseLiteralAddress returns an invalid address unless the host of address is an IP address.
+func parseLiteralAddress(address string) netip.AddrPort {
+	literal, _ := netip.ParseAddrPort(address)
+	return netip.AddrPortFrom(literal.Addr().Unmap(), literal.Port())
+}
+
 func (r *Registry) getResolution(address string) resolution {
-	if literal, err := netip.ParseAddrPort(address); err == nil {
-		return resolution{address: netip.AddrPortFrom(literal.Addr().Unmap(), literal.Port()), attemptedAt: time.Now()}
+	if literal := parseLiteralAddress(address); literal.IsValid() {
+		return resolution{address: literal, attemptedAt: time.Now()}
 	}
+	return r.getNameResolution(address)
+}
+
+func (r *Registry) getNameResolution(address string) resolution {
 	cached, _ := r.resolutions.Load(address)
 	found, _ := cached.(resolution)
 	return found
@@ -116,10 +126,15 @@ func (r *Registry) refreshVoterNames(ctx context.Context) {
 }
 
 func (r *Registry) listDueSites() (addresses []string) {
-	for _, site := range r.snapshot.Load().sites {
-		cached := r.getResolution(site.Address)
-		if time.Since(cached.attemptedAt) > cmp.Or(cached.retryDelay, siteLifetime) {
-			addresses = append(addresses, site.Address)
+	current, now := r.snapshot.Load(), time.Now()
+	for i, literal := range current.siteAddresses {
+		if literal.IsValid() {
+			continue
+		}
+		address := current.sites[i].Address
+		cached := r.getNameResolution(address)
+		if now.Sub(cached.attemptedAt) > cmp.Or(cached.retryDelay, siteLifetime) {
+			addresses = append(addresses, address)
 		}
 	}
 	rand.Shuffle(len(addresses), func(i, j int) { addresses[i], addresses[j] = addresses[j], addresses[i] })

@@ -1,8 +1,8 @@
 package capacity
 
 import (
-	"fmt"
 	"os"
+	"strconv"
 	"strings"
 	"time"
 
@@ -23,13 +23,20 @@ func sumIdleTime(statistics string, allowed *unix.CPUSet) (total time.Duration) 
 	const tick = 10 * time.Millisecond // USER_HZ
 	_, coreLines, _ := strings.Cut(statistics, "\n")
 	for line := range strings.Lines(coreLines) {
-		var core, user, nice, system, idle, ioWait int
-		_, err := fmt.Sscanf(line, "cpu%d %d %d %d %d %d", &core, &user, &nice, &system, &idle, &ioWait)
-		if err != nil {
+		const niceField, idleField, ioWaitField = 2, 4, 5
+		if !strings.HasPrefix(line, "cpu") {
 			break
 		}
-		if allowed.IsSet(core) {
-			total += time.Duration(idle+ioWait+nice) * tick
+		// fmt.Sscanf would take a fifth of the CPU time of an idle node with 32 cores.
+		fields := strings.Fields(line[len("cpu"):])
+		if len(fields) <= ioWaitField {
+			break
+		} else if core, err := strconv.Atoi(fields[0]); err != nil || !allowed.IsSet(core) {
+			continue
+		}
+		for _, index := range [...]int{niceField, idleField, ioWaitField} {
+			tickCount, _ := strconv.ParseInt(fields[index], 10, 64) // The kernel writes decimal numbers.
+			total += time.Duration(tickCount) * tick
 		}
 	}
 	return total

@@ -4,8 +4,6 @@ import (
 	"net/netip"
 	"slices"
 	"time"
-
-	"github.com/hulvane/epilog/internal/model/peer"
 )
 
 // Counters only grow while a process runs. Bytes are datagram payloads, without
@@ -108,10 +106,8 @@ func (c *Core) describeParent(n *neighbor) Parent {
 	parent := Parent{Name: n.name, Address: n.address, IsVoter: n.isVoter, RoundTrip: n.roundTrip.mean}
 	if c.isLocal(n) {
 		parent.Region = c.config.Self.Region
-	} else if index := slices.IndexFunc(c.topology.all, func(info peer.Info) bool {
-		return info.Name == n.name
-	}); index >= 0 {
-		parent.Region = c.topology.all[index].Region
+	} else {
+		parent.Region = c.topology.findRegion(n.name)
 	}
 	return parent
 }

@@ -51,10 +51,24 @@ type topology struct {
 	byName  map[string]*member
 	// self is nil on a voter.
 	self *member
+	// regions caches the results of findRegion, since Stats runs many times a second.
+	regions map[string]string
+}
+
+// findRegion returns the region of the peer called name, or "".
+func (t *topology) findRegion(name string) string {
+	region, isCached := t.regions[name]
+	if isCached {
+		return region
+	} else if index := slices.IndexFunc(t.all, func(info peer.Info) bool { return info.Name == name }); index >= 0 {
+		region = t.all[index].Region
+		t.regions[name] = region
+	}
+	return region
 }
 
 func newTopology(self *peer.Info, peers []peer.Info) topology {
-	t := topology{all: peers, byName: map[string]*member{}}
+	t := topology{all: peers, byName: map[string]*member{}, regions: map[string]string{}}
 	if self.Role != peer.Voter {
 		t.self = t.addMember(self)
 	}

@@ -12,19 +12,20 @@ import (
 	"github.com/hulvane/epilog/internal/model/peer"
 	"github.com/hulvane/epilog/internal/model/system"
 	"github.com/hulvane/epilog/internal/service/apitypes"
+	"github.com/hulvane/epilog/internal/store"
 )
 
 // roster is the voters and the sites that are not retired. It is immutable.
 type roster struct {
+	// fingerprint covers the records other than those in siteList.
 	fingerprint uint64
+	siteList    *store.SiteList
 	voterSet    system.VoterSet
 	// sites holds the voters, then the replicas and the sites of followers, each ordered by name.
 	sites       []*site
 	sitesByName map[string]*site
 	// voters is the start of sites.
 	voters []*site
-	// labelsBySite has the labels that selectors match, by the name of the site.
-	labelsBySite map[string]map[string]string
 	// maintenanceNotes has the name of each site in maintenance.
 	maintenanceNotes map[string]system.Note
 	// isJoinable has the name of each site that has ever had a join token, or has only followers.
@@ -59,9 +60,13 @@ func (r *roster) selectSites(selector apitypes.SiteSelector) (selected selection
 	if err != nil {
 		return selection{}, err
 	}
+	var labelsBySite map[string]map[string]string
+	if len(only) > 0 {
+		labelsBySite = system.BuildSiteLabels(r.siteList.Sites)
+	}
 	for _, s := range r.sites {
 		matchesOnly := s.role != peer.Voter && slices.ContainsFunc(only, func(selector system.Selector) bool {
-			return selector.Matches(r.labelsBySite[s.siteName])
+			return selector.Matches(labelsBySite[s.siteName])
 		})
 		if selector.Matches(s.siteName, s.region, string(s.role), matchesOnly) {
 			selected.wholeSites[s.siteName], isSiteKnown[s.siteName] = true, true
@@ -122,12 +127,15 @@ func (f *Fleet) getRoster() *roster {
 func (f *Fleet) loadRoster() (*roster, error) {
 	view := f.config.Store.Acquire()
 	defer view.Release()
-	fingerprint := fingerprintRoster(view)
+	fingerprint, hasDirectory := fingerprintRoster(view), view.Stamp().IsAfterSwitch()
+	siteList, err := f.config.Store.LoadSites(view)
+	if err != nil {
+		return nil, errcode.New(errcode.NotReady, "read the roster: %v", err)
+	}
 	f.mutex.Lock()
 	defer f.mutex.Unlock()
-	if hasDirectory := view.Stamp().IsAfterSwitch(); f.roster.fingerprint != fingerprint ||
-		f.roster.hasDirectory != hasDirectory {
-		loaded, err := decodeRoster(view, f.roster)
+	if f.roster.fingerprint != fingerprint || f.roster.siteList != siteList || f.roster.hasDirectory != hasDirectory {
+		loaded, err := decodeRoster(view, siteList, f.roster)
 		if err = cmp.Or(view.Err(), err); err != nil {
 			return nil, errcode.New(errcode.NotReady, "read the roster: %v", err)
 		}
@@ -142,9 +150,7 @@ func (f *Fleet) loadRoster() (*roster, error) {
 // fingerprintRoster detects a change at a small fraction of the cost of decoding.
 func fingerprintRoster(state kv.Reader) uint64 {
 	digest := xxhash.New()
-	for _, keys := range []kv.Range{
-		system.VoterSets.Range(), system.Sites.Range(), system.JoinedSites.Range(), system.Restores.Range(),
-	} {
+	for _, keys := range []kv.Range{system.VoterSets.Range(), system.JoinedSites.Range(), system.Restores.Range()} {
 		for item := range state.Scan(kv.System, keys) {
 			_, _ = digest.Write(item.Value) // Writing to a hash never fails.
 		}
@@ -153,16 +159,15 @@ func fingerprintRoster(state kv.Reader) uint64 {
 }
 
 // decodeRoster keeps the reports of the sites that are unchanged since previous.
-func decodeRoster(state kv.Reader, previous *roster) (*roster, error) {
+func decodeRoster(state kv.Reader, siteList *store.SiteList, previous *roster) (*roster, error) {
 	voterSet, _, voterErr := system.VoterSets.Get(state, "")
-	records, err := system.Sites.List(state)
 	known := make(map[enrolment]*site, len(previous.sites))
 	for _, existing := range previous.sites {
 		known[existing.enrolment] = existing
 	}
 	decoded := &roster{
 		voterSet: voterSet, maintenanceNotes: map[string]system.Note{}, sitesByName: map[string]*site{},
-		isJoinable: map[string]bool{},
+		isJoinable: map[string]bool{}, siteList: siteList,
 	}
 	joinedNames, joinedErr := system.JoinedSites.List(state)
 	for _, name := range joinedNames {
@@ -170,8 +175,6 @@ func decodeRoster(state kv.Reader, previous *roster) (*roster, error) {
 	}
 	restores, restoreErr := system.Restores.List(state)
 	decoded.hasLostWrites = len(restores) > 0
-	var labelErr error
-	decoded.labelsBySite, labelErr = system.ListSiteLabels(state)
 	addSites := func(records []system.Site, role peer.Role) {
 		for _, record := range records {
 			if record.Retired || decoded.sitesByName[record.Name] != nil {
@@ -193,6 +196,6 @@ func decodeRoster(state kv.Reader, previous *roster) (*roster, error) {
 	slices.SortFunc(voterSet.Voters, func(a, b system.Site) int { return cmp.Compare(a.Name, b.Name) })
 	addSites(voterSet.Voters, peer.Voter)
 	decoded.voters = slices.Clone(decoded.sites)
-	addSites(records, peer.Replica)
-	return decoded, cmp.Or(voterErr, err, joinedErr, restoreErr, labelErr)
+	addSites(siteList.Sites, peer.Replica)
+	return decoded, cmp.Or(voterErr, joinedErr, restoreErr)
 }
