@@ -140,9 +140,11 @@ func TestWaitCountsANewDataDirectoryOnlyAfterTheVotersAnswer(t *testing.T) {
 	cluster := testcluster.Start(t, 1, 1)
 	site := cluster.Nodes[1]
 	site.Kill()
-	// The voter cannot read a directory as the site's copy.
+	// The voter cannot read a directory as the site's copy. It reads the copies only once, so it must start again.
+	cluster.Nodes[0].Stop()
 	copyPath := filepath.Join(cluster.Nodes[0].DataDirectory, "renderer-copies", site.Name+".json")
 	testutil.RequireNoError(t, errors.Join(os.MkdirAll(copyPath, 0o700), os.RemoveAll(site.DataDirectory)))
+	testcluster.StartNodes(t, cluster.Nodes[0])
 	index := cluster.RequireCommit("put", "r/a", "1")
 	for range 2 {
 		testcluster.StartNodes(t, site)

@@ -1,18 +1,20 @@
 package fleet
 
 import (
+	"bytes"
 	"context"
 	"sync"
 	"time"
 
 	"github.com/hulvane/epilog/internal/model/wire"
+	"github.com/hulvane/epilog/internal/transport"
 )
 
 // An outage starts at a site's last contact, not at the first poll that fails: nobody may have asked for a
-// status in hours. Most nodes rarely hear from a given site, but each site calls two voters every
+// status in hours. Most nodes rarely hear from a given site, but each site contacts two voters every
 // contactInterval. So the voters together know when it was last alive, to within that interval.
 
-// contactsTimeout is a round trip across the world to voters that have just answered a poll.
+// contactsTimeout is a round trip across the world, to a voter with which the node has a session.
 const contactsTimeout = 500 * time.Millisecond
 
 // contact says that the responder last heard from the site called name, age ago.
@@ -21,14 +23,77 @@ type contact struct {
 	age  time.Duration
 }
 
-// recordContact notes that the node called name was alive at contactedAt. Each name has a certificate, or comes
-// from a voter, which bounds their number.
-func (f *Fleet) recordContact(name string, contactedAt time.Time) {
-	f.mutex.Lock()
-	defer f.mutex.Unlock()
-	if contactedAt.After(f.contactTimes[name]) {
-		f.contactTimes[name] = contactedAt
+// The payloads of the datagrams on transport.ChannelFleet.
+const contactRequest, contactReply = 0, 1
+
+// exchangeDatagrams reports whether voter replies to one datagram. That costs the voter a third of a call, and it
+// has hundreds of contacts a second in a large fleet.
+func (f *Fleet) exchangeDatagrams(ctx context.Context, voter *site) bool {
+	ctx, cancel := context.WithTimeout(ctx, contactsTimeout)
+	defer cancel()
+	address, err := f.config.ResolveAddress(ctx, voter.address, addressLifetime)
+	if err != nil || voter.name == f.config.Name || voter.isRelayed.Load() {
+		return false
 	}
+	for len(f.contactReplies) > 0 { // These are late.
+		<-f.contactReplies
+	}
+	f.config.Endpoint.SendDatagrams(address, transport.ChannelFleet, []byte{contactRequest})
+	for {
+		select {
+		case name := <-f.contactReplies:
+			if name == voter.name {
+				return true
+			}
+		case <-ctx.Done():
+			return false
+		}
+	}
+}
+
+// callForContact reports whether voter answers a call, which outlasts packet loss and can take a tunnel. The
+// refusal of a release that lacks the method keeps the session open too.
+func (f *Fleet) callForContact(ctx context.Context, voter *site) bool {
+	ctx, cancel := context.WithTimeout(ctx, pollTimeout)
+	defer cancel()
+	var result callResult
+	result.response, result.err = f.callSite(ctx, voter, request{method: methodContact})
+	return result.isAnswer()
+}
+
+// handleDatagram runs on the transport's receive path, so it must not wait for Fleet.mutex.
+func (f *Fleet) handleDatagram(from transport.Identity, payload []byte) {
+	f.contacts.recordContact(from.Name, time.Now())
+	if bytes.Equal(payload, []byte{contactRequest}) {
+		f.config.Endpoint.SendDatagrams(from.Address, transport.ChannelFleet, []byte{contactReply})
+		return
+	}
+	select {
+	case f.contactReplies <- from.Name:
+	default:
+	}
+}
+
+// contactTable holds when this node or a voter last heard from each node, apart from its reports. Each name has a
+// certificate, or comes from a voter, which bounds their number. It is safe for concurrent use.
+type contactTable struct {
+	mutex sync.Mutex
+	times map[string]time.Time
+}
+
+func (t *contactTable) recordContact(name string, contactedAt time.Time) {
+	t.mutex.Lock()
+	defer t.mutex.Unlock()
+	if contactedAt.After(t.times[name]) {
+		t.times[name] = contactedAt
+	}
+}
+
+// getLastContact returns the zero time if there was none.
+func (t *contactTable) getLastContact(name string) time.Time {
+	t.mutex.Lock()
+	defer t.mutex.Unlock()
+	return t.times[name]
 }
 
 // appendContacts answers methodContacts. An open session is more precise than a site's last call, but is
@@ -38,19 +103,17 @@ func (f *Fleet) appendContacts(response []byte) ([]byte, error) {
 	if err != nil {
 		return nil, err
 	}
-	for _, s := range current.sites {
-		if silence, isKnown := f.config.Endpoint.MeasureSilence(s.name); isKnown {
-			f.recordContact(s.name, time.Now().Add(-silence))
-		}
-	}
 	var entries []byte
 	var entryCount uint64
-	f.visitSites(current.sites, func(s *site) {
-		if contactedAt, isKnown := f.contactTimes[s.name]; isKnown {
+	for _, s := range current.sites {
+		if silence, isKnown := f.config.Endpoint.MeasureSilence(s.name); isKnown {
+			f.contacts.recordContact(s.name, time.Now().Add(-silence))
+		}
+		if contactedAt := f.contacts.getLastContact(s.name); !contactedAt.IsZero() {
 			entries = wire.AppendUvarints(wire.AppendBytes(entries, s.name), uint64(time.Since(contactedAt)))
 			entryCount++
 		}
-	})
+	}
 	return append(wire.AppendUvarints(response, entryCount), entries...), nil
 }
 
@@ -75,7 +138,7 @@ func (f *Fleet) fetchContacts(ctx context.Context, current *roster) {
 			}
 			if contacts := wire.ReadList(reader, 2, readContact); reader.Finish() == nil {
 				for _, heard := range contacts {
-					f.recordContact(heard.name, sentAt.Add(-heard.age))
+					f.contacts.recordContact(heard.name, sentAt.Add(-heard.age))
 				}
 			}
 		})

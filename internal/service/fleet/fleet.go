@@ -70,6 +70,10 @@ type Fleet struct {
 	// countHandshakes returns how many sessions the node has opened.
 	countHandshakes func() uint64
 
+	contacts contactTable
+	// contactReplies passes the sender of each contactReply to Run.
+	contactReplies chan string
+
 	// batchMutex guards the batches: those that still take requests, and by their ID those that await results.
 	batchMutex  sync.Mutex
 	openBatches map[batchKey]*batch
@@ -82,8 +86,6 @@ type Fleet struct {
 	// mutex guards the fields below and the mutable fields of each site.
 	mutex  sync.Mutex
 	roster *roster
-	// contactTimes holds, by name, when this node or a voter last heard from a node, apart from its reports.
-	contactTimes map[string]time.Time
 	// directory is nil until it was first fetched.
 	directory                               *directory
 	isFetchingDirectory                     bool
@@ -101,13 +103,14 @@ func New(config Config) *Fleet {
 		relayLimiter: rate.NewLimiter(relayedCallsPerSecond, callBurst),
 		relayedCalls: make(chan struct{}, maxRelayedCalls), minGatherSiteCount: minGatherSiteCount,
 		openBatches: map[batchKey]*batch{}, sentBatches: map[uint64]*batch{},
-		contactTimes:    map[string]time.Time{},
+		contacts: contactTable{times: map[string]time.Time{}}, contactReplies: make(chan string, relayCount),
 		verifications:   map[string]*verification{},
 		countHandshakes: func() uint64 { return config.Endpoint.Stats().Handshakes },
 	}
 	f.lifetime, f.stop = context.WithCancel(context.Background())
 	f.past.store, f.past.slots = config.Store, make(chan struct{}, maxPastReads)
 	config.Endpoint.HandleCalls(transport.ChannelFleet, f.handleCall)
+	config.Endpoint.HandleDatagrams(transport.ChannelFleet, f.handleDatagram)
 	return f
 }
 

@@ -114,7 +114,7 @@ func (f *Fleet) handleCall(ctx context.Context, caller transport.Identity, encod
 	defer cancel()
 	defer context.AfterFunc(f.lifetime, cancel)()
 
-	f.recordContact(caller.Name, time.Now())
+	f.contacts.recordContact(caller.Name, time.Now())
 	response := wire.AppendBytes(nil, f.config.Name)
 	if decoded.relayTo != "" && decoded.method.isRelayable() {
 		return f.relayRequest(ctx, decoded)

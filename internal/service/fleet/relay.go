@@ -56,7 +56,8 @@ func (f *Fleet) Run(ctx context.Context) error {
 func (f *Fleet) listVoterTargets(previous []*site) (voters []*site) {
 	for _, voter := range f.config.ListVoters() {
 		target := newVoterTarget(voter)
-		if index := slices.IndexFunc(previous, func(s *site) bool { return s.enrolment == target.enrolment }); index >= 0 {
+		index := slices.IndexFunc(previous, func(s *site) bool { return s.enrolment == target.enrolment })
+		if index >= 0 {
 			target = previous[index]
 		}
 		voters = append(voters, target)
@@ -71,11 +72,7 @@ func newVoterTarget(voter system.Site) *site {
 // contactRelays calls voters in the local site's order, until relayCount have answered.
 func (f *Fleet) contactRelays(ctx context.Context, voters []*site) (answerCount int) {
 	for _, voter := range rankVoters(voters, f.config.Name) {
-		callContext, cancel := context.WithTimeout(ctx, pollTimeout)
-		var result callResult
-		result.response, result.err = f.callSite(callContext, voter, request{method: methodContact})
-		cancel()
-		if !result.isAnswer() { // The refusal of a release that lacks the method keeps the session open too.
+		if !f.exchangeDatagrams(ctx, voter) && !f.callForContact(ctx, voter) {
 			continue
 		} else if answerCount++; answerCount == relayCount {
 			break

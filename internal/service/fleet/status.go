@@ -165,7 +165,7 @@ func (f *Fleet) describeSites(
 			status.MembershipHint = "dead"
 		}
 		if status.State == apitypes.SiteUnreachable {
-			s.dateOutageLocked(&status, member.DiedAt, f.contactTimes[s.name])
+			s.dateOutageLocked(&status, member.DiedAt, f.contacts.getLastContact(s.name))
 		}
 		described = append(described, status)
 	})
