@@ -52,8 +52,8 @@ func updatePolicy[T any](
 	return s.commitPlan(ctx, caller, table.Range(), action+" "+prefix, plan)
 }
 
-// commitPlan commits the result of plan, provided that the system records of keys are still as plan
-// saw them. The request ID of ctx is recorded even if plan has nothing to change, so that
+// commitPlan commits the result of plan, provided that the system records in keys that plan has read or writes
+// are still as it saw them. The request ID of ctx is recorded even if plan has nothing to change, so that
 // a delayed attempt cannot undo a later update.
 func (s *Service) commitPlan(
 	ctx context.Context, caller *Caller, keys kv.Range, message string, plan planFunc,
@@ -95,14 +95,11 @@ func (s *Service) planUpdate(keys kv.Range, plan planFunc) (*txn.Request, uint64
 	if err := checkUnscoped(view.GetScope(), subjectRecords); err != nil {
 		return nil, 0, err
 	}
-	ops, err := plan(view)
-	var keyCount uint64
-	for range view.Scan(kv.System, keys) {
-		keyCount++
-	}
+	reader := &recordingReader{Reader: view, table: keys}
+	ops, err := plan(reader)
 	index := view.Position().Index
-	return &txn.Request{Ops: ops, Conditions: RequireUnchanged(kv.System, keys, index, keyCount)}, index,
-		cmp.Or(checkIntact(view), err)
+	request := &txn.Request{Ops: ops, Conditions: reader.buildConditions(ops, index)}
+	return request, index, cmp.Or(checkIntact(view), err)
 }
 
 func listRecords[T any](read *Read, table system.Table[T]) ([]T, error) {

@@ -48,8 +48,11 @@ func (r *Read) ListRevocations() ([]system.Revocation, error) {
 func (s *Service) ListSitesInMaintenance() (names []string) {
 	view := s.store.Acquire()
 	defer view.Release()
-	sites, _ := system.Sites.List(view) // A damaged state has an alarm of its own.
-	for _, site := range sites {
+	list, err := s.store.LoadSites(view)
+	if err != nil {
+		return nil // A damaged state has an alarm of its own.
+	}
+	for _, site := range list.Sites {
 		if site.Maintenance && !site.Retired {
 			names = append(names, site.Name)
 		}
@@ -70,6 +73,7 @@ func (s *Service) AddSites(ctx context.Context, caller *Caller, sites []system.S
 	return updateTable(ctx, s, caller, system.Sites, "add "+plural.FormatCount(len(sites), "site"),
 		func(state kv.Reader) ([]kv.Op, error) {
 			var ops []kv.Op
+			addedCount := 0
 			isListed := make(map[string]bool, len(sites))
 			for _, site := range sites {
 				if isListed[site.Name] {
@@ -86,9 +90,37 @@ func (s *Service) AddSites(ctx context.Context, caller *Caller, sites []system.S
 				if !site.Equal(existing) {
 					ops = append(ops, system.Sites.Put(site.Name, site))
 				}
+				if existing.Name == "" && !site.IsFollower {
+					addedCount++
+				}
 			}
-			return ops, nil
+			return ops, s.checkReplicaCount(addedCount)
 		})
+}
+
+// checkReplicaCount fails if addedCount more replicas would exceed peer.MaxReplicaCount. The count is no condition
+// of the write, or all concurrent enrolments would conflict. The member table has room for what they overshoot.
+func (s *Service) checkReplicaCount(addedCount int) error {
+	if addedCount == 0 {
+		return nil
+	}
+	view := s.store.Acquire()
+	defer view.Release()
+	list, err := s.store.LoadSites(view)
+	if err != nil {
+		return err
+	}
+	replicaCount := addedCount
+	for i := range list.Sites {
+		if !list.Sites[i].Retired && !list.Sites[i].IsFollower {
+			replicaCount++
+		}
+	}
+	if replicaCount > peer.MaxReplicaCount {
+		return errcode.New(errcode.TooLarge, "the roster would have %d replicas, over the limit of %d; "+
+			"run further servers as followers", replicaCount, peer.MaxReplicaCount)
+	}
+	return nil
 }
 
 func (s *Service) validateSite(state kv.Reader, site *system.Site) error {
