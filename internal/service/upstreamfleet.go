@@ -3,6 +3,7 @@ package service
 import (
 	"context"
 	"encoding/json"
+	"errors"
 	"time"
 
 	"github.com/hulvane/epilog/internal/model/errcode"
@@ -15,6 +16,10 @@ import (
 
 // defaultFleetCallTimeout applies to a call without a deadline. It lets a voter replay its log for a scan.
 const defaultFleetCallTimeout = 30 * time.Second
+
+// maxWaitOverrun is how long a wait may continue after its timeout, to confirm a complete result. A follower adds it
+// to the deadline of its call, and the upstream subtracts it again.
+const maxWaitOverrun = 10 * time.Second
 
 // The methods of a fleetCall, one for each of Fleet.
 const (
@@ -75,6 +80,16 @@ func (f UpstreamFleet) WaitIndex(ctx context.Context, query apitypes.WaitQuery) 
 	if query.RenderPrefix != nil {
 		call.RenderPrefix = new(append([]byte{}, *query.RenderPrefix...))
 	}
+	if deadline, hasDeadline := ctx.Deadline(); hasDeadline {
+		extended, cancel := context.WithDeadline(context.WithoutCancel(ctx), deadline.Add(maxWaitOverrun))
+		defer cancel()
+		defer context.AfterFunc(ctx, func() {
+			if errors.Is(ctx.Err(), context.Canceled) {
+				cancel()
+			}
+		})()
+		return callUpstream[apitypes.WaitResult](extended, f, call)
+	}
 	return callUpstream[apitypes.WaitResult](ctx, f, call)
 }
 
@@ -133,7 +148,7 @@ func (s *Service) answerFleetCall(ctx context.Context, scope *system.Scope, requ
 		if call.RenderPrefix != nil {
 			query.RenderPrefix = new(string(*call.RenderPrefix))
 		}
-		return encodeResult(s.WaitFleet(ctx, LocalReader, query, timeout))
+		return encodeResult(s.WaitFleet(ctx, LocalReader, query, timeout-maxWaitOverrun))
 	case fleetVerify:
 		caller, err := s.Authenticate(ctx, call.Token)
 		if err != nil {

@@ -225,3 +225,16 @@ func TestChecksCoverScopedFollowers(t *testing.T) {
 	leaf.Signal(syscall.SIGSTOP)
 	f.requireWaitFails("shop/leaf")
 }
+
+// The upstream answers after such a timeout, when it has confirmed the result.
+func TestWaitAtAFollowerCompletesWithAShortTimeout(t *testing.T) {
+	f := startFixture(t, 1, 1)
+	connection := f.NewClient(f.StartFollower("edge", f.Nodes[1]))
+	index, err := connection.Put(t.Context(), "key", []byte("value"))
+	testutil.RequireNoError(t, err)
+	testcluster.WaitUntil(t, "a wait completes", func() bool {
+		result, err := connection.WaitFleet(t.Context(), index, time.Millisecond)
+		testutil.RequireNoError(t, err)
+		return result.Complete
+	})
+}
