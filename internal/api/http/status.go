@@ -1,11 +1,15 @@
 package http
 
 import (
+	"bytes"
 	"cmp"
+	"net/http"
 	"slices"
 	"strconv"
 	"strings"
 	"time"
+
+	"github.com/klauspost/compress/gzip"
 
 	"github.com/hulvane/epilog/internal/model/errcode"
 	"github.com/hulvane/epilog/internal/model/peer"
@@ -64,7 +68,29 @@ func serveFleetStatus(x *exchange) error {
 	if x.query.err != nil {
 		return x.query.err
 	}
-	return x.sendResult(x.service.GetFleetStatus(x.request.Context(), query))
+	status, err := x.service.GetFleetStatus(x.request.Context(), query)
+	if err != nil || len(status.Sites) < minCompressedSiteCount || !acceptsGzip(x.request) {
+		return x.sendResult(status, err)
+	}
+	var body bytes.Buffer
+	compressor, _ := gzip.NewWriterLevel(&body, gzip.BestSpeed) // The level is valid.
+	_, _ = compressor.Write(apitypes.Marshal(status))           // Writing to a buffer never fails.
+	if err := cmp.Or(compressor.Close(), x.reserveResponse(body.Len())); err != nil {
+		return err
+	}
+	x.writer.Header().Set("Content-Encoding", "gzip")
+	x.sendBytes(http.StatusOK, typeJSON, body.Bytes())
+	return nil
+}
+
+// minCompressedSiteCount is the size from which the dashboard gets the fleet's status with gzip. A site takes 1 KB
+// of JSON, which differs little from that of the next.
+const minCompressedSiteCount = 100
+
+// acceptsGzip ignores a coding with a weight, so it may decline where it need not.
+func acceptsGzip(request *http.Request) bool {
+	codings := strings.ReplaceAll(request.Header.Get("Accept-Encoding"), " ", "")
+	return slices.Contains(strings.Split(codings, ","), "gzip")
 }
 
 func serveFleetWait(x *exchange) error {

@@ -1,11 +1,18 @@
 package http
 
 import (
+	"compress/gzip"
 	"context"
+	"encoding/json"
+	"io"
+	"net/http"
+	"net/http/httptest"
 	"testing"
 
+	"github.com/hulvane/epilog/internal/base/testutil"
 	"github.com/hulvane/epilog/internal/model/errcode"
 	"github.com/hulvane/epilog/internal/service"
+	"github.com/hulvane/epilog/internal/service/apitypes"
 	"github.com/hulvane/epilog/internal/service/servicetest"
 )
 
@@ -37,5 +44,36 @@ func TestFleetRequestsRefuseInvalidParameters(t *testing.T) {
 		`PUT /v1/renderers {"output":""}`, `PUT /v1/renderers {"output":"a","failure":"free text"}`,
 	} {
 		f.expectResponse(admin, request, 400, "invalid_request")
+	}
+}
+
+type largeFleet struct{ service.Fleet }
+
+func (largeFleet) GetStatus(context.Context, apitypes.StatusQuery) (apitypes.FleetStatus, error) {
+	return apitypes.FleetStatus{Sites: make([]apitypes.SiteStatus, minCompressedSiteCount)}, nil
+}
+
+func TestLargeFleetStatusIsCompressedOnlyOnRequest(t *testing.T) {
+	handler := New(Config{Service: servicetest.Start(t, servicetest.Options{Fleet: largeFleet{}}).Service})
+	for accepted, expected := range map[string]string{"": "", "gzip;q=0": "", "br, gzip": "gzip"} {
+		request := httptest.NewRequestWithContext(t.Context(), http.MethodGet, "/v1/fleet/status", nil)
+		request.Header.Set("Authorization", "Bearer "+servicetest.AdminToken)
+		request.Header.Set("Accept-Encoding", accepted)
+		response := httptest.NewRecorder()
+		handler.ServeHTTP(response, request)
+		if actual := response.Header().Get("Content-Encoding"); actual != expected {
+			t.Fatalf("Accept-Encoding %q: Content-Encoding is %q, expected %q", accepted, actual, expected)
+		}
+		var body io.Reader = response.Body
+		if expected != "" {
+			var err error
+			body, err = gzip.NewReader(body)
+			testutil.RequireNoError(t, err)
+		}
+		var status apitypes.FleetStatus
+		if err := json.NewDecoder(body).Decode(&status); err != nil || len(status.Sites) != minCompressedSiteCount {
+			t.Errorf("Accept-Encoding %q: %d sites, %v, expected %d", accepted, len(status.Sites), err,
+				minCompressedSiteCount)
+		}
 	}
 }
