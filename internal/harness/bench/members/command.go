@@ -21,6 +21,7 @@ import (
 	"github.com/hulvane/epilog/internal/model/peer"
 	"github.com/hulvane/epilog/internal/model/system"
 	"github.com/hulvane/epilog/internal/node"
+	"github.com/hulvane/epilog/internal/replication/membership/membershiptest"
 	"github.com/hulvane/epilog/internal/service/apitypes"
 	"github.com/hulvane/epilog/internal/transport/auth"
 )
@@ -147,12 +148,17 @@ func (b *benchmark) startStubs(ctx context.Context) error {
 		return err
 	}
 	var sites []system.Site
+	var members []peer.Info
 	for i := range b.Stubs {
 		s, err := b.startStub(fmt.Sprintf("stub-%05d", i), simnet.Region(i%simnet.RegionCount), authority)
 		if err != nil {
 			return err
 		}
 		b.stubs, sites = append(b.stubs, s), append(sites, s.site)
+		members = append(members, peer.Info{
+			Name: s.site.Name, Role: peer.Replica, Region: s.site.Region, FailureDomain: s.site.FailureDomain,
+			Address: s.endpoint.LocalAddress(),
+		})
 		b.tasks.Go(func() {
 			const contactInterval = 10 * time.Second
 			if syncutil.Sleep(ctx, contactInterval*time.Duration(i)/time.Duration(b.Stubs)) {
@@ -162,7 +168,7 @@ func (b *benchmark) startStubs(ctx context.Context) error {
 			_ = s.endpoint.Close() // The benchmark is over.
 		})
 	}
-	if _, err := b.callModel(ctx, encodeTableCall(b.stubs)); err != nil {
+	if _, err := b.callModel(ctx, membershiptest.EncodeTableCall(members)); err != nil {
 		return err
 	}
 	start := time.Now()

@@ -8,6 +8,7 @@ import (
 	"regexp"
 	"slices"
 	"strconv"
+	"strings"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -37,7 +38,10 @@ func (b *benchmark) fetchBody(ctx context.Context, index int, path string) ([]by
 		return nil, err
 	}
 	request.Header.Set("Authorization", "Bearer "+b.cluster.AdminToken)
-	response, err := (&http.Client{Transport: &http.Transport{DisableKeepAlives: true}}).Do(request)
+	if strings.HasPrefix(path, "/v1/") { // A browser sends this.
+		request.Header.Set("Accept-Encoding", "gzip, deflate, br")
+	}
+	response, err := (&http.Transport{DisableKeepAlives: true, DisableCompression: true}).RoundTrip(request)
 	if err != nil {
 		return nil, err
 	}
@@ -147,7 +151,8 @@ func (b *benchmark) measureChecks(ctx context.Context) error {
 			return err
 		}
 		duration, siteCount := time.Since(start), len(status.Sites)
-		current := slices.DeleteFunc(status.Sites, func(s client.SiteStatus) bool { return s.State != client.SiteCurrent })
+		current := slices.DeleteFunc(status.Sites,
+			func(s client.SiteStatus) bool { return s.State != client.SiteCurrent })
 		fmt.Printf("first status at %s: %.2f s, %d of %d current\n", b.cluster.Nodes[index].Name, duration.Seconds(),
 			len(current), siteCount)
 		if err := b.measureWait(ctx, index); err != nil {

@@ -3,34 +3,23 @@ package members
 import (
 	"bytes"
 	"context"
-	"encoding/binary"
 	"log/slog"
 	"math/rand/v2"
 	"net"
 	"net/netip"
 	"time"
 
-	"github.com/hashicorp/go-msgpack/v2/codec"
-
 	"github.com/hulvane/epilog/internal/harness/sim/simnet"
 	"github.com/hulvane/epilog/internal/model/peer"
 	"github.com/hulvane/epilog/internal/model/system"
-	"github.com/hulvane/epilog/internal/model/wire"
 	"github.com/hulvane/epilog/internal/replication/membership"
+	"github.com/hulvane/epilog/internal/replication/membership/membershiptest"
 	"github.com/hulvane/epilog/internal/service/apitypes"
 	"github.com/hulvane/epilog/internal/service/fleet"
 	"github.com/hulvane/epilog/internal/transport"
 	"github.com/hulvane/epilog/internal/transport/auth"
 	"github.com/hulvane/epilog/internal/transport/udp"
 )
-
-// The message types of memberlist, and the kinds of calls, in "Wire format" of docs/design/membership.md.
-const (
-	messagePing, messageAck, messageTable, messageCompound, messageChecksum = 0, 2, 6, 7, 12
-	callCheckName, callStream                                               = 1, 2
-)
-
-var msgpackHandle codec.MsgpackHandle
 
 // stub is a member with its own certificate, socket and sessions. It contacts its relays and answers SWIM and the
 // fleet's polls. It takes its state and its member table from the model, and has no part in gossip.
@@ -77,13 +66,13 @@ func (b *benchmark) startStub(name string, region simnet.Region, authority *auth
 		},
 	})
 	s.endpoint.HandleDatagrams(transport.ChannelMembership, func(from transport.Identity, payload []byte) {
-		if ack := buildAck(payload); ack != nil {
+		if ack := membershiptest.BuildAck(payload); ack != nil {
 			s.endpoint.SendDatagrams(from.Address, transport.ChannelMembership, ack)
 		}
 	})
 	s.endpoint.HandleCalls(transport.ChannelMembership,
 		func(ctx context.Context, _ transport.Identity, request []byte) ([]byte, error) {
-			if request[0] == callCheckName {
+			if request[0] == membershiptest.CallCheckName {
 				return []byte(name), nil
 			}
 			return b.callModel(ctx, request)
@@ -94,42 +83,6 @@ func (b *benchmark) startStub(name string, region simnet.Region, authority *auth
 // callModel passes a call of membership to the model.
 func (b *benchmark) callModel(ctx context.Context, request []byte) ([]byte, error) {
 	return b.stubs[0].endpoint.Call(ctx, b.modelAddress, transport.ChannelMembership, request)
-}
-
-// buildAck returns the answer to the ping in message, or nil. message comes from a node of this benchmark.
-func buildAck(message []byte) []byte {
-	switch message[0] {
-	case messageChecksum:
-		return buildAck(message[5:])
-	case messageCompound: // memberlist puts the ping first.
-		return buildAck(message[2+2*int(message[1]):][:binary.BigEndian.Uint16(message[2:])])
-	case messagePing:
-		var ping struct{ SeqNo uint32 }
-		codec.NewDecoderBytes(message[1:], &msgpackHandle).MustDecode(&ping)
-		ack := bytes.NewBuffer([]byte{messageAck})
-		codec.NewEncoder(ack, &msgpackHandle).MustEncode(ping)
-		return ack.Bytes()
-	}
-	return nil
-}
-
-// encodeTableCall returns the request that announces stubs as alive.
-func encodeTableCall(stubs []*stub) []byte {
-	table := bytes.NewBuffer([]byte{messageTable})
-	encoder := codec.NewEncoder(table, &msgpackHandle)
-	encoder.MustEncode(map[string]any{"Nodes": len(stubs)})
-	for _, s := range stubs {
-		var metadata []byte
-		for _, field := range []string{string(peer.Replica), s.site.Region, s.site.FailureDomain} {
-			metadata = wire.AppendBytes(metadata, field)
-		}
-		address := s.endpoint.LocalAddress()
-		encoder.MustEncode(map[string]any{
-			"Name": s.site.Name, "Addr": address.Addr().AsSlice(), "Port": address.Port(), "Meta": metadata,
-			"Vsn": []byte{1, 5, 2, 0, 0, 0}, "Incarnation": 1,
-		})
-	}
-	return append([]byte{callStream}, wire.Compress(table.Bytes())...)
 }
 
 // referenceLoss is that of the reference network, in each direction.
