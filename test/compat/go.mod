@@ -26,6 +26,11 @@ require (
 )
 
 require (
+	github.com/VictoriaMetrics/fastcache v1.13.3 // indirect
+	github.com/golang/snappy v1.0.0 // indirect
+)
+
+require (
 	github.com/VividCortex/ewma v1.2.0 // indirect
 	github.com/beorn7/perks v1.0.1 // indirect
 	github.com/bgentry/speakeasy v0.2.0 // indirect
