@@ -188,6 +188,8 @@ func listFamilies() []family {
 			newScenario("snapshot", "Watched nodes fall behind the retained log", exceedRetention, retention),
 			newScenario("interrupted-download", "Faults hit a replica and its sources while its gossip is paused",
 				interruptDownload, network, retention, disks),
+			newScenario("cold-start", "Every replica is emptied, and the leader and the busiest sources crash",
+				emptyAllReplicas, network, retention).withReplicaCount(9),
 			newScenario("narrow-link-catch-up", "A site with a quarter to spare on its link is stopped, then emptied",
 				catchUpOnNarrowLink, network, retention, lossless),
 			newScenario("lossy-narrow-link-catch-up", "The same with packet loss",

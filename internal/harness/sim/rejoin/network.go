@@ -24,8 +24,9 @@ const (
 	// rebuiltBytesPerCoreSecond is the rate at which a chunk is read, merged with a difference,
 	// hashed and written.
 	rebuiltBytesPerCoreSecond = 100e6
-	// currentCores is for the live log and reads, and behindCores for spooling the live log.
-	currentCores, behindCores = 0.42, 0.25
+	// currentCores is for the live log and reads, behindCores for spooling the live log, and
+	// pausedCores for membership, polls and clients while gossip is paused.
+	currentCores, behindCores, pausedCores = 0.42, 0.25, 0.15
 	// saturatedCores is the idle CPU under which reads suffer.
 	saturatedCores = 0.1
 )
@@ -70,6 +71,11 @@ func (s *simulation) resetResources() {
 		if n.head != 0 {
 			cores = n.coreCount - behindCores
 		}
+		if n.core.IsGossipPaused() {
+			rate, cores = n.bytesPerSecond*linkEfficiency, n.coreCount-pausedCores
+		} else {
+			n.receivedBytes += liveBytesPerSecond * step.Seconds()
+		}
 		rebuildSeconds := min(n.rebuildSeconds, cores*step.Seconds())
 		n.rebuildSeconds -= rebuildSeconds
 		n.downlink = resource{spareBytes: rate * step.Seconds()}
@@ -105,6 +111,9 @@ func (s *simulation) advanceFlows() {
 	for _, n := range s.nodes {
 		idleSeconds := n.replayLog(n.cpu.spareBytes / bytesPerCoreSecond)
 		n.idleSeconds += idleSeconds
+		if n.head != 0 && n.isRunning() {
+			s.behindSeconds, s.behindIdleSeconds = s.behindSeconds+step.Seconds(), s.behindIdleSeconds+idleSeconds
+		}
 		if !n.isRejoining && !n.isDead && n.info.Role == peer.Replica {
 			s.sourceSteps++
 			if idleSeconds < saturatedCores*step.Seconds() {
@@ -127,6 +136,10 @@ func (s *simulation) shareResources() {
 			used.spareBytes -= f.grantedBytes
 		}
 		f.from.servedBytes += f.grantedBytes
+		f.to.receivedBytes += f.grantedBytes
+		if f.from.info.FailureDomain != f.to.info.FailureDomain {
+			s.crossSiteBytes += f.grantedBytes
+		}
 		if f.from.region != f.to.region {
 			s.crossRegionBytes += f.grantedBytes
 		}

@@ -3,6 +3,7 @@ package rejoin
 import (
 	"fmt"
 	"math"
+	"slices"
 	"time"
 
 	"github.com/hulvane/epilog/internal/harness/sim/installer"
@@ -21,7 +22,7 @@ type node struct {
 	info                           peer.Info
 	region                         int
 	bytesPerSecond, coreCount      float64
-	checkpointDelay                time.Duration
+	checkpointDelay, startAt       time.Duration
 	isDead, isCorrupt, isRejoining bool
 
 	core      *receiver.Core
@@ -41,8 +42,12 @@ type node struct {
 	replayedBlocks float64
 	// rebuildSeconds is the CPU time that the received differences still need.
 	rebuildSeconds float64
-	fetched        block.Spans
-	installer      installer.Model
+	// spool holds the blocks from gossip and from sources. gossipHead is the last from gossip.
+	spool      block.Spans
+	gossipHead uint64
+	installer  installer.Model
+	// receivedChunks mirrors the installer, so that a poll only copies it.
+	receivedChunks protocol.Bitmap
 	// installed is the checkpoint that the node switched to, and polledAt when peers
 	// last asked for each checkpoint.
 	installed uint64
@@ -50,6 +55,22 @@ type node struct {
 
 	uplink, downlink, cpu           resource
 	servedBytes, servedBytesAtStart float64
+	receivedBytes                   float64
+}
+
+func (n *node) isRunning() bool { return !n.isDead && n.simulation.now >= n.startAt }
+
+// receiveGossip spools the live log. Paused gossip delivers only the block that it jumps to.
+func (n *node) receiveGossip() {
+	live := n.simulation.getLiveSequence()
+	delivered := block.Span{First: n.gossipHead + 1, Last: live}
+	if n.gossipHead == 0 || n.core.IsGossipPaused() {
+		if delivered.CountBlocks() < countBlocks(pausedJumpInterval) {
+			return
+		}
+		delivered.First = live
+	}
+	n.spool, n.gossipHead = block.MergeSpans(append(n.spool, delivered)), live
 }
 
 func toPosition(sequence uint64) block.Position {
@@ -84,13 +105,12 @@ func (n *node) listLog() block.Spans {
 	if n.head == 0 {
 		return block.Spans{retained}
 	}
-	live := block.Span{First: startSequence, Last: n.simulation.getLiveSequence()}
-	return block.MergeSpans(append([]block.Span{retained, live}, n.fetched...))
+	return block.MergeSpans(append([]block.Span{retained}, n.spool...))
 }
 
 // replayLog applies spooled blocks for at most coreSeconds, and returns the unused time.
 func (n *node) replayLog(coreSeconds float64) float64 {
-	if n.head == 0 || n.isDead || n.installer.Target != 0 {
+	if n.head == 0 || !n.isRunning() || n.installer.Target != 0 {
 		return coreSeconds
 	}
 	span, found := n.listLog().FindSpan(n.head + 1)
@@ -101,7 +121,7 @@ func (n *node) replayLog(coreSeconds float64) float64 {
 	usedSeconds := min(coreSeconds, float64(span.Last-n.head)*secondsPerBlock)
 	whole, fraction := math.Modf(n.replayedBlocks + usedSeconds/secondsPerBlock)
 	n.head, n.replayedBlocks = min(n.head+uint64(whole), span.Last), fraction
-	if n.head == n.simulation.getLiveSequence() {
+	if n.head == n.gossipHead && !n.core.IsGossipPaused() {
 		n.head, n.currentAt = 0, n.simulation.now
 	}
 	return coreSeconds - usedSeconds
@@ -120,7 +140,7 @@ func (n *node) getRateLimit() float64 {
 		n.idleSeconds = 0
 		usage := source.Usage{
 			Spare: n.spare, SentBytes: uint64((n.servedBytes - n.servedBytesAtStart) / linkEfficiency),
-			IsCatchingUp: n.head != 0,
+			IsCatchingUp: n.head != 0, CoreCount: n.coreCount,
 		}
 		if n.overridesServing(ServeAlways) {
 			usage.Spare = capacity.Spare{Recent: math.Inf(1), Sustained: math.Inf(1)}
@@ -147,9 +167,11 @@ func (n *node) buildOffer(poll protocol.Request) protocol.Offer {
 	if isStored {
 		n.polledAt[polled] = n.simulation.now
 	}
-	offer.Chunks = n.installer.BuildBitmap(poll.Hash, func(sequence uint64, index int) bool {
-		return isStored || n.installer.HasChunk(sequence, index)
-	})
+	if isStored {
+		offer.Chunks = n.simulation.allChunks
+	} else if polled == n.installer.Target {
+		offer.Chunks = slices.Clone(n.receivedChunks)
+	}
 	return offer
 }
 
@@ -161,9 +183,12 @@ func (n *node) describeInstallation() *receiver.Installation {
 func (n *node) applyAction(action receiver.Action, result *receiver.Result) {
 	n.installer.ApplyAction(action)
 	if first := action.Request.Span.First; action.Request.Kind == protocol.FetchLog {
-		n.fetched = block.MergeSpans(append(n.fetched, block.Span{First: first, Last: first + result.BlockCount - 1}))
+		n.spool = block.MergeSpans(append(n.spool, block.Span{First: first, Last: first + result.BlockCount - 1}))
 	}
 	if action.Request.Kind == protocol.FetchChunk {
+		if sequence, index := installer.DecodeHash(action.Request.Hash); n.installer.HasChunk(sequence, index) {
+			n.receivedChunks.Add(index)
+		}
 		n.rebuildSeconds += n.simulation.getRebuildSeconds()
 	}
 	if action.Kind == receiver.Install {
@@ -175,13 +200,17 @@ func (n *node) applyAction(action receiver.Action, result *receiver.Result) {
 		n.simulation.installCount++
 	}
 	if action.ChangesInstallation() {
+		n.receivedChunks = protocol.NewBitmap(n.simulation.ChunkCount)
 		result.Installation = n.describeInstallation()
 	}
 }
 
 func (n *node) advanceCore() {
-	held := applier.State{Head: toPosition(n.getHead()), History: 1, Log: n.listLog()}
-	n.core.SetLocalState(receiver.LocalState{State: held})
+	n.receiveGossip()
+	held := applier.State{
+		Head: toPosition(n.getHead()), History: 1, Log: n.listLog(), LiveBytesPerSecond: blocksPerSecond * blockSize,
+	}
+	n.core.SetLocalState(receiver.LocalState{State: held, ReceivedBytes: uint64(n.receivedBytes)})
 	for _, action := range n.core.Advance(n.simulation.now) {
 		n.startAction(action)
 	}

@@ -5,6 +5,8 @@ import (
 	"fmt"
 	"testing"
 	"time"
+
+	"github.com/hulvane/epilog/internal/harness/sim/simnet"
 )
 
 var isFullSize = flag.Bool("full", false, "simulate 900 replicas and the reference data")
@@ -96,6 +98,79 @@ func TestVotersServeWhenNoReplicaCan(t *testing.T) {
 	report := runScenario(t, func(s *Scenario) { s.ReplicasPerRegion, s.RejoiningCount, s.ChunkCount = 4, 24, 50 })
 	if report.VoterShare == 0 || report.InstallCount != 24 {
 		t.Error("expected 24 installations with data from the voters")
+	}
+}
+
+// emptyFleet empties every replica. With -full those are 900 with the reference data.
+func emptyFleet(s *Scenario) {
+	if !*isFullSize {
+		s.ReplicasPerRegion = 5
+	}
+	s.RejoiningCount = s.ReplicasPerRegion * simnet.RegionCount
+}
+
+func TestEmptyFleetTakesFewCopiesFromVoters(t *testing.T) {
+	tests := []struct {
+		name string
+		// Each replica also sends a copy, so the floor of a one-core host doubles.
+		maxFloorRatio, maxVoterCopies float64
+		change                        func(*Scenario)
+	}{
+		{"one core", 2.2, 2, func(*Scenario) {}},
+		{"eight cores", 2, 2, func(s *Scenario) { s.CoreCount = 8 }},
+		{"a voter and the busiest sources killed", 2.5, 3, func(s *Scenario) { s.KillInterval = 3 * time.Second }},
+		{"half stay down", 3, 3, func(s *Scenario) {
+			s.ReplicasPerRegion *= 2
+			s.RejoiningCount, s.AbsentShare, s.CoreCount = 2*s.RejoiningCount, 0.5, 8
+		}},
+		// The first replicas are alone, and the model's two checkpoints share no chunk.
+		{"started across a checkpoint", 3.2, 8, func(s *Scenario) { s.StartSpread = 40 * time.Second }},
+	}
+	for _, test := range tests {
+		t.Run(test.name, func(t *testing.T) {
+			t.Parallel()
+			report := runScenario(t, func(s *Scenario) { emptyFleet(s); test.change(s) })
+			if *isFullSize {
+				test.maxVoterCopies *= 4 // An item takes more hops, during which more replicas import it.
+			}
+			if float64(report.Last) > test.maxFloorRatio*float64(report.Floor) ||
+				report.VoterCopies > test.maxVoterCopies {
+				t.Errorf("expected at most %.1fx the floor, and %g copies from the voters", test.maxFloorRatio,
+					test.maxVoterCopies)
+			}
+		})
+	}
+}
+
+func TestTenTimesTheData(t *testing.T) {
+	if !*isFullSize {
+		t.Skip("needs -full")
+	}
+	const chunkCount = 2700
+	report := runScenario(t, func(s *Scenario) {
+		s.ReplicasPerRegion, s.RejoiningCount, s.ChunkCount, s.CoreCount = 5, 30, chunkCount, 2
+	})
+	if report.Last > 10*time.Minute || report.VoterCopies > 2 {
+		t.Error("expected an empty fleet to be current in 10 minutes, with 2 copies from the voters")
+	}
+	report = runScenario(t, func(s *Scenario) {
+		s.RejoiningCount, s.ChunkCount, s.ReplicaBytesPerSecond = 1, chunkCount, 3.6e6
+		s.ReplicasPerRegion = 10
+	})
+	if report.Last < 40*time.Minute || report.InstallCount != 1 {
+		t.Error("expected one installation that takes over 40 minutes")
+	}
+}
+
+func TestSiteSharesItsDownload(t *testing.T) {
+	for rejoiningCount, maxSiteCopies := range map[int]float64{1: 0.1, 12: 1.9} {
+		report := runScenario(t, func(s *Scenario) {
+			s.ReplicasPerRegion, s.ReplicasPerSite, s.RejoiningCount, s.CoreCount = 6, 3, rejoiningCount, 8
+		})
+		if report.SiteCopies > maxSiteCopies {
+			t.Errorf("%d emptied replicas in sites of 3: expected at most %g copies into a site", rejoiningCount,
+				maxSiteCopies)
+		}
 	}
 }
 

@@ -58,7 +58,7 @@ func (n *node) startAction(action receiver.Action) {
 
 func (n *node) serveRequest(served *request) {
 	s, roundTrip := n.simulation, getRoundTrip(n, served.sender)
-	if n.isDead {
+	if !n.isRunning() {
 		return
 	}
 	result := n.buildResult(served.Request)

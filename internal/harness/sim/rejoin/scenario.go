@@ -27,6 +27,12 @@ type Scenario struct {
 	RejoiningCount int
 	// Outage is how far behind they are. Sources keep ten minutes of log.
 	Outage time.Duration
+	// AbsentShare of them stay down instead.
+	AbsentShare float64
+	// StartSpread, if not zero, makes each return at a random time up to it.
+	StartSpread time.Duration
+	// ReplicasPerSite share a failure domain. Zero means one.
+	ReplicasPerSite int
 	// KeepsData makes them fetch each chunk as a difference from their own.
 	KeepsData bool
 	// CheckpointAge is the age of the newest checkpoint at time zero. The next
@@ -41,7 +47,7 @@ type Scenario struct {
 	CoreCount   float64
 	PeerServing PeerServing
 
-	// KillInterval, if not zero, kills the busiest source that often, ten times,
+	// KillInterval, if not zero, kills the busiest replica that often, ten times,
 	// and a voter with the first.
 	KillInterval time.Duration
 	// CrashInterval, if not zero, restarts a random receiver that often.
@@ -72,8 +78,11 @@ type Report struct {
 	// MaxServed is the most that a node served, and RegionCopies what entered each
 	// rejoining region, both in such downloads.
 	MaxServed, RegionCopies float64
-	// VoterShare is the voters' part of all bytes served.
-	VoterShare float64
+	// VoterShare is the voters' part of all bytes served. VoterCopies is the same bytes, and SiteCopies
+	// what entered each rejoining site, both divided by what a receiver fetched on average.
+	VoterShare, VoterCopies, SiteCopies float64
+	// IdleCores is the mean idle CPU of a receiver until it was current.
+	IdleCores float64
 	// SaturatedShare is the part of the current replicas' time with under a tenth of a core idle.
 	SaturatedShare float64
 	InstallCount   int
@@ -81,7 +90,7 @@ type Report struct {
 
 func (r Report) String() string {
 	return fmt.Sprintf("last %.1f s (%.2fx floor), median %.1f s, max served %.2f, copies per region %.1f, voters "+
-		"%.2f%%, sources saturated %.2f%%, installs %d",
+		"%.2f%% (%.2f copies), copies per site %.2f, idle cores %.2f, sources saturated %.2f%%, installs %d",
 		r.Last.Seconds(), float64(r.Last)/float64(r.Floor), r.Median.Seconds(), r.MaxServed, r.RegionCopies,
-		100*r.VoterShare, 100*r.SaturatedShare, r.InstallCount)
+		100*r.VoterShare, r.VoterCopies, r.SiteCopies, r.IdleCores, 100*r.SaturatedShare, r.InstallCount)
 }

@@ -1,6 +1,7 @@
 package rejoin
 
 import (
+	"bytes"
 	"cmp"
 	"fmt"
 	"math"
@@ -27,6 +28,7 @@ const (
 	logRetention         = 10 * time.Minute
 	checkpointRetention  = 5 * time.Minute
 	maxCheckpointDelay   = 15 * time.Second
+	pausedJumpInterval   = 2 * time.Second
 	voterCoreCount       = 4
 	startSequence        = 10_000_000
 	killCount            = 10
@@ -44,12 +46,15 @@ type simulation struct {
 	// events is keyed by multiples of step.
 	events      map[time.Duration][]func()
 	flows       []*flow
+	allChunks   protocol.Bitmap
 	regionLinks [simnet.RegionCount]resource
 
-	crossRegionBytes            float64
-	sourceSteps, saturatedSteps int
-	installCount                int
-	err                         error
+	crossRegionBytes, crossSiteBytes float64
+	// behindSeconds sums the time of the receivers, and behindIdleSeconds their idle CPU in it.
+	behindSeconds, behindIdleSeconds float64
+	sourceSteps, saturatedSteps      int
+	installCount                     int
+	err                              error
 }
 
 // Run simulates the scenario until every surviving receiver is current. It
@@ -59,6 +64,7 @@ func Run(scenario Scenario) (Report, error) {
 		Scenario: scenario, random: rand.New(rand.NewPCG(scenario.Seed, 0)),
 		nodesByName: map[string]*node{}, events: map[time.Duration][]func(){},
 	}
+	s.allChunks = bytes.Repeat([]byte{0xff}, len(protocol.NewBitmap(s.ChunkCount)))
 	s.createFleet()
 	isBehind := func(n *node) bool { return n.head != 0 && !n.isDead }
 	for ; slices.ContainsFunc(s.receivers, isBehind); s.now += step {
@@ -67,7 +73,7 @@ func Run(scenario Scenario) (Report, error) {
 		}
 		s.injectFaults()
 		for i, advanced := range s.receivers {
-			if isBehind(advanced) && (s.now+time.Duration(i)*step)%receiver.TickInterval == 0 {
+			if isBehind(advanced) && advanced.isRunning() && (s.now+time.Duration(i)*step)%receiver.TickInterval == 0 {
 				advanced.advanceCore()
 			}
 		}
@@ -129,10 +135,16 @@ func (s *simulation) createFleet() {
 	replicaCount := s.ReplicasPerRegion * simnet.RegionCount
 	for i := range replicaCount {
 		replica := s.addNode(peer.Replica, i/s.ReplicasPerRegion)
+		replica.info.FailureDomain = fmt.Sprint("site", i/max(s.ReplicasPerSite, 1))
+		s.peers[len(s.peers)-1] = replica.info
 		switch draw := s.random.Float64(); {
 		case i >= replicaCount-s.RejoiningCount:
 			replica.isRejoining, replica.head = true, startSequence-countBlocks(s.Outage)
 			s.receivers = append(s.receivers, replica)
+			replica.isDead = draw < s.AbsentShare
+			if s.StartSpread > 0 {
+				replica.startAt = time.Duration(s.random.Int64N(int64(s.StartSpread)))
+			}
 		case draw < s.CorruptShare:
 			replica.isCorrupt = true
 		case draw < s.CorruptShare+s.SlowShare:
@@ -179,7 +191,9 @@ func (s *simulation) injectFaults() {
 		s.startCore(s.receivers[s.random.IntN(len(s.receivers))])
 	}
 	if s.KillInterval > 0 && s.now > 0 && s.now%s.KillInterval == 0 && s.now <= killCount*s.KillInterval {
-		alive := slices.DeleteFunc(slices.Clone(s.nodes), func(n *node) bool { return n.isDead })
+		alive := slices.DeleteFunc(slices.Clone(s.nodes), func(n *node) bool {
+			return n.isDead || n.info.Role == peer.Voter
+		})
 		slices.MaxFunc(alive, func(a, b *node) int { return cmp.Compare(a.servedBytes, b.servedBytes) }).isDead = true
 		s.nodes[0].isDead = true
 	}
@@ -225,7 +239,10 @@ func (s *simulation) buildReport() Report {
 			times = append(times, n.currentAt)
 		}
 	}
-	report.VoterShare = voterBytes / totalBytes
+	report.VoterShare, report.IdleCores = voterBytes/totalBytes, s.behindIdleSeconds/s.behindSeconds
+	receiverBytes := totalBytes / float64(max(len(times), 1))
+	report.VoterCopies = voterBytes / receiverBytes
+	report.SiteCopies = s.crossSiteBytes / totalBytes * float64(min(max(s.ReplicasPerSite, 1), s.RejoiningCount))
 	slices.Sort(times)
 	if len(times) > 0 {
 		report.Median, report.Last = times[len(times)/2], times[len(times)-1]

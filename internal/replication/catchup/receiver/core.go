@@ -56,6 +56,8 @@ type attempt struct {
 	hasFollowedNeighbor bool
 	// usesOutdatedSources: see LocalState.AcceptsOutdatedSources.
 	usesOutdatedSources bool
+	// chunkWait, as of advancedAt, sets the size of this node's partition; see buildVoterFilter.
+	chunkWait, advancedAt time.Duration
 	// Each time is when its condition was last false.
 	lacksReplicaSince, lacksHolderSince, lacksCurrentSince time.Duration
 	startedAt, rotatedAt                                   time.Duration
@@ -114,7 +116,8 @@ func (c *Core) Advance(now time.Duration) []Action {
 	if c.attempt == nil {
 		c.attempt = &attempt{
 			windows: newWindows(now, c.linkBytesPerSecond), meter: progressMeter{sampledAt: now},
-			lacksReplicaSince: now, lacksHolderSince: now, lacksCurrentSince: now, startedAt: now, rotatedAt: now,
+			lacksReplicaSince: now, lacksHolderSince: now, lacksCurrentSince: now, advancedAt: now,
+			startedAt: now, rotatedAt: now,
 			arrivals: arrivalMeter{sampledAt: now, sampledBytes: c.local.ReceivedBytes},
 		}
 	}
@@ -122,10 +125,11 @@ func (c *Core) Advance(now time.Duration) []Action {
 		c.attempt.lacksCurrentSince = now
 	}
 	c.attempt.usesOutdatedSources = now-c.attempt.lacksCurrentSince >= targetLossTimeout
-	c.updatePieces()
+	c.updatePieces(now)
 	c.updateRepairs()
 	c.advanceMeters(now)
 	c.attempt.arrivals.addSample(now, c.local.ReceivedBytes)
+	c.measureChunkWait(now)
 	c.updateGossipPause(now)
 	c.yieldToLiveLog(now)
 	if now >= c.pausedUntil {
@@ -186,5 +190,5 @@ func (c *Core) endAttempt() {
 	for active := range c.sources.scan(allSlots) {
 		c.removeSource(active)
 	}
-	c.attempt, c.missing = nil, workList{chunks: c.missing.chunks}
+	c.attempt, c.missing = nil, workList{chunks: c.missing.chunks, chunkBytes: c.missing.chunkBytes}
 }

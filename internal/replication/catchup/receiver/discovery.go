@@ -12,15 +12,11 @@ import (
 
 const (
 	// pollInterval notices a source's death, spare capacity and next checkpoint. One that
-	// serves while it catches up gains items all the time, and is polled more often.
+	// serves while it catches up gains items all the time, and is polled more often, unless
+	// it offers ampleOfferSize of the missing chunks already. That outlasts a pollInterval.
 	pollInterval         = time.Second
 	receiverPollInterval = 250 * time.Millisecond
-
-	// Voters are asked once the replicas have failed to supply something for
-	// voterDelayPerReplica each, so a small cluster hardly waits. maxVoterDelay
-	// covers a handshake and a poll on the longest path, twice.
-	voterDelayPerReplica = 25 * time.Millisecond
-	maxVoterDelay        = 1500 * time.Millisecond
+	ampleOfferSize       = 8 << 20
 
 	// retryDelay is how long a source is left alone that was busy, of no use or
 	// unreachable. It is short, because that source may be the only one. It is also
@@ -71,6 +67,11 @@ func (c *Core) fillTier(now time.Duration, filled tier) {
 		c.sources.addMatchingSources(now, filled, func(name string) bool { return !c.isPolled[name] })
 		c.sources.addMatchingSources(now, filled, func(name string) bool { return c.isAhead(c.newerHeads[name]) })
 	}
+	if filled == nearTier && len(c.sources.siteNames) > 0 {
+		c.sources.addMatchingSources(now, filled, func(name string) bool {
+			return slices.Contains(c.sources.siteNames, name)
+		})
+	}
 	c.sources.fillTier(now, filled)
 }
 
@@ -82,7 +83,8 @@ func (c *Core) replaceIdleSources(now time.Duration) {
 	}
 	c.attempt.rotatedAt = now
 	idle := c.sources.selectSlots(func(s *source) bool {
-		return s.poll.ID == 0 && s.nextPollAt > 0 && s.flow.pendingCount == 0 && s.info.Name != c.control.Peer.Name
+		isIdle := s.poll.ID == 0 && s.nextPollAt > 0 && s.flow.pendingCount == 0
+		return isIdle && s.info.Name != c.control.Peer.Name && !c.sources.isInSite(s)
 	})
 	for replacedTier := range tierCount {
 		oldest := c.sources.findBest(idle&c.sources.tierSlots[replacedTier], func(s *source) float64 {
@@ -94,43 +96,14 @@ func (c *Core) replaceIdleSources(now time.Duration) {
 	}
 }
 
-// maintainVoters uses voters only while the replicas cannot supply everything, or have to be polled after a vouch.
-func (c *Core) maintainVoters(now time.Duration) {
-	replicaCount := len(c.sources.candidates[nearTier]) + len(c.sources.candidates[farTier])
-	if !c.hasUnpolledCandidates(voterTier) && c.canReplicasSupplyAll(now) {
-		c.attempt.lacksReplicaSince = now
-		for voter := range c.sources.scan(c.sources.tierSlots[voterTier]) {
-			if voter.flow.pendingCount == 0 && voter.info.Name != c.control.Peer.Name {
-				c.removeSource(voter)
-			}
-		}
-	} else if now-c.attempt.lacksReplicaSince >= min(maxVoterDelay, voterDelayPerReplica*time.Duration(replicaCount)) {
-		c.fillTier(now, voterTier)
-	}
-}
-
-// canReplicasSupplyAll reports whether every missing item is at a replica that has spare
-// capacity, and has not refused every request for longer than its backlog can last.
-func (c *Core) canReplicasSupplyAll(now time.Duration) bool {
-	suppliers := c.sources.selectSlots(func(s *source) bool {
-		isRefusing := s.isRefusing() && now < s.busyUntil+retryDelay
-		return s.tier != voterTier && s.offer.BytesPerSecond > 0 && !isRefusing
-	})
-	for missing := range c.missing.scan(0) {
-		if missing.holders&suppliers == 0 {
-			return false
-		}
-	}
-	return c.installation != nil || !c.needsSnapshot()
-}
-
 func (c *Core) finishPoll(now time.Duration, polled *source, result Result) {
 	polled.offer, polled.offerRequest, polled.poll = result.Offer, polled.poll.Request, Action{}
-	isHolder := false
+	isHolder, offeredBytes := false, uint64(0)
 	for missing := range c.missing.scan(0) {
 		missing.holders &^= polled.slot
 		if c.offersItem(polled, missing) {
 			missing.holders, isHolder = missing.holders|polled.slot, true
+			offeredBytes += missing.chunk.Size
 		}
 	}
 	if polled.offer.Head.Compare(c.local.Head) > 0 {
@@ -142,18 +115,20 @@ func (c *Core) finishPoll(now time.Duration, polled *source, result Result) {
 		c.isPolled[polled.info.Name] = true
 	}
 	polled.nextPollAt = now + pollInterval
-	// A distant receiver saves no link. After a vouch, a neighbor with nothing to offer only delays the search.
+	// A distant receiver saves no link, so it stays only while it can supply something. After a vouch,
+	// a neighbor with nothing to offer only delays the search.
 	delaysSearch := c.local.AcceptsOutdatedSources && !isHolder && !c.isAhead(polled.offer.Head)
-	isReplaceable := polled.tier != nearTier || delaysSearch
+	isSupplier := isHolder && polled.hasSpareCapacity()
+	isReplaceable := polled.tier != nearTier && !isSupplier || delaysSearch
 	switch {
 	case c.isCurrent(polled) && (!delaysSearch || !c.hasUnpolledCandidates(polled.tier)):
 		c.attempt.guard.recordSourceHead(now, polled.offer.Head.Sequence, &c.local)
 	case isReplaceable && polled.flow.pendingCount == 0 && c.sources.hasSpareCandidate(polled.tier):
 		c.excludeSource(now, polled, retryDelay)
-	case polled.offer.BytesPerSecond > 0:
-		polled.nextPollAt = now + receiverPollInterval
-	default:
+	case polled.offer.BytesPerSecond == 0:
 		polled.nextPollAt = now + rateHorizon // Both hosts need their CPU.
+	case offeredBytes < ampleOfferSize:
+		polled.nextPollAt = now + receiverPollInterval
 	}
 }
 

@@ -3,6 +3,7 @@ package receiver
 import (
 	"iter"
 	"slices"
+	"time"
 
 	"github.com/hulvane/epilog/internal/model/block"
 )
@@ -41,6 +42,8 @@ type item struct {
 	// holders is the sources whose offers include the item.
 	holders     slotMask
 	isRequested bool
+	// listedAt is when a log piece was found missing.
+	listedAt time.Duration
 }
 
 func sumSizes(chunks []*item) (size uint64) {
@@ -55,6 +58,8 @@ type workList struct {
 	// gaps is the required log that is missing, and pieces its first maxPieceCount pieces.
 	gaps                    block.Spans
 	repairs, pieces, chunks []*item
+	// chunkBytes is the sum of the sizes of chunks.
+	chunkBytes uint64
 }
 
 func (l *workList) countBlocks() (count uint64) {
@@ -80,11 +85,13 @@ func (l *workList) scan(pieceOffset float64) iter.Seq[*item] {
 	}
 }
 
-// selectHolders returns the sources that hold an item which is not requested yet.
-func (l *workList) selectHolders() (holders slotMask) {
+// selectHolders returns the sources that hold an accepted item which is not requested yet, among those in mask.
+func (l *workList) selectHolders(mask slotMask, isAccepted func(*item) bool) (holders slotMask) {
 	for missing := range l.scan(0) {
-		if !missing.isRequested {
-			holders |= missing.holders
+		if missing.holders&mask&^holders != 0 && !missing.isRequested && isAccepted(missing) {
+			if holders |= missing.holders & mask; holders == mask {
+				break
+			}
 		}
 	}
 	return holders
@@ -118,7 +125,7 @@ func (c *Core) offersItem(s *source, missing *item) bool {
 // resetChunks lists the missing chunks of the installation. Each replica of a region starts
 // at another part of the manifest, so that their first imports differ.
 func (c *Core) resetChunks() {
-	c.missing.chunks = nil
+	c.missing.chunks, c.missing.chunkBytes = nil, 0
 	if c.installation == nil {
 		return
 	}
@@ -128,6 +135,7 @@ func (c *Core) resetChunks() {
 		c.missing.chunks = c.addItem(c.missing.chunks, &item{
 			key: itemKey{kind: chunkItem, hash: chunk.Hash}, chunk: chunk,
 		})
+		c.missing.chunkBytes += chunk.Size
 	}
 }
 
@@ -140,7 +148,7 @@ func (c *Core) updateRepairs() {
 }
 
 // updatePieces recomputes the gaps and pieces from the local state.
-func (c *Core) updatePieces() {
+func (c *Core) updatePieces(now time.Duration) {
 	required := block.Span{First: c.local.Head.Sequence + 1, Last: c.local.Log.GetLast().Last}
 	switch {
 	case c.installation != nil && c.installation.Target.Position.History == c.local.History:
@@ -168,7 +176,7 @@ func (c *Core) updatePieces() {
 			pieces = append(pieces, previous[0])
 		} else {
 			key := itemKey{kind: pieceItem, pieceNumber: span.First / pieceLength}
-			pieces = c.addItem(pieces, &item{key: key, span: span})
+			pieces = c.addItem(pieces, &item{key: key, span: span, listedAt: now})
 		}
 	}
 	c.missing.gaps, c.missing.pieces = gaps, pieces

@@ -76,7 +76,7 @@ func (c *Core) Progress() Progress {
 	if c.attempt == nil {
 		return Progress{Phase: PhaseIdle}
 	}
-	chunkBytes := sumSizes(c.missing.chunks) + sumSizes(c.missing.repairs)
+	chunkBytes := c.missing.chunkBytes + sumSizes(c.missing.repairs)
 	measured := &c.attempt.meter
 	missingBytes := measured.log.estimateBytes(c.missing.countBlocks(), assumedBlockSize) +
 		measured.chunks.estimateBytes(chunkBytes, 1)

@@ -33,22 +33,41 @@ func (c *Core) scheduleTransfers(now time.Duration) {
 	windows := &c.attempt.windows
 	c.removeSlowSources(now, &windows.near)
 	c.removeSlowSources(now, &windows.remote)
-	for scheduledTier := range tierCount {
-		for len(c.transfers) < maxTransferCount && windows.hasRoom(scheduledTier) {
-			ready := c.sources.tierSlots[scheduledTier] &
-				c.sources.selectSlots(func(s *source) bool { return s.admitsTransfer(now) })
-			if ready != 0 {
-				holders := c.missing.selectHolders() & c.sources.tierSlots[scheduledTier]
-				ready &= cmp.Or(holders&c.sources.selectSlots((*source).hasSpareCapacity), holders)
-			}
-			if ready == 0 {
-				break
-			}
-			from := c.sources.findBest(ready, func(s *source) float64 {
-				return s.getRate() / (s.flow.pendingBytes + typicalResponseSize)
-			})
-			c.startTransfer(c.chooseItem(from), from)
+	// What only the voters have comes first, because other replicas may be waiting for this one to import it.
+	c.fillWindow(now, voterTier, allSlots, c.buildVoterFilter(now))
+	site := c.selectSiteSuppliers()
+	isOutsideSite := func(missing *item) bool { return missing.holders&site == 0 }
+	c.fillWindow(now, nearTier, site, acceptAnyItem)
+	c.fillWindow(now, nearTier, ^site, isOutsideSite)
+	c.fillWindow(now, farTier, allSlots, isOutsideSite)
+}
+
+// selectSiteSuppliers returns the sources in this node's site that can fill a good part of its link. What they
+// hold is fetched from no other source, so it crosses the site's uplink once. A busier one is an ordinary neighbor.
+func (c *Core) selectSiteSuppliers() slotMask {
+	const minLinkShare = 0.25
+	return c.sources.selectSlots(func(s *source) bool {
+		return c.sources.isInSite(s) && s.hasSpareCapacity() &&
+			float64(s.offer.BytesPerSecond) >= minLinkShare*c.linkBytesPerSecond
+	})
+}
+
+// fillWindow requests accepted items from the sources of a tier that are in mask.
+func (c *Core) fillWindow(now time.Duration, filled tier, mask slotMask, isAccepted func(*item) bool) {
+	mask &= c.sources.tierSlots[filled]
+	for len(c.transfers) < maxTransferCount && c.attempt.windows.hasRoom(filled) {
+		ready := c.sources.selectSlots(func(s *source) bool { return s.slot&mask != 0 && s.admitsTransfer(now) })
+		if ready != 0 {
+			holders := c.missing.selectHolders(mask, isAccepted)
+			ready &= cmp.Or(holders&c.sources.selectSlots((*source).hasSpareCapacity), holders)
 		}
+		if ready == 0 {
+			return
+		}
+		from := c.sources.findBest(ready, func(s *source) float64 {
+			return s.getRate() / (s.flow.pendingBytes + typicalResponseSize)
+		})
+		c.startTransfer(c.chooseItem(from, isAccepted), from)
 	}
 }
 
@@ -87,11 +106,11 @@ func (c *Core) removeSlowSources(now time.Duration, checked *window) {
 	}
 }
 
-// chooseItem returns the item to fetch from a source that holds an unrequested one.
+// chooseItem returns the item to fetch from a source that holds an accepted, unrequested one.
 // What no neighbor can supply comes first, so that an import is seldom a duplicate.
-// Then urgency decides, and then rarity in the region. A neighbor is asked for the log
+// Then urgency decides, this node's turn within its site, and rarity in the region. A neighbor is asked for the log
 // in order, so that replay overlaps the download.
-func (c *Core) chooseItem(from *source) (best *item) {
+func (c *Core) chooseItem(from *source, isAccepted func(*item) bool) (best *item) {
 	neighbors := c.sources.tierSlots[nearTier] &
 		c.sources.selectSlots(func(s *source) bool { return s.offer.BytesPerSecond > 0 })
 	bestCost, pieceOffset := math.MaxInt, 0.0
@@ -103,7 +122,11 @@ func (c *Core) chooseItem(from *source) (best *item) {
 			continue
 		}
 		neighborCount := (missing.holders & neighbors).count()
-		if cost := min(neighborCount, 1)<<16 | int(missing.key.kind)<<8 | neighborCount; cost < bestCost {
+		cost := min(neighborCount, 1)<<24 | int(missing.key.kind)<<16 | neighborCount
+		if missing.key.kind == chunkItem && !c.sources.isImportedHere(missing.chunk) {
+			cost |= 1 << 8
+		}
+		if cost < bestCost && isAccepted(missing) {
 			best, bestCost = missing, cost
 		}
 	}
@@ -148,7 +171,10 @@ func (c *Core) finishTransfer(now time.Duration, index int, result Result) {
 		return
 	}
 	c.attempt.meter.chunks.add(result.Bytes, finished.item.chunk.Size)
-	c.missing.chunks = slices.DeleteFunc(c.missing.chunks, func(missing *item) bool { return missing == finished.item })
+	if index := slices.Index(c.missing.chunks, finished.item); index >= 0 {
+		c.missing.chunks = slices.Delete(c.missing.chunks, index, index+1)
+		c.missing.chunkBytes -= finished.item.chunk.Size
+	}
 }
 
 func (c *Core) cancelTransfers(predicate func(transfer) bool) {

@@ -27,6 +27,10 @@ const (
 // keep a small host busy.
 var tierSizes = [tierCount]int{nearTier: 12, farTier: 10, voterTier: 3}
 
+// maxSitePeerCount follows from the three replicas that a site may have. A site is recognized by its
+// failure domain, because its label is in the state that an empty replica lacks. A larger domain is no site.
+const maxSitePeerCount = 2
+
 // slotMask is a set of indexes into sourcePool.slots.
 type slotMask uint32
 
@@ -79,8 +83,13 @@ type sourcePool struct {
 	// candidates are in random order. cursors point at the next one to try.
 	candidates [tierCount][]peer.Info
 	cursors    [tierCount]int
-	// regionOffset is this node's position among the region's replicas by name, in [0, 1).
-	regionOffset  float64
+	// regionOffset and fleetOffset are this node's position by name in [0, 1), among the
+	// region's replicas and among all.
+	regionOffset, fleetOffset float64
+	// siteNames are the candidates in this node's site, which are always sources.
+	siteNames []string
+	// siteRank counts those whose names precede this node's.
+	siteRank      int
 	excludedUntil map[string]time.Duration
 	// isAlive holds the peers that membership reports alive. Each is removed once
 	// tried, so an outdated report cannot keep the rotation from the other candidates.
@@ -93,7 +102,7 @@ type sourcePool struct {
 
 func (p *sourcePool) setCandidates(self peer.Info, peers []peer.Info, random *rand.Rand) {
 	p.candidates, p.cursors = [tierCount][]peer.Info{}, [tierCount]int{}
-	precedingCount := 0
+	p.siteNames = nil
 	for _, index := range random.Perm(len(peers)) {
 		switch candidate := peers[index]; {
 		case candidate.Name == self.Name:
@@ -103,15 +112,43 @@ func (p *sourcePool) setCandidates(self peer.Info, peers []peer.Info, random *ra
 			p.candidates[voterTier] = append(p.candidates[voterTier], candidate)
 		case candidate.Region == self.Region:
 			p.candidates[nearTier] = append(p.candidates[nearTier], candidate)
-			if candidate.Name < self.Name {
-				precedingCount++
+			if self.FailureDomain != "" && candidate.FailureDomain == self.FailureDomain {
+				p.siteNames = append(p.siteNames, candidate.Name)
 			}
 		default:
 			p.candidates[farTier] = append(p.candidates[farTier], candidate)
 		}
 	}
-	p.regionOffset = float64(precedingCount) / float64(len(p.candidates[nearTier])+1)
+	if len(p.siteNames) > maxSitePeerCount {
+		p.siteNames = nil
+	}
+	slices.Sort(p.siteNames)
+	p.siteRank, _ = slices.BinarySearch(p.siteNames, self.Name)
+	p.regionOffset = computeOffset(self, p.candidates[nearTier])
+	p.fleetOffset = computeOffset(self, slices.Concat(p.candidates[nearTier], p.candidates[farTier]))
 }
+
+func computeOffset(self peer.Info, others []peer.Info) float64 {
+	precedingCount := 0
+	for _, other := range others {
+		if other.Name < self.Name {
+			precedingCount++
+		}
+	}
+	return float64(precedingCount) / float64(len(others)+1)
+}
+
+func (p *sourcePool) countOtherReplicas() int {
+	return len(p.candidates[nearTier]) + len(p.candidates[farTier])
+}
+
+// isImportedHere divides the chunks among the replicas of a site, which would otherwise
+// request the same ones before either could offer them to the other.
+func (p *sourcePool) isImportedHere(chunk Chunk) bool {
+	return chunk.Index%(len(p.siteNames)+1) == p.siteRank
+}
+
+func (p *sourcePool) isInSite(s *source) bool { return slices.Contains(p.siteNames, s.info.Name) }
 
 func (p *sourcePool) setAlivePeers(names []string) {
 	p.isAlive = make(map[string]bool, len(names))

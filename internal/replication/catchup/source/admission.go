@@ -14,11 +14,9 @@ const (
 	// wake-ups, so its latency rises steeply as a core fills.
 	reservedCores = 0.35
 	// catchUpReservedCores applies while the node catches up, and has no current data to read. Idle time
-	// beyond it shows that the download waits for a link or for sources, which serving the neighbors relieves.
-	catchUpReservedCores = 0.25
-	// bytesPerCoreSecond is half of what a slow core sends, so that the rate approaches
-	// the spare capacity from below on any host.
-	bytesPerCoreSecond = 7 << 20
+	// beyond it shows that the download waits for a link or for sources, which serving the peers relieves.
+	// When every replica is empty, whatever stays idle lengthens all downloads.
+	catchUpReservedCores = 0.1
 	// A rate counts as used at minUtilization, because late timers and the ends of transfers waste some of it.
 	minUtilization = 0.8
 	// The shares of the uplink that catch-up may take. The rest is for gossip and, on a
@@ -35,6 +33,8 @@ const (
 // Usage is the state of a source's host.
 type Usage struct {
 	Spare capacity.Spare
+	// CoreCount is the number of cores that Spare covers.
+	CoreCount float64
 	// SentBytes counts catch-up traffic since time zero.
 	SentBytes    uint64
 	IsCatchingUp bool
@@ -49,6 +49,7 @@ type Admission struct {
 	isWithdrawn bool
 	sentBytes   uint64
 	sampledAt   time.Duration
+	cost        costMeter
 
 	transferCount int
 	backlogSize   int64
@@ -78,15 +79,17 @@ func (a *Admission) UpdateRate(now time.Duration, usage Usage) {
 	if !a.IsSampleDue(now) {
 		return
 	}
-	sentRate := float64(usage.SentBytes-a.sentBytes) / (now - a.sampledAt).Seconds()
-	spareCores, reserve := min(usage.Spare.Recent, usage.Spare.Sustained), reservedCores
+	seconds, sentBytes := (now - a.sampledAt).Seconds(), float64(usage.SentBytes-a.sentBytes)
+	a.cost.addSample(sentBytes/seconds, usage.CoreCount-usage.Spare.Recent)
+	rate := max(min(a.bytesPerSecond, sentBytes/seconds/minUtilization), protocol.LastResortBytesPerSecond)
 	if usage.IsCatchingUp {
-		reserve = catchUpReservedCores
+		rate += (usage.Spare.Recent - catchUpReservedCores) * a.cost.getBytesPerCoreSecond()
+	} else {
+		spareCores := min(usage.Spare.Recent, usage.Spare.Sustained)
+		rate += (spareCores - reservedCores) * a.cost.getBytesPerCoreSecond()
+		// A core that is nearly full hides how much it lacks, so the rate falls in proportion.
+		rate *= min(spareCores/(reservedCores/2), 1)
 	}
-	rate := max(min(a.bytesPerSecond, sentRate/minUtilization), protocol.LastResortBytesPerSecond) +
-		(spareCores-reserve)*bytesPerCoreSecond
-	// A core that is nearly full hides how much it lacks, so the rate falls in proportion.
-	rate *= min(spareCores/(reserve/2), 1)
 	a.isWithdrawn = rate <= protocol.LastResortBytesPerSecond && usage.IsCatchingUp
 	a.bytesPerSecond = min(max(rate, protocol.LastResortBytesPerSecond), a.maxBytesPerSecond)
 	a.sentBytes, a.sampledAt = usage.SentBytes, now

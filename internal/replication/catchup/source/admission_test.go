@@ -46,6 +46,19 @@ func TestRateLeavesReservedCoresIdle(t *testing.T) {
 	}
 }
 
+func TestRateFollowsMeasuredCost(t *testing.T) {
+	const freeCores = 0.9
+	for _, sentBytesPerCoreSecond := range []float64{14e6, 50e6, 300e6} {
+		host := newHostModel(peer.Replica, 0)
+		host.usage.CoreCount, host.usage.Spare = 1, capacity.Spare{Recent: freeCores, Sustained: freeCores}
+		least, last := host.run(1500*time.Millisecond, freeCores, sentBytesPerCoreSecond)
+		if least < reservedCores-0.01 || last > reservedCores+0.1 {
+			t.Errorf("at %g bytes per core second: least idle cores %.2f, after 1.5 s %.2f, expected about %.2f",
+				sentBytesPerCoreSecond, least, last, reservedCores)
+		}
+	}
+}
+
 func TestRateFallsAtOnceWhenHostLosesItsCore(t *testing.T) {
 	host := newHostModel(peer.Replica, 0)
 	host.run(20*time.Second, 0.7, 20e6)

@@ -198,7 +198,7 @@ func (s *Server) updateRate() {
 func (s *Server) readUsage() Usage {
 	return Usage{
 		Spare: s.config.Capacity.GetSpare(), SentBytes: s.config.Endpoint.Stats().BulkBytesSent,
-		IsCatchingUp: s.config.IsCatchingUp(),
+		IsCatchingUp: s.config.IsCatchingUp(), CoreCount: float64(runtime.NumCPU()),
 	}
 }
 
