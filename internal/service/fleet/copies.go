@@ -120,6 +120,10 @@ func (f *Fleet) callMajority(
 func (f *Fleet) callVoter(ctx context.Context, voter system.Site, r request) (*wire.Reader, error) {
 	ctx, cancel := context.WithTimeout(ctx, 2*pollTimeout)
 	defer cancel()
+	if f.needsTunnel.Load() {
+		result := f.callThroughTunnel(ctx, newVoterTarget(voter), r)
+		return result.response, result.err
+	}
 	return f.callDirectly(ctx, newVoterTarget(voter), r)
 }
 

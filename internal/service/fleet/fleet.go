@@ -5,6 +5,7 @@ import (
 	"context"
 	"net/netip"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"golang.org/x/time/rate"
@@ -73,6 +74,8 @@ type Fleet struct {
 	contacts contactTable
 	// contactReplies passes the sender of each contactReply to Run.
 	contactReplies chan string
+	// needsTunnel is set while the relays answer, but only through a tunnel.
+	needsTunnel atomic.Bool
 
 	// batchMutex guards the batches: those that still take requests, and by their ID those that await results.
 	batchMutex  sync.Mutex

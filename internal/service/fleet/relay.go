@@ -71,13 +71,17 @@ func newVoterTarget(voter system.Site) *site {
 
 // contactRelays calls voters in the local site's order, until relayCount have answered.
 func (f *Fleet) contactRelays(ctx context.Context, voters []*site) (answerCount int) {
+	hasDirectAnswer := false
 	for _, voter := range rankVoters(voters, f.config.Name) {
 		if !f.exchangeDatagrams(ctx, voter) && !f.callForContact(ctx, voter) {
 			continue
-		} else if answerCount++; answerCount == relayCount {
+		}
+		hasDirectAnswer = hasDirectAnswer || !voter.isRelayed.Load()
+		if answerCount++; answerCount == relayCount {
 			break
 		}
 	}
+	f.needsTunnel.Store(answerCount > 0 && !hasDirectAnswer)
 	return answerCount
 }
 
