@@ -44,6 +44,15 @@ Each node draws once in its process's life. Loss hardly adds to them, because th
 
 With 10,000 sites and a fifth unreachable, about one outage of the voters in 1,200 fails one healthy site. No bounded sample can decide a nearly even split.
 
+## The verdicts of peers
+
+That left 4% of a minority of 40% serving old rules. A larger sample costs traffic: one in a million needs over 500 sites. An exact count
+needs a bitmap of the fleet in every answer, with ages. Pooling the peers' counts needs rules for stale and unfinished probes, and a mistake there fails healthy sites.
+
+Instead each answer says whether the responder's own sample finds it cut off, and a node fails if most of its recent answers say so. The samples are independent, and a
+misled node has at least 12 answers. Six or more of 12 are misled too with a probability of 3e-6, so the product is about 1e-7. That is arithmetic. In the simulation of 200 of 500 sites,
+some samples mislead and no node passes. It adds no packet. The verdicts can only fail a node, so the rate at which a healthy one fails is almost unchanged.
+
 ## Measurements
 
 The simulation in `monitor_test.go` ran for 1,000 nodes, a minute each, with no voter, a fifth of the sites unreachable, a round trip of

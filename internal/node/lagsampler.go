@@ -11,6 +11,7 @@ import (
 	"github.com/hulvane/epilog/internal/model/block"
 	"github.com/hulvane/epilog/internal/model/peer"
 	"github.com/hulvane/epilog/internal/node/reachability"
+	"github.com/hulvane/epilog/internal/node/roster"
 	"github.com/hulvane/epilog/internal/transport"
 )
 
@@ -68,6 +69,7 @@ func (s *lagSampler) checkConnection(ctx context.Context, now time.Time, knownHe
 	}
 	s.knownHead = knownHead
 	if s.monitor.IsConfirmed(now) {
+		n.lacksConnectionEvidence.Store(false)
 		return true
 	}
 	if now.Sub(s.peersAt) >= rosterInterval {
@@ -82,19 +84,27 @@ func (s *lagSampler) checkConnection(ctx context.Context, now time.Time, knownHe
 			address := s.peers[name].Address
 			s.probes.Go(func() { s.probeNode(ctx, name, address) })
 		}
+		n.lacksConnectionEvidence.Store(!s.monitor.HasConnectionEvidence(now))
 	}
 	return s.monitor.IsConnected(now)
 }
 
-// probeNode asks for the instance ID, which every release answers from memory.
+// probeNode uses the call for the instance ID, which every release answers from memory.
 func (s *lagSampler) probeNode(ctx context.Context, name string, address netip.AddrPort) {
 	ctx, cancel := context.WithTimeout(ctx, probeTimeout)
 	defer cancel()
 	if sessionAddress, found := s.node.endpoint.FindSessionAddress(name); found { // The peer may be behind NAT.
 		address = sessionAddress
 	}
-	_, err := s.node.endpoint.CallNode(ctx, name, address, transport.ChannelInstance, nil, false)
+	response, err := s.node.endpoint.CallNode(ctx, name, address, transport.ChannelInstance,
+		[]byte(roster.VerdictQuery), false)
+	result := reachability.Answered
+	if err != nil {
+		result = reachability.NoAnswer
+	} else if string(response) == roster.CutOffVerdict {
+		result = reachability.CutOff
+	}
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
-	s.monitor.RecordResult(time.Now(), name, err == nil)
+	s.monitor.RecordResult(time.Now(), name, result)
 }

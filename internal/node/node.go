@@ -58,6 +58,8 @@ type Node struct {
 	link           linkMonitor
 	connectivity   roster.ConnectivityMonitor
 	membersChanged chan struct{}
+	// lacksConnectionEvidence is the verdict that the probes of other nodes get; see reachability.CutOff.
+	lacksConnectionEvidence atomic.Bool
 	// binding belongs to followOwnAddress once the node runs.
 	binding roster.Binding
 
@@ -126,7 +128,7 @@ func (n *Node) openReplication() (err error) {
 	if n.endpoint, err = n.openEndpoint(n.binding.Listen, n.recordSession); err != nil {
 		return err
 	}
-	roster.ServeInstanceID(n.endpoint, n.self.Name)
+	roster.ServeInstanceID(n.endpoint, n.self.Name, n.lacksConnectionEvidence.Load)
 	n.verifier = revocation.NewVerifier(revocation.Config{
 		Credentials: n.credentials, Store: n.store, Endpoint: n.endpoint, IsRevoked: n.peerRegistry.IsRevoked,
 		IsUnlisted: func(identity transport.Identity) bool {

@@ -30,6 +30,8 @@ const (
 	// that many, the rest of the sample is not probed. A minority of a share s of the sites gets such a margin
 	// with a probability of at most (s/(1-s))^decisiveMargin.
 	decisiveMargin = 12
+	// verdictLifetime is how long a peer's own verdict counts. It spans two rounds of probes.
+	verdictLifetime = 2*probeInterval + time.Second
 	// maxSearchCount bounds a disconnected node's concurrent probes of nodes that did not answer last time.
 	// Each repeats a handshake for seconds, and the node's link may be the reason why it is disconnected.
 	maxSearchCount = 4
@@ -49,7 +51,19 @@ type target struct {
 	probedAt, answeredAt time.Time
 	// isResponsive is the result of the last probe that has ended.
 	isResponsive, isPending bool
+	// isCutOff is what its last answer said.
+	isCutOff bool
 }
+
+// Result is the outcome of a probe.
+type Result int
+
+// The results. CutOff is an answer that says that the peer's own HasConnectionEvidence is false.
+const (
+	NoAnswer Result = iota
+	Answered
+	CutOff
+)
 
 // group holds the replicas of one site, or the voters. An answer from any of them reaches it.
 type group struct {
@@ -142,11 +156,11 @@ func (m *Monitor) RecordContact(contactAt time.Time) {
 func (m *Monitor) IsConfirmed(now time.Time) bool { return now.Sub(m.confirmedAt) < probeInterval }
 
 // RecordResult ends a probe that StartProbes has returned.
-func (m *Monitor) RecordResult(now time.Time, name string, isAnswered bool) {
+func (m *Monitor) RecordResult(now time.Time, name string, result Result) {
 	if t := m.targets[name]; t != nil {
-		t.isPending, t.isResponsive = false, isAnswered
-		if isAnswered {
-			t.answeredAt = now
+		t.isPending, t.isResponsive = false, result != NoAnswer
+		if t.isResponsive {
+			t.answeredAt, t.isCutOff = now, result == CutOff
 			m.RecordContact(now)
 		}
 	}
@@ -154,6 +168,33 @@ func (m *Monitor) RecordResult(now time.Time, name string, isAnswered bool) {
 
 // IsConnected reports whether the node has reached a voter or a majority of the sites within evidenceLifetime.
 func (m *Monitor) IsConnected(now time.Time) bool {
+	return m.HasConnectionEvidence(now) && !m.isOutvoted(now)
+}
+
+// isOutvoted reports whether the node's only evidence is a sample, most of whose answers say that they are cut off.
+//
+// A sample misleads 4% of the nodes of a minority of 40%. But at least decisiveMargin sites have then answered,
+// and each has drawn its own sample, so half of them are misled too only a few times in a million. Their verdicts
+// do not depend on this function, or a side could keep itself disconnected after the partition has ended.
+func (m *Monitor) isOutvoted(now time.Time) bool {
+	since := now.Add(-evidenceLifetime)
+	hasReachedVoter := slices.ContainsFunc(m.voters.targets, func(t *target) bool { return t.answeredAt.After(since) })
+	if !m.isSampled || m.confirmedAt.After(since) || hasReachedVoter {
+		return false
+	}
+	margin := 0
+	for _, t := range m.targets {
+		if isRecent := now.Sub(t.answeredAt) < verdictLifetime; isRecent && t.isCutOff {
+			margin++
+		} else if isRecent {
+			margin--
+		}
+	}
+	return margin > 0
+}
+
+// HasConnectionEvidence is IsConnected without the verdicts of other nodes.
+func (m *Monitor) HasConnectionEvidence(now time.Time) bool {
 	if now.Sub(m.contactAt) > maxSilence {
 		return m.hasEvidence(now, 0) // Only a site that is a majority by itself passes.
 	}
@@ -225,7 +266,7 @@ func (m *Monitor) StartProbes(now time.Time) (names []string) {
 			}
 		}
 	}
-	if !m.IsConnected(now) {
+	if !m.HasConnectionEvidence(now) {
 		slices.SortStableFunc(searched, func(a, b *target) int { return a.probedAt.Compare(b.probedAt) })
 		searched = searched[:min(len(searched), max(0, maxSearchCount-pendingSearchCount))]
 	}

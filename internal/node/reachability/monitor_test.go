@@ -14,9 +14,9 @@ import (
 const tickInterval = 100 * time.Millisecond
 
 type pendingProbe struct {
-	name       string
-	endsAt     time.Time
-	isAnswered bool
+	name   string
+	endsAt time.Time
+	result Result
 }
 
 // simulation runs the Monitor of site-0, from the time of its last confirmation.
@@ -27,8 +27,10 @@ type simulation struct {
 	// isReachable decides by the name of a node. isGossipSilent withholds the contact that gossip otherwise has.
 	isReachable    func(name string) bool
 	isGossipSilent bool
-	pending        []pendingProbe
-	probeCounts    map[string]int
+	// peers, if set, has the simulation of each reachable site, whose verdict its answers carry.
+	peers       map[string]*simulation
+	pending     []pendingProbe
+	probeCounts map[string]int
 }
 
 func buildNodes(prefix string, count int) (nodes []system.Site) {
@@ -39,8 +41,12 @@ func buildNodes(prefix string, count int) (nodes []system.Site) {
 }
 
 func startSimulation(seed uint64, replicas []system.Site, isReachable func(string) bool) *simulation {
+	return startSimulationOf("site-0", seed, replicas, isReachable)
+}
+
+func startSimulationOf(name string, seed uint64, replicas []system.Site, isReachable func(string) bool) *simulation {
 	s := &simulation{
-		monitor: NewMonitor("site-0", seed), random: rand.New(rand.NewPCG(seed, 0)), now: time.Unix(1e9, 0),
+		monitor: NewMonitor(name, seed), random: rand.New(rand.NewPCG(seed, 0)), now: time.Unix(1e9, 0),
 		isReachable: isReachable, probeCounts: map[string]int{},
 	}
 	s.monitor.SetRoster(buildNodes("voter", 5), replicas)
@@ -68,21 +74,24 @@ func (s *simulation) advanceTime(duration time.Duration) (connected time.Duratio
 		s.pending = slices.DeleteFunc(s.pending, func(probe pendingProbe) bool {
 			hasEnded := !probe.endsAt.After(s.now)
 			if hasEnded {
-				s.monitor.RecordResult(s.now, probe.name, probe.isAnswered)
+				s.monitor.RecordResult(s.now, probe.name, probe.result)
 			}
 			return hasEnded
 		})
 		for _, name := range s.monitor.StartProbes(s.now) {
-			delay := 300 * time.Millisecond
+			delay, result := 300*time.Millisecond, Answered
+			if peer := s.peers[name]; peer != nil && !peer.monitor.HasConnectionEvidence(s.now) {
+				result = CutOff
+			}
 			if s.probeCounts[name]++; s.probeCounts[name] == 1 {
 				delay *= 2
 			}
 			if !s.isReachable(name) {
-				delay = 3 * time.Second
+				delay, result = 3*time.Second, NoAnswer
 			} else if s.random.IntN(10) == 0 {
 				delay += time.Second
 			}
-			s.pending = append(s.pending, pendingProbe{name, s.now.Add(delay), s.isReachable(name)})
+			s.pending = append(s.pending, pendingProbe{name, s.now.Add(delay), result})
 		}
 		if s.monitor.IsConnected(s.now) {
 			connected += tickInterval
@@ -181,5 +190,40 @@ func TestShortElectionCausesNoProbe(t *testing.T) {
 	s := startSimulation(1, buildNodes("site", 900), selectNames(nil))
 	if s.advanceTime(3 * time.Second); len(s.probeCounts) != 0 {
 		t.Errorf("probes = %v, expected none", s.probeCounts)
+	}
+}
+
+func TestVerdictsOfPeersCorrectAMisleadingSample(t *testing.T) {
+	replicas := buildNodes("site", 500)
+	minority, peers := replicas[:200], map[string]*simulation{}
+	for seed, site := range minority {
+		peers[site.Name] = startSimulationOf(site.Name, uint64(seed), replicas, selectNames(minority))
+		peers[site.Name].peers = peers
+	}
+	countAfter := func(duration time.Duration) (evidenceCount, connectedCount int) {
+		for range duration / tickInterval {
+			for _, site := range minority {
+				peers[site.Name].advanceTime(tickInterval)
+			}
+		}
+		for _, s := range peers {
+			if s.monitor.HasConnectionEvidence(s.now) {
+				evidenceCount++
+			}
+			if s.monitor.IsConnected(s.now) {
+				connectedCount++
+			}
+		}
+		return evidenceCount, connectedCount
+	}
+	if misledCount, connectedCount := countAfter(evidenceLifetime + verdictLifetime); misledCount == 0 ||
+		connectedCount != 0 {
+		t.Errorf("%d samples mislead and %d nodes are connected, expected some and 0", misledCount, connectedCount)
+	}
+	for _, s := range peers {
+		s.isReachable = selectNames(replicas)
+	}
+	if _, connectedCount := countAfter(15 * time.Second); connectedCount != len(minority) {
+		t.Errorf("%d nodes are connected after the partition, expected %d", connectedCount, len(minority))
 	}
 }

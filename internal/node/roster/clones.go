@@ -42,12 +42,20 @@ func NewCloneDetector() *CloneDetector {
 	return &CloneDetector{suspected: make(chan struct{}, 1), addresses: map[string][]netip.AddrPort{}}
 }
 
-// ServeInstanceID answers the detectors of other nodes for the local node, called name.
-func ServeInstanceID(endpoint *transport.Endpoint, name string) {
+// VerdictQuery, as a request on transport.ChannelInstance, asks whether the responder is cut off. One that is answers
+// CutOffVerdict in place of its instance ID.
+const VerdictQuery, CutOffVerdict = "?", "cut off"
+
+// ServeInstanceID answers the detectors of other nodes for the local node, called name, and their VerdictQuery.
+func ServeInstanceID(endpoint *transport.Endpoint, name string, isCutOff func() bool) {
 	instanceID := []byte(name + "/" + rand.Text())
-	endpoint.HandleCalls(transport.ChannelInstance, func(context.Context, transport.Identity, []byte) ([]byte, error) {
-		return instanceID, nil
-	})
+	endpoint.HandleCalls(transport.ChannelInstance,
+		func(_ context.Context, _ transport.Identity, request []byte) ([]byte, error) {
+			if string(request) == VerdictQuery && isCutOff() {
+				return []byte(CutOffVerdict), nil
+			}
+			return instanceID, nil
+		})
 }
 
 // RecordSession notes an open session. Call it for each one every few seconds.

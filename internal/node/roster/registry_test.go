@@ -218,7 +218,7 @@ func testCloneNeedsTwoRunningProcesses(t *testing.T) {
 	var addresses []netip.AddrPort
 	for _, name := range []string{"cloned", "cloned", "moved", "successor"} {
 		endpoint := network.Listen(name, peer.Replica)
-		ServeInstanceID(endpoint, name)
+		ServeInstanceID(endpoint, name, func() bool { return true })
 		addresses = append(addresses, endpoint.LocalAddress())
 	}
 	// Another node has taken over the previous address of "moved".

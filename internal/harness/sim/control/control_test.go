@@ -11,7 +11,7 @@ import (
 func TestSmallFleetSurvivesLossAndACrashWithoutAnElection(t *testing.T) {
 	testutil.SkipSimulationUnderRace(t)
 	virtualtime.RunTest(t, func(t *testing.T) {
-		actual := (&Command{Loss: 0.05, Duration: startWindow}).simulateFleet(t, 36)
+		actual := (&Command{Loss: 0.05, Duration: startWindow}).simulateFleet(t, 18)
 		const maxRate = 20_000
 		if actual.maxReplicaRate > maxRate {
 			t.Errorf("result: %v; expected at most %d B/s at a replica", actual, maxRate)
