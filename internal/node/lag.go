@@ -6,7 +6,6 @@ import (
 	"github.com/hulvane/epilog/internal/model/block"
 	"github.com/hulvane/epilog/internal/model/peer"
 	"github.com/hulvane/epilog/internal/replication/lag"
-	"github.com/hulvane/epilog/internal/replication/membership"
 	"github.com/hulvane/epilog/internal/service/apitypes"
 	"github.com/hulvane/epilog/internal/store"
 )
@@ -51,16 +50,15 @@ func (n *Node) getProgress() (lag.Progress, time.Time) {
 	return progress, appliedAt
 }
 
-// publishLagPeers leaves out the replicas that are not known to be alive, since they relay no reports.
-func (n *Node) publishLagPeers(peers map[string]peer.Info, members []membership.Member) {
-	live := make([]peer.Info, 0, len(peers))
-	for _, member := range members {
-		if info := peers[member.Name]; member.Alive && info.Role == peer.Replica {
-			live = append(live, info)
-		}
-	}
+// publishLagPeers passes on the voters and the replicas of the node's region, among which it finds its recipients.
+// It leaves out the replicas that are not known to be alive, since they relay no reports.
+func (n *Node) publishLagPeers(peers []peer.Info) {
+	var live []peer.Info
 	for _, info := range peers {
-		if info.Role != peer.Replica {
+		if info.Role == peer.Replica && info.Region != n.self.Region {
+			continue
+		}
+		if member, _ := n.membership.FindMember(info.Name); member.Alive || info.Role != peer.Replica {
 			live = append(live, info)
 		}
 	}

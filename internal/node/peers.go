@@ -163,14 +163,16 @@ func (n *Node) publishPeers(ctx context.Context) error {
 		}
 		needsSurvivingState = n.needsSurvivingState()
 		n.catchup.Receiver.SetKnownHead(n.gossip.KnownHead())
-		n.membership.SetSeeds(listInfos(n.peerRegistry.ListPeers(nil)))
+		peers = n.peerRegistry.ListPeers(nil)
+		n.membership.SetSeeds(listInfos(peers))
 		members := n.membership.Members()
-		peers = n.peerRegistry.ListPeers(members)
+		n.peerRegistry.AddMembers(peers, members)
 		if n.isHistorySuperseded() {
 			n.adoptParentAddresses(peers)
 		}
-		n.publishLagPeers(peers, members)
-		n.gossip.SetPeers(listInfos(peers))
+		infos := listInfos(peers)
+		n.publishLagPeers(infos)
+		n.gossip.SetPeers(infos)
 		aliveNames := make([]string, 0, len(members))
 		for _, member := range members {
 			if member.Alive {
@@ -181,7 +183,10 @@ func (n *Node) publishPeers(ctx context.Context) error {
 		if needsSurvivingState {
 			aliveNames = append(aliveNames, addSessionPeers(n.endpoint, peers)...)
 		}
-		n.catchup.Receiver.SetPeers(listInfos(peers))
+		if len(peers) > len(infos) {
+			infos = listInfos(peers)
+		}
+		n.catchup.Receiver.SetPeers(infos)
 		n.catchup.Receiver.AcceptOutdatedSources(needsSurvivingState) // The search must start with all peers.
 		n.catchup.Receiver.SetAlivePeers(aliveNames)
 	}

@@ -10,21 +10,11 @@ import (
 	"github.com/hulvane/epilog/internal/replication/membership"
 )
 
-// ListPeers returns, by name, the other nodes whose address is known: those of the
-// roster, and members that are not retired. A live member's own description is
-// newer than its enrolment, unless it does not know its own address. Membership keeps a voter's
-// old address until it has declared that dead, which can take minutes, so a known move overrides it.
+// ListPeers returns, by name, the other nodes whose address is known: those of the roster, after AddMembers.
 func (r *Registry) ListPeers(members []membership.Member) map[string]peer.Info {
 	current := r.snapshot.Load()
 	peers := make(map[string]peer.Info, len(current.sites)+len(current.voters))
-	ownAddress := r.getResolution(r.config.Self.Address).address
-	addPeer := func(info peer.Info) {
-		// Sites behind separate NATs may share a private address. A call to it would reach this node itself.
-		isReachable := info.Address.IsValid() && (info.Address != ownAddress || info.Role == peer.Voter)
-		if isReachable && info.Name != r.config.Self.Name && !current.isRetired[info.Name] {
-			peers[info.Name] = info
-		}
-	}
+	addPeer := r.buildPeerAdder(current, peers)
 	for i, address := range current.siteAddresses {
 		if !address.IsValid() {
 			address = r.getNameResolution(current.sites[i].Address).address
@@ -34,6 +24,16 @@ func (r *Registry) ListPeers(members []membership.Member) map[string]peer.Info {
 	for _, voter := range current.voters {
 		addPeer(describeSite(&voter, peer.Voter, r.GetVoterAddress(voter.Address)))
 	}
+	r.AddMembers(peers, members)
+	return peers
+}
+
+// AddMembers adds the members that are not retired to peers, which is the result of ListPeers(nil). A live member's
+// own description is newer than its enrolment, unless it does not know its own address. Membership keeps a voter's
+// old address until it has declared that dead, which can take minutes, so a known move overrides it.
+func (r *Registry) AddMembers(peers map[string]peer.Info, members []membership.Member) {
+	current := r.snapshot.Load()
+	addPeer := r.buildPeerAdder(current, peers)
 	for _, member := range members {
 		enrolled, isEnrolled := peers[member.Name]
 		if isEnrolled && enrolled == member.Info {
@@ -48,7 +48,18 @@ func (r *Registry) ListPeers(members []membership.Member) map[string]peer.Info {
 			addPeer(member.Info)
 		}
 	}
-	return peers
+}
+
+// buildPeerAdder returns a function that adds a node to peers, if the local node can call it.
+func (r *Registry) buildPeerAdder(current *snapshot, peers map[string]peer.Info) func(peer.Info) {
+	ownAddress := r.getResolution(r.config.Self.Address).address
+	return func(info peer.Info) {
+		// Sites behind separate NATs may share a private address. A call to it would reach this node itself.
+		isReachable := info.Address.IsValid() && (info.Address != ownAddress || info.Role == peer.Voter)
+		if isReachable && info.Name != r.config.Self.Name && !current.isRetired[info.Name] {
+			peers[info.Name] = info
+		}
+	}
 }
 
 // ListSitesInMaintenance returns the set of their names.

@@ -153,6 +153,7 @@ func (r *Registry) reloadSnapshot() error {
 		index: view.Position().Index, fingerprint: fingerprint, voters: voterSet.Voters, voterSet: voterSet,
 		isRetired: map[string]bool{}, isFormerVoter: map[string]bool{}, revokedBefore: system.RevocationTimes{},
 		siteList: siteList, sites: make([]system.Site, 0, len(siteList.Sites)),
+		siteAddresses: make([]netip.AddrPort, 0, len(siteList.Sites)),
 	}
 	loaded.formerAddresses = r.snapshot.Load().listFormerAddresses(loaded.voters)
 	for _, site := range siteList.Sites {
