@@ -1,0 +1,94 @@
+# A fleet in which every replica is empty
+
+## Problem
+
+Catch-up assumed that some replicas are current. When none was, every receiver polled the voters, and took any item from them while one item lacked a replica. It also
+dropped every distant receiver as a source. With 18 real replicas the voters sent 7.5 copies, and in the flow model 27 copies to 120 replicas. The aim is 30 GB on 30 replicas in 600 s with at most 5 copies,
+and 3 GB on 900 in 300 s.
+
+## Roofline
+
+30 GB are stored and sent as 6.7 GB. The log adds 0.6 MB/s from the checkpoint until the end.
+
+| Limit | Counted as | 3 GB | 30 GB |
+|---|---|---|---|
+| Downlink | 200 Mbit/s, of which loss and headers take a tenth | 32 s | 310 s |
+| Uplink | With one copy from the voters, each replica sends what it receives, on 85% of its link | 38 s | 365 s |
+| One slow core | 57 ms for a received MB, and as much for a sent one; 0.85 of the core | 105 s | |
+| Two slow cores | The same; 1.85 cores | | 435 s |
+
+So on the test hosts the limit is CPU, and any idle time lengthens every download.
+
+## Options for the voters
+
+| Option | Why not |
+|---|---|
+| A voter remembers what it has sent, and offers the rest | It needs a second bitmap and a flag for starved receivers. Five voters would also have to agree. Not built. |
+| A receiver asks a voter only for what none of its 22 sources has | A sample covers most chunks only after a tenth of the download. By arithmetic that is 5 to 9 copies. It is part of the chosen rule. |
+| **The replicas partition the items by name, and a partition doubles while no replica delivers** | Chosen. It needs no message, and works with sources of the previous release. |
+
+## What each change gained
+
+The flow model now includes the pause of gossip, replicas that start late or stay down, and sites. Hosts differ by up to 30%. Rows are cumulative, with one seed each: the last replica, and the voters' copies.
+
+| Change | 30 one-core replicas, 3 GB | 30 two-core replicas, 30 GB | 22 of 66 emptied: median; last |
+|---|---|---|---|
+| None | 137 s; 20.8 | 600 s; 7.5 | 100; 114 s |
+| Partitions, and distant receivers stay sources while they can supply | 246 s; 1.5 | | 104; 119 s |
+| Gossip resumes with the last chunk on a wide link | 211 s; 1.6 | | 100; 116 s |
+| A receiver keeps 0.1 of a core idle instead of 0.25 | 175 s; 1.5 | | 93; 110 s |
+| It follows the last sample alone, and does not cut its rate when the core is nearly full | 165 s; 1.4 | 588 s; 1.2 | 89; 108 s |
+| The import from the voters is requested first | 161 s; 1.4 | 580 s; 1.1 | |
+
+The first column got slower: five voters with four cores each were a third of that fleet's CPU. With 120 replicas the time fell from 254 to 194 s, and the copies from 27 to 2.5.
+
+- **A wrong guess.** Several variants ended at 245 s, which we first put down to a slow importer. The chunks had arrived by 190 s. Log pieces passed through the paused replicas with a delay of 20 s, while gossip
+  jumped to a new head every 2 s. So something was always missing, and gossip resumed only at the fourth review of its pause.
+- **The import came last.** Replicas' requests filled the window, so the voters sent half of the first copy, and the rest only when the fleet starved. With 12 real replicas that halved the rate in the second half: 42 s, against 31 s now.
+
+| How a partition shrinks when a replica delivers | 30 replicas | 60 of 120 stay down | 30 start within 40 s, across a checkpoint |
+|---|---|---|---|
+| At once | 1.5 copies | 70 s; 1.5 | 114 s; 5.8 |
+| As fast as it grows | 1.6 | 69 s; 1.7 | |
+| **Four times slower** | 1.6 | 59 s; 1.9 | 105 s; 6.9 |
+| Never | 2.0 | 51 s; 2.2 | 100 s; 10.7 |
+
+| Tried without a gain | Result |
+|---|---|
+| Rarest first among all sources, and a random order among equals | 32.3 against 31.9 s in the model, and 31.7 against 30.8 s with real processes. More copies entered each region. |
+| Polling a source without spare CPU after 1 s instead of 5 | 166 against 169 s |
+| Partitions of twice the size | The same time, and 0.5 more copies |
+| Importing in the order of the ring | 10.3 against 10.7 copies with late starts |
+
+## Sites
+
+An empty replica does not know the `site` labels, which are in the state. It knows failure domains from membership, so two or three replicas with one domain count as a site.
+
+| Sites of three, in the model | Copies into a site | Time |
+|---|---|---|
+| One emptied: before; now | 1.0; 0.0 | 34; 40 s, since a source gives 85% of its link |
+| All emptied: before | 2.5 | 39 s |
+| Nothing that the site holds is fetched elsewhere | 2.2 | 41 s |
+| Also, each prefers a third of the chunks | 1.5 | 41 s |
+
+## A source's cost
+
+A source raised its rate by 7 MiB/s for each idle core in every 250 ms, which is half of what a slow host sends, and a fortieth of what a fast one does. It now divides what it has sent by the host's busy time.
+That is a lower bound of the true figure, so the rate still approaches the spare capacity from below, and slow hosts keep the constant. Subtracting the host's other load would be tighter, but any change of that load would make the rate overshoot.
+
+## Real processes on one machine
+
+Twelve replicas and five voters on eight shared cores, 451 MB of random values, the reference network; the uplinks need 24 s. One run each, and all passed the history checker.
+
+| Build | Median; last | Copies from the voters |
+|---|---|---|
+| Before | 27.5; 31.2 s | 4.86 |
+| Partitions, with the import last | 41.0; 42.4 s | 1.22 |
+| With the import first | 27.7; 30.8 s | 1.13 |
+
+## Questions for separate machines
+
+One machine cannot give 30 replicas two cores, a disk and 4 GiB each, and has no tunnel whose cost decides the time.
+
+1. On one-core hosts, does a receiver that serves down to a tenth of a core idle finish sooner, or does the transport take the full core for congestion?
+2. Do 30 empty two-core replicas load 30 GB in 600 s, with how many copies from the voters, and where does the time go?
