@@ -3,8 +3,10 @@ package report
 import (
 	"cmp"
 	"fmt"
+	"runtime"
 	"slices"
 	"sort"
+	"sync"
 	"time"
 
 	"github.com/hulvane/epilog/internal/harness/bench/dataset"
@@ -133,26 +135,28 @@ func (h *history) getState(key dataset.KeyID, index uint64) keyState {
 
 // computeDigests generates the state at index, which is after every operation: all of it, and the scope.
 func (h *history) computeDigests(index uint64) (whole, scoped dataset.Digest) {
-	addItem := func(key, value []byte, isInScope bool) {
-		whole.AddItem(key, value)
-		if isInScope {
-			scoped.AddItem(key, value)
-		}
+	// 30 GB take one core over a minute. A digest ignores the order, so each worker takes a range of the rows.
+	workerCount := uint64(runtime.GOMAXPROCS(0))
+	parts := make([]digestBuilder, workerCount)
+	var workers sync.WaitGroup
+	for worker := range workerCount {
+		workers.Go(func() {
+			var part digestBuilder
+			for row := worker * h.data.KeyCount / workerCount; row < (worker+1)*h.data.KeyCount/workerCount; row++ {
+				part.addKey(h, dataset.NewKeyID(row, dataset.Initial), index)
+			}
+			parts[worker] = part
+		})
 	}
-	var key, value []byte
-	addKey := func(id dataset.KeyID) {
-		if state := h.getState(id, index); state.valueSize > 0 {
-			data := h.data.WithIncompressible(state.isIncompressible)
-			key, value = data.AppendKey(key[:0], id), data.AppendValue(value[:0], id, state.version, state.valueSize)
-			addItem(key, value, h.data.IsInScope(id))
-		}
-	}
-	for row := range h.data.KeyCount {
-		addKey(dataset.NewKeyID(row, dataset.Initial))
+	workers.Wait()
+	var total digestBuilder
+	for _, part := range parts {
+		total.whole.Merge(part.whole)
+		total.scoped.Merge(part.scoped)
 	}
 	for id := range h.states {
 		if id.Class() != dataset.Initial {
-			addKey(id)
+			total.addKey(h, id, index)
 		}
 	}
 	// Each operation replaces its whole prefix, and an aborted one must leave nothing.
@@ -164,10 +168,33 @@ func (h *history) computeDigests(index uint64) (whole, scoped dataset.Digest) {
 	}
 	for prefix, operation := range lastOperations {
 		for key, value := range h.data.GenerateRuleSet(prefix, operation.KeyCount, operation.Version) {
-			addItem(key, value, prefix == dataset.RolloutPrefix)
+			total.addItem(key, value, prefix == dataset.RolloutPrefix)
 		}
 	}
-	return whole, scoped
+	return total.whole, total.scoped
+}
+
+// digestBuilder is not safe for concurrent use.
+type digestBuilder struct {
+	whole, scoped dataset.Digest
+	key, value    []byte
+}
+
+func (b *digestBuilder) addItem(key, value []byte, isInScope bool) {
+	b.whole.AddItem(key, value)
+	if isInScope {
+		b.scoped.AddItem(key, value)
+	}
+}
+
+// addKey adds the item that the key has at index, if any.
+func (b *digestBuilder) addKey(h *history, id dataset.KeyID, index uint64) {
+	if state := h.getState(id, index); state.valueSize > 0 {
+		data := h.data.WithIncompressible(state.isIncompressible)
+		b.key = data.AppendKey(b.key[:0], id)
+		b.value = data.AppendValue(b.value[:0], id, state.version, state.valueSize)
+		b.addItem(b.key, b.value, h.data.IsInScope(id))
+	}
 }
 
 // overlapsOperation reports whether an operation may have committed between start and end. Its commits
