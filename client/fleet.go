@@ -42,7 +42,7 @@ func (c *Client) VerifyFleet(ctx context.Context, timeout time.Duration, options
 	return fetchJSON[VerifyResult](ctx, c, newCall(kindFleet, http.MethodPost, "/v1/fleet/verify", nil, options...))
 }
 
-// WithFullVerification makes VerifyFleet read every value at every node, which takes about a minute for 30 GB.
+// WithFullVerification makes VerifyFleet read every value at every node, which takes 1 to 2 minutes for 30 GB.
 func WithFullVerification() Option { return withParameter("full", "true") }
 
 // SetMaintenance records whether a site is expected to be down.

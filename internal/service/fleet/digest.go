@@ -7,6 +7,7 @@ import (
 	"crypto/sha256"
 	"errors"
 	"math"
+	"sync"
 	"time"
 
 	"github.com/hulvane/epilog/internal/base/syncutil"
@@ -84,12 +85,12 @@ func (p *pastReader) hashState(
 	if point.index == block.Origin.Index { // The genesis records take no index either.
 		tables = nil
 	}
-	var hashErr error
+	var hashErr, chunkErr error
 	err := p.readView(ctx, point.index, acquire, func(view *store.View) {
+		var group sync.WaitGroup
+		defer group.Wait()
 		if verifiedSize > 0 {
-			if hashErr = p.store.VerifyChunks(ctx, verifiedSize); hashErr != nil {
-				return
-			}
+			group.Go(func() { chunkErr = p.store.VerifyChunks(ctx, verifiedSize) })
 		}
 		hashErr = hashUserKeys(view)
 		for _, table := range tables {
@@ -99,7 +100,7 @@ func (p *pastReader) hashState(
 		}
 		hashErr = cmp.Or(hashErr, hashOverlays(ctx, hasher.output, view, hasher.userRanges), hasher.output.Flush())
 	})
-	return hash.Sum(wire.AppendUvarints(response, uint64(hasher.keyCount))), cmp.Or(err, hashErr)
+	return hash.Sum(wire.AppendUvarints(response, uint64(hasher.keyCount))), cmp.Or(err, chunkErr, hashErr)
 }
 
 type stateHasher struct {
