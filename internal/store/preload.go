@@ -1,6 +1,7 @@
 package store
 
 import (
+	"cmp"
 	"context"
 	"slices"
 	"sync"
@@ -11,9 +12,15 @@ import (
 	"github.com/hulvane/epilog/internal/store/mapped"
 )
 
-// recordCacheDivisor gives the part of the available memory that the record cache takes. Of 4 GiB
-// that is room for 2M records of the reference data.
-const recordCacheDivisor = 10
+const (
+	// recordCacheDivisor gives the part of the available memory that the record cache takes. Of 4 GiB
+	// that is room for 2M records of the reference data.
+	recordCacheDivisor = 10
+	// indexMemoryDivisor gives the part of the memory limit that copied indexes may take, which is 145M keys
+	// in 4 GiB. The kernel cannot evict them, so without a bound a store that is merely slow would be killed.
+	indexMemoryDivisor = 4
+	minIndexMemorySize = 16 << 20
+)
 
 // residency is the state of preloadBase.
 type residency struct {
@@ -21,6 +28,7 @@ type residency struct {
 	mutex        sync.Mutex
 	hasPreloaded bool
 	isPaging     atomic.Bool
+	indexSize    atomic.Int64
 	// cache is nil until the base first exceeds the memory.
 	cache atomic.Pointer[chunk.RecordCache]
 }
@@ -55,18 +63,31 @@ func (s *Store) preloadBase(ctx context.Context) {
 	if isPaging && r.cache.Load() == nil {
 		r.cache.Store(chunk.NewRecordCache(int(min(available, view.base.Size) / recordCacheDivisor)))
 	}
-	for _, file := range view.base.Files {
-		if !isPaging {
-			file.StopPaging()
-		} else if ctx.Err() == nil {
-			view.health.reportDamage(file.StartPaging(r.cache.Load()))
-		}
+	var maxIndexSize int64
+	if isPaging {
+		limit := cmp.Or(s.options.MemoryLimit, mapped.ReadMemoryLimit())
+		maxIndexSize = max(limit/indexMemoryDivisor, minIndexMemorySize)
 	}
+	r.copyIndexes(ctx, view, maxIndexSize)
 	// Reloading a part of the base again and again would evict the pages that reads chose.
 	if !isPaging || !r.hasPreloaded {
 		loadBase(ctx, view.base, budget)
 	}
 	r.hasPreloaded = true
+}
+
+// copyIndexes makes the chunks of view paging as far as their indexes fit in maxSize. The others are read
+// through page faults.
+func (r *residency) copyIndexes(ctx context.Context, view *View, maxSize int64) {
+	var totalSize, copiedSize int64
+	for _, file := range view.base.Files {
+		if totalSize += int64(file.Reader.GetIndexSize()); totalSize > maxSize {
+			file.StopPaging()
+		} else if copiedSize = totalSize; ctx.Err() == nil {
+			view.health.reportDamage(file.StartPaging(r.cache.Load()))
+		}
+	}
+	r.indexSize.Store(copiedSize)
 }
 
 // loadBase loads up to budget bytes. Patches come first, because they hold the keys in active use.

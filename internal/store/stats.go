@@ -6,6 +6,8 @@ import "time"
 type Stats struct {
 	// BaseKeys counts the user keys in the base, without later changes.
 	BaseKeys, BaseBytes int64
+	// PagingIndexBytes counts the indexes that are copied to memory because the base exceeds it.
+	PagingIndexBytes int64
 	// DeltaBytes counts the values that were put since the base, and
 	// DeltaMemoryBytes the anonymous memory that holds and indexes the changes.
 	DeltaBytes, DeltaMemoryBytes int64
@@ -38,6 +40,7 @@ func (s *Store) Stats() Stats {
 	stats.DeltaBytes, stats.DeltaMemoryBytes = memorySize+fileSize, memorySize+g.measureLayerMemory()
 	s.applyMutex.Unlock()
 
+	stats.PagingIndexBytes = s.residency.indexSize.Load()
 	stats.LogBytes = g.log.SizeFrom(0)
 	stats.DiskBytes = fileSize + stats.LogBytes + g.liveChunks.Load().sumSizes()
 	return stats

@@ -138,6 +138,8 @@ func writeService(w sampleWriter, stats service.Stats) {
 func writeStore(w sampleWriter, stats *store.Stats) {
 	w.addGauge("store_base_keys", "User keys in the newest checkpoint.", float64(stats.BaseKeys))
 	w.addGauge("store_base_bytes", "Size of the newest checkpoint.", float64(stats.BaseBytes))
+	w.addGauge("store_paging_index_bytes", "Indexes held in memory while the checkpoint exceeds it, or else 0.",
+		float64(stats.PagingIndexBytes))
 	w.addGauge("store_delta_bytes", "Size of the values put since the checkpoint.", float64(stats.DeltaBytes))
 	w.addGauge("store_delta_memory_bytes", "Anonymous memory that holds and indexes those changes.",
 		float64(stats.DeltaMemoryBytes))

@@ -52,6 +52,9 @@ func (p *paging) getCacheKey(offset int) (key [8]byte) {
 	return key
 }
 
+// GetIndexSize returns how many bytes NewPagingReader copies.
+func (r *Reader) GetIndexSize() int { return len(r.groups) + len(r.buckets) }
+
 // NewPagingReader returns a Reader of the same mapped chunk, for a store that exceeds the memory. It
 // holds the groups and buckets in memory, 7.4 bytes for each item. So it reads nothing from the disk for
 // almost every absent key, and the record's pages for a present one, unless cache has that record. It
@@ -59,7 +62,7 @@ func (p *paging) getCacheKey(offset int) (key [8]byte) {
 func (r *Reader) NewPagingReader(cache *RecordCache) (*Reader, error) {
 	reader := *r
 	reader.paging = &paging{cache: cache, readerID: cache.lastReaderID.Add(1)}
-	index := r.groups[:len(r.groups)+len(r.buckets)]
+	index := r.groups[:r.GetIndexSize()]
 	mapped.LoadPages(index)
 	err := mapped.Guard(func() error {
 		reader.paging.index = mapped.Clone(index)
