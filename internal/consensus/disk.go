@@ -51,6 +51,8 @@ type disk struct {
 
 	// generation numbers the WAL directory that the snapshot file names.
 	generation uint64
+	// attemptedGeneration is the highest that rewriteLog has tried to create.
+	attemptedGeneration uint64
 	// logVersion is the format version of the snapshot file that openDisk read, or 0.
 	logVersion byte
 	// wal is nil until the first rewrite, and while one is due.
@@ -237,10 +239,15 @@ func (d *disk) extendLog() error {
 func (d *disk) rewriteLog() error {
 	// The old WAL is being replaced, so an error from closing it is irrelevant.
 	_ = d.closeWAL()
-	d.generation++
+	// A failed attempt can leave a goroutine of the WAL library that locks a file by its path. If the next attempt
+	// had the same directory, its own goroutine could wait for that lock forever, and so would closeWAL.
+	previous := d.generation
+	d.generation = max(d.generation, d.attemptedGeneration) + 1
+	d.attemptedGeneration = d.generation
 	created, err := createWAL(d.getWALDirectory(), &d.log)
 	if err != nil {
-		d.generation--
+		_ = removeWAL(d.getWALDirectory()) // What remains is removed after the next success.
+		d.generation = previous
 		return err
 	}
 	d.wal = created
