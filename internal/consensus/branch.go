@@ -295,15 +295,19 @@ func (c *Core) ProposeBranch(now time.Duration, term uint64, branch Branch, err 
 	}
 }
 
-// isBranchCommitDeferred reports whether response acknowledges a branch that a responsive voter has yet to store. That
-// voter would have to rejoin, so the history would start with a bare majority. The next heartbeat repeats response.
+// isBranchCommitDeferred reports whether response acknowledges a branch that a responsive voter, or this leader, has
+// yet to store. That voter would have to rejoin, so the history would start with a bare majority. The next heartbeat
+// repeats response.
 func (c *Core) isBranchCommitDeferred(response *raftpb.Message) bool {
 	branch := entryID{term: c.election.term, index: c.log.applied.Index + 1}
+	lacksBranch := func(member Member) bool {
+		if member.ID == c.log.id {
+			return c.log.getLastEntry().compare(branch) < 0
+		}
+		return c.isResponsive(member) && c.probes.peers[member.Name].acknowledged.getEntry().compare(branch) < 0
+	}
 	return c.leader != nil && c.now < c.leader.branchAppendDeadline && isAppendAccepted(response) &&
-		response.GetIndex() >= branch.index && slices.ContainsFunc(c.log.active.Members, func(member Member) bool {
-		return member.ID != c.log.id && c.isResponsive(member) &&
-			c.probes.peers[member.Name].acknowledged.getEntry().compare(branch) < 0
-	})
+		response.GetIndex() >= branch.index && slices.ContainsFunc(c.log.active.Members, lacksBranch)
 }
 
 // reconcileMembers returns c with the names and addresses of recorded, unless that is empty.
@@ -405,6 +409,19 @@ func (c *Core) isBranchUnreplicated() bool {
 	})
 }
 
+// isFounderUndecided reports whether the first leader must wait before retireAbsentVoters. A founder that has answered
+// a probe, but stored no entry, may be distant or may just have crashed. It then acknowledges one within a round trip,
+// or its response expires. The wait is bounded, because a founder whose disk has failed does neither.
+func (c *Core) isFounderUndecided() bool {
+	isUndecided := func(member Member) bool {
+		response := c.getRecentResponse(member.Name)
+		return response != nil && response.joinID == 0 && c.probes.peers[member.Name].acknowledged.Index == 0
+	}
+	return c.log.applied.Configuration.Index == foundingTerm && c.log.isAtHistoryStart() &&
+		c.now-c.leader.electedAt < 2*probeTimeout+c.scheduling.margin &&
+		slices.ContainsFunc(c.log.applied.Configuration.Members, isUndecided)
+}
+
 // retireAbsentVoters lists each voter that has missed the start of the history as a learner, since it must rejoin to
 // vote. Its ID still counts toward the quorum size. The change precedes every block, so any later leader has it.
 func (c *Core) retireAbsentVoters() {
@@ -412,8 +429,9 @@ func (c *Core) retireAbsentVoters() {
 	next := current
 	for _, member := range current.Members {
 		response := c.getRecentResponse(member.Name)
-		isAbsent := response == nil && !c.isResponsive(member) || response != nil && response.joinID != 0
-		if !member.Learner && member.ID != c.log.id && isAbsent {
+		missedElection := (response == nil || response.isFounding) && !c.isResponsive(member)
+		isRejoining := response != nil && response.joinID != 0
+		if !member.Learner && member.ID != c.log.id && (missedElection || isRejoining) {
 			next = next.replaceMember(member.Name, buildLearner(member, 0, member))
 		}
 	}

@@ -339,10 +339,43 @@ func TestFirstLeaderRetiresAFounderThatStoppedWithoutALog(t *testing.T) {
 	leader.ensurePeerID("c", 0) // It has sent no Raft response, and its last probe response is recent.
 	leader.probes.peers["c"].response = &probe{isFounding: true}
 	leader.retireAbsentVoters()
-	testutil.ExpectFailure(t, "A founder that crashes just before the first election stays listed", func() error {
-		if !leader.HasPendingChange() {
-			return errors.New("c stays a voter, although it must rejoin to vote")
+	if !leader.HasPendingChange() {
+		t.Error("c stays a voter, although it must rejoin to vote")
+	}
+}
+
+func TestFounderThatCrashesAtAnyMomentVotesOrIsListedAsALearner(t *testing.T) {
+	t.Parallel()
+	for seed := range uint64(20) {
+		c := newTestCluster(t, seed, "abcde")
+		c.startVoters("abcde")
+		c.advanceTime(time.Duration(seed) * 50 * time.Millisecond)
+		crashed := c.voters[seed%5]
+		c.crashVoters(crashed.name)
+		c.waitUntil(time.Minute, "a leader", func() bool { return c.findLeader() != nil })
+		c.advanceTime(time.Second)
+		listed, _ := c.findLeader().core.newest.findMember(crashed.name)
+		if canVote := crashed.disk.Log.HardState.Term > foundingTerm; !canVote && !listed.Learner {
+			t.Errorf("seed %d: %s is listed as a voter, although it must rejoin to vote", seed, crashed.name)
 		}
-		return nil
+	}
+}
+
+func TestBranchWaitsBrieflyForItsLeadersOwnDisk(t *testing.T) {
+	c := startTestCluster(t, 1)
+	c.vouchFor("abcde")
+	var leader *testVoter
+	c.waitUntil(time.Minute, "a requested branch", func() bool {
+		return slices.ContainsFunc(c.voters, func(voter *testVoter) bool {
+			leader = voter
+			return voter.core.leader != nil && voter.core.leader.isBranchRequested
+		})
 	})
+	leader.isDiskStalled = true
+	c.waitUntil(time.Minute, "a proposed branch", func() bool { return leader.core.leader.isBranchProposed })
+	c.scheduleInput(leader, 500*time.Millisecond, func() { leader.isDiskStalled = false })
+	c.waitForBranch()
+	if c.advanceTime(time.Second); leader.core.stats.Recoveries > 0 {
+		t.Error("the leader has given up its ID")
+	}
 }

@@ -42,6 +42,8 @@ type testCluster struct {
 	loss   float64
 	// extraRoundTrip is added to that of every link, and extraSyncTime to every sync.
 	extraRoundTrip, extraSyncTime time.Duration
+	// flushTime, less up to a tenth, is added only where a real disk syncs.
+	flushTime time.Duration
 	// Each message to or from a voter in slowVoters is delayed by up to slowLinkJitter.
 	slowVoters string
 	// Half of the datagrams to or from a voter in lossyVoters are lost.
@@ -298,6 +300,12 @@ func (c *testCluster) checkCommitIndex(voter *testVoter) {
 	}
 }
 
+func (v *testVoter) needsSync(write Write) bool {
+	stored := v.disk.Log.HardState
+	hasNewVote := write.HardState.Term != 0 && (write.HardState.Term != stored.Term || write.HardState.Vote != stored.Vote)
+	return len(write.Entries) > 0 || write.Snapshot != nil || hasNewVote
+}
+
 func (c *testCluster) syncDisk(voter *testVoter) {
 	count := len(voter.writes)
 	if voter.isSyncing || voter.isDiskStalled || count == 0 {
@@ -305,6 +313,9 @@ func (c *testCluster) syncDisk(voter *testVoter) {
 	}
 	voter.isSyncing = true
 	syncTime := c.drawDuration(4*time.Millisecond) + c.extraSyncTime
+	if c.flushTime > 0 && slices.ContainsFunc(voter.writes, voter.needsSync) {
+		syncTime += c.flushTime - c.drawDuration(c.flushTime/10)
+	}
 	c.scheduleInput(voter, syncTime, func() { c.completeWrites(voter, count) })
 }
 

@@ -163,6 +163,7 @@ type Core struct {
 	fetch        fetchState
 	scheduling   schedulingMonitor
 	storeLag     storeLagMeter
+	flushes      flushMeter
 	formatSwitch formatSwitchState
 	// newest is the newest Configuration applied here or reported by a peer.
 	newest Configuration

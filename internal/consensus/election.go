@@ -38,6 +38,8 @@ type electionState struct {
 	leaderContactAt            time.Duration
 	// The election timer started at timerStartedAt and is extended by jitter.
 	timerStartedAt, jitter time.Duration
+	// deferredTerm is the term of the last vote or pre-vote that restarted the timer.
+	deferredTerm uint64
 	// requestedTerm is the last term in which an operator chose this voter to lead.
 	requestedTerm uint64
 	// degradedUntil ends the period in which other voters should lead instead.
@@ -57,9 +59,10 @@ func (c *Core) resetElectionTimer(maxJitter time.Duration) {
 func (c *Core) deferToCandidate(response *raftpb.Message) {
 	if kind := response.GetType(); (kind == raftpb.MsgVoteResp || kind == raftpb.MsgPreVoteResp) &&
 		!response.GetReject() {
-		// Only the first pre-vote counts, or a candidate that cannot receive
+		// Only the first pre-vote for a term counts, or a candidate that cannot receive
 		// would postpone every other campaign forever.
-		if kind == raftpb.MsgVoteResp || c.election.jitter == 0 {
+		if kind == raftpb.MsgVoteResp || c.election.jitter == 0 || response.GetTerm() > c.election.deferredTerm {
+			c.election.deferredTerm = response.GetTerm()
 			c.resetElectionTimer(campaignStagger)
 		}
 	}
@@ -82,6 +85,9 @@ func (c *Core) tickElection() {
 	// Votes split unless campaigns are further apart than a sync and a round trip, so the jitter grows too.
 	backoff := min(max(election.term-election.leaderTerm, 1)-1, maxElectionBackoff)
 	timeout += time.Duration(backoff)*electionTimeout + time.Duration(1+backoff*backoff)*election.jitter
+	if election.jitter > 0 { // The timer was last reset by a campaign, not by a leader.
+		timeout += c.flushes.getVotingDuration()
+	}
 	timeout += time.Duration(c.computeRank()) * campaignStagger
 	if !c.isStoreUsable() || c.store.IsImpaired || c.isDegraded() {
 		timeout += impairedCampaignDelay

@@ -178,7 +178,7 @@ func (c *Core) BeginShutdown(now time.Duration) bool {
 func (c *Core) announceLeadership() {
 	applied := c.log.applied
 	if c.leader.phase == leaderElected && c.hasAppliedEarlierTerms() && !c.isVouched() &&
-		c.isStoreUsable() && !c.isBranchUnreplicated() && !c.isSwitchDeferred() {
+		c.isStoreUsable() && !c.isBranchUnreplicated() && !c.isSwitchDeferred() && !c.isFounderUndecided() {
 		if c.store.IsBeforeSwitch && c.store.Head != block.Origin {
 			c.logger.Info("switching the log to format 3, which no voter of an older release can follow")
 		}
@@ -258,10 +258,6 @@ func (c *Core) hasRespondedAfter(member Member, since time.Duration) bool {
 	return member.ID == c.log.id || peer != nil && peer.id == member.ID && peer.respondedAt > since
 }
 
-func (c *Core) isDiskStalled() bool {
-	return len(c.pendingWrites) > 0 && c.now-c.pendingWrites[0].issuedAt > diskStallTimeout+c.scheduling.margin
-}
-
 func (c *Core) tickLeader() {
 	leader, margin := c.leader, c.scheduling.margin
 	c.election.leaderContactAt = c.now
@@ -318,11 +314,12 @@ func (c *Core) detectLeaderFault() string {
 		return "the voter is stopping"
 	case c.now-leader.storeUsableAt > storeFailureTimeout:
 		return "the store cannot apply committed blocks"
-	case c.isDiskStalled() && c.now-leader.diskLevelAt > diskStallTimeout/2:
+	case c.isDiskStalled() && c.now-leader.diskLevelAt > diskStallTimeout/2 && c.isMajorityDiskFaster():
 		return "the disk is stalled while those of a majority are not"
 	case !c.isVouched() && leader.store.measureStall(c.now, c.store.Head.Sequence, committed) > progressTimeout:
 		return "the store is stalled"
-	case leader.commits.measureStall(c.now, committed, leader.proposed.Sequence) > progressTimeout:
+	case leader.commits.measureStall(c.now, committed, leader.proposed.Sequence) >
+		progressTimeout+c.flushes.getCommitDuration():
 		return "no majority makes entries durable"
 	case c.store.IsImpaired && slices.ContainsFunc(c.log.applied.Configuration.Members, c.isEligibleSuccessor):
 		return "the store cannot write checkpoints, or the sequencer has hung"

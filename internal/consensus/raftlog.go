@@ -190,6 +190,9 @@ func (c *Core) appendToLog(message *raftpb.Message) {
 	if snapshot := message.GetSnapshot(); snapshot != nil {
 		write.ID, write.Snapshot = log.id, c.installSnapshot(snapshot)
 	}
+	for _, response := range message.GetResponses() {
+		c.deferToCandidate(response) // On a slow disk, this voter would otherwise campaign before the response leaves.
+	}
 	c.issueWrite(write, pendingWrite{
 		log: log, snapshot: message.GetSnapshot(), entries: message.GetEntries(), responses: message.GetResponses(),
 	})
@@ -212,6 +215,7 @@ func isAppendAccepted(message *raftpb.Message) bool {
 // CompleteWrites reports that the oldest count outstanding Writes are durable.
 func (c *Core) CompleteWrites(now time.Duration, count int) {
 	c.now = now
+	c.flushes.recordFlush(now, c.pendingWrites[:count])
 	var lastAccepted *raftpb.Message
 	for _, write := range c.pendingWrites[:count] {
 		if write.log == nil || write.log != c.log {

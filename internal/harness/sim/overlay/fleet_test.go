@@ -235,19 +235,20 @@ func TestStalledVoterSubscribesUntilRaftResumes(t *testing.T) {
 }
 
 func TestCongestionDoesNotRaiseParity(t *testing.T) {
-	t.Parallel()
-	config := buildConfig(6, 1)
-	config.Conditions.Loss = 0
-	fleet := NewFleet(config)
-	fleet.Load = ReferenceLoad
-	fleet.RunFor(3 * time.Second)
-	congested := fleet.Replicas[0]
-	congested.Host.LinkRate = 780_000
-	requireAtMost(t, "latency", measureFleet(t, fleet, 8*time.Second).Max, freshnessPromise)
-	if congested.Host.OverflowCount < 300 {
-		t.Fatalf("the link dropped only %d packets", congested.Host.OverflowCount)
-	}
-	requireAtMost(t, "loss that sizes parity", congested.Core.Stats().Loss, 0.02)
+	forEachSeed(t, nil, func(t *testing.T, seed uint64) {
+		config := buildConfig(6, 1)
+		config.Seed, config.Conditions.Loss = seed, 0
+		fleet := NewFleet(config)
+		fleet.Load = ReferenceLoad
+		fleet.RunFor(3 * time.Second)
+		congested := fleet.Replicas[0]
+		congested.Host.LinkRate = 780_000
+		requireAtMost(t, "latency", measureFleet(t, fleet, 8*time.Second).Max, freshnessPromise)
+		if congested.Host.OverflowCount < 300 {
+			t.Fatalf("the link dropped only %d packets", congested.Host.OverflowCount)
+		}
+		requireAtMost(t, "loss that sizes parity", congested.Core.Stats().Loss, 0.02)
+	})
 }
 
 func TestMostlyDeadRosterStillGetsPush(t *testing.T) {
