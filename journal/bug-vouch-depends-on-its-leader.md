@@ -20,6 +20,8 @@ A further vouch still works if every copy is lost: a voter whose log ends with t
 **Cost.** One more channel between voters. A majority needs the disk space for the chunks that it lacks beside its old state, and otherwise the vouch waits and names the voter. Whole chunks are copied, not differences,
 and an empty voter may fetch the old history too meanwhile. With four empty voters, 40 MB and a leader's link of 100 Mbit/s, the first write took 45 s (one run, on crowded cores).
 In an earlier script, where two of the voters receive 20 MB at 20 Mbit/s, it took 48 s, and that script gives up after 30 s. With 90 s it passed, and lost no write.
+Each of those voters fetched the state twice over their shared link, by catch-up and as the branch: 112 MB for 42 MB of chunks. A copy now suspends catch-up. The first write then came after 28 s
+instead of 52, with 64 MB on the link (one run each). The link alone needs 17 s, and the leader's search 2 s.
 The simulator's model still gives the branch only to the leader.
 
 **Tests.** `TestWritesContinueAfterTheLeaderOfABranchIsLost`, `TestVouchWaitsForCopiesAndTakesWritesThatReturnMeanwhile` and `TestBranchWaitsBrieflyForEveryResponsiveVoter` failed without the fix.

@@ -98,13 +98,16 @@ func (r *branchReplication) listAlarms() (alarms []string) {
 	return alarms
 }
 
-func (v *voter) serveBranchCopies() {
+// serveBranchCopies suspends catch-up during a copy. The branch replaces the state that catch-up would fetch, and
+// shares most chunks with it, so both together would take the link for twice as long.
+func (v *voter) serveBranchCopies(suspendCatchup func() (resume func())) {
 	v.endpoint.HandleCalls(transport.ChannelBranch,
 		func(ctx context.Context, from transport.Identity, request []byte) ([]byte, error) {
 			switch {
 			case from.Role != peer.Voter:
 				return nil, fmt.Errorf("%s is not a voter", from.Name)
 			case len(request) > 0 && request[0] == branchCopyRequest:
+				defer suspendCatchup()()
 				return nil, v.store.CopyBranch(ctx, request[1:], branchSource{v, from})
 			case len(request) == 1+len(block.Hash{}) && request[0] == branchChunkRequest:
 				return v.readBranchChunk(block.Hash(request[1:]))

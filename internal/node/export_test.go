@@ -96,7 +96,7 @@ func (n *Node) IsolateEndpoints() {
 // FailBranchRequests makes the voter answer each request on transport.ChannelBranch with err, or as usual if it is nil.
 func (n *Node) FailBranchRequests(err error) {
 	if err == nil {
-		n.voter.serveBranchCopies()
+		n.voter.serveBranchCopies(n.catchup.Receiver.Suspend)
 		return
 	}
 	n.voter.endpoint.HandleCalls(transport.ChannelBranch,

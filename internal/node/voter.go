@@ -95,7 +95,7 @@ func openVoter(n *Node, listenAddress netip.AddrPort) (v *voter, err error) {
 		Store: n.store, ListPeers: v.listDigestPeers, Propose: v.proposeCertificate, OnSplit: v.sequencer.NoteSplit,
 	})
 	v.serveQuorumQueries()
-	v.serveBranchCopies()
+	v.serveBranchCopies(n.catchup.Receiver.Suspend)
 	return v, nil
 }
 

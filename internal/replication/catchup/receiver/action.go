@@ -21,6 +21,8 @@ type LocalState struct {
 	// AcceptsOutdatedSources is set if the newest blocks may be lost, as after a vouch. The node then
 	// polls every peer, and takes any later state once no source has reached its spool for targetLossTimeout.
 	AcceptsOutdatedSources bool
+	// IsSuspended stops all requests. What has been downloaded stays.
+	IsSuspended bool
 	// KnownHead is the newest block that gossip has seen. It is used only with AcceptsOutdatedSources.
 	KnownHead block.Position
 }

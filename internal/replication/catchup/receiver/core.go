@@ -106,6 +106,10 @@ func (c *Core) SetInstallation(installation *Installation) {
 
 // Advance returns the actions to start. Call it after each Result and every TickInterval.
 func (c *Core) Advance(now time.Duration) []Action {
+	if c.local.IsSuspended {
+		c.endAttempt()
+		return c.outbox.takeActions()
+	}
 	if !c.isBehind() && len(c.local.DamagedChunks) == 0 && !c.local.AcceptsOutdatedSources {
 		c.endAttempt()
 		if c.installation != nil && c.control.ID == 0 && now >= c.pausedUntil {

@@ -395,3 +395,13 @@ func TestFullDiskFollowsTheNewestCheckpointBeyondTheHead(t *testing.T) {
 		t.Errorf("targets = %v, expected %v", targets, expected)
 	}
 }
+
+func TestSuspensionCancelsTheTransfersUntilItEnds(t *testing.T) {
+	s := newScript(listReplicas("near", 2)...)
+	for _, isSuspended := range []bool{false, true, false} {
+		s.local.IsSuspended = isSuspended
+		if s.advanceBy(time.Second); (len(s.pending) == 0) != isSuspended {
+			t.Errorf("%d transfers are running with IsSuspended = %t", len(s.pending), isSuspended)
+		}
+	}
+}

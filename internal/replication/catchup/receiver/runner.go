@@ -61,6 +61,7 @@ type Runner struct {
 	core  *Core
 
 	knownHead                                           atomic.Pointer[block.Position]
+	suspensionCount                                     atomic.Int32
 	isGossipPaused, acceptsOutdatedSources              atomic.Bool
 	snapshotsInstalled, receivedBytes, invalidResponses atomic.Uint64
 }
@@ -92,6 +93,12 @@ func (r *Runner) SetAlivePeers(names []string) {
 
 // AcceptOutdatedSources sets LocalState.AcceptsOutdatedSources.
 func (r *Runner) AcceptOutdatedSources(isEnabled bool) { r.acceptsOutdatedSources.Store(isEnabled) }
+
+// Suspend sets LocalState.IsSuspended until resume is called.
+func (r *Runner) Suspend() (resume func()) {
+	r.suspensionCount.Add(1)
+	return func() { r.suspensionCount.Add(-1) }
+}
 
 // SetKnownHead sets LocalState.KnownHead.
 func (r *Runner) SetKnownHead(position block.Position) { r.knownHead.Store(&position) }
@@ -191,6 +198,7 @@ func (r *Runner) advanceCore() (actions []Action, progress Progress) {
 		NeedsLaterSnapshot:     r.config.Applier.NeedsLaterSnapshot(),
 		ReceivedBytes:          r.config.Endpoint.Stats().BytesReceived,
 		AcceptsOutdatedSources: r.acceptsOutdatedSources.Load(),
+		IsSuspended:            r.suspensionCount.Load() > 0,
 	}
 	if known := r.knownHead.Load(); known != nil {
 		local.KnownHead = *known
