@@ -22,3 +22,10 @@ In two runs of the final form, no write got `outcome_unknown`.
 
 **A second review.** An independent tester (a model) judged that dropping the versions had eased the scenario too, and it had: no scenario staged version records under overload any more.
 Both earlier forms now run. `overload` is as at 9de40e7, with versions and 3 s. `unversioned-overload` is the first form, with 1 s. Each passed once.
+
+**What the passes hid.** The scenario did not count the rule sets' outcomes. Once it did, 25 of 27 were refused at once with `overloaded`, and none timed out: they have the flood's token, so that is the promised answer.
+But nothing tested another token's rule set. With one added, 3 of 14 were refused, which breaks the promise of equal shares. The flood may take 90% of a fixed limit and staging a third,
+so while any transaction was staged, the burst of all writes stayed used up, and an administrator's flood held it above every other token's threshold.
+A token that takes under a tenth of the limit now gets twice the burst. Both scenarios require all of that token's rule sets to commit. `TestFloodBesideStagingKeepsOutNoLightToken` failed before.
+
+A rule set of the flood's own token can still be admitted and then time out, since a third of the limit is too little for 1 s. That was 2 of 14 in one run.

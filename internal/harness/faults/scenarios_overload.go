@@ -1,6 +1,7 @@
 package faults
 
 import (
+	"encoding/json"
 	"fmt"
 	"os/exec"
 	"strconv"
@@ -10,6 +11,7 @@ import (
 
 	"github.com/hulvane/epilog/internal/base/syncutil"
 	"github.com/hulvane/epilog/internal/harness/checker"
+	"github.com/hulvane/epilog/internal/harness/faults/load"
 )
 
 const (
@@ -39,9 +41,10 @@ func exceedWriteRate(r *run) {
 	for i, n := range nodes {
 		initialSizes[i] = r.measureResidentSize(n)
 	}
+	defer r.startOtherTokensRuleSets(nodes)()
 	start, waitForAttempts := time.Now(), r.startLargeWrites(nodes, overloadRate)
 	defer waitForAttempts()
-	highestGrowth := 0
+	highestGrowth, workloadStart := 0, r.workload.GetTime()
 	for ; time.Since(start) < overloadDuration; r.runLoad(time.Second) {
 		for i, n := range nodes {
 			highestGrowth = max(highestGrowth, r.measureResidentSize(n)-initialSizes[i])
@@ -54,6 +57,47 @@ func exceedWriteRate(r *run) {
 			maxMemoryGrowth>>20)
 	}
 	r.expectClearOutcomes(attempts)
+	r.expectClearRuleSetOutcomes(r.workload.ListRuleSetAttempts(workloadStart))
+}
+
+// expectClearRuleSetOutcomes takes the rule sets that have the overload's token, so most are refused. One that is
+// admitted may get only staging's third of the limit, which is too little for its timeout. The checker would accept a
+// timeout of each, because its check of availability needs more calls in a period than they make.
+func (r *run) expectClearRuleSetOutcomes(attempts []checker.Attempt) {
+	counts := countErrorCodes(attempts)
+	r.logEvent("the first attempts of %d rule sets had the error codes %v", len(attempts), counts)
+	if 2*(counts[""]+counts["overloaded"]) <= len(attempts) {
+		r.reportFailure("the rule sets' error codes were %v, expected mostly commits and overloaded", counts)
+	}
+}
+
+// startOtherTokensRuleSets sends a large transaction every few seconds, at each node in turn, with a token that has
+// no part in the overload. They need an eighth of the limit, so each must commit.
+func (r *run) startOtherTokensRuleSets(nodes []*node) (waitForCommits func()) {
+	const keyCount, valueSize, interval, timeout = 400, 1 << 10, 4 * time.Second, 5 * time.Second
+	output, err := r.captureEpilog("token", "create", "other", "--write", "epilog-check/", "--json")
+	r.requireNoError(err)
+	var created struct{ Secret string }
+	r.requireNoError(json.NewDecoder(strings.NewReader(output)).Decode(&created))
+	var group sync.WaitGroup
+	calls := make([]checker.Call, overloadDuration/interval)
+	group.Go(func() {
+		for i := range calls {
+			start, n := time.Now(), nodes[i%len(nodes)]
+			endpoint := load.Endpoint{Node: n.Name, Client: n.http.WithToken(created.Secret)}
+			calls[i] = r.workload.PutValues(endpoint, 0, keyCount, valueSize, 100, timeout)
+			syncutil.Sleep(r.ctx, time.Until(start.Add(interval)))
+		}
+	})
+	return func() {
+		group.Wait()
+		for _, call := range calls {
+			r.logEvent("another token's rule set took %s at %s", call.End-call.Start, call.Node)
+			if call.ErrorCode != "" {
+				r.reportFailure("another token's rule set gave %s: %s", call.ErrorCode, call.ErrorMessage)
+			}
+		}
+	}
 }
 
 // startLargeWrites sends rate writes a second for overloadDuration. The load is open-loop:

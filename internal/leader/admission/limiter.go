@@ -70,6 +70,8 @@ type Limiter struct {
 // Account is the state of one token, or of one kind of background work.
 type Account struct {
 	fixed, guaranteedKeys, guaranteedBytes, writeRate bucket
+	// lightUse has a debt while the account takes more than lightShare of the fixed limits.
+	lightUse bucket
 	// pace spreads the account's use of the window.
 	pace bucket
 	// writeRateTokenCreatedAt identifies the token that owes writeRate, since a name can be created again.
@@ -247,6 +249,7 @@ func (l *Limiter) ChargeBlock(now, blockTime time.Duration, usages []Usage, comp
 		default:
 			l.writeRate.cost += cost
 			addDebt(&used.account.fixed, now, fixedSeconds/tokenShare)
+			addBoundedDebt(&used.account.lightUse, now, fixedBurst, fixedSeconds/lightShare)
 			addBoundedDebt(&used.account.pace, now, paceBurst, cost.Seconds()/l.window.getPace(&l.fleet))
 		}
 	}

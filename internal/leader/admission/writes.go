@@ -18,6 +18,9 @@ const (
 	paceBurst = 100 * time.Millisecond
 	// adminBurstShare lets an administrator correct an overload.
 	adminBurstShare = 1.5
+	// A token that takes less than lightShare of the fixed limits may use lightBurstShare of their burst. A flood and
+	// the reserve of staging together exceed those limits, so the common burst stays used up while both last.
+	lightShare, lightBurstShare = 0.1, 2
 	// resumedBurstShare keeps the writes that have waited for a lock from getting a new write refused.
 	resumedBurstShare = 0.5
 	// writeRateBurst is how far a token may run ahead of its own WriteRate.
@@ -61,6 +64,9 @@ func (l *Limiter) AdmitWrite(now time.Duration, account *Account, token *system.
 		totalBurstShare = adminBurstShare
 	}
 	fixedTime, guaranteedTime := l.getWriteTimes(account, 1, totalBurstShare)
+	if account.lightUse <= now {
+		fixedTime, _ = l.getWriteTimes(account, 1, lightBurstShare)
+	}
 	permit := PermitWindow
 	switch {
 	case fixedTime > now:

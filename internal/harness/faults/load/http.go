@@ -26,6 +26,13 @@ type HTTPClient struct {
 	watchSite string
 }
 
+// WithToken returns a client with the connections of c and another token.
+func (c *HTTPClient) WithToken(token string) *HTTPClient {
+	copied := *c
+	copied.token = token
+	return &copied
+}
+
 // NewHTTPClient returns a client of the node at baseURL. tlsConfig may be nil.
 func NewHTTPClient(baseURL, token string, dial DialFunc, tlsConfig *tls.Config) *HTTPClient {
 	// The feed keeps hundreds of requests in flight during a failover. A dial into a network

@@ -53,7 +53,8 @@ type Workload struct {
 	history   checker.History
 	endpoints []Endpoint
 	// writerCounts holds the number of unfinished writes that began at each node.
-	writerCounts map[string]int
+	writerCounts    map[string]int
+	ruleSetAttempts []checker.Attempt
 	// highestIndex is the highest index in any acknowledgement.
 	highestIndex uint64
 	// watchIndexes holds the index that each watcher has reached.

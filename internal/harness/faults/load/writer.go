@@ -144,6 +144,13 @@ func (w *Workload) replaceRuleSet(random *rand.Rand) {
 		}
 	}
 	w.sendUntilSettled(random, w.chooseEndpoint(random, hasRequestIDs), request, abandonProbability)
+	w.withLock(func() { w.ruleSetAttempts = append(w.ruleSetAttempts, request.Attempts[0]) })
+}
+
+// ListRuleSetAttempts returns the first attempt of each rule set that has ended, if it started at start or later.
+func (w *Workload) ListRuleSetAttempts(start time.Duration) (attempts []checker.Attempt) {
+	w.withLock(func() { attempts = slices.Clone(w.ruleSetAttempts) })
+	return slices.DeleteFunc(attempts, func(attempt checker.Attempt) bool { return attempt.Start < start })
 }
 
 // WriteOnce makes one recorded attempt to put a marker and the key name, with paddingSize bytes of padding.
