@@ -301,8 +301,8 @@ func (c *testCluster) checkCommitIndex(voter *testVoter) {
 }
 
 func (v *testVoter) needsSync(write Write) bool {
-	stored := v.disk.Log.HardState
-	hasNewVote := write.HardState.Term != 0 && (write.HardState.Term != stored.Term || write.HardState.Vote != stored.Vote)
+	stored, next := v.disk.Log.HardState, write.HardState
+	hasNewVote := next.Term != 0 && (next.Term != stored.Term || next.Vote != stored.Vote)
 	return len(write.Entries) > 0 || write.Snapshot != nil || hasNewVote
 }
 
