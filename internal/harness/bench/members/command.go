@@ -30,12 +30,13 @@ const voterCount = 5
 
 // Command is `epilog-bench members`.
 type Command struct {
-	Stubs    int           `default:"10000" help:"Number of stub members. With 0, only the start and the idle cost are measured."`
-	Replicas int           `default:"6" help:"Number of real replicas."`
-	WAN      bool          `name:"wan" help:"Give each stub its region's round trip from us-east, and 5% loss each way."`
-	Idle     time.Duration `default:"60s" help:"How long to measure the idle nodes."`
-	BasePort int           `default:"17100" help:"First port of the real nodes, which take three each."`
-	BinDir   string        `type:"existingdir" default:"${binary_directory}" placeholder:"DIR" help:"Directory of the program epilog (default: that of this program)."`
+	Stubs     int           `default:"10000" help:"Number of stub members. With 0, only the start and the idle cost are measured."`
+	Followers int           `help:"Number of followers that report to each stub."`
+	Replicas  int           `default:"6" help:"Number of real replicas."`
+	WAN       bool          `name:"wan" help:"Give each stub its region's round trip from us-east, and 5% loss each way."`
+	Idle      time.Duration `default:"60s" help:"How long to measure the idle nodes."`
+	BasePort  int           `default:"17100" help:"First port of the real nodes, which take three each."`
+	BinDir    string        `type:"existingdir" default:"${binary_directory}" placeholder:"DIR" help:"Directory of the program epilog (default: that of this program)."`
 }
 
 type benchmark struct {
@@ -159,6 +160,9 @@ func (b *benchmark) startStubs(ctx context.Context) error {
 			Name: s.site.Name, Role: peer.Replica, Region: s.site.Region, FailureDomain: s.site.FailureDomain,
 			Address: s.endpoint.LocalAddress(),
 		})
+		if b.Followers > 0 {
+			b.tasks.Go(func() { b.reportFollowers(ctx, s) })
+		}
 		b.tasks.Go(func() {
 			const contactInterval = 10 * time.Second
 			if syncutil.Sleep(ctx, contactInterval*time.Duration(i)/time.Duration(b.Stubs)) {

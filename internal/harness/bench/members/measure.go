@@ -173,7 +173,7 @@ func (b *benchmark) measureWait(ctx context.Context, index int) error {
 	}
 	start := time.Now()
 	result, err := b.clients[index].WaitFleet(ctx, written, time.Minute, client.WithNamesOnly())
-	fmt.Printf("wait at %s: %.2f s, %d of %d have the index\n", b.cluster.Nodes[index].Name,
-		time.Since(start).Seconds(), result.ReachedCount, result.SiteCount)
+	fmt.Printf("wait at %s: %.2f s, %d of %d nodes and %d followers have the index\n", b.cluster.Nodes[index].Name,
+		time.Since(start).Seconds(), result.ReachedCount, result.SiteCount, result.ReachedFollowerCount)
 	return err
 }

@@ -3,12 +3,14 @@ package members
 import (
 	"bytes"
 	"context"
+	"fmt"
 	"log/slog"
 	"math/rand/v2"
 	"net"
 	"net/netip"
 	"time"
 
+	"github.com/hulvane/epilog/internal/base/syncutil"
 	"github.com/hulvane/epilog/internal/harness/sim/simnet"
 	"github.com/hulvane/epilog/internal/model/peer"
 	"github.com/hulvane/epilog/internal/model/system"
@@ -16,6 +18,7 @@ import (
 	"github.com/hulvane/epilog/internal/replication/membership/membershiptest"
 	"github.com/hulvane/epilog/internal/service/apitypes"
 	"github.com/hulvane/epilog/internal/service/fleet"
+	"github.com/hulvane/epilog/internal/service/registry"
 	"github.com/hulvane/epilog/internal/transport"
 	"github.com/hulvane/epilog/internal/transport/auth"
 	"github.com/hulvane/epilog/internal/transport/udp"
@@ -24,9 +27,10 @@ import (
 // stub is a member with its own certificate, socket and sessions. It contacts its relays and answers SWIM and the
 // fleet's polls. It takes its state and its member table from the model, and has no part in gossip.
 type stub struct {
-	site     system.Site
-	endpoint *transport.Endpoint
-	fleet    *fleet.Fleet
+	site      system.Site
+	endpoint  *transport.Endpoint
+	fleet     *fleet.Fleet
+	followers registry.Table
 }
 
 func (b *benchmark) startStub(name string, region simnet.Region, authority *auth.Authority) (*stub, error) {
@@ -52,7 +56,7 @@ func (b *benchmark) startStub(name string, region simnet.Region, authority *auth
 		return nil, err
 	}
 	s.fleet = fleet.New(fleet.Config{
-		Name: name, Endpoint: s.endpoint, Store: b.model.GetStore(),
+		Name: name, Endpoint: s.endpoint, Store: b.model.GetStore(), Followers: &s.followers,
 		FindMember: func(string) (membership.Member, bool) { return membership.Member{}, false },
 		ListVoters: func() []system.Site { return b.voters },
 		ResolveAddress: func(_ context.Context, address string, _ time.Duration) (netip.AddrPort, error) {
@@ -78,6 +82,22 @@ func (b *benchmark) startStub(name string, region simnet.Region, authority *auth
 			return b.callModel(ctx, request)
 		})
 	return s, nil
+}
+
+// reportFollowers registers the followers of s in turn, each at the interval of a real one, until ctx ends.
+func (b *benchmark) reportFollowers(ctx context.Context, s *stub) {
+	const pollInterval = 200 * time.Millisecond
+	start, firstInstance, pollCount := time.Now(), rand.Uint64(), 0
+	syncutil.Repeat(ctx, pollInterval/time.Duration(b.Followers), nil, func() {
+		index, now, report := pollCount%b.Followers, time.Now(), *b.modelStatus.Load()
+		pollCount++
+		report.Name, report.Parents = fmt.Sprint(s.site.Name, "-", index), nil
+		report.AppliedIndex = b.model.GetStore().Head().Index
+		_, _ = s.followers.RecordFollowers([]registry.Follower{{ // A refusal shows in the count of followers.
+			Name: report.Name, Instance: firstInstance + uint64(index), Timeout: registry.DefaultTimeout,
+			StartedAt: start, HeardAt: now, Report: &report,
+		}}, now)
+	})
 }
 
 // callModel passes a call of membership to the model.
