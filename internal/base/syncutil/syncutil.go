@@ -24,12 +24,24 @@ func Wait[T any](ctx context.Context, events <-chan T) bool {
 	}
 }
 
-// Repeat calls task at once, then every interval and after each of events, which may be nil, until ctx ends.
+// tickOrigin differs among processes, so that the nodes of a host or a fleet do not tick together.
+var tickOrigin = time.Now()
+
+// GetTickDelay returns the time until the next multiple of interval, which is above 0 and at most interval. The
+// periodic tasks of a process that use it wake together. Waking the process costs far more than most of them do.
+func GetTickDelay(interval time.Duration) time.Duration {
+	// In virtual time, the origin lies in the future.
+	return interval - (time.Since(tickOrigin)%interval+interval)%interval
+}
+
+// Repeat calls task at once, then at each multiple of interval and after each of events, which may be nil, until
+// ctx ends.
 func Repeat(ctx context.Context, interval time.Duration, events <-chan struct{}, task func()) {
-	for ticks := time.Tick(interval); ; {
+	for timer := time.NewTimer(GetTickDelay(interval)); ; {
 		task()
 		select {
-		case <-ticks:
+		case <-timer.C:
+			timer.Reset(GetTickDelay(interval))
 		case <-events:
 		case <-ctx.Done():
 			return

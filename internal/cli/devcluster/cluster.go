@@ -35,6 +35,8 @@ type Options struct {
 	// FollowerCount, that of each replica, defaults to that of the last start, or to 0.
 	FollowerCount *int
 	LogRetention  time.Duration
+	// OmitIsolation disables SetIsolated, and with it each node's polling of a file, which no deployed node does.
+	OmitIsolation bool
 }
 
 // Description is the content of DescriptionFile.

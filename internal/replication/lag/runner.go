@@ -54,13 +54,14 @@ func (r *Runner) Run(ctx context.Context) error {
 	if r.config.Self.Role == peer.Voter {
 		return nil
 	}
-	for ticks := time.Tick(SampleInterval); ; {
+	for timer := time.NewTimer(SampleInterval); ; {
 		select {
 		case <-ctx.Done():
 			return nil
 		case <-r.markApplied:
 			r.updateCore(func(time.Duration, Route) {})
-		case <-ticks:
+		case <-timer.C:
+			timer.Reset(syncutil.GetTickDelay(SampleInterval))
 			progress, appliedAt := r.config.GetProgress()
 			progress.AppliedAt = max(appliedAt.Sub(r.startTime), 0)
 			r.updateCore(func(now time.Duration, _ Route) { r.core.AddSample(now, progress) })

@@ -68,7 +68,7 @@ func (c *Command) Run(ctx context.Context) error {
 	b, start := &benchmark{Command: c}, time.Now()
 	b.cluster, err = devcluster.Start(ctx, devcluster.Options{
 		Directory: directory, Executable: filepath.Join(c.BinDir, "epilog"), VoterCount: new(voterCount),
-		ReplicaCount: &c.Replicas, BasePort: c.BasePort,
+		ReplicaCount: &c.Replicas, BasePort: c.BasePort, OmitIsolation: true,
 	})
 	if err != nil {
 		return err
