@@ -171,9 +171,29 @@ func (b *benchmark) measureWait(ctx context.Context, index int) error {
 	if err != nil {
 		return err
 	}
-	start := time.Now()
+	start, spread := time.Now(), make(chan time.Duration, 1)
+	go func() {
+		b.waitForSpread(ctx, written)
+		spread <- time.Since(start)
+	}()
 	result, err := b.clients[index].WaitFleet(ctx, written, time.Minute, client.WithNamesOnly())
-	fmt.Printf("wait at %s: %.2f s, %d of %d nodes and %d followers have the index\n", b.cluster.Nodes[index].Name,
-		time.Since(start).Seconds(), result.ReachedCount, result.SiteCount, result.ReachedFollowerCount)
+	duration := time.Since(start)
+	fmt.Printf("wait at %s: %.2f s with a spread of %.2f s, %d of %d nodes and %d followers have the index\n",
+		b.cluster.Nodes[index].Name, duration.Seconds(), (<-spread).Seconds(), result.ReachedCount, result.SiteCount,
+		result.ReachedFollowerCount)
 	return err
+}
+
+// waitForSpread returns once the model and each real node have applied index, or after a minute.
+func (b *benchmark) waitForSpread(ctx context.Context, index uint64) {
+	ctx, cancel := context.WithTimeout(ctx, time.Minute)
+	defer cancel()
+	_ = b.model.GetStore().WaitIndex(ctx, index) // The result of the wait shows a failure.
+	for remaining := b.clients; len(remaining) > 0; {
+		if status, _ := remaining[0].GetStatus(ctx); status.AppliedIndex >= index {
+			remaining = remaining[1:]
+		} else if !syncutil.Sleep(ctx, 5*time.Millisecond) {
+			return
+		}
+	}
 }

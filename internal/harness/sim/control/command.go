@@ -19,7 +19,7 @@ const maxTrafficRatio = 1.3
 // Command is `epilog-bench simulate-control`.
 type Command struct {
 	Small    int           `default:"1000" help:"Number of sites of the small fleet."`
-	Large    int           `default:"5000" help:"Number of sites of the large fleet. The memory grows with its square, and is about 20 GB at 5,000."`
+	Large    int           `default:"5000" help:"Number of sites of the large fleet. The memory grows with its square, and is about 30 GB at 5,000."`
 	Loss     float64       `default:"0.05" help:"Probability that a packet is lost."`
 	Duration time.Duration `default:"3m" help:"Virtual time for which traffic is measured. Declaring a site dead can take over two minutes."`
 }
