@@ -106,20 +106,34 @@ func ReadOps(reader *wire.Reader) []Op { return ReadOpsInto(nil, reader) }
 
 // ReadOpsInto is ReadOps, but overwrites buffer if the operations fit in it.
 func ReadOpsInto(buffer []Op, reader *wire.Reader) []Op {
-	const minEncodedOpSize = 3
-	opCount := 0
-	return wire.ReadListInto(buffer, reader, minEncodedOpSize, func(reader *wire.Reader) Op {
-		opCount++
-		if opCount > MaxTransactionOps+MaxSystemOps {
-			reader.Failf("more than %d operations", MaxTransactionOps+MaxSystemOps)
+	// An Op is much larger than its encoding, so a count alone reserves little memory. Once that many are
+	// valid the rest is reserved at once, since growing a list of a million in steps would copy it five times.
+	const minEncodedOpSize, maxReservedCount = 3, 1 << 14
+	opCount := reader.Count(minEncodedOpSize)
+	if opCount > MaxTransactionOps+MaxSystemOps {
+		reader.Failf("more than %d operations", MaxTransactionOps+MaxSystemOps)
+	}
+	if opCount == 0 || reader.Err() != nil {
+		return nil
+	} else if opCount > len(buffer) {
+		buffer = make([]Op, min(opCount, maxReservedCount))
+	}
+	ops := buffer[:0:min(opCount, len(buffer))]
+	for len(ops) < opCount && reader.Err() == nil {
+		if len(ops) == cap(ops) {
+			ops = GrowOps(ops, opCount-len(ops))[:len(ops):opCount]
 		}
-		return readOp(reader)
-	})
+		ops = ops[:len(ops)+1]
+		readOp(reader, &ops[len(ops)-1])
+	}
+	return ops
 }
 
-func readOp(reader *wire.Reader) Op {
+// readOp overwrites op in place, because copying its 104 bytes takes as long as decoding them.
+func readOp(reader *wire.Reader, op *Op) {
 	flags, kind := ReadFlagsAndEnum(reader, byte(Restate))
-	op := Op{Kind: OpKind(kind), Space: Space(reader.Enum(byte(System))), Key: reader.Bytes()}
+	*op = Op{}
+	op.Kind, op.Space, op.Key = OpKind(kind), Space(reader.Enum(byte(System))), reader.Bytes()
 	switch op.Kind {
 	case Put:
 		op.Value = reader.Bytes()
@@ -131,5 +145,4 @@ func readOp(reader *wire.Reader) Op {
 			op.End = end
 		}
 	}
-	return op
 }

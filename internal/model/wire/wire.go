@@ -79,7 +79,12 @@ func (r *Reader) Fixed(length int) []byte {
 func (r *Reader) Rest() []byte { return r.Fixed(len(r.remaining)) }
 
 // Byte reads one byte.
-func (r *Reader) Byte() byte { return byte(r.readLittleEndian(1)) }
+func (r *Reader) Byte() byte {
+	if field := r.Fixed(1); len(field) > 0 {
+		return field[0]
+	}
+	return 0
+}
 
 // Bool reads what AppendBool wrote.
 func (r *Reader) Bool() bool { return r.Enum(1) == 1 }
@@ -132,7 +137,14 @@ func (r *Reader) Count(minElementSize int) int {
 }
 
 // Bytes reads what AppendBytes wrote.
-func (r *Reader) Bytes() []byte { return r.Fixed(r.Count(1)) }
+func (r *Reader) Bytes() []byte {
+	if rest := r.remaining; len(rest) > 0 && rest[0] < 0x80 && int(rest[0]) < len(rest) { // A length of one byte.
+		end := 1 + int(rest[0])
+		r.remaining = rest[end:]
+		return rest[1:end:end]
+	}
+	return r.Fixed(r.Count(1))
+}
 
 // Text reads what AppendBytes wrote and copies it into a string.
 func (r *Reader) Text() string { return string(r.Bytes()) }
