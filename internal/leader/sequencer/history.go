@@ -18,10 +18,11 @@ func (c *Core) checkHistory(request *txn.Request) (err error) {
 		return nil
 	}
 	if c.restores == nil { // The first state of a history already has all of its records.
-		if c.restores, err = system.Restores.List(&c.state); err != nil {
-			c.restores = nil
+		restores, err := system.Restores.List(&c.state)
+		if err != nil {
 			return err
 		}
+		c.restores = append([]system.Restore{}, restores...) // An imported store has none.
 	}
 	checkIndex := func(index uint64) { err = cmp.Or(err, system.CheckIndex(c.restores, index)) }
 	checkIndex(request.BaseIndex)
