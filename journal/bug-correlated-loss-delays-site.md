@@ -32,7 +32,8 @@ On real processes with 20% loss, three runs peaked at 0.9 to 1.2 s, and two with
 
 The narrow links in the simulator were no worse, and the burst simulations passed on 48 seeds. But the scenario `feeder-loss` failed in three of three runs with it, and passed in two of two without.
 In the two that were read, a replica on a busy core did not become a leaf with two feeders within a minute. The machine was overloaded. On a later commit, with five cores to itself, the scenario passed
-in two of two runs with the change and in one without. The earlier failures were not explained further.
+in two of two runs with the change and in one without. The failures came from the host: a replica becomes a leaf only if the mesh has a quarter of a core to spare, since a change of roles gains nothing otherwise.
+One build timed out in the same wait on three cores that were 1% idle, and passed on eight. The timeout of `rolling-upgrade` was that wait too.
 
 **Cost.** In 460 simulated floods of narrow links, as many runs passed 3 s as before. Behind a queue of 500 ms, the mean peak rose by up to 0.2 s.
 

@@ -101,6 +101,11 @@ A wrong guess: that packet trains could measure the link before any suspension. 
 | Constants in the package | 209 | 206 |
 | Of those, for a full link | 34 | 30 |
 
+The counts of constants take the names in `const` declarations outside tests. A later count of 2d8a7d4 gave 210, or 222 with those of the clock, which has moved to its own package.
+
+On 100 seeds, `TestCongestionDoesNotRaiseParity` fails on two (37 and 59), with 2.4% and 2.2% where it allows 2%. The estimate of the pushed stream ignores every sample of the congestion.
+That of the pulls takes a little of the overflow, which is about half of what is sent, for random loss. Freshness holds on both. This was not tuned further.
+
 ### Cost
 
 - A link that narrows below the log is flooded at the log's rate for up to 2.4 s, where the old design backed off within about 0.6 s. That is the price of recovering within one round trip if it widens again.

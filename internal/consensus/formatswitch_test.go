@@ -82,6 +82,9 @@ func TestSwitchWaitsForTheLastOldVoter(t *testing.T) {
 		order := c.random.Perm(5)
 		for _, index := range order[:4] {
 			c.restartVoters(c.voters[index].name, false)
+			if c.stepUntil(time.Second, c.hasSwitched) { // The voters would not converge.
+				t.Fatalf("seed %d: the log switched at a restart, although an old voter responds", seed)
+			}
 			c.waitForConvergence()
 			c.getVoter(c.findLeader().name).core.stepDown("an election during the upgrade")
 			c.waitForCommits(3 * time.Second)

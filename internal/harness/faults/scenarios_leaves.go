@@ -21,7 +21,8 @@ func (r *run) waitForLeaves(leaves ...*node) (feeders []*node) {
 	const feederCount = 2
 	for _, n := range leaves {
 		var parents []*node
-		r.waitUntil(recoveryTimeout, n.Name+" is a leaf with two feeders", func() bool {
+		description := n.Name + " is a leaf with two feeders, for which the other replicas need idle cores"
+		r.waitUntil(recoveryTimeout, description, func() bool {
 			parents = r.findNodes(r.getStatus(n).Parents)
 			return len(parents) == feederCount && r.getMetric(n, "epilog_gossip_busy") == 1
 		})
