@@ -35,7 +35,8 @@ func TestFloodBesideStagingKeepsOutNoLightToken(t *testing.T) {
 			l.ChargeBlock(now, now, l.TakeUsages(), blockSize)
 			totalSize += blockSize
 		}
-		if maxSize := int(bytesPerSecond * (duration + 2*time.Second).Seconds()); refusedCount > 0 || totalSize > maxSize {
+		maxSize := int(bytesPerSecond * (duration + 2*time.Second).Seconds())
+		if refusedCount > 0 || totalSize > maxSize {
 			t.Errorf("administrator's flood: %t: %d small writes were refused, and the log has %d bytes, expected "+
 				"none and at most %d", isFloodOfAdministrator, refusedCount, totalSize, maxSize)
 		}
