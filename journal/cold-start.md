@@ -41,6 +41,7 @@ The flow model now includes the pause of gossip, replicas that start late or sta
 | The import from the voters is requested first | 161 s; 1.4 | 580 s; 1.1 | |
 
 The first column got slower: five voters with four cores each were a third of that fleet's CPU. With 120 replicas the time fell from 254 to 194 s, and the copies from 27 to 2.5.
+With 900 and the final rules, the median is 170 s and the last 219 s, with 6.4 copies; killing a voter and the ten busiest replicas adds 1 s.
 
 - **A wrong guess.** Several variants ended at 245 s, which we first put down to a slow importer. The chunks had arrived by 190 s. Log pieces passed through the paused replicas with a delay of 20 s, while gossip
   jumped to a new head every 2 s. So something was always missing, and gossip resumed only at the fourth review of its pause.
@@ -76,6 +77,13 @@ An empty replica does not know the `site` labels, which are in the state. It kno
 A source raised its rate by 7 MiB/s for each idle core in every 250 ms, which is half of what a slow host sends, and a fortieth of what a fast one does. It now divides what it has sent by the host's busy time.
 That is a lower bound of the true figure, so the rate still approaches the spare capacity from below, and slow hosts keep the constant. Subtracting the host's other load would be tighter, but any change of that load would make the rate overshoot.
 
+| Loopback, 4M keys, two sources and the receiver on three busy cores; alternating | The constant | Measured |
+|---|---|---|
+| A snapshot | 12.0, 10.7, 11.5 s | 10.1, 10.6, 9.6 s |
+| Down for 20 s | 2.06, 2.05, 2.33 s | 2.18, 2.16, 2.08 s |
+
+The short outage gains nothing here: the rate has no time to grow, and a source that has never sent has no measurement.
+
 ## Real processes on one machine
 
 Twelve replicas and five voters on eight shared cores, 451 MB of random values, the reference network; the uplinks need 24 s. One run each, and all passed the history checker.
@@ -85,6 +93,21 @@ Twelve replicas and five voters on eight shared cores, 451 MB of random values, 
 | Before | 27.5; 31.2 s | 4.86 |
 | Partitions, with the import last | 41.0; 42.4 s | 1.22 |
 | With the import first | 27.7; 30.8 s | 1.13 |
+
+## Ten times the data
+
+One voter and two replicas on three shared cores, at 3,000 changes/s with one minute of log retention. One replica is emptied. It has a disk and a cgroup of 4 GiB, and its source sends at most 85% of 200 Mbit/s. One run each; both passed.
+
+| | 3 GB | 30 GB | Ratio |
+|---|---|---|---|
+| Download | 36.3 s | 351 s | 9.7 |
+| Switch to the snapshot | under 1 s | 2 s | |
+| Replay | 2.0 s | 37 s | |
+| Until current | 38.6 s | 391 s | 10.1 |
+| Peak anonymous memory | 302 MiB | 1,219 MiB | 4.0 |
+
+At 30 GB the download outlasted the retention six times, and the voter wrote seven checkpoints meanwhile. The replay was slow for two reasons. The replica wrote those checkpoints beside it. And this small cluster makes 1,000 blocks a second,
+so the spool had reached its 2,048 ranges, and the last 90 MB of log were fetched after the switch. In the flow model, 30 GB over a link that needs 45 minutes end with one installation.
 
 ## Questions for separate machines
 
