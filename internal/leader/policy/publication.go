@@ -131,12 +131,16 @@ func (r *resolver) hasReviewedKeys() bool {
 
 // excludeEditedKeys must follow the last key.
 func (r *resolver) excludeEditedKeys() error {
+	candidates := r.planner.removedAdditions
 	return r.planner.ExcludeEditedKeys(func(index uint64, visit func(key string, modIndex uint64) bool) error {
-		scan, err := versions.ScanAt(r.state, kv.PrefixRange(r.Prefix), index)
+		keys := kv.PrefixRange(r.Prefix)
+		kept, err := versions.FindVersions(r.state, keys, index)
 		if err != nil {
 			return err
 		}
-		return scan(func(item kv.Item) bool { return item.ExpiresAt != 0 || visit(string(item.Key), item.ModIndex) })
+		keys.Start = []byte(candidates[0].key) // A single added key must not cost a scan of a million.
+		return versions.ScanState(r.state, kept, keys, index,
+			func(item kv.Item) bool { return item.ExpiresAt != 0 || visit(string(item.Key), item.ModIndex) })
 	})
 }
 

@@ -2,6 +2,7 @@ package kv
 
 import (
 	"iter"
+	"math"
 	"sync/atomic"
 )
 
@@ -27,7 +28,8 @@ func (b *Budget) ChargeKey(value []byte) bool { return b.Charge(1 + int64(len(va
 
 // Charge charges stepCount steps, and reports whether b allows them.
 func (b *Budget) Charge(stepCount int64) bool {
-	return b == nil || b.remainingSteps.Add(-stepCount) >= 0
+	// A budget that only serves for Cancel is never written, so the two cores of a ScanAhead do not contend for it.
+	return b == nil || b.remainingSteps.Load() == math.MaxInt64 || b.remainingSteps.Add(-stepCount) >= 0
 }
 
 // IsExhausted reports whether a read was cut short, or Cancel was called.
