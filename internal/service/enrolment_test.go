@@ -2,13 +2,16 @@ package service_test
 
 import (
 	"fmt"
+	"strings"
 	"sync"
+	"sync/atomic"
 	"testing"
 
 	"github.com/hulvane/epilog/internal/base/testutil"
 	"github.com/hulvane/epilog/internal/model/errcode"
 	"github.com/hulvane/epilog/internal/model/peer"
 	"github.com/hulvane/epilog/internal/model/system"
+	"github.com/hulvane/epilog/internal/service/apitypes"
 	"github.com/hulvane/epilog/internal/service/servicetest"
 )
 
@@ -43,6 +46,31 @@ func TestConcurrentEnrolmentsDoNotConflict(t *testing.T) {
 	enrolments.Wait()
 	if actual := len(listSites(t, node)); actual != siteCount {
 		t.Errorf("the roster has %d sites, expected %d", actual, siteCount)
+	}
+}
+
+func TestConcurrentTokenCreationsConflictOnlyOnTheirNames(t *testing.T) {
+	t.Parallel()
+	const nameCount, attemptsPerName = 100, 2
+	node := servicetest.Start(t, servicetest.Options{})
+	var creations sync.WaitGroup
+	var successCounts [nameCount]atomic.Int32
+	for i := range nameCount * attemptsPerName {
+		creations.Go(func() {
+			token := apitypes.Token{Name: fmt.Sprint("token-", i/attemptsPerName), ReadPrefixes: []string{"a/"}}
+			_, err := node.Service.CreateToken(t.Context(), node.Admin, apitypes.TokenRequest{Token: token})
+			if err == nil {
+				successCounts[i/attemptsPerName].Add(1)
+			} else if !strings.Contains(err.Error(), "already exists") {
+				t.Error(err)
+			}
+		})
+	}
+	creations.Wait()
+	for i := range successCounts {
+		if actual := successCounts[i].Load(); actual != 1 {
+			t.Errorf("token-%d was created %d times, expected once", i, actual)
+		}
 	}
 }
 

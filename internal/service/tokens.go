@@ -102,7 +102,7 @@ func (s *Service) CreateToken(
 	if err := validateToken(&token); err != nil {
 		return created, err
 	}
-	now, err := s.fetchClusterTime(ctx, caller)
+	now, err := s.fetchClusterTime(ctx, caller) // It refuses anyone but an administrator.
 	if err == nil && (token.Backup || len(token.OwnedPrefixes) > 0) {
 		err = s.requireFormat3("a token with backup or owned_prefixes")
 	}
@@ -110,26 +110,33 @@ func (s *Service) CreateToken(
 		return created, err
 	}
 	token.SetLifetime(now, lifetime)
-	created.Index, err = updateTable(ctx, s, caller, system.Tokens, "create token "+token.Name,
-		func(state kv.Reader) ([]kv.Op, error) {
-			tokens, err := system.Tokens.List(state)
-			for _, existing := range tokens {
-				if isSameToken(&existing, &token) {
-					return nil, nil // An earlier attempt committed.
-				} else if existing.Name == token.Name || existing.SecretHash == token.SecretHash {
-					return nil, errcode.New(errcode.InvalidRequest, "token %s already exists", existing.Name)
-				}
-			}
-			ops := []kv.Op{system.Tokens.Put(token.SecretHash, token)}
-			if err == nil && token.Join != "" {
-				ops, err = append(ops, system.JoinedSites.Put(token.Join, token.Join)), s.checkJoinToken(state, &token)
-			}
-			if err == nil && token.Site != "" {
-				err = s.checkTokenSite(state, &token)
-			}
-			return ops, err
-		})
+	created.Index, err = s.commitPlan(ctx, caller, system.TokenRecords, "create token "+token.Name,
+		func(state kv.Reader) ([]kv.Op, error) { return s.planTokenCreation(state, &token) })
 	return created, err
+}
+
+// planTokenCreation conflicts only with the creation of a token with the same secret or system.TokenNames record.
+// If it depended on the whole table, a distant node would lose every attempt while nearer ones create tokens.
+func (s *Service) planTokenCreation(state kv.Reader, token *system.Token) ([]kv.Op, error) {
+	view := s.store.Acquire() // It is no older than state, and its reads are no conditions of the write.
+	defer view.Release()
+	tokens, err := system.Tokens.List(view)
+	for _, existing := range tokens {
+		if isSameToken(&existing, token) {
+			return nil, nil // An earlier attempt committed.
+		} else if existing.Name == token.Name || existing.SecretHash == token.SecretHash {
+			return nil, errcode.New(errcode.InvalidRequest, "token %s already exists", existing.Name)
+		}
+	}
+	err = cmp.Or(checkIntact(view), err)
+	ops := []kv.Op{system.Tokens.Put(token.SecretHash, *token), system.BuildTokenNameOp(token.Name)}
+	if err == nil && token.Join != "" {
+		ops, err = append(ops, system.JoinedSites.Put(token.Join, token.Join)), s.checkJoinToken(state, token)
+	}
+	if err == nil && token.Site != "" {
+		err = s.checkTokenSite(state, token)
+	}
+	return ops, err
 }
 
 // fetchClusterTime returns the time from which a lifetime counts: the one by which the voters end it. Only they

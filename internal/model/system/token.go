@@ -16,6 +16,16 @@ import (
 // An expired one stays, so that it is listed and can be rotated. A record's rights never change.
 const Tokens Table[Token] = "token/"
 
+// TokenNames makes two concurrent creations of one name conflict, although their secrets have different records:
+// each puts the record of that name's hash. Only the ModIndex of a record matters, so none is ever deleted.
+const TokenNames Table[bool] = "token-name/"
+
+// TokenRecords covers TokenNames and Tokens, which are adjacent.
+var TokenRecords = kv.Range{Start: TokenNames.Range().Start, End: Tokens.Range().End}
+
+// BuildTokenNameOp returns the put of the TokenNames record for name. The hash has 16 bits, which bounds that table.
+func BuildTokenNameOp(name string) kv.Op { return TokenNames.Put(HashSecret(name)[:4], true) }
+
 // Token is a client's rights. Only the hash of its secret is replicated.
 type Token struct {
 	// Name is recorded as the author of the token's transactions.
