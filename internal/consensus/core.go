@@ -41,6 +41,8 @@ type CoreConfig struct {
 	// RetainedEntryCount is how many applied entries compaction leaves for
 	// lagging followers. 0 selects the default.
 	RetainedEntryCount int
+	// Attachments may be nil.
+	Attachments Attachments
 	// Rand must be seeded differently at each start: new Raft IDs come from it.
 	Rand *rand.Rand
 	// Logger may be nil.

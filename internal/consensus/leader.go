@@ -86,6 +86,8 @@ type followerState struct {
 	// The last large append followed appendIndex, and may be repeated from appendRepeatAt on.
 	appendIndex    uint64
 	appendRepeatAt time.Duration
+	// detachedIndex is the last entry that was sent without its attachments.
+	detachedIndex uint64
 }
 
 // progressTimer measures how long a sequence number has stayed below a target.

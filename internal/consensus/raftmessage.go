@@ -35,6 +35,9 @@ func (c *Core) receiveRaftMessage(from string, isSenderVouched bool, reader *wir
 		return nil
 	}
 	c.recordContact(from, message)
+	if !c.completeEntries(message) {
+		return nil
+	}
 
 	switch kind := message.GetType(); {
 	case kind == raftpb.MsgSnap:
@@ -103,6 +106,9 @@ func (c *Core) sendRaftMessage(message *raftpb.Message) {
 	}
 	if kind == raftpb.MsgTimeoutNow && c.leader != nil && c.leader.isTransferRequested {
 		message.Context = []byte(requestedTransferContext)
+	}
+	if kind == raftpb.MsgApp {
+		c.detachEntries(recipient.Name, message)
 	}
 	isOrdered := kind == raftpb.MsgApp || kind == raftpb.MsgAppResp ||
 		kind == raftpb.MsgSnap || kind == raftpb.MsgTimeoutNow

@@ -50,6 +50,8 @@ type Config struct {
 	Endpoint        Endpoint
 	Store           Store
 	PreferredRegion string
+	// Attachments may be nil.
+	Attachments Attachments
 	// OnCommit receives each committed block before it is applied.
 	OnCommit func(*block.Block)
 	// OnConfirm reports that nothing beyond position was committed at asOf.
@@ -126,6 +128,7 @@ func NewRunner(config Config) (*Runner, error) {
 	core, err := NewCore(CoreConfig{
 		Name: config.Name, InitialMembers: config.InitialMembers, PreferredRegion: config.PreferredRegion,
 		Rand: rand.New(rand.NewPCG(rand.Uint64(), rand.Uint64())), Logger: config.Logger,
+		Attachments: config.Attachments,
 	}, state, config.Store.Head(), 0)
 	if err != nil {
 		return nil, errors.Join(err, opened.Close())

@@ -17,6 +17,7 @@ import (
 	"github.com/hulvane/epilog/internal/leader/forward"
 	"github.com/hulvane/epilog/internal/model/errcode"
 	"github.com/hulvane/epilog/internal/model/peer"
+	"github.com/hulvane/epilog/internal/replication/applier"
 	"github.com/hulvane/epilog/internal/replication/follower"
 	"github.com/hulvane/epilog/internal/service"
 	"github.com/hulvane/epilog/internal/service/apitypes"
@@ -92,7 +93,7 @@ func (f *Follower) openParts(config *FollowerConfig) error {
 	}); err != nil {
 		return err
 	}
-	if err := f.openApplier(nil); err != nil {
+	if err := f.openApplier(applier.Config{}); err != nil {
 		return err
 	}
 	f.receiver = &follower.StoreReceiver{

@@ -5,6 +5,7 @@ import (
 
 	"github.com/hulvane/epilog/internal/model/block"
 	"github.com/hulvane/epilog/internal/model/peer"
+	"github.com/hulvane/epilog/internal/replication/applier"
 	"github.com/hulvane/epilog/internal/replication/lag"
 	"github.com/hulvane/epilog/internal/service/apitypes"
 	"github.com/hulvane/epilog/internal/store"
@@ -28,7 +29,15 @@ func (n *Node) openLagReports() error {
 
 // openReportingApplier precedes openLagReports, but no block is applied until the node runs.
 func (n *Node) openReportingApplier() error {
-	return n.openApplier(func(applied *block.Block) { n.lagReports.AddBlock(applied) })
+	return n.openApplier(applier.Config{
+		OnApply: func(applied *block.Block) {
+			n.prefetch.AddBlock(applied)
+			n.lagReports.AddBlock(applied)
+		},
+		AwaitAttachments: func(detached *block.Block, isNext bool) (*block.Block, bool) {
+			return n.prefetch.AwaitAttachments(detached, isNext)
+		},
+	})
 }
 
 func (n *Node) getLagRoute() lag.Route {

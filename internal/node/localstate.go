@@ -169,11 +169,11 @@ func (s *localState) describeLocalState() apitypes.Status {
 	return status
 }
 
-func (s *localState) openApplier(onApply func(*block.Block)) (err error) {
-	s.applier, err = applier.Open(applier.Config{
-		Store: s.store, Directory: filepath.Join(s.config.DataDirectory, CatchupDirectoryName, "spool"),
-		MaxSpoolSize: applier.DefaultMaxSpoolSize, Logger: s.config.Logger, OnApply: onApply,
-	})
+// openApplier takes only the callbacks of config.
+func (s *localState) openApplier(config applier.Config) (err error) {
+	config.Store, config.Directory = s.store, filepath.Join(s.config.DataDirectory, CatchupDirectoryName, "spool")
+	config.MaxSpoolSize, config.Logger = applier.DefaultMaxSpoolSize, s.config.Logger
+	s.applier, err = applier.Open(config)
 	if err == nil {
 		s.closers = append(s.closers, s.applier.Close)
 	}

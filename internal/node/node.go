@@ -26,6 +26,7 @@ import (
 	"github.com/hulvane/epilog/internal/replication/gossip"
 	"github.com/hulvane/epilog/internal/replication/lag"
 	"github.com/hulvane/epilog/internal/replication/membership"
+	"github.com/hulvane/epilog/internal/replication/prefetch"
 	"github.com/hulvane/epilog/internal/service"
 	"github.com/hulvane/epilog/internal/service/apitypes"
 	"github.com/hulvane/epilog/internal/service/fleet"
@@ -47,6 +48,7 @@ type Node struct {
 	endpoint   *transport.Endpoint
 	gossip     *gossip.Runner
 	catchup    *catchup.Runner
+	prefetch   *prefetch.Runner
 	membership *membership.Membership
 	lagReports *lag.Runner
 	fleet      *fleet.Fleet
@@ -148,6 +150,7 @@ func (n *Node) openReplication() (err error) {
 		Deliver: n.applier.Deliver, OnDiverge: n.divergence.recordDivergence, UplinkBytesPerSecond: uplink,
 		Logger: logger, GetSpare: n.capacity.GetSpare, IsPaused: n.catchup.Receiver.IsGossipPaused,
 	})
+	n.openPrefetch(uplink)
 	n.membership, err = membership.New(membership.Config{
 		Self: n.self, Endpoint: n.endpoint, Directory: n.config.DataDirectory, Logger: logger,
 		OnChange: func() { syncutil.Notify(n.membersChanged) },

@@ -10,6 +10,7 @@ import (
 	"github.com/hulvane/epilog/internal/replication/catchup"
 	"github.com/hulvane/epilog/internal/replication/gossip"
 	"github.com/hulvane/epilog/internal/replication/membership"
+	"github.com/hulvane/epilog/internal/replication/prefetch"
 	"github.com/hulvane/epilog/internal/service/apitypes"
 	"github.com/hulvane/epilog/internal/store"
 	"github.com/hulvane/epilog/internal/transport"
@@ -35,6 +36,7 @@ type Stats struct {
 	Gossip     gossip.Stats
 	Applier    applier.Stats
 	Catchup    catchup.Stats
+	Prefetch   prefetch.Stats
 	Membership membership.Stats
 	// CertificateExpiry is when peers start to refuse the loaded credentials.
 	CertificateExpiry time.Time
@@ -49,7 +51,7 @@ func (n *Node) Stats() Stats {
 	stats := Stats{
 		Store: n.store.Stats(), Transport: n.endpoint.Stats(), Gossip: n.gossip.Stats(),
 		Applier: n.applier.Stats(), Catchup: n.catchup.Stats(), Membership: n.membership.Stats(),
-		CertificateExpiry: n.credentials.ExpiresAt(),
+		Prefetch: n.prefetch.Stats(), CertificateExpiry: n.credentials.ExpiresAt(),
 	}
 	if n.voter != nil {
 		stats.Consensus, stats.ConsensusTransport = n.voter.consensus.Stats(), n.voter.endpoint.Stats()

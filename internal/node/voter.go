@@ -62,8 +62,8 @@ func openVoter(n *Node, listenAddress netip.AddrPort) (v *voter, err error) {
 		InitialMembers: convertToMembers(n.peerRegistry.ListFounders()), Endpoint: v.endpoint,
 		Store:           raftStateMachine{n.store, n.applier, n, v},
 		StoreReadError:  n.store.GetStartReadError(),
-		PreferredRegion: n.config.PreferredLeaderRegion,
-		OnCommit:        n.gossip.Publish, OnConfirm: n.gossip.Confirm, Logger: n.config.Logger,
+		PreferredRegion: n.config.PreferredLeaderRegion, Attachments: n.prefetch,
+		OnCommit: n.gossip.Publish, OnConfirm: n.gossip.Confirm, Logger: n.config.Logger,
 		FindAddresses:       n.peerRegistry.TrackRaftMembers,
 		FindMovedVoter:      n.peerRegistry.FindMovedVoter,
 		OnLogIncomplete:     func() { n.divergence.recordDivergence(n.store.Head()) },
@@ -85,7 +85,7 @@ func openVoter(n *Node, listenAddress netip.AddrPort) (v *voter, err error) {
 	v.sequencer = sequencer.NewRunner(sequencer.Config{
 		Store: n.store, Propose: v.consensus.Propose, GetVoterSet: v.getVoterSet,
 		FetchClockBounds: v.fetchClockBounds, FetchSealTime: v.fetchSealTime,
-		ListVoterKeys: n.listVoterKeys, Logger: n.config.Logger,
+		ListVoterKeys: n.listVoterKeys, OfferAttachments: n.prefetch.AddOwnAttachments, Logger: n.config.Logger,
 		Settings: sequencer.Settings{
 			Signer: n.credentials, Genesis: n.genesis, CheckpointInterval: n.config.LogRetention,
 			MaxLogBytesPerSecond: n.config.MaxLogBytesPerSecond, MaxKeysPerSecond: n.config.MaxKeysPerSecond,

@@ -93,6 +93,16 @@ func (e *Endpoint) SetPeerMinBulkRate(to netip.AddrPort, bytesPerSecond float64)
 	}
 }
 
+// ProposePeerBulkRate sets the rate at which the bulk responses to one peer that has a session start after a pause,
+// in the same unit. They still yield to congestion. The caller must bound a rate that the peer has chosen.
+func (e *Endpoint) ProposePeerBulkRate(to netip.AddrPort, bytesPerSecond float64) {
+	if l := e.findLink(to); l != nil {
+		l.mutex.Lock()
+		defer l.mutex.Unlock()
+		l.getExchangeLocked().conn.ProposeBackgroundRate(bytesPerSecond, e.now())
+	}
+}
+
 // CallBulk is Call with a response that uses only spare bandwidth.
 func (e *Endpoint) CallBulk(ctx context.Context, to netip.AddrPort, channel Channel, request []byte) ([]byte, error) {
 	header := reliable.Header{Kind: reliable.KindBulkRequest, Channel: uint8(channel)}

@@ -26,6 +26,10 @@ const (
 	// Beside any writes, staging gets stagingReserveRate until maxReserveBacklog is unconfirmed. That covers a rule
 	// set of 7 MB at the rated load, with a replica that has only a quarter to spare and then lags by 1.8 s.
 	stagingReserveRate, maxReserveBacklog = 0.75, 2200 * time.Millisecond
+	// A user waits for staging, so up to maxReserveCPURate it may use a host's reserve too, down to minSpareCores.
+	// Among dozens of small hosts, one nearly always has no more than the reserve. Below that rate a rated load
+	// costs it only coresPerStagedLoad, and a host that does fall behind shrinks the window.
+	maxReserveCPURate, minSpareCores, coresPerStagedLoad = 4, 0.15, 0.1
 	// maxFragmentGap keeps a replica that lies about its lag from stopping a staging.
 	maxFragmentGap = time.Second
 
@@ -56,13 +60,19 @@ func (b *Background) recordDensity(used Usage, compressedSize float64) {
 // convertToBytes returns the uncompressed bytes of work that cost seconds.
 func (l *Limiter) convertToBytes(work *Background, seconds float64) float64 {
 	const size = 1 << 20
-	cost := computeCost(l.limits.GuaranteedRate, work.compressedShare*size, size, int(work.keysPerByte*size))
+	sentSize := work.compressedShare * size
+	if work == &l.attachments {
+		sentSize = 0
+	}
+	cost := computeCost(l.limits.GuaranteedRate, sentSize, size, int(work.keysPerByte*size))
 	return size * seconds / cost.Seconds()
 }
 
 // fillBuckets hold the whole log, at the rates up to which background work adds to it.
 type fillBuckets struct {
 	fixed bucket
+	// link counts an attachment when it is announced, instead of when it is logged.
+	link bucket
 	// guaranteedLog counts the cost of the log. The other two count requests, as the guaranteed rate of writes does.
 	guaranteedLog, guaranteedKeys, guaranteedBytes bucket
 }
@@ -80,12 +90,20 @@ func (l *Limiter) HasBackgroundUsage() bool { return l.staging.size+l.expiry.siz
 func (l *Limiter) getPace(work *Background) float64 {
 	scale := getByteScale(l.limits.GuaranteedRate)
 	linkRate := max(l.bytesPerSecond, fleetLogBytesPerSecond) / RatedLogBytesPerSecond / scale
-	// A slow host would queue small writes behind a window of log. Unlike a link, its CPU can be measured beforehand.
-	cpuRate := max(l.backgroundRate.mean+l.fleet.getSpareRate()/scale, 1)
+	cpuRate := l.getCPURate()
 	if work == &l.expiry {
 		cpuRate += l.writeRate.mean
+	} else {
+		reserveRate := l.backgroundRate.mean + (l.fleet.spareCores-minSpareCores)/coresPerStagedLoad/scale
+		cpuRate = max(cpuRate, min(reserveRate, maxReserveCPURate/scale))
 	}
 	return min(linkRate, l.window.getPace(&l.fleet), cpuRate)
+}
+
+// getCPURate returns the background work for which the busiest replica has time, in multiples of the rated load.
+// A slow host would queue small writes behind a window of log. Unlike a link, its CPU can be measured beforehand.
+func (l *Limiter) getCPURate() float64 {
+	return max(l.backgroundRate.mean+l.fleet.getSpareRate()/getByteScale(l.limits.GuaranteedRate), 1)
 }
 
 func (l *Limiter) chargeBackground(

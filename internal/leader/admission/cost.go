@@ -24,12 +24,15 @@ const (
 // Either the replica's link or its CPU may be the limit. Receiving and relaying grow with compressedSize, and
 // take most of a small host's time. Decoding and storing grow with size and keyCount.
 func computeCost(rate system.GuaranteedRate, compressedSize float64, size, keyCount int) time.Duration {
+	linkCost := convertSeconds(compressedSize / RatedLogBytesPerSecond / getByteScale(rate))
+	return max(linkCost, computeCPUCost(rate, compressedSize, size, keyCount))
+}
+
+func computeCPUCost(rate system.GuaranteedRate, compressedSize float64, size, keyCount int) time.Duration {
 	const secondsPerCompressedByte, secondsPerByte, secondsPerKey = 1.4e-6, 1e-6 / 16, 15e-6
-	byteScale := getByteScale(rate)
 	keyScale := float64(rate.ChangesPerSecond) / float64(system.DefaultGuaranteedRate.ChangesPerSecond)
-	cpuSeconds := (secondsPerCompressedByte*compressedSize+secondsPerByte*float64(size))/byteScale +
-		secondsPerKey*float64(keyCount)/keyScale
-	return convertSeconds(max(compressedSize/RatedLogBytesPerSecond/byteScale, cpuSeconds))
+	return convertSeconds((secondsPerCompressedByte*compressedSize+secondsPerByte*float64(size))/getByteScale(rate) +
+		secondsPerKey*float64(keyCount)/keyScale)
 }
 
 // getByteScale returns the bytes of rate, in multiples of the default's.

@@ -5,6 +5,7 @@ import (
 	"math"
 	"time"
 
+	"github.com/hulvane/epilog/internal/model/block"
 	"github.com/hulvane/epilog/internal/replication/capacity"
 	"github.com/hulvane/epilog/internal/replication/lag"
 )
@@ -42,6 +43,8 @@ type fleetState struct {
 	confirmedTime time.Duration
 	// spareCores is the least of any replica.
 	spareCores float64
+	// prefetchPosition is the least of any replica.
+	prefetchPosition block.PrefetchPosition
 	// paths holds the delay between the leader and each sender's subtree, by sender.
 	paths map[string]path
 }
@@ -54,7 +57,10 @@ func (f *fleetState) readReports(now, maxRise time.Duration, reports []lag.Repor
 	if len(reports) == 0 {
 		f.pathDelay, f.confirmedTime = unreportedDelay, now-unreportedDelay
 	}
-	for _, report := range reports {
+	for i, report := range reports {
+		if i == 0 || report.Prefetch.Compare(f.prefetchPosition) < 0 {
+			f.prefetchPosition = report.Prefetch
+		}
 		reportedLag, pathDelay := max(now-time.Duration(report.LogTime), 0), maxPathDelay
 		if known, found := f.paths[report.Sender]; found {
 			pathDelay = min(pathDelay, known.delay+maxRise)

@@ -62,6 +62,10 @@ type Limiter struct {
 	accounts           map[string]*Account
 	staging, expiry    Background
 	fill               fillBuckets
+	// attachments is the staging that was prefetched, and openAttachments its part of the open block.
+	attachments      Background
+	openAttachments  AttachmentSize
+	announcementPace bucket
 	// chargedAccounts lists the accounts with usage in the open block.
 	chargedAccounts           []*Account
 	writeRate, backgroundRate rateMeter
@@ -86,6 +90,8 @@ type Account struct {
 type Usage struct {
 	account        *Account
 	size, keyCount int
+	// attachedSize is the compressed size of attachments, and 0 for any other usage.
+	attachedSize int
 }
 
 // rateMeter is a moving mean of cost a second, which is in multiples of the rated load.
@@ -107,6 +113,8 @@ func NewLimiter(blockTime time.Duration) *Limiter {
 		fleet:   fleetState{paths: map[string]path{}},
 		staging: Background{fixedShare: stagingShare, compressedShare: 1},
 		expiry:  Background{fixedShare: expiryShare, compressedShare: 1},
+
+		attachments: Background{fixedShare: stagingShare, compressedShare: 1},
 	}
 	l.Update(blockTime, nil)
 	return l
@@ -214,21 +222,35 @@ func (l *Limiter) AddUsage(account *Account, size int, ops []kv.Op) {
 func (l *Limiter) TakeUsages() []Usage {
 	usages := make([]Usage, len(l.chargedAccounts))
 	for i, account := range l.chargedAccounts {
-		usages[i] = Usage{account, account.size, account.keyCount}
+		usages[i] = Usage{account: account, size: account.size, keyCount: account.keyCount}
 		account.size, account.keyCount = 0, 0
 	}
-	l.chargedAccounts = l.chargedAccounts[:0]
+	if attached := l.openAttachments; attached.CompressedSize > 0 {
+		usages = append(usages, Usage{
+			account: &l.attachments.Account, size: attached.Size, keyCount: attached.KeyCount,
+			attachedSize: attached.CompressedSize,
+		})
+	}
+	l.chargedAccounts, l.openAttachments = l.chargedAccounts[:0], AttachmentSize{}
 	return usages
 }
 
-// ChargeBlock charges the result of TakeUsages, now that the block's compressed size is known.
+// ChargeBlock charges the result of TakeUsages, now that the block's compressed size is known. That
+// excludes its attachments.
 func (l *Limiter) ChargeBlock(now, blockTime time.Duration, usages []Usage, compressedSize int) {
-	var size, keyCount int
+	var size, keyCount, attachedSize int
 	for _, used := range usages {
-		size, keyCount = size+used.size, keyCount+used.keyCount
+		keyCount, attachedSize = keyCount+used.keyCount, attachedSize+used.attachedSize
+		if used.attachedSize == 0 {
+			size += used.size
+		}
 	}
 	var blockCost time.Duration
 	for _, used := range usages {
+		if used.attachedSize > 0 {
+			blockCost += l.chargeAttachments(now, blockTime, used)
+			continue
+		}
 		compressedShare := float64(compressedSize) * float64(used.size) / float64(max(size, 1))
 		fixedSeconds := l.getFixedSeconds(compressedShare, used.keyCount)
 		var cost time.Duration
@@ -253,8 +275,9 @@ func (l *Limiter) ChargeBlock(now, blockTime time.Duration, usages []Usage, comp
 			addBoundedDebt(&used.account.pace, now, paceBurst, cost.Seconds()/l.window.getPace(&l.fleet))
 		}
 	}
-	fixedSeconds := l.getFixedSeconds(float64(compressedSize), keyCount)
+	fixedSeconds := l.getFixedSeconds(float64(compressedSize+attachedSize), keyCount)
 	addDebt(&l.total.fixed, now, fixedSeconds)
+	l.chargeLink(now, compressedSize)
 	addBoundedDebt(&l.fill.fixed, now, fixedBurst+l.BackgroundBurst, fixedSeconds)
 	addBoundedDebt(&l.fill.guaranteedLog, now, fixedBurst, blockCost.Seconds()/guaranteedLogRate)
 }

@@ -78,6 +78,16 @@ func TestStagingWithinSpareCPUCausesNoQueue(t *testing.T) {
 	}
 }
 
+func TestOneBusyHostDoesNotHoldStagingAtTheGuaranteedRate(t *testing.T) {
+	f := newFleet(t, 200, 6)
+	f.replicas[1].limitByCPU(1 - reservedCores)
+	f.offerLoad(15*time.Second, 1)
+	f.maxLag = 0
+	if duration := f.stageRuleSet(4.5); duration > 1400*time.Millisecond || f.maxLag > oneWayDelay+step {
+		t.Errorf("staging took %v with a lag of %v, expected at most 1.4s and no queue", duration, f.maxLag)
+	}
+}
+
 func TestOverloadStartsNearTheCapacityOfABusyHost(t *testing.T) {
 	for _, rate := range []float64{1.1, 1.5, 2.3} {
 		f := newFleet(t, 200, rate)

@@ -10,11 +10,21 @@ import (
 // commitAllowance is the part of a write's timeout that is left for all but its staging.
 const commitAllowance = time.Second
 
+// maxStagingInFlightSize leaves most of the in-flight limit to ordinary writes, which
+// also bounds how long they queue behind fragments for the disks.
+const maxStagingInFlightSize = maxInFlightSize / 8
+
 // fragmentLimit is the uncompressed size and the weighted key count that end a fragment.
-type fragmentLimit struct{ size, keyCount int }
+type fragmentLimit struct {
+	size, keyCount int
+	// endsBeforeLargeValue splits a value only at the start of a fragment, instead of filling the fragment with it.
+	endsBeforeLargeValue bool
+}
 
 func (c *Core) getFragmentLimit(allowance admission.Allowance) fragmentLimit {
-	return fragmentLimit{int(min(allowance.GetSize(), admission.FullBlockSize)), c.limiter.GetMaxFragmentKeyCount()}
+	return fragmentLimit{
+		size: int(min(allowance.GetSize(), admission.FullBlockSize)), keyCount: c.limiter.GetMaxFragmentKeyCount(),
+	}
 }
 
 func (c *Core) getExpiryAllowance() admission.Allowance {
@@ -32,8 +42,6 @@ func (c *Core) nextExpiryTime() (at time.Duration, hasWork bool) {
 	return max(c.backgroundBlockTime, c.getExpiryAllowance().OpenTime), true
 }
 
-// nextStagingTime leaves most of the in-flight limit to ordinary writes, which
-// also bounds how long they queue behind fragments for the disks.
 func (c *Core) nextStagingTime() (at time.Duration, hasWork bool) {
 	at = math.MaxInt64
 	for _, j := range c.jobs.list {
@@ -41,7 +49,7 @@ func (c *Core) nextStagingTime() (at time.Duration, hasWork bool) {
 			at, hasWork = min(at, c.getGuaranteedAllowance(j).OpenTime), true
 		}
 	}
-	if !hasWork || c.inFlightSize >= maxInFlightSize/8 {
+	if !hasWork || c.inFlightSize >= maxStagingInFlightSize {
 		return 0, false
 	}
 	return max(c.backgroundBlockTime, min(at, c.getStagingAllowance().OpenTime)), true

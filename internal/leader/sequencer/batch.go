@@ -135,7 +135,7 @@ func (c *Core) SealDrafts(last *block.Draft) {
 		}
 		proposal := closed.draft.Seal(c.sealed.Hash, c.settings.Signer)
 		closed.draft, closed.position, c.sealed = nil, proposal.Position(), proposal.Position()
-		c.limiter.ChargeBlock(c.now, time.Duration(proposal.Elapsed), closed.usages, len(proposal.Bytes()))
+		c.limiter.ChargeBlock(c.now, time.Duration(proposal.Elapsed), closed.usages, proposal.GetDetachedSize())
 		c.effects.Blocks = append(c.effects.Blocks, proposal)
 	}
 }

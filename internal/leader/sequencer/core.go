@@ -43,6 +43,9 @@ type Settings struct {
 	CheckpointInterval time.Duration
 	// The admission limits that hold however much room the fleet has. 0 selects a default.
 	MaxLogBytesPerSecond, MaxKeysPerSecond int
+	// ForcedAttachmentSize, unless 0, prefetches every staging after its first operation, in attachments of that
+	// size. It lets a simulation cover the protocol with small transactions.
+	ForcedAttachmentSize int
 }
 
 // Reply is the final answer to a Submission.
@@ -63,6 +66,10 @@ type Effects struct {
 	// Drafts must each be compressed, on any goroutine, and then be passed to
 	// SealDrafts.
 	Drafts []*block.Draft
+	// CompressionTask, unless nil, must be run on any goroutine, and then be passed to FinishCompression.
+	CompressionTask *CompressionTask
+	// Announced must be offered to the other nodes, before the block that announces them is proposed.
+	Announced []*block.Attachment
 	// NeedsExpiryScan asks for a call of FinishExpiryScan with the result of
 	// CollectExpiries on the applied state, or on a newer one.
 	NeedsExpiryScan bool
@@ -117,6 +124,7 @@ type Core struct {
 	expiries  *expiry.Schedule
 	migration migrationState
 
+	prefetches    prefetchState
 	overlayUpkeep overlayUpkeep
 
 	// restores is nil until checkHistory has read them.
@@ -190,11 +198,17 @@ func (c *Core) Tick() Effects {
 }
 
 func (c *Core) sealDueBlock() {
+	hasPrefetchStep := c.advancePrefetch() // A block's attachments precede its other fragments.
 	usedShare := c.addBackgroundWork()
 	c.advanceJobs()
-	if len(c.open.body.Fragments) > 0 || c.limiter.HasBackgroundUsage() {
+	switch {
+	case len(c.open.body.Fragments) > 0 || c.limiter.HasBackgroundUsage():
 		c.sealBackgroundBlock(usedShare)
-	} else if c.now >= c.nextSealTime() {
+	case hasPrefetchStep:
+		backgroundBlockTime := c.backgroundBlockTime // A step must not postpone other stagings.
+		c.effects.Drafts = append(c.effects.Drafts, c.closeBatch())
+		c.backgroundBlockTime = backgroundBlockTime
+	case c.now >= c.nextSealTime():
 		c.effects.Drafts = append(c.effects.Drafts, c.closeBatch())
 	}
 }
@@ -224,6 +238,12 @@ func (c *Core) NextDeadline() time.Duration {
 	}
 	if stagingTime, hasWork := c.nextStagingTime(); hasWork {
 		deadline = min(deadline, stagingTime)
+	}
+	if prefetchTime, hasWork := c.nextPrefetchTime(); hasWork {
+		deadline = min(deadline, prefetchTime)
+	}
+	if c.prefetches.open != nil { // It waits for reports, which only UpdateAdmission reads.
+		deadline = min(deadline, c.now+admission.UpdateInterval)
 	}
 	if migrationTime, hasWork := c.nextMigrationTime(); hasWork {
 		deadline = min(deadline, migrationTime)

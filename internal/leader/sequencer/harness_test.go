@@ -147,6 +147,10 @@ func (h *harness) tickCore() {
 		}
 		h.core.FinishEvaluation(finished.Evaluation)
 	}
+	if task := effects.CompressionTask; task != nil {
+		task.Run()
+		h.core.FinishCompression(task)
+	}
 	if effects.NeedsExpiryScan {
 		h.core.FinishExpiryScan(CollectExpiries(h.state, h.state.Scan(kv.User, kv.Range{}), h.getTime()))
 	}
@@ -164,7 +168,7 @@ func (h *harness) tickCore() {
 func (h *harness) applyBlocks(blocks ...*block.Block) {
 	for _, next := range blocks {
 		state, transactions, err := h.state.ApplyBlock(next)
-		if err != nil || len(next.Bytes()) > 512<<10 {
+		if err != nil || next.GetDetachedSize() > 512<<10 {
 			h.Fatalf("invalid block %+v of %d bytes: %v", next.Header, len(next.Bytes()), err)
 		}
 		for _, transaction := range transactions {

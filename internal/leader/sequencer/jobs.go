@@ -96,6 +96,8 @@ type job struct {
 	needsSchemaCheck bool
 	matchedValues    policy.MatchedValues
 	staging          staging
+	// prefetch is nil unless the later fragments of staging travel ahead of the log.
+	prefetch *prefetch
 	// predecessor is a job that must end before this one is evaluated, or nil. See findPredecessor.
 	predecessor *job
 	// roundSize is what the job last set out to stage without its lock, or math.MaxInt.
@@ -427,5 +429,6 @@ func (c *Core) finishJob(j *job) {
 
 func (c *Core) removeJob(j *job) {
 	c.releaseLock(j)
+	j.prefetch.close()
 	c.jobs.list = slices.DeleteFunc(c.jobs.list, func(candidate *job) bool { return candidate == j })
 }

@@ -37,6 +37,8 @@ type Config struct {
 	Store *store.Store
 	// Propose appends a block to the Raft log. An error means that it did not.
 	Propose func(term uint64, proposal *block.Block) error
+	// OfferAttachments receives Effects.Announced. It is required after a call of FollowFleet.
+	OfferAttachments func([]*block.Attachment)
 	// GetVoterSet returns Raft's current configuration.
 	GetVoterSet func() system.VoterSet
 	// ListVoterKeys, if not nil, returns the key that Signer has now, and those of the voters that it has met.
@@ -368,6 +370,15 @@ func (r *Runner) tickCore() time.Duration {
 			draft.Compress()
 			r.runInLoop(func() { core.SealDrafts(draft) })
 		})
+	}
+	if task := effects.CompressionTask; task != nil {
+		r.background.Go(func() {
+			task.Run()
+			r.runInLoop(func() { core.FinishCompression(task) })
+		})
+	}
+	if len(effects.Announced) > 0 {
+		r.config.OfferAttachments(effects.Announced)
 	}
 	for _, evaluation := range effects.Evaluations {
 		evaluation.OnAccepted = func() { r.runInLoop(func() { core.StageAcceptedOps(evaluation) }) }

@@ -11,10 +11,42 @@ import (
 	"github.com/hulvane/epilog/internal/model/system"
 )
 
+// fragmentCursor is where a fragment starts: after opCount operations, and valueOffset bytes of the value of the next.
+type fragmentCursor struct{ opCount, valueOffset int }
+
+// cutFragment returns the fragment of ops at the cursor, without a StagingID, and moves the cursor past it.
+func (c *fragmentCursor) cutFragment(
+	ops []kv.Op, limit fragmentLimit,
+) (fragment block.Fragment, total admission.AttachmentSize) {
+	start := *c
+	for c.opCount < len(ops) && total.Size < limit.size && total.KeyCount < limit.keyCount {
+		op := &ops[c.opCount]
+		value := op.Value[c.valueOffset:]
+		if space := limit.size - total.Size; op.Kind == kv.Put && len(value) > max(space, limit.size/2) {
+			if total.Size == 0 || !limit.endsBeforeLargeValue {
+				fragment.PartialValue, total.Size = value[:space], limit.size
+				c.valueOffset += space
+			}
+			break
+		}
+		total.Size += op.Size() - c.valueOffset + recordOverhead
+		total.KeyCount += admission.WeighOp(op)
+		c.opCount, c.valueOffset = c.opCount+1, 0
+	}
+	if c.opCount > start.opCount {
+		fragment.Ops = ops[start.opCount:c.opCount:c.opCount]
+	}
+	if c.opCount > start.opCount && start.valueOffset > 0 {
+		fragment.Ops = slices.Clone(fragment.Ops)
+		fragment.Ops[0].Value = fragment.Ops[0].Value[start.valueOffset:]
+	}
+	return fragment, total
+}
+
 // staging is the progress of splitting the operations of one transaction into fragments.
 type staging struct {
-	// opCount operations are staged, and valueOffset bytes of the value of the next.
-	opCount, valueOffset int
+	// fragmentCursor follows what is staged.
+	fragmentCursor
 	// size is the uncompressed bytes of the fragments so far.
 	size int
 	// reference covers the fragments so far. It is nil before the first.
@@ -25,23 +57,12 @@ type staging struct {
 
 // takeFragment returns the next fragment of ops, which must extend those already staged.
 func (s *staging) takeFragment(ops []kv.Op, limit fragmentLimit) (fragment block.Fragment, size int) {
+	fragment, total := s.cutFragment(ops, limit)
 	fragment.StagingID = s.reference.ID
-	for keyCount := 0; s.opCount < len(ops) && size < limit.size && keyCount < limit.keyCount; {
-		op := ops[s.opCount]
-		op.Value = op.Value[s.valueOffset:]
-		if space := limit.size - size; op.Kind == kv.Put && len(op.Value) > max(space, limit.size/2) {
-			fragment.PartialValue, size = op.Value[:space], limit.size
-			s.valueOffset += space
-			break
-		}
-		fragment.Ops = append(fragment.Ops, op)
-		size, keyCount = size+op.Size()+recordOverhead, keyCount+admission.WeighOp(&op)
-		s.opCount, s.valueOffset = s.opCount+1, 0
-	}
-	s.size += size
+	s.size += total.Size
 	s.reference.FragmentCount++
 	s.reference.Hash = fragment.ExtendHash(s.reference.Hash)
-	return fragment, size
+	return fragment, total.Size
 }
 
 // getStageableOps returns the leading operations of j that may be staged now. Those that
@@ -59,6 +80,15 @@ func (j *job) getStageableOps() []kv.Op {
 
 func (j *job) hasOpsToStage() bool { return j.staging.opCount < len(j.getStageableOps()) }
 
+// getLoggableOps returns the stageable operations that precede the prefetch of j, if it has one.
+func (j *job) getLoggableOps() []kv.Op {
+	ops := j.getStageableOps()
+	if j.prefetch != nil {
+		return ops[:min(len(ops), j.prefetch.start.opCount)]
+	}
+	return ops
+}
+
 // getStagedOps returns the operations that are staged in whole or in part.
 func (j *job) getStagedOps() []kv.Op {
 	if j.staging.reference == nil {
@@ -72,12 +102,13 @@ func (c *Core) abortStaging(j *job) {
 		c.open.body.AbortedStagings = append(c.open.body.AbortedStagings, reference.ID)
 	}
 	j.staging = staging{lastSequence: j.staging.lastSequence}
+	j.prefetch.close()
 }
 
 // canStage reports whether j has a fragment to send.
 func (q *jobQueue) canStage(j *job) bool {
 	isPaused := q.isPaused && j.staging.reference == nil && j.lock != lockHeld
-	return j.hasOpsToStage() && !isPaused
+	return j.staging.opCount < len(j.getLoggableOps()) && !isPaused
 }
 
 // findStaging returns the job that sends the next fragment, or nil. Tokens take turns, and so do the jobs
@@ -172,7 +203,7 @@ func (c *Core) stageFragment(
 	if isGuaranteed {
 		allowance = allowance.Unite(c.getGuaranteedAllowance(j))
 	}
-	fragment, size := j.staging.takeFragment(j.getStageableOps(), c.getFragmentLimit(allowance))
+	fragment, size := j.staging.takeFragment(j.getLoggableOps(), c.getFragmentLimit(allowance))
 	c.open.body.Fragments = append(c.open.body.Fragments, fragment)
 	c.open.size += size
 	c.limiter.AddUsage(chargedAccount, size, fragment.Ops)

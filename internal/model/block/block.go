@@ -101,8 +101,11 @@ type Header struct {
 type Block struct {
 	Header
 	hash Hash
-	// compressedBody and signature alias encoded.
+	// compressedBody, signature and attachments alias encoded.
 	encoded, compressedBody, signature []byte
+	// attachments is empty in a detached block, and otherwise has those that step includes.
+	step        *PrefetchStep
+	attachments [][]byte
 }
 
 // Seal is SealWithStamp for a block of FormatVersion whose wall time and elapsed time are both time.
@@ -150,6 +153,9 @@ func (d *Draft) Seal(previousHash Hash, signer Signer) *Block {
 	header := d.header
 	compressedBody, _ := d.compressBody()
 	header.PreviousHash = previousHash
+	if d.body.Prefetch != nil {
+		return sealWithStep(header, compressedBody, d.body, signer)
+	}
 	encoded := header.encodeWithBody(0, compressedBody)
 	signedSize, hash := len(encoded), Hash(sha256.Sum256(encoded))
 	encoded = append(encoded, signer.Sign(hash)...)
@@ -159,7 +165,17 @@ func (d *Draft) Seal(previousHash Hash, signer Signer) *Block {
 	}
 }
 
-// encodeWithBody returns a block up to its signature. flag is 0 or FilteredFlag.
+func sealWithStep(header Header, compressedBody []byte, body *Body, signer Signer) *Block {
+	encoded := appendPrefetchStep(header.encodeWithBody(prefetchFlag, compressedBody), body.Prefetch)
+	encoded = wire.AppendBytes(encoded, signer.Sign(sha256.Sum256(encoded)))
+	var attachments [][]byte
+	for _, included := range body.Attachments {
+		attachments = append(attachments, included.Data)
+	}
+	return (&Block{Header: header, encoded: encoded}).copyWithAttachments(attachments)
+}
+
+// encodeWithBody returns a block up to the end of its body. flag is 0, prefetchFlag or FilteredFlag.
 func (h Header) encodeWithBody(flag byte, body []byte) []byte {
 	const headerAndSignatureSize = 256
 	encoded := append(make([]byte, 0, len(body)+headerAndSignatureSize), h.Format+flag)
@@ -167,16 +183,42 @@ func (h Header) encodeWithBody(flag byte, body []byte) []byte {
 	return wire.AppendBytes(append(encoded, h.PreviousHash[:]...), body)
 }
 
-// Parse decodes the header of encoded and computes its hash. The block retains
+// Parse decodes the header of a complete block and computes its hash. The block retains
 // encoded. Call Verify before trusting a block from a peer.
 func Parse(encoded []byte) (*Block, error) {
+	parsed, err := parseComplete(encoded)
+	if err == nil {
+		err = parsed.verifyAttachments()
+	}
+	if err != nil {
+		return nil, err
+	}
+	return parsed, nil
+}
+
+// parseSigned accepts a complete block and a detached one.
+func parseSigned(encoded []byte) (*Block, error) {
 	reader := wire.NewReader(encoded)
-	parsed := readBlock(reader, encoded, 0, MaxSize)
-	parsed.signature = reader.Rest()
-	if err := reader.Err(); err != nil {
+	var flag byte
+	if HasPrefetchStep(encoded) {
+		flag = prefetchFlag
+	}
+	parsed := readBlock(reader, encoded, flag, MaxSize)
+	if flag != 0 {
+		parsed.step = readPrefetchStep(reader)
+	}
+	signedSize := len(encoded) - reader.Len()
+	if flag == 0 {
+		parsed.signature = reader.Rest()
+	} else if parsed.signature = reader.Bytes(); reader.Len() > 0 {
+		for _, info := range parsed.step.Included {
+			parsed.attachments = append(parsed.attachments, reader.Fixed(info.Size))
+		}
+	}
+	if err := reader.Finish(); err != nil {
 		return nil, fmt.Errorf("parse block: %w", err)
 	}
-	parsed.hash = sha256.Sum256(encoded[:len(encoded)-len(parsed.signature)])
+	parsed.hash = sha256.Sum256(encoded[:signedSize])
 	return parsed, nil
 }
 
@@ -201,7 +243,7 @@ func readBlock(reader *wire.Reader, encoded []byte, flag byte, maxSize int) *Blo
 // Bytes returns the encoded block. Callers must not modify it.
 func (b *Block) Bytes() []byte { return b.encoded[:len(b.encoded):len(b.encoded)] }
 
-// Hash returns the digest of everything but the signature.
+// Hash returns the digest of everything before the signature.
 func (b *Block) Hash() Hash { return b.hash }
 
 // Signature returns what the Signer has appended. Callers must not modify it.

@@ -76,12 +76,14 @@ func TestReusedDecoderMatchesDecodeBody(t *testing.T) {
 }
 
 func TestEveryBitFlipIsDetected(t *testing.T) {
-	encoded := blocktest.NewChain().SealBody(buildFullBody()).Bytes()
-	for bit := range 8 * len(encoded) {
-		damaged := bytes.Clone(encoded)
-		damaged[bit/8] ^= 1 << (bit % 8)
-		if parsed, err := block.Parse(damaged); err == nil && parsed.Verify(blocktest.Key{}) == nil {
-			t.Fatalf("block verifies with bit %d flipped", bit)
+	for _, body := range []*block.Body{buildFullBody(), buildBodyWithAttachments(t, 10, 20)} {
+		encoded := blocktest.NewChain().SealBody(body).Bytes()
+		for bit := range 8 * len(encoded) {
+			damaged := bytes.Clone(encoded)
+			damaged[bit/8] ^= 1 << (bit % 8)
+			if parsed, err := block.Parse(damaged); err == nil && parsed.Verify(blocktest.Key{}) == nil {
+				t.Fatalf("block verifies with bit %d flipped", bit)
+			}
 		}
 	}
 }
@@ -96,13 +98,17 @@ func TestOversizedBodyIsRefused(t *testing.T) {
 // FuzzDecode treats its input both as a block and as an uncompressed body.
 func FuzzDecode(f *testing.F) {
 	f.Add(blocktest.NewChain().SealBody(buildFullBody()).Bytes())
+	f.Add(blocktest.NewChain().SealBody(buildBodyWithAttachments(f, 10, 20)).Bytes())
 	f.Add([]byte{0, 1, 1, 0, 0, 0, 0, 0, 0, 1, 0, 0, 1, 'a', 1, 'b', 0, 0, 0, 0})
 	header := slices.Concat([]byte{block.FormatVersion, 1, 1, 1, 1, 2, 0, 0}, make([]byte, len(block.Hash{})))
 	f.Fuzz(func(t *testing.T, data []byte) {
 		for _, encoded := range [][]byte{data, wire.AppendBytes(slices.Clip(header), wire.Compress(data))} {
-			parsed, err := block.Parse(encoded)
+			parsed, err := block.ParseStored(encoded) // Parse would stop at the hash of a changed attachment.
 			if err != nil {
 				continue
+			}
+			if _, err := block.ParseDetached(parsed.Detach().Bytes()); err != nil && !parsed.IsFiltered() {
+				t.Fatalf("parse the detached block: %v", err)
 			}
 			body, err := parsed.DecodeBody()
 			if err != nil {

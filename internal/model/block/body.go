@@ -25,6 +25,10 @@ type Body struct {
 	IsFullCheckpoint bool
 	// Certificate, if set, vouches for an earlier checkpoint.
 	Certificate *CheckpointAttestation
+	// Prefetch, if set, includes Attachments. Only Seal reads these two: DecodeBody returns the
+	// attachments as the first Fragments.
+	Prefetch    *PrefetchStep
+	Attachments []*Attachment
 }
 
 // CheckpointAttestation records that a majority of voters computed ManifestHash for the
@@ -107,6 +111,9 @@ func NewDecoder() *Decoder {
 
 // DecodeBody is Block.DecodeBody, but its result is valid only until the next call.
 func (d *Decoder) DecodeBody(source *Block) (*Body, error) {
+	if source.IsDetached() {
+		return nil, fmt.Errorf("decode block %d: %w", source.Sequence, ErrDetached)
+	}
 	maxSize := MaxBodySize
 	if source.IsFiltered() {
 		maxSize = MaxFilteredBodySize
@@ -120,7 +127,16 @@ func (d *Decoder) DecodeBody(source *Block) (*Body, error) {
 	}
 	clear(d.transactions[:d.usedTransactionCount])
 	d.usedOpCount = 0
-	return d.decodeBody(encoded, source.Header)
+	body, err := d.decodeBody(encoded, source.Header)
+	if err != nil || len(source.attachments) == 0 {
+		return body, err
+	}
+	fragments, err := d.decodeAttachments(source, d.encoded[min(len(encoded), len(d.encoded)):])
+	if err != nil {
+		return nil, fmt.Errorf("decode the attachments of block %d: %w", source.Sequence, err)
+	}
+	body.Fragments = append(fragments, body.Fragments...)
+	return body, nil
 }
 
 func (d *Decoder) decodeBody(encoded []byte, header Header) (*Body, error) {

@@ -51,10 +51,11 @@ func CompressFiltered(encoded []byte) (*Block, error) {
 	return ParseStored(encodeFiltered(received, wire.Compress(received.compressedBody)))
 }
 
-// ParseStored is Parse for the node's own files, which may hold filtered blocks.
+// ParseStored is Parse for the node's own files and memory. It accepts filtered blocks, and leaves
+// the attachments to the caller's checksum.
 func ParseStored(encoded []byte) (*Block, error) {
 	if len(encoded) == 0 || encoded[0]&FilteredFlag == 0 {
-		return Parse(encoded)
+		return parseComplete(encoded)
 	}
 	reader := wire.NewReader(encoded)
 	parsed := readBlock(reader, encoded, FilteredFlag, MaxFilteredSize)

@@ -52,11 +52,19 @@ var hashBuffers = sync.Pool{New: func() any { return new([]byte) }}
 func (f *Fragment) estimateSize() int { return estimateSize(f.Ops) + len(f.PartialValue) }
 
 func appendFragment(buffer []byte, f *Fragment) []byte {
-	return wire.AppendBytes(kv.AppendOps(wire.AppendUvarints(buffer, f.StagingID), f.Ops), f.PartialValue)
+	return appendFragmentContent(wire.AppendUvarints(buffer, f.StagingID), f)
+}
+
+func appendFragmentContent(buffer []byte, f *Fragment) []byte {
+	return wire.AppendBytes(kv.AppendOps(buffer, f.Ops), f.PartialValue)
 }
 
 func (d *Decoder) readFragment(reader *wire.Reader) Fragment {
-	fragment := Fragment{StagingID: reader.Uvarint(), Ops: d.readOps(reader)}
+	return d.readFragmentContent(reader, reader.Uvarint())
+}
+
+func (d *Decoder) readFragmentContent(reader *wire.Reader, stagingID uint64) Fragment {
+	fragment := Fragment{StagingID: stagingID, Ops: d.readOps(reader)}
 	if partialValue := reader.Bytes(); len(partialValue) > 0 {
 		fragment.PartialValue = partialValue
 	}

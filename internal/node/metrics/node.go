@@ -14,6 +14,7 @@ import (
 	"github.com/hulvane/epilog/internal/replication/follower"
 	"github.com/hulvane/epilog/internal/replication/gossip"
 	"github.com/hulvane/epilog/internal/replication/membership"
+	"github.com/hulvane/epilog/internal/replication/prefetch"
 	"github.com/hulvane/epilog/internal/service"
 	"github.com/hulvane/epilog/internal/service/apitypes"
 	"github.com/hulvane/epilog/internal/store"
@@ -29,6 +30,7 @@ func writeNode(w sampleWriter, localNode *node.Node) {
 	stats.Gossip.IsDiverged = stats.Gossip.IsDiverged || status.NotReadyReason == apitypes.ReasonDiverged
 	writeGossip(w, &stats.Gossip)
 	writeCatchup(w, &stats.Catchup, status.Catchup)
+	writePrefetch(w, &stats.Prefetch)
 	writeMembership(w, &stats.Membership)
 	writeTransport(w, &stats.Transport, "peer")
 	w.addFlag("below_guaranteed_rate", "1 while the replica cannot carry the guaranteed rate; it is also an alarm.",
@@ -178,6 +180,15 @@ func writeGossip(w sampleWriter, stats *gossip.Stats) {
 	w.addCounter("gossip_invalid_blocks_total", "Blocks that failed verification.", stats.InvalidBlocks)
 	w.addCounter("gossip_hash_mismatches_total", "Observations of two hashes at one log position.",
 		stats.HashMismatches)
+}
+
+func writePrefetch(w sampleWriter, stats *prefetch.Stats) {
+	w.addCounter("prefetch_received_bytes_total", "Bytes of large transactions fetched ahead of the log.",
+		stats.ReceivedBytes)
+	w.addCounter("prefetch_served_bytes_total", "Such bytes passed on to peers.", stats.ServedBytes)
+	w.addGauge("prefetch_held_bytes", "Memory of such bytes.", float64(stats.HeldBytes))
+	w.addCounter("prefetch_skipped_blocks_total", "Blocks left to catch-up because such bytes were missing.",
+		stats.SkippedBlocks)
 }
 
 func writeCatchup(w sampleWriter, stats *catchup.Stats, progress *apitypes.Catchup) {

@@ -43,6 +43,9 @@ type Config struct {
 	Logger       *slog.Logger
 	// OnApply, if not nil, is called with each block once it is readable. It must not block.
 	OnApply func(*block.Block)
+	// AwaitAttachments completes a detached block, or returns false. It may wait if the block isNext, which
+	// means that it follows the store's head. It is required if Deliver gets such blocks.
+	AwaitAttachments func(detached *block.Block, isNext bool) (*block.Block, bool)
 }
 
 // Applier is safe for concurrent use.
@@ -51,9 +54,15 @@ type Applier struct {
 	spool  *spool
 	// spoolChanged wakes Run, and gapOpened the reader of GapOpened.
 	spoolChanged, gapOpened chan struct{}
+	// stopped is closed when Run returns.
+	stopped chan struct{}
 	// unreadableSequence is the store's head when an installation lacked a block that
 	// the store's log should have had, or 0. The log up to it counts as missing.
 	unreadableSequence atomic.Uint64
+
+	// skipped is the last live block that was left to catch-up, or nil. skipRun belongs to Deliver.
+	skipped atomic.Pointer[block.Position]
+	skipRun SkipRun
 
 	appliedBytes, term atomic.Uint64
 	appliedAt          atomic.Value
@@ -69,6 +78,7 @@ func Open(config Config) (*Applier, error) {
 	}
 	return &Applier{
 		config: config, spool: recovered, spoolChanged: make(chan struct{}, 1), gapOpened: make(chan struct{}, 1),
+		stopped: make(chan struct{}),
 	}, nil
 }
 
@@ -103,9 +113,14 @@ func (a *Applier) GetLastApplyTime() time.Time {
 }
 
 // Deliver takes a live block from gossip. It spools the block if earlier ones are
-// missing, or the store is damaged or has panicked on it.
+// missing, or the store is damaged or has panicked on it. A detached block that cannot be
+// completed is left to catch-up, so no disk ever holds one.
 func (a *Applier) Deliver(delivered *block.Block) error {
 	a.liveRate.addBlock(delivered)
+	delivered, isComplete := a.completeBlock(delivered)
+	if !isComplete {
+		return nil
+	}
 	err := a.applyBlock(delivered)
 	isDamaged := err != nil && a.config.Store.CheckIntegrity() != nil
 	if isDamaged || errors.Is(err, store.ErrGap) || errors.Is(err, store.ErrApplyPanic) {
@@ -148,11 +163,12 @@ func (a *Applier) AddBlocks(blocks []*block.Block) error {
 	return nil
 }
 
-// GapOpened returns a channel that receives when a live block enters the empty spool.
+// GapOpened returns a channel that receives when a live block enters the empty spool, or is skipped.
 func (a *Applier) GapOpened() <-chan struct{} { return a.gapOpened }
 
 // Run moves blocks from the spool to the store until ctx ends.
 func (a *Applier) Run(ctx context.Context) error {
+	defer close(a.stopped)
 	for ctx.Err() == nil {
 		changed := a.spoolChanged
 		if err := a.applySpooledBlocks(ctx); err != nil {

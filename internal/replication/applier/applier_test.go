@@ -1,6 +1,7 @@
 package applier
 
 import (
+	"bytes"
 	"context"
 	"errors"
 	"log/slog"
@@ -11,6 +12,7 @@ import (
 	"github.com/hulvane/epilog/internal/base/testutil"
 	"github.com/hulvane/epilog/internal/model/block"
 	"github.com/hulvane/epilog/internal/model/block/blocktest"
+	"github.com/hulvane/epilog/internal/model/kv"
 	"github.com/hulvane/epilog/internal/store"
 )
 
@@ -67,6 +69,29 @@ func TestEverySourceClosesGapAndEachBlockCountsOnce(t *testing.T) {
 	}
 }
 
+func TestDetachedBlockIsCompletedOrLeftToCatchUp(t *testing.T) {
+	attachment := &block.Attachment{Fragment: block.Fragment{Ops: []kv.Op{blocktest.Put("key", "value")}}}
+	testutil.RequireNoError(t, attachment.Compress())
+	complete := blocktest.NewChain().SealBody(&block.Body{
+		Prefetch:    &block.PrefetchStep{ID: 1, StagingID: 1, Included: []block.AttachmentInfo{attachment.Info}},
+		Attachments: []*block.Attachment{attachment},
+	})
+	for _, isHeld := range []bool{true, false} {
+		a, _ := startApplier(t)
+		a.config.AwaitAttachments = func(*block.Block, bool) (*block.Block, bool) { return complete, isHeld }
+		testutil.RequireNoError(t, a.Deliver(complete.Detach()))
+		if state := a.GetState(); !isHeld {
+			if state.Head != block.Origin || state.SkippedSequence != 1 || a.Stats().SpoolBytes > 0 {
+				t.Errorf("state = %+v, expected block 1 to be skipped, and on no disk", state)
+			}
+			testutil.RequireNoError(t, a.AddBlocks([]*block.Block{complete}))
+		}
+		if logged := a.ReadBlocks(1, 1); len(logged) != 1 || !bytes.Equal(logged[0].Bytes(), complete.Bytes()) {
+			t.Errorf("isHeld=%t: the log has %d blocks, expected the complete one", isHeld, len(logged))
+		}
+	}
+}
+
 func TestSpoolOfAnotherChainIsDiscarded(t *testing.T) {
 	a, blocks := startApplier(t)
 	otherFirst := block.Seal(block.Origin, 2, 1, &block.Body{}, blocktest.Key{})
@@ -85,5 +110,32 @@ func TestLiveRateFollowsLeaderTimeAcrossJump(t *testing.T) {
 	expected := 10 * float64(len(blocks[9].Bytes()))
 	if actual := a.GetState().LiveBytesPerSecond; math.Abs(actual-expected) > expected/50 {
 		t.Errorf("LiveBytesPerSecond = %.0f, expected %.0f", actual, expected)
+	}
+}
+
+func TestDetachedBlockWaitsForAShortGapAndALongOneSkipsARun(t *testing.T) {
+	attachment := &block.Attachment{Fragment: block.Fragment{Ops: []kv.Op{blocktest.Put("key", "value")}}}
+	testutil.RequireNoError(t, attachment.Compress())
+	body := &block.Body{
+		Prefetch:    &block.PrefetchStep{ID: 1, StagingID: 1, Included: []block.AttachmentInfo{attachment.Info}},
+		Attachments: []*block.Attachment{attachment},
+	}
+	for _, sealedAt := range []time.Duration{time.Second, time.Minute} {
+		a, blocks := startApplier(t)
+		complete := block.Seal(blocks[1].Position(), 1, int64(sealedAt), body, blocktest.Key{})
+		next := block.Seal(complete.Position(), 1, int64(sealedAt), &block.Body{}, blocktest.Key{})
+		a.config.AwaitAttachments = func(_ *block.Block, isNext bool) (*block.Block, bool) { return complete, isNext }
+		testutil.RequireNoError(t, a.Deliver(blocks[0]))
+		expectedHead, expectedSkip := blocks[0].Position(), next.Sequence
+		if sealedAt < MaxGapWait {
+			expectedHead, expectedSkip = next.Position(), 0
+			time.AfterFunc(10*time.Millisecond, func() { _ = a.AddBlocks(blocks[1:2]) })
+		}
+		testutil.RequireNoError(t, errors.Join(a.Deliver(complete.Detach()), a.Deliver(next)))
+		if state := a.GetState(); state.Head != expectedHead || state.SkippedSequence != expectedSkip ||
+			a.Stats().SpoolBytes > 0 {
+			t.Errorf("state = %+v after a gap of %v, expected head %d, skipped block %d and an empty spool", state,
+				sealedAt, expectedHead.Sequence, expectedSkip)
+		}
 	}
 }

@@ -14,6 +14,8 @@ type State struct {
 	// Log is the blocks of History on disk, applied or spooled.
 	Log         block.Spans
 	IsSpoolFull bool
+	// SkippedSequence is a block of History that exists although Log may end before it, or 0.
+	SkippedSequence uint64
 	// LiveBytesPerSecond is the recent rate of the log that gossip has delivered, or zero.
 	LiveBytesPerSecond float64
 }
@@ -31,6 +33,9 @@ func (a *Applier) GetState() State {
 		state.Log = append(state.Log, block.Span{
 			First: max(applied.FirstSequence(), a.unreadableSequence.Load()+1), Last: state.Head.Sequence,
 		})
+	}
+	if skipped := a.skipped.Load(); skipped != nil && skipped.History == state.History {
+		state.SkippedSequence = skipped.Sequence
 	}
 	state.Log = block.MergeSpans(state.Log)
 	return state

@@ -47,7 +47,7 @@ type CoreConfig struct {
 // verifier.
 func NewBlockOpener(verifier block.Verifier) func([]byte) (*block.Block, error) {
 	return func(encoded []byte) (*block.Block, error) {
-		parsed, err := block.Parse(encoded)
+		parsed, err := block.ParseDetached(encoded)
 		if err != nil {
 			return nil, err
 		}
@@ -158,7 +158,7 @@ func (c *Core) Publish(now time.Duration, committed *block.Block) {
 	c.now = now
 	c.voter.published = selectNewer(c.voter.published, committed.Position())
 	if c.window.isMissing(getBlockID(committed.Position())) {
-		c.acceptBlock(committed)
+		c.acceptBlock(committed.Detach())
 		c.sender.flushShards()
 	}
 }
@@ -323,7 +323,7 @@ func (c *Core) NeedsHeadBlock() (head block.Position, isNeeded bool) {
 // SetHeadBlock supplies the block that NeedsHeadBlock named.
 func (c *Core) SetHeadBlock(stored *block.Block) {
 	if head, isNeeded := c.NeedsHeadBlock(); isNeeded && stored.Position() == head {
-		c.window.add(stored, c.now)
+		c.window.add(stored.Detach(), c.now)
 		c.window.first = stored.Sequence
 	}
 }

@@ -6,6 +6,7 @@ import (
 	"slices"
 	"time"
 
+	"github.com/hulvane/epilog/internal/model/block"
 	"github.com/hulvane/epilog/internal/model/peer"
 	"github.com/hulvane/epilog/internal/transport"
 )
@@ -20,6 +21,8 @@ const (
 	minReportedChange = 25 * time.Millisecond
 	// A new mark is reported at once, unless the last report was within minMarkInterval.
 	minMarkInterval = 4 * time.Millisecond
+	// While a prefetch is open, a report is sent every prefetchInterval. Log time cannot stand in for a lost one.
+	prefetchInterval = 15 * time.Millisecond
 	// reportLifetime covers two lost reports.
 	reportLifetime = 3*refreshInterval + 2*SampleInterval
 )
@@ -33,6 +36,9 @@ type Core struct {
 
 	meter  meter
 	marker marker
+	// prefetch is the local replica's position.
+	prefetch       block.PrefetchPosition
+	isPrefetchOpen bool
 	// received holds the last report of each sender.
 	received map[string]entry
 	// relayed holds, on the leader, the last relayed report of each origin.
@@ -52,6 +58,7 @@ type entry struct {
 	offset     time.Duration
 	spareCores float64
 	markTime   int64
+	prefetch   block.PrefetchPosition
 	// at is when the report was received or sent.
 	at time.Duration
 }
@@ -59,7 +66,7 @@ type entry struct {
 func (e entry) buildReport(sender string, now time.Duration) Report {
 	return Report{
 		Sender: sender, Replica: e.replica, LogTime: int64(now + e.offset), SpareCores: e.spareCores,
-		MarkTime: e.markTime,
+		MarkTime: e.markTime, Prefetch: e.prefetch,
 	}
 }
 
@@ -90,6 +97,11 @@ func (c *Core) AddSample(now time.Duration, progress Progress) {
 // If it returns true, a report may be due.
 func (c *Core) AddBlock(blockTime int64, size int) bool { return c.marker.addBlock(blockTime, size) }
 
+// SetPrefetch takes the local replica's position in the last prefetch. A report may then be due.
+func (c *Core) SetPrefetch(position block.PrefetchPosition, isOpen bool) {
+	c.prefetch, c.isPrefetchOpen = position, isOpen
+}
+
 // IsBelowGuaranteedRate reports whether the local replica has been too slow, and has not since proved otherwise.
 func (c *Core) IsBelowGuaranteedRate() bool { return c.meter.shortfall.hasShortfall }
 
@@ -109,7 +121,7 @@ func (c *Core) recordReport(entries map[string]entry, now time.Duration, sender 
 	} else {
 		entries[sender] = entry{
 			replica: report.Replica, offset: time.Duration(report.LogTime) - now, spareCores: report.SpareCores,
-			markTime: report.MarkTime, at: now,
+			markTime: report.MarkTime, prefetch: report.Prefetch, at: now,
 		}
 	}
 }
@@ -123,7 +135,8 @@ func (c *Core) TakeReport(now time.Duration) (payload []byte, recipients []netip
 	}
 	slowest := c.findSlowest(now)
 	hasMoved := elapsed >= minReportInterval && (slowest.offset-c.lastSent.offset).Abs() >= minReportedChange
-	if elapsed < refreshInterval && !hasMoved && slowest.markTime <= c.lastSent.markTime {
+	isPeriodic := elapsed >= refreshInterval || c.isPrefetchOpen && elapsed >= prefetchInterval
+	if !isPeriodic && !hasMoved && slowest.markTime <= c.lastSent.markTime {
 		return nil, nil
 	}
 	c.lastSent = entry{replica: slowest.replica, offset: slowest.offset, markTime: slowest.markTime, at: now}
@@ -133,7 +146,9 @@ func (c *Core) TakeReport(now time.Duration) (payload []byte, recipients []netip
 // findSlowest returns the zero entry if no replica of the subtree is keeping up.
 func (c *Core) findSlowest(now time.Duration) (slowest entry) {
 	if c.meter.isCounting() {
-		slowest = entry{replica: c.self.Name, offset: c.meter.getOffset(), spareCores: c.meter.spareCores}
+		slowest = entry{
+			replica: c.self.Name, offset: c.meter.getOffset(), spareCores: c.meter.spareCores, prefetch: c.prefetch,
+		}
 		if !c.meter.isBacklogged { // Otherwise its log time, which includes backlogLag, must hold the window.
 			slowest.markTime = c.marker.markTime
 		}
@@ -147,6 +162,9 @@ func (c *Core) findSlowest(now time.Duration) (slowest entry) {
 		}
 		slowest.spareCores = min(slowest.spareCores, candidate.spareCores)
 		slowest.markTime = min(slowest.markTime, candidate.markTime)
+		if candidate.prefetch.Compare(slowest.prefetch) < 0 {
+			slowest.prefetch = candidate.prefetch
+		}
 	}
 	return slowest
 }

@@ -237,3 +237,21 @@ func FuzzDecodeReport(f *testing.F) {
 		}
 	})
 }
+
+func TestLeaderLearnsTheLeastPrefetchPosition(t *testing.T) {
+	n := newNetwork(t, 90)
+	for _, least := range []block.PrefetchPosition{{ID: 3, Count: 99}, {ID: 5, Count: 1}, {ID: 5, Count: 7}} {
+		for i, core := range n.cores {
+			if core.SetPrefetch(block.PrefetchPosition{ID: 5, Count: 8}, true); i == 47 {
+				core.SetPrefetch(least, true)
+			}
+		}
+		n.runFor(time.Second)
+		actual := slices.MinFunc(n.cores[0].ListReports(n.now), func(a, b Report) int {
+			return a.Prefetch.Compare(b.Prefetch)
+		}).Prefetch
+		if actual != least {
+			t.Errorf("least position = %+v, expected %+v", actual, least)
+		}
+	}
+}

@@ -4,6 +4,7 @@ import (
 	"fmt"
 	"math"
 
+	"github.com/hulvane/epilog/internal/model/block"
 	"github.com/hulvane/epilog/internal/model/wire"
 )
 
@@ -31,6 +32,8 @@ type Report struct {
 	SpareCores float64
 	// MarkTime is the time of the last mark that every replica of the subtree has applied, or 0; see marker.
 	MarkTime int64
+	// Prefetch is the least position of the subtree.
+	Prefetch block.PrefetchPosition
 }
 
 // GetConfirmedTime returns the block time up to which the subtree has applied the log.
@@ -40,8 +43,9 @@ type Report struct {
 func (r Report) GetConfirmedTime() int64 { return max(r.MarkTime, r.LogTime-int64(maxDetectionDelay)) }
 
 func encodeReport(report Report) []byte {
-	return wire.AppendUvarints(wire.AppendBytes([]byte{reportVersion}, report.Replica), uint64(report.LogTime),
+	encoded := wire.AppendUvarints(wire.AppendBytes([]byte{reportVersion}, report.Replica), uint64(report.LogTime),
 		uint64(math.Round(report.SpareCores*100)), uint64(report.MarkTime))
+	return block.AppendPrefetchPosition(encoded, report.Prefetch)
 }
 
 func decodeReport(payload []byte) (Report, error) {
@@ -51,6 +55,10 @@ func decodeReport(payload []byte) (Report, error) {
 	var markTime uint64
 	if reader.Len() > 0 {
 		markTime = min(reader.Uvarint(), maxLogTime)
+	}
+	var prefetch block.PrefetchPosition
+	if reader.Len() > 0 {
+		prefetch = block.ReadPrefetchPosition(reader)
 	}
 	if version != reportVersion {
 		reader.Failf("version %d, expected %d", version, reportVersion)
@@ -62,5 +70,8 @@ func decodeReport(payload []byte) (Report, error) {
 	if err := reader.Err(); err != nil {
 		return Report{}, fmt.Errorf("decode lag report: %w", err)
 	}
-	return Report{Replica: replica, LogTime: int64(logTime), SpareCores: spareCores, MarkTime: int64(markTime)}, nil
+	return Report{
+		Replica: replica, LogTime: int64(logTime), SpareCores: spareCores, MarkTime: int64(markTime),
+		Prefetch: prefetch,
+	}, nil
 }

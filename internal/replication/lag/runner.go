@@ -78,6 +78,11 @@ func (r *Runner) AddBlock(applied *block.Block) {
 	}
 }
 
+// SetPrefetch is Core.SetPrefetch.
+func (r *Runner) SetPrefetch(position block.PrefetchPosition, isOpen bool) {
+	r.updateCore(func(time.Duration, Route) { r.core.SetPrefetch(position, isOpen) })
+}
+
 // SetPeers is Core.SetPeers.
 func (r *Runner) SetPeers(peers []peer.Info, isInMaintenance map[string]bool) {
 	r.updateCore(func(time.Duration, Route) { r.core.SetPeers(peers, isInMaintenance) })

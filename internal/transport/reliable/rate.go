@@ -53,6 +53,8 @@ const (
 
 	// shareGain allows for the receiver's sources that are waiting for a request or a repair.
 	shareGain = 1.3
+	// proposalLifetime is how long a proposed rate is valid, and how long a measured one overrides it.
+	proposalLifetime = time.Second
 )
 
 // rateController paces one class and chooses its rate from queueing delay and
@@ -72,6 +74,10 @@ type rateController struct {
 	maxRate *float64
 	// requiredRate, unless it is nil, overrides the signals of congestion.
 	requiredRate *float64
+
+	// proposedRate replaces initialRate until proposalEnd; see Conn.ProposeBackgroundRate.
+	proposedRate float64
+	proposalEnd  time.Duration
 
 	// share is the latest from the receiver's Downlink, or zero. lastSentAt is the time of the last packet.
 	share      float64
@@ -189,7 +195,7 @@ func (c *rateController) recordWait(duration time.Duration) {
 func (c *rateController) recordSend(size int, now time.Duration) rateSample {
 	c.tokens -= float64(size)
 	if now-c.lastSentAt > 2*intervalDuration {
-		c.resumeAfterIdle()
+		c.resumeAfterIdle(now)
 	}
 	c.lastSentAt = now
 	if c.current == nil {
@@ -207,14 +213,29 @@ func (c *rateController) recordSend(size int, now time.Duration) rateSample {
 
 // resumeAfterIdle discards the interval in which the sender ran out of data, and gives up
 // the part of its rate that the receiver's other sources may have taken since.
-func (c *rateController) resumeAfterIdle() {
+func (c *rateController) resumeAfterIdle(now time.Duration) {
 	if c.current != nil && c.current.isProbe {
 		c.nextProbeAt = 0
 	}
 	c.current = nil
-	if c.share > 0 {
-		c.capacity, c.probeGain = min(c.capacity, max(shareGain*c.share, c.initialRate)), minProbeGain
+	startRate := c.initialRate
+	if now < c.proposalEnd {
+		startRate = max(startRate, c.proposedRate)
 	}
+	if c.share > 0 {
+		c.capacity, c.probeGain = min(c.capacity, max(shareGain*c.share, startRate)), minProbeGain
+	}
+}
+
+// ProposeBackgroundRate skips the search for the background rate, which takes over a second on a long path. A
+// sender that has been idle starts at bytesPerSecond. It still yields to a queue and to loss, and
+// repeating the proposal does not undo that.
+func (c *Conn) ProposeBackgroundRate(bytesPerSecond float64, now time.Duration) {
+	rate := &c.senders[classBackground].rate
+	if rate.lastSentAt == 0 || now-rate.lastSentAt >= proposalLifetime {
+		rate.capacity = max(rate.capacity, bytesPerSecond)
+	}
+	rate.proposedRate, rate.proposalEnd = bytesPerSecond, now+proposalLifetime
 }
 
 func (c *rateController) openInterval(now time.Duration) {

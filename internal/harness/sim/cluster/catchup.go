@@ -52,6 +52,10 @@ func (s *simulation) summarizeCheckpoint(id uint64) protocol.CheckpointSummary {
 
 // deliverBlock applies or spools a block from gossip, and reports success.
 func (p *process) deliverBlock(delivered *block.Block) bool {
+	delivered, isWaiting := p.completeBlock(delivered)
+	if delivered == nil {
+		return !isWaiting
+	}
 	if p.applyBlock(delivered) {
 		return true
 	}
@@ -70,7 +74,9 @@ func (p *process) applySpooledBlocks() {
 	store := &p.store
 	for store.spoolHistory == store.history && !store.isDamaged && !p.isStoreFull() &&
 		len(store.spool) > 0 && store.spool[0].First <= store.head+1 {
+		previousHead := store.head
 		store.head, store.spool = max(store.head, store.spool[0].Last), store.spool[1:]
+		p.notePrefetchBlocks(previousHead)
 		p.notifyStoreChanged()
 	}
 }
@@ -80,6 +86,9 @@ func (p *process) advanceCatchup() {
 	core := p.catchup.core
 	known := p.store.spoolHistory
 	held := applier.State{Head: p.getState().Position(), History: known.number, Log: p.store.listLog(known)}
+	if skipped := p.prefetch.skipped; skipped.History == known.number {
+		held.SkippedSequence = skipped.Sequence
+	}
 	core.SetLocalState(receiver.LocalState{
 		State: held, IsDamaged: p.store.isDamaged,
 		AcceptsOutdatedSources: p.voter != nil && p.voter.core.IsBranchNeeded(p.voter.branchTerm),

@@ -112,7 +112,7 @@ func (s *simulation) drawOps(name string) []kv.Op {
 			op = kv.Op{Kind: kv.DeleteRange, Key: op.Key, End: kv.PrefixRange(kv.PrefixRange(op.Key).End).End}
 		case percentile < 30:
 			op.TTL = 1 + s.drawDuration(maxTimeToLive)
-		case percentile < 32:
+		case percentile < 32, percentile >= 90 && i > 0 && s.settings.ForcedAttachmentSize > 0:
 			op.Value = bytes.Repeat(op.Value, (minStagedSize+s.random.IntN(2*minStagedSize))/len(name))
 		case percentile < 35: // Incompressible, so that the block has several shards.
 			for range s.random.IntN(8 << 10) {

@@ -1,5 +1,5 @@
 // Package cluster simulates a whole Epilog cluster under faults: the production
-// Cores of consensus, sequencer, gossip and catchup, connected as package node
+// Cores of consensus, sequencer, gossip, prefetch and catchup, connected as package node
 // connects their Runners, with models of the transport, the disks and the
 // clients. A run is a function of its Config. See docs/design/simulator.md.
 package cluster
@@ -153,6 +153,9 @@ func newSimulation(config Config) *simulation {
 		Genesis: system.Genesis{
 			Tokens: []system.Token{{Name: "admin", SecretHash: system.HashSecret(adminSecret), Admin: true}},
 		},
+	}
+	if config.Seed/disasterSeedInterval%2 == 1 {
+		s.settings.ForcedAttachmentSize = simulatedAttachmentSize
 	}
 	s.addNodes()
 	return s

@@ -50,7 +50,7 @@ func TestFixedSeedsPass(t *testing.T) {
 		"keys expired by a ttl", "keys expired by an expires_at", "puts that had expired", "outages of all voters",
 		"forward steps of wall time", "outages that a monotonic clock proved",
 		"linearizable reads", "snapshots installed", "log ranges fetched", "member changes", "torn WAL writes",
-		"crashes with data loss on a voter",
+		"crashes with data loss on a voter", "blocks completed from attachments", "blocks that lacked an attachment",
 		"runs with the longest block interval",
 	} {
 		if total.counts[event] == 0 {

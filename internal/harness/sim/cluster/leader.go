@@ -123,7 +123,20 @@ func (v *voterDriver) tickSequencer() {
 		return
 	}
 	core.Advance(*v.getState())
+	if v.settings.ForcedAttachmentSize > 0 && l.isSequencing() {
+		core.UpdateAdmission(v.listLagReports())
+	}
 	effects := core.Tick()
+	for _, announced := range effects.Announced {
+		v.prefetch.core.AddOwnAttachment(v.readClock(), announced)
+	}
+	if task := effects.CompressionTask; task != nil {
+		v.scheduleAfter(v.drawDuration(maxCompressionDelay), func() {
+			task.Run()
+			core.FinishCompression(task)
+			v.tickSequencer()
+		})
+	}
 	for _, reply := range effects.Replies {
 		l.responders[reply.Submission](reply)
 		delete(l.responders, reply.Submission)

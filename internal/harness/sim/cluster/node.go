@@ -61,6 +61,7 @@ type process struct {
 	gossipTickAt  time.Duration
 	hasGossipTick bool
 	catchup       catchupDriver
+	prefetch      prefetchDriver
 	// voter is nil on a replica.
 	voter     *voterDriver
 	readiness readinessState
@@ -86,6 +87,7 @@ func (n *node) startProcess() {
 	}, 0)
 	p.gossip.SetPeers(n.peers)
 	p.startCatchup()
+	p.startPrefetch()
 	if n.info.Role == peer.Voter {
 		p.startVoter()
 	}
@@ -147,7 +149,10 @@ func (p *process) openBlock(encoded []byte) (*block.Block, error) {
 	if err != nil {
 		p.failCheck(checkCommittedPrefix, "%s assembled an invalid block from intact shards: %v", p.info.Name, err)
 	}
-	return p.requireCommitted(opened), nil
+	if shared := p.requireCommitted(opened); !opened.IsDetached() {
+		return shared, nil
+	}
+	return opened, nil
 }
 
 func (p *process) sendGossip() {

@@ -153,6 +153,7 @@ func (n *node) FindRequest(requestKey string) (block.RequestRecord, bool) {
 func (p *process) applyBlock(committed *block.Block) bool {
 	if p.requireCommitted(committed).Follows(p.getState().Position()) && !p.store.isDamaged && !p.isStoreFull() {
 		p.store.head++
+		p.notePrefetchBlocks(p.store.head - 1)
 		p.notifyStoreChanged()
 	}
 	return committed.Position().Compare(p.getState().Position()) <= 0

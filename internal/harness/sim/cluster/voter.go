@@ -33,6 +33,7 @@ type voterDriver struct {
 func (p *process) startVoter() {
 	config, disk := p.consensusConfig, p.raftDisk
 	config.Name, config.Rand, config.Logger, disk.Log = p.info.Name, p.NewRandom(), p.logger, disk.Log.Clone()
+	config.Attachments = p
 	head := p.getState().Position()
 	core, err := consensus.NewCore(config, disk, head, 0)
 	if err != nil {

@@ -83,16 +83,20 @@ func (c *Core) SetLocalState(state LocalState) {
 		c.endAttempt()
 	}
 	c.local = state
-	if !state.AcceptsOutdatedSources {
+	known := block.Position{History: state.History, Sequence: state.SkippedSequence}
+	if state.AcceptsOutdatedSources {
+		_, newer := c.FindNewerPeer()
+		if newer.History != state.History || state.KnownHead.Compare(newer) > 0 {
+			newer = state.KnownHead
+		}
+		if c.isAhead(newer) && newer.Sequence > known.Sequence {
+			known = newer
+		}
+	} else {
 		clear(c.isPolled)
-		return
-	}
-	_, known := c.FindNewerPeer()
-	if known.History != state.History || state.KnownHead.Compare(known) > 0 {
-		known = state.KnownHead
 	}
 	if c.isAhead(known) && known.Sequence > state.Log.GetLast().Last {
-		// The spool lacks that block, and no live one will show the gap. This span stands in for one.
+		// The spool lacks that block, and no live one may show the gap. This span stands in for one.
 		c.local.Log = append(slices.Clip(state.Log), block.Span{First: known.Sequence + 1, Last: known.Sequence + 1})
 	}
 }

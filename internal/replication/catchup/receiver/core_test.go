@@ -405,3 +405,13 @@ func TestSuspensionCancelsTheTransfersUntilItEnds(t *testing.T) {
 		}
 	}
 }
+
+func TestSkippedBlockIsFetchedWithoutALaterOne(t *testing.T) {
+	s := newScript(listReplicas("near", 2)...)
+	s.local.Log, s.local.SkippedSequence = block.Spans{{First: 1, Last: 1}}, 2
+	s.advanceBy(time.Second)
+	pending := s.listPending()
+	if len(pending) != 1 || pending[0].Request.Span != (block.Span{First: 2, Last: 2}) {
+		t.Errorf("actions = %+v, expected a request for block 2", pending)
+	}
+}

@@ -56,6 +56,7 @@ func (c *Core) maintainSources(now time.Duration) {
 		isOutdated := polled.offerRequest.Hash != request.Hash || polled.hasOutdatedMinRate(&request)
 		if polled.poll.ID == 0 && (now >= polled.nextPollAt || isOutdated) {
 			polled.poll = c.outbox.startAction(Action{Peer: polled.info, Request: request})
+			polled.pollRangeStart = c.local.Log.GetLast().First
 		}
 	}
 }
@@ -98,6 +99,7 @@ func (c *Core) replaceIdleSources(now time.Duration) {
 
 func (c *Core) finishPoll(now time.Duration, polled *source, result Result) {
 	polled.offer, polled.offerRequest, polled.poll = result.Offer, polled.poll.Request, Action{}
+	polled.offerRangeStart = polled.pollRangeStart
 	isHolder, offeredBytes := false, uint64(0)
 	for missing := range c.missing.scan(0) {
 		missing.holders &^= polled.slot
@@ -178,8 +180,10 @@ func (c *Core) hasUnpolledCandidates(checked tier) bool {
 
 // reachesSpool reports whether the source's applied log reaches the newest range
 // held here. Only then can its checkpoint be rolled forward to the live log.
+// During a prefetch, skipped blocks move that range faster than polls repeat, so the time of the poll counts.
 func (c *Core) reachesSpool(s *source) bool {
-	return s.offer.Head.History == c.local.History && s.offer.Head.Sequence+1 >= c.local.Log.GetLast().First
+	return s.offer.Head.History == c.local.History &&
+		s.offer.Head.Sequence+1 >= min(c.local.Log.GetLast().First, s.offerRangeStart)
 }
 
 // applyOutcome reacts to what a response says about its source.

@@ -46,6 +46,9 @@ type source struct {
 	// offer answers offerRequest. Both are zero before the first answer.
 	offer        protocol.Offer
 	offerRequest protocol.Request
+	// The newest range of the local log started at offerRangeStart when offerRequest was sent, and at pollRangeStart
+	// when poll was.
+	offerRangeStart, pollRangeStart uint64
 	// poll is in flight if its ID is not 0.
 	poll                  Action
 	nextPollAt, busyUntil time.Duration

@@ -62,6 +62,8 @@ type Server struct {
 	admission *Admission
 	stats     Stats
 	// sampleTimer is not nil while transfers are admitted.
+	// Until liftedUntil, the endpoint is not limited to the rate of admission.
+	liftedUntil time.Duration
 	sampleTimer *time.Timer
 }
 
@@ -176,6 +178,15 @@ func (s *Server) admitTransfer(role peer.Role, size int64) bool {
 	return true
 }
 
+// LiftBulkRateLimit leaves only the uplink's share as the endpoint's limit, for a second. Call it before each
+// bulk response of a prefetch: the leader paces those by the spare CPU already, and the whole fleet waits for them.
+func (s *Server) LiftBulkRateLimit() {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	s.liftedUntil = time.Since(s.startedAt) + time.Second
+	s.config.Endpoint.SetBulkRateLimit(s.admission.maxBytesPerSecond)
+}
+
 func (s *Server) sampleWhileSending() {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
@@ -191,7 +202,9 @@ func (s *Server) sampleWhileSending() {
 func (s *Server) updateRate() {
 	if now := time.Since(s.startedAt); s.admission.IsSampleDue(now) {
 		s.admission.UpdateRate(now, s.readUsage())
-		s.config.Endpoint.SetBulkRateLimit(s.admission.GetRateLimit())
+		if now >= s.liftedUntil {
+			s.config.Endpoint.SetBulkRateLimit(s.admission.GetRateLimit())
+		}
 	}
 }
 

@@ -1,0 +1,212 @@
+package sequencer
+
+import (
+	"bytes"
+	"slices"
+	"testing"
+	"time"
+
+	"github.com/hulvane/epilog/internal/leader/admission"
+	"github.com/hulvane/epilog/internal/leader/versions"
+	"github.com/hulvane/epilog/internal/model/block"
+	"github.com/hulvane/epilog/internal/model/kv"
+	"github.com/hulvane/epilog/internal/model/txn"
+	"github.com/hulvane/epilog/internal/replication/lag"
+)
+
+const prefetchRoundTrip = 250 * time.Millisecond
+
+// prefetchingSite confirms the log after prefetchRoundTrip, and fetches attachments at bytesPerSecond.
+type prefetchingSite struct {
+	*harness
+	bytesPerSecond, spareCores float64
+	// arrivals holds when the leader learns of each announced attachment of prefetch id.
+	id        uint64
+	arrivals  []time.Duration
+	seenCount int
+	// includedSize counts the attachments in blocks, and maxPendingSize is the most that the site had to hold.
+	includedSize, maxPendingSize int
+	pendingSizes                 []int
+}
+
+func startPrefetchingSite(t *testing.T, bytesPerSecond float64) *prefetchingSite {
+	s := &prefetchingSite{harness: newHarnessWithLimit(t, 0), bytesPerSecond: bytesPerSecond, spareCores: 4}
+	s.setLimits(admission.Limits{SiteCount: admission.LargeFleetSiteCount})
+	s.core.limiter.BackgroundBurst = time.Second
+	s.runUntil(func() bool { return s.now > time.Second })
+	return s
+}
+
+func (s *prefetchingSite) getPosition() block.PrefetchPosition {
+	count, _ := slices.BinarySearch(s.arrivals, s.now)
+	return block.PrefetchPosition{ID: s.id, Count: uint64(count)}
+}
+
+func (s *prefetchingSite) addStep(step *block.PrefetchStep) {
+	if step.ID != s.id {
+		s.id, s.arrivals, s.pendingSizes = step.ID, nil, nil
+	}
+	if len(step.Included) > 0 && !s.getPosition().Covers(step) {
+		s.Fatalf("a block includes attachments up to %d, but the site has confirmed %+v",
+			step.FirstIncluded+uint64(len(step.Included)), s.getPosition())
+	}
+	for _, info := range step.Announced {
+		start := s.now + 2*prefetchRoundTrip
+		if len(s.arrivals) > 0 {
+			start = max(start, s.arrivals[len(s.arrivals)-1])
+		}
+		s.arrivals = append(s.arrivals, start+time.Duration(float64(info.Size)/s.bytesPerSecond*float64(time.Second)))
+		s.pendingSizes = append(s.pendingSizes, info.Size)
+	}
+	for _, info := range step.Included {
+		s.includedSize += info.Size
+	}
+	pendingSize := 0
+	for _, size := range s.pendingSizes[step.FirstIncluded:] {
+		pendingSize += size
+	}
+	s.maxPendingSize = max(s.maxPendingSize, pendingSize)
+}
+
+func (s *prefetchingSite) runUntil(isDone func() bool) {
+	for deadline := s.now + time.Minute; !isDone(); s.runFor(time.Millisecond) {
+		if s.now > deadline {
+			s.Fatal("the condition is false after a minute of virtual time")
+		}
+		for ; s.seenCount < len(s.log); s.seenCount++ {
+			if step := s.log[s.seenCount].GetPrefetchStep(); step != nil {
+				s.addStep(step)
+			}
+		}
+		confirmed := int64(s.now - prefetchRoundTrip)
+		s.core.UpdateAdmission([]lag.Report{{
+			Sender: "a", Replica: "a", LogTime: confirmed, MarkTime: confirmed, SpareCores: s.spareCores,
+			Prefetch: s.getPosition(),
+		}})
+	}
+}
+
+// awaitCommit requires that "set/" then holds exactly the puts in expected, and returns how long it has waited.
+func (s *prefetchingSite) awaitCommit(submission *Submission, expected []kv.Op) time.Duration {
+	s.Helper()
+	start := s.now
+	s.runUntil(func() bool { return s.hasReply(submission) })
+	if err := s.replies[submission].Err; err != nil {
+		s.Fatal(err)
+	}
+	if items := s.listItems("set/"); !slices.EqualFunc(items, expected, func(item kv.Item, op kv.Op) bool {
+		return bytes.Equal(item.Key, op.Key) && bytes.Equal(item.Value, op.Value)
+	}) {
+		s.Fatalf("the %d items differ from the %d expected", len(items), len(expected))
+	}
+	return s.now - start
+}
+
+func (s *prefetchingSite) commitPuts(ops []kv.Op) time.Duration {
+	s.Helper()
+	return s.awaitCommit(s.submitRequest(txn.Request{Ops: ops}), ops)
+}
+
+// isPrefetchOpen reports whether the last step in the log leaves the sites holding attachments.
+func (s *prefetchingSite) isPrefetchOpen() bool {
+	for _, applied := range slices.Backward(s.log) {
+		if step := applied.GetPrefetchStep(); step != nil {
+			return !step.IsLast
+		}
+	}
+	return false
+}
+
+func TestPrefetchIsFasterThanTheLogAndNeverSlower(t *testing.T) {
+	t.Parallel()
+	// The second input has values that span attachments.
+	for _, ops := range [][]kv.Op{buildPuts("set/", 4000, 10_000), buildPuts("set/", 80, 500_000)} {
+		logged := startPrefetchingSite(t, 1)
+		logged.core.prefetches.startTime = time.Hour
+		logDuration := logged.commitPuts(ops)
+		for bytesPerSecond, maxShare := range map[float64]float64{20e6: 0.55, 8e6: 0.8, 2e6: 1.02, 1: 1.02} {
+			site := startPrefetchingSite(t, bytesPerSecond)
+			if duration := site.commitPuts(ops); float64(duration) > maxShare*float64(logDuration) {
+				t.Errorf("%d operations took %v at %g bytes a second, expected at most %g times the log's %v", len(ops),
+					duration, bytesPerSecond, maxShare, logDuration)
+			}
+			const maxSize = maxPrefetchSize + compressionBatchCount*2*admission.FullBlockSize
+			if site.maxPendingSize > maxSize || site.isPrefetchOpen() {
+				t.Errorf("the site held %d bytes, expected at most %d; the prefetch is open: %t", site.maxPendingSize,
+					maxSize, site.isPrefetchOpen())
+			}
+		}
+	}
+}
+
+func TestOvertakenPrefetchIsAbandonedForAWhile(t *testing.T) {
+	t.Parallel()
+	site, ops := startPrefetchingSite(t, 1), buildPuts("set/", 3000, 10_000)
+	site.commitPuts(ops)
+	abandonedID := site.id
+	site.bytesPerSecond = 20e6
+	if site.commitPuts(ops); site.id != abandonedID {
+		t.Errorf("prefetch %d has started right after %d was abandoned", site.id, abandonedID)
+	}
+	site.runUntil(func() bool { return site.now >= site.core.prefetches.startTime })
+	if site.commitPuts(ops); site.includedSize == 0 {
+		t.Errorf("no attachment was included %v after an abandoned prefetch", prefetchBackoff)
+	}
+}
+
+func TestAttachmentsOfAnOutdatedDecisionAreNotIncluded(t *testing.T) {
+	t.Parallel()
+	// Each write makes the publication omit one operation: a staged, an announced or an uncut one.
+	for _, changedIndex := range []int{10, 1500, 2999} {
+		site, ops := startPrefetchingSite(t, 20e6), buildPuts("set/", 3000, 10_000)
+		site.writeOps(versions.BuildMarkOp([]byte("set/")))
+		const missingKey = "other/missing"
+		publication := site.submitRequest(txn.Request{
+			Ops:         slices.Concat([]kv.Op{kv.DeletePrefix(kv.User, []byte("set/"))}, ops),
+			Publication: &txn.Publication{Prefix: []byte("set/"), IsComplete: true},
+			Conditions:  []txn.Condition{txn.RequireModIndex(kv.User, []byte(missingKey), 0)},
+		})
+		site.runUntil(func() bool { return site.includedSize > 0 })
+		// The delete makes the next evaluation start at once, since it may affect the condition.
+		site.submitRequest(txn.Request{Ops: []kv.Op{ops[changedIndex], {Kind: kv.Delete, Key: []byte(missingKey)}}})
+		site.awaitCommit(publication, ops)
+	}
+}
+
+func TestFailedConditionClosesThePrefetch(t *testing.T) {
+	t.Parallel()
+	site, otherOps := startPrefetchingSite(t, 20e6), buildPuts("set/else-", 2000, 10_000)
+	submission := site.submitRequest(txn.Request{
+		Ops: buildPuts("set/", 3000, 10_000), ElseOps: otherOps,
+		Conditions: []txn.Condition{txn.RequireModIndex(kv.User, []byte("lock"), 0)},
+	})
+	site.runUntil(func() bool { return site.includedSize > 0 })
+	site.submitRequest(txn.Request{Ops: []kv.Op{{Key: []byte("lock")}}})
+	if site.awaitCommit(submission, otherOps); site.isPrefetchOpen() {
+		t.Error("the prefetch is open after the commit")
+	}
+}
+
+func TestCancelledTransactionClosesItsPrefetch(t *testing.T) {
+	t.Parallel()
+	site := startPrefetchingSite(t, 20e6)
+	submission := site.submitRequest(txn.Request{Ops: buildPuts("set/", 3000, 10_000)})
+	site.runUntil(func() bool { return site.includedSize > 0 })
+	submission.Cancel()
+	site.runUntil(func() bool { return site.hasReply(submission) })
+	site.runFor(2 * admission.MaxBlockInterval)
+	if count := len(site.listItems("set/")); count > 0 || site.isPrefetchOpen() {
+		t.Errorf("%d keys were applied, expected none; the prefetch is open: %t", count, site.isPrefetchOpen())
+	}
+}
+
+func TestSiteWithOneCoreGetsNoPrefetch(t *testing.T) {
+	t.Parallel()
+	site := startPrefetchingSite(t, 20e6)
+	site.spareCores = 0.5
+	start := site.now
+	site.runUntil(func() bool { return site.now > start })
+	if site.commitPuts(buildPuts("set/", 1000, 10_000)); site.id != 0 {
+		t.Errorf("prefetch %d has started, expected none", site.id)
+	}
+}

@@ -1,0 +1,27 @@
+package node
+
+import (
+	"net/netip"
+
+	"github.com/hulvane/epilog/internal/model/block"
+	"github.com/hulvane/epilog/internal/replication/prefetch"
+)
+
+func (n *Node) openPrefetch(linkBytesPerSecond int64) {
+	n.prefetch = prefetch.NewRunner(prefetch.Config{
+		Role: n.self.Role, Endpoint: n.endpoint, GetEnvironment: n.getPrefetchEnvironment,
+		LinkBytesPerSecond: linkBytesPerSecond, LiftBulkRateLimit: n.catchup.Source.LiftBulkRateLimit,
+		OnPosition: func(position block.PrefetchPosition, isOpen bool) { n.lagReports.SetPrefetch(position, isOpen) },
+	})
+}
+
+func (n *Node) getPrefetchEnvironment() prefetch.Environment {
+	environment := prefetch.Environment{Fallback: n.gossip.GetNextHopToLeader()}
+	environment.Staleness, environment.IsStalenessKnown = n.Staleness()
+	if n.voter == nil {
+		environment.Parents = n.gossip.ListStripeParents()
+	} else if leader := n.peerRegistry.GetLeader(); leader.Name != n.self.Name {
+		environment.Parents = []netip.AddrPort{n.peerRegistry.GetVoterAddress(leader.Address)}
+	}
+	return environment
+}

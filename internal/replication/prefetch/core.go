@@ -1,0 +1,287 @@
+package prefetch
+
+import (
+	"net/netip"
+	"time"
+
+	"github.com/hulvane/epilog/internal/model/block"
+)
+
+const (
+	// TickInterval is the longest time between two calls of Core.Advance while a prefetch is open.
+	TickInterval = 20 * time.Millisecond
+
+	// A source that delivers nothing for silenceTimeout is replaced. It may itself wait for three
+	// hops. One that gossip has replaced gets only replacedTimeout, since it is probably dead.
+	silenceTimeout, replacedTimeout = 1500 * time.Millisecond, 300 * time.Millisecond
+	// retryDelay keeps a source that refuses from being asked in a loop.
+	retryDelay = 50 * time.Millisecond
+	// Beyond maxStaleness, the node's link or CPU is needed for the log. Bulk responses yield to a queue, but each
+	// source keeps a minimum rate, and dozens of them would fill a narrow link.
+	maxStaleness = time.Second
+	// maxWaitDuration is how long a block waits while no attachment arrives. It lets one source be replaced.
+	maxWaitDuration = silenceTimeout + time.Second
+)
+
+// Environment is the state of the node at a call of Core.Advance.
+type Environment struct {
+	// Parents holds the source of each stripe, or the zero value. Fallback serves the others, and repeated requests.
+	Parents  []netip.AddrPort
+	Fallback netip.AddrPort
+	// Staleness is valid if IsStalenessKnown.
+	Staleness        time.Duration
+	IsStalenessKnown bool
+}
+
+// Request asks Source for an attachment. Its ID is unique, and not 0.
+type Request struct {
+	ID     uint64
+	Source netip.AddrPort
+	Info   block.AttachmentInfo
+	Rates  Rates
+}
+
+// Core is one node's part in the prefetches. It is not safe for concurrent use. Its times are monotonic.
+type Core struct {
+	cache cache
+
+	// position is that of the last prefetch, also once it has ended.
+	position block.PrefetchPosition
+	// The open prefetch belongs to history and term. No block has included its attachments from
+	// includedCount on. entries lists those from firstNumber on, which is greater only if the node has missed
+	// announcements, by a restart or a snapshot.
+	isOpen                     bool
+	history, term              uint64
+	includedCount, firstNumber uint64
+	entries                    []entry
+
+	pace          pace
+	lastRequestID uint64
+	cancelledIDs  []uint64
+	// deliveredAt holds when each source of the open prefetch last delivered an attachment.
+	deliveredAt map[netip.AddrPort]time.Duration
+	// A block has waited for an attachment at awaitedAt, if isAwaited. progressAt is the start
+	// of that wait, or the arrival of an attachment since.
+	isAwaited             bool
+	awaitedAt, progressAt time.Duration
+	isPaused              bool
+}
+
+// entry is an announced attachment. If isHeld, it has a reference in the cache.
+type entry struct {
+	info   block.AttachmentInfo
+	isHeld bool
+	// request has the ID 0 unless it is running. requestedAt is its start, or else the earliest time for the next.
+	request     Request
+	requestedAt time.Duration
+	// parent is that of the entry's stripe at the time of the request.
+	parent netip.AddrPort
+}
+
+// NewCore returns a Core that knows no prefetch, for a node whose link carries linkBytesPerSecond.
+func NewCore(linkBytesPerSecond int64) *Core {
+	return &Core{
+		cache: cache{items: map[block.Hash]cachedAttachment{}}, deliveredAt: map[netip.AddrPort]time.Duration{},
+		pace: pace{linkBytesPerSecond: linkBytesPerSecond, windowSize: initialWindowSize},
+	}
+}
+
+// AddOwnAttachment takes, on the leader, an attachment that it is about to announce.
+func (c *Core) AddOwnAttachment(now time.Duration, own *block.Attachment) {
+	c.cache.addReference(own.Info.Hash, own.Data)
+	c.cache.releaseLater(now, own.Info)
+}
+
+// AddBlock takes each block that the node has applied, in order. If it returns true, call Advance.
+func (c *Core) AddBlock(now time.Duration, applied *block.Block) (hasChanged bool) {
+	step := applied.GetPrefetchStep()
+	isReplaced := applied.History != c.history || applied.Term != c.term || step != nil && step.ID != c.position.ID
+	if hasChanged = c.isOpen && isReplaced; hasChanged {
+		c.closePrefetch(now)
+	}
+	if step == nil {
+		return hasChanged
+	}
+	if !c.isOpen || step.FirstAnnounced != c.firstNumber+uint64(len(c.entries)) {
+		c.closePrefetch(now)
+		c.isOpen, c.history, c.term, c.firstNumber = true, applied.History, applied.Term, step.FirstAnnounced
+		c.position = block.PrefetchPosition{ID: step.ID}
+	}
+	for _, info := range step.Announced {
+		data := c.cache.getData(info.Hash)
+		if data != nil {
+			c.cache.addReference(info.Hash, data)
+		}
+		c.entries = append(c.entries, entry{info: info, isHeld: data != nil})
+	}
+	c.includedCount = step.FirstIncluded + uint64(len(step.Included))
+	if c.includedCount > c.firstNumber {
+		c.dropEntries(now, int(min(c.includedCount-c.firstNumber, uint64(len(c.entries)))))
+	}
+	c.updatePosition()
+	if step.IsLast {
+		c.closePrefetch(now)
+	}
+	return true
+}
+
+func (c *Core) closePrefetch(now time.Duration) {
+	c.dropEntries(now, len(c.entries))
+	c.isOpen, c.entries = false, nil
+	clear(c.deliveredAt)
+}
+
+func (c *Core) dropEntries(now time.Duration, count int) {
+	for i := range c.entries[:count] {
+		dropped := &c.entries[i]
+		if c.cancelRequest(dropped); dropped.isHeld {
+			c.cache.releaseLater(now, dropped.info)
+		}
+	}
+	c.entries, c.firstNumber = c.entries[count:], c.firstNumber+uint64(count)
+}
+
+func (c *Core) cancelRequest(e *entry) {
+	if e.request.ID != 0 {
+		c.cancelledIDs, e.request.ID = append(c.cancelledIDs, e.request.ID), 0
+	}
+}
+
+func (c *Core) updatePosition() {
+	count := max(c.position.Count, c.includedCount)
+	endNumber := c.firstNumber + uint64(len(c.entries))
+	for c.firstNumber <= count && count < endNumber && c.entries[count-c.firstNumber].isHeld {
+		count++
+	}
+	c.position.Count = count
+}
+
+// GetPosition returns how far the node holds or has applied the last prefetch that it knows.
+func (c *Core) GetPosition() (position block.PrefetchPosition, isOpen bool) {
+	return c.position, c.isOpen
+}
+
+// IsIdle reports whether Advance has nothing to do until the next AddBlock or AddOwnAttachment.
+func (c *Core) IsIdle() bool { return !c.isOpen && len(c.cache.retained) == 0 }
+
+// Advance returns the requests to start, and the IDs of those to cancel. Call it after each HandleResponse.
+func (c *Core) Advance(now time.Duration, environment Environment) (started []Request, cancelledIDs []uint64) {
+	c.cache.releaseExpired(now)
+	isFresh := environment.IsStalenessKnown && environment.Staleness <= maxStaleness
+	isNeededByLog := c.isAwaited && now-c.awaitedAt <= maxStaleness
+	c.isPaused = !isFresh && !isNeededByLog
+	if requestedSize := c.cancelRequests(now, environment); !c.isPaused {
+		started = c.startRequests(now, environment, c.pace.windowSize-requestedSize)
+	}
+	cancelledIDs, c.cancelledIDs = c.cancelledIDs, nil
+	return started, cancelledIDs
+}
+
+// cancelRequests returns the size of the requests that continue.
+func (c *Core) cancelRequests(now time.Duration, environment Environment) (requestedSize int) {
+	isOverloaded := false
+	for i := range c.entries {
+		e := &c.entries[i]
+		if e.request.ID == 0 {
+			continue
+		}
+		silence := now - max(e.requestedAt, c.deliveredAt[e.request.Source])
+		switch {
+		case silence >= replacedTimeout && environment.getParent(c.firstNumber+uint64(i)) != e.parent:
+			c.cancelRequest(e)
+		case c.isPaused || silence >= silenceTimeout:
+			c.cancelRequest(e)
+			isOverloaded = true
+		default:
+			requestedSize += e.info.Size
+		}
+	}
+	if isOverloaded {
+		c.pace.recordOverload()
+	}
+	return requestedSize
+}
+
+func (c *Core) startRequests(now time.Duration, environment Environment, room int) (started []Request) {
+	for i := 0; i < len(c.entries) && room > 0; i++ {
+		e := &c.entries[i]
+		if e.isHeld || e.request.ID != 0 || now < e.requestedAt {
+			continue
+		}
+		// The parent and the fallback take turns, since either may be the one that fails.
+		parent := environment.getParent(c.firstNumber + uint64(i))
+		source := parent
+		if !parent.IsValid() || parent == e.request.Source && environment.Fallback.IsValid() {
+			source = environment.Fallback
+		}
+		if !source.IsValid() {
+			continue
+		}
+		c.lastRequestID++
+		e.request = Request{c.lastRequestID, source, e.info, c.pace.getRates(now, environment.getShare(source))}
+		e.requestedAt, e.parent = now, parent
+		started, room = append(started, e.request), room-e.info.Size
+	}
+	return started
+}
+
+func (e Environment) getParent(number uint64) netip.AddrPort {
+	if len(e.Parents) == 0 {
+		return netip.AddrPort{}
+	}
+	return e.Parents[number%uint64(len(e.Parents))]
+}
+
+// getShare returns the fraction of the stripes whose parent is source.
+func (e Environment) getShare(source netip.AddrPort) float64 {
+	count := 0
+	for _, parent := range e.Parents {
+		if parent == source {
+			count++
+		}
+	}
+	return float64(count) / float64(max(len(e.Parents), 1))
+}
+
+// HandleResponse ends a request. data is nil if that has failed, and has otherwise been checked against its Info.
+func (c *Core) HandleResponse(now time.Duration, requestID uint64, data []byte) {
+	for i := range c.entries {
+		e := &c.entries[i]
+		if e.request.ID != requestID {
+			continue
+		}
+		if e.request.ID, e.requestedAt = 0, now+retryDelay; data != nil {
+			c.cache.addReference(e.info.Hash, data)
+			e.isHeld, c.deliveredAt[e.request.Source], c.progressAt = true, now, now
+			c.pace.recordArrival(now, e.info.Size)
+			c.updatePosition()
+		}
+		return
+	}
+}
+
+// FindAttachment answers a peer. If data is nil, mayArrive says whether the peer should wait.
+func (c *Core) FindAttachment(hash block.Hash) (data []byte, mayArrive bool) {
+	return c.cache.getData(hash), !c.isOpen || !c.isPaused
+}
+
+// FindIncluded returns the attachments that step includes, or false if one is not held.
+func (c *Core) FindIncluded(step *block.PrefetchStep) (attachments [][]byte, isHeld bool) {
+	for _, info := range step.Included {
+		data := c.cache.getData(info.Hash)
+		if len(data) != info.Size {
+			return nil, false
+		}
+		attachments = append(attachments, data)
+	}
+	return attachments, true
+}
+
+// AwaitIncluded records that the node's next block, which has step, has lacked an attachment since waitStart. It
+// reports whether that block should continue to wait. Otherwise catch-up must supply it.
+func (c *Core) AwaitIncluded(now, waitStart time.Duration, step *block.PrefetchStep) bool {
+	c.progressAt = max(c.progressAt, waitStart)
+	isAnnounced := c.isOpen && step.ID == c.position.ID && step.FirstIncluded >= c.firstNumber
+	c.isAwaited, c.awaitedAt = isAnnounced && now-c.progressAt < maxWaitDuration, now
+	return c.isAwaited
+}
