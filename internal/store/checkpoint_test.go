@@ -243,3 +243,16 @@ func TestRestsShrinkGraduallyWithMemoryLoad(t *testing.T) {
 		requireEqual(t, fmt.Sprint("rest at load ", load), shortenRest(100, load), expected)
 	}
 }
+
+func TestReplicaSpeedsUpAsItFallsBehind(t *testing.T) {
+	t.Parallel()
+	for age, expected := range map[time.Duration]float64{0: 40, 40 * time.Second: 10, time.Hour: 4} {
+		requireEqual(t, fmt.Sprint("slowdown after ", age), getReplicaSlowdown(age), expected)
+	}
+	s, load := openStore(t, Options{Directory: t.TempDir()}), newWorkload(1000, 1)
+	for markCount := 1; markCount <= 3; markCount++ {
+		requireNoError(t, s.Apply(load.sealPuts(1, load.drawUniform, true)))
+		isPaced := shortenRest(time.Second, s.getPacingLoad()) > 0
+		requireEqual(t, fmt.Sprint("is paced with ", markCount, " pending marks"), isPaced, markCount < 3)
+	}
+}

@@ -45,7 +45,7 @@ type generation struct {
 	// afterChanges is Options.afterChanges.
 	afterChanges      func(*block.Block)
 	minStackedOpCount int
-	// minMemoryLimit is the least size of the layers that demands a checkpoint.
+	// minMemoryLimit is the size of the layers that demands a checkpoint.
 	minMemoryLimit int64
 	// markApplied is Store.markApplied.
 	markApplied chan struct{}

@@ -137,7 +137,7 @@ type usageMeter struct {
 	node                 *devcluster.Node
 	peakMemory, peakDisk *atomic.Uint64
 	cpuSeconds           float64
-	writtenSize          uint64
+	writtenSize          int64
 }
 
 func startUsageMeter(t testing.TB, node *devcluster.Node) *usageMeter {
@@ -156,7 +156,8 @@ func (m *usageMeter) logUsage(t testing.TB) {
 	counters, err := process.IO()
 	testutil.RequireNoError(t, err)
 	cpuSeconds := readMetric(t, m.node, "process_cpu_seconds_total")
-	writtenSize := counters.WriteBytes - uint64(counters.CancelledWriteBytes) // A tmpfs counts none.
+	// Removing a file subtracts its unwritten pages, also those of an earlier report. A tmpfs counts nothing.
+	writtenSize := int64(counters.WriteBytes) - counters.CancelledWriteBytes
 	fmt.Printf("  %s: %.0f s of CPU, %d MB to the disk, peaks of %d MiB of anonymous memory and %d MB of files; "+
 		"so far %.0f checkpoints wrote %.0f MB, the last in %.1f s, and it has %.0f MB\n",
 		m.node.Name, cpuSeconds-m.cpuSeconds, (writtenSize-m.writtenSize)/1e6, m.peakMemory.Swap(0)>>20,
