@@ -131,7 +131,7 @@ func TestGuardDoesNotRefuseTheRollbackOfWhatItAllowed(t *testing.T) {
 	goodIndex := applyText(cluster, "r/", "a: long\n")
 	cluster.RequireSuccess("guard", "set", "--prefix", "r/", "--max-delete-percent", "20")
 	badIndex := applyText(cluster, "r/", "a: 1\nb: 1\nc: 1\n", "--token", token)
-	cluster.RequireExit(5, `freeze of prefix "r/"; that needs an administrator's token`,
+	cluster.RequireExit(5, `freeze of prefix "r/"; that needs the token of its owner or of an administrator`,
 		"rollback", "--prefix", "r/", "--to", goodIndex, "--token", token, "--freeze")
 	cluster.RequireSuccess("rollback", "--prefix", "r/", "--to", goodIndex, "--token", token)
 	requireKeys(t, cluster, "r/", "a=long")

@@ -41,9 +41,10 @@ func TestMetricsAndProfiles(t *testing.T) {
 	voter.Stop()
 	voter.Command = append(voter.Command, "--metrics", metricsAddress)
 	testcluster.StartNodes(t, voter)
-	// These two have metrics only while they exist.
+	// These three have metrics only while they exist.
 	cluster.RequireSuccess("token", "create", "ci", "--read", "r/", "--expires-in", "30d")
 	cluster.RequireSuccess("site", "maintenance", replica.Name, "on")
+	cluster.RequireSuccess("backup", "--output", t.TempDir()+"/backup", "--endpoints", voter.HTTP)
 	index := cluster.RequireCommit("put", "private-key", "private-value", "--endpoints", voter.HTTP)
 	requirePage(t, voter.HTTP, "/v1/kv/private-key?min_index="+index, "", http.StatusOK)
 	requirePage(t, voter.HTTP, "/v1/kv/private-key?unknown=1", "", http.StatusBadRequest)

@@ -44,7 +44,10 @@ func NewCloneDetector() *CloneDetector {
 
 // VerdictQuery, as a request on transport.ChannelInstance, asks whether the responder is cut off. One that is answers
 // CutOffVerdict in place of its instance ID.
-const VerdictQuery, CutOffVerdict = "?", "cut off"
+const (
+	VerdictQuery  = "?"
+	CutOffVerdict = "cut off"
+)
 
 // ServeInstanceID answers the detectors of other nodes for the local node, called name, and their VerdictQuery.
 func ServeInstanceID(endpoint *transport.Endpoint, name string, isCutOff func() bool) {
