@@ -66,7 +66,12 @@ either way: the packets cost the time, and it also feeds the leaves. At 4 MB/s t
 ## What failed
 
 - **Waiting for the slowest site, for at most 2.5 s.** The existing tests of the guaranteed rate failed, rightly: one silent site stopped a staging. The log now overtakes an attachment as soon as it would have reached it alone.
-  Against a site that confirms nothing, a staging then takes at most 2% longer than in the log. The first version took 6% longer, because the log's fragments ended at each attachment, and blocks with only announcements postponed them.
+  Against a site that confirms nothing, a staging then took at most 2% longer than in the log. The first version took 6% longer, because the log's fragments ended at each attachment, and blocks with only announcements postponed them.
+- **"Nothing waits for attachments, so they cannot endanger the promise."** They share the link with the log. `narrow-link-staging` reached a staleness of 2.94 s and then failed with 3.05 s, where the log alone has 2.7: a link that narrows was flooded until its site
+  was 1 s stale, on top of a full window. A site now cancels after 350 ms of added delay, and the window leaves room for that. A site that confirms nothing therefore costs a staging up to 1.5 s, once in 30 s.
+  With a window of 2.25 s the scenario gave 2.02 and 2.04 s, but a link that narrows while the log still carries the start of the transaction gave 2.82 and 3.03 s. With 1.75 s, that case gave 1.96 to 2.51 s in four runs,
+  against 1.96 and 2.25 s for the log alone. It is now the scenario `narrow-link-prefetch`.
+- **"Cancelling a call stops its response."** The transport still repaired every fragment that it had begun: 5.9 MB more in a test, onto a link of 0.85 MB/s. A cancelled bulk response now drops those.
 - **Catch-up's limit on a source's CPU.** It held relays to between 1 and 3 MB/s, while each had to send twice the rate of the prefetch. With attachments of 184 KB, three hops then took 1.5 s, and every prefetch
   of random values was abandoned. A prefetch now lifts that limit, and attachments have 48 KiB. The two were not measured apart.
 - **A site that is far behind never finished its snapshot,** in 9 of 3,000 simulated seeds. Each skipped block moved the newest range of its spool beyond the sources' last offers, so no source counted as current for long enough

@@ -178,6 +178,8 @@ func listFamilies() []family {
 			newScenario("narrow-link-staging", "A site is left with a quarter to spare during a large transaction",
 				narrowLinkDuringStaging, network, lossless),
 			newScenario("lossy-narrow-link-staging", "The same with packet loss", narrowLinkDuringStaging, network),
+			newScenario("narrow-link-prefetch", "The same without loss, just as attachments start to travel",
+				narrowLinkAtPrefetchStart, network, lossless),
 			newScenario("flood-without-voters", "A flood, with a quarter to spare at a site that reaches no voter",
 				floodSiteWithoutVoters, network, lossless),
 			newScenario("idle", "No writes for 10 s", stopWrites),

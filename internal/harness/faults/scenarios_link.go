@@ -104,7 +104,20 @@ func floodNarrowLink(r *run) {
 // narrowLinkDuringStaging requires a site to stay fresh if its link narrows while the window is at its largest.
 func narrowLinkDuringStaging(r *run) {
 	// The window has reached its limit after a fifth of rampSize.
-	const valueCount, rampSize = 60_000, 20_000_000
+	const rampSize = 20_000_000
+	r.narrowLinkAfterBytes(rampSize, 0)
+}
+
+// narrowLinkAtPrefetchStart narrows the link while it carries both a full window and the first attachments.
+func narrowLinkAtPrefetchStart(r *run) {
+	const receivedSize, rampValueCount = 3_500_000, 30_000
+	r.narrowLinkAfterBytes(receivedSize, rampValueCount)
+}
+
+// narrowLinkAfterBytes narrows a site's link once it has received receivedSize bytes of a large transaction.
+// An earlier one of rampValueCount values, unless that is 0, lets the window grow first.
+func (r *run) narrowLinkAfterBytes(receivedSize uint64, rampValueCount int) {
+	const valueCount = 60_000
 	defer r.workload.PauseWrites()()
 	defer r.startRatedLoad(1)()
 	site := r.replicas[1]
@@ -114,17 +127,22 @@ func narrowLinkDuringStaging(r *run) {
 	r.setImpaired(true)
 	r.runLoad(observationDuration)
 
-	var group sync.WaitGroup
-	defer group.Wait()
-	initialCount := host.CountReceivedBytes()
-	group.Go(func() {
-		call := r.workload.PutValues(r.voters[0].getEndpoint(), 0, valueCount, ratedValueSize, 100, bulkTimeout)
+	putValues := func(count int) {
+		call := r.workload.PutValues(r.voters[0].getEndpoint(), 0, count, ratedValueSize, 100, bulkTimeout)
 		if call.ErrorCode != "" {
 			r.reportFailure("the large transaction gave %s: %s", call.ErrorCode, call.ErrorMessage)
 		}
-	})
+	}
+	if rampValueCount > 0 {
+		putValues(rampValueCount)
+		r.runLoad(observationDuration)
+	}
+	var group sync.WaitGroup
+	defer group.Wait()
+	initialCount := host.CountReceivedBytes()
+	group.Go(func() { putValues(valueCount) })
 	r.waitUntil(bulkTimeout, site.Name+" has received a part of it", func() bool {
-		return host.CountReceivedBytes()-initialCount > rampSize
+		return host.CountReceivedBytes()-initialCount > receivedSize
 	})
 	host.SetLinkRate(linkRate)
 	defer host.SetLinkRate(0)

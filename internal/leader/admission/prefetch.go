@@ -34,10 +34,16 @@ func (l *Limiter) CanPrefetch() bool {
 	return l.fleet.slowestReplica != "" && l.getCPURate() >= minPrefetchCPURate
 }
 
-// EstimateLogDuration returns the time that fragments now take in the log, by the window or the guaranteed rate.
+// RecordAttachmentsInFlight must be called after each Update while an announced attachment is unconfirmed.
+func (l *Limiter) RecordAttachmentsInFlight() {
+	l.window.isPrefetching, l.window.prefetchingUntil = true, l.updatedAt+l.fleet.pathDelay
+}
+
+// EstimateLogDuration returns the time that fragments take in the log beside a prefetch, by the
+// window or the guaranteed rate.
 func (l *Limiter) EstimateLogDuration(size AttachmentSize) time.Duration {
 	cost := computeCost(l.limits.GuaranteedRate, float64(size.CompressedSize), size.Size, size.KeyCount)
-	rate := min(l.getPace(&l.staging), float64(l.window.size)/float64(l.fleet.pathDelay))
+	rate := min(l.getPace(&l.staging), float64(maxPrefetchWindow)/float64(l.fleet.pathDelay))
 	load := Load{ChangeCount: size.KeyCount, ChangeSize: size.Size}
 	seconds := min(cost.Seconds()/max(rate, stagingReserveRate), load.getTotalSeconds(l.limits.GuaranteedRate))
 	return convertSeconds(seconds)

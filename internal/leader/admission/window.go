@@ -12,6 +12,9 @@ const (
 	// maxWindow takes that replica 2.4 s, which leaves 0.6 s of the promise for its distance and for lost packets.
 	// No measurement can foresee that a link narrows, so no proof of capacity raises the window further.
 	maxWindow = 3 * time.Second
+	// A link that narrows is flooded with attachments until its replica notices the delay and cancels them, which takes
+	// up to 1 s. So while attachments are on their way, the window leaves out what the replica applies in that time.
+	maxPrefetchWindow = maxWindow - 1250*time.Millisecond
 	// paceGain spreads a window over two thirds of a round trip, since a link's queue would drop most of a burst.
 	paceGain = 1.5
 	// windowDecayDuration is the time constant with which a queue of three times maxQueueDelay shrinks the window.
@@ -36,6 +39,17 @@ type window struct {
 	// hasReports is set if the last update had any.
 	hasReports    bool
 	cautiousUntil time.Duration
+	// isPrefetching is set from RecordAttachmentsInFlight until the first update after prefetchingUntil.
+	isPrefetching    bool
+	prefetchingUntil time.Duration
+}
+
+// getLimit returns the part of size that the log may use.
+func (w *window) getLimit() time.Duration {
+	if w.isPrefetching {
+		return min(w.size, maxPrefetchWindow)
+	}
+	return w.size
 }
 
 // charge is the part of one block that one account has caused.
@@ -76,7 +90,8 @@ func (w *window) setConfirmedTime(blockTime time.Duration) {
 // update follows fleet, which describes the time elapsed after the previous update.
 func (w *window) update(now, elapsed time.Duration, fleet *fleetState) {
 	// A window that is not full proves nothing, and causes no queue.
-	previouslyUnconfirmed, isFull := w.unconfirmed, w.unconfirmed > w.size*3/4
+	previouslyUnconfirmed, isFull := w.unconfirmed, w.unconfirmed > w.getLimit()*3/4
+	w.isPrefetching = now < w.prefetchingUntil
 	w.setConfirmedTime(fleet.confirmedTime)
 	switch {
 	case fleet.slowestReplica == "" || !w.hasReports:
@@ -110,7 +125,7 @@ func (w *window) getPace(fleet *fleetState) float64 {
 // leaves free. So one account never fills it, busy accounts of one weight get equal shares, and one that
 // holds less than those always finds room.
 func (w *window) getRoom(account *Account, weight time.Duration) time.Duration {
-	return (weight*(w.size-w.unconfirmed) - account.unconfirmed) / (weight + 1)
+	return (weight*(w.getLimit()-w.unconfirmed) - account.unconfirmed) / (weight + 1)
 }
 
 // computeWeight returns the weight of a new sample in an exponential moving average.

@@ -21,10 +21,13 @@ const (
 	// applies it within the buffers that it reuses. The next one may follow after fullBlockInterval.
 	maxIncludedSize, maxIncludedKeyCount = 3 * admission.FullBlockSize, block.ReusedOpCount / 2
 	fullBlockInterval                    = 4 * time.Millisecond
+	// While attachments are on their way, a block follows within maxBlockGap, so a site soon notices a late one.
+	maxBlockGap = 40 * time.Millisecond
 	// maxConfirmationWait is the longest that the log waits for a prefetch that was ahead of it.
 	maxConfirmationWait = time.Second
-	// A prefetch that the log has been overtaking for maxOvertakenDuration only doubles the traffic. That outlasts
-	// the reports of a site that has died. It is abandoned, and no other starts for prefetchBackoff.
+	// A prefetch that the log has overtaken entirely, or for maxOvertakenDuration, only doubles the traffic and narrows
+	// the window. It is abandoned, and no other starts for prefetchBackoff. That duration outlasts the
+	// reports of a site that has died.
 	maxOvertakenDuration, prefetchBackoff = 2500 * time.Millisecond, 30 * time.Second
 )
 
@@ -37,14 +40,15 @@ var errPrefetchOvertaken = errors.New("a site receives it more slowly than the l
 // the prefetch, at any time. Those operations then travel in the log, within the window.
 //
 // The log carries the operations before the queue while the first attachments are on their way. It also overtakes an
-// attachment that is still unconfirmed when the log alone would have reached it. So no site can slow a staging
-// below the pace of the log, and the guaranteed rate depends on no report of a prefetch.
+// attachment that is still unconfirmed when the log alone would have reached it. So no site can stop a staging,
+// and the guaranteed rate depends on no report of a prefetch.
 type prefetch struct {
 	job *job
 	id  uint64
 	attachmentQueue
 	// dueTime is when the log alone would have reached the first unconfirmed attachment.
-	dueTime time.Duration
+	dueTime         time.Duration
+	hasConfirmation bool
 	// The log has skipped every attachment since overtakenAt, if isOvertaken.
 	isOvertaken bool
 	overtakenAt time.Duration
@@ -132,7 +136,8 @@ func (c *Core) findPrefetchStart(j *job) int {
 		CompressedSize: int(float64(d.size) * (1 - d.compressionSaving)), Size: d.size, KeyCount: len(d.ops),
 	})
 	loggedSize := int(float64(d.size) * min(float64(c.limiter.GetPrefetchDelay())/float64(logDuration), 1))
-	if prefetchedSize := d.size - j.staging.size - loggedSize; prefetchedSize < loggedSize/3 {
+	// A prefetch narrows the window, so it gains nothing unless it carries at least as much as the log.
+	if prefetchedSize := d.size - j.staging.size - loggedSize; prefetchedSize < loggedSize {
 		return math.MaxInt
 	}
 	start := j.staging.opCount
@@ -151,8 +156,8 @@ func (c *Core) advancePrefetch() (hasStep bool) {
 	if p == nil {
 		return false
 	}
+	c.confirmAttachments(p)
 	if ops, isKnown := p.job.getUnlockedOps(); isKnown && !p.isClosed {
-		c.confirmAttachments(p)
 		c.overtakeAttachments(p)
 		if p.isExhausted(ops) {
 			p.close()
@@ -182,7 +187,10 @@ func (c *Core) confirmAttachments(p *prefetch) {
 	for p.confirmedCount < p.announcedCount && p.firstNumber+uint64(p.confirmedCount) < position.GetCount(p.id) {
 		logDuration := c.limiter.EstimateLogDuration(p.pending[p.confirmedCount].size)
 		p.dueTime = min(max(p.dueTime, c.now)+logDuration, c.now+maxConfirmationWait)
-		p.confirmedCount, p.isOvertaken = p.confirmedCount+1, false
+		p.confirmedCount, p.hasConfirmation, p.isOvertaken = p.confirmedCount+1, true, false
+	}
+	if p.confirmedCount < p.announcedCount {
+		c.limiter.RecordAttachmentsInFlight()
 	}
 }
 
@@ -198,9 +206,11 @@ func (c *Core) overtakeAttachments(p *prefetch) {
 		if !p.isOvertaken {
 			p.isOvertaken, p.overtakenAt = true, c.now
 		}
-		if p.hasNews = true; c.now-p.overtakenAt >= maxOvertakenDuration {
+		isAtOp := p.skipToNextOp()
+		isWasted := !p.hasConfirmation && p.isExhausted(ops)
+		if p.hasNews = true; isWasted || c.now-p.overtakenAt >= maxOvertakenDuration {
 			c.abandonPrefetch(p, errPrefetchOvertaken)
-		} else if !p.skipToNextOp() {
+		} else if !isAtOp {
 			p.close()
 		}
 	}
@@ -221,6 +231,9 @@ func (c *Core) nextPrefetchTime() (at time.Duration, hasWork bool) {
 	at = math.MaxInt64
 	if p.hasNews {
 		at = c.now
+	}
+	if p.confirmedCount < p.announcedCount {
+		at = min(at, c.lastSealTime+maxBlockGap)
 	}
 	if p.announcedCount < p.compressedCount {
 		at = min(at, c.limiter.GetAnnouncementTime(c.now))

@@ -16,9 +16,10 @@ const (
 	silenceTimeout, replacedTimeout = 1500 * time.Millisecond, 300 * time.Millisecond
 	// retryDelay keeps a source that refuses from being asked in a loop.
 	retryDelay = 50 * time.Millisecond
-	// Beyond maxStaleness, the node's link or CPU is needed for the log. Bulk responses yield to a queue, but each
-	// source keeps a minimum rate, and dozens of them would fill a narrow link.
-	maxStaleness = time.Second
+	// The node's link or CPU is needed for the log once its blocks are maxLogDelay later than they were, or once it is
+	// maxStaleness behind. Bulk responses yield to a queue, but each source keeps a minimum rate, and together they
+	// would fill a narrow link. The leader's window has room for that delay, and for the cancellation to arrive.
+	maxLogDelay, maxStaleness = 350 * time.Millisecond, time.Second
 	// maxWaitDuration is how long a block waits while no attachment arrives. It lets one source be replaced.
 	maxWaitDuration = silenceTimeout + time.Second
 )
@@ -54,6 +55,10 @@ type Core struct {
 	history, term              uint64
 	includedCount, firstNumber uint64
 	entries                    []entry
+
+	// logTime is the Elapsed of the last applied block. bestOffset is the highest, in the open prefetch, of such a
+	// time less the monotonic time of its application.
+	logTime, bestOffset time.Duration
 
 	pace          pace
 	lastRequestID uint64
@@ -99,13 +104,14 @@ func (c *Core) AddBlock(now time.Duration, applied *block.Block) (hasChanged boo
 	if hasChanged = c.isOpen && isReplaced; hasChanged {
 		c.closePrefetch(now)
 	}
-	if step == nil {
+	c.logTime = time.Duration(applied.Elapsed)
+	if c.bestOffset = max(c.bestOffset, c.logTime-now); step == nil {
 		return hasChanged
 	}
 	if !c.isOpen || step.FirstAnnounced != c.firstNumber+uint64(len(c.entries)) {
 		c.closePrefetch(now)
 		c.isOpen, c.history, c.term, c.firstNumber = true, applied.History, applied.Term, step.FirstAnnounced
-		c.position = block.PrefetchPosition{ID: step.ID}
+		c.position, c.bestOffset = block.PrefetchPosition{ID: step.ID}, c.logTime-now
 	}
 	for _, info := range step.Announced {
 		data := c.cache.getData(info.Hash)
@@ -168,8 +174,9 @@ func (c *Core) IsIdle() bool { return !c.isOpen && len(c.cache.retained) == 0 }
 func (c *Core) Advance(now time.Duration, environment Environment) (started []Request, cancelledIDs []uint64) {
 	c.cache.releaseExpired(now)
 	isFresh := environment.IsStalenessKnown && environment.Staleness <= maxStaleness
+	isTimely := c.bestOffset-(c.logTime-now) <= maxLogDelay
 	isNeededByLog := c.isAwaited && now-c.awaitedAt <= maxStaleness
-	c.isPaused = !isFresh && !isNeededByLog
+	c.isPaused = (!isFresh || !isTimely) && !isNeededByLog
 	if requestedSize := c.cancelRequests(now, environment); !c.isPaused {
 		started = c.startRequests(now, environment, c.pace.windowSize-requestedSize)
 	}

@@ -12,7 +12,7 @@
 //   - Nothing here is durable, or needs to be. A node that cannot complete a block has a gap in its log,
 //     which catch-up closes with the complete block.
 //   - A node holds at most what the leader has announced and not yet included, plus maxRetainedSize.
-//   - A node that is stale requests nothing, unless its next block waits for an attachment.
+//   - A node whose log is late requests nothing, unless its next block waits for an attachment.
 //
 // docs/design/prefetch.md describes the protocol.
 package prefetch

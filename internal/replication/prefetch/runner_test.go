@@ -11,6 +11,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/hulvane/epilog/internal/base/syncutil"
 	"github.com/hulvane/epilog/internal/base/syncutil/virtualtime"
 	"github.com/hulvane/epilog/internal/model/block"
 	"github.com/hulvane/epilog/internal/model/block/blocktest"
@@ -30,11 +31,14 @@ const (
 // fleet is a leader and the nodes below it, in virtual time. The test plays the log.
 type fleet struct {
 	*testing.T
-	network     *transporttest.Network
-	chain       *blocktest.Chain
-	leader      *node
-	nodes       []*node
-	attachments []*block.Attachment
+	network *transporttest.Network
+	// mutex guards chain, nodes and isLogStopped, and orders the blocks.
+	mutex        sync.Mutex
+	isLogStopped bool
+	chain        *blocktest.Chain
+	leader       *node
+	nodes        []*node
+	attachments  []*block.Attachment
 }
 
 type node struct {
@@ -52,8 +56,35 @@ func runFleet(t *testing.T, test func(*fleet)) {
 		f.network.SetConditions(transporttest.Conditions{Loss: 0.05, Delay: 10 * time.Millisecond})
 		f.leader = f.addNode(peer.Voter)
 		f.network.SetLink(f.leader.getAddress(), transporttest.Link{Delay: 75 * time.Millisecond})
+		var heartbeats sync.WaitGroup
+		heartbeats.Go(func() {
+			for syncutil.Sleep(t.Context(), 40*time.Millisecond) {
+				f.applyBody(&block.Body{})
+			}
+		})
+		t.Cleanup(heartbeats.Wait)
 		test(f)
 	})
+}
+
+func (f *fleet) update(change func()) {
+	f.mutex.Lock()
+	defer f.mutex.Unlock()
+	change()
+}
+
+// applyBody passes a block to the given nodes, or else to all, unless the log is stopped.
+func (f *fleet) applyBody(body *block.Body, receivers ...*node) (sealed *block.Block) {
+	f.update(func() {
+		sealed = block.Seal(f.chain.Head, f.chain.Term, time.Now().UnixNano(), body, blocktest.Key{})
+		if len(receivers) == 0 && !f.isLogStopped {
+			receivers = f.nodes
+		}
+		for _, receiver := range receivers {
+			receiver.AddBlock(sealed)
+		}
+	})
+	return sealed
 }
 
 func (f *fleet) addNode(role peer.Role, parents ...*node) *node {
@@ -74,7 +105,7 @@ func (f *fleet) addNode(role peer.Role, parents ...*node) *node {
 	var running sync.WaitGroup
 	running.Go(func() { _ = n.Run(ctx) })
 	f.Cleanup(func() { cancel(); running.Wait() })
-	f.nodes = append(f.nodes, n)
+	f.update(func() { f.nodes = append(f.nodes, n) })
 	return n
 }
 
@@ -112,22 +143,17 @@ func (f *fleet) announce(count int, receivers ...*node) {
 		f.attachments, step.Announced = append(f.attachments, added), append(step.Announced, added.Info)
 	}
 	f.leader.AddOwnAttachments(f.attachments[step.FirstAnnounced:])
-	if len(receivers) == 0 {
-		receivers = f.nodes
-	}
-	announcement := f.chain.SealBody(&block.Body{Prefetch: step})
-	for _, receiver := range receivers {
-		receiver.AddBlock(announcement)
-	}
+	f.applyBody(&block.Body{Prefetch: step}, receivers...)
 }
 
 // sealInclusion returns the last block of the prefetch, which includes the first count attachments.
+// Only the leader has applied it.
 func (f *fleet) sealInclusion(count int) *block.Block {
 	step := &block.PrefetchStep{ID: prefetchID, FirstAnnounced: uint64(len(f.attachments)), IsLast: true}
 	for _, included := range f.attachments[:count] {
 		step.Included = append(step.Included, included.Info)
 	}
-	return f.chain.SealBody(&block.Body{Prefetch: step, Attachments: f.attachments[:count]})
+	return f.applyBody(&block.Body{Prefetch: step, Attachments: f.attachments[:count]}, f.leader)
 }
 
 func (f *fleet) awaitAll(timeout time.Duration, receivers ...*node) {
@@ -184,8 +210,7 @@ func TestNewTermReleasesAttachments(t *testing.T) {
 		if held := site.Stats().HeldBytes; held < 4*attachmentSize {
 			t.Errorf("the site holds %d bytes of an open prefetch, expected %d", held, 4*attachmentSize)
 		}
-		f.chain.Term++
-		site.AddBlock(f.chain.SealBody(&block.Body{}))
+		f.update(func() { f.chain.Term++ })
 		if time.Sleep(12 * time.Second); site.Stats().HeldBytes > 0 {
 			t.Errorf("the site holds %d bytes of an earlier term, expected 0", site.Stats().HeldBytes)
 		}
@@ -240,10 +265,30 @@ func TestStaleSiteFetchesOnlyWhatItsNextBlockNeeds(t *testing.T) {
 			t.Errorf("a stale site has fetched %d bytes, expected 0", site.Stats().ReceivedBytes)
 		}
 		included := f.sealInclusion(4)
-		f.leader.AddBlock(included)
 		if _, isHeld := site.AwaitAttachments(included.Detach(), true); !isHeld {
 			t.Error("the next block was left to catch-up, although the parent retains its attachments")
 		}
+	})
+}
+
+func TestLinkThatNarrowsIsSoonLeftToTheLog(t *testing.T) {
+	runFleet(t, func(f *fleet) {
+		site := f.addNode(peer.Replica, f.leader)
+		f.announce(150)
+		for site.getCount() == 0 {
+			time.Sleep(time.Millisecond)
+		}
+		f.network.SetLink(site.getAddress(), transporttest.Link{BitsPerSecond: 6.8e6, Buffer: 200 * time.Millisecond})
+		f.update(func() { f.isLogStopped = true }) // Its packets would be dropped among the attachments'.
+		time.Sleep(600 * time.Millisecond)
+		sentBefore := f.leader.endpoint.Stats().BulkBytesSent
+		time.Sleep(2 * time.Second)
+		if sent := f.leader.endpoint.Stats().BulkBytesSent - sentBefore; sent > attachmentSize {
+			t.Errorf("the source has sent %d more bytes from 600ms on, expected at most %d", sent, attachmentSize)
+		}
+		f.network.SetLink(site.getAddress(), transporttest.Link{})
+		f.update(func() { f.isLogStopped = false })
+		f.awaitAll(5*time.Second, site)
 	})
 }
 
@@ -269,9 +314,7 @@ func TestSiteThatMissedAnAnnouncementConfirmsNothingBeyondIt(t *testing.T) {
 		if time.Sleep(3 * time.Second); site.getCount() != 0 {
 			t.Errorf("the site confirms %d attachments, expected 0", site.getCount())
 		}
-		site.AddBlock(f.chain.SealBody(&block.Body{
-			Prefetch: &block.PrefetchStep{ID: prefetchID, FirstAnnounced: 5, FirstIncluded: 2},
-		}))
+		f.applyBody(&block.Body{Prefetch: &block.PrefetchStep{ID: prefetchID, FirstAnnounced: 5, FirstIncluded: 2}})
 		f.awaitAll(time.Second, site)
 	})
 }

@@ -82,6 +82,9 @@ func (d *Decoder) Data() []byte {
 	return d.data[:d.size]
 }
 
+// Size returns the size of the complete data.
+func (d *Decoder) Size() int { return d.size }
+
 // reconstructData solves for the missing data shards only, which costs
 // dataCount shard multiplications for each.
 func (d *Decoder) reconstructData() {

@@ -116,7 +116,7 @@ func (c *Conn) Cancel(request *Outgoing) {
 	request.isCancelled = true
 	switch {
 	case request.isDelivered:
-		c.SendControl(Header{Kind: KindCancel, ID: request.ID}, nil)
+		c.SendControl(Header{Kind: KindCancel, ID: request.ID}, []byte{allowsDrop})
 	case request.lane != &c.small && (!request.isSent || request.isPaused):
 		c.abortTransfer(request)
 	}

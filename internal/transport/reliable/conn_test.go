@@ -121,6 +121,35 @@ func TestTransfersOfManyPeersShareBudget(t *testing.T) {
 	checkBudgetIsUnused(t, budget)
 }
 
+func TestCancelledBulkResponseLeavesNoOpenGroup(t *testing.T) {
+	for _, payload := range [][]byte{{allowsDrop}, nil} { // An earlier release sends no payload.
+		random, budget := rand.New(rand.NewPCG(1, 2)), NewBudget(testBudgetSize)
+		source, receiver := newTestPeer(NewBudget(0)), newTestPeer(budget)
+		header := Header{Kind: KindResponse, ID: 7}
+		response := &Outgoing{Header: header, Payload: make([]byte, 400_000), IsBackground: true}
+		if err := source.Send(response); err != nil {
+			t.Fatal(err)
+		}
+		var sizeAtCancel uint64
+		for now := time.Millisecond; now <= 5*time.Second; now += time.Millisecond {
+			if now == 10*time.Millisecond {
+				receiver.SendControl(Header{Kind: KindCancel, ID: header.ID}, payload)
+				sizeAtCancel = source.uplink.GetBackgroundSize()
+			}
+			forwardFrames(t, receiver, source, random, now)
+			forwardFrames(t, source, receiver, random, now)
+		}
+		laterSize := source.uplink.GetBackgroundSize() - sizeAtCancel
+		if isDropped := laterSize < fragmentSize/2; isDropped != (payload != nil) {
+			t.Errorf("%d bytes have followed a cancel with the payload %v", laterSize, payload)
+		}
+		if source.Deadline() != Never || source.bulk.openCount > 0 || len(receiver.seenGroups.missing) > 0 {
+			t.Errorf("the peers are not idle after a cancel with the payload %v", payload)
+		}
+		checkBudgetIsUnused(t, budget)
+	}
+}
+
 func buildShardFrame(number uint64, records ...record) []byte {
 	var data []byte
 	for _, r := range records {

@@ -119,7 +119,7 @@ func appendRecord(buffer []byte, r *record) []byte {
 }
 
 func readRecord(reader *wire.Reader) record {
-	r := record{Header: readHeader(reader, kindKeepalive)}
+	r := record{Header: readHeader(reader, kindDropGroup)}
 	if r.Kind == kindFragment {
 		r.message, r.size = readHeader(reader, KindResponse), readBounded(reader, maxLargeQueueSize)
 		r.index, r.isResumed = readBounded(reader, r.size/fragmentSize), reader.Bool()

@@ -164,15 +164,17 @@ func (l *lane) packMessages() {
 	l.openGroup(data, messages)
 }
 
-func (l *lane) openGroup(data []byte, messages []*Outgoing) {
+func (l *lane) openGroup(data []byte, messages []*Outgoing) *group {
 	c := l.sender.conn
-	l.scheduleShards(&group{
+	opened := &group{
 		lane: l, number: c.nextGroupNumber, data: data, messages: messages,
 		dataCount: erasure.DataCount(len(data), c.path.getMaxShardSize()),
-	})
+	}
+	l.scheduleShards(opened)
 	c.nextGroupNumber++
 	l.openCount++
 	l.openSize += len(data)
+	return opened
 }
 
 func (l *lane) acknowledgeShard(g *group, index int) {
@@ -182,9 +184,14 @@ func (l *lane) acknowledgeShard(g *group, index int) {
 	g.acked.add(index)
 	g.used.add(index)
 	g.ackedCount++
-	if !g.isComplete() {
-		return
+	if g.isComplete() {
+		l.closeGroup(g)
 	}
+}
+
+// closeGroup ends all sending of g.
+func (l *lane) closeGroup(g *group) {
+	g.ackedCount = g.dataCount
 	l.openCount--
 	l.openSize -= len(g.data)
 	if l.current == g {

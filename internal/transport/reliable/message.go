@@ -33,7 +33,13 @@ const (
 	// kindDone: the receiver has the whole message.
 	kindDone
 	kindKeepalive
+	// kindDropGroup: the sender will not complete the group with this ID. It only answers a KindCancel
+	// with allowsDrop, since an earlier release refuses an unknown kind.
+	kindDropGroup
 )
+
+// allowsDrop is the first byte of the payload of a KindCancel.
+const allowsDrop = 1
 
 // Header identifies a message.
 type Header struct {
@@ -60,6 +66,8 @@ type Outgoing struct {
 	// offset is the start of the next fragment.
 	offset              int
 	isPaused, isResumed bool
+	// groups holds the fragments so far of a background message.
+	groups []*group
 }
 
 // IsSent reports whether the message may have reached the peer's Handler.

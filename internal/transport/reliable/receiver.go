@@ -123,9 +123,15 @@ func (c *Conn) receiveShard(acks *ackState, header shardHeader, shard []byte, no
 	if err := decoder.AddShard(header.index, shard); err != nil || decoder.MissingCount() > 0 {
 		return err
 	}
-	deleteKey(&c.decoders, header.groupNumber)
-	c.addDecodingSize(-len(decoder.Data()) - decoderOverhead)
+	c.removeDecoder(header.groupNumber)
 	return c.receiveGroup(decoder.Data(), now)
+}
+
+func (c *Conn) removeDecoder(groupNumber uint64) {
+	if decoder := c.decoders[groupNumber]; decoder != nil {
+		deleteKey(&c.decoders, groupNumber)
+		c.addDecodingSize(-decoder.Size() - decoderOverhead)
+	}
 }
 
 func (c *Conn) startGroup(header shardHeader) error {
@@ -173,13 +179,18 @@ func (c *Conn) receiveRecord(r *record, now time.Duration) error {
 	case kindPause, kindResume, kindDone:
 		c.receiveTransferControl(r.Header)
 		return nil
+	case kindDropGroup:
+		c.removeDecoder(r.ID)
+		return c.seenGroups.add(r.ID) // Its shards may still arrive.
 	case kindKeepalive:
 		return nil
 	case KindCancel:
 		if response := c.findTransfer(func(m *Outgoing) bool {
 			return m.Kind == KindResponse && m.ID == r.ID
 		}); response != nil {
-			c.abortTransfer(response)
+			if c.abortTransfer(response); len(r.payload) > 0 && r.payload[0] == allowsDrop {
+				c.dropGroups(response)
+			}
 		}
 	}
 	return c.handler.Deliver(Incoming{Header: r.Header, Size: len(r.payload), payload: r.payload})

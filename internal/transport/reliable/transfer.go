@@ -44,10 +44,13 @@ func (l *lane) packFragment() {
 		m.transferID = c.lastTransferID
 	}
 	payload := m.Payload[m.offset:][:min(fragmentSize, m.remainingSize())]
-	l.openGroup(appendRecord(allocateGroup(len(payload), maxRecordHeaderSize)[:0], &record{
+	opened := l.openGroup(appendRecord(allocateGroup(len(payload), maxRecordHeaderSize)[:0], &record{
 		Header: Header{Kind: kindFragment, ID: m.transferID}, payload: payload,
 		message: m.Header, size: len(m.Payload), index: m.offset / fragmentSize, isResumed: m.isResumed,
 	}), nil)
+	if l == &c.bulk {
+		m.groups = append(m.groups, opened)
+	}
 	m.offset += len(payload)
 	m.isSent = m.isSent || m.remainingSize() == 0
 }
@@ -71,6 +74,17 @@ func (c *Conn) abortTransfer(m *Outgoing) {
 	m.notifyDone()
 	if m.transferID != 0 {
 		c.SendControl(Header{Kind: kindAbort, ID: m.transferID}, nil)
+	}
+}
+
+// dropGroups stops the repair of the fragments of an aborted background message. Up to a round trip of data is
+// open, and a link that has just narrowed would otherwise be kept full for many seconds by what nobody awaits.
+func (c *Conn) dropGroups(m *Outgoing) {
+	for _, g := range m.groups {
+		if !g.isComplete() {
+			g.lane.closeGroup(g)
+			c.SendControl(Header{Kind: kindDropGroup, ID: g.number}, nil)
+		}
 	}
 }
 
