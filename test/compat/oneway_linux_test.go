@@ -22,7 +22,8 @@ func TestStatusAtASiteBehindAFirewall(t *testing.T) {
 	f.core.runScript(`nft 'add table ip firewall
 		add chain ip firewall in { type filter hook prerouting priority 0; }
 		add rule ip firewall in iif remote udp dport { 7401, 7411, 7421 } drop'`)
-	waitForStatus("Writes are unavailable at cut-off")
+	f.waitForSuccess(site, "put through-peers 1 --wait") // It still reaches the other sites, which carry its calls.
+	waitForStatus("Writes are available")
 	f.core.runScript("nft add rule ip firewall in iif remote drop")
 	testcluster.WaitUntil(t, "the site's own status names the cause", func() bool {
 		output, _ := f.runEpilog(site, "status --json")
