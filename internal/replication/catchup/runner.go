@@ -60,7 +60,12 @@ func NewRunner(config Config) *Runner {
 	r.Source = source.NewServer(source.Config{
 		Role: config.Self.Role, Endpoint: config.Endpoint, Verifier: config.Verifier, Store: config.Store,
 		Applier: config.Applier, UplinkBytesPerSecond: config.LinkBytesPerSecond, Capacity: config.Capacity,
-		IsCatchingUp: func() bool { return r.Progress().Phase != PhaseIdle }, HasDiverged: config.HasDiverged,
+		HasDiverged: config.HasDiverged,
+		DescribeCatchUp: func(usage *source.Usage) {
+			progress := r.Progress()
+			usage.IsCatchingUp, usage.IsFetchingChunks = progress.Phase != PhaseIdle, progress.IsFetchingChunks
+			usage.ReceivedBytesPerSecond = progress.BytesPerSecond
+		},
 	})
 	config.Endpoint.HandleCalls(transport.ChannelCatchup, r.Source.ServeCall)
 	return r

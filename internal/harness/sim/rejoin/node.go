@@ -142,7 +142,9 @@ func (n *node) getRateLimit() float64 {
 			Spare: n.spare, SentBytes: uint64((n.servedBytes - n.servedBytesAtStart) / linkEfficiency),
 			IsCatchingUp: n.head != 0, CoreCount: n.coreCount,
 		}
-		if n.overridesServing(ServeAlways) {
+		if progress := n.core.Progress(); !n.overridesServing(ServeAlways) {
+			usage.IsFetchingChunks, usage.ReceivedBytesPerSecond = progress.IsFetchingChunks, progress.BytesPerSecond
+		} else {
 			usage.Spare = capacity.Spare{Recent: math.Inf(1), Sustained: math.Inf(1)}
 		}
 		n.admission.UpdateRate(now, usage)

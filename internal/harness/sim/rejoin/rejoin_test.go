@@ -124,7 +124,7 @@ func TestEmptyFleetTakesFewCopiesFromVoters(t *testing.T) {
 			s.RejoiningCount, s.AbsentShare, s.CoreCount = 2*s.RejoiningCount, 0.5, 8
 		}},
 		// The first replicas are alone, and the model's two checkpoints share no chunk.
-		{"started across a checkpoint", 3.2, 8, func(s *Scenario) { s.StartSpread = 40 * time.Second }},
+		{"started across a checkpoint", 3.2, 10, func(s *Scenario) { s.StartSpread = 40 * time.Second }},
 	}
 	for _, test := range tests {
 		t.Run(test.name, func(t *testing.T) {

@@ -1,6 +1,9 @@
 package receiver
 
-import "time"
+import (
+	"slices"
+	"time"
+)
 
 // Phase is the current step of a catch-up.
 type Phase string
@@ -24,6 +27,8 @@ type Progress struct {
 	TimeLeft time.Duration
 	// SourceCount is the number of peers with a transfer in flight.
 	SourceCount int
+	// IsFetchingChunks is set if one of those transfers is a chunk of a snapshot.
+	IsFetchingChunks bool
 }
 
 // IsWorking reports whether a transfer or an installation is in progress. ReceivedBytes counts only
@@ -85,6 +90,9 @@ func (c *Core) Progress() Progress {
 		BytesPerSecond: measured.bytesPerSecond,
 		SourceCount:    c.sources.selectSlots(func(s *source) bool { return s.flow.pendingCount > 0 }).count(),
 	}
+	progress.IsFetchingChunks = slices.ContainsFunc(c.transfers, func(running transfer) bool {
+		return running.key.kind == chunkItem
+	})
 	progress.TotalBytes = progress.ReceivedBytes + uint64(missingBytes)
 	// A stalled transfer's rate decays towards zero, and its estimate means nothing.
 	const minBytesPerSecond = 1 << 10

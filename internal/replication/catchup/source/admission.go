@@ -17,6 +17,10 @@ const (
 	// beyond it shows that the download waits for a link or for sources, which serving the peers relieves.
 	// When every replica is empty, whatever stays idle lengthens all downloads.
 	catchUpReservedCores = 0.1
+	// maxServingRatio bounds what a node sends by what it receives, while it is short of CPU and its
+	// own sources are sending. Those take a full core for congestion. Without the bound, the CPU that their slowdown
+	// frees would go to serving, the core would stay full, and this node would finish long after its peers.
+	maxServingRatio = 2
 	// A rate counts as used at minUtilization, because late timers and the ends of transfers waste some of it.
 	minUtilization = 0.8
 	// The shares of the uplink that catch-up may take. The rest is for gossip and, on a
@@ -38,6 +42,9 @@ type Usage struct {
 	// SentBytes counts catch-up traffic since time zero.
 	SentBytes    uint64
 	IsCatchingUp bool
+	// IsFetchingChunks is set while a peer is sending chunks to this node, which receives ReceivedBytesPerSecond.
+	IsFetchingChunks       bool
+	ReceivedBytesPerSecond float64
 }
 
 // Admission derives a source's sending rate from the spare CPU of its host, and admits
@@ -89,6 +96,9 @@ func (a *Admission) UpdateRate(now time.Duration, usage Usage) {
 		rate += (spareCores - reservedCores) * a.cost.getBytesPerCoreSecond()
 		// A core that is nearly full hides how much it lacks, so the rate falls in proportion.
 		rate *= min(spareCores/(reservedCores/2), 1)
+	}
+	if usage.IsFetchingChunks && usage.Spare.Sustained < capacity.AmpleCores {
+		rate = min(rate, maxServingRatio*max(usage.ReceivedBytesPerSecond, protocol.LastResortBytesPerSecond))
 	}
 	a.isWithdrawn = rate <= protocol.LastResortBytesPerSecond && usage.IsCatchingUp
 	a.bytesPerSecond = min(max(rate, protocol.LastResortBytesPerSecond), a.maxBytesPerSecond)

@@ -97,6 +97,21 @@ func TestOfferedRate(t *testing.T) {
 	}
 }
 
+func TestSlowDownloadBoundsServing(t *testing.T) {
+	const receivedBytesPerSecond = 1.5e6
+	expectedRates := map[bool]float64{true: maxServingRatio * receivedBytesPerSecond, false: 7e6}
+	for isFetchingChunks, expected := range expectedRates {
+		host := newHostModel(peer.Replica, 25e6)
+		host.usage = Usage{
+			IsCatchingUp: true, IsFetchingChunks: isFetchingChunks, ReceivedBytesPerSecond: receivedBytesPerSecond,
+		}
+		host.run(20*time.Second, catchUpReservedCores+0.5, 14e6)
+		if actual := host.admission.GetRateLimit(); math.Abs(actual-expected) > expected/100 {
+			t.Errorf("rate = %g with IsFetchingChunks = %v, expected %g", actual, isFetchingChunks, expected)
+		}
+	}
+}
+
 func TestBacklogIsBounded(t *testing.T) {
 	for uplink, expected := range map[float64]int{2 << 20: 3, 1e12: maxBacklogSize >> 20} {
 		admission, admittedCount := NewAdmission(peer.Voter, uplink), 0

@@ -29,7 +29,8 @@ type Config struct {
 	// UplinkBytesPerSecond is zero if unknown.
 	UplinkBytesPerSecond int64
 	Capacity             *capacity.Meter
-	IsCatchingUp         func() bool
+	// DescribeCatchUp sets the fields of usage that concern this node's own catch-up.
+	DescribeCatchUp func(usage *Usage)
 	// HasDiverged, which may be nil, reports whether the cluster's log contradicts the store. The node then
 	// serves only voters, for which it may hold the last copy after a vouch.
 	HasDiverged func() bool
@@ -209,10 +210,12 @@ func (s *Server) updateRate() {
 }
 
 func (s *Server) readUsage() Usage {
-	return Usage{
-		Spare: s.config.Capacity.GetSpare(), SentBytes: s.config.Endpoint.Stats().BulkBytesSent,
-		IsCatchingUp: s.config.IsCatchingUp(), CoreCount: float64(runtime.NumCPU()),
+	usage := Usage{
+		Spare: s.config.Capacity.GetSpare(), CoreCount: float64(runtime.NumCPU()),
+		SentBytes: s.config.Endpoint.Stats().BulkBytesSent,
 	}
+	s.config.DescribeCatchUp(&usage)
+	return usage
 }
 
 func (s *Server) getOfferedRate() uint64 {
