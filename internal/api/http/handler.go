@@ -12,6 +12,7 @@ import (
 
 	"golang.org/x/time/rate"
 
+	"github.com/hulvane/epilog/internal/base/syncutil"
 	"github.com/hulvane/epilog/internal/model/errcode"
 	"github.com/hulvane/epilog/internal/service"
 	"github.com/hulvane/epilog/internal/service/apitypes"
@@ -94,6 +95,7 @@ type Handler struct {
 	// requestCount and errorCounts count all requests and the failed ones.
 	requestCount atomic.Uint64
 	errorCounts  map[errcode.Code]*atomic.Uint64
+	refusals     *refusalPacer
 }
 
 // New returns a Handler.
@@ -101,7 +103,7 @@ func New(config Config) *Handler {
 	h := &Handler{
 		service: config.Service, isLoopback: config.IsLoopback, routes: buildRoutes(),
 		errorCounts: map[errcode.Code]*atomic.Uint64{}, observeWatch: config.ObserveWatch,
-		observeFollower: config.ObserveFollower,
+		observeFollower: config.ObserveFollower, refusals: newRefusalPacer(),
 	}
 	for code := range statusByCode {
 		h.errorCounts[code] = new(atomic.Uint64)
@@ -173,6 +175,8 @@ type exchange struct {
 	// isBodyConsumed is set once the request body has been read to its end.
 	isBodyConsumed bool
 	bodyDeadline   time.Time
+	// refusalDeadline is the latest time for answering that the write is overloaded, or zero before its attempt.
+	refusalDeadline time.Time
 	// These are Config.ObserveWatch and Config.ObserveFollower.
 	observeWatch    func(context.Context)
 	observeFollower func(context.Context) *rate.Limiter
@@ -208,6 +212,12 @@ func (h *Handler) ServeHTTP(writer http.ResponseWriter, request *http.Request) {
 	}
 	if count := h.errorCounts[errcode.Of(err)]; count != nil {
 		count.Add(1)
+	}
+	if errcode.Of(err) == errcode.Overloaded && !x.refusalDeadline.IsZero() { // It holds no memory budget any more.
+		now := time.Now()
+		if delay := h.refusals.computeDelay(now, x.caller.Name(), x.refusalDeadline.Sub(now)); delay > 0 {
+			syncutil.Sleep(request.Context(), delay)
+		}
 	}
 	x.sendError(err)
 }

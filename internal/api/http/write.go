@@ -50,6 +50,7 @@ func (x *exchange) commitRequest(request *txn.Request) error {
 	if x.query.err != nil {
 		return x.query.err
 	}
+	x.refusalDeadline = time.Now().Add(min(cmp.Or(timeout/2, maxRefusalDelay), maxRefusalDelay))
 	if timeout > 0 {
 		var cancel context.CancelFunc
 		ctx, cancel = context.WithTimeout(ctx, timeout)
