@@ -109,6 +109,15 @@ the default etcd needs a round trip of 4.3 ms. Medians from one instrumented RES
 No stage dominates. The scheduler takes 14 to 20% of the leader's profile, and I attribute the slow hops on loopback to waking
 threads on virtual CPUs, without having isolated that. With 2,000 writers RESP reaches 3.1 to 3.4 times the default etcd.
 
+# Third round
+
+The target is now three times etcd. At 7bb7e548, on a dedicated 32-core machine, `http` gave 39,111, 33,392 and 31,773 writes/s, and etcd after each 22,658, 21,293 and 20,893: **1.5 to 1.7 times.**
+Each run took 3 or 4 s and directly followed another benchmark, so it says little about the earlier 2.2. On three cores a slightly later commit and 2d8a7d4 were equal: 11,940 and 11,901 against 12,540 and 12,180,
+with etcd at 7,540.
+
+We had hoped to answer writes in `api/http1`, as it does reads. In the profile on three cores, `net/http` without its system calls and the handler is a fifth of the leader, and about a tenth of the voters and the generator
+together. So that would not reach 2 times, and it was not built. The target needs about half the CPU time or half the latency in every stage of the table above.
+
 # First round
 
 The host was otherwise idle, and a synced write took 0.25 ms. "HTTP" in this round is today's `http-txn`.
