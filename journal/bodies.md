@@ -21,20 +21,21 @@ restarts and the patches of a staging all remain, because the log still carries 
 
 ## Hosts with spare cores
 
-`epilog-bench publish`, six replicas on the emulated network. The first two rows are three alternating runs each on a dedicated 32-core machine. Cells have the time in seconds and the one-key p99 over the steady one.
+`epilog-bench publish`, six replicas on the emulated network, in three alternating runs each on a dedicated 32-core machine. The addresses ran beside the other cases, on cores of their own.
+Cells have the times in seconds, and then the one-key p99 over the steady one. 7 MB of JSON is too small for a prefetch.
 
-| | 7 MB of random values | 100 MB |
-|---|---|---|
-| The log alone | 2.15, 1.96, 1.88; 1.35, 1.52, 1.64 | 7.67, 6.30, 6.28; 1.32, 1.45, 1.49 |
-| Prefetch, without the limits on its rate below | 1.58, 1.56, 1.62; 1.39, 1.36, 3.38 | 4.07, 4.54, 4.53; 1.43, 2.68, 2.96 |
+| | 7 MB of random values | 100 MB | A million addresses | Their rollback |
+|---|---|---|---|---|
+| The log alone (e7e60d76) | 2.02, 1.88, 1.84; 1.24, 1.59, 1.54 | 7.15, 5.82, 5.93; 1.23, 1.51, 1.50 | 9.24, 5.96, 5.97; 3.01, 1.56, 1.38 | 6.01, 5.29, 4.97; 1.42, 1.08, 1.38 |
+| With prefetch (58be7960) | 1.65, 1.53, 1.60; 1.25, 1.38, 1.32 | 3.80, 3.80, 3.90; 1.15, 1.07, 1.38 | 5.91, 5.96, 5.93; 1.34, 1.35, 1.38 | 4.83, 5.14, 5.42; 1.51, 1.94, 1.20 |
 
-The changes on the way, each from one run on eight cores of a busy machine, so only large differences mean anything:
+The changes on the way, mostly from single runs on eight cores of a busy machine, so only large differences mean anything:
 
 | Change | Before | After |
 |---|---|---|
 | The receiver proposes the initial rate, and the leader compresses on two cores | A flow starts at 1.25 MB/s and at most doubles in each round trip. Staging 100 MB took 3.2 s. | 2.75 s |
 | A minimum rate: what has just arrived | Late packets of the emulator passed for a queue. One site fell from 14 to 1 MB/s and took 4 s instead of 2. | No such fall in three quiet runs, whose staging took 2.2 to 2.5 s |
-| A maximum rate, and one budget for the log and the announcements | 211 to 2,937 packets overflowed a link in each run, and the p99 reached 534 ms | No overflow in one run, whose p99 was 1.14 and 1.06 times the steady one |
+| A maximum rate, and one budget for the log and the announcements | 211 to 2,937 packets overflowed a link in each run, and the p99 reached 534 ms, in three quiet runs | No overflow in the runs above |
 
 ## One-core hosts
 
@@ -70,7 +71,7 @@ either way: the packets cost the time, and it also feeds the leaves. At 4 MB/s t
 - **"Nothing waits for attachments, so they cannot endanger the promise."** They share the link with the log. `narrow-link-staging` reached a staleness of 2.94 s and then failed with 3.05 s, where the log alone has 2.7: a link that narrows was flooded until its site
   was 1 s stale, on top of a full window. A site now cancels after 350 ms of added delay, and the window leaves room for that. A site that confirms nothing therefore costs a staging up to 1.5 s, once in 30 s.
   With a window of 2.25 s the scenario gave 2.02 and 2.04 s, but a link that narrows while the log still carries the start of the transaction gave 2.82 and 3.03 s. With 1.75 s, that case gave 1.96 to 2.51 s in four runs,
-  against 1.96 and 2.25 s for the log alone. It is now the scenario `narrow-link-prefetch`.
+  against 1.96 and 2.25 s for the log alone. It is now the scenario `narrow-link-prefetch`. That failed once with 3.06 s, on a machine that stalled for up to 480 ms, and gave 1.87 s on eight quiet cores.
 - **"Cancelling a call stops its response."** The transport still repaired every fragment that it had begun: 5.9 MB more in a test, onto a link of 0.85 MB/s. A cancelled bulk response now drops those.
 - **Catch-up's limit on a source's CPU.** It held relays to between 1 and 3 MB/s, while each had to send twice the rate of the prefetch. With attachments of 184 KB, three hops then took 1.5 s, and every prefetch
   of random values was abandoned. A prefetch now lifts that limit, and attachments have 48 KiB. The two were not measured apart.
@@ -79,7 +80,7 @@ either way: the packets cost the time, and it also feeds the leaves. At 4 MB/s t
 
 ## What is left
 
-- **Short keys gain little.** The window still charges 15 µs for each key that a block includes, so a million addresses cost 16 s of it instead of 26. Indexing an attachment when it arrives would remove that.
+- **Short keys gain nothing.** The window still charges 15 µs for each key that a block includes, so a million addresses cost 16 s of it instead of 26, and its lower limit during a prefetch takes that gain back. They took 5.4 s before that limit. Indexing an attachment when it arrives would remove that.
 - **The first confirmation takes three round trips,** about 0.8 s. Pushing the first attachments, with parity, would save about half. That bounds the gain for 7 MB.
 - **One-core hosts miss the targets for 100 MB and for addresses.** They need fewer packets for each byte, or a mesh that feeds fewer leaves, not another path.
 - **The leader sends each voter a copy, with parity:** about 80 MB/s of its 125. With 18 groups it also serves a fifth of the sites' copies, so a large fleet may get less than 15 MB/s. That was not measured.
