@@ -145,3 +145,19 @@ func TestCreateCopiesRecordsThatItsCallerReuses(t *testing.T) {
 	actual := slices.Collect(view.Scan(kv.User, kv.Range{}))
 	requireEqual(t, "the items are equal", slices.EqualFunc(actual, expected, areItemsEqual), true)
 }
+
+func TestUserBaseSizeCountsASharedPatchOnce(t *testing.T) {
+	t.Parallel()
+	s, load := openLoadedStore(t, Options{})
+	checkpointOps(t, s, load, load.drawPuts(500, load.drawUniform)...)
+	view := s.Acquire()
+	defer view.Release()
+	requireEqual(t, "has patches", countPatches(view.base.Manifest) > 0, true)
+	var expectedSize int64
+	for _, info := range view.base.Chunks {
+		if info.Space == kv.User {
+			expectedSize += int64(info.Size)
+		}
+	}
+	requireEqual(t, "size of the user items", view.GetUserBaseSize(), expectedSize)
+}

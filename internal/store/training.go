@@ -19,8 +19,8 @@ const scopedSampleDivisor = 4
 
 // GetUserBaseSize returns the stored size of the user items in the newest checkpoint.
 func (v *View) GetUserBaseSize() (size int64) {
-	for i := range v.base.Spaces[kv.User] {
-		for _, file := range v.base.Spaces[kv.User][i].Chunks {
+	for _, file := range v.base.Files {
+		if file.Info.Space == kv.User {
 			size += int64(file.Info.Size)
 		}
 	}
