@@ -78,9 +78,9 @@ func TestFullCheckpointDependsOnlyOnState(t *testing.T) {
 	}
 	m.sealRandomBlock(block.Body{Checkpoint: true, IsFullCheckpoint: true})
 	var manifests []Manifest
-	for _, MaxPatchCount := range []int{0, 3} {
+	for _, maxPatchCount := range []int{0, 3} {
 		options := Options{Directory: t.TempDir(), layout: testLayout}
-		options.layout.MaxPatchCount = MaxPatchCount
+		options.layout.MaxPatchCount = maxPatchCount
 		s := openStore(t, options)
 		applyLog(t, s, m)
 		writePendingCheckpoint(t, s)

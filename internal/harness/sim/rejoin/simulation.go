@@ -191,8 +191,10 @@ func (s *simulation) injectFaults() {
 		s.startCore(s.receivers[s.random.IntN(len(s.receivers))])
 	}
 	if s.KillInterval > 0 && s.now > 0 && s.now%s.KillInterval == 0 && s.now <= killCount*s.KillInterval {
+		// The voters of an empty fleet have the only copies, and would all be killed first.
+		isFleetEmpty := s.RejoiningCount == s.ReplicasPerRegion*simnet.RegionCount
 		alive := slices.DeleteFunc(slices.Clone(s.nodes), func(n *node) bool {
-			return n.isDead || n.info.Role == peer.Voter
+			return n.isDead || isFleetEmpty && n.info.Role == peer.Voter
 		})
 		slices.MaxFunc(alive, func(a, b *node) int { return cmp.Compare(a.servedBytes, b.servedBytes) }).isDead = true
 		s.nodes[0].isDead = true
