@@ -6,7 +6,6 @@ import (
 	"time"
 
 	"github.com/hulvane/epilog/internal/model/block"
-	"github.com/hulvane/epilog/internal/replication/capacity"
 	"github.com/hulvane/epilog/internal/replication/lag"
 )
 
@@ -29,6 +28,11 @@ const (
 	// A slow host spends coresPerRatedLoad on each further rated load of the default rate, and its
 	// bursts of work queue unless it has reservedCores to spare on average.
 	coresPerRatedLoad, reservedCores = 0.15, 0.4
+
+	// Blocks grow as the least spare falls from shortBlockCores to longBlockCores. A healthy one-core host
+	// stays above that range. Within it, a host is late for lack of CPU, and that outweighs the wait for a
+	// longer block; see journal/live-path.md.
+	shortBlockCores, longBlockCores = 0.5, 0.3
 )
 
 // fleetState summarizes the reports of the replicas that count. Its times are block times.
@@ -76,9 +80,9 @@ func (f *fleetState) readReports(now, maxRise time.Duration, reports []lag.Repor
 	maps.DeleteFunc(f.paths, func(_ string, known path) bool { return now-known.reportedAt > historyDuration })
 }
 
-// getCPUShortage rises from 0 to 1 as the least spare CPU falls from ample to the reserve.
+// getCPUShortage rises from 0 to 1 as the least spare CPU falls from shortBlockCores to longBlockCores.
 func (f *fleetState) getCPUShortage() float64 {
-	return min(max(capacity.AmpleCores-f.spareCores, 0)/(capacity.AmpleCores-reservedCores), 1)
+	return min(max(shortBlockCores-f.spareCores, 0)/(shortBlockCores-longBlockCores), 1)
 }
 
 // getSpareRate returns the further log that the least spare CPU allows, in rated loads of the default rate.

@@ -137,7 +137,8 @@ func (d *downstream) setSubscription(child *neighbor, granted subscription) {
 
 func (d *downstream) getAudience(child *neighbor) audience {
 	// Leaves without a mesh relay to each other, and could complete no block if they waited for it.
-	if child.summary.isLeaf && d.isInGroup(child) && (!d.leaf.isLeaf || d.leaf.isFed) {
+	hasMesh := !d.leaf.isLeaf || d.leaf.isFed
+	if child.summary.isLeaf && d.isInGroup(child) && hasMesh && d.topology.hasFeeders() {
 		return audienceLeaves
 	}
 	return audienceMesh

@@ -9,10 +9,15 @@ import (
 )
 
 // A group consists of a mesh, whose members relay stripes to each other, and of leaves. A leaf
-// relays nothing, and takes half of the stripes from each of two members of the mesh, its
-// feeders. They send each block in one burst, which costs a host about a quarter of what the
-// mesh does; see journal/leaves.md.
+// relays nothing. In a large group it takes half of the stripes from each of two members of the
+// mesh, its feeders. They send each block in one burst, which costs a host about a quarter of
+// what the mesh does, and adds a hop; see journal/leaves.md.
 const (
+	// A group of up to maxDirectGroupSize has so few relays that each sends several shards of a block
+	// together. Feeders would save its leaves no CPU, so they subscribe to the relays like any member.
+	// That is 11 ms sooner; see journal/live-path.md.
+	maxDirectGroupSize = 12
+
 	feederCount       = 2
 	feederStripeCount = stripeCount / feederCount
 	// minMeshSize is the least mesh in which every stripe has a backup.
@@ -173,8 +178,15 @@ func (l *leafMode) getSpare() float64 {
 	return min(l.spare.Sustained, l.spare.Recent, 1)
 }
 
-// selectFeeders reports whether the node has both. With mayRebalance, it replaces those that have too much load.
+func (t *topology) hasFeeders() bool { return t.getGroupSize() > maxDirectGroupSize }
+
+// selectFeeders reports whether the node has all that it needs. With mayRebalance, it replaces those that
+// have too much load.
 func (l *leafMode) selectFeeders(mayRebalance bool) bool {
+	if !l.topology.hasFeeders() {
+		clear(l.feeders[:])
+		return true
+	}
 	for i, feeder := range l.feeders {
 		if feeder != nil && !l.isWorkingMember(feeder) {
 			l.feeders[i] = nil
@@ -208,7 +220,8 @@ func (l *leafMode) sampleFeeder(isEligible func(*neighbor) bool) *neighbor {
 
 // lacksFeeder counts a feeder that has become a leaf itself, and is kept only until it is replaced.
 func (l *leafMode) lacksFeeder() bool {
-	return slices.ContainsFunc(l.feeders[:], func(n *neighbor) bool { return n == nil || n.summary.isLeaf })
+	return l.topology.hasFeeders() &&
+		slices.ContainsFunc(l.feeders[:], func(n *neighbor) bool { return n == nil || n.summary.isLeaf })
 }
 
 func (l *leafMode) isWorkingMember(n *neighbor) bool {

@@ -182,6 +182,31 @@ func checkLossOfFeeders(t *testing.T, seed uint64) {
 	}
 }
 
+func TestLeavesOfASmallGroupAreNoLaterThanItsMesh(t *testing.T) {
+	forEachSeed(t, nil, func(t *testing.T, seed uint64) {
+		const leafCount = 4
+		config := buildConfig(11, 1)
+		config.Seed = seed
+		fleet := startLoadedFleet(config)
+		withoutLeaves := measureFleet(t, fleet, 2*time.Second)
+		for _, leaf := range fleet.Replicas[:leafCount] {
+			leaf.Core.NoteSpare(capacity.Spare{Recent: 0.4, Sustained: 0.4})
+		}
+		fleet.RunFor(5 * time.Second) // No member leaves while the log counts as rising.
+		for _, leaf := range fleet.Replicas[:leafCount] {
+			if stats := leaf.Core.Stats(); !stats.IsBusy || stats.ChildCount != 0 {
+				t.Fatalf("IsBusy = %t with %d children, expected a leaf without any", stats.IsBusy, stats.ChildCount)
+			}
+		}
+		// A hop takes 10 ms.
+		withLeaves := measureFleet(t, fleet, 2*time.Second)
+		requireAtMost(t, "added latency", withLeaves.P50-withoutLeaves.P50, 3*time.Millisecond)
+		stopNodes(fleet.FilterReplicas(fleet.Replicas[0].hasParent)[:2])
+		requireAtMost(t, "latency after the loss of two relays", measureFleet(t, fleet, 2*time.Second).Max,
+			300*time.Millisecond)
+	})
+}
+
 // With these seeds, the replica still relays when it loses the first of its parents.
 func TestReplicaThatIsLeavingItsMeshSurvivesTheLossOfParents(t *testing.T) {
 	t.Parallel()

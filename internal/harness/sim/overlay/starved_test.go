@@ -15,12 +15,17 @@ func starveHost(fleet *Fleet, node *Node, maxPause time.Duration) {
 }
 
 func TestLeavesStayFreshWhileStarvedFeedersRestart(t *testing.T) {
-	forEachSeed(t, []uint64{28}, testStarvedFeeders)
+	forEachSeed(t, []uint64{28}, func(t *testing.T, seed uint64) { checkStarvedParents(t, seed, 14) })
 }
 
-func testStarvedFeeders(t *testing.T, seed uint64) {
+// The leaves of so small a group have no feeders.
+func TestLeavesStayFreshWhileStarvedRelaysRestart(t *testing.T) {
+	forEachSeed(t, nil, func(t *testing.T, seed uint64) { checkStarvedParents(t, seed, 11) })
+}
+
+func checkStarvedParents(t *testing.T, seed uint64, replicaCount int) {
 	const leafCount, maxPause = 4, 550 * time.Millisecond
-	config := buildConfig(14, 1)
+	config := buildConfig(replicaCount, 1)
 	config.Seed = seed
 	fleet := startLoadedFleet(config)
 	leaves := fleet.Replicas[:leafCount]
@@ -32,9 +37,9 @@ func testStarvedFeeders(t *testing.T, seed uint64) {
 		starveHost(fleet, node, maxPause)
 	}
 	fleet.ScheduleEvery(4*time.Second, func() {
-		for _, feeder := range fleet.FilterReplicas(leaves[fleet.Random.IntN(leafCount)].hasParent) {
-			if feeder.Host.Index%3 != 0 && !feeder.Core.Stats().IsBusy {
-				restartNode(fleet, feeder, time.Second)
+		for _, parent := range fleet.FilterReplicas(leaves[fleet.Random.IntN(leafCount)].hasParent) {
+			if parent.Host.Index%3 != 0 && !parent.Core.Stats().IsBusy {
+				restartNode(fleet, parent, time.Second)
 			}
 		}
 	})
