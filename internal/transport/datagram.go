@@ -15,7 +15,32 @@ func (e *Endpoint) HandleDatagrams(channel Channel, handler func(from Identity, 
 		e.datagramHandlers[channel].Store(nil)
 		return
 	}
-	e.datagramHandlers[channel].Store(&handler)
+	e.HandleDatagramBatches(channel, handler, func() {})
+}
+
+// HandleDatagramBatches is HandleDatagrams, and also calls finishBatch after the datagrams of channel that one
+// read of the socket returned. A handler that leaves its sending to finishBatch answers a burst with a burst.
+func (e *Endpoint) HandleDatagramBatches(
+	channel Channel, handler func(from Identity, payload []byte), finishBatch func(),
+) {
+	e.datagramHandlers[channel].Store(&datagramHandler{handleDatagram: handler, finishBatch: finishBatch})
+}
+
+type datagramHandler struct {
+	handleDatagram func(from Identity, payload []byte)
+	finishBatch    func()
+	// hasOpenBatch is guarded by Endpoint.receiveMutex.
+	hasOpenBatch bool
+}
+
+// finishBatches requires receiveMutex.
+func (e *Endpoint) finishBatches() {
+	for channel := range e.datagramHandlers {
+		if handler := e.datagramHandlers[channel].Load(); handler != nil && handler.hasOpenBatch {
+			handler.hasOpenBatch = false
+			handler.finishBatch()
+		}
+	}
 }
 
 // Datagram is one payload for one peer.

@@ -8,6 +8,7 @@ import (
 	"flag"
 	"math/rand/v2"
 	"net/netip"
+	"slices"
 	"sync"
 	"sync/atomic"
 	"testing"
@@ -198,6 +199,30 @@ func TestGuaranteesHoldAcrossFaults(t *testing.T) {
 		}
 		if nextMessage.Load() != stepCount {
 			t.Errorf("messages ended before %d, expected %d", nextMessage.Load(), stepCount)
+		}
+	})
+}
+
+func TestEachBatchOfDatagramsIsFinished(t *testing.T) {
+	runPair(t, transporttest.Conditions{}, func(t *testing.T, p *pair) {
+		const datagramCount = 5
+		var openCount atomic.Int64
+		batchSizes := make(chan int64, datagramCount)
+		p.server.HandleDatagramBatches(transport.ChannelGossip, func(transport.Identity, []byte) { openCount.Add(1) },
+			func() { batchSizes <- openCount.Swap(0) })
+		p.checkEcho(t, 100)
+		p.client.SendDatagrams(p.server.LocalAddress(), transport.ChannelGossip,
+			slices.Repeat([][]byte{{1}}, datagramCount)...)
+		time.Sleep(roundTrip)
+		var finishedCount int64
+		for len(batchSizes) > 0 {
+			size := <-batchSizes
+			if finishedCount += size; size == 0 {
+				t.Error("a batch without a datagram of the channel was finished")
+			}
+		}
+		if finishedCount != datagramCount {
+			t.Errorf("%d datagrams were in finished batches, expected %d", finishedCount, datagramCount)
 		}
 	})
 }

@@ -149,7 +149,7 @@ type Endpoint struct {
 	// warnings keeps a misconfigured peer from flooding the log.
 	warnings rate.Sometimes
 
-	datagramHandlers [reliable.ChannelCount]atomic.Pointer[func(Identity, []byte)]
+	datagramHandlers [reliable.ChannelCount]atomic.Pointer[datagramHandler]
 	callHandlers     [reliable.ChannelCount]atomic.Pointer[CallHandler]
 	inboxes          [reliable.ChannelCount]inbox
 	// handlerSize is the memory charged to running call handlers.

@@ -50,6 +50,7 @@ func (e *Endpoint) receiveBatch(packets []udp.Packet) {
 		size += len(packet.Data)
 		e.receivePacket(packet, now)
 	}
+	e.finishBatches()
 	e.counters.packetsReceived.Add(uint64(len(packets)))
 	e.counters.bytesReceived.Add(uint64(size))
 }
@@ -78,7 +79,8 @@ func (e *Endpoint) receiveData(id secure.SessionID, packet udp.Packet, now time.
 	case frame == nil:
 	case frame[0] < reliable.ChannelCount:
 		if handler := e.datagramHandlers[frame[0]].Load(); handler != nil && !IsTunnelAddress(packet.From) {
-			(*handler)(s.identity, frame[1:])
+			handler.hasOpenBatch = true
+			handler.handleDatagram(s.identity, frame[1:])
 		}
 	case frame[0] == framePing:
 		l.answerPing(s, frame[1:], isLargePacket(packet))

@@ -6,7 +6,7 @@ import (
 	"time"
 )
 
-// groupSize replicas in one region form a gossip group that is large enough to have leaves.
+// groupSize replicas in one region form a gossip group that is large enough for its leaves to have feeders.
 const groupSize = 14
 
 // withSlowGroup puts groupSize replicas into one region, and pins the last ones to busy cores.

@@ -193,3 +193,33 @@ func FuzzHandleDatagram(f *testing.F) {
 		}
 	})
 }
+
+func TestShardsOfABatchLeaveTogetherForEachChild(t *testing.T) {
+	const shardCount = 2
+	core := newTestCore(peer.Replica)
+	for stripe := range core.upstream.sources {
+		core.upstream.sources[stripe].parent = core.getNeighbor(testPeer)
+	}
+	var expected []netip.AddrPort
+	for _, address := range []string{"10.0.0.2:7000", "10.0.0.3:7000"} {
+		child := core.getNeighbor(peer.Info{Name: address, Address: netip.MustParseAddrPort(address)})
+		core.downstream.setSubscription(child, subscription{stripeRequest: stripeRequest{stripes: allStripes}})
+		expected = append(expected, slices.Repeat([]netip.AddrPort{child.address}, shardCount)...)
+	}
+	value := make([]byte, 4*maxShardSize)
+	_, _ = rand.NewChaCha8([32]byte{}).Read(value)
+	source := blocktest.NewChain().SealOps(blocktest.Put("key", string(value)))
+	for index := range uint8(shardCount) {
+		core.AddDatagram(0, testPeer, encodeShard(kindPushedShard, source, 0, index))
+	}
+	core.FinishBatch(0)
+	var actual []netip.AddrPort
+	for _, datagram := range core.TakeDatagrams() {
+		if messageKind(datagram.Payload[0]) == kindPushedShard {
+			actual = append(actual, datagram.To)
+		}
+	}
+	if !slices.Equal(actual, expected) {
+		t.Errorf("shards were sent to %v, expected %v", actual, expected)
+	}
+}

@@ -20,9 +20,15 @@ const maxPushedSpan = 8
 
 var errWrongShard = errors.New("shard differs from the verified block")
 
-// HandleDatagram processes a datagram from the peer with the authenticated Name,
-// Role and Address of from. It does not retain payload.
+// HandleDatagram is AddDatagram and FinishBatch.
 func (c *Core) HandleDatagram(now time.Duration, from peer.Info, payload []byte) {
+	c.AddDatagram(now, from, payload)
+	c.FinishBatch(now)
+}
+
+// AddDatagram processes a datagram from the peer with the authenticated Name, Role and Address of from.
+// It does not retain payload. Call FinishBatch after the datagrams that arrived together.
+func (c *Core) AddDatagram(now time.Duration, from peer.Info, payload []byte) {
 	c.now = now
 	c.counters.DatagramsReceived++
 	c.counters.BytesReceived += uint64(len(payload))
@@ -36,6 +42,12 @@ func (c *Core) HandleDatagram(now time.Duration, from peer.Info, payload []byte)
 		c.counters.MalformedDatagrams++
 		c.config.Logger.Debug("dropped a gossip datagram", "peer", from.Name, "error", err)
 	}
+}
+
+// FinishBatch forwards the shards that AddDatagram has queued. Those for one child are consecutive, so
+// they leave in one system call and wake the child once.
+func (c *Core) FinishBatch(now time.Duration) {
+	c.now = now
 	c.sender.flushShards()
 	c.prober.syncSubscriptions()
 	c.prober.probeUplink()

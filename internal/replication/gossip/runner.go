@@ -105,12 +105,15 @@ func NewRunner(config Config) *Runner {
 	}, 0)
 	r.config.Logger = r.core.config.Logger
 	r.exportState()
-	config.Endpoint.HandleDatagrams(transport.ChannelGossip, func(from transport.Identity, payload []byte) {
-		r.updateCore(func(now time.Duration) {
-			r.core.HandleDatagram(now, peer.Info{Name: from.Name, Role: from.Role, Address: from.Address}, payload)
-		})
-	})
+	finishBatch := r.core.FinishBatch
+	config.Endpoint.HandleDatagramBatches(transport.ChannelGossip, r.addDatagram, func() { r.updateCore(finishBatch) })
 	return r
+}
+
+func (r *Runner) addDatagram(from transport.Identity, payload []byte) {
+	r.mutex.Lock()
+	defer r.mutex.Unlock()
+	r.core.AddDatagram(r.readClocks(), peer.Info{Name: from.Name, Role: from.Role, Address: from.Address}, payload)
 }
 
 // Run gossips until ctx ends, and then returns nil.
@@ -159,10 +162,7 @@ func (r *Runner) runTick() {
 func (r *Runner) updateCore(update func(now time.Duration)) {
 	r.mutex.Lock()
 	defer r.mutex.Unlock()
-	if r.config.Self.Role == peer.Voter {
-		r.hardwareTime = bootclock.ReadHardwareTime()
-	}
-	update(r.clock.ReadTime())
+	update(r.readClocks())
 	if datagrams := r.core.TakeDatagrams(); len(datagrams) > 0 {
 		r.config.Endpoint.SendBatch(transport.ChannelGossip, datagrams)
 	}
@@ -177,6 +177,14 @@ func (r *Runner) updateCore(update func(now time.Duration)) {
 	if r.core.NextDelivery() != nil {
 		syncutil.Notify(r.deliverable)
 	}
+}
+
+// readClocks returns the now of an event, and prepares CoreConfig.GetHardwareTime for it. It requires mutex.
+func (r *Runner) readClocks() time.Duration {
+	if r.config.Self.Role == peer.Voter {
+		r.hardwareTime = bootclock.ReadHardwareTime()
+	}
+	return r.clock.ReadTime()
 }
 
 // exportState writes only changed values, to keep readers' cache lines valid.
