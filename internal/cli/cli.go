@@ -114,6 +114,7 @@ func runCommand(ctx context.Context, parsed *kong.Context, streams *console) err
 		connection, connectErr = parsed.Selected().Target.Addr().Interface().(connector).connect(ctx, streams)
 		return connection, connectErr
 	})
+	parsed.Model.Children = nil // A server would retain the flags of every other command, which take 1 MB.
 	runErr := parsed.Run()
 	return cmp.Or(bindErr, connectErr, runErr)
 }
