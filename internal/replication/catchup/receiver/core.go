@@ -168,6 +168,8 @@ func (c *Core) HandleResult(now time.Duration, result Result) {
 	case transferIndex >= 0:
 		from = c.transfers[transferIndex].source
 		c.finishTransfer(now, transferIndex, result)
+	case polled != nil && result.Outcome == Unreachable && polled.flow.pendingCount > 0 && c.isLinkCongested():
+		polled.poll = Action{} // The transport ends the transfer if the source is dead.
 	case polled != nil:
 		from = polled
 		c.finishPoll(now, polled, result)

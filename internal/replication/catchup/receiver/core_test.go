@@ -206,6 +206,24 @@ func TestStalledSourceLosesItsRequests(t *testing.T) {
 	}
 }
 
+func TestPollTimeoutKeepsTransfersOnlyOnCongestedLink(t *testing.T) {
+	for arrivalRate, expectsTransfers := range map[uint64]bool{25e3: true, 5e6: false} {
+		s := newScript(listReplicas("near", 1)...)
+		for range 2 {
+			s.local.ReceivedBytes += arrivalRate
+			s.advanceBy(arrivalInterval)
+		}
+		s.local.ReceivedBytes += arrivalRate
+		s.core.SetLocalState(s.local)
+		for _, poll := range s.core.Advance(s.now + pollInterval/2) {
+			s.core.HandleResult(s.now+pollInterval/2, Result{ID: poll.ID, Outcome: Unreachable})
+		}
+		if actual := len(s.core.transfers) > 0; actual != expectsTransfers {
+			t.Errorf("has transfers = %v after a poll timeout at %d bytes/s", actual, arrivalRate)
+		}
+	}
+}
+
 func TestTransferEndsOnVerySlowLink(t *testing.T) {
 	s := newScript(listReplicas("near", 1)...)
 	s.editOffer("near0", func(offer *protocol.Offer) { offer.Head.Sequence *= 2 }) // The live log always lags.

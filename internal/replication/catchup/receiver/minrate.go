@@ -47,6 +47,12 @@ func (c *Core) getMinRate() uint64 {
 	return uint64(min(rate, maxArrivalGain*c.attempt.arrivals.bytesPerSecond)) / uint64(max(senderCount, 1))
 }
 
+// isLinkCongested reports whether the link delivers less than the least rate that a source is asked for. A running
+// transfer then overflows its queue, so a poll may time out although the source is sending.
+func (c *Core) isLinkCongested() bool {
+	return c.attempt.arrivals.bytesPerSecond < minSpareBytesPerSecond
+}
+
 // hasOutdatedMinRate reports whether s is sending, and was last told a rate far from that of request.
 func (s *source) hasOutdatedMinRate(request *protocol.Request) bool {
 	told, current := s.offerRequest.MinBytesPerSecond, request.MinBytesPerSecond
