@@ -22,6 +22,8 @@ entries cite, and `reports/` the full output of their runs.
 - [latency-budget](latency-budget.md): Where the time goes from a write to the last replica
 - [ten-times-the-data](ten-times-the-data.md): One voter and one replica with 40 million keys
 - [benchmark-profiles](benchmark-profiles.md): Benchmark profiles with followers and large data
+- [live-path](live-path.md): Where a commit's time and a replica's core go on one-core hosts
+- [dense-fleet](dense-fleet.md): 10,800 servers on 100 machines
 
 ## Consensus and voters
 
@@ -50,6 +52,8 @@ entries cite, and `reports/` the full output of their runs.
 - [leader-decides-publications](leader-decides-publications.md): The leader decides an apply or a rollback
 - [rollouts-at-the-leader](rollouts-at-the-leader.md): Rollouts and overrides at the leader
 - [large-publications](large-publications.md): Large publications inside the log
+- [publication-head](publication-head.md): The time before a publication's first fragment
+- [bodies](bodies.md): Large transactions beside the log
 
 ## Admission
 
@@ -59,6 +63,7 @@ entries cite, and `reports/` the full output of their runs.
 - [admission-floor](admission-floor.md): The rated load as the floor
 - [admission-spare-cpu](admission-spare-cpu.md): Pacing by spare CPU, and blocks that lag does not split
 - [admission-window](admission-window.md): A window instead of rate limits
+- [refusal-pacing](refusal-pacing.md): Refusals that fill the leader's CPU
 
 ## Gossip
 
@@ -80,6 +85,7 @@ entries cite, and `reports/` the full output of their runs.
 - [transport-bulk](transport-bulk.md): Bulk transfer under loss
 - [packet-size](packet-size.md): Packet size, and the cost of a bulk byte
 - [peer-addresses](peer-addresses.md): Which address a node binds
+- [tunnels](tunnels.md): Calls from a site that reaches no voter
 
 ## Catch-up
 
@@ -95,6 +101,7 @@ entries cite, and `reports/` the full output of their runs.
 - [short-outage](short-outage.md): A faster return after 20 s, which real hosts did not confirm
 - [snapshot-read-latency](snapshot-read-latency.md): Read latency while serving a snapshot
 - [lossy-follower-stream](lossy-follower-stream.md): A follower's stream under packet loss
+- [cold-start](cold-start.md): A fleet in which every replica is empty
 
 ## Storage
 
@@ -114,10 +121,16 @@ entries cite, and `reports/` the full output of their runs.
 - [format-3-switch](format-3-switch.md): Changing the log's format under a running fleet
 - [site-states](site-states.md): Reading a site's state
 - [panic-in-apply](panic-in-apply.md): A release that panics on one block
+- [large-checkpoints](large-checkpoints.md): Checkpoints, restarts and imports at 30 GB
+- [paging](paging.md): Reading a store that exceeds the memory
+- [past-reads](past-reads.md): Which past states a node retains
+- [verify-by-manifest](verify-by-manifest.md): Verifying by manifest and changes
+- [backup-of-chunks](backup-of-chunks.md): A backup of stored chunks
 
 ## Client protocols
 
 - [read-path](read-path.md): Reads beside Valkey and etcd
+- [memory-limit](memory-limit.md): One memory limit
 - [http-api](http-api.md): Large bodies, cursors and history over HTTP
 - [scan-encoding](scan-encoding.md): A binary encoding for long scans
 - [etcd-protocol](etcd-protocol.md): Transactions and watches of the etcd protocol
