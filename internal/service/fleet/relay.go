@@ -34,14 +34,17 @@ var errNoSession = &errcode.Error{Code: errcode.NotFound, Message: "the relay ha
 // Run keeps the local node in contact with its relays until ctx ends. It does not read the roster, so it costs the
 // same in a fleet of any size.
 func (f *Fleet) Run(ctx context.Context) error {
-	const retryInterval = time.Second
-	var voters []*site
-	for pause := time.Duration(0); syncutil.Sleep(ctx, pause); {
-		voters, pause = f.listVoterTargets(voters), contactInterval-rand.N(contactInterval/5)
-		// A voter needs no relay, but these calls also date its outages.
-		if f.contactRelays(ctx, voters) == 0 && f.config.Store.Head().Sequence == 0 {
-			pause = retryInterval // The voters may be starting too.
+	// An empty node waits for its first state. When a whole fleet starts empty, the voters then get its handshakes
+	// at the pace of catch-up, and not all in the seconds in which they are the only source.
+	for changed := f.config.Store.Changed(); f.config.Store.Head().Sequence == 0; changed = f.config.Store.Changed() {
+		if !syncutil.Wait(ctx, changed) {
+			return nil
 		}
+	}
+	var voters []*site
+	for pause := time.Duration(0); syncutil.Sleep(ctx, pause); pause = contactInterval - rand.N(contactInterval/5) {
+		voters = f.listVoterTargets(voters)
+		f.contactRelays(ctx, voters) // A voter needs no relay, but these calls also date its outages.
 		f.visitSites(f.getRoster().voters, func(voter *site) {
 			if voter.err != nil { // It is no relay for the polls of this node until it has answered one again.
 				f.startPollLocked(voter)
@@ -70,8 +73,8 @@ func newVoterTarget(voter system.Site) *site {
 }
 
 // contactRelays calls voters in the local site's order, until relayCount have answered.
-func (f *Fleet) contactRelays(ctx context.Context, voters []*site) (answerCount int) {
-	hasDirectAnswer := false
+func (f *Fleet) contactRelays(ctx context.Context, voters []*site) {
+	answerCount, hasDirectAnswer := 0, false
 	for _, voter := range rankVoters(voters, f.config.Name) {
 		if !f.exchangeDatagrams(ctx, voter) && !f.callForContact(ctx, voter) {
 			continue
@@ -82,7 +85,6 @@ func (f *Fleet) contactRelays(ctx context.Context, voters []*site) (answerCount 
 		}
 	}
 	f.needsTunnel.Store(answerCount > 0 && !hasDirectAnswer)
-	return answerCount
 }
 
 // rankVoters returns voters in an order that every node computes from siteName.
