@@ -35,8 +35,8 @@ type Options struct {
 	// FollowerCount, that of each replica, defaults to that of the last start, or to 0.
 	FollowerCount *int
 	LogRetention  time.Duration
-	// OmitIsolation disables SetIsolated, and with it each node's polling of a file, which no deployed node does.
-	OmitIsolation bool
+	// AdjustCommand, if set, returns what to run in place of the Command of a node.
+	AdjustCommand func(*Node) []string
 }
 
 // Description is the content of DescriptionFile.
@@ -132,6 +132,11 @@ func (c *Cluster) prepareNodes(options *Options) error {
 		return err
 	}
 	c.Nodes = options.describeNodes(chosen)
+	for _, node := range c.Nodes {
+		if options.AdjustCommand != nil {
+			node.Command = options.AdjustCommand(node)
+		}
+	}
 	if err := checkPortsFree(c.Nodes); err != nil {
 		return err
 	}

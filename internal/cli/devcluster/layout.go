@@ -180,11 +180,8 @@ func (o *Options) describeNode(name string, port int) *Node {
 func (o *Options) buildCommand(node *Node, roleFlags ...string) []string {
 	command := slices.Concat([]string{o.Executable, string(node.Role)}, roleFlags, []string{
 		"--data-dir", node.DataDirectory, "--http", node.HTTP, "--resp", node.RESP, "--etcd", node.Etcd,
-		"--anonymous-read", bundle.AllPrefixes,
+		"--anonymous-read", bundle.AllPrefixes, "--isolation-file", buildIsolationPath(o.Directory, node),
 	})
-	if !o.OmitIsolation {
-		command = append(command, "--isolation-file", buildIsolationPath(o.Directory, node))
-	}
 	if o.LogRetention != 0 {
 		command = append(command, "--log-retention", o.LogRetention.String())
 	}

@@ -9,6 +9,7 @@ import (
 	"net/netip"
 	"os"
 	"path/filepath"
+	"slices"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -30,13 +31,15 @@ const voterCount = 5
 
 // Command is `epilog-bench members`.
 type Command struct {
-	Stubs     int           `default:"10000" help:"Number of stub members. With 0, only the start and the idle cost are measured."`
-	Followers int           `help:"Number of followers that report to each stub."`
-	Replicas  int           `default:"6" help:"Number of real replicas."`
-	WAN       bool          `name:"wan" help:"Give each stub its region's round trip from us-east, and 5% loss each way."`
-	Idle      time.Duration `default:"60s" help:"How long to measure the idle nodes."`
-	BasePort  int           `default:"17100" help:"First port of the real nodes, which take three each."`
-	BinDir    string        `type:"existingdir" default:"${binary_directory}" placeholder:"DIR" help:"Directory of the program epilog (default: that of this program)."`
+	Stubs       int           `default:"10000" help:"Number of stub members. With 0, only the start and the idle cost are measured."`
+	Followers   int           `help:"Number of followers that report to each stub."`
+	Replicas    int           `default:"6" help:"Number of real replicas."`
+	WAN         bool          `name:"wan" help:"Give each stub its region's round trip from us-east, and 5% loss each way."`
+	Idle        time.Duration `default:"60s" help:"How long to measure the idle nodes."`
+	VoterCPUs   string        `name:"voter-cpus" placeholder:"LIST" help:"Cores of the voters, as for taskset. Without their own, they starve among hundreds of replicas."`
+	ReplicaCPUs string        `name:"replica-cpus" placeholder:"LIST" help:"Cores of the real replicas."`
+	BasePort    int           `default:"17100" help:"First port of the real nodes, which take three each."`
+	BinDir      string        `type:"existingdir" default:"${binary_directory}" placeholder:"DIR" help:"Directory of the program epilog (default: that of this program)."`
 }
 
 type benchmark struct {
@@ -68,7 +71,7 @@ func (c *Command) Run(ctx context.Context) error {
 	b, start := &benchmark{Command: c}, time.Now()
 	b.cluster, err = devcluster.Start(ctx, devcluster.Options{
 		Directory: directory, Executable: filepath.Join(c.BinDir, "epilog"), VoterCount: new(voterCount),
-		ReplicaCount: &c.Replicas, BasePort: c.BasePort, OmitIsolation: true,
+		ReplicaCount: &c.Replicas, BasePort: c.BasePort, AdjustCommand: c.adjustCommand,
 	})
 	if err != nil {
 		return err
@@ -102,6 +105,19 @@ func (c *Command) Run(ctx context.Context) error {
 	return nil
 }
 
+// adjustCommand also removes the polling of an isolation file, which no deployed node does.
+func (c *Command) adjustCommand(started *devcluster.Node) []string {
+	flagIndex, cpus := slices.Index(started.Command, "--isolation-file"), c.ReplicaCPUs
+	command := slices.Delete(started.Command, flagIndex, flagIndex+2)
+	if started.Role == peer.Voter {
+		cpus = c.VoterCPUs
+	}
+	if cpus == "" {
+		return command
+	}
+	return append([]string{"taskset", "--cpu-list", cpus}, command...)
+}
+
 func (b *benchmark) startModel(ctx context.Context) error {
 	const name = "model"
 	directory := devcluster.BuildDeploymentPath(b.cluster.Directory)
@@ -128,6 +144,12 @@ func (b *benchmark) startModel(ctx context.Context) error {
 			slog.Error("the model has failed", "error", err)
 		}
 	})
+	index, err := b.clients[0].Put(ctx, "members/start", nil)
+	if err != nil {
+		return err
+	} else if err := b.model.GetStore().WaitIndex(ctx, index); err != nil {
+		return err
+	}
 	updateStatus := func() {
 		status := b.model.Service().GetStatus()
 		for len(status.Parents) < 5 { // A report of a large fleet names that many.
@@ -164,8 +186,9 @@ func (b *benchmark) startStubs(ctx context.Context) error {
 			b.tasks.Go(func() { b.reportFollowers(ctx, s) })
 		}
 		b.tasks.Go(func() {
-			const contactInterval = 10 * time.Second
-			if syncutil.Sleep(ctx, contactInterval*time.Duration(i)/time.Duration(b.Stubs)) {
+			// Both sides of each first handshake share this machine, so the stubs start gradually.
+			const startDuration = 30 * time.Second
+			if syncutil.Sleep(ctx, startDuration*time.Duration(i)/time.Duration(b.Stubs)) {
 				_ = s.fleet.Run(ctx) // It returns nil.
 			}
 			s.fleet.Close()
