@@ -68,6 +68,7 @@ put followed by `wait` 6.1 ms against 5.2 ms for the put alone.
 ## Later changes
 
 [on-call-view.md](on-call-view.md) replaces the compressed reports and the displayed staleness, and adds relays.
+[gather-tree.md](gather-tree.md) sends the polls of a large fleet through the voters, and replaces the benchmark above.
 
 ## Known gaps
 

@@ -67,7 +67,7 @@ func (b *benchmark) waitForMembers(ctx context.Context, expectedCount int, start
 			index++
 		} else if !syncutil.Sleep(ctx, time.Second) {
 			return fmt.Errorf("%s sees %s live members after %v, expected %d", b.cluster.Nodes[index].Name, match[1],
-				timeout, expectedCount)
+				time.Since(start).Round(time.Second), expectedCount)
 		}
 	}
 	fmt.Printf("each real node sees %d live members after %.1f s\n", expectedCount, time.Since(start).Seconds())
