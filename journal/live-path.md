@@ -113,3 +113,8 @@ With three voters and two replicas at the rated load, after 40 s, 188dd0f6 again
   by 1.0 MB and the collector's goal by 2.4. The [11 MiB](link-rate.md) of a longer run with 60 replicas were not reproduced.
 - **A voter received 8% more bytes,** 1.79 for each log byte instead of 1.66, with only two replicas. So it is traffic between voters. It fits 84dc974b, which lowered the failure probability of Raft's
   parity from 10⁻³ or 10⁻⁴ to 10⁻⁵ on purpose; I did not revert that commit to confirm it.
+
+## The comparison
+
+**Question:** with the full data on `small-hosts`, is the steady p99 at most 250 ms and 15% below that of 2d8a7d4, and what does a replica's core cost?
+Only real one-core hosts can answer, for the reasons above. Both builds run alternately on the same 71 virtual machines, three times each.
