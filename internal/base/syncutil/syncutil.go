@@ -35,7 +35,7 @@ func GetTickDelay(interval time.Duration) time.Duration {
 }
 
 // Repeat calls task at once, then at each multiple of interval and after each of events, which may be nil, until
-// ctx ends.
+// ctx ends. An event postpones the next call by interval, so frequent events spare the process the timer's wake-ups.
 func Repeat(ctx context.Context, interval time.Duration, events <-chan struct{}, task func()) {
 	for timer := time.NewTimer(GetTickDelay(interval)); ; {
 		task()
@@ -43,6 +43,7 @@ func Repeat(ctx context.Context, interval time.Duration, events <-chan struct{},
 		case <-timer.C:
 			timer.Reset(GetTickDelay(interval))
 		case <-events:
+			timer.Reset(interval)
 		case <-ctx.Done():
 			return
 		}

@@ -22,6 +22,9 @@ import (
 // currentTimeout is how far a follower that has just started may trail its upstream: the freshness promise.
 const currentTimeout = 3 * time.Second
 
+// minEarlyTickInterval lets every second block of a busy log cause the tick; see requestEarlyTick.
+const minEarlyTickInterval = bootclock.MaxRefreshInterval / 2
+
 // Receiver stores what the sessions bring. Its positions are those of the upstream's log.
 type Receiver interface {
 	// Receive uses session until that fails or ctx ends. No two calls overlap.
@@ -63,6 +66,8 @@ type Runner struct {
 	clock  *bootclock.Clock
 	// events wakes Run for a tick.
 	events chan struct{}
+	// tickedAt is the time of the last tick.
+	tickedAt atomic.Int64
 	// asOf and reachedAt are the asOf and askedAt of the Core's stalenessTracker.
 	asOf, reachedAt             atomic.Int64
 	isIsolated                  atomic.Bool
@@ -125,6 +130,7 @@ func (r *Runner) runTick(ctx context.Context, tasks *sync.WaitGroup) {
 	var observed Observation
 	observed.Head, observed.LogTime = r.config.Receiver.GetHead()
 	now := r.clock.ReadTime()
+	r.tickedAt.Store(int64(now))
 	if r.session != nil {
 		observed.Silence, observed.IsInSnapshot = r.session.measureSilence(now), r.session.progress.Load() != nil
 	}
@@ -144,6 +150,13 @@ func (r *Runner) runTick(ctx context.Context, tasks *sync.WaitGroup) {
 	}
 	if actions.Connect != "" {
 		r.replaceSession(ctx, tasks, r.findEndpoint(actions.Connect), actions.Reason)
+	}
+}
+
+// requestEarlyTick runs a tick that is due soon while the process is awake. Waking it costs more than the tick.
+func (r *Runner) requestEarlyTick() {
+	if r.clock.ReadTime()-time.Duration(r.tickedAt.Load()) >= minEarlyTickInterval {
+		syncutil.Notify(r.events)
 	}
 }
 

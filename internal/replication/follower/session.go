@@ -91,6 +91,7 @@ var errStreamEnded = errors.New("the upstream has ended the response")
 
 // ReadFrame returns the next frame. It has already acted on a FrameHello or a FrameStatus.
 func (r *Response) ReadFrame() (Frame, error) {
+	r.session.runner.requestEarlyTick()
 	frame, err := ReadFrame(r.input)
 	switch runner := r.session.runner; {
 	case errors.Is(err, io.EOF):
