@@ -117,6 +117,7 @@ func (g *generation) recycleScratch() {
 // applyOps applies g.scratch.ops, whose joined values are stored.
 func (g *generation) applyOps(stored delta.StoredValue) {
 	rest, ops := stored.Data, g.scratch.ops
+	g.maintenanceWork += len(ops) + len(rest)/bytesPerWorkUnit
 	for i := range ops {
 		if g.activeLayer != nil {
 			g.activeLayer.PrefetchAhead(i, len(ops), func(i int) []byte { return ops[i].Key })
@@ -134,6 +135,7 @@ func (g *generation) applyOp(op *indexedOp, value delta.StoredValue) {
 	switch {
 	case op.Kind == commitStaging:
 		g.commitStaging(parseStagingID(op.Key), op.index)
+		g.maintenanceWork += minMaintenanceWork // It may have deleted many keys.
 		return
 	case op.Space == kv.System && bytes.Equal(op.Key, compressionTableKey):
 		g.isTableChanged = true

@@ -47,6 +47,9 @@ type generation struct {
 	minStackedOpCount int
 	// minMemoryLimit is the size of the layers that demands a checkpoint.
 	minMemoryLimit int64
+	// maintenanceWork has been applied since maintainedAt; see Store.requestMaintenance.
+	maintenanceWork int
+	maintainedAt    time.Time
 	// markApplied is Store.markApplied.
 	markApplied chan struct{}
 	// hasUnknownCatalog is set while a failed write may have replaced the catalog on

@@ -16,6 +16,10 @@ const (
 	// maintenanceInterval bounds the keys that a scan has to sort itself, about
 	// 300 at the reference write rate.
 	maintenanceInterval = 100 * time.Millisecond
+	// Less work than minMaintenanceWork waits for up to quietMaintenanceInterval, because waking a thread costs more
+	// than sorting that many keys. An operation is one unit of work, and so are bytesPerWorkUnit of values.
+	minMaintenanceWork, bytesPerWorkUnit = 64, 4 << 10
+	quietMaintenanceInterval             = time.Second
 	// maintenanceRetryDelay keeps a full disk from causing a busy loop.
 	maintenanceRetryDelay = 2 * time.Second
 	// scrubInterval also bounds the delay before a local repair.
@@ -41,7 +45,7 @@ func (s *Store) Run(ctx context.Context) error {
 	group.Go(func() { // It holds rebuildMutex, so a low priority would delay snapshots.
 		s.repeatTask(ctx, retainedCheckInterval, nil, func() error { return s.checkRetainedGenerations(ctx) })
 	})
-	startBackgroundTask(maintenanceInterval, nil, func() error {
+	startBackgroundTask(quietMaintenanceInterval, s.maintenanceDue, func() error {
 		s.prepareMemory()
 		s.sortNewKeys()
 		s.history.expireViews(time.Now())
@@ -81,6 +85,15 @@ func (s *Store) runInBackground(work func()) {
 		work()
 	} else {
 		priority.RunInBackground(work)
+	}
+}
+
+// requestMaintenance starts the maintenance of the applied changes if that is due. Unlike a timer, it acts while
+// the process is awake. The caller holds applyMutex.
+func (s *Store) requestMaintenance(g *generation) {
+	if now := time.Now(); g.maintenanceWork >= minMaintenanceWork && now.Sub(g.maintainedAt) >= maintenanceInterval {
+		g.maintenanceWork, g.maintainedAt = 0, now
+		syncutil.Notify(s.maintenanceDue)
 	}
 }
 

@@ -114,7 +114,7 @@ type Store struct {
 	startReadError error
 
 	// These wake the tasks of Run.
-	markApplied, baseChanged chan struct{}
+	markApplied, baseChanged, maintenanceDue chan struct{}
 	// needsSpace is set from a write to a full disk until Run drops the history.
 	needsSpace atomic.Bool
 	// wasDiskFull is set from a write to a full disk until Run checks the retained generations.
@@ -139,6 +139,7 @@ func Open(options Options) (*Store, error) {
 		options:     options,
 		disk:        disk{root: options.Directory, beforeWrite: options.beforeWrite, freeSpace: options.freeSpace},
 		markApplied: make(chan struct{}, 1), baseChanged: make(chan struct{}, 1),
+		maintenanceDue: make(chan struct{}, 1),
 	}
 	s.history.replaySlot, s.history.stagedLayers.buildSlot = make(chan struct{}, 1), make(chan struct{}, 1)
 	recovered, err := s.recoverGeneration()
@@ -204,6 +205,7 @@ func (s *Store) Apply(committed *block.Block) error {
 		err = ErrBacklogged
 	default:
 		if err = g.applyBlock(committed); err == nil {
+			s.requestMaintenance(g) // The goroutine that is woken last runs first, so watchers come after this.
 			g.publishView()
 			s.notifyApplied(g.head)
 		}
