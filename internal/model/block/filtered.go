@@ -20,6 +20,8 @@ const (
 	MaxFilteredBodySize = 64 << 20
 	// MaxFilteredSize bounds an encoded filtered block.
 	MaxFilteredSize = MaxFilteredBodySize + 1<<20
+	// minCompressedFilteredSize is the smallest body that is worth zstd's fixed cost for its tables.
+	minCompressedFilteredSize = 2 << 10
 )
 
 // IsFiltered reports whether b is a filtered block.
@@ -48,7 +50,11 @@ func CompressFiltered(encoded []byte) (*Block, error) {
 	} else if !received.IsFiltered() {
 		return nil, errors.New("parse block: it is not filtered")
 	}
-	return ParseStored(encodeFiltered(received, wire.Compress(received.compressedBody)))
+	compress := wire.Compress
+	if len(received.compressedBody) < minCompressedFilteredSize {
+		compress = wire.WrapRaw
+	}
+	return ParseStored(encodeFiltered(received, compress(received.compressedBody)))
 }
 
 // ParseStored is Parse for the node's own files and memory. It accepts filtered blocks, and leaves
