@@ -45,8 +45,10 @@ func (g *generation) executeBlock(next *block.Block) error {
 		g.scratch.decoder = block.NewDecoder()
 	}
 	decoder, isWatched := g.scratch.decoder, g.hub.IsRunning()
-	if isWatched {
-		decoder = new(block.Decoder) // Watchers retain the body.
+	isShared := g.isBodyRequested.Swap(false)
+	g.lastBody.Store(nil)
+	if isWatched || isShared {
+		decoder = new(block.Decoder) // Other goroutines retain the body.
 	}
 	body, err := decoder.DecodeBody(next)
 	if err != nil {
@@ -72,6 +74,9 @@ func (g *generation) executeBlock(next *block.Block) error {
 	}
 	if isWatched {
 		g.blocks.add(next.Sequence, newDecodedBlock(next, body), estimateBodySize(body))
+	}
+	if isShared {
+		g.lastBody.Store(&sharedBody{source: next, body: body})
 	}
 	return nil
 }

@@ -166,7 +166,7 @@ func (t *scopedStream) getFilteredBlock(source *block.Block, isShared bool) (*fi
 		return *slot, nil
 	}
 	t.source.filteredBlockCount.Add(1)
-	body, err := source.DecodeBody()
+	body, err := t.source.config.Store.DecodeBody(source)
 	if err != nil {
 		return nil, err
 	}
