@@ -37,10 +37,15 @@ func newPointTable(point *edwards25519.Point) *pointTable {
 // addMultiple adds scalar times the table's point to sum. Its duration depends on scalar, which must be public.
 func (t *pointTable) addMultiple(sum *edwards25519.Point, scalar *edwards25519.Scalar) {
 	encoded := scalar.Bytes()
+	// The table is rarely in the CPU's cache. Copying the terms first lets their cache misses overlap.
+	terms := make([]edwards25519.Point, 0, digitCount)
 	for position := range t {
 		if digit := encoded[position/2] >> (position % 2 * digitBits) & maxDigit; digit != 0 {
-			sum.Add(sum, &t[position][digit-1])
+			terms = append(terms, t[position][digit-1])
 		}
+	}
+	for i := range terms {
+		sum.Add(sum, &terms[i])
 	}
 }
 
