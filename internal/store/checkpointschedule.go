@@ -39,10 +39,6 @@ const (
 	exhaustedMemoryLoad   = 4
 	defaultMinMemoryLimit = 192 << 20
 
-	// Only a collection lets new values reuse the memory that a checkpoint has released. A follower allocates so
-	// little that the next may be 20 s away, so a checkpoint of minCollectedValueSize starts one.
-	minCollectedValueSize = 32 << 20
-
 	// maxCheckpointFailureCount consecutive failures are tolerated, which takes a few seconds.
 	maxCheckpointFailureCount = 2
 )
@@ -158,16 +154,11 @@ func (s *Store) writePendingCheckpoints(ctx context.Context) error {
 			break
 		}
 		s.restUnlessLoaded(ctx, rest)
-		valueSize, _ := s.lockGeneration().values.GetSizes()
-		s.applyMutex.Unlock()
 		if err := s.writeCheckpoint(ctx, s.newPacers()...); err != nil {
 			s.requestSpaceAfter(err)
 			return err
 		}
 		syncutil.Notify(s.baseChanged)
-		if valueSize >= minCollectedValueSize && !s.options.Voter {
-			runtime.GC()
-		}
 	}
 	return nil
 }
