@@ -21,7 +21,7 @@ const (
 	// MaxFilteredSize bounds an encoded filtered block.
 	MaxFilteredSize = MaxFilteredBodySize + 1<<20
 	// minCompressedFilteredSize is the smallest body that is worth zstd's fixed cost for its tables.
-	minCompressedFilteredSize = 2 << 10
+	minCompressedFilteredSize = 512
 )
 
 // IsFiltered reports whether b is a filtered block.

@@ -42,8 +42,8 @@ func (c *Config) selectSchedulerSettings(coreCount int) schedulerSettings {
 	return settings
 }
 
-// ConfigureScheduler adapts the Go scheduler to the node and its host. It affects the whole
-// process, and may execute it again, so call it once, before Run. An operator's GOMAXPROCS is kept.
+// ConfigureScheduler adapts the Go scheduler and the program's pages to the node and its host. It affects
+// the whole process, and may execute it again, so call it once, before Run. An operator's GOMAXPROCS is kept.
 func (c *Config) ConfigureScheduler(logger *slog.Logger) {
 	coreCount := runtime.GOMAXPROCS(0)
 	settings := c.selectSchedulerSettings(coreCount)
@@ -55,4 +55,9 @@ func (c *Config) ConfigureScheduler(logger *slog.Logger) {
 			logger.Debug("cannot set the timer slack, which would save CPU time", "error", err)
 		}
 	}
+	go func() {
+		if err := collapseProgramPages(); err != nil {
+			logger.Debug("cannot map the program with huge pages, which would save CPU time", "error", err)
+		}
+	}()
 }

@@ -8,3 +8,5 @@ import (
 )
 
 func setTimerSlack(time.Duration) error { return errors.ErrUnsupported }
+
+func collapseProgramPages() error { return errors.ErrUnsupported }
