@@ -2,16 +2,15 @@ package store
 
 import (
 	"testing"
-	"testing/synctest"
 	"time"
 
+	"github.com/hulvane/epilog/internal/base/syncutil/virtualtime"
 	"github.com/hulvane/epilog/internal/model/block/blocktest"
 	"github.com/hulvane/epilog/internal/model/kv"
 )
 
 func TestApplyRequestsMaintenanceAfterEnoughWork(t *testing.T) {
-	t.Parallel()
-	synctest.Test(t, func(t *testing.T) {
+	virtualtime.RunTest(t, func(t *testing.T) {
 		s, chain := openStore(t, Options{Directory: t.TempDir()}), blocktest.NewChain()
 		largePut := kv.Op{Kind: kv.Put, Key: []byte("large"), Value: make([]byte, minMaintenanceWork*bytesPerWorkUnit)}
 		for _, step := range []struct {

@@ -5,10 +5,12 @@ import (
 	"testing"
 	"testing/synctest"
 	"time"
+
+	"github.com/hulvane/epilog/internal/base/syncutil/virtualtime"
 )
 
 func TestEventsReplaceTheTimerOfRepeat(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
+	virtualtime.RunTest(t, func(t *testing.T) {
 		const interval, eventCount = time.Second, 10
 		events, calls := make(chan struct{}), make(chan struct{}, 4*eventCount)
 		ctx, cancel := context.WithCancel(t.Context())
@@ -22,10 +24,10 @@ func TestEventsReplaceTheTimerOfRepeat(t *testing.T) {
 		}
 		for range eventCount {
 			events <- struct{}{}
-			time.Sleep(interval - 1)
+			time.Sleep(interval - time.Nanosecond)
 		}
 		requireCallCount(1 + eventCount)
-		time.Sleep(1)
+		time.Sleep(time.Nanosecond)
 		requireCallCount(2 + eventCount)
 	})
 }
