@@ -20,8 +20,6 @@ const (
 	MaxFilteredBodySize = 64 << 20
 	// MaxFilteredSize bounds an encoded filtered block.
 	MaxFilteredSize = MaxFilteredBodySize + 1<<20
-	// minCompressedFilteredSize is the smallest body that is worth zstd's fixed cost for its tables.
-	minCompressedFilteredSize = 512
 )
 
 // IsFiltered reports whether b is a filtered block.
@@ -50,11 +48,7 @@ func CompressFiltered(encoded []byte) (*Block, error) {
 	} else if !received.IsFiltered() {
 		return nil, errors.New("parse block: it is not filtered")
 	}
-	compress := wire.Compress
-	if len(received.compressedBody) < minCompressedFilteredSize {
-		compress = wire.WrapRaw
-	}
-	return ParseStored(encodeFiltered(received, compress(received.compressedBody)))
+	return ParseStored(encodeFiltered(received, wire.Compress(received.compressedBody)))
 }
 
 // ParseStored is Parse for the node's own files and memory. It accepts filtered blocks, and leaves

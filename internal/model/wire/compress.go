@@ -59,18 +59,6 @@ func Compress(data []byte) (compressed []byte) {
 	return compressed
 }
 
-// MaxRawFrameSize is the most that WrapRaw accepts: one zstd block.
-const MaxRawFrameSize = 128 << 10
-
-// WrapRaw is Compress without compression, for up to MaxRawFrameSize bytes.
-func WrapRaw(data []byte) []byte {
-	const headersSize, blockSizeShift, lastBlockFlag = 16, 3, 1 // See RFC 8878, section 3.1.1.2.
-	header := zstd.Header{SingleSegment: true, HasFCS: true, FrameContentSize: uint64(len(data))}
-	frame, _ := header.AppendTo(make([]byte, 0, headersSize+len(data))) // It has no failure.
-	blockHeader := len(data)<<blockSizeShift | lastBlockFlag
-	return append(append(frame, byte(blockHeader), byte(blockHeader>>8), byte(blockHeader>>16)), data...)
-}
-
 // Decompress reverses Compress. It refuses a result larger than maxSize before
 // allocating it. It overwrites buffer, which may be nil, if the result fits in it.
 func Decompress(buffer, compressed []byte, maxSize int) (data []byte, err error) {
