@@ -74,7 +74,7 @@ type Fleet struct {
 	contacts contactTable
 	// contactReplies passes the sender of each contactReply to Run.
 	contactReplies chan string
-	// needsTunnel is set while the relays answer, but only through a tunnel.
+	// needsTunnel is set while no voter answers directly, although one answers through a tunnel or the node is fresh.
 	needsTunnel atomic.Bool
 
 	// batchMutex guards the batches: those that still take requests, and by their ID those that await results.

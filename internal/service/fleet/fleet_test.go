@@ -63,7 +63,11 @@ func startFleetWithVoters(t testing.TB, voterCount, nodeCount, storeCount int) *
 			state = openStore(t)
 		}
 		node, name, state := &testNode{}, fmt.Sprintf("node-%d", i), state
-		endpoint := f.network.Listen(name, peer.Replica)
+		role := peer.Replica
+		if i < voterCount {
+			role = peer.Voter
+		}
+		endpoint := f.network.Listen(name, role)
 		node.Fleet = New(Config{
 			ResolveAddress: func(ctx context.Context, address string, _ time.Duration) (netip.AddrPort, error) {
 				return peer.Resolve(ctx, address)

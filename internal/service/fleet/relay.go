@@ -84,7 +84,9 @@ func (f *Fleet) contactRelays(ctx context.Context, voters []*site) {
 			break
 		}
 	}
-	f.needsTunnel.Store(answerCount > 0 && !hasDirectAnswer)
+	// A site that is fresh has some voter behind its peers, whatever SWIM says.
+	f.needsTunnel.Store(!hasDirectAnswer &&
+		(answerCount > 0 || isConfirmedWithin(new(f.config.Status()), freshnessLimit)))
 }
 
 // rankVoters returns voters in an order that every node computes from siteName.
@@ -170,7 +172,7 @@ func (f *Fleet) callRelays(ctx context.Context, target *site, r request) callRes
 	results := make(chan callResult, len(relays))
 	callRelay := func(relay *site) {
 		result := callResult{isRelayed: true}
-		response, err := f.sendRequest(ctx, relay, r)
+		response, err := f.sendToRelay(ctx, relay, r)
 		if err == nil {
 			result.response, err = openResponse(target, response)
 		}
@@ -190,11 +192,20 @@ func (f *Fleet) callRelays(ctx context.Context, target *site, r request) callRes
 	return result
 }
 
+// sendToRelay takes the path on which relay gave its last answer.
+func (f *Fleet) sendToRelay(ctx context.Context, relay *site, r request) ([]byte, error) {
+	if relay.isRelayed.Load() {
+		return f.callAddress(ctx, relay.name, transport.GetTunnelAddress(relay.name), r)
+	}
+	return f.sendRequest(ctx, relay, r)
+}
+
 // callThroughTunnel reaches a voter from a site that has no route to it. The voter can then call that site
-// over the same session. A voter that SWIM considers dead is not tried, since all sites would do so at once.
+// over the same session. A voter that SWIM considers dead is not tried, since all sites would do so at once. A site
+// that needs the tunnel is exempt: its own probes of every voter fail, so it can consider a live one dead for minutes.
 func (f *Fleet) callThroughTunnel(ctx context.Context, voter *site, r request) callResult {
 	result := callResult{err: errNoSession, isRelayed: true}
-	if member, _ := f.config.FindMember(voter.name); !member.DiedAt.IsZero() {
+	if member, _ := f.config.FindMember(voter.name); !member.DiedAt.IsZero() && !f.needsTunnel.Load() {
 		return result
 	}
 	response, err := f.callAddress(ctx, voter.name, transport.GetTunnelAddress(voter.name), r)
