@@ -204,9 +204,9 @@ func (a *overlayAnalysis) checkSiteEvent(site, prefix string, event OverlayEvent
 // write or a version of the base may have one. A step of a rollout, an override or a label must not.
 func (a *overlayAnalysis) mayDeleteAbsentKey(site, key string, index uint64) bool {
 	return slices.ContainsFunc(a.stepsByIndex[index], func(step *Step) bool {
-		_, isWritten := findValue(step.Ops, key)
+		value, isWritten := findValue(step.Ops, key)
 		isVersion := step.Kind == StepApply || step.Kind == stepComplete && site == BaseSite
-		return step.Kind == StepWrite && isWritten || isVersion && strings.HasPrefix(key, step.Prefix)
+		return step.Kind == StepWrite && isWritten && value == "" || isVersion && strings.HasPrefix(key, step.Prefix)
 	})
 }
 
