@@ -46,9 +46,10 @@ func (s *lagSampler) run(ctx context.Context) error {
 		s.monitor.RecordConfirmation(time.Now())
 	}
 	syncutil.Repeat(ctx, lagSampleInterval, nil, func() {
-		now, known := time.Now(), n.gossip.KnownHead()
+		now := time.Now()
 		n.lagTracker.addSample(lagSample{
-			time: now, isConnected: s.checkConnection(ctx, now, known), known: known, applied: n.store.Head(),
+			time: now, isConnected: s.checkConnection(ctx, now, n.gossip.KnownHead()),
+			known: n.gossip.GetAvailableHead(), applied: n.store.Head(),
 		}, n.hasInheritedConnection())
 	})
 	return nil

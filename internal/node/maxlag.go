@@ -53,6 +53,9 @@ func (t *lagTracker) addSample(sample lagSample, isInherited bool) {
 		t.connectedSince = sample.time
 	}
 	t.last = sample
+	if sample.known.Compare(t.target.known) < 0 { // Its holders have stopped, so no site can get it.
+		t.target.known = sample.known
+	}
 	t.checkTarget()
 	if t.target.time.IsZero() && sample.time.Sub(t.connectedSince) >= connectionTimeout {
 		t.target = sample

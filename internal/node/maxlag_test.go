@@ -27,12 +27,13 @@ func TestLagCountsFromTheLastKnownCommitThatWasApplied(t *testing.T) {
 		{"back, and has heard nothing yet", 2, 12, 12, true, 102},
 		{"downloading", 10, 12, 90, true, 112},
 		{"current again", 1, 90, 90, true, 0},
+		{"hears of a commit that only a voter holds", 2, 90, 91, true, 2},
+		{"that voter has stopped", 1, 90, 90, true, 0},
 	} {
 		for range step.seconds {
 			now = now.Add(time.Second)
-			tracker.addSample(lagSample{
-				now, block.Position{Index: step.applied}, block.Position{Index: step.known}, step.isConnected,
-			}, false)
+			known := block.Position{Sequence: step.known, Index: step.known}
+			tracker.addSample(lagSample{now, block.Position{Index: step.applied}, known, step.isConnected}, false)
 		}
 		lag, isKnown := tracker.measureLag(now)
 		if !isKnown {

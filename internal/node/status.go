@@ -65,7 +65,7 @@ func (n *Node) Status() apitypes.Status {
 	status, stats := n.describeLocalState(), n.Stats()
 	staleness := status.StalenessMs
 	status.Name, status.Region, status.Leader = n.self.Name, n.self.Region, n.peerRegistry.GetLeader().Name
-	status.KnownCommitIndex = max(status.AppliedIndex, n.gossip.KnownHead().Index)
+	status.KnownCommitIndex = max(status.AppliedIndex, n.gossip.GetAvailableHead().Index)
 	status.SnapshotsInstalled, status.ChildCount = stats.Catchup.Receiver.SnapshotsInstalled, stats.Gossip.ChildCount
 	status.Catchup, status.Counters = n.describeCatchup(), n.sumCounters(&stats)
 	status.CredentialsFingerprint = n.credentials.Fingerprint()

@@ -328,8 +328,12 @@ func (c *Core) SetHeadBlock(stored *block.Block) {
 	}
 }
 
-// KnownHead returns the newest position that a voter's signature proves.
+// KnownHead returns the position of the newest signed block that this node has received.
 func (c *Core) KnownHead() block.Position { return c.window.highest }
+
+// GetAvailableHead returns the newest position that a voter's signature proves, and that this node or a reachable peer
+// holds. On a full link only the oldest missing blocks arrive, so KnownHead does not show how far the node is behind.
+func (c *Core) GetAvailableHead() block.Position { return c.staleness.getAvailableHead() }
 
 // Staleness returns an upper bound on how long ago the applied state was the
 // newest committed state, or false if no bound is known.

@@ -85,7 +85,7 @@ type Runner struct {
 
 	// Copies of Core state for lock-free reads. The first three are durations.
 	appliedAsOf, currentUntil, matchedUntil atomic.Int64
-	knownHead                               atomic.Pointer[block.Position]
+	knownHead, availableHead                atomic.Pointer[block.Position]
 
 	deliverable chan struct{}
 }
@@ -201,6 +201,9 @@ func (r *Runner) exportState() {
 	if exported := r.knownHead.Load(); exported == nil || *exported != r.core.KnownHead() {
 		r.knownHead.Store(new(r.core.KnownHead()))
 	}
+	if exported := r.availableHead.Load(); exported == nil || *exported != r.core.GetAvailableHead() {
+		r.availableHead.Store(new(r.core.GetAvailableHead()))
+	}
 }
 
 // runStoreLoop makes every call that may wait for the disk.
@@ -311,6 +314,11 @@ func (r *Runner) KnownHead() block.Position {
 		return selectNewer(*applied, *r.knownHead.Load())
 	}
 	return *r.knownHead.Load()
+}
+
+// GetAvailableHead is Core.GetAvailableHead without a lock.
+func (r *Runner) GetAvailableHead() block.Position {
+	return selectNewer(r.KnownHead(), *r.availableHead.Load())
 }
 
 // Stats returns a snapshot of the counters and links.

@@ -48,6 +48,10 @@ type stalenessTracker struct {
 	// isClaimApplied is set once the store has a position that a peer has called confirmed, even without a proof.
 	isClaimApplied bool
 
+	// highestConfirmed is the highest position that a voter has confirmed in the window's history, verified or not.
+	// availableHead is that position if a usable peer claims to hold it and it exceeds window.highest, and else zero.
+	highestConfirmed, availableHead block.Position
+
 	// target was the newest head of this node and its peers at targetAt.
 	// claimant is the peer that reported it, or nil.
 	target   block.Position
@@ -65,7 +69,11 @@ func newStalenessTracker(e *environment) *stalenessTracker {
 	}
 }
 
+// addConfirmation takes only confirmations that a voter has signed or sent.
 func (s *stalenessTracker) addConfirmation(added confirmation) {
+	if added.position.History == s.window.highest.History {
+		s.highestConfirmed = selectNewer(s.highestConfirmed, added.position)
+	}
 	if added.asOf <= s.newest.asOf {
 		return
 	}
@@ -125,9 +133,26 @@ func (s *stalenessTracker) noteApplied(applied block.Position) {
 	})
 }
 
+// getAvailableHead returns Core.GetAvailableHead.
+func (s *stalenessTracker) getAvailableHead() block.Position {
+	return selectNewer(s.window.highest, s.availableHead)
+}
+
+// updateAvailableHead ignores a confirmed block that no usable peer holds. If the voters stopped before it had spread,
+// it would otherwise keep this node behind for their whole outage.
+func (s *stalenessTracker) updateAvailableHead() {
+	s.availableHead = block.Position{}
+	if s.highestConfirmed.Compare(s.window.highest) > 0 && slices.ContainsFunc(s.neighbors.all, func(n *neighbor) bool {
+		return s.isUsable(n) && n.summary.head.Compare(s.highestConfirmed) >= 0
+	}) {
+		s.availableHead = s.highestConfirmed
+	}
+}
+
 // updateFreshness tracks how long ago the peers had nothing newer than the store
 // has now. Under load the store never equals their heads at one instant.
 func (s *stalenessTracker) updateFreshness() {
+	s.updateAvailableHead()
 	switch {
 	case s.appliedAsOf == minTime && !s.isClaimApplied:
 		return
@@ -135,7 +160,7 @@ func (s *stalenessTracker) updateFreshness() {
 		s.reachedTargetAt = s.targetAt
 	case s.now-s.targetAt < claimTimeout:
 		return
-	case s.window.highest.Compare(s.target) < 0:
+	case s.getAvailableHead().Compare(s.target) < 0:
 		s.claimant.unprovenUntil = s.now + banDuration
 	}
 	s.target, s.targetAt, s.claimant = s.window.highest, s.now, nil

@@ -203,11 +203,14 @@ func (s *pullStream) finishRequests(hasEnded func(*streamRequest) bool) {
 	for len(s.pending) > 0 && hasEnded(s.pending[0]) {
 		r, p := s.pending[0], s.pending[0].phase
 		s.pending = slices.Delete(s.pending, 0, 1)
-		p.sentSize += r.size
-		p.receivedSize += min(r.receivedSize, r.size)
-		p.sendDuration += r.getDuration()
+		// A holder sends nothing for a block that has left its window, which is no loss.
+		if r.receivedSize > 0 || r.id.sequence >= s.holder.summary.first {
+			p.sentSize += r.size
+			p.receivedSize += min(r.receivedSize, r.size)
+			p.sendDuration += r.getDuration()
+		}
 		s.scheduleRetry(r.id, s.now)
-		if p != s.phase && (len(s.pending) == 0 || s.pending[0].phase != p) {
+		if p != s.phase && p.sentSize > 0 && (len(s.pending) == 0 || s.pending[0].phase != p) {
 			s.link.addPhase(p)
 		}
 	}
