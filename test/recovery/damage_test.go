@@ -98,6 +98,34 @@ func TestVerifyWaitsForTheRepairOfDamagedChunks(t *testing.T) {
 	cluster.RequireExit(0, "all 2 nodes are equal", "verify")
 }
 
+func TestBackupFailsAtAReplicaThatCannotRepairAValue(t *testing.T) {
+	t.Parallel()
+	const valueSize = 50_000
+	cluster := testcluster.Start(t, 1, 1, func(options *devcluster.Options) { options.LogRetention = 2 * time.Second })
+	replica, outputPath := cluster.Nodes[1], filepath.Join(t.TempDir(), "damaged.backup")
+	index := cluster.RequireCommit("put", "key", strings.Repeat("v", valueSize))
+	testcluster.WaitUntil(t, "the value is in the replica's checkpoint", func() bool {
+		return strings.Contains(replica.ReadLogTail(), " index="+index+" bytes=")
+	})
+	cluster.Nodes[0].Kill()
+	for _, path := range listStoreFiles(t, replica, "chunks") {
+		if status, err := os.Stat(path); err == nil && status.Size() > valueSize {
+			testutil.RequireNoError(t, os.Truncate(path, 0))
+		}
+	}
+	result := cluster.RunCommand("backup", "--output", outputPath, "--allow-stale", "--endpoints", replica.HTTP,
+		"--retry-timeout", "1s")
+	if _, err := os.Stat(outputPath); result.ExitCode == 0 || err == nil {
+		t.Fatalf("result = %+v, file error = %v, expected a failure and no file", result, err)
+	}
+	testutil.ExpectFailure(t, "A backup from a damaged node does not name the damage", func() error {
+		if !strings.Contains(result.Stderr, "is damaged") {
+			return errors.New(result.Stderr)
+		}
+		return nil
+	})
+}
+
 // The store's next sync finds that the segment is gone, and its open file has lost the last blocks.
 func TestOnlyVoterRepairsItsStoreFromItsRaftLog(t *testing.T) {
 	t.Parallel()
