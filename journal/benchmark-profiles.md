@@ -43,4 +43,4 @@ were right, and no commit was later than 3 s. The emulator delivered 199,000 of 
 The steady median was 161 ms, so the tail comes from stalls. The guess is that 216 full followers do their periodic store work at the same moment, since all apply the same log, and then take every core.
 Real servers would not share those. That was not tested. In the emptied site, the replicas served after 11 s and the 36 full followers after 26 s.
 
-`dense` and `large-data` have run only in small forms, with 23 and 6 nodes. The machine of that `large-data` run offered no cgroup, so it exercised only the report's `NOT ENFORCED`.
+`dense` and `large-data` first ran only in small forms, with 23 and 6 nodes; [the full `large-data`](cold-start.md) came later. The machine of that `large-data` run offered no cgroup, so it exercised only the report's `NOT ENFORCED`.

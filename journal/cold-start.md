@@ -115,3 +115,70 @@ One machine cannot give 30 replicas two cores, a disk and 4 GiB each, and has no
 
 1. On one-core hosts, does a receiver that serves down to a tenth of a core idle finish sooner, or does the transport take the full core for congestion?
 2. Do 30 empty two-core replicas load 30 GB in 600 s, with how many copies from the voters, and where does the time go?
+
+## One-core hosts
+
+71 virtual machines, 4M keys, commit c1e4c4dd, one run, which [passed](reports/cold-start-small-hosts.txt). The hypervisor took 14% of a receiver's core in the first snapshot and 18% in the second.
+The earlier figures are from other hosts, so the comparison is rough.
+
+| Window | Current after: median; last | Earlier | Required | Copies from the voters | Publish-to-fleet p99 |
+|---|---|---|---|---|---|
+| Down for 20 s, six times | 2.7; 3.3 s | 2.6 s | 1.8 s, **missed** | | 302 ms |
+| 22 of 67 emptied | 67; 91 s | 67; 156 s | 55 s, **missed**; 120 s | 0.4 | 514 ms; earlier 497 |
+| All 67 emptied | 106; 175 s | | | 1.3 | |
+
+The answer to the first question is both. Receivers were 11-12% idle, as intended, and the median did not improve. Of a receiver's core, the tunnel took 36%, Epilog 18%, and the hypervisor 14%.
+
+**One replica was trapped.** With all emptied, 66 were current after 133 s. The last received 1-2 MB/s for 70 s while its core was 70% busy, which can only have been serving. Our reading is that its sources took the full core for congestion, and that it spent the CPU which
+their slowdown freed on serving more. The flow model has no congestion control, so it cannot show that. A replica that is short of CPU now sends at most twice what it receives while chunks are being sent to it. That rule has not run on one-core hosts.
+
+| Bound, in the model | 30 one-core replicas, 3 GB | 30 two-core replicas, 30 GB |
+|---|---|---|
+| None | 161 s | 583 s |
+| **Twice** | 172 s | 577 s |
+| 1.5 times | 187 s | 592 s |
+
+Applied also with ample CPU, the bound slowed a fleet of which half stayed down from 35 to 42 s.
+
+What stands in the way of the two misses:
+
+- **22 emptied** are limited by their sources' CPU. The 45 current replicas keep 0.35 of a core idle for reads and the live log, whose p99 already rises by two thirds. The receivers must therefore serve each other, and 723 MB alone take about 50 s of what
+  the hypervisor and the load generator leave of their core. The voters had 62% idle and could supply the difference, but a mass rejoin is meant to leave them alone.
+- **Down for 20 s** took 0.2-0.7 s to open the store, 0.2 s to join gossip, and 1.5-2.3 s to fetch and apply 11 MB. [An earlier count](short-outage.md) gives 2.3 s of such a core for that work, and removing waits gained nothing then.
+
+## 30 GB on 30 replicas
+
+35 virtual machines: replicas with two cores and a cgroup of 4 GiB, voters with four cores, and six on the writer's host. 40M keys; commit ce1388c1 with the bound above. One run, which [passed](reports/cold-start-large-data.txt) with equal digests on all 36 nodes.
+
+| Window | Publish-to-fleet: p50; p99; max | Local read p99 | Hypervisor's share of a replica host: median; most |
+|---|---|---|---|
+| Steady, 600 s | 165; 222; 420 ms | 5.8 ms | 1.3; 15% |
+| Emptying, 5 s | 158; 170; 172 ms | 2.9 ms | 0.6; 18% |
+| Cold start, 660 s; only the current replicas count | 151; 236; 458 ms | 8.2 ms | 4.6; 11% |
+
+In the steady window a replica wrote 118 GB a day, held 7.2 GB on disk and used 885 MiB of anonymous memory. The cold start raised the last two to 7.9 GB and 1,049 MiB at most. The commit p99 meanwhile was 103 ms, against 126 before.
+The read p99 is far above the 0.9-1.3 ms of [one quiet machine](paging.md#results). A task waited for a core during 19% of the time here, and for the disk during 2.4%; we did not look further.
+
+**The last replica was current after 445 s, and the voters sent 1.01 copies.** The limit is 365 s: each replica must send about 7 GB on 85% of 200 Mbit/s, less loss and headers. So the run took 1.22 times the limit.
+
+| Phase ends, in s | Half | 90% | Last | Tail |
+|---|---|---|---|---|
+| The process listens, and joins gossip | 1.3 | 2.5 | 3.3 | 0.8 |
+| The snapshot is downloaded and installed | 421 | 434 | 436 | 2 |
+| The log is replayed, and the replica is current | 430 | 442 | 445 | 4 |
+
+| Mean share of a replica's two cores | During the download | During the replay |
+|---|---|---|
+| Epilog, with its system calls | 19% | 64% |
+| The network tunnel | 36% | 8% |
+| The load generator, other processes and the kernel's own work | 13% | 6% |
+| Hypervisor | 6% | 2% |
+| Waiting for the disk | 0%; it was busy for 2% | 4% |
+| Idle | 26% | 16% |
+
+The replay is shorter than two samples, so its column includes some seconds around it. During the download a replica received 17.2 MB/s and sent about as much, of the 19.2 that its uplink's share allows. With a quarter of the CPU idle, the replicas mostly waited for each other's uplinks.
+The last four were in us-west. They had the same idle time and steal as the others, and were 10-15 s behind at the end of the download, which is 3%. The replica on the writer's host, with 1 Gbit/s, was current after 195 s.
+
+A faster cold start needs fewer bytes or more uplink: a larger share than 85% while no live log is relayed, or more copies from the voters, whose links were nearly idle. Neither was tried.
+
+The benchmark itself took 2.5-3.8 minutes to preload a replica, up to 3.2 for the final scan, and 2.8 for the report on three cores.
