@@ -14,9 +14,10 @@ import (
 )
 
 // Marshal returns the JSON of one of this package's types. Invalid UTF-8 in
-// descriptive text becomes U+FFFD; keys and values use base64 instead.
+// descriptive text becomes U+FFFD; keys and values use base64 instead. Maps are
+// sorted, because the digest of an administrative change hashes the result.
 func Marshal(value any) []byte {
-	encoded, err := json.Marshal(value, jsontext.AllowInvalidUTF8(true))
+	encoded, err := json.Marshal(value, jsontext.AllowInvalidUTF8(true), json.Deterministic(true))
 	if err != nil {
 		panic(fmt.Sprintf("encode %T: %v", value, err)) // The types hold plain fields only.
 	}
