@@ -84,7 +84,17 @@ shards of a block together. Forwarding once for each read of the socket keeps th
 In a group of 50, a leaf would get single packets from 25 relays, which [collapsed a host that lost its core](leaves.md). So **the full fleet gains nothing from this.** Sizes between 12 and 50 were not measured.
 
 I also simulated 11 replicas that all pause half of the time, while five of the seven relays restart every 4 s. The highest staleness bound had a median of 2.1 s over 96 seeds, against 2.3 with feeders.
-Its maximum was 3.09 s, against 2.99, so at that load neither design has a margin.
+Its maximum was 3.09 s, against 2.99, so at that load neither design had a margin.
+
+`TestLeavesStayFreshWhileStarvedRelaysRestart` then broke the promise on 2 of 192 seeds. On seed 21 a leaf had new parents for half a second without filling its gap, and then paused again. A pull between two hosts
+that pause completes only while both run. So in a group without feeders, a host that has just paused repeats a pull at a voter. Larger groups do not, because their load on the voters is unmeasured.
+
+| A host that pauses pulls from a voter | Seeds | Median | Maximum |
+|---|---|---|---|
+| Only if it is the nearest holder | 192 | 2.0 to 2.1 s | 3.12 s |
+| While it has no push | 40 | 2.01 s | 2.82 s |
+| From the third attempt | 40 | 1.98 s | 2.82 s |
+| From the second attempt (chosen) | 192 | 1.85 s | 2.70 s |
 
 **Blocks grow from 20 to 40 ms as the least spare CPU falls from 0.5 to 0.3 cores,** and no longer from 0.7 to 0.4. Short blocks gain 12 ms at the median and 20 at the tenth-last replica. Where a host is contended they gain
 nothing at p99, double the delay of a host that loses its core, and cost 0.017 cores. The uncontended hosts had 0.6 to 0.76 cores spare, and the worst ones 0.3. The old range gave even a healthy fleet 27 ms or more.

@@ -123,17 +123,25 @@ func (r *repairer) pullGap(id blockID, g *gap) {
 // selectHolder returns a near neighbor that holds id. It returns avoided only if
 // there is no other, and nil if there is none.
 func (r *repairer) selectHolder(id blockID, g *gap, avoided *neighbor) *neighbor {
+	// The peers of a host that pauses may pause too, and then no pull completes while both run. So it repeats a
+	// pull at a voter. A group with feeders does not, because the voters could not serve all its members.
+	prefersVoter := g.attemptCount > 0 && r.now < r.starvedUntil && !r.topology.hasFeeders()
 	holder, _ := r.neighbors.findLowestCost(func(n *neighbor) time.Duration {
 		// A relay that has forwarded a shard of id has probably completed it by now. If
 		// that guess has failed, its whole group may lack the block.
 		isLikely := n.holdsBlock(id) || (n.hasPushed(id) && id.sequence >= n.summary.first)
+		isPreferred := prefersVoter && n.isVoter && n.mayHoldBlock(id, g)
 		switch {
-		case !r.isUsable(n) || !isLikely:
+		case !r.isUsable(n) || !isLikely && !isPreferred:
 			return never
 		case n == avoided:
 			return never - 1
+		case isPreferred:
+			return r.estimateResponseTime(n)
 		case g.attemptCount > 0 && !n.holdsBlock(id):
 			return never - 2
+		case prefersVoter:
+			return r.estimateResponseTime(n) + reserveHolderPenalty
 		}
 		return r.estimateResponseTime(n)
 	})

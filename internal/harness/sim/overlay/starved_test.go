@@ -20,7 +20,7 @@ func TestLeavesStayFreshWhileStarvedFeedersRestart(t *testing.T) {
 
 // The leaves of so small a group have no feeders.
 func TestLeavesStayFreshWhileStarvedRelaysRestart(t *testing.T) {
-	forEachSeed(t, nil, func(t *testing.T, seed uint64) { checkStarvedParents(t, seed, 11) })
+	forEachSeed(t, []uint64{21}, func(t *testing.T, seed uint64) { checkStarvedParents(t, seed, 11) })
 }
 
 func checkStarvedParents(t *testing.T, seed uint64, replicaCount int) {
