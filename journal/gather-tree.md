@@ -39,6 +39,8 @@ confirms them with one more sweep, if necessary beyond its timeout. The command'
 
 - **A wait may end later than its timeout without other changes.** A follower passes its deadline to its upstream, and would have reported the late answer as a
   failure. It now allows for the overrun.
+- **A lost voter costs only time.** Each poll began at that voter again, and lost 2.3 s there. That is longer than a call of `wait` has to confirm its result, so with a voter down, a wait for a region
+  failed for as long as it was repeated. So did any wait at a site behind a tunnel. A voter that loses a batch now gets none for 10 s, and is polled itself. Such a site calls all others directly.
 - **Only replicas have relays.** Tunnels gave voters some too, and for one commit a voter was first polled through another.
 
 ## Results

@@ -29,6 +29,9 @@ const (
 	maxBatchLength = 4096
 	// maxBatchSize bounds a batch or a delivery after decompression.
 	maxBatchSize = 32 << 20
+	// gatherBackoff is how long a voter that has lost a batch gets no other. Detecting the loss takes longer than a
+	// wait has to confirm its result, so no wait would complete if each poll began at that voter.
+	gatherBackoff = 10 * time.Second
 )
 
 // gatherRequest asks a voter to pass the encoded request to the site called name.
@@ -89,6 +92,7 @@ func (f *Fleet) callThroughTree(ctx context.Context, target *site, r request) ca
 		key, requested := batchKey{voter, getGatherTimeout(r)}, gatherRequest{target.name, encodeRequest(r)}
 		gathered := f.gatherResponse(ctx, key, requested)
 		if gathered.isVoterLost {
+			f.recordLostBatch(voter)
 			continue
 		}
 		if gathered.failure.Code != "" {
@@ -101,13 +105,28 @@ func (f *Fleet) callThroughTree(ctx context.Context, target *site, r request) ca
 	return result
 }
 
+// recordLostBatch starts the gatherBackoff of voter. It also polls voter, which a check of only replicas does not:
+// one that fails the poll stays out of listRelays until it answers again.
+func (f *Fleet) recordLostBatch(voter *site) {
+	f.mutex.Lock()
+	defer f.mutex.Unlock()
+	if time.Since(voter.batchLostAt) >= gatherBackoff {
+		voter.batchLostAt = time.Now()
+		f.startPollLocked(voter)
+	}
+}
+
 // listGatherers returns the relays of a replica if the roster is large. The leader is last, to spare its CPU.
+// A batch does not use the tunnel, so a node that needs one gets none.
 func (f *Fleet) listGatherers(target *site) []*site {
 	current := f.getRoster()
-	if len(current.sites) < f.minGatherSiteCount || target.role == peer.Voter {
+	if len(current.sites) < f.minGatherSiteCount || target.role == peer.Voter || f.needsTunnel.Load() {
 		return nil
 	}
 	voters := f.listRelays(target)
+	f.mutex.Lock()
+	defer f.mutex.Unlock()
+	voters = slices.DeleteFunc(voters, func(voter *site) bool { return time.Since(voter.batchLostAt) < gatherBackoff })
 	if len(voters) > 0 && voters[0].name == current.voterSet.Leader {
 		slices.Reverse(voters)
 	}

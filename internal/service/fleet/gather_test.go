@@ -89,6 +89,34 @@ func TestLostInnerNodeCostsOnlyTime(t *testing.T) {
 	}
 }
 
+// The wait command repeats calls with a short timeout, and each must confirm its result within pollTimeout.
+func TestRepeatedWaitsCompleteWhileAnInnerNodeIsDead(t *testing.T) {
+	t.Parallel()
+	f, asked := startTree(t)
+	f.requireChecksPass(asked)
+	f.nodes[1].config.Endpoint.SetIsolated(true)
+	next := f.chain.SealOps(blocktest.Put("a", "1"))
+	f.applyBlock(next, f.nodes[:treeVoterCount+2]...)
+	query := apitypes.WaitQuery{Index: next.Index, SiteSelector: apitypes.SiteSelector{Role: "replica"}}
+	testutil.WaitUntil(t, "a wait is complete and later polls avoid the dead voter", func() bool {
+		result, err := asked.WaitIndex(f.withTimeout(waitRoundDuration), query)
+		testutil.RequireNoError(t, err)
+		current := asked.getRoster()
+		return result.Complete && !slices.ContainsFunc(current.sites, func(target *site) bool {
+			return slices.Contains(asked.listGatherers(target), current.voters[1])
+		})
+	})
+}
+
+func TestSiteBehindATunnelSendsNoBatch(t *testing.T) {
+	t.Parallel()
+	_, asked := startTree(t)
+	asked.needsTunnel.Store(true)
+	if voters := asked.listGatherers(asked.getRoster().sites[treeVoterCount]); len(voters) != 0 {
+		t.Errorf("listGatherers returned %d voters, expected none", len(voters))
+	}
+}
+
 func TestTreeReportsEachSiteThatLacksTheIndex(t *testing.T) {
 	t.Parallel()
 	f, asked := startTree(t)

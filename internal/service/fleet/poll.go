@@ -71,6 +71,8 @@ type site struct {
 	isPolling bool
 	// polledAt is when the last poll ended.
 	polledAt time.Time
+	// batchLostAt, of a voter, is when its last gatherBackoff began.
+	batchLostAt time.Time
 	// Polls repeat until the site reports awaitedIndex, or awaitedUntil passes.
 	awaitedIndex uint64
 	awaitedUntil time.Time
