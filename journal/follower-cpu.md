@@ -48,12 +48,23 @@ Variants ran side by side as followers of one upstream, in an `epilog-bench site
 | An upstream filters the body that it has just applied | The second decoding was 6% of an upstream of 13 followers, with the filter. The gain was not measured | Kept |
 | Huge pages for all anonymous memory too | A further 4 to 6% | Rejected: 10 to 15 MiB more for a scoped follower, and collapsing a live heap blocks its page faults |
 | `MADV_HUGEPAGE` for new extents | 0.65 instead of 2.5 µs for each page, in a loop | Not adopted: it helps only before the first checkpoint, and a fault may wait for compaction |
-| No compression of filtered blocks under 2 KiB; under 512 bytes | About 8%; about 3% | Removed again: the scoped log grew by 90%; by 22% |
-| A collection after each checkpoint, to reuse extents sooner | None in memory or faults | Removed again |
+| No compression of filtered blocks under 2 KiB; under 512 bytes | About 8%; about 3% | Removed by 54d8936f: the scoped log grew by 90%; by 22% |
+| A collection after each checkpoint, to reuse extents sooner | None in memory or faults | Removed by 851dea11 |
 | Checkpoints work 10 ms between rests, instead of 2 | 3% of a full follower | Not adopted: its effect on reads was not measured |
 
 The first comparison showed no gain at all, for two reasons. The unchanged variant shared its executable with the fleet's other servers, which made a scoped follower about 10%
 cheaper than the same code in a file of its own. And the watches of the scoped followers had been refused. Give each variant its own copy of the program.
+
+## Result
+
+Two copies each of ce1388c1 and of the kept changes ran in three consecutive windows of 50 s. The newer program also had the other commits of that half hour.
+
+| Follower | Cores before | After | Context switches a second before | After |
+|---|---|---|---|---|
+| Full | 0.047, 0.043, 0.058 | 0.044, 0.039, 0.052 | 578 | 527 |
+| Scoped | 0.021, 0.023, 0.026 | 0.019, 0.021, 0.024 | 490 | 434 |
+
+That is 9% less CPU for both. An earlier run, without those commits but with raw frames under 512 bytes, gave 5% and 9%. A full follower's memory did not change.
 
 ## What remains
 
