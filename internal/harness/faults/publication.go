@@ -236,6 +236,9 @@ func (p *publisher) expectSuccess(started *publication) (index uint64) {
 		p.abortRun("the command of version %d gave %v: %s", started.version, started.err, &started.errorOutput)
 	}
 	p.expectVersion(started.version)
+	// The leader uses a prefetch only while the host has idle cores, so the events tell which path a run has tested.
+	p.logEvent("%s has prefetched %.1f MB since its start", p.replicas[2],
+		p.getMetric(p.replicas[2], "epilog_prefetch_received_bytes_total")/1e6)
 	return index
 }
 
