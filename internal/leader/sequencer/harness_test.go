@@ -168,7 +168,7 @@ func (h *harness) tickCore() {
 func (h *harness) applyBlocks(blocks ...*block.Block) {
 	for _, next := range blocks {
 		state, transactions, err := h.state.ApplyBlock(next)
-		if err != nil || next.GetDetachedSize() > 512<<10 {
+		if err != nil || next.GetDetachedSize() > 512<<10 || len(next.Bytes()) > 1<<20 {
 			h.Fatalf("invalid block %+v of %d bytes: %v", next.Header, len(next.Bytes()), err)
 		}
 		for _, transaction := range transactions {
