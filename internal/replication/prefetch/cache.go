@@ -16,6 +16,10 @@ type cache struct {
 	// retained is oldest first. Each element has one reference, and retainedSize is their total size.
 	retained     []retainedAttachment
 	retainedSize int
+	// evictedAt holds, for retentionDuration, when an attachment was dropped. Without it, a child's request would
+	// wait for that attachment to arrive. evictions lists its keys, oldest first.
+	evictedAt map[block.Hash]time.Duration
+	evictions []retainedAttachment
 }
 
 type cachedAttachment struct {
@@ -55,6 +59,12 @@ func (c *cache) releaseExpired(now time.Duration) {
 			c.items[info.Hash] = item
 		} else {
 			delete(c.items, info.Hash)
+			c.evictedAt[info.Hash], c.evictions = now, append(c.evictions, retainedAttachment{info, now})
+		}
+	}
+	for ; len(c.evictions) > 0 && now-c.evictions[0].retainedAt >= retentionDuration; c.evictions = c.evictions[1:] {
+		if hash := c.evictions[0].info.Hash; now-c.evictedAt[hash] >= retentionDuration {
+			delete(c.evictedAt, hash)
 		}
 	}
 }

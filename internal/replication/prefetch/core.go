@@ -20,8 +20,10 @@ const (
 	// maxStaleness behind. Bulk responses yield to a queue, but each source keeps a minimum rate, and together they
 	// would fill a narrow link. The leader's window has room for that delay, and for the cancellation to arrive.
 	maxLogDelay, maxStaleness = 350 * time.Millisecond, time.Second
-	// maxWaitDuration is how long a block waits while no attachment arrives. It lets one source be replaced.
+	// maxWaitDuration is how long a block waits while none of its attachments arrives. It lets one source be replaced.
 	maxWaitDuration = silenceTimeout + time.Second
+	// The wait ends sooner after maxFailureCount failed requests for one of them: to the parent and to the fallback.
+	maxFailureCount = 2
 )
 
 // Environment is the state of the node at a call of Core.Advance.
@@ -65,9 +67,10 @@ type Core struct {
 	cancelledIDs  []uint64
 	// deliveredAt holds when each source of the open prefetch last delivered an attachment.
 	deliveredAt map[netip.AddrPort]time.Duration
-	// A block has waited for an attachment at awaitedAt, if isAwaited. progressAt is the start
-	// of that wait, or the arrival of an attachment since.
+	// A block has waited for the attachments before awaitedCount at awaitedAt, if isAwaited. progressAt is the start
+	// of that wait, or the arrival of one of those since.
 	isAwaited             bool
+	awaitedCount          uint64
 	awaitedAt, progressAt time.Duration
 	isPaused              bool
 }
@@ -81,13 +84,16 @@ type entry struct {
 	requestedAt time.Duration
 	// parent is that of the entry's stripe at the time of the request.
 	parent netip.AddrPort
+	// failureCount counts the requests that have failed while a block waited for the attachment.
+	failureCount int
 }
 
 // NewCore returns a Core that knows no prefetch, for a node whose link carries linkBytesPerSecond.
 func NewCore(linkBytesPerSecond int64) *Core {
 	return &Core{
-		cache: cache{items: map[block.Hash]cachedAttachment{}}, deliveredAt: map[netip.AddrPort]time.Duration{},
-		pace: pace{linkBytesPerSecond: linkBytesPerSecond, windowSize: initialWindowSize},
+		cache:       cache{items: map[block.Hash]cachedAttachment{}, evictedAt: map[block.Hash]time.Duration{}},
+		deliveredAt: map[netip.AddrPort]time.Duration{},
+		pace:        pace{linkBytesPerSecond: linkBytesPerSecond, windowSize: initialWindowSize},
 	}
 }
 
@@ -114,6 +120,7 @@ func (c *Core) AddBlock(now time.Duration, applied *block.Block) (hasChanged boo
 		c.position, c.bestOffset = block.PrefetchPosition{ID: step.ID}, c.logTime-now
 	}
 	for _, info := range step.Announced {
+		delete(c.cache.evictedAt, info.Hash) // A repeated transaction has the same attachments.
 		data := c.cache.getData(info.Hash)
 		if data != nil {
 			c.cache.addReference(info.Hash, data)
@@ -168,7 +175,7 @@ func (c *Core) GetPosition() (position block.PrefetchPosition, isOpen bool) {
 }
 
 // IsIdle reports whether Advance has nothing to do until the next AddBlock or AddOwnAttachment.
-func (c *Core) IsIdle() bool { return !c.isOpen && len(c.cache.retained) == 0 }
+func (c *Core) IsIdle() bool { return !c.isOpen && len(c.cache.retained)+len(c.cache.evictions) == 0 }
 
 // Advance returns the requests to start, and the IDs of those to cancel. Call it after each HandleResponse.
 func (c *Core) Advance(now time.Duration, environment Environment) (started []Request, cancelledIDs []uint64) {
@@ -257,9 +264,15 @@ func (c *Core) HandleResponse(now time.Duration, requestID uint64, data []byte) 
 		if e.request.ID != requestID {
 			continue
 		}
+		isAwaited := c.isAwaited && c.firstNumber+uint64(i) < c.awaitedCount
+		if isAwaited && data != nil {
+			c.progressAt = now
+		} else if isAwaited {
+			e.failureCount++
+		}
 		if e.request.ID, e.requestedAt = 0, now+retryDelay; data != nil {
 			c.cache.addReference(e.info.Hash, data)
-			e.isHeld, c.deliveredAt[e.request.Source], c.progressAt = true, now, now
+			e.isHeld, c.deliveredAt[e.request.Source] = true, now
 			c.pace.recordArrival(now, e.info.Size)
 			c.updatePosition()
 		}
@@ -269,7 +282,8 @@ func (c *Core) HandleResponse(now time.Duration, requestID uint64, data []byte) 
 
 // FindAttachment answers a peer. If data is nil, mayArrive says whether the peer should wait.
 func (c *Core) FindAttachment(hash block.Hash) (data []byte, mayArrive bool) {
-	return c.cache.getData(hash), !c.isOpen || !c.isPaused
+	_, isEvicted := c.cache.evictedAt[hash]
+	return c.cache.getData(hash), (!c.isOpen || !c.isPaused) && !isEvicted
 }
 
 // FindIncluded returns the attachments that step includes, or false if one is not held.
@@ -289,6 +303,12 @@ func (c *Core) FindIncluded(step *block.PrefetchStep) (attachments [][]byte, isH
 func (c *Core) AwaitIncluded(now, waitStart time.Duration, step *block.PrefetchStep) bool {
 	c.progressAt = max(c.progressAt, waitStart)
 	isAnnounced := c.isOpen && step.ID == c.position.ID && step.FirstIncluded >= c.firstNumber
-	c.isAwaited, c.awaitedAt = isAnnounced && now-c.progressAt < maxWaitDuration, now
+	c.awaitedAt, c.awaitedCount = now, step.FirstIncluded+uint64(len(step.Included))
+	c.isAwaited = isAnnounced && now-c.progressAt < maxWaitDuration
+	for i := 0; i < len(c.entries) && c.firstNumber+uint64(i) < c.awaitedCount; i++ {
+		if e := &c.entries[i]; !e.isHeld && e.failureCount >= maxFailureCount {
+			c.isAwaited = false
+		}
+	}
 	return c.isAwaited
 }

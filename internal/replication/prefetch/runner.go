@@ -273,7 +273,7 @@ func (r *Runner) Attach(detached *block.Block) (complete *block.Block, isHeld bo
 	return detached.Attach(attachments), true
 }
 
-// AwaitAttachments is Attach, but if detached isNext in the node's log, it waits while attachments keep arriving.
+// AwaitAttachments is Attach, but if detached isNext in the node's log, it waits while its attachments keep arriving.
 func (r *Runner) AwaitAttachments(detached *block.Block, isNext bool) (complete *block.Block, isHeld bool) {
 	for waitStart := time.Since(r.startTime); ; time.Sleep(TickInterval / 4) {
 		if complete, isHeld = r.Attach(detached); isHeld {

@@ -135,7 +135,7 @@ func (f *fleet) announce(count int, receivers ...*node) {
 	step := &block.PrefetchStep{ID: prefetchID, FirstAnnounced: uint64(len(f.attachments))}
 	for range count {
 		value := make([]byte, attachmentSize)
-		_, _ = rand.NewChaCha8([32]byte{byte(len(f.attachments))}).Read(value)
+		_, _ = rand.NewChaCha8([32]byte{byte(len(f.attachments)), byte(len(f.attachments) >> 8)}).Read(value)
 		added := &block.Attachment{Fragment: block.Fragment{Ops: []kv.Op{{Key: []byte("k"), Value: value}}}}
 		if err := added.Compress(); err != nil {
 			f.Fatal(err)
@@ -331,4 +331,40 @@ func TestLeaderLearnsWhatAVoterHolds(t *testing.T) {
 				f.leader.IsHeldBy("node1", step))
 		}
 	})
+}
+
+func TestBlockWithReleasedAttachmentsIsSoonLeftToCatchUp(t *testing.T) {
+	runFleet(t, func(f *fleet) {
+		site := f.addNode(peer.Replica, f.leader)
+		site.update(func() { site.environment.Staleness = 3 * time.Second })
+		f.announce(175)
+		f.announce(175)
+		included := f.sealInclusion(2) // The leader retains only the last 32 MiB.
+		start := time.Now()
+		if _, isHeld := site.AwaitAttachments(included.Detach(), true); isHeld || time.Since(start) > time.Second {
+			t.Errorf("the wait has ended after %v with isHeld=%t, expected a skipped block within 1s",
+				time.Since(start), isHeld)
+		}
+	})
+}
+
+func TestLaterAttachmentsDoNotProlongTheWaitOfABlock(t *testing.T) {
+	core, step := prefetch.NewCore(linkBytesPerSecond), &block.PrefetchStep{ID: prefetchID}
+	for i := range 10 {
+		step.Announced = append(step.Announced, block.DescribeAttachment([]byte{byte(i)}))
+	}
+	core.AddBlock(0, blocktest.NewChain().SealBody(&block.Body{Prefetch: step}))
+	source := netip.MustParseAddrPort("127.0.0.1:1")
+	requests, _ := core.Advance(0, prefetch.Environment{Fallback: source, IsStalenessKnown: true})
+	awaited := &block.PrefetchStep{ID: prefetchID, Included: step.Announced[:2]}
+	// The first attachment never arrives, and the second one after a second.
+	for i, isExpected := range []bool{true, true, true, true, false} {
+		now := time.Duration(i) * time.Second
+		if i > 0 {
+			core.HandleResponse(now, requests[i].ID, []byte{byte(i)})
+		}
+		if isAwaited := core.AwaitIncluded(now, 0, awaited); isAwaited != isExpected {
+			t.Errorf("AwaitIncluded = %t after %v, expected %t", isAwaited, now, isExpected)
+		}
+	}
 }
