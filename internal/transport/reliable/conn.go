@@ -111,11 +111,12 @@ func (c *Conn) SendControl(header Header, payload []byte) {
 func (c *Conn) SendKeepalive() { c.SendControl(Header{Kind: kindKeepalive}, nil) }
 
 // Cancel withdraws a request. If the peer's Handler receives it nevertheless,
-// KindCancel follows it.
+// KindCancel follows it. A small request that is in flight gets an earlier one too, which the peer ignores if it
+// overtakes the request: on a flooded link, the acknowledgement waits behind the response that is to be stopped.
 func (c *Conn) Cancel(request *Outgoing) {
 	request.isCancelled = true
 	switch {
-	case request.isDelivered:
+	case request.isDelivered || request.lane == &c.small && request.isSent:
 		c.SendControl(Header{Kind: KindCancel, ID: request.ID}, []byte{allowsDrop})
 	case request.lane != &c.small && (!request.isSent || request.isPaused):
 		c.abortTransfer(request)
