@@ -23,7 +23,7 @@ entries cite, and `reports/` the full output of their runs.
 - [ten-times-the-data](ten-times-the-data.md): One voter and one replica with 40 million keys
 - [benchmark-profiles](benchmark-profiles.md): Benchmark profiles with followers and large data
 - [live-path](live-path.md): Where a commit's time and a replica's core go on one-core hosts
-- [dense-fleet](dense-fleet.md): 10,800 servers on 100 machines
+- [dense-fleet](dense-fleet.md): 10,800 servers, and where their time goes
 
 ## Consensus and voters
 
@@ -74,6 +74,7 @@ entries cite, and `reports/` the full output of their runs.
 - [saturated-host](saturated-host.md): Scheduling and compression that did not shorten the tail, and a timeout that never expired
 - [block-interval](block-interval.md): Longer blocks while a site is short of CPU
 - [membership](membership.md): memberlist, with rejoining and a table filter
+- [control-plane-cost](control-plane-cost.md): What a large roster costs each node
 - [staleness](staleness.md): A bound on staleness that is never too low
 - [replica-cpu](replica-cpu.md): A replica's CPU at the reference write load
 - [replica-wake-ups](replica-wake-ups.md): Halving a replica's wake-ups
@@ -98,6 +99,8 @@ entries cite, and `reports/` the full output of their runs.
 - [followers](followers.md): One stream from an upstream, and when to leave it
 - [scoped-followers](scoped-followers.md): A scoped follower keeps the cluster's positions
 - [server-registry](server-registry.md): How checks find every follower, without a commit
+- [gather-tree](gather-tree.md): Gathering reports through the voters
+- [follower-cpu](follower-cpu.md): A follower's CPU for each block
 - [short-outage](short-outage.md): A faster return after 20 s, which real hosts did not confirm
 - [snapshot-read-latency](snapshot-read-latency.md): Read latency while serving a snapshot
 - [lossy-follower-stream](lossy-follower-stream.md): A follower's stream under packet loss

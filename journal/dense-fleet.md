@@ -1,4 +1,4 @@
-# 10,800 servers on 100 machines
+# 10,800 servers
 
 ## Questions
 
@@ -28,3 +28,58 @@ What they showed:
   It is now conditional on its secret and on a record for its name. A check at the leader would need no such record, but would decode every token in the leader's loop; that was not built.
 - **Nine sites do not fit.** Their servers need 5.3 of the 8 cores, a third of it in the kernel, and a 7 MB rollout doubles the user time for 15 s. The host that lost a fifth of its time fell 7 s behind.
   Among 100 hosts there is always such a one, so the large run uses 150 hosts with six sites each.
+
+## The run at full size
+
+[Commit 98d3c72e](reports/dense-98d3c72e.txt), on 155 virtual machines for 193 core-hours: 5 voters, 901 replicas and 9,900 followers in six regions, at MTU 1500, 5% loss and the rated load.
+The data was a tenth of the reference. The sites' hosts had no limit on their link, and sites that share a host bypass its loss. The hypervisor took 8% of the median host, and 55 to 71% of the worst.
+
+**The run failed, and its report says VOID.** 230,355 of 444,988 commits reached some server after more than 3 s, and the 100 MB publication did not end.
+Its 5,818 "wrong answers" are two faults of the benchmark, both since fixed. 1.4 billion reads were right.
+
+- 5,817 nodes had one and the same final digest, with exactly 143,000 keys fewer than expected. The check had assumed that the interrupted publication committed.
+- One scoped follower was still catching up while its 17 prefixes were scanned one by one. Its digest is exactly that of the first prefix at index 484,003 and the others at the final index.
+  It had served index 483,606 just before.
+
+### Where the time goes
+
+The steady window, of 118,823 transactions. The limit counts only round trips: 40 ms until a voter in us-west knows of the commit, and 85 from there to singapore. Times are in ms from the scheduled send.
+
+| Phase: typical (slowest 1%) | Half had finished | 90% | The last | Limit of each |
+|---|---|---|---|---|
+| The 5 voters serve it | 70 (93) | 81 (116) | 81 (116) | 50; 60; 60 |
+| The 901 replicas | 133 (188) | 174 (303) | 1,596 (5,860) | 70; 125; 125 |
+| All 10,801 servers | 135 (192) | 177 (319) | **3,592 (7,164)** | 70; 125; 125 |
+
+Up to the 90%, the mean of 185 ms is 125 of round trips, 11 of waiting for the block to close, 9 at the voters, and 39 of relays, loss, computing and run queues. That is 1.5 times the limit.
+The long tail is 3,217 ms, or 95% of the whole.
+
+| Percent of the cores' time | Computing in servers | In the kernel for them, with sending | The benchmark | Waiting for the hypervisor | Waiting for the disk | Idle, waiting for a block | Time with a task on the run queue |
+|---|---|---|---|---|---|---|---|
+| Voters' hosts | 7 | 6 | 2 | 11 | 0.5 | 64 | 15 |
+| Sites' hosts, mean | 32 | 19 | 4 | 12 | 0.3 | 36 | 52 |
+| Host 113, last for 90% of the slowest commits | 34 | 20 | 3 | 43 | 0.3 | 11 | 81 |
+| Host 78, last for the others | 32 | 22 | 3 | 55 | 0.3 | 4 | 87 |
+
+The rows do not sum to 100: the voters' tunnel took 10 more, and a process's time includes some that the hypervisor took from it.
+
+**The last ones were slower machines.** They had the same work as the others, and no fault. A host's 72 servers need half of its cores, so one that loses over two fifths falls behind until the hypervisor relents.
+Host 112 lost 57 to 71% in the last three windows, fell over 30 s behind, and had not caught up at the end.
+
+| Window | 90% of the servers: typical (slowest 1%), ms | The last | Commands |
+|---|---|---|---|
+| `status` | 171 (212) | 575 (1,279) | The first `status`: 0.74 s |
+| `rollout` | 172 (259) | 865 (1,575) | 1,000 keys in two stages of 1 s: 16 s |
+| `abort` | 174 (526) | 2,155 (5,043) | 10,000 keys to their stage: 18 s. The abort with `--wait`: 1.6 s |
+| `publication` | 179 (323) | 1,977 (32,319) | 12 MB of 104 had been sent when its record was cut; it was ended after 116 s |
+| `leader-kill` | 191 (962) | 30,833 (39,112) | Writes resumed after 739 ms |
+| `churn` | 194 (252) | Never | A restarted replica or follower was current after 1.4 s at the median, and an emptied full follower after 3.4 |
+
+There was no election but the planned one, and no node was declared dead. All 1,800 join tokens were created within the 75 s of the start.
+
+### What stands in the way
+
+1. **A server cannot move its work elsewhere,** since the promise is its own copy. So only less work for each server shortens this tail. A follower takes 0.058 cores here, against [a roofline of 0.011](follower-cpu.md).
+   At 0.03 these hosts would be a third busy, and would bear a loss of 60%. A checkpoint is the largest part that a follower could skip, by copying its upstream's chunks; that is not built.
+2. **A publication waits for whichever site lags, and among 900 some site always does.** The command named another replica in each progress line, and sent 0.2 MB/s, about what the rated load leaves of the guaranteed rate.
+   A site that cannot carry that rate should stop counting, but these were behind only for seconds at a time. That is the design's limit at this size, and is not fixed.

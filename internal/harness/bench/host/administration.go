@@ -60,7 +60,9 @@ func (r *nodeRunner) runOperations(ctx context.Context) (steps []record.Step) {
 		if err == nil {
 			err = administrator.RunOperation(ctx, r.node, operation, func(name string, run func() error) error {
 				start, err := r.clock.now(), run()
-				steps = append(steps, record.Step{OperationIndex: i, Name: name, Start: start, End: r.clock.now()})
+				steps = append(steps, record.Step{
+					OperationIndex: i, Name: name, Start: start, End: r.clock.now(), HasFailed: err != nil,
+				})
 				return err
 			})
 		}

@@ -77,9 +77,14 @@ func (r *nodeRunner) finish(ctx context.Context) record.Node {
 	}
 	var err error
 	for i := 0; i < len(prefixes) && err == nil; i++ {
+		previousIndex := final.Index
 		final.Index, err = r.client.Scan(ctx, prefixes[i], 0, func(key string, value []byte) {
 			final.Digest.AddItem([]byte(key), value)
 		})
+		if err == nil && i > 0 && final.Index != previousIndex {
+			// The node is still catching up. A digest of prefixes at two indexes would match no state.
+			*final, i = record.FinalState{}, -1
+		}
 	}
 	r.client.Close()
 	r.stopNode()

@@ -150,6 +150,8 @@ type Step struct {
 	Name           string        `json:"name"`
 	Start          time.Duration `json:"start"`
 	End            time.Duration `json:"end"`
+	// HasFailed is set if the command did not succeed, so that it may or may not have committed.
+	HasFailed bool `json:"failed,omitempty"`
 }
 
 // Outcome is the result of one transaction. Its durations count from the scheduled time.

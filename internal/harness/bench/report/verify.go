@@ -2,6 +2,7 @@ package report
 
 import (
 	"cmp"
+	"slices"
 
 	"github.com/hulvane/epilog/internal/harness/bench/record"
 )
@@ -73,7 +74,9 @@ func (v *Verification) verifySamples(h *history, node *node) {
 
 func (v *Verification) verifyFinalStates(h *history, nodes []*node) {
 	expectedStates := map[bool]*record.FinalState{} // By Role.IsScoped.
-	if len(h.uncertainKeys) == 0 && len(h.committed) > 0 {
+	// A write or a command without a known outcome fails the run by itself. The nodes must then only agree.
+	hasFailedStep := slices.ContainsFunc(h.steps, func(step record.Step) bool { return step.HasFailed })
+	if len(h.uncertainKeys) == 0 && !hasFailedStep && len(h.committed) > 0 {
 		lastIndex := h.committed[len(h.committed)-1].Index
 		whole, scoped := h.computeDigests(lastIndex)
 		expectedStates[false] = &record.FinalState{Index: lastIndex, Digest: whole}
