@@ -3,7 +3,6 @@ module github.com/hulvane/epilog
 go 1.26.0
 
 require (
-	filippo.io/edwards25519 v1.2.0
 	github.com/VictoriaMetrics/fastcache v1.13.3
 	github.com/alecthomas/kong v1.17.0
 	github.com/anishathalye/porcupine v1.3.1

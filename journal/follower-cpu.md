@@ -43,7 +43,7 @@ Variants ran side by side as followers of one upstream, in an `epilog-bench site
 | Change | Its own gain | Decision |
 |---|---|---|
 | Huge pages for the program's code and constants | Scoped 5 to 7%, full 0 to 2% | Kept. All 32 MiB are then in the page cache, once for each host |
-| A table of multiples for each voter's key, so that Ed25519 needs no doublings | The signature fell from 11.4% of a full follower to 7.6%, and to 7.2% with overlapped loads | Kept, for every role. It takes 150 KiB for each key |
+| A table of multiples for each voter's key, so that Ed25519 needs no doublings | The signature fell from 11.4% of a full follower to 7.6%, and to 7.2% with overlapped loads | Removed again; it is in e5b2f43d and 17f3b8be. 4% of a follower does not pay for our own verification in place of the standard library's. The figures of 3f66f631 include it |
 | The runner's tick and the sorting of keys follow blocks instead of timers | Context switches: scoped 10%, full 6%. CPU of a scoped follower: 1 to 2% | Kept. The two were measured only together |
 | An upstream filters the body that it has just applied | The second decoding was 6% of an upstream of 13 followers, with the filter. The gain was not measured | Kept |
 | Huge pages for all anonymous memory too | A further 4 to 6% | Rejected: 10 to 15 MiB more for a scoped follower, and collapsing a live heap blocks its page faults |

@@ -13,7 +13,7 @@ import (
 // holds no secret, and is safe for concurrent use.
 type Authorities struct {
 	certificates []*x509.Certificate
-	// endorsedKeys maps each verified endorsedKey to its *verifyingKey. Only an authority
+	// endorsedKeys is the set of verified endorsedKey values. Only an authority
 	// can create an element, so its size is bounded by the voters ever issued.
 	endorsedKeys sync.Map
 }
@@ -46,29 +46,26 @@ func (a *Authorities) verifyMessage(message, signature []byte) error {
 		return fmt.Errorf("signature has %d bytes, expected %d: %w", len(signature), SignatureSize, ErrUntrusted)
 	}
 	voterKey := signature[:ed25519.PublicKeySize]
-	key := a.findEndorsedKey(endorsedKey(signature))
-	if key == nil {
+	if !a.isEndorsed(endorsedKey(signature)) {
 		return fmt.Errorf("%w: its key %x is %w", block.ErrUntrustedSigner, voterKey, ErrUntrusted)
 	}
-	if !key.verifySignature(message, signature[endorsedKeySize:]) {
+	if !ed25519.Verify(voterKey, message, signature[endorsedKeySize:]) {
 		return fmt.Errorf("signature of key %x does not match the signed data: %w", voterKey, ErrUntrusted)
 	}
 	return nil
 }
 
-// findEndorsedKey returns nil unless an authority has endorsed candidate.
-func (a *Authorities) findEndorsedKey(candidate endorsedKey) *verifyingKey {
-	if cached, found := a.endorsedKeys.Load(candidate); found {
-		return cached.(*verifyingKey)
+func (a *Authorities) isEndorsed(candidate endorsedKey) bool {
+	if _, cached := a.endorsedKeys.Load(candidate); cached {
+		return true
 	}
 	message := buildEndorsementMessage(candidate[:ed25519.PublicKeySize])
 	for _, authority := range a.certificates {
 		authorityKey, ok := authority.PublicKey.(ed25519.PublicKey)
 		if ok && ed25519.Verify(authorityKey, message, candidate[ed25519.PublicKeySize:]) {
-			key := newVerifyingKey([ed25519.PublicKeySize]byte(candidate[:]))
-			a.endorsedKeys.Store(candidate, key)
-			return key
+			a.endorsedKeys.Store(candidate, struct{}{})
+			return true
 		}
 	}
-	return nil
+	return false
 }
