@@ -71,7 +71,7 @@ Host 112 lost 57 to 71% in the last three windows, fell over 30 s behind, and ha
 | `status` | 171 (212) | 575 (1,279) | The first `status`: 0.74 s |
 | `rollout` | 172 (259) | 865 (1,575) | 1,000 keys in two stages of 1 s: 16 s |
 | `abort` | 174 (526) | 2,155 (5,043) | 10,000 keys to their stage: 18 s. The abort with `--wait`: 1.6 s |
-| `publication` | 179 (323) | 1,977 (32,319) | 12 MB of 104 had been sent when its record was cut; it was ended after 116 s |
+| `publication` | 179 (323) | 1,977 (32,319) | 100 MB: not done after 116 s, which include the leader kill |
 | `leader-kill` | 191 (962) | 30,833 (39,112) | Writes resumed after 739 ms |
 | `churn` | 194 (252) | Never | A restarted replica or follower was current after 1.4 s at the median, and an emptied full follower after 3.4 |
 
@@ -81,5 +81,5 @@ There was no election but the planned one, and no node was declared dead. All 1,
 
 1. **A server cannot move its work elsewhere,** since the promise is its own copy. So only less work for each server shortens this tail. A follower takes 0.058 cores here, against [a roofline of 0.011](follower-cpu.md).
    At 0.03 these hosts would be a third busy, and would bear a loss of 60%. A checkpoint is the largest part that a follower could skip, by copying its upstream's chunks; that is not built.
-2. **A publication waits for whichever site lags, and among 900 some site always does.** The command named another replica in each progress line, and sent 0.2 MB/s, about what the rated load leaves of the guaranteed rate.
-   A site that cannot carry that rate should stop counting, but these were behind only for seconds at a time. That is the design's limit at this size, and is not fixed.
+2. **A publication waits for whichever site lags, and among 900 some site always does.** The command had waited for at least five different replicas by the time it had sent 12 MB; the record cuts its output there.
+   While a site lags, staging gets only what the rated load leaves of the guaranteed rate. That this was so throughout is an inference: the benchmark does not record the leader's admission. It is not fixed.
