@@ -128,3 +128,31 @@ With three voters and two replicas at the rated load, after 40 s, 188dd0f6 again
 
 **Question:** with the full data on `small-hosts`, is the steady p99 at most 250 ms and 15% below that of 2d8a7d4, and what does a replica's core cost?
 Only real one-core hosts can answer, for the reasons above. Both builds run alternately on the same 71 virtual machines, three times each.
+
+The leader's host had eight cores, and the other voters' two. Each run starts from a new preload, warms up for 20 s, and has one steady window of 110 s in which nine replicas are killed for 20 s each.
+Both builds get the same seed, so the same writes and kills, and each runs under its own `epilog-bench`:
+
+    epilog-bench plan --hosts hosts.csv --plan plan --profile small-hosts --scenario steady:110s --log-retention 4m --startup-time 20s --seed 50270110
+
+**All six runs passed,** with no wrong answer and no commit later than 3 s. They are in the order in which they ran. Times are in ms.
+
+| Run | p50 | p99 | Tenth-last: p50; p99 | Commits later than 1 s | Read p99 | Cores | Steal of replica hosts: median (maximum) | Down for 20 s, median |
+|---|---|---|---|---|---|---|---|---|
+| [2d8a7d4](reports/small-hosts-2d8a7d4-steady-1.txt) | 200 | 638 | 174; 257 | 0 | 16 | 0.116 | 5.7% (39%) | 2,495 |
+| [fd0411d3](reports/small-hosts-fd0411d3-steady-1.txt) | 188 | 372 | 174; 268 | 0 | 13 | 0.112 | 6.9% (41%) | 2,346 |
+| [2d8a7d4](reports/small-hosts-2d8a7d4-steady-2.txt) | 200 | 388 | 176; 266 | 0 | 12 | 0.111 | 4.1% (41%) | 2,444 |
+| [fd0411d3](reports/small-hosts-fd0411d3-steady-2.txt) | 200 | 1,230 | 174; 245 | 3,407 | 30 | 0.107 | 5.2% (43%) | 2,510 |
+| [2d8a7d4](reports/small-hosts-2d8a7d4-steady-3.txt) | 217 | 841 | 182; 237 | 238 | 28 | 0.111 | 9.1% (52%) | 2,391 |
+| [fd0411d3](reports/small-hosts-fd0411d3-steady-3.txt) | 208 | 696 | 181; 361 | 0 | 33 | 0.110 | 6.3% (54%) | 2,493 |
+| Median of 2d8a7d4 | 200 | 638 | 176; 257 | | 16 | 0.111 | | 2,444 |
+| Median of fd0411d3 | 200 | 696 | 174; 268 | | 30 | 0.110 | | 2,493 |
+
+**The answer is no: the p99 is neither 250 ms nor lower, and a replica costs 0.11 cores in both builds.** These runs show no difference in latency between the builds. One build's p99 varies by a factor of two to three,
+so three runs could not have resolved 15%, in either direction. The worst window, and the worst one of the tenth-last replica, are both fd0411d3's.
+
+- **The hypervisor set the tail.** In fd0411d3's three windows, the report attributes all but 3 of the 6,531 slowest commits to it. In the worst window two hosts, which lost 25% and 34% of their core, were last for all of them.
+  The voters' hosts lost 10 to 19% at the median. Calm hosts remain unmeasured.
+- **The gain of the decisions above does not show.** The prototype gained 11 ms at the median without feeders. Here the medians are equal, and the tenth-last replica's p50 is within 2 ms in each pair.
+  Blocks stayed at 40 ms (a mean wait of 19 to 20 ms), as they do whenever one host is short of CPU, so the shorter blocks had no part in this.
+- **Two costs are the same in every pair.** A replica has 13 to 22 MiB more anonymous memory (279 to 287, against 265 to 266). A voter receives 6% more bytes and 12 to 15% more packets.
+- fd0411d3 still has [the faster check of signatures](follower-cpu.md) that 30911e70 removed. All signatures take 0.004 cores in the profile above.
