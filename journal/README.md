@@ -621,5 +621,6 @@ Each entry says who found the bug, how it showed, its cause, its fix and its tes
 - [watches-of-large-values-exhaust-memory](bug-watches-of-large-values-exhaust-memory.md): Watches of large values ran a node out of memory
 - [write-outage-banner-scrolls-away](bug-write-outage-banner-scrolls-away.md): The dashboard's banner for a write outage scrolled out of view
 - [yaml-byte-order-mark-joins-key](bug-yaml-byte-order-mark-joins-key.md): A byte-order mark in concatenated YAML became part of a key
+- [two-seeds-do-not-converge](bug-two-seeds-do-not-converge.md): Two simulator seeds do not converge after a vouch; open
 - [yaml-records-change-numbers](bug-yaml-records-change-numbers.md): YAML records changed keys and values that look like numbers
 - [zero-ttl-is-permanent](bug-zero-ttl-is-permanent.md): `put --ttl 0s` stored a permanent key
