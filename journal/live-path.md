@@ -156,3 +156,28 @@ so three runs could not have resolved 15%, in either direction. The worst window
   Blocks stayed at 40 ms (a mean wait of 19 to 20 ms), as they do whenever one host is short of CPU, so the shorter blocks had no part in this.
 - **Two costs are the same in every pair.** A replica has 13 to 22 MiB more anonymous memory (279 to 287, against 265 to 266). A voter receives 6% more bytes and 12 to 15% more packets.
 - fd0411d3 still has [the faster check of signatures](follower-cpu.md) that 30911e70 removed. All signatures take 0.004 cores in the profile above.
+
+### Bursts, catch-up and publications
+
+[A seventh run](reports/small-hosts-fd0411d3-bursts.txt), of fd0411d3 alone, followed on the same hosts. It has the windows of the scenario `small-hosts` without `steady` and `checkpoint`, and then six `publish` operations.
+
+**It failed, and its report says VOID.** The first publication of 100 MB took 61 s, so the plan ended during the second, and the benchmark killed that command after 43 s. The final check still expected its values,
+a fault that f0f823ea has corrected, and so it lists all 72 nodes as wrong. With the previous publication as the expected one, all 72 have the expected digest, no answer is wrong, and the verdict is FAILED.
+No commit was later than 1 s.
+
+| Window | Accepted | p50; p99, ms | Tenth-last p99 | Cores | Steal: median (maximum) | Result |
+|---|---|---|---|---|---|---|
+| Rated load, before the first checkpoint, 30 s | All | 193; 437 | 244 | 0.097 | 4.0% (53%) | |
+| 30,000 small changes/s, 30 s | **61%** | 208; 665 | 222 | 0.135 | 6.0% (53%) | |
+| After it, 15 s | All | 190; 363 | 203 | 0.124 | 2.3% (56%) | |
+| Two 7 MB transactions of the writer, 20 s | All | 202; 635 | 248 | 0.140 | 7.8% (55%) | 3.7 and 4.1 s |
+| 22 replicas are emptied, 10 s | All | 197; 598 | 215 | 0.101 | 7.5% (61%) | |
+| They return, 180 s | All | 194; 471 | 252 | 0.138 | 8.5% (52%) | Median 66 s, the last 81 s |
+| `apply --wait` of 7 MB of new keys, 6 s | All | 218; 388 | 312 | 0.110 | 2.3% (56%) | 3.9 s |
+| Three that replace them, 18 s | All | 228; 420 | 323 | 0.146 | 5.4% (56%) | 4.0, 4.5 and 4.2 s |
+| 100 MB, nearly all new keys, 45 s | All | 219; 582 | 457 | 0.133 | 4.8% (52%) | 61 s |
+| The rest of that, and one that replaces them, 50 s | All | 245; 732 | 408 | 0.165 | 5.5% (54%) | Killed after 43 s, when it had reported 15 MB of 106 as sent |
+
+The burst is worse than that of [a62e4da](reports/small-hosts-a62e4da.txt), which accepted all of it at a p99 of 267 ms, on hosts that lost at most 19%. The publications are far from their targets of 1.8 and 15 s,
+and 100 MB took longer than [on 33 such hosts](bodies.md#one-core-hosts). Admission follows the slowest site, and in every window some host lost over half of its core. That is the likely cause of both,
+but 2d8a7d4 did not run these windows here, so **a regression is not excluded.**
