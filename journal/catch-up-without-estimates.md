@@ -158,7 +158,7 @@ A node that has just started waits no longer than it has run, because the wait w
 | The same, with gossip paused for as long as the missing data shrinks | 369; one still replaying at 500 | not run |
 
 At ca4a3d0, one of three restarts with a quarter to spare had ended after 50 s, and none of three now. So the manual asks for half. The last row's change was in
-`experiments/longer-gossip-pause.patch`; two runs did not justify it. It was [taken later](bug-catch-up-never-ends.md).
+`experiments/longer-gossip-pause.patch`; two runs did not justify it. It was [taken later](bugs/catch-up/catch-up-never-ends.md).
 
 ## Not solved
 

@@ -93,8 +93,8 @@ The bugs' own entries have the costs that this benchmark does not show:
 | A fleet's peak of changes/s | 66,000 | 18,500 |
 | `apply` of a million keys | 8.0 s | 9.8 s |
 | A linearizable etcd read in `cache` mode at a connected site | Local | One or two round trips to the leader |
-| [Pipelined Redis writes](bug-redis-writes-fail-only-in-pipeline.md) a second, one run each | 105,000; 126,000 on 300 keys | 75,000; 26,000 |
+| [Pipelined Redis writes](bugs/redis/redis-writes-fail-only-in-pipeline.md) a second, one run each | 105,000; 126,000 on 300 keys | 75,000; 26,000 |
 | A site that starts while there is no leader | Ready beside a running site | Not ready, unless it has `serve-stale-on-start` |
 | A member change | | 250 ms longer |
-| A vouch | | Waits for the whole download from a site that is ahead, and for [a majority's copies](bug-vouch-depends-on-its-leader.md) |
-| [Reported staleness](bug-unsigned-confirmations.md) at 1,000 simulated replicas | 931 ms | 985 ms |
+| A vouch | | Waits for the whole download from a site that is ahead, and for [a majority's copies](bugs/restores/vouch-depends-on-its-leader.md) |
+| [Reported staleness](bugs/consensus/unsigned-confirmations.md) at 1,000 simulated replicas | 931 ms | 985 ms |

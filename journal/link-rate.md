@@ -5,7 +5,7 @@
 The 3 s promise broke at 40% random loss on all paths (17 s on real processes), under loss in bursts, after a full link, and when a route grew.
 A site that had suspended push paced its pulls by loss and delay. Both have other causes than a full link, so three loss classifiers and five queue detectors
 tried to tell the causes apart. Each wrong guess lowered the pace below the log. Several rounds of tuning had moved the failures between scenarios:
-[correlated loss](bug-correlated-loss-delays-site.md), [a longer route](bug-much-longer-route-delays-site.md), [slow recovery](bug-slow-recovery-after-full-link.md).
+[correlated loss](bugs/gossip/correlated-loss-delays-site.md), [a longer route](bugs/gossip/much-longer-route-delays-site.md), [slow recovery](bugs/gossip/slow-recovery-after-full-link.md).
 
 All figures are simulated seconds from `internal/harness/sim/overlay`, as median / worst of the seeds, unless they say otherwise.
 

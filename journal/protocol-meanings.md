@@ -2,7 +2,7 @@
 
 ## The type of a Redis name
 
-`EXISTS app:blocklist` was 0 beside its members, because [the type was guessed from the name](bug-redis-exists-misses-set.md).
+`EXISTS app:blocklist` was 0 beside its members, because [the type was guessed from the name](bugs/redis/redis-exists-misses-set.md).
 
 | Option | Verdict |
 |---|---|

@@ -3,7 +3,7 @@
 ## The problem
 
 Up to format 2 a block had one time. It never went back, followed the voters' clocks by at most 10%, and the log recorded each advance that no monotonic clock had measured,
-so that a `ttl` could be [delayed by it](bug-wall-clocks-expire-keys-early.md). Independent testers (models) then showed, on real processes:
+so that a `ttl` could be [delayed by it](bugs/time/wall-clocks-expire-keys-early.md). Independent testers (models) then showed, on real processes:
 
 | Trigger | Result |
 |---|---|
