@@ -1,4 +1,4 @@
-# Prometheus alert rules. docs/operations.md says what to do for each alert.
+# Prometheus alert rules. docs/troubleshooting.md says what to do for each alert.
 #
 # They expect one scrape job per cluster, with a name that starts with "epilog".
 groups:

@@ -69,7 +69,7 @@ The file system's own writes were not measured, so the device may see over 200 G
 
     go test ./test/scale -v -run '^$' -bench LargeStore -benchtime 1x -timeout 1h -keys 40000000
 
-One voter and one replica share a dedicated 32-core machine and its disk, with the raised limits of docs/large-operations.md. At the default of 96 Mbit/s, 30 GB need at least nine minutes.
+One voter and one replica share a dedicated 32-core machine and its disk, with the raised limits of docs/reference/large-operations.md. At the default of 96 Mbit/s, 30 GB need at least nine minutes.
 The builds alternated. The old one is 7e27dda3, and was stopped after 70 s of each large input.
 
 | Input | Before | c2751a89 |

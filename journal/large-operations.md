@@ -16,7 +16,7 @@ The last two act on `history` together with the first, and were not timed apart.
 
 ## Figures
 
-Seconds, from the commands in [docs/large-operations.md](../docs/large-operations.md), with 3 voters and 1 replica. The million-key runs
+Seconds, from the commands in [docs/reference/large-operations.md](../docs/reference/large-operations.md), with 3 voters and 1 replica. The million-key runs
 alternated on an idle 32-core machine. The 100-key column is one run on a busy one.
 
 | Command | 100 keys | 1,000,000, before | 1,000,000, after |

@@ -59,7 +59,7 @@ the faster spreading, and how much the leader doing more at once on its four thr
 | Stage the request's puts before any evaluation | It would hide the resolution, but sends what a guard then refuses to every site. Any unchanged key, or a prefix delete that turns out to be wrong, restarts the staging. |
 | Evaluate key ranges in parallel | The resolver has about twenty accumulators, whose merges would double its rules. |
 | A rollback refers to the values that the sites have, and each site copies them when it applies the fragment | Applying would read the base. Followers with a scope, watches and lost transactions could no longer be served from the log. For addresses it also gains nothing: they compress to 6 MB, the cost is the index of each key, and resolving adds 1.2 s to that. |
-| The same as a layer that says "this range is as at index N" | Only this makes a rollback take constant time. Every read of a user key would then depend on undo records, and so would watches, overlays and checkpoints. A [rollout](../docs/rollouts.md) that is aborted already withdraws a version in constant time. |
+| The same as a layer that says "this range is as at index N" | Only this makes a rollback take constant time. Every read of a user key would then depend on undo records, and so would watches, overlays and checkpoints. A [rollout](../docs/reference/rollouts.md) that is aborted already withdraws a version in constant time. |
 
 ## Permanent writes under the prefix
 

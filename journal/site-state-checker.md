@@ -46,4 +46,4 @@ Each of these was compiled into the server, and `rollout-follower-restarts` ran 
   The manual did not say so. It does now, and the checker accepts that deletion from a write or a version of the base, but from no step of an overlay.
 - On those three cores, one more `random-rollouts` run and one `rollout-restore` run failed `availability`: half of the ordinary 400 KB transactions exceeded their timeout of 1 s, the last at a follower.
   Each scenario passed once on eight quiet cores. Whether `random-followers` fails as often on three was not measured.
-- The table in `docs/rollouts.md` said that a site sees no key where the input drops it, and `docs/ownership.md` that it sees the hidden temporary value. The model followed the second, as does the product.
+- The table in `docs/reference/rollouts.md` said that a site sees no key where the input drops it, and `docs/ownership.md` that it sees the hidden temporary value. The model followed the second, as does the product.

@@ -1,4 +1,4 @@
--- Looks up blocks, routes and limits in nginx, without a round trip. The manual is docs/nginx-lua.md.
+-- Looks up blocks, routes and limits in nginx, without a round trip. The manual is docs/reference/nginx-lua.md.
 --
 -- Each worker holds a copy of a prefix, which a watch keeps current. A lookup that cannot be answered raises an
 -- error, which ends the request with status 500. It never returns "no match" instead.

@@ -91,7 +91,7 @@ func TestProxiesBlockAndUnblockThroughAuthorize(t *testing.T) {
 			}))
 			defer backend.Close()
 			placeholders := strings.NewReplacer("127.0.0.1:7100", site.HTTP, "TOKEN", token.Secret)
-			recipe := placeholders.Replace(loadRecipe(t, "authorize.md", proxy.language))
+			recipe := placeholders.Replace(loadRecipe(t, "reference/authorize.md", proxy.language))
 			proxy.start(t, cluster.Shell, address, backend.URL, recipe)
 			testcluster.WaitUntil(t, "the proxy admits a request", func() bool {
 				return fetchProxyStatus(http.MethodGet, address) == admitted

@@ -56,7 +56,7 @@ func (g *requestGenerator) drawRange() *pb.RangeRequest {
 		request.Key, request.RangeEnd = []byte{0}, []byte{0}
 	}
 	if request.SortOrder == pb.RangeRequest_NONE && request.Limit > 0 {
-		request.SortTarget = pb.RangeRequest_KEY // Otherwise etcd limits before it sorts; see docs/etcd.md.
+		request.SortTarget = pb.RangeRequest_KEY // Otherwise etcd limits before it sorts; see docs/reference/etcd.md.
 	}
 	return request
 }
@@ -97,7 +97,7 @@ func (g *requestGenerator) drawComparison() *pb.Compare {
 
 // drawTxn avoids the two ways to put and delete one key that etcd's duplicate check
 // misses: an unbounded delete, and a delete in a nested Txn after another nested
-// Txn. docs/etcd.md lists both as differences.
+// Txn. docs/reference/etcd.md lists both as differences.
 func (g *requestGenerator) drawTxn(depth int, allowsDelete bool) *pb.TxnRequest {
 	request := &pb.TxnRequest{Success: g.drawBranch(depth, allowsDelete), Failure: g.drawBranch(depth, allowsDelete)}
 	for range g.IntN(3) {

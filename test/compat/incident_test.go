@@ -97,7 +97,7 @@ func (i *incidentTest) commitBlocklist(tokenFlag, tag, content string) []string 
 	}
 }
 
-// startProxies runs both programs and their `epilog render` as docs/render.md describes.
+// startProxies runs both programs and their `epilog render` as docs/reference/render.md describes.
 func (i *incidentTest) startProxies() {
 	directory, err := os.MkdirTemp("", "edge") // A path under t.TempDir can be too long for a socket.
 	testutil.RequireNoError(i.t, err)
@@ -241,7 +241,7 @@ func (i *incidentTest) requireEveryAddress() {
 	}
 }
 
-// The commands are those of docs/rule-sets.md and docs/render.md.
+// The commands are those of docs/rule-sets.md and docs/reference/render.md.
 func TestProxiesEnforceABlocklistThroughAnIncident(t *testing.T) {
 	for _, program := range []string{"git", "haproxy", "nginx", "socat"} {
 		requireProgram(t, program)

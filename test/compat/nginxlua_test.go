@@ -322,7 +322,7 @@ func TestLuaRecipeBlocksRoutesAndLimits(t *testing.T) {
 		_, _ = io.WriteString(writer, "backend")
 	}))
 	defer backend.Close()
-	recipe := strings.Replace(loadRecipe(t, "nginx-lua.md", "nginx"), "127.0.0.1:7100", m.Nodes[0].HTTP, 1)
+	recipe := strings.Replace(loadRecipe(t, "reference/nginx-lua.md", "nginx"), "127.0.0.1:7100", m.Nodes[0].HTTP, 1)
 	address := m.startLuaProxy(recipe)
 	host, _, _ := net.SplitHostPort(address)
 	for _, step := range []struct{ command, expected string }{

@@ -52,7 +52,7 @@ frontend probe
 	probeFailure = "does not confirm"
 )
 
-// probeSetup is one of the configurations in docs/render.md.
+// probeSetup is one of the configurations in docs/reference/render.md.
 type probeSetup struct{ program, config, renderFlags, template string }
 
 func formatNginxEntriesConfig(block string) string {
@@ -294,7 +294,7 @@ func TestWaitFailsAfterNginxRespawnsItsWorkers(t *testing.T) {
 
 func TestNginxRecipeEndsAnOldWorkerThatHasAnOpenStream(t *testing.T) {
 	p := startProbeTest(t, "nginx geo block")
-	manual, err := os.ReadFile(filepath.Join(repositoryRoot, "docs", "render.md"))
+	manual, err := os.ReadFile(filepath.Join(repositoryRoot, "docs", "reference", "render.md"))
 	testutil.RequireNoError(t, err)
 	upstream := httptest.NewServer(http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
 		_ = http.NewResponseController(w).Flush()

@@ -107,7 +107,7 @@ func checkLink(repository fs.FS, pages map[string]page, source string, checked l
 	if address.Fragment != "" && !slices.Contains(pages[target].anchors, address.Fragment) {
 		return "no such heading"
 	}
-	isShipped := path.Dir(source) == "docs" || source == "CHANGELOG.md"
+	isShipped := path.Dir(source) == "docs" || path.Dir(source) == "docs/reference" || source == "CHANGELOG.md"
 	// The measurements cite their method, which an operator does not need.
 	isForContributors := checked.section == contributorAnchor || source == "docs/performance.md"
 	if isShipped && strings.HasPrefix(target, "docs/design") && !isForContributors {
@@ -151,7 +151,7 @@ func TestManualIndexListsEveryPage(t *testing.T) {
 	pages := readPages(t, os.DirFS("../../docs"))
 	for name := range pages {
 		isLinkToPage := func(listed link) bool { return listed.target == name }
-		if path.Dir(name) == "." && name != "README.md" &&
+		if path.Dir(name) != "design" && name != "README.md" &&
 			!slices.ContainsFunc(pages["README.md"].links, isLinkToPage) {
 			t.Errorf("docs/README.md has no link to %s", name)
 		}

@@ -180,7 +180,7 @@ func (d *driver) runProcess(ctx context.Context, c *command) (response, error) {
 	return result, ctx.Err()
 }
 
-// exitCodes translates the error codes of docs/api.md to the exit codes of docs/cli.md.
+// exitCodes translates the error codes of docs/reference/api.md to the exit codes of docs/reference/cli.md.
 var exitCodes = map[string]int{
 	"invalid_request": exitInvalid, "not_found": exitNotFound, "compacted": exitNotFound,
 	"condition_failed": exitConditionFailed, "guard_failed": exitRefused, "no_quorum": exitUnavailable,

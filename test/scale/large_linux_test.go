@@ -202,7 +202,7 @@ func writeRatedLoad(t testing.TB, voters, replica *client.Client, data dataset.D
 }
 
 // BenchmarkLargeStore imports the benchmark's data into one voter and one replica, with the limits that
-// docs/large-operations.md gives for a bulk load. It then writes the rated load, and restarts both.
+// docs/reference/large-operations.md gives for a bulk load. It then writes the rated load, and restarts both.
 func BenchmarkLargeStore(b *testing.B) {
 	cluster := testcluster.Start(b, 1, 1, withLogRetention(*logRetention))
 	voter, replica := cluster.Nodes[0], cluster.Nodes[1]

@@ -1,5 +1,5 @@
 // Package etcd serves the etcd v3 protocol as an adapter over package service. A
-// revision is an index. docs/etcd.md lists the differences from etcd.
+// revision is an index. docs/reference/etcd.md lists the differences from etcd.
 //
 // Server.Serve passes each connection to grpc-go (grpc.go) or to the JSON gateway
 // (gateway.go). Both implement stream, on which the handlers of methods.go run, each

@@ -122,7 +122,7 @@ func adaptUnary[Message any, Request messagePointer[Message], Response proto.Mes
 
 // newUnsupportedError names the alternative to a gRPC method, gateway path or option.
 func newUnsupportedError(feature string) error {
-	alternative := "see docs/etcd.md"
+	alternative := "see docs/reference/etcd.md"
 	for _, row := range [...]struct{ keyword, alternative string }{
 		{"lease", "for a key that expires, use `epilog put --ttl`"},
 		{"compact", "each node compacts by itself after --log-retention"},

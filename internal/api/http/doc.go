@@ -1,4 +1,4 @@
-// Package http serves the HTTP API of docs/api.md, as an adapter over package service.
+// Package http serves the HTTP API of docs/reference/api.md, as an adapter over package service.
 //
 // Invariants:
 //   - Each route declares who may use it and which query parameters it takes. Any other

@@ -1,5 +1,5 @@
 // Package resp serves the Redis protocol, RESP2 and RESP3, as an adapter over package service.
-// docs/redis.md lists the commands.
+// docs/reference/redis.md lists the commands.
 //
 // Invariants:
 //   - Replies are in the order of the requests, and a connection reads its own writes.

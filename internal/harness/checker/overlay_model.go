@@ -1,8 +1,8 @@
 package checker
 
-// This file restates "What a site sees" of docs/rollouts.md and "Rollouts" of docs/ownership.md as a sequential
-// program. It was written from the manual alone, without reading the implementation. After a mismatch, fix the product
-// or the manual. Change this file only to follow a sentence of the manual.
+// This file restates "What a site sees" of docs/reference/rollouts.md and "Rollouts" of docs/ownership.md as a
+// sequential program. It was written from the manual alone, without reading the implementation. After a mismatch, fix
+// the product or the manual. Change this file only to follow a sentence of the manual.
 
 import (
 	"cmp"
@@ -73,7 +73,8 @@ func (s *fleetState) createSuccessor(index uint64) *fleetState {
 	return &fleetState{index, maps.Clone(s.base), maps.Clone(s.ruleSets), maps.Clone(s.overrides), maps.Clone(s.labels)}
 }
 
-// createRestored returns the first state of a restore of s. By docs/backup.md, it has aborted each active rollout.
+// createRestored returns the first state of a restore of s. By docs/reference/restore.md, it has aborted each
+// active rollout.
 func (s *fleetState) createRestored(index uint64) *fleetState {
 	restored := s.createSuccessor(index)
 	for prefix, current := range restored.ruleSets {

@@ -200,8 +200,9 @@ func (a *overlayAnalysis) checkSiteEvent(site, prefix string, event OverlayEvent
 	return nil
 }
 
-// mayDeleteAbsentKey reports whether a watch of site may get a deletion of the absent key at index. By docs/api.md, a
-// write or a version of the base may have one. A step of a rollout, an override or a label must not.
+// mayDeleteAbsentKey reports whether a watch of site may get a deletion of the absent key at index. By
+// docs/reference/api.md, a write or a version of the base may have one. A step of a rollout, an override or a label
+// must not.
 func (a *overlayAnalysis) mayDeleteAbsentKey(site, key string, index uint64) bool {
 	return slices.ContainsFunc(a.stepsByIndex[index], func(step *Step) bool {
 		value, isWritten := findValue(step.Ops, key)

@@ -12,7 +12,7 @@ import (
 var overlayKeys = []string{"o/1", "o/2", "o/3"}
 
 // expectedSiteStates holds the values of overlayKeys in the base, at the site "canary" and at the site "other", from
-// each index of buildValidOverlayHistory. They follow docs/rollouts.md, and do not come from the model.
+// each index of buildValidOverlayHistory. They follow docs/reference/rollouts.md, and do not come from the model.
 var expectedSiteStates = map[uint64]string{
 	10: "A A - | A A - | A A -", // apply
 	11: "A A - | B - B | A A -", // start

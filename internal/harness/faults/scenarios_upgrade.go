@@ -32,7 +32,7 @@ func (r *run) useUpgradeRetention() {
 	appendFlags(r.listNodes(), "--log-retention", upgradeRetention.String())
 }
 
-// upgradeFleet follows "Rolling upgrade" in docs/operations.md. Nodes of each release catch up from those of the
+// upgradeFleet follows docs/upgrade.md. Nodes of each release catch up from those of the
 // other, and some go back before the switch. One site is down during the switch, and returns with the previous release.
 func upgradeFleet(r *run) {
 	const batchSize = 2

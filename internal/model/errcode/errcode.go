@@ -8,7 +8,7 @@ import (
 // Code classifies an error for clients.
 type Code string
 
-// The codes of docs/api.md. After a write, only OutcomeUnknown and Internal
+// The codes of docs/reference/api.md. After a write, only OutcomeUnknown and Internal
 // leave open whether it was applied.
 const (
 	NoQuorum        Code = "no_quorum"
