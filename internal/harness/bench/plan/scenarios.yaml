@@ -184,16 +184,15 @@ small-hosts:
     faults: [{action: kill, at: 7s, duration: 3s, empty: true, regions: [japan, singapore]}]
   - {name: rejoin-snapshot, duration: 3m}
 
+# Twelve replicas keep their data and are away for 16 minutes, which exceeds the default log retention.
+# They return when rejoin-behind starts. The last window exceeds the 5 minutes that an emptied replica may take.
 full:
-  - *rule-sets
+  - <<: *rule-sets
+    faults: [{action: kill, duration: 983s, fraction: 0.02, regions: [us-east, us-west, europe, south-america]}]
   - {name: burst, duration: 30s, load: *burst, min_accepted_share: 0.5}
   - {name: after-burst, duration: 20s}
   - {name: steady, duration: 10m, random_kills: true}
   - {name: rule-set-warm, duration: 20s, load: {rule_set_interval: 10s}}
-  - name: emptying
-    duration: 3s
-    faults: [{action: kill, duration: 3s, empty: true, regions: [japan, singapore]}]
-  - {name: rejoin-snapshot, duration: 5m}
   - name: leader-kill
     duration: 15s
     faults: [{action: kill, at: 2s, duration: 5s, role: voter, only_if: leader}]
@@ -205,6 +204,16 @@ full:
   - {name: rest, duration: 8s}
   - {name: overload, duration: 15s, load: {changes_per_second: 30000}}
   - *rest
+  - name: emptying
+    duration: 3s
+    faults: [{action: kill, duration: 3s, empty: true, regions: [japan, singapore]}]
+  - {name: rejoin-snapshot, duration: 160s}
+  - {name: rejoin-behind, duration: 100s}
+  - &emptying-all
+    name: emptying-all
+    duration: 5s
+    faults: [{action: kill, at: 2s, duration: 3s, empty: true, includes_fallback: true}]
+  - {name: cold-start, duration: 6m}
 
 # The profiles with followers.
 
@@ -248,10 +257,7 @@ dense:
 # The steady window is long enough to hold checkpoints, which cause most of the disk writes.
 large-data:
   - {name: steady, duration: 10m}
-  - &emptying-all
-    name: emptying
-    duration: 5s
-    faults: [{action: kill, at: 2s, duration: 3s, empty: true, includes_fallback: true}]
+  - *emptying-all
   - {name: cold-start, duration: 11m}
 
 large-data-short:
