@@ -92,6 +92,23 @@ func TestDetachedBlockIsCompletedOrLeftToCatchUp(t *testing.T) {
 	}
 }
 
+// During a long prefetch, a node that is behind skips every live block, so only those show it the new history.
+func TestSkippedBlockRevealsItsHistory(t *testing.T) {
+	attachment := &block.Attachment{Fragment: block.Fragment{Ops: []kv.Op{blocktest.Put("key", "value")}}}
+	testutil.RequireNoError(t, attachment.Compress())
+	later := block.Seal(block.Position{History: 7, Sequence: 4}, 1, 1, &block.Body{
+		Prefetch:    &block.PrefetchStep{ID: 1, StagingID: 1, Included: []block.AttachmentInfo{attachment.Info}},
+		Attachments: []*block.Attachment{attachment},
+	}, blocktest.Key{})
+	a, blocks := startApplier(t)
+	a.config.AwaitAttachments = func(*block.Block, bool) (*block.Block, bool) { return nil, false }
+	testutil.RequireNoError(t, errors.Join(a.Deliver(blocks[0]), a.Deliver(blocks[2]), a.Deliver(later.Detach())))
+	if state := a.GetState(); state.History != 7 || a.GetHistory() != 7 || state.SkippedSequence != 5 ||
+		len(state.Log) > 0 {
+		t.Errorf("state = %+v, expected history 7, skipped block 5 and no log", state)
+	}
+}
+
 func TestSpoolOfAnotherChainIsDiscarded(t *testing.T) {
 	a, blocks := startApplier(t)
 	otherFirst := block.Seal(block.Origin, 2, 1, &block.Body{}, blocktest.Key{})

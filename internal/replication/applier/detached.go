@@ -66,7 +66,9 @@ func (a *Applier) completeBlock(delivered *block.Block) (complete *block.Block, 
 	return complete, isComplete
 }
 
+// reportSkip tells catch-up of a block that no disk holds. That may be the only sign of a higher history.
 func (a *Applier) reportSkip(position block.Position) {
+	a.spool.noteHistory(position.History)
 	a.skipped.Store(&position)
 	syncutil.Notify(a.gapOpened)
 }

@@ -91,6 +91,13 @@ func (s *spool) raiseHistory(history uint64) bool {
 	return history == s.history
 }
 
+// noteHistory is raiseHistory for a verified block that is not added.
+func (s *spool) noteHistory(history uint64) {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	s.raiseHistory(history)
+}
+
 // searchSegments returns the index of the first segment that ends at or after sequence.
 func (s *spool) searchSegments(sequence uint64) int {
 	return sort.Search(len(s.segments), func(i int) bool { return s.segments[i].span.Last >= sequence })

@@ -184,6 +184,7 @@ func (p *process) completeBlock(delivered *block.Block) (complete *block.Block, 
 
 func (p *process) skipBlock(skipped *block.Block) {
 	p.prefetch.skipped = skipped.Position()
+	p.store.raiseSpoolHistory(p.findHistory(skipped.History))
 	p.countEvent("blocks left to catch-up")
 	p.recordSpooledBlock(skipped.Position())
 	p.scheduleAfter(0, p.advanceCatchup)

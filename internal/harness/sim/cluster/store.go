@@ -22,7 +22,7 @@ var errNotInLog = errors.New("the block is not in the log")
 // storeModel is a node's store and catch-up directory. It holds sequences only:
 // each block that enters it is compared with the history, which has the content.
 type storeModel struct {
-	// history is that of the log, and spoolHistory the highest one of which a block was spooled.
+	// history is that of the log, and spoolHistory the highest one of which a block was spooled or skipped.
 	history, spoolHistory *history
 	// The log holds the blocks from first to head, and is synced up to durable. base
 	// is the checkpoint that the state is built on.
