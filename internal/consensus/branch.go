@@ -429,14 +429,23 @@ func (c *Core) retireAbsentVoters() {
 	next := current
 	for _, member := range current.Members {
 		response := c.getRecentResponse(member.Name)
-		missedElection := (response == nil || response.isFounding) && !c.isResponsive(member)
+		isSilent := (response == nil || response.isFounding) && !c.isResponsive(member)
+		missedElection := isSilent && !c.hasAcknowledgedApplied(member)
 		isRejoining := response != nil && response.joinID != 0
 		if !member.Learner && member.ID != c.log.id && (missedElection || isRejoining) {
 			next = next.replaceMember(member.Name, buildLearner(member, 0, member))
 		}
 	}
-	// Only a Raft response proves that a remaining voter has a log. A founder without one is about to rejoin.
-	if !slices.Equal(next.Members, current.Members) && next.hasQuorum(c.isResponsive) {
+	// A majority of the remaining voters must have a durable log. A response proves none: a founder answers
+	// heartbeats before its first sync, and must rejoin if it loses power then. No majority would be left to admit it.
+	if !slices.Equal(next.Members, current.Members) && next.hasQuorum(c.hasAcknowledgedApplied) {
 		c.proposeConfiguration(next)
 	}
+}
+
+// hasAcknowledgedApplied reports whether member is this leader, or has acknowledged its last applied entry.
+func (c *Core) hasAcknowledgedApplied(member Member) bool {
+	peer, applied := c.probes.peers[member.Name], entryID{term: c.log.applied.Term, index: c.log.applied.Index}
+	return member.ID == c.log.id ||
+		peer != nil && peer.id == member.ID && peer.acknowledged.getEntry().compare(applied) >= 0
 }

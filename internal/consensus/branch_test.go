@@ -344,6 +344,35 @@ func TestFirstLeaderRetiresAFounderThatStoppedWithoutALog(t *testing.T) {
 	}
 }
 
+// A founder answers heartbeats before its first write is durable, and must rejoin if it then loses power.
+func TestFirstLeaderRetiresNoVoterInFavorOfOneWithoutADurableLog(t *testing.T) {
+	t.Parallel()
+	for seed := range uint64(5) {
+		c := newTestCluster(t, seed, "abc")
+		unsynced := c.getVoter("c")
+		unsynced.isDiskStalled = true
+		c.startVoters("abc")
+		follower := "a"
+		hasCommitted := c.stepUntil(time.Minute, func() bool {
+			return slices.ContainsFunc(c.voters, func(voter *testVoter) bool {
+				follower = strings.Trim("ab", voter.name)
+				return voter.core.leader != nil && voter.core.log.applied.Term > foundingTerm
+			})
+		})
+		if !hasCommitted {
+			t.Fatalf("seed %d: no leader has committed its first entry", seed)
+		}
+		c.partitionVoters(follower, "abc")
+		c.waitUntil(time.Minute, "a leader", func() bool { return c.findLeader() != nil })
+		clear(c.blockedLinks)
+		c.advanceTime(time.Second)
+		unsynced.writes, unsynced.isDiskStalled = nil, false
+		c.crashVoters("c")
+		c.startVoters("c")
+		c.waitForConvergence()
+	}
+}
+
 func TestFounderThatCrashesAtAnyMomentVotesOrIsListedAsALearner(t *testing.T) {
 	t.Parallel()
 	for seed := range uint64(20) {
