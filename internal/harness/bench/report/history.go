@@ -133,8 +133,8 @@ func (h *history) getState(key dataset.KeyID, index uint64) keyState {
 	return keyState{}
 }
 
-// computeDigests generates the state at index, which is after every operation: all of it, and the scope.
-func (h *history) computeDigests(index uint64) (whole, scoped dataset.Digest) {
+// computeDigests generates the keys that the load has written up to index: all of them, and the scope.
+func (h *history) computeDigests(index uint64) digestBuilder {
 	// 30 GB take one core over a minute. A digest ignores the order, so each worker takes a range of the rows.
 	workerCount := uint64(runtime.GOMAXPROCS(0))
 	parts := make([]digestBuilder, workerCount)
@@ -151,33 +151,73 @@ func (h *history) computeDigests(index uint64) (whole, scoped dataset.Digest) {
 	workers.Wait()
 	var total digestBuilder
 	for _, part := range parts {
-		total.whole.Merge(part.whole)
-		total.scoped.Merge(part.scoped)
+		total.merge(part)
 	}
 	for id := range h.states {
 		if id.Class() != dataset.Initial {
 			total.addKey(h, id, index)
 		}
 	}
-	// Each operation replaces its whole prefix, and an aborted one must leave nothing.
-	lastOperations := map[string]plan.Operation{}
-	for _, operation := range h.plan.Operations {
-		if operation.Kind == plan.Publish || operation.Kind == plan.Rollout {
-			lastOperations[operation.GetPrefix()] = operation
+	return total
+}
+
+// listPossibleStates returns each state that the nodes may have at index, which is after every operation.
+// There is one, unless an operation has failed.
+func (h *history) listPossibleStates(index uint64) []digestBuilder {
+	states := []digestBuilder{h.computeDigests(index)}
+	for _, prefix := range []string{dataset.PublicationPrefix, dataset.RolloutPrefix} {
+		var extended []digestBuilder
+		for _, operation := range h.listPossibleVersions(prefix) {
+			var ruleSet digestBuilder
+			for key, value := range h.data.GenerateRuleSet(prefix, operation.KeyCount, operation.Version) {
+				ruleSet.addItem(key, value, prefix == dataset.RolloutPrefix)
+			}
+			for _, state := range states {
+				state.merge(ruleSet)
+				extended = append(extended, state)
+			}
+		}
+		states = extended
+	}
+	return states
+}
+
+// listPossibleVersions returns the operations whose rule set prefix may hold in the end. The zero Operation
+// stands for no keys. Each operation replaces its whole prefix, and an aborted one must leave nothing.
+// One that has failed may or may not have committed, but never in part.
+func (h *history) listPossibleVersions(prefix string) []plan.Operation {
+	possible := []plan.Operation{{}}
+	for index, operation := range h.plan.Operations {
+		hasFailed := slices.ContainsFunc(h.steps, func(step record.Step) bool {
+			return step.OperationIndex == index && step.HasFailed
+		})
+		switch {
+		case operation.GetPrefix() != prefix:
+		case hasFailed:
+			possible = append(possible, operation)
+		case operation.Kind != plan.Abort:
+			possible = []plan.Operation{operation}
 		}
 	}
-	for prefix, operation := range lastOperations {
-		for key, value := range h.data.GenerateRuleSet(prefix, operation.KeyCount, operation.Version) {
-			total.addItem(key, value, prefix == dataset.RolloutPrefix)
-		}
-	}
-	return total.whole, total.scoped
+	return possible
 }
 
 // digestBuilder is not safe for concurrent use.
 type digestBuilder struct {
 	whole, scoped dataset.Digest
 	key, value    []byte
+}
+
+func (b *digestBuilder) merge(other digestBuilder) {
+	b.whole.Merge(other.whole)
+	b.scoped.Merge(other.scoped)
+}
+
+func (b *digestBuilder) getDigest(isScoped bool) dataset.Digest {
+	if isScoped {
+		return b.scoped
+	}
+	return b.whole
 }
 
 func (b *digestBuilder) addItem(key, value []byte, isInScope bool) {

@@ -5,6 +5,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/hulvane/epilog/internal/harness/bench/dataset"
 	"github.com/hulvane/epilog/internal/harness/bench/plan"
 	"github.com/hulvane/epilog/internal/harness/bench/record"
 )
@@ -47,5 +48,45 @@ func TestAFollowerWithAWrongFinalStateVoidsTheRun(t *testing.T) {
 	full.Final, scoped.Final = scoped.Final, full.Final
 	if report, text := run.buildReport(t); report.Verification.WrongAnswers.Count != 2 {
 		t.Errorf("expected two wrong answers:\n%s", text)
+	}
+}
+
+func TestAFailedOperationHasCommittedWholeOrNotAtAll(t *testing.T) {
+	const keyCount = 10
+	for name, test := range map[string]struct {
+		failedIndex int
+		// The full follower holds followerKeyCount keys of the publication, the other full nodes heldKeyCount.
+		heldKeyCount, followerKeyCount int
+		isWrong                        bool
+	}{
+		"committed":             {0, keyCount, keyCount, false},
+		"not committed":         {0, 0, 0, false},
+		"committed in part":     {0, keyCount / 2, keyCount / 2, true},
+		"lost on one node":      {0, keyCount, 0, true},
+		"only status failed":    {1, keyCount, keyCount, false},
+		"lost as status failed": {1, 0, 0, true},
+	} {
+		run, full, _ := newFakeSite(t)
+		run.plan.Operations = []plan.Operation{
+			{Kind: plan.Publish, KeyCount: keyCount, Version: 1}, {Kind: plan.Status},
+		}
+		run.writer.Steps = []record.Step{{OperationIndex: 0}, {OperationIndex: 1}}
+		run.writer.Steps[test.failedIndex].HasFailed = true
+		for hostIndex, host := range run.hosts {
+			for i, planned := range run.plan.GetHostNodes(hostIndex) {
+				node, heldKeyCount := &host.Nodes[i], test.heldKeyCount
+				if planned.Role.IsScoped() {
+					continue
+				} else if node == full {
+					heldKeyCount = test.followerKeyCount
+				}
+				for key, value := range run.plan.Dataset.GenerateRuleSet(dataset.PublicationPrefix, heldKeyCount, 1) {
+					node.Final.Digest.AddItem(key, value)
+				}
+			}
+		}
+		if report, text := run.buildReport(t); report.Verification.WrongAnswers.Count > 0 != test.isWrong {
+			t.Errorf("%s: expected wrong answers = %t in:\n%s", name, test.isWrong, text)
+		}
 	}
 }

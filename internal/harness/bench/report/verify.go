@@ -1,7 +1,6 @@
 package report
 
 import (
-	"cmp"
 	"slices"
 
 	"github.com/hulvane/epilog/internal/harness/bench/record"
@@ -72,20 +71,34 @@ func (v *Verification) verifySamples(h *history, node *node) {
 	}
 }
 
-func (v *Verification) verifyFinalStates(h *history, nodes []*node) {
-	expectedStates := map[bool]*record.FinalState{} // By Role.IsScoped.
-	// A write or a command without a known outcome fails the run by itself. The nodes must then only agree.
-	hasFailedStep := slices.ContainsFunc(h.steps, func(step record.Step) bool { return step.HasFailed })
-	if len(h.uncertainKeys) == 0 && !hasFailedStep && len(h.committed) > 0 {
-		lastIndex := h.committed[len(h.committed)-1].Index
-		whole, scoped := h.computeDigests(lastIndex)
-		expectedStates[false] = &record.FinalState{Index: lastIndex, Digest: whole}
-		expectedStates[true] = &record.FinalState{Index: lastIndex, Digest: scoped}
-	}
+// findExpectedStates returns the final state by Role.IsScoped. The history defines it. Where a write
+// or an operation has no known outcome, the most advanced node decides, and the others must agree with it.
+func findExpectedStates(h *history, nodes []*node) map[bool]*record.FinalState {
+	expectedStates := map[bool]*record.FinalState{}
 	for _, node := range nodes {
-		final := node.observed.Final
-		expected := cmp.Or(expectedStates[node.Role.IsScoped()], final)
-		expectedStates[node.Role.IsScoped()] = expected
+		final, newest := node.observed.Final, expectedStates[node.Role.IsScoped()]
+		if final != nil && (newest == nil || final.Index > newest.Index) {
+			expectedStates[node.Role.IsScoped()] = final
+		}
+	}
+	if len(h.uncertainKeys) > 0 || len(h.committed) == 0 {
+		return expectedStates
+	}
+	lastIndex := h.committed[len(h.committed)-1].Index
+	possible := h.listPossibleStates(lastIndex)
+	for isScoped, newest := range expectedStates {
+		isNewest := func(state digestBuilder) bool { return state.getDigest(isScoped) == newest.Digest }
+		if len(possible) == 1 || !slices.ContainsFunc(possible, isNewest) {
+			expectedStates[isScoped] = &record.FinalState{Index: lastIndex, Digest: possible[0].getDigest(isScoped)}
+		}
+	}
+	return expectedStates
+}
+
+func (v *Verification) verifyFinalStates(h *history, nodes []*node) {
+	expectedStates := findExpectedStates(h, nodes)
+	for _, node := range nodes {
+		final, expected := node.observed.Final, expectedStates[node.Role.IsScoped()]
 		switch {
 		case node.observed.ScanUnsupported:
 		case final == nil:
