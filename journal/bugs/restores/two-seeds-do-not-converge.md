@@ -1,11 +1,13 @@
-# Two simulator seeds do not converge after a vouch
+# Two simulator seeds did not converge after a vouch
 
-**Open.** At commit 9d0b1322, `epilog-bench simulate --seeds 10000` passed 9,998 seeds. Both others fail only the check `convergence`, a minute after the last fault.
-Neither cause is known, nor whether the product or the simulator is wrong. A seed repeats only on the same code, so replay them at that commit, with `--seed N --trace`.
+At commit 9d0b1322, `epilog-bench simulate --seeds 10000` passed 9,998 seeds. Both others failed only the check `convergence`. Both were bugs of the product, and neither had to do with the vouch itself.
 
-| Seed | Events | End |
-|---|---|---|
-| 5391 | A voter is down during a vouch. It returns at block 104 of the old history, and joins the live log of the new one at block 156 | Its gossip is at block 3,222 and its store still at 104. Catch-up is idle, so it stays a learner that is not ready. The others are healthy |
-| 1231 | A vouch, and then two restores within 27 s | No voter leads. Two have a Raft log, two wait for a majority because their IDs are refused, and two are no members |
+**Seed 5391: a skipped block did not reveal its history.** A voter returned at block 104 of a replaced history while large transactions were being prefetched. It lacked their attachments,
+so it left each live block to catch-up: 3,103 in a row. But the applier took the highest history from its store and its spool, which a skipped block never enters. So catch-up saw
+nothing missing. A skip now raises the spool's history, as any other verified block does. Test: `TestSkippedBlockRevealsItsHistory`.
+The first guess, a change in the catch-up receiver, was wrong: it was never told.
 
-For the first, look at what changed in the receiver for [prefetch](../../bodies.md) and for [an empty fleet](../../cold-start.md). For the second, look at the changes for slow disks in 4f7be519.
+**Seed 1231: a heartbeat response was taken for proof of a log.** Of four restored voters, one had a stalled disk, and so answered heartbeats without having synced anything. Another
+had stored the leader's first entry and was then cut off. The leader retired that one, since three voters still responded. The first then lost power, and with it its right to vote.
+Two of four were left, too few to admit either. The leader now keeps each voter that has acknowledged its first entry, and retires the absent ones only if such voters are a majority.
+Test: `TestFirstLeaderRetiresNoVoterInFavorOfOneWithoutADurableLog`. The faulty proof was older than 4f7be519, whose wait of up to 2 s gave a voter the time to fall silent.
