@@ -154,15 +154,24 @@ func RunForEachCaller(t *testing.T, test func(*testing.T, *Caller)) {
 	for name, kind := range listCallerKinds() {
 		t.Run(name, func(t *testing.T) {
 			t.Parallel()
-			node := servicetest.Start(t, servicetest.Options{AnonymousRead: kind.anonymousRead, Fleet: emptyFleet{}})
-			caller := &Caller{Node: node, IsLoopback: kind.isLoopback, Rights: kind.rights}
-			if kind.getSecret != nil {
-				caller.Secret = kind.getSecret(t, node)
-			}
-			seedStore(t, node)
-			test(t, caller)
+			test(t, startCaller(t, kind))
 		})
 	}
+}
+
+// StartAdministrator returns the caller that has every right.
+func StartAdministrator(t *testing.T) *Caller {
+	return startCaller(t, listCallerKinds()["administrator"])
+}
+
+func startCaller(t *testing.T, kind callerKind) *Caller {
+	node := servicetest.Start(t, servicetest.Options{AnonymousRead: kind.anonymousRead, Fleet: emptyFleet{}})
+	caller := &Caller{Node: node, IsLoopback: kind.isLoopback, Rights: kind.rights}
+	if kind.getSecret != nil {
+		caller.Secret = kind.getSecret(t, node)
+	}
+	seedStore(t, node)
+	return caller
 }
 
 // seedStore changes keys on both sides of "own/" in the same transactions as keys under it.

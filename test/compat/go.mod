@@ -13,6 +13,7 @@ tool (
 )
 
 require (
+	github.com/getkin/kin-openapi v0.153.0
 	github.com/hulvane/epilog v0.0.0
 	github.com/miekg/dns v1.1.73
 	github.com/redis/go-redis/v9 v9.24.0
@@ -27,6 +28,8 @@ require (
 
 require (
 	github.com/VictoriaMetrics/fastcache v1.13.3 // indirect
+	github.com/go-openapi/jsonpointer v0.22.5 // indirect
+	github.com/go-openapi/swag/jsonname v0.25.5 // indirect
 	github.com/golang/snappy v1.0.0 // indirect
 )
 

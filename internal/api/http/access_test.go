@@ -25,6 +25,7 @@ var accessTable = []struct {
 	needed  accesstest.Right
 	request string
 }{
+	{accesstest.Public, "GET /openapi.json"},
 	{accesstest.Public, "GET /healthz"},
 	{accesstest.Public, "GET /readyz"},
 	{accesstest.Status, "GET /v1/status"},

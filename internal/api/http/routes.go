@@ -2,6 +2,7 @@ package http
 
 import (
 	"strings"
+	"sync"
 
 	"github.com/hulvane/epilog/internal/model/txn"
 	"github.com/hulvane/epilog/internal/service"
@@ -51,6 +52,8 @@ func buildRoutes() []route {
 	add("GET /v1/backup", AccessBackup, read, serveBackup)
 	add("POST "+service.FollowPathPrefix+"*", AccessFollower, service.FollowTimeoutParameter, serveFollower)
 
+	getDescription := sync.OnceValues(func() ([]byte, error) { return describeRoutes(buildRoutes()) })
+	add("GET /openapi.json", AccessPublic, "", func(x *exchange) error { return x.sendDescription(getDescription()) })
 	add("GET /healthz", AccessPublic, "", serveHealth)
 	add("GET /readyz", AccessPublic, "max_lag", serveReadiness)
 	add("GET /v1/status", AccessStatus, "", serveStatus)
