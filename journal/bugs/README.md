@@ -71,7 +71,7 @@ Each entry says who found the bug, how it showed, its cause, its fix and its tes
 - [rotated-secret-outlives-grace-after-restore](restores/rotated-secret-outlives-grace-after-restore.md): A rotated secret outlived its grace period at a site after a restore
 - [shorter-log-confirms-lost-writes](restores/shorter-log-confirms-lost-writes.md): A node far ahead of the cluster's log served lost writes as current
 - [snapshot-deletes-unread-lost-writes](restores/snapshot-deletes-unread-lost-writes.md): A snapshot deleted lost writes that a read error had hidden
-- [two-seeds-do-not-converge](restores/two-seeds-do-not-converge.md): Two simulator seeds do not converge after a vouch; open
+- [two-seeds-do-not-converge](restores/two-seeds-do-not-converge.md): Two simulator seeds did not converge after a vouch
 - [unreadable-fork-is-deleted](restores/unreadable-fork-is-deleted.md): A snapshot deleted a diverged state whose chunks were unreadable
 - [unreadable-site-stays-behind-restore](restores/unreadable-site-stays-behind-restore.md): A site with a full disk and unreadable files stayed behind after a restore
 - [voter-that-missed-vouch-is-listed](restores/voter-that-missed-vouch-is-listed.md): A voter that missed a vouch was listed before it could vote
