@@ -53,7 +53,11 @@ func openListeners(ctx context.Context, config *Config, logger *slog.Logger) ([]
 		if row.address = cmp.Or(inherited.findActivatedAddress(row.name), row.address); row.address == "" {
 			continue
 		}
-		opened, err := openListener(row, tlsConfig, &inherited)
+		var opened *listener
+		err := config.retryWhileInUse(ctx, func() (err error) {
+			opened, err = openListener(row, tlsConfig, &inherited)
+			return err
+		})
 		if err != nil {
 			return listeners, fmt.Errorf("%s listener: %w", row.name, err)
 		}

@@ -183,10 +183,13 @@ func (p *process) openParts(ctx context.Context) (err error) {
 			p.config.Etcd = opened.address
 		}
 	}
-	if err = p.config.checkEtcdMode(); err == nil {
-		p.node, err = RetryWhileDiskFails(ctx, p.logger, p.config.openNode)
+	if err := p.config.checkEtcdMode(); err != nil {
+		return err
 	}
-	return err
+	return p.config.retryWhileInUse(ctx, func() (err error) {
+		p.node, err = RetryWhileDiskFails(ctx, p.logger, p.config.openNode)
+		return err
+	})
 }
 
 // startParts calls stop when the node or a frontend ends.
