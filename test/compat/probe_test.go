@@ -294,7 +294,7 @@ func TestWaitFailsAfterNginxRespawnsItsWorkers(t *testing.T) {
 
 func TestNginxRecipeEndsAnOldWorkerThatHasAnOpenStream(t *testing.T) {
 	p := startProbeTest(t, "nginx geo block")
-	manual, err := os.ReadFile(filepath.Join(repositoryRoot, "docs", "reference", "render.md"))
+	manual, err := os.ReadFile(filepath.Join(repositoryRoot, "docs", "proxies.md"))
 	testutil.RequireNoError(t, err)
 	upstream := httptest.NewServer(http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
 		_ = http.NewResponseController(w).Flush()
@@ -303,7 +303,7 @@ func TestNginxRecipeEndsAnOldWorkerThatHasAnOpenStream(t *testing.T) {
 	defer upstream.Close()
 	p.setup.config = strings.Replace(p.setup.config, "return 200 $answer;", "location = / { return 200 $answer; } "+
 		"location /events { proxy_buffering off; proxy_read_timeout 1h; proxy_pass "+upstream.URL+"; }", 1)
-	p.writeConfig(regexp.MustCompile(`(?m)^worker_shutdown_timeout \w+;`).FindString(string(manual)))
+	p.writeConfig(regexp.MustCompile(`worker_shutdown_timeout \w+;`).FindString(string(manual)))
 	p.startRender(p.formatSilentReload())
 	p.requireConfirmedChange()
 
