@@ -5,7 +5,6 @@ import (
 	"cmp"
 	"context"
 	"errors"
-	"slices"
 	"time"
 
 	"github.com/hulvane/epilog/internal/model/errcode"
@@ -77,10 +76,10 @@ func (s *Service) OpenWatch(
 		options.Site = overlay.Site{Name: read.GetSiteName()}
 	}
 	options.FromIndex = cmp.Or(options.FromIndex, read.Index+1)
-	// The first index of a history changes no key, and no client can have read the index before it.
-	if restores, err := s.listRestores(read.view); err != nil {
-		return nil, err
-	} else if slices.ContainsFunc(restores, func(r system.Restore) bool { return r.FirstIndex == options.FromIndex }) {
+	// The node may have that index only as a checkpoint, from which no event can be read.
+	if isEmpty, err := system.IsEmptyIndex(read.view, options.FromIndex); err != nil {
+		return nil, cmp.Or(checkIntact(read.view), err)
+	} else if isEmpty {
 		options.FromIndex++
 	}
 	if err := cmp.Or(read.CheckRange(options.Range), s.checkHistory(read.view, options.FromIndex-1),

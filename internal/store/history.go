@@ -10,6 +10,7 @@ import (
 
 	"github.com/hulvane/epilog/internal/model/block"
 	"github.com/hulvane/epilog/internal/model/kv"
+	"github.com/hulvane/epilog/internal/model/system"
 	"github.com/hulvane/epilog/internal/store/blocklog"
 )
 
@@ -145,7 +146,26 @@ func (h *history) expireViews(now time.Time) {
 // checkpoint is cheap. An older one replays the log from an older checkpoint,
 // or returns ErrCompacted if none is kept. The caller must Release the view.
 func (s *Store) AcquireAt(ctx context.Context, index uint64, keys kv.Range) (*View, error) {
-	return s.acquirePastState(ctx, pastState{index: index, keys: keys})
+	view, err := s.acquirePastState(ctx, pastState{index: index, keys: keys})
+	if !errors.Is(err, ErrCompacted) || s.getEmptyIndex() != index+1 {
+		return view, err
+	}
+	// The last write of an idle cluster stays readable, although a checkpoint has the empty index after it.
+	if view, err = s.acquirePastState(ctx, pastState{index: index + 1, keys: keys}); err != nil {
+		return nil, err
+	}
+	return &View{
+		layers: view.layers, base: view.base, health: view.health, overlays: view.overlays,
+		position: block.Position{History: view.position.History, Index: index},
+	}, nil
+}
+
+// getEmptyIndex returns the record of system.EmptyIndexes, or 0 if there is no readable one.
+func (s *Store) getEmptyIndex() uint64 {
+	view := s.Acquire()
+	defer view.Release()
+	emptyIndex, _, _ := system.EmptyIndexes.Get(view, "")
+	return emptyIndex
 }
 
 func (s *Store) acquirePastState(ctx context.Context, state pastState) (*View, error) {

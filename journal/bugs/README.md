@@ -344,7 +344,7 @@ Each entry says who found the bug, how it showed, its cause, its fix and its tes
 - [etcd-require-leader-ignored](etcd/etcd-require-leader-ignored.md): An etcd watch that required a leader stayed silent
 - [etcd-sort-by-value-exhausts-memory](etcd/etcd-sort-by-value-exhausts-memory.md): An etcd range that sorts keys by value ended the node
 - [etcd-success-without-write](etcd/etcd-success-without-write.md): An etcd transaction reported a put that was never committed
-- [etcd-watch-at-current-revision](etcd/etcd-watch-at-current-revision.md): An etcd watch at the current revision is canceled as compacted (open)
+- [etcd-watch-at-current-revision](etcd/etcd-watch-at-current-revision.md): An etcd watch at the current revision is canceled as compacted
 - [etcd-watch-resumes-in-rebuilt-cluster](etcd/etcd-watch-resumes-in-rebuilt-cluster.md): An etcd watch resumes in a rebuilt cluster that has passed its revision
 - [gateway-ignores-require-leader](etcd/gateway-ignores-require-leader.md): etcd's JSON gateway ignored require-leader
 - [gateway-splits-message](etcd/gateway-splits-message.md): A watch of etcd3gw went silent at a message over 2 KiB

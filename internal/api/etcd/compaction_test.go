@@ -1,6 +1,7 @@
 package etcd
 
 import (
+	"errors"
 	"path/filepath"
 	"testing"
 	"time"
@@ -8,8 +9,8 @@ import (
 	"go.etcd.io/etcd/api/v3/v3rpc/rpctypes"
 	clientv3 "go.etcd.io/etcd/client/v3"
 
-	"github.com/hulvane/epilog/internal/base/testutil"
 	"github.com/hulvane/epilog/internal/model/block"
+	"github.com/hulvane/epilog/internal/model/block/blocktest"
 	"github.com/hulvane/epilog/internal/model/kv"
 	"github.com/hulvane/epilog/internal/model/system"
 	"github.com/hulvane/epilog/internal/service"
@@ -56,10 +57,34 @@ func TestWatchAtTheFirstRevisionOfARestore(t *testing.T) {
 	}
 }
 
-func TestWatchAtTheRevisionOfASnapshot(t *testing.T) {
+// In an idle cluster a node ends up with the last write only as a checkpoint, as it does after a snapshot.
+func TestWatchAtTheCurrentRevisionOfACheckpoint(t *testing.T) {
 	t.Parallel()
-	testutil.ExpectFailure(t, "an etcd watch at the current revision can be canceled", func() error {
-		response := watchSnapshot(t, snapshotIndex)
-		return response.Err()
+	node := servicetest.Start(t, servicetest.Options{Retention: 100 * time.Millisecond})
+	f := startServer(t, node, Config{IsLoopback: true, Mode: Cache})
+	client := f.newClient("")
+	node.CommitOps(blocktest.Put("a", "1"), blocktest.Put("b", "1"))
+	lastWrite := int64(node.CommitOps(kv.Op{Kind: kv.Delete, Key: []byte("a")}))
+	node.WaitUntil("the last write has left the log and the checkpoints", func() bool {
+		_, err := node.Store.Watch(store.WatchOptions{FromIndex: node.Store.Head().Index})
+		return errors.Is(err, store.ErrCompacted)
 	})
+
+	past, err := client.Get(f.ctx, "", clientv3.WithPrefix(), clientv3.WithRev(lastWrite))
+	requireError(t, err, nil)
+	if past.Count != 1 || past.Header.Revision != lastWrite+1 {
+		t.Fatalf("%d keys at revision %d of %d, expected 1 key and one later revision", past.Count, lastWrite,
+			past.Header.Revision)
+	}
+	// The node no longer knows the deletion, so it must not serve that revision.
+	requireError(t, new(<-client.Watch(f.ctx, "a", clientv3.WithRev(lastWrite))).Err(), rpctypes.ErrCompacted)
+
+	responses := client.Watch(f.ctx, "a", clientv3.WithRev(past.Header.Revision), clientv3.WithCreatedNotify())
+	<-responses
+	nextWrite := int64(node.CommitOps(blocktest.Put("a", "2")))
+	response := <-responses
+	requireError(t, response.Err(), nil)
+	if len(response.Events) != 1 || response.Events[0].Kv.ModRevision != nextWrite {
+		t.Errorf("events = %v, expected only the put at revision %d", response.Events, nextWrite)
+	}
 }

@@ -90,6 +90,20 @@ func (c *Core) ConsiderCheckpoint(newestSequence uint64, isUrgent bool) {
 	}
 }
 
+// ConsiderEmptyIndex takes an index without a change if checkpointIndex, that of the local store's newest
+// checkpoint, is still the last; see system.EmptyIndexes. Call it periodically.
+func (c *Core) ConsiderEmptyIndex(checkpointIndex uint64) {
+	if c.hasSteppedDown || checkpointIndex != c.getLastIndex() || checkpointIndex == block.Origin.Index {
+		return
+	}
+	if isEmpty, err := system.IsEmptyIndex(&c.state, checkpointIndex); isEmpty || err != nil {
+		return
+	}
+	ops := []kv.Op{system.EmptyIndexes.Put("", checkpointIndex+1)}
+	transaction := block.Transaction{Modifies: true, Author: audit.ClusterAuthor, Ops: ops}
+	c.appendTransaction(transaction, nil, writeset.New(ops))
+}
+
 // NoteSplit makes the checkpoint after the one at sequence a full one, on which the voters agree again.
 func (c *Core) NoteSplit(sequence uint64) { c.splitSequence = sequence }
 

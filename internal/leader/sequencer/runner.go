@@ -442,6 +442,7 @@ func (r *Runner) runMaintenance(now time.Duration) {
 		var newestSequence uint64
 		if manifest, found := r.config.Store.NewestCheckpoint(); found {
 			newestSequence = manifest.Position.Sequence
+			core.ConsiderEmptyIndex(manifest.Position.Index)
 		}
 		core.ConsiderCheckpoint(newestSequence, r.config.Store.NeedsCheckpoint())
 	}

@@ -27,6 +27,7 @@ func newFilter(scope *system.Scope) *filter {
 		system.Tokens.Range(),
 		// These tell which indexes a restore has lost, and whether the follower's state has forked.
 		system.Restores.Range(), system.TermStarts.Range(),
+		system.EmptyIndexes.Range(),
 		// This tells whether a name without a record in system.Collections may still be a Redis set.
 		kv.KeyRange(system.Migrations.Key("")),
 		// These hold the site's labels. A scoped upstream also derives the scope of its own followers from them.
