@@ -47,3 +47,24 @@ and would lose a connection whenever an event loop or a handover replaces its de
 - No finite budget has room for every token, so a larger reserve only moves the number of tokens that fill it. A token that has waited for 2 s now ends the
   transfers of tokens that hold more than it would. Tokens that hold equally much still take turns.
 - An HTTP watch takes a buffer of 32 or 128 KiB only from the idle half of a tier, and otherwise sends in pieces of 2 KiB. It never waits for memory.
+
+## A replica with less memory than the leader
+
+A replica in a control group of 450 MiB was killed during an import of 5.4 million short keys, after 18 s. The leader marks a checkpoint when its own delta's index reaches 192 MiB,
+and every node kept up to four times that, four past states and 192 MiB of spare mappings, whatever its limit.
+
+| Option | Verdict |
+|---|---|
+| Map the index from temporary files beyond a share of the limit | The smallest change, and the replica stays fresh. But the index has no checksums, so a page that the disk returns wrong would be a wrong answer. |
+| A checkpoint of the replica's own | Each checkpoint derives from the previous one, so its manifests would differ from the voters' for ever. |
+| Ask the leader for an earlier checkpoint | The leader marks one every 30 s under such a load anyway. More would let the smallest site set every node's work, and a replica that is behind still meets the old marks. |
+| Stop at a third of the limit, and continue from a checkpoint or a snapshot | Chosen. A full disk and a panic already take that path. |
+
+The governor now also drops the past states and the spare mappings before it disconnects a client.
+
+| `TestNoWriterTakesAReplicaPastItsMemoryLimit`, one run each | Before | After |
+|---|---|---|
+| 160,000 keys of 2 KB, with a setting of 256 MiB | 428 MiB | 215 MiB |
+| 5.4 million keys of 26 bytes, in a control group of 450 MiB | Killed | 379 MiB, and current 23 s after the import |
+
+A staged transaction is indexed whole, and a start replays whatever the node had applied. So a limit that is too small for one transaction, or is lowered beside a large delta, can still be exceeded.

@@ -9,8 +9,8 @@ import (
 	"github.com/hulvane/epilog/internal/transport"
 )
 
-// A node with a full disk, or one that has panicked on a block, can continue only from a checkpoint beyond its
-// head, and a damaged one needs any. With few writes the leader would mark none for a whole log-retention, so
+// A node with a full disk or memory, or one that has panicked on a block, can continue only from a checkpoint beyond
+// its head, and a damaged one needs any. With few writes the leader would mark none for a whole log-retention, so
 // the node asks for one.
 
 const (

@@ -160,7 +160,7 @@ func (s *localState) describeLocalState() apitypes.Status {
 	if s.divergence.hasDiverged(s.store) {
 		status.Alarms = append(status.Alarms, "the local log differs from the signed log of the peers")
 	}
-	for _, err := range []error{s.store.CheckApplyPanic(), s.store.CheckCheckpoints()} {
+	for _, err := range []error{s.store.CheckStopped(), s.store.CheckCheckpoints()} {
 		if err != nil {
 			status.Alarms = append(status.Alarms, err.Error())
 		}

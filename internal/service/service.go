@@ -203,3 +203,6 @@ func (s *Service) Stats() Stats {
 	}
 	return stats
 }
+
+// ReleaseCaches calls store.Store.ReleaseCaches.
+func (s *Service) ReleaseCaches() { s.store.ReleaseCaches() }

@@ -83,12 +83,6 @@ func (g *generation) measureLayerLoad() float64 {
 	return float64(g.measureLayerMemory()) / float64(g.minMemoryLimit)
 }
 
-// isMemoryExhausted reports whether Apply must wait for a checkpoint. The leader marks one after it
-// has written the previous one, so a single large transaction stops no node. The caller holds applyMutex.
-func (g *generation) isMemoryExhausted() bool {
-	return len(g.marks) > 1 && g.measureLayerLoad() >= exhaustedMemoryLoad
-}
-
 // NeedsCheckpoint reports whether the leader should mark a checkpoint now: much has
 // changed since the last one, or the compression table has, and none is waiting to be written.
 func (s *Store) NeedsCheckpoint() bool {
@@ -177,7 +171,7 @@ func (s *Store) newPacers() (pacers []pacer) {
 	}
 	s.applyMutex.Unlock()
 	if mark.isFull || s.getPacingLoad() >= 1 {
-		workerCount = countBulkWorkers()
+		workerCount = min(countBulkWorkers(), s.options.getMaxWorkerCount())
 	}
 	for range workerCount {
 		pacers = append(pacers, &checkpointPacer{store: s, markedAt: mark.appliedAt, resumedAt: time.Now()})

@@ -47,6 +47,8 @@ type generation struct {
 	minStackedOpCount int
 	// minMemoryLimit is the size of the layers that demands a checkpoint.
 	minMemoryLimit int64
+	// shouldEndReplay, if set, is called before each replayed block.
+	shouldEndReplay func() bool
 	// maintenanceWork has been applied since maintainedAt; see Store.requestMaintenance.
 	maintenanceWork int
 	maintainedAt    time.Time

@@ -227,15 +227,18 @@ func (n *Installer) AddChunk(hash block.Hash, data []byte) error {
 	return err
 }
 
-// Finish rolls the complete target forward with every block that source and the
-// store's own log can add, then switches the store to it atomically. The store
-// serves its old state until then, and never moves backward. source may be nil.
+// Finish rolls the complete target forward with the blocks that source and the store's own log can add, as far
+// as memory allows, then switches the store to it atomically. The store serves its old state until then, and never
+// moves backward. source may be nil.
 // After an error, such as ErrGap, Finish may be called again.
 func (n *Installer) Finish(ctx context.Context, source BlockSource) error {
 	n.operationMutex.Lock()
 	defer n.operationMutex.Unlock()
 	if !n.IsComplete() {
 		return errors.New("install snapshot: chunks are missing")
+	}
+	if source != nil {
+		source = spoolSource{source}
 	}
 	n.store.rebuildMutex.Lock()
 	err := n.store.rebuildGeneration(ctx, n.target.Manifest, n.chunkDirectory, source)

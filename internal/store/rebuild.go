@@ -93,6 +93,8 @@ func (s *Store) prepareGeneration(files catalog, chunkDirectory string) (*genera
 func (s *Store) switchGeneration(ctx context.Context, next *generation, source BlockSource) error {
 	// The first pass does nearly all the work, without blocking Apply.
 	current := s.generation.Load()
+	s.limitRollForward(current, next, source)
+	defer func() { next.shouldEndReplay = nil }() // It refers to current.
 	if err := next.rollForward(ctx, current, source); err != nil {
 		return err
 	}

@@ -191,7 +191,7 @@ func (s *Store) newGeneration(
 			RunWrite: s.disk.runWrite,
 		},
 		health: &health{logger: logger}, closed: make(chan struct{}),
-		minMemoryLimit:    cmp.Or(s.options.minMemoryLimit, defaultMinMemoryLimit),
+		minMemoryLimit:    s.options.getMinMemoryLimit(),
 		minStackedOpCount: cmp.Or(s.options.minStackedOpCount, defaultMinStackedOpCount),
 	}
 	g.replaySlots = make(chan struct{}, max(runtime.GOMAXPROCS(0), 4))
@@ -292,6 +292,9 @@ func (g *generation) replayBlocks(ctx context.Context, source BlockSource, lastI
 		for _, next := range blocks {
 			if !next.Follows(g.head) {
 				return fmt.Errorf("replay block %d of history %d: %w", next.Sequence, next.History, ErrDiverged)
+			}
+			if g.shouldEndReplay != nil && g.shouldEndReplay() {
+				return nil
 			}
 			if err := g.applyBlock(next); err != nil {
 				return fmt.Errorf("replay block %d: %w", next.Sequence, err)

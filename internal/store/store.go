@@ -201,9 +201,10 @@ func (s *Store) Apply(committed *block.Block) error {
 		err = g.classifyNonSuccessor(committed)
 	case g.isSuperseded.Load():
 		err = errSuperseded
-	case g.isMemoryExhausted():
-		err = ErrBacklogged
 	default:
+		if err = s.checkLayerMemory(g); err != nil {
+			break
+		}
 		if err = g.applyBlock(committed); err == nil {
 			s.requestMaintenance(g) // The goroutine that is woken last runs first, so watchers come after this.
 			g.publishView()

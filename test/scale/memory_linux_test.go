@@ -1,10 +1,12 @@
 package scale_test
 
 import (
+	"bufio"
 	"context"
 	"flag"
 	"fmt"
 	"io"
+	"math/rand/v2"
 	"net"
 	"net/http"
 	"path/filepath"
@@ -32,6 +34,7 @@ var (
 		"how long each load on the memory runs alone, before all together")
 	memoryCgroup = flag.String("cgroup", "", "directory of a memory cgroup with a limit of -memory-mib. "+
 		"The node runs in it, and without memory-limit-mib")
+	memoryKeySize = flag.Int("memory-key-size", 2000, "bytes in each key that is written past the memory limit")
 )
 
 const (
@@ -173,14 +176,7 @@ func writeLoadedData(t *testing.T, writer *client.Client) (firstIndex uint64) {
 func TestNoClientTakesANodePastItsMemoryLimit(t *testing.T) {
 	cluster := testcluster.Start(t, 1, 0)
 	node := cluster.Nodes[0]
-	if *memoryCgroup == "" {
-		node.Command = slices.Concat([]string{"env", "EPILOG_MEMORY_LIMIT_MIB=" + strconv.Itoa(*memoryMiB)},
-			node.Command)
-	} else {
-		node.Command = slices.Concat([]string{"sh", "-c", `echo $$ >"$0" && exec "$@"`,
-			filepath.Join(*memoryCgroup, "cgroup.procs")}, node.Command)
-	}
-	restartNode(t, node)
+	limitMemory(t, node)
 	loads := listMemoryLoads(node, cluster.AdminToken, writeLoadedData(t, cluster.NewClient()))
 	checkLoads := func(name string, duration time.Duration, loads ...memoryLoad) {
 		t.Run(name, func(t *testing.T) {
@@ -212,4 +208,44 @@ func TestNoClientTakesANodePastItsMemoryLimit(t *testing.T) {
 		}
 	}
 	checkLoads("all together", max(2**memoryLoadDuration, 3*time.Second), loads...)
+}
+
+// limitMemory restarts node under the limit of -memory-mib.
+func limitMemory(t *testing.T, node *devcluster.Node) {
+	prefix := []string{"env", "EPILOG_MEMORY_LIMIT_MIB=" + strconv.Itoa(*memoryMiB)}
+	if *memoryCgroup != "" {
+		prefix = []string{"sh", "-c", `echo $$ >"$0" && exec "$@"`, filepath.Join(*memoryCgroup, "cgroup.procs")}
+	}
+	node.Command = slices.Concat(prefix, node.Command)
+	restartNode(t, node)
+}
+
+// The leader marks checkpoints by its own memory, which is far larger. Keys take the memory that no file can replace.
+func TestNoWriterTakesAReplicaPastItsMemoryLimit(t *testing.T) {
+	cluster := testcluster.Start(t, 1, 1)
+	replica := cluster.Nodes[1]
+	limitMemory(t, replica)
+	peakSize := trackPeakMemory(replica)
+	padding, writtenCount := strings.Repeat("k", *memoryKeySize), *memoryMiB<<20*5/4/(*memoryKeySize+100)
+	importLines(t, cluster, func(output io.Writer) error {
+		buffered := bufio.NewWriter(output)
+		for _, number := range rand.New(rand.NewPCG(1, 1)).Perm(writtenCount) {
+			fmt.Fprintf(buffered, `{"key":"%s%s","value":"%s"}`+"\n", formatKey(rulePrefix, number), padding,
+				formatValue(number, 1))
+		}
+		return buffered.Flush()
+	})
+	lastIndex, err := cluster.NewClient(cluster.Nodes[0]).Put(t.Context(), "last", nil)
+	testutil.RequireNoError(t, err)
+	logDuration(t, "the replica follows", func() {
+		testcluster.WaitUntil(t, "the replica has the last write", func() bool {
+			return readMetric(t, replica, "epilog_applied_index") >= float64(lastIndex)
+		})
+	})
+	if size := peakSize.Load() >> 20; int(size) > *memoryMiB {
+		t.Errorf("the replica took %d MiB, expected at most %d", size, *memoryMiB)
+	} else {
+		t.Logf("the replica took %d of %d MiB for %d keys", size, *memoryMiB, writtenCount)
+	}
+	cluster.RequireSuccess("verify")
 }

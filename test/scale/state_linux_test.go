@@ -53,12 +53,17 @@ func readMetric(t testing.TB, node *devcluster.Node, name string) (value float64
 	return 0
 }
 
-// streamRules imports the rules without a file, and without a time limit.
 func streamRules(t *testing.T, cluster *testcluster.Cluster) {
+	t.Helper()
+	importLines(t, cluster, func(output io.Writer) error { return writeRules(output, rulePrefix, 1) })
+}
+
+// importLines imports the JSON Lines of write without a file, and without a time limit.
+func importLines(t *testing.T, cluster *testcluster.Cluster, write func(io.Writer) error) {
 	t.Helper()
 	reader, writer := io.Pipe()
 	defer reader.Close()
-	go func() { writer.CloseWithError(writeRules(writer, rulePrefix, 1)) }()
+	go func() { writer.CloseWithError(write(writer)) }()
 	command := exec.CommandContext(t.Context(), testcluster.GetExecutable(), "import", "--non-atomic")
 	command.Env, command.Stdin = cluster.Environment, reader
 	if output, err := command.CombinedOutput(); err != nil {

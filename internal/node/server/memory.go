@@ -14,6 +14,7 @@ import (
 	"golang.org/x/time/rate"
 
 	"github.com/hulvane/epilog/internal/base/syncutil"
+	"github.com/hulvane/epilog/internal/service"
 	"github.com/hulvane/epilog/internal/service/budget"
 )
 
@@ -72,6 +73,8 @@ func sampleMemory() memorySample {
 // client chooses how much: 60 KB of short header fields become 1.2 MB. journal/memory-limit.md has the figures.
 type memoryGovernor struct {
 	limit *budget.Limit
+	// releaseCaches frees the memory that the node itself can do without.
+	releaseCaches func()
 	// addresses are those of the client listeners.
 	addresses []net.Addr
 	logger    *slog.Logger
@@ -79,11 +82,15 @@ type memoryGovernor struct {
 }
 
 // governMemory runs until ctx ends. It affects the whole process.
-func governMemory(ctx context.Context, limit *budget.Limit, listeners []*listener, logger *slog.Logger) {
+func governMemory(ctx context.Context, served *service.Service, listeners []*listener, logger *slog.Logger) {
+	limit := served.Budget.Limit
 	if limit == nil {
 		return
 	}
-	g := &memoryGovernor{limit: limit, logger: logger, warnings: rate.Sometimes{Interval: refusalWarningInterval}}
+	g := &memoryGovernor{
+		limit: limit, releaseCaches: served.ReleaseCaches, logger: logger,
+		warnings: rate.Sometimes{Interval: refusalWarningInterval},
+	}
 	for _, opened := range listeners {
 		g.addresses = append(g.addresses, opened.Addr())
 	}
@@ -110,7 +117,9 @@ func governMemory(ctx context.Context, limit *budget.Limit, listeners []*listene
 // cycle has counted what was freed since, and what was allocated while it ran.
 func (g *memoryGovernor) relievePressure(pressureSize int64) (pause time.Duration) {
 	g.limit.SetPressure(true)
+	g.releaseCaches()
 	debug.FreeOSMemory()
+	g.releaseCaches() // The collection has turned the mappings of past states into spare memory.
 	usedSize := sampleMemory().usedSize
 	if usedSize <= pressureSize {
 		return 0

@@ -208,7 +208,7 @@ func (p *process) startParts(ctx context.Context, stop context.CancelCauseFunc) 
 		service: p.node.service, metrics: p.node.metrics, logger: p.logger,
 		snapshotLimiter: p.config.newSnapshotLimiter(),
 	}
-	go governMemory(nodeContext, p.node.service.Budget.Limit, p.listeners, p.logger)
+	go governMemory(nodeContext, p.node.service, p.listeners, p.logger)
 	for _, opened := range p.listeners {
 		if paced, isPaced := opened.Listener.(*descriptorLimitListener); isPaced {
 			paced.memory = p.node.service.Budget.Limit

@@ -113,7 +113,7 @@ func (a *Applier) GetLastApplyTime() time.Time {
 }
 
 // Deliver takes a live block from gossip. It spools the block if earlier ones are
-// missing, or the store is damaged or has panicked on it. A detached block that cannot be
+// missing, or the store is damaged or stopped. A detached block that cannot be
 // completed is left to catch-up, so no disk ever holds one.
 func (a *Applier) Deliver(delivered *block.Block) error {
 	a.liveRate.addBlock(delivered)
@@ -123,7 +123,8 @@ func (a *Applier) Deliver(delivered *block.Block) error {
 	}
 	err := a.applyBlock(delivered)
 	isDamaged := err != nil && a.config.Store.CheckIntegrity() != nil
-	if isDamaged || errors.Is(err, store.ErrGap) || errors.Is(err, store.ErrApplyPanic) {
+	isStopped := errors.Is(err, store.ErrApplyPanic) || errors.Is(err, store.ErrMemoryFull)
+	if isDamaged || isStopped || errors.Is(err, store.ErrGap) {
 		err = a.spoolLiveBlock(delivered)
 	}
 	if err != nil {
@@ -190,7 +191,7 @@ func (a *Applier) Close() error { return a.spool.close() }
 
 // applySpooledBlocks leaves the spool of a damaged or stopped store to the snapshot that replaces it.
 func (a *Applier) applySpooledBlocks(ctx context.Context) error {
-	for target := a.config.Store; ctx.Err() == nil && !target.NeedsSnapshot() && target.CheckApplyPanic() == nil; {
+	for target := a.config.Store; ctx.Err() == nil && !target.NeedsSnapshot() && target.CheckStopped() == nil; {
 		head := target.Head()
 		a.unreadableSequence.Store(0)
 		a.spool.trimThrough(head)

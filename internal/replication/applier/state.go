@@ -57,9 +57,9 @@ func (a *Applier) ReadBlocks(from uint64, maxBytes int) []*block.Block {
 }
 
 // NeedsLaterSnapshot reports whether the store cannot apply the log after its head, although a snapshot beyond
-// the head would let it continue: the disk is full, or the next block has caused a panic.
+// the head would let it continue: the disk or the memory is full, or the next block has caused a panic.
 func (a *Applier) NeedsLaterSnapshot() bool {
-	return store.IsDiskFull(a.Stats().Failure) || a.config.Store.CheckApplyPanic() != nil
+	return store.IsDiskFull(a.Stats().Failure) || a.config.Store.CheckStopped() != nil
 }
 
 // Stats describes the Applier's work since the start.

@@ -80,7 +80,7 @@ func (f *StoreReceiver) Receive(ctx context.Context, session *Session) (err erro
 func (f *StoreReceiver) buildRequest() StreamRequest {
 	request := StreamRequest{
 		Position: f.Store.Head(), Scope: f.Store.GetScope(), IsDamaged: f.needsSnapshot(),
-		PrefersSnapshot: f.isBlockedByLog || f.HasDiverged() || f.Store.CheckApplyPanic() != nil,
+		PrefersSnapshot: f.isBlockedByLog || f.HasDiverged() || f.Store.CheckStopped() != nil,
 	}
 	if request.Scope != nil {
 		request.Position, request.FragmentCounts = f.Store.CountOpenFragments()
