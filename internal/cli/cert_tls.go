@@ -66,6 +66,6 @@ func (c *certTLSCommand) Run(streams *console) error {
 		return err
 	}
 	return c.printResult(streams, map[string]any{"directories": directories},
-		"Issued %s. Copy tls.crt and tls.key to each host, and the first time epilog.yaml too:\n  %s",
+		"Issued %s. Copy tls.crt and tls.key to each host, and the first time a bundle's epilog.yaml too:\n  %s",
 		plural.FormatCount(len(directories), "certificate"), strings.Join(directories, "\n  "))
 }

@@ -46,22 +46,32 @@ func (c *statusCommand) Run(ctx context.Context, streams *console, connection *c
 	stopExplaining := explainDelay(ctx, streams, connection)
 	fleet, err := connection.GetFleetStatus(ctx, client.WithSites(c.buildSelector()))
 	stopExplaining()
-	switch {
-	case err != nil:
+	if err != nil {
 		return err
-	case c.Stale || len(c.Site) != 1 || len(fleet.Sites) != 1 || isFollowerSite(&fleet.Sites[0]) && !c.JSON:
-		var rollouts []client.Rollout
-		if fleet.Node.Ready && fleet.Node.CutOffMs == 0 {
-			rollouts = listRolloutsInProgress(ctx, connection, "")
+	}
+	if !c.Stale && len(c.Site) == 1 && len(c.Region) == 0 {
+		// The name of a site also selects its further replicas.
+		isNamedNode := func(site client.SiteStatus) bool { return site.Name == c.Site[0] && !isFollowerSite(&site) }
+		if index := slices.IndexFunc(fleet.Sites, isNamedNode); index >= 0 && !c.JSON {
+			return printNodeAndServers(streams, &fleet.Sites[index],
+				slices.DeleteFunc(listServers(fleet.Sites), isNamedNode))
+		} else if len(fleet.Sites) == 1 && c.JSON {
+			return printJSON(streams.stdout, fleet.Sites[0])
 		}
-		return c.printFleet(streams, fleet, rollouts)
-	case c.JSON:
-		return printJSON(streams.stdout, fleet.Sites[0])
 	}
-	if err = printSiteDetail(streams, &fleet.Sites[0]); err == nil && len(fleet.Sites[0].Followers) > 0 {
-		err = errors.Join(streams.printLine(""), printSites(streams, listServers(fleet.Sites)[1:]))
+	var rollouts []client.Rollout
+	if fleet.Node.Ready && fleet.Node.CutOffMs == 0 {
+		rollouts = listRolloutsInProgress(ctx, connection, "")
 	}
-	return err
+	return c.printFleet(streams, fleet, rollouts)
+}
+
+// printNodeAndServers prints the details of node, and then a row for each other server of its site.
+func printNodeAndServers(streams *console, node *client.SiteStatus, otherServers []client.SiteStatus) error {
+	if err := printSiteDetail(streams, node); err != nil || len(otherServers) == 0 {
+		return err
+	}
+	return errors.Join(streams.printLine(""), printSites(streams, otherServers))
 }
 
 // explainDelay prints the asked node's own state, if that is not ready and stop has not

@@ -238,3 +238,15 @@ func TestWaitAtAFollowerCompletesWithAShortTimeout(t *testing.T) {
 		return result.Complete
 	})
 }
+
+func TestStatusOfASiteWithTwoReplicasHasTheDetailsOfTheNamedOne(t *testing.T) {
+	f := startFixture(t, 1, 2)
+	f.RequireCommit("site", "label", "replica-2", "site=replica-1")
+	f.startServer("server", f.createJoinToken("replica-1"), f.Nodes[1])
+	for _, expected := range []string{
+		"replica-2 replica", "replica-1/server follower", "Name: replica-1 (replica", "Started:",
+	} {
+		f.waitForOutput(expected, "status", "--site", "replica-1")
+	}
+	f.waitForOutput("Name: replica-2 (replica", "status", "--site", "replica-2")
+}
