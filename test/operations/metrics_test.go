@@ -24,10 +24,11 @@ func readRepositoryFile(t *testing.T, path string) string {
 }
 
 func TestEveryAlertIsDocumented(t *testing.T) {
-	manual := readRepositoryFile(t, "docs/troubleshooting.md")
+	manual := regexp.MustCompile("(?s)\n## Alerts\n.*?\n## ").FindString(
+		readRepositoryFile(t, "docs/troubleshooting.md"))
 	for _, match := range regexp.MustCompile(`alert: (\w+)`).FindAllStringSubmatch(readRepositoryFile(t,
 		"deploy/alerts.yml"), -1) {
-		if !strings.Contains(manual, "| `"+match[1]+"` |") {
+		if !strings.Contains(manual, "`"+match[1]+"`") {
 			t.Errorf("docs/troubleshooting.md has no row for the alert %s", match[1])
 		}
 	}
