@@ -28,6 +28,11 @@ func TestKnownIssuesMatchTheExpectedFailures(t *testing.T) {
 		}
 	}
 	addMatches(listed, knownIssuePattern, string(page))
+	for _, entry := range strings.Split(string(page), "\n- **")[1:] {
+		if title, _, _ := strings.Cut(entry, "**"); !testReferencePattern.MatchString(entry) {
+			t.Errorf("docs/known-issues.md names no test for %q", title)
+		}
+	}
 	testutil.RequireNoError(t, fs.WalkDir(repository, ".", func(name string, _ fs.DirEntry, err error) error {
 		if err != nil || !strings.HasSuffix(name, "_test.go") {
 			return err
