@@ -48,6 +48,11 @@ func ResolveRollout(
 		}
 		plan.live = plan.stored.RemoveExpired(now)
 		plan.next, plan.action, err = r.planner.PlanApply(plan.key, &plan.live, input)
+		if visible := plan.stored.Visible; visible != plan.live.Visible && !versions.IsTemporary(visible) {
+			// An apply leaves an entry whose deadline has passed to expiry. Here the rollout hides that entry at
+			// every site, and ends with this commit. So the entry would reappear there until its expiry.
+			plan.action = Update
+		}
 		if err = cmp.Or(err, r.addChange(&plan)); err != nil {
 			return nil, err
 		}

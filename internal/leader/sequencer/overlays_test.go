@@ -410,6 +410,31 @@ func TestNextLeaderCompletesAFinishedRolloutWithoutItsToken(t *testing.T) {
 	}
 }
 
+func TestCompletionDoesNotUncoverDroppedEntriesThatAwaitTheirExpiry(t *testing.T) {
+	const deadline = time.Minute
+	feed := buildPuts("app/feed/", 10*maxExpiryStepCount, 1) // Their expiry takes many commits.
+	for i := range feed {
+		feed[i].ExpiresAt = int64(deadline)
+	}
+	h := newOverlayHarness(t)
+	blockedKey := string(feed[len(feed)-1].Key)
+	h.writeOps(kv.Op{Key: []byte(blockedKey), Value: []byte("incident"), ExpiresAt: int64(time.Hour)})
+	h.expectCode(buildApply("feed", feed...), "")
+	id := h.expectCode(buildStart("empty", canaries, parsePuts("a=1")...), "").Index
+	expected := map[string]string{"app/a": "1", blockedKey: "incident"}
+
+	h.now = deadline
+	h.expectCode(buildRolloutChange(txn.FinishRollout, id), "")
+	if count := len(h.listItems("app/feed/")); count <= maxExpiryStepCount {
+		t.Fatalf("only %d entries await their expiry at the finish", count)
+	}
+	h.awaitCompletion(id)
+	if actual := h.readSite("canary-1"); !maps.Equal(actual, expected) {
+		t.Errorf("after the completion the canary has %d keys and %s=%q, expected %v",
+			len(actual), blockedKey, actual[blockedKey], expected)
+	}
+}
+
 func TestCompletionEndsBesideConstantWritesOfStagedKeysWithoutDelayingOthers(t *testing.T) {
 	const keyCount, valueSize = 2000, 2000 // Staging takes seconds.
 	h := newOverlayHarness(t, buildPuts("app/", keyCount, valueSize)...)
