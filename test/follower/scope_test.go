@@ -92,6 +92,30 @@ func postEtcdRequest(t *testing.T, node *devcluster.Node, path, body string, key
 	return line
 }
 
+func TestScopedFollowerPassesOnAWriteOutsideItsScope(t *testing.T) {
+	t.Parallel()
+	cluster := testcluster.Start(t, 1, 0)
+	writer := createToken(cluster, "writer", "--write", "routes/", "--write", "block/")
+	blocker := createToken(cluster, "blocker", "--read", "routes/", "--write", "block/")
+	follower := startScopedFollower(t, cluster, cluster.Nodes[0].HTTP, "routes/")
+	cluster.RequireCommit("put", "block/a", "1", "--endpoints", follower.HTTP, "--token", writer)
+
+	const knownIssue = "A scoped follower can refuse a permitted write outside its scope"
+	testutil.ExpectFailure(t, knownIssue, func() error {
+		if reply := sendRedisCommand(t, follower, writer, "SET block/a 2"); reply != "+OK\r\n" {
+			return fmt.Errorf("SET with a token that may write the key = %q", reply)
+		}
+		return nil
+	})
+	testutil.ExpectFailure(t, knownIssue, func() error {
+		result := cluster.RunCommand("put", "block/a", "3", "--endpoints", follower.HTTP, "--token", blocker)
+		if result.ExitCode != 0 {
+			return fmt.Errorf("put with a token that may write only outside the scope: %s", result.Stderr)
+		}
+		return nil
+	})
+}
+
 func TestReadOutsideTheScopeIsNotStoredInEveryProtocol(t *testing.T) {
 	t.Parallel()
 	cluster := testcluster.Start(t, 1, 0)
