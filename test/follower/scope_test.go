@@ -100,14 +100,13 @@ func TestScopedFollowerPassesOnAWriteOutsideItsScope(t *testing.T) {
 	follower := startScopedFollower(t, cluster, cluster.Nodes[0].HTTP, "routes/")
 	cluster.RequireCommit("put", "block/a", "1", "--endpoints", follower.HTTP, "--token", writer)
 
-	const knownIssue = "A scoped follower can refuse a permitted write outside its scope"
-	testutil.ExpectFailure(t, knownIssue, func() error {
+	testutil.ExpectFailure(t, "A scoped follower can refuse a permitted write outside its scope", func() error {
 		if reply := sendRedisCommand(t, follower, writer, "SET block/a 2"); reply != "+OK\r\n" {
 			return fmt.Errorf("SET with a token that may write the key = %q", reply)
 		}
 		return nil
 	})
-	testutil.ExpectFailure(t, knownIssue, func() error {
+	testutil.ExpectFailure(t, "A scoped follower can refuse a permitted write outside its scope", func() error {
 		result := cluster.RunCommand("put", "block/a", "3", "--endpoints", follower.HTTP, "--token", blocker)
 		if result.ExitCode != 0 {
 			return fmt.Errorf("put with a token that may write only outside the scope: %s", result.Stderr)
