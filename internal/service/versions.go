@@ -99,14 +99,10 @@ func (r *Read) LoadMigrationFacts(prefix []byte) (*migration.Facts, error) {
 // MatchHiddenValues returns a function that returns the hidden value of a key under prefix, or nil.
 // The caller must be allowed to read that key.
 func (r *Read) MatchHiddenValues(prefix []byte) func(key []byte) (*kv.Item, error) {
-	hasRecords := versions.HasHiddenRecords(r.view, prefix)
-	return func(key []byte) (hidden *kv.Item, err error) {
-		var values versions.Values
-		if hasRecords {
-			err = values.LoadRecord(r.view, key)
-		}
-		live := values.RemoveExpired(r.view.GetTime()) // A hidden value ends without a commit.
-		return live.Visible, err
+	loadHidden := versions.HiddenValues.NewLoader(r.view, prefix)
+	return func(key []byte) (*kv.Item, error) {
+		hidden, err := loadHidden(key)
+		return versions.SelectLive(hidden, r.view.GetTime()), err // A hidden value ends without a commit.
 	}
 }
 

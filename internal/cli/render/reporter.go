@@ -13,6 +13,7 @@ import (
 	"time"
 
 	"github.com/hulvane/epilog/client"
+	"github.com/hulvane/epilog/internal/base/bootclock"
 	"github.com/hulvane/epilog/internal/base/syncutil"
 	"github.com/hulvane/epilog/internal/service/apitypes"
 )
@@ -68,7 +69,7 @@ func identifyFile(path, proxyID string) string {
 	if linkErr != nil || syscall.Stat(filepath.Dir(path), &directory) != nil {
 		return ""
 	}
-	bootID, _ := os.ReadFile("/proc/sys/kernel/random/boot_id") // Only Linux has one.
+	bootID := []byte(bootclock.ReadBootID())
 	return fmt.Sprintf("%.16x%s%s", sha256.Sum256(fmt.Append(bootID, directory.Dev, directory.Ino)),
 		apitypes.ProxySeparator, proxyID)
 }

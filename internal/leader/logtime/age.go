@@ -80,7 +80,7 @@ type AgeTracker struct {
 
 // OpenAgeTracker ignores a file at path that is missing, damaged or from an earlier boot.
 func OpenAgeTracker(path string) *AgeTracker {
-	return openAgeTracker(path, readBootID(), ReadHostTime, bootclock.ReadUnslewedBootTime)
+	return openAgeTracker(path, bootclock.ReadBootID(), ReadHostTime, bootclock.ReadUnslewedBootTime)
 }
 
 func openAgeTracker(path, bootID string, readHostTime, readHardwareTime func() time.Duration) *AgeTracker {

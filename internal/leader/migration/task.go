@@ -160,7 +160,8 @@ func (f *Facts) isRemovedValue(state kv.Reader, set *ruleSet, applied []version,
 // addRemovedValue keeps one change for each key, because TakeOps validates them all against the same state.
 func (t *Task) addRemovedValue(entry *versions.UndoEntry, positions map[string]int) {
 	added := change{
-		op: versions.BuildRemovedOp(&entry.Previous, entry.Index), removedKey: bytes.Clone(entry.Key),
+		op:           versions.RemovedValues.BuildOp(entry.Key, &entry.Previous, entry.Index),
+		removedKey:   bytes.Clone(entry.Key),
 		removalIndex: entry.Index,
 	}
 	t.size += itemOverhead

@@ -2,7 +2,6 @@ package policy
 
 import (
 	"bytes"
-	"slices"
 	"sync"
 
 	"github.com/hulvane/epilog/internal/model/kv"
@@ -20,39 +19,8 @@ const (
 // countedKeyCache holds, by measure, keys that an earlier scan has counted among many others. They are
 // looked up again at each use, so no result depends on the cache. It is safe for concurrent use.
 type countedKeyCache struct {
-	mutex sync.Mutex
-	// Each list is immutable.
-	lists map[measure][][]byte
-}
-
-// ReuseCountedKeys gives rules, which nobody else may use yet, the caches of previous. Both must be from Load.
-func (rules Rules) ReuseCountedKeys(previous Rules) {
-	for _, rule := range previous {
-		if rule.guard == nil || !rule.guard.limitsShares() {
-			continue
-		}
-		i, found := slices.BinarySearchFunc(rules, rule.Keys.Start, func(candidate *Rule, prefix []byte) int {
-			return bytes.Compare(candidate.Keys.Start, prefix)
-		})
-		if found && rules[i].guard != nil {
-			rules[i].guard.countedKeys = rule.guard.countedKeys
-		}
-	}
-}
-
-func (c *countedKeyCache) getKeys(name measure) [][]byte {
-	c.mutex.Lock()
-	defer c.mutex.Unlock()
-	return c.lists[name]
-}
-
-func (c *countedKeyCache) setKeys(name measure, keys [][]byte) {
-	c.mutex.Lock()
-	defer c.mutex.Unlock()
-	if c.lists == nil {
-		c.lists = map[measure][][]byte{}
-	}
-	c.lists[name] = keys
+	// lists holds an immutable [][]byte for each measure.
+	lists sync.Map
 }
 
 // countKeys counts the keys that isCounted selects. The count is exact unless isEnough accepts it, and then
@@ -62,7 +30,9 @@ func (c *countedKeyCache) countKeys(
 	isEnough func(keyCount int) bool, spareCount int,
 ) (keyCount int) {
 	var item kv.Item
-	cached, missCount := c.getKeys(name), 0
+	list, _ := c.lists.Load(name)
+	cached, _ := list.([][]byte)
+	missCount := 0
 	for _, key := range cached {
 		var found bool
 		if item, found = state.GetItem(kv.User, key); !found || !isCounted(&item) {
@@ -73,7 +43,7 @@ func (c *countedKeyCache) countKeys(
 	}
 	if isEnough(keyCount) {
 		if missCount >= minSkippedKeyCount {
-			c.setKeys(name, cached[missCount:]) // Otherwise deletes in key order make each use slower.
+			c.lists.Store(name, cached[missCount:]) // Otherwise deletes in key order make each use slower.
 		}
 		return keyCount
 	}
@@ -89,9 +59,9 @@ func (c *countedKeyCache) countKeys(
 	case !isEnough(keyCount): // The budget of state may have ended the lookups, so the cache stays.
 	case skippedCount >= minSkippedKeyCount:
 		maxKeyCount, maxVisitCount := 2*keyCount+spareCachedKeyCount, 2*(keyCount+skippedCount)
-		c.setKeys(name, listCountedKeys(state, keys, isCounted, maxKeyCount, maxVisitCount))
+		c.lists.Store(name, listCountedKeys(state, keys, isCounted, maxKeyCount, maxVisitCount))
 	case len(cached) > 0:
-		c.setKeys(name, nil)
+		c.lists.Delete(name)
 	}
 	return keyCount
 }

@@ -10,66 +10,17 @@ import (
 	"github.com/hulvane/epilog/internal/model/kv"
 )
 
-// maxUncheckedLookupCount is the number of keys after which it pays to ask whether a prefix has any hidden value.
-const maxUncheckedLookupCount = 4
-
 // HidesValues reports whether the keys of r may have hidden values.
 func (r *Rule) HidesValues() bool { return r.IsVersioned || r.wasUnmarked }
 
-// listHidingRanges returns, in order, the disjoint ranges whose keys may have hidden values.
-func (rules Rules) listHidingRanges() (ranges []kv.Range) {
+// listOutermostRanges returns, in order, the ranges of the selected rules that no other one of them covers.
+func (rules Rules) listOutermostRanges(isSelected func(*Rule) bool) (outermost []kv.Range) {
+	var ranges []kv.Range
 	for _, rule := range rules {
-		if rule.HidesValues() {
+		if isSelected(rule) {
 			ranges = append(ranges, rule.Keys)
 		}
 	}
-	return selectOutermost(ranges)
-}
-
-// BuildHidingOps returns the operations on hidden values that must accompany writes, which is no publication.
-// rules must be the result of Match for it. deletesPrefix reports whether it deletes the whole of a marked prefix.
-func (rules Rules) BuildHidingOps(
-	state kv.Reader, writes *writeset.Set, now kv.Instant, deletesPrefix func(kv.Range) bool,
-) (ops []kv.Op, err error) {
-	var deleted []kv.Range
-	for _, rule := range rules {
-		if rule.IsVersioned && deletesPrefix(rule.Keys) {
-			deleted = append(deleted, rule.Keys)
-		}
-	}
-	deleted = selectOutermost(deleted)
-	for _, keys := range rules.listHidingRanges() {
-		lookupCount, hasHidden, hasRemoved := 0, true, true
-		for change := range writes.Diff(state, kv.User, keys) {
-			if lookupCount++; lookupCount == maxUncheckedLookupCount {
-				hasHidden = versions.HasHiddenRecords(state, keys.Start)
-				hasRemoved = versions.HasRemovedRecords(state, keys.Start)
-			}
-			var stored versions.Values
-			if change.Existed && change.Previous.ExpiresAt != 0 { // A permanent value is never hidden or put back.
-				stored.Visible = new(change.Previous)
-			}
-			if hasHidden {
-				err = stored.LoadRecord(state, change.Key)
-			}
-			if hasRemoved {
-				err = cmp.Or(err, stored.LoadRemoved(state, change.Key))
-			}
-			isRuleSetDeleted := len(deleted) > 0 && isCovered(deleted, kv.KeyRange(change.Key))
-			next := applyWrites(writes, change.Key, stored.RemoveExpired(now), isRuleSetDeleted)
-			if err == nil {
-				ops, err = versions.AppendRecordOp(ops, change.Key, &stored, &next)
-			}
-			if err != nil {
-				return nil, err
-			}
-		}
-	}
-	return ops, nil
-}
-
-// selectOutermost returns, in order, those ranges of prefixes that no other one covers.
-func selectOutermost(ranges []kv.Range) (outermost []kv.Range) {
 	slices.SortFunc(ranges, func(a, b kv.Range) int { return bytes.Compare(a.Start, b.Start) })
 	for _, keys := range ranges {
 		if len(outermost) == 0 || !outermost[len(outermost)-1].Covers(keys) {
@@ -77,6 +28,33 @@ func selectOutermost(ranges []kv.Range) (outermost []kv.Range) {
 		}
 	}
 	return outermost
+}
+
+// BuildHidingOps returns the operations on hidden values that must accompany writes, which is no publication.
+// rules must be the result of Match for it. deletesPrefix reports whether it deletes the whole of a marked prefix.
+func (rules Rules) BuildHidingOps(
+	state kv.Reader, writes *writeset.Set, now kv.Instant, deletesPrefix func(kv.Range) bool,
+) (ops []kv.Op, err error) {
+	deleted := rules.listOutermostRanges(func(rule *Rule) bool { return rule.IsVersioned && deletesPrefix(rule.Keys) })
+	for _, keys := range rules.listOutermostRanges((*Rule).HidesValues) {
+		loadHidden := versions.HiddenValues.NewLoader(state, keys.Start)
+		loadRemoved := versions.RemovedValues.NewLoader(state, keys.Start)
+		for change := range writes.Diff(state, kv.User, keys) {
+			hidden, hiddenErr := loadHidden(change.Key)
+			removed, removedErr := loadRemoved(change.Key)
+			stored := versions.Values{Hidden: hidden, Removed: removed}
+			if change.Existed && change.Previous.ExpiresAt != 0 { // A permanent value is never hidden or put back.
+				stored.Visible = new(change.Previous)
+			}
+			isRuleSetDeleted := len(deleted) > 0 && isCovered(deleted, kv.KeyRange(change.Key))
+			next := applyWrites(writes, change.Key, stored.RemoveExpired(now), isRuleSetDeleted)
+			ops, err = versions.AppendRecordOp(ops, change.Key, &stored, &next)
+			if err = cmp.Or(hiddenErr, removedErr, err); err != nil {
+				return nil, err
+			}
+		}
+	}
+	return ops, nil
 }
 
 // applyWrites returns values after the operations of writes on key, in order. The deletion of one key lifts its
@@ -114,15 +92,6 @@ func (rules Rules) EndExpiredPuts(state kv.Reader, ops []kv.Op, now kv.Instant) 
 	return ops
 }
 
-// findRevealedValue returns the value that key shows once its visible one has expired at now, or nil if the key then
-// ends. hasRecord is set if its expiry must also delete a record.
-func findRevealedValue(state kv.Reader, key []byte, now kv.Instant) (revealed *kv.Item, hasRecord bool) {
-	var values versions.Values
-	// A key must end even if its record is damaged.
-	err := values.LoadRecord(state, key)
-	return values.RemoveExpired(now).Visible, values.Hidden != nil || err != nil
-}
-
 // Expiry collects the operations of one transaction that ends the visible values of keys.
 type Expiry struct {
 	State kv.Reader
@@ -134,10 +103,11 @@ type Expiry struct {
 
 // EndValue adds key, whose visible value has expired. It returns at most how many bytes that adds.
 func (e *Expiry) EndValue(key []byte) (size int) {
-	revealed, hasRecord := findRevealedValue(e.State, key, e.Time)
+	hidden, err := versions.HiddenValues.LoadValue(e.State, key)
+	revealed := versions.SelectLive(hidden, e.Time)
 	ops := []kv.Op{versions.BuildPutOp(key, revealed)}
-	if hasRecord {
-		ops = append(ops, kv.Op{Kind: kv.Delete, Space: kv.System, Key: versions.FormatHiddenKey(key)})
+	if hidden != nil || err != nil { // A key must end even if its record is damaged.
+		ops = append(ops, versions.HiddenValues.BuildOp(key, nil, 0))
 	}
 	if e.ops, size = append(e.ops, ops...), kv.SumSizes(ops); revealed == nil {
 		return size

@@ -21,10 +21,7 @@ const maxScannedRuleCount = 32
 func (rules Rules) appendCandidates(candidates Rules, writes *writeset.Set) Rules {
 	first, last := rules[0].Keys.Start, rules[len(rules)-1].Keys.Start
 	// The shortest prefix of last that is not below first ends after every rule.
-	size := 0
-	for size < len(first) && first[size] == last[size] {
-		size++
-	}
+	size := len(kv.FindCommonPrefix(first, last))
 	if !bytes.HasPrefix(last, first) {
 		size++
 	}

@@ -30,7 +30,9 @@ func DropExpiringOverwrites(state kv.Reader, ops []kv.Op) (kept, dropped []kv.Op
 		case op.Kind == kv.Delete:
 			permanentKeys.Delete(key)
 		case op.Kind == kv.DeleteRange:
-			deleteKeyRange(&permanentKeys, op.Range())
+			for cursor := permanentKeys.Iter(); cursor.Seek(key) && op.Range().EndsAfter([]byte(cursor.Key())); {
+				permanentKeys.Delete(cursor.Key())
+			}
 		case op.ExpiresAt == 0:
 			permanentKeys.Set(key, lastDropped)
 		case isPermanent:
@@ -54,7 +56,7 @@ func DropExpiringOverwrites(state kv.Reader, ops []kv.Op) (kept, dropped []kv.Op
 // it drops it an hour later, and the key would end. Under a prefix that was never marked nothing is hidden,
 // so there the put is discarded. rules must be the result of Match for the whole request.
 func (rules Rules) BuildHiddenPutOps(puts []kv.Op) (ops []kv.Op, err error) {
-	hiding, permanent := rules.listHidingRanges(), &kv.Item{}
+	hiding, permanent := rules.listOutermostRanges((*Rule).HidesValues), &kv.Item{}
 	for i := range puts {
 		if put := &puts[i]; isCovered(hiding, put.Range()) {
 			next := versions.Values{Visible: permanent, Hidden: new(versions.BuildItem(put))}
@@ -62,7 +64,7 @@ func (rules Rules) BuildHiddenPutOps(puts []kv.Op) (ops []kv.Op, err error) {
 				return nil, err
 			}
 			// Like any put of a temporary value, it keeps a rollback from returning an earlier one.
-			ops = append(kv.GrowOps(ops, 1), versions.BuildRemovedDeleteOp(put.Key))
+			ops = append(kv.GrowOps(ops, 1), versions.RemovedValues.BuildOp(put.Key, nil, 0))
 		}
 	}
 	return ops, nil
@@ -70,26 +72,7 @@ func (rules Rules) BuildHiddenPutOps(puts []kv.Op) (ops []kv.Op, err error) {
 
 // BindHiddenPuts returns rules whose guards also judge those of puts that a transaction stores as hidden values.
 func (rules Rules) BindHiddenPuts(puts []kv.Op) Rules {
-	bound := make(Rules, len(rules))
-	for i, rule := range rules {
-		bound[i] = new(*rule)
-		bound[i].hiddenPuts = puts
-	}
-	return bound
-}
-
-func deleteKeyRange(set *btree.Map[string, *kv.Op], keys kv.Range) {
-	var deleted []string
-	set.Ascend(string(keys.Start), func(key string, _ *kv.Op) bool {
-		isInside := keys.Contains([]byte(key))
-		if isInside {
-			deleted = append(deleted, key)
-		}
-		return isInside
-	})
-	for _, key := range deleted {
-		set.Delete(key)
-	}
+	return rules.copyRules(func(rule *Rule) { rule.hiddenPuts = puts })
 }
 
 // expiresPermanentKey reports whether op gives an expiry to a key that is permanent in state.

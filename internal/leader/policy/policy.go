@@ -85,6 +85,16 @@ func Load(state kv.Reader) (Rules, error) {
 	}), nil
 }
 
+// copyRules returns copies of rules, each changed by adjust.
+func (rules Rules) copyRules(adjust func(*Rule)) Rules {
+	copies := make(Rules, len(rules))
+	for i, rule := range rules {
+		copies[i] = new(*rule)
+		adjust(copies[i])
+	}
+	return copies
+}
+
 // Match returns the rules that apply to writes. A mark takes effect in its own
 // transaction, unlike a guard or a freeze.
 func (rules Rules) Match(writes *writeset.Set) Rules {
@@ -92,7 +102,7 @@ func (rules Rules) Match(writes *writeset.Set) Rules {
 	changesHiddenValues := writes.Overlaps(kv.System, versions.HiddenRecords)
 	for _, rule := range rules {
 		isAffected := writes.Overlaps(kv.User, rule.Keys) ||
-			changesHiddenValues && writes.Overlaps(kv.System, versions.GetHiddenRange(rule.Keys.Start))
+			changesHiddenValues && writes.Overlaps(kv.System, versions.HiddenValues.GetRange(rule.Keys.Start))
 		if isAffected && !rule.isNewMark {
 			matched = append(matched, rule)
 		}
@@ -156,8 +166,8 @@ func (r *Rule) scanGuardedPuts(writes *writeset.Set) iter.Seq[*kv.Op] {
 		}
 		for i := range r.hiddenPuts {
 			op := &r.hiddenPuts[i]
-			isGuarded := r.Keys.Contains(op.Key) && guarded.ContainsKey(kv.System, versions.FormatHiddenKey(op.Key))
-			if isGuarded && !yield(op) {
+			isStored := guarded.ContainsKey(kv.System, versions.HiddenValues.FormatKey(op.Key))
+			if isStored && r.Keys.Contains(op.Key) && !yield(op) {
 				return
 			}
 		}

@@ -212,7 +212,7 @@ func (r *resolver) addChange(plan *keyPlan) (err error) {
 	if !plan.action.IsChange() {
 		r.keepsStoredKey = r.keepsStoredKey || plan.stored.Visible != nil
 		// Nothing else ever deletes the record of a removed value whose key is gone.
-		r.recordOps = versions.AppendRemovedOp(r.recordOps, plan.key, plan.stored.Removed, plan.live.Removed)
+		r.recordOps = versions.RemovedValues.AppendOp(r.recordOps, plan.key, plan.stored.Removed, plan.live.Removed)
 		return nil
 	}
 	r.changeCount++

@@ -72,7 +72,7 @@ func selectOlderChanges(rule *Rule, changes []undoneChange, writes *writeset.Set
 		if len(points) == 0 && writes.ContainsKey(kv.User, change.key) { // The whole prefix is deleted.
 			points = append(points, &kv.Op{Kind: kv.Delete, Key: change.key})
 		}
-		record := writes.ScanPoints(kv.System, kv.KeyRange(versions.FormatHiddenKey(change.key)))
+		record := writes.ScanPoints(kv.System, kv.KeyRange(versions.HiddenValues.FormatKey(change.key)))
 		for _, op := range slices.AppendSeq(points, record) {
 			ops = append(kv.GrowOps(ops, 1), *op)
 		}

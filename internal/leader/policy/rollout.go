@@ -31,16 +31,14 @@ func ResolveRollout(
 	var plan keyPlan
 	var inputItem, storedItem kv.Item
 	var found bool
-	hasRecords := versions.HasHiddenRecords(state, prefix) || versions.HasRemovedRecords(state, prefix)
+	loadHidden := versions.HiddenValues.NewLoader(state, prefix)
+	loadRemoved := versions.RemovedValues.NewLoader(state, prefix)
 	for change := range changes {
-		plan = keyPlan{key: change.Key}
-		if hasRecords {
-			plan.stored, err = versions.LoadValues(state, change.Key)
-		} else if storedItem, found = state.GetItem(kv.User, change.Key); found {
+		hidden, hiddenErr := loadHidden(change.Key)
+		removed, removedErr := loadRemoved(change.Key)
+		plan = keyPlan{key: change.Key, stored: versions.Values{Hidden: hidden, Removed: removed}}
+		if storedItem, found = state.GetItem(kv.User, change.Key); found {
 			plan.stored.Visible = &storedItem
-		}
-		if err != nil {
-			return nil, err
 		}
 		var input *kv.Item
 		if change.Kind == kv.Put && !now.HasReached(change.GetDeadline()) {
@@ -53,7 +51,7 @@ func ResolveRollout(
 			// every site, and ends with this commit. So the entry would reappear there until its expiry.
 			plan.action = Update
 		}
-		if err = cmp.Or(err, r.addChange(&plan)); err != nil {
+		if err = cmp.Or(hiddenErr, removedErr, err, r.addChange(&plan)); err != nil {
 			return nil, err
 		}
 	}

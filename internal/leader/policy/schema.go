@@ -1,9 +1,6 @@
 package policy
 
 import (
-	"slices"
-
-	"github.com/hulvane/epilog/internal/leader/policy/schema"
 	"github.com/hulvane/epilog/internal/leader/writeset"
 	"github.com/hulvane/epilog/internal/model/errcode"
 	"github.com/hulvane/epilog/internal/model/kv"
@@ -56,18 +53,4 @@ func (rules Rules) EstimateSchemaMemory(maxValueSize int) (size int) {
 		}
 	}
 	return size
-}
-
-// ReuseSchemas gives rules, which nobody else may use yet, the schemas that previous has compiled.
-func (rules Rules) ReuseSchemas(previous Rules) {
-	byText := map[string]*schema.Schema{}
-	for _, rule := range slices.Concat(previous, rules) {
-		if guard := rule.guard; guard != nil && guard.schema != nil {
-			if known := byText[guard.Schema]; known == nil {
-				byText[guard.Schema] = guard.schema
-			} else if known != guard.schema {
-				guard.schema = known
-			}
-		}
-	}
 }

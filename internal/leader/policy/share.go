@@ -58,9 +58,8 @@ type shareCheck struct {
 	ownership *versions.Ownership
 	// versionTimes caches, in Unix nanoseconds, the time of the newest version of each kind.
 	versionTimes map[versionKind]int64
-	// hasHiddenRecords is nil until it is needed.
-	hasHiddenRecords *bool
-	err              error
+	loadHidden   func(key []byte) (*kv.Item, error)
+	err          error
 
 	added, deleted, changed changeCount
 	setsExpiry              bool
@@ -114,6 +113,7 @@ func (c *shareCheck) countKey(change *versions.KeyChange) {
 func (r *Rule) checkShares(state kv.Reader, writes *writeset.Set, now kv.Instant, mayReadKeys bool) error {
 	g, ownership := r.guard, versions.LoadStoredOwnership(state, r.Keys.Start)
 	c := shareCheck{Rule: r, state: state, now: now, ownership: ownership}
+	c.loadHidden = versions.HiddenValues.NewLoader(state, r.Keys.Start)
 	for change := range versions.DiffValues(state, writes, r.Keys.Start, &c.err) {
 		c.countKey(change)
 	}
@@ -152,14 +152,9 @@ func (c *shareCheck) hasEntry(item *kv.Item) bool {
 	if !versions.IsTemporary(item) {
 		return true
 	}
-	if c.hasHiddenRecords == nil {
-		c.hasHiddenRecords = new(versions.HasHiddenRecords(c.state, c.Keys.Start))
-	}
-	var values versions.Values
-	if *c.hasHiddenRecords {
-		c.err = cmp.Or(c.err, values.LoadRecord(c.state, item.Key))
-	}
-	return values.RemoveExpired(c.now).Visible != nil
+	hidden, err := c.loadHidden(item.Key)
+	c.err = cmp.Or(c.err, err)
+	return versions.SelectLive(hidden, c.now) != nil
 }
 
 // findExcess returns the first count that is over maxPercent of its keyCount, or 0.

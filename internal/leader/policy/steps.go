@@ -28,12 +28,8 @@ type StepCounts struct {
 
 // ShareCounts returns rules for checking the steps of a request of opCount operations, in order.
 func (rules Rules) ShareCounts(opCount int) (Rules, *StepCounts) {
-	counts, sharing := &StepCounts{opCount: opCount, lowerBounds: map[measure]*lowerBound{}}, make(Rules, len(rules))
-	for i, rule := range rules {
-		sharing[i] = new(*rule)
-		sharing[i].stepCounts = counts
-	}
-	return sharing, counts
+	counts := &StepCounts{opCount: opCount, lowerBounds: map[measure]*lowerBound{}}
+	return rules.copyRules(func(rule *Rule) { rule.stepCounts = counts }), counts
 }
 
 // FinishStep allows for the keys of before that ops, which are puts and deletes, may take out of a measure.

@@ -11,12 +11,7 @@ import (
 // CarryShares returns rules whose percentages measure a transaction together with the earlier parts in
 // *counts. Check adds the transaction to *counts. So a check of any size needs only the memory of one part.
 func (rules Rules) CarryShares(counts *[]txn.ShareCount) Rules {
-	carrying := make(Rules, len(rules))
-	for i, rule := range rules {
-		carrying[i] = new(*rule)
-		carrying[i].carriedShares = counts
-	}
-	return carrying
+	return rules.copyRules(func(rule *Rule) { rule.carriedShares = counts })
 }
 
 // carryCount adds the entries of counts for the guard on guardPrefix and kind to c, and replaces them by the sum.

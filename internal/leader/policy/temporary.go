@@ -37,7 +37,7 @@ func KeepsTemporaryKeys(publication *txn.Publication) bool {
 // false unless each is a TemporaryChange, and writes changes no other fact about a rule set than its edits.
 func ListTemporaryChanges(state kv.Reader, writes *writeset.Set) (changes []TemporaryChange, areAllTemporary bool) {
 	changesRecords := writes.Overlaps(kv.System, versions.HiddenRecords) ||
-		writes.Overlaps(kv.System, versions.GetRemovedRange(nil)) ||
+		writes.Overlaps(kv.System, versions.RemovedValues.GetRange(nil)) ||
 		writes.Overlaps(kv.System, versions.LastChangeRecords)
 	if changesRecords || IsChangedBy(writes) || len(writes.ListDeletedRanges(kv.User, kv.Range{})) > 0 {
 		return nil, false

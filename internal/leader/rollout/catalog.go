@@ -130,7 +130,7 @@ func (overlays Overlays) Equal(other Overlays) bool {
 func (overlays Overlays) ListReads() (ranges []kv.Op) {
 	for _, overlay := range overlays.selectKind(system.OverlayRollout) {
 		ranges = append(ranges, kv.DeletePrefix(kv.User, overlay.Prefix), overlay.ID.BuildEntriesDeletion(),
-			kv.DeletePrefix(kv.System, versions.FormatHiddenKey(overlay.Prefix)))
+			kv.DeletePrefix(kv.System, versions.HiddenValues.FormatKey(overlay.Prefix)))
 	}
 	return ranges
 }

@@ -76,9 +76,8 @@ func isSameChange(a, b *kv.Op) bool {
 // buildDroppedOp returns what a site sees of a key that a rollout drops: the temporary value that the base hides,
 // or nothing. Without that copy, the rollout would lift a block that an apply of the same version keeps.
 func buildDroppedOp(state kv.Reader, key []byte, now kv.Instant) kv.Op {
-	var values versions.Values
-	_ = values.LoadRecord(state, key) // A damaged record fails every write of its key.
-	if hidden := values.Hidden; hidden != nil && versions.IsTemporary(hidden) && !now.HasReached(hidden.GetDeadline()) {
+	hidden, _ := versions.HiddenValues.LoadValue(state, key) // A damaged record fails every write of its key.
+	if versions.SelectLive(hidden, now) != nil && versions.IsTemporary(hidden) {
 		return versions.BuildPutOp(key, hidden)
 	}
 	return versions.BuildPutOp(key, nil)

@@ -294,8 +294,8 @@ func (e *Evaluation) listReads() []*writeset.Set {
 		if rule.ReadsState() {
 			addRange(kv.User, rule.Keys)
 			addRange(kv.System, versions.CounterRange(rule.Keys.Start))
-			addRange(kv.System, versions.GetHiddenRange(rule.Keys.Start))
-			addRange(kv.System, versions.GetRemovedRange(rule.Keys.Start))
+			addRange(kv.System, versions.HiddenValues.GetRange(rule.Keys.Start))
+			addRange(kv.System, versions.RemovedValues.GetRange(rule.Keys.Start))
 		}
 	}
 	reads := []*writeset.Set{writeset.New(ranges)}

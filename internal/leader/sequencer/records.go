@@ -70,8 +70,7 @@ func (c *Core) loadRules() (policy.Rules, error) {
 		if err != nil {
 			return nil, err
 		}
-		rules.ReuseSchemas(c.records.rules)
-		rules.ReuseCountedKeys(c.records.rules)
+		rules.ReuseCaches(c.records.rules)
 		c.records.rules, c.records.hasRules = rules, true
 	}
 	return c.records.rules, nil

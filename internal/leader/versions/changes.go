@@ -20,17 +20,11 @@ type Changes struct {
 // ListChanges returns what the retained versions of all marked prefixes changed under prefix, newest first,
 // each with at most maxKeyCount of its keys. Only a version of prefix itself counts as applied.
 func ListChanges(state kv.Reader, prefix []byte, maxKeyCount int) ([]Changes, error) {
-	markedPrefixes, err := Marks.List(state)
-	if err != nil {
-		return nil, err
-	}
 	keys, byIndex := kv.PrefixRange(prefix), map[uint64]*Changes{}
 	// lastPrefixes holds, by index, the last marked prefix that was counted. One that follows may be nested in it.
 	lastPrefixes := map[uint64][]byte{}
-	for _, marked := range markedPrefixes {
-		if !kv.PrefixRange(marked).Overlaps(keys) {
-			continue
-		}
+	for _, mark := range listOverlapping(state, Marks, prefix) {
+		marked := mark.Key[len(Marks):]
 		versions, err := List(state, marked)
 		if err != nil {
 			return nil, err

@@ -69,14 +69,16 @@ func listRecordChanges(state kv.Reader, writes *writeset.Set, prefix []byte, fai
 	if !writes.Overlaps(kv.System, HiddenRecords) {
 		return nil
 	}
-	for record := range writes.Diff(state, kv.System, GetHiddenRange(prefix)) {
-		change := &KeyChange{Key: record.Key[len(hiddenPrefix):]}
+	for record := range writes.Diff(state, kv.System, HiddenValues.GetRange(prefix)) {
+		change := &KeyChange{Key: record.Key[len(HiddenValues):]}
+		var beforeErr, afterErr error
 		if record.Existed {
-			*failure = cmp.Or(*failure, change.Before.SetRecord(&record.Previous))
+			change.Before.Hidden, beforeErr = HiddenValues.decodeRecord(&record.Previous)
 		}
 		if !record.Deleted {
-			*failure = cmp.Or(*failure, change.After.SetRecord(new(BuildItem(record.Put))))
+			change.After.Hidden, afterErr = HiddenValues.decodeRecord(new(BuildItem(record.Put)))
 		}
+		*failure = cmp.Or(*failure, beforeErr, afterErr)
 		changes = append(changes, change)
 	}
 	return changes

@@ -64,10 +64,15 @@ func listEnclosing[T any](state kv.Reader, table system.Table[T], prefix []byte)
 	return enclosing
 }
 
-// listOverlapping returns the records of table whose names are above, equal to or below prefix.
+// scanNested yields the records of table whose names extend prefix.
+func scanNested[T any](state kv.Reader, table system.Table[T], prefix []byte) iter.Seq[kv.Item] {
+	key := table.Key(string(prefix))
+	return state.Scan(kv.System, kv.Range{Start: kv.KeyRange(key).End, End: kv.PrefixRange(key).End})
+}
+
+// listOverlapping returns, in order, the records of table whose names are above, equal to or below prefix.
 func listOverlapping[T any](state kv.Reader, table system.Table[T], prefix []byte) []kv.Item {
-	below := state.Scan(kv.System, kv.PrefixRange(table.Key(string(prefix))))
-	return slices.AppendSeq(listEnclosing(state, table, prefix), below)
+	return slices.AppendSeq(listEnclosing(state, table, prefix), scanNested(state, table, prefix))
 }
 
 // FindInnermostMark returns the longest marked prefix of prefix, which may be prefix itself.

@@ -34,10 +34,8 @@ func NewOwnership(prefix []byte, nestedPrefixes [][]byte) *Ownership {
 // LoadOwnership returns the Ownership of a publication of prefix, which need not be marked.
 func LoadOwnership(state kv.Reader, prefix []byte) *Ownership {
 	var nestedPrefixes [][]byte
-	for item := range state.Scan(kv.System, kv.PrefixRange(Marks.Key(string(prefix)))) {
-		if marked := item.Key[len(Marks):]; len(marked) > len(prefix) {
-			nestedPrefixes = append(nestedPrefixes, marked)
-		}
+	for mark := range scanNested(state, Marks, prefix) {
+		nestedPrefixes = append(nestedPrefixes, mark.Key[len(Marks):])
 	}
 	return NewOwnership(prefix, nestedPrefixes)
 }

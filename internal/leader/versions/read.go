@@ -47,11 +47,8 @@ func ScanAt(state kv.Reader, keys kv.Range, index uint64) (ScanFunc, error) {
 
 // FindVersions returns the versions from which ScanAt reads, newest first.
 func FindVersions(state kv.Reader, keys kv.Range, index uint64) ([]Version, error) {
-	prefixes, err := Marks.List(state)
-	if err != nil {
-		return nil, err
-	}
-	for _, prefix := range slices.Backward(prefixes) { // The innermost prefix comes first.
+	for _, mark := range slices.Backward(listEnclosing(state, Marks, keys.Start)) { // The innermost prefix comes first.
+		prefix := mark.Key[len(Marks):]
 		if !kv.PrefixRange(prefix).Covers(keys) {
 			continue
 		}

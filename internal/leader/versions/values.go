@@ -3,39 +3,17 @@ package versions
 import (
 	"bytes"
 	"cmp"
-	"fmt"
 	"iter"
-	"slices"
+	"math"
 
 	"github.com/hulvane/epilog/internal/model/errcode"
 	"github.com/hulvane/epilog/internal/model/kv"
 	"github.com/hulvane/epilog/internal/model/txn"
-	"github.com/hulvane/epilog/internal/model/wire"
 )
 
-const (
-	// hiddenPrefix is followed by a user key. Its record holds Values.Hidden.
-	hiddenPrefix = "hidden/"
-	// MaxRevealedSize bounds a value that expiry may have to reveal. That transaction is never
-	// staged, so the value and its copy for each marked prefix must fit in one block.
-	MaxRevealedSize = 256 << 10
-)
-
-// The kinds of a record under hiddenPrefix or removedPrefix.
-const (
-	recordPlain byte = iota
-	// recordWithIndex is followed by the ModIndex of the value, which is otherwise that of the record.
-	recordWithIndex
-)
-
-// HiddenRecords is the system keys of all hidden values.
-var HiddenRecords = kv.PrefixRange([]byte(hiddenPrefix))
-
-// FormatHiddenKey returns the system key of the hidden value of a user key.
-func FormatHiddenKey(key []byte) []byte { return slices.Concat([]byte(hiddenPrefix), key) }
-
-// GetHiddenRange returns the system keys of the hidden values of the user keys under prefix.
-func GetHiddenRange(prefix []byte) kv.Range { return kv.PrefixRange(FormatHiddenKey(prefix)) }
+// MaxRevealedSize bounds a value that expiry may have to reveal. That transaction is never
+// staged, so the value and its copy for each marked prefix must fit in one block.
+const MaxRevealedSize = 256 << 10
 
 // IsTemporary reports whether item is a temporary value. Any other item is an entry of a rule set.
 func IsTemporary(item *kv.Item) bool { return item.ExpiresAt != 0 && !item.IsPublished }
@@ -85,14 +63,17 @@ func (v *Values) selectValue(isTemporary bool) *kv.Item {
 	return nil
 }
 
+// SelectLive returns item, or nil if item is nil or its deadline has passed at now.
+func SelectLive(item *kv.Item, now kv.Instant) *kv.Item {
+	if item != nil && now.HasReached(item.GetDeadline()) {
+		return nil
+	}
+	return item
+}
+
 // RemoveExpired returns v without the values whose deadline has passed at now.
 func (v *Values) RemoveExpired(now kv.Instant) Values {
-	live := *v
-	for _, item := range [...]**kv.Item{&live.Visible, &live.Hidden, &live.Removed} {
-		if *item != nil && now.HasReached((*item).GetDeadline()) {
-			*item = nil
-		}
-	}
+	live := Values{SelectLive(v.Visible, now), SelectLive(v.Hidden, now), SelectLive(v.Removed, now)}
 	if live.Visible == nil {
 		live.Visible, live.Hidden = live.Hidden, nil
 	}
@@ -110,126 +91,54 @@ func (v *Values) PutValue(item *kv.Item) Values {
 	return Values{Visible: item}
 }
 
-// decodeRecord returns the value in a record whose key starts with tablePrefix.
-func decodeRecord(record *kv.Item, tablePrefix string) (*kv.Item, error) {
-	reader := wire.NewReader(record.Value)
-	flags, kind := kv.ReadFlagsAndEnum(reader, recordWithIndex)
-	item := &kv.Item{Key: record.Key[len(tablePrefix):], ModIndex: record.ModIndex}
-	if kind == recordWithIndex {
-		item.ModIndex = reader.Uvarint()
-	}
-	item.SetAttributes(kv.ReadAttributes(reader, flags))
-	if item.Value = reader.Rest(); reader.Err() != nil {
-		return nil, fmt.Errorf("decode value record %q: %w", record.Key, reader.Err())
-	}
-	return item, nil
-}
-
-// SetRecord sets v.Hidden to the content of a record under hiddenPrefix.
-func (v *Values) SetRecord(record *kv.Item) (err error) {
-	v.Hidden, err = decodeRecord(record, hiddenPrefix)
-	return err
-}
-
-// LoadRecord is SetRecord for the record of key in state, if there is one.
-func (v *Values) LoadRecord(state kv.Reader, key []byte) error {
-	if record, found := state.GetItem(kv.System, FormatHiddenKey(key)); found {
-		return v.SetRecord(&record)
-	}
-	return nil
-}
-
 // LoadValues returns the Values of key.
-func LoadValues(state kv.Reader, key []byte) (values Values, err error) {
+func LoadValues(state kv.Reader, key []byte) (Values, error) {
+	hidden, hiddenErr := HiddenValues.LoadValue(state, key)
+	removed, removedErr := RemovedValues.LoadValue(state, key)
+	values := Values{Hidden: hidden, Removed: removed}
 	if item, found := state.GetItem(kv.User, key); found {
 		values.Visible = &item
 	}
-	err = cmp.Or(values.LoadRecord(state, key), values.LoadRemoved(state, key))
-	return values, err
-}
-
-// HasHiddenRecords reports whether any key under prefix has a hidden value. Most rule sets have none,
-// and a caller that visits many keys can then skip a lookup for each.
-func HasHiddenRecords(state kv.Reader, prefix []byte) bool {
-	return hasRecords(state, GetHiddenRange(prefix))
-}
-
-func hasRecords(state kv.Reader, recordKeys kv.Range) bool {
-	for range state.Scan(kv.System, recordKeys) {
-		return true
-	}
-	return false
-}
-
-// recordCursor reads the records of hiddenPrefix or removedPrefix in the order of their user keys.
-type recordCursor struct {
-	tablePrefix string
-	readNext    func() (kv.Item, bool)
-	// record is the next one, unless hasRecord is false.
-	record    kv.Item
-	hasRecord bool
-}
-
-func openRecordCursor(state kv.Reader, tablePrefix string, keys kv.Range) (_ *recordCursor, stop func()) {
-	recordKeys := kv.PrefixRange([]byte(tablePrefix))
-	if recordKeys.Start = slices.Concat([]byte(tablePrefix), keys.Start); len(keys.End) > 0 {
-		recordKeys.End = slices.Concat([]byte(tablePrefix), keys.End)
-	}
-	c := &recordCursor{tablePrefix: tablePrefix}
-	c.readNext, stop = iter.Pull(state.Scan(kv.System, recordKeys))
-	c.record, c.hasRecord = c.readNext()
-	return c, stop
-}
-
-func (c *recordCursor) getKey() []byte { return c.record.Key[len(c.tablePrefix):] }
-
-// takeValue returns the value of key and advances, or returns nil if the next record belongs to another key.
-func (c *recordCursor) takeValue(key []byte, failure *error) *kv.Item {
-	if !c.hasRecord || !bytes.Equal(c.getKey(), key) {
-		return nil
-	}
-	item, err := decodeRecord(&c.record, c.tablePrefix)
-	*failure = cmp.Or(*failure, err)
-	c.record, c.hasRecord = c.readNext()
-	return item
+	return values, cmp.Or(hiddenErr, removedErr)
 }
 
 // ScanValues yields, in order, those of keys that exist or have a record. Visible is valid
 // only until the next key. At a malformed record it sets *failure.
 func ScanValues(state kv.Reader, keys kv.Range, failure *error) iter.Seq2[[]byte, Values] {
+	const absentIndex = math.MaxUint64 // It marks the item that stands in for a key that has only records.
 	return func(yield func([]byte, Values) bool) {
-		hidden, stopHidden := openRecordCursor(state, hiddenPrefix, keys)
-		defer stopHidden()
-		removed, stopRemoved := openRecordCursor(state, removedPrefix, keys)
-		defer stopRemoved()
-		yieldKey := func(key []byte, visible *kv.Item) bool {
-			return yield(key, Values{
-				Visible: visible, Hidden: hidden.takeValue(key, failure), Removed: removed.takeValue(key, failure),
-			})
-		}
-		// yieldAbsentKeys yields the keys that have only records, up to the key of next if that is not nil.
-		yieldAbsentKeys := func(next *kv.Item) bool {
-			for hidden.hasRecord || removed.hasRecord {
-				first := hidden
-				if !hidden.hasRecord || removed.hasRecord && bytes.Compare(removed.getKey(), hidden.getKey()) < 0 {
-					first = removed
-				}
-				if next != nil && bytes.Compare(first.getKey(), next.Key) >= 0 {
-					break
-				}
-				if !yieldKey(first.getKey(), nil) {
-					return false
-				}
+		items := state.Scan(kv.User, keys)
+		// mergeTable adds the keys of table to items. Its result returns the value of the key that items has reached.
+		mergeTable := func(table RecordTable) func(key []byte) *kv.Item {
+			var last *kv.Item
+			if records := table.scanRecords(state, keys); records != nil {
+				items = kv.Merge(items, records, func(record, item kv.Item, found bool) (kv.Item, bool) {
+					var err error
+					last, err = table.decodeRecord(&record)
+					if *failure = cmp.Or(*failure, err); !found {
+						item = kv.Item{Key: record.Key[len(table):], ModIndex: absentIndex}
+					}
+					return item, true
+				})
 			}
-			return true
+			return func(key []byte) *kv.Item {
+				if last == nil || !bytes.Equal(last.Key, key) {
+					return nil
+				}
+				return last
+			}
 		}
+		getHidden, getRemoved := mergeTable(HiddenValues), mergeTable(RemovedValues)
 		var item kv.Item
-		for item = range state.Scan(kv.User, keys) {
-			if !yieldAbsentKeys(&item) || !yieldKey(item.Key, &item) {
+		for item = range items {
+			values := Values{Hidden: getHidden(item.Key), Removed: getRemoved(item.Key)}
+			if item.ModIndex != absentIndex {
+				values.Visible = &item
+			}
+			if !yield(item.Key, values) {
 				return
 			}
 		}
-		yieldAbsentKeys(nil)
 	}
 }
 
@@ -270,18 +179,6 @@ func AppendRecordOp(ops []kv.Op, key []byte, stored, next *Values) ([]kv.Op, err
 		return nil, errcode.New(errcode.TooLarge, "an expiring value would hide a value of %d bytes in key %.200q, "+
 			"over the limit of %d; delete the key first", len(next.Hidden.Value), key, MaxRevealedSize)
 	}
-	if next.Hidden != stored.Hidden {
-		ops = append(kv.GrowOps(ops, 1), buildRecordOp(FormatHiddenKey(key), next.Hidden))
-	}
-	return AppendRemovedOp(ops, key, stored.Removed, next.Removed), nil
-}
-
-// buildRecordOp returns the put of a record with a copy of item, or its deletion if item is nil.
-func buildRecordOp(recordKey []byte, item *kv.Item) kv.Op {
-	if item == nil {
-		return kv.Op{Kind: kv.Delete, Space: kv.System, Key: recordKey}
-	}
-	attributes := item.GetAttributes()
-	value := append(attributes.AppendDeadlines([]byte{attributes.GetFlags().PackWith(recordPlain)}), item.Value...)
-	return kv.Op{Space: kv.System, Key: recordKey, Value: value}
+	ops = HiddenValues.AppendOp(ops, key, stored.Hidden, next.Hidden)
+	return RemovedValues.AppendOp(ops, key, stored.Removed, next.Removed), nil
 }

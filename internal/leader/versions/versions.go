@@ -108,8 +108,8 @@ func IsEditOp(op *kv.Op) bool {
 		return op.Kind != kv.DeleteRange
 	}
 	return records.Contains(op.Key) || lastNumbers.Contains(op.Key) || lastChanges.Contains(op.Key) ||
-		isUndoKey(op.Key) || bytes.HasPrefix(op.Key, []byte(hiddenPrefix)) ||
-		bytes.HasPrefix(op.Key, []byte(removedPrefix))
+		isUndoKey(op.Key) || bytes.HasPrefix(op.Key, []byte(HiddenValues)) ||
+		bytes.HasPrefix(op.Key, []byte(RemovedValues))
 }
 
 func decodeVersion(record kv.Item, prefix []byte, number uint64) (Version, error) {
