@@ -74,3 +74,23 @@ The second column also has the new encodings and clocks, so not all of the diffe
 
 A client's own rollback, with `restored_index`, no longer passes a guard. Verifying its claim meant comparing its operations with the undo
 records, with a tolerance for deadlines. `rollback_to` needs no claim.
+
+## The size of the three packages
+
+The goal was fewer lines in `versions`, `policy` and `logtime` than the 4,790 of 2d8a7d4, without tests and without `policy/schema`. **It is missed: 4,924.** They had grown to 5,112.
+Commit 02ae0057 removed what was written twice: two merge joins and a union of ranges that `writeset` and `kv` already had, separate code for hidden and for removed values,
+four checks for an empty table, and three loops that copy rules. A write under a marked prefix takes 0.25 µs and two allocations more; scans and replacements take the same time.
+No exported name is unused. These files hold what 2d8a7d4 could not do:
+
+| Part | Files | Lines |
+|---|---|---|
+| A staged publication continues beside temporary writes | `policy/temporary.go`, `versions/draft.go` | 152 |
+| Completing a rollout | `policy/rollout.go` | 108 |
+| Building a million operations once | `policy/userops.go` | 60 |
+| No rollback revives a key after a backward clock step | `versions/clocksteps.go` | 53 |
+| References in place of undo records | `versions/reference.go` | 52 |
+
+Without those 425 lines the packages have 4,499. The inference of owners and previous versions has left them, but not the product: `leader/migration`, with 1,098 lines, runs it once on data of formats 1 and 2.
+
+Two further cuts would change behavior. `StepCounts` looks like a second cache beside `countedKeyCache`, but without it each step of a Redis pipeline counts its keys again.
+And a version of format 2 whose input is uncertain needs `PreviousCandidates`, or `rollback --to previous` would have to guess.
