@@ -65,8 +65,8 @@ func TestWatchAtTheCurrentRevisionOfACheckpoint(t *testing.T) {
 	client := f.newClient("")
 	node.CommitOps(blocktest.Put("a", "1"), blocktest.Put("b", "1"))
 	lastWrite := int64(node.CommitOps(kv.Op{Kind: kv.Delete, Key: []byte("a")}))
-	node.WaitUntil("the last write has left the log and the checkpoints", func() bool {
-		_, err := node.Store.Watch(store.WatchOptions{FromIndex: node.Store.Head().Index})
+	node.WaitUntil("the empty index after the last write has left the log", func() bool {
+		_, err := node.Store.Watch(store.WatchOptions{FromIndex: uint64(lastWrite) + 1})
 		return errors.Is(err, store.ErrCompacted)
 	})
 
