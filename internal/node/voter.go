@@ -194,6 +194,15 @@ func (v *voter) ReadPosition(ctx context.Context) (block.Position, error) {
 	return position, err
 }
 
+// QueryLeases implements forward.Leader.
+func (v *voter) QueryLeases(ctx context.Context, queries []txn.LeaseQuery) ([]txn.LeaseAnswer, error) {
+	answers, err := v.sequencer.QueryLeases(ctx, queries, func(ctx context.Context) error {
+		_, err := v.consensus.ReadPosition(ctx)
+		return err
+	})
+	return answers, v.classifyError(err)
+}
+
 // IssueDeadline implements forward.Leader.
 func (v *voter) IssueDeadline(ctx context.Context) (requestid.Deadline, error) {
 	if !v.consensus.Status().IsLeader { // Its store may be far behind.

@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"github.com/hulvane/epilog/internal/base/testutil"
+	"github.com/hulvane/epilog/internal/model/kv"
 	"github.com/hulvane/epilog/internal/model/system"
 	"github.com/hulvane/epilog/internal/model/txn"
 	"github.com/hulvane/epilog/internal/store"
@@ -27,7 +28,13 @@ func TestRecordsOfFormat3AreRefusedBeforeTheSwitch(t *testing.T) {
 	_, overlayErr := s.Write(t.Context(), admin,
 		&txn.Request{Overlay: &txn.OverlayChange{Action: txn.AbortRollout, Prefix: []byte("a/"), RolloutID: 2}})
 	_, guardErr := s.SetGuard(t.Context(), admin, system.Guard{RequireStages: "ring=canary:5m"}, 0)
+	_, grantErr := s.Write(t.Context(), admin, &txn.Request{Lease: &txn.LeaseChange{ID: 1, TTL: time.Hour}})
+	_, attachErr := s.Write(t.Context(), admin, &txn.Request{ElseOps: []kv.Op{{Key: []byte("a"), LeaseID: 1}}})
+	_, renewalErr := s.StartRenewal(admin, 1)
 	for subject, err := range map[string]error{
+		"a lease":             grantErr,
+		"a put with a lease":  attachErr,
+		"a renewal":           renewalErr,
 		"a rollout":           overlayErr,
 		"required stages":     guardErr,
 		"a label":             s.validateSite(view, &replica),

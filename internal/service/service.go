@@ -99,6 +99,7 @@ type Service struct {
 	lastBackupTime atomic.Int64
 	renderers      rendererTable
 	barrier        sharedBarrier
+	renewals       renewalQueue
 
 	draining   context.Context
 	startDrain context.CancelFunc

@@ -24,6 +24,11 @@ func (s *Service) Write(ctx context.Context, caller *Caller, request *txn.Reques
 			return txn.Result{}, err
 		}
 	}
+	if request.Lease != nil || len(request.ListLeaseIDs()) > 0 {
+		if err := s.requireFormat3("a lease"); err != nil {
+			return txn.Result{}, err
+		}
+	}
 	if err := s.checkKeySpellings(ctx, request); err != nil {
 		return txn.Result{}, err
 	}

@@ -127,6 +127,9 @@ func (m *model) drawOps() (ops []kv.Op) {
 		default:
 			op.Value, op.ExpiresAt = m.drawValue(), max(0, int64(choice)-27)
 			op.ElapsedDeadline, op.IsPublished = op.ExpiresAt*int64(len(op.Value)%3), choice%4 == 0
+			if choice == 5 || choice == 7 {
+				op.LeaseID = int64(choice-6) << len(op.Key)
+			}
 		}
 		if op.Space == kv.System && m.random.IntN(3) == 0 {
 			op = system.CompressionTables.Put("", system.CompressionTable{Tokens: m.drawTable()})
@@ -208,10 +211,11 @@ func (m *model) drawRestatements(index uint64) (transaction block.Transaction) {
 	source := model{random: rand.New(rand.NewPCG(index, 1))}
 	for range 8 {
 		key := source.drawKey()
-		expiresAt := m.states[index][kv.User][string(key)].ExpiresAt
+		item := m.states[index][kv.User][string(key)]
+		expiresAt, leaseID := item.ExpiresAt, item.LeaseID
 		transaction.Ops = append(transaction.Ops, kv.Op{
 			Kind: kv.Restate, Key: key, ExpiresAt: expiresAt, ElapsedDeadline: expiresAt * source.random.Int64N(9),
-			IsPublished: source.random.IntN(2) == 0,
+			IsPublished: source.random.IntN(2) == 0 && leaseID == 0, LeaseID: leaseID,
 		})
 	}
 	m.states[index], m.restatements[index] = m.states[index].applyOps(transaction.Ops, index), transaction.Ops

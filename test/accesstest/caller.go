@@ -40,6 +40,8 @@ const (
 	ReadAll
 	Write
 	WriteAll
+	// WriteAny is the right to write some prefix.
+	WriteAny
 	// Own is the right to change the policy of "own/", and OwnAny that of some prefix.
 	Own
 	OwnAny
@@ -76,6 +78,9 @@ func listCallerKinds() map[string]callerKind {
 	everyKey := []string{""}
 	withToken := func(rights Right, granted apitypes.Token) callerKind {
 		granted.Name = "caller"
+		if granted.Admin || len(granted.WritePrefixes)+len(granted.OwnedPrefixes) > 0 {
+			rights |= WriteAny
+		}
 		// The token's rights replace those of anonymous-read.
 		return callerKind{token | rights, true, everyKey, func(_ *testing.T, node *servicetest.Node) string {
 			return node.CreateToken(granted)
@@ -194,6 +199,24 @@ func seedStore(t *testing.T, node *servicetest.Node) {
 	testutil.RequireNoError(t, node.Service.RecordRenderer(node.Admin, apitypes.RendererReport{
 		Output: "host:/other", Prefix: []byte(after), Failure: apitypes.RenderCheck,
 	}))
+}
+
+// SeedLeases grants lease 1 to a writer of "own/", with a key there. It grants lease 3 to a writer of every key, with
+// "own/lease-3" and a key elsewhere. It first ends the rule set of all keys, which would take none with a lease.
+func (c *Caller) SeedLeases(t *testing.T) {
+	c.CommitOps(versions.BuildUnmarkOps(nil)...)
+	for id, prefix := range map[int64]string{1: "own/", 3: ""} {
+		secret := c.CreateToken(apitypes.Token{Name: fmt.Sprint("holder-", id), WritePrefixes: []string{prefix}})
+		for _, request := range []*txn.Request{
+			{Token: secret, Lease: &txn.LeaseChange{ID: id, TTL: time.Hour}},
+			{Token: secret, Ops: []kv.Op{
+				{Key: fmt.Append(nil, "own/lease-", id), LeaseID: id}, {Key: []byte(prefix + "leased"), LeaseID: id},
+			}},
+		} {
+			_, err := c.Write(t.Context(), request)
+			testutil.RequireNoError(t, err)
+		}
+	}
 }
 
 // SeedOverlays enrols a site with the label ring=canary, and gives it a rollout and an override outside "own/".

@@ -28,7 +28,7 @@ func newEtcdContext(t *testing.T) context.Context {
 }
 
 // newEtcdClient returns a client, which is anonymous if token is empty.
-func newEtcdClient(t *testing.T, address, token string) *clientv3.Client {
+func newEtcdClient(t testing.TB, address, token string) *clientv3.Client {
 	t.Helper()
 	connection, err := clientv3.New(clientv3.Config{
 		Endpoints: []string{address}, Username: "epilog", Password: token, DialTimeout: testcluster.Timeout,

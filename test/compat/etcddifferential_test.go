@@ -26,6 +26,7 @@ var (
 // etcdEndpoint is one side of the differential test.
 type etcdEndpoint struct {
 	kv     pb.KVClient
+	leases pb.LeaseClient
 	stream pb.Watch_WatchClient
 	// received holds all the events of each watch, by ID.
 	received map[int64]*pb.WatchResponse
@@ -37,7 +38,10 @@ func connectEndpoint(ctx context.Context, t *testing.T, address, token string) *
 	if err != nil {
 		t.Fatal(err)
 	}
-	return &etcdEndpoint{kv: pb.NewKVClient(connection), stream: stream, received: map[int64]*pb.WatchResponse{}}
+	return &etcdEndpoint{
+		kv: pb.NewKVClient(connection), leases: pb.NewLeaseClient(connection), stream: stream,
+		received: map[int64]*pb.WatchResponse{},
+	}
 }
 
 // receiveControlResponse records events until a response without any arrives.

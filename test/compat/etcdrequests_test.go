@@ -14,6 +14,8 @@ type requestGenerator struct {
 	*rand.Rand
 	// revision is the current revision of both stores.
 	revision int64
+	// usesLeases gives half of the puts one of the leases -1, 1 and 2.
+	usesLeases bool
 }
 
 func (g *requestGenerator) drawChance(percent int) bool { return g.IntN(100) < percent }
@@ -58,6 +60,9 @@ func (g *requestGenerator) drawRange() *pb.RangeRequest {
 	if request.SortOrder == pb.RangeRequest_NONE && request.Limit > 0 {
 		request.SortTarget = pb.RangeRequest_KEY // Otherwise etcd limits before it sorts; see docs/reference/etcd.md.
 	}
+	if g.usesLeases && request.SortTarget != pb.RangeRequest_VALUE {
+		request.KeysOnly = false // etcd then reads only its index, which lacks the lease.
+	}
 	return request
 }
 
@@ -68,8 +73,15 @@ func (g *requestGenerator) drawPut() *pb.PutRequest {
 	if !request.IgnoreValue || g.drawChance(10) {
 		request.Value = g.drawValue()
 	}
+	if g.usesLeases && g.drawChance(50) {
+		request.Lease = g.drawLeaseID()
+	} else if g.usesLeases {
+		request.IgnoreLease = g.drawChance(20)
+	}
 	return request
 }
+
+func (g *requestGenerator) drawLeaseID() int64 { return []int64{-1, 1, 2}[g.IntN(3)] }
 
 func (g *requestGenerator) drawDeleteRange() *pb.DeleteRangeRequest {
 	return &pb.DeleteRangeRequest{Key: g.drawKey(), RangeEnd: g.drawEnd(40), PrevKv: g.drawChance(50)}

@@ -34,6 +34,27 @@ func TestTestsDetectMutations(t *testing.T) {
 		"no key expires": {
 			returnEarly("expiry", "findDueQueue", "nil"), "test", "UnderFaults/kill-leader", "VIOLATED expiry",
 		},
+		"a renewal needs no majority": {
+			mutation{"sequencer", `confirmLeadership\(ctx\) != nil \|\|`, ""},
+			"etcd", "RenewalNeedsAConfirmation", "expected not the leader",
+		},
+		"a renewal does not move the deadline": {
+			mutation{"lease", `entry\.deadline = max\(.*\)`, ""}, "sequencer", "LeasesFollowTheirModel", "expired at",
+		},
+		"the end of a lease deletes a detached key": {
+			mutation{"lease", `if isAttached\(state, e\.ID, key\) \{`, "{"},
+			"sequencer", "LeasesFollowTheirModel", "after the end of lease",
+		},
+		"the late end of a lease ends the next one with its ID": {
+			mutation{"lease", `e\.GrantIndex != 0 &&`, "false &&"}, "lease", "OutdatedEnd", "after a new grant",
+		},
+		"a large write ignores the end of its lease": {
+			mutation{"sequencer", `reads = append\(reads, e\.submission\.leaseRecords\)`, ""},
+			"sequencer", "LeasesFollowTheirModel", "with lease",
+		},
+		"a rollback restores a lease": {
+			mutation{"policy", `requested\.LeaseID = 0`, ""}, "sequencer", "DetachesItsKey", "rollback: items",
+		},
 		"a damaged store proposes": {
 			mutation{"sequencer", `if r\.view\.Err\(\) != nil \|\| r\.config\.Store\.\w+\(\) != nil \|\|`, "if"},
 			"sequencer", "DamagedStore", "isProposed = true",

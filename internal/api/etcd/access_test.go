@@ -60,6 +60,20 @@ var accessTable = []struct {
 	{accesstest.WriteAll, "Txn", `{"compare":[{` + publicKey + `}],"success":[` + putOwnKey + `]}`},
 	{accesstest.WriteAll, "Txn", `{"success":[` + putOwnKey + `],"failure":[{"request_put":{` + publicKey + `}}]}`},
 	{accesstest.WriteAll, "Txn", `{"success":[{"request_txn":{"success":[{"request_put":{` + publicKey + `}}]}}]}`},
+	// SeedLeases describes leases 1 and 3.
+	{accesstest.WriteAny, "LeaseGrant", `{"TTL":600}`},
+	{accesstest.Token, "LeaseLeases", `{}`},
+	{accesstest.Token, "LeaseTimeToLive", `{"ID":3}`},
+	{accesstest.Read, "LeaseTimeToLive", `{"ID":1,"keys":true}`},
+	{accesstest.ReadAll, "LeaseTimeToLive", `{"ID":3,"keys":true}`},
+	{accesstest.Write, "LeaseKeepAlive", `{"ID":1}`},
+	{accesstest.WriteAll, "LeaseKeepAlive", `{"ID":3}`},
+	{accesstest.Write, "Put", `{"key":<own/narrow/new>,"lease":1}`},
+	{accesstest.WriteAll, "Put", `{` + ownKey + `,"lease":3}`},
+	{accesstest.Write, "Put", `{"key":<own/lease-3>,"ignore_lease":true}`},
+	{accesstest.Write, "LeaseRevoke", `{"ID":1}`},
+	{accesstest.WriteAll, "LeaseRevoke", `{"ID":3}`},
+
 	{accesstest.Write, "DeleteRange", `{` + ownRange + `,"prev_kv":true}`},
 	{accesstest.WriteAll, "DeleteRange", `{"key":<own/>,"range_end":<z>,"prev_kv":true}`},
 }
@@ -122,12 +136,16 @@ func runAccessTable(t *testing.T, usesGRPC bool) {
 		methods[m.name] = &m
 	}
 	accesstest.RunForEachCaller(t, func(t *testing.T, caller *accesstest.Caller) {
+		caller.SeedLeases(t)
 		f := startServer(t, caller.Node, Config{IsLoopback: caller.IsLoopback})
 		connection, err := grpc.NewClient(f.address, grpc.WithTransportCredentials(insecure.NewCredentials()))
 		requireError(t, err, nil)
 		defer connection.Close()
 		for _, row := range accessTable {
 			m, body := methods[row.method], expandBody(row.body, caller.Secret)
+			if m.service == "Lease" && caller.Secret == "" {
+				row.needed = accesstest.Token // anonymous-read covers no lease.
+			}
 			caller.CheckRequest(t, row.method+" "+row.body, row.needed, func() (accesstest.Outcome, string) {
 				if usesGRPC {
 					return classifyResponse(f.callGRPC(connection, m, caller.Secret, body))

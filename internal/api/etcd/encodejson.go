@@ -149,6 +149,9 @@ func appendJSONItem(buffer []byte, item *kv.Item) []byte {
 	if len(item.Value) > 0 {
 		buffer = append(base64.StdEncoding.AppendEncode(append(buffer, `,"value":"`...), item.Value), '"')
 	}
+	if item.LeaseID != 0 {
+		buffer = append(strconv.AppendInt(append(buffer, `,"lease":"`...), item.LeaseID, 10), '"')
+	}
 	return append(buffer, '}')
 }
 

@@ -56,7 +56,7 @@ func (protobufEncoding) encodeWatchResponse(response *pb.WatchResponse, events [
 func appendItem(buffer []byte, field protowire.Number, item *kv.Item) []byte {
 	buffer = appendBytes(appendLength(buffer, field, measureItem(item)), 1, item.Key)
 	buffer = appendNumber(appendNumber(appendNumber(buffer, 2, item.CreateIndex), 3, item.ModIndex), 4, item.Version)
-	return appendBytes(buffer, 5, item.Value)
+	return appendNumber(appendBytes(buffer, 5, item.Value), 6, uint64(item.LeaseID))
 }
 
 func appendLength(buffer []byte, field protowire.Number, length int) []byte {
@@ -79,7 +79,7 @@ func appendNumber(buffer []byte, field protowire.Number, value uint64) []byte {
 
 // measureItem returns the size of a KeyValue without its own tag and length.
 func measureItem(item *kv.Item) int {
-	return measureBytes(len(item.Key)) + measureBytes(len(item.Value)) +
+	return measureBytes(len(item.Key)) + measureBytes(len(item.Value)) + measureNumber(uint64(item.LeaseID)) +
 		measureNumber(item.CreateIndex) + measureNumber(item.ModIndex) + measureNumber(item.Version)
 }
 

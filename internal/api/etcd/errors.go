@@ -18,6 +18,7 @@ var etcdErrors = map[errcode.Code]error{
 	errcode.Compacted:       rpctypes.ErrGRPCCompacted,
 	errcode.HistoryMismatch: rpctypes.ErrGRPCCompacted, // The remedy is the same: read everything again.
 	errcode.Unauthenticated: rpctypes.ErrGRPCInvalidAuthToken,
+	errcode.NotFound:        rpctypes.ErrGRPCLeaseNotFound, // An absent key is no error.
 	errcode.Forbidden:       rpctypes.ErrGRPCPermissionDenied,
 }
 

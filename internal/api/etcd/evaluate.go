@@ -212,7 +212,7 @@ func (e *evaluation) evaluateRange(request *pb.RangeRequest) (*pb.RangeResponse,
 }
 
 func (e *evaluation) evaluatePut(request *pb.PutRequest) (*pb.PutResponse, error) {
-	response, op := &pb.PutResponse{}, kv.Op{Kind: kv.Put, Key: request.Key, Value: request.Value}
+	response, op := &pb.PutResponse{}, convertPut(request)
 	if request.PrevKv {
 		previous, err := e.evaluateRange(&pb.RangeRequest{Key: request.Key})
 		if err != nil {
@@ -227,6 +227,9 @@ func (e *evaluation) evaluatePut(request *pb.PutRequest) (*pb.PutResponse, error
 			return nil, cmp.Or(err, rpctypes.ErrGRPCKeyNotFound)
 		}
 		e.inputs = append(e.inputs, op.Range())
+		if request.IgnoreLease {
+			op.LeaseID = previous.LeaseID
+		}
 		if request.IgnoreValue {
 			if err := e.call.growResponse(previous.Value.Size); err != nil {
 				return nil, err

@@ -27,18 +27,25 @@ import (
 // maxJSONDepth allows maxTxnDepth transactions, each inside an operation.
 const maxJSONDepth = 2*maxTxnDepth + 8
 
+// pathsAlsoUnderKV have a second binding in etcd's rpc.proto, which clients such as etcd3gw use.
+var pathsAlsoUnderKV = []string{"lease/revoke", "lease/timetolive", "lease/leases"}
+
 // newGateway returns the handler of etcd's JSON mapping of methods.
 func (s *Server) newGateway(methods []method) http.Handler {
 	mux := http.NewServeMux()
 	for _, prefix := range []string{"/v3/", "/v3beta/"} {
 		for _, m := range methods {
-			mux.HandleFunc("POST "+prefix+m.gatewayPath, func(writer http.ResponseWriter, request *http.Request) {
+			serve := func(writer http.ResponseWriter, request *http.Request) {
 				stream := &gatewayStream{writer: writer, request: request, isStreaming: m.kind == kindStream}
 				if err := s.serveCall(convertHeaders(request), &m, stream); err != nil {
 					stream.sendError(err)
 				}
 				stream.finishResponse()
-			})
+			}
+			mux.HandleFunc("POST "+prefix+m.gatewayPath, serve)
+			if slices.Contains(pathsAlsoUnderKV, m.gatewayPath) {
+				mux.HandleFunc("POST "+prefix+"kv/"+m.gatewayPath, serve)
+			}
 		}
 		mux.HandleFunc("POST "+prefix, func(writer http.ResponseWriter, request *http.Request) {
 			(&gatewayStream{writer: writer}).sendError(s.finishCall(newUnsupportedError(request.URL.Path)))

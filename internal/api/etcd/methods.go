@@ -41,6 +41,11 @@ func listMethods() []method {
 		{"KV", "DeleteRange", "kv/deleterange", kindWrite, adaptUnary((*call).serveDeleteRange)},
 		{"KV", "Txn", "kv/txn", kindWrite, adaptUnary((*call).serveTxn)},
 		{"Watch", "Watch", "watch", kindStream, (*call).serveWatch},
+		{"Lease", "LeaseGrant", "lease/grant", kindWrite, adaptUnary((*call).serveLeaseGrant)},
+		{"Lease", "LeaseRevoke", "lease/revoke", kindWrite, adaptUnary((*call).serveLeaseRevoke)},
+		{"Lease", "LeaseKeepAlive", "lease/keepalive", kindStream, (*call).serveLeaseKeepAlive},
+		{"Lease", "LeaseTimeToLive", "lease/timetolive", kindRead, adaptUnary((*call).serveLeaseTimeToLive)},
+		{"Lease", "LeaseLeases", "lease/leases", kindRead, adaptUnary((*call).serveLeaseLeases)},
 		{"Auth", "Authenticate", "auth/authenticate", kindPublic, adaptUnary((*call).serveAuthenticate)},
 		{"Auth", "AuthStatus", "auth/status", kindPublic, adaptUnary((*call).serveAuthStatus)},
 		{"Maintenance", "Status", "maintenance/status", kindRead, adaptUnary((*call).serveStatus)},
@@ -124,7 +129,6 @@ func adaptUnary[Message any, Request messagePointer[Message], Response proto.Mes
 func newUnsupportedError(feature string) error {
 	alternative := "see docs/reference/etcd.md"
 	for _, row := range [...]struct{ keyword, alternative string }{
-		{"lease", "for a key that expires, use `epilog put --ttl`"},
 		{"compact", "each node compacts by itself after --log-retention"},
 		{"auth", "use `epilog token`, and pass a token as the password"},
 		{"member", "use `epilog member`"},

@@ -153,7 +153,7 @@ func copyItem(item kv.Item) *mvccpb.KeyValue {
 
 func convertItem(item kv.Item) *mvccpb.KeyValue {
 	return &mvccpb.KeyValue{
-		Key: item.Key, Value: item.Value,
+		Key: item.Key, Value: item.Value, Lease: item.LeaseID,
 		CreateRevision: int64(item.CreateIndex), ModRevision: int64(item.ModIndex), Version: int64(item.Version),
 	}
 }

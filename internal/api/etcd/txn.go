@@ -74,20 +74,21 @@ func (c *call) serveTxn(request *pb.TxnRequest) (*pb.TxnResponse, error) {
 	}
 	response, err := c.describeCommit(request, summary, result)
 	if err != nil {
-		return nil, status.Errorf(codeMayHaveCommitted,
-			"epilog: the request was applied at revision %d, but its response is unavailable: %v", result.Index, err)
+		return nil, newLostResponseError(result, err)
 	}
 	return response, nil
+}
+
+func newLostResponseError(result txn.Result, cause error) error {
+	return status.Errorf(codeMayHaveCommitted,
+		"epilog: the request was applied at revision %d, but its response is unavailable: %v", result.Index, cause)
 }
 
 // checkWrite refuses, before anything is applied, a write whose response this node
 // could not compute or the caller may not see.
 func (c *call) checkWrite(summary *txnSummary) error {
-	switch {
-	case c.server.config.Mode.isReadOnly():
-		return c.newReadOnlyError()
-	case !c.caller.HasToken():
-		return rpctypes.ErrGRPCUserEmpty
+	if err := c.checkLeaderAccess(); err != nil {
+		return err
 	}
 	read, err := c.service.OpenRead(c.ctx, c.caller, &service.ReadOptions{})
 	if err != nil {
@@ -100,6 +101,17 @@ func (c *call) checkWrite(summary *txnSummary) error {
 		}
 	}
 	return c.caller.CheckWriter()
+}
+
+// checkLeaderAccess refuses a call that needs the leader, on a read-only listener or without a token.
+func (c *call) checkLeaderAccess() error {
+	switch {
+	case c.server.config.Mode.isReadOnly():
+		return c.newReadOnlyError()
+	case !c.caller.HasToken():
+		return rpctypes.ErrGRPCUserEmpty
+	}
+	return nil
 }
 
 func (c *call) commitTxn(request *pb.TxnRequest, summary *txnSummary) (txn.Result, error) {
@@ -214,12 +226,16 @@ func selectBranch(request *pb.TxnRequest, succeeded bool) []*pb.RequestOp {
 func convertOps(branch []*pb.RequestOp) (ops []kv.Op) {
 	for _, op := range branch {
 		if put := op.GetRequestPut(); put != nil {
-			ops = append(ops, kv.Op{Kind: kv.Put, Key: put.Key, Value: put.Value})
+			ops = append(ops, convertPut(put))
 		} else if deletion := op.GetRequestDeleteRange(); deletion != nil {
 			ops = append(ops, convertDeletion(deletion))
 		}
 	}
 	return ops
+}
+
+func convertPut(request *pb.PutRequest) kv.Op {
+	return kv.Op{Kind: kv.Put, Key: request.Key, Value: request.Value, LeaseID: request.Lease}
 }
 
 func convertDeletion(request *pb.DeleteRangeRequest) kv.Op {
@@ -249,18 +265,16 @@ func convertComparison(comparison *pb.Compare) txn.Condition {
 	case pb.Compare_MOD:
 		condition.Target, operand = txn.ModIndex, comparison.GetModRevision()
 	case pb.Compare_LEASE:
-		operand = comparison.GetLease()
+		condition.Target, operand = txn.LeaseID, comparison.GetLease()
 	}
-	if operand >= 0 && comparison.Target != pb.Compare_LEASE {
+	if operand >= 0 || condition.Target == txn.LeaseID {
 		condition.Number = uint64(operand)
 		return condition
 	}
-	// Every lease is 0 and no property is negative, so the result is a constant. It is
+	// No other property is negative, so the result is a constant. It is
 	// expressed through the key count of one key, which is never 2.
 	constant := txn.Condition{Keys: kv.KeyRange(comparison.Key), Target: txn.KeyCount, Comparison: txn.Equal, Number: 2}
-	if [...]bool{
-		txn.Equal: operand == 0, txn.NotEqual: operand != 0, txn.Less: operand > 0, txn.Greater: operand < 0,
-	}[condition.Comparison] {
+	if condition.Comparison == txn.NotEqual || condition.Comparison == txn.Greater {
 		constant.Comparison = txn.NotEqual
 	}
 	return constant

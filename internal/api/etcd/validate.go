@@ -116,8 +116,6 @@ func validatePut(request *pb.PutRequest) error {
 		return rpctypes.ErrGRPCValueProvided
 	case request.IgnoreLease && request.Lease != 0:
 		return rpctypes.ErrGRPCLeaseProvided
-	case request.Lease != 0:
-		return newUnsupportedError("a Put with a lease")
 	}
 	return nil
 }

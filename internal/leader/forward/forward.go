@@ -33,6 +33,8 @@ type Leader interface {
 	FetchTime(ctx context.Context) (time.Time, error)
 	// IssueDeadline returns the deadline for an attempt of an administrative change that starts now.
 	IssueDeadline(ctx context.Context) (requestid.Deadline, error)
+	// QueryLeases returns one answer for each query. A failed call may have renewed leases.
+	QueryLeases(ctx context.Context, queries []txn.LeaseQuery) ([]txn.LeaseAnswer, error)
 	ChangeMembers(ctx context.Context, change peer.MemberChange) ([]peer.Member, error)
 }
 

@@ -32,6 +32,10 @@ func (writeFunc) IssueDeadline(context.Context) (requestid.Deadline, error) {
 	return requestid.Deadline{}, nil
 }
 
+func (writeFunc) QueryLeases(_ context.Context, queries []txn.LeaseQuery) ([]txn.LeaseAnswer, error) {
+	return make([]txn.LeaseAnswer, len(queries)), nil
+}
+
 func (writeFunc) FetchTime(context.Context) (time.Time, error) { return time.Now(), nil }
 
 func (writeFunc) ChangeMembers(_ context.Context, change peer.MemberChange) ([]peer.Member, error) {

@@ -34,6 +34,7 @@ const (
 	methodChangeMembersAndRevoke
 	methodFetchTime
 	methodIssueDeadline
+	methodQueryLeases
 )
 
 // decodeFailure starts the message with which every release refuses a method or a part of a
@@ -99,6 +100,18 @@ func (l remoteLeader) IssueDeadline(ctx context.Context) (deadline requestid.Dea
 		deadline = requestid.ReadDeadline(response)
 	})
 	return deadline, err
+}
+
+func (l remoteLeader) QueryLeases(
+	ctx context.Context, queries []txn.LeaseQuery,
+) (answers []txn.LeaseAnswer, err error) {
+	request := txn.AppendLeaseQueries(l.startRequest(methodQueryLeases, 0), queries)
+	err = l.sendCall(ctx, request, func(response *wire.Reader) {
+		if answers = txn.ReadLeaseAnswers(response); len(answers) != len(queries) {
+			response.Failf("%d lease answers, expected %d", len(answers), len(queries))
+		}
+	})
+	return answers, err
 }
 
 // memberChangeMessage adds the fields that the JSON of a peer.MemberChange omits.

@@ -129,7 +129,14 @@ func (r *Router) IssueDeadline(ctx context.Context) (requestid.Deadline, error) 
 	return queryLeader(ctx, r, Leader.IssueDeadline)
 }
 
-// queryLeader calls query, which has no effect and so is safe to repeat.
+// QueryLeases implements Leader.
+func (r *Router) QueryLeases(ctx context.Context, queries []txn.LeaseQuery) ([]txn.LeaseAnswer, error) {
+	return queryLeader(ctx, r, func(leader Leader, ctx context.Context) ([]txn.LeaseAnswer, error) {
+		return leader.QueryLeases(ctx, queries)
+	})
+}
+
+// queryLeader calls query, which must be safe to repeat.
 func queryLeader[Result any](
 	ctx context.Context, r *Router, query func(Leader, context.Context) (Result, error),
 ) (result Result, err error) {

@@ -36,7 +36,7 @@ func readHeader(reader *wire.Reader) (mayRelay bool, method byte) {
 	if version := reader.Byte(); version != formatVersion {
 		reader.Failf("format version %d, expected %d", version, formatVersion)
 	}
-	return reader.Bool(), reader.Enum(methodIssueDeadline)
+	return reader.Bool(), reader.Enum(methodQueryLeases)
 }
 
 // relayCall makes one attempt to pass request to the leader. The origin retries.
@@ -87,6 +87,11 @@ func answerCall(
 		if arguments.Finish() == nil {
 			deadline, err := leader.IssueDeadline(ctx)
 			return requestid.AppendDeadline(nil, deadline), err
+		}
+	case methodQueryLeases:
+		if queries := txn.ReadLeaseQueries(arguments); arguments.Finish() == nil {
+			answers, err := leader.QueryLeases(ctx, queries)
+			return txn.AppendLeaseAnswers(nil, answers), err
 		}
 	case methodChangeMembers, methodChangeMembersAndRevoke:
 		var message memberChangeMessage

@@ -64,7 +64,7 @@ func HashKey(key []byte) uint64 { return xxhash.Sum64(key) }
 // only for a ttl, which is always renewed. An expires_at is stored to the microsecond.
 func isEqualToInput(stored, input *kv.Item) bool {
 	return stored != nil && input.ElapsedDeadline == 0 && hasSameExpiresAt(stored, input) &&
-		bytes.Equal(stored.Value, input.Value)
+		stored.LeaseID == 0 && bytes.Equal(stored.Value, input.Value)
 }
 
 func hasSameExpiresAt(a, b *kv.Item) bool {

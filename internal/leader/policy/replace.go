@@ -14,9 +14,10 @@ import (
 // so a replacement that removes millions of keys stays as small as a delete_prefix.
 const minRangeDeleteCount = 256
 
-// isUnchanged is false for a put with an expiry, which always renews its key.
+// isUnchanged is false for a put with an expiry, which always renews its key, and for one that changes its lease.
 func isUnchanged(stored *kv.Item, put *kv.Op) bool {
-	return stored.ExpiresAt == 0 && put.ExpiresAt == 0 && bytes.Equal(stored.Value, put.Value)
+	return stored.ExpiresAt == 0 && put.ExpiresAt == 0 && stored.LeaseID == put.LeaseID &&
+		bytes.Equal(stored.Value, put.Value)
 }
 
 // ResolveReplacements returns ops with everything inside a replaced range reduced to its

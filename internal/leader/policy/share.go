@@ -192,7 +192,7 @@ func (c *shareCheck) findExcess(changes *changeCount, maxPercent int) (count, ke
 // rounding of a feed that counts its lifetimes down, and repeating such steps at most halves a lifetime.
 func (c *shareCheck) hastensExpiry(set *versions.RuleSet, stored, next *kv.Item) bool {
 	if next.ExpiresAt == 0 || stored.ExpiresAt == 0 {
-		return next.ExpiresAt != 0
+		return next.ExpiresAt != 0 || next.LeaseID != 0 && stored.LeaseID == 0
 	}
 	lifetime := c.now.MeasureLifetime(stored.GetDeadline())
 	step := lifetime - c.now.MeasureLifetime(next.GetDeadline())

@@ -2,7 +2,7 @@ package policy
 
 import "github.com/hulvane/epilog/internal/model/kv"
 
-// userOps collects the operations of a publication on user keys. A kv.Op has 104 bytes, so it is
+// userOps collects the operations of a publication on user keys. A kv.Op has 112 bytes, so it is
 // built only once, in its final list. Most of a million deletes never are: a prefix delete replaces them.
 type userOps struct {
 	// deletedKeys points into the state.
@@ -24,6 +24,7 @@ func (u *userOps) addPut(key []byte, item *kv.Item, requested *kv.Op) {
 	if requested == nil {
 		requested = u.copiedPuts.Append(kv.Op{Key: u.arena.Clone(key), Value: u.arena.Clone(item.Value)})
 		requested.SetAttributes(item.GetAttributes())
+		requested.LeaseID = 0 // The lease of a past value may have ended, and its ID may be another lease's by now.
 	}
 	u.puts.Append(requested)
 	u.isPublished = append(u.isPublished, item.IsPublished)

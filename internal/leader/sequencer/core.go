@@ -126,6 +126,7 @@ type Core struct {
 
 	prefetches    prefetchState
 	overlayUpkeep overlayUpkeep
+	leases        leaseState
 
 	// restores is nil until checkHistory has read them.
 	restores              []system.Restore
@@ -156,6 +157,7 @@ func NewCore(
 	c.limiter = admission.NewLimiter(time.Duration(c.time.Elapsed))
 	c.jobs.lastSequenceByToken = map[string]uint64{}
 	c.updateLimits()
+	c.startLeases()
 	if err := c.startMigration(state); err != nil {
 		return nil, err
 	}
@@ -185,6 +187,7 @@ func (c *Core) Tick() Effects {
 		c.dropCancelled()
 		c.resumeDeferred()
 		c.maintainOverlays()
+		c.expireLeases()
 		c.effects.NeedsExpiryScan = c.expiries.StartScanIfDue(c.time, c.head.Sequence+1, c.appliedSequence)
 		c.sealDueBlock()
 		c.effects.MigrationTask = c.migration.StartTask()
@@ -229,7 +232,7 @@ func (c *Core) NextDeadline() time.Duration {
 	if c.hasSteppedDown {
 		return c.stepDownTime + settleTimeout
 	}
-	if c.jobs.hasReleasedLock {
+	if c.jobs.hasReleasedLock || !c.leases.IsLoaded() {
 		return c.now
 	}
 	deadline := c.nextSealTime()
@@ -260,6 +263,9 @@ func (c *Core) IsFinished() bool { return c.hasSteppedDown && c.waitingCount == 
 func (c *Core) reply(submission *Submission, result txn.Result, err error) {
 	if c.waitingCount--; submission.completion != nil {
 		submission.completion.endAttempt(c.now, err, &c.effects)
+		return
+	} else if submission.expiredLease != nil {
+		c.finishLeaseExpiry(submission.expiredLease)
 		return
 	}
 	c.effects.Replies = append(c.effects.Replies, Reply{Submission: submission, Result: result, Err: err})

@@ -154,6 +154,9 @@ func (e *Evaluation) decide(state kv.Reader) {
 	switch {
 	case e.outcome == outcomeFalse:
 		chosen, rules, e.conditionFailed = e.submission.otherwise, e.elseRules, true
+	case e.submission.Request.Lease != nil:
+		e.refusal = e.decideLeaseChange(state)
+		return
 	case e.decideOverlayRequest(state):
 		return
 	default:
@@ -179,6 +182,9 @@ func (e *Evaluation) decide(state kv.Reader) {
 	}
 	if e.refusal == nil {
 		e.refusal = rollout.CheckDirectVersion(e.submission.Request, rules, chosen.writes)
+	}
+	if e.refusal == nil && e.submission.leaseRecords != nil {
+		chosen, e.refusal = e.addLeaseOps(state, chosen, rules)
 	}
 	if e.refusal == nil {
 		e.announceAcceptedOps(chosen.ops)
@@ -301,6 +307,9 @@ func (e *Evaluation) listReads() []*writeset.Set {
 	reads := []*writeset.Set{writeset.New(ranges)}
 	if e.submission.hasReplacement { // It may resolve to no put, and then the other deletes decide.
 		reads = append(reads, e.submission.deletes)
+	}
+	if e.submission.leaseRecords != nil {
+		reads = append(reads, e.submission.leaseRecords)
 	}
 	for _, candidate := range []branch{e.submission.then, e.submission.otherwise} {
 		if !candidate.writes.HasPut() || e.submission.hasExpiredPuts || e.submission.Request.KeepsPermanentKeys {

@@ -23,7 +23,8 @@ func (j *job) readsAnyOf(writes *writeset.Set) bool {
 
 // isAffectedBy reports whether submission can change what j has read.
 func (j *job) isAffectedBy(submission *Submission) bool {
-	return j.readsAnyOf(submission.then.writes) || j.readsAnyOf(submission.otherwise.writes)
+	return j.readsAnyOf(submission.then.writes) || j.readsAnyOf(submission.otherwise.writes) ||
+		submission.leaseRecords != nil && j.readsAnyOf(submission.leaseRecords)
 }
 
 // markConflicts outdates the evaluations that have read one of the keys of writes, except those of amendedJobs.

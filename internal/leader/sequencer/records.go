@@ -47,8 +47,13 @@ func (r *recordCache) loadRoster(state kv.Reader) (*rollout.Roster, error) {
 func (c *Core) findWriter(submission *Submission) (*writer, error) {
 	if submission.completion != nil {
 		return submission.completion.writer, nil
+	} else if submission.expiredLease != nil {
+		return c.leases.expiryWriter, nil
 	}
-	secret := submission.Request.Token
+	return c.findTokenWriter(submission.Request.Token)
+}
+
+func (c *Core) findTokenWriter(secret string) (*writer, error) {
 	if cached := c.records.writers[secret]; cached != nil {
 		return cached, cached.CheckExpiry(c.time.GetWallTime())
 	}
@@ -81,6 +86,7 @@ func (c *Core) invalidateRecords(writes *writeset.Set) {
 	if !writes.Overlaps(kv.System, kv.Range{}) {
 		return
 	}
+	c.leases.FollowWrites(&c.state, writes, c.time.Elapsed)
 	if writes.Overlaps(kv.System, system.Tokens.Range()) {
 		clear(c.records.writers)
 	}

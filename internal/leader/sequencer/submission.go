@@ -4,6 +4,7 @@ import (
 	"slices"
 	"sync/atomic"
 
+	"github.com/hulvane/epilog/internal/leader/lease"
 	"github.com/hulvane/epilog/internal/leader/writeset"
 	"github.com/hulvane/epilog/internal/model/errcode"
 	"github.com/hulvane/epilog/internal/model/kv"
@@ -44,7 +45,12 @@ type Submission struct {
 	overlayIDSeed []byte
 	// completion is set if the leader itself has submitted the request. It gets the Reply.
 	completion *completion
-	flags      atomic.Uint32
+	// leaseRecords is the system keys of the leases that the request names, or nil if it names none.
+	leaseRecords *writeset.Set
+	// plannedOpCount is set by planLeaseEnd. expiredLease is set if the leader itself has submitted that end.
+	plannedOpCount int
+	expiredLease   *lease.Entry
+	flags          atomic.Uint32
 	// replies is where a Runner sends the Reply.
 	replies chan Reply
 }
@@ -88,6 +94,11 @@ func Prepare(request *txn.Request, now kv.Instant) (*Submission, error) {
 		}
 	}
 	submission.conditionReads = listConditionReads(submission.conditions)
+	if request.Lease != nil {
+		submission.leaseRecords = lease.ListRecordKeys([]int64{request.Lease.ID})
+	} else if ids := request.ListLeaseIDs(); len(ids) > 0 {
+		submission.leaseRecords = lease.ListRecordKeys(ids)
+	}
 	if submission.hasReplacement {
 		var deletes []kv.Op
 		for _, op := range request.Ops {
@@ -143,7 +154,7 @@ func (s *Submission) isDifference() bool {
 // releaseRequest frees the keys and values of a submission that only waits for its Reply.
 func (s *Submission) releaseRequest() {
 	s.Request, s.then, s.otherwise = nil, branch{}, branch{}
-	s.conditions, s.conditionReads, s.deletes = nil, nil, nil
+	s.conditions, s.conditionReads, s.deletes, s.leaseRecords = nil, nil, nil, nil
 }
 
 // measureMemory returns what s counts toward the limit of a queue.

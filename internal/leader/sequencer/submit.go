@@ -58,6 +58,7 @@ func (c *Core) processSubmission(submission *Submission, granted admission.Permi
 		c.reply(submission, txn.Result{}, errCancelled)
 		return
 	}
+	c.planLeaseEnd(submission)
 	evaluation, err := c.newEvaluation(submission)
 	if err == nil && submission.size <= maxInlineSize { // A larger request is authorized by its job.
 		err = evaluation.writer.authorize(submission.Request)
@@ -69,7 +70,8 @@ func (c *Core) processSubmission(submission *Submission, granted admission.Permi
 	if c.answerRetry(&evaluation) {
 		return
 	}
-	if err := cmp.Or(c.checkFirstAttempt(submission.Request), c.checkNewMarks(submission)); err != nil {
+	if err := cmp.Or(c.checkFirstAttempt(submission.Request), c.checkNewMarks(submission),
+		c.checkLeaseCapacity(submission.Request, evaluation.writer)); err != nil {
 		c.replyAfterCommit(submission, txn.Result{}, err)
 		return
 	}

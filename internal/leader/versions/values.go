@@ -18,12 +18,13 @@ const MaxRevealedSize = 256 << 10
 // IsTemporary reports whether item is a temporary value. Any other item is an entry of a rule set.
 func IsTemporary(item *kv.Item) bool { return item.ExpiresAt != 0 && !item.IsPublished }
 
-// IsSameValue reports whether a and b are both nil, or have the same bytes, deadline and owner.
+// IsSameValue reports whether a and b are both nil, or have the same bytes, deadline, lease and owner.
 func IsSameValue(a, b *kv.Item) bool {
 	if a == nil || b == nil {
 		return a == b
 	}
-	return a.GetDeadline() == b.GetDeadline() && IsTemporary(a) == IsTemporary(b) && bytes.Equal(a.Value, b.Value)
+	return a.GetDeadline() == b.GetDeadline() && a.LeaseID == b.LeaseID && IsTemporary(a) == IsTemporary(b) &&
+		bytes.Equal(a.Value, b.Value)
 }
 
 // Values is everything that is stored for one user key. Any field may be nil.

@@ -135,7 +135,7 @@ func (l *Layer) applyPoint(p *point, previous kv.Item, found bool) (kv.Item, boo
 		previous = kv.Item{CreateIndex: l.Index - uint64(p.createAge)}
 	}
 	return kv.Item{
-		Key: p.op.Key, Value: p.op.Value, ModIndex: l.Index - uint64(p.modAge),
+		Key: p.op.Key, Value: p.op.Value, ModIndex: l.Index - uint64(p.modAge), LeaseID: p.op.LeaseID,
 		ExpiresAt: p.op.ExpiresAt, ElapsedDeadline: p.op.ElapsedDeadline, IsPublished: p.op.IsPublished,
 		CreateIndex: previous.CreateIndex, Version: previous.Version + uint64(p.putCount),
 	}, true

@@ -9,8 +9,8 @@ import "github.com/hulvane/epilog/internal/model/wire"
 // item has the same bytes in both formats. Checkpoints and the hashes of stagings depend on that:
 // an upgraded node encodes them again, and must get what a node that reads only format 2 gets.
 type Attributes struct {
-	ExpiresAt, ElapsedDeadline int64
-	IsPublished                bool
+	ExpiresAt, ElapsedDeadline, LeaseID int64
+	IsPublished                         bool
 }
 
 // AttributeFlags is zero for an item of format 2. An encoding reserves four bits for it.
@@ -20,8 +20,10 @@ const (
 	// HasElapsedDeadline means that ElapsedDeadline differs from ExpiresAt, and follows it.
 	HasElapsedDeadline AttributeFlags = 1 << iota
 	flagPublished
+	// HasLeaseID means that LeaseID is not 0, and follows the deadlines.
+	HasLeaseID
 
-	knownAttributeFlags = HasElapsedDeadline | flagPublished
+	knownAttributeFlags = HasElapsedDeadline | flagPublished | HasLeaseID
 	attributeFlagShift  = 4
 )
 
@@ -38,14 +40,20 @@ func (a Attributes) GetFlags() (flags AttributeFlags) {
 	if a.IsPublished {
 		flags |= flagPublished
 	}
+	if a.LeaseID != 0 {
+		flags |= HasLeaseID
+	}
 	return flags
 }
 
-// AppendDeadlines appends ExpiresAt, and ElapsedDeadline if that differs.
+// AppendDeadlines appends ExpiresAt, ElapsedDeadline if that differs, and LeaseID unless that is 0.
 func (a Attributes) AppendDeadlines(buffer []byte) []byte {
 	buffer = wire.AppendUvarints(buffer, uint64(a.ExpiresAt))
 	if a.ElapsedDeadline != a.ExpiresAt {
 		buffer = wire.AppendUvarints(buffer, uint64(a.ElapsedDeadline))
+	}
+	if a.LeaseID != 0 {
+		buffer = wire.AppendUvarints(buffer, uint64(a.LeaseID))
 	}
 	return buffer
 }
@@ -59,10 +67,13 @@ func ReadAttributes(reader *wire.Reader, flags AttributeFlags) Attributes {
 	if flags&HasElapsedDeadline != 0 {
 		attributes.ElapsedDeadline = int64(reader.Uvarint())
 	}
+	if flags&HasLeaseID != 0 {
+		attributes.LeaseID = int64(reader.Uvarint())
+	}
 	return attributes
 }
 
-// BuildAttributes returns the Attributes with expiresAt. If f has HasElapsedDeadline, the caller sets that field.
+// BuildAttributes returns the Attributes with expiresAt. The caller sets the fields that f says follow it.
 func (f AttributeFlags) BuildAttributes(expiresAt int64) Attributes {
 	return Attributes{ExpiresAt: expiresAt, ElapsedDeadline: expiresAt, IsPublished: f&flagPublished != 0}
 }
@@ -86,20 +97,22 @@ func ReadFlagsAndEnum(reader *wire.Reader, maxValue byte) (flags AttributeFlags,
 
 // GetAttributes returns the Attributes of item.
 func (item *Item) GetAttributes() Attributes {
-	return Attributes{ExpiresAt: item.ExpiresAt, ElapsedDeadline: item.ElapsedDeadline, IsPublished: item.IsPublished}
+	return Attributes{item.ExpiresAt, item.ElapsedDeadline, item.LeaseID, item.IsPublished}
 }
 
 // SetAttributes replaces the Attributes of item.
 func (item *Item) SetAttributes(a Attributes) {
-	item.ExpiresAt, item.ElapsedDeadline, item.IsPublished = a.ExpiresAt, a.ElapsedDeadline, a.IsPublished
+	item.ExpiresAt, item.ElapsedDeadline = a.ExpiresAt, a.ElapsedDeadline
+	item.LeaseID, item.IsPublished = a.LeaseID, a.IsPublished
 }
 
 // GetAttributes returns the Attributes of a Put or a Restate.
 func (op *Op) GetAttributes() Attributes {
-	return Attributes{ExpiresAt: op.ExpiresAt, ElapsedDeadline: op.ElapsedDeadline, IsPublished: op.IsPublished}
+	return Attributes{op.ExpiresAt, op.ElapsedDeadline, op.LeaseID, op.IsPublished}
 }
 
 // SetAttributes replaces the Attributes of a Put or a Restate.
 func (op *Op) SetAttributes(a Attributes) {
-	op.ExpiresAt, op.ElapsedDeadline, op.IsPublished = a.ExpiresAt, a.ElapsedDeadline, a.IsPublished
+	op.ExpiresAt, op.ElapsedDeadline = a.ExpiresAt, a.ElapsedDeadline
+	op.LeaseID, op.IsPublished = a.LeaseID, a.IsPublished
 }

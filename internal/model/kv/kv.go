@@ -45,6 +45,9 @@ type Item struct {
 	// alone ends the key. If it is zero, as for an expires_at, ExpiresAt ends the key by wall time.
 	// An item of format 2 has ElapsedDeadline = ExpiresAt.
 	ElapsedDeadline int64
+	// LeaseID, unless 0, names the lease whose end deletes the key. Such an item has no deadline. Like the other
+	// attributes it belongs to one put, so any later put or delete detaches the key without knowing of leases.
+	LeaseID int64
 	// IsPublished is set if a publication of a rule set put the item.
 	IsPublished bool
 }

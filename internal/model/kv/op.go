@@ -34,6 +34,8 @@ type Op struct {
 	End         []byte // DeleteRange only.
 	// ExpiresAt and ElapsedDeadline are for a Put or a Restate, and never in a request; see Item.
 	ExpiresAt, ElapsedDeadline int64
+	// LeaseID is for a Put of a user key without a deadline; see Item.
+	LeaseID int64
 	// TTL is the time to live of a Put in a request. The leader replaces it by
 	// ExpiresAt, so AppendOp does not encode it.
 	TTL time.Duration
@@ -129,7 +131,7 @@ func ReadOpsInto(buffer []Op, reader *wire.Reader) []Op {
 	return ops
 }
 
-// readOp overwrites op in place, because copying its 104 bytes takes as long as decoding them.
+// readOp overwrites op in place, because copying its 112 bytes takes as long as decoding them.
 func readOp(reader *wire.Reader, op *Op) {
 	flags, kind := ReadFlagsAndEnum(reader, byte(Restate))
 	*op = Op{}

@@ -97,6 +97,7 @@ func (r *Request) Digest() uint64 {
 func appendRequestOp(buffer []byte, op *kv.Op) []byte {
 	encoded := *op
 	encoded.SetAttributes(kv.NewFormat2Attributes(int64(op.TTL)))
+	encoded.LeaseID = op.LeaseID
 	return kv.AppendOp(buffer, &encoded)
 }
 
@@ -107,7 +108,7 @@ func readRequestOps(reader *wire.Reader) []kv.Op {
 			reader.Failf("operation %d restates a key, which no request may do", i)
 		}
 		ops[i].TTL = time.Duration(ops[i].ExpiresAt)
-		ops[i].SetAttributes(kv.Attributes{})
+		ops[i].SetAttributes(kv.Attributes{LeaseID: ops[i].LeaseID})
 	}
 	return ops
 }
@@ -129,7 +130,7 @@ func appendCondition(buffer []byte, c *Condition) []byte {
 func readCondition(reader *wire.Reader) Condition {
 	return Condition{
 		Space:           kv.Space(reader.Enum(byte(kv.System))),
-		Target:          Target(reader.Enum(byte(KeyCount))),
+		Target:          Target(reader.Enum(byte(LeaseID))),
 		Comparison:      Comparison(reader.Enum(byte(Greater))),
 		Number:          reader.Uvarint(),
 		Keys:            kv.Range{Start: reader.Bytes(), End: reader.Bytes()},

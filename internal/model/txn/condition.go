@@ -17,6 +17,8 @@ const (
 	Version
 	Value
 	KeyCount
+	// LeaseID is compared as a signed number.
+	LeaseID
 )
 
 // Comparison relates the actual property to a Condition's operand.
@@ -77,6 +79,9 @@ func (c *Condition) Evaluate(state kv.Reader) (holds bool, failedKey []byte) {
 	if keyCount > 0 && c.Target != KeyCount {
 		return true, nil
 	}
+	if c.Target == LeaseID {
+		return c.HoldsForItem(kv.Item{}), nil
+	}
 	return c.Target != Value && c.acceptsOrder(cmp.Compare(keyCount, c.Number)), nil
 }
 
@@ -89,6 +94,8 @@ func (c *Condition) HoldsForItem(item kv.Item) bool {
 		return c.acceptsOrder(cmp.Compare(item.CreateIndex, c.Number))
 	case Version:
 		return c.acceptsOrder(cmp.Compare(item.Version, c.Number))
+	case LeaseID:
+		return c.acceptsOrder(cmp.Compare(item.LeaseID, int64(c.Number)))
 	default:
 		return c.acceptsOrder(bytes.Compare(item.Value, c.Value))
 	}

@@ -51,6 +51,7 @@ var extensions = []extension{
 		readInto: func(reader *wire.Reader, r *Request) { r.Deadline = requestid.ReadDeadline(reader) },
 	},
 	overlayExtension,
+	leaseExtension,
 }
 
 func (r *Request) appendExtensions(buffer []byte, includesDerived bool) []byte {

@@ -42,6 +42,8 @@ type Request struct {
 	Publication *Publication
 	// Overlay, if set, makes the request change a rollout or an override instead of the keys of every site.
 	Overlay *OverlayChange
+	// Lease, if set, is all that the request does.
+	Lease *LeaseChange
 	// KeepsPermanentKeys skips each put of Ops that would make a permanent key expire.
 	KeepsPermanentKeys bool
 	// CountsSkipped asks for an Outcome that counts those puts, and the ones whose ExpiresAt has passed.
@@ -123,7 +125,7 @@ func (r *Request) Validate() error {
 	if r.KeepsPermanentKeys && r.HasReplacement() {
 		return errcode.New(errcode.InvalidRequest, "keep_permanent cannot be combined with replace_prefix")
 	}
-	return cmp.Or(r.validateConditionOverlap(), r.validatePublication(), r.validateOverlay())
+	return cmp.Or(r.validateConditionOverlap(), r.validatePublication(), r.validateOverlay(), r.validateLeases())
 }
 
 func countSystemOps(ops []kv.Op) (count int) {

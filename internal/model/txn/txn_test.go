@@ -68,6 +68,7 @@ func TestValidateEnforcesLimits(t *testing.T) {
 
 func FuzzReadRequest(f *testing.F) {
 	f.Add(AppendRequest(nil, buildIntentRequest()))
+	f.Add(AppendRequest(nil, &Request{Lease: &LeaseChange{ID: -1, TTL: MinLeaseTTL}, Ops: []kv.Op{{LeaseID: 7}}}))
 	f.Add(AppendRequest(nil, &Request{
 		ID: "id", Token: "secret", Conditions: []Condition{RequireModIndex(kv.User, []byte("a"), 3)},
 		Ops: []kv.Op{{Key: []byte("a"), Value: []byte("b")}}, ElseOps: []kv.Op{kv.DeletePrefix(kv.System, []byte("c"))},

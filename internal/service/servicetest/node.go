@@ -197,6 +197,17 @@ func (n *Node) Status() apitypes.Status {
 // ReadPosition implements service.Leader.
 func (n *Node) ReadPosition(context.Context) (block.Position, error) { return n.Store.Head(), nil }
 
+// QueryLeases implements service.Leader. A single voter needs no confirmation. It retries as Write does.
+func (n *Node) QueryLeases(ctx context.Context, queries []txn.LeaseQuery) ([]txn.LeaseAnswer, error) {
+	for {
+		answers, err := n.Runner.QueryLeases(ctx, queries, func(context.Context) error { return nil })
+		if !errors.Is(err, sequencer.ErrNotLeader) || !n.IsLeading() || ctx.Err() != nil {
+			return answers, err
+		}
+		time.Sleep(10 * time.Millisecond)
+	}
+}
+
 // ChangeMembers implements service.Leader. It changes nothing.
 func (n *Node) ChangeMembers(context.Context, peer.MemberChange) ([]peer.Member, error) {
 	return []peer.Member{{Name: Name, IsLeader: true}}, nil

@@ -33,6 +33,7 @@ func buildDifference(t testing.TB, seed, baseIndex uint64) (base []*Record, chun
 		if !isInBase || random.IntN(3) == 0 {
 			item.Value, item.ModIndex, item.ExpiresAt = make([]byte, random.IntN(40)), testBaseIndex+1, random.Int64()
 			item.ElapsedDeadline, item.IsPublished = item.ExpiresAt*random.Int64N(3), random.IntN(2) == 0
+			item.LeaseID = item.ExpiresAt%3 - 1
 		}
 		if isInChunk {
 			builder.Add(&item)

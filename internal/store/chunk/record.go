@@ -58,7 +58,7 @@ func NewRecord(item *kv.Item) Record {
 func (r *Record) BuildItem(value []byte) kv.Item {
 	return kv.Item{
 		Key: r.Key, Value: value, ModIndex: r.ModIndex, CreateIndex: r.CreateIndex, Version: r.Version,
-		ExpiresAt: r.ExpiresAt, ElapsedDeadline: r.ElapsedDeadline, IsPublished: r.IsPublished,
+		ExpiresAt: r.ExpiresAt, ElapsedDeadline: r.ElapsedDeadline, LeaseID: r.LeaseID, IsPublished: r.IsPublished,
 	}
 }
 
@@ -91,7 +91,7 @@ func appendRecord(data []byte, record *Record, key, value codec.Value) []byte {
 	if record.Version != 1 || record.CreateIndex != record.ModIndex {
 		flags, data = flags|hasHistory, wire.AppendUvarints(data, record.CreateIndex, record.Version)
 	}
-	if record.ExpiresAt != 0 || record.ElapsedDeadline != 0 {
+	if record.ExpiresAt != 0 || record.ElapsedDeadline != 0 || record.LeaseID != 0 {
 		flags, data = flags|hasExpiry, record.AppendDeadlines(data)
 	}
 	data = append(data, key.Data...)
@@ -152,6 +152,11 @@ func (r *Reader) decodeRecord(data []byte, offset int, record *Record, scratch *
 		var deadline uint64
 		deadline, end = readUvarint(data, end)
 		record.ElapsedDeadline = int64(deadline)
+	}
+	if attributeFlags&kv.HasLeaseID != 0 {
+		var leaseID uint64
+		leaseID, end = readUvarint(data, end)
+		record.LeaseID = int64(leaseID)
 	}
 	if max(keySize, storedSize, size) > MaxSize || flags&(isKeyCompressed|isValueCompressed) != 0 && r.table == nil {
 		return nil, 0

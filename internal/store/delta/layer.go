@@ -33,9 +33,15 @@ type version struct {
 	kind        kv.OpKind
 	space       kv.Space
 	isPublished bool
+	// If isLeased is set, elapsedDeadline holds the LeaseID instead. A leased key has no deadline, and
+	// another field would take a version beyond one cache line.
+	isLeased bool
 }
 
 func (v *version) getAttributes() kv.Attributes {
+	if v.isLeased {
+		return kv.Attributes{LeaseID: v.elapsedDeadline}
+	}
 	return kv.Attributes{ExpiresAt: v.expiresAt, ElapsedDeadline: v.elapsedDeadline, IsPublished: v.isPublished}
 }
 
@@ -72,6 +78,9 @@ func (l *Layer) Add(op *kv.Op, index uint64, value StoredValue) {
 		return
 	}
 	added.expiresAt, added.elapsedDeadline, added.isPublished = op.ExpiresAt, op.ElapsedDeadline, op.IsPublished
+	if op.LeaseID != 0 {
+		added.elapsedDeadline, added.isLeased = op.LeaseID, true
+	}
 	added.checksum = wire.Checksum(value.Data)
 	added.offset, added.size = uint32(value.Offset), uint32(len(value.Data))
 	l.addVersion(added, op.Key, value.Region)
