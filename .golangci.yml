@@ -64,7 +64,7 @@ linters:
             - {pkg: github.com/hulvane/epilog/internal/node, desc: an adapter uses the service}
             - {pkg: github.com/hulvane/epilog/internal/cli, desc: an adapter uses the service}
         node:
-          files: ["**/internal/node/**", "!$test"]
+          files: ["**/internal/node/**", "**/internal/archive/**", "!$test"]
           deny:
             - {pkg: github.com/hulvane/epilog/internal/cli, desc: imports point downward}
         product:

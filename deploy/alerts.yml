@@ -84,6 +84,27 @@ groups:
         annotations:
           summary: "The newest backup of {{ $labels.job }} is {{ $value | humanizeDuration }} old."
 
+  - name: epilog-archive
+    rules:
+      - alert: EpilogArchiveBehind
+        # It fires well before the nodes trim their log, and looks back so that a dead archiver counts too.
+        expr: time() - max by (job) (max_over_time(epilog_archive_log_timestamp_seconds[1h])) > 120
+        for: 1m
+        labels: {severity: critical}
+        annotations:
+          summary: "The archive of {{ $labels.job }} ends {{ $value | humanizeDuration }} ago."
+      - alert: EpilogArchiveGap
+        expr: time() - max by (job) (epilog_archive_gap_timestamp_seconds > 0) < 86400
+        labels: {severity: warning}
+        annotations:
+          summary: "The archive of {{ $labels.job }} lacks changes from before {{ $value | humanizeDuration }} ago."
+      - alert: EpilogArchiveTaskFailing
+        expr: epilog_archive_task_failing == 1
+        for: 15m
+        labels: {severity: warning}
+        annotations:
+          summary: "The {{ $labels.task }} task of the archiver {{ $labels.instance }} keeps failing."
+
   - name: epilog-node
     rules:
       - alert: EpilogNodeDown

@@ -105,6 +105,32 @@ tests:
       - expr: *firing
         eval_time: 29h
         exp_samples: []
+  - name: an archiver dies at minute 10, and returns at minute 30 with a gap and without a new checkpoint
+    interval: 1m
+    input_series:
+      - {series: 'epilog_archive_log_timestamp_seconds{job="epilog"}', values: 0+60x10 stale _x18 1800+60x1500}
+      - {series: 'epilog_archive_gap_timestamp_seconds{job="epilog"}', values: 0+0x10 stale _x18 1200+0x1500}
+      - {series: 'epilog_archive_task_failing{job="epilog", task="checkpoint"}', values: _x30 1+0x20 0+0x1400}
+    promql_expr_test:
+      - expr: *firing
+        eval_time: 11m
+        exp_samples: []
+      - expr: *firing
+        eval_time: 15m
+        exp_samples:
+          - {labels: '{alertname="EpilogArchiveBehind"}', value: 1}
+      - expr: *firing
+        eval_time: 32m
+        exp_samples:
+          - {labels: '{alertname="EpilogArchiveGap"}', value: 1}
+      - expr: *firing
+        eval_time: 48m
+        exp_samples:
+          - {labels: '{alertname="EpilogArchiveGap"}', value: 1}
+          - {labels: '{alertname="EpilogArchiveTaskFailing"}', value: 1}
+      - expr: *firing
+        eval_time: 25h
+        exp_samples: []
   - name: two sites stop at minute 5, and one is in maintenance from minute 20 to 60
     interval: 1m
     input_series:

@@ -48,6 +48,7 @@ type rootCommand struct {
 
 	Member     memberCommand     `cmd:"" group:"Administration:" help:"List and change the voters."`
 	Backup     backupCommand     `cmd:"" group:"Administration:" help:"Save the cluster's whole state to a file, from any running node."`
+	Archive    archiveCommand    `cmd:"" group:"Administration:" help:"Keep the log in a directory or an S3 bucket, for a key's history and a restore to any time."`
 	Restore    restoreCommand    `cmd:"" group:"Administration:" help:"Start a new history from a backup."`
 	Token      tokenCommand      `cmd:"" group:"Administration:" help:"Create, list, rotate and revoke client tokens."`
 	Audit      auditCommand      `cmd:"" group:"Administration:" help:"List who changed tokens, guards, sites and rule sets, however long ago."`

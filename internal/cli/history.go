@@ -14,15 +14,16 @@ import (
 )
 
 type historyCommand struct {
-	Show   historyShowCommand   `cmd:"" default:"withargs" help:"List the commits under a prefix, newest first (the default)."`
+	Show   historyShowCommand   `cmd:"" default:"withargs" help:"List the commits under a prefix, or those of a key in an archive, newest first (the default)."`
 	Mark   historyMarkCommand   `cmd:"" help:"Keep the last 20 versions of a prefix, however old. apply does this by itself."`
 	Unmark historyUnmarkCommand `cmd:"" help:"Stop keeping versions of a prefix, and delete those kept."`
 	Marks  historyMarksCommand  `cmd:"" help:"List the prefixes whose versions are kept."`
 }
 
 type historyShowCommand struct {
+	keyHistoryFlags
 	Prefix  string `placeholder:"PREFIX" help:"Key prefix (default: every key)."`
-	Limit   uint   `short:"n" default:"20" help:"Number of commits to list."`
+	Limit   uint   `short:"n" default:"20" help:"Number of commits to list. With --archive, 0 lists all."`
 	Applied bool   `help:"List only the kept versions from apply and rollback, and not the other writes between them."`
 	clientFlags
 }
@@ -34,10 +35,18 @@ Examples:
 
 	epilog history --prefix routes/
 	epilog history --prefix routes/ --applied
-	epilog history --prefix routes/ --limit 100 --json`
+	epilog history --prefix routes/ --limit 100 --json
+	epilog history block/192.0.2.1 --archive s3://epilog/production --since 7d --values`
 }
 
-func (c *historyShowCommand) Run(ctx context.Context, streams *console, connection *client.Client) error {
+func (c *historyShowCommand) Run(ctx context.Context, streams *console) error {
+	if c.keyHistoryFlags != (keyHistoryFlags{}) {
+		return c.showKeyHistory(ctx, streams)
+	}
+	connection, err := c.connect(ctx, streams)
+	if err != nil {
+		return err
+	}
 	history, err := c.fetchHistory(ctx, connection)
 	if err != nil {
 		return err

@@ -23,7 +23,8 @@ type restoreCommand struct {
 }
 
 type restorePlanCommand struct {
-	backupArgument
+	Path string `arg:"" optional:"" name:"backup" help:"File that 'epilog backup' wrote. With --archive, the file to create (default: --output, ending in .backup)."`
+	restoreArchiveFlags
 	Output         string `short:"o" required:"" placeholder:"FILE" help:"Plan file to create."`
 	Voters         string `placeholder:"FILE" help:"CSV file of the new voters, as for 'epilog init' (default: the last known voters)."`
 	AdminTokenFile string `placeholder:"FILE" help:"Add an administrator's token with the secret in this file."`
@@ -40,15 +41,19 @@ type restorePlanCommand struct {
 func (*restorePlanCommand) Help() string {
 	return `Changes no node. Every voter needs the same plan, which is valid for 24 hours.
 
-Tokens, sites and certificates that were revoked after the backup stay revoked. The plan learns them from the newest state at --endpoints or in --later-state. Any surviving site will do. If there is none, the plan revokes all of them, after a confirmation.
+Tokens, sites and certificates that were revoked after the backup stay revoked. The plan learns them from the newest state at --endpoints or in --later-state. Any surviving site will do, and so does the end of --archive. If there is none, the plan revokes all of them, after a confirmation.
 
 Examples:
 
 	epilog restore plan monday.backup --output plan.json --endpoints 10.0.1.1:7100,10.0.1.2:7100
-	epilog restore plan monday.backup --output plan.json --later-state /var/lib/epilog --voters voters.csv`
+	epilog restore plan monday.backup --output plan.json --later-state /var/lib/epilog --voters voters.csv
+	epilog restore plan --archive s3://epilog/production --at 2027-01-31T09:30:00Z --output plan.json`
 }
 
-func (c *restorePlanCommand) Run(ctx context.Context, streams *console) error {
+func (c *restorePlanCommand) Run(ctx context.Context, streams *console) (err error) {
+	if err := c.checkSource(); err != nil {
+		return err
+	}
 	if _, err := os.Lstat(c.Output); err == nil {
 		return newExitError(exitRefused,
 			"%s already exists; copy it to the remaining voters, or delete it and apply the new plan to all of them",
@@ -60,6 +65,18 @@ func (c *restorePlanCommand) Run(ctx context.Context, streams *console) error {
 	}
 	if options.LaterStates, err = c.readLaterStates(ctx, streams); err != nil {
 		return err
+	}
+	if c.Archive != "" {
+		newest, extractErr := c.extractBackup(ctx, streams)
+		if extractErr != nil {
+			return extractErr
+		}
+		options.LaterStates = append(options.LaterStates, newest...)
+		defer func() {
+			if err != nil { // The next attempt must be able to create it again.
+				os.Remove(c.Path)
+			}
+		}()
 	}
 	plan, err := readBackup(ctx, streams, c.Path, func(input io.Reader) (*restore.Plan, error) {
 		return restore.CreatePlan(input, options, time.Now())

@@ -53,7 +53,8 @@ func TestMetricsAndProfiles(t *testing.T) {
 	exposition := requirePage(t, metricsAddress, "/metrics", "", http.StatusOK)
 	for _, name := range regexp.MustCompile(`epilog_\w+`).FindAllString(readRepositoryFile(t, "deploy/alerts.yml"),
 		-1) {
-		if !strings.Contains(exposition, "# TYPE "+name+" ") {
+		// TestArchiveDrill checks the archiver's.
+		if !strings.Contains(exposition, "# TYPE "+name+" ") && !strings.HasPrefix(name, "epilog_archive_") {
 			t.Errorf("deploy/alerts.yml names %s, which a voter does not expose", name)
 		}
 	}

@@ -89,6 +89,8 @@ var accessTable = []struct {
 
 	{accesstest.Admin, "GET /v1/audit"},
 	{accesstest.Backup, "GET /v1/backup"},
+	{accesstest.Backup, "GET /v1/archive/log"},
+	{accesstest.Backup, "GET /v1/archive/checkpoint"},
 	{accesstest.Follow, "POST /v1/follow/poll {}"},
 	{accesstest.Follow, `POST /v1/follow/chunks {"chunks":[]}`},
 	{accesstest.Follow, `POST /v1/follow/fleet {"method":"status"}`},

@@ -1,6 +1,10 @@
 package http
 
-import "net/http"
+import (
+	"net/http"
+
+	"github.com/hulvane/epilog/internal/service"
+)
 
 func serveBackup(x *exchange) error {
 	options := x.query.getReadOptions()
@@ -17,6 +21,21 @@ func serveBackup(x *exchange) error {
 		panic(http.ErrAbortHandler) // The status is sent, so only a broken response can report the failure.
 	}
 	return err
+}
+
+func serveArchiver(isCheckpoint bool) func(*exchange) error {
+	return func(x *exchange) error {
+		request := service.ArchiveRequest{
+			History: x.query.getUint("history"), Sequence: x.query.getUint("sequence"), IsCheckpoint: isCheckpoint,
+			MaySkip: x.query.getBool("skip"),
+		}
+		if x.query.err != nil {
+			return x.query.err
+		}
+		x.setContentType(typeBinary)
+		x.writer.Header().Set("X-Accel-Buffering", "no") // nginx would hold small frames back.
+		return x.service.ServeArchiver(x.request.Context(), x.caller, request, flushingWriter{exchange: x})
+	}
 }
 
 // Write implements io.Writer, without buffering.

@@ -50,6 +50,8 @@ func buildRoutes() []route {
 	add("GET /v1/keys", AccessReader, readKeys+"index prefix limit after before", serveKeys)
 	add("GET /v1/caller", AccessReader, "", serveCaller)
 	add("GET /v1/backup", AccessBackup, read, serveBackup)
+	add("GET /v1/archive/log", AccessBackup, "history sequence skip", serveArchiver(false))
+	add("GET /v1/archive/checkpoint", AccessBackup, "history sequence", serveArchiver(true))
 	add("POST "+service.FollowPathPrefix+"*", AccessFollower, service.FollowTimeoutParameter, serveFollower)
 
 	getDescription := sync.OnceValues(func() ([]byte, error) { return describeRoutes(buildRoutes()) })

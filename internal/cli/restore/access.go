@@ -68,13 +68,14 @@ func ReadDirectoryAccess(dataDirectory string) (state *AccessState, err error) {
 	}
 	defer lock.Close()
 	err = store.Inspect(storeDirectory, func(view *store.View) (err error) {
-		state, err = readViewAccess(view, dataDirectory)
+		state, err = ReadViewAccess(view, dataDirectory)
 		return err
 	})
 	return state, err
 }
 
-func readViewAccess(view *store.View, source string) (*AccessState, error) {
+// ReadViewAccess returns the access rights in view, which source describes.
+func ReadViewAccess(view *store.View, source string) (*AccessState, error) {
 	state := newAccessState(source)
 	state.History, state.Index = view.Position().History, view.Position().Index
 	state.Time = time.Unix(0, view.Time()).UTC()

@@ -143,7 +143,7 @@ func (p *Plan) checkExistingState(view *store.View, directory string) error {
 			return err
 		}
 	}
-	state, err := readViewAccess(view, filepath.Dir(directory))
+	state, err := ReadViewAccess(view, filepath.Dir(directory))
 	if err != nil {
 		return nil // A damaged store is a reason to restore.
 	}

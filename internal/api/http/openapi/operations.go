@@ -120,6 +120,10 @@ func listOperations() map[string]operation {
 		"GET /v1/backup": describeRead("downloadBackup", "Download a backup", rawBytes, ""),
 		"GET /v1/audit":  describeRead("listAudit", "List administrative changes", system.Audit{}, ""),
 
+		"GET /v1/archive/log": describeRead("streamLog", "Follow the log; only for `epilog archive`", rawBytes, ""),
+		"GET /v1/archive/checkpoint": describeRead("streamCheckpoint",
+			"Download a checkpoint; only for `epilog archive`", rawBytes, ""),
+
 		"GET /v1/fleet/status": describeRead("getFleetStatus", "Get each site's status",
 			apitypes.FleetStatus{}, ""),
 		"GET /v1/fleet/wait": describeRead("waitForFleet", "Wait until sites have applied an index; check `complete`",

@@ -18,6 +18,10 @@ func listParameters() map[string]parameter {
 		"key":  {text, "The key, percent-encoded. A slash may be encoded or not."},
 		"name": {text, "The name of the site or token."},
 
+		"history":  {integer, "The history of the archive's block."},
+		"sequence": {integer, "The sequence of that block."},
+		"skip":     {boolean, "Starts at a later block if the node lacks the next one."},
+
 		"min_index":     {integer, "Waits until the node has applied this index."},
 		"index":         {integer, "The index to read at, to wait for, or of the newest history entry."},
 		"timeout":       {duration, "Bounds the request's waits."},

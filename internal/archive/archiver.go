@@ -1,0 +1,237 @@
+package archive
+
+import (
+	"context"
+	"encoding/json"
+	"errors"
+	"fmt"
+	"io"
+	"log/slog"
+	"net/url"
+	"slices"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"github.com/hulvane/epilog/internal/base/syncutil"
+	"github.com/hulvane/epilog/internal/model/block"
+	"github.com/hulvane/epilog/internal/replication/follower"
+)
+
+const (
+	// minCheckpointLogSize keeps a small, busy store from getting a checkpoint every minute.
+	minCheckpointLogSize = 256 << 20
+	// maxMaintenanceInterval is how often an archiver lists the location, to index and to delete.
+	maxMaintenanceInterval = time.Minute
+	retryInterval          = time.Second
+	clusterDirectory       = "cluster"
+)
+
+// Source is a cluster. Each call passes a response of frames to receive, and tries other nodes if that fails.
+type Source interface {
+	// StreamLog asks for the blocks after a position. With maySkip, a node that lacks those starts at a later block.
+	StreamLog(ctx context.Context, history, sequence uint64, maySkip bool, receive func(io.Reader) error) error
+	// StreamCheckpoint asks for a checkpoint at or after a position.
+	StreamCheckpoint(ctx context.Context, history, sequence uint64, receive func(io.Reader) error) error
+}
+
+// Config configures an Archiver. Every duration must be positive.
+type Config struct {
+	Source    Source
+	Retention time.Duration
+	// SegmentInterval is the log in one segment, and so what the archive may lack of a running cluster.
+	SegmentInterval time.Duration
+	// CheckpointInterval is the longest time between two checkpoints.
+	CheckpointInterval time.Duration
+	// GapTimeout is how long the archiver waits for a node with the next block, once another node lacks it.
+	GapTimeout time.Duration
+	Logger     *slog.Logger
+}
+
+// Archiver writes the log and the checkpoints of a cluster to an archive. It has no state of its own: a new
+// Archiver continues from what the archive has.
+type Archiver struct {
+	Config
+	archive *Archive
+	metrics *metrics
+
+	// end is the position of the last block that is known to be stored.
+	end atomic.Pointer[block.Position]
+	// endTime is the wall time of that block, and uncheckpointedSize the bytes of log since the last checkpoint.
+	endTime, uncheckpointedSize atomic.Int64
+	// started wakes the task of checkpoints after an object of kindStart or kindGap.
+	started chan struct{}
+
+	clusterMutex sync.Mutex
+	clusterID    string
+}
+
+// NewArchiver returns an Archiver that writes to archive.
+func NewArchiver(archive *Archive, config Config) *Archiver {
+	archiver := &Archiver{Config: config, archive: archive, metrics: newMetrics(), started: make(chan struct{}, 1)}
+	archiver.end.Store(&block.Position{})
+	return archiver
+}
+
+// Run archives until ctx ends, and then stores the blocks that it still holds. It returns an error only for one of
+// its configuration, before it has stored anything. Later it logs and retries every failure.
+func (r *Archiver) Run(ctx context.Context) error {
+	receiver := &logReceiver{Archiver: r}
+	if err := receiver.loadEnd(ctx); err != nil {
+		return err
+	}
+	var tasks sync.WaitGroup
+	defer tasks.Wait()
+	ctx, cancel := context.WithCancel(ctx)
+	defer cancel()
+	index := &indexer{archive: r.archive, logger: r.Logger, indexed: map[kind]block.Position{}}
+	for name, task := range map[string]func(context.Context) error{
+		"checkpoint": r.storeCheckpointIfDue,
+		"index":      func(ctx context.Context) error { return index.writeIndexes(ctx, *r.end.Load()) },
+		"retention":  r.deleteExpired,
+	} {
+		tasks.Go(func() { r.repeatTask(ctx, name, task) })
+	}
+	return receiver.run(ctx)
+}
+
+// repeatTask runs task once the cluster is known to be the archive's, so a misdirected archiver deletes nothing.
+func (r *Archiver) repeatTask(ctx context.Context, name string, task func(context.Context) error) {
+	interval := min(maxMaintenanceInterval, r.SegmentInterval*mergedTableCount/2, r.CheckpointInterval)
+	var events chan struct{}
+	if name == "checkpoint" {
+		events = r.started
+	}
+	syncutil.Repeat(ctx, interval, events, func() {
+		for delay := retryInterval; r.getClusterID() != ""; delay = min(2*delay, maxMaintenanceInterval) {
+			err := task(ctx)
+			if ctx.Err() != nil {
+				return
+			}
+			if r.reportResult(name, err); err == nil || !syncutil.Sleep(ctx, delay) {
+				return
+			}
+		}
+	})
+}
+
+func (r *Archiver) reportResult(task string, err error) {
+	if err == nil {
+		r.metrics.failing.WithLabelValues(task).Set(0)
+		return
+	}
+	r.metrics.failing.WithLabelValues(task).Set(1)
+	r.Logger.Warn("a task has failed, and will be repeated", "task", task, "error", err)
+}
+
+// deleteExpired counts from the earlier of this host's time and the log's, so one wrong clock deletes nothing early.
+func (r *Archiver) deleteExpired(ctx context.Context) error {
+	cutoff := min(time.Now().UnixNano(), r.endTime.Load()) - int64(r.Retention)
+	return r.archive.applyRetention(ctx, cutoff, min(maxStagingDuration, r.Retention))
+}
+
+// storeCheckpointIfDue takes a checkpoint once the log since the last is as large as that. So checkpoints at most
+// double the archive's size, and a restore replays no more than it installs.
+func (r *Archiver) storeCheckpointIfDue(ctx context.Context) error {
+	newest := map[kind]object{}
+	for _, listedKind := range []kind{kindCheckpoint, kindStart, kindGap} {
+		listed, err := r.archive.listObjects(ctx, listedKind, block.Position{})
+		if err != nil {
+			return err
+		}
+		newest[listedKind] = getLast(listed)
+	}
+	last := newest[kindCheckpoint]
+	setTime(r.metrics.checkpointTime, last.time)
+	setTime(r.metrics.gapTime, newest[kindGap].time)
+	start := slices.MaxFunc([]block.Position{newest[kindStart].position, newest[kindGap].position},
+		block.Position.Compare)
+	isMissing := start.Compare(last.position) > 0
+	isOld := r.endTime.Load()-last.time >= int64(r.CheckpointInterval)
+	logSize := r.uncheckpointedSize.Load()
+	if !isMissing && !isOld && logSize < max(last.tableSize, minCheckpointLogSize) {
+		return nil
+	}
+	if !isMissing {
+		start = block.Position{History: last.position.History, Sequence: last.position.Sequence + 1}
+	}
+	return r.Source.StreamCheckpoint(ctx, start.History, start.Sequence, func(input io.Reader) error {
+		announced, err := r.readAnnouncement(ctx, input)
+		if err != nil {
+			return err
+		}
+		stored, err := r.archive.putCheckpoint(ctx, announced, input)
+		if err == nil {
+			r.uncheckpointedSize.Add(-logSize)
+			setTime(r.metrics.checkpointTime, stored.time)
+			r.Logger.Info("stored a checkpoint", "index", stored.position.Index, "bytes", stored.tableSize)
+		}
+		return err
+	})
+}
+
+// readAnnouncement returns the payload of the follower.FrameCheckpoint in input.
+func (r *Archiver) readAnnouncement(ctx context.Context, input io.Reader) ([]byte, error) {
+	for {
+		frame, err := follower.ReadFrame(input)
+		if err == nil && frame.Kind == follower.FrameStatus {
+			_, err = r.acceptStatus(ctx, frame.Payload)
+		}
+		if err != nil || frame.Kind == follower.FrameCheckpoint {
+			return frame.Payload, err
+		}
+	}
+}
+
+var errOtherCluster = errors.New("each cluster needs its own location")
+
+func (r *Archiver) getClusterID() string {
+	r.clusterMutex.Lock()
+	defer r.clusterMutex.Unlock()
+	return r.clusterID
+}
+
+// acceptStatus decodes the status with which each response starts, and fails if it is of another cluster.
+func (r *Archiver) acceptStatus(ctx context.Context, payload []byte) (status follower.Status, err error) {
+	if err := json.Unmarshal(payload, &status); err != nil {
+		return status, err
+	}
+	r.clusterMutex.Lock()
+	defer r.clusterMutex.Unlock()
+	if status.ClusterID != r.clusterID {
+		if err := r.archive.claimForCluster(ctx, status.ClusterID); err != nil {
+			return status, err
+		}
+		r.clusterID = status.ClusterID
+		syncutil.Notify(r.started)
+	}
+	return status, nil
+}
+
+// claimForCluster records clusterID as the archive's, unless that has another. It lists again after it has written,
+// so if the archivers of two clusters start together, at least one sees the other and withdraws.
+func (a *Archive) claimForCluster(ctx context.Context, clusterID string) error {
+	name := clusterDirectory + "/" + url.PathEscape(clusterID)
+	check := func() (isClaimed bool, err error) {
+		for listed, err := range a.objects.List(ctx, clusterDirectory, "") {
+			if err != nil {
+				return false, err
+			} else if isClaimed = true; listed != name {
+				return false, fmt.Errorf("%s is the archive of %s, and the node is of %s: %w", a.location, listed, name,
+					errOtherCluster)
+			}
+		}
+		return isClaimed, nil
+	}
+	if isClaimed, err := check(); err != nil || isClaimed {
+		return err
+	}
+	if err := a.putObject(ctx, name, nil); err != nil {
+		return err
+	}
+	_, err := check()
+	if errors.Is(err, errOtherCluster) {
+		return errors.Join(err, a.objects.Delete(ctx, []string{name}))
+	}
+	return err
+}

@@ -1,0 +1,317 @@
+package archive
+
+import (
+	"cmp"
+	"context"
+	"fmt"
+	"maps"
+	"math"
+	"slices"
+	"sync"
+	"time"
+
+	"github.com/hulvane/epilog/internal/model/block"
+	"github.com/hulvane/epilog/internal/model/kv"
+)
+
+// Query selects the changes of one key.
+type Query struct {
+	Key   []byte
+	Since time.Time
+	// Limit, if positive, keeps only that many of the newest changes.
+	Limit       int
+	NeedsValues bool
+}
+
+// History is the result of a Query.
+type History struct {
+	// Changes is newest first. HasMore is set if Query.Limit has left out older ones.
+	Changes []Change
+	HasMore bool
+	Coverage
+	// IncompleteIndexes has the large transactions that began before the archive or in a gap. They may have
+	// changed the key.
+	IncompleteIndexes []uint64
+}
+
+// FindChanges returns the changes of a key. It reads the tables, and then only the pages that those name.
+func (a *Archive) FindChanges(ctx context.Context, query Query) (*History, error) {
+	s := &search{archive: a, Query: query, found: map[changeID]*foundChange{}, decoders: sync.Pool{
+		New: func() any { return block.NewDecoder() },
+	}}
+	if query.Since.After(time.Unix(0, 0)) {
+		s.since = query.Since.UnixNano()
+	}
+	segments, pages, err := s.findPages(ctx)
+	if err != nil {
+		return nil, err
+	}
+	s.stagings = collectStagings(segments)
+	history := &History{Coverage: computeCoverage(segments, s.since)}
+	for _, staged := range s.stagings {
+		if !staged.isComplete() && staged.commit.segment.time >= s.since {
+			commit, err := s.readCommit(ctx, staged)
+			if err != nil {
+				return nil, err
+			}
+			history.IncompleteIndexes = append(history.IncompleteIndexes, commit.Index)
+		}
+	}
+	slices.Sort(history.IncompleteIndexes)
+
+	// The newest pages come first, in batches that double, so a limit spares a busy key most of its pages.
+	ranked := s.rankPages(pages)
+	for batchSize := concurrentReadCount; len(ranked) > 0 && !history.HasMore; batchSize *= 2 {
+		batch := ranked[:min(batchSize, len(ranked))]
+		if _, err := mapConcurrently(ctx, batch, s.searchPage); err != nil {
+			return nil, err
+		}
+		var unsearched block.Position
+		if ranked = ranked[len(batch):]; len(ranked) > 0 {
+			unsearched = ranked[0].lastCommit
+		}
+		history.Changes = s.listChanges(unsearched, history)
+		if history.HasMore = query.Limit > 0 && len(history.Changes) > query.Limit; history.HasMore {
+			history.Changes = history.Changes[:query.Limit]
+		}
+	}
+	return history, nil
+}
+
+// search is the state of one FindChanges.
+type search struct {
+	archive *Archive
+	Query
+	since    int64
+	stagings map[stagingID]*staging
+	decoders sync.Pool
+	// mutex guards found.
+	mutex sync.Mutex
+	found map[changeID]*foundChange
+}
+
+// findPages returns the sorted segments that the search covers, and their pages that may change the key.
+func (s *search) findPages(ctx context.Context) (segments []*segmentInfo, pages []pageReference, err error) {
+	// An index outlives those of its segments that the retention has deleted.
+	var oldest object
+	err = s.archive.visitObjects(ctx, kindSegment, block.Position{}, func(segment object) bool {
+		oldest = segment
+		return false
+	})
+	if err != nil {
+		return nil, nil, err
+	}
+	names, err := s.archive.listTables(ctx, block.Position{})
+	if err != nil {
+		return nil, nil, err
+	}
+	// The table before the first that counts shows whether a gap lies between them.
+	isRecent := func(name object) bool { return name.time >= s.since-int64(maxStagingDuration) }
+	for len(names) > 1 && !isRecent(names[0]) && !isRecent(names[1]) {
+		names = names[1:]
+	}
+	isDeleted := func(segment *segmentInfo) bool { return segment.last.Compare(oldest.position) < 0 }
+	var mutex sync.Mutex
+	tables, err := mapConcurrently(ctx, names, func(ctx context.Context, name object) (*table, error) {
+		source, err := s.archive.readTable(ctx, name, maxCachedTableSize)
+		if err != nil {
+			return nil, err
+		}
+		found, err := s.archive.findPages(ctx, source, s.Key)
+		mutex.Lock()
+		defer mutex.Unlock()
+		for _, page := range found {
+			if !isDeleted(page.segment) {
+				pages = append(pages, pageReference{new(*page.segment), page.index}) // A copy retains no other segment.
+			}
+		}
+		return &table{segments: condenseSegments(source.segments, isDeleted)}, err
+	})
+	if err != nil {
+		return nil, nil, err
+	} else if segments = sortSegments(tables); len(segments) == 0 {
+		return nil, nil, fmt.Errorf("the key's history is %w: %s has no log", ErrNotArchived, s.archive.location)
+	}
+	return segments, pages, nil
+}
+
+// condenseSegments keeps what the coverage and the stagings need. It joins consecutive segments without a staging
+// into one that has no pages, because 90 days are 1.5 million segments.
+func condenseSegments(segments []segmentInfo, isDeleted func(*segmentInfo) bool) (condensed []segmentInfo) {
+	for _, segment := range segments {
+		last := len(condensed) - 1
+		switch {
+		case isDeleted(&segment):
+		case len(segment.stagingRecords) > 0:
+			condensed = append(condensed, segment)
+		case last >= 0 && condensed[last].pages == nil && condensed[last].last == segment.previous:
+			condensed[last].last, condensed[last].time = segment.last, segment.time
+		default:
+			segment.pages = nil
+			condensed = append(condensed, segment)
+		}
+	}
+	return condensed
+}
+
+// rankedPage is a page with the position of the last block that can commit one of its operations.
+type rankedPage struct {
+	pageReference
+	lastCommit block.Position
+}
+
+// rankPages returns the pages that can have a change since s.since, by descending lastCommit.
+func (s *search) rankPages(pages []pageReference) (ranked []rankedPage) {
+	for _, page := range pages {
+		segment := page.segment
+		lastSequence, lastTime := segment.pages[page.index].lastSequence, segment.time
+		for _, record := range segment.stagingRecords {
+			staged := s.stagings[stagingID{segment.last.History, record.stagingKey}]
+			if staged != nil && segment.findPage(record.sequence) == page.index {
+				lastSequence = max(lastSequence, staged.commit.sequence)
+				lastTime = max(lastTime, staged.commit.segment.time)
+			}
+		}
+		if lastTime >= s.since {
+			lastCommit := block.Position{History: segment.last.History, Sequence: lastSequence}
+			ranked = append(ranked, rankedPage{page, lastCommit})
+		}
+	}
+	slices.SortFunc(ranked, func(a, b rankedPage) int { return b.lastCommit.Compare(a.lastCommit) })
+	return ranked
+}
+
+// searchPage records what the operations of page do to the key.
+func (s *search) searchPage(ctx context.Context, page rankedPage) (none struct{}, err error) {
+	blocks, err := s.archive.readPages(ctx, page.segment, page.index, page.index+1)
+	if err != nil {
+		return none, err
+	}
+	decoder := s.decoders.Get().(*block.Decoder)
+	defer s.decoders.Put(decoder)
+	for _, source := range blocks {
+		body, err := decoder.DecodeBody(source)
+		if err != nil {
+			return none, s.archive.wrapDamage(page.segment.object, err)
+		}
+		for i := range body.Fragments {
+			if err := s.searchFragment(ctx, source, &body.Fragments[i], uint64(i)); err != nil {
+				return none, err
+			}
+		}
+		for i := range body.Transactions {
+			transaction := &body.Transactions[i]
+			if matching := s.selectOps(transaction.Ops); transaction.Modifies && len(matching) > 0 {
+				s.recordOps(describeCommit(source, transaction), opOrder{source.Sequence, math.MaxUint64}, matching)
+			}
+		}
+	}
+	return none, nil
+}
+
+// selectedOp is an operation on the key.
+type selectedOp struct {
+	kv.Op
+	subject
+	// isFirst is set for the first operation of a list, whose value may have begun in earlier fragments.
+	isFirst        bool
+	isValueUnknown bool
+}
+
+func (s *search) selectOps(ops []kv.Op) (selected []selectedOp) {
+	for i := range ops {
+		if changed, isFound := findSubject(&ops[i]); isFound && changed.contains(s.Key) {
+			selected = append(selected, selectedOp{Op: ops[i], subject: changed, isFirst: i == 0})
+		}
+	}
+	return selected
+}
+
+func (s *search) searchFragment(
+	ctx context.Context, source *block.Block, fragment *block.Fragment, ordinal uint64,
+) error {
+	staged := s.stagings[stagingID{source.History, stagingKey{source.Term, fragment.StagingID}}]
+	matching, order := s.selectOps(fragment.Ops), opOrder{source.Sequence, ordinal}
+	if staged == nil || len(matching) == 0 { // Without a commit, the fragment has changed nothing.
+		return nil
+	}
+	if first := &matching[0]; first.isFirst && first.Kind == kv.Put {
+		if err := s.completeValue(ctx, first, staged, order); err != nil {
+			return err
+		}
+	}
+	commit, err := s.readCommit(ctx, staged)
+	if err == nil {
+		s.recordOps(commit, order, matching)
+	}
+	return err
+}
+
+// opOrder orders the lists of operations of one transaction: its fragments, and then its own.
+type opOrder struct{ sequence, ordinal uint64 }
+
+func (o opOrder) compare(other opOrder) int {
+	return cmp.Or(cmp.Compare(o.sequence, other.sequence), cmp.Compare(o.ordinal, other.ordinal))
+}
+
+// changeID names the effect of one transaction on the base, or on one overlay. Segments that overlap give it twice.
+type changeID struct {
+	position block.Position
+	index    uint64
+	overlay  string
+}
+
+type foundChange struct {
+	Change
+	id    changeID
+	order opOrder
+}
+
+// recordOps keeps the last operation of a transaction on the key, which alone decides its effect.
+func (s *search) recordOps(source *commit, order opOrder, ops []selectedOp) {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	for i := range ops {
+		change := source.describeOp(&ops[i], s.NeedsValues)
+		id := changeID{position: source.position, index: source.Index, overlay: change.overlayID}
+		if earlier := s.found[id]; earlier == nil || earlier.order.compare(order) <= 0 {
+			s.found[id] = &foundChange{Change: change, id: id, order: order}
+		}
+	}
+}
+
+// listChanges returns the changes after unsearched, newest first, as far as the pages before cannot alter them.
+//
+// It omits what has left the key as it was: the deletion of a key that is known to be absent, such as each further
+// deletion of its prefix, and the abort of a rollout that had no entry for it. Both depend on the change before.
+func (s *search) listChanges(unsearched block.Position, history *History) (changes []Change) {
+	sorted := slices.SortedFunc(maps.Values(s.found), func(a, b *foundChange) int {
+		return cmp.Or(cmp.Compare(a.Index, b.Index), cmp.Compare(a.id.overlay, b.id.overlay))
+	})
+	previousByOverlay := map[string]*foundChange{}
+	for _, found := range sorted {
+		if found.id.position.Compare(unsearched) <= 0 {
+			continue
+		}
+		previous := previousByOverlay[found.id.overlay]
+		previousByOverlay[found.id.overlay] = found
+		wasAbsent := previous != nil && previous.isRemoval() && !history.isUnknownBetween(previous.Index, found.Index)
+		dependsOnUnsearched := previous == nil && unsearched != block.Position{}
+		switch {
+		case found.isRemoval() && dependsOnUnsearched:
+			changes = nil
+		case found.isRemoval() && wasAbsent, found.Action == ActionAbort && previous == nil:
+		case found.Time.UnixNano() >= s.since:
+			changes = append(changes, found.Change)
+		}
+	}
+	slices.Reverse(changes)
+	return changes
+}
+
+// isUnknownBetween reports whether the archive may lack a change between the indexes first and last.
+func (h *History) isUnknownBetween(first, last uint64) bool {
+	isBetween := func(index uint64) bool { return first <= index && index < last }
+	return slices.ContainsFunc(h.Gaps, func(gap Gap) bool { return isBetween(gap.From.Index) }) ||
+		slices.ContainsFunc(h.IncompleteIndexes, isBetween)
+}

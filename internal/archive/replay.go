@@ -1,0 +1,207 @@
+package archive
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"fmt"
+	"iter"
+	"log/slog"
+	"math"
+	"os"
+	"slices"
+	"sync"
+	"time"
+
+	"github.com/hulvane/epilog/internal/base/syncutil"
+	"github.com/hulvane/epilog/internal/model/backup"
+	"github.com/hulvane/epilog/internal/model/block"
+	"github.com/hulvane/epilog/internal/model/kv"
+	"github.com/hulvane/epilog/internal/store"
+)
+
+// ErrNotArchived reports a state or a range that the archive does not have.
+var ErrNotArchived = errors.New("not in the archive")
+
+// Target selects a state: the one at Index, or else at Time. The zero Target selects the newest that can be rebuilt.
+type Target struct {
+	Index uint64
+	Time  time.Time
+}
+
+func (t Target) String() string {
+	switch {
+	case t.Index != 0:
+		return fmt.Sprint("index ", t.Index)
+	case !t.Time.IsZero():
+		return formatTime(t.Time.UnixNano())
+	default:
+		return "the newest state"
+	}
+}
+
+func formatTime(nanoseconds int64) string {
+	return time.Unix(0, nanoseconds).UTC().Format("2006-01-02T15:04:05.999Z07:00")
+}
+
+// isPassedAt reports whether a state with index and wallTime has more than the target.
+func (t Target) isPassedAt(index uint64, wallTime int64) bool {
+	if t.Index != 0 {
+		return index > t.Index
+	}
+	return !t.Time.IsZero() && time.Unix(0, wallTime).After(t.Time)
+}
+
+// isReachedAt reports whether a log that ends at index and wallTime has all of the target.
+func (t Target) isReachedAt(index uint64, wallTime int64) bool {
+	return t.Index != 0 && index == t.Index || t.isPassedAt(index, wallTime)
+}
+
+// planReplay returns the last checkpoint before target, and the segments that lead from there to target.
+// It reads only headers, so a target in a gap fails before any download.
+func (a *Archive) planReplay(ctx context.Context, target Target) (base object, chain []*segmentInfo, err error) {
+	checkpoints, err := a.listObjects(ctx, kindCheckpoint, block.Position{})
+	if err != nil {
+		return base, nil, err
+	} else if len(checkpoints) == 0 {
+		return base, nil, fmt.Errorf("%v is %w: %s has no checkpoint", target, ErrNotArchived, a.location)
+	}
+	oldest := checkpoints[0]
+	base = getLast(slices.DeleteFunc(checkpoints, func(c object) bool {
+		return target.isPassedAt(c.position.Index, c.time)
+	}))
+	if base.kind == "" {
+		return base, nil, fmt.Errorf("%v is %w, whose oldest state is index %d, as of %s", target, ErrNotArchived,
+			oldest.position.Index, formatTime(oldest.time))
+	}
+	names, err := a.listTables(ctx, base.position)
+	if err != nil {
+		return base, nil, err
+	}
+	isReached := func(name object) bool { return target.isReachedAt(name.position.Index, name.time) }
+	if index := slices.IndexFunc(names, isReached); index >= 0 {
+		// With two archivers, the next table may overlap this one and have blocks that this one lacks.
+		names = names[:min(index+2, len(names))]
+	}
+	tables, err := mapConcurrently(ctx, names, func(ctx context.Context, name object) (*table, error) {
+		return a.readTable(ctx, name, 0)
+	})
+	if err != nil {
+		return base, nil, err
+	}
+	end := base
+	for _, segment := range sortSegments(tables) {
+		if !isReached(end) && segment.continues(end.position) {
+			chain, end = append(chain, segment), segment.object
+		}
+	}
+	if target != (Target{}) && !isReached(end) {
+		return base, nil, fmt.Errorf("%v is %w: the last state before it is index %d, as of %s; select that index",
+			target, ErrNotArchived, end.position.Index, formatTime(end.time))
+	}
+	return base, chain, nil
+}
+
+// sortSegments returns the segments of tables, ordered by their first blocks.
+func sortSegments(tables []*table) (segments []*segmentInfo) {
+	for _, source := range tables {
+		for i := range source.segments {
+			segments = append(segments, &source.segments[i])
+		}
+	}
+	slices.SortStableFunc(segments, func(a, b *segmentInfo) int { return a.previous.Compare(b.previous) })
+	return segments
+}
+
+// continues reports whether s has the block after position.
+func (s *segmentInfo) continues(position block.Position) bool {
+	return s.previous.Compare(position) <= 0 && position.Compare(s.last) < 0
+}
+
+// Replay rebuilds the state at target in a temporary store under directory, and calls use with it.
+func (a *Archive) Replay(
+	ctx context.Context, target Target, directory string, use func(backup.Header, *store.View) error,
+) error {
+	base, chain, err := a.planReplay(ctx, target)
+	if err != nil {
+		return err
+	}
+	if directory, err = os.MkdirTemp(directory, "epilog-replay-"); err != nil {
+		return err
+	}
+	defer os.RemoveAll(directory)
+	// The store writes the checkpoints that the log marks, which bounds its memory. It also compares each with the
+	// voters' certificate, so a replay that differed from the cluster's would fail.
+	replayed, err := store.Open(store.Options{
+		Directory: directory, Retention: time.Second, Logger: slog.New(slog.DiscardHandler),
+	})
+	if err != nil {
+		return err
+	}
+	defer replayed.Close()
+	var maintenance sync.WaitGroup
+	defer maintenance.Wait()
+	ctx, cancel := context.WithCancel(ctx)
+	defer cancel()
+	maintenance.Go(func() { _ = replayed.Run(ctx) }) // It returns nil.
+	defer replayed.HurryCheckpoints()()
+
+	if err := a.installCheckpoint(ctx, base, replayed); err != nil {
+		return err
+	}
+	if err := a.applySegments(ctx, replayed, chain, target); err != nil {
+		return err
+	}
+	head := replayed.Head()
+	view, err := replayed.AcquireAt(ctx, min(head.Index, cmp.Or(target.Index, math.MaxUint64)), kv.Range{})
+	if err != nil {
+		return err
+	}
+	defer view.Release()
+	err = view.Guard(func() error { return use(backup.NewHeader(view.Position(), replayed.HeadStamp()), view) })
+	return cmp.Or(err, replayed.CheckIntegrity())
+}
+
+// applySegments applies the blocks up to target. An index may lie inside the last of them.
+func (a *Archive) applySegments(ctx context.Context, replayed *store.Store, chain []*segmentInfo, target Target) error {
+	const readAheadCount = 8
+	readChain := func(ctx context.Context) iter.Seq2[[]*block.Block, error] {
+		return func(yield func([]*block.Block, error) bool) {
+			for _, segment := range chain {
+				if !yield(a.readPages(ctx, segment, 0, len(segment.pages))) {
+					return
+				}
+			}
+		}
+	}
+	segments, stop := syncutil.ReadAhead(ctx, readAheadCount, readChain)
+	defer stop()
+	for blocks, err := range segments {
+		if err != nil {
+			return err
+		}
+		for _, next := range blocks {
+			if target.isReachedAt(next.PreviousIndex, next.Time) {
+				return nil
+			} else if next.Sequence <= replayed.Head().Sequence {
+				continue
+			}
+			if err := applyBlock(ctx, replayed, next); err != nil {
+				return err
+			}
+		}
+	}
+	return ctx.Err()
+}
+
+// applyBlock waits while the store's checkpoints are behind.
+func applyBlock(ctx context.Context, replayed *store.Store, next *block.Block) error {
+	const pollInterval = 10 * time.Millisecond
+	for replayed.IsBacklogged() {
+		err := cmp.Or(replayed.CheckCheckpoints(), replayed.CheckIntegrity())
+		if err != nil || !syncutil.Sleep(ctx, pollInterval) {
+			return cmp.Or(err, ctx.Err())
+		}
+	}
+	return cmp.Or(ctx.Err(), replayed.Apply(next))
+}

@@ -1,0 +1,126 @@
+package archive
+
+import (
+	"context"
+	"fmt"
+	"maps"
+	"slices"
+
+	"github.com/hulvane/epilog/internal/model/block"
+)
+
+// stagingID names a large transaction within the archive.
+type stagingID struct {
+	history uint64
+	stagingKey
+}
+
+// locatedRecord is a stagingRecord with its segment.
+type locatedRecord struct {
+	stagingRecord
+	segment *segmentInfo
+}
+
+func (r locatedRecord) getOrder() opOrder { return opOrder{r.sequence, r.ordinal} }
+
+// staging is a large transaction that has committed.
+type staging struct {
+	// fragments has those that the searched segments have, in order.
+	fragments []locatedRecord
+	commit    locatedRecord
+}
+
+func (s *staging) isComplete() bool { return uint64(len(s.fragments)) == s.commit.fragmentCount }
+
+// collectStagings returns the stagings that segments commit.
+func collectStagings(segments []*segmentInfo) map[stagingID]*staging {
+	stagings := map[stagingID]*staging{}
+	for _, segment := range segments {
+		for _, record := range segment.stagingRecords {
+			id := stagingID{segment.last.History, record.stagingKey}
+			if stagings[id] == nil {
+				stagings[id] = &staging{}
+			}
+			if staged, located := stagings[id], (locatedRecord{record, segment}); record.isCommit {
+				staged.commit = located
+			} else {
+				staged.fragments = append(staged.fragments, located)
+			}
+		}
+	}
+	maps.DeleteFunc(stagings, func(_ stagingID, staged *staging) bool { return staged.commit.segment == nil })
+	for _, staged := range stagings {
+		slices.SortFunc(staged.fragments, func(a, b locatedRecord) int { return a.getOrder().compare(b.getOrder()) })
+		staged.fragments = slices.CompactFunc(staged.fragments, func(a, b locatedRecord) bool {
+			return a.getOrder() == b.getOrder()
+		})
+	}
+	return stagings
+}
+
+// readRecord returns the block that record names, with its body.
+func (a *Archive) readRecord(ctx context.Context, record locatedRecord) (*block.Block, *block.Body, error) {
+	page := record.segment.findPage(record.sequence)
+	blocks, err := a.readPages(ctx, record.segment, page, page+1)
+	if err != nil {
+		return nil, nil, err
+	}
+	for _, source := range blocks {
+		if source.Sequence != record.sequence {
+			continue
+		}
+		body, err := source.DecodeBody()
+		if err != nil {
+			return nil, nil, a.wrapDamage(record.segment.object, err)
+		}
+		count := len(body.Fragments)
+		if record.isCommit {
+			count = len(body.Transactions)
+		}
+		if record.ordinal < uint64(count) {
+			return source, body, nil
+		}
+	}
+	return nil, nil, a.wrapDamage(record.segment.object,
+		fmt.Errorf("block %d lacks element %d of staging %d", record.sequence, record.ordinal, record.id))
+}
+
+func (s *search) readCommit(ctx context.Context, staged *staging) (*commit, error) {
+	source, body, err := s.archive.readRecord(ctx, staged.commit)
+	if err != nil {
+		return nil, err
+	}
+	return describeCommit(source, &body.Transactions[staged.commit.ordinal]), nil
+}
+
+// completeValue prepends what the earlier fragments have of the value of op, the first of the fragment at order.
+// Those are the fragments back to the last one with operations; see block.Fragment.Assemble.
+func (s *search) completeValue(ctx context.Context, op *selectedOp, staged *staging, order opOrder) error {
+	if !staged.isComplete() {
+		op.isValueUnknown = true
+		return nil
+	}
+	var parts []locatedRecord
+	for _, fragment := range staged.fragments {
+		if fragment.getOrder().compare(order) >= 0 {
+			break
+		} else if fragment.hasOps {
+			parts = nil
+		}
+		if fragment.hasPartialValue {
+			parts = append(parts, fragment)
+		}
+	}
+	if op.isValueUnknown = len(parts) > 0 && !s.NeedsValues; op.isValueUnknown {
+		return nil
+	}
+	values, err := mapConcurrently(ctx, parts, func(ctx context.Context, part locatedRecord) ([]byte, error) {
+		_, body, err := s.archive.readRecord(ctx, part)
+		if err != nil {
+			return nil, err
+		}
+		return body.Fragments[part.ordinal].PartialValue, nil
+	})
+	op.Value = slices.Concat(append(values, op.Value)...)
+	return err
+}
