@@ -13,6 +13,7 @@ import (
 	"time"
 
 	"github.com/hulvane/epilog/internal/harness/bench/plan"
+	"github.com/hulvane/epilog/internal/service/apitypes"
 )
 
 // Deployment locates a plan's files on one host. All paths are absolute.
@@ -158,6 +159,8 @@ type Status struct {
 	DeadMemberCount int
 	Counters        map[Counter]uint64
 	Parents         []Parent
+	// Admission is nil except on the leader of an Epilog cluster.
+	Admission *apitypes.Admission
 }
 
 // Parent is a node from which another receives the log, with the measured path to it.

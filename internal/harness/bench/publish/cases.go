@@ -35,6 +35,7 @@ var benchmarkCases = []benchmarkCase{
 	{"7mb-random", publication{ruleSet{keyCount: 10_000, isIncompressible: true}, 3, false}.run},
 	{"100mb", publication{ruleSet{keyCount: 143_000}, 1, false}.run},
 	{"addresses", publication{addressList{addressCount: 1_000_000}, 1, true}.run},
+	{"small-burst", burst{load: workload.Load{ChangesPerSecond: 30_000, SmallChanges: true}}.run},
 	{"flood", burst{load: workload.Load{ChangesPerSecond: 40_000, Incompressible: true}, hasProbe: true}.run},
 	{"peak", burst{load: workload.Load{ChangesPerSecond: 30_000}}.run},
 	// These two come last, because the raised rate stays.
@@ -52,7 +53,7 @@ func ListCaseNames() (names []string) {
 
 // Options selects what the writer's host measures.
 type Options struct {
-	Cases         []string      `default:"7mb,7mb-random,100mb,addresses" placeholder:"NAME" help:"Publications (7mb, 7mb-random, 100mb, addresses) and bursts (flood, peak, tenfold, random-8mb) to time (default: the publications)."`
+	Cases         []string      `default:"7mb,7mb-random,100mb,addresses" placeholder:"NAME" help:"Publications (7mb, 7mb-random, 100mb, addresses) and bursts (small-burst, flood, peak, tenfold, random-8mb) to time (default: the publications)."`
 	BurstDuration time.Duration `default:"60s" help:"Length of each burst."`
 	// Excluded is for replicas that are meant to fall behind.
 	Excluded []string `name:"exclude" placeholder:"NAME" help:"Replicas that the final verify leaves out."`

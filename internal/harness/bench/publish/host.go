@@ -36,6 +36,7 @@ type HostRecord struct {
 type WriterRecord struct {
 	Measurements []Measurement
 	Writes       []Write
+	Admissions   []AdmissionSample
 }
 
 // Measurement is one timed command, or one period of load.

@@ -36,6 +36,8 @@ type Row struct {
 	AcceptedPerSecond float64 `json:"accepted_per_second,omitempty"`
 	AcceptedShare     float64 `json:"accepted_share,omitempty"`
 	UnsentShare       float64 `json:"unsent_share,omitempty"`
+
+	Admission *AdmissionSummary `json:"admission,omitempty"`
 }
 
 // BuildReport returns a row for each case. The replicas in excluded do not count in the latencies.
@@ -72,7 +74,9 @@ func BuildReport(p *plan.Plan, records []HostRecord, excluded []string) (rows []
 		for count < len(remaining) && remaining[count].Name == remaining[0].Name {
 			count++
 		}
-		rows, remaining = append(rows, buildRow(remaining[:count], writer.Writes, fleet)), remaining[count:]
+		row := buildRow(remaining[:count], writer.Writes, fleet)
+		row.Admission = summarizeAdmission(remaining[:count], writer.Admissions)
+		rows, remaining = append(rows, row), remaining[count:]
 	}
 	return rows, nil
 }
@@ -166,7 +170,7 @@ func formatMs(milliseconds float64) string {
 	return fmt.Sprintf("%.0f", milliseconds)
 }
 
-// PrintTable writes rows, of which the first is the steady load.
+// PrintTable writes rows, of which the first is the steady load, and then the leader's admission during each.
 func PrintTable(output io.Writer, rows []Row) error {
 	table := tabwriter.NewWriter(output, 0, 0, 2, ' ', 0)
 	fmt.Fprintln(table, "case\tresult\tp50 ms\tp99 ms\tof steady\tcommit p99 ms\tmax spread ms\trefused")
@@ -186,5 +190,6 @@ func PrintTable(output io.Writer, rows []Row) error {
 			formatMs(row.P99Ms), row.P99Ms/rows[0].P99Ms, formatMs(row.CommitP99Ms), formatMs(row.MaxSpreadMs),
 			row.RefusedCount)
 	}
+	printAdmission(table, rows)
 	return table.Flush()
 }

@@ -71,6 +71,7 @@ func (r *runner) runCases(ctx context.Context) error {
 	if err := r.prepareCluster(ctx); err != nil {
 		return err
 	}
+	defer r.startAdmissionSampler(ctx)()
 	r.measureSteadyLoad(ctx)
 	for _, selected := range benchmarkCases {
 		if slices.Contains(r.options.Cases, selected.name) {

@@ -260,6 +260,7 @@ func (c *client) GetStatus(ctx context.Context) (driver.Status, error) {
 	counters := reported.Counters
 	status := driver.Status{
 		IsLeader: reported.IsLeader, Term: reported.Term, DeadMemberCount: int(counters.MembersDead),
+		Admission: reported.Admission,
 		Counters: map[driver.Counter]uint64{
 			driver.BytesSent:              counters.BytesSent,
 			driver.BytesReceived:          counters.BytesReceived,
