@@ -23,13 +23,6 @@ const (
 	// guaranteedLogRate is the guaranteed rate in multiples of the rated load. Background work fills the log up to
 	// it whatever the sites report. A replica that cannot carry it is then found out, instead of slowing the others.
 	guaranteedLogRate = 1.1
-	// Beside any writes, staging gets stagingReserveRate until maxReserveBacklog is unconfirmed. That covers a rule
-	// set of 7 MB at the rated load, with a replica that has only a quarter to spare and then lags by 1.8 s.
-	stagingReserveRate, maxReserveBacklog = 0.75, 2200 * time.Millisecond
-	// A user waits for staging, so up to maxReserveCPURate it may use a host's reserve too, down to minSpareCores.
-	// Among dozens of small hosts, one nearly always has no more than the reserve. Below that rate a rated load
-	// costs it only coresPerStagedLoad, and a host that does fall behind shrinks the window.
-	maxReserveCPURate, minSpareCores, coresPerStagedLoad = 4, 0.15, 0.1
 	// maxFragmentGap keeps a replica that lies about its lag from stopping a staging.
 	maxFragmentGap = time.Second
 
@@ -42,10 +35,9 @@ const (
 type Background struct {
 	Account
 	fixedShare float64
-	// fixedReserve holds the work at fixedShare of the fixed limits, and fleetReserve at the least
-	// rate that it gets beside any writes.
-	fixedReserve, fleetReserve bucket
-	lastChargeTime             time.Duration
+	// fixedReserve holds the work at fixedShare of the fixed limits.
+	fixedReserve   bucket
+	lastChargeTime time.Duration
 	// Each byte of the last fragment that was not small had compressedShare bytes of log, and keysPerByte keys.
 	compressedShare, keysPerByte float64
 }
@@ -86,33 +78,22 @@ func (l *Limiter) GetExpiry() *Background { return &l.expiry }
 // HasBackgroundUsage reports whether the open block holds staging or expiry.
 func (l *Limiter) HasBackgroundUsage() bool { return l.staging.size+l.expiry.size > 0 }
 
-// getPace returns the rate at which work may fill the window, in multiples of the rated load.
-func (l *Limiter) getPace(work *Background) float64 {
-	scale := getByteScale(l.limits.GuaranteedRate)
-	linkRate := max(l.bytesPerSecond, fleetLogBytesPerSecond) / RatedLogBytesPerSecond / scale
-	cpuRate := l.getCPURate()
-	if work == &l.expiry {
-		cpuRate += l.writeRate.mean
-	} else {
-		reserveRate := l.backgroundRate.mean + (l.fleet.spareCores-minSpareCores)/coresPerStagedLoad/scale
-		cpuRate = max(cpuRate, min(reserveRate, maxReserveCPURate/scale))
-	}
-	return min(linkRate, l.window.getPace(&l.fleet), cpuRate)
+// getPace returns the rate at which staging or expiry may fill the window, in multiples of the rated load.
+func (l *Limiter) getPace() float64 {
+	bytesPerSecond := max(l.bytesPerSecond, fleetLogBytesPerSecond)
+	linkRate := bytesPerSecond / RatedLogBytesPerSecond / getByteScale(l.limits.GuaranteedRate)
+	return min(linkRate, l.window.getPace(&l.fleet))
 }
 
-// getCPURate returns the background work for which the busiest replica has time, in multiples of the rated load.
-// A slow host would queue small writes behind a window of log. Unlike a link, its CPU can be measured beforehand.
-func (l *Limiter) getCPURate() float64 {
-	return max(l.backgroundRate.mean+l.fleet.getSpareRate()/getByteScale(l.limits.GuaranteedRate), 1)
+// getFragmentInterval returns the time of which one fragment may use the allowance.
+func (l *Limiter) getFragmentInterval() time.Duration {
+	return max(l.GetBlockInterval(), minFragmentInterval)
 }
 
-func (l *Limiter) chargeBackground(
-	now time.Duration, work *Background, fixedSeconds float64, cost time.Duration, reserveSeconds float64,
-) {
-	interval := max(l.GetBlockInterval(), minFragmentInterval)
+func (l *Limiter) chargeBackground(now time.Duration, work *Background, fixedSeconds float64, cost time.Duration) {
+	interval := l.getFragmentInterval()
 	addBoundedDebt(&work.fixedReserve, now, interval, fixedSeconds/work.fixedShare)
-	addBoundedDebt(&work.fleetReserve, now, interval, reserveSeconds)
-	addBoundedDebt(&work.pace, now, interval, cost.Seconds()/l.getPace(work))
+	addBoundedDebt(&work.pace, now, interval, cost.Seconds()/l.getPace())
 	work.lastChargeTime = now
 	l.backgroundRate.cost += cost
 }
@@ -129,7 +110,7 @@ func (l *Limiter) chargeFill(now time.Duration, load Load, share float64) {
 func (l *Limiter) GetBackgroundInterval() time.Duration {
 	bytesPerSecond := l.bytesPerSecond / l.staging.compressedShare
 	if l.limits.SiteCount > 0 {
-		bytesPerSecond = min(bytesPerSecond, l.convertToBytes(&l.staging, l.getPace(&l.staging)))
+		bytesPerSecond = min(bytesPerSecond, l.convertToBytes(&l.staging, l.getPace()))
 	}
 	return min(l.GetBlockInterval(), convertSeconds(FullBlockSize/bytesPerSecond))
 }
@@ -163,7 +144,7 @@ func (a Allowance) intersect(other Allowance) Allowance {
 // getBucketAllowance opens a block interval before the debt is paid off, so that waiting for a block costs
 // the work nothing. bytesPerSecond is the rate of the bucket, before compression.
 func (l *Limiter) getBucketAllowance(now time.Duration, debtor bucket, bytesPerSecond float64) Allowance {
-	end := now + max(l.GetBlockInterval(), minFragmentInterval)
+	end := now + l.getFragmentInterval()
 	return Allowance{
 		OpenTime: debtor - max(l.GetBackgroundInterval(), minFragmentInterval/2),
 		size:     bytesPerSecond * (end - max(debtor, now)).Seconds(),
@@ -195,10 +176,10 @@ func (l *Limiter) GetAllowance(now time.Duration, work *Background) Allowance {
 	atRate := func(debtor bucket, rate float64) Allowance {
 		return l.getBucketAllowance(now, debtor, l.convertToBytes(work, rate))
 	}
-	fleet := l.getWindowAllowance(now, work).intersect(atRate(work.pace, l.getPace(work))).
+	fleet := l.getWindowAllowance(now, work).intersect(atRate(work.pace, l.getPace())).
 		Unite(atRate(l.fill.guaranteedLog, guaranteedLogRate))
-	if work == &l.expiry || l.window.unconfirmed < maxReserveBacklog {
-		fleet = fleet.Unite(atRate(work.fleetReserve, stagingReserveRate))
+	if work == &l.expiry {
+		fleet = fleet.Unite(atRate(l.guaranteedExpiry, guaranteedLogRate))
 	}
 	return fixed.intersect(fleet.Unite(Allowance{OpenTime: work.lastChargeTime + maxFragmentGap}))
 }

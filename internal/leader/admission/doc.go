@@ -15,5 +15,5 @@
 //     that the guaranteed rate needs applies that much within the freshness promise, however suddenly it slows down.
 //   - No report can stop a staging, or expiry.
 //
-// docs/design/admission.md explains the rules, and journal/admission-window.md has their measurements.
+// docs/design/admission.md explains the rules, and journal/admission-slow-hosts.md has their measurements.
 package admission

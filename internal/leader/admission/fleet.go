@@ -24,10 +24,8 @@ const (
 	minPathDelay = 150 * time.Millisecond
 	// pathDelayRise is how fast a path's delay follows a higher lag while the log is light, in seconds a second.
 	pathDelayRise = 0.02
-
-	// A slow host spends coresPerRatedLoad on each further rated load of the default rate, and its
-	// bursts of work queue unless it has reservedCores to spare on average.
-	coresPerRatedLoad, reservedCores = 0.15, 0.4
+	// usualQueueDuration is the time constant of usualQueueDelay. It spans several stalls of a host.
+	usualQueueDuration = 8 * time.Second
 
 	// Blocks grow as the least spare falls from shortBlockCores to longBlockCores. A healthy one-core host
 	// stays above that range. Within it, a host is late for lack of CPU, and that outweighs the wait for a
@@ -43,6 +41,8 @@ type fleetState struct {
 	queueDelay     time.Duration
 	// pathDelay is the longest time from sealing a block to its confirmation, without any queue.
 	pathDelay time.Duration
+	// usualQueueDelay is the mean of queueDelay while the log is light. The hosts' stalls cause it, and not the log.
+	usualQueueDelay time.Duration
 	// confirmedTime is the time up to which every replica has applied the log.
 	confirmedTime time.Duration
 	// spareCores is the least of any replica.
@@ -55,9 +55,14 @@ type fleetState struct {
 
 type path struct{ delay, reportedAt time.Duration }
 
-// readReports takes the current report of each sender. A path's delay may rise by maxRise.
-func (f *fleetState) readReports(now, maxRise time.Duration, reports []lag.Report) {
-	*f = fleetState{pathDelay: minPathDelay, confirmedTime: now - minPathDelay, spareCores: math.Inf(1), paths: f.paths}
+// readReports takes the current report of each sender. lightDuration is the time since the last call if the log was
+// light, and otherwise 0: a queue that stands for minutes must not pass for a usual delay.
+func (f *fleetState) readReports(now, lightDuration time.Duration, reports []lag.Report) {
+	*f = fleetState{
+		pathDelay: minPathDelay, confirmedTime: now - minPathDelay, spareCores: math.Inf(1),
+		usualQueueDelay: f.usualQueueDelay, paths: f.paths,
+	}
+	maxRise := time.Duration(pathDelayRise * float64(lightDuration))
 	if len(reports) == 0 {
 		f.pathDelay, f.confirmedTime = unreportedDelay, now-unreportedDelay
 	}
@@ -78,14 +83,16 @@ func (f *fleetState) readReports(now, maxRise time.Duration, reports []lag.Repor
 		f.confirmedTime = min(f.confirmedTime, time.Duration(report.GetConfirmedTime()))
 	}
 	maps.DeleteFunc(f.paths, func(_ string, known path) bool { return now-known.reportedAt > historyDuration })
+	weight := computeWeight(lightDuration, usualQueueDuration)
+	f.usualQueueDelay += time.Duration(float64(f.queueDelay-f.usualQueueDelay) * weight)
+}
+
+// getUsualRoundTrip returns the mean time from sealing a block to its confirmation while the log is light.
+func (f *fleetState) getUsualRoundTrip() time.Duration {
+	return f.pathDelay + f.usualQueueDelay
 }
 
 // getCPUShortage rises from 0 to 1 as the least spare CPU falls from shortBlockCores to longBlockCores.
 func (f *fleetState) getCPUShortage() float64 {
 	return min(max(shortBlockCores-f.spareCores, 0)/(shortBlockCores-longBlockCores), 1)
-}
-
-// getSpareRate returns the further log that the least spare CPU allows, in rated loads of the default rate.
-func (f *fleetState) getSpareRate() float64 {
-	return (f.spareCores - reservedCores) / coresPerRatedLoad
 }

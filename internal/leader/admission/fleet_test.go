@@ -43,6 +43,9 @@ type fleet struct {
 	stagedRatio  float64
 	// maxLag is the longest time from a commit to a replica.
 	maxLag time.Duration
+	// beforeStep, if set, may change the replicas. isReportLost, if set, decides the fate of each report.
+	beforeStep   func()
+	isReportLost func() bool
 }
 
 type simulatedReplica struct {
@@ -150,13 +153,21 @@ func (f *fleet) sealBlock(compressionRatio float64) {
 		size, keyCount = size+used.size, keyCount+used.keyCount
 	}
 	compressedSize := int(float64(size) / compressionRatio)
-	f.ChargeBlock(f.now, f.now, usages, compressedSize)
+	// As in a real log, each block has a time of its own. Otherwise one mark would confirm all blocks of a step.
+	blockTime := f.now
+	if count := len(f.sealTimes); count > 0 {
+		blockTime = max(blockTime, f.sealTimes[count-1]+1)
+	}
+	f.ChargeBlock(f.now, blockTime, usages, compressedSize)
 	cost := computeCost(system.DefaultGuaranteedRate, float64(compressedSize), size, keyCount)
 	f.costs = append(f.costs, cost.Seconds())
-	f.compressedSizes, f.sealTimes = append(f.compressedSizes, compressedSize), append(f.sealTimes, f.now)
+	f.compressedSizes, f.sealTimes = append(f.compressedSizes, compressedSize), append(f.sealTimes, blockTime)
 }
 
 func (f *fleet) advanceFleet() {
+	if f.beforeStep != nil {
+		f.beforeStep()
+	}
 	for _, replica := range f.replicas {
 		f.advanceReplica(replica)
 	}
@@ -169,7 +180,7 @@ func (f *fleet) advanceFleet() {
 }
 
 func (f *fleet) advanceReplica(replica *simulatedReplica) {
-	receivedCount, _ := slices.BinarySearch(f.sealTimes, f.now-oneWayDelay+1)
+	receivedCount, _ := slices.BinarySearch(f.sealTimes, f.now-oneWayDelay+step)
 	replica.budget += replica.rate * step.Seconds()
 	for replica.appliedCount < receivedCount && replica.budget >= f.costs[replica.appliedCount] {
 		replica.budget -= f.costs[replica.appliedCount]
@@ -198,7 +209,7 @@ func (f *fleet) advanceReplica(replica *simulatedReplica) {
 			GuaranteedBytesPerSecond: f.GetLimits().GuaranteedRate.GetLogBytesPerSecond(),
 		})
 	}
-	if payload, _ := replica.core.TakeReport(f.now); payload != nil {
+	if payload, _ := replica.core.TakeReport(f.now); payload != nil && (f.isReportLost == nil || !f.isReportLost()) {
 		f.reports = append(f.reports, reportInFlight{f.now + oneWayDelay, replica.name, payload})
 	}
 }

@@ -29,8 +29,10 @@ const (
 
 	// rateDuration is the time constant of the mean rates. It is that of a report's spare CPU.
 	rateDuration = 4 * time.Second
-	// Up to lightRate, in multiples of the rated load, the log is not the cause of any lag.
-	lightRate = 1.25
+	// Up to lightRate, in multiples of the rated load, the log is not the cause of any lag: the slowest replica that
+	// the promise covers applies more. Writes must also stay within lightWriteRate, which a flood exceeds even at
+	// guaranteedLogRate. Otherwise the queue of a flood at a replica with just that capacity would widen the window.
+	lightRate, lightWriteRate = 1.2, 1.08
 )
 
 // Limits is the configuration of a Limiter.
@@ -62,6 +64,8 @@ type Limiter struct {
 	accounts           map[string]*Account
 	staging, expiry    Background
 	fill               fillBuckets
+	// guaranteedExpiry holds expiry at the guaranteed rate, which it gets beside any writes.
+	guaranteedExpiry bucket
 	// attachments is the staging that was prefetched, and openAttachments its part of the open block.
 	attachments      Background
 	openAttachments  AttachmentSize
@@ -148,13 +152,20 @@ func (l *Limiter) Update(blockTime time.Duration, reports []lag.Report) {
 	l.updatedAt = blockTime
 	l.writeRate.update(elapsed)
 	l.backgroundRate.update(elapsed)
-	// A queue that stands for minutes must not pass for the path's own delay.
-	var maxRise time.Duration
-	if l.writeRate.mean+l.backgroundRate.mean < lightRate {
-		maxRise = time.Duration(pathDelayRise * float64(elapsed))
+	var lightDuration time.Duration
+	if l.isLogLight() {
+		lightDuration = elapsed
 	}
-	l.fleet.readReports(blockTime, maxRise, reports)
+	l.fleet.readReports(blockTime, lightDuration, reports)
 	l.window.update(blockTime, elapsed, &l.fleet)
+}
+
+// isLogLight requires a light rate both of the unconfirmed log and of the last seconds. The first shows at once that an
+// idle log has become busy, and the second covers the end of a burst, while a replica still works it off.
+func (l *Limiter) isLogLight() bool {
+	unconfirmedRate := float64(l.window.unconfirmed) / float64(l.updatedAt-l.fleet.confirmedTime)
+	return max(unconfirmedRate, l.writeRate.mean+l.backgroundRate.mean) < lightRate &&
+		l.writeRate.mean < lightWriteRate
 }
 
 // State describes a Limiter to an operator.
@@ -169,7 +180,7 @@ type State struct {
 	StagedSize, StagingSize int
 }
 
-// IsLimiting reports whether the queue of SlowestReplica is shrinking the window.
+// IsLimiting reports whether the queue of SlowestReplica is holding up the window.
 func (s State) IsLimiting() bool { return s.QueueDelay > maxQueueDelay }
 
 // GetState returns the result of the last Update.
@@ -177,11 +188,11 @@ func (l *Limiter) GetState() State {
 	state := State{SlowestReplica: l.fleet.slowestReplica, QueueDelay: l.fleet.queueDelay}
 	rate := BaseWriteLimit
 	if state.SlowestReplica != "" {
-		rate = max(float64(l.window.size)/float64(l.fleet.pathDelay+l.fleet.queueDelay+UpdateInterval), 1)
+		rate = max(float64(l.window.getSize())/float64(l.fleet.pathDelay+l.fleet.queueDelay+UpdateInterval), 1)
 	}
 	scale := getByteScale(l.limits.GuaranteedRate)
 	state.WriteLimit = min(rate*scale, l.bytesPerSecond/RatedLogBytesPerSecond)
-	state.StagingLimit = min(state.WriteLimit, l.getPace(&l.staging)*scale)
+	state.StagingLimit = min(state.WriteLimit, l.getPace()*scale)
 	return state
 }
 
@@ -261,12 +272,13 @@ func (l *Limiter) ChargeBlock(now, blockTime time.Duration, usages []Usage, comp
 		blockCost += cost
 		switch used.account {
 		case &l.staging.Account:
-			l.chargeBackground(now, &l.staging, fixedSeconds, cost, cost.Seconds()/stagingReserveRate)
+			l.chargeBackground(now, &l.staging, fixedSeconds, cost)
 			l.staging.recordDensity(used, compressedShare)
 		case &l.expiry.Account:
-			guaranteedSeconds := Load{ChangeCount: used.keyCount, ChangeSize: used.size}.
-				getTotalSeconds(l.limits.GuaranteedRate)
-			l.chargeBackground(now, &l.expiry, fixedSeconds, cost, guaranteedSeconds)
+			l.chargeBackground(now, &l.expiry, fixedSeconds, cost)
+			load := Load{ChangeCount: used.keyCount, ChangeSize: used.size}
+			addBoundedDebt(&l.guaranteedExpiry, now, l.getFragmentInterval(),
+				load.getTotalSeconds(l.limits.GuaranteedRate))
 			l.expiry.recordDensity(used, compressedShare)
 		default:
 			l.writeRate.cost += cost

@@ -63,28 +63,23 @@ func TestRuleSetIsStagedAtThePaceOfTheFleet(t *testing.T) {
 	}
 }
 
-func TestStagingWithinSpareCPUCausesNoQueue(t *testing.T) {
+func TestStagingKeepsABusyHostsQueueShort(t *testing.T) {
 	for _, test := range []struct {
-		rate, busyCores float64
-		maxDuration     time.Duration
-	}{{2, 0.8, 4200 * time.Millisecond}, {5, 0.4, 2400 * time.Millisecond}, {12, 0.15, 1800 * time.Millisecond}} {
+		rate, busyCores     float64
+		maxDuration, maxLag time.Duration
+	}{
+		{2, 0.8, 2500 * time.Millisecond, 550 * time.Millisecond},
+		{5, 0.4, 800 * time.Millisecond, 350 * time.Millisecond},
+		{6, 0.6, 800 * time.Millisecond, 300 * time.Millisecond},
+		{12, 0.15, 700 * time.Millisecond, oneWayDelay + step},
+	} {
 		f := newFleet(t, 200, test.rate)
 		f.replicas[1].limitByCPU(test.busyCores)
 		f.offerLoad(15*time.Second, 1)
 		f.maxLag = 0
-		if duration := f.stageRuleSet(4.5); duration > test.maxDuration || f.maxLag > oneWayDelay+step {
+		if duration := f.stageRuleSet(4.5); duration > test.maxDuration || f.maxLag > test.maxLag {
 			t.Errorf("%+v: staging took %v with a lag of %v", test, duration, f.maxLag)
 		}
-	}
-}
-
-func TestOneBusyHostDoesNotHoldStagingAtTheGuaranteedRate(t *testing.T) {
-	f := newFleet(t, 200, 6)
-	f.replicas[1].limitByCPU(1 - reservedCores)
-	f.offerLoad(15*time.Second, 1)
-	f.maxLag = 0
-	if duration := f.stageRuleSet(4.5); duration > 1400*time.Millisecond || f.maxLag > oneWayDelay+step {
-		t.Errorf("staging took %v with a lag of %v, expected at most 1.4s and no queue", duration, f.maxLag)
 	}
 }
 
@@ -194,8 +189,8 @@ func TestReplicaThatSlowsDownDuringAStagingStaysFresh(t *testing.T) {
 		f := newFleet(t, 200, 200)
 		f.unstagedSize, f.stagedRatio = 100_000_000, 1
 		f.offerLoad(2*time.Second+delay, 1)
-		if f.window.size != maxWindow {
-			t.Fatalf("window = %v before the fault, expected %v", f.window.size, maxWindow)
+		if f.window.getSize() != maxWindow {
+			t.Fatalf("window = %v before the fault, expected %v", f.window.getSize(), maxWindow)
 		}
 		f.replicas[1].rate = slowRate
 		if share := f.offerLoad(30*time.Second, 1); share != 1 || f.maxLag > maxLag {

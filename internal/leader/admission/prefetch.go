@@ -15,6 +15,9 @@ const (
 	// minPrefetchCPURate is what maxWindow allows around the globe. A byte costs a site as much CPU in an attachment
 	// as in the log. So with less CPU than that, a prefetch is no faster, and only escapes the window's control.
 	minPrefetchCPURate = 12
+	// A slow host spends coresPerRatedLoad on each further rated load of the default rate, and its
+	// bursts of work queue unless it has reservedCores to spare on average.
+	coresPerRatedLoad, reservedCores = 0.15, 0.4
 )
 
 // AttachmentSize is the size of one or more attachments.
@@ -28,6 +31,13 @@ func (l *Limiter) GetAttachments() *Background { return &l.attachments }
 
 // GetPrefetchPosition returns what all replicas that count hold.
 func (l *Limiter) GetPrefetchPosition() block.PrefetchPosition { return l.fleet.prefetchPosition }
+
+// getCPURate returns the background work for which the busiest replica has time, in multiples of the rated load.
+// It paces announcements, because the window does not see the work of receiving an attachment.
+func (l *Limiter) getCPURate() float64 {
+	spareRate := (l.fleet.spareCores - reservedCores) / coresPerRatedLoad
+	return max(l.backgroundRate.mean+spareRate/getByteScale(l.limits.GuaranteedRate), 1)
+}
 
 // CanPrefetch reports whether the window, and not a replica's CPU, limits the speed of staging.
 func (l *Limiter) CanPrefetch() bool {
@@ -43,9 +53,9 @@ func (l *Limiter) RecordAttachmentsInFlight() {
 // window or the guaranteed rate.
 func (l *Limiter) EstimateLogDuration(size AttachmentSize) time.Duration {
 	cost := computeCost(l.limits.GuaranteedRate, float64(size.CompressedSize), size.Size, size.KeyCount)
-	rate := min(l.getPace(&l.staging), float64(maxPrefetchWindow)/float64(l.fleet.pathDelay))
+	rate := min(l.getPace(), float64(maxPrefetchWindow)/float64(l.fleet.pathDelay))
 	load := Load{ChangeCount: size.KeyCount, ChangeSize: size.Size}
-	seconds := min(cost.Seconds()/max(rate, stagingReserveRate), load.getTotalSeconds(l.limits.GuaranteedRate))
+	seconds := min(cost.Seconds()/rate, load.getTotalSeconds(l.limits.GuaranteedRate))
 	return convertSeconds(seconds)
 }
 
@@ -93,7 +103,7 @@ func (l *Limiter) chargeAttachments(now, blockTime time.Duration, used Usage) (c
 	cost = computeCPUCost(l.limits.GuaranteedRate, 0, used.size, used.keyCount)
 	l.window.addCharge(charge{blockTime, used.account, cost})
 	fixedSeconds := l.getFixedSeconds(float64(used.attachedSize), used.keyCount)
-	l.chargeBackground(now, &l.attachments, fixedSeconds, cost, cost.Seconds()/stagingReserveRate)
+	l.chargeBackground(now, &l.attachments, fixedSeconds, cost)
 	l.attachments.recordDensity(used, float64(used.attachedSize))
 	return cost
 }

@@ -167,7 +167,8 @@ func (s *simulatedSite) stageBesideWrites(writeCount int, ops []kv.Op) float64 {
 
 func TestStagingKeepsItsRateAndTheSiteFresh(t *testing.T) {
 	// The reported staleness exceeds the lag by up to a second.
-	const maxLag, reservedRate = 2 * time.Second, 0.9 * 2250
+	// A quarter of the rated load is 750 changes a second.
+	const maxLag, highRate = 2 * time.Second, 0.9 * 2250
 	const near, far = 130 * time.Millisecond, 450 * time.Millisecond
 	for name, test := range map[string]struct {
 		siteRate    float64
@@ -177,13 +178,13 @@ func TestStagingKeepsItsRateAndTheSiteFresh(t *testing.T) {
 		minRate     float64
 		isVersioned bool
 	}{
-		"rule set, quarter to spare":       {1.25, near, 30, buildOrdinaryPuts("set/", 9500), reservedRate, false},
-		"import, quarter to spare":         {1.25, near, 15, buildOrdinaryPuts("set/", 30_000), reservedRate, false},
+		"rule set, quarter to spare":       {1.25, near, 30, buildOrdinaryPuts("set/", 9500), 1000, false},
+		"import, quarter to spare":         {1.25, near, 15, buildOrdinaryPuts("set/", 30_000), highRate, false},
 		"import beside the rated load":     {1.25, near, 30, buildOrdinaryPuts("set/", 15_000), 750, false},
 		"incompressible, quarter to spare": {1.25, near, 0, buildPuts("set/", 30_000, 740), 750, false},
 		"versioned, quarter to spare":      {1.25, near, 0, buildOrdinaryPuts("set/", 15_000), 1500, true},
-		"versioned, distant site":          {20, far, 0, buildOrdinaryPuts("set/", 15_000), reservedRate, true},
-		"import, distant site":             {20, far, 30, buildOrdinaryPuts("set/", 20_000), reservedRate, false},
+		"versioned, distant site":          {20, far, 0, buildOrdinaryPuts("set/", 15_000), highRate, true},
+		"import, distant site":             {20, far, 30, buildOrdinaryPuts("set/", 20_000), highRate, false},
 	} {
 		t.Run(name, func(t *testing.T) {
 			t.Parallel()
@@ -379,8 +380,8 @@ func TestSmallDeletesOfLargeVersionedValuesFollowTheSite(t *testing.T) {
 	}
 }
 
-func TestRuleSetKeepsItsReserveBesideStagedVersionedWrites(t *testing.T) {
-	const ratedKeysPerMillisecond, reservedKeysPerSecond = 3, 2250
+func TestRuleSetProgressesBesideStagedVersionedWrites(t *testing.T) {
+	const ratedKeysPerMillisecond, minKeysPerSecond = 3, 2250
 	for _, test := range []struct{ batchSize, ruleSetSize, importSize int }{
 		{65, 4500, 0}, {150, 4500, 0}, {1000, 4500, 0}, {65, 2250, 9000},
 	} {
@@ -388,10 +389,10 @@ func TestRuleSetKeepsItsReserveBesideStagedVersionedWrites(t *testing.T) {
 			t.Parallel()
 			ops := buildOrdinaryPuts("set/", 2*test.batchSize)
 			h := startVersionedSite(t, ops).harness
-			stepCount := 1000 * test.ruleSetSize / reservedKeysPerSecond
+			stepCount := 1000 * test.ruleSetSize / minKeysPerSecond
 			if test.importSize > 0 {
 				h.submitRequest(txn.Request{Ops: buildOrdinaryPuts("import/", test.importSize)})
-				stepCount *= 2 // They share the reserve.
+				stepCount *= 2 // They take turns.
 			}
 			writes := []*Submission{h.submitRequest(txn.Request{Ops: buildOrdinaryPuts("other/", test.ruleSetSize)})}
 			for step := range stepCount {

@@ -1,5 +1,5 @@
 // Package capacity is the one measure of a host's spare CPU. Gossip decides by it who
-// relays, admission how fast deferrable log is staged, and catch-up how much a node serves.
+// relays, admission whether a transaction is prefetched, and catch-up how much a node serves.
 //
 // The whole host is measured, because the kernel or a tunnel bears much of the cost of a
 // packet. Time in niced threads and iowait is spare, and time that a hypervisor steals is not.

@@ -35,7 +35,7 @@ var benchmarkCases = []benchmarkCase{
 	{"7mb-random", publication{ruleSet{keyCount: 10_000, isIncompressible: true}, 3, false}.run},
 	{"100mb", publication{ruleSet{keyCount: 143_000}, 1, false}.run},
 	{"addresses", publication{addressList{addressCount: 1_000_000}, 1, true}.run},
-	{"small-burst", burst{load: workload.Load{ChangesPerSecond: 30_000, SmallChanges: true}}.run},
+	{"small-burst", burst{load: workload.Load{ChangesPerSecond: 30_000, SmallChanges: true}, hasProbe: true}.run},
 	{"flood", burst{load: workload.Load{ChangesPerSecond: 40_000, Incompressible: true}, hasProbe: true}.run},
 	{"peak", burst{load: workload.Load{ChangesPerSecond: 30_000}}.run},
 	// These two come last, because the raised rate stays.
