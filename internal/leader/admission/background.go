@@ -25,10 +25,6 @@ const (
 	guaranteedLogRate = 1.1
 	// maxFragmentGap keeps a replica that lies about its lag from stopping a staging.
 	maxFragmentGap = time.Second
-
-	// maxSmallSeconds is the compressed log of a batch that never waits for a replica, in seconds of the guaranteed
-	// rate. At the default it is 1 MiB, which the narrowest link carries in 1.5 s.
-	maxSmallSeconds = 0.42
 )
 
 // Background is the state of staging or of expiry, which wait instead of being refused.
@@ -187,14 +183,8 @@ func (l *Limiter) GetAllowance(now time.Duration, work *Background) Allowance {
 // Transaction describes a transaction that is being staged.
 type Transaction struct {
 	Load
-	// StagedSize of its Size bytes are staged.
-	Size, StagedSize int
-	// CompressionSaving is the result of EstimateCompressionSaving, or 0.
-	CompressionSaving float64
-	// It must be staged between StartTime and Deadline to meet its default timeout.
-	StartTime, Deadline time.Duration
-	// DelaysWrites is set while it holds a lock.
-	DelaysWrites bool
+	// Size is the bytes to stage, before compression.
+	Size int
 }
 
 // IsBatch reports whether load is within a second of the guaranteed rate, so that it may be a part of a steady load.
@@ -204,8 +194,8 @@ func (l *Limiter) IsBatch(load Load) bool {
 }
 
 // GetGuaranteedAllowance returns what t may stage within the guaranteed rate, which counts requests before
-// compression. Values that do not compress then make four times the log that the narrowest link carries. So a batch
-// ignores the window only if it is small, delays other writes, or would otherwise miss its timeout.
+// compression. A batch is an ordinary write, and waits for no replica. A longer transaction also needs room in the
+// window: if its values do not compress, it would otherwise keep a link that was sized for JSON full until it ends.
 func (l *Limiter) GetGuaranteedAllowance(now time.Duration, t Transaction) Allowance {
 	if l.limits.SiteCount == 0 || t.getExcessVersionSize(l.limits.GuaranteedRate) > 0 {
 		return Allowance{OpenTime: math.MaxInt64}
@@ -213,10 +203,7 @@ func (l *Limiter) GetGuaranteedAllowance(now time.Duration, t Transaction) Allow
 	bytesPerSecond := float64(t.Size) / max(t.getTotalSeconds(l.limits.GuaranteedRate), 1e-9)
 	allowance := l.getBucketAllowance(now, max(l.fill.guaranteedKeys, l.fill.guaranteedBytes), bytesPerSecond).
 		intersect(l.getFixedAllowance(now, &l.staging))
-	isBehindSchedule := float64(t.StagedSize)/float64(t.Size) < float64(now-t.StartTime)/float64(t.Deadline-t.StartTime)
-	compressedSize := float64(t.Size) * (1 - t.CompressionSaving)
-	isSmall := compressedSize <= maxSmallSeconds*float64(l.limits.GuaranteedRate.BytesPerSecond)
-	if l.IsBatch(t.Load) && (isSmall || t.DelaysWrites || isBehindSchedule) {
+	if l.IsBatch(t.Load) {
 		return allowance
 	}
 	return allowance.intersect(l.getWindowAllowance(now, &l.staging))

@@ -7,9 +7,6 @@ import (
 	"github.com/hulvane/epilog/internal/leader/admission"
 )
 
-// commitAllowance is the part of a write's timeout that is left for all but its staging.
-const commitAllowance = time.Second
-
 // maxStagingInFlightSize leaves most of the in-flight limit to ordinary writes, which
 // also bounds how long they queue behind fragments for the disks.
 const maxStagingInFlightSize = maxInFlightSize / 8
@@ -58,11 +55,7 @@ func (c *Core) nextStagingTime() (at time.Duration, hasWork bool) {
 // describeTransaction requires that j has operations to stage.
 func (j *job) describeTransaction() admission.Transaction {
 	d := j.getStagingDecision()
-	return admission.Transaction{
-		Load: d.load, Size: d.size, StagedSize: j.staging.size,
-		StartTime: j.startTime, Deadline: j.startTime + j.maxStagingDuration, DelaysWrites: j.lock == lockHeld,
-		CompressionSaving: d.compressionSaving,
-	}
+	return admission.Transaction{Load: d.load, Size: d.size}
 }
 
 func (c *Core) getGuaranteedAllowance(j *job) admission.Allowance {

@@ -11,6 +11,7 @@ import (
 	"github.com/hulvane/epilog/internal/leader/admission"
 	"github.com/hulvane/epilog/internal/leader/versions"
 	"github.com/hulvane/epilog/internal/model/kv"
+	"github.com/hulvane/epilog/internal/model/system"
 	"github.com/hulvane/epilog/internal/model/txn"
 	"github.com/hulvane/epilog/internal/replication/lag"
 )
@@ -48,13 +49,6 @@ func TestFloorIsCommittedOnAVersionedPrefix(t *testing.T) {
 				h.runWithBusySite(start + time.Duration(len(writes))*interval - h.now)
 			}
 			h.runWithBusySite(maxLatency)
-			if 2*test.batchSize*test.valueSize > 1<<20 { // These wait for the site, within their timeout.
-				testutil.ExpectFailure(t, "A lagging site slows large batches that do not compress", func() error {
-					return h.checkCommitted(writes)
-				})
-				timeout := txn.EstimateTimeout(test.batchSize*test.valueSize, test.batchSize)
-				h.runWithBusySite(timeout - interval - maxLatency)
-			}
 			h.requireCommitted(writes)
 		})
 	}
@@ -265,6 +259,10 @@ func TestVersionedIncompressibleTransactionLeavesTheSiteFresh(t *testing.T) {
 	}
 }
 
+// versionedRandomLinkFactor is the link that the manual names for edits of versioned values that do not compress, over
+// the one for JSON.
+const versionedRandomLinkFactor = 8
+
 func TestSingleIncompressibleBatchLeavesTheSiteFresh(t *testing.T) {
 	for name, test := range map[string]struct {
 		prefix                string
@@ -278,11 +276,26 @@ func TestSingleIncompressibleBatchLeavesTheSiteFresh(t *testing.T) {
 		t.Run(name, func(t *testing.T) {
 			t.Parallel()
 			site := startVersionedSite(t, buildPuts("set/", 3000, 740))
+			site.rate *= versionedRandomLinkFactor
 			site.stageBesideWrites(test.writeCount, buildPuts(test.prefix, test.batchSize, 739))
-			if site.maxLag > 2*time.Second {
-				t.Errorf("lag = %v, expected at most 2s", site.maxLag)
+			if site.maxLag > time.Second/2 {
+				t.Errorf("lag = %v, expected at most 500ms", site.maxLag)
 			}
 		})
+	}
+}
+
+func TestLoweredGuaranteedRateKeepsANarrowSiteFreshInAnIncompressibleBatch(t *testing.T) {
+	t.Parallel()
+	rate := system.DefaultGuaranteedRate
+	rate.BytesPerSecond /= versionedRandomLinkFactor
+	for _, batchSize := range []int{400, 2000, 3000} {
+		site := startVersionedSite(t, buildPuts("set/", 3000, 740))
+		site.writeOps(system.GuaranteedRates.Put("", rate))
+		site.stageBesideWrites(0, buildPuts("set/", batchSize, 739))
+		if site.maxLag > 2*time.Second {
+			t.Errorf("lag = %v with %d keys, expected at most 2s", site.maxLag, batchSize)
+		}
 	}
 }
 
@@ -327,9 +340,7 @@ func TestConsecutiveLargeBatchesGetTheFloorWhileASiteLags(t *testing.T) {
 	t.Parallel()
 	const batchSize = 1000
 	testutil.RequireNoError(t, checkConsecutiveBatches(t, buildOrdinaryPuts("set/", batchSize)))
-	testutil.ExpectFailure(t, "A lagging site slows large batches that do not compress", func() error {
-		return checkConsecutiveBatches(t, buildPuts("set/", batchSize, 740))
-	})
+	testutil.RequireNoError(t, checkConsecutiveBatches(t, buildPuts("set/", batchSize, 740)))
 }
 
 func TestFloorIsCommittedInLongTransactionsWhileTheSiteHasRoom(t *testing.T) {
