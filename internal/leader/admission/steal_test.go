@@ -26,7 +26,7 @@ type stolenFleet struct {
 	maxRate float64
 }
 
-// newStolenFleet gives the median host a mean steal of 6%, one in thirty 35%, and none more than maxSteal.
+// newStolenFleet gives the median host a mean steal of 6%, one in 25 over 35%, and none more than maxSteal.
 func newStolenFleet(t *testing.T, siteCount int, maxSteal float64, seed uint64) *stolenFleet {
 	const stealPeriod, reportLoss = 500 * time.Millisecond, 0.05
 	random := rand.New(rand.NewPCG(seed, 0))
@@ -88,9 +88,9 @@ func TestStagingFollowsTheCapacityOfHostsThatStall(t *testing.T) {
 			smallDuration := f.stageBesideRatedLoad(smallSize)
 			f.offerLoad(5*time.Second, 1)
 			share := f.offerLoad(20*time.Second, burstRate)
-			t.Logf("steal %.2f, seed %d: 100 MB in %.1f s, the worst host needs %.1f; lag %v (p99 %v), steady %v (%v); "+
-				"7 MB in %v; accepted %.2f of a burst", test.maxSteal, seed, seconds, leastSeconds, median, p99,
-				steadyMedian, steadyP99, smallDuration, share)
+			t.Logf("steal %.2f, seed %d: 100 MB in %.1f s, the worst host needs %.1f; 7 MB in %v; %.2f of a burst",
+				test.maxSteal, seed, seconds, leastSeconds, smallDuration, share)
+			t.Logf("lag beside 100 MB %v, p99 %v; steady %v, p99 %v", median, p99, steadyMedian, steadyP99)
 			if seconds > test.maxSlowdown*leastSeconds || share < test.minAcceptedShare || p99 > test.maxLag {
 				t.Errorf("the figures of seed %d miss %+v", seed, test)
 			}

@@ -25,7 +25,7 @@ const (
 	roundTripGain = 1.5
 	// smoothingRoundTrips is the time constant of the size. With less than the feedback's delay it would oscillate.
 	smoothingRoundTrips = 2
-	// A confirmation that has met no queue shows that the replicas have more capacity, and counts probeGain times extra.
+	// A confirmation that has met no queue shows that the replicas have more capacity, so probeGain adds to its gain.
 	probeGain = 0.7
 	// historyDuration exceeds the lag at which a replica leaves the live log.
 	historyDuration = 10 * time.Second
@@ -33,9 +33,9 @@ const (
 
 // window bounds the cost of the log that the slowest replica has yet to confirm.
 //
-// Its size is minWindow plus the cost that the fleet confirms in roundTripGain usual round trips. For example, a replica
-// that applies four rated loads, and whose confirmations take 250 ms, gets a window of 1.9 s. One second of that is on
-// its way, and the rest is a queue of about 150 ms.
+// Its size is minWindow plus the cost that the fleet confirms in roundTripGain usual round trips. For example, a
+// replica that applies four rated loads, and whose confirmations take 250 ms, gets a window of 1.9 s. One second of
+// that is on its way, and the rest is unreported marks and a queue of about 150 ms.
 //
 // The size follows what is confirmed, and not the reported lag. A replica that stalls confirms nothing, and then all of
 // it at once, which restores the size. Among dozens of hosts some replica always lags, so a window that shrank with
