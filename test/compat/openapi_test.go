@@ -1,7 +1,9 @@
 package compat
 
 import (
+	"maps"
 	"net/http"
+	"slices"
 	"strings"
 	"testing"
 
@@ -37,6 +39,16 @@ func TestOpenAPILibraryAcceptsDescriptionAndResponses(t *testing.T) {
 	testutil.RequireNoError(t, err)
 	router, err := legacy.NewRouter(document) // It validates the document.
 	testutil.RequireNoError(t, err)
+	// oapi-codegen and ogen name a Go type after each component, and fail if two get one name.
+	typeNames := map[string]bool{}
+	for _, name := range slices.Concat(slices.Collect(maps.Keys(document.Components.Schemas)),
+		slices.Collect(maps.Keys(document.Components.Responses)),
+		slices.Collect(maps.Keys(document.Components.SecuritySchemes))) {
+		if typeNames[strings.ToLower(name)] {
+			t.Errorf("two components have the name %q", name)
+		}
+		typeNames[strings.ToLower(name)] = true
+	}
 
 	for _, target := range strings.Fields(`/v1/status /v1/fleet/status /v1/fleet/wait?index=2&timeout=200ms /v1/rollouts
 		/v1/overrides /v1/scan?site=replica-1 /v1/history /v1/audit /v1/sites /v1/members /v1/tokens /v1/kv/absent

@@ -63,10 +63,10 @@ func Build(endpoints []Endpoint) ([]byte, error) {
 	maps.Copy(schemas.responses, schemas.requests)
 	encoded, err := json.MarshalIndent(object{
 		"openapi": "3.1.0", "info": object{"title": "Epilog", "version": "1", "description": overview},
-		"paths": paths, "security": []object{{"token": []string{}}},
-		"components": object{
-			"schemas": schemas.responses, "responses": object{"Error": errorResponse},
-			"securitySchemes": object{"token": object{"type": "http", "scheme": "bearer"}},
+		"paths": paths, "security": []object{{"bearer": []string{}}},
+		"components": object{ // Generators name a type after each component, so no name may occur in two sections.
+			"schemas": schemas.responses, "responses": object{"Failure": errorResponse},
+			"securitySchemes": object{"bearer": object{"type": "http", "scheme": "bearer"}},
 		},
 	}, "", " ")
 	// The library has no option for the location of named schemas.
@@ -120,18 +120,9 @@ func buildOperation(endpoint *Endpoint, described *operation, parameters []objec
 		success["description"] = "Each line is an `Event`, except that an `ErrorResponse` ends the stream."
 	}
 	if slices.Contains(endpoint.Parameters, "min_index") {
-		success["headers"] = object{
-			apitypes.HeaderIndex: object{
-				"description": "The index of the state that was read.",
-				"schema":      object{"type": "integer", "format": "int64"},
-			},
-			apitypes.HeaderStaleness: object{
-				"description": "An upper bound on that state's staleness, or `unknown`.",
-				"schema":      object{"type": "string"},
-			},
-		}
+		success["headers"] = buildReadHeaders(endpoint.Pattern == "/v1/kv/*")
 	}
-	responses := object{"200": success, "default": object{"$ref": "#/components/responses/Error"}}
+	responses := object{"200": success, "default": object{"$ref": "#/components/responses/Failure"}}
 	for status, meaning := range described.statuses {
 		responses[status] = object{"description": meaning}
 	}
@@ -149,6 +140,23 @@ func buildOperation(endpoint *Endpoint, described *operation, parameters []objec
 		}
 	}
 	return built
+}
+
+// buildReadHeaders describes the response headers of a read. Generated clients may expose no others.
+func buildReadHeaders(isSingleKey bool) object {
+	text, integer := object{"type": "string"}, object{"type": "integer", "format": "int64"}
+	headers := object{}
+	addHeader := func(name string, schema object, description string) {
+		headers[name] = object{"description": description, "schema": schema}
+	}
+	addHeader(apitypes.HeaderIndex, integer, "The index of the state that was read.")
+	addHeader(apitypes.HeaderStaleness, text, "An upper bound on that state's staleness, or `unknown`.")
+	if isSingleKey {
+		addHeader("ETag", text, "The entity tag, for If-Match and If-None-Match.")
+		addHeader(apitypes.HeaderModIndex, integer, "The index of the key's last put, for a condition.")
+		addHeader(apitypes.HeaderExpiresAt, object{"type": "string", "format": "date-time"}, "When the key expires.")
+	}
+	return headers
 }
 
 func buildContent(body any, isRequest bool, schemas *schemaSet) object {

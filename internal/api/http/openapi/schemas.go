@@ -18,6 +18,7 @@ type schemaSet struct {
 }
 
 // addType returns the schema of value's type, and adds the named schemas that it refers to.
+// Bytes have no "format: byte", with which ogen's client would send each absent one as null, and be refused.
 func (s *schemaSet) addType(value any, isRequest bool) *jsonschema.Schema {
 	reflector := jsonschema.Reflector{
 		Anonymous: true, Namer: nameSchema, RequiredFromJSONSchemaTags: isRequest,
