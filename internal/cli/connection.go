@@ -5,6 +5,7 @@ import (
 	"context"
 	"fmt"
 	"log/slog"
+	"os"
 	"time"
 
 	"github.com/hulvane/epilog/client"
@@ -22,7 +23,7 @@ type clientFlags struct {
 	Endpoints    []string      `group:"Connection:" env:"EPILOG_ENDPOINTS" placeholder:"HOST:PORT" help:"Addresses or URLs of nodes (default: the running 'epilog dev', or else 127.0.0.1:7100)."`
 	Node         string        `group:"Connection:" placeholder:"NAME" help:"Use only this node of the running 'epilog dev'."`
 	Token        string        `group:"Connection:" env:"EPILOG_TOKEN" placeholder:"SECRET" help:"Token to authenticate with."`
-	TokenFile    string        `group:"Connection:" env:"EPILOG_TOKEN_FILE" placeholder:"FILE" help:"File that holds the token. It takes precedence over --token."`
+	TokenFile    string        `group:"Connection:" env:"EPILOG_TOKEN_FILE" placeholder:"FILE" help:"File that holds the token. It takes precedence over EPILOG_TOKEN."`
 	TLSCA        string        `group:"Connection:" name:"tls-ca" env:"EPILOG_TLS_CA" placeholder:"FILE" help:"Authority of the nodes' --tls-cert (default: the system's)."`
 	RetryTimeout time.Duration `group:"Connection:" env:"EPILOG_RETRY_TIMEOUT" default:"10s" help:"How long to retry a request that fails."`
 }
@@ -53,6 +54,10 @@ func (f *clientFlags) connectWithLogger(streams *console, logger *slog.Logger) (
 }
 
 func (f *clientFlags) readCredentials(config *client.Config) (err error) {
+	// Otherwise a shell that has exported the administrator's file would run --token with an administrator's rights.
+	if f.Token != "" && f.Token != os.Getenv("EPILOG_TOKEN") && f.TokenFile == os.Getenv("EPILOG_TOKEN_FILE") {
+		f.TokenFile = ""
+	}
 	if f.TokenFile != "" {
 		config.GetToken, err = bundle.FollowTokenFile(f.TokenFile)
 		if err != nil {
