@@ -32,6 +32,8 @@ type endpointState struct {
 	stalenessMs *int64
 	// latency is how long the endpoint took to report its status, or 0 for another response.
 	latency time.Duration
+	// isTokenRefused means that the endpoint has withheld its status for that reason.
+	isTokenRefused bool
 }
 
 func (s endpointState) isCurrent() bool {
@@ -74,7 +76,7 @@ func (c *Client) checkResponseFreshness(
 	status, hasStaleness := response.StatusCode, response.Header.Get(apitypes.HeaderStaleness) != ""
 	dependsOnState := status <= http.StatusNotFound || isAnswerFromState(response)
 	if request.kind == kindRead && !request.query.Has("consistency") && dependsOnState && hasStaleness {
-		state := endpointState{position, parseIndex(response.Header), parseStaleness(response.Header), 0}
+		state := endpointState{position, parseIndex(response.Header), parseStaleness(response.Header), 0, false}
 		return c.checkFreshness(ctx, state)
 	}
 	isRefused := status == http.StatusUnauthorized || status == http.StatusForbidden
@@ -98,7 +100,7 @@ func (c *Client) checkEndpointFreshness(ctx context.Context, position int) error
 }
 
 // checkFreshness returns nil if state is current, or if no endpoint is fresher, in
-// which case it logs a warning.
+// which case it logs a warning. A refused token needs none, because the call then fails.
 func (c *Client) checkFreshness(ctx context.Context, state endpointState) error {
 	endpoint := c.endpoints[state.position]
 	if state.isCurrent() {
@@ -108,8 +110,8 @@ func (c *Client) checkFreshness(ctx context.Context, state endpointState) error 
 		return nil
 	}
 	err := c.failOverIfFresher(ctx, state)
-	if err == nil && !c.freshness.hasWarned.Swap(true) {
-		c.logger.Warn("every reachable endpoint is stale or refuses the token, so the answer may be out of date",
+	if err == nil && !state.isTokenRefused && !c.freshness.hasWarned.Swap(true) {
+		c.logger.Warn("every reachable endpoint is stale, so the answer may be out of date",
 			"endpoint", endpoint, "index", state.index, "staleness", state.formatStaleness())
 	}
 	return err
@@ -265,9 +267,10 @@ func (c *Client) fetchEndpointState(ctx context.Context, position int) (state en
 	receiveJSON(request, &status)
 	startTime := time.Now()
 	if err := c.sendAttempt(ctx, position, request); err != nil || !status.Ready {
-		return endpointState{position: position}, err == nil || CodeOf(err) == Unauthenticated
+		isTokenRefused := CodeOf(err) == Unauthenticated
+		return endpointState{position: position, isTokenRefused: isTokenRefused}, err == nil || isTokenRefused
 	}
-	return endpointState{position, status.AppliedIndex, status.StalenessMs, time.Since(startTime)}, true
+	return endpointState{position, status.AppliedIndex, status.StalenessMs, time.Since(startTime), false}, true
 }
 
 // streamMonitor ends a stream once its endpoint is stale and another is fresher.

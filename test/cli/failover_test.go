@@ -42,3 +42,10 @@ func TestReadsFailOverFromAnIsolatedEndpoint(t *testing.T) {
 	cluster.RequireExit(0, "1 of 2 nodes current", "status", endpoints)
 	cluster.RequireExit(0, "warning: every reachable endpoint is stale", "status", "--endpoints", replica.HTTP)
 }
+
+func TestUnknownTokenCausesNoWarningOfStaleness(t *testing.T) {
+	t.Parallel()
+	cluster := testcluster.Start(t, 1, 0)
+	result := cluster.RequireExit(5, "unauthenticated", "status", "--token", "unknown")
+	requireEqual(t, "warning in "+result.Stderr, strings.Contains(result.Stderr, "warning"), false)
+}
