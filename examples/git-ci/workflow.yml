@@ -10,6 +10,7 @@ permissions:
   contents: read
 env:
   EPILOG_ENDPOINTS: ${{ vars.EPILOG_ENDPOINTS }}
+  EPILOG_TLS_CA: ci/tls-ca.crt
 defaults:
   run:
     shell: bash

@@ -45,7 +45,7 @@ func TestGitExampleReviewsAndPublishesInStages(t *testing.T) {
 		`test "$(epilog get routes/shop --as-site "$EPILOG_ROLLOUT_SITES")" = green`,
 	}
 
-	tag := commitRoutes("api: blue\nshop: green\nwww: blue\n", "--move $(shop)")
+	tag := commitRoutes("api: blue\nshop: green\nwww: blue\n", "--move $(shop) "+strings.Repeat("é", 3000))
 	requireExit(reviewToken, 0, "\n    -blue\n    +green\n", review...)
 	requireExit(reviewToken, 5, "", publish...)
 	requireExit(publishToken, 0, "is applied at all 3 nodes", publish...)
