@@ -83,11 +83,12 @@ func (c *siteAddCommand) addFollowerSite(ctx context.Context, streams *console, 
 		return err
 	}
 	site := client.Site{Name: c.Name, Region: c.Region, IsFollower: true, Prefixes: c.Prefix}
-	if index := slices.IndexFunc(roster, func(other client.Site) bool { return other.Name == c.Name }); index >= 0 {
-		site.Region = cmp.Or(site.Region, roster[index].Region)
+	rosterIndex := slices.IndexFunc(roster, func(other client.Site) bool { return other.Name == c.Name })
+	if rosterIndex >= 0 {
+		site.Region = cmp.Or(site.Region, roster[rosterIndex].Region)
 	}
 	index, err := connection.AddSites(ctx, []client.Site{site}, c.withMessage())
-	if err == nil && !c.JSON {
+	if err == nil && !c.JSON && rosterIndex < 0 {
 		defer streams.printNotice("Its servers need a join token: epilog token create %s-servers --join %[1]s", c.Name)
 	}
 	return c.reportWrite(streams, index, err)
