@@ -36,7 +36,7 @@ const (
 func formatBenchmarkKey(number uint64) []byte { return fmt.Appendf(nil, "rules/%d", number) }
 
 // drawBenchmarkBlocks returns the blocks of one second. Half of the changes are uniform and half follow Zipf's law.
-// The values are short, so that a day fits in 15 GB. A query reads the same bytes whatever their size.
+// The values are short, so that a day fits in 15 GB. With longer ones a page has more bytes and fewer changes.
 func drawBenchmarkBlocks(second uint64) (drafts []*block.Draft) {
 	const blockCount = uint64(time.Second / blockInterval)
 	random := rand.New(rand.NewPCG(second, 0))

@@ -12,8 +12,8 @@ import (
 )
 
 const (
-	// targetPageSize is what a query reads and decodes for one change.
-	targetPageSize = 128 << 10
+	// A query reads and decodes a page for each change. The count bounds the decoding if the values are short.
+	targetPageSize, targetPagePostingCount = 128 << 10, 2048
 	// A segment ends at either limit, so that an import neither fills the archiver's memory nor delays an upload.
 	maxSegmentSize, maxSegmentPostingCount = 8 << 20, 1 << 20
 )
@@ -23,6 +23,8 @@ type segmentBuilder struct {
 	decoder  *block.Decoder
 	info     segmentInfo
 	postings []posting
+	// firstPagePosting is the index in postings at which the last page starts.
+	firstPagePosting int
 	// pages holds each block after its length.
 	pages []byte
 	// firstElapsed is that of the first block.
@@ -30,6 +32,11 @@ type segmentBuilder struct {
 }
 
 func (b *segmentBuilder) isEmpty() bool { return len(b.pages) == 0 }
+
+func (b *segmentBuilder) isPageFull() bool {
+	return b.info.pages[len(b.info.pages)-1].size >= targetPageSize ||
+		len(b.postings)-b.firstPagePosting >= targetPagePostingCount
+}
 
 // endsBefore reports whether next belongs to another segment.
 //
@@ -53,7 +60,8 @@ func (b *segmentBuilder) addBlock(next *block.Block) error {
 	if b.isEmpty() {
 		b.info.previous, b.info.firstTime, b.firstElapsed = next.Previous(), next.Time, next.Elapsed
 	}
-	if b.isEmpty() || b.info.pages[len(b.info.pages)-1].size >= targetPageSize {
+	if b.isEmpty() || b.isPageFull() {
+		b.firstPagePosting = len(b.postings)
 		b.info.pages = append(b.info.pages, pageInfo{extent: extent{offset: int64(len(b.pages))}})
 	}
 	page, start := &b.info.pages[len(b.info.pages)-1], len(b.pages)
