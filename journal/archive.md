@@ -39,6 +39,20 @@ an old checkpoint, and deleted the earlier history while that was still inside t
 
 The tables do not resolve staged transactions. They record where fragments and commits are, and the query joins them. That keeps each segment independent of the one before, so a restarted archiver reads one header.
 
+### The size of a page
+
+Pages first ended only at 128 KiB. With the benchmark's short values one held about 14,000 changes, and a profile of a busy key's query was 89% decoding. They now also end at 2,048 changes.
+Both archives hold the same day, in SeaweedFS on loopback. Each range is three runs. The machine was shared and the two series were 15 minutes apart, so the bytes are the firmer comparison:
+the absent key reads no page, and its time fell too.
+
+| Changes of the key | 128 KiB | With 30 ms for each request | 128 KiB or 2,048 changes | With 30 ms for each request |
+|---|---|---|---|---|
+| None | 5.2 MB, 0.29 to 0.35 s | 0.46 to 0.52 s | 5.9 MB, 0.11 to 0.18 s | 0.38 to 0.44 s |
+| 24 | 7.9 MB, 0.38 to 0.44 s | 0.58 to 0.63 s | 6.5 MB, 0.14 to 0.17 s | 0.43 to 0.53 s |
+| 2,294 | 252 MB, 3.8 to 4.4 s | 3.6 to 6.4 s | 56 MB, 1.0 to 1.3 s | 3.1 to 3.4 s |
+
+A query needs seven dependent round trips: four listings, a header, a bucket and a page. At 30 ms that is 0.21 s. With 32 requests at a time, the 2,396 of the busy key need 2.2 s.
+
 ## The S3 library
 
 Stripped test programs with `net/http` and zstd, which make the same four calls:
