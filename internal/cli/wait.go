@@ -112,8 +112,17 @@ func (w *fleetWait) pollFleet(ctx context.Context, streams *console) (client.Wai
 	// A call returns as soon as enough sites are done, so these only pace the bar. A later call costs another round
 	// of polls, because it must confirm what sites have reported to an earlier one. So the first covers most waits.
 	const progressDelay, progressInterval = 2 * time.Second, 250 * time.Millisecond
+	// The node renews its reports only when a call starts, so they can expire during a long one. A call for the reasons
+	// directly after that would name current sites as unreachable, so a short wait is one call that includes them.
+	if w.timeout <= progressDelay+progressInterval {
+		result, err := w.fetchResult(ctx, max(w.timeout, progressInterval))
+		if result.Complete {
+			result.KeepOnlyNames()
+		}
+		return result, err
+	}
 	deadline := time.Now().Add(w.timeout)
-	result, err := w.fetchResult(ctx, max(min(w.timeout, progressDelay), progressInterval), client.WithNamesOnly())
+	result, err := w.fetchResult(ctx, progressDelay, client.WithNamesOnly())
 	if err != nil || result.Complete {
 		return result, err
 	}

@@ -4,6 +4,7 @@ import (
 	"encoding/json"
 	"strings"
 	"testing"
+	"time"
 
 	"github.com/hulvane/epilog/client"
 	"github.com/hulvane/epilog/internal/base/testutil"
@@ -55,4 +56,18 @@ func TestPutDelAndTxnWaitForSitesAndRenderers(t *testing.T) {
 		return strings.Contains(result.Stderr, "is committed, but") && strings.Contains(result.Stderr, site.Name)
 	})
 	cluster.RequireExit(0, "1 of 2 nodes", "del", "other/a", "--wait", "--min-percent=50", voter)
+}
+
+func TestShortWaitNamesOnlyTheSitesThatAreBehind(t *testing.T) {
+	t.Parallel()
+	cluster := testcluster.Start(t, 1, 4)
+	cluster.Nodes[1].Kill()
+	index := cluster.RequireCommit("put", "a", "1")
+	const expected = "1 of 5 nodes have not confirmed"
+	testcluster.WaitUntil(t, "the running nodes have reported", func() bool {
+		return strings.Contains(cluster.RequireExit(9, "", "wait", index, "--timeout", "1ms").Stderr, expected)
+	})
+	// The reports are then too recent to be renewed at the start of the next wait, and expire before its end.
+	time.Sleep(time.Second)
+	cluster.RequireExit(9, expected, "wait", index, "--timeout", "2s")
 }
