@@ -104,7 +104,10 @@ func (c *call) serveLeaseKeepAlive() error {
 	}
 	ctx, abort := context.WithCancelCause(c.ctx)
 	defer abort(nil)
-	defer context.AfterFunc(c.server.stopping, func() { abort(rpctypes.ErrGRPCStopped) })()
+	// The gateway has read all requests of the call, so that ends by itself, and its client would not repeat it.
+	if _, isGateway := c.stream.(*gatewayStream); !isGateway {
+		defer context.AfterFunc(c.server.stopping, func() { abort(rpctypes.ErrGRPCStopped) })()
+	}
 	renewals := make(chan *pendingRenewal, maxPipelinedRenewals)
 	go c.receiveRenewals(ctx, renewals)
 	for {

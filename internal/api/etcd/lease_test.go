@@ -3,6 +3,7 @@ package etcd
 import (
 	"context"
 	"errors"
+	"strings"
 	"testing"
 	"time"
 
@@ -78,5 +79,16 @@ func TestRenewalNeedsAConfirmationInTheSameTerm(t *testing.T) {
 		queries := []txn.LeaseQuery{{Kind: txn.RenewLease, ID: 1, Token: servicetest.AdminToken}}
 		_, err := node.Runner.QueryLeases(t.Context(), queries, confirmLeadership)
 		requireError(t, err, sequencer.ErrNotLeader)
+	}
+}
+
+func TestShutdownFinishesARenewalAtTheGateway(t *testing.T) {
+	t.Parallel()
+	f := startLoopbackServer(t)
+	f.server.startStop()
+	body := strings.Repeat(`{"ID":1}`, 2)
+	response := f.callGateway(f.ctx, "POST", "http://localhost/v3/lease/keepalive", servicetest.AdminToken, body)
+	if text := response.Body.String(); strings.Count(text, `"result"`) != 2 || strings.Contains(text, `"error"`) {
+		t.Errorf("response = %d %s, expected two results", response.Code, text)
 	}
 }
