@@ -56,6 +56,10 @@ The first plan was to delete the keys in the loop, as expiry does. That is only 
 may be marked after its keys got their lease, and 10,000 long keys do not fit a block. So the leader submits the end to itself as an ordinary write,
 and staging, locks, versions and admission apply as they are.
 
+At first the keys of an end were planned once, and a key that arrived later refused it. An independent tester (a model) showed that an expired lease of 5,000 keys then
+outlived a writer that kept attaching new ones: its end is staged without the lock, so every attempt met a new key. Now each evaluation extends the plan.
+Replacing the plan instead was wrong, as the new test showed: a staged delete of a key that had left the lease then removed a later, permanent value.
+
 ## Rule sets
 
 | Option | Against |

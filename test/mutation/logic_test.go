@@ -52,6 +52,11 @@ func TestTestsDetectMutations(t *testing.T) {
 			mutation{"sequencer", `reads = append\(reads, e\.submission\.leaseRecords\)`, ""},
 			"sequencer", "LeasesFollowTheirModel", "with lease",
 		},
+		"the end of a lease forgets a key whose delete it has staged": {
+			mutation{"sequencer", `added := slices\.DeleteFunc\(lease\.PlanEnd`,
+				"submission.then = prepareBranch(nil, c.time); added := slices.DeleteFunc(lease.PlanEnd"},
+			"sequencer", "LargeLeaseEnds", "after the end of lease",
+		},
 		"a rollback restores a lease": {
 			mutation{"policy", `requested\.LeaseID = 0`, ""}, "sequencer", "DetachesItsKey", "rollback: items",
 		},

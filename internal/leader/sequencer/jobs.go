@@ -279,6 +279,7 @@ func (c *Core) startEvaluation(j *job) {
 	if j.lock != lockHeld && (!hasFreeSlot || j.blocker != nil && (locksFirst || j.locksConditions)) {
 		return
 	}
+	c.planLeaseEnd(j.submissions[0])
 	outcome := c.findCurrentOutcome(j)
 	needsScan := outcome == outcomeUnknown && !j.isRechecking
 	if needsScan {

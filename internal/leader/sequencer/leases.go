@@ -3,6 +3,7 @@ package sequencer
 import (
 	"cmp"
 	"context"
+	"slices"
 	"time"
 
 	"github.com/hulvane/epilog/internal/leader/lease"
@@ -60,11 +61,18 @@ func (c *Core) finishLeaseExpiry(entry *lease.Entry) {
 	c.leases.FinishAttempt(entry, c.time.Elapsed)
 }
 
-// planLeaseEnd gives a revocation the operations that it may have. It runs again after a wait for a lock.
+// planLeaseEnd gives a revocation the operations that it may have. It runs before each evaluation, because a lease
+// can get keys while its end waits or is staged, and a plan that lacks one is refused.
+//
+// The plan only grows. A job may have staged the delete of a key that has left the lease since, and it notices a
+// later put of that key only if the plan, and so its reads, still has the key.
 func (c *Core) planLeaseEnd(submission *Submission) {
 	if change := submission.Request.Lease; change.IsRevocation() {
-		ops := lease.PlanEnd(&c.state, change.ID)
-		submission.then, submission.plannedOpCount = branch{ops: ops, writes: writeset.New(ops)}, len(ops)
+		added := slices.DeleteFunc(lease.PlanEnd(&c.state, change.ID), func(op kv.Op) bool {
+			return submission.then.writes.ContainsKey(op.Space, op.Key)
+		})
+		submission.then = submission.then.appendOps(added)
+		submission.plannedOpCount = len(submission.then.ops)
 	}
 }
 

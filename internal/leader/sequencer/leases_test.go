@@ -218,6 +218,37 @@ func TestLeasesFollowTheirModel(t *testing.T) {
 	}
 }
 
+// The end of this lease is staged without its lock, so other writes change its keys between the evaluations.
+func TestLargeLeaseEndsWhileItsKeysChange(t *testing.T) {
+	testutil.SkipSimulationUnderRace(t)
+	m := &leaseModel{harness: newHarness(t), promisedUntil: map[int64]time.Duration{}}
+	m.evaluationDuration = 50 * time.Millisecond
+	initial := attachOps(1, buildPuts(strings.Repeat("long", 500), 100, 1)...)
+	m.expectCode(buildLeaseRequest("", 1, txn.MinLeaseTTL), "")
+	m.writeOps(initial...)
+	m.runFor(txn.MinLeaseTTL - 500*time.Millisecond)
+	for step := 0; countLeaseRecords(m.state) > 0; step++ {
+		if step == 100 {
+			t.Fatalf("the lease remains at %v, expected its end at about %v", m.now, txn.MinLeaseTTL)
+		}
+		// The new keys are enough to sweep the index record of the deleted key, which then returns without a lease.
+		key := initial[step].Key
+		m.submitRequest(txn.Request{Ops: []kv.Op{{Kind: kv.Delete, Key: key}}})
+		for batch := range 3 {
+			prefix := fmt.Append(nil, "new/", step, "/", batch, "/")
+			m.submitRequest(txn.Request{Ops: attachOps(1, buildPuts(string(prefix), 50, 1)...)})
+			m.submitRequest(txn.Request{Ops: []kv.Op{kv.DeletePrefix(kv.User, prefix)}})
+		}
+		if step >= 3 {
+			m.submitRequest(txn.Request{Ops: []kv.Op{{Key: initial[step-3].Key}}})
+		}
+		m.runFor(30 * time.Millisecond)
+	}
+	if m.checkCommits(); m.stagedEndCount != 1 {
+		t.Errorf("%d ends were staged, expected 1", m.stagedEndCount)
+	}
+}
+
 func TestRenewalsAreNotLoggedAndOutlastElections(t *testing.T) {
 	const leaseCount, ttl = 700, 5 * time.Second // A new leader loads them in several batches.
 	h := newHarness(t)
