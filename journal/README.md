@@ -24,6 +24,7 @@ entries cite, and `reports/` the full output of their runs.
 - [benchmark-profiles](benchmark-profiles.md): Benchmark profiles with followers and large data
 - [live-path](live-path.md): Where a commit's time and a replica's core go on one-core hosts
 - [dense-fleet](dense-fleet.md): 10,800 servers, and where their time goes
+- [full-fleet-cold-start](full-fleet-cold-start.md): A large fleet of one-core hosts, with every replica emptied
 
 ## Consensus and voters
 
@@ -63,6 +64,7 @@ entries cite, and `reports/` the full output of their runs.
 - [admission-floor](admission-floor.md): The rated load as the floor
 - [admission-spare-cpu](admission-spare-cpu.md): Pacing by spare CPU, and blocks that lag does not split
 - [admission-window](admission-window.md): A window instead of rate limits
+- [admission-slow-hosts](admission-slow-hosts.md): A window that follows the slowest site
 - [refusal-pacing](refusal-pacing.md): Refusals that fill the leader's CPU
 
 ## Gossip
@@ -137,6 +139,7 @@ entries cite, and `reports/` the full output of their runs.
 - [http-api](http-api.md): Large bodies, cursors and history over HTTP
 - [scan-encoding](scan-encoding.md): A binary encoding for long scans
 - [etcd-protocol](etcd-protocol.md): Transactions and watches of the etcd protocol
+- [leases](leases.md): Leases whose renewals are not logged
 - [grpc-server](grpc-server.md): grpc-go in place of a gRPC server of our own
 - [resp-server](resp-server.md): The Redis protocol's parser, I/O model and batched lookups
 - [resp-writes](resp-writes.md): Redis writes in a pipeline
@@ -174,6 +177,7 @@ entries cite, and `reports/` the full output of their runs.
 - [on-call-view](on-call-view.md): What status and the dashboard show during a failure
 - [operations](operations.md): Metrics, dashboard and packaging
 - [audit](audit.md): The audit, and tokens that end
+- [archive](archive.md): An archive of blocks and checkpoints
 - [local-access](local-access.md): Reads without a token on loopback
 - [authority-rotation](authority-rotation.md): Rotating the certificate authority
 - [restore](restore.md): Restoring into a new history
