@@ -50,23 +50,33 @@ A fixed window of 3 s was not run. It needs no state at all, but a site with thr
 
 ## Result
 
+The model's figures are medians of 20 seeds, and of four with 900 sites.
+
 | | Before | After | The worst host needs |
 |---|---|---|---|
-| Model, 70 sites, 52%: 100 MB; 7 MB; the burst | 61 s; 4.2 s; 66% | 28 s; 1.2 s; 98% | 20 s; 1.3 s |
-| The last site's lag meanwhile: median; p99. The steady p99 is 0.6 to 1.4 s. | 0.3; 1.1 s | 0.55; 1.7 s | |
-| Model, 900 sites, 52% | 65 s; 4.2 s; 63% | 49 s; 2.4 s; 92% | The same |
-| Model, 70 sites, 20%: 100 MB, and the lag's p99 | 11.8 s; 130 ms | 8.8 s; 350 ms | 7.8 s |
-| Model, 900 sites, 20% | 26, 37 s; 130 ms | 10.5 s; 350 ms | 7.8 s |
+| Model, 70 sites, 52%: 100 MB | 62 s (56 to 65) | 29 s (18 to 39) | 20 s |
+| 7 MB; the burst | 4.2 s; 67% | 1.6 s; 97% | 1.3 s |
+| The last site's lag beside 100 MB: median; p99. The steady p99 is 0.69 s. | 0.26; 1.14 s | 0.55; 1.62 s | |
+| Model, 900 sites, 52%: 100 MB; 7 MB; the burst | 67 s; 4.2 s; 63% | 46 s; 2.9 s; 97% | The same |
+| Model, 70 sites, 20%: 100 MB, and the lag's p99 | 12.0 s; 130 ms | 8.8 s; 350 ms | 7.8 s |
+| Model, 900 sites, 20% | 15 s (14 to 28); 130 ms | 10.5 s; 350 ms | 7.8 s |
 | Real processes, one run each: 100 MB; 7 MB | 32.3 s; 3.8 s | 8.4 s; 0.92 s | |
 | Their one-key p99 beside 100 MB, over the steady one | 1.28 | 1.18 | |
 
-The model's 7 MB end at the last fragment, so they can be below the time that the worst host needs.
+**Hosts with spare cores are unchanged.** These are medians of three alternating runs of `epilog-bench publish` on a dedicated 32-core machine, with the one-key p99 in ms. The first run of the old build met a busy hypervisor.
+
+| | 7 MB | Random | 100 MB | Addresses | Rollback | Another token beside a flood |
+|---|---|---|---|---|---|---|
+| Before | 0.83 s; 190 | 1.63 s; 194 | 3.87 s; 177 | 6.29 s; 224 | 4.97 s; 223 | 329 |
+| After | 0.80 s; 192 | 1.66 s; 244 | 3.80 s; 171 | 6.00 s; 217 | 4.89 s; 214 | 357 |
+
+One run had a p99 of 433 ms beside random values, and one 543 ms beside the flood, so those two cases ran again, on fewer cores each. Ten runs gave 191 ms (181 to 232) before and 197 (184 to 254) after. Five of the flood gave 592 (419 to 773) and 437 (355 to 503).
 
 **What it costs.**
 
 - The slowest site is now busy throughout, so it has a queue: 140 ms at the median on calm hosts, where the rule of the spare CPU left none.
 - With a site that has only a quarter to spare, 7 MB beside the rated load take 8.6 s instead of 4.2. The reserve had let that site fall 1.8 s behind; now it is 0.8 s.
-- Among 900 hosts, of which about 14 lose half of their core, one is always in a stall. 100 MB then take 2.5 times what the worst host needs. A leader that has not yet seen a light log there took 70 and 93 s.
+- Among 900 hosts, of which about 14 lose half of their core, one is always in a stall. 100 MB then take 2.3 times what the worst host needs. A leader that has not yet seen a light log there took 70 and 93 s.
 
 **What is deleted:** the shrinking by queue delay and the cautious phase after it, both CPU rules of staging and that of expiry, and the reserve. The spare CPU still decides whether a prefetch starts, and paces its announcements.
 
@@ -77,6 +87,8 @@ The model's 7 MB end at the last fragment, so they can be below the time that th
   With that limit for staging too, a new leader of the 900 sites never learned their stalls, and took 107 and 110 s. So the whole log may reach 1.2.
 - **Smoothing over one round trip** oscillated, with 0.86 s of lag. Over two it is stable, but a new leader needed 2.0 s for 7 MB of random values instead of 1.7. So confirmations without a queue still count extra.
 - **Clamping the state at 3 s** discarded a part of each confirmation. The window of a fast fleet dipped between two marks, and half of another token's writes beside a flood found no room.
+- **The first version starved without marks.** A replica of the previous release reports none, so its confirmations take 500 ms longer, which passed for a queue. 7 MB took 29 s in the model, and the reserve was no longer there to hide it.
+  That delay is now part of the round trip: 3.2 s at a new leader, and under 2 s afterwards.
 
 ## Batches wait for no site
 

@@ -26,6 +26,9 @@ const (
 	pathDelayRise = 0.02
 	// usualQueueDuration is the time constant of usualQueueDelay. It spans several stalls of a host.
 	usualQueueDuration = 8 * time.Second
+	// A busy log has a mark within maxMarkDelay, which minWindow allows for. A longer delay is part of the round trip:
+	// a replica of the previous release reports no marks, and a log that compresses very well has few.
+	maxMarkDelay = 250 * time.Millisecond
 
 	// Blocks grow as the least spare falls from shortBlockCores to longBlockCores. A healthy one-core host
 	// stays above that range. Within it, a host is late for lack of CPU, and that outweighs the wait for a
@@ -43,6 +46,8 @@ type fleetState struct {
 	pathDelay time.Duration
 	// usualQueueDelay is the mean of queueDelay while the log is light. The hosts' stalls cause it, and not the log.
 	usualQueueDelay time.Duration
+	// missingMarkDelay is how far confirmedTime trails the least log time, beyond maxMarkDelay.
+	missingMarkDelay time.Duration
 	// confirmedTime is the time up to which every replica has applied the log.
 	confirmedTime time.Duration
 	// spareCores is the least of any replica.
@@ -66,6 +71,7 @@ func (f *fleetState) readReports(now, lightDuration time.Duration, reports []lag
 	if len(reports) == 0 {
 		f.pathDelay, f.confirmedTime = unreportedDelay, now-unreportedDelay
 	}
+	leastLogTime := now - f.pathDelay
 	for i, report := range reports {
 		if i == 0 || report.Prefetch.Compare(f.prefetchPosition) < 0 {
 			f.prefetchPosition = report.Prefetch
@@ -81,15 +87,17 @@ func (f *fleetState) readReports(now, lightDuration time.Duration, reports []lag
 		}
 		f.pathDelay, f.spareCores = max(f.pathDelay, pathDelay), min(f.spareCores, report.SpareCores)
 		f.confirmedTime = min(f.confirmedTime, time.Duration(report.GetConfirmedTime()))
+		leastLogTime = min(leastLogTime, time.Duration(report.LogTime))
 	}
+	f.missingMarkDelay = max(leastLogTime-f.confirmedTime-maxMarkDelay, 0)
 	maps.DeleteFunc(f.paths, func(_ string, known path) bool { return now-known.reportedAt > historyDuration })
 	weight := computeWeight(lightDuration, usualQueueDuration)
 	f.usualQueueDelay += time.Duration(float64(f.queueDelay-f.usualQueueDelay) * weight)
 }
 
-// getUsualRoundTrip returns the mean time from sealing a block to its confirmation while the log is light.
+// getUsualRoundTrip returns the mean time from sealing a block to its confirmation, without any queue of the log.
 func (f *fleetState) getUsualRoundTrip() time.Duration {
-	return f.pathDelay + f.usualQueueDelay
+	return f.pathDelay + f.usualQueueDelay + f.missingMarkDelay
 }
 
 // getCPUShortage rises from 0 to 1 as the least spare CPU falls from shortBlockCores to longBlockCores.

@@ -62,6 +62,8 @@ type simulatedReplica struct {
 	// claimedLag is added to what the replica reports.
 	claimedLag   time.Duration
 	isCatchingUp bool
+	// reportsNoMarks is set for a replica of the previous release.
+	reportsNoMarks bool
 
 	appliedCount int
 	appliedBytes uint64
@@ -186,8 +188,10 @@ func (f *fleet) advanceReplica(replica *simulatedReplica) {
 		replica.budget -= f.costs[replica.appliedCount]
 		replica.usedCost += f.costs[replica.appliedCount]
 		replica.appliedBytes += uint64(f.compressedSizes[replica.appliedCount])
-		replica.core.AddBlock(int64(f.sealTimes[replica.appliedCount]-replica.claimedLag),
-			f.compressedSizes[replica.appliedCount])
+		if !replica.reportsNoMarks {
+			replica.core.AddBlock(int64(f.sealTimes[replica.appliedCount]-replica.claimedLag),
+				f.compressedSizes[replica.appliedCount])
+		}
 		replica.appliedCount, replica.appliedAt = replica.appliedCount+1, f.now
 	}
 	if replica.appliedCount == receivedCount {

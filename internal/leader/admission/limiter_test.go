@@ -83,6 +83,23 @@ func TestStagingKeepsABusyHostsQueueShort(t *testing.T) {
 	}
 }
 
+// Only log time confirms the log of a replica of the previous release, and a log that compresses to almost nothing.
+func TestStagingKeepsItsPaceWithoutMarks(t *testing.T) {
+	for _, test := range []struct {
+		rate                float64
+		maxDuration, maxLag time.Duration
+	}{{20, 3500 * time.Millisecond, 150 * time.Millisecond}, {2, 4 * time.Second, time.Second}} {
+		f := newFleet(t, 200, test.rate)
+		f.replicas[1].reportsNoMarks = true
+		f.offerLoad(5*time.Second, 1)
+		for range 3 {
+			if duration := f.stageRuleSet(4.5); duration > test.maxDuration || f.maxLag > test.maxLag {
+				t.Errorf("%+v: staging took %v with a lag of %v", test, duration, f.maxLag)
+			}
+		}
+	}
+}
+
 func TestOverloadStartsNearTheCapacityOfABusyHost(t *testing.T) {
 	for _, rate := range []float64{1.1, 1.5, 2.3} {
 		f := newFleet(t, 200, rate)

@@ -9,8 +9,11 @@ import (
 	"time"
 )
 
+// smallFleetSiteCount is the fleet to which the limits of the test apply.
+const smallFleetSiteCount = 70
+
 var (
-	stolenSiteCount = flag.Int("sites", 70, "replicas of the fleet whose hosts lose CPU time")
+	stolenSiteCount = flag.Int("sites", smallFleetSiteCount, "replicas of the fleet whose hosts lose CPU time")
 	stolenSeedCount = flag.Int("seeds", 3, "seeds with which that fleet runs")
 )
 
@@ -36,7 +39,9 @@ func newStolenFleet(t *testing.T, siteCount int, maxSteal float64, seed uint64) 
 	for len(meanSteals) < siteCount {
 		meanSteals = append(meanSteals, min(0.06*math.Exp(random.NormFloat64()), maxSteal))
 	}
-	f.isReportLost = func() bool { return random.Float64() < reportLoss }
+	// The losses have a generator of their own, so that two designs meet the same stalls.
+	lossRandom := rand.New(rand.NewPCG(seed, 1))
+	f.isReportLost = func() bool { return lossRandom.Float64() < reportLoss }
 	f.beforeStep = func() {
 		var lag time.Duration
 		for i, replica := range f.replicas {
@@ -91,7 +96,8 @@ func TestStagingFollowsTheCapacityOfHostsThatStall(t *testing.T) {
 			t.Logf("steal %.2f, seed %d: 100 MB in %.1f s, the worst host needs %.1f; 7 MB in %v; %.2f of a burst",
 				test.maxSteal, seed, seconds, leastSeconds, smallDuration, share)
 			t.Logf("lag beside 100 MB %v, p99 %v; steady %v, p99 %v", median, p99, steadyMedian, steadyP99)
-			if seconds > test.maxSlowdown*leastSeconds || share < test.minAcceptedShare || p99 > test.maxLag {
+			isMissed := seconds > test.maxSlowdown*leastSeconds || share < test.minAcceptedShare || p99 > test.maxLag
+			if isMissed && *stolenSiteCount == smallFleetSiteCount {
 				t.Errorf("the figures of seed %d miss %+v", seed, test)
 			}
 		}
