@@ -34,6 +34,10 @@ type phase struct {
 	// Neither duration includes the time between two responses.
 	sentSize, receivedSize        int
 	sendDuration, arrivalDuration time.Duration
+	// otherSize bytes of other shards arrived meanwhile, from a parent or an earlier holder.
+	otherSize int
+	// hasQueue is set if round trips showed a queue at the end.
+	hasQueue bool
 }
 
 // linkModel estimates the rate and the random loss of the path from the holder.
@@ -84,13 +88,19 @@ func (m *linkModel) addPhase(p *phase) {
 		m.rates = [...]float64{rate, m.rates[0], m.rates[1]}
 		// A link with room delivers all that survives the random loss, and a full one 1/highGain of that.
 		m.hasRoom = rate >= (1+1/highGain)/2*(1-m.loss)*float64(p.sentSize)/sendSeconds
+	case p.otherSize > 0 && p.otherSize >= p.sentSize-p.receivedSize:
+		// The other shards may have taken the room that a low phase leaves, so its loss proves nothing.
 	case m.hasSample:
 		sample := 1 - float64(p.receivedSize)/float64(p.sentSize)
 		// A low phase that fits delivers lowGain/highGain of what a high one does. If it is closer to delivering as
 		// much, it has filled the link too. Counting that overflow as loss would raise the rate and the parity, and
 		// with them the overflow. One that delivers far more only shows that the high one met a burst of loss.
+		minFullRatio := (1 + lowGain/highGain) / 2
+		if p.hasQueue {
+			minFullRatio = lowGain // The high phase has left the queue full, so the first shards overflow.
+		}
 		highRate := max(m.getDeliveryRate(), m.rates[0])
-		if min(rate, highRate) > (1+lowGain/highGain)/2*max(rate, highRate) {
+		if min(rate, highRate) > minFullRatio*max(rate, highRate) {
 			sample = 0
 		}
 		size := min(float64(p.sentSize), lossMemory/2)

@@ -167,9 +167,7 @@ func (c *Core) handleShard(from *neighbor, s *shard, payload []byte) {
 		return
 	}
 	c.inbound.countArrivedShard(c.now, len(s.data))
-	if s.kind == kindPulledShard {
-		c.stream.noteShard(from, s)
-	}
+	c.stream.noteShard(from, s)
 	isFromParent := s.kind == kindPushedShard && c.upstream.notePushedShard(from, s)
 	if !c.window.isMissing(s.id) || (c.window.isDiverged() && s.id.history == c.window.head.History) {
 		return

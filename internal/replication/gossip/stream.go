@@ -41,7 +41,7 @@ func (r *streamRequest) getDuration() time.Duration {
 
 // isAnsweredBy tells the shards of this response from those of earlier pulls for the same block.
 func (r *streamRequest) isAnsweredBy(s *shard) bool {
-	if r.id != s.id {
+	if s.kind != kindPulledShard || r.id != s.id {
 		return false
 	}
 	if len(r.ranges) == 0 || r.blockSize != s.blockSize {
@@ -133,6 +133,11 @@ func (s *pullStream) pullGap(id blockID, g *gap) {
 		g.retryAt = s.now + maintenanceInterval
 		return
 	}
+	// The gap may have expired and opened again. The holder would drop a second pull, which would pass for a loss.
+	if slices.ContainsFunc(s.pending, func(r *streamRequest) bool { return r.id == id }) {
+		g.retryAt = never
+		return
+	}
 	loss := s.link.loss
 	if g.attemptCount > 0 {
 		loss += retryLoss
@@ -154,10 +159,13 @@ func (s *pullStream) pullGap(id blockID, g *gap) {
 	g.attemptCount++
 }
 
-// noteShard takes every pulled shard, needed or not.
+// noteShard takes every shard, needed or not.
 func (s *pullStream) noteShard(from *neighbor, received *shard) {
 	index := slices.IndexFunc(s.pending, func(r *streamRequest) bool { return r.isAnsweredBy(received) })
 	if from != s.holder || index < 0 {
+		if len(s.pending) > 0 {
+			s.pending[0].phase.otherSize += len(received.data)
+		}
 		return
 	}
 	r, interval := s.pending[index], s.now-s.shardAt
@@ -211,6 +219,7 @@ func (s *pullStream) finishRequests(hasEnded func(*streamRequest) bool) {
 		}
 		s.scheduleRetry(r.id, s.now)
 		if p != s.phase && p.sentSize > 0 && (len(s.pending) == 0 || s.pending[0].phase != p) {
+			p.hasQueue = s.inbound.queueingDelay > congestionDelay
 			s.link.addPhase(p)
 		}
 	}

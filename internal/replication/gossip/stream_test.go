@@ -25,7 +25,8 @@ func startTestStream() *pullStream {
 func receiveTestShard(s *pullStream, now time.Duration, sequence uint64, index uint8) {
 	s.now = now
 	s.noteShard(s.holder, &shard{
-		id: blockID{1, sequence}, blockSize: 4 * maxShardSize, index: index, data: make([]byte, maxShardSize),
+		kind: kindPulledShard, id: blockID{1, sequence}, blockSize: 4 * maxShardSize, index: index,
+		data: make([]byte, maxShardSize),
 	})
 }
 

@@ -48,7 +48,10 @@ func (s *pushSuspension) update() {
 		s.isPushSuspended = false
 		// The stream no longer fills the link, so the loss and the delay that remain are those of the path.
 		s.inbound.loss = s.stream.link.loss
-		s.addPathDelay(min(s.inbound.queueingDelay, slices.Min(s.inbound.recentDelays[:])))
+		// A short delay may be the queue of the last phase. Push would keep that queue full, and so keep it hidden.
+		if delay := min(s.inbound.queueingDelay, slices.Min(s.inbound.recentDelays[:])); delay > congestionDelay {
+			s.addPathDelay(delay)
+		}
 	}
 }
 

@@ -1,11 +1,8 @@
 package overlay
 
 import (
-	"fmt"
 	"testing"
 	"time"
-
-	"github.com/hulvane/epilog/internal/base/testutil"
 )
 
 // startFleetWithTooNarrowLink returns a site whose link carries two thirds of the log, and loses nothing at random.
@@ -40,19 +37,13 @@ func TestSiteOnTooNarrowLinkReportsItsLagAndNoHighLoss(t *testing.T) {
 	})
 }
 
-// The same cause fails TestCongestionDoesNotRaiseParity, whose link is wider, on about 2 of 100 seeds.
 func TestOverflowOfTooNarrowLinkCountsAsNoLoss(t *testing.T) {
 	forEachSeed(t, nil, func(t *testing.T, seed uint64) {
 		fleet, site := startFleetWithTooNarrowLink(seed)
 		fleet.RunFor(5 * time.Second)
-		testutil.ExpectFailure(t, "A full link's overflow partly counts as random loss", func() error {
-			for range 100 {
-				fleet.RunFor(100 * time.Millisecond)
-				if loss := site.Core.Stats().Loss; loss > 0.02 {
-					return fmt.Errorf("loss = %.3f, expected at most 0.02", loss)
-				}
-			}
-			return nil
-		})
+		for range 100 {
+			fleet.RunFor(100 * time.Millisecond)
+			requireAtMost(t, "loss that sizes parity", site.Core.Stats().Loss, 0.02)
+		}
 	})
 }
