@@ -20,7 +20,8 @@ type linkMonitor struct {
 }
 
 // observeLink returns the link of a replica whose catch-up, which may be nil, receives beside its gossip. A node that
-// is current is never losing, because the two rates then differ only by chance.
+// is current is never losing, because the two rates then differ only by chance. It clears the time left of
+// catchup throughout a period of deficits, in which the log grows faster than the transfer.
 func (m *linkMonitor) observeLink(now time.Time, stats *gossip.Stats, catchup *apitypes.Catchup,
 	isCurrent bool,
 ) *apitypes.Link {
@@ -36,12 +37,14 @@ func (m *linkMonitor) observeLink(now time.Time, stats *gossip.Stats, catchup *a
 	if isCurrent || now.Sub(m.lastDeficitAt) > maxSurplusDuration {
 		m.losingSince = time.Time{}
 	}
-	if isCurrent || link.ReceiveBytesPerSecond >= link.LogBytesPerSecond {
-		return link
+	if !isCurrent && link.ReceiveBytesPerSecond < link.LogBytesPerSecond {
+		if m.lastDeficitAt = now; m.losingSince.IsZero() {
+			m.losingSince = now
+		}
+		link.LosingForMs = max(now.Sub(m.losingSince).Milliseconds(), 1)
 	}
-	if m.lastDeficitAt = now; m.losingSince.IsZero() {
-		m.losingSince = now
+	if catchup != nil && !m.losingSince.IsZero() {
+		catchup.SecondsLeft = 0
 	}
-	link.LosingForMs = max(now.Sub(m.losingSince).Milliseconds(), 1)
 	return link
 }

@@ -38,3 +38,20 @@ func TestLinkIsLosingWhileItReceivesLessThanTheLog(t *testing.T) {
 		}
 	}
 }
+
+func TestTimeLeftReturnsOnlyAfterALastingSurplus(t *testing.T) {
+	var monitor linkMonitor
+	start, stats := time.Now(), gossip.Stats{Link: gossip.LinkStatus{LogRate: 650}}
+	for _, step := range []struct {
+		elapsed             time.Duration
+		catchupRate         int64
+		expectedSecondsLeft float64
+	}{{0, 700, 43}, {time.Second, 400, 0}, {2 * time.Second, 900, 0}, {2*time.Second + maxSurplusDuration, 900, 43}} {
+		catchup := apitypes.Catchup{BytesPerSecond: step.catchupRate, SecondsLeft: 43}
+		monitor.observeLink(start.Add(step.elapsed), &stats, &catchup, false)
+		if catchup.SecondsLeft != step.expectedSecondsLeft {
+			t.Errorf("after %v: SecondsLeft = %v, expected %v", step.elapsed, catchup.SecondsLeft,
+				step.expectedSecondsLeft)
+		}
+	}
+}

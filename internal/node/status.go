@@ -82,9 +82,6 @@ func (n *Node) Status() apitypes.Status {
 	}
 	if n.voter == nil {
 		status.Link = n.link.observeLink(time.Now(), &stats.Gossip, status.Catchup, n.gossip.IsCurrent())
-		if status.Link.LosingForMs > 0 && status.Catchup != nil {
-			status.Catchup.SecondsLeft = 0 // The log grows faster than the transfer.
-		}
 	}
 	// Silence alone is not enough: a sole voter whose sites are down receives nothing, but is current.
 	silence, cause := n.connectivity.MeasureSilence(n.buildObservation())

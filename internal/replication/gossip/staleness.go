@@ -29,6 +29,22 @@ type confirmation struct {
 	proof *proof
 }
 
+// appendConfirmation keeps list within maxConfirmations by dropping the one whose neighbors are closest in time.
+// A node that is far behind needs them at every age: it reaches the oldest next, and the newest in the end.
+func appendConfirmation(list []confirmation, added confirmation) []confirmation {
+	if list = append(list, added); len(list) <= maxConfirmations {
+		return list
+	}
+	measureSpacing := func(index int) time.Duration { return (list[index+1].asOf - list[index-1].asOf).Abs() }
+	dropped := 1
+	for index := 2; index < len(list)-1; index++ {
+		if measureSpacing(index) < measureSpacing(dropped) {
+			dropped = index
+		}
+	}
+	return slices.Delete(list, dropped, dropped+1)
+}
+
 // stalenessTracker moves each confirmation from unverified (beyond the head) to
 // unapplied (beyond the store) to appliedAsOf.
 type stalenessTracker struct {
@@ -77,10 +93,7 @@ func (s *stalenessTracker) addConfirmation(added confirmation) {
 	if added.asOf <= s.newest.asOf {
 		return
 	}
-	if len(s.unverified) == maxConfirmations {
-		s.unverified = slices.Delete(s.unverified, 0, 1)
-	}
-	s.unverified = append(s.unverified, added)
+	s.unverified = appendConfirmation(s.unverified, added)
 	s.verifyConfirmations()
 }
 
@@ -102,7 +115,7 @@ func (s *stalenessTracker) verifyConfirmations() {
 		if candidate.asOf > s.newest.asOf && candidate.position.History == s.window.head.History &&
 			!s.window.contradicts(candidate.position) && !s.deniesHead(candidate) {
 			s.newest = candidate
-			s.unapplied = append(s.unapplied[:min(len(s.unapplied), maxConfirmations-1)], candidate)
+			s.unapplied = appendConfirmation(s.unapplied, candidate)
 		}
 		return true
 	})

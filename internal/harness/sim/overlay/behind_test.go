@@ -47,3 +47,21 @@ func TestOverflowOfTooNarrowLinkCountsAsNoLoss(t *testing.T) {
 		}
 	})
 }
+
+func TestSiteOnTooNarrowLinkOverstatesItsStalenessOnlySlightly(t *testing.T) {
+	forEachSeed(t, nil, func(t *testing.T, seed uint64) {
+		fleet, site := startFleetWithTooNarrowLink(seed)
+		// committedAt has, for each sequence, a time at which that block was no longer the newest.
+		var committedAt []time.Duration
+		for site.Core.Stats().Jumps == 0 {
+			fleet.RunFor(100 * time.Millisecond)
+			for uint64(len(committedAt)) < fleet.Voters[0].Applied.Sequence {
+				committedAt = append(committedAt, fleet.Now())
+			}
+			if site.Applied.Sequence < uint64(len(committedAt)) {
+				reported, _ := site.Core.Staleness(fleet.Now())
+				requireAtMost(t, "staleness", reported, fleet.Now()-committedAt[site.Applied.Sequence]+time.Second)
+			}
+		}
+	})
+}
