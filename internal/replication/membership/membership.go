@@ -237,20 +237,23 @@ func (m *Membership) rejoinMissingPeers(ctx context.Context, list *memberlist.Me
 // compareTables repairs what gossip has missed. It exchanges tables with a random member, but only if their digests
 // differ: a table of 10,000 members takes 100 KB and about 100 ms of CPU on each side.
 //
-// After a mass join, members may be spreading without gossip. The node then compares at short intervals, until
-// an exchange adds nothing.
+// After a mass join, members may be spreading without gossip. The node then compares at once, and doubles the
+// interval after each comparison that adds nothing. One such peer proves little: it may lack the same members.
 func (m *Membership) compareTables(ctx context.Context, list *memberlist.Memberlist, adapter *transportAdapter) {
-	dueAt := time.Now().Add(rand.N(comparisonInterval))
+	dueAt, interval := time.Now().Add(rand.N(comparisonInterval)), comparisonInterval
 	for syncutil.Sleep(ctx, rejoinInterval+rand.N(rejoinInterval)) {
-		if !m.hasMassJoin.Swap(false) && time.Now().Before(dueAt) {
+		if m.hasMassJoin.Swap(false) {
+			interval = rejoinInterval
+		} else if time.Now().Before(dueAt) {
 			continue
 		}
 		target, aliveCount := m.table.chooseLivePeer(m.config.Self.Name)
-		dueAt = time.Now().Add(comparisonInterval * time.Duration(max(1, bits.Len(uint(aliveCount-1))-4)))
+		interval = min(2*interval, comparisonInterval*time.Duration(max(1, bits.Len(uint(aliveCount-1))-4)))
+		dueAt = time.Now().Add(interval)
 		if aliveCount > 1 && adapter.hasOtherDigest(target) {
 			_, _ = list.Join([]string{target.Address.String()}) // The next round tries another member.
 			if m.table.countMembers().AliveMembers > aliveCount {
-				dueAt = time.Now()
+				dueAt, interval = time.Now(), rejoinInterval
 			}
 		}
 	}
