@@ -39,7 +39,7 @@ func (l checkedLeader) ReadPosition(ctx context.Context) (block.Position, error)
 func (n *Node) buildMismatchCheck() func(context.Context) error {
 	var checkedCount uint64
 	return func(ctx context.Context) error {
-		count := n.gossip.Stats().HashMismatches
+		count := n.gossip.GetCounters().HashMismatches
 		if count == checkedCount || n.divergence.hasDiverged(n.store) {
 			return nil
 		}

@@ -148,6 +148,7 @@ func (n *Node) recordSession(identity transport.Identity) (isRevoked bool) {
 // publishPeers tells the parts of replication which peers exist, at each change.
 func (n *Node) publishPeers(ctx context.Context) error {
 	needsSurvivingState := false
+	var gossipPeers map[string]peer.Info
 	peers := map[string]peer.Info{}
 	for ticks := time.Tick(settingsInterval); ; {
 		select {
@@ -172,7 +173,10 @@ func (n *Node) publishPeers(ctx context.Context) error {
 		}
 		infos := listInfos(peers)
 		n.publishLagPeers(infos)
-		n.gossip.SetPeers(infos)
+		if !maps.Equal(peers, gossipPeers) { // Most changes are of liveness, and ordering a group takes milliseconds.
+			n.gossip.SetPeers(infos)
+			gossipPeers = maps.Clone(peers)
+		}
 		aliveNames := make([]string, 0, len(members))
 		for _, member := range members {
 			if member.Alive {

@@ -327,3 +327,10 @@ func (r *Runner) Stats() Stats {
 	defer r.mutex.Unlock()
 	return r.core.Stats()
 }
+
+// GetCounters returns Stats.Counters, without the cost of listing the parents.
+func (r *Runner) GetCounters() Counters {
+	r.mutex.Lock()
+	defer r.mutex.Unlock()
+	return r.core.counters
+}
