@@ -148,6 +148,8 @@ func (g *generation) applyOp(op *indexedOp, value delta.StoredValue) {
 		g.health.reportDamage(g.indexPrivateItem(op.Space, op.Key, value, op.ElapsedDeadline))
 	case op.Space == stagingSpace:
 		delete(g.stagings, parseStagingID(op.Key))
+	case op.Kind == kv.DeleteRange && op.Space == kv.User:
+		g.countDeletedKeys(op.Range())
 	}
 	g.getActiveLayer().Add(&op.Op, op.index, value)
 }

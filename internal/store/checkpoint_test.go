@@ -238,6 +238,27 @@ func TestCheckpointIsNeededAfterAMinuteOfReferenceLoad(t *testing.T) {
 	requireEqual(t, "NeedsCheckpoint with a pending mark", s.NeedsCheckpoint(), false)
 }
 
+func TestCheckpointIsNeededAfterALargeRangeDeletion(t *testing.T) {
+	t.Parallel()
+	const keyCount = 2 * maxReplayOpCount
+	s, load := openStore(t, Options{Directory: t.TempDir()}), newWorkload(keyCount, 1)
+	for number := 0; number < keyCount; {
+		drawNext := func() int { number++; return number }
+		requireNoError(t, s.Apply(load.sealPuts(keyCount/12, drawNext, number == keyCount/12*11)))
+	}
+	writePendingCheckpoint(t, s)
+	for _, step := range []struct {
+		deleted  kv.Range
+		expected bool
+	}{{kv.PrefixRange([]byte("absent/")), false}, {kv.Range{}, true}} {
+		op := kv.Op{Kind: kv.DeleteRange, Key: step.deleted.Start, End: step.deleted.End}
+		requireNoError(t, s.Apply(load.chain.SealBody(&block.Body{
+			Transactions: []block.Transaction{{Modifies: true, Ops: []kv.Op{op}}},
+		})))
+		requireEqual(t, fmt.Sprintf("NeedsCheckpoint after deleting %q", op.Key), s.NeedsCheckpoint(), step.expected)
+	}
+}
+
 func TestRestsShrinkGraduallyWithMemoryLoad(t *testing.T) {
 	for load, expected := range map[float64]time.Duration{0: 100, 1: 100, 1.5: 50, 2: 0, 5: 0} {
 		requireEqual(t, fmt.Sprint("rest at load ", load), shortenRest(100, load), expected)

@@ -11,6 +11,8 @@ import (
 	"golang.org/x/sys/unix"
 
 	"github.com/hulvane/epilog/internal/base/syncutil"
+	"github.com/hulvane/epilog/internal/model/kv"
+	"github.com/hulvane/epilog/internal/store/checkpoint"
 )
 
 const (
@@ -83,6 +85,17 @@ func (g *generation) measureLayerLoad() float64 {
 	return float64(g.measureLayerMemory()) / float64(g.minMemoryLimit)
 }
 
+// countDeletedKeys adds the base chunks that lie inside deleted to deletedKeyCount. A range deletion is one
+// operation to replay, but a digest or a backup of the changes since the base lists each of its keys.
+func (g *generation) countDeletedKeys(deleted kv.Range) {
+	shards := g.base.Spaces[kv.User]
+	for i := checkpoint.FindShard(shards, deleted.Start); i < len(shards) && deleted.Overlaps(shards[i].Keys); i++ {
+		if len(shards[i].Chunks) > 0 && deleted.Covers(shards[i].Keys) {
+			g.deletedKeyCount += int64(shards[i].GetBaseChunk().Info.ItemCount)
+		}
+	}
+}
+
 // NeedsCheckpoint reports whether the leader should mark a checkpoint now: much has
 // changed since the last one, or the compression table has, and none is waiting to be written.
 func (s *Store) NeedsCheckpoint() bool {
@@ -91,7 +104,8 @@ func (s *Store) NeedsCheckpoint() bool {
 	isSpaced := time.Duration(g.headStamp.Elapsed-g.base.Elapsed) >= minCheckpointInterval
 	isDue := isSpaced &&
 		(g.base.HasMixedTables || g.exceedsReplayLimits(maxReplayOpCount, maxReplayLogSize, maxReplayBlockCount))
-	return len(g.marks) == 0 && (isDue || g.measureMemoryLoad() >= 1 || g.isTableChanged)
+	isUrgent := g.measureMemoryLoad() >= 1 || g.isTableChanged || g.deletedKeyCount >= maxReplayOpCount
+	return len(g.marks) == 0 && (isDue || isUrgent)
 }
 
 // IsBacklogged reports whether writes have outrun the pending checkpoint so far

@@ -49,6 +49,8 @@ type generation struct {
 	minMemoryLimit int64
 	// shouldEndReplay, if set, is called before each replayed block.
 	shouldEndReplay func() bool
+	// deletedKeyCount estimates the keys of the base that range deletions since the last mark cover.
+	deletedKeyCount int64
 	// maintenanceWork has been applied since maintainedAt; see Store.requestMaintenance.
 	maintenanceWork int
 	maintainedAt    time.Time
@@ -199,7 +201,7 @@ func (g *generation) markCheckpoint(isFull bool) {
 	g.marks = append(g.marks,
 		checkpointMark{position: g.head, stamp: g.headStamp, appliedAt: time.Now(), isFull: isFull})
 	syncutil.Notify(g.markApplied)
-	g.activeLayer, g.isTableChanged = nil, false
+	g.activeLayer, g.isTableChanged, g.deletedKeyCount = nil, false, 0
 	g.values.Seal()
 }
 

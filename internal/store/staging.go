@@ -106,8 +106,14 @@ func (g *generation) commitStaging(id, index uint64) {
 	const maxThresholdDoublings, maxLayers = 3, 64
 	threshold := g.minStackedOpCount << min(len(g.layers)/2, maxThresholdDoublings)
 	committed := g.stagings[id]
+	if committed == nil { // The staging had no fragments.
+		return
+	}
+	staged := committed.layer.Snapshot()
+	for _, deleted := range staged.ListDeletedRanges(kv.User, kv.Range{}) {
+		g.countDeletedKeys(deleted)
+	}
 	switch {
-	case committed == nil: // The staging had no fragments.
 	case committed.layer.OpCount() < threshold || len(g.layers) >= maxLayers:
 		g.getActiveLayer().AddLayer(committed.layer, index)
 	default:
