@@ -18,6 +18,7 @@ func TestRememberedPeersOutlastAReadError(t *testing.T) {
 		for _, node := range fleet.nodes {
 			node.stop()
 		}
+		time.Sleep(time.Second) // A packet in flight would tell a restarted node about the others.
 		first, path := fleet.nodes[0], filepath.Join(fleet.nodes[0].directory, peersFileName)
 		intactPath, linkPath := filepath.Join(t.TempDir(), "intact"), filepath.Join(t.TempDir(), "link")
 		// Offset 0 is not mapped, so a read fails with EIO.
