@@ -24,6 +24,9 @@ const (
 	publishQueueSize = 4096
 	// deliverRetryInterval paces the retries of a store that fails, as on a full disk.
 	deliverRetryInterval = 250 * time.Millisecond
+	// The Core's maintenance moves by up to maxTickAdvance toward the ticks of the other periodic tasks, and then stays
+	// with them. Waking the process is two fifths of the CPU time of an idle replica.
+	maxTickAdvance = maintenanceInterval / 10
 
 	// This fails to compile if a shard does not fit in a datagram.
 	_ = uint(transport.MaxDatagramPayload - maxShardSize - maxShardHeaderSize)
@@ -134,6 +137,7 @@ func (r *Runner) Run(ctx context.Context) error {
 }
 
 func (r *Runner) runTick() {
+	lateness := maintenanceInterval - syncutil.GetTickDelay(maintenanceInterval)
 	r.clock.Refresh()
 	// A block is published before it is applied. Reading applied first keeps that
 	// order, without which the Core would skip the block.
@@ -153,7 +157,10 @@ func (r *Runner) runTick() {
 		}
 		r.core.SetPaused(r.config.IsPaused != nil && r.config.IsPaused())
 		r.core.SetLeader(r.isLeader.Load())
-		r.core.Tick(now)
+		isMaintenanceDue := now >= r.core.maintenanceAt
+		if r.core.Tick(now); isMaintenanceDue {
+			r.core.maintenanceAt -= min(lateness, maxTickAdvance)
+		}
 		r.timerDeadline = never
 	})
 }
@@ -208,16 +215,16 @@ func (r *Runner) exportState() {
 
 // runStoreLoop makes every call that may wait for the disk.
 func (r *Runner) runStoreLoop(ctx context.Context) {
-	ticker := time.NewTicker(deliverRetryInterval)
-	defer ticker.Stop()
+	timer := time.NewTimer(syncutil.GetTickDelay(deliverRetryInterval))
 	r.loadHeadBlock()
-	// deliverable is nil after a failure, which leaves the retry to ticker.
+	// deliverable is nil after a failure, which leaves the retry to timer.
 	for deliverable := r.deliverable; ; {
 		select {
 		case <-ctx.Done():
 			return
 		case <-deliverable:
-		case <-ticker.C:
+		case <-timer.C:
+			timer.Reset(syncutil.GetTickDelay(deliverRetryInterval))
 			r.loadHeadBlock()
 		}
 		if err := r.deliverBlocks(ctx); err == nil {

@@ -177,7 +177,7 @@ func (r *Runner) driveCore(ctx context.Context) {
 		}
 		interval := TickInterval
 		if progress.Phase == PhaseIdle {
-			interval = IdleInterval
+			interval = syncutil.GetTickDelay(IdleInterval)
 		}
 		select {
 		case result := <-results:
