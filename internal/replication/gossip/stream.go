@@ -29,6 +29,9 @@ type streamRequest struct {
 	phase *phase
 	// size is the bytes of the response. Until a shard has shown the size of the block, it is an estimate.
 	size, receivedSize int
+	// Before startsAt, a shard of its block belongs to a pull from before the stream. It would otherwise end every
+	// earlier request, and a whole round trip of them would count as lost.
+	startsAt time.Duration
 	// A probe that is sent after endsAt reaches the holder when the response has left.
 	endsAt time.Duration
 	// overtakenAt is when a shard of a later response arrived after the latest of this one, or never.
@@ -144,6 +147,7 @@ func (s *pullStream) pullGap(id blockID, g *gap) {
 	}
 	request := &streamRequest{
 		pull: s.gaps.buildPull(id, g, s.holder, convertLoss(loss)), phase: s.phase, overtakenAt: never,
+		startsAt: s.now + s.holder.minRoundTrip - silenceTimeout,
 	}
 	rate := s.link.getSendRate(s.phase.isHigh, s.getMinRate(), s.inbound.queueingDelay)
 	request.bytesPerSecond = int(min(rate, maxPullRate))
@@ -161,7 +165,9 @@ func (s *pullStream) pullGap(id blockID, g *gap) {
 
 // noteShard takes every shard, needed or not.
 func (s *pullStream) noteShard(from *neighbor, received *shard) {
-	index := slices.IndexFunc(s.pending, func(r *streamRequest) bool { return r.isAnsweredBy(received) })
+	index := slices.IndexFunc(s.pending, func(r *streamRequest) bool {
+		return s.now >= r.startsAt && r.isAnsweredBy(received)
+	})
 	if from != s.holder || index < 0 {
 		if len(s.pending) > 0 {
 			s.pending[0].phase.otherSize += len(received.data)

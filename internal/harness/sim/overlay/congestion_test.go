@@ -146,7 +146,7 @@ func TestSiteWithALongRoundTripStaysFresh(t *testing.T) {
 }
 
 func TestSiteRecoversWhenItsRoundTripRisesAboveASecond(t *testing.T) {
-	forEachSeed(t, nil, func(t *testing.T, seed uint64) {
+	forEachSeed(t, []uint64{62}, func(t *testing.T, seed uint64) {
 		fleet := startLosslessFleet(seed, floorLoad)
 		fleet.RunFor(3 * time.Second)
 		fleet.Replicas[0].Host.ExtraDelay = 1200 * time.Millisecond
