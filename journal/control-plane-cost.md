@@ -47,14 +47,36 @@ packet of SWIM needs a handshake. The quick test now checks one small fleet for 
 
 ## 400 replicas on eight cores
 
-They do not settle. Each process gets 0.02 cores, and this machine was busy beside them.
+At first they did not settle. Each process gets 0.02 cores, and this machine was busy beside them.
 
 | Run | All ready after | Then |
 |---|---|---|
 | All nodes on eight cores | 58 s | The voters need more than their share, and reached term 11. |
 | The voters on one core, the replicas on seven | 120 s; 192 s | No election in the first 75 s, which were watched. The cores stayed full, and SWIM kept declaring a few members dead until the runs were stopped. |
 
-In a profile of one replica, gossip's packets took about half of the time and handshakes a sixth. The next step is gossip's idle traffic: 25 packets and 20 ticks a second, even among 11 nodes.
+In a profile of one replica, gossip's packets took about half of the time and handshakes a sixth.
+
+**Roofline.** Idle at 0.013 cores each, they need 5.2 of the seven cores. A start adds about 100 handshakes for each replica. So the cores suffice, but only if little is wasted while they are full.
+Counters in 150 replicas on three cores, which is the same density, showed the waste.
+
+| Cause | Change | Before | After |
+|---|---|---|---|
+| The handshaker alternated between one packet and one new dial, although a handshake takes up to a dozen packets | It empties its queue before each dial | Each second: 11.5 dials, 2.7 sessions, 185 packets | 4.8 dials, 6.3 sessions, 58 packets |
+| A node stopped comparing tables after one peer that lacked the same member | The interval doubles instead | A member missing after 70 and 75 s | None after 57 and 70 s, with the first change too. In virtual time both take 8 s. |
+| Each change of liveness ordered gossip's group again | Only a change of the peers does | 5.6% of a start | Not measured alone |
+| Two periodic tasks listed and sorted the parents to read one counter | They read the counters | 3.6% of an idle replica | Not measured alone |
+| Gossip's 20 ticks a second drifted against the other tasks' | They move toward those | 500 context switches a second; 0.0121 and 0.0129 cores | 410; 0.0107 twice, with the previous row |
+
+| Run, once each | All ready after | Then |
+|---|---|---|
+| The voters on one core; without the last change | 35 s | Every node saw all members after 99 s. No election, no member left dead, and 5.5 cores. |
+| All on eight cores; without the last change | 43 s | The cores were still full after 160 s, in term 13. |
+| The same, with it | 44 s | The load fell to 5.3 cores after about 150 s, in term 13. One voter still missed 10 members 20 s later. |
+
+A voter needs 0.064 cores there, and a full machine gives each process 0.02. So voters that share their cores with 400 replicas lose elections for as long as the start lasts.
+
+With all changes, beside 10,000 stubs: a replica took 0.0110 cores and a voter 0.067, `wait` 0.45 to 0.49 s, and the first `status` 2.51, 0.80 and 0.79 s. The machine's load average was about 1,000.
+Of an idle replica's time, Go's scheduler and monitor thread took 43% before the last change, and signatures 11%. Verifying fewer proofs would raise the reported staleness, so it was not tried.
 
 A wrong guess on the way: a node that no longer needs the roster to find its relays can contact them at once, and retry each second. On three cores, 10,000 empty stubs then kept the voters
 overloaded with handshakes for minutes. A node now waits for its first state.

@@ -104,7 +104,31 @@ A wrong guess: that packet trains could measure the link before any suspension. 
 The counts of constants take the names in `const` declarations outside tests. A later count of 2d8a7d4 gave 210, or 222 with those of the clock, which has moved to its own package.
 
 On 100 seeds, `TestCongestionDoesNotRaiseParity` fails on two (37 and 59), with 2.4% and 2.2% where it allows 2%. The estimate of the pushed stream ignores every sample of the congestion.
-That of the pulls takes a little of the overflow, which is about half of what is sent, for random loss. Freshness holds on both. This was not tuned further.
+That of the pulls takes a little of the overflow, which is about half of what is sent, for random loss. Freshness holds on both. The next section has the causes.
+
+### Overflow that passed for loss
+
+A trace of each phase, on a link with two thirds of the log's rate and no random loss, showed up to 20% of loss. It had four causes. The fifth row was found on the way.
+
+| Cause | Change | Seeds above 2% of loss, with this row and those above it |
+|---|---|---|
+| Shards of push or of the previous holder took the room of a low phase | A low phase that lost no more than they delivered is ignored | 13 of 100 on that link, with a stricter draft of this rule |
+| A gap expired while its pull was pending, and was pulled twice. The holder dropped the second pull. | One pending pull for each block | 2 of 200 |
+| The first shards of a low phase met the queue that the high one had filled | Behind a queue, a low phase counts as full from 0.8 of a high one's rate, instead of 0.83 | 0 of 100 |
+| The end of a suspension counted about 20 ms of queue as part of the path, so push's queue stayed under 30 ms | Only a delay above that threshold becomes part of the path | `TestCongestionDoesNotRaiseParity`: 5 of 200 before, 0 of 300 after |
+| On a path of 1.2 s, the response to a pull from before the stream matched a later request, and ended all earlier ones | A shard answers no pull that is much younger than a round trip | The worst staleness of 100 seeds there fell from 7.1 to 1.6 s |
+
+Every link simulation now passes 100 seeds. No detector or constant was added. The closest are still 40% loss on all paths, at 2.96 s, and a narrowing link, at 2.95 s.
+
+These failed:
+
+- **Ignoring every response of which nothing arrived.** It hid the second cause, and took the path of 1.2 s to 8 s.
+- **The threshold of 0.8 without a queue.** Heavy loss then passed for overflow: 3.9 s under bursts, and 3.25 s at 40%.
+- **The first rule only behind a queue.** Most seeds failed again.
+- A wrong guess: that the empty responses were for blocks that had left the holder's window.
+
+`narrow-link-flood` failed once on real processes, with 3.006 s in its last step, beside another scenario and without the fifth row. The cause was not found. That step then reached
+1.0 to 1.3 s in six runs with all rows, and 1.0 to 2.2 s in six alternating runs without any.
 
 ### Cost
 

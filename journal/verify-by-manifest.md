@@ -42,3 +42,7 @@ Hashing the chunks then moved to a goroutine beside the digest. [paging.md](pagi
 
 **Costs.** Two runs at one index can report different digests, if a mark lies between them. Until the switch to format 3 every run is a full one, because older
 nodes know no other. A scoped follower has other checkpoints than the voters, so its scope is still read whole.
+
+**A large range deletion** is one operation, so it caused no checkpoint, but the digest lists each of its keys: 18 s for 6M, until the next mark up to a whole `log-retention` later. The leader now marks one at once when deletions
+cover 180,000 keys of the base. On three busy cores, `verify` then took 4.2 s half a second after deleting 6M keys, while it waited for that checkpoint, and 0.09 s the next time. A digest of the ranges themselves was not built:
+it would depend on the operations, not only on the two states, and would not free the disk.
