@@ -243,6 +243,42 @@ func TestGapIsRecordedAndReported(t *testing.T) {
 	cluster.requireReplay(archive, Target{}, cluster.chain.Head.Index)
 }
 
+// deleteSegmentAfterCheckpoint archives a checkpoint and more log, and then repairs a damaged segment as the manual
+// says. It returns the last index before that segment.
+func (c *modelCluster) deleteSegmentAfterCheckpoint(archive *Archive) uint64 {
+	receiver := c.newReceiver(archive, time.Second)
+	c.archiveCheckpoint(receiver)
+	c.commitRandomBlocks(40)
+	c.archiveLog(receiver)
+	segments := listKind(c.t, archive, kindSegment)
+	testutil.RequireNoError(c.t, archive.objects.Delete(c.t.Context(), []string{segments[4].formatName()}))
+	return segments[3].position.Index
+}
+
+func TestNewestStateIsRefusedAfterAMissingSegment(t *testing.T) {
+	cluster, archive := newModelCluster(t, 6), openDirectory(t)
+	lastIndex := cluster.deleteSegmentAfterCheckpoint(archive)
+	if header, _, err := replayItems(t, archive, Target{}); !errors.Is(err, ErrNotArchived) {
+		t.Errorf("the newest state has index %d and error %v, expected ErrNotArchived because the log ends at index %d",
+			header.Index, err, cluster.chain.Head.Index)
+	}
+	cluster.requireReplay(archive, Target{Index: lastIndex}, lastIndex)
+}
+
+func TestMissingSegmentCausesOneCheckpoint(t *testing.T) {
+	cluster, archive := newModelCluster(t, 6), openDirectory(t)
+	cluster.deleteSegmentAfterCheckpoint(archive)
+	for range 2 {
+		receiver := cluster.newReceiver(archive, time.Second)
+		receiver.CheckpointInterval = time.Hour
+		cluster.archiveCheckpoint(receiver)
+		if count := len(listKind(t, archive, kindCheckpoint)); count != 2 {
+			t.Fatalf("the archive has %d checkpoints, expected one before the missing segment and one after", count)
+		}
+		cluster.requireReplay(archive, Target{}, cluster.chain.Head.Index)
+	}
+}
+
 func TestRetentionKeepsWhatItsTimesNeed(t *testing.T) {
 	t.Parallel()
 	cluster, archive := newModelCluster(t, 3), openDirectory(t)

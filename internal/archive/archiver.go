@@ -23,8 +23,10 @@ const (
 	minCheckpointLogSize = 256 << 20
 	// maxMaintenanceInterval is how often an archiver lists the location, to index and to delete.
 	maxMaintenanceInterval = time.Minute
-	retryInterval          = time.Second
-	clusterDirectory       = "cluster"
+	// replayCheckInterval is longer because that check reads the header of each table since the last checkpoint.
+	replayCheckInterval = 10 * time.Minute
+	retryInterval       = time.Second
+	clusterDirectory    = "cluster"
 )
 
 // Source is a cluster. Each call passes a response of frames to receive, and tries other nodes if that fails.
@@ -61,6 +63,8 @@ type Archiver struct {
 	endTime, uncheckpointedSize atomic.Int64
 	// started wakes the task of checkpoints after an object of kindStart or kindGap.
 	started chan struct{}
+	// replayCheckTime is when that task last found the newest state restorable.
+	replayCheckTime time.Time
 
 	clusterMutex sync.Mutex
 	clusterID    string
@@ -150,7 +154,9 @@ func (r *Archiver) storeCheckpointIfDue(ctx context.Context) error {
 	isOld := r.endTime.Load()-last.time >= int64(r.CheckpointInterval)
 	logSize := r.uncheckpointedSize.Load()
 	if !isMissing && !isOld && logSize < max(last.tableSize, minCheckpointLogSize) {
-		return nil
+		if isBroken, err := r.checkReplay(ctx); !isBroken {
+			return err
+		}
 	}
 	if !isMissing {
 		start = block.Position{History: last.position.History, Sequence: last.position.Sequence + 1}
@@ -168,6 +174,22 @@ func (r *Archiver) storeCheckpointIfDue(ctx context.Context) error {
 		}
 		return err
 	})
+}
+
+// checkReplay reports whether the log since the last checkpoint has lost a segment, for which no object of kindGap
+// exists. No later state could then be restored until the next regular checkpoint, which may be a day away.
+func (r *Archiver) checkReplay(ctx context.Context) (isBroken bool, err error) {
+	if time.Since(r.replayCheckTime) < replayCheckInterval {
+		return false, nil
+	}
+	_, _, err = r.archive.planReplay(ctx, Target{})
+	if _, isUnreachable := errors.AsType[*UnreachableError](err); isUnreachable || errors.Is(err, ErrCorrupt) {
+		r.Logger.Error("an object since the last checkpoint is missing or damaged", "error", err)
+		return true, nil
+	} else if err == nil {
+		r.replayCheckTime = time.Now()
+	}
+	return false, err
 }
 
 // readAnnouncement returns the payload of the follower.FrameCheckpoint in input.

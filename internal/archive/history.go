@@ -39,9 +39,7 @@ func (a *Archive) FindChanges(ctx context.Context, query Query) (*History, error
 	s := &search{archive: a, Query: query, found: map[changeID]*foundChange{}, decoders: sync.Pool{
 		New: func() any { return block.NewDecoder() },
 	}}
-	if query.Since.After(time.Unix(0, 0)) {
-		s.since = query.Since.UnixNano()
-	}
+	s.since = max(0, int64(query.Since.Sub(time.Unix(0, 0)))) // Sub saturates where UnixNano would overflow.
 	segments, pages, err := s.findPages(ctx)
 	if err != nil {
 		return nil, err

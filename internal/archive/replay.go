@@ -23,7 +23,21 @@ import (
 // ErrNotArchived reports a state or a range that the archive does not have.
 var ErrNotArchived = errors.New("not in the archive")
 
-// Target selects a state: the one at Index, or else at Time. The zero Target selects the newest that can be rebuilt.
+// UnreachableError is the ErrNotArchived for a target in or after a gap, or beyond the archive's end.
+type UnreachableError struct {
+	Target Target
+	// Last is the newest state before Target that can be rebuilt.
+	Last Point
+}
+
+func (e *UnreachableError) Error() string {
+	return fmt.Sprintf("%v is %v: the last state before it is index %d, as of %s; select that index", e.Target,
+		ErrNotArchived, e.Last.Index, formatTime(e.Last.Time))
+}
+
+func (*UnreachableError) Unwrap() error { return ErrNotArchived }
+
+// Target selects a state: the one at Index, or else at Time. The zero Target selects the end of the archived log.
 type Target struct {
 	Index uint64
 	Time  time.Time
@@ -34,14 +48,14 @@ func (t Target) String() string {
 	case t.Index != 0:
 		return fmt.Sprint("index ", t.Index)
 	case !t.Time.IsZero():
-		return formatTime(t.Time.UnixNano())
+		return formatTime(t.Time)
 	default:
 		return "the newest state"
 	}
 }
 
-func formatTime(nanoseconds int64) string {
-	return time.Unix(0, nanoseconds).UTC().Format("2006-01-02T15:04:05.999Z07:00")
+func formatTime(instant time.Time) string {
+	return instant.UTC().Format("2006-01-02T15:04:05.999Z07:00")
 }
 
 // isPassedAt reports whether a state with index and wallTime has more than the target.
@@ -72,7 +86,7 @@ func (a *Archive) planReplay(ctx context.Context, target Target) (base object, c
 	}))
 	if base.kind == "" {
 		return base, nil, fmt.Errorf("%v is %w, whose oldest state is index %d, as of %s", target, ErrNotArchived,
-			oldest.position.Index, formatTime(oldest.time))
+			oldest.position.Index, formatTime(time.Unix(0, oldest.time)))
 	}
 	names, err := a.listTables(ctx, base.position)
 	if err != nil {
@@ -95,9 +109,9 @@ func (a *Archive) planReplay(ctx context.Context, target Target) (base object, c
 			chain, end = append(chain, segment), segment.object
 		}
 	}
-	if target != (Target{}) && !isReached(end) {
-		return base, nil, fmt.Errorf("%v is %w: the last state before it is index %d, as of %s; select that index",
-			target, ErrNotArchived, end.position.Index, formatTime(end.time))
+	isNewest := target == Target{} && getLast(names).position.Compare(end.position) <= 0
+	if !isNewest && !isReached(end) {
+		return base, nil, &UnreachableError{Target: target, Last: newPoint(end.position, end.time)}
 	}
 	return base, chain, nil
 }

@@ -7,6 +7,7 @@ import (
 	"strings"
 
 	"github.com/hulvane/epilog/client"
+	"github.com/hulvane/epilog/internal/archive"
 	"github.com/hulvane/epilog/internal/cli/ruleset/input"
 	"github.com/hulvane/epilog/internal/cli/ruleset/notation"
 )
@@ -70,6 +71,8 @@ func chooseExitCode(err error) int {
 		return exitInterrupted
 	case errors.Is(err, notation.ErrWrongType):
 		return exitRefused
+	case errors.Is(err, archive.ErrNotArchived):
+		return exitNotFound
 	case isExplicit:
 		return explicit.exitCode
 	case isInput:

@@ -4,6 +4,7 @@ import (
 	"bufio"
 	"cmp"
 	"context"
+	"errors"
 	"fmt"
 	"os"
 	"path/filepath"
@@ -88,7 +89,14 @@ func (c *restorePlanCommand) extractBackup(ctx context.Context, streams *console
 			return err
 		})
 		if err == nil && !c.TrustBackup && newest == nil {
-			if err = source.Replay(ctx, archive.Target{}, directory, readAccess); err != nil {
+			err = source.Replay(ctx, archive.Target{}, directory, readAccess)
+			if gap, isGap := errors.AsType[*archive.UnreachableError](err); isGap {
+				progress.Stop()
+				streams.printNotice("The archive has a gap after index %d, at %s, and no later checkpoint. So it "+
+					"cannot tell what was revoked since.", gap.Last.Index, formatTime(gap.Last.Time))
+				err = source.Replay(ctx, archive.Target{Index: gap.Last.Index}, directory, readAccess)
+			}
+			if err != nil {
 				err = fmt.Errorf("read the archive's newest revocations, which --trust-backup skips: %w", err)
 			}
 		}

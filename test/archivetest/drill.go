@@ -204,7 +204,7 @@ func (d *Drill) Run() {
 	if plan := d.createPlan("staged", stagedIndex); int(plan.Backup.KeyCount) != strings.Count(expectedStaged, "\n") {
 		t.Errorf("the state at index %s has %d keys", stagedIndex, plan.Backup.KeyCount)
 	}
-	d.RequireExit(1, "the last state before it is index", "restore", "plan", "--archive", d.location, "--at",
+	d.RequireExit(3, "the last state before it is index", "restore", "plan", "--archive", d.location, "--at",
 		time.Now().Add(time.Hour).Format(time.RFC3339), "--output", "future.json")
 	plan := d.createPlan("plan", chosenSecond.Format(time.RFC3339))
 	if plan.Backup.Index != header.Index || !slices.Equal(plan.RevokedTokens, []string{"leaked"}) {

@@ -1,11 +1,15 @@
 package operations
 
 import (
+	"errors"
+	"os"
+	"path/filepath"
 	"regexp"
 	"strings"
 	"testing"
 	"time"
 
+	"github.com/hulvane/epilog/internal/base/testutil"
 	"github.com/hulvane/epilog/test/archivetest"
 	"github.com/hulvane/epilog/test/testcluster"
 )
@@ -21,6 +25,27 @@ func TestArchiveDrill(t *testing.T) {
 			t.Errorf("deploy/alerts.yml names %s, which the archiver does not expose", name)
 		}
 	}
+}
+
+func TestRestorePlanReportsAMissingSegment(t *testing.T) {
+	t.Parallel()
+	location, startTime := t.TempDir(), time.Now()
+	drill := archivetest.Start(t, 1, location)
+	archiver := drill.StartArchiver()
+	index := drill.RequireCommit("put", "key", "before the gap")
+	drill.WaitForArchive(index, startTime)
+	drill.WaitForArchive(drill.RequireCommit("put", "key", "after the checkpoint"), startTime)
+	drill.WaitForArchive(drill.RequireCommit("put", "key", "in the gap"), startTime)
+	drill.WaitForArchive(drill.RequireCommit("put", "key", "after the gap"), startTime)
+	archiver.Terminate()
+	segments, err := filepath.Glob(filepath.Join(location, "log", "*", "*"))
+	testutil.RequireNoError(t, err)
+	testutil.RequireNoError(t, errors.Join(os.Remove(segments[len(segments)-2]),
+		os.RemoveAll(filepath.Join(location, "index-1")), os.RemoveAll(filepath.Join(location, "index-2"))))
+
+	createPlan := []string{"restore", "plan", "--archive", location, "--output", "plan.json", "--at"}
+	drill.RequireExit(3, "the last state before it is index", append(createPlan, "latest")...)
+	drill.RequireExit(0, "cannot tell what was revoked since", append(createPlan, index)...)
 }
 
 func TestArchiverNeedsItsTokenThroughout(t *testing.T) {
