@@ -115,6 +115,35 @@ func TestScopedFollowerPassesOnAWriteOutsideItsScope(t *testing.T) {
 	})
 }
 
+func TestScopedFollowerServesAWatchAtTheRevisionOfItsCopy(t *testing.T) {
+	t.Parallel()
+	cluster := testcluster.Start(t, 1, 0)
+	setSitePrefixes(cluster, "shop", "routes/")
+	follower := cluster.NewFollower("till", createToken(cluster, "tills", "--join", "shop"), cluster.Nodes[0].HTTP)
+	revision := cluster.RequireCommit("put", "routes/a", "1")
+	testcluster.StartNodes(t, follower)
+	waitForValue(t, follower, "routes/a", revision, "1")
+
+	request := fmt.Sprintf(`{"create_request":{"key":%q,"start_revision":%s}}`,
+		base64.StdEncoding.EncodeToString([]byte("routes/a")), revision)
+	response, err := testutil.HTTPClient.Post("http://"+follower.Etcd+"/v3/watch", "application/json",
+		strings.NewReader(request))
+	testutil.RequireNoError(t, err)
+	defer response.Body.Close()
+	testutil.ExpectFailure(t, "A scoped follower cancels an etcd watch at the revision at which it copied its keys",
+		func() error {
+			for lines := bufio.NewScanner(response.Body); lines.Scan(); {
+				if strings.Contains(lines.Text(), `"events"`) {
+					return nil
+				} else if strings.Contains(lines.Text(), `"compact_revision"`) {
+					return fmt.Errorf("watch at revision %s = %s, expected the put", revision, lines.Text())
+				}
+			}
+			t.Fatal("the watch ended without an event or a compact_revision")
+			return nil
+		})
+}
+
 func TestReadOutsideTheScopeIsNotStoredInEveryProtocol(t *testing.T) {
 	t.Parallel()
 	cluster := testcluster.Start(t, 1, 0)

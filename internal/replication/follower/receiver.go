@@ -143,7 +143,7 @@ func (f *StoreReceiver) applyBlocks(blocks []*block.Block) error {
 			return err
 		}
 		if f.Store.Head().Compare(received.Position()) < 0 {
-			return fmt.Errorf("block %d waits for the repair of the store", received.Sequence)
+			return fmt.Errorf("block %d waits for a snapshot or a repair of the store", received.Sequence)
 		}
 		f.isBlockedByLog = false
 	}
