@@ -12,6 +12,7 @@ import (
 
 	"github.com/hulvane/epilog/internal/base/syncutil"
 	"github.com/hulvane/epilog/internal/model/block"
+	"github.com/hulvane/epilog/internal/model/errcode"
 	"github.com/hulvane/epilog/internal/model/kv"
 	"github.com/hulvane/epilog/internal/model/system"
 	"github.com/hulvane/epilog/internal/model/wire"
@@ -87,6 +88,13 @@ func (p *pastReader) hashState(
 	}
 	var hashErr, chunkErr error
 	err := p.readView(ctx, point.index, acquire, func(view *store.View) {
+		// The scope may have narrowed since the caller listed prefixes. The keys that it dropped are no difference.
+		for _, keys := range hasher.userRanges {
+			if !view.GetScope().ContainsRange(keys) {
+				hashErr = errcode.New(errcode.NotReady, "the follower's scope has changed during the verification")
+				return
+			}
+		}
 		var group sync.WaitGroup
 		defer group.Wait()
 		if verifiedSize > 0 {

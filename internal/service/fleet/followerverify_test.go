@@ -4,9 +4,13 @@ import (
 	"testing"
 	"time"
 
+	"github.com/hulvane/epilog/internal/base/testutil"
+	"github.com/hulvane/epilog/internal/model/block"
 	"github.com/hulvane/epilog/internal/model/peer"
+	"github.com/hulvane/epilog/internal/model/system"
 	"github.com/hulvane/epilog/internal/service/apitypes"
 	"github.com/hulvane/epilog/internal/service/registry"
+	"github.com/hulvane/epilog/internal/store"
 )
 
 func TestSiteTakesTheWorstVerdictOfItsFollowers(t *testing.T) {
@@ -44,5 +48,31 @@ func TestSiteTakesTheWorstVerdictOfItsFollowers(t *testing.T) {
 				t.Errorf("result = %+v, expected the verdict %s", actual, test.expected)
 			}
 		})
+	}
+}
+
+// A follower lists its prefixes before it waits for the index, and may load a narrower scope meanwhile.
+func TestFollowerGivesNoDigestOfPrefixesThatItNoLongerStores(t *testing.T) {
+	state, err := store.Open(store.Options{Directory: t.TempDir(), AllowsScope: true})
+	testutil.RequireNoError(t, err)
+	defer state.Close()
+	position, scope := state.Head(), system.NewScope("shop", []string{"routes/"})
+	position.Sequence, position.Index = position.Sequence+1, position.Index+1
+	addNothing := func(*store.Importer) error { return nil }
+	testutil.RequireNoError(t, state.ImportState(t.Context(), position, block.Stamp{}, scope, addNothing))
+
+	getStatus := func() apitypes.Status { return apitypes.Status{Ready: true} }
+	for _, test := range []struct {
+		prefixes []string
+		isStored bool
+	}{
+		{[]string{"routes/"}, true}, {[]string{"routes/eu/"}, true},
+		{[]string{"block/", "routes/"}, false}, {nil, false},
+	} {
+		request := &registry.DigestRequest{Index: position.Index}
+		digest := NewDigester(state).ComputeDigest(t.Context(), request, test.prefixes, getStatus)
+		if (digest.Hash != "") != test.isStored {
+			t.Errorf("digest of prefixes %q = %+v, expected a hash: %t", test.prefixes, digest, test.isStored)
+		}
 	}
 }
