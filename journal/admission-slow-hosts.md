@@ -55,13 +55,16 @@ The model's figures are medians of 20 seeds, and of four with 900 sites.
 | | Before | After | The worst host needs |
 |---|---|---|---|
 | Model, 70 sites, 52%: 100 MB | 62 s (56 to 65) | 29 s (18 to 39) | 20 s |
-| 7 MB; the burst | 4.2 s; 67% | 1.6 s; 97% | 1.3 s |
-| The last site's lag beside 100 MB: median; p99. The steady p99 is 0.69 s. | 0.26; 1.14 s | 0.55; 1.62 s | |
-| Model, 900 sites, 52%: 100 MB; 7 MB; the burst | 67 s; 4.2 s; 63% | 46 s; 2.9 s; 97% | The same |
+| 7 MB; the burst | 4.2 s; 67% | 1.5 s; 98% | 1.3 s |
+| The last site's lag beside 100 MB: median; p99. The steady p99 is 0.69 s. | 0.26; 1.14 s | 0.54; 1.61 s | |
+| Model, 900 sites, 52%: 100 MB; 7 MB; the burst | 67 s; 4.2 s; 63% | 49 s; 2.1 s; 93% | The same |
 | Model, 70 sites, 20%: 100 MB, and the lag's p99 | 12.0 s; 130 ms | 8.8 s; 350 ms | 7.8 s |
 | Model, 900 sites, 20% | 15 s (14 to 28); 130 ms | 10.5 s; 350 ms | 7.8 s |
 | Real processes, one run each: 100 MB; 7 MB | 32.3 s; 3.8 s | 8.4 s; 0.92 s | |
 | Their one-key p99 beside 100 MB, over the steady one | 1.28 | 1.18 | |
+
+With that replica stopped for 92% of the time, one run took 1.4 s for 7 MB, 2.9 s for random values, 10.5 s for 100 MB, 16 s for the addresses and 17 s for their rollback. No commit took over 2.2 s to reach it.
+The run failed at its end, because that replica did not answer `epilog verify` in time.
 
 **Hosts with spare cores are unchanged.** These are medians of three alternating runs of `epilog-bench publish` on a dedicated 32-core machine, with the one-key p99 in ms. The first run of the old build met a busy hypervisor.
 
@@ -76,7 +79,8 @@ One run had a p99 of 433 ms beside random values, and one 543 ms beside the floo
 
 - The slowest site is now busy throughout, so it has a queue: 140 ms at the median on calm hosts, where the rule of the spare CPU left none.
 - With a site that has only a quarter to spare, 7 MB beside the rated load take 8.6 s instead of 4.2. The reserve had let that site fall 1.8 s behind; now it is 0.8 s.
-- Among 900 hosts, of which about 14 lose half of their core, one is always in a stall. 100 MB then take 2.3 times what the worst host needs. A leader that has not yet seen a light log there took 70 and 93 s.
+- Among 900 hosts, of which about 14 lose half of their core, one is always in a stall. 100 MB then take 2.5 times what the worst host needs. A leader that has not yet seen a light log there took 70 and 93 s.
+- Where some site is always over a second behind, as in the run with 10,800 servers, staging still gets little more than what the rated load leaves of the guaranteed rate. Such a site cannot carry the rated load, but counts until it is 3 s stale.
 
 **What is deleted:** the shrinking by queue delay and the cautious phase after it, both CPU rules of staging and that of expiry, and the reserve. The spare CPU still decides whether a prefetch starts, and paces its announcements.
 
@@ -89,6 +93,8 @@ One run had a p99 of 433 ms beside random values, and one 543 ms beside the floo
 - **Clamping the state at 3 s** discarded a part of each confirmation. The window of a fast fleet dipped between two marks, and half of another token's writes beside a flood found no room.
 - **The first version starved without marks.** A replica of the previous release reports none, so its confirmations take 500 ms longer, which passed for a queue. 7 MB took 29 s in the model, and the reserve was no longer there to hide it.
   That delay is now part of the round trip: 3.2 s at a new leader, and under 2 s afterwards.
+- **A backlog passed for a usual stall.** A site with a quarter to spare needs 10 s of a light log to work off a flood or a pause. The next staging then got the full 3 s, and kept that site 2.25 s behind in the model.
+  `narrow-link-flood` failed once in that step, with 3.006 s, in a run of a draft of another change; this is the likely cause. Each sample now counts for at most 400 ms, which gives under 1.7 s. It costs 900 sites 3 s of 46.
 
 ## Batches wait for no site
 

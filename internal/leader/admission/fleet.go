@@ -26,6 +26,9 @@ const (
 	pathDelayRise = 0.02
 	// usualQueueDuration is the time constant of usualQueueDelay. It spans several stalls of a host.
 	usualQueueDuration = 8 * time.Second
+	// A slow replica works off a backlog for many seconds of a light log. Without maxUsualQueueDelay, that would open
+	// the window to maxWindow, and keep the replica at the edge of the promise throughout the next staging.
+	maxUsualQueueDelay = 400 * time.Millisecond
 	// A busy log has a mark within maxMarkDelay, which minWindow allows for. A longer delay is part of the round trip:
 	// a replica of the previous release reports no marks, and a log that compresses very well has few.
 	maxMarkDelay = 250 * time.Millisecond
@@ -92,7 +95,7 @@ func (f *fleetState) readReports(now, lightDuration time.Duration, reports []lag
 	f.missingMarkDelay = max(leastLogTime-f.confirmedTime-maxMarkDelay, 0)
 	maps.DeleteFunc(f.paths, func(_ string, known path) bool { return now-known.reportedAt > historyDuration })
 	weight := computeWeight(lightDuration, usualQueueDuration)
-	f.usualQueueDelay += time.Duration(float64(f.queueDelay-f.usualQueueDelay) * weight)
+	f.usualQueueDelay += time.Duration(float64(min(f.queueDelay, maxUsualQueueDelay)-f.usualQueueDelay) * weight)
 }
 
 // getUsualRoundTrip returns the mean time from sealing a block to its confirmation, without any queue of the log.

@@ -216,6 +216,22 @@ func TestReplicaThatSlowsDownDuringAStagingStaysFresh(t *testing.T) {
 	}
 }
 
+// A replica with a quarter to spare needs four seconds of the rated load to work off each second of backlog.
+func TestBacklogOfASlowReplicaDoesNotPassForItsUsualLag(t *testing.T) {
+	const slowRate, maxLag = 1.25, 1700 * time.Millisecond
+	for recovery := 5 * time.Second; recovery <= 15*time.Second; recovery += 2 * time.Second {
+		f := newFleet(t, 200, slowRate)
+		f.replicas[1].rate = 0
+		f.offerLoad(2500*time.Millisecond, 1)
+		f.replicas[1].rate = slowRate
+		f.offerLoad(recovery, 1)
+		f.maxLag = 0
+		if f.stageRuleSet(1); f.maxLag > maxLag {
+			t.Errorf("%v after a pause, a staging caused a lag of %v, expected at most %v", recovery, f.maxLag, maxLag)
+		}
+	}
+}
+
 func TestRaisedGuaranteedRateRaisesTheWindow(t *testing.T) {
 	f := newFleet(t, 50)
 	f.setScale(10)
