@@ -1,10 +1,12 @@
 package source
 
 import (
+	"fmt"
 	"math"
 	"testing"
 	"time"
 
+	"github.com/hulvane/epilog/internal/base/testutil"
 	"github.com/hulvane/epilog/internal/model/peer"
 	"github.com/hulvane/epilog/internal/replication/capacity"
 	"github.com/hulvane/epilog/internal/replication/catchup/protocol"
@@ -110,6 +112,21 @@ func TestSlowDownloadBoundsServing(t *testing.T) {
 			t.Errorf("rate = %g with IsFetchingChunks = %v, expected %g", actual, isFetchingChunks, expected)
 		}
 	}
+}
+
+// The received rate is that of the slowest replicas in journal/full-fleet-cold-start.md.
+func TestStarvedDownloadBoundsServing(t *testing.T) {
+	const receivedBytesPerSecond = 0.6e6
+	host := newHostModel(peer.Replica, 25e6)
+	host.usage = Usage{IsCatchingUp: true, IsFetchingChunks: true, ReceivedBytesPerSecond: receivedBytesPerSecond}
+	host.run(20*time.Second, catchUpReservedCores+0.2, 14e6)
+	testutil.ExpectFailure(t, "A starved replica serves its peers instead of finishing its own download", func() error {
+		const maxRate = maxServingRatio * receivedBytesPerSecond
+		if actual := host.admission.GetOfferedRate(); actual > maxRate {
+			return fmt.Errorf("offered rate = %d, expected at most %g", actual, maxRate)
+		}
+		return nil
+	})
 }
 
 func TestBacklogIsBounded(t *testing.T) {
