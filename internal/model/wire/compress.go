@@ -69,8 +69,9 @@ func Decompress(buffer, compressed []byte, maxSize int) (data []byte, err error)
 	if !header.HasFCS || header.FrameContentSize > uint64(maxSize) {
 		return nil, fmt.Errorf("%w: decompressed size is missing or exceeds %d bytes", ErrMalformed, maxSize)
 	}
-	// The decoder copies in 16-byte steps where the capacity allows it.
-	const copyPadding = 16
+	// The decoder uses its fast copies, which write past the end of a match, only with 32 bytes of spare capacity.
+	// The library does not export that number, so this one has a margin.
+	const copyPadding = 64
 	capacity := int(header.FrameContentSize) + copyPadding
 	if capacity > len(buffer) {
 		buffer = make([]byte, capacity)
