@@ -237,12 +237,13 @@ sites:
   - {name: cold-start, duration: 30s}
 
 # The operations come before the kills, because their --wait fails while a server is away.
+# A command's window outlasts it at full size, so that each window shows one step.
 dense:
   - {name: steady, duration: 1m}
   - {name: status, duration: 10s, operations: [{kind: status}]}
   - {name: rollout, duration: 30s, operations: [{kind: rollout, keys: 1000}]}
-  - {name: abort, duration: 20s, operations: [{kind: abort, keys: 10000}]}
-  - {name: publication, duration: 40s, operations: [{kind: publish, keys: 143000}]}
+  - {name: abort, duration: 35s, operations: [{kind: abort, keys: 10000}]}
+  - {name: publication, duration: 2m, operations: [{kind: publish, keys: 143000}]}
   - name: leader-kill
     duration: 15s
     faults: [{action: kill, at: 2s, duration: 5s, role: voter, only_if: leader}]
