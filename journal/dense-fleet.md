@@ -83,3 +83,16 @@ There was no election but the planned one, and no node was declared dead. All 1,
    At 0.03 these hosts would be a third busy, and would bear a loss of 60%. A checkpoint is the largest part that a follower could skip, by copying its upstream's chunks; that is not built.
 2. **A publication waits for whichever site lags, and among 900 some site always does.** The command had waited for at least five different replicas by the time it had sent 12 MB; the record cuts its output there.
    While a site lags, staging gets only what the rated load leaves of the guaranteed rate. That this was so throughout is an inference: the benchmark does not record the leader's admission. It is not fixed.
+
+## The second run
+
+### Questions
+
+The admission window has been replaced since, and neither question can be answered on one machine, which has no slowest of 900 sites and no hypervisor that treats hosts differently.
+
+1. Do the rollout, the abort and the 100 MB publication now end at 900 sites?
+2. Does the tail stay within 3 s once a host has the slack to bear the hypervisor's share?
+
+By the first run, a site needs 0.68 cores. Six sites left a host able to lose 45% of its eight cores, five would leave 55%, and four 63%. The worst host of its steady window lost 55%.
+So the smallest cluster that answers the second question has 225 hosts with four sites each. The abort's window grows from 20 to 35 s and the publication's from 40 to 120 s, so that each step can end before the next.
+The leader's admission is sampled once a second. One such host and five voters rehearsed the whole plan on one machine, and passed.

@@ -66,6 +66,33 @@ Two copies each of ce1388c1 and of the kept changes ran in three consecutive win
 
 That is 9% less CPU for both. An earlier run, without those commits but with raw frames under 512 bytes, gave 5% and 9%. A full follower's memory did not change.
 
+## A second pass
+
+A profile of 515a9676 over 100 s with checkpoints was as flat: zstd 14%, the signature 12%, the checkpoint 11%, the scheduler and the monitor thread 13%, the watch 6%, sorting 5%, and scrubbing and polls 3% each.
+`strace` showed one `read` of data and one `pwrite` for each block, so no system call is left to remove.
+
+One symbol was a surprise: all blocks took zstd's bounds-exact copy loop. `wire.Decompress` left 16 bytes of spare capacity to avoid just that, but the library requires 32.
+
+Two copies of each variant ran side by side on three cores, for three windows of 60 s. The copies differed by up to 2%.
+
+| Variant | Cores of a full follower | A scoped one | Decision |
+|---|---|---|---|
+| Unchanged | 0.0497 | 0.0222 | |
+| **64 spare bytes for zstd** | 0.0482 | 0.0225 | Kept: 3%. Replicas and voters decode by the same function |
+| That, and sorting new keys every 500 ms instead of 100 | 0.0476 | 0.0224 | Rejected: 1%, for which a scan would sort five times as many keys itself |
+| That, and profile-guided optimization with four followers' profiles | 0.0493 | 0.0235 | Rejected: slower than without, against my expectation. The cause was not examined |
+
+On a dedicated 32-core machine, `epilog-bench dense --hosts 1 --keys 400000 --read-every 0 --scenario fault-free:62s` then alternated between the unchanged program and the kept change, with `GOMAXPROCS=2`.
+
+| Mean cores over 60 s, each run | Before | After |
+|---|---|---|
+| A full follower | 0.0549, 0.0458, 0.0447 | 0.0429, 0.0427, 0.0419 |
+| A scoped one | 0.0282, 0.0296, 0.0288 | 0.0282, 0.0278, 0.0270 |
+
+The medians differ by 7%. The scoped followers, which the change hardly affects, differ by 3%, so about 4% is its own gain. The first run was also the machine's first, which may explain it. **0.03 is still missed.**
+
+Not tried: a scoped follower decompresses the block that it has just compressed for its log (4%), and scrubs its few megabytes every few seconds (6%).
+
 ## What remains
 
 The largest parts of a full follower are checkpoints and zstd. Values that are encoded once, when they are applied, would divide the delta's memory and first touches by
