@@ -67,4 +67,7 @@ The governor now also drops the past states and the spare mappings before it dis
 | 160,000 keys of 2 KB, with a setting of 256 MiB | 428 MiB | 215 MiB |
 | 5.4 million keys of 26 bytes, in a control group of 450 MiB | Killed | 379 MiB, and current 23 s after the import |
 
+The third was too much. With many cores the first case exceeded 256 MiB in 5 of 20 runs, and reached 280: the layers and the values had two thirds, and the Go runtime's own limit never falls below 36%.
+With a quarter for each, 24 runs took 189 to 220 MiB.
+
 A staged transaction is indexed whole, and a start replays whatever the node had applied. So a limit that is too small for one transaction, or is lowered beside a large delta, can still be exceeded.

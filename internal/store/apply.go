@@ -17,9 +17,9 @@ import (
 // transaction. Values beyond it go to files.
 const defaultValueMemoryLimit = 320 << 20
 
-// getValueMemoryLimit gives the values a sixth of a small MemoryLimit. The others then go to files.
+// getValueMemoryLimit gives the values an eighth of a small MemoryLimit. The others then go to files.
 func (o *Options) getValueMemoryLimit() int64 {
-	return cmp.Or(o.ValueMemoryLimit, min(cmp.Or(o.MemoryLimit/6, math.MaxInt64), defaultValueMemoryLimit))
+	return cmp.Or(o.ValueMemoryLimit, min(cmp.Or(o.MemoryLimit/8, math.MaxInt64), defaultValueMemoryLimit))
 }
 
 // applyScratch is reused from block to block.

@@ -14,8 +14,9 @@ import (
 // less therefore stops applying at its limit. It continues once it has written a checkpoint that is already marked, or
 // else from a snapshot. A voter does not stop for that: the cluster would wait for it, and it marks earlier itself.
 
-// layerMemoryDivisor gives the layers a third of Options.MemoryLimit. The values take up to another third.
-const layerMemoryDivisor = 3
+// layerMemoryDivisor gives the layers a quarter of Options.MemoryLimit, and the values take up to another quarter.
+// The Go runtime keeps over a third of a small limit however much the store has mapped, so thirds would exceed it.
+const layerMemoryDivisor = 4
 
 // ErrMemoryFull reports a block that the store has no memory for. Only a snapshot beyond the head passes it.
 var ErrMemoryFull = errors.New("the changes since the last checkpoint fill this node's memory, so it waits for a " +
