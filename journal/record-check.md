@@ -1,7 +1,7 @@
 # Checking a record of clients against the promises
 
 A model that wrote none of the product listed what the documents promise. It recorded what real clients sent and received while nodes failed, and checked
-that record against each promise. It found two wrong answers, which are fixed, and one wrong refusal, which is a known issue.
+that record against each promise. It found two wrong answers, which are fixed, and two needless failures, which are known issues.
 
 ## Method
 
@@ -48,7 +48,7 @@ The counts are sums over five runs at 515a9676 and `freshness` at 458ff608, with
 | No answer before catching up | A read has every index seen before its node's start | 30,171 | Held |
 | Watches are whole, in order and once | Resumed at random nodes, over HTTP, etcd and the Go client | 249,635 | Held |
 | Freshness, also when an upstream fails | The age of the oldest index that a node without a fault lacks | 4,642 | Held; at most 0.6 s |
-| Nodes repair themselves, and end equal | A final scan of each node, and `verify` | 282 scans | Held |
+| Nodes repair themselves, and end equal | A final scan of each node, and `verify` | 282 scans | Held. In two other runs, `verify` **also waited for a dead process;** a known issue. |
 | `verify` calls no healthy node different | Its verdict during faults | 67 | **Failed once;** fixed |
 | An index and a site name one state | A key at a site equals the model: 315 rollouts (132 finished; 183 aborted, 36 of them by their deadline), 177 further stages, and overrides and labels | 14.9 million | **Failed in an earlier run;** fixed |
 | A watcher gets a step as one transaction, with exactly its keys | Its events lead through the site's states; none for a hidden write | 109,116; 34,403 | Held since that fix |
@@ -71,17 +71,19 @@ The counts are sums over five runs at 515a9676 and `freshness` at 458ff608, with
 | A key that a rollout had dropped came back at every site, in the commit that made the rollout a version | **The product.** Its deadline had passed 164 ms before, so the commit left it to expiry, while it ended the overlay that hid it. In a test, 7,000 entries of a feed came back. | That commit removes such entries: `TestCompletionDoesNotUncoverDroppedEntriesThatAwaitTheirExpiry` |
 | `verify` called a scoped follower different | **The product.** The follower hashed its old prefixes in the state of a narrower scope. Its 3,793 keys were exactly those of the new one. | The verdict is incomplete: `TestFollowerGivesNoDigestOfPrefixesThatItNoLongerStores` |
 | `NOPERM` for a permitted Redis write | **The product;** the known issue above | The checker accepts it only outside the follower's scope |
-| The final `verify` of one `prefetch` run was incomplete: a follower of a follower gave no response | **Not established.** Its final scans were right. It ran at lowered priority on busy cores, where its checkpoints took up to 8.7 s instead of 1 to 2. `verify` gives up on a follower after 3 s of silence, and a standby upstream hears one only every 2 s. | None; the check stays. No other run had it, and 15 of 15 passed without faults. |
+| The final `verify` was incomplete for a healthy follower, in two runs | **The product.** The first guess, a shortage of CPU, was wrong: in both runs no later wait had completed either. The follower had crashed twice beside a restart of its upstream, whose file then made the dead process look like another server of that name. That sequence alone gave it in three of three runs. | A [known issue](../docs/known-issues.md#followers), since dropping that entry could let a wait pass for a real twin. The checker accepts it only if every running node is equal. |
 | Extra keys after `apply` and `rollback`, in two runs | The checker's older model lacked hidden values, one that its own transaction hides, and the return of an emptied nested rule set | Those rules, from the ownership page |
 | A pruning rollback did not return a temporary value | The new model counted a value of the target that had since expired | A kept state omits those, as that page says |
 | A torn block in a voter's log | The voter had just been killed | One is accepted for each kill |
 | `invalid_request`, or an unparsed error, in three runs | The checker sent misspelled addresses and a `null` value, and did not parse the error of a gateway stream | The checker |
 
-One `apply` of 10 MiB took 49 s beside three edits a second of its own keys, with a leader kill, where most took 4 to 6 s. That fits the documented restarts of a staging, which were not counted.
+After both fixes, `log` passed at f7753d2d, and `processes` failed only by that dead process.
+
+One `apply` of 10 MiB took 49 s beside about six edits a second of its own keys, with a leader kill, where most took 4 to 6 s. That fits the documented restarts of a staging, which were not counted.
 
 ## The guarantees, compared with 2d8a7d4
 
-Each weaker rule has a changelog entry: `expires_at` and wall time follow a majority of the clocks, `wait` can need a majority of the voters, and a node disconnects clients at its memory limit.
+These weaker rules have a changelog entry: `expires_at` and wall time follow a majority of the clocks, `wait` can need a majority of the voters, and a node disconnects clients at its memory limit.
 The new limits on delayed retries, on the guaranteed rate of a large transaction and on etcd clients of a rebuilt cluster describe what 2d8a7d4 did too.
 
 Two known issues of 2d8a7d4 are now listed as outside the promises, without a changelog entry or a change of behaviour: an uplink that collapses into a deep queue, which is an exception to freshness, and an etcd client with a 4 MiB limit.
