@@ -76,3 +76,7 @@ stored a checkpoint 0.5 s later, and the next state was exact again.
 
 That run showed a wrong guess. The archiver left a node whose status was behind the archive, but a node's log has a block slightly before its head does. So it moved to and fro during large commits. It now leaves
 only a node that is stale or has sent no block for 3 s.
+
+A later trial followed the manual's repair, and deleted a damaged segment. That showed a second wrong guess, that only the archiver creates gaps and so each has a `gap` object. The archiver
+stored no checkpoint and reported no failure, and `--at latest` silently returned the state before the deleted segment. A restore now refuses that. The archiver plans the same replay as a restore,
+which reads only headers, and stores a checkpoint if that fails. Damage inside a page, and a deleted segment that an index still names, show only in a query or a rehearsal.

@@ -279,6 +279,11 @@ func TestMissingSegmentCausesOneCheckpoint(t *testing.T) {
 	}
 }
 
+func TestCheckpointTaskWaitsForTheFirstBlock(t *testing.T) {
+	receiver := newModelCluster(t, 1).newReceiver(openDirectory(t), time.Second)
+	testutil.RequireNoError(t, receiver.storeCheckpointIfDue(t.Context()))
+}
+
 func TestRetentionKeepsWhatItsTimesNeed(t *testing.T) {
 	t.Parallel()
 	cluster, archive := newModelCluster(t, 3), openDirectory(t)

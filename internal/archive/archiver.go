@@ -169,6 +169,7 @@ func (r *Archiver) storeCheckpointIfDue(ctx context.Context) error {
 		stored, err := r.archive.putCheckpoint(ctx, announced, input)
 		if err == nil {
 			r.uncheckpointedSize.Add(-logSize)
+			r.replayCheckTime = time.Time{} // The node's newest checkpoint may precede a missing segment.
 			setTime(r.metrics.checkpointTime, stored.time)
 			r.Logger.Info("stored a checkpoint", "index", stored.position.Index, "bytes", stored.tableSize)
 		}
@@ -179,7 +180,7 @@ func (r *Archiver) storeCheckpointIfDue(ctx context.Context) error {
 // checkReplay reports whether the log since the last checkpoint has lost a segment, for which no object of kindGap
 // exists. No later state could then be restored until the next regular checkpoint, which may be a day away.
 func (r *Archiver) checkReplay(ctx context.Context) (isBroken bool, err error) {
-	if time.Since(r.replayCheckTime) < replayCheckInterval {
+	if r.endTime.Load() == 0 || time.Since(r.replayCheckTime) < replayCheckInterval {
 		return false, nil
 	}
 	_, _, err = r.archive.planReplay(ctx, Target{})
