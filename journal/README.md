@@ -195,6 +195,7 @@ entries cite, and `reports/` the full output of their runs.
 - [release-fault-check](release-fault-check.md): The same after that release's speed changes
 - [release-3-fault-check](release-3-fault-check.md): The same before the third release, with upgrades, real power loss and a fault in promotions
 - [release-3-second-fault-check](release-3-second-fault-check.md): The same after the last fixes, with scenarios for member changes, catalogs and pausing leaves
+- [record-check](record-check.md): The clients' record against each promise, with followers, rollouts and large publications
 - [promise-check](promise-check.md): Checking the promises after the second release's rewrite
 - [impossible-cases](impossible-cases.md): Faults that no implementation can mask
 - [site-state-checker](site-state-checker.md): Checking that an index and a site name one state

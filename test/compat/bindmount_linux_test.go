@@ -1,6 +1,7 @@
 package compat
 
 import (
+	"os"
 	"path/filepath"
 	"strings"
 	"testing"
@@ -14,8 +15,10 @@ func TestWaitWithoutAProbeFailsWhileAContainerMountsTheReplacedFile(t *testing.T
 	renderer := cluster.StartCommand("", "render", "--prefix", "r/", "--format", "haproxy-map", "--output", output,
 		"--allow-empty", "--reload", "true")
 	defer renderer.Terminate()
-	testcluster.WaitUntil(t, "the file is registered", func() bool {
-		return strings.Contains(cluster.RunCommand("status", "--site", cluster.Nodes[0].Name).Stdout, "Rendered")
+	testcluster.WaitUntil(t, "the file is registered and written", func() bool {
+		_, err := os.Stat(output) // The registration comes first.
+		return err == nil &&
+			strings.Contains(cluster.RunCommand("status", "--site", cluster.Nodes[0].Name).Stdout, "Rendered")
 	})
 	container := startHost(t, "unshare", "--user", "--map-root-user", "--net", "--mount")
 	mountPoint := cluster.WriteFile("mounted.map", "")
