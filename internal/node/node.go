@@ -143,7 +143,7 @@ func (n *Node) openReplication() (err error) {
 	n.catchup = catchup.NewRunner(catchup.Config{
 		Self: n.self, Endpoint: n.endpoint, Verifier: revocation.WaitingVerifier{Verifier: n.verifier},
 		Store: n.store, Applier: n.applier, Capacity: &n.capacity, LinkBytesPerSecond: uplink, Logger: logger,
-		HasDiverged: func() bool { return n.divergence.hasDiverged(n.store) },
+		HasDiverged: func() bool { return n.divergence.hasDiverged(n.store) }, MemoryLimit: n.config.MemoryLimit,
 	})
 	n.gossip = gossip.NewRunner(gossip.Config{
 		Self: n.self, Endpoint: n.endpoint, Verifier: n.verifier, Log: n.store,

@@ -30,7 +30,9 @@ type Config struct {
 	Applier  *applier.Applier
 	// LinkBytesPerSecond is the configured rate of the node's link, or zero if unknown.
 	LinkBytesPerSecond int64
-	Capacity           *capacity.Meter
+	// MemoryLimit is that of the process in bytes, or zero if unknown.
+	MemoryLimit int64
+	Capacity    *capacity.Meter
 	// HasDiverged is as in source.Config.
 	HasDiverged func() bool
 	Logger      *slog.Logger
@@ -56,6 +58,7 @@ func NewRunner(config Config) *Runner {
 		Self: config.Self, Endpoint: config.Endpoint, Verifier: config.Verifier, Store: config.Store,
 		Applier: config.Applier, LinkBytesPerSecond: config.LinkBytesPerSecond, Logger: config.Logger,
 		OnTargetChange: func(target *store.Checkpoint) { r.Source.SetTarget(target) },
+		MemoryLimit:    config.MemoryLimit,
 	})
 	r.Source = source.NewServer(source.Config{
 		Role: config.Self.Role, Endpoint: config.Endpoint, Verifier: config.Verifier, Store: config.Store,

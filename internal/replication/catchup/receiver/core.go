@@ -24,6 +24,7 @@ const (
 type Core struct {
 	self               peer.Info
 	linkBytesPerSecond float64
+	memoryLimit        float64
 	random             *rand.Rand
 	local              LocalState
 	// installation is nil unless a snapshot is being downloaded.
@@ -70,6 +71,9 @@ func NewCore(self peer.Info, linkBytesPerSecond float64, random *rand.Rand) *Cor
 		newerHeads: map[string]block.Position{}, isPolled: map[string]bool{},
 	}
 }
+
+// SetMemoryLimit takes the bytes that the process may use, or zero if that is unknown.
+func (c *Core) SetMemoryLimit(size int64) { c.memoryLimit = float64(size) }
 
 // SetPeers replaces the candidate sources.
 func (c *Core) SetPeers(peers []peer.Info) { c.sources.setCandidates(c.self, peers, c.random) }
@@ -123,7 +127,7 @@ func (c *Core) Advance(now time.Duration) []Action {
 	}
 	if c.attempt == nil {
 		c.attempt = &attempt{
-			windows: newWindows(now, c.linkBytesPerSecond), meter: progressMeter{sampledAt: now},
+			windows: newWindows(now, c.linkBytesPerSecond, c.memoryLimit), meter: progressMeter{sampledAt: now},
 			lacksReplicaSince: now, lacksHolderSince: now, lacksCurrentSince: now, advancedAt: now,
 			startedAt: now, rotatedAt: now,
 			arrivals: arrivalMeter{sampledAt: now, sampledBytes: c.local.ReceivedBytes},

@@ -191,6 +191,20 @@ func TestRequestsFollowOfferedRatesInLogOrder(t *testing.T) {
 	}
 }
 
+func TestPendingResponsesFitASmallMemoryLimit(t *testing.T) {
+	for memoryLimit, expectedSize := range map[int64]float64{128 << 20: 4 << 20, 1 << 30: 32 << 20, 0: 32 << 20} {
+		s := newScript(listReplicas("near", 4)...)
+		s.core.SetMemoryLimit(memoryLimit)
+		s.measureSources()
+		s.advanceBy(TickInterval)
+		size := s.core.attempt.windows.near.flow.pendingBytes
+		if size < expectedSize/2 || size > expectedSize+typicalResponseSize {
+			t.Errorf("%.0f bytes are pending with a memoryLimit of %d, expected about %.0f", size, memoryLimit,
+				expectedSize)
+		}
+	}
+}
+
 func TestStalledSourceLosesItsRequests(t *testing.T) {
 	s := newScript(listReplicas("near", 2)...)
 	for s.now < 2*rateHorizon && s.local.Log[0].Last < liveSequence {

@@ -31,8 +31,8 @@ type Config struct {
 	Verifier block.Verifier
 	Store    *store.Store
 	Applier  *applier.Applier
-	// LinkBytesPerSecond is zero if unknown.
-	LinkBytesPerSecond int64
+	// LinkBytesPerSecond and MemoryLimit, which is that of the process in bytes, are zero if unknown.
+	LinkBytesPerSecond, MemoryLimit int64
 	// OnTargetChange receives the checkpoint that is being downloaded, or nil.
 	OnTargetChange func(*store.Checkpoint)
 	Logger         *slog.Logger
@@ -69,10 +69,9 @@ type Runner struct {
 // NewRunner returns a Runner that is idle until Run is called.
 func NewRunner(config Config) *Runner {
 	random := rand.New(rand.NewPCG(rand.Uint64(), rand.Uint64()))
-	return &Runner{
-		config: config, startedAt: time.Now(), writeSlots: make(chan struct{}, writeSlotCount),
-		core: NewCore(config.Self, float64(config.LinkBytesPerSecond), random),
-	}
+	core := NewCore(config.Self, float64(config.LinkBytesPerSecond), random)
+	core.SetMemoryLimit(config.MemoryLimit)
+	return &Runner{config: config, startedAt: time.Now(), writeSlots: make(chan struct{}, writeSlotCount), core: core}
 }
 
 func (r *Runner) useCore(use func(core *Core, now time.Duration)) {

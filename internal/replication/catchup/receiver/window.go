@@ -14,6 +14,9 @@ const (
 	// A slower link is given linkWindow of its rate.
 	maxWindowSize = 32 << 20
 	linkWindow    = 2 * time.Second
+	// windowMemoryDivisor gives the window a part of a small memory limit. A response is held as shards and as its
+	// payload, beside the layers of a store that has stopped at a third of that limit.
+	windowMemoryDivisor = 32
 )
 
 // flowMeter measures the transfers from a source or a group of sources. Its clock
@@ -74,13 +77,14 @@ type windows struct {
 	maxSize float64
 }
 
-// newWindows takes the configured rate of this node's link, or zero if that is unknown.
-func newWindows(now time.Duration, linkBytesPerSecond float64) windows {
+// newWindows takes the configured rate of this node's link and its memory limit. Each is zero if unknown.
+func newWindows(now time.Duration, linkBytesPerSecond, memoryLimit float64) windows {
 	newWindow := func(size float64) window {
 		flow := flowMeter{recentBytes: size + typicalResponseSize, updatedAt: now}
 		return window{flow: flow, stallTimeout: 4 * rateHorizon}
 	}
-	maxSize := min(cmp.Or(linkBytesPerSecond, math.Inf(1))*linkWindow.Seconds(), maxWindowSize)
+	maxSize := min(cmp.Or(linkBytesPerSecond, math.Inf(1))*linkWindow.Seconds(), maxWindowSize,
+		cmp.Or(memoryLimit, math.Inf(1))/windowMemoryDivisor)
 	// The remote window starts smaller: until a region's receivers hold something, they may import the same chunks.
 	return windows{near: newWindow(maxSize), remote: newWindow(maxSize / 2), maxSize: maxSize}
 }
