@@ -71,3 +71,8 @@ The third was too much. With many cores the first case exceeded 256 MiB in 5 of 
 With a quarter for each, 24 runs took 189 to 220 MiB.
 
 A staged transaction is indexed whole, and a start replays whatever the node had applied. So a limit that is too small for one transaction, or is lowered beside a large delta, can still be exceeded.
+
+**Catch-up's window ignored the limit.** A tester (a model) imported 3 million short keys into nodes in control groups. Full and scoped followers survived at 128 MiB, but a replica was killed in all four runs at 128 and 160 MiB.
+Its heap held 70 MB, most of it pending responses, beside the layers of the stopped store. That window is now at most a 32nd of the limit, and the heap held 23 MB. Both runs at 160 MiB then survived, with up to 153 MiB,
+and two of three at 128. One transaction of 990,000 keys took 253 of 256 MiB, and killed a replica and a scoped follower at 225; the follower died again at each start. Those runs had the third.
+With the quarter, that transaction took 223 of 225 MiB and 240 of 256, and a replica of 128 MiB was still killed in one of three imports.

@@ -15,7 +15,7 @@ const (
 	maxWindowSize = 32 << 20
 	linkWindow    = 2 * time.Second
 	// windowMemoryDivisor gives the window a part of a small memory limit. A response is held as shards and as its
-	// payload, beside the layers of a store that has stopped at a third of that limit.
+	// payload, beside the layers of a store that has stopped for lack of memory.
 	windowMemoryDivisor = 32
 )
 
