@@ -176,7 +176,7 @@ func writeLoadedData(t *testing.T, writer *client.Client) (firstIndex uint64) {
 func TestNoClientTakesANodePastItsMemoryLimit(t *testing.T) {
 	cluster := testcluster.Start(t, 1, 0)
 	node := cluster.Nodes[0]
-	limitMemory(t, node)
+	limitMemory(t, node, *memoryMiB)
 	loads := listMemoryLoads(node, cluster.AdminToken, writeLoadedData(t, cluster.NewClient()))
 	checkLoads := func(name string, duration time.Duration, loads ...memoryLoad) {
 		t.Run(name, func(t *testing.T) {
@@ -211,8 +211,8 @@ func TestNoClientTakesANodePastItsMemoryLimit(t *testing.T) {
 }
 
 // limitMemory restarts node under the limit of -memory-mib.
-func limitMemory(t *testing.T, node *devcluster.Node) {
-	prefix := []string{"env", "EPILOG_MEMORY_LIMIT_MIB=" + strconv.Itoa(*memoryMiB)}
+func limitMemory(t *testing.T, node *devcluster.Node, limitMiB int) {
+	prefix := []string{"env", "EPILOG_MEMORY_LIMIT_MIB=" + strconv.Itoa(limitMiB)}
 	if *memoryCgroup != "" {
 		prefix = []string{"sh", "-c", `echo $$ >"$0" && exec "$@"`, filepath.Join(*memoryCgroup, "cgroup.procs")}
 	}
@@ -224,7 +224,7 @@ func limitMemory(t *testing.T, node *devcluster.Node) {
 func TestNoWriterTakesAReplicaPastItsMemoryLimit(t *testing.T) {
 	cluster := testcluster.Start(t, 1, 1)
 	replica := cluster.Nodes[1]
-	limitMemory(t, replica)
+	limitMemory(t, replica, *memoryMiB)
 	peakSize := trackPeakMemory(replica)
 	padding, writtenCount := strings.Repeat("k", *memoryKeySize), *memoryMiB<<20*5/4/(*memoryKeySize+100)
 	importLines(t, cluster, func(output io.Writer) error {
@@ -248,4 +248,24 @@ func TestNoWriterTakesAReplicaPastItsMemoryLimit(t *testing.T) {
 		t.Logf("the replica took %d of %d MiB for %d keys", size, *memoryMiB, writtenCount)
 	}
 	cluster.RequireSuccess("verify")
+}
+
+func TestNoTransactionTakesAReplicaPastItsMemoryLimit(t *testing.T) {
+	const limitMiB, keySize, keyCount = 128, 2000, 70_000
+	cluster := testcluster.Start(t, 1, 1)
+	replica := cluster.Nodes[1]
+	limitMemory(t, replica, limitMiB)
+	peakSize := trackPeakMemory(replica)
+	var lines strings.Builder
+	for number := range keyCount {
+		fmt.Fprintf(&lines, `{"key":"%s%s","value":"1"}`+"\n",
+			formatKey(rulePrefix, number), strings.Repeat("k", keySize))
+	}
+	cluster.RequireSuccess("import", cluster.WriteFile("keys.jsonl", lines.String()), "--wait", "--timeout", "3m")
+	testutil.ExpectFailure(t, "One large transaction can take a small node past its memory limit", func() error {
+		if size := peakSize.Load() >> 20; size > limitMiB {
+			return fmt.Errorf("the replica took %d MiB, expected at most %d", size, limitMiB)
+		}
+		return nil
+	})
 }
