@@ -31,7 +31,8 @@ So there were two causes, and the guess had named only the second.
 | 20% | 6.9 | 7.8 s | 0.5 s |
 | 52% | 3.3 | 20 s | 1.3 s |
 
-Upload, evaluation and `--wait` add about 1.5 and 0.5 s. **With a host that loses half of its core, no pacing meets the target of 15 s,** since every site must have the version within 3 s of the commit.
+Upload, evaluation and `--wait` add about 1.5 and 0.5 s. By this model, no pacing meets the target of 15 s with a host that loses half of its core, since every site must have the version within 3 s of the commit.
+[Real hosts without reads](#one-core-hosts) did twice as well.
 
 ## Options
 
@@ -113,3 +114,25 @@ guaranteed rate that fits its link within 2 s. The tests now assert those two ca
 
 **Question:** on real one-core hosts, whose hypervisors stall them, how long do 7 MB, random values, 100 MB, a million addresses and their rollback take with this window, how much of a burst is accepted, and what does it cost small writes?
 The model assumes that such a host's cost is linear in the log, and has no relaying. A shared machine has neither the stalls nor the cost of the packets. So both builds run in turn on the 71 hosts of `small-hosts`.
+
+[Four runs](reports/small-hosts-publications.txt) of `epilog-bench publish` took 23 core-hours, with 4M keys, the rated load and no reads. All passed. These hosts were calmer than those of the problem: the hypervisor took 2 to 4% of the median
+one, and 18 to 28% of the worst. So in the second pair, a real-time process also took about 45% of three replicas' cores, in slices of 1 to 8 ms and at a share that changed twice a second.
+Each cell is one run: the seconds, which for 7 MB are the median of three, and the one-key p99 in ms.
+
+| | Before (97f6aa0b) | After (b54fb148) | Three hosts lose 45%: before | After | Target |
+|---|---|---|---|---|---|
+| Steady p99 | 232 | 281 | 292 | 308 | |
+| 7 MB | 3.33; 359 | 1.09; 304 | 2.57; 358 | 1.46; 904 | 1.8 |
+| Random | 3.39; 385 | 2.65; 367 | | | 4 |
+| 100 MB | 17.9; 621 | 12.9; 468 | 32.0; 489 | 15.4; 673 | 15 |
+| Its staging, in seconds | 13.9 | 10.8 | 30.0 | 10.1 | |
+| Addresses | 11.4; 472 | 8.65; 459 | | | 12 |
+| Rollback | 12.1; 298 | 7.75; 587 | | | 8 |
+| Accepted of 30,000 small changes/s; another token's p99 | All; 663 | All; 306 | 64%; 665 | All; 352 | |
+| Steal at the leader's host | 25% | 4% | 25% | 33% | |
+
+- **The three slow hosts reproduce the problem,** with 64% of the burst and a staging limit of 1.6 rated loads. With the new window they cost the staging nothing, and they are the sites that the leader names most often.
+- **The first pair overstates the gain a little,** because the leader's host lost a quarter of its time only under the old build. The time outside the staging of 100 MB was 4.0 s there, against 2.1. In the last column but one it was 5.3 s.
+- **Small writes pay.** Their p99 beside a publication was 1.1 to 2.9 times the steady one, where 1.3 is the target. The old build had 1.2 to 2.7. No commit took over 0.82 s to reach the last replica.
+- **100 MB are staged at 4.3 rated loads,** against 5.9 to 7.4 that the model gives these hosts. Many different sites limit it in turn, and the worst of them is named for only 9% of the time.
+- The benchmark's reads, which took 0.07 cores and more in the earlier run, were absent. The hosts of that run, with their 61 s, did not run this build.
