@@ -8,6 +8,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/hulvane/epilog/internal/base/testutil"
 	"github.com/hulvane/epilog/internal/model/block"
 	"github.com/hulvane/epilog/internal/model/peer"
 )
@@ -128,6 +129,31 @@ func TestVoterLearnsOfEverySlowReplicaDespiteDeadOnes(t *testing.T) {
 		n.runFor(4 * time.Second)
 		n.expectSlowest("", 0)
 	}
+}
+
+// The parent has no sample of its own, so it does not count. journal/dense-fleet.md has a run with such a parent.
+func TestStarvedParentDoesNotAddToTheLagOfItsChild(t *testing.T) {
+	const parentDelay, maxLag = 3 * time.Second, 100 * time.Millisecond
+	n := newNetwork(t, 120)
+	childIndex := slices.IndexFunc(n.cores, func(c *Core) bool { return len(c.recipients) == 2 })
+	child, parentInfo := n.cores[childIndex], n.peers[n.cores[childIndex].recipients[0].Port()]
+	parent := NewCore(parentInfo)
+	parent.SetPeers(n.peers[:1], nil)
+	sentAt := n.now + refreshInterval
+	child.AddSample(sentAt, buildProgress(sentAt, 0))
+	sent, _ := child.TakeReport(sentAt)
+	now := sentAt + parentDelay
+	if err := parent.ReceiveReport(now, child.self.Name, sent); err != nil {
+		t.Fatal(err)
+	}
+	testutil.ExpectFailure(t, "A starved replica makes other sites look slow", func() error {
+		forwarded, _ := parent.TakeReport(now)
+		report, _ := decodeReport(forwarded) // A parent that forwards nothing names no replica.
+		if lag := time.Hour + now - time.Duration(report.LogTime); report.Replica != "" && lag > maxLag {
+			return fmt.Errorf("the parent reports a lag of %v for %s, expected at most %v", lag, report.Replica, maxLag)
+		}
+		return nil
+	})
 }
 
 func TestVoterLearnsOfTheLeastSpareCPUAmongReplicasThatCount(t *testing.T) {
