@@ -44,3 +44,18 @@ Publish-to-fleet p50 / p99, in ms:
   one still lacked initial keys. The second had fewer keys, 45 s to start and 20 s to warm up.
 
 With 12 replicas, no peer's fan-out is tested: each etcd member serves a few watchers, and Valkey's tree has two levels.
+
+## The peers again, at commit 39ab78b5
+
+The same scenario and flags, with BBR throughout, twice. Two systems ran at a time, each on 16 cores in the first run and on 12 in the second.
+Other jobs had the rest of the machine, and in the first run a simulator sweep at low priority shared those cores from the window with loss on. Each report has both runs.
+
+| Publish-to-fleet p50 / p99, ms: first run; second | No loss | 5% loss | Verdicts |
+|---|---|---|---|
+| [Epilog](reports/peers-39ab78b5-epilog.txt) | 146 / 157; 146 / 157 | 149 / 163; 146 / 157 | Passed |
+| [Valkey](reports/peers-39ab78b5-valkey.txt) | 123 / 500; 123 / 415 | 548 / 921; 570 / 1,067 | Passed |
+| [etcd](reports/peers-39ab78b5-etcd.txt) | 184 / 564; 185 / 580 | 650 / 1,208; 617 / 1,119 | Passed |
+| [NATS](reports/peers-39ab78b5-nats.txt), 10,000 keys | 198 / 604; 191 / 536 | 873 / 5,648; 654 / 1,315 | Failed, with one mirror over 3 s behind; void, since a mirror lacked initial keys |
+
+At 5% loss Epilog's p99 is 5.7 and 6.8 times lower than the best other, against a target of 7.6, which is **missed**. Epilog's own figure has not changed; Valkey's was 1,235 ms before.
+Against these runs of Valkey, a system at the floor of 125 ms would reach 7.4 and 8.5. The peers' tail without loss is BBR's, as above, so those columns compare nothing. The runs with Reno were not repeated.

@@ -81,6 +81,13 @@ After both fixes, `log` passed at f7753d2d, and `processes` failed only by that 
 
 One `apply` of 10 MiB took 49 s beside about six edits a second of its own keys, with a leader kill, where most took 4 to 6 s. That fits the documented restarts of a staging, which were not counted.
 
+## After the last fix
+
+All six runs were repeated on the product code of 39ab78b5, on eight cores, and none had a violation. They checked 50,249 durable writes, 851 leases and 24 large publications, 7 of them prefetched.
+`disks` met the known issue of a dead follower's registration.
+
+Beside them, [the 81 fault scenarios outside CI's sample](reports/scenarios-39ab78b5.txt) ran once each with seed 1, six at a time on 24 cores, and all passed. So did the simulator's seeds 1 to 10,000.
+
 ## The guarantees, compared with 2d8a7d4
 
 These weaker rules have a changelog entry: `expires_at` and wall time follow a majority of the clocks, `wait` can need a majority of the voters, and a node disconnects clients at its memory limit.
