@@ -41,10 +41,7 @@ func (g *generation) executeBlock(next *block.Block) error {
 	if g.activeLayer != nil && g.activeLayer.MemorySize() > maxLayerMemory {
 		g.activeLayer = nil
 	}
-	if g.scratch.decoder == nil {
-		g.scratch.decoder = block.NewDecoder()
-	}
-	decoder, isWatched := g.scratch.decoder, g.hub.IsRunning()
+	decoder, isWatched := g.getDecoder(), g.hub.IsRunning()
 	isShared := g.isBodyRequested.Swap(false)
 	g.lastBody.Store(nil)
 	if isWatched || isShared {
@@ -58,6 +55,9 @@ func (g *generation) executeBlock(next *block.Block) error {
 	if err := g.compileOps(next, body); err != nil {
 		return err
 	}
+	if err := g.rebuildCommittedLayers(body); err != nil {
+		return err
+	}
 	stored, err := g.values.Write(next.Sequence, g.scratch.joinValues())
 	if err == nil {
 		err = g.appendToLog(next)
@@ -69,6 +69,7 @@ func (g *generation) executeBlock(next *block.Block) error {
 	g.head, g.headStamp = next.Position(), next.Stamp
 	g.applyOps(stored)
 	g.finishBlock(body)
+	g.limitStagingMemory()
 	if g.afterChanges != nil {
 		g.afterChanges(next)
 	}
@@ -79,6 +80,13 @@ func (g *generation) executeBlock(next *block.Block) error {
 		g.lastBody.Store(&sharedBody{source: next, body: body})
 	}
 	return nil
+}
+
+func (g *generation) getDecoder() *block.Decoder {
+	if g.scratch.decoder == nil {
+		g.scratch.decoder = block.NewDecoder()
+	}
+	return g.scratch.decoder
 }
 
 // classifyApplyError recognizes the failures of applyBlock that a repair cures.

@@ -82,7 +82,7 @@ func (g *generation) measureMemoryLoad() float64 {
 
 // measureLayerLoad is measureMemoryLoad without the values, whose excess goes to files.
 func (g *generation) measureLayerLoad() float64 {
-	return float64(g.measureLayerMemory()) / float64(g.minMemoryLimit)
+	return float64(g.measureLayerMemory()+g.awaitedLayerMemory) / float64(g.minMemoryLimit)
 }
 
 // countDeletedKeys adds the base chunks that lie inside deleted to deletedKeyCount. A range deletion is one

@@ -47,8 +47,14 @@ type generation struct {
 	minStackedOpCount int
 	// minMemoryLimit is the size of the layers that demands a checkpoint.
 	minMemoryLimit int64
+	// maxLayerMemory is the size at which the layers of stagings are dropped, and blocks are refused.
+	maxLayerMemory int64
+	// awaitedLayerMemory is what the block after the head needs at once, if checkBlockMemory has refused it.
+	awaitedLayerMemory int64
+	// isReplayIncomplete is set if the log continues after the head, because it did not fit in memory at the start.
+	isReplayIncomplete bool
 	// shouldEndReplay, if set, is called before each replayed block.
-	shouldEndReplay func() bool
+	shouldEndReplay func(next *block.Block) bool
 	// deletedKeyCount estimates the keys of the base that range deletions since the last mark cover.
 	deletedKeyCount int64
 	// maintenanceWork has been applied since maintainedAt; see Store.requestMaintenance.

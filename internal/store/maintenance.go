@@ -115,7 +115,9 @@ func (s *Store) sortNewKeys() {
 		snapshots = append(snapshots, layer.takeSnapshot())
 	}
 	for _, open := range g.stagings {
-		snapshots = append(snapshots, open.layer.Snapshot())
+		if open.layer != nil {
+			snapshots = append(snapshots, open.layer.Snapshot())
+		}
 	}
 	s.applyMutex.Unlock()
 	for i := range snapshots {

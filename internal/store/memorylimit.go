@@ -6,6 +6,7 @@ import (
 	"math"
 	"time"
 
+	"github.com/hulvane/epilog/internal/model/block"
 	"github.com/hulvane/epilog/internal/store/mapped"
 )
 
@@ -22,14 +23,21 @@ const layerMemoryDivisor = 4
 var ErrMemoryFull = errors.New("the changes since the last checkpoint fill this node's memory, so it waits for a " +
 	"snapshot; raise memory-limit-mib or the host's memory")
 
-// getMaxLayerMemory returns the bytes of layers at which a replica stops applying.
-func (o *Options) getMaxLayerMemory() int64 {
+func (o *Options) getLayerMemoryShare() int64 {
 	return cmp.Or(o.MemoryLimit/layerMemoryDivisor, math.MaxInt64)
+}
+
+// getMaxLayerMemory returns the bytes of layers at which the node stops applying.
+func (o *Options) getMaxLayerMemory() int64 {
+	if o.Voter {
+		return math.MaxInt64
+	}
+	return o.getLayerMemoryShare()
 }
 
 // getMinMemoryLimit returns the bytes of layers that demand a checkpoint.
 func (o *Options) getMinMemoryLimit() int64 {
-	return cmp.Or(o.minMemoryLimit, min(o.getMaxLayerMemory()/exhaustedMemoryLoad, defaultMinMemoryLimit))
+	return cmp.Or(o.minMemoryLimit, min(o.getLayerMemoryShare()/exhaustedMemoryLoad, defaultMinMemoryLimit))
 }
 
 // getMaxWorkerCount bounds the workers of a checkpoint, each of which has its own buffers.
@@ -38,28 +46,48 @@ func (o *Options) getMaxWorkerCount() int {
 	return int(max(cmp.Or(o.MemoryLimit, math.MaxInt64)/memoryLimitPerWorker, 1))
 }
 
-// checkLayerMemory returns an error if no block may be applied now. The leader marks a checkpoint after it has written
-// the previous one, so a single large transaction stops no node that has the memory. The caller holds applyMutex.
-func (s *Store) checkLayerMemory(g *generation) error {
+// checkBlockMemory returns an error if next may not be applied now. The caller holds applyMutex.
+func (g *generation) checkBlockMemory(next *block.Block) error {
+	g.awaitedLayerMemory = g.measureDroppedCommits(next)
+	err := g.checkLayerMemory()
+	if err == nil {
+		g.awaitedLayerMemory = 0
+	}
+	return err
+}
+
+// checkLayerMemory is checkBlockMemory for the block that it was last given. The leader marks a checkpoint after it
+// has written the previous one, so a single large transaction stops no node that has the memory.
+func (g *generation) checkLayerMemory() error {
 	switch {
-	case g.measureLayerLoad() < exhaustedMemoryLoad:
-		return nil
-	case len(g.marks) > 1:
+	case g.isReplayIncomplete || g.awaitedLayerMemory >= g.maxLayerMemory: // No checkpoint of this node helps.
+		return ErrMemoryFull
+	case len(g.marks) > 1 && g.measureLayerLoad() >= exhaustedMemoryLoad:
 		return ErrBacklogged
-	case s.options.Voter || g.measureLayerMemory() < s.options.getMaxLayerMemory():
+	case g.measureLayerMemory()+g.awaitedLayerMemory < g.maxLayerMemory:
 		return nil
-	case len(g.marks) == 1:
+	case len(g.marks) > 0:
 		return ErrBacklogged
 	default:
 		return ErrMemoryFull
 	}
 }
 
+// stopReplayIfMemoryFull ends the replay at a start before a block that does not fit, as after the limit was lowered.
+// The log keeps its blocks for a start with more memory. The tolerance lets a node whose limit is unchanged reach the
+// state that it has served, although its layers are not divided exactly as before.
+func (g *generation) stopReplayIfMemoryFull(next *block.Block) (isStopped bool) {
+	const toleranceDivisor = 8
+	excess := g.measureLayerMemory() + g.measureDroppedCommits(next) - g.maxLayerMemory
+	g.isReplayIncomplete = excess >= g.maxLayerMemory/toleranceDivisor
+	return g.isReplayIncomplete
+}
+
 // CheckStopped returns ErrMemoryFull or an ErrApplyPanic while only a snapshot beyond the head lets the store continue.
 func (s *Store) CheckStopped() error {
 	g := s.lockGeneration()
 	defer s.applyMutex.Unlock()
-	if err := s.checkLayerMemory(g); errors.Is(err, ErrMemoryFull) {
+	if err := g.checkLayerMemory(); errors.Is(err, ErrMemoryFull) {
 		return err
 	}
 	return g.getApplyPanic()
@@ -76,11 +104,16 @@ func (s *Store) ReleaseCaches() {
 // then. So a replica need not replay them all beside the layers of the state that it replaces.
 type spoolSource struct{ BlockSource }
 
-// limitRollForward ends the replay of a spoolSource once next is beyond current, and demands a checkpoint.
+// limitRollForward ends the replay of a replica once next has reached current and has no memory for a block. That of
+// a spoolSource ends already once next is beyond current, and demands a checkpoint.
 func (s *Store) limitRollForward(current, next *generation, source BlockSource) {
-	if _, isSpool := source.(spoolSource); isSpool && !s.options.Voter {
-		next.shouldEndReplay = func() bool {
-			return next.head.Compare(current.view.Load().position) > 0 && next.measureLayerLoad() >= 1
-		}
+	if s.options.Voter {
+		return
+	}
+	_, isSpool := source.(spoolSource)
+	next.shouldEndReplay = func(replayed *block.Block) bool {
+		order := next.head.Compare(current.view.Load().position)
+		isSpoolDeferred := order > 0 && isSpool && next.measureLayerLoad() >= 1
+		return isSpoolDeferred || order >= 0 && next.checkBlockMemory(replayed) != nil
 	}
 }

@@ -51,6 +51,8 @@ func (s *Store) loadGeneration(files catalog) (*generation, error) {
 	if err != nil {
 		return nil, err
 	}
+	g.shouldEndReplay = g.stopReplayIfMemoryFull
+	defer func() { g.shouldEndReplay = nil }()
 	if files.manifestReadError != nil {
 		err := g.replayBlocks(context.Background(), g.log, math.MaxUint64)
 		if err != nil || g.checkUnreadManifests() != nil {
@@ -191,7 +193,7 @@ func (s *Store) newGeneration(
 			RunWrite: s.disk.runWrite,
 		},
 		health: &health{logger: logger}, closed: make(chan struct{}),
-		minMemoryLimit:    s.options.getMinMemoryLimit(),
+		minMemoryLimit: s.options.getMinMemoryLimit(), maxLayerMemory: s.options.getMaxLayerMemory(),
 		minStackedOpCount: cmp.Or(s.options.minStackedOpCount, defaultMinStackedOpCount),
 	}
 	g.replaySlots = make(chan struct{}, max(runtime.GOMAXPROCS(0), 4))
@@ -247,6 +249,7 @@ func (g *generation) indexPrivateSpaces() error {
 			if err := g.indexPrivateItem(space, item.Key, value, item.ElapsedDeadline); err != nil {
 				return err
 			}
+			g.limitStagingMemory()
 		}
 	}
 	return view.Err()
@@ -293,7 +296,7 @@ func (g *generation) replayBlocks(ctx context.Context, source BlockSource, lastI
 			if !next.Follows(g.head) {
 				return fmt.Errorf("replay block %d of history %d: %w", next.Sequence, next.History, ErrDiverged)
 			}
-			if g.shouldEndReplay != nil && g.shouldEndReplay() {
+			if g.shouldEndReplay != nil && g.shouldEndReplay(next) {
 				return nil
 			}
 			if err := g.applyBlock(next); err != nil {

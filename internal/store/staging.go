@@ -3,6 +3,7 @@ package store
 import (
 	"encoding/binary"
 	"fmt"
+	"math"
 	"slices"
 	"sync"
 
@@ -26,7 +27,11 @@ type stagingSummary struct {
 // staging is an uncommitted large transaction, indexed as its fragments arrive.
 type staging struct {
 	stagingSummary
-	layer *delta.Layer
+	// layer is nil after limitStagingMemory has dropped it. droppedSize then estimates the memory that it would take.
+	layer       *delta.Layer
+	droppedSize int64
+	// fragments has what the layer is rebuilt from. It is empty on a node that drops none.
+	fragments []fragmentLocation
 }
 
 func getStagingPrefix(id uint64) []byte { return binary.LittleEndian.AppendUint64(nil, id) }
@@ -71,26 +76,41 @@ func decodeFragment(encoded []byte, opBuffer []kv.Op) (storedFragment, error) {
 
 var fragmentOpBuffers = sync.Pool{New: func() any { return new([block.ReusedOpCount]kv.Op) }}
 
-// indexFragment adds an item of stagingSpace to the layer of its staging.
+// indexFragment adds an item of stagingSpace to its staging.
 func (g *generation) indexFragment(key []byte, value delta.StoredValue) error {
+	id := parseStagingID(key)
+	open := g.stagings[id]
+	if open == nil {
+		open = &staging{layer: delta.NewLayer()}
+	}
+	if err := open.addFragment(value); err != nil {
+		return err
+	}
+	if g.stagings[id] = open; g.maxLayerMemory < math.MaxInt64 {
+		open.fragments = append(open.fragments, locateFragment(value))
+	}
+	return nil
+}
+
+func (s *staging) addFragment(value delta.StoredValue) error {
 	opBuffer := fragmentOpBuffers.Get().(*[block.ReusedOpCount]kv.Op)
 	fragment, err := decodeFragment(value.Data, opBuffer[:])
 	if err != nil {
 		return err
 	}
-	id := parseStagingID(key)
-	if g.stagings[id] == nil {
-		g.stagings[id] = &staging{layer: delta.NewLayer()}
-	}
-	open, ops := g.stagings[id], fragment.ops
 	if !fragment.extendsPending {
-		open.pending = nil
+		s.pending = nil
 	}
-	open.term, open.fragmentCount, open.hash = fragment.term, fragment.fragmentCount, fragment.hash
-	open.pending = append(open.pending, fragment.pending...)
+	s.term, s.fragmentCount, s.hash = fragment.term, fragment.fragmentCount, fragment.hash
+	s.pending = append(s.pending, fragment.pending...)
+	ops := fragment.ops
 	for i := range ops {
-		open.layer.PrefetchAhead(i, len(ops), func(i int) []byte { return ops[i].Key })
-		open.layer.Add(&ops[i], 0, value.Slice(ops[i].Value))
+		if s.layer == nil {
+			s.droppedSize += delta.EstimateMemory(&ops[i])
+			continue
+		}
+		s.layer.PrefetchAhead(i, len(ops), func(i int) []byte { return ops[i].Key })
+		s.layer.Add(&ops[i], 0, value.Slice(ops[i].Value))
 	}
 	clear(ops) // They point into a mapping, which may end before the buffer does.
 	fragmentOpBuffers.Put(opBuffer)

@@ -202,7 +202,7 @@ func (s *Store) Apply(committed *block.Block) error {
 	case g.isSuperseded.Load():
 		err = errSuperseded
 	default:
-		if err = s.checkLayerMemory(g); err != nil {
+		if err = g.checkBlockMemory(committed); err != nil {
 			break
 		}
 		if err = g.applyBlock(committed); err == nil {

@@ -190,6 +190,7 @@ Each entry says who found the bug, how it showed, its cause, its fix and its tes
 - [empty-keys-memory](storage/empty-keys-memory.md): Reads of many empty keys exhausted a replica's memory
 - [failed-fsync-deletes-live-chunk](storage/failed-fsync-deletes-live-chunk.md): A failed fsync deleted a chunk of the current checkpoint
 - [full-disk-deletes-unread-store](storage/full-disk-deletes-unread-store.md): A full disk deleted a store that a read error hid
+- [large-transaction-kills-small-node](storage/large-transaction-kills-small-node.md): One legal transaction killed a small replica or follower at every start
 - [lost-log-pages-need-restart](storage/lost-log-pages-need-restart.md): A failed fsync that lost its pages stopped a cluster until a restart
 - [manifest-read-error-deletes-newest-checkpoint](storage/manifest-read-error-deletes-newest-checkpoint.md): One read error on the newest manifest deleted its checkpoint
 - [old-log-segment-discards-later-ones](storage/old-log-segment-discards-later-ones.md): A missing log segment that a checkpoint covered discarded all later ones

@@ -262,10 +262,9 @@ func TestNoTransactionTakesAReplicaPastItsMemoryLimit(t *testing.T) {
 			formatKey(rulePrefix, number), strings.Repeat("k", keySize))
 	}
 	cluster.RequireSuccess("import", cluster.WriteFile("keys.jsonl", lines.String()), "--wait", "--timeout", "3m")
-	testutil.ExpectFailure(t, "One large transaction can take a small node past its memory limit", func() error {
-		if size := peakSize.Load() >> 20; size > limitMiB {
-			return fmt.Errorf("the replica took %d MiB, expected at most %d", size, limitMiB)
-		}
-		return nil
-	})
+	if size := peakSize.Load() >> 20; size > limitMiB {
+		t.Errorf("the replica took %d MiB, expected at most %d", size, limitMiB)
+	} else {
+		t.Logf("the replica took %d of %d MiB", size, limitMiB)
+	}
 }

@@ -3,6 +3,7 @@ package delta
 import (
 	"bytes"
 	"sync/atomic"
+	"unsafe"
 
 	"github.com/hulvane/epilog/internal/model/kv"
 	"github.com/hulvane/epilog/internal/model/system"
@@ -15,6 +16,9 @@ import (
 // SpaceCount is the number of key spaces: those of package kv, and two that are
 // private to the store.
 const SpaceCount = 4
+
+// These are the bytes that a range deletion takes beside its keys, and that a key takes in the key order.
+const tombstoneOverhead, orderBytesPerKey = 320, 8
 
 // version records one operation. It is immutable once published.
 type version struct {
@@ -174,7 +178,6 @@ func (l *Layer) addTombstone(added version, keys kv.Range) {
 	*l.versions.get(id) = added
 	l.deletedRanges = append(l.deletedRanges, keys)
 	l.tombstones[added.space].add(keys, id)
-	const tombstoneOverhead = 320
 	l.tombstoneSize += int64(tombstoneOverhead + len(keys.Start) + len(keys.End))
 }
 
@@ -183,9 +186,18 @@ func (l *Layer) OpCount() int { return int(l.versions.last) }
 
 // MemorySize estimates the bytes of anonymous memory in use.
 func (l *Layer) MemorySize() int64 {
-	const orderBytesPerKey = 8
 	return l.versions.sizeInBytes() + l.keys.words.sizeInBytes() + l.tombstoneSize +
 		int64(8*len(*l.keys.slots.Load())+orderBytesPerKey*l.keys.count)
+}
+
+// EstimateMemory returns about how much op adds to MemorySize if its key is new.
+func EstimateMemory(op *kv.Op) int64 {
+	const slotBytesPerKey = 16 // The hash table is half full on average.
+	size := int(unsafe.Sizeof(version{})) + len(op.Key)
+	if op.Kind == kv.DeleteRange {
+		return int64(size + tombstoneOverhead + len(op.End))
+	}
+	return int64(size + 4*keyHeaderWords + slotBytesPerKey + orderBytesPerKey)
 }
 
 // Snapshot returns the operations recorded so far.
