@@ -233,6 +233,7 @@ Each entry says who found the bug, how it showed, its cause, its fix and its tes
 
 - [apply-deletes-just-added-key](rule-sets/apply-deletes-just-added-key.md): `apply` deleted a permanent key that was put just before its commit
 - [binary-prefix-of-policy](rule-sets/binary-prefix-of-policy.md): A freeze of a prefix that is not UTF-8 froze other keys
+- [complete-request-accepts-truncated-input](rule-sets/complete-request-accepts-truncated-input.md): An HTTP request with `complete` accepted a truncated input
 - [delete-beside-unchanged-replacement](rule-sets/delete-beside-unchanged-replacement.md): A delete beside an unchanged `replace_prefix` was skipped
 - [diff-too-large](rule-sets/diff-too-large.md): `diff` failed with `too_large` where `apply` succeeded
 - [empty-first-apply-leaves-no-mark](rule-sets/empty-first-apply-leaves-no-mark.md): An empty first `apply` did not create its rule set
@@ -250,10 +251,12 @@ Each entry says who found the bug, how it showed, its cause, its fix and its tes
 - [many-marks-slow-every-write](rule-sets/many-marks-slow-every-write.md): Many version marks slowed every write
 - [marked-prefix-forgets-added-keys](rule-sets/marked-prefix-forgets-added-keys.md): A prefix that was only marked forgot its older added keys
 - [nested-marks-memory](rule-sets/nested-marks-memory.md): Nested version marks exhausted the leader's memory
+- [nested-owner-aborts-outer-rollout](rule-sets/nested-owner-aborts-outer-rollout.md): A team's token aborted an outer rollout that it may not write
 - [old-voter-ignores-guard-rules](rule-sets/old-voter-ignores-guard-rules.md): A voter of the second release ignored the newer guard rules
 - [partial-rollback-splits-rule-set](rule-sets/partial-rollback-splits-rule-set.md): A rollback of part of a rule set split that part off
 - [percentage-guard-scans-temporary-keys](rule-sets/percentage-guard-scans-temporary-keys.md): A percentage guard beside many temporary blocks allowed about 20 writes a second
 - [previous-restores-renewed-bad-file](rule-sets/previous-restores-renewed-bad-file.md): `--to previous` restored a bad file that had been applied twice
+- [previous-skips-a-version-during-a-finish](rule-sets/previous-skips-a-version-during-a-finish.md): `rollback --to previous --freeze` went back two versions just after a finish
 - [pruning-rollback-does-not-ask](rule-sets/pruning-rollback-does-not-ask.md): `rollback --prune` emptied a rule set without asking
 - [pruning-rollback-keeps-bad-nested-value](rule-sets/pruning-rollback-keeps-bad-nested-value.md): `rollback --prune` kept a bad expiring value in a nested rule set
 - [publication-deletes-concurrent-blocks](rule-sets/publication-deletes-concurrent-blocks.md): `apply` and `rollback` deleted temporary blocks that arrived while they ran
@@ -335,6 +338,7 @@ Each entry says who found the bug, how it showed, its cause, its fix and its tes
 ## etcd
 
 - [coredns-waits-in-cache-mode](etcd/coredns-waits-in-cache-mode.md): CoreDNS waited for the leader at every query
+- [ended-lease-revives-after-election](etcd/ended-lease-revives-after-election.md): A lease that was reported as ended revived after an election
 - [etcd-calls-without-token-keep-clients-out](etcd/etcd-calls-without-token-keep-clients-out.md): Unfinished etcd calls without a token kept other clients out
 - [etcd-client-loops-on-large-revision](etcd/etcd-client-loops-on-large-revision.md): An etcd client with a 4 MiB limit loops on a larger revision
 - [etcd-gateway-txn-takes-six-times-its-charge](etcd/etcd-gateway-txn-takes-six-times-its-charge.md): A `Txn` at the JSON gateway took six times its charge
@@ -347,9 +351,12 @@ Each entry says who found the bug, how it showed, its cause, its fix and its tes
 - [etcd-success-without-write](etcd/etcd-success-without-write.md): An etcd transaction reported a put that was never committed
 - [etcd-watch-at-current-revision](etcd/etcd-watch-at-current-revision.md): An etcd watch at the current revision is canceled as compacted
 - [etcd-watch-resumes-in-rebuilt-cluster](etcd/etcd-watch-resumes-in-rebuilt-cluster.md): An etcd watch resumes in a rebuilt cluster that has passed its revision
+- [forbidden-renewal-ends-other-leases](etcd/forbidden-renewal-ends-other-leases.md): One forbidden renewal ended a client's healthy leases
 - [gateway-ignores-require-leader](etcd/gateway-ignores-require-leader.md): etcd's JSON gateway ignored require-leader
 - [gateway-splits-message](etcd/gateway-splits-message.md): A watch of etcd3gw went silent at a message over 2 KiB
 - [large-etcd-reads-wait-beside-full-tier](etcd/large-etcd-reads-wait-beside-full-tier.md): Two very large etcd reads can wait for each other (open)
+- [leased-key-passes-for-permanent](etcd/leased-key-passes-for-permanent.md): A leased key passed for a permanent one
+- [lock-has-two-holders-after-restore](etcd/lock-has-two-holders-after-restore.md): After a restore, the former holder of a lock kept renewing its lease
 - [resumed-etcd-watches-stall-live-ones](etcd/resumed-etcd-watches-stall-live-ones.md): Resumed etcd watches made another token's live watch late
 - [slow-etcd-watches-block-other-tokens](etcd/slow-etcd-watches-block-other-tokens.md): One token's slow etcd watches delayed those of other tokens
 - [traefik-keeps-old-route](etcd/traefik-keeps-old-route.md): Traefik with two cache endpoints kept an old route

@@ -58,7 +58,7 @@ func TestTestsDetectMutations(t *testing.T) {
 			"sequencer", "LargeLeaseEnds", "after the end of lease",
 		},
 		"a rollback restores a lease": {
-			mutation{"policy", `requested\.LeaseID = 0`, ""}, "sequencer", "DetachesItsKey", "rollback: items",
+			mutation{"policy", ` && past\.LeaseID == 0`, ""}, "sequencer", "RestoresNoLeasedValue", "ended=old",
 		},
 		"a damaged store proposes": {
 			mutation{"sequencer", `if r\.view\.Err\(\) != nil \|\| r\.config\.Store\.\w+\(\) != nil \|\|`, "if"},

@@ -6,11 +6,13 @@ import (
 	"io"
 	"math"
 	"math/rand/v2"
+	"sync/atomic"
 	"time"
 
 	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
 	"go.etcd.io/etcd/api/v3/v3rpc/rpctypes"
 
+	"github.com/hulvane/epilog/internal/model/errcode"
 	"github.com/hulvane/epilog/internal/model/txn"
 	"github.com/hulvane/epilog/internal/service"
 	"github.com/hulvane/epilog/internal/service/budget"
@@ -97,7 +99,8 @@ type pendingRenewal struct {
 }
 
 // serveLeaseKeepAlive answers in the order of the requests. As in etcd, a lease that has ended gets a TTL of 0,
-// and any error ends the stream.
+// and an error ends the stream. So a lease that the token may not renew gets a TTL of 0 if it shares its stream with
+// other requests. Its client would otherwise repeat it on each new stream, and lose the answers behind it.
 func (c *call) serveLeaseKeepAlive() error {
 	if err := c.checkLeaderAccess(); err != nil {
 		return err
@@ -105,11 +108,13 @@ func (c *call) serveLeaseKeepAlive() error {
 	ctx, abort := context.WithCancelCause(c.ctx)
 	defer abort(nil)
 	// The gateway has read all requests of the call, so that ends by itself, and its client would not repeat it.
-	if _, isGateway := c.stream.(*gatewayStream); !isGateway {
+	_, isGateway := c.stream.(*gatewayStream)
+	if !isGateway {
 		defer context.AfterFunc(c.server.stopping, func() { abort(rpctypes.ErrGRPCStopped) })()
 	}
 	renewals := make(chan *pendingRenewal, maxPipelinedRenewals)
-	go c.receiveRenewals(ctx, renewals)
+	var requestCount atomic.Int64
+	go c.receiveRenewals(ctx, renewals, &requestCount)
 	for {
 		var next *pendingRenewal
 		select {
@@ -123,6 +128,9 @@ func (c *call) serveLeaseKeepAlive() error {
 			return next.err
 		}
 		ttl, err := next.Wait(ctx)
+		if errcode.Of(err) == errcode.Forbidden && requestCount.Load() > 1 && !isGateway {
+			err = nil
+		}
 		if next.response.TTL = convertToSeconds(ttl); err == nil {
 			err = c.sendMessage(next.response)
 		}
@@ -132,13 +140,14 @@ func (c *call) serveLeaseKeepAlive() error {
 	}
 }
 
-func (c *call) receiveRenewals(ctx context.Context, renewals chan<- *pendingRenewal) {
+func (c *call) receiveRenewals(ctx context.Context, renewals chan<- *pendingRenewal, requestCount *atomic.Int64) {
 	var request pb.LeaseKeepAliveRequest
 	for hasEnded := false; !hasEnded; {
 		request.Reset()
 		held := budget.Reservation{Share: c.getReadShare()}
 		next := &pendingRenewal{err: c.stream.receiveRequest(&request, &held)}
 		if held.Release(); next.err == nil {
+			requestCount.Add(1)
 			next.response = &pb.LeaseKeepAliveResponse{Header: c.server.newCurrentHeader(), ID: request.ID}
 			next.Renewal, next.err = c.service.StartRenewal(c.caller, request.ID)
 		}

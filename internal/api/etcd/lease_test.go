@@ -13,6 +13,7 @@ import (
 
 	"github.com/hulvane/epilog/internal/leader/sequencer"
 	"github.com/hulvane/epilog/internal/model/txn"
+	"github.com/hulvane/epilog/internal/service/apitypes"
 	"github.com/hulvane/epilog/internal/service/servicetest"
 )
 
@@ -90,5 +91,23 @@ func TestShutdownFinishesARenewalAtTheGateway(t *testing.T) {
 	response := f.callGateway(f.ctx, "POST", "http://localhost/v3/lease/keepalive", servicetest.AdminToken, body)
 	if text := response.Body.String(); strings.Count(text, `"result"`) != 2 || strings.Contains(text, `"error"`) {
 		t.Errorf("response = %d %s, expected two results", response.Code, text)
+	}
+}
+
+func TestForbiddenRenewalDoesNotEndTheStreamOfOtherLeases(t *testing.T) {
+	t.Parallel()
+	f := startLoopbackServer(t)
+	admin := pb.NewLeaseClient(f.newClient(servicetest.AdminToken).ActiveConnection())
+	secret := f.CreateToken(apitypes.Token{Name: "web", WritePrefixes: []string{"web/"}})
+	client := pb.NewLeaseClient(f.newClient(secret).ActiveConnection())
+	requireError(t, getError(client.LeaseGrant(f.ctx, &pb.LeaseGrantRequest{ID: 1, TTL: 600})), nil)
+	requireError(t, getError(admin.LeaseGrant(f.ctx, &pb.LeaseGrantRequest{ID: 2, TTL: 600})), nil)
+	stream, err := renewOnce(f.ctx, client, 1)
+	requireError(t, err, nil)
+	for _, expected := range []*pb.LeaseKeepAliveResponse{{ID: 2}, {ID: 1, TTL: 600}} {
+		_ = stream.Send(&pb.LeaseKeepAliveRequest{ID: expected.ID}) // Recv returns the cause of a failure.
+		if response, err := stream.Recv(); err != nil || response.ID != expected.ID || response.TTL != expected.TTL {
+			t.Fatalf("response = %v, %v, expected %v", response, err, expected)
+		}
 	}
 }

@@ -9,7 +9,8 @@ import (
 	"github.com/hulvane/epilog/test/accesstest"
 )
 
-const ownRuleSet = `{"rule_set":{"prefix":"own/","complete":true},"ops":[{"op":"put","key":"own/key","value":"1"}]}`
+const ownRuleSet = `{"rule_set":{"prefix":"own/","complete":true,"confirmed":{"all":true}},` +
+	`"ops":[{"op":"put","key":"own/key","value":"1"}]}`
 
 const (
 	ownRollout = `POST /v1/txn {"ops":[{"op":"put","key":"own/staged","value":"1"}],` +

@@ -59,3 +59,17 @@ func TestTransactionIsChargedForItsOperations(t *testing.T) {
 		x.reservation.Release()
 	}
 }
+
+func TestCompleteRuleSetNeedsConfirmationOfATruncatedInput(t *testing.T) {
+	f := newFixture(t)
+	f.CommitOps(blocktest.Put("k/a", "1"), blocktest.Put("k/b", "1"), blocktest.Put("k/c", "1"))
+	publish := func(members string, status int) {
+		t.Helper()
+		f.expectResponse(servicetest.AdminToken, `POST /v1/txn {"rule_set":{"prefix":"k/","complete":true`+members+
+			`},"ops":[{"op":"put","key":"k/a","value":"1"}]}`, status, "")
+	}
+	const refused = http.StatusUnprocessableEntity
+	publish("", refused)
+	publish(`,"restored_index":1`, refused)
+	publish(`,"restored_index":1,"confirmed":{"loss":true}`, http.StatusOK)
+}

@@ -30,11 +30,11 @@ const (
 type Entry struct {
 	Record
 	GrantIndex uint64
-	// deadline is on the scale of kv.Instant.Elapsed. Once hasExpired is set, it is when to try to end the lease.
+	// CancelEnd is set by the caller of PopExpired. After its call, the end of that attempt must not be sequenced.
+	CancelEnd func()
+	// deadline is on the scale of kv.Instant.Elapsed.
 	deadline int64
-	// hasExpired is never cleared, since the end may commit at any time from then on.
-	hasExpired bool
-	// queueIndex is -1 while the entry is not in the queue.
+	// queueIndex is -1 while the entry is not in the queue, because an attempt to end it is running.
 	queueIndex int
 }
 
@@ -133,19 +133,29 @@ func (t *Table) CheckCapacity(owner string) error {
 
 // AnswerQuery performs query for a token with writeGrant. The caller may pass the answer on only once state has
 // committed and it has confirmed that it still leads. See also CompleteAnswer.
+//
+// A lease lasts until its end is sequenced, which removes its entry. That end can wait for seconds past the deadline,
+// and is lost with the leader. So an overdue lease is not reported as ended, and a renewal cancels its end.
+//
+// No lease is renewed that was granted before firstIndex, the start of the history. A restore or a vouch may have
+// lost its keys, such as a lock that another client can take now, and only a failed renewal tells its holder.
 func (t *Table) AnswerQuery(
-	state kv.Reader, query *txn.LeaseQuery, writeGrant system.Grant, now int64,
+	state kv.Reader, query *txn.LeaseQuery, writeGrant system.Grant, firstIndex uint64, now int64,
 ) txn.LeaseAnswer {
 	entry := t.findEntry(state, query.ID, now)
-	if entry == nil || entry.hasExpired || query.Kind == txn.ListLeases {
+	if entry == nil || query.Kind == txn.ListLeases {
 		return txn.LeaseAnswer{}
 	}
 	if query.Kind == txn.RenewLease {
-		if err := entry.checkUser(writeGrant); err != nil {
+		if err := entry.checkUser(writeGrant); err != nil || entry.GrantIndex < firstIndex {
 			return txn.LeaseAnswer{Err: err}
 		}
 		entry.deadline = max(entry.deadline, addSaturating(now, entry.TTL))
-		heap.Fix(&t.queue, entry.queueIndex)
+		if entry.queueIndex < 0 {
+			entry.CancelEnd()
+		} else {
+			heap.Fix(&t.queue, entry.queueIndex)
+		}
 	}
 	return txn.LeaseAnswer{TTL: entry.TTL, Remaining: min(max(time.Duration(entry.deadline-now), 0), entry.TTL)}
 }
@@ -155,15 +165,13 @@ func (t *Table) PopExpired(now int64) *Entry {
 	if len(t.queue) == 0 || t.queue[0].deadline > now {
 		return nil
 	}
-	entry := heap.Pop(&t.queue).(*Entry)
-	entry.hasExpired = true
-	return entry
+	return heap.Pop(&t.queue).(*Entry)
 }
 
 // FinishAttempt schedules another attempt, unless the lease of entry has ended.
 func (t *Table) FinishAttempt(entry *Entry, now int64) {
 	if t.entries[entry.ID] == entry {
-		entry.deadline = now + int64(endRetryDelay)
+		entry.CancelEnd, entry.deadline = nil, max(entry.deadline, now+int64(endRetryDelay))
 		heap.Push(&t.queue, entry)
 	}
 }

@@ -101,15 +101,34 @@ type Expiry struct {
 	ops, revealOps, endOps []kv.Op
 }
 
-// EndValue adds key, whose visible value has expired. It returns at most how many bytes that adds.
-func (e *Expiry) EndValue(key []byte) (size int) {
-	hidden, err := versions.HiddenValues.LoadValue(e.State, key)
-	revealed := versions.SelectLive(hidden, e.Time)
-	ops := []kv.Op{versions.BuildPutOp(key, revealed)}
+// buildEndOps returns the operations that end the visible value of key, and no other. The first is on key itself:
+// the put of the value that it has hidden, or else its deletion.
+func buildEndOps(state kv.Reader, key []byte, now kv.Instant) []kv.Op {
+	hidden, err := versions.HiddenValues.LoadValue(state, key)
+	ops := []kv.Op{versions.BuildPutOp(key, versions.SelectLive(hidden, now))}
 	if hidden != nil || err != nil { // A key must end even if its record is damaged.
 		ops = append(ops, versions.HiddenValues.BuildOp(key, nil, 0))
 	}
-	if e.ops, size = append(e.ops, ops...), kv.SumSizes(ops); revealed == nil {
+	return ops
+}
+
+// RevealHiddenValues returns the operations of a lease's end, in which each delete of a user key ends only the visible
+// value, as expiry does.
+func RevealHiddenValues(state kv.Reader, endOps []kv.Op, now kv.Instant) (ops []kv.Op) {
+	for _, op := range endOps {
+		if op.Space == kv.User {
+			ops = append(ops, buildEndOps(state, op.Key, now)...)
+		} else {
+			ops = append(ops, op)
+		}
+	}
+	return ops
+}
+
+// EndValue adds key, whose visible value has expired. It returns at most how many bytes that adds.
+func (e *Expiry) EndValue(key []byte) (size int) {
+	ops := buildEndOps(e.State, key, e.Time)
+	if e.ops, size = append(e.ops, ops...), kv.SumSizes(ops); ops[0].Kind == kv.Delete {
 		return size
 	}
 	e.revealOps, e.endOps = append(e.revealOps, ops...), append(e.endOps, versions.BuildPutOp(key, nil))

@@ -12,13 +12,19 @@ import (
 // DropExpiringOverwrites returns ops without the puts that would give an expiry to
 // a key that is permanent after the preceding operations. dropped has, in key order,
 // the last such put of each key, unless a later operation deletes that key.
-func DropExpiringOverwrites(state kv.Reader, ops []kv.Op) (kept, dropped []kv.Op) {
+//
+// A leased value stays only where it can hide the put. Elsewhere the put replaces it like any other value that ends
+// by itself, because a discarded put would let the key end with the lease.
+func (rules Rules) DropExpiringOverwrites(state kv.Reader, ops []kv.Op) (kept, dropped []kv.Op) {
+	hiding := rules.listOutermostRanges((*Rule).HidesValues)
 	// Only the keys of expiring puts need to be exact in permanentKeys.
 	// Its value is the last dropped put of the key, or nil.
 	var permanentKeys btree.Map[string, *kv.Op]
 	for i := range ops {
-		if expiresPermanentKey(state, &ops[i]) {
-			permanentKeys.Set(string(ops[i].Key), nil)
+		op := &ops[i]
+		item, found := findItemWithoutDeadline(state, op)
+		if found && (item.IsPermanent() || isCovered(hiding, op.Range())) {
+			permanentKeys.Set(string(op.Key), nil)
 		}
 	}
 	kept = make([]kv.Op, 0, len(ops))
@@ -75,20 +81,19 @@ func (rules Rules) BindHiddenPuts(puts []kv.Op) Rules {
 	return rules.copyRules(func(rule *Rule) { rule.hiddenPuts = puts })
 }
 
-// expiresPermanentKey reports whether op gives an expiry to a key that is permanent in state.
-func expiresPermanentKey(state kv.Reader, op *kv.Op) bool {
-	if op.ExpiresAt == 0 {
-		return false
+// findItemWithoutDeadline returns the stored item, permanent or leased, to whose key op would give a deadline.
+func findItemWithoutDeadline(state kv.Reader, op *kv.Op) (item kv.Item, found bool) {
+	if op.ExpiresAt != 0 {
+		item, found = state.GetItem(op.Space, op.Key)
 	}
-	item, found := state.GetItem(op.Space, op.Key)
-	return found && item.ExpiresAt == 0
+	return item, found && item.ExpiresAt == 0
 }
 
 // checkPermanentKeys refuses to give an expiry to a permanent key of the rule set under keys, as only
 // a publication may. A permanent entry is never hidden, so it would vanish with the temporary value.
 func checkPermanentKeys(state kv.Reader, writes *writeset.Set, keys kv.Range) error {
 	for op := range writes.ScanPuts(kv.User, keys) {
-		if expiresPermanentKey(state, op) {
+		if _, found := findItemWithoutDeadline(state, op); found {
 			return errcode.New(errcode.GuardFailed, "key %q is permanent in the rule set %q, and a ttl would "+
 				"remove it; change it with `epilog apply`, or delete it first. To keep the key for the ttl even if "+
 				"the rule set drops it, use `epilog import --ttl` or keep_permanent", op.Key, keys.Start)

@@ -105,7 +105,7 @@ func TestKeepPermanentJudgesEachPutAfterThePrecedingOps(t *testing.T) {
 				expectedDropped = expectedDropped.ApplyOps(3, []kv.Op{op})
 			}
 		}
-		actual, dropped := DropExpiringOverwrites(state, ops)
+		actual, dropped := Rules{}.DropExpiringOverwrites(state, ops)
 		if !slices.Equal(formatOps(dropped), strings.Fields(formatState(expectedDropped))) {
 			t.Fatalf("seed %d: dropped puts = %v, expected %q", seed, dropped, formatState(expectedDropped))
 		}

@@ -1,8 +1,11 @@
 package policy
 
 import (
+	"bytes"
 	"cmp"
+	"fmt"
 	"iter"
+	"slices"
 
 	"github.com/hulvane/epilog/internal/leader/versions"
 	"github.com/hulvane/epilog/internal/leader/writeset"
@@ -56,7 +59,10 @@ func ResolveRollout(
 		}
 	}
 	r.Ops = r.userOps.buildOps(nil, r.recordOps, mark)
-	r.inputDigest, r.Outcome.Summary = rollout.InputDigest, new(rollout.Summary)
+	// The planner has seen only the keys that are still staged. The other counts stay those of the start.
+	summary, counted := rollout.Summary, &r.planner.Summary
+	summary.Added, summary.Updated, summary.Deleted = counted.Added, counted.Updated, counted.Deleted
+	r.inputDigest, r.Outcome.Summary = rollout.InputDigest, &summary
 	if err := r.labelVersions(); err != nil {
 		return nil, err
 	}
@@ -68,6 +74,59 @@ func ResolveRollout(
 	}
 	r.labels[string(prefix)] = label
 	return r.Resolution, nil
+}
+
+// IsEndedByRollback reports whether a rollback of prefix cannot commit beside overlay. A rollout stages no key of a
+// rule set that is nested in its own, so the rollback of such a rule set does not concern it.
+func IsEndedByRollback(state kv.Reader, prefix []byte, overlay *system.Overlay) bool {
+	if overlay.Rollout == nil || overlay.HasEnded() || !overlay.GetKeys().Overlaps(kv.PrefixRange(prefix)) {
+		return false
+	}
+	marked, _ := versions.FindInnermostMark(state, prefix)
+	return len(marked) <= len(overlay.Prefix)
+}
+
+// listEndedRollouts returns the overlays that satisfy IsEndedByRollback.
+func (r *resolver) listEndedRollouts() ([]system.Overlay, error) {
+	overlays, err := system.ListOverlays(r.state)
+	return slices.DeleteFunc(overlays, func(overlay system.Overlay) bool {
+		return !IsEndedByRollback(r.state, r.Prefix, &overlay)
+	}), err
+}
+
+// addRolloutNotices is for the preview of a rollback.
+func (r *resolver) addRolloutNotices() error {
+	overlays, err := r.listEndedRollouts()
+	for _, overlay := range overlays {
+		r.Outcome.Notices = append(r.Outcome.Notices, fmt.Sprintf("Rollout %d of prefix %q is in progress. "+
+			"With --freeze the rollback aborts it, and without that it is refused.",
+			overlay.Rollout.GetID(), overlay.Prefix))
+	}
+	return err
+}
+
+// findVersionTarget is versions.FindTarget, except that a finished rollout counts as the newest version. Every site
+// has it, and the result must not depend on whether the leader has completed it yet.
+func (r *resolver) findVersionTarget() (index uint64, followsRollback bool, err error) {
+	overlays, err := r.listEndedRollouts()
+	if err != nil {
+		return 0, false, err
+	}
+	for _, overlay := range overlays {
+		isNewest := overlay.State == system.OverlayFinished && bytes.Equal(overlay.Prefix, r.Prefix)
+		if !isNewest || r.intent.Target != txn.PreviousVersion {
+			continue
+		}
+		if len(r.applied) == 0 {
+			return 0, false, errcode.New(errcode.NotFound, "rollout %d is the first version of prefix %q; "+
+				"withdraw it with `%s`", overlay.Rollout.GetID(), r.Prefix, txn.AbortCommand)
+		}
+		isRepeat := overlay.Rollout.InputDigest == r.applied[0].InputDigest && !r.isEditedSince(overlay.Rollout.GetID())
+		if !isRepeat {
+			return r.applied[0].Index, false, nil
+		}
+	}
+	return versions.FindTarget(r.Prefix, r.kept, r.intent.Target)
 }
 
 // isEditedSince reports whether an entry of the rule set may have been written after index. Outside any rule set

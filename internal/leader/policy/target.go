@@ -63,7 +63,7 @@ func (r *resolver) planRollback(visit func(*keyPlan) error) error {
 			r.planner.keepNestedKey(&plan.live)
 			return nil
 		}
-		if stored := plan.stored.Visible; stored != nil && stored.ModIndex <= index && stored.ExpiresAt == 0 {
+		if stored := plan.stored.Visible; stored != nil && stored.ModIndex <= index && stored.IsPermanent() {
 			omittedCount++
 		}
 		r.planRestoredKey(plan, index, replaced)
@@ -93,7 +93,7 @@ func (r *resolver) planRestoredKey(plan *keyPlan, index uint64, replaced []*vers
 	}
 	past = past.RemoveExpired(r.now)
 	live := &plan.live
-	entry := preferStored(live.GetEntry(), past.GetEntry())
+	entry := r.chooseEntry(live.GetEntry(), past.GetEntry(), index)
 	temporary := preferStored(live.GetTemporary(), r.chooseTemporary(live, past.GetTemporary(), index))
 	plan.next = versions.CombineValues(entry, temporary, versions.IsSameValue(past.Hidden, temporary))
 	if replaced := live.GetTemporary(); replaced != nil && replaced != temporary {
@@ -135,6 +135,20 @@ func preferStored(stored, desired *kv.Item) *kv.Item {
 	return desired
 }
 
+// chooseEntry returns the entry that a key has after its rollback to index, where it had past. Any may be nil.
+//
+// A leased value belongs to its holder. None returns, because its lease may have ended, and without the lease it
+// would stay for ever. One that is stored stays unless an entry returns, because its holder would not notice the loss.
+func (r *resolver) chooseEntry(live, past *kv.Item, index uint64) *kv.Item {
+	if past != nil && past.LeaseID == 0 {
+		return preferStored(live, past)
+	}
+	if live == nil || live.LeaseID == 0 || r.Prune && live.CreateIndex > index {
+		return nil
+	}
+	return live
+}
+
 // chooseTemporary returns the temporary value that a key has after its rollback to index, where it had past.
 //
 // An index names a whole state. A version names only the entries, so its own temporary values never return: one
@@ -162,7 +176,7 @@ func (r *resolver) loadTarget() (failure error) {
 	}
 	index := txn.ParseTargetIndex(r.intent.Target)
 	if t.isVersion = index == 0; t.isVersion {
-		index, t.followsRollback, failure = versions.FindTarget(r.Prefix, kept, r.intent.Target)
+		index, t.followsRollback, failure = r.findVersionTarget()
 	} else {
 		kept, failure = versions.FindVersions(r.state, keys, index)
 	}
@@ -364,6 +378,9 @@ func PreviewRollback(
 	})
 	if err == nil || errors.Is(err, errPreviewEnded) {
 		err = r.excludeEditedKeys()
+	}
+	if err == nil {
+		err = r.addRolloutNotices()
 	}
 	preview := txn.RollbackPreview{Outcome: r.Outcome}
 	if consequence := r.planner.DescribeRemovedAdditions(0); consequence != "" {

@@ -24,7 +24,6 @@ func (u *userOps) addPut(key []byte, item *kv.Item, requested *kv.Op) {
 	if requested == nil {
 		requested = u.copiedPuts.Append(kv.Op{Key: u.arena.Clone(key), Value: u.arena.Clone(item.Value)})
 		requested.SetAttributes(item.GetAttributes())
-		requested.LeaseID = 0 // The lease of a past value may have ended, and its ID may be another lease's by now.
 	}
 	u.puts.Append(requested)
 	u.isPublished = append(u.isPublished, item.IsPublished)

@@ -26,8 +26,10 @@ const (
 type Input struct {
 	State   kv.Reader
 	Request *txn.Request
-	Author  string
 	Time    kv.Instant
+	// Author and WriteGrant are those of the request's token.
+	Author     string
+	WriteGrant system.Grant
 	// Catalog is that of State, and Overlays the result of its Match for Request.
 	Catalog  *Catalog
 	Overlays Overlays
@@ -60,6 +62,8 @@ type Change struct {
 	EntryOps []kv.Op
 	// Audit describes the change of each record.
 	Audit []system.AuditChange
+	// Notices holds sentences for the user.
+	Notices []string
 	// records holds the new records. Their indexes, times and deadlines are known only at the commit.
 	records []system.Overlay
 }

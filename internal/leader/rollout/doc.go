@@ -14,8 +14,9 @@
 // record alone asks for it, any later leader repeats an interrupted one.
 //
 // Invariants:
-//   - The prefixes of the rollouts that have not ended are disjoint, and no mark that overlaps one changes meanwhile.
-//     So the version from which a rollout differs, and the rule set of each key, stay the same until its completion.
+//   - The prefixes of the rollouts that have not ended are disjoint, and no mark that overlaps one changes meanwhile,
+//     except by the rollback of a nested rule set. So the version from which a rollout differs, and the rule set of
+//     each key, stay the same until its completion.
 //   - A rollout has no entry for a key that was deleted, or put without an expiry, since its start.
 //   - A rollout's entry for a key that it drops is a tombstone, unless the base hides a temporary value under the
 //     dropped one. It is then a copy of that value, because readers do not look at hidden values.

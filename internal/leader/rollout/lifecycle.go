@@ -17,8 +17,8 @@ import (
 )
 
 // ResolveConflicts decides a request whose net effect, writes, may change a mark. That is a conflict with each
-// rollout that overlaps the mark. A rollback that freezes its prefix aborts those instead, because
-// it is the one command for an incident.
+// rollout that overlaps the mark. A rollback that freezes its prefix is the one command for an incident, so it aborts
+// those that it concerns instead. That needs the same right as any abort.
 func (in *Input) ResolveConflicts(writes *writeset.Set) (change Change, err error) {
 	intent := in.Request.GetIntent()
 	isFreezingRollback := intent != nil && intent.Target != "" &&
@@ -26,7 +26,14 @@ func (in *Input) ResolveConflicts(writes *writeset.Set) (change Change, err erro
 	for _, overlay := range in.Overlays {
 		switch {
 		case overlay.Kind != system.OverlayRollout || !changesOverlappingMark(writes, overlay):
+		case isFreezingRollback && !policy.IsEndedByRollback(in.State, in.Request.Publication.Prefix, overlay):
+		case isFreezingRollback && !in.WriteGrant.AllowsRange(overlay.GetKeys()):
+			return Change{}, errcode.New(errcode.Forbidden, "the rollback would abort rollout %d by %s, and token %q "+
+				"may not write every key under its prefix %q", overlay.Rollout.GetID(), overlay.Rollout.Author,
+				in.Author, overlay.Prefix)
 		case isFreezingRollback:
+			change.Notices = append(change.Notices,
+				fmt.Sprintf("This aborted rollout %d of prefix %q.", overlay.Rollout.GetID(), overlay.Prefix))
 			reason := fmt.Sprintf("rollback and freeze of prefix %.200q", in.Request.Publication.Prefix)
 			change.addEnd(overlay, system.OverlayAborted, system.RolloutEnd{Note: in.buildNote(reason)})
 		case overlay.State == system.OverlayFinished:
@@ -230,7 +237,10 @@ func (in *Input) CompleteRollout(id system.OverlayID) (resolution *policy.Resolu
 		}
 	}
 	resolution, err = policy.ResolveRollout(in.State, bytes.Clone(overlay.Prefix), overlay.Rollout, changes, in.Time)
-	overlay.State = system.OverlayApplied
+	if err != nil {
+		return nil, change, err
+	}
+	overlay.State, overlay.Rollout.Summary = system.OverlayApplied, *resolution.Outcome.Summary
 	change.addRecord(overlay, "", "") // The audit has the apply.
-	return resolution, change, err
+	return resolution, change, nil
 }

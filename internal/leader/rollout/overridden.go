@@ -23,6 +23,37 @@ func (in *Input) FindOverridden(writes *writeset.Set, isWritten func(key []byte)
 	return in.Roster.ResolveHiding(hiding, in.Overlays)
 }
 
+// FindOverriddenOverrides is FindOverridden for a txn.ChangeOverride. Only the override of a site that the request
+// selects by a label, and not also by its name, can win over one of its puts.
+func (in *Input) FindOverriddenOverrides(writes *writeset.Set) *txn.Overridden {
+	selectors, _ := system.ParseSelectors(in.Request.Overlay.Selectors) // ChangeOverrides returns the error.
+	winners := in.Overlays.selectIf(func(override *system.Overlay) bool {
+		if override.Priority != system.SitePriority || slices.Contains(selectors, override.Selectors[0]) {
+			return false
+		}
+		isSelected := func(site string) bool { return in.Roster.isSelected(site, selectors) }
+		return slices.ContainsFunc(in.Roster.ListSites(override.Selectors...), isSelected)
+	})
+	isPut := func(key []byte) bool {
+		puts, _ := writes.ListLastPuts(kv.User, key)
+		return len(puts) > 0
+	}
+	hiding := in.findHiding(winners, isPut, func(override *system.Overlay) iter.Seq[[]byte] {
+		return scanWrittenEntries(in.State, override, writes)
+	})
+	return in.Roster.ResolveHiding(hiding, winners)
+}
+
+// FindOverriddenStart is FindOverridden for a repeated start of the rollout with id, unless that has ended.
+func (in *Input) FindOverriddenStart(id uint64) *txn.Overridden {
+	for _, overlay := range in.Catalog.rollouts {
+		if overlay.Rollout.GetID() == id {
+			return in.Roster.ResolveHiding(overlay.Rollout.Hiding, in.Overlays)
+		}
+	}
+	return nil
+}
+
 // findRolloutHiding returns the overrides that win over a key which rollout stages, or nil if there is none.
 func (in *Input) findRolloutHiding(rollout *system.Overlay) *system.Hiding {
 	return in.findHiding(in.listOverlappingOverrides(rollout), nil, func(override *system.Overlay) iter.Seq[[]byte] {

@@ -49,7 +49,7 @@ func (c *Core) expireLeases() {
 			return
 		}
 		submission, _ := Prepare(&txn.Request{Lease: &txn.LeaseChange{ID: entry.ID}}, c.time) // It is valid.
-		submission.expiredLease = entry
+		submission.expiredLease, entry.CancelEnd = entry, func() { submission.Cancel() }
 		c.leases.expiringCount++
 		c.Submit(submission)
 		opCount += submission.plannedOpCount + 1
@@ -102,28 +102,33 @@ func (e *Evaluation) decideLeaseChange(state kv.Reader) (err error) {
 	if len(ops) == 0 {
 		return err
 	}
+	ops = policy.RevealHiddenValues(state, ops, e.time)
 	chosen := branch{ops: ops, writes: writeset.New(ops)}
-	rules := e.thenRules.Match(chosen.writes)
-	if chosen, err = e.addHidingOps(state, chosen, rules); err != nil {
-		return err
-	}
-	return e.adoptBranch(state, chosen, rules, nil)
+	return e.adoptBranch(state, chosen, e.thenRules.Match(chosen.writes), nil)
 }
 
 // addLeaseOps returns chosen with the records that attach its leased keys.
 //
-// A rule set takes no leased key. Each registration would displace a kept version, and a rollback would bring back
-// the keys of leases that have ended.
+// A rule set takes no leased key, since each registration would displace a kept version. That holds from the start
+// of its first rollout, whose entry the put would remove for good.
 func (e *Evaluation) addLeaseOps(state kv.Reader, chosen branch, rules policy.Rules) (branch, error) {
+	var ruleSets []kv.Range
 	for _, rule := range rules {
-		if !rule.IsVersioned {
-			continue
+		if rule.IsVersioned {
+			ruleSets = append(ruleSets, rule.Keys)
 		}
-		for put := range chosen.writes.ScanPuts(kv.User, rule.Keys) {
+	}
+	for _, overlay := range e.overlays {
+		if overlay.Kind == system.OverlayRollout {
+			ruleSets = append(ruleSets, overlay.GetKeys())
+		}
+	}
+	for _, keys := range ruleSets {
+		for put := range chosen.writes.ScanPuts(kv.User, keys) {
 			if put.LeaseID != 0 {
 				return chosen, errcode.New(errcode.GuardFailed,
 					"key %.200q is in the rule set %q, which takes no key with a lease; use another prefix", put.Key,
-					rule.Keys.Start)
+					keys.Start)
 			}
 		}
 	}
@@ -137,12 +142,17 @@ func (c *Core) QueryLeases(queries []txn.LeaseQuery) (answers []txn.LeaseAnswer,
 	if c.hasSteppedDown {
 		return nil, 0, ErrNotLeader
 	}
+	restore, _, err := system.FindRestore(&c.state, c.head.History)
+	if err != nil {
+		return nil, 0, err
+	}
 	answers = make([]txn.LeaseAnswer, len(queries))
 	for i := range queries {
 		if holder, err := c.findTokenWriter(queries[i].Token); err != nil {
 			answers[i].Err = err
 		} else {
-			answers[i] = c.leases.AnswerQuery(&c.state, &queries[i], holder.writeGrant, c.time.Elapsed)
+			answers[i] = c.leases.AnswerQuery(&c.state, &queries[i], holder.writeGrant, restore.FirstIndex,
+				c.time.Elapsed)
 		}
 	}
 	return answers, c.getLastIndex(), nil

@@ -48,6 +48,7 @@ func (e *Evaluation) buildOverlayInput(state kv.Reader) *rollout.Input {
 	input := &rollout.Input{
 		State: state, Request: e.submission.Request, Author: e.writer.Name, Time: e.time, Rules: e.thenRules,
 		Catalog: e.catalog, Overlays: e.overlays, Roster: e.roster, IDSeed: e.submission.overlayIDSeed,
+		WriteGrant: e.writer.writeGrant,
 	}
 	if e.conditionFailed {
 		input.Rules = e.elseRules
@@ -119,6 +120,7 @@ func (e *Evaluation) decideOverrides(input *rollout.Input) error {
 		err = e.checkRules(input.State, e.thenRules.Match(puts), puts)
 	}
 	e.overlayChange, e.overrideSummary = change.Change, &change.Summary
+	e.overridden = input.FindOverriddenOverrides(e.submission.then.writes)
 	e.adoptEntryOps()
 	return err
 }
@@ -148,7 +150,7 @@ func (e *Evaluation) followOverlays(state kv.Reader, chosen branch) (_ branch, l
 	if e.conditionFailed {
 		submitted = e.submission.otherwise.writes
 	}
-	if e.resolution != nil { // A publication overlaps no rollout that outlasts it.
+	if e.resolution != nil { // A publication changes no key that a rollout stages.
 		e.overridden = input.FindOverridden(chosen.writes, nil)
 		return chosen, nil, nil
 	}
@@ -159,12 +161,14 @@ func (e *Evaluation) followOverlays(state kv.Reader, chosen branch) (_ branch, l
 
 // addOverlayOutcome returns outcome, which may be nil, with what overlays add to it.
 func (e *Evaluation) addOverlayOutcome(outcome *txn.Outcome) *txn.Outcome {
-	if e.refusal != nil || e.conflict == "" && e.overrideSummary == nil && e.overridden == nil {
+	notices := e.overlayChange.Notices
+	if e.refusal != nil || e.conflict == "" && e.overrideSummary == nil && e.overridden == nil && notices == nil {
 		return outcome
 	}
 	outcome = cmp.Or(outcome, &txn.Outcome{})
 	outcome.Conflict, outcome.Overridden = e.conflict, e.overridden
 	outcome.Summary = cmp.Or(e.overrideSummary, outcome.Summary)
+	outcome.Notices = slices.Concat(notices, outcome.Notices)
 	return outcome
 }
 
@@ -172,7 +176,7 @@ func (e *Evaluation) addOverlayOutcome(outcome *txn.Outcome) *txn.Outcome {
 // Without it, a client that has lost the first answer would take the write to show at every site.
 func (e *Evaluation) rebuildOverridden(state *writeset.Stack, result txn.Result) *txn.Outcome {
 	request := e.submission.Request
-	if !e.overlays.HasOverride() || result.ConditionFailed || request.Overlay != nil {
+	if !e.overlays.HasOverride() || result.ConditionFailed || request.Overlay.NamesRollout() {
 		return nil
 	}
 	var isWritten func(key []byte) bool
@@ -183,7 +187,15 @@ func (e *Evaluation) rebuildOverridden(state *writeset.Stack, result txn.Result)
 		}
 	}
 	state.Budget = kv.NewBudget(maxInlineStepCount) // The loop must not stall, so a large write is checked in part.
-	overridden := e.buildOverlayInput(state).FindOverridden(e.submission.then.writes, isWritten)
+	var overridden *txn.Overridden
+	switch input, writes := e.buildOverlayInput(state), e.submission.then.writes; {
+	case request.Overlay == nil:
+		overridden = input.FindOverridden(writes, isWritten)
+	case request.HasOverlayAction(txn.ChangeOverride):
+		overridden = input.FindOverriddenOverrides(writes)
+	case result.Modified:
+		overridden = input.FindOverriddenStart(result.Index)
+	}
 	if state.Budget = nil; overridden == nil {
 		return nil
 	}

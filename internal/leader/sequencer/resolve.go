@@ -38,7 +38,7 @@ func (e *Evaluation) resolveOps(state kv.Reader) (_ branch, _ policy.Rules, err 
 // resolveKeptPermanentKeys resolves a request whose expiring puts leave permanent keys visible.
 // The result includes its operations on hidden values, which may be all that it does.
 func (e *Evaluation) resolveKeptPermanentKeys(state kv.Reader) (branch, policy.Rules, error) {
-	ops, dropped := policy.DropExpiringOverwrites(state, e.submission.then.ops)
+	ops, dropped := e.thenRules.DropExpiringOverwrites(state, e.submission.then.ops)
 	e.skippedPermanentCount = len(e.submission.then.ops) - len(ops)
 	if e.submission.hasExpiredPuts {
 		ops = e.thenRules.EndExpiredPuts(state, ops, e.submission.time)

@@ -100,6 +100,9 @@ func (item *Item) GetAttributes() Attributes {
 	return Attributes{item.ExpiresAt, item.ElapsedDeadline, item.LeaseID, item.IsPublished}
 }
 
+// IsPermanent reports whether only a write ends item: it has neither a deadline nor a lease.
+func (item *Item) IsPermanent() bool { return item.ExpiresAt == 0 && item.LeaseID == 0 }
+
 // SetAttributes replaces the Attributes of item.
 func (item *Item) SetAttributes(a Attributes) {
 	item.ExpiresAt, item.ElapsedDeadline = a.ExpiresAt, a.ElapsedDeadline

@@ -159,13 +159,12 @@ func (r *Request) validateIntent() error {
 	switch {
 	case intent == nil:
 		return nil
-	case !p.IsComplete || p.RestoredIndex != 0:
-		return errcode.New(errcode.InvalidRequest,
-			"confirmed needs complete or rollback_to, and excludes restored_index")
+	case !p.IsComplete:
+		return errcode.New(errcode.InvalidRequest, "confirmed needs complete or rollback_to")
 	case intent.Target == "":
 		return nil
-	case intent.OmittedIndex != 0 || slices.ContainsFunc(r.Ops[p.countImpliedOps():], isUserOp):
-		return errcode.New(errcode.InvalidRequest, "rollback_to excludes ops and omitted_index")
+	case intent.OmittedIndex|p.RestoredIndex != 0 || slices.ContainsFunc(r.Ops[p.countImpliedOps():], isUserOp):
+		return errcode.New(errcode.InvalidRequest, "rollback_to excludes ops, omitted_index and restored_index")
 	case len(FormatRollbackMessage(1<<63, r.Message)) > MaxMessageSize:
 		return errcode.New(errcode.TooLarge, "the rollback's message is over the limit of %d bytes", MaxMessageSize)
 	}

@@ -22,7 +22,7 @@ type Publication struct {
 	// any rule set, PermanentKeyCount of the keys under the prefix must also not expire.
 	UnchangedSince    uint64 `json:"unchanged_since,omitzero"`
 	PermanentKeyCount uint64 `json:"permanent_key_count,omitzero"`
-	// Confirmed, if set, makes a complete publication or a rollback fail on any other consequence that
+	// Confirmed defaults to none. A complete publication or a rollback fails on any other consequence that
 	// the commands ask about, and on a change to a nested rule set. The response is a PublishResult.
 	Confirmed *txn.Confirmation `json:"confirmed,omitzero"`
 	// RollbackTo makes the leader restore "previous", a tag or an index. It excludes operations.
