@@ -162,18 +162,22 @@ func (n *Node) openReplication() (err error) {
 }
 
 func (n *Node) openService() error {
+	isOpen := make(chan struct{}) // A peer may call before the service exists.
+	defer close(isOpen)
 	routing := forward.Config{Endpoint: n.endpoint, GetRoute: n.getReplicaRoute, ListVoters: n.listVoterAddresses}
 	if n.voter != nil {
 		routing.Local, routing.Endpoint, routing.GetRoute = n.voter, n.voter.endpoint, n.voter.getRoute
 		routing.TunnelEndpoint = n.endpoint
+		routing.ReserveWrite = func(ctx context.Context, write forward.WriteSummary) (release func(), err error) {
+			<-isOpen
+			return n.service.ReserveForwardedWrite(ctx, write)
+		}
 	} else {
 		routing.ListTunnels = n.listTunnelAddresses
 	}
 	n.endpoint.RouteTunnels(n.findTunnelHop)
 	n.leader = checkedLeader{Router: forward.NewRouter(routing), state: &n.localState}
-	// Only the service's status includes readiness, and a peer may poll before it exists.
-	isOpen := make(chan struct{})
-	defer close(isOpen)
+	// Only the service's status includes readiness.
 	getStatus := func() apitypes.Status { <-isOpen; return n.service.GetStatus() }
 	var copyDirectory string
 	if n.voter != nil {

@@ -16,6 +16,7 @@ import (
 	"github.com/hulvane/epilog/internal/model/peer"
 	"github.com/hulvane/epilog/internal/model/system"
 	"github.com/hulvane/epilog/internal/node/roster"
+	"github.com/hulvane/epilog/internal/service/budget"
 	"github.com/hulvane/epilog/internal/transport"
 )
 
@@ -88,6 +89,7 @@ func (n *Node) openEndpoint(
 	endpoint, err := transport.Listen(transport.Config{
 		Address: address.String(), UseBothIPVersions: n.config.ListenAddress == "" && !address.Addr().IsLoopback(),
 		Credentials: n.credentials, IsRevoked: isRevoked, Logger: n.config.Logger,
+		MaxRequestSize: budget.ComputeCeiling(n.config.MemoryLimit),
 	})
 	if err != nil {
 		return nil, err

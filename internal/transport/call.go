@@ -237,6 +237,12 @@ func getHandlerCharge(request *reliable.Incoming) int {
 
 func (x *exchange) receiveRequest(request reliable.Incoming) {
 	e, from, charge := x.link.endpoint, x.sender, getHandlerCharge(&request)
+	if request.IsDiscarded {
+		x.conn.SendControl(reliable.Header{Kind: reliable.KindError, ID: request.ID},
+			encodeHandlerError(errcode.New(errcode.TooLarge, "the request has %d bytes, over the memory budget of "+
+				"%d bytes at a voter", request.Size, e.config.MaxRequestSize)))
+		return
+	}
 	handler := e.callHandlers[request.Channel].Load()
 	var rejection string
 	switch {

@@ -123,7 +123,10 @@ type Config struct {
 	// IsRevoked, if set, is asked at each handshake and every few seconds for
 	// each session. It must be quick.
 	IsRevoked func(Identity) bool
-	Logger    *slog.Logger
+	// MaxRequestSize, unless 0, bounds the memory of the large requests that the endpoint receives at once. One that
+	// exceeds it alone fails with errcode.TooLarge, and is not received. It counts as at least MaxMessageSize.
+	MaxRequestSize int
+	Logger         *slog.Logger
 }
 
 // Endpoint is one node's end of the peer network. It is safe for concurrent use.
@@ -186,6 +189,10 @@ func Listen(config Config) (*Endpoint, error) {
 		config: config, startedAt: time.Now(), budget: reliable.NewBudget(receiveBudgetSize),
 		warnings: rate.Sometimes{First: 5, Interval: 10 * time.Second},
 		links:    map[netip.AddrPort]*link{}, closed: make(chan struct{}),
+	}
+	if config.MaxRequestSize != 0 {
+		e.config.MaxRequestSize = max(config.MaxRequestSize, MaxMessageSize)
+		e.budget.LimitTo(e.config.MaxRequestSize)
 	}
 	e.handshaker = newHandshaker(e)
 	e.sockets.bound.Store(e.startSocket(socket))

@@ -21,6 +21,9 @@ func serveFollower(x *exchange) error {
 		return errcode.New(errcode.NotFound, "no endpoint has the path %.200q", x.request.URL.Path)
 	}
 	request, err := x.readBody(bodySizeSubject, method.MaxRequestSize)
+	if err == nil {
+		err = x.reserveBodyMemory(service.MeasureFollowRequest(x.wildcard, request))
+	}
 	if err != nil {
 		return err
 	}

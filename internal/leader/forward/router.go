@@ -41,6 +41,8 @@ type Config struct {
 	ListTunnels func() []netip.AddrPort
 	// TunnelEndpoint, if set on a voter, also answers forwarded calls.
 	TunnelEndpoint *transport.Endpoint
+	// ReserveWrite, if set, admits each forwarded write before it is decoded. release is called even after an error.
+	ReserveWrite func(context.Context, WriteSummary) (release func(), err error)
 
 	callUpstream UpstreamCaller
 }
@@ -51,6 +53,7 @@ type Router struct {
 	local        LocalLeader
 	endpoint     *transport.Endpoint
 	callUpstream UpstreamCaller
+	reserveWrite func(context.Context, WriteSummary) (release func(), err error)
 	finder       pathFinder
 	limiter      limiter
 }
@@ -58,7 +61,10 @@ type Router struct {
 // NewRouter returns a Router. On a voter, it also answers the calls that other nodes
 // forward to config.Endpoint.
 func NewRouter(config Config) *Router {
-	r := &Router{local: config.Local, endpoint: config.Endpoint, callUpstream: config.callUpstream}
+	r := &Router{
+		local: config.Local, endpoint: config.Endpoint, callUpstream: config.callUpstream,
+		reserveWrite: config.ReserveWrite,
+	}
 	r.finder = pathFinder{
 		getRoute: config.GetRoute, listVoters: config.ListVoters, listTunnels: config.ListTunnels,
 		probePath: r.probePath, watched: map[path]watchedPath{},

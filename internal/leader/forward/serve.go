@@ -24,12 +24,36 @@ func (r *Router) serveCall(ctx context.Context, from transport.Identity, request
 		if method == methodWrite {
 			r.local.CountWrite(from.Name)
 		}
+		if method == methodWrite && r.reserveWrite != nil {
+			release, err := r.reserveWrite(ctx, SummarizeCall(request))
+			defer release()
+			if err != nil {
+				return nil, errcode.From(err)
+			}
+		}
 		response, err = answerCall(ctx, r.local, r.local.IsLeading, method, reader)
 	}
 	if err != nil {
 		return nil, errcode.From(err)
 	}
 	return response, nil
+}
+
+// WriteSummary is what a node knows of a forwarded write before it decodes it.
+type WriteSummary struct {
+	Token string
+	// Size is that of the encoding, and PartCount the number of its operations and conditions.
+	Size, PartCount int
+}
+
+// SummarizeCall returns the zero WriteSummary unless call is a write.
+func SummarizeCall(call []byte) WriteSummary {
+	reader := wire.NewReader(call)
+	if _, method := readHeader(reader); method != methodWrite || reader.Err() != nil {
+		return WriteSummary{}
+	}
+	token, partCount := txn.PeekRequest(reader)
+	return WriteSummary{Token: token, Size: len(call), PartCount: partCount}
 }
 
 func readHeader(reader *wire.Reader) (mayRelay bool, method byte) {

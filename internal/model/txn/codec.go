@@ -21,16 +21,32 @@ func AppendRequest(buffer []byte, request *Request) []byte {
 	return request.appendExtensions(appendIndexes(buffer, request.listReplacements()), true)
 }
 
-// ReadRequest reads what AppendRequest wrote, up to the end of reader. The request aliases the input.
-func ReadRequest(reader *wire.Reader) *Request {
-	const minConditionSize = 7
-	request := &Request{
+// readPreamble reads the fields before the lists of a request.
+func readPreamble(reader *wire.Reader) Request {
+	return Request{
 		ID: reader.Text(), Token: reader.Text(), BaseIndex: reader.Uvarint(), IsRetryOnly: reader.Bool(),
 		Message: reader.Text(), Override: reader.Bool(),
-		Conditions: wire.ReadList(reader, minConditionSize, readCondition),
-		Ops:        readRequestOps(reader), ElseOps: readRequestOps(reader),
-		Publication: readPublication(reader), KeepsPermanentKeys: reader.Bool(),
 	}
+}
+
+const minConditionSize = 7
+
+// PeekRequest returns the token of an encoded request, and the number of its Conditions and Ops. It decodes no list,
+// so a node can reserve their memory first. The count is meaningless if ReadRequest would fail.
+func PeekRequest(reader *wire.Reader) (token string, partCount int) {
+	token, partCount = readPreamble(reader).Token, reader.Count(minConditionSize)
+	for range partCount {
+		readCondition(reader)
+	}
+	return token, partCount + reader.Count(1)
+}
+
+// ReadRequest reads what AppendRequest wrote, up to the end of reader. The request aliases the input.
+func ReadRequest(reader *wire.Reader) *Request {
+	request := new(readPreamble(reader))
+	request.Conditions = wire.ReadList(reader, minConditionSize, readCondition)
+	request.Ops, request.ElseOps = readRequestOps(reader), readRequestOps(reader)
+	request.Publication, request.KeepsPermanentKeys = readPublication(reader), reader.Bool()
 	for _, index := range wire.ReadList(reader, 1, (*wire.Reader).Uvarint) {
 		if index >= uint64(len(request.Ops)) || request.Ops[index].Kind != kv.DeleteRange {
 			reader.Failf("replacement %d is not a range delete among %d operations", index, len(request.Ops))

@@ -41,9 +41,14 @@ func newLimit(size int64) *Limit {
 		return nil
 	}
 	l := &Limit{size: int(min(size, math.MaxInt))}
-	l.ceilingSize = l.size / 100 * ceilingPercent
+	l.ceilingSize = ComputeCeiling(size)
 	l.ceiling = newPool(l.ceilingSize)
 	return l
+}
+
+// ComputeCeiling returns the bytes that all large requests together may take of memoryLimit, or 0 if that is 0.
+func ComputeCeiling(memoryLimit int64) int {
+	return int(min(memoryLimit, math.MaxInt)) / 100 * ceilingPercent
 }
 
 // Size returns the limit in bytes, or 0 if there is none.

@@ -17,6 +17,8 @@ type Budget struct {
 	// classes is in ascending order of maxSize. A request keeps its memory until it is answered, which
 	// can take minutes for a large one, so each class has memory of its own.
 	classes [3]sizeClass
+	// maxRequestSize is that above which a request is discarded, because it could never be admitted.
+	maxRequestSize int
 }
 
 // sizeClass admits the transfers of up to maxSize bytes that no smaller class takes.
@@ -32,10 +34,18 @@ type sizeClass struct {
 // NewBudget returns a Budget that admits size bytes of large transfers at a time, and
 // five sixteenths of that in much smaller ones.
 func NewBudget(size int) *Budget {
-	return &Budget{classes: [...]sizeClass{
+	return &Budget{maxRequestSize: math.MaxInt, classes: [...]sizeClass{
 		{maxSize: size / 512, available: size / 16}, {maxSize: size / 30, available: size / 4},
 		{maxSize: math.MaxInt, available: size},
 	}}
+}
+
+// LimitTo reduces an unused b for a process that can spare size bytes for large transfers. size must cover every
+// message but a request. The smaller classes keep room for several transfers, since Raft and catch-up use them.
+func (b *Budget) LimitTo(size int) {
+	medium, large := &b.classes[1], &b.classes[2]
+	medium.available = min(medium.available, max(size/2, 2*medium.maxSize))
+	large.available, b.maxRequestSize = min(large.available, size), size
 }
 
 // Reservation is a transfer's claim on a Budget.

@@ -92,6 +92,8 @@ type Incoming struct {
 	// Reservation is nil for a small message. Otherwise the Handler must release
 	// it once the payload is consumed.
 	Reservation *Reservation
+	// IsDiscarded is set for a request that has no payload, because its Size is over the limit of the Budget.
+	IsDiscarded bool
 
 	payload   []byte
 	fragments [][]byte

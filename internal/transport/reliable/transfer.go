@@ -151,6 +151,10 @@ func (c *Conn) startTransfer(fragment *record) error {
 	if err := c.seenTransfers.add(fragment.ID); err != nil {
 		return err
 	}
+	if fragment.message.Kind == KindRequest && fragment.size > c.budget.maxRequestSize {
+		c.SendControl(Header{Kind: kindDone, ID: fragment.ID}, nil) // The sender then stops, and awaits the answer.
+		return c.handler.Deliver(Incoming{Header: fragment.message, Size: fragment.size, IsDiscarded: true})
+	}
 	t := &incomingTransfer{Incoming: Incoming{
 		Header: fragment.message, Size: fragment.size, Reservation: c.budget.reserveMemory(fragment.size),
 	}}
