@@ -138,7 +138,7 @@ func listFamilies() []family {
 		}},
 		{"clock", []Scenario{
 			newScenario("expiry", "Keys expire on time after a restart under a leader whose clock is an hour ahead",
-				restartWithLeaderClockAhead, clocks),
+				restartWithLeaderClockAhead, network, clocks),
 			newScenario("island-clock-jump", "An island's clocks move an hour either way",
 				moveIslandClocks, network, clocks),
 			newScenario("leader-clock-jump", "The leader's clock moves an hour either way",

@@ -210,7 +210,6 @@ func restartWithMovedClocks(r *run) {
 
 // restartWithLeaderClockAhead models a power outage after which two hardware clocks are wrong.
 func restartWithLeaderClockAhead(r *run) {
-	const maxRestartCount = 10
 	hasKey := func(key string) bool {
 		var page struct{ Items []struct{} }
 		_, err := r.fetchJSON(r.replicas[0], "/v1/scan?prefix="+key, &page)
@@ -221,19 +220,35 @@ func restartWithLeaderClockAhead(r *run) {
 	r.runEpilog("put", "expiry/short", "value", "--ttl", observationDuration.String())
 	ahead := r.listVotersFromLeader()[:2]
 	r.setClockOffset(time.Hour, ahead...)
-	for restartCount := 0; restartCount == 0 || !slices.Contains(ahead, r.waitForLeader()); restartCount++ {
-		if restartCount == maxRestartCount {
-			r.abortRun("none of %v led after %d restarts", ahead, restartCount)
-		}
-		r.killNodes(r.voters...)
-		r.startNodes(r.voters...)
-		r.waitForRecovery(r.listNodes()...)
-	}
+	r.restartVotersWithFirstLeader(ahead[0])
 	r.runLoad(observationDuration + checker.FreshnessBound)
 	if hasLong, hasShort := hasKey("expiry/long"), hasKey("expiry/short"); !hasLong || hasShort {
 		r.reportFailure("the unexpired key exists: %t, and the expired one: %t; expected true and false", hasLong,
 			hasShort)
 	}
+}
+
+// restartVotersWithFirstLeader restarts all voters together, and makes leader win the first election. Repeated
+// restarts would not: the preferred region campaigns first, and the last leader tends to have the longest log.
+//
+// Two voters miss a commit before the restart, so leader refuses them its vote. Until leader has committed a write,
+// the other two reach only leader. So none of the four can collect three votes, while leader reaches every clock.
+func (r *run) restartVotersWithFirstLeader(leader *node) {
+	others := excludeNodes(r.voters, leader)
+	outdated, separated := others[:quorumSize-1], others[quorumSize-1:]
+	r.killNodes(outdated...)
+	r.waitForCommit(leader)
+	r.killNodes(excludeNodes(r.voters, outdated...)...)
+	for _, voter := range separated {
+		r.breakLinks(voter, excludeNodes(others, voter)...)
+	}
+	r.startNodes(r.voters...)
+	r.waitForCommit(leader)
+	if !r.getStatus(leader).IsLeader {
+		r.abortRun("%s does not lead, although only it can win an election", leader)
+	}
+	r.healNetwork()
+	r.waitForRecovery(r.listNodes()...)
 }
 
 func loseManyPackets(r *run) {
