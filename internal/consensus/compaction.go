@@ -14,6 +14,8 @@ const (
 	// follower's outage of several seconds at peak load.
 	defaultRetainedEntryCount = 4096
 	retainedBytesTarget       = 16 << 20
+	// lowSpaceRetainedBytesTarget leaves the space of a nearly full disk to the checkpoint that frees the rest.
+	lowSpaceRetainedBytesTarget = 1 << 20
 	// maxRetainedBytes is where a voter whose store makes nothing durable stops
 	// accepting entries.
 	maxRetainedBytes = 512 << 20
@@ -41,7 +43,14 @@ func (l *raftLog) retainEntry(dataSize int) {
 }
 
 func (c *Core) needsCompaction() bool {
-	return len(c.log.retained) > 2*c.config.RetainedEntryCount || c.log.retainedBytes > 2*retainedBytesTarget
+	return len(c.log.retained) > 2*c.config.RetainedEntryCount || c.log.retainedBytes > 2*c.getRetainedBytesTarget()
+}
+
+func (c *Core) getRetainedBytesTarget() int {
+	if c.store.IsLowOnSpace {
+		return lowSpaceRetainedBytesTarget
+	}
+	return retainedBytesTarget
 }
 
 func (c *Core) requestStoreSync() {
@@ -61,7 +70,7 @@ func (c *Core) compactLog() {
 	log, count := c.log, 0
 	for _, entry := range log.retained {
 		isWithinTarget := len(log.retained)-count <= c.config.RetainedEntryCount &&
-			log.retainedBytes <= retainedBytesTarget
+			log.retainedBytes <= c.getRetainedBytesTarget()
 		if isWithinTarget || !c.isStoreDurableAt(entry.metadata.Position) {
 			break
 		}

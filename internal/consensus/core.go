@@ -60,6 +60,8 @@ type StoreState struct {
 	// IsImpaired is set while the store applies blocks but cannot write checkpoints.
 	// Such a voter leads only if no other can.
 	IsImpaired bool
+	// IsLowOnSpace is set while the disk is nearly full. The Raft log then retains few applied entries.
+	IsLowOnSpace bool
 	// IsBeforeSwitch is set while the store is empty, or its last block is of format 1 or 2; see formatswitch.go.
 	IsBeforeSwitch bool
 }

@@ -6,7 +6,6 @@ import (
 	"io/fs"
 	"os"
 	"path/filepath"
-	"strings"
 
 	"go.etcd.io/etcd/client/pkg/v3/fileutil"
 
@@ -248,6 +247,7 @@ func (d *disk) rewriteLog() error {
 	if err != nil {
 		_ = removeWAL(d.getWALDirectory()) // What remains is removed after the next success.
 		d.generation = previous
+		_ = d.compactClosedWAL() // It only frees space for the next attempt, which repeats it.
 		return err
 	}
 	d.wal = created
@@ -259,6 +259,37 @@ func (d *disk) rewriteLog() error {
 	return d.removeOldGenerations()
 }
 
+// compactClosedWAL applies the staged compaction to the WAL that rewriteLog has failed to replace. A rewrite needs
+// space beside that WAL, and if all voters have filled their disks with it, nothing else can be freed.
+//
+// It applies nothing else of the staged Writes, so the files still hold a Log that the voter has had. That requires
+// the snapshot to be one of the WAL's own entries, which the witness proves durable.
+func (d *disk) compactClosedWAL() error {
+	if err := removeUnusedSegments(d.directory); err != nil {
+		return err
+	}
+	saved, err := d.readLog()
+	if err != nil || saved.ID == 0 {
+		return err
+	}
+	// The snapshot file has never named a later generation. An earlier one is needed until that file is durable.
+	if err := d.removeGenerations(func(generation uint64) bool { return generation > d.generation }); err != nil {
+		return err
+	}
+	snapshot := d.log.Snapshot
+	isSameLog := saved.ID == d.log.ID && d.retracted.ID == d.log.ID &&
+		saved.Snapshot.Configuration.History == snapshot.Configuration.History
+	isDurableEntry := snapshot.Index >= saved.Snapshot.Index && snapshot.Index <= d.retracted.Acknowledged.Index &&
+		saved.getTerm(snapshot.Index) == snapshot.Term
+	if !isSameLog || !isDurableEntry {
+		return nil
+	}
+	if err := d.writeSnapshotFile(); err != nil {
+		return err
+	}
+	return errors.Join(d.removeOldGenerations(), removeSegmentsBefore(d.getWALDirectory(), snapshot.Index))
+}
+
 func (d *disk) writeSnapshotFile() error {
 	return fsutil.WriteFileAtomic(
 		filepath.Join(d.directory, snapshotFileName),
@@ -268,12 +299,16 @@ func (d *disk) writeSnapshotFile() error {
 }
 
 func (d *disk) removeOldGenerations() error {
+	return d.removeGenerations(func(uint64) bool { return true })
+}
+
+// removeGenerations removes the WAL directories that isUnused selects, complete or not, but never the current one.
+func (d *disk) removeGenerations(isUnused func(generation uint64) bool) error {
 	entries, err := os.ReadDir(d.directory)
 	for _, entry := range entries {
-		if path := filepath.Join(
-			d.directory,
-			entry.Name(),
-		); strings.HasPrefix(entry.Name(), walDirectoryPrefix) &&
+		var generation uint64
+		_, parseErr := fmt.Sscanf(entry.Name(), walDirectoryPrefix+"%d", &generation)
+		if path := filepath.Join(d.directory, entry.Name()); parseErr == nil && isUnused(generation) &&
 			path != d.getWALDirectory() {
 			err = errors.Join(err, removeWAL(path))
 		}

@@ -31,6 +31,10 @@ type Store interface {
 	// A voter does not lead while CheckIntegrity fails. CheckCheckpoints sets StoreState.IsImpaired.
 	CheckIntegrity() error
 	CheckCheckpoints() error
+	// IsLowOnSpace returns StoreState.IsLowOnSpace.
+	IsLowOnSpace() bool
+	// ReportWriteError receives each failure to write the Raft log or to apply a block, which may be a full disk.
+	ReportWriteError(error)
 	// GetKnownHead returns StoreState.KnownHead.
 	GetKnownHead() block.Position
 	// PrepareBranch durably writes the first state of a branch, on a majority of the voters.

@@ -3,6 +3,7 @@ package consensus
 import (
 	"context"
 	"errors"
+	"slices"
 	"syscall"
 	"time"
 
@@ -39,7 +40,7 @@ func (r *Runner) reportStore(update func(*storeTracker)) {
 		r.core.ReportStore(now, StoreState{
 			Head: r.store.head, Durable: r.store.durable, Failing: r.store.applyErr != nil || r.store.syncErr != nil,
 			IsImpaired: r.store.isImpaired, KnownHead: r.store.knownHead,
-			IsBeforeSwitch: !r.config.Store.HeadStamp().IsAfterSwitch(),
+			IsBeforeSwitch: !r.config.Store.HeadStamp().IsAfterSwitch(), IsLowOnSpace: r.config.Store.IsLowOnSpace(),
 		})
 	})
 }
@@ -55,13 +56,12 @@ func (r *Runner) runDisk(ctx context.Context) {
 		if len(writes) == 0 {
 			continue
 		}
-		for _, write := range writes {
-			if !r.stageWrite(ctx, write) {
-				return
-			}
+		if !r.stageWrites(ctx, writes) {
+			return
 		}
 		startTime := time.Now()
-		if !r.flushUntilDurable(ctx) {
+		addedCount, isDurable := r.flushUntilDurable(ctx)
+		if !isDurable {
 			return
 		}
 		duration := time.Since(startTime)
@@ -71,9 +71,14 @@ func (r *Runner) runDisk(ctx context.Context) {
 		r.updateCore(func(now time.Duration) {
 			r.core.stats.DiskWrites++
 			r.core.stats.DiskWriteTime += duration
-			r.core.CompleteWrites(now, len(writes))
+			r.core.CompleteWrites(now, len(writes)+addedCount)
 		})
 	}
+}
+
+// stageWrites returns false if ctx has ended.
+func (r *Runner) stageWrites(ctx context.Context, writes []Write) bool {
+	return !slices.ContainsFunc(writes, func(write Write) bool { return !r.stageWrite(ctx, write) })
 }
 
 // isFailedCall reports whether damage is a failed system call, as opposed to invalid content or a missing file.
@@ -101,19 +106,25 @@ func (r *Runner) rereadLog(ctx context.Context) {
 }
 
 // flushUntilDurable retries until ctx is cancelled. To Core, a failing disk is a
-// stalled one: nothing is acknowledged meanwhile.
-func (r *Runner) flushUntilDurable(ctx context.Context) bool {
+// stalled one: nothing is acknowledged meanwhile. Each retry includes the Writes that were
+// queued since, which addedCount counts, because a compaction may be what lets the log fit.
+func (r *Runner) flushUntilDurable(ctx context.Context) (addedCount int, isDurable bool) {
 	var previous error
 	for {
 		err := r.disk.flushWrites()
 		r.logTransition("write to the Raft log", previous, err)
 		previous = err
 		if err == nil {
-			return true
+			return addedCount, true
 		}
+		r.config.Store.ReportWriteError(err)
 		r.updateCore(func(time.Duration) { r.core.stats.DiskErrors++ })
 		if !syncutil.Sleep(ctx, diskRetryInterval) {
-			return false
+			return addedCount, false
+		}
+		added := r.writes.takeItems()
+		if addedCount += len(added); !r.stageWrites(ctx, added) {
+			return addedCount, false
 		}
 	}
 }
@@ -140,6 +151,8 @@ func (r *Runner) runApply(ctx context.Context) {
 		if err == nil && len(backlog) > 0 {
 			if err = r.config.Store.Apply(backlog[0]); err == nil {
 				backlog[0], backlog = nil, backlog[1:]
+			} else {
+				r.config.Store.ReportWriteError(err)
 			}
 		}
 		head, isImpaired := r.config.Store.Head(), r.config.Store.CheckCheckpoints() != nil

@@ -28,9 +28,10 @@ import (
 
 // positionStore is a Store that keeps only its position.
 type positionStore struct {
-	mutex   sync.Mutex
-	head    block.Position
-	changed chan struct{}
+	hasWriteError atomic.Bool
+	mutex         sync.Mutex
+	head          block.Position
+	changed       chan struct{}
 }
 
 func (s *positionStore) Apply(next *block.Block) error {
@@ -60,8 +61,10 @@ func (s *positionStore) Head() block.Position {
 
 func (*positionStore) HeadStamp() block.Stamp { return block.NewStamp(0, 0) }
 
-func (*positionStore) CheckIntegrity() error   { return nil }
-func (*positionStore) CheckCheckpoints() error { return nil }
+func (*positionStore) CheckIntegrity() error    { return nil }
+func (*positionStore) CheckCheckpoints() error  { return nil }
+func (s *positionStore) IsLowOnSpace() bool     { return s.hasWriteError.Load() }
+func (s *positionStore) ReportWriteError(error) { s.hasWriteError.Store(true) }
 
 func (*positionStore) GetKnownHead() block.Position { return block.Position{} }
 

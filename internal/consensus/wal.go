@@ -4,8 +4,10 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"io/fs"
 	"os"
 	"path/filepath"
+	"slices"
 	"sync"
 	"syscall"
 
@@ -109,24 +111,42 @@ func (w *walWriter) saveEntries(state HardState, entries []*raftpb.Entry) error 
 
 // purgeSegments removes the segments that hold only entries before index.
 func (w *walWriter) purgeSegments(index uint64) error {
-	paths, err := listSegments(w.directory)
-	if err := errors.Join(err, w.ReleaseLockTo(index)); err != nil {
+	if err := w.ReleaseLockTo(index); err != nil {
 		return err
 	}
-	for _, path := range paths {
-		// The WAL keeps the segments that it still needs locked.
-		segment, err := fileutil.TryLockFile(path, os.O_WRONLY, fileutil.PrivateFileMode)
-		if errors.Is(err, fileutil.ErrLocked) {
+	return removeSegmentsBefore(w.directory, index)
+}
+
+// removeSegmentsBefore removes the segments of directory that hold only entries before index. A segment's name has the
+// index after the last entry that was written before it, so any later entry of an earlier segment has been replaced.
+func removeSegmentsBefore(directory string, index uint64) error {
+	paths, err := listSegments(directory)
+	for ; err == nil && len(paths) > 1; paths = paths[1:] {
+		var sequence, nextIndex uint64
+		if _, err := fmt.Sscanf(filepath.Base(paths[1]), "%016x-%016x.wal", &sequence, &nextIndex); err != nil {
+			return fmt.Errorf("parse the name of segment %s: %w", paths[1], err)
+		} else if nextIndex >= index {
 			break
-		} else if err != nil {
-			return err
 		}
 		// One sync per removal keeps the remaining segments consecutive.
-		if err := errors.Join(os.Remove(path), segment.Close(), fsutil.SyncDirectory(w.directory)); err != nil {
-			return err
-		}
+		err = errors.Join(os.Remove(paths[0]), fsutil.SyncDirectory(directory))
 	}
-	return nil
+	return err
+}
+
+// removeUnusedSegments removes the preallocated files of the closed WALs in directory: the next segment, which a killed
+// process leaves, and the first one of a failed wal.Create. That call also leaks the open file, which would keep its
+// space.
+func removeUnusedSegments(directory string) error {
+	// The patterns are valid, and Glob ignores other errors.
+	nextSegments, _ := fs.Glob(os.DirFS(directory), walDirectoryPrefix+"*/*.tmp")
+	firstSegments, _ := fs.Glob(os.DirFS(directory), walDirectoryPrefix+"*.tmp/*.wal")
+	var err error
+	for _, name := range slices.Concat(nextSegments, firstSegments) {
+		path := filepath.Join(directory, name)
+		err = errors.Join(err, os.Truncate(path, 0), os.Remove(path))
+	}
+	return err
 }
 
 // listSegments returns the paths of the segments in directory, oldest first.

@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"github.com/hulvane/epilog/internal/base/syncutil"
+	"github.com/hulvane/epilog/internal/leader/diskspace"
 	"github.com/hulvane/epilog/internal/model/block"
 )
 
@@ -53,6 +54,8 @@ func (n *Node) listParts() []part {
 			n.repeatTask("replace untrusted checkpoint", settingsInterval, n.replaceUntrustedCheckpoint),
 			n.repeatTaskOnEvent("record the age of the log", logAgeInterval, n.voter.appliedTerms.changed,
 				n.voter.recordLogAge),
+			n.repeatTask("measure the free disk space", diskspace.PollInterval, n.voter.space.UpdateLevel),
+			n.repeatTask("poll the voters' free disk space", diskspace.PollInterval, n.voter.followMajoritySpace()),
 			n.repeatTask("remove discarded blocks", settingsInterval, n.removeDiscardedBlocks),
 			n.repeatTask("report where writes come from", originInterval, n.voter.reportWriteShares),
 			n.repeatTask("fetch a confirmation", confirmationInterval, n.fetchConfirmationIfStale),

@@ -19,20 +19,27 @@ func (v *voter) serveQuorumQueries() {
 			return encodeResponse(), nil
 		})
 	}
-	serveChannel(transport.ChannelCheckpoint, v.attester.EncodeDigest)
+	v.endpoint.HandleCalls(transport.ChannelCheckpoint, v.serveCheckpointQuery)
 	serveChannel(transport.ChannelLogAge, v.logAge.EncodeAge)
 	serveChannel(transport.ChannelClock, func() []byte { return logtime.EncodeTime(time.Now()) })
 }
 
 // listPeerCalls returns a function that calls on channel for each other member that counts toward the
 // size of a majority. That includes a learner while it replaces a voter.
-func listPeerCalls[Call ~func(context.Context) ([]byte, error)](v *voter, channel transport.Channel) (calls []Call) {
+func listPeerCalls[Call ~func(context.Context) ([]byte, error)](v *voter, channel transport.Channel) []Call {
+	return listPeerRequests[Call](v, channel, nil)
+}
+
+// listPeerRequests is listPeerCalls for calls that send request.
+func listPeerRequests[Call ~func(context.Context) ([]byte, error)](
+	v *voter, channel transport.Channel, request []byte,
+) (calls []Call) {
 	for _, member := range v.consensus.Status().Members {
 		if member.Learner && member.RetiredID == 0 || member.Name == v.name {
 			continue
 		}
 		calls = append(calls, func(ctx context.Context) ([]byte, error) {
-			return v.endpoint.Call(ctx, v.peerRegistry.GetConsensusAddress(member.Address), channel, nil)
+			return v.endpoint.Call(ctx, v.peerRegistry.GetConsensusAddress(member.Address), channel, request)
 		})
 	}
 	return calls

@@ -10,6 +10,7 @@ import (
 
 	"github.com/hulvane/epilog/internal/consensus"
 	"github.com/hulvane/epilog/internal/leader/attestation"
+	"github.com/hulvane/epilog/internal/leader/diskspace"
 	"github.com/hulvane/epilog/internal/leader/forward"
 	"github.com/hulvane/epilog/internal/leader/logtime"
 	"github.com/hulvane/epilog/internal/leader/sequencer"
@@ -35,6 +36,7 @@ type voter struct {
 	consensus    *consensus.Runner
 	sequencer    *sequencer.Runner
 	attester     *attestation.Attester
+	space        *diskspace.Monitor
 	origins      originCounter
 	logAge       *logtime.AgeTracker
 	appliedTerms *termSignal
@@ -50,7 +52,7 @@ type voter struct {
 
 func openVoter(n *Node, listenAddress netip.AddrPort) (v *voter, err error) {
 	v = &voter{name: n.self.Name, store: n.store, peerRegistry: n.peerRegistry, logger: n.config.Logger}
-	v.appliedTerms = newTermSignal()
+	v.appliedTerms, v.space = newTermSignal(), diskspace.NewMonitor(n.store)
 	if err = n.peerRegistry.LoadMoves(filepath.Join(n.config.DataDirectory, roster.MovesFileName)); err != nil {
 		return nil, err
 	}

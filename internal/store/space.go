@@ -10,7 +10,6 @@ import (
 	"syscall"
 	"time"
 
-	"github.com/hulvane/epilog/internal/base/syncutil"
 	"github.com/hulvane/epilog/internal/model/block"
 	"github.com/hulvane/epilog/internal/store/checkpoint"
 )
@@ -32,9 +31,7 @@ func (s *Store) requestSpaceAfter(err error) {
 		return
 	}
 	s.wasDiskFull.Store(true)
-	if !s.needsSpace.Swap(true) {
-		syncutil.Notify(s.markApplied)
-	}
+	s.RequestSpace()
 }
 
 // dropHistory removes, whatever their age, the log and the checkpoints that neither the state nor

@@ -141,6 +141,8 @@ type jobQueue struct {
 	hasReleasedLock bool
 	// isPaused keeps new stagings from starting.
 	isPaused bool
+	// space also pauses the stagings that have started.
+	space diskSpace
 }
 
 func (q *jobQueue) findByRequestKey(key string) *job {

@@ -9,6 +9,7 @@ import (
 
 	"github.com/hulvane/epilog/internal/base/syncutil"
 	"github.com/hulvane/epilog/internal/leader/admission"
+	"github.com/hulvane/epilog/internal/leader/diskspace"
 	"github.com/hulvane/epilog/internal/leader/logtime"
 	"github.com/hulvane/epilog/internal/model/block"
 	"github.com/hulvane/epilog/internal/model/errcode"
@@ -67,6 +68,7 @@ type Runner struct {
 	// progressTime is when the loop last read the monotonic clock, or 0 before Run.
 	progressTime   atomic.Int64
 	submissions    submissionQueue
+	spaceLevel     atomic.Uint32
 	admissionState atomic.Pointer[admission.State]
 	// results carries the outcomes of background work to the loop.
 	results chan func()
@@ -419,7 +421,8 @@ func (r *Runner) tickCore() time.Duration {
 }
 
 func (r *Runner) runMaintenance(now time.Duration) {
-	core := r.core
+	core, spaceLevel := r.core, diskspace.Level(r.spaceLevel.Load())
+	core.SetSpaceLevel(spaceLevel)
 	if now >= r.nextAdmissionTime {
 		r.nextAdmissionTime = now + admission.UpdateInterval
 		if core.limiter.GetLimits().SiteCount > 0 && r.listLagReports != nil {
@@ -444,7 +447,8 @@ func (r *Runner) runMaintenance(now time.Duration) {
 			newestSequence = manifest.Position.Sequence
 			core.ConsiderEmptyIndex(manifest.Position.Index)
 		}
-		core.ConsiderCheckpoint(newestSequence, r.config.Store.NeedsCheckpoint())
+		core.ConsiderCheckpoint(newestSequence,
+			r.config.Store.NeedsCheckpoint() || spaceLevel.NeedsCheckpoint(r.config.Store))
 	}
 }
 

@@ -108,7 +108,7 @@ func (c *Core) abortStaging(j *job) {
 // canStage reports whether j has a fragment to send.
 func (q *jobQueue) canStage(j *job) bool {
 	isPaused := q.isPaused && j.staging.reference == nil && j.lock != lockHeld
-	return j.staging.opCount < len(j.getLoggableOps()) && !isPaused
+	return j.staging.opCount < len(j.getLoggableOps()) && !isPaused && q.space.checkSubmission(j.submissions[0]) == nil
 }
 
 // findStaging returns the job that sends the next fragment, or nil. Tokens take turns, and so do the jobs

@@ -32,6 +32,8 @@ type Submission struct {
 	then, otherwise branch
 	hasReplacement  bool
 	maxValueSize    int
+	// addsData is the result of mayAddData.
+	addsData bool
 	// time is when the request arrived. Each ttl counts from it.
 	time kv.Instant
 	// hasExpiredPuts is set if then has a put whose expires_at had passed at time, and which must end its key.
@@ -86,7 +88,7 @@ func Prepare(request *txn.Request, now kv.Instant) (*Submission, error) {
 		then:           prepareBranch(ops, now),
 		otherwise:      prepareBranch(request.ElseOps, now),
 		hasReplacement: request.HasReplacement(), conditions: request.ListDistinctConditions(),
-		time: now, hasExpiredPuts: hasExpiredPuts,
+		time: now, hasExpiredPuts: hasExpiredPuts, addsData: mayAddData(request),
 	}
 	for _, ops := range [...][]kv.Op{request.Ops, request.ElseOps} {
 		for i := range ops {

@@ -75,6 +75,10 @@ func (c *Core) processSubmission(submission *Submission, granted admission.Permi
 		c.replyAfterCommit(submission, txn.Result{}, err)
 		return
 	}
+	if err := c.jobs.space.checkSubmission(submission); err != nil {
+		c.reply(submission, txn.Result{}, err)
+		return
+	}
 	if granted == admission.PermitNone {
 		if granted, err = c.admitSubmission(evaluation.writer, submission); err != nil {
 			c.reply(submission, txn.Result{}, err)

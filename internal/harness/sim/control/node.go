@@ -165,6 +165,8 @@ func (emptyStore) Head() block.Position                        { return block.Or
 func (emptyStore) HeadStamp() block.Stamp                      { return block.NewStamp(0, 0) }
 func (emptyStore) Changed() <-chan struct{}                    { return nil }
 func (emptyStore) CheckIntegrity() error                       { return nil }
+func (emptyStore) IsLowOnSpace() bool                          { return false }
+func (emptyStore) ReportWriteError(error)                      {}
 func (emptyStore) CheckCheckpoints() error                     { return nil }
 func (emptyStore) GetKnownHead() block.Position                { return block.Position{} }
 func (emptyStore) InstallBranch(context.Context, uint64) error { return errors.ErrUnsupported }
