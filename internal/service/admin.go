@@ -118,7 +118,7 @@ func listPolicies[T any](read *Read, table system.Table[T], getPrefix func(T) st
 
 // isHiddenPrefix reports whether the caller may read no key under prefix.
 func (r *Read) isHiddenPrefix(prefix string) bool {
-	return !r.caller.readsAll && !slices.ContainsFunc(r.caller.readGrant, kv.PrefixRange([]byte(prefix)).Overlaps)
+	return !slices.ContainsFunc(r.caller.getGrants().read, kv.PrefixRange([]byte(prefix)).Overlaps)
 }
 
 func setPolicy[T any](

@@ -15,7 +15,7 @@ const previewSize = 256
 // DescribeRights returns the name of the caller's token and what it may read.
 func (c *Caller) DescribeRights() apitypes.CallerRights {
 	rights := apitypes.CallerRights{Name: c.Name()}
-	for _, granted := range c.readGrant {
+	for _, granted := range c.getGrants().read {
 		rights.ReadPrefixes = append(rights.ReadPrefixes, string(granted.Start))
 	}
 	slices.Sort(rights.ReadPrefixes)

@@ -28,10 +28,12 @@ type secretHash [sha256.Size]byte
 // Caller is an authenticated client. A connection may keep it: every read and
 // watch checks that its token is still valid. It is safe for concurrent use.
 type Caller struct {
-	secret                string
-	token                 system.Token
-	readGrant, writeGrant system.Grant
-	readsAll              bool
+	secret string
+	// token may lack prefixes at a scoped follower, so take those from getGrants.
+	token system.Token
+	// grants are those of token. scopedGrants replaces them if the state was scoped when the caller was loaded.
+	grants       grants
+	scopedGrants *scopedGrants
 	// recordKey and recordCreateIndex identify the token's record in kv.System.
 	recordKey         []byte
 	recordCreateIndex uint64
@@ -64,8 +66,7 @@ var ErrAnonymousRead = errcode.New(errcode.Unauthenticated,
 var errTokenRequired = errcode.New(errcode.Unauthenticated, "this request needs a token")
 
 func newLoopbackCaller(prefixes []string) *Caller {
-	grant := (&system.Token{ReadPrefixes: prefixes}).ReadGrant()
-	return &Caller{readGrant: grant, readsAll: grant.AllowsRange(kv.Range{})}
+	return &Caller{grants: buildGrants(&system.Token{ReadPrefixes: prefixes})}
 }
 
 // GetLoopbackCaller returns the caller of a loopback client that sent no token. It
@@ -83,7 +84,7 @@ func (c *Caller) Name() string { return c.token.Name }
 
 // CheckReader refuses a caller that can read no key.
 func (c *Caller) CheckReader() error {
-	if c.HasToken() || c.readsAll || len(c.readGrant) > 0 {
+	if c.HasToken() || len(c.getGrants().read) > 0 {
 		return nil
 	}
 	return ErrAnonymousRead
@@ -92,7 +93,7 @@ func (c *Caller) CheckReader() error {
 // CheckRosterReader refuses a caller that may not see the other nodes. Their
 // records are under no prefix, so without a token that takes the right to read all.
 func (c *Caller) CheckRosterReader() error {
-	if c.HasToken() || c.readsAll {
+	if c.HasToken() || c.getGrants().readsAll {
 		return nil
 	}
 	return ErrAnonymousRead
@@ -104,7 +105,7 @@ func (c *Caller) CheckWriter() error {
 	switch {
 	case !c.HasToken():
 		return errTokenRequired
-	case !c.token.Admin && len(c.writeGrant) == 0:
+	case !c.token.Admin && len(c.getGrants().write) == 0:
 		return errcode.New(errcode.Forbidden, "token %q is read-only", c.token.Name)
 	}
 	return nil
@@ -113,7 +114,7 @@ func (c *Caller) CheckWriter() error {
 // CheckWriteKey refuses a caller that may not write key. An adapter needs it for a command
 // that may turn out to change nothing, and so never reaches the leader as an operation.
 func (c *Caller) CheckWriteKey(key []byte) error {
-	if c.writeGrant.AllowsKey(key) {
+	if c.getGrants().write.AllowsKey(key) {
 		return nil
 	}
 	return errcode.New(errcode.Forbidden, "token %q may not write %q", c.token.Name, string(key))
@@ -132,7 +133,7 @@ func (c *Caller) CheckAdmin() error {
 
 // CheckOwner refuses a caller that may change the policy of no prefix.
 func (c *Caller) CheckOwner() error {
-	if c.HasToken() && len(c.token.OwnerGrant()) == 0 {
+	if c.HasToken() && len(c.getGrants().owned) == 0 {
 		return errcode.New(errcode.Forbidden, "token %q is neither an administrator's nor an owner's", c.token.Name)
 	}
 	return c.CheckWriter()
@@ -140,7 +141,7 @@ func (c *Caller) CheckOwner() error {
 
 // checkOwnedPrefix refuses a caller that may not change the guard, freeze and mark of prefix.
 func (c *Caller) checkOwnedPrefix(prefix string) error {
-	if err := c.CheckOwner(); err != nil || c.token.OwnerGrant().AllowsRange(kv.PrefixRange([]byte(prefix))) {
+	if err := c.CheckOwner(); err != nil || c.getGrants().owned.AllowsRange(kv.PrefixRange([]byte(prefix))) {
 		return err
 	}
 	return errcode.New(errcode.Forbidden, "token %q does not own every key under prefix %.200q", c.token.Name, prefix)
@@ -159,7 +160,7 @@ func (c *Caller) CheckBackup() error {
 }
 
 func (c *Caller) checkKey(key []byte) error {
-	if c.readsAll || c.readGrant.AllowsKey(key) {
+	if granted := c.getGrants(); granted.readsAll || granted.read.AllowsKey(key) {
 		return nil
 	}
 	if !c.HasToken() {
@@ -169,7 +170,7 @@ func (c *Caller) checkKey(key []byte) error {
 }
 
 func (c *Caller) checkRange(keys kv.Range) error {
-	if c.readsAll || c.readGrant.AllowsRange(keys) {
+	if granted := c.getGrants(); granted.readsAll || granted.read.AllowsRange(keys) {
 		return nil
 	}
 	if !c.HasToken() {
@@ -310,9 +311,11 @@ func (s *Service) loadCaller(hash secretHash, secret string) (*Caller, error) {
 	} else if err != nil {
 		return nil, err
 	}
-	caller := &Caller{secret: secret, token: token, readGrant: token.ReadGrant(), writeGrant: token.WriteGrant()}
+	caller := &Caller{secret: secret, token: token, grants: buildGrants(&token)}
 	caller.recordKey = system.Tokens.Key(system.HashSecret(secret))
-	caller.readsAll = caller.readGrant.AllowsRange(kv.Range{})
+	if scope := view.GetScope(); scope != nil {
+		caller.scopedGrants = newScopedGrants(s.store, scope, &token)
+	}
 	item, _ := view.GetItem(kv.System, caller.recordKey)
 	caller.recordCreateIndex = item.CreateIndex
 	caller.record.Store(&tokenRecord{token, view.Position().History, item.ModIndex})

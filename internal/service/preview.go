@@ -35,7 +35,8 @@ func (r *Read) CheckPublication(ctx context.Context, request *txn.Request, share
 		if err != nil {
 			return err
 		}
-		err = sequencer.PreviewRules(ctx, facts.Wrap(r.view), request, r.view.GetTime(), r.caller.readGrant, shares,
+		readGrant := r.caller.getGrants().read
+		err = sequencer.PreviewRules(ctx, facts.Wrap(r.view), request, r.view.GetTime(), readGrant, shares,
 			func(schemaSize int) error { return r.meter.reserveRetained(min(size+schemaSize, budget.MaxSize)) })
 		return cmp.Or(r.Err(), err)
 	})

@@ -82,7 +82,7 @@ func TestRendererRegistrationIsSavedAfterADiskFailure(t *testing.T) {
 
 // newTokenCaller returns the caller of a token that is not stored.
 func newTokenCaller(token system.Token) *Caller {
-	caller := &Caller{secret: token.Name, token: token, readGrant: token.ReadGrant(), writeGrant: token.WriteGrant()}
+	caller := &Caller{secret: token.Name, token: token, grants: buildGrants(&token)}
 	caller.record.Store(&tokenRecord{})
 	return caller
 }

@@ -37,7 +37,7 @@ func (r *Read) listOverlays() (map[system.OverlayKind]rollout.Overlays, *rollout
 	})
 	byKind := map[system.OverlayKind]rollout.Overlays{}
 	for i, overlay := range overlays {
-		if r.caller.readsAll || slices.ContainsFunc(r.caller.readGrant, overlay.GetKeys().Overlaps) {
+		if slices.ContainsFunc(r.caller.getGrants().read, overlay.GetKeys().Overlaps) {
 			byKind[overlay.Kind] = append(byKind[overlay.Kind], &overlays[i])
 		}
 	}

@@ -8,6 +8,7 @@ import (
 
 	"github.com/hulvane/epilog/internal/model/kv"
 	"github.com/hulvane/epilog/internal/service"
+	"github.com/hulvane/epilog/internal/service/apitypes"
 )
 
 // maxRelayCount ends the relaying of a request between scoped followers that are each other's upstreams.
@@ -67,6 +68,13 @@ func (b *recordedBody) Read(buffer []byte) (int, error) {
 func (x *exchange) relayRequest(body []byte) error {
 	header := omitHopHeaders(x.request.Header.Clone())
 	header.Add("Via", relayedBy)
+	// Without a name, the upstream would answer with the state of its own site, and would name that to the client.
+	// own is empty for a token of another site, which the upstream applies by itself.
+	if requested := x.getRequestedSite(); requested == "" || requested == apitypes.QuerySite {
+		if own := x.service.GetDefaultSiteName(x.caller); own != "" {
+			header.Set(apitypes.HeaderSite, own)
+		}
+	}
 	response, err := x.service.RelayRequest(x.request.Context(), x.request.Method, x.request.URL.RequestURI(),
 		header, body)
 	if err != nil {

@@ -145,7 +145,8 @@ func (r *Runner) sendRequest(
 	return nil, decodeRefusal(response)
 }
 
-// exchangeHTTP wraps ErrNotAttempted if request has reached no connection.
+// exchangeHTTP wraps ErrNotAttempted if request has reached no connection. No other error has a code, nor has one
+// from the body of the response; see removeErrorCode.
 func (r *Runner) exchangeHTTP(to *endpoint, request *http.Request) (*http.Response, error) {
 	if r.isIsolated.Load() {
 		return nil, fmt.Errorf("%w: %w", ErrNotAttempted, errIsolated)
@@ -155,8 +156,31 @@ func (r *Runner) exchangeHTTP(to *endpoint, request *http.Request) (*http.Respon
 	response, err := to.transport.RoundTrip(request.WithContext(httptrace.WithClientTrace(request.Context(), trace)))
 	if err != nil && !hasConnection.Load() {
 		return nil, fmt.Errorf("%w: %w", ErrNotAttempted, err)
+	} else if err != nil {
+		return nil, removeErrorCode(err)
 	}
-	return response, err
+	response.Body = uncodedBody{response.Body}
+	return response, nil
+}
+
+// removeErrorCode returns an error of the transport without the code that it may wrap.
+//
+// Callers take an error with a code for the upstream's verdict on their request. But the transport returns the cause
+// of a canceled context, which has a code if this node hands over or the client's token ends. The upstream may
+// already have passed a write on by then, and its client would be told that a committed write was not applied.
+func removeErrorCode(err error) error {
+	if _, hasCode := errors.AsType[*errcode.Error](err); hasCode {
+		return errors.New(err.Error())
+	}
+	return err
+}
+
+// uncodedBody applies removeErrorCode to the errors of a response's body.
+type uncodedBody struct{ io.ReadCloser }
+
+func (b uncodedBody) Read(buffer []byte) (int, error) {
+	count, err := b.ReadCloser.Read(buffer)
+	return count, removeErrorCode(err)
 }
 
 // decodeRefusal tells a node's refusal from the status of a load balancer, which may have passed the request on.

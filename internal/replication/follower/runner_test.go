@@ -322,3 +322,35 @@ func TestCallTellsARefusalFromALostResponse(t *testing.T) {
 		}
 	}
 }
+
+// A handover cancels each request with a cause that has a code. That code is no verdict of the upstream.
+func TestCanceledCallDoesNotPassForARefusal(t *testing.T) {
+	var cancelCall atomic.Pointer[context.CancelCauseFunc]
+	f := newFixture(t, time.Hour, nil, func(handler http.Handler) http.Handler {
+		return http.HandlerFunc(func(writer http.ResponseWriter, request *http.Request) {
+			switch strings.TrimPrefix(request.URL.Path, follower.PathPrefix) {
+			case "within-the-body":
+				_, _ = writer.Write([]byte{byte(follower.FrameResult), 9})
+				_ = http.NewResponseController(writer).Flush()
+				time.Sleep(100 * time.Millisecond) // The follower reads the header meanwhile.
+				fallthrough
+			case "before-the-header":
+				(*cancelCall.Load())(errcode.New(errcode.NotReady, "the node is handing over"))
+				<-request.Context().Done()
+			default:
+				handler.ServeHTTP(writer, request)
+			}
+		})
+	})
+	f.startRunner()
+	f.waitUntilCurrent()
+	for _, method := range []string{"before-the-header", "within-the-body"} {
+		ctx, cancel := context.WithCancelCause(t.Context())
+		cancelCall.Store(&cancel)
+		_, err := f.runner.CallUpstream(ctx, f.config.Upstreams[0].Host, method, nil)
+		_, hasCode := errors.AsType[*errcode.Error](err)
+		if err == nil || hasCode || errors.Is(err, follower.ErrNotAttempted) {
+			t.Errorf("%s: error = %v, expected one without a code", method, err)
+		}
+	}
+}
