@@ -181,7 +181,7 @@ func (c *siteListCommand) Run(ctx context.Context, streams *console, connection 
 				state = "maintenance" + describeNote(site.MaintenanceNote)
 			}
 			return []any{
-				site.Name, describeAddress(&site), site.Region, site.FailureDomain, state, formatLabels(site.Labels),
+				site.Name, describeAddress(&site), site.Region, site.FailureDomain, state, formatLabels(&site),
 			}
 		})
 }
@@ -215,7 +215,7 @@ type siteRetireCommand struct {
 }
 
 func (*siteRetireCommand) Help() string {
-	return `Its peers disconnect it, and wait, status and verify no longer count it. The name cannot be used again.
+	return `Its peers disconnect it, and wait, status and verify no longer count it. The name cannot be used again. Retiring the last replica of a site also revokes its join tokens.
 
 Example:
 

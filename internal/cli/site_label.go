@@ -9,6 +9,7 @@ import (
 	"strings"
 
 	"github.com/hulvane/epilog/client"
+	"github.com/hulvane/epilog/internal/model/system"
 )
 
 type siteLabelCommand struct {
@@ -19,7 +20,7 @@ type siteLabelCommand struct {
 }
 
 func (*siteLabelCommand) Help() string {
-	return `Every roster entry has the labels region and site. The default of site is the entry's name; replicas with the same value are one site.
+	return `Every roster entry has the labels region and site. The default of site is the entry's name; replicas with the same value are one site, and share all other labels.
 
 Examples:
 
@@ -47,7 +48,12 @@ func (c *siteLabelCommand) Run(ctx context.Context, streams *console, connection
 	return c.reportWrite(streams, index, err)
 }
 
-func formatLabels(labels map[string]string) string {
+// formatLabels includes the label region only if it is not the entry's own region.
+func formatLabels(site *client.Site) string {
+	labels := map[string]string{}
+	if maps.Copy(labels, site.Labels); site.SiteRegion != nil {
+		labels[system.RegionLabel] = *site.SiteRegion
+	}
 	var pairs []string
 	for _, key := range slices.Sorted(maps.Keys(labels)) {
 		pairs = append(pairs, key+"="+labels[key])

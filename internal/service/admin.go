@@ -52,11 +52,11 @@ func updatePolicy[T any](
 	return s.commitPlan(ctx, caller, table.Range(), action+" "+prefix, plan)
 }
 
-// commitPlan commits the result of plan, provided that the system records in keys that plan has read or writes
-// are still as it saw them. The request ID of ctx is recorded even if plan has nothing to change, so that
+// commitPlan commits the result of plan, provided that the system records in keys and otherKeys that plan has read or
+// writes are still as it saw them. The request ID of ctx is recorded even if plan has nothing to change, so that
 // a delayed attempt cannot undo a later update.
 func (s *Service) commitPlan(
-	ctx context.Context, caller *Caller, keys kv.Range, message string, plan planFunc,
+	ctx context.Context, caller *Caller, keys kv.Range, message string, plan planFunc, otherKeys ...kv.Range,
 ) (uint64, error) {
 	if err := s.node.CheckReady(); err != nil {
 		return 0, err
@@ -65,7 +65,7 @@ func (s *Service) commitPlan(
 		if err := s.syncWithLeader(ctx, DefaultReadTimeout); err != nil {
 			return 0, err
 		}
-		request, index, err := s.planUpdate(keys, plan)
+		request, index, err := s.planUpdate(append([]kv.Range{keys}, otherKeys...), plan)
 		if err != nil {
 			// An earlier attempt may have caused the state that plan refuses.
 			if recorded, _ := s.writeChange(ctx, caller, &txn.Request{IsRetryOnly: true}); recorded.Index != 0 {
@@ -89,16 +89,22 @@ func (s *Service) commitPlan(
 		maxUpdateAttempts)
 }
 
-func (s *Service) planUpdate(keys kv.Range, plan planFunc) (*txn.Request, uint64, error) {
+func (s *Service) planUpdate(tables []kv.Range, plan planFunc) (*txn.Request, uint64, error) {
 	view := s.store.Acquire()
 	defer view.Release()
 	if err := checkUnscoped(view.GetScope(), subjectRecords); err != nil {
 		return nil, 0, err
 	}
-	reader := &recordingReader{Reader: view, table: keys}
-	ops, err := plan(reader)
-	index := view.Position().Index
-	request := &txn.Request{Ops: ops, Conditions: reader.buildConditions(ops, index)}
+	state, recorders := kv.Reader(view), make([]*recordingReader, len(tables))
+	for i, table := range tables {
+		recorders[i] = &recordingReader{Reader: state, table: table}
+		state = recorders[i]
+	}
+	ops, err := plan(state)
+	index, request := view.Position().Index, &txn.Request{Ops: ops}
+	for _, recorder := range recorders {
+		request.Conditions = append(request.Conditions, recorder.buildConditions(ops, index)...)
+	}
 	return request, index, cmp.Or(checkIntact(view), err)
 }
 

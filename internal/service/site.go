@@ -18,8 +18,8 @@ import (
 type SiteOption struct {
 	// Name is that of a site, or apitypes.BaseSite.
 	Name string
-	// MustExist refuses a Name that is not on the roster. It is for a name that a person has typed. A name that a
-	// client has learned from a node is served in any case, as that node itself would serve it.
+	// MustExist refuses a Name that is no site on the roster. It is for a name that a person has typed. A name that a
+	// client has learned from a node may be a former one; see system.ResolveSiteLabels and checkSiteIsKnown.
 	MustExist bool
 }
 
@@ -69,7 +69,24 @@ func (s *Service) selectSite(r *Read, option SiteOption) (err error) {
 		// NotFound would say that the key is absent, and the reader of a blocklist would allow.
 		return errcode.New(errcode.InvalidRequest, "%s", errcode.From(r.stack.RosterErr).Message)
 	}
-	return nil
+	return s.checkSiteIsKnown(r.view, r.stack)
+}
+
+// checkSiteIsKnown refuses the stack of a site whose labels this node cannot know, as after that site was renamed.
+// Its reader would get the base in place of its overrides. stack is nil while every site has the state of the base.
+// The node's own site is served in any case: if the roster lacks it, no label can select it.
+func (s *Service) checkSiteIsKnown(view *store.View, stack *overlay.Stack) error {
+	if stack == nil || !stack.IsUnknown || view.GetScope() != nil || stack.SiteName == s.GetSite().Name {
+		return nil
+	}
+	newest := s.store.Acquire() // view may be a past state, from before the site was enrolled.
+	defer newest.Release()
+	if current, err := newest.LoadStack(overlay.Site{Name: stack.SiteName}); err != nil || !current.IsUnknown {
+		return cmp.Or(checkIntact(newest), err)
+	}
+	// With this code a client tries its other endpoints, and its first one names the present site.
+	return errcode.New(errcode.NotStored, "site %.160q is not on the roster, so its state is unknown; it may have "+
+		"been renamed", stack.SiteName)
 }
 
 // GetDefaultSiteName returns the site whose state caller reads unless it names one. It works while the node is not

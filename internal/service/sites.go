@@ -3,6 +3,7 @@ package service
 import (
 	"cmp"
 	"context"
+	"maps"
 	"regexp"
 	"time"
 
@@ -70,9 +71,8 @@ func (r *Read) ListVoters() ([]system.Site, error) {
 // AddSites enrols sites, or updates them. An existing site keeps the labels that are not given, and its
 // prefixes if none is. It never makes a revoked certificate valid again.
 func (s *Service) AddSites(ctx context.Context, caller *Caller, sites []system.Site) (uint64, error) {
-	return updateTable(ctx, s, caller, system.Sites, "add "+plural.FormatCount(len(sites), "site"),
-		func(state kv.Reader) ([]kv.Op, error) {
-			var ops []kv.Op
+	return s.updateRoster(ctx, caller, "add "+plural.FormatCount(len(sites), "site"),
+		func(state kv.Reader) (changes []system.EntryChange, _ error) {
 			addedCount := 0
 			isListed := make(map[string]bool, len(sites))
 			for _, site := range sites {
@@ -80,6 +80,7 @@ func (s *Service) AddSites(ctx context.Context, caller *Caller, sites []system.S
 					return nil, errcode.New(errcode.InvalidRequest, "site %s is listed twice", site.Name)
 				}
 				isListed[site.Name] = true
+				labels := site.Labels
 				existing, _, err := system.Sites.Get(state, site.Name)
 				if err == nil {
 					err = cmp.Or(mergeSite(&site, existing), s.validateSite(state, &site))
@@ -87,15 +88,20 @@ func (s *Service) AddSites(ctx context.Context, caller *Caller, sites []system.S
 				if err != nil {
 					return nil, err
 				}
-				if !site.Equal(existing) {
-					ops = append(ops, system.Sites.Put(site.Name, site))
-				}
+				changes = append(changes, system.EntryChange{Entry: site, Labels: omitRegion(labels)})
 				if existing.Name == "" && !site.IsFollower {
 					addedCount++
 				}
 			}
-			return ops, s.checkReplicaCount(addedCount)
+			return changes, s.checkReplicaCount(addedCount)
 		})
+}
+
+// omitRegion drops the removal of system.RegionLabel from labels. validateSite refuses any other value of it.
+func omitRegion(labels map[string]string) map[string]string {
+	labels = maps.Clone(labels)
+	delete(labels, system.RegionLabel)
+	return labels
 }
 
 // checkReplicaCount fails if addedCount more replicas would exceed peer.MaxReplicaCount. The count is no condition
@@ -136,35 +142,34 @@ func (s *Service) validateSite(state kv.Reader, site *system.Site) error {
 	return err
 }
 
-// LabelSite sets labels of the roster entry called name, and removes those with an empty value.
+// LabelSite sets labels of the site of the roster entry called name, and removes those with an empty value.
+// system.SiteLabel moves only that entry.
 func (s *Service) LabelSite(
 	ctx context.Context, caller *Caller, name string, labels map[string]string,
 ) (uint64, error) {
-	return updateTable(ctx, s, caller, system.Sites, "label site "+name, func(state kv.Reader) ([]kv.Op, error) {
-		existing, err := findSite(state, name)
+	return s.updateRoster(ctx, caller, "label site "+name, func(state kv.Reader) ([]system.EntryChange, error) {
+		entry, err := findSite(state, name)
 		if err = cmp.Or(refuseVoter(state, name, "only sites have labels"), err); err != nil {
 			return nil, err
 		}
-		site := existing
-		site.UpdateLabels(labels)
-		_, changesRegion := labels[system.RegionLabel]
+		// A site with replicas in several regions may take the region of any of them.
+		region, changesRegion := labels[system.RegionLabel]
+		selectsOwnRegion := region == entry.Region && (entry.SiteRegion != nil || entry.GetSiteName() != name)
 		switch {
-		case site.Retired:
+		case entry.Retired:
 			return nil, errcode.New(errcode.InvalidRequest, "site %s is retired", name)
-		case len(labels) == 0 || changesRegion:
+		case len(labels) == 0 || changesRegion && !selectsOwnRegion:
 			return nil, errcode.New(errcode.InvalidRequest,
 				"expected at least one label, and not %q, which `epilog site add --region` sets", system.RegionLabel)
-		case site.Equal(existing):
-			return nil, nil
 		}
-		return []kv.Op{system.Sites.Put(name, site)}, s.validateSite(state, &site)
+		return []system.EntryChange{{Entry: entry, Labels: labels}}, nil
 	})
 }
 
 // mergeSite carries over what site omits of existing, which is zero for a new site.
 func mergeSite(site *system.Site, existing system.Site) error {
 	labels := site.Labels
-	site.Labels = existing.Labels
+	site.Labels, site.SiteRegion = existing.Labels, existing.SiteRegion
 	site.UpdateLabels(labels)
 	if len(site.Prefixes) == 0 {
 		site.Prefixes = existing.Prefixes // An omission must not widen the scope. The empty prefix does.
@@ -238,9 +243,10 @@ func (s *Service) SetMaintenance(ctx context.Context, caller *Caller, name strin
 	})
 }
 
-// RetireSite takes a site off the roster and revokes its certificates.
+// RetireSite takes an entry off the roster and revokes its certificates. With the last entry of a site it also
+// revokes that site's join tokens.
 func (s *Service) RetireSite(ctx context.Context, caller *Caller, name string) (uint64, error) {
-	return updateTable(ctx, s, caller, system.Sites, "retire site "+name, func(state kv.Reader) ([]kv.Op, error) {
+	return s.updateRoster(ctx, caller, "retire site "+name, func(state kv.Reader) ([]system.EntryChange, error) {
 		if err := refuseVoter(state, name, "removing the member revokes its certificates"); err != nil {
 			return nil, err
 		}
@@ -249,7 +255,7 @@ func (s *Service) RetireSite(ctx context.Context, caller *Caller, name string) (
 			return nil, err
 		}
 		site.Retired = true
-		return []kv.Op{system.Sites.Put(name, site)}, nil
+		return []system.EntryChange{{Entry: site}}, nil
 	})
 }
 

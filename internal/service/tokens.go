@@ -111,11 +111,12 @@ func (s *Service) CreateToken(
 	}
 	token.SetLifetime(now, lifetime)
 	created.Index, err = s.commitPlan(ctx, caller, system.TokenRecords, "create token "+token.Name,
-		func(state kv.Reader) ([]kv.Op, error) { return s.planTokenCreation(state, &token) })
+		func(state kv.Reader) ([]kv.Op, error) { return s.planTokenCreation(state, &token) }, system.Sites.Range())
 	return created, err
 }
 
-// planTokenCreation conflicts only with the creation of a token with the same secret or system.TokenNames record.
+// planTokenCreation conflicts only with the creation of a token with the same secret or system.TokenNames record,
+// and with a change of the site that the token names.
 // If it depended on the whole table, a distant node would lose every attempt while nearer ones create tokens.
 func (s *Service) planTokenCreation(state kv.Reader, token *system.Token) ([]kv.Op, error) {
 	view := s.store.Acquire() // It is no older than state, and its reads are no conditions of the write.

@@ -72,8 +72,10 @@ func (s *Service) OpenWatch(
 		return nil, err
 	}
 	defer read.Release()
+	siteOption := SiteOption{Name: readOptions.Site.Name}
 	if options.Site = read.site; options.KeepsSiteName && read.site.IsNode {
 		options.Site = overlay.Site{Name: read.GetSiteName()}
+		siteOption.Name = options.Site.Name
 	}
 	options.FromIndex = cmp.Or(options.FromIndex, read.Index+1)
 	// The node may have that index only as a checkpoint, from which no event can be read.
@@ -89,7 +91,7 @@ func (s *Service) OpenWatch(
 	opened := &Watch{
 		Start: read.Freshness, SiteName: read.GetSiteName(), Progress: Freshness{Index: options.FromIndex - 1},
 		service: s, caller: caller, keys: options.Range, history: read.view.Position().History,
-		maxStaleness: readOptions.MaxStaleness, siteOption: SiteOption{Name: readOptions.Site.Name}, site: read.site,
+		maxStaleness: readOptions.MaxStaleness, siteOption: siteOption, site: options.Site,
 	}
 	if options.RefusesFutureIndex {
 		opened.resumeIndex, opened.openedAt = options.FromIndex-1, time.Now()

@@ -276,7 +276,7 @@ func TestReadersKeepTheirSiteAcrossAFailover(t *testing.T) {
 	}
 }
 
-// A site may have no roster entry of its own name. Its labels are then those of its first replica.
+// A site may have no roster entry of its own name. It keeps its labels when its first replica leaves.
 func TestScopedFollowerTakesTheLabelsOfItsSitesReplica(t *testing.T) {
 	t.Parallel()
 	cluster, canary, other := startRuleSet(t)
@@ -291,6 +291,8 @@ func TestScopedFollowerTakesTheLabelsOfItsSitesReplica(t *testing.T) {
 		t.Errorf("another site's state at a scoped follower = %d %s", status, body)
 	}
 	index = cluster.RequireCommit("site", "label", canary.Name, "site=ams")
+	requireVersion(t, cluster, index, "new", canary, other, scoped)
+	index = cluster.RequireCommit("site", "label", other.Name, "ring-")
 	requireVersion(t, cluster, index, "new", canary)
 	requireVersion(t, cluster, index, "old", other, scoped)
 }

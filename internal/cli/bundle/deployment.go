@@ -63,7 +63,8 @@ func (l *Layout) Validate() error {
 		!slices.ContainsFunc(l.Voters, func(voter system.Site) bool { return voter.Region == l.LeaderRegion }) {
 		return fmt.Errorf("no voter is in the leader region %q", l.LeaderRegion)
 	}
-	return validateSites(l.Voters, l.Sites)
+	_, err := system.UnifySiteLabels(l.Sites)
+	return cmp.Or(validateSites(l.Voters, l.Sites), err)
 }
 
 // Init creates the deployment of a new cluster. It never overwrites another.
@@ -91,7 +92,8 @@ func Init(directory string, layout Layout) error {
 	}
 	d := &Deployment{directory: directory, authority: authority}
 	adminToken := system.Token{Name: "admin", SecretHash: system.HashSecret(secret), Admin: true}
-	genesis := system.Genesis{Voters: layout.Voters, Sites: layout.Sites, Tokens: []system.Token{adminToken}}
+	sites, _ := system.UnifySiteLabels(layout.Sites) // Validate has returned the error.
+	genesis := system.Genesis{Voters: layout.Voters, Sites: sites, Tokens: []system.Token{adminToken}}
 	err = runConcurrently(layout.Voters, func(voter system.Site) error {
 		subject := auth.Subject{Name: voter.Name, Role: peer.Voter}
 		return d.writeBundle(voter, subject, genesis, cmp.Or(layout.LeaderRegion, layout.Voters[0].Region))

@@ -37,8 +37,10 @@ func (d *Deployment) AddSites(
 	if err != nil {
 		return result, err
 	}
-	var accepted, changed []system.Site
+	var accepted, requested []system.Site
+	isSiteChanged := map[string]bool{}
 	for _, site := range sites {
+		givenLabels := site.Labels
 		// A label that is not given stays as it is, in the bundle and on the roster.
 		configured := d.readSite(site.Name)
 		bundled := inheritLabels(site, configured)
@@ -49,20 +51,26 @@ func (d *Deployment) AddSites(
 		switch {
 		case index < 0:
 			result.Added++
-			roster, changed = append(roster, site), append(changed, site)
+			roster, isSiteChanged[site.GetSiteName()] = append(roster, site), true
 		case roster[index].Retired:
 			result.Retired = append(result.Retired, site.Name)
 			continue
 		case !hasSameSettings(site, roster[index]) || !maps.Equal(site.Labels, roster[index].Labels):
 			result.Updated++
-			roster[index], changed = site, append(changed, site)
+			roster[index], isSiteChanged[site.GetSiteName()] = site, true
 		case configured.Address != "" && !hasSameSettings(bundled, configured):
 			result.Updated++
 		default:
 			result.Unchanged++
 		}
-		accepted = append(accepted, bundled)
+		// The other labels belong to its site, so it must not bring them along if it joins another.
+		siteName := site.GetSiteName()
+		site.Labels = givenLabels
+		site.UpdateLabels(map[string]string{system.SiteLabel: siteName})
+		accepted, requested = append(accepted, bundled), append(requested, site)
 	}
+	// The unchanged rows of a changed site are sent too, so that the server refuses two values of one label.
+	changed := slices.DeleteFunc(requested, func(site system.Site) bool { return !isSiteChanged[site.GetSiteName()] })
 	roster = removeRetired(roster)
 	if err := validateSites(voters, roster); err != nil {
 		return result, errcode.New(errcode.InvalidRequest, "%v", err)

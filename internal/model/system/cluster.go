@@ -34,8 +34,10 @@ type Site struct {
 	Address       string `json:"address"`
 	Region        string `json:"region,omitempty"`
 	FailureDomain string `json:"failure_domain,omitempty"`
-	// Labels omits RegionLabel, and a SiteLabel that equals Name.
+	// Labels are those of the entry's site; see ChangeRoster. It omits RegionLabel, and a SiteLabel that equals Name.
 	Labels map[string]string `json:"labels,omitempty"`
+	// SiteRegion is the RegionLabel of the entry's site, if that differs from Region. The server sets it.
+	SiteRegion *string `json:"site_region,omitempty"`
 	// IsFollower marks a site of only followers. It has no Address and no certificate, so no node gossips with it.
 	IsFollower bool `json:"follower,omitempty"`
 	// Prefixes limits what the followers of such a site store. Without one, they may store every key.

@@ -15,7 +15,7 @@ import (
 const (
 	// SiteLabel names the site to which the entry belongs. Its default is the entry's name.
 	SiteLabel = "site"
-	// RegionLabel is Site.Region.
+	// RegionLabel is Site.SiteRegion, or else Site.Region.
 	RegionLabel = "region"
 )
 
@@ -38,17 +38,15 @@ func (s *Site) GetSiteName() string { return cmp.Or(s.Labels[SiteLabel], s.Name)
 func (s *Site) ListLabels() map[string]string {
 	labels := map[string]string{SiteLabel: s.Name}
 	maps.Copy(labels, s.Labels)
-	if s.Region != "" {
-		labels[RegionLabel] = s.Region
+	if region := *cmp.Or(s.SiteRegion, &s.Region); region != "" {
+		labels[RegionLabel] = region
 	}
 	return labels
 }
 
 // UpdateLabels sets the labels of changes, and removes those with an empty value. It leaves the previous map intact.
 func (s *Site) UpdateLabels(changes map[string]string) {
-	labels := map[string]string{}
-	maps.Copy(labels, s.Labels)
-	maps.Copy(labels, changes)
+	labels := mergeLabels(s.Labels, changes)
 	maps.DeleteFunc(labels, func(key, value string) bool { return value == "" || key == SiteLabel && value == s.Name })
 	if s.Labels = labels; len(labels) == 0 {
 		s.Labels = nil

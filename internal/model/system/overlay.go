@@ -145,15 +145,51 @@ func SelectOverlays(overlays []Overlay, labels map[string]string) (selected []Ov
 }
 
 // FindSiteLabels returns the labels by which selectors pick the site called siteName. They are those of
-// FindSiteEntry, so all replicas and followers of a site see the same overlays. A site that is not on the
-// roster has only SiteLabel. The result is nil for an empty siteName, which stands for the base.
+// FindSiteEntry, so all replicas and followers of a site see the same overlays. The result is nil for an empty
+// siteName, which stands for the base.
 func FindSiteLabels(state kv.Reader, siteName string) (map[string]string, error) {
+	labels, _, err := ResolveSiteLabels(state, siteName)
+	return labels, err
+}
+
+// ResolveSiteLabels is FindSiteLabels, and also reports whether the roster knows siteName.
+//
+// A reader may have learned siteName before the roster changed. Serving it as a site without labels would silently
+// take it out of its overrides. So the name of a replica that is now part of another site stands for that site, and
+// a retired site keeps its last labels. For any other name isKnown is false, and the only label is SiteLabel.
+func ResolveSiteLabels(state kv.Reader, siteName string) (labels map[string]string, isKnown bool, err error) {
 	if siteName == "" {
-		return nil, nil //nolint:nilnil // Nil labels are the base's.
+		return nil, true, nil
 	}
-	entry, err := FindSiteEntry(state, siteName)
-	if errcode.Of(err) == errcode.NotFound {
-		return map[string]string{SiteLabel: siteName}, nil
+	entry, isKnown, err := findLastEntry(state, siteName)
+	if err == nil && !isKnown {
+		if entry, isKnown, err = Sites.Get(state, siteName); isKnown {
+			entry, isKnown, err = findLastEntry(state, entry.GetSiteName())
+		}
 	}
-	return entry.ListLabels(), err
+	if !isKnown {
+		return map[string]string{SiteLabel: siteName}, false, err
+	}
+	return entry.ListLabels(), true, err
+}
+
+// findLastEntry is FindSiteEntry, but for a retired site returns the entry that has changed last.
+func findLastEntry(state kv.Reader, siteName string) (last Site, found bool, err error) {
+	if last, err = FindSiteEntry(state, siteName); errcode.Of(err) != errcode.NotFound {
+		return last, err == nil, err
+	}
+	var lastIndex uint64
+	for item := range state.Scan(kv.System, Sites.Range()) {
+		entry, err := Sites.Decode(item)
+		if err != nil {
+			return Site{}, false, err
+		} else if entry.GetSiteName() != siteName {
+			continue
+		} else if !entry.Retired { // It has the name of a retired site of followers; see BuildSiteLabels.
+			return Site{Name: siteName}, true, nil
+		} else if item.ModIndex >= lastIndex {
+			last, lastIndex, found = entry, item.ModIndex, true
+		}
+	}
+	return last, found, nil
 }

@@ -155,9 +155,9 @@ func (c *Catalog) buildStack(view View, site Site) (*Stack, error) {
 		}
 		siteName = cmp.Or(entry.GetSiteName(), site.Name)
 	}
-	labels, err := system.FindSiteLabels(view, siteName)
+	labels, isKnown, err := system.ResolveSiteLabels(view, siteName)
 	stack := newStack(system.SelectOverlays(c.records, labels))
-	stack.SiteName = siteName
+	stack.SiteName, stack.IsUnknown = siteName, !isKnown
 	stack.Entry, stack.RosterErr = system.FindSiteEntry(view, siteName)
 	return stack, err
 }

@@ -11,6 +11,7 @@ import (
 	"github.com/hulvane/epilog/internal/model/block"
 	"github.com/hulvane/epilog/internal/model/block/blocktest"
 	"github.com/hulvane/epilog/internal/model/kv"
+	"github.com/hulvane/epilog/internal/model/system"
 	"github.com/hulvane/epilog/internal/service"
 	"github.com/hulvane/epilog/internal/service/apitypes"
 	"github.com/hulvane/epilog/internal/store"
@@ -47,6 +48,14 @@ func startNode(t testing.TB) *testNode {
 		group.Wait()
 		opened.Close()
 	})
+	return n
+}
+
+// enrolSites puts siteNames on the roster, without labels. A node refuses the state of any other site.
+func (n *testNode) enrolSites() *testNode {
+	for _, name := range siteNames {
+		n.commitOps(system.Sites.Put(name, system.Site{Name: name}))
+	}
 	return n
 }
 

@@ -106,7 +106,7 @@ func TestDamagedEntriesFailTheRead(t *testing.T) {
 			})
 		},
 	} {
-		n, id := startNode(t), system.OverlayID(1)
+		n, id := startNode(t).enrolSites(), system.OverlayID(1)
 		record := system.Overlay{ID: id, Kind: system.OverlayRollout, State: system.OverlayFinished}
 		n.commitOps(blocktest.Put("a/1", "old"), record.BuildPutOp(), id.BuildEntryOp(new(blocktest.Put("a/1", "new"))))
 		n.writeCheckpoint()

@@ -255,8 +255,8 @@ func TestEverySiteHasTheStateOfTheModel(t *testing.T) {
 		t.Run(fmt.Sprint(seed), func(t *testing.T) {
 			t.Parallel()
 			r := &run{
-				testNode: startNode(t), model: newModel(seed), states: map[uint64]map[string]map[string]value{},
-				writtenKeys: map[uint64]map[string]bool{},
+				testNode: startNode(t).enrolSites(), model: newModel(seed),
+				states: map[uint64]map[string]map[string]value{}, writtenKeys: map[uint64]map[string]bool{},
 			}
 			r.recordStates(nil)
 			firstIndex := r.chain.Head.Index

@@ -13,7 +13,9 @@ import (
 type Stack struct {
 	// SiteName is empty for the base.
 	SiteName string
-	// Entry and RosterErr are the results of system.FindSiteEntry. Without an entry, the site's only label is its name.
+	// IsUnknown is set if system.ResolveSiteLabels knows no such site. Its only label is then its name.
+	IsUnknown bool
+	// Entry and RosterErr are the results of system.FindSiteEntry.
 	Entry     system.Site
 	RosterErr error
 
