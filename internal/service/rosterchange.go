@@ -99,7 +99,8 @@ func (s *Service) loadAffectedEntries(state kv.Reader, changes []system.EntryCha
 		if err != nil && errcode.Of(err) != errcode.NotFound {
 			return nil, err
 		}
-		isAffectedEntry[entry.Name], isAffectedSite[previousName], isAffectedSite[entry.GetSiteName()] = true, true, true
+		isAffectedEntry[entry.Name] = true
+		isAffectedSite[previousName], isAffectedSite[entry.GetSiteName()] = true, true
 	}
 	for i := range list.Sites {
 		if entry := &list.Sites[i]; isAffectedSite[entry.GetSiteName()] {
@@ -153,8 +154,8 @@ func newRosterChange(before, after []system.Site) *rosterChange {
 // checkSiteName refuses an entry whose site system.FindSiteEntry would never find.
 func (c *rosterChange) checkSiteName(entry *system.Site) error {
 	if named := c.existing[entry.GetSiteName()]; named.IsFollower && named.Retired && !entry.Retired {
-		return errcode.New(errcode.InvalidRequest, "%s cannot be part of site %s, which is a retired site of followers; "+
-			"choose another value for its label %s", entry.Name, named.Name, system.SiteLabel)
+		return errcode.New(errcode.InvalidRequest, "%s cannot be part of site %s, which is a retired site of "+
+			"followers; choose another value for its label %s", entry.Name, named.Name, system.SiteLabel)
 	}
 	return nil
 }

@@ -129,7 +129,7 @@ func TestTestsDetectMutations(t *testing.T) {
 			"api/http", "AgainstEachCaller", "reveals a key",
 		},
 		"a reader sees the policies of every prefix": {
-			mutation{"service", `!r\.caller\.readsAll && !slices`, "false && !slices"},
+			mutation{"service", `!slices\.ContainsFunc\(r\.caller\.getGrants`, "false && $0"},
 			"api/http", "AgainstEachCaller", "reveals a key",
 		},
 		"a reader checks any rule set": {

@@ -180,14 +180,13 @@ func findLastEntry(state kv.Reader, siteName string) (last Site, found bool, err
 	}
 	var lastIndex uint64
 	for item := range state.Scan(kv.System, Sites.Range()) {
-		entry, err := Sites.Decode(item)
-		if err != nil {
+		switch entry, err := Sites.Decode(item); {
+		case err != nil:
 			return Site{}, false, err
-		} else if entry.GetSiteName() != siteName {
-			continue
-		} else if !entry.Retired { // It has the name of a retired site of followers; see BuildSiteLabels.
+		case entry.GetSiteName() != siteName:
+		case !entry.Retired: // It has the name of a retired site of followers; see BuildSiteLabels.
 			return Site{Name: siteName}, true, nil
-		} else if item.ModIndex >= lastIndex {
+		case item.ModIndex >= lastIndex:
 			last, lastIndex, found = entry, item.ModIndex, true
 		}
 	}
