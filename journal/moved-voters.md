@@ -38,3 +38,4 @@ Discovery among 900 sites was not measured.
 ## Limit
 
 Copies of all voters, with changed addresses, that reach a site but none of the originals look exactly like a move. No protocol can tell the two apart.
+So the move of a majority now needs [an operator's confirmation](bugs/consensus/copied-voters-form-second-cluster.md).

@@ -23,6 +23,8 @@ type memberCommand struct {
 	Replace  memberReplaceCommand  `cmd:"" help:"Replace a voter by a new one, and write that one's bundle."`
 	Transfer memberTransferCommand `cmd:"" help:"Make a voter the leader."`
 	Vouch    memberVouchCommand    `cmd:"" help:"Let a stopped voter vote again with a disk that it cannot verify."`
+
+	ConfirmMove memberConfirmMoveCommand `cmd:"" help:"Confirm a voter's new address, when most voters have moved."`
 }
 
 const memberHeader = "NAME ADDRESS REGION ROLE"
@@ -241,6 +243,33 @@ func (c *memberFoundCommand) Run(streams *console) error {
 		return err
 	}
 	return streams.printLine("The voter in %s can form a new cluster at its next start.", config.DataDirectory)
+}
+
+type memberConfirmMoveCommand struct {
+	stoppedVoterFlags
+	Address string `env:"EPILOG_ADDRESS" placeholder:"HOST:PORT" help:"Its new address, if the voter runs with --address."`
+}
+
+func (*memberConfirmMoveCommand) Help() string {
+	return `Run it on each moved voter's host when most voters, or the only one, get new addresses at once. The voter may be running.
+
+Never run it on a copy of a voter's disk while the original may run: the copies would form a second cluster. Keep it out of scripts that start a voter.
+
+Example:
+
+	epilog member confirm-move --config voter-1/epilog.yaml --data-dir /var/lib/epilog`
+}
+
+func (c *memberConfirmMoveCommand) Run(streams *console) error {
+	config, err := c.loadNodeConfig()
+	if err != nil {
+		return err
+	}
+	config.Address = cmp.Or(c.Address, config.Address)
+	if err := node.ConfirmMove(config); err != nil {
+		return err
+	}
+	return streams.printLine("The voter in %s counts toward a majority at %s.", config.DataDirectory, config.Address)
 }
 
 type memberVouchCommand struct {

@@ -46,6 +46,8 @@ type electionState struct {
 	degradedUntil time.Duration
 	// outdatedUntil ends the period in which this voter must not campaign: see checkPeerConfiguration.
 	outdatedUntil time.Duration
+	// isMoveUnconfirmed is the last result of Config.IsMoveUnconfirmed.
+	isMoveUnconfirmed bool
 }
 
 func (c *Core) resetElectionTimer(maxJitter time.Duration) {
@@ -92,9 +94,17 @@ func (c *Core) tickElection() {
 	if !c.isStoreUsable() || c.store.IsImpaired || c.isDegraded() {
 		timeout += impairedCampaignDelay
 	}
-	if elapsed >= timeout && c.canCampaign() && c.now >= election.outdatedUntil {
+	if elapsed >= timeout && c.canCampaign() && c.now >= election.outdatedUntil && !c.mayBeCopyOfOnlyVoter() {
 		c.startCampaign()
 	}
+}
+
+// mayBeCopyOfOnlyVoter reports whether this process could elect itself while its original leads at the logged
+// address. In a larger cluster the other voters decide whether a moved one takes part. An operator's permission to
+// found a cluster covers the first election, whose leader then logs its address.
+func (c *Core) mayBeCopyOfOnlyVoter() bool {
+	return c.election.isMoveUnconfirmed && c.isFormed() &&
+		(c.log.applied.Configuration.countVoters() == 1 || c.log.findPendingConfiguration().countVoters() == 1)
 }
 
 func (c *Core) startCampaign() {

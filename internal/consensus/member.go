@@ -97,11 +97,13 @@ func (c Configuration) replaceMember(name string, replacements ...Member) Config
 	return c
 }
 
-// replaceAddresses returns c with a new Address for each member whose ID is in addresses.
-func (c Configuration) replaceAddresses(addresses map[uint64]string) Configuration {
-	c.Members = slices.Clone(c.Members)
-	for i, member := range c.Members {
-		c.Members[i].Address = cmp.Or(addresses[member.ID], member.Address)
+// replaceAddresses returns c with the Address of each of moved whose Name and ID are those of a member.
+func (c Configuration) replaceAddresses(moved []Member) Configuration {
+	for _, next := range moved {
+		if member, found := c.findMember(next.Name); found && member.ID == next.ID {
+			member.Address = next.Address
+			c = c.replaceMember(member.Name, member)
+		}
 	}
 	return c
 }

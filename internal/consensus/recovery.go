@@ -130,6 +130,20 @@ func (c *Core) revokeID(cause error) {
 	c.issueWrite(Write{Revoke: true}, pendingWrite{})
 }
 
+// RevokeID makes the stopped voter with the given files rejoin under a new ID at its next start, unless an
+// operator has given it a Permission.
+func RevokeID(paths Paths) error {
+	opened, state, err := openDisk(paths)
+	if err != nil {
+		return err
+	}
+	if state.Witness.Permission == PermissionNormal && state.Witness.ID != 0 {
+		state.Witness.Permission = PermissionRevoked
+		err = opened.witnessFile.updateRecord(state.Witness, opened.identity)
+	}
+	return errors.Join(err, opened.Close())
+}
+
 func (c *Core) isFormed() bool {
 	return c.recovery.isFormed || c.log != nil && c.election.term > foundingTerm
 }

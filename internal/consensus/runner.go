@@ -79,6 +79,9 @@ type Config struct {
 	// FindMovedVoter, which may be nil, reports whether a voter has left its Member.Address. Messages then go to,
 	// and are accepted from, the returned address only, which may be invalid. It must not block.
 	FindMovedVoter func(name string) (address netip.AddrPort, hasMoved bool)
+	// IsMoveUnconfirmed, which may be nil, reports whether this voter has left loggedAddress, its Member.Address,
+	// without an operator's confirmation. It must not block.
+	IsMoveUnconfirmed func(loggedAddress string) bool
 	// Logger may be nil.
 	Logger *slog.Logger
 	// StoreReadError is the I/O error for which Store has started empty, or nil.
@@ -174,6 +177,7 @@ func (r *Runner) Run(ctx context.Context) error {
 	r.mutex.Lock()
 	r.startTime = time.Now().Add(-r.core.now) // Time before Run counts toward no timeout.
 	r.mutex.Unlock()
+	r.reportOwnAddress(r.Status().Members)
 	r.config.Endpoint.HandleDatagrams(transport.ChannelRaft, r.receivePayload)
 	r.config.Endpoint.HandleMessages(transport.ChannelRaft, r.receivePayload)
 

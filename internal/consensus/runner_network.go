@@ -5,6 +5,7 @@ import (
 	"log/slog"
 	"net/netip"
 	"sync"
+	"time"
 
 	"github.com/hulvane/epilog/internal/base/syncutil"
 	"github.com/hulvane/epilog/internal/transport"
@@ -99,5 +100,14 @@ func (r *Runner) followAddresses(ctx context.Context) {
 			configured[i] = member.Address
 		}
 		r.network.setAddresses(members, r.config.FindAddresses(configured))
+		r.reportOwnAddress(members)
+	}
+}
+
+func (r *Runner) reportOwnAddress(members []Member) {
+	if self, found := (Configuration{Members: members}).findMember(r.config.Name); found &&
+		r.config.IsMoveUnconfirmed != nil {
+		isUnconfirmed := r.config.IsMoveUnconfirmed(self.Address)
+		r.updateCore(func(time.Duration) { r.core.election.isMoveUnconfirmed = isUnconfirmed })
 	}
 }

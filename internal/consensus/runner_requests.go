@@ -97,15 +97,15 @@ func (r *Runner) ReplaceMember(ctx context.Context, name string, member Member) 
 	return r.changeMembers(ctx, name, &member)
 }
 
-// ProposeAddresses starts to change Member.Address for the IDs in addresses. It does nothing unless this voter
+// ProposeAddresses starts to change the members' addresses to those of moved. It does nothing unless this voter
 // leads and no other change is pending, so the caller repeats it until Status has the addresses.
-func (r *Runner) ProposeAddresses(addresses map[uint64]string) {
+func (r *Runner) ProposeAddresses(moved []Member) {
 	r.updateCore(func(now time.Duration) {
 		if r.core.now = now; !r.core.isLeading() || r.core.HasPendingChange() {
 			return
 		}
 		current := r.core.log.applied.Configuration
-		if next := current.replaceAddresses(addresses); !slices.Equal(next.Members, current.Members) {
+		if next := current.replaceAddresses(moved); !slices.Equal(next.Members, current.Members) {
 			r.core.proposeConfiguration(next)
 		}
 	})

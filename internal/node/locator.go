@@ -1,9 +1,20 @@
 package node
 
 import (
+	"context"
+	"errors"
+	"fmt"
+	"os"
+	"path/filepath"
+	"time"
+
+	"github.com/hulvane/epilog/internal/consensus"
 	"github.com/hulvane/epilog/internal/model/peer"
 	"github.com/hulvane/epilog/internal/node/roster"
 )
+
+// announcementDelay is how long a voter hears no leader before it announces its address. It exceeds an election.
+const announcementDelay = 2 * time.Second
 
 // followMovedVoters returns the part that finds voters at their new addresses.
 func (n *Node) followMovedVoters() part {
@@ -11,10 +22,50 @@ func (n *Node) followMovedVoters() part {
 		Registry: n.peerRegistry, Endpoint: n.endpoint, ListVoters: n.listLoggedVoters,
 		ListPeers: func() map[string]peer.Info { return n.peerRegistry.ListPeers(n.membership.Members()) },
 	}
-	if n.voter != nil {
-		config.LogAddresses = n.voter.consensus.ProposeAddresses
+	if n.voter == nil {
+		return n.repeatTask("follow moved voters", settingsInterval, roster.NewLocator(config).UpdateMoves)
 	}
-	return n.repeatTask("follow moved voters", settingsInterval, roster.NewLocator(config).UpdateMoves)
+	config.LogAddresses = n.voter.proposeAddresses
+	config.IsLeaderSilent = func() bool { return n.voter.consensus.Status().LeaderSilence > announcementDelay }
+	locator := roster.NewLocator(config)
+	n.voter.locator.Store(locator)
+	return n.repeatTask("follow moved voters", settingsInterval, func(ctx context.Context) error {
+		return errors.Join(locator.UpdateMoves(ctx), n.checkMoveConfirmation())
+	})
+}
+
+// checkMoveConfirmation returns an error while the local voter waits for `epilog member confirm-move`.
+func (n *Node) checkMoveConfirmation() error {
+	if locator := n.voter.locator.Load(); locator == nil || !locator.NeedsConfirmation() {
+		return nil
+	}
+	return fmt.Errorf("this voter has a new address, %s, and most voters are not at their recorded ones; if they have "+
+		"moved and no original still runs, run `epilog member confirm-move` on each moved voter", n.config.Address)
+}
+
+// ConfirmMove lets the voter, which may be running, count toward a majority at config.Address.
+func ConfirmMove(config Config) error {
+	if _, _, err := peer.SplitAddress(config.Address); err != nil {
+		return err
+	}
+	if _, err := os.Stat(filepath.Join(config.DataDirectory, RaftDirectoryName)); err != nil {
+		return fmt.Errorf("%s is not the data directory of a voter: %w", config.DataDirectory, err)
+	}
+	return roster.ConfirmMove(config.DataDirectory, config.Address)
+}
+
+func (n *Node) loadMoves() error {
+	return n.peerRegistry.LoadMoves(filepath.Join(n.config.DataDirectory, roster.MovesFileName), func() error {
+		return consensus.RevokeID(n.config.buildConsensusPaths())
+	})
+}
+
+func (v *voter) proposeAddresses(moved []roster.LoggedVoter) {
+	members := make([]consensus.Member, len(moved))
+	for i, voter := range moved {
+		members[i] = consensus.Member{ID: voter.ID, Name: voter.Name, Address: voter.Address}
+	}
+	v.consensus.ProposeAddresses(members)
 }
 
 func (n *Node) listLoggedVoters() (voters []roster.LoggedVoter) {
@@ -25,9 +76,9 @@ func (n *Node) listLoggedVoters() (voters []roster.LoggedVoter) {
 		return voters
 	}
 	for _, member := range n.voter.consensus.Status().Members {
-		if !member.Learner {
-			voters = append(voters, roster.LoggedVoter{ID: member.ID, Name: member.Name, Address: member.Address})
-		}
+		voters = append(voters, roster.LoggedVoter{
+			ID: member.ID, Name: member.Name, Address: member.Address, IsLearner: member.Learner,
+		})
 	}
 	return voters
 }

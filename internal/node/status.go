@@ -99,6 +99,9 @@ func (n *Node) Status() apitypes.Status {
 			}
 		}
 		fault := describeVotingFault(&raft, staleness)
+		if err := n.checkMoveConfirmation(); err != nil && !raft.IsLeader {
+			fault = err.Error()
+		}
 		status.IsVoting, status.Admission = fault == "", n.voter.describeAdmission()
 		if n.voter.sequencer.IsStalled() {
 			status.Alarms = append(status.Alarms, apitypes.AlarmSequencerStalled)

@@ -43,6 +43,8 @@ type voter struct {
 	// branchReplication is nil unless replicateBranch runs.
 	branchReplication atomic.Pointer[branchReplication]
 	unlisted          unlistedVoters
+	// locator is nil until the node runs.
+	locator atomic.Pointer[roster.Locator]
 	// memory is nil until the service exists.
 	memory atomic.Pointer[budget.Limit]
 	// isOpen is set once consensus exists.
@@ -53,7 +55,7 @@ type voter struct {
 func openVoter(n *Node, listenAddress netip.AddrPort) (v *voter, err error) {
 	v = &voter{name: n.self.Name, store: n.store, peerRegistry: n.peerRegistry, logger: n.config.Logger}
 	v.appliedTerms, v.space = newTermSignal(), diskspace.NewMonitor(n.store)
-	if err = n.peerRegistry.LoadMoves(filepath.Join(n.config.DataDirectory, roster.MovesFileName)); err != nil {
+	if err = n.loadMoves(); err != nil {
 		return nil, err
 	}
 	if v.endpoint, err = n.openEndpoint(listenAddress, v.isRefused); err != nil {
@@ -68,6 +70,7 @@ func openVoter(n *Node, listenAddress netip.AddrPort) (v *voter, err error) {
 		OnCommit: n.gossip.Publish, OnConfirm: n.gossip.Confirm, Logger: n.config.Logger,
 		FindAddresses:       n.peerRegistry.TrackRaftMembers,
 		FindMovedVoter:      n.peerRegistry.FindMovedVoter,
+		IsMoveUnconfirmed:   n.peerRegistry.IsMoveUnconfirmed,
 		OnLogIncomplete:     func() { n.divergence.recordDivergence(n.store.Head()) },
 		IsRevoked:           v.isRevokedInStore,
 		ListRecordedMembers: n.listRecordedMembers,

@@ -6,6 +6,9 @@ Each entry says who found the bug, how it showed, its cause, its fix and its tes
 
 - [catch-up-misses-added-voter](consensus/catch-up-misses-added-voter.md): Catch-up did not ask a voter that was added during the node's absence
 - [certificate-beyond-head-panics](consensus/certificate-beyond-head-panics.md): A peer's poll crashed a node with a damaged manifest and log
+- [copied-voters-form-second-cluster](consensus/copied-voters-form-second-cluster.md): Copies of the voters' disks formed a second cluster
+- [damaged-moves-file-stops-voter](consensus/damaged-moves-file-stops-voter.md): A damaged `voter-moves.json` stopped the voter at every start
+- [deployment-refused-after-move](consensus/deployment-refused-after-move.md): `site add` and `member replace` refused the deployment after the voters had moved
 - [dns-outage-makes-voters-unreachable](consensus/dns-outage-makes-voters-unreachable.md): While DNS failed, the fleet's checks reported healthy voters as unreachable
 - [empty-learner-is-promoted](consensus/empty-learner-is-promoted.md): A learner without data was promoted when another voter rejoined
 - [first-leader-retires-its-only-follower](consensus/first-leader-retires-its-only-follower.md): After a restore, the first leader could retire the only voter that acknowledged its log
@@ -21,6 +24,7 @@ Each entry says who found the bug, how it showed, its cause, its fix and its tes
 - [member-body-ignores-request-id](consensus/member-body-ignores-request-id.md): `POST /v1/members` accepted and ignored `request_id` in its body
 - [member-change-beside-second-release](consensus/member-change-beside-second-release.md): Member changes were unsafe beside voters of the second release
 - [member-change-counts-voters-that-cannot-acknowledge](consensus/member-change-counts-voters-that-cannot-acknowledge.md): Member changes and status counted voters that could not acknowledge
+- [moved-voter-never-votes](consensus/moved-voter-never-votes.md): A moved voter stayed a learner, or never voted again
 - [old-image-becomes-second-leader](consensus/old-image-becomes-second-leader.md): An old machine image became a second leader
 - [poll-trusts-claimed-name](consensus/poll-trusts-claimed-name.md): A poll trusted the name that its responder claimed
 - [raft-directory-sync-panics](consensus/raft-directory-sync-panics.md): One failed sync of the Raft directory crashed a voter

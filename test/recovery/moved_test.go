@@ -2,13 +2,17 @@ package recovery_test
 
 import (
 	"context"
+	"errors"
+	"net/netip"
 	"os"
+	"path/filepath"
 	"strings"
 	"testing"
 	"time"
 
 	"github.com/hulvane/epilog/internal/base/testutil"
 	"github.com/hulvane/epilog/internal/cli/devcluster"
+	"github.com/hulvane/epilog/internal/node/roster"
 	"github.com/hulvane/epilog/test/testcluster"
 )
 
@@ -24,7 +28,7 @@ func TestWritesResumeAfterEveryVoterChangesItsAddress(t *testing.T) {
 	for i, voter := range voters {
 		changeAddress(voter, newPort+2*i)
 	}
-	testcluster.StartNodes(t, voters...)
+	requireConfirmation(t, cluster, site, voters...)
 	waitForWrite(t, cluster, "moved")
 	connection := cluster.NewClient(site)
 	testcluster.WaitUntil(t, "the members have their new addresses", func() bool {
@@ -79,8 +83,75 @@ func TestSiteWritesAfterTheOnlyVoterChangesItsAddress(t *testing.T) {
 	cluster := testcluster.Start(t, 1, 1)
 	cluster.Environment = append(cluster.Environment, "EPILOG_ENDPOINTS="+cluster.Nodes[1].HTTP)
 	changeAddress(cluster.Nodes[0], newPort)
-	testcluster.StartNodes(t, cluster.Nodes[0])
+	requireConfirmation(t, cluster, cluster.Nodes[1], cluster.Nodes[0])
 	waitForWrite(t, cluster, "moved")
+	testcluster.WaitUntil(t, "the voter has its new address", func() bool {
+		return strings.Contains(cluster.RunCommand("member", "list").Stdout, cluster.Nodes[0].Peer)
+	})
+}
+
+// A voter without its data directory is a learner before the others have found it.
+func TestEmptiedVoterMovesAndReturnsToItsFirstAddress(t *testing.T) {
+	t.Parallel()
+	newPort := testcluster.ReservePorts(t)
+	cluster := testcluster.Start(t, 3, 0)
+	running, moved := cluster.Nodes[0], cluster.Nodes[2]
+	cluster.Environment = append(cluster.Environment, "EPILOG_ENDPOINTS="+running.HTTP)
+	waitForPromotions(t, cluster)
+	for _, port := range []int{newPort, int(netip.MustParseAddrPort(moved.Peer).Port())} {
+		changeAddress(moved, port)
+		testutil.RequireNoError(t, errors.Join(os.RemoveAll(moved.DataDirectory), moved.Start()))
+		testcluster.WaitUntil(t, "the voter votes at "+moved.Peer, func() bool {
+			status, err := cluster.NewClient(moved).GetStatus(t.Context())
+			return err == nil && status.IsVoting &&
+				strings.Contains(cluster.RunCommand("member", "list").Stdout, moved.Peer)
+		})
+	}
+}
+
+func TestVoterWithADamagedMovesFileRejoins(t *testing.T) {
+	t.Parallel()
+	cluster := testcluster.Start(t, 3, 0)
+	damaged := cluster.Nodes[2]
+	waitForPromotions(t, cluster)
+	connection := cluster.NewClient(cluster.Nodes[0])
+	before, err := connection.ListMembers(t.Context())
+	testutil.RequireNoError(t, err)
+	damaged.Kill()
+	testutil.RequireNoError(t, os.WriteFile(filepath.Join(damaged.DataDirectory, roster.MovesFileName), nil, 0o600))
+	testcluster.StartNodes(t, damaged)
+	testcluster.WaitUntil(t, "the voter votes under a new ID", func() bool {
+		members, err := connection.ListMembers(t.Context())
+		return err == nil && !members[2].Learner && members[2].ID != before[2].ID
+	})
+}
+
+// requireConfirmation starts the moved voters, which look like copies, and confirms their move once it is
+// clear that they commit nothing without that.
+func requireConfirmation(
+	t *testing.T, cluster *testcluster.Cluster, site *devcluster.Node, voters ...*devcluster.Node,
+) {
+	t.Helper()
+	for _, voter := range voters {
+		testutil.RequireNoError(t, voter.Start())
+	}
+	for _, voter := range voters {
+		testcluster.WaitUntil(t, voter.Name+" has found the others and asks for a confirmation", func() bool {
+			log, _ := os.ReadFile(voter.LogPath)
+			status, err := cluster.NewClient(voter).GetStatus(t.Context())
+			return err == nil && strings.Contains(strings.Join(status.Alarms, ""), "confirm-move") &&
+				strings.Count(string(log), "a voter has moved") >= len(voters)-1
+		})
+	}
+	ctx, cancel := context.WithTimeout(t.Context(), 4*time.Second)
+	defer cancel()
+	if index, err := cluster.NewClient(voters[0], site).Put(ctx, "early", []byte("value")); err == nil {
+		t.Fatalf("Put committed at index %d, expected no leader without a confirmation", index)
+	}
+	for _, voter := range voters {
+		cluster.RequireSuccess("member", "confirm-move", "--config", getConfigPath(voter),
+			"--data-dir", voter.DataDirectory, "--address", voter.Peer)
+	}
 }
 
 // changeAddress kills voter, and makes its next start use port.

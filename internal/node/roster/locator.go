@@ -10,6 +10,7 @@ import (
 	"net/netip"
 	"slices"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"github.com/hulvane/epilog/internal/model/peer"
@@ -32,29 +33,43 @@ const (
 type LocatorConfig struct {
 	Registry *Registry
 	Endpoint *transport.Endpoint
-	// ListVoters returns the voters without the learners: from Raft on a voter, and from the roster on a site.
+	// ListVoters returns the voters and learners: from Raft on a voter, and from the roster on a site.
 	ListVoters func() []LoggedVoter
 	// ListPeers returns the result of Registry.ListPeers.
 	ListPeers func() map[string]peer.Info
-	// LogAddresses is nil on a site. On the leader it proposes the new addresses, which are keyed by Raft ID.
-	LogAddresses func(addresses map[uint64]string)
+	// LogAddresses is nil on a site. On the leader it proposes the Address of each of moved.
+	LogAddresses func(moved []LoggedVoter)
+	// IsLeaderSilent is nil on a site. It reports whether this voter has heard from no leader for some seconds.
+	IsLeaderSilent func() bool
 }
 
-// Locator finds the voters that were restarted with a new address. It sends nothing while none was.
+// Locator finds the voters that were restarted with a new address. It sends nothing while none was, and
+// every voter hears the leader.
 //
 // Such a voter announces its address to the other voters and to some sites, which pass it on to other moved
-// voters. That is only a hint. A node records a move if the voter's certificate answers at the new address,
+// voters. A voter that hears no leader announces it to the voters too, because the cluster may have logged
+// another address than its own files hold. That is only a hint.
+//
+// A node records a move if the voter's certificate answers at the new address,
 // names that address as its own, and no longer answers at the current one.
 //
 // Invariant: no two voters exchange Raft messages with different processes of a third. The process at the
 // old address may only be cut off, so a voter first excludes it, durably, and uses the new address only
 // after every other voter has reported the same exclusion. With a mere majority, the remaining voter could
 // win an election with the old process's vote, in a term in which the new process votes for another.
+// A learner has no vote, so the leader logs its new address without such an agreement.
+//
+// Invariant: copies of the voters form no second cluster. Copies that are cut off from the originals are
+// unanimous among themselves, and nothing that they can observe differs from a move. So a move is agreed only
+// while at least half of the voters are anchored: they run at their logged address, or an operator has confirmed
+// their new one. Every majority of the original processes then includes a voter that has excluded the moved one.
 type Locator struct {
 	config LocatorConfig
 	// previousVoters and silentRounds belong to UpdateMoves.
 	previousVoters []LoggedVoter
 	silentRounds   map[string]int
+	// isHalfAnchored says that at least half of the voters were anchored in the last round.
+	isHalfAnchored atomic.Bool
 
 	mutex         sync.Mutex
 	announcements map[string]announcement
@@ -73,6 +88,8 @@ type locationReport struct {
 	Announced map[string]string
 	// Locations holds the only address at which the responder accepts each voter, by name.
 	Locations map[string]string
+	// HasUnconfirmedMove says that the responder is not anchored. NeedsConfirmation adds that most voters are not.
+	HasUnconfirmedMove, NeedsConfirmation bool `json:",omitempty"`
 }
 
 // NewLocator returns a Locator that answers its peers from now on.
@@ -90,9 +107,29 @@ func (l *Locator) serveReport(_ context.Context, from transport.Identity, reques
 	}
 	return json.Marshal(locationReport{
 		Address: l.config.Registry.config.Self.Address, Announced: l.listAnnouncements(),
-		Locations: listLocations(l.config.ListVoters(), *l.config.Registry.moves.Load()),
+		Locations:          listLocations(l.config.ListVoters(), *l.config.Registry.moves.Load()),
+		HasUnconfirmedMove: l.hasUnconfirmedMove(), NeedsConfirmation: l.NeedsConfirmation(),
 	})
 }
+
+// findSelf returns the local node's entry in voters.
+func (l *Locator) findSelf(voters []LoggedVoter) (self LoggedVoter, found bool) {
+	for _, voter := range voters {
+		if voter.Name == l.config.Registry.config.Self.Name {
+			return voter, true
+		}
+	}
+	return LoggedVoter{}, false
+}
+
+func (l *Locator) hasUnconfirmedMove() bool {
+	self, found := l.findSelf(l.config.ListVoters())
+	return found && !self.IsLearner && l.config.Registry.IsMoveUnconfirmed(self.Address)
+}
+
+// NeedsConfirmation reports whether this voter has left its logged address, and cannot vote until an operator
+// confirms that, or more voters answer.
+func (l *Locator) NeedsConfirmation() bool { return !l.isHalfAnchored.Load() && l.hasUnconfirmedMove() }
 
 func (l *Locator) listAnnouncements() map[string]string {
 	l.mutex.Lock()
@@ -119,21 +156,21 @@ func listLocations(voters []LoggedVoter, moves moveSet) map[string]string {
 
 // UpdateMoves runs one round. It must not be called concurrently.
 func (l *Locator) UpdateMoves(ctx context.Context) error {
-	registry, voters, moves := l.config.Registry, l.config.ListVoters(), moveSet{}
-	for name, recorded := range *registry.moves.Load() {
-		// A move outlasts the change of the log by one round, in which Raft takes over the logged address.
-		hasReturned := recorded.IsAgreed && recorded.To == recorded.From.Address
-		if slices.Contains(voters, recorded.From) && !hasReturned || !slices.Equal(voters, l.previousVoters) {
-			moves[name] = recorded
-		}
+	registry, voters := l.config.Registry, l.config.ListVoters()
+	moves := l.listOpenMoves(voters)
+	self, isMember := l.findSelf(voters)
+	hasLeft := isMember && registry.hasLeftAddress(self.Address)
+	if isMember {
+		registry.reloadConfirmation(self.Address)
 	}
-	l.previousVoters = voters
-	self, hints, locations := registry.config.Self, l.listAnnouncements(), listLocations(voters, moves)
 	var announced []byte
-	if logged, isVoter := locations[self.Name]; isVoter && registry.hasLeftAddress(logged) {
-		announced = []byte(self.Address)
+	if hasLeft || isMember && l.config.IsLeaderSilent != nil && l.config.IsLeaderSilent() && registry.hasOwnAddress() {
+		announced = []byte(registry.config.Self.Address)
 	}
+	hints, locations := l.listAnnouncements(), listLocations(voters, moves)
 	delete(locations, self.Name)
+	isUseless := func(name, address string) bool { return locations[name] == "" || locations[name] == address }
+	maps.DeleteFunc(hints, isUseless)
 	if announced == nil && len(moves) == 0 && len(hints) == 0 {
 		l.silentRounds = nil
 		return registry.storeMoves(moves)
@@ -141,38 +178,59 @@ func (l *Locator) UpdateMoves(ctx context.Context) error {
 
 	// These reports are younger than every recorded move. Two voters thus cannot agree on different addresses.
 	reports := l.fetchVoterReports(ctx, locations, announced)
-	l.markAgreedMoves(moves, locations, reports)
-	if announced != nil && (len(reports) < len(locations) || len(moves) > 0 || len(locations) == 0) {
+	l.markAgreedMoves(moves, voters, reports)
+	if announced != nil {
+		l.announceToRoster(ctx, locations, announced)
+	}
+	if hasLeft && (len(reports) < len(locations) || len(moves) > 0 || len(locations) == 0) {
+		for _, report := range reports {
+			maps.Copy(hints, report.Announced)
+		}
 		maps.Copy(hints, l.announceToSites(ctx, announced))
 		maps.Copy(hints, l.listAnnouncements())
 	}
 	for name, recorded := range moves {
-		hints[name] = cmp.Or(hints[name], recorded.From.Address) // A voter that returns there announces nothing.
+		hints[name] = cmp.Or(hints[name], recorded.From.Address) // A voter that returns there may announce nothing.
 	}
 	maps.DeleteFunc(hints, func(name, address string) bool {
 		_, hasAnswered := reports[name]
-		return hasAnswered || locations[name] == "" || locations[name] == address
+		return hasAnswered || isUseless(name, address)
 	})
-	l.recordNewMoves(moves, voters, hints, l.fetchVoterReports(ctx, hints, announced))
+	moved := l.recordNewMoves(moves, voters, hints, l.fetchVoterReports(ctx, hints, announced))
 	if err := registry.storeMoves(moves); err != nil || l.config.LogAddresses == nil {
 		return err
 	}
-	addresses := map[uint64]string{}
 	for _, voter := range voters {
 		if recorded := moves[voter.Name]; recorded.IsAgreed && recorded.From == voter {
-			addresses[voter.ID] = recorded.To
-		} else if voter.Name == self.Name && announced != nil && len(reports) > 0 &&
-			isUnanimous(self.Name, self.Address, locations, reports) {
-			addresses[voter.ID] = self.Address
+			moved = append(moved, voter.withAddress(recorded.To))
 		}
 	}
-	l.config.LogAddresses(addresses)
+	if own := registry.config.Self.Address; hasLeft && l.isUnanimous(self.Name, own, voters, reports) {
+		moved = append(moved, self.withAddress(own))
+	}
+	l.config.LogAddresses(moved)
 	return nil
 }
 
-func (l *Locator) markAgreedMoves(moves moveSet, others map[string]string, reports map[string]locationReport) {
+// listOpenMoves returns the recorded moves that voters, the logged list, does not make obsolete.
+func (l *Locator) listOpenMoves(voters []LoggedVoter) moveSet {
+	moves := moveSet{}
+	for name, recorded := range *l.config.Registry.moves.Load() {
+		// A move outlasts the change of the log by one round, in which Raft takes over the logged address.
+		hasReturned := recorded.IsAgreed && recorded.To == recorded.From.Address
+		if slices.Contains(voters, recorded.From) && !hasReturned || !slices.Equal(voters, l.previousVoters) {
+			moves[name] = recorded
+		}
+	}
+	l.previousVoters = voters
+	return moves
+}
+
+func (l *Locator) markAgreedMoves(moves moveSet, voters []LoggedVoter, reports map[string]locationReport) {
+	isHalfAnchored := l.checkHalfAnchored(voters, reports)
+	l.isHalfAnchored.Store(isHalfAnchored)
 	for name, recorded := range moves {
-		if !recorded.IsAgreed && isUnanimous(name, recorded.To, others, reports) {
+		if !recorded.IsAgreed && isHalfAnchored && l.isUnanimous(name, recorded.To, voters, reports) {
 			recorded.IsAgreed = true
 			moves[name] = recorded
 			l.config.Registry.config.Logger.Info("the voters agree on a new address",
@@ -181,35 +239,74 @@ func (l *Locator) markAgreedMoves(moves moveSet, others map[string]string, repor
 	}
 }
 
-// isUnanimous reports whether each voter in others, except the one called name, has that voter at address.
-func isUnanimous(name, address string, others map[string]string, reports map[string]locationReport) bool {
-	for other := range others {
-		if other != name && reports[other].Locations[name] != address {
+// checkHalfAnchored reports whether at least half of voters are anchored. One without a report is not.
+func (l *Locator) checkHalfAnchored(voters []LoggedVoter, reports map[string]locationReport) bool {
+	registry, voterCount, anchoredCount := l.config.Registry, 0, 0
+	for _, voter := range voters {
+		if voter.IsLearner {
+			continue
+		}
+		report, isKnown := reports[voter.Name]
+		if voter.Name == registry.config.Self.Name {
+			report.HasUnconfirmedMove, isKnown = registry.IsMoveUnconfirmed(voter.Address), true
+		}
+		if voterCount++; isKnown && !report.HasUnconfirmedMove {
+			anchoredCount++
+		}
+	}
+	return 2*anchoredCount >= voterCount
+}
+
+// isUnanimous reports whether each of voters has the one called name at address. It does not ask the learners,
+// that voter itself or the local one.
+func (l *Locator) isUnanimous(name, address string, voters []LoggedVoter, reports map[string]locationReport) bool {
+	for _, voter := range voters {
+		isAsked := !voter.IsLearner && voter.Name != name && voter.Name != l.config.Registry.config.Self.Name
+		if isAsked && reports[voter.Name].Locations[name] != address {
 			return false
 		}
 	}
 	return true
 }
 
-// recordNewMoves takes the hints for the voters that did not answer at their current address, and the
-// reports from the hinted addresses.
+// recordNewMoves takes the hints for the members that did not answer at their current address, and the
+// reports from the hinted addresses. It adds the voters to moves, and returns the learners with their new addresses.
 func (l *Locator) recordNewMoves(
 	moves moveSet, voters []LoggedVoter, hints map[string]string, reports map[string]locationReport,
-) {
-	silentRounds := map[string]int{}
+) (movedLearners []LoggedVoter) {
+	silentRounds, isSite := map[string]int{}, l.config.LogAddresses == nil
 	for _, voter := range voters {
 		report, hasAnswered := reports[voter.Name]
-		if !hasAnswered || report.Address != hints[voter.Name] {
+		// A site that followed a copy would keep sending its writes there.
+		if !hasAnswered || report.Address != hints[voter.Name] || isSite && report.NeedsConfirmation {
 			continue
 		}
-		if silentRounds[voter.Name] = l.silentRounds[voter.Name] + 1; silentRounds[voter.Name] >= minSilentRounds {
+		silentRounds[voter.Name] = l.silentRounds[voter.Name] + 1
+		switch {
+		case silentRounds[voter.Name] < minSilentRounds:
+		case voter.IsLearner:
+			movedLearners = append(movedLearners, voter.withAddress(report.Address))
+		default:
 			// A site counts no votes, so it needs no agreement.
-			moves[voter.Name] = move{From: voter, To: report.Address, IsAgreed: l.config.LogAddresses == nil}
+			moves[voter.Name] = move{From: voter, To: report.Address, IsAgreed: isSite}
 			l.config.Registry.config.Logger.Info("a voter has moved, and votes once all other voters have found it",
 				"voter", voter.Name, "from", voter.Address, "to", report.Address)
 		}
 	}
 	l.silentRounds = silentRounds
+	return movedLearners
+}
+
+// announceToRoster reaches the voters whose address in the roster is not in locations. Gossip keeps the roster
+// current, while Raft's list on a voter that no leader reaches may be as old as its bundle.
+func (l *Locator) announceToRoster(ctx context.Context, locations map[string]string, announced []byte) {
+	addresses := map[string]string{}
+	for _, voter := range l.config.Registry.ListVoters() {
+		if voter.Name != l.config.Registry.config.Self.Name && voter.Address != locations[voter.Name] {
+			addresses[voter.Name] = voter.Address
+		}
+	}
+	l.fetchVoterReports(ctx, addresses, announced)
 }
 
 // fetchVoterReports returns, by name, the reports of the voters that answer at their host:port in addresses.

@@ -1,10 +1,14 @@
 package roster
 
 import (
+	"errors"
+	"io/fs"
 	"log/slog"
 	"maps"
 	"net/netip"
+	"os"
 	"path/filepath"
+	"slices"
 	"testing"
 	"time"
 
@@ -44,6 +48,7 @@ func newLocatorCluster(t *testing.T) (cluster *locatorCluster, a, b, c *locatorP
 func newStorelessRegistry(self system.Site) *Registry {
 	registry := &Registry{config: Config{Self: self, Logger: slog.New(slog.DiscardHandler)}}
 	registry.moves.Store(&moveSet{})
+	registry.snapshot.Store(&snapshot{})
 	return registry
 }
 
@@ -52,8 +57,12 @@ func (c *locatorCluster) startProcess(name string, role peer.Role) *locatorProce
 	process := &locatorProcess{address: endpoint.LocalAddress(), Locator: NewLocator(LocatorConfig{
 		Registry: newStorelessRegistry(system.Site{Name: name, Address: endpoint.LocalAddress().String()}),
 		Endpoint: endpoint, ListVoters: func() []LoggedVoter { return c.voters },
-		ListPeers:    func() map[string]peer.Info { return nil },
-		LogAddresses: func(addresses map[uint64]string) { maps.Copy(c.proposed, addresses) },
+		ListPeers: func() map[string]peer.Info { return nil },
+		LogAddresses: func(moved []LoggedVoter) {
+			for _, voter := range moved {
+				c.proposed[voter.ID] = voter.Address
+			}
+		},
 	})}
 	c.processes = append(c.processes, process)
 	return process
@@ -131,6 +140,88 @@ func TestVoterReturnsToItsLoggedAddressAfterAnUnfinishedMove(t *testing.T) {
 	})
 }
 
+// listCuts separates each process of first from each of second.
+func listCuts(first, second []*locatorProcess) (cuts [][2]*locatorProcess) {
+	for _, a := range first {
+		for _, b := range second {
+			cuts = append(cuts, [2]*locatorProcess{a, b})
+		}
+	}
+	return cuts
+}
+
+// An original that is cut off together with the copies would otherwise lead with their votes.
+func TestCopiesOfAMajorityNeedAConfirmation(t *testing.T) {
+	virtualtime.RunTest(t, func(t *testing.T) {
+		cluster, a, b, c := newLocatorCluster(t)
+		copyOfB, copyOfC := cluster.startProcess("b", peer.Voter), cluster.startProcess("c", peer.Voter)
+		directory := t.TempDir()
+		testutil.RequireNoError(t, copyOfB.config.Registry.LoadMoves(filepath.Join(directory, MovesFileName), nil))
+		// This is the confirmation of an earlier move, which the copied disk still holds.
+		testutil.RequireNoError(t, ConfirmMove(directory, b.address.String()))
+		cuts := listCuts([]*locatorProcess{a, copyOfB, copyOfC}, []*locatorProcess{b, c})
+		cluster.runRounds(cuts...)
+		cluster.requireRaftPeer(nil, a, copyOfB)
+		if !copyOfB.NeedsConfirmation() || !copyOfC.NeedsConfirmation() {
+			t.Fatal("NeedsConfirmation = false on a copy, expected true")
+		}
+		if address, _ := a.config.Registry.FindMovedVoter("b"); address.IsValid() {
+			t.Fatalf("a has voter b at %v, expected no address", address)
+		}
+
+		testutil.RequireNoError(t, ConfirmMove(directory, copyOfB.address.String()))
+		cluster.runRounds(cuts...)
+		cluster.requireRaftPeer(copyOfC, a)
+
+		cluster.voters[1].Address = copyOfB.address.String()
+		cluster.runRounds(cuts...)
+		if _, err := os.Stat(filepath.Join(directory, ConfirmationFileName)); !errors.Is(err, fs.ErrNotExist) {
+			t.Errorf("Stat of the used confirmation = %v, expected ErrNotExist", err)
+		}
+	})
+}
+
+func TestLearnerMovesWhileAVoterIsDown(t *testing.T) {
+	virtualtime.RunTest(t, func(t *testing.T) {
+		cluster, a, b, original := newLocatorCluster(t)
+		cluster.voters[2].IsLearner = true
+		moved := cluster.startProcess("c", peer.Voter)
+		cluster.runRounds(listCuts([]*locatorProcess{a, moved}, []*locatorProcess{b, original})...)
+		if expected := (map[uint64]string{3: moved.address.String()}); !maps.Equal(cluster.proposed, expected) {
+			t.Fatalf("proposed addresses = %v, expected %v", cluster.proposed, expected)
+		}
+	})
+}
+
+func TestVoterWithAnOutdatedLogAnnouncesItsAddress(t *testing.T) {
+	virtualtime.RunTest(t, func(t *testing.T) {
+		cluster, a, b, stopped := newLocatorCluster(t)
+		returned := cluster.startProcess("c", peer.Voter)
+		outdated := slices.Clone(cluster.voters)
+		outdated[2].Address = returned.address.String()
+		returned.config.ListVoters = func() []LoggedVoter { return outdated }
+		returned.config.IsLeaderSilent = func() bool { return true }
+		cluster.runRounds(listCuts([]*locatorProcess{a, b}, []*locatorProcess{stopped})...)
+		cluster.requireRaftPeer(returned, a, b)
+	})
+}
+
+func TestDamagedMovesFileIsRemovedOnlyAfterTheIDIsRevoked(t *testing.T) {
+	path, registry := filepath.Join(t.TempDir(), MovesFileName), newStorelessRegistry(system.Site{})
+	testutil.RequireNoError(t, os.WriteFile(path, []byte(`{"c":{"From"`), 0o600))
+	errRevocation := errors.New("the witness is read-only")
+	if err := registry.LoadMoves(path, func() error { return errRevocation }); !errors.Is(err, errRevocation) {
+		t.Fatalf("LoadMoves = %v, expected %v", err, errRevocation)
+	}
+	revocationCount := 0
+	for range 2 {
+		testutil.RequireNoError(t, registry.LoadMoves(path, func() error { revocationCount++; return nil }))
+	}
+	if revocationCount != 1 {
+		t.Errorf("two starts revoked the ID %d times, expected 1", revocationCount)
+	}
+}
+
 func TestSiteCertificateCannotMoveAVoter(t *testing.T) {
 	virtualtime.RunTest(t, func(t *testing.T) {
 		cluster, a, b, original := newLocatorCluster(t)
@@ -144,12 +235,12 @@ func TestSiteCertificateCannotMoveAVoter(t *testing.T) {
 
 func TestExclusionOfMovedVoterSurvivesPowerLoss(t *testing.T) {
 	disk, registry := powerloss.NewDisk(t), newStorelessRegistry(system.Site{})
-	testutil.RequireNoError(t, registry.LoadMoves(filepath.Join(disk.Root, MovesFileName)))
+	testutil.RequireNoError(t, registry.LoadMoves(filepath.Join(disk.Root, MovesFileName), nil))
 	testutil.RequireNoError(t, registry.storeMoves(moveSet{
 		"c": {From: LoggedVoter{ID: 3, Name: "c", Address: "192.0.2.3:7400"}, To: "192.0.2.9:7400"},
 	}))
 	image, restarted := disk.TakeSnapshot().WriteImage(t, powerloss.KeepSynced), newStorelessRegistry(system.Site{})
-	testutil.RequireNoError(t, restarted.LoadMoves(filepath.Join(image, MovesFileName)))
+	testutil.RequireNoError(t, restarted.LoadMoves(filepath.Join(image, MovesFileName), nil))
 	if address, hasMoved := restarted.FindMovedVoter("c"); !hasMoved || address.IsValid() {
 		t.Errorf("FindMovedVoter after a power loss = %v, %t, expected an invalid address and true", address, hasMoved)
 	}

@@ -4,7 +4,9 @@ import (
 	"encoding/json"
 	"errors"
 	"fmt"
+	"io/fs"
 	"maps"
+	"net"
 	"net/netip"
 	"os"
 
@@ -20,6 +22,13 @@ const MovesFileName = "voter-moves.json"
 type LoggedVoter struct {
 	ID            uint64
 	Name, Address string
+	// IsLearner is false on a site.
+	IsLearner bool `json:",omitempty"`
+}
+
+func (v LoggedVoter) withAddress(address string) LoggedVoter {
+	v.Address = address
+	return v
 }
 
 // move says that a voter has left its logged address.
@@ -45,10 +54,18 @@ func (r *Registry) locateVoter(loggedAddress string) string {
 	return loggedAddress
 }
 
-// hasLeftAddress reports whether the local node is configured with a specific address other than loggedAddress.
+// hasOwnAddress reports whether the local node is configured with an address at which peers could reach it.
+func (r *Registry) hasOwnAddress() bool {
+	host, _, _ := net.SplitHostPort(r.config.Self.Address)
+	return host != "" && !r.getResolution(r.config.Self.Address).address.Addr().IsUnspecified()
+}
+
+// hasLeftAddress reports whether the local node is configured with a specific address that is not known to be
+// loggedAddress.
 func (r *Registry) hasLeftAddress(loggedAddress string) bool {
 	own := r.getResolution(r.config.Self.Address).address
-	return own.IsValid() && !own.Addr().IsUnspecified() && own != r.getResolution(loggedAddress).address
+	isSame := r.config.Self.Address == loggedAddress || own.IsValid() && own == r.getResolution(loggedAddress).address
+	return !isSame && r.hasOwnAddress()
 }
 
 // FindMovedVoter reports whether the voter called name has left its logged address. If so, Raft
@@ -62,14 +79,26 @@ func (r *Registry) FindMovedVoter(name string) (address netip.AddrPort, hasMoved
 }
 
 // LoadMoves reads the file at path, and keeps later moves there. A voter calls it before it starts Raft:
-// if it forgot a move, it could count the vote of a process that the other voters have excluded.
-func (r *Registry) LoadMoves(path string) error {
+// if it forgot a move, it could count the vote of a process that the other voters have excluded. So a damaged
+// file is removed only after revokeID, which must durably end the voter's use of its Raft ID.
+func (r *Registry) LoadMoves(path string, revokeID func() error) error {
 	r.movesPath = path
 	var moves moveSet
-	if err := fsutil.ReadJSON(path, &moves); err != nil && !errors.Is(err, os.ErrNotExist) {
+	err := fsutil.ReadJSON(path, &moves)
+	switch {
+	case err == nil:
+		r.moves.Store(&moves)
+	case errors.Is(err, fs.ErrNotExist):
+		return nil
+	case !errors.Is(err, fs.ErrPermission) && !fsutil.IsUnavailable(err):
+		r.config.Logger.Warn("the addresses of moved voters are damaged, so this voter rejoins", "error", err)
+		if err = revokeID(); err == nil {
+			err = os.Remove(path)
+		}
+	}
+	if err != nil {
 		return fmt.Errorf("load the addresses of moved voters: %w", err)
 	}
-	r.moves.Store(&moves)
 	return nil
 }
 

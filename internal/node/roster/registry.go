@@ -51,6 +51,8 @@ type Registry struct {
 	// moves holds the voters that have left their logged address. movesPath is the argument of LoadMoves, or empty.
 	moves     atomic.Pointer[moveSet]
 	movesPath string
+	// isMoveConfirmed says that the ConfirmationFileName holds the address of Self.
+	isMoveConfirmed atomic.Bool
 	// savedAddresses is what saveAddressCache last wrote.
 	savedAddresses []byte
 	// changed wakes the owner, and namesChanged the resolver.

@@ -41,6 +41,9 @@ func (a *Authority) NewSuccessor() (*Authority, error) {
 	return newAuthority(getClusterID(a.certificate))
 }
 
+// GetClusterID identifies the cluster. A rotation of the authority does not change it.
+func (a *Authority) GetClusterID() string { return getClusterID(a.certificate) }
+
 // getClusterID reads a URI name, which unlike the subject is not copied into each
 // node certificate and handshake.
 func getClusterID(authority *x509.Certificate) string {

@@ -1,0 +1,36 @@
+package roster
+
+import (
+	"os"
+	"path/filepath"
+)
+
+// ConfirmationFileName is the file in a voter's data directory that holds the host:port to which an operator has
+// moved it. A copy of the disk that starts at any other address is thus not confirmed. The voter removes the file
+// once the log has that address.
+const ConfirmationFileName = "confirmed-address"
+
+// ConfirmMove lets the voter with dataDirectory count toward a majority at address. The voter may be running.
+// The file is not synced: a voter that loses it asks for the confirmation again.
+func ConfirmMove(dataDirectory, address string) error {
+	return os.WriteFile(filepath.Join(dataDirectory, ConfirmationFileName), []byte(address), 0o600)
+}
+
+// IsMoveUnconfirmed reports whether the local voter has left loggedAddress without an operator's confirmation.
+func (r *Registry) IsMoveUnconfirmed(loggedAddress string) bool {
+	return r.hasLeftAddress(loggedAddress) && !r.isMoveConfirmed.Load()
+}
+
+// reloadConfirmation follows the ConfirmationFileName beside the file of LoadMoves.
+func (r *Registry) reloadConfirmation(loggedAddress string) {
+	if r.movesPath == "" {
+		return
+	}
+	path := filepath.Join(filepath.Dir(r.movesPath), ConfirmationFileName)
+	content, err := os.ReadFile(path)
+	isConfirmed := err == nil && string(content) == r.config.Self.Address
+	r.isMoveConfirmed.Store(isConfirmed)
+	if isConfirmed && loggedAddress == r.config.Self.Address {
+		_ = os.Remove(path) // The next round tries again.
+	}
+}

@@ -1,0 +1,28 @@
+# Copies of the voters' disks formed a second cluster
+
+**Found by** an independent tester (a model).
+
+**How it showed.** Block-level snapshots of three voters started at new addresses, beside one isolated site. They elected a leader after 10 s. The site served
+their values as linearizable, and acknowledged a write that production never got.
+
+**Cause.** "Answers at a new address, and is silent at the old one" counted as a move, and the copies were unanimous among themselves. A copy of an only voter simply led.
+
+**Fix.** A voter is anchored if it runs at the address in its own log, or `epilog member confirm-move` has named its new one. A move is agreed only while at least half of the voters
+are anchored. An only voter that is not anchored does not campaign. Sites do not follow a voter that waits for a confirmation.
+
+| Option | Verdict |
+|---|---|
+| Detect the copy by the inode, the device or the machine ID | A block-level copy keeps the first, the second changes at reboots, and a moved disk changes the third |
+| A moved voter does not campaign until the log has its address | One original that is cut off together with two copies would lead with their votes |
+| Each voter counts the moves that it has recorded | The first two to agree log the addresses and delete their confirmations, and the third then never agrees. So each voter reports on itself. |
+| Confirm every move | A minority's move needs no operator: the others exclude the old process |
+| Count the anchored voters | Chosen |
+
+The confirmation names the new address, so a snapshot that contains it permits nothing elsewhere.
+
+**Cost.** One command on each voter when a majority moves. Copies that keep their addresses, in another network or with other DNS records, still cannot be told from the originals.
+
+**Tests.** `TestCopiesOfAMajorityNeedAConfirmation`. `TestWritesResumeAfterEveryVoterChangesItsAddress` and `TestSiteWritesAfterTheOnlyVoterChangesItsAddress` asserted the move
+without a confirmation. They now require that nothing commits before it, and all that they did before after it. Three reproducers that move a majority got the same step.
+
+**Wrong guess.** The first version of the unit test had no site, and its two copies never found each other. Moved voters now also take hints from the voters that they reach.
