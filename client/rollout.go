@@ -12,17 +12,18 @@ import (
 
 // The types of rollouts and overrides. Publication.Rollout starts a rollout, and Txn.Only changes overrides.
 type (
-	RolloutStart  = apitypes.RolloutStart
-	RolloutChange = apitypes.RolloutChange
-	RolloutResult = apitypes.RolloutResult
-	RolloutState  = apitypes.RolloutState
-	Rollout       = apitypes.Rollout
-	RolloutStage  = apitypes.RolloutStage
-	RolloutEnd    = apitypes.RolloutEnd
-	RolloutList   = apitypes.RolloutList
-	Override      = apitypes.Override
-	Overridden    = txn.Overridden
-	OverlayEvent  = apitypes.OverlayEvent
+	RolloutStart    = apitypes.RolloutStart
+	RolloutChange   = apitypes.RolloutChange
+	RolloutResult   = apitypes.RolloutResult
+	RolloutState    = apitypes.RolloutState
+	Rollout         = apitypes.Rollout
+	RolloutStage    = apitypes.RolloutStage
+	RolloutEvidence = apitypes.RolloutEvidence
+	RolloutEnd      = apitypes.RolloutEnd
+	RolloutList     = apitypes.RolloutList
+	Override        = apitypes.Override
+	Overridden      = txn.Overridden
+	OverlayEvent    = apitypes.OverlayEvent
 )
 
 //revive:enable:exported
@@ -70,6 +71,10 @@ func (c *Client) ListRollouts(ctx context.Context, prefix string, options ...Opt
 	request.query.Set("prefix", prefix)
 	return fetchJSON[RolloutList](ctx, c, request)
 }
+
+// WithServedSince makes ListRollouts omit from each RolloutEvidence the sites at which a commit after index has hidden
+// a staged key, however briefly. The node's log must still have that index.
+func WithServedSince(index uint64) Option { return withNumber("served_since", index) }
 
 // ListOverrides returns the overrides that have a key under prefix. WithLimit sets how many keys each one lists.
 func (c *Client) ListOverrides(ctx context.Context, prefix string, options ...Option) ([]Override, error) {

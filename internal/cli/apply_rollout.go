@@ -9,6 +9,7 @@ import (
 	"time"
 
 	"github.com/hulvane/epilog/client"
+	"github.com/hulvane/epilog/internal/base/plural"
 	"github.com/hulvane/epilog/internal/cli/shell"
 	"github.com/hulvane/epilog/internal/cli/stages"
 	"github.com/hulvane/epilog/internal/model/system"
@@ -112,7 +113,7 @@ func (c *applyCommand) continueRollout(
 	if c.Stages != "" {
 		return c.driveStages(ctx, streams, rollout, record, summary)
 	}
-	record.only, record.Rollout = c.Only, rollout.findStatus(ctx)
+	record.only, record.Rollout = c.Only, rollout.loadStep(ctx, &record.waitRecord)
 	if record.Rollout != nil {
 		summary += "; " + describeReach(record.Rollout)
 	}
@@ -153,9 +154,20 @@ func (c *applyCommand) driveStages(
 	record.Index, record.Rollout = max(finished.Index, finished.VersionIndex), rollout.loadStep(ctx, &record.waitRecord)
 	// Writes from during the rollout are part of the state that the version replaces.
 	record.PreviousIndex = record.Index - 1
+	if status := record.Rollout; status != nil && status.State == client.RolloutFinished {
+		if count := countChanges(record.Summary) - countChanges(status.Summary); count > 0 {
+			streams.printNotice("The version lacks the change of %s, which another write or an expiry has ended "+
+				"meanwhile. `epilog diff` shows the difference from the input.", plural.FormatCount(count, "key"))
+		}
+		record.Summary, summary = status.Summary, status.Summary.String()
+	} else {
+		summary += " at the start"
+	}
 	summary += "; " + rollout.describeFinish(finished)
 	return c.reportCommit(ctx, streams, rollout.connection, record.Index, string(c.Prefix), summary, record)
 }
+
+func countChanges(summary txn.Summary) int { return summary.Added + summary.Updated + summary.Deleted }
 
 func (c *applyCommand) runCheck(ctx context.Context, rolloutID uint64, subject stages.Subject) error {
 	err := shell.RunScript(ctx, string(c.Check), c.Timeout,

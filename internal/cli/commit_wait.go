@@ -47,8 +47,10 @@ type waitRecord struct {
 	Wait *client.WaitResult `json:"wait,omitempty"`
 	// Overridden is set if some sites do not see the commit.
 	Overridden *client.Overridden `json:"overridden,omitempty"`
-	// fetchOverridden is set if Overridden is not known yet.
-	fetchOverridden func(context.Context) (*client.Overridden, error)
+	// unservedReason is set if no site that the commit is for serves all of it.
+	unservedReason string
+	// fetchHiding is set if those two are not known yet, and sets them.
+	fetchHiding func(context.Context) error
 	// only holds the selectors of the sites that the commit is for. It is empty if that is every site.
 	only []string
 }
@@ -84,6 +86,9 @@ func (f *waitFlags) reportCommit(
 		printErr = streams.printLine("index %d%s", index, summary)
 	}
 	reportOverridden(streams, record.getWaitRecord().Overridden)
+	if reason := record.getWaitRecord().unservedReason; reason != "" && !f.Wait {
+		streams.printNotice("It is committed, but %s.", reason)
+	}
 	if f.Wait {
 		if err := f.awaitCommit(ctx, streams, connection, index, prefix, record.getWaitRecord()); err != nil {
 			// The commit has succeeded, so no failure of the wait may look retryable.
@@ -105,9 +110,12 @@ func (f *waitFlags) awaitCommit(
 		wait.selector.Only = record.only
 	}
 	record.Wait, err = wait.reportOutcome(ctx, streams, f.outputFlags)
-	if err == nil && record.fetchOverridden != nil {
-		record.Overridden, err = record.fetchOverridden(ctx)
+	if err == nil && record.fetchHiding != nil {
+		err = record.fetchHiding(ctx)
 		record.Wait.Complete = err == nil
+	}
+	if err == nil && record.unservedReason != "" {
+		err, record.Wait.Complete = errors.New(record.unservedReason), false
 	}
 	if err != nil || record.Overridden == nil {
 		return err

@@ -38,7 +38,7 @@ func (f *waitFlags) reportOverrideChange(
 	result client.PublishResult,
 ) error {
 	record, summary := &overrideRecord{Index: result.Index}, "done by an earlier attempt"
-	record.only = selectors
+	record.only, record.Overridden = selectors, result.Overridden
 	if counts := result.Summary; counts != nil {
 		record.Added, record.Updated, record.Deleted = counts.Added, counts.Updated, counts.Deleted
 		summary = fmt.Sprintf("overrides of %s: %s", plural.JoinNames(selectors), counts)

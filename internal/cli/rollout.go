@@ -11,6 +11,7 @@ import (
 
 	"github.com/hulvane/epilog/client"
 	"github.com/hulvane/epilog/internal/base/plural"
+	"github.com/hulvane/epilog/internal/cli/stages"
 	"github.com/hulvane/epilog/internal/model/system"
 )
 
@@ -223,6 +224,10 @@ func describeRollout(rollout *client.Rollout) string {
 	if overridden := rollout.Overridden; overridden != nil {
 		lines = append(lines, fmt.Sprintf("  overridden at %s (keys: %s)", plural.JoinNames(overridden.Sites),
 			joinQuoted(overridden.Keys)))
+	}
+	if evidence := rollout.Evidence; evidence != nil && len(evidence.Sites) < len(rollout.Sites) {
+		lines = append(lines, fmt.Sprintf("  served whole at %d of its %s: %s", len(evidence.Sites),
+			plural.FormatCount(len(rollout.Sites), "site"), stages.ExplainUnserved(rollout, rollout.Sites)))
 	}
 	end := rollout.End
 	if end == nil {

@@ -11,6 +11,7 @@ import (
 	"github.com/hulvane/epilog/client"
 	"github.com/hulvane/epilog/internal/base/plural"
 	"github.com/hulvane/epilog/internal/base/syncutil"
+	"github.com/hulvane/epilog/internal/cli/stages"
 	"github.com/hulvane/epilog/internal/model/system"
 )
 
@@ -19,6 +20,9 @@ const (
 	optionalReadTimeout = 3 * time.Second
 	// withdrawalTimeout is how long an abort waits before it names the sites that may still serve the rollout.
 	withdrawalTimeout = 5 * time.Second
+	// stragglerTimeout is how long a stage waits for the nodes beyond its minimum percentage. It is the
+	// freshness promise.
+	stragglerTimeout = 3 * time.Second
 )
 
 // rolloutHandle acts on one rollout, and never on a later one of the same prefix. It implements stages.Cluster.
@@ -71,13 +75,22 @@ func (h *rolloutHandle) AbortRollout(ctx context.Context, reason string) (uint64
 }
 
 func (h *rolloutHandle) FetchRollout(ctx context.Context) (client.Rollout, error) {
-	list, err := h.connection.ListRollouts(ctx, h.change.Prefix, client.WithLinearizable())
+	rollout, _, err := h.FetchEvidence(ctx, 0)
+	return rollout, err
+}
+
+func (h *rolloutHandle) FetchEvidence(ctx context.Context, sinceIndex uint64) (client.Rollout, uint64, error) {
+	options := []client.Option{client.WithLinearizable()}
+	if sinceIndex != 0 {
+		options = append(options, client.WithServedSince(sinceIndex))
+	}
+	list, err := h.connection.ListRollouts(ctx, h.change.Prefix, options...)
 	for _, rollout := range slices.Concat(list.Items, list.Ended) {
 		if rollout.ID == h.change.ID {
-			return rollout, nil
+			return rollout, list.Index, nil
 		}
 	}
-	return client.Rollout{}, cmp.Or(err,
+	return client.Rollout{}, 0, cmp.Or(err,
 		newExitError(exitNotFound, "prefix %q has no rollout %d", h.change.Prefix, h.change.ID))
 }
 
@@ -91,34 +104,63 @@ func (h *rolloutHandle) findStatus(ctx context.Context) *client.Rollout {
 	return nil
 }
 
-// loadStep is findStatus after a promotion or a finish. It also tells the wait of record where an override hides
-// the rollout. If the status cannot be read at once, that wait reads it again, and does not pass without it.
+// loadStep is findStatus after a start, a promotion or a finish. It also tells the wait of record what hides the
+// rollout. If the status cannot be read at once, that wait reads it again, and does not pass without it.
 func (h *rolloutHandle) loadStep(ctx context.Context, record *waitRecord) *client.Rollout {
+	adoptStatus := func(rollout *client.Rollout) {
+		record.Overridden, record.unservedReason = rollout.Overridden, explainUnservedRollout(rollout)
+	}
 	rollout := h.findStatus(ctx)
 	if rollout != nil {
-		record.Overridden = rollout.Overridden
+		adoptStatus(rollout)
 	} else {
-		record.fetchOverridden = func(ctx context.Context) (*client.Overridden, error) {
+		record.fetchHiding = func(ctx context.Context) error {
 			status, err := h.FetchRollout(ctx)
-			return status.Overridden, err
+			if err == nil {
+				adoptStatus(&status)
+			}
+			return err
 		}
 	}
 	return rollout
 }
 
+// explainUnservedRollout says why no site serves the whole of an active rollout, or returns "". It leaves to
+// Overridden the case that overrides are the only cause.
+func explainUnservedRollout(rollout *client.Rollout) string {
+	evidence := rollout.Evidence
+	if evidence == nil || len(evidence.Sites) > 0 || len(rollout.Sites) == 0 {
+		return ""
+	}
+	if len(evidence.TemporaryKeys) == 0 && len(evidence.OutOfScopeSites) < len(rollout.Sites) {
+		return ""
+	}
+	return "no site serves the whole change: " + stages.ExplainUnserved(rollout, rollout.Sites)
+}
+
 func (h *rolloutHandle) WaitForSites(
 	ctx context.Context, selectors []string, index uint64, timeout time.Duration,
-) (exemptSites []string, err error) {
-	result, err := h.connection.WaitFleet(ctx, index, timeout, client.WithRenderers(h.change.Prefix),
-		client.WithSites(client.SiteSelector{Only: selectors, MinPercent: h.minPercent}))
+) (client.WaitResult, error) {
+	waitFleet := func(minPercent float64, timeout time.Duration) (client.WaitResult, error) {
+		return h.connection.WaitFleet(ctx, index, timeout, client.WithRenderers(h.change.Prefix),
+			client.WithSites(client.SiteSelector{Only: selectors, MinPercent: minPercent}))
+	}
+	result, err := waitFleet(h.minPercent, timeout)
+	if err == nil && result.Complete && len(result.Behind) > 0 {
+		// The fastest nodes have ended the wait. A site that is only further away must not pass for one that is down.
+		if all, err := waitFleet(0, min(timeout, stragglerTimeout)); err == nil {
+			confirmed := slices.Concat(result.ConfirmedSites, all.ConfirmedSites)
+			result.ConfirmedSites = slices.Compact(slices.Sorted(slices.Values(confirmed)))
+		}
+	}
 	if err != nil || result.Complete {
-		return result.Maintenance, err
+		return result, err
 	}
 	limit := " within " + timeout.String()
 	if result.IsRejected() { // The failure of a renderer has ended the wait early.
 		limit = ""
 	}
-	return nil, fmt.Errorf("%d of %s did not confirm index %d%s: %s", len(result.Behind),
+	return result, fmt.Errorf("%d of %s did not confirm index %d%s: %s", len(result.Behind),
 		plural.FormatCount(result.SiteCount, "node"), index, limit, explainUnconfirmed(result.Behind))
 }
 
@@ -139,12 +181,13 @@ func explainUnconfirmed(nodes []client.SiteStatus) string {
 // No minimum percentage excuses any.
 func (h *rolloutHandle) describeWithdrawal(ctx context.Context, selectors []string, abortIndex uint64) string {
 	everySite := rolloutHandle{connection: h.connection, change: h.change}
-	exemptSites, err := everySite.WaitForSites(ctx, selectors, abortIndex, withdrawalTimeout)
+	result, err := everySite.WaitForSites(ctx, selectors, abortIndex, withdrawalTimeout)
 	switch {
 	case err != nil:
 		return "It may still be served, because " + err.Error()
-	case len(exemptSites) > 0:
-		return "Its sites have withdrawn it; not checked, because in maintenance: " + plural.JoinNames(exemptSites)
+	case len(result.Maintenance) > 0:
+		return "Its sites have withdrawn it; not checked, because in maintenance: " +
+			plural.JoinNames(result.Maintenance)
 	}
 	return "Its sites have withdrawn it."
 }

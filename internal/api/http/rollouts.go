@@ -67,12 +67,17 @@ func serveRolloutChange(action txn.OverlayAction) func(*exchange) error {
 
 func serveListRollouts(x *exchange) error {
 	options, prefix := x.query.getReadOptions(), x.query.getPrefix()
+	sinceIndex := x.query.getUint("served_since")
 	read, err := x.openRead(&options)
 	if err != nil {
 		return err
 	}
 	defer read.Release()
-	return x.sendResult(read.ListRollouts(prefix))
+	list, err := read.ListRollouts(prefix)
+	if err == nil {
+		err = x.service.AddRolloutEvidence(x.request.Context(), &read, &list, sinceIndex)
+	}
+	return x.sendResult(list, err)
 }
 
 func serveListOverrides(x *exchange) error {

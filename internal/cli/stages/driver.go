@@ -3,9 +3,7 @@ package stages
 import (
 	"context"
 	"fmt"
-	"slices"
 	"sync"
-	"sync/atomic"
 	"time"
 
 	"golang.org/x/sync/errgroup"
@@ -22,9 +20,6 @@ const (
 	DefaultRevertAfter = 90 * time.Second
 	// maxRenewalInterval is also how soon the Driver notices an abort or a finish by someone else.
 	maxRenewalInterval = 5 * time.Second
-	// maxSiteDelay is how far a site may fall behind once it has the rollout. A site that is further behind could
-	// not hear of an abort in time either. It is several times the freshness promise, so no election causes it.
-	maxSiteDelay = 10 * time.Second
 	// guardRetryTimeout is how long a stage that a guard refuses is retried. The guard measures the previous stage
 	// in the cluster's elapsed time, which may fall behind the Driver's clock at an election.
 	guardRetryTimeout = 5 * time.Second
@@ -39,17 +34,20 @@ type Cluster interface {
 	AbortRollout(ctx context.Context, reason string) (index uint64, err error)
 	// FetchRollout returns a status that reflects every earlier call.
 	FetchRollout(ctx context.Context) (client.Rollout, error)
+	// FetchEvidence is FetchRollout with client.WithServedSince, unless sinceIndex is 0. index is that of the status.
+	FetchEvidence(ctx context.Context, sinceIndex uint64) (rollout client.Rollout, index uint64, err error)
 	// WaitForSites returns an error that names the sites of selectors which have not applied and rendered index
-	// within timeout. It returns those in maintenance, which do not count, as exemptSites.
+	// within timeout, unless enough others have.
 	WaitForSites(
 		ctx context.Context, selectors []string, index uint64, timeout time.Duration,
-	) (exemptSites []string, err error)
+	) (client.WaitResult, error)
 }
 
 // Subject is what one run of the check should test.
 type Subject struct {
 	Selector string
-	// Sites holds the sites that the stage has added, and ReachedSites all that have the rollout.
+	// Sites holds the sites that the stage has added, and ReachedSites all that have the rollout. Both have only
+	// those that store the change, and that have just confirmed the newest index.
 	Sites, ReachedSites []string
 }
 
@@ -122,112 +120,29 @@ func (d *Driver) promoteRollout(ctx context.Context, selectors ...string) (uint6
 
 func (d *Driver) runStage(ctx context.Context, stageIndex int) error {
 	stage, label := d.Stages[stageIndex], fmt.Sprintf("stage %d of %d", stageIndex+1, len(d.Stages))
-	exemptSites, err := d.confirmSites(ctx, stageIndex, d.Timeout)
-	if err != nil {
-		return err
-	}
-	subject, testedSites, err := d.fetchSubject(ctx, stage, exemptSites)
-	if err != nil {
+	monitor := newStageMonitor(d, stageIndex)
+	if err := monitor.startStage(ctx); err != nil {
 		return err
 	}
 	d.ReportProgress("%s: %s has loaded it (%s); checking for %s", label, stage.Selector,
-		plural.JoinNames(subject.Sites), stage.Duration)
-
-	// Labels and overrides may change during the stage. The check follows them, and at least one site must show the
-	// whole change from the start to the end. Otherwise the check could pass by testing the previous version.
-	var currentSubject atomic.Pointer[Subject]
-	currentSubject.Store(&subject)
-	reviewSites := func(ctx context.Context) error {
-		exemptSites, err := d.confirmSites(ctx, stageIndex, min(d.Timeout, maxSiteDelay))
-		if err != nil {
-			return err
-		}
-		next, showingSites, err := d.fetchSubject(ctx, stage, exemptSites)
-		if err != nil {
-			return err
-		}
-		leftSites := removeSites(testedSites, showingSites)
-		if testedSites = removeSites(testedSites, leftSites); len(testedSites) == 0 {
-			return fmt.Errorf("no site has had the change for the whole stage; a label, an override or maintenance "+
-				"has removed %s", plural.JoinNames(leftSites))
-		}
-		currentSubject.Store(&next)
-		return nil
-	}
+		plural.JoinNames(monitor.subject.Load().Sites), stage.Duration)
 
 	// The two run side by side, so that neither pauses while the other waits.
-	end := time.Now().Add(stage.Duration)
+	end, hasPassedChecks := time.Now().Add(stage.Duration), make(chan struct{})
 	group, ctx := errgroup.WithContext(ctx)
 	group.Go(func() error {
-		return repeatUntil(ctx, end, d.CheckInterval, func() error { return d.RunCheck(ctx, *currentSubject.Load()) })
+		err := repeatUntil(ctx, end, d.CheckInterval, func() error { return d.RunCheck(ctx, *monitor.subject.Load()) })
+		if err == nil {
+			close(hasPassedChecks)
+		}
+		return err
 	})
-	group.Go(func() error {
-		return repeatUntil(ctx, end, maxRenewalInterval, func() error { return reviewSites(ctx) })
-	})
-	if err = group.Wait(); err == nil {
+	group.Go(func() error { return monitor.reviewUntil(ctx, hasPassedChecks) })
+	err := group.Wait()
+	if err == nil {
 		d.ReportProgress("%s: passed", label)
 	}
 	return err
-}
-
-// fetchSubject also returns those sites of the subject that show the whole change. It fails if there is none.
-func (d *Driver) fetchSubject(
-	ctx context.Context, stage system.Stage, exemptSites []string,
-) (subject Subject, showingSites []string, err error) {
-	rollout, err := retryCall(ctx, d.RevertAfter, d.Cluster.FetchRollout)
-	if err != nil {
-		return subject, nil, err
-	}
-	subject = buildSubject(&rollout, string(stage.Selector), exemptSites)
-	if showingSites = subject.Sites; rollout.Overridden != nil {
-		showingSites = removeSites(showingSites, rollout.Overridden.Sites)
-	}
-	if len(showingSites) == 0 {
-		err = fmt.Errorf("an override hides a part of the change at each of its sites (%s), so the stage would not "+
-			"test it", plural.JoinNames(subject.Sites))
-	}
-	return subject, showingSites, err
-}
-
-// confirmSites selects the sites of the stage, unless that has been done, and waits for the index of that commit.
-// No earlier report of a site can have that index, so a site that was cut off a moment ago does not pass.
-func (d *Driver) confirmSites(ctx context.Context, stageIndex int, timeout time.Duration) ([]string, error) {
-	var reached []string
-	for _, stage := range d.Stages[:stageIndex+1] {
-		reached = append(reached, string(stage.Selector))
-	}
-	index, err := d.promoteRollout(ctx, reached[stageIndex])
-	waitForSites := func(selectors []string) ([]string, error) {
-		return retryCall(ctx, d.RevertAfter, func(ctx context.Context) ([]string, error) {
-			return d.Cluster.WaitForSites(ctx, selectors, index, timeout)
-		})
-	}
-	// The stage's own sites count apart, or a minimum percentage could be met by those of earlier stages alone.
-	if err == nil && stageIndex > 0 {
-		_, err = waitForSites(reached[stageIndex:])
-	}
-	if err != nil {
-		return nil, err
-	}
-	return waitForSites(reached)
-}
-
-// buildSubject leaves out exemptSites, which are expected to be down. A stage that adds no site tests all.
-func buildSubject(rollout *client.Rollout, selector string, exemptSites []string) Subject {
-	subject := Subject{Selector: selector, ReachedSites: removeSites(rollout.Sites, exemptSites)}
-	for _, stage := range rollout.Stages {
-		if slices.Contains(stage.Only, selector) {
-			subject.Sites = removeSites(stage.Sites, exemptSites)
-		}
-	}
-	if len(subject.Sites) == 0 {
-		subject.Sites = subject.ReachedSites
-	}
-	return subject
-}
-
-func removeSites(sites, removed []string) []string {
-	return slices.DeleteFunc(slices.Clone(sites), func(site string) bool { return slices.Contains(removed, site) })
 }
 
 // repeatUntil calls step until it fails. Its last call starts at end or later, so the calls span the whole time.

@@ -29,6 +29,8 @@ type faults struct {
 	// From relabelTime on, relabeledCanaries are the sites of ring=canary. The check fails for a site named "broken".
 	relabelTime       time.Duration
 	relabeledCanaries []string
+	// excusedOutages has, by site, an outage that a minimum percentage lets each wait pass.
+	excusedOutages map[string]period
 	// loadDuration is how long the first wait takes, and checkDuration each check.
 	loadDuration, checkDuration time.Duration
 	// At actionTime another user ends the rollout with otherEnd, or else the Driver is interrupted.
@@ -119,26 +121,44 @@ func (c *fakeCluster) FetchRollout(context.Context) (client.Rollout, error) {
 	if c.relabeledCanaries != nil && c.isIn(period{c.relabelTime, never}) {
 		rollout.Stages = slices.Clone(rollout.Stages)
 		rollout.Stages[0].Sites = c.relabeledCanaries
+		rollout.Sites = slices.Concat(c.relabeledCanaries, rollout.Sites[1:])
 	}
+	rollout.Evidence = &client.RolloutEvidence{Sites: rollout.Sites}
 	if c.isIn(c.canaryOverridden) {
 		rollout.Overridden = &client.Overridden{Sites: []string{"ring=canary"}}
 	}
 	return rollout, nil
 }
 
+// FetchEvidence numbers its statuses by their time.
+func (c *fakeCluster) FetchEvidence(ctx context.Context, sinceIndex uint64) (client.Rollout, uint64, error) {
+	rollout, err := c.FetchRollout(ctx)
+	elapsed := time.Since(c.startTime)
+	wasOverridden := sinceIndex != 0 && time.Duration(sinceIndex) < c.canaryOverridden.end &&
+		c.canaryOverridden.start <= elapsed
+	if wasOverridden || rollout.Overridden != nil {
+		rollout.Evidence.Sites = removeSites(rollout.Sites, []string{"ring=canary"})
+	}
+	return rollout, uint64(elapsed) + 1, err
+}
+
 func (c *fakeCluster) WaitForSites(
 	ctx context.Context, selectors []string, _ uint64, timeout time.Duration,
-) ([]string, error) {
+) (result client.WaitResult, err error) {
 	delay := c.loadDuration - time.Since(c.startTime)
 	if slices.Contains(selectors, "ring=canary") && c.isIn(c.canaryCutOff) {
 		delay = c.canaryCutOff.end - time.Since(c.startTime)
 	}
 	if !syncutil.Sleep(ctx, max(0, min(delay, timeout))) {
-		return nil, ctx.Err()
+		return result, ctx.Err()
 	} else if delay > timeout {
-		return nil, errors.New("the canary is behind")
+		return result, errors.New("the canary is behind")
 	}
-	return nil, nil
+	rollout, err := c.FetchRollout(ctx)
+	result.ConfirmedSites = slices.DeleteFunc(slices.Clone(rollout.Sites), func(site string) bool {
+		return c.isIn(c.excusedOutages[site])
+	})
+	return result, err
 }
 
 func (c *fakeCluster) runCheck(ctx context.Context, subject Subject) error {
@@ -176,6 +196,7 @@ func runDriver(t *testing.T, injected faults) (events string, err error) {
 
 func TestDriverFinishesOnlyAHealthyRollout(t *testing.T) {
 	const second, minute = time.Second, time.Minute
+	pair := []string{"ring=canary", "spare"}
 	const onTime = "5m0s region=europe, 15m0s finished by driver"
 	tests := []struct {
 		name                          string
@@ -199,9 +220,25 @@ func TestDriverFinishesOnlyAHealthyRollout(t *testing.T) {
 			"5m0s region=europe, 15m0s aborted by driver", "errors at [region=europe]"},
 		{"canary never loads it", faults{canaryCutOff: period{0, never}}, "3m0s aborted by driver", "is behind"},
 		{"canary is cut off at the very end", faults{canaryCutOff: period{5*minute - 1, never}},
-			"5m10s aborted by driver", "is behind"},
+			"5m9s aborted by driver", "is behind"},
 		{"canary is cut off in the next stage", faults{canaryCutOff: period{6 * minute, never}},
-			"5m0s region=europe, 6m10s aborted by driver", "stage 2 (region=europe) failed: the canary is behind"},
+			"5m0s region=europe, 6m9s aborted by driver", "stage 2 (region=europe) failed: the canary is behind"},
+		{"loss of the canary for 10 s", faults{canaryCutOff: period{minute + 1, minute + 1 + 10*second}},
+			"1m10s aborted by driver", "is behind"},
+		{"brief override", faults{canaryOverridden: period{61 * second, 62 * second}},
+			"1m5s aborted by driver", "would not test it"},
+		{"override after the duration, during the last check",
+			faults{checkDuration: 143 * second, canaryOverridden: period{7*minute + 22*second, never}},
+			"7m23s aborted by driver", "override"},
+		{"one canary is down", faults{relabeledCanaries: pair, excusedOutages: map[string]period{"spare": {0, never}}},
+			onTime, ""},
+		{"one canary is down and the other overridden", faults{
+			relabeledCanaries: pair, canaryOverridden: period{0, never},
+			excusedOutages: map[string]period{"spare": {0, never}},
+		}, "2m59s aborted by driver", "has confirmed"},
+		{"the canaries are down in turn", faults{relabeledCanaries: pair, excusedOutages: map[string]period{
+			"spare": {minute, 2 * minute}, "ring=canary": {3 * minute, 4 * minute},
+		}}, "3m8s aborted by driver", "has confirmed"},
 		{"freeze", faults{frozen: period{minute, never}}, "5m5s aborted by driver", "frozen"},
 		{"canary is overridden", faults{canaryOverridden: period{0, never}}, "0s aborted by driver", "override"},
 		{"canary is overridden during its stage", faults{canaryOverridden: period{61 * second, never}},
@@ -211,7 +248,7 @@ func TestDriverFinishesOnlyAHealthyRollout(t *testing.T) {
 		{"broken canary is added", faults{relabelTime: minute, relabeledCanaries: []string{"ring=canary", "broken"}},
 			"1m3s aborted by driver", "errors at [ring=canary broken]"},
 		{"canary is replaced", faults{relabelTime: 61 * second, relabeledCanaries: []string{"new"}},
-			"1m5s aborted by driver", "no site has had the change for the whole stage"},
+			"1m2s aborted by driver", "no site has had the change for the whole stage"},
 		{"interrupted", faults{actionTime: 61 * second, checkDuration: 2 * minute},
 			"1m1s aborted by driver", "interrupted"},
 		{"cluster is lost", faults{noQuorum: period{61 * second, never}},

@@ -142,8 +142,8 @@ func (overlays Overlays) HasOverride() bool {
 	})
 }
 
-// hasEntry reports whether the overlay with id has an entry for one of the user keys.
-func hasEntry(state kv.Reader, id system.OverlayID, keys kv.Range) bool {
+// HasEntry reports whether the overlay with id has an entry for one of the user keys.
+func HasEntry(state kv.Reader, id system.OverlayID, keys kv.Range) bool {
 	for range state.Scan(kv.System, id.BuildEntryRange(keys)) {
 		return true
 	}

@@ -173,7 +173,7 @@ func (in *Input) promoteRollout(current *system.Overlay) (change Change, err err
 
 // checkExtension returns the error with which a freeze or a guard refuses to show overlay to further sites.
 func (in *Input) checkExtension(overlay *system.Overlay) error {
-	isChanged := func(keys kv.Range) bool { return hasEntry(in.State, overlay.ID, keys) }
+	isChanged := func(keys kv.Range) bool { return HasEntry(in.State, overlay.ID, keys) }
 	return cmp.Or(in.checkFreezes(isChanged), in.checkRequiredStages(overlay, isChanged))
 }
 
@@ -228,7 +228,7 @@ func (in *Input) CompleteRollout(id system.OverlayID) (resolution *policy.Resolu
 	changes := func(yield func(kv.Op) bool) {
 		for entry := range in.State.Scan(kv.System, id.BuildEntryRange(kv.Range{})) {
 			userOp := system.DecodeOverlayEntry(&entry)
-			if isDropped(&userOp) {
+			if IsDropped(&userOp) {
 				userOp = kv.Op{Kind: kv.Delete, Key: userOp.Key}
 			}
 			if !yield(userOp) {

@@ -54,10 +54,17 @@ func (in *Input) FindOverriddenStart(id uint64) *txn.Overridden {
 	return nil
 }
 
+// FindOverriddenRollout returns the sites at which one of overrides wins over a key that rollout stages in state.
+func (r *Roster) FindOverriddenRollout(state kv.Reader, rollout *system.Overlay, overrides Overlays) *txn.Overridden {
+	live := overrides.selectIf(func(override *system.Overlay) bool { return !override.HasEnded() })
+	input := Input{State: state, Roster: r, Catalog: &Catalog{live: live}}
+	return r.ResolveHiding(input.findRolloutHiding(rollout), live)
+}
+
 // findRolloutHiding returns the overrides that win over a key which rollout stages, or nil if there is none.
 func (in *Input) findRolloutHiding(rollout *system.Overlay) *system.Hiding {
 	return in.findHiding(in.listOverlappingOverrides(rollout), nil, func(override *system.Overlay) iter.Seq[[]byte] {
-		return scanCommonKeys(in.State, override, rollout)
+		return ScanCommonKeys(in.State, override, rollout)
 	})
 }
 
@@ -126,10 +133,10 @@ func (r *Roster) ResolveHiding(hiding *system.Hiding, overlays Overlays) *txn.Ov
 	return &txn.Overridden{Sites: slices.Compact(sites), Keys: slices.Clone(hiding.Keys)}
 }
 
-// scanCommonKeys yields the user keys for which both overlays have an entry. A key is valid only until the next.
+// ScanCommonKeys yields the user keys for which both overlays have an entry. A key is valid only until the next.
 // It scans the smaller overlay, so a small override costs little beside a large rollout, and the reverse.
-func scanCommonKeys(state kv.Reader, a, b *system.Overlay) iter.Seq[[]byte] {
-	if estimateEntryCount(a) > estimateEntryCount(b) {
+func ScanCommonKeys(state kv.Reader, a, b *system.Overlay) iter.Seq[[]byte] {
+	if EstimateEntryCount(a) > EstimateEntryCount(b) {
 		a, b = b, a
 	}
 	return func(yield func([]byte) bool) {
@@ -142,8 +149,8 @@ func scanCommonKeys(state kv.Reader, a, b *system.Overlay) iter.Seq[[]byte] {
 	}
 }
 
-// estimateEntryCount is exact for an override. For a rollout it counts the changes at its start.
-func estimateEntryCount(overlay *system.Overlay) int {
+// EstimateEntryCount is exact for an override. For a rollout it counts the changes at its start.
+func EstimateEntryCount(overlay *system.Overlay) int {
 	if overlay.Kind == system.OverlayOverride {
 		return overlay.Override.KeyCount
 	}

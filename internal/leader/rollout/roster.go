@@ -16,18 +16,46 @@ type Roster struct {
 	labels map[string]map[string]string
 	// changeIndexes holds, by site, the last index that changed one of its roster entries.
 	changeIndexes map[string]uint64
+	// scopes holds, by site, the keys that it stores, unless those are all.
+	scopes map[string]system.PrefixSet
 }
 
 // LoadRoster reads the roster of state.
 func LoadRoster(state kv.Reader) (*Roster, error) {
 	labels, err := system.ListSiteLabels(state)
 	roster := &Roster{names: slices.Sorted(maps.Keys(labels)), labels: labels, changeIndexes: map[string]uint64{}}
+	roster.scopes = map[string]system.PrefixSet{}
 	for item := range state.Scan(kv.System, system.Sites.Range()) {
 		entry, _ := system.Sites.Decode(item) // ListSiteLabels has returned the error.
 		name := entry.GetSiteName()
 		roster.changeIndexes[name] = max(roster.changeIndexes[name], item.ModIndex)
+		if len(entry.Prefixes) > 0 && !entry.Retired {
+			roster.scopes[name] = system.NewPrefixSet(entry.Prefixes)
+		}
 	}
 	return roster, err
+}
+
+// GetChangeIndex returns the last index that changed a roster entry of site.
+func (r *Roster) GetChangeIndex(site string) uint64 { return r.changeIndexes[site] }
+
+// StoresChange reports whether site stores every key of a change. isChanged reports whether that has one of keys.
+func (r *Roster) StoresChange(site string, isChanged func(keys kv.Range) bool) bool {
+	scope, isScoped := r.scopes[site]
+	if !isScoped {
+		return true
+	}
+	var gapStart []byte
+	for _, prefix := range scope.Prefixes {
+		stored := kv.PrefixRange([]byte(prefix))
+		if string(gapStart) < prefix && isChanged(kv.Range{Start: gapStart, End: stored.Start}) {
+			return false
+		}
+		if gapStart = stored.End; len(gapStart) == 0 {
+			return true
+		}
+	}
+	return !isChanged(kv.Range{Start: gapStart})
 }
 
 // ListOtherExposedSites returns, in order, the sites that may have had an aborted rollout although its selectors do

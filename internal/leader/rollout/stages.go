@@ -1,6 +1,7 @@
 package rollout
 
 import (
+	"cmp"
 	"slices"
 	"time"
 
@@ -39,7 +40,10 @@ func (in *Input) checkRequiredStages(overlay *system.Overlay, isChanged func(key
 		}
 		required, err := system.ParseStages(rule.GetRequiredStages())
 		if err == nil {
-			err = in.checkStages(overlay, required)
+			isGuardedChange := func(keys kv.Range) bool {
+				return keys.Overlaps(rule.Keys) && isChanged(keys.Intersect(rule.Keys))
+			}
+			err = cmp.Or(in.checkStages(overlay, required), in.checkScopes(required, isGuardedChange))
 		}
 		if err != nil {
 			return errcode.New(errcode.GuardFailed, "guard on prefix %q requires the stages %s: %s",
@@ -77,6 +81,17 @@ func (in *Input) checkPlannedStages(isChanged func(keys kv.Range) bool) error {
 	if err != nil {
 		return errcode.New(errcode.GuardFailed, "the stages %s could not finish, so none was started: %s",
 			in.Request.Overlay.PlannedStages, errcode.From(err).Message)
+	}
+	return nil
+}
+
+// checkScopes refuses a required stage that could not test a change, because none of its sites stores all of it.
+func (in *Input) checkScopes(required []system.Stage, isChanged func(keys kv.Range) bool) error {
+	storesChange := func(site string) bool { return in.Roster.StoresChange(site, isChanged) }
+	for _, stage := range required {
+		if sites := in.Roster.ListSites(stage.Selector); len(sites) > 0 && !slices.ContainsFunc(sites, storesChange) {
+			return errcode.New(errcode.GuardFailed, "no site of %s stores every changed key", stage.Selector)
+		}
 	}
 	return nil
 }

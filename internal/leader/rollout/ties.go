@@ -54,7 +54,7 @@ func (in *Input) CheckRosterChange(writes *writeset.Set) error {
 			for _, b := range seen[:i] {
 				if pair := [...]system.OverlayID{a.ID, b.ID}; !isChecked[pair] && canTie(a, b) {
 					isChecked[pair] = true
-					for key := range scanCommonKeys(in.State, a, b) {
+					for key := range ScanCommonKeys(in.State, a, b) {
 						return newTie(a, b, key, site)
 					}
 				}

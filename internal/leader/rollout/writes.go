@@ -25,7 +25,7 @@ func (in *Input) FollowWrite(submitted, resolved *writeset.Set) (pointOps, range
 	next.Push(writeset.Layer{Set: resolved})
 	for _, overlay := range rollouts {
 		for _, deleted := range submitted.ListDeletedRanges(kv.User, overlay.GetKeys()) {
-			if keys := overlay.ID.BuildEntryRange(deleted); hasEntry(in.State, overlay.ID, deleted) {
+			if keys := overlay.ID.BuildEntryRange(deleted); HasEntry(in.State, overlay.ID, deleted) {
 				rangeOps = append(rangeOps,
 					kv.Op{Kind: kv.DeleteRange, Space: kv.System, Key: keys.Start, End: keys.End})
 			}
@@ -38,7 +38,7 @@ func (in *Input) FollowWrite(submitted, resolved *writeset.Set) (pointOps, range
 			puts, followsDelete := submitted.ListLastPuts(kv.User, op.Key)
 			if followsDelete || slices.ContainsFunc(puts, func(put *kv.Op) bool { return put.ExpiresAt == 0 }) {
 				pointOps = append(kv.GrowOps(pointOps, 1), overlay.ID.BuildEntryDeletion(op.Key))
-			} else if staged := system.DecodeOverlayEntry(&entry); isDropped(&staged) {
+			} else if staged := system.DecodeOverlayEntry(&entry); IsDropped(&staged) {
 				if dropped := buildDroppedOp(next, op.Key, in.Time); !isSameChange(&dropped, &staged) {
 					pointOps = append(kv.GrowOps(pointOps, 1), overlay.ID.BuildEntryOp(&dropped))
 				}
@@ -64,8 +64,8 @@ func (in *Input) checkEntryFreezes(overlays Overlays, ops []kv.Op) error {
 	})
 }
 
-// isDropped reports whether the decoded entry of a rollout says that the new version lacks its key.
-func isDropped(staged *kv.Op) bool {
+// IsDropped reports whether the decoded entry of a rollout says that the new version lacks its key.
+func IsDropped(staged *kv.Op) bool {
 	return staged.Kind == kv.Delete || versions.IsTemporary(new(versions.BuildItem(staged)))
 }
 

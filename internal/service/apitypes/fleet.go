@@ -116,6 +116,10 @@ type WaitResult struct {
 	// Maintenance names the sites that do not count, because they are in maintenance.
 	Maintenance []string     `json:"maintenance,omitempty"`
 	Behind      []SiteStatus `json:"behind"`
+	// ConfirmedSites and ExemptSites are set if the request has selectors, and are in order. A site is confirmed if
+	// one of its nodes has Index, with its followers, and exempt if all its nodes are in maintenance.
+	ConfirmedSites []string `json:"confirmed_sites,omitempty"`
+	ExemptSites    []string `json:"exempt_sites,omitempty"`
 	// BehindNames replaces the content of Behind if the request has names_only.
 	BehindNames []string `json:"behind_names,omitempty"`
 }

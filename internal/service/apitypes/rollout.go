@@ -62,7 +62,8 @@ type Rollout struct {
 	Tag     string       `json:"tag,omitempty"`
 	Author  string       `json:"author"`
 	Message string       `json:"message,omitempty"`
-	// Summary is the difference from the applied version at the start.
+	// Summary is the difference from the applied version at the start. Once the rollout is finished, its counts of
+	// changes are those of its version, and so omit the keys that other writes have unstaged.
 	Summary txn.Summary `json:"summary"`
 	// Stages holds the start and each promotion that added a selector, oldest first.
 	Stages []RolloutStage `json:"stages"`
@@ -72,9 +73,11 @@ type Rollout struct {
 	// OtherSites holds, for an aborted rollout, the sites outside Stages that may have had it: all if it had been
 	// finished, and otherwise those whose roster entry, and so perhaps a label, has changed since its start.
 	OtherSites []string `json:"other_sites,omitempty"`
-	// Overridden is set if an override wins over a staged key, at sites that have the rollout or will get it. It
-	// covers the overrides from before the start, the last promotion with a selector, or the finish.
+	// Overridden is set if an override wins over a staged key, at sites that have the rollout or will get it. From
+	// the finish on, it covers only the overrides from before that.
 	Overridden *txn.Overridden `json:"overridden,omitzero"`
+	// Evidence is set for an active rollout.
+	Evidence *RolloutEvidence `json:"evidence,omitzero"`
 	// RevertAt is when the leader is expected to abort an active rollout. RevertInMs is the time until then by the
 	// cluster's elapsed time, which decides. It is negative if the abort is overdue.
 	RevertAt   time.Time `json:"revert_at,omitzero"`
@@ -83,6 +86,16 @@ type Rollout struct {
 	End *RolloutEnd `json:"end,omitzero"`
 	// VersionIndex is the applied version that a finished rollout has become.
 	VersionIndex uint64 `json:"version_index,omitzero"`
+}
+
+// RolloutEvidence says which sites of a rollout serve it once they have the index of the response.
+type RolloutEvidence struct {
+	// Sites holds, in order, those that have the staged value of every staged key.
+	Sites []string `json:"sites"`
+	// OutOfScopeSites holds, in order, those that do not store every staged key.
+	OutOfScopeSites []string `json:"out_of_scope_sites,omitempty"`
+	// TemporaryKeys holds the first few staged keys that a temporary value hides.
+	TemporaryKeys []string `json:"temporary_keys,omitempty"`
 }
 
 // RolloutStage is one extension of a rollout.

@@ -151,6 +151,9 @@ func (f *Fleet) countSites(w *indexWait, since time.Time) *tally {
 // describeTally returns the result of counted, with the reason why each site is behind.
 func (f *Fleet) describeTally(w *indexWait, counted *tally) apitypes.WaitResult {
 	result, self, pending := counted.WaitResult, f.config.Status(), counted.pending
+	if len(w.query.Only) > 0 {
+		result.ConfirmedSites, result.ExemptSites = w.listConfirmedSites(counted), w.selected.listExemptSites()
+	}
 	result.Behind = f.describeSites(w.roster, counted.behind, counted.since, &self)
 	for i, entry := range counted.behind {
 		isPending := len(pending) > 0 && pending[0] == entry // Both lists are in the order of the roster.

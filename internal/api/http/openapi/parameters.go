@@ -45,6 +45,7 @@ func listParameters() map[string]parameter {
 		"count_deleted": {boolean, "Counts the keys of each deleted range."},
 		"to":            {text, "`previous`, a tag or an index."},
 		"prune":         {boolean, "Also changes temporary values and nested rule sets."},
+		"served_since":  {integer, "Omits from the evidence each site where a later commit has hidden a staged key."},
 		"changes":       {boolean, "Lists the old and new item of each changed key."},
 		"removed_since": {integer, "Ignored."},
 		"removed_start": {text, "Ignored."},
