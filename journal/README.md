@@ -168,6 +168,7 @@ entries cite, and `reports/` the full output of their runs.
 - [unrenderable-entries](unrenderable-entries.md): One entry that a file cannot hold, without holding back the others
 - [renderer-registration](renderer-registration.md): A renderer stays registered until it confirms
 - [haproxy-runtime-map](haproxy-runtime-map.md): Changing HAProxy's map without a reload
+- [withheld-transactions](withheld-transactions.md): Withholding transactions from a proxy
 - [nginx-lua-module](nginx-lua-module.md): Lookups in nginx without a round trip
 - [rollout-driver](rollout-driver.md): Driving a rollout from the command line
 

@@ -64,7 +64,7 @@ func (m *fileMode) UnmarshalText(text []byte) error {
 func (*renderCommand) Help() string {
 	return `Each version of the file holds the prefix at one index, and replaces the last by an atomic rename. If the check fails, or every endpoint is behind the file, the last good file stays.
 
-A value that the format cannot hold is written as epilog-unrenderable, and such a key is omitted. The other entries are installed, but --wait fails, and --once exits with code 9.
+A value that the format cannot hold is written as epilog-unrenderable. A transaction with such a key is withheld whole. Unrelated changes are installed, but --wait fails, and --once exits with code 9.
 
 The file is registered at the first endpoint, and --wait waits for it from then on. Only Ctrl-C, --ephemeral or 'epilog site forget-render' ends that.
 
@@ -112,7 +112,7 @@ func (c *renderCommand) Run(ctx context.Context, streams *console) error {
 		return err
 	}
 	renderer := &render.Renderer{
-		Client: connection, Prefix: string(c.Prefix), Format: format, Logger: logger,
+		Client: connection, Prefix: string(c.Prefix), Format: format, Matching: c.getKeyMatching(), Logger: logger,
 		AllowEmpty: c.AllowEmpty, MinInterval: c.MinInterval, IsTokenRotated: c.TokenFile != "",
 		LiveMap: liveMap, Ephemeral: c.Ephemeral,
 		File: render.File{
@@ -141,6 +141,16 @@ func (c *renderCommand) Run(ctx context.Context, streams *console) error {
 		renderer.Unregister(ctx)
 	}
 	return err
+}
+
+func (c *renderCommand) getKeyMatching() render.KeyMatching {
+	if c.Format == nil {
+		return render.MatchSubstring
+	}
+	return map[string]render.KeyMatching{
+		"nginx-map": render.MatchExact, "nginx-geo": render.MatchNetwork,
+		"haproxy-map": render.MatchSubstring, "haproxy-ip-map": render.MatchNetwork,
+	}[*c.Format]
 }
 
 // buildLiveMap returns nil without --haproxy-socket.

@@ -346,7 +346,7 @@ func TestValueThatHAProxyRefusesStaysOutOfTheFile(t *testing.T) {
 		p.waitForRender()
 		p.requireValue(key, "5")
 	}
-	if log := p.render.Terminate().Stderr; !strings.Contains(log, "::ffff:192.0.2.2/128") {
+	if log := p.render.Terminate().Stderr; !strings.Contains(log, "p/192.0.2.2") {
 		t.Errorf("the log does not name the refused entry:\n%s", log)
 	}
 }

@@ -1,15 +1,14 @@
 package render
 
 import (
-	"bufio"
 	"bytes"
+	"cmp"
 	"errors"
 	"fmt"
 	"io"
 	"io/fs"
 	"os"
 	"path/filepath"
-	"sync"
 
 	"github.com/google/renameio/v2"
 
@@ -40,8 +39,8 @@ type candidate struct {
 }
 
 // writeCandidate formats snapshot into a private temporary file beside path. It
-// holds neither that content nor the existing one in memory.
-func writeCandidate(path string, format Formatter, snapshot *Snapshot, needsFingerprint bool) (*candidate, error) {
+// holds neither that content nor the existing one in memory. It fails with a faultError if the content is not usable.
+func (f *File) writeCandidate(path string, format Formatter, snapshot *Snapshot) (*candidate, error) {
 	if status, err := os.Stat(path); err == nil && !status.Mode().IsRegular() {
 		return nil, fmt.Errorf("%s is not a regular file", path)
 	}
@@ -62,13 +61,10 @@ func writeCandidate(path string, format Formatter, snapshot *Snapshot, needsFing
 		existing.Close()
 		return nil, err
 	}
-	output := &Output{
-		Writer:           bufio.NewWriterSize(writerFunc(c.writeAndCompare), outputBufferSize),
-		readInstalled:    sync.OnceValues(c.readExisting),
-		needsFingerprint: needsFingerprint,
-	}
+	output := newOutput(writerFunc(c.writeAndCompare), snapshot.Prefix)
+	output.needsFingerprint = f.ProbeURL != ""
 	formatErr := format(output, snapshot)
-	if err := output.Flush(); err != nil {
+	if err := cmp.Or(output.Flush(), output.unrenderable.requireUsable(f.IsStrict)); err != nil {
 		c.close()
 		return nil, err
 	} else if formatErr != nil {
@@ -81,14 +77,6 @@ func writeCandidate(path string, format Formatter, snapshot *Snapshot, needsFing
 	}
 	c.warnings, c.fingerprint, c.unrenderable = output.Warnings, output.fingerprint, output.unrenderable.buildError()
 	return c, nil
-}
-
-// readExisting does not move the offset that writeAndCompare reads from.
-func (c *candidate) readExisting() ([]byte, error) {
-	if c.existing == nil {
-		return nil, nil
-	}
-	return io.ReadAll(io.NewSectionReader(c.existing, 0, c.existingStatus.Size()))
 }
 
 func (c *candidate) writeAndCompare(data []byte) (int, error) {

@@ -15,7 +15,7 @@ import (
 // maxDeltaCount bounds the memory of the commands that wait for HAProxy. A replacement of the map takes their place.
 const maxDeltaCount = 1024
 
-// keyChange is what one operation did to a key of a mirror.
+// keyChange is what one transaction did to a key of a selection.
 type keyChange struct {
 	key, oldValue, newValue string
 	existed, exists         bool
@@ -30,8 +30,8 @@ type delta struct {
 	specificity int
 }
 
-// deltaQueue holds the commands that take a map from one state of a mirror to the current one, through states
-// that the mirror had too. The mirror's mutex guards it.
+// deltaQueue holds the commands that take a map from one state of a selection to the current one, through states
+// that the selection had too.
 type deltaQueue struct {
 	isNetworkMap bool
 	deltas       []delta

@@ -4,6 +4,7 @@ import (
 	"fmt"
 	"maps"
 	"math/rand/v2"
+	"path/filepath"
 	"slices"
 	"testing"
 
@@ -17,6 +18,17 @@ func applyOps(t *testing.T, m *mirror, author string, ops ...client.Op) {
 	event := client.Event{Ops: ops}
 	event.Index, event.Author = m.index+1, author
 	testutil.RequireNoError(t, m.applyEvent(&event))
+}
+
+// takeDeltas returns the state of m without withholding any transaction, and the commands that lead to it.
+func takeDeltas(t *testing.T, m *mirror, isNetworkMap bool) (state *mirror, queue *deltaQueue) {
+	renderer := &Renderer{LiveMap: &LiveMap{IsNetworkMap: isNetworkMap}}
+	state, _, err := renderer.selectState(t.Context(), m, func(_ *mirror, served *deltaQueue) error {
+		queue = served
+		return nil
+	})
+	testutil.RequireNoError(t, err)
+	return state, queue
 }
 
 func TestDeltasLeadToTheLinesOfTheFile(t *testing.T) {
@@ -34,7 +46,9 @@ func TestDeltasLeadToTheLinesOfTheFile(t *testing.T) {
 	for _, test := range tests {
 		t.Run(test.name, func(t *testing.T) {
 			random := rand.New(rand.NewPCG(1, 2))
-			m := &mirror{prefix: "p/", queue: &deltaQueue{isNetworkMap: test.live.IsNetworkMap}}
+			m := &mirror{prefix: "p/"}
+			test.live.renderer.LiveMap, test.live.renderer.File.Path = test.live, filepath.Join(t.TempDir(), "map")
+			takeDeltas(t, m, test.live.IsNetworkMap)
 			lines, deltaCount := map[string]string{}, 0
 			for step := range 5000 {
 				var ops []client.Op
@@ -46,8 +60,14 @@ func TestDeltasLeadToTheLinesOfTheFile(t *testing.T) {
 					ops = append(ops, op)
 				}
 				applyOps(t, m, sequencer.ExpiryAuthor, ops...)
-				state, queue := m.takeState()
-				entries, err := test.live.listEntries(state)
+				var queue *deltaQueue
+				var entries []runtimeapi.Entry
+				serve := func(state *mirror, served *deltaQueue) (err error) {
+					queue = served
+					entries, err = test.live.listEntries(state)
+					return err
+				}
+				_, _, err := test.live.renderer.selectState(t.Context(), m, serve)
 				testutil.RequireNoError(t, err)
 				expected := map[string]string{}
 				for _, entry := range entries {
@@ -80,13 +100,13 @@ func TestOnlyExpiryIsDividedAndStartsWithTheWidestNetwork(t *testing.T) {
 	for author, expected := range map[string][]string{
 		sequencer.ExpiryAuthor: {"::ffff:10.0.0.0/104", "::ffff:10.0.0.0/112", "::ffff:10.0.0.0/128"}, "operator": nil,
 	} {
-		m := &mirror{queue: &deltaQueue{isNetworkMap: true}}
+		m := &mirror{}
 		for _, key := range []string{"10.0.0.0", "10.0.0.0/16", "10.0.0.0/8"} {
 			applyOps(t, m, "operator", client.Op{Kind: client.OpPut, Key: key})
 		}
-		m.takeState()
+		takeDeltas(t, m, true)
 		applyOps(t, m, author, client.Op{Kind: client.OpDeletePrefix, Key: "10."})
-		_, queue := m.takeState()
+		_, queue := takeDeltas(t, m, true)
 		var actual []string
 		for _, change := range queue.deltas {
 			actual = append(actual, change.entry.Key)
@@ -101,15 +121,15 @@ func TestOnlyExpiryIsDividedAndStartsWithTheWidestNetwork(t *testing.T) {
 // map_sub returns the first line of the file that matches, so a subject with both "aa" and "bb" gets the value of
 // "aa". If that key left first, the subject would get the value of "bb", as in neither state.
 func TestExpiryOfTextKeysFollowsTheReverseOrderOfTheFile(t *testing.T) {
-	m := &mirror{prefix: "p/", queue: &deltaQueue{}}
+	m := &mirror{prefix: "p/"}
 	for _, key := range []string{"p/aa", "p/aaa", "p/bb", "p/c"} {
 		applyOps(t, m, "operator", client.Op{Kind: client.OpPut, Key: key})
 	}
-	state, _ := m.takeState()
+	state, _ := takeDeltas(t, m, false)
 	expected, err := (&LiveMap{renderer: &Renderer{Format: FormatHAProxyMap}}).listEntries(state)
 	testutil.RequireNoError(t, err)
 	applyOps(t, m, sequencer.ExpiryAuthor, client.Op{Kind: client.OpDeletePrefix, Key: "p/"})
-	_, queue := m.takeState()
+	_, queue := takeDeltas(t, m, false)
 	var actual []runtimeapi.Entry
 	for _, change := range slices.Backward(queue.deltas) {
 		actual = append(actual, change.entry)

@@ -9,7 +9,8 @@
 // A LiveMap sends each change to a running HAProxy first, and the file follows later.
 //
 // Invariants:
-//   - Each version of the file holds the whole prefix at one index.
+//   - Each version of the file holds the prefix at one index, without the transactions
+//     that a selection withholds whole.
 //   - The program that loads the file answers as Epilog's own lookup does. If a
 //     format cannot represent an item, the rendering fails; see unrenderableEntries.
 //   - With a probe, an index is confirmed only while the proxy answers from a version

@@ -67,22 +67,13 @@ func (f *File) install(
 	if err != nil {
 		return result, err
 	}
-	candidate, err := writeCandidate(path, format, snapshot, f.ProbeURL != "")
+	candidate, err := f.writeCandidate(path, format, snapshot)
 	if err != nil {
 		return result, err
 	}
 	defer candidate.close()
 	result.warnings = candidate.warnings
-	var incompleteErr error
-	if candidate.unrenderable != nil {
-		if f.IsStrict {
-			return result, stepError{apitypes.RenderFormat, fmt.Errorf("%s is unchanged because of --strict: %s",
-				f.Path, candidate.unrenderable.Error())}
-		}
-		incompleteErr = stepError{
-			apitypes.RenderFormat, fmt.Errorf("%s is installed, but %w", f.Path, candidate.unrenderable),
-		}
-	}
+	incompleteErr := f.describeIncompleteness(candidate, snapshot.withheld)
 	if err := f.prepareCandidate(ctx, candidate); err != nil {
 		return result, fmt.Errorf("%s is unchanged: %w", f.Path, err)
 	}
@@ -94,6 +85,21 @@ func (f *File) install(
 	}
 	result.isChanged = candidate.isChanged
 	return result, cmp.Or(f.activateFile(ctx, path, 0), incompleteErr)
+}
+
+// describeIncompleteness returns nil if candidate has every entry as it is stored.
+func (f *File) describeIncompleteness(candidate *candidate, withheld *withheldKeys) error {
+	switch {
+	case withheld != nil && f.IsStrict:
+		return stepError{withheld.cause.getStep(), fmt.Errorf("%s keeps its last good state because of --strict: %s",
+			f.Path, withheld.cause.Error())}
+	case withheld != nil:
+		return stepError{withheld.cause.getStep(), fmt.Errorf("%s is installed, but %s, because %w",
+			f.Path, withheld.summary, errors.Join(withheld.cause.describeFaults(), candidate.unrenderable))}
+	case candidate.unrenderable != nil:
+		return stepError{apitypes.RenderFormat, fmt.Errorf("%s is installed, but %w", f.Path, candidate.unrenderable)}
+	}
+	return nil
 }
 
 // activateFile is reloadIfPending for an installation. If that is to be confirmed without a probe, it also looks for
@@ -150,8 +156,13 @@ func unlockDirectory(directory *os.File) {
 	directory.Close()
 }
 
-// commitCandidate records the index of snapshot and renames candidate.
+// commitCandidate records the index and the entries of snapshot, and renames candidate.
 func (f *File) commitCandidate(candidate *candidate, snapshot *Snapshot, supersededIndex uint64) error {
+	entries, err := writeEntries(candidate.path, snapshot, candidate.existingStatus)
+	if err != nil {
+		return err
+	}
+	defer func() { _ = entries.Cleanup() }()
 	directory, err := lockDirectory(candidate.path)
 	if err != nil {
 		return err
@@ -188,6 +199,9 @@ func (f *File) commitCandidate(candidate *candidate, snapshot *Snapshot, superse
 	state = fileState{
 		Prefix: []byte(snapshot.Prefix), Index: snapshot.Index, ClusterID: snapshot.clusterID, Site: snapshot.siteName,
 		FileIdentity: formatFileIdentity(status), Fingerprint: candidate.fingerprint,
+	}
+	if err := entries.CloseAtomicallyReplace(); err != nil {
+		return err
 	}
 	if err := writeFileState(candidate.path, state, status); err != nil {
 		return err

@@ -73,7 +73,7 @@ func TestInstallChecksRenamesAndReloads(t *testing.T) {
 		}
 	}
 	hidden, _ := filepath.Glob(".*")
-	if !slices.Equal(hidden, []string{".routes.map.reloaded", ".routes.map.state"}) {
+	if !slices.Equal(hidden, []string{".routes.map.entries", ".routes.map.reloaded", ".routes.map.state"}) {
 		t.Errorf("hidden files = %q, expected only the two records", hidden)
 	}
 	file.CheckCommand, file.CommandTimeout = "sleep 600", 10*time.Millisecond

@@ -3,6 +3,7 @@ package render
 import (
 	"bufio"
 	"fmt"
+	"io"
 	"slices"
 	"strings"
 	"unicode"
@@ -21,6 +22,8 @@ type Snapshot struct {
 	clusterID string
 	// siteName is that of the site whose state Items is, or "".
 	siteName string
+	// withheld is set if Items lacks some of the stored changes.
+	withheld *withheldKeys
 }
 
 func (s *Snapshot) hasKey(key string) bool {
@@ -37,12 +40,16 @@ type Output struct {
 	// Warnings tells the operator what to change. The file is correct regardless.
 	Warnings     []string
 	unrenderable unrenderableEntries
-	// readInstalled, if set, returns the content of the file that this one will replace.
-	readInstalled func() ([]byte, error)
 	// needsFingerprint requires the Formatter to write a fingerprint, even as an entry of its own.
 	needsFingerprint bool
 	// fingerprint is the one that the Formatter has written, if any.
 	fingerprint fingerprint
+}
+
+func newOutput(writer io.Writer, prefix string) *Output {
+	output := &Output{Writer: bufio.NewWriterSize(writer, outputBufferSize)}
+	output.unrenderable.prefix = prefix
+	return output
 }
 
 func (o *Output) addWarning(format string, arguments ...any) {

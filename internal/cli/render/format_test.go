@@ -1,7 +1,6 @@
 package render
 
 import (
-	"bufio"
 	"cmp"
 	"fmt"
 	"strings"
@@ -13,7 +12,7 @@ import (
 // formatItems returns the lines after the header.
 func formatItems(format Formatter, items ...Item) (content string, output *Output, err error) {
 	var text strings.Builder
-	output = &Output{Writer: bufio.NewWriter(&text)}
+	output = newOutput(&text, "p/")
 	if err := cmp.Or(format(output, &Snapshot{Prefix: "p/", Items: items}), output.Flush()); err != nil {
 		return "", output, err
 	}
@@ -41,7 +40,7 @@ func checkIncompleteFormat(
 ) string {
 	t.Helper()
 	actual, output, err := formatItems(format, items...)
-	if actual != expected || err != nil || output.unrenderable.count != len(expectedKeys) {
+	if actual != expected || err != nil || len(output.unrenderable.faults) != len(expectedKeys) {
 		t.Fatalf("items %.200q: content = %s, error = %v, unrenderable = %v, expected %s and the keys %q",
 			items, actual, err, output.unrenderable.buildError(), expected, expectedKeys)
 	}

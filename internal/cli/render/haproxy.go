@@ -25,11 +25,11 @@ func FormatHAProxyMap(output *Output, snapshot *Snapshot) error {
 	for _, position := range orderByDescendingKeyLength(snapshot.Items) {
 		item := snapshot.Items[position]
 		if err := checkHAProxyKey(item.Key); err != nil {
-			output.unrenderable.omitKey(snapshot.Prefix+item.Key, err)
+			output.unrenderable.omitKey(item, err)
 			continue
 		}
 		if err := checkHAProxyValue(item.Value, len(item.Key)); err != nil {
-			item.Value = output.unrenderable.replaceValue(snapshot.Prefix+item.Key, err)
+			item.Value = output.unrenderable.replaceValue(item, err)
 		}
 		writeHAProxyLine(output, item)
 	}
@@ -76,7 +76,7 @@ func FormatHAProxyIPMap(output *Output, snapshot *Snapshot) error {
 	enclosingItemsByBits := map[int]Item{}
 	for network, item := range listNetworks(output, snapshot) {
 		if err := checkHAProxyValue(item.Value, maxNetworkTextSize); err != nil {
-			item.Value = output.unrenderable.replaceValue(snapshot.Prefix+item.Key, err)
+			item.Value = output.unrenderable.replaceValue(item, err)
 		}
 		if network.Contains(ipv4MappedRange.Addr()) {
 			enclosingItemsByBits[network.Bits()] = item

@@ -1,7 +1,7 @@
 package render
 
 import (
-	"bufio"
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -37,8 +37,8 @@ var errUnreachable = errors.New("cannot reach the map in HAProxy")
 //
 // It sits between the watch and the file: a state reaches HAProxy at once, and then the mirror from which the file is
 // written at its own, slower rate. The reports name the index of the file, and only while HAProxy is synchronized. So
-// when --wait passes, HAProxy serves the change and would also load it at its next start. And a value that HAProxy
-// refuses stays out of the file, where it would prevent that start.
+// when --wait passes, HAProxy serves the change and would also load it at its next start. And an entry that HAProxy
+// refuses is withheld from the file too, where it would prevent that start.
 type LiveMap struct {
 	// Address is that of a `stats socket` with `level admin`.
 	Address string
@@ -48,7 +48,7 @@ type LiveMap struct {
 	IsNetworkMap bool
 
 	renderer *Renderer
-	// source follows the watch. accepted has the last state of source that HAProxy has not refused.
+	// source follows the watch. accepted has its last selected state.
 	source, accepted *mirror
 	// allowsEmpty is false if source must have had a key before it may replace the map.
 	allowsEmpty bool
@@ -57,14 +57,20 @@ type LiveMap struct {
 	hasOrderedLookups bool
 	// replacementTime is the duration of the last replacement.
 	replacementTime time.Duration
-	// refusal lasts until HAProxy accepts a state. Its entry is not sent to the same process again, since each
-	// attempt takes memory there.
-	refusal           *runtimeapi.RefusedEntryError
-	refusingProcessID string
-	failingSince      time.Time
-	loggedError       string
-	status            atomic.Pointer[liveStatus]
+	// processID is that of the process from which the Renderer's constraints are, or "" after HAProxy was unreachable.
+	processID string
+	// installed is the file's last installation. installedSignal is notified at each.
+	installed       atomic.Pointer[installation]
+	installedSignal chan struct{}
+	// hasLoggedInvisibility is set once the log says that reloads cannot be detected.
+	hasLoggedInvisibility bool
+	failingSince          time.Time
+	loggedError           string
+	status                atomic.Pointer[liveStatus]
 }
+
+// installation is one version of the file. Two with the same index differ in their address.
+type installation struct{ index uint64 }
 
 // liveStatus is what a report says about HAProxy.
 type liveStatus struct {
@@ -73,18 +79,23 @@ type liveStatus struct {
 	// isFailing is set for a failure that an operator must know of. failedIndex is the state that caused it, or 0.
 	isFailing   bool
 	failedIndex uint64
+	// settled is the last installation after which no process was about to take over with an earlier file, or nil.
+	settled *installation
 }
 
 // attachMirror makes source the next origin of the map, and returns the mirror for the file.
 func (l *LiveMap) attachMirror(renderer *Renderer, source *mirror) *mirror {
 	if l.source != source {
-		l.renderer, l.source, l.allowsEmpty = renderer, source, renderer.isPrefixKnown || renderer.AllowEmpty
+		if l.renderer == nil {
+			l.renderer = renderer // The reporter reads it concurrently once there is a status.
+		}
+		l.source, l.allowsEmpty = source, renderer.isPrefixKnown || renderer.AllowEmpty
 		l.accepted = &mirror{
 			prefix: source.prefix, clusterID: source.clusterID, siteName: source.siteName,
 			changed: make(chan struct{}, 1),
 		}
-		source.queue = &deltaQueue{isNetworkMap: l.IsNetworkMap}
-		l.revision = ""
+		l.revision, l.installedSignal = "", make(chan struct{}, 1)
+		l.installed.Store(nil)
 		l.status.Store(&liveStatus{})
 	}
 	return l.accepted
@@ -104,6 +115,7 @@ func (l *LiveMap) followPrefix(ctx context.Context, connection *client.Client) e
 		}
 		select {
 		case <-l.source.changed:
+		case <-l.installedSignal:
 		case <-check.C:
 		case err := <-watchResult:
 			return err
@@ -111,32 +123,106 @@ func (l *LiveMap) followPrefix(ctx context.Context, connection *client.Client) e
 	}
 }
 
-// updateMap brings HAProxy to the current state of source, and passes that state on unless HAProxy refuses it.
+// recordInstallation notes a new version of the file. It is safe to call during updateMap.
+func (l *LiveMap) recordInstallation(index uint64) {
+	l.installed.Store(&installation{index})
+	syncutil.Notify(l.installedSignal)
+}
+
+// updateMap brings HAProxy to the selected state of source, and passes that state on to the file.
 func (l *LiveMap) updateMap(ctx context.Context) error {
-	state, queue := l.source.takeState()
-	var err error
-	if state.hasHeldKeys || l.allowsEmpty {
-		err = l.sendState(ctx, state, queue)
+	// The order matters. A reload that starts after the search reads this file or a later one, and one that has ended
+	// before it shows as another process below.
+	installed, processID := l.installed.Load(), l.processID
+	isReloading, isVisible := true, true
+	if installed != l.status.Load().settled && processID != "" {
+		isReloading, isVisible = findHAProxyReload(procDirectory, processID)
 	}
+	if l.source.selection != nil && len(l.source.selection.faults) > 0 {
+		_ = l.useMap(ctx, func(runtimeapi.Map) error { return nil }) // Another process may accept those entries.
+	}
+	hasProgressed := l.source.hasProgressed.Swap(false)
+	state, isSelected, err := l.renderer.selectState(ctx, l.source, func(state *mirror, queue *deltaQueue) error {
+		if !state.hasHeldKeys && !l.allowsEmpty {
+			return nil
+		}
+		return l.serveState(ctx, state, queue)
+	})
 	if err != nil {
-		l.revision = "" // The commands of queue are lost.
-	} else {
-		l.refusal = nil
+		l.revision = "" // The commands of the queue are lost.
 	}
 	if ctx.Err() != nil {
 		return ctx.Err()
 	}
 	l.recordOutcome(state.index, err)
-	// Other failures do not hold the file back: the first start of HAProxy needs it, and with --strict its own
-	// rendering reports the entry. A refusal does, also while HAProxy is down, which could not start on that entry.
-	if l.refusal == nil {
+	if !isVisible && l.processID == processID {
+		l.logInvisibility()
+	}
+	if !isReloading && l.processID == processID || !state.hasHeldKeys && !l.allowsEmpty {
+		l.setStatus(func(status *liveStatus) { status.settled = installed })
+	}
+	// A failure to send does not hold the file back, because the next start of HAProxy needs it.
+	if isSelected {
 		l.accepted.adoptState(state)
+	}
+	if isSelected && hasProgressed {
+		l.accepted.hasProgressed.Store(true)
 	}
 	return err
 }
 
-// sendState uses a new connection, because an old one would stay with the previous process after a reload.
-func (l *LiveMap) sendState(ctx context.Context, state *mirror, queue deltaQueue) error {
+func (l *LiveMap) logInvisibility() {
+	if !l.hasLoggedInvisibility {
+		l.hasLoggedInvisibility = true
+		l.renderer.Logger.Warn("HAProxy's processes are not visible, so --wait cannot wait for a reload in progress; " +
+			"run render on HAProxy's Linux host, or in its PID namespace")
+	}
+}
+
+// serveState sends state to HAProxy. It fails with a faultError if the file must not get that state either.
+func (l *LiveMap) serveState(ctx context.Context, state *mirror, queue *deltaQueue) error {
+	err := l.useMap(ctx, func(target runtimeapi.Map) error { return l.sendState(target, state, queue) })
+	if refusal, isRefused := errors.AsType[*runtimeapi.RefusedEntriesError](err); isRefused {
+		l.renderer.Logger.Error("HAProxy refuses an entry", "error", refusal)
+		l.recordRefusal(state, refusal.Entries)
+	} else if _, hasFaults := errors.AsType[*faultError](err); hasFaults || err == nil {
+		return err
+	} else if l.accepted.hasVersion(state.version) {
+		return err
+	}
+	_, formatErr := l.listEntries(state)
+	return cmp.Or(formatErr, err)
+}
+
+// recordRefusal adds the items of state that have the lines in entries to the Renderer's constraints.
+func (l *LiveMap) recordRefusal(state *mirror, entries []runtimeapi.Entry) {
+	constraints, isRefused := *l.renderer.constraints.Load(), map[runtimeapi.Entry]bool{}
+	constraints.Refused = slices.DeleteFunc(slices.Clone(constraints.Refused), func(item Item) bool {
+		return !l.source.hasItem(item)
+	})
+	for _, entry := range entries {
+		if l.IsNetworkMap {
+			entry.Key = "" // HAProxy parses every network, whose line can have another key than its item.
+		}
+		isRefused[entry] = true
+	}
+	state.values.Scan(func(key, value string) bool {
+		entry := runtimeapi.Entry{Key: key, Value: value}
+		if l.IsNetworkMap {
+			entry.Key = ""
+		}
+		if isRefused[entry] && l.renderer.hasLine(key) {
+			constraints.Refused = append(constraints.Refused, Item{key, value})
+		}
+		return true
+	})
+	l.renderer.setConstraints(constraints)
+}
+
+// useMap opens a new connection, because an old one would stay with the previous process after a reload.
+func (l *LiveMap) useMap(ctx context.Context, use func(runtimeapi.Map) error) error {
+	previousID := l.processID
+	l.processID = ""
 	session, err := runtimeapi.Open(ctx, l.Address)
 	if err != nil {
 		return fmt.Errorf("%w: %w", errUnreachable, err)
@@ -146,15 +232,35 @@ func (l *LiveMap) sendState(ctx context.Context, state *mirror, queue deltaQueue
 	if err != nil {
 		return err
 	}
+	if target.ProcessID != previousID {
+		valueType, err := target.DetectValueType()
+		if err != nil {
+			return err
+		}
+		if l.renderer.setConstraints(mapConstraints{ValueType: valueType}) {
+			l.source.hasOutdatedFaults = true
+		}
+		l.revision = ""
+	}
+	l.processID = target.ProcessID
+	return use(target)
+}
+
+func (l *LiveMap) sendState(target runtimeapi.Map, state *mirror, queue *deltaQueue) error {
 	isKnown := target.Revision == l.revision
 	if isKnown && !queue.needsReplacement && len(queue.deltas) == 0 {
 		return nil
 	} else if !isKnown {
 		l.setStatus(func(status *liveStatus) { status.isSynchronized = false })
 	}
+	// A disk that fails must not keep a block from HAProxy, and the file's installation reports it.
+	_ = l.renderer.File.writeSentRecord(sentRecord{state.clusterID, state.index})
 	// The replacement also repairs a delta that has failed, or explains its failure.
 	if !isKnown || queue.needsReplacement || l.sendDeltas(target, queue.deltas) != nil {
 		if err := l.replaceMap(target, state); err != nil {
+			if len(queue.deltas) > 1 {
+				l.revision = "" // Some of them may have been applied.
+			}
 			return err
 		}
 	}
@@ -162,7 +268,7 @@ func (l *LiveMap) sendState(ctx context.Context, state *mirror, queue deltaQueue
 		l.renderer.Logger.Info("loaded the map into HAProxy",
 			"map", target.Name, "index", state.index, "key_count", state.values.Len())
 	}
-	target, err = l.findMap(session)
+	target, err := l.findMap(target.Session)
 	l.revision = target.Revision
 	return err
 }
@@ -175,6 +281,9 @@ func (l *LiveMap) sendDeltas(target runtimeapi.Map, deltas []delta) error {
 		if sentCount >= minTimedDeltaCount &&
 			time.Since(start)/time.Duration(sentCount)*time.Duration(len(deltas)-sentCount) > l.replacementTime {
 			return runtimeapi.ErrNeedsReplacement
+		}
+		if change.exists && !l.renderer.constraints.Load().ValueType.AcceptsValue(change.entry.Value) {
+			return runtimeapi.ErrNeedsReplacement // Its Formatter reports the fault.
 		}
 		if err := change.sendTo(target, l.hasOrderedLookups); err != nil {
 			return err
@@ -190,17 +299,11 @@ func (l *LiveMap) replaceMap(target runtimeapi.Map, state *mirror) (err error) {
 	if err != nil {
 		return err
 	}
-	if l.refusal != nil && l.refusingProcessID == target.ProcessID && slices.Contains(entries, l.refusal.Entry) {
-		return l.refusal
-	}
 	if l.hasOrderedLookups, err = target.HasOrderedLookups(); err != nil {
 		return err
 	}
 	err = target.ReplaceEntries(entries)
 	l.replacementTime = time.Since(start)
-	if refusal, isRefused := errors.AsType[*runtimeapi.RefusedEntryError](err); isRefused {
-		l.refusal, l.refusingProcessID = refusal, target.ProcessID
-	}
 	return err
 }
 
@@ -209,12 +312,10 @@ func (l *LiveMap) listEntries(state *mirror) ([]runtimeapi.Entry, error) {
 	var snapshot Snapshot
 	state.copyTo(&snapshot)
 	var content strings.Builder
-	output := &Output{Writer: bufio.NewWriterSize(&content, outputBufferSize)}
-	if err := errors.Join(l.renderer.Format(output, &snapshot), output.Flush()); err != nil {
+	output := newOutput(&content, snapshot.Prefix)
+	formatErr := errors.Join(l.renderer.formatSnapshot(output, &snapshot), output.Flush())
+	if err := cmp.Or(output.unrenderable.requireUsable(l.renderer.File.IsStrict), formatErr); err != nil {
 		return nil, err
-	}
-	if err := output.unrenderable.buildError(); err != nil && l.renderer.File.IsStrict {
-		return nil, fmt.Errorf("the map is unchanged because of --strict: %w", err)
 	}
 	entries := make([]runtimeapi.Entry, 0, len(snapshot.Items))
 	for line := range strings.Lines(strings.TrimPrefix(content.String(), fileHeader)) {
@@ -261,14 +362,14 @@ func isPathOf(name, path string) bool {
 func (l *LiveMap) recordOutcome(index uint64, err error) {
 	if err == nil {
 		l.failingSince, l.loggedError = time.Time{}, ""
-		l.setStatus(func(status *liveStatus) { *status = liveStatus{isSynchronized: true} })
+		l.setStatus(func(status *liveStatus) { *status = liveStatus{isSynchronized: true, settled: status.settled} })
 		return
 	}
 	if l.failingSince.IsZero() {
 		l.failingSince = time.Now()
 	}
 	next := liveStatus{isFailing: time.Since(l.failingSince) >= liveFailureDelay}
-	if errors.Is(err, runtimeapi.ErrRefused) || errors.Is(err, ErrUnrenderable) {
+	if _, hasFaults := errors.AsType[stepError](err); hasFaults || errors.Is(err, runtimeapi.ErrRefused) {
 		next = liveStatus{isFailing: true, failedIndex: index}
 	}
 	if next.isFailing && err.Error() != l.loggedError {
@@ -291,7 +392,11 @@ func (l *LiveMap) setStatus(update func(*liveStatus)) {
 func (l *LiveMap) qualifyReport(report *client.RendererReport) {
 	report.IsProbed = true
 	status := l.status.Load()
-	if status == nil || status.isSynchronized {
+	// A single run confirms nothing, so it has no reload to wait for.
+	if status == nil || status.isSynchronized && (!l.renderer.File.isWatched || status.settled == l.installed.Load()) {
+		return
+	} else if status.isSynchronized {
+		report.Index = min(report.Index, cmp.Or(status.settled, &installation{}).index)
 		return
 	}
 	report.Index = status.failedIndex

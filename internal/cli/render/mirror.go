@@ -17,6 +17,9 @@ import (
 	"github.com/hulvane/epilog/internal/model/kv"
 )
 
+// maxJournalLength is the number of transactions at which a rendering empties the journal, even without a change.
+const maxJournalLength = 1 << 14
+
 // mirror is a copy of the keys under a prefix at one index. It is safe for
 // concurrent use.
 type mirror struct {
@@ -37,9 +40,30 @@ type mirror struct {
 	values btree.Map[string, string]
 	// hasHeldKeys is set once any state of the mirror has had a key.
 	hasHeldKeys bool
-	// queue, if set, receives the changes of each transaction. changes collects those of the current one.
-	queue   *deltaQueue
-	changes []keyChange
+	// journal holds the transactions since the last takeState.
+	journal []transaction
+	// withheld and version are those of the selection, in a mirror that holds a selected state.
+	withheld *withheldKeys
+	version  uint64
+
+	// selection is nil before the first selectState. Only the goroutine that calls that uses it and hasOutdatedFaults.
+	selection *selection
+	// hasOutdatedFaults makes the next selectState try the withheld transactions again.
+	hasOutdatedFaults bool
+	// isWithholding is set while selection differs from values.
+	isWithholding atomic.Bool
+}
+
+// storedChange is the state of a key after an operation.
+type storedChange struct {
+	key string
+	storedValue
+}
+
+// transaction also lists the keys that it has set to what they were, since the proxy may have other values for them.
+type transaction struct {
+	author  string
+	changes []storedChange
 }
 
 // scanPrefix returns a mirror of the state that options select.
@@ -102,15 +126,18 @@ func (m *mirror) applyEvent(event *client.Event) error {
 	}
 	m.mutex.Lock()
 	defer m.mutex.Unlock()
+	var changes []storedChange
+	var isChanged bool
 	for i := range event.Ops {
-		if m.applyOp(&event.Ops[i]) {
+		opChanges := m.expandOp(&event.Ops[i])
+		isChanged, changes = m.applyChanges(opChanges) || isChanged, append(changes, opChanges...)
+	}
+	if len(changes) > 0 {
+		m.journal = append(m.journal, transaction{event.Author, changes})
+		if isChanged || m.isWithholding.Load() || len(m.journal) >= maxJournalLength {
 			m.changedIndex = event.Index
 			syncutil.Notify(m.changed)
 		}
-	}
-	if m.queue != nil {
-		m.queue.addTransaction(event.Author, m.changes, m.hasKey)
-		m.changes = nil
 	}
 	m.hasProgressed.Store(true)
 	m.index = max(m.index, event.Index)
@@ -118,92 +145,85 @@ func (m *mirror) applyEvent(event *client.Event) error {
 	return nil
 }
 
-func (m *mirror) applyOp(op *client.Op) (isChanged bool) {
+// expandOp returns what op does to each key of the current state.
+func (m *mirror) expandOp(op *client.Op) []storedChange {
 	switch op.Kind {
 	case client.OpPut:
 		item := m.copyItem(op.Key, op.Value)
-		previous, found := m.values.Get(item.Key)
-		if found && previous == item.Value {
-			return false
-		}
-		m.values.Delete(item.Key) // Set would keep the old key, and with it the old value's memory.
-		m.values.Set(item.Key, item.Value)
-		m.recordChange(keyChange{key: item.Key, oldValue: previous, newValue: item.Value, existed: found, exists: true})
-		return true
+		return []storedChange{{item.Key, storedValue{item.Value, true}}}
 	case client.OpDelete:
-		return m.deleteKey(strings.TrimPrefix(op.Key, m.prefix))
+		return []storedChange{{key: strings.TrimPrefix(op.Key, m.prefix)}}
 	case client.OpDeletePrefix:
-		return m.deleteRange(op.Key, string(kv.PrefixRange([]byte(op.Key)).End))
+		return m.expandRange(op.Key, string(kv.PrefixRange([]byte(op.Key)).End))
 	default:
-		return m.deleteRange(op.Key, op.End)
+		return m.expandRange(op.Key, op.End)
 	}
 }
 
-// deleteRange deletes the full keys from start to the exclusive end, which is
+// expandRange returns the deletions of the full keys from start to the exclusive end, which is
 // unbounded if empty. The range overlaps the prefix, and may extend beyond it.
-func (m *mirror) deleteRange(start, end string) (isChanged bool) {
+func (m *mirror) expandRange(start, end string) (changes []storedChange) {
 	relativeStart := strings.TrimPrefix(max(start, m.prefix), m.prefix)
 	relativeEnd, isBounded := strings.CutPrefix(end, m.prefix)
-	var keys []string
 	m.values.Ascend(relativeStart, func(key, _ string) bool {
 		if isBounded && key >= relativeEnd {
 			return false
 		}
-		keys = append(keys, key)
+		changes = append(changes, storedChange{key: key})
 		return true
 	})
-	for _, key := range keys {
-		m.deleteKey(key)
+	return changes
+}
+
+func (m *mirror) applyChanges(changes []storedChange) (isChanged bool) {
+	for _, change := range changes {
+		// Set alone would keep the old key, and with it the old value's memory.
+		previous, existed := m.values.Delete(change.key)
+		if change.Exists {
+			m.values.Set(change.key, change.Value)
+		}
+		isChanged = isChanged || change.storedValue != storedValue{previous, existed}
 	}
-	return len(keys) > 0
+	return isChanged
 }
 
-func (m *mirror) deleteKey(key string) (isChanged bool) {
-	previous, found := m.values.Delete(key)
-	if found {
-		m.recordChange(keyChange{key: key, oldValue: previous, existed: true})
-	}
-	return found
+func (m *mirror) hasItem(item Item) bool {
+	m.mutex.Lock()
+	defer m.mutex.Unlock()
+	value, exists := m.values.Get(item.Key)
+	return exists && value == item.Value
 }
 
-// recordChange stops at more changes than a queue takes, since the rest cannot alter that outcome.
-func (m *mirror) recordChange(change keyChange) {
-	if m.queue != nil && len(m.changes) <= maxDeltaCount {
-		m.changes = append(m.changes, change)
-	}
+// hasVersion reports whether m has adopted a selected state with version.
+func (m *mirror) hasVersion(version uint64) bool {
+	m.mutex.Lock()
+	defer m.mutex.Unlock()
+	return m.index != 0 && m.version == version
 }
 
-func (m *mirror) hasKey(key string) bool {
-	_, found := m.values.Get(key)
-	return found
-}
-
-// takeState returns the current state as a mirror of its own, and empties the queue that leads to it. The two share
+// takeState returns the current state as a mirror of its own, and empties the journal that leads to it. The two share
 // their tree until one changes, so this takes constant time.
-func (m *mirror) takeState() (*mirror, deltaQueue) {
+func (m *mirror) takeState() (*mirror, []transaction) {
 	m.mutex.Lock()
 	defer m.mutex.Unlock()
 	state := &mirror{
 		prefix: m.prefix, clusterID: m.clusterID, siteName: m.siteName, index: m.index, changedIndex: m.changedIndex,
 		values: *m.values.Copy(), hasHeldKeys: m.hasHeldKeys,
 	}
-	state.hasProgressed.Store(m.hasProgressed.Swap(false))
-	queue := *m.queue
-	m.queue.deltas, m.queue.needsReplacement = nil, false
-	return state, queue
+	journal := m.journal
+	m.journal = nil
+	return state, journal
 }
 
-// adoptState makes m equal to state, a result of takeState that is not used afterwards.
+// adoptState makes m equal to state, a result of selectState that is not used afterwards.
 func (m *mirror) adoptState(state *mirror) {
 	m.mutex.Lock()
 	defer m.mutex.Unlock()
-	if m.index == 0 || state.changedIndex > m.changedIndex {
+	if m.index == 0 || state.changedIndex > m.changedIndex || state.version != m.version {
 		syncutil.Notify(m.changed)
 	}
 	m.index, m.changedIndex, m.values, m.hasHeldKeys = state.index, state.changedIndex, state.values, state.hasHeldKeys
-	if state.hasProgressed.Load() {
-		m.hasProgressed.Store(true)
-	}
+	m.withheld, m.version = state.withheld, state.version
 }
 
 // extendIndex returns the highest index at which the prefix is known to be as at index.
@@ -227,6 +247,9 @@ func (m *mirror) copyTo(snapshot *Snapshot) (hasHeldKeys bool) {
 		return true
 	})
 	clear(items[len(items):cap(items)]) // Deleted keys must not stay reachable.
-	*snapshot = Snapshot{Prefix: m.prefix, Index: m.index, Items: items, clusterID: m.clusterID, siteName: m.siteName}
+	*snapshot = Snapshot{
+		Prefix: m.prefix, Index: m.index, Items: items, clusterID: m.clusterID, siteName: m.siteName,
+		withheld: m.withheld,
+	}
 	return m.hasHeldKeys
 }

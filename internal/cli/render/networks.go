@@ -27,7 +27,7 @@ func listNetworks(output *Output, snapshot *Snapshot) iter.Seq2[netip.Prefix, It
 		for _, item := range snapshot.Items {
 			network, isValid := match.ParseNetworkName(item.Key)
 			if !isValid && notation.ResemblesNetwork(item.Key) {
-				output.unrenderable.omitKey(snapshot.Prefix+item.Key, errMalformedNetwork)
+				output.unrenderable.skipUnmatchableKey(item, errMalformedNetwork)
 				continue
 			} else if !isValid {
 				if invalidCount == 0 {

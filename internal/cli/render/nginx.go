@@ -70,12 +70,12 @@ func writeNginxEntries(output *Output, snapshot *Snapshot, bucketSize int, isCas
 		}
 		key, err := escapeNginxLiteral(pattern)
 		if err != nil {
-			output.unrenderable.omitKey(snapshot.Prefix+item.Key, err)
+			output.unrenderable.omitKey(item, err)
 			continue
 		}
 		value, err := escapeNginxValue(item.Value)
 		if err != nil {
-			value = output.unrenderable.replaceValue(snapshot.Prefix+item.Key, err)
+			value = output.unrenderable.replaceValue(item, err)
 		}
 		totalEntrySize += entrySize
 		if !needsExactCase && isLong {
@@ -156,7 +156,7 @@ func writeNginxNetworks(output *Output, snapshot *Snapshot) {
 	for _, item := range listNetworks(output, snapshot) {
 		value, err := escapeNginxLiteral(item.Value)
 		if err != nil {
-			value = output.unrenderable.replaceValue(snapshot.Prefix+item.Key, err)
+			value = output.unrenderable.replaceValue(item, err)
 		}
 		if item.Key == "255.255.255.255/32" { // nginx takes this address for a parse error, unless it stands alone.
 			item.Key = "255.255.255.255"

@@ -7,6 +7,7 @@ import (
 	"log/slog"
 	"slices"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"github.com/hulvane/epilog/client"
@@ -29,7 +30,9 @@ type Renderer struct {
 	FirstEndpoint string
 	Prefix        string
 	Format        Formatter
-	File          File
+	// Matching describes the lookups in the output of Format.
+	Matching KeyMatching
+	File     File
 	// LiveMap, if set, also receives each change. Format must be the one that it names.
 	LiveMap *LiveMap
 	// AllowEmpty renders a prefix that is not known to have had keys, which is
@@ -53,6 +56,8 @@ type Renderer struct {
 	supersededIndex uint64
 	loggedWarnings  []string
 	reporter        *reporter
+	// constraints is nil while nothing is known of HAProxy.
+	constraints atomic.Pointer[mapConstraints]
 }
 
 // RenderOnce makes the file equal to the prefix at one index.
@@ -135,14 +140,20 @@ func (r *Renderer) keepCurrent(ctx context.Context) error {
 	return nil
 }
 
-// loadMirror scans a state of the prefix that is not older than the file.
+// loadMirror scans a state of the prefix that is not older than the file, or than the map in HAProxy.
 func (r *Renderer) loadMirror(ctx context.Context) (*mirror, error) {
 	state, hasContent, err := r.File.readState()
 	if err != nil {
 		return nil, err
 	}
+	if err := r.loadConstraints(); err != nil {
+		return nil, err
+	}
 	r.Client.ObserveSite(state.Site)
 	bound := client.WithMinIndex(state.Index)
+	if r.LiveMap != nil && state.Index != 0 {
+		bound = client.WithMinIndex(max(state.Index, r.File.readSentIndex(state.ClusterID)))
+	}
 	if state.Index == 0 && hasContent {
 		// The file's index is unknown, so only a current state is sure to be as new.
 		bound = client.WithMaxStaleness(client.FreshnessLimit)
@@ -254,14 +265,28 @@ func (r *Renderer) reloadReplacedFile(ctx context.Context, m *mirror) error {
 	return err
 }
 
+// installMirror installs the selected state of m. The mirror of a LiveMap holds one already.
 func (r *Renderer) installMirror(ctx context.Context, m *mirror) (err error) {
-	r.isPrefixKnown = m.copyTo(&r.snapshot) || r.isPrefixKnown
 	defer func() { r.reporter.recordInstallation(m, r.snapshot.Index, err) }()
+	if r.LiveMap != nil {
+		return r.installState(ctx, m)
+	}
+	state, isSelected, err := r.selectState(ctx, m, func(state *mirror, _ *deltaQueue) error {
+		return r.installState(ctx, state)
+	})
+	if !isSelected {
+		r.snapshot.Index = state.index // The failure is that of this index.
+	}
+	return err
+}
+
+func (r *Renderer) installState(ctx context.Context, state *mirror) error {
+	r.isPrefixKnown = state.copyTo(&r.snapshot) || r.isPrefixKnown
 	if !r.isPrefixKnown && !r.AllowEmpty {
 		return stepError{apitypes.RenderEmpty, fmt.Errorf(
 			"prefix %q has no keys at index %d; pass --allow-empty to render it", r.Prefix, r.snapshot.Index)}
 	}
-	result, err := r.File.install(ctx, r.Format, &r.snapshot, r.supersededIndex)
+	result, err := r.File.install(ctx, r.formatSnapshot, &r.snapshot, r.supersededIndex)
 	if result.isChanged {
 		r.Logger.Info("rendered file",
 			"path", r.File.Path, "index", r.snapshot.Index, "key_count", len(r.snapshot.Items))

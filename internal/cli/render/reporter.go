@@ -79,6 +79,9 @@ func (r *reporter) recordInstallation(source *mirror, index uint64, err error) {
 	r.mutex.Lock()
 	defer r.mutex.Unlock()
 	r.source, r.index, r.installFailure, r.readFailure = source, index, "", ""
+	if r.renderer.LiveMap != nil {
+		r.renderer.LiveMap.recordInstallation(index)
+	}
 	if failure, found := errors.AsType[stepError](err); found {
 		r.installFailure = failure.step
 	} else if err != nil && !errors.Is(err, errFileIsNewer) {

@@ -21,6 +21,12 @@ const (
 	reloadSuffix = ".reloaded"
 	// registrationSuffix names the file that holds the endpoint at which the output is registered.
 	registrationSuffix = ".registered"
+	// entriesSuffix names the file that starts with an entriesHeader.
+	entriesSuffix = ".entries"
+	// constraintsSuffix names the file that holds mapConstraints.
+	constraintsSuffix = ".haproxy"
+	// sentSuffix names the file that holds a sentRecord.
+	sentSuffix = ".sent"
 )
 
 // fileState records what an output file was last rendered from. It is written
@@ -113,23 +119,31 @@ func writeFileState(path string, state fileState, outputStatus fs.FileInfo) erro
 	if err != nil {
 		return err
 	}
-	// The key of a fingerprint matches in the proxy, so it is as private as the file's other keys.
-	isPrivate, mode := state.Fingerprint.Key != "", fs.FileMode(0o644)
-	if isPrivate {
-		mode = newFileMode
-	}
-	file, err := renameio.NewPendingFile(buildSiblingPath(path, stateSuffix),
-		renameio.WithTempDir(filepath.Dir(path)), renameio.WithPermissions(mode))
+	file, err := createPrivateSibling(path, stateSuffix, outputStatus)
 	if err != nil {
 		return err
 	}
 	defer func() { _ = file.Cleanup() }()
-	if isPrivate {
-		// After a run as root, the output's owner must still be able to render. Only root can change the owner.
-		_ = file.Chown(int(outputStatus.Sys().(*syscall.Stat_t).Uid), -1)
+	// The key of a fingerprint matches in the proxy, so it is as private as the file's other keys.
+	if state.Fingerprint.Key == "" {
+		if err := file.Chmod(0o644); err != nil {
+			return err
+		}
 	}
 	if _, err := file.Write(content); err != nil {
 		return err
 	}
 	return file.CloseAtomicallyReplace()
+}
+
+// createPrivateSibling starts a hidden file that only the owner of the output file at path can read. outputStatus is
+// that of the output, or nil if it does not exist.
+func createPrivateSibling(path, suffix string, outputStatus fs.FileInfo) (*renameio.PendingFile, error) {
+	file, err := renameio.NewPendingFile(buildSiblingPath(path, suffix),
+		renameio.WithTempDir(filepath.Dir(path)), renameio.WithPermissions(newFileMode))
+	if err == nil && outputStatus != nil {
+		// After a run as root, the output's owner must still be able to render. Only root can change the owner.
+		_ = file.Chown(int(outputStatus.Sys().(*syscall.Stat_t).Uid), -1)
+	}
+	return file, err
 }

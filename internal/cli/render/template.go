@@ -61,6 +61,7 @@ func (i storedInteger) Format(state fmt.State, verb rune) {
 const (
 	markUnprintableName = "_markUnprintable"
 	refuseIntegerName   = "_refuseInteger"
+	markArgumentName    = "_markArgument"
 )
 
 var templateFunctions = template.FuncMap{
@@ -71,6 +72,7 @@ var templateFunctions = template.FuncMap{
 	"fromJSON":          decodeJSON,
 	markUnprintableName: markUnprintable,
 	refuseIntegerName:   refuseInteger,
+	markArgumentName:    markArgument,
 	// These replace the built-in functions.
 	"print":    refuseUnescaped(fmt.Sprint),
 	"println":  refuseUnescaped(fmt.Sprintln),
@@ -163,8 +165,8 @@ func appendFunction(pipeline *parse.PipeNode, name string) {
 }
 
 // guardActions ends each pipeline of a range in list with refuseInteger, and if guardsOutput, each
-// that prints with markUnprintable.
-func guardActions(list *parse.ListNode, guardsOutput bool) {
+// that prints with markUnprintable. With marksArguments, each that can print stored text ends with markArgument.
+func guardActions(list *parse.ListNode, guardsOutput, marksArguments bool) {
 	if list == nil {
 		return
 	}
@@ -172,6 +174,9 @@ func guardActions(list *parse.ListNode, guardsOutput bool) {
 		var branch parse.BranchNode
 		switch node := node.(type) {
 		case *parse.ActionNode:
+			if marksArguments && canPrintStoredText(node.Pipe) {
+				appendFunction(node.Pipe, markArgumentName)
+			}
 			if guardsOutput && len(node.Pipe.Decl) == 0 {
 				appendFunction(node.Pipe, markUnprintableName)
 			}
@@ -183,8 +188,8 @@ func guardActions(list *parse.ListNode, guardsOutput bool) {
 		case *parse.WithNode:
 			branch = node.BranchNode
 		}
-		guardActions(branch.List, guardsOutput)
-		guardActions(branch.ElseList, guardsOutput)
+		guardActions(branch.List, guardsOutput, marksArguments)
+		guardActions(branch.ElseList, guardsOutput, marksArguments)
 	}
 }
 

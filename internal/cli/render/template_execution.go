@@ -17,18 +17,16 @@ type templateData struct {
 }
 
 // ParseTemplate returns a Formatter that executes a text/template. Stored text
-// that is not a plain word must pass through an escaping function. The Formatter
-// remembers its last rendering, so it serves one file and is not safe for concurrent use.
+// that is not a plain word must pass through an escaping function.
 func ParseTemplate(name, text string) (Formatter, error) {
 	parsed, err := template.New(name).Funcs(templateFunctions).Option("missingkey=error").Parse(text)
 	if err != nil {
 		return nil, err
 	}
 	for _, definition := range parsed.Templates() {
-		// A template without fromJSON is spared a call for each action.
-		guardActions(definition.Root, strings.Contains(text, "fromJSON"))
+		// A template without fromJSON, or without a proxy's syntax, is spared a call for each action.
+		guardActions(definition.Root, strings.Contains(text, "fromJSON"), proxySyntaxPattern.MatchString(text))
 	}
-	fallback := &templateFallback{template: parsed, printsKeys: keyFieldPattern.MatchString(text)}
 	return func(output *Output, snapshot *Snapshot) error {
 		data := templateData{Prefix: snapshot.Prefix, Index: snapshot.Index}
 		data.Items = make([]templateItem, len(snapshot.Items))
@@ -40,7 +38,7 @@ func ParseTemplate(name, text string) (Formatter, error) {
 		data.Fingerprint, data.FingerprintKey = entry.Value, entry.Key
 		content, err := executeTemplate(parsed, data)
 		if err != nil {
-			if data.Items, err = fallback.replaceItems(data, output); err != nil {
+			if data.Items, err = replaceItems(parsed, data, output); err != nil {
 				return err
 			}
 			if content, err = executeTemplate(parsed, data); err != nil {
@@ -52,7 +50,6 @@ func ParseTemplate(name, text string) (Formatter, error) {
 		} else if output.needsFingerprint {
 			return fmt.Errorf("template %s does not print .Fingerprint, which --probe asks the proxy for", name)
 		}
-		fallback.previousItems = data.Items
 		_, err = output.WriteString(content)
 		return err
 	}, nil
@@ -82,5 +79,9 @@ func executeTemplate(parsed *template.Template, data templateData) (string, erro
 	if err := checkEscaped(content.String()); err != nil {
 		return "", fmt.Errorf("template %s %w", parsed.Name(), err)
 	}
-	return content.String(), nil
+	text, err := checkMarkedArguments(content.String())
+	if err != nil {
+		return "", fmt.Errorf("template %s %w", parsed.Name(), err)
+	}
+	return text, nil
 }

@@ -1,6 +1,10 @@
 package render
 
-import "testing"
+import (
+	"testing"
+
+	"github.com/hulvane/epilog/internal/base/testutil"
+)
 
 func TestTemplatesRequireEscaping(t *testing.T) {
 	tests := []struct{ action, value, expected string }{
@@ -78,5 +82,45 @@ func TestTemplatesRequireEscaping(t *testing.T) {
 			t.Fatal(err)
 		}
 		checkFormat(t, format, test.expected, Item{"k", test.value})
+	}
+}
+
+func TestStoredTextIsNeverAParameterOfNginxOrAFlagOfHAProxy(t *testing.T) {
+	const quotedEntry, plainEntry = "{{nginx .Key}} {{nginx .Value}};", "{{.Key}} {{.Value}};"
+	// An empty expectation is an error.
+	tests := []struct{ action, key, value, expected string }{
+		{quotedEntry, "default", "a", ""},
+		{quotedEntry, "include", "/etc/passwd", ""},
+		{quotedEntry, "~test", "a", ""},
+		{quotedEntry, `\a`, "a", ""},
+		{plainEntry, "default", "a", ""},
+		{plainEntry, "proxy", "0.0.0.0/0", ""},
+		{`"{{.Key}}" 1;`, "default", "", ""},
+		{"map $a $b { # A; b\n  # c\n  " + plainEntry + " }", "default", "a", ""},
+		{`{{printf "%s %s;" .Key .Value}}`, "default", "a", ""},
+		{"{{$host := nginx .Key}}{{$host}} 1;", "~.", "", ""},
+		{"{{nginx (fromJSON .Value).host}} 1;", "k", `{"host":"d\u0065fault"}`, ""},
+		{"server_name a {{nginx .Key}};", "~.", "", ""},
+		{"location {{nginx .Key}} { return 200; }", "~.", "", ""},
+		{"acl a path {{haproxy .Key}}", "-f", "", ""},
+		{"http-request deny if { path {{.Key}} }", "-i", "", ""},
+		{"http-request deny if { path -- {{haproxy .Key}} }", "}", "", ""},
+
+		{quotedEntry, "a", "default", `"a" "default";`},
+		{quotedEntry, "a", "~b", `"a" "~b";`},
+		{plainEntry, "default.test", "include", "default.test include;"},
+		{"{{.Key}}.test 1;", "default", "", "default.test 1;"},
+		{"upstream {{.Key}} { server a; }", "default", "", "upstream default { server a; }"},
+		{"{{raw .Key}} 1;", "default", "", "default 1;"},
+		{`{{printf "default %s;" .Value}}`, "k", "a", "default a;"},
+		{`{{if eq .Key "default"}}default {{.Value}};{{end}}`, "default", "a", "default a;"},
+		{"{{.Key}}: {{.Value}}", "default", "-a", "default: -a"},
+		{"acl a path -- {{haproxy .Key}}", "-f", "", "acl a path -- '-f'"},
+		{"acl a hdr_val(a) {{.Value}}", "k", "-1", "acl a hdr_val(a) -1"},
+	}
+	for _, test := range tests {
+		format, err := ParseTemplate(test.action, "{{range .Items}}"+test.action+"{{end}}")
+		testutil.RequireNoError(t, err)
+		checkFormat(t, format, test.expected, Item{test.key, test.value})
 	}
 }

@@ -1,12 +1,16 @@
 package runtimeapi
 
 import (
+	"cmp"
 	"errors"
 	"fmt"
+	"io"
 	"iter"
 	"regexp"
+	"slices"
 	"strconv"
 	"strings"
+	"syscall"
 )
 
 // maxCommandSize is half of HAProxy's default tune.bufsize, which must hold a command with its payload. HAProxy
@@ -27,17 +31,17 @@ var (
 // end. Neither has a control character: HAProxy has no escape for a newline.
 type Entry struct{ Key, Value string }
 
-// RefusedEntryError names an entry that a converter of the map cannot parse.
-type RefusedEntryError struct {
-	Entry Entry
-	cause error
+// RefusedEntriesError names the entries that a converter of the map cannot parse, or that exceed HAProxy's buffer.
+type RefusedEntriesError struct {
+	Entries []Entry
+	cause   error
 }
 
-func (e *RefusedEntryError) Error() string {
-	return fmt.Sprintf("add the key %.200q: %v", e.Entry.Key, e.cause)
+func (e *RefusedEntriesError) Error() string {
+	return fmt.Sprintf("add the key %.200q: %v", e.Entries[0].Key, e.cause)
 }
 
-func (e *RefusedEntryError) Unwrap() error { return e.cause }
+func (e *RefusedEntriesError) Unwrap() error { return e.cause }
 
 // Map is a map of one Session's process.
 type Map struct {
@@ -48,7 +52,7 @@ type Map struct {
 	// a restart shows even if the process ID repeats, as it does in a container.
 	Revision  string
 	ProcessID string
-	session   *Session
+	Session   *Session
 }
 
 // ListMaps returns the maps that the process has loaded.
@@ -62,7 +66,7 @@ func (s *Session) ListMaps() (maps []Map, err error) {
 	}
 	for _, match := range mapPattern.FindAllStringSubmatch(answer, -1) {
 		revision := s.processID + " " + match[2] + " " + match[3]
-		maps = append(maps, Map{Name: match[1], Revision: revision, ProcessID: s.processID, session: s})
+		maps = append(maps, Map{Name: match[1], Revision: revision, ProcessID: s.processID, Session: s})
 	}
 	return maps, nil
 }
@@ -79,7 +83,7 @@ func (m Map) buildCommand(verb string, arguments ...string) string {
 // describeLookups returns a line for each kind of lookup that the configuration makes in the map, with its result
 // for subject.
 func (m Map) describeLookups(subject string) (iter.Seq[string], error) {
-	answer, err := m.session.sendCommand(m.buildCommand("get map", subject))
+	answer, err := m.Session.sendCommand(m.buildCommand("get map", subject))
 	return strings.SplitSeq(answer, "\n"), err
 }
 
@@ -96,7 +100,12 @@ func (m Map) HasOrderedLookups() (bool, error) {
 }
 
 // AddEntry adds an entry whose key the map lacks.
-func (m Map) AddEntry(entry Entry) error { return m.addEntries("add map", []Entry{entry}) }
+func (m Map) AddEntry(entry Entry) error {
+	if entry.getSize() > maxCommandSize {
+		return ErrNeedsReplacement
+	}
+	return m.addEntries("add map", []Entry{entry})
+}
 
 // addEntries uses a payload, in which nothing is syntax but the newline and the first space.
 // Unlike an argument, it can hold an empty value.
@@ -109,7 +118,7 @@ func (m Map) addEntries(verb string, entries []Entry) error {
 		command.WriteString(entry.Value)
 		command.WriteByte('\n')
 	}
-	return m.session.sendChange(command.String())
+	return m.Session.sendChange(command.String())
 }
 
 // DeleteEntry deletes an entry that the map has. Before version 2.9, HAProxy visits every entry to find it.
@@ -118,7 +127,7 @@ func (m Map) DeleteEntry(key string) error {
 	if len(command) > maxCommandSize {
 		return ErrNeedsReplacement
 	}
-	return m.session.sendChange(command)
+	return m.Session.sendChange(command)
 }
 
 // SetEntry changes the value of an entry that the map has, at the cost of DeleteEntry. subject must match that entry.
@@ -127,7 +136,7 @@ func (m Map) SetEntry(entry Entry, subject string) error {
 	if entry.Value == "" || len(command) > maxCommandSize {
 		return ErrNeedsReplacement // An argument cannot be empty.
 	}
-	if err := m.session.sendChange(command); err != nil {
+	if err := m.Session.sendChange(command); err != nil {
 		return err
 	}
 	// If a converter such as map_ip_int cannot parse the value, HAProxy 2.6 keeps the old one and reports no error.
@@ -150,43 +159,91 @@ func (m Map) SetEntry(entry Entry, subject string) error {
 // The entries of a version that failed take HAProxy's memory until the next commit. They are not cleared, because
 // `clear map` visits all current entries for each 100 that it deletes, while it blocks every lookup.
 func (m Map) ReplaceEntries(entries []Entry) error {
-	answer, err := m.session.sendCommand(m.buildCommand("prepare map"))
+	if err := m.addTrialVersion(entries); err != nil {
+		return err
+	}
+	verb, version, err := m.prepareVersion()
 	if err != nil {
 		return err
 	}
-	version := strings.TrimPrefix(answer, "New version created: ")
-	if _, err := strconv.ParseUint(version, 10, 32); err != nil {
-		return fmt.Errorf("%w `prepare map`: %.300q", ErrRefused, answer)
-	}
-	verb := "add map @" + version
+	// One attempt finds every refused entry, because each attempt takes memory.
+	refusal := &RefusedEntriesError{}
 	for len(entries) > 0 {
 		batch := entries[:countBatchEntries(entries)]
-		if err := m.addEntries(verb, batch); errors.Is(err, ErrRefused) {
-			return m.findRefusedEntry(verb, batch, err)
-		} else if err != nil {
+		if err = m.addEntries(verb, batch); errors.Is(err, ErrRefused) {
+			err = m.findRefusedEntries(verb, batch, err, refusal)
+		}
+		if err != nil {
 			return err
 		}
 		entries = entries[len(batch):]
 	}
-	return m.session.sendChange(m.buildCommand("commit map @" + version))
+	if len(refusal.Entries) > 0 {
+		return refusal
+	}
+	return m.Session.sendChange(m.buildCommand("commit map @" + version))
 }
+
+// prepareVersion returns a new, empty version, and the verb that adds entries to it.
+func (m Map) prepareVersion() (verb, version string, err error) {
+	answer, err := m.Session.sendCommand(m.buildCommand("prepare map"))
+	if err != nil {
+		return "", "", err
+	}
+	version = strings.TrimPrefix(answer, "New version created: ")
+	if _, err := strconv.ParseUint(version, 10, 32); err != nil {
+		return "", "", fmt.Errorf("%w `prepare map`: %.300q", ErrRefused, answer)
+	}
+	return "add map @" + version, version, nil
+}
+
+// addTrialVersion adds the largest of entries to a version that is never committed, for two reasons.
+//
+// Each thread of HAProxy caches the results of ordered lookups until an entry is added or deleted. A commit alone does
+// not invalidate them, so after the commit over an empty map, a lookup from just before it would stay "no match". The
+// commit deletes the entries of all earlier versions, so with this one it always deletes an entry.
+//
+// And HAProxy closes the connection at a command that exceeds tune.bufsize. That must show before the other entries
+// have taken memory.
+func (m Map) addTrialVersion(entries []Entry) error {
+	if len(entries) == 0 {
+		return nil
+	}
+	largest := slices.MaxFunc(entries, func(a, b Entry) int { return cmp.Compare(a.getSize(), b.getSize()) })
+	verb, _, err := m.prepareVersion()
+	if err != nil {
+		return err
+	}
+	err = m.addEntries(verb, []Entry{largest})
+	isClosed := errors.Is(err, io.EOF) || errors.Is(err, syscall.ECONNRESET) || errors.Is(err, syscall.EPIPE)
+	if isClosed && largest.getSize() > maxCommandSize {
+		return &RefusedEntriesError{[]Entry{largest}, fmt.Errorf("%w: its %d bytes exceed tune.bufsize",
+			ErrRefused, largest.getSize())}
+	} else if errors.Is(err, ErrRefused) {
+		return nil // The replacement finds this entry, and the others that are refused.
+	}
+	return err
+}
+
+func (e Entry) getSize() int { return len(e.Key) + len(e.Value) + len(" \n") }
 
 // countBatchEntries returns how many of entries, and at least one, the next payload takes.
 func countBatchEntries(entries []Entry) int {
 	var size int
 	for count, entry := range entries {
-		if size += len(entry.Key) + len(entry.Value) + len(" \n"); size > maxCommandSize && count > 0 {
+		if size += entry.getSize(); size > maxCommandSize && count > 0 {
 			return count
 		}
 	}
 	return len(entries)
 }
 
-// findRefusedEntry repeats a refused batch entry by entry, because HAProxy's error does not name the line.
-func (m Map) findRefusedEntry(verb string, batch []Entry, batchErr error) error {
+// findRefusedEntries repeats a refused batch entry by entry, because HAProxy's error does not name the line.
+func (m Map) findRefusedEntries(verb string, batch []Entry, batchErr error, refusal *RefusedEntriesError) error {
 	for i := range batch {
 		if err := m.addEntries(verb, batch[i:i+1]); errors.Is(err, ErrRefused) {
-			return &RefusedEntryError{batch[i], err}
+			refusal.Entries, refusal.cause = append(refusal.Entries, batch[i]), cmp.Or(refusal.cause, err)
+			batchErr = nil
 		} else if err != nil {
 			return err
 		}

@@ -1,0 +1,114 @@
+package render
+
+import (
+	"bufio"
+	"encoding/gob"
+	"errors"
+	"fmt"
+	"io/fs"
+	"os"
+	"slices"
+
+	"github.com/google/renameio/v2"
+)
+
+// entriesChunkSize is the number of items that are encoded at once, so that the record is never whole in memory.
+const entriesChunkSize = 4096
+
+// entriesHeader starts the record of the entries that an output file was rendered from. Chunks of items follow it.
+//
+// A file's syntax cannot be parsed back in general, and the store has no old values. So without this record, a
+// render that starts beside a fault could not keep the previous values of the keys in the fault's transaction.
+type entriesHeader struct {
+	Prefix, ClusterID, Site string
+	Index                   uint64
+	ItemCount               int
+	Withheld                [][]withheldEntry
+}
+
+type withheldEntry struct {
+	Key    string
+	Stored storedValue
+}
+
+// writeEntries returns the pending record of snapshot, for the output file at path, which has outputStatus.
+func writeEntries(path string, snapshot *Snapshot, outputStatus fs.FileInfo) (*renameio.PendingFile, error) {
+	header := entriesHeader{
+		Prefix: snapshot.Prefix, ClusterID: snapshot.clusterID, Site: snapshot.siteName, Index: snapshot.Index,
+		ItemCount: len(snapshot.Items),
+	}
+	if snapshot.withheld != nil {
+		for _, changes := range snapshot.withheld.groups {
+			entries := make([]withheldEntry, len(changes))
+			for i, change := range changes {
+				entries[i] = withheldEntry{change.key, change.storedValue}
+			}
+			header.Withheld = append(header.Withheld, entries)
+		}
+	}
+	file, err := createPrivateSibling(path, entriesSuffix, outputStatus)
+	if err != nil {
+		return nil, err
+	}
+	encoder := gob.NewEncoder(file)
+	err = encoder.Encode(header)
+	for chunk := range slices.Chunk(snapshot.Items, entriesChunkSize) {
+		if err == nil {
+			err = encoder.Encode(chunk)
+		}
+	}
+	if err != nil {
+		_ = file.Cleanup()
+		return nil, err
+	}
+	return file, nil
+}
+
+// readEntries returns the selected state that the file was last rendered from, or nil if there is no record of one
+// with prefix. A record that is older than the file, which an earlier release has then rendered, does not count.
+func (f *File) readEntries(prefix string) (*mirror, error) {
+	path, err := resolveLinks(f.Path)
+	if err != nil {
+		return nil, err
+	}
+	state, err := readFileState(path)
+	if err != nil || state.Index == 0 {
+		return nil, err
+	}
+	file, err := os.Open(buildSiblingPath(path, entriesSuffix))
+	if errors.Is(err, fs.ErrNotExist) {
+		return nil, nil
+	} else if err != nil {
+		return nil, err
+	}
+	defer file.Close()
+	decoder := gob.NewDecoder(bufio.NewReader(file))
+	var header entriesHeader
+	if err := decoder.Decode(&header); err != nil {
+		return nil, fmt.Errorf("read %s: %w", file.Name(), err)
+	} else if header.Prefix != prefix || header.Index < state.Index {
+		return nil, nil
+	}
+	m := &mirror{
+		prefix: prefix, clusterID: header.ClusterID, siteName: header.Site, index: header.Index,
+		withheld: &withheldKeys{},
+	}
+	for count := 0; count < header.ItemCount; {
+		var chunk []Item
+		if err := decoder.Decode(&chunk); err != nil {
+			return nil, fmt.Errorf("read %s: %w", file.Name(), err)
+		}
+		for _, item := range chunk {
+			m.values.Load(item.Key, item.Value)
+		}
+		count += len(chunk)
+	}
+	for _, entries := range header.Withheld {
+		changes := make([]storedChange, len(entries))
+		for i, entry := range entries {
+			changes[i] = storedChange{entry.Key, entry.Stored}
+		}
+		m.withheld.groups = append(m.withheld.groups, changes)
+	}
+	return m, nil
+}

@@ -1,0 +1,70 @@
+package render
+
+import (
+	"fmt"
+	"os"
+	"path/filepath"
+	"strings"
+	"testing"
+
+	"github.com/hulvane/epilog/internal/base/testutil"
+)
+
+// writeProcess describes a process under directory as Linux does. Its start time is its ID.
+func writeProcess(t *testing.T, directory string, id, parentID int, name, arguments, status string) {
+	path := filepath.Join(directory, fmt.Sprint(id))
+	testutil.RequireNoError(t, os.MkdirAll(path, 0o700))
+	for file, content := range map[string]string{
+		"comm": name + "\n", "cmdline": strings.ReplaceAll(arguments, " ", "\x00"), "status": status,
+		"stat": fmt.Sprintf("%d (%s) S %d%s %[1]d%[5]s\n", id, name, parentID, strings.Repeat(" 0", 17),
+			strings.Repeat(" 0", 30)),
+	} {
+		testutil.RequireNoError(t, os.WriteFile(filepath.Join(path, file), []byte(content), 0o600))
+	}
+}
+
+func TestHAProxyReloadIsFoundInEachProcessModel(t *testing.T) {
+	const idle, loading = "SigBlk:\t0000\nSigCgt:\t0800\n", "SigBlk:\t0800\nSigCgt:\t0000\n"
+	tests := []struct {
+		name, masterStatus string
+		otherID, parentID  int
+		arguments          string
+		expected           bool
+	}{
+		{"master reads the configuration", loading, 15, 1, "haproxy", true},
+		{"master has started another worker", idle, 30, 10, "haproxy", true},
+		{"process with -sf", idle, 30, 1, "haproxy -sf 7", true},
+		{"previous worker", idle, 15, 10, "haproxy", false},
+		{"another HAProxy", idle, 30, 1, "haproxy -sf 8", false},
+	}
+	for _, test := range tests {
+		directory := t.TempDir()
+		writeProcess(t, directory, 10, 1, "haproxy", "haproxy -W", test.masterStatus)
+		writeProcess(t, directory, 20, 10, "haproxy", "haproxy -W", "NSpid:\t20\t7\n")
+		writeProcess(t, directory, test.otherID, test.parentID, "haproxy", test.arguments, "")
+		if isReloading, isVisible := findHAProxyReload(directory, "7"); isReloading != test.expected || !isVisible {
+			t.Errorf("%s: isReloading = %t, isVisible = %t, expected %t and true",
+				test.name, isReloading, isVisible, test.expected)
+		}
+	}
+}
+
+func TestReloadWaitsBeforeNginxRunsOutOfProcesses(t *testing.T) {
+	const workerCount = 32
+	directory := t.TempDir()
+	writeProcess(t, directory, 10, 1, "nginx", "nginx: master process", "")
+	for i := range workerCount {
+		writeProcess(t, directory, 100+i, 10, "nginx", "nginx: worker process", "")
+	}
+	nginx, other := &File{ReloadCommand: "nginx -s reload"}, &File{ReloadCommand: "systemctl reload coredns"}
+	var oldCount int
+	for ; oldCount < maxNginxProcessCount && nginx.checkNginxProcesses(directory) == nil; oldCount += workerCount {
+		for i := range workerCount {
+			writeProcess(t, directory, 1000+oldCount+i, 10, "nginx", "nginx: worker process is shutting down", "")
+		}
+	}
+	if expected := maxNginxProcessCount - 2*workerCount; oldCount != expected {
+		t.Errorf("the reloads stop at %d old workers, expected %d, which leaves room for one more", oldCount, expected)
+	}
+	testutil.RequireNoError(t, other.checkNginxProcesses(directory))
+}
