@@ -415,16 +415,24 @@ Each entry says who found the bug, how it showed, its cause, its fix and its tes
 ## Rendered files and proxies
 
 - [deleted-shared-file-goes-back](rendering/deleted-shared-file-goes-back.md): A deleted shared file could go back to an older index
+- [first-key-of-empty-map-never-matches](rendering/first-key-of-empty-map-never-matches.md): The first key of an empty HAProxy map missed its client
 - [haproxy-map-rewrites-networks](rendering/haproxy-map-rewrites-networks.md): `haproxy-map` changed its keys if every one was a network
+- [haproxy-reload-lifts-confirmed-block](rendering/haproxy-reload-lifts-confirmed-block.md): A reload of HAProxy lifted a confirmed block
+- [lua-max-staleness-understates-age](rendering/lua-max-staleness-understates-age.md): The Lua module's `max_staleness` understated the age
 - [moved-rendered-file-is-not-reloaded](rendering/moved-rendered-file-is-not-reloaded.md): A rendered file that was moved away and back was not reloaded
 - [nginx-blocks-cut-capture](rendering/nginx-blocks-cut-capture.md): Rendered nginx blocks cut a capture at `$request_id`
 - [nginx-blocks-lose-captures-in-cache-update](rendering/nginx-blocks-lose-captures-in-cache-update.md): Rendered nginx blocks lost `$1` in a background cache update
 - [nginx-geo-broadcast-network](rendering/nginx-geo-broadcast-network.md): A bogon list stopped nginx from starting
 - [nginx-map-ignores-case-by-default](rendering/nginx-map-ignores-case-by-default.md): An nginx map ignored case by default
 - [nginx-reload-accepts-respawned-worker](rendering/nginx-reload-accepts-respawned-worker.md): nginx's reload script took a respawned worker for a reload
+- [nginx-reload-loses-lua-rules](rendering/nginx-reload-loses-lua-rules.md): A reload of nginx lost the Lua module's rules and index
 - [nginx-reload-succeeds-when-master-dies](rendering/nginx-reload-succeeds-when-master-dies.md): nginx's reload script succeeded if the master died
 - [proxies-match-other-keys](rendering/proxies-match-other-keys.md): nginx and HAProxy matched keys that Epilog does not
+- [range-deletions-stall-lua-workers](rendering/range-deletions-stall-lua-workers.md): A series of range deletions stalled nginx's workers
 - [reader-changes-result-of-wait](rendering/reader-changes-result-of-wait.md): A read-only token made another team's `--wait` pass
+- [refused-value-stops-haproxy](rendering/refused-value-stops-haproxy.md): A value that HAProxy refuses could reach its file, or stop that file
+- [reloads-exhaust-nginx-processes](rendering/reloads-exhaust-nginx-processes.md): Reloads filled nginx's process table
+- [render-crash-takes-haproxy-map-back](rendering/render-crash-takes-haproxy-map-back.md): A crash of `render` took HAProxy's map back
 - [render-mixes-two-clusters](rendering/render-mixes-two-clusters.md): A rendered file mixed two clusters
 - [render-never-reloads-after-once](rendering/render-never-reloads-after-once.md): A proxy kept its old rules after `render --once`
 - [render-omits-network-and-wait-passes](rendering/render-omits-network-and-wait-passes.md): `--wait` passed although a rendered file lacked a network
@@ -437,7 +445,9 @@ Each entry says who found the bug, how it showed, its cause, its fix and its tes
 - [renderers-share-a-name](rendering/renderers-share-a-name.md): A live `render` hid a dead one with the same host name and path
 - [template-changes-stored-text](rendering/template-changes-stored-text.md): Templates rendered wrong text, and let a value be HAProxy syntax
 - [template-json-changes-text-or-breaks-yaml](rendering/template-json-changes-text-or-breaks-yaml.md): A template's `json` changed text or broke YAML
+- [template-key-becomes-nginx-syntax](rendering/template-key-becomes-nginx-syntax.md): A key in a template became a parameter of nginx
 - [template-orders-decimals-as-text](rendering/template-orders-decimals-as-text.md): A template took 10.0 for less than 9.5
+- [unrenderable-key-installs-half-a-transaction](rendering/unrenderable-key-installs-half-a-transaction.md): One unrenderable key installed half of a transaction
 - [wait-passes-after-interrupted-nginx-reload](rendering/wait-passes-after-interrupted-nginx-reload.md): `--wait` passed early after an interrupted nginx reload
 - [wait-passes-after-rendered-file-is-overwritten](rendering/wait-passes-after-rendered-file-is-overwritten.md): `--wait` passed after another program had overwritten a rendered file
 - [wait-passes-before-nginx-reloads](rendering/wait-passes-before-nginx-reloads.md): `--wait` passed before nginx had reloaded

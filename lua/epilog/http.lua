@@ -18,6 +18,7 @@ local http = {}
 ---@field is_tls boolean
 
 ---@class epilog.Request
+---@field method string? The default is GET.
 ---@field path string
 ---@field query table<string, string?>
 ---@field headers table<string, string>
@@ -54,7 +55,7 @@ function http.decode_object(text)
     return object
 end
 
----Sends a GET through socket, which is then at the body. It raises a Failure for any status but 200.
+---Sends a request through socket, which is then at the body. It raises a Failure for any status but 200.
 ---@param socket epilog.Socket
 ---@param endpoint epilog.Endpoint
 ---@param request epilog.Request
@@ -66,8 +67,8 @@ function http.send_request(socket, endpoint, request)
         http.require_result(socket:sslhandshake(false, request.tls_name or endpoint.host, true))
     end
     local lines = {
-        string.format("GET %s?%s HTTP/1.0\r\nHost: %s:%d\r\n", request.path, ngx.encode_args(request.query),
-            endpoint.host, endpoint.port),
+        string.format("%s %s?%s HTTP/1.0\r\nHost: %s:%d\r\n", request.method or "GET", request.path,
+            ngx.encode_args(request.query), endpoint.host, endpoint.port),
     }
     for name, value in pairs(request.headers) do
         lines[#lines + 1] = name .. ": " .. value .. "\r\n"

@@ -40,6 +40,13 @@ function Rules:load_value(key, value)
     storage.networks:add_key(key)
 end
 
+---Iterates over the keys and values. self must be the newest version, and remain so.
+---@return fun(values: table<string, string>, key: string?): string, string
+---@return table<string, string>
+function Rules:iterate_values()
+    return next, self.storage.values
+end
+
 ---One operation of a transaction. Without value it deletes key, or with is_range the keys from key to before end_key.
 ---@class epilog.Change
 ---@field key string
@@ -77,6 +84,16 @@ function Rules:apply_transaction(index, changes)
         end
     end
     return self.successor
+end
+
+---Returns the transaction that has followed this version, as changes of single keys.
+---@return epilog.Change[]
+function Rules:list_next_changes()
+    local changes = {}
+    for key in pairs(self.replaced) do
+        changes[#changes + 1] = { key = key, value = self.successor:read_value(key) }
+    end
+    return changes
 end
 
 ---Is get_value without the check of the prefix.

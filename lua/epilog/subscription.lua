@@ -1,5 +1,7 @@
 -- Keeps one worker's copy of a prefix current: it scans once, and then follows a watch from one endpoint to the next.
+local Cache = require "epilog.cache"
 local Rules = require "epilog.rules"
+local clock = require "epilog.clock"
 local http = require "epilog.http"
 
 -- A node that is staler than the cluster's promise is left for another, if there is a fresh one.
@@ -16,6 +18,11 @@ local RETRY_DELAY_SECONDS = 0.25
 -- A transaction is applied without a pause, and each deleted range visits every key. Past these limits a new scan
 -- replaces it, between whose pages the worker serves requests from the previous rules.
 local MAX_LINE_SIZE, MAX_RANGE_COUNT = 4 * 1024 * 1024, 4
+-- A series of transactions with ranges is replaced by a scan too, once it has taken this long beyond that share of the
+-- worker's time. Otherwise the changes behind it would wait for every one of them.
+local RANGE_BURST_SECONDS, RANGE_TIME_SHARE = 0.5, 0.1
+-- A socket that has lines never makes the worker wait, so the watch pauses for its requests after this long.
+local BUSY_SECONDS = 0.005
 -- After these failures no watch can continue the copy.
 local RESCAN_CODES = { compacted = true, history_mismatch = true, internal = true }
 
@@ -27,20 +34,30 @@ local RESCAN_CODES = { compacted = true, history_mismatch = true, internal = tru
 ---@field tls_name string? The name in the certificates of https endpoints. The default is the endpoint's host.
 ---@field max_staleness number? The age in seconds past which get_rules fails. By default the last rules stay in use.
 ---@field load_timeout number? How many seconds a request waits for a new worker's first scan. The default is 10.
+---@field cache_directory string? Where the last rules are kept for the next workers.
 
 local OPTION_TYPES = {
     prefix = "string", endpoints = "table", token_file = "string", site = "string", tls_name = "string",
-    max_staleness = "number", load_timeout = "number",
+    max_staleness = "number", load_timeout = "number", cache_directory = "string",
 }
+
+---A state of the node that was the newest committed one at fresh_at.
+---@class epilog.Barrier
+---@field index number
+---@field fresh_at number
 
 ---@class epilog.Subscription
 ---@field private options epilog.Options
 ---@field private endpoints epilog.Endpoint[]
 ---@field private rules epilog.Rules?
----@field private index number The newest index at which the prefix is as in rules.
+---@field private index number The newest index at which the prefix is as in rules, or else that of the cache.
 ---@field private cluster_id string? The cluster to which index belongs.
 ---@field private site string? The site whose state rules is.
 ---@field private fresh_at number A time at which rules was the newest committed state.
+---@field private cache epilog.Cache?
+---@field private is_cache_writer boolean Set in one worker, since all would write the same.
+---@field private started_at number
+---@field private range_reset_at number When the time spent on ranges is back within RANGE_TIME_SHARE.
 ---@field private needs_scan boolean
 ---@field private attempt integer Counts through the endpoints twice: with the freshness limit, and then without.
 ---@field private is_running boolean
@@ -72,9 +89,12 @@ function Subscription.new(options)
         endpoints[index] = http.parse_endpoint(text) or
             error(string.format("epilog: the endpoint is %q, expected HOST:PORT or https://HOST:PORT", text), 3)
     end
+    local cache = Cache.open(options)
+    local header = cache and cache:read_header() or {}
     return setmetatable({
-        options = options, endpoints = endpoints, index = 0, fresh_at = 0, needs_scan = true, attempt = 0,
-        is_running = false, failures = {},
+        options = options, endpoints = endpoints, index = tonumber(header.index) or 0, cluster_id = header.cluster_id,
+        site = header.site, fresh_at = -math.huge, needs_scan = true, attempt = 0, is_running = false, failures = {},
+        cache = cache, is_cache_writer = ngx.worker.id() == 0, started_at = clock.read_time(), range_reset_at = 0,
     }, Subscription)
 end
 
@@ -100,6 +120,7 @@ end
 
 ---@param ops table[]
 ---@return epilog.Change[]? changes Absent if a scan must replace the transaction.
+---@return boolean? has_range
 local function decode_changes(ops)
     local changes, range_count = {}, 0
     for index, op in ipairs(ops) do
@@ -116,7 +137,7 @@ local function decode_changes(ops)
             return nil
         end
     end
-    return range_count <= MAX_RANGE_COUNT and changes or nil
+    return range_count <= MAX_RANGE_COUNT and changes or nil, range_count > 0
 end
 
 ---@private
@@ -148,12 +169,11 @@ function Subscription:scan_prefix(socket, endpoint, query)
         tls_name = self.options.tls_name,
     }
     if not self.rules and query.max_staleness then
-        -- Requests wait for this scan, which itself waits for no index. A slow node gets the longer timeout
-        -- in the round without max_staleness.
-        request.read_timeout_ms = SILENCE_TIMEOUT_MS
+        -- Requests wait for this scan. A slow node gets the longer timeout in the round without max_staleness.
+        request.read_timeout_ms, query.timeout = SILENCE_TIMEOUT_MS, "1s"
     end
     query.site = self.options.site -- Unlike the header, the parameter refuses a misspelled name.
-    local started_at, rules, first_headers = ngx.now(), nil, nil
+    local started_at, rules, first_headers = clock.read_time(), nil, nil
     repeat
         request.query.prefix, request.query.limit = self.options.prefix, PAGE_SIZE
         local headers = http.send_request(socket, endpoint, request)
@@ -165,20 +185,39 @@ function Subscription:scan_prefix(socket, endpoint, query)
         end
         request.query = { cursor = page.cursor }
     until not page.cursor
-    self.rules, self.index, self.needs_scan = rules, rules.index, false
+    self.rules, self.index, self.needs_scan, self.range_reset_at = rules, rules.index, false, 0
     local requested_site = request.headers["Epilog-Site"]
     self.cluster_id = first_headers["epilog-cluster"]
     self.site = first_headers["epilog-site"] or requested_site ~= "?" and requested_site or nil
     self.fresh_at = started_at - (tonumber(first_headers["epilog-staleness-ms"]) or math.huge) / 1000
+    self:save_cache()
 end
 
----Scans a state that is not older than the rules in use.
+---@private
+function Subscription:save_cache()
+    if self.cache and self.is_cache_writer then
+        self.cache:save_rules(self.rules, self.cluster_id, self.site)
+        self.cache:record_freshness(self.fresh_at)
+    end
+end
+
+---Gives a worker without rules those of its predecessors. They can be old, so this is the last resort: it waits until
+---no endpoint has a fresh state, or the requests have waited for as long as a silent node is given.
+---@private
+function Subscription:fall_back_to_cache()
+    local has_waited = clock.read_time() - self.started_at >= SILENCE_TIMEOUT_MS / 1000
+    if not self.rules and self.cache and (has_waited or self.attempt + 1 >= #self.endpoints) then
+        self.rules, self.fresh_at = self.cache:load_rules(self.options.prefix)
+    end
+end
+
+---Scans a state that is not older than the rules in use, or those of the previous workers.
 ---@private
 ---@param socket epilog.Socket
 ---@param endpoint epilog.Endpoint
 ---@param max_staleness string?
 function Subscription:load_rules(socket, endpoint, max_staleness)
-    local min_index = self.rules and string.format("%.0f", self.index)
+    local min_index = self.index > 0 and string.format("%.0f", self.index) or nil
     local is_loaded, failure = pcall(self.scan_prefix, self, socket, endpoint,
         { min_index = min_index, max_staleness = max_staleness })
     if is_loaded then
@@ -189,6 +228,45 @@ function Subscription:load_rules(socket, endpoint, max_staleness)
     -- The node is behind, or the cluster was restored or replaced. A state that the leader confirms is right in both.
     socket:close()
     self:scan_prefix(socket, endpoint, { consistency = "linearizable" })
+end
+
+---Asks endpoint for its current index, beside the watch.
+---
+---A line of the watch does not tell how long it has waited in the node, the network or the socket. So the rules count
+---as fresh only once the watch has passed an index that the node has named in the answer to a request of known time.
+---@private
+---@param endpoint epilog.Endpoint
+---@return epilog.Barrier?
+function Subscription:fetch_barrier(endpoint)
+    local socket, sent_at = ngx.socket.tcp(), clock.read_time()
+    local is_answered, headers = pcall(http.send_request, socket, endpoint, {
+        method = "HEAD", path = "/v1/watch", query = { prefix = self.options.prefix }, headers = self:build_headers(),
+        read_timeout_ms = SILENCE_TIMEOUT_MS, tls_name = self.options.tls_name,
+    })
+    socket:close()
+    if not is_answered or headers["epilog-cluster"] ~= self.cluster_id then
+        return nil
+    end
+    local index, staleness_ms = tonumber(headers["epilog-index"]), tonumber(headers["epilog-staleness-ms"])
+    return index and staleness_ms and { index = index, fresh_at = sent_at - staleness_ms / 1000 }
+end
+
+---Advances fresh_at with the barriers that the watch has passed, and requests another if one is due.
+---@private
+---@param endpoint epilog.Endpoint
+---@param barriers { requested_at: number, [integer]: epilog.Barrier }
+function Subscription:track_freshness(endpoint, barriers)
+    -- A line comes each second, and a fresh node can be FRESHNESS_LIMIT_SECONDS behind. A quarter of the rest is spent.
+    local interval = (self.options.max_staleness - FRESHNESS_LIMIT_SECONDS - 1) / 4
+    if clock.read_time() - barriers.requested_at >= math.max(interval, 0.5) then
+        barriers[#barriers + 1], barriers.requested_at = self:fetch_barrier(endpoint), clock.read_time()
+    end
+    while barriers[1] and barriers[1].index <= self.index do
+        self.fresh_at = math.max(self.fresh_at, table.remove(barriers, 1).fresh_at)
+        if self.cache then
+            self.cache:record_freshness(self.fresh_at)
+        end
+    end
 end
 
 ---Applies transactions until the watch has lasted its time, or a scan is needed.
@@ -209,35 +287,52 @@ function Subscription:follow_watch(socket, endpoint, max_staleness)
     local site = headers["epilog-site"] or self.site
     self.site = self.site or site
     self.needs_scan = headers["epilog-cluster"] ~= self.cluster_id or site ~= self.site
-    local deadline = ngx.now() + (max_staleness and FRESH_WATCH_SECONDS or STALE_WATCH_SECONDS)
-    while not self.needs_scan and ngx.now() < deadline and not ngx.worker.exiting() do
+    local deadline = clock.read_time() + (max_staleness and FRESH_WATCH_SECONDS or STALE_WATCH_SECONDS)
+    local barriers, busy_seconds = { requested_at = -math.huge }, 0
+    if self.cache and not self.cache:is_current() and not self.needs_scan then
+        self:save_cache()
+    end
+    while not self.needs_scan and clock.read_time() < deadline and not ngx.worker.exiting() do
         -- A line that the connection has cut short is returned as an error, so no part of it is applied.
         local line = http.require_result(socket:receive("*l"))
-        self.needs_scan = #line > MAX_LINE_SIZE or not self:apply_event(http.decode_object(line), max_staleness ~= nil)
+        local received_at = clock.read_time()
+        self.needs_scan = #line > MAX_LINE_SIZE or not self:apply_event(http.decode_object(line))
+        busy_seconds = busy_seconds + clock.read_time() - received_at
         if max_staleness then
             self.failures[endpoint.name] = nil
+        end
+        if self.options.max_staleness then
+            self:track_freshness(endpoint, barriers)
+        end
+        if self.cache and self.cache:is_full() then
+            self:save_cache()
+        elseif busy_seconds >= BUSY_SECONDS then
+            ngx.sleep(busy_seconds / 4)
+            busy_seconds = 0
         end
     end
 end
 
 ---@private
 ---@param event table
----@param is_fresh boolean Whether the node ends the watch once it is stale.
 ---@return boolean is_applied
-function Subscription:apply_event(event, is_fresh)
+function Subscription:apply_event(event)
     if event.ops and event.index > self.index then
-        local changes = decode_changes(event.ops)
-        if not changes then
+        local started_at, previous = clock.read_time(), self.rules --[[@as epilog.Rules]]
+        local changes, has_range = decode_changes(event.ops)
+        if not changes or has_range and self.range_reset_at - started_at > RANGE_BURST_SECONDS / RANGE_TIME_SHARE then
             return false
         end
-        self.rules = self.rules:apply_transaction(event.index, changes)
+        self.rules = previous:apply_transaction(event.index, changes)
+        if has_range then
+            local seconds = clock.read_time() - started_at
+            self.range_reset_at = math.max(self.range_reset_at, started_at) + seconds / RANGE_TIME_SHARE
+        end
+        if self.cache and self.cache:is_current() then
+            self.cache:append_transaction(event.index, has_range and previous:list_next_changes() or changes)
+        end
     end
     self.index = math.max(self.index, event.index)
-    -- Only a quiet watch has lines with a staleness.
-    local staleness = event.staleness_ms and event.staleness_ms / 1000 or is_fresh and FRESHNESS_LIMIT_SECONDS
-    if staleness then
-        self.fresh_at = math.max(self.fresh_at, ngx.now() - staleness)
-    end
     return true
 end
 
@@ -268,6 +363,7 @@ function Subscription:run_attempt()
         self.failures[endpoint.name] = failure.code
         ngx.log(ngx.ERR, "epilog: cannot follow the prefix ", self.options.prefix, " at ", description)
     end
+    self:fall_back_to_cache()
     self.attempt = (self.attempt + 1) % (2 * count)
     if self.attempt > 0 then
         return true
@@ -298,17 +394,17 @@ end
 function Subscription:get_rules()
     local options = self.options
     if not self.rules then
-        local deadline = ngx.now() + (options.load_timeout or 10)
-        while not self.rules and not self.round_failure and ngx.now() < deadline do
+        local deadline = clock.read_time() + (options.load_timeout or 10)
+        while not self.rules and not self.round_failure and clock.read_time() < deadline do
             ngx.sleep(0.01)
         end
     end
     if not self.rules then
         error(string.format("epilog: the prefix %q is not loaded: %s", options.prefix,
             self.round_failure or "load_timeout has passed"))
-    elseif options.max_staleness and ngx.now() - self.fresh_at > options.max_staleness then
+    elseif options.max_staleness and clock.read_time() - self.fresh_at > options.max_staleness then
         error(string.format("epilog: the prefix %q may be %.1f s old, over the max_staleness of %g s", options.prefix,
-            ngx.now() - self.fresh_at, options.max_staleness))
+            clock.read_time() - self.fresh_at, options.max_staleness))
     end
     return self.rules
 end

@@ -14,11 +14,12 @@
 ---@class epilog.Nginx
 ---@field ERR integer
 ---@field log fun(level: integer, ...: string)
----@field now fun(): number
+---@field md5 fun(text: string): string
+---@field config { prefix: fun(): string }
 ---@field sleep fun(seconds: number)
 ---@field encode_args fun(arguments: table<string, string?>): string
 ---@field decode_base64 fun(text: string): string?
 ---@field socket { tcp: fun(): epilog.Socket }
 ---@field timer { at: epilog.StartTimer, every: epilog.StartTimer }
----@field worker { exiting: fun(): boolean }
+---@field worker { exiting: (fun(): boolean), id: fun(): integer? }
 ngx = {}

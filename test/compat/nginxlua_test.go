@@ -44,13 +44,17 @@ server { listen 8080; location / { content_by_lua_block {
 // startLuaProxy runs nginx with one process, so that one answer stands for the proxy.
 // The server of httpDirectives must listen on 8080, which is replaced.
 func (m *mapTest) startLuaProxy(httpDirectives string) (address string) {
+	return m.startLuaProxyIn(m.t.TempDir(), httpDirectives)
+}
+
+func (m *mapTest) startLuaProxyIn(directory, httpDirectives string) (address string) {
 	address = testcluster.FormatAddress(testcluster.ReservePorts(m.t))
 	config := m.WriteFile(address+".conf", fmt.Sprintf(`load_module %[1]s/ndk_http_module.so;
 		load_module %[1]s/ngx_http_lua_module.so; daemon off; master_process off; pid nginx.pid; events {}
 		http { access_log off; client_body_temp_path temp; proxy_temp_path temp; fastcgi_temp_path temp;
 		uwsgi_temp_path temp; scgi_temp_path temp; lua_package_path "%s/lua/?.lua;;"; %s }`,
 		luaModulesDirectory, repositoryRoot, strings.Replace(httpDirectives, "listen 8080", "listen "+address, 1)))
-	return m.startProxy(address, "nginx", "-e", "stderr", "-p", m.t.TempDir(), "-c", config)
+	return m.startProxy(address, "nginx", "-e", "stderr", "-p", directory, "-c", config)
 }
 
 // startLuaLookups runs luaLookupServer with further options of follow_prefix.

@@ -1,0 +1,243 @@
+-- Keeps the last rules of a prefix in a file, because a reload of nginx starts workers with no memory of them. Without
+-- it they would have no rules while every endpoint is down, and could not tell that an endpoint is behind the old ones.
+--
+-- The file has a header line of fixed size, which is overwritten in place. Each further line is a JSON array: pages of
+-- keys and values, an empty array after the last page, and then one line for each later transaction. It is never
+-- synced. A reader stops at the first damaged line, and so has the state at some index, or nothing.
+local Rules = require "epilog.rules"
+local bit = require "bit"
+local clock = require "epilog.clock"
+local ffi = require "ffi"
+local json = require("cjson.safe").new()
+
+ffi.cdef [[
+typedef struct { uint32_t before[5]; uint32_t uid; uint32_t gid; uint16_t mode; uint8_t after[226]; } epilog_status;
+int epilog_statx(int directory, const char *path, int flags, unsigned mask, epilog_status *result) __asm__("statx");
+int epilog_mkdir(const char *path, unsigned mode) __asm__("mkdir");
+unsigned epilog_geteuid(void) __asm__("geteuid");
+]]
+
+local AT_FDCWD, AT_SYMLINK_NOFOLLOW, STATX_BASIC_STATS = -100, 0x100, 0x7ff
+local PRIVATE_MODE, DIRECTORY_TYPE = tonumber("700", 8), tonumber("40000", 8)
+local TYPE_AND_ACCESS_BITS = tonumber("170777", 8)
+
+local FORMAT_VERSION, HEADER_SIZE = 1, 512
+-- Encoding or decoding a page keeps the worker from its requests for a few milliseconds.
+local PAGE_KEY_COUNT, PAGE_SIZE = 5000, 1024 * 1024
+-- The file is written again once its transactions exceed its pages by this many bytes.
+local SPARE_LOG_SIZE = 4 * 1024 * 1024
+
+---What the header says about the newest state. The indexes are text, since cjson rounds a number to 14 digits.
+---@class epilog.CacheHeader
+---@field version integer
+---@field index string
+---@field pages_index string
+---@field cluster_id string?
+---@field site string?
+---@field boot_id string?
+---@field fresh_at number?
+
+---@class epilog.Cache
+---@field private path string
+---@field private header epilog.CacheHeader?
+---@field private file file*? Open while this worker has written every transaction up to header.index.
+---@field private spare_size number
+local Cache = {}
+Cache.__index = Cache
+
+---Creates path, and checks that no other user can have put rules there. Workers may have a umask of 0.
+---@param path string
+---@return boolean
+local function create_private_directory(path)
+    ffi.C.epilog_mkdir(path, PRIVATE_MODE)
+    local status = ffi.new("epilog_status") --[[@as { uid: integer, mode: integer }]]
+    return ffi.C.epilog_statx(AT_FDCWD, path, AT_SYMLINK_NOFOLLOW, STATX_BASIC_STATS, status) == 0 and
+        status.uid == ffi.C.epilog_geteuid() and
+        bit.band(status.mode, TYPE_AND_ACCESS_BITS) == DIRECTORY_TYPE + PRIVATE_MODE
+end
+
+---@param options epilog.Options
+---@return epilog.Cache? cache Absent if no directory is usable, which is logged.
+function Cache.open(options)
+    local parents = options.cache_directory and { options.cache_directory } or { ngx.config.prefix(), "/var/tmp" }
+    local name = ngx.md5(table.concat({
+        ngx.config.prefix(), options.endpoints[1], options.site or "", options.token_file or "", options.prefix,
+    }, "\n"))
+    for _, parent in ipairs(parents) do
+        local directory = string.format("%s/epilog-rules-%d", parent, ffi.C.epilog_geteuid())
+        local has_statx, is_private = pcall(create_private_directory, directory)
+        if has_statx and is_private then
+            return setmetatable({ path = directory .. "/" .. name, spare_size = 0 }, Cache)
+        end
+    end
+    ngx.log(ngx.ERR, "epilog: the rules of ", options.prefix, " will not outlast a reload, because no private ",
+        "directory can be created in ", table.concat(parents, " or "), "; set cache_directory")
+    return nil
+end
+
+---@param file file*
+---@return epilog.CacheHeader?
+local function read_header(file)
+    local header = json.decode(file:read("*l") or "")
+    return type(header) == "table" and header.version == FORMAT_VERSION and header or nil
+end
+
+---@return epilog.CacheHeader?
+function Cache:read_header()
+    local file = io.open(self.path)
+    local header = file and read_header(file)
+    if file then
+        file:close()
+    end
+    return header
+end
+
+---@param file file*
+---@param prefix string
+---@param header epilog.CacheHeader
+---@return epilog.Rules?
+local function read_rules(file, prefix, header)
+    local rules = Rules.new(prefix, tonumber(header.pages_index) or 0)
+    repeat
+        local page = json.decode(file:read("*l") or "")
+        if type(page) ~= "table" then
+            return nil
+        end
+        for index = 1, #page, 2 do
+            rules:load_value(page[index], page[index + 1])
+        end
+        ngx.sleep(0.001)
+    until #page == 0
+    local paused_at = clock.read_time()
+    for line in file:lines() do
+        local transaction = json.decode(line)
+        if type(transaction) ~= "table" then
+            break
+        end
+        rules = rules:apply_transaction(tonumber(transaction[1]) or 0, transaction[2])
+        if clock.read_time() - paused_at > 0.01 then
+            ngx.sleep(0.001)
+            paused_at = clock.read_time()
+        end
+    end
+    return rules
+end
+
+---@param prefix string
+---@return epilog.Rules? rules
+---@return number fresh_at A time at which rules was the newest committed state.
+function Cache:load_rules(prefix)
+    local file = io.open(self.path)
+    if not file then
+        return nil, -math.huge
+    end
+    local header = read_header(file)
+    local is_read, rules = pcall(read_rules, file, prefix, header)
+    file:close()
+    if not (is_read and rules and header) then
+        return nil, -math.huge
+    end
+    local is_age_known = header.boot_id and header.boot_id == clock.read_boot_id() and
+        rules.index >= tonumber(header.index)
+    return rules, is_age_known and header.fresh_at or -math.huge
+end
+
+---@private
+function Cache:write_header()
+    local file, text = assert(self.file), assert(json.encode(self.header))
+    assert(file:seek("set") and file:write(text, string.rep(" ", HEADER_SIZE - #text), "\n") and file:seek("end"))
+end
+
+---Calls write, and removes the file if that fails: an outdated one would take a later worker back.
+---@private
+---@param write fun()
+function Cache:try_write(write)
+    local is_written, failure = pcall(write)
+    if not is_written then
+        ngx.log(ngx.ERR, "epilog: cannot write ", self.path, ": ", tostring(failure))
+        self:close()
+        os.remove(self.path .. ".new")
+        os.remove(self.path)
+    end
+end
+
+---@private
+function Cache:close()
+    if self.file then
+        self.file:close()
+        self.file = nil
+    end
+end
+
+---Reports whether the file has every transaction that was appended since save_rules.
+---@return boolean
+function Cache:is_current()
+    return self.file ~= nil
+end
+
+---Reports whether the file has grown too long.
+---@return boolean
+function Cache:is_full()
+    return self.file ~= nil and self.spare_size < 0
+end
+
+---Replaces the file. It lets the worker serve requests between pages, and rules must not change meanwhile.
+---@param rules epilog.Rules
+---@param cluster_id string?
+---@param site string?
+function Cache:save_rules(rules, cluster_id, site)
+    self:close()
+    self:try_write(function()
+        local index = string.format("%.0f", rules.index)
+        self.header = {
+            version = FORMAT_VERSION, index = index, pages_index = index, cluster_id = cluster_id, site = site,
+            boot_id = clock.read_boot_id(),
+        }
+        os.remove(self.path .. ".new")
+        local file = assert(io.open(self.path .. ".new", "w"))
+        self.file = file
+        self:write_header()
+        local page, size = {}, 0
+        for key, value in rules:iterate_values() do
+            page[#page + 1] = key
+            page[#page + 1] = value
+            size = size + #key + #value
+            if #page == 2 * PAGE_KEY_COUNT or size > PAGE_SIZE then
+                assert(file:write(assert(json.encode(page)), "\n"))
+                page, size = {}, 0
+                ngx.sleep(0.001)
+            end
+        end
+        assert(file:write(#page > 0 and assert(json.encode(page)) .. "\n" or "", "[]\n") and file:flush())
+        self.spare_size = assert(file:seek()) + SPARE_LOG_SIZE
+        if ngx.worker.exiting() then
+            return self:close() -- Its successor writes the file now.
+        end
+        assert(os.rename(self.path .. ".new", self.path))
+    end)
+end
+
+---@param index number
+---@param changes epilog.Change[]
+function Cache:append_transaction(index, changes)
+    local file, header = self.file, self.header
+    if file and header then
+        self:try_write(function()
+            header.index = string.format("%.0f", index)
+            local line = assert(json.encode({ header.index, changes }))
+            assert(file:write(line, "\n") and file:flush())
+            self.spare_size = self.spare_size - #line
+            self:write_header()
+        end)
+    end
+end
+
+---@param fresh_at number A time at which the file's state was the newest committed one.
+function Cache:record_freshness(fresh_at)
+    if self.file and self.header and fresh_at > -math.huge then
+        self.header.fresh_at = fresh_at
+        self:try_write(function() self:write_header() end)
+    end
+end
+
+return Cache
