@@ -312,7 +312,7 @@ func TestApplyTakesOverALeasedKey(t *testing.T) {
 	}
 }
 
-func TestLeaseOfAScopedFollowerOutlastsARestore(t *testing.T) {
+func TestLeaseOfAScopedFollowerOutlastsARestoreButIsNotRenewed(t *testing.T) {
 	t.Parallel()
 	ctx, cluster := newEtcdContext(t), testcluster.Start(t, 1, 0)
 	voter := cluster.Nodes[0]
@@ -323,6 +323,7 @@ func TestLeaseOfAScopedFollowerOutlastsARestore(t *testing.T) {
 		strings.TrimSpace(cluster.RequireSuccess("token", "create", "till", "--write", "shop/")))
 	id := requireValue[*clientv3.LeaseGrantResponse](t)(client.Grant(ctx, 600)).ID
 	requireValue[*clientv3.PutResponse](t)(client.Put(ctx, "shop/till", "up", clientv3.WithLease(id)))
+	requireValue[*clientv3.LeaseKeepAliveResponse](t)(client.KeepAliveOnce(ctx, id))
 	cluster.RequireSuccess("backup", "--output", "state.backup")
 	requireValue[*clientv3.LeaseRevokeResponse](t)(client.Revoke(ctx, id))
 
@@ -336,7 +337,9 @@ func TestLeaseOfAScopedFollowerOutlastsARestore(t *testing.T) {
 		response, err := client.Get(ctx, "shop/till")
 		return err == nil && response.Count == 1 && response.Kvs[0].Lease == int64(id)
 	})
-	requireValue[*clientv3.LeaseKeepAliveResponse](t)(client.KeepAliveOnce(ctx, id))
+	if _, err := client.KeepAliveOnce(ctx, id); !errors.Is(err, rpctypes.ErrLeaseNotFound) {
+		t.Errorf("error of a renewal after the restore = %v, expected %v", err, rpctypes.ErrLeaseNotFound)
+	}
 	described := requireValue[*clientv3.LeaseTimeToLiveResponse](t)(
 		client.TimeToLive(ctx, id, clientv3.WithAttachedKeys()))
 	requireValue[*clientv3.LeaseRevokeResponse](t)(client.Revoke(ctx, id))
