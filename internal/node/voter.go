@@ -94,6 +94,7 @@ func openVoter(n *Node, listenAddress netip.AddrPort) (v *voter, err error) {
 		Settings: sequencer.Settings{
 			Signer: n.credentials, Genesis: n.genesis, CheckpointInterval: n.config.LogRetention,
 			MaxLogBytesPerSecond: n.config.MaxLogBytesPerSecond, MaxKeysPerSecond: n.config.MaxKeysPerSecond,
+			GetMemoryLimit: func() int64 { return v.memory.Load().Size() },
 		},
 	})
 	v.attester = attestation.New(attestation.Config{
@@ -182,7 +183,7 @@ func (v *voter) IsLeading() bool { return v.sequencer.IsLeading() }
 
 // Write implements forward.Leader.
 func (v *voter) Write(ctx context.Context, request *txn.Request) (txn.Result, error) {
-	// The node that has forwarded a request has reserved its own memory for it, but none here.
+	// The request has its reservation, but evaluating it would add to the pressure.
 	if v.memory.Load().HasPressure() && request.Size() > kv.MaxValueSize {
 		return txn.Result{}, budget.ErrPressure
 	}

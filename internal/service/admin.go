@@ -112,14 +112,36 @@ func listRecords[T any](read *Read, table system.Table[T]) ([]T, error) {
 	if err := read.checkUnscoped(subjectRecords); err != nil {
 		return nil, err
 	}
-	records, err := table.List(read.view)
-	return records, cmp.Or(read.Err(), err)
+	return listStoredRecords(read, table, hidesNone)
 }
 
 // listPolicies omits the policies of prefixes that are hidden from the caller.
-func listPolicies[T any](read *Read, table system.Table[T], getPrefix func(T) string) ([]T, error) {
-	records, err := listRecords(read, table)
-	return slices.DeleteFunc(records, func(record T) bool { return read.isHiddenPrefix(getPrefix(record)) }), err
+func listPolicies[T any](read *Read, table system.Table[T]) ([]T, error) {
+	if err := read.checkUnscoped(subjectRecords); err != nil {
+		return nil, err
+	}
+	return listStoredRecords(read, table, read.isHiddenPrefix)
+}
+
+// listStoredRecords decodes no record whose name isHidden, and reserves the memory of the others first.
+func listStoredRecords[T any](read *Read, table system.Table[T], isHidden func(name string) bool) ([]T, error) {
+	var records []T
+	err := read.Guard(func() error {
+		if err := read.reserveRecords(table.Range(), isHidden); err != nil {
+			return err
+		}
+		for stored := range read.view.ScanRecords(kv.System, table.Range()) {
+			if name := string(stored.Key[len(table):]); !isHidden(name) {
+				record, _, err := table.Get(read.view, name)
+				if err != nil {
+					return err
+				}
+				records = append(records, record)
+			}
+		}
+		return nil
+	})
+	return records, cmp.Or(read.Err(), err)
 }
 
 // isHiddenPrefix reports whether the caller may read no key under prefix.
@@ -146,15 +168,13 @@ func deletePolicy[T any](
 
 // ListGuards returns the guards on keys that the caller may read.
 func (r *Read) ListGuards() ([]system.Guard, error) {
-	return listPolicies(r, system.Guards, func(guard system.Guard) string { return guard.Prefix })
+	return listPolicies(r, system.Guards)
 }
 
 // ListStoredGuards is ListGuards, except that a scoped follower lists the guards of its own keys instead of failing.
 // That suffices for a read. A write may concern any key, and would take a missing guard for an absent one.
 func (r *Read) ListStoredGuards() ([]system.Guard, error) {
-	guards, err := system.Guards.List(r.view)
-	return slices.DeleteFunc(guards, func(guard system.Guard) bool { return r.isHiddenPrefix(guard.Prefix) }),
-		cmp.Or(r.Err(), err)
+	return listStoredRecords(r, system.Guards, r.isHiddenPrefix)
 }
 
 // SetGuard creates or replaces a guard. Unless unchangedSince is 0, it keeps one that was set after that index.
@@ -215,11 +235,17 @@ func (s *Service) DeleteGuard(
 
 // ListFreezes returns the freezes of keys that the caller may read.
 func (r *Read) ListFreezes() ([]system.Freeze, error) {
-	freezes, err := listPolicies(r, system.Freezes, func(freeze system.Freeze) string { return freeze.Prefix })
+	freezes, err := listPolicies(r, system.Freezes)
+	origins := map[uint64]system.Freeze{} // One transaction may set thousands, and its audit entry is then large.
 	for i := range freezes {
 		item, _ := r.view.GetItem(kv.System, system.Freezes.Key(freezes[i].Prefix))
-		entry := audit.FindAdministration(r.view, item.ModIndex)
-		freezes[i].Author, freezes[i].Time = entry.Author, entry.Time
+		origin, found := origins[item.ModIndex]
+		if !found {
+			entry := audit.FindAdministration(r.view, item.ModIndex)
+			origin = system.Freeze{Author: entry.Author, Time: entry.Time}
+			origins[item.ModIndex] = origin
+		}
+		freezes[i].Author, freezes[i].Time = origin.Author, origin.Time
 	}
 	return freezes, cmp.Or(r.Err(), err)
 }

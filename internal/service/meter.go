@@ -22,6 +22,25 @@ type memoryMeter struct {
 // r is then not safe for concurrent use.
 func (r *Read) MeterMemory(reserve func(size int) error) { r.useMeter(&memoryMeter{reserve: reserve}) }
 
+// MeterList is MeterMemory for a read that only lists a table. It counts the result, and no record that is garbage
+// as soon as it is decoded.
+func (r *Read) MeterList(reserve func(size int) error) { r.meter = &memoryMeter{reserve: reserve} }
+
+// reserveRecords makes the total include a response that lists the system records of the table at keys, apart from
+// those whose name isHidden. It must be called inside Guard.
+func (r *Read) reserveRecords(keys kv.Range, isHidden func(name string) bool) error {
+	const copyCount = 3 // The decoded record, its JSON, and the growth of that buffer.
+	size := 0
+	for stored := range r.view.ScanRecords(kv.System, keys) {
+		if !isHidden(string(stored.Key[len(keys.Start):])) {
+			size += budget.OpMemory + copyCount*stored.Value.Size
+		}
+	}
+	return r.meter.reserveRetained(size)
+}
+
+func hidesNone(string) bool { return false }
+
 func (r *Read) useMeter(meter *memoryMeter) {
 	if meter != nil {
 		r.meter, r.view = meter, r.view.WithCopyAdmission(meter.admitCopy)

@@ -31,6 +31,10 @@ func (r *Read) listOverlays() (map[system.OverlayKind]rollout.Overlays, *rollout
 	if err := r.checkUnscoped(subjectOverlays); err != nil {
 		return nil, nil, err
 	}
+	err := r.Guard(func() error { return r.reserveRecords(system.Overlays.Range(), hidesNone) })
+	if err != nil {
+		return nil, nil, err
+	}
 	overlays, listErr := system.ListOverlays(r.view)
 	slices.SortFunc(overlays, func(a, b system.Overlay) int {
 		return cmp.Or(bytes.Compare(a.Prefix, b.Prefix), cmp.Compare(b.ModIndex, a.ModIndex))

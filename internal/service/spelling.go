@@ -46,7 +46,7 @@ func (s *Service) checkKeySpellings(ctx context.Context, request *txn.Request) (
 					"this follower does not store the guards that could allow key %.200q, which ends in an address or "+
 						"network that lookups spell %s"+notStoredAdvice, key, canonical))
 			}
-			if guards, err = s.listLocalGuards(); err != nil {
+			if guards, err = s.appendDecidingGuard(guards, key); err != nil {
 				return err
 			}
 			if !slices.ContainsFunc(guards, isDecidedByGuard) {
@@ -59,16 +59,26 @@ func (s *Service) checkKeySpellings(ctx context.Context, request *txn.Request) (
 	return nil
 }
 
-// listLocalGuards reads the node's own state, so that a permitted key costs no round trip to the leader.
-func (s *Service) listLocalGuards() (guards []system.Guard, err error) {
+// appendDecidingGuard appends a guard that decides the spelling of key, if there is one, without its schema. It reads
+// the node's own state, so that a permitted key costs no round trip to the leader.
+func (s *Service) appendDecidingGuard(guards []system.Guard, key string) ([]system.Guard, error) {
 	if err := s.node.CheckReady(); err != nil {
 		return nil, err
 	}
 	read := Read{view: s.store.Acquire()}
 	defer read.Release()
-	err = read.Guard(func() (err error) {
-		guards, err = system.Guards.List(read.view)
-		return err
+	err := read.Guard(func() error {
+		for length := range len(key) + 1 {
+			guard, _, err := system.Guards.Get(read.view, key[:length])
+			if err != nil {
+				return err
+			} else if guard.DecidesSpelling(key) {
+				guard.Schema = ""
+				guards = append(guards, guard)
+				break
+			}
+		}
+		return nil
 	})
 	return guards, err
 }

@@ -57,7 +57,7 @@ func (s *Service) scanVoter(
 
 // ListVersioned returns the marked prefixes that hold keys the caller may read.
 func (r *Read) ListVersioned() ([]apitypes.VersionedPrefix, error) {
-	marks, err := listPolicies(r, versions.Marks, func(prefix []byte) string { return string(prefix) })
+	marks, err := listPolicies(r, versions.Marks)
 	prefixes := make([]apitypes.VersionedPrefix, len(marks))
 	for i, mark := range marks {
 		prefixes[i].Prefix = string(mark)

@@ -84,6 +84,7 @@ func serveList[T any](list func(*service.Read) ([]T, error)) func(*exchange) err
 			return err
 		}
 		defer read.Release()
+		read.MeterList(x.reserveResponse)
 		items, err := list(&read)
 		return x.sendResult(apitypes.List[T]{Index: read.Index, Items: items}, err)
 	}

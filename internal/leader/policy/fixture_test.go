@@ -81,7 +81,8 @@ func (f *fixture) publishOps(publication *txn.Publication, puts []kv.Op) (*Resol
 	prefix := publication.Prefix
 	implied := []kv.Op{kv.DeletePrefix(kv.User, prefix), versions.BuildMarkOp(prefix)}
 	submitted := writeset.New(kv.ConcatOps(implied, puts))
-	resolution, err := ResolvePublication(f.state, Submission{publication, submitted, f.now}, f.now, true)
+	submission := Submission{Publication: publication, Writes: submitted, StartTime: f.now}
+	resolution, err := ResolvePublication(f.state, submission, f.now, true)
 	if err != nil {
 		return nil, err
 	}

@@ -4,7 +4,6 @@ import (
 	"cmp"
 	"fmt"
 	"iter"
-	"slices"
 	"sync"
 
 	"github.com/hulvane/epilog/internal/leader/policy/schema"
@@ -31,23 +30,6 @@ func newCompiledGuard(guard system.Guard, modIndex uint64) *compiledGuard {
 		compiled.schema = schema.New(guard.Schema)
 	}
 	return compiled
-}
-
-// ReuseCaches gives rules, which nobody else may use yet, the schemas that previous has compiled and
-// the keys that it has counted. Both must be from Load.
-func (rules Rules) ReuseCaches(previous Rules) {
-	schemas, countedKeys := map[string]*schema.Schema{}, map[string]*countedKeyCache{}
-	for i, rule := range slices.Concat(previous, rules) {
-		guard, prefix := rule.guard, string(rule.Keys.Start)
-		if guard == nil {
-			continue
-		}
-		if i >= len(previous) {
-			guard.schema = cmp.Or(schemas[guard.Schema], guard.schema)
-			guard.countedKeys = cmp.Or(countedKeys[prefix], guard.countedKeys)
-		}
-		schemas[guard.Schema], countedKeys[prefix] = guard.schema, guard.countedKeys
-	}
 }
 
 func (g *compiledGuard) limitsShares() bool {

@@ -4,7 +4,6 @@ import (
 	"bytes"
 	"cmp"
 	"iter"
-	"maps"
 	"reflect"
 	"slices"
 
@@ -26,7 +25,8 @@ type Rule struct {
 	// wasUnmarked is set if the prefix was ever unmarked.
 	wasUnmarked bool
 	guard       *compiledGuard
-	freeze      *system.Freeze
+	// guardSize and freezeSize are those of the records, or 0 for one that is absent.
+	guardSize, freezeSize int
 	// publication is set by BindPublication.
 	publication *Resolution
 	// hiddenPuts holds the new values that are hidden at once. BindHiddenPuts sets it.
@@ -42,48 +42,7 @@ type Rule struct {
 // Rules is a list of rules, one for each prefix.
 type Rules []*Rule
 
-var recordRanges = []kv.Range{
-	system.Guards.Range(), system.Freezes.Range(), versions.Marks.Range(), versions.Unmarks.Range(),
-}
-
-// IsChangedBy reports whether writes can change the result of Load.
-func IsChangedBy(writes *writeset.Set) bool {
-	return slices.ContainsFunc(recordRanges, func(keys kv.Range) bool { return writes.Overlaps(kv.System, keys) })
-}
-
-// Load reads every rule from state.
-func Load(state kv.Reader) (Rules, error) {
-	byPrefix := map[string]*Rule{}
-	getRule := func(prefix []byte) *Rule {
-		if byPrefix[string(prefix)] == nil {
-			byPrefix[string(prefix)] = &Rule{Keys: kv.PrefixRange(bytes.Clone(prefix))}
-		}
-		return byPrefix[string(prefix)]
-	}
-	for item := range state.Scan(kv.System, system.Guards.Range()) {
-		guard, err := system.Guards.Decode(item)
-		if err != nil {
-			return nil, err
-		}
-		getRule(item.Key[len(system.Guards):]).guard = newCompiledGuard(guard, item.ModIndex)
-	}
-	for item := range state.Scan(kv.System, system.Freezes.Range()) {
-		freeze, err := system.Freezes.Decode(item)
-		if err != nil {
-			return nil, err
-		}
-		getRule(item.Key[len(system.Freezes):]).freeze = &freeze
-	}
-	for item := range state.Scan(kv.System, versions.Marks.Range()) {
-		getRule(item.Key[len(versions.Marks):]).IsVersioned = true
-	}
-	for item := range state.Scan(kv.System, versions.Unmarks.Range()) {
-		getRule(item.Key[len(versions.Unmarks):]).wasUnmarked = true
-	}
-	return slices.SortedFunc(maps.Values(byPrefix), func(a, b *Rule) int {
-		return bytes.Compare(a.Keys.Start, b.Keys.Start)
-	}), nil
-}
+func (r *Rule) isFrozen() bool { return r.freezeSize > 0 }
 
 // copyRules returns copies of rules, each changed by adjust.
 func (rules Rules) copyRules(adjust func(*Rule)) Rules {
@@ -99,11 +58,8 @@ func (rules Rules) copyRules(adjust func(*Rule)) Rules {
 // transaction, unlike a guard or a freeze.
 func (rules Rules) Match(writes *writeset.Set) Rules {
 	var matched Rules
-	changesHiddenValues := writes.Overlaps(kv.System, versions.HiddenRecords)
 	for _, rule := range rules {
-		isAffected := writes.Overlaps(kv.User, rule.Keys) ||
-			changesHiddenValues && writes.Overlaps(kv.System, versions.HiddenValues.GetRange(rule.Keys.Start))
-		if isAffected && !rule.isNewMark {
+		if isAffected(writes, rule.Keys) && !rule.isNewMark {
 			matched = append(matched, rule)
 		}
 	}
@@ -116,25 +72,31 @@ func (rules Rules) Match(writes *writeset.Set) Rules {
 	return matched
 }
 
+// isAffected reports whether writes changes a visible or a hidden value under the prefix whose range is keys.
+func isAffected(writes *writeset.Set, keys kv.Range) bool {
+	return writes.Overlaps(kv.User, keys) || writes.Overlaps(kv.System, versions.HiddenRecords) &&
+		writes.Overlaps(kv.System, versions.HiddenValues.GetRange(keys.Start))
+}
+
 // Equal reports whether both lists enforce the same.
 func (rules Rules) Equal(other Rules) bool {
 	return slices.EqualFunc(rules, other, func(a, b *Rule) bool {
 		return bytes.Equal(a.Keys.Start, b.Keys.Start) && a.IsVersioned == b.IsVersioned &&
-			a.wasUnmarked == b.wasUnmarked && reflect.DeepEqual(a.freeze, b.freeze) &&
+			a.wasUnmarked == b.wasUnmarked && a.isFrozen() == b.isFrozen() &&
 			(a.guard == b.guard || a.guard != nil && b.guard != nil && reflect.DeepEqual(a.guard.Guard, b.guard.Guard))
 	})
 }
 
 // ReadsState reports whether enforcing r depends on the keys under its prefix.
 func (r *Rule) ReadsState() bool {
-	return r.HidesValues() || r.freeze != nil || r.guard != nil && r.guard.limitsShares()
+	return r.HidesValues() || r.isFrozen() || r.guard != nil && r.guard.limitsShares()
 }
 
 // Check returns a GuardFailed error if applying writes to state at now violates r.
 // The error counts the stored keys only if readGrant allows all of them.
 func (r *Rule) Check(state kv.Reader, writes *writeset.Set, now kv.Instant, readGrant system.Grant) error {
-	if r.freeze != nil && r.isChangedBy(state, writes) {
-		return r.buildFreezeError()
+	if r.isFrozen() && r.isChangedBy(state, writes) {
+		return r.buildFreezeError(state)
 	}
 	if r.IsVersioned && r.publication == nil {
 		if err := checkPermanentKeys(state, writes, r.Keys); err != nil {

@@ -22,6 +22,9 @@ type Submission struct {
 	// Writes is the net effect of the request. Its times to live count from StartTime.
 	Writes    *writeset.Set
 	StartTime kv.Instant
+	// ReserveMemory, unless nil, gets each increase or decrease of the memory that the resolution takes beyond
+	// the request. Its error ends the resolution.
+	ReserveMemory func(size int) error
 }
 
 // Resolution is what a publication does in one state. It holds no reference into that state.
@@ -63,7 +66,7 @@ func ResolvePublication(
 	}
 	switch {
 	case r.intent.Target != "":
-		err = r.planRollback(r.addChange)
+		err = r.resolveRollback()
 	case r.IsComplete:
 		err = r.planApply()
 	default:
@@ -95,6 +98,18 @@ func ResolvePublication(
 	r.isIndependent = r.ignoresTemporaryKeys()
 	r.Ops = r.userOps.buildOps(prefixDelete, r.recordOps, systemOps)
 	return r.Resolution, r.labelVersions()
+}
+
+// resolveRollback reserves the values of the target only until the operations have their own copies.
+func (r *resolver) resolveRollback() error {
+	reservedSize := 0
+	r.target.reserveMemory = func(totalSize int) error {
+		increase := totalSize - reservedSize
+		reservedSize = totalSize
+		return r.reserveMemory(increase)
+	}
+	err := r.planRollback(r.addChange)
+	return cmp.Or(err, r.reserveMemory(-reservedSize))
 }
 
 // checkConditions decides the conditions of the publication from the stored indexes.

@@ -225,6 +225,9 @@ func (r *resolver) addChange(plan *keyPlan) (err error) {
 		r.isChangedSet[set], r.changedNestedSets = true, append(r.changedNestedSets, set)
 	}
 	if next.Visible != stored.Visible {
+		if err := r.reserveMemory(measureDerivedOp(plan)); err != nil {
+			return err
+		}
 		r.addVisibleOp(plan)
 	}
 	if next.Hidden != nil && next.Hidden != stored.Hidden && next.Hidden != stored.Visible {
@@ -235,6 +238,25 @@ func (r *resolver) addChange(plan *keyPlan) (err error) {
 	}
 	r.recordOps, err = versions.AppendRecordOp(r.recordOps, plan.key, stored, next)
 	return err
+}
+
+func (r *resolver) reserveMemory(size int) error {
+	if r.ReserveMemory == nil || size == 0 {
+		return nil
+	}
+	return r.ReserveMemory(size)
+}
+
+// measureDerivedOp returns about what addVisibleOp takes, or 0 for a put that the request has.
+func measureDerivedOp(plan *keyPlan) int {
+	const deleteMemory, copiedPutMemory = 96, 256
+	switch {
+	case plan.next.Visible == nil:
+		return deleteMemory
+	case plan.put == nil:
+		return copiedPutMemory + len(plan.key) + len(plan.next.Visible.Value)
+	}
+	return 0
 }
 
 // excludeRepeats adds set and the rule sets that contain it to changesOtherOwner.

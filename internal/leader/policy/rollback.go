@@ -55,7 +55,7 @@ func (rules Rules) BindPublication(resolution *Resolution, writes *writeset.Set,
 			bound[i].guardedWrites = selectOlderChanges(rule, resolution.undoneChanges, writes)
 		}
 		if writes.ContainsKey(kv.System, system.Freezes.Key(string(rule.Keys.Start))) {
-			bound[i].freeze = nil
+			bound[i].freezeSize = 0
 		}
 	}
 	return bound

@@ -145,17 +145,18 @@ func (r *resolver) isEditedSince(index uint64) bool {
 
 // CheckFreezes returns a GuardFailed error for the first frozen rule for whose keys isChanged returns true.
 // It is for changes of overlays, which Check does not see.
-func (rules Rules) CheckFreezes(isChanged func(keys kv.Range) bool) error {
+func (rules Rules) CheckFreezes(state kv.Reader, isChanged func(keys kv.Range) bool) error {
 	for _, rule := range rules {
-		if rule.freeze != nil && isChanged(rule.Keys) {
-			return rule.buildFreezeError()
+		if rule.isFrozen() && isChanged(rule.Keys) {
+			return rule.buildFreezeError(state)
 		}
 	}
 	return nil
 }
 
-func (r *Rule) buildFreezeError() error {
-	return errcode.New(errcode.GuardFailed, "prefix %q is frozen (reason: %.1000q)", r.Keys.Start, r.freeze.Reason)
+func (r *Rule) buildFreezeError(state kv.Reader) error {
+	freeze, _, _ := system.Freezes.Get(state, string(r.Keys.Start)) // A freeze holds even if its reason is unreadable.
+	return errcode.New(errcode.GuardFailed, "prefix %q is frozen (reason: %.1000q)", r.Keys.Start, freeze.Reason)
 }
 
 // GetRequiredStages returns the system.Guard.RequireStages of r, or "".

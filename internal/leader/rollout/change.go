@@ -53,7 +53,7 @@ func (in *Input) checkFreezes(isChanged func(keys kv.Range) bool) error {
 	if in.Request.Override {
 		return nil
 	}
-	return in.Rules.CheckFreezes(isChanged)
+	return in.Rules.CheckFreezes(in.State, isChanged)
 }
 
 // Change is what a request does to overlays. It holds no reference into a state. The zero Change does nothing.

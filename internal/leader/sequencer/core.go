@@ -2,6 +2,7 @@ package sequencer
 
 import (
 	"errors"
+	"sync/atomic"
 	"time"
 
 	"github.com/hulvane/epilog/internal/leader/admission"
@@ -43,6 +44,8 @@ type Settings struct {
 	CheckpointInterval time.Duration
 	// The admission limits that hold however much room the fleet has. 0 selects a default.
 	MaxLogBytesPerSecond, MaxKeysPerSecond int
+	// GetMemoryLimit, if set, returns the bytes that the process may use, or 0 if that is unknown.
+	GetMemoryLimit func() int64
 	// ForcedAttachmentSize, unless 0, prefetches every staging after its first operation, in attachments of that
 	// size. It lets a simulation cover the protocol with small transactions.
 	ForcedAttachmentSize int
@@ -123,6 +126,9 @@ type Core struct {
 	deferred  deferredQueue
 	expiries  *expiry.Schedule
 	migration migrationState
+
+	// derivedSize is evaluationMemory.sharedSize.
+	derivedSize atomic.Int64
 
 	prefetches    prefetchState
 	overlayUpkeep overlayUpkeep

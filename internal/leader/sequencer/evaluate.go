@@ -21,7 +21,9 @@ type Evaluation struct {
 	submission           *Submission
 	writer               *writer
 	thenRules, elseRules policy.Rules
-	time                 kv.Instant
+	// quotaRefusal is the result of checkQuotas.
+	quotaRefusal error
+	time         kv.Instant
 	// overlays is the result of catalog.Match. roster is set if a decision about those needs it.
 	catalog  *rollout.Catalog
 	overlays rollout.Overlays
@@ -45,6 +47,7 @@ type Evaluation struct {
 	counterexample  counterexample
 	// undoMemory is nil for an inline evaluation, whose budget bounds its undo records.
 	undoMemory *undoReservation
+	memory     evaluationMemory
 	// undoID is that of the job, or empty for an inline evaluation.
 	undoID string
 	// stagedOps is what the job had staged by then. isElseStaged is set if
@@ -107,6 +110,7 @@ func (c *Core) newEvaluation(submission *Submission) (Evaluation, error) {
 	}
 	evaluation := Evaluation{
 		submission: submission, writer: writer, time: c.time, resolutionTime: submission.time,
+		memory: c.newEvaluationMemory(), quotaRefusal: checkQuotas(rules, submission, writer),
 	}
 	if intent := submission.Request.GetIntent(); intent != nil && intent.Target != "" {
 		// With the earlier time of its submission, a rollback would count values that expire while it waits.
@@ -124,6 +128,7 @@ func (c *Core) newEvaluation(submission *Submission) (Evaluation, error) {
 // Run evaluates the request. state must be at least as new as the Core's was
 // when it issued e. The result holds no reference into state.
 func (e *Evaluation) Run(state State) {
+	defer e.releaseMemory()
 	defer e.refuseAfterPanic()
 	e.sequenced.Rebase(e.migrationFacts.Wrap(state), state.Position().Sequence)
 	e.sequenced.Budget, e.evaluatedIndex = e.budget, max(e.evaluatedIndex, state.Position().Index)
@@ -146,6 +151,9 @@ func (e *Evaluation) decide(state kv.Reader) {
 	defer e.refuseAfterPanic()
 	var chosen branch
 	var rules policy.Rules
+	if e.refusal = e.quotaRefusal; e.refusal != nil {
+		return
+	}
 	if !e.isOutcomeReused {
 		if e.decideConditions(state); e.refusal != nil {
 			return
@@ -255,7 +263,7 @@ func (e *Evaluation) refuseAfterPanic() {
 func (e *Evaluation) buildVersionOps(transaction *versions.Transaction, rules policy.Rules) ([]kv.Op, error) {
 	request := e.getResolvedRequest()
 	if e.undoMemory != nil {
-		transaction.ReserveMemory = e.undoMemory.addSize
+		transaction.ReserveMemory = e.reserveUndoMemory
 	}
 	commit := versions.Version{
 		Author: e.writer.Name, Message: request.Message, Override: request.Override, UndoID: e.undoID,
@@ -287,6 +295,9 @@ func buildRangeOp(space kv.Space, keys kv.Range) kv.Op {
 	return kv.Op{Kind: kv.DeleteRange, Space: space, Key: keys.Start, End: keys.End}
 }
 
+// maxListedRuleCount bounds the ranges that the loop sorts for a job. One with more rules reads their common prefix.
+const maxListedRuleCount = 10_000
+
 // listReads returns the keys on which the decision can depend, apart from the
 // token, the rules, the records of overlays and the conditions.
 func (e *Evaluation) listReads() []*writeset.Set {
@@ -296,8 +307,17 @@ func (e *Evaluation) listReads() []*writeset.Set {
 		addRange(kv.User, kv.PrefixRange(publication.Prefix))
 		addRange(kv.System, kv.PrefixRange(versions.Marks.Key(string(publication.Prefix))))
 	}
-	for _, rule := range slices.Concat(e.thenRules, e.elseRules) {
-		if rule.ReadsState() {
+	for _, rules := range []policy.Rules{e.thenRules, e.elseRules} {
+		readers := slices.DeleteFunc(slices.Clone(rules), func(rule *policy.Rule) bool { return !rule.ReadsState() })
+		if len(readers) > maxListedRuleCount {
+			common := readers[0].Keys.Start
+			for _, rule := range readers {
+				common = kv.FindCommonPrefix(common, rule.Keys.Start)
+			}
+			addRange(kv.System, kv.PrefixRange(versions.CounterRange(common).Start))
+			readers = policy.Rules{{Keys: kv.PrefixRange(common)}}
+		}
+		for _, rule := range readers {
 			addRange(kv.User, rule.Keys)
 			addRange(kv.System, versions.CounterRange(rule.Keys.Start))
 			addRange(kv.System, versions.HiddenValues.GetRange(rule.Keys.Start))
@@ -325,5 +345,6 @@ func (e *Evaluation) hasSameInputs(other *Evaluation) bool {
 		slices.Equal(e.writer.ReadPrefixes, other.writer.ReadPrefixes) &&
 		slices.Equal(e.writer.OwnedPrefixes, other.writer.OwnedPrefixes) &&
 		e.thenRules.Equal(other.thenRules) && e.elseRules.Equal(other.elseRules) &&
-		e.overlays.Equal(other.overlays) && e.roster == other.roster
+		e.overlays.Equal(other.overlays) && e.roster == other.roster &&
+		(e.quotaRefusal == nil) == (other.quotaRefusal == nil)
 }

@@ -5,7 +5,9 @@ import (
 
 	"github.com/hulvane/epilog/internal/leader/policy"
 	"github.com/hulvane/epilog/internal/leader/versions"
+	"github.com/hulvane/epilog/internal/leader/writeset"
 	"github.com/hulvane/epilog/internal/model/errcode"
+	"github.com/hulvane/epilog/internal/model/kv"
 )
 
 // checkNewMarks refuses submission if it adds a mark that would put a key under more than policy.MaxMarkDepth.
@@ -15,6 +17,7 @@ func (c *Core) checkNewMarks(submission *Submission) error {
 		if err != nil {
 			return err
 		}
+		rules = rules.MatchSorted(writeset.New([]kv.Op{kv.DeletePrefix(kv.User, prefix)}))
 		if depth, isMarked := measureMarkDepth(rules, prefix); !isMarked && depth >= policy.MaxMarkDepth {
 			return errcode.New(errcode.TooLarge, "keeping the versions of prefix %q would nest %d such prefixes, "+
 				"over the limit of %d", prefix, depth+1, policy.MaxMarkDepth)

@@ -23,12 +23,12 @@ func PreviewRules(
 	if err != nil {
 		return err
 	}
-	rules, err := policy.Load(state)
+	rules, err := policy.LoadMatching(state, submission.then.writes)
 	if err != nil {
 		return err
 	}
 	evaluation := Evaluation{
-		submission: submission, writer: &writer{readGrant: readGrant}, thenRules: rules.Match(submission.then.writes),
+		submission: submission, writer: &writer{readGrant: readGrant}, thenRules: rules,
 		time: now, resolutionTime: now, schemaBudget: kv.NewBudget(math.MaxInt64),
 	}
 	defer context.AfterFunc(ctx, evaluation.schemaBudget.Cancel)()

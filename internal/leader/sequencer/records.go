@@ -1,6 +1,9 @@
 package sequencer
 
 import (
+	"cmp"
+	"iter"
+
 	"github.com/hulvane/epilog/internal/leader/admission"
 	"github.com/hulvane/epilog/internal/leader/policy"
 	"github.com/hulvane/epilog/internal/leader/rollout"
@@ -75,10 +78,41 @@ func (c *Core) loadRules() (policy.Rules, error) {
 		if err != nil {
 			return nil, err
 		}
-		rules.ReuseCaches(c.records.rules)
 		c.records.rules, c.records.hasRules = rules, true
 	}
 	return c.records.rules, nil
+}
+
+// preloadRules loads the rules before the first write, and calls reportProgress for each record. A cluster from before
+// the quotas can hold so many that this outlasts stallTimeout, and each leader would be replaced before it is done.
+func (c *Core) preloadRules(reportProgress func()) {
+	rules, err := policy.Load(progressReader{&c.state, reportProgress})
+	c.records.rules, c.records.hasRules = rules, err == nil // loadRules reports a damaged record.
+}
+
+// progressReader calls reportProgress for each item of a scan.
+type progressReader struct {
+	kv.Reader
+	reportProgress func()
+}
+
+func (r progressReader) Scan(space kv.Space, keys kv.Range) iter.Seq[kv.Item] {
+	return func(yield func(kv.Item) bool) {
+		for item := range r.Reader.Scan(space, keys) {
+			if r.reportProgress(); !yield(item) {
+				return
+			}
+		}
+	}
+}
+
+// checkQuotas refuses submission if it would store too many guards, freezes or marks.
+func checkQuotas(rules policy.Rules, submission *Submission, writer *writer) error {
+	if submission.completion != nil { // The start of its rollout has passed.
+		return nil
+	}
+	return cmp.Or(rules.CheckQuotas(submission.then.writes, writer.writeGrant, writer.Admin),
+		rules.CheckQuotas(submission.otherwise.writes, writer.writeGrant, writer.Admin))
 }
 
 // invalidateRecords drops what writes, which is already part of c.state, outdates.
@@ -90,8 +124,9 @@ func (c *Core) invalidateRecords(writes *writeset.Set) {
 	if writes.Overlaps(kv.System, system.Tokens.Range()) {
 		clear(c.records.writers)
 	}
-	if policy.IsChangedBy(writes) {
-		c.records.hasRules = false
+	if c.records.hasRules && policy.IsChangedBy(writes) {
+		rules, err := c.records.rules.FollowWrites(&c.state, writes)
+		c.records.rules, c.records.hasRules = rules, err == nil // loadRules reports a damaged record.
 	}
 	if writes.Overlaps(kv.System, system.Sites.Range()) {
 		c.records.roster = nil

@@ -341,6 +341,7 @@ func (r *Runner) startCore(term uint64, bounds logtime.Bounds) error {
 	if err != nil {
 		return err
 	}
+	core.preloadRules(func() { r.progressTime.Store(int64(time.Since(r.startTime))) })
 	r.core, r.nextMaintenanceTime, r.training = core, now, newTrainingSchedule(r.view, now)
 	r.clock.Store(&clock)
 	return nil

@@ -119,7 +119,8 @@ func (c *Core) checkFirstAttempt(request *txn.Request) error {
 
 // decideInline reports whether evaluation was completed within the inline limits.
 func (c *Core) decideInline(evaluation *Evaluation) bool {
-	if evaluation.submission.size > maxInlineSize {
+	ruleCount := len(evaluation.thenRules) + len(evaluation.elseRules)
+	if evaluation.submission.size > maxInlineSize || ruleCount > maxInlineStepCount {
 		return false
 	}
 	budget := kv.NewBudget(maxInlineStepCount)

@@ -224,8 +224,11 @@ func (r *Reservation) setSize(ctx context.Context, size int) error {
 		index = r.tierIndex + 1
 	}
 	if index < len(tiers) {
-		charge := max(size, tiers[index].MinCharge)
-		if shared := tiers[index].acquireNew(ctx, charge); shared != nil {
+		charge, replacedSize := max(size, tiers[index].MinCharge), 0
+		if tiers[r.tierIndex].limit != nil {
+			replacedSize = r.charge
+		}
+		if shared := tiers[index].acquireNew(ctx, charge, replacedSize); shared != nil {
 			r.replaceCharge(size, charge, index, shared)
 			return nil
 		}
@@ -261,7 +264,7 @@ func (r *Reservation) resizeWithinTier(ctx context.Context, size int) (isResized
 	case increase <= 0:
 		held.release(r.shared, -increase)
 	case held.tryAcquire(r.shared, increase, false):
-	case r.tierIndex < len(r.Share.tiers)-1 || !held.acquire(ctx, increase, r.charge):
+	case r.tierIndex < len(r.Share.tiers)-1 || !held.acquire(ctx, increase, r.charge, 0):
 		return false
 	}
 	r.Share.ReservedBytes.Add(int64(increase))

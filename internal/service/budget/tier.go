@@ -120,21 +120,24 @@ func (t *tier) overdraw(size int) {
 	t.releaseOwn(-size)
 }
 
-// acquireNew returns the pool that has admitted a new reservation, or nil.
-func (t *tier) acquireNew(ctx context.Context, size int) (shared *pool) {
+// acquireNew returns the pool that has admitted a new reservation, or nil. It replaces one that holds replacedSize
+// bytes of the ceiling.
+func (t *tier) acquireNew(ctx context.Context, size, replacedSize int) (shared *pool) {
 	switch {
 	case t.tryAcquire(t.total, size, true):
 		return t.total
 	case t.reserve != nil && t.tryAcquire(t.reserve, size, true):
 		return t.reserve
-	case t.acquire(ctx, size, 0):
+	case t.acquire(ctx, size, 0, replacedSize):
 		return t.total
 	}
 	return nil
 }
 
 // acquire waits for size bytes of the token, of total and of the ceiling. The caller holds heldSize bytes of each.
-func (t *tier) acquire(ctx context.Context, size, heldSize int) (isAcquired bool) {
+// It will release replacedSize bytes of the ceiling, which therefore count as headroom. Otherwise a reservation that
+// moves to the last tier, and needs all of that, would wait for itself.
+func (t *tier) acquire(ctx context.Context, size, heldSize, replacedSize int) (isAcquired bool) {
 	if ctx.Err() != nil {
 		return false // The caller has tried without waiting.
 	}
@@ -152,7 +155,7 @@ func (t *tier) acquire(ctx context.Context, size, heldSize int) (isAcquired bool
 	defer t.reportWhenOverdue(size)()
 	if t.total.acquire(ctx, needed) {
 		// The ceiling keeps no order, since a large reservation would hold up every tier.
-		needed.minFreeSize, needed.isOrdered = t.ceilingHeadroom, false
+		needed.minFreeSize, needed.isOrdered = max(t.ceilingHeadroom-replacedSize, 0), false
 		if t.limit == nil || t.limit.ceiling.acquire(ctx, needed) {
 			t.heldSize.Add(int64(size))
 			return true
