@@ -246,9 +246,13 @@ func (s *Service) waitForPosition(ctx context.Context, target block.Position, ti
 	}
 }
 
-// restoreList caches the restores that led to one history.
+// restoreListIndexSpan is for how many indexes a restoreList is valid. Within a history its records change only with
+// the founding of a cluster, which raises the index by more than this.
+const restoreListIndexSpan = 200 * system.IndexesPerHistory
+
+// restoreList caches the system.ListIndexGaps of the state at position.
 type restoreList struct {
-	history  uint64
+	position block.Position
 	restores []system.Restore
 }
 
@@ -261,7 +265,7 @@ func (s *Service) CheckIndex(index uint64) error {
 
 // IsIndexLost reports whether a restore or a vouch has lost index. A key that a vouch has kept may still have it.
 func (r *Read) IsIndexLost(index uint64) bool {
-	restores, _ := system.Restores.List(r.view) // Err reports damage.
+	restores, _ := system.ListIndexGaps(r.view) // Err reports damage.
 	return system.CheckIndex(restores, index) != nil
 }
 
@@ -274,20 +278,17 @@ func (s *Service) checkHistory(view *store.View, index uint64) error {
 	return system.CheckIndex(restores, index)
 }
 
-// listRestores returns the restores that led to the history of view. The result is shared.
+// listRestores returns the system.ListIndexGaps of view. The result is shared.
 func (s *Service) listRestores(view *store.View) ([]system.Restore, error) {
-	history := view.Position().History
-	if history == 1 {
-		return nil, nil
-	}
-	list := s.restores.Load()
-	if list == nil || list.history != history {
-		restores, err := system.Restores.List(view)
+	position, list := view.Position(), s.restores.Load()
+	if list == nil || list.position.History != position.History ||
+		position.Index >= list.position.Index+restoreListIndexSpan {
+		restores, err := system.ListIndexGaps(view)
 		if err = cmp.Or(checkIntact(view), err); err != nil {
 			return nil, err
 		}
-		list = &restoreList{history, restores}
-		s.restores.Store(list) // The first state of a history already has all of its records.
+		list = &restoreList{position, restores}
+		s.restores.Store(list)
 	}
 	return list.restores, nil
 }

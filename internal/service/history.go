@@ -9,8 +9,8 @@ import (
 	"time"
 
 	"github.com/hulvane/epilog/internal/leader/versions"
-	"github.com/hulvane/epilog/internal/model/block"
 	"github.com/hulvane/epilog/internal/model/kv"
+	"github.com/hulvane/epilog/internal/model/system"
 	"github.com/hulvane/epilog/internal/model/txn"
 	"github.com/hulvane/epilog/internal/service/apitypes"
 	"github.com/hulvane/epilog/internal/store"
@@ -60,12 +60,13 @@ func (q *HistoryQuery) EstimateSize() int {
 func (s *Service) ListHistory(ctx context.Context, read *Read, query HistoryQuery) (apitypes.History, error) {
 	prefix, lastIndex, limit := query.Prefix, query.LastIndex, query.Limit
 	keys, keyLimit := kv.PrefixRange(prefix), query.getKeyLimit()
-	if err := cmp.Or(read.checkVersions(keys), s.checkHistory(read.view, lastIndex)); err != nil {
+	originIndex, err := system.FindFirstIndex(read.view)
+	if err = cmp.Or(read.checkVersions(keys), s.checkHistory(read.view, lastIndex), err); err != nil {
 		return apitypes.History{}, err
 	}
 	lastIndex = min(cmp.Or(lastIndex, read.Index), read.Index)
 	history := apitypes.History{NextIndex: lastIndex}
-	err := s.searchLog(ctx, &history, keys, limit, keyLimit)
+	err = s.searchLog(ctx, &history, keys, originIndex, limit, keyLimit)
 	if err == nil {
 		err = labelAppliedVersions(history.Entries, read, prefix)
 	}
@@ -81,7 +82,7 @@ func (s *Service) ListHistory(ctx context.Context, read *Read, query HistoryQuer
 		history.Entries, history.NextIndex = history.Entries[:limit], history.Entries[limit-1].Index-1
 		history.Compacted = false
 	}
-	if history.Compacted || history.NextIndex <= block.Origin.Index {
+	if history.Compacted || history.NextIndex <= originIndex {
 		history.NextIndex = 0
 	}
 	if err == nil && query.CountsDeleted {
@@ -109,10 +110,13 @@ func (s *Service) countDeletedKeys(ctx context.Context, caller *Caller, entries 
 // searchLog adds entries to history and lowers its NextIndex. The log reads
 // forward only. Windows that double toward the past make the cost proportional to
 // the age of the oldest entry; once one fails, halving finds where the log starts.
-func (s *Service) searchLog(ctx context.Context, history *apitypes.History, keys kv.Range, limit, keyLimit int) error {
+// It ends at originIndex, the cluster's first.
+func (s *Service) searchLog(
+	ctx context.Context, history *apitypes.History, keys kv.Range, originIndex uint64, limit, keyLimit int,
+) error {
 	pageStart, windowSize, isLogStartNear := time.Now(), uint64(1), false
-	for history.NextIndex > block.Origin.Index && len(history.Entries) < limit && !history.Compacted {
-		windowSize = min(windowSize, history.NextIndex-block.Origin.Index)
+	for history.NextIndex > originIndex && len(history.Entries) < limit && !history.Compacted {
+		windowSize = min(windowSize, history.NextIndex-originIndex)
 		window, windowStart := store.WatchOptions{
 			Range: keys, FromIndex: history.NextIndex - windowSize + 1, ToIndex: history.NextIndex,
 		}, time.Now()

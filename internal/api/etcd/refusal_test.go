@@ -57,18 +57,22 @@ func TestWatchAtAFutureRevisionWaitsOnlyWhileTheNodeLags(t *testing.T) {
 	}
 }
 
-// The request of a resumed watch has only a revision, so no server can tell that it is of another cluster.
-// docs/guarantees.md states that limit, and its remedy: a client that starts again reads every key.
-func TestWatchResumedInAnotherClusterSeesOnlyLaterChanges(t *testing.T) {
+// The request of a resumed watch has only a revision, so two clusters must not share any.
+func TestWatchResumedInAnotherClusterIsCanceled(t *testing.T) {
 	t.Parallel()
-	oldRevision, rebuilt := startLoopbackServer(t).putKeys(2, "a"), startLoopbackServer(t)
-	rebuilt.putKeys(1, "a")
-	rebuilt.putKeys(5, "other")
-	stream := rebuilt.openStream("", &pb.WatchCreateRequest{Key: []byte("a"), StartRevision: oldRevision + 1})
-	rebuilt.receiveResponse(stream)
-	revision := rebuilt.putKeys(1, "a")
-	response := rebuilt.receiveResponse(stream)
-	if response.Canceled || len(response.Events) != 1 || response.Events[0].Kv.ModRevision != revision {
-		t.Errorf("response = %v, expected only the event of revision %d", response, revision)
+	foundCluster := func(clockOffset time.Duration) *fixture {
+		options := servicetest.Options{HasClockIndexes: true, LogTimeOffset: clockOffset}
+		return startServer(t, servicetest.Start(t, options), Config{IsLoopback: true})
+	}
+	for name, old := range map[string]*fixture{"from 1": startLoopbackServer(t), "by clock": foundCluster(-time.Second)} {
+		oldRevision, rebuilt := old.putKeys(2, "a"), foundCluster(0)
+		rebuilt.putKeys(1, "a")
+		revision := rebuilt.putKeys(5, "other")
+		stream := rebuilt.openStream("", &pb.WatchCreateRequest{Key: []byte("a"), StartRevision: oldRevision + 1})
+		rebuilt.receiveResponse(stream)
+		rebuilt.putKeys(1, "a")
+		if response := rebuilt.receiveResponse(stream); !response.Canceled || response.CompactRevision < revision {
+			t.Errorf("%s: response = %v, expected a cancellation at revision %d or later", name, response, revision)
+		}
 	}
 }

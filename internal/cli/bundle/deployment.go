@@ -47,6 +47,8 @@ type Layout struct {
 	// LeaderRegion is where the leader should run. The default is the region of
 	// the first voter.
 	LeaderRegion string
+	// HasShortIndexes is that of system.Genesis.
+	HasShortIndexes bool
 }
 
 // BuildPath returns the directory of the bundle of the node called name.
@@ -93,7 +95,10 @@ func Init(directory string, layout Layout) error {
 	d := &Deployment{directory: directory, authority: authority}
 	adminToken := system.Token{Name: "admin", SecretHash: system.HashSecret(secret), Admin: true}
 	sites, _ := system.UnifySiteLabels(layout.Sites) // Validate has returned the error.
-	genesis := system.Genesis{Voters: layout.Voters, Sites: sites, Tokens: []system.Token{adminToken}}
+	genesis := system.Genesis{
+		Voters: layout.Voters, Sites: sites, Tokens: []system.Token{adminToken},
+		HasShortIndexes: layout.HasShortIndexes,
+	}
 	err = runConcurrently(layout.Voters, func(voter system.Site) error {
 		subject := auth.Subject{Name: voter.Name, Role: peer.Voter}
 		return d.writeBundle(voter, subject, genesis, cmp.Or(layout.LeaderRegion, layout.Voters[0].Region))

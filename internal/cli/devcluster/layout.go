@@ -124,7 +124,7 @@ func (l *layout) createDeployment(directory string) error {
 	defer os.RemoveAll(staging)
 	sites := l.listSites()
 	if err := bundle.Init(staging, bundle.Layout{
-		Voters: sites[:l.VoterCount], Sites: sites[l.VoterCount:],
+		Voters: sites[:l.VoterCount], Sites: sites[l.VoterCount:], HasShortIndexes: true,
 	}); err != nil {
 		return err
 	}

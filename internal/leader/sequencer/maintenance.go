@@ -64,8 +64,12 @@ func (c *Core) startHistory() (err error) {
 		c.appendMaintenance(ops...)
 		c.sealIfFull()
 	}
+	firstIndex, err := system.FindFirstIndex(&c.state)
+	if firstIndex > block.Origin.Index && firstIndex == c.getLastIndex() {
+		c.takeEmptyIndex() // The genesis records take no index, so nodes may differ at the first one.
+	}
 	c.putCheckpointRequest(0)
-	return nil
+	return err
 }
 
 func (c *Core) putCheckpointRequest(sequence uint64) {
@@ -99,7 +103,11 @@ func (c *Core) ConsiderEmptyIndex(checkpointIndex uint64) {
 	if isEmpty, err := system.IsEmptyIndex(&c.state, checkpointIndex); isEmpty || err != nil {
 		return
 	}
-	ops := []kv.Op{system.EmptyIndexes.Put("", checkpointIndex+1)}
+	c.takeEmptyIndex()
+}
+
+func (c *Core) takeEmptyIndex() {
+	ops := []kv.Op{system.EmptyIndexes.Put("", c.getLastIndex()+1)}
 	transaction := block.Transaction{Modifies: true, Author: audit.ClusterAuthor, Ops: ops}
 	c.appendTransaction(transaction, nil, writeset.New(ops))
 }

@@ -255,8 +255,13 @@ func (b *Block) Position() Position {
 }
 
 // Previous returns the position that the block follows.
+// A cluster's first block follows Origin, whatever its PreviousIndex: see system.FirstIndexes.
 func (h Header) Previous() Position {
-	return Position{History: h.History, Sequence: h.Sequence - 1, Index: h.PreviousIndex, Hash: h.PreviousHash}
+	previous := Position{History: h.History, Sequence: h.Sequence - 1, Index: h.PreviousIndex, Hash: h.PreviousHash}
+	if previous.Compare(Origin) == 0 {
+		previous.Index = min(previous.Index, Origin.Index)
+	}
+	return previous
 }
 
 // Follows reports whether the block is the successor of position.

@@ -193,6 +193,9 @@ type Genesis struct {
 	Voters []Site  `json:"voters"`
 	Sites  []Site  `json:"sites,omitempty"`
 	Tokens []Token `json:"tokens,omitempty"`
+	// HasShortIndexes starts the cluster at index 1; see FirstIndexes. It is for `epilog dev`, which creates a new
+	// cluster ID with each cluster.
+	HasShortIndexes bool `json:"short_indexes,omitempty"`
 }
 
 // BuildOps returns the operations that store the sites and tokens of g.

@@ -20,6 +20,6 @@ func IsEmptyIndex(state kv.Reader, index uint64) (bool, error) {
 	if err != nil || index == emptyIndex {
 		return err == nil, err
 	}
-	restores, err := Restores.List(state)
+	restores, err := ListIndexGaps(state)
 	return slices.ContainsFunc(restores, func(r Restore) bool { return r.FirstIndex == index }), err
 }

@@ -78,6 +78,8 @@ type Restore struct {
 	// its Raft log. The writes of those blocks are kept, although their indexes count as lost.
 	KeptTerm  uint64 `json:"kept_term,omitempty"`
 	KeptIndex uint64 `json:"kept_index,omitempty"`
+	// isFounding is set by ListIndexGaps, for the indexes before the cluster's first.
+	isFounding bool
 }
 
 // PutRestore returns the operation that records how history began.
@@ -104,6 +106,10 @@ func CheckIndex(restores []Restore, index uint64) error {
 	for _, restore := range restores {
 		if !restore.HasLost(index) {
 			continue
+		}
+		if restore.isFounding {
+			return errcode.New(errcode.HistoryMismatch,
+				"index %d is not of this cluster, which was founded at index %d", index, restore.FirstIndex)
 		}
 		cause := "the cluster was restored from a backup"
 		if restore.IsVouch {

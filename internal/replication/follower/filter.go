@@ -26,7 +26,7 @@ func newFilter(scope *system.Scope) *filter {
 	records := []kv.Range{
 		system.Tokens.Range(),
 		// These tell which indexes a restore has lost, and whether the follower's state has forked.
-		system.Restores.Range(), system.TermStarts.Range(),
+		system.Restores.Range(), system.FirstIndexes.Range(), system.TermStarts.Range(),
 		system.EmptyIndexes.Range(),
 		// This tells whether a name without a record in system.Collections may still be a Redis set.
 		kv.KeyRange(system.Migrations.Key("")),

@@ -52,6 +52,8 @@ type Options struct {
 	AnonymousRead []string
 	// LogTimeOffset is how far the cluster's wall time is ahead of the local clock.
 	LogTimeOffset time.Duration
+	// HasClockIndexes starts at the index that `epilog member found` would, instead of 1.
+	HasClockIndexes bool
 }
 
 // Node is a cluster of one voter. It implements service.Node and service.Leader.
@@ -100,7 +102,8 @@ func Start(t testing.TB, options Options) *Node {
 			Signer: blocktest.Key{}, CheckpointInterval: options.Retention, MaxLogBytesPerSecond: 1 << 30,
 			MaxKeysPerSecond: 1 << 30,
 			Genesis: system.Genesis{
-				Tokens: []system.Token{{Name: "admin", SecretHash: system.HashSecret(AdminToken), Admin: true}},
+				Tokens:          []system.Token{{Name: "admin", SecretHash: system.HashSecret(AdminToken), Admin: true}},
+				HasShortIndexes: !options.HasClockIndexes,
 			},
 		},
 		Store: opened, Logger: logger,

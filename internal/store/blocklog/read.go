@@ -139,7 +139,8 @@ func (l *Log) Head() (block.Position, bool) {
 // that block was trimmed or the log is empty.
 func (l *Log) FindIndex(index uint64) (uint64, error) {
 	current := l.current.Load()
-	if current == nil || index <= current.first.PreviousIndex {
+	// The two differ for a cluster's first block. The indexes between them name no state.
+	if current == nil || index <= current.first.PreviousIndex && index != current.first.Previous().Index+1 {
 		return 0, fmt.Errorf("find index %d: %w", index, ErrCompacted)
 	}
 	return current.searchEntries(func(e entry) bool { return e.index >= index }), nil
