@@ -172,7 +172,8 @@ func (s *Store) acquirePastState(ctx context.Context, state pastState) (*View, e
 	if err := s.WaitIndex(ctx, state.index); err != nil {
 		return nil, err
 	}
-	if firstIndex, _ := system.FindFirstIndex(s.Acquire()); block.Origin.Index < state.index && state.index < firstIndex {
+	firstIndex, _ := system.FindFirstIndex(s.Acquire())
+	if block.Origin.Index < state.index && state.index < firstIndex {
 		return nil, fmt.Errorf("index %d precedes the cluster's first, %d: %w", state.index, firstIndex, ErrCompacted)
 	}
 	if view := s.history.findView(s.Acquire(), state); view != nil {

@@ -64,7 +64,8 @@ func TestWatchResumedInAnotherClusterIsCanceled(t *testing.T) {
 		options := servicetest.Options{HasClockIndexes: true, LogTimeOffset: clockOffset}
 		return startServer(t, servicetest.Start(t, options), Config{IsLoopback: true})
 	}
-	for name, old := range map[string]*fixture{"from 1": startLoopbackServer(t), "by clock": foundCluster(-time.Second)} {
+	oldClusters := map[string]*fixture{"from 1": startLoopbackServer(t), "by clock": foundCluster(-time.Second)}
+	for name, old := range oldClusters {
 		oldRevision, rebuilt := old.putKeys(2, "a"), foundCluster(0)
 		rebuilt.putKeys(1, "a")
 		revision := rebuilt.putKeys(5, "other")

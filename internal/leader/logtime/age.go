@@ -4,6 +4,7 @@ import (
 	"context"
 	"encoding/binary"
 	"os"
+	"slices"
 	"sync/atomic"
 	"time"
 
@@ -116,11 +117,17 @@ func (t *AgeTracker) RecordBlock(header block.Header) error {
 // EncodeAge returns the response to a Peer call of FetchSealTime, in which the current host time is 0.
 func (t *AgeTracker) EncodeAge() []byte { return t.proof.Load().Shift(-t.readHostTime()).appendTo(nil) }
 
-// FetchSealTime returns a host time by which the block of last was sealed. It asks peers, whose
-// hosts may have kept running, until the proved age explains the gap between last and bounds.
+// FetchSealTime returns a host time by which the block of last was sealed. It asks peers, which are all other
+// voters and whose hosts may have kept running, until a confirmed age explains the gap between last and bounds.
 func (t *AgeTracker) FetchSealTime(last block.Header, bounds Bounds, peers []Peer) time.Duration {
-	sealedBy := t.proof.Load().ComputeSealTime(last, t.readHostTime())
-	if bounds.AgreesWith(last.Time, sealedBy) {
+	start := t.readHostTime()
+	claims := []time.Duration{t.proof.Load().ComputeSealTime(last, start)}
+	chooseSealTime := func() (sealedBy time.Duration, isFinal bool) {
+		sealedBy = ChooseSealTime(last, bounds, claims, len(peers)+1, start)
+		return sealedBy, sealedBy == slices.Min(claims) && bounds.AgreesWith(last.Time, sealedBy)
+	}
+	sealedBy, isFinal := chooseSealTime()
+	if isFinal {
 		return sealedBy
 	}
 	ctx, cancel := context.WithTimeout(context.Background(), clockTolerance)
@@ -133,8 +140,30 @@ func (t *AgeTracker) FetchSealTime(last block.Header, bounds Bounds, peers []Pee
 			answers <- readProof(wire.NewReader(response)).Shift(now).ComputeSealTime(last, now)
 		}()
 	}
-	for i := 0; i < len(peers) && !bounds.AgreesWith(last.Time, sealedBy); i++ {
-		sealedBy = min(sealedBy, <-answers)
+	for len(claims) <= len(peers) && !isFinal {
+		claims = append(claims, <-answers)
+		sealedBy, isFinal = chooseSealTime()
 	}
 	return sealedBy
+}
+
+// ChooseSealTime returns the earliest host time by which two independent sources show that the block of last was
+// sealed, or else now. claims holds the results of ComputeSealTime for some of voterCount voters.
+//
+// One Proof is not enough, because a boot clock can jump: in a time namespace, or after a suspend that the kernel has
+// measured with a wrong hardware clock. Its false age would end every ttl. So a claim counts only as far as a
+// majority's wall clocks have advanced since last, or as far as a majority claims the same. The second rule counts an
+// outage during which the wall clocks were set back.
+func ChooseSealTime(
+	last block.Header, bounds Bounds, claims []time.Duration, voterCount int, now time.Duration,
+) time.Duration {
+	claims = slices.Sorted(slices.Values(claims))
+	byWallClocks, byMajority := time.Duration(last.Time-bounds.Lower), now
+	if claims[0] >= byWallClocks-clockTolerance {
+		return min(claims[0], now)
+	}
+	if quorumSize := voterCount/2 + 1; len(claims) >= quorumSize {
+		byMajority = claims[quorumSize-1]
+	}
+	return min(byWallClocks, byMajority, now)
 }

@@ -52,7 +52,48 @@ func TestAgeOfTheLogIsProvedAcrossAnOutage(t *testing.T) {
 			bootTime = bootTime.Add(-outage / 12)
 			restarted := openAgeTracker(path, test.bootID, readHostTime, readHardwareTime)
 			testutil.RequireNoError(t, restarted.RecordBlock(test.last))
-			if age := readHostTime() - restarted.FetchSealTime(test.last, Bounds{}, peers); age != test.expectedAge {
+			wallOrigin := seen.Time + int64(outage-readHostTime())
+			bounds := Bounds{Lower: wallOrigin, Upper: wallOrigin}
+			if age := readHostTime() - restarted.FetchSealTime(test.last, bounds, peers); age != test.expectedAge {
+				t.Errorf("%s: age = %v, expected %v", name, age, test.expectedAge)
+			}
+		})
+	}
+}
+
+func TestNoSingleVoterDecidesTheAgeOfTheLog(t *testing.T) {
+	const short, long = 2 * time.Second, 2 * time.Hour
+	type ages = []time.Duration
+	for name, test := range map[string]struct {
+		// claimedAges starts with the leader's. The voters after the last one are down.
+		claimedAges                     ages
+		lowerGap, upperGap, expectedAge time.Duration
+	}{
+		"the leader's boot clock has jumped":     {ages{long, short, short, short, short}, short, short, short},
+		"a peer's boot clock has jumped":         {ages{0, long}, short, short, short},
+		"two of five have jumped":                {ages{long, long, 0}, short, short, short},
+		"both clocks of one of three are ahead":  {ages{long, short, short}, short, long, short},
+		"only one voter has not rebooted":        {ages{0, 0, long, 0, 0}, long, long, long},
+		"the wall clocks were set back":          {ages{long, long, long, 0, 0}, -long, -long, long},
+		"one of three wall clocks is slow":       {ages{long, long, long}, 0, long, long},
+		"the wall clocks were set forward":       {ages{short, short, short}, long, long, short},
+		"one jump while the clocks are set back": {ages{long, short, short}, -long, -long, short},
+	} {
+		virtualtime.RunTest(t, func(t *testing.T) {
+			const now = 100 * time.Hour
+			last, readTime := buildHeader(7, 0), func() time.Duration { return now }
+			openTracker := func(age time.Duration) *AgeTracker {
+				tracker := openAgeTracker(filepath.Join(t.TempDir(), "log-age"), "", readTime, readTime)
+				tracker.proof.Store(new(Proof{}.AddBlock(last, now-age)))
+				return tracker
+			}
+			peers := []Peer{malformed, malformed, malformed, malformed}
+			for index, age := range test.claimedAges[1:] {
+				peers[index] = func(context.Context) ([]byte, error) { return openTracker(age).EncodeAge(), nil }
+			}
+			bounds := Bounds{Lower: last.Time + int64(test.lowerGap-now), Upper: last.Time + int64(test.upperGap-now)}
+			age := now - openTracker(test.claimedAges[0]).FetchSealTime(last, bounds, peers)
+			if age != test.expectedAge {
 				t.Errorf("%s: age = %v, expected %v", name, age, test.expectedAge)
 			}
 		})

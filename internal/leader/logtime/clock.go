@@ -13,6 +13,13 @@ var hostClock = bootclock.NewRealRateClock()
 // Go's monotonic clock it counts a suspend, and keeps its rate while an NTP daemon corrects the wall clock.
 func ReadHostTime() time.Duration { return hostClock.ReadTime() }
 
+// HasJumped reports whether a leader must not count hostStep, the host time between two of its readings, in which
+// Go's monotonic clock has advanced by monotonicStep. The difference is a suspend. The length of a suspend or of a long
+// pause is one host's claim, so the leader ends its term, and ChooseSealTime judges that claim for the next.
+func HasJumped(hostStep, monotonicStep time.Duration) bool {
+	return hostStep > min(monotonicStep+monotonicStep/rateMarginDivisor+clockTolerance, maxProofSpan)
+}
+
 // Clock converts host time to the cluster's time, during one term.
 type Clock struct {
 	// origin is the cluster's time at host time 0.

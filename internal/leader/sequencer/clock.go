@@ -136,12 +136,21 @@ func (r *Runner) fetchStartBounds(ctx context.Context) (logtime.Bounds, bool) {
 	return bounds, true
 }
 
-// advanceClock keeps the last poll's step of wall time, and returns the time. The Runner must have a clock.
+// advanceClock keeps the last poll's step of wall time, and returns the time. If the host time has jumped, it ends
+// the term and returns the time before the jump. The Runner must have a clock.
 func (r *Runner) advanceClock() kv.Instant {
 	previous := r.clock.Load()
 	clock := previous.Adjust(r.lastClockPoll.Load().bounds)
 	if clock != *previous {
 		r.clock.Store(new(clock))
 	}
-	return clock.ReadTime(logtime.ReadHostTime())
+	now := clock.ReadTime(logtime.ReadHostTime())
+	step := time.Duration(now.Elapsed - r.core.time.Elapsed)
+	if logtime.HasJumped(step, time.Since(r.startTime)-r.core.now) {
+		r.config.Logger.Warn("the term ends, because this leader was suspended or its clock has jumped", "step", step)
+		r.core.StepDown(nil)
+		r.clock.Store(nil)
+		return r.core.time
+	}
+	return now
 }

@@ -25,6 +25,10 @@ func startLeader(t *testing.T, wallOffset *atomic.Int64, blocks ...*block.Block)
 }
 
 func startLeaderWithBounds(t *testing.T, lowerOffset, upperOffset *atomic.Int64, blocks ...*block.Block) *store.Store {
+	return startRunnerWithBounds(t, lowerOffset, upperOffset, blocks...).config.Store
+}
+
+func startRunnerWithBounds(t *testing.T, lowerOffset, upperOffset *atomic.Int64, blocks ...*block.Block) *Runner {
 	state, err := store.Open(store.Options{Directory: t.TempDir(), Voter: true})
 	testutil.RequireNoError(t, err)
 	for _, applied := range blocks {
@@ -48,7 +52,7 @@ func startLeaderWithBounds(t *testing.T, lowerOffset, upperOffset *atomic.Int64,
 	testutil.WaitUntil(t, "the leader seals a block", func() bool {
 		return state.Head().Sequence > uint64(len(blocks))
 	})
-	return state
+	return runner
 }
 
 func readLogTime(state *store.Store) kv.Instant {
@@ -71,6 +75,24 @@ func TestClockFollowsAForwardStepOfAllWallClocks(t *testing.T) {
 		if elapsed <= 0 || elapsed > realTime {
 			t.Errorf("elapsed time has advanced by %v in %v, across a step to %v", elapsed, realTime, offset)
 		}
+	}
+}
+
+func TestJumpOfTheLeadersClockEndsItsTermAndNoKey(t *testing.T) {
+	t.Parallel()
+	runner := startRunnerWithBounds(t, new(atomic.Int64), new(atomic.Int64))
+	state := runner.config.Store
+	first := readLogTime(state)
+	runner.runInLoop(func() { // It has the effect of a host time that is an hour later.
+		hostTime := logtime.ReadHostTime()
+		now := runner.clock.Load().ReadTime(hostTime)
+		runner.clock.Store(new(logtime.StartClock(now, hostTime-time.Hour, runner.lastClockPoll.Load().bounds)))
+	})
+	testutil.WaitUntil(t, "the term ends, or the jump is logged", func() bool {
+		return runner.GetEndedTerm() == 2 || time.Duration(readLogTime(state).Elapsed-first.Elapsed) >= time.Hour
+	})
+	if elapsed := time.Duration(readLogTime(state).Elapsed - first.Elapsed); elapsed >= time.Hour {
+		t.Errorf("elapsed time has advanced by %v on the word of one clock", elapsed)
 	}
 }
 

@@ -102,7 +102,8 @@ func Start(t testing.TB, options Options) *Node {
 			Signer: blocktest.Key{}, CheckpointInterval: options.Retention, MaxLogBytesPerSecond: 1 << 30,
 			MaxKeysPerSecond: 1 << 30,
 			Genesis: system.Genesis{
-				Tokens:          []system.Token{{Name: "admin", SecretHash: system.HashSecret(AdminToken), Admin: true}},
+				Tokens: []system.Token{{Name: "admin", SecretHash: system.HashSecret(AdminToken), Admin: true}},
+
 				HasShortIndexes: !options.HasClockIndexes,
 			},
 		},

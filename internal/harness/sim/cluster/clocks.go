@@ -39,9 +39,10 @@ type hostClocks struct {
 
 // clockPoll is a voter's last poll of a majority, with the proofs of those voters in its own host time.
 type clockPoll struct {
-	bounds  logtime.Bounds
-	proofs  []logtime.Proof
-	endedAt time.Duration
+	bounds     logtime.Bounds
+	proofs     []logtime.Proof
+	endedAt    time.Duration
+	voterCount int
 }
 
 func (s *simulation) readTrueTime() int64 { return int64(startUnixTime + s.Now()) }
@@ -141,7 +142,8 @@ func (v *voterDriver) pollClocks() {
 			samples = append(samples, logtime.Sample{WallTime: answer.wallTime, SentAt: sentAt, ReceivedAt: now})
 			proofs = append(proofs, answer.proof.Shift(now))
 			if bounds, isKnown := logtime.ComputeBounds(samples, len(members)); isKnown {
-				v.leadership.poll, v.leadership.lastPollNumber = &clockPoll{bounds, proofs, now}, pollNumber
+				v.leadership.poll = &clockPoll{bounds, proofs, now, len(members)}
+				v.leadership.lastPollNumber = pollNumber
 			}
 		})
 	}
@@ -156,9 +158,11 @@ func (v *voterDriver) startClock() bool {
 	}
 	sealedBy := now
 	if head.block != nil {
-		for _, proof := range append(slices.Clone(l.poll.proofs), v.clocks.proof) {
-			sealedBy = min(sealedBy, proof.ComputeSealTime(head.block.Header, now))
+		var claims []time.Duration
+		for _, proof := range l.poll.proofs { // The voter has polled itself too.
+			claims = append(claims, proof.ComputeSealTime(head.block.Header, now))
 		}
+		sealedBy = logtime.ChooseSealTime(head.block.Header, l.poll.bounds, claims, l.poll.voterCount, now)
 	}
 	if now-sealedBy > maxTimeToLive {
 		v.countEvent("outages that a monotonic clock proved")
