@@ -95,6 +95,7 @@ func runArguments(ctx context.Context, arguments []string, streams *console) (ex
 		streams.printNotice("epilog: %v\nRun '%s --help' for usage.", err, path)
 		return exitUsage, err
 	}
+	defer queueDaemonLog(parsed.Selected().Target.Addr().Interface(), streams)()
 	if err := runCommand(ctx, parsed, streams); err != nil {
 		streams.printNotice("epilog: %v%s", err, suggestRemedy(err))
 		return chooseExitCode(err), err
