@@ -43,12 +43,6 @@ func (c *Client) sendAttempt(callContext context.Context, position int, request 
 			return err
 		}
 	}
-	if request.isAdministrative {
-		var err error
-		if request.deadline, err = c.fetchDeadline(callContext, position, request); err != nil {
-			return err
-		}
-	}
 	endpoint := c.endpoints[position]
 	ctx, cancel := context.WithCancelCause(callContext)
 	defer cancel(nil)

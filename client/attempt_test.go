@@ -81,7 +81,7 @@ func TestAttemptLastsWhileItsRequestLeaves(t *testing.T) {
 			c, err := New(Config{Endpoints: []string{"http://127.0.0.1:1"}})
 			testutil.RequireNoError(t, err)
 			c.transport.RegisterProtocol("http", link)
-			_, err = c.Put(t.Context(), "a", make([]byte, 200*uploadBytesPerSecond))
+			_, err = c.HoldDeadline().Put(t.Context(), "a", make([]byte, 200*uploadBytesPerSecond))
 			testutil.RequireNoError(t, err)
 		})
 	}

@@ -76,6 +76,7 @@ type Client struct {
 	highestIndex       atomic.Uint64
 	unchecked          gapList
 	clusterID          atomic.Value
+	issuedDeadline     atomic.Pointer[issuedDeadline]
 	siteName           atomic.Value
 	freshness          freshnessTracker
 }

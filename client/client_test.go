@@ -113,7 +113,7 @@ func TestWriteOutcomes(t *testing.T) {
 			}
 			c := connectClient(t, config, serveInOrder(append([]http.HandlerFunc{serve}, test.attempts...)...))
 			before := requireSuccess(c.GetStatus(t.Context())).AppliedIndex // The write reuses this connection.
-			_, err := c.Put(t.Context(), test.name, []byte("x"))
+			_, err := c.HoldDeadline().Put(t.Context(), test.name, []byte("x"))
 			commitCount := node.Store.Head().Index - before
 			if client.CodeOf(err) != test.expectedCode || commitCount != test.expectedCommitCount {
 				t.Errorf("error %v after %d commits, expected code %q after %d", err, commitCount, test.expectedCode,
@@ -132,7 +132,7 @@ func TestFailoverFromHungEndpoint(t *testing.T) {
 				hungWriteCount.Add(1)
 			}
 			blockUntilCanceled(w, r)
-		}, refuseWith(client.NotReady), serve)
+		}, refuseWith(client.NotReady), serve).HoldDeadline()
 	for range 3 {
 		requireSuccess(c.Put(t.Context(), "a", []byte("x")))
 	}
@@ -147,7 +147,7 @@ func TestCanceledWriteIsUnknown(t *testing.T) {
 	_, err := connectClient(t, client.Config{}, func(w http.ResponseWriter, r *http.Request) {
 		cancel()
 		blockUntilCanceled(w, r)
-	}).Delete(ctx, "a", client.WithRequestID("r1"))
+	}).HoldDeadline().Delete(ctx, "a", client.WithRequestID("r1"))
 	if client.CodeOf(err) != client.OutcomeUnknown || !errors.Is(err, context.Canceled) ||
 		!strings.Contains(err.Error(), `"r1"`) {
 		t.Errorf("error %v, expected a canceled outcome_unknown that names the request ID", err)
@@ -308,7 +308,7 @@ func TestAdministration(t *testing.T) {
 }
 
 func TestInternalErrorOfAWriteIsAnUnknownOutcome(t *testing.T) {
-	c := connectClient(t, client.Config{}, refuseWith(client.Internal))
+	c := connectClient(t, client.Config{}, refuseWith(client.Internal)).HoldDeadline()
 	if _, err := c.Put(t.Context(), "a", nil); client.CodeOf(err) != client.OutcomeUnknown {
 		t.Errorf("error = %v, expected %s", err, client.OutcomeUnknown)
 	}

@@ -72,7 +72,7 @@ type call struct {
 	isStream bool
 	// isAdministrative marks a change whose ConditionFailed is not recorded under requestID.
 	isAdministrative bool
-	// deadline is that of the current attempt of an administrative change, or "".
+	// deadline is that of the current attempt of a write, or "".
 	deadline string
 	// isProbe marks the status request that finds out whether an endpoint is stale.
 	isProbe bool
@@ -129,6 +129,10 @@ func (c *Client) execute(ctx context.Context, request *call) error {
 	if needsLeader && c.preferredForLeader.Load() >= 0 {
 		preferred = &c.preferredForLeader
 	}
+	sendAttempt := c.sendAttempt
+	if request.kind == kindWrite {
+		sendAttempt = c.sendWriteAttempt
+	}
 	for attemptCount := 1; ; attemptCount++ {
 		// Each round tries every endpoint once, from the one that is preferred by then.
 		first := int(preferred.Load())
@@ -137,7 +141,7 @@ func (c *Client) execute(ctx context.Context, request *call) error {
 			position = (position + 1) % len(c.endpoints)
 		}
 		isTried[position] = true
-		err := c.sendAttempt(ctx, position, request)
+		err := sendAttempt(ctx, position, request)
 		code := errcode.Of(err)
 		if code == HistoryMismatch && request.unknownCause == nil { // Otherwise the caller gets OutcomeUnknown.
 			c.forgetLostIndexes(ctx, position, request)

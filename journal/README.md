@@ -37,6 +37,7 @@ entries cite, and `reports/` the full output of their runs.
 - [founding](founding.md): Founding a cluster as an explicit step, and keeping the last copy
 - [voter-leads](voter-leads.md): Three leads about voters that led to no change
 - [moved-voters](moved-voters.md): Voters that get new addresses
+- [founding-index](founding-index.md): The first index of a founded cluster
 
 ## The leader's write path
 
@@ -131,6 +132,7 @@ entries cite, and `reports/` the full output of their runs.
 - [past-reads](past-reads.md): Which past states a node retains
 - [verify-by-manifest](verify-by-manifest.md): Verifying by manifest and changes
 - [backup-of-chunks](backup-of-chunks.md): A backup of stored chunks
+- [voter-disk-reserve](voter-disk-reserve.md): A reserve on the voters' disks
 
 ## Client protocols
 

@@ -2,12 +2,10 @@ package service
 
 import (
 	"context"
-	"errors"
 	"slices"
 
 	"github.com/cespare/xxhash/v2"
 
-	"github.com/hulvane/epilog/internal/leader/forward"
 	"github.com/hulvane/epilog/internal/model/requestid"
 	"github.com/hulvane/epilog/internal/model/txn"
 	"github.com/hulvane/epilog/internal/service/apitypes"
@@ -33,18 +31,6 @@ func WithAttemptDeadline(ctx context.Context, deadline requestid.Deadline) conte
 func getAttemptDeadline(ctx context.Context) requestid.Deadline {
 	deadline, _ := ctx.Value(deadlineKey{}).(requestid.Deadline)
 	return deadline
-}
-
-// IssueDeadline returns an argument for WithAttemptDeadline. It asks the leader, because this node's state may be
-// stale. The result is zero while a voter of protocol version 4 leads, which would refuse a request with a deadline.
-func (s *Service) IssueDeadline(ctx context.Context) (requestid.Deadline, error) {
-	ctx, cancel := context.WithTimeout(ctx, DefaultReadTimeout)
-	defer cancel()
-	deadline, err := s.leader.IssueDeadline(ctx)
-	if errors.Is(err, forward.ErrLeaderOutdated) {
-		return requestid.Deadline{}, nil
-	}
-	return deadline, err
 }
 
 // WithArguments adds arguments to what every attempt under the request ID of ctx must repeat.

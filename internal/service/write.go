@@ -7,6 +7,7 @@ import (
 
 	"github.com/hulvane/epilog/internal/model/errcode"
 	"github.com/hulvane/epilog/internal/model/kv"
+	"github.com/hulvane/epilog/internal/model/requestid"
 	"github.com/hulvane/epilog/internal/model/txn"
 	"github.com/hulvane/epilog/internal/service/budget"
 	"github.com/hulvane/epilog/internal/store/chunk"
@@ -37,6 +38,10 @@ func (s *Service) Write(ctx context.Context, caller *Caller, request *txn.Reques
 		var cancel context.CancelFunc
 		ctx, cancel = context.WithTimeout(ctx, timeout)
 		defer cancel()
+	}
+	if request.Deadline == (requestid.Deadline{}) {
+		request = new(*request) // The caller may send it again, with a later deadline.
+		request.Deadline = s.chooseDeadline(ctx)
 	}
 	request.Token = caller.secret
 	return s.leader.Write(ctx, request)

@@ -106,6 +106,7 @@ Each entry says who found the bug, how it showed, its cause, its fix and its tes
 - [vouched-empty-voters-wait-for-lost-source](restores/vouched-empty-voters-wait-for-lost-source.md): Vouched voters without data ignored a site with an older state
 - [vouched-majority-elects-no-leader](restores/vouched-majority-elects-no-leader.md): A vouched majority elected no leader beside a voter of an earlier release
 - [wait-counts-other-history](restores/wait-counts-other-history.md): `wait` confirmed an index that a restore had lost
+- [founded-cluster-reuses-indexes](restores/founded-cluster-reuses-indexes.md): A cluster that was founded again was mistaken for the old one
 
 ## The write path and admission
 
@@ -212,6 +213,7 @@ Each entry says who found the bug, how it showed, its cause, its fix and its tes
 - [unreadable-index-truncates-log](storage/unreadable-index-truncates-log.md): A read error on a segment index truncated a damaged log
 - [unreadable-manifest-drops-log](storage/unreadable-manifest-drops-log.md): A transient error on a manifest, or in a migration, was taken for lasting damage
 - [watchers-receive-unchecked-put](storage/watchers-receive-unchecked-put.md): Watchers received a put that a guard forbids
+- [voters-log-fills-their-disks](storage/voters-log-fills-their-disks.md): Writes stopped for good when the voters' own log filled their disks
 
 ## Time and expiry
 
@@ -232,6 +234,7 @@ Each entry says who found the bug, how it showed, its cause, its fix and its tes
 - [view-samples-clocks](time/view-samples-clocks.md): `View()` locked, made system calls and allocated ten times a second
 - [wall-clocks-expire-keys-early](time/wall-clocks-expire-keys-early.md): Wrong wall clocks expired keys early
 - [zero-ttl-is-permanent](time/zero-ttl-is-permanent.md): `put --ttl 0s` stored a permanent key
+- [one-boot-clock-ends-every-ttl](time/one-boot-clock-ends-every-ttl.md): One voter's boot clock ended every `ttl`
 
 ## Rule sets, rollbacks and guards
 
@@ -338,6 +341,7 @@ Each entry says who found the bug, how it showed, its cause, its fix and its tes
 - [waiting-reads-hold-memory](http-api/waiting-reads-hold-memory.md): Waiting reads held the memory of all readers, even after their token was revoked
 - [watches-decode-unsent-values](http-api/watches-decode-unsent-values.md): One small put ended a replica whose etcd watches followed a large value
 - [watches-of-large-values-exhaust-memory](http-api/watches-of-large-values-exhaust-memory.md): Watches of large values ran a node out of memory
+- [delayed-put-applies-again](http-api/delayed-put-applies-again.md): A delayed put applied again, over a later value
 
 ## etcd
 
@@ -478,6 +482,7 @@ Each entry says who found the bug, how it showed, its cause, its fix and its tes
 - [verify-and-alert-miss-diverged-site](operations/verify-and-alert-miss-diverged-site.md): `verify --min-percent` and an alert missed a diverged site
 - [verify-joins-older-run](operations/verify-joins-older-run.md): `verify` reported an index from before its own start
 - [write-outage-banner-scrolls-away](operations/write-outage-banner-scrolls-away.md): The dashboard's banner for a write outage scrolled out of view
+- [blocked-log-stops-node](operations/blocked-log-stops-node.md): A blocked standard error stopped consensus, and a closed one ended the node
 
 ## Tests
 
@@ -488,3 +493,4 @@ Each entry says who found the bug, how it showed, its cause, its fix and its tes
 - [runner-test-sends-before-handler](tests/runner-test-sends-before-handler.md): A test sent its only message before the voter listened
 - [slow-reader-test-sees-its-own-waiter](tests/slow-reader-test-sees-its-own-waiter.md): A test of slow readers took its own set-up for a waiting watch
 - [tests-share-default-transport](tests/tests-share-default-transport.md): A test's HTTP request failed when another test closed its server
+- [expiry-scenario-relies-on-chance](tests/expiry-scenario-relies-on-chance.md): The scenario `expiry` left its first leader to chance

@@ -37,7 +37,7 @@ var accessTable = []struct {
 	{accesstest.Roster, "GET /v1/revocations"},
 	{accesstest.Roster, "GET /v1/limits"},
 	{accesstest.Roster, "GET /v1/members"},
-	{accesstest.OwnAny, "GET /v1/deadline"},
+	{accesstest.WriteAny, "GET /v1/deadline"},
 	{accesstest.ReadAny, "GET /v1/caller"},
 	{accesstest.ReadAny, "GET /v1/guards"},
 	{accesstest.ReadAny, "GET /v1/freezes"},

@@ -1,6 +1,7 @@
 package http
 
 import (
+	"cmp"
 	"context"
 
 	"github.com/go-json-experiment/json"
@@ -45,7 +46,11 @@ func passMessage(serve func(*exchange) error) func(*exchange) error {
 }
 
 func serveDeadline(x *exchange) error {
-	deadline, err := x.service.IssueDeadline(x.request.Context())
+	timeout := cmp.Or(x.query.getTimeout(), service.DefaultReadTimeout)
+	if x.query.err != nil {
+		return x.query.err
+	}
+	deadline, err := x.service.IssueDeadline(x.request.Context(), timeout)
 	return x.sendResult(apitypes.DeadlineResponse{Deadline: deadline.String()}, err)
 }
 

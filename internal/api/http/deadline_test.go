@@ -34,6 +34,24 @@ func (f *fixture) advanceElapsedTime(duration time.Duration) {
 	f.WaitUntil("the next term has begun", f.IsLeading)
 }
 
+// connectThroughRecorder returns a client of f, and a copy of each change that it sends.
+func (f *fixture) connectThroughRecorder(t *testing.T) (*client.Client, <-chan *http.Request) {
+	changes := make(chan *http.Request, 10)
+	server := httptest.NewServer(http.HandlerFunc(func(writer http.ResponseWriter, request *http.Request) {
+		if body, err := io.ReadAll(request.Body); err == nil && request.Method != http.MethodGet {
+			copied := request.Clone(t.Context())
+			request.Body, copied.Body = io.NopCloser(bytes.NewReader(body)), io.NopCloser(bytes.NewReader(body))
+			changes <- copied
+		}
+		f.handler.ServeHTTP(writer, request)
+	}))
+	t.Cleanup(server.Close)
+	connection, err := client.New(client.Config{Endpoints: []string{server.URL}, Token: admin})
+	testutil.RequireNoError(t, err)
+	t.Cleanup(connection.Close)
+	return connection, changes
+}
+
 // The wall clocks of the client, of the node and of the cluster disagree, and none of them advances by the delay.
 func TestDelayedChangeNeverUndoesARevocation(t *testing.T) {
 	for delay, expectedStatus := range map[time.Duration]int{
@@ -41,20 +59,8 @@ func TestDelayedChangeNeverUndoesARevocation(t *testing.T) {
 	} {
 		node := servicetest.Start(t, servicetest.Options{LogTimeOffset: -48 * time.Hour})
 		f := &fixture{node, t, New(Config{Service: node.Service, IsLoopback: true})}
-		changes := make(chan *http.Request, 1)
-		server := httptest.NewServer(http.HandlerFunc(func(writer http.ResponseWriter, request *http.Request) {
-			if body, err := io.ReadAll(request.Body); err == nil && request.Method == http.MethodPost {
-				copied := request.Clone(t.Context())
-				request.Body, copied.Body = io.NopCloser(bytes.NewReader(body)), io.NopCloser(bytes.NewReader(body))
-				changes <- copied
-			}
-			f.handler.ServeHTTP(writer, request)
-		}))
-		t.Cleanup(server.Close)
-		connection, err := client.New(client.Config{Endpoints: []string{server.URL}, Token: admin})
-		testutil.RequireNoError(t, err)
-		t.Cleanup(connection.Close)
-		_, err = connection.CreateToken(t.Context(), client.Token{Name: "leaked", Admin: true})
+		connection, changes := f.connectThroughRecorder(t)
+		_, err := connection.CreateToken(t.Context(), client.Token{Name: "leaked", Admin: true})
 		testutil.RequireNoError(t, err)
 		f.advanceElapsedTime(delay)
 		_, err = connection.RevokeToken(t.Context(), "leaked")
@@ -71,15 +77,27 @@ func TestDelayedChangeNeverUndoesARevocation(t *testing.T) {
 	}
 }
 
-func TestWriteOfKeysRefusesADeadline(t *testing.T) {
-	node := servicetest.Start(t, servicetest.Options{})
-	f := &fixture{node, t, New(Config{Service: node.Service, IsLoopback: true})}
-	request := httptest.NewRequestWithContext(t.Context(), http.MethodPut, "/v1/kv/late", strings.NewReader("1"))
-	request.Header.Set("Authorization", "Bearer "+admin)
-	request.Header.Set("Epilog-Deadline", "1.1")
-	response := httptest.NewRecorder()
-	if f.handler.ServeHTTP(response, request); response.Code != http.StatusBadRequest {
-		t.Errorf("response %d %s, expected 400", response.Code, response.Body)
+func TestDelayedPutNeverOverwritesALaterValue(t *testing.T) {
+	for _, clockOffset := range []time.Duration{0, -48 * time.Hour} { // The node issues the deadline, or the leader.
+		for delay, expectedStatus := range map[time.Duration]int{
+			5 * time.Minute: http.StatusOK, time.Hour: http.StatusServiceUnavailable,
+		} {
+			node := servicetest.Start(t, servicetest.Options{LogTimeOffset: clockOffset})
+			f := &fixture{node, t, New(Config{Service: node.Service, IsLoopback: true})}
+			connection, changes := f.connectThroughRecorder(t)
+			_, err := connection.Put(t.Context(), "route", []byte("old"))
+			testutil.RequireNoError(t, err)
+			f.advanceElapsedTime(delay)
+			_, err = connection.Put(t.Context(), "route", []byte("new")) // The deadline that it reuses has passed.
+			testutil.RequireNoError(t, err)
+
+			response := httptest.NewRecorder()
+			if f.handler.ServeHTTP(response, <-changes); response.Code != expectedStatus {
+				t.Errorf("after %v: response %d %s, expected %d", delay, response.Code, response.Body, expectedStatus)
+			}
+			if value := f.expectResponse(admin, "GET /v1/kv/route", 200, "").Body.String(); value != "new" {
+				t.Errorf("after %v: value = %q, expected the later one", delay, value)
+			}
+		}
 	}
-	f.expectResponse(admin, "GET /v1/kv/late", 404, "")
 }

@@ -65,7 +65,7 @@ func buildRoutes() []route {
 	add("PUT /v1/renderers", AccessReader, "", passBody(serveRendererReport))
 	add("DELETE /v1/renderers", AccessReader, "output", serveRemoveRenderer)
 
-	add("GET /v1/deadline", AccessOwner, "", serveDeadline)
+	add("GET /v1/deadline", AccessWriter, "timeout", serveDeadline)
 	add("GET /v1/sites", AccessRoster, read, serveList((*service.Read).ListSites))
 	addChange("POST /v1/sites", passBody(serveAddSites))
 	addChange("DELETE /v1/sites/*", serveDeleteByName((*service.Service).RetireSite))

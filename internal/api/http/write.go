@@ -9,6 +9,7 @@ import (
 	"github.com/hulvane/epilog/internal/leader/versions"
 	"github.com/hulvane/epilog/internal/model/errcode"
 	"github.com/hulvane/epilog/internal/model/kv"
+	"github.com/hulvane/epilog/internal/model/requestid"
 	"github.com/hulvane/epilog/internal/model/system"
 	"github.com/hulvane/epilog/internal/model/txn"
 	"github.com/hulvane/epilog/internal/service"
@@ -66,9 +67,9 @@ func (x *exchange) commitRequest(request *txn.Request) error {
 
 // publishRequest commits request. A false condition is an error.
 func (x *exchange) publishRequest(ctx context.Context, request *txn.Request) (txn.Result, error) {
-	if x.request.Header.Get(apitypes.HeaderDeadline) != "" { // The client would rely on a deadline that is ignored.
-		return txn.Result{}, errcode.New(errcode.InvalidRequest, "%s applies only to administrative changes; "+
-			"a write of keys takes conditions", apitypes.HeaderDeadline)
+	var err error
+	if request.Deadline, err = requestid.ParseDeadline(x.request.Header.Get(apitypes.HeaderDeadline)); err != nil {
+		return txn.Result{}, err
 	}
 	if x.request.Header.Get(apitypes.HeaderExactKeys) == "true" {
 		ctx = service.WithExactKeys(ctx)

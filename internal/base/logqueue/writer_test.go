@@ -28,7 +28,8 @@ func TestBlockedOutputDelaysOneWriteAndCountsTheDroppedLines(t *testing.T) {
 		for lines.Scan() && lines.Text() == formatLine(keptCount) {
 			keptCount++
 		}
-		if expected := fmt.Sprint("dropped ", lineCount-keptCount); lines.Text() != expected || keptCount < lineCount/3 {
+		expected := fmt.Sprint("dropped ", lineCount-keptCount)
+		if lines.Text() != expected || keptCount < lineCount/3 {
 			t.Errorf("line %d is %.20q, expected %q after a full queue", keptCount, lines.Text(), expected)
 		}
 		writer.Flush(time.Second)

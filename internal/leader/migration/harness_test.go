@@ -79,6 +79,7 @@ func (h *harness) electLeader() {
 	h.term, h.steps, h.proposed = h.term+1, nil, nil
 	// The limit on keys leaves a few changes for each block, so that a leader can die between any of them.
 	settings := sequencer.Settings{Signer: blocktest.Key{}, CheckpointInterval: time.Hour, MaxKeysPerSecond: 100}
+	settings.Genesis.HasShortIndexes = true
 	core, err := sequencer.NewCore(settings, h, h.term, h.state, h.now, h.clusterTime)
 	testutil.RequireNoError(h, err)
 	h.core = core

@@ -164,6 +164,9 @@ func NewCore(
 	c.jobs.lastSequenceByToken = map[string]uint64{}
 	c.updateLimits()
 	c.startLeases()
+	if err := c.chooseFirstIndex(); err != nil {
+		return nil, err
+	}
 	if err := c.startMigration(state); err != nil {
 		return nil, err
 	}

@@ -74,7 +74,7 @@ func newHarnessWithLimit(t *testing.T, logBytesPerSecond int) *harness {
 
 func (h *harness) electLeader(term uint64) {
 	settings := Settings{Signer: blocktest.Key{}, CheckpointInterval: time.Second, Genesis: system.Genesis{
-		Sites: []system.Site{{Name: "site-1"}},
+		Sites: []system.Site{{Name: "site-1"}}, HasShortIndexes: true,
 		Tokens: []system.Token{
 			{Name: "admin", SecretHash: system.HashSecret(adminSecret), Admin: true},
 			{Name: "writer", SecretHash: system.HashSecret(writerSecret), WritePrefixes: []string{"app/"}},

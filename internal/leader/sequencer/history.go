@@ -14,15 +14,12 @@ import (
 // checkHistory refuses a request that depends on the state at an index which a restore or a vouch
 // has lost. The node that took the request may still be in the lost history.
 func (c *Core) checkHistory(request *txn.Request) (err error) {
-	if c.head.History == block.Origin.History {
-		return nil
-	}
-	if c.restores == nil { // The first state of a history already has all of its records.
-		restores, err := system.Restores.List(&c.state)
+	if c.restores == nil { // No term of a history adds a record after its start.
+		restores, err := system.ListIndexGaps(&c.state)
 		if err != nil {
 			return err
 		}
-		c.restores = append([]system.Restore{}, restores...) // An imported store has none.
+		c.restores = append([]system.Restore{}, restores...) // There may be none.
 	}
 	checkIndex := func(index uint64) { err = cmp.Or(err, system.CheckIndex(c.restores, index)) }
 	checkIndex(request.BaseIndex)

@@ -12,7 +12,7 @@ import (
 
 // A request ID makes the attempts of one change apply once, but only while the cluster remembers it. An attempt can
 // wait for longer, in the socket buffer of a paused host. It would then apply again, and for example create a token
-// that has been revoked since. So each attempt also carries a Deadline, which the leader has issued just before.
+// that has been revoked since. So each attempt also carries a Deadline, which a node has issued just before.
 //
 // The leader judges it by the cluster's elapsed clock, which also ends request IDs, so no wall clock matters.
 
@@ -36,14 +36,23 @@ func NewDeadline(history uint64, elapsed int64) Deadline {
 	return Deadline{History: history, Elapsed: elapsed + int64(AttemptLifetime)}
 }
 
+// Extend allows an attempt duration more, as for a large upload. age is the time since an earlier attempt may have
+// committed. The ID must outlast the result, so the extension shrinks as age grows. The zero value stays zero.
+func (d Deadline) Extend(duration, age time.Duration) Deadline {
+	if d != (Deadline{}) {
+		d.Elapsed += int64(max(min(duration, PromisedLifetime-AttemptLifetime-age), 0))
+	}
+	return d
+}
+
 // Check fails if d has passed when the elapsed clock of history reads elapsed. Its code makes a client try again,
 // and unlike Overloaded does not make the forwarding node limit its other writes.
 func (d Deadline) Check(history uint64, elapsed int64) error {
 	if d == (Deadline{}) || history == d.History && elapsed <= d.Elapsed {
 		return nil
 	}
-	return errcode.New(errcode.NotReady, "the request reached the leader more than %v after its deadline was "+
-		"issued, or after a restore or a vouch, so this attempt applied nothing; retry with a new deadline",
+	return errcode.New(errcode.NotReady, "the request reached the leader after its deadline, which is at least %v "+
+		"after its issue, or after a restore or a vouch, so this attempt applied nothing; retry with a new deadline",
 		AttemptLifetime)
 }
 

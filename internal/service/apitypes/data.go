@@ -17,7 +17,7 @@ const (
 	HeaderModIndex          = "Epilog-Mod-Index"
 	HeaderExpiresAt         = "Epilog-Expires-At"
 	HeaderRequestID         = "Idempotency-Key"
-	// HeaderDeadline holds the Deadline of a DeadlineResponse, in an administrative change.
+	// HeaderDeadline holds the Deadline of a DeadlineResponse, in a write or an administrative change.
 	HeaderDeadline = "Epilog-Deadline"
 	// HeaderExactKeys, if "true", allows a put of a key that ends in a misspelled network.
 	HeaderExactKeys = "Epilog-Exact-Keys"

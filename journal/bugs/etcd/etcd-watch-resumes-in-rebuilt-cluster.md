@@ -1,6 +1,6 @@
 # An etcd watch resumes in a rebuilt cluster that has passed its revision
 
-**Found by** an independent tester (a model). **It is a limit of the protocol,** which the guarantees state.
+**Found by** an independent tester (a model). It was first taken for a limit of the protocol, and [fixed later](../restores/founded-cluster-reuses-indexes.md).
 
 **How it showed.** A cluster was rebuilt at the same addresses, and took 200 writes to other keys before Traefik reconnected. 25 s later Traefik still had only the old cluster's router.
 
@@ -12,4 +12,4 @@ but a client that takes the first response for an event would fail. Revisions th
 A new cluster could start at an index derived from the time, so that every old revision is compacted. But that depends on a clock, and every index that a person types would have 16 digits.
 etcd has the same limit when its revisions go back (etcd-io/etcd#16028), and its remedy is to raise the revision at a restore. Epilog's restore does that already.
 
-**Test.** `TestWatchResumedInAnotherClusterSeesOnlyLaterChanges`.
+**Test.** `TestWatchResumedInAnotherClusterIsCanceled`.

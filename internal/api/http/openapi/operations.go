@@ -37,7 +37,7 @@ type health struct {
 	OK bool `json:"ok"`
 }
 
-const keyWriteHeaders = "Idempotency-Key If-Match If-None-Match"
+const keyWriteHeaders = "Idempotency-Key Epilog-Deadline If-Match If-None-Match"
 
 // listOperations returns an operation for each Endpoint, by its method and pattern.
 func listOperations() map[string]operation {
@@ -54,6 +54,7 @@ func listOperations() map[string]operation {
 	describeRolloutChange := func(id, summary string) operation {
 		return operation{
 			id: id, summary: summary, request: apitypes.RolloutChange{}, response: apitypes.RolloutResult{},
+			headers: "Epilog-Deadline",
 		}
 	}
 	return map[string]operation{
@@ -70,7 +71,8 @@ func listOperations() map[string]operation {
 		},
 		"POST /v1/txn": {
 			id: "commitTxn", summary: "Apply operations atomically, publish a rule set, or start a rollout",
-			request: apitypes.Txn{}, response: txnResult{}, headers: "Idempotency-Key Epilog-Exact-Keys",
+			request: apitypes.Txn{}, response: txnResult{},
+			headers: "Idempotency-Key Epilog-Deadline Epilog-Exact-Keys",
 		},
 		"POST /v1/read": {
 			id: "readKeys", summary: "Read several keys at one index", request: apitypes.ReadRequest{}, response: page,
