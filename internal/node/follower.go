@@ -53,8 +53,8 @@ type Follower struct {
 	runner       *follower.Runner
 	leader       checkedLeader
 	registration *registration
-	// hasAcceptedSite is set once a stream of this process has named the site.
-	hasAcceptedSite atomic.Bool
+	// hasFirstUpstreamSite is set once the first upstream has named its own site as that of this run; see acceptSite.
+	hasFirstUpstreamSite atomic.Bool
 	// contradicted signals that an upstream's position does not fit the store.
 	contradicted chan struct{}
 }
@@ -88,6 +88,7 @@ func (f *Follower) openParts(config *FollowerConfig) error {
 		return err
 	}
 	f.lacksSite.Store(!isSiteKnown)
+	f.hasFirstUpstreamSite.Store(isSiteKnown && f.config.Inheritance != nil && f.config.Inheritance.HasFirstUpstreamSite)
 	if err := f.openStoreWithHooks(store.Options{
 		BeforeReplace: f.saveLostWrites, BeforeDiscard: f.saveLostWrites, AllowsScope: true,
 	}); err != nil {

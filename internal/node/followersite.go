@@ -8,6 +8,7 @@ import (
 	"github.com/hulvane/epilog/internal/base/fsutil"
 	"github.com/hulvane/epilog/internal/model/errcode"
 	"github.com/hulvane/epilog/internal/replication/follower"
+	"github.com/hulvane/epilog/internal/service"
 	"github.com/hulvane/epilog/internal/store/overlay"
 )
 
@@ -32,10 +33,13 @@ func loadFollowerSite(dataDirectory string) (site overlay.Site, isKnown bool, er
 
 // acceptSite takes the site of hello. It is durable before the stream brings a block.
 //
-// With an administrator's token, the site is that of the upstream. Only the first stream of a process then counts,
-// because a failover to another site's node, or to a voter, must not change what the follower's readers see.
+// With an administrator's token, the site is that of the first upstream. A failover to another site's node, or to a
+// voter, must not change what the follower's readers see, even if it has restarted meanwhile. So another upstream counts
+// only while no site is known. The first may be a load balancer over several sites, so it counts once in each run.
 func (f *Follower) acceptSite(hello *follower.Hello) error {
-	isChanged := hello.Site != f.service.GetSite() && (!hello.IsUpstreamSite || !f.hasAcceptedSite.Load())
+	isFirstUpstreamSite := hello.IsUpstreamSite && hello.IsFromFirstUpstream
+	isBinding := !hello.IsUpstreamSite || isFirstUpstreamSite && !f.hasFirstUpstreamSite.Load()
+	isChanged := isBinding && hello.Site != f.service.GetSite()
 	if isChanged || f.lacksSite.Load() {
 		content, _ := json.Marshal(hello.Site) // It holds plain fields only.
 		path := filepath.Join(f.config.DataDirectory, siteFileName)
@@ -45,6 +49,16 @@ func (f *Follower) acceptSite(hello *follower.Hello) error {
 		f.service.SetSite(hello.Site)
 		f.lacksSite.Store(false)
 	}
-	f.hasAcceptedSite.Store(true)
+	if isBinding {
+		f.hasFirstUpstreamSite.Store(isFirstUpstreamSite)
+	}
 	return nil
+}
+
+// getServedSite returns the site whose state the follower's readers see, or "" if that is unknown.
+func (f *Follower) getServedSite() string {
+	if f.lacksSite.Load() {
+		return ""
+	}
+	return f.service.GetDefaultSiteName(service.LocalReader)
 }

@@ -26,7 +26,7 @@ func (f *Follower) Status() apitypes.Status {
 	status, stats := f.describeLocalState(), f.Stats()
 	upstream := &stats.Upstream
 	status.Name, status.KnownCommitIndex = f.name, max(status.AppliedIndex, upstream.KnownHead.Index)
-	status.SnapshotsInstalled = f.receiver.CountSnapshots()
+	status.SnapshotsInstalled, status.Site = f.receiver.CountSnapshots(), f.getServedSite()
 	if scope := f.store.GetScope(); scope != nil {
 		status.Prefixes = scope.GetPrefixes()
 	}

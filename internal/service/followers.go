@@ -3,6 +3,7 @@ package service
 import (
 	"context"
 	"encoding/json"
+	"fmt"
 	"slices"
 	"time"
 
@@ -35,6 +36,15 @@ func (m *Membership) resolveSite(reported string) string {
 	return reported
 }
 
+// checkServedSite withdraws the confirmation of a follower with m that still serves the site of its previous token.
+// One of an earlier release names no site.
+func (m *Membership) checkServedSite(report *apitypes.Status) {
+	if m.Site != "" && report.Site != "" && report.Site != m.Site {
+		report.Ready = false
+		report.NotReadyReason = fmt.Sprintf("it serves site %.160s, but its token is for site %s", report.Site, m.Site)
+	}
+}
+
 // recordPoll registers the follower of poll and those below it. It returns the digests that verify awaits from them.
 func (s *Service) recordPoll(caller *Caller, poll *follower.PollRequest) (json.RawMessage, error) {
 	membership, err := s.AuthorizeFollower(caller)
@@ -49,6 +59,9 @@ func (s *Service) recordPoll(caller *Caller, poll *follower.PollRequest) (json.R
 	for i := range reports {
 		report := &reports[i]
 		report.Site = membership.resolveSite(report.Site)
+		if isSender := i == len(reports)-1; isSender {
+			membership.checkServedSite(report.Report)
+		}
 		err := ValidateFollower(report.Name, report.Timeout)
 		if err == nil && report.Site != "" {
 			err = validateName(report.Site)

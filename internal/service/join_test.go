@@ -10,6 +10,7 @@ import (
 	"github.com/hulvane/epilog/internal/model/kv"
 	"github.com/hulvane/epilog/internal/model/system"
 	"github.com/hulvane/epilog/internal/model/txn"
+	"github.com/hulvane/epilog/internal/service/apitypes"
 	"github.com/hulvane/epilog/internal/store"
 )
 
@@ -51,5 +52,14 @@ func TestScopedFollowerCannotReportAnotherSite(t *testing.T) {
 	partner := Membership{Site: "partner", Scope: system.NewPrefixSet([]string{"routes/"})}
 	if site := partner.resolveSite("fra-1"); site != partner.Site {
 		t.Errorf("its report is for site %q, expected %q", site, partner.Site)
+	}
+}
+
+func TestFollowerThatServesAnotherSiteThanItsTokensConfirmsNothing(t *testing.T) {
+	for servedSite, expected := range map[string]bool{"fra-1": true, "": true, "ams-1": false, apitypes.BaseSite: false} {
+		report := apitypes.Status{Ready: true, Site: servedSite}
+		if (&Membership{Site: "fra-1"}).checkServedSite(&report); report.Ready != expected {
+			t.Errorf("the report of a follower that serves %q has ready=%t, expected %t", servedSite, report.Ready, expected)
+		}
 	}
 }

@@ -65,6 +65,8 @@ type Hello struct {
 	// Site says whose state the follower serves. IsUpstreamSite is set if its token names none.
 	Site           overlay.Site `json:"site,omitzero"`
 	IsUpstreamSite bool         `json:"is_upstream_site,omitzero"`
+	// IsFromFirstUpstream is set by the follower, for a stream from the first of Config.Upstreams.
+	IsFromFirstUpstream bool `json:"-"`
 }
 
 // StreamRequest asks for everything after Position.

@@ -4,6 +4,7 @@ import (
 	"context"
 	"crypto/tls"
 	"encoding/json"
+	"errors"
 	"log/slog"
 	"net"
 	"net/http"
@@ -24,6 +25,8 @@ const currentTimeout = 3 * time.Second
 
 // minEarlyTickInterval lets every second block of a busy log cause the tick; see requestEarlyTick.
 const minEarlyTickInterval = bootclock.MaxRefreshInterval / 2
+
+var errTokenReplaced = errors.New("the token was replaced")
 
 // Receiver stores what the sessions bring. Its positions are those of the upstream's log.
 type Receiver interface {
@@ -201,6 +204,7 @@ func (r *Runner) sendPoll(
 	pollContext, cancel := context.WithTimeout(ctx, timeout)
 	defer cancel()
 	var status Status
+	token := r.config.GetToken()
 	payload, err := json.Marshal(request)
 	if err == nil {
 		payload, err = r.exchangeFrame(pollContext, to, MethodPoll, payload, 0, FrameStatus)
@@ -223,6 +227,14 @@ func (r *Runner) sendPoll(
 	} else if polled := r.core.findUpstream(to.ID); polled != nil && polled.failure == nil && ctx.Err() == nil {
 		r.config.Logger.Warn("an upstream is not usable", "upstream", to.ID, "error", err)
 	}
+	// The token decides the site and the scope, and only the start of a stream names those. A stream that outlasted its
+	// token would serve one site while the polls register the follower under another. It ends only once an upstream
+	// has accepted the new token, so a wrong one does not stop the log.
+	if err == nil && r.session != nil && r.session.token != token {
+		r.session.cancel()
+		r.core.HandleSessionEnd(now, errTokenReplaced)
+		r.session = nil
+	}
 	r.core.HandlePoll(now, to.ID, askedAt, status, err)
 	syncutil.Notify(r.events)
 }
@@ -233,6 +245,7 @@ func (r *Runner) replaceSession(ctx context.Context, tasks *sync.WaitGroup, to *
 		r.session.cancel()
 	}
 	started, previousStopped := &Session{runner: r, endpoint: to, stopped: make(chan struct{})}, r.lastStopped
+	started.token, started.isFirstUpstream = r.config.GetToken(), to.Rank == 0
 	started.lifetime, started.cancel = context.WithCancel(ctx)
 	started.stopWait()
 	r.session, r.lastStopped = started, started.stopped

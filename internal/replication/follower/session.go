@@ -15,6 +15,10 @@ import (
 type Session struct {
 	runner   *Runner
 	endpoint *endpoint
+	// token is what Config.GetToken returned at the start.
+	token string
+	// isFirstUpstream is set if endpoint is an address of the first of Config.Upstreams.
+	isFirstUpstream bool
 	// lifetime ends with the session, and stopped is closed once its Receiver has returned.
 	lifetime context.Context
 	cancel   context.CancelFunc
@@ -99,6 +103,7 @@ func (r *Response) ReadFrame() (Frame, error) {
 	case err != nil:
 	case frame.Kind == FrameHello:
 		if err = json.Unmarshal(frame.Payload, &r.hello); err == nil {
+			r.hello.IsFromFirstUpstream = r.session.isFirstUpstream
 			err = runner.config.AcceptHello(r.hello)
 		}
 	case frame.Kind == FrameStatus:

@@ -30,6 +30,8 @@ type Status struct {
 	KnownHistory uint64 `json:"-"`
 	// StalenessMs is nil while the staleness is unknown; see ToMilliseconds.
 	StalenessMs *int64 `json:"staleness_ms"`
+	// Site is set at a follower: the site whose state it serves, or BaseSite.
+	Site string `json:"site,omitempty"`
 	// Prefixes is set at a scoped follower, which stores only the keys under them.
 	Prefixes []string `json:"prefixes,omitempty"`
 	// StalenessEstimateMs comes from the wall clock. It is set after a start, while StalenessMs is nil or higher.

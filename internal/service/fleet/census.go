@@ -7,6 +7,7 @@ import (
 
 	"github.com/hulvane/epilog/internal/base/syncutil"
 	"github.com/hulvane/epilog/internal/model/peer"
+	"github.com/hulvane/epilog/internal/service/apitypes"
 	"github.com/hulvane/epilog/internal/service/registry"
 )
 
@@ -211,6 +212,17 @@ func (f *Fleet) completeCensus(ctx context.Context, query *censusQuery, observe 
 		if !result.isPending || hasFailed || !syncutil.Sleep(ctx, query.roster.getCensusInterval()) {
 			return
 		}
+	}
+}
+
+// omitOtherSites removes the followers that serve none of siteNames. One with an administrator's token belongs to each
+// of its upstreams, but serves the site of only one, and must not confirm an override or a rollout of another. Its
+// report counts only if isCurrent, because an older state may have an earlier name of a selected site.
+func (c *census) omitOtherSites(siteNames map[string]bool, isCurrent func(*apitypes.Status) bool) {
+	for entry, followers := range c.followers {
+		c.followers[entry] = slices.DeleteFunc(followers, func(f registry.Follower) bool {
+			return f.Report.Site != "" && !siteNames[f.Report.Site] && isCurrent(f.Report)
+		})
 	}
 }
 

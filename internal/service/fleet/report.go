@@ -65,6 +65,7 @@ func codeReport(c *codec, s *apitypes.Status) {
 		codeDecimals(c, &link.Loss)
 		codeFlags(c, &link.IsPushSuspended)
 	})
+	codeTexts(c, &s.Site)
 }
 
 // appendReport encodes status, which a site built after holding a poll for held.

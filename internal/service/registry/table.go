@@ -85,14 +85,49 @@ func (t *Table) makeRoomLocked(key serverKey, now time.Time) bool {
 func (t *Table) ListFollowers(now time.Time) (followers []Follower) {
 	t.mutex.Lock()
 	defer t.mutex.Unlock()
+	latest := t.findLatestEntriesLocked()
 	for key, entries := range t.servers {
 		t.servers[key] = slices.DeleteFunc(entries, func(entry Follower) bool {
-			return now.Sub(entry.HeardAt) > entry.Timeout+endRetention
+			newest := latest[processKey{entry.Name, entry.Instance}]
+			hasMoved := newest.site != entry.Site && (newest.hasLeft || newest.heardAt.Sub(entry.HeardAt) > moveSilence)
+			return hasMoved || now.Sub(entry.HeardAt) > entry.Timeout+endRetention
 		})
 		followers = append(followers, t.servers[key]...)
 	}
 	maps.DeleteFunc(t.servers, func(_ serverKey, entries []Follower) bool { return len(entries) == 0 })
 	return followers
+}
+
+// moveSilence is how long a process must have reported only under other sites before its entry ends. After a change
+// of its token, that entry would otherwise fail every wait until its timeout. It spans two polls of a standby, because
+// one with an administrator's token may report under two sites for good, directly and through another follower.
+const moveSilence = 5 * time.Second
+
+// processKey names a process, whatever its site.
+type processKey struct {
+	name     string
+	instance uint64
+}
+
+// latestEntry describes the entry of a process that was heard last.
+type latestEntry struct {
+	site    string
+	heardAt time.Time
+	hasLeft bool
+}
+
+func (t *Table) findLatestEntriesLocked() map[processKey]latestEntry {
+	latest := make(map[processKey]latestEntry, len(t.servers))
+	for _, entries := range t.servers {
+		for i := range entries {
+			entry := &entries[i]
+			key := processKey{entry.Name, entry.Instance}
+			if known, isKnown := latest[key]; !isKnown || entry.HeardAt.After(known.heardAt) {
+				latest[key] = latestEntry{entry.Site, entry.HeardAt, entry.HasLeft}
+			}
+		}
+	}
+	return latest
 }
 
 // AddDigestRequest makes ListDigestRequests return request, until remove is called.
