@@ -64,6 +64,8 @@ const (
 type checkpointLeases struct {
 	mutex  sync.Mutex
 	leases []checkpointLease
+	// logLeases keep only the log.
+	logLeases []*LogLease
 }
 
 type checkpointLease struct {
@@ -144,11 +146,11 @@ func (s *Store) dropOldCheckpoints() error {
 	})
 }
 
-// trimLog drops the blocks that are outside Retention and precede every
-// checkpoint. It measures the log's elapsed time, so a wall clock has no effect.
+// trimLog drops the blocks that are outside Retention and precede every checkpoint and
+// LogLease. It measures the log's elapsed time, so a wall clock has no effect.
 func (s *Store) trimLog() error {
 	g := s.lockGeneration()
 	oldest, cutoff := g.checkpoints[0].Position, time.Unix(0, g.headStamp.Elapsed).Add(-s.options.Retention)
 	s.applyMutex.Unlock()
-	return g.log.Trim(oldest.Sequence+1, cutoff)
+	return g.log.Trim(min(oldest.Sequence+1, s.leases.findFirstLeasedSequence()), cutoff)
 }

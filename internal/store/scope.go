@@ -11,6 +11,7 @@ import (
 	"github.com/hulvane/epilog/internal/model/block"
 	"github.com/hulvane/epilog/internal/model/kv"
 	"github.com/hulvane/epilog/internal/model/system"
+	"github.com/hulvane/epilog/internal/store/checkpoint"
 )
 
 // A scoped state holds part of the keys. It begins with ImportState, and continues with filtered blocks.
@@ -104,13 +105,42 @@ func (i *Importer) addOrdered(space kv.Space, item *kv.Item) error {
 	return i.writeItem(space, item)
 }
 
+// ImportSizeError reports a scoped state that the disk has no room for, with the Size of its chunks.
+type ImportSizeError struct {
+	Size  int64
+	cause error
+}
+
+func (e *ImportSizeError) Error() string {
+	return fmt.Sprintf("it needs %d bytes: %v", e.Size, e.cause)
+}
+
+func (e *ImportSizeError) Unwrap() error { return e.cause }
+
 // ImportState atomically replaces the state by the one of scope that fill adds, at position and stamp. The old
 // state serves until then. position must not precede the head, because nothing rolls the new state forward.
+//
+// If the disk fills, it lets fill continue without writing, and returns an ImportSizeError.
 func (s *Store) ImportState(
 	ctx context.Context, position block.Position, stamp block.Stamp, scope *system.Scope, fill func(*Importer) error,
 ) error {
 	writer := newChunkWriter(s.disk, 0, position, stamp, s.options.layout)
 	writer.directory, writer.manifest.Scope, writer.onChunk = s.disk.getPath(importName), scope, ctx.Err
+	var spaceErr error
+	writeOrMeasure := func(hash block.Hash, data []byte) error {
+		if spaceErr != nil {
+			writer.unsynced[hash] = len(data)
+			return ctx.Err()
+		}
+		err := writer.writeFile(hash, data)
+		if !IsDiskFull(err) {
+			return err
+		}
+		spaceErr = err
+		return s.disk.removeAll(writer.directory)
+	}
+	writer.ChunkWriter = checkpoint.NewChunkWriter(writer.manifest.Format, position.Index, writer.layout.ChunkSize,
+		writeOrMeasure)
 	defer func() { _ = s.disk.removeAll(writer.directory) }() // Otherwise the next call or start removes it.
 	err := cmp.Or(s.disk.removeAll(writer.directory), s.disk.makeDirectory(s.disk.root),
 		s.disk.makeDirectory(writer.directory))
@@ -121,13 +151,17 @@ func (s *Store) ImportState(
 	if err == nil {
 		err = importer.finishChunks() // The next generation syncs the chunks.
 	}
-	if err == nil {
+	isMeasured := err == nil
+	if err = cmp.Or(err, spaceErr); err == nil {
 		s.rebuildMutex.Lock()
 		defer s.rebuildMutex.Unlock()
 		err = s.rebuildGeneration(ctx, writer.getManifest(), writer.directory, nil)
 	}
-	if err != nil {
-		s.requestSpaceAfter(err)
+	if isMeasured && IsDiskFull(err) {
+		err = &ImportSizeError{Size: writer.unsynced.sumSizes(), cause: err}
+	}
+	if s.recordSnapshotSpace(err); err != nil {
+		s.requestSpaceAfter(cmp.Or(spaceErr, err))
 		return fmt.Errorf("import the state at index %d: %w", position.Index, err)
 	}
 	return nil

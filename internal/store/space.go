@@ -78,18 +78,31 @@ func (s *Store) removeCheckpointsExcept(g *generation, kept []*Manifest) (err er
 // It removes files only for a target beyond the head. A majority of the voters has written that
 // checkpoint, so it replaces everything that this store holds.
 func (s *Store) makeRoom(target *Manifest, received chunkSizes) error {
+	return s.makeRoomForChunks(target.Position, listChunks(target), received)
+}
+
+// MakeRoomForImport is makeRoom for the scoped state at position, whose size an ImportSizeError has reported.
+func (s *Store) MakeRoomForImport(position block.Position, size int64) error {
+	const marginDivisor = 32 // The state may have grown, and the file system rounds each file up.
+	// An import writes every chunk anew, so it is described as one chunk that the store cannot have.
+	err := s.makeRoomForChunks(position, chunkSizes{block.Hash{}: int(size + size/marginDivisor)}, nil)
+	s.recordSnapshotSpace(err)
+	return err
+}
+
+func (s *Store) makeRoomForChunks(target block.Position, targetChunks, received chunkSizes) error {
 	g := s.lockGeneration()
 	base := g.getNewestCheckpoint()
-	baseChunks, isAhead := listChunks(base), target.Position.Compare(g.head) > 0
+	baseChunks, isAhead := listChunks(base), target.Compare(g.head) > 0
 	_, valueFileSize := g.values.GetSizes()
 	s.applyMutex.Unlock()
-	isAhead = isAhead && !s.mayHoldUnappliedWrites(g, target.Position)
-	targetChunks, liveChunks := listChunks(target), *g.liveChunks.Load()
+	isAhead = isAhead && !s.mayHoldUnappliedWrites(g, target)
+	liveChunks := *g.liveChunks.Load()
 	freeSize, err := s.disk.measureFreeSpace()
 	if err == nil && freeSize < installReserve+targetChunks.sumSizesExcept(received) {
 		s.rebuildMutex.Lock()
 		removalErr := s.discardRetainedGenerations(context.Background(),
-			successor{position: target.Position, needsSpace: true})
+			successor{position: target, needsSpace: true})
 		s.rebuildMutex.Unlock()
 		freeSize, err = s.disk.measureFreeSpace()
 		err = errors.Join(removalErr, err)
@@ -99,7 +112,7 @@ func (s *Store) makeRoom(target *Manifest, received chunkSizes) error {
 	if err != nil || shortage <= 0 {
 		return err
 	}
-	if s.mayHoldLostWrites(g.view.Load().position, target.Position) {
+	if s.mayHoldLostWrites(g.view.Load().position, target) {
 		if err := s.requireReadableBase(g, base); err != nil {
 			return err
 		}
@@ -119,19 +132,19 @@ func (s *Store) makeRoom(target *Manifest, received chunkSizes) error {
 	obsoleteStateSize := valueFileSize + baseChunks.sumSizesExcept(targetChunks)
 	switch {
 	case isAhead && shortage <= historySize:
-		return s.changeFiles(g, func() error { return s.supersede(g, target.Position) })
+		return s.changeFiles(g, func() error { return s.supersede(g, target) })
 	// Reads fail until the snapshot is installed. Unless the old state itself fills the
 	// disk, another program may, so the node first serves that state for a while.
 	case isAhead && shortage <= historySize+obsoleteStateSize &&
 		(obsoleteStateSize > targetChunks.sumSizes() || isLasting):
 		return s.changeFiles(g, func() error {
-			if err := s.supersede(g, target.Position); err != nil {
+			if err := s.supersede(g, target); err != nil {
 				return err
 			}
 			return s.discardState(g, targetChunks)
 		})
 	}
-	return fmt.Errorf("checkpoint %d needs %d more bytes than the disk has free: %w", target.Position.Sequence,
+	return fmt.Errorf("checkpoint %d needs %d more bytes than the disk has free: %w", target.Sequence,
 		shortage, syscall.ENOSPC)
 }
 
@@ -200,7 +213,7 @@ func (s *Store) supersede(g *generation, target block.Position) error {
 func (s *Store) discardState(g *generation, kept chunkSizes) (err error) {
 	g.health.reportDamage(errors.New("the outdated state was removed to make room for a snapshot"))
 	s.applyMutex.Lock()
-	g.base = checkpoint.NewBase(&Manifest{Position: g.base.Position, Stamp: g.base.Stamp})
+	g.base = checkpoint.NewBase(&Manifest{Position: g.base.Position, Stamp: g.base.Stamp, Scope: g.base.Scope})
 	g.layers, g.activeLayer = nil, nil
 	clear(g.stagings)
 	g.values.Release(math.MaxUint64)

@@ -63,6 +63,9 @@ type Observation struct {
 	Silence time.Duration
 	// IsInSnapshot is set while the session downloads or installs a snapshot.
 	IsInSnapshot bool
+	// IsUnresumable is set while the session receives a scoped snapshot or a large filtered block. Neither advances
+	// Head before its end, and a new session would start it again, so only silence justifies a move.
+	IsUnresumable bool
 }
 
 // Poll asks the Runner to poll an upstream, and to pass the outcome to HandlePoll.
@@ -239,10 +242,10 @@ func (c *Core) measureProgress(now time.Duration, observed Observation) {
 		return
 	}
 	isCatchingUp := observed.LogTime-s.slowLogTime > now-s.slowSince
-	if staleness <= freshStaleness || isCatchingUp || observed.IsInSnapshot {
+	if staleness <= freshStaleness || isCatchingUp || observed.IsInSnapshot || observed.IsUnresumable {
 		s.slowSince, s.slowLogTime = now, observed.LogTime
 	}
-	if observed.IsInSnapshot {
+	if observed.IsInSnapshot || observed.IsUnresumable {
 		s.status = nil // No other follows until the log does.
 	}
 }

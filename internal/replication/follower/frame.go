@@ -75,7 +75,9 @@ func WriteError(output io.Writer, cause error) error {
 }
 
 // ReadFrame returns the next frame, or io.EOF at the end of input. It returns a FrameError as an *errcode.Error.
-func ReadFrame(input io.Reader) (Frame, error) {
+func ReadFrame(input io.Reader) (Frame, error) { return readFrameAndNotify(input, func(int64) {}) }
+
+func readFrameAndNotify(input io.Reader, onHeader func(payloadSize int64)) (Frame, error) {
 	var header [frameHeaderSize]byte
 	if _, err := io.ReadFull(input, header[:]); err != nil {
 		return Frame{}, err
@@ -84,6 +86,7 @@ func ReadFrame(input io.Reader) (Frame, error) {
 	if size > maxPayloadSize {
 		return Frame{}, fmt.Errorf("a frame of kind %d has %d bytes, over the limit of %d", kind, size, maxPayloadSize)
 	}
+	onHeader(size)
 	payload, err := readPayload(input, size)
 	if errors.Is(err, io.EOF) {
 		err = io.ErrUnexpectedEOF

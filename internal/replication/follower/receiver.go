@@ -36,6 +36,7 @@ type StoreReceiver struct {
 	// isTargetStalled is set from the offer of a checkpoint until a chunk of it arrives. A download that makes no
 	// progress must not insist on its target, which may be damaged at the upstream or too large for the disk.
 	isTargetStalled bool
+	oversized       oversizedSnapshot
 }
 
 // GetHead implements Receiver.
@@ -57,6 +58,7 @@ func (f *StoreReceiver) Receive(ctx context.Context, session *Session) (err erro
 	if f.installer, err = f.Store.OpenInstaller(); err != nil {
 		return err
 	}
+	f.waitForSpace(ctx)
 	for {
 		request := f.buildRequest()
 		offered, err := f.readStream(ctx, session, request, func(blocks []*block.Block) (isDone bool, err error) {
@@ -69,7 +71,8 @@ func (f *StoreReceiver) Receive(ctx context.Context, session *Session) (err erro
 			err = f.installSnapshot(ctx, session, *offered)
 		}
 		if errors.Is(err, block.ErrUntrustedSigner) && offered == nil || store.IsDiskFull(err) {
-			f.isBlockedByLog = true
+			// An upstream always has a scoped snapshot. While that does not fit, the log is tried in turn with it.
+			f.isBlockedByLog = request.Scope == nil || !f.isBlockedByLog
 		}
 		if err != nil {
 			return err

@@ -136,6 +136,7 @@ func (r *Runner) runTick(ctx context.Context, tasks *sync.WaitGroup) {
 	r.tickedAt.Store(int64(now))
 	if r.session != nil {
 		observed.Silence, observed.IsInSnapshot = r.session.measureSilence(now), r.session.progress.Load() != nil
+		observed.IsUnresumable = r.session.isUnresumable.Load()
 	}
 	actions := r.core.Tick(now, observed)
 	r.asOf.Store(int64(r.core.GetAsOf()))

@@ -40,17 +40,20 @@ type scopedNode struct {
 	close  func()
 	// bulkData holds the frames that upstreams have sent as bulk traffic.
 	bulkData bytes.Buffer
+	// bulkObserver sees each of those frames first. retention is that of the next open.
+	bulkObserver io.Writer
+	retention    time.Duration
 }
 
 func newScopedNode(t testing.TB) *scopedNode {
-	n := &scopedNode{t: t, directory: t.TempDir()}
+	n := &scopedNode{t: t, directory: t.TempDir(), bulkObserver: io.Discard}
 	n.open()
 	t.Cleanup(func() { n.close() })
 	return n
 }
 
 func (n *scopedNode) open() {
-	stored, err := store.Open(store.Options{Directory: n.directory + "/store", AllowsScope: true})
+	stored, err := store.Open(store.Options{Directory: n.directory + "/store", AllowsScope: true, Retention: n.retention})
 	testutil.RequireNoError(n.t, err)
 	applied, err := applier.Open(applier.Config{
 		Store: stored, Directory: n.directory + "/spool", Logger: slog.New(slog.DiscardHandler),
@@ -86,7 +89,7 @@ func (n *scopedNode) connect(upstream *scopedNode, scope *system.Scope) (disconn
 	var received bytes.Buffer
 	var group sync.WaitGroup
 	group.Go(func() {
-		bulkOutput := io.MultiWriter(&n.bulkData, output)
+		bulkOutput := io.MultiWriter(n.bulkObserver, &n.bulkData, output)
 		output.CloseWithError(upstream.source.serveScopedStream(ctx, &request, scope, output, bulkOutput))
 	})
 	group.Go(func() {

@@ -105,8 +105,11 @@ func (r *compressedReader) Read(buffer []byte) (int, error) {
 	return count, nil
 }
 
-func (r *compressedReader) readFrame() (Frame, error) {
-	frame, err := ReadFrame(r.decoder)
+func (r *compressedReader) readFrame() (Frame, error) { return r.readFrameAndNotify(func(int64) {}) }
+
+// readFrameAndNotify calls onHeader with the size of the payload before it reads that.
+func (r *compressedReader) readFrameAndNotify(onHeader func(payloadSize int64)) (Frame, error) {
+	frame, err := readFrameAndNotify(r.decoder, onHeader)
 	if err != nil && r.outerError != nil {
 		err = r.outerError
 	}

@@ -34,7 +34,9 @@ func (f *StoreReceiver) readScopedStream(
 	})
 	defer input.close()
 	for {
-		frame, err := input.readFrame()
+		// A filtered block has each of its values whole, so it may take minutes, and a new stream would start it again.
+		frame, err := input.readFrameAndNotify(func(size int64) { session.isUnresumable.Store(size > blocksFrameSize) })
+		session.isUnresumable.Store(false)
 		switch {
 		case err != nil:
 		case frame.Kind == FrameStateStart:
@@ -83,7 +85,9 @@ func (f *StoreReceiver) importState(
 	if err := f.installer.Abort(); err != nil {
 		return err
 	}
-	err = f.Store.ImportState(ctx, position, stamp, scope, func(importer *store.Importer) error {
+	session.isUnresumable.Store(true)
+	defer session.isUnresumable.Store(false)
+	fill := func(importer *store.Importer) error {
 		for doneBytes, reportedBytes := int64(0), int64(0); ; {
 			frame, err := input.readFrame()
 			if err != nil || frame.Kind == FrameStateEnd {
@@ -97,6 +101,9 @@ func (f *StoreReceiver) importState(
 				session.SetProgress(&Progress{DoneBytes: doneBytes})
 			}
 		}
+	}
+	err = f.importIfItFits(position, scope, func() error {
+		return f.Store.ImportState(ctx, position, stamp, scope, fill)
 	})
 	if err == nil {
 		f.snapshotCount.Add(1)

@@ -61,6 +61,8 @@ type scopedStream struct {
 	// position is what the follower has once it has applied every frame so far.
 	position block.Position
 	partial  partialValues
+	// lease keeps the log after the last snapshot, until the stream has reached the head. It is nil otherwise.
+	lease *store.LogLease
 }
 
 // serveScopedStream sends the filtered log after the request's position. Where that cannot continue the follower's
@@ -74,6 +76,7 @@ func (s *Source) serveScopedStream(
 		source: s, group: group, output: output, bulkOutput: bulkOutput, position: request.Position,
 		compressed: newCompressedWriter(countingWriter{output, s}),
 	}
+	defer stream.releaseLog()
 	err = errBlockMissing
 	if scope.Equal(request.Scope) && !request.IsDamaged && !request.PrefersSnapshot {
 		stream.partial, err = loadPartialValues(ctx, s.config.Store, request.Position, request.FragmentCounts)
@@ -124,7 +127,17 @@ func (t *scopedStream) sendBlocks(head block.Position) error {
 		}
 		t.position = next.Position()
 	}
+	if t.position.Compare(head) >= 0 {
+		t.releaseLog()
+	}
 	return t.compressed.flush()
+}
+
+func (t *scopedStream) releaseLog() {
+	if t.lease != nil {
+		t.lease.Release()
+		t.lease = nil
+	}
 }
 
 func (t *scopedStream) checkCoverage(own *system.Scope) error {
@@ -199,7 +212,10 @@ func (t *scopedStream) sendSnapshot(ctx context.Context, mustAdvance bool) error
 	}
 	t.compressed.output = countingWriter{t.bulkOutput, t.source}
 	defer func() { t.compressed.output = countingWriter{t.output, t.source} }()
+	t.releaseLog()
+	t.lease = stored.RetainLog(view.Position().Sequence)
 	if err := view.Guard(func() error { return t.writeState(view) }); err != nil {
+		t.lease.Cancel()
 		return err
 	}
 	t.position = view.Position()

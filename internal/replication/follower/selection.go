@@ -55,6 +55,9 @@ func (c *Core) selectUpstream(now time.Duration, observed Observation) (next *up
 		overdueAt := now - observed.Silence + statusInterval
 		return findBest(func(u *upstream) bool { return u.askedAt >= overdueAt }), reasonSilent
 	}
+	if observed.IsUnresumable {
+		return nil, ""
+	}
 	current := s.getUpstreamStatus(now)
 	if next = findBest(func(u *upstream) bool { return current != nil && u.isAheadOf(now, current) }); next == nil {
 		s.overtakenSince = now

@@ -27,6 +27,8 @@ type Session struct {
 	waitingSince atomic.Int64
 	// progress is nil outside a snapshot.
 	progress atomic.Pointer[Progress]
+	// isUnresumable is Observation.IsUnresumable.
+	isUnresumable atomic.Bool
 }
 
 // Progress describes a snapshot.

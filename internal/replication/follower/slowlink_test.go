@@ -1,0 +1,111 @@
+package follower
+
+import (
+	"bytes"
+	"io"
+	"math/rand/v2"
+	"sync"
+	"testing"
+	"time"
+
+	"github.com/hulvane/epilog/internal/base/testutil"
+	"github.com/hulvane/epilog/internal/model/block"
+	"github.com/hulvane/epilog/internal/model/block/blocktest"
+	"github.com/hulvane/epilog/internal/model/system"
+)
+
+// writerFunc adapts a function to io.Writer.
+type writerFunc func([]byte) (int, error)
+
+func (f writerFunc) Write(data []byte) (int, error) { return f(data) }
+
+func TestLogOutlastsAScopedSnapshotThatIsSlowerThanTheRetention(t *testing.T) {
+	t.Parallel()
+	chain, upstream, receiver := blocktest.NewChain(), newScopedNode(t), newScopedNode(t)
+	upstream.close()
+	upstream.retention = time.Millisecond
+	upstream.open()
+	applyPut := func(key string) {
+		chain.Time += int64(time.Minute)
+		testutil.RequireNoError(t, upstream.Store.Apply(chain.SealOps(blocktest.Put(key, "1"))))
+	}
+	applyPut("a/first")
+	applyPut("a/snapshot")
+	isInSnapshot, isTrimmed := make(chan struct{}), make(chan struct{})
+	pauseOnce := sync.OnceFunc(func() {
+		close(isInSnapshot)
+		<-isTrimmed
+	})
+	receiver.bulkObserver = writerFunc(func(data []byte) (int, error) {
+		pauseOnce()
+		return len(data), nil
+	})
+	scope := system.NewScope("shop", []string{"a/"})
+	defer receiver.connect(upstream, scope)()
+
+	<-isInSnapshot
+	applyPut("a/meanwhile")
+	testutil.RequireNoError(t, upstream.Store.Apply(chain.SealBody(&block.Body{Checkpoint: true})))
+	for deadline := time.Now().Add(time.Minute); time.Now().Before(deadline); time.Sleep(10 * time.Millisecond) {
+		if blocks, _ := upstream.Store.ReadBlocks(1, 1); len(blocks) == 0 {
+			break
+		}
+		applyPut("a/later")
+	}
+	blocks, _ := upstream.Store.ReadBlocks(1, 1)
+	close(isTrimmed)
+	receiver.waitForHead(chain.Head, scope)
+	if count := receiver.CountSnapshots(); count != 1 || len(blocks) > 0 {
+		t.Errorf("%d snapshots, and %d blocks from before the first, expected 1 and 0", count, len(blocks))
+	}
+}
+
+func TestSessionIsUnresumableOnlyWithinALargeFilteredBlock(t *testing.T) {
+	t.Parallel()
+	for size, expected := range map[int]bool{blocksFrameSize / 2: false, 4 * blocksFrameSize: true} {
+		var stream bytes.Buffer
+		output, payload := newCompressedWriter(&stream), make([]byte, size)
+		_, _ = rand.NewChaCha8([32]byte{}).Read(payload) // It never fails.
+		testutil.RequireNoError(t, output.writeFrame(FrameFilteredBlock, payload))
+		testutil.RequireNoError(t, output.flush())
+		session, wasUnresumable := &Session{}, false
+		readOuter := func() (Frame, error) {
+			frame, err := ReadFrame(&stream)
+			if stream.Len() == 0 { // The connection breaks before the last part.
+				wasUnresumable = session.isUnresumable.Load()
+				return Frame{}, io.ErrUnexpectedEOF
+			}
+			return frame, err
+		}
+		err := newScopedNode(t).readScopedStream(t.Context(), session, readOuter, nil, false)
+		if err == nil || wasUnresumable != expected || session.isUnresumable.Load() {
+			t.Errorf("within a block of %d bytes isUnresumable = %t, expected %t; error = %v", size, wasUnresumable,
+				expected, err)
+		}
+	}
+}
+
+func TestOnlySilenceEndsAnUnresumableTransfer(t *testing.T) {
+	core := NewCore(func(block.Position) bool { return true })
+	core.SetCandidates([]Candidate{{ID: "preferred"}, {ID: "second", Rank: 1}})
+	const recoveredAt, silentAt = simulationStart + time.Second, simulationStart + 5*time.Minute
+	var reasons []string
+	for now := simulationStart; len(reasons) < 2 && now < silentAt+time.Minute; now += simulationStep {
+		observed := Observation{Head: buildPosition(1), IsUnresumable: true, Silence: max(0, now-silentAt)}
+		actions := core.Tick(now, observed)
+		for _, poll := range actions.Polls {
+			var err error
+			if poll.ID == "preferred" && now < recoveredAt {
+				err = errSimulated
+			}
+			fresh := Status{Name: poll.ID, Head: buildPosition(100), Staleness: new(100 * time.Millisecond)}
+			core.HandlePoll(now+time.Millisecond, poll.ID, now, fresh, err)
+		}
+		if actions.Connect != "" {
+			reasons = append(reasons, actions.Reason)
+		}
+	}
+	if len(reasons) != 2 || reasons[1] != reasonSilent {
+		t.Errorf("the sessions have the reasons %q, expected one move, for silence", reasons)
+	}
+}
