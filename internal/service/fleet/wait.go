@@ -125,6 +125,9 @@ func (f *Fleet) countSites(w *indexWait, since time.Time) *tally {
 		func(madeAt time.Time, index uint64) bool {
 			return !madeAt.Before(since) && (index >= w.query.Index || !madeAt.Before(w.start))
 		}))
+	if len(w.query.Only) > 0 && len(w.query.Sites)+len(w.query.Regions) == 0 {
+		counted.census.omitOtherSites(w.selected.wholeSites, w.hasIndex)
+	}
 	f.mutex.Lock()
 	for i, s := range required {
 		hasConfirmed, hasRenderFailure, isUnprobed := f.countFollowersLocked(w, s, counted)
