@@ -6,6 +6,7 @@ import (
 	"io/fs"
 	"math/rand/v2"
 	"path/filepath"
+	"sync/atomic"
 	"syscall"
 	"testing"
 	"time"
@@ -45,10 +46,12 @@ func TestScopedStateMakesRoomOnlyForASnapshotThatThenFits(t *testing.T) {
 			t.Parallel()
 			directory, chain, scope := t.TempDir(), blocktest.NewChain(), system.NewScope("shop", []string{"a/"})
 			measureFreeSpace := func() int64 { return diskSize - measureChunkFiles(directory) }
+			var wasFull atomic.Bool
 			s := openStore(t, Options{
 				Directory: directory, AllowsScope: true, Retention: test.retention, freeSpace: measureFreeSpace,
 				beforeWrite: func() error {
-					if measureFreeSpace() < 0 {
+					// Removals pass this hook too, so only the first operation after an overflow fails.
+					if isFull := measureFreeSpace() < 0; !wasFull.Swap(isFull) && isFull {
 						return syscall.ENOSPC
 					}
 					return nil

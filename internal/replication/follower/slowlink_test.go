@@ -41,7 +41,8 @@ func TestLogOutlastsAScopedSnapshotThatIsSlowerThanTheRetention(t *testing.T) {
 		return len(data), nil
 	})
 	scope := system.NewScope("shop", []string{"a/"})
-	defer receiver.connect(upstream, scope)()
+	disconnect := receiver.connect(upstream, scope)
+	defer disconnect()
 
 	<-isInSnapshot
 	applyPut("a/meanwhile")
@@ -55,6 +56,7 @@ func TestLogOutlastsAScopedSnapshotThatIsSlowerThanTheRetention(t *testing.T) {
 	blocks, _ := upstream.Store.ReadBlocks(1, 1)
 	close(isTrimmed)
 	receiver.waitForHead(chain.Head, scope)
+	disconnect() // A snapshot is counted after it is published.
 	if count := receiver.CountSnapshots(); count != 1 || len(blocks) > 0 {
 		t.Errorf("%d snapshots, and %d blocks from before the first, expected 1 and 0", count, len(blocks))
 	}
