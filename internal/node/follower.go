@@ -88,7 +88,9 @@ func (f *Follower) openParts(config *FollowerConfig) error {
 		return err
 	}
 	f.lacksSite.Store(!isSiteKnown)
-	f.hasFirstUpstreamSite.Store(isSiteKnown && f.config.Inheritance != nil && f.config.Inheritance.HasFirstUpstreamSite)
+	if inherited := f.config.Inheritance; inherited != nil && isSiteKnown {
+		f.hasFirstUpstreamSite.Store(inherited.HasFirstUpstreamSite)
+	}
 	if err := f.openStoreWithHooks(store.Options{
 		BeforeReplace: f.saveLostWrites, BeforeDiscard: f.saveLostWrites, AllowsScope: true,
 	}); err != nil {

@@ -34,8 +34,8 @@ func loadFollowerSite(dataDirectory string) (site overlay.Site, isKnown bool, er
 // acceptSite takes the site of hello. It is durable before the stream brings a block.
 //
 // With an administrator's token, the site is that of the first upstream. A failover to another site's node, or to a
-// voter, must not change what the follower's readers see, even if it has restarted meanwhile. So another upstream counts
-// only while no site is known. The first may be a load balancer over several sites, so it counts once in each run.
+// voter, must not change what the follower's readers see, even if it has restarted meanwhile. So another upstream
+// counts only while no site is known. The first may be a load balancer over several sites, so it counts once in a run.
 func (f *Follower) acceptSite(hello *follower.Hello) error {
 	isFirstUpstreamSite := hello.IsUpstreamSite && hello.IsFromFirstUpstream
 	isBinding := !hello.IsUpstreamSite || isFirstUpstreamSite && !f.hasFirstUpstreamSite.Load()

@@ -56,10 +56,10 @@ func TestScopedFollowerCannotReportAnotherSite(t *testing.T) {
 }
 
 func TestFollowerThatServesAnotherSiteThanItsTokensConfirmsNothing(t *testing.T) {
-	for servedSite, expected := range map[string]bool{"fra-1": true, "": true, "ams-1": false, apitypes.BaseSite: false} {
-		report := apitypes.Status{Ready: true, Site: servedSite}
+	for site, expected := range map[string]bool{"fra-1": true, "": true, "ams-1": false, apitypes.BaseSite: false} {
+		report := apitypes.Status{Ready: true, Site: site}
 		if (&Membership{Site: "fra-1"}).checkServedSite(&report); report.Ready != expected {
-			t.Errorf("the report of a follower that serves %q has ready=%t, expected %t", servedSite, report.Ready, expected)
+			t.Errorf("a follower that serves %q has ready=%t, expected %t", site, report.Ready, expected)
 		}
 	}
 }

@@ -37,7 +37,8 @@ func TestFollowerTakesTheSiteOfAReplacedToken(t *testing.T) {
 	testcluster.StartNodes(t, follower)
 	waitForSite(t, follower, first)
 	tokenPath := follower.Command[slices.Index(follower.Command, "--token-file")+1]
-	testutil.RequireNoError(t, os.WriteFile(tokenPath, []byte(createToken(cluster, "new", "--join", second.Name)), 0o600))
+	token := createToken(cluster, "new", "--join", second.Name)
+	testutil.RequireNoError(t, os.WriteFile(tokenPath, []byte(token), 0o600))
 	waitForSite(t, follower, second)
 	// Its registration under the old site must not fail the wait until that expires.
 	cluster.RequireExit(0, "and 1 follower", "put", "probe", "1", "--wait", "--timeout", "1m")
@@ -54,7 +55,7 @@ func TestAdministratorsFollowerServesTheSiteOfItsFirstUpstream(t *testing.T) {
 	for site, isCounted := range map[string]bool{first.Name: true, second.Name: false} {
 		output := cluster.RequireSuccess("override", "put", "limit", "1", "--only", "site="+site, "--wait")
 		if strings.Contains(output, "follower") != isCounted {
-			t.Errorf("the wait for site %s prints %q, expected that it counts the follower: %t", site, output, isCounted)
+			t.Errorf("the wait for site %s prints %q, expected a follower in it: %t", site, output, isCounted)
 		}
 	}
 

@@ -53,7 +53,9 @@ func newScopedNode(t testing.TB) *scopedNode {
 }
 
 func (n *scopedNode) open() {
-	stored, err := store.Open(store.Options{Directory: n.directory + "/store", AllowsScope: true, Retention: n.retention})
+	stored, err := store.Open(store.Options{
+		Directory: n.directory + "/store", AllowsScope: true, Retention: n.retention,
+	})
 	testutil.RequireNoError(n.t, err)
 	applied, err := applier.Open(applier.Config{
 		Store: stored, Directory: n.directory + "/spool", Logger: slog.New(slog.DiscardHandler),
