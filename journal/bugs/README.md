@@ -456,6 +456,17 @@ Each entry says who found the bug, how it showed, its cause, its fix and its tes
 - [wait-passes-after-rendered-file-is-overwritten](rendering/wait-passes-after-rendered-file-is-overwritten.md): `--wait` passed after another program had overwritten a rendered file
 - [wait-passes-before-nginx-reloads](rendering/wait-passes-before-nginx-reloads.md): `--wait` passed before nginx had reloaded
 
+## Sites and followers
+
+- [join-token-of-retired-site-works-again](sites/join-token-of-retired-site-works-again.md): The join token of a retired site worked again once its name was reused
+- [relayed-read-has-upstream-site](sites/relayed-read-has-upstream-site.md): A scoped follower answered a relayed read with its upstream's site
+- [reloaded-follower-refuses-write-that-commits](sites/reloaded-follower-refuses-write-that-commits.md): A reloading follower answered "not applied" to a write that committed
+- [scoped-follower-never-becomes-current](sites/scoped-follower-never-becomes-current.md): A scoped follower never became current: three causes
+- [site-has-labels-of-first-replica](sites/site-has-labels-of-first-replica.md): A site had the labels of whichever replica was first
+- [site-label-cuts-off-followers](sites/site-label-cuts-off-followers.md): Changing the label `site` cut off followers, and gave readers the base
+- [wait-confirms-follower-of-another-site](sites/wait-confirms-follower-of-another-site.md): `--wait` confirmed a follower that served another site
+- [widened-scope-stays-forbidden](sites/widened-scope-stays-forbidden.md): After a scope was widened, tokens in use were refused on the new prefix
+
 ## Operations and security
 
 - [audit-hides-change-of-long-guard-rule](operations/audit-hides-change-of-long-guard-rule.md): The audit showed no change for a long guard rule
