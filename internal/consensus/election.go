@@ -36,6 +36,8 @@ type electionState struct {
 	// term and leaderID mirror Raft's. leaderTerm is the last term with a leader.
 	term, leaderID, leaderTerm uint64
 	leaderContactAt            time.Duration
+	// lastLeader is the name of the leader of leaderTerm.
+	lastLeader string
 	// The election timer started at timerStartedAt and is extended by jitter.
 	timerStartedAt, jitter time.Duration
 	// deferredTerm is the term of the last vote or pre-vote that restarted the timer.
@@ -141,9 +143,15 @@ func (c *Core) computeRank() int {
 	})
 }
 
-// compareCandidates orders the better leader first: by PreferredRegion, then by
+// compareCandidates orders the better leader first: by stability, by PreferredRegion, then by
 // commit latency.
 func (c *Core) compareCandidates(a, b Member) int {
+	if c.isUnstable(a) != c.isUnstable(b) {
+		if c.isUnstable(b) {
+			return -1
+		}
+		return 1
+	}
 	if c.isPreferred(a) != c.isPreferred(b) {
 		if c.isPreferred(a) {
 			return -1
@@ -202,6 +210,7 @@ func (c *Core) observeRole() {
 		election.leaderTerm = election.term
 		c.stats.LeaderChanges++
 		leader, _ := c.findID(status.Lead)
+		c.recordLeader(leader.Name)
 		c.logger.Info("leader elected", "leader", leader.Name, "term", election.term)
 	}
 	if c.leader == nil && isLeader {

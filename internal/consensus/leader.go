@@ -66,6 +66,8 @@ type leaderState struct {
 	reads                       readState
 	// writeShares is the last argument of ReportWriteShares.
 	writeShares WriteShares
+	// stagingProtectedUntil is 0 unless ReportLargeStaging has reported an open staging.
+	stagingProtectedUntil time.Duration
 	// isTransferRequested is set if the transfer in progress is to an operator's choice.
 	isTransferRequested bool
 	// knownAtElection is the StoreState.KnownHead of then.
@@ -78,7 +80,7 @@ type leaderState struct {
 
 type followerState struct {
 	isCaughtUp bool
-	// ineligibleAt is the last time at which the follower could not have led.
+	// ineligibleAt is the last time at which the follower could not have led, or was unstable.
 	ineligibleAt time.Duration
 	// lastNotFasterAt is the last time at which writes would not have been faster with it leading.
 	lastNotFasterAt time.Duration
@@ -139,7 +141,7 @@ func (c *Core) Propose(now time.Duration, term uint64, proposed *block.Block) er
 }
 
 // TransferLeadership starts a transfer to the voter called name, or to the best
-// successor if name is empty.
+// successor if name is empty. It refuses while that would discard a large staging.
 func (c *Core) TransferLeadership(now time.Duration, name string) error {
 	c.now = now
 	if !c.isLeading() {
@@ -152,6 +154,8 @@ func (c *Core) TransferLeadership(now time.Duration, name string) error {
 	successor, found := c.findSuccessor(func(member Member) bool { return name == "" || member.Name == name })
 	_, isMember := c.log.applied.Configuration.findMember(name)
 	switch {
+	case found && c.isStagingProtected():
+		return errStagingOpen
 	case found:
 		c.leader.isTransferRequested = name != ""
 		c.startTransfer(successor, "a transfer was requested")
@@ -288,8 +292,10 @@ func (c *Core) tickLeader() {
 		c.markDegraded()
 		c.stepDown("another voter has much better links to a majority")
 	case c.isLeading():
-		c.advanceMemberChange()
-		c.moveToBetterPlacement()
+		if !c.transferIfStarved() {
+			c.advanceMemberChange()
+			c.moveToBetterPlacement()
+		}
 	case c.isSwitchDeferred():
 		// Entries that are not applied yet may hold the switch, and could not be sent to an old voter.
 		if c.hasAppliedEarlierTerms() || c.isVouched() {
@@ -344,7 +350,7 @@ func (c *Core) updateFollowers() {
 		member, _ := c.log.applied.Configuration.findID(id)
 		follower, isKnown := leader.followers[id]
 		follower.isCaughtUp = c.isResponsive(member) && progress.Match >= max(leader.lagSamples[0], 1)
-		if !isKnown || !c.isEligibleSuccessor(member) {
+		if !isKnown || !c.isEligibleSuccessor(member) || c.isUnstable(member) {
 			follower.ineligibleAt = c.now
 		}
 		if !c.isFasterLeader(member) {

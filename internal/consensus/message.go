@@ -54,6 +54,8 @@ type probe struct {
 	isLeader bool
 	// canLead: the sender's disk, store and links work, and it reaches a majority.
 	canLead bool
+	// isUnstable: the sender's host has recently stalled or starved it; see health.go.
+	isUnstable bool
 	// joinID is the new ID under which the sender asks to be a learner, or 0.
 	joinID uint64
 	// quorumRoundTrip is the sender's commit latency if it succeeded the leader.
@@ -70,12 +72,19 @@ type probe struct {
 	configuration Configuration
 }
 
+// unstableRoundTripFlag is the bit of the encoded quorumRoundTrip that holds isUnstable. A release without that field
+// reads a round trip of 18 minutes, and so also prefers other voters.
+const unstableRoundTripFlag time.Duration = 1 << 40
+
 func encodeProbe(p *probe) []byte {
-	buffer := []byte{kindProbe}
+	buffer, roundTrip := []byte{kindProbe}, p.quorumRoundTrip
+	if p.isUnstable {
+		roundTrip |= unstableRoundTripFlag
+	}
 	for _, flag := range []bool{p.isResponse, p.isFounding, p.isFormed, p.isLeader, p.canLead} {
 		buffer = wire.AppendBool(buffer, flag)
 	}
-	buffer = wire.AppendUvarints(buffer, p.nonce, uint64(p.sentAt), p.joinID, uint64(p.quorumRoundTrip),
+	buffer = wire.AppendUvarints(buffer, p.nonce, uint64(p.sentAt), p.joinID, uint64(roundTrip),
 		p.quorumQuality, p.lastEntry.term, p.lastEntry.index, p.acknowledgedID)
 	buffer = block.AppendPosition(appendAcknowledgement(buffer, p.acknowledged), p.genesis)
 	return appendConfiguration(buffer, p.configuration)
@@ -91,6 +100,8 @@ func decodeProbe(reader *wire.Reader) (*probe, error) {
 		acknowledgedID: reader.Uvarint(), acknowledged: readAcknowledgement(reader),
 		genesis: block.ReadPosition(reader), configuration: readConfiguration(reader),
 	}
+	decoded.isUnstable = decoded.quorumRoundTrip&unstableRoundTripFlag != 0
+	decoded.quorumRoundTrip &^= unstableRoundTripFlag
 	return decoded, reader.Finish()
 }
 

@@ -11,6 +11,8 @@ const (
 	// within a region, and otherwise minRemoteGain, which exceeds roundTripResolution.
 	minLocalGain, minRemoteGain = 10 * time.Millisecond, 30 * time.Millisecond
 	placementDelay              = 15 * time.Second
+	// maxStagingProtection bounds how long large transactions that follow each other without a gap defer a transfer.
+	maxStagingProtection = 10 * time.Minute
 )
 
 // requestedTransferContext marks the MsgTimeoutNow of a transfer that an operator requested.
@@ -27,6 +29,24 @@ func (c *Core) ReportWriteShares(shares WriteShares) {
 	if c.leader != nil {
 		c.leader.writeShares = shares
 	}
+}
+
+// ReportLargeStaging tells a leader whether it has logged a large part of a transaction that has not committed yet.
+// The end of its term discards that part on every node.
+func (c *Core) ReportLargeStaging(now time.Duration, isOpen bool) {
+	if c.leader == nil {
+		return
+	}
+	if !isOpen {
+		c.leader.stagingProtectedUntil = 0
+	} else if c.leader.stagingProtectedUntil == 0 {
+		c.leader.stagingProtectedUntil = now + maxStagingProtection
+	}
+}
+
+// isStagingProtected reports whether a transfer that no fault forces must wait.
+func (c *Core) isStagingProtected() bool {
+	return c.isLeading() && c.now < c.leader.stagingProtectedUntil
 }
 
 // isFasterLeader reports whether the mean write would be much faster if member led. It assumes
@@ -51,19 +71,17 @@ func (c *Core) isFasterLeader(member Member) bool {
 // moveToBetterPlacement transfers the leadership to PreferredRegion, or else to where writes
 // are faster. Only the former overrides an operator's choice.
 func (c *Core) moveToBetterPlacement() {
-	if c.leader.isChangePending {
+	if c.leader.isChangePending || c.isStagingProtected() {
 		return
 	}
 	self, _ := c.findID(c.log.id)
 	if successor, found := c.findSuccessor(func(member Member) bool {
-		return !c.isPreferred(self) && c.isPreferred(member) &&
-			c.now-c.leader.followers[member.ID].ineligibleAt >= preferredRegionDelay
+		return !c.isPreferred(self) && c.isPreferred(member) && c.hasProvenStable(member, preferredRegionDelay)
 	}); found {
 		c.startTransfer(successor, "a voter in the preferred region can lead")
 	} else if successor, found := c.findSuccessor(func(member Member) bool {
-		follower := c.leader.followers[member.ID]
-		return c.election.requestedTerm != c.election.term &&
-			c.now-max(follower.ineligibleAt, follower.lastNotFasterAt) >= placementDelay
+		return c.election.requestedTerm != c.election.term && c.hasProvenStable(member, placementDelay) &&
+			c.now-c.leader.followers[member.ID].lastNotFasterAt >= placementDelay
 	}); found {
 		c.startTransfer(successor, "writes are faster with another leader")
 	}

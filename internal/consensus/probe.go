@@ -42,6 +42,7 @@ type peerState struct {
 	// joinID was first requested at joinRequestedAt.
 	joinID          uint64
 	joinRequestedAt time.Duration
+	lostLeaderships backoff
 }
 
 func (c *Core) ensurePeer(name string) *peerState {
@@ -128,6 +129,7 @@ func (c *Core) computeQuorumRoundTrip() time.Duration {
 func (c *Core) sendProbe(to string, message probe) {
 	message.configuration, message.quorumRoundTrip = c.newest, c.probes.quorumRoundTrip
 	message.isFormed, message.isLeader, message.joinID = c.isFormed(), c.leader != nil, c.recovery.joinID
+	message.isUnstable = c.isUnstable(Member{Name: c.config.Name})
 	switch {
 	case c.recovery.phase == phaseFounding:
 		message.isFounding, message.genesis = c.isStoreAtGenesis(), c.store.Durable

@@ -10,6 +10,7 @@ import (
 	"sync"
 	"time"
 
+	"github.com/hulvane/epilog/internal/base/bootclock"
 	"github.com/hulvane/epilog/internal/model/block"
 	"github.com/hulvane/epilog/internal/model/peer"
 	"github.com/hulvane/epilog/internal/transport"
@@ -82,6 +83,8 @@ type Config struct {
 	// IsMoveUnconfirmed, which may be nil, reports whether this voter has left loggedAddress, its Member.Address,
 	// without an operator's confirmation. It must not block.
 	IsMoveUnconfirmed func(loggedAddress string) bool
+	// HasLargeStaging, which may be nil, returns the argument of Core.ReportLargeStaging. It must not block.
+	HasLargeStaging func() bool
 	// Logger may be nil.
 	Logger *slog.Logger
 	// StoreReadError is the I/O error for which Store has started empty, or nil.
@@ -199,9 +202,10 @@ func (r *Runner) Run(ctx context.Context) error {
 	return errors.Join(err, r.disk.Close())
 }
 
-// TransferBeforeShutdown gives up the leadership for good, and waits for a successor. Run calls it when its context
-// ends. A caller that calls it earlier can go on serving its clients during the election.
+// TransferBeforeShutdown lets a large transaction commit, gives up the leadership for good, and waits for a successor.
+// Run calls it when its context ends. A caller that calls it earlier can go on serving its clients meanwhile.
 func (r *Runner) TransferBeforeShutdown(ctx context.Context) {
+	r.waitForStaging(ctx)
 	var isTransferring bool
 	r.updateCore(func(now time.Duration) { isTransferring = r.core.BeginShutdown(now) })
 	if !isTransferring {
@@ -257,11 +261,21 @@ func (r *Runner) runCore(ctx context.Context) {
 			r.dispatchEffects() // Reports the end of the leadership.
 			return
 		case <-ticker.C:
-			r.updateCore(r.core.Tick)
+			r.tickCore()
 		case <-r.effectsSignal:
 			r.dispatchEffects()
 		}
 	}
+}
+
+func (r *Runner) tickCore() {
+	cpuTime := bootclock.ReadProcessCPUTime()
+	hasLargeStaging := r.config.HasLargeStaging != nil && r.config.HasLargeStaging()
+	r.updateCore(func(now time.Duration) {
+		r.core.ReportCPUTime(cpuTime)
+		r.core.ReportLargeStaging(now, hasLargeStaging)
+		r.core.Tick(now)
+	})
 }
 
 func (r *Runner) dispatchEffects() {

@@ -14,6 +14,14 @@ import (
 // available. It covers a learner's last two promotion steps and a probe.
 const availabilityTimeout = 2 * time.Second
 
+// stagingTimeout is how long a requested transfer or a shutdown waits for a large transaction to commit. It ends
+// before the request's own timeout, and before a service manager kills a process that is stopping.
+const stagingTimeout = 12 * time.Second
+
+// errStagingOpen is an ErrInvalidChange that ends by itself.
+var errStagingOpen = fmt.Errorf("%w: a large transaction is in progress, and a new leader would have to send it "+
+	"again; repeat the request once it has committed, or stop the leader", ErrInvalidChange)
+
 // errStopped reports that Run returned during a request.
 var errStopped = errors.New("the voter has stopped")
 
@@ -182,12 +190,24 @@ func (r *Runner) Resign(term uint64, reason string) {
 
 // startChange repeats start while its refusal may be transient.
 func (r *Runner) startChange(ctx context.Context, start func(now time.Duration) error) error {
-	deadline := time.Now().Add(availabilityTimeout)
+	startTime := time.Now()
 	return r.pollCore(ctx, func(now time.Duration) (bool, error) {
 		err := start(now)
 		isTransient := errors.Is(err, ErrChangePending) ||
-			errors.Is(err, errVoterUnavailable) && time.Now().Before(deadline)
+			errors.Is(err, errVoterUnavailable) && time.Since(startTime) < availabilityTimeout ||
+			errors.Is(err, errStagingOpen) && time.Since(startTime) < stagingTimeout
 		return !isTransient, err
+	})
+}
+
+// waitForStaging waits, for up to stagingTimeout, while a transfer would be possible but discard a large staging.
+func (r *Runner) waitForStaging(ctx context.Context) {
+	ctx, cancel := context.WithTimeout(ctx, stagingTimeout)
+	defer cancel()
+	// The caller stops whatever the result is.
+	_ = r.pollCore(ctx, func(time.Duration) (bool, error) {
+		return !r.core.isStagingProtected() ||
+			!slices.ContainsFunc(r.core.log.applied.Configuration.Members, r.core.isEligibleSuccessor), nil
 	})
 }
 

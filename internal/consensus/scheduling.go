@@ -19,11 +19,13 @@ type schedulingMonitor struct {
 	lastTickAt, delayedAt time.Duration
 	// longest and recurring are the two largest recent margins. Both decay.
 	longest, recurring time.Duration
+	health             healthState
 }
 
 func (m *schedulingMonitor) recordTick(now time.Duration) {
 	const delayMultiple, decayDivisor = 4, 20
 	elapsed := now - m.lastTickAt
+	m.health.recordTick(now, elapsed)
 	sample := min(max(delayMultiple*(elapsed-heartbeatInterval), 0), maxSchedulingMargin)
 	previous := max(m.longest-elapsed/decayDivisor, 0)
 	m.lastTickAt, m.longest = now, max(previous, sample)

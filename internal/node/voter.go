@@ -70,6 +70,7 @@ func openVoter(n *Node, listenAddress netip.AddrPort) (v *voter, err error) {
 		OnCommit: n.gossip.Publish, OnConfirm: n.gossip.Confirm, Logger: n.config.Logger,
 		FindAddresses:       n.peerRegistry.TrackRaftMembers,
 		FindMovedVoter:      n.peerRegistry.FindMovedVoter,
+		HasLargeStaging:     func() bool { return v.sequencer.HasLargeStaging() },
 		IsMoveUnconfirmed:   n.peerRegistry.IsMoveUnconfirmed,
 		OnLogIncomplete:     func() { n.divergence.recordDivergence(n.store.Head()) },
 		IsRevoked:           v.isRevokedInStore,

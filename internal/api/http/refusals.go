@@ -4,8 +4,9 @@ import (
 	"math/rand/v2"
 	"runtime"
 	"sync"
-	"syscall"
 	"time"
+
+	"github.com/hulvane/epilog/internal/base/bootclock"
 )
 
 // A refused write still costs the node over 100 µs of CPU, which admission cannot limit. Once a token offers more
@@ -37,14 +38,9 @@ type refusalPacer struct {
 
 func newRefusalPacer() *refusalPacer {
 	return &refusalPacer{
-		readCPUTime: readProcessCPUTime, coreCount: runtime.GOMAXPROCS(0), lastTimes: map[string]time.Time{},
+		readCPUTime: bootclock.ReadProcessCPUTime, coreCount: runtime.GOMAXPROCS(0),
+		lastTimes: map[string]time.Time{},
 	}
-}
-
-func readProcessCPUTime() time.Duration {
-	var usage syscall.Rusage
-	_ = syscall.Getrusage(syscall.RUSAGE_SELF, &usage) // It fails only for invalid arguments.
-	return time.Duration(usage.Utime.Nano() + usage.Stime.Nano())
 }
 
 // computeDelay returns how long a refusal of the token with tokenName waits, which is at most maxDelay.

@@ -70,6 +70,8 @@ type Runner struct {
 	submissions    submissionQueue
 	spaceLevel     atomic.Uint32
 	admissionState atomic.Pointer[admission.State]
+	// largeStagingUntil is the time since startTime up to which HasLargeStaging holds.
+	largeStagingUntil atomic.Int64
 	// results carries the outcomes of background work to the loop.
 	results chan func()
 	stopped chan struct{}
@@ -426,6 +428,7 @@ func (r *Runner) runMaintenance(now time.Duration) {
 	core.SetSpaceLevel(spaceLevel)
 	if now >= r.nextAdmissionTime {
 		r.nextAdmissionTime = now + admission.UpdateInterval
+		r.recordLargeStaging(now)
 		if core.limiter.GetLimits().SiteCount > 0 && r.listLagReports != nil {
 			state := core.UpdateAdmission(r.listLagReports())
 			r.admissionState.Store(&state)
