@@ -233,15 +233,14 @@ func (d *Deployment) fetchNodes(
 	for _, member := range members {
 		voters = append(voters, system.Site{Name: member.Name, Address: member.Address, Region: member.Region})
 	}
-	if !slices.ContainsFunc(voters, func(voter system.Site) bool {
-		return d.readConfig(voter.Name).Address == voter.Address
-	}) {
-		return nil, nil, fmt.Errorf(
-			"%s has no bundle for any voter of the cluster at these endpoints; check --dir and --endpoints",
-			d.directory)
+	if roster, err = connection.ListSites(ctx, client.WithLinearizable()); err != nil {
+		return nil, nil, err
 	}
-	roster, err = connection.ListSites(ctx, client.WithLinearizable())
-	return voters, roster, err
+	if actual, expected := connection.ClusterID(), d.authority.GetClusterID(); actual != expected {
+		return nil, nil, fmt.Errorf("%s belongs to cluster %s, but the endpoints to cluster %s; check --dir and "+
+			"--endpoints", d.directory, expected, actual)
+	}
+	return voters, roster, nil
 }
 
 func removeRetired(sites []system.Site) []system.Site {
