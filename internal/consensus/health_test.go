@@ -23,14 +23,14 @@ func startPreferringCluster(t *testing.T, seed uint64) *testCluster {
 	c := newTestCluster(t, seed, "abc")
 	c.config.PreferredRegion = "region-a"
 	c.startVoters("abc")
-	c.waitForLeader("a", 20*time.Second)
+	c.waitForPreferredLeader(20 * time.Second)
 	c.waitForConvergence()
 	return c
 }
 
-func (c *testCluster) waitForLeader(name string, timeout time.Duration) {
+func (c *testCluster) waitForPreferredLeader(timeout time.Duration) {
 	c.t.Helper()
-	c.waitUntil(timeout, "leader "+name, func() bool { return c.findLeader() == c.getVoter(name) })
+	c.waitUntil(timeout, "leader a", func() bool { return c.findLeader() == c.getVoter("a") })
 }
 
 func TestLeadershipDoesNotKeepReturningToAStallingVoter(t *testing.T) {
@@ -49,7 +49,7 @@ func TestLeadershipDoesNotKeepReturningToAStallingVoter(t *testing.T) {
 			if count := c.pauseRepeatedly("a", test.pause, test.period, 3*time.Minute); count > test.maxElectionCount {
 				t.Errorf("seed %d, %+v: %d elections", seed, test, count)
 			}
-			c.waitForLeader("a", time.Minute)
+			c.waitForPreferredLeader(time.Minute)
 		}
 	}
 }
@@ -62,7 +62,7 @@ func TestReturnOfLeadershipWaitsLongerAfterEachCrash(t *testing.T) {
 		c.waitUntil(2*time.Second, "another leader", func() bool { return c.findLeader() != nil })
 		c.startVoters("a")
 		c.assertNoElection(delay)
-		c.waitForLeader("a", 3*time.Second)
+		c.waitForPreferredLeader(3 * time.Second)
 		c.advanceTime(time.Second)
 	}
 }
@@ -81,7 +81,7 @@ func TestStarvedLeaderResignsOnlyForAStableVoter(t *testing.T) {
 			if count += c.pauseRepeatedly(starved, pause, period, time.Minute); count > 1 {
 				t.Errorf("seed %d, %s starved: %d elections, expected at most 1", seed, starved, count)
 			}
-			c.waitForLeader("a", time.Minute)
+			c.waitForPreferredLeader(time.Minute)
 		}
 	}
 }
@@ -108,7 +108,7 @@ func TestPlannedTransfersWaitForALargeStaging(t *testing.T) {
 		t.Errorf("removal of the leader = %v, expected %v", err, errStagingOpen)
 	}
 	leader.ReportLargeStaging(c.now, false)
-	c.waitForLeader("a", time.Second)
+	c.waitForPreferredLeader(time.Second)
 
 	c.waitForConvergence()
 	c.getVoter("a").core.ReportLargeStaging(c.now, true)

@@ -2,7 +2,9 @@ package node
 
 import (
 	"context"
+	"errors"
 
+	"github.com/hulvane/epilog/internal/base/syncutil"
 	"github.com/hulvane/epilog/internal/leader/forward"
 	"github.com/hulvane/epilog/internal/model/block"
 	"github.com/hulvane/epilog/internal/model/errcode"
@@ -34,21 +36,76 @@ func (l checkedLeader) ReadPosition(ctx context.Context) (block.Position, error)
 	return position, nil
 }
 
-// buildMismatchCheck returns a task that asks the leader whether the node has diverged, once
-// gossip has found a contradiction. The peers' claims are not signed, so they prove nothing.
+// noteContradiction records that a signed block does not continue the node's log. That block may be the wrong one.
+func (n *Node) noteContradiction(block.Position) { n.isContradicted.Store(true) }
+
+// buildMismatchCheck returns a task that asks the leader whether the node has diverged, once gossip or the store has
+// found a contradiction. The peers' claims are not signed, and a signed block may be of a second cluster.
 func (n *Node) buildMismatchCheck() func(context.Context) error {
 	var checkedCount uint64
 	return func(ctx context.Context) error {
-		count := n.gossip.GetCounters().HashMismatches
-		if count == checkedCount || n.divergence.hasDiverged(n.store) {
+		count, isContradicted := n.gossip.GetCounters().HashMismatches, n.isContradicted.Swap(false)
+		if count == checkedCount && !isContradicted {
+			return nil
+		} else if n.divergence.hasDiverged(n.store) {
+			n.divergence.isDetected.CompareAndSwap(false, isContradicted)
 			return nil
 		}
 		ctx, cancel := context.WithTimeout(ctx, service.DefaultReadTimeout)
 		defer cancel()
-		_, err := n.leader.ReadPosition(ctx)
+		err := n.compareWithLeader(ctx, isContradicted)
 		if err == nil {
 			checkedCount = count
+		} else if isContradicted {
+			n.isContradicted.Store(true)
 		}
 		return err
 	}
+}
+
+// compareWithLeader records a divergence, or else lets gossip drop the blocks that are not the leader's. If the leader
+// cannot compare the store's head, a signed block that isContradicted reports counts against it.
+func (n *Node) compareWithLeader(ctx context.Context, isContradicted bool) error {
+	head, known := n.store.Head(), n.gossip.KnownHead()
+	committed, err := n.leader.ReadPosition(ctx)
+	if err != nil || committed.History != head.History {
+		return err
+	}
+	found := head
+	if head != committed && head != block.Origin {
+		if found, err = n.leader.FindPosition(ctx, head.Sequence); errors.Is(err, forward.ErrLeaderOutdated) {
+			found = block.Position{}
+		} else if err != nil {
+			return err
+		}
+	}
+	switch isUnknown := found.History != head.History; {
+	case found == head:
+		n.gossip.DropForeignBlocks(known, committed)
+	case !isUnknown || isContradicted:
+		n.divergence.recordDivergence(head)
+		return service.ErrDiverged
+	}
+	return nil
+}
+
+// FindPosition implements forward.Leader.
+func (v *voter) FindPosition(ctx context.Context, sequence uint64) (block.Position, error) {
+	committed, err := v.ReadPosition(ctx)
+	if err != nil || sequence > committed.Sequence {
+		return block.Position{}, err
+	}
+	for changed := v.store.Changed(); v.store.Head().Compare(committed) < 0; changed = v.store.Changed() {
+		if !syncutil.Wait(ctx, changed) {
+			return block.Position{}, ctx.Err()
+		}
+	}
+	if blocks, err := v.store.ReadBlocks(sequence, 1); err == nil && len(blocks) > 0 {
+		return blocks[0].Position(), nil
+	}
+	// The block after a checkpoint names the checkpoint's position.
+	if blocks, err := v.store.ReadBlocks(sequence+1, 1); err == nil && len(blocks) > 0 {
+		return blocks[0].Previous(), nil
+	}
+	return block.Position{}, nil
 }

@@ -77,6 +77,8 @@ type Node struct {
 	unsavedReceipts []system.RevocationReceipt
 	// discardedBlocksMutex guards the changes of the file discardedBlocksFileName.
 	discardedBlocksMutex sync.Mutex
+	// isContradicted is set by noteContradiction, until the leader is asked.
+	isContradicted atomic.Bool
 	// isPreparingBranch is set during prepareBranch.
 	isPreparingBranch atomic.Bool
 }
@@ -118,6 +120,7 @@ func (n *Node) loadIdentity() (err error) {
 func (n *Node) openStore() error {
 	return n.openStoreWithHooks(store.Options{
 		BeforeReplace: n.saveLostWrites, BeforeDiscard: n.saveRetainedState, CheckRedundancy: n.checkRedundancy,
+		OnContradiction: n.noteContradiction,
 		OnApply: func(position block.Position) {
 			if n.gossip != nil { // It is nil during recovery.
 				n.gossip.NoteApplied(position)
@@ -147,7 +150,7 @@ func (n *Node) openReplication() (err error) {
 	})
 	n.gossip = gossip.NewRunner(gossip.Config{
 		Self: n.self, Endpoint: n.endpoint, Verifier: n.verifier, Log: n.store,
-		Deliver: n.applier.Deliver, OnDiverge: n.divergence.recordDivergence, UplinkBytesPerSecond: uplink,
+		Deliver: n.applier.Deliver, OnContradiction: n.noteContradiction, UplinkBytesPerSecond: uplink,
 		Logger: logger, GetSpare: n.capacity.GetSpare, IsPaused: n.catchup.Receiver.IsGossipPaused,
 	})
 	n.openPrefetch(uplink)

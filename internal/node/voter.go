@@ -245,12 +245,14 @@ func (m raftStateMachine) Apply(committed *block.Block) error {
 	err := m.applier.Apply(committed)
 	if err == nil {
 		m.voter.appliedTerms.noteTerm(committed.Term)
+	} else if errors.Is(err, store.ErrDiverged) { // Raft's blocks are the leader's.
+		m.node.divergence.recordDivergence(m.Head())
 	}
 	return err
 }
 
 func (m raftStateMachine) GetKnownHead() block.Position {
-	known := m.node.gossip.KnownHead()
+	known := m.node.gossip.GetCredibleHead()
 	if history := m.applier.GetHistory(); history > known.History { // The spool outlasts a restart.
 		return block.Position{History: history}
 	}

@@ -61,6 +61,8 @@ type Options struct {
 	OnApply func(block.Position)
 	// OnDiverge, if not nil, receives the head whenever Apply returns ErrDiverged. It must not block.
 	OnDiverge func(head block.Position)
+	// OnContradiction, if not nil, replaces OnDiverge for a block of another hash chain, which may be the wrong one.
+	OnContradiction func(head block.Position)
 	// BeforeReplace, if not nil, is called before the later state of a snapshot or a branch
 	// replaces the current one. An error keeps the current one. next is nil if the current
 	// one must make room before the snapshot arrives.
@@ -213,7 +215,9 @@ func (s *Store) Apply(committed *block.Block) error {
 		err = g.classifyApplyError(err)
 	}
 	s.requestSpaceAfter(err)
-	if errors.Is(err, ErrDiverged) && s.options.OnDiverge != nil {
+	if errors.Is(err, ErrDiverged) && !committed.Follows(g.head) && s.options.OnContradiction != nil {
+		s.options.OnContradiction(g.head)
+	} else if errors.Is(err, ErrDiverged) && s.options.OnDiverge != nil {
 		s.options.OnDiverge(g.head)
 	}
 	if err != nil {

@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"crypto/rand"
 	"errors"
+	"fmt"
 	"io"
 	"os"
 	"path/filepath"
@@ -149,4 +150,46 @@ func TestDivergedReplicaSuppliesNoOtherReplica(t *testing.T) {
 	index := cluster.RequireCommit("put", "other", "value", "--endpoints", voter.HTTP)
 	cluster.RequireExit(0, "current", "get", "key", "--endpoints", emptied.HTTP, "--min-index", index,
 		"--retry-timeout", "30s")
+}
+
+// The first replica follows a second cluster, which has run from an image of the voter, and then returns to the fleet.
+func TestReplicaOfASecondClusterStopsNoOtherNode(t *testing.T) {
+	t.Parallel()
+	cluster := testcluster.Start(t, 1, 4)
+	voter, diverged, healthy := cluster.Nodes[0], cluster.Nodes[1], cluster.Nodes[2:]
+	putValues := func(value string, count int) (index uint64) {
+		for connection := cluster.NewClient(voter); count > 0; count-- {
+			var err error
+			index, err = connection.Put(t.Context(), "key", []byte(value))
+			testutil.RequireNoError(t, err)
+		}
+		return index
+	}
+	requireValue := func(value string, index uint64, nodes ...*devcluster.Node) {
+		t.Helper()
+		for _, node := range nodes {
+			cluster.RequireExit(0, value, "get", "key", "--endpoints", node.HTTP, "--min-index", fmt.Sprint(index))
+		}
+	}
+	killNodes(cluster)
+	restoreImage := saveMachineImage(t, voter)
+	testcluster.StartNodes(t, voter, diverged)
+	requireValue("drill", putValues("drill", 200), diverged)
+	diverged.Stop()
+	voter.Kill()
+	restoreImage()
+	testcluster.StartNodes(t, append([]*devcluster.Node{voter}, healthy...)...)
+	requireValue("production", putValues("production", 5), healthy...)
+
+	testutil.RequireNoError(t, diverged.Start())
+	testcluster.WaitUntil(t, "the replica records the divergence", func() bool {
+		_, err := os.Stat(filepath.Join(diverged.DataDirectory, "diverged"))
+		return err == nil || hasIncompleteLog(t, voter)
+	})
+	// The log passes the position of the diverged replica's last block, which its peers have pulled.
+	for range 10 {
+		requireValue("production", putValues("production", 30), healthy...)
+		time.Sleep(200 * time.Millisecond)
+	}
+	cluster.RequireExit(7, "differs from the cluster's", "get", "key", "--endpoints", diverged.HTTP, "--timeout", "1s")
 }

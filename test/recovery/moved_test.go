@@ -11,7 +11,9 @@ import (
 	"time"
 
 	"github.com/hulvane/epilog/internal/base/testutil"
+	"github.com/hulvane/epilog/internal/cli/bundle"
 	"github.com/hulvane/epilog/internal/cli/devcluster"
+	"github.com/hulvane/epilog/internal/model/system"
 	"github.com/hulvane/epilog/internal/node/roster"
 	"github.com/hulvane/epilog/test/testcluster"
 )
@@ -41,6 +43,16 @@ func TestWritesResumeAfterEveryVoterChangesItsAddress(t *testing.T) {
 		return err == nil && len(members) == len(voters)
 	})
 	waitForWrite(t, cluster, "logged")
+
+	// The bundles in the deployment directory still have the first addresses.
+	deployment := filepath.Join(getConfigPath(site), "..", "..", "..")
+	cluster.RequireSuccess("site", "add", "new", "--address", testcluster.FormatAddress(newPort+6), "--dir", deployment)
+	foreign := filepath.Join(t.TempDir(), "deployment")
+	testutil.RequireNoError(t, bundle.Init(foreign, bundle.Layout{
+		Voters: []system.Site{{Name: voters[0].Name, Address: voters[0].Peer}},
+	}))
+	cluster.RequireExit(1, "belongs to cluster",
+		"site", "add", "refused", "--address", testcluster.FormatAddress(newPort+7), "--dir", foreign)
 
 	// The addresses are logged, so a bare majority restarts without the site and without a new agreement.
 	killNodes(cluster)

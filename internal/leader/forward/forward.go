@@ -29,6 +29,8 @@ type Leader interface {
 	Write(ctx context.Context, request *txn.Request) (txn.Result, error)
 	// ReadPosition returns a position that includes every acknowledged write.
 	ReadPosition(ctx context.Context) (block.Position, error)
+	// FindPosition returns the position of the committed block with sequence, or zero if the leader's log lacks it.
+	FindPosition(ctx context.Context, sequence uint64) (block.Position, error)
 	// FetchTime returns the cluster's wall time, after a poll of the voters' clocks.
 	FetchTime(ctx context.Context) (time.Time, error)
 	// IssueDeadline returns the deadline for an attempt of an administrative change that starts now.

@@ -28,6 +28,10 @@ func (f writeFunc) Write(ctx context.Context, request *txn.Request) (txn.Result,
 
 func (writeFunc) ReadPosition(context.Context) (block.Position, error) { return block.Origin, nil }
 
+func (writeFunc) FindPosition(_ context.Context, sequence uint64) (block.Position, error) {
+	return block.Position{History: 1, Sequence: sequence}, nil
+}
+
 func (writeFunc) IssueDeadline(context.Context) (requestid.Deadline, error) {
 	return requestid.Deadline{}, nil
 }

@@ -35,6 +35,7 @@ const (
 	methodFetchTime
 	methodIssueDeadline
 	methodQueryLeases
+	methodFindPosition
 )
 
 // decodeFailure starts the message with which every release refuses a method or a part of a
@@ -85,6 +86,12 @@ func (l remoteLeader) ReadPosition(ctx context.Context) (position block.Position
 	err = l.sendCall(ctx, l.startRequest(methodReadPosition, 0), func(response *wire.Reader) {
 		position = block.ReadPosition(response)
 	})
+	return position, err
+}
+
+func (l remoteLeader) FindPosition(ctx context.Context, sequence uint64) (position block.Position, err error) {
+	request := wire.AppendUvarints(l.startRequest(methodFindPosition, 0), sequence)
+	err = l.sendCall(ctx, request, func(response *wire.Reader) { position = block.ReadPosition(response) })
 	return position, err
 }
 

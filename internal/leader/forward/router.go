@@ -125,6 +125,13 @@ func (r *Router) ReadPosition(ctx context.Context) (block.Position, error) {
 	return queryLeader(ctx, r, Leader.ReadPosition)
 }
 
+// FindPosition implements Leader.
+func (r *Router) FindPosition(ctx context.Context, sequence uint64) (block.Position, error) {
+	return queryLeader(ctx, r, func(leader Leader, ctx context.Context) (block.Position, error) {
+		return leader.FindPosition(ctx, sequence)
+	})
+}
+
 // FetchTime implements Leader.
 func (r *Router) FetchTime(ctx context.Context) (time.Time, error) {
 	return queryLeader(ctx, r, Leader.FetchTime)

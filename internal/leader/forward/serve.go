@@ -60,7 +60,7 @@ func readHeader(reader *wire.Reader) (mayRelay bool, method byte) {
 	if version := reader.Byte(); version != formatVersion {
 		reader.Failf("format version %d, expected %d", version, formatVersion)
 	}
-	return reader.Bool(), reader.Enum(methodQueryLeases)
+	return reader.Bool(), reader.Enum(methodFindPosition)
 }
 
 // relayCall makes one attempt to pass request to the leader. The origin retries.
@@ -100,6 +100,11 @@ func answerCall(
 	case methodReadPosition:
 		if arguments.Finish() == nil {
 			position, err := leader.ReadPosition(ctx)
+			return block.AppendPosition(nil, position), err
+		}
+	case methodFindPosition:
+		if sequence := arguments.Uvarint(); arguments.Finish() == nil {
+			position, err := leader.FindPosition(ctx, sequence)
 			return block.AppendPosition(nil, position), err
 		}
 	case methodFetchTime:

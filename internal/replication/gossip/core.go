@@ -157,8 +157,11 @@ func (c *Core) NoteSpare(spare capacity.Spare) { c.leaf.spare = spare }
 func (c *Core) Publish(now time.Duration, committed *block.Block) {
 	c.now = now
 	c.voter.published = selectNewer(c.voter.published, committed.Position())
+	if c.window.isDiverged() && committed.Follows(c.window.head) && c.isChainSupported() {
+		c.dropUnlinkedBlocks()
+	}
 	if c.window.isMissing(getBlockID(committed.Position())) {
-		c.acceptBlock(committed.Detach())
+		c.acceptBlock(committed.Detach(), nil)
 		c.sender.flushShards()
 	}
 }
@@ -323,7 +326,7 @@ func (c *Core) NeedsHeadBlock() (head block.Position, isNeeded bool) {
 // SetHeadBlock supplies the block that NeedsHeadBlock named.
 func (c *Core) SetHeadBlock(stored *block.Block) {
 	if head, isNeeded := c.NeedsHeadBlock(); isNeeded && stored.Position() == head {
-		c.window.add(stored.Detach(), c.now)
+		c.window.add(stored.Detach(), c.now, nil)
 		c.window.first = stored.Sequence
 	}
 }

@@ -227,7 +227,12 @@ func (c *Core) completeAssembly(id blockID, g *gap, complete *assembly) {
 	c.inbound.meanBlockSize += (complete.blockSize - c.inbound.meanBlockSize) / 128
 	c.window.received = selectNewer(c.window.received, opened.Position())
 	c.upstream.noteCompletedBlock(opened, g.pushedAt == c.now)
-	c.acceptBlock(opened)
+	// A peer that has only relayed the block has not checked that it follows its own log.
+	holder := complete.creator
+	if holder.summary.head.Compare(opened.Position()) < 0 {
+		holder = nil
+	}
+	c.acceptBlock(opened, holder)
 }
 
 // rejectAssembly discards an assembly that failed verification. The block is pulled again at once,
@@ -258,23 +263,26 @@ func (c *Core) banNeighbor(n *neighbor, cause error) {
 	c.upstream.dropParent(n)
 }
 
-// acceptBlock stores and forwards a verified block that was missing.
-func (c *Core) acceptBlock(accepted *block.Block) {
+// acceptBlock stores and forwards a verified block that was missing. holder is as in heldBlock.
+func (c *Core) acceptBlock(accepted *block.Block, holder *neighbor) {
 	if accepted.History > c.window.head.History {
 		c.jumpTo(accepted)
 	}
 	id := getBlockID(accepted.Position())
 	var relayed shardSet
+	isPulled := false
 	if g := c.gaps.byID[id]; g != nil {
-		relayed = g.relayed
+		relayed, isPulled = g.relayed, holder != nil && g.pushedAt == minTime
 	}
 	c.gaps.closeGap(id)
-	c.window.add(accepted, c.now)
-	// The children have long since pulled a block that so many have overtaken.
-	if c.voter.isSource || c.window.highest.Sequence-id.sequence < maxPushedSpan {
-		c.downstream.pushBlock(accepted, relayed)
+	c.window.add(accepted, c.now, holder)
+	if c.mayPassOn(accepted, isPulled) {
+		// The children have long since pulled a block that so many have overtaken.
+		if c.voter.isSource || c.window.highest.Sequence-id.sequence < maxPushedSpan {
+			c.downstream.pushBlock(accepted, relayed)
+		}
+		c.repairer.answerParkedPulls(accepted)
 	}
-	c.repairer.answerParkedPulls(accepted)
 	c.advanceHead()
 	c.gaps.openGapsThrough(accepted.Position(), c.inbound.getRepairDelay())
 	if c.window.isFull() {
@@ -293,7 +301,7 @@ func (c *Core) advanceHead() {
 	isDiverged := c.window.isDiverged()
 	if isDiverged && !c.hasDiverged {
 		c.counters.HashMismatches++
-		c.config.Logger.Error("the local log has diverged: the next signed block does not follow it",
+		c.config.Logger.Error("the next signed block does not follow the local log; the leader decides which is wrong",
 			"history", c.window.head.History, "sequence", c.window.head.Sequence, "hash", c.window.head.Hash)
 	}
 	c.hasDiverged = isDiverged

@@ -210,6 +210,9 @@ func (g *gap) addMissingRanges(request *pull, a *assembly) {
 }
 
 func (r *repairer) handlePull(from *neighbor, request pull) {
+	if r.window.isDiverged() && request.id.sequence > r.window.head.Sequence {
+		return
+	}
 	if held, isHeld := r.window.getBlock(request.id); isHeld {
 		r.sender.enqueueResponse(from, held.block, request)
 	} else if r.window.isMissing(request.id) && len(r.parked) < maxParkedPulls {

@@ -53,9 +53,9 @@ type Config struct {
 	// Deliver receives verified blocks on one goroutine, in ascending order and
 	// contiguous except after a jump. A failed call is retried.
 	Deliver func(*block.Block) error
-	// OnDiverge, if not nil, is called repeatedly while a signed block contradicts the
-	// local log at head. It must not block.
-	OnDiverge func(head block.Position)
+	// OnContradiction, if not nil, is called repeatedly while the next signed block does not follow head, which
+	// may be ahead of the local log. It must not block.
+	OnContradiction func(head block.Position)
 	// GetSpare, if not nil, is capacity.Meter.GetSpare.
 	GetSpare func() capacity.Spare
 	// IsPaused, if not nil, is polled for Core.SetPaused. It must not block.
@@ -88,7 +88,7 @@ type Runner struct {
 
 	// Copies of Core state for lock-free reads. The first three are durations.
 	appliedAsOf, currentUntil, matchedUntil atomic.Int64
-	knownHead, availableHead                atomic.Pointer[block.Position]
+	knownHead, credibleHead, availableHead  atomic.Pointer[block.Position]
 
 	deliverable chan struct{}
 }
@@ -178,8 +178,8 @@ func (r *Runner) updateCore(update func(now time.Duration)) {
 		r.timer.Reset(deadline - r.clock.ReadTime())
 	}
 	r.exportState()
-	if r.core.hasDiverged && r.core.window.isDiverged() && r.config.OnDiverge != nil {
-		r.config.OnDiverge(r.core.window.head)
+	if r.core.hasDiverged && r.core.window.isDiverged() && r.config.OnContradiction != nil {
+		r.config.OnContradiction(r.core.window.head)
 	}
 	if r.core.NextDelivery() != nil {
 		syncutil.Notify(r.deliverable)
@@ -205,11 +205,16 @@ func (r *Runner) exportState() {
 	if until := int64(r.core.staleness.getMatchedUntil()); until != r.matchedUntil.Load() {
 		r.matchedUntil.Store(until)
 	}
-	if exported := r.knownHead.Load(); exported == nil || *exported != r.core.KnownHead() {
-		r.knownHead.Store(new(r.core.KnownHead()))
+	exportPosition(&r.knownHead, r.core.KnownHead())
+	exportPosition(&r.availableHead, r.core.GetAvailableHead())
+	if r.config.Self.Role == peer.Voter {
+		exportPosition(&r.credibleHead, r.core.GetCredibleHead())
 	}
-	if exported := r.availableHead.Load(); exported == nil || *exported != r.core.GetAvailableHead() {
-		r.availableHead.Store(new(r.core.GetAvailableHead()))
+}
+
+func exportPosition(exported *atomic.Pointer[block.Position], current block.Position) {
+	if previous := exported.Load(); previous == nil || *previous != current {
+		exported.Store(new(current))
 	}
 }
 
@@ -316,11 +321,21 @@ func (r *Runner) MatchesPeers() bool {
 }
 
 // KnownHead is Core.KnownHead without a lock.
-func (r *Runner) KnownHead() block.Position {
+func (r *Runner) KnownHead() block.Position { return r.includeApplied(*r.knownHead.Load()) }
+
+// GetCredibleHead is Core.GetCredibleHead without a lock. Only a voter may call it.
+func (r *Runner) GetCredibleHead() block.Position { return r.includeApplied(*r.credibleHead.Load()) }
+
+func (r *Runner) includeApplied(head block.Position) block.Position {
 	if applied := r.applied.Load(); applied != nil {
-		return selectNewer(*applied, *r.knownHead.Load())
+		return selectNewer(*applied, head)
 	}
-	return *r.knownHead.Load()
+	return head
+}
+
+// DropForeignBlocks is Core.DropForeignBlocks.
+func (r *Runner) DropForeignBlocks(known, committed block.Position) {
+	r.updateCore(func(now time.Duration) { r.core.DropForeignBlocks(now, known, committed) })
 }
 
 // GetAvailableHead is Core.GetAvailableHead without a lock.

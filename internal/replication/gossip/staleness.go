@@ -114,6 +114,7 @@ func (s *stalenessTracker) verifyConfirmations() {
 		}
 		if candidate.asOf > s.newest.asOf && candidate.position.History == s.window.head.History &&
 			!s.window.contradicts(candidate.position) && !s.deniesHead(candidate) {
+			s.checkHighestBlock(candidate)
 			s.newest = candidate
 			s.unapplied = appendConfirmation(s.unapplied, candidate)
 		}
@@ -134,6 +135,15 @@ func (s *stalenessTracker) deniesHead(candidate confirmation) bool {
 	}
 	// The head is older than the start by an unknown time, and a newer confirmation will tell.
 	return s.isHeldFromStart && candidate.asOf > s.heldAt-freshnessTimeout
+}
+
+// checkHighestBlock counts a mismatch if verified says that the window's highest block was not committed at a time
+// when this node held it. That block may be too far ahead to contradict the chain.
+func (s *stalenessTracker) checkHighestBlock(verified confirmation) {
+	if highest := s.window.highest; highest != s.window.head && verified.position.Sequence < highest.Sequence &&
+		verified.asOf > s.window.blocks[highest.Sequence].addedAt {
+		s.counters.HashMismatches++
+	}
 }
 
 func (s *stalenessTracker) noteApplied(applied block.Position) {

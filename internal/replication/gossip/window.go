@@ -19,6 +19,8 @@ const (
 type heldBlock struct {
 	block   *block.Block
 	addedAt time.Duration
+	// holder, which may be nil, is a peer that sent the block as part of its own chain.
+	holder *neighbor
 }
 
 // window holds the recent verified blocks of one history.
@@ -73,8 +75,31 @@ func (w *window) contradicts(position block.Position) bool {
 	return isHeld && held.block.Position() != position
 }
 
-func (w *window) add(added *block.Block, now time.Duration) {
-	w.blocks[added.Sequence] = heldBlock{added, now}
+// isOnChain reports whether position is the head, or that of a held block before it.
+func (w *window) isOnChain(position block.Position) bool {
+	held, isHeld := w.getBlock(getBlockID(position))
+	return position == w.head || isHeld && position.Sequence < w.head.Sequence && held.block.Position() == position
+}
+
+// isLinkedToStore reports whether the chain up to the head continues the applied position, which a jump ends.
+func (w *window) isLinkedToStore() bool {
+	next := w.blocks[w.applied.Sequence+1].block
+	return w.head == w.applied || next != nil && next.Follows(w.applied)
+}
+
+func (w *window) removeBeyondHead() {
+	for sequence := range w.blocks {
+		if sequence > w.head.Sequence {
+			w.remove(sequence)
+		}
+	}
+	if w.highest = w.head; w.received.Compare(w.head) > 0 {
+		w.received = w.head
+	}
+}
+
+func (w *window) add(added *block.Block, now time.Duration, holder *neighbor) {
+	w.blocks[added.Sequence] = heldBlock{added, now, holder}
 	w.byteCount += len(added.Bytes()) + heldBlockOverhead
 	w.highest = selectNewer(w.highest, added.Position())
 }
@@ -182,6 +207,9 @@ func (w *window) measureLogRate(now time.Duration) int {
 
 // getHeldBeyond returns summary.heldBeyond.
 func (w *window) getHeldBeyond() (bitmap uint64) {
+	if w.isDiverged() {
+		return 0
+	}
 	for offset := range min(w.highest.Sequence-w.head.Sequence, 64) {
 		if w.blocks[w.head.Sequence+1+offset].block != nil {
 			bitmap |= 1 << offset

@@ -1,0 +1,90 @@
+package gossip
+
+import (
+	"errors"
+	"time"
+
+	"github.com/hulvane/epilog/internal/model/block"
+	"github.com/hulvane/epilog/internal/model/peer"
+)
+
+var errForeignBlock = errors.New("its log differs from the leader's")
+
+// A signature proves that a voter's key sealed a block, but not that the block is in the cluster's log. Copies of the
+// voters, or voters that have since returned to an old machine image, sign foreign blocks with the same keys and in the
+// same history. When such a block contradicts the window, either side may be the wrong one. So the Core only stops,
+// passes nothing on, and counts a hash mismatch. Its owner asks the leader, and calls DropForeignBlocks if the store is
+// on the leader's chain. A node that blamed its own log at once would let one diverged peer stop the whole fleet.
+
+// maxPulledPushSpan is how far beyond the head a pulled block is still pushed. A later one may be the head of a
+// diverged peer, and no child waits for it.
+const maxPulledPushSpan = 64
+
+// mayPassOn reports whether accepted, which is in the window, is pushed and answers parked pulls.
+func (c *Core) mayPassOn(accepted *block.Block, isPulled bool) bool {
+	isRemote := isPulled && accepted.Sequence > c.window.head.Sequence+maxPulledPushSpan
+	next := c.window.blocks[c.window.head.Sequence+1].block
+	return !isRemote && (next == nil || next.Follows(c.window.head))
+}
+
+// DropForeignBlocks is called once the leader has confirmed that its log holds the store's head. committed is the
+// leader's position, and known the KnownHead from before the question.
+func (c *Core) DropForeignBlocks(now time.Duration, known, committed block.Position) {
+	c.now = now
+	isKnownForeign := known.History == committed.History && known.Sequence >= committed.Sequence && known != committed
+	// A leader whose majority has lost these blocks must keep seeing them; see GetCredibleHead.
+	if !isKnownForeign && !c.window.isDiverged() || c.config.Self.Role == peer.Voter && !c.isChainSupported() {
+		return
+	}
+	if isKnownForeign {
+		c.banHolder(known.Sequence)
+	}
+	c.dropUnlinkedBlocks()
+}
+
+// dropUnlinkedBlocks keeps only the blocks whose hash chain continues the store. The cluster's own are pulled again.
+func (c *Core) dropUnlinkedBlocks() {
+	w := &c.window
+	if w.isLinkedToStore() {
+		c.banHolder(w.head.Sequence + 1)
+		w.removeBeyondHead()
+	} else {
+		*w = newWindow(w.applied)
+	}
+	c.config.Logger.Warn("dropped signed blocks that are not in the cluster's log", "sequence", w.head.Sequence)
+	c.staleness.target, c.staleness.claimant = w.head, nil
+	c.jumper.noteProgress()
+	c.advanceHead()
+}
+
+func (c *Core) banHolder(sequence uint64) {
+	if holder := c.window.blocks[sequence].holder; holder != nil {
+		c.banNeighbor(holder, errForeignBlock)
+	}
+}
+
+// GetCredibleHead is KnownHead for consensus, which stops a leader whose log lacks that block. It leaves out the blocks
+// that do not continue the window while most of the replicas in contact follow the window's chain. Those replicas show
+// that this voter's majority was not rolled back behind the fleet.
+func (c *Core) GetCredibleHead() block.Position {
+	if c.window.highest != c.window.head && c.isChainSupported() {
+		return c.window.head
+	}
+	return c.window.highest
+}
+
+// isChainSupported reports whether more replicas have their head on the window's chain than on another one. Voters
+// do not count, because those of a rolled-back majority agree with each other.
+func (c *Core) isChainSupported() bool {
+	balance := 0
+	for _, n := range c.neighbors.all {
+		switch head := n.summary.head; {
+		case n.isVoter || c.now-n.heardAt > summaryLifetime:
+		case c.window.isOnChain(head):
+			balance++
+		case head.Compare(c.window.highest) >= 0 || c.window.contradicts(head):
+			balance--
+		}
+	}
+	return balance > 0
+}

@@ -1,0 +1,91 @@
+package gossip
+
+import (
+	"net/netip"
+	"testing"
+	"time"
+
+	"github.com/hulvane/epilog/internal/model/block"
+	"github.com/hulvane/epilog/internal/model/block/blocktest"
+	"github.com/hulvane/epilog/internal/model/peer"
+)
+
+// sealForeignBlocks returns a chain that differs from that of sealBlocks from its first block on.
+func sealForeignBlocks(count int) (blocks []*block.Block) {
+	chain := blocktest.NewChain()
+	for range count {
+		blocks = append(blocks, chain.SealOps(blocktest.Put("key", "foreign")))
+	}
+	return blocks
+}
+
+// addReplica adds a neighbor that claims head, and whose shards core accepts.
+func addReplica(core *Core, name string, head block.Position) peer.Info {
+	info := peer.Info{Name: name, Role: peer.Replica, Address: netip.MustParseAddrPort("10.0.0.2:7000")}
+	added := core.getNeighbor(info)
+	added.solicitedUntil, added.summary.head, added.heardAt, added.summaryAt = never, head, core.now, core.now
+	return info
+}
+
+func TestForeignBlockIsNotPassedOnAndIsDropped(t *testing.T) {
+	own, foreign := sealBlocks(3), sealForeignBlocks(3)
+	core := newTestCore(peer.Replica)
+	diverged, puller := addReplica(core, "diverged", foreign[2].Position()), addReplica(core, "puller", block.Origin)
+	core.HandleDatagram(0, testPeer, encodeOnlyShard(own[0]))
+	core.NoteApplied(0, own[0].Position())
+	request := appendPull(nil, &pull{id: getBlockID(foreign[1].Position())})
+	core.HandleDatagram(0, puller, request)
+	core.HandleDatagram(0, diverged, encodeOnlyShard(foreign[2]))
+	core.HandleDatagram(0, diverged, encodeOnlyShard(foreign[1]))
+	core.HandleDatagram(0, puller, request)
+	core.Tick(time.Second)
+	for _, datagram := range core.TakeDatagrams() {
+		if kind := messageKind(datagram.Payload[0]); kind == kindPulledShard || kind == kindPushedShard {
+			t.Fatal("a shard of the foreign block was sent")
+		}
+	}
+
+	core.DropForeignBlocks(time.Second, core.KnownHead(), own[2].Position())
+	core.HandleDatagram(time.Second, diverged, encodeOnlyShard(foreign[1]))
+	core.HandleDatagram(time.Second, testPeer, encodeOnlyShard(own[1]))
+	next := core.NextDelivery()
+	if next == nil || next.Hash() != own[1].Hash() || core.KnownHead() != own[1].Position() {
+		t.Errorf("NextDelivery = %v with KnownHead %+v, expected the cluster's block 2", next, core.KnownHead())
+	}
+}
+
+func TestJumpToAForeignChainIsUndone(t *testing.T) {
+	own, foreign := sealBlocks(2), sealForeignBlocks(9)
+	core := newTestCore(peer.Replica)
+	core.HandleDatagram(0, addReplica(core, "diverged", foreign[8].Position()), encodeOnlyShard(foreign[8]))
+	core.jumpTo(foreign[8])
+	core.NoteDelivered(core.NextDelivery())
+	core.DropForeignBlocks(0, core.KnownHead(), own[1].Position())
+	core.HandleDatagram(0, testPeer, encodeOnlyShard(own[0]))
+	if next := core.NextDelivery(); next == nil || next.Hash() != own[0].Hash() {
+		t.Errorf("NextDelivery = %v, expected the cluster's block 1", next)
+	}
+}
+
+func TestVoterDiscountsAForeignBlockOnlyIfMostReplicasFollowIt(t *testing.T) {
+	own, foreign := sealBlocks(2), sealForeignBlocks(2)
+	for _, followers := range [][]string{nil, {"a"}, {"a", "b"}} {
+		core := newTestCore(peer.Voter)
+		core.Publish(0, own[0])
+		core.NoteApplied(0, own[0].Position())
+		for _, name := range followers {
+			addReplica(core, name, own[0].Position())
+		}
+		core.HandleDatagram(0, addReplica(core, "diverged", foreign[1].Position()), encodeOnlyShard(foreign[1]))
+		before := core.GetCredibleHead()
+		core.Publish(0, own[1])
+		core.DropForeignBlocks(0, core.KnownHead(), own[1].Position())
+		expected := [2]block.Position{foreign[1].Position(), foreign[1].Position()}
+		if len(followers) > 1 {
+			expected = [2]block.Position{own[0].Position(), own[1].Position()}
+		}
+		if actual := [2]block.Position{before, core.GetCredibleHead()}; actual != expected {
+			t.Errorf("%d followers: GetCredibleHead = %+v, expected %+v", len(followers), actual, expected)
+		}
+	}
+}
