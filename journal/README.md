@@ -29,6 +29,7 @@ entries cite, and `reports/` the full output of their runs.
 ## Consensus and voters
 
 - [consensus-elections](consensus-elections.md): Election timing: a short write gap, and no election under loss
+- [leader-health](leader-health.md): Which voter is healthy enough to lead
 - [early-commit](early-commit.md): Followers detect commits themselves
 - [commit-stalls](commit-stalls.md): Why commits stalled without an election
 - [voter-recovery](voter-recovery.md): The first witness file, which lost writes

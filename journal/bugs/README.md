@@ -12,6 +12,7 @@ Each entry says who found the bug, how it showed, its cause, its fix and its tes
 - [dns-outage-makes-voters-unreachable](consensus/dns-outage-makes-voters-unreachable.md): While DNS failed, the fleet's checks reported healthy voters as unreachable
 - [empty-learner-is-promoted](consensus/empty-learner-is-promoted.md): A learner without data was promoted when another voter rejoined
 - [first-leader-retires-its-only-follower](consensus/first-leader-retires-its-only-follower.md): After a restore, the first leader could retire the only voter that acknowledged its log
+- [foreign-block-stops-healthy-nodes](consensus/foreign-block-stops-healthy-nodes.md): One site of a second cluster made healthy sites and voters stop
 - [founder-that-stops-before-election-is-listed](consensus/founder-that-stops-before-election-is-listed.md): A founder that crashes just before the first election stays listed (open)
 - [hung-sequencer-keeps-leading](consensus/hung-sequencer-keeps-leading.md): A leader whose sequencer had hung kept leading, unreported
 - [interrupted-removal-keeps-voter-trusted](consensus/interrupted-removal-keeps-voter-trusted.md): An interrupted member removal left the voter trusted
@@ -20,12 +21,14 @@ Each entry says who found the bug, how it showed, its cause, its fix and its tes
 - [leader-behind-sites](consensus/leader-behind-sites.md): A leader that was behind the sites acknowledged writes, and then lost them
 - [leader-gossip-port-blocked](consensus/leader-gossip-port-blocked.md): One blocked port at the leader made every site stale
 - [leaderless-member-list-hides-learners](consensus/leaderless-member-list-hides-learners.md): Without a leader, the member list shows learners as voters
+- [leadership-returns-to-stalling-voter](consensus/leadership-returns-to-stalling-voter.md): The leadership kept returning to a voter that stalls
 - [lost-member-add-stays-trusted](consensus/lost-member-add-stays-trusted.md): A voter stays trusted after its addition is lost
 - [member-body-ignores-request-id](consensus/member-body-ignores-request-id.md): `POST /v1/members` accepted and ignored `request_id` in its body
 - [member-change-beside-second-release](consensus/member-change-beside-second-release.md): Member changes were unsafe beside voters of the second release
 - [member-change-counts-voters-that-cannot-acknowledge](consensus/member-change-counts-voters-that-cannot-acknowledge.md): Member changes and status counted voters that could not acknowledge
 - [moved-voter-never-votes](consensus/moved-voter-never-votes.md): A moved voter stayed a learner, or never voted again
 - [old-image-becomes-second-leader](consensus/old-image-becomes-second-leader.md): An old machine image became a second leader
+- [planned-transfer-discards-staging](consensus/planned-transfer-discards-staging.md): A planned change of leader sent a large transaction again
 - [poll-trusts-claimed-name](consensus/poll-trusts-claimed-name.md): A poll trusted the name that its responder claimed
 - [raft-directory-sync-panics](consensus/raft-directory-sync-panics.md): One failed sync of the Raft directory crashed a voter
 - [raft-log-open-error-counts-as-damage](consensus/raft-log-open-error-counts-as-damage.md): A lack of file descriptors at a start counted as damage to the Raft log
@@ -40,6 +43,7 @@ Each entry says who found the bug, how it showed, its cause, its fix and its tes
 - [slow-link-blocks-writes-after-restart](consensus/slow-link-blocks-writes-after-restart.md): With a round trip over 1 s, a restarted cluster never committed
 - [slow-link-prevents-election](consensus/slow-link-prevents-election.md): With a round trip over 600 ms, no leader ever committed
 - [stalled-learner-inherits-retired-vote](consensus/stalled-learner-inherits-retired-vote.md): A stalled learner kept a retired ID that raised the size of a majority
+- [starved-leader-stays](consensus/starved-leader-stays.md): A leader that was short of CPU kept leading
 - [twice-removed-voter-forgets-address](consensus/twice-removed-voter-forgets-address.md): An old image of a voter that was removed twice kept leading
 - [two-rejoins-shrink-quorum](consensus/two-rejoins-shrink-quorum.md): Two rejoins at once could shrink five voters to three
 - [unsigned-confirmations](consensus/unsigned-confirmations.md): A replica could make other nodes understate their staleness
