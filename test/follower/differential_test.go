@@ -1,8 +1,15 @@
 package follower_test
 
 import (
+	"encoding/json"
+	"fmt"
 	"io"
+	"maps"
+	"net"
 	"net/http"
+	"os"
+	"regexp"
+	"slices"
 	"strings"
 	"testing"
 
@@ -18,19 +25,24 @@ type answer struct {
 	site, body string
 }
 
-// sendRequest sends a GET that asks for the site, as the Go client does at its first endpoint.
-func sendRequest(t *testing.T, node *devcluster.Node, path, token string) answer {
+// sendRequest asks for the site, as the Go client does at its first endpoint. It sends a POST if there is a body.
+func sendRequest(t *testing.T, node *devcluster.Node, path, token string, body ...string) answer {
 	t.Helper()
-	request, err := http.NewRequestWithContext(t.Context(), http.MethodGet, "http://"+node.HTTP+path, nil)
+	method := http.MethodGet
+	if len(body) > 0 {
+		method = http.MethodPost
+	}
+	request, err := http.NewRequestWithContext(t.Context(), method, "http://"+node.HTTP+path,
+		strings.NewReader(strings.Join(body, "")))
 	testutil.RequireNoError(t, err)
 	request.Header.Set("Authorization", "Bearer "+token)
 	request.Header.Set(apitypes.HeaderSite, apitypes.QuerySite)
 	response, err := testutil.HTTPClient.Do(request)
 	testutil.RequireNoError(t, err)
 	defer response.Body.Close()
-	body, err := io.ReadAll(response.Body)
+	content, err := io.ReadAll(response.Body)
 	testutil.RequireNoError(t, err)
-	return answer{response.StatusCode, response.Header.Get(apitypes.HeaderSite), string(body)}
+	return answer{response.StatusCode, response.Header.Get(apitypes.HeaderSite), string(content)}
 }
 
 func TestScopedFollowerRelaysReadsForItsOwnSite(t *testing.T) {
@@ -53,4 +65,107 @@ func TestScopedFollowerRelaysReadsForItsOwnSite(t *testing.T) {
 			}
 		}
 	}
+}
+
+// comparedRoutes has the query of each GET route of the HTTP API. PREFIX and INDEX are replaced.
+var comparedRoutes = map[string]string{
+	"/v1/kv/{key}": "", "/v1/explain/{key}": "", "/v1/scan": "prefix=PREFIX&versions=true&index=INDEX",
+	"/v1/match/prefix": "prefix=PREFIX&subject=origin/a", "/v1/match/cidr": "prefix=PREFIX&address=10.1.2.3",
+	"/v1/authorize": "deny=PREFIX&address=10.1.2.3", "/v1/keys": "prefix=PREFIX", "/v1/history": "prefix=PREFIX",
+	"/v1/ruleset": "prefix=PREFIX", "/v1/ruleset/rollback": "prefix=PREFIX&to=INDEX", "/v1/rollouts": "prefix=PREFIX",
+	"/v1/overrides": "prefix=PREFIX", "/v1/audit": "", "/v1/caller": "", "/v1/sites": "", "/v1/revocations": "",
+	"/v1/tokens": "", "/v1/guards": "", "/v1/freezes": "", "/v1/versioned": "", "/v1/limits": "",
+}
+
+// uncomparedRoutes matches those that describe a node or a moment, or hold the state of all sites. A watch has
+// TestEveryKindOfNodeServesItsSiteThroughARollout.
+var uncomparedRoutes = regexp.MustCompile(
+	`^/(v1/(watch|status|fleet/.*|backup|archive/.*|deadline|members|renderers)|[^v].*)$`)
+
+// momentaryMembers matches what differs between two nodes or moments: etcd's header, durations, and the current index,
+// which an idle cluster's checkpoint advances.
+var momentaryMembers = regexp.MustCompile(`"header":\{[^}]*\}|_ms":\d+|\{"index":\d+`)
+
+var comparedRedisCommands = []string{
+	"GET PREFIXorigin", "MGET PREFIXorigin PREFIXretired", "EXISTS PREFIXretired", "STRLEN PREFIXorigin",
+	"TYPE PREFIXretired", "TTL PREFIXretired", "KEYS PREFIX*", "SCAN 0 MATCH PREFIX*", "SISMEMBER NAME retired",
+	"SMEMBERS NAME", "SCARD NAME", "HGET NAME origin", "HGETALL NAME", "epilog.matchprefix PREFIX origin/a",
+	"EPILOG.MATCHCIDR PREFIX 10.1.2.3",
+}
+
+// readEverything returns, by request, the answers of node about the keys under prefix in each protocol.
+func readEverything(t *testing.T, node *devcluster.Node, token, prefix, index string) map[string]string {
+	answers := map[string]string{}
+	fill := strings.NewReplacer("PREFIX", prefix, "NAME", strings.TrimSuffix(prefix, "/"), "INDEX", index,
+		"{key}", prefix+"origin").Replace
+	for route, query := range comparedRoutes {
+		answers[route] = fmt.Sprint(sendRequest(t, node, fill(route+"?"+query), token))
+	}
+	answers["/v1/read"] = fmt.Sprint(sendRequest(t, node, "/v1/read", token, fill(`{"keys": ["PREFIXorigin"]}`)))
+	for _, command := range comparedRedisCommands {
+		connection, err := net.Dial("tcp", node.RESP)
+		testutil.RequireNoError(t, err)
+		fmt.Fprintf(connection, "AUTH %s\r\n%s\r\nQUIT\r\n", token, fill(command))
+		reply, err := io.ReadAll(connection)
+		testutil.RequireNoError(t, err)
+		answers[command] = string(reply)
+		connection.Close()
+	}
+	ranged := postEtcdRequest(t, node, "/v3/kv/range", `{"key": %q, "range_end": %q}`, prefix, prefix+"~")
+	answers["etcd range"] = ranged
+	for request, answer := range answers {
+		answers[request] = momentaryMembers.ReplaceAllString(answer, "")
+	}
+	return answers
+}
+
+// Both followers belong to the site of the canary, and follow a replica of another site with other overrides.
+func TestFollowersAnswerEveryReadAsAReplicaOfTheirSiteDoes(t *testing.T) {
+	t.Parallel()
+	cluster, canary, other := startRuleSet(t)
+	var description struct{ Paths map[string]map[string]any }
+	testutil.RequireNoError(t, json.Unmarshal([]byte(sendRequest(t, canary, "/openapi.json", "").body), &description))
+	for route, methods := range description.Paths {
+		_, isCompared := comparedRoutes[route]
+		if methods["get"] != nil && isCompared == uncomparedRoutes.MatchString(route) {
+			t.Errorf("GET %s must be in either comparedRoutes or uncomparedRoutes", route)
+		}
+	}
+	cluster.RequireSuccess("apply", "--prefix", "s/", cluster.WriteFile("old.json", oldRules))
+	cluster.StartRollout("r/", "ring=canary", newRules)
+	cluster.PutOverrides("site="+other.Name, map[string]string{"r/origin": "other", "s/retired": "other"})
+	pastIndex := cluster.PutOverrides("ring=canary", map[string]string{"s/origin": "own", "s/10.1.0.0/16": "own"})
+	full := cluster.NewFollower("full", createToken(cluster, "full", "--join", canary.Name), other.HTTP)
+	scoped := cluster.NewFollower("scoped", createToken(cluster, "narrow", "--join", canary.Name, "--read", "r/"),
+		other.HTTP)
+	widerToken := createToken(cluster, "wide", "--join", canary.Name, "--read", "r/", "--read", "s/")
+	testcluster.StartNodes(t, full, scoped)
+
+	compareAnswers := func(prefix string, isStored bool) {
+		t.Helper()
+		cluster.RequireSuccess("put", "probe", "1", "--wait")
+		expected := readEverything(t, canary, cluster.AdminToken, prefix, pastIndex)
+		for request, answer := range expected {
+			if answer == "" || strings.Contains(answer, `"error"`) || strings.Contains(answer, "\n-") {
+				t.Errorf("%s under %s at the replica = %q, expected no error", request, prefix, answer)
+			}
+		}
+		for _, follower := range []*devcluster.Node{full, scoped} {
+			actual := readEverything(t, follower, cluster.AdminToken, prefix, pastIndex)
+			for _, request := range slices.Sorted(maps.Keys(expected)) {
+				isRefused := follower == scoped && !isStored && strings.Contains(actual[request], "not_stored")
+				if actual[request] != expected[request] && !isRefused {
+					t.Errorf("%s under %s at %s = %q, expected %q", request, prefix, follower.Name, actual[request],
+						expected[request])
+				}
+			}
+		}
+	}
+	compareAnswers("r/", true)
+	compareAnswers("s/", false)
+	tokenPath := scoped.Command[slices.Index(scoped.Command, "--token-file")+1]
+	testutil.RequireNoError(t, os.WriteFile(tokenPath, []byte(widerToken), 0o600))
+	waitForValue(t, scoped, "s/origin", pastIndex, "own")
+	compareAnswers("r/", true)
+	compareAnswers("s/", true)
 }

@@ -134,3 +134,13 @@ func TestRetiringASiteRevokesItsJoinTokens(t *testing.T) {
 		return strings.Contains(server.ReadLogTail(), "revoked")
 	})
 }
+
+// A revoked token leaves its follower serving old data. Renaming its site must not hide that from the checks.
+func TestFollowerOfASiteThatHasEndedStillFailsAWait(t *testing.T) {
+	f := startFixture(t, 1, 2)
+	f.startServer("server", f.createJoinToken("replica-2"), f.Nodes[2])
+	f.requireWaitPasses("and 1 follower")
+	f.RequireCommit("token", "revoke", "replica-2-servers")
+	f.RequireCommit("site", "label", "replica-2", "site=replica-1")
+	f.requireWaitFails("replica-1/server")
+}

@@ -101,13 +101,14 @@ func (f *Fleet) takeCensus(query *censusQuery) *census {
 		}
 	}
 
-	// A follower without a site belongs to the host that has heard from it last.
+	// A follower without a site belongs to the host that has heard from it last. So does one whose site was renamed,
+	// or lost in a restore. It may still serve old data, and only a retirement ends the checks of a site's servers.
 	var entries []registry.Follower
 	owners, heardAt := map[uint64]*site{}, map[uint64]time.Time{}
 	for name := range isSource {
 		host := query.roster.sitesByName[name]
 		for _, entry := range f.listHostedLocked(name, host) {
-			isOwn := entry.Site == "" && isEntry[host]
+			isOwn := !query.roster.hasSite[entry.Site] && isEntry[host]
 			if !isOwn && representatives[entry.Site] == nil {
 				continue
 			} else if host != nil {
@@ -121,7 +122,7 @@ func (f *Fleet) takeCensus(query *censusQuery) *census {
 	}
 	for _, entry := range registry.Merge(entries, time.Now()) {
 		owner := representatives[entry.Site]
-		if entry.Site == "" {
+		if !query.roster.hasSite[entry.Site] {
 			owner = owners[entry.Instance]
 		}
 		if !entry.HasLeft {

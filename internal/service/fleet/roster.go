@@ -30,6 +30,8 @@ type roster struct {
 	maintenanceNotes map[string]system.Note
 	// isJoinable has the name of each site that has ever had a join token, or has only followers.
 	isJoinable map[string]bool
+	// hasSite has the site of each entry, retired or not.
+	hasSite map[string]bool
 	// hasLostWrites is set after a restore or a vouch, which may have lost a record of system.JoinedSites.
 	hasLostWrites bool
 	// hasDirectory is false before format 3, when a voter may run a release that knows no followers.
@@ -167,7 +169,7 @@ func decodeRoster(state kv.Reader, siteList *store.SiteList, previous *roster) (
 	}
 	decoded := &roster{
 		voterSet: voterSet, maintenanceNotes: map[string]system.Note{}, sitesByName: map[string]*site{},
-		isJoinable: map[string]bool{}, siteList: siteList,
+		isJoinable: map[string]bool{}, hasSite: map[string]bool{}, siteList: siteList,
 	}
 	joinedNames, joinedErr := system.JoinedSites.List(state)
 	for _, name := range joinedNames {
@@ -177,6 +179,7 @@ func decodeRoster(state kv.Reader, siteList *store.SiteList, previous *roster) (
 	decoded.hasLostWrites = len(restores) > 0
 	addSites := func(records []system.Site, role peer.Role) {
 		for _, record := range records {
+			decoded.hasSite[record.GetSiteName()] = true
 			if record.Retired || decoded.sitesByName[record.Name] != nil {
 				continue
 			}

@@ -11,3 +11,4 @@
 **Cost.** None. A past read that only a kept version can answer now fails with `compacted` if the site may have had an overlay, as it does at a replica.
 
 **Test.** `TestScopedFollowerRelaysReadsForItsOwnSite`, at a scoped follower and at one below it. It fails without the fix.
+`TestFollowersAnswerEveryReadAsAReplicaOfTheirSiteDoes` sends the reads of HTTP, Redis and etcd to a replica, a full follower and a scoped one, before and after a change of scope, and requires equal answers or `not_stored`. It lists the GET routes against the API's description. It sends no writes.

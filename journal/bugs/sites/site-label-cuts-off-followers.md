@@ -8,10 +8,11 @@
 
 **Fix.**
 - A label that takes the last entry from a site is refused while a token names that site, or an override or a rollout selects it but not its successor. The error names them. The creation of such a token conflicts with that change.
+- A follower may outlive its revoked token. If its site then ends without a retirement, checks count it with its upstream until it expires.
 - Clients cannot be listed, so their names are resolved. That of a replica stands for its present site, and a retired site keeps its last labels. Any other unknown name gets `not_stored` while some overlay exists, and so does a watch that has it.
 
 **Cost.** Renaming a site takes new tokens. A client that fails over with the name of a renamed site is refused until its first endpoint names the new one.
 
 **Wrong guess.** The first version refused an unknown name by the view of the read. A read of an index before the site's enrolment would then have failed, so the newest state decides.
 
-**Test.** `TestLabelThatEndsASiteIsRefusedWhileAnythingDependsOnIt` and `TestReaderWithAFormerSiteNameNeverGetsTheBase` fail without the fix. Two tests of package `overlay` read sites that were not on the roster, and now enrol them first.
+**Test.** `TestLabelThatEndsASiteIsRefusedWhileAnythingDependsOnIt`, `TestFollowerOfASiteThatHasEndedStillFailsAWait` and `TestReaderWithAFormerSiteNameNeverGetsTheBase` fail without the fix. Two tests of package `overlay` read sites that were not on the roster, and now enrol them first.
