@@ -3,6 +3,7 @@ package service
 import (
 	"bytes"
 	"encoding/json"
+	"path/filepath"
 	"slices"
 	"sync/atomic"
 	"time"
@@ -65,8 +66,9 @@ func decodeRegistryFile(content []byte) (file registryFile, err error) {
 }
 
 // LoadRegistry reads the renderers and the followers from the file at path, and keeps that file current from
-// then on, also after an error. Each of them is failing until it reports.
+// then on, also after an error. Each of them is failing until it reports. The known deny lists are beside that file.
 func (s *Service) LoadRegistry(path string) error {
+	s.denyLists.loadFile(filepath.Join(filepath.Dir(path), "deny-lists"))
 	if err := s.renderers.loadFile(path, time.Now()); err != nil {
 		return err
 	}

@@ -98,6 +98,7 @@ type Service struct {
 	// lastBackupTime is the result of FindLastBackupTime in Unix nanoseconds, or 0.
 	lastBackupTime atomic.Int64
 	renderers      rendererTable
+	denyLists      denyLists
 	barrier        sharedBarrier
 	renewals       renewalQueue
 

@@ -49,6 +49,13 @@ func serveAuthorize(x *exchange) error {
 	if err != nil {
 		return err
 	}
+	if !x.service.IsKnownDenyList(x.caller, denyPrefix) {
+		if x.isQuick {
+			return errNotQuick
+		} else if err := x.service.CheckDenyList(&read, denyPrefix); err != nil && isAllowed {
+			return err
+		}
+	}
 	status, decision := http.StatusForbidden, apitypes.DecisionDeny
 	if isAllowed {
 		status, decision = http.StatusOK, apitypes.DecisionAllow

@@ -1,0 +1,47 @@
+package cli_test
+
+import (
+	"net/netip"
+	"strings"
+	"testing"
+
+	"github.com/hulvane/epilog/client"
+	"github.com/hulvane/epilog/internal/base/testutil"
+	"github.com/hulvane/epilog/test/testcluster"
+)
+
+func TestAuthorizeTellsAnEmptyListFromAMisspelledOne(t *testing.T) {
+	t.Parallel()
+	cluster := testcluster.Start(t, 1, 0)
+	admin := cluster.NewClient()
+	requireList := func(connection *client.Client, prefix string, isList bool) {
+		t.Helper()
+		isAllowed, err := connection.Authorize(t.Context(), prefix, "", netip.MustParseAddr("198.51.100.1"))
+		if isAllowed != isList || !isList && !strings.Contains(err.Error(), "never seen an address") {
+			t.Errorf("deny=%s: isAllowed = %t, error = %v, expected a list: %t", prefix, isAllowed, err, isList)
+		}
+	}
+	cluster.RequireSuccess("put", "edge/block/192.0.2.1", "1")
+	cluster.RequireSuccess("put", "edge/v6/fe80::/10", "1")
+	cluster.RequireSuccess("guard", "set", "--prefix", "guarded/", "--network-keys")
+	for prefix, isList := range map[string]bool{
+		"edge/block/": true, "edge/v6/": true, "guarded/": true,
+		"edge/block": false, "edge/": false, "edge/blokc/": false, "guarded": false, "granted/": false,
+	} {
+		requireList(admin, prefix, isList)
+	}
+
+	token, err := admin.CreateToken(t.Context(),
+		client.Token{Name: "proxy", ReadPrefixes: []string{"granted/", "edge"}})
+	testutil.RequireNoError(t, err)
+	proxy, err := client.New(client.Config{Endpoints: []string{cluster.Nodes[0].HTTP}, Token: token.Secret})
+	testutil.RequireNoError(t, err)
+	defer proxy.Close()
+	requireList(proxy, "granted/", true)
+	requireList(proxy, "edge", false)
+
+	cluster.RequireSuccess("del", "edge/block/192.0.2.1")
+	cluster.Nodes[0].Kill()
+	testcluster.StartNodes(t, cluster.Nodes[0])
+	requireList(admin, "edge/block/", true)
+}
