@@ -46,6 +46,8 @@ type storedRenderer struct {
 	ID      string   `json:"file_id,omitempty"`
 	Owner   string   `json:"owner,omitempty"`
 	TwinIDs []string `json:"twin_ids,omitempty"`
+	// SiteName is apitypes.Renderer.Site. The voters read it from their copies.
+	SiteName string `json:"site,omitempty"`
 	// EphemeralMs starts again at each load, because the file does not say when the last report arrived.
 	EphemeralMs int64 `json:"ephemeral_ms,omitzero"`
 	// IsPredecessor and IsSuccessor mark the two sides of a succession that awaits successionSilence.
@@ -121,6 +123,7 @@ func (t *rendererTable) addStoredLocked(renderers []storedRenderer) {
 	beforeLoad := t.loadedAt.Add(-time.Nanosecond)
 	for _, stored := range renderers {
 		stored.FileID, stored.Ephemeral = stored.ID, time.Duration(stored.EphemeralMs)*time.Millisecond
+		stored.Site = stored.SiteName
 		record := &rendererRecord{
 			RendererReport: stored.RendererReport, owner: stored.Owner, twinIDs: stored.TwinIDs,
 			receivedAt: t.loadedAt, failingSince: t.loadedAt,
@@ -207,6 +210,7 @@ func (t *rendererTable) saveLocked() error {
 		stored := storedRenderer{
 			RendererReport: record.RendererReport, ID: record.FileID, Owner: record.owner, TwinIDs: record.twinIDs,
 			EphemeralMs:   record.Ephemeral.Milliseconds(),
+			SiteName:      record.Site,
 			IsPredecessor: t.hasSuccessorLocked(position),
 			IsSuccessor:   slices.ContainsFunc(t.records[:position], record.canSucceed),
 		}

@@ -44,6 +44,11 @@ func (s *Service) RecordRenderer(caller *Caller, report apitypes.RendererReport)
 	case !report.Failure.IsValid():
 		return errcode.New(errcode.InvalidRequest, "failure %.64q is unknown", report.Failure)
 	}
+	// The record keeps a site only if a wait for that site would not ask this node.
+	if report.Site = caller.token.Site; report.Site == apitypes.BaseSite ||
+		report.Site != "" && report.Site == s.GetDefaultSiteName(LocalReader) {
+		report.Site = ""
+	}
 	return s.renderers.recordReport(caller, report, time.Now())
 }
 
@@ -147,7 +152,7 @@ func (t *rendererTable) replaceLocked(position int, record *rendererRecord) {
 	}
 	t.isUnsaved = t.isUnsaved || record.Once != previous.Once || record.owner != previous.owner ||
 		record.FileID != previous.FileID || !slices.Equal(record.Prefix, previous.Prefix) ||
-		record.Ephemeral != previous.Ephemeral || t.hasSuccessorLocked(position)
+		record.Ephemeral != previous.Ephemeral || record.Site != previous.Site || t.hasSuccessorLocked(position)
 	t.records[position] = record
 }
 
@@ -278,7 +283,7 @@ func (t *rendererTable) listRenderers(now time.Time) (renderers []apitypes.Rende
 	for _, record := range t.records {
 		renderer := apitypes.Renderer{
 			Output: record.Output, Prefix: record.Prefix, Index: record.Index, Failure: record.Failure,
-			Once: record.Once, IsProbed: record.IsProbed,
+			Once: record.Once, IsProbed: record.IsProbed, Site: record.Site,
 		}
 		if record.isRepeated() && now.Sub(record.receivedAt) > rendererSilence {
 			renderer.Failure = apitypes.RenderSilent

@@ -94,6 +94,8 @@ type Renderer struct {
 	FailingForMs int64         `json:"failing_for_ms,omitzero"`
 	Once         bool          `json:"once,omitzero"`
 	IsProbed     bool          `json:"probed,omitzero"`
+	// Site is set if the renderer's token names another site than the node's. The file has the state of that site.
+	Site string `json:"site,omitempty"`
 }
 
 // DescribeFailure returns the alarm of a renderer that has a Failure.

@@ -15,6 +15,7 @@ import (
 
 	"github.com/hulvane/epilog/internal/base/fsutil"
 	"github.com/hulvane/epilog/internal/model/errcode"
+	"github.com/hulvane/epilog/internal/service/apitypes"
 	"github.com/hulvane/epilog/internal/service/registry"
 )
 
@@ -26,6 +27,8 @@ import (
 type hostRecord struct {
 	Revision uint64   `json:"revision"`
 	Sites    []string `json:"sites,omitempty"`
+	// GuestSites are those of its guest renderers.
+	GuestSites []string `json:"rendered_sites,omitempty"`
 	// Followers is omitted unless the request names the host.
 	Followers []registry.Stored `json:"followers,omitempty"`
 	// Age is how long ago the voter got them.
@@ -36,6 +39,8 @@ type hostRecord struct {
 type heldCopy struct {
 	Revision  uint64            `json:"revision"`
 	Followers []registry.Stored `json:"followers"`
+	// Renderers has only the members that a status and a copy share.
+	Renderers []apitypes.Renderer `json:"renderers"`
 	// receivedAt is when the host last sent the copy, or when this process read it.
 	receivedAt time.Time
 }
@@ -59,6 +64,8 @@ type directory struct {
 	fetchedAt time.Time
 	// hostsBySite has the hosts of followers without a site under "".
 	hostsBySite map[string][]string
+	// guestHostsBySite has the hosts of each site's guest renderers.
+	guestHostsBySite map[string][]string
 	// copies has a key for each host that the request named.
 	copies map[string][]registry.Follower
 }
@@ -131,26 +138,28 @@ func (f *Fleet) appendDirectory(response, content []byte) ([]byte, error) {
 	if f.config.CopyDirectory == "" || json.Unmarshal(content, &named) != nil {
 		return nil, errcode.New(errcode.InvalidRequest, "%s is not a voter, or the request is invalid", f.config.Name)
 	}
-	now, isOwnComplete := time.Now(), !f.config.Status().RenderersIncomplete
+	now, own := time.Now(), f.config.Status()
 	f.copyMutex.Lock()
 	err := f.loadCopiesLocked()
 	copies := maps.Clone(f.heldCopies)
 	f.copyMutex.Unlock()
 	if err != nil {
 		return nil, err
-	} else if isOwnComplete { // No revision is needed: a host that answers is asked itself.
-		copies[f.config.Name] = heldCopy{Followers: f.config.Followers.ListStored(now), receivedAt: now}
+	} else if !own.RenderersIncomplete { // No revision is needed: a host that answers is asked itself.
+		copies[f.config.Name] = heldCopy{
+			Followers: f.config.Followers.ListStored(now), Renderers: own.Renderers, receivedAt: now,
+		}
 	}
 	records := map[string]hostRecord{}
 	for owner, held := range copies {
-		record := hostRecord{Revision: held.Revision}
+		record := hostRecord{Revision: held.Revision, GuestSites: listGuestSites(held.Renderers)}
 		for _, stored := range held.Followers { // They are ordered by site.
 			record.Sites = append(record.Sites, stored.Site)
 		}
 		record.Sites = slices.Compact(record.Sites)
 		if slices.Contains(named, owner) {
 			record.Followers, record.Age = held.Followers, now.Sub(held.receivedAt)
-		} else if len(record.Sites) == 0 {
+		} else if len(record.Sites)+len(record.GuestSites) == 0 {
 			continue
 		}
 		records[owner] = record
@@ -164,6 +173,7 @@ func (f *Fleet) fetchDirectory(ctx context.Context, namedHosts []string) *direct
 	fetched := &directory{
 		index: f.config.Store.Head().Index, fetchedAt: time.Now(),
 		hostsBySite: map[string][]string{}, copies: map[string][]registry.Follower{},
+		guestHostsBySite: map[string][]string{},
 	}
 	content, _ := json.Marshal(namedHosts) // Strings always encode.
 	responses, isMajority := f.callMajority(ctx, request{method: methodDirectory, content: content},
@@ -178,11 +188,8 @@ func (f *Fleet) fetchDirectory(ctx context.Context, namedHosts []string) *direct
 			return nil
 		}
 		for host, record := range records {
-			for _, siteName := range record.Sites {
-				if !slices.Contains(fetched.hostsBySite[siteName], host) {
-					fetched.hostsBySite[siteName] = append(fetched.hostsBySite[siteName], host)
-				}
-			}
+			addHost(fetched.hostsBySite, record.Sites, host)
+			addHost(fetched.guestHostsBySite, record.GuestSites, host)
 			known, isKnown := newest[host]
 			isFresher := record.Revision == known.Revision && record.Age < known.Age
 			if !isKnown || record.Revision > known.Revision || isFresher {
@@ -197,6 +204,14 @@ func (f *Fleet) fetchDirectory(ctx context.Context, namedHosts []string) *direct
 		markCopied(fetched.copies[host], now)
 	}
 	return fetched
+}
+
+func addHost(hostsBySite map[string][]string, siteNames []string, host string) {
+	for _, siteName := range siteNames {
+		if !slices.Contains(hostsBySite[siteName], host) {
+			hostsBySite[siteName] = append(hostsBySite[siteName], host)
+		}
+	}
 }
 
 // startDirectoryFetchLocked replaces f.directory in the background, so that requesters with short timeouts

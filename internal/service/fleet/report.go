@@ -66,6 +66,9 @@ func codeReport(c *codec, s *apitypes.Status) {
 		codeFlags(c, &link.IsPushSuspended)
 	})
 	codeTexts(c, &s.Site)
+	for i := range min(len(s.Renderers), maxListLength) {
+		codeTexts(c, &s.Renderers[i].Site)
+	}
 }
 
 // appendReport encodes status, which a site built after holding a poll for held.

@@ -43,6 +43,7 @@ type tally struct {
 	apitypes.WaitResult
 	since  time.Time
 	census *census
+	guests map[string]guestProgress
 	// pending holds the nodes that lack the index themselves, and behind also those whose followers do.
 	pending, behind []*site
 }
@@ -121,10 +122,10 @@ func (f *Fleet) countSites(w *indexWait, since time.Time) *tally {
 	// without the followers that it lists.
 	isPending := make([]bool, 0, len(required))
 	f.visitSites(required, func(s *site) { isPending = append(isPending, !w.hasReported(s, since)) })
-	counted.census = f.takeCensus(w.selected.newCensusQuery(w.roster, required,
-		func(madeAt time.Time, index uint64) bool {
-			return !madeAt.Before(since) && (index >= w.query.Index || !madeAt.Before(w.start))
-		}))
+	query := w.selected.newCensusQuery(w.roster, required, func(madeAt time.Time, index uint64) bool {
+		return !madeAt.Before(since) && (index >= w.query.Index || !madeAt.Before(w.start))
+	})
+	counted.census, counted.guests = f.takeCensus(query), f.countGuestRenderers(w, query, since)
 	if len(w.query.Only) > 0 && len(w.query.Sites)+len(w.query.Regions) == 0 {
 		counted.census.omitOtherSites(w.selected.wholeSites, w.hasIndex)
 	}
@@ -134,14 +135,15 @@ func (f *Fleet) countSites(w *indexWait, since time.Time) *tally {
 		if isPending[i] {
 			counted.pending = append(counted.pending, s)
 		}
-		if isPending[i] || !hasConfirmed {
+		guests := counted.guests[s.siteName]
+		if isPending[i] || !hasConfirmed || guests.problem != "" {
 			counted.behind = append(counted.behind, s)
 		}
 		isRecent := isPending[i] && s.isRecent(w.failureOldest.Add(reportReuse))
-		if hasRenderFailure || isRecent && hasRenderFailed(s.report, w.query) {
+		if hasRenderFailure || guests.hasFailed || isRecent && hasRenderFailed(s.report, w.query) {
 			counted.RenderFailureCount++
 		}
-		if isUnprobed || s.report != nil && hasUnprobedRenderer(s.report, w.query) {
+		if isUnprobed || guests.isUnprobed || s.report != nil && hasUnprobedRenderer(s.report, w.query) {
 			counted.UnprobedCount++
 		}
 	}
@@ -170,7 +172,7 @@ func (f *Fleet) describeTally(w *indexWait, counted *tally) apitypes.WaitResult 
 		} else if described.State = apitypes.SiteBehind; isPending {
 			described.Reason = explainPending(described.Report, w.query, w.history)
 		} else {
-			described.Reason = described.FollowerProblem
+			described.Reason = cmp.Or(described.FollowerProblem, counted.guests[entry.siteName].problem)
 		}
 	}
 	return result
