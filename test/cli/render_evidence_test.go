@@ -3,9 +3,12 @@ package cli_test
 import (
 	"net/http"
 	"net/http/httptest"
+	"os"
+	"path/filepath"
 	"strings"
 	"testing"
 
+	"github.com/hulvane/epilog/internal/base/testutil"
 	"github.com/hulvane/epilog/test/testcluster"
 )
 
@@ -53,7 +56,7 @@ func TestValueThatATemplateRejectsHoldsBackNoOtherKey(t *testing.T) {
 	cluster.RequireSuccess(append(render, "--once")...)
 	putKey("k2", "deny")
 	putKey("k3", `{"action":"deny"}`)
-	cluster.RequireExit(9, `key "b/k2" is omitted`, append(render, "--once")...)
+	cluster.RequireExit(9, `1 key cannot be rendered: key "b/k2"`, append(render, "--once")...)
 	requireEqual(t, "file of a single run", cluster.ReadFile("b.out"), "k1=deny k3=deny ")
 
 	putKey("k2", `{"action":"allow"}`)
@@ -67,7 +70,11 @@ func TestValueThatATemplateRejectsHoldsBackNoOtherKey(t *testing.T) {
 	requireEqual(t, "file after an edit", cluster.ReadFile("b.out"), expected)
 	renderer.Terminate()
 
-	// A new process does not know the value that the file has for k1, and must not lift that block.
-	cluster.RequireExit(1, `key "b/k1"`, append(render, "--once")...)
+	cluster.RequireExit(9, `key "b/k1"`, append(render, "--once")...)
 	requireEqual(t, "file after a restart", cluster.ReadFile("b.out"), expected)
+
+	// Without the record, a process does not know the value that the file has for k1, and must not lift that block.
+	testutil.RequireNoError(t, os.Remove(filepath.Join(cluster.WorkingDirectory, ".b.out.entries")))
+	cluster.RequireExit(1, `key "b/k1"`, append(render, "--once")...)
+	requireEqual(t, "file after a restart without the record", cluster.ReadFile("b.out"), expected)
 }

@@ -308,7 +308,7 @@ func (s *selection) describeWithheld(prefix string) *withheldKeys {
 		}
 	}
 	withheld.cause = &faultError{prefix, sortFaults(faults)}
-	withheld.summary = fmt.Sprintf("the changes to %s are withheld", plural.FormatCount(keyCount, "key"))
+	withheld.summary = fmt.Sprintf("it withholds the changes to %s", plural.FormatCount(keyCount, "key"))
 	return withheld
 }
 

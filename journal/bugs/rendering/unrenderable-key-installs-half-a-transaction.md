@@ -8,6 +8,6 @@
 
 **Fix.** A [selection](../../withheld-transactions.md) withholds whole transactions, and `.NAME.entries` records its state. `--strict` is the same mechanism, with every transaction dependent on the withheld ones, so its last good state reaches the file and each repair.
 
-**Cost.** Each rendering also writes and syncs the entries. While a transaction is withheld, each later one is compared with its keys.
+**Cost.** Each rendering also writes and syncs the entries. In two alternating runs of `BenchmarkRenderOneChangeInAMillion` on a busy machine, its four formats went from 220 to 370 ms to 340 to 510 ms. While a transaction is withheld, each later one is compared with its keys.
 
 **Tests.** `TestSelectionServesWholeTransactionsAndOnlyStoredAnswers`, `TestTransactionWithAnUnrenderableKeyIsWithheldWhole`, `TestSingleRunWithholdsOnlyTheFaultyTransactionSinceTheLastRun`, `TestRestartedRenderKeepsThePreviousValueOfInvalidJSON` and `TestStrictRenderRepairsTheMapWithItsLastGoodState`.
