@@ -422,6 +422,7 @@ Each entry says who found the bug, how it showed, its cause, its fix and its tes
 
 ## Rendered files and proxies
 
+- [authorize-admits-everyone-for-misspelled-prefix](rendering/authorize-admits-everyone-for-misspelled-prefix.md): `/v1/authorize` admitted everyone for a misspelled prefix
 - [deleted-shared-file-goes-back](rendering/deleted-shared-file-goes-back.md): A deleted shared file could go back to an older index
 - [first-key-of-empty-map-never-matches](rendering/first-key-of-empty-map-never-matches.md): The first key of an empty HAProxy map missed its client
 - [haproxy-map-rewrites-networks](rendering/haproxy-map-rewrites-networks.md): `haproxy-map` changed its keys if every one was a network
@@ -451,6 +452,7 @@ Each entry says who found the bug, how it showed, its cause, its fix and its tes
 - [render-stays-at-paused-endpoint](rendering/render-stays-at-paused-endpoint.md): `render` took 8 s to leave a paused endpoint
 - [renderer-lost-with-data-directory](rendering/renderer-lost-with-data-directory.md): `--wait` passed with a dead `render` after its node lost its data
 - [renderers-share-a-name](rendering/renderers-share-a-name.md): A live `render` hid a dead one with the same host name and path
+- [stage-ignores-render-at-another-node](rendering/stage-ignores-render-at-another-node.md): A stage ignored a `render` that reported to another node
 - [template-changes-stored-text](rendering/template-changes-stored-text.md): Templates rendered wrong text, and let a value be HAProxy syntax
 - [template-json-changes-text-or-breaks-yaml](rendering/template-json-changes-text-or-breaks-yaml.md): A template's `json` changed text or broke YAML
 - [template-key-becomes-nginx-syntax](rendering/template-key-becomes-nginx-syntax.md): A key in a template became a parameter of nginx
