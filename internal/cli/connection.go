@@ -5,8 +5,10 @@ import (
 	"context"
 	"fmt"
 	"log/slog"
-	"os"
+	"slices"
 	"time"
+
+	"github.com/alecthomas/kong"
 
 	"github.com/hulvane/epilog/client"
 	"github.com/hulvane/epilog/internal/cli/bundle"
@@ -26,6 +28,8 @@ type clientFlags struct {
 	TokenFile    string        `group:"Connection:" env:"EPILOG_TOKEN_FILE" placeholder:"FILE" help:"File that holds the token. It takes precedence over EPILOG_TOKEN."`
 	TLSCA        string        `group:"Connection:" name:"tls-ca" env:"EPILOG_TLS_CA" placeholder:"FILE" help:"Authority of the nodes' --tls-cert (default: the system's)."`
 	RetryTimeout time.Duration `group:"Connection:" env:"EPILOG_RETRY_TIMEOUT" default:"10s" help:"How long to retry a request that fails."`
+
+	hasCredentialFlag bool
 }
 
 // connect returns a client. Its connections end with the process.
@@ -53,11 +57,34 @@ func (f *clientFlags) connectWithLogger(streams *console, logger *slog.Logger) (
 	return connection, nil
 }
 
-func (f *clientFlags) readCredentials(config *client.Config) (err error) {
-	// Otherwise a shell that has exported the administrator's file would run --token with an administrator's rights.
-	if f.Token != "" && f.Token != os.Getenv("EPILOG_TOKEN") && f.TokenFile == os.Getenv("EPILOG_TOKEN_FILE") {
-		f.TokenFile = ""
+// AfterApply makes a credential on the command line, even an empty one, replace both variables and the token of
+// `epilog dev`. Otherwise a shell that has exported the administrator's file would run --token with an administrator's
+// rights.
+func (f *clientFlags) AfterApply(parsed *kong.Context) error {
+	isGiven := func(name string) bool {
+		return slices.ContainsFunc(parsed.Path, func(element *kong.Path) bool {
+			return element.Flag != nil && element.Flag.Name == name && !element.Resolved
+		})
 	}
+	hasToken, hasFile := isGiven("token"), isGiven("token-file")
+	if hasToken && !hasFile {
+		f.TokenFile = ""
+	} else if hasFile && !hasToken {
+		f.Token = ""
+	}
+	f.hasCredentialFlag = hasToken || hasFile
+	return nil
+}
+
+// chooseDevToken returns the token for the nodes of cluster.
+func (f *clientFlags) chooseDevToken(cluster *devcluster.Description) string {
+	if f.hasCredentialFlag {
+		return f.Token
+	}
+	return cmp.Or(f.Token, cluster.AdminToken)
+}
+
+func (f *clientFlags) readCredentials(config *client.Config) (err error) {
 	if f.TokenFile != "" {
 		config.GetToken, err = bundle.FollowTokenFile(f.TokenFile)
 		if err != nil {
@@ -79,7 +106,7 @@ func (f *clientFlags) addDevDefaults(streams *console, config *client.Config) er
 		}
 		for _, cluster := range devcluster.ListRunning() {
 			if cluster.HasEndpoints(f.Endpoints) {
-				config.Token = cmp.Or(config.Token, cluster.AdminToken)
+				config.Token = f.chooseDevToken(cluster)
 			}
 		}
 		return nil
@@ -92,7 +119,7 @@ func (f *clientFlags) addDevDefaults(streams *console, config *client.Config) er
 		config.Endpoints = []string{defaultEndpoint}
 		return nil
 	}
-	config.Endpoints, config.Token = cluster.ListEndpoints(), cmp.Or(config.Token, cluster.AdminToken)
+	config.Endpoints, config.Token = cluster.ListEndpoints(), f.chooseDevToken(cluster)
 	if f.Node == "" {
 		return nil
 	}

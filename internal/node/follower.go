@@ -176,6 +176,7 @@ func (f *Follower) callLeader(ctx context.Context, upstream string, request []by
 func (f *Follower) Run(ctx context.Context) error {
 	parts := append(f.listLocalParts(), f.runner.Run, f.checkContradictions,
 		f.registration.recoverRenderers, f.registration.answerDigestRequests,
+		f.repeatTask("reload the cluster's authorities", settingsInterval, f.trust.reloadAuthorityFile),
 		f.repeatTask("train a compression table", settingsInterval, f.receiver.TrainTable),
 		f.repeatTask("repair damaged chunks", chunkRepairInterval, func(ctx context.Context) error {
 			return f.receiver.RepairChunks(ctx, f.runner)

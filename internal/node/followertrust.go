@@ -1,6 +1,8 @@
 package node
 
 import (
+	"bytes"
+	"context"
 	"errors"
 	"fmt"
 	"os"
@@ -59,8 +61,19 @@ func (t *followerTrust) acceptAuthorities(encoded []byte) (err error) {
 		return fmt.Errorf("data directory %s belongs to cluster %s, but %s to cluster %s; use another directory or "+
 			"empty it", t.dataDirectory, own, origin, offered)
 	}
-	t.authorities.Store(authorities)
+	// The current ones remember which keys they have endorsed.
+	if current := t.authorities.Load(); current == nil || !bytes.Equal(current.Encode(), authorities.Encode()) {
+		t.authorities.Store(authorities)
+	}
 	return nil
+}
+
+// reloadAuthorityFile makes the removal of an authority take effect on a stream that stays open.
+func (t *followerTrust) reloadAuthorityFile(context.Context) error {
+	if t.authorityFile == "" {
+		return nil
+	}
+	return t.acceptAuthorities(nil)
 }
 
 // VerifyBlock implements block.Verifier.

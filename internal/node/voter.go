@@ -47,6 +47,10 @@ type voter struct {
 	locator atomic.Pointer[roster.Locator]
 	// memory is nil until the service exists.
 	memory atomic.Pointer[budget.Limit]
+	// startHeadTime is the time of the store's last block before this process applied any.
+	startHeadTime int64
+	// passedFormatCheck is nil until checkSiteFormats has checked the sites.
+	passedFormatCheck atomic.Pointer[formatCheck]
 	// isOpen is set once consensus exists.
 	isOpen atomic.Bool
 	logger *slog.Logger
@@ -54,6 +58,7 @@ type voter struct {
 
 func openVoter(n *Node, listenAddress netip.AddrPort) (v *voter, err error) {
 	v = &voter{name: n.self.Name, store: n.store, peerRegistry: n.peerRegistry, logger: n.config.Logger}
+	v.startHeadTime = n.store.HeadStamp().Time
 	v.appliedTerms, v.space = newTermSignal(), diskspace.NewMonitor(n.store)
 	if err = n.loadMoves(); err != nil {
 		return nil, err

@@ -36,7 +36,6 @@ var redundantSyncs = map[string]string{
 	"consensus.createEmptyWAL:fsutil.SyncDirectory": "it only tests whether the directory can be synced",
 	"membership.savePeers:fsutil.CreateDirectory":   "the list of peers is only a hint",
 	"membership.savePeers:fsutil.WriteFileAtomic":   "the list of peers is only a hint",
-	"node.checkSiteFormats:fsutil.WriteFileAtomic":  "without the marker, the next start only checks the sites again",
 	"render.prepareCandidate:candidate.Sync": "the rename syncs again; this call only shortens the time " +
 		"under the lock",
 	"store.writeFiles:g.syncLog": "replaceCatalog syncs the log again before a catalog lists the checkpoint",

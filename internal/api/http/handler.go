@@ -170,6 +170,8 @@ type exchange struct {
 	releaseStream func()
 	// isAborted makes every further write of the response fail.
 	isAborted atomic.Bool
+	// writtenSize counts the bytes of the response so far.
+	writtenSize int
 	// writeTimer measures the writes of the response, which wait for the client.
 	writeTimer waitTimer
 	// isBodyConsumed is set once the request body has been read to its end.
@@ -264,11 +266,22 @@ func (h *Handler) serveRoute(x *exchange, matched *route) (err error) {
 	if x.access != AccessFollower && h.service.IsScoped() {
 		serve = relayUnstored(serve)
 	}
-	// The leader ends a write, and only it knows the outcome.
-	if x.access != AccessWriter && x.query.Has("timeout") {
+	if x.mayWaitLong(matched) {
 		return x.serveWhileTokenIsValid(serve)
 	}
 	return serve(x)
+}
+
+// mayWaitLong reports whether the token must end the waits of the request.
+func (x *exchange) mayWaitLong(matched *route) bool {
+	switch x.access {
+	case AccessWriter: // The leader ends a write, and only it knows the outcome.
+		return false
+	case AccessReader, AccessFollower: // They check the token after their default wait, and while they stream.
+		return x.query.Has("timeout")
+	default:
+		return x.caller != nil && slices.Contains(matched.parameters, "timeout")
+	}
 }
 
 // serveWhileTokenIsValid ends the waits of serve with the caller's token.

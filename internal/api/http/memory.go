@@ -81,10 +81,17 @@ func (x *exchange) writeReserved(data []byte) error {
 	return x.reservation.WriteResponse(deadlineWriter{x}, x.abortResponse, data)
 }
 
-// deadlineWriter gives each write of a response writeTimeout.
+// deadlineWriter gives each write of a response writeTimeout. It also ends a long response of any route with the
+// caller's token. A small write still passes, so that a stream can report that error.
 type deadlineWriter struct{ *exchange }
 
 func (w deadlineWriter) Write(data []byte) (int, error) {
+	if w.writtenSize >= writeSize && len(data) >= minimalWriteSize {
+		if err := w.checkCaller(); err != nil {
+			return 0, err
+		}
+	}
+	w.writtenSize += len(data)
 	w.renewWriteDeadline()
 	return w.writer.Write(data)
 }

@@ -123,8 +123,7 @@ func (x *exchange) writeBytes(data []byte) error {
 		return x.writeReserved(data)
 	}
 	for piece := range slices.Chunk(data, 2*writeSize) {
-		x.renewWriteDeadline()
-		if _, err := x.writer.Write(piece); err != nil {
+		if _, err := (deadlineWriter{x}).Write(piece); err != nil {
 			return err
 		}
 	}

@@ -1,0 +1,35 @@
+package follower_test
+
+import (
+	"os"
+	"path/filepath"
+	"strings"
+	"testing"
+
+	"github.com/hulvane/epilog/internal/base/testutil"
+	"github.com/hulvane/epilog/internal/cli/devcluster"
+	"github.com/hulvane/epilog/test/testcluster"
+)
+
+func TestRunningFollowerStopsTrustingARemovedAuthority(t *testing.T) {
+	t.Parallel()
+	cluster := testcluster.Start(t, 1, 0)
+	// Only a copy of the deployment is rotated, so the voter keeps signing under the old authority.
+	deployment := filepath.Join(t.TempDir(), "deployment")
+	testutil.RequireNoError(t, os.CopyFS(deployment, os.DirFS(devcluster.BuildDeploymentPath(cluster.Directory))))
+	follower := cluster.NewFollower("pinned", cluster.AdminToken, cluster.Nodes[0].HTTP)
+	follower.Command = append(follower.Command, "--cluster-ca", filepath.Join(deployment, "ca.pem"))
+	testcluster.StartNodes(t, follower)
+
+	for _, stage := range []string{"prepare", "activate", "finish"} {
+		cluster.RequireSuccess("cert", "rotate-ca", stage, "--dir", deployment)
+	}
+	testcluster.WaitUntil(t, "the follower refuses a block", func() bool {
+		return strings.Contains(follower.ReadLogTail(), "not trusted")
+	})
+	cluster.RequireCommit("put", "key", "value")
+	applied, latest := getStatus(t, follower).AppliedIndex, getStatus(t, cluster.Nodes[0]).AppliedIndex
+	if applied >= latest {
+		t.Errorf("the follower has applied index %d, expected it to refuse index %d", applied, latest)
+	}
+}
