@@ -8,6 +8,7 @@ import (
 	"slices"
 	"time"
 
+	"github.com/hulvane/epilog/internal/base/timeslice"
 	"github.com/hulvane/epilog/internal/leader/versions"
 	"github.com/hulvane/epilog/internal/model/kv"
 	"github.com/hulvane/epilog/internal/model/system"
@@ -153,8 +154,11 @@ func (s *Service) readHistoryWindow(
 		return nil, err
 	}
 	defer watcher.Close()
+	var task timeslice.Task
+	defer task.Finish()
 	var entries []apitypes.HistoryEntry
 	for progressIndex := uint64(0); err == nil && progressIndex < window.ToIndex; {
+		task.Yield()
 		var events []watch.Event
 		events, progressIndex, err = watcher.Next(ctx)
 		for i := max(0, len(events)-limit); i < len(events); i++ {

@@ -83,7 +83,7 @@ func (r *Read) reserveLargestValue(keys kv.Range) {
 		return
 	}
 	size := 0
-	for record := range r.view.ScanRecords(kv.User, keys) {
+	for record := range sliceScan(r.view.ScanRecords(kv.User, keys)) {
 		if record.Value.IsCompressed() {
 			size = max(size, record.Value.Size)
 		}

@@ -22,7 +22,7 @@ func (r *Read) CheckPublication(ctx context.Context, request *txn.Request, share
 	return r.Guard(func() error {
 		size := MeasureMemory(request)
 		if request.Publication.IsComplete { // Each stored key may become a delete.
-			for record := range r.view.ScanRecords(kv.User, keys) {
+			for record := range sliceScan(r.view.ScanRecords(kv.User, keys)) {
 				if size += budget.OpMemory + len(record.Key); size > budget.MaxSize {
 					break
 				}

@@ -7,6 +7,7 @@ import (
 	"errors"
 	"time"
 
+	"github.com/hulvane/epilog/internal/base/timeslice"
 	"github.com/hulvane/epilog/internal/model/errcode"
 	"github.com/hulvane/epilog/internal/model/kv"
 	"github.com/hulvane/epilog/internal/model/system"
@@ -173,8 +174,16 @@ func (w *Watch) advanceProgress(index uint64, node Freshness) {
 	}
 }
 
+// maxLiveWatchLag is a second of the rated load. A watch that is further behind replays the log, which is a long read.
+const maxLiveWatchLag = 3000
+
 func (w *Watch) waitForEvents(ctx, waitContext context.Context) ([]watch.Event, uint64, error) {
 	if w.watcher != nil {
+		if w.Progress.Index+maxLiveWatchLag < w.service.store.Head().Index {
+			var task timeslice.Task
+			defer task.Finish()
+			task.StartSlice()
+		}
 		return w.watcher.NextUntil(ctx, waitContext)
 	}
 	err := w.service.store.WaitIndex(waitContext, w.Progress.Index+1)
