@@ -262,7 +262,7 @@ func TestRollbackIsRepeatedSafelyAfterAnUnknownOutcome(t *testing.T) {
 		applyText(cluster, "r/", "a: "+value)
 	}
 	endpoint := startProxy(t, cluster, func(*http.Request) {}, func(body []byte) []byte {
-		if bytes.Contains(body, []byte(`"items"`)) || bytes.Contains(body, []byte(`"versions"`)) {
+		if regexp.MustCompile(`"(items|versions|deadline)"`).Match(body) {
 			return body
 		}
 		return nil

@@ -24,9 +24,12 @@ func TestImportExitsWith7OnlyIfNothingWasWritten(t *testing.T) {
 		var requestCount atomic.Int64
 		server := httptest.NewServer(http.HandlerFunc(func(writer http.ResponseWriter, request *http.Request) {
 			_, _ = io.Copy(io.Discard, request.Body)
-			if requestCount.Add(1) <= int64(acceptedCount) {
+			switch {
+			case request.URL.Path == "/v1/deadline":
+				fmt.Fprint(writer, `{"deadline":"1.1"}`)
+			case requestCount.Add(1) <= int64(acceptedCount):
 				fmt.Fprint(writer, `{"index":2}`)
-			} else {
+			default:
 				http.Error(writer, `{"error":{"code":"no_quorum","message":"no leader"}}`, http.StatusServiceUnavailable)
 			}
 		}))
