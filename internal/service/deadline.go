@@ -6,7 +6,9 @@ import (
 	"time"
 
 	"github.com/hulvane/epilog/internal/leader/forward"
+	"github.com/hulvane/epilog/internal/model/errcode"
 	"github.com/hulvane/epilog/internal/model/requestid"
+	"github.com/hulvane/epilog/internal/model/txn"
 )
 
 // maxDeadlineStateAge is the age of the node's newest block up to which the node issues deadlines itself.
@@ -39,9 +41,21 @@ func (s *Service) issueLocalDeadline() requestid.Deadline {
 	return requestid.NewDeadline(view.Position().History, view.Elapsed())
 }
 
-// chooseDeadline returns the deadline of a write whose client has sent none, and that ends with ctx. The node retries
-// such a write itself, and an attempt can wait in a paused upstream or in a proxy in front of one.
-func (s *Service) chooseDeadline(ctx context.Context) requestid.Deadline {
+// writeWithOwnDeadline commits a write whose client has sent no deadline. The node retries such a write itself, and an
+// attempt can wait in a paused upstream or in a proxy in front of one.
+func (s *Service) writeWithOwnDeadline(ctx context.Context, request txn.Request) (txn.Result, error) {
 	end, _ := ctx.Deadline()
-	return s.issueLocalDeadline().Extend(time.Until(end), 0)
+	request.Deadline = s.issueLocalDeadline().Extend(time.Until(end), 0)
+	result, err := s.leader.Write(ctx, &request)
+	if errcode.Of(err) != errcode.NotReady || request.Deadline == (requestid.Deadline{}) {
+		return result, err
+	}
+	// Nothing was applied. If the node has not heard of a restore or a vouch yet, its own deadline was the cause.
+	issued, issueErr := s.leader.IssueDeadline(ctx)
+	if issueErr != nil || issued.History == request.Deadline.History {
+		return result, err
+	}
+	repeated := request
+	repeated.Deadline = issued.Extend(time.Until(end), 0)
+	return s.leader.Write(ctx, &repeated)
 }

@@ -39,11 +39,10 @@ func (s *Service) Write(ctx context.Context, caller *Caller, request *txn.Reques
 		ctx, cancel = context.WithTimeout(ctx, timeout)
 		defer cancel()
 	}
-	if request.Deadline == (requestid.Deadline{}) {
-		request = new(*request) // The caller may send it again, with a later deadline.
-		request.Deadline = s.chooseDeadline(ctx)
-	}
 	request.Token = caller.secret
+	if request.Deadline == (requestid.Deadline{}) {
+		return s.writeWithOwnDeadline(ctx, *request)
+	}
 	return s.leader.Write(ctx, request)
 }
 

@@ -500,6 +500,10 @@ Each entry says who found the bug, how it showed, its cause, its fix and its tes
 - [verify-joins-older-run](operations/verify-joins-older-run.md): `verify` reported an index from before its own start
 - [write-outage-banner-scrolls-away](operations/write-outage-banner-scrolls-away.md): The dashboard's banner for a write outage scrolled out of view
 - [blocked-log-stops-node](operations/blocked-log-stops-node.md): A blocked standard error stopped consensus, and a closed one ended the node
+- [revoked-token-keeps-downloading](operations/revoked-token-keeps-downloading.md): A revoked token kept downloading a backup
+- [follower-keeps-removed-authority](operations/follower-keeps-removed-authority.md): A follower kept trusting an authority that had left its file
+- [token-flag-loses-to-variable](operations/token-flag-loses-to-variable.md): `--token` lost to the administrator's file
+- [second-upgrade-skips-site-check](operations/second-upgrade-skips-site-check.md): After going back, a second upgrade skipped the check of the sites
 
 ## Tests
 
