@@ -113,7 +113,7 @@ func (r *Read) GetRecord(key []byte) (chunk.Record, bool, error) {
 
 // Scan calls visit for the items of keys, in ascending order, until it returns false.
 func (r *Read) Scan(keys kv.Range, visit func(kv.Item) bool) error {
-	return r.visitItems(keys, r.view.DecodeUserRecords(r.scanSite(keys, false)), visit)
+	return r.visitItems(keys, r.view.DecodeUserRecords(sliceScan(r.scanSite(keys, false))), visit)
 }
 
 func (r *Read) scanSite(keys kv.Range, isReverse bool) iter.Seq[*chunk.Record] {
@@ -131,7 +131,7 @@ func (r *Read) ScanRecords(keys kv.Range, visit func(*chunk.Record) bool) error 
 	if err := r.CheckRange(keys); err != nil {
 		return err
 	}
-	r.scanSite(keys, false)(visit)
+	scanInSlices(r.scanSite(keys, false), visit)
 	return r.Err()
 }
 
@@ -164,7 +164,7 @@ func (r *Read) ScanBorrowed(keys kv.Range, admitValue func(codec.Value) error, v
 
 // ScanReverse is Scan in descending order.
 func (r *Read) ScanReverse(keys kv.Range, visit func(kv.Item) bool) error {
-	return r.visitItems(keys, r.view.DecodeUserRecords(r.scanSite(keys, true)), visit)
+	return r.visitItems(keys, r.view.DecodeUserRecords(sliceScan(r.scanSite(keys, true))), visit)
 }
 
 func (r *Read) visitItems(keys kv.Range, items iter.Seq[kv.Item], visit func(kv.Item) bool) error {
