@@ -25,6 +25,10 @@ func startServer(t *testing.T, respond func(*http.Request) (int, any)) *client.C
 		if request.URL.Path == "/healthz" { // The client sends this beside a slow request.
 			return
 		}
+		if request.URL.Path == "/v1/deadline" { // The client sends this before a write.
+			_, _ = writer.Write(apitypes.Marshal(apitypes.DeadlineResponse{Deadline: "1.1"}))
+			return
+		}
 		status, body := respond(request)
 		writer.WriteHeader(status)
 		_, _ = writer.Write(apitypes.Marshal(body))

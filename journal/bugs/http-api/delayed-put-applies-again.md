@@ -19,4 +19,4 @@ Found by an independent tester (a model). The manual listed it as a limit.
 **Cost.** One more request to the local node for each command, and each 10 s for a client. One attempt may take at most ten minutes to reach the leader; a longer one could not be told from a delayed one.
 
 **Tests.** `TestDelayedPutNeverOverwritesALaterValue` replaces the test that required the refusal. `TestExtendedDeadlineEndsBeforeTheRequestID`, `TestWritesShareADeadlineThatGrowsWithTheirSize`.
-Six tests of the client script the answers to a write, so their client now starts with a deadline; two mock servers of the commands answer the request for one. Their expectations are unchanged.
+Six tests of the client script the answers to a write, so their client now starts with a deadline; three mock servers of the commands answer the request for one. Their expectations are unchanged.
