@@ -43,6 +43,8 @@ type Config struct {
 	UplinkBytesPerSecond int
 	// MemoryLimit is the bytes that the process may use. It defaults to what its control groups or its host allow.
 	MemoryLimit int64
+	// hasDefaultMemoryLimit makes the node follow the changes of that default.
+	hasDefaultMemoryLimit bool
 	// MaxStaleness, if positive, fails every read and readiness above it.
 	MaxStaleness time.Duration
 	// ServeStaleOnStart serves a complete local state before reaching any peer.
@@ -73,6 +75,7 @@ type Config struct {
 func (c Config) withDefaults() Config {
 	c.Logger = cmp.Or(c.Logger, slog.Default())
 	c.LogRetention = cmp.Or(c.LogRetention, DefaultLogRetention)
+	c.hasDefaultMemoryLimit = c.MemoryLimit == 0
 	c.MemoryLimit = cmp.Or(c.MemoryLimit, mapped.ReadMemoryLimit())
 	return c
 }

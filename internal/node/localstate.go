@@ -133,6 +133,9 @@ func (s *localState) listLocalParts() []part {
 		s.repeatTask("observe the log's time", settingsInterval, s.service.ObserveLogTime),
 		s.repeatTask("save the registry", registrySaveInterval, s.service.SaveRegistry),
 	}
+	if s.config.hasDefaultMemoryLimit && s.config.MemoryLimit > 0 {
+		parts = append(parts, s.repeatTask("follow the memory limit", memoryLimitInterval, s.followMemoryLimit))
+	}
 	if s.config.DivergenceTimeout > 0 {
 		parts = append(parts, s.failAfterDivergence)
 	}

@@ -185,7 +185,7 @@ func (s *Store) newPacers() (pacers []pacer) {
 	}
 	s.applyMutex.Unlock()
 	if mark.isFull || s.getPacingLoad() >= 1 {
-		workerCount = min(countBulkWorkers(), s.options.getMaxWorkerCount())
+		workerCount = min(countBulkWorkers(), s.getMemoryOptions().getMaxWorkerCount())
 	}
 	for range workerCount {
 		pacers = append(pacers, &checkpointPacer{store: s, markedAt: mark.appliedAt, resumedAt: time.Now()})

@@ -40,6 +40,26 @@ func (o *Options) getMinMemoryLimit() int64 {
 	return cmp.Or(o.minMemoryLimit, min(o.getLayerMemoryShare()/exhaustedMemoryLoad, defaultMinMemoryLimit))
 }
 
+// SetMemoryLimit replaces a positive Options.MemoryLimit by another.
+func (s *Store) SetMemoryLimit(limit int64) {
+	s.residency.changedLimit.Store(limit)
+	g := s.lockGeneration()
+	defer s.applyMutex.Unlock()
+	g.setMemoryLimits(s.getMemoryOptions())
+}
+
+// getMemoryOptions returns the options with the current MemoryLimit.
+func (s *Store) getMemoryOptions() *Options {
+	options := s.options
+	options.MemoryLimit = cmp.Or(s.residency.changedLimit.Load(), options.MemoryLimit)
+	return &options
+}
+
+func (g *generation) setMemoryLimits(options *Options) {
+	g.minMemoryLimit, g.maxLayerMemory = options.getMinMemoryLimit(), options.getMaxLayerMemory()
+	g.values.MemoryLimit = options.getValueMemoryLimit()
+}
+
 // getMaxWorkerCount bounds the workers of a checkpoint, each of which has its own buffers.
 func (o *Options) getMaxWorkerCount() int {
 	const memoryLimitPerWorker = 128 << 20

@@ -50,3 +50,16 @@ func TestReplicaWithFullMemoryContinuesFromACheckpointOrASnapshot(t *testing.T) 
 	requireNoError(t, s.CheckStopped())
 	requireEqual(t, "the head is beyond the checkpoint", s.Head().Compare(manifest.Position), 1)
 }
+
+func TestReplicaFollowsAChangedMemoryLimit(t *testing.T) {
+	t.Parallel()
+	log, s := newStagingLog(t), openStore(t, Options{Directory: t.TempDir(), MemoryLimit: 100 * smallMemoryLimit})
+	log.stageFragments(s, 20)
+	s.SetMemoryLimit(smallMemoryLimit)
+	log.stageFragments(s, 1)
+	commit := log.sealCommit()
+	requireEqual(t, "error is ErrMemoryFull", errors.Is(s.Apply(commit), ErrMemoryFull), true)
+	s.SetMemoryLimit(100 * smallMemoryLimit)
+	requireNoError(t, errors.Join(s.CheckStopped(), s.Apply(commit)))
+	requireEqual(t, "keys", countStagedKeys(s), 21*stagedKeyCount)
+}

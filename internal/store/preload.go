@@ -24,6 +24,8 @@ const (
 
 // residency is the state of preloadBase.
 type residency struct {
+	// changedLimit is the last argument of Store.SetMemoryLimit, or 0.
+	changedLimit atomic.Int64
 	// mutex is held during preloadBase.
 	mutex        sync.Mutex
 	hasPreloaded bool
@@ -51,8 +53,9 @@ func (s *Store) preloadBase(ctx context.Context) {
 	r.mutex.Lock()
 	defer r.mutex.Unlock()
 	view, available := s.getSharedView(), mapped.ReadAvailableMemory()
-	if s.options.MemoryLimit > 0 {
-		available = min(available, s.options.MemoryLimit)
+	memoryLimit := s.getMemoryOptions().MemoryLimit
+	if memoryLimit > 0 {
+		available = min(available, memoryLimit)
 	}
 	budget := available / 4 * 3
 	isPaging := view.base.Size > budget
@@ -65,7 +68,7 @@ func (s *Store) preloadBase(ctx context.Context) {
 	}
 	var maxIndexSize int64
 	if isPaging {
-		limit := cmp.Or(s.options.MemoryLimit, mapped.ReadMemoryLimit())
+		limit := cmp.Or(memoryLimit, mapped.ReadMemoryLimit())
 		maxIndexSize = max(limit/indexMemoryDivisor, minIndexMemorySize)
 	}
 	r.copyIndexes(ctx, view, maxIndexSize)

@@ -188,14 +188,11 @@ func (s *Store) newGeneration(
 		requests: requests, overlays: &overlay.Cache{FirstIndex: manifest.Position.Index},
 		certificates: files.earlierCertificates, markApplied: s.markApplied,
 		stagings: map[uint64]*staging{}, afterChanges: s.options.afterChanges,
-		values: delta.Heap{
-			MemoryLimit: s.options.getValueMemoryLimit(), Directory: deltaDirectory,
-			RunWrite: s.disk.runWrite,
-		},
+		values: delta.Heap{Directory: deltaDirectory, RunWrite: s.disk.runWrite},
 		health: &health{logger: logger}, closed: make(chan struct{}),
-		minMemoryLimit: s.options.getMinMemoryLimit(), maxLayerMemory: s.options.getMaxLayerMemory(),
 		minStackedOpCount: cmp.Or(s.options.minStackedOpCount, defaultMinStackedOpCount),
 	}
+	g.setMemoryLimits(s.getMemoryOptions())
 	g.replaySlots = make(chan struct{}, max(runtime.GOMAXPROCS(0), 4))
 	g.hub, g.readHealth = watch.NewHub(watchedLog{g}), g.health.newChild(logger)
 	// The files of an earlier run are of no use.

@@ -73,6 +73,7 @@ func serveListRollouts(x *exchange) error {
 		return err
 	}
 	defer read.Release()
+	read.MeterList(x.reserveResponse)
 	list, err := read.ListRollouts(prefix)
 	if err == nil {
 		err = x.service.AddRolloutEvidence(x.request.Context(), &read, &list, sinceIndex)

@@ -101,11 +101,13 @@ func ResolvePublication(
 }
 
 // resolveRollback reserves the values of the target only until the operations have their own copies.
+// They count half, because they are garbage before the store needs its memory for the staged operations. In full they
+// would keep a small leader from rolling back the largest version that it admits.
 func (r *resolver) resolveRollback() error {
 	reservedSize := 0
 	r.target.reserveMemory = func(totalSize int) error {
-		increase := totalSize - reservedSize
-		reservedSize = totalSize
+		increase := totalSize/2 - reservedSize
+		reservedSize += increase
 		return r.reserveMemory(increase)
 	}
 	err := r.planRollback(r.addChange)

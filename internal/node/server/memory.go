@@ -94,9 +94,9 @@ func governMemory(ctx context.Context, served *service.Service, listeners []*lis
 	for _, opened := range listeners {
 		g.addresses = append(g.addresses, opened.Addr())
 	}
-	pressureSize, collectionSize := limit.Size()/100*pressurePercent, limit.Size()/100*collectionPercent
 	hasOwnLimit := os.Getenv("GOMEMLIMIT") != ""
 	for pause := time.Duration(0); syncutil.Sleep(ctx, pause); {
+		pressureSize, collectionSize := limit.Size()/100*pressurePercent, limit.Size()/100*collectionPercent
 		sample := sampleMemory()
 		if !hasOwnLimit {
 			debug.SetMemoryLimit(max(collectionSize-sample.mappedSize, collectionSize/2))

@@ -169,6 +169,11 @@ func (r *Reservation) Shrink(size int) {
 	r.replaceCharge(size, charge, index, t.total)
 }
 
+// getMaxSize returns the largest reservation. That is less than the last tier covers if the limit has been lowered.
+func (s *Share) getMaxSize() int {
+	return min(s.tiers[len(s.tiers)-1].MaxSize, s.limit.getMaxReservationSize())
+}
+
 // findTier returns the index of the first tier that covers size, or -1.
 func (s *Share) findTier(size int) int {
 	return slices.IndexFunc(s.tiers, func(t *tier) bool { return size <= t.MaxSize })
@@ -214,8 +219,9 @@ func (r *Reservation) setSize(ctx context.Context, size int) error {
 		return nil
 	}
 	tiers, index := r.Share.tiers, r.Share.findTier(size)
-	if index < 0 {
-		return newTooLargeError(size, tiers[len(tiers)-1].MaxSize)
+	maxSize := r.Share.getMaxSize()
+	if size > maxSize {
+		return newTooLargeError(size, maxSize)
 	}
 	if r.size > 0 && index <= r.tierIndex {
 		if r.resizeWithinTier(ctx, size) {
@@ -224,7 +230,7 @@ func (r *Reservation) setSize(ctx context.Context, size int) error {
 		index = r.tierIndex + 1
 	}
 	if index < len(tiers) {
-		charge, replacedSize := max(size, tiers[index].MinCharge), 0
+		charge, replacedSize := min(max(size, tiers[index].MinCharge), maxSize), 0
 		if tiers[r.tierIndex].limit != nil {
 			replacedSize = r.charge
 		}
@@ -243,8 +249,8 @@ func (r *Reservation) Grow(ctx context.Context, size, finalSize int) error {
 	if size <= r.size {
 		return nil
 	}
-	if limit := r.Share.limit; limit != nil && size > limit.ceilingSize {
-		return newTooLargeError(size, limit.ceilingSize)
+	if ceilingSize := ComputeCeiling(r.Share.limit.Size()); ceilingSize > 0 && size > ceilingSize {
+		return newTooLargeError(size, ceilingSize)
 	}
 	tiers := r.Share.tiers
 	for _, t := range tiers[:len(tiers)-1] {
@@ -252,14 +258,14 @@ func (r *Reservation) Grow(ctx context.Context, size, finalSize int) error {
 			return r.Resize(ctx, min(max(size, finalSize), size+size/2, t.MaxSize))
 		}
 	}
-	return r.Resize(ctx, min(max(size, finalSize), tiers[len(tiers)-1].MaxSize))
+	return r.Resize(ctx, min(max(size, finalSize), r.Share.getMaxSize()))
 }
 
 // resizeWithinTier waits only in the last tier. Reservations that fill a tier and grow
 // would wait for each other, so Resize moves them to the next one.
 func (r *Reservation) resizeWithinTier(ctx context.Context, size int) (isResized bool) {
 	held := r.Share.tiers[r.tierIndex]
-	increase := max(size, held.MinCharge) - r.charge
+	increase := min(max(size, held.MinCharge), r.Share.getMaxSize()) - r.charge
 	switch {
 	case increase <= 0:
 		held.release(r.shared, -increase)

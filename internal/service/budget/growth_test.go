@@ -4,6 +4,7 @@ import (
 	"testing"
 
 	"github.com/hulvane/epilog/internal/base/syncutil/virtualtime"
+	"github.com/hulvane/epilog/internal/model/errcode"
 	"github.com/hulvane/epilog/internal/model/kv"
 )
 
@@ -16,6 +17,28 @@ func TestLoneReservationGrowsToAllOfTheLastTier(t *testing.T) {
 					t.Errorf("limit %d: Grow(%d) = %v, expected no error", limit, size, err)
 				}
 			}
+		}
+	})
+}
+
+func TestReservationsFollowAChangedLimit(t *testing.T) {
+	virtualtime.RunTest(t, func(t *testing.T) {
+		const size = 200 << 20
+		budget := New(4 << 30)
+		for _, share := range []*Share{budget.Writes, budget.Reads} {
+			reservation := Reservation{Share: share}
+			budget.Limit.SetSize(256 << 20)
+			if err := reservation.Grow(t.Context(), size, size); errcode.Of(err) != errcode.TooLarge {
+				t.Errorf("Grow beyond the lowered limit = %v, expected code %q", err, errcode.TooLarge)
+			}
+			if err := reservation.Grow(t.Context(), size/5, MaxSize); err != nil || reservation.Size() > size/3 {
+				t.Errorf("Grow within the lowered limit = %v, and holds %d bytes", err, reservation.Size())
+			}
+			budget.Limit.SetSize(4 << 30)
+			if err := reservation.Grow(t.Context(), size, size); err != nil {
+				t.Errorf("Grow within the raised limit = %v, expected no error", err)
+			}
+			reservation.Release()
 		}
 	})
 }

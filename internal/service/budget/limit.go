@@ -2,6 +2,7 @@ package budget
 
 import (
 	"math"
+	"sync"
 	"sync/atomic"
 
 	"github.com/hulvane/epilog/internal/model/errcode"
@@ -29,10 +30,10 @@ var ErrPressure = errcode.New(errcode.Overloaded, "the node is near its memory l
 // is allocated. Connections, calls and watches take no reservation: each needs little, but how much depends on
 // libraries and on the client. So the process measures itself, and sets the pressure while it is near the limit.
 type Limit struct {
-	size int
-	// ceiling has a capacity of ceilingSize, or of the floor under pressure.
+	size atomic.Int64
+	// ceiling has a capacity of ComputeCeiling, or of the floor under pressure. mutex orders the changes of that.
 	ceiling     *pool
-	ceilingSize int
+	mutex       sync.Mutex
 	hasPressure atomic.Bool
 }
 
@@ -40,9 +41,8 @@ func newLimit(size int64) *Limit {
 	if size <= 0 {
 		return nil
 	}
-	l := &Limit{size: int(min(size, math.MaxInt))}
-	l.ceilingSize = ComputeCeiling(size)
-	l.ceiling = newPool(l.ceilingSize)
+	l := &Limit{ceiling: newPool(ComputeCeiling(size))}
+	l.size.Store(size)
 	return l
 }
 
@@ -56,25 +56,50 @@ func (l *Limit) Size() int64 {
 	if l == nil {
 		return 0
 	}
-	return int64(l.size)
+	return l.size.Load()
+}
+
+// SetSize changes the limit of a running process to a positive size. The ceiling follows it. The tiers keep their
+// capacity, so only a new Budget uses all of a higher limit.
+func (l *Limit) SetSize(size int64) {
+	if l.size.Swap(size) != size {
+		l.resizeCeiling()
+	}
 }
 
 // SetPressure says whether the process is near its limit. Meanwhile clients keep only their floor: further
 // reservations wait, AdmitsCount refuses, and stalled transfers end.
 func (l *Limit) SetPressure(hasPressure bool) {
 	l.hasPressure.Store(hasPressure)
-	if hasPressure {
-		l.ceiling.setCapacity(l.size / floorDivisor)
+	l.resizeCeiling()
+}
+
+func (l *Limit) resizeCeiling() {
+	l.mutex.Lock()
+	defer l.mutex.Unlock()
+	if l.HasPressure() {
+		l.ceiling.setCapacity(l.GetFloorCount(1))
 	} else {
-		l.ceiling.setCapacity(l.ceilingSize)
+		l.ceiling.setCapacity(ComputeCeiling(l.Size()))
 	}
+}
+
+// getHeadroom returns what the last tiers leave of the ceiling.
+func (l *Limit) getHeadroom() int { return ComputeCeiling(l.Size()) / lastTierHeadroomDivisor }
+
+// getMaxReservationSize returns the most that the ceiling admits at once.
+func (l *Limit) getMaxReservationSize() int {
+	if l == nil {
+		return math.MaxInt
+	}
+	return ComputeCeiling(l.Size()) - l.getHeadroom()
 }
 
 // HasPressure returns the last argument of SetPressure.
 func (l *Limit) HasPressure() bool { return l != nil && l.hasPressure.Load() }
 
 // GetFloorCount returns how many things without a reservation may exist under pressure, if each takes up to size bytes.
-func (l *Limit) GetFloorCount(size int) int { return l.size / floorDivisor / size }
+func (l *Limit) GetFloorCount(size int) int { return int(l.Size() / floorDivisor / int64(size)) }
 
 // AdmitsCount reports whether count things without a reservation, of up to size bytes each, may exist now.
 func (l *Limit) AdmitsCount(count int64, size int) bool {
@@ -86,8 +111,8 @@ func (l *Limit) fitTier(full Tier) Tier {
 	if l == nil {
 		return full
 	}
-	full.MaxSize = min(full.MaxSize, l.ceilingSize-l.ceilingSize/lastTierHeadroomDivisor)
+	full.MaxSize = min(full.MaxSize, l.getMaxReservationSize())
 	full.MinCharge = min(full.MinCharge, full.MaxSize)
-	full.Capacity = max(full.MaxSize, int(float64(full.Capacity)*min(float64(l.size)/fullTierLimit, 1)))
+	full.Capacity = max(full.MaxSize, int(float64(full.Capacity)*min(float64(l.Size())/fullTierLimit, 1)))
 	return full
 }

@@ -29,9 +29,9 @@ type sharedTier struct {
 	// reserve, if set, replaces total while that is full. A token must leave as much of it free as the
 	// token then holds in the tier. So any number of slow tokens leave room for one that needs less.
 	reserve *pool
-	// limit is nil unless the tier counts toward its ceiling, of which it must leave ceilingHeadroom free.
-	limit           *Limit
-	ceilingHeadroom int
+	// limit is nil unless the tier counts toward its ceiling, of which a last tier must leave the headroom free.
+	limit  *Limit
+	isLast bool
 	// overdueWaits holds each *overdueWait.
 	overdueWaits sync.Map
 }
@@ -45,11 +45,16 @@ type overdueWait struct {
 func newSharedTier(limits Tier, limit *Limit) *sharedTier {
 	t := &sharedTier{Tier: limits, total: newPool(limits.Capacity + limits.Capacity/headroomDivisor)}
 	if limit != nil && limits.MaxSize > SmallSize {
-		if t.limit = limit; limits.MaxSize > kv.MaxValueSize {
-			t.ceilingHeadroom = limit.ceilingSize / lastTierHeadroomDivisor
-		}
+		t.limit, t.isLast = limit, limits.MaxSize > kv.MaxValueSize
 	}
 	return t
+}
+
+func (t *sharedTier) getHeadroom() int {
+	if !t.isLast {
+		return 0
+	}
+	return t.limit.getHeadroom()
 }
 
 // tier is a Tier for one token. A reservation takes from own first, so a token at its limit
@@ -101,7 +106,7 @@ func (t *tier) tryAcquire(shared *pool, size int, isNew bool) (isAcquired bool) 
 		minFreeSize = t.own.getUsedSize()
 	}
 	if shared.tryAcquire(size, minFreeSize) == nil {
-		if t.limit == nil || t.limit.ceiling.tryAcquire(size, t.ceilingHeadroom) == nil {
+		if t.limit == nil || t.limit.ceiling.tryAcquire(size, t.getHeadroom()) == nil {
 			t.heldSize.Add(int64(size))
 			return true
 		}
@@ -155,7 +160,7 @@ func (t *tier) acquire(ctx context.Context, size, heldSize, replacedSize int) (i
 	defer t.reportWhenOverdue(size)()
 	if t.total.acquire(ctx, needed) {
 		// The ceiling keeps no order, since a large reservation would hold up every tier.
-		needed.minFreeSize, needed.isOrdered = max(t.ceilingHeadroom-replacedSize, 0), false
+		needed.minFreeSize, needed.isOrdered = max(t.getHeadroom()-replacedSize, 0), false
 		if t.limit == nil || t.limit.ceiling.acquire(ctx, needed) {
 			t.heldSize.Add(int64(size))
 			return true

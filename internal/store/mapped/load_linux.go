@@ -70,13 +70,14 @@ func readMemoryBound(root, hostField string, subtractsAnonymous bool) int64 {
 			_, group, isMember := strings.Cut(strings.TrimSpace(line), version.controller)
 			for isLast := !isMember; !isLast; group, isLast = path.Dir(group), group == path.Dir(group) {
 				directory := path.Join(root, version.mountPoint, group)
-				limit, found := readNumber(path.Join(directory, version.limitFile), "")
-				if found && subtractsAnonymous {
-					anonymous, _ := readNumber(path.Join(directory, "memory.stat"), version.anonymousField)
-					limit -= anonymous
+				var anonymous int64
+				if subtractsAnonymous {
+					anonymous, _ = readNumber(path.Join(directory, "memory.stat"), version.anonymousField)
 				}
-				if found {
-					bound = min(bound, limit)
+				for _, name := range version.limitFiles {
+					if limit, found := readNumber(path.Join(directory, name), ""); found {
+						bound = min(bound, limit-anonymous)
+					}
 				}
 			}
 		}
@@ -84,10 +85,13 @@ func readMemoryBound(root, hostField string, subtractsAnonymous bool) int64 {
 	return bound
 }
 
-// cgroupVersions has the names of versions 1 and 2; see cgroups(7).
-var cgroupVersions = []struct{ controller, mountPoint, limitFile, anonymousField string }{
-	{":memory:", "sys/fs/cgroup/memory", "memory.limit_in_bytes", "total_rss "},
-	{"::", "sys/fs/cgroup", "memory.max", "anon "},
+// cgroupVersions has the names of versions 1 and 2; see cgroups(7). Above memory.high the kernel throttles a process.
+var cgroupVersions = []struct {
+	controller, mountPoint, anonymousField string
+	limitFiles                             []string
+}{
+	{":memory:", "sys/fs/cgroup/memory", "total_rss ", []string{"memory.limit_in_bytes"}},
+	{"::", "sys/fs/cgroup", "anon ", []string{"memory.max", "memory.high"}},
 }
 
 // readNumber returns the number that follows prefix on a line of a file.

@@ -17,6 +17,7 @@ func TestAvailableMemoryIsTheTightestLimit(t *testing.T) {
 	}{
 		{"sys/fs/cgroup/system/epilog/memory.max", "max\n", 8000 << 10},
 		{"sys/fs/cgroup/memory.max", "7000000\n", 7_000_000},
+		{"sys/fs/cgroup/system/epilog/memory.high", "6000000\n", 6_000_000},
 		{"sys/fs/cgroup/system/memory.max", "5000000\n", 5_000_000},
 		{"sys/fs/cgroup/system/memory.stat", "anon_thp 1\nanon 2000000\n", 3_000_000},
 		{"sys/fs/cgroup/memory/old/memory.limit_in_bytes", "2500000\n", 2_500_000},
