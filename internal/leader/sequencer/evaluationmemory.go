@@ -1,6 +1,7 @@
 package sequencer
 
 import (
+	"cmp"
 	"math"
 	"sync/atomic"
 
@@ -14,7 +15,7 @@ import (
 // The evaluations get evaluationMemoryPercent of the limit beyond voterBaseMemory, which Raft and gossip may hold, and
 // at least minEvaluationMemoryPercent of all. That admits the rollback of the largest rule set on a voter of 2 GB.
 // The rest is for the store's copy of the staged operations, and for garbage.
-const evaluationMemoryPercent, minEvaluationMemoryPercent, voterBaseMemory = 63, 25, 160 << 20
+const evaluationMemoryPercent, minEvaluationMemoryPercent, voterBaseMemory = 63, 27, 160 << 20
 
 // requestOpMemory is what an operation of a request takes beyond Submission.size, with its copy in the decision.
 const requestOpMemory = 256
@@ -66,7 +67,11 @@ func (e *Evaluation) reserveUndoMemory(size int) error {
 	if err := e.undoMemory.addSize(size); err != nil {
 		return err
 	}
-	return e.reserveMemory(size)
+	// The scan's decoded values, the buffer of the record and their garbage exist beside the entry, which matters for
+	// large values. The first entry is exempt, so that any leader can replace one value.
+	const transientCopyCount = 4
+	transientSize := transientCopyCount * min(size, e.memory.size)
+	return cmp.Or(e.reserveMemory(size+transientSize), e.reserveMemory(-transientSize))
 }
 
 // releaseMemory ends Run. jobQueue.measureDecisions counts the decision from then on.

@@ -231,7 +231,7 @@ func (r *Reservation) setSize(ctx context.Context, size int) error {
 	}
 	if index < len(tiers) {
 		charge, replacedSize := min(max(size, tiers[index].MinCharge), maxSize), 0
-		if tiers[r.tierIndex].limit != nil {
+		if r.size > 0 && tiers[r.tierIndex].limit != nil {
 			replacedSize = r.charge
 		}
 		if shared := tiers[index].acquireNew(ctx, charge, replacedSize); shared != nil {
