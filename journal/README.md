@@ -139,6 +139,8 @@ entries cite, and `reports/` the full output of their runs.
 
 - [read-path](read-path.md): Reads beside Valkey and etcd
 - [memory-limit](memory-limit.md): One memory limit
+- [oversized-transactions](oversized-transactions.md): A transaction that a replica cannot hold
+- [policy-quotas](policy-quotas.md): Quotas of guards, freezes and marks
 - [http-api](http-api.md): Large bodies, cursors and history over HTTP
 - [scan-encoding](scan-encoding.md): A binary encoding for long scans
 - [etcd-protocol](etcd-protocol.md): Transactions and watches of the etcd protocol

@@ -129,6 +129,7 @@ Each entry says who found the bug, how it showed, its cause, its fix and its tes
 - [forwarding-nodes-overload-leader](admission/forwarding-nodes-overload-leader.md): Many forwarding nodes could overload a leader that refused their writes
 - [guard-refusal-locks-prefix](admission/guard-refusal-locks-prefix.md): A percentage guard's repeated refusals locked a large prefix
 - [lagging-site-cuts-staging-reserve](admission/lagging-site-cuts-staging-reserve.md): A lagging site took the reserved rate from large transactions
+- [large-apply-kills-each-leader](admission/large-apply-kills-each-leader.md): A large apply through a larger replica killed each leader in turn
 - [late-retry-applies-write-twice](admission/late-retry-applies-write-twice.md): The Go client retried after its request ID had expired
 - [one-token-fills-the-loop](admission/one-token-fills-the-loop.md): One token's expensive small writes made all other writes time out
 - [one-token-takes-every-encoding-slot](admission/one-token-takes-every-encoding-slot.md): One token's resumed etcd watches of large revisions delayed another token's
@@ -252,6 +253,7 @@ Each entry says who found the bug, how it showed, its cause, its fix and its tes
 - [first-nested-apply-deletes-added-key](rule-sets/first-nested-apply-deletes-added-key.md): The first nested `apply` deleted an added key without asking
 - [first-nested-apply-keeps-feed-keys](rule-sets/first-nested-apply-keeps-feed-keys.md): The first nested `apply` kept the outer feed's keys
 - [freeze-of-empty-prefix-blocks-rollback](rule-sets/freeze-of-empty-prefix-blocks-rollback.md): A freeze of an empty prefix refused an outer rollback
+- [freezes-of-one-owner-stop-all-writes](rule-sets/freezes-of-one-owner-stop-all-writes.md): The freezes of one team stopped every write, even after a restart
 - [guard-counts-across-rule-sets](rule-sets/guard-counts-across-rule-sets.md): A nested rule set diluted a guard, and an expiry passed a guard on another prefix
 - [guard-reveals-key-count](rule-sets/guard-reveals-key-count.md): A narrow token can estimate the number of keys under a wider guard
 - [guard-set-drops-concurrent-rule](rule-sets/guard-set-drops-concurrent-rule.md): `guard set` dropped a rule that was set while it ran
@@ -328,6 +330,7 @@ Each entry says who found the bug, how it showed, its cause, its fix and its tes
 - [history-wrong-keys-and-counts](http-api/history-wrong-keys-and-counts.md): History reported wrong keys, ranges, counts and tags
 - [http-connection-limit-blocks-health-checks](http-api/http-connection-limit-blocks-health-checks.md): Watches and idle connections filled the HTTP connection limit
 - [idle-connections-block-new-ones](http-api/idle-connections-block-new-ones.md): Idle connections blocked new ones at the descriptor limit and on the etcd port
+- [listing-guards-exceeds-memory-limit](http-api/listing-guards-exceeds-memory-limit.md): Listing guards took a node far past its memory limit
 - [narrow-watches-read-whole-transaction](http-api/narrow-watches-read-whole-transaction.md): After one large transaction, 1,000 narrow watches were 25 s behind
 - [null-prefix](http-api/null-prefix.md): A null among a token's prefixes granted every key
 - [overlapping-range-watches-stall-every-watch](http-api/overlapping-range-watches-stall-every-watch.md): 10,000 overlapping range watches silenced every watch of a node
@@ -486,6 +489,7 @@ Each entry says who found the bug, how it showed, its cause, its fix and its tes
 - [lost-rotation-changes-token-lifetime](operations/lost-rotation-changes-token-lifetime.md): After a lost rotation, the next one gave a permanent token an expiry
 - [lost-rotation-response](operations/lost-rotation-response.md): A lost response to a rotation locked every administrator out
 - [maintenance-alerts-without-voters](operations/maintenance-alerts-without-voters.md): A site in maintenance alerted while every voter was down
+- [memory-high-and-resized-limit-are-ignored](operations/memory-high-and-resized-limit-are-ignored.md): The default memory limit ignored `memory.high`, and a limit that was lowered
 - [overload-alert-ignores-redis](operations/overload-alert-ignores-redis.md): `EpilogOverloaded` never fired for writers that use the Redis protocol
 - [repeated-site-add-erases-labels](operations/repeated-site-add-erases-labels.md): A repeated `site add` erased labels in a bundle
 - [retired-site-enrolled-again](operations/retired-site-enrolled-again.md): The API could enrol a site that was retired for good
