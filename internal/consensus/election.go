@@ -102,10 +102,9 @@ func (c *Core) tickElection() {
 }
 
 // mayBeCopyOfOnlyVoter reports whether this process could elect itself while its original leads at the logged
-// address. In a larger cluster the other voters decide whether a moved one takes part. An operator's permission to
-// found a cluster covers the first election, whose leader then logs its address.
+// address. In a larger cluster the other voters decide whether a moved one takes part.
 func (c *Core) mayBeCopyOfOnlyVoter() bool {
-	return c.election.isMoveUnconfirmed && c.isFormed() &&
+	return c.election.isMoveUnconfirmed &&
 		(c.log.applied.Configuration.countVoters() == 1 || c.log.findPendingConfiguration().countVoters() == 1)
 }
 

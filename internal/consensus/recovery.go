@@ -144,6 +144,13 @@ func RevokeID(paths Paths) error {
 	return errors.Join(err, opened.Close())
 }
 
+// HasPermission reports whether this voter acts on an operator's permission to found a cluster, or on a vouch.
+func (r *Runner) HasPermission() bool {
+	r.mutex.Lock()
+	defer r.mutex.Unlock()
+	return r.core.recovery.phase == phaseFounding || r.core.isVouched()
+}
+
 func (c *Core) isFormed() bool {
 	return c.recovery.isFormed || c.log != nil && c.election.term > foundingTerm
 }

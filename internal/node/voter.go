@@ -90,6 +90,9 @@ func openVoter(n *Node, listenAddress netip.AddrPort) (v *voter, err error) {
 	if err != nil {
 		return nil, err
 	}
+	if v.consensus.HasPermission() {
+		n.peerRegistry.ConfirmProcess()
+	}
 	v.isOpen.Store(true)
 	n.store.SetRepairSource(v.consensus)
 	v.logAge = logtime.OpenAgeTracker(filepath.Join(n.config.DataDirectory, logAgeFileName))

@@ -18,8 +18,12 @@ func ConfirmMove(dataDirectory, address string) error {
 
 // IsMoveUnconfirmed reports whether the local voter has left loggedAddress without an operator's confirmation.
 func (r *Registry) IsMoveUnconfirmed(loggedAddress string) bool {
-	return r.hasLeftAddress(loggedAddress) && !r.isMoveConfirmed.Load()
+	return r.hasLeftAddress(loggedAddress) && !r.isMoveConfirmed.Load() && !r.isProcessConfirmed.Load()
 }
+
+// ConfirmProcess is ConfirmMove for as long as this process runs. It is for a voter that starts after a vouch, a
+// restore or `member found`, with which an operator has already chosen this disk.
+func (r *Registry) ConfirmProcess() { r.isProcessConfirmed.Store(true) }
 
 // reloadConfirmation follows the ConfirmationFileName beside the file of LoadMoves.
 func (r *Registry) reloadConfirmation(loggedAddress string) {

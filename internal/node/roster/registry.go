@@ -53,6 +53,8 @@ type Registry struct {
 	movesPath string
 	// isMoveConfirmed says that the ConfirmationFileName holds the address of Self.
 	isMoveConfirmed atomic.Bool
+	// isProcessConfirmed is set by ConfirmProcess.
+	isProcessConfirmed atomic.Bool
 	// savedAddresses is what saveAddressCache last wrote.
 	savedAddresses []byte
 	// changed wakes the owner, and namesChanged the resolver.

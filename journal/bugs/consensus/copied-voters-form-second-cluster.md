@@ -25,4 +25,5 @@ The confirmation names the new address, so a snapshot that contains it permits n
 **Tests.** `TestCopiesOfAMajorityNeedAConfirmation`. `TestWritesResumeAfterEveryVoterChangesItsAddress` and `TestSiteWritesAfterTheOnlyVoterChangesItsAddress` asserted the move
 without a confirmation. They now require that nothing commits before it, and all that they did before after it. Three reproducers that move a majority got the same step.
 
-**Wrong guess.** The first version of the unit test had no site, and its two copies never found each other. Moved voters now also take hints from the voters that they reach.
+**Wrong guesses.** The first version asked for a confirmation after a vouch too, which hung `TestDataOfEachReleaseOpensWhole`. A vouch, a restore and a founding now imply it.
+The first version of the unit test had no site, and its two copies never found each other. Moved voters now also take hints from the voters that they reach.
