@@ -53,6 +53,7 @@ entries cite, and `reports/` the full output of their runs.
 - [two-clocks](two-clocks.md): Elapsed time and wall time, in place of one slewed time with clock steps
 - [write-throughput](write-throughput.md): Durable writes per second against etcd
 - [leader-decides-publications](leader-decides-publications.md): The leader decides an apply or a rollback
+- [stage-evidence](stage-evidence.md): A stage passes only on evidence
 - [rollouts-at-the-leader](rollouts-at-the-leader.md): Rollouts and overrides at the leader
 - [large-publications](large-publications.md): Large publications inside the log
 - [publication-head](publication-head.md): The time before a publication's first fragment

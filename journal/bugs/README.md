@@ -266,6 +266,7 @@ Each entry says who found the bug, how it showed, its cause, its fix and its tes
 - [nested-marks-memory](rule-sets/nested-marks-memory.md): Nested version marks exhausted the leader's memory
 - [nested-owner-aborts-outer-rollout](rule-sets/nested-owner-aborts-outer-rollout.md): A team's token aborted an outer rollout that it may not write
 - [old-voter-ignores-guard-rules](rule-sets/old-voter-ignores-guard-rules.md): A voter of the second release ignored the newer guard rules
+- [overlay-reports-what-sites-lack](rule-sets/overlay-reports-what-sites-lack.md): `--wait` confirmed a hidden override or rollout, and a rollout reported changes that it never shipped
 - [partial-rollback-splits-rule-set](rule-sets/partial-rollback-splits-rule-set.md): A rollback of part of a rule set split that part off
 - [percentage-guard-scans-temporary-keys](rule-sets/percentage-guard-scans-temporary-keys.md): A percentage guard beside many temporary blocks allowed about 20 writes a second
 - [previous-restores-renewed-bad-file](rule-sets/previous-restores-renewed-bad-file.md): `--to previous` restored a bad file that had been applied twice
@@ -302,6 +303,8 @@ Each entry says who found the bug, how it showed, its cause, its fix and its tes
 - [schema-check-stall](rule-sets/schema-check-stall.md): The schema check of one small value stopped all writes
 - [schema-error-memory](rule-sets/schema-error-memory.md): A value that failed its schema exhausted a node's memory
 - [schema-exponent-crash](rule-sets/schema-exponent-crash.md): One number crashed a majority of the voters
+- [stage-misjudges-which-sites-are-up](rule-sets/stage-misjudges-which-sites-are-up.md): A stage skipped a site with one replica in maintenance, and missed an outage of 13 s
+- [stage-passes-without-serving-the-change](rule-sets/stage-passes-without-serving-the-change.md): A stage passed although no canary served the change
 - [temporary-puts-restart-rollback](rule-sets/temporary-puts-restart-rollback.md): Small puts restarted the rollback of an expiring feed until it locked the prefix
 - [two-imports-expire-guarded-feed](rule-sets/two-imports-expire-guarded-feed.md): Two writes with a `ttl` emptied a guarded feed
 - [unchanged-since-misses-prefix-deletion](rule-sets/unchanged-since-misses-prefix-deletion.md): `--if-unchanged-since` missed a deletion of the prefix
