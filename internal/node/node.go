@@ -152,6 +152,7 @@ func (n *Node) openReplication() (err error) {
 		Self: n.self, Endpoint: n.endpoint, Verifier: n.verifier, Log: n.store,
 		Deliver: n.applier.Deliver, OnContradiction: n.noteContradiction, UplinkBytesPerSecond: uplink,
 		Logger: logger, GetSpare: n.capacity.GetSpare, IsPaused: n.catchup.Receiver.IsGossipPaused,
+		MemoryLimit: n.config.MemoryLimit,
 	})
 	n.openPrefetch(uplink)
 	n.membership, err = membership.New(membership.Config{

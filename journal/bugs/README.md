@@ -181,6 +181,7 @@ Each entry says who found the bug, how it showed, its cause, its fix and its tes
 - [catch-up-never-ends](catch-up/catch-up-never-ends.md): A catch-up never ended on a link with a quarter to spare
 - [diverged-site-supplies-others](catch-up/diverged-site-supplies-others.md): An emptied site downloaded the lost side of a fork again
 - [grown-state-never-replaces-old-one](catch-up/grown-state-never-replaces-old-one.md): A site stayed stale although the new state fitted on its disk
+- [large-value-to-scoped-followers-exhausts-memory](catch-up/large-value-to-scoped-followers-exhausts-memory.md): One large value to scoped followers took their upstream past its memory limit
 - [provisional-store-counted-as-durable](catch-up/provisional-store-counted-as-durable.md): A start deleted the writes that followed an unreadable manifest
 - [provisional-store-overwrites-catalog](catch-up/provisional-store-overwrites-catalog.md): A provisional store overwrote the catalog of its kept files
 - [rotation-excludes-catch-up-sources](catch-up/rotation-excludes-catch-up-sources.md): A site that caught up during a rotation of the authority refused reads for a minute

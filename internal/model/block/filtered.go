@@ -4,6 +4,7 @@ import (
 	"errors"
 	"fmt"
 
+	"github.com/hulvane/epilog/internal/model/kv"
 	"github.com/hulvane/epilog/internal/model/wire"
 )
 
@@ -29,11 +30,41 @@ func (b *Block) IsFiltered() bool { return len(b.encoded) > 0 && b.encoded[0]&Fi
 // modifying transactions. The result is not compressed: a stream does that across many small blocks.
 func EncodeFiltered(source *Block, body *Body) ([]byte, error) {
 	encodedBody := body.encode()
-	if len(encodedBody) > MaxFilteredBodySize {
-		return nil, fmt.Errorf("filtered block %d has %d bytes, over the limit of %d", source.Sequence,
-			len(encodedBody), MaxFilteredBodySize)
+	if err := checkFilteredSize(source, len(encodedBody)); err != nil {
+		return nil, err
 	}
 	return encodeFiltered(source, encodedBody), nil
+}
+
+func checkFilteredSize(source *Block, bodySize int) error {
+	if bodySize > MaxFilteredBodySize {
+		return fmt.Errorf("filtered block %d has %d bytes, over the limit of %d", source.Sequence, bodySize,
+			MaxFilteredBodySize)
+	}
+	return nil
+}
+
+// SplitFiltered is EncodeFiltered for a body in which the first value of fragment i lacks its first omittedSizes[i]
+// bytes. It returns the pieces of the encoding between which those bytes belong, for each size that is not 0.
+func SplitFiltered(source *Block, body *Body, omittedSizes []int) (pieces [][]byte, err error) {
+	encoded, bodySize := wire.AppendUvarints(nil, uint64(len(body.Fragments))), 0
+	for i := range body.Fragments {
+		fragment, start := &body.Fragments[i], len(encoded)
+		if encoded = appendFragment(encoded, fragment); omittedSizes[i] > 0 {
+			var head []byte
+			start += len(wire.AppendUvarints(nil, fragment.StagingID, uint64(len(fragment.Ops))))
+			head, encoded = kv.SplitAtValue(encoded, start, &fragment.Ops[0], omittedSizes[i])
+			pieces, bodySize = append(pieces, head), bodySize+len(head)+omittedSizes[i]
+		}
+	}
+	rest := *body
+	rest.Fragments = nil
+	encoded = append(encoded, rest.encode()[1:]...) // The first byte counts the fragments.
+	bodySize += len(encoded)
+	pieces = append(pieces, append(encoded, source.hash[:]...))
+	header := source.encodeWithBody(FilteredFlag, nil) // Its last byte is the size of that empty body.
+	pieces[0] = append(wire.AppendUvarints(header[:len(header)-1], uint64(bodySize)), pieces[0]...)
+	return pieces, checkFilteredSize(source, bodySize)
 }
 
 func encodeFiltered(source *Block, body []byte) []byte {

@@ -103,6 +103,14 @@ func AppendOp(buffer []byte, op *Op) []byte {
 	}
 }
 
+// SplitAtValue takes encoded, which has the encoding of put at offset. It returns the bytes that precede and follow
+// omittedSize further bytes at the start of that value, so that a sender needs no copy of those. tail aliases encoded.
+func SplitAtValue(encoded []byte, offset int, put *Op, omittedSize int) (head, tail []byte) {
+	offset += len(AppendOp(nil, &Op{Kind: Delete, Key: put.Key})) // That is a put up to its value.
+	head = wire.AppendUvarints(encoded[:offset:offset], uint64(omittedSize+len(put.Value)))
+	return head, encoded[offset+len(wire.AppendUvarints(nil, uint64(len(put.Value)))):]
+}
+
 // ReadOps reads what AppendOps wrote. The operations alias the reader's input.
 func ReadOps(reader *wire.Reader) []Op { return ReadOpsInto(nil, reader) }
 

@@ -48,8 +48,20 @@ func newCompressedWriter(output io.Writer) *compressedWriter {
 
 // writeFrame may hold the frame back until flush.
 func (w *compressedWriter) writeFrame(kind FrameKind, payload []byte) error {
+	if err := w.writeHeader(kind, len(payload)); err != nil {
+		return err
+	}
+	return w.writePayload(payload)
+}
+
+// writeHeader starts a frame. The next calls of writePayload must supply payloadSize bytes in all.
+func (w *compressedWriter) writeHeader(kind FrameKind, payloadSize int) error {
 	var header [frameHeaderSize]byte
-	_, err := w.encoder.Write(appendFrameHeader(header[:0], kind, len(payload)))
+	_, err := w.encoder.Write(appendFrameHeader(header[:0], kind, payloadSize))
+	return err
+}
+
+func (w *compressedWriter) writePayload(payload []byte) (err error) {
 	for ; err == nil && len(payload) > 0; payload = payload[min(len(payload), blocksFrameSize):] {
 		if _, err = w.encoder.Write(payload[:min(len(payload), blocksFrameSize)]); err == nil {
 			err = w.sendCompressed()
@@ -133,6 +145,25 @@ func appendStateItem(buffer []byte, space kv.Space, item *kv.Item) []byte {
 	put := []kv.Op{{Kind: kv.Put, Space: space, Key: item.Key, Value: item.Value}}
 	put[0].SetAttributes(item.GetAttributes())
 	return wire.AppendUvarints(kv.AppendOps(buffer, put), item.ModIndex, item.CreateIndex, item.Version)
+}
+
+// writeStateItem sends a FrameStateItem. It copies only a small value into buffer, which it returns for reuse.
+func (w *compressedWriter) writeStateItem(buffer []byte, space kv.Space, item kv.Item) ([]byte, error) {
+	value := item.Value
+	if len(value) <= blocksFrameSize {
+		buffer = appendStateItem(buffer[:0], space, &item)
+		return buffer, w.writeFrame(FrameStateItem, buffer)
+	}
+	const opCountSize = 1
+	item.Value = nil
+	head, tail := kv.SplitAtValue(appendStateItem(nil, space, &item), opCountSize, &kv.Op{Key: item.Key}, len(value))
+	err := w.writeHeader(FrameStateItem, len(head)+len(value)+len(tail))
+	for _, piece := range [][]byte{head, value, tail} {
+		if err == nil {
+			err = w.writePayload(piece)
+		}
+	}
+	return buffer, err
 }
 
 var errMalformedItem = errors.New("an item of the snapshot is not one put")

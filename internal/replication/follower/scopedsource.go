@@ -118,11 +118,7 @@ func (t *scopedStream) sendBlocks(head block.Position) error {
 		return err
 	}
 	for _, next := range blocks {
-		encoded, err := t.encodeBlock(next, next.Sequence+maxSharedLag > head.Sequence)
-		if err != nil {
-			return errors.Join(errBlockMissing, err) // A snapshot also replaces a block that is too large.
-		}
-		if err := t.compressed.writeFrame(FrameFilteredBlock, encoded); err != nil {
+		if err := t.sendBlock(next, next.Sequence+maxSharedLag > head.Sequence); err != nil {
 			return err
 		}
 		t.position = next.Position()
@@ -152,19 +148,32 @@ func CheckCoverage(own, needed *system.Scope) error {
 	return errcode.New(errcode.NotStored, "the follower needs %v, which this scoped upstream cannot supply", needed)
 }
 
-// encodeBlock returns the payload of the FrameFilteredBlock for source.
+// sendBlock sends the FrameFilteredBlock for source. It returns errBlockMissing only before it has begun that frame.
 //
 // A block that completes a withheld value is filtered for this stream alone. The shared result never depends on
 // a stream's state, so a follower that misreports its stagings cannot spoil the values of the others.
-func (t *scopedStream) encodeBlock(source *block.Block, isShared bool) ([]byte, error) {
+func (t *scopedStream) sendBlock(source *block.Block, isShared bool) error {
 	filtered, err := t.getFilteredBlock(source, isShared)
 	if err != nil {
-		return nil, err
+		return errors.Join(errBlockMissing, err) // A snapshot also replaces a block that is too large.
 	}
-	if body := t.partial.completeValues(source.Term, filtered.body, t.group.filter); body != filtered.body {
-		return block.EncodeFiltered(source, t.group.filter.filterBody(body))
+	completed := t.partial.addBlock(source, filtered.body, t.group.filter)
+	if completed == nil {
+		return t.compressed.writeFrame(FrameFilteredBlock, filtered.encoded)
 	}
-	return filtered.encoded, nil
+	log := t.source.config.Store
+	pieces, size, err := splitCompletedBlock(log, source, filtered.body, completed, t.group.filter)
+	if err != nil {
+		return errors.Join(errBlockMissing, err)
+	}
+	err = t.compressed.writeHeader(FrameFilteredBlock, size)
+	for i := 0; i < len(pieces) && err == nil; i++ {
+		var data []byte
+		if data, err = pieces[i].loadBytes(log); err == nil {
+			err = t.compressed.writePayload(data)
+		}
+	}
+	return err
 }
 
 // getFilteredBlock leaves the mutex to the current streams, unless isShared.
@@ -229,15 +238,14 @@ func (t *scopedStream) writeState(view *store.View) error {
 		return err
 	}
 	for space, item := range t.group.filter.scanState(view) {
-		payload = appendStateItem(payload[:0], space, &item)
-		if err := t.compressed.writeFrame(FrameStateItem, payload); err != nil {
+		var err error
+		if payload, err = t.compressed.writeStateItem(payload, space, item); err != nil {
 			return err
 		}
 	}
 	t.partial = partialValues{}
 	return view.VisitOpenFragments(func(term uint64, fragment *block.Fragment) error {
-		fragment.PartialValue = bytes.Clone(fragment.PartialValue)
-		t.partial.addFragment(term, fragment)
+		t.partial.addFragment(term, fragment, newHeldPart(bytes.Clone(fragment.PartialValue)))
 		ops := t.group.filter.filterOps(fragment.Ops)
 		payload = kv.AppendOps(wire.AppendUvarints(payload[:0], term, fragment.StagingID), ops)
 		return t.compressed.writeFrame(FrameStateFragment, payload)

@@ -36,6 +36,8 @@ type CoreConfig struct {
 	// UplinkBytesPerSecond paces shards and limits the number of children. Zero
 	// selects a default for the role and address of Self.
 	UplinkBytesPerSecond int64
+	// MemoryLimit is that of the process in bytes, or zero if it is unknown.
+	MemoryLimit int64
 	// DisablePush leaves only anti-entropy. It saves the parity and adds seconds
 	// of latency (journal/overlay.md); it exists to test anti-entropy alone.
 	DisablePush bool
@@ -96,7 +98,8 @@ func NewCore(config CoreConfig, now time.Duration) *Core {
 		config.UplinkBytesPerSecond = config.Self.GetDefaultUplink()
 	}
 	e := &environment{
-		config: config, labels: hashLabels(config.Self), now: now, window: newWindow(config.Applied),
+		config: config, labels: hashLabels(config.Self), now: now,
+		window:    newWindow(config.Applied, computeBufferSize(config.MemoryLimit)),
 		neighbors: neighborTable{byName: map[string]*neighbor{}},
 		inbound:   inboundEstimator{loss: initialLoss, sampledAt: now},
 		uplink:    uplinkWindow{isDisabled: config.Self.Role == peer.Voter},

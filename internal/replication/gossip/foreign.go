@@ -49,7 +49,7 @@ func (c *Core) dropUnlinkedBlocks() {
 		c.banHolder(w.head.Sequence + 1)
 		w.removeBeyondHead()
 	} else {
-		*w = newWindow(w.applied)
+		*w = newWindow(w.applied, w.maxByteCount)
 	}
 	c.config.Logger.Warn("dropped signed blocks that are not in the cluster's log", "sequence", w.head.Sequence)
 	c.staleness.target, c.staleness.claimant = w.head, nil

@@ -13,9 +13,8 @@ const (
 	maxRepairSpan = 512
 	// gapExpiry drops a gap that receives no shard, such as one of a false claim.
 	gapExpiry = 5 * time.Second
-	// These limits bound unverified bytes. One peer cannot exhaust the total.
-	maxAssemblyBytes        = 64 << 20
-	maxAssemblyBytesPerPeer = 24 << 20
+	// One peer may have peerAssemblyPercent of the unverified bytes, so it cannot exhaust them.
+	peerAssemblyPercent = 38
 	// assemblyOverhead is charged for each assembly, to bound their number.
 	assemblyOverhead = 8 << 10
 )
@@ -151,7 +150,8 @@ func (t *gapTable) findAssembly(from *neighbor, s *shard) (*gap, *assembly) {
 	}
 	charge := s.blockSize + assemblyOverhead
 	// The block after the head is exempt, or later blocks could exclude it.
-	isOverLimit := from.assemblyBytes+charge > maxAssemblyBytesPerPeer || t.assemblyBytes+charge > maxAssemblyBytes
+	maxSize := computeBufferSize(t.config.MemoryLimit)
+	isOverLimit := from.assemblyBytes+charge > maxSize/100*peerAssemblyPercent || t.assemblyBytes+charge > maxSize
 	if isOverLimit && s.id != t.window.getNextID() {
 		return nil, nil
 	}

@@ -61,9 +61,9 @@ type Config struct {
 	// IsPaused, if not nil, is polled for Core.SetPaused. It must not block.
 	IsPaused func() bool
 	// These fields are those of CoreConfig.
-	UplinkBytesPerSecond int64
-	DisablePush          bool
-	Logger               *slog.Logger
+	UplinkBytesPerSecond, MemoryLimit int64
+	DisablePush                       bool
+	Logger                            *slog.Logger
 }
 
 // Runner drives a Core with a transport endpoint and the monotonic clock. Its
@@ -105,6 +105,7 @@ func NewRunner(config Config) *Runner {
 		GetHardwareTime:      func() time.Duration { return r.hardwareTime },
 		Random:               rand.New(rand.NewPCG(rand.Uint64(), rand.Uint64())),
 		UplinkBytesPerSecond: config.UplinkBytesPerSecond, DisablePush: config.DisablePush, Logger: config.Logger,
+		MemoryLimit: config.MemoryLimit,
 	}, 0)
 	r.config.Logger = r.core.config.Logger
 	r.exportState()

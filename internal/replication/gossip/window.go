@@ -1,6 +1,7 @@
 package gossip
 
 import (
+	"cmp"
 	"time"
 
 	"github.com/hulvane/epilog/internal/model/block"
@@ -10,8 +11,9 @@ const (
 	// WindowRetention is how long a block stays available for pulls. A node that
 	// is further behind jumps, and catch-up fills the gap at background priority.
 	WindowRetention = 10 * time.Second
-	// maxWindowBytes bounds the window, also while the store accepts nothing.
-	maxWindowBytes = 64 << 20
+	// The window, also while the store accepts nothing, and the unverified bytes may each take 1/bufferDivisor of
+	// the memory limit, within these bounds. The least holds two of the largest blocks, or 10 s of the rated load.
+	minBufferBytes, maxBufferBytes, bufferDivisor = 2 * block.MaxSize, 64 << 20, 16
 	// heldBlockOverhead is the memory of a held block beyond its encoding.
 	heldBlockOverhead = 512
 )
@@ -27,10 +29,10 @@ type heldBlock struct {
 type window struct {
 	// Invariant: blocks has every sequence in [first, head.Sequence], which form
 	// a hash chain, and none below first or above highest.Sequence.
-	blocks        map[uint64]heldBlock
-	first         uint64
-	head, highest block.Position
-	byteCount     int
+	blocks                  map[uint64]heldBlock
+	first                   uint64
+	head, highest           block.Position
+	byteCount, maxByteCount int
 
 	applied, delivered block.Position
 	// received is the newest block that came from a peer. Later blocks came from
@@ -38,9 +40,15 @@ type window struct {
 	received, overdue block.Position
 }
 
-func newWindow(applied block.Position) window {
+// computeBufferSize takes a memoryLimit of 0 if there is none.
+func computeBufferSize(memoryLimit int64) int {
+	return int(min(max(cmp.Or(memoryLimit/bufferDivisor, maxBufferBytes), minBufferBytes), maxBufferBytes))
+}
+
+func newWindow(applied block.Position, maxByteCount int) window {
 	return window{
 		blocks: map[uint64]heldBlock{}, first: applied.Sequence + 1, head: applied, highest: applied, applied: applied,
+		maxByteCount: maxByteCount,
 	}
 }
 
@@ -143,7 +151,7 @@ func (w *window) findNewestRun() *block.Block {
 	return w.blocks[sequence].block
 }
 
-func (w *window) isFull() bool { return w.byteCount > maxWindowBytes }
+func (w *window) isFull() bool { return w.byteCount > w.maxByteCount }
 
 // trim drops expired blocks, and undelivered ones only if the window is full. It
 // keeps the block at the head.
