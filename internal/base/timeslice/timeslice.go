@@ -62,6 +62,9 @@ func (t *Task) Yield() {
 func (t *Task) StartSlice() {
 	t.Finish()
 	_ = getSlots().Acquire(context.Background(), 1) // Each slot ahead of it ends within slotTTL.
+	// Goroutines that the network has woken wait in the global run queue. The scheduler serves that only in each 61st
+	// round while the local one has work, and reads that wake each other would keep it so.
+	runtime.Gosched()
 	t.sliceStart, t.expiry = time.Now(), time.AfterFunc(slotTTL, releaseSlot)
 }
 
