@@ -353,6 +353,7 @@ Each entry says who found the bug, how it showed, its cause, its fix and its tes
 - [watches-decode-unsent-values](http-api/watches-decode-unsent-values.md): One small put ended a replica whose etcd watches followed a large value
 - [watches-of-large-values-exhaust-memory](http-api/watches-of-large-values-exhaust-memory.md): Watches of large values ran a node out of memory
 - [delayed-put-applies-again](http-api/delayed-put-applies-again.md): A delayed put applied again, over a later value
+- [concurrent-scans-starve-replication](http-api/concurrent-scans-starve-replication.md): Concurrent scans stopped a replica's replication, and deposed a leader
 
 ## etcd
 

@@ -10,3 +10,5 @@ They kept the old routes and missed the new ones, and `wait` passed.
 **Fix.** The clock chooses [the first index](../../founding-index.md), and each earlier one is refused as lost.
 
 **Tests.** `TestClusterThatIsFoundedAgainRefusesTheOldIndexes` fails on the previous release. `TestWatchResumedInAnotherClusterIsCanceled` replaces the test that required missed keys.
+
+**Two of the testers' scripts were ported.** One wrote as many keys as the old cluster's last index, and now writes as many as that cluster had taken; it still fails on the previous release. The other named index 2 in a condition, and now names a real one.
