@@ -29,7 +29,7 @@ func checkRecordedAnswers(t *testing.T, cluster *upgradedCluster) {
 		output, err := fixture.SplitJSON(result.Stdout)
 		testutil.RequireNoError(t, err)
 		actual, expected := decodeValues(t, output), decodeValues(t, query.Output)
-		if cluster.release != fixture.Release2d8a7d4 && command == "rollback" {
+		if !cluster.isAtLeast(fixture.Release2d8a7d4) && command == "rollback" {
 			removeDeadlineChanges(actual)
 			removeDeadlineChanges(expected)
 		}

@@ -26,6 +26,10 @@ type upgradedCluster struct {
 	release string
 }
 
+func (c *upgradedCluster) isAtLeast(release string) bool {
+	return fixture.IsAtLeast(c.release, release)
+}
+
 // startUpgradedCluster lets installData replace the data of a stopped voter, and starts that voter.
 func startUpgradedCluster(
 	t *testing.T, release string, installData func(*testing.T, *upgradedCluster, *devcluster.Node),

@@ -6,6 +6,8 @@ import (
 	"testing"
 
 	"github.com/redis/go-redis/v9"
+
+	"github.com/hulvane/epilog/test/upgrade/fixture"
 )
 
 // checkRedisSets requires the commands on keys to find a set of the release, but no prefix that is filled later.
@@ -13,6 +15,10 @@ func checkRedisSets(t *testing.T, cluster *upgradedCluster) {
 	t.Helper()
 	client := redis.NewClient(&redis.Options{Addr: cluster.Nodes[0].RESP, Password: cluster.AdminToken})
 	defer client.Close()
+	expectedType, expectedSlashCount := "is a set or hash", "0 <nil>"
+	if cluster.isAtLeast(fixture.Release40c47cac) { // It has recorded the type, for both spellings of the name.
+		expectedType, expectedSlashCount = "set <nil>", "1 <nil>"
+	}
 	for _, step := range []struct {
 		command  []any
 		expected string
@@ -20,8 +26,8 @@ func checkRedisSets(t *testing.T, cluster *upgradedCluster) {
 		{[]any{"EXISTS", "frozen"}, "1 <nil>"},
 		{[]any{"GET", "frozen"}, "WRONGTYPE"},
 		{[]any{"SETNX", "frozen", "1"}, "0 <nil>"},
-		{[]any{"TYPE", "frozen"}, "is a set or hash"},
-		{[]any{"EXISTS", "frozen/"}, "0 <nil>"},
+		{[]any{"TYPE", "frozen"}, expectedType},
+		{[]any{"EXISTS", "frozen/"}, expectedSlashCount},
 		{[]any{"SET", "later/key", "1"}, "OK <nil>"},
 		{[]any{"EXISTS", "later"}, "0 <nil>"},
 	} {

@@ -93,7 +93,7 @@ func checkAppliesAndRollbacks(t *testing.T, cluster *upgradedCluster) {
 
 	// A renewal of the bad feed must never become the version to which `previous` returns.
 	cluster.requireExit(t, 0, "", "apply --prefix feed/ feed-last.jsonl")
-	if cluster.release == fixture.Release2d8a7d4 {
+	if cluster.isAtLeast(fixture.Release2d8a7d4) {
 		cluster.requireExit(t, 0, "", "rollback --prefix feed/ --to previous --yes")
 		requireValue("feed/published-ttl", "good")
 	} else {

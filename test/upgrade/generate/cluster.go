@@ -8,7 +8,6 @@ import (
 	"os"
 	"os/exec"
 	"path/filepath"
-	"slices"
 	"strconv"
 	"strings"
 	"syscall"
@@ -30,7 +29,7 @@ type cluster struct {
 
 // isAtLeast reports whether the cluster runs release or a later one.
 func (c *cluster) isAtLeast(release string) bool {
-	return slices.Index(fixture.Releases, c.release) >= slices.Index(fixture.Releases, release)
+	return fixture.IsAtLeast(c.release, release)
 }
 
 func (c *cluster) newCommand(arguments ...string) *exec.Cmd {

@@ -1,10 +1,14 @@
 package main
 
 import (
+	"context"
 	"encoding/json"
+	"errors"
 	"fmt"
 	"strconv"
 	"time"
+
+	"github.com/redis/go-redis/v9"
 
 	"github.com/hulvane/epilog/test/upgrade/fixture"
 )
@@ -65,6 +69,12 @@ func commitRecords(c *cluster) {
 	}
 	c.requireSuccess(revocation...)
 	c.requireSuccess("guard", "set", "--prefix", "routes/", "--no-empty-values")
+	if c.isAtLeast(fixture.Release40c47cac) { // Format 3 records which names are Redis sets.
+		var token struct{ Secret string }
+		c.decodeOutput(&token, "token", "create", "redis", "--admin")
+		connection := redis.NewClient(&redis.Options{Addr: c.voter.RESP, Password: token.Secret})
+		requireNoError(errors.Join(connection.SAdd(context.Background(), "frozen", "key").Err(), connection.Close()))
+	}
 	c.commit("put", "frozen/key", "1")
 	c.requireSuccess("freeze", "--prefix", "frozen/", "--reason", "incident")
 	for version := range 3 {
