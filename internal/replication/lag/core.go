@@ -143,21 +143,25 @@ func (c *Core) TakeReport(now time.Duration) (payload []byte, recipients []netip
 	return encodeReport(slowest.buildReport("", now)), c.recipients
 }
 
-// findSlowest returns the zero entry if no replica of the subtree is keeping up.
+// findSlowest returns the zero entry if the local replica does not count.
+//
+// A report is dated when it is handled, so its wait in a full link or in the socket of a starved host adds to the
+// sender's lag. The local replica's blocks wait as long. While it counts, the leader therefore waits that long anyway.
+// Once it does not, forwarding would make the leader wait for it under the names of its healthy children. They reach
+// the leader through their other parent, or else are relayed; see Core.HandleDatagram.
 func (c *Core) findSlowest(now time.Duration) (slowest entry) {
-	if c.meter.isCounting() {
-		slowest = entry{
-			replica: c.self.Name, offset: c.meter.getOffset(), spareCores: c.meter.spareCores, prefetch: c.prefetch,
-		}
-		if !c.meter.isBacklogged { // Otherwise its log time, which includes backlogLag, must hold the window.
-			slowest.markTime = c.marker.markTime
-		}
-	}
 	c.dropExpired(now)
+	if !c.meter.isCounting() {
+		return entry{}
+	}
+	slowest = entry{
+		replica: c.self.Name, offset: c.meter.getOffset(), spareCores: c.meter.spareCores, prefetch: c.prefetch,
+	}
+	if !c.meter.isBacklogged { // Otherwise its log time, which includes backlogLag, must hold the window.
+		slowest.markTime = c.marker.markTime
+	}
 	for _, candidate := range c.received {
-		if slowest.replica == "" {
-			slowest = candidate
-		} else if candidate.offset < slowest.offset {
+		if candidate.offset < slowest.offset {
 			slowest.replica, slowest.offset = candidate.replica, candidate.offset
 		}
 		slowest.spareCores = min(slowest.spareCores, candidate.spareCores)

@@ -8,7 +8,6 @@ import (
 	"testing"
 	"time"
 
-	"github.com/hulvane/epilog/internal/base/testutil"
 	"github.com/hulvane/epilog/internal/model/block"
 	"github.com/hulvane/epilog/internal/model/peer"
 )
@@ -22,7 +21,7 @@ type network struct {
 	cores  []*Core
 	// lags holds each replica's delay. A replica that isDown neither sends nor receives.
 	lags                      []time.Duration
-	isDown                    []bool
+	isDown, isCatchingUp      []bool
 	sentCounts, receiveCounts []int
 	// busyIndex is the replica with 0.25 spare cores. The others have 1.
 	busyIndex int
@@ -38,7 +37,7 @@ func newNetwork(t *testing.T, replicaCount int) *network {
 	n := &network{
 		T: t, random: rand.New(rand.NewPCG(1, 1)), lags: make([]time.Duration, count), isDown: make([]bool, count),
 		sentCounts: make([]int, count), receiveCounts: make([]int, count), routes: make([]Route, count),
-		isBlocked: func(int, int) bool { return false }, loss: 0.05,
+		isBlocked: func(int, int) bool { return false }, loss: 0.05, isCatchingUp: make([]bool, count),
 	}
 	n.routes[0].IsLeader = true
 	for i := range count {
@@ -72,6 +71,7 @@ func (n *network) runFor(duration time.Duration) {
 				if progress.SpareCores = 1; i == n.busyIndex {
 					progress.SpareCores = 0.25
 				}
+				progress.IsCatchingUp = n.isCatchingUp[i]
 				n.cores[i].AddSample(n.now, progress)
 				n.sendDatagrams(i)
 			}
@@ -146,14 +146,32 @@ func TestStarvedParentDoesNotAddToTheLagOfItsChild(t *testing.T) {
 	if err := parent.ReceiveReport(now, child.self.Name, sent); err != nil {
 		t.Fatal(err)
 	}
-	testutil.ExpectFailure(t, "A starved replica makes other sites look slow", func() error {
-		forwarded, _ := parent.TakeReport(now)
-		report, _ := decodeReport(forwarded) // A parent that forwards nothing names no replica.
-		if lag := time.Hour + now - time.Duration(report.LogTime); report.Replica != "" && lag > maxLag {
-			return fmt.Errorf("the parent reports a lag of %v for %s, expected at most %v", lag, report.Replica, maxLag)
+	forwarded, _ := parent.TakeReport(now)
+	report, _ := decodeReport(forwarded) // A parent that forwards nothing names no replica.
+	if lag := time.Hour + now - time.Duration(report.LogTime); report.Replica != "" && lag > maxLag {
+		t.Errorf("the parent reports a lag of %v for %s, expected at most %v", lag, report.Replica, maxLag)
+	}
+}
+
+func TestLeaderLearnsOfEverySlowReplicaBelowParentsThatDoNotCount(t *testing.T) {
+	const replicaCount = 120
+	for slow := 1; slow <= replicaCount; slow++ {
+		n := newNetwork(t, replicaCount)
+		parents := n.cores[slow].recipients
+		if len(parents) < 2 {
+			continue
 		}
-		return nil
-	})
+		for i := 1; i <= replicaCount; i++ {
+			n.routes[i].NextHop = n.peers[0].Address
+		}
+		for _, parent := range parents {
+			n.isCatchingUp[parent.Port()] = true
+		}
+		n.runFor(2 * time.Second)
+		n.lags[slow] = 2 * time.Second
+		n.runFor(1200 * time.Millisecond)
+		n.expectSlowest(n.peers[slow].Name, 2*time.Second)
+	}
 }
 
 func TestVoterLearnsOfTheLeastSpareCPUAmongReplicasThatCount(t *testing.T) {

@@ -50,8 +50,10 @@ func (c *Core) HandleDatagram(
 	if err := c.ReceiveReport(now, sender, payload); err != nil {
 		return err
 	}
-	// An acknowledgement passes the responsibility for the report to this node.
-	if route.IsLeader || len(c.recipients) > 0 {
+	// An acknowledgement passes the responsibility for the report to this node. A withdrawal needs no forwarding, so
+	// an election, during which no replica counts, starts no relaying.
+	_, needsForwarding := c.received[sender]
+	if route.IsLeader || len(c.recipients) > 0 && (c.meter.isCounting() || !needsForwarding) {
 		c.acknowledgeReport(now, sender, address)
 	}
 	return nil
