@@ -52,7 +52,8 @@ func (n *Node) getProgress() (lag.Progress, time.Time) {
 	progress := lag.Progress{
 		BlockTime: view.Elapsed(), KnownHead: n.gossip.KnownHead(), IsCatchingUp: n.describeCatchup() != nil,
 		IsBacklogged: n.store.NeedsSlowerLog(), SpareCores: n.capacity.GetSpare().Sustained,
-		ShardCount: n.gossip.GetCounters().ShardsAdded, AppliedBytes: n.applier.Stats().AppliedBytes,
+		CheckpointCPUTime: n.store.GetCheckpointCPUTime(),
+		ShardCount:        n.gossip.GetCounters().ShardsAdded, AppliedBytes: n.applier.Stats().AppliedBytes,
 		GuaranteedBytesPerSecond: store.ReadGuaranteedRate(n.store).GetLogBytesPerSecond(),
 	}
 	progress.Staleness, progress.IsStalenessKnown = n.Staleness()

@@ -118,6 +118,11 @@ func (s *Store) IsBacklogged() bool {
 // NeedsSlowerLog is IsBacklogged, except while checkpoints keep failing: a slower log does not help those.
 func (s *Store) NeedsSlowerLog() bool { return s.IsBacklogged() && s.CheckCheckpoints() == nil }
 
+// GetCheckpointCPUTime returns the processor time that checkpoints have had so far. It rises while one is written.
+func (s *Store) GetCheckpointCPUTime() time.Duration {
+	return time.Duration(s.checkpointCPUTime.Load())
+}
+
 func (s *Store) getCheckpointLoad() (memoryLoad float64, isPending bool) {
 	g := s.lockGeneration()
 	defer s.applyMutex.Unlock()
@@ -232,6 +237,7 @@ func (p *checkpointPacer) restAfterWork(ctx context.Context) {
 		slowdown = voterSlowdown
 	}
 	if worked := p.worked + readThreadTime() - p.threadTime; worked >= minWorkDuration {
+		p.store.checkpointCPUTime.Add(int64(worked))
 		p.store.restUnlessLoaded(ctx, time.Duration(slowdown*float64(worked))-time.Since(p.resumedAt))
 		p.resumedAt, p.worked, p.threadTime = time.Now(), 0, readThreadTime()
 	}

@@ -128,7 +128,7 @@ type Store struct {
 
 	checkpointsWritten, checkpointBytes       atomic.Uint64
 	localRepairs, chunkRepairs, scrubbedBytes atomic.Uint64
-	checkpointDuration                        atomic.Int64
+	checkpointDuration, checkpointCPUTime     atomic.Int64
 }
 
 // Open opens or creates the store in options.Directory. Damage does not fail

@@ -25,6 +25,10 @@ const (
 	guaranteedLogRate = 1.1
 	// maxFragmentGap keeps a replica that lies about its lag from stopping a staging.
 	maxFragmentGap = time.Second
+
+	// maxUnpacedSeconds is the compressed log of the batches that may ignore the window together, in seconds of the
+	// guaranteed rate. At the default it is 1 MiB, which the narrowest link carries in 1.5 s.
+	maxUnpacedSeconds = 0.42
 )
 
 // Background is the state of staging or of expiry, which wait instead of being refused.
@@ -183,8 +187,14 @@ func (l *Limiter) GetAllowance(now time.Duration, work *Background) Allowance {
 // Transaction describes a transaction that is being staged.
 type Transaction struct {
 	Load
-	// Size is the bytes to stage, before compression.
-	Size int
+	// StagedSize of its Size bytes are staged, before compression.
+	Size, StagedSize int
+	// BatchLogSize estimates the compressed size of all batches that are being staged.
+	BatchLogSize int
+	// It must be staged between StartTime and Deadline to meet its default timeout.
+	StartTime, Deadline time.Duration
+	// DelaysWrites is set while it holds a lock.
+	DelaysWrites bool
 }
 
 // IsBatch reports whether load is within a second of the guaranteed rate, so that it may be a part of a steady load.
@@ -194,8 +204,8 @@ func (l *Limiter) IsBatch(load Load) bool {
 }
 
 // GetGuaranteedAllowance returns what t may stage within the guaranteed rate, which counts requests before
-// compression. A batch is an ordinary write, and waits for no replica. A longer transaction also needs room in the
-// window: if its values do not compress, it would otherwise keep a link that was sized for JSON full until it ends.
+// compression. Values that do not compress then make four times the log that the narrowest link carries, and twice
+// that with their previous values. So t also needs room in the window, unless canIgnoreWindow.
 func (l *Limiter) GetGuaranteedAllowance(now time.Duration, t Transaction) Allowance {
 	if l.limits.SiteCount == 0 || t.getExcessVersionSize(l.limits.GuaranteedRate) > 0 {
 		return Allowance{OpenTime: math.MaxInt64}
@@ -203,10 +213,23 @@ func (l *Limiter) GetGuaranteedAllowance(now time.Duration, t Transaction) Allow
 	bytesPerSecond := float64(t.Size) / max(t.getTotalSeconds(l.limits.GuaranteedRate), 1e-9)
 	allowance := l.getBucketAllowance(now, max(l.fill.guaranteedKeys, l.fill.guaranteedBytes), bytesPerSecond).
 		intersect(l.getFixedAllowance(now, &l.staging))
-	if l.IsBatch(t.Load) {
+	if l.IsBatch(t.Load) && l.canIgnoreWindow(now, t) {
 		return allowance
 	}
 	return allowance.intersect(l.getWindowAllowance(now, &l.staging))
+}
+
+// canIgnoreWindow reports whether the batch t is staged without waiting for a replica.
+//
+// A batch within the guaranteed rate must commit, but it has its whole timeout for that. So it waits whenever that
+// keeps a replica fresh, and for no longer than its timeout allows. For example, 2.2 MB of random values in a rule set
+// take 6 s beside a site with the link for JSON, which would otherwise be 6 s behind. A writer that waits for each reply
+// thus goes at the speed of that link. One that keeps sending gets the guaranteed rate, since its batches fall behind
+// their schedules.
+func (l *Limiter) canIgnoreWindow(now time.Duration, t Transaction) bool {
+	fitsEveryLink := float64(t.BatchLogSize) <= maxUnpacedSeconds*float64(l.limits.GuaranteedRate.BytesPerSecond)
+	isBehindSchedule := float64(t.StagedSize)/float64(t.Size) < float64(now-t.StartTime)/float64(t.Deadline-t.StartTime)
+	return fitsEveryLink || isBehindSchedule || t.DelaysWrites || l.fleet.hasFixedLag
 }
 
 // ChargeGuaranteedFragment records a fragment of t that GetGuaranteedAllowance has allowed.

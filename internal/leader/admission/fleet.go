@@ -33,6 +33,11 @@ const (
 	// a replica of the previous release reports no marks, and a log that compresses very well has few.
 	maxMarkDelay = 250 * time.Millisecond
 
+	// A lag is fixed if it has stayed within maxFixedLagChange for minFixedLagDuration, with over minFixedQueueDelay.
+	// The window keeps no queue that long. And with the window full, a replica that has a quarter to spare works off
+	// several times maxFixedLagChange in that time.
+	minFixedLagDuration, maxFixedLagChange, minFixedQueueDelay = 950 * time.Millisecond, 20 * time.Millisecond, time.Second
+
 	// Blocks grow as the least spare falls from shortBlockCores to longBlockCores. A healthy one-core host
 	// stays above that range. Within it, a host is late for lack of CPU, and that outweighs the wait for a
 	// longer block; see journal/live-path.md.
@@ -57,6 +62,10 @@ type fleetState struct {
 	spareCores float64
 	// prefetchPosition is the least of any replica.
 	prefetchPosition block.PrefetchPosition
+	// settledLag is the longest lag at settledAt, and hasFixedLag is set if that has not changed since. Such a lag is no
+	// queue of the log, so waiting does not shorten it. A backlog of checkpoints has it, or a replica that lies.
+	settledLag, settledAt time.Duration
+	hasFixedLag           bool
 	// paths holds the delay between the leader and each sender's subtree, by sender.
 	paths map[string]path
 }
@@ -66,9 +75,10 @@ type path struct{ delay, reportedAt time.Duration }
 // readReports takes the current report of each sender. lightDuration is the time since the last call if the log was
 // light, and otherwise 0: a queue that stands for minutes must not pass for a usual delay.
 func (f *fleetState) readReports(now, lightDuration time.Duration, reports []lag.Report) {
+	hadReports := f.slowestReplica != ""
 	*f = fleetState{
 		pathDelay: minPathDelay, confirmedTime: now - minPathDelay, spareCores: math.Inf(1),
-		usualQueueDelay: f.usualQueueDelay, paths: f.paths,
+		usualQueueDelay: f.usualQueueDelay, paths: f.paths, settledLag: f.settledLag, settledAt: f.settledAt,
 	}
 	maxRise := time.Duration(pathDelayRise * float64(lightDuration))
 	if len(reports) == 0 {
@@ -93,6 +103,12 @@ func (f *fleetState) readReports(now, lightDuration time.Duration, reports []lag
 		leastLogTime = min(leastLogTime, time.Duration(report.LogTime))
 	}
 	f.missingMarkDelay = max(leastLogTime-f.confirmedTime-maxMarkDelay, 0)
+	if longestLag := now - leastLogTime; !hadReports { // A first report is no change.
+		f.settledLag, f.settledAt = longestLag, now-minFixedLagDuration
+	} else if (longestLag - f.settledLag).Abs() > maxFixedLagChange {
+		f.settledLag, f.settledAt = longestLag, now
+	}
+	f.hasFixedLag = f.queueDelay > minFixedQueueDelay && now-f.settledAt >= minFixedLagDuration
 	maps.DeleteFunc(f.paths, func(_ string, known path) bool { return now-known.reportedAt > historyDuration })
 	weight := computeWeight(lightDuration, usualQueueDuration)
 	f.usualQueueDelay += time.Duration(float64(min(f.queueDelay, maxUsualQueueDelay)-f.usualQueueDelay) * weight)

@@ -38,6 +38,8 @@ type fleet struct {
 	sealTimes       []time.Duration
 	// dueWriteCount is the fraction of a write that is left over from the previous step.
 	dueWriteCount float64
+	// writeRatio is the compression ratio of the writes.
+	writeRatio float64
 	// unstagedSize bytes, which compress by stagedRatio, wait to be staged.
 	unstagedSize int
 	stagedRatio  float64
@@ -80,7 +82,7 @@ type reportInFlight struct {
 // newFleet returns a fleet with one replica for each rate, after all have become current.
 func newFleet(t *testing.T, rates ...float64) *fleet {
 	voter := peer.Info{Name: "voter", Role: peer.Voter, Address: netip.MustParseAddrPort("127.0.0.1:1")}
-	f := &fleet{T: t, Limiter: NewLimiter(0), voter: lag.NewCore(voter)}
+	f := &fleet{T: t, Limiter: NewLimiter(0), voter: lag.NewCore(voter), writeRatio: ordinaryRatio}
 	f.setScale(1)
 	for i, rate := range rates {
 		replica := &simulatedReplica{name: fmt.Sprint("site-", i), rate: rate, coreCount: 4}
@@ -114,7 +116,7 @@ func (f *fleet) offerLoad(duration time.Duration, rate float64) (acceptedShare f
 		f.dueWriteCount -= float64(dueCount)
 		offeredCount, acceptedCount = offeredCount+dueCount, acceptedCount+f.admitWrites("writer", dueCount)
 		f.stageFragment()
-		f.sealBlock(ordinaryRatio)
+		f.sealBlock(f.writeRatio)
 		f.advanceFleet()
 	}
 	return float64(acceptedCount) / float64(offeredCount)
@@ -133,7 +135,7 @@ func (f *fleet) admitWrites(tokenName string, count int) int {
 		f.ChargeWrite(f.now, account, permit, load)
 		f.RecordUnstaged(f.now, account, load)
 		if f.AddUsage(account, load.ChangeSize, someOps[:writeKeyCount]); account.size >= FullBlockSize {
-			f.sealBlock(ordinaryRatio)
+			f.sealBlock(f.writeRatio)
 		}
 	}
 	return count
@@ -141,7 +143,7 @@ func (f *fleet) admitWrites(tokenName string, count int) int {
 
 func (f *fleet) stageFragment() {
 	if allowance := f.GetAllowance(f.now, f.GetStaging()); f.unstagedSize > 0 && allowance.OpenTime <= f.now {
-		f.sealBlock(ordinaryRatio)
+		f.sealBlock(f.writeRatio)
 		size := min(f.unstagedSize, int(allowance.GetSize()))
 		f.AddUsage(&f.GetStaging().Account, size, someOps[:min(size/keySize, len(someOps))])
 		f.unstagedSize -= size

@@ -86,14 +86,18 @@ type Account struct {
 	writeRateTokenCreatedAt time.Time
 	// unconfirmed is the account's part of the window.
 	unconfirmed time.Duration
-	// size and keyCount are the usage in the open block.
-	size, keyCount int
+	// size and keyCount are the usage in the open block, and changeSize the Load.ChangeSize of its unstaged writes.
+	size, keyCount, changeSize int
+	// costPerChangeByte is the cost of the account's last block in seconds, over its changeSize. The guaranteed rate
+	// counts that until floodingUntil.
+	costPerChangeByte float64
+	floodingUntil     time.Duration
 }
 
 // Usage is the part of one block that an account pays for.
 type Usage struct {
-	account        *Account
-	size, keyCount int
+	account                    *Account
+	size, keyCount, changeSize int
 	// attachedSize is the compressed size of attachments, and 0 for any other usage.
 	attachedSize int
 }
@@ -233,8 +237,8 @@ func (l *Limiter) AddUsage(account *Account, size int, ops []kv.Op) {
 func (l *Limiter) TakeUsages() []Usage {
 	usages := make([]Usage, len(l.chargedAccounts))
 	for i, account := range l.chargedAccounts {
-		usages[i] = Usage{account: account, size: account.size, keyCount: account.keyCount}
-		account.size, account.keyCount = 0, 0
+		usages[i] = Usage{account: account, size: account.size, keyCount: account.keyCount, changeSize: account.changeSize}
+		account.size, account.keyCount, account.changeSize = 0, 0, 0
 	}
 	if attached := l.openAttachments; attached.CompressedSize > 0 {
 		usages = append(usages, Usage{
@@ -282,6 +286,10 @@ func (l *Limiter) ChargeBlock(now, blockTime time.Duration, usages []Usage, comp
 			l.expiry.recordDensity(used, compressedShare)
 		default:
 			l.writeRate.cost += cost
+			if used.changeSize > 0 {
+				// The bound keeps the records of one tiny write from making the next large one expensive.
+				used.account.costPerChangeByte = cost.Seconds() / float64(max(used.changeSize, used.size/(1+freeVersionFactor)))
+			}
 			addDebt(&used.account.fixed, now, fixedSeconds/tokenShare)
 			addBoundedDebt(&used.account.lightUse, now, fixedBurst, fixedSeconds/lightShare)
 			addBoundedDebt(&used.account.pace, now, paceBurst, cost.Seconds()/l.window.getPace(&l.fleet))

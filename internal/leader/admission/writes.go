@@ -23,6 +23,10 @@ const (
 	lightShare, lightBurstShare = 0.1, 2
 	// resumedBurstShare keeps the writes that have waited for a lock from getting a new write refused.
 	resumedBurstShare = 0.5
+	// A token counts as flooding for floodDuration after a refusal, which covers the pauses of clients and forwarders.
+	floodDuration = 3 * time.Second
+	// A steady load runs at most floodBurst ahead of the guaranteed rate when a host stalls.
+	floodBurst = guaranteedBurst / 3
 	// writeRateBurst is how far a token may run ahead of its own WriteRate.
 	writeRateBurst = time.Second
 )
@@ -80,6 +84,7 @@ func (l *Limiter) AdmitWrite(now time.Duration, account *Account, token *system.
 		return PermitNone, errcode.New(errcode.Overloaded,
 			"writes exceed the limit that applies while no site reports its lag; retry later")
 	default:
+		account.floodingUntil = now + floodDuration
 		return PermitNone, errcode.New(errcode.Overloaded,
 			"writes exceed the rate at which the sites apply them; `epilog status` names the slowest; retry later")
 	}
@@ -129,7 +134,7 @@ func (l *Limiter) ChargeWrite(now time.Duration, account *Account, permit Permit
 	charge := func(debtor *bucket, seconds float64, maxDebt time.Duration) {
 		*debtor = max(*debtor, now+min(max(*debtor-now, 0)+convertSeconds(seconds), maxDebt))
 	}
-	keySeconds, byteSeconds := load.getSeconds(l.limits.GuaranteedRate)
+	keySeconds, byteSeconds := l.getGuaranteedSeconds(now, account, load)
 	charge(&account.guaranteedKeys, keySeconds, maxDebt)
 	charge(&account.guaranteedBytes, byteSeconds, maxDebt)
 	// The other tokens keep a fifth of the burst.
@@ -137,10 +142,32 @@ func (l *Limiter) ChargeWrite(now time.Duration, account *Account, permit Permit
 	charge(&l.total.guaranteedBytes, byteSeconds*tokenShare, maxDebt/5*4)
 }
 
+// getGuaranteedSeconds returns what a write of account takes of the guaranteed rate, by its keys and by its size.
+//
+// That rate counts requests, so values that do not compress make four times the log that the narrowest link carries.
+// A load within the rate is accepted even so. A flood is refused in part anyway, and must not cost a site its
+// freshness. So a flooding token pays for the log that its writes make, unless waiting would help no site.
+func (l *Limiter) getGuaranteedSeconds(now time.Duration, account *Account, load Load) (keySeconds, byteSeconds float64) {
+	keySeconds, byteSeconds = load.getSeconds(l.limits.GuaranteedRate)
+	if l.isFlooding(now, account) && !l.fleet.hasFixedLag {
+		byteSeconds = max(byteSeconds, float64(load.ChangeSize)*account.costPerChangeByte/guaranteedLogRate)
+	}
+	return keySeconds, byteSeconds
+}
+
+// isFlooding reports whether account has been refused, or is about to be. The whole burst of values that do not
+// compress is 3.4 s of cost, so waiting for the first refusal would be too late for a site that is still fresh.
+func (l *Limiter) isFlooding(now time.Duration, account *Account) bool {
+	isAheadOfRate := max(account.guaranteedKeys, account.guaranteedBytes) > now+floodBurst
+	endangersSite := l.window.unconfirmed > maxWindow && l.fleet.queueDelay < maxWindow
+	return now < account.floodingUntil || isAheadOfRate && endangersSite
+}
+
 // RecordUnstaged takes the load of a transaction that is sequenced without staging, whatever its permit. Staging
 // gets what those leave of the guaranteed rate, so it never causes their refusal.
 func (l *Limiter) RecordUnstaged(now time.Duration, account *Account, load Load) {
 	l.chargeFill(now, load, 1)
+	account.changeSize += load.ChangeSize
 	if size := load.getExcessVersionSize(l.limits.GuaranteedRate); size > 0 && !l.hasWindowRoom(now, account) {
 		l.ChargeWrite(now, account, PermitGuaranteed, Load{ChangeSize: size})
 	}

@@ -7,6 +7,9 @@ import (
 	"github.com/hulvane/epilog/internal/leader/admission"
 )
 
+// commitAllowance is the part of a write's timeout that is left for all but its staging.
+const commitAllowance = time.Second
+
 // maxStagingInFlightSize leaves most of the in-flight limit to ordinary writes, which
 // also bounds how long they queue behind fragments for the disks.
 const maxStagingInFlightSize = maxInFlightSize / 8
@@ -41,9 +44,10 @@ func (c *Core) nextExpiryTime() (at time.Duration, hasWork bool) {
 
 func (c *Core) nextStagingTime() (at time.Duration, hasWork bool) {
 	at = math.MaxInt64
+	batchLogSize := c.estimateBatchLogSize()
 	for _, j := range c.jobs.list {
 		if c.jobs.canStage(j) {
-			at, hasWork = min(at, c.getGuaranteedAllowance(j).OpenTime), true
+			at, hasWork = min(at, c.getGuaranteedAllowance(j, batchLogSize).OpenTime), true
 		}
 	}
 	if !hasWork || c.inFlightSize >= maxStagingInFlightSize {
@@ -55,11 +59,27 @@ func (c *Core) nextStagingTime() (at time.Duration, hasWork bool) {
 // describeTransaction requires that j has operations to stage.
 func (j *job) describeTransaction() admission.Transaction {
 	d := j.getStagingDecision()
-	return admission.Transaction{Load: d.load, Size: d.size}
+	return admission.Transaction{
+		Load: d.load, Size: d.size, StagedSize: j.staging.size,
+		StartTime: j.startTime, Deadline: j.startTime + j.maxStagingDuration, DelaysWrites: j.lock == lockHeld,
+	}
 }
 
-func (c *Core) getGuaranteedAllowance(j *job) admission.Allowance {
-	return c.limiter.GetGuaranteedAllowance(c.now, j.describeTransaction())
+// estimateBatchLogSize returns admission.Transaction.BatchLogSize.
+func (c *Core) estimateBatchLogSize() (size int) {
+	for _, j := range c.jobs.list {
+		if d := j.getStagingDecision(); j.hasOpsToStage() && c.limiter.IsBatch(d.load) {
+			size += int(float64(d.size) * (1 - d.compressionSaving))
+		}
+	}
+	return size
+}
+
+// getGuaranteedAllowance takes the result of estimateBatchLogSize.
+func (c *Core) getGuaranteedAllowance(j *job, batchLogSize int) admission.Allowance {
+	transaction := j.describeTransaction()
+	transaction.BatchLogSize = batchLogSize
+	return c.limiter.GetGuaranteedAllowance(c.now, transaction)
 }
 
 // addBackgroundWork adds the expiry, the fragment and the migration that are due to the open block. usedShare is

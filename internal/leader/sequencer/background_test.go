@@ -120,12 +120,11 @@ func TestSeriesOfIncompressibleBatchesLeavesTheSiteFresh(t *testing.T) {
 	t.Parallel()
 	ops := buildPuts("set/", 1000, 740)
 	site := startVersionedSite(t, ops)
-	site.rate *= versionedRandomLinkFactor
 	for range 3 {
 		site.submitRequest(txn.Request{Ops: ops})
 	}
 	site.runBesideWrites(0, func() bool { return len(site.core.jobs.list) == 0 })
-	if site.maxLag > time.Second/2 {
-		t.Errorf("lag = %v, expected at most 500ms", site.maxLag)
+	if site.maxLag > 3*time.Second {
+		t.Errorf("lag = %v, expected at most 3s", site.maxLag)
 	}
 }

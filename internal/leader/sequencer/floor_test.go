@@ -276,10 +276,47 @@ func TestSingleIncompressibleBatchLeavesTheSiteFresh(t *testing.T) {
 		t.Run(name, func(t *testing.T) {
 			t.Parallel()
 			site := startVersionedSite(t, buildPuts("set/", 3000, 740))
-			site.rate *= versionedRandomLinkFactor
 			site.stageBesideWrites(test.writeCount, buildPuts(test.prefix, test.batchSize, 739))
-			if site.maxLag > time.Second/2 {
-				t.Errorf("lag = %v, expected at most 500ms", site.maxLag)
+			if site.maxLag > 2*time.Second {
+				t.Errorf("lag = %v, expected at most 2s", site.maxLag)
+			}
+		})
+	}
+}
+
+func TestIncompressibleBatchHardlyDelaysASiteWithTheLinkForIt(t *testing.T) {
+	t.Parallel()
+	site := startVersionedSite(t, buildPuts("set/", 3000, 740))
+	site.rate *= versionedRandomLinkFactor
+	site.stageBesideWrites(0, buildPuts("set/", 3000, 739))
+	if site.maxLag > time.Second/2 {
+		t.Errorf("lag = %v, expected at most 500ms", site.maxLag)
+	}
+}
+
+func TestIncompressibleBatchesOfWaitingWritersLeaveTheSiteFresh(t *testing.T) {
+	const duration, maxLag = 8 * time.Second, 2500 * time.Millisecond
+	for _, test := range []struct {
+		prefix                 string
+		batchSize, writerCount int
+	}{{"set/", 3000, 1}, {"other/", 3000, 1}, {"other/", 1200, 2}, {"other/", 200, 12}} {
+		t.Run(fmt.Sprint(test), func(t *testing.T) {
+			t.Parallel()
+			site := startVersionedSite(t, buildPuts("set/", 3000, 740))
+			ops, end := buildPuts(test.prefix, test.batchSize*test.writerCount, 739), site.now+duration
+			var writes []*Submission
+			lastWrites := make([]*Submission, test.writerCount)
+			site.runBesideWrites(0, func() bool {
+				for i, last := range lastWrites {
+					if site.now < end && (last == nil || site.hasReply(last)) {
+						lastWrites[i] = site.submitRequest(txn.Request{Ops: ops[i*test.batchSize:][:test.batchSize]})
+						writes = append(writes, lastWrites[i])
+					}
+				}
+				return site.now >= end && site.checkCommitted(lastWrites) == nil || site.now >= 3*end
+			})
+			if site.requireCommitted(writes); site.maxLag > maxLag {
+				t.Errorf("lag = %v after %d batches, expected at most %v", site.maxLag, len(writes), maxLag)
 			}
 		})
 	}

@@ -68,6 +68,8 @@ type job struct {
 	undoID string
 	// lastAwaitedTime is when a client was last seen waiting.
 	startTime, lastAwaitedTime time.Duration
+	// maxStagingDuration is the default timeout of the request, less commitAllowance.
+	maxStagingDuration time.Duration
 
 	phase jobPhase
 	// evaluation is the latest one, issued at evaluationTime. hasConflict is set once a
@@ -200,6 +202,7 @@ func (c *Core) addJob(evaluation Evaluation) {
 
 		hasConditionConflict: true,
 		needsSchemaCheck:     evaluation.schemaBudget.IsExhausted(),
+		maxStagingDuration:   txn.EstimateTimeout(submission.Request.Size(), submission.countOps()) - commitAllowance,
 	}
 	c.jobs.addedCount++
 	added.undoID = fmt.Sprintf("%d.%d.%d", c.head.History, c.head.Sequence+1, c.jobs.addedCount)

@@ -160,7 +160,8 @@ func (c *Core) SetBacklogged(isBacklogged bool) { c.jobs.isPaused = isBacklogged
 // Within the guaranteed rate, batches are ordinary writes. Beside a longer transaction, one of them gets a
 // fragment of its own, so it takes neither the turn nor the allowance of that transaction.
 func (c *Core) stageFragments() (usedShare float64) {
-	isGuaranteed := func(j *job) bool { return c.now >= c.getGuaranteedAllowance(j).OpenTime }
+	batchLogSize := c.estimateBatchLogSize()
+	isGuaranteed := func(j *job) bool { return c.now >= c.getGuaranteedAllowance(j, batchLogSize).OpenTime }
 	isLong := func(j *job) bool { return !c.limiter.IsBatch(j.getStagingDecision().load) }
 	staging, allowance := &c.limiter.GetStaging().Account, c.getStagingAllowance()
 	isOpen := c.now >= allowance.OpenTime
@@ -201,7 +202,7 @@ func (c *Core) stageFragment(
 	j.staging.lastSequence = c.head.Sequence + 1
 	c.jobs.lastSequenceByToken[j.evaluation.writer.Name] = j.staging.lastSequence
 	if isGuaranteed {
-		allowance = allowance.Unite(c.getGuaranteedAllowance(j))
+		allowance = allowance.Unite(c.getGuaranteedAllowance(j, c.estimateBatchLogSize()))
 	}
 	fragment, size := j.staging.takeFragment(j.getLoggableOps(), c.getFragmentLimit(allowance))
 	c.open.body.Fragments = append(c.open.body.Fragments, fragment)

@@ -103,7 +103,7 @@ func (c *Core) SetPrefetch(position block.PrefetchPosition, isOpen bool) {
 }
 
 // IsBelowGuaranteedRate reports whether the local replica has been too slow, and has not since proved otherwise.
-func (c *Core) IsBelowGuaranteedRate() bool { return c.meter.shortfall.hasShortfall }
+func (c *Core) IsBelowGuaranteedRate() bool { return c.meter.shortfall.hasAlarm }
 
 // ReceiveReport records the datagram payload from the authenticated node sender.
 func (c *Core) ReceiveReport(now time.Duration, sender string, payload []byte) error {

@@ -38,6 +38,8 @@ type Progress struct {
 	IsCatchingUp     bool
 	// IsBacklogged is set while the log arrives faster than the store checkpoints it.
 	IsBacklogged bool
+	// CheckpointCPUTime is the processor time that checkpoints have had so far.
+	CheckpointCPUTime time.Duration
 	// SpareCores is the host's sustained spare CPU.
 	SpareCores float64
 	// AppliedBytes counts the compressed log that the replica has applied. GuaranteedBytesPerSecond is the
@@ -58,21 +60,24 @@ type meter struct {
 	offsets      [2]time.Duration
 	spareCores   float64
 	isBacklogged bool
+	backlog      backlogDetector
 	shortfall    shortfallDetector
 }
 
 func (m *meter) addSample(now time.Duration, progress Progress) {
-	isFollowing := now-m.receivedAt <= cutOffTimeout && now-progress.AppliedAt <= stallTimeout &&
-		!progress.IsCatchingUp
+	// A replica that has dropped out of the live log only because that was too heavy continues to count.
+	isReturning := progress.IsCatchingUp && !m.shortfall.isCarryingRate
+	isFollowing := now-m.receivedAt <= cutOffTimeout && now-progress.AppliedAt <= stallTimeout && !isReturning
 	if progress.KnownHead != m.knownHead || progress.ShardCount != m.shardCount {
 		m.knownHead, m.shardCount, m.receivedAt = progress.KnownHead, progress.ShardCount, now
 	}
 	isCurrent := progress.IsStalenessKnown && progress.Staleness <= maxCurrentStaleness
 	m.isKeepingUp = isFollowing && (m.isKeepingUp || isCurrent)
 	offset := time.Duration(progress.BlockTime) - max(progress.AppliedAt, now-maxBlockGap)
+	m.backlog.addSample(now, progress.IsBacklogged, progress.CheckpointCPUTime)
 	m.shortfall.addSample(shortfallSample{
 		at: now, offset: offset, appliedBytes: progress.AppliedBytes, isKeepingUp: m.isKeepingUp,
-		isStale: progress.IsStalenessKnown && !isCurrent,
+		isStale: progress.IsStalenessKnown && !isCurrent, isBacklogOverdue: m.backlog.isOverdue,
 	}, progress.GuaranteedBytesPerSecond)
 	if m.isBacklogged = progress.IsBacklogged; m.isBacklogged {
 		offset -= backlogLag

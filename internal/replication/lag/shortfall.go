@@ -22,8 +22,14 @@ const (
 // Several seconds of heavy loss look the same, and a light load afterwards cannot prove the replica's capacity. So
 // after its first shortfall a replica counts again as soon as it is current. Otherwise the next flood would leave a
 // healthy replica behind. Only a repeated shortfall excludes a replica that is current.
+//
+// The guaranteed rate counts bytes before compression, so values that do not compress make four times its usual log.
+// A replica that falls behind on those, but applies at least the usual log, has no shortfall. It
+// raises the alarm, and continues to count. Otherwise the leader would speed up, and the replica would never recover.
 type shortfallDetector struct {
-	hasShortfall bool
+	hasAlarm, hasShortfall bool
+	// isCarryingRate is set if the replica has applied at least the usual log of the guaranteed rate in the last period.
+	isCarryingRate bool
 	// hasRecovered is set once the replica has been current during the shortfall, and isRepeated if it has
 	// fallen behind again since.
 	hasRecovered, isRepeated bool
@@ -40,10 +46,18 @@ type shortfallSample struct {
 	appliedBytes uint64
 	// isStale is set if the replica is outside the promise, and isKeepingUp if it follows the live log.
 	isStale, isKeepingUp bool
+	// isBacklogOverdue is the result of the backlogDetector.
+	isBacklogOverdue bool
 }
 
 // addSample takes the compressed bytes a second of the guaranteed rate.
 func (d *shortfallDetector) addSample(sample shortfallSample, guaranteedBytesPerSecond float64) {
+	d.isCarryingRate = d.isCarryingRate && sample.isKeepingUp
+	if sample.isBacklogOverdue {
+		d.recordShortfall()
+		d.lastStaleAt, d.periodStart = sample.at, sample
+		return
+	}
 	if sample.isStale {
 		d.lastStaleAt = sample.at
 	} else if d.hasShortfall && sample.isKeepingUp {
@@ -63,14 +77,22 @@ func (d *shortfallDetector) addSample(sample shortfallSample, guaranteedBytesPer
 	appliedRate := float64(sample.appliedBytes-start.appliedBytes) / (sample.at - start.at).Seconds()
 	// The rated load is a tenth below the guaranteed rate, and must be able to clear a shortfall.
 	hasCarriedRate := !isFallingBehind && appliedRate >= 0.85*guaranteedBytesPerSecond
+	d.isCarryingRate = appliedRate >= guaranteedBytesPerSecond
 	switch {
+	case sample.isStale && d.isCarryingRate:
+		d.hasAlarm = d.hasAlarm || isFallingBehind
+		d.hasShortfall, d.hasRecovered, d.isRepeated = false, false, false
 	case sample.isStale:
 		if isFallingBehind {
-			d.hasShortfall, d.isRepeated = true, d.hasRecovered
+			d.recordShortfall()
 		}
 	case hasCarriedRate || sample.at-d.lastStaleAt >= shortfallHoldDuration:
-		d.hasShortfall, d.hasRecovered, d.isRepeated = false, false, false
+		d.hasAlarm, d.hasShortfall, d.hasRecovered, d.isRepeated = false, false, false, false
 	}
+}
+
+func (d *shortfallDetector) recordShortfall() {
+	d.hasAlarm, d.hasShortfall, d.isRepeated, d.isCarryingRate = true, true, d.hasRecovered, false
 }
 
 // isExcluded reports whether the leader should not wait for the replica.

@@ -10,6 +10,10 @@ type slowReplica struct {
 	meter
 	now, lag     time.Duration
 	appliedBytes float64
+	// Its checkpoints get checkpointCores, which add up to checkpointCPUTime.
+	hasBacklog        bool
+	checkpointCores   float64
+	checkpointCPUTime time.Duration
 }
 
 func (r *slowReplica) runFor(duration time.Duration, logRate, capacity float64) {
@@ -21,6 +25,8 @@ func (r *slowReplica) runFor(duration time.Duration, logRate, capacity float64) 
 		r.appliedBytes += appliedTime.Seconds() * logRate * guaranteedBytesPerSecond
 		progress := buildProgress(r.now, r.lag)
 		progress.AppliedBytes, progress.GuaranteedBytesPerSecond = uint64(r.appliedBytes), guaranteedBytesPerSecond
+		r.checkpointCPUTime += time.Duration(r.checkpointCores * float64(SampleInterval))
+		progress.IsBacklogged, progress.CheckpointCPUTime = r.hasBacklog, r.checkpointCPUTime
 		r.addSample(r.now, progress)
 	}
 }

@@ -1,0 +1,65 @@
+package admission
+
+import (
+	"math/rand/v2"
+	"testing"
+	"time"
+)
+
+// newLossyFleet returns a fleet whose writes do not compress. The link of its second replica carries between
+// minRate and twice that, and changes each second. It carries the rated load, but not the guaranteed rate of such values.
+func newLossyFleet(t *testing.T, seed uint64, minRate float64) *fleet {
+	const maxLiveLag = 10 * time.Second
+	random, f := rand.New(rand.NewPCG(seed, 0)), newFleet(t, 50, minRate)
+	f.writeRatio, f.isReportLost = 1, func() bool { return random.Float64() < 0.05 }
+	lossy := f.replicas[1]
+	f.beforeStep = func() {
+		if f.now%time.Second == 0 {
+			lossy.rate = minRate * (1 + random.Float64())
+		}
+		lag := f.now - f.sealTimes[lossy.appliedCount]
+		lossy.isCatchingUp = lag > maxLiveLag || lossy.isCatchingUp && lag > time.Second
+	}
+	return f
+}
+
+func TestIncompressibleFloodLeavesALossySiteFresh(t *testing.T) {
+	const maxLag = 2700 * time.Millisecond
+	for seed := range uint64(20) {
+		minRate, offeredRate := 1.25+float64(seed%4)/4, []float64{2, 3, 10, 100, 4}[seed%5]
+		f := newLossyFleet(t, seed, minRate)
+		acceptedRate := offeredRate * f.offerLoad(time.Minute, offeredRate) * ordinaryRatio
+		if f.maxLag > maxLag || acceptedRate < minRate {
+			t.Errorf("seed %d: accepted a log of %.2f rated loads with a lag of %v, expected at least %.2f and at most %v",
+				seed, acceptedRate, f.maxLag, minRate, maxLag)
+		}
+	}
+}
+
+func TestSiteThatCarriesTheRatedLoadLimitsStagingHoweverFarItIsBehind(t *testing.T) {
+	for seed := range uint64(20) {
+		f := newLossyFleet(t, seed, 1.25+float64(seed%4)/4)
+		if share := f.offerLoad(time.Duration(25+seed)*time.Second, 1); share != 1 || f.maxLag < 3*time.Second {
+			t.Fatalf("seed %d: accepted %.2f of the rated load with a lag of %v, expected all and over 3s",
+				seed, share, f.maxLag)
+		}
+		if !f.replicas[1].core.IsBelowGuaranteedRate() {
+			t.Errorf("seed %d: no alarm at a lag of %v", seed, f.maxLag)
+		}
+		f.writeRatio, f.unstagedSize, f.stagedRatio = ordinaryRatio, 1<<30, 1
+		f.offerLoad(3*time.Minute, 0.1)
+		f.maxLag = 0
+		if f.offerLoad(10*time.Second, 0.1); f.maxLag > 2*time.Second {
+			t.Errorf("seed %d: lag = %v during a staging, expected at most 2s", seed, f.maxLag)
+		}
+	}
+}
+
+func TestGuaranteedRateReturnsAfterAnIncompressibleFlood(t *testing.T) {
+	f := newLossyFleet(t, 1, 1.5)
+	f.offerLoad(10*time.Second, 10)
+	f.offerLoad(5*time.Second, 0.1)
+	if share := f.offerLoad(10*time.Second, 1); share != 1 {
+		t.Errorf("accepted %.2f of the rated load, expected all", share)
+	}
+}
