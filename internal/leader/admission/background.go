@@ -29,6 +29,9 @@ const (
 	// maxUnpacedSeconds is the compressed log of the batches that may ignore the window together, in seconds of the
 	// guaranteed rate. At the default it is 1 MiB, which the narrowest link carries in 1.5 s.
 	maxUnpacedSeconds = 0.42
+	// A flood leaves batchReserveShare of the guaranteed rate to the other tokens, and a fifth of its burst, which that
+	// share pays off in maxBatchReserveDebt.
+	batchReserveShare, maxBatchReserveDebt = 1 - tokenShare, 2 * guaranteedBurst
 )
 
 // Background is the state of staging or of expiry, which wait instead of being refused.
@@ -67,6 +70,8 @@ type fillBuckets struct {
 	link bucket
 	// guaranteedLog counts the cost of the log. The other two count requests, as the guaranteed rate of writes does.
 	guaranteedLog, guaranteedKeys, guaranteedBytes bucket
+	// batchReserve counts only the batches for which canUseBatchReserve holds.
+	batchReserve bucket
 }
 
 // GetStaging returns the state of large transactions and of the migration.
@@ -187,6 +192,8 @@ func (l *Limiter) GetAllowance(now time.Duration, work *Background) Allowance {
 // Transaction describes a transaction that is being staged.
 type Transaction struct {
 	Load
+	// Account is that of its token.
+	Account *Account
 	// StagedSize of its Size bytes are staged, before compression.
 	Size, StagedSize int
 	// BatchLogSize estimates the compressed size of all batches that are being staged.
@@ -211,8 +218,11 @@ func (l *Limiter) GetGuaranteedAllowance(now time.Duration, t Transaction) Allow
 		return Allowance{OpenTime: math.MaxInt64}
 	}
 	bytesPerSecond := float64(t.Size) / max(t.getTotalSeconds(l.limits.GuaranteedRate), 1e-9)
-	allowance := l.getBucketAllowance(now, max(l.fill.guaranteedKeys, l.fill.guaranteedBytes), bytesPerSecond).
-		intersect(l.getFixedAllowance(now, &l.staging))
+	allowance := l.getBucketAllowance(now, max(l.fill.guaranteedKeys, l.fill.guaranteedBytes), bytesPerSecond)
+	if l.canUseBatchReserve(now, t) {
+		allowance = allowance.Unite(l.getBucketAllowance(now, l.fill.batchReserve-maxBatchReserveDebt, bytesPerSecond))
+	}
+	allowance = allowance.intersect(l.getFixedAllowance(now, &l.staging))
 	if l.IsBatch(t.Load) && l.canIgnoreWindow(now, t) {
 		return allowance
 	}
@@ -232,7 +242,24 @@ func (l *Limiter) canIgnoreWindow(now time.Duration, t Transaction) bool {
 	return fitsEveryLink || isBehindSchedule || t.DelaysWrites || l.fleet.hasFixedLag
 }
 
+// canUseBatchReserve reports whether t is a batch beside the flood of another token.
+//
+// Staging gets what small writes leave of the guaranteed rate, and a flood leaves nothing. So t gets what its changes
+// would get as small writes, and is charged to the guaranteed rate of all writes as they would be. The flood then
+// yields, and the sum stays within that rate.
+func (l *Limiter) canUseBatchReserve(now time.Duration, t Transaction) bool {
+	return now < l.total.floodingUntil && now >= t.Account.floodingUntil && l.IsBatch(t.Load)
+}
+
 // ChargeGuaranteedFragment records a fragment of t that GetGuaranteedAllowance has allowed.
 func (l *Limiter) ChargeGuaranteedFragment(now time.Duration, t Transaction, size int) {
-	l.chargeFill(now, t.Load, float64(size)/float64(t.Size))
+	share := float64(size) / float64(t.Size)
+	l.chargeFill(now, t.Load, share)
+	if l.canUseBatchReserve(now, t) {
+		keySeconds, byteSeconds := t.getSeconds(l.limits.GuaranteedRate)
+		addDebt(&l.total.guaranteedKeys, now, keySeconds*tokenShare*share)
+		addDebt(&l.total.guaranteedBytes, now, byteSeconds*tokenShare*share)
+		addBoundedDebt(&l.fill.batchReserve, now, maxBatchReserveDebt,
+			max(keySeconds, byteSeconds)*tokenShare*share/batchReserveShare)
+	}
 }

@@ -84,7 +84,7 @@ func (l *Limiter) AdmitWrite(now time.Duration, account *Account, token *system.
 		return PermitNone, errcode.New(errcode.Overloaded,
 			"writes exceed the limit that applies while no site reports its lag; retry later")
 	default:
-		account.floodingUntil = now + floodDuration
+		account.floodingUntil, l.total.floodingUntil = now+floodDuration, now+floodDuration
 		return PermitNone, errcode.New(errcode.Overloaded,
 			"writes exceed the rate at which the sites apply them; `epilog status` names the slowest; retry later")
 	}

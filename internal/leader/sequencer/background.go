@@ -60,7 +60,7 @@ func (c *Core) nextStagingTime() (at time.Duration, hasWork bool) {
 func (j *job) describeTransaction() admission.Transaction {
 	d := j.getStagingDecision()
 	return admission.Transaction{
-		Load: d.load, Size: d.size, StagedSize: j.staging.size,
+		Load: d.load, Account: j.evaluation.writer.account, Size: d.size, StagedSize: j.staging.size,
 		StartTime: j.startTime, Deadline: j.startTime + j.maxStagingDuration, DelaysWrites: j.lock == lockHeld,
 	}
 }
