@@ -78,6 +78,15 @@ func TestFailingCheckpointsDoNotSlowTheLog(t *testing.T) {
 	requireEqual(t, "NeedsSlowerLog after the failures", s.NeedsSlowerLog(), false)
 }
 
+func TestCheckpointCountsItsCPUTime(t *testing.T) {
+	t.Parallel()
+	s, load := openStore(t, Options{Directory: t.TempDir(), minMemoryLimit: 100 << 10}), newWorkload(100_000, 100)
+	requireNoError(t, s.Apply(load.sealPuts(50_000, load.drawUniform, true)))
+	requireEqual(t, "CPU time before a checkpoint", s.GetCheckpointCPUTime(), 0)
+	requireNoError(t, s.writePendingCheckpoints(t.Context()))
+	requireEqual(t, "the checkpoint has had CPU time", s.GetCheckpointCPUTime() > 0, true)
+}
+
 func TestGenerationStaysWhileTheCatalogMayNameIt(t *testing.T) {
 	t.Parallel()
 	m, source := newModel(3), openStore(t, Options{Directory: t.TempDir()})

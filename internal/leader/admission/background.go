@@ -233,9 +233,9 @@ func (l *Limiter) GetGuaranteedAllowance(now time.Duration, t Transaction) Allow
 //
 // A batch within the guaranteed rate must commit, but it has its whole timeout for that. So it waits whenever that
 // keeps a replica fresh, and for no longer than its timeout allows. For example, 2.2 MB of random values in a rule set
-// take 6 s beside a site with the link for JSON, which would otherwise be 6 s behind. A writer that waits for each reply
-// thus goes at the speed of that link. One that keeps sending gets the guaranteed rate, since its batches fall behind
-// their schedules.
+// take 6 s beside a site with the link for JSON, which would otherwise be 6 s behind. A writer that waits for each
+// reply thus goes at the speed of that link. One that keeps sending gets the guaranteed rate, since its batches fall
+// behind their schedules.
 func (l *Limiter) canIgnoreWindow(now time.Duration, t Transaction) bool {
 	fitsEveryLink := float64(t.BatchLogSize) <= maxUnpacedSeconds*float64(l.limits.GuaranteedRate.BytesPerSecond)
 	isBehindSchedule := float64(t.StagedSize)/float64(t.Size) < float64(now-t.StartTime)/float64(t.Deadline-t.StartTime)

@@ -10,7 +10,8 @@
 // The sequencer drives a Limiter from its loop: it performs no I/O and has no timer.
 //
 // Invariants:
-//   - A load within the guaranteed rate is never refused because of a report.
+//   - A load within the guaranteed rate is never refused because of a report. A flood gets that rate as
+//     compressed log while a replica lags.
 //   - Log beyond that rate is sealed only while less than maxWindow is unconfirmed. A replica with the capacity
 //     that the guaranteed rate needs applies that much within the freshness promise, however suddenly it slows down.
 //   - No report can stop a staging, or expiry.

@@ -36,7 +36,8 @@ const (
 	// A lag is fixed if it has stayed within maxFixedLagChange for minFixedLagDuration, with over minFixedQueueDelay.
 	// The window keeps no queue that long. And with the window full, a replica that has a quarter to spare works off
 	// several times maxFixedLagChange in that time.
-	minFixedLagDuration, maxFixedLagChange, minFixedQueueDelay = 950 * time.Millisecond, 20 * time.Millisecond, time.Second
+	minFixedLagDuration, maxFixedLagChange = 950 * time.Millisecond, 20 * time.Millisecond
+	minFixedQueueDelay                     = time.Second
 
 	// Blocks grow as the least spare falls from shortBlockCores to longBlockCores. A healthy one-core host
 	// stays above that range. Within it, a host is late for lack of CPU, and that outweighs the wait for a
@@ -62,8 +63,8 @@ type fleetState struct {
 	spareCores float64
 	// prefetchPosition is the least of any replica.
 	prefetchPosition block.PrefetchPosition
-	// settledLag is the longest lag at settledAt, and hasFixedLag is set if that has not changed since. Such a lag is no
-	// queue of the log, so waiting does not shorten it. A backlog of checkpoints has it, or a replica that lies.
+	// settledLag is the longest lag at settledAt, and hasFixedLag is set if that has not changed since. Such a lag is
+	// no queue of the log, so waiting does not shorten it. A backlog of checkpoints has it, or a replica that lies.
 	settledLag, settledAt time.Duration
 	hasFixedLag           bool
 	// paths holds the delay between the leader and each sender's subtree, by sender.

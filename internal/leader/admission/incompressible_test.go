@@ -7,7 +7,7 @@ import (
 )
 
 // newLossyFleet returns a fleet whose writes do not compress. The link of its second replica carries between
-// minRate and twice that, and changes each second. It carries the rated load, but not the guaranteed rate of such values.
+// minRate and twice that, and changes each second. It cannot carry the guaranteed rate of such values.
 func newLossyFleet(t *testing.T, seed uint64, minRate float64) *fleet {
 	const maxLiveLag = 10 * time.Second
 	random, f := rand.New(rand.NewPCG(seed, 0)), newFleet(t, 50, minRate)
@@ -30,7 +30,7 @@ func TestIncompressibleFloodLeavesALossySiteFresh(t *testing.T) {
 		f := newLossyFleet(t, seed, minRate)
 		acceptedRate := offeredRate * f.offerLoad(time.Minute, offeredRate) * ordinaryRatio
 		if f.maxLag > maxLag || acceptedRate < minRate {
-			t.Errorf("seed %d: accepted a log of %.2f rated loads with a lag of %v, expected at least %.2f and at most %v",
+			t.Errorf("seed %d: accepted %.2f rated loads with a lag of %v, expected at least %.2f and at most %v",
 				seed, acceptedRate, f.maxLag, minRate, maxLag)
 		}
 	}

@@ -237,7 +237,9 @@ func (l *Limiter) AddUsage(account *Account, size int, ops []kv.Op) {
 func (l *Limiter) TakeUsages() []Usage {
 	usages := make([]Usage, len(l.chargedAccounts))
 	for i, account := range l.chargedAccounts {
-		usages[i] = Usage{account: account, size: account.size, keyCount: account.keyCount, changeSize: account.changeSize}
+		usages[i] = Usage{
+			account: account, size: account.size, keyCount: account.keyCount, changeSize: account.changeSize,
+		}
 		account.size, account.keyCount, account.changeSize = 0, 0, 0
 	}
 	if attached := l.openAttachments; attached.CompressedSize > 0 {
@@ -288,7 +290,8 @@ func (l *Limiter) ChargeBlock(now, blockTime time.Duration, usages []Usage, comp
 			l.writeRate.cost += cost
 			if used.changeSize > 0 {
 				// The bound keeps the records of one tiny write from making the next large one expensive.
-				used.account.costPerChangeByte = cost.Seconds() / float64(max(used.changeSize, used.size/(1+freeVersionFactor)))
+				changeSize := max(used.changeSize, used.size/(1+freeVersionFactor))
+				used.account.costPerChangeByte = cost.Seconds() / float64(changeSize)
 			}
 			addDebt(&used.account.fixed, now, fixedSeconds/tokenShare)
 			addBoundedDebt(&used.account.lightUse, now, fixedBurst, fixedSeconds/lightShare)

@@ -147,7 +147,9 @@ func (l *Limiter) ChargeWrite(now time.Duration, account *Account, permit Permit
 // That rate counts requests, so values that do not compress make four times the log that the narrowest link carries.
 // A load within the rate is accepted even so. A flood is refused in part anyway, and must not cost a site its
 // freshness. So a flooding token pays for the log that its writes make, unless waiting would help no site.
-func (l *Limiter) getGuaranteedSeconds(now time.Duration, account *Account, load Load) (keySeconds, byteSeconds float64) {
+func (l *Limiter) getGuaranteedSeconds(
+	now time.Duration, account *Account, load Load,
+) (keySeconds, byteSeconds float64) {
 	keySeconds, byteSeconds = load.getSeconds(l.limits.GuaranteedRate)
 	if l.isFlooding(now, account) && !l.fleet.hasFixedLag {
 		byteSeconds = max(byteSeconds, float64(load.ChangeSize)*account.costPerChangeByte/guaranteedLogRate)

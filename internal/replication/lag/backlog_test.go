@@ -28,10 +28,10 @@ func TestBacklogSlowsTheLogOnlyWhileItsCheckpointAdvances(t *testing.T) {
 			for i, next := range phases {
 				replica.hasBacklog, replica.checkpointCores = next.isBacklogged, next.checkpointCores
 				replica.runFor(next.duration, 1, 5)
-				core := Core{meter: replica.meter}
-				if replica.isCounting() != next.expectedCounting || core.IsBelowGuaranteedRate() == next.expectedCounting {
+				hasAlarm := (&Core{meter: replica.meter}).IsBelowGuaranteedRate()
+				if replica.isCounting() != next.expectedCounting || hasAlarm == next.expectedCounting {
 					t.Fatalf("after phase %d, isCounting = %t and the alarm is %t, expected %t and %t", i,
-						replica.isCounting(), core.IsBelowGuaranteedRate(), next.expectedCounting, !next.expectedCounting)
+						replica.isCounting(), hasAlarm, next.expectedCounting, !next.expectedCounting)
 				}
 			}
 		})

@@ -21,6 +21,6 @@
 //   - Reports travel only toward lower hashes, so differing member lists cause no cycle.
 //   - Only the leader records a relayed report, which takes at most maxRelayHops.
 //   - A replica sends at most one report to each recipient in each minMarkInterval.
-//   - A replica that is cut off, catching up, in maintenance or applies nothing is in no report.
-//     Nor is one that cannot carry the guaranteed rate.
+//   - A replica that is cut off, returning, in maintenance or applies nothing is in no report.
+//     Nor is one that cannot carry the guaranteed rate. None of them forwards its children's reports.
 package lag

@@ -28,7 +28,7 @@ const (
 // raises the alarm, and continues to count. Otherwise the leader would speed up, and the replica would never recover.
 type shortfallDetector struct {
 	hasAlarm, hasShortfall bool
-	// isCarryingRate is set if the replica has applied at least the usual log of the guaranteed rate in the last period.
+	// isCarryingRate is set if the replica has applied the usual log of the guaranteed rate in the last period.
 	isCarryingRate bool
 	// hasRecovered is set once the replica has been current during the shortfall, and isRepeated if it has
 	// fallen behind again since.
