@@ -67,6 +67,7 @@ entries cite, and `reports/` the full output of their runs.
 - [admission-floor](admission-floor.md): The rated load as the floor
 - [admission-spare-cpu](admission-spare-cpu.md): Pacing by spare CPU, and blocks that lag does not split
 - [admission-window](admission-window.md): A window instead of rate limits
+- [admission-incompressible](admission-incompressible.md): Freshness before the guaranteed rate
 - [admission-slow-hosts](admission-slow-hosts.md): A window that follows the slowest site
 - [refusal-pacing](refusal-pacing.md): Refusals that fill the leader's CPU
 

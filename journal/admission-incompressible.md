@@ -10,8 +10,8 @@ All figures are from the models in the tests.
 
 | Option | Verdict |
 |---|---|
-| Pace a single batch, and let a series go, as at 2d8a7d4 | Not built again. Three batches at once left the site 5.9 s behind. |
-| Pace each batch of over 1 MiB, within its timeout | It misses many smaller ones at once. It also slows a writer beside a site whose lag no waiting shortens, which was a known issue. |
+| Pace a single batch, and let a series go, as at 2d8a7d4 | Not built again. Three batches at once were an expected failure there, and unpaced they leave the site 5.9 s behind. |
+| Pace each batch of over 1 MiB, within its timeout | Not built again. It misses many smaller ones at once. It also slows a writer beside a site whose lag no waiting shortens, which was a known issue. |
 | **Pace the batches once their sum exceeds 1 MiB, within their timeouts, unless the lag is fixed** | Chosen. One batch stays within 2 s, and 1 to 12 writers that wait for each reply within 2.5 s. |
 
 A lag is fixed if it has over 1 s of queue and has not moved by 20 ms for about a second. A backlog of checkpoints looks like that, and so does a replica that lies. A real queue grows or shrinks, or jitters by a block, so a doubt falls on the side of waiting.

@@ -124,10 +124,13 @@ Each entry says who found the bug, how it showed, its cause, its fix and its tes
 - [expiry-late-under-write-limits](admission/expiry-late-under-write-limits.md): Keys expired ever later while writes were limited
 - [flood-breaks-freshness](admission/flood-breaks-freshness.md): A flood of writes left a connected site more than 3 s behind
 - [flood-delays-pausing-site](admission/flood-delays-pausing-site.md): A flood delayed a site that kept pausing and had a narrow link
+- [flood-starves-batches-of-another-token](admission/flood-starves-batches-of-another-token.md): One token's flood made another token's batches time out
 - [floor-outruns-lag-reports](admission/floor-outruns-lag-reports.md): A long transaction of incompressible versioned values delayed a site with a narrow link
 - [floor-refused-on-versioned-prefix](admission/floor-refused-on-versioned-prefix.md): The floor was refused on a versioned prefix
 - [forwarding-nodes-overload-leader](admission/forwarding-nodes-overload-leader.md): Many forwarding nodes could overload a leader that refused their writes
 - [guard-refusal-locks-prefix](admission/guard-refusal-locks-prefix.md): A percentage guard's repeated refusals locked a large prefix
+- [incompressible-batch-delays-narrow-site](admission/incompressible-batch-delays-narrow-site.md): One incompressible batch left a narrow site over 3 s behind
+- [incompressible-flood-abandons-site](admission/incompressible-flood-abandons-site.md): Under a flood of incompressible values, the leader gave up on a site and sped up
 - [lagging-site-cuts-staging-reserve](admission/lagging-site-cuts-staging-reserve.md): A lagging site took the reserved rate from large transactions
 - [large-apply-kills-each-leader](admission/large-apply-kills-each-leader.md): A large apply through a larger replica killed each leader in turn
 - [late-retry-applies-write-twice](admission/late-retry-applies-write-twice.md): The Go client retried after its request ID had expired
@@ -143,7 +146,9 @@ Each entry says who found the bug, how it showed, its cause, its fix and its tes
 - [restarted-staging-locks-prefix](admission/restarted-staging-locks-prefix.md): One put made a large publication stage everything again under its lock
 - [short-transaction-delays-site](admission/short-transaction-delays-site.md): A short incompressible transaction beside the rated load delayed a narrow site
 - [single-batch-within-floor-is-refused](admission/single-batch-within-floor-is-refused.md): A single batch within the floor was refused while one site lagged
+- [slow-disk-throttles-fleet](admission/slow-disk-throttles-fleet.md): One site's slow disk held the fleet at the guaranteed rate for good
 - [small-versioned-deletes-bypass-admission](admission/small-versioned-deletes-bypass-admission.md): Small deletes of large versioned values made a site stale
+- [starved-parent-delays-lag-reports](admission/starved-parent-delays-lag-reports.md): A starved replica made large transactions slow, and healthy sites were blamed
 - [waiting-import-blocks-forwarded-writes](admission/waiting-import-blocks-forwarded-writes.md): A waiting import blocked forwarded writes from all nodes
 
 ## Gossip and transport
