@@ -81,7 +81,9 @@ func TestFailingCheckpointsDoNotSlowTheLog(t *testing.T) {
 func TestCheckpointCountsItsCPUTime(t *testing.T) {
 	t.Parallel()
 	s, load := openStore(t, Options{Directory: t.TempDir(), minMemoryLimit: 100 << 10}), newWorkload(100_000, 100)
-	requireNoError(t, s.Apply(load.sealPuts(50_000, load.drawUniform, true)))
+	for i := range 6 {
+		requireNoError(t, s.Apply(load.sealPuts(15_000, load.drawUniform, i == 5)))
+	}
 	requireEqual(t, "CPU time before a checkpoint", s.GetCheckpointCPUTime(), 0)
 	requireNoError(t, s.writePendingCheckpoints(t.Context()))
 	requireEqual(t, "the checkpoint has had CPU time", s.GetCheckpointCPUTime() > 0, true)
