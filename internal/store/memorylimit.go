@@ -103,6 +103,9 @@ func (g *generation) stopReplayIfMemoryFull(next *block.Block) (isStopped bool) 
 	return g.isReplayIncomplete
 }
 
+// isLayerMemoryShort reports whether the layers take over half of their limit. The caller holds applyMutex.
+func (g *generation) isLayerMemoryShort() bool { return g.measureLayerMemory() > g.maxLayerMemory/2 }
+
 // CheckStopped returns ErrMemoryFull or an ErrApplyPanic while only a snapshot beyond the head lets the store continue.
 func (s *Store) CheckStopped() error {
 	g := s.lockGeneration()

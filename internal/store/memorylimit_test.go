@@ -2,9 +2,12 @@ package store
 
 import (
 	"errors"
+	"runtime/debug"
 	"testing"
+	"weak"
 
 	"github.com/hulvane/epilog/internal/model/block"
+	"github.com/hulvane/epilog/internal/store/delta"
 )
 
 func TestReplicaWithFullMemoryContinuesFromACheckpointOrASnapshot(t *testing.T) {
@@ -62,4 +65,20 @@ func TestReplicaFollowsAChangedMemoryLimit(t *testing.T) {
 	s.SetMemoryLimit(100 * smallMemoryLimit)
 	requireNoError(t, errors.Join(s.CheckStopped(), s.Apply(commit)))
 	requireEqual(t, "keys", countStagedKeys(s), 21*stagedKeyCount)
+}
+
+// It stops the collector, so it is not parallel.
+func TestSnapshotFreesTheLayersOfAFullReplicaAtOnce(t *testing.T) {
+	log, s := newStagingLog(t), openStore(t, Options{Directory: t.TempDir(), MemoryLimit: smallMemoryLimit})
+	log.stageFragments(s, 7)
+	requireNoError(t, s.Apply(log.sealCommit()))
+	var replaced []weak.Pointer[delta.Layer]
+	for _, layer := range s.generation.Load().layers {
+		replaced = append(replaced, weak.Make(layer.Layer))
+	}
+	defer debug.SetGCPercent(debug.SetGCPercent(-1))
+	log.installSnapshot(s)
+	for _, layer := range replaced {
+		requireEqual(t, "a replaced layer is freed", layer.Value() == nil, true)
+	}
 }

@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 	"math"
+	"runtime"
 	"time"
 
 	"github.com/hulvane/epilog/internal/base/fsutil"
@@ -21,8 +22,16 @@ func (s *Store) rebuildGeneration(
 ) error {
 	// A generation without a checkpoint may be behind the kept one, so it cannot replace that.
 	isProvisional := s.IsProvisional() && manifest.Position == block.Origin
-	return s.replaceGeneration(ctx, catalog{checkpoints: []*Manifest{manifest}, isProvisional: isProvisional},
+	isMemoryShort := s.lockGeneration().isLayerMemoryShort()
+	s.applyMutex.Unlock()
+	err := s.replaceGeneration(ctx, catalog{checkpoints: []*Manifest{manifest}, isProvisional: isProvisional},
 		chunkDirectory, source)
+	if err == nil && isMemoryShort {
+		// Only a collection frees the replaced layers and values. They are outside the heap, so they trigger none,
+		// and the spooled log would fill as much memory again within a second.
+		runtime.GC()
+	}
+	return err
 }
 
 // replaceGeneration is rebuildGeneration for the only checkpoint of files. It assigns files.number.

@@ -180,6 +180,7 @@ Each entry says who found the bug, how it showed, its cause, its fix and its tes
 - [suspended-site-never-recovers](gossip/suspended-site-never-recovers.md): A site with packet loss or a longer route never recovered from a full link
 - [tenth-hop-without-bound](gossip/tenth-hop-without-bound.md): A site ten hops from the voters got no bound on its staleness
 - [uplink-collapse-makes-relay-stale](gossip/uplink-collapse-makes-relay-stale.md): A relay went stale when its uplink collapsed into a deep queue
+- [write-flood-exceeds-small-memory-limit](gossip/write-flood-exceeds-small-memory-limit.md): A flood of small writes took a replica of 192 MiB past its memory limit
 
 ## Catch-up
 

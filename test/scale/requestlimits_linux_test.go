@@ -2,6 +2,7 @@ package scale_test
 
 import (
 	"context"
+	"encoding/json"
 	"fmt"
 	"io"
 	"net/http"
@@ -30,8 +31,8 @@ type limitRequest struct {
 	expectedStatus int
 }
 
-// joinElements returns the text head, then count results of format with commas between them, and then tail.
-func joinElements(head string, count int, format func(number int) string, tail string) io.Reader {
+// joinElements returns the text head, then count results of format as the elements of its last array.
+func joinElements(head string, count int, format func(number int) string) io.Reader {
 	var text strings.Builder
 	text.WriteString(head)
 	for number := range count {
@@ -40,7 +41,7 @@ func joinElements(head string, count int, format func(number int) string, tail s
 		}
 		text.WriteString(format(number))
 	}
-	return strings.NewReader(text.String() + tail)
+	return strings.NewReader(text.String() + "]}")
 }
 
 func buildPutsBody(members string, count, valueSize int) func(prefix string) io.Reader {
@@ -49,7 +50,7 @@ func buildPutsBody(members string, count, valueSize int) func(prefix string) io.
 		head := `{` + strings.ReplaceAll(members, "PREFIX", prefix) + `"ops":[`
 		return joinElements(head, count, func(number int) string {
 			return fmt.Sprintf(`{"op":"put","key":"%s%07d","value":"%s"}`, prefix, number, value)
-		}, "]}")
+		})
 	}
 }
 
@@ -58,7 +59,7 @@ func buildFreezesBody(reasonSize int) func(prefix string) io.Reader {
 	return func(prefix string) io.Reader {
 		return joinElements(`{"ops":[],"freeze":[`, 10_000, func(number int) string {
 			return fmt.Sprintf(`{"prefix":"%s%05d/","reason":"%s"}`, prefix, number, reason)
-		}, "]}")
+		})
 	}
 }
 
@@ -85,7 +86,7 @@ func listLimitRequests(markIndex uint64) []limitRequest {
 		{"most conditions", "POST /v1/txn", func(prefix string) io.Reader {
 			return joinElements(`{"ops":[],"conditions":[`, txn.MaxConditions, func(number int) string {
 				return fmt.Sprintf(`{"key":"%s%05d","mod_index":0}`, prefix, number)
-			}, "]}")
+			})
 		}, ok},
 		{"freezes over the quota", "POST /v1/txn", buildFreezesBody(2000), tooLarge},
 		{"most freezes", "POST /v1/txn", buildFreezesBody(500), ok},
@@ -113,6 +114,28 @@ func sendRoute(ctx context.Context, node *devcluster.Node, token, route string, 
 	head, _ := io.ReadAll(io.LimitReader(response.Body, 400))
 	_, _ = io.Copy(io.Discard, response.Body)
 	return response.StatusCode, string(head)
+}
+
+// listRoutesWithBody returns each POST and PUT of the node's own description, so that a new route is covered too.
+func listRoutesWithBody(t *testing.T, node *devcluster.Node) (routes []string) {
+	response, err := testutil.HTTPClient.Get("http://" + node.HTTP + "/openapi.json")
+	testutil.RequireNoError(t, err)
+	defer response.Body.Close()
+	var description struct {
+		Paths map[string]map[string]json.RawMessage
+	}
+	testutil.RequireNoError(t, json.NewDecoder(response.Body).Decode(&description))
+	for path, methods := range description.Paths {
+		for _, method := range []string{http.MethodPost, http.MethodPut} {
+			if methods[strings.ToLower(method)] != nil {
+				routes = append(routes, method+" "+strings.NewReplacer("{", "", "}", "").Replace(path))
+			}
+		}
+	}
+	if len(routes) == 0 {
+		t.Fatal("the description has no route with a body")
+	}
+	return routes
 }
 
 func TestNoRequestAtItsLimitStopsASmallLeader(t *testing.T) {
@@ -160,6 +183,16 @@ func TestNoRequestAtItsLimitStopsASmallLeader(t *testing.T) {
 			}
 			if status != request.expectedStatus {
 				t.Errorf("%s at %s = %d %s, expected %d", request.name, node.Name, status, text, request.expectedStatus)
+			}
+		}
+	}
+	// This is the most bytes and array elements of any JSON body but a transaction's.
+	element := `"` + strings.Repeat("k", 38) + `"`
+	for _, route := range listRoutesWithBody(t, leader) {
+		for _, node := range []*devcluster.Node{leader, replica} {
+			body := joinElements(`{"keys":[`, 100_000, func(int) string { return element })
+			if status, text := sendRoute(ctx, node, cluster.AdminToken, route, body); status == 0 || status >= 500 {
+				t.Errorf("%s at %s = %d %s, expected a result or a refusal", route, node.Name, status, text)
 			}
 		}
 	}

@@ -79,6 +79,9 @@ type memoryGovernor struct {
 	addresses []net.Addr
 	logger    *slog.Logger
 	warnings  rate.Sometimes
+	// ownSize is the resident size at ownSizeAt, after the last round that found no client to disconnect.
+	ownSize   int64
+	ownSizeAt time.Time
 }
 
 // governMemory runs until ctx ends. It affects the whole process.
@@ -102,7 +105,9 @@ func governMemory(ctx context.Context, served *service.Service, listeners []*lis
 			debug.SetMemoryLimit(max(collectionSize-sample.mappedSize, collectionSize/2))
 		}
 		if sample.usedSize > pressureSize || sample.residentSize > limit.Size()/100*emergencyPercent {
-			pause = g.relievePressure(pressureSize)
+			if pause = minMemoryPollInterval; g.isRoundDue(time.Now(), sample.residentSize) {
+				pause = g.relievePressure(pressureSize)
+			}
 			continue
 		}
 		if limit.HasPressure() {
@@ -120,7 +125,8 @@ func (g *memoryGovernor) relievePressure(pressureSize int64) (pause time.Duratio
 	g.releaseCaches()
 	debug.FreeOSMemory()
 	g.releaseCaches() // The collection has turned the mappings of past states into spare memory.
-	usedSize := sampleMemory().usedSize
+	sample := sampleMemory()
+	usedSize := sample.usedSize
 	if usedSize <= pressureSize {
 		return 0
 	}
@@ -130,9 +136,16 @@ func (g *memoryGovernor) relievePressure(pressureSize int64) (pause time.Duratio
 			"host's memory, or find the client", "used_mib", usedSize>>20, "limit_mib", g.limit.Size()>>20)
 	})
 	if closedCount == 0 {
-		return maxMemoryPollInterval // The memory is the node's own.
+		g.ownSize, g.ownSizeAt = sample.residentSize, time.Now()
 	}
 	return sheddingDelay
+}
+
+// isRoundDue spaces the rounds while the memory is the node's own, unless that grows. A collection may then free
+// a state that the store has replaced, and the store can fill a third of a small limit within a second.
+func (g *memoryGovernor) isRoundDue(now time.Time, residentSize int64) bool {
+	const growthDivisor = 32
+	return now.Sub(g.ownSizeAt) >= maxMemoryPollInterval || residentSize > g.ownSize+g.limit.Size()/growthDivisor
 }
 
 // clientSocket is an accepted connection, as the kernel describes it.
