@@ -14,6 +14,8 @@ The leader keeps a rule in memory for each of these records, and any team can cr
 A token that may write every key would be stopped by any one team that way, so it has only the cluster's limit. A token with few records is exempt from the cluster's limit,
 and an administrator has twice that limit. So neither a new team nor the freeze of an incident depends on what others have stored.
 
+That was not enough. I upgraded a cluster that the previous release had left stuck with 590 MB of freezes. It took writes 1.3 s after its start, but refused the administrator's next freeze. One small freeze of an administrator now always passes.
+
 An unmarked prefix keeps a record for ever, and so counts for ever. That quota is therefore the largest.
 
 The check is an input of the evaluation, like the token and the rules. A large transaction is thus checked again before it commits, and a retry still gets its recorded result.

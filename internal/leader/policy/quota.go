@@ -12,11 +12,13 @@ import (
 // may write every key has only the limit of the cluster.
 const (
 	// clusterQuotaFactor times a token's quota is the limit of the cluster, and adminQuotaFactor times it that of
-	// an administrator, who must be able to freeze a prefix whatever the teams have stored.
+	// an administrator, whom the teams' records must not block.
 	clusterQuotaFactor, adminQuotaFactor = 4, 8
 	// A token with 1/reservedQuotaDivisor of its quota is exempt from the limit of the cluster, so others cannot
 	// keep it from starting a rule set.
 	reservedQuotaDivisor = 16
+	// An administrator may always add one freeze of this size, even to a cluster that had too many before the quotas.
+	maxExemptFreezeSize = 16 << 10
 )
 
 // usage is a number of records, and the bytes of their keys and values.
@@ -107,7 +109,8 @@ func (q *quota) addUsage(total usage, rules Rules, keys kv.Range) usage {
 }
 
 func (q *quota) checkGrowth(rules Rules, growth usage, writeGrant system.Grant, isAdmin bool) error {
-	if growth.count <= 0 && growth.size <= 0 {
+	isOneFreeze := system.Freezes.Contains(q.keys.Start) && growth.count <= 1 && growth.size <= maxExemptFreezeSize
+	if growth.count <= 0 && growth.size <= 0 || isAdmin && isOneFreeze {
 		return nil
 	}
 	checkLimit := func(holder string, total usage, factor int) error {

@@ -103,9 +103,14 @@ func TestQuotasHoldForEachTokenAndForTheCluster(t *testing.T) {
 			{"token with many in a full cluster", busyOther, put("b/new"), other, false, errcode.TooLarge},
 			{"token with few in a full cluster", full, put("b/new"), other, false, ""},
 			{"administrator in a full cluster", full[:len(full)-1], put("c"), everything, true, ""},
-			{"over an administrator's count", full, put("c"), everything, true, errcode.TooLarge},
 			{"removal over every limit", full, removal, team, false, ""},
 		}
+		added := put("c")
+		if system.Freezes.Contains(q.keys.Start) {
+			rows = append(rows, row{"one freeze over every limit", full, added, everything, true, ""})
+			added.Value = make([]byte, maxExemptFreezeSize)
+		}
+		rows = append(rows, row{"over an administrator's count", full, added, everything, true, errcode.TooLarge})
 		if versions.Marks.Contains(q.keys.Start) {
 			rows = append(rows, row{"mark of a known prefix", full, put("a/0000000"), team, false, ""})
 		} else {
