@@ -175,13 +175,14 @@ func TestReplicaOfASecondClusterStopsNoOtherNode(t *testing.T) {
 	restoreImage := saveMachineImage(t, voter)
 	testcluster.StartNodes(t, voter, diverged)
 	requireValue("drill", putValues("drill", 200), diverged)
-	diverged.Stop()
+	// It keeps running, because only its gossip window offers the blocks to peers that have not asked for them.
+	testutil.RequireNoError(t, cluster.SetIsolated(diverged.Name, true))
 	voter.Kill()
 	restoreImage()
 	testcluster.StartNodes(t, append([]*devcluster.Node{voter}, healthy...)...)
 	requireValue("production", putValues("production", 5), healthy...)
 
-	testutil.RequireNoError(t, diverged.Start())
+	testutil.RequireNoError(t, cluster.SetIsolated(diverged.Name, false))
 	testcluster.WaitUntil(t, "the replica records the divergence", func() bool {
 		_, err := os.Stat(filepath.Join(diverged.DataDirectory, "diverged"))
 		return err == nil || hasIncompleteLog(t, voter)

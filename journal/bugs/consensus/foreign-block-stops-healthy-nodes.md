@@ -24,3 +24,6 @@ If a majority of the voters is rolled back, and most sites in contact had not pa
 
 **Tests.** `TestReplicaOfASecondClusterStopsNoOtherNode` on real processes, `TestForeignBlockIsNotPassedOnAndIsDropped`, `TestJumpToAForeignChainIsUndone` and
 `TestVoterDiscountsAForeignBlockOnlyIfMostReplicasFollowIt`.
+
+**Wrong guess.** The first version of the process test restarted the diverged replica, and passed without the fix: peers pull only what a running node's gossip window holds. It now isolates that replica, and
+failed 3 of 3 runs without the fix.
