@@ -5,11 +5,13 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"slices"
 	"time"
 
 	"github.com/go-json-experiment/json"
 
 	"github.com/hulvane/epilog/client"
+	httpapi "github.com/hulvane/epilog/internal/api/http"
 	"github.com/hulvane/epilog/internal/cli/ruleset/input"
 	"github.com/hulvane/epilog/internal/cli/terminal"
 	"github.com/hulvane/epilog/internal/model/kv"
@@ -44,14 +46,7 @@ func (f *commitFlags) commitTxn(
 	if err != nil {
 		return err
 	}
-	var prefix string
-	if len(txn.Ops) > 0 {
-		prefix = txn.Ops[0].Key
-	}
-	for i := range txn.Ops {
-		prefix = kv.FindCommonPrefix(prefix, txn.Ops[i].Key)
-	}
-	prefix = f.chooseRenderPrefix(ctx, connection, prefix)
+	prefix := f.chooseRenderPrefix(ctx, connection, findChangedPrefix(&txn))
 	if txn.Only != nil {
 		return f.reportOverrideChange(ctx, streams, connection, prefix, txn.Only, result)
 	}
@@ -173,6 +168,25 @@ func (c *delCommand) Run(ctx context.Context, streams *console, connection *clie
 	return c.commitTxn(ctx, streams, connection, buildSingleOpTxn(op, c.IfModIndex))
 }
 
+// findChangedPrefix returns a prefix of every key that txn can change, also of those that no operation names.
+func findChangedPrefix(txn *client.Txn) string {
+	var prefixes []string
+	if txn.RuleSet != nil {
+		prefixes = append(prefixes, cmp.Or(txn.RuleSet.Prefix, string(txn.RuleSet.PrefixBase64)))
+	}
+	for i := range txn.Ops {
+		op := &txn.Ops[i]
+		prefixes = append(prefixes, op.Key)
+		if op.Kind == client.OpDeleteRange && op.End != string(kv.PrefixRange([]byte(op.Key)).End) {
+			prefixes = append(prefixes, op.End)
+		}
+	}
+	if len(prefixes) == 0 {
+		return ""
+	}
+	return kv.FindCommonPrefix(slices.Min(prefixes), slices.Max(prefixes))
+}
+
 type txnCommand struct {
 	File string `arg:"" optional:"" default:"-" help:"File that holds the transaction as JSON (default: standard input)."`
 	commitFlags
@@ -197,7 +211,8 @@ func (c *txnCommand) Run(ctx context.Context, streams *console, connection *clie
 		return err
 	}
 	var txn client.Txn
-	if err := json.Unmarshal(content, &txn, json.RejectUnknownMembers(true)); err != nil {
+	if err := cmp.Or(json.Unmarshal(content, &txn, json.RejectUnknownMembers(true)),
+		httpapi.CheckTxnBody(content)); err != nil {
 		return newExitError(exitUsage, "parse transaction: %w", err)
 	}
 	return c.commitTxn(ctx, streams, connection, txn)

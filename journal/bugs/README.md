@@ -329,6 +329,7 @@ Each entry says who found the bug, how it showed, its cause, its fix and its tes
 - [partial-import-exits-7](input-files/partial-import-exits-7.md): A partly written import exited with the code for "not applied"
 - [yaml-byte-order-mark-joins-key](input-files/yaml-byte-order-mark-joins-key.md): A byte-order mark in concatenated YAML became part of a key
 - [yaml-records-change-numbers](input-files/yaml-records-change-numbers.md): YAML records changed keys and values that look like numbers
+- [txn-accepts-null-members](input-files/txn-accepts-null-members.md): `epilog txn` took a null member for "everything"
 
 ## The HTTP API and watches
 
@@ -475,6 +476,7 @@ Each entry says who found the bug, how it showed, its cause, its fix and its tes
 - [wait-passes-after-interrupted-nginx-reload](rendering/wait-passes-after-interrupted-nginx-reload.md): `--wait` passed early after an interrupted nginx reload
 - [wait-passes-after-rendered-file-is-overwritten](rendering/wait-passes-after-rendered-file-is-overwritten.md): `--wait` passed after another program had overwritten a rendered file
 - [wait-passes-before-nginx-reloads](rendering/wait-passes-before-nginx-reloads.md): `--wait` passed before nginx had reloaded
+- [txn-wait-misses-deleted-keys](rendering/txn-wait-misses-deleted-keys.md): `txn --wait` passed while a rendered file still had a deleted key
 
 ## Sites and followers
 

@@ -1,6 +1,7 @@
 package http
 
 import (
+	"bytes"
 	"errors"
 	"io"
 	"slices"
@@ -116,6 +117,13 @@ func (x *exchange) readTxn(maxBodySize int64) (apitypes.Txn, []kv.Op, error) {
 		err = x.reservation.Resize(x.request.Context(), min(size, x.reservation.Size()))
 	}
 	return decoded, ops, err
+}
+
+// CheckTxnBody fails as POST /v1/txn does for a JSON body that it cannot decode. An apitypes.Txn has no
+// way to tell an absent or null member from an empty one, which would select every key.
+func CheckTxnBody(body []byte) error {
+	_, _, err := decodeTxn(bytes.NewReader(body), int64(len(body)), func(int) error { return nil })
+	return err
 }
 
 // decodeTxn returns the operations of a transaction apart from its other members.
