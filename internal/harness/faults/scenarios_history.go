@@ -8,6 +8,7 @@ import (
 	"strconv"
 
 	"github.com/hulvane/epilog/internal/harness/checker"
+	"github.com/hulvane/epilog/internal/model/system"
 )
 
 // vouchForEmptyVoter loses a majority of the disks while the other voters are behind. Of the
@@ -26,6 +27,7 @@ func vouchForEmptyVoter(r *run) {
 	resumeWrites = r.settleWrites()
 	defer resumeWrites()
 	r.isolateNodes(isolated)
+	lastIndex := r.getStatus(lost[0]).AppliedIndex
 
 	restore := r.beginRestore()
 	r.killNodes(lost...)
@@ -35,7 +37,7 @@ func vouchForEmptyVoter(r *run) {
 	r.runEpilog(append([]string{"member", "vouch", "--yes"}, lost[1].listStateFlags()...)...)
 	restore.End = r.workload.GetTime()
 	r.startNodes(slices.Concat(lost[1:], survivors, []*node{behind})...)
-	restore.BackupIndex, restore.FirstIndex = r.waitForLostIndexes(survivors[0])
+	restore.BackupIndex, restore.FirstIndex = r.waitForLostIndexes(survivors[0], lastIndex)
 	r.workload.InspectHistory(func(history *checker.History) { history.Restores = append(history.Restores, restore) })
 
 	resumeWrites()
@@ -62,10 +64,11 @@ func (r *run) settleWrites() (resumeWrites func()) {
 	return resumeWrites
 }
 
-// waitForLostIndexes returns the bounds of the indexes that the first vouch has lost.
-func (r *run) waitForLostIndexes(n *node) (lastKeptIndex, firstIndex uint64) {
-	// No first history reaches this index, and every later one starts beyond it.
-	const lostIndex = 1_000_000_000
+// waitForLostIndexes returns the bounds of the indexes that the first vouch has lost, whose history was idle at
+// lastIndex.
+func (r *run) waitForLostIndexes(n *node, lastIndex uint64) (lastKeptIndex, firstIndex uint64) {
+	// The lost history cannot have reached this index. The clock, which starts the next, passed it long ago.
+	lostIndex := lastIndex + 1000*system.IndexesPerHistory
 	r.waitUntil(recoveryTimeout, n.Name+" serves a new history", func() bool {
 		_, err := r.fetchJSON(n, fmt.Sprint("/v1/scan?timeout=100ms&min_index=", lostIndex), new(struct{}))
 		bounds := lostIndexesPattern.FindStringSubmatch(fmt.Sprint(err))
