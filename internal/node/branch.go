@@ -9,8 +9,11 @@ import (
 
 	"github.com/hulvane/epilog/internal/base/syncutil"
 	"github.com/hulvane/epilog/internal/consensus"
+	"github.com/hulvane/epilog/internal/leader/audit"
+	"github.com/hulvane/epilog/internal/leader/rollout"
 	"github.com/hulvane/epilog/internal/leader/sequencer"
 	"github.com/hulvane/epilog/internal/model/block"
+	"github.com/hulvane/epilog/internal/model/kv"
 	"github.com/hulvane/epilog/internal/model/system"
 	"github.com/hulvane/epilog/internal/store"
 )
@@ -45,6 +48,9 @@ func (n *Node) prepareBranch(
 	branch.First, err = n.store.PrepareBranch(ctx, store.BranchOptions{
 		Pending: request.Pending, Term: request.Term, Now: time.Now(), Signer: n.credentials,
 		IsIndexRecorded: sequencer.IsIndexRecorded,
+		ReviseOverlay: func(record kv.Item, restore system.Restore, now kv.Instant) (kv.Item, error) {
+			return rollout.AbortAtRestore(record, audit.ClusterAuthor, restore, now)
+		},
 		ProveAge: func(sequence uint64, elapsed int64) time.Duration {
 			return n.voter.proveBlockAge(sequence, elapsed, request.Pending)
 		},

@@ -1,6 +1,7 @@
 package store
 
 import (
+	"bytes"
 	"context"
 	"errors"
 	"fmt"
@@ -30,6 +31,8 @@ type BranchOptions struct {
 	Pending []*block.Block
 	// IsIndexRecorded reports whether the values of system records may name the index of a transaction.
 	IsIndexRecorded func(block.Transaction) bool
+	// ReviseOverlay, which may be nil, returns what the first state holds for a record of system.Overlays.
+	ReviseOverlay func(record kv.Item, restore system.Restore, now kv.Instant) (kv.Item, error)
 	// ProveAge, which may be nil, returns a lower bound of the time since the block with sequence and elapsed
 	// was sealed. The time of the branch is that much after the last block's, so the outage counts toward each TTL.
 	ProveAge func(sequence uint64, elapsed int64) time.Duration
@@ -147,8 +150,37 @@ func (g *generation) startBranch(options BranchOptions) (view *View, history uin
 	}
 	stamp := block.NewStamp(g.headStamp.Time+age, g.headStamp.Elapsed+age)
 	err = g.applyBlock(block.SealWithStamp(g.head, options.Term, stamp, body, options.Signer))
+	if err == nil && options.ReviseOverlay != nil {
+		err = g.reviseOverlays(restore, options)
+	}
 	g.publishView()
 	return g.view.Load(), history, err
+}
+
+// reviseOverlays applies the results of options.ReviseOverlay to g. A changed record takes an index of the new
+// history, as after a restore, so no reader takes it for the one that it has cached.
+func (g *generation) reviseOverlays(restore system.Restore, options BranchOptions) error {
+	g.publishView()
+	view, now := g.view.Load(), kv.Instant{Wall: options.Now.UnixNano(), Elapsed: g.headStamp.Elapsed}
+	var ops []kv.Op
+	err := view.Guard(func() error {
+		for record := range view.Scan(kv.System, system.Overlays.Range()) {
+			revised, err := options.ReviseOverlay(record, restore, now)
+			if err != nil {
+				return err
+			} else if !bytes.Equal(revised.Value, record.Value) {
+				ops = append(ops, kv.Op{Kind: kv.Put, Space: kv.System, Key: bytes.Clone(record.Key), Value: revised.Value})
+			}
+		}
+		return nil
+	})
+	if err != nil || len(ops) == 0 {
+		return err
+	}
+	previous := g.head
+	previous.Index = max(previous.Index, restore.FirstIndex-1)
+	body := &block.Body{Transactions: []block.Transaction{{Modifies: true, Ops: ops}}}
+	return g.applyBlock(block.SealWithStamp(previous, options.Term, g.headStamp, body, options.Signer))
 }
 
 // applyPendingBlocks applies those of options.Pending that continue g, and returns the history of the branch.

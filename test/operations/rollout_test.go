@@ -16,6 +16,7 @@ import (
 
 	"github.com/hulvane/epilog/internal/base/testutil"
 	"github.com/hulvane/epilog/internal/cli/devcluster"
+	"github.com/hulvane/epilog/internal/model/system"
 	"github.com/hulvane/epilog/internal/service/apitypes"
 	"github.com/hulvane/epilog/test/testcluster"
 )
@@ -259,6 +260,21 @@ func TestOverridesWinAndNeverTie(t *testing.T) {
 	}
 }
 
+// requireAbortInFirstState checks the history that a restore or a vouch has started while rollout id was active.
+func (c *overlayCluster) requireAbortInFirstState(id, firstIndex uint64, reason string) {
+	c.t.Helper()
+	c.waitForHistory(firstIndex/system.IndexesPerHistory, c.Nodes...)
+	c.requireRoutes(c.canary, "a=1 b=1 own=1")
+	c.requireRoutes(c.other, "a=1 b=1")
+	// No state of the new history has the rollout, so the abort is in the first one.
+	list := c.listRollouts()
+	if len(list.Items) != 0 || len(list.Ended) != 1 || list.Ended[0].ID != id ||
+		list.Ended[0].State != apitypes.RolloutAborted || list.Ended[0].End.Index != firstIndex {
+		c.t.Fatalf("rollouts = %+v, expected only rollout %d, aborted at index %d", list, id, firstIndex)
+	}
+	c.RequireExit(0, fmt.Sprintf(`id=%d reason="%s`, id, reason), "audit")
+}
+
 func TestRestoreAbortsRolloutsAndKeepsOverrides(t *testing.T) {
 	c := startOverlayCluster(t, 1)
 	voter := c.Nodes[0]
@@ -272,16 +288,7 @@ func TestRestoreAbortsRolloutsAndKeepsOverrides(t *testing.T) {
 	plan := c.createPlan("plan.json")
 	c.restoreVoters("plan.json", voter)
 	testcluster.StartNodes(t, voter)
-	c.waitForHistory(plan.History, c.Nodes...)
-	c.requireRoutes(c.canary, "a=1 b=1 own=1")
-	c.requireRoutes(c.other, "a=1 b=1")
-	// No state of the new history has the rollout, so the abort is in the first one.
-	list := c.listRollouts()
-	if len(list.Items) != 0 || len(list.Ended) != 1 || list.Ended[0].ID != id ||
-		list.Ended[0].State != apitypes.RolloutAborted || list.Ended[0].End.Index != plan.FirstIndex {
-		t.Fatalf("rollouts = %+v, expected only rollout %d, aborted at index %d", list, id, plan.FirstIndex)
-	}
-	c.RequireExit(0, fmt.Sprintf(`id=%d reason="the cluster was restored`, id), "audit")
+	c.requireAbortInFirstState(id, plan.FirstIndex, "the cluster was restored")
 	for _, ended := range []uint64{id, lostID} {
 		c.postJSON("/v1/rollouts/finish", fmt.Sprintf(`{"prefix": "routes/", "id": %d}`, ended),
 			http.StatusConflict, nil)
@@ -297,17 +304,27 @@ func TestRestoreAbortsRolloutsAndKeepsOverrides(t *testing.T) {
 	c.RequireSuccess("verify")
 }
 
-func TestVouchKeepsARolloutAndItsID(t *testing.T) {
+func TestVouchAbortsRolloutsAndKeepsOverrides(t *testing.T) {
 	c := startOverlayCluster(t, 1)
+	c.postJSON("/v1/txn", `{"only": ["ring=canary"], "ops": [{"op": "put", "key": "routes/own", "value": "1"}]}`,
+		http.StatusOK, nil)
 	voter, id := c.Nodes[0], c.startRollout()
-	c.RequireSuccess("wait", c.RequireCommit("put", "routes/block", "emergency"))
+	c.RequireSuccess("wait", fmt.Sprint(id))
 	voter.Kill()
 	testutil.RequireNoError(t, os.RemoveAll(filepath.Join(voter.DataDirectory, "raft")))
 	c.RequireSuccess("member", "vouch", "--yes", "--config", c.getConfigPath(voter.Name),
 		"--data-dir", voter.DataDirectory)
 	testcluster.StartNodes(t, voter)
+	index, err := strconv.ParseUint(c.RequireCommit("put", "other", "1"), 10, 64)
+	testutil.RequireNoError(t, err)
+	c.requireAbortInFirstState(id, index-index%system.IndexesPerHistory, "a vouch")
+	c.postJSON("/v1/rollouts/finish", fmt.Sprintf(`{"prefix": "routes/", "id": %d}`, id), http.StatusConflict, nil)
+	c.RequireSuccess("verify")
+
+	id = c.startRollout()
+	c.RequireSuccess("wait", c.RequireCommit("put", "routes/block", "emergency"))
 	c.changeRollout("promote", id, "")
-	c.requireRoutes(c.canary, "a=2 block=emergency c=2")
+	c.requireRoutes(c.canary, "a=2 block=emergency c=2 own=1")
 	c.requireRoutes(c.other, "a=1 b=1 block=emergency")
 	c.changeRollout("finish", id, "")
 	c.waitForEnd(id)

@@ -38,7 +38,8 @@ func (p *Plan) createStore(directory string, input io.Reader) error {
 				item := record.BuildItem(record.Value.Data)
 				if system.Overlays.Contains(item.Key) {
 					now := kv.Instant{Wall: p.CreatedAt.UnixNano(), Elapsed: p.Backup.Elapsed}
-					if item, err = rollout.AbortAtRestore(item, audit.ClusterAuthor, p.FirstIndex, now); err != nil {
+					restore := system.Restore{FirstIndex: p.FirstIndex}
+					if item, err = rollout.AbortAtRestore(item, audit.ClusterAuthor, restore, now); err != nil {
 						return err
 					}
 				}

@@ -78,6 +78,9 @@ func (c *Core) auditRestoreAborts(restore system.Restore) {
 	}
 	changes := catalog.DescribeRestoreAborts(restore.FirstIndex)
 	request := &txn.Request{Message: fmt.Sprint("restore of the backup at index ", restore.BackupIndex)}
+	if restore.IsVouch {
+		request.Message = fmt.Sprint("vouch for the state at index ", restore.BackupIndex)
+	}
 	if draft := audit.DescribeOverlayChanges(request, audit.ClusterAuthor, changes); draft != nil {
 		c.appendMaintenance(draft.BuildOps(&c.state, c.getLastIndex(), c.time.Wall)...)
 	}
