@@ -4,6 +4,7 @@ import (
 	"context"
 	"io"
 	"net/http"
+	"strconv"
 	"time"
 )
 
@@ -25,6 +26,16 @@ func (c *Client) StreamLog(
 // StreamCheckpoint is StreamLog for a checkpoint at or after a block.
 func (c *Client) StreamCheckpoint(ctx context.Context, history, sequence uint64, receive func(io.Reader) error) error {
 	return c.execute(ctx, newArchiveCall("checkpoint", history, sequence, baseAttemptTimeout, receive))
+}
+
+// StreamOldestCheckpoint is StreamCheckpoint for the oldest such checkpoint, without the chunks before firstChunk.
+// A node of an earlier release sends its newest checkpoint whole.
+func (c *Client) StreamOldestCheckpoint(
+	ctx context.Context, history, sequence uint64, firstChunk int, receive func(io.Reader) error,
+) error {
+	request := newArchiveCall("checkpoint", history, sequence, baseAttemptTimeout, receive)
+	request.firstChunk = strconv.Itoa(firstChunk)
+	return c.execute(ctx, request)
 }
 
 func newArchiveCall(

@@ -176,6 +176,9 @@ func (c *Client) buildRequest(ctx context.Context, endpoint string, request *cal
 	if request.fileID != "" {
 		httpRequest.Header.Set(apitypes.HeaderFileID, request.fileID)
 	}
+	if request.firstChunk != "" {
+		httpRequest.Header.Set(apitypes.HeaderFirstChunk, request.firstChunk)
+	}
 	if request.isProbed {
 		httpRequest.Header.Set(apitypes.HeaderProbed, "true")
 	}

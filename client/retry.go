@@ -61,6 +61,8 @@ type call struct {
 	clientToken string
 	// fileID, if set, identifies a rendered file.
 	fileID string
+	// firstChunk, if set, is the value of apitypes.HeaderFirstChunk.
+	firstChunk string
 	// isProbed and ephemeral are those of a RendererReport.
 	isProbed  bool
 	ephemeral time.Duration

@@ -98,6 +98,11 @@ groups:
         labels: {severity: warning}
         annotations:
           summary: "The archive of {{ $labels.job }} lacks changes from before {{ $value | humanizeDuration }} ago."
+      - alert: EpilogArchiveCheckpointOverdue
+        expr: time() - (epilog_archive_checkpoint_due_timestamp_seconds > 0) > 3600
+        labels: {severity: warning}
+        annotations:
+          summary: "The archiver {{ $labels.instance }} has needed a checkpoint for {{ $value | humanizeDuration }}."
       - alert: EpilogArchiveTaskFailing
         expr: epilog_archive_task_failing == 1
         for: 15m

@@ -131,6 +131,21 @@ tests:
       - expr: *firing
         eval_time: 25h
         exp_samples: []
+  - name: the upload of a checkpoint hangs from minute 10 to 100
+    interval: 1m
+    input_series:
+      - {series: 'epilog_archive_checkpoint_due_timestamp_seconds{job="epilog"}', values: 0+0x9 600+0x89 0+0x20}
+    promql_expr_test:
+      - expr: *firing
+        eval_time: 65m
+        exp_samples: []
+      - expr: *firing
+        eval_time: 75m
+        exp_samples:
+          - {labels: '{alertname="EpilogArchiveCheckpointOverdue"}', value: 1}
+      - expr: *firing
+        eval_time: 105m
+        exp_samples: []
   - name: two sites stop at minute 5, and one is in maintenance from minute 20 to 60
     interval: 1m
     input_series:

@@ -8,6 +8,7 @@ import (
 	"os"
 	"path/filepath"
 	"slices"
+	"strings"
 	"testing"
 	"time"
 
@@ -25,6 +26,7 @@ import (
 func openDirectory(t testing.TB) *Archive {
 	archive, err := Open(t.TempDir())
 	testutil.RequireNoError(t, err)
+	testutil.RequireNoError(t, archive.objects.Prepare(t.Context()))
 	return archive
 }
 
@@ -138,7 +140,8 @@ func (c *modelCluster) requireRandomReplays(archive *Archive, firstSequence uint
 		chosen := candidates[c.random.IntN(len(candidates))]
 		index := max(chosen.PreviousIndex+c.random.Uint64N(chosen.Index-chosen.PreviousIndex+1), candidates[0].Index)
 		c.requireReplay(archive, Target{Index: index}, index)
-		c.requireReplay(archive, Target{Time: time.Unix(0, chosen.Time+c.random.Int64N(2))}, chosen.Index)
+		c.requireReplay(archive, Target{Time: time.Unix(0, chosen.Time+1)}, chosen.Index)
+		c.requireReplay(archive, Target{Time: time.Unix(0, c.blocks[chosen.Sequence].Time)}, chosen.Index)
 	}
 	c.requireReplay(archive, Target{}, c.chain.Head.Index)
 }
@@ -274,6 +277,8 @@ func TestMissingSegmentCausesOneCheckpoint(t *testing.T) {
 		cluster.archiveCheckpoint(receiver)
 		if count := len(listKind(t, archive, kindCheckpoint)); count != 2 {
 			t.Fatalf("the archive has %d checkpoints, expected one before the missing segment and one after", count)
+		} else if count := len(listKind(t, archive, kindGap)); count != 1 {
+			t.Fatalf("the archive records %d gaps, expected 1", count)
 		}
 		cluster.requireReplay(archive, Target{}, cluster.chain.Head.Index)
 	}
@@ -295,8 +300,8 @@ func TestRetentionKeepsWhatItsTimesNeed(t *testing.T) {
 	cluster.archiveLog(receiver)
 	for _, sequence := range []uint64{2, 73, 74, 200, 300, 430} {
 		cutoff := cluster.blocks[sequence-1]
-		testutil.RequireNoError(t, archive.applyRetention(t.Context(), cutoff.Time, 20*time.Second))
-		cluster.requireReplay(archive, Target{Time: time.Unix(0, cutoff.Time)}, cutoff.Index)
+		testutil.RequireNoError(t, archive.applyRetention(t.Context(), cutoff.Time+1, 20*time.Second))
+		cluster.requireReplay(archive, Target{Time: time.Unix(0, cutoff.Time+1)}, cutoff.Index)
 		for _, key := range modelKeys {
 			history, actual := findChanges(t, archive, Query{Key: []byte(key), Since: time.Unix(0, cutoff.Time+1)})
 			// The oldest is a deletion of an absent key unless the search has met the change before it.
@@ -319,7 +324,7 @@ func TestAnotherClusterIsRefused(t *testing.T) {
 	cluster, archive := newModelCluster(t, 1), openDirectory(t)
 	cluster.archiveCheckpoint(cluster.newReceiver(archive, time.Second))
 	expected := listKind(t, archive, kindSegment)
-	cluster.id = "cluster-2"
+	cluster.id = strings.Repeat("B", 26)
 	cluster.commitRandomBlocks(10)
 	err := cluster.newReceiver(archive, time.Second).Run(t.Context())
 	if err == nil || !slices.Equal(listKind(t, archive, kindSegment), expected) {

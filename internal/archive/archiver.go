@@ -8,6 +8,7 @@ import (
 	"io"
 	"log/slog"
 	"net/url"
+	"regexp"
 	"slices"
 	"sync"
 	"sync/atomic"
@@ -33,8 +34,12 @@ const (
 type Source interface {
 	// StreamLog asks for the blocks after a position. With maySkip, a node that lacks those starts at a later block.
 	StreamLog(ctx context.Context, history, sequence uint64, maySkip bool, receive func(io.Reader) error) error
-	// StreamCheckpoint asks for a checkpoint at or after a position.
+	// StreamCheckpoint asks for the newest checkpoint, which must be at or after a position.
 	StreamCheckpoint(ctx context.Context, history, sequence uint64, receive func(io.Reader) error) error
+	// StreamOldestCheckpoint asks for the oldest such checkpoint, without the chunks before firstChunk.
+	StreamOldestCheckpoint(
+		ctx context.Context, history, sequence uint64, firstChunk int, receive func(io.Reader) error,
+	) error
 }
 
 // Config configures an Archiver. Every duration must be positive.
@@ -65,6 +70,12 @@ type Archiver struct {
 	started chan struct{}
 	// replayCheckTime is when that task last found the newest state restorable.
 	replayCheckTime time.Time
+	// checkpointDueTime is this host's time since which that task has needed a checkpoint, or 0.
+	checkpointDueTime int64
+	// skipsOldest is set while the oldest checkpoint that the archive needs is damaged at the nodes.
+	skipsOldest bool
+	// hasRewound tells the indexer that the location has lost objects, so its own positions may be beyond the end.
+	hasRewound atomic.Bool
 
 	clusterMutex sync.Mutex
 	clusterID    string
@@ -81,7 +92,9 @@ func NewArchiver(archive *Archive, config Config) *Archiver {
 // its configuration, before it has stored anything. Later it logs and retries every failure.
 func (r *Archiver) Run(ctx context.Context) error {
 	receiver := &logReceiver{Archiver: r}
-	if err := receiver.loadEnd(ctx); err != nil {
+	if err := r.archive.objects.Prepare(ctx); err != nil {
+		return err
+	} else if err := receiver.loadEnd(ctx); err != nil {
 		return err
 	}
 	var tasks sync.WaitGroup
@@ -91,8 +104,13 @@ func (r *Archiver) Run(ctx context.Context) error {
 	index := &indexer{archive: r.archive, logger: r.Logger, indexed: map[kind]block.Position{}}
 	for name, task := range map[string]func(context.Context) error{
 		"checkpoint": r.storeCheckpointIfDue,
-		"index":      func(ctx context.Context) error { return index.writeIndexes(ctx, *r.end.Load()) },
-		"retention":  r.deleteExpired,
+		"index": func(ctx context.Context) error {
+			if r.hasRewound.Swap(false) {
+				clear(index.indexed)
+			}
+			return index.writeIndexes(ctx, *r.end.Load())
+		},
+		"retention": r.deleteExpired,
 	} {
 		tasks.Go(func() { r.repeatTask(ctx, name, task) })
 	}
@@ -138,10 +156,13 @@ func (r *Archiver) deleteExpired(ctx context.Context) error {
 // double the archive's size, and a restore replays no more than it installs.
 func (r *Archiver) storeCheckpointIfDue(ctx context.Context) error {
 	newest := map[kind]object{}
+	var starts []object
 	for _, listedKind := range []kind{kindCheckpoint, kindStart, kindGap} {
 		listed, err := r.archive.listObjects(ctx, listedKind, block.Position{})
 		if err != nil {
 			return err
+		} else if listedKind == kindStart {
+			starts = listed
 		}
 		newest[listedKind] = getLast(listed)
 	}
@@ -153,28 +174,61 @@ func (r *Archiver) storeCheckpointIfDue(ctx context.Context) error {
 	isMissing := start.Compare(last.position) > 0
 	isOld := r.endTime.Load()-last.time >= int64(r.CheckpointInterval)
 	logSize := r.uncheckpointedSize.Load()
-	if !isMissing && !isOld && logSize < max(last.tableSize, minCheckpointLogSize) {
-		if isBroken, err := r.checkReplay(ctx); !isBroken {
+	isBroken := false
+	if !isMissing {
+		var err error
+		isDue := isOld || logSize >= max(last.tableSize, minCheckpointLogSize)
+		if isDue { // The next checkpoint would hide a missing segment from later checks.
+			r.replayCheckTime = time.Time{}
+		}
+		if isBroken, err = r.checkReplay(ctx); !isBroken && !isDue {
+			r.setCheckpointDue(false)
 			return err
 		}
-	}
-	if !isMissing {
 		start = block.Position{History: last.position.History, Sequence: last.position.Sequence + 1}
 	}
-	return r.Source.StreamCheckpoint(ctx, start.History, start.Sequence, func(input io.Reader) error {
-		announced, err := r.readAnnouncement(ctx, input)
-		if err != nil {
-			return err
+	r.setCheckpointDue(true)
+	stored, err := r.storeCheckpoint(ctx, start, isMissing && !r.skipsOldest, func(name object) error {
+		if start.History != 0 && name.position.History > start.History { // It may not be that history's oldest.
+			return fmt.Errorf("the checkpoint is of history %d, whose log the archive has yet to start",
+				name.position.History)
 		}
-		stored, err := r.archive.putCheckpoint(ctx, announced, input)
-		if err == nil {
-			r.uncheckpointedSize.Add(-logSize)
-			r.replayCheckTime = time.Time{} // The node's newest checkpoint may precede a missing segment.
-			setTime(r.metrics.checkpointTime, stored.time)
-			r.Logger.Info("stored a checkpoint", "index", stored.position.Index, "bytes", stored.tableSize)
+		// The states before the archive's first checkpoint were never promised.
+		skipsStates := last.kind != "" && slices.ContainsFunc(starts, func(started object) bool {
+			return started.position.Compare(last.position) > 0 && started.position.Index < name.position.Index
+		})
+		if isBroken || skipsStates {
+			return r.recordUnrestorableStates(ctx, name)
 		}
-		return err
+		return nil
 	})
+	r.skipsOldest = err != nil && (r.skipsOldest || errors.Is(err, errDamagedAtNodes))
+	if err == nil {
+		r.uncheckpointedSize.Add(-logSize)
+		r.replayCheckTime = time.Time{} // The checkpoint may precede a missing segment.
+		r.setCheckpointDue(false)
+		setTime(r.metrics.checkpointTime, stored.time)
+		r.Logger.Info("stored a checkpoint", "index", stored.position.Index, "bytes", stored.tableSize)
+	}
+	return err
+}
+
+// setCheckpointDue keeps the time since which a checkpoint is due. That shows an upload that neither ends nor fails.
+func (r *Archiver) setCheckpointDue(isDue bool) {
+	if !isDue {
+		r.checkpointDueTime = 0
+	} else if r.checkpointDueTime == 0 {
+		r.checkpointDueTime = time.Now().UnixNano()
+	}
+	setTime(r.metrics.checkpointDueTime, r.checkpointDueTime)
+}
+
+// recordUnrestorableStates precedes the upload of checkpoint. So no crash can leave those states without their alert.
+func (r *Archiver) recordUnrestorableStates(ctx context.Context, checkpoint object) error {
+	r.Logger.Error("the archive has a gap, because no checkpoint and log lead to some states",
+		"up_to_index", checkpoint.position.Index)
+	setTime(r.metrics.gapTime, checkpoint.time)
+	return r.archive.putObject(ctx, newObject(kindGap, checkpoint.position, checkpoint.time, nil, 0).formatName(), nil)
 }
 
 // checkReplay reports whether the log since the last checkpoint has lost a segment, for which no object of kindGap
@@ -193,20 +247,10 @@ func (r *Archiver) checkReplay(ctx context.Context) (isBroken bool, err error) {
 	return false, err
 }
 
-// readAnnouncement returns the payload of the follower.FrameCheckpoint in input.
-func (r *Archiver) readAnnouncement(ctx context.Context, input io.Reader) ([]byte, error) {
-	for {
-		frame, err := follower.ReadFrame(input)
-		if err == nil && frame.Kind == follower.FrameStatus {
-			_, err = r.acceptStatus(ctx, frame.Payload)
-		}
-		if err != nil || frame.Kind == follower.FrameCheckpoint {
-			return frame.Payload, err
-		}
-	}
-}
-
 var errOtherCluster = errors.New("each cluster needs its own location")
+
+// claimPattern matches the name of a claim, which has the ID of auth.NewAuthority, and no file of another program.
+var claimPattern = regexp.MustCompile("^" + clusterDirectory + "/[A-Z2-7]{26,}$")
 
 func (r *Archiver) getClusterID() string {
 	r.clusterMutex.Lock()
@@ -218,6 +262,13 @@ func (r *Archiver) getClusterID() string {
 func (r *Archiver) acceptStatus(ctx context.Context, payload []byte) (status follower.Status, err error) {
 	if err := json.Unmarshal(payload, &status); err != nil {
 		return status, err
+	}
+	// A cluster that is founded again keeps its ID, and starts at the first block with an index from the clock.
+	end, isCurrent := r.end.Load(), status.Staleness != nil && *status.Staleness <= maxSourceStaleness
+	isBeforeEnd := status.Head.History == block.Origin.History && status.Head.Compare(*end) <= 0
+	if isCurrent && isBeforeEnd && status.Head.Index > end.Index {
+		return status, fmt.Errorf("%s ends at index %d, and %s has index %d at an earlier block, so its cluster was "+
+			"founded again: %w", r.archive.location, end.Index, status.Name, status.Head.Index, errOtherCluster)
 	}
 	r.clusterMutex.Lock()
 	defer r.clusterMutex.Unlock()
@@ -239,7 +290,7 @@ func (a *Archive) claimForCluster(ctx context.Context, clusterID string) error {
 		for listed, err := range a.objects.List(ctx, clusterDirectory, "") {
 			if err != nil {
 				return false, err
-			} else if isClaimed = true; listed != name {
+			} else if isClaimed = isClaimed || listed == name; listed != name && claimPattern.MatchString(listed) {
 				return false, fmt.Errorf("%s is the archive of %s, and the node is of %s: %w", a.location, listed, name,
 					errOtherCluster)
 			}

@@ -61,6 +61,7 @@ func drawBenchmarkBlocks(second uint64) (drafts []*block.Draft) {
 
 // fillArchive passes the blocks through the archiver's own segments and indexes.
 func fillArchive(b *testing.B, archive *Archive) {
+	testutil.RequireNoError(b, archive.objects.Prepare(b.Context()))
 	logger := slog.New(slog.DiscardHandler)
 	receiver := &logReceiver{Archiver: NewArchiver(archive, Config{Logger: logger}), head: block.Origin}
 	index := &indexer{archive: archive, logger: logger, indexed: map[kind]block.Position{}}
@@ -75,7 +76,7 @@ func fillArchive(b *testing.B, archive *Archive) {
 		drafts, _ := mapConcurrently(b.Context(), seconds, draw)
 		for _, draft := range slices.Concat(drafts...) {
 			next := draft.Seal(receiver.head.Hash, blocktest.Key{})
-			if receiver.builder.endsBefore(next, 5*time.Second) {
+			if receiver.builder.endsBefore(next, 5*time.Second, 0) {
 				testutil.RequireNoError(b, receiver.flush(b.Context()))
 			}
 			testutil.RequireNoError(b, receiver.builder.addBlock(next))

@@ -42,6 +42,13 @@ type Change struct {
 	Selectors []system.Selector
 
 	overlayID string
+	// isWithdrawal is set for the removal of a range of an overlay's entries, which may not include the key.
+	// rolloutStart is zero unless the transaction has the rollout's record.
+	isWithdrawal bool
+	rolloutStart struct {
+		index uint64
+		time  int64
+	}
 }
 
 // commit holds what the changes of one transaction share. It refers to no decoder's buffer.
@@ -87,13 +94,21 @@ func findSubject(op *kv.Op) (_ subject, isFound bool) {
 		return subject{keys: keys, isRange: op.Kind == kv.DeleteRange}, op.Kind != kv.Restate
 	}
 	if id, key, isEntry := system.ParseOverlayEntryKey(op.Key); isEntry {
-		// A range of entries is deleted only once no site sees them.
+		// A range of entries is deleted once no site sees them, or with the base's: see findDeletedEntries.
 		isChange := op.Kind == kv.Put || op.Kind == kv.Delete
 		return subject{keys: kv.Range{Start: key}, isInOverlay: true, overlayID: id}, isChange
 	}
 	record, isRecord := decodeOverlayRecord(op)
 	isAbort := isRecord && record.Kind == system.OverlayRollout && record.State == system.OverlayAborted
 	return subject{keys: record.GetKeys(), isRange: true, isInOverlay: true, overlayID: record.ID}, isAbort
+}
+
+// findDeletedEntries reports whether op deletes a range of an overlay's entries that would include one for key.
+func findDeletedEntries(op *kv.Op, key []byte) (_ subject, isFound bool) {
+	id, _, isEntry := system.ParseOverlayEntryKey(op.Key)
+	isDeletion := isEntry && op.Space == kv.System && op.Kind == kv.DeleteRange
+	return subject{keys: kv.Range{Start: key}, isRange: true, isInOverlay: true, overlayID: id},
+		isDeletion && op.Range().Contains(id.BuildEntryKey(key))
 }
 
 func decodeOverlayRecord(op *kv.Op) (record system.Overlay, isRecord bool) {
@@ -111,9 +126,15 @@ func (c *commit) describeOp(op *selectedOp, needsValue bool) Change {
 		change.overlayID, change.Selectors = op.overlayID.String(), record.Selectors
 		change.Overlay = cmp.Or(string(record.Kind), "overlay")
 		value, isPut = system.ParseOverlayEntryValue(op.Value)
-		isPut = isPut || op.isValueUnknown
+		isPut, change.isWithdrawal = isPut || op.isValueUnknown, op.isRange
+		if record.Rollout != nil && len(record.Rollout.Stages) > 0 {
+			first := record.Rollout.Stages[0]
+			change.rolloutStart.index, change.rolloutStart.time = first.Index, max(0, first.Time.UnixNano())
+		}
 	}
 	switch {
+	case op.isInOverlay && op.Kind == kv.DeleteRange:
+		change.Action, change.Overlay = ActionUnset, string(system.OverlayRollout)
 	case op.isInOverlay && op.isRange:
 		change.Action = ActionAbort
 	case op.isInOverlay && op.Kind == kv.Delete:

@@ -1,16 +1,14 @@
 package archive
 
 import (
-	"bytes"
 	"context"
-	"crypto/sha256"
 	"errors"
 	"fmt"
 	"io"
+	"iter"
 
 	"github.com/hulvane/epilog/internal/model/block"
 	"github.com/hulvane/epilog/internal/replication/catchup/protocol"
-	"github.com/hulvane/epilog/internal/replication/follower"
 	"github.com/hulvane/epilog/internal/store"
 )
 
@@ -23,57 +21,72 @@ type anySigner struct{}
 
 func (anySigner) VerifyBlock(*block.Block) error { return nil }
 
-// putCheckpoint stores the checkpoint that a follower.FrameCheckpoint announces, with the chunks that follow in input.
-func (a *Archive) putCheckpoint(ctx context.Context, announced []byte, input io.Reader) (object, error) {
-	checkpoint, err := protocol.ParseCheckpoint(announced, anySigner{})
+// storeCheckpoint stores the nodes' newest checkpoint, or with needsOldest their oldest, at or after start. It passes
+// the object's name to beforeUpload.
+func (r *Archiver) storeCheckpoint(
+	ctx context.Context, start block.Position, needsOldest bool, beforeUpload func(object) error,
+) (name object, err error) {
+	download := &checkpointDownload{Archiver: r, start: start, needsOldest: needsOldest}
+	readPayload, stop := iter.Pull2(download.scanPayloads(ctx))
+	defer stop()
+	announced, err, _ := readPayload()
 	if err != nil {
-		return object{}, err
+		return name, err
 	}
-	header := encodeHeader(announced)
+	header, manifest := encodeHeader(announced), download.checkpoint.Manifest
 	size := int64(len(header))
-	for _, info := range checkpoint.Manifest.Chunks {
+	for _, info := range manifest.Chunks {
 		size += int64(info.Size)
 	}
-	name := newObject(kindCheckpoint, checkpoint.Manifest.Position, checkpoint.Certificate.Time, header, size)
-	chunks := &chunkReader{input: input, remaining: checkpoint.Manifest.Chunks}
-	return name, a.objects.Put(ctx, name.formatName(), io.MultiReader(bytes.NewReader(header), chunks), size)
+	name = newObject(kindCheckpoint, manifest.Position, download.checkpoint.Certificate.Time, header, size)
+	if err := beforeUpload(name); err != nil {
+		return name, err
+	}
+	err = r.archive.objects.Put(ctx, name.formatName(), &payloadReader{readPayload, header}, size)
+	if err != nil && download.hasDamagedChunk {
+		err = fmt.Errorf("%w: %w", errDamagedAtNodes, err)
+	}
+	return name, err
 }
 
-// chunkReader yields the bytes of a chunk only once it has verified them. So no damaged checkpoint is stored.
-type chunkReader struct {
-	input     io.Reader
-	remaining []store.ChunkInfo
-	unread    []byte
+var errDamagedAtNodes = errors.New("no endpoint has sent an intact copy of the checkpoint")
+
+// payloadReader yields unread, and then each result of readPayload.
+type payloadReader struct {
+	readPayload func() ([]byte, error, bool)
+	unread      []byte
 }
 
-func (r *chunkReader) Read(buffer []byte) (int, error) {
+func (r *payloadReader) Read(buffer []byte) (int, error) {
 	for len(r.unread) == 0 {
-		if len(r.remaining) == 0 {
+		payload, err, isPresent := r.readPayload()
+		if !isPresent {
 			return 0, io.EOF
+		} else if err != nil { // It is not wrapped: an upload would take io.EOF for the regular end.
+			return 0, errors.New(err.Error())
 		}
-		expected := r.remaining[0].Hash
-		frame, err := follower.ReadFrame(r.input)
-		if err != nil { // It is not wrapped: an upload would take io.EOF for the regular end.
-			return 0, fmt.Errorf("download chunk %s: %s", expected, err.Error())
-		} else if frame.Kind != follower.FrameChunk || sha256.Sum256(frame.Payload) != expected {
-			return 0, fmt.Errorf("the node has no intact copy of chunk %s", expected)
-		}
-		r.remaining, r.unread = r.remaining[1:], frame.Payload
+		r.unread = payload
 	}
 	size := copy(buffer, r.unread)
 	r.unread = r.unread[size:]
 	return size, nil
 }
 
-// installCheckpoint makes the checkpoint in source the state of the empty target.
-func (a *Archive) installCheckpoint(ctx context.Context, source object, target *store.Store) error {
+// readCheckpoint returns the manifest and the certificate in the header of source.
+func (a *Archive) readCheckpoint(ctx context.Context, source object) (store.Checkpoint, error) {
 	header, err := a.readExtent(ctx, source, source.getHeaderExtent(), nil)
 	if err != nil {
-		return err
+		return store.Checkpoint{}, err
 	}
 	checkpoint, err := decodeCheckpoint(header)
+	return checkpoint, a.wrapDamage(source, err)
+}
+
+// installCheckpoint makes the checkpoint in source the state of the empty target.
+func (a *Archive) installCheckpoint(ctx context.Context, source object, target *store.Store) error {
+	checkpoint, err := a.readCheckpoint(ctx, source)
 	if err != nil {
-		return a.wrapDamage(source, err)
+		return err
 	}
 	installer, err := target.OpenInstaller()
 	if err == nil {

@@ -38,6 +38,13 @@ type modelCluster struct {
 	open         *openStaging
 	// firstSequence is that of the oldest block that the node still has.
 	firstSequence uint64
+	name          string
+	// isEarlierRelease makes the node ignore a request for its oldest checkpoint, and for a first chunk.
+	isEarlierRelease bool
+	// maxChunkCount, if positive, ends each response after that many chunks that the archiver lacks.
+	maxChunkCount int
+	// recordBlock, if set, replaces the model.
+	recordBlock func(*block.Block)
 }
 
 type timedTransaction struct {
@@ -50,8 +57,10 @@ type openStaging struct {
 	needsPut bool
 }
 
-func newModelCluster(t *testing.T, seed uint64) *modelCluster {
-	stored, err := store.Open(store.Options{Directory: t.TempDir(), Logger: slog.New(slog.DiscardHandler)})
+func openStore(t *testing.T, directory string) *store.Store {
+	stored, err := store.Open(store.Options{
+		Directory: directory, Retention: time.Hour, Logger: slog.New(slog.DiscardHandler),
+	})
 	testutil.RequireNoError(t, err)
 	stored.HurryCheckpoints()
 	var maintenance sync.WaitGroup
@@ -60,22 +69,32 @@ func newModelCluster(t *testing.T, seed uint64) *modelCluster {
 		maintenance.Wait()
 		stored.Close()
 	})
+	return stored
+}
+
+func newModelCluster(t *testing.T, seed uint64) *modelCluster {
 	return &modelCluster{
-		t: t, random: rand.New(rand.NewPCG(seed, 0)), chain: blocktest.NewChain(), store: stored, id: "cluster-1",
-		firstSequence: 1,
+		t: t, random: rand.New(rand.NewPCG(seed, 0)), chain: blocktest.NewChain(), store: openStore(t, t.TempDir()),
+		id: strings.Repeat("A", 26), firstSequence: 1,
 	}
 }
 
+// modelBlockInterval is what commitBody adds to the time, with the millisecond of blocktest.Chain.
+const modelBlockInterval = 201 * time.Millisecond
+
 func (c *modelCluster) commitBody(body *block.Body) {
-	c.chain.Time += int64(200 * time.Millisecond)
+	c.chain.Time += int64(modelBlockInterval - time.Millisecond)
 	sealed, state := c.chain.SealBody(body), blocktest.NewState()
-	if len(c.states) > 0 {
+	testutil.RequireNoError(c.t, c.store.Apply(sealed))
+	if c.blocks = append(c.blocks, sealed); c.recordBlock != nil {
+		c.recordBlock(sealed)
+		return
+	} else if len(c.states) > 0 {
 		state = c.states[len(c.states)-1]
 	}
 	state, applied, err := state.ApplyBlock(sealed)
 	testutil.RequireNoError(c.t, err)
-	testutil.RequireNoError(c.t, c.store.Apply(sealed))
-	c.blocks, c.states = append(c.blocks, sealed), append(c.states, state)
+	c.states = append(c.states, state)
 	for _, transaction := range applied {
 		c.transactions = append(c.transactions, timedTransaction{transaction, sealed.Time})
 	}
@@ -166,19 +185,23 @@ func (c *modelCluster) commitRandomBlocks(count int) {
 
 func (c *modelCluster) startResponse() *bytes.Buffer {
 	response := &bytes.Buffer{}
-	status := follower.Status{ClusterID: c.id, Head: c.chain.Head, Staleness: new(time.Duration)}
+	status := follower.Status{ClusterID: c.id, Name: c.name, Head: c.chain.Head, Staleness: new(time.Duration)}
 	testutil.RequireNoError(c.t, follower.WriteJSONFrame(response, follower.FrameStatus, status))
 	return response
 }
 
 func (c *modelCluster) StreamLog(
-	_ context.Context, _, sequence uint64, maySkip bool, receive func(io.Reader) error,
+	_ context.Context, history, sequence uint64, maySkip bool, receive func(io.Reader) error,
 ) error {
 	response := c.startResponse()
-	if sequence+1 < c.firstSequence && !maySkip {
+	after := block.Position{History: history, Sequence: sequence}
+	if (sequence+1 < c.firstSequence || history < c.chain.Head.History) && !maySkip {
 		_ = follower.WriteError(response, errcode.New(errcode.Compacted, "the block is trimmed"))
 	}
-	for blocks := range slices.Chunk(c.blocks[max(sequence, c.firstSequence-1):], 7) {
+	available := slices.DeleteFunc(slices.Clone(c.blocks), func(logged *block.Block) bool {
+		return logged.Sequence < c.firstSequence || logged.Position().Compare(after) <= 0
+	})
+	for blocks := range slices.Chunk(available, 7) {
 		var payload []byte
 		for _, sent := range blocks {
 			payload = wire.AppendBytes(payload, sent.Bytes())
@@ -188,14 +211,37 @@ func (c *modelCluster) StreamLog(
 	return receive(response)
 }
 
-func (c *modelCluster) StreamCheckpoint(_ context.Context, _, sequence uint64, receive func(io.Reader) error) error {
+func (c *modelCluster) StreamCheckpoint(
+	_ context.Context, history, sequence uint64, receive func(io.Reader) error,
+) error {
+	return c.sendCheckpoint(block.Position{History: history, Sequence: sequence}, false, 0, receive)
+}
+
+func (c *modelCluster) StreamOldestCheckpoint(
+	_ context.Context, history, sequence uint64, firstChunk int, receive func(io.Reader) error,
+) error {
+	return c.sendCheckpoint(block.Position{History: history, Sequence: sequence}, true, firstChunk, receive)
+}
+
+func (c *modelCluster) sendCheckpoint(
+	start block.Position, needsOldest bool, firstChunk int, receive func(io.Reader) error,
+) error {
 	checkpoint, found := c.store.CertifiedCheckpoint()
-	if !found || checkpoint.Manifest.Position.Sequence < sequence {
-		return errcode.New(errcode.NotReady, "no checkpoint from block %d on", sequence)
+	if needsOldest && !c.isEarlierRelease {
+		checkpoint, found = c.store.FindOldestCheckpoint(start)
 	}
-	response := c.startResponse()
+	if !found || checkpoint.Manifest.Position.Compare(start) < 0 {
+		return errcode.New(errcode.NotReady, "no checkpoint from block %d on", start.Sequence)
+	}
+	response, chunks := c.startResponse(), checkpoint.Manifest.Chunks
+	if c.maxChunkCount > 0 {
+		chunks = chunks[:min(firstChunk+c.maxChunkCount, len(chunks))]
+	}
+	if !c.isEarlierRelease {
+		chunks = chunks[firstChunk:]
+	}
 	_ = follower.WriteFrame(response, follower.FrameCheckpoint, protocol.AppendCheckpoint(nil, checkpoint))
-	for _, info := range checkpoint.Manifest.Chunks {
+	for _, info := range chunks {
 		file, err := c.store.OpenChunk(info.Hash)
 		testutil.RequireNoError(c.t, err)
 		data, _ := io.ReadAll(file)
@@ -229,4 +275,36 @@ func (c *modelCluster) archiveCheckpoint(receiver *logReceiver) {
 	c.commitCheckpoint()
 	c.archiveLog(receiver)
 	testutil.RequireNoError(c.t, receiver.storeCheckpointIfDue(c.t.Context()))
+}
+
+// endpointList is a Source of several nodes. Like the client, it tries each once.
+type endpointList []*modelCluster
+
+func (l endpointList) tryEach(stream func(*modelCluster) error) (err error) {
+	for _, node := range l {
+		if err = stream(node); err == nil {
+			break
+		}
+	}
+	return err
+}
+
+func (l endpointList) StreamLog(
+	ctx context.Context, history, sequence uint64, maySkip bool, receive func(io.Reader) error,
+) error {
+	return l.tryEach(func(c *modelCluster) error { return c.StreamLog(ctx, history, sequence, maySkip, receive) })
+}
+
+func (l endpointList) StreamCheckpoint(
+	ctx context.Context, history, sequence uint64, receive func(io.Reader) error,
+) error {
+	return l.tryEach(func(c *modelCluster) error { return c.StreamCheckpoint(ctx, history, sequence, receive) })
+}
+
+func (l endpointList) StreamOldestCheckpoint(
+	ctx context.Context, history, sequence uint64, firstChunk int, receive func(io.Reader) error,
+) error {
+	return l.tryEach(func(c *modelCluster) error {
+		return c.StreamOldestCheckpoint(ctx, history, sequence, firstChunk, receive)
+	})
 }

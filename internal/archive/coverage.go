@@ -1,6 +1,7 @@
 package archive
 
 import (
+	"context"
 	"time"
 
 	"github.com/hulvane/epilog/internal/model/block"
@@ -23,6 +24,8 @@ type Gap struct {
 	To   Point `json:"to"`
 	// IsRestore is set if the cluster has started a new history in between, which may have changed any key.
 	IsRestore bool `json:"is_restore"`
+
+	resumed block.Position
 }
 
 // Coverage describes the part of the log that a query has searched.
@@ -32,16 +35,16 @@ type Coverage struct {
 	Gaps []Gap `json:"gaps"`
 }
 
-// computeCoverage takes a result of sortSegments that is not empty. It omits the gaps that end before since.
-func computeCoverage(segments []*segmentInfo, since int64) Coverage {
+// computeCoverage takes a result of sortSegments that is not empty.
+func computeCoverage(segments []*segmentInfo) Coverage {
 	end := segments[0]
 	coverage := Coverage{From: newPoint(end.previous, end.firstTime)}
 	for _, segment := range segments[1:] {
 		isContiguous := segment.previous == end.last || segment.previous.Compare(end.last) < 0
-		if !isContiguous && segment.firstTime >= since {
+		if !isContiguous {
 			coverage.Gaps = append(coverage.Gaps, Gap{
 				From: newPoint(end.last, end.time), To: newPoint(segment.previous, segment.firstTime),
-				IsRestore: segment.previous.History != end.last.History,
+				IsRestore: segment.previous.History != end.last.History, resumed: segment.previous,
 			})
 		}
 		if segment.last.Compare(end.last) > 0 {
@@ -50,6 +53,24 @@ func computeCoverage(segments []*segmentInfo, since int64) Coverage {
 	}
 	coverage.To = newPoint(end.last, end.time)
 	return coverage
+}
+
+// selectGaps returns the gaps that end at since or later. The first block after a vouch has an inherited time, so a
+// restore ends at the time of the next.
+func (a *Archive) selectGaps(ctx context.Context, gaps []Gap, since int64) (selected []Gap, err error) {
+	for _, gap := range gaps {
+		if gap.IsRestore {
+			ownTime, _, err := a.findOwnTime(ctx, gap.resumed)
+			if err != nil {
+				return nil, err
+			}
+			gap.To = newPoint(gap.resumed, max(ownTime, gap.To.Time.UnixNano()))
+		}
+		if gap.To.Time.UnixNano() >= since {
+			selected = append(selected, gap)
+		}
+	}
+	return selected, nil
 }
 
 // isGap reports whether an archive that ends at end lacks blocks if it resumes after resumed. A new history

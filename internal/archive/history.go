@@ -36,18 +36,35 @@ type History struct {
 
 // FindChanges returns the changes of a key. It reads the tables, and then only the pages that those name.
 func (a *Archive) FindChanges(ctx context.Context, query Query) (*History, error) {
-	s := &search{archive: a, Query: query, found: map[changeID]*foundChange{}, decoders: sync.Pool{
-		New: func() any { return block.NewDecoder() },
-	}}
-	s.since = max(0, int64(query.Since.Sub(time.Unix(0, 0)))) // Sub saturates where UnixNano would overflow.
+	if err := a.checkListingOrder(ctx); err != nil {
+		return nil, err
+	}
+	since := max(0, int64(query.Since.Sub(time.Unix(0, 0)))) // Sub saturates where UnixNano would overflow.
+	for searchedSince := since; ; {
+		s := &search{
+			archive: a, Query: query, since: searchedSince, listedSince: since, neededSince: searchedSince,
+			found: map[changeID]*foundChange{}, decoders: sync.Pool{New: func() any { return block.NewDecoder() }},
+		}
+		history, err := s.findHistory(ctx)
+		if err != nil {
+			return nil, err
+		} else if s.neededSince == searchedSince {
+			history.Gaps, err = a.selectGaps(ctx, history.Gaps, since)
+			return history, err
+		}
+		searchedSince = s.neededSince
+	}
+}
+
+func (s *search) findHistory(ctx context.Context) (*History, error) {
 	segments, pages, err := s.findPages(ctx)
 	if err != nil {
 		return nil, err
 	}
 	s.stagings = collectStagings(segments)
-	history := &History{Coverage: computeCoverage(segments, s.since)}
+	history := &History{Coverage: computeCoverage(segments)}
 	for _, staged := range s.stagings {
-		if !staged.isComplete() && staged.commit.segment.time >= s.since {
+		if !staged.isComplete() && staged.commit.segment.time >= s.listedSince {
 			commit, err := s.readCommit(ctx, staged)
 			if err != nil {
 				return nil, err
@@ -69,8 +86,8 @@ func (a *Archive) FindChanges(ctx context.Context, query Query) (*History, error
 			unsearched = ranked[0].lastCommit
 		}
 		history.Changes = s.listChanges(unsearched, history)
-		if history.HasMore = query.Limit > 0 && len(history.Changes) > query.Limit; history.HasMore {
-			history.Changes = history.Changes[:query.Limit]
+		if history.HasMore = s.Limit > 0 && len(history.Changes) > s.Limit; history.HasMore {
+			history.Changes = history.Changes[:s.Limit]
 		}
 	}
 	return history, nil
@@ -80,9 +97,11 @@ func (a *Archive) FindChanges(ctx context.Context, query Query) (*History, error
 type search struct {
 	archive *Archive
 	Query
-	since    int64
-	stagings map[stagingID]*staging
-	decoders sync.Pool
+	// The search reads the log from since on, and lists the changes from listedSince on. If neededSince becomes
+	// lower than since, a listed change depends on the log in between, and the search must be repeated.
+	since, listedSince, neededSince int64
+	stagings                        map[stagingID]*staging
+	decoders                        sync.Pool
 	// mutex guards found.
 	mutex sync.Mutex
 	found map[changeID]*foundChange
@@ -103,9 +122,9 @@ func (s *search) findPages(ctx context.Context) (segments []*segmentInfo, pages 
 	if err != nil {
 		return nil, nil, err
 	}
-	// The table before the first that counts shows whether a gap lies between them.
+	// The tables before the first that counts show whether a gap precedes it. One may only seem old: see findBase.
 	isRecent := func(name object) bool { return name.time >= s.since-int64(maxStagingDuration) }
-	for len(names) > 1 && !isRecent(names[0]) && !isRecent(names[1]) {
+	for len(names) > 2 && !slices.ContainsFunc(names[:3], isRecent) {
 		names = names[1:]
 	}
 	isDeleted := func(segment *segmentInfo) bool { return segment.last.Compare(oldest.position) < 0 }
@@ -217,9 +236,17 @@ type selectedOp struct {
 }
 
 func (s *search) selectOps(ops []kv.Op) (selected []selectedOp) {
+	hasRangeDeletion := false
 	for i := range ops {
 		if changed, isFound := findSubject(&ops[i]); isFound && changed.contains(s.Key) {
 			selected = append(selected, selectedOp{Op: ops[i], subject: changed, isFirst: i == 0})
+			hasRangeDeletion = hasRangeDeletion || ops[i].Kind == kv.DeleteRange
+		}
+	}
+	// A range deletion of the base also deletes the entries of active rollouts. The tables name only the former.
+	for i := 0; hasRangeDeletion && i < len(ops); i++ {
+		if changed, isFound := findDeletedEntries(&ops[i], s.Key); isFound {
+			selected = append(selected, selectedOp{Op: ops[i], subject: changed})
 		}
 	}
 	return selected
@@ -281,7 +308,8 @@ func (s *search) recordOps(source *commit, order opOrder, ops []selectedOp) {
 // listChanges returns the changes after unsearched, newest first, as far as the pages before cannot alter them.
 //
 // It omits what has left the key as it was: the deletion of a key that is known to be absent, such as each further
-// deletion of its prefix, and the abort of a rollout that had no entry for it. Both depend on the change before.
+// deletion of its prefix, and the withdrawal of a rollout's entries if it had none for the key. Both depend on the
+// change before.
 func (s *search) listChanges(unsearched block.Position, history *History) (changes []Change) {
 	sorted := slices.SortedFunc(maps.Values(s.found), func(a, b *foundChange) int {
 		return cmp.Or(cmp.Compare(a.Index, b.Index), cmp.Compare(a.id.overlay, b.id.overlay))
@@ -298,8 +326,15 @@ func (s *search) listChanges(unsearched block.Position, history *History) (chang
 		switch {
 		case found.isRemoval() && dependsOnUnsearched:
 			changes = nil
-		case found.isRemoval() && wasAbsent, found.Action == ActionAbort && previous == nil:
-		case found.Time.UnixNano() >= s.since:
+		case found.Time.UnixNano() < s.listedSince, found.isRemoval() && wasAbsent:
+		case found.isWithdrawal && previous == nil:
+			s.neededSince = min(s.neededSince, found.rolloutStart.time)
+			// An abort stays listed if the archive may lack the rollout's entries. A range deletion has its own line.
+			start := found.rolloutStart.index
+			if start != 0 && (start <= history.From.Index || history.isUnknownBetween(start, found.Index)) {
+				changes = append(changes, found.Change)
+			}
+		default:
 			changes = append(changes, found.Change)
 		}
 	}
@@ -310,6 +345,8 @@ func (s *search) listChanges(unsearched block.Position, history *History) (chang
 // isUnknownBetween reports whether the archive may lack a change between the indexes first and last.
 func (h *History) isUnknownBetween(first, last uint64) bool {
 	isBetween := func(index uint64) bool { return first <= index && index < last }
-	return slices.ContainsFunc(h.Gaps, func(gap Gap) bool { return isBetween(gap.From.Index) }) ||
+	return slices.ContainsFunc(h.Gaps, func(gap Gap) bool {
+		return isBetween(gap.From.Index) || gap.From.Index < first && first <= gap.To.Index
+	}) ||
 		slices.ContainsFunc(h.IncompleteIndexes, isBetween)
 }

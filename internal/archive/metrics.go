@@ -10,6 +10,7 @@ import (
 type metrics struct {
 	registry                                *prometheus.Registry
 	index, logTime, checkpointTime, gapTime prometheus.Gauge
+	checkpointDueTime                       prometheus.Gauge
 	failing                                 *prometheus.GaugeVec
 }
 
@@ -24,6 +25,8 @@ func newMetrics() *metrics {
 		logTime:        newGauge("log_timestamp_seconds", "The cluster's time at the end of the archived log, or 0."),
 		checkpointTime: newGauge("checkpoint_timestamp_seconds", "The cluster's time at the newest checkpoint, or 0."),
 		gapTime:        newGauge("gap_timestamp_seconds", "The cluster's time at the end of the newest gap, or 0."),
+		checkpointDueTime: newGauge("checkpoint_due_timestamp_seconds",
+			"The time since which a checkpoint has been due, or 0."),
 		failing: promauto.With(registry).NewGaugeVec(prometheus.GaugeOpts{
 			Name: "epilog_archive_task_failing", Help: "1 if the last attempt of the task has failed.",
 		}, []string{"task"}),

@@ -7,7 +7,6 @@ import (
 	"fmt"
 	"io"
 	"strings"
-	"time"
 
 	"golang.org/x/sync/errgroup"
 
@@ -24,8 +23,6 @@ const (
 	maxReadSize = 256 << 20
 	// concurrentReadCount hides the latency of an object store, which is tens of milliseconds.
 	concurrentReadCount = 32
-	// requestTimeout bounds the transfer of any object but a checkpoint.
-	requestTimeout = 5 * time.Minute
 )
 
 // ErrCorrupt reports an object that does not match its checksum or its format.
@@ -40,7 +37,8 @@ const (
 	kindLargeIndex kind = "index-2"
 	kindCheckpoint kind = "checkpoint"
 	// An object of kindStart or kindGap is empty. Its position is that before a block which continues no earlier
-	// segment, so the archive needs a checkpoint from there on. After kindGap, changes are missing.
+	// segment, so the archive needs a checkpoint from there on. Before kindGap, some states cannot be restored. One
+	// may also have the position of the checkpoint that ends those states.
 	kindStart kind = "start"
 	kindGap   kind = "gap"
 )
@@ -51,7 +49,7 @@ type object struct {
 	// position, without its Hash, is that of a checkpoint or of the last block that the object covers.
 	position block.Position
 	// time is the highest wall time of those blocks. For a checkpoint it is that of the block that certifies it,
-	// because the first state after a restore has the old time of its backup.
+	// because the first state after a restore has the old time of its backup. See also findBase.
 	time int64
 	// The object starts with headerSize bytes that have headerChecksum. In a table, the buckets follow up to
 	// tableSize. A checkpoint's tableSize is the size of the whole object.
@@ -111,15 +109,33 @@ func (a *Archive) visitObjects(ctx context.Context, kind kind, after block.Posit
 		startAfter = string(kind) + "/" + fmt.Sprintf(positionFormat, after.History, after.Sequence>>lowSequenceBits,
 			uint16(after.Sequence)) + "~"
 	}
+	previous := startAfter
 	for name, err := range a.objects.List(ctx, string(kind), startAfter) {
 		if err != nil {
 			return err
 		}
-		if listed, isValid := parseName(name); isValid && !visit(listed) {
+		listed, isValid := parseName(name)
+		if !isValid {
+			continue
+		} else if name <= previous {
+			return fmt.Errorf("list %s: %w", a.location, objectstore.NewOrderError(name, previous))
+		}
+		if previous = name; !visit(listed) {
 			break
 		}
 	}
 	return nil
+}
+
+// checkListingOrder is for readers, since not every release's archiver has checked the server. A reader's own
+// listings start near their end, and may be too short to show a wrong order.
+func (a *Archive) checkListingOrder(ctx context.Context) error {
+	const namesPerRequest = 1000
+	count := 0
+	return a.visitObjects(ctx, kindSegment, block.Position{}, func(object) bool {
+		count++
+		return count < namesPerRequest
+	})
 }
 
 func (a *Archive) listObjects(ctx context.Context, kind kind, after block.Position) (objects []object, err error) {
@@ -153,8 +169,6 @@ func (a *Archive) readBytes(ctx context.Context, source object, offset, size int
 	if size > maxReadSize {
 		return nil, a.wrapDamage(source, fmt.Errorf("a part has %d bytes, over the limit of %d", size, maxReadSize))
 	}
-	ctx, cancel := context.WithTimeout(ctx, requestTimeout)
-	defer cancel()
 	content, err := a.objects.Open(ctx, source.formatName(), offset, size)
 	if err != nil {
 		return nil, err
@@ -194,8 +208,6 @@ func (a *Archive) wrapDamage(source object, cause error) error {
 }
 
 func (a *Archive) putObject(ctx context.Context, name string, content []byte) error {
-	ctx, cancel := context.WithTimeout(ctx, requestTimeout)
-	defer cancel()
 	return a.objects.Put(ctx, name, bytes.NewReader(content), int64(len(content)))
 }
 

@@ -4,10 +4,12 @@ import (
 	"cmp"
 	"context"
 	"errors"
+	"fmt"
 	"io"
 	"slices"
 	"time"
 
+	"github.com/hulvane/epilog/internal/archive/objectstore"
 	"github.com/hulvane/epilog/internal/base/syncutil"
 	"github.com/hulvane/epilog/internal/model/block"
 	"github.com/hulvane/epilog/internal/model/errcode"
@@ -35,13 +37,29 @@ type logReceiver struct {
 	// missingSince is when a node first lacked the block after head, or zero.
 	missingSince time.Time
 	hasReceived  bool
+	// nodeName is that of the current stream, and offers chooses the stream after which a gap is recorded.
+	nodeName string
+	offers   offerSelector
+	// lastStored is the segment that this receiver has stored last, or the zero object.
+	lastStored object
+	// flushDurations has the time that each of the last two segments took to store.
+	flushDurations [2]time.Duration
 }
 
 // loadEnd advances to the last block in the archive, which another archiver may have written. builder must be empty.
 func (l *logReceiver) loadEnd(ctx context.Context) error {
-	names, err := l.archive.listTables(ctx, l.head)
+	last, err := l.findLastSegment(ctx, l.head)
+	if last != nil {
+		l.setEnd(last)
+	}
+	return err
+}
+
+// findLastSegment returns nil if the archive has no intact table beyond after.
+func (l *logReceiver) findLastSegment(ctx context.Context, after block.Position) (*segmentInfo, error) {
+	names, err := l.archive.listTables(ctx, after)
 	if err != nil {
-		return err
+		return nil, err
 	}
 	for _, name := range slices.Backward(names) {
 		last, err := l.archive.readTable(ctx, name, 0)
@@ -49,12 +67,42 @@ func (l *logReceiver) loadEnd(ctx context.Context) error {
 			l.Logger.Error("continuing before a damaged object", "error", err)
 			continue
 		} else if err != nil {
-			return err
+			return nil, err
 		}
-		l.setEnd(&last.segments[len(last.segments)-1])
-		break
+		return &last.segments[len(last.segments)-1], nil
 	}
-	return nil
+	return nil, nil
+}
+
+// checkLastStored fails if the location no longer has the segment before builder, as when a volume has returned to
+// its mount point. The receiver then continues from the location's own end, while the nodes still have those blocks.
+func (l *logReceiver) checkLastStored(ctx context.Context) error {
+	if l.lastStored.kind == "" {
+		return nil
+	}
+	_, err := l.archive.readBytes(ctx, l.lastStored, 0, 1)
+	if !errors.Is(err, objectstore.ErrNotFound) {
+		return nil // The upload shows whether the location works.
+	}
+	last, listErr := l.findLastSegment(ctx, block.Position{})
+	if last == nil {
+		return cmp.Or(listErr, fmt.Errorf("the whole log has vanished; mount its volume again, or restart the "+
+			"archiver to begin a new archive: %w", err))
+	}
+	l.builder.reset()
+	l.setEnd(last)
+	l.lastStored = object{}
+	l.hasRewound.Store(true)
+	return fmt.Errorf("continuing after index %d, where the location ends: %w", last.last.Index, err)
+}
+
+// getMinSegmentSpan returns 0 while the location keeps up with SegmentInterval. Otherwise a segment must hold more
+// log than arrives during its upload, or the archive would fall further behind with each. One stall has no effect.
+func (l *logReceiver) getMinSegmentSpan() time.Duration {
+	if span := min(l.flushDurations[0], l.flushDurations[1]) * 3 / 2; span > l.SegmentInterval {
+		return span
+	}
+	return 0
 }
 
 func (l *logReceiver) setEnd(segment *segmentInfo) {
@@ -98,7 +146,7 @@ func (l *logReceiver) followOnce(ctx context.Context) error {
 	start := l.head
 	maySkip := start.History == 0 || !l.missingSince.IsZero() && time.Since(l.missingSince) >= l.GapTimeout
 	var archiveErr error
-	err := l.Source.StreamLog(ctx, start.History, start.Sequence, maySkip, func(input io.Reader) error {
+	receive := func(input io.Reader) error {
 		err := l.readStream(ctx, input, maySkip)
 		if errcode.Of(err) == errcode.Compacted && l.missingSince.IsZero() {
 			l.missingSince = time.Now()
@@ -111,6 +159,9 @@ func (l *logReceiver) followOnce(ctx context.Context) error {
 			return nil
 		}
 		return err
+	}
+	err := l.offers.runRounds(func() error {
+		return l.Source.StreamLog(ctx, start.History, start.Sequence, maySkip, receive)
 	})
 	return cmp.Or(archiveErr, err)
 }
@@ -147,6 +198,7 @@ func (l *logReceiver) checkStatus(ctx context.Context, payload []byte, idleTime 
 	} else if err != nil {
 		return archiveError{err}
 	}
+	l.nodeName = status.Name
 	isStale := status.Staleness == nil || max(*status.Staleness, idleTime) > maxSourceStaleness
 	if isStale && status.Head.Compare(l.head) <= 0 {
 		return errcode.New(errcode.TooStale, "%s is stale at index %d, and the archive has reached index %d",
@@ -164,12 +216,18 @@ func (l *logReceiver) addBlocks(ctx context.Context, payload []byte, maySkip boo
 		if !maySkip || first.Position().Compare(l.head) <= 0 {
 			return errcode.New(errcode.Compacted, "block %d of history %d does not continue the archive at index %d",
 				first.Sequence, first.History, l.head.Index)
-		} else if err := l.recordStart(ctx, first); err != nil {
+		}
+		if isGap(l.head, first.Previous()) {
+			if err := l.offers.checkOffer(l.nodeName, first.Previous()); err != nil {
+				return err
+			}
+		}
+		if err := l.recordStart(ctx, first); err != nil {
 			return archiveError{err}
 		}
 	}
 	for _, next := range blocks {
-		if l.builder.endsBefore(next, l.SegmentInterval) {
+		if l.builder.endsBefore(next, l.SegmentInterval, l.getMinSegmentSpan()) {
 			if err := l.flush(ctx); err != nil {
 				return archiveError{err}
 			}
@@ -202,10 +260,15 @@ func (l *logReceiver) flush(ctx context.Context) error {
 	if l.builder.isEmpty() {
 		return nil
 	}
+	startTime := time.Now()
+	if err := l.checkLastStored(ctx); err != nil {
+		return err
+	}
 	name, encoded := l.builder.encode()
 	if err := l.archive.putObject(ctx, name.formatName(), encoded); err != nil {
 		return err
 	}
+	l.lastStored, l.flushDurations = name, [2]time.Duration{l.flushDurations[1], time.Since(startTime)}
 	l.uncheckpointedSize.Add(int64(len(encoded)))
 	l.setEnd(&l.builder.info)
 	l.builder.reset()

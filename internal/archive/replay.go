@@ -37,7 +37,8 @@ func (e *UnreachableError) Error() string {
 
 func (*UnreachableError) Unwrap() error { return ErrNotArchived }
 
-// Target selects a state: the one at Index, or else at Time. The zero Target selects the end of the archived log.
+// Target selects a state: the one at Index, or else the last before Time. The zero Target selects the
+// end of the archived log.
 type Target struct {
 	Index uint64
 	Time  time.Time
@@ -63,7 +64,7 @@ func (t Target) isPassedAt(index uint64, wallTime int64) bool {
 	if t.Index != 0 {
 		return index > t.Index
 	}
-	return !t.Time.IsZero() && time.Unix(0, wallTime).After(t.Time)
+	return !t.Time.IsZero() && !time.Unix(0, wallTime).Before(t.Time)
 }
 
 // isReachedAt reports whether a log that ends at index and wallTime has all of the target.
@@ -81,10 +82,9 @@ func (a *Archive) planReplay(ctx context.Context, target Target) (base object, c
 		return base, nil, fmt.Errorf("%v is %w: %s has no checkpoint", target, ErrNotArchived, a.location)
 	}
 	oldest := checkpoints[0]
-	base = getLast(slices.DeleteFunc(checkpoints, func(c object) bool {
-		return target.isPassedAt(c.position.Index, c.time)
-	}))
-	if base.kind == "" {
+	if base, err = a.findBase(ctx, checkpoints, target); err != nil {
+		return base, nil, err
+	} else if base.kind == "" {
 		return base, nil, fmt.Errorf("%v is %w, whose oldest state is index %d, as of %s", target, ErrNotArchived,
 			oldest.position.Index, formatTime(time.Unix(0, oldest.time)))
 	}
@@ -116,6 +116,60 @@ func (a *Archive) planReplay(ctx context.Context, target Target) (base object, c
 	return base, chain, nil
 }
 
+// findBase returns the last of checkpoints that precedes target, or the zero object.
+//
+// A name's time proves that for every checkpoint but the first of a history. A vouch certifies that one in a block
+// that inherits the time of the surviving state, which may be hours before the end of the replaced history's log.
+// Taken at its word, it would answer for all those hours with a state that lacks their writes.
+func (a *Archive) findBase(ctx context.Context, checkpoints []object, target Target) (object, error) {
+	for i, candidate := range slices.Backward(checkpoints) {
+		if target.isPassedAt(candidate.position.Index, candidate.time) {
+			continue
+		}
+		history := candidate.position.History
+		isFirstOfHistory := i == 0 || checkpoints[i-1].position.History != history
+		if target.Time.IsZero() || !isFirstOfHistory || history == block.Origin.History {
+			return candidate, nil
+		}
+		checkpoint, err := a.readCheckpoint(ctx, candidate)
+		if err != nil || checkpoint.Certificate.Time != checkpoint.Manifest.Time {
+			return candidate, err
+		}
+		ownTime, isFound, err := a.findOwnTime(ctx, candidate.position)
+		if err != nil || isFound && !target.isPassedAt(candidate.position.Index, ownTime) {
+			return candidate, err
+		}
+	}
+	return object{}, nil
+}
+
+// findOwnTime returns the time of the second block after start, which a leader of start's history has taken from
+// its clock. If the archive lacks that block, it returns the time of a later one of the history.
+func (a *Archive) findOwnTime(ctx context.Context, start block.Position) (wallTime int64, isFound bool, err error) {
+	start.Sequence++
+	var name object
+	err = a.visitObjects(ctx, kindSegment, start, func(listed object) bool {
+		name = listed
+		return false
+	})
+	if err != nil || name.position.History != start.History {
+		return 0, false, err
+	}
+	source, err := a.readTable(ctx, name, 0)
+	if err != nil {
+		return 0, false, err
+	}
+	segment := &source.segments[0]
+	page := segment.findPage(start.Sequence + 1)
+	blocks, err := a.readPages(ctx, segment, page, page+1)
+	for _, read := range blocks {
+		if read.Sequence > start.Sequence {
+			return read.Time, err == nil, err
+		}
+	}
+	return 0, false, err
+}
+
 // sortSegments returns the segments of tables, ordered by their first blocks.
 func sortSegments(tables []*table) (segments []*segmentInfo) {
 	for _, source := range tables {
@@ -129,13 +183,17 @@ func sortSegments(tables []*table) (segments []*segmentInfo) {
 
 // continues reports whether s has the block after position.
 func (s *segmentInfo) continues(position block.Position) bool {
-	return s.previous.Compare(position) <= 0 && position.Compare(s.last) < 0
+	isOfAnotherChain := s.previous.Compare(position) == 0 && s.previous.Index != position.Index
+	return !isOfAnotherChain && s.previous.Compare(position) <= 0 && position.Compare(s.last) < 0
 }
 
 // Replay rebuilds the state at target in a temporary store under directory, and calls use with it.
 func (a *Archive) Replay(
 	ctx context.Context, target Target, directory string, use func(backup.Header, *store.View) error,
 ) error {
+	if err := a.checkListingOrder(ctx); err != nil {
+		return err
+	}
 	base, chain, err := a.planReplay(ctx, target)
 	if err != nil {
 		return err

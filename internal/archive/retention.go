@@ -2,6 +2,7 @@ package archive
 
 import (
 	"context"
+	"errors"
 	"slices"
 	"time"
 
@@ -20,13 +21,19 @@ const maxStagingDuration = time.Hour
 func (a *Archive) applyRetention(ctx context.Context, cutoff int64, stagingDuration time.Duration) error {
 	checkpoints, err := a.listObjects(ctx, kindCheckpoint, block.Position{})
 	// Wall time can step back, so only an unbroken run of old checkpoints counts.
-	if index := slices.IndexFunc(checkpoints, func(c object) bool { return c.time > cutoff }); index >= 0 {
+	if index := slices.IndexFunc(checkpoints, func(c object) bool { return c.time >= cutoff }); index >= 0 {
 		checkpoints = checkpoints[:index]
 	}
 	if err != nil || len(checkpoints) == 0 {
 		return err
 	}
-	base := getLast(checkpoints)
+	base, err := a.findBase(ctx, checkpoints, Target{Time: time.Unix(0, cutoff)})
+	if errors.Is(err, ErrCorrupt) { // An earlier base deletes less, and one damaged object must not end the retention.
+		base, err = checkpoints[max(0, len(checkpoints)-2)], nil
+	}
+	if err != nil || base.kind == "" {
+		return err
+	}
 	for _, obsoleteKind := range []kind{
 		kindCheckpoint, kindLargeIndex, kindSmallIndex, kindSegment, kindStart, kindGap,
 	} {

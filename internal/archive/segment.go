@@ -41,10 +41,12 @@ func (b *segmentBuilder) isPageFull() bool {
 // endsBefore reports whether next belongs to another segment.
 //
 // Segments end where the log's own clock crosses a multiple of interval, not by the archiver's timer. Two archivers
-// then write the same bytes under the same name, and the archive holds them once.
-func (b *segmentBuilder) endsBefore(next *block.Block, interval time.Duration) bool {
+// then write the same bytes under the same name, and the archive holds them once. A boundary counts only
+// once the segment has minSpan of log.
+func (b *segmentBuilder) endsBefore(next *block.Block, interval, minSpan time.Duration) bool {
 	isFull := len(b.pages) >= maxSegmentSize || len(b.postings) >= maxSegmentPostingCount
-	isDue := next.Elapsed/int64(interval) != b.firstElapsed/int64(interval)
+	isDue := next.Elapsed/int64(interval) != b.firstElapsed/int64(interval) &&
+		(minSpan == 0 || next.Elapsed-b.firstElapsed >= int64(minSpan))
 	return !b.isEmpty() && (isFull || isDue)
 }
 

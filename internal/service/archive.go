@@ -16,6 +16,8 @@ type ArchiveRequest struct {
 	IsCheckpoint      bool
 	// MaySkip lets the log start at a later block, if the node lacks the next one.
 	MaySkip bool
+	// FirstChunk, if set, selects the oldest checkpoint instead of the newest, from that chunk on.
+	FirstChunk *uint64
 }
 
 // ServeArchiver writes the frames that answer request, for a caller that may take a backup. It returns an error
@@ -35,7 +37,7 @@ func (s *Service) ServeArchiver(ctx context.Context, caller *Caller, request Arc
 	defer context.AfterFunc(s.draining, func() { cancel(errDraining) })()
 	position := block.Position{History: request.History, Sequence: request.Sequence}
 	if checked := (archiveWriter{s, caller, output}); request.IsCheckpoint {
-		err = s.source.ServeArchiveCheckpoint(ctx, position, checked)
+		err = s.source.ServeArchiveCheckpoint(ctx, position, request.FirstChunk, checked)
 	} else {
 		err = s.source.ServeArchiveLog(ctx, position, request.MaySkip, checked)
 	}

@@ -169,7 +169,8 @@ func (g *generation) reviseOverlays(restore system.Restore, options BranchOption
 			if err != nil {
 				return err
 			} else if !bytes.Equal(revised.Value, record.Value) {
-				ops = append(ops, kv.Op{Kind: kv.Put, Space: kv.System, Key: bytes.Clone(record.Key), Value: revised.Value})
+				key := bytes.Clone(record.Key)
+				ops = append(ops, kv.Op{Kind: kv.Put, Space: kv.System, Key: key, Value: revised.Value})
 			}
 		}
 		return nil

@@ -79,6 +79,21 @@ func (s *Store) FindCheckpoint(manifestHash block.Hash) (Checkpoint, bool) {
 	return s.findCertified(func(hash block.Hash) bool { return hash == manifestHash })
 }
 
+// FindOldestCheckpoint returns the first certified checkpoint at or after minPosition.
+func (s *Store) FindOldestCheckpoint(minPosition block.Position) (Checkpoint, bool) {
+	checkpoints := s.lockGeneration().checkpoints
+	s.applyMutex.Unlock()
+	for _, manifest := range checkpoints {
+		if manifest.Position.Compare(minPosition) < 0 {
+			continue
+		}
+		if checkpoint, found := s.FindCheckpoint(manifest.Hash()); found {
+			return checkpoint, true
+		}
+	}
+	return Checkpoint{}, false
+}
+
 // GetCertificateSequence returns the sequence of the last block that certifies a checkpoint, or 0.
 func (s *Store) GetCertificateSequence() uint64 {
 	if certificates := s.getCertificates(); len(certificates) > 0 {

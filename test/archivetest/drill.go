@@ -196,7 +196,7 @@ func (d *Drill) Run() {
 	d.RequireHistory("temporary/a", "admin put 1", "admin delete range")
 	d.RequireHistory("never")
 
-	d.createPlan("exact", header.Time.Format(time.RFC3339Nano), "--trust-backup")
+	d.createPlan("exact", header.Time.Add(time.Nanosecond).Format(time.RFC3339Nano), "--trust-backup")
 	if actual, items := d.readBackup("exact.backup"); actual != header || !slices.Equal(items, expectedItems) {
 		t.Errorf("the archive's state is %+v with %.200q, expected %+v with %.200q", actual, items, header,
 			expectedItems)

@@ -2,8 +2,11 @@ package http
 
 import (
 	"net/http"
+	"strconv"
 
+	"github.com/hulvane/epilog/internal/model/errcode"
 	"github.com/hulvane/epilog/internal/service"
+	"github.com/hulvane/epilog/internal/service/apitypes"
 )
 
 func serveBackup(x *exchange) error {
@@ -31,6 +34,14 @@ func serveArchiver(isCheckpoint bool) func(*exchange) error {
 		}
 		if x.query.err != nil {
 			return x.query.err
+		}
+		if text := x.request.Header.Get(apitypes.HeaderFirstChunk); text != "" {
+			number, err := strconv.ParseUint(text, 10, 64)
+			if err != nil {
+				return errcode.New(errcode.InvalidRequest, "%s is %.64q, expected a number",
+					apitypes.HeaderFirstChunk, text)
+			}
+			request.FirstChunk = &number
 		}
 		x.setContentType(typeBinary)
 		x.writer.Header().Set("X-Accel-Buffering", "no") // nginx would hold small frames back.

@@ -28,16 +28,20 @@ func (d directoryStore) getPath(name string) string {
 	return filepath.Join(d.root, filepath.FromSlash(name))
 }
 
+func (d directoryStore) Prepare(context.Context) error {
+	return fsutil.CreateDirectory(d.getPath(temporaryDirectory))
+}
+
+// Put fails without the temporaryDirectory of Prepare. That vanishes with the volume, and a Put that created it
+// again would write below the mount point, where the returning volume hides the object.
 func (d directoryStore) Put(_ context.Context, name string, content io.Reader, size int64) error {
 	path := d.getPath(name)
-	for _, directory := range []string{filepath.Dir(path), d.getPath(temporaryDirectory)} {
-		if err := fsutil.CreateDirectory(directory); err != nil {
-			return err
-		}
-	}
 	d.removeAbandonedFiles()
 	file, err := os.CreateTemp(d.getPath(temporaryDirectory), "")
-	if err != nil {
+	if errors.Is(err, fs.ErrNotExist) {
+		return fmt.Errorf("%s has vanished; mount its volume again, or restart the archiver if it was deleted: %w",
+			d.getPath(temporaryDirectory), err)
+	} else if err != nil {
 		return err
 	}
 	defer os.Remove(file.Name())
@@ -46,6 +50,12 @@ func (d directoryStore) Put(_ context.Context, name string, content io.Reader, s
 		return fmt.Errorf("write %s: %w", path, err)
 	}
 	if err := file.Sync(); err != nil {
+		return err
+	}
+	if _, err := os.Stat(file.Name()); err != nil { // The volume has been unmounted during the write.
+		return err
+	}
+	if err := fsutil.CreateDirectory(filepath.Dir(path)); err != nil {
 		return err
 	}
 	if err := os.Rename(file.Name(), path); err != nil {

@@ -27,6 +27,7 @@ func listNames(t *testing.T, objects Store, startAfter string) (names []string) 
 
 func TestDirectoryListsInOrder(t *testing.T) {
 	objects, names := directoryStore{root: t.TempDir()}, []string{"log/1/a", "log/1/b", "log/2/a", "log/3/a"}
+	testutil.RequireNoError(t, objects.Prepare(t.Context()))
 	for _, name := range slices.Backward(append(names, "other/a")) {
 		putText(t, objects, name, name)
 	}
@@ -48,7 +49,10 @@ func TestPowerLossKeepsAnObjectWholeOrAbsent(t *testing.T) {
 	const name, text = "log/1/a", "content"
 	disk := powerloss.NewDisk(t)
 	objects := directoryStore{filepath.Join(disk.Root, "archive")}
-	snapshots := disk.RecordSyncs(func() { putText(t, objects, name, text) })
+	snapshots := disk.RecordSyncs(func() {
+		testutil.RequireNoError(t, objects.Prepare(t.Context()))
+		putText(t, objects, name, text)
+	})
 	for i, snapshot := range append(snapshots, disk.TakeSnapshot()) {
 		for image := range snapshot.ScanImages(t, rand.New(rand.NewPCG(1, 0)), 4) {
 			content, err := directoryStore{filepath.Join(image, "archive")}.Open(t.Context(), name, 0, 100)
@@ -64,8 +68,7 @@ func TestPowerLossKeepsAnObjectWholeOrAbsent(t *testing.T) {
 	}
 }
 
-// Open performs no request, so this test contacts no server.
-func TestBucketHasNoDefaultEndpointOrCredentials(t *testing.T) {
+func clearAWSEnvironment(t *testing.T) {
 	for _, variable := range os.Environ() {
 		if name, _, _ := strings.Cut(variable, "="); strings.HasPrefix(name, "AWS_") {
 			t.Setenv(name, "")
@@ -74,6 +77,11 @@ func TestBucketHasNoDefaultEndpointOrCredentials(t *testing.T) {
 	for _, name := range []string{"AWS_SHARED_CREDENTIALS_FILE", "AWS_CONFIG_FILE"} { // A profile may name a server.
 		t.Setenv(name, filepath.Join(t.TempDir(), "missing"))
 	}
+}
+
+// Open performs no request, so this test contacts no server.
+func TestBucketHasNoDefaultEndpointOrCredentials(t *testing.T) {
+	clearAWSEnvironment(t)
 	for endpoint, expected := range map[string]string{
 		"": "AWS_ENDPOINT_URL", "127.0.0.1:1": "AWS_ENDPOINT_URL", "http://127.0.0.1:1/bucket": "without a path",
 		"http://127.0.0.1:1": "AWS_ACCESS_KEY_ID",

@@ -3,17 +3,20 @@ package objectstore
 import (
 	"cmp"
 	"context"
-	"errors"
+	"crypto/rand"
 	"fmt"
 	"io"
 	"iter"
+	"net"
 	"net/url"
 	"os"
 	"slices"
 	"strings"
+	"time"
 
 	"github.com/minio/minio-go/v7"
 	"github.com/minio/minio-go/v7/pkg/credentials"
+	"golang.org/x/sync/errgroup"
 )
 
 const (
@@ -23,6 +26,10 @@ const (
 	maxIdleConnections = 64
 	// maxDeleteCount is S3's limit for one request.
 	maxDeleteCount = 1000
+	// progressTimeout ends a request whose connection has moved no byte. It is the library's wait for a response.
+	progressTimeout = time.Minute
+	// probeObjectCount makes an arbitrary order pass for the right one once in 40,320 starts, for each level.
+	probeObjectCount = 8
 )
 
 // bucketStore has the objects under prefix in one bucket.
@@ -35,7 +42,7 @@ type bucketStore struct {
 //
 // The endpoint has no default, and no instance metadata service is asked for credentials. An archive holds every
 // value in the clear, so it goes only to a server that the operator has named.
-func openBucket(path string) (Store, error) {
+func openBucket(path string, timeout time.Duration) (Store, error) {
 	bucket, prefix, _ := strings.Cut(path, "/")
 	if prefix = strings.Trim(prefix, "/"); prefix != "" {
 		prefix += "/"
@@ -47,18 +54,23 @@ func openBucket(path string) (Store, error) {
 		return nil, fmt.Errorf("AWS_ENDPOINT_URL is %q, expected the URL of the S3 server without a path, such as "+
 			"https://s3.eu-west-1.amazonaws.com", endpointText)
 	}
-	secrets := credentials.NewChainCredentials([]credentials.Provider{
-		&credentials.EnvAWS{}, &credentials.FileAWSCredentials{},
-	})
-	if value, err := secrets.GetWithContext(nil); err != nil || value.AccessKeyID == "" {
-		return nil, errors.New("S3 needs credentials; set AWS_ACCESS_KEY_ID and AWS_SECRET_ACCESS_KEY, or " +
-			"AWS_SHARED_CREDENTIALS_FILE")
+	secrets := credentials.New(&credentialProvider{})
+	if _, err := secrets.GetWithContext(nil); err != nil {
+		return nil, err
 	}
 	transport, err := minio.DefaultTransport(endpoint.Scheme == "https")
 	if err != nil {
 		return nil, err
 	}
 	transport.MaxIdleConnsPerHost = maxIdleConnections
+	dial := transport.DialContext
+	transport.DialContext = func(ctx context.Context, network, address string) (net.Conn, error) {
+		connection, err := dial(ctx, network, address)
+		if err != nil {
+			return nil, err
+		}
+		return progressConnection{connection, timeout}, nil
+	}
 	client, err := minio.New(endpoint.Host, &minio.Options{
 		Creds: secrets, Secure: endpoint.Scheme == "https", Transport: transport, MaxRetries: maxAttemptCount,
 		Region: cmp.Or(os.Getenv("AWS_REGION"), os.Getenv("AWS_DEFAULT_REGION")),
@@ -67,6 +79,63 @@ func openBucket(path string) (Store, error) {
 		return nil, fmt.Errorf("AWS_ENDPOINT_URL is %q: %w", endpointText, err)
 	}
 	return &bucketStore{client: minio.Core{Client: client}, bucket: bucket, prefix: prefix}, nil
+}
+
+// progressConnection fails once it has transferred nothing, in either direction, for timeout. No request has a
+// deadline for its whole transfer, which would make a large object impossible on a slow link.
+type progressConnection struct {
+	net.Conn
+	timeout time.Duration
+}
+
+func (c progressConnection) Read(buffer []byte) (int, error) {
+	_ = c.SetDeadline(time.Now().Add(c.timeout)) // It fails only where Read does.
+	return c.Conn.Read(buffer)
+}
+
+func (c progressConnection) Write(data []byte) (int, error) {
+	_ = c.SetDeadline(time.Now().Add(c.timeout)) // This also extends the Read that waits for the response.
+	return c.Conn.Write(data)
+}
+
+// Prepare stores some empty objects, checks their listings, and deletes them. Directory buckets, and servers that
+// encrypt names, list in another order. A reader would take the wrong object for the newest there.
+func (b *bucketStore) Prepare(ctx context.Context) error {
+	directory := "probe/" + rand.Text()
+	var names []string
+	for i := range probeObjectCount {
+		names = append(names, fmt.Sprintf("%s/0/%d", directory, i), fmt.Sprintf("%s/%d/0", directory, i+1))
+	}
+	slices.Sort(names)
+	defer func() { _ = b.Delete(ctx, names) }() // The retention reports a missing right to delete.
+	var uploads errgroup.Group
+	for _, name := range names {
+		uploads.Go(func() error { return b.Put(ctx, name, strings.NewReader(""), 0) })
+	}
+	if err := uploads.Wait(); err != nil {
+		return err
+	}
+	return cmp.Or(b.checkListing(ctx, directory, "", names), b.checkListing(ctx, directory, names[2]+"~", names[3:]))
+}
+
+func (b *bucketStore) checkListing(ctx context.Context, directory, startAfter string, expected []string) error {
+	previous, count := startAfter, 0
+	for name, err := range b.List(ctx, directory, startAfter) {
+		switch {
+		case err != nil:
+			return err
+		case strings.HasSuffix(name, "/"): // Some servers list a marker for each directory.
+		case name <= previous:
+			return b.wrapError("list", directory, NewOrderError(name, previous))
+		default:
+			previous, count = name, count+1
+		}
+	}
+	if count != len(expected) {
+		return b.wrapError("list", directory, fmt.Errorf("the server lists %d objects after %q, expected %d; an "+
+			"archive needs each object listed as soon as it is stored", count, startAfter, len(expected)))
+	}
+	return nil
 }
 
 func (b *bucketStore) wrapError(operation, name string, err error) error {

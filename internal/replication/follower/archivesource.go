@@ -39,12 +39,20 @@ func (s *Source) ServeArchiveLog(ctx context.Context, position block.Position, m
 }
 
 // ServeArchiveCheckpoint sends the newest certified checkpoint, and then each of its chunks. If that precedes
-// minPosition, it asks the leader for another and returns errcode.NotReady.
-func (s *Source) ServeArchiveCheckpoint(ctx context.Context, minPosition block.Position, output io.Writer) error {
+// minPosition, it asks the leader for another and returns errcode.NotReady. With firstChunk, it sends the oldest
+// checkpoint from minPosition on, and omits that many chunks.
+func (s *Source) ServeArchiveCheckpoint(
+	ctx context.Context, minPosition block.Position, firstChunk *uint64, output io.Writer,
+) error {
 	if err := s.WriteStatus(output); err != nil {
 		return err
 	}
 	checkpoint, found := s.config.Store.CertifiedCheckpoint()
+	var omittedCount uint64
+	if firstChunk != nil {
+		checkpoint, found = s.config.Store.FindOldestCheckpoint(minPosition)
+		omittedCount = *firstChunk
+	}
 	if !found || checkpoint.Manifest.Position.Compare(minPosition) < 0 {
 		if s.config.RequestCheckpoint != nil {
 			s.config.RequestCheckpoint(minPosition.Sequence)
@@ -55,7 +63,8 @@ func (s *Source) ServeArchiveCheckpoint(ctx context.Context, minPosition block.P
 	}
 	request := ChunkRequest{ManifestHash: checkpoint.Manifest.Hash()}
 	s.config.Store.RetainCheckpoint(request.ManifestHash)
-	for _, info := range checkpoint.Manifest.Chunks {
+	chunks := checkpoint.Manifest.Chunks
+	for _, info := range chunks[min(omittedCount, uint64(len(chunks))):] {
 		request.Chunks = append(request.Chunks, RequestedChunk{Hash: info.Hash})
 	}
 	if err := WriteFrame(output, FrameCheckpoint, protocol.AppendCheckpoint(nil, checkpoint)); err != nil {

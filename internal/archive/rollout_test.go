@@ -1,0 +1,63 @@
+package archive
+
+import (
+	"slices"
+	"testing"
+	"time"
+
+	"github.com/hulvane/epilog/internal/model/block"
+	"github.com/hulvane/epilog/internal/model/block/blocktest"
+	"github.com/hulvane/epilog/internal/model/kv"
+	"github.com/hulvane/epilog/internal/model/system"
+)
+
+func TestHistoryListsEachWithdrawalOfAStagedKey(t *testing.T) {
+	cluster, archive := newModelCluster(t, 1), openDirectory(t)
+	commitOps := func(ops ...kv.Op) {
+		cluster.chain.Time += int64(2 * maxStagingDuration)
+		cluster.commitBody(&block.Body{Transactions: []block.Transaction{{Modifies: true, Ops: ops}}})
+	}
+	cluster.commitBody(&block.Body{})
+	overlay := system.Overlay{
+		ID: 7, Kind: system.OverlayRollout, State: system.OverlayActive, Prefix: []byte("r/"),
+		Rollout: &system.Rollout{Stages: []system.RolloutStage{{Index: 2, Time: time.Unix(0, cluster.chain.Time)}}},
+	}
+	stage := func(key string) kv.Op { return overlay.ID.BuildEntryOp(new(blocktest.Put(key, "canary"))) }
+	commitOps(stage("r/a"), stage("r/sub/a"), overlay.BuildPutOp())
+	for range 4 {
+		commitOps(kv.Op{Kind: kv.Delete, Key: []byte("r/sub/a")}, kv.Op{Kind: kv.Delete, Key: []byte("r/sub/b")})
+	}
+	since, entries := time.Unix(0, cluster.chain.Time+1), overlay.ID.BuildEntryRange(kv.PrefixRange([]byte("r/sub/")))
+	commitOps(kv.DeletePrefix(kv.User, []byte("r/sub/")),
+		kv.Op{Kind: kv.DeleteRange, Space: kv.System, Key: entries.Start, End: entries.End})
+	overlay.State = system.OverlayAborted
+	commitOps(overlay.BuildPutOp())
+	cluster.archiveLog(cluster.newReceiver(archive, time.Second))
+	// In this one the rollout has started before the log.
+	truncated := openDirectory(t)
+	cluster.firstSequence = 4
+	cluster.archiveLog(cluster.newReceiver(truncated, time.Second))
+
+	for _, test := range []struct {
+		archive  *Archive
+		key      string
+		since    time.Time
+		expected []Action
+	}{
+		{archive, "r/a", since, []Action{ActionAbort}},
+		{archive, "r/b", since, nil},
+		{archive, "r/sub/a", since, []Action{ActionUnset}},
+		{archive, "r/sub/a", time.Time{}, []Action{ActionUnset, ActionDelete, ActionPut}},
+		{archive, "r/sub/b", time.Time{}, []Action{ActionDelete}},
+		{truncated, "r/a", time.Time{}, []Action{ActionAbort}},
+	} {
+		history, _ := findChanges(t, test.archive, Query{Key: []byte(test.key), Since: test.since})
+		var actual []Action
+		for _, change := range history.Changes {
+			actual = append(actual, change.Action)
+		}
+		if !slices.Equal(actual, test.expected) {
+			t.Errorf("since %v, %s has the changes %q, expected %q", test.since, test.key, actual, test.expected)
+		}
+	}
+}
