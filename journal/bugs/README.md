@@ -103,6 +103,7 @@ Each entry says who found the bug, how it showed, its cause, its fix and its tes
 - [vouch-misses-only-newer-site](restores/vouch-misses-only-newer-site.md): A vouched leader gave up before it had polled the only newer site
 - [vouch-misses-site-without-log](restores/vouch-misses-site-without-log.md): A vouch lost the writes of a site without a log
 - [vouch-reuses-index](restores/vouch-reuses-index.md): After a vouch, one index named two writes
+- [vouch-revives-aborted-rollout](restores/vouch-revives-aborted-rollout.md): A vouch put an aborted rollout back on the canary
 - [vouch-starts-empty-history-from-provisional-store](restores/vouch-starts-empty-history-from-provisional-store.md): A vouch started an empty history from a provisional store
 - [vouch-waits-with-states-of-earlier-history](restores/vouch-waits-with-states-of-earlier-history.md): A vouch waits if only states of an earlier history survive (open)
 - [vouch-with-outdated-members](restores/vouch-with-outdated-members.md): A vouch with an outdated member list
@@ -111,6 +112,19 @@ Each entry says who found the bug, how it showed, its cause, its fix and its tes
 - [vouched-majority-elects-no-leader](restores/vouched-majority-elects-no-leader.md): A vouched majority elected no leader beside a voter of an earlier release
 - [wait-counts-other-history](restores/wait-counts-other-history.md): `wait` confirmed an index that a restore had lost
 - [founded-cluster-reuses-indexes](restores/founded-cluster-reuses-indexes.md): A cluster that was founded again was mistaken for the old one
+
+## The archive
+
+- [archive-of-cluster-founded-again](archive/archive-of-cluster-founded-again.md): The archiver took a cluster that was founded again for a stale one
+- [archiver-falls-behind-slow-location](archive/archiver-falls-behind-slow-location.md): The archiver fell behind without bound if an upload outlasted the segment interval
+- [archiver-refuses-valid-setup](archive/archiver-refuses-valid-setup.md): The archiver exited at a foreign file, and at valid forms of `credential_process`
+- [checkpoint-upload-never-ends](archive/checkpoint-upload-never-ends.md): One stalled upload, or a slow link, left the archive without a checkpoint
+- [first-states-after-restore-are-lost](archive/first-states-after-restore-are-lost.md): The first states after a restore were not restorable, and no alert fired
+- [history-omits-withdrawal-of-staged-key](archive/history-omits-withdrawal-of-staged-key.md): `history --archive` omitted an abort, and a range deletion of a staged key
+- [restore-at-exact-time-includes-change](archive/restore-at-exact-time-includes-change.md): A restore at the time that `history --json` printed included the change
+- [restore-at-time-gives-state-of-vouch](archive/restore-at-time-gives-state-of-vouch.md): After a vouch, a restore to an earlier time gave the state of the vouch
+- [restore-from-unordered-listing](archive/restore-from-unordered-listing.md): A restore took an old state for the newest on a server that lists out of order
+- [writes-below-unmounted-volume](archive/writes-below-unmounted-volume.md): The archiver wrote below an unmounted volume
 
 ## The write path and admission
 
