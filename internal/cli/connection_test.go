@@ -5,6 +5,8 @@ import (
 	"path/filepath"
 	"testing"
 
+	"github.com/alecthomas/kong"
+
 	"github.com/hulvane/epilog/client"
 	"github.com/hulvane/epilog/internal/base/testutil"
 )
@@ -12,16 +14,22 @@ import (
 func TestTokenFlagTakesPrecedenceOverTheFileVariable(t *testing.T) {
 	path := filepath.Join(t.TempDir(), "token")
 	testutil.RequireNoError(t, os.WriteFile(path, []byte("from-file\n"), 0o600))
-	for _, test := range []struct{ token, tokenVariable, fileVariable, expected string }{
-		{"from-flag", "", path, "from-flag"},
-		{"from-flag", "from-variable", path, "from-flag"},
-		{"from-flag", "", "", "from-file"},
-		{"from-variable", "from-variable", path, "from-file"},
-		{"", "", path, "from-file"},
+	for _, test := range []struct {
+		arguments                             []string
+		tokenVariable, fileVariable, expected string
+	}{
+		{[]string{"--token", "from-flag"}, "", path, "from-flag"},
+		{[]string{"--token", "from-flag"}, "from-variable", path, "from-flag"},
+		{[]string{"--token", "from-flag", "--token-file", path}, "", "", "from-file"},
+		{nil, "from-variable", path, "from-file"},
+		{nil, "", path, "from-file"},
 	} {
 		t.Setenv("EPILOG_TOKEN", test.tokenVariable)
 		t.Setenv("EPILOG_TOKEN_FILE", test.fileVariable)
-		flags, config := clientFlags{Token: test.token, TokenFile: path}, client.Config{Token: test.token}
+		var flags clientFlags
+		_, err := kong.Must(&flags).Parse(test.arguments)
+		testutil.RequireNoError(t, err)
+		config := client.Config{Token: flags.Token}
 		testutil.RequireNoError(t, flags.readCredentials(&config))
 		token := config.Token
 		if config.GetToken != nil {

@@ -20,7 +20,7 @@ func TestUnreadableStateIsRedundantOnlyBesideCurrentVoters(t *testing.T) {
 		return c.nodes[0].CheckRedundancy(t.Context(), position) == nil
 	}
 	testutil.WaitUntil(t, "the state is redundant", func() bool { return isRedundant(block.Origin) })
-	for _, position := range []block.Position{{History: 1, Index: 1000}, {History: 2}} {
+	for _, position := range []block.Position{{History: 1, Index: 1 << 60}, {History: 2}} {
 		if isRedundant(position) {
 			t.Errorf("a state at %+v is redundant, although no voter has reached it", position)
 		}

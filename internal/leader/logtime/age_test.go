@@ -89,7 +89,8 @@ func TestNoSingleVoterDecidesTheAgeOfTheLog(t *testing.T) {
 			}
 			peers := []Peer{malformed, malformed, malformed, malformed}
 			for index, age := range test.claimedAges[1:] {
-				peers[index] = func(context.Context) ([]byte, error) { return openTracker(age).EncodeAge(), nil }
+				answer := openTracker(age).EncodeAge()
+				peers[index] = func(context.Context) ([]byte, error) { return answer, nil }
 			}
 			bounds := Bounds{Lower: last.Time + int64(test.lowerGap-now), Upper: last.Time + int64(test.upperGap-now)}
 			age := now - openTracker(test.claimedAges[0]).FetchSealTime(last, bounds, peers)

@@ -53,9 +53,10 @@ func newHarness(t *testing.T, release string) *harness {
 		item.Key, item.Value = bytes.Clone(item.Key), bytes.Clone(item.Value)
 		items[space] = append(items[space], item)
 		return nil
-	}, backup.SkipChunk) // No release has written chunks.
+	}, backup.SkipChunk) // No release that needs a migration has written chunks.
 	testutil.RequireNoError(t, err)
-	state := blocktest.NewState().StartHistory(block.Position{History: summary.History, Index: summary.Index})
+	position := block.Position{History: summary.History, Sequence: 1, Index: summary.Index}
+	state := blocktest.NewState().StartHistory(position)
 	state.Model = state.WithItems(kv.User, items[kv.User]...).WithItems(kv.System, items[kv.System]...)
 	return &harness{
 		T: t, record: &loaded.Record, state: state,

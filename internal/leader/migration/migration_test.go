@@ -25,6 +25,9 @@ import (
 func runForEachRelease(t *testing.T, test func(t *testing.T, release string)) {
 	t.Helper()
 	for _, release := range fixture.Releases {
+		if fixture.IsAtLeast(release, fixture.Release40c47cac) {
+			continue // Its records need no migration.
+		}
 		t.Run(release, func(t *testing.T) {
 			t.Parallel()
 			test(t, release)

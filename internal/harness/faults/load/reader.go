@@ -63,7 +63,9 @@ func (w *Workload) sendWaitingRead(random *rand.Rand, endpoint Endpoint) {
 	case choice < 5 && features.LinearizableReads:
 		query.Linearizable = true
 	case choice == 5 && features.Ranges && highestIndex > 0:
-		query.ExactIndex = highestIndex - random.Uint64N(min(highestIndex, maxPastDistance))
+		// An index before the founding is not of this cluster.
+		pastIndex := highestIndex - random.Uint64N(min(highestIndex, maxPastDistance))
+		w.withLock(func() { query.ExactIndex = max(pastIndex, w.firstIndex) })
 	default:
 		query.MinIndex = highestIndex
 	}

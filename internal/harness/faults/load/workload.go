@@ -55,8 +55,8 @@ type Workload struct {
 	// writerCounts holds the number of unfinished writes that began at each node.
 	writerCounts    map[string]int
 	ruleSetAttempts []checker.Attempt
-	// highestIndex is the highest index in any acknowledgement.
-	highestIndex uint64
+	// firstIndex is the index in the first acknowledgement of a write, and highestIndex the highest in any.
+	firstIndex, highestIndex uint64
 	// watchIndexes holds the index that each watcher has reached.
 	watchIndexes map[watcher]uint64
 }

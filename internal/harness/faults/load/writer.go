@@ -202,7 +202,9 @@ func (w *Workload) sendAttempt(endpoint Endpoint, request *checker.Request) (att
 	})
 	attempt.Outcome = classifyOutcome(attempt.ErrorCode)
 	request.Protocol, request.Attempts = endpoint.GetFeatures().Protocol, append(request.Attempts, attempt)
-	w.withLock(func() { w.highestIndex = max(w.highestIndex, attempt.Index) })
+	w.withLock(func() {
+		w.firstIndex, w.highestIndex = cmp.Or(w.firstIndex, attempt.Index), max(w.highestIndex, attempt.Index)
+	})
 	return attempt
 }
 
