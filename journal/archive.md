@@ -79,4 +79,4 @@ only a node that is stale or has sent no block for 3 s.
 
 A later trial followed the manual's repair, and deleted a damaged segment. That showed a second wrong guess, that only the archiver creates gaps and so each has a `gap` object. The archiver
 stored no checkpoint and reported no failure, and `--at latest` silently returned the state before the deleted segment. A restore now refuses that. The archiver plans the same replay as a restore,
-which reads only headers, and stores a checkpoint if that fails. Damage inside a page, and a deleted segment that an index still names, show only in a query or a rehearsal.
+which reads only headers, and stores a checkpoint if that fails. Damage inside a page, and a deleted segment that an index still names, showed only in a query or a rehearsal, until [the check read those too](bugs/archive/damage-shows-only-at-a-query.md).

@@ -38,7 +38,7 @@ func listKind(t testing.TB, archive *Archive, kind kind) []object {
 
 func formatChange(change *Change) string {
 	return fmt.Sprintf("%d %d %q %s %x", change.Index, change.Time.UnixNano(), change.Author, change.Action,
-		hashKey(change.Value))
+		hashKey(change.value))
 }
 
 // listExpectedChanges returns the changes of key after index, newest first.
@@ -51,7 +51,7 @@ func (c *modelCluster) listExpectedChanges(key string, afterIndex uint64) (expec
 				change.Action = map[kv.OpKind]Action{
 					kv.Put: ActionPut, kv.Delete: ActionDelete, kv.DeleteRange: ActionDeleteRange,
 				}[op.Kind]
-				change.Value = op.Value
+				change.value = op.Value
 			}
 		}
 		if change.Action != "" && change.Index > afterIndex {
@@ -71,6 +71,8 @@ func findChanges(t *testing.T, archive *Archive, query Query) (history *History,
 	history, err := archive.FindChanges(t.Context(), query)
 	testutil.RequireNoError(t, err)
 	for i := range history.Changes {
+		history.Changes[i].value, err = history.ReadValue(t.Context(), &history.Changes[i])
+		testutil.RequireNoError(t, err)
 		changes = append(changes, formatChange(&history.Changes[i]))
 	}
 	return history, changes
@@ -230,7 +232,7 @@ func TestGapIsRecordedAndReported(t *testing.T) {
 		!slices.Equal(history.IncompleteIndexes, []uint64{skipped.Index + 1}) {
 		t.Errorf("gaps are %v and incomplete indexes %v", history.Gaps, history.IncompleteIndexes)
 	}
-	if newest := history.Changes[0]; newest.Index != skipped.Index+1 || newest.Value != nil {
+	if newest := history.Changes[0]; newest.Index != skipped.Index+1 || newest.value != nil {
 		t.Errorf("the newest change is %+v, expected a put whose value is unknown", newest)
 	}
 	inGap := cluster.blocks[skipped.Sequence-5]
@@ -281,6 +283,72 @@ func TestMissingSegmentCausesOneCheckpoint(t *testing.T) {
 			t.Fatalf("the archive records %d gaps, expected 1", count)
 		}
 		cluster.requireReplay(archive, Target{}, cluster.chain.Head.Index)
+	}
+}
+
+func TestArchiverFindsDamageThatARestoreWouldMeet(t *testing.T) {
+	for name, test := range map[string]struct {
+		kind     kind
+		isRemove bool
+	}{"page": {kindSegment, false}, "chunk": {kindCheckpoint, false}, "indexed segment": {kindSegment, true}} {
+		cluster, archive := newModelCluster(t, 6), openDirectory(t)
+		receiver := cluster.newReceiver(archive, modelBlockInterval)
+		cluster.commitRandomBlocks(3)
+		cluster.archiveCheckpoint(receiver)
+		cluster.commitRandomBlocks(mergedTableCount + 5)
+		cluster.archiveLog(receiver)
+		listed := listKind(t, archive, test.kind)
+		path := filepath.Join(archive.location, listed[len(listed)/2].formatName())
+		content, err := os.ReadFile(path)
+		testutil.RequireNoError(t, err)
+		content[len(content)-1] ^= 1
+		if testutil.RequireNoError(t, os.WriteFile(path, content, 0o600)); test.isRemove {
+			testutil.RequireNoError(t, os.Remove(path))
+		}
+		receiver = cluster.newReceiver(archive, time.Second)
+		receiver.CheckpointInterval = time.Hour
+		if cluster.archiveCheckpoint(receiver); len(listKind(t, archive, kindGap)) != 1 {
+			t.Fatalf("the archiver records no gap for a damaged %s", name)
+		}
+		cluster.requireReplay(archive, Target{}, cluster.chain.Head.Index)
+	}
+}
+
+func TestArchiverFindsDamageBeforeItsNewestCheckpoint(t *testing.T) {
+	cluster, archive := newModelCluster(t, 6), openDirectory(t)
+	receiver := cluster.newReceiver(archive, time.Second)
+	for range 2 {
+		cluster.commitRandomBlocks(20)
+		cluster.archiveCheckpoint(receiver)
+	}
+	oldest := listKind(t, archive, kindCheckpoint)[0]
+	testutil.RequireNoError(t, archive.putObject(t.Context(), oldest.formatName(), nil))
+	cluster.archiveCheckpoint(cluster.newReceiver(archive, time.Second))
+	testutil.ExpectFailure(t, "Damage to an archive's older objects raises no alert", func() error {
+		if len(listKind(t, archive, kindGap)) == 0 {
+			return errors.New("the first checkpoint is empty, and the archive records no gap")
+		}
+		return nil
+	})
+}
+
+func TestHistoryHoldsFewValues(t *testing.T) {
+	const valueSize, valueCount = 256 << 10, 3 * maxKeptValueSize / (256 << 10)
+	cluster, archive := newModelCluster(t, 1), openDirectory(t)
+	for i := range valueCount {
+		put := blocktest.Put("a", fmt.Sprint(i, strings.Repeat(" ", valueSize)))
+		cluster.commitBody(&block.Body{Transactions: []block.Transaction{{Modifies: true, Ops: []kv.Op{put}}}})
+	}
+	cluster.archiveLog(cluster.newReceiver(archive, time.Second))
+	history, err := archive.FindChanges(t.Context(), Query{Key: []byte("a"), NeedsValues: true})
+	testutil.RequireNoError(t, err)
+	heldSize := 0
+	for _, change := range history.Changes {
+		heldSize += len(change.value)
+	}
+	_, actual := findChanges(t, archive, Query{Key: []byte("a")})
+	if expected := cluster.listExpectedChanges("a", 0); heldSize > maxKeptValueSize || !slices.Equal(actual, expected) {
+		t.Errorf("the result holds %d bytes and has the changes %q, expected %q", heldSize, actual, expected)
 	}
 }
 

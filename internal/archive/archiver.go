@@ -14,6 +14,7 @@ import (
 	"sync/atomic"
 	"time"
 
+	"github.com/hulvane/epilog/internal/archive/objectstore"
 	"github.com/hulvane/epilog/internal/base/syncutil"
 	"github.com/hulvane/epilog/internal/model/block"
 	"github.com/hulvane/epilog/internal/replication/follower"
@@ -70,6 +71,7 @@ type Archiver struct {
 	started chan struct{}
 	// replayCheckTime is when that task last found the newest state restorable.
 	replayCheckTime time.Time
+	scrubber        scrubber
 	// checkpointDueTime is this host's time since which that task has needed a checkpoint, or 0.
 	checkpointDueTime int64
 	// skipsOldest is set while the oldest checkpoint that the archive needs is damaged at the nodes.
@@ -231,14 +233,18 @@ func (r *Archiver) recordUnrestorableStates(ctx context.Context, checkpoint obje
 	return r.archive.putObject(ctx, newObject(kindGap, checkpoint.position, checkpoint.time, nil, 0).formatName(), nil)
 }
 
-// checkReplay reports whether the log since the last checkpoint has lost a segment, for which no object of kindGap
-// exists. No later state could then be restored until the next regular checkpoint, which may be a day away.
+// checkReplay reports whether the last checkpoint or the log since has a lost or damaged object, for which no object of
+// kindGap exists. No later state could then be restored until the next regular checkpoint, which may be a day away.
 func (r *Archiver) checkReplay(ctx context.Context) (isBroken bool, err error) {
 	if r.endTime.Load() == 0 || time.Since(r.replayCheckTime) < replayCheckInterval {
 		return false, nil
 	}
-	_, _, err = r.archive.planReplay(ctx, Target{})
-	if _, isUnreachable := errors.AsType[*UnreachableError](err); isUnreachable || errors.Is(err, ErrCorrupt) {
+	base, chain, err := r.archive.planReplay(ctx, Target{})
+	if err == nil {
+		err = r.scrubber.verifyNextParts(ctx, r.archive, base, chain)
+	}
+	_, isUnreachable := errors.AsType[*UnreachableError](err)
+	if isUnreachable || errors.Is(err, ErrCorrupt) || errors.Is(err, objectstore.ErrNotFound) {
 		r.Logger.Error("an object since the last checkpoint is missing or damaged", "error", err)
 		return true, nil
 	} else if err == nil {

@@ -145,7 +145,7 @@ func requireGeneratedChange(b *testing.B, key []byte, change *Change) {
 	body, err := draft.Seal(block.Hash{}, blocktest.Key{}).DecodeBody()
 	testutil.RequireNoError(b, err)
 	op := body.Transactions[number%changesPerBlock].Ops[0]
-	if !bytes.Equal(op.Key, key) || !bytes.Equal(op.Value, change.Value) {
-		b.Fatalf("index %d has put %q to %q, and the archive reports %q", change.Index, op.Key, op.Value, change.Value)
+	if !bytes.Equal(op.Key, key) || !bytes.Equal(op.Value, change.value) {
+		b.Fatalf("index %d has put %q to %q, and the archive reports %q", change.Index, op.Key, op.Value, change.value)
 	}
 }

@@ -32,15 +32,18 @@ type Change struct {
 	Override bool
 	Action   Action
 	// Range is that of ActionDeleteRange.
-	Range kv.Range
-	// Value is nil unless the query needs it and the archive has all of it.
-	Value     []byte
+	Range     kv.Range
 	ExpiresAt time.Time
 	// Overlay is empty for the base. Otherwise it is a system.OverlayKind, or "overlay" if the transaction does not
 	// say which. Selectors then pick the sites, as of this transaction.
 	Overlay   string
 	Selectors []system.Selector
 
+	// value is nil unless the query needs it and the archive has all of it. If the search has not kept it,
+	// valuePage has its operation.
+	value     []byte
+	valuePage *pageReference
+	id        changeID
 	overlayID string
 	// isWithdrawal is set for the removal of a range of an overlay's entries, which may not include the key.
 	// rolloutStart is zero unless the transaction has the rollout's record.
@@ -149,7 +152,7 @@ func (c *commit) describeOp(op *selectedOp, needsValue bool) Change {
 			change.ExpiresAt = time.Unix(0, op.ExpiresAt).UTC()
 		}
 		if needsValue && !op.isValueUnknown {
-			change.Value = append([]byte{}, value...)
+			change.value = append([]byte{}, value...)
 		}
 	}
 	return change

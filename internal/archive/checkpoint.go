@@ -95,11 +95,7 @@ func (a *Archive) installCheckpoint(ctx context.Context, source object, target *
 	if err != nil {
 		return err
 	}
-	chunks, offset := checkpoint.Manifest.Chunks, source.headerSize
-	extents := make([]chunkExtent, len(chunks))
-	for i, info := range chunks {
-		extents[i], offset = chunkExtent{info.Hash, offset, int64(info.Size)}, offset+int64(info.Size)
-	}
+	extents := listChunkExtents(source, checkpoint.Manifest)
 	_, err = mapConcurrently(ctx, extents, func(ctx context.Context, chunk chunkExtent) (struct{}, error) {
 		data, err := a.readBytes(ctx, source, chunk.offset, chunk.size)
 		if err == nil {
@@ -119,6 +115,14 @@ func (a *Archive) installCheckpoint(ctx context.Context, source object, target *
 type chunkExtent struct {
 	hash         block.Hash
 	offset, size int64
+}
+
+func listChunkExtents(source object, manifest *store.Manifest) []chunkExtent {
+	extents, offset := make([]chunkExtent, len(manifest.Chunks)), source.headerSize
+	for i, info := range manifest.Chunks {
+		extents[i], offset = chunkExtent{info.Hash, offset, int64(info.Size)}, offset+int64(info.Size)
+	}
+	return extents
 }
 
 func decodeCheckpoint(header []byte) (store.Checkpoint, error) {

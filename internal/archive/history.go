@@ -32,6 +32,28 @@ type History struct {
 	// IncompleteIndexes has the large transactions that began before the archive or in a gap. They may have
 	// changed the key.
 	IncompleteIndexes []uint64
+
+	// valueSearch has the values of valuePage, the last page that ReadValue has read.
+	valueSearch *search
+	valuePage   *pageReference
+}
+
+// maxKeptValueSize bounds the values that a search keeps, in all. ReadValue reads each other one when it is needed.
+const maxKeptValueSize = 8 << 20
+
+// ReadValue returns the value of one of h.Changes. That is nil unless it is a put, the query needs values, and the
+// archive has all of it.
+func (h *History) ReadValue(ctx context.Context, change *Change) ([]byte, error) {
+	if change.valuePage == nil {
+		return change.value, nil
+	} else if h.valuePage != change.valuePage {
+		h.valuePage, h.valueSearch.found = nil, map[changeID]*foundChange{}
+		if _, err := h.valueSearch.searchPage(ctx, rankedPage{pageReference: *change.valuePage}); err != nil {
+			return nil, err
+		}
+		h.valuePage = change.valuePage
+	}
+	return h.valueSearch.found[change.id].value, nil
 }
 
 // FindChanges returns the changes of a key. It reads the tables, and then only the pages that those name.
@@ -49,6 +71,7 @@ func (a *Archive) FindChanges(ctx context.Context, query Query) (*History, error
 		if err != nil {
 			return nil, err
 		} else if s.neededSince == searchedSince {
+			history.valueSearch, s.found, s.keepsEveryValue = s, nil, true
 			history.Gaps, err = a.selectGaps(ctx, history.Gaps, since)
 			return history, err
 		}
@@ -102,9 +125,11 @@ type search struct {
 	since, listedSince, neededSince int64
 	stagings                        map[stagingID]*staging
 	decoders                        sync.Pool
-	// mutex guards found.
-	mutex sync.Mutex
-	found map[changeID]*foundChange
+	keepsEveryValue                 bool
+	// mutex guards found and keptValueSize.
+	mutex         sync.Mutex
+	found         map[changeID]*foundChange
+	keptValueSize int
 }
 
 // findPages returns the sorted segments that the search covers, and their pages that may change the key.
@@ -212,14 +237,15 @@ func (s *search) searchPage(ctx context.Context, page rankedPage) (none struct{}
 			return none, s.archive.wrapDamage(page.segment.object, err)
 		}
 		for i := range body.Fragments {
-			if err := s.searchFragment(ctx, source, &body.Fragments[i], uint64(i)); err != nil {
+			if err := s.searchFragment(ctx, &page.pageReference, source, &body.Fragments[i], uint64(i)); err != nil {
 				return none, err
 			}
 		}
 		for i := range body.Transactions {
 			transaction := &body.Transactions[i]
 			if matching := s.selectOps(transaction.Ops); transaction.Modifies && len(matching) > 0 {
-				s.recordOps(describeCommit(source, transaction), opOrder{source.Sequence, math.MaxUint64}, matching)
+				order := opOrder{source.Sequence, math.MaxUint64}
+				s.recordOps(&page.pageReference, describeCommit(source, transaction), order, matching)
 			}
 		}
 	}
@@ -253,7 +279,7 @@ func (s *search) selectOps(ops []kv.Op) (selected []selectedOp) {
 }
 
 func (s *search) searchFragment(
-	ctx context.Context, source *block.Block, fragment *block.Fragment, ordinal uint64,
+	ctx context.Context, page *pageReference, source *block.Block, fragment *block.Fragment, ordinal uint64,
 ) error {
 	staged := s.stagings[stagingID{source.History, stagingKey{source.Term, fragment.StagingID}}]
 	matching, order := s.selectOps(fragment.Ops), opOrder{source.Sequence, ordinal}
@@ -267,7 +293,7 @@ func (s *search) searchFragment(
 	}
 	commit, err := s.readCommit(ctx, staged)
 	if err == nil {
-		s.recordOps(commit, order, matching)
+		s.recordOps(page, commit, order, matching)
 	}
 	return err
 }
@@ -288,19 +314,23 @@ type changeID struct {
 
 type foundChange struct {
 	Change
-	id    changeID
 	order opOrder
 }
 
 // recordOps keeps the last operation of a transaction on the key, which alone decides its effect.
-func (s *search) recordOps(source *commit, order opOrder, ops []selectedOp) {
+func (s *search) recordOps(page *pageReference, source *commit, order opOrder, ops []selectedOp) {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
 	for i := range ops {
-		change := source.describeOp(&ops[i], s.NeedsValues)
-		id := changeID{position: source.position, index: source.Index, overlay: change.overlayID}
-		if earlier := s.found[id]; earlier == nil || earlier.order.compare(order) <= 0 {
-			s.found[id] = &foundChange{Change: change, id: id, order: order}
+		op := &ops[i]
+		isKept := s.keepsEveryValue || !op.isValueUnknown && s.keptValueSize+len(op.Value) <= maxKeptValueSize
+		change := source.describeOp(op, s.NeedsValues && isKept)
+		if s.keptValueSize += len(change.value); s.NeedsValues && !isKept && change.Action == ActionPut {
+			change.valuePage = page
+		}
+		change.id = changeID{position: source.position, index: source.Index, overlay: change.overlayID}
+		if earlier := s.found[change.id]; earlier == nil || earlier.order.compare(order) <= 0 {
+			s.found[change.id] = &foundChange{Change: change, order: order}
 		}
 	}
 }

@@ -111,7 +111,7 @@ func (s *search) completeValue(ctx context.Context, op *selectedOp, staged *stag
 			parts = append(parts, fragment)
 		}
 	}
-	if op.isValueUnknown = len(parts) > 0 && !s.NeedsValues; op.isValueUnknown {
+	if op.isValueUnknown = len(parts) > 0 && !s.keepsEveryValue; op.isValueUnknown {
 		return nil
 	}
 	values, err := mapConcurrently(ctx, parts, func(ctx context.Context, part locatedRecord) ([]byte, error) {

@@ -1,9 +1,12 @@
 package cli
 
 import (
+	"bufio"
+	"cmp"
 	"context"
 	"fmt"
 	"math"
+	"strings"
 	"time"
 	"unicode/utf8"
 
@@ -12,6 +15,7 @@ import (
 	"github.com/hulvane/epilog/internal/cli/terminal"
 	"github.com/hulvane/epilog/internal/model/kv"
 	"github.com/hulvane/epilog/internal/model/system"
+	"github.com/hulvane/epilog/internal/service/apitypes"
 )
 
 // maxArchiveLag is far above the lag of a running archiver.
@@ -56,31 +60,68 @@ func (c *historyShowCommand) showKeyHistory(ctx context.Context, streams *consol
 		return err
 	}
 	defer c.reportCoverage(streams, history)
+	output, printChanges := bufio.NewWriter(streams.stdout), c.printKeyTable
 	if c.JSON {
-		changes := make([]keyChange, len(history.Changes))
-		for i := range changes {
-			changes[i] = convertChange(&history.Changes[i])
-		}
-		return printJSON(streams.stdout, changes)
+		printChanges = printKeyChangesJSON
 	}
+	err = printChanges(ctx, output, history)
+	return cmp.Or(err, output.Flush())
+}
+
+// printKeyChangesJSON holds one value at a time, as printKeyTable does. Flush reports a failed write of either.
+func printKeyChangesJSON(ctx context.Context, output *bufio.Writer, history *archive.History) error {
+	_ = output.WriteByte('[')
+	for i := range history.Changes {
+		value, err := history.ReadValue(ctx, &history.Changes[i])
+		if err != nil {
+			return err
+		} else if i > 0 {
+			_ = output.WriteByte(',')
+		}
+		encoded := apitypes.Marshal(convertChange(&history.Changes[i], value))
+		if _, err := output.Write(terminal.EscapeJSON(encoded)); err != nil {
+			return err
+		}
+	}
+	_, err := output.WriteString("]\n")
+	return err
+}
+
+// printKeyTable aligns the columns with an empty cell for each value, and then prints the value in its place.
+func (c *historyShowCommand) printKeyTable(ctx context.Context, output *bufio.Writer, history *archive.History) error {
 	header := []string{"INDEX", "TIME", "AUTHOR", "CHANGE", "MESSAGE", "VALUE"}
 	if !c.Values {
 		header = header[:len(header)-1]
 	}
-	table := terminal.NewTable(streams.stdout, header...)
+	var aligned strings.Builder
+	table := terminal.NewTable(&aligned, header...)
 	for _, change := range history.Changes {
 		author := describeAuthor(&client.Commit{Author: change.Author, Override: change.Override})
-		value := string(change.Value)
-		if change.Value != nil && value == "" {
-			value = `""`
-		}
-		row := []any{change.Index, formatTime(change.Time), author, describeKeyChange(&change), change.Message, value}
+		row := []any{change.Index, formatTime(change.Time), author, describeKeyChange(&change), change.Message, ""}
 		table.AddRow(row[:len(header)]...)
 	}
-	return table.Flush()
+	if err := table.Flush(); err != nil {
+		return err
+	}
+	lines := strings.Split(aligned.String(), "\n")
+	fmt.Fprintln(output, lines[0])
+	for i := range history.Changes {
+		value, err := history.ReadValue(ctx, &history.Changes[i])
+		if err != nil {
+			return err
+		}
+		line := lines[i+1]
+		if value != nil {
+			line = strings.TrimSuffix(line, "-") + cmp.Or(terminal.Escape(string(value)), `""`)
+		}
+		if _, err := output.WriteString(line + "\n"); err != nil {
+			return err
+		}
+	}
+	return nil
 }
 
-func convertChange(change *archive.Change) keyChange {
+func convertChange(change *archive.Change, value []byte) keyChange {
 	converted := keyChange{
 		Index: change.Index, Time: change.Time, Author: change.Author, Override: change.Override,
 		Message: change.Message, Action: change.Action, Overlay: change.Overlay, Selectors: change.Selectors,
@@ -89,10 +130,10 @@ func convertChange(change *archive.Change) keyChange {
 	if change.Action == archive.ActionDeleteRange {
 		converted.Range = describeDeletedRange(change.Range)
 	}
-	if !utf8.Valid(change.Value) {
-		converted.ValueBase64 = change.Value
-	} else if change.Value != nil {
-		converted.Value = new(string(change.Value))
+	if !utf8.Valid(value) {
+		converted.ValueBase64 = value
+	} else if value != nil {
+		converted.Value = new(string(value))
 	}
 	return converted
 }

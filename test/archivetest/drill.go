@@ -195,6 +195,11 @@ func (d *Drill) Run() {
 	d.RequireHistory("block/short", "admin put spam", "(expiry) delete")
 	d.RequireHistory("temporary/a", "admin put 1", "admin delete range")
 	d.RequireHistory("never")
+	table := d.RequireSuccess("history", "routes/large", "--archive", d.location, "--values")
+	if !regexp.MustCompile(`^INDEX .* VALUE\n.* delete .* -\n.* put .*  [a-z]+\n$`).MatchString(table) ||
+		!strings.HasSuffix(table, " "+largeValue+"\n") {
+		t.Errorf("the table is %.400q, expected a deletion, and a put with its value", table)
+	}
 
 	d.createPlan("exact", header.Time.Add(time.Nanosecond).Format(time.RFC3339Nano), "--trust-backup")
 	if actual, items := d.readBackup("exact.backup"); actual != header || !slices.Equal(items, expectedItems) {
