@@ -119,7 +119,9 @@ Each entry says who found the bug, how it showed, its cause, its fix and its tes
 - [archiver-falls-behind-slow-location](archive/archiver-falls-behind-slow-location.md): The archiver fell behind without bound if an upload outlasted the segment interval
 - [archiver-refuses-valid-setup](archive/archiver-refuses-valid-setup.md): The archiver exited at a foreign file, and at valid forms of `credential_process`
 - [checkpoint-upload-never-ends](archive/checkpoint-upload-never-ends.md): One stalled upload, or a slow link, left the archive without a checkpoint
+- [damage-shows-only-at-a-query](archive/damage-shows-only-at-a-query.md): Damage in the archive showed only at a query (open for older objects)
 - [first-states-after-restore-are-lost](archive/first-states-after-restore-are-lost.md): The first states after a restore were not restorable, and no alert fired
+- [history-holds-values](archive/history-holds-values.md): `history --archive --values` held every value in memory
 - [history-omits-withdrawal-of-staged-key](archive/history-omits-withdrawal-of-staged-key.md): `history --archive` omitted an abort, and a range deletion of a staged key
 - [restore-at-exact-time-includes-change](archive/restore-at-exact-time-includes-change.md): A restore at the time that `history --json` printed included the change
 - [restore-at-time-gives-state-of-vouch](archive/restore-at-time-gives-state-of-vouch.md): After a vouch, a restore to an earlier time gave the state of the vouch
