@@ -17,3 +17,6 @@ A record names the first index, and the indexes before it are refused by the cod
 An earlier decision rejected this for its long indexes, and called the bug a limit of the protocol. They have 13 digits, as after any restore, and a wrong route costs more.
 
 **Cost.** A node of the previous release cannot join a cluster that this one has founded. `epilog dev` keeps short indexes: each of its clusters has a new ID, which every client but etcd's can see.
+
+**Tests that assumed small indexes.** The first full run found five. Two are in the fault harness: the scenario `vouch` took 1,000,000,000 for a lost index, which it now derives from the history that it loses,
+and a past read could ask for an index before the founding, which is now raised to the workload's first acknowledged one. Neither changes a deadline, a seed or a rule of the checker.
