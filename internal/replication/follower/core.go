@@ -64,7 +64,7 @@ type Observation struct {
 	// IsInSnapshot is set while the session downloads or installs a snapshot.
 	IsInSnapshot bool
 	// IsUnresumable is set while the session receives a scoped snapshot or a large filtered block. Neither advances
-	// Head before its end, and a new session would start it again, so only silence justifies a move.
+	// Head before its end, and a new session would start it again, which limits the moves; see selectUpstream.
 	IsUnresumable bool
 }
 
@@ -102,6 +102,8 @@ type upstream struct {
 	failure, streamFailure error
 	failureCount           int
 	retryAt                time.Duration
+	// abandonedAt is the follower's position when it last left this upstream because it was slow, or nil.
+	abandonedAt *block.Position
 }
 
 // stream is the Core's view of the current session.
@@ -223,6 +225,7 @@ func (c *Core) Tick(now time.Duration, observed Observation) Actions {
 		}
 		if reason == reasonSlow {
 			c.slowMoveCount = min(c.slowMoveCount+1, maxDoublingCount)
+			c.stream.upstream.abandonedAt = &observed.Head
 		}
 		c.stream = &stream{
 			upstream: next, startedAt: now, roundTrip: next.roundTrip, overtakenSince: now,
@@ -242,7 +245,7 @@ func (c *Core) measureProgress(now time.Duration, observed Observation) {
 		return
 	}
 	isCatchingUp := observed.LogTime-s.slowLogTime > now-s.slowSince
-	if staleness <= freshStaleness || isCatchingUp || observed.IsInSnapshot || observed.IsUnresumable {
+	if staleness <= freshStaleness || isCatchingUp || observed.IsInSnapshot {
 		s.slowSince, s.slowLogTime = now, observed.LogTime
 	}
 	if observed.IsInSnapshot || observed.IsUnresumable {

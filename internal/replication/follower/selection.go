@@ -35,6 +35,10 @@ func (c *Core) isUpstreamStale() bool { return c.stream.status != nil && !c.stre
 // A session is only ever replaced by one to an upstream that has just answered a poll. So a follower
 // that is cut off keeps its connection, which TCP may revive, and opens no other in vain. The new upstream
 // can be the current one: behind a load balancer, another connection reaches another node.
+//
+// A move discards what an unresumable transfer has received. The follower cannot tell a degraded upstream from its
+// own narrow link, so it tries each upstream once for that transfer, and then stays. If it never moved, one degraded
+// upstream would delay it by minutes. If it kept moving, a narrow link would never complete the transfer.
 func (c *Core) selectUpstream(now time.Duration, observed Observation) (next *upstream, reason string) {
 	findBest := func(isEligible func(*upstream) bool) *upstream { return c.findBest(now, observed, isEligible) }
 	s := c.stream
@@ -55,9 +59,6 @@ func (c *Core) selectUpstream(now time.Duration, observed Observation) (next *up
 		overdueAt := now - observed.Silence + statusInterval
 		return findBest(func(u *upstream) bool { return u.askedAt >= overdueAt }), reasonSilent
 	}
-	if observed.IsUnresumable {
-		return nil, ""
-	}
 	current := s.getUpstreamStatus(now)
 	if next = findBest(func(u *upstream) bool { return current != nil && u.isAheadOf(now, current) }); next == nil {
 		s.overtakenSince = now
@@ -66,10 +67,16 @@ func (c *Core) selectUpstream(now time.Duration, observed Observation) (next *up
 	}
 	if now-c.staleness.asOf > slowStaleness && now-s.slowSince >= slowWindow<<c.slowMoveCount {
 		// At the end of an outage of the voters every upstream turns fresh, a moment before the follower does.
-		next = findBest(func(u *upstream) bool { return u != s.upstream && u.isFreshFor(now, slowWindow/2) })
+		next = findBest(func(u *upstream) bool {
+			hasTriedTransfer := observed.IsUnresumable && u.abandonedAt != nil && *u.abandonedAt == observed.Head
+			return u != s.upstream && !hasTriedTransfer && u.isFreshFor(now, slowWindow/2)
+		})
 		if next != nil {
 			return next, reasonSlow
 		}
+	}
+	if observed.IsUnresumable {
+		return nil, ""
 	}
 	return findBest(func(u *upstream) bool {
 		return u.Rank < s.upstream.Rank && u.isFreshFor(now, returnDelay<<u.failureCount)

@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"io"
 	"math/rand/v2"
+	"slices"
 	"sync"
 	"testing"
 	"time"
@@ -87,27 +88,34 @@ func TestSessionIsUnresumableOnlyWithinALargeFilteredBlock(t *testing.T) {
 	}
 }
 
-func TestOnlySilenceEndsAnUnresumableTransfer(t *testing.T) {
-	core := NewCore(func(block.Position) bool { return true })
-	core.SetCandidates([]Candidate{{ID: "preferred"}, {ID: "second", Rank: 1}})
+func TestUnresumableTransferTriesEachUpstreamOnce(t *testing.T) {
 	const recoveredAt, silentAt = simulationStart + time.Second, simulationStart + 5*time.Minute
-	var reasons []string
-	for now := simulationStart; len(reasons) < 2 && now < silentAt+time.Minute; now += simulationStep {
-		observed := Observation{Head: buildPosition(1), IsUnresumable: true, Silence: max(0, now-silentAt)}
-		actions := core.Tick(now, observed)
-		for _, poll := range actions.Polls {
-			var err error
-			if poll.ID == "preferred" && now < recoveredAt {
-				err = errSimulated
+	for isInSnapshot, expected := range map[bool][]string{
+		false: {reasonNoStream, reasonSlow, reasonSlow, reasonSilent},
+		true:  {reasonNoStream, reasonSilent},
+	} {
+		core := NewCore(func(block.Position) bool { return true })
+		core.SetCandidates([]Candidate{{ID: "preferred"}, {ID: "second", Rank: 1}, {ID: "third", Rank: 2}})
+		var reasons []string
+		for now := simulationStart; len(reasons) < len(expected) && now < silentAt+time.Minute; now += simulationStep {
+			actions := core.Tick(now, Observation{
+				Head: buildPosition(1), IsUnresumable: true, IsInSnapshot: isInSnapshot, Silence: max(0, now-silentAt),
+			})
+			for _, poll := range actions.Polls {
+				var err error
+				if poll.ID == "preferred" && now < recoveredAt {
+					err = errSimulated
+				}
+				fresh := Status{Name: poll.ID, Head: buildPosition(100), Staleness: new(100 * time.Millisecond)}
+				core.HandlePoll(now+time.Millisecond, poll.ID, now, fresh, err)
 			}
-			fresh := Status{Name: poll.ID, Head: buildPosition(100), Staleness: new(100 * time.Millisecond)}
-			core.HandlePoll(now+time.Millisecond, poll.ID, now, fresh, err)
+			if actions.Connect != "" {
+				reasons = append(reasons, actions.Reason)
+			}
 		}
-		if actions.Connect != "" {
-			reasons = append(reasons, actions.Reason)
+		if !slices.Equal(reasons, expected) {
+			t.Errorf("with IsInSnapshot = %t the sessions have the reasons %q, expected %q", isInSnapshot, reasons,
+				expected)
 		}
-	}
-	if len(reasons) != 2 || reasons[1] != reasonSilent {
-		t.Errorf("the sessions have the reasons %q, expected one move, for silence", reasons)
 	}
 }
