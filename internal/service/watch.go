@@ -45,6 +45,8 @@ type Watch struct {
 	// site is what siteOption selected when the watch was opened.
 	siteOption SiteOption
 	site       overlay.Site
+	// nodeSite is the node's own site at that time, if WatchOptions.KeepsSiteName has replaced it by its name.
+	nodeSite *overlay.Site
 	// resumeIndex must have existed at openedAt. It is 0 without WatchOptions.RefusesFutureIndex.
 	resumeIndex uint64
 	openedAt    time.Time
@@ -74,9 +76,10 @@ func (s *Service) OpenWatch(
 	}
 	defer read.Release()
 	siteOption := SiteOption{Name: readOptions.Site.Name}
+	var nodeSite *overlay.Site
 	if options.Site = read.site; options.KeepsSiteName && read.site.IsNode {
 		options.Site = overlay.Site{Name: read.GetSiteName()}
-		siteOption.Name = options.Site.Name
+		siteOption.Name, nodeSite = options.Site.Name, new(read.site)
 	}
 	options.FromIndex = cmp.Or(options.FromIndex, read.Index+1)
 	// The node may have that index only as a checkpoint, from which no event can be read.
@@ -92,7 +95,7 @@ func (s *Service) OpenWatch(
 	opened := &Watch{
 		Start: read.Freshness, SiteName: read.GetSiteName(), Progress: Freshness{Index: options.FromIndex - 1},
 		service: s, caller: caller, keys: options.Range, history: read.view.Position().History,
-		maxStaleness: readOptions.MaxStaleness, siteOption: siteOption, site: options.Site,
+		maxStaleness: readOptions.MaxStaleness, siteOption: siteOption, site: options.Site, nodeSite: nodeSite,
 	}
 	if options.RefusesFutureIndex {
 		opened.resumeIndex, opened.openedAt = options.FromIndex-1, time.Now()
@@ -149,7 +152,8 @@ func (w *Watch) Next(ctx context.Context) ([]watch.Event, error) {
 	if read.view.Position().History != w.history {
 		return nil, errcode.New(errcode.HistoryMismatch, "the cluster was restored from a backup during the watch")
 	}
-	if read.site != w.site && w.watcher != nil { // No commit describes that change, so the client has to read again.
+	hasMoved := read.site != w.site || w.nodeSite != nil && *w.nodeSite != w.service.GetSite()
+	if hasMoved && w.watcher != nil { // No commit describes that change, so the client has to read again.
 		return nil, errcode.New(errcode.Compacted, "the follower has moved to another site during the watch")
 	}
 	// A node that merely lags has a staleness above the watch's age. One with a lower staleness holds every
