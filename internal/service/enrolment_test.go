@@ -33,12 +33,16 @@ func listSites(t *testing.T, node *servicetest.Node) []system.Site {
 
 func TestConcurrentEnrolmentsDoNotConflict(t *testing.T) {
 	t.Parallel()
-	const siteCount = 100
+	const siteCount = 200
 	node := servicetest.Start(t, servicetest.Options{})
 	var enrolments sync.WaitGroup
 	for i := range siteCount {
 		enrolments.Go(func() {
-			if _, err := node.Service.AddSites(t.Context(), node.Admin, buildSites(i, 1)); err != nil {
+			sites := buildSites(i, 1)
+			if i%2 == 0 {
+				sites[0].Labels = map[string]string{system.SiteLabel: fmt.Sprint("city-", i)}
+			}
+			if _, err := node.Service.AddSites(t.Context(), node.Admin, sites); err != nil {
 				t.Error(err)
 			}
 		})

@@ -78,7 +78,7 @@ func (s *Service) checkJoinToken(state kv.Reader, token *system.Token) error {
 	if err := s.requireFormat3("a join token"); err != nil {
 		return err
 	}
-	entry, err := system.FindSiteEntry(state, token.Join)
+	entry, err := s.pinSiteEntry(state, token.Join)
 	if err != nil {
 		return err
 	}

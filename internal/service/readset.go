@@ -33,6 +33,13 @@ func (r *recordingReader) Scan(space kv.Space, keys kv.Range) iter.Seq[kv.Item] 
 	return r.Reader.Scan(space, keys)
 }
 
+// dependOnRecords makes the write of the plan that reads state fail if a system record in keys has changed since.
+func dependOnRecords(state kv.Reader, keys ...[]byte) {
+	for _, key := range keys {
+		state.GetItem(kv.System, key)
+	}
+}
+
 // buildConditions returns the conditions that neither the records that were read nor those of ops have changed
 // since index, which is that of the reader.
 func (r *recordingReader) buildConditions(ops []kv.Op, index uint64) (conditions []txn.Condition) {

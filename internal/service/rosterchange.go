@@ -11,6 +11,7 @@ import (
 	"github.com/hulvane/epilog/internal/model/errcode"
 	"github.com/hulvane/epilog/internal/model/kv"
 	"github.com/hulvane/epilog/internal/model/system"
+	"github.com/hulvane/epilog/internal/store"
 )
 
 // This file plans each change of the roster that can add an entry to a site, remove one, or change its labels.
@@ -35,14 +36,22 @@ func (s *Service) updateRoster(
 		if err != nil || len(changes) == 0 {
 			return nil, err
 		}
-		return s.planRosterChange(state, changes)
+		view := s.store.Acquire()
+		defer view.Release()
+		ops, err := s.planRosterChange(state, view, changes)
+		return ops, cmp.Or(checkIntact(view), err)
 	}
-	return s.commitPlan(ctx, caller, system.Sites.Range(), message, plan, system.Tokens.Range(),
-		system.Overlays.Range())
+	return s.commitPlan(ctx, caller, system.Sites.Range(), message, plan, system.SiteNames.Range(),
+		system.JoinedSites.Range(), system.TokenSites.Range(), system.Overlays.Range())
 }
 
-func (s *Service) planRosterChange(state kv.Reader, changes []system.EntryChange) (ops []kv.Op, _ error) {
-	before, err := s.loadAffectedEntries(state, changes)
+// planRosterChange scans the roster and the tokens only in view, which is no older than state, and whose reads are no
+// conditions of the write. With a condition on a whole table, a distant node would lose every attempt while nearer
+// ones change other sites or create unrelated tokens.
+func (s *Service) planRosterChange(
+	state kv.Reader, view *store.View, changes []system.EntryChange,
+) (ops []kv.Op, _ error) {
+	before, err := s.loadAffectedEntries(state, view, changes)
 	if err != nil {
 		return nil, err
 	}
@@ -63,41 +72,43 @@ func (s *Service) planRosterChange(state kv.Reader, changes []system.EntryChange
 		}
 		ops = append(ops, system.Sites.Put(entry.Name, *entry))
 	}
+	for _, siteName := range slices.Sorted(maps.Keys(change.isJoinedByOtherName)) {
+		ops = append(ops, system.SiteNames.Put(siteName, true))
+	}
 	for _, siteName := range slices.Sorted(maps.Keys(change.movedTo)) {
 		if err == nil && change.labelsAfter[siteName] == nil {
-			err = change.refuseDependents(state, siteName)
+			err = change.refuseDependents(state, view, siteName)
 		}
 	}
 	if err != nil {
 		return nil, err
 	}
-	revocations, err := change.buildRevocations(state)
+	revocations, err := change.buildRevocations(state, view)
 	return append(ops, revocations...), err
 }
 
 // loadAffectedEntries returns the argument of system.ChangeRoster for changes.
 //
-// It finds their names in a view whose reads are no conditions of the write, so that changes of different sites do
-// not conflict. An entry that joins a site meanwhile is noticed all the same, because that commit rewrites the
-// site's other entries. Only the founding of a site under another name than its entry's depends on the whole roster.
-func (s *Service) loadAffectedEntries(state kv.Reader, changes []system.EntryChange) (entries []system.Site, _ error) {
-	view := s.store.Acquire() // It is no older than state.
-	defer view.Release()
+// It finds their names in view. An entry that joins a site meanwhile is noticed all the same, because that commit
+// rewrites the site's other entries. One that founds it puts its record in system.Sites or in system.SiteNames.
+func (s *Service) loadAffectedEntries(
+	state kv.Reader, view *store.View, changes []system.EntryChange,
+) (entries []system.Site, _ error) {
 	list, err := s.store.LoadSites(view)
 	if err != nil {
 		return nil, err
 	}
 	isAffectedSite, isAffectedEntry := map[string]bool{}, map[string]bool{}
 	for _, change := range changes {
-		entry, _, err := system.Sites.Get(state, change.Entry.Name)
+		entry, isEnrolled, err := system.Sites.Get(state, change.Entry.Name)
+		if err != nil {
+			return nil, err
+		}
 		entry.Name = change.Entry.Name
 		previousName := entry.GetSiteName()
 		entry.UpdateLabels(change.Labels)
-		if name := entry.GetSiteName(); err == nil && name != previousName && !isAffectedSite[name] {
-			_, err = system.FindSiteEntry(state, name) // It reads the whole roster unless an entry has that name.
-		}
-		if err != nil && errcode.Of(err) != errcode.NotFound {
-			return nil, err
+		if name := entry.GetSiteName(); !isEnrolled || name != previousName {
+			dependOnRecords(state, system.Sites.Key(name), system.SiteNames.Key(name))
 		}
 		isAffectedEntry[entry.Name] = true
 		isAffectedSite[previousName], isAffectedSite[entry.GetSiteName()] = true, true
@@ -124,6 +135,8 @@ type rosterChange struct {
 	labelsBefore, labelsAfter map[string]map[string]string
 	// isJoined has each site that gains an entry, and hasRetiredEntry each that has one afterwards.
 	isJoined, hasRetiredEntry map[string]bool
+	// isJoinedByOtherName has each site that gains an entry whose name is not the site's.
+	isJoinedByOtherName map[string]bool
 	// movedTo has, for each site that an entry leaves for another, the name of that other.
 	movedTo map[string]string
 }
@@ -132,7 +145,7 @@ func newRosterChange(before, after []system.Site) *rosterChange {
 	c := &rosterChange{
 		existing: map[string]system.Site{}, isJoined: map[string]bool{}, hasRetiredEntry: map[string]bool{},
 		labelsBefore: system.BuildSiteLabels(before), labelsAfter: system.BuildSiteLabels(after),
-		movedTo: map[string]string{},
+		movedTo: map[string]string{}, isJoinedByOtherName: map[string]bool{},
 	}
 	for _, entry := range before {
 		c.existing[entry.Name] = entry
@@ -142,10 +155,13 @@ func newRosterChange(before, after []system.Site) *rosterChange {
 		switch siteName := entry.GetSiteName(); {
 		case entry.Retired:
 			c.hasRetiredEntry[siteName] = true
-		case !wasEnrolled:
-			c.isJoined[siteName] = true
-		case existing.GetSiteName() != siteName:
-			c.isJoined[siteName], c.movedTo[existing.GetSiteName()] = true, siteName
+		case !wasEnrolled || existing.GetSiteName() != siteName:
+			if c.isJoined[siteName] = true; wasEnrolled {
+				c.movedTo[existing.GetSiteName()] = siteName
+			}
+			if entry.Name != siteName {
+				c.isJoinedByOtherName[siteName] = true
+			}
 		}
 	}
 	return c
@@ -162,8 +178,9 @@ func (c *rosterChange) checkSiteName(entry *system.Site) error {
 
 // refuseDependents fails if a token names the site called siteName, whose last entry moves to another site, or if an
 // overlay selects it but not that other.
-func (c *rosterChange) refuseDependents(state kv.Reader, siteName string) error {
-	tokens, tokenErr := system.Tokens.List(state)
+func (c *rosterChange) refuseDependents(state kv.Reader, view *store.View, siteName string) error {
+	dependOnRecords(state, system.JoinedSites.Key(siteName), system.TokenSites.Key(siteName))
+	tokens, tokenErr := system.Tokens.List(view)
 	overlays, overlayErr := system.ListOverlays(state)
 	var dependents []string
 	for _, token := range tokens {
@@ -193,21 +210,31 @@ func (c *rosterChange) refuseDependents(state kv.Reader, siteName string) error 
 
 // buildRevocations deletes the join tokens of each site that the change retires. It does so again when the name of
 // a retired site is reused, because an earlier release or a restore may have retired it and left its tokens.
-func (c *rosterChange) buildRevocations(state kv.Reader) (ops []kv.Op, err error) {
+func (c *rosterChange) buildRevocations(state kv.Reader, view *store.View) (ops []kv.Op, err error) {
 	isRevoked := map[string]bool{}
 	for siteName := range c.hasRetiredEntry {
 		if existedBefore := c.labelsBefore[siteName] != nil; existedBefore != (c.labelsAfter[siteName] != nil) {
 			isRevoked[siteName] = true
+			dependOnRecords(state, system.JoinedSites.Key(siteName))
 		}
 	}
 	if len(isRevoked) == 0 {
 		return nil, nil
 	}
-	tokens, err := system.Tokens.List(state)
+	tokens, err := system.Tokens.List(view)
 	for _, token := range tokens {
 		if isRevoked[token.Join] {
 			ops = append(ops, system.Tokens.Delete(token.SecretHash))
 		}
 	}
 	return ops, err
+}
+
+// pinSiteEntry is system.FindSiteEntry for a plan, whose write then depends on that entry alone.
+func (s *Service) pinSiteEntry(state kv.Reader, siteName string) (system.Site, error) {
+	view := s.store.Acquire() // It is no older than state.
+	defer view.Release()
+	entry, err := system.FindSiteEntry(view, siteName)
+	dependOnRecords(state, system.Sites.Key(entry.Name))
+	return entry, cmp.Or(checkIntact(view), err)
 }

@@ -31,7 +31,7 @@ func (s *Service) RotateToken(
 	}
 	created.Index, err = updateTable(ctx, s, caller, system.Tokens, "rotate token "+name,
 		func(state kv.Reader) ([]kv.Op, error) {
-			secrets, others, err := findSecrets(state, name)
+			secrets, others, err := s.findSecrets(state, name)
 			if err != nil {
 				return nil, err
 			}
@@ -47,7 +47,11 @@ func (s *Service) RotateToken(
 			if err := cmp.Or(validateToken(&next), checkAdministrator(name, append(others, next))); err != nil {
 				return nil, err
 			}
-			return append(buildGraceOps(secrets, now, gracePeriod), system.Tokens.Put(next.SecretHash, next)), nil
+			ops := append(buildGraceOps(secrets, now, gracePeriod), system.Tokens.Put(next.SecretHash, next))
+			if next.Join != "" {
+				ops = append(ops, system.JoinedSites.Put(next.Join, next.Join))
+			}
+			return ops, nil
 		})
 	return created, err
 }
@@ -73,7 +77,7 @@ func buildGraceOps(secrets []system.Token, now time.Time, gracePeriod time.Durat
 func (s *Service) RevokePreviousSecrets(ctx context.Context, caller *Caller, name string) (uint64, error) {
 	return updateTable(ctx, s, caller, system.Tokens, "revoke the previous secrets of token "+name,
 		func(state kv.Reader) ([]kv.Op, error) {
-			secrets, _, err := findSecrets(state, name)
+			secrets, _, err := s.findSecrets(state, name)
 			secrets = slices.DeleteFunc(secrets, func(secret system.Token) bool { return !secret.IsPrevious })
 			return buildGraceOps(secrets, time.Time{}, 0), err
 		})

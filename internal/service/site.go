@@ -108,7 +108,7 @@ func (s *Service) checkTokenSite(state kv.Reader, token *system.Token) error {
 	if token.Join != "" {
 		return errcode.New(errcode.InvalidRequest, "a join token cannot have a site besides the one that it joins")
 	}
-	_, err := system.FindSiteEntry(state, token.Site)
+	_, err := s.pinSiteEntry(state, token.Site)
 	return cmp.Or(s.requireFormat3("a token with a site"), err)
 }
 

@@ -52,15 +52,25 @@ func compareSecrets(a, b system.Token) int {
 }
 
 // findSecrets returns the records of the token called name, its current secret first, and all others.
-func findSecrets(state kv.Reader, name string) (secrets, others []system.Token, err error) {
-	records, err := system.Tokens.List(state)
+//
+// The write of the plan that reads state then depends only on those secrets, all of which a rotation rewrites, and on
+// one permanent administrator among the others. Unrelated tokens that are created meanwhile cannot prevent it.
+func (s *Service) findSecrets(state kv.Reader, name string) (secrets, others []system.Token, err error) {
+	view := s.store.Acquire() // It is no older than state.
+	defer view.Release()
+	records, err := system.Tokens.List(view)
+	err = cmp.Or(checkIntact(view), err)
 	slices.SortFunc(records, compareSecrets)
 	for _, record := range records {
 		if record.Name == name {
 			secrets = append(secrets, record)
+			dependOnRecords(state, system.Tokens.Key(record.SecretHash))
 		} else {
 			others = append(others, record)
 		}
+	}
+	if index := slices.IndexFunc(others, system.Token.IsPermanentAdmin); index >= 0 {
+		dependOnRecords(state, system.Tokens.Key(others[index].SecretHash))
 	}
 	if err == nil && len(secrets) == 0 {
 		err = errcode.New(errcode.NotFound, "token %.160q does not exist", name)
@@ -135,7 +145,7 @@ func (s *Service) planTokenCreation(state kv.Reader, token *system.Token) ([]kv.
 		ops, err = append(ops, system.JoinedSites.Put(token.Join, token.Join)), s.checkJoinToken(state, token)
 	}
 	if err == nil && token.Site != "" {
-		err = s.checkTokenSite(state, token)
+		ops, err = append(ops, system.TokenSites.Put(token.Site, true)), s.checkTokenSite(state, token)
 	}
 	return ops, err
 }
@@ -190,7 +200,7 @@ func checkAdministrator(name string, remaining []system.Token) error {
 // RevokeToken deletes every secret of the token called name, unless no administrator would remain.
 func (s *Service) RevokeToken(ctx context.Context, caller *Caller, name string) (uint64, error) {
 	return updateTable(ctx, s, caller, system.Tokens, "revoke token "+name, func(state kv.Reader) ([]kv.Op, error) {
-		secrets, others, err := findSecrets(state, name)
+		secrets, others, err := s.findSecrets(state, name)
 		return buildGraceOps(secrets, time.Time{}, 0), cmp.Or(err, checkAdministrator(name, others))
 	})
 }

@@ -22,7 +22,14 @@ const (
 	VoterKeys Table[VoterKey] = "voter-key/"
 	// JoinedSites holds, under its own name, the name of each site that has ever had a join token. A follower
 	// outlives its token, so this record is never deleted: it makes a check of the site look for followers.
+	// Each new secret of a join token puts it again, which makes a concurrent end of the site start again.
 	JoinedSites Table[string] = "joined-site/"
+	// TokenSites has a record that each creation of a token with that Token.Site puts, for the same purpose. Only
+	// its ModIndex matters.
+	TokenSites Table[bool] = "site-token/"
+	// SiteNames makes two concurrent foundings of one site conflict, although their entries have different records:
+	// an entry that joins a site of another name puts the record of that name. Only its ModIndex matters.
+	SiteNames Table[bool] = "site-name/"
 	// Restores has one record for each restore or vouch, by its History in decimal.
 	Restores Table[Restore] = "restore/"
 )
