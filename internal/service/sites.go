@@ -37,8 +37,15 @@ func validateNode(name, address string) error {
 	return nil
 }
 
-// ListSites returns the roster, retired sites included.
-func (r *Read) ListSites() ([]system.Site, error) { return listRecords(r, system.Sites) }
+// ListSites returns the roster, retired sites included. Each entry has the labels that are in effect for its site,
+// even where an earlier release has stored others.
+func (r *Read) ListSites() ([]system.Site, error) {
+	entries, err := listRecords(r, system.Sites)
+	if err != nil {
+		return nil, err
+	}
+	return system.ChangeRoster(entries, nil)
+}
 
 // ListRevocations returns those of voters, former voters and system.AllNodes.
 func (r *Read) ListRevocations() ([]system.Revocation, error) {

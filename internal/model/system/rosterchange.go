@@ -32,10 +32,13 @@ type EntryChange struct {
 //
 // An entry that joins a site takes that site's labels. One that founds a site brings those of its previous site, and
 // its own region.
+//
+// The last entry that leaves a site takes the retired ones along. A name that only retired entries have then always
+// means a retired site. Otherwise a renamed site would pass for one, and its readers would keep its previous labels.
 func ChangeRoster(entries []Site, changes []EntryChange) ([]Site, error) {
 	edit := rosterEdit{
 		entries: map[string]Site{}, labelsBySite: BuildSiteLabels(entries), requested: map[string]map[string]string{},
-		newRegions: map[string]string{},
+		newRegions: map[string]string{}, movedTo: map[string]string{},
 	}
 	edit.previousLabels = maps.Clone(edit.labelsBySite)
 	for _, entry := range entries {
@@ -52,9 +55,13 @@ func ChangeRoster(entries []Site, changes []EntryChange) ([]Site, error) {
 			delete(edit.newRegions, name)
 		}
 	}
+	remaining := BuildSiteLabels(changed)
 	for i := range changed {
-		if entry := &changed[i]; !entry.Retired {
-			entry.setSiteLabels(edit.buildLabels(entry.GetSiteName()))
+		switch entry, name := &changed[i], changed[i].GetSiteName(); {
+		case !entry.Retired:
+			entry.setSiteLabels(edit.buildLabels(name))
+		case remaining[name] == nil && edit.movedTo[name] != "" && !entry.IsFollower:
+			entry.UpdateLabels(map[string]string{SiteLabel: edit.movedTo[name]})
 		}
 	}
 	return changed, nil
@@ -69,6 +76,8 @@ type rosterEdit struct {
 	requested map[string]map[string]string
 	// newRegions has, by site, the new region of one of its entries. The site follows if none stays in its region.
 	newRegions map[string]string
+	// movedTo has, for each site that an entry leaves, the site that it joins.
+	movedTo map[string]string
 }
 
 func (e *rosterEdit) applyChange(change EntryChange) error {
@@ -84,6 +93,9 @@ func (e *rosterEdit) applyChange(change EntryChange) error {
 		return nil
 	}
 	siteName := entry.GetSiteName()
+	if previous != nil && existing.GetSiteName() != siteName {
+		e.movedTo[existing.GetSiteName()] = siteName
+	}
 	isFounded := e.previousLabels[siteName] == nil
 	if isFounded && (e.labelsBySite[siteName] == nil || entry.Name == siteName) {
 		e.labelsBySite[siteName] = mergeLabels(previous,

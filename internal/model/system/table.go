@@ -45,7 +45,11 @@ func (t Table[T]) List(state kv.Reader) ([]T, error) {
 
 // Put returns the operation that stores record as name.
 func (t Table[T]) Put(name string, record T) kv.Op {
-	value, err := json.Marshal(record)
+	var stored any = record
+	if site, isSite := stored.(Site); isSite {
+		stored = site.buildRecord()
+	}
+	value, err := json.Marshal(stored)
 	if err != nil {
 		panic(fmt.Sprintf("encode system record %q: %v", t.Key(name), err)) // Records hold plain fields only.
 	}
@@ -74,7 +78,12 @@ func (t Table[T]) Delete(name string) kv.Op {
 
 // Decode returns the record that item holds.
 func (t Table[T]) Decode(item kv.Item) (record T, err error) {
-	if err := json.Unmarshal(item.Value, &record); err != nil {
+	if site, isSite := any(&record).(*Site); isSite {
+		err = site.decodeRecord(item.Value)
+	} else {
+		err = json.Unmarshal(item.Value, &record)
+	}
+	if err != nil {
 		return record, fmt.Errorf("decode system record %q: %w", item.Key, err)
 	}
 	return record, nil
