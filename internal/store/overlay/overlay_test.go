@@ -13,6 +13,7 @@ import (
 	"github.com/hulvane/epilog/internal/model/system"
 	"github.com/hulvane/epilog/internal/service"
 	"github.com/hulvane/epilog/internal/store"
+	"github.com/hulvane/epilog/internal/store/overlay"
 	"github.com/hulvane/epilog/internal/store/watch"
 )
 
@@ -149,8 +150,18 @@ func (r *run) checkMatches(read *service.Read, expected map[string]value, label 
 	}
 }
 
+// setNodeSite makes site the node's own until it is enrolled, because a node refuses any other site that the roster
+// lacks. Afterwards the node has no site, and must still serve that one at each earlier index.
+func (r *run) setNodeSite(site string) {
+	if _, isEnrolled := r.model.rings[site]; isEnrolled {
+		site = ""
+	}
+	r.service.SetSite(overlay.Site{Name: site})
+}
+
 func (r *run) checkReads(index uint64) {
 	for site, expected := range r.states[index] {
+		r.setNodeSite(site)
 		read, label := r.openRead(site, index), fmt.Sprintf("site %q at index %d", site, index)
 		r.checkLookups(&read, expected, label)
 		r.checkScans(&read, expected, label)
@@ -168,6 +179,7 @@ type mirror struct {
 }
 
 func (r *run) openMirror(site, prefix string, index uint64) *mirror {
+	r.setNodeSite(site)
 	options := store.WatchOptions{Range: kv.PrefixRange([]byte(prefix)), FromIndex: index + 1}
 	source, err := r.service.OpenWatch(r.t.Context(), service.LocalReader, service.WatchOptions{WatchOptions: options},
 		&service.ReadOptions{Site: selectSite(site)})
@@ -230,6 +242,7 @@ func (r *run) applyEvent(m *mirror, event *watch.Event) {
 
 // followMirror reads events until m has the newest change of its keys, so it fails by a timeout if one is missing.
 func (r *run) followMirror(m *mirror) {
+	r.setNodeSite(m.site)
 	lastChange := m.index
 	for index := m.index + 1; index <= r.chain.Head.Index; index++ {
 		before, after := r.states[index-1][m.site], r.states[index][m.site]
@@ -255,7 +268,7 @@ func TestEverySiteHasTheStateOfTheModel(t *testing.T) {
 		t.Run(fmt.Sprint(seed), func(t *testing.T) {
 			t.Parallel()
 			r := &run{
-				testNode: startNode(t).enrolSites(), model: newModel(seed),
+				testNode: startNode(t), model: newModel(seed),
 				states: map[uint64]map[string]map[string]value{}, writtenKeys: map[uint64]map[string]bool{},
 			}
 			r.recordStates(nil)
