@@ -53,8 +53,9 @@ type Follower struct {
 	runner       *follower.Runner
 	leader       checkedLeader
 	registration *registration
-	// hasFirstUpstreamSite is set once the first upstream has named its own site as that of this run; see acceptSite.
-	hasFirstUpstreamSite atomic.Bool
+	// siteNamedBy is nil until the first upstream has named the site of this run. It then has that node's name; see
+	// acceptSite.
+	siteNamedBy atomic.Pointer[string]
 	// contradicted signals that an upstream's position does not fit the store.
 	contradicted chan struct{}
 }
@@ -89,7 +90,7 @@ func (f *Follower) openParts(config *FollowerConfig) error {
 	}
 	f.lacksSite.Store(!isSiteKnown)
 	if inherited := f.config.Inheritance; inherited != nil && isSiteKnown {
-		f.hasFirstUpstreamSite.Store(inherited.HasFirstUpstreamSite)
+		f.siteNamedBy.Store(inherited.SiteNamedBy)
 	}
 	if err := f.openStoreWithHooks(store.Options{
 		BeforeReplace: f.saveLostWrites, BeforeDiscard: f.saveLostWrites, AllowsScope: true,

@@ -35,10 +35,13 @@ func loadFollowerSite(dataDirectory string) (site overlay.Site, isKnown bool, er
 //
 // With an administrator's token, the site is that of the first upstream. A failover to another site's node, or to a
 // voter, must not change what the follower's readers see, even if it has restarted meanwhile. So another upstream
-// counts only while no site is known. The first may be a load balancer over several sites, so it counts once in a run.
+// counts only while no site is known. The first may be a load balancer over several sites, so within a run only
+// the node behind it that has last named the present site can name another.
 func (f *Follower) acceptSite(hello *follower.Hello) error {
 	isFirstUpstreamSite := hello.IsUpstreamSite && hello.IsFromFirstUpstream
-	isBinding := !hello.IsUpstreamSite || isFirstUpstreamSite && !f.hasFirstUpstreamSite.Load()
+	namedBy := f.siteNamedBy.Load()
+	isSameNode := namedBy != nil && *namedBy != "" && *namedBy == hello.UpstreamName
+	isBinding := !hello.IsUpstreamSite || isFirstUpstreamSite && (namedBy == nil || isSameNode)
 	isChanged := isBinding && hello.Site != f.service.GetSite()
 	if isChanged || f.lacksSite.Load() {
 		content, _ := json.Marshal(hello.Site) // It holds plain fields only.
@@ -49,8 +52,10 @@ func (f *Follower) acceptSite(hello *follower.Hello) error {
 		f.service.SetSite(hello.Site)
 		f.lacksSite.Store(false)
 	}
-	if isBinding {
-		f.hasFirstUpstreamSite.Store(isFirstUpstreamSite)
+	if !hello.IsUpstreamSite {
+		f.siteNamedBy.Store(nil)
+	} else if isFirstUpstreamSite && hello.Site == f.service.GetSite() {
+		f.siteNamedBy.Store(&hello.UpstreamName)
 	}
 	return nil
 }

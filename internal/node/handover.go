@@ -41,8 +41,8 @@ type Inheritance struct {
 	IsUnconfirmed bool `json:"is_unconfirmed,omitempty"`
 	// Instance identifies a follower in the registry.
 	Instance uint64 `json:"instance,omitempty"`
-	// HasFirstUpstreamSite keeps a follower with an administrator's token at its site.
-	HasFirstUpstreamSite bool `json:"has_first_upstream_site,omitempty"`
+	// SiteNamedBy keeps a follower with an administrator's token at its site.
+	SiteNamedBy *string `json:"site_named_by,omitempty"`
 	// Locks holds the locked data directory and witness.
 	Locks []handover.Descriptor `json:"-"`
 }
@@ -180,7 +180,7 @@ func (s *localState) BuildInheritance() Inheritance {
 // BuildInheritance adds the follower's identity, so that its site sees one process throughout.
 func (f *Follower) BuildInheritance() Inheritance {
 	inheritance := f.localState.BuildInheritance()
-	inheritance.Instance, inheritance.HasFirstUpstreamSite = f.registration.instance, f.hasFirstUpstreamSite.Load()
+	inheritance.Instance, inheritance.SiteNamedBy = f.registration.instance, f.siteNamedBy.Load()
 	return inheritance
 }
 

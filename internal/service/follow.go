@@ -92,6 +92,7 @@ func (s *Service) ServeFollower(
 			hello := follower.Hello{Scope: scope, Site: overlay.Site{Name: caller.token.Join}}
 			if hello.IsUpstreamSite = caller.token.Join == ""; hello.IsUpstreamSite {
 				hello.Site = s.GetSite()
+				stream.site = new(hello.Site)
 			}
 			return s.source.ServeStream(ctx, decoded, hello, stream, bulkStream)
 		})
@@ -151,7 +152,9 @@ type authorizedWriter struct {
 	service *Service
 	caller  *Caller
 	scope   *system.Scope
-	output  io.Writer
+	// site is the node's own, if the follower has taken that. It learns of a change only from a new stream.
+	site   *overlay.Site
+	output io.Writer
 }
 
 func (w authorizedWriter) Write(data []byte) (int, error) {
@@ -159,6 +162,8 @@ func (w authorizedWriter) Write(data []byte) (int, error) {
 		return 0, err
 	} else if !scope.Equal(w.scope) {
 		return 0, errcode.New(errcode.NotReady, "the follower's scope has changed to %v", scope)
+	} else if w.site != nil && *w.site != w.service.GetSite() {
+		return 0, errcode.New(errcode.NotReady, "the upstream has moved to another site")
 	}
 	return w.output.Write(data)
 }

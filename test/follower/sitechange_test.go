@@ -80,3 +80,36 @@ func TestAdministratorsFollowerServesTheSiteOfItsFirstUpstream(t *testing.T) {
 		}
 	}
 }
+
+func TestAdministratorsFollowerMovesWithItsUpstream(t *testing.T) {
+	t.Parallel()
+	cluster, first, second := startTwoSites(t)
+	upper := cluster.NewFollower("upper", createToken(cluster, "old", "--join", first.Name), first.HTTP, second.HTTP)
+	testcluster.StartNodes(t, upper)
+	lower := cluster.StartFollower("lower", upper)
+	waitForSite(t, lower, first)
+	tokenPath := upper.Command[slices.Index(upper.Command, "--token-file")+1]
+	token := createToken(cluster, "new", "--join", second.Name)
+	testutil.RequireNoError(t, os.WriteFile(tokenPath, []byte(token), 0o600))
+	waitForSite(t, lower, second)
+}
+
+func TestWaitCoversAFollowerThatIsRegisteredOnlyAtAnotherSite(t *testing.T) {
+	t.Parallel()
+	cluster, first, second := startTwoSites(t)
+	follower := cluster.StartFollower("edge", first)
+	waitForSite(t, follower, first)
+	follower.Stop()
+	// No node listens at the first upstream of the next run, so the follower keeps its site.
+	upstreams := cluster.NewFollower("absent", "", first.HTTP).HTTP + "," + second.HTTP
+	follower.Command[slices.Index(follower.Command, "--upstream")+1] = upstreams
+	testcluster.StartNodes(t, follower)
+	waitForSite(t, follower, first)
+	arguments := []string{"override", "put", "limit", "1", "--only", "site=" + first.Name, "--wait"}
+	testcluster.WaitUntil(t, "the wait counts the follower", func() bool {
+		return strings.Contains(cluster.RequireSuccess(arguments...), "and 1 follower")
+	})
+	follower.Kill()
+	arguments[3] = "2"
+	cluster.RequireExit(9, "edge", append(arguments, "--timeout", "2s")...)
+}

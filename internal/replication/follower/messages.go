@@ -65,6 +65,8 @@ type Hello struct {
 	// Site says whose state the follower serves. IsUpstreamSite is set if its token names none.
 	Site           overlay.Site `json:"site,omitzero"`
 	IsUpstreamSite bool         `json:"is_upstream_site,omitzero"`
+	// UpstreamName names the node that sends the stream. The previous release omits it.
+	UpstreamName string `json:"upstream_name,omitempty"`
 	// IsFromFirstUpstream is set by the follower, for a stream from the first of Config.Upstreams.
 	IsFromFirstUpstream bool `json:"-"`
 }

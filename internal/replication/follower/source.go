@@ -145,7 +145,7 @@ func (s *Source) startResponse() (finish func(), err error) {
 }
 
 // ServeStream answers MethodStream, until it has sent a checkpoint, output fails or ctx ends.
-// The caller fills hello, but for Authorities. It makes output fail once the follower's Scope changes.
+// The caller fills hello, but for Authorities and UpstreamName. It makes output fail once Scope or Site changes.
 // A scoped snapshot goes to bulkOutput, which leads to the same response.
 func (s *Source) ServeStream(
 	ctx context.Context, request StreamRequest, hello Hello, output, bulkOutput io.Writer,
@@ -157,7 +157,7 @@ func (s *Source) ServeStream(
 	}
 	s.streamCount.Add(1)
 	defer s.streamCount.Add(-1)
-	hello.Authorities = s.config.GetAuthorities().Encode()
+	hello.Authorities, hello.UpstreamName = s.config.GetAuthorities().Encode(), s.config.Name
 	if err := WriteJSONFrame(output, FrameHello, hello); err != nil {
 		return err
 	}

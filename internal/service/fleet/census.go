@@ -1,6 +1,7 @@
 package fleet
 
 import (
+	"cmp"
 	"context"
 	"slices"
 	"time"
@@ -38,6 +39,11 @@ type censusQuery struct {
 	entries []*site
 	// siteNames, unless nil, limits the sites whose followers with a join token count.
 	siteNames map[string]bool
+	// guestsSince, unless zero, adds the guests of siteNames: the followers that serve one of them, but are registered
+	// elsewhere, as one with an administrator's token is once its first upstream is gone. No record announces a
+	// guest, and a fleet without followers must be able to wait without the voters. So the last directory suffices
+	// if a fetch has failed since that time.
+	guestsSince time.Time
 	// polledSince, unless zero, makes the census poll entries too, and not rely on a failure from before that time.
 	polledSince time.Time
 	// isUsable reports whether a host's report or the directory is recent enough, given when it was made and the
@@ -88,11 +94,13 @@ func (f *Fleet) takeCensus(query *censusQuery) *census {
 			representatives[entry.siteName] = entry
 		}
 	}
+	hasGuests := !query.guestsSince.IsZero() && query.roster.hasDirectory
 	for siteName, entry := range representatives {
-		if !query.roster.mayHaveJoined(siteName) {
+		mayHaveJoined := query.roster.mayHaveJoined(siteName)
+		if !mayHaveJoined && !hasGuests {
 			continue
 		}
-		isKnown := f.prepareDirectoryLocked(query)
+		isKnown := f.prepareDirectoryLocked(query) || !mayHaveJoined && f.directoryFailedAt.After(query.guestsSince)
 		for _, host := range f.directory.listHosts(siteName) {
 			isSource[host], isKnown = true, f.prepareHostLocked(query, host) && isKnown
 		}
@@ -105,13 +113,17 @@ func (f *Fleet) takeCensus(query *censusQuery) *census {
 	// or lost in a restore. It may still serve old data, and only a retirement ends the checks of a site's servers.
 	var entries []registry.Follower
 	owners, heardAt := map[uint64]*site{}, map[uint64]time.Time{}
+	guestOwners := map[uint64]*site{}
 	for name := range isSource {
 		host := query.roster.sitesByName[name]
 		for _, entry := range f.listHostedLocked(name, host) {
 			isOwn := !query.roster.hasSite[entry.Site] && isEntry[host]
-			if !isOwn && representatives[entry.Site] == nil {
+			if served := representatives[entry.Report.Site]; hasGuests && served != nil {
+				guestOwners[entry.Instance] = served
+			} else if !isOwn && representatives[entry.Site] == nil {
 				continue
-			} else if host != nil {
+			}
+			if host != nil {
 				result.hosts[entry.Instance] = append(result.hosts[entry.Instance], host)
 			}
 			if isOwn && entry.HeardAt.After(heardAt[entry.Instance]) {
@@ -125,7 +137,7 @@ func (f *Fleet) takeCensus(query *censusQuery) *census {
 		if !query.roster.hasSite[entry.Site] {
 			owner = owners[entry.Instance]
 		}
-		if !entry.HasLeft {
+		if owner = cmp.Or(owner, guestOwners[entry.Instance]); !entry.HasLeft {
 			result.followers[owner] = append(result.followers[owner], entry)
 		}
 	}

@@ -1,6 +1,7 @@
 package fleet
 
 import (
+	"cmp"
 	"context"
 	"encoding/json"
 	"errors"
@@ -62,7 +63,7 @@ type directory struct {
 	// index is that of the local store when the fetch began, at fetchedAt.
 	index     uint64
 	fetchedAt time.Time
-	// hostsBySite has the hosts of followers without a site under "".
+	// hostsBySite has the hosts of followers without a site under "", and also under the site that each serves.
 	hostsBySite map[string][]string
 	// guestHostsBySite has the hosts of each site's guest renderers.
 	guestHostsBySite map[string][]string
@@ -153,9 +154,10 @@ func (f *Fleet) appendDirectory(response, content []byte) ([]byte, error) {
 	records := map[string]hostRecord{}
 	for owner, held := range copies {
 		record := hostRecord{Revision: held.Revision, GuestSites: listGuestSites(held.Renderers)}
-		for _, stored := range held.Followers { // They are ordered by site.
-			record.Sites = append(record.Sites, stored.Site)
+		for _, stored := range held.Followers {
+			record.Sites = append(record.Sites, stored.Site, cmp.Or(stored.ServedSite, stored.Site))
 		}
+		slices.Sort(record.Sites)
 		record.Sites = slices.Compact(record.Sites)
 		if slices.Contains(named, owner) {
 			record.Followers, record.Age = held.Followers, now.Sub(held.receivedAt)

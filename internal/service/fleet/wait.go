@@ -125,6 +125,9 @@ func (f *Fleet) countSites(w *indexWait, since time.Time) *tally {
 	query := w.selected.newCensusQuery(w.roster, required, func(madeAt time.Time, index uint64) bool {
 		return !madeAt.Before(since) && (index >= w.query.Index || !madeAt.Before(w.start))
 	})
+	if len(w.query.Only) > 0 {
+		query.guestsSince = w.oldest
+	}
 	counted.census, counted.guests = f.takeCensus(query), f.countGuestRenderers(w, query, since)
 	if len(w.query.Only) > 0 && len(w.query.Sites)+len(w.query.Regions) == 0 {
 		counted.census.omitOtherSites(w.selected.wholeSites, w.hasIndex)

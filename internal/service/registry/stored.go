@@ -9,13 +9,15 @@ import (
 )
 
 // Stored is what the file of a node keeps of a registered Follower. It has no index and no time, so it changes
-// only when a process or one of its renderers comes or goes.
+// only when a process or one of its renderers comes or goes, or it moves to another site.
 type Stored struct {
 	Site      string         `json:"site,omitempty"`
 	Name      string         `json:"name"`
 	Instance  uint64         `json:"instance"`
 	TimeoutMs int64          `json:"timeout_ms"`
 	Renderers []RenderedFile `json:"renderers,omitempty"`
+	// ServedSite is the site whose state the process serves, unless that is Site or unknown.
+	ServedSite string `json:"served_site,omitempty"`
 	// IsPredecessor marks a process that has been silent since a later one of its name started, but not yet for long
 	// enough to be dropped. The file has no times, so without the mark the two would load as servers that share a
 	// name. The dead one would then fail every wait until its timeout.
@@ -33,9 +35,8 @@ func (s Stored) GetTimeout() time.Duration { return time.Duration(s.TimeoutMs) *
 
 func (s Stored) equal(other Stored) bool {
 	isSameProcess := s.Instance == other.Instance && s.IsPredecessor == other.IsPredecessor
-	return isSameProcess && slices.EqualFunc(s.Renderers, other.Renderers, func(a, b RenderedFile) bool {
-		return a.Output == b.Output && bytes.Equal(a.Prefix, b.Prefix)
-	})
+	isSameFile := func(a, b RenderedFile) bool { return a.Output == b.Output && bytes.Equal(a.Prefix, b.Prefix) }
+	return isSameProcess && s.ServedSite == other.ServedSite && slices.EqualFunc(s.Renderers, other.Renderers, isSameFile)
 }
 
 // ListStored returns the registered followers, ordered by site and name.
@@ -55,6 +56,9 @@ func listStored(entries []Follower, now time.Time) (list []Stored) {
 		}
 		stored := Stored{Site: entry.Site, Name: entry.Name, Instance: entry.Instance}
 		stored.TimeoutMs = entry.Timeout.Milliseconds()
+		if entry.Report.Site != entry.Site {
+			stored.ServedSite = entry.Report.Site
+		}
 		stored.IsPredecessor = slices.ContainsFunc(namesakes[serverKey{entry.Site, entry.Name}], entry.awaitsSuccession)
 		for _, renderer := range entry.Report.Renderers {
 			if !renderer.Once {
@@ -73,7 +77,7 @@ func LoadFollowers(list []Stored, listedAt, heardAt time.Time) (entries []Follow
 		processCounts[serverKey{stored.Site, stored.Name}]++
 	}
 	for _, stored := range list {
-		report := &apitypes.Status{Name: stored.Name}
+		report := &apitypes.Status{Name: stored.Name, Site: stored.ServedSite}
 		for _, file := range stored.Renderers {
 			report.Renderers = append(report.Renderers, apitypes.Renderer{Output: file.Output, Prefix: file.Prefix})
 		}
