@@ -11,8 +11,8 @@
 
 The last was built; none was measured, since the roster changes rarely. `system.ChangeRoster` is the one writer. It starts from the labels in effect, so an existing roster needs no migration: its sites keep what they have, and become uniform with their next change.
 
-**The region** is both a label and the position of a replica in the gossip topology, and the replicas of one site may differ in it. So an entry whose region is not its site's stores the site's in `site_region`. The previous release ignores that field. It then differs only for a site whose first replica was retired during the upgrade, in the label `region`.
+**The region** is both a label and the position of a replica in the gossip topology, and the replicas of one site may differ in it. The first design stored the site's in a new member, which the previous release ignored, and a tester showed two states at one index. So the stored `region` is now the site's, and the entry's own is the new member; see [the bug](bugs/sites/releases-disagree-on-site-region.md).
 
-**Concurrency.** A condition on the whole roster would make labels of different sites exhaust each other's attempts. So a change has conditions only on the entries of its sites, and an entry that joins a site rewrites the others, which makes a concurrent change of their labels start again.
+**Concurrency.** A condition on the whole roster would make labels of different sites exhaust each other's attempts. So a change has conditions only on the entries of its sites, and an entry that joins a site rewrites the others, which makes a concurrent change of their labels start again. A founding has no others, so it puts one record for the site's name; see [the bug](bugs/sites/roster-change-conflicts-with-unrelated-changes.md).
 
 **A site that ends.** Carrying tokens to the new name was rejected: a token's record never changes its rights, which scoped followers and cached callers rely on. The change is refused with their names instead.

@@ -16,5 +16,6 @@ Discarding the old state at the first full disk would have saved one download. B
 
 **Test.** `TestLogOutlastsAScopedSnapshotThatIsSlowerThanTheRetention`, `TestScopedFollowerReplacesAStateThatFillsOverHalfOfItsDisk` (it needs the right to mount), `TestSessionIsUnresumableOnlyWithinALargeFilteredBlock` and
 `TestOnlySilenceEndsAnUnresumableTransfer` each fail without their fix. `TestScopedStateMakesRoomOnlyForASnapshotThatThenFits` checks the store's rule on a simulated disk.
+The rule on silence was too strict, and was [replaced](scoped-follower-stays-with-degraded-upstream.md) together with its test.
 
 **Failure.** The first of those passed without the fix at first. It counted snapshots as soon as the second was visible, a moment before that was counted. It now waits for the stream's end.
