@@ -36,7 +36,8 @@ func (s Stored) GetTimeout() time.Duration { return time.Duration(s.TimeoutMs) *
 func (s Stored) equal(other Stored) bool {
 	isSameProcess := s.Instance == other.Instance && s.IsPredecessor == other.IsPredecessor
 	isSameFile := func(a, b RenderedFile) bool { return a.Output == b.Output && bytes.Equal(a.Prefix, b.Prefix) }
-	return isSameProcess && s.ServedSite == other.ServedSite && slices.EqualFunc(s.Renderers, other.Renderers, isSameFile)
+	hasSameFiles := slices.EqualFunc(s.Renderers, other.Renderers, isSameFile)
+	return isSameProcess && s.ServedSite == other.ServedSite && hasSameFiles
 }
 
 // ListStored returns the registered followers, ordered by site and name.
