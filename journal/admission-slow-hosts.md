@@ -108,7 +108,7 @@ guaranteed rate that fits its link within 2 s. The tests now assert those two ca
 
 ## Not done
 
-[Puts of keys that a large rollback restores](../docs/known-issues.md#rule-sets) still wait for its commit. That is no rule of pacing: a staged put cannot be withdrawn, and every reader of the log would have to learn that.
+[Puts of keys that a large rollback restores](../docs/known-issues.md) still wait for its commit. That is no rule of pacing: a staged put cannot be withdrawn, and every reader of the log would have to learn that.
 
 ## One-core hosts
 

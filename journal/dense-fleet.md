@@ -160,7 +160,7 @@ A recipient continues a report's log time from when it handles the datagram, so 
 but that replica still passes on its children's reports, and the earlier log time wins over the one that their other parent reports. So one starved replica can keep large transactions at the floor for as long as it is starved.
 That the datagrams waited on that host is an inference, since its record is missing.
 
-This is a [known issue](../docs/known-issues.md#rule-sets). A replica that does not count could stop passing on reports and acknowledging them: its children have a second parent, and the relay if both fail.
+This is a [known issue](../docs/known-issues.md). A replica that does not count could stop passing on reports and acknowledging them: its children have a second parent, and the relay if both fail.
 That would not have made the publication fast, because sites that really lagged limited it too.
 
 ### What a third run needs

@@ -132,7 +132,7 @@ All six lost 45% or more. But steal alone explains only one of them, since the o
 2. A replica that fetches less than the live log grows, at 0.6 MB/s, ends its pause of gossip at the next review. The three that never finished are the only ones that changed their gossip role in the middle of the download,
    all at the second review, after 121 to 123 s. Each then was a relay for 12 to 27 s, although it was short of CPU, and took the live log by gossip from then on. That the pause ended is an inference from those lines.
 
-Neither is fixed, and the first is a [known issue](../docs/known-issues.md#restarts-and-catch-up). Removing the 1 MiB/s from the bound is one line, but it would also withdraw every replica in the first seconds of a cold start, when none has received anything.
+Neither is fixed, and the first is a [known issue](../docs/known-issues.md). Removing the 1 MiB/s from the bound is one line, but it would also withdraw every replica in the first seconds of a cold start, when none has received anything.
 A ratio of two would still give two thirds of the core to serving. The flow model cannot judge a change, because it lacks both steal and the congestion control that slows a full host's sources.
 
 ## What to try next

@@ -62,7 +62,7 @@ The counts are sums over five runs at 515a9676 and `freshness` at 458ff608, with
 | Outside a scope, and only there, a read is `not_stored` | Each answer and each refusal | 8,068; 5,788 | Held |
 | No value outside its scope reaches a follower | A search of its files, which does find those values at a full follower | 18 | Held |
 | `wait` covers followers | No node answers from an older index after a complete wait | 48,586 | Held |
-| Writes pass through a scoped follower | A token that may write the key | In each run with pipelines | **Refused outside the scope;** a [known issue](../docs/known-issues.md#followers) |
+| Writes pass through a scoped follower | A token that may write the key | In each run with pipelines | **Refused outside the scope;** a [known issue](../docs/known-issues.md) |
 
 ## Every failed run
 
@@ -71,7 +71,7 @@ The counts are sums over five runs at 515a9676 and `freshness` at 458ff608, with
 | A key that a rollout had dropped came back at every site, in the commit that made the rollout a version | **The product.** Its deadline had passed 164 ms before, so the commit left it to expiry, while it ended the overlay that hid it. In a test, 7,000 entries of a feed came back. | That commit removes such entries: `TestCompletionDoesNotUncoverDroppedEntriesThatAwaitTheirExpiry` |
 | `verify` called a scoped follower different | **The product.** The follower hashed its old prefixes in the state of a narrower scope. Its 3,793 keys were exactly those of the new one. | The verdict is incomplete: `TestFollowerGivesNoDigestOfPrefixesThatItNoLongerStores` |
 | `NOPERM` for a permitted Redis write | **The product;** the known issue above | The checker accepts it only outside the follower's scope |
-| The final `verify` was incomplete for a healthy follower, in two runs | **The product.** The first guess, a shortage of CPU, was wrong: in both runs no later wait had completed either. The follower had crashed twice beside a restart of its upstream, whose file then made the dead process look like another server of that name. That sequence alone gave it in three of three runs. | A [known issue](../docs/known-issues.md#followers), since dropping that entry could let a wait pass for a real twin. The checker accepts it only if every running node is equal. |
+| The final `verify` was incomplete for a healthy follower, in two runs | **The product.** The first guess, a shortage of CPU, was wrong: in both runs no later wait had completed either. The follower had crashed twice beside a restart of its upstream, whose file then made the dead process look like another server of that name. That sequence alone gave it in three of three runs. | A [known issue](../docs/known-issues.md), since dropping that entry could let a wait pass for a real twin. The checker accepts it only if every running node is equal. |
 | Extra keys after `apply` and `rollback`, in two runs | The checker's older model lacked hidden values, one that its own transaction hides, and the return of an emptied nested rule set | Those rules, from the ownership page |
 | A pruning rollback did not return a temporary value | The new model counted a value of the target that had since expired | A kept state omits those, as that page says |
 | A torn block in a voter's log | The voter had just been killed | One is accepted for each kill |

@@ -1,0 +1,15 @@
+#!/usr/bin/env python3
+# Only a running full follower still holds an acknowledged write. A vouch continues without it.
+# Expected: the cluster keeps the write. --control lets a replica keep it too.
+from lib.operator_archive import run_scenario
+from lib.vouch import vouch_beside_follower
+
+
+def check_write(fleet):
+    fleet.start_all()
+    vouch_beside_follower(fleet, lambda: fleet.put_key("voter-1", "routes/api", "new"))
+    if fleet.read_key("voter-1", "routes/api")[1] == "old":
+        return "after the vouch, the voter lacks a write that the follower had"
+
+
+run_scenario(check_write, voter_count=1, site_count=2)
