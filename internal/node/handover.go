@@ -41,6 +41,8 @@ type Inheritance struct {
 	IsUnconfirmed bool `json:"is_unconfirmed,omitempty"`
 	// Instance identifies a follower in the registry.
 	Instance uint64 `json:"instance,omitempty"`
+	// Uptime is how long that Instance has run.
+	Uptime time.Duration `json:"uptime_ns,omitzero"`
 	// SiteNamedBy keeps a follower with an administrator's token at its site.
 	SiteNamedBy *string `json:"site_named_by,omitempty"`
 	// Locks holds the locked data directory and witness.
@@ -181,6 +183,7 @@ func (s *localState) BuildInheritance() Inheritance {
 func (f *Follower) BuildInheritance() Inheritance {
 	inheritance := f.localState.BuildInheritance()
 	inheritance.Instance, inheritance.SiteNamedBy = f.registration.instance, f.siteNamedBy.Load()
+	inheritance.Uptime = time.Since(f.registration.startedAt)
 	return inheritance
 }
 

@@ -29,9 +29,12 @@ const (
 // registration is a follower's side of package registry: its reports, and the digests that verify asks for.
 type registration struct {
 	follower *Follower
-	instance uint64
-	timeout  time.Duration
-	digester *fleet.Digester
+	// instance and startedAt outlast a reload.
+	instance  uint64
+	startedAt time.Time
+	server    serverIdentity
+	timeout   time.Duration
+	digester  *fleet.Digester
 	// requests passes the upstreams' digest requests to answerDigestRequests.
 	requests chan []registry.DigestRequest
 
@@ -39,24 +42,28 @@ type registration struct {
 	mutex       sync.Mutex
 	digests     []registry.Digest
 	forwardedAt time.Time
+	// knownBelow has the Instance of each follower below at the last poll. grewAt is when it last gained one.
+	knownBelow map[uint64]bool
+	grewAt     time.Time
 }
 
 func newRegistration(f *Follower, timeout time.Duration) *registration {
-	instance := rand.Uint64()
+	instance, startedAt := rand.Uint64(), f.startTime
 	if inherited := f.config.Inheritance; inherited != nil {
-		instance = inherited.Instance
+		instance, startedAt = inherited.Instance, startedAt.Add(-inherited.Uptime)
 	}
 	return &registration{
 		follower: f, instance: instance, timeout: timeout, digester: fleet.NewDigester(f.store),
-		requests: make(chan []registry.DigestRequest, 1),
+		requests: make(chan []registry.DigestRequest, 1), startedAt: startedAt,
+		server: loadServerIdentity(f.config.DataDirectory, startedAt),
 	}
 }
 
 // describeSelf leaves the site to the upstream, which takes it from the token.
 func (r *registration) describeSelf(report *apitypes.Status, now time.Time) registry.Follower {
 	return registry.Follower{
-		Name: r.follower.name, Instance: r.instance, Timeout: r.timeout, StartedAt: r.follower.startTime, HeardAt: now,
-		Report: report,
+		Name: r.follower.name, Instance: r.instance, Timeout: r.timeout, StartedAt: r.startedAt, HeardAt: now,
+		ServerID: r.server.ID, ServerCreatedAt: r.server.CreatedAt, Report: report,
 	}
 }
 
@@ -67,14 +74,31 @@ func (r *registration) completePoll(poll *follower.PollRequest) {
 	below := r.listBelow(now)
 	r.mutex.Lock()
 	self.Digests = slices.Clone(r.digests)
-	interval := min(time.Duration(len(below))*forwardIntervalPerFollower, maxForwardInterval)
-	if !poll.IsStandby && now.Sub(r.forwardedAt) < interval {
-		below = nil
-	} else if !poll.IsStandby {
-		r.forwardedAt = now
+	if !poll.IsStandby {
+		below = r.selectForwardedLocked(below, now)
 	}
 	r.mutex.Unlock()
 	poll.Servers = fleet.EncodeFollowers(append(below, self), now)
+}
+
+// selectForwardedLocked returns below, or nil if a poll of the current upstream at now may omit it.
+//
+// An omitted follower that the upstream knows only delays a wait. An unknown one would let the wait pass on this
+// follower's own report. So after a new one, every poll has the list for maxForwardInterval, since one may be lost.
+func (r *registration) selectForwardedLocked(below []registry.Follower, now time.Time) []registry.Follower {
+	known := make(map[uint64]bool, len(below))
+	for i := range below {
+		if known[below[i].Instance] = true; !r.knownBelow[below[i].Instance] {
+			r.grewAt = now
+		}
+	}
+	r.knownBelow = known
+	interval := min(time.Duration(len(below))*forwardIntervalPerFollower, maxForwardInterval)
+	if now.Sub(r.forwardedAt) < interval && now.Sub(r.grewAt) >= maxForwardInterval {
+		return nil
+	}
+	r.forwardedAt = now
+	return below
 }
 
 // listBelow omits the entries that say nothing new: those from the file, which the nodes above have kept

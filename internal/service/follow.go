@@ -4,6 +4,7 @@ import (
 	"context"
 	"encoding/json"
 	"io"
+	"net/http"
 
 	"github.com/hulvane/epilog/internal/leader/forward"
 	"github.com/hulvane/epilog/internal/model/errcode"
@@ -20,6 +21,11 @@ const (
 	FollowPathPrefix       = follower.PathPrefix
 	FollowTimeoutParameter = follower.TimeoutParameter
 )
+
+// WithFollowHeader returns the context in which to call ServeFollower for a request with header.
+func WithFollowHeader(ctx context.Context, header http.Header) context.Context {
+	return follower.WithCallers(ctx, header)
+}
 
 // authorizeScope returns what the follower of caller may store now, or nil for all data. It fails if that is
 // more than this node stores, or is the scope of another site.

@@ -27,7 +27,7 @@ func serveFollower(x *exchange) error {
 	if err != nil {
 		return err
 	}
-	ctx := x.request.Context()
+	ctx := service.WithFollowHeader(x.request.Context(), x.request.Header)
 	if milliseconds > 0 {
 		var cancel context.CancelFunc
 		ctx, cancel = context.WithTimeout(ctx, time.Duration(min(milliseconds, math.MaxInt32))*time.Millisecond)

@@ -131,6 +131,9 @@ func (r *Runner) sendRequest(
 		target += fmt.Sprintf("?%s=%d", TimeoutParameter, max(timeout.Milliseconds(), 1))
 	}
 	request, err := http.NewRequestWithContext(ctx, http.MethodPost, target, bytes.NewReader(body))
+	if err == nil {
+		err = r.addCallers(request)
+	}
 	if err != nil {
 		return nil, err
 	}

@@ -52,6 +52,8 @@ type Status struct {
 	Staleness *time.Duration `json:"staleness_ns"`
 	// Lag is how long ago Head had every commit that the upstream knew of. It is nil while that one is cut off.
 	Lag *time.Duration `json:"lag_ns,omitzero"`
+	// Sources has the ID of the upstream, if that is a follower, and of each follower above it; see cycle.go.
+	Sources []string `json:"sources,omitempty"`
 	// DigestRequests, in the answer to a poll, is what the registry asks of the servers of that poll.
 	DigestRequests json.RawMessage `json:"digest_requests,omitempty"`
 }

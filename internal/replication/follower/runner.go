@@ -6,11 +6,13 @@ import (
 	"encoding/json"
 	"errors"
 	"log/slog"
+	"math/rand/v2"
 	"net"
 	"net/http"
 	"net/netip"
 	"net/url"
 	"slices"
+	"strconv"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -66,7 +68,9 @@ type Config struct {
 // Runner gives a Core its connections and its clock. It is safe for concurrent use.
 type Runner struct {
 	config Config
-	clock  *bootclock.Clock
+	// id is random, and identifies the Runner among the followers of a chain.
+	id    string
+	clock *bootclock.Clock
 	// events wakes Run for a tick.
 	events chan struct{}
 	// tickedAt is the time of the last tick.
@@ -102,6 +106,7 @@ func NewRunner(config Config) *Runner {
 		}
 	}
 	r := &Runner{
+		id:     strconv.FormatUint(rand.Uint64(), 36),
 		config: config, clock: bootclock.New(), events: make(chan struct{}, 1),
 		core: NewCore(config.Receiver.ContainsPosition), resolveErrors: make([]error, len(config.Upstreams)),
 	}
@@ -247,6 +252,7 @@ func (r *Runner) replaceSession(ctx context.Context, tasks *sync.WaitGroup, to *
 	}
 	started, previousStopped := &Session{runner: r, endpoint: to, stopped: make(chan struct{})}, r.lastStopped
 	started.token, started.isFirstUpstream = r.config.GetToken(), to.Rank == 0
+	started.sources = r.core.stream.upstream.status.Sources
 	started.lifetime, started.cancel = context.WithCancel(ctx)
 	started.stopWait()
 	r.session, r.lastStopped = started, started.stopped
@@ -283,6 +289,7 @@ func (r *Runner) noteStreamStatus(from *Session, status Status) {
 	r.mutex.Lock()
 	defer r.mutex.Unlock()
 	if r.session == from {
+		from.sources = status.Sources
 		r.core.HandleStreamStatus(status)
 	}
 }

@@ -7,6 +7,7 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"slices"
 	"sync/atomic"
 	"time"
 )
@@ -19,6 +20,8 @@ type Session struct {
 	token string
 	// isFirstUpstream is set if endpoint is an address of the first of Config.Upstreams.
 	isFirstUpstream bool
+	// sources is the last Status.Sources of the upstream. Runner.mutex guards it.
+	sources []string
 	// lifetime ends with the session, and stopped is closed once its Receiver has returned.
 	lifetime context.Context
 	cancel   context.CancelFunc
@@ -124,6 +127,9 @@ func (r *Runner) decodeStatus(payload []byte) (status Status, err error) {
 	}
 	if staleness := status.getStaleness(); staleness < 0 || staleness > -unknownTime {
 		return status, fmt.Errorf("the upstream's staleness of %v is out of range", staleness)
+	}
+	if slices.Contains(status.Sources, r.id) {
+		return status, errUpstreamIsBelow
 	}
 	if own := r.config.GetClusterID(); own != "" && status.ClusterID != own {
 		return status, fmt.Errorf("the upstream belongs to cluster %s, but this follower to cluster %s; to change "+

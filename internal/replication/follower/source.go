@@ -38,6 +38,8 @@ type SourceConfig struct {
 	Staleness  func() (bound time.Duration, isKnown bool)
 	// MeasureLag, if set, gives Status.Lag.
 	MeasureLag func() (lag time.Duration, isKnown bool)
+	// ListSources, if set, gives Status.Sources.
+	ListSources func() []string
 	// GetAuthorities returns nil on a follower that has not opened a stream since its start.
 	GetAuthorities func() *auth.Authorities
 	// RequestCheckpoint, if set, asks the leader for a checkpoint beyond sequence. It must not block.
@@ -104,6 +106,9 @@ func (s *Source) GetStatus() (Status, error) {
 	status := Status{ClusterID: authorities.GetClusterID(), Name: s.config.Name}
 	if staleness, isKnown := s.config.Staleness(); isKnown {
 		status.Staleness = &staleness
+	}
+	if s.config.ListSources != nil {
+		status.Sources = s.config.ListSources()
 	}
 	if s.config.MeasureLag != nil {
 		if lag, isKnown := s.config.MeasureLag(); isKnown {

@@ -35,8 +35,16 @@ func codeFollower(c *codec, f *registry.Follower, now time.Time) {
 		codeTexts(c, &digest.Hash, &digest.Failure)
 		codeList(c, &digest.Prefixes, func(prefix *string) { codeTexts(c, prefix) })
 	})
+	var serverAge int64
+	if f.ServerID != 0 {
+		serverAge = int64(now.Sub(f.ServerCreatedAt))
+	}
+	codeIntegers(c, &f.ServerID)
+	codeIntegers(c, &serverAge)
 	if c.input == nil {
 		return
+	} else if f.ServerID != 0 {
+		f.ServerCreatedAt = now.Add(-time.Duration(max(serverAge, 0)))
 	}
 	f.Timeout, f.Report = time.Duration(timeout), &apitypes.Status{}
 	f.StartedAt, f.HeardAt = now.Add(-time.Duration(max(uptime, 0))), now.Add(-time.Duration(max(silence, 0)))

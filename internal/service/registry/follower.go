@@ -31,6 +31,9 @@ type Follower struct {
 	// Timeout is the silence after which the entry expires.
 	Timeout            time.Duration
 	StartedAt, HeardAt time.Time
+	// ServerID identifies the data directory, which was first used at ServerCreatedAt. It is 0 if that is unknown.
+	ServerID        uint64
+	ServerCreatedAt time.Time
 	// CopiedAt is zero in a Table. In a copy from another node it is when that was made. Such an entry does not
 	// expire by itself, because that node may have heard from the process since.
 	CopiedAt time.Time
@@ -80,7 +83,13 @@ func (f *Follower) succeeds(earlier *Follower) bool {
 }
 
 func (f *Follower) wasSilentAtStartOf(later *Follower) bool {
-	return f.StartedAt.Before(later.StartedAt) && f.HeardAt.Before(later.StartedAt.Add(successionMargin))
+	start := later.StartedAt
+	if isOtherServer := f.ServerID != 0 && later.ServerID != 0 && f.ServerID != later.ServerID; isOtherServer {
+		// later replaces the data directory of f only if that fell silent before its own existed. Otherwise the two
+		// have run side by side, and a restart of one says nothing about the other.
+		start = later.ServerCreatedAt
+	}
+	return f.StartedAt.Before(later.StartedAt) && f.HeardAt.Before(start.Add(successionMargin))
 }
 
 // awaitsSuccession reports whether namesake will succeed f, unless f is heard again.

@@ -16,6 +16,7 @@ type Stored struct {
 	Instance  uint64         `json:"instance"`
 	TimeoutMs int64          `json:"timeout_ms"`
 	Renderers []RenderedFile `json:"renderers,omitempty"`
+	ServerID  uint64         `json:"server_id,omitzero"`
 	// ServedSite is the site whose state the process serves, unless that is Site or unknown.
 	ServedSite string `json:"served_site,omitempty"`
 	// IsPredecessor marks a process that has been silent since a later one of its name started, but not yet for long
@@ -55,7 +56,7 @@ func listStored(entries []Follower, now time.Time) (list []Stored) {
 		if !entry.IsRegistered(now) {
 			continue
 		}
-		stored := Stored{Site: entry.Site, Name: entry.Name, Instance: entry.Instance}
+		stored := Stored{Site: entry.Site, Name: entry.Name, Instance: entry.Instance, ServerID: entry.ServerID}
 		stored.TimeoutMs = entry.Timeout.Milliseconds()
 		if entry.Report.Site != entry.Site {
 			stored.ServedSite = entry.Report.Site
@@ -84,7 +85,7 @@ func LoadFollowers(list []Stored, listedAt, heardAt time.Time) (entries []Follow
 		}
 		entries = append(entries, Follower{
 			Site: stored.Site, Name: stored.Name, Instance: stored.Instance, Timeout: stored.GetTimeout(),
-			StartedAt: listedAt, HeardAt: heardAt, IsLoaded: true, Report: report,
+			StartedAt: listedAt, HeardAt: heardAt, IsLoaded: true, Report: report, ServerID: stored.ServerID,
 			HasTwin: processCounts[serverKey{stored.Site, stored.Name}] > 1 && !stored.IsPredecessor,
 		})
 	}
