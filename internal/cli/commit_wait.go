@@ -49,7 +49,9 @@ type waitRecord struct {
 	Overridden *client.Overridden `json:"overridden,omitempty"`
 	// unservedReason is set if no site that the commit is for serves all of it.
 	unservedReason string
-	// fetchHiding is set if those two are not known yet, and sets them.
+	// servingSites holds the sites that serve all of a rollout, if their followers store it.
+	servingSites []string
+	// fetchHiding is set if those three are not known yet, and sets them.
 	fetchHiding func(context.Context) error
 	// only holds the selectors of the sites that the commit is for. It is empty if that is every site.
 	only []string
@@ -113,6 +115,11 @@ func (f *waitFlags) awaitCommit(
 	if err == nil && record.fetchHiding != nil {
 		err = record.fetchHiding(ctx)
 		record.Wait.Complete = err == nil
+	}
+	storesChange := func(site string) bool { return !slices.Contains(record.Wait.IncompleteSites, site) }
+	if err == nil && len(record.servingSites) > 0 && !slices.ContainsFunc(record.servingSites, storesChange) {
+		record.unservedReason = "no site serves the whole change: a changed key is outside the tokens of the " +
+			"followers of " + plural.JoinNames(record.servingSites)
 	}
 	if err == nil && record.unservedReason != "" {
 		err, record.Wait.Complete = errors.New(record.unservedReason), false

@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"context"
 	"fmt"
+	"maps"
 	"slices"
 	"strings"
 	"time"
@@ -109,6 +110,9 @@ func (h *rolloutHandle) findStatus(ctx context.Context) *client.Rollout {
 func (h *rolloutHandle) loadStep(ctx context.Context, record *waitRecord) *client.Rollout {
 	adoptStatus := func(rollout *client.Rollout) {
 		record.Overridden, record.unservedReason = rollout.Overridden, explainUnservedRollout(rollout)
+		if rollout.Evidence != nil {
+			record.servingSites = rollout.Evidence.Sites
+		}
 	}
 	rollout := h.findStatus(ctx)
 	if rollout != nil {
@@ -149,8 +153,12 @@ func (h *rolloutHandle) WaitForSites(
 	if err == nil && result.Complete && len(result.Behind) > 0 {
 		// The fastest nodes have ended the wait. A site that is only further away must not pass for one that is down.
 		if all, err := waitFleet(0, min(timeout, stragglerTimeout)); err == nil {
-			confirmed := slices.Concat(result.ConfirmedSites, all.ConfirmedSites)
-			result.ConfirmedSites = slices.Compact(slices.Sorted(slices.Values(confirmed)))
+			result.ConfirmedSites = mergeSites(result.ConfirmedSites, all.ConfirmedSites)
+			result.IncompleteSites = mergeSites(result.IncompleteSites, all.IncompleteSites)
+			result.UnaffectedSites = mergeSites(result.UnaffectedSites, all.UnaffectedSites)
+			if result.StartTimes != nil {
+				maps.Copy(result.StartTimes, all.StartTimes)
+			}
 		}
 	}
 	if err != nil || result.Complete {
@@ -162,6 +170,10 @@ func (h *rolloutHandle) WaitForSites(
 	}
 	return result, fmt.Errorf("%d of %s did not confirm index %d%s: %s", len(result.Behind),
 		plural.FormatCount(result.SiteCount, "node"), index, limit, explainUnconfirmed(result.Behind))
+}
+
+func mergeSites(a, b []string) []string {
+	return slices.Compact(slices.Sorted(slices.Values(slices.Concat(a, b))))
 }
 
 // explainUnconfirmed names each of nodes with its state, the reason for it, and its alarms.

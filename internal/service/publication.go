@@ -14,7 +14,7 @@ import (
 	"github.com/hulvane/epilog/internal/service/budget"
 )
 
-// Publish is Write for a request that may have a txn.Intent. The result then has an Outcome unless a
+// Publish is Write for a request that may be a complete publication. The result then has an Outcome unless a
 // condition failed. It resizes reservation if the leader needs the keys at a past index.
 func (s *Service) Publish(
 	ctx context.Context, caller *Caller, request *txn.Request, reservation *budget.Reservation,
@@ -23,11 +23,12 @@ func (s *Service) Publish(
 	if request.HasOverlayAction(txn.ChangeOverride) {
 		result.Outcome = cmp.Or(result.Outcome, &txn.Outcome{}) // The answer to a retry still says if it committed.
 	}
-	if request.GetIntent() == nil {
+	if request.Publication == nil || !request.Publication.IsComplete {
 		return result, err
 	}
-	// The first attempt omits the keys that are still stored. It fails if one of them changes meanwhile.
-	for _, omitsStoredKeys := range []bool{true, false} {
+	// The first attempt omits the keys that are still stored. It fails if one of them changes meanwhile, and any
+	// attempt fails if a nested rule set is unmarked meanwhile.
+	for _, omitsStoredKeys := range []bool{true, false, false} {
 		if !isPastStateNeeded(err) {
 			break
 		}
@@ -96,12 +97,18 @@ func (s *Service) readPastState(
 		if err != nil {
 			return err
 		}
+		if !rollback.Prune {
+			for _, prefix := range ownership.ListNestedPrefixes() {
+				past.Items = append(past.Items, txn.NewOmissionAnnotation(bytes.Clone(prefix)))
+			}
+		}
 		err = s.scanPastItems(ctx, current, kv.PrefixRange(rollback.Prefix), index, func(item txn.PastItem) error {
 			if !rollback.Prune && ownership.FindRuleSet(item.Key) != ownership.Root {
 				return nil
 			}
 			if omitsStoredKeys && item.ExpiresAt == 0 {
-				if stored, found := current.view.GetItem(kv.User, item.Key); found && stored.ModIndex <= index {
+				stored, found := current.view.GetItem(kv.User, item.Key)
+				if found && stored.ModIndex <= index && stored.IsPermanent() {
 					past.OmittedCount++
 					return nil
 				}
@@ -112,7 +119,9 @@ func (s *Service) readPastState(
 					return err
 				}
 			}
-			facts.ConvertPastItem(&item.Item, index)
+			if !item.IsAnnotation() {
+				facts.ConvertPastItem(&item.Item, index)
+			}
 			item.Key, item.Value = bytes.Clone(item.Key), bytes.Clone(item.Value)
 			past.Items = append(past.Items, item)
 			return nil

@@ -87,10 +87,10 @@ func (e *evidenceSearch) completeStatus(ctx context.Context, status *apitypes.Ro
 	if status.Overridden != nil {
 		status.Overridden.Keys = slices.DeleteFunc(status.Overridden.Keys, e.isUnreadable)
 	}
-	isStaged := func(keys kv.Range) bool { return rollout.HasEntry(e.view, e.record.ID, keys) }
+	isChanged := rollout.MatchChangedValues(e.view, e.record.ID)
 	var storingSites []string
 	for _, site := range status.Sites {
-		if e.roster.StoresChange(site, isStaged) {
+		if e.roster.StoresChange(site, isChanged) {
 			storingSites = append(storingSites, site)
 		} else {
 			evidence.OutOfScopeSites = append(evidence.OutOfScopeSites, site)
@@ -187,7 +187,8 @@ func (e *evidenceSearch) isServedBy(ctx context.Context, group *siteGroup, tempo
 }
 
 // hidesStagedValue reports whether a site that serves the item served for key, or nothing if that is nil, differs
-// from the rollout. Where the rollout drops a key, a temporary value is what the finished version has too.
+// from the rollout in a changed value. Where the rollout drops a key, a temporary value is what the finished version
+// has too.
 func (e *evidenceSearch) hidesStagedValue(key []byte, served *kv.Item) bool {
 	entry, isStaged := e.view.GetItem(kv.System, e.record.ID.BuildEntryKey(key))
 	if !isStaged {
@@ -197,7 +198,7 @@ func (e *evidenceSearch) hidesStagedValue(key []byte, served *kv.Item) bool {
 	if rollout.IsDropped(&staged) {
 		return served != nil && !versions.IsTemporary(served)
 	}
-	return served == nil || !bytes.Equal(served.Value, staged.Value)
+	return (served == nil || !bytes.Equal(served.Value, staged.Value)) && rollout.ChangesValue(e.view, key, &staged)
 }
 
 // listTemporaryKeys returns the staged keys that a temporary value of the base hides.

@@ -269,6 +269,7 @@ Each entry says who found the bug, how it showed, its cause, its fix and its tes
 - [apply-deletes-just-added-key](rule-sets/apply-deletes-just-added-key.md): `apply` deleted a permanent key that was put just before its commit
 - [binary-prefix-of-policy](rule-sets/binary-prefix-of-policy.md): A freeze of a prefix that is not UTF-8 froze other keys
 - [complete-request-accepts-truncated-input](rule-sets/complete-request-accepts-truncated-input.md): An HTTP request with `complete` accepted a truncated input
+- [complete-request-fails-during-upgrade](rule-sets/complete-request-fails-during-upgrade.md): During an upgrade, valid requests with `complete` got status 400
 - [delete-beside-unchanged-replacement](rule-sets/delete-beside-unchanged-replacement.md): A delete beside an unchanged `replace_prefix` was skipped
 - [diff-too-large](rule-sets/diff-too-large.md): `diff` failed with `too_large` where `apply` succeeded
 - [empty-first-apply-leaves-no-mark](rule-sets/empty-first-apply-leaves-no-mark.md): An empty first `apply` did not create its rule set
@@ -305,9 +306,11 @@ Each entry says who found the bug, how it showed, its cause, its fix and its tes
 - [rollback-after-election-changes-owner](rule-sets/rollback-after-election-changes-owner.md): After an election, a rollback gave a feed's keys to another owner
 - [rollback-after-election-keeps-bad-feed](rule-sets/rollback-after-election-keeps-bad-feed.md): After an election, a restored key differed from its file
 - [rollback-beside-apply-deletes-keys](rule-sets/rollback-beside-apply-deletes-keys.md): A rollback beside a feed's apply left 1 of 20,000 keys
+- [rollback-beside-unmark-deletes-nested-keys](rule-sets/rollback-beside-unmark-deletes-nested-keys.md): A rollback from the log deleted the keys of a nested rule set that was unmarked meanwhile
 - [rollback-commits-empty-edit](rule-sets/rollback-commits-empty-edit.md): A rollback of an unmarked prefix can commit an empty edit
 - [rollback-guesses-owners](rule-sets/rollback-guesses-owners.md): A rollback over 200 applies gave a key the wrong owner
 - [rollback-hides-emptied-rule-sets](rule-sets/rollback-hides-emptied-rule-sets.md): A rollback of an unmarked parent left its rule sets empty, and said nothing
+- [rollback-ignores-tag-and-entries-of-finished-rollout](rule-sets/rollback-ignores-tag-and-entries-of-finished-rollout.md): A rollback just after a finish ignored the tag and the entries of that rollout
 - [rollback-keeps-bad-feed-after-old-rollback](rule-sets/rollback-keeps-bad-feed-after-old-rollback.md): `--to previous` kept a bad feed after a rollback by the third release's command
 - [rollback-keeps-bad-feed-after-upgrade-outage](rule-sets/rollback-keeps-bad-feed-after-upgrade-outage.md): `--to previous` kept a feed of the third release after a long clock step
 - [rollback-livelocks-when-restored-keys-expire](rule-sets/rollback-livelocks-when-restored-keys-expire.md): A rollback never committed if many restored keys expired beside another writer
@@ -326,6 +329,8 @@ Each entry says who found the bug, how it showed, its cause, its fix and its tes
 - [schema-check-stall](rule-sets/schema-check-stall.md): The schema check of one small value stopped all writes
 - [schema-error-memory](rule-sets/schema-error-memory.md): A value that failed its schema exhausted a node's memory
 - [schema-exponent-crash](rule-sets/schema-exponent-crash.md): One number crashed a majority of the voters
+- [stage-counts-unobserved-time](rule-sets/stage-counts-unobserved-time.md): A stage passed although its canary, through which the command ran, was dead throughout
+- [stage-misjudges-the-scope-of-a-change](rule-sets/stage-misjudges-the-scope-of-a-change.md): A stage misjudged which keys a version changes, and which sites store them
 - [stage-misjudges-which-sites-are-up](rule-sets/stage-misjudges-which-sites-are-up.md): A stage skipped a site with one replica in maintenance, and missed an outage of 13 s
 - [stage-passes-without-serving-the-change](rule-sets/stage-passes-without-serving-the-change.md): A stage passed although no canary served the change
 - [temporary-puts-restart-rollback](rule-sets/temporary-puts-restart-rollback.md): Small puts restarted the rollback of an expiring feed until it locked the prefix
@@ -401,7 +406,9 @@ Each entry says who found the bug, how it showed, its cause, its fix and its tes
 - [leased-key-passes-for-permanent](etcd/leased-key-passes-for-permanent.md): A leased key passed for a permanent one
 - [lock-has-two-holders-after-restore](etcd/lock-has-two-holders-after-restore.md): After a restore, the former holder of a lock kept renewing its lease
 - [resumed-etcd-watches-stall-live-ones](etcd/resumed-etcd-watches-stall-live-ones.md): Resumed etcd watches made another token's live watch late
+- [rollback-deletes-keys-of-living-lease](etcd/rollback-deletes-keys-of-living-lease.md): A rollback deleted the keys of backends whose lease still lived
 - [slow-etcd-watches-block-other-tokens](etcd/slow-etcd-watches-block-other-tokens.md): One token's slow etcd watches delayed those of other tokens
+- [surviving-lock-gets-second-holder](etcd/surviving-lock-gets-second-holder.md): After a vouch or a restore, a lock that had survived got a second holder
 - [traefik-keeps-old-route](etcd/traefik-keeps-old-route.md): Traefik with two cache endpoints kept an old route
 
 ## Redis

@@ -64,10 +64,11 @@ func TestStageChecksASiteWithOneReplicaInMaintenance(t *testing.T) {
 
 func TestStageFailsAtACanaryThatDoesNotStoreTheChange(t *testing.T) {
 	f := startRolloutFleet(t)
-	f.RequireSuccess("site", "add", "shop", "--follower", "--prefix=routes/shop/", "--prefix=waf/")
+	f.RequireSuccess("site", "add", "shop", "--follower", "--prefix=routes/shop/", "--prefix=waf/",
+		"--prefix=web/")
 	f.RequireSuccess("site", "label", "shop", "ring=shops")
 	token, err := f.NewClient().CreateToken(t.Context(),
-		client.Token{Name: "till", Join: "shop", ReadPrefixes: []string{"routes/"}})
+		client.Token{Name: "till", Join: "shop", ReadPrefixes: []string{"routes/", "web/shop/"}})
 	testutil.RequireNoError(t, err)
 	f.RequireSuccess("wait", fmt.Sprint(token.Index), "--site=replica-1")
 	follower := f.NewFollower("till", token.Secret, f.Nodes[1].HTTP)
@@ -79,9 +80,34 @@ func TestStageFailsAtACanaryThatDoesNotStoreTheChange(t *testing.T) {
 	f.RequireSuccess("apply", "--prefix=routes/", f.WriteFile("shop.yaml", "{api: v1, shop/cart: v2}"), stage)
 	// The site may store this prefix, but the token of its only follower does not allow it.
 	f.RequireExit(9, "would not test it: shop", "apply", "--prefix=waf/", "v2.yaml", stage, "--timeout=1s")
+	f.RequireExit(9, "outside the tokens of the followers of shop", "apply", "--prefix=waf/", "v2.yaml",
+		"--only=ring=shops", "--wait")
+	f.RequireSuccess("rollout", "abort", "--prefix=waf/")
+	// Its follower stores less of this prefix than the site may, but every changed key.
+	f.RequireSuccess("apply", "--prefix=web/", f.WriteFile("web.yaml", "{shop/cart: v1}"), stage, "--timeout=5s")
+
+	// The check gets a site that stores a part of the change, and none that stores nothing of it.
+	f.RequireSuccess("site", "label", "replica-2", "ring=shops")
+	for prefix, sites := range map[string]string{"routes/": "replica-2 shop", "waf/": "replica-2"} {
+		f.RequireSuccess("apply", "--prefix="+prefix, f.WriteFile("part.yaml", "{api: v2, shop/cart: v3}"), stage,
+			`--check=test "$EPILOG_ROLLOUT_SITES" = "`+sites+`"`)
+	}
+	f.RequireSuccess("site", "label", "replica-2", "ring-")
+
 	f.RequireSuccess("guard", "set", "--prefix=routes/", "--require-stages=ring=shops:0s")
+	// The other key only gets a deadline.
+	f.RequireSuccess("apply", "--prefix=routes/", f.WriteFile("shop.yaml", "{api: v2, shop/cart: v4}"), stage,
+		"--ttl=1h", "--yes")
 	f.RequireExit(6, "no site of ring=shops stores every changed key",
-		f.buildApply("v2", "--only=ring=shops", "--yes")...)
+		f.buildApply("v3", "--only=ring=shops", "--yes")...)
+}
+
+func TestStageNeedsNoEvidenceForAKeyThatOnlyGetsANewDeadline(t *testing.T) {
+	f := startRolloutFleet(t)
+	f.RequireSuccess(f.buildApply("v2", "--ttl=1h")...)
+	f.RequireSuccess("put", "routes/api", "incident", "--ttl=24h")
+	f.RequireExit(9, "a temporary value hides", f.buildApply("v3", "--ttl=2h", "--stages=ring=canary:0s")...)
+	f.RequireSuccess(f.buildApply("v2", "--ttl=2h", "--stages=ring=canary:0s")...)
 }
 
 func TestRolloutsAndOverridesReportWhatTheSitesGot(t *testing.T) {

@@ -312,7 +312,7 @@ func TestApplyTakesOverALeasedKey(t *testing.T) {
 	}
 }
 
-func TestLeaseOfAScopedFollowerOutlastsARestoreButIsNotRenewed(t *testing.T) {
+func TestLeaseOfAScopedFollowerOutlastsARestore(t *testing.T) {
 	t.Parallel()
 	ctx, cluster := newEtcdContext(t), testcluster.Start(t, 1, 0)
 	voter := cluster.Nodes[0]
@@ -324,6 +324,7 @@ func TestLeaseOfAScopedFollowerOutlastsARestoreButIsNotRenewed(t *testing.T) {
 	id := requireValue[*clientv3.LeaseGrantResponse](t)(client.Grant(ctx, 600)).ID
 	requireValue[*clientv3.PutResponse](t)(client.Put(ctx, "shop/till", "up", clientv3.WithLease(id)))
 	requireValue[*clientv3.LeaseKeepAliveResponse](t)(client.KeepAliveOnce(ctx, id))
+	keylessID := requireValue[*clientv3.LeaseGrantResponse](t)(client.Grant(ctx, 600)).ID
 	cluster.RequireSuccess("backup", "--output", "state.backup")
 	requireValue[*clientv3.LeaseRevokeResponse](t)(client.Revoke(ctx, id))
 
@@ -337,8 +338,9 @@ func TestLeaseOfAScopedFollowerOutlastsARestoreButIsNotRenewed(t *testing.T) {
 		response, err := client.Get(ctx, "shop/till")
 		return err == nil && response.Count == 1 && response.Kvs[0].Lease == int64(id)
 	})
-	if _, err := client.KeepAliveOnce(ctx, id); !errors.Is(err, rpctypes.ErrLeaseNotFound) {
-		t.Errorf("error of a renewal after the restore = %v, expected %v", err, rpctypes.ErrLeaseNotFound)
+	requireValue[*clientv3.LeaseKeepAliveResponse](t)(client.KeepAliveOnce(ctx, id))
+	if _, err := client.KeepAliveOnce(ctx, keylessID); !errors.Is(err, rpctypes.ErrLeaseNotFound) {
+		t.Errorf("error of a renewal without a restored key = %v, expected %v", err, rpctypes.ErrLeaseNotFound)
 	}
 	described := requireValue[*clientv3.LeaseTimeToLiveResponse](t)(
 		client.TimeToLive(ctx, id, clientv3.WithAttachedKeys()))

@@ -58,7 +58,11 @@ func TestTestsDetectMutations(t *testing.T) {
 			"sequencer", "LargeLeaseEnds", "after the end of lease",
 		},
 		"a rollback restores a lease": {
-			mutation{"policy", ` && past\.LeaseID == 0`, ""}, "sequencer", "RestoresNoLeasedValue", "ended=old",
+			mutation{"policy", ` && past\.LeaseID == 0`, ""}, "sequencer", "NoValueOfAnEndedLease", "ended=old",
+		},
+		"a past state lacks its leases": {
+			mutation{"versions", ` \|\| item\.LeaseID != 0 && !yield\(txn\.NewLeaseAnnotation\(item\)\)`, ""},
+			"sequencer", "LeavesLeasedKeys", "expected one that names",
 		},
 		"a damaged store proposes": {
 			mutation{"sequencer", `if r\.view\.Err\(\) != nil \|\| r\.config\.Store\.\w+\(\) != nil \|\|`, "if"},

@@ -7,8 +7,11 @@ import (
 	"strings"
 	"testing"
 
+	"github.com/hulvane/epilog/internal/base/testutil"
+	"github.com/hulvane/epilog/internal/leader/versions"
 	"github.com/hulvane/epilog/internal/model/block/blocktest"
 	"github.com/hulvane/epilog/internal/model/kv"
+	"github.com/hulvane/epilog/internal/model/txn"
 	"github.com/hulvane/epilog/internal/service/budget"
 	"github.com/hulvane/epilog/internal/service/servicetest"
 )
@@ -72,4 +75,20 @@ func TestCompleteRuleSetNeedsConfirmationOfATruncatedInput(t *testing.T) {
 	publish("", refused)
 	publish(`,"restored_index":1`, refused)
 	publish(`,"restored_index":1,"confirmed":{"loss":true}`, http.StatusOK)
+}
+
+// A node of release 40c47cac forwards the request without an Intent, and such a leader stores the digest of that.
+func TestCompleteRuleSetHasTheDigestOfEarlierReleases(t *testing.T) {
+	f, prefix := newFixture(t), []byte("k/")
+	forwarded := &txn.Request{
+		ID: "first", Publication: &txn.Publication{Prefix: prefix, IsComplete: true},
+		Ops: []kv.Op{kv.DeletePrefix(kv.User, prefix), blocktest.Put("k/a", "1"), versions.BuildMarkOp(prefix)},
+	}
+	if actual, expected := forwarded.AddDefaultIntent().Digest(), forwarded.Digest(); actual != expected {
+		t.Errorf("digest with the default intent = %x, expected %x", actual, expected)
+	}
+	_, err := f.Service.Write(t.Context(), f.Admin, forwarded)
+	testutil.RequireNoError(t, err)
+	f.expectResponse(servicetest.AdminToken, `POST /v1/txn {"request_id":"first","rule_set":{"prefix":"k/",`+
+		`"complete":true},"ops":[{"op":"put","key":"k/a","value":"1"}]}`, http.StatusOK, "")
 }

@@ -120,9 +120,6 @@ func serveTxn(x *exchange) error {
 		KeepsPermanentKeys: decoded.KeepPermanent, CountsSkipped: decoded.CountSkipped,
 	}
 	if decoded.RuleSet != nil {
-		if decoded.RuleSet.Complete { // It deletes the keys that it does not name, so it is checked as apply is.
-			decoded.RuleSet.Confirmed = cmp.Or(decoded.RuleSet.Confirmed, &txn.Confirmation{})
-		}
 		if err := x.addPublication(request, decoded.RuleSet); err != nil {
 			return err
 		}

@@ -47,7 +47,7 @@ type Cluster interface {
 type Subject struct {
 	Selector string
 	// Sites holds the sites that the stage has added, and ReachedSites all that have the rollout. Both have only
-	// those that store the change, and that have just confirmed the newest index.
+	// those that store a part of the change, and that have just confirmed the newest index.
 	Sites, ReachedSites []string
 }
 
@@ -127,8 +127,22 @@ func (d *Driver) runStage(ctx context.Context, stageIndex int) error {
 	d.ReportProgress("%s: %s has loaded it (%s); checking for %s", label, stage.Selector,
 		plural.JoinNames(monitor.subject.Load().Sites), stage.Duration)
 
-	// The two run side by side, so that neither pauses while the other waits.
-	end, hasPassedChecks := time.Now().Add(stage.Duration), make(chan struct{})
+	for duration := stage.Duration; ; {
+		if err := d.checkStage(ctx, monitor, duration); err != nil {
+			return err
+		}
+		if duration, monitor.unobservedDuration = min(duration, monitor.unobservedDuration), 0; duration == 0 {
+			d.ReportProgress("%s: passed", label)
+			return nil
+		}
+		d.ReportProgress("%s: its sites could not be observed for a while; checking for another %s", label,
+			duration.Round(time.Second))
+	}
+}
+
+// checkStage runs the check and the reviews side by side, so that neither pauses while the other waits.
+func (d *Driver) checkStage(ctx context.Context, monitor *stageMonitor, duration time.Duration) error {
+	end, hasPassedChecks := time.Now().Add(duration), make(chan struct{})
 	group, ctx := errgroup.WithContext(ctx)
 	group.Go(func() error {
 		err := repeatUntil(ctx, end, d.CheckInterval, func() error { return d.RunCheck(ctx, *monitor.subject.Load()) })
@@ -138,11 +152,7 @@ func (d *Driver) runStage(ctx context.Context, stageIndex int) error {
 		return err
 	})
 	group.Go(func() error { return monitor.reviewUntil(ctx, hasPassedChecks) })
-	err := group.Wait()
-	if err == nil {
-		d.ReportProgress("%s: passed", label)
-	}
-	return err
+	return group.Wait()
 }
 
 // repeatUntil calls step until it fails. Its last call starts at end or later, so the calls span the whole time.

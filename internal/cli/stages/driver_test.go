@@ -31,6 +31,10 @@ type faults struct {
 	relabeledCanaries []string
 	// excusedOutages has, by site, an outage that a minimum percentage lets each wait pass.
 	excusedOutages map[string]period
+	// canaryRestartTime, unless 0, is when the process of ring=canary starts anew.
+	canaryRestartTime time.Duration
+	// These are as in client.WaitResult.
+	incompleteSites, unaffectedSites []string
 	// loadDuration is how long the first wait takes, and checkDuration each check.
 	loadDuration, checkDuration time.Duration
 	// At actionTime another user ends the rollout with otherEnd, or else the Driver is interrupted.
@@ -158,6 +162,10 @@ func (c *fakeCluster) WaitForSites(
 	result.ConfirmedSites = slices.DeleteFunc(slices.Clone(rollout.Sites), func(site string) bool {
 		return c.isIn(c.excusedOutages[site])
 	})
+	result.IncompleteSites, result.UnaffectedSites = c.incompleteSites, c.unaffectedSites
+	if c.canaryRestartTime != 0 && c.isIn(period{c.canaryRestartTime, never}) {
+		result.StartTimes = map[string]time.Time{"ring=canary": c.startTime.Add(c.canaryRestartTime)}
+	}
 	return result, err
 }
 
@@ -209,7 +217,25 @@ func TestDriverFinishesOnlyAHealthyRollout(t *testing.T) {
 		{"check longer than the deadline", faults{checkDuration: 143 * second},
 			"7m23s region=europe, 19m46s finished by driver", ""},
 		{"short loss of the canary", faults{canaryCutOff: period{minute, minute + 9*second}}, onTime, ""},
-		{"election", faults{noQuorum: period{minute, minute + 20*second}}, onTime, ""},
+		{"election", faults{noQuorum: period{minute, minute + 8*second}}, onTime, ""},
+		{"long election", faults{noQuorum: period{minute, minute + 20*second}},
+			"5m21s region=europe, 15m21s finished by driver", ""},
+		{"quick restart of the canary", faults{
+			canaryCutOff: period{minute, minute + 5*second}, canaryRestartTime: minute + 4*second,
+		}, onTime, ""},
+		{"canary is down while the cluster is lost", faults{
+			noQuorum: period{minute, 2 * minute}, canaryCutOff: period{minute, 2 * minute},
+			canaryRestartTime: 2*minute - second,
+		}, "2m0s aborted by driver", "no site has had the change for the whole stage"},
+		{"broken canary stores a part of the change", faults{
+			relabeledCanaries: []string{"ring=canary", "broken"}, incompleteSites: []string{"broken"},
+		}, "0s aborted by driver", "errors at [ring=canary broken]"},
+		{"broken canary stores none of the change", faults{
+			relabeledCanaries: []string{"ring=canary", "broken"}, incompleteSites: []string{"broken"},
+			unaffectedSites: []string{"broken"},
+		}, onTime, ""},
+		{"only canary stores a part of the change", faults{incompleteSites: []string{"ring=canary"}},
+			"2m59s aborted by driver", "has confirmed"},
 		{"guard whose clock is behind", faults{frozen: period{minute, 5*minute + 2*second}},
 			"5m2s region=europe, 15m2s finished by driver", ""},
 		{"check fails at once", faults{checkFails: period{0, never}},

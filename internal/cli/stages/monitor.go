@@ -34,6 +34,12 @@ const (
 // stage that the evidence has listed, and that has kept confirming new indexes, from before the first check until after
 // the last. Both facts must hold for the same site, and a site is a witness only while both are reported. So whatever
 // keeps a site from serving the change fails the stage without being known here.
+//
+// The check has a wider scope than the witnesses: it gets every site that is up and stores a part of the change,
+// because that part can break it.
+//
+// While the command's own node or the voters are down, nothing is reported. That alone fails no stage, but it is no
+// evidence either: the time does not count, and a site that has restarted meanwhile is no longer a witness.
 type stageMonitor struct {
 	driver *Driver
 	// selectors holds those of all stages so far. The last is that of this stage.
@@ -45,12 +51,20 @@ type stageMonitor struct {
 	// witnesses only shrinks, once startStage has set it. silenceStarts has those that the last wait did not confirm.
 	witnesses     []string
 	silenceStarts map[string]time.Time
+	// confirmations holds, by site, the last wait that confirmed it.
+	confirmations map[string]confirmation
+	// reviewTime is when the last review ended. unobservedDuration sums the intervals of over maxSiteDelay without one.
+	reviewTime         time.Time
+	unobservedDuration time.Duration
 	// subject is read by the check.
 	subject atomic.Pointer[Subject]
 }
 
+// confirmation has the local time of a wait's result, and one of its client.WaitResult.StartTimes.
+type confirmation struct{ time, startTime time.Time }
+
 func newStageMonitor(driver *Driver, stageIndex int) *stageMonitor {
-	m := &stageMonitor{driver: driver, silenceStarts: map[string]time.Time{}}
+	m := &stageMonitor{driver: driver, silenceStarts: map[string]time.Time{}, confirmations: map[string]confirmation{}}
 	for _, stage := range driver.Stages[:stageIndex+1] {
 		m.selectors = append(m.selectors, string(stage.Selector))
 	}
@@ -65,6 +79,7 @@ func (m *stageMonitor) startStage(ctx context.Context) error {
 	if err == nil {
 		m.witnesses, err = m.confirmSites(ctx, index, m.driver.Timeout, true)
 	}
+	m.reviewTime = time.Now()
 	return err
 }
 
@@ -87,6 +102,10 @@ func (m *stageMonitor) reviewUntil(ctx context.Context, hasEnded <-chan struct{}
 		if err != nil {
 			return err
 		}
+		if interval := time.Since(m.reviewTime); interval > maxSiteDelay {
+			m.unobservedDuration += interval
+		}
+		m.reviewTime = time.Now()
 	}
 	return nil
 }
@@ -111,15 +130,18 @@ func (m *stageMonitor) confirmSites(
 			return nil, fmt.Errorf("none of its sites (%s) has served the whole change, so the stage would not "+
 				"test it: %s", plural.JoinNames(stageSites), ExplainUnserved(&m.rollout, stageSites))
 		}
+		storingSites := removeSites(result.ConfirmedSites, result.IncompleteSites)
+		restartedSites := m.recordWait(&result)
 		if previous := m.witnesses; previous != nil {
-			m.witnesses = m.removeSilentSites(keepSites(previous, candidates), result.ConfirmedSites, waitStart)
+			m.witnesses = removeSites(keepSites(previous, candidates), restartedSites)
+			m.witnesses = m.removeSilentSites(m.witnesses, storingSites, waitStart)
 			if candidates = m.witnesses; len(candidates) == 0 {
 				return nil, fmt.Errorf("no site has had the change for the whole stage; a label, an override, "+
 					"an outage or maintenance has removed %s", plural.JoinNames(previous))
 			}
 		}
-		if confirmedWitnesses = keepSites(candidates, result.ConfirmedSites); len(confirmedWitnesses) > 0 {
-			checkable := removeSites(result.ConfirmedSites, m.rollout.Evidence.OutOfScopeSites)
+		if confirmedWitnesses = keepSites(candidates, storingSites); len(confirmedWitnesses) > 0 {
+			checkable := removeSites(result.ConfirmedSites, result.UnaffectedSites)
 			m.subject.Store(&Subject{
 				Selector: m.getSelector(), Sites: keepSites(stageSites, checkable),
 				ReachedSites: keepSites(m.rollout.Sites, checkable),
@@ -133,6 +155,19 @@ func (m *stageMonitor) confirmSites(
 			return nil, ctx.Err()
 		}
 	}
+}
+
+// recordWait returns the sites of result that have restarted, and whose previous confirmation is older than
+// maxSiteDelay. Each may have been down for all of that time.
+func (m *stageMonitor) recordWait(result *client.WaitResult) (restartedSites []string) {
+	for _, site := range result.ConfirmedSites {
+		previous, found := m.confirmations[site]
+		if found && time.Since(previous.time) > maxSiteDelay && !previous.startTime.Equal(result.StartTimes[site]) {
+			restartedSites = append(restartedSites, site)
+		}
+		m.confirmations[site] = confirmation{time.Now(), result.StartTimes[site]}
+	}
+	return restartedSites
 }
 
 // removeSilentSites returns sites without those that have not been confirmed for maxSiteDelay.

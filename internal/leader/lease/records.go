@@ -91,6 +91,29 @@ func isAttached(state kv.Reader, id int64, key []byte) bool {
 	return item.LeaseID == id
 }
 
+// HasLastedSince reports whether the lease that had id at index still exists.
+func HasLastedSince(state kv.Reader, id int64, index uint64) bool {
+	item, found := state.GetItem(kv.System, Records.Key(formatID(id)))
+	return found && item.CreateIndex <= index
+}
+
+// isOrphaned reports whether the lease id, of grantIndex, has no key and precedes firstIndex, the start of the history.
+//
+// Such a lease is neither renewed nor given a key. The restore or vouch may have lost a key of it, such as a lock that
+// another client can take now, and only a failed renewal tells its holder. That costs no key. A lease that has kept a
+// key goes on, because its end would pass a lock on while `etcdctl lock` still runs its command.
+func isOrphaned(state kv.Reader, id int64, grantIndex, firstIndex uint64) bool {
+	if grantIndex >= firstIndex {
+		return false
+	}
+	for key := range scanIndex(state, id) {
+		if isAttached(state, id, key) {
+			return false
+		}
+	}
+	return true
+}
+
 func buildIndexDeletion(id int64, key []byte) kv.Op {
 	return kv.Op{Kind: kv.Delete, Space: kv.System, Key: formatIndexKey(id, key)}
 }
@@ -117,7 +140,10 @@ func BuildGrantOps(state kv.Reader, change *txn.LeaseChange, token *system.Token
 }
 
 // BuildAttachOps returns the operations on records that must accompany writes of a token with writeGrant.
-func BuildAttachOps(state kv.Reader, writes *writeset.Set, writeGrant system.Grant) (ops []kv.Op, err error) {
+// firstIndex is the start of the history, or 0 if no restore or vouch began that.
+func BuildAttachOps(
+	state kv.Reader, writes *writeset.Set, writeGrant system.Grant, firstIndex uint64,
+) (ops []kv.Op, err error) {
 	keysByID := map[int64][][]byte{}
 	for put := range writes.ScanPuts(kv.User, kv.Range{}) {
 		if put.LeaseID != 0 {
@@ -127,7 +153,10 @@ func BuildAttachOps(state kv.Reader, writes *writeset.Set, writeGrant system.Gra
 	next := &writeset.Stack{Base: state}
 	next.Push(writeset.Layer{Set: writes})
 	for _, id := range slices.Sorted(maps.Keys(keysByID)) {
-		record, _, err := loadRecord(state, id)
+		record, grantIndex, err := loadRecord(state, id)
+		if err == nil && isOrphaned(state, id, grantIndex, firstIndex) {
+			err = newNotFoundError(id)
+		}
 		if err == nil {
 			err = record.checkNewKeys(state, keysByID[id], writeGrant)
 		}

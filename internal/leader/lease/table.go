@@ -137,8 +137,7 @@ func (t *Table) CheckCapacity(owner string) error {
 // A lease lasts until its end is sequenced, which removes its entry. That end can wait for seconds past the deadline,
 // and is lost with the leader. So an overdue lease is not reported as ended, and a renewal cancels its end.
 //
-// No lease is renewed that was granted before firstIndex, the start of the history. A restore or a vouch may have
-// lost its keys, such as a lock that another client can take now, and only a failed renewal tells its holder.
+// firstIndex is as for BuildAttachOps.
 func (t *Table) AnswerQuery(
 	state kv.Reader, query *txn.LeaseQuery, writeGrant system.Grant, firstIndex uint64, now int64,
 ) txn.LeaseAnswer {
@@ -147,7 +146,7 @@ func (t *Table) AnswerQuery(
 		return txn.LeaseAnswer{}
 	}
 	if query.Kind == txn.RenewLease {
-		if err := entry.checkUser(writeGrant); err != nil || entry.GrantIndex < firstIndex {
+		if err := entry.checkUser(writeGrant); err != nil || isOrphaned(state, entry.ID, entry.GrantIndex, firstIndex) {
 			return txn.LeaseAnswer{Err: err}
 		}
 		entry.deadline = max(entry.deadline, addSaturating(now, entry.TTL))

@@ -47,7 +47,7 @@ func TestOutdatedEndIsRefused(t *testing.T) {
 	end := End{ID: 1, GrantIndex: index, Planned: writeset.New(PlanEnd(state, 1)), WriteGrant: admin.WriteGrant()}
 
 	puts := []kv.Op{{Key: []byte("late"), LeaseID: 1}}
-	recordOps, err := BuildAttachOps(state, writeset.New(puts), admin.WriteGrant())
+	recordOps, err := BuildAttachOps(state, writeset.New(puts), admin.WriteGrant(), 0)
 	testutil.RequireNoError(t, err)
 	commitOps(append(puts, recordOps...))
 	if _, err := end.BuildOps(state); errcode.Of(err) != errcode.Overloaded {

@@ -51,6 +51,9 @@ type Planner struct {
 	// ownEntryCount counts the stored entries outside nested rule sets, ownDeleteCount those of them that are
 	// deleted, and ownDesiredCount the resulting ones. desiredCount adds those that an apply leaves in nested ones.
 	ownEntryCount, ownDeleteCount, ownDesiredCount, desiredCount int
+	// finishedEntryCount counts the entries of a finished rollout that a rollback withdraws. Every site serves those,
+	// although they are not stored yet.
+	finishedEntryCount int
 	// survivorCount counts the keys that exist both before and after.
 	survivorCount int
 	// removedAdditions is in key order.
@@ -200,11 +203,11 @@ func (p *Planner) DescribeRemovedAdditions(index uint64) string {
 // DescribeLoss returns the consequence that needs txn.Confirmation.Loss, or "". A rollback has no
 // input that could be truncated, and must not wait in an incident.
 func (p *Planner) DescribeLoss() string {
-	switch prefix := p.Ownership.Root.Prefix; {
-	case p.desiredCount == 0 && p.Deleted == 1:
+	switch prefix, deleteCount := p.Ownership.Root.Prefix, max(p.Deleted, p.finishedEntryCount); {
+	case p.desiredCount == 0 && deleteCount == 1:
 		return fmt.Sprintf("delete the only key of the rule set %q", prefix)
-	case p.desiredCount == 0 && p.Deleted > 1:
-		return fmt.Sprintf("delete all %d keys of the rule set %q", p.Deleted, prefix)
+	case p.desiredCount == 0 && deleteCount > 1:
+		return fmt.Sprintf("delete all %d keys of the rule set %q", deleteCount, prefix)
 	case !p.isRollback && 2*p.ownDeleteCount > p.ownEntryCount && p.ownDesiredCount < p.ownEntryCount:
 		return fmt.Sprintf("delete %d of the %d keys of the rule set %q, so the input may be truncated",
 			p.ownDeleteCount, p.ownEntryCount, prefix)

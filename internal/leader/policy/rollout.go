@@ -105,26 +105,32 @@ func (r *resolver) addRolloutNotices() error {
 	return err
 }
 
-// findVersionTarget is versions.FindTarget, except that a finished rollout counts as the newest version. Every site
-// has it, and the result must not depend on whether the leader has completed it yet.
-func (r *resolver) findVersionTarget() (index uint64, followsRollback bool, err error) {
+// findFinishedRollout returns the rollout of the prefix that is finished but not yet a version, or nil. Every site has
+// it, and the result of a rollback must not depend on whether the leader has completed it yet.
+func (r *resolver) findFinishedRollout() (*system.Rollout, error) {
 	overlays, err := r.listEndedRollouts()
-	if err != nil {
-		return 0, false, err
-	}
 	for _, overlay := range overlays {
-		isNewest := overlay.State == system.OverlayFinished && bytes.Equal(overlay.Prefix, r.Prefix)
-		if !isNewest || r.intent.Target != txn.PreviousVersion {
-			continue
+		if overlay.State == system.OverlayFinished && bytes.Equal(overlay.Prefix, r.Prefix) {
+			return overlay.Rollout, err
 		}
-		if len(r.applied) == 0 {
-			return 0, false, errcode.New(errcode.NotFound, "rollout %d is the first version of prefix %q; "+
-				"withdraw it with `%s`", overlay.Rollout.GetID(), r.Prefix, txn.AbortCommand)
-		}
-		isRepeat := overlay.Rollout.InputDigest == r.applied[0].InputDigest && !r.isEditedSince(overlay.Rollout.GetID())
-		if !isRepeat {
-			return r.applied[0].Index, false, nil
-		}
+	}
+	return nil, err
+}
+
+// findVersionTarget is versions.FindTarget, except that finished, unless nil, counts as the newest version.
+func (r *resolver) findVersionTarget(finished *system.Rollout) (index uint64, followsRollback bool, err error) {
+	switch {
+	case finished == nil:
+	case r.intent.Target == finished.Tag:
+		return 0, false, errcode.New(errcode.ConditionFailed, "tag %q names rollout %d of prefix %q, which every site "+
+			"has, and which the leader is still making an applied version; retry once `epilog rollout status` shows "+
+			"it as finished", finished.Tag, finished.GetID(), r.Prefix)
+	case r.intent.Target != txn.PreviousVersion:
+	case len(r.applied) == 0:
+		return 0, false, errcode.New(errcode.NotFound, "rollout %d is the first version of prefix %q; "+
+			"withdraw it with `%s`", finished.GetID(), r.Prefix, txn.AbortCommand)
+	case finished.InputDigest != r.applied[0].InputDigest || r.isEditedSince(finished.GetID()): // It is no repeat.
+		return r.applied[0].Index, false, nil
 	}
 	return versions.FindTarget(r.Prefix, r.kept, r.intent.Target)
 }

@@ -8,7 +8,10 @@ import (
 	"iter"
 	"math"
 	"slices"
+	"strings"
 
+	"github.com/hulvane/epilog/internal/base/plural"
+	"github.com/hulvane/epilog/internal/leader/lease"
 	"github.com/hulvane/epilog/internal/leader/migration"
 	"github.com/hulvane/epilog/internal/leader/versions"
 	"github.com/hulvane/epilog/internal/model/errcode"
@@ -22,6 +25,8 @@ const (
 	replacedMemory = 160
 	// maxRestoredCount covers the largest rule set and as many temporary values.
 	maxRestoredCount = 2 * kv.MaxTransactionOps
+	// maxDetachedNameCount bounds the keys that the notice about leases names.
+	maxDetachedNameCount = 20
 )
 
 // target is the state that a rollback restores. A stored value that is no newer than
@@ -34,6 +39,9 @@ type target struct {
 	replaced         kv.ListBuilder[versions.Replaced]
 	newestGuardIndex uint64
 	clockSteps       versions.ClockSteps
+	// detachedCount counts the leased values that return, and detachedKeys holds the first of their keys, quoted.
+	detachedCount int
+	detachedKeys  []string
 	// size counts the keys and values of replaced. reserveMemory, if set, gets the total that they need.
 	size, reservedSize int
 	reserveMemory      func(size int) error
@@ -72,6 +80,7 @@ func (r *resolver) planRollback(visit func(*keyPlan) error) error {
 	if err == nil && r.hasPastState && omittedCount < r.intent.PastState.OmittedCount {
 		return txn.ErrPastStateNeeded
 	}
+	r.addLeaseNotice()
 	return err
 }
 
@@ -93,7 +102,7 @@ func (r *resolver) planRestoredKey(plan *keyPlan, index uint64, replaced []*vers
 	}
 	past = past.RemoveExpired(r.now)
 	live := &plan.live
-	entry := r.chooseEntry(live.GetEntry(), past.GetEntry(), index)
+	entry := r.chooseEntry(plan.key, live.GetEntry(), past.GetEntry(), index)
 	temporary := preferStored(live.GetTemporary(), r.chooseTemporary(live, past.GetTemporary(), index))
 	plan.next = versions.CombineValues(entry, temporary, versions.IsSameValue(past.Hidden, temporary))
 	if replaced := live.GetTemporary(); replaced != nil && replaced != temporary {
@@ -135,18 +144,44 @@ func preferStored(stored, desired *kv.Item) *kv.Item {
 	return desired
 }
 
-// chooseEntry returns the entry that a key has after its rollback to index, where it had past. Any may be nil.
+// chooseEntry returns the entry that key has after its rollback to index, where it had past. Any may be nil.
 //
-// A leased value belongs to its holder. None returns, because its lease may have ended, and without the lease it
-// would stay for ever. One that is stored stays unless an entry returns, because its holder would not notice the loss.
-func (r *resolver) chooseEntry(live, past *kv.Item, index uint64) *kv.Item {
+// A holder puts its key once, and then only renews the lease. It notices neither a deletion nor a detachment, so a key
+// that has a lease now stays as it is, unless the target has an entry of another writer. For the same reason a leased
+// value of the target returns while its lease lives. One whose lease has ended counts as absent, like an expired one.
+func (r *resolver) chooseEntry(key []byte, live, past *kv.Item, index uint64) *kv.Item {
 	if past != nil && past.LeaseID == 0 {
 		return preferStored(live, past)
 	}
-	if live == nil || live.LeaseID == 0 || r.Prune && live.CreateIndex > index {
+	if live != nil && live.LeaseID != 0 {
+		if isAdded := past == nil && live.CreateIndex > index; isAdded && r.Prune {
+			return nil
+		}
+		return live
+	}
+	if past == nil || !lease.HasLastedSince(r.state, past.LeaseID, index) {
 		return nil
 	}
-	return live
+	// A rule set takes no key with a lease.
+	detached := *past
+	if detached.LeaseID = 0; len(r.target.detachedKeys) < maxDetachedNameCount {
+		r.target.detachedKeys = append(r.target.detachedKeys, fmt.Sprintf("%.200q", key))
+	}
+	r.target.detachedCount++
+	return preferStored(live, &detached)
+}
+
+// addLeaseNotice names the leased values that the rollback restores.
+func (r *resolver) addLeaseNotice() {
+	names, count := r.target.detachedKeys, r.target.detachedCount
+	if count > len(names) {
+		names = append(names, fmt.Sprintf("and %d more", count-len(names)))
+	}
+	if count > 0 {
+		r.Outcome.Notices = append(r.Outcome.Notices, fmt.Sprintf("The target has %s of a lease that still lives: %s. "+
+			"Each is permanent after the rollback, so delete it once its holder has gone.",
+			plural.FormatCount(count, "key"), strings.Join(names, ", ")))
+	}
 }
 
 // chooseTemporary returns the temporary value that a key has after its rollback to index, where it had past.
@@ -174,9 +209,15 @@ func (r *resolver) loadTarget() (failure error) {
 	if t.clockSteps, failure = versions.LoadClockSteps(r.state); failure != nil {
 		return failure
 	}
+	finished, failure := r.findFinishedRollout()
+	if failure != nil {
+		return failure
+	} else if finished != nil {
+		r.planner.finishedEntryCount = finished.Summary.Added + finished.Summary.Updated + finished.Summary.Unchanged
+	}
 	index := txn.ParseTargetIndex(r.intent.Target)
 	if t.isVersion = index == 0; t.isVersion {
-		index, t.followsRollback, failure = r.findVersionTarget()
+		index, t.followsRollback, failure = r.findVersionTarget(finished)
 	} else {
 		kept, failure = versions.FindVersions(r.state, keys, index)
 	}
@@ -185,6 +226,12 @@ func (r *resolver) loadTarget() (failure error) {
 	if r.hasPastState = errcode.Of(failure) == errcode.Compacted; r.hasPastState {
 		if r.intent.PastState == nil {
 			return txn.ErrPastStateNeeded
+		}
+		// The keys of a rule set that was unmarked after the node's read would pass for absent at index.
+		for prefix := range r.intent.PastState.ScanOmittedPrefixes {
+			if !r.isNested(prefix) {
+				return txn.ErrPastStateNeeded
+			}
 		}
 		values, failure = scanPastState(r.intent.PastState, index), nil
 	}
@@ -246,7 +293,7 @@ func (r *resolver) addReplaced(value *versions.Replaced, index uint64) error {
 // but it was not at the next index if a guard was set there.
 func scanPastState(past *txn.PastState, index uint64) iter.Seq[versions.Replaced] {
 	return func(yield func(versions.Replaced) bool) {
-		for _, item := range past.Items {
+		for item := range past.ScanValues {
 			if !yield(versions.Replaced{Item: item.Item, Index: index + 2, IsHidden: item.IsHidden}) {
 				return
 			}

@@ -52,6 +52,21 @@ func TestRollbackToAnUnkeptIndexNeedsEveryReplacedKey(t *testing.T) {
 	}
 }
 
+func TestRollbackNeedsTheKeysOfARuleSetThatWasUnmarkedAfterTheRead(t *testing.T) {
+	nested := []byte("r/n/")
+	state := kvtest.Model{}.ApplyOps(2, append(parseOps("r/a=1 r/n/a=1"), versions.BuildMarkOp(nested)))
+	state = state.ApplyOps(3, parseOps("r/n/a=2"))
+	past := &txn.PastState{Items: []txn.PastItem{txn.NewOmissionAnnotation(nested)}, OmittedCount: 1}
+	unmarked := state.ApplyOps(4, []kv.Op{versions.Marks.Delete(string(nested))})
+	for expected, state := range map[error]kvtest.Model{nil: state, txn.ErrPastStateNeeded: unmarked} {
+		f := fixture{t: t, index: 4, state: state}
+		_, err := f.publishOps(&txn.Publication{Intent: &txn.Intent{Target: "2", PastState: past}}, nil)
+		if !errors.Is(err, expected) || formatState(f.state) != "r/a=1 r/n/a=2" {
+			t.Errorf("keys = %q, error = %v, expected no change and %v", formatState(f.state), err, expected)
+		}
+	}
+}
+
 // applyWithTTL applies the permanent puts, and r/ttl with ttl.
 func (f *fixture) applyWithTTL(publication *txn.Publication, puts string, ttl time.Duration) uint64 {
 	f.t.Helper()

@@ -71,8 +71,8 @@ func (in *Input) StartRollout(resolution *policy.Resolution, writes *writeset.Se
 	if _, err = in.addStage(&overlay); err != nil {
 		return change, err
 	}
-	isChanged := func(keys kv.Range) bool { return writes.Overlaps(kv.User, keys) }
-	if err = cmp.Or(in.checkRequiredStages(&overlay, isChanged), in.checkPlannedStages(isChanged)); err != nil {
+	staged := in.describeStartedKeys(writes)
+	if err = cmp.Or(in.checkRequiredStages(&overlay, staged), in.checkPlannedStages(staged)); err != nil {
 		return change, err
 	}
 	overlay.Rollout.Hiding = in.findHiding(in.Overlays, nil, func(override *system.Overlay) iter.Seq[[]byte] {
@@ -173,8 +173,9 @@ func (in *Input) promoteRollout(current *system.Overlay) (change Change, err err
 
 // checkExtension returns the error with which a freeze or a guard refuses to show overlay to further sites.
 func (in *Input) checkExtension(overlay *system.Overlay) error {
-	isChanged := func(keys kv.Range) bool { return HasEntry(in.State, overlay.ID, keys) }
-	return cmp.Or(in.checkFreezes(isChanged), in.checkRequiredStages(overlay, isChanged))
+	isStaged := func(keys kv.Range) bool { return HasEntry(in.State, overlay.ID, keys) }
+	staged := stagedKeys{isStaged, MatchChangedValues(in.State, overlay.ID)}
+	return cmp.Or(in.checkFreezes(isStaged), in.checkRequiredStages(overlay, staged))
 }
 
 func copyRollout(overlay *system.Overlay) system.Overlay {

@@ -42,9 +42,11 @@ func (r *Roster) GetChangeIndex(site string) uint64 { return r.changeIndexes[sit
 // StoresChange reports whether site stores every key of a change. isChanged reports whether that has one of keys.
 func (r *Roster) StoresChange(site string, isChanged func(keys kv.Range) bool) bool {
 	scope, isScoped := r.scopes[site]
-	if !isScoped {
-		return true
-	}
+	return !isScoped || CoversChange(scope, isChanged)
+}
+
+// CoversChange reports whether scope has every key of a change. isChanged is as for StoresChange.
+func CoversChange(scope system.PrefixSet, isChanged func(keys kv.Range) bool) bool {
 	var gapStart []byte
 	for _, prefix := range scope.Prefixes {
 		stored := kv.PrefixRange([]byte(prefix))

@@ -31,17 +31,33 @@ func CheckDirectVersion(request *txn.Request, rules policy.Rules, writes *writes
 	return nil
 }
 
+// stagedKeys describes a rollout. isStaged reports whether it stages one of keys, and isChanged whether one of those
+// satisfies ChangesValue.
+type stagedKeys struct{ isStaged, isChanged func(keys kv.Range) bool }
+
+// describeStartedKeys returns the stagedKeys of a rollout whose publication has the net effect writes.
+func (in *Input) describeStartedKeys(writes *writeset.Set) stagedKeys {
+	isChanged := func(keys kv.Range) bool {
+		for op := range writes.ScanPoints(kv.User, keys) {
+			if ChangesValue(in.State, op.Key, op) {
+				return true
+			}
+		}
+		return len(writes.ListDeletedRanges(kv.User, keys)) > 0
+	}
+	return stagedKeys{func(keys kv.Range) bool { return writes.Overlaps(kv.User, keys) }, isChanged}
+}
+
 // checkRequiredStages returns the error with which a guard refuses the new record of a rollout.
-// isChanged reports whether the rollout changes one of keys.
-func (in *Input) checkRequiredStages(overlay *system.Overlay, isChanged func(keys kv.Range) bool) error {
+func (in *Input) checkRequiredStages(overlay *system.Overlay, staged stagedKeys) error {
 	for _, rule := range in.Rules {
-		if rule.GetRequiredStages() == "" || in.Request.Override || !isChanged(rule.Keys) {
+		if rule.GetRequiredStages() == "" || in.Request.Override || !staged.isStaged(rule.Keys) {
 			continue
 		}
 		required, err := system.ParseStages(rule.GetRequiredStages())
 		if err == nil {
 			isGuardedChange := func(keys kv.Range) bool {
-				return keys.Overlaps(rule.Keys) && isChanged(keys.Intersect(rule.Keys))
+				return keys.Overlaps(rule.Keys) && staged.isChanged(keys.Intersect(rule.Keys))
 			}
 			err = cmp.Or(in.checkStages(overlay, required), in.checkScopes(required, isGuardedChange))
 		}
@@ -56,7 +72,7 @@ func (in *Input) checkRequiredStages(overlay *system.Overlay, isChanged func(key
 // checkPlannedStages returns the error with which a guard would refuse a later step of the rollout that the request
 // starts, if each of its planned stages lasts exactly its duration. Without that, the canaries would get a version
 // that is certain to be withdrawn. Each real step is still checked, because labels and guards may change.
-func (in *Input) checkPlannedStages(isChanged func(keys kv.Range) bool) error {
+func (in *Input) checkPlannedStages(staged stagedKeys) error {
 	if in.Request.Overlay.PlannedStages == "" {
 		return nil
 	}
@@ -67,7 +83,7 @@ func (in *Input) checkPlannedStages(isChanged func(keys kv.Range) bool) error {
 	future, overlay := *in, &system.Overlay{State: system.OverlayActive, Rollout: &system.Rollout{}}
 	for _, stage := range planned {
 		overlay.Selectors = append(overlay.Selectors, stage.Selector)
-		if err = future.checkRequiredStages(overlay, isChanged); err != nil {
+		if err = future.checkRequiredStages(overlay, staged); err != nil {
 			break
 		}
 		// Any Index but 0 makes the stage count as committed.
@@ -76,7 +92,7 @@ func (in *Input) checkPlannedStages(isChanged func(keys kv.Range) bool) error {
 		future.Time = future.Time.Add(stage.Duration)
 	}
 	if overlay.State = system.OverlayFinished; err == nil {
-		err = future.checkRequiredStages(overlay, isChanged)
+		err = future.checkRequiredStages(overlay, staged)
 	}
 	if err != nil {
 		return errcode.New(errcode.GuardFailed, "the stages %s could not finish, so none was started: %s",

@@ -1,6 +1,7 @@
 package rollout
 
 import (
+	"bytes"
 	"iter"
 	"slices"
 
@@ -67,6 +68,38 @@ func (in *Input) checkEntryFreezes(overlays Overlays, ops []kv.Op) error {
 // IsDropped reports whether the decoded entry of a rollout says that the new version lacks its key.
 func IsDropped(staged *kv.Op) bool {
 	return staged.Kind == kv.Delete || versions.IsTemporary(new(versions.BuildItem(staged)))
+}
+
+// ChangesValue reports whether the staged operation on key gives it other bytes than the entry of the base, which may
+// be hidden. An input with a ttl stages every key. One that only gets a new deadline has nothing that a stage could
+// test, so no site needs to store or serve it.
+func ChangesValue(state kv.Reader, key []byte, staged *kv.Op) bool {
+	if IsDropped(staged) {
+		return true
+	}
+	values, err := versions.LoadValues(state, key)
+	entry := values.GetEntry()
+	return err != nil || entry == nil || !bytes.Equal(entry.Value, staged.Value)
+}
+
+// MatchChangedValues returns a function that reports whether the rollout with id stages one of keys that satisfies
+// ChangesValue. It caches its results, because sites share their prefixes.
+func MatchChangedValues(state kv.Reader, id system.OverlayID) func(keys kv.Range) bool {
+	results := map[[2]string]bool{}
+	return func(keys kv.Range) bool {
+		bounds := [2]string{string(keys.Start), string(keys.End)}
+		if result, found := results[bounds]; found {
+			return result
+		}
+		results[bounds] = false
+		for entry := range state.Scan(kv.System, id.BuildEntryRange(keys)) {
+			if ChangesValue(state, entry.Key[system.OverlayEntryPrefixSize:], new(system.DecodeOverlayEntry(&entry))) {
+				results[bounds] = true
+				break
+			}
+		}
+		return results[bounds]
+	}
 }
 
 func isSameChange(a, b *kv.Op) bool {

@@ -24,6 +24,7 @@ type Evaluation struct {
 	// quotaRefusal is the result of checkQuotas.
 	quotaRefusal error
 	time         kv.Instant
+	history      uint64
 	// overlays is the result of catalog.Match. roster is set if a decision about those needs it.
 	catalog  *rollout.Catalog
 	overlays rollout.Overlays
@@ -109,7 +110,7 @@ func (c *Core) newEvaluation(submission *Submission) (Evaluation, error) {
 		return Evaluation{}, err
 	}
 	evaluation := Evaluation{
-		submission: submission, writer: writer, time: c.time, resolutionTime: submission.time,
+		submission: submission, writer: writer, time: c.time, resolutionTime: submission.time, history: c.head.History,
 		memory: c.newEvaluationMemory(), quotaRefusal: checkQuotas(rules, submission, writer),
 	}
 	if intent := submission.Request.GetIntent(); intent != nil && intent.Target != "" {

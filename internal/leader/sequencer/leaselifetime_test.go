@@ -7,6 +7,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/hulvane/epilog/internal/base/testutil"
 	"github.com/hulvane/epilog/internal/leader/lease"
 	"github.com/hulvane/epilog/internal/leader/versions"
 	"github.com/hulvane/epilog/internal/model/block"
@@ -14,6 +15,7 @@ import (
 	"github.com/hulvane/epilog/internal/model/kv"
 	"github.com/hulvane/epilog/internal/model/system"
 	"github.com/hulvane/epilog/internal/model/txn"
+	"github.com/hulvane/epilog/internal/model/wire"
 )
 
 func TestLeaseIsReportedAsEndedOnlyWithItsCommit(t *testing.T) {
@@ -39,41 +41,56 @@ func TestLeaseIsReportedAsEndedOnlyWithItsCommit(t *testing.T) {
 	}
 }
 
+// encodeAndDecode returns request as the leader gets it from another node.
+func encodeAndDecode(t *testing.T, request txn.Request) txn.Request {
+	reader := wire.NewReader(txn.AppendRequest(nil, &request))
+	decoded := txn.ReadRequest(reader)
+	testutil.RequireNoError(t, reader.Finish())
+	return *decoded
+}
+
 func TestRollbackLeavesLeasedKeysToTheirHolders(t *testing.T) {
 	for _, isPruned := range []bool{false, true} {
 		h := newHarness(t)
-		h.expectCode(buildLeaseRequest("", 1, time.Hour), "")
-		h.expectCode(buildLeaseRequest("", 2, time.Hour), "")
+		for _, id := range []int64{-1, 2, 3} {
+			h.expectCode(buildLeaseRequest("", id, time.Hour), "")
+		}
 		index := h.writeOps(slices.Concat(parsePuts("taken=old weight=good"),
-			attachOps(1, parsePuts("changed=old same=old")...), attachOps(2, parsePuts("ended=old")...))...).Index
+			attachOps(-1, parsePuts("changed=old deleted=old detached=old recreated=old same=old")...),
+			attachOps(2, parsePuts("ended=old")...), attachOps(3, parsePuts("regranted=old")...))...).Index
 		rollback := buildRollback(fmt.Sprint(index), isPruned)
 		rollback.Publication.Intent.PastState = &txn.PastState{
 			Items: slices.Collect(versions.ScanPastItems(h.state, kv.Range{}, new(error))),
 		}
-		h.writeOps(append(parsePuts("weight=bad"),
-			attachOps(1, parsePuts("changed=new later=new same=old taken=new")...)...)...)
+		h.writeOps(kv.DeletePrefix(kv.User, []byte("app/del")), kv.DeletePrefix(kv.User, []byte("app/rec")))
+		h.writeOps(append(parsePuts("detached=new weight=bad"),
+			attachOps(-1, parsePuts("changed=new later=new recreated=new same=old taken=new")...)...)...)
 		h.expectCode(buildLeaseRequest("", 2, 0), "")
+		h.expectCode(buildLeaseRequest("", 3, 0), "")
+		h.expectCode(buildLeaseRequest("", 3, time.Hour), "")
 
-		h.expectCode(rollback, "")
-		if isPruned {
-			h.requireSite("", "changed=new same=old taken=old weight=good")
-		} else {
-			h.requireSite("", "changed=new later=new same=old taken=old weight=good")
+		notices := h.expectCode(encodeAndDecode(t, rollback), "").Outcome.Notices
+		if !strings.Contains(fmt.Sprint(notices), `2 keys of a lease that still lives: "app/deleted", "app/detached".`) {
+			t.Errorf("notices = %q, expected one that names the two restored leased values", notices)
 		}
-		h.expectCode(buildLeaseRequest("", 1, 0), "")
-		h.requireSite("", "taken=old weight=good")
+		later := map[bool]string{false: "later=new "}[isPruned]
+		h.requireSite("", "changed=new deleted=old detached=old "+later+"recreated=new same=old taken=old weight=good")
+		h.expectCode(buildLeaseRequest("", -1, 0), "")
+		h.requireSite("", "deleted=old detached=old taken=old weight=good")
 	}
 }
 
-func TestRollbackFromKeptVersionsRestoresNoLeasedValue(t *testing.T) {
+func TestRollbackFromKeptVersionsRestoresNoValueOfAnEndedLease(t *testing.T) {
 	h := newHarness(t)
 	h.expectCode(buildLeaseRequest("", 1, time.Hour), "")
-	h.writeOps(append(parsePuts("weight=good"), attachOps(1, parsePuts("ended=old replaced=old")...)...)...)
+	h.expectCode(buildLeaseRequest("", 2, time.Hour), "")
+	h.writeOps(slices.Concat(parsePuts("weight=good"), attachOps(1, parsePuts("ended=old replaced=old")...),
+		attachOps(2, parsePuts("living=old")...))...)
 	index := h.writeOps(versions.BuildMarkOp([]byte("app/"))).Index
-	h.writeOps(parsePuts("replaced=new weight=bad")...)
+	h.writeOps(parsePuts("living=new replaced=new weight=bad")...)
 	h.expectCode(buildLeaseRequest("", 1, 0), "")
 	h.expectCode(buildRollback(fmt.Sprint(index), false), "")
-	h.requireSite("", "weight=good")
+	h.requireSite("", "living=old weight=good")
 }
 
 func TestImportedTemporaryValueOutlastsALease(t *testing.T) {
@@ -107,22 +124,27 @@ func TestFirstRolloutTakesNoLeasedKey(t *testing.T) {
 	h.requireSite("", "a=1 b=1")
 }
 
-// The lost history may have given the holder a lock, which another program can take now.
-func TestLeaseOfAnEarlierHistoryIsNotRenewed(t *testing.T) {
+// The lost history may have given the holder of lease 2 a lock, which another program can take now.
+func TestLeaseOfAnEarlierHistoryIsUsableOnlyWhileItHasAKey(t *testing.T) {
 	const firstIndex, ttl = 100, 10 * time.Second
 	h := newHarness(t)
 	h.expectCode(buildLeaseRequest("", 1, ttl), "")
-	index := h.writeOps(attachOps(1, parsePuts("lock=1")...)...).Index
+	h.expectCode(buildLeaseRequest("", 2, ttl), "")
+	h.writeOps(append(attachOps(1, parsePuts("lock=1")...), attachOps(2, parsePuts("released=2")...)...)...)
+	index := h.writeOps(kv.DeletePrefix(kv.User, []byte("app/released"))).Index
 	h.writeOps(system.PutRestore(2, system.Restore{BackupIndex: index, FirstIndex: firstIndex}))
 	h.state = h.state.StartHistory(block.Position{History: 2, Sequence: h.state.Position().Sequence, Index: firstIndex})
 	h.electLeader(2)
-	h.expectCode(buildLeaseRequest("", 2, ttl), "")
-	earlier, later := h.renewLease(adminSecret, 1), h.renewLease(adminSecret, 2)
-	if earlier.TTL != 0 || later.TTL != ttl {
-		t.Fatalf("renewals = %+v and %+v, expected a ttl only for the second", earlier, later)
+	h.expectCode(buildLeaseRequest("", 3, ttl), "")
+	h.expectCode(txn.Request{Ops: attachOps(1, parsePuts("other=1")...)}, "")
+	h.expectCode(txn.Request{Ops: attachOps(2, parsePuts("released=2")...)}, errcode.NotFound)
+	for range 4 {
+		for id, expected := range map[int64]time.Duration{1: ttl, 2: 0, 3: ttl} {
+			if answer := h.renewLease(adminSecret, id); answer.TTL != expected {
+				t.Fatalf("renewal of lease %d = %+v, expected the ttl %v", id, answer, expected)
+			}
+		}
+		h.runFor(ttl / 2)
 	}
-	h.runFor(ttl) // Its holder may count on a renewal from just before the restore.
-	h.requireSite("", "lock=1")
-	h.runFor(lease.ElectionGrace + time.Second)
-	h.requireSite("", "")
+	h.requireSite("", "lock=1 other=1")
 }

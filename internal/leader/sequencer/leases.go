@@ -132,7 +132,11 @@ func (e *Evaluation) addLeaseOps(state kv.Reader, chosen branch, rules policy.Ru
 			}
 		}
 	}
-	ops, err := lease.BuildAttachOps(state, chosen.writes, e.writer.writeGrant)
+	restore, _, err := system.FindRestore(state, e.history)
+	if err != nil {
+		return chosen, err
+	}
+	ops, err := lease.BuildAttachOps(state, chosen.writes, e.writer.writeGrant, restore.FirstIndex)
 	return chosen.appendOps(ops), err
 }
 

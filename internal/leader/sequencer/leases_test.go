@@ -294,6 +294,7 @@ func TestAWriteWithoutALeaseDetachesItsKey(t *testing.T) {
 		"replacement":    {{Ops: []kv.Op{kv.ReplacePrefix(prefix), put}}},
 		"another lease":  {buildLeaseRequest("", 2, time.Hour), {Ops: attachOps(2, put)}},
 		"apply":          {apply(put)},
+		"rollback":       {apply(blocktest.Put("app/key", "other")), buildRollback(txn.PreviousVersion, false)},
 	} {
 		h := newHarness(t)
 		h.expectCode(buildLeaseRequest("", 1, time.Hour), "")

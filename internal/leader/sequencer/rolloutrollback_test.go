@@ -45,6 +45,30 @@ func TestPreviousIsTheVersionBeforeAFinishedRollout(t *testing.T) {
 	}
 }
 
+func TestRollbackCountsTheTagAndTheEntriesOfAFinishedRollout(t *testing.T) {
+	for _, isCompleted := range []bool{false, true} {
+		h := newOverlayHarness(t, parsePuts("a=1")...)
+		h.expectCode(buildApply("stable", parsePuts("a=2")...), "")
+		h.expectCode(buildApply("empty"), "")
+		id := h.expectCode(buildStart("stable", canaries, parsePuts("a=3")...), "").Index
+		if h.submitRequest(buildRolloutChange(txn.FinishRollout, id)); isCompleted {
+			h.awaitCompletion(id)
+		}
+		emptying := buildFreezingRollback("app/", txn.PreviousVersion)
+		emptying.Publication.Intent.Confirmed = txn.Confirmation{}
+		tagged := buildFreezingRollback("app/", "stable")
+		// Both are sequenced before the completion, unless that has been awaited.
+		emptyingSubmission, taggedSubmission := h.submitRequest(emptying), h.submitRequest(tagged)
+		if err := h.awaitReply(emptyingSubmission).Err; !strings.Contains(fmt.Sprint(err), "delete the only key") {
+			t.Errorf("error of the rollback to an empty version = %v, expected a request to confirm it", err)
+		}
+		if err := h.awaitReply(taggedSubmission).Err; (errcode.Of(err) == errcode.ConditionFailed) == isCompleted {
+			t.Errorf("error of the rollback to the tag = %v, expected one only before the completion", err)
+		}
+		h.requireSite("paris", "a=3")
+	}
+}
+
 func TestRollbackAbortsOnlyRolloutsThatItsTokenMayWrite(t *testing.T) {
 	h := newOverlayHarness(t, parsePuts("a=1 plain/a=1")...)
 	owner := system.Token{

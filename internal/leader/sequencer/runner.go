@@ -136,7 +136,7 @@ func (r *Runner) Write(ctx context.Context, request *txn.Request) (txn.Result, e
 	if !isLeading || r.isStalledAt(time.Since(r.startTime)) {
 		return txn.Result{}, ErrNotLeader
 	}
-	submission, err := Prepare(request, now)
+	submission, err := Prepare(request.AddDefaultIntent(), now)
 	if err != nil {
 		return txn.Result{}, err
 	}

@@ -143,13 +143,17 @@ func ScanValues(state kv.Reader, keys kv.Range, failure *error) iter.Seq2[[]byte
 	}
 }
 
-// ScanPastItems yields, in key order, the visible and then the hidden value of each of keys. It omits leased values,
-// which no rollback restores, and whose lease a txn.PastItem does not encode. At a malformed record it sets *failure.
+// ScanPastItems yields, in key order, the visible and then the hidden value of each of keys. The lease of a value is
+// in the annotation that follows it. At a malformed record it sets *failure.
 func ScanPastItems(state kv.Reader, keys kv.Range, failure *error) iter.Seq[txn.PastItem] {
 	return func(yield func(txn.PastItem) bool) {
 		for _, values := range ScanValues(state, keys, failure) {
 			for i, item := range [...]*kv.Item{values.Visible, values.Hidden} {
-				if item != nil && item.LeaseID == 0 && !yield(txn.PastItem{Item: *item, IsHidden: i == 1}) {
+				if item == nil {
+					continue
+				}
+				past := txn.PastItem{Item: *item, IsHidden: i == 1}
+				if past.LeaseID = 0; !yield(past) || item.LeaseID != 0 && !yield(txn.NewLeaseAnnotation(item)) {
 					return
 				}
 			}

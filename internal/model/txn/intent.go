@@ -24,6 +24,8 @@ type Intent struct {
 	Confirmed Confirmation
 	// PastState is set once the leader has answered ErrPastStateNeeded.
 	PastState *PastState
+	// isDefault is set by AddDefaultIntent. Such an Intent is neither encoded nor part of the Digest.
+	isDefault bool
 }
 
 // Confirmation is the consequences that the user has accepted.
@@ -145,6 +147,18 @@ func (r *Request) GetIntent() *Intent {
 	return r.Publication.Intent
 }
 
+// AddDefaultIntent returns r, or a copy with an Intent that confirms nothing if r is a complete publication without
+// one. That deletes the keys which it does not name, so it is checked as an apply is. Only the leader calls it, so that
+// a request has the same Digest through a node of any release.
+func (r *Request) AddDefaultIntent() *Request {
+	if r.Publication == nil || !r.Publication.IsComplete || r.Publication.Intent != nil {
+		return r
+	}
+	request, publication := *r, *r.Publication
+	request.Publication, publication.Intent = &publication, &Intent{isDefault: true}
+	return &request
+}
+
 // ListPastItems returns the items of the PastState of r.
 func (r *Request) ListPastItems() []PastItem {
 	if intent := r.GetIntent(); intent != nil && intent.PastState != nil {
@@ -179,7 +193,7 @@ func (r *Request) validateIntent() error {
 	return ValidateTarget(intent.Target)
 }
 
-func hasIntent(r *Request) bool { return r.GetIntent() != nil }
+func hasIntent(r *Request) bool { return r.GetIntent() != nil && !r.GetIntent().isDefault }
 
 func appendIntent(buffer []byte, r *Request) []byte {
 	intent := r.GetIntent()

@@ -1,6 +1,10 @@
 package apitypes
 
-import "github.com/hulvane/epilog/internal/model/system"
+import (
+	"time"
+
+	"github.com/hulvane/epilog/internal/model/system"
+)
 
 // SiteState classifies a site in the fleet view.
 type SiteState string
@@ -120,6 +124,13 @@ type WaitResult struct {
 	// one of its nodes has Index, with its followers, and exempt if all its nodes are in maintenance.
 	ConfirmedSites []string `json:"confirmed_sites,omitempty"`
 	ExemptSites    []string `json:"exempt_sites,omitempty"`
+	// StartTimes holds, for each of ConfirmedSites, when the newest of its confirmed processes started, by that
+	// process's clock.
+	StartTimes map[string]time.Time `json:"start_times,omitempty"`
+	// These two hold those of ConfirmedSites whose followers together do not store all that the active rollout of the
+	// request's prefix changes, and those that store none of its keys.
+	IncompleteSites []string `json:"incomplete_sites,omitempty"`
+	UnaffectedSites []string `json:"unaffected_sites,omitempty"`
 	// BehindNames replaces the content of Behind if the request has names_only.
 	BehindNames []string `json:"behind_names,omitempty"`
 }

@@ -160,7 +160,7 @@ func (f *Fleet) countSites(w *indexWait, since time.Time) *tally {
 func (f *Fleet) describeTally(w *indexWait, counted *tally) apitypes.WaitResult {
 	result, self, pending := counted.WaitResult, f.config.Status(), counted.pending
 	if len(w.query.Only) > 0 {
-		result.ConfirmedSites, result.ExemptSites = w.listConfirmedSites(counted), w.selected.listExemptSites()
+		f.addSiteResults(w, counted, &result)
 	}
 	result.Behind = f.describeSites(w.roster, counted.behind, counted.since, &self)
 	for i, entry := range counted.behind {

@@ -13,3 +13,5 @@
 **Test.** `TestRollbackLeavesLeasedKeysToTheirHolders`, `TestRollbackFromKeptVersionsRestoresNoLeasedValue`, `TestImportedTemporaryValueOutlastsALease`, `TestFirstRolloutTakesNoLeasedKey`. The second replaces the case "rollback" of `TestAWriteWithoutALeaseDetachesItsKey`, which expected the permanent copy.
 
 **Wrong guesses and rejected options.** Restoring a value together with its lease, if that still lives, would need the lease on the wire, its locks and the rights to it. Its holder puts the key again anyway.
+
+**Later.** That last sentence was wrong, so a rollback [restores the value of a living lease again](rollback-deletes-keys-of-living-lease.md).

@@ -11,3 +11,5 @@
 **Cost.** Every holder must register again after a restore or a vouch. Two programs can still hold a lost lock until the next renewal of the first.
 
 **Test.** `TestLeaseOfAnEarlierHistoryIsNotRenewed`. The test of a restore with etcd's client expected the renewal to succeed, and I noticed it only after the fix had landed. As `TestLeaseOfAScopedFollowerOutlastsARestoreButIsNotRenewed` it requires success before the restore, and failure after it.
+
+**Later.** That ended surviving locks too, so it [now holds only for a lease without a key](surviving-lock-gets-second-holder.md), and both tests have other names.
