@@ -155,7 +155,9 @@ func (s *localState) describeLocalState() apitypes.Status {
 		KnownHistory: s.feed.getKnownHistory(), AppliedIndex: head.Index, StalenessMs: staleness,
 		Disk: apitypes.Disk{UsedBytes: stored.DiskBytes + applied.SpoolBytes}, Alarms: s.listLostWritesAlarms(),
 	}
-	status.Disk.FreeBytes, _ = fsutil.MeasureFreeSpace(s.config.DataDirectory) // 0 if it is unknown.
+	if freeSize, _ := fsutil.MeasureFreeSpace(s.config.DataDirectory); freeSize != fsutil.UnknownFreeSpace {
+		status.Disk.FreeBytes = freeSize // It is also 0 after an error.
+	}
 	if err := cmp.Or(s.store.CheckIntegrity(), applied.Failure, s.store.CheckCheckpoints(),
 		s.store.CheckSnapshotSpace()); err != nil {
 		status.Disk.Error = err.Error()

@@ -106,6 +106,9 @@ func (n *Node) Status() apitypes.Status {
 		if n.voter.sequencer.IsStalled() {
 			status.Alarms = append(status.Alarms, apitypes.AlarmSequencerStalled)
 		}
+		if raft.IsLeader && n.voter.sequencer.LacksSpace() {
+			status.Alarms = append(status.Alarms, apitypes.AlarmVoterDisksFull)
+		}
 		status.IsLeader, status.Leader, status.Term = raft.IsLeader, raft.Leader.Name, raft.Term
 		if fault != "" {
 			status.Alarms = append(status.Alarms, "not voting: "+fault)

@@ -13,17 +13,24 @@ type SpaceUsage struct {
 //
 // A checkpoint writes the changes since the base as patches, which compress less well than the log. It also compacts
 // the key ranges whose patches reach 15% to 45% of their size, and up to 40 MiB with an outdated compression table.
-// Compaction never writes more than the whole base.
+// Compaction never writes more than the whole base. The base's staged fragments are changes too: the checkpoint after
+// their commit writes them again as keys, and they are already as large as chunks.
 func (s *Store) MeasureSpace() (SpaceUsage, error) {
 	const patchFactor, compactionFactor, minCompactionSize = 2, 6, 64 << 20
 	g := s.lockGeneration()
-	logSize, baseSize := g.log.SizeFrom(g.base.Position.Sequence+1), g.base.Size
+	logSize, base := g.log.SizeFrom(g.base.Position.Sequence+1), g.base.Manifest
 	s.applyMutex.Unlock()
+	var stagedSize, keySize int64
+	for index := range base.Chunks {
+		if info := &base.Chunks[index]; info.Space == stagingSpace {
+			stagedSize += int64(info.Size)
+		} else {
+			keySize += int64(info.Size)
+		}
+	}
+	compactionSize := min(keySize, compactionFactor*(logSize+stagedSize)+minCompactionSize)
 	freeSize, err := s.disk.measureFreeSpace()
-	return SpaceUsage{
-		FreeSize:       freeSize,
-		CheckpointSize: patchFactor*logSize + min(baseSize, compactionFactor*logSize+minCompactionSize),
-	}, err
+	return SpaceUsage{FreeSize: freeSize, CheckpointSize: patchFactor*logSize + stagedSize + compactionSize}, err
 }
 
 // RequestSpace has Run remove, whatever their age, the log and the checkpoints before the newest certified one.

@@ -4,6 +4,7 @@ import (
 	"context"
 	"crypto/rand"
 	"fmt"
+	"strings"
 	"testing"
 	"time"
 
@@ -68,6 +69,14 @@ func TestVotersWhoseDataFillsTheirDisksAcceptDeletions(t *testing.T) {
 				return client.CodeOf(err) == client.Overloaded
 			}
 		}
+	})
+	testcluster.WaitUntil(t, "status names the refusal", func() bool {
+		for putValue(fmt.Sprint("data/", keyCount)) == nil { // A checkpoint has freed some space.
+			keyCount++
+		}
+		result := cluster.RunCommand("status", "--stale")
+		return result.ExitCode != 0 && strings.Contains(result.Stdout, "Writes are unavailable") &&
+			strings.Contains(result.Stdout, "more free disk space")
 	})
 	cluster.RequireCommit("del", "--prefix", "data/", "--yes")
 	for index := range keyCount / 2 {

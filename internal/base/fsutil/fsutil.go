@@ -90,15 +90,6 @@ func CreateUnsyncedDirectory(path string) error {
 	return err
 }
 
-// MeasureFreeSpace returns the bytes that an unprivileged user may still write to the file system of path.
-func MeasureFreeSpace(path string) (int64, error) {
-	var filesystem unix.Statfs_t
-	if err := unix.Statfs(path, &filesystem); err != nil {
-		return 0, &os.PathError{Op: "statfs", Path: path, Err: err}
-	}
-	return int64(filesystem.Bavail * uint64(filesystem.Bsize)), nil
-}
-
 // ReadOptionalFile is os.ReadFile, except that a missing file is empty.
 func ReadOptionalFile(path string) ([]byte, error) {
 	content, err := os.ReadFile(path)

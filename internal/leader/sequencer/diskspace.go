@@ -20,6 +20,10 @@ var (
 			"If this lasts, delete keys or free space on the voters' disks")
 	errDisksExhausted = errcode.New(errcode.Overloaded,
 		"the disks of a majority of the voters are full; retry later. If this lasts, free space on them")
+	// errStagingTooLarge is not retried by clients. Each attempt would fill the disks, and stop other puts, again.
+	errStagingTooLarge = errcode.New(errcode.TooLarge,
+		"the voters' disks have too little free space for this transaction, which needs twice its compressed size; "+
+			"write it in parts, delete keys, or free space on the voters' disks")
 )
 
 // diskSpace is the state of the disks of a majority of the voters.
@@ -60,7 +64,9 @@ func (c *Core) SetSpaceLevel(level diskspace.Level) {
 		return
 	}
 	for _, j := range slices.Clone(c.jobs.list) {
-		if err := space.checkSubmission(j.submissions[0]); err != nil {
+		if err := space.checkSubmission(j.submissions[0]); err != nil && j.staging.reference != nil {
+			c.refuseJob(j, errStagingTooLarge)
+		} else if err != nil {
 			c.refuseJob(j, err)
 		}
 	}
@@ -68,3 +74,6 @@ func (c *Core) SetSpaceLevel(level diskspace.Level) {
 
 // SetSpaceLevel passes the level of a majority of the voters to this and later terms. It never blocks.
 func (r *Runner) SetSpaceLevel(level diskspace.Level) { r.spaceLevel.Store(uint32(level)) }
+
+// LacksSpace reports whether the last level of SetSpaceLevel refuses puts.
+func (r *Runner) LacksSpace() bool { return diskspace.Level(r.spaceLevel.Load()) >= diskspace.Short }

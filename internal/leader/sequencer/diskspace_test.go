@@ -38,7 +38,7 @@ func TestShortDisksRefusePutsButNotDeletionsOrRetries(t *testing.T) {
 
 func TestStagingWaitsForSpaceOnlyForAWhile(t *testing.T) {
 	for shortage, expected := range map[time.Duration]errcode.Code{
-		maxSpaceWait / 2: errcode.Of(nil), maxSpaceWait + time.Second: errcode.Overloaded,
+		maxSpaceWait / 2: errcode.Of(nil), maxSpaceWait + time.Second: errcode.TooLarge,
 	} {
 		h := newHarness(t)
 		large := h.submitRequest(txn.Request{Ops: buildPuts("set/", 5000, 700)})

@@ -5,6 +5,9 @@ import "time"
 // AlarmSequencerStalled is among the Alarms of a voter that can sequence no write.
 const AlarmSequencerStalled = "the write path has hung, so this voter cannot lead; restart it if that lasts"
 
+// AlarmVoterDisksFull is among the Alarms of a leader that refuses puts for lack of disk space.
+const AlarmVoterDisksFull = "puts are refused until a majority of the voters has more free disk space"
+
 // ReasonDiverged is the NotReadyReason of a node whose log the cluster's has contradicted. Nodes recognize it by its
 // text.
 const ReasonDiverged = "the node's log differs from the cluster's, so it holds writes that the cluster does not; " +

@@ -42,13 +42,17 @@ func assessWrites(voters []apitypes.SiteStatus, self *apitypes.Status) (_ apityp
 	case isConfirmedWithin(self, quorumProofAge):
 		leader = self.Leader // The node cannot poll all of the voters, but follows their log.
 	}
-	isStalled := claimant != nil && claimant.Name == leader &&
-		slices.Contains(claimant.Alarms, apitypes.AlarmSequencerStalled)
-	writes.Available = leader != "" && !isStalled
+	hasLeaderAlarm := func(alarm string) bool {
+		return claimant != nil && claimant.Name == leader && slices.Contains(claimant.Alarms, alarm)
+	}
+	isStalled, isFull := hasLeaderAlarm(apitypes.AlarmSequencerStalled), hasLeaderAlarm(apitypes.AlarmVoterDisksFull)
+	writes.Available = leader != "" && !isStalled && !isFull
 	switch {
 	case isStalled:
 		writes.Message = fmt.Sprintf("Writes are unavailable: %s, but the write path of the leader %s has hung",
 			counts, leader)
+	case isFull:
+		writes.Message = fmt.Sprintf("Writes are unavailable: %s, but %s", counts, apitypes.AlarmVoterDisksFull)
 	case writes.Available:
 		writes.Message = "Writes are available: " + counts
 	case self.CutOffMs > 0:
