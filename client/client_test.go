@@ -141,6 +141,25 @@ func TestFailoverFromHungEndpoint(t *testing.T) {
 	}
 }
 
+// The first request of a new client's write fetches a deadline.
+func TestNewClientFailsOverBeforeItsFirstWrite(t *testing.T) {
+	_, serve := startNode(t)
+	var hungRequestCount atomic.Int32
+	c := connectClient(t, client.Config{ProbeTimeout: 300 * time.Millisecond},
+		func(w http.ResponseWriter, r *http.Request) {
+			if r.Method == http.MethodPut || r.URL.Path == "/v1/deadline" {
+				hungRequestCount.Add(1)
+			}
+			blockUntilCanceled(w, r)
+		}, refuseWith(client.NotReady), serve)
+	for range 3 {
+		requireSuccess(c.Put(t.Context(), "a", []byte("x")))
+	}
+	if hungRequestCount.Load() != 1 {
+		t.Errorf("the hung endpoint got %d requests of writes, expected 1", hungRequestCount.Load())
+	}
+}
+
 func TestCanceledWriteIsUnknown(t *testing.T) {
 	ctx, cancel := context.WithCancel(t.Context())
 	defer cancel()

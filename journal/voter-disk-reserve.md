@@ -11,7 +11,7 @@ So [writes stopped for good](bugs/storage/voters-log-fills-their-disks.md), with
 | The leader judges by its own disk | A leader with a larger disk fills those of a majority. Not built. |
 | **Each voter measures its free space against an estimate; the leader follows the majority** | Chosen. |
 
-The estimate of the next checkpoint is twice the log since the last one, plus a compaction of six times that log and 64 MiB, up to the whole base. It comes from the limits of the patches,
+The estimate of the next checkpoint is twice the log since the last one, plus a compaction of six times that log and 64 MiB, up to the whole base. A staging in the base counts once more ([a correction](bugs/storage/large-import-outgrows-the-reserve.md)). It comes from the limits of the patches,
 not from a measurement. It returns to its minimum after each checkpoint, so a refusal ends by itself unless the data really fills the disk. Deletions and administration still pass then.
 
 The leader follows the best level that a majority has. One voter with a small disk therefore neither refuses the fleet's writes nor makes 900 sites write checkpoints more often. That voter repairs itself by snapshot, as before.

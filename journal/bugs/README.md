@@ -242,6 +242,8 @@ Each entry says who found the bug, how it showed, its cause, its fix and its tes
 - [unreadable-manifest-drops-log](storage/unreadable-manifest-drops-log.md): A transient error on a manifest, or in a migration, was taken for lasting damage
 - [watchers-receive-unchecked-put](storage/watchers-receive-unchecked-put.md): Watchers received a put that a guard forbids
 - [voters-log-fills-their-disks](storage/voters-log-fills-their-disks.md): Writes stopped for good when the voters' own log filled their disks
+- [large-import-outgrows-the-reserve](storage/large-import-outgrows-the-reserve.md): After one large import the voters refused puts for good
+- [reserve-ignores-blocks-of-root](storage/reserve-ignores-blocks-of-root.md): Voters refused every write with 440 MiB left, and status hid any refusal for disk space
 
 ## Time and expiry
 
