@@ -65,6 +65,9 @@ var ErrAnonymousRead = errcode.New(errcode.Unauthenticated,
 
 var errTokenRequired = errcode.New(errcode.Unauthenticated, "this request needs a token")
 
+var errTokenNotStored = errcode.New(errcode.NotStored,
+	"this follower does not store the token, which may read none of its keys"+notStoredAdvice)
+
 func newLoopbackCaller(prefixes []string) *Caller {
 	return &Caller{grants: buildGrants(&system.Token{ReadPrefixes: prefixes})}
 }
@@ -105,16 +108,19 @@ func (c *Caller) CheckWriter() error {
 	switch {
 	case !c.HasToken():
 		return errTokenRequired
-	case !c.token.Admin && len(c.getGrants().write) == 0:
+	case !c.token.Admin && !c.token.WritesOutsideScope && len(c.getGrants().write) == 0:
 		return errcode.New(errcode.Forbidden, "token %q is read-only", c.token.Name)
 	}
 	return nil
 }
 
 // CheckWriteKey refuses a caller that may not write key. An adapter needs it for a command
-// that may turn out to change nothing, and so never reaches the leader as an operation.
+// that may turn out to change nothing, and so never reaches the leader as an operation. Outside the scope
+// of a follower no command can do that, because it cannot read the key, so there the leader decides.
 func (c *Caller) CheckWriteKey(key []byte) error {
 	if c.getGrants().write.AllowsKey(key) {
+		return nil
+	} else if c.token.WritesOutsideScope && c.scopedGrants != nil && !c.scopedGrants.store.GetScope().ContainsKey(key) {
 		return nil
 	}
 	return errcode.New(errcode.Forbidden, "token %q may not write %q", c.token.Name, string(key))
@@ -295,11 +301,26 @@ func (s *Service) authenticateToken(ctx context.Context, secret string) (*Caller
 	// The token may have been created a moment ago through another node.
 	if s.tokenLookups.Allow() && s.syncWithLeader(ctx, tokenLookupTimeout) == nil {
 		caller, err = s.loadCaller(hash, secret)
+		if errcode.Of(err) == errcode.Unauthenticated && s.isValidOutsideScope(ctx, secret) {
+			return nil, errTokenNotStored
+		}
 	}
 	if err != nil {
 		s.authenticationFailures.Add(1)
 	}
 	return caller, err
+}
+
+// isValidOutsideScope reports whether the node is a scoped follower whose upstream accepts secret. Such a follower
+// receives no token without a right in its scope. Calling that unknown would end the failover of its client.
+func (s *Service) isValidOutsideScope(ctx context.Context, secret string) bool {
+	if !s.IsScoped() {
+		return false
+	}
+	ctx, cancel := context.WithTimeout(ctx, tokenLookupTimeout)
+	defer cancel()
+	err := s.fleet.CheckToken(ctx, secret)
+	return err == nil || errcode.Of(err) == errcode.NotStored // The upstream may be scoped too.
 }
 
 func (s *Service) loadCaller(hash secretHash, secret string) (*Caller, error) {

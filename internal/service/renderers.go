@@ -238,7 +238,8 @@ func (t *rendererTable) removeRenderer(caller *Caller, output, fileID string, no
 	isNamed := func(r *rendererRecord) bool { return r.Output == output && (fileID == "" || r.FileID == fileID) }
 	isRemoved := func(r *rendererRecord) bool {
 		isOwner := (fileID != "" || r.owner == caller.Name()) && r.Output != overflowOutput
-		return isNamed(r) && (isOwner && caller.checkPrefix(r.Prefix) == nil || caller.CheckWriteKey(r.Prefix) == nil)
+		isWriter := caller.getGrants().write.AllowsKey(r.Prefix)
+		return isNamed(r) && (isOwner && caller.checkPrefix(r.Prefix) == nil || isWriter)
 	}
 	if !slices.ContainsFunc(t.records, isNamed) {
 		return errcode.New(errcode.NotFound, "no renderer of the output %.600q is registered at this node", output)

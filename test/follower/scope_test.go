@@ -100,19 +100,24 @@ func TestScopedFollowerPassesOnAWriteOutsideItsScope(t *testing.T) {
 	follower := startScopedFollower(t, cluster, cluster.Nodes[0].HTTP, "routes/")
 	cluster.RequireCommit("put", "block/a", "1", "--endpoints", follower.HTTP, "--token", writer)
 
-	testutil.ExpectFailure(t, "A scoped follower can refuse a permitted write outside its scope", func() error {
-		if reply := sendRedisCommand(t, follower, writer, "SET block/a 2"); reply != "+OK\r\n" {
-			return fmt.Errorf("SET with a token that may write the key = %q", reply)
+	if reply := sendRedisCommand(t, follower, writer, "SET block/a 2"); reply != "+OK\r\n" {
+		t.Errorf("SET with a token that may write the key = %q", reply)
+	}
+	cluster.RequireCommit("put", "block/a", "3", "--endpoints", follower.HTTP, "--token", blocker)
+	for _, command := range []string{"SET other/a 4", "SET routes/a 4", "DEL routes/absent", "DEL other/a"} {
+		if reply := sendRedisCommand(t, follower, blocker, command); !strings.HasPrefix(reply, "-") {
+			t.Errorf("%s with a token that may not write the key = %q, expected an error", command, reply)
 		}
-		return nil
-	})
-	testutil.ExpectFailure(t, "A scoped follower can refuse a permitted write outside its scope", func() error {
-		result := cluster.RunCommand("put", "block/a", "3", "--endpoints", follower.HTTP, "--token", blocker)
-		if result.ExitCode != 0 {
-			return fmt.Errorf("put with a token that may write only outside the scope: %s", result.Stderr)
-		}
-		return nil
-	})
+	}
+}
+
+func TestClientFailsOverFromAScopedFollowerThatLacksItsToken(t *testing.T) {
+	t.Parallel()
+	cluster := testcluster.Start(t, 1, 0)
+	cluster.RequireCommit("put", "catalog/1", "one")
+	reader := createToken(cluster, "reader", "--read", "catalog/")
+	endpoints := startScopedFollower(t, cluster, cluster.Nodes[0].HTTP, "routes/").HTTP + "," + cluster.Nodes[0].HTTP
+	cluster.RequireExit(0, "one", "get", "catalog/1", "--endpoints", endpoints, "--token", reader)
 }
 
 func TestScopedFollowerServesAWatchAtTheRevisionOfItsCopy(t *testing.T) {

@@ -72,6 +72,10 @@ func (f *filter) narrowToken(token *system.Token) (overlaps bool) {
 		return token.Join == f.scope.GetSite()
 	}
 	stored := system.PrefixSet{Prefixes: f.scope.GetPrefixes()}
+	isOutside := func(keys kv.Range) bool { return !f.scope.ContainsRange(keys) }
+	if !token.Admin && slices.ContainsFunc(token.WriteGrant(), isOutside) {
+		token.WritesOutsideScope = true
+	}
 	token.ReadPrefixes = stored.Intersect(system.PrefixSet{Prefixes: token.ReadPrefixes}).Prefixes
 	token.WritePrefixes = stored.Intersect(system.PrefixSet{Prefixes: token.WritePrefixes}).Prefixes
 	token.OwnedPrefixes = stored.Intersect(system.PrefixSet{Prefixes: token.OwnedPrefixes}).Prefixes

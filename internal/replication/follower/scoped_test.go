@@ -474,8 +474,9 @@ func TestFilterSendsOnlyTheTokensThatOverlapTheScope(t *testing.T) {
 		{&system.Token{ReadPrefixes: []string{""}}, &system.Token{ReadPrefixes: []string{"a/", "b/"}}},
 		{
 			&system.Token{ReadPrefixes: []string{secret}, WritePrefixes: []string{secret, "b/x"}},
-			&system.Token{WritePrefixes: []string{"b/x"}},
+			&system.Token{WritePrefixes: []string{"b/x"}, WritesOutsideScope: true},
 		},
+		{&system.Token{WritePrefixes: []string{"b/x"}}, &system.Token{WritePrefixes: []string{"b/x"}}},
 		{&system.Token{Join: "shop"}, &system.Token{Join: "shop"}},
 		{&system.Token{Join: "partner", JoinPrefixes: []string{"a/"}}, nil},
 	} {
