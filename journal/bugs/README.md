@@ -506,18 +506,22 @@ Each entry says who found the bug, how it showed, its cause, its fix and its tes
 ## Sites and followers
 
 - [follower-keeps-previous-site-of-upstream](sites/follower-keeps-previous-site-of-upstream.md): A follower kept the previous site of its only upstream
+- [followers-pass-requests-in-a-loop](sites/followers-pass-requests-in-a-loop.md): Followers that were each other's fallback passed a request in a loop
 - [join-token-of-retired-site-works-again](sites/join-token-of-retired-site-works-again.md): The join token of a retired site worked again once its name was reused
 - [relayed-read-has-upstream-site](sites/relayed-read-has-upstream-site.md): A scoped follower answered a relayed read with its upstream's site
 - [releases-disagree-on-site-region](sites/releases-disagree-on-site-region.md): During an upgrade, the two releases disagreed on a site's region
 - [reloaded-follower-refuses-write-that-commits](sites/reloaded-follower-refuses-write-that-commits.md): A reloading follower answered "not applied" to a write that committed
 - [renamed-site-passes-for-retired](sites/renamed-site-passes-for-retired.md): A renamed site with a retired replica passed for a retired site
+- [restart-of-namesake-hides-hung-follower](sites/restart-of-namesake-hides-hung-follower.md): A restart or a reload of a follower hid a hung one of the same name
 - [roster-change-conflicts-with-unrelated-changes](sites/roster-change-conflicts-with-unrelated-changes.md): A change of the roster exhausted its attempts on unrelated changes
 - [roster-lists-labels-without-effect](sites/roster-lists-labels-without-effect.md): The roster listed labels that had no effect
 - [scoped-follower-never-becomes-current](sites/scoped-follower-never-becomes-current.md): A scoped follower never became current: three causes
+- [scoped-follower-refuses-rights-outside-scope](sites/scoped-follower-refuses-rights-outside-scope.md): A scoped follower refused tokens and writes that were valid outside its scope
 - [scoped-follower-stays-with-degraded-upstream](sites/scoped-follower-stays-with-degraded-upstream.md): A scoped follower stayed with a degraded upstream during a large value
 - [site-has-labels-of-first-replica](sites/site-has-labels-of-first-replica.md): A site had the labels of whichever replica was first
 - [site-label-cuts-off-followers](sites/site-label-cuts-off-followers.md): Changing the label `site` cut off followers, and gave readers the base
 - [wait-confirms-follower-of-another-site](sites/wait-confirms-follower-of-another-site.md): `--wait` confirmed a follower that served another site
+- [wait-misses-new-follower-below-follower](sites/wait-misses-new-follower-below-follower.md): `--wait` missed a follower of a follower that had just begun to serve
 - [wait-omits-follower-registered-elsewhere](sites/wait-omits-follower-registered-elsewhere.md): The wait for a site omitted a follower that was registered at another
 - [watch-keeps-site-after-follower-moves](sites/watch-keeps-site-after-follower-moves.md): A watch kept the previous site after its follower had moved
 - [widened-scope-stays-forbidden](sites/widened-scope-stays-forbidden.md): After a scope was widened, tokens in use were refused on the new prefix
