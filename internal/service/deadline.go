@@ -45,14 +45,18 @@ func (s *Service) issueLocalDeadline() requestid.Deadline {
 // attempt can wait in a paused upstream or in a proxy in front of one.
 func (s *Service) writeWithOwnDeadline(ctx context.Context, request txn.Request) (txn.Result, error) {
 	end, _ := ctx.Deadline()
-	request.Deadline = s.issueLocalDeadline().Extend(time.Until(end), 0)
+	deadline, err := s.IssueDeadline(ctx, time.Until(end))
+	if err != nil {
+		return txn.Result{}, err
+	}
+	request.Deadline = deadline.Extend(time.Until(end), 0)
 	result, err := s.leader.Write(ctx, &request)
 	if errcode.Of(err) != errcode.NotReady || request.Deadline == (requestid.Deadline{}) {
 		return result, err
 	}
-	// Nothing was applied. If the node has not heard of a restore or a vouch yet, its own deadline was the cause.
+	// Nothing was applied. The deadline was the cause if it is from before a restore, a vouch or a long outage.
 	issued, issueErr := s.leader.IssueDeadline(ctx)
-	if issueErr != nil || issued.History == request.Deadline.History {
+	if issueErr != nil || request.Deadline.Check(issued.History, issued.Elapsed-int64(requestid.AttemptLifetime)) == nil {
 		return result, err
 	}
 	repeated := request
