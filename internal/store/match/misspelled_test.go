@@ -40,7 +40,7 @@ func listSpellings(random *rand.Rand) map[string][]string {
 func TestEverySpellingIsCanonicalOrReported(t *testing.T) {
 	for seed := range uint64(300) {
 		for expected, spellings := range listSpellings(rand.New(rand.NewPCG(seed, 0))) {
-			for _, prefix := range []string{"", "block/", "a/b/", "geo:v6:"} {
+			for _, prefix := range []string{"", "block/", "a/b/", "geo:v6:", "tenant:42:block:", "feed:acl.v4:"} {
 				for _, spelling := range append(spellings, expected) {
 					name, canonical, isMisspelled := FindMisspelledNetwork(prefix + spelling)
 					isDescribed := name == spelling && canonical == expected

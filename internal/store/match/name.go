@@ -2,16 +2,14 @@ package match
 
 import (
 	"net/netip"
-	"regexp"
 	"strings"
 )
 
 // The limits of RFC 1035.
 const maxHostNameSize, maxLabelSize = 253, 63
 
-// namespacePattern matches the start of a key in the style of Redis, such as "geo:".
-// Each word has a character that no IPv6 address has.
-var namespacePattern = regexp.MustCompile(`^([\w-]*[g-zG-Z_][\w-]*:)+`)
+// maxNetworkNameSize is that of an IPv6 network without leading zeros to omit.
+const maxNetworkNameSize = len("1111:2222:3333:4444:5555:6666:7777:8888/128")
 
 // IsHostName reports whether name is a host name as lookups spell it: in lower case and
 // Punycode, without a trailing dot. Its last label starts with a letter, so it is not an address.
@@ -59,7 +57,7 @@ func ParseNetworkName(name string) (network netip.Prefix, isValid bool) {
 }
 
 // FindNetworkName returns the end of key that ParseNetwork accepts, or "". It is
-// the whole key, or follows a slash or a namespace.
+// the whole key, or follows a slash or a namespace. Otherwise it is the result of findNetworkSuffix.
 func FindNetworkName(key string) string {
 	for _, name := range listCandidateNames(key) {
 		if !hasAddressSeparators(name) {
@@ -70,8 +68,27 @@ func FindNetworkName(key string) string {
 			return name
 		}
 	}
+	return findNetworkSuffix(key)
+}
+
+// findNetworkSuffix returns the longest end of key that follows a separator and that CIDR can find, or "".
+// A lookup's prefix may end anywhere, as "feed:" and "block/ip-" do.
+func findNetworkSuffix(key string) string {
+	for start := max(len(key)-maxNetworkNameSize, 1); start < len(key); start++ {
+		previous, name := key[start-1], key[start:]
+		isInWord := isDigit(previous) || 'a' <= previous|0x20 && previous|0x20 <= 'z'
+		isInDottedNumber := previous == '.' && start > 1 && isDigit(key[start-2])
+		if isInWord || isInDottedNumber || strings.ContainsFunc(name, isNonHexLetter) {
+			continue
+		}
+		if hasAddressSeparators(name) && IsNetworkName(name) {
+			return name
+		}
+	}
 	return ""
 }
+
+func isDigit(character byte) bool { return '0' <= character && character <= '9' }
 
 // listCandidateNames returns the last two segments of key, for a network, and the last one, for an address.
 func listCandidateNames(key string) [2]string {
@@ -85,9 +102,15 @@ func hasAddressSeparators(name string) bool {
 	return strings.Count(address, ":") >= 2 || strings.Count(address, ".") >= 3
 }
 
+// trimNamespace removes the start of a key in the style of Redis, such as "tenant:42:geo:". That ends with the last
+// word that has a character which no IPv6 address has.
 func trimNamespace(name string) string {
-	if address, _, _ := strings.Cut(name, "/"); !strings.Contains(address, ":") {
+	address, _, _ := strings.Cut(name, "/")
+	address, _, _ = strings.Cut(address, "%")
+	words := address[:strings.LastIndexByte(address, ':')+1]
+	last := strings.LastIndexFunc(words, func(r rune) bool { return isNonHexLetter(r) || r == '_' })
+	if last < 0 {
 		return name
 	}
-	return name[len(namespacePattern.FindString(name)):]
+	return name[last+strings.IndexByte(words[last:], ':')+1:]
 }
