@@ -86,11 +86,14 @@ func (s *session) canDeclareType(prefix []byte) bool {
 		s.server.service.AcceptsCollectionTypes()
 }
 
-// resolveCollections sets mayNameCollection and confirmsAbsentType of each NX or XX command on a key.
-// It runs before each attempt, because only a command that has committed declares a type.
+// resolveCollections sets mayNameCollection and confirmsAbsentType of each NX or XX command on a key, and
+// hasDroppedMember of each SADD. It runs before each attempt, because only a committed command declares a type.
 func (s *session) resolveCollections(commands []writeCommand) {
 	for i := range commands {
 		command := &commands[i]
+		if isSetAdd := command.effect == effectPutIfAbsent && command.values == nil; isSetAdd {
+			command.hasDroppedMember = s.server.service.HasDroppedMember(command.prefix, command.names)
+		}
 		isConditional := command.effect == effectPutIfAbsent || command.effect == effectPutIfPresent
 		if !isConditional || len(command.prefix) > 0 {
 			continue

@@ -3,6 +3,7 @@ package resp
 import (
 	"bytes"
 	"cmp"
+	"math"
 	"slices"
 	"time"
 
@@ -44,12 +45,16 @@ type plannedKey struct {
 	isKnown, isChanged bool
 	// isInStep is set while the key is one of writePlan.stepKeys.
 	isInStep bool
-	exists   bool
-	value    []byte
+	// isDeletedInStep is set if the current step has deleted the key, even if it has put it again.
+	isDeletedInStep bool
+	exists          bool
+	value           []byte
 	// storedValue is still mapped and encoded. Only a command that depends on it makes a copy.
 	storedValue codec.Value
 	// ttl is 0 for a permanent key. That of a stored key is too long by up to maxTTLError.
 	ttl, maxTTLError time.Duration
+	// hiddenTTL is that of the temporary value which the stored key hides, once EXPIRE GT has read it.
+	hiddenTTL time.Duration
 	// modIndex is that of the stored key, and checked what the conditions require of it.
 	modIndex uint64
 	checked  dependency
@@ -115,7 +120,7 @@ func (p *writePlan) needsRead() bool {
 func isUnconditionalPut(command writeCommand) bool { return command.effect == effectPut }
 
 func canBeAssumed(command writeCommand) bool {
-	return len(command.names) == 1 && (command.effect == effectPutIfAbsent ||
+	return len(command.names) == 1 && !command.hasDroppedMember && (command.effect == effectPutIfAbsent ||
 		command.effect == effectPutIfPresent && !command.mayNameCollection)
 }
 
@@ -179,17 +184,21 @@ func (p *writePlan) planCommands(caller *service.Caller) error {
 }
 
 // finishStep adds only the last write of each key, so no watcher sees a value that no guard has checked.
+// A deletion before that write stays, because it also removes what a put would keep: a hidden or a staged value.
 func (p *writePlan) finishStep() {
+	start := len(p.request.Ops)
 	for _, key := range p.stepKeys {
-		op := kv.Op{Kind: kv.Delete, Key: key.key}
-		if key.exists {
-			op.Kind, op.Value, op.TTL = kv.Put, key.value, key.ttl
+		if key.isDeletedInStep {
+			p.request.Ops = append(p.request.Ops, kv.Op{Kind: kv.Delete, Key: key.key})
 		}
-		p.request.Ops, key.isInStep = append(p.request.Ops, op), false
+		if key.exists {
+			p.request.Ops = append(p.request.Ops, kv.Op{Kind: kv.Put, Key: key.key, Value: key.value, TTL: key.ttl})
+		}
+		key.isInStep, key.isDeletedInStep = false, false
 	}
 	p.request.Ops = append(p.request.Ops, p.stepTypeOps...)
 	if len(p.stepKeys) > 0 {
-		p.request.StepOpCounts = append(p.request.StepOpCounts, uint64(len(p.stepKeys)+len(p.stepTypeOps)))
+		p.request.StepOpCounts = append(p.request.StepOpCounts, uint64(len(p.request.Ops)-start))
 	}
 	p.stepKeys, p.stepTypeOps = p.stepKeys[:0], p.stepTypeOps[:0]
 }
@@ -258,14 +267,17 @@ func (p *writePlan) planKey(commandIndex int, key *plannedKey, value []byte) (er
 			p.emptySetConditions = append(p.emptySetConditions, txn.RequireModIndex(kv.System, recordKey, 0))
 		}
 		if key.exists != mustExist {
-			return nil
+			if isDropped, err := p.requireDroppedValue(command, key); !isDropped {
+				return err
+			}
+			isCounted, value = false, key.value
 		}
 	case effectExpire, effectPersist:
 		if isApplied, err := p.decideExpiry(command, key); !isApplied {
 			return err
 		}
 		if command.rules.ifLater {
-			ttl = max(ttl, key.ttl) // If it is unknown which is later, the key must outlast both.
+			ttl = max(ttl, key.ttl, key.hiddenTTL) // If it is unknown which is later, the key must outlast both.
 		}
 		if key.isChanged && p.isPipeline {
 			if p.repeatedSize += len(key.value); p.repeatedSize > maxPipelinedSize {
@@ -274,13 +286,25 @@ func (p *writePlan) planKey(commandIndex int, key *plannedKey, value []byte) (er
 		}
 		exists, value = command.effect == effectPersist || ttl > 0, key.value
 	}
-	key.exists, key.value, key.ttl, key.maxTTLError = exists, value, ttl, 0
+	key.exists, key.value, key.ttl, key.maxTTLError, key.hiddenTTL = exists, value, ttl, 0, 0
 	p.recordChange(key)
 	p.declareType(command)
 	if isCounted {
 		p.counts[commandIndex]++
 	}
 	return nil
+}
+
+// requireDroppedValue reports whether command, which found key in the base, must put its value again. Without that
+// put, the member would stay absent at the sites of a rollout that drops it, and the finish would remove it everywhere.
+func (p *writePlan) requireDroppedValue(command *writeCommand, key *plannedKey) (isDropped bool, err error) {
+	if !command.hasDroppedMember || key.isChanged {
+		return false, nil
+	}
+	if isDropped, err = p.read.IsDroppedByRollout(key.key); isDropped && err == nil {
+		err = p.requireState(key, dependsOnValue)
+	}
+	return isDropped && err == nil, err
 }
 
 // mayNameCollection reports whether name, the key of command, has a type after the commands that were planned so far.
@@ -299,6 +323,7 @@ func (p *writePlan) recordChange(key *plannedKey) {
 		p.putKeys.Insert(string(key.key))
 	} else {
 		p.putKeys.Delete(string(key.key))
+		key.isDeletedInStep = true
 	}
 }
 
@@ -317,8 +342,16 @@ func (p *writePlan) decideExpiry(command *writeCommand, key *plannedKey) (isAppl
 		return false, p.refuseCollection(key)
 	}
 	isPermanent := key.ttl == 0
+	if rules.ifLater && !isPermanent && !key.isChanged {
+		// The put would replace a temporary value that the entry hides, so the key must outlast that too.
+		hiddenTTL, err := p.read.MeasureHiddenLifetime(key.key)
+		if err != nil {
+			return false, err
+		}
+		key.hiddenTTL = hiddenTTL
+	}
 	isRefused := rules.ifPermanent && !isPermanent || rules.ifExpiring && isPermanent ||
-		rules.ifLater && (isPermanent || command.ttl <= key.ttl-key.maxTTLError) ||
+		rules.ifLater && (isPermanent || command.ttl <= max(max(key.ttl, key.hiddenTTL)-key.maxTTLError, 0)) ||
 		rules.ifEarlier && !isPermanent && command.ttl >= key.ttl
 	return key.exists && !isRefused, nil
 }
@@ -394,8 +427,8 @@ func (p *writePlan) requireState(key *plannedKey, needed dependency) error {
 		key.isKnown, key.exists, key.storedValue, key.modIndex = true, found, item.Value, item.ModIndex
 		if item.ExpiresAt != 0 {
 			key.ttl = max(p.read.MeasureLifetime(&item), time.Nanosecond)
-			if key.maxTTLError = key.ttl; p.read.IsStalenessKnown {
-				key.maxTTLError = min(key.ttl, p.read.Staleness+maxBlockInterval)
+			if key.maxTTLError = math.MaxInt64; p.read.IsStalenessKnown {
+				key.maxTTLError = p.read.Staleness + maxBlockInterval
 			}
 		}
 	}

@@ -52,6 +52,8 @@ type writeCommand struct {
 	mayNameCollection bool
 	// confirmsAbsentType is set if the leader can be asked whether another node has just declared that name.
 	confirmsAbsentType bool
+	// hasDroppedMember is set for a SADD if a rollout drops one of its members.
+	hasDroppedMember bool
 	// values has one element for each name, or none.
 	values [][]byte
 	ttl    time.Duration
