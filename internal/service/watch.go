@@ -50,6 +50,8 @@ type Watch struct {
 	// resumeIndex must have existed at openedAt. It is 0 without WatchOptions.RefusesFutureIndex.
 	resumeIndex uint64
 	openedAt    time.Time
+	// task covers the caller's work on the events of one Next.
+	task timeslice.Task
 }
 
 // WatchOptions selects what a Watch returns. A FromIndex of 0 starts after the
@@ -121,6 +123,7 @@ func (s *Service) OpenWatch(
 
 // Close ends the watch. Call it exactly once.
 func (w *Watch) Close() {
+	w.task.Finish()
 	w.service.watchCount.Add(-1)
 	if w.watcher != nil {
 		w.watcher.Close()
@@ -131,9 +134,13 @@ func (w *Watch) Close() {
 // after apitypes.WatchProgressInterval. It fails for the same reasons as a read,
 // such as a revoked token, and with NotReady once the service drains.
 func (w *Watch) Next(ctx context.Context) ([]watch.Event, error) {
+	w.task.Finish()
 	waitContext, cancel := context.WithTimeout(ctx, apitypes.WatchProgressInterval)
 	defer cancel()
 	events, progressIndex, storeErr := w.waitForEvents(ctx, waitContext)
+	if len(events) > 0 && w.service.watchCount.Load() > maxUnslicedWatchCount {
+		w.task.StartSlice()
+	}
 	if err := ctx.Err(); err != nil {
 		return nil, err
 	}
@@ -180,6 +187,10 @@ func (w *Watch) advanceProgress(index uint64, node Freshness) {
 
 // maxLiveWatchLag is a second of the rated load. A watch that is further behind replays the log, which is a long read.
 const maxLiveWatchLag = 3000
+
+// maxUnslicedWatchCount is the number of watches that may all run at once. One block can wake every watch, so more of
+// them take turns, and each then sends more events at a time.
+const maxUnslicedWatchCount = 32
 
 func (w *Watch) waitForEvents(ctx, waitContext context.Context) ([]watch.Event, uint64, error) {
 	if w.watcher != nil {

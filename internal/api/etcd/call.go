@@ -11,6 +11,7 @@ import (
 	"go.etcd.io/etcd/api/v3/v3rpc/rpctypes"
 	"google.golang.org/grpc/metadata"
 
+	"github.com/hulvane/epilog/internal/base/timeslice"
 	"github.com/hulvane/epilog/internal/model/errcode"
 	"github.com/hulvane/epilog/internal/service"
 	"github.com/hulvane/epilog/internal/service/apitypes"
@@ -42,6 +43,8 @@ type call struct {
 	reservation budget.Reservation
 	// responseSize counts the bytes of the response so far; see growResponse.
 	responseSize int
+	// task covers the values of single keys in one attempt of buildWithinBudget.
+	task timeslice.Task
 }
 
 // readMetadata authenticates the call and parses its options.

@@ -40,7 +40,9 @@ func (c *call) buildWithinBudget(build func() error) error {
 	requestSize := c.reservation.Size()
 	for {
 		c.responseSize = 0
-		if err := build(); !errors.Is(err, errMemoryInUse) {
+		err := build()
+		c.task.Finish()
+		if !errors.Is(err, errMemoryInUse) {
 			if size := max(requestSize, c.getResponseCharge()); size < c.reservation.Size() {
 				c.reservation.TryResize(size) // A decrease cannot fail.
 			}

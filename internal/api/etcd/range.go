@@ -187,6 +187,9 @@ func (c *call) selectItems(source state, request *pb.RangeRequest) (rangeResult,
 		if heldSize > chargedSize {
 			chargedSize, sizeErr = heldSize, c.growResponse(heldSize-chargedSize)
 		}
+		if len(request.RangeEnd) == 0 && needsValues && sizeErr == nil { // A scan has its own task.
+			c.task.StartValue(record.Value.Size)
+		}
 		item := record.BuildItem(nil)
 		switch {
 		case sizeErr != nil || !needsValues:

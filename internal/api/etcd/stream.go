@@ -95,11 +95,12 @@ func (c *call) sendEncoded(parts ...[]byte) error {
 	return c.sendResponse(parts, &c.reservation)
 }
 
-// sendResponse ends a streaming call with its token. No error can be sent within a message,
+// sendResponse ends a call with its token. No error can be sent within a message,
 // so it closes the connection if one is still in transfer at the next check of the token.
 func (c *call) sendResponse(parts [][]byte, held *budget.Reservation) error {
-	if c.isStreaming && c.caller.HasToken() && sumSizes(parts) > unmeteredSize {
-		if err := c.service.CheckCaller(c.caller); errcode.Of(err) == errcode.Unauthenticated {
+	if c.caller != nil && c.caller.HasToken() && sumSizes(parts) > unmeteredSize {
+		// A unary call may have committed a write, which this error would deny.
+		if err := c.service.CheckCaller(c.caller); c.isStreaming && errcode.Of(err) == errcode.Unauthenticated {
 			return err
 		}
 		ctx, cancel := c.service.LimitToToken(context.WithoutCancel(c.ctx), c.caller)

@@ -13,6 +13,7 @@ import (
 	"golang.org/x/time/rate"
 
 	"github.com/hulvane/epilog/internal/base/syncutil"
+	"github.com/hulvane/epilog/internal/base/timeslice"
 	"github.com/hulvane/epilog/internal/model/errcode"
 	"github.com/hulvane/epilog/internal/service"
 	"github.com/hulvane/epilog/internal/service/apitypes"
@@ -172,6 +173,9 @@ type exchange struct {
 	isAborted atomic.Bool
 	// writtenSize counts the bytes of the response so far.
 	writtenSize int
+	// task covers the lookups of getItem. isSliced makes it cover the response too. A scan has its own task.
+	task     timeslice.Task
+	isSliced bool
 	// writeTimer measures the writes of the response, which wait for the client.
 	writeTimer waitTimer
 	// isBodyConsumed is set once the request body has been read to its end.
@@ -227,6 +231,7 @@ func (h *Handler) ServeHTTP(writer http.ResponseWriter, request *http.Request) {
 func (h *Handler) serveRoute(x *exchange, matched *route) (err error) {
 	defer x.reservation.Release()
 	defer x.releaseView()
+	defer x.task.Finish()
 	if matched.recordLatency != nil {
 		defer func(start time.Time) {
 			if err == nil || !x.isQuick { // Otherwise ServeHTTP follows, and records the request.

@@ -62,11 +62,18 @@ func (x *exchange) getItem(read *service.Read, key []byte) (item kv.Item, found 
 	if err == nil {
 		err = x.checkQuickSize(len(key) + record.Value.Size)
 	}
-	if err != nil || !record.Value.IsCompressed() {
-		return record.BuildItem(record.Value.Data), found, err
+	if err == nil {
+		err = x.reserveValue(record.Value)
 	}
-	if err := x.reserveValue(record.Value); err != nil {
+	if err != nil {
 		return kv.Item{}, false, err
+	}
+	if !x.isQuick {
+		x.isSliced = true
+		x.task.StartValue(record.Value.Size)
+	}
+	if !record.Value.IsCompressed() {
+		return record.BuildItem(record.Value.Data), found, nil
 	}
 	err = read.Guard(func() error {
 		item = record.BuildItem(record.Value.Decode())
@@ -90,6 +97,9 @@ func (w deadlineWriter) Write(data []byte) (int, error) {
 		if err := w.checkCaller(); err != nil {
 			return 0, err
 		}
+	}
+	if w.isSliced {
+		w.task.Step(len(data))
 	}
 	w.writtenSize += len(data)
 	w.renewWriteDeadline()

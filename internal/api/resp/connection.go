@@ -11,6 +11,7 @@ import (
 
 	"github.com/hulvane/epilog/internal/api/eventloop"
 	"github.com/hulvane/epilog/internal/base/handover"
+	"github.com/hulvane/epilog/internal/base/timeslice"
 	"github.com/hulvane/epilog/internal/model/errcode"
 )
 
@@ -48,6 +49,7 @@ type connection struct {
 	canUseEventLoop bool
 	// isAwaitingInput is set if serving has ended in a wait for input, when every complete request is answered.
 	isAwaitingInput bool
+	task            timeslice.Task
 }
 
 func (s *Server) serveSocket(accepted net.Conn) {
@@ -77,6 +79,11 @@ func (c *connection) serveWithBlockingIO() bool {
 	defer context.AfterFunc(c.server.ctx, func() { current.Close() })()
 	defer context.AfterFunc(c.server.draining, func() { _ = current.SetReadDeadline(time.Now()) })()
 	defer c.interruptAtTokenEnd(current)()
+	c.reply.task = &c.task
+	defer func() {
+		c.task.Finish()
+		c.reply.task = nil
+	}()
 	for c.sendReplies() && c.answerInput(c.sendReplies) && c.updateReadDeadline() == nil {
 		// A busy connection can return to an event loop before the first check of interruptAtTokenEnd.
 		if c.checkToken() == nil {
@@ -237,10 +244,32 @@ func (c *connection) sendReplies() bool {
 }
 
 func (c *connection) writeReplies() error {
+	defer func() {
+		c.task.Finish()
+		c.task = timeslice.Task{}
+	}()
 	if c.reply.reservation.Size() == 0 {
 		_, err := c.socket.Write(c.reply.data)
 		return err
 	}
 	abort := func() { _ = c.socket.SetWriteDeadline(time.Now()) }
-	return c.reply.reservation.WriteResponse(c.socket, abort, c.reply.data)
+	return c.reply.reservation.WriteResponse(&largeReplyWriter{connection: c}, abort, c.reply.data)
+}
+
+// largeReplyWriter sends the pieces of large replies in time slices, and fails once the connection's token has ended.
+type largeReplyWriter struct {
+	connection *connection
+	// isStarted is set after the first piece, which may be the error that reports the end of the token.
+	isStarted bool
+}
+
+func (w *largeReplyWriter) Write(piece []byte) (int, error) {
+	if w.isStarted {
+		if err := w.connection.checkToken(); err != nil {
+			return 0, err
+		}
+	}
+	w.isStarted = true
+	w.connection.task.Step(len(piece))
+	return w.connection.socket.Write(piece)
 }

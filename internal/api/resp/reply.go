@@ -6,6 +6,7 @@ import (
 	"strconv"
 	"strings"
 
+	"github.com/hulvane/epilog/internal/base/timeslice"
 	"github.com/hulvane/epilog/internal/model/errcode"
 	"github.com/hulvane/epilog/internal/store/codec"
 )
@@ -23,6 +24,8 @@ type replyWriter struct {
 	mayWrite bool
 	// overflow is set if the current reply did not fit.
 	overflow error
+	// task covers the lookups and the transfer of large replies. It is nil in an event loop, which must not wait.
+	task *timeslice.Task
 }
 
 func (w *replyWriter) ensureSpace(size int) bool {
@@ -80,6 +83,9 @@ func (w *replyWriter) writeNull() {
 
 func (w *replyWriter) writeOptional(value codec.Value, isPresent bool) {
 	if isPresent {
+		if len(w.data)+value.Size > unmeteredBufferSize && w.task != nil {
+			w.task.StartValue(value.Size)
+		}
 		w.writeValue(value)
 	} else {
 		w.writeNull()

@@ -26,6 +26,8 @@ const (
 	slotsPerCore = 2
 	// A step costs as much as stepOverhead bytes, beside its own. The clock is read once for each clockReadSize.
 	stepOverhead, clockReadSize = 256, 16 << 10
+	// LargeValueSize is the size from which the read of one value is long.
+	LargeValueSize = 128 << 10
 )
 
 // getSlots returns the slots of the process, whose cores all nodes and protocols in it share.
@@ -46,6 +48,15 @@ func (t *Task) Step(size int) {
 	if t.unclockedSize += stepOverhead + size; t.unclockedSize >= clockReadSize {
 		t.unclockedSize = 0
 		t.Yield()
+	}
+}
+
+// StartValue precedes the decoding of a value of size bytes, which cannot be divided into steps.
+func (t *Task) StartValue(size int) {
+	if size >= LargeValueSize {
+		t.StartSlice()
+	} else {
+		t.Step(size)
 	}
 }
 

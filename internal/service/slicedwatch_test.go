@@ -1,0 +1,29 @@
+package service_test
+
+import (
+	"testing"
+
+	"github.com/hulvane/epilog/internal/base/testutil"
+	"github.com/hulvane/epilog/internal/base/timeslice/timeslicetest"
+	"github.com/hulvane/epilog/internal/model/block/blocktest"
+	"github.com/hulvane/epilog/internal/service"
+	"github.com/hulvane/epilog/internal/service/servicetest"
+)
+
+func TestOneOfManyLiveWatchesTakesATimeSlice(t *testing.T) {
+	const watchCount = 100
+	node := servicetest.Start(t, servicetest.Options{})
+	var last *service.Watch
+	for range watchCount {
+		opened, err := node.Service.OpenWatch(t.Context(), node.Admin, service.WatchOptions{}, &service.ReadOptions{})
+		testutil.RequireNoError(t, err)
+		defer opened.Close()
+		last = opened
+	}
+	timeslicetest.RequireWaitForSlot(t, "(*Watch).Next", func() {
+		node.CommitOps(blocktest.Put("a", "1"))
+		if _, err := last.Next(t.Context()); err != nil {
+			t.Error(err)
+		}
+	})
+}
