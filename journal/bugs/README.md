@@ -338,6 +338,7 @@ Each entry says who found the bug, how it showed, its cause, its fix and its tes
 - [temporary-puts-restart-rollback](rule-sets/temporary-puts-restart-rollback.md): Small puts restarted the rollback of an expiring feed until it locked the prefix
 - [two-imports-expire-guarded-feed](rule-sets/two-imports-expire-guarded-feed.md): Two writes with a `ttl` emptied a guarded feed
 - [unchanged-since-misses-prefix-deletion](rule-sets/unchanged-since-misses-prefix-deletion.md): `--if-unchanged-since` missed a deletion of the prefix
+- [guard-misses-network-under-numeric-namespace](rule-sets/guard-misses-network-under-numeric-namespace.md): A guard missed the network in `tenant:42:block:0.0.0.0/0`
 
 ## Input files
 
@@ -384,6 +385,8 @@ Each entry says who found the bug, how it showed, its cause, its fix and its tes
 - [watches-of-large-values-exhaust-memory](http-api/watches-of-large-values-exhaust-memory.md): Watches of large values ran a node out of memory
 - [delayed-put-applies-again](http-api/delayed-put-applies-again.md): A delayed put applied again, over a later value
 - [concurrent-scans-starve-replication](http-api/concurrent-scans-starve-replication.md): Concurrent scans stopped a replica's replication, and deposed a leader
+- [stale-node-sends-no-deadline](http-api/stale-node-sends-no-deadline.md): A node with an old state gave a write no deadline
+- [large-gets-starve-replication](http-api/large-gets-starve-replication.md): Concurrent gets of a large value, or many watches, starved replication
 
 ## etcd
 
@@ -434,6 +437,9 @@ Each entry says who found the bug, how it showed, its cause, its fix and its tes
 - [redis-send-buffers](redis/redis-send-buffers.md): The kernel's send buffers of Redis connections were outside the memory budget
 - [redis-write-hides-lost-write](redis/redis-write-hides-lost-write.md): A Redis write hid the loss of an earlier one
 - [redis-writes-fail-only-in-pipeline](redis/redis-writes-fail-only-in-pipeline.md): At a stale site, some Redis writes failed only in a pipeline
+- [redis-multi-loses-del-before-set](redis/redis-multi-loses-del-before-set.md): A `MULTI` block lost a `DEL` before a `SET` of the same key
+- [redis-sadd-during-rollout-blocks-nobody](redis/redis-sadd-during-rollout-blocks-nobody.md): `SADD` of a member that a rollout drops did nothing
+- [redis-expire-gt-shortens-hidden-block](redis/redis-expire-gt-shortens-hidden-block.md): `EXPIRE GT` shortened a temporary value that an entry hid
 
 ## The Go client and embedding
 
@@ -558,6 +564,7 @@ Each entry says who found the bug, how it showed, its cause, its fix and its tes
 - [follower-keeps-removed-authority](operations/follower-keeps-removed-authority.md): A follower kept trusting an authority that had left its file
 - [token-flag-loses-to-variable](operations/token-flag-loses-to-variable.md): `--token` lost to the administrator's file
 - [second-upgrade-skips-site-check](operations/second-upgrade-skips-site-check.md): After going back, a second upgrade skipped the check of the sites
+- [revoked-token-downloads-over-redis-and-etcd](operations/revoked-token-downloads-over-redis-and-etcd.md): A revoked token kept downloading a Redis or etcd response
 
 ## Tests
 
