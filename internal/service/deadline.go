@@ -56,7 +56,8 @@ func (s *Service) writeWithOwnDeadline(ctx context.Context, request txn.Request)
 	}
 	// Nothing was applied. The deadline was the cause if it is from before a restore, a vouch or a long outage.
 	issued, issueErr := s.leader.IssueDeadline(ctx)
-	if issueErr != nil || request.Deadline.Check(issued.History, issued.Elapsed-int64(requestid.AttemptLifetime)) == nil {
+	leaderElapsed := issued.Elapsed - int64(requestid.AttemptLifetime)
+	if issueErr != nil || request.Deadline.Check(issued.History, leaderElapsed) == nil {
 		return result, err
 	}
 	repeated := request

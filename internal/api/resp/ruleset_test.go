@@ -28,7 +28,8 @@ func (f *fixture) publishMembers(ttl time.Duration, isRollout bool, names ...str
 	}
 	request.Ops = append(request.Ops, versions.BuildMarkOp(prefix.Start))
 	if isRollout {
-		_, err := f.Service.AddSites(f.t.Context(), f.Admin, []system.Site{{Name: "edge", Address: "edge.invalid:7000"}})
+		sites := []system.Site{{Name: "edge", Address: "edge.invalid:7000"}}
+		_, err := f.Service.AddSites(f.t.Context(), f.Admin, sites)
 		testutil.RequireNoError(f.t, err)
 		f.Service.SetSite(overlay.Site{Name: "edge", IsNode: true})
 		request.Overlay = &txn.OverlayChange{Action: txn.StartRollout, Selectors: []string{"site=edge"}}
