@@ -32,6 +32,14 @@ func (s *Service) HasDroppedMember(prefix []byte, names [][]byte) (isDropped boo
 	return isDropped
 }
 
+// IsUnderRollout is overlay.Catalog.IsUnderRollout in the local state of any age.
+func (s *Service) IsUnderRollout(key []byte) bool {
+	view := s.store.Acquire()
+	defer view.Release()
+	catalog, err := view.LoadOverlays()
+	return err == nil && catalog.IsUnderRollout(key)
+}
+
 // MeasureHiddenLifetime is MeasureLifetime for the temporary value that the entry of key hides, or 0 without one.
 // The caller must be allowed to read key. It must be called inside Guard.
 func (r *Read) MeasureHiddenLifetime(key []byte) (time.Duration, error) {

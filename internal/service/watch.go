@@ -106,7 +106,12 @@ func (s *Service) OpenWatch(
 		opened.advanceProgress(read.Index, read.Freshness)
 	} else {
 		opened.advanceProgress(0, read.Freshness)
-		if opened.watcher, err = s.store.Watch(options.WatchOptions); err != nil {
+		opened.watcher, err = s.store.Watch(options.WatchOptions)
+		if errors.Is(err, store.ErrCompacted) && s.wasEmptyIndex(ctx, options.FromIndex, options.Range) {
+			options.FromIndex++
+			opened.watcher, err = s.store.Watch(options.WatchOptions)
+		}
+		if err != nil {
 			return nil, convertStoreError(err, options.FromIndex)
 		}
 	}
@@ -119,6 +124,21 @@ func (s *Service) OpenWatch(
 		return nil, budget.ErrPressure
 	}
 	return opened, nil
+}
+
+// wasEmptyIndex is system.IsEmptyIndex in the state at index. The current state records only the newest empty index,
+// and takes the next one just after the first write that ends an idle period.
+func (s *Service) wasEmptyIndex(ctx context.Context, index uint64, keys kv.Range) (isEmpty bool) {
+	view, err := s.store.AcquireAt(ctx, index, keys)
+	if err != nil {
+		return false
+	}
+	defer view.Release()
+	err = view.Guard(func() (err error) {
+		isEmpty, err = system.IsEmptyIndex(view, index)
+		return err
+	})
+	return isEmpty && err == nil
 }
 
 // Close ends the watch. Call it exactly once.

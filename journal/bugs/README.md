@@ -276,6 +276,7 @@ Each entry says who found the bug, how it showed, its cause, its fix and its tes
 - [diff-too-large](rule-sets/diff-too-large.md): `diff` failed with `too_large` where `apply` succeeded
 - [empty-first-apply-leaves-no-mark](rule-sets/empty-first-apply-leaves-no-mark.md): An empty first `apply` did not create its rule set
 - [expiry-restarts-whole-prefix-publication](rule-sets/expiry-restarts-whole-prefix-publication.md): One expiry restarted a publication that replaces every key, and delayed all temporary blocks
+- [finished-rollout-never-becomes-version](rule-sets/finished-rollout-never-becomes-version.md): A large temporary value kept a finished rollout from becoming a version
 - [first-nested-apply-deletes-added-key](rule-sets/first-nested-apply-deletes-added-key.md): The first nested `apply` deleted an added key without asking
 - [first-nested-apply-keeps-feed-keys](rule-sets/first-nested-apply-keeps-feed-keys.md): The first nested `apply` kept the outer feed's keys
 - [freeze-of-empty-prefix-blocks-rollback](rule-sets/freeze-of-empty-prefix-blocks-rollback.md): A freeze of an empty prefix refused an outer rollback
@@ -328,9 +329,11 @@ Each entry says who found the bug, how it showed, its cause, its fix and its tes
 - [rollback-restores-wrong-blocks](rule-sets/rollback-restores-wrong-blocks.md): Undoing `apply --prune` or `del --prefix` lost recent keys and revived a lifted block
 - [rollback-stays-on-feed-with-mixed-delays](rule-sets/rollback-stays-on-feed-with-mixed-delays.md): After a long outage, `--to previous` can stay on a restored feed; fixed by stored-rule-set-facts
 - [rollback-takes-conditional-publication-for-repeat](rule-sets/rollback-takes-conditional-publication-for-repeat.md): A rollback can take a program's conditional publication for a repeat; fixed by stored-rule-set-facts
+- [rollout-ignores-newer-guard](rule-sets/rollout-ignores-newer-guard.md): A guard that was set during a rollout did not stop it
 - [schema-check-stall](rule-sets/schema-check-stall.md): The schema check of one small value stopped all writes
 - [schema-error-memory](rule-sets/schema-error-memory.md): A value that failed its schema exhausted a node's memory
 - [schema-exponent-crash](rule-sets/schema-exponent-crash.md): One number crashed a majority of the voters
+- [single-key-overrides-use-up-records](rule-sets/single-key-overrides-use-up-records.md): One team's overrides of single keys used up the records of the cluster
 - [stage-counts-unobserved-time](rule-sets/stage-counts-unobserved-time.md): A stage passed although its canary, through which the command ran, was dead throughout
 - [stage-misjudges-the-scope-of-a-change](rule-sets/stage-misjudges-the-scope-of-a-change.md): A stage misjudged which keys a version changes, and which sites store them
 - [stage-misjudges-which-sites-are-up](rule-sets/stage-misjudges-which-sites-are-up.md): A stage skipped a site with one replica in maintenance, and missed an outage of 13 s
@@ -391,6 +394,7 @@ Each entry says who found the bug, how it showed, its cause, its fix and its tes
 ## etcd
 
 - [coredns-waits-in-cache-mode](etcd/coredns-waits-in-cache-mode.md): CoreDNS waited for the leader at every query
+- [deletion-of-staged-key-passes-for-change-of-base](etcd/deletion-of-staged-key-passes-for-change-of-base.md): The deletion of a key that only a rollout has gave a wrong revision or count
 - [ended-lease-revives-after-election](etcd/ended-lease-revives-after-election.md): A lease that was reported as ended revived after an election
 - [etcd-calls-without-token-keep-clients-out](etcd/etcd-calls-without-token-keep-clients-out.md): Unfinished etcd calls without a token kept other clients out
 - [etcd-client-loops-on-large-revision](etcd/etcd-client-loops-on-large-revision.md): An etcd client with a 4 MiB limit loops on a larger revision
@@ -415,6 +419,7 @@ Each entry says who found the bug, how it showed, its cause, its fix and its tes
 - [slow-etcd-watches-block-other-tokens](etcd/slow-etcd-watches-block-other-tokens.md): One token's slow etcd watches delayed those of other tokens
 - [surviving-lock-gets-second-holder](etcd/surviving-lock-gets-second-holder.md): After a vouch or a restore, a lock that had survived got a second holder
 - [traefik-keeps-old-route](etcd/traefik-keeps-old-route.md): Traefik with two cache endpoints kept an old route
+- [watch-after-idle-period-is-compacted](etcd/watch-after-idle-period-is-compacted.md): A watch at the revision before the write that ended an idle period was canceled
 
 ## Redis
 

@@ -94,6 +94,9 @@ func TestStageFailsAtACanaryThatDoesNotStoreTheChange(t *testing.T) {
 	}
 	f.RequireSuccess("site", "label", "replica-2", "ring-")
 
+	f.RequireSuccess("guard", "set", "--prefix=waf/", "--require-stages=ring=shops:0s")
+	f.RequireExit(6, "no site of ring=shops stores every changed key", "apply", "--prefix=waf/",
+		f.WriteFile("waf.yaml", "{api: v3, shop/cart: v3}"), "--only=ring=shops")
 	f.RequireSuccess("guard", "set", "--prefix=routes/", "--require-stages=ring=shops:0s")
 	// The other key only gets a deadline.
 	f.RequireSuccess("apply", "--prefix=routes/", f.WriteFile("shop.yaml", "{api: v2, shop/cart: v4}"), stage,

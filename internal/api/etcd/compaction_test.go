@@ -88,3 +88,28 @@ func TestWatchAtTheCurrentRevisionOfACheckpoint(t *testing.T) {
 		t.Errorf("events = %v, expected only the put at revision %d", response.Events, nextWrite)
 	}
 }
+
+func TestWatchAtTheRevisionBeforeTheWriteThatEndsAnIdlePeriod(t *testing.T) {
+	t.Parallel()
+	node := servicetest.Start(t, servicetest.Options{Retention: time.Second})
+	f := startServer(t, node, Config{IsLoopback: true, Mode: Cache})
+	isCompacted := func(index uint64) bool {
+		watcher, err := node.Store.Watch(store.WatchOptions{FromIndex: index})
+		if err == nil {
+			watcher.Close()
+		}
+		return errors.Is(err, store.ErrCompacted)
+	}
+	emptyIndex := node.CommitOps(blocktest.Put("a", "1")) + 1
+	node.WaitUntil("the empty index has left the log", func() bool { return isCompacted(emptyIndex) })
+	writeIndex := node.CommitOps(blocktest.Put("a", "2"))
+	node.WaitUntil("another empty index follows", func() bool { return node.Store.Head().Index > writeIndex })
+
+	response := <-f.newClient("").Watch(f.ctx, "a", clientv3.WithRev(int64(emptyIndex)))
+	if response.Err() != nil && isCompacted(writeIndex) {
+		t.Skip("the write has left the log too, because the host stalled for the whole retention")
+	}
+	if len(response.Events) != 1 || response.Events[0].Kv.ModRevision != int64(writeIndex) {
+		t.Errorf("events = %v, error = %v, expected a put at %d", response.Events, response.Err(), writeIndex)
+	}
+}

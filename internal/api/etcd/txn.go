@@ -213,7 +213,23 @@ func (c *call) describeCommit(request *pb.TxnRequest, summary *txnSummary, resul
 		return nil, fmt.Errorf("the comparisons yield %t at this node, but %t at the leader", response.Succeeded,
 			!result.ConditionFailed)
 	}
+	if err == nil && result.Modified && response.Header.Revision < int64(result.Index) {
+		// It has deleted only keys that a rollout stages, which the base lacks.
+		setHeaders(response, c.server.newHeader(result.Index))
+	}
 	return response, err
+}
+
+// setHeaders gives header to response, and to its deletions at any depth.
+func setHeaders(response *pb.TxnResponse, header *pb.ResponseHeader) {
+	response.Header = header
+	for _, op := range response.Responses {
+		if deletion := op.GetResponseDeleteRange(); deletion != nil {
+			deletion.Header = header
+		} else if nested := op.GetResponseTxn(); nested != nil {
+			setHeaders(nested, header)
+		}
+	}
 }
 
 func selectBranch(request *pb.TxnRequest, succeeded bool) []*pb.RequestOp {

@@ -280,9 +280,10 @@ func (s *session) waitForLocalApply() {
 
 // countChangedKeys resolves the deferred counts of plan, from the state just before result.
 func (s *session) countChangedKeys(plan *writePlan, result txn.Result) error {
-	// A transaction of deletes modifies the store exactly if one of its keys existed.
+	// A transaction of deletes modifies the store exactly if one of its keys existed, or a rollout staged one.
 	ops := plan.request.Ops
-	if len(plan.deferredCounts) == 0 || !result.Modified || len(ops) == 1 && ops[0].Kind == kv.Delete {
+	isPlainDelete := len(ops) == 1 && ops[0].Kind == kv.Delete && !s.server.service.IsUnderRollout(ops[0].Key)
+	if len(plan.deferredCounts) == 0 || !result.Modified || isPlainDelete {
 		return plan.resolveCounts(func([]byte) (bool, error) { return result.Modified, nil })
 	}
 	s.waitForLocalApply()

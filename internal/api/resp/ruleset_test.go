@@ -73,6 +73,17 @@ func TestSetAddKeepsAMemberThatARolloutDrops(t *testing.T) {
 	c.runScript("MGET block/a block/b block/c block/d block/new => *[feed feed feed $-1 1]")
 }
 
+func TestDeletionCountsOnlyKeysOfTheBaseInAnyBatch(t *testing.T) {
+	f := startFixture(t, Config{})
+	f.publishMembers(0, false, "kept", "old")
+	f.publishMembers(0, true, "a", "b", "c", "d", "kept", "old")
+	c := f.connect()
+	c.runScript(authenticate)
+	c.runScript("DEL block/a => :0\nSREM block b => :0\nDEL block/old => :1")
+	c.runPipeline("DEL block/c => :0\nSREM block d => :0")
+	c.runScript("SMEMBERS block => *[kept]")
+}
+
 func TestExpireIfLaterNeverShortensAHiddenValue(t *testing.T) {
 	f := startFixture(t, Config{})
 	c := f.connect()

@@ -165,6 +165,13 @@ func (r *Rule) buildFreezeError(state kv.Reader) error {
 	return errcode.New(errcode.GuardFailed, "prefix %q is frozen (reason: %.1000q)", r.Keys.Start, freeze.Reason)
 }
 
+// SelectNewerGuards returns those of rules whose guard was set after index.
+func (rules Rules) SelectNewerGuards(index uint64) Rules {
+	return slices.DeleteFunc(slices.Clone(rules), func(rule *Rule) bool {
+		return rule.guard == nil || rule.guard.modIndex <= index
+	})
+}
+
 // GetRequiredStages returns the system.Guard.RequireStages of r, or "".
 func (r *Rule) GetRequiredStages() string {
 	if r.guard == nil {

@@ -64,6 +64,8 @@ type Change struct {
 	Audit []system.AuditChange
 	// Notices holds sentences for the user.
 	Notices []string
+	// IsExtension is set for a finish, and for a promotion that adds a stage.
+	IsExtension bool
 	// records holds the new records. Their indexes, times and deadlines are known only at the commit.
 	records []system.Overlay
 }

@@ -145,7 +145,7 @@ func (in *Input) ChangeRollout() (change Change, err error) {
 	case request.Action == txn.FinishRollout:
 		change.addEnd(overlay, system.OverlayFinished, end)
 		change.records[0].Rollout.Hiding = in.findRolloutHiding(overlay)
-		err = in.checkExtension(&change.records[0])
+		change.IsExtension, err = true, in.checkExtension(&change.records[0])
 	default:
 		return in.promoteRollout(overlay)
 	}
@@ -168,6 +168,7 @@ func (in *Input) promoteRollout(current *system.Overlay) (change Change, err err
 	}
 	change.addRecord(overlay, "rollout promote", fmt.Sprintf("id=%d only=%s revert_after=%v",
 		overlay.Rollout.GetID(), formatSelectors(added), overlay.Rollout.RevertAfter))
+	change.IsExtension = true
 	return change, cmp.Or(in.checkExtension(&overlay), change.checkSize())
 }
 
@@ -226,8 +227,19 @@ func (in *Input) CompleteRollout(id system.OverlayID) (resolution *policy.Resolu
 		return nil, change, newConflict("the rollout of prefix %q has ended", in.Request.Publication.Prefix)
 	}
 	overlay := copyRollout(in.Overlays[index])
+	resolution, err = in.ResolveVersion(&overlay)
+	if err != nil {
+		return nil, change, err
+	}
+	overlay.State, overlay.Rollout.Summary = system.OverlayApplied, *resolution.Outcome.Summary
+	change.addRecord(overlay, "", "") // The audit has the apply.
+	return resolution, change, nil
+}
+
+// ResolveVersion returns what making the rollout of overlay an applied version would do to the base.
+func (in *Input) ResolveVersion(overlay *system.Overlay) (*policy.Resolution, error) {
 	changes := func(yield func(kv.Op) bool) {
-		for entry := range in.State.Scan(kv.System, id.BuildEntryRange(kv.Range{})) {
+		for entry := range in.State.Scan(kv.System, overlay.ID.BuildEntryRange(kv.Range{})) {
 			userOp := system.DecodeOverlayEntry(&entry)
 			if IsDropped(&userOp) {
 				userOp = kv.Op{Kind: kv.Delete, Key: userOp.Key}
@@ -237,11 +249,5 @@ func (in *Input) CompleteRollout(id system.OverlayID) (resolution *policy.Resolu
 			}
 		}
 	}
-	resolution, err = policy.ResolveRollout(in.State, bytes.Clone(overlay.Prefix), overlay.Rollout, changes, in.Time)
-	if err != nil {
-		return nil, change, err
-	}
-	overlay.State, overlay.Rollout.Summary = system.OverlayApplied, *resolution.Outcome.Summary
-	change.addRecord(overlay, "", "") // The audit has the apply.
-	return resolution, change, nil
+	return policy.ResolveRollout(in.State, bytes.Clone(overlay.Prefix), overlay.Rollout, changes, in.Time)
 }

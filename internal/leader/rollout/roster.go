@@ -18,17 +18,22 @@ type Roster struct {
 	changeIndexes map[string]uint64
 	// scopes holds, by site, the keys that it stores, unless those are all.
 	scopes map[string]system.PrefixSet
+	// followerEntries holds, by site of only followers, the name of its roster entry.
+	followerEntries map[string]string
 }
 
 // LoadRoster reads the roster of state.
 func LoadRoster(state kv.Reader) (*Roster, error) {
 	labels, err := system.ListSiteLabels(state)
 	roster := &Roster{names: slices.Sorted(maps.Keys(labels)), labels: labels, changeIndexes: map[string]uint64{}}
-	roster.scopes = map[string]system.PrefixSet{}
+	roster.scopes, roster.followerEntries = map[string]system.PrefixSet{}, map[string]string{}
 	for item := range state.Scan(kv.System, system.Sites.Range()) {
 		entry, _ := system.Sites.Decode(item) // ListSiteLabels has returned the error.
 		name := entry.GetSiteName()
 		roster.changeIndexes[name] = max(roster.changeIndexes[name], item.ModIndex)
+		if entry.IsFollower && !entry.Retired {
+			roster.followerEntries[name] = entry.Name
+		}
 		if len(entry.Prefixes) > 0 && !entry.Retired {
 			roster.scopes[name] = system.NewPrefixSet(entry.Prefixes)
 		}

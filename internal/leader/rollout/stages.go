@@ -3,6 +3,7 @@ package rollout
 import (
 	"cmp"
 	"slices"
+	"sync"
 	"time"
 
 	"github.com/hulvane/epilog/internal/leader/policy"
@@ -103,13 +104,35 @@ func (in *Input) checkPlannedStages(staged stagedKeys) error {
 
 // checkScopes refuses a required stage that could not test a change, because none of its sites stores all of it.
 func (in *Input) checkScopes(required []system.Stage, isChanged func(keys kv.Range) bool) error {
-	storesChange := func(site string) bool { return in.Roster.StoresChange(site, isChanged) }
+	getJoinPrefixes := sync.OnceValue(func() map[string][]string { return listJoinPrefixes(in.State) })
+	storesChange := func(site string) bool {
+		if !in.Roster.StoresChange(site, isChanged) {
+			return false
+		}
+		entryName, hasOnlyFollowers := in.Roster.followerEntries[site]
+		if !hasOnlyFollowers {
+			return true
+		}
+		joinPrefixes := slices.Concat(getJoinPrefixes()[site], getJoinPrefixes()[entryName])
+		return CoversChange(system.NewPrefixSet(joinPrefixes), isChanged)
+	}
 	for _, stage := range required {
 		if sites := in.Roster.ListSites(stage.Selector); len(sites) > 0 && !slices.ContainsFunc(sites, storesChange) {
 			return errcode.New(errcode.GuardFailed, "no site of %s stores every changed key", stage.Selector)
 		}
 	}
 	return nil
+}
+
+// listJoinPrefixes returns, by system.Token.Join, the prefixes that those tokens together let followers store.
+func listJoinPrefixes(state kv.Reader) map[string][]string {
+	prefixes := map[string][]string{}
+	for item := range state.Scan(kv.System, system.Tokens.Range()) {
+		if token, err := system.Tokens.Decode(item); err == nil && token.Join != "" {
+			prefixes[token.Join] = append(prefixes[token.Join], system.NewPrefixSet(token.JoinPrefixes).Prefixes...)
+		}
+	}
+	return prefixes
 }
 
 // checkStages compares sites, not selectors, so a rollout may take smaller steps than required. Until all sites of a

@@ -43,10 +43,23 @@ func (in *Input) FollowWrite(submitted, resolved *writeset.Set) (pointOps, range
 				if dropped := buildDroppedOp(next, op.Key, in.Time); !isSameChange(&dropped, &staged) {
 					pointOps = append(kv.GrowOps(pointOps, 1), overlay.ID.BuildEntryOp(&dropped))
 				}
+			} else if err := checkHiding(next, op.Key, &staged); err != nil {
+				return nil, nil, err
 			}
 		}
 	}
 	return pointOps, rangeOps, in.checkEntryFreezes(rollouts, kv.ConcatOps(pointOps, rangeOps))
+}
+
+// checkHiding refuses a temporary value of key in state that the staged entry could not hide. Without that, the
+// finished rollout could not become a version for as long as that value lives.
+func checkHiding(state kv.Reader, key []byte, staged *kv.Op) error {
+	stored, err := versions.LoadValues(state, key)
+	if err != nil {
+		return err
+	}
+	finished := versions.CombineValues(new(versions.BuildItem(staged)), stored.GetTemporary(), true)
+	return finished.CheckHiddenSize(key)
 }
 
 // checkEntryFreezes refuses ops if they change an entry of overlays for a frozen key.

@@ -69,7 +69,9 @@ func (e *Evaluation) decideOverlayRequest(state kv.Reader) (isDecided bool) {
 		e.refusal = e.decideCompletion(input)
 		return true
 	case request.Overlay.NamesRollout():
-		e.overlayChange, err = input.ChangeRollout()
+		if e.overlayChange, err = input.ChangeRollout(); err == nil && e.overlayChange.IsExtension {
+			err = e.checkNewerGuards(input)
+		}
 	case request.HasOverlayAction(txn.ChangeOverride):
 		err = e.decideOverrides(input)
 	default:
@@ -111,6 +113,20 @@ func (e *Evaluation) decideStart(input *rollout.Input) error {
 	e.resolution = &policy.Resolution{Outcome: e.resolution.Outcome} // Its operations would double the memory.
 	e.adoptEntryOps()
 	return err
+}
+
+// checkNewerGuards judges a rollout that is about to reach further sites by the guards that its start has not met.
+func (e *Evaluation) checkNewerGuards(input *rollout.Input) error {
+	rules := e.thenRules.SelectNewerGuards(input.Request.Overlay.RolloutID)
+	if len(rules) == 0 || input.Request.Override {
+		return nil
+	}
+	resolution, err := input.ResolveVersion(input.Overlays[0])
+	if err != nil {
+		return err
+	}
+	writes := writeset.New(resolution.Ops)
+	return e.checkRules(input.State, rules.Match(writes).BindPublication(resolution, writes, e.writer.Admin), writes)
 }
 
 func (e *Evaluation) decideOverrides(input *rollout.Input) error {

@@ -92,6 +92,15 @@ func (v *Values) PutValue(item *kv.Item) Values {
 	return Values{Visible: item}
 }
 
+// CheckHiddenSize refuses v, the next Values of key, if expiry would have to reveal over MaxRevealedSize.
+func (v *Values) CheckHiddenSize(key []byte) error {
+	if v.Hidden != nil && v.Visible.ExpiresAt != 0 && len(v.Hidden.Value) > MaxRevealedSize {
+		return errcode.New(errcode.TooLarge, "an expiring value would hide a value of %d bytes in key %.200q, "+
+			"over the limit of %d; delete the key first", len(v.Hidden.Value), key, MaxRevealedSize)
+	}
+	return nil
+}
+
 // LoadValues returns the Values of key.
 func LoadValues(state kv.Reader, key []byte) (Values, error) {
 	hidden, hiddenErr := HiddenValues.LoadValue(state, key)
@@ -180,9 +189,8 @@ func BuildPutOp(key []byte, item *kv.Item) kv.Op {
 
 // AppendRecordOp appends the operations, if any, that change the records of key from those of stored to those of next.
 func AppendRecordOp(ops []kv.Op, key []byte, stored, next *Values) ([]kv.Op, error) {
-	if next.Hidden != nil && next.Visible.ExpiresAt != 0 && len(next.Hidden.Value) > MaxRevealedSize {
-		return nil, errcode.New(errcode.TooLarge, "an expiring value would hide a value of %d bytes in key %.200q, "+
-			"over the limit of %d; delete the key first", len(next.Hidden.Value), key, MaxRevealedSize)
+	if err := next.CheckHiddenSize(key); err != nil {
+		return nil, err
 	}
 	ops = HiddenValues.AppendOp(ops, key, stored.Hidden, next.Hidden)
 	return RemovedValues.AppendOp(ops, key, stored.Removed, next.Removed), nil

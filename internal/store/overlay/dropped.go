@@ -21,3 +21,9 @@ func (c *Catalog) IsDroppedByRollout(view View, key []byte) bool {
 		return found && !isTemporary(&base)
 	})
 }
+
+// IsUnderRollout reports whether key has the prefix of a rollout in progress, whoever sees that.
+func (c *Catalog) IsUnderRollout(key []byte) bool {
+	isRollout := func(candidate *layer) bool { return candidate.isRollout }
+	return !c.IsEmpty() && slices.ContainsFunc(c.live.findLayers(key), isRollout)
+}

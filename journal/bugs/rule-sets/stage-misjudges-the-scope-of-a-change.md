@@ -8,7 +8,7 @@
 
 **Fix.** A key is changed if its staged bytes differ from those of the entry of the base. The evidence, the wait and the guard all use that. A wait compares the prefixes that followers report with those keys. A witness stores all of them, and the check gets each site that stores any staged key.
 
-**Cost.** Where a site stores a part of a renewed feed, each review looks up the staged keys outside that part until one differs. The guard still knows only the prefixes of a site, not the tokens of its followers.
+**Cost.** Where a site stores a part of a renewed feed, each review looks up the staged keys outside that part until one differs. The guard cannot see followers, so it reads the join tokens when it meets a site that has no replica.
 
 **Test.** `TestStageFailsAtACanaryThatDoesNotStoreTheChange`, `TestStageNeedsNoEvidenceForAKeyThatOnlyGetsANewDeadline`, and three rows of `TestDriverFinishesOnlyAHealthyRollout`.
 
