@@ -2,7 +2,7 @@
 """With an unedited epilog.yaml, a copy of the only voter on another host forms a second cluster without a confirmation.
 
 For a drill, r3 is isolated, and a snapshot of the voter's volume starts beside it. The copy keeps its `address`, which its host does
-not have; `--listen` stands for that host's interface. It elects itself and acknowledges writes, and r3 serves them.
+not have; `--listen` stands for that host's interface. It elects itself and acknowledges writes.
 Expected: the copy commits nothing. --control sets the copy's `address` to its host. Needs loop devices, fsfreeze and nft.
 """
 import time

@@ -12,7 +12,7 @@ def find_violation(cluster):
     cluster.deployment.start_node("voter-1")
     if not wait_until(lambda: cluster.deployment.try_write("voter-1"), 30):
         raise SetupError("the voter did not restart")
-    token = cluster.create_token("contractor", "--read", "routes/", "--expires", "1h")
+    token = cluster.create_token("contractor", "--read", "routes/", "--expires-in", "1h")
 
     def has_status(expected_status):
         cluster.put_value("routes/api", "pool-a")

@@ -1,8 +1,8 @@
 #!/usr/bin/env python3
 """A drill restores the production voter's bundle on a host that has its address, but cannot reach production.
 
-When the host becomes reachable, production takes the drill's state, and loses its later writes.
-`--listen` stands for the interface of that host. Expected: a cluster that has a leader keeps its state. --control stays isolated.
+When the host becomes reachable, production's leader gives way to the drill's history.
+`--listen` stands for the interface of that host. Expected: a cluster that has a leader keeps its state, and accepts writes. --control stays isolated.
 """
 import shutil
 import subprocess
@@ -31,8 +31,9 @@ def check_drill(fleet):
     time.sleep(1)
     if not IS_CONTROL:
         fleet.clear_filter()
-    if wait_until(lambda: fleet.read_key("site-1", "after-backup")[0] == 404, 30):
-        return "a production site has switched to the drill's state, and lacks an acknowledged write"
+    time.sleep(10)
+    if not wait_until(lambda: fleet.try_write("voter-1") and fleet.read_key("site-1", "after-backup")[0] == 200, 15):
+        return "production refuses writes, or has lost an acknowledged one"
 
 
 run_scenario(check_drill, voter_count=1, site_count=1)

@@ -7,7 +7,7 @@ Expected: writes continue after the upgrade, or the upgrade is refused while the
 """
 import os
 
-from lib.fleet import IS_CONTROL, get_bundle_directory, print_client, report_result, require_setup, set_address, start_fleet, start_node, stop_node
+from lib.fleet import IS_CONTROL, get_bundle_directory, print_client, report_result, require_client, require_setup, set_address, start_fleet, start_node, stop_node
 from lib.mixed_fleet import RELEASED_BINARY
 from lib.namespace_cluster import enter_namespace, wait_until
 
@@ -23,8 +23,13 @@ with start_fleet(1, 1) as deployment:
     stop_node(deployment, "r1")
     start_node(deployment, "r1")
     require_setup(wait_until(lambda: deployment.try_write("r1"), 30), "writes did not resume after the upgrade of r1")
-    print_client(deployment, "v1", "voter", "--config", get_bundle_directory(deployment, "v1") / "epilog.yaml",
-                 "--data-dir", deployment.directory / "v1", "--check")
+    paths = ["--config", get_bundle_directory(deployment, "v1") / "epilog.yaml", "--data-dir", deployment.directory / "v1"]
+    check = print_client(deployment, "v1", "voter", *paths, "--check")
+    if check.returncode != 0:  # Ported: the upgrade follows a refusal that names its step.
+        require_setup(not IS_CONTROL and "member confirm-move" in check.stderr, "the check has failed for another reason")
+        require_setup(deployment.try_write("r1"), "the previous program no longer serves")
+        require_client(deployment, "v1", "member", "confirm-move", *paths)
+        require_client(deployment, "v1", "voter", *paths, "--check")
     stop_node(deployment, "v1")
     start_node(deployment, "v1")
     is_writable = wait_until(lambda: deployment.try_write("r1"), 30)

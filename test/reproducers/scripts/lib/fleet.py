@@ -1,6 +1,5 @@
 """Shared set-up of the reproducers of clones, clocks, delayed writes, leases and memory limits."""
 
-import base64
 import contextlib
 import json
 import os
@@ -167,26 +166,6 @@ def get_value(deployment, name, key, query=""):
     return body.decode() if status == 200 else None if status == 404 else f"error {status}: {body.decode().strip()[:200]}"
 
 
-def build_etcdctl_command(deployment, name, *arguments, token=None):
-    return ["etcdctl", "--endpoints", get_etcd_address(deployment, name), "--user", "epilog", "--password", token or deployment.token,
-            *map(str, arguments)]
-
-
-def run_etcdctl(deployment, name, *arguments, token=None):
-    return subprocess.run(build_etcdctl_command(deployment, name, *arguments, token=token), capture_output=True, text=True, timeout=60)
-
-
-def require_etcdctl(deployment, name, *arguments, token=None):
-    result = run_etcdctl(deployment, name, *arguments, token=token)
-    require_setup(result.returncode == 0, f"etcdctl {arguments}: {result.stderr}")
-    return result.stdout
-
-
-def grant_lease(deployment, name, ttl_seconds, token=None):
-    """Returns the lease's ID in hexadecimal."""
-    return require_etcdctl(deployment, name, "lease", "grant", ttl_seconds, token=token).split()[1]
-
-
 def create_disk(deployment, name):
     """Puts the voter's data directory and witness on an ext4 image of its own. Call it before the first start."""
     image, mount_point = deployment.directory / f"{name}.image", deployment.directory / f"{name}.disk"
@@ -225,10 +204,6 @@ def drop_packets(first_network, second_network):
 
 def restore_network():
     run_shell("nft delete table ip faults")
-
-
-def encode_base64(text):
-    return base64.b64encode(text.encode()).decode()
 
 
 @contextlib.contextmanager
