@@ -131,7 +131,8 @@ func (d *Driver) runStage(ctx context.Context, stageIndex int) error {
 		if err := d.checkStage(ctx, monitor, duration); err != nil {
 			return err
 		}
-		if duration, monitor.unobservedDuration = min(duration, monitor.unobservedDuration), 0; duration == 0 {
+		var isExtended bool
+		if duration, isExtended = monitor.takeExtension(stage.Duration); !isExtended {
 			d.ReportProgress("%s: passed", label)
 			return nil
 		}

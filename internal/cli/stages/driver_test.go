@@ -33,6 +33,8 @@ type faults struct {
 	excusedOutages map[string]period
 	// canaryRestartTime, unless 0, is when the process of ring=canary starts anew.
 	canaryRestartTime time.Duration
+	// From snapshotTime on, unless that is 0, the node lacks the log of earlier times.
+	snapshotTime time.Duration
 	// These are as in client.WaitResult.
 	incompleteSites, unaffectedSites []string
 	// loadDuration is how long the first wait takes, and checkDuration each check.
@@ -138,6 +140,9 @@ func (c *fakeCluster) FetchRollout(context.Context) (client.Rollout, error) {
 func (c *fakeCluster) FetchEvidence(ctx context.Context, sinceIndex uint64) (client.Rollout, uint64, error) {
 	rollout, err := c.FetchRollout(ctx)
 	elapsed := time.Since(c.startTime)
+	if sinceIndex != 0 && time.Duration(sinceIndex) < c.snapshotTime && c.snapshotTime <= elapsed {
+		return client.Rollout{}, 0, errcode.New(client.Compacted, "the index is older than the log")
+	}
 	wasOverridden := sinceIndex != 0 && time.Duration(sinceIndex) < c.canaryOverridden.end &&
 		c.canaryOverridden.start <= elapsed
 	if wasOverridden || rollout.Overridden != nil {
@@ -220,6 +225,8 @@ func TestDriverFinishesOnlyAHealthyRollout(t *testing.T) {
 		{"election", faults{noQuorum: period{minute, minute + 8*second}}, onTime, ""},
 		{"long election", faults{noQuorum: period{minute, minute + 20*second}},
 			"5m21s region=europe, 15m21s finished by driver", ""},
+		{"failover to a node without the log", faults{snapshotTime: 62 * second},
+			"10m0s region=europe, 20m0s finished by driver", ""},
 		{"quick restart of the canary", faults{
 			canaryCutOff: period{minute, minute + 5*second}, canaryRestartTime: minute + 4*second,
 		}, onTime, ""},

@@ -56,6 +56,8 @@ type stageMonitor struct {
 	// reviewTime is when the last review ended. unobservedDuration sums the intervals of over maxSiteDelay without one.
 	reviewTime         time.Time
 	unobservedDuration time.Duration
+	// hasEvidenceGap is set if the evidence misses some commits, so that the whole stage must be repeated.
+	hasEvidenceGap bool
 	// subject is read by the check.
 	subject atomic.Pointer[Subject]
 }
@@ -108,6 +110,16 @@ func (m *stageMonitor) reviewUntil(ctx context.Context, hasEnded <-chan struct{}
 		m.reviewTime = time.Now()
 	}
 	return nil
+}
+
+// takeExtension returns how much longer a stage of duration must last, because of what the reviews have missed.
+func (m *stageMonitor) takeExtension(duration time.Duration) (extension time.Duration, isExtended bool) {
+	extension, isExtended = min(duration, m.unobservedDuration), m.unobservedDuration > 0
+	if m.hasEvidenceGap {
+		extension, isExtended = duration, true
+	}
+	m.unobservedDuration, m.hasEvidenceGap = 0, false
+	return extension, isExtended
 }
 
 // confirmSites waits until enough sites have index, and returns the witnesses among them, of which there is at least
@@ -208,6 +220,11 @@ func (m *stageMonitor) fetchEvidence(ctx context.Context) error {
 	m.evidenceTime = time.Now()
 	index, err := retryCall(ctx, m.driver.RevertAfter, func(ctx context.Context) (index uint64, err error) {
 		m.rollout, index, err = m.driver.Cluster.FetchEvidence(ctx, m.evidenceIndex)
+		if client.CodeOf(err) == client.Compacted {
+			// The node, as one that has just loaded a snapshot, cannot tell whether a commit has hidden the change.
+			m.hasEvidenceGap = true
+			m.rollout, index, err = m.driver.Cluster.FetchEvidence(ctx, 0)
+		}
 		return index, err
 	})
 	switch m.evidenceIndex = index; {

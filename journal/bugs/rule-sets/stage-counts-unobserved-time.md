@@ -13,3 +13,5 @@
 **Test.** The rows "long election" and "canary is down while the cluster is lost" of `TestDriverFinishesOnlyAHealthyRollout`. The first expected the stage to end on time.
 
 **Wrong guesses and rejected options.** Failing the stage at each such interval would abort healthy rollouts whenever the command's node restarts. Start times are only compared for equality, so no clock needs to be right.
+
+**The same kind.** A failover to a node that had just loaded a snapshot aborted a healthy stage, because that node lacked the commits since the last evidence. The stage is now repeated instead. The row "failover to a node without the log" tests it.
