@@ -15,6 +15,7 @@ entries cite, and `reports/` the full output of their runs.
 - [release-3-comparison](release-3-comparison.md): The third release against both earlier ones and a baseline
 - [release-3-second-comparison](release-3-second-comparison.md): Its final commit against the first release, the first baseline and 08c27fa
 - [correctness-cost](correctness-cost.md): What the bug fixes since the third release cost
+- [cost-of-fixes-since-40c47cac](cost-of-fixes-since-40c47cac.md): What the fixes since 40c47cac cost
 - [full-fleet](full-fleet.md): The first runs on 1,014 nodes
 - [full-fleet-second-run](full-fleet-second-run.md): The second run on a full fleet, with 901 replicas
 - [full-fleet-third-run](full-fleet-third-run.md): The first full run that passed, and the hosts that set its tail
