@@ -11,7 +11,7 @@ import (
 )
 
 func TestOneOfManyLiveWatchesTakesATimeSlice(t *testing.T) {
-	const watchCount = 100
+	const watchCount, commitCount = 100, 16
 	node := servicetest.Start(t, servicetest.Options{})
 	var last *service.Watch
 	for range watchCount {
@@ -21,7 +21,9 @@ func TestOneOfManyLiveWatchesTakesATimeSlice(t *testing.T) {
 		last = opened
 	}
 	timeslicetest.RequireWaitForSlot(t, "(*Watch).Next", func() {
-		node.CommitOps(blocktest.Put("a", "1"))
+		for range commitCount {
+			node.CommitOps(blocktest.Put("a", "1"))
+		}
 		if _, err := last.Next(t.Context()); err != nil {
 			t.Error(err)
 		}

@@ -158,7 +158,7 @@ func (w *Watch) Next(ctx context.Context) ([]watch.Event, error) {
 	waitContext, cancel := context.WithTimeout(ctx, apitypes.WatchProgressInterval)
 	defer cancel()
 	events, progressIndex, storeErr := w.waitForEvents(ctx, waitContext)
-	if len(events) > 0 && w.service.watchCount.Load() > maxUnslicedWatchCount {
+	if len(events) >= minSlicedEventCount && w.service.watchCount.Load() > maxUnslicedWatchCount {
 		w.task.StartSlice()
 	}
 	if err := ctx.Err(); err != nil {
@@ -208,9 +208,9 @@ func (w *Watch) advanceProgress(index uint64, node Freshness) {
 // maxLiveWatchLag is a second of the rated load. A watch that is further behind replays the log, which is a long read.
 const maxLiveWatchLag = 3000
 
-// maxUnslicedWatchCount is the number of watches that may all run at once. One block can wake every watch, so more of
-// them take turns, and each then sends more events at a time.
-const maxUnslicedWatchCount = 32
+// One block can wake every watch, so over maxUnslicedWatchCount of them take turns. A batch of fewer than
+// minSlicedEventCount events costs less than its turn would. If such batches fill the cores, the next ones are larger.
+const maxUnslicedWatchCount, minSlicedEventCount = 32, 8
 
 func (w *Watch) waitForEvents(ctx, waitContext context.Context) ([]watch.Event, uint64, error) {
 	if w.watcher != nil {
