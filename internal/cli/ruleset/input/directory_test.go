@@ -67,7 +67,7 @@ func TestScanReportsKeysWithTwoValues(t *testing.T) {
 	var notices []string
 	source, _ := OpenSource(".", nil, Options{Notify: func(notice string) { notices = append(notices, notice) }})
 	testutil.RequireNoError(t, source.Scan(func(Entry) error { return nil }))
-	const expected = "[c.yaml: line 2: duplicate key, also on line 3 of a.yaml with another value or expiry; " +
+	const expected = "[c.yaml: line 2: duplicate key, also on line 3 of a.yaml with another value; " +
 		"the last wins (and 1 more like it)]"
 	if fmt.Sprint(notices) != expected {
 		t.Errorf("notices = %v, expected %s", notices, expected)

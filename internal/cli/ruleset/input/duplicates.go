@@ -4,11 +4,12 @@ import (
 	"fmt"
 	"hash/maphash"
 	"slices"
+	"time"
 
 	"github.com/hulvane/epilog/internal/cli/textfile"
 )
 
-// duplicateFinder finds the keys that a stream gives two values or expiries. The stream may be larger
+// duplicateFinder finds the keys that a stream gives two values. The stream may be larger
 // than memory, so it keeps 16 bytes for each entry and no text, and it names lines instead of keys.
 type duplicateFinder struct {
 	seed maphash.Seed
@@ -17,25 +18,63 @@ type duplicateFinder struct {
 	// A position numbers the lines of all files in sequence. fileOffsets holds the position before each file.
 	fileOffsets []uint32
 	maxPosition uint32
+	// now is the time from which lifetimes count. firstLifetime is that of the first entry.
+	now           time.Time
+	firstLifetime time.Duration
+	// latest is indexed by keyHash. It is nil while all entries have one lifetime, so that none can shorten another.
+	latest map[uint64]latestValue
+}
+
+// latestValue is the last value of a key, and the longest lifetime that the key has had with it.
+type latestValue struct {
+	valueHash uint32
+	// lifetime is in nanoseconds, and exact to 6 ms in a day.
+	lifetime float32
 }
 
 type entryDigest struct {
-	keyHash               uint64
-	contentHash, position uint32
+	keyHash             uint64
+	valueHash, position uint32
 }
 
-// addEntry must be called with the files in order.
-func (f *duplicateFinder) addEntry(entry Entry, at location) {
+// addEntry must be called with the files in order. It returns false for an entry that must be left out,
+// because it repeats the value of its key with an earlier expiry.
+func (f *duplicateFinder) addEntry(entry Entry, at location) (isKept bool) {
+	lifetime := computeLifetime(&entry, f.now)
+	if len(f.fileOffsets) == 0 {
+		f.firstLifetime = lifetime
+	} else if f.latest == nil && lifetime != f.firstLifetime {
+		f.indexDigests()
+	}
 	for len(f.fileOffsets) <= at.file {
 		f.fileOffsets = append(f.fileOffsets, f.maxPosition)
 	}
 	digest := entryDigest{
-		keyHash: maphash.String(f.seed, entry.Key), contentHash: uint32(maphash.Comparable(f.seed, entry)),
+		keyHash: maphash.String(f.seed, entry.Key), valueHash: uint32(maphash.String(f.seed, entry.Value)),
 		position: f.fileOffsets[at.file] + uint32(at.line),
+	}
+	if f.latest != nil {
+		added := latestValue{digest.valueHash, float32(lifetime)}
+		if last, found := f.latest[digest.keyHash]; found && last.valueHash == added.valueHash &&
+			last.lifetime > added.lifetime {
+			return false
+		}
+		f.latest[digest.keyHash] = added
 	}
 	f.maxPosition = max(f.maxPosition, digest.position)
 	partition := &f.partitions[digest.keyHash>>56]
 	*partition = append(*partition, digest)
+	return true
+}
+
+// indexDigests fills latest from the entries so far, which all have firstLifetime.
+func (f *duplicateFinder) indexDigests() {
+	f.latest = map[uint64]latestValue{}
+	for _, digests := range f.partitions {
+		for _, digest := range digests {
+			f.latest[digest.keyHash] = latestValue{digest.valueHash, float32(f.firstLifetime)}
+		}
+	}
 }
 
 // describeReplacements returns the notice of the entries that replaced a different one. Its count may be 0.
@@ -48,7 +87,7 @@ func (f *duplicateFinder) describeReplacements(paths []string) (result notice) {
 			last, isRepeated := lastByKeyHash[later.keyHash]
 			lastByKeyHash[later.keyHash] = int32(i)
 			earlier := digests[last]
-			if !isRepeated || earlier.contentHash == later.contentHash {
+			if !isRepeated || earlier.valueHash == later.valueHash {
 				continue
 			}
 			if result.count++; result.count == 1 || later.position < replacement {
@@ -58,7 +97,7 @@ func (f *duplicateFinder) describeReplacements(paths []string) (result notice) {
 	}
 	if result.count > 0 {
 		earlier, later := f.findLocation(replaced), f.findLocation(replacement)
-		result.text = fmt.Sprintf("%s: line %d: duplicate key, also on %s with another value or expiry; the last wins",
+		result.text = fmt.Sprintf("%s: line %d: duplicate key, also on %s with another value; the last wins",
 			describePath(paths[later.file]), later.line, earlier.describeFrom(later, paths))
 	}
 	return result

@@ -99,6 +99,8 @@ type parser struct {
 	isACL bool
 	// addressRules are the ranges and networks that checkAddressRules has yet to compare.
 	addressRules []addressRule
+	// rangeRows are the rows with a last column, which wait for that comparison.
+	rangeRows []rangeRow
 	// keylessErr refuses the first skipped record without a key, unless hasKeyedRecord is set in the end.
 	keylessErr     error
 	hasKeyedRecord bool
@@ -109,7 +111,7 @@ func (p *parser) finishFile() error {
 	if p.keylessErr != nil && !p.hasKeyedRecord {
 		return p.keylessErr
 	}
-	if err := p.checkAddressRules(); err != nil {
+	if err := p.finishAddressRules(); err != nil {
 		return err
 	}
 	return p.flushList()

@@ -42,6 +42,8 @@ type haproxyFile struct {
 	// fallbackLine is the first with an IPv6 network around ipv4MappedRange.
 	plainIPv4Line, mappedIPv4Line, fallbackLine int
 	hasIPv4Default                              bool
+	// keepsTrailingSpace is set for an ACL file whose patterns are text.
+	keepsTrailingSpace bool
 }
 
 // parseHAProxyMap reads lines of a key, white space and a value.
@@ -78,7 +80,8 @@ func (p *parser) parseHAProxyMap(input io.Reader) error {
 
 // parseHAProxyACL reads a list of which HAProxy takes each whole line as a pattern.
 func (p *parser) parseHAProxyACL(input io.Reader) error {
-	file := &haproxyFile{parser: p}
+	isText := p.HAProxyMatch != "" && p.HAProxyMatch != addressMatch && p.HAProxyMatch != integerMatch
+	file := &haproxyFile{parser: p, keepsTrailingSpace: isText}
 	return file.scanLines(input, func(line int, text string) error {
 		entry, from := Entry{Key: text, Value: p.getListValue()}, origin{line: line, isUnescaped: true}
 		from.isListedNetwork = p.HAProxyMatch == addressMatch
@@ -114,6 +117,9 @@ func (f *haproxyFile) scanLines(input io.Reader, visit func(line int, text strin
 		case len(raw) > maxHAProxyLineSize:
 			return f.refuseLine(line, fmt.Errorf("line has %d bytes, over the limit of %d",
 				len(raw), maxHAProxyLineSize))
+		case f.keepsTrailingSpace && !strings.HasSuffix(string(raw), text):
+			return f.refuseLine(line, fmt.Errorf("%.200q ends in white space, which HAProxy takes as a part of the "+
+				"pattern and a rendered map cannot hold; remove it, or keep the line in HAProxy's configuration", raw))
 		default:
 			return visit(line, text)
 		}

@@ -31,9 +31,17 @@ type addressRule struct {
 func (p *parser) addAddressRule(rule addressRule) error {
 	rule.index = len(p.addressRules)
 	if p.addressRules = append(p.addressRules, rule); len(p.addressRules) > kv.MaxTransactionOps {
-		return p.checkAddressRules()
+		return p.finishAddressRules()
 	}
 	return nil
+}
+
+// finishAddressRules checks the rules so far, and adds the rows that have waited for that.
+func (p *parser) finishAddressRules() error {
+	if err := p.checkAddressRules(); err != nil {
+		return err
+	}
+	return p.addRangeRows()
 }
 
 // checkAddressRules refuses overlapping rules for which a lookup would give another value than the file does.
@@ -45,8 +53,7 @@ func (p *parser) checkAddressRules() error {
 	rules := p.addressRules
 	p.addressRules = nil
 	slices.SortFunc(rules, func(a, b addressRule) int {
-		return cmp.Or(a.addresses.From().Compare(b.addresses.From()), b.addresses.To().Compare(a.addresses.To()),
-			a.index-b.index)
+		return cmp.Or(compareRanges(a.addresses, b.addresses), a.index-b.index)
 	})
 	var enclosing []addressRule
 	for _, inner := range rules {
@@ -68,27 +75,32 @@ func (p *parser) checkAddressRules() error {
 	return nil
 }
 
+// compareRanges orders ranges by their first address, and a range before those that it contains.
+func compareRanges(a, b netipx.IPRange) int {
+	return cmp.Or(a.From().Compare(b.From()), b.To().Compare(a.To()))
+}
+
 // addRange adds entry, whose key is the first address of a range, for each network of that range.
 // An empty lastText makes it a range of one address or network.
 func (p *parser) addRange(entry Entry, lastText string, from origin) error {
 	from.kind, from.isListedNetwork = networkEntry, from.kind == listEntry
-	if lastText == "" || lastText == entry.Key {
-		return p.addEntry(entry, from)
-	}
 	firstText := entry.Key
 	if p.Keys == FullKeys || p.Keys != RelativeKeys && from.isFull {
 		firstText = strings.TrimPrefix(firstText, p.Prefix)
+	}
+	if lastText == "" || lastText == entry.Key {
+		if network, isValid := match.ParseNetwork(firstText); isValid && !p.isKeyColumnLast() {
+			return p.deferRangeRow(rangeRow{entry, from, netipx.RangeOfPrefix(network)})
+		}
+		return p.addEntry(entry, from)
 	}
 	addresses := parseRange(firstText, lastText)
 	if !addresses.IsValid() {
 		return p.refuseLine(from.line, fmt.Errorf("%.100q to %.100q is not a range; expected two addresses of "+
 			"one family, the lower in --key-column and the higher in --last-column", firstText, lastText))
 	}
-	if err := p.addAddressRule(addressRule{addresses: addresses, value: entry.Value, line: from.line}); err != nil {
-		return err
-	}
 	entry.Key += "-" + lastText
-	return p.addEntry(entry, from)
+	return p.deferRangeRow(rangeRow{entry, from, addresses})
 }
 
 // parseRange returns an invalid range unless both texts are addresses of one family, in order.

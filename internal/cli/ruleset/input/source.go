@@ -93,11 +93,11 @@ func (l location) describeFrom(other location, paths []string) string {
 	return fmt.Sprintf("line %d of %s", l.line, paths[l.file])
 }
 
-// Scan calls visit with each entry in input order, duplicates included. It reports
-// the duplicates that differ through Options.Notify, but refuses those within one HAProxy map.
+// Scan calls visit with each entry in input order, except a duplicate that would only shorten its key's lifetime.
+// It reports duplicates with another value through Options.Notify, but refuses those within one HAProxy map.
 func (s *Source) Scan(visit func(Entry) error) error {
 	s.isStreamed = true
-	duplicates := &duplicateFinder{seed: maphash.MakeSeed()}
+	duplicates := &duplicateFinder{seed: maphash.MakeSeed(), now: time.Now()}
 	// visit may write each entry at once, so a flag is refused as early as that is certain.
 	canCheckFlags := len(s.paths) == 1
 	err := s.scanEntries(func(entry Entry, at location) error {
@@ -107,7 +107,9 @@ func (s *Source) Scan(visit func(Entry) error) error {
 			}
 			canCheckFlags = false
 		}
-		duplicates.addEntry(entry, at)
+		if !duplicates.addEntry(entry, at) {
+			return nil
+		}
 		return visit(entry)
 	})
 	if err == nil {

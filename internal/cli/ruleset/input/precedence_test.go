@@ -1,0 +1,114 @@
+package input
+
+import (
+	"fmt"
+	"math/rand/v2"
+	"net/netip"
+	"slices"
+	"strings"
+	"testing"
+	"time"
+
+	"github.com/hulvane/epilog/internal/base/testutil"
+)
+
+// readStoredEntries returns what an import of content leaves, by key.
+func readStoredEntries(content string, options Options, isStreamed bool) (map[string]Entry, error) {
+	source, err := OpenSource(StandardInput, strings.NewReader(content), options)
+	if err != nil {
+		return nil, err
+	}
+	stored := map[string]Entry{}
+	if isStreamed {
+		return stored, source.Scan(func(entry Entry) error {
+			stored[entry.Key] = entry
+			return nil
+		})
+	}
+	entries, err := source.Load()
+	for _, entry := range entries {
+		stored[entry.Key] = entry
+	}
+	return stored, err
+}
+
+// findValue looks address up as match.CIDR does: a bare address first, and then the narrowest network.
+func findValue(stored map[string]Entry, address netip.Addr) string {
+	entry, found := stored[address.String()]
+	for bitCount := address.BitLen(); !found && bitCount >= 0; bitCount-- {
+		entry, found = stored[netip.PrefixFrom(address, bitCount).Masked().String()]
+	}
+	return entry.Value
+}
+
+var rangeColumns = Options{Format: CSV, KeyColumn: "first", LastColumn: "last", ValueColumn: "country"}
+
+func TestNarrowerOfNestedRangesWins(t *testing.T) {
+	const addressCount = 64
+	getAddress := func(number int) netip.Addr { return netip.AddrFrom4([4]byte{192, 0, 2, byte(number)}) }
+	for seed := range uint64(300) {
+		random := rand.New(rand.NewPCG(seed, 0))
+		var rows []string
+		var expected [addressCount]string
+		for first, last := 0, addressCount-1; first < last; {
+			if random.IntN(2) == 0 {
+				first += 1 + random.IntN(last-first)
+			} else {
+				last -= 1 + random.IntN(last-first)
+			}
+			value := fmt.Sprint("c", random.IntN(3))
+			row := fmt.Sprintf("%s,%s,%s\n", getAddress(first), getAddress(last), value)
+			if first == last && random.IntN(2) == 0 {
+				row = fmt.Sprintf("%s/32,,%s\n", getAddress(first), value)
+			}
+			rows = append(rows, row)
+			copy(expected[first:], slices.Repeat([]string{value}, last-first+1))
+		}
+		random.Shuffle(len(rows), func(i, j int) { rows[i], rows[j] = rows[j], rows[i] })
+		for _, isStreamed := range []bool{false, true} {
+			stored, err := readStoredEntries("first,last,country\n"+strings.Join(rows, ""), rangeColumns, isStreamed)
+			testutil.RequireNoError(t, err)
+			for number, value := range expected {
+				if actual := findValue(stored, getAddress(number)); actual != value {
+					t.Fatalf("rows %q, streamed %t: address %d has %q, expected %q", rows, isStreamed, number, actual, value)
+				}
+			}
+		}
+	}
+}
+
+func TestRangesWithoutOneMeaningAreRefused(t *testing.T) {
+	for rows, expected := range map[string]string{
+		"192.0.2.1,192.0.2.200,a,\n192.0.2.128/25,,b,":           "line 3: the addresses overlap those of line 2",
+		"192.0.0.0,192.0.2.255,a,2h\n192.0.2.0,192.0.2.255,b,1h": "line 3: the range expires before",
+	} {
+		_, err := readStoredEntries("first,last,country,ttl\n"+rows, rangeColumns, true)
+		if !strings.Contains(fmt.Sprint(err), expected) {
+			t.Errorf("rows %q: error = %v, expected %q", rows, err, expected)
+		}
+	}
+}
+
+func TestRepeatedKeyGetsItsLatestExpiry(t *testing.T) {
+	for rows, expected := range map[string]time.Duration{
+		"a,1,24h\na,1,1s": 24 * time.Hour, "a,1,1s\na,1,24h\na,1,1h": 24 * time.Hour, "a,1,\nb,1,\na,1,1s": 0,
+		"b,1,1s\na,1,1h\na,1,1s": time.Hour,
+	} {
+		for _, isStreamed := range []bool{false, true} {
+			stored, err := readStoredEntries("key,value,ttl\n"+rows, Options{Format: CSV}, isStreamed)
+			if actual, found := stored["a"]; err != nil || !found || actual.TTL != expected {
+				t.Errorf("rows %q, streamed %t: entry = %+v, error = %v, expected the ttl %v",
+					rows, isStreamed, actual, err, expected)
+			}
+		}
+	}
+}
+
+func TestACLPatternNeverLosesItsTrailingSpace(t *testing.T) {
+	_, err := readStoredEntries("scrapy\r\n  bot \r\n", Options{Format: List, HAProxyMatch: "sub"}, false)
+	if !strings.Contains(fmt.Sprint(err), `line 2: "  bot " ends in white space`) {
+		t.Errorf("error = %v, expected a refusal of line 2", err)
+	}
+	_, err = readStoredEntries("192.0.2.1 \n", Options{Format: List, HAProxyMatch: "ip"}, false)
+	testutil.RequireNoError(t, err)
+}
