@@ -137,7 +137,7 @@ func (c *Client) observeResponse(request *call, response *http.Response, minInde
 	index := parseIndex(response.Header)
 	request.hasConflictIndex = response.StatusCode == http.StatusConflict && index != 0
 	if request.hasConflictIndex || isAnswerFromState(response) && request.path != statusPath {
-		c.raiseIndex(index, minIndex)
+		c.observeClusterIndex(response.Header, index, minIndex)
 	}
 }
 
@@ -161,7 +161,9 @@ func (c *Client) buildRequest(ctx context.Context, endpoint string, request *cal
 	if token != "" {
 		httpRequest.Header.Set("Authorization", "Bearer "+token)
 	}
-	if request.kind == kindRead && request.clusterID != "" { // Another cluster may never reach min_index.
+	// Another cluster may never reach min_index, and has other states at the indexes that a write names.
+	namesIndex := request.kind == kindRead || request.namesIndex || request.query.Has("unchanged_since")
+	if namesIndex && request.clusterID != "" {
 		httpRequest.Header.Set(apitypes.HeaderCluster, request.clusterID)
 	}
 	if request.siteHeader != "" {

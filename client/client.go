@@ -13,6 +13,7 @@ import (
 	"log/slog"
 	"net"
 	"net/http"
+	"sync"
 	"sync/atomic"
 	"time"
 
@@ -76,9 +77,11 @@ type Client struct {
 	highestIndex       atomic.Uint64
 	unchecked          gapList
 	clusterID          atomic.Value
-	issuedDeadline     atomic.Pointer[issuedDeadline]
-	siteName           atomic.Value
-	freshness          freshnessTracker
+	// clusterMutex keeps clusterID from changing while an index of that cluster raises highestIndex.
+	clusterMutex   sync.RWMutex
+	issuedDeadline atomic.Pointer[issuedDeadline]
+	siteName       atomic.Value
+	freshness      freshnessTracker
 }
 
 // New returns a Client. It opens no connection.

@@ -2,8 +2,10 @@ package client
 
 import (
 	"net/http"
+	"slices"
 
 	"github.com/hulvane/epilog/internal/model/errcode"
+	"github.com/hulvane/epilog/internal/model/txn"
 	"github.com/hulvane/epilog/internal/service/apitypes"
 )
 
@@ -25,8 +27,8 @@ func (c *Client) checkCluster(request *call, response *http.Response) error {
 		c.clusterID.CompareAndSwap(nil, actual)
 		return nil
 	}
-	if previous := c.ClusterID(); actual != previous && c.clusterID.Swap(actual) != actual && previous != "" {
-		c.highestIndex.Store(0)
+	if actual != c.ClusterID() {
+		c.adoptCluster(actual)
 	}
 	if request.clusterID != "" && request.clusterID != actual {
 		return errcode.New(HistoryMismatch, "the endpoint belongs to cluster %.100q, but earlier answers came from %q",
@@ -34,4 +36,38 @@ func (c *Client) checkCluster(request *call, response *http.Response) error {
 	}
 	request.clusterID = actual
 	return nil
+}
+
+func (c *Client) adoptCluster(clusterID string) {
+	c.clusterMutex.Lock()
+	defer c.clusterMutex.Unlock()
+	if previous := c.ClusterID(); previous != clusterID && previous != "" {
+		c.highestIndex.Store(0)
+	}
+	c.clusterID.Store(clusterID)
+}
+
+// observeClusterIndex is raiseIndex for an index from the response with header. It returns false, and ignores index,
+// if c has moved to another cluster since. That cluster may never reach the index, so every read would fail.
+func (c *Client) observeClusterIndex(header http.Header, index, checkedIndex uint64) (isSameCluster bool) {
+	c.clusterMutex.RLock()
+	defer c.clusterMutex.RUnlock()
+	actual, current := header.Get(apitypes.HeaderCluster), c.ClusterID()
+	if isSameCluster = actual == current || actual == "" || current == ""; isSameCluster {
+		c.raiseIndex(index, checkedIndex)
+	}
+	return isSameCluster
+}
+
+// namesIndex reports whether the effect of change depends on an index that the caller has read.
+func namesIndex(change *Txn) bool {
+	if set := change.RuleSet; set != nil {
+		indexes := set.RestoredIndex | set.NotPublishedSince | set.UnchangedSince | set.OmittedIndex
+		if indexes|txn.ParseTargetIndex(set.RollbackTo) != 0 {
+			return true
+		}
+	}
+	return slices.ContainsFunc(change.Conditions, func(condition Condition) bool {
+		return condition.ModIndex|condition.UnchangedSince != 0
+	})
 }

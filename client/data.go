@@ -10,6 +10,7 @@ import (
 	"net/netip"
 	"net/url"
 	"strconv"
+	"strings"
 	"time"
 	"unicode/utf8"
 
@@ -50,7 +51,9 @@ func (c *Client) Txn(ctx context.Context, txn Txn, options ...Option) (uint64, e
 		return 0, err
 	}
 	options = append([]Option{WithRequestID(txn.RequestID)}, options...)
-	return c.commitOnce(ctx, newCall(kindWrite, http.MethodPost, "/v1/txn", apitypes.EncodeTxn(txn), options...))
+	request := newCall(kindWrite, http.MethodPost, "/v1/txn", apitypes.EncodeTxn(txn), options...)
+	request.namesIndex = namesIndex(&txn)
+	return c.commitOnce(ctx, request)
 }
 
 // commitOnce executes a write under a request ID, so that retries apply once.
@@ -63,7 +66,7 @@ func (c *Client) commitOnce(ctx context.Context, request *call) (uint64, error) 
 
 func (c *Client) commitWrite(ctx context.Context, request *call) (uint64, error) {
 	result, err := fetchJSON[apitypes.WriteResult](ctx, c, request)
-	c.ObserveIndex(result.Index)
+	c.observeClusterIndex(request.header, result.Index, 0)
 	return result.Index, err
 }
 
@@ -151,6 +154,9 @@ func (c *Client) Read(ctx context.Context, keys []string, options ...Option) (Pa
 	return c.fetchPage(ctx, newCall(kindRead, http.MethodPost, "/v1/read", apitypes.Marshal(body), options...))
 }
 
+// cursorSeparator is in no cursor of a node. It precedes the ID of the cluster to which the cursor's index belongs.
+const cursorSeparator = "."
+
 // ScanPage returns one page of the keys under prefix. cursor is "" for the first
 // page, then the Cursor of the previous one.
 func (c *Client) ScanPage(ctx context.Context, prefix, cursor string, options ...Option) (Page, error) {
@@ -159,9 +165,14 @@ func (c *Client) ScanPage(ctx context.Context, prefix, cursor string, options ..
 	request.query.Set("prefix", prefix)
 	if cursor != "" {
 		request.kind = kindQuery // The cursor fixes the index, whatever c has seen since.
+		cursor, request.clusterID, _ = strings.Cut(cursor, cursorSeparator)
 		request.query.Set("cursor", cursor)
 	}
-	return c.fetchPage(ctx, request)
+	page, err := c.fetchPage(ctx, request)
+	if page.Cursor != "" && request.clusterID != "" {
+		page.Cursor += cursorSeparator + request.clusterID
+	}
+	return page, err
 }
 
 // ScanPages yields every page of the keys under prefix, all at one index. There

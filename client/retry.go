@@ -51,6 +51,8 @@ type call struct {
 	serverTimeout time.Duration
 	// clusterID is that of the cluster whose indexes the call presents, or "" if any may answer.
 	clusterID string
+	// namesIndex is set for a write whose body has one of those indexes.
+	namesIndex bool
 	// siteName, if set, is the site whose state every attempt asks for. siteHeader is that header of the
 	// current attempt, and hasAddedSite is set if chooseSite has put it in query too.
 	siteName, siteHeader string

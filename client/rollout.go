@@ -57,11 +57,12 @@ func (c *Client) changeRollout(
 ) (RolloutResult, error) {
 	options = append([]Option{WithRequestID(change.RequestID)}, options...)
 	request := newCall(kindWrite, http.MethodPost, "/v1/rollouts/"+action, apitypes.Marshal(change), options...)
+	request.namesIndex = true // The rollout's ID is an index.
 	if request.requestID == "" {
 		request.requestID = requestIDs.GenerateID()
 	}
 	result, err := fetchJSON[RolloutResult](ctx, c, request)
-	c.ObserveIndex(max(result.Index, result.VersionIndex))
+	c.observeClusterIndex(request.header, max(result.Index, result.VersionIndex), 0)
 	return result, err
 }
 

@@ -60,6 +60,7 @@ func (c *Client) CommitTxn(ctx context.Context, txn Txn, options ...Option) (Pub
 	}
 	options = append([]Option{WithRequestID(txn.RequestID)}, options...)
 	request := newCall(kindWrite, http.MethodPost, "/v1/txn", nil, options...)
+	request.namesIndex = namesIndex(&txn)
 	if request.requestID == "" {
 		request.requestID = requestIDs.GenerateID()
 	}
@@ -76,7 +77,7 @@ func (c *Client) CommitTxn(ctx context.Context, txn Txn, options ...Option) (Pub
 		request.body, request.contentType = apitypes.EncodeTxn(txn), ""
 		result, err = fetchJSON[PublishResult](ctx, c, request)
 	}
-	c.ObserveIndex(result.Index)
+	c.observeClusterIndex(request.header, result.Index, 0)
 	return result, err
 }
 

@@ -11,6 +11,7 @@ import (
 	"github.com/go-json-experiment/json"
 	"github.com/go-json-experiment/json/jsontext"
 
+	"github.com/hulvane/epilog/internal/model/errcode"
 	"github.com/hulvane/epilog/internal/service/apitypes"
 )
 
@@ -86,9 +87,13 @@ func (w *watch) receiveStream(response *http.Response, position int) error {
 			return nil
 		}
 		// A lower index only repeats the request's from_index, which may not be committed yet.
+		var newIndex uint64
 		if event.Index >= w.nextIndex {
-			w.nextIndex = event.Index + 1
-			w.client.ObserveIndex(event.Index)
+			newIndex, w.nextIndex = event.Index, event.Index+1
+		}
+		if !w.client.observeClusterIndex(response.Header, newIndex, 0) {
+			return errcode.New(HistoryMismatch, "the watch follows cluster %q, but later answers came from %q",
+				w.clusterID, w.client.ClusterID())
 		}
 		monitor.observeStaleness(event.StalenessMs)
 		w.isStopped = !w.yield(event, nil)

@@ -24,14 +24,18 @@ var keyNotFoundBody = encodeError(errcode.New(errcode.NotFound, "the key does no
 
 func validateKey(key []byte) error { return txn.ValidateOp(&kv.Op{Kind: kv.Delete, Key: key}) }
 
-// checkCluster refuses a min_index that belongs to another cluster, instead of waiting for it.
+// checkCluster refuses a min_index that belongs to another cluster, instead of waiting for it. It also refuses a write
+// for another cluster, whose conditions could hold here by chance.
 func (x *exchange) checkCluster() error {
 	expected := x.request.Header.Get(apitypes.HeaderCluster)
-	if expected == "" || expected == x.service.GetClusterID() || !x.query.Has("min_index") {
+	if expected == "" || expected == x.service.GetClusterID() {
 		return nil
 	}
-	return errcode.New(errcode.HistoryMismatch, "min_index belongs to cluster %.100q, but this node to %q", expected,
-		x.service.GetClusterID())
+	if x.access != AccessWriter && !x.query.Has("unchanged_since") && !x.query.Has("min_index") {
+		return nil
+	}
+	return errcode.New(errcode.HistoryMismatch, "the request's indexes belong to cluster %.100q, but this node to %q",
+		expected, x.service.GetClusterID())
 }
 
 // openRead reports an invalid parameter, or opens the state that options select
