@@ -357,6 +357,9 @@ Each entry says who found the bug, how it showed, its cause, its fix and its tes
 - [yaml-byte-order-mark-joins-key](input-files/yaml-byte-order-mark-joins-key.md): A byte-order mark in concatenated YAML became part of a key
 - [yaml-records-change-numbers](input-files/yaml-records-change-numbers.md): YAML records changed keys and values that look like numbers
 - [txn-accepts-null-members](input-files/txn-accepts-null-members.md): `epilog txn` took a null member for "everything"
+- [nested-range-is-refused-or-loses](input-files/nested-range-is-refused-or-loses.md): A nested range was refused, or lost to the wider one
+- [non-atomic-import-shortens-repeated-key](input-files/non-atomic-import-shortens-repeated-key.md): A non-atomic import gave a repeated key its last expiry, not its latest
+- [imported-haproxy-acl-loses-trailing-space](input-files/imported-haproxy-acl-loses-trailing-space.md): An imported ACL pattern lost its trailing space
 
 ## The HTTP API and watches
 
@@ -470,6 +473,7 @@ Each entry says who found the bug, how it showed, its cause, its fix and its tes
 - [go-client-stays-at-endpoint-beyond-its-deadline](go-client/go-client-stays-at-endpoint-beyond-its-deadline.md): A Go client moved to an endpoint that could not answer within its deadline
 - [go-client-stays-at-stale-site](go-client/go-client-stays-at-stale-site.md): A Go client with short deadlines never left a stale site
 - [min-index-zero-forgets-write](go-client/min-index-zero-forgets-write.md): `EPILOG.MININDEX 0` made a Redis connection forget its last write
+- [go-client-mixes-indexes-of-two-clusters](go-client/go-client-mixes-indexes-of-two-clusters.md): The Go client mixed the indexes of two clusters
 
 ## Rendered files and proxies
 
