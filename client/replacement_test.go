@@ -10,7 +10,7 @@ import (
 	"github.com/hulvane/epilog/internal/model/block/blocktest"
 )
 
-// connectToReplacedCluster returns a client of a cluster with oldKeys, which replaceCluster replaces by one with newKeys.
+// connectToReplacedCluster returns a client of a cluster with oldKeys. replaceCluster puts one with newKeys there.
 func connectToReplacedCluster(t *testing.T, oldKeys, newKeys string) (c *client.Client, replaceCluster func()) {
 	handlers := map[bool]http.HandlerFunc{}
 	for isNew, name := range map[bool]string{false: "old", true: "new"} {

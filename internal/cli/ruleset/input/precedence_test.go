@@ -70,7 +70,8 @@ func TestNarrowerOfNestedRangesWins(t *testing.T) {
 			testutil.RequireNoError(t, err)
 			for number, value := range expected {
 				if actual := findValue(stored, getAddress(number)); actual != value {
-					t.Fatalf("rows %q, streamed %t: address %d has %q, expected %q", rows, isStreamed, number, actual, value)
+					t.Fatalf("rows %q, streamed %t: address %d has %q, expected %q",
+						rows, isStreamed, number, actual, value)
 				}
 			}
 		}
