@@ -19,13 +19,13 @@ def start_cluster(value, key_count):
         yield cluster
 
 
-def run_scenario(scenario, old_key_count, new_key_count, keeps_cluster=False):
+def run_scenario(old_key_count, new_key_count, keeps_cluster=False):
     """Returns the client's result. With keeps_cluster, routes/0 is overwritten in the first cluster instead."""
     program = Path(os.environ["REPRO_DIRECTORY"], "cluster_change_client")
     source = Path(__file__).absolute().parents[1] / "cluster_change_client/main.go"
     require(program.exists() or subprocess.run(["go", "build", "-o", program, source]).returncode == 0, "go build failed")
     with start_cluster("old", old_key_count) as old:
-        process = subprocess.Popen([program, scenario, old.endpoint], text=True, stdin=subprocess.PIPE, stdout=subprocess.PIPE, env=old.environment)
+        process = subprocess.Popen([program, old.endpoint], text=True, stdin=subprocess.PIPE, stdout=subprocess.PIPE, env=old.environment)
         require(process.stdout.readline() == "ready\n", "the client did not start")
         if keeps_cluster:
             old.run_epilog("put", "routes/0", "new")
