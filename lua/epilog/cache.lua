@@ -60,8 +60,9 @@ end
 ---@return epilog.Cache? cache Absent if no directory is usable, which is logged.
 function Cache.open(options)
     local parents = options.cache_directory and { options.cache_directory } or { ngx.config.prefix(), "/var/tmp" }
+    -- The name outlasts a new token or a new list of endpoints. Without the option site, the endpoint tells the site.
     local name = ngx.md5(table.concat({
-        ngx.config.prefix(), options.endpoints[1], options.site or "", options.token_file or "", options.prefix,
+        ngx.config.prefix(), options.site or options.endpoints[1], options.prefix,
     }, "\n"))
     for _, parent in ipairs(parents) do
         local directory = string.format("%s/epilog-rules-%d", parent, ffi.C.epilog_geteuid())

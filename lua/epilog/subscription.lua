@@ -23,6 +23,9 @@ local MAX_LINE_SIZE, MAX_RANGE_COUNT = 4 * 1024 * 1024, 4
 local RANGE_BURST_SECONDS, RANGE_TIME_SHARE = 0.5, 0.1
 -- A socket that has lines never makes the worker wait, so the watch pauses for its requests after this long.
 local BUSY_SECONDS = 0.005
+local DEFAULT_LOAD_TIMEOUT_SECONDS = 10
+-- The endpoints get this share of load_timeout. The rest is for reading the cache.
+local SCAN_TIME_SHARE = 0.9
 -- After these failures no watch can continue the copy.
 local RESCAN_CODES = { compacted = true, history_mismatch = true, internal = true }
 
@@ -55,8 +58,8 @@ local OPTION_TYPES = {
 ---@field private site string? The site whose state rules is.
 ---@field private fresh_at number A time at which rules was the newest committed state.
 ---@field private cache epilog.Cache?
+---@field private has_unread_cache boolean
 ---@field private is_cache_writer boolean Set in one worker, since all would write the same.
----@field private started_at number
 ---@field private range_reset_at number When the time spent on ranges is back within RANGE_TIME_SHARE.
 ---@field private needs_scan boolean
 ---@field private attempt integer Counts through the endpoints twice: with the freshness limit, and then without.
@@ -94,7 +97,8 @@ function Subscription.new(options)
     return setmetatable({
         options = options, endpoints = endpoints, index = tonumber(header.index) or 0, cluster_id = header.cluster_id,
         site = header.site, fresh_at = -math.huge, needs_scan = true, attempt = 0, is_running = false, failures = {},
-        cache = cache, is_cache_writer = ngx.worker.id() == 0, started_at = clock.read_time(), range_reset_at = 0,
+        cache = cache, is_cache_writer = ngx.worker.id() == 0, has_unread_cache = header.index ~= nil,
+        range_reset_at = 0,
     }, Subscription)
 end
 
@@ -168,8 +172,8 @@ function Subscription:scan_prefix(socket, endpoint, query)
         path = "/v1/scan", query = query, headers = self:build_headers(), read_timeout_ms = SCAN_TIMEOUT_MS,
         tls_name = self.options.tls_name,
     }
-    if not self.rules and query.max_staleness then
-        -- Requests wait for this scan. A slow node gets the longer timeout in the round without max_staleness.
+    if not self.rules and (query.max_staleness or self.has_unread_cache) then
+        -- Requests wait for this scan. A slow node gets the longer timeout once there is nothing else to try.
         request.read_timeout_ms, query.timeout = SILENCE_TIMEOUT_MS, "1s"
     end
     query.site = self.options.site -- Unlike the header, the parameter refuses a misspelled name.
@@ -201,13 +205,17 @@ function Subscription:save_cache()
     end
 end
 
----Gives a worker without rules those of its predecessors. They can be old, so this is the last resort: it waits until
----no endpoint has a fresh state, or the requests have waited for as long as a silent node is given.
+---Gives a worker without rules those of its predecessors. They are as old as nginx's outage, and even a stale endpoint
+---has none that are older. So this waits until every endpoint has failed twice, or the requests would fail otherwise.
 ---@private
 function Subscription:fall_back_to_cache()
-    local has_waited = clock.read_time() - self.started_at >= SILENCE_TIMEOUT_MS / 1000
-    if not self.rules and self.cache and (has_waited or self.attempt + 1 >= #self.endpoints) then
-        self.rules, self.fresh_at = self.cache:load_rules(self.options.prefix)
+    if self.rules or not (self.cache and self.has_unread_cache) then
+        return
+    end
+    local rules, fresh_at = self.cache:load_rules(self.options.prefix)
+    self.has_unread_cache = false
+    if not self.rules then -- A scan may have ended meanwhile.
+        self.rules, self.fresh_at = rules, fresh_at
     end
 end
 
@@ -363,11 +371,11 @@ function Subscription:run_attempt()
         self.failures[endpoint.name] = failure.code
         ngx.log(ngx.ERR, "epilog: cannot follow the prefix ", self.options.prefix, " at ", description)
     end
-    self:fall_back_to_cache()
     self.attempt = (self.attempt + 1) % (2 * count)
     if self.attempt > 0 then
         return true
     end
+    self:fall_back_to_cache()
     self.round_failure = description
     return false
 end
@@ -388,13 +396,21 @@ function Subscription:start()
     -- The periodic timer ends each delay, and also replaces a timer that nginx has dropped at one of its limits.
     assert(ngx.timer.every(RETRY_DELAY_SECONDS, run_timer))
     assert(ngx.timer.at(0, run_timer))
+    if self.has_unread_cache then
+        assert(ngx.timer.at(SCAN_TIME_SHARE * (self.options.load_timeout or DEFAULT_LOAD_TIMEOUT_SECONDS),
+            function(is_exiting)
+                if not is_exiting then
+                    self:fall_back_to_cache()
+                end
+            end))
+    end
 end
 
 ---@return epilog.Rules
 function Subscription:get_rules()
     local options = self.options
     if not self.rules then
-        local deadline = clock.read_time() + (options.load_timeout or 10)
+        local deadline = clock.read_time() + (options.load_timeout or DEFAULT_LOAD_TIMEOUT_SECONDS)
         while not self.rules and not self.round_failure and clock.read_time() < deadline do
             ngx.sleep(0.01)
         end

@@ -88,6 +88,35 @@ func TestNewLuaWorkerDoesNotReturnToAnOlderIndex(t *testing.T) {
 	voter.Kill()
 	next := m.startLuaWorker(directory, formatSiteOption(replica.Name), replica.HTTP, voter.HTTP)
 	requireLuaValue(t, next, "p/a", "new")
+	reordered := m.startLuaWorker(directory, formatSiteOption(replica.Name), voter.HTTP, replica.HTTP)
+	requireLuaValue(t, reordered, "p/a", "new")
+}
+
+func TestNewLuaWorkerAsksEveryEndpointBeforeItServesTheCache(t *testing.T) {
+	m := startMapTest(t, "nginx")
+	directory, node := t.TempDir(), m.Nodes[0].HTTP
+	var isHanging atomic.Bool
+	proxy := httputil.NewSingleHostReverseProxy(&url.URL{Scheme: "http", Host: node})
+	server := httptest.NewServer(http.HandlerFunc(func(writer http.ResponseWriter, request *http.Request) {
+		if isHanging.Load() || request.URL.Path == "/v1/watch" {
+			<-request.Context().Done()
+			return
+		}
+		proxy.ServeHTTP(writer, request)
+	}))
+	t.Cleanup(server.Close)
+	first, site := server.Listener.Addr().String(), formatSiteOption("-")
+	m.RequireSuccess("put", "p/a", "old")
+	waitForLuaValue(t, m.startLuaWorker(directory, site, first), "p/a", "old") // Its watch gets no change.
+	isHanging.Store(true)
+	m.RequireSuccess("put", "p/a", "new")
+	requireLuaValue(t, m.startLuaWorker(directory, site+", load_timeout = 1", first), "p/a", "old")
+	slow := httptest.NewServer(http.HandlerFunc(func(writer http.ResponseWriter, request *http.Request) {
+		time.Sleep(100 * time.Millisecond) // As the scan of a large prefix.
+		proxy.ServeHTTP(writer, request)
+	}))
+	t.Cleanup(slow.Close)
+	requireLuaValue(t, m.startLuaWorker(directory, site, first, slow.Listener.Addr().String()), "p/a", "new")
 }
 
 // startDelayedEndpoint relays to node, and passes the body of each watch through relay.
