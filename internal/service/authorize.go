@@ -2,15 +2,17 @@ package service
 
 import (
 	"bytes"
+	"hash/crc32"
 	"maps"
 	"os"
 	"path/filepath"
+	"regexp"
 	"slices"
 	"strconv"
 	"strings"
 	"sync"
 	"sync/atomic"
-	"unicode"
+	"time"
 
 	"github.com/google/renameio/v2"
 
@@ -22,26 +24,46 @@ import (
 )
 
 // A misspelled deny list is an empty one, and would admit every client unnoticed. But a right one is empty too whenever
-// its last block has expired. So a prefix counts as a list only on evidence that does not come from the request: it has
-// an address or a guard, the node has seen it so before, or the caller's rights name exactly that prefix.
+// its last block has expired, and refusing it would take the site down. So an empty prefix is refused only on evidence
+// of a mistake: the addresses are stored further down, or under nearly the same spelling. A guard overrides that
+// evidence, and so does an address that this node has once seen in the list.
 
 const (
 	// maxDenyListCount bounds the remembered lists. A further one is examined at each request.
 	maxDenyListCount = 1024
-	// maxExaminedKeyCount bounds the search for an address among the keys that start with a digit or a letter of one.
+	// maxExaminedKeyCount bounds each search for an address in a range of keys.
 	maxExaminedKeyCount = 256
+	// emptyListCheckInterval spaces the searches for a mistake, which take about a thousand lookups.
+	emptyListCheckInterval = time.Second
+	// maxEditedSize is the number of bytes at the end of a prefix in which a misspelling is found.
+	maxEditedSize = 64
 )
+
+// spelledWordPattern matches the words that can be misspelled. A shorter one is often a code, such as that of an
+// airport, which differs from the next site's in one letter.
+var spelledWordPattern = regexp.MustCompile(`[a-z]{4,}`)
 
 // denyLists holds the prefixes that this node has seen as lists of addresses. It is safe for concurrent use.
 type denyLists struct {
 	// prefixes is replaced at each change, so that a lookup takes no lock.
 	prefixes atomic.Pointer[map[string]bool]
-	mutex    sync.Mutex
+	// emptyChecks holds, in the slot of a prefix's hash, its last search that found no mistake.
+	emptyChecks [maxDenyListCount]atomic.Pointer[emptyListCheck]
+	mutex       sync.Mutex
 	// path is that of a file with one quoted prefix in each line, or "".
 	path string
 }
 
-// loadFile ignores a missing or damaged file. A list that is empty then needs other evidence, as at a new node.
+type emptyListCheck struct {
+	prefix    string
+	checkedAt time.Time
+}
+
+func (l *denyLists) getEmptyCheck(prefix []byte) *atomic.Pointer[emptyListCheck] {
+	return &l.emptyChecks[crc32.ChecksumIEEE(prefix)%maxDenyListCount]
+}
+
+// loadFile ignores a missing or damaged file. The node then knows as little as a new one.
 func (l *denyLists) loadFile(path string) {
 	l.mutex.Lock()
 	defer l.mutex.Unlock()
@@ -82,34 +104,103 @@ func (l *denyLists) addPrefix(prefix string) {
 }
 
 // IsKnownDenyList reports whether prefix needs no CheckDenyList. It neither reads the state nor waits.
-func (s *Service) IsKnownDenyList(caller *Caller, prefix []byte) bool {
-	// A right to "block" may have the same mistake as a request for it.
-	last := rune(prefix[len(prefix)-1])
-	endsInSeparator := !unicode.IsLetter(last) && !unicode.IsDigit(last)
-	isPrefix := func(keys kv.Range) bool { return bytes.Equal(keys.Start, prefix) }
-	return s.denyLists.getPrefixes()[string(prefix)] ||
-		endsInSeparator && slices.ContainsFunc(caller.getGrants().read, isPrefix)
+func (s *Service) IsKnownDenyList(prefix []byte) bool {
+	if s.denyLists.getPrefixes()[string(prefix)] {
+		return true
+	}
+	check := s.denyLists.getEmptyCheck(prefix).Load()
+	return check != nil && check.prefix == string(prefix) && time.Since(check.checkedAt) < emptyListCheckInterval
 }
 
-// CheckDenyList fails unless prefix has an address or a guard in the state of read, and otherwise remembers it.
-func (s *Service) CheckDenyList(read *Read, prefix []byte) error {
-	_, isList := read.view.GetItem(kv.System, system.Guards.Key(string(prefix)))
+// CheckDenyList fails if the state of read shows that prefix is a mistake. allowPrefix is nil without such a list.
+func (s *Service) CheckDenyList(read *Read, prefix, allowPrefix []byte) error {
+	if isList, err := read.isAddressList(prefix); err != nil {
+		return err
+	} else if isList {
+		s.denyLists.addPrefix(string(prefix))
+		return nil
+	}
+	if intended := read.findIntendedList(prefix, allowPrefix); intended != "" {
+		return errcode.New(errcode.InvalidRequest, "deny is %.200q, under which this node has never seen an address, "+
+			"but %.200q is a list; correct it, or declare an empty list with "+
+			"`epilog guard set --prefix %.200[1]q --network-keys`", prefix, intended)
+	}
+	s.denyLists.getEmptyCheck(prefix).Store(&emptyListCheck{string(prefix), time.Now()})
+	return read.Err()
+}
+
+// isAddressList reports whether prefix has a guard, or an address directly under it.
+func (r *Read) isAddressList(prefix []byte) (isList bool, _ error) {
 	// The name of a network starts with a digit, a colon or a lower-case hexadecimal letter.
 	for _, bounds := range []string{"0;", "ag"} {
 		keys := kv.Range{Start: append(slices.Clip(prefix), bounds[0]), End: append(slices.Clip(prefix), bounds[1])}
 		var examinedCount int
-		err := read.ScanRecords(keys, func(record *chunk.Record) bool {
+		err := r.ScanRecords(keys, func(record *chunk.Record) bool {
 			isList, examinedCount = isList || match.IsNetworkName(string(record.Key[len(prefix):])), examinedCount+1
 			return !isList && examinedCount < maxExaminedKeyCount
 		})
 		if err != nil {
-			return err
+			return false, err
 		}
 	}
-	if !isList {
-		return errcode.New(errcode.InvalidRequest, "deny is %.200q, under which this node has never seen an address; "+
-			"correct it, or declare an empty list with `epilog guard set --prefix %.200[1]q --network-keys`", prefix)
+	_, hasGuard := r.view.GetItem(kv.System, system.Guards.Key(string(prefix)))
+	return isList || hasGuard, nil
+}
+
+// findIntendedList returns the list that prefix, which is none, may be a mistake for, or "". It passes over the keys
+// that the caller may not read, or that the node does not store.
+func (r *Read) findIntendedList(prefix, allowPrefix []byte) (intended string) {
+	var examinedCount int
+	_ = r.ScanRecords(kv.PrefixRange(prefix), func(record *chunk.Record) bool {
+		name := match.FindNetworkName(string(record.Key))
+		if list := record.Key[:len(record.Key)-len(name)]; name != "" && !bytes.Equal(list, allowPrefix) &&
+			!bytes.Equal(list, prefix) {
+			intended = string(list)
+		}
+		examinedCount++
+		return intended == "" && examinedCount < maxExaminedKeyCount
+	})
+	if intended != "" {
+		return intended
 	}
-	s.denyLists.addPrefix(string(prefix))
-	return nil
+	for _, spelling := range listSimilarSpellings(string(prefix)) {
+		if spelling != string(prefix) && spelling != string(allowPrefix) {
+			if isList, _ := r.isAddressList([]byte(spelling)); isList {
+				return spelling
+			}
+		}
+	}
+	return ""
+}
+
+// listSimilarSpellings returns what prefix can be with one typing error corrected. It does not replace a digit or the
+// last letter of a word, in which the names of right lists differ: "block4/" and "block6/", or "ringa/" and "ringb/".
+func listSimilarSpellings(prefix string) []string {
+	spellings := []string{strings.ToLower(prefix)}
+	start := max(len(prefix)-maxEditedSize, 0)
+	addEdit := func(from, to int, text string) { spellings = append(spellings, prefix[:from]+text+prefix[to:]) }
+	for i := start; i <= len(prefix); i++ {
+		hasSeparator := i < len(prefix) && strings.IndexByte("/:-_. ", prefix[i]) >= 0
+		for _, separator := range []string{"", "/", ":", "-", "_", "."} {
+			if addEdit(i, i, separator); hasSeparator {
+				addEdit(i, i+1, separator)
+			}
+		}
+	}
+	for _, bounds := range spelledWordPattern.FindAllStringIndex(prefix[start:], -1) {
+		for i, end := start+bounds[0], start+bounds[1]; i <= end; i++ {
+			for letter := 'a'; letter <= 'z'; letter++ {
+				if addEdit(i, i, string(letter)); i+1 < end {
+					addEdit(i, i+1, string(letter))
+				}
+			}
+			if i < end {
+				addEdit(i, i+1, "")
+			}
+			if i+1 < end {
+				addEdit(i, i+2, prefix[i+1:i+2]+prefix[i:i+1])
+			}
+		}
+	}
+	return spellings
 }

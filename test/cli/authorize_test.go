@@ -26,21 +26,26 @@ func TestAuthorizeTellsAnEmptyListFromAMisspelledOne(t *testing.T) {
 	cluster.RequireSuccess("guard", "set", "--prefix", "guarded/", "--network-keys")
 	for prefix, isList := range map[string]bool{
 		"edge/block/": true, "edge/v6/": true, "guarded/": true,
-		"edge/block": false, "edge/": false, "edge/blokc/": false, "guarded": false, "granted/": false,
+		"edge/block": false, "edge/": false, "edge/blokc/": false, "guarded": false,
+		"edge/blok/": false, "edge/blocks/": false, "edge/blick/": false, "Edge/Block/": false, "/edge/block/": false,
+		"edge/block:": false, "edge/v4/": true, "edge/block6/": true, "edge/temporary/": true, "granted/": true,
 	} {
 		requireList(admin, prefix, isList)
 	}
 
 	token, err := admin.CreateToken(t.Context(),
-		client.Token{Name: "proxy", ReadPrefixes: []string{"granted/", "edge"}})
+		client.Token{Name: "proxy", ReadPrefixes: []string{"granted/", "edge", "edge/"}})
 	testutil.RequireNoError(t, err)
 	proxy, err := client.New(client.Config{Endpoints: []string{cluster.Nodes[0].HTTP}, Token: token.Secret})
 	testutil.RequireNoError(t, err)
 	defer proxy.Close()
 	requireList(proxy, "granted/", true)
 	requireList(proxy, "edge", false)
+	requireList(proxy, "edge/", false)
+	requireList(proxy, "edge/empty/", true)
 
 	cluster.RequireSuccess("del", "edge/block/192.0.2.1")
+	cluster.RequireSuccess("put", "edge/block/tenant/192.0.2.1", "1")
 	cluster.Nodes[0].Kill()
 	testcluster.StartNodes(t, cluster.Nodes[0])
 	requireList(admin, "edge/block/", true)

@@ -49,10 +49,10 @@ func serveAuthorize(x *exchange) error {
 	if err != nil {
 		return err
 	}
-	if !x.service.IsKnownDenyList(x.caller, denyPrefix) {
+	if !x.service.IsKnownDenyList(denyPrefix) {
 		if x.isQuick {
 			return errNotQuick
-		} else if err := x.service.CheckDenyList(&read, denyPrefix); err != nil && isAllowed {
+		} else if err := x.service.CheckDenyList(&read, denyPrefix, allowPrefix); err != nil && isAllowed {
 			return err
 		}
 	}
