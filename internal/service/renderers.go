@@ -49,7 +49,22 @@ func (s *Service) RecordRenderer(caller *Caller, report apitypes.RendererReport)
 		report.Site != "" && report.Site == s.GetDefaultSiteName(LocalReader) {
 		report.Site = ""
 	}
+	if report.Site != "" && s.isForeignFollower(caller) {
+		return errcode.New(errcode.InvalidRequest, "the token has the site %.160q, whose waits do not ask this "+
+			"follower; list a node of that site, a replica or a voter first", report.Site)
+	}
 	return s.renderers.recordReport(caller, report, time.Now())
+}
+
+// isForeignFollower reports whether the node is a follower outside the site of caller's token. A wait finds the
+// renderers of other sites only at the hosts of the roster. A follower that is not ready may not know its site yet.
+func (s *Service) isForeignFollower(caller *Caller) bool {
+	if _, isFollower := s.fleet.(UpstreamFleet); !isFollower {
+		return false
+	} else if ownSite := s.GetDefaultSiteName(LocalReader); ownSite != "" {
+		return ownSite != s.GetDefaultSiteName(caller)
+	}
+	return s.CheckReady() == nil
 }
 
 // RemoveRenderer ends the registration of output with fileID, or with any if that is empty. caller must
