@@ -165,7 +165,7 @@ func appendFunction(pipeline *parse.PipeNode, name string) {
 }
 
 // guardActions ends each pipeline of a range in list with refuseInteger, and if guardsOutput, each
-// that prints with markUnprintable. With marksArguments, each that can print stored text ends with markArgument.
+// that prints with markUnprintable. With marksArguments, each that prints passes through markPipeline.
 func guardActions(list *parse.ListNode, guardsOutput, marksArguments bool) {
 	if list == nil {
 		return
@@ -174,8 +174,8 @@ func guardActions(list *parse.ListNode, guardsOutput, marksArguments bool) {
 		var branch parse.BranchNode
 		switch node := node.(type) {
 		case *parse.ActionNode:
-			if marksArguments && canPrintStoredText(node.Pipe) {
-				appendFunction(node.Pipe, markArgumentName)
+			if marksArguments && len(node.Pipe.Decl) == 0 {
+				markPipeline(node.Pipe)
 			}
 			if guardsOutput && len(node.Pipe.Decl) == 0 {
 				appendFunction(node.Pipe, markUnprintableName)

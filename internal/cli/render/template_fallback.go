@@ -1,6 +1,7 @@
 package render
 
 import (
+	"errors"
 	"text/template"
 )
 
@@ -32,7 +33,8 @@ func replaceItems(parsed *template.Template, data templateData, output *Output) 
 		}
 		acceptsPlainKey := checkItem(templateItem{plainKey, plainFullKey, item.Value}) == nil ||
 			checkItem(templateItem{plainKey, plainFullKey, placeholderValue}) == nil
-		if acceptsPlainKey && (!wordPattern.MatchString(stored.Key) || canBeSyntax(stored.Key)) {
+		// The file of an earlier release can hold a key that is syntax, so that one is treated like a rejected value.
+		if acceptsPlainKey && !wordPattern.MatchString(stored.Key) && !errors.Is(cause, errArgumentIsSyntax) {
 			output.unrenderable.omitKey(stored, cause)
 			continue
 		}

@@ -2,6 +2,7 @@ package render
 
 import (
 	"crypto/rand"
+	"errors"
 	"fmt"
 	"regexp"
 	"strings"
@@ -19,42 +20,65 @@ var argumentMarker = rand.Text()
 var (
 	// proxySyntaxPattern matches a template that may have a statement of nginx or an ACL of HAProxy.
 	proxySyntaxPattern = regexp.MustCompile(`;|\bacl\s|\s\{\s`)
-	// nginxParameterPattern matches the parameters of a map block and of a geo block.
-	nginxParameterPattern = regexp.MustCompile(
-		`^"?(default|include|hostnames|volatile|delete|proxy|proxy_recursive|ranges)"?([\s;]|$)`)
-	// nginxRegexPositionPattern matches the start of a statement whose next argument ~ makes a regular expression.
-	nginxRegexPositionPattern = regexp.MustCompile(`^(|location|server_name(\s.*)?)$`)
+	// nginxSyntaxPattern matches an argument for which isNginxSyntax can hold.
+	nginxSyntaxPattern = regexp.MustCompile(
+		`^"?([~=@^\\]|(default|include|hostnames|volatile|delete|proxy|proxy_recursive|ranges)"?([\s;]|$))`)
 	// haproxyFlagPattern matches a flag of an ACL, or the end of one.
 	haproxyFlagPattern = regexp.MustCompile(`^'?(-[^0-9]|\}')`)
 	// haproxyACLPattern matches a line up to a position within an ACL.
 	haproxyACLPattern = regexp.MustCompile(`^\s*acl\s|\s\{\s[^}]*$`)
-	commentPattern    = regexp.MustCompile(`(^|\s)#[^"]*$|^\s*#.*`)
 )
+
+// errArgumentIsSyntax reports stored text that the proxy would not take for text.
+var errArgumentIsSyntax = errors.New("takes it for syntax")
 
 // canBeSyntax reports whether text, which may be quoted, starts with an argument that is syntax in some position.
 func canBeSyntax(text string) bool {
-	if unquoted := strings.TrimLeft(text, `"'`); unquoted == "" || !strings.ContainsRune(`dihvpr~\-}`, rune(unquoted[0])) {
+	unquoted := strings.TrimLeft(text, `"'`)
+	if unquoted == "" || !strings.ContainsRune(`dihvpr~=@^\-}`, rune(unquoted[0])) {
 		return false // This spares most arguments the patterns.
 	}
-	return isNginxPattern(text) || nginxParameterPattern.MatchString(text) || haproxyFlagPattern.MatchString(text)
+	return nginxSyntaxPattern.MatchString(text) || haproxyFlagPattern.MatchString(text)
 }
 
-// isNginxPattern reports whether argument starts with the ~ of a regular expression, or the backslash that a map drops.
-func isNginxPattern(argument string) bool {
-	return strings.HasPrefix(argument, `"~`) || strings.HasPrefix(argument, `"\\`)
-}
-
-// canPrintStoredText is false for an action that prints nothing, that ends in raw, or whose output starts with a
-// constant of the template.
-func canPrintStoredText(pipeline *parse.PipeNode) bool {
-	arguments := pipeline.Cmds[len(pipeline.Cmds)-1].Args
-	name := arguments[0].String()
-	if name == "print" || name == "printf" || name == "println" {
-		arguments = arguments[min(1, len(arguments)-1):]
+// markPipeline makes pipeline mark the stored text that it prints, which is neither a constant of the template nor a
+// result of raw. The print functions join both kinds, so their operands are marked instead of their result.
+func markPipeline(pipeline *parse.PipeNode) {
+	last := pipeline.Cmds[len(pipeline.Cmds)-1]
+	name, operands := last.Args[0].String(), last.Args[1:]
+	hasConstantFormat := name == "printf" && len(operands) > 0 && operands[0].Type() == parse.NodeString
+	if !hasConstantFormat && name != "print" && name != "println" {
+		if name != "raw" && last.Args[0].Type() != parse.NodeString {
+			appendFunction(pipeline, markArgumentName)
+		}
+		return
 	}
-	constant, isConstant := arguments[0].(*parse.StringNode)
-	startsWithConstant := isConstant && !strings.HasPrefix(constant.Text, "%")
-	return len(pipeline.Decl) == 0 && name != "raw" && !startsWithConstant
+	for i, operand := range operands {
+		if operand.Type() == parse.NodeString || operand.Type() == parse.NodeNil {
+			continue
+		}
+		nested, isPipeline := operand.(*parse.PipeNode)
+		if !isPipeline {
+			nested = &parse.PipeNode{NodeType: parse.NodePipe, Cmds: []*parse.CommandNode{
+				{NodeType: parse.NodeCommand, Args: []parse.Node{operand}},
+			}}
+		}
+		markPipeline(nested)
+		operands[i] = nested
+	}
+	if pipeline.Cmds = pipeline.Cmds[:len(pipeline.Cmds)-1]; len(pipeline.Cmds) > 0 {
+		markPipeline(pipeline) // Its result is the last operand.
+	}
+	pipeline.Cmds = append(pipeline.Cmds, last)
+}
+
+// markedText prints with argumentMarker before its first word. The marker does not count for a width or a precision.
+type markedText string
+
+func (t markedText) Format(state fmt.State, verb rune) {
+	text := fmt.Sprintf(fmt.FormatString(state, verb), string(t))
+	start := len(text) - len(strings.TrimLeft(text, nginxSpaces))
+	fmt.Fprint(state, text[:start], argumentMarker, text[start:])
 }
 
 func markArgument(value any) any {
@@ -62,8 +86,8 @@ func markArgument(value any) any {
 	if stored, isStored := value.(storedText); isStored && canBeSyntax(string(stored)) {
 		text, isString = stored.String(), true
 	}
-	if isString && canBeSyntax(text) {
-		return argumentMarker + text
+	if isString && canBeSyntax(strings.TrimLeft(text, nginxSpaces)) {
+		return markedText(text)
 	}
 	return value
 }
@@ -72,36 +96,28 @@ func markArgument(value any) any {
 func checkMarkedArguments(content string) (string, error) {
 	parts := strings.Split(content, argumentMarker)
 	content = strings.Join(parts, "")
+	isMarked := map[int]bool{}
 	var offset int
 	for _, part := range parts[:len(parts)-1] {
 		offset += len(part)
-		before := content[:offset]
+		isMarked[offset] = true
 		rest, _, _ := strings.Cut(content[offset:], "\n")
-		line := before[strings.LastIndexByte(before, '\n')+1:]
+		line := content[strings.LastIndexByte(content[:offset], '\n')+1 : offset]
 		isEscaped := strings.Contains(line, " -- ") && !strings.HasPrefix(rest, "'}")
 		isInACL := haproxyACLPattern.MatchString(line) && !isEscaped
 		if isInACL && haproxyFlagPattern.MatchString(rest) && strings.TrimRight(line, " \t") != line {
-			return "", fmt.Errorf("prints %.60q where HAProxy takes it for a part of the ACL's syntax", rest)
+			return "", fmt.Errorf("prints %.60q where HAProxy's ACL %w", rest, errArgumentIsSyntax)
 		}
-		statement := findNginxStatement(before)
-		isParameter := statement == "" && nginxParameterPattern.MatchString(rest) && strings.Contains(rest, ";")
-		isPattern := isNginxPattern(rest) && strings.ContainsAny(rest, ";{") &&
-			(statement == "" || rest[1] == '~' && nginxRegexPositionPattern.MatchString(statement))
-		if isParameter || isPattern {
-			return "", fmt.Errorf("prints %.60q where nginx takes it for a parameter or a regular expression", rest)
+	}
+	if len(isMarked) == 0 {
+		return content, nil
+	}
+	for statement := range listNginxStatements(content) {
+		for position, argument := range statement.arguments {
+			if (isMarked[argument.start] || isMarked[argument.textStart]) && statement.isNginxSyntax(position) {
+				return "", fmt.Errorf("prints %.60q where nginx %w", argument.text, errArgumentIsSyntax)
+			}
 		}
 	}
 	return content, nil
-}
-
-// findNginxStatement returns the arguments at the end of content that no ";" or brace has ended, from their last line.
-func findNginxStatement(content string) string {
-	for content = strings.TrimSuffix(content, `"`); content != ""; {
-		start := strings.LastIndexByte(content, '\n') + 1
-		if line := strings.TrimSpace(commentPattern.ReplaceAllString(content[start:], "")); line != "" {
-			return strings.TrimSpace(line[strings.LastIndexAny(line, ";{}")+1:])
-		}
-		content = content[:max(start-1, 0)]
-	}
-	return ""
 }

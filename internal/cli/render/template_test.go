@@ -1,6 +1,7 @@
 package render
 
 import (
+	"strings"
 	"testing"
 
 	"github.com/hulvane/epilog/internal/base/testutil"
@@ -102,12 +103,29 @@ func TestStoredTextIsNeverAParameterOfNginxOrAFlagOfHAProxy(t *testing.T) {
 		{"{{nginx (fromJSON .Value).host}} 1;", "k", `{"host":"d\u0065fault"}`, ""},
 		{"server_name a {{nginx .Key}};", "~.", "", ""},
 		{"location {{nginx .Key}} { return 200; }", "~.", "", ""},
+		{`{{printf "    %-20s %s;" (nginx .Key) (nginx .Value)}}`, "default", "a", ""},
+		{`{{nginx .Key | printf "a b; %s c;"}}`, "default", "", ""},
+		{`{{print "  " .Key " 1;"}}`, "default", "", ""},
+		{`{{$line := printf "  %s 1;" .Key}}{{$line}}`, "default", "", ""},
+		{"a b; # from {{json .FullKey}}\n" + quotedEntry, "default", "a", ""},
+		{"{{nginx .Key}}\n    {{nginx .Value}};", "default", "a", ""},
+		{"geo $a { " + plainEntry + " }", "delete", "a", ""},
+		{"{{.Key}};", "hostnames", "", ""},
+		{"location {{nginx .Key}} { return 200; }", "=/admin", "", ""},
+		{"location {{.Key}} { return 200; }", "@admin", "", ""},
+		{"location {{nginx .Key}} /a { return 200; }", "^~", "", ""},
 		{"acl a path {{haproxy .Key}}", "-f", "", ""},
 		{"http-request deny if { path {{.Key}} }", "-i", "", ""},
 		{"http-request deny if { path -- {{haproxy .Key}} }", "}", "", ""},
 
 		{quotedEntry, "a", "default", `"a" "default";`},
 		{quotedEntry, "a", "~b", `"a" "~b";`},
+		{"map $a $b { " + plainEntry + " }", "proxy", "192.0.2.1", "map $a $b { proxy 192.0.2.1; }"},
+		{plainEntry, "proxy", "deny", "proxy deny;"},
+		{plainEntry, "ranges", "deny", "ranges deny;"},
+		{"{{.Key}} IN A {{.Value}} ; zone", "default", "192.0.2.1", "default IN A 192.0.2.1 ; zone"},
+		{`{{printf "%s %-9s;" (raw .Key) .Value}}`, "default", "include", "default include  ;"},
+		{"location = {{nginx .Key}} { return 200; }", "~a", "", `location = "~a" { return 200; }`},
 		{plainEntry, "default.test", "include", "default.test include;"},
 		{"{{.Key}}.test 1;", "default", "", "default.test 1;"},
 		{"upstream {{.Key}} { server a; }", "default", "", "upstream default { server a; }"},
@@ -123,4 +141,20 @@ func TestStoredTextIsNeverAParameterOfNginxOrAFlagOfHAProxy(t *testing.T) {
 		testutil.RequireNoError(t, err)
 		checkFormat(t, format, test.expected, Item{test.key, test.value})
 	}
+}
+
+func FuzzNginxStatements(f *testing.F) {
+	f.Add("map $a ${b} { # c\n \"d\\\"\" 'e'; }} {;\"\\")
+	f.Fuzz(func(t *testing.T, content string) {
+		previousStart := -1
+		for statement := range listNginxStatements(content) {
+			for position, argument := range statement.arguments {
+				statement.isNginxSyntax(position)
+				if argument.start <= previousStart || !strings.HasPrefix(content[argument.textStart:], argument.text) {
+					t.Fatalf("argument %+v follows one at offset %d", argument, previousStart)
+				}
+				previousStart = argument.start
+			}
+		}
+	})
 }
