@@ -77,7 +77,8 @@ func (w *fleetWait) reportOutcome(
 	}
 	if result.Complete && result.UnprobedCount > 0 && !flags.JSON {
 		err = errors.Join(err, streams.printLine("at %s, no proxy has confirmed that it serves the rendered file, "+
-			"because `epilog render` has no --probe", plural.FormatCount(result.UnprobedCount, "node")))
+			"because `epilog render` has no --probe, or cannot see HAProxy's processes",
+			plural.FormatCount(result.UnprobedCount, "node")))
 	}
 	if result.Complete {
 		return &result, err

@@ -72,3 +72,43 @@ func TestRestartedRenderKeepsThePreviousValueOfInvalidJSON(t *testing.T) {
 		requireEqual(t, "networks", strings.TrimSpace(cluster.ReadFile("deny.conf")), "192.0.2.0/24 198.51.100.0/24")
 	}
 }
+
+func TestNewServerOmitsAKeyOnlyIfItsLookupsKeepTheirAnswer(t *testing.T) {
+	t.Parallel()
+	cluster := testcluster.Start(t, 1, 0)
+	applyRenderedRules(cluster, "/admin/: deny\n/files/: deny\n")
+	applyRenderedRules(cluster, "/admin/: deny\n/files/board minutes/: deny\n")
+	cluster.RequireExit(1, `has replaced the key "r//files/"`, buildRenderCommand("--once")...)
+	requireEqual(t, "the file of a new server", cluster.ReadFile("r.map"), "")
+
+	applyRenderedRules(cluster, "/: allow\n")
+	cluster.RequireSuccess("put", "r//old page", "deny")
+	cluster.RequireExit(9, "old page", buildRenderCommand("--once")...)
+	waitForRenderedLines(t, cluster, "/ allow\n")
+}
+
+// The previous release wrote no record of the entries.
+func TestFileWithoutRecordedEntriesFollowsBesideAnOmittedKey(t *testing.T) {
+	t.Parallel()
+	cluster := testcluster.Start(t, 1, 0)
+	applyRenderedRules(cluster, "/: allow\n")
+	cluster.RequireSuccess(buildRenderCommand("--once")...)
+	testutil.RequireNoError(t, os.Remove(filepath.Join(cluster.WorkingDirectory, ".r.map.entries")))
+	applyRenderedRules(cluster, "/: pass\n/old page: deny\n/admin: deny\n")
+	cluster.RequireExit(9, "old page", buildRenderCommand("--once")...)
+	waitForRenderedLines(t, cluster, "/admin deny\n/ pass\n")
+}
+
+func TestFileWithoutRecordedEntriesKeepsAKeyThatIsSyntax(t *testing.T) {
+	t.Parallel()
+	cluster := testcluster.Start(t, 1, 0)
+	renderWith := func(function string) []string {
+		return []string{"render", "--once", "--prefix", "r/", "--output", "r.conf", "--template",
+			cluster.WriteFile("r.tmpl", "{{range .Items}}{{"+function+" .Key}} {{.Value}};{{end}}")}
+	}
+	applyRenderedRules(cluster, "x: allow\ndefault: deny\n")
+	cluster.RequireSuccess(renderWith("raw")...)
+	testutil.RequireNoError(t, os.Remove(filepath.Join(cluster.WorkingDirectory, ".r.conf.entries")))
+	cluster.RequireExit(1, `"r/default"`, renderWith("nginx")...)
+	requireEqual(t, "the file", cluster.ReadFile("r.conf"), "default deny;x allow;")
+}

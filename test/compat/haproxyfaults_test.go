@@ -193,3 +193,10 @@ func TestHAProxyServesWholeConfirmedTransactionsThroughRandomFaults(t *testing.T
 		p.requireValue("y", fmt.Sprint(published))
 	}
 }
+
+func TestExactMapGetsAKeyThatAWithheldOneContains(t *testing.T) {
+	p := startLiveProxy(t, "haproxy-map", "map")
+	p.commitOps(buildPut("p/my example.com", "feed"))
+	p.commitOps(buildPut("p/example.com", "urgent"))
+	p.waitForValue("example.com", "urgent")
+}

@@ -19,6 +19,8 @@ import (
 // down. So these are recorded beside the file, and apply to every rendering until a process reports others.
 type mapConstraints struct {
 	ValueType runtimeapi.ValueType `json:"value_type,omitempty"`
+	// IsExact is set if every lookup in the map is for a whole key, as with map_str.
+	IsExact bool `json:"exact,omitempty"`
 	// Refused holds the entries that HAProxy has refused for another reason than ValueType.
 	Refused []Item `json:"refused,omitempty"`
 }
@@ -47,6 +49,14 @@ func (r *Renderer) formatSnapshot(output *Output, snapshot *Snapshot) error {
 		}
 	}
 	return r.Format(output, snapshot)
+}
+
+// getMatching returns Matching, unless HAProxy has told more.
+func (r *Renderer) getMatching() KeyMatching {
+	if constraints := r.constraints.Load(); r.Matching == MatchSubstring && constraints != nil && constraints.IsExact {
+		return MatchExact
+	}
+	return r.Matching
 }
 
 // hasLine is false for a key that a map of networks leaves out.
@@ -83,7 +93,8 @@ func (r *Renderer) setConstraints(constraints mapConstraints) (isChanged bool) {
 	if previous == nil {
 		previous = &mapConstraints{}
 	}
-	if previous.ValueType == constraints.ValueType && slices.Equal(previous.Refused, constraints.Refused) {
+	if previous.ValueType == constraints.ValueType && previous.IsExact == constraints.IsExact &&
+		slices.Equal(previous.Refused, constraints.Refused) {
 		return false
 	}
 	if err := r.File.writeConstraints(constraints); err != nil {

@@ -38,7 +38,8 @@ func writeEntries(path string, snapshot *Snapshot, outputStatus fs.FileInfo) (*r
 		ItemCount: len(snapshot.Items),
 	}
 	if snapshot.withheld != nil {
-		for _, changes := range snapshot.withheld.groups {
+		for _, group := range snapshot.withheld.groups {
+			changes := listChanges(group)
 			entries := make([]withheldEntry, len(changes))
 			for i, change := range changes {
 				entries[i] = withheldEntry{change.key, change.storedValue}
@@ -104,11 +105,11 @@ func (f *File) readEntries(prefix string) (*mirror, error) {
 		count += len(chunk)
 	}
 	for _, entries := range header.Withheld {
-		changes := make([]storedChange, len(entries))
-		for i, entry := range entries {
-			changes[i] = storedChange{entry.Key, entry.Stored}
+		group := &keyGroup{}
+		for _, entry := range entries {
+			group.Load(entry.Key, entry.Stored)
 		}
-		m.withheld.groups = append(m.withheld.groups, changes)
+		m.withheld.groups = append(m.withheld.groups, group)
 	}
 	return m, nil
 }

@@ -46,6 +46,8 @@ type File struct {
 	loadedVersion atomic.Pointer[string]
 	// servedFingerprint is the one that the proxy last confirmed, or nil.
 	servedFingerprint atomic.Pointer[fingerprint]
+	// isNginx is set if the last answer to a probe came from nginx.
+	isNginx atomic.Bool
 	// identityAfterReload keeps a ReloadCommand that only touches the file from causing another reload.
 	identityAfterReload string
 }
@@ -84,7 +86,9 @@ func (f *File) install(
 		return result, err
 	}
 	result.isChanged = candidate.isChanged
-	return result, cmp.Or(f.activateFile(ctx, path, 0), incompleteErr)
+	err = f.activateFile(ctx, path, 0)
+	result.warnings = append(result.warnings, f.listProcessWarnings(procDirectory)...)
+	return result, cmp.Or(err, incompleteErr)
 }
 
 // describeIncompleteness returns nil if candidate has every entry as it is stored.

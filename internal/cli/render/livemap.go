@@ -62,11 +62,11 @@ type LiveMap struct {
 	// installed is the file's last installation. installedSignal is notified at each.
 	installed       atomic.Pointer[installation]
 	installedSignal chan struct{}
-	// hasLoggedInvisibility is set once the log says that reloads cannot be detected.
-	hasLoggedInvisibility bool
-	failingSince          time.Time
-	loggedError           string
-	status                atomic.Pointer[liveStatus]
+	// isInvisible is set while HAProxy's processes are not visible, so that a reload in progress cannot be detected.
+	isInvisible  atomic.Bool
+	failingSince time.Time
+	loggedError  string
+	status       atomic.Pointer[liveStatus]
 }
 
 // installation is one version of the file. Two with the same index differ in their address.
@@ -134,7 +134,7 @@ func (l *LiveMap) updateMap(ctx context.Context) error {
 	// The order matters. A reload that starts after the search reads this file or a later one, and one that has ended
 	// before it shows as another process below.
 	installed, processID := l.installed.Load(), l.processID
-	isReloading, isVisible := true, true
+	isReloading, isVisible := true, !l.isInvisible.Load()
 	if installed != l.status.Load().settled && processID != "" {
 		isReloading, isVisible = findHAProxyReload(procDirectory, processID)
 	}
@@ -155,8 +155,8 @@ func (l *LiveMap) updateMap(ctx context.Context) error {
 		return ctx.Err()
 	}
 	l.recordOutcome(state.index, err)
-	if !isVisible && l.processID == processID {
-		l.logInvisibility()
+	if l.processID == processID {
+		l.recordVisibility(isVisible)
 	}
 	if !isReloading && l.processID == processID || !state.hasHeldKeys && !l.allowsEmpty {
 		l.setStatus(func(status *liveStatus) { status.settled = installed })
@@ -171,9 +171,8 @@ func (l *LiveMap) updateMap(ctx context.Context) error {
 	return err
 }
 
-func (l *LiveMap) logInvisibility() {
-	if !l.hasLoggedInvisibility {
-		l.hasLoggedInvisibility = true
+func (l *LiveMap) recordVisibility(isVisible bool) {
+	if wasInvisible := l.isInvisible.Swap(!isVisible); !isVisible && !wasInvisible {
 		l.renderer.Logger.Warn("HAProxy's processes are not visible, so --wait cannot wait for a reload in progress; " +
 			"run render on HAProxy's Linux host, or in its PID namespace")
 	}
@@ -237,7 +236,11 @@ func (l *LiveMap) useMap(ctx context.Context, use func(runtimeapi.Map) error) er
 		if err != nil {
 			return err
 		}
-		if l.renderer.setConstraints(mapConstraints{ValueType: valueType}) {
+		isExact, err := target.HasOnlyExactLookups()
+		if err != nil {
+			return err
+		}
+		if l.renderer.setConstraints(mapConstraints{ValueType: valueType, IsExact: isExact}) {
 			l.source.hasOutdatedFaults = true
 		}
 		l.revision = ""
@@ -390,7 +393,7 @@ func (l *LiveMap) setStatus(update func(*liveStatus)) {
 // qualifyReport withdraws the index of the file unless HAProxy has it. The caller has read that index before, and a
 // state reaches the file only after the status reflects it. It is safe for concurrent use.
 func (l *LiveMap) qualifyReport(report *client.RendererReport) {
-	report.IsProbed = true
+	report.IsProbed = !l.isInvisible.Load()
 	status := l.status.Load()
 	// A single run confirms nothing, so it has no reload to wait for.
 	if status == nil || status.isSynchronized && (!l.renderer.File.isWatched || status.settled == l.installed.Load()) {

@@ -56,6 +56,7 @@ func (f *File) probeProxy(ctx context.Context, expected fingerprint) error {
 		return err
 	}
 	defer response.Body.Close()
+	f.isNginx.Store(strings.HasPrefix(response.Header.Get("Server"), "nginx"))
 	answer, err := io.ReadAll(io.LimitReader(response.Body, maxProbeAnswerSize))
 	switch {
 	case err != nil:

@@ -69,7 +69,7 @@ func findHAProxyReload(directory, workerID string) (isReloading, isVisible bool)
 			continue
 		}
 		isVisible = true
-		hasMaster := slices.ContainsFunc(processes, func(p proxyProcess) bool { return p.PID == worker.stat.PPID })
+		hasMaster := slices.ContainsFunc(processes, worker.isWorkerOf)
 		if hasMaster && !handlesSignal(directory, worker.stat.PPID, syscall.SIGUSR2) {
 			return true, true
 		}
@@ -82,6 +82,13 @@ func findHAProxyReload(directory, workerID string) (isReloading, isVisible bool)
 		}
 	}
 	return false, isVisible
+}
+
+// isWorkerOf tells a master from another parent, such as a script. A worker is a fork, so it has the same first
+// argument. A master has no arguments for a moment while it executes itself again.
+func (p proxyProcess) isWorkerOf(parent proxyProcess) bool {
+	return parent.PID == p.stat.PPID &&
+		(len(parent.arguments) == 0 || len(p.arguments) == 0 || parent.arguments[0] == p.arguments[0])
 }
 
 // hasOwnID compares id with the one that the process has in its own namespace, as in a container.
@@ -128,6 +135,15 @@ func (f *File) checkNginxProcesses(directory string) error {
 		}
 	}
 	return nil
+}
+
+// listProcessWarnings says if checkNginxProcesses cannot protect the nginx that answers the probe.
+func (f *File) listProcessWarnings(directory string) []string {
+	if f.ReloadCommand == "" || !f.isNginx.Load() || len(listProcesses(directory, "nginx")) > 0 {
+		return nil
+	}
+	return []string{"nginx's processes are not visible, so render cannot hold a reload back before old workers stop " +
+		"nginx; set worker_shutdown_timeout, or run render in nginx's PID namespace"}
 }
 
 // isOwnNginx reports whether master listens at the port of ProbeURL. If that is unknown, the reload command decides.

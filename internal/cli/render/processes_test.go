@@ -2,11 +2,13 @@ package render
 
 import (
 	"fmt"
+	"log/slog"
 	"os"
 	"path/filepath"
 	"strings"
 	"testing"
 
+	"github.com/hulvane/epilog/client"
 	"github.com/hulvane/epilog/internal/base/testutil"
 )
 
@@ -49,6 +51,17 @@ func TestHAProxyReloadIsFoundInEachProcessModel(t *testing.T) {
 	}
 }
 
+func TestScriptThatStartsHAProxyIsNotAReloadingMaster(t *testing.T) {
+	for _, name := range []string{"run-haproxy", "haproxy"} {
+		directory := t.TempDir()
+		writeProcess(t, directory, 10, 1, name, "/bin/sh "+name, "SigBlk:\t0000\nSigCgt:\t0000\n")
+		writeProcess(t, directory, 20, 10, "haproxy", "haproxy -db", "")
+		if isReloading, isVisible := findHAProxyReload(directory, "20"); isReloading || !isVisible {
+			t.Errorf("%s: isReloading = %t, isVisible = %t, expected false and true", name, isReloading, isVisible)
+		}
+	}
+}
+
 func TestReloadWaitsBeforeNginxRunsOutOfProcesses(t *testing.T) {
 	const workerCount = 32
 	directory := t.TempDir()
@@ -67,4 +80,24 @@ func TestReloadWaitsBeforeNginxRunsOutOfProcesses(t *testing.T) {
 		t.Errorf("the reloads stop at %d old workers, expected %d, which leaves room for one more", oldCount, expected)
 	}
 	testutil.RequireNoError(t, other.checkNginxProcesses(directory))
+}
+
+func TestInvisibleProcessesAreReported(t *testing.T) {
+	directory, file := t.TempDir(), &File{ReloadCommand: "docker kill -s HUP edge"}
+	file.isNginx.Store(true)
+	if warnings := file.listProcessWarnings(directory); len(warnings) != 1 {
+		t.Errorf("warnings = %q without a visible nginx, expected one", warnings)
+	}
+	writeProcess(t, directory, 10, 1, "nginx", "nginx: master process", "")
+	if warnings := file.listProcessWarnings(directory); len(warnings) != 0 {
+		t.Errorf("warnings = %q with a visible nginx, expected none", warnings)
+	}
+	live := &LiveMap{renderer: &Renderer{Logger: slog.New(slog.DiscardHandler)}}
+	for _, isVisible := range []bool{false, true} {
+		var report client.RendererReport
+		live.recordVisibility(isVisible)
+		if live.qualifyReport(&report); report.IsProbed != isVisible {
+			t.Errorf("IsProbed = %t with isVisible = %t", report.IsProbed, isVisible)
+		}
+	}
 }

@@ -54,8 +54,10 @@ type Renderer struct {
 	isPrefixKnown bool
 	// supersededIndex is a recorded index that the cluster's history does not contain.
 	supersededIndex uint64
-	loggedWarnings  []string
-	reporter        *reporter
+	// earlierAnswers keeps the result of fetchEarlierAnswers for the current mirror, since the node's log moves on.
+	earlierAnswers map[string]Item
+	loggedWarnings []string
+	reporter       *reporter
 	// constraints is nil while nothing is known of HAProxy.
 	constraints atomic.Pointer[mapConstraints]
 }

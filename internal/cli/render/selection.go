@@ -3,44 +3,15 @@ package render
 import (
 	"cmp"
 	"fmt"
+	"iter"
 	"maps"
 	"slices"
-	"strings"
 
 	"github.com/tidwall/btree"
 
 	"github.com/hulvane/epilog/internal/base/plural"
 	"github.com/hulvane/epilog/internal/leader/sequencer"
-	"github.com/hulvane/epilog/internal/store/match"
 )
-
-// maxComparisonCount bounds the pairs of keys that one transaction compares with one withheld group, to about 0.1 s.
-// A transaction with more pairs counts as dependent on that group.
-const maxComparisonCount = 1 << 22
-
-// KeyMatching says which lookups a key of the file can answer.
-type KeyMatching int
-
-const (
-	// MatchSubstring covers lookups by prefix, suffix and substring. It is the safe choice if the kind is unknown.
-	MatchSubstring KeyMatching = iota
-	// MatchExact is for a file whose keys match only themselves.
-	MatchExact
-	// MatchNetwork is for a file of addresses and networks.
-	MatchNetwork
-)
-
-// coversKey reports whether a lookup that matches narrowKey gets the value of wideKey if narrowKey is absent.
-func (k KeyMatching) coversKey(wideKey, narrowKey string) bool {
-	if wideKey == narrowKey || wideKey == "" || k == MatchExact {
-		return false
-	} else if k == MatchSubstring {
-		return strings.Contains(narrowKey, wideKey)
-	}
-	wide, isWideValid := match.ParseNetworkName(wideKey)
-	narrow, isNarrowValid := match.ParseNetworkName(narrowKey)
-	return isWideValid && isNarrowValid && wide.Bits() <= narrow.Bits() && wide.Contains(narrow.Addr())
-}
 
 // storedValue is the state of a key in the store.
 type storedValue struct {
@@ -50,6 +21,13 @@ type storedValue struct {
 
 // keyGroup holds the stored values of keys that must reach the proxy together.
 type keyGroup = btree.Map[string, storedValue]
+
+// withheldGroup is a keyGroup that the proxy does not get yet.
+type withheldGroup struct {
+	*keyGroup
+	// indexes hold its keys, and those that later transactions have taken out of it.
+	indexes []*keyIndex
+}
 
 // selection is the part of a prefix's transactions that the proxy gets.
 //
@@ -68,7 +46,7 @@ type selection struct {
 	// isStrict makes every transaction depend on every group.
 	isStrict bool
 	values   btree.Map[string, string]
-	groups   []*keyGroup
+	groups   []withheldGroup
 	// faults holds the entries that the proxy is known not to load.
 	faults map[Item]fault
 	// version changes with values and groups.
@@ -78,9 +56,9 @@ type selection struct {
 // clone takes time only for the number of groups, because the trees are copied on write. It shares faults.
 func (s *selection) clone() *selection {
 	cloned := *s
-	cloned.values, cloned.groups = *s.values.Copy(), make([]*keyGroup, len(s.groups))
+	cloned.values, cloned.groups = *s.values.Copy(), make([]withheldGroup, len(s.groups))
 	for i, group := range s.groups {
-		cloned.groups[i] = group.Copy()
+		cloned.groups[i] = withheldGroup{group.Copy(), group.indexes}
 	}
 	return &cloned
 }
@@ -115,10 +93,14 @@ func (s *selection) hasKey(key string) bool {
 
 // applyTransaction returns the changes to values, and their author if they are all from txn.
 func (s *selection) applyTransaction(txn transaction) (author string, changes []keyChange) {
-	// The keys of an expiry have only their deadline in common, so one that is withheld does not keep the others.
+	// The keys of an expiry have only their deadline in common, so one that is withheld does not keep the others. They
+	// go from the widest to the narrowest, so that a key stays while the deletion of one that covers it is withheld.
 	unitSize, author := len(txn.changes), txn.author
 	if author == sequencer.ExpiryAuthor && len(s.groups) > 0 {
 		unitSize = 1
+		txn.changes = slices.SortedFunc(slices.Values(txn.changes), func(a, b storedChange) int {
+			return cmp.Compare(computeSpecificity(a.key), computeSpecificity(b.key))
+		})
 	}
 	for part := range slices.Chunk(txn.changes, max(unitSize, 1)) {
 		unit := &keyGroup{}
@@ -135,11 +117,11 @@ func (s *selection) applyTransaction(txn transaction) (author string, changes []
 
 // takeCorrectedGroups moves into unit each group whose last fault unit replaces.
 func (s *selection) takeCorrectedGroups(unit *keyGroup) (isAnyTaken bool) {
-	s.groups = slices.DeleteFunc(s.groups, func(group *keyGroup) bool {
-		if !sharesKey(unit, group) || s.hasFault(group, unit) {
+	s.groups = slices.DeleteFunc(s.groups, func(group withheldGroup) bool {
+		if !sharesKey(unit, group.keyGroup) || s.hasFault(group.keyGroup, unit) {
 			return false
 		}
-		*unit, isAnyTaken = *overlayGroup(group, unit), true
+		*unit, isAnyTaken = *overlayGroup(group.keyGroup, unit), true
 		return true
 	})
 	return isAnyTaken
@@ -147,14 +129,16 @@ func (s *selection) takeCorrectedGroups(unit *keyGroup) (isAnyTaken bool) {
 
 // applyUnit either applies all of unit to values, or withholds all of it.
 func (s *selection) applyUnit(unit *keyGroup) (changes []keyChange) {
-	groupCount, withheld := len(s.groups), unit
-	dependsOnGroup := func(group *keyGroup) bool { return s.dependsOn(unit, group) }
+	groupCount := len(s.groups)
+	dependsOnGroup := func(group withheldGroup) bool { return s.dependsOn(unit, group) }
 	hasFault := s.hasFault(unit, &keyGroup{})
 	if hasFault || slices.ContainsFunc(s.groups, dependsOnGroup) {
-		s.groups = slices.DeleteFunc(s.groups, func(group *keyGroup) bool {
-			isMerged := sharesKey(unit, group) || !hasFault && dependsOnGroup(group)
+		withheld := s.indexGroup(unit)
+		s.groups = slices.DeleteFunc(s.groups, func(group withheldGroup) bool {
+			isMerged := sharesKey(unit, group.keyGroup) || !hasFault && dependsOnGroup(group)
 			if isMerged {
-				withheld = overlayGroup(group, withheld)
+				withheld.keyGroup = overlayGroup(group.keyGroup, withheld.keyGroup)
+				withheld.indexes = mergeIndexes(slices.Concat(group.indexes, withheld.indexes))
 			}
 			return isMerged
 		})
@@ -181,38 +165,63 @@ func (s *selection) applyUnit(unit *keyGroup) (changes []keyChange) {
 // dependsOn reports whether unit, applied without group, would give some lookup a new answer that the store does not
 // give. That takes a lookup which a key of group decides in the store, in one of two ways: the key is narrower than a
 // key of unit and absent from values, or it is wider than a key that unit deletes.
-func (s *selection) dependsOn(unit, group *keyGroup) (isDependent bool) {
+func (s *selection) dependsOn(unit *keyGroup, group withheldGroup) (isDependent bool) {
 	if s.isStrict || s.matching == MatchExact {
 		return s.isStrict
-	} else if unit.Len()*group.Len() > maxComparisonCount {
-		return true
 	}
-	group.Scan(func(withheldKey string, withheld storedValue) bool {
-		unit.Scan(func(key string, stored storedValue) bool {
-			hidesNarrowerKey := withheld.Exists && withheld != stored && s.matching.coversKey(key, withheldKey) &&
-				!s.hasKey(withheldKey)
-			exposesWiderKey := !stored.Exists && s.matching.coversKey(withheldKey, key) && s.hasKey(key)
-			if hidesNarrowerKey || exposesWiderKey {
-				_, isReplaced := unit.Get(withheldKey)
-				isDependent = !isReplaced
-			}
-			return !isDependent
+	getWithheld := func(key string) (storedValue, bool) {
+		withheld, isWithheld := group.Get(key)
+		_, isReplaced := unit.Get(key)
+		return withheld, isWithheld && !isReplaced
+	}
+	isExposed := func(wideKey string) bool {
+		_, isWithheld := getWithheld(wideKey)
+		return isWithheld
+	}
+	unit.Scan(func(key string, stored storedValue) bool {
+		isHidden := func(narrowKey string) bool {
+			withheld, isWithheld := getWithheld(narrowKey)
+			return isWithheld && withheld.Exists && withheld != stored && !s.hasKey(narrowKey)
+		}
+		isDeletion := !stored.Exists && s.hasKey(key)
+		isDependent = slices.ContainsFunc(group.indexes, func(index *keyIndex) bool {
+			return index.hasNarrowerKey(key, isHidden) || isDeletion && index.hasWiderKey(key, isExposed)
 		})
 		return !isDependent
 	})
 	return isDependent
 }
 
-// hasFault reports whether group has a fault at a key that replacements lacks.
-func (s *selection) hasFault(group, replacements *keyGroup) (found bool) {
-	group.Scan(func(key string, stored storedValue) bool {
-		if _, isFault := s.faults[Item{key, stored.Value}]; isFault && stored.Exists {
-			_, isReplaced := replacements.Get(key)
-			found = !isReplaced
+func (s *selection) indexGroup(group *keyGroup) withheldGroup {
+	return withheldGroup{group, []*keyIndex{{matching: s.matching, keys: group.Keys()}}}
+}
+
+// listFaults yields the faults of group. It visits the group or the known faults, whichever are fewer.
+func (s *selection) listFaults(group *keyGroup) iter.Seq[fault] {
+	return func(yield func(fault) bool) {
+		if group.Len() < len(s.faults) {
+			group.Scan(func(key string, stored storedValue) bool {
+				found, isFault := s.faults[Item{key, stored.Value}]
+				return !isFault || !stored.Exists || yield(found)
+			})
+			return
 		}
-		return !found && len(s.faults) > 0
-	})
-	return found
+		for item, found := range s.faults {
+			if stored, _ := group.Get(item.Key); stored == (storedValue{item.Value, true}) && !yield(found) {
+				return
+			}
+		}
+	}
+}
+
+// hasFault reports whether group has a fault at a key that replacements lacks.
+func (s *selection) hasFault(group, replacements *keyGroup) bool {
+	for found := range s.listFaults(group) {
+		if _, isReplaced := replacements.Get(found.item.Key); !isReplaced {
+			return true
+		}
+	}
+	return false
 }
 
 func sharesKey(a, b *keyGroup) (found bool) {
@@ -245,7 +254,7 @@ func overlayGroup(earlier, later *keyGroup) *keyGroup {
 // takeGroups removes the groups, and returns them as transactions that can be applied again.
 func (s *selection) takeGroups() (journal []transaction) {
 	for _, group := range s.groups {
-		journal = append(journal, transaction{changes: listChanges(group)})
+		journal = append(journal, transaction{changes: listChanges(group.keyGroup)})
 	}
 	s.groups, s.version = nil, s.version+1
 	return journal
@@ -274,7 +283,7 @@ func (s *selection) withholdEntry(item Item) {
 	s.values.Delete(item.Key)
 	group := &keyGroup{}
 	group.Set(item.Key, storedValue{item.Value, true})
-	s.groups, s.version = append(s.groups, group), s.version+1
+	s.groups, s.version = append(s.groups, s.indexGroup(group)), s.version+1
 }
 
 // removeCorrectedFaults keeps only the faults that stored has.
@@ -299,13 +308,8 @@ func (s *selection) describeWithheld(prefix string) *withheldKeys {
 	var keyCount int
 	var faults []fault
 	for _, group := range s.groups {
-		changes := listChanges(group)
-		withheld.groups, keyCount = append(withheld.groups, changes), keyCount+len(changes)
-		for _, change := range changes {
-			if found, isFault := s.faults[Item{change.key, change.Value}]; isFault && change.Exists {
-				faults = append(faults, found)
-			}
-		}
+		withheld.groups, keyCount = append(withheld.groups, group.Copy()), keyCount+group.Len()
+		faults = slices.AppendSeq(faults, s.listFaults(group.keyGroup))
 	}
 	withheld.cause = &faultError{prefix, sortFaults(faults)}
 	withheld.summary = fmt.Sprintf("it withholds the changes to %s", plural.FormatCount(keyCount, "key"))
@@ -314,7 +318,7 @@ func (s *selection) describeWithheld(prefix string) *withheldKeys {
 
 // withheldKeys describes how a selected state differs from the stored one.
 type withheldKeys struct {
-	groups  [][]storedChange
+	groups  []*keyGroup
 	summary string
 	cause   *faultError
 }

@@ -5,11 +5,13 @@ import (
 	"maps"
 	"math/rand/v2"
 	"path/filepath"
+	"slices"
 	"strings"
 	"testing"
 
 	"github.com/hulvane/epilog/client"
 	"github.com/hulvane/epilog/internal/base/testutil"
+	"github.com/hulvane/epilog/internal/leader/sequencer"
 )
 
 // matchLongestPrefix returns the value that HAProxy's map_beg gives subject.
@@ -110,5 +112,93 @@ func TestKeyWithManyFaultyValuesTakesFewRenderings(t *testing.T) {
 	})
 	if err != nil || renderingCount > maxExactAttemptCount+1 {
 		t.Errorf("error = %v after %d renderings, expected none after %d", err, renderingCount, maxExactAttemptCount+1)
+	}
+}
+
+// startWithholding returns a selection of served that withholds a transaction of keys, the first of which is a fault.
+func startWithholding(matching KeyMatching, served map[string]string, keys ...string) *selection {
+	s := &selection{matching: matching, faults: map[Item]fault{{keys[0], "bad"}: {item: Item{keys[0], "bad"}}}}
+	for key, value := range served {
+		s.values.Set(key, value)
+	}
+	s.applyTransaction(buildPuts("bad", keys...))
+	return s
+}
+
+func buildPuts(value string, keys ...string) (txn transaction) {
+	for _, key := range keys {
+		txn.changes = append(txn.changes, storedChange{key, storedValue{value, true}})
+	}
+	return txn
+}
+
+func TestNetworksOfATemplateAreComparedByRange(t *testing.T) {
+	for _, test := range []struct {
+		withheldKey, key string
+		isServed         bool
+	}{{"127.0.1.15", "127.0.1.1", true}, {"127.0.1.0/24", "127.0.0.0/8", false}, {"127.0.0.0/8", "127.0.1.1", true}} {
+		s := startWithholding(MatchSubstring, nil, test.withheldKey)
+		if s.applyTransaction(buildPuts("1", test.key)); s.hasKey(test.key) != test.isServed {
+			t.Errorf("%s beside %s: isServed = %t", test.key, test.withheldKey, !test.isServed)
+		}
+	}
+}
+
+func TestWithheldExpiryKeepsTheNarrowerKeys(t *testing.T) {
+	s := startWithholding(MatchNetwork, map[string]string{"127.0.0.0/16": "0", "127.0.0.0/8": "1", "192.0.2.1": "0"},
+		"127.9.0.0/16")
+	s.applyTransaction(transaction{sequencer.ExpiryAuthor,
+		[]storedChange{{key: "127.0.0.0/16"}, {key: "127.0.0.0/8"}, {key: "192.0.2.1"}}})
+	if expected := []string{"127.0.0.0/16", "127.0.0.0/8"}; !slices.Equal(s.values.Keys(), expected) {
+		t.Errorf("keys = %q, expected %q", s.values.Keys(), expected)
+	}
+}
+
+// With a comparison of each pair of keys, the expiry would take 2.5 billion of them.
+func TestUnrelatedChangesPassALargeWithheldFeed(t *testing.T) {
+	var feed, blocks []string
+	expiry := transaction{author: sequencer.ExpiryAuthor}
+	for i := range 50_000 {
+		feed = append(feed, fmt.Sprint("feed-", i, ".test"))
+		blocks = append(blocks, fmt.Sprint("attack-", i, ".example"))
+		expiry.changes = append(expiry.changes, storedChange{key: blocks[i]})
+	}
+	s := startWithholding(MatchSubstring, nil, feed...)
+	if s.applyTransaction(buildPuts("urgent", blocks...)); s.values.Len() != len(blocks) {
+		t.Fatalf("%d blocks are served, expected %d", s.values.Len(), len(blocks))
+	}
+	if s.applyTransaction(expiry); s.values.Len() != 0 {
+		t.Errorf("%d blocks are served after their expiry", s.values.Len())
+	}
+}
+
+func TestKeyIndexFindsExactlyTheKeysThatCoversKeyRelates(t *testing.T) {
+	keys := []string{
+		"", "a", "ab", "b\na", "bab", "10.0", "10.0.0.0/8", "10.0.0.0/16", "10.0.0.1", "10.0.0.1/32", "10.0.0.15",
+		"10.1.0.0/16", "11.0.0.0/8", "0.0.0.0/0", "::/0", "2001:db8::/32", "2001:db8::1", "10.0.0.1:80",
+	}
+	for seed := range uint64(300) {
+		random, matching := rand.New(rand.NewPCG(seed, 2)), KeyMatching(seed%3)
+		var indexes []*keyIndex
+		var indexed []string
+		for range 1 + random.IntN(12) {
+			indexed = append(indexed, keys[random.IntN(len(keys))])
+			indexes = mergeIndexes(append(indexes, &keyIndex{matching: matching, keys: indexed[len(indexed)-1:]}))
+		}
+		for _, key := range keys {
+			wider, narrower := map[string]bool{}, map[string]bool{}
+			for _, index := range indexes {
+				index.hasWiderKey(key, func(found string) bool { wider[found] = true; return false })
+				index.hasNarrowerKey(key, func(found string) bool { narrower[found] = true; return false })
+			}
+			for _, other := range indexed {
+				isWider, isNarrower := matching.coversKey(other, key), matching.coversKey(key, other)
+				isMisordered := isWider && computeSpecificity(other) > computeSpecificity(key)
+				if wider[other] != isWider || narrower[other] != isNarrower || isMisordered {
+					t.Fatalf("seed %d: %q has the wider keys %v and the narrower keys %v, which is wrong for %q",
+						seed, key, wider, narrower, other)
+				}
+			}
+		}
 	}
 }

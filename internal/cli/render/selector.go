@@ -3,7 +3,6 @@ package render
 import (
 	"context"
 	"errors"
-	"fmt"
 	"time"
 
 	"github.com/tidwall/btree"
@@ -29,10 +28,8 @@ func (r *Renderer) selectState(
 	state, journal := m.takeState()
 	stored, base, isFirst := state.values, m.selection, m.selection == nil
 	if isFirst {
-		base = &selection{
-			matching: r.Matching, isStrict: r.File.IsStrict, values: *stored.Copy(), faults: map[Item]fault{},
-		}
-		journal = nil
+		base = &selection{isStrict: r.File.IsStrict, values: *stored.Copy(), faults: map[Item]fault{}}
+		journal, r.earlierAnswers = nil, nil
 	} else if m.hasOutdatedFaults {
 		clear(base.faults)
 		journal = append(base.takeGroups(), journal...)
@@ -40,12 +37,13 @@ func (r *Renderer) selectState(
 	m.hasOutdatedFaults = false
 	for attempt := 1; ; attempt++ {
 		next := base.clone()
+		next.matching = r.getMatching()
 		var queue *deltaQueue
 		if r.LiveMap != nil {
 			queue = &deltaQueue{isNetworkMap: r.LiveMap.IsNetworkMap, needsReplacement: isFirst}
 		}
 		next.applyJournal(journal, &stored, queue)
-		err := r.omitServedFaults(next, &stored, queue)
+		err := r.omitServedFaults(ctx, next, &stored, queue)
 		isSelected := err == nil
 		if isSelected {
 			state.values, state.version = *next.values.Copy(), next.version
@@ -89,57 +87,6 @@ func addFaults(known map[Item]fault, found []fault, journal []transaction, inclu
 	}
 }
 
-// omitServedFaults handles the faults whose previous state is unknown, as in the first rendering of a file. Only the
-// entry itself can then be left out, and it fails unless that is safe.
-func (r *Renderer) omitServedFaults(s *selection, stored *btree.Map[string, string], queue *deltaQueue) error {
-	faults := s.listServedFaults()
-	if len(faults) == 0 {
-		return nil
-	}
-	cause := &faultError{r.Prefix, faults}
-	if obstacle := r.findOmissionObstacle(s, stored, faults); obstacle != "" {
-		return stepError{cause.getStep(),
-			fmt.Errorf("%s is unchanged, because %s: %s", r.File.Path, obstacle, cause.Error())}
-	}
-	for _, entry := range faults {
-		s.withholdEntry(entry.item)
-	}
-	if queue != nil {
-		queue.needsReplacement = true
-	}
-	return nil
-}
-
-// findOmissionObstacle returns why the file must not be written without faults, or "".
-func (r *Renderer) findOmissionObstacle(s *selection, stored *btree.Map[string, string], faults []fault) string {
-	_, hasContent, err := r.File.readState()
-	faultyKeys := map[string]bool{}
-	for _, entry := range faults {
-		faultyKeys[entry.item.Key] = true
-		value, exists := stored.Get(entry.item.Key)
-		switch {
-		case s.isStrict:
-			return "--strict is set"
-		case !exists || value != entry.item.Value:
-			return "a later change of the key is withheld"
-		case !entry.isKeyFault && (hasContent || err != nil):
-			return "the previous value of the key is unknown" // An omission could lift a block.
-		case !entry.isKeyFault && len(faults) == s.values.Len():
-			return "no key can be rendered" // The fault may be the template's own.
-		}
-	}
-	var obstacle string
-	s.values.Scan(func(key, value string) bool {
-		for _, entry := range faults {
-			if !faultyKeys[key] && value != entry.item.Value && s.matching.coversKey(key, entry.item.Key) {
-				obstacle = fmt.Sprintf("the key %.200q would answer for an omitted one", r.Prefix+key)
-			}
-		}
-		return obstacle == "" && s.matching != MatchExact
-	})
-	return obstacle
-}
-
 // recoverSelection replaces base, which holds the scanned state, with the one that the file was last rendered from, and
 // returns the transactions between them. Without a record of that state, it changes nothing.
 func (r *Renderer) recoverSelection(ctx context.Context, base *selection, scanned *mirror) (journal []transaction) {
@@ -152,7 +99,8 @@ func (r *Renderer) recoverSelection(ctx context.Context, base *selection, scanne
 	}
 	stored := base.values
 	base.values = *previous.values.Copy()
-	for _, changes := range previous.withheld.groups {
+	for _, group := range previous.withheld.groups {
+		changes := listChanges(group)
 		previous.applyChanges(changes)
 		journal = append(journal, transaction{changes: changes})
 	}

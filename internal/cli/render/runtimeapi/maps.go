@@ -99,6 +99,17 @@ func (m Map) HasOrderedLookups() (bool, error) {
 	return false, err
 }
 
+// HasOnlyExactLookups reports whether each key matches only itself, as with map_str.
+func (m Map) HasOnlyExactLookups() (bool, error) {
+	lookups, err := m.describeLookups("-")
+	for lookup := range lookups {
+		if !strings.HasPrefix(lookup, "type=str, case=sensitive,") {
+			return false, err
+		}
+	}
+	return err == nil, err
+}
+
 // AddEntry adds an entry whose key the map lacks.
 func (m Map) AddEntry(entry Entry) error {
 	if entry.getSize() > maxCommandSize {
