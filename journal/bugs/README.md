@@ -517,6 +517,16 @@ Each entry says who found the bug, how it showed, its cause, its fix and its tes
 - [wait-passes-after-rendered-file-is-overwritten](rendering/wait-passes-after-rendered-file-is-overwritten.md): `--wait` passed after another program had overwritten a rendered file
 - [wait-passes-before-nginx-reloads](rendering/wait-passes-before-nginx-reloads.md): `--wait` passed before nginx had reloaded
 - [txn-wait-misses-deleted-keys](rendering/txn-wait-misses-deleted-keys.md): `txn --wait` passed while a rendered file still had a deleted key
+- [withheld-feed-holds-back-unrelated-blocks](rendering/withheld-feed-holds-back-unrelated-blocks.md): A large withheld feed held back or delayed unrelated blocks
+- [template-networks-compared-as-text](rendering/template-networks-compared-as-text.md): A template's networks were compared as text
+- [withheld-expiry-exposes-wider-network](rendering/withheld-expiry-exposes-wider-network.md): A partly withheld expiry allowed an address that every version denies
+- [omitted-key-judged-without-earlier-answer](rendering/omitted-key-judged-without-earlier-answer.md): A new server installed half a transaction, and an upgraded one stopped following
+- [nginx-syntax-guessed-from-one-line](rendering/nginx-syntax-guessed-from-one-line.md): The position of stored text in an nginx statement was guessed from one line
+- [lua-cache-served-before-endpoints](rendering/lua-cache-served-before-endpoints.md): New Lua workers served an old cache, or missed the current one
+- [wrapper-script-taken-for-haproxy-master](rendering/wrapper-script-taken-for-haproxy-master.md): No wait passed under a script with "haproxy" in its name
+- [empty-deny-list-refuses-everyone](rendering/empty-deny-list-refuses-everyone.md): `/v1/authorize` refused everyone for an empty list, and admitted everyone for the token's prefix
+- [stage-ignores-render-at-foreign-follower](rendering/stage-ignores-render-at-foreign-follower.md): A stage ignored a `render` at a follower of another site
+- [sidecar-render-cannot-see-reloads](rendering/sidecar-render-cannot-see-reloads.md): In its own PID namespace, `render` sees neither a reload of HAProxy nor the old workers of nginx (open)
 
 ## Sites and followers
 
