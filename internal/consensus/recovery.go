@@ -4,7 +4,10 @@ import (
 	"cmp"
 	"errors"
 	"fmt"
+	"slices"
 	"time"
+
+	"go.etcd.io/raft/v3/raftpb"
 
 	"github.com/hulvane/epilog/internal/model/block"
 )
@@ -142,6 +145,29 @@ func RevokeID(paths Paths) error {
 		err = opened.witnessFile.updateRecord(state.Witness, opened.identity)
 	}
 	return errors.Join(err, opened.Close())
+}
+
+// FindOnlyVoter returns the only voter of the newest member list in the files of a voter, which may be running. It
+// finds none if there are several, if the files cannot be read, or if an operator has given the voter a Permission.
+func FindOnlyVoter(paths Paths) (only Member, isFound bool) {
+	record, witnessErr := readWitness(paths.Witness, paths.InitialWitness)
+	log, logErr := (&disk{directory: paths.Directory}).readLog()
+	if witnessErr != nil || logErr != nil || record.Permission != PermissionNormal {
+		return Member{}, false
+	}
+	newest := log.Snapshot.Configuration
+	for _, entry := range log.Entries {
+		if entry.GetType() != raftpb.EntryConfChange {
+			continue
+		}
+		if _, members, err := decodeEntry(entry); err == nil && len(members) > 0 {
+			newest.Members = members
+		}
+	}
+	if newest.countVoters() != 1 {
+		return Member{}, false
+	}
+	return newest.Members[slices.IndexFunc(newest.Members, func(member Member) bool { return !member.Learner })], true
 }
 
 // HasPermission reports whether this voter acts on an operator's permission to found a cluster, or on a vouch.

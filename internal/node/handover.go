@@ -11,6 +11,7 @@ import (
 	"github.com/hulvane/epilog/internal/base/handover"
 	"github.com/hulvane/epilog/internal/base/syncutil"
 	"github.com/hulvane/epilog/internal/model/block"
+	"github.com/hulvane/epilog/internal/model/peer"
 )
 
 // This file holds what a node passes to the next program of its process, and how it prepares for that.
@@ -204,10 +205,13 @@ func (s *localState) ReportHandoverFailure(cause error) {
 	s.handoverFailure.Store(new(fmt.Errorf("the last handover has failed: %w", cause)))
 }
 
-// CheckIdentity does the part of Open that needs neither the data directory nor a port.
+// CheckIdentity does the part of Open that neither changes the data directory nor needs a port.
 func CheckIdentity(config Config) error {
 	n := &Node{localState: localState{config: config}}
-	return n.loadIdentity()
+	if err := n.loadIdentity(); err != nil || config.Role != peer.Voter {
+		return err
+	}
+	return n.checkOnlyVoterAddress()
 }
 
 // findInheritedLock returns the previous program's lock on path, or nil outside a handover.

@@ -36,15 +36,12 @@ func (l checkedLeader) ReadPosition(ctx context.Context) (block.Position, error)
 	return position, nil
 }
 
-// noteContradiction records that a signed block does not continue the node's log. That block may be the wrong one.
-func (n *Node) noteContradiction(block.Position) { n.isContradicted.Store(true) }
-
 // buildMismatchCheck returns a task that asks the leader whether the node has diverged, once gossip or the store has
 // found a contradiction. The peers' claims are not signed, and a signed block may be of a second cluster.
 func (n *Node) buildMismatchCheck() func(context.Context) error {
 	var checkedCount uint64
 	return func(ctx context.Context) error {
-		count, isContradicted := n.gossip.GetCounters().HashMismatches, n.isContradicted.Swap(false)
+		count, isContradicted := n.gossip.GetCounters().HashMismatches, n.findContradiction() != nil
 		if count == checkedCount && !isContradicted {
 			return nil
 		} else if n.divergence.hasDiverged(n.store) {
@@ -56,8 +53,6 @@ func (n *Node) buildMismatchCheck() func(context.Context) error {
 		err := n.compareWithLeader(ctx, isContradicted)
 		if err == nil {
 			checkedCount = count
-		} else if isContradicted {
-			n.isContradicted.Store(true)
 		}
 		return err
 	}
@@ -82,6 +77,7 @@ func (n *Node) compareWithLeader(ctx context.Context, isContradicted bool) error
 	switch isUnknown := found.History != head.History; {
 	case found == head:
 		n.gossip.DropForeignBlocks(known, committed)
+		n.contradiction.Store(nil) // Gossip reports a block that it has kept again.
 	case !isUnknown || isContradicted:
 		n.divergence.recordDivergence(head)
 		return service.ErrDiverged

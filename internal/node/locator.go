@@ -27,6 +27,10 @@ func (n *Node) followMovedVoters() part {
 	}
 	config.LogAddresses = n.voter.proposeAddresses
 	config.IsLeaderSilent = func() bool { return n.voter.consensus.Status().LeaderSilence > announcementDelay }
+	config.IsRejoining = func() bool {
+		status := n.voter.consensus.Status()
+		return status.Recovering && !status.IsVerifying
+	}
 	locator := roster.NewLocator(config)
 	n.voter.locator.Store(locator)
 	return n.repeatTask("follow moved voters", settingsInterval, func(ctx context.Context) error {
@@ -41,6 +45,23 @@ func (n *Node) checkMoveConfirmation() error {
 	}
 	return fmt.Errorf("this voter has a new address, %s, and most voters are not at their recorded ones; if they have "+
 		"moved and no original still runs, run `epilog member confirm-move` on each moved voter", n.config.Address)
+}
+
+// checkOnlyVoterAddress returns an error if the voter, which may be running, would elect no leader after a start with
+// config. An earlier release did not log the new address of an only voter, so its upgrade needs the confirmation.
+func (n *Node) checkOnlyVoterAddress() error {
+	only, isFound := consensus.FindOnlyVoter(n.config.buildConsensusPaths())
+	if !isFound || only.Name != n.credentials.Name() {
+		return nil
+	}
+	ctx, cancel := context.WithTimeout(context.Background(), startResolveTimeout)
+	defer cancel()
+	if !roster.NeedsMoveConfirmation(ctx, n.config.DataDirectory, n.config.Address, only.Address) {
+		return nil
+	}
+	return fmt.Errorf("the only voter has the address %s, but %s in its log, so it would elect no leader; "+
+		"if it has moved and no original still runs, first run `epilog member confirm-move`",
+		n.config.Address, only.Address)
 }
 
 // ConfirmMove lets the voter, which may be running, count toward a majority at config.Address.

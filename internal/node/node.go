@@ -77,8 +77,8 @@ type Node struct {
 	unsavedReceipts []system.RevocationReceipt
 	// discardedBlocksMutex guards the changes of the file discardedBlocksFileName.
 	discardedBlocksMutex sync.Mutex
-	// isContradicted is set by noteContradiction, until the leader is asked.
-	isContradicted atomic.Bool
+	// contradiction is nil unless noteContradiction has been called since the leader last confirmed the store.
+	contradiction atomic.Pointer[contradiction]
 	// isPreparingBranch is set during prepareBranch.
 	isPreparingBranch atomic.Bool
 }

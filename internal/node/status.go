@@ -11,6 +11,7 @@ import (
 	"github.com/hulvane/epilog/internal/replication/gossip"
 	"github.com/hulvane/epilog/internal/replication/membership"
 	"github.com/hulvane/epilog/internal/replication/prefetch"
+	"github.com/hulvane/epilog/internal/service"
 	"github.com/hulvane/epilog/internal/service/apitypes"
 	"github.com/hulvane/epilog/internal/store"
 	"github.com/hulvane/epilog/internal/transport"
@@ -71,6 +72,9 @@ func (n *Node) Status() apitypes.Status {
 	status.CredentialsFingerprint = n.credentials.Fingerprint()
 	status.Alarms = slices.Concat(n.clones.ListAlarms(), listFailure(&n.lostRevocationsFailure), n.listBranchAlarms(),
 		status.Alarms)
+	if n.isContradictionOverdue() {
+		status.Alarms = append(status.Alarms, service.ErrContradicted.Error())
+	}
 	if n.lagReports.IsBelowGuaranteedRate() {
 		status.Alarms = append(status.Alarms, apitypes.AlarmBelowGuaranteedRate)
 	}

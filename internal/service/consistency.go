@@ -44,6 +44,16 @@ type ReadOptions struct {
 // ErrDiverged is the result of Node.CheckReady once the cluster's log has contradicted the node's.
 var ErrDiverged = errcode.New(errcode.NotReady, apitypes.ReasonDiverged)
 
+// ErrContradicted stands in for ErrDiverged while no leader has decided.
+var ErrContradicted = errcode.New(errcode.NotReady,
+	"a signed block contradicts the node's log, and no leader has answered which of the two is the cluster's")
+
+// ContradictableNode is a Node that can meet a signed block of another hash chain, with the same indexes as its own.
+type ContradictableNode interface {
+	// WaitUncontradicted returns a NotReady error if the node still cannot tell which chain is right after timeout.
+	WaitUncontradicted(ctx context.Context, timeout time.Duration) error
+}
+
 // Freshness says how new a state is.
 type Freshness struct {
 	Index uint64
@@ -87,7 +97,8 @@ func (s *Service) OpenRead(ctx context.Context, caller *Caller, options *ReadOpt
 func (s *Service) openBaseRead(ctx context.Context, caller *Caller, options *ReadOptions) (Read, error) {
 	if err := s.node.CheckReady(); err != nil {
 		isUnconditional := !options.Linearizable && options.MinIndex|options.Index == 0 && options.MaxStaleness == 0
-		if options.AllowDiverged && isUnconditional && errors.Is(err, ErrDiverged) {
+		mayHaveDiverged := errors.Is(err, ErrDiverged) || errors.Is(err, ErrContradicted)
+		if options.AllowDiverged && isUnconditional && mayHaveDiverged {
 			return s.openDivergedRead(caller)
 		}
 		return Read{}, err
@@ -195,7 +206,11 @@ func (s *Service) waitForState(ctx context.Context, options *ReadOptions) error 
 			return err
 		}
 	}
-	return s.waitForIndex(ctx, max(options.MinIndex, options.Index), timeout)
+	err := s.waitForIndex(ctx, max(options.MinIndex, options.Index), timeout)
+	if node, isContradictable := s.node.(ContradictableNode); isContradictable && err == nil {
+		return node.WaitUncontradicted(ctx, timeout)
+	}
+	return err
 }
 
 func (s *Service) waitForIndex(ctx context.Context, index uint64, timeout time.Duration) error {

@@ -8,6 +8,7 @@ import (
 	"io"
 	"os"
 	"path/filepath"
+	"strings"
 	"testing"
 	"time"
 
@@ -193,4 +194,45 @@ func TestReplicaOfASecondClusterStopsNoOtherNode(t *testing.T) {
 		time.Sleep(200 * time.Millisecond)
 	}
 	cluster.RequireExit(7, "differs from the cluster's", "get", "key", "--endpoints", diverged.HTTP, "--timeout", "1s")
+}
+
+func TestContradictedReplicaRefusesReadsWhileNoLeaderAnswers(t *testing.T) {
+	t.Parallel()
+	cluster := testcluster.Start(t, 1, 3)
+	voter, diverged, healthy := cluster.Nodes[0], cluster.Nodes[1], cluster.Nodes[2:]
+	killNodes(cluster)
+	restoreImage := saveMachineImage(t, voter)
+	testcluster.StartNodes(t, voter, diverged)
+	var lostIndex string
+	for range 10 {
+		lostIndex = cluster.RequireCommit("put", "key", "lost", "--endpoints", voter.HTTP)
+	}
+	cluster.RequireExit(0, "lost", "get", "key", "--endpoints", diverged.HTTP, "--min-index", lostIndex)
+	testutil.RequireNoError(t, cluster.SetIsolated(diverged.Name, true))
+	voter.Kill()
+	restoreImage()
+	testcluster.StartNodes(t, append([]*devcluster.Node{voter}, healthy...)...)
+	index := cluster.RequireCommit("put", "key", "current", "--endpoints", voter.HTTP)
+	for connection, count := cluster.NewClient(voter), 0; count < 300; count++ {
+		_, err := connection.Put(t.Context(), "other", nil)
+		testutil.RequireNoError(t, err)
+	}
+	lastIndex := cluster.RequireCommit("put", "other", "last", "--endpoints", voter.HTTP)
+	for _, node := range healthy {
+		cluster.RequireSuccess("get", "other", "--endpoints", node.HTTP, "--min-index", lastIndex)
+	}
+	voter.Kill()
+
+	testutil.RequireNoError(t, cluster.SetIsolated(diverged.Name, false))
+	testcluster.WaitUntil(t, "the replica raises an alarm and is not ready", func() bool {
+		status, err := cluster.NewClient(diverged).GetStatus(t.Context())
+		return err == nil && !status.Ready && strings.Contains(strings.Join(status.Alarms, " "), "contradicts")
+	})
+	cluster.RequireExit(7, "contradicts", "get", "key", "--endpoints", diverged.HTTP, "--min-index", index,
+		"--timeout", "1s")
+	cluster.RequireSuccess("backup", "--allow-stale", "--endpoints", diverged.HTTP,
+		"--output", filepath.Join(t.TempDir(), "backup"))
+	for _, node := range healthy {
+		cluster.RequireExit(0, "current", "get", "key", "--endpoints", node.HTTP, "--min-index", index)
+	}
 }

@@ -102,6 +102,31 @@ func TestSiteWritesAfterTheOnlyVoterChangesItsAddress(t *testing.T) {
 	})
 }
 
+func TestCheckRefusesTheUnconfirmedAddressOfTheOnlyVoter(t *testing.T) {
+	t.Parallel()
+	newAddress := testcluster.FormatAddress(testcluster.ReservePorts(t))
+	cluster := testcluster.Start(t, 1, 0)
+	voter := cluster.Nodes[0]
+	waitForWrite(t, cluster, "before")
+	buildArguments := func(address string, command ...string) []string {
+		return append(command,
+			"--config", getConfigPath(voter), "--data-dir", voter.DataDirectory, "--address", address)
+	}
+	cluster.RequireSuccess(buildArguments(voter.Peer, "voter", "--check")...)
+	cluster.RequireExit(1, "confirm-move", buildArguments(newAddress, "voter", "--check")...)
+	cluster.RequireSuccess(buildArguments(newAddress, "member", "confirm-move")...)
+	cluster.RequireSuccess(buildArguments(newAddress, "voter", "--check")...)
+
+	// The voter logs the address and deletes the confirmation, so the next check relies on the log.
+	changeAddress(voter, int(netip.MustParseAddrPort(newAddress).Port()))
+	testcluster.StartNodes(t, voter)
+	testcluster.WaitUntil(t, "the confirmation is deleted", func() bool {
+		_, err := os.Stat(filepath.Join(voter.DataDirectory, roster.ConfirmationFileName))
+		return errors.Is(err, os.ErrNotExist)
+	})
+	cluster.RequireSuccess(buildArguments(newAddress, "voter", "--check")...)
+}
+
 // A voter without its data directory is a learner before the others have found it.
 func TestEmptiedVoterMovesAndReturnsToItsFirstAddress(t *testing.T) {
 	t.Parallel()
@@ -163,6 +188,11 @@ func requireConfirmation(
 	for _, voter := range voters {
 		cluster.RequireSuccess("member", "confirm-move", "--config", getConfigPath(voter),
 			"--data-dir", voter.DataDirectory, "--address", voter.Peer)
+	}
+	readyContext, cancelReady := context.WithTimeout(t.Context(), testcluster.Timeout)
+	defer cancelReady()
+	for _, voter := range voters {
+		testutil.RequireNoError(t, voter.WaitReady(readyContext))
 	}
 }
 

@@ -1,8 +1,13 @@
 package roster
 
 import (
+	"context"
+	"log/slog"
 	"os"
 	"path/filepath"
+
+	"github.com/hulvane/epilog/internal/model/peer"
+	"github.com/hulvane/epilog/internal/model/system"
 )
 
 // ConfirmationFileName is the file in a voter's data directory that holds the host:port to which an operator has
@@ -21,6 +26,26 @@ func (r *Registry) IsMoveUnconfirmed(loggedAddress string) bool {
 	return r.hasLeftAddress(loggedAddress) && !r.isMoveConfirmed.Load() && !r.isProcessConfirmed.Load()
 }
 
+// NeedsMoveConfirmation is IsMoveUnconfirmed for another process, which has dataDirectory and address.
+func NeedsMoveConfirmation(ctx context.Context, dataDirectory, address, loggedAddress string) bool {
+	r := &Registry{config: Config{
+		Self: system.Site{Address: address}, Resolve: peer.ResolveAll, Logger: slog.New(slog.DiscardHandler),
+	}}
+	if address == loggedAddress || readConfirmation(dataDirectory) == address {
+		return false
+	}
+	for _, name := range []string{address, loggedAddress} {
+		_, _ = r.ResolveAddress(ctx, name, 0) // A name without a result differs from every other one.
+	}
+	return r.hasLeftAddress(loggedAddress)
+}
+
+// readConfirmation returns the confirmed host:port, or "".
+func readConfirmation(dataDirectory string) string {
+	content, _ := os.ReadFile(filepath.Join(dataDirectory, ConfirmationFileName)) // An error confirms nothing.
+	return string(content)
+}
+
 // ConfirmProcess is ConfirmMove for as long as this process runs. It is for a voter that starts after a vouch, a
 // restore or `member found`, with which an operator has already chosen this disk.
 func (r *Registry) ConfirmProcess() { r.isProcessConfirmed.Store(true) }
@@ -30,11 +55,10 @@ func (r *Registry) reloadConfirmation(loggedAddress string) {
 	if r.movesPath == "" {
 		return
 	}
-	path := filepath.Join(filepath.Dir(r.movesPath), ConfirmationFileName)
-	content, err := os.ReadFile(path)
-	isConfirmed := err == nil && string(content) == r.config.Self.Address
+	directory := filepath.Dir(r.movesPath)
+	isConfirmed := readConfirmation(directory) == r.config.Self.Address
 	r.isMoveConfirmed.Store(isConfirmed)
 	if isConfirmed && loggedAddress == r.config.Self.Address {
-		_ = os.Remove(path) // The next round tries again.
+		_ = os.Remove(filepath.Join(directory, ConfirmationFileName)) // The next round tries again.
 	}
 }

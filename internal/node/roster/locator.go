@@ -22,6 +22,9 @@ const (
 	locateTimeout = 2 * time.Second
 	// minSilentRounds is how many rounds in a row a voter must answer at a new address and not at its current one.
 	minSilentRounds = 2
+	// minReturnSilence is how long that must last for a process that was not given a new address, but whose address the
+	// log has replaced. That is often the previous host of a moved voter, and must not replace it during a restart.
+	minReturnSilence = 30 * time.Second
 	// A moved voter announces itself to announcedSiteCount random sites in each round, and they remember
 	// it for announcementLifetime. Two moved voters then find a common site among 1,000 within a few rounds.
 	announcedSiteCount, announcementLifetime = 16, 15 * time.Second
@@ -41,6 +44,8 @@ type LocatorConfig struct {
 	LogAddresses func(moved []LoggedVoter)
 	// IsLeaderSilent is nil on a site. It reports whether this voter has heard from no leader for some seconds.
 	IsLeaderSilent func() bool
+	// IsRejoining is nil on a site. It reports whether this voter asks for a new ID, or is a learner.
+	IsRejoining func() bool
 }
 
 // Locator finds the voters that were restarted with a new address. It sends nothing while none was, and
@@ -65,14 +70,20 @@ type LocatorConfig struct {
 // their new one. Every majority of the original processes then includes a voter that has excluded the moved one.
 type Locator struct {
 	config LocatorConfig
-	// previousVoters and silentRounds belong to UpdateMoves.
+	// previousVoters and silences belong to UpdateMoves.
 	previousVoters []LoggedVoter
-	silentRounds   map[string]int
+	silences       map[string]silence
 	// isHalfAnchored says that at least half of the voters were anchored in the last round.
 	isHalfAnchored atomic.Bool
 
 	mutex         sync.Mutex
 	announcements map[string]announcement
+}
+
+// silence describes the consecutive rounds in which a voter has answered only at a new address.
+type silence struct {
+	roundCount int
+	startedAt  time.Time
 }
 
 type announcement struct {
@@ -90,6 +101,8 @@ type locationReport struct {
 	Locations map[string]string
 	// HasUnconfirmedMove says that the responder is not anchored. NeedsConfirmation adds that most voters are not.
 	HasUnconfirmedMove, NeedsConfirmation bool `json:",omitempty"`
+	// HasKeptAddress says that the responder's own log has it at Address, and that it still uses that log.
+	HasKeptAddress bool `json:",omitempty"`
 }
 
 // NewLocator returns a Locator that answers its peers from now on.
@@ -109,6 +122,7 @@ func (l *Locator) serveReport(_ context.Context, from transport.Identity, reques
 		Address: l.config.Registry.config.Self.Address, Announced: l.listAnnouncements(),
 		Locations:          listLocations(l.config.ListVoters(), *l.config.Registry.moves.Load()),
 		HasUnconfirmedMove: l.hasUnconfirmedMove(), NeedsConfirmation: l.NeedsConfirmation(),
+		HasKeptAddress: l.hasKeptAddress(),
 	})
 }
 
@@ -125,6 +139,12 @@ func (l *Locator) findSelf(voters []LoggedVoter) (self LoggedVoter, found bool) 
 func (l *Locator) hasUnconfirmedMove() bool {
 	self, found := l.findSelf(l.config.ListVoters())
 	return found && !self.IsLearner && l.config.Registry.IsMoveUnconfirmed(self.Address)
+}
+
+func (l *Locator) hasKeptAddress() bool {
+	self, found := l.findSelf(l.config.ListVoters())
+	isRejoining := l.config.IsRejoining != nil && l.config.IsRejoining()
+	return found && !isRejoining && !l.config.Registry.hasLeftAddress(self.Address)
 }
 
 // NeedsConfirmation reports whether this voter has left its logged address, and cannot vote until an operator
@@ -172,7 +192,7 @@ func (l *Locator) UpdateMoves(ctx context.Context) error {
 	isUseless := func(name, address string) bool { return locations[name] == "" || locations[name] == address }
 	maps.DeleteFunc(hints, isUseless)
 	if announced == nil && len(moves) == 0 && len(hints) == 0 {
-		l.silentRounds = nil
+		l.silences = nil
 		return registry.storeMoves(moves)
 	}
 
@@ -191,6 +211,10 @@ func (l *Locator) UpdateMoves(ctx context.Context) error {
 	}
 	for name, recorded := range moves {
 		hints[name] = cmp.Or(hints[name], recorded.From.Address) // A voter that returns there may announce nothing.
+		if isDisputed(recorded, reports) {
+			hints[name] = recorded.From.Address
+			delete(reports, name)
+		}
 	}
 	maps.DeleteFunc(hints, func(name, address string) bool {
 		_, hasAnswered := reports[name]
@@ -210,6 +234,21 @@ func (l *Locator) UpdateMoves(ctx context.Context) error {
 	}
 	l.config.LogAddresses(moved)
 	return nil
+}
+
+// isDisputed reports whether another voter still has the moved one at its logged address. Then only the local link
+// may have failed, and the move may never be agreed. So this voter records a move back as soon as that address
+// answers, although the new one does too. That move needs an agreement like any other.
+func isDisputed(recorded move, reports map[string]locationReport) bool {
+	if recorded.IsAgreed || recorded.To == recorded.From.Address {
+		return false
+	}
+	for name, report := range reports {
+		if name != recorded.From.Name && report.Locations[recorded.From.Name] == recorded.From.Address {
+			return true
+		}
+	}
+	return false
 }
 
 // listOpenMoves returns the recorded moves that voters, the logged list, does not make obsolete.
@@ -274,16 +313,20 @@ func (l *Locator) isUnanimous(name, address string, voters []LoggedVoter, report
 func (l *Locator) recordNewMoves(
 	moves moveSet, voters []LoggedVoter, hints map[string]string, reports map[string]locationReport,
 ) (movedLearners []LoggedVoter) {
-	silentRounds, isSite := map[string]int{}, l.config.LogAddresses == nil
+	silences, isSite := map[string]silence{}, l.config.LogAddresses == nil
 	for _, voter := range voters {
 		report, hasAnswered := reports[voter.Name]
 		// A site that followed a copy would keep sending its writes there.
 		if !hasAnswered || report.Address != hints[voter.Name] || isSite && report.NeedsConfirmation {
 			continue
 		}
-		silentRounds[voter.Name] = l.silentRounds[voter.Name] + 1
+		current := cmp.Or(l.silences[voter.Name], silence{startedAt: time.Now()})
+		current.roundCount++
+		silences[voter.Name] = current
+		isReplacedProcess := report.HasKeptAddress && report.Address != voter.Address && !isSite
 		switch {
-		case silentRounds[voter.Name] < minSilentRounds:
+		case current.roundCount < minSilentRounds:
+		case isReplacedProcess && time.Since(current.startedAt) < minReturnSilence:
 		case voter.IsLearner:
 			movedLearners = append(movedLearners, voter.withAddress(report.Address))
 		default:
@@ -293,7 +336,7 @@ func (l *Locator) recordNewMoves(
 				"voter", voter.Name, "from", voter.Address, "to", report.Address)
 		}
 	}
-	l.silentRounds = silentRounds
+	l.silences = silences
 	return movedLearners
 }
 

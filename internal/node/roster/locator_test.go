@@ -70,6 +70,13 @@ func (c *locatorCluster) startProcess(name string, role peer.Role) *locatorProce
 
 // runRounds runs more rounds than a move needs, while the processes in each pair of cuts cannot reach each other.
 func (c *locatorCluster) runRounds(cuts ...[2]*locatorProcess) {
+	c.setCuts(cuts...)
+	for range 4 * minSilentRounds {
+		c.runRound()
+	}
+}
+
+func (c *locatorCluster) setCuts(cuts ...[2]*locatorProcess) {
 	c.network.SetConditions(transporttest.Conditions{Drop: func(from, to netip.AddrPort, _ []byte) bool {
 		for _, cut := range cuts {
 			if from == cut[0].address && to == cut[1].address || from == cut[1].address && to == cut[0].address {
@@ -78,10 +85,11 @@ func (c *locatorCluster) runRounds(cuts ...[2]*locatorProcess) {
 		}
 		return false
 	}})
-	for range 4 * minSilentRounds {
-		for _, process := range c.processes {
-			testutil.RequireNoError(c.t, process.UpdateMoves(c.t.Context()))
-		}
+}
+
+func (c *locatorCluster) runRound() {
+	for _, process := range c.processes {
+		testutil.RequireNoError(c.t, process.UpdateMoves(c.t.Context()))
 	}
 }
 
@@ -136,6 +144,17 @@ func TestVoterReturnsToItsLoggedAddressAfterAnUnfinishedMove(t *testing.T) {
 		cluster.requireRaftPeer(nil, a)
 		cluster.runRounds([2]*locatorProcess{a, clone}, [2]*locatorProcess{b, clone})
 		cluster.runRounds([2]*locatorProcess{a, clone}, [2]*locatorProcess{b, clone})
+		cluster.requireRaftPeer(original, a, b)
+	})
+}
+
+func TestMoveThatOneLinkCausedIsWithdrawnWhileTheCloneRuns(t *testing.T) {
+	virtualtime.RunTest(t, func(t *testing.T) {
+		cluster, a, b, original := newLocatorCluster(t)
+		cluster.startProcess("c", peer.Voter)
+		cluster.runRounds([2]*locatorProcess{a, original})
+		cluster.requireRaftPeer(nil, a)
+		cluster.runRounds()
 		cluster.requireRaftPeer(original, a, b)
 	})
 }
@@ -201,7 +220,13 @@ func TestVoterWithAnOutdatedLogAnnouncesItsAddress(t *testing.T) {
 		outdated[2].Address = returned.address.String()
 		returned.config.ListVoters = func() []LoggedVoter { return outdated }
 		returned.config.IsLeaderSilent = func() bool { return true }
-		cluster.runRounds(listCuts([]*locatorProcess{a, b}, []*locatorProcess{stopped})...)
+		cuts := listCuts([]*locatorProcess{a, b}, []*locatorProcess{stopped})
+		cluster.setCuts(cuts...)
+		for startTime := time.Now(); time.Since(startTime) < minReturnSilence/2; time.Sleep(time.Second) {
+			cluster.runRound()
+		}
+		cluster.requireRaftPeer(stopped, a, b) // It may be restarting.
+		cluster.runRounds(cuts...)
 		cluster.requireRaftPeer(returned, a, b)
 	})
 }

@@ -78,6 +78,8 @@ type Core struct {
 	voter      voterState
 	leaf       *leafMode
 	suspension *pushSuspension
+	// laterHeads holds, by name, the claims of replicas that exceed a leader's head.
+	laterHeads map[string]block.Position
 
 	maintenanceAt time.Duration
 	// logRate is that of the latest maintenance.
@@ -113,7 +115,8 @@ func NewCore(config CoreConfig, now time.Duration) *Core {
 			busyUntil: minTime, backupsBusyUntil: minTime,
 		},
 		staleness: newStalenessTracker(e), route: leaderRoute{asOf: minTime}, maintenanceAt: now,
-		voter: voterState{isSource: config.Self.Role == peer.Voter, published: config.Applied},
+		laterHeads: map[string]block.Position{},
+		voter:      voterState{isSource: config.Self.Role == peer.Voter, published: config.Applied},
 	}
 	c.stream = &pullStream{environment: e, gaps: c.gaps}
 	c.holders = &holderSelector{environment: e, gaps: c.gaps, stream: c.stream}
@@ -211,6 +214,7 @@ func (c *Core) Tick(now time.Duration) {
 		}
 		c.maintainLinks()
 		c.considerJump()
+		c.pullLaterHead()
 		c.gaps.updateOpenRate()
 		c.gaps.expireGaps()
 		c.repairer.expireParkedPulls()

@@ -2,6 +2,7 @@ package gossip
 
 import (
 	"errors"
+	"maps"
 	"time"
 
 	"github.com/hulvane/epilog/internal/model/block"
@@ -76,15 +77,61 @@ func (c *Core) GetCredibleHead() block.Position {
 // isChainSupported reports whether more replicas have their head on the window's chain than on another one. Voters
 // do not count, because those of a rolled-back majority agree with each other.
 func (c *Core) isChainSupported() bool {
-	balance := 0
+	supporterCount, opponentCount := c.countChainVotes(false, c.window.isOnChain)
+	return supporterCount > opponentCount && !c.isBehindMostReplicas()
+}
+
+// IsStoreSupported reports whether the peers in contact that have this node's head are, with it, more than those on
+// another chain. That is all that a contradicted node can learn while no leader answers.
+func (c *Core) IsStoreSupported() bool {
+	supporterCount, opponentCount := c.countChainVotes(true, func(head block.Position) bool {
+		return head == c.window.head
+	})
+	return c.window.isLinkedToStore() && supporterCount >= max(opponentCount, 1)
+}
+
+func (c *Core) countChainVotes(
+	includesVoters bool, isSupporting func(head block.Position) bool,
+) (supporterCount, opponentCount int) {
 	for _, n := range c.neighbors.all {
 		switch head := n.summary.head; {
-		case n.isVoter || c.now-n.heardAt > summaryLifetime:
-		case c.window.isOnChain(head):
-			balance++
+		case n.isVoter && !includesVoters || c.now-n.heardAt > summaryLifetime:
+		case isSupporting(head):
+			supporterCount++
 		case head.Compare(c.window.highest) >= 0 || c.window.contradicts(head):
-			balance--
+			opponentCount++
 		}
 	}
-	return balance > 0
+	return supporterCount, opponentCount
+}
+
+// The replicas in contact are a sample, and after an outage the first to return may be as old as a rolled-back leader.
+// So a leader's decision to continue is never final. It remembers each replica that claims a later block than its own,
+// also one that is banned or has since become silent. Once those are most of the fleet, it discounts no block any more,
+// and pulls one of theirs. The claims are not signed, so they alone stop nothing: only that block does.
+
+// noteClaimedHead is called for each summary.
+func (c *Core) noteClaimedHead(from *neighbor) {
+	if head := from.summary.head; c.voter.isLeader && !from.isVoter && head.Compare(c.window.head) > 0 {
+		c.laterHeads[from.name] = head
+	} else {
+		delete(c.laterHeads, from.name)
+	}
+}
+
+func (c *Core) isBehindMostReplicas() bool {
+	return 2*len(c.laterHeads) > len(c.topology.all)-len(c.topology.voters)
+}
+
+// pullLaterHead runs once in each maintenance interval.
+func (c *Core) pullLaterHead() {
+	maps.DeleteFunc(c.laterHeads, func(_ string, head block.Position) bool {
+		return !c.voter.isLeader || head.Compare(c.window.head) <= 0
+	})
+	if c.isBehindMostReplicas() && c.window.highest == c.window.head {
+		c.jumper.pullHead(c.neighbors.filter(func(n *neighbor) bool {
+			_, isAhead := c.laterHeads[n.name]
+			return isAhead && c.isUsable(n)
+		}))
+	}
 }

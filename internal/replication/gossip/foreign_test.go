@@ -89,3 +89,68 @@ func TestVoterDiscountsAForeignBlockOnlyIfMostReplicasFollowIt(t *testing.T) {
 		}
 	}
 }
+
+func TestLeaderCountsTheReplicasThatAreAheadAfterItHasDroppedTheirBlock(t *testing.T) {
+	own, foreign := sealBlocks(3), sealForeignBlocks(maxRepairSpan+9)
+	later := foreign[len(foreign)-1]
+	core := newTestCore(peer.Voter)
+	core.SetLeader(true)
+	var replicas []peer.Info
+	for _, name := range []string{"a", "b", "c", "d", "e"} {
+		replicas = append(replicas, addReplica(core, name, block.Position{History: 1}))
+	}
+	core.SetPeers(replicas)
+	// claimHead reports whether the leader pulls the later block. The replicas are in contact one at a time.
+	claimHead := func(from peer.Info, committed *block.Block) (isPulled bool) {
+		now := core.now + 2*summaryLifetime
+		core.Publish(now, committed)
+		core.NoteApplied(now, committed.Position())
+		for _, follower := range replicas[:2] {
+			core.HandleDatagram(now, follower, appendProbe(nil, &probe{summary: summary{head: committed.Position()}}))
+		}
+		core.HandleDatagram(now, from,
+			appendProbe(nil, &probe{summary: summary{head: later.Position(), first: later.Sequence}}))
+		core.Tick(now)
+		return core.gaps.byID[getBlockID(later.Position())] != nil
+	}
+	for i, replica := range replicas[2:] {
+		if isPulled, isMajority := claimHead(replica, own[i]), i == 2; isPulled != isMajority {
+			t.Fatalf("%d of 5 replicas are ahead: isPulled = %t, expected %t", i+1, isPulled, isMajority)
+		}
+	}
+	if actual := core.GetCredibleHead(); actual != own[2].Position() {
+		t.Fatalf("GetCredibleHead = %+v after unsigned claims, expected the leader's own head", actual)
+	}
+	core.HandleDatagram(core.now, replicas[4], encodeOnlyShard(later))
+	core.DropForeignBlocks(core.now, core.KnownHead(), own[2].Position())
+	if actual := core.GetCredibleHead(); actual != later.Position() {
+		t.Errorf("GetCredibleHead = %+v, expected %+v", actual, later.Position())
+	}
+}
+
+func TestContradictedStoreNeedsTheSupportOfMostPeers(t *testing.T) {
+	own, foreign := sealBlocks(1), sealForeignBlocks(2)
+	for _, test := range []struct {
+		supporters, opponents []string
+		expected              bool
+	}{
+		{nil, nil, false},
+		{nil, []string{"x"}, false},
+		{[]string{"a"}, []string{"x"}, true},
+		{[]string{"a"}, []string{"x", "y"}, false},
+	} {
+		core := newTestCore(peer.Replica)
+		core.HandleDatagram(0, testPeer, encodeOnlyShard(own[0]))
+		core.NoteApplied(0, own[0].Position())
+		core.HandleDatagram(0, testPeer, encodeOnlyShard(foreign[1]))
+		for _, name := range test.supporters {
+			addReplica(core, name, own[0].Position())
+		}
+		for _, name := range test.opponents {
+			addReplica(core, name, foreign[1].Position())
+		}
+		if actual := core.IsStoreSupported(); actual != test.expected {
+			t.Errorf("%+v: IsStoreSupported = %t", test, actual)
+		}
+	}
+}

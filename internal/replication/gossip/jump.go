@@ -72,10 +72,15 @@ func (j *jumper) findJump() *block.Block {
 	if hasLaterBlock && !canFillGap {
 		return j.window.findNewestRun()
 	}
-	if j.now >= j.retargetAt {
+	j.pullHead(ahead)
+	return nil
+}
+
+// pullHead makes the head of one of ahead the target, unless the current one is recent.
+func (j *jumper) pullHead(ahead []*neighbor) {
+	if j.now >= j.retargetAt && len(ahead) > 0 {
 		j.target = getBlockID(ahead[j.config.Random.IntN(len(ahead))].summary.head)
 		j.retargetAt = j.now + unavailableTimeout
 		j.gaps.openGap(j.target, 0)
 	}
-	return nil
 }

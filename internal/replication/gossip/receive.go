@@ -138,6 +138,7 @@ func (c *Core) handleSummary(from *neighbor, received *summary) {
 	from.summary, from.summaryAt = *received, c.now
 	from.summary.isLeader = received.isLeader && from.isVoter
 	c.linkStatus.noteSummary(from)
+	c.noteClaimedHead(from)
 	if c.window.contradicts(received.head) {
 		c.reportMismatch(from)
 	}
