@@ -48,6 +48,10 @@ Each entry says who found the bug, how it showed, its cause, its fix and its tes
 - [two-rejoins-shrink-quorum](consensus/two-rejoins-shrink-quorum.md): Two rejoins at once could shrink five voters to three
 - [unsigned-confirmations](consensus/unsigned-confirmations.md): A replica could make other nodes understate their staleness
 - [voter-takes-name-of-retired-site](consensus/voter-takes-name-of-retired-site.md): A voter could be replaced by one that can never join
+- [contradicted-site-serves-without-leader](consensus/contradicted-site-serves-without-leader.md): A contradicted site answered reads for as long as no leader did
+- [first-sites-decide-for-rolled-back-leader](consensus/first-sites-decide-for-rolled-back-leader.md): The first sites to return decided for a rolled-back leader
+- [previous-host-excludes-moved-voter](consensus/previous-host-excludes-moved-voter.md): The previous host of a moved voter excluded it
+- [upgrade-stops-moved-only-voter](consensus/upgrade-stops-moved-only-voter.md): The upgrade stopped an only voter that had once moved
 
 ## Restores and vouches
 

@@ -22,6 +22,10 @@ The confirmation names the new address, so a snapshot that contains it permits n
 
 **Cost.** One command on each voter when a majority moves. Copies that keep their addresses, in another network or with other DNS records, still cannot be told from the originals.
 
+No design can tell them in general. Take an only voter that is stopped, and a block-level copy on a cloned machine in a network with the same address. Each process then starts with the same files and settings,
+and receives nothing from the other. One that leads alone, as the original must after every reboot, does so in both places. Asking an operator at each start, or a majority of the sites, would stop an unattended or cut-off cluster.
+A copy on a host that lacks the address could be noticed in many cases, by recording whether the host had it. That is not built, and is a known issue.
+
 **Tests.** `TestCopiesOfAMajorityNeedAConfirmation`. `TestWritesResumeAfterEveryVoterChangesItsAddress` and `TestSiteWritesAfterTheOnlyVoterChangesItsAddress` asserted the move
 without a confirmation. They now require that nothing commits before it, and all that they did before after it. Three reproducers that move a majority got the same step.
 
