@@ -28,7 +28,7 @@ A batch that holds a lock does not wait either, since it would delay small write
 | **The same, and already from a third of the burst while over 3 s of cost are unconfirmed** | Chosen. At most 2.7 s. |
 
 The leader cannot measure what a token offers, because the nodes stop forwarding its writes once it is refused. So a token counts as flooding until 3 s after its last refusal.
-A writer that drops to just below the guaranteed rate of random values therefore stays at the site's speed, until it offers less than that for 3 s.
+That left [a steady load refused for good](bugs/admission/steady-load-stays-refused.md) after one burst, so the price is now lifted after 10 s, once the window has room.
 
 ## Sites that fall behind anyway
 

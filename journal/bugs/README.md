@@ -170,6 +170,8 @@ Each entry says who found the bug, how it showed, its cause, its fix and its tes
 - [small-versioned-deletes-bypass-admission](admission/small-versioned-deletes-bypass-admission.md): Small deletes of large versioned values made a site stale
 - [starved-parent-delays-lag-reports](admission/starved-parent-delays-lag-reports.md): A starved replica made large transactions slow, and healthy sites were blamed
 - [waiting-import-blocks-forwarded-writes](admission/waiting-import-blocks-forwarded-writes.md): A waiting import blocked forwarded writes from all nodes
+- [steady-load-stays-refused](admission/steady-load-stays-refused.md): After one stall, a steady load within the guaranteed rate was refused for good
+- [stale-site-starves-staging](admission/stale-site-starves-staging.md): A site that a steady load kept stale stopped every large transaction
 
 ## Gossip and transport
 

@@ -185,8 +185,16 @@ func (l *Limiter) GetAllowance(now time.Duration, work *Background) Allowance {
 		Unite(atRate(l.fill.guaranteedLog, guaranteedLogRate))
 	if work == &l.expiry {
 		fleet = fleet.Unite(atRate(l.guaranteedExpiry, guaranteedLogRate))
+	} else if l.isWaitingFutile(now) {
+		fleet = fleet.Unite(atRate(l.guaranteedStaging, guaranteedLogRate))
 	}
 	return fixed.intersect(fleet.Unite(Allowance{OpenTime: work.lastChargeTime + maxFragmentGap}))
+}
+
+// isWaitingFutile reports whether a steady load, which must be accepted, keeps the slowest replica stale by itself.
+// That load also leaves nothing of guaranteedLogRate, so a staging that waited would last as long as the load does.
+func (l *Limiter) isWaitingFutile(now time.Duration) bool {
+	return l.fleet.queueDelay > maxWindow && l.writeRate.mean > guaranteedLogRate && now >= l.total.floodingUntil
 }
 
 // Transaction describes a transaction that is being staged.

@@ -63,3 +63,29 @@ func TestGuaranteedRateReturnsAfterAnIncompressibleFlood(t *testing.T) {
 		t.Errorf("accepted %.2f of the rated load, expected all", share)
 	}
 }
+
+func TestSteadyLoadIsAcceptedAgainAfterOneBurst(t *testing.T) {
+	for seed := range uint64(20) {
+		f := newLossyFleet(t, seed, 1.25+float64(seed%4)/4)
+		const queuedCount = 400 // A stall of 1.6 s queues that many writes.
+		if f.offerLoad(time.Second, 0.8); f.admitWrites("writer", queuedCount) == queuedCount {
+			t.Fatalf("seed %d: the burst was accepted whole", seed)
+		}
+		f.offerLoad(20*time.Second, 0.8)
+		if share := f.offerLoad(10*time.Second, 0.8); share != 1 {
+			t.Errorf("seed %d: accepted %.2f of a load within the guaranteed rate, expected all", seed, share)
+		}
+	}
+}
+
+func TestStagingDoesNotWaitForASiteThatASteadyLoadKeepsStale(t *testing.T) {
+	f := newFleet(t, 50, 1.25)
+	f.writeRatio = 1
+	if f.offerLoad(20*time.Second, 0.5); f.maxLag < 3*time.Second {
+		t.Fatalf("lag = %v, expected over 3s", f.maxLag)
+	}
+	f.unstagedSize, f.stagedRatio = 7_200_000, ordinaryRatio
+	if share := f.offerLoad(5*time.Second, 0.5); share != 1 || f.unstagedSize > 0 {
+		t.Errorf("accepted %.2f of the load, and %d bytes are not staged; expected all and none", share, f.unstagedSize)
+	}
+}

@@ -66,6 +66,8 @@ type Limiter struct {
 	fill               fillBuckets
 	// guaranteedExpiry holds expiry at the guaranteed rate, which it gets beside any writes.
 	guaranteedExpiry bucket
+	// guaranteedStaging does the same for staging, while isWaitingFutile.
+	guaranteedStaging bucket
 	// attachments is the staging that was prefetched, and openAttachments its part of the open block.
 	attachments      Background
 	openAttachments  AttachmentSize
@@ -92,6 +94,9 @@ type Account struct {
 	// counts that until floodingUntil.
 	costPerChangeByte float64
 	floodingUntil     time.Duration
+	// requestBytes is what guaranteedBytes would be without that cost; see recheckFlood.
+	requestBytes     bucket
+	floodRecheckTime time.Duration
 }
 
 // Usage is the part of one block that an account pays for.
@@ -279,6 +284,7 @@ func (l *Limiter) ChargeBlock(now, blockTime time.Duration, usages []Usage, comp
 		switch used.account {
 		case &l.staging.Account:
 			l.chargeBackground(now, &l.staging, fixedSeconds, cost)
+			addBoundedDebt(&l.guaranteedStaging, now, l.getFragmentInterval(), cost.Seconds()/guaranteedLogRate)
 			l.staging.recordDensity(used, compressedShare)
 		case &l.expiry.Account:
 			l.chargeBackground(now, &l.expiry, fixedSeconds, cost)

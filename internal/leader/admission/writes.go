@@ -25,6 +25,8 @@ const (
 	resumedBurstShare = 0.5
 	// A token counts as flooding for floodDuration after a refusal, which covers the pauses of clients and forwarders.
 	floodDuration = 3 * time.Second
+	// floodRecheckInterval is the least time for which a token that stays refused pays for its log.
+	floodRecheckInterval = 10 * time.Second
 	// A steady load runs at most floodBurst ahead of the guaranteed rate when a host stalls.
 	floodBurst = guaranteedBurst / 3
 	// writeRateBurst is how far a token may run ahead of its own WriteRate.
@@ -78,12 +80,16 @@ func (l *Limiter) AdmitWrite(now time.Duration, account *Account, token *system.
 			"writes exceed the cluster's limit of %.0f log bytes/s or %.0f keys/s; retry later", l.bytesPerSecond,
 			l.keysPerSecond)
 	case l.hasWindowRoom(now, account):
+		account.recheckFlood(now)
 	case guaranteedTime <= now:
 		permit = PermitGuaranteed
 	case l.fleet.slowestReplica == "":
 		return PermitNone, errcode.New(errcode.Overloaded,
 			"writes exceed the limit that applies while no site reports its lag; retry later")
 	default:
+		if now >= account.floodingUntil {
+			account.floodRecheckTime = now + floodRecheckInterval
+		}
 		account.floodingUntil, l.total.floodingUntil = now+floodDuration, now+floodDuration
 		return PermitNone, errcode.New(errcode.Overloaded,
 			"writes exceed the rate at which the sites apply them; `epilog status` names the slowest; retry later")
@@ -99,6 +105,17 @@ func (l *Limiter) AdmitWrite(now time.Duration, account *Account, token *system.
 		account.ChargeWriteRate(now, token, keyCount)
 	}
 	return permit, nil
+}
+
+// recheckFlood lets a flooding token pay for its requests alone again. The caller has seen that the sites are current.
+//
+// The price of the log causes refusals by itself, and each refusal renews it. So one burst would leave a steady load
+// refused for as long as it lasts. The leader cannot tell that load from a flood, since forwarders drop what it would
+// refuse, except by accepting it. A real flood is then found again as it was at its start.
+func (a *Account) recheckFlood(now time.Duration) {
+	if now < a.floodingUntil && now >= a.floodRecheckTime {
+		a.floodingUntil, a.guaranteedBytes = now, a.requestBytes
+	}
 }
 
 // ChargeWriteRate charges the WriteRate of token, whose account a is.
@@ -134,27 +151,26 @@ func (l *Limiter) ChargeWrite(now time.Duration, account *Account, permit Permit
 	charge := func(debtor *bucket, seconds float64, maxDebt time.Duration) {
 		*debtor = max(*debtor, now+min(max(*debtor-now, 0)+convertSeconds(seconds), maxDebt))
 	}
-	keySeconds, byteSeconds := l.getGuaranteedSeconds(now, account, load)
+	keySeconds, requestSeconds := load.getSeconds(l.limits.GuaranteedRate)
+	byteSeconds := max(requestSeconds, l.getFloodSeconds(now, account, load))
 	charge(&account.guaranteedKeys, keySeconds, maxDebt)
+	charge(&account.requestBytes, requestSeconds, maxDebt)
 	charge(&account.guaranteedBytes, byteSeconds, maxDebt)
 	// The other tokens keep a fifth of the burst.
 	charge(&l.total.guaranteedKeys, keySeconds*tokenShare, maxDebt/5*4)
 	charge(&l.total.guaranteedBytes, byteSeconds*tokenShare, maxDebt/5*4)
 }
 
-// getGuaranteedSeconds returns what a write of account takes of the guaranteed rate, by its keys and by its size.
+// getFloodSeconds returns what a write of account takes of the guaranteed rate by its log, or 0 outside a flood.
 //
 // That rate counts requests, so values that do not compress make four times the log that the narrowest link carries.
 // A load within the rate is accepted even so. A flood is refused in part anyway, and must not cost a site its
 // freshness. So a flooding token pays for the log that its writes make, unless waiting would help no site.
-func (l *Limiter) getGuaranteedSeconds(
-	now time.Duration, account *Account, load Load,
-) (keySeconds, byteSeconds float64) {
-	keySeconds, byteSeconds = load.getSeconds(l.limits.GuaranteedRate)
-	if l.isFlooding(now, account) && !l.fleet.hasFixedLag {
-		byteSeconds = max(byteSeconds, float64(load.ChangeSize)*account.costPerChangeByte/guaranteedLogRate)
+func (l *Limiter) getFloodSeconds(now time.Duration, account *Account, load Load) float64 {
+	if !l.isFlooding(now, account) || l.fleet.hasFixedLag {
+		return 0
 	}
-	return keySeconds, byteSeconds
+	return float64(load.ChangeSize) * account.costPerChangeByte / guaranteedLogRate
 }
 
 // isFlooding reports whether account has been refused, or is about to be. The whole burst of values that do not
