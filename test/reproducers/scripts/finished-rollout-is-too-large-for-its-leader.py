@@ -3,7 +3,7 @@
 
 The voter runs in a control group of --limit-mib. The rollout replaces --keys values of --value-size bytes by short ones.
 Expected: the rollout becomes a version, as at 40c47cac in the same control group, or its start is refused.
---control gives the voter 2,048 MiB."""
+--control gives the voter 2,048 MiB. Put TMPDIR on a disk, since a tmpfs counts toward the control group."""
 import time
 
 from lib.fleet import IS_CONTROL, create_fleet, create_memory_group, get_option, print_client, report_result, require_client, require_setup, start_all_nodes, start_node

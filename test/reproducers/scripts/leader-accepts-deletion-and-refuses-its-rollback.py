@@ -3,14 +3,14 @@
 
 The voter runs in a control group of --limit-mib. The rule set grew through imports that each fit. A truncated feed then replaces it.
 Expected: the rollback commits, as at 40c47cac in the same control group, or the leader refuses the change that it cannot undo.
---control gives the voter 2,048 MiB."""
+--control gives the voter 2,048 MiB. Put TMPDIR on a disk, since a tmpfs counts toward the control group."""
 import time
 
 from lib.fleet import IS_CONTROL, create_fleet, create_memory_group, get_option, get_value, put_key, report_result, require_client, require_setup, run_client, start_all_nodes, start_node
 from lib.namespace_cluster import enter_namespace
 
-KEY_COUNT, VALUE_SIZE, PART_COUNT = get_option("keys", 900_000), get_option("value-size", 200), get_option("parts", 6)
-LIMIT_MIB = 2048 if IS_CONTROL else get_option("limit-mib", 1024)
+KEY_COUNT, VALUE_SIZE, PART_COUNT = get_option("keys", 20_000), get_option("value-size", 10_000), get_option("parts", 30)
+LIMIT_MIB = 2048 if IS_CONTROL else get_option("limit-mib", 512)
 
 
 def write_rules(deployment, numbers):
@@ -31,7 +31,7 @@ with create_fleet(1, 0) as deployment, create_memory_group(deployment, LIMIT_MIB
     index = put_key(deployment, "v1", "marker", "1")
     time.sleep(3)
     write_rules(deployment, range(10))
-    result = run_client(deployment, "v1", "apply", "--prefix", "routes/", "input.jsonl", "--keys=full", "--yes", *get_option("apply-flags", "").split())
+    result = run_client(deployment, "v1", "apply", "--prefix", "routes/", "input.jsonl", "--keys=full", "--yes")
     print("apply:", result.returncode, (result.stdout + result.stderr)[-400:])
     require_setup(deployment.processes["v1"].poll() is None, "the voter was killed before the rollback")
     if result.returncode != 0:

@@ -202,10 +202,6 @@ def drop_packets(first_network, second_network):
         run_shell(f"nft add rule ip faults input ip saddr {source} ip daddr {destination} ip protocol udp drop")
 
 
-def restore_network():
-    run_shell("nft delete table ip faults")
-
-
 @contextlib.contextmanager
 def create_memory_group(deployment, limit_mib, suffix=""):
     """Yields the command prefix that runs a node in a control group with that limit. Kills all nodes at the end."""

@@ -6,8 +6,11 @@ import http.client
 import json
 import os
 import signal
+import socket
 import subprocess
 import sys
+import threading
+import time
 import traceback
 
 from lib.namespace_cluster import create_deployment, enter_namespace, wait_until
@@ -149,3 +152,41 @@ def run_reproducer(find_violation, voter_count=3, replica_count=2, node_flags=()
         sys.exit(2)
     print(f"BUG: {violation}" if violation else "OK: the bug did not occur")
     sys.exit(1 if violation else 0)
+
+
+class SlowLink:
+    """A TCP proxy to a node. All responses together get at most bytes_per_second."""
+
+    def __init__(self, cluster, name, target, bytes_per_second):
+        self.target_port, self.bytes_per_second = cluster.http_ports[target], bytes_per_second
+        self.next_send_time, self.sent_bytes, self.lock = 0, 0, threading.Lock()
+        self.listener = socket.create_server(("127.0.0.1", cluster.allocate_port(name)))
+        threading.Thread(target=self.accept_connections, daemon=True).start()
+
+    def accept_connections(self):
+        while True:
+            client, server = self.listener.accept()[0], socket.socket()
+            server.setsockopt(socket.SOL_SOCKET, socket.SO_RCVBUF, 65536)
+            try:
+                server.connect(("127.0.0.1", self.target_port))
+            except OSError:
+                client.close()
+                continue
+            for arguments in ((client, server, False), (server, client, True)):
+                arguments[1].setsockopt(socket.IPPROTO_TCP, socket.TCP_NODELAY, 1)
+                threading.Thread(target=self.copy_bytes, args=arguments, daemon=True).start()
+
+    def copy_bytes(self, source, destination, is_limited):
+        with contextlib.suppress(OSError):
+            while data := source.recv(8192):
+                if is_limited:
+                    with self.lock:
+                        self.sent_bytes += len(data)
+                        self.next_send_time = max(self.next_send_time, time.monotonic()) + len(data) / self.bytes_per_second
+                        send_time = self.next_send_time
+                    time.sleep(max(0, send_time - time.monotonic()))
+                destination.sendall(data)
+        for connection in (source, destination):
+            with contextlib.suppress(OSError):
+                connection.shutdown(socket.SHUT_RDWR)
+        source.close()

@@ -2,6 +2,7 @@
 
 import json
 import os
+import socket
 import sys
 import traceback
 
@@ -58,3 +59,37 @@ def put_key(deployment, name, key, value):
     status, body = deployment.send_request(name, "PUT", f"/v1/kv/{key}", value.encode())
     require(status == 200, f"the put of {key} returned {status}: {body}")
     return json.loads(body)["index"]
+
+
+def encode_command(command):
+    arguments = [argument if isinstance(argument, bytes) else str(argument).encode() for argument in command]
+    return b"*%d\r\n" % len(arguments) + b"".join(b"$%d\r\n%s\r\n" % (len(argument), argument) for argument in arguments)
+
+
+class RespConnection:
+    """A RESP2 client. An error reply is returned as a string that starts with "-"."""
+
+    def __init__(self, address, token=None):
+        host, port = address.split(":")
+        self.socket = socket.create_connection((host, int(port)), timeout=30)
+        self.reader = self.socket.makefile("rb")
+        if token:
+            require(self.send_command("AUTH", token) == "+OK", "AUTH failed")
+
+    def read_reply(self):
+        line = self.reader.readline().decode("latin-1").rstrip("\r\n")
+        if line[0] in "+-":
+            return line
+        number = int(line[1:])
+        if line[0] == ":":
+            return number
+        if number < 0:
+            return None
+        return self.reader.read(number + 2)[:-2].decode("latin-1") if line[0] == "$" else [self.read_reply() for _ in range(number)]
+
+    def send_pipeline(self, commands):
+        self.socket.sendall(b"".join(map(encode_command, commands)))
+        return [self.read_reply() for _ in commands]
+
+    def send_command(self, *command):
+        return self.send_pipeline([command])[0]

@@ -76,13 +76,6 @@ class Cluster:
     def wait_until_ready(self, *names):
         require_condition(lambda: all(map(self.is_ready, names)), 60, f"{names} are ready")
 
-    def isolate_node(self, name):
-        """Drops the UDP packets of the node's peer ports, in this network namespace."""
-        ports, table = f"{self.peer_ports[name]}-{self.peer_ports[name] + 1}", name.replace("-", "_")
-        subprocess.run(["nft", "-f", "-"], text=True, check=True, input=(
-            f"table inet {table} {{\n chain input {{\n type filter hook input priority 0;\n"
-            f" udp sport {ports} drop\n udp dport {ports} drop\n }}\n}}\n"))
-
     def build_environment(self, nodes="voter-1", token=None):
         return dict(os.environ, EPILOG_TOKEN=token or self.deployment.token,
                     EPILOG_ENDPOINTS=",".join(map(self.get_endpoint, nodes.split(","))))
@@ -196,12 +189,6 @@ frontend edge
     def list_nginx_workers(self):
         pid = self.processes["nginx"].pid
         return set(Path(f"/proc/{pid}/task/{pid}/children").read_text().split())
-
-    def reload_nginx(self):
-        """Returns once the previous workers have exited."""
-        previous = self.list_nginx_workers()
-        self.processes["nginx"].send_signal(signal.SIGHUP)
-        require_condition(lambda: not previous & self.list_nginx_workers(), 30, "the previous workers exit")
 
     def start_lua_nginx(self, nodes, options="", token=None, content=None):
         """Runs the recipe of docs/reference/nginx-lua.md: 403 for an address under edge/block/, else the host's route."""

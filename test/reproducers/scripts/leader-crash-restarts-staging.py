@@ -1,8 +1,8 @@
 #!/usr/bin/env python3
-"""An `apply` of 100 MB has sent half of its data to sites with links of 25 Mbit/s when the leadership is transferred, as in a rolling restart.
+"""An `apply` of 100 MB has sent half of its data to sites with links of 25 Mbit/s when the leader is killed.
 Every node discards those fragments, and the new leader sends all of them again.
-Expected: the transfer waits for the commit, or the new leader continues, so that a site receives about one copy.
-The first apply is the baseline. --control omits the transfer."""
+Expected: the new leader continues, so that a site receives about one copy.
+The first apply is the baseline. --control omits the kill."""
 import threading
 
 from lib.limits import IS_CONTROL, create_fleet, report_result
@@ -22,7 +22,7 @@ with create_fleet({"a": 2}, 3) as fleet:
     def get_log_megabytes():
         return round(fleet.get_status("a1")["counters"]["log_bytes_applied"] / 1e6, 1)
 
-    def transfer_leadership():
+    def kill_leader():
         def is_half_staged():
             admission = fleet.get_status(leader).get("admission", {})
             return admission.get("staged_bytes", 0) > 0.5 * admission.get("staging_bytes", 1)
@@ -30,7 +30,7 @@ with create_fleet({"a": 2}, 3) as fleet:
         if wait_until(is_half_staged, 100):
             progress["is_half_staged"] = True
             if not IS_CONTROL:
-                fleet.run_client(leader, "member", "transfer", successor)
+                fleet.stop_node(leader)
 
     def apply_rules(prefix):
         megabytes = get_log_megabytes()
@@ -39,7 +39,7 @@ with create_fleet({"a": 2}, 3) as fleet:
 
     baseline, baseline_megabytes = apply_rules("first/")
     require(baseline.returncode == 0, f"the first apply failed: {baseline.output[-300:]}")
-    threading.Thread(target=transfer_leadership, daemon=True).start()
+    threading.Thread(target=kill_leader, daemon=True).start()
     result, megabytes = apply_rules("second/")
     require(progress, f"the staging was not observed: {result.output[-300:]}")
     print("leaderships:", fleet.list_leadership_ends())
