@@ -348,6 +348,7 @@ Each entry says who found the bug, how it showed, its cause, its fix and its tes
 - [two-imports-expire-guarded-feed](rule-sets/two-imports-expire-guarded-feed.md): Two writes with a `ttl` emptied a guarded feed
 - [unchanged-since-misses-prefix-deletion](rule-sets/unchanged-since-misses-prefix-deletion.md): `--if-unchanged-since` missed a deletion of the prefix
 - [guard-misses-network-under-numeric-namespace](rule-sets/guard-misses-network-under-numeric-namespace.md): A guard missed the network in `tenant:42:block:0.0.0.0/0`
+- [nested-freezes-block-outer-freeze](rule-sets/nested-freezes-block-outer-freeze.md): A nested team's freezes made the outer team's `rollback --freeze` fail
 
 ## Input files
 

@@ -1,6 +1,9 @@
 package policy
 
 import (
+	"bytes"
+	"slices"
+
 	"github.com/hulvane/epilog/internal/leader/versions"
 	"github.com/hulvane/epilog/internal/leader/writeset"
 	"github.com/hulvane/epilog/internal/model/errcode"
@@ -18,6 +21,7 @@ const (
 	// keep it from starting a rule set.
 	reservedQuotaDivisor = 16
 	// An administrator may always add one freeze of this size, even to a cluster that had too many before the quotas.
+	// So may a token for a prefix that it was granted, since the records of nested owners count as its own.
 	maxExemptFreezeSize = 16 << 10
 )
 
@@ -76,7 +80,7 @@ func measurePut(op *kv.Op, _ int) int {
 func (rules Rules) CheckQuotas(writes *writeset.Set, writeGrant system.Grant, isAdmin bool) error {
 	for i := range quotas {
 		if q := &quotas[i]; writes.Overlaps(kv.System, q.keys) {
-			if err := q.checkGrowth(rules, q.measureGrowth(rules, writes), writeGrant, isAdmin); err != nil {
+			if err := q.checkGrowth(rules, writes, writeGrant, isAdmin); err != nil {
 				return err
 			}
 		}
@@ -108,9 +112,22 @@ func (q *quota) addUsage(total usage, rules Rules, keys kv.Range) usage {
 	return total
 }
 
-func (q *quota) checkGrowth(rules Rules, growth usage, writeGrant system.Grant, isAdmin bool) error {
+// writesGrantedPrefix reports whether writes puts only records of the prefixes of writeGrant themselves.
+func (q *quota) writesGrantedPrefix(writes *writeset.Set, writeGrant system.Grant) bool {
+	for op := range writes.ScanPoints(kv.System, q.keys) {
+		isOfOp := func(keys kv.Range) bool { return bytes.Equal(keys.Start, op.Key[len(q.keys.Start):]) }
+		if op.Kind != kv.Put || !slices.ContainsFunc(writeGrant, isOfOp) {
+			return false
+		}
+	}
+	return true
+}
+
+func (q *quota) checkGrowth(rules Rules, writes *writeset.Set, writeGrant system.Grant, isAdmin bool) error {
+	growth := q.measureGrowth(rules, writes)
 	isOneFreeze := system.Freezes.Contains(q.keys.Start) && growth.count <= 1 && growth.size <= maxExemptFreezeSize
-	if growth.count <= 0 && growth.size <= 0 || isAdmin && isOneFreeze {
+	isExempt := isOneFreeze && (isAdmin || q.writesGrantedPrefix(writes, writeGrant))
+	if growth.count <= 0 && growth.size <= 0 || isExempt {
 		return nil
 	}
 	checkLimit := func(holder string, total usage, factor int) error {

@@ -107,7 +107,8 @@ func TestQuotasHoldForEachTokenAndForTheCluster(t *testing.T) {
 		}
 		added := put("c")
 		if system.Freezes.Contains(q.keys.Start) {
-			rows = append(rows, row{"one freeze over every limit", full, added, everything, true, ""})
+			rows = append(rows, row{"one freeze over every limit", full, added, everything, true, ""},
+				row{"freeze of a token's own prefix", full, put("a/"), team, false, ""})
 			added.Value = make([]byte, maxExemptFreezeSize)
 		}
 		rows = append(rows, row{"over an administrator's count", full, added, everything, true, errcode.TooLarge})
