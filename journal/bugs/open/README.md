@@ -13,10 +13,8 @@ Move an entry to its area when its bug is fixed.
 - [full-disk-discards-state-that-has-not-shrunk](full-disk-discards-state-that-has-not-shrunk.md): A full disk makes a replica discard its state early
 - [go-client-uses-indexes-of-replaced-cluster](go-client-uses-indexes-of-replaced-cluster.md): A new cluster accepts a condition on an index of the old one
 - [large-apply-refuses-forwarded-writes](large-apply-refuses-forwarded-writes.md): A large apply makes the leader refuse other forwarded writes
-- [large-import-refuses-puts-for-good](large-import-refuses-puts-for-good.md): One large import can make the voters refuse puts for good
 - [later-transaction-passes-withheld-overlapping-key](later-transaction-passes-withheld-overlapping-key.md): A later allow passes a withheld deny
 - [leader-accepts-deletion-and-refuses-its-rollback](leader-accepts-deletion-and-refuses-its-rollback.md): A leader can refuse the rollback of a deletion that it accepted
-- [nested-owner-blocks-outer-owners-freeze](nested-owner-blocks-outer-owners-freeze.md): A nested team can block the outer team's freeze
 - [reload-kills-voter-after-bundle-sync](reload-kills-voter-after-bundle-sync.md): A reload can end a healthy node
 - [restarted-archiver-records-false-gap](restarted-archiver-records-false-gap.md): A restarted archiver can record a false gap
 - [restore-counts-added-learner-as-voter](restore-counts-added-learner-as-voter.md): A restore counts a learner toward the quorum
@@ -26,8 +24,6 @@ Move an entry to its area when its bug is fixed.
 - [sidecar-render-confirms-block-that-reload-lifts](sidecar-render-confirms-block-that-reload-lifts.md): A reload of HAProxy can lift a confirmed block
 - [sidecar-render-exhausts-nginx-processes](sidecar-render-exhausts-nginx-processes.md): A sidecar renderer can reload nginx until it stops answering
 - [small-schemas-exhaust-leader-memory](small-schemas-exhaust-leader-memory.md): Small schemas can exhaust each leader's memory
-- [stale-site-starves-apply-beside-steady-load](stale-site-starves-apply-beside-steady-load.md): A site that a steady load leaves behind slows every apply
 - [stalled-disk-hangs-status-and-metrics](stalled-disk-hangs-status-and-metrics.md): A stalled disk hangs the status and the metrics
-- [steady-load-stays-refused-after-one-stall](steady-load-stays-refused-after-one-stall.md): One stall can leave a steady load refused
 - [voter-with-newer-plan-blocks-restored-majority](voter-with-newer-plan-blocks-restored-majority.md): One voter with a later plan blocks a restore
 - [vouch-with-rollout-records-false-archive-gap](vouch-with-rollout-records-false-archive-gap.md): A vouch during a rollout records a false gap

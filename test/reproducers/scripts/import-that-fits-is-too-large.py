@@ -14,7 +14,7 @@ import time
 from lib.fleet import IS_CONTROL, create_fleet, get_option, report_result, require_setup, run_client, run_shell, stop_node
 from lib.namespace_cluster import enter_namespace, wait_until
 
-DATA_MIB, IMPORT_MIB, FREE_MIB = get_option("data-mib", 400), get_option("mib", 180), get_option("free-mib", 560) + 600 * IS_CONTROL
+DATA_MIB, IMPORT_MIB, FREE_MIB = get_option("data-mib", 500), get_option("mib", 220), get_option("free-mib", 600) + 600 * IS_CONTROL
 
 
 def import_keys(deployment, prefix, size_mib):
@@ -37,7 +37,7 @@ with create_fleet(1, 0) as deployment:
             require_setup(import_keys(deployment, f"data/{part}/", 100).returncode == 0, "the initial import failed")
         wait_until(lambda: deployment.try_write("v1") and time.sleep(0.5), 15)
         stop_node(deployment, "v1")
-        deployment.start_node("v1")
+        deployment.start_node("v1", "--log-retention", "15s")
         require_setup(wait_until(lambda: deployment.try_write("v1"), 30), "no leader")
         used_mib = shutil.disk_usage(path).used >> 20
         run_shell(f"mount -o remount,size={used_mib + FREE_MIB}m {path}")

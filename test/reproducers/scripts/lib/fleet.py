@@ -149,11 +149,6 @@ def print_client(deployment, name, *arguments):
     return result
 
 
-def print_log_tail(deployment, name, line_count=8):
-    for line in deployment.read_log(name).splitlines()[-line_count:]:
-        print(f"  {name}: {line[:330]}")
-
-
 def put_key(deployment, name, key, value, query=""):
     """Returns the index of the write, or None if it failed."""
     status, body = deployment.send_request(name, "PUT", f"/v1/kv/{key}{query}", value.encode())
