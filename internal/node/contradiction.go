@@ -14,9 +14,9 @@ const contradictionTimeout = 2 * time.Second
 
 // contradiction says that a signed block did not follow head. Either may be the wrong one, and only the leader knows.
 //
-// Until it answers, the same index may name two states, so the node answers no read that names an index. It answers
-// other reads only while most of its peers have its log. Without that exception, one diverged site would stop the reads
-// of its healthy peers for a whole outage of the voters. Nothing is stored, so the leader's answer can end the refusal.
+// Until it answers, the same index may name two states, so a read that names an index waits. Other reads continue for
+// contradictionTimeout, so that a healthy node fails none while a leader answers. The peers cannot decide instead: most
+// of them may have diverged too. Nothing is stored, so the leader's answer can end the refusal.
 type contradiction struct {
 	head    block.Position
 	foundAt time.Time
@@ -48,7 +48,7 @@ func (n *Node) isContradictionOverdue() bool {
 
 // CheckReady implements service.Node.
 func (n *Node) CheckReady() error {
-	if n.isContradictionOverdue() && !n.gossip.IsStoreSupported() {
+	if n.isContradictionOverdue() {
 		return service.ErrContradicted
 	}
 	return n.localState.CheckReady()

@@ -196,43 +196,68 @@ func TestReplicaOfASecondClusterStopsNoOtherNode(t *testing.T) {
 	cluster.RequireExit(7, "differs from the cluster's", "get", "key", "--endpoints", diverged.HTTP, "--timeout", "1s")
 }
 
-func TestContradictedReplicaRefusesReadsWhileNoLeaderAnswers(t *testing.T) {
-	t.Parallel()
-	cluster := testcluster.Start(t, 1, 3)
-	voter, diverged, healthy := cluster.Nodes[0], cluster.Nodes[1], cluster.Nodes[2:]
+// startForkWithoutLeader leaves two groups of replicas in contact, with the values "lost" and "current" of a key, and
+// the voter stopped. index is that of the current value, which writeCount writes follow.
+func startForkWithoutLeader(
+	t *testing.T, divergedCount, healthyCount, writeCount int,
+) (cluster *testcluster.Cluster, diverged, healthy []*devcluster.Node, index string) {
+	cluster = testcluster.Start(t, 1, divergedCount+healthyCount)
+	voter, diverged, healthy := cluster.Nodes[0], cluster.Nodes[1:1+divergedCount], cluster.Nodes[1+divergedCount:]
+	putValues := func(value string, count int, readers []*devcluster.Node) (firstIndex string) {
+		firstIndex = cluster.RequireCommit("put", "key", value, "--endpoints", voter.HTTP)
+		for connection := cluster.NewClient(voter); count > 0; count-- {
+			_, err := connection.Put(t.Context(), "other", nil)
+			testutil.RequireNoError(t, err)
+		}
+		lastIndex := cluster.RequireCommit("put", "other", "last", "--endpoints", voter.HTTP)
+		for _, node := range readers {
+			cluster.RequireExit(0, value, "get", "key", "--endpoints", node.HTTP, "--min-index", lastIndex)
+		}
+		return firstIndex
+	}
 	killNodes(cluster)
 	restoreImage := saveMachineImage(t, voter)
-	testcluster.StartNodes(t, voter, diverged)
-	var lostIndex string
-	for range 10 {
-		lostIndex = cluster.RequireCommit("put", "key", "lost", "--endpoints", voter.HTTP)
-	}
-	cluster.RequireExit(0, "lost", "get", "key", "--endpoints", diverged.HTTP, "--min-index", lostIndex)
-	testutil.RequireNoError(t, cluster.SetIsolated(diverged.Name, true))
+	testcluster.StartNodes(t, append([]*devcluster.Node{voter}, diverged...)...)
+	putValues("lost", 10, diverged)
 	voter.Kill()
+	time.Sleep(time.Second) // The replicas exchange the last heartbeat.
+	for _, node := range diverged {
+		testutil.RequireNoError(t, cluster.SetIsolated(node.Name, true))
+	}
 	restoreImage()
 	testcluster.StartNodes(t, append([]*devcluster.Node{voter}, healthy...)...)
-	index := cluster.RequireCommit("put", "key", "current", "--endpoints", voter.HTTP)
-	for connection, count := cluster.NewClient(voter), 0; count < 300; count++ {
-		_, err := connection.Put(t.Context(), "other", nil)
-		testutil.RequireNoError(t, err)
-	}
-	lastIndex := cluster.RequireCommit("put", "other", "last", "--endpoints", voter.HTTP)
-	for _, node := range healthy {
-		cluster.RequireSuccess("get", "other", "--endpoints", node.HTTP, "--min-index", lastIndex)
-	}
+	index = putValues("current", writeCount, healthy)
 	voter.Kill()
+	for _, node := range diverged {
+		testutil.RequireNoError(t, cluster.SetIsolated(node.Name, false))
+	}
+	return cluster, diverged, healthy, index
+}
 
-	testutil.RequireNoError(t, cluster.SetIsolated(diverged.Name, false))
-	testcluster.WaitUntil(t, "the replica raises an alarm and is not ready", func() bool {
-		status, err := cluster.NewClient(diverged).GetStatus(t.Context())
-		return err == nil && !status.Ready && strings.Contains(strings.Join(status.Alarms, " "), "contradicts")
-	})
-	cluster.RequireExit(7, "contradicts", "get", "key", "--endpoints", diverged.HTTP, "--min-index", index,
-		"--timeout", "1s")
-	cluster.RequireSuccess("backup", "--allow-stale", "--endpoints", diverged.HTTP,
-		"--output", filepath.Join(t.TempDir(), "backup"))
-	for _, node := range healthy {
-		cluster.RequireExit(0, "current", "get", "key", "--endpoints", node.HTTP, "--min-index", index)
+func TestContradictedReplicaRefusesReadsWhileNoLeaderAnswers(t *testing.T) {
+	t.Parallel()
+	for name, test := range map[string]struct{ divergedCount, healthyCount, writeCount int }{
+		"minority far behind":   {1, 2, 400},
+		"majority nearly level": {3, 1, 80},
+	} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			cluster, diverged, healthy, index := startForkWithoutLeader(t,
+				test.divergedCount, test.healthyCount, test.writeCount)
+			for _, node := range diverged {
+				testcluster.WaitUntil(t, node.Name+" raises an alarm", func() bool {
+					status, err := cluster.NewClient(node).GetStatus(t.Context())
+					return err == nil && strings.Contains(strings.Join(status.Alarms, " "), "contradicts")
+				})
+			}
+			arguments := []string{"get", "key", "--endpoints", diverged[0].HTTP, "--retry-timeout", "1s"}
+			cluster.RequireExit(7, "contradicts", arguments...)
+			cluster.RequireExit(7, "contradicts", append(arguments, "--min-index", index)...)
+			cluster.RequireSuccess("backup", "--allow-stale", "--endpoints", diverged[0].HTTP,
+				"--output", filepath.Join(t.TempDir(), "backup"))
+			for _, node := range healthy {
+				cluster.RequireExit(0, "current", "get", "key", "--endpoints", node.HTTP, "--min-index", index)
+			}
+		})
 	}
 }

@@ -77,32 +77,17 @@ func (c *Core) GetCredibleHead() block.Position {
 // isChainSupported reports whether more replicas have their head on the window's chain than on another one. Voters
 // do not count, because those of a rolled-back majority agree with each other.
 func (c *Core) isChainSupported() bool {
-	supporterCount, opponentCount := c.countChainVotes(false, c.window.isOnChain)
-	return supporterCount > opponentCount && !c.isBehindMostReplicas()
-}
-
-// IsStoreSupported reports whether the peers in contact that have this node's head are, with it, more than those on
-// another chain. That is all that a contradicted node can learn while no leader answers.
-func (c *Core) IsStoreSupported() bool {
-	supporterCount, opponentCount := c.countChainVotes(true, func(head block.Position) bool {
-		return head == c.window.head
-	})
-	return c.window.isLinkedToStore() && supporterCount >= max(opponentCount, 1)
-}
-
-func (c *Core) countChainVotes(
-	includesVoters bool, isSupporting func(head block.Position) bool,
-) (supporterCount, opponentCount int) {
+	balance := 0
 	for _, n := range c.neighbors.all {
 		switch head := n.summary.head; {
-		case n.isVoter && !includesVoters || c.now-n.heardAt > summaryLifetime:
-		case isSupporting(head):
-			supporterCount++
+		case n.isVoter || c.now-n.heardAt > summaryLifetime:
+		case c.window.isOnChain(head):
+			balance++
 		case head.Compare(c.window.highest) >= 0 || c.window.contradicts(head):
-			opponentCount++
+			balance--
 		}
 	}
-	return supporterCount, opponentCount
+	return balance > 0 && !c.isBehindMostReplicas()
 }
 
 // The replicas in contact are a sample, and after an outage the first to return may be as old as a rolled-back leader.

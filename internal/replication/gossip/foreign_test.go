@@ -127,30 +127,3 @@ func TestLeaderCountsTheReplicasThatAreAheadAfterItHasDroppedTheirBlock(t *testi
 		t.Errorf("GetCredibleHead = %+v, expected %+v", actual, later.Position())
 	}
 }
-
-func TestContradictedStoreNeedsTheSupportOfMostPeers(t *testing.T) {
-	own, foreign := sealBlocks(1), sealForeignBlocks(2)
-	for _, test := range []struct {
-		supporters, opponents []string
-		expected              bool
-	}{
-		{nil, nil, false},
-		{nil, []string{"x"}, false},
-		{[]string{"a"}, []string{"x"}, true},
-		{[]string{"a"}, []string{"x", "y"}, false},
-	} {
-		core := newTestCore(peer.Replica)
-		core.HandleDatagram(0, testPeer, encodeOnlyShard(own[0]))
-		core.NoteApplied(0, own[0].Position())
-		core.HandleDatagram(0, testPeer, encodeOnlyShard(foreign[1]))
-		for _, name := range test.supporters {
-			addReplica(core, name, own[0].Position())
-		}
-		for _, name := range test.opponents {
-			addReplica(core, name, foreign[1].Position())
-		}
-		if actual := core.IsStoreSupported(); actual != test.expected {
-			t.Errorf("%+v: IsStoreSupported = %t", test, actual)
-		}
-	}
-}

@@ -334,13 +334,6 @@ func (r *Runner) includeApplied(head block.Position) block.Position {
 	return head
 }
 
-// IsStoreSupported is Core.IsStoreSupported.
-func (r *Runner) IsStoreSupported() bool {
-	r.mutex.Lock()
-	defer r.mutex.Unlock()
-	return r.core.IsStoreSupported()
-}
-
 // DropForeignBlocks is Core.DropForeignBlocks.
 func (r *Runner) DropForeignBlocks(known, committed block.Position) {
 	r.updateCore(func(now time.Duration) { r.core.DropForeignBlocks(now, known, committed) })
