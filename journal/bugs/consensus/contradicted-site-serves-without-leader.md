@@ -8,15 +8,16 @@
 **Cause.** The node had two states, right and diverged, and counted as right until the leader said otherwise.
 
 **Fix.** An open contradiction is a third state, which only the leader's answer, or a store that passes the position, ends. Reads that name an index wait for that. After 2 s the node raises an alarm,
-and refuses all reads unless it and the peers with its head outnumber those on another chain. `backup --allow-stale` still works.
+and refuses all reads. `backup --allow-stale` still works.
 
-| Option, judged by reading | Verdict |
+| Option | Verdict |
 |---|---|
-| Refuse every read at once | One diverged site makes its healthy peers fail reads for a round trip, or for a whole outage of the voters |
+| Refuse every read at once | One diverged site makes its healthy peers fail reads for a round trip to the leader |
 | Let the peers decide everything | A diverged majority would answer `min_index` wrongly |
+| Let a node that most peers support answer plain reads | Built and removed. By reading, a diverged majority kept answering. In a run with 300 more blocks on the other chain, the gossip windows gave no support anyway. |
 | Refuse only reads with an index | A site that all its peers contradict would keep passing `/readyz` |
 
-**Cost.** A healthy node that meets a foreign block delays reads with an index until the leader answers, and fails them without one. Diverged sites that outnumber their peers still answer plain reads until then,
-which 40c47cac refused. The state is not stored, so a restarted node has to meet the block again.
+**Cost.** A healthy node that meets a foreign block delays reads with an index until the leader answers. Without a leader it refuses all reads, as in 40c47cac, but only until one answers.
+No rule avoids that: without a leader, healthy sites beside a drill's site observe the same as diverged sites beside the cluster's. The state is not stored, so a restarted node has to meet the block again.
 
-**Tests.** `TestContradictedReplicaRefusesReadsWhileNoLeaderAnswers` on real processes, and `TestContradictedStoreNeedsTheSupportOfMostPeers`.
+**Test.** `TestContradictedReplicaRefusesReadsWhileNoLeaderAnswers` on real processes, with a diverged minority and a diverged majority.

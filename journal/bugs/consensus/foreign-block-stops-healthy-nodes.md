@@ -19,7 +19,7 @@ If the leader cannot compare, because it runs the previous release or has trimme
 
 A rule by time was rejected: "the foreign block was sealed while this voter ran" fails on a restored machine whose clock is still in the past.
 
-**Cost.** A diverged node answers for one more round trip to the leader, plus up to 250 ms. While it reaches no leader it keeps answering, with a growing staleness. A healthy node pauses for as long.
+**Cost.** A diverged node answers for one more round trip to the leader, plus up to 250 ms. While it reached no leader it kept answering, [which was a bug](contradicted-site-serves-without-leader.md). A healthy node pauses for as long.
 If a majority of the voters is rolled back, and most sites in contact had not passed that image either, the voters continue and the other sites count as diverged.
 
 **Tests.** `TestReplicaOfASecondClusterStopsNoOtherNode` on real processes, `TestForeignBlockIsNotPassedOnAndIsDropped`, `TestJumpToAForeignChainIsUndone` and
