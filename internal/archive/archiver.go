@@ -1,6 +1,7 @@
 package archive
 
 import (
+	"cmp"
 	"context"
 	"encoding/json"
 	"errors"
@@ -27,8 +28,11 @@ const (
 	maxMaintenanceInterval = time.Minute
 	// replayCheckInterval is longer because that check reads the header of each table since the last checkpoint.
 	replayCheckInterval = 10 * time.Minute
-	retryInterval       = time.Second
-	clusterDirectory    = "cluster"
+	// oldestCheckpointTimeout ends the attempts to store the nodes' oldest checkpoint. Each attempt renews its lease, so
+	// it stays the oldest, and the node keeps the whole log since, whatever its retention is.
+	oldestCheckpointTimeout = 2 * time.Minute
+	retryInterval           = time.Second
+	clusterDirectory        = "cluster"
 )
 
 // Source is a cluster. Each call passes a response of frames to receive, and tries other nodes if that fails.
@@ -74,8 +78,11 @@ type Archiver struct {
 	scrubber        scrubber
 	// checkpointDueTime is this host's time since which that task has needed a checkpoint, or 0.
 	checkpointDueTime int64
-	// skipsOldest is set while the oldest checkpoint that the archive needs is damaged at the nodes.
+	// skipsOldest is set while the oldest checkpoint that the archive needs is damaged at the nodes, or has not been
+	// stored within oldestCheckpointTimeout of checkpointFailureTime.
 	skipsOldest bool
+	// checkpointFailureTime is when storing an offered checkpoint first failed since the last success, or zero.
+	checkpointFailureTime time.Time
 	// hasRewound tells the indexer that the location has lost objects, so its own positions may be beyond the end.
 	hasRewound atomic.Bool
 
@@ -204,8 +211,12 @@ func (r *Archiver) storeCheckpointIfDue(ctx context.Context) error {
 		}
 		return nil
 	})
-	r.skipsOldest = err != nil && (r.skipsOldest || errors.Is(err, errDamagedAtNodes))
-	if err == nil {
+	if wasOffered := stored.kind != ""; err != nil && wasOffered {
+		r.checkpointFailureTime = cmp.Or(r.checkpointFailureTime, time.Now())
+		isOverdue := time.Since(r.checkpointFailureTime) >= oldestCheckpointTimeout
+		r.skipsOldest = r.skipsOldest || isOverdue || errors.Is(err, errDamagedAtNodes)
+	} else if err == nil {
+		r.skipsOldest, r.checkpointFailureTime = false, time.Time{}
 		r.uncheckpointedSize.Add(-logSize)
 		r.replayCheckTime = time.Time{} // The checkpoint may precede a missing segment.
 		r.setCheckpointDue(false)

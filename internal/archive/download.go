@@ -18,31 +18,40 @@ import (
 // offerSelector finds the endpoint whose log, or whose oldest checkpoint, starts first. Any other would leave out
 // states that the cluster still has.
 //
-// It refuses each first offer with an error for which a Source tries its next endpoint. When the node with the
-// oldest offer answers again, every other has had its turn.
+// A round is one call of the Source, which tries its next endpoint after each refusal. The first round refuses every
+// offer. The next ones accept the node with the oldest offer, or an offer that is no newer. The last round accepts any,
+// because a load balancer may never select that node again, and a recorded gap is better than an archive that stops.
 type offerSelector struct {
 	nodeName string
 	oldest   block.Position
+	round    int
+	// hasRefused is set if the current round has refused an offer.
+	hasRefused bool
 }
 
+// lastOfferRound lets a round-robin load balancer return to the first of that many nodes.
+const lastOfferRound = 8
+
 func (s *offerSelector) checkOffer(nodeName string, offer block.Position) error {
-	hasOffer := s.oldest.History != 0
-	if hasOffer && nodeName == s.nodeName {
+	isBest := nodeName == s.nodeName || offer.Compare(s.oldest) <= 0
+	if s.round > 0 && isBest || s.round == lastOfferRound {
 		return nil
-	} else if !hasOffer || offer.Compare(s.oldest) < 0 {
+	} else if s.oldest.History == 0 || offer.Compare(s.oldest) < 0 {
 		s.nodeName, s.oldest = nodeName, offer
 	}
+	s.hasRefused = true
 	return errcode.New(errcode.Compacted, "%s starts after index %d, and %s after index %d", nodeName, offer.Index,
 		s.nodeName, s.oldest.Index)
 }
 
-// runRounds calls stream, and once more if that has only collected offers.
+// runRounds calls stream until it succeeds, or fails without a refused offer.
 func (s *offerSelector) runRounds(stream func() error) error {
-	*s = offerSelector{}
-	if err := stream(); err == nil || s.oldest.History == 0 {
-		return err
+	for *s = (offerSelector{}); ; s.round++ {
+		s.hasRefused = false
+		if err := stream(); err == nil || !s.hasRefused {
+			return err
+		}
 	}
-	return stream()
 }
 
 // checkpointDownload reads one checkpoint in as many responses as that takes. A node ends a response that is not

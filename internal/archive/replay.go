@@ -88,32 +88,48 @@ func (a *Archive) planReplay(ctx context.Context, target Target) (base object, c
 		return base, nil, fmt.Errorf("%v is %w, whose oldest state is index %d, as of %s", target, ErrNotArchived,
 			oldest.position.Index, formatTime(time.Unix(0, oldest.time)))
 	}
-	names, err := a.listTables(ctx, base.position)
-	if err != nil {
-		return base, nil, err
-	}
+	chain, err = a.findChain(ctx, base, target)
+	return base, chain, err
+}
+
+// findChain returns the segments that lead from base to target.
+//
+// A listing that is concurrent with two writes can miss the first and have the second. So a segment counts as missing
+// only if the chain ends before it in two consecutive listings. The newest state is any from the first listing's end on.
+func (a *Archive) findChain(ctx context.Context, base object, target Target) ([]*segmentInfo, error) {
 	isReached := func(name object) bool { return target.isReachedAt(name.position.Index, name.time) }
-	if index := slices.IndexFunc(names, isReached); index >= 0 {
-		// With two archivers, the next table may overlap this one and have blocks that this one lacks.
-		names = names[:min(index+2, len(names))]
-	}
-	tables, err := mapConcurrently(ctx, names, func(ctx context.Context, name object) (*table, error) {
-		return a.readTable(ctx, name, 0)
-	})
-	if err != nil {
-		return base, nil, err
-	}
-	end := base
-	for _, segment := range sortSegments(tables) {
-		if !isReached(end) && segment.continues(end.position) {
-			chain, end = append(chain, segment), segment.object
+	var listedEnd, previousEnd block.Position
+	for {
+		names, err := a.listTables(ctx, base.position)
+		if err != nil {
+			return nil, err
 		}
+		listedEnd = cmp.Or(listedEnd, getLast(names).position)
+		if index := slices.IndexFunc(names, isReached); index >= 0 {
+			// With two archivers, the next table may overlap this one and have blocks that this one lacks.
+			names = names[:min(index+2, len(names))]
+		}
+		tables, err := mapConcurrently(ctx, names, func(ctx context.Context, name object) (*table, error) {
+			return a.readTable(ctx, name, 0)
+		})
+		if err != nil {
+			return nil, err
+		}
+		var chain []*segmentInfo
+		end := base
+		for _, segment := range sortSegments(tables) {
+			if !isReached(end) && segment.continues(end.position) {
+				chain, end = append(chain, segment), segment.object
+			}
+		}
+		isAtListedEnd := listedEnd.Compare(end.position) <= 0
+		if isReached(end) || isAtListedEnd && target == (Target{}) {
+			return chain, nil
+		} else if isAtListedEnd || end.position == previousEnd {
+			return nil, &UnreachableError{Target: target, Last: newPoint(end.position, end.time)}
+		}
+		previousEnd = end.position
 	}
-	isNewest := target == Target{} && getLast(names).position.Compare(end.position) <= 0
-	if !isNewest && !isReached(end) {
-		return base, nil, &UnreachableError{Target: target, Last: newPoint(end.position, end.time)}
-	}
-	return base, chain, nil
 }
 
 // findBase returns the last of checkpoints that precedes target, or the zero object.
