@@ -262,15 +262,25 @@ type selectedOp struct {
 }
 
 func (s *search) selectOps(ops []kv.Op) (selected []selectedOp) {
-	hasRangeDeletion := false
 	for i := range ops {
 		if changed, isFound := findSubject(&ops[i]); isFound && changed.contains(s.Key) {
 			selected = append(selected, selectedOp{Op: ops[i], subject: changed, isFirst: i == 0})
-			hasRangeDeletion = hasRangeDeletion || ops[i].Kind == kv.DeleteRange
 		}
 	}
-	// A range deletion of the base also deletes the entries of active rollouts. The tables name only the former.
-	for i := 0; hasRangeDeletion && i < len(ops); i++ {
+	if hasRangeDeletion(selected) {
+		selected = append(selected, s.selectEntryDeletions(ops)...)
+	}
+	return selected
+}
+
+func hasRangeDeletion(ops []selectedOp) bool {
+	return slices.ContainsFunc(ops, func(op selectedOp) bool { return op.Kind == kv.DeleteRange })
+}
+
+// selectEntryDeletions returns the deletions of rollouts' entries for the key, which accompany a range deletion of the
+// base. The tables name only the latter.
+func (s *search) selectEntryDeletions(ops []kv.Op) (selected []selectedOp) {
+	for i := range ops {
 		if changed, isFound := findDeletedEntries(&ops[i], s.Key); isFound {
 			selected = append(selected, selectedOp{Op: ops[i], subject: changed})
 		}
@@ -292,10 +302,15 @@ func (s *search) searchFragment(
 		}
 	}
 	commit, err := s.readCommit(ctx, staged)
-	if err == nil {
-		s.recordOps(page, commit, order, matching)
+	if err != nil {
+		return err
 	}
-	return err
+	if s.recordOps(page, commit, order, matching); !hasRangeDeletion(matching) {
+		return nil
+	}
+	return s.archive.visitFinalOps(ctx, staged, func(order opOrder, ops []kv.Op) {
+		s.recordOps(page, commit, order, s.selectEntryDeletions(ops))
+	})
 }
 
 // opOrder orders the lists of operations of one transaction: its fragments, and then its own.

@@ -193,6 +193,29 @@ func TestInheritedTimeOfAVouchHidesNothing(t *testing.T) {
 	}
 }
 
+func TestTimeThatTheClockHasPassedTwiceIsRefused(t *testing.T) {
+	for _, segmentInterval := range []time.Duration{time.Millisecond, time.Second, 1000 * time.Hour} {
+		c, archive := newRecoveredCluster(t, 1, foundingIndex), openDirectory(t)
+		receiver := c.newReceiver(archive, segmentInterval)
+		c.archiveCheckpoint(receiver)
+		c.commitPuts(3)
+		before := c.recorded[len(c.recorded)-2]
+		c.chain.Time += int64(time.Hour)
+		c.commitPuts(10)
+		c.chain.Time -= int64(time.Hour)
+		c.commitPuts(10)
+		after := c.recorded[len(c.recorded)-2]
+		c.archiveLog(receiver)
+		header, _, err := replayItems(t, archive, Target{Time: time.Unix(0, after.time+1)})
+		if !errors.Is(err, errAmbiguousTime) {
+			t.Errorf("with segments of %v, the state has index %d and error %v, expected errAmbiguousTime",
+				segmentInterval, header.Index, err)
+		}
+		c.requireState(archive, Target{Time: time.Unix(0, before.time+1)}, &before)
+		c.requireState(archive, Target{Index: after.position.Index}, &after)
+	}
+}
+
 func TestNewHistoryComesFromTheEndpointThatHasItsStart(t *testing.T) {
 	for _, hasVoter := range []bool{true, false} {
 		c, archive := newRecoveredCluster(t, 1, foundingIndex), openDirectory(t)

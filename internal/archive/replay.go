@@ -88,7 +88,9 @@ func (a *Archive) planReplay(ctx context.Context, target Target) (base object, c
 		return base, nil, fmt.Errorf("%v is %w, whose oldest state is index %d, as of %s", target, ErrNotArchived,
 			oldest.position.Index, formatTime(time.Unix(0, oldest.time)))
 	}
-	chain, err = a.findChain(ctx, base, target)
+	if chain, err = a.findChain(ctx, base, target); err == nil && !target.Time.IsZero() && len(chain) > 0 {
+		err = a.checkLaterSegments(ctx, checkpoints, chain[len(chain)-1].last, target)
+	}
 	return base, chain, err
 }
 
@@ -130,6 +132,51 @@ func (a *Archive) findChain(ctx context.Context, base object, target Target) ([]
 		}
 		previousEnd = end.position
 	}
+}
+
+// errAmbiguousTime reports a time that the cluster's clock has passed twice. The first of the two states lacks the
+// writes after a step ahead, and the second has the later writes after a step back, so neither is a safe answer.
+var errAmbiguousTime = errors.New("ambiguous, because the cluster's clock was stepped back")
+
+func newAmbiguousTimeError(target Target, index uint64) error {
+	return fmt.Errorf("%v is %w: the clock had passed that time, and was before it again at index %d; select an "+
+		"index, which `epilog history` prints", target, errAmbiguousTime, index)
+}
+
+// checkLaterSegments fails if a segment after end, in end's history, starts before target.Time. It reads the tables up
+// to the second of checkpoints after end, because the first may have been taken while the clock was ahead.
+func (a *Archive) checkLaterSegments(
+	ctx context.Context, checkpoints []object, end block.Position, target Target,
+) error {
+	names, err := a.listTables(ctx, end)
+	if err != nil {
+		return err
+	}
+	next := slices.IndexFunc(checkpoints, func(name object) bool { return name.position.Compare(end) > 0 })
+	isLast := func(name object) bool {
+		hasLimit := next >= 0 && next+1 < len(checkpoints)
+		return name.position.History > end.History || hasLimit && name.position.Compare(checkpoints[next+1].position) >= 0
+	}
+	if index := slices.IndexFunc(names, isLast); index >= 0 {
+		names = names[:index+1]
+	}
+	tables, err := mapConcurrently(ctx, names, func(ctx context.Context, name object) (*table, error) {
+		source, err := a.readTable(ctx, name, 0)
+		if errors.Is(err, ErrCorrupt) { // Damage after the target must not prevent its restore.
+			return &table{}, nil
+		}
+		return source, err
+	})
+	if err != nil {
+		return err
+	}
+	for _, segment := range sortSegments(tables) {
+		isLater := segment.previous.History == end.History && segment.previous.Compare(end) >= 0
+		if isLater && !target.isPassedAt(segment.previous.Index, segment.firstTime) {
+			return newAmbiguousTimeError(target, segment.previous.Index)
+		}
+	}
+	return nil
 }
 
 // findBase returns the last of checkpoints that precedes target, or the zero object.
@@ -268,15 +315,22 @@ func (a *Archive) applySegments(ctx context.Context, replayed *store.Store, chai
 		if err != nil {
 			return err
 		}
+		isReached := false
 		for _, next := range blocks {
-			if target.isReachedAt(next.PreviousIndex, next.Time) {
-				return nil
-			} else if next.Sequence <= replayed.Head().Sequence {
-				continue
+			switch {
+			case next.Sequence <= replayed.Head().Sequence:
+			case target.isReachedAt(next.PreviousIndex, next.Time):
+				isReached = true
+			case !isReached:
+				if err := applyBlock(ctx, replayed, next); err != nil {
+					return err
+				}
+			case target.Index == 0:
+				return newAmbiguousTimeError(target, next.PreviousIndex)
 			}
-			if err := applyBlock(ctx, replayed, next); err != nil {
-				return err
-			}
+		}
+		if isReached {
+			return nil
 		}
 	}
 	return ctx.Err()

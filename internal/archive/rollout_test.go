@@ -61,3 +61,31 @@ func TestHistoryListsEachWithdrawalOfAStagedKey(t *testing.T) {
 		}
 	}
 }
+
+func TestHistoryListsTheWithdrawalByALargeDeletion(t *testing.T) {
+	id := system.OverlayID(7)
+	entry, entries := id.BuildEntryOp(new(blocktest.Put("r/a", "canary"))), id.BuildEntryRange(kv.PrefixRange([]byte("r/")))
+	ops := []kv.Op{
+		kv.DeletePrefix(kv.User, []byte("r/")),
+		{Kind: kv.DeleteRange, Space: kv.System, Key: entries.Start, End: entries.End},
+		id.BuildEntryOp(new(blocktest.Put("other", "canary"))),
+	}
+	for fragmentCount := 1; fragmentCount <= len(ops); fragmentCount++ {
+		cluster, archive, staged := newModelCluster(t, 1), openDirectory(t), block.StagedReference{ID: 1}
+		cluster.commitBody(&block.Body{Transactions: []block.Transaction{{Modifies: true, Ops: []kv.Op{entry}}}})
+		for i := range fragmentCount {
+			fragment := block.Fragment{StagingID: staged.ID, Ops: ops[i : i+1]}
+			staged.FragmentCount, staged.Hash = staged.FragmentCount+1, fragment.ExtendHash(staged.Hash)
+			cluster.commitBody(&block.Body{Fragments: []block.Fragment{fragment}})
+		}
+		cluster.commitBody(&block.Body{
+			Transactions: []block.Transaction{{Modifies: true, Ops: ops[fragmentCount:], Staged: &staged}},
+		})
+		cluster.archiveLog(cluster.newReceiver(archive, time.Millisecond))
+		history, changes := findChanges(t, archive, Query{Key: []byte("r/a")})
+		if len(changes) != 3 || history.Changes[0].Action != ActionUnset {
+			t.Errorf("with %d fragments, the changes are %q, expected an unset, a range deletion and a put",
+				fragmentCount, changes)
+		}
+	}
+}

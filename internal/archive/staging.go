@@ -4,9 +4,11 @@ import (
 	"context"
 	"fmt"
 	"maps"
+	"math"
 	"slices"
 
 	"github.com/hulvane/epilog/internal/model/block"
+	"github.com/hulvane/epilog/internal/model/kv"
 )
 
 // stagingID names a large transaction within the archive.
@@ -91,6 +93,31 @@ func (s *search) readCommit(ctx context.Context, staged *staging) (*commit, erro
 		return nil, err
 	}
 	return describeCommit(source, &body.Transactions[staged.commit.ordinal]), nil
+}
+
+// visitFinalOps calls visit with the lists of operations of staged, from the commit's back to the last one that has a
+// user key. The leader puts the deletions of rollouts' entries after every operation on a user key.
+func (a *Archive) visitFinalOps(ctx context.Context, staged *staging, visit func(opOrder, []kv.Op)) error {
+	for _, record := range slices.Backward(slices.Concat(staged.fragments, []locatedRecord{staged.commit})) {
+		if !record.isCommit && !record.hasOps {
+			continue
+		}
+		_, body, err := a.readRecord(ctx, record)
+		if err != nil {
+			return err
+		}
+		var ops []kv.Op
+		order := record.getOrder()
+		if record.isCommit {
+			ops, order.ordinal = body.Transactions[record.ordinal].Ops, math.MaxUint64
+		} else {
+			ops = body.Fragments[record.ordinal].Ops
+		}
+		if visit(order, ops); slices.ContainsFunc(ops, func(op kv.Op) bool { return op.Space == kv.User }) {
+			break
+		}
+	}
+	return nil
 }
 
 // completeValue prepends what the earlier fragments have of the value of op, the first of the fragment at order.

@@ -48,8 +48,8 @@ func (n *Node) prepareBranch(
 	branch.First, err = n.store.PrepareBranch(ctx, store.BranchOptions{
 		Pending: request.Pending, Term: request.Term, Now: time.Now(), Signer: n.credentials,
 		IsIndexRecorded: sequencer.IsIndexRecorded,
-		ReviseOverlay: func(record kv.Item, restore system.Restore, now kv.Instant) (kv.Item, error) {
-			return rollout.AbortAtRestore(record, audit.ClusterAuthor, restore, now)
+		ReviseOverlay: func(record kv.Item, restore system.Restore, index uint64, now kv.Instant) (kv.Item, error) {
+			return rollout.AbortAtRestore(record, audit.ClusterAuthor, restore, index, now)
 		},
 		ProveAge: func(sequence uint64, elapsed int64) time.Duration {
 			return n.voter.proveBlockAge(sequence, elapsed, request.Pending)

@@ -31,8 +31,9 @@ type BranchOptions struct {
 	Pending []*block.Block
 	// IsIndexRecorded reports whether the values of system records may name the index of a transaction.
 	IsIndexRecorded func(block.Transaction) bool
-	// ReviseOverlay, which may be nil, returns what the first state holds for a record of system.Overlays.
-	ReviseOverlay func(record kv.Item, restore system.Restore, now kv.Instant) (kv.Item, error)
+	// ReviseOverlay, which may be nil, returns what the first state holds for a record of system.Overlays. A
+	// changed record takes index.
+	ReviseOverlay func(record kv.Item, restore system.Restore, index uint64, now kv.Instant) (kv.Item, error)
 	// ProveAge, which may be nil, returns a lower bound of the time since the block with sequence and elapsed
 	// was sealed. The time of the branch is that much after the last block's, so the outage counts toward each TTL.
 	ProveAge func(sequence uint64, elapsed int64) time.Duration
@@ -158,14 +159,19 @@ func (g *generation) startBranch(options BranchOptions) (view *View, history uin
 }
 
 // reviseOverlays applies the results of options.ReviseOverlay to g. A changed record takes an index of the new
-// history, as after a restore, so no reader takes it for the one that it has cached.
+// history, as after a restore, so no reader takes it for the one that it has cached. That is restore.FirstIndex,
+// unless pending transactions have taken later ones: an archiver takes a first state beyond it for missed changes.
 func (g *generation) reviseOverlays(restore system.Restore, options BranchOptions) error {
+	previous := g.head
+	if previous.Index <= restore.FirstIndex {
+		previous.Index = restore.FirstIndex - 1
+	}
 	g.publishView()
 	view, now := g.view.Load(), kv.Instant{Wall: options.Now.UnixNano(), Elapsed: g.headStamp.Elapsed}
 	var ops []kv.Op
 	err := view.Guard(func() error {
 		for record := range view.Scan(kv.System, system.Overlays.Range()) {
-			revised, err := options.ReviseOverlay(record, restore, now)
+			revised, err := options.ReviseOverlay(record, restore, previous.Index+1, now)
 			if err != nil {
 				return err
 			} else if !bytes.Equal(revised.Value, record.Value) {
@@ -178,8 +184,6 @@ func (g *generation) reviseOverlays(restore system.Restore, options BranchOption
 	if err != nil || len(ops) == 0 {
 		return err
 	}
-	previous := g.head
-	previous.Index = max(previous.Index, restore.FirstIndex-1)
 	body := &block.Body{Transactions: []block.Transaction{{Modifies: true, Ops: ops}}}
 	return g.applyBlock(block.SealWithStamp(previous, options.Term, g.headStamp, body, options.Signer))
 }

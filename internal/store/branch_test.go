@@ -95,6 +95,36 @@ func TestPendingWritesTakeIndexesOfTheBranch(t *testing.T) {
 	requireEqual(t, "index", view.Position().Index, firstIndex+2)
 }
 
+func TestRevisedOverlayTakesTheIndexOfTheFirstState(t *testing.T) {
+	t.Parallel()
+	for _, pendingWriteCount := range []uint64{0, 1} {
+		s, overlay := openStore(t, Options{Directory: t.TempDir(), Voter: true}), system.Overlay{ID: 1}
+		put := overlay.BuildPutOp()
+		body := &block.Body{Transactions: []block.Transaction{{Modifies: true, Ops: []kv.Op{put}}}}
+		requireNoError(t, s.Apply(block.Seal(s.Head(), 1, 1, body, blocktest.Key{})))
+		pending := []*block.Block{block.Seal(s.Head(), 1, 2, &block.Body{}, blocktest.Key{})}
+		if pendingWriteCount > 0 {
+			pending = append(pending, sealPut(pending[0].Position(), 3, "pending"))
+		}
+		var revisedIndex uint64
+		first, err := s.PrepareBranch(t.Context(), BranchOptions{
+			Pending: pending, Term: 3, Now: branchTime, Signer: blocktest.Key{},
+			IsIndexRecorded: func(block.Transaction) bool { return false },
+			ReviseOverlay: func(record kv.Item, _ system.Restore, index uint64, _ kv.Instant) (kv.Item, error) {
+				record.Value, revisedIndex = append(slices.Clone(record.Value), ' '), index
+				return record, nil
+			},
+		})
+		requireNoError(t, err)
+		requireNoError(t, s.InstallBranch(t.Context(), first.History))
+		record, _ := reopenStore(t, s).Acquire().GetItem(kv.System, put.Key)
+		expected := first.History*system.IndexesPerHistory + 2*pendingWriteCount
+		requireEqual(t, "index of the first state", first.Index, expected)
+		requireEqual(t, "index of the revision", revisedIndex, expected)
+		requireEqual(t, "ModIndex", record.ModIndex, expected)
+	}
+}
+
 func TestBranchOfAnotherLeaderIsNotInstalled(t *testing.T) {
 	t.Parallel()
 	s, m := openStore(t, Options{Directory: t.TempDir(), Voter: true}), newModel(1)

@@ -39,7 +39,8 @@ func (p *Plan) createStore(directory string, input io.Reader) error {
 				if system.Overlays.Contains(item.Key) {
 					now := kv.Instant{Wall: p.CreatedAt.UnixNano(), Elapsed: p.Backup.Elapsed}
 					restore := system.Restore{FirstIndex: p.FirstIndex}
-					if item, err = rollout.AbortAtRestore(item, audit.ClusterAuthor, restore, now); err != nil {
+					item, err = rollout.AbortAtRestore(item, audit.ClusterAuthor, restore, restore.FirstIndex, now)
+					if err != nil {
 						return err
 					}
 				}
