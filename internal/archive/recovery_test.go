@@ -200,16 +200,19 @@ func TestTimeThatTheClockHasPassedTwiceIsRefused(t *testing.T) {
 		c.archiveCheckpoint(receiver)
 		c.commitPuts(3)
 		before := c.recorded[len(c.recorded)-2]
-		c.chain.Time += int64(time.Hour)
-		c.commitPuts(10)
-		c.chain.Time -= int64(time.Hour)
-		c.commitPuts(10)
-		after := c.recorded[len(c.recorded)-2]
+		for _, step := range []int64{int64(time.Hour), -int64(time.Hour)} {
+			c.chain.Time, c.chain.ElapsedOffset = c.chain.Time+step, c.chain.ElapsedOffset-step
+			c.commitPuts(12)
+		}
 		c.archiveLog(receiver)
-		header, _, err := replayItems(t, archive, Target{Time: time.Unix(0, after.time+1)})
-		if !errors.Is(err, errAmbiguousTime) {
-			t.Errorf("with segments of %v, the state has index %d and error %v, expected errAmbiguousTime",
-				segmentInterval, header.Index, err)
+		stepped := c.recorded[len(c.recorded)-12:]
+		after := stepped[10]
+		for _, state := range []recordedState{stepped[0], after} {
+			header, _, err := replayItems(t, archive, Target{Time: time.Unix(0, state.time+1)})
+			if !errors.Is(err, errAmbiguousTime) {
+				t.Errorf("with segments of %v, the state has index %d and error %v, expected errAmbiguousTime",
+					segmentInterval, header.Index, err)
+			}
 		}
 		c.requireState(archive, Target{Time: time.Unix(0, before.time+1)}, &before)
 		c.requireState(archive, Target{Index: after.position.Index}, &after)

@@ -13,6 +13,7 @@ import (
 	"sync"
 	"time"
 
+	"github.com/hulvane/epilog/internal/archive/objectstore"
 	"github.com/hulvane/epilog/internal/base/syncutil"
 	"github.com/hulvane/epilog/internal/model/backup"
 	"github.com/hulvane/epilog/internal/model/block"
@@ -143,7 +144,7 @@ func newAmbiguousTimeError(target Target, index uint64) error {
 		"index, which `epilog history` prints", target, errAmbiguousTime, index)
 }
 
-// checkLaterSegments fails if a segment after end, in end's history, starts before target.Time. It reads the tables up
+// checkLaterSegments fails if a block after end, in end's history, precedes target.Time. It reads the tables up
 // to the second of checkpoints after end, because the first may have been taken while the clock was ahead.
 func (a *Archive) checkLaterSegments(
 	ctx context.Context, checkpoints []object, end block.Position, target Target,
@@ -170,13 +171,36 @@ func (a *Archive) checkLaterSegments(
 	if err != nil {
 		return err
 	}
-	for _, segment := range sortSegments(tables) {
-		isLater := segment.previous.History == end.History && segment.previous.Compare(end) >= 0
-		if isLater && !target.isPassedAt(segment.previous.Index, segment.firstTime) {
+	segments := slices.DeleteFunc(sortSegments(tables), func(segment *segmentInfo) bool {
+		return segment.previous.History != end.History || segment.previous.Compare(end) < 0
+	})
+	for i, segment := range segments {
+		// A header has the first and the highest time. So a step back shows in the next header, unless it is shorter
+		// than the segment, and then it reaches the target only from the first.
+		mayHaveStep := i == 0 || i+1 == len(segments) || segments[i+1].firstTime < segment.time
+		if !target.isPassedAt(segment.previous.Index, segment.firstTime) {
 			return newAmbiguousTimeError(target, segment.previous.Index)
+		} else if mayHaveStep {
+			if err := a.checkBlockTimes(ctx, segment, target); err != nil {
+				return err
+			}
 		}
 	}
 	return nil
+}
+
+// checkBlockTimes fails if a block of segment precedes target.Time.
+func (a *Archive) checkBlockTimes(ctx context.Context, segment *segmentInfo, target Target) error {
+	blocks, err := a.readPages(ctx, segment, 0, len(segment.pages))
+	if errors.Is(err, ErrCorrupt) || errors.Is(err, objectstore.ErrNotFound) {
+		return nil
+	}
+	for _, read := range blocks {
+		if !target.isPassedAt(read.Index, read.Time) {
+			return newAmbiguousTimeError(target, read.PreviousIndex)
+		}
+	}
+	return err
 }
 
 // findBase returns the last of checkpoints that precedes target, or the zero object.
