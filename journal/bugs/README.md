@@ -119,17 +119,23 @@ Each entry says who found the bug, how it showed, its cause, its fix and its tes
 
 ## The archive
 
+- [archive-history-omits-unset-of-large-prefix](archive/archive-history-omits-unset-of-large-prefix.md): `history --archive` omitted the deletion of a staged key under a large prefix
 - [archive-of-cluster-founded-again](archive/archive-of-cluster-founded-again.md): The archiver took a cluster that was founded again for a stale one
+- [archive-restore-at-time-stops-at-clock-excursion](archive/archive-restore-at-time-stops-at-clock-excursion.md): A restore to a time stopped at a step of the clocks
+- [archiver-behind-load-balancer-never-stores-checkpoint](archive/archiver-behind-load-balancer-never-stores-checkpoint.md): An archiver behind a load balancer stored no checkpoint
 - [archiver-falls-behind-slow-location](archive/archiver-falls-behind-slow-location.md): The archiver fell behind without bound if an upload outlasted the segment interval
 - [archiver-refuses-valid-setup](archive/archiver-refuses-valid-setup.md): The archiver exited at a foreign file, and at valid forms of `credential_process`
 - [checkpoint-upload-never-ends](archive/checkpoint-upload-never-ends.md): One stalled upload, or a slow link, left the archive without a checkpoint
 - [damage-shows-only-at-a-query](archive/damage-shows-only-at-a-query.md): Damage in the archive showed only at a query (open for older objects)
+- [failing-archiver-pins-log-of-voter](archive/failing-archiver-pins-log-of-voter.md): A failing archiver made a voter keep its log
 - [first-states-after-restore-are-lost](archive/first-states-after-restore-are-lost.md): The first states after a restore were not restorable, and no alert fired
 - [history-holds-values](archive/history-holds-values.md): `history --archive --values` held every value in memory
 - [history-omits-withdrawal-of-staged-key](archive/history-omits-withdrawal-of-staged-key.md): `history --archive` omitted an abort, and a range deletion of a staged key
+- [restarted-archiver-records-false-gap](archive/restarted-archiver-records-false-gap.md): A restarted archiver recorded a false gap
 - [restore-at-exact-time-includes-change](archive/restore-at-exact-time-includes-change.md): A restore at the time that `history --json` printed included the change
 - [restore-at-time-gives-state-of-vouch](archive/restore-at-time-gives-state-of-vouch.md): After a vouch, a restore to an earlier time gave the state of the vouch
 - [restore-from-unordered-listing](archive/restore-from-unordered-listing.md): A restore took an old state for the newest on a server that lists out of order
+- [vouch-with-rollout-records-false-archive-gap](archive/vouch-with-rollout-records-false-archive-gap.md): A vouch during a rollout recorded a false gap
 - [writes-below-unmounted-volume](archive/writes-below-unmounted-volume.md): The archiver wrote below an unmounted volume
 
 ## The write path and admission

@@ -3,11 +3,7 @@
 Each entry has the cause and an untried fix. The [known issues](../../../docs/known-issues.md) list every open bug.
 Move an entry to its area when its bug is fixed.
 
-- [archive-history-omits-unset-of-large-prefix](archive-history-omits-unset-of-large-prefix.md): The history of an archive omits the deletion of a staged key
-- [archive-restore-at-time-stops-at-clock-excursion](archive-restore-at-time-stops-at-clock-excursion.md): A restore to a time stops at a step of the clocks
-- [archiver-behind-load-balancer-never-stores-checkpoint](archiver-behind-load-balancer-never-stores-checkpoint.md): An archiver behind a load balancer stores no checkpoint
 - [clean-stop-of-voters-extends-ttl](clean-stop-of-voters-extends-ttl.md): Stopping the voters in turn can extend every ttl
-- [failing-archiver-pins-log-of-voter](failing-archiver-pins-log-of-voter.md): A failing archiver makes a voter keep its log
 - [finished-rollout-is-too-large-for-its-leader](finished-rollout-is-too-large-for-its-leader.md): A leader can finish a rollout that it cannot complete
 - [follower-stopped-during-reload-stays-registered](follower-stopped-during-reload-stays-registered.md): A follower that stops during a reload stays registered
 - [full-disk-discards-state-that-has-not-shrunk](full-disk-discards-state-that-has-not-shrunk.md): A full disk makes a replica discard its state early
@@ -16,7 +12,6 @@ Move an entry to its area when its bug is fixed.
 - [later-transaction-passes-withheld-overlapping-key](later-transaction-passes-withheld-overlapping-key.md): A later allow passes a withheld deny
 - [leader-accepts-deletion-and-refuses-its-rollback](leader-accepts-deletion-and-refuses-its-rollback.md): A leader can refuse the rollback of a deletion that it accepted
 - [reload-kills-voter-after-bundle-sync](reload-kills-voter-after-bundle-sync.md): A reload can end a healthy node
-- [restarted-archiver-records-false-gap](restarted-archiver-records-false-gap.md): A restarted archiver can record a false gap
 - [restore-counts-added-learner-as-voter](restore-counts-added-learner-as-voter.md): A restore counts a learner toward the quorum
 - [restore-revives-secret-that-backup-has-replaced](restore-revives-secret-that-backup-has-replaced.md): A restore of lost writes revives a replaced secret
 - [restore-widens-scope-that-voters-have-narrowed](restore-widens-scope-that-voters-have-narrowed.md): A restore widens a narrowed site of followers
@@ -26,4 +21,3 @@ Move an entry to its area when its bug is fixed.
 - [small-schemas-exhaust-leader-memory](small-schemas-exhaust-leader-memory.md): Small schemas can exhaust each leader's memory
 - [stalled-disk-hangs-status-and-metrics](stalled-disk-hangs-status-and-metrics.md): A stalled disk hangs the status and the metrics
 - [voter-with-newer-plan-blocks-restored-majority](voter-with-newer-plan-blocks-restored-majority.md): One voter with a later plan blocks a restore
-- [vouch-with-rollout-records-false-archive-gap](vouch-with-rollout-records-false-archive-gap.md): A vouch during a rollout records a false gap
