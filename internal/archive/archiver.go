@@ -28,7 +28,7 @@ const (
 	maxMaintenanceInterval = time.Minute
 	// replayCheckInterval is longer because that check reads the header of each table since the last checkpoint.
 	replayCheckInterval = 10 * time.Minute
-	// oldestCheckpointTimeout ends the attempts to store the nodes' oldest checkpoint. Each attempt renews its lease, so
+	// oldestCheckpointTimeout ends the attempts to store the nodes' oldest checkpoint. Each renews its lease, so
 	// it stays the oldest, and the node keeps the whole log since, whatever its retention is.
 	oldestCheckpointTimeout = 2 * time.Minute
 	retryInterval           = time.Second

@@ -98,7 +98,7 @@ func (a *Archive) planReplay(ctx context.Context, target Target) (base object, c
 // findChain returns the segments that lead from base to target.
 //
 // A listing that is concurrent with two writes can miss the first and have the second. So a segment counts as missing
-// only if the chain ends before it in two consecutive listings. The newest state is any from the first listing's end on.
+// only if the chain ends before it in two consecutive listings. The newest state need only reach the first one's end.
 func (a *Archive) findChain(ctx context.Context, base object, target Target) ([]*segmentInfo, error) {
 	isReached := func(name object) bool { return target.isReachedAt(name.position.Index, name.time) }
 	var listedEnd, previousEnd block.Position
@@ -156,7 +156,8 @@ func (a *Archive) checkLaterSegments(
 	next := slices.IndexFunc(checkpoints, func(name object) bool { return name.position.Compare(end) > 0 })
 	isLast := func(name object) bool {
 		hasLimit := next >= 0 && next+1 < len(checkpoints)
-		return name.position.History > end.History || hasLimit && name.position.Compare(checkpoints[next+1].position) >= 0
+		return name.position.History > end.History ||
+			hasLimit && name.position.Compare(checkpoints[next+1].position) >= 0
 	}
 	if index := slices.IndexFunc(names, isLast); index >= 0 {
 		names = names[:index+1]

@@ -35,7 +35,8 @@ func TestOfferIsAcceptedBehindALoadBalancer(t *testing.T) {
 			return selector.checkOffer(fmt.Sprint("node-", node), offer)
 		})
 		if err != nil || offer.Sequence != test.expectedSequence {
-			t.Errorf("%s: the last offer is %d with error %v, expected %d", name, offer.Sequence, err, test.expectedSequence)
+			t.Errorf("%s: the last offer is %d with error %v, expected %d", name, offer.Sequence, err,
+				test.expectedSequence)
 		}
 	}
 }

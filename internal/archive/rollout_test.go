@@ -64,7 +64,8 @@ func TestHistoryListsEachWithdrawalOfAStagedKey(t *testing.T) {
 
 func TestHistoryListsTheWithdrawalByALargeDeletion(t *testing.T) {
 	id := system.OverlayID(7)
-	entry, entries := id.BuildEntryOp(new(blocktest.Put("r/a", "canary"))), id.BuildEntryRange(kv.PrefixRange([]byte("r/")))
+	entry := id.BuildEntryOp(new(blocktest.Put("r/a", "canary")))
+	entries := id.BuildEntryRange(kv.PrefixRange([]byte("r/")))
 	ops := []kv.Op{
 		kv.DeletePrefix(kv.User, []byte("r/")),
 		{Kind: kv.DeleteRange, Space: kv.System, Key: entries.Start, End: entries.End},
