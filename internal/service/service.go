@@ -199,7 +199,9 @@ type Stats struct {
 func (s *Service) Stats() Stats {
 	stats := Stats{OpenWatches: s.watchCount.Load(), AuthenticationFailures: s.authenticationFailures.Load()}
 	stats.HasMemoryPressure = s.Budget.Limit.HasPressure()
-	for _, share := range []*budget.Share{s.Budget.Reads, s.Budget.Writes, s.Budget.WriteBuffers} {
+	for _, share := range []*budget.Share{
+		s.Budget.Reads, s.Budget.Writes, s.Budget.WriteBuffers, s.Budget.ForwardedWrites,
+	} {
 		stats.ReservedBytes += share.ReservedBytes.Load()
 		stats.BudgetRefusals += share.RefusalCount.Load()
 	}

@@ -114,6 +114,15 @@ func (r *resolver) resolveRollback() error {
 	return cmp.Or(err, r.reserveMemory(-reservedSize))
 }
 
+// MeasureTargetValue returns the most that resolveRollback reserves for item, which may be nil, as a value of key.
+func MeasureTargetValue(key []byte, item *kv.Item) int {
+	if item == nil {
+		return 0
+	}
+	size := len(key) + len(item.Value) + replacedMemory
+	return (size+size/4)/2 + 1
+}
+
 // checkConditions decides the conditions of the publication from the stored indexes.
 func (r *resolver) checkConditions() error {
 	if r.NotPublishedSince != 0 && versions.FindLastVersionIndex(r.state, r.Prefix, r.applied) > r.NotPublishedSince {

@@ -225,8 +225,10 @@ func (r *resolver) addChange(plan *keyPlan) (err error) {
 		r.isChangedSet[set], r.changedNestedSets = true, append(r.changedNestedSets, set)
 	}
 	if next.Visible != stored.Visible {
-		if err := r.reserveMemory(measureDerivedOp(plan)); err != nil {
-			return err
+		if next.Visible == nil || plan.put == nil {
+			if err := r.reserveMemory(MeasureDerivedOp(plan.key, next.Visible)); err != nil {
+				return err
+			}
 		}
 		r.addVisibleOp(plan)
 	}
@@ -247,16 +249,14 @@ func (r *resolver) reserveMemory(size int) error {
 	return r.ReserveMemory(size)
 }
 
-// measureDerivedOp returns about what addVisibleOp takes, or 0 for a put that the request has.
-func measureDerivedOp(plan *keyPlan) int {
+// MeasureDerivedOp returns about what a resolution holds for an operation that its request lacks.
+// That puts item to key, or deletes key if item is nil.
+func MeasureDerivedOp(key []byte, item *kv.Item) int {
 	const deleteMemory, copiedPutMemory = 96, 256
-	switch {
-	case plan.next.Visible == nil:
+	if item == nil {
 		return deleteMemory
-	case plan.put == nil:
-		return copiedPutMemory + len(plan.key) + len(plan.next.Visible.Value)
 	}
-	return 0
+	return copiedPutMemory + len(key) + len(item.Value)
 }
 
 // excludeRepeats adds set and the rule sets that contain it to changesOtherOwner.

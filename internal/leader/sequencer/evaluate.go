@@ -111,7 +111,7 @@ func (c *Core) newEvaluation(submission *Submission) (Evaluation, error) {
 	}
 	evaluation := Evaluation{
 		submission: submission, writer: writer, time: c.time, resolutionTime: submission.time, history: c.head.History,
-		memory: c.newEvaluationMemory(), quotaRefusal: checkQuotas(rules, submission, writer),
+		memory: c.newEvaluationMemory(submission), quotaRefusal: checkQuotas(rules, submission, writer),
 	}
 	if intent := submission.Request.GetIntent(); intent != nil && intent.Target != "" {
 		// With the earlier time of its submission, a rollback would count values that expire while it waits.
@@ -263,9 +263,7 @@ func (e *Evaluation) refuseAfterPanic() {
 // buildVersionOps returns the operations that record the versions of transaction.
 func (e *Evaluation) buildVersionOps(transaction *versions.Transaction, rules policy.Rules) ([]kv.Op, error) {
 	request := e.getResolvedRequest()
-	if e.undoMemory != nil {
-		transaction.ReserveMemory = e.reserveUndoMemory
-	}
+	e.limitVersionMemory(transaction)
 	commit := versions.Version{
 		Author: e.writer.Name, Message: request.Message, Override: request.Override, UndoID: e.undoID,
 	}

@@ -9,6 +9,7 @@ import (
 	"github.com/hulvane/epilog/internal/leader/expiry"
 	"github.com/hulvane/epilog/internal/leader/policy"
 	"github.com/hulvane/epilog/internal/leader/rollout"
+	"github.com/hulvane/epilog/internal/leader/versions"
 	"github.com/hulvane/epilog/internal/leader/writeset"
 	"github.com/hulvane/epilog/internal/model/errcode"
 	"github.com/hulvane/epilog/internal/model/kv"
@@ -105,6 +106,12 @@ func (e *Evaluation) decideStart(input *rollout.Input) error {
 	}
 	if !input.Request.Override {
 		if err := e.checkRules(input.State, rules, resolved.writes); err != nil {
+			return err
+		}
+	}
+	if e.undoMemory != nil { // The completion must not be the first to find that the version is too large.
+		dryRun := &versions.Transaction{State: input.State, Writes: resolved.writes, Time: e.time, IsDryRun: true}
+		if _, err := e.buildVersionOps(dryRun, rules); err != nil {
 			return err
 		}
 	}

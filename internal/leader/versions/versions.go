@@ -139,6 +139,10 @@ type Transaction struct {
 	Time   kv.Instant
 	// ReserveMemory, unless nil, gets the size of each undo entry. Its error ends AppendOps.
 	ReserveMemory func(size int) error
+	// CheckChange, unless nil, gets each change that has an undo entry. Its error ends AppendOps.
+	CheckChange func(change *KeyChange) error
+	// IsDryRun makes AppendOps call both without building the entries. Its result is then incomplete.
+	IsDryRun bool
 
 	// resolvablePrefixes holds the key prefix of each series of undo records that references may stand for.
 	resolvablePrefixes [][]byte
@@ -230,16 +234,28 @@ func (t *Transaction) addChange(undo *undoWriter, change *KeyChange) error {
 		version.PutCount++
 	}
 	if t.ReserveMemory != nil {
-		size := len(change.Key) + measureValue(change.Before.Visible) + measureValue(change.Before.Hidden)
-		if err := t.ReserveMemory(size); err != nil {
+		if err := t.ReserveMemory(MeasureUndoEntry(change.Key, &change.Before)); err != nil {
 			return err
 		}
+	}
+	if t.CheckChange != nil {
+		if err := t.CheckChange(change); err != nil {
+			return err
+		}
+	}
+	if t.IsDryRun {
+		return nil
 	}
 	if undo.addChange(change); undo.totalSize > MaxUndoSize {
 		return errcode.New(errcode.TooLarge, "the previous version of prefix %q is over the limit of %d bytes; "+
 			"change it in parts, or stop keeping its versions", undo.version.prefix, MaxUndoSize)
 	}
 	return nil
+}
+
+// MeasureUndoEntry returns the bytes that record the replaced values of key.
+func MeasureUndoEntry(key []byte, replaced *Values) int {
+	return len(key) + measureValue(replaced.Visible) + measureValue(replaced.Hidden)
 }
 
 func measureValue(item *kv.Item) int {

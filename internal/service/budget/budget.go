@@ -8,6 +8,7 @@ package budget
 
 import (
 	"context"
+	"math"
 	"slices"
 	"sync"
 	"sync/atomic"
@@ -45,7 +46,9 @@ type Budget struct {
 	// WriteBuffers holds large Redis writes while they arrive and then wait for Writes. Their size is
 	// unknown until the end, and in Writes they would wait for each other.
 	WriteBuffers *Share
-	Limit        *Limit
+	// ForwardedWrites holds the writes that the whole fleet sends to a leader.
+	ForwardedWrites *Share
+	Limit           *Limit
 }
 
 // New returns an empty Budget for a process with memoryLimit bytes, or without a limit if that is 0.
@@ -56,13 +59,20 @@ func New(memoryLimit int64) Budget {
 	// The last tier cannot have one, because its reservations wait to grow.
 	reads.tiers[1].reserve = newPool(readReserveSize)
 	return Budget{
-		Limit: limit, Reads: reads,
+		Limit: limit, Reads: reads, ForwardedWrites: newForwardedShare(limit),
 		Writes: newShare(limit, Tier{SmallSize, minCharge, 32 << 20},
 			Tier{kv.MaxValueSize, minLargeWriteCharge, 64 << 20}, Tier{MaxSize, minLargeWriteCharge, MaxSize}),
 		// A reservation that cannot grow in the second tier moves to the last, where it never waits again.
 		WriteBuffers: newShare(limit, Tier{kv.MaxValueSize, 0, 128 << 20}, Tier{maxConnectionSize, 0, 256 << 20},
 			Tier{maxConnectionSize, maxConnectionSize, maxConnectionSize}),
 	}
+}
+
+// newForwardedShare returns tiers that grow with limit. A fixed capacity suits the clients of one node, but here one
+// large transaction would fill it for minutes, whatever the leader's memory. One token leaves an eighth to the others.
+func newForwardedShare(limit *Limit) *Share {
+	capacity := min(limit.getMaxReservationSize(), math.MaxInt/2) / 8 * 7
+	return newShare(limit, Tier{kv.MaxValueSize, 0, max(capacity/3, 64<<20)}, Tier{MaxSize, 0, capacity})
 }
 
 // Share is a list of tiers, as one token may use them. It is safe for concurrent use.

@@ -42,3 +42,20 @@ func TestReservationsFollowAChangedLimit(t *testing.T) {
 		}
 	})
 }
+
+func TestLargestForwardedWriteLeavesRoomForOthers(t *testing.T) {
+	for memoryLimit, otherSize := range map[int64]int{0: MaxSize, 16_000 << 20: MaxSize, 2 << 30: 24 << 20} {
+		share := New(memoryLimit).ForwardedWrites
+		reserve := func(tokenName string, size int) {
+			if reservation := (Reservation{Share: share.GetTokenShare(tokenName)}); !reservation.TryResize(size) {
+				t.Fatalf("limit %d: token %q cannot reserve %d bytes", memoryLimit, tokenName, size)
+			}
+		}
+		reserve("first", MaxSize)
+		reserve("first", otherSize)
+		reserve("second", otherSize)
+		for range 100 {
+			reserve("first", 300<<10)
+		}
+	}
+}
