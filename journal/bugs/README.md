@@ -148,6 +148,7 @@ Each entry says who found the bug, how it showed, its cause, its fix and its tes
 - [delayed-administrative-request](admission/delayed-administrative-request.md): A resumed node executed an old administrative request
 - [expiry-bypasses-admission](admission/expiry-bypasses-admission.md): The expiry of many keys made a site stale
 - [expiry-late-under-write-limits](admission/expiry-late-under-write-limits.md): Keys expired ever later while writes were limited
+- [finished-rollout-is-too-large-for-its-leader](admission/finished-rollout-is-too-large-for-its-leader.md): A leader finished a rollout that it could not complete
 - [flood-breaks-freshness](admission/flood-breaks-freshness.md): A flood of writes left a connected site more than 3 s behind
 - [flood-delays-pausing-site](admission/flood-delays-pausing-site.md): A flood delayed a site that kept pausing and had a narrow link
 - [flood-starves-batches-of-another-token](admission/flood-starves-batches-of-another-token.md): One token's flood made another token's batches time out
@@ -159,7 +160,9 @@ Each entry says who found the bug, how it showed, its cause, its fix and its tes
 - [incompressible-flood-abandons-site](admission/incompressible-flood-abandons-site.md): Under a flood of incompressible values, the leader gave up on a site and sped up
 - [lagging-site-cuts-staging-reserve](admission/lagging-site-cuts-staging-reserve.md): A lagging site took the reserved rate from large transactions
 - [large-apply-kills-each-leader](admission/large-apply-kills-each-leader.md): A large apply through a larger replica killed each leader in turn
+- [large-apply-refuses-forwarded-writes](admission/large-apply-refuses-forwarded-writes.md): A large apply made the leader refuse other forwarded writes
 - [late-retry-applies-write-twice](admission/late-retry-applies-write-twice.md): The Go client retried after its request ID had expired
+- [leader-accepts-deletion-and-refuses-its-rollback](admission/leader-accepts-deletion-and-refuses-its-rollback.md): A leader refused the rollback of a deletion that it had accepted
 - [one-token-fills-the-loop](admission/one-token-fills-the-loop.md): One token's expensive small writes made all other writes time out
 - [one-token-takes-every-encoding-slot](admission/one-token-takes-every-encoding-slot.md): One token's resumed etcd watches of large revisions delayed another token's
 - [overload-scenario-timeout](admission/overload-scenario-timeout.md): The overload scenario's timeout was raised after it failed

@@ -14,7 +14,7 @@
 | Decoding | The leader reads the token and the counts, and reserves in that token's share as for a client of its own. An upstream does so for a follower's write. Writes of up to 256 KiB are left to the leader's queues, so the fleet's ordinary writes take no reservation. |
 | Evaluating | A rollback, an apply or a prefix deletion counts the operations and the undo records that it derives. With its request, it may take 63% of the limit beyond 160 MiB, or 27% of the limit if that is more. |
 
-**Cost.** Forwarded writes over 256 KiB share the leader's pools, so a token has at most 32 of them there at once. A small leader refuses transactions that it sometimes survived.
+**Cost.** Forwarded writes over 256 KiB share the leader's memory, at first in [pools that were too small](large-apply-refuses-forwarded-writes.md). A small leader refuses transactions that it sometimes survived.
 
 **Tests.** `TestLeaderReservesAForwardedWriteWhileItRuns`, `TestRequestOverMaxRequestSizeIsRefusedWithoutBeingReceived`, `TestLeaderRefusesASmallRequestThatDerivesMoreThanItsMemory`,
 `TestNoRequestAtItsLimitStopsASmallLeader`.

@@ -4,13 +4,10 @@ Each entry has the cause and an untried fix. The [known issues](../../../docs/kn
 Move an entry to its area when its bug is fixed.
 
 - [clean-stop-of-voters-extends-ttl](clean-stop-of-voters-extends-ttl.md): Stopping the voters in turn can extend every ttl
-- [finished-rollout-is-too-large-for-its-leader](finished-rollout-is-too-large-for-its-leader.md): A leader can finish a rollout that it cannot complete
 - [follower-stopped-during-reload-stays-registered](follower-stopped-during-reload-stays-registered.md): A follower that stops during a reload stays registered
 - [full-disk-discards-state-that-has-not-shrunk](full-disk-discards-state-that-has-not-shrunk.md): A full disk makes a replica discard its state early
 - [go-client-uses-indexes-of-replaced-cluster](go-client-uses-indexes-of-replaced-cluster.md): A new cluster accepts a condition on an index of the old one
-- [large-apply-refuses-forwarded-writes](large-apply-refuses-forwarded-writes.md): A large apply makes the leader refuse other forwarded writes
 - [later-transaction-passes-withheld-overlapping-key](later-transaction-passes-withheld-overlapping-key.md): A later allow passes a withheld deny
-- [leader-accepts-deletion-and-refuses-its-rollback](leader-accepts-deletion-and-refuses-its-rollback.md): A leader can refuse the rollback of a deletion that it accepted
 - [reload-kills-voter-after-bundle-sync](reload-kills-voter-after-bundle-sync.md): A reload can end a healthy node
 - [restore-counts-added-learner-as-voter](restore-counts-added-learner-as-voter.md): A restore counts a learner toward the quorum
 - [restore-revives-secret-that-backup-has-replaced](restore-revives-secret-that-backup-has-replaced.md): A restore of lost writes revives a replaced secret
