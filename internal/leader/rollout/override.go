@@ -6,7 +6,6 @@ import (
 	"fmt"
 	"slices"
 
-	"github.com/hulvane/epilog/internal/leader/versions"
 	"github.com/hulvane/epilog/internal/leader/writeset"
 	"github.com/hulvane/epilog/internal/model/errcode"
 	"github.com/hulvane/epilog/internal/model/kv"
@@ -117,9 +116,8 @@ func (e *overrideEdit) selectOverlays(selectors []system.Selector, writes *write
 	}
 	if e.target == nil {
 		e.target = &system.Overlay{
-			ID: newID, Kind: system.OverlayOverride, State: system.OverlayActive,
-			Prefix: e.widenPrefix(prefix, selectors), Selectors: selectors,
-			Priority: system.LabelPriority, Override: &system.Override{},
+			ID: newID, Kind: system.OverlayOverride, State: system.OverlayActive, Prefix: prefix,
+			Selectors: selectors, Priority: system.LabelPriority, Override: &system.Override{},
 		}
 		if selectors[0].NamesSite() {
 			e.target.Priority = system.SitePriority
@@ -146,33 +144,6 @@ func findOverridePrefix(ops []kv.Op) (prefix []byte) {
 		}
 	}
 	return prefix
-}
-
-// widenPrefix returns the prefix of a new override of selectors whose keys have the common prefix narrow.
-//
-// Each put of another key would take a record of its own, and one team's blocks could use up those of the cluster. So
-// once selectors have a few records in one area, the next covers that area, and gets all its later keys. The area is
-// the narrowest of the first path segment, the rule set, and the prefix that the token may write.
-func (e *overrideEdit) widenPrefix(narrow []byte, selectors []system.Selector) []byte {
-	// With one more for each of 900 sites, a cluster stays within maxOverrideCount.
-	const maxNarrowCount = 3
-	marked, _ := versions.FindInnermostMark(e.State, narrow)
-	area := narrow[:max(len(marked), bytes.IndexByte(narrow, '/')+1)]
-	for _, granted := range e.WriteGrant {
-		if len(granted.Start) > len(area) && bytes.HasPrefix(narrow, granted.Start) {
-			area = narrow[:len(granted.Start)]
-		}
-	}
-	narrowCount := 0
-	for _, other := range e.Catalog.live {
-		if other.Rollout == nil && bytes.HasPrefix(other.Prefix, area) && slices.Equal(other.Selectors, selectors) {
-			narrowCount++
-		}
-	}
-	if narrowCount < maxNarrowCount || len(area) == 0 {
-		return narrow
-	}
-	return area
 }
 
 // deleteEntries removes the entries of the keys that writes deletes, and those that move to the target.

@@ -46,15 +46,16 @@ func TestRolloutTakesNoTemporaryValueThatItsVersionCouldNotHide(t *testing.T) {
 	h.finishRollout(id)
 }
 
-func TestOverridesOfSingleKeysShareARecord(t *testing.T) {
-	const keyCount, maxRecordCount = 50, 4
+// A record has one author and message, which whoever reads any of its keys sees.
+func TestOverridesOfSingleKeysShareNoRecord(t *testing.T) {
+	const keyCount = 50
 	h := newOverlayHarness(t, parsePuts("a=1")...)
 	for i := range keyCount {
-		h.expectCode(buildOverride("site=paris", parsePuts(fmt.Sprint("key-", i, "=own"))...), "")
+		h.expectCode(buildOverride("site=paris", parsePuts(fmt.Sprintf("key-%02d=own", i))...), "")
 	}
 	overlays, err := system.ListOverlays(h.state)
-	if testutil.RequireNoError(t, err); len(overlays) > maxRecordCount {
-		t.Errorf("%d overrides have %d records, expected at most %d", keyCount, len(overlays), maxRecordCount)
+	if testutil.RequireNoError(t, err); len(overlays) != keyCount {
+		t.Errorf("%d overrides have %d records, expected one each", keyCount, len(overlays))
 	}
 	deletion := h.expectCode(buildOverride("site=paris", kv.DeletePrefix(kv.User, []byte("app/key-"))), "")
 	if deleted := deletion.Outcome.Summary.Deleted; deleted != keyCount {

@@ -130,7 +130,7 @@ type Override struct {
 	Only []string `json:"only"`
 	// Sites holds, in order, the sites that Only selects.
 	Sites []string `json:"sites"`
-	// Prefix covers the keys. For the first overrides of single keys under a prefix, it is that key.
+	// Prefix covers the keys. For the override of a single key, it is that key.
 	Prefix string `json:"prefix"`
 	// Index, Time, Author and Message are those of the last change.
 	Index    uint64    `json:"index"`
