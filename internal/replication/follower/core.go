@@ -39,6 +39,8 @@ const (
 	// Above slowStaleness, a follower that receives the log more slowly than it is written tries another upstream
 	// after slowWindow. The cause may be its own link, so each further attempt waits twice as long.
 	slowStaleness, slowWindow = 1500 * time.Millisecond, time.Second
+	// An unresumable transfer returns to an upstream that was over minRateFactor times as fast as the current one.
+	minRateFactor = 2
 
 	// An upstream that has failed a stream is tried again after retryDelay, and preferred to a working one after it
 	// has been fresh for returnDelay. Each failure doubles both, until a stream has lasted for stableDuration.
@@ -66,6 +68,8 @@ type Observation struct {
 	// IsUnresumable is set while the session receives a scoped snapshot or a large filtered block. Neither advances
 	// Head before its end, and a new session would start it again, which limits the moves; see selectUpstream.
 	IsUnresumable bool
+	// ReceivedBytes counts what all sessions have received so far.
+	ReceivedBytes uint64
 }
 
 // Poll asks the Runner to poll an upstream, and to pass the outcome to HandlePoll.
@@ -104,6 +108,8 @@ type upstream struct {
 	retryAt                time.Duration
 	// abandonedAt is the follower's position when it last left this upstream because it was slow, or nil.
 	abandonedAt *block.Position
+	// abandonedRate is the result of stream.measureRate at that time.
+	abandonedRate float64
 }
 
 // stream is the Core's view of the current session.
@@ -116,6 +122,8 @@ type stream struct {
 	overtakenSince time.Duration
 	// The follower has been behind, and losing ground, since slowSince, when its LogTime was slowLogTime.
 	slowSince, slowLogTime time.Duration
+	// slowReceivedBytes is Observation.ReceivedBytes at slowSince.
+	slowReceivedBytes uint64
 }
 
 // Core selects a follower's upstream, and bounds its staleness. It performs no I/O and is not safe for concurrent use.
@@ -226,10 +234,11 @@ func (c *Core) Tick(now time.Duration, observed Observation) Actions {
 		if reason == reasonSlow {
 			c.slowMoveCount = min(c.slowMoveCount+1, maxDoublingCount)
 			c.stream.upstream.abandonedAt = &observed.Head
+			c.stream.upstream.abandonedRate = c.stream.measureRate(now, observed)
 		}
 		c.stream = &stream{
 			upstream: next, startedAt: now, roundTrip: next.roundTrip, overtakenSince: now,
-			slowSince: now, slowLogTime: observed.LogTime,
+			slowSince: now, slowLogTime: observed.LogTime, slowReceivedBytes: observed.ReceivedBytes,
 		}
 		actions.Connect, actions.Reason = next.ID, reason
 	}
@@ -246,7 +255,7 @@ func (c *Core) measureProgress(now time.Duration, observed Observation) {
 	}
 	isCatchingUp := observed.LogTime-s.slowLogTime > now-s.slowSince
 	if staleness <= freshStaleness || isCatchingUp || observed.IsInSnapshot {
-		s.slowSince, s.slowLogTime = now, observed.LogTime
+		s.slowSince, s.slowLogTime, s.slowReceivedBytes = now, observed.LogTime, observed.ReceivedBytes
 	}
 	if observed.IsInSnapshot || observed.IsUnresumable {
 		s.status = nil // No other follows until the log does.

@@ -137,6 +137,7 @@ func (r *Runner) runTick(ctx context.Context, tasks *sync.WaitGroup) {
 	defer r.mutex.Unlock()
 	var observed Observation
 	observed.Head, observed.LogTime = r.config.Receiver.GetHead()
+	observed.ReceivedBytes = r.receivedBytes.Load()
 	now := r.clock.ReadTime()
 	r.tickedAt.Store(int64(now))
 	if r.session != nil {

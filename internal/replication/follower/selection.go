@@ -37,8 +37,10 @@ func (c *Core) isUpstreamStale() bool { return c.stream.status != nil && !c.stre
 // can be the current one: behind a load balancer, another connection reaches another node.
 //
 // A move discards what an unresumable transfer has received. The follower cannot tell a degraded upstream from its
-// own narrow link, so it tries each upstream once for that transfer, and then stays. If it never moved, one degraded
-// upstream would delay it by minutes. If it kept moving, a narrow link would never complete the transfer.
+// own narrow link, so it measures each upstream once for that transfer, and returns to one only if that was over
+// minRateFactor times as fast as the current one. If it never moved, or stayed with the last one, a degraded upstream
+// would delay it by minutes. If it kept moving, a narrow link would never complete the transfer. The returns end,
+// because each replaces a recorded rate by one that is less than half of another.
 func (c *Core) selectUpstream(now time.Duration, observed Observation) (next *upstream, reason string) {
 	findBest := func(isEligible func(*upstream) bool) *upstream { return c.findBest(now, observed, isEligible) }
 	s := c.stream
@@ -67,10 +69,15 @@ func (c *Core) selectUpstream(now time.Duration, observed Observation) (next *up
 	}
 	if now-c.staleness.asOf > slowStaleness && now-s.slowSince >= slowWindow<<c.slowMoveCount {
 		// At the end of an outage of the voters every upstream turns fresh, a moment before the follower does.
+		isAlternative := func(u *upstream) bool { return u != s.upstream && u.isFreshFor(now, slowWindow/2) }
 		next = findBest(func(u *upstream) bool {
 			hasTriedTransfer := observed.IsUnresumable && u.abandonedAt != nil && *u.abandonedAt == observed.Head
-			return u != s.upstream && !hasTriedTransfer && u.isFreshFor(now, slowWindow/2)
+			return isAlternative(u) && !hasTriedTransfer
 		})
+		if next == nil {
+			minRate := minRateFactor * s.measureRate(now, observed)
+			next = findBest(func(u *upstream) bool { return isAlternative(u) && u.abandonedRate > minRate })
+		}
 		if next != nil {
 			return next, reasonSlow
 		}
@@ -81,6 +88,11 @@ func (c *Core) selectUpstream(now time.Duration, observed Observation) (next *up
 	return findBest(func(u *upstream) bool {
 		return u.Rank < s.upstream.Rank && u.isFreshFor(now, returnDelay<<u.failureCount)
 	}), reasonPreferred
+}
+
+// measureRate returns the bytes per second that the stream has received since slowSince, which must precede now.
+func (s *stream) measureRate(now time.Duration, observed Observation) float64 {
+	return float64(observed.ReceivedBytes-s.slowReceivedBytes) / (now - s.slowSince).Seconds()
 }
 
 // getUpstreamStatus returns the newest report of the node that sends the stream, or nil.

@@ -119,3 +119,37 @@ func TestUnresumableTransferTriesEachUpstreamOnce(t *testing.T) {
 		}
 	}
 }
+
+func TestUnresumableTransferEndsAtTheFastestUpstream(t *testing.T) {
+	const slow, fast = 150 << 10, 4 << 20
+	for name, row := range map[string]struct {
+		bytesPerSecond map[string]float64
+		expected       []string
+	}{
+		"degraded fallbacks": {map[string]float64{"a": fast, "b": slow, "c": slow}, []string{"a", "b", "c", "a"}},
+		"degraded preferred": {map[string]float64{"a": slow, "b": fast, "c": slow}, []string{"a", "b", "c", "b"}},
+		"healthy last":       {map[string]float64{"a": slow, "b": slow, "c": fast}, []string{"a", "b", "c"}},
+		"narrow own link":    {map[string]float64{"a": 1.5 * slow, "b": slow, "c": slow}, []string{"a", "b", "c"}},
+	} {
+		core := NewCore(func(block.Position) bool { return true })
+		core.SetCandidates([]Candidate{{ID: "a"}, {ID: "b", Rank: 1}, {ID: "c", Rank: 2}})
+		var sessions []string
+		observed := Observation{Head: buildPosition(1), IsUnresumable: true}
+		for now := simulationStart; now < simulationStart+5*time.Minute; now += simulationStep {
+			if len(sessions) > 0 {
+				observed.ReceivedBytes += uint64(row.bytesPerSecond[sessions[len(sessions)-1]] * simulationStep.Seconds())
+			}
+			actions := core.Tick(now, observed)
+			for _, poll := range actions.Polls {
+				fresh := Status{Name: poll.ID, Head: buildPosition(100), Staleness: new(100 * time.Millisecond)}
+				core.HandlePoll(now+time.Millisecond, poll.ID, now, fresh, nil)
+			}
+			if actions.Connect != "" {
+				sessions = append(sessions, actions.Connect)
+			}
+		}
+		if !slices.Equal(sessions, row.expected) {
+			t.Errorf("%s: the sessions have the upstreams %q, expected %q", name, sessions, row.expected)
+		}
+	}
+}
