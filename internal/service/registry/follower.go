@@ -32,6 +32,7 @@ type Follower struct {
 	Timeout            time.Duration
 	StartedAt, HeardAt time.Time
 	// ServerID identifies the data directory, which was first used at ServerCreatedAt. It is 0 if that is unknown.
+	// A Table counts only the use under this name; see findFirstUse.
 	ServerID        uint64
 	ServerCreatedAt time.Time
 	// CopiedAt is zero in a Table. In a copy from another node it is when that was made. Such an entry does not

@@ -42,3 +42,34 @@ func TestFollowerThatCrashedTwiceIsSucceededAfterARestartOfItsUpstream(t *testin
 		return nil
 	})
 }
+
+func TestOnlyARestartOnTheRegisteredDirectoryKeepsASilentNamesake(t *testing.T) {
+	type process struct{ serverID, createdAt, startedAt, silentAt int64 }
+	for name, row := range map[string]struct {
+		processes     []process
+		expectedCount int
+	}{
+		"restart beside a hung one": {[]process{{1, 0, 0, 25}, {2, 5, 5, 20}, {1, 0, 30, 50}}, 2},
+		"two restarts":              {[]process{{1, 0, 0, 25}, {2, 5, 5, 20}, {1, 0, 30, 35}, {1, 0, 40, 50}}, 2},
+		"earlier directory":         {[]process{{1, 0, 0, 5}, {2, 10, 10, 20}, {1, 0, 30, 50}}, 1},
+		"copied directory":          {[]process{{2, 10, 10, 20}, {1, 0, 30, 50}}, 1},
+		"copy that crashes at once": {[]process{{2, 10, 10, 20}, {1, 0, 20, 21}, {1, 0, 30, 50}}, 1},
+	} {
+		var table Table
+		for second := range int64(50) {
+			for instance, p := range row.processes {
+				if p.startedAt <= second && second < p.silentAt {
+					_, err := table.RecordFollowers([]Follower{{
+						Site: "shop", Name: "till", Instance: uint64(instance), Timeout: DefaultTimeout,
+						ServerID: uint64(p.serverID), ServerCreatedAt: time.Unix(p.createdAt, 0),
+						StartedAt: time.Unix(p.startedAt, 0), HeardAt: time.Unix(second, 0), Report: &apitypes.Status{},
+					}}, time.Unix(second, 0))
+					testutil.RequireNoError(t, err)
+				}
+			}
+		}
+		if count := len(table.ListFollowers(time.Unix(50, 0))); count != row.expectedCount {
+			t.Errorf("%s: %d processes are registered, expected %d", name, count, row.expectedCount)
+		}
+	}
+}

@@ -47,6 +47,7 @@ func (t *Table) RecordFollowers(reports []Follower, now time.Time) (isChanged bo
 	for _, report := range reports {
 		key := serverKey{report.Site, report.Name}
 		previous := t.servers[key]
+		report.ServerCreatedAt = findFirstUse(previous, &report)
 		merged := Merge(append(slices.Clone(previous), report), now)
 		if len(merged) > len(previous) && !t.makeRoomLocked(key, now) {
 			err = errcode.New(errcode.Overloaded, "the node tracks at most %d followers, and %d of one site",
@@ -57,6 +58,26 @@ func (t *Table) RecordFollowers(reports []Follower, now time.Time) (isChanged bo
 		isChanged = isChanged || !slices.EqualFunc(listStored(previous, now), listStored(merged, now), Stored.equal)
 	}
 	return isChanged, err
+}
+
+// findFirstUse returns since when the data directory of report has served the name whose entries are previous.
+//
+// The directory's own age counts only if one of previous has it, so that report continues that entry. Any other
+// directory may be a copy, or one that another has replaced meanwhile. Its age would keep the crashed process that
+// report replaces registered, and every wait would fail until that expires.
+func findFirstUse(previous []Follower, report *Follower) time.Time {
+	firstUse, isKnown := report.ServerCreatedAt, false
+	for i := range previous {
+		if entry := &previous[i]; entry.ServerID == report.ServerID {
+			if isKnown = true; entry.ServerCreatedAt.After(firstUse) {
+				firstUse = entry.ServerCreatedAt
+			}
+		}
+	}
+	if !isKnown && report.ServerID != 0 {
+		return report.StartedAt
+	}
+	return firstUse
 }
 
 // makeRoomLocked reports whether the server of key may have another entry. It drops one that has ended if necessary.
