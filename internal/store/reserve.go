@@ -1,6 +1,12 @@
 package store
 
-import "github.com/hulvane/epilog/internal/base/syncutil"
+import (
+	"slices"
+
+	"github.com/hulvane/epilog/internal/base/syncutil"
+	"github.com/hulvane/epilog/internal/model/kv"
+	"github.com/hulvane/epilog/internal/store/checkpoint"
+)
 
 // SpaceUsage compares the free space of the store's disk with what its next checkpoint needs.
 type SpaceUsage struct {
@@ -15,6 +21,9 @@ type SpaceUsage struct {
 // the key ranges whose patches reach 15% to 45% of their size, and up to 40 MiB with an outdated compression table.
 // Compaction never writes more than the whole base. The base's staged fragments are changes too: the checkpoint after
 // their commit writes them again as keys, and they are already as large as chunks.
+//
+// A large transaction may touch few key ranges, and the others are not compacted. Finding them sorts the changed keys,
+// so that is done only on a disk whose free space is near the estimate.
 func (s *Store) MeasureSpace() (SpaceUsage, error) {
 	const patchFactor, compactionFactor, minCompactionSize = 2, 6, 64 << 20
 	g := s.lockGeneration()
@@ -28,9 +37,33 @@ func (s *Store) MeasureSpace() (SpaceUsage, error) {
 			keySize += int64(info.Size)
 		}
 	}
+	changeSize := patchFactor*logSize + stagedSize
 	compactionSize := min(keySize, compactionFactor*(logSize+stagedSize)+minCompactionSize)
 	freeSize, err := s.disk.measureFreeSpace()
-	return SpaceUsage{FreeSize: freeSize, CheckpointSize: patchFactor*logSize + stagedSize + compactionSize}, err
+	if compactionSize > minCompactionSize && freeSize < 2*(changeSize+compactionSize) {
+		compactionSize = min(compactionSize, keySize-s.sumUnchangedSizes(base)+minCompactionSize)
+	}
+	return SpaceUsage{FreeSize: freeSize, CheckpointSize: changeSize + compactionSize}, err
+}
+
+// sumUnchangedSizes returns the size of the key ranges of base that neither the log nor a staging changes.
+// It returns 0 if a checkpoint has replaced base.
+func (s *Store) sumUnchangedSizes(base *checkpoint.Manifest) int64 {
+	g := s.lockGeneration()
+	view := g.view.Load()
+	var staged []kv.Range
+	for _, open := range g.stagings {
+		if open.userKeys != nil {
+			staged = append(staged, *open.userKeys)
+		}
+	}
+	s.applyMutex.Unlock()
+	if view == nil || view.base.Manifest != base {
+		return 0
+	}
+	return view.base.SumUnchangedSizes(s.options.layout, func(keys kv.Range) bool {
+		return slices.ContainsFunc(staged, keys.Overlaps) || checkpointState{View: view}.MayChange(kv.User, keys)
+	})
 }
 
 // RequestSpace has Run remove, whatever their age, the log and the checkpoints before the newest certified one.

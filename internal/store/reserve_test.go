@@ -37,3 +37,43 @@ func TestCheckpointEstimateCoversAStagingInTheBase(t *testing.T) {
 		t.Errorf("the estimate was %d bytes, and the checkpoint wrote %d", usage.CheckpointSize, writtenSize)
 	}
 }
+
+func TestCheckpointEstimateOmitsOnlyUnchangedKeyRanges(t *testing.T) {
+	const keyCount, valueSize = 400, 8 << 10
+	buildPuts := func(prefix string, step int) (ops []kv.Op) {
+		random := rand.NewChaCha8([32]byte{byte(step)})
+		for number := 0; number < keyCount; number += step {
+			value := make([]byte, valueSize)
+			_, _ = random.Read(value)
+			ops = append(ops, kv.Op{Key: fmt.Appendf(nil, "%s%03d", prefix, number), Value: value})
+		}
+		return ops
+	}
+	for name, row := range map[string]struct {
+		ops             []kv.Op
+		expectedPercent int64
+	}{
+		"other prefix": {buildPuts("feed/", 4), 90},
+		"same prefix":  {buildPuts("data/", 3), 0},
+		"deletion":     {[]kv.Op{kv.DeletePrefix(kv.User, []byte("data/"))}, 0},
+	} {
+		for _, isStaged := range []bool{false, true} {
+			s, chain := openStore(t, Options{Directory: t.TempDir(), layout: smallLayout}), blocktest.NewChain()
+			requireNoError(t, s.Apply(chain.SealOps(buildPuts("data/", 1)...)))
+			requireNoError(t, s.Apply(chain.SealBody(&block.Body{Checkpoint: true})))
+			writePendingCheckpoint(t, s)
+			if isStaged {
+				fragments := []block.Fragment{{StagingID: 1, Ops: row.ops}}
+				requireNoError(t, s.Apply(chain.SealBody(&block.Body{Fragments: fragments})))
+			} else {
+				requireNoError(t, s.Apply(chain.SealOps(row.ops...)))
+			}
+			base := s.generation.Load().view.Load().base
+			percent := 100 * s.sumUnchangedSizes(base.Manifest) / base.Size
+			if percent < row.expectedPercent || percent >= row.expectedPercent+10 {
+				t.Errorf("%s, isStaged = %t: %d%% of the base is unchanged, expected %d%% to %d%%", name, isStaged,
+					percent, row.expectedPercent, row.expectedPercent+9)
+			}
+		}
+	}
+}

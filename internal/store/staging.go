@@ -1,6 +1,7 @@
 package store
 
 import (
+	"bytes"
 	"encoding/binary"
 	"fmt"
 	"math"
@@ -32,6 +33,36 @@ type staging struct {
 	droppedSize int64
 	// fragments has what the layer is rebuilt from. It is empty on a node that drops none.
 	fragments []fragmentLocation
+	// userKeys covers the operations on user keys. It is nil without any.
+	userKeys *kv.Range
+}
+
+// extendUserKeys makes s.userKeys cover ops. It retains none of their bytes.
+func (s *staging) extendUserKeys(ops []kv.Op) {
+	var lowest, highest *kv.Op
+	for i := range ops {
+		switch op := &ops[i]; {
+		case op.Space != kv.User:
+		case op.Kind == kv.DeleteRange:
+			s.addUserKeys(op.Range())
+		case lowest == nil:
+			lowest, highest = op, op
+		case bytes.Compare(op.Key, highest.Key) > 0:
+			highest = op
+		case bytes.Compare(op.Key, lowest.Key) < 0:
+			lowest = op
+		}
+	}
+	if lowest != nil {
+		s.addUserKeys(kv.Range{Start: lowest.Key, End: highest.Range().End})
+	}
+}
+
+func (s *staging) addUserKeys(keys kv.Range) {
+	if s.userKeys != nil {
+		keys = keys.Extend(*s.userKeys)
+	}
+	s.userKeys = &kv.Range{Start: bytes.Clone(keys.Start), End: bytes.Clone(keys.End)}
 }
 
 func getStagingPrefix(id uint64) []byte { return binary.LittleEndian.AppendUint64(nil, id) }
@@ -104,6 +135,7 @@ func (s *staging) addFragment(value delta.StoredValue) error {
 	s.term, s.fragmentCount, s.hash = fragment.term, fragment.fragmentCount, fragment.hash
 	s.pending = append(s.pending, fragment.pending...)
 	ops := fragment.ops
+	s.extendUserKeys(ops)
 	for i := range ops {
 		if s.layer == nil {
 			s.droppedSize += delta.EstimateMemory(&ops[i])

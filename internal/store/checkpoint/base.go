@@ -66,6 +66,24 @@ func FindShard(shards []Shard, key []byte) int {
 	return low
 }
 
+// SumUnchangedSizes returns the size of the user keys' chunks that no change can make a checkpoint compact.
+// mayChange is as State.MayChange.
+func (b *Base) SumUnchangedSizes(layout Layout, mayChange func(keys kv.Range) bool) (size int64) {
+	for ranges := b.ranges[kv.User]; len(ranges) > 0; {
+		joined := ranges[:layout.countJoinedRanges(ranges)]
+		ranges = ranges[len(joined):]
+		if mayChange(kv.Range{Start: joined[0].keys.Start, End: joined[len(joined)-1].keys.End}) {
+			continue
+		}
+		for i := range joined {
+			for _, file := range joined[i].files {
+				size += int64(file.Info.Size)
+			}
+		}
+	}
+	return size
+}
+
 // IndexFiles returns the chunks by hash.
 func (b *Base) IndexFiles() map[block.Hash]*File {
 	files := make(map[block.Hash]*File, len(b.Files))
