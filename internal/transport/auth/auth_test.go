@@ -107,9 +107,22 @@ func TestReloadAdoptsOnlyConsistentFiles(t *testing.T) {
 	}
 }
 
+func TestReloadRefusesFilesOfAnotherCluster(t *testing.T) {
+	original := must(must(NewAuthority()).Issue("a", peer.Replica))
+	directory := saveTemporary(t, original)
+	credentials := must(LoadCredentials(directory))
+	if err := must(must(NewAuthority()).Issue("a", peer.Replica)).Save(directory); err != nil {
+		t.Fatal(err)
+	}
+	if err := credentials.Reload(); err == nil || credentials.Fingerprint() != original.Fingerprint() {
+		t.Errorf("error = %v, expected a refusal that keeps the previous credentials", err)
+	}
+}
+
 func TestReloadRotatesAuthority(t *testing.T) {
-	oldNode := must(must(NewAuthority()).Issue("a", peer.Voter))
-	newNode := must(must(NewAuthority()).Issue("a", peer.Voter))
+	authority := must(NewAuthority())
+	oldNode := must(authority.Issue("a", peer.Voter))
+	newNode := must(must(authority.NewSuccessor()).Issue("a", peer.Voter))
 	directory := saveTemporary(t, oldNode)
 	credentials := must(LoadCredentials(directory))
 	oldPeer := must(credentials.VerifyPeer(oldNode.TLSCertificate().Leaf))

@@ -23,7 +23,7 @@ var ErrUntrusted = errors.New("not trusted by this cluster")
 // Credentials are one node's key, certificate and trusted authorities. They are
 // safe for concurrent use.
 type Credentials struct {
-	// Invariant: the subject's name and role never change.
+	// Invariant: the subject's name and role, and the cluster ID, never change.
 	current atomic.Pointer[keyMaterial]
 	// directory is empty unless the credentials came from LoadCredentials.
 	directory string
@@ -113,8 +113,8 @@ func LoadCredentialsIgnoringExpiry(directory string) (*Credentials, error) {
 }
 
 // Reload adopts changed files. If they are inconsistent, as they are midway
-// through a replacement, name another node or have expired, it returns an error
-// and the previous credentials stay in use.
+// through a replacement, name another node or cluster, or have expired, it returns
+// an error and the previous credentials stay in use.
 func (c *Credentials) Reload() error {
 	if c.directory == "" {
 		return nil
@@ -138,6 +138,10 @@ func (c *Credentials) Reload() error {
 	if c.fileContents != nil && (loaded.subject.Name != c.Name() || loaded.subject.Role != c.Role()) {
 		return fmt.Errorf("reload credentials from %s: certificate is for %s %q, expected %s %q",
 			c.directory, loaded.subject.Role, loaded.subject.Name, c.Role(), c.Name())
+	}
+	if clusterID := loaded.endorsers.GetClusterID(); c.fileContents != nil && clusterID != c.ClusterID() {
+		return fmt.Errorf("reload credentials from %s: %s is of cluster %s, expected %s",
+			c.directory, AuthorityFile, clusterID, c.ClusterID())
 	}
 	c.fileContents = contents
 	c.current.Store(loaded)
