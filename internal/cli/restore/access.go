@@ -38,6 +38,8 @@ type AccessState struct {
 	compressionTable []byte
 	// followerSites are not among sites, because they have no address.
 	followerSites []system.Site
+	// addedLearners is system.VoterSet.AddedLearners.
+	addedLearners []string
 }
 
 func newAccessState(source string) *AccessState {
@@ -104,7 +106,7 @@ func (s *AccessState) collectRecord(space kv.Space, item kv.Item) error {
 		return err
 	case system.VoterSets.Contains(item.Key):
 		voterSet, err := system.VoterSets.Decode(item)
-		s.voters, s.voterCutoff = voterSet.Voters, voterSet.Cutoff
+		s.voters, s.voterCutoff, s.addedLearners = voterSet.Voters, voterSet.Cutoff, voterSet.AddedLearners
 		return err
 	case system.VoterKeys.Contains(item.Key):
 		key, err := system.VoterKeys.Decode(item)

@@ -62,6 +62,8 @@ type Plan struct {
 	// FollowerSites are the sites of followers whose prefixes have changed since the backup. Without them a
 	// restore would send a partner the keys that were taken from it.
 	FollowerSites []system.Site `json:"follower_sites,omitempty"`
+	// Scopes holds the prefixes of each site of followers after the restore. A site without one may store every key.
+	Scopes map[string][]string `json:"scopes,omitempty"`
 	// RemovedAddresses holds the former addresses of names in RevokedBefore, oldest first.
 	RemovedAddresses map[string][]string `json:"removed_addresses,omitempty"`
 	// LaterVoterKeys are the keys that only the later states name. The leader marks those that are revoked.

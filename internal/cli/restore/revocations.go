@@ -78,12 +78,14 @@ func (p *Plan) listLaterSecrets(token system.Token, saved []system.Token) (secre
 	})
 }
 
-// chooseScopes sets FollowerSites from the newest later state that has each site of saved. It needs RetiredSites.
+// chooseScopes sets FollowerSites and Scopes from the newest later state that has each site of saved.
+// It needs RetiredSites.
 func (p *Plan) chooseScopes(saved *AccessState) {
 	var laterSites []system.Site
 	for _, later := range p.listLaterStates() {
 		laterSites = append(laterSites, later.followerSites...)
 	}
+	p.Scopes = map[string][]string{}
 	for _, site := range saved.followerSites {
 		isSame := func(other system.Site) bool { return other.Name == site.Name }
 		index := slices.IndexFunc(laterSites, isSame)
@@ -92,7 +94,18 @@ func (p *Plan) chooseScopes(saved *AccessState) {
 			site.Prefixes = laterSites[index].Prefixes
 			p.FollowerSites = append(p.FollowerSites, site)
 		}
+		p.Scopes[site.Name] = site.Prefixes
 	}
+}
+
+// widensScope reports whether p lets the followers of site store a key outside its prefixes.
+func (p *Plan) widensScope(site system.Site) bool {
+	planned, isRestored := p.Scopes[site.Name]
+	isRetired := slices.ContainsFunc(p.RetiredSites, func(other system.Site) bool { return other.Name == site.Name })
+	if !isRestored || isRetired || len(site.Prefixes) == 0 {
+		return false
+	}
+	return len(planned) == 0 || !system.NewScope(site.Name, site.Prefixes).Covers(system.NewScope(site.Name, planned))
 }
 
 // chooseAccess sets the voters, revocations and tokens from the state of the backup and LaterState.
@@ -127,9 +140,15 @@ func (p *Plan) chooseAccess(saved *AccessState, options Options) error {
 	} else if p.RevokesAll() {
 		p.RevokedBefore.AddRevocation(system.AllNodes, p.CreatedAt)
 	}
-	if len(options.Voters) > 0 {
+	newest := cmp.Or(p.LaterState, saved)
+	if len(options.Voters) == 0 && len(newest.addedLearners) > 0 {
+		// Each voter of a plan counts toward its majority, and the host of an added learner may never have run.
+		p.dropVoters(slices.DeleteFunc(slices.Clone(p.Voters), func(voter system.Site) bool {
+			return slices.Contains(newest.addedLearners, voter.Name)
+		}))
+	} else if len(options.Voters) > 0 {
 		p.dropVoters(options.Voters)
-		if newest := cmp.Or(p.LaterState, saved); !slices.ContainsFunc(p.Voters, newest.acceptsVoter) {
+		if !slices.ContainsFunc(p.Voters, newest.acceptsVoter) {
 			return fmt.Errorf("every voter of --voters was removed from the cluster, so the sites would refuse them; "+
 				"include a voter that %s lists, at any address", newest.Source)
 		}
@@ -226,6 +245,12 @@ func (p *Plan) checkRevocations(existing *AccessState) error {
 		})
 		if !isRetired && !p.RevokesAll() {
 			revoked = append(revoked, "site "+site.Name)
+		}
+	}
+	for _, site := range existing.followerSites {
+		// The prefixes of a lost state may precede those of LaterState, and chooseScopes would not take them.
+		if !isLostState && !p.RevokesAll() && p.widensScope(site) {
+			revoked = append(revoked, "prefixes of site "+site.Name)
 		}
 	}
 	for name, issuedBefore := range existing.revokedBefore {

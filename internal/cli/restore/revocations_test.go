@@ -183,3 +183,54 @@ func TestPlanKeepsTheLaterScopeOfASiteOfFollowers(t *testing.T) {
 		t.Errorf("sites with an address = %v, expected none", later.sites)
 	}
 }
+
+func TestPlanIsRefusedWhereTheVoterHasNarrowedAScope(t *testing.T) {
+	content, saved := readVersion1Backup(t)
+	deriveState := func(indexOffset uint64, prefixes ...string) *AccessState {
+		state := *saved
+		state.Index += indexOffset
+		state.followerSites = []system.Site{{Name: "shop", IsFollower: true, Prefixes: prefixes}}
+		return &state
+	}
+	for _, row := range []struct {
+		planned, existing []string
+		isRefused         bool
+	}{
+		{[]string{"routes/", "secrets/"}, []string{"routes/"}, true},
+		{[]string{"routes/"}, []string{"routes/shop/"}, true},
+		{nil, []string{"routes/"}, true},
+		{[]string{"routes/"}, []string{"routes/"}, false},
+		{[]string{"routes/"}, []string{"routes/", "secrets/"}, false},
+		{[]string{"routes/"}, nil, false},
+	} {
+		options := Options{LaterStates: []*AccessState{deriveState(1, row.planned...)}}
+		plan, err := CreatePlan(bytes.NewReader(content), options, saved.Time)
+		testutil.RequireNoError(t, err)
+		plan.chooseScopes(deriveState(0, row.planned...))
+		if err := plan.checkRevocations(deriveState(2, row.existing...)); (err != nil) != row.isRefused {
+			t.Errorf("%+v: error = %v", row, err)
+		}
+	}
+}
+
+func TestPlanLeavesOutAnAddedLearner(t *testing.T) {
+	content, later := readVersion1Backup(t)
+	founder := later.voters[0]
+	rejoining, added := system.Site{Name: "v2", Address: "v2:7400"}, system.Site{Name: "v3", Address: "v3:7400"}
+	op := system.VoterSets.Put("", system.VoterSet{
+		Voters: []system.Site{founder, rejoining, added}, AddedLearners: []string{"v3"},
+		RejoiningLearners: []string{"v2"},
+	})
+	testutil.RequireNoError(t, later.collectRecord(kv.System, kv.Item{Key: op.Key, Value: op.Value}))
+	for _, row := range []struct{ option, expected []system.Site }{
+		{nil, []system.Site{founder, rejoining}},
+		{[]system.Site{founder, added}, []system.Site{founder, added}},
+	} {
+		options := Options{LaterStates: []*AccessState{later}, Voters: row.option}
+		plan, err := CreatePlan(bytes.NewReader(content), options, later.Time)
+		testutil.RequireNoError(t, err)
+		if !slices.EqualFunc(plan.Voters, row.expected, system.Site.Equal) || len(plan.DroppedVoters) != 1 {
+			t.Errorf("voters = %v without %v, expected %v without one", plan.Voters, plan.DroppedVoters, row.expected)
+		}
+	}
+}
