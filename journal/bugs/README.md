@@ -116,6 +116,8 @@ Each entry says who found the bug, how it showed, its cause, its fix and its tes
 - [vouched-majority-elects-no-leader](restores/vouched-majority-elects-no-leader.md): A vouched majority elected no leader beside a voter of an earlier release
 - [wait-counts-other-history](restores/wait-counts-other-history.md): `wait` confirmed an index that a restore had lost
 - [founded-cluster-reuses-indexes](restores/founded-cluster-reuses-indexes.md): A cluster that was founded again was mistaken for the old one
+- [restore-widens-scope-that-voters-have-narrowed](restores/restore-widens-scope-that-voters-have-narrowed.md): A restore gave a site of followers back a prefix that the voters knew was taken from it
+- [restore-counts-added-learner-as-voter](restores/restore-counts-added-learner-as-voter.md): A restore counted a learner that had never run toward the majority
 
 ## The archive
 
@@ -259,6 +261,7 @@ Each entry says who found the bug, how it showed, its cause, its fix and its tes
 - [voters-log-fills-their-disks](storage/voters-log-fills-their-disks.md): Writes stopped for good when the voters' own log filled their disks
 - [large-import-outgrows-the-reserve](storage/large-import-outgrows-the-reserve.md): After one large import the voters refused puts for good
 - [reserve-ignores-blocks-of-root](storage/reserve-ignores-blocks-of-root.md): Voters refused every write with 440 MiB left, and status hid any refusal for disk space
+- [import-that-fits-is-too-large](storage/import-that-fits-is-too-large.md): An import that fitted on the disk was refused as too large
 
 ## Time and expiry
 
@@ -566,6 +569,8 @@ Each entry says who found the bug, how it showed, its cause, its fix and its tes
 - [wait-omits-follower-registered-elsewhere](sites/wait-omits-follower-registered-elsewhere.md): The wait for a site omitted a follower that was registered at another
 - [watch-keeps-site-after-follower-moves](sites/watch-keeps-site-after-follower-moves.md): A watch kept the previous site after its follower had moved
 - [widened-scope-stays-forbidden](sites/widened-scope-stays-forbidden.md): After a scope was widened, tokens in use were refused on the new prefix
+- [scoped-follower-ends-at-degraded-fallback](sites/scoped-follower-ends-at-degraded-fallback.md): A scoped follower left a good upstream during a large value, and stayed at a degraded one
+- [follower-with-earlier-disk-fails-every-wait](sites/follower-with-earlier-disk-fails-every-wait.md): A crashed follower that returned on an earlier or copied directory failed every wait for 5 minutes
 
 ## Operations and security
 
@@ -600,6 +605,7 @@ Each entry says who found the bug, how it showed, its cause, its fix and its tes
 - [token-flag-loses-to-variable](operations/token-flag-loses-to-variable.md): `--token` lost to the administrator's file
 - [second-upgrade-skips-site-check](operations/second-upgrade-skips-site-check.md): After going back, a second upgrade skipped the check of the sites
 - [revoked-token-downloads-over-redis-and-etcd](operations/revoked-token-downloads-over-redis-and-etcd.md): A revoked token kept downloading a Redis or etcd response
+- [running-site-adopts-credentials-of-another-cluster](operations/running-site-adopts-credentials-of-another-cluster.md): A running node accepted the certificates of another cluster
 
 ## Tests
 

@@ -9,10 +9,7 @@ Move an entry to its area when its bug is fixed.
 - [go-client-uses-indexes-of-replaced-cluster](go-client-uses-indexes-of-replaced-cluster.md): A new cluster accepts a condition on an index of the old one
 - [later-transaction-passes-withheld-overlapping-key](later-transaction-passes-withheld-overlapping-key.md): A later allow passes a withheld deny
 - [reload-kills-voter-after-bundle-sync](reload-kills-voter-after-bundle-sync.md): A reload can end a healthy node
-- [restore-counts-added-learner-as-voter](restore-counts-added-learner-as-voter.md): A restore counts a learner toward the quorum
 - [restore-revives-secret-that-backup-has-replaced](restore-revives-secret-that-backup-has-replaced.md): A restore of lost writes revives a replaced secret
-- [restore-widens-scope-that-voters-have-narrowed](restore-widens-scope-that-voters-have-narrowed.md): A restore widens a narrowed site of followers
-- [running-site-adopts-credentials-of-another-cluster](running-site-adopts-credentials-of-another-cluster.md): A running node accepts the certificates of another cluster
 - [sidecar-render-confirms-block-that-reload-lifts](sidecar-render-confirms-block-that-reload-lifts.md): A reload of HAProxy can lift a confirmed block
 - [sidecar-render-exhausts-nginx-processes](sidecar-render-exhausts-nginx-processes.md): A sidecar renderer can reload nginx until it stops answering
 - [small-schemas-exhaust-leader-memory](small-schemas-exhaust-leader-memory.md): Small schemas can exhaust each leader's memory
