@@ -23,7 +23,8 @@ var (
 	// errStagingTooLarge is not retried by clients. Each attempt would fill the disks, and stop other puts, again.
 	errStagingTooLarge = errcode.New(errcode.TooLarge,
 		"the voters' disks have too little free space for this transaction, which needs twice its compressed size "+
-			"and a copy of the key ranges that it changes; write it in parts, delete keys, or free space on the voters' disks")
+			"and a copy of the key ranges that it changes; "+
+			"write it in parts, delete keys, or free space on the voters' disks")
 )
 
 // diskSpace is the state of the disks of a majority of the voters.

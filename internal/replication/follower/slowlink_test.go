@@ -137,7 +137,8 @@ func TestUnresumableTransferEndsAtTheFastestUpstream(t *testing.T) {
 		observed := Observation{Head: buildPosition(1), IsUnresumable: true}
 		for now := simulationStart; now < simulationStart+5*time.Minute; now += simulationStep {
 			if len(sessions) > 0 {
-				observed.ReceivedBytes += uint64(row.bytesPerSecond[sessions[len(sessions)-1]] * simulationStep.Seconds())
+				rate := row.bytesPerSecond[sessions[len(sessions)-1]]
+				observed.ReceivedBytes += uint64(rate * simulationStep.Seconds())
 			}
 			actions := core.Tick(now, observed)
 			for _, poll := range actions.Polls {
