@@ -89,3 +89,16 @@ func TestStagingDoesNotWaitForASiteThatASteadyLoadKeepsStale(t *testing.T) {
 		t.Errorf("accepted %.2f of the load, and %d bytes are not staged; expected all and none", share, f.unstagedSize)
 	}
 }
+
+// The start of such a flood looks like a steady load for too long, but a recheck knows what to expect.
+func TestRecheckOfASlightFloodLeavesTheSiteFresh(t *testing.T) {
+	const maxLag = 2700 * time.Millisecond
+	for seed := range uint64(20) {
+		f, offeredRate := newLossyFleet(t, seed, 1.25+float64(seed%4)/4), 1.3+float64(seed%5)/10
+		f.offerLoad(3*time.Second, 10)
+		f.maxLag = 0
+		if f.offerLoad(time.Minute, offeredRate); f.maxLag > maxLag {
+			t.Errorf("seed %d: lag = %v at %.1f rated loads, expected at most %v", seed, f.maxLag, offeredRate, maxLag)
+		}
+	}
+}

@@ -97,6 +97,8 @@ type Account struct {
 	// requestBytes is what guaranteedBytes would be without that cost; see recheckFlood.
 	requestBytes     bucket
 	floodRecheckTime time.Duration
+	// recheckedBurst replaces floodBurst until recheckEndTime.
+	recheckEndTime time.Duration
 }
 
 // Usage is the part of one block that an account pays for.

@@ -29,6 +29,9 @@ const (
 	floodRecheckInterval = 10 * time.Second
 	// A steady load runs at most floodBurst ahead of the guaranteed rate when a host stalls.
 	floodBurst = guaranteedBurst / 3
+	// A recheck allows less, so that it finds a flood of 1.2 times the guaranteed rate while the sites are fresh.
+	// If it mistakes a steady load for one, the next recheck corrects that.
+	recheckedBurst = floodBurst / 5
 	// writeRateBurst is how far a token may run ahead of its own WriteRate.
 	writeRateBurst = time.Second
 )
@@ -111,10 +114,10 @@ func (l *Limiter) AdmitWrite(now time.Duration, account *Account, token *system.
 //
 // The price of the log causes refusals by itself, and each refusal renews it. So one burst would leave a steady load
 // refused for as long as it lasts. The leader cannot tell that load from a flood, since forwarders drop what it would
-// refuse, except by accepting it. A real flood is then found again as it was at its start.
+// refuse, except by accepting it. A real flood is then found again by isFlooding.
 func (a *Account) recheckFlood(now time.Duration) {
 	if now < a.floodingUntil && now >= a.floodRecheckTime {
-		a.floodingUntil, a.guaranteedBytes = now, a.requestBytes
+		a.floodingUntil, a.guaranteedBytes, a.recheckEndTime = now, a.requestBytes, now+floodDuration
 	}
 }
 
@@ -176,7 +179,11 @@ func (l *Limiter) getFloodSeconds(now time.Duration, account *Account, load Load
 // isFlooding reports whether account has been refused, or is about to be. The whole burst of values that do not
 // compress is 3.4 s of cost, so waiting for the first refusal would be too late for a site that is still fresh.
 func (l *Limiter) isFlooding(now time.Duration, account *Account) bool {
-	isAheadOfRate := max(account.guaranteedKeys, account.guaranteedBytes) > now+floodBurst
+	burst := floodBurst
+	if now < account.recheckEndTime {
+		burst = recheckedBurst
+	}
+	isAheadOfRate := max(account.guaranteedKeys, account.guaranteedBytes) > now+burst
 	endangersSite := l.window.unconfirmed > maxWindow && l.fleet.queueDelay < maxWindow
 	return now < account.floodingUntil || isAheadOfRate && endangersSite
 }

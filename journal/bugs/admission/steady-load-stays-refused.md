@@ -6,7 +6,10 @@ Found by an independent tester (a model), in the review of [the price of a flood
 
 **Cause.** Each refusal marks a token as flooding, and a flooding token pays for its compressed log. That price caused the next refusal, so the burst that the stall had queued was enough.
 
-**Fix.** After 10 s, once the window has room, the token pays for its requests alone again. A real flood is then found as at its start.
+**Fix.** After 10 s, once the window has room, the token pays for its requests alone again. A real flood is then found anew.
+
+**A first version** found it as at its start, 250 ms ahead of the rate. Another independent tester (a model) showed that a flood of 1.2 times the rate then made the site stale at each recheck.
+A recheck now allows 50 ms; `TestRecheckOfASlightFloodLeavesTheSiteFresh` fails with 250. A flood within about a tenth of the rate still looks like a steady load for too long.
 
 **Not built.** Measuring what the token offers: forwarders drop what the leader would refuse, and retries count twice. Charging the price only while a site lags: the refusals would then last as long as a load that the site cannot carry.
 
