@@ -9,7 +9,8 @@ package schema
 import (
 	"errors"
 	"fmt"
-	"sync"
+	"runtime"
+	"sync/atomic"
 
 	"github.com/santhosh-tekuri/jsonschema/v6"
 
@@ -36,14 +37,14 @@ const (
 // Schema is safe for concurrent use.
 type Schema struct {
 	text string
-
-	mutex sync.Mutex
-	// idle holds the validators that no check is using. Each is compiled on demand.
-	idle []*validator
+	// pool holds the validators that no check is using. Each is compiled on demand.
+	pool *validatorPool
+	// compileStepCount is 0 before the first compilation.
+	compileStepCount atomic.Int64
 }
 
 // New returns the Schema of text, without compiling it.
-func New(text string) *Schema { return &Schema{text: text} }
+func New(text string) *Schema { return &Schema{text: text, pool: &validatorPool{}} }
 
 // CheckText returns an error unless text is a valid schema within the limits for a new one.
 func CheckText(text string) error {
@@ -85,28 +86,29 @@ func (s *Schema) CheckValue(value []byte, budget *kv.Budget) error {
 }
 
 func (s *Schema) takeValidator(budget *kv.Budget) (*validator, error) {
-	s.mutex.Lock()
-	if last := len(s.idle) - 1; last >= 0 {
-		defer s.mutex.Unlock()
-		taken := s.idle[last]
-		s.idle = s.idle[:last]
+	if taken := idleValidators.takeValidator(s.pool); taken != nil {
 		return taken, nil
 	}
-	s.mutex.Unlock()
-	if !budget.Charge(int64(len(s.text) / compiledBytesPerStep)) {
+	// The steps keep the repeated compilation of an evicted schema off the leader's loop.
+	if !budget.Charge(max(int64(len(s.text)/compiledBytesPerStep), s.compileStepCount.Load())) {
 		return nil, errBudgetExhausted
 	}
+	idleValidators.evictValidators()
 	compiled, err := compileValidator(s.text, maxElementCount)
 	if err != nil {
 		return nil, fmt.Errorf("schema is invalid: %w", err)
+	}
+	stepCount := max(compiled.meter.stepCount, 1)
+	compiled.pool, compiled.size = s.pool, int64(len(s.text))*retainedMemoryPerByte+stepCount*memoryPerCompileStep
+	if s.compileStepCount.Swap(stepCount) == 0 {
+		runtime.AddCleanup(s, idleValidators.clearPool, s.pool)
 	}
 	return compiled, nil
 }
 
 func (s *Schema) returnValidator(returned *validator) {
-	s.mutex.Lock()
-	defer s.mutex.Unlock()
-	s.idle = append(s.idle, returned)
+	idleValidators.addValidator(returned)
+	runtime.KeepAlive(s) // Its cleanup must follow.
 }
 
 // validator is a compiled schema whose subschemas and patterns charge meter. It serves one check
@@ -114,6 +116,9 @@ func (s *Schema) returnValidator(returned *validator) {
 type validator struct {
 	root  *jsonschema.Schema
 	meter *meter
+	// pool and size are for idleValidators.
+	pool *validatorPool
+	size int64
 }
 
 // compileValidator refuses references to files and URLs, which would be resolved on the leader's host.
