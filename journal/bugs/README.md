@@ -178,6 +178,7 @@ Each entry says who found the bug, how it showed, its cause, its fix and its tes
 - [short-transaction-delays-site](admission/short-transaction-delays-site.md): A short incompressible transaction beside the rated load delayed a narrow site
 - [single-batch-within-floor-is-refused](admission/single-batch-within-floor-is-refused.md): A single batch within the floor was refused while one site lagged
 - [slow-disk-throttles-fleet](admission/slow-disk-throttles-fleet.md): One site's slow disk held the fleet at the guaranteed rate for good
+- [small-schemas-exhaust-leader-memory](admission/small-schemas-exhaust-leader-memory.md): Small schemas exhausted each leader's memory
 - [small-versioned-deletes-bypass-admission](admission/small-versioned-deletes-bypass-admission.md): Small deletes of large versioned values made a site stale
 - [starved-parent-delays-lag-reports](admission/starved-parent-delays-lag-reports.md): A starved replica made large transactions slow, and healthy sites were blamed
 - [waiting-import-blocks-forwarded-writes](admission/waiting-import-blocks-forwarded-writes.md): A waiting import blocked forwarded writes from all nodes

@@ -56,7 +56,6 @@ var reproducers = []reproducer{
 	{"sidecar-render-confirms-block-that-reload-lifts", "needs a race"},
 	{"sidecar-render-exhausts-nginx-processes", "takes about a minute"},
 	{"site-with-final-authority-cannot-catch-up", "takes about a minute"},
-	{"small-schemas-exhaust-leader-memory", "needs control groups"},
 	{"spelling-check-misses-hexadecimal-namespace", "is not known to be reliable"},
 	{"stalled-client-delays-others-in-reload", "measures speed"},
 	{"stalled-disk-hangs-status-and-metrics", "needs loop devices"},
