@@ -3,14 +3,29 @@
 Each entry has the cause and an untried fix. The [known issues](../../../docs/known-issues.md) list every open bug.
 Move an entry to its area when its bug is fixed.
 
+- [authorize-refuses-everyone-after-write-to-another-list](authorize-refuses-everyone-after-write-to-another-list.md): A write to another list makes an empty deny list refuse everyone
 - [clean-stop-of-voters-extends-ttl](clean-stop-of-voters-extends-ttl.md): Stopping the voters in turn can extend every ttl
 - [follower-stopped-during-reload-stays-registered](follower-stopped-during-reload-stays-registered.md): A follower that stops during a reload stays registered
+- [followers-behind-own-load-balancer-never-recover](followers-behind-own-load-balancer-never-recover.md): Followers behind their own load balancer stay stale
 - [full-disk-discards-state-that-has-not-shrunk](full-disk-discards-state-that-has-not-shrunk.md): A full disk makes a replica discard its state early
 - [go-client-uses-indexes-of-replaced-cluster](go-client-uses-indexes-of-replaced-cluster.md): A new cluster accepts a condition on an index of the old one
+- [large-rollout-cannot-finish-after-guard-change](large-rollout-cannot-finish-after-guard-change.md): A large rollout cannot finish after its guard changes
 - [later-transaction-passes-withheld-overlapping-key](later-transaction-passes-withheld-overlapping-key.md): A later allow passes a withheld deny
+- [lua-serves-cache-of-another-nginx-instance](lua-serves-cache-of-another-nginx-instance.md): Lua workers can serve the cache of another nginx
+- [many-omitted-keys-delay-blocks](many-omitted-keys-delay-blocks.md): Thousands of omitted keys delay blocks
+- [namesake-with-new-disk-hides-hung-follower](namesake-with-new-disk-hides-hung-follower.md): A namesake can hide a hung follower
 - [reload-kills-voter-after-bundle-sync](reload-kills-voter-after-bundle-sync.md): A reload can end a healthy node
+- [render-omits-key-that-replaced-wider-block](render-omits-key-that-replaced-wider-block.md): A new or upgraded renderer can drop a replaced block
 - [restore-revives-secret-that-backup-has-replaced](restore-revives-secret-that-backup-has-replaced.md): A restore of lost writes revives a replaced secret
+- [scoped-follower-calls-busy-valid-token-unknown](scoped-follower-calls-busy-valid-token-unknown.md): A busy scoped follower calls a valid token unknown
+- [scoped-follower-refuses-redis-del-outside-scope](scoped-follower-refuses-redis-del-outside-scope.md): A scoped follower passes on only some Redis writes outside its scope
 - [sidecar-render-confirms-block-that-reload-lifts](sidecar-render-confirms-block-that-reload-lifts.md): A reload of HAProxy can lift a confirmed block
 - [sidecar-render-exhausts-nginx-processes](sidecar-render-exhausts-nginx-processes.md): A sidecar renderer can reload nginx until it stops answering
 - [stalled-disk-hangs-status-and-metrics](stalled-disk-hangs-status-and-metrics.md): A stalled disk hangs the status and the metrics
+- [template-constant-through-nginx-is-refused](template-constant-through-nginx-is-refused.md): Some templates no longer give the same file
+- [template-prints-random-marker](template-prints-random-marker.md): Some templates no longer give the same file
+- [upgraded-follower-refuses-render-with-site-token](upgraded-follower-refuses-render-with-site-token.md): An upgraded follower refuses a renderer with a site's token
+- [upgraded-render-stops-beside-served-default-key](upgraded-render-stops-beside-served-default-key.md): An upgraded renderer stops beside the key default
+- [upgraded-scoped-follower-refuses-write-outside-scope](upgraded-scoped-follower-refuses-write-outside-scope.md): An upgraded scoped follower refuses a write outside its scope
 - [voter-with-newer-plan-blocks-restored-majority](voter-with-newer-plan-blocks-restored-majority.md): One voter with a later plan blocks a restore
+- [wait-fails-for-follower-known-only-to-dead-fallback](wait-fails-for-follower-known-only-to-dead-fallback.md): A follower that has left stays registered at a dead fallback

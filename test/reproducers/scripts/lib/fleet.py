@@ -33,14 +33,6 @@ def require_setup(condition, message):
     return condition
 
 
-def get_option(name, default):
-    """Returns the value of --name=VALUE, converted to the type of default."""
-    for argument in sys.argv[1:]:
-        if argument.startswith(f"--{name}="):
-            return type(default)(argument.split("=", 1)[1])
-    return default
-
-
 def report_result(has_bug, message):
     print(message)
     sys.exit(1 if has_bug else 0)

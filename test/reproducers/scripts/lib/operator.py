@@ -1,6 +1,5 @@
 """Drives the operator's commands against a deployment in a private network namespace. Needs nft, tc and strace."""
 
-import base64
 import contextlib
 import http.client
 import json
@@ -103,13 +102,6 @@ class Fleet(Deployment):
             status, body = self.send_request(name, "PUT", f"/v1/kv/{key}", value.encode())
             return status == 200 and json.loads(body)["index"]
         return require(wait_until(try_put, 30), f"{name} did not acknowledge a put of {key}")
-
-    def put_random_values(self, name, size_mb):
-        """Writes about size_mb MB that do not compress, under bulk/."""
-        for batch in range(size_mb):
-            operations = [{"op": "put", "key": f"bulk/{batch}/{i}", "value": base64.b64encode(os.urandom(10000)).decode()} for i in range(100)]
-            body = json.dumps({"ops": operations}).encode()
-            require(wait_until(lambda: self.send_request(name, "POST", "/v1/txn", body)[0] == 200, 30), "a bulk write failed")
 
     def read_key(self, name, key, query="", token=None):
         """Returns the status, the body as text and the headers."""

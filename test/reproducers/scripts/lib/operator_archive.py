@@ -41,12 +41,6 @@ class ArchiveFleet(Fleet):
                                 stdin=subprocess.DEVNULL, capture_output=True, timeout=170)
         return result.returncode, result.stdout, result.stderr
 
-    def read_history(self, key, *flags):
-        """Returns the changes of key in the archive, newest first, and the notices."""
-        exit_code, output, notices = self.run_split("history", key, "--archive", self.archive, "--json", *flags)
-        require(exit_code == 0, f"history exited with {exit_code}: {notices}")
-        return json.loads(output), notices.strip()
-
     def wait_until_archived(self, timeout=60):
         """Writes a marker key, and waits until the archive has it. Returns its index."""
         node = next(name for name in self.voter_names if name in self.processes)

@@ -190,6 +190,12 @@ frontend edge
         pid = self.processes["nginx"].pid
         return set(Path(f"/proc/{pid}/task/{pid}/children").read_text().split())
 
+    def reload_nginx(self):
+        """Returns once the previous workers have exited."""
+        previous = self.list_nginx_workers()
+        self.processes["nginx"].send_signal(signal.SIGHUP)
+        require_condition(lambda: not previous & self.list_nginx_workers(), 30, "the previous workers exit")
+
     def start_lua_nginx(self, nodes, options="", token=None, content=None):
         """Runs the recipe of docs/reference/nginx-lua.md: 403 for an address under edge/block/, else the host's route."""
         version = subprocess.run(["nginx", "-V"], capture_output=True, text=True).stderr

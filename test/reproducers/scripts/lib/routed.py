@@ -227,5 +227,10 @@ class Fleet:
         result.output, result.seconds = (result.stdout + result.stderr).strip(), round(time.monotonic() - start_time, 2)
         return result
 
+    def print_client(self, name, *arguments, length=400):
+        result = self.run_client(name, *arguments)
+        print(f"[{name}] epilog {' '.join(map(str, arguments[:3]))}: exit {result.returncode} in {result.seconds} s: {result.output[:length]}")
+        return result
+
     def write_rule_file(self, file_name, key_count, prefix=""):
         (self.directory / file_name).write_text("".join(json.dumps({"key": f"{prefix}{n:07d}", "value": generate_value()}) + "\n" for n in range(key_count)))
