@@ -39,6 +39,8 @@ type registryFile struct {
 	Revision  uint64            `json:"revision"`
 	Renderers []storedRenderer  `json:"renderers"`
 	Followers []registry.Stored `json:"followers,omitempty"`
+	// Departures has a field of its own, because an earlier release would take its entries for registered ones.
+	Departures []registry.Stored `json:"departures,omitempty"`
 }
 
 type storedRenderer struct {
@@ -97,7 +99,7 @@ func (t *rendererTable) loadFile(path string, now time.Time) error {
 	file, err := decodeRegistryFile(content)
 	t.saved, t.revision, t.loadedRevision = content, file.Revision, file.Revision
 	t.addStoredLocked(file.Renderers)
-	t.addStoredFollowers(file.Followers, now)
+	t.addStoredFollowers(&file, now)
 	return err
 }
 
@@ -144,9 +146,10 @@ func (t *rendererTable) addStoredLocked(renderers []storedRenderer) {
 }
 
 // addStoredFollowers starts their timeouts again, because the file does not say when they were last heard.
-func (t *rendererTable) addStoredFollowers(stored []registry.Stored, now time.Time) {
-	if len(stored) > 0 {
-		_, _ = t.followers.RecordFollowers(registry.LoadFollowers(stored, now, now), now) // They had fitted.
+func (t *rendererTable) addStoredFollowers(file *registryFile, now time.Time) {
+	entries := append(registry.LoadDepartures(file.Departures, now), registry.LoadFollowers(file.Followers, now, now)...)
+	if len(entries) > 0 {
+		_, _ = t.followers.RecordFollowers(entries, now) // They had fitted.
 	}
 }
 
@@ -173,7 +176,7 @@ func (t *rendererTable) mergeCopies(copies [][]byte) error {
 	defer t.mutex.Unlock()
 	if newest.Revision > t.loadedRevision {
 		t.addStoredLocked(newest.Renderers)
-		t.addStoredFollowers(newest.Followers, time.Now())
+		t.addStoredFollowers(&newest, time.Now())
 		t.enforceLimitLocked(t.loadedAt)
 	}
 	if newest.Revision > t.loadedRevision || t.revision == 0 {
@@ -204,7 +207,8 @@ func (t *rendererTable) saveLocked() error {
 	}
 	file := registryFile{Revision: t.revision}
 	if t.followers != nil {
-		file.Followers = t.followers.ListStored(time.Now())
+		now := time.Now()
+		file.Followers, file.Departures = t.followers.ListStored(now), t.followers.ListDepartures(now)
 	}
 	for position, record := range t.records {
 		stored := storedRenderer{

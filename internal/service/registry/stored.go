@@ -72,6 +72,31 @@ func listStored(entries []Follower, now time.Time) (list []Stored) {
 	return list
 }
 
+// ListDepartures returns the processes that have left within their timeout, ordered by site and name.
+//
+// An upstream that was down at a departure still has the process in its file, and the voters have a copy of that.
+// Only the entry that has left overrides those, so it must outlast a restart, or every wait would fail again.
+func (t *Table) ListDepartures(now time.Time) (list []Stored) {
+	for _, entry := range Merge(t.ListFollowers(now), now) {
+		if entry.HasLeft && now.Sub(entry.HeardAt) < entry.Timeout {
+			list = append(list, Stored{
+				Site: entry.Site, Name: entry.Name, Instance: entry.Instance, TimeoutMs: entry.Timeout.Milliseconds(),
+				ServerID: entry.ServerID,
+			})
+		}
+	}
+	return list
+}
+
+// LoadDepartures returns the entries of a result of ListDepartures. Their timeouts count from now.
+func LoadDepartures(list []Stored, now time.Time) []Follower {
+	entries := LoadFollowers(list, now, now)
+	for i := range entries {
+		entries[i].HasLeft = true
+	}
+	return entries
+}
+
 // LoadFollowers returns the entries of list, which existed at listedAt. Their timeouts count from heardAt.
 func LoadFollowers(list []Stored, listedAt, heardAt time.Time) (entries []Follower) {
 	processCounts := map[serverKey]int{}
