@@ -572,6 +572,7 @@ Each entry says who found the bug, how it showed, its cause, its fix and its tes
 - [widened-scope-stays-forbidden](sites/widened-scope-stays-forbidden.md): After a scope was widened, tokens in use were refused on the new prefix
 - [scoped-follower-ends-at-degraded-fallback](sites/scoped-follower-ends-at-degraded-fallback.md): A scoped follower left a good upstream during a large value, and stayed at a degraded one
 - [follower-with-earlier-disk-fails-every-wait](sites/follower-with-earlier-disk-fails-every-wait.md): A crashed follower that returned on an earlier or copied directory failed every wait for 5 minutes
+- [stopped-follower-returns-after-rolling-restart](sites/stopped-follower-returns-after-rolling-restart.md): A follower that had left was registered again after a restart of its upstream
 
 ## Operations and security
 

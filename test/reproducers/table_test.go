@@ -71,7 +71,6 @@ var reproducers = []reproducer{
 	{"starved-empty-replica-serves-its-peers", "needs control groups"},
 	{"status-loops-between-old-followers", "builds an earlier release"},
 	{"stopped-follower-drops-its-render-from-wait", ""},
-	{"stopped-follower-returns-after-rolling-restart", ""},
 	{"template-constant-through-nginx-is-refused", "builds an earlier release"},
 	{"template-prints-random-marker", "builds an earlier release"},
 	{"temporary-key-fails-condition-after-upgrade", "builds an earlier release"},

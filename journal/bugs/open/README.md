@@ -28,4 +28,4 @@ Move an entry to its area when its bug is fixed.
 - [upgraded-render-stops-beside-served-default-key](upgraded-render-stops-beside-served-default-key.md): An upgraded renderer stops beside the key default
 - [upgraded-scoped-follower-refuses-write-outside-scope](upgraded-scoped-follower-refuses-write-outside-scope.md): An upgraded scoped follower refuses a write outside its scope
 - [voter-with-newer-plan-blocks-restored-majority](voter-with-newer-plan-blocks-restored-majority.md): One voter with a later plan blocks a restore
-- [wait-fails-for-follower-known-only-to-dead-fallback](wait-fails-for-follower-known-only-to-dead-fallback.md): A follower that has left stays registered at a dead fallback
+- [wait-fails-for-follower-known-only-to-dead-fallback](wait-fails-for-follower-known-only-to-dead-fallback.md): A follower that has moved stays registered at a dead fallback
