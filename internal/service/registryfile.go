@@ -147,7 +147,8 @@ func (t *rendererTable) addStoredLocked(renderers []storedRenderer) {
 
 // addStoredFollowers starts their timeouts again, because the file does not say when they were last heard.
 func (t *rendererTable) addStoredFollowers(file *registryFile, now time.Time) {
-	entries := append(registry.LoadDepartures(file.Departures, now), registry.LoadFollowers(file.Followers, now, now)...)
+	entries := registry.LoadDepartures(file.Departures, now)
+	entries = append(entries, registry.LoadFollowers(file.Followers, now, now)...)
 	if len(entries) > 0 {
 		_, _ = t.followers.RecordFollowers(entries, now) // They had fitted.
 	}
