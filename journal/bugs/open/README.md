@@ -14,9 +14,13 @@ Move an entry to its area when its bug is fixed.
 - [lua-serves-cache-of-another-nginx-instance](lua-serves-cache-of-another-nginx-instance.md): Lua workers can serve the cache of another nginx
 - [many-omitted-keys-delay-blocks](many-omitted-keys-delay-blocks.md): Thousands of omitted keys delay blocks
 - [namesake-with-new-disk-hides-hung-follower](namesake-with-new-disk-hides-hung-follower.md): A namesake can hide a hung follower
+- [override-apply-for-many-sites-slows-writes](override-apply-for-many-sites-slows-writes.md): Overrides for many single sites slow the writes of their prefix
+- [previous-host-keeps-restarted-voter-out](previous-host-keeps-restarted-voter-out.md): A moved voter's previous host can keep it out after a restart
 - [reload-kills-voter-after-bundle-sync](reload-kills-voter-after-bundle-sync.md): A reload can end a healthy node
 - [render-omits-key-that-replaced-wider-block](render-omits-key-that-replaced-wider-block.md): A new or upgraded renderer can drop a replaced block
+- [restart-lets-contradicted-site-serve](restart-lets-contradicted-site-serve.md): A diverged site serves its old values after a restart
 - [restore-revives-secret-that-backup-has-replaced](restore-revives-secret-that-backup-has-replaced.md): A restore of lost writes revives a replaced secret
+- [rollback-makes-released-lock-permanent](rollback-makes-released-lock-permanent.md): A rollback brings back a released lock as a permanent key
 - [scoped-follower-calls-busy-valid-token-unknown](scoped-follower-calls-busy-valid-token-unknown.md): A busy scoped follower calls a valid token unknown
 - [scoped-follower-refuses-redis-del-outside-scope](scoped-follower-refuses-redis-del-outside-scope.md): A scoped follower passes on only some Redis writes outside its scope
 - [sidecar-render-confirms-block-that-reload-lifts](sidecar-render-confirms-block-that-reload-lifts.md): A reload of HAProxy can lift a confirmed block

@@ -1,5 +1,6 @@
 #!/usr/bin/env python3
 # A rollout changes 950,000 keys under a guard with a schema. During the rollout, an operator adds a limit that the version meets.
+# A program puts temporary keys meanwhile, unless --no-writer is given.
 # Expected: `rollout finish` succeeds. Got: each attempt times out, and the rollout stays active.
 # --control sets that limit before the start. --no-schema leaves the schema out. KEY_COUNT sets the size.
 import json

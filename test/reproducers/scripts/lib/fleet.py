@@ -33,6 +33,14 @@ def require_setup(condition, message):
     return condition
 
 
+def get_option(name, default):
+    """Returns the value of --name=VALUE, converted to the type of default."""
+    for argument in sys.argv[1:]:
+        if argument.startswith(f"--{name}="):
+            return type(default)(argument.split("=", 1)[1])
+    return default
+
+
 def report_result(has_bug, message):
     print(message)
     sys.exit(1 if has_bug else 0)
@@ -141,6 +149,11 @@ def print_client(deployment, name, *arguments):
     return result
 
 
+def print_log_tail(deployment, name, line_count=8):
+    for line in deployment.read_log(name).splitlines()[-line_count:]:
+        print(f"  {name}: {line[:330]}")
+
+
 def put_key(deployment, name, key, value, query=""):
     """Returns the index of the write, or None if it failed."""
     status, body = deployment.send_request(name, "PUT", f"/v1/kv/{key}{query}", value.encode())
@@ -187,6 +200,10 @@ def drop_packets(first_network, second_network):
     run_shell("nft add table ip faults && nft add chain ip faults input '{ type filter hook input priority 0; }'")
     for source, destination in ((first_network, second_network), (second_network, first_network)):
         run_shell(f"nft add rule ip faults input ip saddr {source} ip daddr {destination} ip protocol udp drop")
+
+
+def restore_network():
+    run_shell("nft delete table ip faults")
 
 
 @contextlib.contextmanager

@@ -1,4 +1,4 @@
-"""Shared code of the rollout and override reproducers. It extends the cluster of lib_rules."""
+"""Shared code of the rollout and override reproducers. It extends the cluster of lib/rules.py."""
 
 import contextlib
 import http.client
