@@ -88,7 +88,7 @@ var reproducers = []reproducer{
 	{"vouch-loses-revocation-that-follower-holds", "is not known to be reliable"},
 	{"vouch-loses-writes-that-follower-holds", "is not known to be reliable"},
 	{"wait-confirms-haproxy-map-changed-by-set-map", ""},
-	{"wait-fails-for-follower-known-only-to-dead-fallback", ""},
+	{"wait-fails-for-follower-known-only-to-dead-fallback", "is not known to be reliable"},
 	{"wait-passes-although-nginx-rejects-reload", ""},
 	{"wait-passes-while-lua-workers-have-old-rules", ""},
 	{"watch-gets-deletion-of-absent-key", ""},

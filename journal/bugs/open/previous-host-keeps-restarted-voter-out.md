@@ -13,7 +13,7 @@ Variants:
 - `--third=up`: after a 10 s restart the **empty** previous host is the member, and the intact voter is out. nodes.md says that "a process at a voter's earlier address ... takes over only after the voter has been unreachable for 30 s".
 
 **Promise.** nodes.md, the sentence above.
-**Repeats.** Each variant on its first run; `--control` and 40c47cac (default and `--third=up`) pass.
+**Repeats.** The default 2 of 2, each variant 1 of 1; `--control` passes, and 40c47cac passes all three.
 **Cause.** internal/node/roster/locator.go. (1) `hasKeptAddress` is false for a rejoining process, so an empty previous host skips `minReturnSilence`. (2) `isDisputed` needs a report from a third voter. With that voter down the move is neither agreed nor withdrawn, although the logged address answers again.
 **Untried fix.** Record no move while it cannot be agreed (some other voter does not answer): the exclusion gains nothing then. Apply the delay to every process that announces only because it hears no leader. Better, let a return to a replaced address need `member confirm-move`.
 

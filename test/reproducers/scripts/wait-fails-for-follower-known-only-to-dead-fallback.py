@@ -1,16 +1,14 @@
 #!/usr/bin/env python3
 """While another site's replica is down, the wait for a healthy site fails for a follower that no longer serves it.
 
-The follower has an administrator's token, serves replica-1, and lists replica-2 as its fallback, which dies. The follower stops
-cleanly, and replica-1 restarts. With --move it instead gets a join token of replica-3, without any restart.
-Expected: the wait for replica-1 passes, as at 40c47cac. With --control replica-2 stays up.
+The follower has an administrator's token, serves replica-1, and lists replica-2 as its fallback, which dies. The follower then
+gets a join token of replica-3.
+Expected: the wait for replica-1 passes. With --control replica-2 stays up.
 """
 
-import sys
 import time
 
 from lib.followers import IS_CONTROL, run_reproducer
-from lib.namespace_cluster import wait_until
 
 
 def find_violation(cluster):
@@ -19,14 +17,7 @@ def find_violation(cluster):
     time.sleep(4)
     if not IS_CONTROL:
         deployment.kill_node("replica-2")
-    if "--move" in sys.argv:
-        cluster.write_file("edge.token", cluster.create_token("servers", "--join", "replica-3"))
-    else:
-        cluster.stop_process("edge")
-        time.sleep(2)
-        deployment.kill_node("replica-1")
-        deployment.start_node("replica-1")
-        wait_until(lambda: deployment.is_ready("replica-1"), 20)
+    cluster.write_file("edge.token", cluster.create_token("servers", "--join", "replica-3"))
     time.sleep(5)
     result = cluster.run_epilog("override", "put", "routes/api", "own", "--only", "site=replica-1", "--wait", "--timeout", "10s", check=False)
     if result.returncode != 0:
