@@ -5,10 +5,12 @@ Move an entry to its area when its bug is fixed.
 
 - [authorize-refuses-everyone-after-write-to-another-list](authorize-refuses-everyone-after-write-to-another-list.md): A write to another list makes an empty deny list refuse everyone
 - [clean-stop-of-voters-extends-ttl](clean-stop-of-voters-extends-ttl.md): Stopping the voters in turn can extend every ttl
+- [contradicted-site-feeds-its-followers](contradicted-site-feeds-its-followers.md): A diverged site passes its state to followers
 - [follower-stopped-during-reload-stays-registered](follower-stopped-during-reload-stays-registered.md): A follower that stops during a reload stays registered
 - [followers-behind-own-load-balancer-never-recover](followers-behind-own-load-balancer-never-recover.md): Followers behind their own load balancer stay stale
 - [full-disk-discards-state-that-has-not-shrunk](full-disk-discards-state-that-has-not-shrunk.md): A full disk makes a replica discard its state early
 - [go-client-uses-indexes-of-replaced-cluster](go-client-uses-indexes-of-replaced-cluster.md): A new cluster accepts a condition on an index of the old one
+- [known-diverged-site-stops-cluster-at-restart](known-diverged-site-stops-cluster-at-restart.md): A diverged site stops the cluster at the next outage of the voters
 - [large-rollout-cannot-finish-after-guard-change](large-rollout-cannot-finish-after-guard-change.md): A large rollout cannot finish after its guard changes
 - [later-transaction-passes-withheld-overlapping-key](later-transaction-passes-withheld-overlapping-key.md): A later allow passes a withheld deny
 - [lua-serves-cache-of-another-nginx-instance](lua-serves-cache-of-another-nginx-instance.md): Lua workers can serve the cache of another nginx
