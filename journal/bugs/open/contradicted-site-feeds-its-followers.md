@@ -8,7 +8,7 @@ A regression from 40c47cac; what b2c135e9 left of `diverged-site-serves-while-no
 **Expected.** r1 passes nothing on. 40c47cac: "an upstream is not usable", and the follower is not ready.
 **Got.** The follower loads r1's state, passes `/readyz`, and answers a read with the `min_index` of the acknowledged `deny` with `allow`. It still does 30 s after the voter's return, when r1 is marked as diverged.
 
-Without that flag the follower gave no wrong answer. But in 1 of 3 runs with the upstreams `r1,r2` it marked itself as diverged, although it was empty at its start and r2 is healthy. The tester did not see whether that state ends.
+Without that flag the follower gave no wrong answer. With the upstreams `r1,r2` it once marked itself as diverged while the voter was down; in the other runs it ended on the state of r2.
 
 **Promise.** `Source.GetStatus`: "A node that has diverged must not pass its log on".
 **Repeats.** 3 of 3; `--control` and 40c47cac pass.
