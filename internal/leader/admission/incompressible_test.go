@@ -1,9 +1,12 @@
 package admission
 
 import (
+	"fmt"
 	"math/rand/v2"
 	"testing"
 	"time"
+
+	"github.com/hulvane/epilog/internal/base/testutil"
 )
 
 // newLossyFleet returns a fleet whose writes do not compress. The link of its second replica carries between
@@ -101,4 +104,24 @@ func TestRecheckOfASlightFloodLeavesTheSiteFresh(t *testing.T) {
 			t.Errorf("seed %d: lag = %v at %.1f rated loads, expected at most %v", seed, f.maxLag, offeredRate, maxLag)
 		}
 	}
+}
+
+func TestStagingWaitsForAStaleSiteThatCarriesTheSteadyLoad(t *testing.T) {
+	const siteRate = 2.8
+	f := newFleet(t, 50, siteRate)
+	f.writeRatio, f.unstagedSize, f.stagedRatio = 1, 1<<30, ordinaryRatio
+	f.offerLoad(10*time.Second, 0.5)
+	f.replicas[1].rate = 0.01
+	f.offerLoad(3500*time.Millisecond, 0.5)
+	f.replicas[1].rate = siteRate
+	if f.offerLoad(30*time.Second, 0.5); f.maxLag < 3*time.Second {
+		t.Fatalf("lag = %v after the stall, expected over 3s", f.maxLag)
+	}
+	f.maxLag = 0
+	testutil.ExpectFailure(t, "An apply keeps a site stale after one stall", func() error {
+		if f.offerLoad(5*time.Second, 0.5); f.maxLag > 3*time.Second {
+			return fmt.Errorf("lag = %v long after the stall, expected at most 3s", f.maxLag)
+		}
+		return nil
+	})
 }
