@@ -26,7 +26,7 @@ import (
 // A misspelled deny list is an empty one, and would admit every client unnoticed. But a right one is empty too whenever
 // its last block has expired, and refusing it would take the site down. So an empty prefix is refused only on evidence
 // of a mistake: the addresses are stored further down, or under nearly the same spelling. A guard overrides that
-// evidence, and so does an address that this node has once seen in the list.
+// evidence, and so does any earlier acceptance by this node: a write to another list must not stop a working proxy.
 
 const (
 	// maxDenyListCount bounds the remembered lists. A further one is examined at each request.
@@ -43,7 +43,7 @@ const (
 // airport, which differs from the next site's in one letter.
 var spelledWordPattern = regexp.MustCompile(`[a-z]{4,}`)
 
-// denyLists holds the prefixes that this node has seen as lists of addresses. It is safe for concurrent use.
+// denyLists holds the prefixes that this node has accepted as lists of addresses. It is safe for concurrent use.
 type denyLists struct {
 	// prefixes is replaced at each change, so that a lookup takes no lock.
 	prefixes atomic.Pointer[map[string]bool]
@@ -126,7 +126,11 @@ func (s *Service) CheckDenyList(read *Read, prefix, allowPrefix []byte) error {
 			"`epilog guard set --prefix %.200[1]q --network-keys`", prefix, intended)
 	}
 	s.denyLists.getEmptyCheck(prefix).Store(&emptyListCheck{string(prefix), time.Now()})
-	return read.Err()
+	if err := read.Err(); err != nil {
+		return err
+	}
+	s.denyLists.addPrefix(string(prefix))
+	return nil
 }
 
 // isAddressList reports whether prefix has a guard, or an address directly under it.

@@ -46,7 +46,9 @@ func TestAuthorizeTellsAnEmptyListFromAMisspelledOne(t *testing.T) {
 
 	cluster.RequireSuccess("del", "edge/block/192.0.2.1")
 	cluster.RequireSuccess("put", "edge/block/tenant/192.0.2.1", "1")
+	cluster.RequireSuccess("put", "edge/empty/tenant/192.0.2.1", "1")
 	cluster.Nodes[0].Kill()
 	testcluster.StartNodes(t, cluster.Nodes[0])
 	requireList(admin, "edge/block/", true)
+	requireList(admin, "edge/empty/", true)
 }
