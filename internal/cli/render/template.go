@@ -167,6 +167,10 @@ func appendFunction(pipeline *parse.PipeNode, name string) {
 // guardActions ends each pipeline of a range in list with refuseInteger, and if guardsOutput, each
 // that prints with markUnprintable. With marksArguments, each that prints passes through markPipeline.
 func guardActions(list *parse.ListNode, guardsOutput, marksArguments bool) {
+	variableOrigins{}.guardActions(list, guardsOutput, marksArguments)
+}
+
+func (v variableOrigins) guardActions(list *parse.ListNode, guardsOutput, marksArguments bool) {
 	if list == nil {
 		return
 	}
@@ -175,8 +179,9 @@ func guardActions(list *parse.ListNode, guardsOutput, marksArguments bool) {
 		switch node := node.(type) {
 		case *parse.ActionNode:
 			if marksArguments && len(node.Pipe.Decl) == 0 {
-				markPipeline(node.Pipe)
+				v.markPipeline(node.Pipe, false)
 			}
+			v.recordAssignment(node.Pipe)
 			if guardsOutput && len(node.Pipe.Decl) == 0 {
 				appendFunction(node.Pipe, markUnprintableName)
 			}
@@ -188,8 +193,11 @@ func guardActions(list *parse.ListNode, guardsOutput, marksArguments bool) {
 		case *parse.WithNode:
 			branch = node.BranchNode
 		}
-		guardActions(branch.List, guardsOutput, marksArguments)
-		guardActions(branch.ElseList, guardsOutput, marksArguments)
+		if branch.Pipe != nil {
+			v.recordAssignment(branch.Pipe)
+		}
+		v.guardActions(branch.List, guardsOutput, marksArguments)
+		v.guardActions(branch.ElseList, guardsOutput, marksArguments)
 	}
 }
 

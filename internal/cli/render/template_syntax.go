@@ -25,6 +25,10 @@ var (
 		`^"?([~=@^\\]|(default|include|hostnames|volatile|delete|proxy|proxy_recursive|ranges)"?([\s;]|$))`)
 	// haproxyFlagPattern matches a flag of an ACL, or the end of one.
 	haproxyFlagPattern = regexp.MustCompile(`^'?(-[^0-9]|\}')`)
+	// convertingVerbPattern matches a verb of printf that can cut, pad or encode its operand.
+	convertingVerbPattern = regexp.MustCompile(`%[^sqvd%]`)
+	// constantStartPattern matches a format whose result does not start with an operand.
+	constantStartPattern = regexp.MustCompile(`^[\s"']*[^%\s"']`)
 	// haproxyACLPattern matches a line up to a position within an ACL.
 	haproxyACLPattern = regexp.MustCompile(`^\s*acl\s|\s\{\s[^}]*$`)
 )
@@ -41,18 +45,50 @@ func canBeSyntax(text string) bool {
 	return nginxSyntaxPattern.MatchString(text) || haproxyFlagPattern.MatchString(text)
 }
 
+// variableOrigins holds true for a variable that needs no mark: each assignment so far starts it with a constant of the
+// template, or is a result of raw.
+type variableOrigins map[string]bool
+
+func (v variableOrigins) recordAssignment(pipeline *parse.PipeNode) {
+	isRaw := pipeline.Cmds[len(pipeline.Cmds)-1].Args[0].String() == "raw"
+	for _, variable := range pipeline.Decl {
+		wasExempt, isKnown := v[variable.String()]
+		v[variable.String()] = (wasExempt || !isKnown) && (isRaw || hasConstantStart(pipeline.Cmds))
+	}
+}
+
+// hasConstantStart reports whether the result of commands starts with a constant of the template, apart from quotes.
+func hasConstantStart(commands []*parse.CommandNode) bool {
+	arguments := commands[len(commands)-1].Args
+	switch arguments[0].String() {
+	case "nginx", "haproxy", "print", "println", "printf":
+		if arguments = arguments[1:]; len(arguments) == 0 {
+			return len(commands) > 1 && hasConstantStart(commands[:len(commands)-1])
+		}
+	}
+	switch first := arguments[0].(type) {
+	case *parse.StringNode:
+		return constantStartPattern.MatchString(first.Text)
+	case *parse.PipeNode:
+		return len(arguments) == 1 && hasConstantStart(first.Cmds)
+	}
+	return false
+}
+
 // markPipeline makes pipeline mark the stored text that it prints, which is neither a constant of the template nor a
-// result of raw. The print functions join both kinds, so their operands are marked instead of their result.
-func markPipeline(pipeline *parse.PipeNode) {
+// result of raw. The print functions join both kinds, so their operands are marked instead of their result,
+// unless isConverted: an enclosing printf would then cut, count or encode the marker in that result.
+func (v variableOrigins) markPipeline(pipeline *parse.PipeNode, isConverted bool) {
 	last := pipeline.Cmds[len(pipeline.Cmds)-1]
 	name, operands := last.Args[0].String(), last.Args[1:]
 	hasConstantFormat := name == "printf" && len(operands) > 0 && operands[0].Type() == parse.NodeString
-	if !hasConstantFormat && name != "print" && name != "println" {
-		if name != "raw" && last.Args[0].Type() != parse.NodeString {
+	if isConverted || !hasConstantFormat && name != "print" && name != "println" {
+		if name != "raw" && last.Args[0].Type() != parse.NodeString && !v[name] && !hasConstantStart(pipeline.Cmds) {
 			appendFunction(pipeline, markArgumentName)
 		}
 		return
 	}
+	convertsOperands := hasConstantFormat && convertingVerbPattern.MatchString(operands[0].String())
 	for i, operand := range operands {
 		if operand.Type() == parse.NodeString || operand.Type() == parse.NodeNil {
 			continue
@@ -63,11 +99,11 @@ func markPipeline(pipeline *parse.PipeNode) {
 				{NodeType: parse.NodeCommand, Args: []parse.Node{operand}},
 			}}
 		}
-		markPipeline(nested)
+		v.markPipeline(nested, convertsOperands)
 		operands[i] = nested
 	}
 	if pipeline.Cmds = pipeline.Cmds[:len(pipeline.Cmds)-1]; len(pipeline.Cmds) > 0 {
-		markPipeline(pipeline) // Its result is the last operand.
+		v.markPipeline(pipeline, convertsOperands) // Its result is the last operand.
 	}
 	pipeline.Cmds = append(pipeline.Cmds, last)
 }

@@ -158,3 +158,23 @@ func FuzzNginxStatements(f *testing.F) {
 		}
 	})
 }
+
+func TestSyntaxCheckKeepsNestedFormatsAndConstants(t *testing.T) {
+	// An empty expectation is an error.
+	for _, test := range []struct{ action, key, expected string }{
+		{`a {{printf "%.8s" (print .Key "-backend")}};`, "proxy", "a proxy-ba;"},
+		{`a {{print .Key | printf "%x"}};`, "proxy", "a 70726f7879;"},
+		{`{{printf "%-9s 1;" (printf "%s.a" .Key)}}`, "proxy", "proxy.a   1;"},
+		{`{{printf "%-9s 1;" (print .Key)}}`, "default", ""},
+		{`{{printf "~*%s" .Key | nginx}} 1;`, "bot", `"~*bot" 1;`},
+		{`{{nginx (print "~^" .Key)}} 1;`, "bot", `"~^bot" 1;`},
+		{`{{printf "%s" .Key | nginx}} 1;`, "default", ""},
+		{`{{$p := printf "~*%s" .Key}}{{$p}} 1;`, "bot", "~*bot 1;"},
+		{`{{$k := raw .Key}}{{$k}} 1;`, "~bot", "~bot 1;"},
+		{`{{$k := "a"}}{{if .Key}}{{$k = .Key}}{{end}}{{$k}} 1;`, "default", ""},
+	} {
+		format, err := ParseTemplate(test.action, "{{range .Items}}"+test.action+"{{end}}")
+		testutil.RequireNoError(t, err)
+		checkFormat(t, format, test.expected, Item{test.key, "1"})
+	}
+}
