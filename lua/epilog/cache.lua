@@ -14,6 +14,7 @@ ffi.cdef [[
 typedef struct { uint32_t before[5]; uint32_t uid; uint32_t gid; uint16_t mode; uint8_t after[226]; } epilog_status;
 int epilog_statx(int directory, const char *path, int flags, unsigned mask, epilog_status *result) __asm__("statx");
 int epilog_mkdir(const char *path, unsigned mode) __asm__("mkdir");
+int epilog_getppid(void) __asm__("getppid");
 unsigned epilog_geteuid(void) __asm__("geteuid");
 ]]
 
@@ -56,13 +57,25 @@ local function create_private_directory(path)
         bit.band(status.mode, TYPE_AND_ACCESS_BITS) == DIRECTORY_TYPE + PRIVATE_MODE
 end
 
+---Returns the argument of -c in the title of nginx's master process, which identifies the instance, or "".
+---@return string
+local function read_configuration_path()
+    local file = io.open(string.format("/proc/%d/cmdline", ffi.C.epilog_getppid()))
+    if not file then
+        return ""
+    end
+    local title = file:read("*a") or ""
+    file:close()
+    return title:match("^nginx: master process.- %-c *([^%s%z]+)") or ""
+end
+
 ---@param options epilog.Options
 ---@return epilog.Cache? cache Absent if no directory is usable, which is logged.
 function Cache.open(options)
     local parents = options.cache_directory and { options.cache_directory } or { ngx.config.prefix(), "/var/tmp" }
     -- The name outlasts a new token or a new list of endpoints. Without the option site, the endpoint tells the site.
     local name = ngx.md5(table.concat({
-        ngx.config.prefix(), options.site or options.endpoints[1], options.prefix,
+        ngx.config.prefix(), read_configuration_path(), options.site or options.endpoints[1], options.prefix,
     }, "\n"))
     for _, parent in ipairs(parents) do
         local directory = string.format("%s/epilog-rules-%d", parent, ffi.C.epilog_geteuid())
