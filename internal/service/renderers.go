@@ -49,11 +49,20 @@ func (s *Service) RecordRenderer(caller *Caller, report apitypes.RendererReport)
 		report.Site != "" && report.Site == s.GetDefaultSiteName(LocalReader) {
 		report.Site = ""
 	}
-	if report.Site != "" && s.isForeignFollower(caller) {
+	if report.Site != "" && s.isForeignFollower(caller) && !s.renderers.hasOutput(caller, report.Output) {
 		return errcode.New(errcode.InvalidRequest, "the token has the site %.160q, whose waits do not ask this "+
 			"follower; list a node of that site, a replica or a voter first", report.Site)
 	}
 	return s.renderers.recordReport(caller, report, time.Now())
+}
+
+// hasOutput reports whether caller has registered output. Waits fail while a registered output is not reported.
+func (t *rendererTable) hasOutput(caller *Caller, output string) bool {
+	t.mutex.Lock()
+	defer t.mutex.Unlock()
+	return slices.ContainsFunc(t.records, func(r *rendererRecord) bool {
+		return r.Output == output && r.owner == caller.Name()
+	})
 }
 
 // isForeignFollower reports whether the node is a follower outside the site of caller's token. A wait finds the
