@@ -54,6 +54,14 @@ func (n *Node) CheckReady() error {
 	return n.localState.CheckReady()
 }
 
+// checkSourceReady fails from the first moment of a contradiction, because a follower keeps what it has received.
+func (n *Node) checkSourceReady() error {
+	if n.findContradiction() != nil && !n.divergence.hasDiverged(n.store) {
+		return service.ErrContradicted
+	}
+	return n.localState.CheckReady()
+}
+
 // WaitUncontradicted implements service.ContradictableNode.
 func (n *Node) WaitUncontradicted(ctx context.Context, timeout time.Duration) error {
 	if n.findContradiction() == nil {

@@ -118,7 +118,7 @@ func (f *Follower) openParts(config *FollowerConfig) error {
 		Site: site,
 	}, follower.SourceConfig{
 		Name: f.name, GetAuthorities: f.trust.authorities.Load, RequestCheckpoint: f.runner.RequestCheckpoint,
-		ListSources: f.runner.ListSources,
+		ListSources: f.runner.ListSources, CheckReady: f.CheckReady,
 	})
 }
 

@@ -107,7 +107,7 @@ func (s *localState) openStoreWithHooks(options store.Options) (err error) {
 
 // startService completes config and sourceConfig, which hold the ways to the leader and to the other nodes.
 func (s *localState) startService(config service.Config, sourceConfig follower.SourceConfig) error {
-	sourceConfig.Store, sourceConfig.CheckReady, sourceConfig.Staleness = s.store, s.CheckReady, s.feed.Staleness
+	sourceConfig.Store, sourceConfig.Staleness = s.store, s.feed.Staleness
 	sourceConfig.MeasureLag = s.MeasureLag
 	s.source = follower.NewSource(sourceConfig)
 	config.Source, config.Followers, config.MemoryLimit = s.source, &s.followers, s.config.MemoryLimit

@@ -202,6 +202,7 @@ func (n *Node) openService() error {
 		Node: n, Leader: n.leader, Fleet: n.fleet, ClusterID: n.credentials.ClusterID(), Site: site,
 	}, follower.SourceConfig{
 		Name: n.self.Name, GetAuthorities: n.credentials.GetAuthorities, RequestCheckpoint: n.requestCheckpoint,
+		CheckReady: n.checkSourceReady,
 	})
 	if n.voter != nil {
 		n.voter.memory.Store(n.service.Budget.Limit)
