@@ -253,6 +253,15 @@ func TestContradictedReplicaRefusesReadsWhileNoLeaderAnswers(t *testing.T) {
 			arguments := []string{"get", "key", "--endpoints", diverged[0].HTTP, "--retry-timeout", "1s"}
 			cluster.RequireExit(7, "contradicts", arguments...)
 			cluster.RequireExit(7, "contradicts", append(arguments, "--min-index", index)...)
+			follower := cluster.NewFollower("follower", cluster.AdminToken, diverged[0].HTTP)
+			testutil.RequireNoError(t, follower.Start())
+			testcluster.WaitUntil(t, "the follower is refused, or follows the replica", func() bool {
+				log := follower.ReadLogTail()
+				return strings.Contains(log, "contradicts") || strings.Contains(log, "following an upstream")
+			})
+			if log := follower.ReadLogTail(); strings.Contains(log, "following an upstream") {
+				t.Errorf("the contradicted replica passes its log on:\n%s", log)
+			}
 			cluster.RequireSuccess("backup", "--allow-stale", "--endpoints", diverged[0].HTTP,
 				"--output", filepath.Join(t.TempDir(), "backup"))
 			for _, node := range healthy {
