@@ -52,6 +52,7 @@ Each entry says who found the bug, how it showed, its cause, its fix and its tes
 - [first-sites-decide-for-rolled-back-leader](consensus/first-sites-decide-for-rolled-back-leader.md): The first sites to return decided for a rolled-back leader
 - [previous-host-excludes-moved-voter](consensus/previous-host-excludes-moved-voter.md): The previous host of a moved voter excluded it
 - [upgrade-stops-moved-only-voter](consensus/upgrade-stops-moved-only-voter.md): The upgrade stopped an only voter that had once moved
+- [contradicted-site-feeds-its-followers](consensus/contradicted-site-feeds-its-followers.md): A contradicted site passed its diverged state to followers
 
 ## Restores and vouches
 

@@ -10,7 +10,6 @@ var reproducers = []reproducer{
 	{"cert-check-ignores-followers-with-old-authority", ""},
 	{"clean-stop-of-voters-extends-ttl", "needs a race"},
 	{"clone-of-follower-hides-hung-original", ""},
-	{"contradicted-site-feeds-its-followers", "is not known to be reliable"},
 	{"copy-of-only-voter-with-unchanged-address-forks", "needs loop devices"},
 	{"dashboard-drops-warning-of-aborted-version", "needs a browser"},
 	{"dashboard-hides-ended-rollout-from-fast-clock", "needs a browser"},

@@ -5,7 +5,6 @@ Move an entry to its area when its bug is fixed.
 
 - [authorize-refuses-everyone-after-write-to-another-list](authorize-refuses-everyone-after-write-to-another-list.md): A write to another list makes an empty deny list refuse everyone
 - [clean-stop-of-voters-extends-ttl](clean-stop-of-voters-extends-ttl.md): Stopping the voters in turn can extend every ttl
-- [contradicted-site-feeds-its-followers](contradicted-site-feeds-its-followers.md): A diverged site passes its state to followers
 - [follower-stopped-during-reload-stays-registered](follower-stopped-during-reload-stays-registered.md): A follower that stops during a reload stays registered
 - [followers-behind-own-load-balancer-never-recover](followers-behind-own-load-balancer-never-recover.md): Followers behind their own load balancer stay stale
 - [full-disk-discards-state-that-has-not-shrunk](full-disk-discards-state-that-has-not-shrunk.md): A full disk makes a replica discard its state early
