@@ -546,6 +546,10 @@ Each entry says who found the bug, how it showed, its cause, its fix and its tes
 - [lua-cache-served-before-endpoints](rendering/lua-cache-served-before-endpoints.md): New Lua workers served an old cache, or missed the current one
 - [wrapper-script-taken-for-haproxy-master](rendering/wrapper-script-taken-for-haproxy-master.md): No wait passed under a script with "haproxy" in its name
 - [empty-deny-list-refuses-everyone](rendering/empty-deny-list-refuses-everyone.md): `/v1/authorize` refused everyone for an empty list, and admitted everyone for the token's prefix
+- [lua-serves-cache-of-another-nginx-instance](rendering/lua-serves-cache-of-another-nginx-instance.md): Lua workers served the cache of another nginx
+- [template-constant-through-nginx-is-refused](rendering/template-constant-through-nginx-is-refused.md): A template's constant was refused as stored syntax
+- [template-prints-random-marker](rendering/template-prints-random-marker.md): A template printed the random marker
+- [authorize-refuses-everyone-after-write-to-another-list](rendering/authorize-refuses-everyone-after-write-to-another-list.md): A write to another list made an empty deny list refuse everyone
 - [stage-ignores-render-at-foreign-follower](rendering/stage-ignores-render-at-foreign-follower.md): A stage ignored a `render` at a follower of another site
 - [sidecar-render-cannot-see-reloads](rendering/sidecar-render-cannot-see-reloads.md): In its own PID namespace, `render` sees neither a reload of HAProxy nor the old workers of nginx (open)
 

@@ -3,7 +3,6 @@
 Each entry has the cause and an untried fix. The [known issues](../../../docs/known-issues.md) list every open bug.
 Move an entry to its area when its bug is fixed.
 
-- [authorize-refuses-everyone-after-write-to-another-list](authorize-refuses-everyone-after-write-to-another-list.md): A write to another list makes an empty deny list refuse everyone
 - [clean-stop-of-voters-extends-ttl](clean-stop-of-voters-extends-ttl.md): Stopping the voters in turn can extend every ttl
 - [follower-stopped-during-reload-stays-registered](follower-stopped-during-reload-stays-registered.md): A follower that stops during a reload stays registered
 - [followers-behind-own-load-balancer-never-recover](followers-behind-own-load-balancer-never-recover.md): Followers behind their own load balancer stay stale
@@ -12,7 +11,6 @@ Move an entry to its area when its bug is fixed.
 - [known-diverged-site-stops-cluster-at-restart](known-diverged-site-stops-cluster-at-restart.md): A diverged site stops the cluster at the next outage of the voters
 - [large-rollout-cannot-finish-after-guard-change](large-rollout-cannot-finish-after-guard-change.md): A large rollout cannot finish after its guard changes
 - [later-transaction-passes-withheld-overlapping-key](later-transaction-passes-withheld-overlapping-key.md): A later allow passes a withheld deny
-- [lua-serves-cache-of-another-nginx-instance](lua-serves-cache-of-another-nginx-instance.md): Lua workers can serve the cache of another nginx
 - [many-omitted-keys-delay-blocks](many-omitted-keys-delay-blocks.md): Thousands of omitted keys delay blocks
 - [namesake-with-new-disk-hides-hung-follower](namesake-with-new-disk-hides-hung-follower.md): A namesake can hide a hung follower
 - [override-apply-for-many-sites-slows-writes](override-apply-for-many-sites-slows-writes.md): Overrides for many single sites slow the writes of their prefix
@@ -27,8 +25,6 @@ Move an entry to its area when its bug is fixed.
 - [sidecar-render-confirms-block-that-reload-lifts](sidecar-render-confirms-block-that-reload-lifts.md): A reload of HAProxy can lift a confirmed block
 - [sidecar-render-exhausts-nginx-processes](sidecar-render-exhausts-nginx-processes.md): A sidecar renderer can reload nginx until it stops answering
 - [stalled-disk-hangs-status-and-metrics](stalled-disk-hangs-status-and-metrics.md): A stalled disk hangs the status and the metrics
-- [template-constant-through-nginx-is-refused](template-constant-through-nginx-is-refused.md): Some templates no longer give the same file
-- [template-prints-random-marker](template-prints-random-marker.md): Some templates no longer give the same file
 - [upgraded-follower-refuses-render-with-site-token](upgraded-follower-refuses-render-with-site-token.md): An upgraded follower refuses a renderer with a site's token
 - [upgraded-render-stops-beside-served-default-key](upgraded-render-stops-beside-served-default-key.md): An upgraded renderer stops beside the key default
 - [upgraded-scoped-follower-refuses-write-outside-scope](upgraded-scoped-follower-refuses-write-outside-scope.md): An upgraded scoped follower refuses a write outside its scope

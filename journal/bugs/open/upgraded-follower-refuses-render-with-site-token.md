@@ -1,6 +1,6 @@
 # An upgraded follower refuses a renderer with a site's token
 
-**Found by** an independent tester (a model). **Not fixed yet.**
+**Found by** an independent tester (a model). **Partly fixed:** the follower accepts the reports of an existing registration, so waits pass. A `render` of a new file still exits.
 
 A regression from 40c47cac; CHANGELOG.md names the refusal, but not this effect.
 - Steps: a follower of 40c47cac (join token of site B, upstream a voter), and a registered `render` at it whose token has `--site A`. `--wait` passes. Upgrade only the follower.
