@@ -205,6 +205,7 @@ entries cite, and `reports/` the full output of their runs.
 - [release-3-fault-check](release-3-fault-check.md): The same before the third release, with upgrades, real power loss and a fault in promotions
 - [release-3-second-fault-check](release-3-second-fault-check.md): The same after the last fixes, with scenarios for member changes, catalogs and pausing leaves
 - [record-check](record-check.md): The clients' record against each promise, with followers, rollouts and large publications
+- [testing-of-fixes-since-40c47cac](testing-of-fixes-since-40c47cac.md): What testers found in the fixes since 40c47cac, the weaker tests, and the untried leads
 - [promise-check](promise-check.md): Checking the promises after the second release's rewrite
 - [impossible-cases](impossible-cases.md): Faults that no implementation can mask
 - [site-state-checker](site-state-checker.md): Checking that an index and a site name one state

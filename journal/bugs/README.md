@@ -1,6 +1,6 @@
 # Bugs
 
-Each entry says who found the bug, how it showed, its cause, its fix and its test.
+Each entry says who found the bug, how it showed, its cause, its fix and its test. The causes of [open bugs](open/README.md) are listed apart.
 
 ## Consensus and voters
 
