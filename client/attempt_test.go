@@ -66,7 +66,7 @@ func TestAttemptLastsWhileItsResponseArrives(t *testing.T) {
 		virtualtime.RunTest(t, func(t *testing.T) {
 			c, err := New(Config{Endpoints: []string{"http://127.0.0.1:1"}})
 			testutil.RequireNoError(t, err)
-			c.transport.RegisterProtocol("http", link)
+			c.transport.GetCurrent().RegisterProtocol("http", link)
 			result, err := c.Get(t.Context(), "a")
 			if link.stalls && CodeOf(err) != Unreachable || !link.stalls && len(result.Item.Value) != size {
 				t.Errorf("link %+v: got %d bytes and error %v", link, len(result.Item.Value), err)
@@ -80,7 +80,7 @@ func TestAttemptLastsWhileItsRequestLeaves(t *testing.T) {
 		virtualtime.RunTest(t, func(t *testing.T) {
 			c, err := New(Config{Endpoints: []string{"http://127.0.0.1:1"}})
 			testutil.RequireNoError(t, err)
-			c.transport.RegisterProtocol("http", link)
+			c.transport.GetCurrent().RegisterProtocol("http", link)
 			_, err = c.HoldDeadline().Put(t.Context(), "a", make([]byte, 200*uploadBytesPerSecond))
 			testutil.RequireNoError(t, err)
 		})

@@ -17,6 +17,7 @@ import (
 	"sync/atomic"
 	"time"
 
+	"github.com/hulvane/epilog/internal/base/tlstransport"
 	"github.com/hulvane/epilog/internal/service/apitypes"
 )
 
@@ -44,6 +45,9 @@ type Config struct {
 	GetToken func() string
 	// TLS overrides the default TLS configuration, such as the trusted roots.
 	TLS *tls.Config
+	// GetTLS, if set, replaces TLS. It is called for each request, so that the trusted roots can be rotated. Once it
+	// returns another pointer, requests use new connections.
+	GetTLS func() *tls.Config
 	// RetryTimeout bounds the retries of one call, from its first failure. Every
 	// endpoint is tried at least once. The default is 30 s, the maximum 5 min.
 	RetryTimeout time.Duration
@@ -69,7 +73,7 @@ type Client struct {
 	probeTimeout time.Duration
 	resendWindow time.Duration
 	hasExactKeys bool
-	transport    *http.Transport
+	transport    *tlstransport.Transport
 	// preferred is the position in endpoints at which calls start.
 	preferred atomic.Int64
 	// preferredForLeader replaces it for calls that need the leader. It is -1 until one of those has timed out.
@@ -99,7 +103,7 @@ func New(config Config) (*Client, error) {
 		probeTimeout: cmp.Or(config.ProbeTimeout, defaultProbeTimeout),
 		resendWindow: defaultResendWindow,
 		hasExactKeys: config.ExactKeys,
-		transport: &http.Transport{
+		transport: tlstransport.New(&http.Transport{
 			Proxy:               http.ProxyFromEnvironment,
 			TLSClientConfig:     config.TLS,
 			MaxIdleConnsPerHost: maxIdleConnections,
@@ -107,11 +111,11 @@ func New(config Config) (*Client, error) {
 			DisableCompression:  true,
 			DialContext:         (&net.Dialer{Timeout: baseAttemptTimeout}).DialContext,
 			TLSHandshakeTimeout: baseAttemptTimeout,
-		},
+		}, config.GetTLS),
 	}
 	c.preferredForLeader.Store(-1)
 	for _, endpoint := range config.Endpoints {
-		base, err := apitypes.ParseEndpoint(endpoint, config.TLS != nil)
+		base, err := apitypes.ParseEndpoint(endpoint, config.TLS != nil || config.GetTLS != nil)
 		if err != nil {
 			return nil, err
 		}

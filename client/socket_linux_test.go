@@ -58,7 +58,7 @@ func TestAttemptLastsWhileItsSocketDeliversSegments(t *testing.T) {
 		virtualtime.RunTest(t, func(t *testing.T) {
 			c, err := New(Config{Endpoints: []string{listener.Addr().String()}})
 			testutil.RequireNoError(t, err)
-			c.transport.RegisterProtocol("http", bufferedLink{sender, receiver, stalls})
+			c.transport.GetCurrent().RegisterProtocol("http", bufferedLink{sender, receiver, stalls})
 			if _, err := c.HoldDeadline().Put(t.Context(), "a", []byte("1")); CodeOf(err) != expected {
 				t.Errorf("stalls = %t: error = %v, expected the code %q", stalls, err, expected)
 			}

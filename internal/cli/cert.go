@@ -1,6 +1,7 @@
 package cli
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"slices"
@@ -105,7 +106,7 @@ type certCheckCommand struct {
 }
 
 func (*certCheckCommand) Help() string {
-	return `Run it after distributing renewed files, and between the stages of a rotation. It lists the nodes that are unreachable or have other certificates, and then exits with code 9, unless they are in maintenance.
+	return `Run it after distributing renewed files, and between the stages of a rotation. It lists the nodes that are unreachable or have other certificates, also at a follower with --cluster-ca, and then exits with code 9, unless they are in maintenance.
 
 Example:
 
@@ -117,10 +118,17 @@ func (c *certCheckCommand) Run(ctx context.Context, streams *console, connection
 	if err != nil {
 		return err
 	}
-	// A site of followers has no certificate.
-	nodes := slices.DeleteFunc(fleet.Sites, func(site client.SiteStatus) bool { return isFollowerSite(&site) })
+	if err := addCurrentFollowers(ctx, connection, fleet.Sites); err != nil {
+		return err
+	}
+	nodes := slices.DeleteFunc(fleet.Sites, func(site client.SiteStatus) bool {
+		return isFollowerSite(&site) && site.FollowerCount == 0 && site.FollowerProblem == ""
+	})
 	check := c.checkSites(nodes, func(site *client.SiteStatus) bool {
-		site.Reason = bundle.ExplainOutdatedCredentials(site, c.Dir)
+		site.Reason = bundle.ExplainOutdatedAuthorities(site, c.Dir)
+		if !isFollowerSite(site) { // That has no certificate.
+			site.Reason = cmp.Or(bundle.ExplainOutdatedCredentials(site, c.Dir), site.Reason)
+		}
 		return site.Reason == ""
 	})
 	outdated, checkErr := check.listUnpassed(), check.buildError("not confirmed by")

@@ -7,6 +7,7 @@ import (
 	"github.com/hulvane/epilog/client"
 	"github.com/hulvane/epilog/internal/base/plural"
 	"github.com/hulvane/epilog/internal/cli/bundle"
+	"github.com/hulvane/epilog/internal/cli/terminal"
 )
 
 // tlsFlags is embedded by each command that writes bundles.
@@ -67,5 +68,5 @@ func (c *certTLSCommand) Run(streams *console) error {
 	}
 	return c.printResult(streams, map[string]any{"directories": directories},
 		"Issued %s. Copy tls.crt and tls.key to each host, and the first time a bundle's epilog.yaml too:\n  %s",
-		plural.FormatCount(len(directories), "certificate"), strings.Join(directories, "\n  "))
+		plural.FormatCount(len(directories), "certificate"), terminal.Lines(strings.Join(directories, "\n  ")))
 }

@@ -11,6 +11,7 @@ import (
 
 	"github.com/alecthomas/kong"
 	"github.com/hulvane/epilog/client"
+	"github.com/hulvane/epilog/internal/cli/terminal"
 	"github.com/willabides/kongplete"
 )
 
@@ -97,7 +98,7 @@ func runArguments(ctx context.Context, arguments []string, streams *console) (ex
 	}
 	defer queueDaemonLog(parsed.Selected().Target.Addr().Interface(), streams)()
 	if err := runCommand(ctx, parsed, streams); err != nil {
-		streams.printNotice("epilog: %v%s", err, suggestRemedy(err))
+		streams.printNotice("epilog: %v%s", err, terminal.Lines(suggestRemedy(err)))
 		return chooseExitCode(err), err
 	}
 	return 0, nil

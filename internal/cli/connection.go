@@ -91,7 +91,7 @@ func (f *clientFlags) readCredentials(config *client.Config) (err error) {
 			return err
 		}
 	}
-	config.TLS, err = bundle.LoadClientTLS(f.TLSCA)
+	config.GetTLS, err = bundle.FollowClientTLS(f.TLSCA)
 	return err
 }
 

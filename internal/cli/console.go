@@ -26,11 +26,11 @@ type console struct {
 }
 
 func (c *console) printNotice(format string, arguments ...any) {
-	fmt.Fprintln(c.stderr, terminal.EscapeLines(fmt.Sprintf(format, arguments...)))
+	fmt.Fprintln(c.stderr, terminal.Sprintf(format, arguments...))
 }
 
 func (c *console) printLine(format string, arguments ...any) error {
-	_, err := fmt.Fprintln(c.stdout, terminal.EscapeLines(fmt.Sprintf(format, arguments...)))
+	_, err := fmt.Fprintln(c.stdout, terminal.Sprintf(format, arguments...))
 	return err
 }
 

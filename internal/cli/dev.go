@@ -3,7 +3,6 @@ package cli
 import (
 	"context"
 	"errors"
-	"fmt"
 	"os"
 	"os/exec"
 	"path/filepath"
@@ -129,9 +128,9 @@ func printDevCluster(streams *console, cluster *devcluster.Description) error {
 			return []any{node.Name, node.PID, node.HTTP, node.RESP, node.Etcd}
 		})
 	first, last := cluster.Nodes[0], cluster.Nodes[len(cluster.Nodes)-1]
-	pathCommand := ""
+	var pathCommand terminal.Lines
 	if found, _ := exec.LookPath("epilog"); found != first.Command[0] {
-		pathCommand = fmt.Sprintf("\n  export PATH=%s:$PATH", quoteForShell(filepath.Dir(first.Command[0])))
+		pathCommand = terminal.Lines("\n  export PATH=" + quoteForShell(filepath.Dir(first.Command[0])) + ":$PATH")
 	}
 	return errors.Join(err, streams.printLine(`
 The cluster is ready. In another terminal, try:

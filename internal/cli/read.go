@@ -57,7 +57,7 @@ func (c *getCommand) Run(ctx context.Context, streams *console, connection *clie
 	case c.JSON:
 		return printGetResult(streams.stdout, &result)
 	case terminal.IsTerminal(streams.stdout):
-		return streams.printLine("%s", strings.TrimSuffix(string(result.Item.Value), "\n"))
+		return streams.printLine("%s", terminal.Lines(strings.TrimSuffix(string(result.Item.Value), "\n")))
 	}
 	_, err = streams.stdout.Write(result.Item.Value)
 	return err

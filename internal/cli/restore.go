@@ -11,6 +11,7 @@ import (
 
 	"github.com/hulvane/epilog/internal/base/fsutil"
 	"github.com/hulvane/epilog/internal/cli/restore"
+	"github.com/hulvane/epilog/internal/cli/terminal"
 )
 
 // The bounds on a secret that an operator supplies. The lower one is 128 bits in
@@ -106,7 +107,7 @@ Every node that trusts these voters' certificates will replace its data. For a d
 Stop every voter. Copy both files to each voter above, and run there:
   epilog restore %s --plan %s --config NAME/epilog.yaml --data-dir /var/lib/epilog`,
 		plan.ID, describeBackup(plan.Backup), plan.FirstIndex, strings.Join(voters, ", "), strings.Join(tokens, ", "),
-		describeRevocations(plan), c.Path, c.Output)
+		terminal.Lines(describeRevocations(plan)), c.Path, c.Output)
 }
 
 func (c *restorePlanCommand) readOptions(ctx context.Context, streams *console) (options restore.Options, err error) {

@@ -12,6 +12,7 @@ import (
 	"github.com/hulvane/epilog/client"
 	"github.com/hulvane/epilog/internal/base/plural"
 	"github.com/hulvane/epilog/internal/cli/stages"
+	"github.com/hulvane/epilog/internal/cli/terminal"
 	"github.com/hulvane/epilog/internal/model/system"
 )
 
@@ -184,7 +185,7 @@ func (c *rolloutStatusCommand) Run(ctx context.Context, streams *console, connec
 	for _, rollout := range slices.Concat(list.Items, list.Ended) {
 		paragraphs = append(paragraphs, describeRollout(&rollout))
 	}
-	return c.printResult(streams, list, "%s", strings.Join(paragraphs, "\n\n"))
+	return c.printResult(streams, list, "%s", terminal.Lines(strings.Join(paragraphs, "\n\n")))
 }
 
 // describeReach names the sites that have an active rollout.
@@ -228,6 +229,9 @@ func describeRollout(rollout *client.Rollout) string {
 	if evidence := rollout.Evidence; evidence != nil && len(evidence.Sites) < len(rollout.Sites) {
 		lines = append(lines, fmt.Sprintf("  served whole at %d of its %s: %s", len(evidence.Sites),
 			plural.FormatCount(len(rollout.Sites), "site"), stages.ExplainUnserved(rollout, rollout.Sites)))
+	}
+	for i := range lines {
+		lines[i] = terminal.Escape(lines[i])
 	}
 	end := rollout.End
 	if end == nil {

@@ -105,7 +105,7 @@ func isHealthy(site *client.SiteStatus) bool {
 func (c *statusCommand) printFleet(streams *console, fleet client.FleetStatus, rollouts []client.Rollout) error {
 	summary := summarizeFleet(&fleet)
 	for i := range rollouts {
-		summary += "\nIn progress: " + summarizeRollout(&rollouts[i])
+		summary += terminal.Sprintf("\nIn progress: %s", summarizeRollout(&rollouts[i]))
 	}
 	var tableErr, staleErr error
 	if c.Stale {
@@ -137,7 +137,7 @@ func (c *statusCommand) printFleet(streams *console, fleet client.FleetStatus, r
 		client.FleetStatus
 		Rollouts []client.Rollout `json:"rollouts,omitempty"`
 	}{fleet, rollouts}
-	return errors.Join(tableErr, staleErr, c.printResult(streams, record, "%s", summary))
+	return errors.Join(tableErr, staleErr, c.printResult(streams, record, "%s", terminal.Lines(summary)))
 }
 
 // summarizeFleet returns the lines below the table.

@@ -2,7 +2,9 @@ package cli
 
 import (
 	"cmp"
+	"context"
 	"fmt"
+	"maps"
 	"slices"
 	"strings"
 	"time"
@@ -103,6 +105,29 @@ func areFollowersHealthy(entry *client.SiteStatus) bool {
 	return entry.FollowerProblem == "" && !slices.ContainsFunc(entry.Followers, func(follower client.SiteStatus) bool {
 		return follower.State != client.SiteExpired && !follower.IsHealthy()
 	})
+}
+
+// addCurrentFollowers completes the followers of entries. A status lists all of them only for sites that it names.
+func addCurrentFollowers(ctx context.Context, connection *client.Client, entries []client.SiteStatus) error {
+	const maxNamedSiteCount = 100
+	indexes := map[string]int{}
+	for i := range entries {
+		if entries[i].CurrentFollowerCount > 0 {
+			indexes[entries[i].Name] = i
+		}
+	}
+	for names := range slices.Chunk(slices.Sorted(maps.Keys(indexes)), maxNamedSiteCount) {
+		fleet, err := connection.GetFleetStatus(ctx, client.WithSites(client.SiteSelector{Sites: names}))
+		if err != nil {
+			return err
+		}
+		for _, entry := range fleet.Sites {
+			if index, found := indexes[entry.Name]; found {
+				entries[index] = entry
+			}
+		}
+	}
+	return nil
 }
 
 // listServers returns each of entries, followed by the followers that it lists, as SITE/NAME.

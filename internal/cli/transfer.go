@@ -109,7 +109,9 @@ func (c *exportCommand) Run(ctx context.Context, streams *console, connection *c
 func (c *exportCommand) exportKeys(
 	ctx context.Context, streams *console, connection *client.Client, output io.Writer,
 ) (ruleset.Transfer, error) {
-	if !terminal.IsTerminal(output) {
+	if terminal.IsTerminal(output) {
+		output = terminal.JSONWriter{Output: output}
+	} else {
 		progress := terminal.StartByteProgress(streams.stderr, "exporting", 0)
 		defer progress.Stop()
 		output = io.MultiWriter(output, progress)

@@ -2,6 +2,7 @@ package node
 
 import (
 	"context"
+	"math"
 	"time"
 
 	"github.com/hulvane/epilog/internal/base/syncutil"
@@ -10,8 +11,8 @@ import (
 )
 
 // A node with a full disk or memory, or one that has panicked on a block, can continue only from a checkpoint beyond
-// its head, and a damaged one needs any. With few writes the leader would mark none for a whole log-retention, so
-// the node asks for one.
+// its head, and a damaged one needs any. One that has dropped an authority needs one that the present authority
+// signs. With few writes the leader would mark none for a whole log-retention, so the node asks for one.
 
 const (
 	checkpointRequestInterval = 2 * time.Second
@@ -20,18 +21,24 @@ const (
 )
 
 func (n *Node) requestCheckpointIfNeeded(context.Context) error {
-	if n.applier.NeedsLaterSnapshot() {
+	switch {
+	case n.applier.NeedsLaterSnapshot():
 		n.requestCheckpoint(n.store.Head().Sequence)
-	} else if n.store.NeedsSnapshot() {
+	case n.store.NeedsSnapshot():
 		n.requestCheckpoint(0)
+	case n.catchup.Progress().NeedsNewCheckpoint:
+		n.requestCheckpoint(math.MaxUint64)
 	}
 	return nil
 }
 
-// requestCheckpoint asks for a checkpoint beyond sequence.
+// requestCheckpoint asks for a checkpoint beyond sequence. It asks every voter, because the store of a node that
+// cannot continue may name an earlier leader, or none.
 func (n *Node) requestCheckpoint(sequence uint64) {
-	if address := n.peerRegistry.GetConsensusAddress(n.peerRegistry.GetLeader().Address); address.IsValid() {
-		n.endpoint.SendDatagrams(address, transport.ChannelCheckpoint, wire.AppendUvarints(nil, sequence))
+	for _, voter := range n.peerRegistry.ListVoters() {
+		if address := n.peerRegistry.GetConsensusAddress(voter.Address); address.IsValid() {
+			n.endpoint.SendDatagrams(address, transport.ChannelCheckpoint, wire.AppendUvarints(nil, sequence))
+		}
 	}
 }
 

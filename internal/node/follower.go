@@ -40,6 +40,8 @@ type FollowerConfig struct {
 	GetToken func() string
 	// TLS, if set, replaces the default configuration for the upstreams, such as the trusted roots.
 	TLS *tls.Config
+	// GetTLS, if set, replaces TLS for each request.
+	GetTLS func() *tls.Config
 	// AuthorityFile, if set, is a copy of the cluster's ca.pem. Otherwise each upstream names the authorities.
 	AuthorityFile string
 }
@@ -108,6 +110,7 @@ func (f *Follower) openParts(config *FollowerConfig) error {
 	f.runner = follower.NewRunner(follower.Config{
 		CompletePoll: f.registration.completePoll, OnPollResponse: f.registration.handlePollResponse,
 		Name: f.name, Upstreams: upstreams, TLS: config.TLS, GetToken: config.GetToken, Receiver: f.receiver,
+		GetTLS:       config.GetTLS,
 		GetClusterID: f.trust.getClusterID, AcceptHello: f.acceptHello, Logger: f.config.Logger,
 		OnContradiction: func() { syncutil.Notify(f.contradicted) },
 	})
@@ -145,7 +148,7 @@ func (c *FollowerConfig) parseUpstreams() (upstreams []*url.URL, err error) {
 		return nil, errors.New("a follower needs at least one upstream")
 	}
 	for _, upstream := range c.Upstreams {
-		base, err := apitypes.ParseEndpoint(upstream, c.TLS != nil)
+		base, err := apitypes.ParseEndpoint(upstream, c.TLS != nil || c.GetTLS != nil)
 		if err != nil {
 			return nil, fmt.Errorf("upstream: %w", err)
 		}

@@ -27,6 +27,7 @@ func (f *Follower) Status() apitypes.Status {
 	upstream := &stats.Upstream
 	status.Name, status.KnownCommitIndex = f.name, max(status.AppliedIndex, upstream.KnownHead.Index)
 	status.SnapshotsInstalled, status.Site = f.receiver.CountSnapshots(), f.getServedSite()
+	status.CredentialsFingerprint = f.trust.getFingerprint()
 	if scope := f.store.GetScope(); scope != nil {
 		status.Prefixes = scope.GetPrefixes()
 	}

@@ -76,6 +76,14 @@ func (t *followerTrust) reloadAuthorityFile(context.Context) error {
 	return t.acceptAuthorities(nil)
 }
 
+// getFingerprint identifies the loaded content of authorityFile. It is empty without one.
+func (t *followerTrust) getFingerprint() string {
+	if t.authorityFile == "" {
+		return ""
+	}
+	return t.authorities.Load().GetFingerprint()
+}
+
 // VerifyBlock implements block.Verifier.
 func (t *followerTrust) VerifyBlock(signed *block.Block) error {
 	authorities := t.authorities.Load()

@@ -230,6 +230,7 @@ Each entry says who found the bug, how it showed, its cause, its fix and its tes
 - [snapshot-that-does-not-fit-is-not-reported](catch-up/snapshot-that-does-not-fit-is-not-reported.md): A site on which no snapshot fitted reported no disk problem
 - [source-offers-damaged-block](catch-up/source-offers-damaged-block.md): One damaged block at its only source kept a site from catching up
 - [third-slow-snapshot-download-restarts](catch-up/third-slow-snapshot-download-restarts.md): Beside two slow snapshot downloads, a third started again (open)
+- [site-with-final-authority-stalls](catch-up/site-with-final-authority-stalls.md): An empty site stalled in the last stage of a rotation
 
 ## Storage
 
@@ -613,6 +614,12 @@ Each entry says who found the bug, how it showed, its cause, its fix and its tes
 - [second-upgrade-skips-site-check](operations/second-upgrade-skips-site-check.md): After going back, a second upgrade skipped the check of the sites
 - [revoked-token-downloads-over-redis-and-etcd](operations/revoked-token-downloads-over-redis-and-etcd.md): A revoked token kept downloading a Redis or etcd response
 - [running-site-adopts-credentials-of-another-cluster](operations/running-site-adopts-credentials-of-another-cluster.md): A running node accepted the certificates of another cluster
+- [owner-displaces-administration-audit](operations/owner-displaces-administration-audit.md): An owner's token displaced the administration's audit
+- [audit-of-prefix-omits-join-token](operations/audit-of-prefix-omits-join-token.md): The audit of a prefix omitted a join token for every key
+- [commands-print-stored-control-characters](operations/commands-print-stored-control-characters.md): Three commands printed stored control characters
+- [tls-bundle-refuses-local-readers](operations/tls-bundle-refuses-local-readers.md): A TLS bundle refused anonymous reads on loopback
+- [commands-read-tls-authority-once](operations/commands-read-tls-authority-once.md): A running command kept the first content of --tls-ca
+- [cert-check-ignores-followers](operations/cert-check-ignores-followers.md): The check of a rotation ignored followers
 
 ## Tests
 

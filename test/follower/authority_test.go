@@ -1,6 +1,7 @@
 package follower_test
 
 import (
+	"errors"
 	"os"
 	"path/filepath"
 	"strings"
@@ -32,4 +33,29 @@ func TestRunningFollowerStopsTrustingARemovedAuthority(t *testing.T) {
 	if applied >= latest {
 		t.Errorf("the follower has applied index %d, expected it to refuse index %d", applied, latest)
 	}
+}
+
+func TestCertCheckCoversTheAuthoritiesOfFollowers(t *testing.T) {
+	t.Parallel()
+	cluster := testcluster.Start(t, 1, 0)
+	deployment, pinnedFile := devcluster.BuildDeploymentPath(cluster.Directory), filepath.Join(t.TempDir(), "ca.pem")
+	copyAuthorities := func() {
+		content, err := os.ReadFile(filepath.Join(deployment, "ca.pem"))
+		testutil.RequireNoError(t, errors.Join(err, os.WriteFile(pinnedFile, content, 0o600)))
+	}
+	waitForCheck := func(expected string) {
+		testcluster.WaitUntil(t, "cert check prints "+expected, func() bool {
+			result := cluster.RunCommand("cert", "check", "--dir", deployment)
+			return strings.Contains(result.Stdout, expected) && (result.ExitCode == 0) == (expected == "every node")
+		})
+	}
+	copyAuthorities()
+	pinned := cluster.NewFollower("pinned", cluster.AdminToken, cluster.Nodes[0].HTTP)
+	pinned.Command = append(pinned.Command, "--cluster-ca", pinnedFile)
+	testcluster.StartNodes(t, pinned, cluster.NewFollower("unpinned", cluster.AdminToken, cluster.Nodes[0].HTTP))
+	waitForCheck("every node")
+	cluster.RequireSuccess("cert", "rotate-ca", "prepare", "--dir", deployment)
+	waitForCheck("the cluster-ca of pinned is")
+	copyAuthorities()
+	waitForCheck("every node")
 }

@@ -2,6 +2,7 @@ package operations
 
 import (
 	"bufio"
+	"crypto/tls"
 	"encoding/base64"
 	"fmt"
 	"io"
@@ -15,6 +16,7 @@ import (
 	"time"
 
 	"github.com/hulvane/epilog/internal/base/testutil"
+	"github.com/hulvane/epilog/internal/cli/bundle"
 	"github.com/hulvane/epilog/internal/cli/devcluster"
 	"github.com/hulvane/epilog/test/testcluster"
 )
@@ -154,5 +156,55 @@ func TestEmptyNodeReportsItsStatusToAToken(t *testing.T) {
 	})
 	for _, path := range []string{"/v1/status", "/metrics"} {
 		requirePage(t, replica.HTTP, path, cluster.AdminToken, http.StatusOK)
+	}
+}
+
+func TestWildcardListenersAdmitLocalReaders(t *testing.T) {
+	t.Parallel()
+	cluster := testcluster.Start(t, 1, 0)
+	node, deployment := cluster.Nodes[0], devcluster.BuildDeploymentPath(cluster.Directory)
+	cluster.RequireCommit("put", "routes/key", "pool-a")
+	cluster.RequireSuccess("cert", "tls", node.Name, "--host", "127.0.0.1", "--dir", deployment)
+	files := bundle.BuildPath(deployment, node.Name)
+	getTLS, err := bundle.FollowClientTLS(filepath.Join(deployment, bundle.TLSAuthorityFile))
+	testutil.RequireNoError(t, err)
+	node.Stop()
+	for _, flag := range []string{"--http", "--resp", "--etcd"} {
+		address := &node.Command[slices.Index(node.Command, flag)+1]
+		*address = strings.Replace(*address, "127.0.0.1", "0.0.0.0", 1)
+	}
+	node.Command = append(node.Command,
+		"--tls-cert", filepath.Join(files, "tls.crt"), "--tls-key", filepath.Join(files, "tls.key"))
+	testutil.RequireNoError(t, node.Start())
+
+	rangeBody := fmt.Sprintf(`{"key": %q}`, base64.StdEncoding.EncodeToString([]byte("routes/key")))
+	const headers = " HTTP/1.1\r\nHost: localhost\r\nConnection: close\r\n"
+	for address, request := range map[string]string{
+		node.HTTP: "GET /v1/kv/routes/key" + headers + "\r\n",
+		node.RESP: "GET routes/key\r\nQUIT\r\n",
+		node.Etcd: fmt.Sprintf("POST /v3/kv/range%sContent-Length: %d\r\n\r\n%s", headers, len(rangeBody), rangeBody),
+	} {
+		readsValue := func(target string) bool {
+			config := getTLS().Clone()
+			config.ServerName = "127.0.0.1"
+			connection, err := tls.Dial("tcp", target, config)
+			if err != nil {
+				return false
+			}
+			defer connection.Close()
+			_ = connection.SetDeadline(time.Now().Add(testcluster.Timeout))
+			_, _ = io.WriteString(connection, request) // A failure leaves the reply empty.
+			reply, _ := io.ReadAll(connection)
+			return strings.Contains(string(reply), "pool-a") || strings.Contains(string(reply), "cG9vbC1h")
+		}
+		testcluster.WaitUntil(t, address+" answers without a token", func() bool { return readsValue(address) })
+		ownAddresses, err := net.InterfaceAddrs()
+		testutil.RequireNoError(t, err)
+		_, port, _ := net.SplitHostPort(address)
+		for _, own := range ownAddresses {
+			if ip := own.(*net.IPNet).IP; ip.IsGlobalUnicast() && readsValue(net.JoinHostPort(ip.String(), port)) {
+				t.Errorf("port %s answers without a token at %v", port, ip)
+			}
+		}
 	}
 }

@@ -109,7 +109,8 @@ func (c *call) identifyCaller() (*service.Caller, error) {
 	switch {
 	case secret != "":
 		return c.service.Authenticate(c.ctx, strings.TrimPrefix(secret, "Bearer "))
-	case c.server.config.IsLoopback:
+	case c.server.config.IsLoopback,
+		c.server.config.IsWildcard && apitypes.IsLoopbackHost(c.stream.getConnection().LocalAddr().String()):
 		return c.service.GetLoopbackCaller(), nil
 	default:
 		return nil, rpctypes.ErrGRPCUserEmpty

@@ -52,6 +52,8 @@ type Config struct {
 	Mode Mode
 	// IsLoopback lets clients read the prefixes of anonymous-read without a token.
 	IsLoopback bool
+	// IsWildcard says that the listener has every address. A connection to loopback then counts as IsLoopback.
+	IsWildcard bool
 	// TLS is nil for plain text.
 	TLS    *tls.Config
 	Logger *slog.Logger

@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"context"
 	"maps"
+	"net"
 	"net/http"
 	"slices"
 	"strings"
@@ -27,6 +28,8 @@ type Config struct {
 	// IsLoopback says that only local processes can connect. They may then read the
 	// node's status and the prefixes of anonymous-read without a token.
 	IsLoopback bool
+	// IsWildcard says that the listener has every address. A connection to loopback then counts as IsLoopback.
+	IsWildcard bool
 	Mounts     []Mount
 	// NewLatencyRecorder, if set, is called once for each endpoint, such as
 	// "GET /v1/kv/*". Its result receives the duration of each request.
@@ -89,6 +92,7 @@ type route struct {
 type Handler struct {
 	service         *service.Service
 	isLoopback      bool
+	isWildcard      bool
 	routes          []route
 	quickRoutes     []*route
 	observeWatch    func(context.Context)
@@ -102,7 +106,8 @@ type Handler struct {
 // New returns a Handler.
 func New(config Config) *Handler {
 	h := &Handler{
-		service: config.Service, isLoopback: config.IsLoopback, routes: buildRoutes(),
+		service: config.Service, isLoopback: config.IsLoopback, isWildcard: config.IsWildcard,
+		routes:      buildRoutes(),
 		errorCounts: map[errcode.Code]*atomic.Uint64{}, observeWatch: config.ObserveWatch,
 		observeFollower: config.ObserveFollower, refusals: newRefusalPacer(),
 	}
@@ -354,7 +359,7 @@ func (h *Handler) authorize(x *exchange) (err error) {
 	x.caller, err = h.authenticate(x)
 	if x.access == AccessStatus && errcode.Of(err) == errcode.NotReady {
 		// A node that is catching up cannot check the token itself.
-		if !h.isLoopback {
+		if !h.isLocalClient(x.request) {
 			secret, _ := parseBearerToken(x.request)
 			return h.service.CheckTokenAtVoters(x.request.Context(), secret)
 		}
@@ -386,7 +391,7 @@ func (h *Handler) authorize(x *exchange) (err error) {
 
 func (h *Handler) authenticate(x *exchange) (*service.Caller, error) {
 	request := x.request
-	if len(request.Header["Authorization"]) == 0 && h.isLoopback {
+	if len(request.Header["Authorization"]) == 0 && h.isLocalClient(request) {
 		return h.admitWithoutToken(request)
 	}
 	if secret, found := parseBearerToken(request); found && x.access == AccessFollower {
@@ -397,6 +402,14 @@ func (h *Handler) authenticate(x *exchange) (*service.Caller, error) {
 		return h.service.Authenticate(request.Context(), secret)
 	}
 	return nil, errcode.New(errcode.Unauthenticated, `this request needs the header "Authorization: Bearer TOKEN"`)
+}
+
+func (h *Handler) isLocalClient(request *http.Request) bool {
+	if !h.isWildcard {
+		return h.isLoopback
+	}
+	address, found := request.Context().Value(http.LocalAddrContextKey).(net.Addr)
+	return found && apitypes.IsLoopbackHost(address.String())
 }
 
 func parseBearerToken(request *http.Request) (secret string, found bool) {

@@ -13,6 +13,7 @@ import (
 	"github.com/hulvane/epilog/internal/base/handover"
 	"github.com/hulvane/epilog/internal/base/timeslice"
 	"github.com/hulvane/epilog/internal/model/errcode"
+	"github.com/hulvane/epilog/internal/service/apitypes"
 )
 
 const (
@@ -54,6 +55,9 @@ type connection struct {
 
 func (s *Server) serveSocket(accepted net.Conn) {
 	c := &connection{session: s.newSession(), socket: accepted, input: s.newBuffer()}
+	if s.config.IsWildcard && apitypes.IsLoopbackHost(accepted.LocalAddr().String()) {
+		c.caller = s.service.GetLoopbackCaller()
+	}
 	if s.config.TLS != nil {
 		c.socket = tls.Server(accepted, s.config.TLS)
 	}

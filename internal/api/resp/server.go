@@ -29,6 +29,8 @@ type Config struct {
 	Service *service.Service
 	// IsLoopback lets clients read the prefixes of anonymous-read without a token.
 	IsLoopback bool
+	// IsWildcard says that the listener has every address. A connection to loopback then counts as IsLoopback.
+	IsWildcard bool
 	// IsUnixSocket lets them read every key: the socket's file mode protects it.
 	IsUnixSocket bool
 	// TLS is nil for plain text.

@@ -5,10 +5,13 @@ import (
 	"context"
 	"fmt"
 	"maps"
+	"os"
+	"path/filepath"
 	"slices"
 	"time"
 
 	"github.com/hulvane/epilog/client"
+	"github.com/hulvane/epilog/internal/base/plural"
 	"github.com/hulvane/epilog/internal/base/syncutil"
 	"github.com/hulvane/epilog/internal/model/errcode"
 	"github.com/hulvane/epilog/internal/model/system"
@@ -219,6 +222,34 @@ func ExplainOutdatedCredentials(site *client.SiteStatus, directory string) strin
 	default:
 		return ""
 	}
+}
+
+// ExplainOutdatedAuthorities returns "" if each follower of site that has a cluster-ca has loaded the authorities of
+// the deployment in directory, and otherwise the cause. A follower that does not answer is judged by its last report.
+func ExplainOutdatedAuthorities(site *client.SiteStatus, directory string) string {
+	if len(site.Followers) == 0 {
+		return site.FollowerProblem
+	}
+	content, err := os.ReadFile(filepath.Join(directory, auth.AuthorityFile))
+	if err != nil {
+		return err.Error()
+	}
+	expected, err := auth.ParseAuthorities(content)
+	if err != nil {
+		return err.Error()
+	}
+	var outdated []string
+	for _, follower := range site.Followers {
+		if follower.State != client.SiteExpired && (follower.Report == nil ||
+			!slices.Contains([]string{"", expected.GetFingerprint()}, follower.Report.CredentialsFingerprint)) {
+			outdated = append(outdated, follower.Name)
+		}
+	}
+	if len(outdated) == 0 {
+		return ""
+	}
+	return fmt.Sprintf("the cluster-ca of %s is not confirmed to equal %s", plural.JoinNames(outdated),
+		auth.AuthorityFile)
 }
 
 // fetchNodes returns the cluster's voters and roster, after checking that the

@@ -1,6 +1,7 @@
 package bundle
 
 import (
+	"bytes"
 	"crypto/tls"
 	"crypto/x509"
 	"errors"
@@ -41,45 +42,56 @@ func (c *Config) BuildFollowerConfig() (config node.FollowerConfig, err error) {
 		Name: c.Name, Upstreams: c.Upstream, AuthorityFile: c.ClusterCA, Ephemeral: c.Ephemeral,
 	}
 	if config.GetToken, err = FollowTokenFile(c.TokenFile); err == nil {
-		config.TLS, err = LoadClientTLS(c.TLSCA)
+		config.GetTLS, err = FollowClientTLS(c.TLSCA)
 	}
 	return config, err
 }
 
-// LoadClientTLS returns a configuration that trusts only the authorities in the PEM file at path, or nil for "".
-func LoadClientTLS(path string) (*tls.Config, error) {
+// FollowClientTLS returns a function whose configuration trusts only the authorities in the PEM file at path, or nil
+// for "". It treats a missing or invalid file, and a pipe, as FollowTokenFile does.
+func FollowClientTLS(path string) (func() *tls.Config, error) {
 	if path == "" {
 		return nil, nil //nolint:nilnil // The system's authorities apply.
 	}
-	content, err := os.ReadFile(path)
-	if err != nil {
-		return nil, err
-	}
-	config := &tls.Config{RootCAs: x509.NewCertPool()}
-	if !config.RootCAs.AppendCertsFromPEM(content) {
-		return nil, fmt.Errorf("--tls-ca %s holds no PEM certificate", path)
-	}
-	return config, nil
+	var config *tls.Config
+	var loaded []byte
+	return followFile(path, func() (*tls.Config, error) {
+		content, err := os.ReadFile(path)
+		if err != nil || config != nil && bytes.Equal(content, loaded) {
+			return config, err
+		}
+		roots := x509.NewCertPool()
+		if !roots.AppendCertsFromPEM(content) {
+			return nil, fmt.Errorf("--tls-ca %s holds no PEM certificate", path)
+		}
+		config, loaded = &tls.Config{RootCAs: roots}, content
+		return config, nil
+	})
 }
 
 // FollowTokenFile returns a function that reads the token at path. While the file
 // is missing or empty, as during a rotation, it returns the last token. A pipe is
 // read only once.
 func FollowTokenFile(path string) (func() string, error) {
-	token, err := ReadTokenFile(path)
+	return followFile(path, func() (string, error) { return ReadTokenFile(path) })
+}
+
+// followFile returns a function that gives the last successful result of read, which it calls one at a time.
+func followFile[T any](path string, read func() (T, error)) (func() T, error) {
+	value, err := read()
 	if err != nil {
 		return nil, err
 	}
 	var mutex sync.Mutex
-	return func() string {
+	return func() T {
 		mutex.Lock()
 		defer mutex.Unlock()
 		if status, err := os.Stat(path); err != nil || !status.Mode().IsRegular() {
-			return token
+			return value
 		}
-		if newToken, err := ReadTokenFile(path); err == nil {
-			token = newToken
+		if newValue, err := read(); err == nil {
+			value = newValue
 		}
-		return token
+		return value
 	}, nil
 }

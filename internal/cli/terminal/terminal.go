@@ -1,9 +1,12 @@
 package terminal
 
 import (
+	"errors"
 	"fmt"
 	"io"
 	"os"
+	"reflect"
+	"slices"
 	"strconv"
 	"strings"
 	"text/tabwriter"
@@ -11,6 +14,8 @@ import (
 	"unicode/utf8"
 
 	"golang.org/x/term"
+
+	"github.com/hulvane/epilog/internal/model/errcode"
 )
 
 // IsTerminal reports whether stream, a reader or a writer, is a terminal.
@@ -25,6 +30,32 @@ func Escape(text string) string { return escapeExcept(text, "") }
 
 // EscapeLines is Escape, except that it keeps newlines and tabs.
 func EscapeLines(text string) string { return escapeExcept(text, "\n\t") }
+
+// Lines is text whose line breaks Sprintf keeps.
+type Lines string
+
+// Sprintf is fmt.Sprintf with escaped output. A string among arguments stays on one line, so that stored text cannot
+// forge another. An error keeps its own lines, but not those in the message of a node.
+func Sprintf(format string, arguments ...any) string {
+	arguments = slices.Clone(arguments)
+	for i, argument := range arguments {
+		if err, isError := argument.(error); isError {
+			if coded, found := errors.AsType[*errcode.Error](err); found {
+				arguments[i] = strings.Replace(err.Error(), coded.Message, Escape(coded.Message), 1)
+			}
+		} else if _, isLines := argument.(Lines); !isLines && reflect.ValueOf(argument).Kind() == reflect.String {
+			arguments[i] = escapedArgument{argument}
+		}
+	}
+	return EscapeLines(fmt.Sprintf(format, arguments...))
+}
+
+// escapedArgument escapes value after its verb has been applied, so that %q quotes the original.
+type escapedArgument struct{ value any }
+
+func (a escapedArgument) Format(state fmt.State, verb rune) {
+	fmt.Fprint(state, Escape(fmt.Sprintf(fmt.FormatString(state, verb), a.value)))
+}
 
 func escapeExcept(text, kept string) string {
 	if !strings.ContainsFunc(text, func(r rune) bool { return r < ' ' || r > '~' }) {
@@ -58,6 +89,16 @@ func EscapeJSON(text []byte) []byte {
 		}
 	}
 	return escaped
+}
+
+// JSONWriter applies EscapeJSON to each write, which must not end inside a character.
+type JSONWriter struct{ Output io.Writer }
+
+func (w JSONWriter) Write(text []byte) (int, error) {
+	if _, err := w.Output.Write(EscapeJSON(text)); err != nil {
+		return 0, err
+	}
+	return len(text), nil
 }
 
 // Table prints rows in aligned columns.

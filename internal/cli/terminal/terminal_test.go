@@ -2,10 +2,13 @@ package terminal
 
 import (
 	"encoding/json"
+	"fmt"
 	"strings"
 	"testing"
 	"unicode"
 	"unicode/utf8"
+
+	"github.com/hulvane/epilog/internal/model/errcode"
 )
 
 func TestEscape(t *testing.T) {
@@ -15,6 +18,15 @@ func TestEscape(t *testing.T) {
 	}
 	if actual, expected := EscapeLines("a\tb\r\n"), "a\tb\\r\n"; actual != expected {
 		t.Errorf("EscapeLines = %q, expected %q", actual, expected)
+	}
+}
+
+func TestSprintfKeepsOnlyTheCommandsOwnLines(t *testing.T) {
+	type key string
+	refusal := fmt.Errorf("%w\nretry", errcode.New(errcode.InvalidRequest, "member a\nb"))
+	actual := Sprintf("%s %q %.*s\n%s %v", key("a\nb"), "c\n", 2, "d\ne", Lines("f\ng\a"), refusal)
+	if expected := `a\nb "c\n" d\n` + "\nf\ng\\a invalid_request: member a\\nb\nretry"; actual != expected {
+		t.Errorf("Sprintf = %q, expected %q", actual, expected)
 	}
 }
 

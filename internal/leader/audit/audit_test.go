@@ -143,3 +143,19 @@ func TestDetailShowsALateDifferenceOfALongField(t *testing.T) {
 		t.Errorf("change = %q, expected the removed network", line)
 	}
 }
+
+func TestPrefixSelectsWhatLetsFollowersCopyIt(t *testing.T) {
+	log := &testLog{}
+	site := system.Site{Name: "pop", IsFollower: true, Prefixes: []string{"routes/"}}
+	log.commitOps(system.Tokens.Put("a", system.Token{Name: "all", Join: "fra"}))
+	log.commitOps(system.Tokens.Put("b", system.Token{Name: "routes", Join: "fra", JoinPrefixes: []string{"routes/"}}))
+	log.commitOps(system.Sites.Put("pop", site))
+	site.Prefixes = nil
+	log.commitOps(system.Sites.Put("pop", site))
+	site.Maintenance = true
+	log.commitOps(system.Sites.Put("pop", site))
+	expected := []string{`1 token create|all|join="fra"`, `4 site update|pop|prefixes=["routes/"]->unset`}
+	if actual := log.listChanges(t, system.AuditFilter{Prefix: "secrets/"}); !slices.Equal(actual, expected) {
+		t.Errorf("changes under secrets/ = %q, expected %q", actual, expected)
+	}
+}

@@ -10,5 +10,5 @@
 //     exactly if that committed, and it is part of every checkpoint and backup.
 //   - An entry holds no secret, no hash of a secret and no value of a user key.
 //   - Each class of entries takes at most MaxClassSize, and drops its own
-//     oldest entries. No number of applies displaces an administrative entry.
+//     oldest entries. Only an administrator displaces an administrator's change of a token, a site or a policy.
 package audit

@@ -12,8 +12,12 @@ import (
 	"github.com/hulvane/epilog/internal/model/system"
 )
 
-// MaxClassSize bounds the keys and values of one class. It holds about 60,000 typical entries.
-const MaxClassSize = 16 << 20
+const (
+	// MaxClassSize bounds the keys and values of one class. It holds about 60,000 typical entries.
+	MaxClassSize = 16 << 20
+	// maxOrdinarySize bounds the entries that a token other than an administrator's adds to a shared class.
+	maxOrdinarySize = 2 << 10
+)
 
 // class selects the entries that share a size limit.
 type class string
@@ -25,9 +29,14 @@ const (
 	// classOverlay is for rollouts and the overrides of sites, and classOverlayOverride for those that bypassed guards.
 	classOverlay         class = "overlay"
 	classOverlayOverride class = "overlay-override"
+	// classOwner and classLarge take entries of tokens that are no administrator's; see Draft.RestrictClass.
+	classOwner class = "owner"
+	classLarge class = "large"
 )
 
-var allClasses = [...]class{classAdministration, classOverride, classRuleSet, classOverlay, classOverlayOverride}
+var allClasses = [...]class{
+	classAdministration, classOverride, classRuleSet, classOverlay, classOverlayOverride, classOwner, classLarge,
+}
 
 const (
 	// entries is followed by formatName.
@@ -50,6 +59,18 @@ type Draft struct {
 	class class
 	// changesSize estimates the encoded size of entry.Changes.
 	changesSize int
+}
+
+// RestrictClass limits what d, a result of DescribeCommit for a token that is no administrator's, can displace: no
+// entry of the administration, and only a few ordinary ones. d may be nil.
+func (d *Draft) RestrictClass() {
+	switch {
+	case d == nil:
+	case d.changesSize+len(d.entry.Message) > maxOrdinarySize:
+		d.class = classLarge
+	case d.class == classAdministration:
+		d.class = classOwner
+	}
 }
 
 // BuildOps returns the operations that add d to the audit in state, for the transaction
@@ -120,13 +141,22 @@ func sortNewestFirst(listed []system.AuditEntry) {
 	slices.SortStableFunc(listed, func(a, b system.AuditEntry) int { return cmp.Compare(b.Index, a.Index) })
 }
 
-// FindAdministration returns the entry of the administrative commit at index, or the zero value if
+// FindAdministration returns the entry of the commit at index that changed a guard or a freeze, or the zero value if
 // none is kept.
-func FindAdministration(state kv.Reader, index uint64) system.AuditEntry {
+func FindAdministration(state kv.Reader, index uint64) (entry system.AuditEntry) {
+	for _, searched := range [...]class{classAdministration, classOwner, classLarge} {
+		if entry = searched.findEntry(state, index); entry.Index != 0 {
+			break
+		}
+	}
+	return entry
+}
+
+func (c class) findEntry(state kv.Reader, index uint64) system.AuditEntry {
 	// Only a damaged state fails to decode, which its reader reports.
-	kept, _, _ := extents.Get(state, string(classAdministration))
+	kept, _, _ := extents.Get(state, string(c))
 	getEntry := func(offset int) system.AuditEntry {
-		entry, _, _ := entries.Get(state, classAdministration.formatName(kept.First+uint64(offset)))
+		entry, _, _ := entries.Get(state, c.formatName(kept.First+uint64(offset)))
 		return entry
 	}
 	// The cluster's own entries take no index, and follow the commit whose index they have.

@@ -91,7 +91,21 @@ func describeSite(before, after *system.Site) system.AuditChange {
 	case !maps.Equal(after.Labels, before.Labels):
 		change.Action = "site label"
 	}
+	if previous, next := listStoredPrefixes(before), listStoredPrefixes(after); !slices.Equal(previous, next) {
+		change.Prefixes = slices.Compact(slices.Sorted(slices.Values(slices.Concat(previous, next))))
+	}
 	return change
+}
+
+// listStoredPrefixes returns the prefixes that a site of followers may copy. Other sites get no keys through a token.
+func listStoredPrefixes(site *system.Site) []string {
+	switch {
+	case site == nil || site.Retired || !site.IsFollower:
+		return nil
+	case len(site.Prefixes) == 0:
+		return []string{""}
+	}
+	return site.Prefixes
 }
 
 func describeRevocation(before, after *system.Revocation) system.AuditChange {

@@ -68,7 +68,7 @@ func (u tokenUpdate) describe() system.AuditChange {
 
 func describeToken(action string, token *system.Token, detail string) system.AuditChange {
 	prefixes := slices.Concat(token.ReadPrefixes, token.WritePrefixes, token.OwnedPrefixes, token.JoinPrefixes)
-	if token.Admin || token.Backup {
+	if token.Admin || token.Backup || token.Join != "" && len(token.JoinPrefixes) == 0 {
 		prefixes = []string{""}
 	}
 	return system.AuditChange{Action: action, Subject: token.Name, Detail: detail, Prefixes: prefixes}

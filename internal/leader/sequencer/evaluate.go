@@ -240,6 +240,9 @@ func (e *Evaluation) adoptBranch(state kv.Reader, chosen branch, rules policy.Ru
 	}
 	e.auditDraft = audit.DescribeCommit(state, e.getResolvedRequest(), e.writer.Name, chosen.ops,
 		audit.DescribeDeletions(state, rules, chosen.ops, chosen.writes)...)
+	if !e.writer.Admin {
+		e.auditDraft.RestrictClass()
+	}
 	e.expiries = expiry.CollectOps(chosen.ops, e.time)
 	if e.resolution != nil && e.resolution.Outcome.RestoredIndex != 0 {
 		e.restoredExpiries = expiry.CollectAllOps(chosen.ops)

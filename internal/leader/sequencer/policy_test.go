@@ -5,9 +5,11 @@ import (
 	"math/rand/v2"
 	"reflect"
 	"slices"
+	"strings"
 	"testing"
 	"time"
 
+	"github.com/hulvane/epilog/internal/leader/audit"
 	"github.com/hulvane/epilog/internal/leader/versions"
 	"github.com/hulvane/epilog/internal/model/block/blocktest"
 	"github.com/hulvane/epilog/internal/model/errcode"
@@ -207,6 +209,37 @@ func TestJobCommitsUnderConstantConflicts(t *testing.T) {
 	for _, submission := range append(small, large) {
 		if reply := h.awaitReply(submission); !reply.Result.Modified {
 			t.Fatalf("reply = %+v, expected a commit", reply)
+		}
+	}
+}
+
+func TestOwnerDisplacesNoOrdinaryAuditEntryWithLargeOnes(t *testing.T) {
+	h := newHarnessWithLimit(t, 1<<30)
+	hash := system.HashSecret(writerSecret)
+	h.writeOps(system.Tokens.Put(hash, system.Token{Name: "team", SecretHash: hash, OwnedPrefixes: []string{"app/"}}))
+	guard := system.Guards.Put("app/", system.Guard{Prefix: "app/"})
+	h.expectCode(txn.Request{Token: writerSecret, Ops: []kv.Op{guard}}, "")
+	var last txn.Result
+	for round := range 100 {
+		request := txn.Request{Token: writerSecret}
+		for i := range 100 {
+			freeze := system.Freeze{Prefix: fmt.Sprintf("app/%d/", i), Reason: strings.Repeat(fmt.Sprint(round), 500)}
+			request.Ops = append(request.Ops, system.Freezes.Put(freeze.Prefix, freeze))
+		}
+		last = h.expectCode(request, "")
+	}
+	listing, err := audit.List(h.state, system.AuditFilter{})
+	if err != nil || listing.CompleteSince.IsZero() {
+		t.Fatalf("the audit has dropped no entry (error %v)", err)
+	}
+	oldest := listing.Entries[len(listing.Entries)-2:]
+	if oldest[0].Changes[0].Action != "guard set" || oldest[1].Changes[0].Subject != "team" {
+		t.Errorf("the oldest entries have the indexes %d and %d, expected the guard and the token", oldest[0].Index,
+			oldest[1].Index)
+	}
+	for _, index := range []uint64{oldest[0].Index, last.Index} {
+		if author := audit.FindAdministration(h.state, index).Author; author != "team" {
+			t.Errorf("author of index %d = %q, expected team", index, author)
 		}
 	}
 }

@@ -24,7 +24,8 @@ type etcdFrontend struct {
 func (c *Config) newEtcdFrontend(shared *backend, opened *listener) frontend {
 	server := etcdapi.New(etcdapi.Config{
 		Service: shared.service, Mode: c.EtcdMode, IsLoopback: opened.isLoopback, TLS: opened.tlsConfig,
-		Logger: shared.logger,
+		IsWildcard: opened.isWildcard,
+		Logger:     shared.logger,
 	})
 	shared.metrics.AddEtcd(opened.name, server)
 	return etcdFrontend{Server: server, maxConnections: maxConnections}

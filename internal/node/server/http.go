@@ -60,7 +60,7 @@ func newHTTPFrontend(shared *backend, opened *listener) frontend {
 	handler := httpapi.New(httpapi.Config{
 		Service: shared.service, IsLoopback: opened.isLoopback, NewLatencyRecorder: shared.metrics.NewLatencyRecorder,
 		Mounts: listMounts(shared.metrics), ObserveWatch: exemptConnection,
-		ObserveFollower: shared.prepareFollowerConnection,
+		ObserveFollower: shared.prepareFollowerConnection, IsWildcard: opened.isWildcard,
 	})
 	shared.metrics.AddHTTP(opened.name, handler)
 	return buildHTTPFrontend(newHTTPServer(handler, shared.logger), opened.tlsConfig, maxConnections)

@@ -26,6 +26,8 @@ type listener struct {
 	protocol
 	// isLoopback says that clients may read the prefixes of anonymous-read without a token.
 	isLoopback bool
+	// isWildcard says that only those may who have connected to a loopback address.
+	isWildcard bool
 	// tlsConfig is set unless the protocol runs in plain text. The frontend applies it.
 	tlsConfig *tls.Config
 	// socket is Listener without its wrappers.
@@ -89,6 +91,7 @@ func openListener(row protocol, tlsConfig *tls.Config, inherited *inheritedSocke
 	}
 	opened := &listener{protocol: row}
 	tcpAddress, isTCP := address.(*net.TCPAddr)
+	opened.isWildcard = isTCP && (tcpAddress.IP == nil || tcpAddress.IP.IsUnspecified())
 	if opened.isLoopback = isTCP && tcpAddress.IP.IsLoopback(); isTCP && row.name != metricsProtocol {
 		opened.tlsConfig = tlsConfig
 	}

@@ -23,7 +23,7 @@ const (
 func newRESPFrontend(shared *backend, opened *listener) frontend {
 	server := respapi.New(respapi.Config{
 		Service: shared.service, IsLoopback: opened.isLoopback, IsUnixSocket: opened.name == respSocketProtocol,
-		TLS: opened.tlsConfig, Logger: shared.logger,
+		IsWildcard: opened.isWildcard, TLS: opened.tlsConfig, Logger: shared.logger,
 	})
 	shared.metrics.AddRESP(opened.name, server)
 	return respFrontend{server}

@@ -19,6 +19,7 @@ import (
 	"time"
 
 	"github.com/hulvane/epilog/internal/base/syncutil"
+	"github.com/hulvane/epilog/internal/base/tlstransport"
 	"github.com/hulvane/epilog/internal/model/errcode"
 )
 
@@ -44,24 +45,24 @@ var errIsolated = errors.New("the isolation file exists")
 type endpoint struct {
 	Candidate
 	base      *url.URL
-	transport *http.Transport
+	transport *tlstransport.Transport
 }
 
 // newEndpoint connects to address, if it is valid, in place of the host of base. TLS still verifies that host.
 func (r *Runner) newEndpoint(rank int, base *url.URL, address netip.Addr) *endpoint {
 	candidate := Candidate{ID: formatID(base, address), Rank: rank}
-	e := &endpoint{Candidate: candidate, base: base, transport: &http.Transport{
+	template := &http.Transport{
 		Proxy: r.config.Proxy, TLSClientConfig: r.config.TLS, TLSHandshakeTimeout: firstPollTimeout,
 		MaxIdleConnsPerHost: maxIdleConnections, IdleConnTimeout: idleConnectionTimeout, DisableCompression: true,
 		DialContext: dialUpstream,
-	}}
+	}
 	if address.IsValid() {
-		e.transport.DialContext = func(ctx context.Context, network, hostPort string) (net.Conn, error) {
+		template.DialContext = func(ctx context.Context, network, hostPort string) (net.Conn, error) {
 			_, port, _ := net.SplitHostPort(hostPort) // The transport always passes a port.
 			return dialUpstream(ctx, network, net.JoinHostPort(address.String(), port))
 		}
 	}
-	return e
+	return &endpoint{Candidate: candidate, base: base, transport: tlstransport.New(template, r.config.GetTLS)}
 }
 
 // dialUpstream returns a connection that discards its unsent data when it is closed, or the process dies.

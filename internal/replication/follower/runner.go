@@ -45,8 +45,9 @@ type Config struct {
 	Name string
 	// Upstreams holds the base URLs of HTTP listeners, in order of preference.
 	Upstreams []*url.URL
-	// TLS may be nil.
+	// TLS and GetTLS may be nil; see tlstransport.New.
 	TLS      *tls.Config
+	GetTLS   func() *tls.Config
 	GetToken func() string
 	Receiver Receiver
 	// GetClusterID returns "" until AcceptHello has first succeeded on this data directory.

@@ -1,9 +1,12 @@
 package auth
 
 import (
+	"bytes"
 	"crypto/ed25519"
+	"crypto/sha256"
 	"crypto/x509"
 	"fmt"
+	"slices"
 	"sync"
 
 	"github.com/hulvane/epilog/internal/model/block"
@@ -32,6 +35,16 @@ func (c *Credentials) GetAuthorities() *Authorities { return c.current.Load().en
 
 // Encode returns the certificates in PEM.
 func (a *Authorities) Encode() []byte { return encodeCertificates(a.certificates) }
+
+// GetFingerprint identifies the certificates, in any order.
+func (a *Authorities) GetFingerprint() string {
+	encodings := make([][]byte, len(a.certificates))
+	for i, certificate := range a.certificates {
+		encodings[i] = certificate.Raw
+	}
+	slices.SortFunc(encodings, bytes.Compare)
+	return fmt.Sprintf("%.8x", sha256.Sum256(bytes.Join(encodings, nil)))
+}
 
 // GetClusterID identifies the cluster. A rotation of the authority does not change it.
 func (a *Authorities) GetClusterID() string { return getClusterID(a.certificates[0]) }

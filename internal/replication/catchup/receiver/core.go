@@ -57,6 +57,7 @@ type attempt struct {
 	hasFollowedNeighbor bool
 	// usesOutdatedSources: see LocalState.AcceptsOutdatedSources.
 	usesOutdatedSources bool
+	untrustedLog        untrustedLog
 	// chunkWait, as of advancedAt, sets the size of this node's partition; see buildVoterFilter.
 	chunkWait, advancedAt time.Duration
 	// Each time is when its condition was last false.

@@ -199,6 +199,7 @@ func (c *Core) applyOutcome(now time.Duration, from *source, outcome Outcome) {
 	case Invalid:
 		c.excludeSource(now, from, invalidExclusion)
 	case Untrusted:
+		c.attempt.untrustedLog.recordRefusal(now, c.local.Head)
 		c.excludeSource(now, from, untrustedExclusion)
 	}
 }

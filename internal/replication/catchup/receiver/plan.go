@@ -30,7 +30,8 @@ func (c *Core) planInstallation(now time.Duration) {
 	switch installation, gaps := c.installation, c.missing.gaps; {
 	case c.control.ID != 0:
 	case installation == nil:
-		if c.needsSnapshot() || lacksHolderFor >= logSearchTimeout || c.sources.find(c.isSnapshotCheaper) != nil {
+		if c.needsSnapshot() || c.isBlockedByLog() || lacksHolderFor >= logSearchTimeout ||
+			c.sources.find(c.isSnapshotCheaper) != nil {
 			c.fetchCheckpoint(now, c.isCurrent)
 		}
 	case installation.Target.Position.History < c.local.History,

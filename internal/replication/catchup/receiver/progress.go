@@ -29,6 +29,8 @@ type Progress struct {
 	SourceCount int
 	// IsFetchingChunks is set if one of those transfers is a chunk of a snapshot.
 	IsFetchingChunks bool
+	// NeedsNewCheckpoint is set while the signer of the log and of every checkpoint on offer is untrusted.
+	NeedsNewCheckpoint bool
 }
 
 // IsWorking reports whether a transfer or an installation is in progress. ReceivedBytes counts only
@@ -93,6 +95,7 @@ func (c *Core) Progress() Progress {
 	progress.IsFetchingChunks = slices.ContainsFunc(c.transfers, func(running transfer) bool {
 		return running.key.kind == chunkItem
 	})
+	progress.NeedsNewCheckpoint = c.isBlockedByLog() && c.installation == nil
 	progress.TotalBytes = progress.ReceivedBytes + uint64(missingBytes)
 	// A stalled transfer's rate decays towards zero, and its estimate means nothing.
 	const minBytesPerSecond = 1 << 10
