@@ -7,6 +7,7 @@ import (
 
 	"github.com/cespare/xxhash/v2"
 	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
+	"go.etcd.io/etcd/api/v3/v3rpc/rpctypes"
 	"google.golang.org/grpc/codes"
 	grpcpeer "google.golang.org/grpc/peer"
 	"google.golang.org/grpc/status"
@@ -54,7 +55,12 @@ func (c *call) serveAlarm(request *pb.AlarmRequest) (*pb.AlarmResponse, error) {
 // serveMemberList lists this node and the voters. A client with auto-sync replaces
 // its endpoints with the client URLs of the members that are not learners, so only
 // this node has one, and it is never called a learner.
+//
+// So the list would hold such a client at a node that can serve it nothing. Refused, it asks its other endpoints.
 func (c *call) serveMemberList(*pb.MemberListRequest) (*pb.MemberListResponse, error) {
+	if !c.server.config.Mode.isReadOnly() && !c.service.IsConnected() {
+		return nil, rpctypes.ErrGRPCNoLeader
+	}
 	voters, err := c.listVoters()
 	if err != nil {
 		return nil, err

@@ -81,6 +81,17 @@ func TestPutIsNotAcknowledgedBeforeItsLocalApply(t *testing.T) {
 	requireStatus(t, err, codes.DataLoss, "was applied at revision")
 }
 
+func TestMemberListDoesNotHoldAClientAtANodeThatIsCutOff(t *testing.T) {
+	t.Parallel()
+	for mode, expected := range map[Mode]error{Linearizable: rpctypes.ErrGRPCNoLeader, Cache: nil, Local: nil} {
+		f := startServer(t, servicetest.Start(t, servicetest.Options{}), Config{Mode: mode})
+		c := &call{ctx: f.ctx, server: f.server, service: f.Service, caller: f.Admin}
+		requireError(t, getError(c.serveMemberList(nil)), nil)
+		f.SetStaleness(time.Minute)
+		requireError(t, getError(c.serveMemberList(nil)), expected)
+	}
+}
+
 func TestRequireLeaderEndsAWatchThatIsCutOff(t *testing.T) {
 	t.Parallel()
 	for mode, expected := range map[Mode]error{Linearizable: rpctypes.ErrNoLeader, Cache: nil, Local: nil} {

@@ -19,6 +19,7 @@ import (
 	"google.golang.org/protobuf/encoding/protojson"
 	"google.golang.org/protobuf/proto"
 
+	"github.com/hulvane/epilog/internal/base/syncutil"
 	"github.com/hulvane/epilog/internal/model/errcode"
 	"github.com/hulvane/epilog/internal/service/apitypes"
 	"github.com/hulvane/epilog/internal/service/budget"
@@ -26,6 +27,8 @@ import (
 
 // maxJSONDepth allows maxTxnDepth transactions, each inside an operation.
 const maxJSONDepth = 2*maxTxnDepth + 8
+
+const memberListPath = "cluster/member/list"
 
 // pathsAlsoUnderKV have a second binding in etcd's rpc.proto, which clients such as etcd3gw use.
 var pathsAlsoUnderKV = []string{"lease/revoke", "lease/timetolive", "lease/leases"}
@@ -37,7 +40,11 @@ func (s *Server) newGateway(methods []method) http.Handler {
 		for _, m := range methods {
 			serve := func(writer http.ResponseWriter, request *http.Request) {
 				stream := &gatewayStream{writer: writer, request: request, isStreaming: m.kind == kindStream}
-				if err := s.serveCall(convertHeaders(request), &m, stream); err != nil {
+				ctx := convertHeaders(request)
+				if err := s.serveCall(ctx, &m, stream); err != nil {
+					if errors.Is(err, rpctypes.ErrGRPCNoLeader) && m.gatewayPath != memberListPath {
+						s.waitForLeader(ctx)
+					}
 					stream.sendError(err)
 				}
 				stream.finishResponse()
@@ -53,6 +60,22 @@ func (s *Server) newGateway(methods []method) http.Handler {
 	}
 	s.addHealthRoutes(mux)
 	return mux
+}
+
+// waitForLeader delays the refusal of a call at a node that is cut off, for as long as an isolated etcd member would.
+// Clients of the gateway, such as Patroni, leave a node only when a request times out, and repeat a refused one there.
+func (s *Server) waitForLeader(ctx context.Context) {
+	const etcdRequestTimeout, pollInterval = 7 * time.Second, 100 * time.Millisecond
+	if getMetadata(ctx, rpctypes.MetadataRequireLeaderKey) == rpctypes.MetadataHasLeader {
+		return
+	}
+	ctx, cancel := context.WithTimeout(ctx, etcdRequestTimeout)
+	defer cancel()
+	for !s.config.Service.IsConnected() {
+		if !syncutil.Sleep(ctx, pollInterval) {
+			return
+		}
+	}
 }
 
 // convertHeaders returns the context of request, with its headers as gRPC metadata.

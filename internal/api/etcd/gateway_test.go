@@ -14,6 +14,9 @@ import (
 	"time"
 
 	"github.com/hulvane/epilog/internal/base/testutil"
+	"github.com/hulvane/epilog/internal/model/block"
+	"github.com/hulvane/epilog/internal/model/errcode"
+	"github.com/hulvane/epilog/internal/service"
 	"github.com/hulvane/epilog/internal/service/servicetest"
 )
 
@@ -167,6 +170,37 @@ func TestGatewayCallCanRequireALeader(t *testing.T) {
 }
 
 // FuzzGateway requires that any body gets JSON in response, and no internal error.
+// absentLeader is the leader of a node that is cut off.
+type absentLeader struct{ *servicetest.Node }
+
+func (absentLeader) ReadPosition(context.Context) (block.Position, error) {
+	return block.Position{}, errcode.New(errcode.NoQuorum, "no leader")
+}
+
+func TestGatewayCallAtACutOffNodeWaitsAsAtEtcd(t *testing.T) {
+	t.Parallel()
+	node := servicetest.Start(t, servicetest.Options{})
+	isolated := service.New(service.Config{Store: node.Store, Node: node, Leader: absentLeader{node}})
+	f := startServer(t, node, Config{Service: isolated, Mode: Linearizable})
+	node.SetStaleness(time.Minute)
+	answers := make(chan int)
+	go func() {
+		answers <- f.callGateway(f.ctx, "POST", "/v3/kv/range", servicetest.AdminToken, `{"key":"YQ=="}`).Code
+	}()
+	if code := f.callGateway(f.ctx, "POST", "/v3/"+memberListPath, servicetest.AdminToken, "{}").Code; code != 503 {
+		t.Errorf("status of the member list = %d, expected 503", code)
+	}
+	select {
+	case code := <-answers:
+		t.Fatalf("the read has the status %d at once, expected a wait for the leader", code)
+	case <-time.After(300 * time.Millisecond):
+	}
+	node.SetStaleness(0)
+	if code := <-answers; code != 503 {
+		t.Errorf("status of the read = %d, expected 503", code)
+	}
+}
+
 func FuzzGateway(f *testing.F) {
 	server := startLoopbackServer(f)
 	methods := listMethods()

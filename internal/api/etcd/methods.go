@@ -50,7 +50,7 @@ func listMethods() []method {
 		{"Auth", "AuthStatus", "auth/status", kindPublic, adaptUnary((*call).serveAuthStatus)},
 		{"Maintenance", "Status", "maintenance/status", kindRead, adaptUnary((*call).serveStatus)},
 		{"Maintenance", "Alarm", "maintenance/alarm", kindRead, adaptUnary((*call).serveAlarm)},
-		{"Cluster", "MemberList", "cluster/member/list", kindRead, adaptUnary((*call).serveMemberList)},
+		{"Cluster", "MemberList", memberListPath, kindRead, adaptUnary((*call).serveMemberList)},
 	}
 }
 
