@@ -41,6 +41,8 @@ type CoreConfig struct {
 	// DisablePush leaves only anti-entropy. It saves the parity and adds seconds
 	// of latency (journal/overlay.md); it exists to test anti-entropy alone.
 	DisablePush bool
+	// HasDiverged, which may be nil, reports whether the cluster's log is known to lack the local block at head.
+	HasDiverged func(head block.Position) bool
 	// Logger may be nil.
 	Logger *slog.Logger
 }

@@ -28,6 +28,19 @@ func (c *Core) mayPassOn(accepted *block.Block, isPulled bool) bool {
 	return !isRemote && (next == nil || next.Follows(c.window.head))
 }
 
+// withholdsBlocks reports whether the pulls of requester get no answer, because the window holds a chain that the
+// cluster has lost. While no leader commits, a peer would jump to its head, which needs no hash link. The leader still
+// gets them, and the summary still names the head: that is how a leader that was rolled back finds out.
+func (e *environment) withholdsBlocks(requester *neighbor) bool {
+	return !requester.summary.isLeader && e.config.HasDiverged != nil && e.config.HasDiverged(e.window.head)
+}
+
+// keepsSupportedChain reports whether a voter declines to jump to first. After the jump, GetCredibleHead could no
+// longer tell that block from the chain that most replicas follow. If it is the cluster's, they soon leave that chain.
+func (c *Core) keepsSupportedChain(first *block.Block) bool {
+	return c.config.Self.Role == peer.Voter && first.History == c.window.head.History && c.isChainSupported()
+}
+
 // DropForeignBlocks is called once the leader has confirmed that its log holds the store's head. committed is the
 // leader's position, and known the KnownHead from before the question.
 func (c *Core) DropForeignBlocks(now time.Duration, known, committed block.Position) {

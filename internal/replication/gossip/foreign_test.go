@@ -2,6 +2,7 @@ package gossip
 
 import (
 	"net/netip"
+	"slices"
 	"testing"
 	"time"
 
@@ -125,5 +126,42 @@ func TestLeaderCountsTheReplicasThatAreAheadAfterItHasDroppedTheirBlock(t *testi
 	core.DropForeignBlocks(core.now, core.KnownHead(), own[2].Position())
 	if actual := core.GetCredibleHead(); actual != later.Position() {
 		t.Errorf("GetCredibleHead = %+v, expected %+v", actual, later.Position())
+	}
+}
+
+func TestDivergedNodeAnswersOnlyThePullsOfTheLeader(t *testing.T) {
+	lost := sealForeignBlocks(1)[0]
+	for _, isLeader := range []bool{false, true} {
+		core := newTestCore(peer.Replica)
+		core.config.HasDiverged = func(head block.Position) bool { return head == lost.Position() }
+		core.HandleDatagram(0, testPeer, encodeOnlyShard(lost))
+		voter := peer.Info{Name: "puller", Role: peer.Voter, Address: netip.MustParseAddrPort("10.0.0.2:7000")}
+		core.HandleDatagram(0, voter, appendProbe(nil, &probe{summary: summary{head: block.Origin, isLeader: isLeader}}))
+		core.HandleDatagram(0, voter, appendPull(nil, &pull{id: getBlockID(lost.Position())}))
+		core.Tick(time.Second)
+		isAnswered := slices.ContainsFunc(core.TakeDatagrams(), func(datagram Datagram) bool {
+			return messageKind(datagram.Payload[0]) == kindPulledShard
+		})
+		if isAnswered != isLeader {
+			t.Errorf("isLeader = %t: isAnswered = %t, expected the same", isLeader, isAnswered)
+		}
+	}
+}
+
+func TestVoterJumpsOnlyOnceMostReplicasHaveLeftItsChain(t *testing.T) {
+	own, later := sealBlocks(1)[0], sealForeignBlocks(9)[8]
+	core := newTestCore(peer.Voter)
+	core.Publish(0, own)
+	core.NoteApplied(0, own.Position())
+	core.HandleDatagram(0, addReplica(core, "ahead", later.Position()), encodeOnlyShard(later))
+	for _, head := range []block.Position{own.Position(), later.Position()} {
+		for range 10 * stallTimeout / maintenanceInterval {
+			addReplica(core, "a", head)
+			addReplica(core, "b", head)
+			core.Tick(core.now + maintenanceInterval)
+		}
+		if actual := core.GetCredibleHead(); actual != head || core.window.head != head {
+			t.Fatalf("GetCredibleHead = %+v with head %+v, expected %+v", actual, core.window.head, head)
+		}
 	}
 }

@@ -309,7 +309,7 @@ func (c *Core) advanceHead() {
 }
 
 func (c *Core) considerJump() {
-	if first := c.jumper.findJump(); first != nil {
+	if first := c.jumper.findJump(); first != nil && !c.keepsSupportedChain(first) {
 		c.jumpTo(first)
 	}
 }

@@ -210,7 +210,7 @@ func (g *gap) addMissingRanges(request *pull, a *assembly) {
 }
 
 func (r *repairer) handlePull(from *neighbor, request pull) {
-	if r.window.isDiverged() && request.id.sequence > r.window.head.Sequence {
+	if r.window.isDiverged() && request.id.sequence > r.window.head.Sequence || r.withholdsBlocks(from) {
 		return
 	}
 	if held, isHeld := r.window.getBlock(request.id); isHeld {

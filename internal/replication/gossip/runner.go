@@ -63,6 +63,7 @@ type Config struct {
 	// These fields are those of CoreConfig.
 	UplinkBytesPerSecond, MemoryLimit int64
 	DisablePush                       bool
+	HasDiverged                       func(head block.Position) bool
 	Logger                            *slog.Logger
 }
 
@@ -105,7 +106,7 @@ func NewRunner(config Config) *Runner {
 		GetHardwareTime:      func() time.Duration { return r.hardwareTime },
 		Random:               rand.New(rand.NewPCG(rand.Uint64(), rand.Uint64())),
 		UplinkBytesPerSecond: config.UplinkBytesPerSecond, DisablePush: config.DisablePush, Logger: config.Logger,
-		MemoryLimit: config.MemoryLimit,
+		MemoryLimit: config.MemoryLimit, HasDiverged: config.HasDiverged,
 	}, 0)
 	r.config.Logger = r.core.config.Logger
 	r.exportState()
