@@ -157,7 +157,7 @@ func (n *Node) submitLostRevocations(ctx context.Context) error {
 	receipts, failure := n.updateReceipts(nil)
 	var ownReceipt *system.RevocationReceipt
 	isSettled := failure == nil
-	for _, receipt := range receipts {
+	for _, receipt := range slices.Backward(receipts) { // Only the first repeated change of a site's prefixes applies.
 		view := n.store.Acquire()
 		lost, err := listLostCredentials(receipt, view)
 		view.Release()

@@ -37,6 +37,11 @@ func listRevokedCredentials(state kv.Reader, writes *writeset.Set) (revoked []sy
 		addIfNeeded(system.RevokedCredential{
 			Name: site.Name, IssuedBefore: site.RevokedBefore, IsRetired: site.Retired,
 		})
+		if replaced, _ := state.GetItem(kv.System, op.Key); len(site.Prefixes) > 0 {
+			addIfNeeded(system.RevokedCredential{
+				Name: site.Name, Prefixes: site.Prefixes, ReplacedIndex: replaced.ModIndex,
+			})
+		}
 	}
 	for op := range writes.ScanPuts(kv.System, system.Revocations.Range()) {
 		revocation, _ := system.Revocations.Decode(kv.Item{Value: op.Value})

@@ -48,6 +48,30 @@ func TestEachRevocationHasAReceiptThatRepeatsIt(t *testing.T) {
 	}
 }
 
+func TestNarrowedScopeIsRepeatedUnlessItsEntryWasWrittenSince(t *testing.T) {
+	putSite := func(prefixes ...string) kv.Op {
+		return system.Sites.Put("shop", system.Site{Name: "shop", IsFollower: true, Prefixes: prefixes})
+	}
+	for _, wider := range []kv.Op{putSite(), putSite("routes/", "secrets/")} {
+		original, branch, narrower := newHarness(t), newHarness(t), putSite("routes/")
+		original.writeOps(wider)
+		branch.writeOps(wider)
+		original.writeOps(narrower)
+		original.writeOps(wider)
+		receipts, err := system.RevocationReceipts.List(original.state)
+		if err != nil || len(receipts) != 1 {
+			t.Fatalf("receipts = %+v (error %v), expected one", receipts, err)
+		}
+		for h, expected := range map[*harness]kv.Op{original: wider, branch: narrower} {
+			h.core.RepeatRevocation(receipts[0].Credentials[0], receipts[0].Index)
+			h.runFor(time.Second)
+			if actual, _ := h.state.GetItem(kv.System, expected.Key); !slices.Equal(actual.Value, expected.Value) {
+				t.Errorf("record = %s, expected %s", actual.Value, expected.Value)
+			}
+		}
+	}
+}
+
 func TestRepeatedRevocationSparesALaterTokenAndTheLastAdministrator(t *testing.T) {
 	h := newHarness(t)
 	h.writeOps(system.Tokens.Put("hash", system.Token{Name: "t", SecretHash: "hash", CreatedAt: time.Unix(2000, 0)}))

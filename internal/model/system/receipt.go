@@ -32,7 +32,8 @@ type RevocationReceipt struct {
 	Certificate []byte `json:"certificate,omitempty"`
 }
 
-// RevokedCredential is one secret of a token if SecretHash is set, and otherwise certificates of a node.
+// RevokedCredential is one secret of a token if SecretHash is set, the keys that a site of followers may no longer
+// store if Prefixes is set, and otherwise certificates of a node.
 type RevokedCredential struct {
 	Name string `json:"name"`
 	// CreatedAt tells the revoked token from a later one with the same secret.
@@ -45,6 +46,10 @@ type RevokedCredential struct {
 	IsRetired    bool      `json:"retired,omitempty"`
 	// FormerAddress is as in Revocation. It is set only for a voter whose addition was lost.
 	FormerAddress string `json:"former_address,omitempty"`
+	// Prefixes is what the site may still store, and ReplacedIndex the ModIndex of its wider entry. Unlike a secret, a
+	// prefix can be granted again, so an entry that was written after that one stays as it is.
+	Prefixes      []string `json:"prefixes,omitempty"`
+	ReplacedIndex uint64   `json:"replaced_index,omitempty"`
 }
 
 // ComputeHash returns the digest of Index and Credentials. No block has the same prefix.
@@ -64,8 +69,10 @@ func (r RevocationReceipt) ListLost(state kv.Reader) (lost []RevokedCredential, 
 	restores, err := Restores.List(state)
 	for _, revoked := range r.Credentials {
 		isKept := slices.ContainsFunc(restores, func(restore Restore) bool {
-			return restore.FirstIndex > r.Index &&
-				(restore.TrustsBackup || revoked.SecretHash != "" && slices.Contains(restore.KeptTokens, revoked.Name))
+			isTokenKept := revoked.SecretHash != "" && slices.Contains(restore.KeptTokens, revoked.Name)
+			// The plan has taken the prefixes from a later state, under the index of the backup's entry.
+			isScopeKept := len(revoked.Prefixes) > 0 && restore.DiscardedIndex >= r.Index
+			return restore.FirstIndex > r.Index && (restore.TrustsBackup || isTokenKept || isScopeKept)
 		})
 		_, isNeeded, opErr := revoked.BuildOp(state)
 		if err = cmp.Or(err, opErr); isNeeded && !isKept {
@@ -87,6 +94,9 @@ func (c RevokedCredential) BuildOp(state kv.Reader) (op kv.Op, isNeeded bool, er
 		token.Lifetime = new(token.GetLifetime())
 		token.ExpiresAt = c.ExpiresAt
 		return Tokens.Put(c.SecretHash, token), isNeeded, err
+	}
+	if len(c.Prefixes) > 0 {
+		return c.buildScopeOp(state)
 	}
 	if c.FormerAddress != "" {
 		if voterSet, _, err := VoterSets.Get(state, ""); err != nil || voterSet.Contains(c.Name) {
@@ -112,6 +122,17 @@ func (c RevokedCredential) BuildOp(state kv.Reader) (op kv.Op, isNeeded bool, er
 	return op, isNeeded, errors.Join(siteErr, revocationErr, allErr)
 }
 
+func (c RevokedCredential) buildScopeOp(state kv.Reader) (op kv.Op, isNeeded bool, err error) {
+	item, found := state.GetItem(kv.System, Sites.Key(c.Name))
+	if !found || item.ModIndex > c.ReplacedIndex {
+		return op, false, nil
+	}
+	site, err := Sites.Decode(item)
+	isWider := len(site.Prefixes) == 0 || !NewScope(c.Name, c.Prefixes).Covers(NewScope(c.Name, site.Prefixes))
+	site.Prefixes = c.Prefixes
+	return Sites.Put(c.Name, site), site.IsFollower && !site.Retired && isWider, err
+}
+
 // CheckAdministrator fails if revoking c would leave state without a permanent administrator's token.
 func (c RevokedCredential) CheckAdministrator(state kv.Reader) error {
 	if token, _, err := Tokens.Get(state, c.SecretHash); err != nil || !token.IsPermanentAdmin() {
@@ -131,6 +152,8 @@ func (c RevokedCredential) String() string {
 	switch {
 	case c.SecretHash != "":
 		return "token " + c.Name
+	case len(c.Prefixes) > 0:
+		return "prefixes of site " + c.Name
 	case c.IsRetired:
 		return "site " + c.Name
 	default:
