@@ -2,6 +2,7 @@ package node
 
 import (
 	"context"
+	"path/filepath"
 	"time"
 
 	"github.com/hulvane/epilog/internal/base/syncutil"
@@ -12,19 +13,48 @@ import (
 // contradictionTimeout covers a comparison with the leader over the longest path.
 const contradictionTimeout = 2 * time.Second
 
+// contradictedFileName holds the head of an unresolved contradiction across restarts.
+const contradictedFileName = "contradicted"
+
 // contradiction says that a signed block did not follow head. Either may be the wrong one, and only the leader knows.
 //
 // Until it answers, the same index may name two states, so a read that names an index waits. Other reads continue for
 // contradictionTimeout, so that a healthy node fails none while a leader answers. The peers cannot decide instead: most
-// of them may have diverged too. Nothing is stored, so the leader's answer can end the refusal.
+// of them may have diverged too. Only the leader's answer ends the refusal: a restart loses the block, and the peers
+// that hold it may be out of reach by then.
 type contradiction struct {
-	head    block.Position
+	head block.Position
+	// foundAt is zero if an earlier process found it.
 	foundAt time.Time
+}
+
+func (n *Node) loadContradiction() (err error) {
+	n.contradictionChanged = make(chan struct{}, 1)
+	n.contradictionFile, err = loadPositionFile(filepath.Join(n.config.DataDirectory, contradictedFileName))
+	if head := n.contradictionFile.saved; head != nil {
+		n.contradiction.Store(&contradiction{head: *head})
+	}
+	return err
+}
+
+// saveContradictions keeps contradictedFileName up to date, until the last moment of a stop or a handover.
+func (n *Node) saveContradictions(ctx context.Context) error {
+	saveHead := func(context.Context) error {
+		var head *block.Position
+		if current := n.findContradiction(); current != nil {
+			head = &current.head
+		}
+		return n.contradictionFile.savePosition(head)
+	}
+	err := n.repeatTaskOnEvent("record a contradiction", settingsInterval, n.contradictionChanged, saveHead)(ctx)
+	_ = saveHead(ctx) // The task has reported a disk that fails.
+	return err
 }
 
 func (n *Node) noteContradiction(head block.Position) {
 	if current := n.contradiction.Load(); current == nil {
 		n.contradiction.Store(&contradiction{head, time.Now()})
+		syncutil.Notify(n.contradictionChanged)
 	} else if head.Compare(current.head) > 0 {
 		n.contradiction.Store(&contradiction{head, current.foundAt})
 	}

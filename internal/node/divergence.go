@@ -6,11 +6,9 @@ import (
 	"sync/atomic"
 	"time"
 
-	"github.com/hulvane/epilog/internal/base/fsutil"
 	"github.com/hulvane/epilog/internal/base/syncutil"
 	"github.com/hulvane/epilog/internal/model/block"
 	"github.com/hulvane/epilog/internal/model/errcode"
-	"github.com/hulvane/epilog/internal/model/wire"
 	"github.com/hulvane/epilog/internal/store"
 )
 
@@ -21,25 +19,19 @@ const divergedFileName = "diverged"
 // its store. No block of the cluster follows the contradicted position, so the store
 // passes it only after a snapshot or a restore has replaced its state.
 type divergenceGuard struct {
-	path string
-	// position is nil until a divergence. saved belongs to savePosition.
+	// file belongs to savePosition. position is nil until a divergence.
+	file     positionFile
 	position atomic.Pointer[block.Position]
-	saved    *block.Position
 	// isDetected is set if this process has found a divergence, and has not merely loaded one.
 	isDetected atomic.Bool
 	// changed signals a new position.
 	changed chan struct{}
 }
 
-func loadDivergenceGuard(dataDirectory string) (*divergenceGuard, error) {
-	g := &divergenceGuard{path: filepath.Join(dataDirectory, divergedFileName), changed: make(chan struct{}, 1)}
-	encoded, err := fsutil.ReadOptionalFile(g.path)
-	reader := wire.NewReader(encoded)
-	position := block.ReadPosition(reader)
-	if reader.Finish() == nil { // Otherwise the peers reveal the divergence again.
-		g.saved = &position
-		g.position.Store(g.saved)
-	}
+func loadDivergenceGuard(dataDirectory string) (g *divergenceGuard, err error) {
+	g = &divergenceGuard{changed: make(chan struct{}, 1)}
+	g.file, err = loadPositionFile(filepath.Join(dataDirectory, divergedFileName))
+	g.position.Store(g.file.saved)
 	return g, err
 }
 
@@ -61,15 +53,7 @@ func (g *divergenceGuard) coversPosition(head block.Position) bool {
 }
 
 func (g *divergenceGuard) savePosition(context.Context) error {
-	position := g.position.Load()
-	if position == g.saved {
-		return nil
-	}
-	if err := fsutil.WriteFileAtomic(g.path, block.AppendPosition(nil, *position), 0o600); err != nil {
-		return err
-	}
-	g.saved = position
-	return nil
+	return g.file.savePosition(g.position.Load())
 }
 
 var errStoppedByDivergence = errcode.New(errcode.NotReady,

@@ -110,3 +110,5 @@ func (n *Node) GetSlowestSite() string {
 	state, _ := n.voter.sequencer.GetAdmission()
 	return state.SlowestReplica
 }
+
+func (n *Node) NoteContradiction() { n.noteContradiction(n.store.Head()) }

@@ -27,24 +27,30 @@ func (n *Node) followMovedVoters() part {
 	}
 	config.LogAddresses = n.voter.proposeAddresses
 	config.IsLeaderSilent = func() bool { return n.voter.consensus.Status().LeaderSilence > announcementDelay }
-	config.IsRejoining = func() bool {
-		status := n.voter.consensus.Status()
-		return status.Recovering && !status.IsVerifying
-	}
 	locator := roster.NewLocator(config)
 	n.voter.locator.Store(locator)
 	return n.repeatTask("follow moved voters", settingsInterval, func(ctx context.Context) error {
-		return errors.Join(locator.UpdateMoves(ctx), n.checkMoveConfirmation())
+		return errors.Join(n.peerRegistry.UpdateHeldAddress(n.config.DataDirectory, n.config.ListenAddress),
+			locator.UpdateMoves(ctx), n.checkMoveConfirmation())
 	})
 }
 
 // checkMoveConfirmation returns an error while the local voter waits for `epilog member confirm-move`.
 func (n *Node) checkMoveConfirmation() error {
+	if n.peerRegistry.HasLeftHost() {
+		return n.buildLeftHostError()
+	}
 	if locator := n.voter.locator.Load(); locator == nil || !locator.NeedsConfirmation() {
 		return nil
 	}
 	return fmt.Errorf("this voter has a new address, %s, and most voters are not at their recorded ones; if they have "+
 		"moved and no original still runs, run `epilog member confirm-move` on each moved voter", n.config.Address)
+}
+
+func (n *Node) buildLeftHostError() error {
+	return fmt.Errorf("the only voter's host had the address %s, and this host lacks it, so the voter may be a copy and "+
+		"elects no leader; if it has moved behind NAT and no original still runs, run `epilog member confirm-move`",
+		n.config.Address)
 }
 
 // checkOnlyVoterAddress returns an error if the voter, which may be running, would elect no leader after a start with
@@ -56,6 +62,9 @@ func (n *Node) checkOnlyVoterAddress() error {
 	}
 	ctx, cancel := context.WithTimeout(context.Background(), startResolveTimeout)
 	defer cancel()
+	if roster.WouldLeaveHost(ctx, n.config.DataDirectory, n.config.Address, n.config.ListenAddress) {
+		return n.buildLeftHostError()
+	}
 	if !roster.NeedsMoveConfirmation(ctx, n.config.DataDirectory, n.config.Address, only.Address) {
 		return nil
 	}
@@ -76,6 +85,10 @@ func ConfirmMove(config Config) error {
 }
 
 func (n *Node) loadMoves() error {
+	n.peerRegistry.LoadHeldAddress(n.config.DataDirectory, n.config.ListenAddress, func() bool {
+		only, isFound := consensus.FindOnlyVoter(n.config.buildConsensusPaths())
+		return isFound && only.Name == n.self.Name
+	})
 	return n.peerRegistry.LoadMoves(filepath.Join(n.config.DataDirectory, roster.MovesFileName), func() error {
 		return consensus.RevokeID(n.config.buildConsensusPaths())
 	})

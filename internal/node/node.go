@@ -79,6 +79,9 @@ type Node struct {
 	discardedBlocksMutex sync.Mutex
 	// contradiction is nil unless noteContradiction has been called since the leader last confirmed the store.
 	contradiction atomic.Pointer[contradiction]
+	// contradictionFile belongs to saveContradictions, which contradictionChanged wakes.
+	contradictionFile    positionFile
+	contradictionChanged chan struct{}
 	// isPreparingBranch is set during prepareBranch.
 	isPreparingBranch atomic.Bool
 }
@@ -94,8 +97,8 @@ func Open(config Config) (*Node, error) {
 	n := &Node{}
 	n.localState = localState{config: config.withDefaults(), startTime: time.Now(), feed: n}
 	for _, openPart := range []func() error{
-		n.loadIdentity, n.claimDataDirectory, n.openStore, n.openReportingApplier, n.openRoster, n.openReplication,
-		n.openLagReports, n.openService,
+		n.loadIdentity, n.claimDataDirectory, n.loadContradiction, n.openStore, n.openReportingApplier, n.openRoster,
+		n.openReplication, n.openLagReports, n.openService,
 	} {
 		if err := openPart(); err != nil {
 			if n.voter != nil {
@@ -152,7 +155,7 @@ func (n *Node) openReplication() (err error) {
 		Self: n.self, Endpoint: n.endpoint, Verifier: n.verifier, Log: n.store,
 		Deliver: n.applier.Deliver, OnContradiction: n.noteContradiction, UplinkBytesPerSecond: uplink,
 		Logger: logger, GetSpare: n.capacity.GetSpare, IsPaused: n.catchup.Receiver.IsGossipPaused,
-		MemoryLimit: n.config.MemoryLimit,
+		MemoryLimit: n.config.MemoryLimit, HasDiverged: n.divergence.coversPosition,
 	})
 	n.openPrefetch(uplink)
 	n.membership, err = membership.New(membership.Config{

@@ -2,12 +2,8 @@ package roster
 
 import (
 	"context"
-	"log/slog"
 	"os"
 	"path/filepath"
-
-	"github.com/hulvane/epilog/internal/model/peer"
-	"github.com/hulvane/epilog/internal/model/system"
 )
 
 // ConfirmationFileName is the file in a voter's data directory that holds the host:port to which an operator has
@@ -18,26 +14,23 @@ const ConfirmationFileName = "confirmed-address"
 // ConfirmMove lets the voter with dataDirectory count toward a majority at address. The voter may be running.
 // The file is not synced: a voter that loses it asks for the confirmation again.
 func ConfirmMove(dataDirectory, address string) error {
+	if err := os.RemoveAll(filepath.Join(dataDirectory, heldAddressFileName)); err != nil {
+		return err
+	}
 	return os.WriteFile(filepath.Join(dataDirectory, ConfirmationFileName), []byte(address), 0o600)
 }
 
-// IsMoveUnconfirmed reports whether the local voter has left loggedAddress without an operator's confirmation.
+// IsMoveUnconfirmed reports whether the local voter has left loggedAddress, or the host that has it, without an
+// operator's confirmation.
 func (r *Registry) IsMoveUnconfirmed(loggedAddress string) bool {
-	return r.hasLeftAddress(loggedAddress) && !r.isMoveConfirmed.Load() && !r.isProcessConfirmed.Load()
+	isConfirmed := r.isMoveConfirmed.Load() || r.isProcessConfirmed.Load()
+	return r.hasLeftAddress(loggedAddress) && !isConfirmed || r.HasLeftHost()
 }
 
 // NeedsMoveConfirmation is IsMoveUnconfirmed for another process, which has dataDirectory and address.
 func NeedsMoveConfirmation(ctx context.Context, dataDirectory, address, loggedAddress string) bool {
-	r := &Registry{config: Config{
-		Self: system.Site{Address: address}, Resolve: peer.ResolveAll, Logger: slog.New(slog.DiscardHandler),
-	}}
-	if address == loggedAddress || readConfirmation(dataDirectory) == address {
-		return false
-	}
-	for _, name := range []string{address, loggedAddress} {
-		_, _ = r.ResolveAddress(ctx, name, 0) // A name without a result differs from every other one.
-	}
-	return r.hasLeftAddress(loggedAddress)
+	return address != loggedAddress && readConfirmation(dataDirectory) != address &&
+		newResolvedRegistry(ctx, address, loggedAddress).hasLeftAddress(loggedAddress)
 }
 
 // readConfirmation returns the confirmed host:port, or "".

@@ -44,8 +44,6 @@ type LocatorConfig struct {
 	LogAddresses func(moved []LoggedVoter)
 	// IsLeaderSilent is nil on a site. It reports whether this voter has heard from no leader for some seconds.
 	IsLeaderSilent func() bool
-	// IsRejoining is nil on a site. It reports whether this voter asks for a new ID, or is a learner.
-	IsRejoining func() bool
 }
 
 // Locator finds the voters that were restarted with a new address. It sends nothing while none was, and
@@ -101,7 +99,7 @@ type locationReport struct {
 	Locations map[string]string
 	// HasUnconfirmedMove says that the responder is not anchored. NeedsConfirmation adds that most voters are not.
 	HasUnconfirmedMove, NeedsConfirmation bool `json:",omitempty"`
-	// HasKeptAddress says that the responder's own log has it at Address, and that it still uses that log.
+	// HasKeptAddress says that the responder's own list of voters has it at Address.
 	HasKeptAddress bool `json:",omitempty"`
 }
 
@@ -143,8 +141,7 @@ func (l *Locator) hasUnconfirmedMove() bool {
 
 func (l *Locator) hasKeptAddress() bool {
 	self, found := l.findSelf(l.config.ListVoters())
-	isRejoining := l.config.IsRejoining != nil && l.config.IsRejoining()
-	return found && !isRejoining && !l.config.Registry.hasLeftAddress(self.Address)
+	return found && !l.config.Registry.hasLeftAddress(self.Address)
 }
 
 // NeedsConfirmation reports whether this voter has left its logged address, and cannot vote until an operator
@@ -220,7 +217,7 @@ func (l *Locator) UpdateMoves(ctx context.Context) error {
 		_, hasAnswered := reports[name]
 		return hasAnswered || isUseless(name, address)
 	})
-	moved := l.recordNewMoves(moves, voters, hints, l.fetchVoterReports(ctx, hints, announced))
+	moved := l.recordNewMoves(moves, voters, hints, l.fetchVoterReports(ctx, hints, announced), reports)
 	if err := registry.storeMoves(moves); err != nil || l.config.LogAddresses == nil {
 		return err
 	}
@@ -296,22 +293,44 @@ func (l *Locator) checkHalfAnchored(voters []LoggedVoter, reports map[string]loc
 	return 2*anchoredCount >= voterCount
 }
 
-// isUnanimous reports whether each of voters has the one called name at address. It does not ask the learners,
-// that voter itself or the local one.
-func (l *Locator) isUnanimous(name, address string, voters []LoggedVoter, reports map[string]locationReport) bool {
-	for _, voter := range voters {
-		isAsked := !voter.IsLearner && voter.Name != name && voter.Name != l.config.Registry.config.Self.Name
-		if isAsked && reports[voter.Name].Locations[name] != address {
-			return false
-		}
-	}
-	return true
+// listDeciders returns those of voters that must agree on a move of the one called name. They exclude the learners,
+// that voter itself and the local one.
+func (l *Locator) listDeciders(name string, voters []LoggedVoter) []LoggedVoter {
+	return slices.DeleteFunc(slices.Clone(voters), func(voter LoggedVoter) bool {
+		return voter.IsLearner || voter.Name == name || voter.Name == l.config.Registry.config.Self.Name
+	})
 }
 
-// recordNewMoves takes the hints for the members that did not answer at their current address, and the
-// reports from the hinted addresses. It adds the voters to moves, and returns the learners with their new addresses.
+// isUnanimous reports whether each decider among voters has the one called name at address.
+func (l *Locator) isUnanimous(name, address string, voters []LoggedVoter, reports map[string]locationReport) bool {
+	return !slices.ContainsFunc(l.listDeciders(name, voters), func(voter LoggedVoter) bool {
+		return reports[voter.Name].Locations[name] != address
+	})
+}
+
+// mayBeAgreed reports whether a move of the voter called name to address is worth its exclusion: each other voter has
+// answered in one of rounds, or one has recorded that move. An exclusion ends only by an agreement, so one that began
+// while a voter is down would keep out a process that was merely restarting, and cost the majority.
+func (l *Locator) mayBeAgreed(name, address string, voters []LoggedVoter, rounds ...map[string]locationReport) bool {
+	reports, haveAllAnswered := map[string]locationReport{}, true
+	for _, round := range rounds {
+		maps.Copy(reports, round)
+	}
+	for _, voter := range l.listDeciders(name, voters) {
+		report, hasAnswered := reports[voter.Name]
+		if report.Locations[name] == address {
+			return true
+		}
+		haveAllAnswered = haveAllAnswered && hasAnswered
+	}
+	return haveAllAnswered
+}
+
+// recordNewMoves takes the hints for the members that did not answer at their current address, the reports
+// from the hinted addresses, and those from the current ones. It adds the voters to moves, and returns the learners
+// with their new addresses.
 func (l *Locator) recordNewMoves(
-	moves moveSet, voters []LoggedVoter, hints map[string]string, reports map[string]locationReport,
+	moves moveSet, voters []LoggedVoter, hints map[string]string, reports, currentReports map[string]locationReport,
 ) (movedLearners []LoggedVoter) {
 	silences, isSite := map[string]silence{}, l.config.LogAddresses == nil
 	for _, voter := range voters {
@@ -329,7 +348,7 @@ func (l *Locator) recordNewMoves(
 		case isReplacedProcess && time.Since(current.startedAt) < minReturnSilence:
 		case voter.IsLearner:
 			movedLearners = append(movedLearners, voter.withAddress(report.Address))
-		default:
+		case isSite || l.mayBeAgreed(voter.Name, report.Address, voters, reports, currentReports):
 			// A site counts no votes, so it needs no agreement.
 			moves[voter.Name] = move{From: voter, To: report.Address, IsAgreed: isSite}
 			l.config.Registry.config.Logger.Info("a voter has moved, and votes once all other voters have found it",

@@ -159,6 +159,17 @@ func TestMoveThatOneLinkCausedIsWithdrawnWhileTheCloneRuns(t *testing.T) {
 	})
 }
 
+func TestRestartBesideACloneExcludesNoVoterWhileAnotherIsDown(t *testing.T) {
+	virtualtime.RunTest(t, func(t *testing.T) {
+		cluster, a, b, original := newLocatorCluster(t)
+		clone := cluster.startProcess("c", peer.Voter)
+		running := []*locatorProcess{a, clone}
+		cluster.runRounds(listCuts(running, []*locatorProcess{b, original})...)
+		cluster.runRounds(listCuts(append(running, original), []*locatorProcess{b})...)
+		cluster.requireRaftPeer(original, a)
+	})
+}
+
 // listCuts separates each process of first from each of second.
 func listCuts(first, second []*locatorProcess) (cuts [][2]*locatorProcess) {
 	for _, a := range first {

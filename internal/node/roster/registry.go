@@ -55,6 +55,8 @@ type Registry struct {
 	isMoveConfirmed atomic.Bool
 	// isProcessConfirmed is set by ConfirmProcess.
 	isProcessConfirmed atomic.Bool
+	// hasLeftHost is set by LoadHeldAddress.
+	hasLeftHost atomic.Bool
 	// savedAddresses is what saveAddressCache last wrote.
 	savedAddresses []byte
 	// changed wakes the owner, and namesChanged the resolver.
