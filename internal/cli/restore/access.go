@@ -12,6 +12,7 @@ import (
 	"strings"
 	"time"
 
+	"github.com/hulvane/epilog/internal/leader/lease"
 	"github.com/hulvane/epilog/internal/model/backup"
 	"github.com/hulvane/epilog/internal/model/kv"
 	"github.com/hulvane/epilog/internal/model/system"
@@ -38,6 +39,10 @@ type AccessState struct {
 	compressionTable []byte
 	// followerSites are not among sites, because they have no address.
 	followerSites []system.Site
+	// siteIndexes holds the ModIndex of each of followerSites, by name.
+	siteIndexes map[string]uint64
+	// leaseKeys lists the keys that were put with a lease.
+	leaseKeys []lease.IndexRecord
 	// addedLearners is system.VoterSet.AddedLearners.
 	addedLearners []string
 }
@@ -45,7 +50,7 @@ type AccessState struct {
 func newAccessState(source string) *AccessState {
 	return &AccessState{
 		Source: source, revokedBefore: system.RevocationTimes{}, restores: map[uint64]system.Restore{},
-		formerAddresses: map[string][]string{},
+		formerAddresses: map[string][]string{}, siteIndexes: map[string]uint64{},
 	}
 }
 
@@ -84,7 +89,7 @@ func ReadViewAccess(view *store.View, source string) (*AccessState, error) {
 	var err error
 	for _, keys := range []kv.Range{
 		system.Tokens.Range(), system.VoterSets.Range(), system.Sites.Range(), system.Revocations.Range(),
-		system.Restores.Range(), system.VoterKeys.Range(),
+		system.Restores.Range(), system.VoterKeys.Range(), lease.GetIndexRange(),
 	} {
 		for item := range view.Scan(kv.System, keys) {
 			err = errors.Join(err, state.collectRecord(kv.System, item))
@@ -96,6 +101,8 @@ func ReadViewAccess(view *store.View, source string) (*AccessState, error) {
 func (s *AccessState) collectRecord(space kv.Space, item kv.Item) error {
 	switch {
 	case space != kv.System:
+	case lease.GetIndexRange().Contains(item.Key):
+		s.leaseKeys = append(s.leaseKeys, lease.ParseIndexRecord(item))
 	case system.Tokens.Contains(item.Key):
 		token, err := system.Tokens.Decode(item)
 		s.tokens = append(s.tokens, token)
@@ -119,7 +126,7 @@ func (s *AccessState) collectRecord(space kv.Space, item kv.Item) error {
 		case site.Retired:
 			s.retiredSites = append(s.retiredSites, site)
 		case site.IsFollower:
-			s.followerSites = append(s.followerSites, site)
+			s.followerSites, s.siteIndexes[site.Name] = append(s.followerSites, site), item.ModIndex
 		default:
 			s.sites = append(s.sites, site)
 		}

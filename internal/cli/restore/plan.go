@@ -68,6 +68,8 @@ type Plan struct {
 	RemovedAddresses map[string][]string `json:"removed_addresses,omitempty"`
 	// LaterVoterKeys are the keys that only the later states name. The leader marks those that are revoked.
 	LaterVoterKeys []system.VoterKey `json:"later_voter_keys,omitempty"`
+	// LaterLeaseKeys holds, by the ID of a lease of the backup, a hash of each key that was put with it since.
+	LaterLeaseKeys map[int64][]uint64 `json:"later_lease_keys,omitempty"`
 	// CompressionTable is that of the backup, which has it only after the items that it compresses.
 	CompressionTable []byte `json:"compression_table,omitempty"`
 	// ID is a prefix of the hash of the other fields.
@@ -123,6 +125,7 @@ func CreatePlan(input io.Reader, options Options, now time.Time) (plan *Plan, er
 	if err := plan.chooseAccess(saved, options); err != nil {
 		return plan, err
 	}
+	plan.LaterLeaseKeys = listLaterLeaseKeys(saved, plan.listLaterStates())
 	plan.MinIssueTimes = map[string]time.Time{}
 	for _, voter := range plan.Voters {
 		if cutoff := newest.voterCutoff.IssuedBefore; !cutoff.IsZero() &&

@@ -43,6 +43,19 @@ func isLost(restores map[uint64]system.Restore, index uint64) bool {
 	return system.CheckIndex(slices.Collect(maps.Values(restores)), index) != nil
 }
 
+// hasLost reports whether a restore or a vouch before s has lost the last write of other. Neither state then has all
+// the revocations of the other, although s has the higher index.
+func (s *AccessState) hasLost(other *AccessState) bool { return isLost(s.restores, other.Index) }
+
+// listDecidingStates returns the later states, and saved if one of them has lost it.
+func (p *Plan) listDecidingStates(saved *AccessState) []*AccessState {
+	states := p.listLaterStates()
+	if slices.ContainsFunc(states, func(state *AccessState) bool { return state.hasLost(saved) }) {
+		states = append(states, saved)
+	}
+	return states
+}
+
 // listLaterStates returns LaterState and LostStates.
 func (p *Plan) listLaterStates() []*AccessState {
 	if p.LaterState == nil {
@@ -51,10 +64,10 @@ func (p *Plan) listLaterStates() []*AccessState {
 	return append([]*AccessState{p.LaterState}, p.LostStates...)
 }
 
-// listLaterSecrets returns the secrets of token in the later states, without those that one of them
-// has revoked. A state has revoked a secret that it lacks if saved has that secret, or if it has a newer one.
-func (p *Plan) listLaterSecrets(token system.Token, saved []system.Token) (secrets []system.Token) {
-	states := p.listLaterStates()
+// listLaterSecrets returns the secrets of token in the deciding states, without those that one of them has revoked.
+// A state has revoked a secret that it lacks if it continues saved and saved has that secret, or if it has a newer one.
+func (p *Plan) listLaterSecrets(token system.Token, saved *AccessState) (secrets []system.Token) {
+	states := p.listDecidingStates(saved)
 	for _, state := range states {
 		held := state.listSecrets(token)
 		if len(held) == 0 {
@@ -73,29 +86,61 @@ func (p *Plan) listLaterSecrets(token system.Token, saved []system.Token) (secre
 		return slices.ContainsFunc(states, func(state *AccessState) bool {
 			held := state.listSecrets(token)
 			return !slices.ContainsFunc(held, isSame) &&
-				(slices.ContainsFunc(saved, isSame) || slices.ContainsFunc(held, isNewer))
+				(!state.hasLost(saved) && slices.ContainsFunc(saved.tokens, isSame) || slices.ContainsFunc(held, isNewer))
 		})
 	})
 }
 
-// chooseScopes sets FollowerSites and Scopes from the newest later state that has each site of saved.
-// It needs RetiredSites.
+// chooseScopes sets FollowerSites and Scopes for each site of saved. It needs RetiredSites.
 func (p *Plan) chooseScopes(saved *AccessState) {
-	var laterSites []system.Site
-	for _, later := range p.listLaterStates() {
-		laterSites = append(laterSites, later.followerSites...)
-	}
 	p.Scopes = map[string][]string{}
 	for _, site := range saved.followerSites {
-		isSame := func(other system.Site) bool { return other.Name == site.Name }
-		index := slices.IndexFunc(laterSites, isSame)
-		isChanged := index >= 0 && !slices.Equal(site.Prefixes, laterSites[index].Prefixes)
-		if isChanged && !slices.ContainsFunc(p.RetiredSites, isSame) {
-			site.Prefixes = laterSites[index].Prefixes
+		isRetired := slices.ContainsFunc(p.RetiredSites, func(other system.Site) bool { return other.Name == site.Name })
+		prefixes := combineScopes(site.Name, p.listDecidingStates(saved))
+		if prefixes != nil && !slices.Equal(site.Prefixes, *prefixes) && !isRetired {
+			site.Prefixes = *prefixes
 			p.FollowerSites = append(p.FollowerSites, site)
 		}
 		p.Scopes[site.Name] = site.Prefixes
 	}
+}
+
+// combineScopes returns the prefixes of the site called name, or nil if none of states has it. The entry that was
+// written last decides. An entry that its state has lost may have taken prefixes away, and so narrows it.
+func combineScopes(name string, states []*AccessState) (prefixes *[]string) {
+	var newest *AccessState
+	for _, state := range slices.SortedStableFunc(slices.Values(states), func(a, b *AccessState) int {
+		return cmp.Compare(b.siteIndexes[name], a.siteIndexes[name])
+	}) {
+		index := slices.IndexFunc(state.followerSites, func(site system.Site) bool { return site.Name == name })
+		switch {
+		case index < 0:
+		case newest == nil:
+			newest, prefixes = state, new(state.followerSites[index].Prefixes)
+		case isLost(newest.restores, state.siteIndexes[name]):
+			*prefixes = narrowPrefixes(*prefixes, state.followerSites[index].Prefixes)
+		}
+	}
+	return prefixes
+}
+
+// narrowPrefixes returns the keys that both lists have. An empty list means every key, so if they have none
+// in common, prefixes stays.
+func narrowPrefixes(prefixes, limits []string) (common []string) {
+	if len(prefixes) == 0 {
+		return limits
+	}
+	for _, prefix := range prefixes {
+		for _, limit := range limits {
+			if strings.HasPrefix(prefix, limit) || strings.HasPrefix(limit, prefix) {
+				common = append(common, max(prefix, limit))
+			}
+		}
+	}
+	if len(common) == 0 {
+		return prefixes
+	}
+	return slices.Compact(slices.Sorted(slices.Values(common)))
 }
 
 // widensScope reports whether p lets the followers of site store a key outside its prefixes.
@@ -153,7 +198,7 @@ func (p *Plan) chooseAccess(saved *AccessState, options Options) error {
 				"include a voter that %s lists, at any address", newest.Source)
 		}
 	}
-	return p.chooseTokens(saved.tokens, options)
+	return p.chooseTokens(saved, options)
 }
 
 // dropVoters replaces the voters by kept, and revokes the others as `epilog member remove` does.
@@ -170,7 +215,8 @@ func (p *Plan) dropVoters(kept []system.Site) {
 	p.Voters = kept
 }
 
-func (p *Plan) chooseTokens(saved []system.Token, options Options) error {
+func (p *Plan) chooseTokens(savedState *AccessState, options Options) error {
+	saved := savedState.tokens
 	for _, name := range slices.Concat(options.RevokedTokens, options.KeptTokens) {
 		if !slices.ContainsFunc(saved, func(token system.Token) bool { return token.Name == name }) {
 			return fmt.Errorf("the backup has no token %q", name)
@@ -186,7 +232,7 @@ func (p *Plan) chooseTokens(saved []system.Token, options Options) error {
 		case slices.Contains(options.KeptTokens, token.Name):
 			secrets, p.KeptTokens = []system.Token{token}, append(p.KeptTokens, token.Name)
 		case p.LaterState != nil:
-			secrets = p.listLaterSecrets(token, saved)
+			secrets = p.listLaterSecrets(token, savedState)
 		case p.TrustsBackup || hasSecret(token):
 			secrets = []system.Token{token}
 		}
@@ -232,9 +278,15 @@ func (p *Plan) checkRevocations(existing *AccessState) error {
 	if isLater := existing.checkFollows(planned) == nil; p.TrustsBackup || !isLater {
 		return nil
 	}
+	// A state that has lost the backup lacks the secrets of the rotations before it.
+	hasLostBackup := existing.hasLost(&AccessState{Header: p.Backup.Header})
 	var revoked []string
 	for _, token := range p.Tokens {
-		isAccepted := existing.acceptsToken(token) || isLostState && len(existing.listSecrets(token)) > 0
+		held := existing.listSecrets(token)
+		isOlder := len(held) > 0 && !slices.ContainsFunc(held, func(other system.Token) bool {
+			return other.CreatedAt.After(token.CreatedAt)
+		})
+		isAccepted := existing.acceptsToken(token) || isLostState && len(held) > 0 || hasLostBackup && isOlder
 		if !isAccepted && !slices.Contains(p.KeptTokens, token.Name) {
 			revoked = append(revoked, "token "+token.Name)
 		}
@@ -249,7 +301,9 @@ func (p *Plan) checkRevocations(existing *AccessState) error {
 	}
 	for _, site := range existing.followerSites {
 		// The prefixes of a lost state may precede those of LaterState, and chooseScopes would not take them.
-		if !isLostState && !p.RevokesAll() && p.widensScope(site) {
+		// Those that were written before the backup are no later decision either.
+		isOutdated := isLostState || hasLostBackup && existing.siteIndexes[site.Name] <= p.Backup.Index
+		if !isOutdated && !p.RevokesAll() && p.widensScope(site) {
 			revoked = append(revoked, "prefixes of site "+site.Name)
 		}
 	}

@@ -6,6 +6,7 @@ import (
 	"os"
 	"path/filepath"
 	"slices"
+	"strings"
 	"testing"
 	"time"
 
@@ -154,14 +155,55 @@ func TestSecretThatALaterStateHasReplacedStaysRevoked(t *testing.T) {
 		{"c", "b", "c"}, {"b", "c", "c"}, {"bc", "b", "bc"}, {"a", "b", "b"}, {"a", "ab", "ab"},
 	} {
 		plan := &Plan{LaterState: buildState(test.newest), LostStates: []*AccessState{buildState(test.lost)}}
-		saved := buildState("a").tokens
+		saved := buildState("a")
 		var hashes []byte
-		for _, secret := range plan.listLaterSecrets(saved[0], saved) {
+		for _, secret := range plan.listLaterSecrets(saved.tokens[0], saved) {
 			hashes = append(hashes, secret.SecretHash...)
 		}
 		if slices.Sort(hashes); string(slices.Compact(hashes)) != test.expected {
 			t.Errorf("secrets = %q for %+v", hashes, test)
 		}
+	}
+}
+
+// The backup is at index 20, and a vouch has continued from index 10.
+func TestPlanKeepsWhatABackupOfLostWritesHasRevoked(t *testing.T) {
+	// Each letter of hashes is a secret, in the order of creation.
+	buildState := func(index uint64, hashes string, siteIndex uint64, prefixes string) *AccessState {
+		state := newAccessState("test")
+		state.Index, state.voters = index, []system.Site{{Name: "v1"}}
+		for _, hash := range hashes {
+			state.tokens = append(state.tokens,
+				system.Token{Name: "admin", Admin: true, SecretHash: string(hash), CreatedAt: time.Unix(int64(hash), 0)})
+		}
+		op := system.Sites.Put("shop", system.Site{Name: "shop", IsFollower: true, Prefixes: strings.Fields(prefixes)})
+		testutil.RequireNoError(t, state.collectRecord(kv.System, kv.Item{Key: op.Key, Value: op.Value, ModIndex: siteIndex}))
+		return state
+	}
+	for _, row := range []struct {
+		saved, later                  *AccessState
+		expectedSecret, expectedScope string
+	}{
+		{buildState(20, "b", 15, "x/"), buildState(110, "a", 5, "x/ y/"), "b", "x/"},
+		{buildState(20, "b", 15, "x/ y/"), buildState(110, "a", 5, "x/"), "b", "x/ y/"},
+		{buildState(20, "b", 15, "x/ y/"), buildState(110, "c", 105, "x/1/ z/"), "c", "x/1/"},
+		{buildState(20, "b", 15, "x/"), buildState(110, "a", 105, ""), "b", "x/"},
+		{buildState(20, "a", 15, "x/"), buildState(110, "c", 105, "y/"), "c", "y/"},
+		{buildState(20, "a", 5, "x/"), buildState(110, "a", 105, "x/ y/"), "a", "x/ y/"},
+	} {
+		row.later.History, row.later.restores[2] = 2, system.Restore{BackupIndex: 10, FirstIndex: 100, IsVouch: true}
+		plan := &Plan{LaterState: row.later}
+		plan.Backup.Header = row.saved.Header
+		testutil.RequireNoError(t, plan.chooseAccess(row.saved, Options{}))
+		scope := strings.Join(plan.Scopes["shop"], " ")
+		if len(plan.Tokens) != 1 || plan.Tokens[0].SecretHash != row.expectedSecret || scope != row.expectedScope {
+			t.Errorf("tokens = %+v and scope = %q, expected %q and %q", plan.Tokens, scope, row.expectedSecret,
+				row.expectedScope)
+		}
+		row.later.Index++ // The voter's own state is a little newer.
+		existing := *row.later
+		row.later.Index--
+		testutil.RequireNoError(t, plan.checkRevocations(&existing))
 	}
 }
 

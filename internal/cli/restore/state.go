@@ -31,11 +31,16 @@ func (p *Plan) createStore(directory string, input io.Reader) error {
 	createErr := store.CreateFromRecords(directory, p.computePosition(), stamp, table,
 		func(yield func(kv.Space, *chunk.Record) bool) {
 			merger := &recordMerger{records: p.buildRecords(), omitsRoster: p.RevokesAll(), yield: yield}
+			missingKeys := newMissingLeaseKeys(p.LaterLeaseKeys)
 			summary, readErr = store.ReadBackup(input, func(space kv.Space, record *chunk.Record) (err error) {
 				if space == kv.User {
+					missingKeys.removeRecord(record)
 					return merger.emitRecord(space, record)
 				}
 				item := record.BuildItem(record.Value.Data)
+				if err := missingKeys.markLease(&item); err != nil {
+					return err
+				}
 				if system.Overlays.Contains(item.Key) {
 					now := kv.Instant{Wall: p.CreatedAt.UnixNano(), Elapsed: p.Backup.Elapsed}
 					restore := system.Restore{FirstIndex: p.FirstIndex}

@@ -36,18 +36,40 @@ type Record struct {
 	// becomes twice the rest. So a lease whose keys come and go costs a constant time for each put.
 	IndexedCount  int `json:"indexed_count,omitempty"`
 	IndexCapacity int `json:"index_capacity,omitempty"`
+	// HasLostKey is set by a restore that is known to have lost a key of it; see isOrphaned.
+	HasLostKey bool `json:"lost_key,omitempty"`
 }
 
 func formatID(id int64) string { return fmt.Sprintf("%016x", uint64(id)) }
 
 // parseRecordKey reverses Records.Key and formatID.
-func parseRecordKey(key []byte) int64 {
-	id, _ := strconv.ParseUint(string(key[len(Records):]), 16, 64) // No lease has the ID 0.
+func parseRecordKey(key []byte) int64 { return parseID(key[len(Records):]) }
+
+func parseID(formatted []byte) int64 {
+	id, _ := strconv.ParseUint(string(formatted), 16, 64) // No lease has the ID 0.
 	return int64(id)
 }
 
 func formatIndexKey(id int64, key []byte) []byte {
 	return append([]byte(indexPrefix+formatID(id)), key...)
+}
+
+// IndexRecord says that a key was put with a lease. The key may have left the lease since.
+type IndexRecord struct {
+	LeaseID  int64
+	Key      string
+	PutIndex uint64
+}
+
+// GetIndexRange returns the system keys of all index records.
+func GetIndexRange() kv.Range { return kv.PrefixRange([]byte(indexPrefix)) }
+
+// ParseIndexRecord decodes an item of GetIndexRange.
+func ParseIndexRecord(item kv.Item) IndexRecord {
+	keyOffset := min(len(formatIndexKey(0, nil)), len(item.Key))
+	return IndexRecord{
+		LeaseID: parseID(item.Key[len(indexPrefix):keyOffset]), Key: string(item.Key[keyOffset:]), PutIndex: item.ModIndex,
+	}
 }
 
 // loadRecord returns the record of id, and the index of its grant, which tells it from an earlier lease with that ID.
@@ -97,17 +119,18 @@ func HasLastedSince(state kv.Reader, id int64, index uint64) bool {
 	return found && item.CreateIndex <= index
 }
 
-// isOrphaned reports whether the lease id, of grantIndex, has no key and precedes firstIndex, the start of the history.
+// isOrphaned reports whether r has lost a key, or has none and its grantIndex precedes firstIndex, the start of the
+// history.
 //
 // Such a lease is neither renewed nor given a key. The restore or vouch may have lost a key of it, such as a lock that
-// another client can take now, and only a failed renewal tells its holder. That costs no key. A lease that has kept a
-// key goes on, because its end would pass a lock on while `etcdctl lock` still runs its command.
-func isOrphaned(state kv.Reader, id int64, grantIndex, firstIndex uint64) bool {
-	if grantIndex >= firstIndex {
-		return false
+// another client can take now, and only a failed renewal tells its holder. A lease that has kept a key, and is not
+// known to have lost another, goes on: its end would pass a lock on while `etcdctl lock` still runs its command.
+func (r *Record) isOrphaned(state kv.Reader, grantIndex, firstIndex uint64) bool {
+	if r.HasLostKey || grantIndex >= firstIndex {
+		return r.HasLostKey
 	}
-	for key := range scanIndex(state, id) {
-		if isAttached(state, id, key) {
+	for key := range scanIndex(state, r.ID) {
+		if isAttached(state, r.ID, key) {
 			return false
 		}
 	}
@@ -154,7 +177,7 @@ func BuildAttachOps(
 	next.Push(writeset.Layer{Set: writes})
 	for _, id := range slices.Sorted(maps.Keys(keysByID)) {
 		record, grantIndex, err := loadRecord(state, id)
-		if err == nil && isOrphaned(state, id, grantIndex, firstIndex) {
+		if err == nil && record.isOrphaned(state, grantIndex, firstIndex) {
 			err = newNotFoundError(id)
 		}
 		if err == nil {

@@ -146,7 +146,7 @@ func (t *Table) AnswerQuery(
 		return txn.LeaseAnswer{}
 	}
 	if query.Kind == txn.RenewLease {
-		if err := entry.checkUser(writeGrant); err != nil || isOrphaned(state, entry.ID, entry.GrantIndex, firstIndex) {
+		if err := entry.checkUser(writeGrant); err != nil || entry.isOrphaned(state, entry.GrantIndex, firstIndex) {
 			return txn.LeaseAnswer{Err: err}
 		}
 		entry.deadline = max(entry.deadline, addSaturating(now, entry.TTL))
