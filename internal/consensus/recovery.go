@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 	"slices"
+	"strings"
 	"time"
 
 	"go.etcd.io/raft/v3/raftpb"
@@ -291,7 +292,11 @@ func (c *Core) bootstrapCluster(self Member) {
 	founderCount := 1 + c.countResponses(
 		func(response *probe) bool { return response.isFounding && response.genesis == genesis },
 	)
-	aheadCount := c.countResponses(func(response *probe) bool { return response.genesis.Compare(genesis) > 0 })
+	// A later plan that has formed no cluster has no write to lose. An empty cluster still yields to any plan.
+	aheadCount := c.countResponses(func(response *probe) bool {
+		isOtherPlan := response.isFounding && genesis.History > block.Origin.History
+		return response.genesis.Compare(genesis) > 0 && !isOtherPlan
+	})
 	if founderCount < c.newest.computeQuorumSize() || aheadCount > 0 || c.store.Failing || !c.hasAskedAllPeers() {
 		return
 	}
@@ -322,6 +327,21 @@ func (c *Core) activateVoter() {
 	c.resetElectionTimer(0)
 }
 
+// describeOtherData names the reachable voters that cannot found a cluster with this one, or returns "".
+func (c *Core) describeOtherData() string {
+	var names []string
+	for _, member := range c.newest.Members {
+		if response := c.getRecentResponse(member.Name); response != nil && response.genesis != c.store.Durable {
+			names = append(names, member.Name)
+		}
+	}
+	if len(names) == 0 {
+		return ""
+	}
+	return fmt.Sprintf("; %s run with other data, such as that of another plan. If theirs is right, stop this voter "+
+		"and empty its data directory", strings.Join(names, ", "))
+}
+
 // describeRecovery returns why this node does not vote, or "" if it does.
 func (c *Core) describeRecovery() string {
 	self, isMember := c.newest.findMember(c.config.Name)
@@ -335,8 +355,8 @@ func (c *Core) describeRecovery() string {
 		return fmt.Sprintf("the store is at index %d, but this voter may form a cluster only at index %d; "+
 			"if a restart does not help, run `epilog restore` again", c.store.Durable.Index, c.recovery.genesis.Index)
 	case phase == phaseFounding:
-		return fmt.Sprintf("waiting for %d of %d voters to start with the same data and form the cluster",
-			c.newest.computeQuorumSize(), len(c.newest.Members))
+		return fmt.Sprintf("waiting for %d of %d voters to start with the same data and form the cluster%s",
+			c.newest.computeQuorumSize(), len(c.newest.Members), c.describeOtherData())
 	case phase == phaseVerifying:
 		return "waiting for a majority of voters to report what this voter has acknowledged"
 	case phase == phaseAdopting:

@@ -141,6 +141,25 @@ func TestRestoreOnMajorityStartsNewHistory(t *testing.T) {
 	}
 }
 
+func TestVoterWithALaterPlanDoesNotBlockARestoredMajority(t *testing.T) {
+	for seed := range uint64(10) {
+		c := startTestCluster(t, seed)
+		c.crashVoters("abcde")
+		c.restoreVoters("abcd")
+		later := block.Position{History: c.genesis.History + 1, Sequence: 1, Index: 2 * c.genesis.Index}
+		c.getVoter("d").store, c.isolatedStores = StoreState{Head: later, Durable: later}, "d"
+		c.startVoters("dabc")
+		c.waitUntil(10*time.Second, "a commit", func() bool { return len(c.committed) > 0 })
+		c.advanceTime(5 * time.Second)
+		if reason := c.getVoter("d").core.describeRecovery(); !strings.Contains(reason, "a, b, c run with other data") {
+			t.Errorf("seed %d: d reports %q, expected the names of the majority", seed, reason)
+		}
+		if c.findLeader() == nil {
+			t.Errorf("seed %d: the majority has no leader", seed)
+		}
+	}
+}
+
 func TestRunningSurvivorsDoNotDisturbRestoredVoters(t *testing.T) {
 	for seed := range uint64(20) {
 		c := startTestCluster(t, seed)
