@@ -53,6 +53,10 @@ Each entry says who found the bug, how it showed, its cause, its fix and its tes
 - [previous-host-excludes-moved-voter](consensus/previous-host-excludes-moved-voter.md): The previous host of a moved voter excluded it
 - [upgrade-stops-moved-only-voter](consensus/upgrade-stops-moved-only-voter.md): The upgrade stopped an only voter that had once moved
 - [contradicted-site-feeds-its-followers](consensus/contradicted-site-feeds-its-followers.md): A contradicted site passed its diverged state to followers
+- [restart-lets-contradicted-site-serve](consensus/restart-lets-contradicted-site-serve.md): A contradicted site served its old values after a restart
+- [diverged-site-stops-cluster-at-restart](consensus/diverged-site-stops-cluster-at-restart.md): A diverged site stopped the cluster at the next outage of the voters
+- [previous-host-keeps-restarted-voter-out](consensus/previous-host-keeps-restarted-voter-out.md): A moved voter's previous host kept it out after a restart
+- [copy-of-only-voter-keeps-its-address](consensus/copy-of-only-voter-keeps-its-address.md): A copy of the only voter that kept its address formed a second cluster
 
 ## Restores and vouches
 
@@ -119,6 +123,10 @@ Each entry says who found the bug, how it showed, its cause, its fix and its tes
 - [founded-cluster-reuses-indexes](restores/founded-cluster-reuses-indexes.md): A cluster that was founded again was mistaken for the old one
 - [restore-widens-scope-that-voters-have-narrowed](restores/restore-widens-scope-that-voters-have-narrowed.md): A restore gave a site of followers back a prefix that the voters knew was taken from it
 - [restore-counts-added-learner-as-voter](restores/restore-counts-added-learner-as-voter.md): A restore counted a learner that had never run toward the majority
+- [restore-revives-secret-that-backup-has-replaced](restores/restore-revives-secret-that-backup-has-replaced.md): A restore of lost writes revived a replaced secret
+- [voter-with-newer-plan-blocks-restored-majority](restores/voter-with-newer-plan-blocks-restored-majority.md): One voter with a later plan blocked a restore
+- [vouch-loses-narrowed-scope](restores/vouch-loses-narrowed-scope.md): A vouch lost the narrowing of a site's scope
+- [lease-that-loses-one-key-keeps-renewing](restores/lease-that-loses-one-key-keeps-renewing.md): After a restore, a session that kept one lock did not notice the loss of another
 
 ## The archive
 

@@ -8,17 +8,14 @@ Move an entry to its area when its bug is fixed.
 - [followers-behind-own-load-balancer-never-recover](followers-behind-own-load-balancer-never-recover.md): Followers behind their own load balancer stay stale
 - [full-disk-discards-state-that-has-not-shrunk](full-disk-discards-state-that-has-not-shrunk.md): A full disk makes a replica discard its state early
 - [go-client-uses-indexes-of-replaced-cluster](go-client-uses-indexes-of-replaced-cluster.md): A new cluster accepts a condition on an index of the old one
-- [known-diverged-site-stops-cluster-at-restart](known-diverged-site-stops-cluster-at-restart.md): A diverged site stops the cluster at the next outage of the voters
 - [large-rollout-cannot-finish-after-guard-change](large-rollout-cannot-finish-after-guard-change.md): A large rollout cannot finish after its guard changes
 - [later-transaction-passes-withheld-overlapping-key](later-transaction-passes-withheld-overlapping-key.md): A later allow passes a withheld deny
 - [many-omitted-keys-delay-blocks](many-omitted-keys-delay-blocks.md): Thousands of omitted keys delay blocks
 - [namesake-with-new-disk-hides-hung-follower](namesake-with-new-disk-hides-hung-follower.md): A namesake can hide a hung follower
 - [override-apply-for-many-sites-slows-writes](override-apply-for-many-sites-slows-writes.md): Overrides for many single sites slow the writes of their prefix
-- [previous-host-keeps-restarted-voter-out](previous-host-keeps-restarted-voter-out.md): A moved voter's previous host can keep it out after a restart
+- [rehearsed-restore-replaces-production](rehearsed-restore-replaces-production.md): A rehearsed restore can stop or replace production
 - [reload-kills-voter-after-bundle-sync](reload-kills-voter-after-bundle-sync.md): A reload can end a healthy node
 - [render-omits-key-that-replaced-wider-block](render-omits-key-that-replaced-wider-block.md): A new or upgraded renderer can drop a replaced block
-- [restart-lets-contradicted-site-serve](restart-lets-contradicted-site-serve.md): A diverged site serves its old values after a restart
-- [restore-revives-secret-that-backup-has-replaced](restore-revives-secret-that-backup-has-replaced.md): A restore of lost writes revives a replaced secret
 - [rollback-makes-released-lock-permanent](rollback-makes-released-lock-permanent.md): A rollback brings back a released lock as a permanent key
 - [scoped-follower-calls-busy-valid-token-unknown](scoped-follower-calls-busy-valid-token-unknown.md): A busy scoped follower calls a valid token unknown
 - [scoped-follower-refuses-redis-del-outside-scope](scoped-follower-refuses-redis-del-outside-scope.md): A scoped follower passes on only some Redis writes outside its scope
@@ -28,5 +25,4 @@ Move an entry to its area when its bug is fixed.
 - [upgraded-follower-refuses-render-with-site-token](upgraded-follower-refuses-render-with-site-token.md): An upgraded follower refuses a renderer with a site's token
 - [upgraded-render-stops-beside-served-default-key](upgraded-render-stops-beside-served-default-key.md): An upgraded renderer stops beside the key default
 - [upgraded-scoped-follower-refuses-write-outside-scope](upgraded-scoped-follower-refuses-write-outside-scope.md): An upgraded scoped follower refuses a write outside its scope
-- [voter-with-newer-plan-blocks-restored-majority](voter-with-newer-plan-blocks-restored-majority.md): One voter with a later plan blocks a restore
 - [wait-fails-for-follower-known-only-to-dead-fallback](wait-fails-for-follower-known-only-to-dead-fallback.md): A follower that has moved stays registered at a dead fallback

@@ -1,5 +1,6 @@
 #!/usr/bin/env python3
-# One lease holds two locks, of which the backup has only the first. After the restore the second is gone, and renewals still succeed.
+# One lease holds two locks, of which the backup has only the first. After a restore without a later state the second is gone,
+# and renewals still succeed.
 # Expected: a renewal fails, so that the holder notices. --control takes both locks after the backup. Needs etcdctl.
 import subprocess
 
@@ -23,7 +24,7 @@ def check_lease(fleet):
         take_lock("locks/first")
     fleet.require_cli("backup", "--output", "monday.backup", node="voter-1")
     take_lock("locks/second")
-    fleet.create_plan("monday.backup", "plan.json", node="voter-1")
+    fleet.create_plan("monday.backup", "plan.json", "--trust-backup")
     fleet.stop_nodes(["voter-1"])
     fleet.restore_voters(["voter-1"], "monday.backup", "plan.json")
     fleet.start_nodes(["voter-1"])
