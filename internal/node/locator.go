@@ -48,9 +48,9 @@ func (n *Node) checkMoveConfirmation() error {
 }
 
 func (n *Node) buildLeftHostError() error {
-	return fmt.Errorf("the only voter's host had the address %s, and this host lacks it, so the voter may be a copy and "+
-		"elects no leader; if it has moved behind NAT and no original still runs, run `epilog member confirm-move`",
-		n.config.Address)
+	return fmt.Errorf("the only voter's host had the address %s, and this host lacks it, so the voter may be a copy "+
+		"and elects no leader; if it has moved behind NAT and no original still runs, run "+
+		"`epilog member confirm-move`", n.config.Address)
 }
 
 // checkOnlyVoterAddress returns an error if the voter, which may be running, would elect no leader after a start with

@@ -29,9 +29,9 @@ func loadPositionFile(path string) (positionFile, error) {
 // savePosition removes the file if position is nil. The removal is not synced: a file that returns costs one more
 // comparison with the leader.
 func (f *positionFile) savePosition(position *block.Position) (err error) {
-	switch {
-	case position == f.saved:
-	case position == nil:
+	switch position {
+	case f.saved:
+	case nil:
 		err = os.RemoveAll(f.path)
 	default:
 		err = fsutil.WriteFileAtomic(f.path, block.AppendPosition(nil, *position), 0o600)

@@ -42,7 +42,8 @@ func TestLoadPlanRefusesModifiedAndExpiredPlans(t *testing.T) {
 
 func TestRevokedSecretIsNotAddedAgain(t *testing.T) {
 	plan, saved := &Plan{}, []system.Token{{Name: "admin", SecretHash: system.HashSecret("leaked"), Admin: true}}
-	if err := plan.chooseTokens(&AccessState{tokens: saved}, Options{RevokedTokens: []string{"admin"}, AdminSecret: "leaked"}); err == nil {
+	options := Options{RevokedTokens: []string{"admin"}, AdminSecret: "leaked"}
+	if err := plan.chooseTokens(&AccessState{tokens: saved}, options); err == nil {
 		t.Errorf("tokens are %+v, expected an error for the lack of an administrator", plan.Tokens)
 	}
 }

@@ -85,8 +85,8 @@ func (p *Plan) listLaterSecrets(token system.Token, saved *AccessState) (secrets
 		isNewer := func(other system.Token) bool { return other.CreatedAt.After(secret.CreatedAt) }
 		return slices.ContainsFunc(states, func(state *AccessState) bool {
 			held := state.listSecrets(token)
-			return !slices.ContainsFunc(held, isSame) &&
-				(!state.hasLost(saved) && slices.ContainsFunc(saved.tokens, isSame) || slices.ContainsFunc(held, isNewer))
+			hasHadSecret := !state.hasLost(saved) && slices.ContainsFunc(saved.tokens, isSame)
+			return !slices.ContainsFunc(held, isSame) && (hasHadSecret || slices.ContainsFunc(held, isNewer))
 		})
 	})
 }
@@ -95,9 +95,9 @@ func (p *Plan) listLaterSecrets(token system.Token, saved *AccessState) (secrets
 func (p *Plan) chooseScopes(saved *AccessState) {
 	p.Scopes = map[string][]string{}
 	for _, site := range saved.followerSites {
-		isRetired := slices.ContainsFunc(p.RetiredSites, func(other system.Site) bool { return other.Name == site.Name })
+		isSame := func(other system.Site) bool { return other.Name == site.Name }
 		prefixes := combineScopes(site.Name, p.listDecidingStates(saved))
-		if prefixes != nil && !slices.Equal(site.Prefixes, *prefixes) && !isRetired {
+		if prefixes != nil && !slices.Equal(site.Prefixes, *prefixes) && !slices.ContainsFunc(p.RetiredSites, isSame) {
 			site.Prefixes = *prefixes
 			p.FollowerSites = append(p.FollowerSites, site)
 		}

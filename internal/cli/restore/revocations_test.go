@@ -174,10 +174,11 @@ func TestPlanKeepsWhatABackupOfLostWritesHasRevoked(t *testing.T) {
 		state.Index, state.voters = index, []system.Site{{Name: "v1"}}
 		for _, hash := range hashes {
 			state.tokens = append(state.tokens,
-				system.Token{Name: "admin", Admin: true, SecretHash: string(hash), CreatedAt: time.Unix(int64(hash), 0)})
+				system.Token{Admin: true, SecretHash: string(hash), CreatedAt: time.Unix(int64(hash), 0)})
 		}
 		op := system.Sites.Put("shop", system.Site{Name: "shop", IsFollower: true, Prefixes: strings.Fields(prefixes)})
-		testutil.RequireNoError(t, state.collectRecord(kv.System, kv.Item{Key: op.Key, Value: op.Value, ModIndex: siteIndex}))
+		item := kv.Item{Key: op.Key, Value: op.Value, ModIndex: siteIndex}
+		testutil.RequireNoError(t, state.collectRecord(kv.System, item))
 		return state
 	}
 	for _, row := range []struct {

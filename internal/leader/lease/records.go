@@ -68,7 +68,8 @@ func GetIndexRange() kv.Range { return kv.PrefixRange([]byte(indexPrefix)) }
 func ParseIndexRecord(item kv.Item) IndexRecord {
 	keyOffset := min(len(formatIndexKey(0, nil)), len(item.Key))
 	return IndexRecord{
-		LeaseID: parseID(item.Key[len(indexPrefix):keyOffset]), Key: string(item.Key[keyOffset:]), PutIndex: item.ModIndex,
+		LeaseID: parseID(item.Key[len(indexPrefix):keyOffset]), Key: string(item.Key[keyOffset:]),
+		PutIndex: item.ModIndex,
 	}
 }
 

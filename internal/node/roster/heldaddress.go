@@ -22,7 +22,8 @@ const heldAddressFileName = "held-address"
 // that name, or empty. isKnown is false while the address does not resolve.
 func (r *Registry) checkOwnAddress(listen string) (isHeld, isKnown bool) {
 	own, bound := r.getResolution(r.config.Self.Address), parseLiteralAddress(listen).Addr()
-	isHeld = slices.ContainsFunc(append([]netip.AddrPort{own.address}, own.alternatives...), func(a netip.AddrPort) bool {
+	addresses := append([]netip.AddrPort{own.address}, own.alternatives...)
+	isHeld = slices.ContainsFunc(addresses, func(a netip.AddrPort) bool {
 		isBound := !bound.IsValid() || bound.IsUnspecified() || bound == a.Addr()
 		return a.IsValid() && isBound && peer.IsLocalAddress(a.Addr())
 	})

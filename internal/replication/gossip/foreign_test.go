@@ -136,7 +136,8 @@ func TestDivergedNodeAnswersOnlyThePullsOfTheLeader(t *testing.T) {
 		core.config.HasDiverged = func(head block.Position) bool { return head == lost.Position() }
 		core.HandleDatagram(0, testPeer, encodeOnlyShard(lost))
 		voter := peer.Info{Name: "puller", Role: peer.Voter, Address: netip.MustParseAddrPort("10.0.0.2:7000")}
-		core.HandleDatagram(0, voter, appendProbe(nil, &probe{summary: summary{head: block.Origin, isLeader: isLeader}}))
+		claim := summary{head: block.Origin, isLeader: isLeader}
+		core.HandleDatagram(0, voter, appendProbe(nil, &probe{summary: claim}))
 		core.HandleDatagram(0, voter, appendPull(nil, &pull{id: getBlockID(lost.Position())}))
 		core.Tick(time.Second)
 		isAnswered := slices.ContainsFunc(core.TakeDatagrams(), func(datagram Datagram) bool {

@@ -4,7 +4,7 @@
 
 **How it showed.** One lease held two locks, and the backup had only the first. Its renewals succeeded after the restore.
 
-**Cause.** Only a lease without any key was refused, since [refusing all](surviving-lock-gets-second-holder.md) passes surviving locks on.
+**Cause.** Only a lease without any key was refused, since [refusing all](../etcd/surviving-lock-gets-second-holder.md) passes surviving locks on.
 
 **Fix.** The plan lists the keys that its later states show to have been put with each lease since the backup. If the backup lacks one, the restore marks the lease, and its renewals fail.
 
