@@ -1,7 +1,6 @@
 package recovery_test
 
 import (
-	"bytes"
 	"crypto/rand"
 	"errors"
 	"fmt"
@@ -12,7 +11,6 @@ import (
 	"testing"
 	"time"
 
-	"github.com/hulvane/epilog/client"
 	"github.com/hulvane/epilog/internal/base/testutil"
 	"github.com/hulvane/epilog/internal/cli/devcluster"
 	"github.com/hulvane/epilog/test/testcluster"
@@ -132,20 +130,24 @@ func TestDivergedReplicaSuppliesNoOtherReplica(t *testing.T) {
 	})
 	killNodes(cluster)
 	testutil.RequireNoError(t, errors.Join(os.RemoveAll(emptied.DataDirectory), diverged.Start(), emptied.Start()))
-	var status client.Status
-	testcluster.WaitUntil(t, "the emptied replica knows of the diverged one's blocks", func() bool {
-		status, _ = cluster.NewClient(emptied).GetStatus(t.Context()) // It fails until the replica listens.
-		return status.KnownCommitIndex > 1
-	})
-	time.Sleep(3 * time.Second) // A shorter wait could only hide a download.
-	testcluster.WaitUntil(t, "the restarted replica exports its divergence", func() bool {
-		response, err := testutil.HTTPClient.Get("http://" + diverged.HTTP + "/metrics")
+	readMetrics := func(node *devcluster.Node) string {
+		response, err := testutil.HTTPClient.Get("http://" + node.HTTP + "/metrics")
 		if err != nil {
-			return false
+			return ""
 		}
 		defer response.Body.Close()
 		metrics, _ := io.ReadAll(response.Body)
-		return bytes.Contains(metrics, []byte("\nepilog_gossip_diverged 1\n"))
+		return string(metrics)
+	}
+	testcluster.WaitUntil(t, "the emptied replica is in contact with the diverged one", func() bool {
+		return strings.Contains(readMetrics(emptied), "\nepilog_membership_alive_members 2\n")
+	})
+	time.Sleep(3 * time.Second) // A shorter wait could only hide a download.
+	if status, err := cluster.NewClient(emptied).GetStatus(t.Context()); err != nil || status.KnownCommitIndex > 1 {
+		t.Errorf("KnownCommitIndex = %d (error %v), expected no block of the lost log", status.KnownCommitIndex, err)
+	}
+	testcluster.WaitUntil(t, "the restarted replica exports its divergence", func() bool {
+		return strings.Contains(readMetrics(diverged), "\nepilog_gossip_diverged 1\n")
 	})
 	testcluster.StartNodes(t, voter)
 	index := cluster.RequireCommit("put", "other", "value", "--endpoints", voter.HTTP)

@@ -353,6 +353,9 @@ func (l *Locator) recordNewMoves(
 			moves[voter.Name] = move{From: voter, To: report.Address, IsAgreed: isSite}
 			l.config.Registry.config.Logger.Info("a voter has moved, and votes once all other voters have found it",
 				"voter", voter.Name, "from", voter.Address, "to", report.Address)
+		case current.roundCount == minSilentRounds:
+			l.config.Registry.config.Logger.Warn("a voter has moved, and cannot vote while another does not answer",
+				"voter", voter.Name, "from", voter.Address, "to", report.Address)
 		}
 	}
 	l.silences = silences

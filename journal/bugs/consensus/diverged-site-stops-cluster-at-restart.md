@@ -13,3 +13,5 @@
 **Cost.** A voter that is behind together with most of its sites jumps after they do. A diverged site of 40c47cac still answers every pull.
 
 **Tests.** `TestDivergedNodeAnswersOnlyThePullsOfTheLeader`, `TestVoterJumpsOnlyOnceMostReplicasHaveLeftItsChain`.
+
+**A test that changed.** `TestDivergedReplicaSuppliesNoOtherReplica` waited until an empty replica had pulled the diverged one's head. It now requires that this does not happen. That replica then starts no catch-up, so `TestDivergedSourceOffersNothingToAReplica` covers the refusal there.
