@@ -44,6 +44,9 @@ type Inheritance struct {
 	Instance uint64 `json:"instance,omitempty"`
 	// Uptime is how long that Instance has run.
 	Uptime time.Duration `json:"uptime_ns,omitzero"`
+	// Twins is registry.Follower.Twins, unless IsSuccessionPending says that the Instance has yet to learn them.
+	Twins               []uint64 `json:"twins,omitempty"`
+	IsSuccessionPending bool     `json:"is_succession_pending,omitzero"`
 	// SiteNamedBy keeps a follower with an administrator's token at its site.
 	SiteNamedBy *string `json:"site_named_by,omitempty"`
 	// Locks holds the locked data directory and witness.
@@ -185,6 +188,7 @@ func (f *Follower) BuildInheritance() Inheritance {
 	inheritance := f.localState.BuildInheritance()
 	inheritance.Instance, inheritance.SiteNamedBy = f.registration.instance, f.siteNamedBy.Load()
 	inheritance.Uptime = time.Since(f.registration.startedAt)
+	inheritance.Twins, inheritance.IsSuccessionPending = *f.registration.twins.Load(), f.service.IsSuccessionPending()
 	return inheritance
 }
 

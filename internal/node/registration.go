@@ -6,6 +6,7 @@ import (
 	"math/rand/v2"
 	"slices"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"github.com/hulvane/epilog/internal/base/syncutil"
@@ -33,8 +34,11 @@ type registration struct {
 	instance  uint64
 	startedAt time.Time
 	server    serverIdentity
-	timeout   time.Duration
-	digester  *fleet.Digester
+	// twins is registry.Follower.Twins, and servedSite the site in the last report.
+	twins      atomic.Pointer[[]uint64]
+	servedSite atomic.Pointer[string]
+	timeout    time.Duration
+	digester   *fleet.Digester
 	// requests passes the upstreams' digest requests to answerDigestRequests.
 	requests chan []registry.DigestRequest
 
@@ -48,15 +52,19 @@ type registration struct {
 }
 
 func newRegistration(f *Follower, timeout time.Duration) *registration {
+	var twins []uint64
 	instance, startedAt := rand.Uint64(), f.startTime
 	if inherited := f.config.Inheritance; inherited != nil {
-		instance, startedAt = inherited.Instance, startedAt.Add(-inherited.Uptime)
+		instance, startedAt, twins = inherited.Instance, startedAt.Add(-inherited.Uptime), inherited.Twins
 	}
-	return &registration{
+	r := &registration{
 		follower: f, instance: instance, timeout: timeout, digester: fleet.NewDigester(f.store),
 		requests: make(chan []registry.DigestRequest, 1), startedAt: startedAt,
 		server: loadServerIdentity(f.config.DataDirectory, startedAt),
 	}
+	r.twins.Store(&twins)
+	r.servedSite.Store(new(""))
+	return r
 }
 
 // describeSelf leaves the site to the upstream, which takes it from the token.
@@ -64,6 +72,7 @@ func (r *registration) describeSelf(report *apitypes.Status, now time.Time) regi
 	return registry.Follower{
 		Name: r.follower.name, Instance: r.instance, Timeout: r.timeout, StartedAt: r.startedAt, HeardAt: now,
 		ServerID: r.server.ID, ServerCreatedAt: r.server.CreatedAt, Report: report,
+		Twins: *r.twins.Load(), Revision: r.follower.service.GetRegistryRevision(),
 	}
 }
 
@@ -71,6 +80,7 @@ func (r *registration) describeSelf(report *apitypes.Status, now time.Time) regi
 func (r *registration) completePoll(poll *follower.PollRequest) {
 	now := time.Now()
 	self := r.describeSelf(new(r.follower.service.GetStatus()), now)
+	r.servedSite.Store(new(self.Report.Site))
 	below := r.listBelow(now)
 	r.mutex.Lock()
 	self.Digests = slices.Clone(r.digests)
@@ -110,19 +120,37 @@ func (r *registration) listBelow(now time.Time) []registry.Follower {
 }
 
 // leaveSite tells every upstream that this process has ended. If none hears it, the entry expires instead.
+// It also does while a rendered file is registered, because the proxy may keep running, and can get no later change.
 func (r *registration) leaveSite(ctx context.Context) {
 	ctx, cancel := context.WithTimeout(context.WithoutCancel(ctx), leaveTimeout)
 	defer cancel()
 	now := time.Now()
-	self := r.describeSelf(&apitypes.Status{}, now)
-	self.HasLeft = true
+	self := r.describeSelf(&apitypes.Status{RenderersIncomplete: r.follower.service.IsSuccessionPending()}, now)
+	renderers, hasPermanentOne := r.follower.service.ListRenderers()
+	if self.HasLeft, self.HasStopped = !hasPermanentOne, hasPermanentOne; self.HasStopped {
+		self.Report.Name, self.Report.Site, self.Report.Renderers = self.Name, *r.servedSite.Load(), renderers
+		self.Report.NotReadyReason = "it was stopped while files were registered there"
+		r.follower.config.Logger.Warn("the follower stays registered for its rendered files; to remove the server "+
+			"at once, run `epilog site forget-render` for each before the stop", "ephemeral", r.timeout)
+	}
 	servers := fleet.EncodeFollowers(append(r.listBelow(now), self), now)
 	r.follower.runner.SendLastPoll(ctx, &follower.PollRequest{Name: self.Name, IsStandby: true, Servers: servers})
 }
 
+// AbandonHandover does what Run has left out after KeepLocks, for a process that stops instead.
+func (f *Follower) AbandonHandover(ctx context.Context) { f.registration.leaveSite(ctx) }
+
+// AbandonHandover does nothing.
+func (*Node) AbandonHandover(context.Context) {}
+
 // recoverRenderers runs until the registry is complete.
 func (r *registration) recoverRenderers(ctx context.Context) error {
-	for r.follower.service.RecoverRenderers(ctx, r.follower.name) != nil {
+	self, service := r.describeSelf(nil, time.Now()), r.follower.service
+	if inherited := r.follower.config.Inheritance; inherited != nil && !inherited.IsSuccessionPending {
+		service.SkipSuccession()
+	}
+	setTwins := func(twins []uint64) { r.twins.Store(&twins) }
+	for service.IsSuccessionPending() && service.CompleteSuccession(ctx, &self, setTwins) != nil {
 		if !syncutil.Sleep(ctx, recoveryRetryInterval) {
 			return nil
 		}

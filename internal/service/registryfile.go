@@ -32,6 +32,8 @@ type registryStorage struct {
 	// exported is set before the file is written, so that the copies need not wait for the disk.
 	exported atomic.Pointer[[]byte]
 	changed  chan struct{}
+	// isSuccessionPending is set while a follower may lack renderers of its earlier process.
+	isSuccessionPending atomic.Bool
 }
 
 // registryFile is the content of the file and of its copies.
@@ -187,6 +189,32 @@ func (t *rendererTable) mergeCopies(copies [][]byte) error {
 	return t.saveLocked()
 }
 
+// addRecoveredFiles registers those of files whose output has no record, and completes the table.
+func (t *rendererTable) addRecoveredFiles(files []registry.RenderedFile) {
+	t.mutex.Lock()
+	defer t.mutex.Unlock()
+	for _, file := range files {
+		if !slices.ContainsFunc(t.records, func(r *rendererRecord) bool { return r.Output == file.Output && !r.Once }) {
+			report := apitypes.RendererReport{Output: file.Output, Prefix: file.Prefix, Failure: apitypes.RenderSilent}
+			t.addStoredLocked([]storedRenderer{{RendererReport: report, SiteName: file.Site}})
+		}
+	}
+	t.enforceLimitLocked(t.loadedAt)
+	t.revision, t.isUnsaved = max(t.revision, 1), true
+	_ = t.saveLocked() // The next report of a renderer repeats a failed write, and the upstreams have the files too.
+	t.isSuccessionPending.Store(false)
+}
+
+// getRevisions counts changes that the file lacks as one more revision.
+func (t *rendererTable) getRevisions() (current, loaded uint64) {
+	t.mutex.Lock()
+	defer t.mutex.Unlock()
+	if t.isUnsaved {
+		return t.revision + 1, t.loadedRevision
+	}
+	return t.revision, t.loadedRevision
+}
+
 func (t *rendererTable) exportCopy() []byte {
 	if content := t.exported.Load(); content != nil {
 		return *content
@@ -194,11 +222,11 @@ func (t *rendererTable) exportCopy() []byte {
 	return nil
 }
 
-// isIncomplete reports whether entries may be missing that only the voters know.
+// isIncomplete reports whether entries may be missing that only other nodes know.
 func (t *rendererTable) isIncomplete() bool {
 	t.mutex.Lock()
 	defer t.mutex.Unlock()
-	return t.path != "" && t.revision == 0
+	return t.path != "" && t.revision == 0 || t.isSuccessionPending.Load()
 }
 
 // saveLocked writes each renderer as the next start must see it: unconfirmed.

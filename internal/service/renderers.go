@@ -49,31 +49,17 @@ func (s *Service) RecordRenderer(caller *Caller, report apitypes.RendererReport)
 		report.Site != "" && report.Site == s.GetDefaultSiteName(LocalReader) {
 		report.Site = ""
 	}
-	if report.Site != "" && s.isForeignFollower(caller) && !s.renderers.hasOutput(caller, report.Output) {
-		return errcode.New(errcode.InvalidRequest, "the token has the site %.160q, whose waits do not ask this "+
-			"follower; list a node of that site, a replica or a voter first", report.Site)
-	}
 	return s.renderers.recordReport(caller, report, time.Now())
 }
 
-// hasOutput reports whether caller has registered output. Waits fail while a registered output is not reported.
-func (t *rendererTable) hasOutput(caller *Caller, output string) bool {
-	t.mutex.Lock()
-	defer t.mutex.Unlock()
-	return slices.ContainsFunc(t.records, func(r *rendererRecord) bool {
-		return r.Output == output && r.owner == caller.Name()
-	})
-}
-
-// isForeignFollower reports whether the node is a follower outside the site of caller's token. A wait finds the
-// renderers of other sites only at the hosts of the roster. A follower that is not ready may not know its site yet.
-func (s *Service) isForeignFollower(caller *Caller) bool {
-	if _, isFollower := s.fleet.(UpstreamFleet); !isFollower {
-		return false
-	} else if ownSite := s.GetDefaultSiteName(LocalReader); ownSite != "" {
-		return ownSite != s.GetDefaultSiteName(caller)
-	}
-	return s.CheckReady() == nil
+// ListRenderers returns the registered renderers, and whether one of them keeps the node registered after a stop.
+// Only an unregistration ends a renderer without an Ephemeral, because its proxy keeps running the last file.
+func (s *Service) ListRenderers() (renderers []apitypes.Renderer, hasPermanentOne bool) {
+	renderers = s.renderers.listRenderers(time.Now())
+	s.renderers.mutex.Lock()
+	defer s.renderers.mutex.Unlock()
+	isPermanent := func(r *rendererRecord) bool { return !r.Once && r.Ephemeral == 0 }
+	return renderers, slices.ContainsFunc(s.renderers.records, isPermanent)
 }
 
 // RemoveRenderer ends the registration of output with fileID, or with any if that is empty. caller must

@@ -44,6 +44,8 @@ type Fleet interface {
 	VerifyState(ctx context.Context, selector apitypes.SiteSelector, isFull bool) (apitypes.VerifyResult, error)
 	// CheckToken asks the voters whether secret is that of a valid token.
 	CheckToken(ctx context.Context, secret string) error
+	// ListNamesakes returns the entries of all nodes for the followers with that site and name.
+	ListNamesakes(ctx context.Context, siteName, name string) ([]registry.Follower, error)
 	// ScanVoter returns a voter's first items of keys at index, at most limit.
 	ScanVoter(ctx context.Context, index uint64, keys kv.Range, limit int) (items []kv.Item, hasMore bool, err error)
 	// ScanVoterValues is ScanVoter with the owner of each item, and with hidden values.
@@ -119,6 +121,8 @@ func New(config Config) *Service {
 		Budget:         budget.New(config.MemoryLimit),
 	}
 	s.renderers.followers = cmp.Or(config.Followers, &registry.Table{})
+	_, isFollower := config.Fleet.(UpstreamFleet)
+	s.renderers.isSuccessionPending.Store(isFollower)
 	s.SetClusterID(config.ClusterID)
 	s.SetSite(config.Site)
 	s.draining, s.startDrain = context.WithCancel(context.Background())

@@ -12,6 +12,7 @@ import (
 	"github.com/hulvane/epilog/internal/model/txn"
 	"github.com/hulvane/epilog/internal/replication/follower"
 	"github.com/hulvane/epilog/internal/service/apitypes"
+	"github.com/hulvane/epilog/internal/service/registry"
 )
 
 // defaultFleetCallTimeout applies to a call without a deadline. It lets a voter replay its log for a scan.
@@ -108,6 +109,11 @@ func (f UpstreamFleet) VerifyState(
 func (f UpstreamFleet) CheckToken(ctx context.Context, secret string) error {
 	_, err := callUpstream[struct{}](ctx, f, fleetCall{Method: fleetCheckToken, Token: secret})
 	return err
+}
+
+// ListNamesakes implements Fleet. A follower passes on the whole successionQuery instead.
+func (UpstreamFleet) ListNamesakes(context.Context, string, string) ([]registry.Follower, error) {
+	return nil, errors.ErrUnsupported
 }
 
 // ScanVoter implements Fleet.

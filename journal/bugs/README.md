@@ -587,6 +587,13 @@ Each entry says who found the bug, how it showed, its cause, its fix and its tes
 - [scoped-follower-ends-at-degraded-fallback](sites/scoped-follower-ends-at-degraded-fallback.md): A scoped follower left a good upstream during a large value, and stayed at a degraded one
 - [follower-with-earlier-disk-fails-every-wait](sites/follower-with-earlier-disk-fails-every-wait.md): A crashed follower that returned on an earlier or copied directory failed every wait for 5 minutes
 - [stopped-follower-returns-after-rolling-restart](sites/stopped-follower-returns-after-rolling-restart.md): A follower that had left was registered again after a restart of its upstream
+- [namesake-with-new-disk-hides-hung-follower](sites/namesake-with-new-disk-hides-hung-follower.md): A namesake with an empty or copied directory hid a hung follower
+- [follower-with-other-disk-forgets-render](sites/follower-with-other-disk-forgets-render.md): A follower with an old disk, or a new one at another upstream, forgot its rendered files
+- [stopped-follower-drops-its-render-from-wait](sites/stopped-follower-drops-its-render-from-wait.md): Stopping a follower unregistered its rendered files
+- [follower-stopped-during-reload-stays-registered](sites/follower-stopped-during-reload-stays-registered.md): A follower that stopped during a reload stayed registered
+- [follower-that-crashed-twice-counts-twice](sites/follower-that-crashed-twice-counts-twice.md): A follower that crashed twice while its upstream restarted counted twice
+- [wait-fails-for-follower-known-only-to-dead-fallback](sites/wait-fails-for-follower-known-only-to-dead-fallback.md): A follower that had moved stayed registered at a dead fallback
+- [upgraded-follower-refuses-render-with-site-token](sites/upgraded-follower-refuses-render-with-site-token.md): An upgraded follower refused a renderer with another site's token
 
 ## Operations and security
 

@@ -42,28 +42,3 @@ func TestWaitForASiteCoversItsRenderAtAnotherNode(t *testing.T) {
 		})
 	}
 }
-
-func TestFollowerRefusesTheRenderOfAnotherSite(t *testing.T) {
-	t.Parallel()
-	cluster := testcluster.Start(t, 1, 2)
-	admin, own, other := cluster.NewClient(), cluster.Nodes[1], cluster.Nodes[2]
-	join, err := admin.CreateToken(t.Context(), client.Token{Name: "servers", Join: own.Name})
-	testutil.RequireNoError(t, err)
-	secrets := map[string]string{}
-	for _, name := range []string{own.Name, other.Name} {
-		token, err := admin.CreateToken(t.Context(), client.Token{Name: name, ReadPrefixes: []string{"r/"}, Site: name})
-		testutil.RequireNoError(t, err)
-		secrets[name] = token.Secret
-	}
-	cluster.RequireSuccess("put", "r/a", "1", "--wait")
-	follower := cluster.NewFollower("server-1", join.Secret, own.HTTP)
-	testcluster.StartNodes(t, follower)
-	for name, secret := range secrets {
-		connection, err := client.New(client.Config{Endpoints: []string{follower.HTTP}, Token: secret})
-		testutil.RequireNoError(t, err)
-		err = connection.ReportRenderer(t.Context(), client.RendererReport{Output: "host:/r.map", Prefix: []byte("r/")})
-		if connection.Close(); (err == nil) != (name == own.Name) {
-			t.Errorf("the report of site %s at a follower of site %s: error = %v", name, own.Name, err)
-		}
-	}
-}

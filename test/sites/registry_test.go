@@ -168,6 +168,7 @@ func TestSiteGainsAndLosesFortyServersWithoutACommit(t *testing.T) {
 			for file := range fileCount {
 				testutil.RequireNoError(t, connection.ReportRenderer(t.Context(), client.RendererReport{
 					Output: fmt.Sprint("host:/file-", file), Prefix: []byte("routes/"), Index: getIndex(server, file),
+					Ephemeral: time.Hour, // A permanent file would keep its follower registered after the stop.
 				}))
 			}
 		}

@@ -53,6 +53,7 @@ type handoverNode interface {
 	KeepLocks() ([]handover.Descriptor, error)
 	LeaveLeadership(ctx context.Context)
 	BuildInheritance() node.Inheritance
+	AbandonHandover(ctx context.Context)
 	ReportHandoverFailure(cause error)
 }
 
@@ -215,6 +216,10 @@ func (p *process) executeHandover(stopContext context.Context, state *handover.S
 	// A signal that this program has queued would be lost. From here on, one ends the process at once.
 	signal.Reset(os.Interrupt, syscall.SIGTERM)
 	if stopContext.Err() != nil {
+		p.node.AbandonHandover(stopContext)
+		for _, opened := range p.listeners {
+			opened.removePath()
+		}
 		return nil
 	}
 	p.logger.Info("handing over", "path", state.Command.Path, "suspend_duration", suspendDuration,

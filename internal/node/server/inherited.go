@@ -3,6 +3,7 @@ package server
 import (
 	"fmt"
 	"net"
+	"os"
 	"slices"
 	"sync"
 	"syscall"
@@ -101,6 +102,13 @@ func (l *listener) addToHandover(state *handover.State) error {
 func (l *listener) setOwnsPath(ownsPath bool) {
 	if socket, isUnix := l.socket.(*net.UnixListener); isUnix {
 		socket.SetUnlinkOnClose(ownsPath && !l.isActivated())
+	}
+}
+
+// removePath is for a socket that was closed without owning its path, and that no program will inherit.
+func (l *listener) removePath() {
+	if socket, isUnix := l.socket.(*net.UnixListener); isUnix && !l.isActivated() {
+		_ = os.Remove(socket.Addr().String()) // The next start replaces a path that remains.
 	}
 }
 

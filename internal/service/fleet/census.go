@@ -114,9 +114,17 @@ func (f *Fleet) takeCensus(query *censusQuery) *census {
 	var entries []registry.Follower
 	owners, heardAt := map[uint64]*site{}, map[uint64]time.Time{}
 	guestOwners := map[uint64]*site{}
+	hosted := make(map[string][]registry.Follower, len(isSource))
 	for name := range isSource {
+		hosted[name] = f.listHostedLocked(name, query.roster.sitesByName[name])
+	}
+	hasMoved := findMovedProcesses(hosted)
+	for name, followers := range hosted {
 		host := query.roster.sitesByName[name]
-		for _, entry := range f.listHostedLocked(name, host) {
+		for _, entry := range followers {
+			if hasMoved(&entry) {
+				continue
+			}
 			isOwn := !query.roster.hasSite[entry.Site] && isEntry[host]
 			if served := representatives[entry.Report.Site]; hasGuests && served != nil {
 				guestOwners[entry.Instance] = served
@@ -142,6 +150,30 @@ func (f *Fleet) takeCensus(query *censusQuery) *census {
 		}
 	}
 	return result
+}
+
+// findMovedProcesses returns a test for an entry from a file whose process has since changed its token, and now serves
+// another site. A host ends such an entry itself once it hears that process again, but one that is down does not.
+func findMovedProcesses(hosted map[string][]registry.Follower) func(*registry.Follower) bool {
+	latest := map[uint64]*registry.Follower{}
+	for _, followers := range hosted {
+		for i := range followers {
+			entry := &followers[i]
+			known := latest[entry.Instance]
+			if !entry.IsLoaded && (known == nil || entry.HeardAt.After(known.HeardAt)) {
+				latest[entry.Instance] = entry
+			}
+		}
+	}
+	return func(entry *registry.Follower) bool {
+		current := latest[entry.Instance]
+		if !entry.IsLoaded || current == nil || current.Name != entry.Name || current.Site == entry.Site {
+			return false
+		}
+		servesOtherSite := current.Report.Ready && current.Report.Site != "" &&
+			current.Report.Site != cmp.Or(entry.Report.Site, entry.Site)
+		return current.HasLeft || servesOtherSite && time.Since(current.HeardAt) < waitReportLifetime
+	}
 }
 
 // prepareDirectoryLocked reports whether f.directory is recent enough for query, and renews it before it is not.

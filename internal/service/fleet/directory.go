@@ -30,6 +30,8 @@ type hostRecord struct {
 	Sites    []string `json:"sites,omitempty"`
 	// GuestSites are those of its guest renderers.
 	GuestSites []string `json:"rendered_sites,omitempty"`
+	// FollowerGuestSites are those of the guest renderers of its followers.
+	FollowerGuestSites []string `json:"follower_rendered_sites,omitempty"`
 	// Followers is omitted unless the request names the host.
 	Followers []registry.Stored `json:"followers,omitempty"`
 	// Age is how long ago the voter got them.
@@ -67,6 +69,8 @@ type directory struct {
 	hostsBySite map[string][]string
 	// guestHostsBySite has the hosts of each site's guest renderers.
 	guestHostsBySite map[string][]string
+	// followerGuestHostsBySite has the hosts of the followers that have guest renderers of each site.
+	followerGuestHostsBySite map[string][]string
 	// copies has a key for each host that the request named.
 	copies map[string][]registry.Follower
 }
@@ -156,6 +160,11 @@ func (f *Fleet) appendDirectory(response, content []byte) ([]byte, error) {
 		record := hostRecord{Revision: held.Revision, GuestSites: listGuestSites(held.Renderers)}
 		for _, stored := range held.Followers {
 			record.Sites = append(record.Sites, stored.Site, cmp.Or(stored.ServedSite, stored.Site))
+			for _, file := range stored.Renderers {
+				if file.Site != "" && !slices.Contains(record.FollowerGuestSites, file.Site) {
+					record.FollowerGuestSites = append(record.FollowerGuestSites, file.Site)
+				}
+			}
 		}
 		slices.Sort(record.Sites)
 		record.Sites = slices.Compact(record.Sites)
@@ -175,7 +184,7 @@ func (f *Fleet) fetchDirectory(ctx context.Context, namedHosts []string) *direct
 	fetched := &directory{
 		index: f.config.Store.Head().Index, fetchedAt: time.Now(),
 		hostsBySite: map[string][]string{}, copies: map[string][]registry.Follower{},
-		guestHostsBySite: map[string][]string{},
+		guestHostsBySite: map[string][]string{}, followerGuestHostsBySite: map[string][]string{},
 	}
 	content, _ := json.Marshal(namedHosts) // Strings always encode.
 	responses, isMajority := f.callMajority(ctx, request{method: methodDirectory, content: content},
@@ -192,6 +201,7 @@ func (f *Fleet) fetchDirectory(ctx context.Context, namedHosts []string) *direct
 		for host, record := range records {
 			addHost(fetched.hostsBySite, record.Sites, host)
 			addHost(fetched.guestHostsBySite, record.GuestSites, host)
+			addHost(fetched.followerGuestHostsBySite, record.FollowerGuestSites, host)
 			known, isKnown := newest[host]
 			isFresher := record.Revision == known.Revision && record.Age < known.Age
 			if !isKnown || record.Revision > known.Revision || isFresher {

@@ -41,6 +41,9 @@ func codeFollower(c *codec, f *registry.Follower, now time.Time) {
 	}
 	codeIntegers(c, &f.ServerID)
 	codeIntegers(c, &serverAge)
+	codeFlags(c, &f.HasStopped, &f.IsPredecessor)
+	codeIntegers(c, &f.Revision)
+	codeList(c, &f.Twins, func(instance *uint64) { codeIntegers(c, instance) })
 	if c.input == nil {
 		return
 	} else if f.ServerID != 0 {

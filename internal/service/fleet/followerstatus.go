@@ -26,6 +26,9 @@ func describeFollower(entry *registry.Follower, oldest time.Time) apitypes.SiteS
 			entry.Timeout, (silence - entry.Timeout).Truncate(time.Second))
 	case !status.HasAnswered():
 		status.State, status.Reason = apitypes.SiteUnreachable, "no report"
+		if entry.HasStopped {
+			status.Reason = "it was stopped while files were registered there"
+		}
 		status.FailingForMs, status.IsOutageDated = silence.Milliseconds(), !entry.IsLoaded
 		status.ExpiresInMs = max(entry.Timeout-silence, 0).Milliseconds()
 	}

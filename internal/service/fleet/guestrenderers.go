@@ -8,6 +8,7 @@ import (
 	"github.com/hulvane/epilog/internal/model/kv"
 	"github.com/hulvane/epilog/internal/model/system"
 	"github.com/hulvane/epilog/internal/service/apitypes"
+	"github.com/hulvane/epilog/internal/service/registry"
 )
 
 // A renderer whose token has a site renders that site's state, but may report to any node, its host, such as a voter.
@@ -50,6 +51,11 @@ func (f *Fleet) countGuestRenderers(w *indexWait, query *censusQuery, since time
 				}
 			}
 		}
+		for name, hostNames := range f.directory.followerGuestHostsBySite {
+			if siteName := w.roster.resolveSiteName(name); w.selected.wholeSites[siteName] {
+				progress[siteName] = f.addFollowerGuestsLocked(progress[siteName], w, query, name, hostNames)
+			}
+		}
 	}
 	f.mutex.Unlock()
 	if isKnown {
@@ -73,20 +79,8 @@ func (f *Fleet) addGuestsLocked(
 ) guestProgress {
 	problem := fmt.Sprintf("a render of this site reports to %s, which has yet to answer", host.name)
 	if host.isRecent(since) && servesHistory(host.report, w.history) && !host.report.RenderersIncomplete {
-		guests := &apitypes.Status{Renderers: slices.DeleteFunc(slices.Clone(host.report.Renderers),
-			func(renderer apitypes.Renderer) bool { return renderer.Site != siteName })}
-		progress.isUnprobed = progress.isUnprobed || hasUnprobedRenderer(guests, w.query)
 		isFailureRecent := host.isRecent(w.failureOldest.Add(reportReuse))
-		progress.hasFailed = progress.hasFailed || isFailureRecent && hasRenderFailed(guests, w.query)
-		switch pending := findPendingRenderer(guests, w.query); {
-		case pending == nil:
-			problem = ""
-		case pending.Failure != "":
-			problem = fmt.Sprintf("at %s, %s", host.name, pending.DescribeFailure())
-		default:
-			problem = fmt.Sprintf("index %d is not rendered to %s, which reports to %s",
-				w.query.Index, pending.Output, host.name)
-		}
+		problem = progress.countGuests(w, selectGuests(host.report, siteName), host.name, isFailureRecent)
 	}
 	needsRenewal := !host.isRecent(time.Now().Add(-waitReportLifetime / 2))
 	if (problem != "" || needsRenewal) && time.Since(host.polledAt) >= waitRoundDuration {
@@ -96,6 +90,71 @@ func (f *Fleet) addGuestsLocked(
 		progress.problem = problem
 	}
 	return progress
+}
+
+// addFollowerGuestsLocked adds to progress the guests whose token names siteName at the followers of hostNames.
+func (f *Fleet) addFollowerGuestsLocked(
+	progress guestProgress, w *indexWait, query *censusQuery, siteName string, hostNames []string,
+) guestProgress {
+	var entries []registry.Follower
+	for _, hostName := range hostNames {
+		if !f.prepareHostLocked(query, hostName) {
+			progress.problem = fmt.Sprintf("a render of this site reports to a follower of %s, which has yet to answer",
+				hostName)
+		}
+		entries = append(entries, f.listHostedLocked(hostName, w.roster.sitesByName[hostName])...)
+	}
+	now := time.Now()
+	for _, entry := range registry.Merge(entries, now) {
+		guests := selectGuests(entry.Report, siteName)
+		if !entry.IsRegistered(now) || !hasAwaitedRenderer(guests, w.query) {
+			continue
+		}
+		problem := fmt.Sprintf("a render of this site reports to follower %s, which has yet to answer", entry.Name)
+		if !entry.IsLoaded && !entry.HeardAt.Before(w.oldest) && servesHistory(entry.Report, w.history) {
+			problem = progress.countGuests(w, guests, entry.Name, entry.HeardAt.After(w.failureOldest))
+		}
+		if problem != "" {
+			progress.problem = problem
+		}
+	}
+	for _, hostName := range hostNames {
+		host := w.roster.sitesByName[hostName]
+		if host != nil && progress.problem != "" && time.Since(host.polledAt) >= waitRoundDuration {
+			f.repeatPollLocked(host)
+		}
+	}
+	return progress
+}
+
+func hasAwaitedRenderer(report *apitypes.Status, query *apitypes.WaitQuery) bool {
+	for range listRenderers(report, query) {
+		return true
+	}
+	return false
+}
+
+// selectGuests returns a report with only the renderers of report whose token names siteName.
+func selectGuests(report *apitypes.Status, siteName string) *apitypes.Status {
+	return &apitypes.Status{Renderers: slices.DeleteFunc(slices.Clone(report.Renderers),
+		func(renderer apitypes.Renderer) bool { return renderer.Site != siteName })}
+}
+
+// countGuests adds the guests of a recent report of nodeName, and returns why they have not confirmed, or "".
+func (p *guestProgress) countGuests(
+	w *indexWait, guests *apitypes.Status, nodeName string, isFailureRecent bool,
+) string {
+	p.isUnprobed = p.isUnprobed || hasUnprobedRenderer(guests, w.query)
+	p.hasFailed = p.hasFailed || isFailureRecent && hasRenderFailed(guests, w.query)
+	switch pending := findPendingRenderer(guests, w.query); {
+	case pending == nil:
+		return ""
+	case pending.Failure != "":
+		return fmt.Sprintf("at %s, %s", nodeName, pending.DescribeFailure())
+	default:
+		return fmt.Sprintf("index %d is not rendered to %s, which reports to %s",
+			w.query.Index, pending.Output, nodeName)
+	}
 }
 
 // resolveSiteName returns the site of the roster entry called name, or else name.

@@ -20,6 +20,9 @@ const (
 	endRetention = time.Hour
 	// successionMargin exceeds the error of an age that has crossed a network.
 	successionMargin = time.Second
+	// TwinSilence is how long after the start of a process a namesake that still runs has proven that:
+	// successionMargin, and the second for which a follower in between may hold its report back.
+	TwinSilence = 2 * time.Second
 )
 
 // Follower is one process of `epilog follower`, as a node last heard of it. What it refers to is immutable.
@@ -39,10 +42,16 @@ type Follower struct {
 	// expire by itself, because that node may have heard from the process since.
 	CopiedAt time.Time
 	// HasLeft is set by the last report of a process that was told to stop.
-	HasLeft bool
+	// HasStopped replaces it if that process has rendered files, which keep it registered.
+	HasLeft, HasStopped bool
 	// IsLoaded marks an entry that was read from a file. Its Report has only renderers, and its times are only
 	// upper bounds. HasTwin then says that the file had another process of the same name, other than its successor.
-	IsLoaded, HasTwin bool
+	// IsPredecessor is Stored.IsPredecessor.
+	IsLoaded, HasTwin, IsPredecessor bool
+	// Twins has the Instance of namesakes that are other servers; see FindPredecessors.
+	Twins []uint64
+	// Revision is that of the process's own registry file, or 0 if that is unknown.
+	Revision uint64
 	// Report is never nil.
 	Report *apitypes.Status
 	// Digests answers the recent requests of verify.
@@ -65,21 +74,32 @@ func (f *Follower) IsRegistered(now time.Time) bool {
 	return !f.HasLeft && cmp.Or(f.CopiedAt, now).Sub(f.HeardAt) < f.Timeout
 }
 
+func (f *Follower) hasEnded() bool { return f.HasLeft || f.HasStopped }
+
+func (f *Follower) isTwinOf(other *Follower) bool {
+	return slices.Contains(f.Twins, other.Instance) || slices.Contains(other.Twins, f.Instance)
+}
+
+// wasHeardAfter reports whether f certainly ran after start.
+func (f *Follower) wasHeardAfter(start time.Time) bool {
+	return !f.HeardAt.Before(start.Add(successionMargin))
+}
+
 // succeeds reports whether f is a later process of the server that earlier was.
 //
 // Two servers may share a name by mistake, as two containers of one host do by default. Taking the fresher report
 // for both would let a wait pass while one is cut off. So f replaces only a process that has been silent since f
-// started. One that is heard again registers again. A follower with a new data directory must also first have
+// started. One that is heard again registers again. f must also first have learned its twins, and have
 // taken over the renderers of earlier, or a wait would forget one that has stopped.
 func (f *Follower) succeeds(earlier *Follower) bool {
 	isOtherProcess := f.Site == earlier.Site && f.Name == earlier.Name && f.Instance != earlier.Instance
-	if !isOtherProcess || f.IsLoaded || f.Report.RenderersIncomplete {
+	if !isOtherProcess || f.IsLoaded || f.Report.RenderersIncomplete || f.isTwinOf(earlier) {
 		return false
-	} else if earlier.IsLoaded && !earlier.HasTwin {
+	} else if earlier.IsLoaded && (!earlier.HasTwin || len(f.Twins) > 0) {
 		// The file does not say which started first, and a node may still list a dead predecessor of earlier.
 		return f.HeardAt.After(earlier.StartedAt)
 	}
-	hasStayedSilent := f.HasLeft || f.HeardAt.Sub(earlier.HeardAt) > successionMargin
+	hasStayedSilent := f.hasEnded() || earlier.HasStopped || f.HeardAt.Sub(earlier.HeardAt) > successionMargin
 	return earlier.wasSilentAtStartOf(f) && hasStayedSilent
 }
 
@@ -90,7 +110,7 @@ func (f *Follower) wasSilentAtStartOf(later *Follower) bool {
 		// have run side by side, and a restart of one says nothing about the other.
 		start = later.ServerCreatedAt
 	}
-	return f.StartedAt.Before(later.StartedAt) && f.HeardAt.Before(start.Add(successionMargin))
+	return f.StartedAt.Before(later.StartedAt) && !f.wasHeardAfter(start)
 }
 
 // awaitsSuccession reports whether namesake will succeed f, unless f is heard again.
@@ -98,7 +118,8 @@ func (f *Follower) awaitsSuccession(namesake *Follower) bool {
 	if f.Instance == namesake.Instance {
 		return false
 	}
-	return f.IsLoaded && !f.HasTwin || !namesake.IsLoaded && f.wasSilentAtStartOf(namesake)
+	return f.IsPredecessor || !namesake.IsLoaded && !f.isTwinOf(namesake) &&
+		(f.IsLoaded && !f.HasTwin || f.wasSilentAtStartOf(namesake))
 }
 
 // overrides reports whether f says more than other, which is an entry of the same process.
@@ -106,6 +127,8 @@ func (f *Follower) overrides(other *Follower, now time.Time) bool {
 	switch {
 	case f.HasLeft != other.HasLeft:
 		return f.HasLeft // A poll that was in flight must not register the process again.
+	case f.HasStopped != other.HasStopped:
+		return f.HasStopped
 	case f.IsRegistered(now) != other.IsRegistered(now):
 		return f.IsRegistered(now) // Only one node may have been silent.
 	case f.IsLoaded != other.IsLoaded:

@@ -22,21 +22,39 @@ type Stored struct {
 	// IsPredecessor marks a process that has been silent since a later one of its name started, but not yet for long
 	// enough to be dropped. The file has no times, so without the mark the two would load as servers that share a
 	// name. The dead one would then fail every wait until its timeout.
-	IsPredecessor bool `json:"is_predecessor,omitzero"`
+	IsPredecessor bool     `json:"is_predecessor,omitzero"`
+	Twins         []uint64 `json:"twins,omitempty"`
+	// Revision is saved together with each change of Renderers, which is all that it has to date.
+	Revision uint64 `json:"revision,omitzero"`
 }
 
 // RenderedFile names a renderer that is registered at a follower.
 type RenderedFile struct {
 	Output string `json:"output"`
 	Prefix []byte `json:"prefix_base64"`
+	// Site is apitypes.Renderer.Site.
+	Site string `json:"site,omitempty"`
+}
+
+// ListFiles returns the renderers of f that keep running.
+func (f *Follower) ListFiles() (files []RenderedFile) {
+	for _, renderer := range f.Report.Renderers {
+		if !renderer.Once {
+			files = append(files, RenderedFile{renderer.Output, renderer.Prefix, renderer.Site})
+		}
+	}
+	return files
 }
 
 // GetTimeout returns TimeoutMs.
 func (s Stored) GetTimeout() time.Duration { return time.Duration(s.TimeoutMs) * time.Millisecond }
 
 func (s Stored) equal(other Stored) bool {
-	isSameProcess := s.Instance == other.Instance && s.IsPredecessor == other.IsPredecessor
-	isSameFile := func(a, b RenderedFile) bool { return a.Output == b.Output && bytes.Equal(a.Prefix, b.Prefix) }
+	isSameProcess := s.Instance == other.Instance && s.IsPredecessor == other.IsPredecessor &&
+		slices.Equal(s.Twins, other.Twins)
+	isSameFile := func(a, b RenderedFile) bool {
+		return a.Output == b.Output && bytes.Equal(a.Prefix, b.Prefix) && a.Site == b.Site
+	}
 	hasSameFiles := slices.EqualFunc(s.Renderers, other.Renderers, isSameFile)
 	return isSameProcess && s.ServedSite == other.ServedSite && hasSameFiles
 }
@@ -62,10 +80,8 @@ func listStored(entries []Follower, now time.Time) (list []Stored) {
 			stored.ServedSite = entry.Report.Site
 		}
 		stored.IsPredecessor = slices.ContainsFunc(namesakes[serverKey{entry.Site, entry.Name}], entry.awaitsSuccession)
-		for _, renderer := range entry.Report.Renderers {
-			if !renderer.Once {
-				stored.Renderers = append(stored.Renderers, RenderedFile{renderer.Output, renderer.Prefix})
-			}
+		if stored.Twins, stored.Renderers = entry.Twins, entry.ListFiles(); len(stored.Renderers) > 0 {
+			stored.Revision = entry.Revision
 		}
 		list = append(list, stored)
 	}
@@ -81,7 +97,7 @@ func (t *Table) ListDepartures(now time.Time) (list []Stored) {
 		if entry.HasLeft && now.Sub(entry.HeardAt) < entry.Timeout {
 			list = append(list, Stored{
 				Site: entry.Site, Name: entry.Name, Instance: entry.Instance, TimeoutMs: entry.Timeout.Milliseconds(),
-				ServerID: entry.ServerID,
+				ServerID: entry.ServerID, Twins: entry.Twins,
 			})
 		}
 	}
@@ -92,27 +108,42 @@ func (t *Table) ListDepartures(now time.Time) (list []Stored) {
 func LoadDepartures(list []Stored, now time.Time) []Follower {
 	entries := LoadFollowers(list, now, now)
 	for i := range entries {
-		entries[i].HasLeft = true
+		// Two departures of one name may be of one server.
+		entries[i].HasLeft, entries[i].HasTwin, entries[i].Twins = true, false, list[i].Twins
 	}
 	return entries
 }
 
 // LoadFollowers returns the entries of list, which existed at listedAt. Their timeouts count from heardAt.
 func LoadFollowers(list []Stored, listedAt, heardAt time.Time) (entries []Follower) {
-	processCounts := map[serverKey]int{}
+	instances, serverCounts := map[serverKey][]uint64{}, map[serverKey]int{}
 	for _, stored := range list {
-		processCounts[serverKey{stored.Site, stored.Name}]++
+		key := serverKey{stored.Site, stored.Name}
+		if instances[key] = append(instances[key], stored.Instance); !stored.IsPredecessor {
+			serverCounts[key]++
+		}
 	}
 	for _, stored := range list {
 		report := &apitypes.Status{Name: stored.Name, Site: stored.ServedSite}
 		for _, file := range stored.Renderers {
-			report.Renderers = append(report.Renderers, apitypes.Renderer{Output: file.Output, Prefix: file.Prefix})
+			report.Renderers = append(report.Renderers,
+				apitypes.Renderer{Output: file.Output, Prefix: file.Prefix, Site: file.Site})
 		}
-		entries = append(entries, Follower{
+		key := serverKey{stored.Site, stored.Name}
+		entry := Follower{
 			Site: stored.Site, Name: stored.Name, Instance: stored.Instance, Timeout: stored.GetTimeout(),
 			StartedAt: listedAt, HeardAt: heardAt, IsLoaded: true, Report: report, ServerID: stored.ServerID,
-			HasTwin: processCounts[serverKey{stored.Site, stored.Name}] > 1 && !stored.IsPredecessor,
-		})
+			HasTwin: serverCounts[key] > 1 && !stored.IsPredecessor, IsPredecessor: stored.IsPredecessor,
+			Twins: slices.Clone(stored.Twins), Revision: stored.Revision,
+		}
+		// No other process of the file succeeds it, not even its supposed predecessor if that is heard again.
+		for _, instance := range instances[key] {
+			isNew := instance != stored.Instance && !slices.Contains(entry.Twins, instance)
+			if isNew && !stored.IsPredecessor && len(entry.Twins) < maxTwinCount {
+				entry.Twins = append(entry.Twins, instance)
+			}
+		}
+		entries = append(entries, entry)
 	}
 	return entries
 }

@@ -4,14 +4,12 @@ Each entry has the cause and an untried fix. The [known issues](../../../docs/kn
 Move an entry to its area when its bug is fixed.
 
 - [clean-stop-of-voters-extends-ttl](clean-stop-of-voters-extends-ttl.md): Stopping the voters in turn can extend every ttl
-- [follower-stopped-during-reload-stays-registered](follower-stopped-during-reload-stays-registered.md): A follower that stops during a reload stays registered
 - [followers-behind-own-load-balancer-never-recover](followers-behind-own-load-balancer-never-recover.md): Followers behind their own load balancer stay stale
 - [full-disk-discards-state-that-has-not-shrunk](full-disk-discards-state-that-has-not-shrunk.md): A full disk makes a replica discard its state early
 - [go-client-uses-indexes-of-replaced-cluster](go-client-uses-indexes-of-replaced-cluster.md): A new cluster accepts a condition on an index of the old one
 - [large-rollout-cannot-finish-after-guard-change](large-rollout-cannot-finish-after-guard-change.md): A large rollout cannot finish after its guard changes
 - [later-transaction-passes-withheld-overlapping-key](later-transaction-passes-withheld-overlapping-key.md): A later allow passes a withheld deny
 - [many-omitted-keys-delay-blocks](many-omitted-keys-delay-blocks.md): Thousands of omitted keys delay blocks
-- [namesake-with-new-disk-hides-hung-follower](namesake-with-new-disk-hides-hung-follower.md): A namesake can hide a hung follower
 - [override-apply-for-many-sites-slows-writes](override-apply-for-many-sites-slows-writes.md): Overrides for many single sites slow the writes of their prefix
 - [rehearsed-restore-replaces-production](rehearsed-restore-replaces-production.md): A rehearsed restore can stop or replace production
 - [reload-kills-voter-after-bundle-sync](reload-kills-voter-after-bundle-sync.md): A reload can end a healthy node
@@ -22,7 +20,5 @@ Move an entry to its area when its bug is fixed.
 - [sidecar-render-confirms-block-that-reload-lifts](sidecar-render-confirms-block-that-reload-lifts.md): A reload of HAProxy can lift a confirmed block
 - [sidecar-render-exhausts-nginx-processes](sidecar-render-exhausts-nginx-processes.md): A sidecar renderer can reload nginx until it stops answering
 - [stalled-disk-hangs-status-and-metrics](stalled-disk-hangs-status-and-metrics.md): A stalled disk hangs the status and the metrics
-- [upgraded-follower-refuses-render-with-site-token](upgraded-follower-refuses-render-with-site-token.md): An upgraded follower refuses a renderer with a site's token
 - [upgraded-render-stops-beside-served-default-key](upgraded-render-stops-beside-served-default-key.md): An upgraded renderer stops beside the key default
 - [upgraded-scoped-follower-refuses-write-outside-scope](upgraded-scoped-follower-refuses-write-outside-scope.md): An upgraded scoped follower refuses a write outside its scope
-- [wait-fails-for-follower-known-only-to-dead-fallback](wait-fails-for-follower-known-only-to-dead-fallback.md): A follower that has moved stays registered at a dead fallback
