@@ -453,6 +453,7 @@ Each entry says who found the bug, how it showed, its cause, its fix and its tes
 - [surviving-lock-gets-second-holder](etcd/surviving-lock-gets-second-holder.md): After a vouch or a restore, a lock that had survived got a second holder
 - [traefik-keeps-old-route](etcd/traefik-keeps-old-route.md): Traefik with two cache endpoints kept an old route
 - [watch-after-idle-period-is-compacted](etcd/watch-after-idle-period-is-compacted.md): A watch at the revision before the write that ended an idle period was canceled
+- [patroni-stays-at-isolated-voter](etcd/patroni-stays-at-isolated-voter.md): Patroni demoted its primary beside an isolated voter
 
 ## Redis
 

@@ -33,7 +33,6 @@ var reproducers = []reproducer{
 	{"old-render-shows-other-site-after-failover", "builds an earlier release"},
 	{"override-apply-for-many-sites-slows-writes", "measures speed"},
 	{"override-wait-passes-outside-site-prefixes", ""},
-	{"patroni-demotes-primary-beside-isolated-voter", "needs Patroni and PostgreSQL"},
 	{"paused-upstream-behind-load-balancer-stalls-followers", "needs a race"},
 	{"put-waits-for-completion-of-large-rollout", "measures speed"},
 	{"redis-set-nx-ignores-rollout", ""},
