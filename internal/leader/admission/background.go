@@ -193,8 +193,9 @@ func (l *Limiter) GetAllowance(now time.Duration, work *Background) Allowance {
 
 // isWaitingFutile reports whether a steady load, which must be accepted, keeps the slowest replica stale by itself.
 // That load also leaves nothing of guaranteedLogRate, so a staging that waited would last as long as the load does.
+// A replica that is stale for another reason, such as a stall, applies more than that load, and staging waits for it.
 func (l *Limiter) isWaitingFutile(now time.Duration) bool {
-	return l.fleet.queueDelay > maxWindow && l.writeRate.mean > guaranteedLogRate && now >= l.total.floodingUntil
+	return l.capacity.isExceededByWrites() && l.writeRate.mean > guaranteedLogRate && now >= l.total.floodingUntil
 }
 
 // Transaction describes a transaction that is being staged.

@@ -1,12 +1,9 @@
 package admission
 
 import (
-	"fmt"
 	"math/rand/v2"
 	"testing"
 	"time"
-
-	"github.com/hulvane/epilog/internal/base/testutil"
 )
 
 // newLossyFleet returns a fleet whose writes do not compress. The link of its second replica carries between
@@ -118,10 +115,16 @@ func TestStagingWaitsForAStaleSiteThatCarriesTheSteadyLoad(t *testing.T) {
 		t.Fatalf("lag = %v after the stall, expected over 3s", f.maxLag)
 	}
 	f.maxLag = 0
-	testutil.ExpectFailure(t, "An apply keeps a site stale after one stall", func() error {
-		if f.offerLoad(5*time.Second, 0.5); f.maxLag > 3*time.Second {
-			return fmt.Errorf("lag = %v long after the stall, expected at most 3s", f.maxLag)
-		}
-		return nil
-	})
+	if f.offerLoad(5*time.Second, 0.5); f.maxLag > 3*time.Second {
+		t.Errorf("lag = %v long after the stall, expected at most 3s", f.maxLag)
+	}
+}
+
+func TestCostOfWritesIgnoresAStagingInTheSameBlocks(t *testing.T) {
+	const writeSize, writeCost, stagingCost = 25_000, 45 * time.Millisecond, 20 * time.Millisecond
+	var meter capacityMeter
+	meter.addBlock(writeCost, writeSize, true)
+	if meter.addBlock(writeCost+stagingCost, writeSize, false); meter.writeRate.cost != 2*writeCost {
+		t.Errorf("cost of the writes = %v, expected %v", meter.writeRate.cost, 2*writeCost)
+	}
 }

@@ -55,6 +55,7 @@ type Limiter struct {
 	bytesPerSecond, keysPerSecond float64
 	fleet                         fleetState
 	window                        window
+	capacity                      capacityMeter
 	updatedAt                     time.Duration
 	// commitLatency follows the shortest recent time from closing a block to applying it.
 	commitLatency time.Duration
@@ -169,6 +170,7 @@ func (l *Limiter) Update(blockTime time.Duration, reports []lag.Report) {
 	}
 	l.fleet.readReports(blockTime, lightDuration, reports)
 	l.window.update(blockTime, elapsed, &l.fleet)
+	l.capacity.update(blockTime, elapsed, &l.fleet)
 }
 
 // isLogLight requires a light rate both of the unconfirmed log and of the last seconds. The first shows at once that an
@@ -262,7 +264,7 @@ func (l *Limiter) TakeUsages() []Usage {
 // ChargeBlock charges the result of TakeUsages, now that the block's compressed size is known. That
 // excludes its attachments.
 func (l *Limiter) ChargeBlock(now, blockTime time.Duration, usages []Usage, compressedSize int) {
-	var size, keyCount, attachedSize int
+	var size, keyCount, attachedSize, writeSize int
 	for _, used := range usages {
 		keyCount, attachedSize = keyCount+used.keyCount, attachedSize+used.attachedSize
 		if used.attachedSize == 0 {
@@ -295,7 +297,7 @@ func (l *Limiter) ChargeBlock(now, blockTime time.Duration, usages []Usage, comp
 				load.getTotalSeconds(l.limits.GuaranteedRate))
 			l.expiry.recordDensity(used, compressedShare)
 		default:
-			l.writeRate.cost += cost
+			l.writeRate.cost, writeSize = l.writeRate.cost+cost, writeSize+used.size
 			if used.changeSize > 0 {
 				// The bound keeps the records of one tiny write from making the next large one expensive.
 				changeSize := max(used.changeSize, used.size/(1+freeVersionFactor))
@@ -307,6 +309,7 @@ func (l *Limiter) ChargeBlock(now, blockTime time.Duration, usages []Usage, comp
 		}
 	}
 	fixedSeconds := l.getFixedSeconds(float64(compressedSize+attachedSize), keyCount)
+	l.capacity.addBlock(blockCost, writeSize, writeSize == size && attachedSize == 0)
 	addDebt(&l.total.fixed, now, fixedSeconds)
 	l.chargeLink(now, compressedSize)
 	addBoundedDebt(&l.fill.fixed, now, fixedBurst+l.BackgroundBurst, fixedSeconds)
