@@ -23,9 +23,12 @@ const (
 	// A node that gets no answer from any peer for maxSilence is disconnected before its evidence expires. After
 	// suspiciousSilence it does not wait for the first stage, since gossip may only be trying peers that are down.
 	suspiciousSilence, maxSilence = time.Second, 3 * time.Second
-	// sampleSize bounds the sites that a node probes. The decision is exact in a fleet of at most that many. If a
+	// sampleSize bounds the sites that a node probes at first. The decision is exact in a fleet of at most that many. If a
 	// fifth of a larger fleet is unreachable, the sample lacks a majority with a probability of 1e-7.
 	sampleSize = 64
+	// The sample lacks a majority at 7% of the nodes if two fifths are unreachable. So it grows up to maxSampleSize if
+	// at least minCloseAnswerCount of it answer. A smaller minority, which is the usual one, probes no further site.
+	maxSampleSize, minCloseAnswerCount = 400, 20
 	// decisiveMargin ends the count early in a larger fleet: once the sites that answer outnumber the others by
 	// that many, the rest of the sample is not probed. A minority of a share s of the sites gets such a margin
 	// with a probability of at most (s/(1-s))^decisiveMargin.
@@ -38,12 +41,15 @@ const (
 )
 
 // stages says how many groups are probed once the evidence has reached an age. The first is later than a usual
-// election, which therefore causes no probe. The last includes the voters, and leaves time for a handshake and a
-// call within evidenceLifetime. So few of a large fleet's nodes ever probe a voter, and none of them continually.
+// election, which therefore causes no probe. The third includes the voters, so few of a large fleet's nodes ever probe
+// a voter, and none of them continually. The last leaves time for a handshake and a call within evidenceLifetime.
 var stages = []struct {
 	age        time.Duration
 	groupCount int
-}{{3500 * time.Millisecond, 16}, {5 * time.Second, 40}, {6500 * time.Millisecond, sampleSize + 1}}
+}{
+	{3500 * time.Millisecond, 16}, {5 * time.Second, 40}, {6500 * time.Millisecond, sampleSize + 1},
+	{7500 * time.Millisecond, 160}, {8200 * time.Millisecond, maxSampleSize + 1},
+}
 
 // target is a node that may be probed.
 type target struct {
@@ -83,7 +89,9 @@ type Monitor struct {
 	contactAt time.Time
 	// sites is the sample, in a random order that does not change. A stable sample needs its handshakes only once,
 	// and gives a minority one chance of a misleading draw instead of one in each interval.
-	sites     []group
+	sites []group
+	// extension continues the sample up to maxSampleSize.
+	extension []group
 	voters    group
 	isSampled bool
 	targets   map[string]*target
@@ -126,9 +134,11 @@ func (m *Monitor) SetRoster(voters, replicas []system.Site) {
 	}
 	slices.SortFunc(ranked, func(a, b rankedSite) int { return cmp.Compare(a.rank, b.rank) })
 	m.sites, m.isSampled = nil, len(ranked) > sampleSize
-	for _, site := range ranked[:min(len(ranked), sampleSize)] {
+	for _, site := range ranked[:min(len(ranked), maxSampleSize)] {
 		m.sites = append(m.sites, buildGroup(replicasBySite[site.name]))
 	}
+	count := min(len(m.sites), sampleSize)
+	m.sites, m.extension = m.sites[:count], m.sites[count:]
 }
 
 // computeRank depends on no other site, so a change of the roster keeps the rest of the sample.
@@ -210,27 +220,45 @@ func (m *Monitor) hasEvidence(now time.Time, maxAge time.Duration) bool {
 	return isSufficient
 }
 
-// countNeededGroups returns how many groups, first the sites and then the voters, prove a connection if the targets
-// that satisfy hasAnswered have answered. If they prove none, it returns the number of all groups.
+// countNeededGroups returns how many groups, in the order of sites, voters and extension, prove a connection if the
+// targets that satisfy hasAnswered have answered. If they prove none, it returns the number without the extension.
 //
 // A site that was not probed counts as one that did not answer. So leaving out probes can never turn a minority
 // into a majority, and the targets that sufficed once suffice again.
 func (m *Monitor) countNeededGroups(hasAnswered func(*target) bool) (groupCount int, isSufficient bool) {
 	margin := 0
-	for index, site := range m.sites {
-		if site.isOwn || slices.ContainsFunc(site.targets, hasAnswered) {
-			margin++
-		} else if site.isRequired {
-			margin--
+	countSites := func(sites []group) (siteCount int, isSufficient bool) {
+		for index, site := range sites {
+			if site.isOwn || slices.ContainsFunc(site.targets, hasAnswered) {
+				margin++
+			} else if site.isRequired {
+				margin--
+			}
+			if m.isSampled && margin >= decisiveMargin {
+				return index + 1, true
+			}
 		}
-		if m.isSampled && margin >= decisiveMargin {
-			return index + 1, true
+		return len(sites), margin > 0
+	}
+	if siteCount, isSufficient := countSites(m.sites); isSufficient {
+		return siteCount, true
+	} else if groupCount = len(m.sites) + 1; slices.ContainsFunc(m.voters.targets, hasAnswered) {
+		return groupCount, true
+	} else if siteCount, isSufficient := countSites(m.extension); isSufficient {
+		return groupCount + siteCount, true
+	}
+	return groupCount, false
+}
+
+// isSampleClose reports whether so many of the first sites answer that a majority of the fleet may do so.
+func (m *Monitor) isSampleClose() bool {
+	answerCount := 0
+	for _, site := range m.sites {
+		if site.isOwn || slices.ContainsFunc(site.targets, func(t *target) bool { return t.isResponsive }) {
+			answerCount++
 		}
 	}
-	if margin > 0 {
-		return len(m.sites), true
-	}
-	return len(m.sites) + 1, slices.ContainsFunc(m.voters.targets, hasAnswered)
+	return answerCount >= minCloseAnswerCount
 }
 
 // StartProbes returns the names of the nodes to probe now. The caller must report each to RecordResult.
@@ -251,22 +279,37 @@ func (m *Monitor) StartProbes(now time.Time) (names []string) {
 			searchedGroupCount = stage.groupCount
 		}
 	}
+	isCutOff := !m.HasConnectionEvidence(now)
+	names = startGroups(now, append(slices.Clip(m.sites), m.voters), max(repeatedGroupCount, searchedGroupCount),
+		searchedGroupCount, isCutOff)
+	if !m.isSampleClose() {
+		searchedGroupCount = 0
+	}
+	// The extension has its own search, so it does not delay the discovery that a partition has ended.
+	firstCount := len(m.sites) + 1
+	return append(names,
+		startGroups(now, m.extension, repeatedGroupCount-firstCount, searchedGroupCount-firstCount, isCutOff)...)
+}
+
+// startGroups probes the responsive targets of the first repeatedCount groups, and searches among the others of the
+// first searchedCount.
+func startGroups(now time.Time, groups []group, repeatedCount, searchedCount int, isCutOff bool) (names []string) {
 	var repeated, searched []*target
 	pendingSearchCount := 0
-	for index, g := range append(slices.Clip(m.sites), m.voters) {
+	for index, g := range groups {
 		for _, t := range g.targets {
-			isDue := !t.isPending && now.Sub(t.probedAt) >= probeInterval
+			isDue, isRepeated := !t.isPending && now.Sub(t.probedAt) >= probeInterval, t.isResponsive && index < repeatedCount
 			switch {
-			case t.isPending && !t.isResponsive:
+			case t.isPending && !isRepeated:
 				pendingSearchCount++
-			case isDue && t.isResponsive && index < max(repeatedGroupCount, searchedGroupCount):
+			case isDue && isRepeated:
 				repeated = append(repeated, t)
-			case isDue && index < searchedGroupCount:
+			case isDue && index < searchedCount:
 				searched = append(searched, t)
 			}
 		}
 	}
-	if !m.HasConnectionEvidence(now) {
+	if isCutOff {
 		slices.SortStableFunc(searched, func(a, b *target) int { return a.probedAt.Compare(b.probedAt) })
 		searched = searched[:min(len(searched), max(0, maxSearchCount-pendingSearchCount))]
 	}

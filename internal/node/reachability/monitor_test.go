@@ -227,3 +227,28 @@ func TestVerdictsOfPeersCorrectAMisleadingSample(t *testing.T) {
 		t.Errorf("%d nodes are connected after the partition, expected %d", connectedCount, len(minority))
 	}
 }
+
+func TestOutageOfTheVotersFailsNoSiteOfASmallMajority(t *testing.T) {
+	const siteCount, seedCount = 900, 300
+	replicas := buildNodes("site", siteCount)
+	isReachable := selectNames(replicas[:siteCount*3/5])
+	for seed := range uint64(seedCount) {
+		if connected := startSimulation(seed, replicas, isReachable).advanceTime(time.Minute); connected != time.Minute {
+			t.Errorf("seed %d: a site that reaches 60%% of the sites was connected for %v of a minute", seed, connected)
+		}
+	}
+}
+
+func TestLargeMinorityLimitsItsProbes(t *testing.T) {
+	const maxProbeRate = 25
+	replicas := buildNodes("site", 900)
+	for seed := range uint64(20) {
+		s := startSimulation(seed, replicas, selectNames(replicas[:360]))
+		s.advanceTime(20 * time.Second)
+		probeCount, isReachable := 0, s.isReachable
+		s.isReachable = func(name string) bool { probeCount++; return isReachable(name) }
+		if s.advanceTime(time.Minute); !s.monitor.HasConnectionEvidence(s.now) && probeCount > 60*maxProbeRate {
+			t.Errorf("seed %d: %d probes in a minute, expected at most %d a second", seed, probeCount, maxProbeRate)
+		}
+	}
+}
