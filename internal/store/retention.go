@@ -36,27 +36,43 @@ func (s *Store) selectCheckpoints(checkpoints []*Manifest, now int64) []*Manifes
 			selected = slices.Delete(selected, index, index+1)
 		}
 	}
-	leased := s.leases.selectManifests(checkpoints)
-	if len(leased) > guaranteedLeaseCount && !s.hasSpaceForLeases(newest) {
-		leased = leased[:guaranteedLeaseCount]
+	if certified != nil {
+		selected = append(selected, certified)
 	}
+	selected = s.addLeasedCheckpoints(selected, s.leases.selectManifests(checkpoints), newest)
 	return slices.DeleteFunc(slices.Clone(checkpoints), func(manifest *Manifest) bool {
-		return manifest != certified && !slices.Contains(selected, manifest) &&
-			!slices.Contains(leased, manifest)
+		return !slices.Contains(selected, manifest)
 	})
 }
 
-// hasSpaceForLeases reports whether the disk also has space for two more checkpoints, a snapshot and the log.
-func (s *Store) hasSpaceForLeases(newest *Manifest) bool {
+// addLeasedCheckpoints adds to kept those of leased that the disk has space for.
+//
+// It has space for all if it also fits two more checkpoints, a snapshot and the log. Otherwise those beyond
+// guaranteedLeaseCount may take half of the space that would be free without them. Only the chunks that no other
+// kept checkpoint has count, since dropping a checkpoint frees no more.
+func (s *Store) addLeasedCheckpoints(kept, leased []*Manifest, newest *Manifest) []*Manifest {
 	const logReserveSize = 2 << 30
+	if len(leased) <= guaranteedLeaseCount {
+		return append(kept, leased...)
+	}
+	kept = append(kept, leased[:guaranteedLeaseCount]...)
 	freeSize, err := s.disk.measureFreeSpace()
-	return err == nil && freeSize >= 3*newest.Size()+logReserveSize
+	if err != nil {
+		return kept
+	}
+	keptSize, hasAmpleSpace := listChunks(kept...).sumSizes(), freeSize >= 3*newest.Size()+logReserveSize
+	for _, manifest := range leased[guaranteedLeaseCount:] {
+		if extended := append(kept, manifest); hasAmpleSpace || listChunks(extended...).sumSizes()-keptSize < freeSize {
+			kept = extended
+		}
+	}
+	return kept
 }
 
 const (
 	// leaseDuration outlasts a pause between a receiver's requests, and maxLeaseAge any download that can end.
 	leaseDuration, maxLeaseAge = 5 * time.Minute, 6 * time.Hour
-	// guaranteedLeaseCount bounds the checkpoints that receivers can hold on a disk with little free space.
+	// guaranteedLeaseCount is how many checkpoints receivers can hold however little space is free.
 	guaranteedLeaseCount = 2
 )
 
@@ -74,7 +90,7 @@ type checkpointLease struct {
 }
 
 // RetainCheckpoint keeps a checkpoint that the store has, and the log after it, for five more
-// minutes and six hours in all. With little free space only the first two are kept. Without it, a
+// minutes and six hours in all. A full disk keeps only the first two. Without it, a
 // download that is slower than compaction would never end.
 func (s *Store) RetainCheckpoint(manifestHash block.Hash) {
 	l, now := &s.leases, time.Now()

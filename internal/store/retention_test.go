@@ -1,17 +1,15 @@
 package store
 
 import (
-	"errors"
+	"fmt"
 	"testing"
 	"time"
-
-	"github.com/hulvane/epilog/internal/base/testutil"
 )
 
 // openNearlyFullSource returns a store, and a function that starts the download of a new checkpoint
 // and then passes the retention. isKept reports whether the store still has that checkpoint.
-func openNearlyFullSource(t *testing.T) (s *Store, startDownload func() (isKept bool)) {
-	s, load := openLoadedStore(t, Options{Retention: time.Minute, freeSpace: func() int64 { return 1 << 30 }})
+func openNearlyFullSource(t *testing.T, freeSize int64) (s *Store, startDownload func() (isKept bool)) {
+	s, load := openLoadedStore(t, Options{Retention: time.Minute, freeSpace: func() int64 { return freeSize }})
 	addCheckpoint := func() Checkpoint {
 		load.chain.Time += int64(time.Minute)
 		requireNoError(t, s.Apply(load.sealPuts(100, load.drawUniform, true)))
@@ -30,7 +28,7 @@ func openNearlyFullSource(t *testing.T) (s *Store, startDownload func() (isKept 
 
 func TestLeaseOfADroppedCheckpointDisplacesNoOther(t *testing.T) {
 	t.Parallel()
-	s, startDownload := openNearlyFullSource(t)
+	s, startDownload := openNearlyFullSource(t, 0)
 	for range guaranteedLeaseCount + 1 {
 		startDownload()
 	}
@@ -41,14 +39,11 @@ func TestLeaseOfADroppedCheckpointDisplacesNoOther(t *testing.T) {
 
 func TestNearlyFullSourceKeepsAThirdDownloadedCheckpoint(t *testing.T) {
 	t.Parallel()
-	_, startDownload := openNearlyFullSource(t)
-	for range guaranteedLeaseCount {
-		requireEqual(t, "the checkpoint is kept", startDownload(), true)
-	}
-	testutil.ExpectFailure(t, "A third slow snapshot download restarts if its sources are nearly full", func() error {
-		if !startDownload() {
-			return errors.New("the third checkpoint was dropped, expected it to be kept")
+	for freeSize, expected := range map[int64]bool{1 << 30: true, 100: false} {
+		_, startDownload := openNearlyFullSource(t, freeSize)
+		for range guaranteedLeaseCount {
+			requireEqual(t, "the checkpoint is kept", startDownload(), true)
 		}
-		return nil
-	})
+		requireEqual(t, fmt.Sprintf("the third is kept with %d bytes free", freeSize), startDownload(), expected)
+	}
 }
