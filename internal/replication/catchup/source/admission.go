@@ -98,7 +98,12 @@ func (a *Admission) UpdateRate(now time.Duration, usage Usage) {
 		rate *= min(spareCores/(reservedCores/2), 1)
 	}
 	if usage.IsFetchingChunks && usage.Spare.Sustained < capacity.AmpleCores {
-		rate = min(rate, maxServingRatio*max(usage.ReceivedBytesPerSecond, protocol.LastResortBytesPerSecond))
+		// While CPU is left, a slow download waits for its sources. They are then scarce, and need this node's help.
+		receivedRate := usage.ReceivedBytesPerSecond
+		if usage.Spare.Sustained >= reservedCores {
+			receivedRate = max(receivedRate, protocol.LastResortBytesPerSecond)
+		}
+		rate = min(rate, maxServingRatio*receivedRate)
 	}
 	a.isWithdrawn = rate <= protocol.LastResortBytesPerSecond && usage.IsCatchingUp
 	a.bytesPerSecond = min(max(rate, protocol.LastResortBytesPerSecond), a.maxBytesPerSecond)

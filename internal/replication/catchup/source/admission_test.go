@@ -1,12 +1,10 @@
 package source
 
 import (
-	"fmt"
 	"math"
 	"testing"
 	"time"
 
-	"github.com/hulvane/epilog/internal/base/testutil"
 	"github.com/hulvane/epilog/internal/model/peer"
 	"github.com/hulvane/epilog/internal/replication/capacity"
 	"github.com/hulvane/epilog/internal/replication/catchup/protocol"
@@ -120,13 +118,20 @@ func TestStarvedDownloadBoundsServing(t *testing.T) {
 	host := newHostModel(peer.Replica, 25e6)
 	host.usage = Usage{IsCatchingUp: true, IsFetchingChunks: true, ReceivedBytesPerSecond: receivedBytesPerSecond}
 	host.run(20*time.Second, catchUpReservedCores+0.2, 14e6)
-	testutil.ExpectFailure(t, "A starved replica serves its peers instead of finishing its own download", func() error {
-		const maxRate = maxServingRatio * receivedBytesPerSecond
-		if actual := host.admission.GetOfferedRate(); actual > maxRate {
-			return fmt.Errorf("offered rate = %d, expected at most %g", actual, maxRate)
-		}
-		return nil
-	})
+	const maxRate = maxServingRatio * receivedBytesPerSecond
+	if actual := host.admission.GetOfferedRate(); actual > maxRate {
+		t.Errorf("offered rate = %d, expected at most %g", actual, maxRate)
+	}
+}
+
+func TestDownloadThatWaitsForItsSourcesKeepsServing(t *testing.T) {
+	host := newHostModel(peer.Replica, 25e6)
+	host.usage = Usage{IsCatchingUp: true, IsFetchingChunks: true, ReceivedBytesPerSecond: 1e5}
+	host.run(20*time.Second, 0.65, 14e6)
+	const expected = maxServingRatio * protocol.LastResortBytesPerSecond
+	if actual := host.admission.GetOfferedRate(); actual != expected {
+		t.Errorf("offered rate = %d, expected %d", actual, expected)
+	}
 }
 
 func TestBacklogIsBounded(t *testing.T) {
