@@ -2,6 +2,7 @@ package http
 
 import (
 	"context"
+	"io"
 	"math"
 	"net/http"
 	"slices"
@@ -13,8 +14,22 @@ import (
 	"github.com/hulvane/epilog/internal/service"
 )
 
+const maxSubflowRequestSize = 1 << 10
+
+// FollowerConnection describes the connection of a request that streams to a follower.
+type FollowerConnection struct {
+	// SnapshotLimiter, if set, makes the bytes of a snapshot wait.
+	SnapshotLimiter *rate.Limiter
+	// IsLossBound, if set, reports whether lost packets limit the connection. The stream then takes further ones.
+	IsLossBound func() (roundTrip time.Duration, isBound bool)
+}
+
 func serveFollower(x *exchange) error {
 	method, milliseconds := service.DescribeFollowMethod(x.wildcard), x.query.getUint(service.FollowTimeoutParameter)
+	isSubflow := x.wildcard == service.FollowSubflowMethod
+	if isSubflow {
+		method = service.FollowMethod{MaxRequestSize: maxSubflowRequestSize, IsStream: true}
+	}
 	if x.query.err != nil {
 		return x.query.err
 	} else if method.MaxRequestSize == 0 {
@@ -39,9 +54,9 @@ func serveFollower(x *exchange) error {
 		return x.service.ServeFollower(ctx, x.caller, x.wildcard, request, output, output)
 	}
 	x.reservation.Release()
-	bulkOutput := flushingWriter{exchange: x}
+	var connection FollowerConnection
 	if x.observeFollower != nil {
-		bulkOutput.limiter = x.observeFollower(ctx)
+		connection = x.observeFollower(ctx)
 	}
 	if method.IsEndless {
 		// Without chunked encoding a frame takes one write to the socket instead of three, each of which may wake the
@@ -49,33 +64,46 @@ func serveFollower(x *exchange) error {
 		x.writer.Header().Set("Transfer-Encoding", "identity")
 	}
 	x.writer.Header().Set("X-Accel-Buffering", "no") // nginx would hold small frames back.
-	return x.service.ServeFollower(ctx, x.caller, x.wildcard, request, flushingWriter{exchange: x}, bulkOutput)
-}
-
-// flushingWriter sends each write at once, or as fast as limiter allows if that is set.
-type flushingWriter struct {
-	exchange *exchange
-	limiter  *rate.Limiter
-}
-
-func (w flushingWriter) Write(data []byte) (int, error) {
-	if w.limiter == nil {
-		return len(data), w.sendBytes(data)
+	var output io.Writer = flushingWriter{x}
+	if isSubflow {
+		return x.service.ServeSubflow(ctx, x.caller, request, output)
+	} else if connection.IsLossBound != nil && x.request.Header.Get(service.FollowSubflowsHeader) != "" {
+		var finish func()
+		output, finish = x.service.StartSegments(ctx, x.caller, output, connection.IsLossBound)
+		defer finish()
 	}
+	bulkOutput := output
+	if connection.SnapshotLimiter != nil {
+		bulkOutput = limitedWriter{x.request.Context(), connection.SnapshotLimiter, output}
+	}
+	return x.service.ServeFollower(ctx, x.caller, x.wildcard, request, output, bulkOutput)
+}
+
+// limitedWriter writes as fast as limiter allows.
+type limitedWriter struct {
+	ctx     context.Context
+	limiter *rate.Limiter
+	output  io.Writer
+}
+
+func (w limitedWriter) Write(data []byte) (int, error) {
 	for piece := range slices.Chunk(data, w.limiter.Burst()) {
-		if err := w.limiter.WaitN(w.exchange.request.Context(), len(piece)); err != nil {
+		if err := w.limiter.WaitN(w.ctx, len(piece)); err != nil {
 			return 0, err
 		}
-		if err := w.sendBytes(piece); err != nil {
+		if _, err := w.output.Write(piece); err != nil {
 			return 0, err
 		}
 	}
 	return len(data), nil
 }
 
-func (w flushingWriter) sendBytes(data []byte) error {
+// flushingWriter sends each write at once.
+type flushingWriter struct{ exchange *exchange }
+
+func (w flushingWriter) Write(data []byte) (int, error) {
 	if err := w.exchange.writeBytes(data); err != nil {
-		return err
+		return 0, err
 	}
-	return http.NewResponseController(w.exchange.writer).Flush()
+	return len(data), http.NewResponseController(w.exchange.writer).Flush()
 }

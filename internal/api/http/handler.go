@@ -11,8 +11,6 @@ import (
 	"sync/atomic"
 	"time"
 
-	"golang.org/x/time/rate"
-
 	"github.com/hulvane/epilog/internal/base/syncutil"
 	"github.com/hulvane/epilog/internal/base/timeslice"
 	"github.com/hulvane/epilog/internal/model/errcode"
@@ -36,9 +34,8 @@ type Config struct {
 	NewLatencyRecorder func(endpoint string) func(time.Duration)
 	// ObserveWatch, if set, is called with the context of each request that has opened a watch.
 	ObserveWatch func(context.Context)
-	// ObserveFollower is the same for a request that streams to a follower. Unless its result is nil,
-	// the bytes of a snapshot wait for that.
-	ObserveFollower func(context.Context) *rate.Limiter
+	// ObserveFollower is the same for a request that streams to a follower.
+	ObserveFollower func(context.Context) FollowerConnection
 }
 
 // Mount attaches a handler for GET and HEAD requests.
@@ -96,7 +93,7 @@ type Handler struct {
 	routes          []route
 	quickRoutes     []*route
 	observeWatch    func(context.Context)
-	observeFollower func(context.Context) *rate.Limiter
+	observeFollower func(context.Context) FollowerConnection
 	// requestCount and errorCounts count all requests and the failed ones.
 	requestCount atomic.Uint64
 	errorCounts  map[errcode.Code]*atomic.Uint64
@@ -190,7 +187,7 @@ type exchange struct {
 	refusalDeadline time.Time
 	// These are Config.ObserveWatch and Config.ObserveFollower.
 	observeWatch    func(context.Context)
-	observeFollower func(context.Context) *rate.Limiter
+	observeFollower func(context.Context) FollowerConnection
 }
 
 // startExchange overwrites x, and keeps only its storage.

@@ -21,8 +21,8 @@ const (
 
 // socketState is what the kernel reports of a connection. It is zero if the kernel does not say.
 type socketState struct {
-	minRoundTrip time.Duration
-	unsentSize   int
+	minRoundTrip, roundTrip         time.Duration
+	unsentSize, retransmissionCount int
 }
 
 // SelectBBR asks for BBR, and returns the shortest round trip so far, or 0. The default algorithm takes each loss for

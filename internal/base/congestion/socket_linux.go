@@ -16,6 +16,8 @@ func readState(descriptor uintptr) socketState {
 	if err != nil || info.Min_rtt == math.MaxUint32 {
 		return socketState{}
 	}
-	minRoundTrip := time.Duration(info.Min_rtt) * time.Microsecond
-	return socketState{minRoundTrip: minRoundTrip, unsentSize: int(info.Notsent_bytes)}
+	return socketState{
+		minRoundTrip: time.Duration(info.Min_rtt) * time.Microsecond, roundTrip: time.Duration(info.Rtt) * time.Microsecond,
+		unsentSize: int(info.Notsent_bytes), retransmissionCount: int(info.Total_retrans),
+	}
 }

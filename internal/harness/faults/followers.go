@@ -26,18 +26,8 @@ const (
 const followerDelay = 10 * time.Millisecond
 
 func (r *run) restoreFollowerLinks() {
-	path := netem.Path{Delay: followerDelay, Jitter: emulatedPath.Jitter}
-	if !r.hasLosslessFollowers {
-		path.Loss = emulatedPath.Loss // As on the peers' links, and on each hop of a chain.
-	}
-	r.setPaths(r.followers, path)
-}
-
-// removeFollowerLoss is for the scenario that CI runs. Under loss, the speed of a TCP stream depends on how
-// promptly the emulator runs, so a busy machine would decide the verdict.
-func (r *run) removeFollowerLoss() {
-	r.hasLosslessFollowers = true
-	r.restoreFollowerLinks()
+	// The loss is that of the peers' links, and applies to each hop of a chain.
+	r.setPaths(r.followers, netem.Path{Delay: followerDelay, Jitter: emulatedPath.Jitter, Loss: emulatedPath.Loss})
 }
 
 // withFollowers adds the followers of describeFollowers, which join once the load runs.

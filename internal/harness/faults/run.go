@@ -95,7 +95,6 @@ type run struct {
 	hostCount            int
 	voters, replicas     []*node
 	followers            []*node
-	hasLosslessFollowers bool
 	hasOverlays          bool
 	token                string
 	workload             *load.Workload

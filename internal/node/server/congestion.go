@@ -10,6 +10,7 @@ import (
 
 	"golang.org/x/time/rate"
 
+	httpapi "github.com/hulvane/epilog/internal/api/http"
 	"github.com/hulvane/epilog/internal/base/congestion"
 	"github.com/hulvane/epilog/internal/model/peer"
 )
@@ -33,8 +34,8 @@ func (c *Config) newSnapshotLimiter() *rate.Limiter {
 }
 
 // prepareFollowerConnection tunes the congestion control of the connection of the request with ctx.
-// It returns snapshotLimiter for a distant follower, and otherwise nil.
-func (b *backend) prepareFollowerConnection(ctx context.Context) *rate.Limiter {
+// The result is zero unless the follower is distant.
+func (b *backend) prepareFollowerConnection(ctx context.Context) (prepared httpapi.FollowerConnection) {
 	exemptConnection(ctx)
 	connection, _ := ctx.Value(connectionKey{}).(net.Conn)
 	if secured, isTLS := connection.(*tls.Conn); isTLS {
@@ -42,17 +43,20 @@ func (b *backend) prepareFollowerConnection(ctx context.Context) *rate.Limiter {
 	}
 	socket, isSocket := connection.(syscall.Conn)
 	if !isSocket {
-		return nil
+		return prepared
 	}
 	raw, err := socket.SyscallConn()
 	if err != nil {
-		return nil
+		return prepared
 	}
 	roundTrip, hasBBR := congestion.SelectBBR(raw)
 	if roundTrip <= maxLocalRoundTrip {
-		return nil
+		return prepared
 	} else if hasBBR {
 		go congestion.RestartOnBacklog(ctx, raw)
+	} else {
+		prepared.IsLossBound = congestion.NewLossDetector(raw).IsLossBound
 	}
-	return b.snapshotLimiter
+	prepared.SnapshotLimiter = b.snapshotLimiter
+	return prepared
 }

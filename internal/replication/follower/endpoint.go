@@ -139,6 +139,9 @@ func (r *Runner) sendRequest(
 		return nil, err
 	}
 	request.Header.Set("Authorization", "Bearer "+r.config.GetToken())
+	if isSessionRequest, _ := ctx.Value(sessionRequestKey{}).(bool); isSessionRequest {
+		request.Header.Set(SubflowsHeader, "1")
+	}
 	response, err := r.exchangeHTTP(to, request)
 	if err != nil {
 		return nil, err

@@ -32,6 +32,9 @@ const (
 	FrameChunk
 	FrameDifference
 	FrameUnavailable
+	// FrameSegments is empty. The rest of the response is a stream of package subflow, which holds the further frames.
+	// It is sent only for a request with SubflowsHeader.
+	FrameSegments
 )
 
 const (

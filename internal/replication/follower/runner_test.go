@@ -47,6 +47,9 @@ type fixture struct {
 	directory string
 }
 
+// lossBoundKey is the context key of the FollowerConnection.IsLossBound of a request.
+type lossBoundKey struct{}
+
 // newFixture serves the upstream through wrapHandler. Call startRunner next.
 func newFixture(
 	t *testing.T, retention time.Duration, limiter *rate.Limiter, wrapHandler func(http.Handler) http.Handler,
@@ -55,7 +58,10 @@ func newFixture(
 	f := &fixture{t: t, directory: t.TempDir()}
 	f.upstream = servicetest.Start(t, servicetest.Options{Retention: retention})
 	server := httptest.NewServer(wrapHandler(httpapi.New(httpapi.Config{
-		Service: f.upstream.Service, ObserveFollower: func(context.Context) *rate.Limiter { return limiter },
+		Service: f.upstream.Service, ObserveFollower: func(ctx context.Context) httpapi.FollowerConnection {
+			isLossBound, _ := ctx.Value(lossBoundKey{}).(func() (time.Duration, bool))
+			return httpapi.FollowerConnection{SnapshotLimiter: limiter, IsLossBound: isLossBound}
+		},
 	})))
 	t.Cleanup(server.Close)
 	logger := slog.New(slog.NewTextHandler(t.Output(), nil))

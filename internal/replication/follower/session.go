@@ -63,20 +63,26 @@ func (s *Session) Open(ctx context.Context, method string, request any) (*Respon
 	}
 	s.startWait()
 	defer s.stopWait()
-	body, err := s.runner.sendRequest(ctx, s.endpoint, method, encoded, 0)
+	body, err := s.runner.sendRequest(context.WithValue(ctx, sessionRequestKey{}, true), s.endpoint, method, encoded, 0)
 	if err != nil {
 		return nil, err
 	}
-	return &Response{Closer: body, session: s, input: bufio.NewReader(timedReader{s, body})}, nil
+	timed := &timedReader{session: s, body: body}
+	return &Response{Closer: body, ctx: ctx, session: s, timed: timed, input: bufio.NewReader(timed)}, nil
 }
 
 // timedReader measures silence between bytes, not between frames, so that a narrow link is not taken for a dead one.
 type timedReader struct {
 	session *Session
 	body    io.Reader
+	// isSegmented is set once body is only one of several connections. Another timedReader then measures them all.
+	isSegmented bool
 }
 
-func (t timedReader) Read(buffer []byte) (int, error) {
+func (t *timedReader) Read(buffer []byte) (int, error) {
+	if t.isSegmented {
+		return t.body.Read(buffer)
+	}
 	t.session.startWait()
 	count, err := t.body.Read(buffer)
 	t.session.stopWait()
@@ -90,7 +96,9 @@ func (t timedReader) Read(buffer []byte) (int, error) {
 // Response is the frames that answer one request of a Session.
 type Response struct {
 	io.Closer
+	ctx     context.Context
 	session *Session
+	timed   *timedReader
 	input   io.Reader
 	// hello is set by a FrameHello.
 	hello Hello
@@ -102,6 +110,10 @@ var errStreamEnded = errors.New("the upstream has ended the response")
 func (r *Response) ReadFrame() (Frame, error) {
 	r.session.runner.requestEarlyTick()
 	frame, err := ReadFrame(r.input)
+	if err == nil && frame.Kind == FrameSegments && !r.timed.isSegmented {
+		r.readSegments()
+		frame, err = ReadFrame(r.input)
+	}
 	switch runner := r.session.runner; {
 	case errors.Is(err, io.EOF):
 		err = errStreamEnded

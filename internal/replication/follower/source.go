@@ -10,6 +10,7 @@ import (
 	"sync/atomic"
 	"time"
 
+	"github.com/hulvane/epilog/internal/base/subflow"
 	"github.com/hulvane/epilog/internal/model/block"
 	"github.com/hulvane/epilog/internal/model/errcode"
 	"github.com/hulvane/epilog/internal/model/wire"
@@ -53,6 +54,7 @@ type Source struct {
 	differenceSlots               chan struct{}
 	responseCount, streamCount    atomic.Int64
 	sentBytes, filteredBlockCount atomic.Uint64
+	subflows                      subflow.Registry
 
 	// sharedMutex guards shared, the newest frame of the live log. Every current follower needs the same one.
 	sharedMutex sync.Mutex

@@ -1,0 +1,89 @@
+package follower
+
+import (
+	"context"
+	"encoding/json"
+	"errors"
+	"fmt"
+	"io"
+	"time"
+
+	"github.com/hulvane/epilog/internal/base/subflow"
+	"github.com/hulvane/epilog/internal/model/errcode"
+)
+
+const (
+	// SubflowsHeader is set by a follower that can read a FrameSegments.
+	SubflowsHeader = "Epilog-Subflows"
+	// MethodSubflow answers a subflow.Request with records of that package instead of frames.
+	MethodSubflow = "subflow"
+)
+
+// sessionRequestKey marks the context of a request whose answer a Response reads, which sends SubflowsHeader.
+type sessionRequestKey struct{}
+
+// segmentWriter sends a FrameSegments before its first byte. An empty response thus stays empty.
+type segmentWriter struct {
+	output     io.Writer
+	hasStarted bool
+}
+
+func (w *segmentWriter) Write(data []byte) (int, error) {
+	if !w.hasStarted {
+		w.hasStarted = true
+		if err := WriteFrame(w.output, FrameSegments, nil); err != nil {
+			return 0, err
+		}
+	}
+	return w.output.Write(data)
+}
+
+// StartSegments returns the writer of a response that takes further connections of owner once isLossBound.
+func (s *Source) StartSegments(
+	ctx context.Context, owner string, output io.Writer, isLossBound func() (roundTrip time.Duration, isBound bool),
+) *subflow.Sender {
+	return s.subflows.NewSender(ctx, owner, &segmentWriter{output: output}, isLossBound)
+}
+
+// ServeSubflow answers MethodSubflow. It returns an error only if it has written nothing.
+func (s *Source) ServeSubflow(ctx context.Context, owner string, request subflow.Request, output io.Writer) error {
+	if err := s.subflows.ServeRequest(ctx, owner, request, output); err != nil {
+		return errcode.New(errcode.NotFound, "%v", err)
+	}
+	return nil
+}
+
+// readSegments replaces the input of r, whose last frame was a FrameSegments.
+func (r *Response) readSegments() {
+	s := r.session
+	primary := progressReader{r.input, r.Closer, s}
+	r.timed.isSegmented = true
+	receiver := subflow.NewReceiver(r.ctx, primary, s.openSubflow)
+	r.input, r.Closer = &timedReader{session: s, body: receiver}, receiver
+}
+
+func (s *Session) openSubflow(ctx context.Context, request subflow.Request) (io.ReadCloser, error) {
+	encoded, _ := json.Marshal(request) // It holds plain fields only.
+	body, err := s.runner.sendRequest(ctx, s.endpoint, MethodSubflow, encoded, 0)
+	if errors.Is(err, ErrNotAttempted) {
+		return nil, fmt.Errorf("%w: %w", subflow.ErrRefused, err)
+	} else if err != nil {
+		return nil, err
+	}
+	return progressReader{body, body, s}, nil
+}
+
+// progressReader restarts the session's silence with the bytes of any connection, even if they complete no segment.
+type progressReader struct {
+	input io.Reader
+	io.Closer
+	session *Session
+}
+
+func (p progressReader) Read(buffer []byte) (int, error) {
+	count, err := p.input.Read(buffer)
+	if since := p.session.waitingSince.Load(); count > 0 && since != int64(unknownTime) {
+		p.session.waitingSince.CompareAndSwap(since, int64(p.session.runner.clock.ReadTime()))
+	}
+	return count, err
+}

@@ -1,0 +1,56 @@
+package follower_test
+
+import (
+	"context"
+	"net/http"
+	"strings"
+	"sync/atomic"
+	"testing"
+	"time"
+
+	"github.com/hulvane/epilog/internal/replication/follower"
+)
+
+// subflowCounter counts the bytes of a response.
+type subflowCounter struct {
+	http.ResponseWriter
+	size *atomic.Int64
+}
+
+func (w subflowCounter) Unwrap() http.ResponseWriter { return w.ResponseWriter }
+
+func (w subflowCounter) Write(data []byte) (int, error) {
+	w.size.Add(int64(len(data)))
+	return w.ResponseWriter.Write(data)
+}
+
+func TestLossBoundConnectionTakesSubflows(t *testing.T) {
+	for name, acceptsSubflows := range map[string]bool{"this release": true, "an earlier follower": false} {
+		t.Run(name, func(t *testing.T) {
+			var subflowSize atomic.Int64
+			f := newFixture(t, time.Second, nil, func(handler http.Handler) http.Handler {
+				return http.HandlerFunc(func(writer http.ResponseWriter, request *http.Request) {
+					if !acceptsSubflows {
+						request.Header.Del(follower.SubflowsHeader)
+					} else if strings.HasSuffix(request.URL.Path, follower.MethodSubflow) {
+						writer = subflowCounter{writer, &subflowSize}
+					}
+					segmentCount := 0
+					isLossBound := func() (time.Duration, bool) { segmentCount++; return time.Millisecond, segmentCount > 1 }
+					handler.ServeHTTP(writer, request.WithContext(context.WithValue(request.Context(), lossBoundKey{}, isLossBound)))
+				})
+			})
+			f.fillUpstream(9)
+			f.startRunner()
+			f.waitUntilCurrent()
+			f.upstream.WaitUntil("the log arrives over subflows", func() bool {
+				previousSize := subflowSize.Load()
+				f.waitUntilCurrent()
+				return !acceptsSubflows || subflowSize.Load() > previousSize
+			})
+			if f.receiver.CountSnapshots() != 1 {
+				t.Errorf("%d snapshots, expected 1", f.receiver.CountSnapshots())
+			}
+		})
+	}
+}
