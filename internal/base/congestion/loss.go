@@ -8,8 +8,8 @@ import (
 const (
 	// lossSampleInterval spares most writes a system call.
 	lossSampleInterval = 20 * time.Millisecond
-	// A backlog is put down to loss once it has lasted minLossDuration, and has met minLossCount retransmissions.
-	minLossDuration, minLossCount = 200 * time.Millisecond, 3
+	// A backlog is put down to loss once it has lasted minLossDuration, and has met a retransmission.
+	minLossDuration = 200 * time.Millisecond
 	// maxJitter is what a round trip may exceed twice the shortest by, without being taken for a queue.
 	maxJitter = 20 * time.Millisecond
 )
@@ -50,5 +50,5 @@ func (d *LossDetector) addSample(now time.Time, state socketState) (isBound bool
 	}
 	hasBacklog := state.unsentSize >= minBacklogSize && now.Sub(d.backlogSince) >= minLossDuration
 	hasQueue := state.roundTrip > 2*state.minRoundTrip+maxJitter
-	return hasBacklog && !hasQueue && state.retransmissionCount-d.startLossCount >= minLossCount
+	return hasBacklog && !hasQueue && state.retransmissionCount > d.startLossCount
 }
