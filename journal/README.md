@@ -103,6 +103,7 @@ entries cite, and `reports/` the full output of their runs.
 - [catch-up-differences](catch-up-differences.md): Differences, disk space and the sources' reads
 - [catch-up-spare-capacity](catch-up-spare-capacity.md): Serving with spare capacity
 - [catch-up-without-estimates](catch-up-without-estimates.md): A receiver that does nothing else
+- [follower-subflows](follower-subflows.md): A follower's stream over several connections
 - [followers](followers.md): One stream from an upstream, and when to leave it
 - [scoped-followers](scoped-followers.md): A scoped follower keeps the cluster's positions
 - [server-registry](server-registry.md): How checks find every follower, without a commit

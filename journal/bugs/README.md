@@ -193,6 +193,7 @@ Each entry says who found the bug, how it showed, its cause, its fix and its tes
 - [waiting-import-blocks-forwarded-writes](admission/waiting-import-blocks-forwarded-writes.md): A waiting import blocked forwarded writes from all nodes
 - [steady-load-stays-refused](admission/steady-load-stays-refused.md): After one stall, a steady load within the guaranteed rate was refused for good
 - [stale-site-starves-staging](admission/stale-site-starves-staging.md): A site that a steady load kept stale stopped every large transaction
+- [staging-keeps-recovering-site-stale](admission/staging-keeps-recovering-site-stale.md): An apply kept a site stale after its link had recovered
 
 ## Gossip and transport
 
@@ -237,7 +238,8 @@ Each entry says who found the bug, how it showed, its cause, its fix and its tes
 - [sites-delay-voters-at-the-only-source](catch-up/sites-delay-voters-at-the-only-source.md): After a vouch, lagging sites took the only source's bandwidth from the voters
 - [snapshot-that-does-not-fit-is-not-reported](catch-up/snapshot-that-does-not-fit-is-not-reported.md): A site on which no snapshot fitted reported no disk problem
 - [source-offers-damaged-block](catch-up/source-offers-damaged-block.md): One damaged block at its only source kept a site from catching up
-- [third-slow-snapshot-download-restarts](catch-up/third-slow-snapshot-download-restarts.md): Beside two slow snapshot downloads, a third started again (open)
+- [third-slow-snapshot-download-restarts](catch-up/third-slow-snapshot-download-restarts.md): Beside two slow snapshot downloads, a third started again
+- [starved-replica-serves-its-peers](catch-up/starved-replica-serves-its-peers.md): A starved replica served its peers instead of finishing its download
 - [site-with-final-authority-stalls](catch-up/site-with-final-authority-stalls.md): An empty site stalled in the last stage of a rotation
 
 ## Storage
@@ -566,6 +568,7 @@ Each entry says who found the bug, how it showed, its cause, its fix and its tes
 ## Sites and followers
 
 - [follower-keeps-previous-site-of-upstream](sites/follower-keeps-previous-site-of-upstream.md): A follower kept the previous site of its only upstream
+- [follower-falls-behind-without-bbr](sites/follower-falls-behind-without-bbr.md): A follower without BBR fell behind at 5% loss
 - [followers-pass-requests-in-a-loop](sites/followers-pass-requests-in-a-loop.md): Followers that were each other's fallback passed a request in a loop
 - [join-token-of-retired-site-works-again](sites/join-token-of-retired-site-works-again.md): The join token of a retired site worked again once its name was reused
 - [relayed-read-has-upstream-site](sites/relayed-read-has-upstream-site.md): A scoped follower answered a relayed read with its upstream's site
@@ -599,6 +602,7 @@ Each entry says who found the bug, how it showed, its cause, its fix and its tes
 ## Operations and security
 
 - [audit-hides-change-of-long-guard-rule](operations/audit-hides-change-of-long-guard-rule.md): The audit showed no change for a long guard rule
+- [sample-fails-sites-of-small-majority](operations/sample-fails-sites-of-small-majority.md): The readiness check failed healthy sites while the voters were down
 - [audit-misses-rule-set-deletion](operations/audit-misses-rule-set-deletion.md): The audit missed the deletion of a rule set beside a temporary block
 - [audit-prefix-matches-shorter-keys](operations/audit-prefix-matches-shorter-keys.md): `audit --prefix` listed overrides of shorter keys
 - [background-tab-title-is-late](operations/background-tab-title-is-late.md): The title of a dashboard in a background tab was 20 s late

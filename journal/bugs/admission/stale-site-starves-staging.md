@@ -12,6 +12,6 @@ Found by an independent tester (a model), in the review of [slow sites that keep
 
 **Test.** `TestStagingDoesNotWaitForASiteThatASteadyLoadKeepsStale` fails without the fix.
 
-**What it caused, and is open.** In the model, a site that carries such a load, and is stale only because it paused, stays stale for as long as the staging lasts (`TestStagingWaitsForAStaleSiteThatCarriesTheSteadyLoad`).
+**What it caused,** [since fixed](staging-keeps-recovering-site-stale.md). In the model, a site that carries such a load, and is stale only because it paused, stays stale for as long as the staging lasts (`TestStagingWaitsForAStaleSiteThatCarriesTheSteadyLoad`).
 It takes a site with less than the link for values that do not compress. An independent tester (a model) wrote a script for it, but did not count it as a regression.
 I also required that the site had applied less than the small writes for 8 s, and then less than 1.1 times them. Both passed the model, but the script's site carries almost all of the load, so its `apply` took over 30 s again.

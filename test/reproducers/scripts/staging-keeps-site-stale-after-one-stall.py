@@ -1,7 +1,7 @@
 #!/usr/bin/env python3
 """A site that carries a steady load of random values loses its link for a few seconds during an `apply`.
 
-Its lag then counts as the load's own, so staging ignores the window, and keeps the site stale.
+It stops counting, so the rest of the apply goes at the speed of the other sites, and it must fetch all that later.
 Expected: the site is current again soon. --control leaves out the interruption."""
 import signal
 import threading
