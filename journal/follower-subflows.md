@@ -35,6 +35,7 @@ One run each, with CUBIC, 5% loss and the rated load:
 | 100 ms | | At most 1.26 s |
 
 At first the invitation needed three retransmissions. At 100 ms that took about 2 s, in which the follower found its upstream slow and moved, eleven times in a minute. It fell 10 s behind.
+One retransmission now suffices, and for a minute afterwards a new stream gets its subflows at once. The runs of the table did not have that second rule.
 
 ## Costs and limits
 

@@ -13,6 +13,7 @@ import (
 // These are for the adapter that spreads a follower's stream over several connections.
 const (
 	FollowSubflowsHeader = follower.SubflowsHeader
+	FollowSubflowsAtOnce = follower.SubflowsAtOnce
 	FollowSubflowMethod  = follower.MethodSubflow
 )
 

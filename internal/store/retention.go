@@ -62,7 +62,8 @@ func (s *Store) addLeasedCheckpoints(kept, leased []*Manifest, newest *Manifest)
 	}
 	keptSize, hasAmpleSpace := listChunks(kept...).sumSizes(), freeSize >= 3*newest.Size()+logReserveSize
 	for _, manifest := range leased[guaranteedLeaseCount:] {
-		if extended := append(kept, manifest); hasAmpleSpace || listChunks(extended...).sumSizes()-keptSize < freeSize {
+		extended := append(slices.Clip(kept), manifest)
+		if hasAmpleSpace || listChunks(extended...).sumSizes()-keptSize < freeSize {
 			kept = extended
 		}
 	}

@@ -67,9 +67,13 @@ func serveFollower(x *exchange) error {
 	var output io.Writer = flushingWriter{x}
 	if isSubflow {
 		return x.service.ServeSubflow(ctx, x.caller, request, output)
-	} else if connection.IsLossBound != nil && x.request.Header.Get(service.FollowSubflowsHeader) != "" {
+	}
+	if mode := x.request.Header.Get(service.FollowSubflowsHeader); mode != "" && connection.IsLossBound != nil {
 		var finish func()
-		output, finish = x.service.StartSegments(ctx, x.caller, output, connection.IsLossBound)
+		output, finish = x.service.StartSegments(ctx, x.caller, output, func() (time.Duration, bool) {
+			roundTrip, isBound := connection.IsLossBound()
+			return roundTrip, isBound || mode == service.FollowSubflowsAtOnce
+		})
 		defer finish()
 	}
 	bulkOutput := output

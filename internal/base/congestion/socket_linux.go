@@ -17,7 +17,8 @@ func readState(descriptor uintptr) socketState {
 		return socketState{}
 	}
 	return socketState{
-		minRoundTrip: time.Duration(info.Min_rtt) * time.Microsecond, roundTrip: time.Duration(info.Rtt) * time.Microsecond,
-		unsentSize: int(info.Notsent_bytes), retransmissionCount: int(info.Total_retrans),
+		minRoundTrip: time.Duration(info.Min_rtt) * time.Microsecond,
+		roundTrip:    time.Duration(info.Rtt) * time.Microsecond,
+		unsentSize:   int(info.Notsent_bytes), retransmissionCount: int(info.Total_retrans),
 	}
 }

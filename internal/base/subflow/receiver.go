@@ -95,7 +95,7 @@ func (r *Receiver) Close() error {
 func (r *Receiver) readPrimary() (payload []byte, _ error) {
 	read, err := readRecord(r.primary)
 	switch {
-	case err == io.EOF:
+	case errors.Is(err, io.EOF):
 		return nil, io.ErrUnexpectedEOF
 	case err != nil:
 		return nil, err
@@ -165,7 +165,7 @@ func (r *Receiver) copyResponse(ctx context.Context, request Request) error {
 func (r *Receiver) copyRecords(input io.Reader) (hasEnded bool, _ error) {
 	for r.ctx.Err() == nil {
 		read, err := readRecord(input)
-		if err == io.EOF || err != nil && hasEnded {
+		if errors.Is(err, io.EOF) || err != nil && hasEnded {
 			break
 		} else if err != nil {
 			return false, err
@@ -187,7 +187,8 @@ func (r *Receiver) addRecord(read record) {
 	for read.number >= r.nextNumber+windowSize && r.ctx.Err() == nil {
 		r.changed.Wait()
 	}
-	if _, isDuplicate := r.pending[read.number]; !isDuplicate && read.number >= r.nextNumber && read.kind == kindSegment {
+	_, isDuplicate := r.pending[read.number]
+	if !isDuplicate && read.number >= r.nextNumber && read.kind == kindSegment {
 		r.pending[read.number] = pendingSegment{read.payload, time.Now()}
 	}
 }

@@ -8,8 +8,9 @@ import (
 	"math/rand/v2"
 	"sync/atomic"
 	"testing"
-	"testing/synctest"
 	"time"
+
+	"github.com/hulvane/epilog/internal/base/syncutil/virtualtime"
 )
 
 const roundTrip, owner = 20 * time.Millisecond, "owner"
@@ -61,9 +62,10 @@ func transferStream(
 		startTime := time.Now()
 		_, err := io.CopyN(&received, receiver, 1000)
 		maxWait = max(maxWait, time.Since(startTime))
-		if !bytes.HasPrefix(sent, received.Bytes()) || err == io.EOF && received.Len() != size {
+		if !bytes.HasPrefix(sent, received.Bytes()) || errors.Is(err, io.EOF) && received.Len() != size {
 			t.Fatalf("the %d received bytes differ from the %d sent ones", received.Len(), size)
-		} else if err == io.EOF {
+		}
+		if errors.Is(err, io.EOF) {
 			return maxWait, nil
 		} else if err != nil {
 			return maxWait, err
@@ -81,7 +83,7 @@ func TestSubflowsMultiplyTheRate(t *testing.T) {
 		{"with subflows", true, false, time.Second},
 		{"with subflows that reach another node", true, true, 9 * time.Second},
 	} {
-		synctest.Test(t, func(t *testing.T) {
+		virtualtime.RunTest(t, func(t *testing.T) {
 			startTime := time.Now()
 			_, err := transferStream(t, 1_800_000, test.isLossBound, func(output *io.PipeWriter) io.Writer {
 				if test.isRefused {
@@ -102,7 +104,7 @@ type writerFunc func([]byte) (int, error)
 func (f writerFunc) Write(data []byte) (int, error) { return f(data) }
 
 func TestStalledSubflowDelaysTheStreamBriefly(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
+	virtualtime.RunTest(t, func(t *testing.T) {
 		var writeCount atomic.Int64
 		maxWait, err := transferStream(t, 4_000_000, true, func(output *io.PipeWriter) io.Writer {
 			return writerFunc(func(data []byte) (int, error) {
@@ -119,7 +121,7 @@ func TestStalledSubflowDelaysTheStreamBriefly(t *testing.T) {
 }
 
 func TestBrokenSubflowEndsTheStream(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
+	virtualtime.RunTest(t, func(t *testing.T) {
 		errReset := errors.New("connection reset")
 		var writeCount atomic.Int64
 		_, err := transferStream(t, 1_000_000, true, func(output *io.PipeWriter) io.Writer {

@@ -23,8 +23,8 @@ const (
 	// A node that gets no answer from any peer for maxSilence is disconnected before its evidence expires. After
 	// suspiciousSilence it does not wait for the first stage, since gossip may only be trying peers that are down.
 	suspiciousSilence, maxSilence = time.Second, 3 * time.Second
-	// sampleSize bounds the sites that a node probes at first. The decision is exact in a fleet of at most that many. If a
-	// fifth of a larger fleet is unreachable, the sample lacks a majority with a probability of 1e-7.
+	// sampleSize bounds the sites that a node probes at first. The decision is exact in a fleet of at most that many.
+	// If a fifth of a larger fleet is unreachable, the sample lacks a majority with a probability of 1e-7.
 	sampleSize = 64
 	// The sample lacks a majority at 7% of the nodes if two fifths are unreachable. So it grows up to maxSampleSize if
 	// at least minCloseAnswerCount of it answer. A smaller minority, which is the usual one, probes no further site.
@@ -298,7 +298,8 @@ func startGroups(now time.Time, groups []group, repeatedCount, searchedCount int
 	pendingSearchCount := 0
 	for index, g := range groups {
 		for _, t := range g.targets {
-			isDue, isRepeated := !t.isPending && now.Sub(t.probedAt) >= probeInterval, t.isResponsive && index < repeatedCount
+			isDue := !t.isPending && now.Sub(t.probedAt) >= probeInterval
+			isRepeated := t.isResponsive && index < repeatedCount
 			switch {
 			case t.isPending && !isRepeated:
 				pendingSearchCount++

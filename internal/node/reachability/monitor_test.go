@@ -233,7 +233,8 @@ func TestOutageOfTheVotersFailsNoSiteOfASmallMajority(t *testing.T) {
 	replicas := buildNodes("site", siteCount)
 	isReachable := selectNames(replicas[:siteCount*3/5])
 	for seed := range uint64(seedCount) {
-		if connected := startSimulation(seed, replicas, isReachable).advanceTime(time.Minute); connected != time.Minute {
+		connected := startSimulation(seed, replicas, isReachable).advanceTime(time.Minute)
+		if connected != time.Minute {
 			t.Errorf("seed %d: a site that reaches 60%% of the sites was connected for %v of a minute", seed, connected)
 		}
 	}

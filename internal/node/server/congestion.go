@@ -52,7 +52,8 @@ func (b *backend) prepareFollowerConnection(ctx context.Context) (prepared httpa
 	roundTrip, hasBBR := congestion.SelectBBR(raw)
 	if roundTrip <= maxLocalRoundTrip {
 		return prepared
-	} else if hasBBR {
+	}
+	if hasBBR {
 		go congestion.RestartOnBacklog(ctx, raw)
 	} else {
 		prepared.IsLossBound = congestion.NewLossDetector(raw).IsLossBound

@@ -21,7 +21,8 @@ func TestQuotaIsTheLeastOfAllEnclosingGroups(t *testing.T) {
 		{"0::/\n", map[string]string{"cpu.max": "max 100000\n"}, math.Inf(1)},
 		{"3:cpuset:/\n2:cpu,cpuacct:/host/path\n",
 			map[string]string{"cpu/cpu.cfs_quota_us": "25000\n", "cpu/cpu.cfs_period_us": "100000\n"}, 0.25},
-		{"1:cpu:/\n", map[string]string{"cpu/cpu.cfs_quota_us": "-1\n", "cpu/cpu.cfs_period_us": "100000\n"}, math.Inf(1)},
+		{"1:cpu:/\n",
+			map[string]string{"cpu/cpu.cfs_quota_us": "-1\n", "cpu/cpu.cfs_period_us": "100000\n"}, math.Inf(1)},
 	} {
 		root := t.TempDir()
 		test.files["../../../proc/self/cgroup"] = test.membership
@@ -40,7 +41,8 @@ func TestQuotaBoundsTheSpareOfAnIdleHost(t *testing.T) {
 	virtualtime.RunTest(t, func(t *testing.T) {
 		start := time.Now()
 		meter := Meter{
-			readQuota: func() float64 { return 0.75 }, readUsedTime: func() time.Duration { return time.Since(start) / 2 },
+			readQuota:    func() float64 { return 0.75 },
+			readUsedTime: func() time.Duration { return time.Since(start) / 2 },
 		}
 		go meter.sampleIdleTime(t.Context(), func() time.Duration { return time.Hour + 8*time.Since(start) })
 		time.Sleep(time.Second - time.Millisecond)

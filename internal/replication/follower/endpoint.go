@@ -46,6 +46,8 @@ type endpoint struct {
 	Candidate
 	base      *url.URL
 	transport *tlstransport.Transport
+	// lossBoundUntil is when selectSubflowMode forgets that a stream from this address has met loss.
+	lossBoundUntil atomic.Int64
 }
 
 // newEndpoint connects to address, if it is valid, in place of the host of base. TLS still verifies that host.
@@ -139,8 +141,8 @@ func (r *Runner) sendRequest(
 		return nil, err
 	}
 	request.Header.Set("Authorization", "Bearer "+r.config.GetToken())
-	if isSessionRequest, _ := ctx.Value(sessionRequestKey{}).(bool); isSessionRequest {
-		request.Header.Set(SubflowsHeader, "1")
+	if mode, found := ctx.Value(subflowModeKey{}).(string); found {
+		request.Header.Set(SubflowsHeader, mode)
 	}
 	response, err := r.exchangeHTTP(to, request)
 	if err != nil {

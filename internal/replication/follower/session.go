@@ -63,12 +63,15 @@ func (s *Session) Open(ctx context.Context, method string, request any) (*Respon
 	}
 	s.startWait()
 	defer s.stopWait()
-	body, err := s.runner.sendRequest(context.WithValue(ctx, sessionRequestKey{}, true), s.endpoint, method, encoded, 0)
+	mode := s.runner.selectSubflowMode()
+	body, err := s.runner.sendRequest(context.WithValue(ctx, subflowModeKey{}, mode), s.endpoint, method, encoded, 0)
 	if err != nil {
 		return nil, err
 	}
 	timed := &timedReader{session: s, body: body}
-	return &Response{Closer: body, ctx: ctx, session: s, timed: timed, input: bufio.NewReader(timed)}, nil
+	return &Response{
+		Closer: body, ctx: ctx, session: s, subflowMode: mode, timed: timed, input: bufio.NewReader(timed),
+	}, nil
 }
 
 // timedReader measures silence between bytes, not between frames, so that a narrow link is not taken for a dead one.
@@ -100,6 +103,8 @@ type Response struct {
 	session *Session
 	timed   *timedReader
 	input   io.Reader
+	// subflowMode was the SubflowsHeader of the request.
+	subflowMode string
 	// hello is set by a FrameHello.
 	hello Hello
 }

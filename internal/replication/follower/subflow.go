@@ -6,6 +6,7 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"slices"
 	"time"
 
 	"github.com/hulvane/epilog/internal/base/subflow"
@@ -15,12 +16,29 @@ import (
 const (
 	// SubflowsHeader is set by a follower that can read a FrameSegments.
 	SubflowsHeader = "Epilog-Subflows"
+	// SubflowsAtOnce and subflowsOnLoss are its values, which say when the upstream should invite subflows.
+	SubflowsAtOnce = "at-once"
+	subflowsOnLoss = "on-loss"
+	// lossMemory is how long after an invitation for loss a follower sends SubflowsAtOnce.
+	lossMemory = time.Minute
 	// MethodSubflow answers a subflow.Request with records of that package instead of frames.
 	MethodSubflow = "subflow"
 )
 
-// sessionRequestKey marks the context of a request whose answer a Response reads, which sends SubflowsHeader.
-type sessionRequestKey struct{}
+// subflowModeKey is the context key of the SubflowsHeader of a request. Only a Response can read its answer.
+type subflowModeKey struct{}
+
+// selectSubflowMode asks for subflows at once if a recent stream has needed them. A stream falls behind until loss is
+// detected. That can make the follower move to another upstream, where it would fall further behind in the same way.
+func (r *Runner) selectSubflowMode() string {
+	r.mutex.Lock()
+	defer r.mutex.Unlock()
+	now := int64(r.clock.ReadTime())
+	if slices.ContainsFunc(r.endpoints, func(e *endpoint) bool { return now < e.lossBoundUntil.Load() }) {
+		return SubflowsAtOnce
+	}
+	return subflowsOnLoss
+}
 
 // segmentWriter sends a FrameSegments before its first byte. An empty response thus stays empty.
 type segmentWriter struct {
@@ -58,11 +76,15 @@ func (r *Response) readSegments() {
 	s := r.session
 	primary := progressReader{r.input, r.Closer, s}
 	r.timed.isSegmented = true
-	receiver := subflow.NewReceiver(r.ctx, primary, s.openSubflow)
+	receiver := subflow.NewReceiver(r.ctx, primary, r.openSubflow)
 	r.input, r.Closer = &timedReader{session: s, body: receiver}, receiver
 }
 
-func (s *Session) openSubflow(ctx context.Context, request subflow.Request) (io.ReadCloser, error) {
+func (r *Response) openSubflow(ctx context.Context, request subflow.Request) (io.ReadCloser, error) {
+	s := r.session
+	if r.subflowMode == subflowsOnLoss {
+		s.endpoint.lossBoundUntil.Store(int64(s.runner.clock.ReadTime() + lossMemory))
+	}
 	encoded, _ := json.Marshal(request) // It holds plain fields only.
 	body, err := s.runner.sendRequest(ctx, s.endpoint, MethodSubflow, encoded, 0)
 	if errors.Is(err, ErrNotAttempted) {

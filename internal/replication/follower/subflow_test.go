@@ -36,8 +36,11 @@ func TestLossBoundConnectionTakesSubflows(t *testing.T) {
 						writer = subflowCounter{writer, &subflowSize}
 					}
 					segmentCount := 0
-					isLossBound := func() (time.Duration, bool) { segmentCount++; return time.Millisecond, segmentCount > 1 }
-					handler.ServeHTTP(writer, request.WithContext(context.WithValue(request.Context(), lossBoundKey{}, isLossBound)))
+					ctx := context.WithValue(request.Context(), lossBoundKey{}, func() (time.Duration, bool) {
+						segmentCount++
+						return time.Millisecond, segmentCount > 1
+					})
+					handler.ServeHTTP(writer, request.WithContext(ctx))
 				})
 			})
 			f.fillUpstream(9)
