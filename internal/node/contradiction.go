@@ -28,81 +28,73 @@ type contradiction struct {
 	foundAt time.Time
 }
 
-func (n *Node) loadContradiction() (err error) {
-	n.contradictionChanged = make(chan struct{}, 1)
-	n.contradictionFile, err = loadPositionFile(filepath.Join(n.config.DataDirectory, contradictedFileName))
-	if head := n.contradictionFile.saved; head != nil {
-		n.contradiction.Store(&contradiction{head: *head})
+func (s *localState) loadContradiction() (err error) {
+	s.contradictionChanged = make(chan struct{}, 1)
+	s.contradictionFile, err = loadPositionFile(filepath.Join(s.config.DataDirectory, contradictedFileName))
+	if head := s.contradictionFile.saved; head != nil {
+		s.contradiction.Store(&contradiction{head: *head})
 	}
 	return err
 }
 
 // saveContradictions keeps contradictedFileName up to date, until the last moment of a stop or a handover.
-func (n *Node) saveContradictions(ctx context.Context) error {
+func (s *localState) saveContradictions(ctx context.Context) error {
 	saveHead := func(context.Context) error {
 		var head *block.Position
-		if current := n.findContradiction(); current != nil {
+		if current := s.findContradiction(); current != nil {
 			head = &current.head
 		}
-		return n.contradictionFile.savePosition(head)
+		return s.contradictionFile.savePosition(head)
 	}
-	err := n.repeatTaskOnEvent("record a contradiction", settingsInterval, n.contradictionChanged, saveHead)(ctx)
+	err := s.repeatTaskOnEvent("record a contradiction", settingsInterval, s.contradictionChanged, saveHead)(ctx)
 	_ = saveHead(ctx) // The task has reported a disk that fails.
 	return err
 }
 
-func (n *Node) noteContradiction(head block.Position) {
-	if current := n.contradiction.Load(); current == nil {
-		n.contradiction.Store(&contradiction{head, time.Now()})
-		syncutil.Notify(n.contradictionChanged)
+func (s *localState) noteContradiction(head block.Position) {
+	if current := s.contradiction.Load(); current == nil {
+		s.contradiction.Store(&contradiction{head, time.Now()})
+		syncutil.Notify(s.contradictionChanged)
 	} else if head.Compare(current.head) > 0 {
-		n.contradiction.Store(&contradiction{head, current.foundAt})
+		s.contradiction.Store(&contradiction{head, current.foundAt})
 	}
 }
 
 // findContradiction returns nil once a block, a snapshot or a restore has taken the store past the contradicted head.
-func (n *Node) findContradiction() *contradiction {
-	current := n.contradiction.Load()
-	if current != nil && n.store.Head().Compare(current.head) > 0 {
-		n.contradiction.CompareAndSwap(current, nil)
+func (s *localState) findContradiction() *contradiction {
+	current := s.contradiction.Load()
+	if current != nil && s.store.Head().Compare(current.head) > 0 {
+		s.contradiction.CompareAndSwap(current, nil)
 		return nil
 	}
 	return current
 }
 
 // isContradictionOverdue reports whether the leader has had the time to resolve the current contradiction.
-func (n *Node) isContradictionOverdue() bool {
-	current := n.findContradiction()
-	return current != nil && time.Since(current.foundAt) > contradictionTimeout && !n.divergence.hasDiverged(n.store)
-}
-
-// CheckReady implements service.Node.
-func (n *Node) CheckReady() error {
-	if n.isContradictionOverdue() {
-		return service.ErrContradicted
-	}
-	return n.localState.CheckReady()
+func (s *localState) isContradictionOverdue() bool {
+	current := s.findContradiction()
+	return current != nil && time.Since(current.foundAt) > contradictionTimeout && !s.divergence.hasDiverged(s.store)
 }
 
 // checkSourceReady fails from the first moment of a contradiction, because a follower keeps what it has received.
-func (n *Node) checkSourceReady() error {
-	if n.findContradiction() != nil && !n.divergence.hasDiverged(n.store) {
+func (s *localState) checkSourceReady() error {
+	if s.findContradiction() != nil && !s.divergence.hasDiverged(s.store) {
 		return service.ErrContradicted
 	}
-	return n.localState.CheckReady()
+	return s.CheckReady()
 }
 
 // WaitUncontradicted implements service.ContradictableNode.
-func (n *Node) WaitUncontradicted(ctx context.Context, timeout time.Duration) error {
-	if n.findContradiction() == nil {
+func (s *localState) WaitUncontradicted(ctx context.Context, timeout time.Duration) error {
+	if s.findContradiction() == nil {
 		return nil
 	}
 	ctx, cancel := context.WithTimeout(ctx, timeout)
 	defer cancel()
-	for n.findContradiction() != nil && !n.divergence.hasDiverged(n.store) {
+	for s.findContradiction() != nil && !s.divergence.hasDiverged(s.store) {
 		if !syncutil.Sleep(ctx, readinessInterval) {
 			return service.ErrContradicted
 		}
 	}
-	return n.CheckReady()
+	return s.CheckReady()
 }

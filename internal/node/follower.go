@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"context"
 	"crypto/tls"
+	"encoding/json"
 	"errors"
 	"fmt"
 	"net/url"
@@ -15,8 +16,10 @@ import (
 
 	"github.com/hulvane/epilog/internal/base/syncutil"
 	"github.com/hulvane/epilog/internal/leader/forward"
+	"github.com/hulvane/epilog/internal/model/block"
 	"github.com/hulvane/epilog/internal/model/errcode"
 	"github.com/hulvane/epilog/internal/model/peer"
+	"github.com/hulvane/epilog/internal/model/system"
 	"github.com/hulvane/epilog/internal/replication/applier"
 	"github.com/hulvane/epilog/internal/replication/follower"
 	"github.com/hulvane/epilog/internal/service"
@@ -121,7 +124,7 @@ func (f *Follower) openParts(config *FollowerConfig) error {
 		Site: site,
 	}, follower.SourceConfig{
 		Name: f.name, GetAuthorities: f.trust.authorities.Load, RequestCheckpoint: f.runner.RequestCheckpoint,
-		ListSources: f.runner.ListSources, CheckReady: f.CheckReady,
+		ListSources: f.runner.ListSources,
 	})
 }
 
@@ -180,6 +183,13 @@ func (f *Follower) callLeader(ctx context.Context, upstream string, request []by
 // Run follows until ctx ends or a part fails, and then closes the follower.
 func (f *Follower) Run(ctx context.Context) error {
 	parts := append(f.listLocalParts(), f.runner.Run, f.checkContradictions,
+		f.repeatTask("compare the log with the leader's", leaderInterval, f.resolveContradiction),
+		f.repeatTask("repeat lost revocations", receiptInterval, func(ctx context.Context) error {
+			if f.store.GetScope() != nil {
+				return nil
+			}
+			return f.submitReceipts(ctx, "", f.SendReceipt)
+		}),
 		f.registration.recoverRenderers, f.registration.answerDigestRequests,
 		f.repeatTask("reload the cluster's authorities", settingsInterval, f.trust.reloadAuthorityFile),
 		f.repeatTask("train a compression table", settingsInterval, f.receiver.TrainTable),
@@ -217,6 +227,28 @@ func (f *Follower) checkContradictions(ctx context.Context) error {
 	return nil
 }
 
+// resolveContradiction asks the leader about a block that did not follow the store, since its upstream may be the one
+// that has diverged.
+func (f *Follower) resolveContradiction(ctx context.Context) error {
+	if f.findContradiction() == nil || f.divergence.hasDiverged(f.store) {
+		return nil
+	}
+	ctx, cancel := context.WithTimeout(ctx, service.DefaultReadTimeout)
+	defer cancel()
+	return f.leader.compareStore(ctx, true, func(block.Position) {}) // The block has ended its session.
+}
+
+// SendReceipt implements service.ReceiptRelay.
+func (f *Follower) SendReceipt(ctx context.Context, receipt system.RevocationReceipt) error {
+	ctx, cancel := context.WithTimeout(ctx, receiptTimeout)
+	defer cancel()
+	request, err := json.Marshal(receipt)
+	if err == nil {
+		_, err = f.runner.Call(ctx, follower.MethodReceipt, request)
+	}
+	return err
+}
+
 // saveLostWrites is store.Options.BeforeReplace and BeforeDiscard. A site may have only followers, so one
 // can hold the last copy of writes that the voters have lost.
 func (f *Follower) saveLostWrites(replaced, next *store.View) error {
@@ -233,6 +265,9 @@ func (f *Follower) saveLostWrites(replaced, next *store.View) error {
 		return nil
 	}
 	later, err := loadLineage(next)
+	if err == nil && next.GetScope() == nil { // A scoped state lacks the records that a receipt is compared with.
+		err = f.saveLostReceipts(replaced, next)
+	}
 	if err != nil {
 		return err
 	}

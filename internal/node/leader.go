@@ -2,7 +2,6 @@ package node
 
 import (
 	"context"
-	"errors"
 
 	"github.com/hulvane/epilog/internal/base/syncutil"
 	"github.com/hulvane/epilog/internal/leader/forward"
@@ -50,7 +49,10 @@ func (n *Node) buildMismatchCheck() func(context.Context) error {
 		}
 		ctx, cancel := context.WithTimeout(ctx, service.DefaultReadTimeout)
 		defer cancel()
-		err := n.compareWithLeader(ctx, isContradicted)
+		known := n.gossip.KnownHead()
+		err := n.leader.compareStore(ctx, isContradicted, func(committed block.Position) {
+			n.gossip.DropForeignBlocks(known, committed)
+		})
 		if err == nil {
 			checkedCount = count
 		}
@@ -58,17 +60,21 @@ func (n *Node) buildMismatchCheck() func(context.Context) error {
 	}
 }
 
-// compareWithLeader records a divergence, or else lets gossip drop the blocks that are not the leader's. If the leader
-// cannot compare the store's head, a signed block that isContradicted reports counts against it.
-func (n *Node) compareWithLeader(ctx context.Context, isContradicted bool) error {
-	head, known := n.store.Head(), n.gossip.KnownHead()
-	committed, err := n.leader.ReadPosition(ctx)
+// compareStore records a divergence, or else calls dropForeignBlocks with the leader's position and ends the
+// contradiction. If the leader cannot compare the store's head, a signed block that isContradicted reports counts
+// against it.
+func (l checkedLeader) compareStore(
+	ctx context.Context, isContradicted bool, dropForeignBlocks func(committed block.Position),
+) error {
+	head := l.state.store.Head()
+	committed, err := l.ReadPosition(ctx)
 	if err != nil || committed.History != head.History {
 		return err
 	}
 	found := head
 	if head != committed && head != block.Origin {
-		if found, err = n.leader.FindPosition(ctx, head.Sequence); errors.Is(err, forward.ErrLeaderOutdated) {
+		// That is the code of forward.ErrLeaderOutdated, and of a follower's upstream of such a release.
+		if found, err = l.FindPosition(ctx, head.Sequence); errcode.Of(err) == errcode.InvalidRequest {
 			found = block.Position{}
 		} else if err != nil {
 			return err
@@ -76,10 +82,10 @@ func (n *Node) compareWithLeader(ctx context.Context, isContradicted bool) error
 	}
 	switch isUnknown := found.History != head.History; {
 	case found == head:
-		n.gossip.DropForeignBlocks(known, committed)
-		n.contradiction.Store(nil) // Gossip reports a block that it has kept again.
+		dropForeignBlocks(committed)
+		l.state.contradiction.Store(nil) // A block that the feed has kept is reported again.
 	case !isUnknown || isContradicted:
-		n.divergence.recordDivergence(head)
+		l.state.divergence.recordDivergence(head)
 		return service.ErrDiverged
 	}
 	return nil

@@ -14,6 +14,7 @@ import (
 	"github.com/hulvane/epilog/internal/base/fsutil"
 	"github.com/hulvane/epilog/internal/model/block"
 	"github.com/hulvane/epilog/internal/model/peer"
+	"github.com/hulvane/epilog/internal/model/system"
 	"github.com/hulvane/epilog/internal/replication/applier"
 	"github.com/hulvane/epilog/internal/replication/follower"
 	"github.com/hulvane/epilog/internal/service"
@@ -57,6 +58,16 @@ type localState struct {
 	// closers release what the opening has acquired. They run in reverse order.
 	closers []func() error
 
+	// contradiction is nil unless noteContradiction has been called since the leader last confirmed the store.
+	contradiction atomic.Pointer[contradiction]
+	// contradictionFile belongs to saveContradictions, which contradictionChanged wakes.
+	contradictionFile    positionFile
+	contradictionChanged chan struct{}
+	// lostRevocationsFailure is the result of the last submitReceipts.
+	lostRevocationsFailure atomic.Pointer[error]
+	// unsavedReceipts wait for room on the disk. receiptsMutex also guards their file.
+	receiptsMutex   sync.Mutex
+	unsavedReceipts []system.RevocationReceipt
 	// lostWritesMutex guards the temporary file of writeLostState.
 	lostWritesMutex sync.Mutex
 	// lostWritesFailure is the last result of saveLostWrites.
@@ -87,6 +98,10 @@ func (s *localState) openStoreWithHooks(options store.Options) (err error) {
 	if s.divergence, err = loadDivergenceGuard(s.config.DataDirectory); err != nil {
 		return err
 	}
+	if err = s.loadContradiction(); err != nil {
+		return err
+	}
+	options.OnContradiction = s.noteContradiction
 	options.Directory = filepath.Join(s.config.DataDirectory, StoreDirectoryName)
 	options.Retention, options.Logger = s.config.LogRetention, s.config.Logger
 	options.MemoryLimit = s.config.MemoryLimit
@@ -108,7 +123,7 @@ func (s *localState) openStoreWithHooks(options store.Options) (err error) {
 // startService completes config and sourceConfig, which hold the ways to the leader and to the other nodes.
 func (s *localState) startService(config service.Config, sourceConfig follower.SourceConfig) error {
 	sourceConfig.Store, sourceConfig.Staleness = s.store, s.feed.Staleness
-	sourceConfig.MeasureLag = s.MeasureLag
+	sourceConfig.MeasureLag, sourceConfig.CheckReady = s.MeasureLag, s.checkSourceReady
 	s.source = follower.NewSource(sourceConfig)
 	config.Source, config.Followers, config.MemoryLimit = s.source, &s.followers, s.config.MemoryLimit
 	config.Store, config.MaxStaleness, config.AnonymousRead = s.store, s.config.MaxStaleness, s.config.AnonymousRead
@@ -128,7 +143,7 @@ func (s *localState) GetSourceStats() follower.SourceStats { return s.source.Sta
 // listLocalParts returns the parts that every kind of node runs.
 func (s *localState) listLocalParts() []part {
 	parts := []part{
-		s.store.Run, s.applier.Run, s.recordCatchUp,
+		s.store.Run, s.applier.Run, s.recordCatchUp, s.saveContradictions,
 		s.repeatTaskOnEvent("record a divergence", settingsInterval, s.divergence.changed, s.divergence.savePosition),
 		s.repeatTask("observe the log's time", settingsInterval, s.service.ObserveLogTime),
 		s.repeatTask("save the registry", registrySaveInterval, s.service.SaveRegistry),
@@ -164,13 +179,16 @@ func (s *localState) describeLocalState() apitypes.Status {
 	}
 	if s.divergence.hasDiverged(s.store) {
 		status.Alarms = append(status.Alarms, "the local log differs from the signed log of the peers")
+	} else if s.isContradictionOverdue() {
+		status.Alarms = append(status.Alarms, service.ErrContradicted.Error())
 	}
 	for _, err := range []error{s.store.CheckStopped(), s.store.CheckCheckpoints()} {
 		if err != nil {
 			status.Alarms = append(status.Alarms, err.Error())
 		}
 	}
-	status.Alarms = append(status.Alarms, listFailure(&s.handoverFailure)...)
+	status.Alarms = slices.Concat(listFailure(&s.lostRevocationsFailure), status.Alarms,
+		listFailure(&s.handoverFailure))
 	return status
 }
 

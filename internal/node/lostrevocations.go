@@ -32,25 +32,31 @@ const (
 	receiptReserveSize = 2 << 20
 )
 
-func (n *Node) getLostRevocationsPath() string {
-	return filepath.Join(n.config.DataDirectory, lostRevocationsFileName)
+func (s *localState) getLostRevocationsPath() string {
+	return filepath.Join(s.config.DataDirectory, lostRevocationsFileName)
 }
 
-func (n *Node) readSavedReceipts() (receipts []system.RevocationReceipt, err error) {
-	content, err := fsutil.ReadOptionalFile(n.getLostRevocationsPath())
+func (s *localState) readSavedReceipts() (receipts []system.RevocationReceipt, err error) {
+	content, err := fsutil.ReadOptionalFile(s.getLostRevocationsPath())
 	if err == nil && len(content) > 0 {
 		err = json.Unmarshal(content, &receipts)
 	}
 	if err != nil {
-		return nil, fmt.Errorf("read %s: %w", n.getLostRevocationsPath(), err)
+		return nil, fmt.Errorf("read %s: %w", s.getLostRevocationsPath(), err)
 	}
 	return receipts, nil
 }
 
-// saveLostRevocations adds the receipts of replaced that next lacks to the file. If next is nil, it
-// adds all.
+// saveLostRevocations is saveLostReceipts, with the receipt of signLostMembership.
 func (n *Node) saveLostRevocations(replaced, next *store.View) error {
-	var added []system.RevocationReceipt
+	if receipt, isLost := n.signLostMembership(replaced, next); isLost {
+		return n.saveLostReceipts(replaced, next, receipt)
+	}
+	return n.saveLostReceipts(replaced, next)
+}
+
+// saveLostReceipts adds added, and the receipts of replaced that next lacks, to the file. If next is nil, it adds all.
+func (s *localState) saveLostReceipts(replaced, next *store.View, added ...system.RevocationReceipt) error {
 	for _, receipt := range listReceipts(replaced) {
 		if next != nil {
 			if lost, err := listLostCredentials(receipt, next); err != nil {
@@ -61,10 +67,7 @@ func (n *Node) saveLostRevocations(replaced, next *store.View) error {
 		}
 		added = append(added, receipt)
 	}
-	if receipt, isLost := n.signLostMembership(replaced, next); isLost {
-		added = append(added, receipt)
-	}
-	_, _ = n.updateReceipts(added) // submitLostRevocations repeats a failed write, and reports it.
+	_, _ = s.updateReceipts(added) // submitReceipts repeats a failed write, and reports it.
 	return nil
 }
 
@@ -119,20 +122,20 @@ func (n *Node) signLostMembership(replaced, next *store.View) (receipt system.Re
 
 // updateReceipts adds receipts to the file, and returns all. If even the file's reserve does not suffice, they
 // stay in memory until a later call succeeds, because a node with a full disk must replace its state to make room.
-func (n *Node) updateReceipts(added []system.RevocationReceipt) (receipts []system.RevocationReceipt, err error) {
-	n.receiptsMutex.Lock()
-	defer n.receiptsMutex.Unlock()
-	file := fsutil.ReservedFile{Path: n.getLostRevocationsPath(), ReserveSize: receiptReserveSize}
+func (s *localState) updateReceipts(added []system.RevocationReceipt) (receipts []system.RevocationReceipt, err error) {
+	s.receiptsMutex.Lock()
+	defer s.receiptsMutex.Unlock()
+	file := fsutil.ReservedFile{Path: s.getLostRevocationsPath(), ReserveSize: receiptReserveSize}
 	defer func() { _ = file.AllocateReserve() }() // The next call tries again, and a full disk has its own alarm.
-	receipts, err = n.readSavedReceipts()
+	receipts, err = s.readSavedReceipts()
 	savedCount := len(receipts)
-	for _, receipt := range slices.Concat(n.unsavedReceipts, added) {
+	for _, receipt := range slices.Concat(s.unsavedReceipts, added) {
 		isSame := func(other system.RevocationReceipt) bool { return slices.Equal(other.Signature, receipt.Signature) }
 		if !slices.ContainsFunc(receipts, isSame) {
 			receipts = append(receipts, receipt)
 		}
 	}
-	if n.unsavedReceipts = receipts[savedCount:]; len(n.unsavedReceipts) == 0 {
+	if s.unsavedReceipts = receipts[savedCount:]; len(s.unsavedReceipts) == 0 {
 		return receipts, err
 	}
 	content, err := json.Marshal(receipts)
@@ -140,7 +143,7 @@ func (n *Node) updateReceipts(added []system.RevocationReceipt) (receipts []syst
 		err = file.Replace(content)
 	}
 	if err == nil {
-		n.unsavedReceipts = nil
+		s.unsavedReceipts = nil
 	}
 	return receipts, err
 }
@@ -152,37 +155,45 @@ func listLostCredentials(
 	return lost, err
 }
 
-// submitLostRevocations sends the saved receipts that the current state lacks. The file stays, for a later restore.
 func (n *Node) submitLostRevocations(ctx context.Context) error {
-	receipts, failure := n.updateReceipts(nil)
+	return n.submitReceipts(ctx, n.self.Name, n.SendReceipt)
+}
+
+// submitReceipts sends the saved receipts that the current state lacks. The file stays, for a later restore.
+// ownName is that of the node's certificate, if it has one.
+func (s *localState) submitReceipts(
+	ctx context.Context, ownName string, sendReceipt func(context.Context, system.RevocationReceipt) error,
+) error {
+	receipts, failure := s.updateReceipts(nil)
 	var ownReceipt *system.RevocationReceipt
 	isSettled := failure == nil
 	for _, receipt := range slices.Backward(receipts) { // Only the first repeated change of a site's prefixes applies.
-		view := n.store.Acquire()
+		view := s.store.Acquire()
 		lost, err := listLostCredentials(receipt, view)
 		view.Release()
 		if err != nil || len(lost) == 0 { // A damaged state has an alarm of its own.
 			continue
 		}
-		if lost[0].FormerAddress != "" && lost[0].Name == n.self.Name {
+		if lost[0].FormerAddress != "" && lost[0].Name == ownName {
 			ownReceipt = &receipt
 			continue
 		}
 		isSettled = false
-		if err := n.sendReceipt(ctx, receipt); err != nil && failure == nil {
+		if err := sendReceipt(ctx, receipt); err != nil && failure == nil {
 			failure = fmt.Errorf("the cluster has lost the revocation of %v at index %d, and has not repeated "+
 				"it (%s); revoke it again, or delete %s", lost[0], receipt.Index, errcode.From(err).Message,
-				n.getLostRevocationsPath())
+				s.getLostRevocationsPath())
 		}
 	}
-	n.lostRevocationsFailure.Store(&failure)
+	s.lostRevocationsFailure.Store(&failure)
 	if ownReceipt != nil && isSettled { // No peer answers this voter afterwards.
-		_ = n.sendReceipt(ctx, *ownReceipt) // The next turn repeats it, and an alarm says that this voter is no member.
+		_ = sendReceipt(ctx, *ownReceipt) // The next turn repeats it, and an alarm says that this voter is no member.
 	}
 	return failure
 }
 
-func (n *Node) sendReceipt(ctx context.Context, receipt system.RevocationReceipt) error {
+// SendReceipt implements service.ReceiptRelay.
+func (n *Node) SendReceipt(ctx context.Context, receipt system.RevocationReceipt) error {
 	ctx, cancel := context.WithTimeout(ctx, receiptTimeout)
 	defer cancel()
 	if n.voter != nil && n.voter.IsLeading() {

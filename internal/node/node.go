@@ -70,18 +70,8 @@ type Node struct {
 	// endpoints is endpoint and, on a voter, the consensus endpoint.
 	endpoints []*transport.Endpoint
 
-	// lostRevocationsFailure is the result of the last submitLostRevocations.
-	lostRevocationsFailure atomic.Pointer[error]
-	// unsavedReceipts wait for room on the disk. receiptsMutex also guards their file.
-	receiptsMutex   sync.Mutex
-	unsavedReceipts []system.RevocationReceipt
 	// discardedBlocksMutex guards the changes of the file discardedBlocksFileName.
 	discardedBlocksMutex sync.Mutex
-	// contradiction is nil unless noteContradiction has been called since the leader last confirmed the store.
-	contradiction atomic.Pointer[contradiction]
-	// contradictionFile belongs to saveContradictions, which contradictionChanged wakes.
-	contradictionFile    positionFile
-	contradictionChanged chan struct{}
 	// isPreparingBranch is set during prepareBranch.
 	isPreparingBranch atomic.Bool
 }
@@ -97,8 +87,8 @@ func Open(config Config) (*Node, error) {
 	n := &Node{}
 	n.localState = localState{config: config.withDefaults(), startTime: time.Now(), feed: n}
 	for _, openPart := range []func() error{
-		n.loadIdentity, n.claimDataDirectory, n.loadContradiction, n.openStore, n.openReportingApplier, n.openRoster,
-		n.openReplication, n.openLagReports, n.openService,
+		n.loadIdentity, n.claimDataDirectory, n.openStore, n.openReportingApplier, n.openRoster, n.openReplication,
+		n.openLagReports, n.openService,
 	} {
 		if err := openPart(); err != nil {
 			if n.voter != nil {
@@ -123,7 +113,6 @@ func (n *Node) loadIdentity() (err error) {
 func (n *Node) openStore() error {
 	return n.openStoreWithHooks(store.Options{
 		BeforeReplace: n.saveLostWrites, BeforeDiscard: n.saveRetainedState, CheckRedundancy: n.checkRedundancy,
-		OnContradiction: n.noteContradiction,
 		OnApply: func(position block.Position) {
 			if n.gossip != nil { // It is nil during recovery.
 				n.gossip.NoteApplied(position)
@@ -205,7 +194,6 @@ func (n *Node) openService() error {
 		Node: n, Leader: n.leader, Fleet: n.fleet, ClusterID: n.credentials.ClusterID(), Site: site,
 	}, follower.SourceConfig{
 		Name: n.self.Name, GetAuthorities: n.credentials.GetAuthorities, RequestCheckpoint: n.requestCheckpoint,
-		CheckReady: n.checkSourceReady,
 	})
 	if n.voter != nil {
 		n.voter.memory.Store(n.service.Budget.Limit)

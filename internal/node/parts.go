@@ -29,7 +29,7 @@ type part func(context.Context) error
 
 func (n *Node) listParts() []part {
 	parts := append(n.listLocalParts(),
-		n.capacity.Run, n.gossip.Run, n.prefetch.Run, n.catchup.Run, n.membership.Run, n.saveContradictions,
+		n.capacity.Run, n.gossip.Run, n.prefetch.Run, n.catchup.Run, n.membership.Run,
 		n.repeatTask("compare the log with the leader's", leaderInterval, n.buildMismatchCheck()),
 		n.peerRegistry.Run, n.fleet.Run, n.lagReports.Run, n.verifier.Run,
 		n.repeatTask("load the revoked keys of voters", revokedKeyInterval, n.verifier.LoadRevokedKeys),

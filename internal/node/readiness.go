@@ -34,6 +34,8 @@ var errCatchingUp = errcode.New(errcode.NotReady,
 func (s *localState) CheckReady() error {
 	if s.divergence.hasDiverged(s.store) {
 		return service.ErrDiverged
+	} else if s.isContradictionOverdue() {
+		return service.ErrContradicted
 	}
 	if !s.checkCaughtUp() {
 		if cause := s.feed.describeUnreachability(); cause != "" {

@@ -11,7 +11,6 @@ import (
 	"github.com/hulvane/epilog/internal/replication/gossip"
 	"github.com/hulvane/epilog/internal/replication/membership"
 	"github.com/hulvane/epilog/internal/replication/prefetch"
-	"github.com/hulvane/epilog/internal/service"
 	"github.com/hulvane/epilog/internal/service/apitypes"
 	"github.com/hulvane/epilog/internal/store"
 	"github.com/hulvane/epilog/internal/transport"
@@ -70,11 +69,7 @@ func (n *Node) Status() apitypes.Status {
 	status.SnapshotsInstalled, status.ChildCount = stats.Catchup.Receiver.SnapshotsInstalled, stats.Gossip.ChildCount
 	status.Catchup, status.Counters = n.describeCatchup(), n.sumCounters(&stats)
 	status.CredentialsFingerprint = n.credentials.Fingerprint()
-	status.Alarms = slices.Concat(n.clones.ListAlarms(), listFailure(&n.lostRevocationsFailure), n.listBranchAlarms(),
-		status.Alarms)
-	if n.isContradictionOverdue() {
-		status.Alarms = append(status.Alarms, service.ErrContradicted.Error())
-	}
+	status.Alarms = slices.Concat(n.clones.ListAlarms(), n.listBranchAlarms(), status.Alarms)
 	if n.lagReports.IsBelowGuaranteedRate() {
 		status.Alarms = append(status.Alarms, apitypes.AlarmBelowGuaranteedRate)
 	}

@@ -55,7 +55,7 @@ func DescribeFollowMethod(name string) FollowMethod {
 		return FollowMethod{MaxRequestSize: 4 << 20, IsStream: true, IsEndless: true}
 	case follower.MethodChunks:
 		return FollowMethod{MaxRequestSize: 64 << 10, IsStream: true}
-	case follower.MethodPoll, follower.MethodFleet, follower.MethodRenderers:
+	case follower.MethodPoll, follower.MethodFleet, follower.MethodRenderers, follower.MethodReceipt:
 		return FollowMethod{MaxRequestSize: 1 << 20}
 	case follower.MethodLeader:
 		return FollowMethod{MaxRequestSize: min(kv.MaxTransactionSize*5/4, budget.MaxSize)}
@@ -113,6 +113,8 @@ func (s *Service) ServeFollower(
 		result, err = forward.AnswerFollower(ctx, followerLeader{s.leader, s}, request)
 	case follower.MethodRenderers:
 		result, err = s.answerRendererQuery(ctx, caller, request)
+	case follower.MethodReceipt:
+		err = s.relayReceipt(ctx, request)
 	case follower.MethodFleet:
 		result, err = s.answerFleetCall(ctx, scope, request)
 	default:
@@ -125,6 +127,24 @@ func (s *Service) ServeFollower(
 		_ = follower.WriteFrame(output, follower.FrameResult, result)
 	}
 	return nil
+}
+
+// ReceiptRelay is a Node that can have the leader repeat a revocation which a vouch or a restore has lost.
+type ReceiptRelay interface {
+	SendReceipt(ctx context.Context, receipt system.RevocationReceipt) error
+}
+
+// relayReceipt needs no right beyond that to follow, because the leader verifies the receipt's signature.
+func (s *Service) relayReceipt(ctx context.Context, request []byte) error {
+	relay, isRelay := s.node.(ReceiptRelay)
+	if !isRelay {
+		return errcode.New(errcode.NotFound, "this node passes on no receipt")
+	}
+	var receipt system.RevocationReceipt
+	if err := decodeFollowRequest(request, &receipt); err != nil {
+		return err
+	}
+	return relay.SendReceipt(ctx, receipt)
 }
 
 // decodeFollowRequest ignores unknown members, which a newer follower may send.

@@ -111,15 +111,17 @@ func TestRunningFollowerReplacesItsRemovedFiles(t *testing.T) {
 	requireEqualExport(t, cluster, follower)
 }
 
-// loseFollowersWrite leaves a follower with a write that the rolled-back voter, which is stopped, does not have.
+// loseFollowersWrite leaves a follower with a write and a revocation that the rolled-back, stopped voter lacks.
 func loseFollowersWrite(t *testing.T) (cluster *testcluster.Cluster, follower *devcluster.Node, lostIndex string) {
 	cluster = testcluster.Start(t, 1, 0)
 	voter := cluster.Nodes[0]
 	cluster.RequireCommit("put", "key", "kept")
+	cluster.RequireSuccess("token", "create", "leaked", "--read", "key", "--yes")
 	voter.Kill()
 	restoreImage := saveMachineImage(t, voter)
 	testcluster.StartNodes(t, voter)
 	follower = cluster.StartFollower("follower", voter)
+	cluster.RequireSuccess("token", "revoke", "leaked")
 	// The rolled-back voter needs about as long as these writes take to pass the follower's sequence again, and
 	// only then can it replace the follower's state. A process for each write would prolong that on a slow host.
 	connection := cluster.NewClient(voter)
@@ -146,6 +148,9 @@ func TestFollowerTakesTheHistoryOfAVouch(t *testing.T) {
 	}
 	cluster.RequireExit(0, "at index "+lostIndex, "backup", "verify",
 		filepath.Join(follower.DataDirectory, "lost-writes-"+lostIndex+".backup"))
+	testcluster.WaitUntil(t, "the leader repeats the revocation that only the follower has", func() bool {
+		return !strings.Contains(cluster.RequireSuccess("token", "list"), "leaked")
+	})
 }
 
 // The voter does not know that it was rolled back, so it confirms a position before the follower's.

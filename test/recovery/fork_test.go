@@ -130,24 +130,22 @@ func TestDivergedReplicaSuppliesNoOtherReplica(t *testing.T) {
 	})
 	killNodes(cluster)
 	testutil.RequireNoError(t, errors.Join(os.RemoveAll(emptied.DataDirectory), diverged.Start(), emptied.Start()))
-	readMetrics := func(node *devcluster.Node) string {
-		response, err := testutil.HTTPClient.Get("http://" + node.HTTP + "/metrics")
-		if err != nil {
-			return ""
-		}
-		defer response.Body.Close()
-		metrics, _ := io.ReadAll(response.Body)
-		return string(metrics)
-	}
 	testcluster.WaitUntil(t, "the emptied replica is in contact with the diverged one", func() bool {
-		return strings.Contains(readMetrics(emptied), "\nepilog_membership_alive_members 2\n")
+		status, err := cluster.NewClient(emptied).GetStatus(t.Context())
+		return err == nil && status.Counters.BytesReceived > 0
 	})
 	time.Sleep(3 * time.Second) // A shorter wait could only hide a download.
 	if status, err := cluster.NewClient(emptied).GetStatus(t.Context()); err != nil || status.KnownCommitIndex > 1 {
 		t.Errorf("KnownCommitIndex = %d (error %v), expected no block of the lost log", status.KnownCommitIndex, err)
 	}
 	testcluster.WaitUntil(t, "the restarted replica exports its divergence", func() bool {
-		return strings.Contains(readMetrics(diverged), "\nepilog_gossip_diverged 1\n")
+		response, err := testutil.HTTPClient.Get("http://" + diverged.HTTP + "/metrics")
+		if err != nil {
+			return false
+		}
+		defer response.Body.Close()
+		metrics, _ := io.ReadAll(response.Body)
+		return strings.Contains(string(metrics), "\nepilog_gossip_diverged 1\n")
 	})
 	testcluster.StartNodes(t, voter)
 	index := cluster.RequireCommit("put", "other", "value", "--endpoints", voter.HTTP)

@@ -118,29 +118,14 @@ func combineScopes(name string, states []*AccessState) (prefixes *[]string) {
 		case newest == nil:
 			newest, prefixes = state, new(state.followerSites[index].Prefixes)
 		case isLost(newest.restores, state.siteIndexes[name]):
-			*prefixes = narrowPrefixes(*prefixes, state.followerSites[index].Prefixes)
-		}
-	}
-	return prefixes
-}
-
-// narrowPrefixes returns the keys that both lists have. An empty list means every key, so if they have none
-// in common, prefixes stays.
-func narrowPrefixes(prefixes, limits []string) (common []string) {
-	if len(prefixes) == 0 {
-		return limits
-	}
-	for _, prefix := range prefixes {
-		for _, limit := range limits {
-			if strings.HasPrefix(prefix, limit) || strings.HasPrefix(limit, prefix) {
-				common = append(common, max(prefix, limit))
+			limits := state.followerSites[index].Prefixes
+			common := system.NewPrefixSet(*prefixes).Intersect(system.NewPrefixSet(limits))
+			if len(limits) > 0 && len(common.Prefixes) > 0 { // An empty list would mean every key.
+				*prefixes = common.Prefixes
 			}
 		}
 	}
-	if len(common) == 0 {
-		return prefixes
-	}
-	return slices.Compact(slices.Sorted(slices.Values(common)))
+	return prefixes
 }
 
 // widensScope reports whether p lets the followers of site store a key outside its prefixes.

@@ -29,6 +29,8 @@ const (
 	MethodFleet  = "fleet"
 	// MethodRenderers asks which renderers were registered at an earlier process of a follower.
 	MethodRenderers = "renderers"
+	// MethodReceipt passes a system.RevocationReceipt on to the leader.
+	MethodReceipt = "receipt"
 )
 
 // PollRequest is a follower's report on itself.
