@@ -102,21 +102,24 @@ func containsPath(directory, path string) bool {
 	return errors.Join(directoryErr, pathErr, err) == nil && filepath.IsLocal(relative)
 }
 
-// checkCluster refuses the data of another cluster, and otherwise records clusterID.
-// A longer log of another cluster would pass for one that is ahead of the peers,
-// and be served as current.
+// checkCluster is compareCluster, but also records clusterID.
 func checkCluster(directory, clusterID string) error {
-	switch recorded, err := readClusterID(directory); {
-	case err != nil:
+	if isRecorded, err := compareCluster(directory, clusterID); err != nil || isRecorded {
 		return err
-	case recorded == "":
-		path := filepath.Join(directory, ClusterFileName)
-		return fsutil.WriteFileAtomic(path, []byte(strings.Repeat(clusterID+"\n", 2)), 0o600)
-	case recorded != clusterID:
-		return fmt.Errorf("data directory %s belongs to cluster %s, but the bundle to cluster %s; use another "+
+	}
+	path := filepath.Join(directory, ClusterFileName)
+	return fsutil.WriteFileAtomic(path, []byte(strings.Repeat(clusterID+"\n", 2)), 0o600)
+}
+
+// compareCluster refuses the data of another cluster. A longer log of another cluster would pass for one that is
+// ahead of the peers, and be served as current.
+func compareCluster(directory, clusterID string) (isRecorded bool, err error) {
+	recorded, err := readClusterID(directory)
+	if err == nil && recorded != "" && recorded != clusterID {
+		err = fmt.Errorf("data directory %s belongs to cluster %s, but the bundle to cluster %s; use another "+
 			"directory or empty it", directory, recorded, clusterID)
 	}
-	return nil
+	return recorded != "", err
 }
 
 // readClusterID returns "" if ClusterFileName is missing or corrupt.

@@ -128,9 +128,15 @@ func (f *Follower) openParts(config *FollowerConfig) error {
 	})
 }
 
-// CheckFollower does the part of OpenFollower that does not need the data directory.
-func CheckFollower(config FollowerConfig) error {
-	_, err := config.resolveSettings()
+// CheckFollower does the part of OpenFollower that does not change dataDirectory.
+func CheckFollower(dataDirectory string, config FollowerConfig) error {
+	if _, err := config.resolveSettings(); err != nil {
+		return err
+	}
+	clusterID, err := readClusterID(dataDirectory)
+	if clusterID != "" { // Otherwise the authority file would be recorded as the directory's cluster.
+		_, err = loadFollowerTrust(dataDirectory, config.AuthorityFile)
+	}
 	return err
 }
 

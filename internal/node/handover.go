@@ -212,7 +212,11 @@ func (s *localState) ReportHandoverFailure(cause error) {
 // CheckIdentity does the part of Open that neither changes the data directory nor needs a port.
 func CheckIdentity(config Config) error {
 	n := &Node{localState: localState{config: config}}
-	if err := n.loadIdentity(); err != nil || config.Role != peer.Voter {
+	err := n.loadIdentity()
+	if err == nil {
+		_, err = compareCluster(config.DataDirectory, n.credentials.ClusterID())
+	}
+	if err != nil || config.Role != peer.Voter {
 		return err
 	}
 	return n.checkOnlyVoterAddress()

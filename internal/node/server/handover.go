@@ -71,7 +71,7 @@ func Check(config Config) error {
 	if err != nil {
 		return err
 	} else if config.Follower != nil {
-		return node.CheckFollower(*config.Follower)
+		return node.CheckFollower(config.Node.DataDirectory, *config.Follower)
 	}
 	return node.CheckIdentity(config.Node)
 }
