@@ -127,6 +127,7 @@ Each entry says who found the bug, how it showed, its cause, its fix and its tes
 - [voter-with-newer-plan-blocks-restored-majority](restores/voter-with-newer-plan-blocks-restored-majority.md): One voter with a later plan blocked a restore
 - [vouch-loses-narrowed-scope](restores/vouch-loses-narrowed-scope.md): A vouch lost the narrowing of a site's scope
 - [lease-that-loses-one-key-keeps-renewing](restores/lease-that-loses-one-key-keeps-renewing.md): After a restore, a session that kept one lock did not notice the loss of another
+- [vouch-loses-revocation-that-follower-holds](restores/vouch-loses-revocation-that-follower-holds.md): A vouch lost a revocation that only a follower held
 
 ## The archive
 
@@ -598,6 +599,7 @@ Each entry says who found the bug, how it showed, its cause, its fix and its tes
 - [follower-that-crashed-twice-counts-twice](sites/follower-that-crashed-twice-counts-twice.md): A follower that crashed twice while its upstream restarted counted twice
 - [wait-fails-for-follower-known-only-to-dead-fallback](sites/wait-fails-for-follower-known-only-to-dead-fallback.md): A follower that had moved stayed registered at a dead fallback
 - [upgraded-follower-refuses-render-with-site-token](sites/upgraded-follower-refuses-render-with-site-token.md): An upgraded follower refused a renderer with another site's token
+- [follower-blames-own-log-for-foreign-block](sites/follower-blames-own-log-for-foreign-block.md): A follower took a foreign block for its own divergence
 
 ## Operations and security
 
@@ -640,6 +642,7 @@ Each entry says who found the bug, how it showed, its cause, its fix and its tes
 - [tls-bundle-refuses-local-readers](operations/tls-bundle-refuses-local-readers.md): A TLS bundle refused anonymous reads on loopback
 - [commands-read-tls-authority-once](operations/commands-read-tls-authority-once.md): A running command kept the first content of --tls-ca
 - [cert-check-ignores-followers](operations/cert-check-ignores-followers.md): The check of a rotation ignored followers
+- [check-passes-for-another-cluster](operations/check-passes-for-another-cluster.md): `--check` passed for the bundle of another cluster
 
 ## Tests
 

@@ -59,7 +59,6 @@ var reproducers = []reproducer{
 	{"upgraded-scoped-follower-refuses-write-outside-scope", "builds an earlier release"},
 	{"verify-passes-beside-damaged-file", "takes minutes and 4 GB of disk"},
 	{"verify-reports-damaged-node-as-silent", "takes about a minute"},
-	{"vouch-loses-revocation-that-follower-holds", "is not known to be reliable"},
 	{"vouch-loses-writes-that-follower-holds", "is not known to be reliable"},
 	{"wait-confirms-haproxy-map-changed-by-set-map", ""},
 	{"wait-passes-although-nginx-rejects-reload", ""},
