@@ -20,7 +20,18 @@ func (s *Service) WriteBackup(read *Read, output io.Writer) error {
 	}
 	defer s.backupMutex.Unlock()
 	header := backup.NewHeader(read.view.Position(), read.view.Stamp())
-	err := read.Guard(func() error { return backup.Write(output, header, read.view) })
+	write := func(output io.Writer) error {
+		err := read.Guard(func() error { return backup.Write(output, header, read.view) })
+		s.hasBackupMetDamage = read.view.Err() != nil
+		return err
+	}
+	// A response that has begun can only break off. So the client's retry learns the cause before any output.
+	if s.hasBackupMetDamage && s.store.CheckIntegrity() != nil {
+		if err := write(io.Discard); err != nil {
+			return err
+		}
+	}
+	err := write(output)
 	if err == nil {
 		s.lastBackupTime.Store(read.view.GetTime().Wall)
 	}

@@ -97,6 +97,8 @@ type Service struct {
 	restores     atomic.Pointer[restoreList]
 	logClock     logClock
 	backupMutex  sync.Mutex
+	// hasBackupMetDamage is set if the last backup did. backupMutex guards it.
+	hasBackupMetDamage bool
 	// lastBackupTime is the result of FindLastBackupTime in Unix nanoseconds, or 0.
 	lastBackupTime atomic.Int64
 	renderers      rendererTable

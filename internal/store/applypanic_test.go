@@ -1,9 +1,11 @@
 package store
 
 import (
+	"context"
 	"errors"
 	"testing"
 
+	"github.com/hulvane/epilog/internal/base/syncutil"
 	"github.com/hulvane/epilog/internal/model/block"
 	"github.com/hulvane/epilog/internal/model/kv"
 )
@@ -84,4 +86,21 @@ func TestPanicDuringReplayKeepsTheLogForAFixedBinary(t *testing.T) {
 		requireEqual(t, "head", s.Head(), m.chain.Head)
 		checkHead(t, s, m)
 	}
+}
+
+// panickingPacer is a bug in the worker of a checkpoint.
+type panickingPacer struct{ noPacer }
+
+func (panickingPacer) restAfterWork(context.Context) { panic("bug") }
+
+func TestPanicInACheckpointFailsOnlyThatAttempt(t *testing.T) {
+	t.Parallel()
+	s, load := openLoadedStore(t, Options{})
+	number := -1
+	requireNoError(t, s.Apply(load.sealPuts(load.keyCount, func() int { number++; return number }, true)))
+	if err := s.writeCheckpoint(t.Context(), panickingPacer{}); !errors.Is(err, syncutil.ErrPanic) {
+		t.Errorf("error = %v, expected the panic", err)
+	}
+	writePendingCheckpoint(t, s)
+	requireEqual(t, "failed reads", countFailedReads(t, s, load), 0)
 }

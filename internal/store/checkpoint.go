@@ -7,6 +7,7 @@ import (
 	"slices"
 	"time"
 
+	"github.com/hulvane/epilog/internal/base/syncutil"
 	"github.com/hulvane/epilog/internal/model/block"
 	"github.com/hulvane/epilog/internal/store/checkpoint"
 )
@@ -56,7 +57,11 @@ func (s *Store) writeCheckpoint(ctx context.Context, pacers ...pacer) error {
 	view.layers = view.layers[view.countLayersAfter(mark.position.Sequence):]
 	c := newChunkWriter(s.disk, g.number, mark.position, mark.stamp, s.options.layout)
 	c.durable, c.manifest.Scope = *g.liveChunks.Load(), view.GetScope()
-	nextBase, err := c.writeFiles(g, &view, s.newCheckpointJob(ctx, g, &view, mark, pacers))
+	var nextBase *checkpoint.Base
+	err := syncutil.CatchPanic(func() (err error) {
+		nextBase, err = c.writeFiles(g, &view, s.newCheckpointJob(ctx, g, &view, mark, pacers))
+		return err
+	})
 	if err == nil {
 		err = s.changeFiles(g, func() error { return s.commitCheckpoint(g, mark, nextBase) })
 	}

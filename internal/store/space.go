@@ -136,7 +136,7 @@ func (s *Store) makeRoomForChunks(target block.Position, targetChunks, received 
 	// Reads fail until the snapshot is installed. Unless the old state itself fills the
 	// disk, another program may, so the node first serves that state for a while.
 	case isAhead && shortage <= historySize+obsoleteStateSize &&
-		(obsoleteStateSize > targetChunks.sumSizes() || isLasting):
+		(isLasting || s.hasStateShrunk(targetChunks.sumSizes())):
 		return s.changeFiles(g, func() error {
 			if err := s.supersede(g, target); err != nil {
 				return err
@@ -146,6 +146,22 @@ func (s *Store) makeRoomForChunks(target block.Position, targetChunks, received 
 	}
 	return fmt.Errorf("checkpoint %d needs %d more bytes than the disk has free: %w", target.Sequence,
 		shortage, syscall.ENOSPC)
+}
+
+// hasStateShrunk reports whether targetSize is at least a fifth less than the size of the newest state. Overwritten
+// values that still take space are no part of that state.
+func (s *Store) hasStateShrunk(targetSize int64) bool {
+	view := s.Acquire()
+	defer view.Release()
+	var growth int64
+	err := view.Guard(func() error {
+		_, err := view.VisitChanges(func(change *Change) error {
+			growth += int64(change.After.Value.Size - change.Before.Value.Size)
+			return nil
+		})
+		return err
+	})
+	return err != nil || 5*targetSize <= 4*(view.base.Size+max(growth, 0)) // A damaged state serves nobody.
 }
 
 // snapshotRefusalTTL exceeds the interval between the attempts of a node that needs a snapshot.

@@ -210,3 +210,33 @@ func TestLargerStateReplacesTheOldOneAfterALastingShortage(t *testing.T) {
 	requireNoError(t, installer.Finish(t.Context(), source))
 	requireEqual(t, "failed reads", countFailedReads(t, s, load), 0)
 }
+
+func TestOverwrittenValuesDoNotMakeTheStateLookShrunk(t *testing.T) {
+	t.Parallel()
+	const keyCount = 10_000
+	directory, diskSize := t.TempDir(), int64(1<<40)
+	source := openStore(t, Options{Directory: t.TempDir(), layout: smallLayout})
+	s := openStore(t, Options{
+		Directory: directory, layout: smallLayout, Voter: true,
+		freeSpace: func() int64 { return diskSize - measureDirectory(t, directory) },
+	})
+	load, number := newWorkload(keyCount, 100), -1
+	putKeys := func(isMarked bool, targets ...*Store) {
+		next := load.sealPuts(keyCount, func() int { number++; return number % keyCount }, isMarked)
+		for _, target := range targets {
+			requireNoError(t, target.Apply(next))
+		}
+	}
+	putKeys(true, source, s)
+	writePendingCheckpoint(t, s)
+	for range 4 {
+		putKeys(false, source, s)
+	}
+	requireNoError(t, errors.Join(s.dropHistory(), s.generation.Load().log.Reset()))
+	diskSize = measureDirectory(t, directory) + installReserve
+	putKeys(true, source)
+	_, _, err := transferChunks(source, s, certifyCheckpoint(t, source, load.chain), nil)
+	if !IsDiskFull(err) || s.CheckIntegrity() != nil {
+		t.Errorf("error = %v and damage = %v, expected a full disk and the old state", err, s.CheckIntegrity())
+	}
+}

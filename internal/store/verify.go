@@ -4,8 +4,6 @@ import (
 	"cmp"
 	"context"
 	"fmt"
-	"os"
-	"slices"
 	"time"
 
 	"github.com/hulvane/epilog/internal/base/syncutil"
@@ -48,31 +46,15 @@ func (s *Store) AcquireSince(ctx context.Context, index, checkpointSequence uint
 // GetManifestHash returns the hash of the manifest of the view's base, which has the hash of every chunk.
 func (v *View) GetManifestHash() block.Hash { return v.base.ManifestHash }
 
-// VerifyChunks checks that the file of each chunk of the base exists with its size. It also checks their hashes, up
-// to maxSize bytes. It starts with the files that were modified last: the scrubber has not read those yet, and a
-// file that another program has overwritten is among them. Damage is recorded, so that Run repairs it, and returned.
-func (s *Store) VerifyChunks(ctx context.Context, maxSize int64) error {
-	type candidate struct {
-		*checkpoint.File
-		modifiedAt time.Time
-	}
+// VerifyChunks checks the hash of each chunk of the base. Damage is recorded, so that Run repairs it, and returned.
+func (s *Store) VerifyChunks(ctx context.Context) error {
 	g := s.generation.Load()
-	var candidates []candidate
-	for _, file := range g.view.Load().base.Files {
-		status, err := os.Stat(getChunkPath(s.disk.getChunkDirectory(g.number), file.Info.Hash))
-		modifiedAt := time.Now().Add(time.Hour) // A missing or truncated file comes first.
-		if err == nil && status.Size() == int64(file.Info.Size) {
-			modifiedAt = status.ModTime()
-		}
-		candidates = append(candidates, candidate{file, modifiedAt})
-	}
-	slices.SortFunc(candidates, func(a, b candidate) int { return b.modifiedAt.Compare(a.modifiedAt) })
-	for i := 0; i < len(candidates) && maxSize > 0 && ctx.Err() == nil && s.CheckIntegrity() == nil; i++ {
+	files := g.view.Load().base.Files
+	for i := 0; i < len(files) && ctx.Err() == nil && s.CheckIntegrity() == nil; i++ {
 		// useOwnChunk tells damage from a file that a checkpoint has removed meanwhile.
-		if err := s.useOwnChunk(g, candidates[i].Info.Hash, verifyChunkFile); err != nil && !checkpoint.IsDamage(err) {
+		if err := s.useOwnChunk(g, files[i].Info.Hash, verifyChunkFile); err != nil && !checkpoint.IsDamage(err) {
 			return err
 		}
-		maxSize -= int64(candidates[i].Info.Size)
 	}
 	return cmp.Or(ctx.Err(), s.CheckIntegrity())
 }

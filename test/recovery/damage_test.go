@@ -118,12 +118,9 @@ func TestBackupFailsAtAReplicaThatCannotRepairAValue(t *testing.T) {
 	if _, err := os.Stat(outputPath); result.ExitCode == 0 || err == nil {
 		t.Fatalf("result = %+v, file error = %v, expected a failure and no file", result, err)
 	}
-	testutil.ExpectFailure(t, "A backup from a damaged node does not name the damage", func() error {
-		if !strings.Contains(result.Stderr, "is damaged") {
-			return errors.New(result.Stderr)
-		}
-		return nil
-	})
+	if !strings.Contains(result.Stderr, "is damaged") {
+		t.Errorf("error = %q, expected it to name the damage", result.Stderr)
+	}
 }
 
 // The store's next sync finds that the segment is gone, and its open file has lost the last blocks.

@@ -10,6 +10,7 @@ import (
 	"google.golang.org/grpc/status"
 	"google.golang.org/protobuf/proto"
 
+	"github.com/hulvane/epilog/internal/base/syncutil"
 	"github.com/hulvane/epilog/internal/model/errcode"
 	"github.com/hulvane/epilog/internal/service/budget"
 )
@@ -86,7 +87,7 @@ func (s *Server) serveCall(ctx context.Context, m *method, stream stream) error 
 	if err := stream.startCall(c); err != nil {
 		return s.finishCall(err)
 	}
-	err := m.serve(c)
+	err := syncutil.CatchPanic(func() error { return m.serve(c) })
 	if err != nil && m.kind == kindWrite {
 		err = convertWriteError(err)
 	}

@@ -93,7 +93,7 @@ func (c *call) serveWatch() error {
 
 func (s *watchStream) receiveRequests(requests chan<- *pb.WatchRequest) {
 	for {
-		if err := s.receiveRequest(requests); errors.Is(err, io.EOF) {
+		if err := syncutil.CatchPanic(func() error { return s.receiveRequest(requests) }); errors.Is(err, io.EOF) {
 			return // The watches continue after the client's last request.
 		} else if err != nil {
 			s.abort(err)
@@ -177,7 +177,7 @@ func (s *watchStream) createWatch(request *pb.WatchCreateRequest) {
 		s.workers.Go(func() {
 			defer client.updateCounts(0, -1)
 			defer source.Close()
-			s.handleWatchError(w, w.forwardEvents(source))
+			s.handleWatchError(w, syncutil.CatchPanic(func() error { return w.forwardEvents(source) }))
 		})
 	case errcode.Compacted, errcode.HistoryMismatch:
 		// Clients expect the creation to succeed, and a cancellation to follow.

@@ -22,3 +22,16 @@ func TestDiskErrorAfterALookupFailsOnlyTheCommand(t *testing.T) {
 		t.Errorf("error = %v and damage = %v, expected not_ready and damage", err, f.Store.CheckIntegrity())
 	}
 }
+
+func TestPanicInACommandEndsOnlyItsConnection(t *testing.T) {
+	f := startFixture(t, Config{})
+	for _, class := range []commandClass{classLookup, classWrite} {
+		s := f.server.newSession()
+		s.caller = f.Admin
+		err := s.runCommand(&command{class: class, execute: func(*session, [][]byte) error { panic("bug") }},
+			[][]byte{[]byte("GET")})
+		if s.releaseBuffers(); errcode.Of(err) != errcode.Internal || !s.isClosing {
+			t.Errorf("error = %v and closing = %t, expected an internal error and the end", err, s.isClosing)
+		}
+	}
+}

@@ -5,6 +5,7 @@ import (
 	"sync/atomic"
 	"time"
 
+	"github.com/hulvane/epilog/internal/base/syncutil"
 	"github.com/hulvane/epilog/internal/model/errcode"
 	"github.com/hulvane/epilog/internal/service"
 	"github.com/hulvane/epilog/internal/service/budget"
@@ -200,10 +201,14 @@ func (s *session) runCommand(selected *command, request [][]byte) (err error) {
 	if err != nil {
 		return err
 	}
-	if s.isReadOpen {
-		return s.read.Guard(func() error { return selected.execute(s, arguments) })
-	}
-	return selected.execute(s, arguments)
+	err = syncutil.CatchPanic(func() error {
+		if s.isReadOpen {
+			return s.read.Guard(func() error { return selected.execute(s, arguments) })
+		}
+		return selected.execute(s, arguments)
+	})
+	s.isClosing = s.isClosing || err != nil && errors.Is(err, syncutil.ErrPanic) // The session's state is unknown.
+	return err
 }
 
 // finishReply replaces the reply that starts at offset start if its command failed.

@@ -6,7 +6,6 @@ import (
 	"context"
 	"crypto/sha256"
 	"errors"
-	"math"
 	"sync"
 	"time"
 
@@ -20,19 +19,14 @@ import (
 	"github.com/hulvane/epilog/internal/store/chunk"
 )
 
-const (
-	// repairTimeout is how long a digest waits for the node to repair its files.
-	repairTimeout = 30 * time.Second
-	// maxVerifiedChunkSize takes about a second, and holds 5 GB of the reference data.
-	maxVerifiedChunkSize = 1 << 30
-)
+// repairTimeout is how long a digest waits for the node to repair its files.
+const repairTimeout = 30 * time.Second
 
 // digestPoint names the state that a digest describes, and how.
 //
 // With a checkpoint, the digest covers that checkpoint's manifest and the changes from it to index. Every node
 // writes the same manifest, and it has the hash of each chunk. So equal digests imply equal items as long as
-// the chunks have their hashes. Up to maxVerifiedChunkSize the digest checks that, and the scrubber does for all.
-// With checkpoint 0 it covers every item itself, and checks every chunk.
+// the chunks have their hashes. The digest checks that. With checkpoint 0 it covers every item itself.
 type digestPoint struct{ index, checkpoint uint64 }
 
 // digestedTables are the system records that administrators set. The leader changes
@@ -51,8 +45,10 @@ func (p *pastReader) appendDigest(
 		if deadline.IsZero() {
 			deadline = time.Now().Add(repairTimeout)
 		}
-		if !errors.Is(err, store.ErrCorrupt) || !p.waitForRepair(ctx, deadline) {
+		if !errors.Is(err, store.ErrCorrupt) {
 			return extended, err
+		} else if !p.waitForRepair(ctx, deadline) { // An error without a code would count as no answer.
+			return extended, errcode.New(errcode.NotReady, "%v", err)
 		}
 	}
 }
@@ -75,12 +71,12 @@ func (p *pastReader) hashState(
 ) ([]byte, error) {
 	hash := sha256.New()
 	hasher := stateHasher{ctx: ctx, output: bufio.NewWriterSize(hash, 64<<10), userRanges: system.Grant{{}}}
-	tables, hashUserKeys, verifiedSize := digestedTables, hasher.hashItems, int64(math.MaxInt64)
+	tables, hashUserKeys := digestedTables, hasher.hashItems
 	acquire := func() (*store.View, error) { return p.store.AcquireAt(ctx, point.index, kv.Range{}) }
 	if prefixes != nil {
-		hasher.userRanges, tables, verifiedSize = (&system.Token{ReadPrefixes: prefixes}).ReadGrant(), nil, 0
+		hasher.userRanges, tables = (&system.Token{ReadPrefixes: prefixes}).ReadGrant(), nil
 	} else if point.checkpoint != 0 {
-		hashUserKeys, verifiedSize = hasher.hashChanges, maxVerifiedChunkSize
+		hashUserKeys = hasher.hashChanges
 		acquire = func() (*store.View, error) { return p.store.AcquireSince(ctx, point.index, point.checkpoint) }
 	}
 	if point.index == block.Origin.Index { // The genesis records take no index either.
@@ -97,8 +93,8 @@ func (p *pastReader) hashState(
 		}
 		var group sync.WaitGroup
 		defer group.Wait()
-		if verifiedSize > 0 {
-			group.Go(func() { chunkErr = p.store.VerifyChunks(ctx, verifiedSize) })
+		if prefixes == nil {
+			group.Go(func() { chunkErr = p.store.VerifyChunks(ctx) })
 		}
 		hashErr = hashUserKeys(view)
 		for _, table := range tables {

@@ -137,6 +137,23 @@ func TestDigestDoesNotDependOnHowFarCheckpointsAreWritten(t *testing.T) {
 	}
 }
 
+func TestDamageThatIsNotRepairedIsAnAnswer(t *testing.T) {
+	t.Parallel()
+	s := startDigestedStore(t, "1")
+	paths, err := filepath.Glob(filepath.Join(s.directory, "*/chunks/*"))
+	testutil.RequireNoError(t, errors.Join(err, os.Remove(paths[0])))
+	ctx, cancel := context.WithCancel(t.Context())
+	go func() {
+		for s.store.CheckIntegrity() == nil && ctx.Err() == nil {
+			time.Sleep(time.Millisecond)
+		}
+		time.AfterFunc(time.Second, cancel) // That ends the wait for a repair.
+	}()
+	if _, err := s.appendDigest(ctx, nil, s.getPoint(), nil); err == nil || !(&callResult{err: err}).isAnswer() {
+		t.Errorf("error = %v, expected one that counts as the node's answer", err)
+	}
+}
+
 func TestDigestFindsADamagedChunk(t *testing.T) {
 	t.Parallel()
 	for name, damage := range map[string]func(path string) error{

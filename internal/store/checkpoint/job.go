@@ -6,6 +6,7 @@ import (
 	"sync"
 	"sync/atomic"
 
+	"github.com/hulvane/epilog/internal/base/syncutil"
 	"github.com/hulvane/epilog/internal/model/block"
 	"github.com/hulvane/epilog/internal/model/kv"
 	"github.com/hulvane/epilog/internal/store/chunk"
@@ -170,7 +171,7 @@ func newWorker(job *Job, pool *workerPool, pacer Pacer) *worker {
 func (w *worker) runAndRelease(work func() error) {
 	w.discardChunk()
 	w.Chunks = nil
-	if err := work(); err != nil {
+	if err := syncutil.CatchPanic(work); err != nil {
 		w.pool.failure.CompareAndSwap(nil, &err)
 	}
 	w.pool.idle <- w
@@ -182,7 +183,7 @@ func (w *worker) runStep(step func() error) (err error) {
 	if w.State != nil {
 		guard = w.State.Guard
 	}
-	w.pacer.RunStep(func() { err = guard(step) })
+	w.pacer.RunStep(func() { err = syncutil.CatchPanic(func() error { return guard(step) }) })
 	return err
 }
 

@@ -10,6 +10,7 @@ import (
 	"sync/atomic"
 	"time"
 
+	"github.com/hulvane/epilog/internal/base/syncutil"
 	"github.com/hulvane/epilog/internal/model/block"
 	"github.com/hulvane/epilog/internal/model/kv"
 	"github.com/hulvane/epilog/internal/store/overlay"
@@ -208,12 +209,19 @@ func (h *Hub) wakeQueuedWaiters() {
 func (h *Hub) runMatcher() {
 	for {
 		h.mutex.Lock()
-		replaced := h.matchNewBlocks()
+		var replaced <-chan struct{}
+		err := syncutil.CatchPanic(func() error {
+			replaced = h.matchNewBlocks()
+			return nil
+		})
 		isRunning := len(h.subscriptions) > 0
 		h.isRunning.Store(isRunning)
 		h.mutex.Unlock()
 		if !isRunning {
 			return
+		} else if err != nil { // Each watcher meets the same panic in skipBlocks, and ends.
+			time.Sleep(progressInterval)
+			continue
 		}
 		select {
 		case <-replaced:
