@@ -276,6 +276,11 @@ Each entry says who found the bug, how it showed, its cause, its fix and its tes
 - [large-import-outgrows-the-reserve](storage/large-import-outgrows-the-reserve.md): After one large import the voters refused puts for good
 - [reserve-ignores-blocks-of-root](storage/reserve-ignores-blocks-of-root.md): Voters refused every write with 440 MiB left, and status hid any refusal for disk space
 - [import-that-fits-is-too-large](storage/import-that-fits-is-too-large.md): An import that fitted on the disk was refused as too large
+- [verify-skips-older-files](storage/verify-skips-older-files.md): The default verify said `equal` beside a damaged file
+- [verify-calls-damaged-node-silent](storage/verify-calls-damaged-node-silent.md): Verify called a damaged node silent
+- [backup-does-not-name-damage](storage/backup-does-not-name-damage.md): A backup from a damaged node did not name the damage
+- [panic-in-read-or-checkpoint-ends-node](storage/panic-in-read-or-checkpoint-ends-node.md): A panic in a read, a watch or a checkpoint ended the node
+- [full-disk-discards-state-that-has-not-shrunk](storage/full-disk-discards-state-that-has-not-shrunk.md): A full disk makes a replica discard its state early
 
 ## Time and expiry
 

@@ -5,7 +5,6 @@ Move an entry to its area when its bug is fixed.
 
 - [clean-stop-of-voters-extends-ttl](clean-stop-of-voters-extends-ttl.md): Stopping the voters in turn can extend every ttl
 - [followers-behind-own-load-balancer-never-recover](followers-behind-own-load-balancer-never-recover.md): Followers behind their own load balancer stay stale
-- [full-disk-discards-state-that-has-not-shrunk](full-disk-discards-state-that-has-not-shrunk.md): A full disk makes a replica discard its state early
 - [go-client-uses-indexes-of-replaced-cluster](go-client-uses-indexes-of-replaced-cluster.md): A new cluster accepts a condition on an index of the old one
 - [large-rollout-cannot-finish-after-guard-change](large-rollout-cannot-finish-after-guard-change.md): A large rollout cannot finish after its guard changes
 - [later-transaction-passes-withheld-overlapping-key](later-transaction-passes-withheld-overlapping-key.md): A later allow passes a withheld deny

@@ -1,6 +1,6 @@
 # A full disk makes a replica discard its state early
 
-**Found by** an independent tester (a model). **Not fixed yet.**
+**Found by** an independent tester (a model).
 
 **Promise.** guarantees.md: "If the old and the new state do not fit together, the node serves the old one for `log-retention` first".
 nodes.md, "Disk faults", excepts only data that "has shrunk". Minor: reads fail until the snapshot is installed, which took 1 to 3 s
@@ -22,7 +22,6 @@ snapshot: stored data is corrupt`, and the log line "store damage detected". No 
 **The same mistake elsewhere (by reading):** the comparison has no margin. If all chunks have changed, one deleted or expired key
 removes the grace period as well.
 
-**Untried fix:** compare the live sizes of the two states, and require a large drop, such as half. Give the discarded state an error
-of its own in place of `ErrCorrupt`.
+**Fix.** The size of the newest state, without overwritten values, must exceed the snapshot's by a quarter. The error of a discarded state is unchanged.
 
-**Test.** The reproducer `full-disk-discards-state-that-has-not-shrunk`, which is expected to fail.
+**Test.** `TestOverwrittenValuesDoNotMakeTheStateLookShrunk`.
