@@ -14,7 +14,7 @@ import (
 
 const (
 	// ExpiryAuthor is the author of the transactions that delete expired keys.
-	ExpiryAuthor = "(expiry)"
+	ExpiryAuthor = block.ExpiryAuthor
 	// maxExpiryStepCount is the kv.Budget of expiry in one block.
 	maxExpiryStepCount = 1000
 )

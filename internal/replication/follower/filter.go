@@ -135,7 +135,8 @@ func (f *filter) filterOps(ops []kv.Op) (filtered []kv.Op) {
 //
 // Every transaction that takes an index stays, even without an operation, so the follower's indexes are the
 // cluster's. Every fragment stays, so that the follower can count those of a staging. No author, message or
-// request ID is sent: those are free text about the whole transaction, which may span other prefixes.
+// request ID is sent: those are free text about the whole transaction, which may span other prefixes. The
+// exception is the author of an expiry, a constant, which tells a watcher that its deletions are independent.
 func (f *filter) filterBody(body *block.Body) *block.Body {
 	filtered := &block.Body{
 		AbortedStagings: body.AbortedStagings, Checkpoint: body.Checkpoint, IsFullCheckpoint: body.IsFullCheckpoint,
@@ -147,6 +148,9 @@ func (f *filter) filterBody(body *block.Body) *block.Body {
 	for i := range body.Transactions {
 		source := &body.Transactions[i]
 		kept := block.Transaction{Modifies: source.Modifies, Ops: f.filterOps(source.Ops)}
+		if source.Author == block.ExpiryAuthor {
+			kept.Author = source.Author
+		}
 		if source.Staged != nil {
 			kept.Staged = &block.StagedReference{ID: source.Staged.ID, FragmentCount: source.Staged.FragmentCount}
 		}
