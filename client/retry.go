@@ -164,15 +164,20 @@ func (c *Client) execute(ctx context.Context, request *call) error {
 			return c.finishCall(request, err)
 		}
 		// A node's refusal explains more than another node's closed port.
-		if reported == nil || code != Unreachable || errcode.Of(reported) == Unreachable && ctx.Err() == nil {
+		explainsMore := reported == nil || code != Unreachable ||
+			errcode.Of(reported) == Unreachable && ctx.Err() == nil
+		// Only Compacted tells the caller of a watch to scan again. An endpoint that is behind or not ready must not
+		// hide it, or the caller would repeat the watch for as long as that one stays so.
+		if explainsMore && (!request.isStream || errcode.Of(reported) != Compacted) {
 			reported = err
 		}
+		needsScan := request.isStream && errcode.Of(reported) == Compacted
 		hasTransientRefusal = hasTransientRefusal || isTransient(code) && code != Unreachable
 		if deadline.IsZero() {
 			deadline = time.Now().Add(c.retryTimeout)
 		}
 		if attemptCount%len(c.endpoints) == 0 && ctx.Err() == nil {
-			if !hasTransientRefusal && !isTransient(errcode.Of(reported)) || !time.Now().Before(deadline) {
+			if needsScan || !hasTransientRefusal && !isTransient(errcode.Of(reported)) || !time.Now().Before(deadline) {
 				return c.finishCall(request, reported)
 			}
 			sleepWithJitter(ctx, backoff)
