@@ -1,12 +1,11 @@
 package service
 
 import (
-	"bytes"
-	"hash/crc32"
+	"errors"
+	"io/fs"
 	"maps"
 	"os"
 	"path/filepath"
-	"regexp"
 	"slices"
 	"strconv"
 	"strings"
@@ -23,51 +22,37 @@ import (
 	"github.com/hulvane/epilog/internal/store/match"
 )
 
-// A misspelled deny list is an empty one, and would admit every client unnoticed. But a right one is empty too whenever
-// its last block has expired, and refusing it would take the site down. So an empty prefix is refused only on evidence
-// of a mistake: the addresses are stored further down, or under nearly the same spelling. A guard overrides that
-// evidence, and so does any earlier acceptance by this node: a write to another list must not stop a working proxy.
+// A wrong deny prefix is an empty list, and would admit every client unnoticed. Nothing in the keys tells it from a
+// right list whose last block has expired. So a prefix is a list only by a stored fact about that very prefix: it has
+// an address, or a guard for network keys, or this node has accepted it before. Other prefixes never matter, so no
+// write to one can stop a working proxy.
 
 const (
 	// maxDenyListCount bounds the remembered lists. A further one is examined at each request.
 	maxDenyListCount = 1024
 	// maxExaminedKeyCount bounds each search for an address in a range of keys.
 	maxExaminedKeyCount = 256
-	// emptyListCheckInterval spaces the searches for a mistake, which take about a thousand lookups.
-	emptyListCheckInterval = time.Second
-	// maxEditedSize is the number of bytes at the end of a prefix in which a misspelling is found.
-	maxEditedSize = 64
+	// denyListAdoptionPeriod is how long a node accepts every prefix after its first start on a data directory that has
+	// no record of them. Its proxies were already asking for those, and an upgrade must not fail all their requests.
+	denyListAdoptionPeriod = 10 * time.Minute
 )
-
-// spelledWordPattern matches the words that can be misspelled. A shorter one is often a code, such as that of an
-// airport, which differs from the next site's in one letter.
-var spelledWordPattern = regexp.MustCompile(`[a-z]{4,}`)
 
 // denyLists holds the prefixes that this node has accepted as lists of addresses. It is safe for concurrent use.
 type denyLists struct {
 	// prefixes is replaced at each change, so that a lookup takes no lock.
 	prefixes atomic.Pointer[map[string]bool]
-	// emptyChecks holds, in the slot of a prefix's hash, its last search that found no mistake.
-	emptyChecks [maxDenyListCount]atomic.Pointer[emptyListCheck]
+	// adoptsUntil is the end of the denyListAdoptionPeriod, or zero. Only loadFile sets it.
+	adoptsUntil time.Time
 	mutex       sync.Mutex
 	// path is that of a file with one quoted prefix in each line, or "".
 	path string
 }
 
-type emptyListCheck struct {
-	prefix    string
-	checkedAt time.Time
-}
-
-func (l *denyLists) getEmptyCheck(prefix []byte) *atomic.Pointer[emptyListCheck] {
-	return &l.emptyChecks[crc32.ChecksumIEEE(prefix)%maxDenyListCount]
-}
-
-// loadFile ignores a missing or damaged file. The node then knows as little as a new one.
-func (l *denyLists) loadFile(path string) {
+// loadFile ignores a damaged file. The node then knows as little as a new one. hasData is false for a new node.
+func (l *denyLists) loadFile(path string, hasData bool) {
 	l.mutex.Lock()
 	defer l.mutex.Unlock()
-	content, _ := os.ReadFile(path)
+	content, err := os.ReadFile(path)
 	prefixes := map[string]bool{}
 	for line := range strings.SplitSeq(string(content), "\n") {
 		if prefix, err := strconv.Unquote(line); err == nil {
@@ -76,6 +61,11 @@ func (l *denyLists) loadFile(path string) {
 	}
 	l.path = path
 	l.prefixes.Store(&prefixes)
+	if errors.Is(err, fs.ErrNotExist) {
+		if l.saveLocked(); hasData {
+			l.adoptsUntil = time.Now().Add(denyListAdoptionPeriod)
+		}
+	}
 }
 
 func (l *denyLists) getPrefixes() map[string]bool {
@@ -94,8 +84,12 @@ func (l *denyLists) addPrefix(prefix string) {
 	prefixes := map[string]bool{prefix: true}
 	maps.Copy(prefixes, l.getPrefixes())
 	l.prefixes.Store(&prefixes)
+	l.saveLocked()
+}
+
+func (l *denyLists) saveLocked() {
 	var content []byte
-	for _, known := range slices.Sorted(maps.Keys(prefixes)) {
+	for _, known := range slices.Sorted(maps.Keys(l.getPrefixes())) {
 		content = append(strconv.AppendQuote(content, known), '\n')
 	}
 	if l.path != "" { // A failing disk must not stop the requests of a proxy.
@@ -105,35 +99,22 @@ func (l *denyLists) addPrefix(prefix string) {
 
 // IsKnownDenyList reports whether prefix needs no CheckDenyList. It neither reads the state nor waits.
 func (s *Service) IsKnownDenyList(prefix []byte) bool {
-	if s.denyLists.getPrefixes()[string(prefix)] {
-		return true
-	}
-	check := s.denyLists.getEmptyCheck(prefix).Load()
-	return check != nil && check.prefix == string(prefix) && time.Since(check.checkedAt) < emptyListCheckInterval
+	return s.denyLists.getPrefixes()[string(prefix)]
 }
 
-// CheckDenyList fails if the state of read shows that prefix is a mistake. allowPrefix is nil without such a list.
-func (s *Service) CheckDenyList(read *Read, prefix, allowPrefix []byte) error {
+// CheckDenyList fails unless the state of read shows that prefix is a list.
+func (s *Service) CheckDenyList(read *Read, prefix []byte) error {
 	if isList, err := read.isAddressList(prefix); err != nil {
 		return err
-	} else if isList {
-		s.denyLists.addPrefix(string(prefix))
-		return nil
-	}
-	if intended := read.findIntendedList(prefix, allowPrefix); intended != "" {
-		return errcode.New(errcode.InvalidRequest, "deny is %.200q, under which this node has never seen an address, "+
-			"but %.200q is a list; correct it, or declare an empty list with "+
-			"`epilog guard set --prefix %.200[1]q --network-keys`", prefix, intended)
-	}
-	s.denyLists.getEmptyCheck(prefix).Store(&emptyListCheck{string(prefix), time.Now()})
-	if err := read.Err(); err != nil {
-		return err
+	} else if !isList && !time.Now().Before(s.denyLists.adoptsUntil) {
+		return errcode.New(errcode.InvalidRequest, "deny is %.200q, under which this node has never seen an address; "+
+			"correct it, or declare an empty list with `epilog guard set --prefix %.200[1]q --network-keys`", prefix)
 	}
 	s.denyLists.addPrefix(string(prefix))
 	return nil
 }
 
-// isAddressList reports whether prefix has a guard, or an address directly under it.
+// isAddressList reports whether prefix has a guard for network keys, or an address directly under it.
 func (r *Read) isAddressList(prefix []byte) (isList bool, _ error) {
 	// The name of a network starts with a digit, a colon or a lower-case hexadecimal letter.
 	for _, bounds := range []string{"0;", "ag"} {
@@ -147,64 +128,10 @@ func (r *Read) isAddressList(prefix []byte) (isList bool, _ error) {
 			return false, err
 		}
 	}
-	_, hasGuard := r.view.GetItem(kv.System, system.Guards.Key(string(prefix)))
-	return isList || hasGuard, nil
-}
-
-// findIntendedList returns the list that prefix, which is none, may be a mistake for, or "". It passes over the keys
-// that the caller may not read, or that the node does not store.
-func (r *Read) findIntendedList(prefix, allowPrefix []byte) (intended string) {
-	var examinedCount int
-	_ = r.ScanRecords(kv.PrefixRange(prefix), func(record *chunk.Record) bool {
-		name := match.FindNetworkName(string(record.Key))
-		if list := record.Key[:len(record.Key)-len(name)]; name != "" && !bytes.Equal(list, allowPrefix) &&
-			!bytes.Equal(list, prefix) {
-			intended = string(list)
-		}
-		examinedCount++
-		return intended == "" && examinedCount < maxExaminedKeyCount
-	})
-	if intended != "" {
-		return intended
+	item, hasGuard := r.view.GetItem(kv.System, system.Guards.Key(string(prefix)))
+	if isList || !hasGuard {
+		return isList, nil
 	}
-	for _, spelling := range listSimilarSpellings(string(prefix)) {
-		if spelling != string(prefix) && spelling != string(allowPrefix) {
-			if isList, _ := r.isAddressList([]byte(spelling)); isList {
-				return spelling
-			}
-		}
-	}
-	return ""
-}
-
-// listSimilarSpellings returns what prefix can be with one typing error corrected. It does not replace a digit or the
-// last letter of a word, in which the names of right lists differ: "block4/" and "block6/", or "ringa/" and "ringb/".
-func listSimilarSpellings(prefix string) []string {
-	spellings := []string{strings.ToLower(prefix)}
-	start := max(len(prefix)-maxEditedSize, 0)
-	addEdit := func(from, to int, text string) { spellings = append(spellings, prefix[:from]+text+prefix[to:]) }
-	for i := start; i <= len(prefix); i++ {
-		hasSeparator := i < len(prefix) && strings.IndexByte("/:-_. ", prefix[i]) >= 0
-		for _, separator := range []string{"", "/", ":", "-", "_", "."} {
-			if addEdit(i, i, separator); hasSeparator {
-				addEdit(i, i+1, separator)
-			}
-		}
-	}
-	for _, bounds := range spelledWordPattern.FindAllStringIndex(prefix[start:], -1) {
-		for i, end := start+bounds[0], start+bounds[1]; i <= end; i++ {
-			for letter := 'a'; letter <= 'z'; letter++ {
-				if addEdit(i, i, string(letter)); i+1 < end {
-					addEdit(i, i+1, string(letter))
-				}
-			}
-			if i < end {
-				addEdit(i, i+1, "")
-			}
-			if i+1 < end {
-				addEdit(i, i+2, prefix[i+1:i+2]+prefix[i:i+1])
-			}
-		}
-	}
-	return spellings
+	guard, err := system.Guards.Decode(item)
+	return err == nil && guard.NetworkKeys, err
 }

@@ -74,7 +74,7 @@ func decodeRegistryFile(content []byte) (file registryFile, err error) {
 // LoadRegistry reads the renderers and the followers from the file at path, and keeps that file current from
 // then on, also after an error. Each of them is failing until it reports. The known deny lists are beside that file.
 func (s *Service) LoadRegistry(path string) error {
-	s.denyLists.loadFile(filepath.Join(filepath.Dir(path), "deny-lists"))
+	s.denyLists.loadFile(filepath.Join(filepath.Dir(path), "deny-lists"), s.store.Head().Index > block.Origin.Index)
 	if err := s.renderers.loadFile(path, time.Now()); err != nil {
 		return err
 	}

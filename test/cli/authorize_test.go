@@ -2,6 +2,8 @@ package cli_test
 
 import (
 	"net/netip"
+	"os"
+	"path/filepath"
 	"strings"
 	"testing"
 
@@ -24,11 +26,12 @@ func TestAuthorizeTellsAnEmptyListFromAMisspelledOne(t *testing.T) {
 	cluster.RequireSuccess("put", "edge/block/192.0.2.1", "1")
 	cluster.RequireSuccess("put", "edge/v6/fe80::/10", "1")
 	cluster.RequireSuccess("guard", "set", "--prefix", "guarded/", "--network-keys")
+	cluster.RequireSuccess("guard", "set", "--prefix", "edge/", "--max-value-size", "100")
 	for prefix, isList := range map[string]bool{
 		"edge/block/": true, "edge/v6/": true, "guarded/": true,
 		"edge/block": false, "edge/": false, "edge/blokc/": false, "guarded": false,
 		"edge/blok/": false, "edge/blocks/": false, "edge/blick/": false, "Edge/Block/": false, "/edge/block/": false,
-		"edge/block:": false, "edge/v4/": true, "edge/block6/": true, "edge/temporary/": true, "granted/": true,
+		"edge/block:": false, "edge/v4/": false, "edge/block6/": false, "banned/": false, "granted/": false,
 	} {
 		requireList(admin, prefix, isList)
 	}
@@ -39,16 +42,26 @@ func TestAuthorizeTellsAnEmptyListFromAMisspelledOne(t *testing.T) {
 	proxy, err := client.New(client.Config{Endpoints: []string{cluster.Nodes[0].HTTP}, Token: token.Secret})
 	testutil.RequireNoError(t, err)
 	defer proxy.Close()
-	requireList(proxy, "granted/", true)
+	requireList(proxy, "granted/", false)
 	requireList(proxy, "edge", false)
 	requireList(proxy, "edge/", false)
-	requireList(proxy, "edge/empty/", true)
+	requireList(proxy, "edge/block/", true)
 
 	cluster.RequireSuccess("del", "edge/block/192.0.2.1")
 	cluster.RequireSuccess("put", "edge/block/tenant/192.0.2.1", "1")
-	cluster.RequireSuccess("put", "edge/empty/tenant/192.0.2.1", "1")
+	cluster.RequireSuccess("put", "guarded/192.0.2.1", "1")
 	cluster.Nodes[0].Kill()
 	testcluster.StartNodes(t, cluster.Nodes[0])
 	requireList(admin, "edge/block/", true)
-	requireList(admin, "edge/empty/", true)
+	requireList(admin, "banned/", false)
+
+	// The data directory of an earlier release has no record of the prefixes that its proxies ask for.
+	cluster.Nodes[0].Kill()
+	testutil.RequireNoError(t, os.Remove(filepath.Join(cluster.Nodes[0].DataDirectory, "deny-lists")))
+	testcluster.StartNodes(t, cluster.Nodes[0])
+	requireList(admin, "empty/", true)
+	cluster.Nodes[0].Kill()
+	testcluster.StartNodes(t, cluster.Nodes[0])
+	requireList(admin, "empty/", true)
+	requireList(admin, "banned/", false)
 }

@@ -52,7 +52,7 @@ func serveAuthorize(x *exchange) error {
 	if !x.service.IsKnownDenyList(denyPrefix) {
 		if x.isQuick {
 			return errNotQuick
-		} else if err := x.service.CheckDenyList(&read, denyPrefix, allowPrefix); err != nil && isAllowed {
+		} else if err := x.service.CheckDenyList(&read, denyPrefix); err != nil && isAllowed {
 			return err
 		}
 	}
