@@ -11,7 +11,13 @@ local ffi = require "ffi"
 local json = require("cjson.safe").new()
 
 ffi.cdef [[
-typedef struct { uint32_t before[5]; uint32_t uid; uint32_t gid; uint16_t mode; uint8_t after[226]; } epilog_status;
+typedef struct {
+    uint32_t before[5], uid, gid;
+    uint16_t mode, padding;
+    uint64_t inode, between[12];
+    uint32_t device_major, device_minor;
+    uint8_t after[112];
+} epilog_status;
 int epilog_statx(int directory, const char *path, int flags, unsigned mask, epilog_status *result) __asm__("statx");
 int epilog_mkdir(const char *path, unsigned mode) __asm__("mkdir");
 int epilog_getppid(void) __asm__("getppid");
@@ -38,6 +44,12 @@ local SPARE_LOG_SIZE = 4 * 1024 * 1024
 ---@field boot_id string?
 ---@field fresh_at number?
 
+---One followed prefix of one nginx.
+---@class epilog.Instance
+---@field name string Is the same after a restart.
+---@field id string Tells apart the instances with one name on one host, as in containers. It can change at a reboot.
+---@field cache_path string? Absent if no directory is usable.
+
 ---@class epilog.Cache
 ---@field private path string
 ---@field private header epilog.CacheHeader?
@@ -48,13 +60,14 @@ Cache.__index = Cache
 
 ---Creates path, and checks that no other user can have put rules there. Workers may have a umask of 0.
 ---@param path string
----@return boolean
+---@return string? directory_id Its device and inode, if it is private.
 local function create_private_directory(path)
     ffi.C.epilog_mkdir(path, PRIVATE_MODE)
-    local status = ffi.new("epilog_status") --[[@as { uid: integer, mode: integer }]]
-    return ffi.C.epilog_statx(AT_FDCWD, path, AT_SYMLINK_NOFOLLOW, STATX_BASIC_STATS, status) == 0 and
+    local status = ffi.new("epilog_status") --[[@as table<string, integer>]]
+    local is_private = ffi.C.epilog_statx(AT_FDCWD, path, AT_SYMLINK_NOFOLLOW, STATX_BASIC_STATS, status) == 0 and
         status.uid == ffi.C.epilog_geteuid() and
         bit.band(status.mode, TYPE_AND_ACCESS_BITS) == DIRECTORY_TYPE + PRIVATE_MODE
+    return is_private and string.format("%d %d %s", status.device_major, status.device_minor, status.inode) or nil
 end
 
 ---Returns the argument of -c in the title of nginx's master process, which identifies the instance, or "".
@@ -71,22 +84,29 @@ end
 
 ---@param options epilog.Options
 ---@return epilog.Cache? cache Absent if no directory is usable, which is logged.
+---@return epilog.Instance instance
 function Cache.open(options)
     local parents = options.cache_directory and { options.cache_directory } or { ngx.config.prefix(), "/var/tmp" }
     -- The name outlasts a new token or a new list of endpoints. Without the option site, the endpoint tells the site.
     local name = ngx.md5(table.concat({
         ngx.config.prefix(), read_configuration_path(), options.site or options.endpoints[1], options.prefix,
     }, "\n"))
+    -- A status holds no keys, so the prefix is only in the hash. The name outlasts another endpoint or site.
+    local configuration_path = read_configuration_path()
+    local instance_name = string.format("%s#lua-%.8s", configuration_path ~= "" and configuration_path or "nginx",
+        ngx.md5(ngx.config.prefix() .. "\n" .. options.prefix))
     for _, parent in ipairs(parents) do
         local directory = string.format("%s/epilog-rules-%d", parent, ffi.C.epilog_geteuid())
-        local has_statx, is_private = pcall(create_private_directory, directory)
-        if has_statx and is_private then
-            return setmetatable({ path = directory .. "/" .. name, spare_size = 0 }, Cache)
+        local has_statx, directory_id = pcall(create_private_directory, directory)
+        if has_statx and directory_id then
+            local path, id = directory .. "/" .. name, ngx.md5((clock.read_boot_id() or "") .. directory_id)
+            return setmetatable({ path = path, spare_size = 0 }, Cache),
+                { name = instance_name, id = id, cache_path = path }
         end
     end
     ngx.log(ngx.ERR, "epilog: the rules of ", options.prefix, " will not outlast a reload, because no private ",
         "directory can be created in ", table.concat(parents, " or "), "; set cache_directory")
-    return nil
+    return nil, { name = instance_name, id = ngx.md5(clock.read_boot_id() or "") }
 end
 
 ---@param file file*

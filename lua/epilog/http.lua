@@ -1,4 +1,4 @@
--- Reads from a node's HTTP API. Debian packages no HTTP client for nginx's sockets. These requests are HTTP/1.0, whose
+-- Calls a node's HTTP API. Debian packages no HTTP client for nginx's sockets. These requests are HTTP/1.0, whose
 -- response ends with its connection, so a watch is plain lines and needs no decoder of chunks.
 local json = require("cjson.safe").new()
 
@@ -22,6 +22,7 @@ local http = {}
 ---@field path string
 ---@field query table<string, string?>
 ---@field headers table<string, string>
+---@field body string? JSON.
 ---@field read_timeout_ms integer
 ---@field tls_name string?
 
@@ -40,6 +41,12 @@ end
 ---@return T
 function http.require_result(result, message)
     return result or error({ code = "unreachable", message = message })
+end
+
+---@param raised any What a call has raised.
+---@return epilog.Failure
+function http.convert_failure(raised)
+    return type(raised) == "table" and raised or { code = "internal", message = tostring(raised) }
 end
 
 ---Decodes a body or a line of a watch. It raises the Failure that text holds, if any.
@@ -73,7 +80,10 @@ function http.send_request(socket, endpoint, request)
     for name, value in pairs(request.headers) do
         lines[#lines + 1] = name .. ": " .. value .. "\r\n"
     end
-    http.require_result(socket:send(table.concat(lines) .. "\r\n"))
+    if request.body then
+        lines[#lines + 1] = string.format("Content-Type: application/json\r\nContent-Length: %d\r\n", #request.body)
+    end
+    http.require_result(socket:send(table.concat(lines) .. "\r\n" .. (request.body or "")))
 
     local status_line, headers = http.require_result(socket:receive("*l")), {}
     repeat

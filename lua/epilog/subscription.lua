@@ -1,5 +1,6 @@
 -- Keeps one worker's copy of a prefix current: it scans once, and then follows a watch from one endpoint to the next.
 local Cache = require "epilog.cache"
+local Reporter = require "epilog.reporter"
 local Rules = require "epilog.rules"
 local clock = require "epilog.clock"
 local http = require "epilog.http"
@@ -23,6 +24,8 @@ local MAX_LINE_SIZE, MAX_RANGE_COUNT = 4 * 1024 * 1024, 4
 local RANGE_BURST_SECONDS, RANGE_TIME_SHARE = 0.5, 0.1
 -- A socket that has lines never makes the worker wait, so the watch pauses for its requests after this long.
 local BUSY_SECONDS = 0.005
+-- A node refuses a shorter one, since a single late report would end the registration.
+local MIN_EPHEMERAL_SECONDS = 3
 local DEFAULT_LOAD_TIMEOUT_SECONDS = 10
 -- The endpoints get this share of load_timeout. The rest is for reading the cache.
 local SCAN_TIME_SHARE = 0.9
@@ -38,10 +41,13 @@ local RESCAN_CODES = { compacted = true, history_mismatch = true, internal = tru
 ---@field max_staleness number? The age in seconds past which get_rules fails. By default the last rules stay in use.
 ---@field load_timeout number? How many seconds a request waits for a new worker's first scan. The default is 10.
 ---@field cache_directory string? Where the last rules are kept for the next workers.
+---@field is_registered boolean? False keeps --wait from covering this nginx.
+---@field ephemeral number? After this many seconds without a report, the node forgets this nginx.
 
 local OPTION_TYPES = {
     prefix = "string", endpoints = "table", token_file = "string", site = "string", tls_name = "string",
-    max_staleness = "number", load_timeout = "number", cache_directory = "string",
+    max_staleness = "number", load_timeout = "number", cache_directory = "string", is_registered = "boolean",
+    ephemeral = "number",
 }
 
 ---A state of the node that was the newest committed one at fresh_at.
@@ -58,6 +64,7 @@ local OPTION_TYPES = {
 ---@field private site string? The site whose state rules is.
 ---@field private fresh_at number A time at which rules was the newest committed state.
 ---@field private cache epilog.Cache?
+---@field private instance epilog.Instance
 ---@field private has_unread_cache boolean
 ---@field private is_cache_writer boolean Set in one worker, since all would write the same.
 ---@field private range_reset_at number When the time spent on ranges is back within RANGE_TIME_SHARE.
@@ -65,6 +72,7 @@ local OPTION_TYPES = {
 ---@field private attempt integer Counts through the endpoints twice: with the freshness limit, and then without.
 ---@field private is_running boolean
 ---@field private round_failure string? Set once every endpoint has failed in turn, to the last failure.
+---@field private is_failing boolean Set from then until the next line of a watch.
 ---@field private failures table<string, string> The code last logged for each endpoint since it was fresh.
 local Subscription = {}
 Subscription.__index = Subscription
@@ -86,19 +94,22 @@ function Subscription.new(options)
         error("epilog: the option site is required with several endpoints", 3)
     elseif options.site and not options.site:match("^%g+$") then
         error(string.format("epilog: the option site is %q, expected a site's name", options.site), 3)
+    elseif options.ephemeral and options.ephemeral < MIN_EPHEMERAL_SECONDS then
+        error(string.format("epilog: the option ephemeral is %g, expected at least %d", options.ephemeral,
+            MIN_EPHEMERAL_SECONDS), 3)
     end
     local endpoints = {}
     for index, text in ipairs(options.endpoints) do
         endpoints[index] = http.parse_endpoint(text) or
             error(string.format("epilog: the endpoint is %q, expected HOST:PORT or https://HOST:PORT", text), 3)
     end
-    local cache = Cache.open(options)
+    local cache, instance = Cache.open(options)
     local header = cache and cache:read_header() or {}
     return setmetatable({
         options = options, endpoints = endpoints, index = tonumber(header.index) or 0, cluster_id = header.cluster_id,
         site = header.site, fresh_at = -math.huge, needs_scan = true, attempt = 0, is_running = false, failures = {},
         cache = cache, is_cache_writer = ngx.worker.id() == 0, has_unread_cache = header.index ~= nil,
-        range_reset_at = 0,
+        range_reset_at = 0, instance = instance, is_failing = false,
     }, Subscription)
 end
 
@@ -340,7 +351,7 @@ function Subscription:apply_event(event)
             self.cache:append_transaction(event.index, has_range and previous:list_next_changes() or changes)
         end
     end
-    self.index = math.max(self.index, event.index)
+    self.index, self.is_failing = math.max(self.index, event.index), false
     return true
 end
 
@@ -362,9 +373,7 @@ function Subscription:run_attempt()
         self.attempt = 0
         return true
     end
-    if type(failure) ~= "table" then
-        failure = { code = "internal", message = tostring(failure) }
-    end
+    failure = http.convert_failure(failure)
     self.needs_scan = self.needs_scan or RESCAN_CODES[failure.code] == true
     local description = string.format("%s: %s: %s", endpoint.name, failure.code, failure.message)
     if self.failures[endpoint.name] ~= failure.code then
@@ -376,7 +385,7 @@ function Subscription:run_attempt()
         return true
     end
     self:fall_back_to_cache()
-    self.round_failure = description
+    self.round_failure, self.is_failing = description, true
     return false
 end
 
@@ -396,6 +405,14 @@ function Subscription:start()
     -- The periodic timer ends each delay, and also replaces a timer that nginx has dropped at one of its limits.
     assert(ngx.timer.every(RETRY_DELAY_SECONDS, run_timer))
     assert(ngx.timer.at(0, run_timer))
+    if self.options.is_registered ~= false then
+        Reporter.start(self.options, self.endpoints[1], self.instance, function()
+            return {
+                index = self.needs_scan and 0 or self.index, cluster_id = self.cluster_id, site = self.site,
+                is_failing = self.is_failing,
+            }
+        end, function() return self:build_headers() end)
+    end
     if self.has_unread_cache then
         assert(ngx.timer.at(SCAN_TIME_SHARE * (self.options.load_timeout or DEFAULT_LOAD_TIMEOUT_SECONDS),
             function(is_exiting)

@@ -18,8 +18,9 @@
 ---@field config { prefix: fun(): string }
 ---@field sleep fun(seconds: number)
 ---@field encode_args fun(arguments: table<string, string?>): string
+---@field encode_base64 fun(text: string): string
 ---@field decode_base64 fun(text: string): string?
 ---@field socket { tcp: fun(): epilog.Socket }
 ---@field timer { at: epilog.StartTimer, every: epilog.StartTimer }
----@field worker { exiting: (fun(): boolean), id: fun(): integer? }
+---@field worker { exiting: (fun(): boolean), count: (fun(): integer), id: fun(): integer? }
 ngx = {}

@@ -8,9 +8,12 @@ import (
 	"net/http/httputil"
 	"net/url"
 	"os"
+	"os/user"
 	"path/filepath"
+	"strconv"
 	"strings"
 	"sync/atomic"
+	"syscall"
 	"testing"
 	"time"
 
@@ -186,4 +189,92 @@ func TestLuaMaxStalenessCountsTheBacklogOfTheWatch(t *testing.T) {
 	if actual := fetchValue(address, encodeLookup("get_value", "p/a", "")); actual == "old" {
 		t.Errorf("nginx answers %q %s after the change, expected an error", actual, time.Since(committedAt))
 	}
+}
+
+// startLuaMaster runs luaLookupServer in three workers, with the configuration name in directory.
+func (m *mapTest) startLuaMaster(directory, name, options string) (address string) {
+	address = testcluster.FormatAddress(testcluster.ReservePorts(m.t))
+	account, err := user.Current()
+	testutil.RequireNoError(m.t, err)
+	server := strings.Replace(fmt.Sprintf(luaLookupServer, options), "listen 8080", "listen "+address, 1)
+	config := m.WriteFile(name+".conf", fmt.Sprintf(`load_module %[1]s/ndk_http_module.so;
+		load_module %[1]s/ngx_http_lua_module.so; daemon off; worker_processes 3; user %s; pid %s.pid; events {}
+		http { access_log off; client_body_temp_path temp; proxy_temp_path temp; fastcgi_temp_path temp;
+		uwsgi_temp_path temp; scgi_temp_path temp; lua_package_path "%s/lua/?.lua;;"; %s }`,
+		luaModulesDirectory, account.Username, name, repositoryRoot, server))
+	return m.startProxy(address, "nginx", "-e", "stderr", "-p", directory, "-c", config)
+}
+
+func (m *mapTest) waitForLuaRegistrations(expected int) {
+	testcluster.WaitUntil(m.t, fmt.Sprintf("the node has %d registrations", expected), func() bool {
+		status, err := m.client.GetStatus(m.t.Context())
+		return err == nil && len(status.Renderers) == expected
+	})
+}
+
+func readProcessIDs(t *testing.T, path string) (ids []int) {
+	text, err := os.ReadFile(path)
+	testutil.RequireNoError(t, err)
+	for field := range strings.FieldsSeq(string(text)) {
+		id, err := strconv.Atoi(field)
+		testutil.RequireNoError(t, err)
+		ids = append(ids, id)
+	}
+	return ids
+}
+
+func TestWaitCoversEveryLuaWorker(t *testing.T) {
+	m := startMapTest(t, "nginx")
+	token, err := m.client.CreateToken(t.Context(), client.Token{Name: "nginx", ReadPrefixes: []string{"p/"}})
+	testutil.RequireNoError(t, err)
+	directory := t.TempDir()
+	options := fmt.Sprintf("endpoints = {%q}, token_file = %q", m.Nodes[0].HTTP, m.WriteFile("token", token.Secret))
+	m.startLuaMaster(directory, "unregistered", options+", is_registered = false")
+	address := m.startLuaMaster(directory, "edge", options)
+	m.waitForLuaRegistrations(1)
+	m.RequireSuccess("put", "p/a", "first", "--wait")
+	requireLuaValue(t, address, "p/a", "first")
+
+	masterID := readProcessIDs(t, filepath.Join(directory, "edge.pid"))[0]
+	workerID := readProcessIDs(t, fmt.Sprintf("/proc/%d/task/%[1]d/children", masterID))[2]
+	testutil.RequireNoError(t, syscall.Kill(workerID, syscall.SIGSTOP))
+	defer func() { _ = syscall.Kill(workerID, syscall.SIGCONT) }()
+	index := m.RequireCommit("put", "p/a", "second")
+	m.RequireExit(9, "edge.conf#lua-", "wait", index, "--prefix", "p/", "--timeout", "1s")
+	testutil.RequireNoError(t, syscall.Kill(workerID, syscall.SIGCONT))
+	m.RequireSuccess("wait", index, "--prefix", "p/")
+
+	testutil.RequireNoError(t, syscall.Kill(masterID, syscall.SIGHUP))
+	m.RequireSuccess("put", "p/a", "third", "--wait")
+	m.waitForLuaRegistrations(1)
+
+	m.RequireSuccess("token", "revoke", "nginx", "--yes")
+	index = m.RequireCommit("put", "p/a", "last")
+	m.RequireExit(9, "edge.conf#lua-", "wait", index, "--prefix", "p/", "--timeout", "1s")
+	m.RequireSuccess("put", "other/a", "1", "--wait")
+}
+
+func TestEphemeralLuaRegistrationEndsWithNginx(t *testing.T) {
+	m := startMapTest(t, "nginx")
+	directory := t.TempDir()
+	m.startLuaMaster(directory, "edge", fmt.Sprintf("endpoints = {%q}, ephemeral = 3", m.Nodes[0].HTTP))
+	m.waitForLuaRegistrations(1)
+	masterID := readProcessIDs(t, filepath.Join(directory, "edge.pid"))[0]
+	testutil.RequireNoError(t, syscall.Kill(masterID, syscall.SIGTERM))
+	m.waitForLuaRegistrations(0)
+}
+
+// The instances have one prefix directory, and differ in -c and in their endpoints.
+func TestLuaWorkerDoesNotServeTheCacheOfAnotherInstance(t *testing.T) {
+	m := startMapTest(t, "nginx")
+	directory, options := t.TempDir(), formatSiteOption("-")+", endpoints = {%q}"
+	m.RequireSuccess("put", "p/a", "staging")
+	waitForLuaValue(t, m.startLuaMaster(directory, "staging", fmt.Sprintf(options, m.Nodes[0].HTTP)), "p/a", "staging")
+	testcluster.WaitUntil(t, "the cache is written", func() bool {
+		caches, _ := filepath.Glob(filepath.Join(directory, "epilog-rules-*", strings.Repeat("?", 32)))
+		return len(caches) > 0
+	})
+	stoppedNode := testcluster.FormatAddress(testcluster.ReservePorts(t))
+	production := m.startLuaMaster(directory, "production", fmt.Sprintf(options, stoppedNode))
+	requireLuaValue(t, production, "p/a", "is not loaded")
 }
