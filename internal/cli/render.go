@@ -38,6 +38,7 @@ type renderCommand struct {
 	Check           string        `placeholder:"COMMAND" help:"Shell command that must accept the new file before it is installed. EPILOG_RENDER_FILE holds its path."`
 	Reload          string        `placeholder:"COMMAND" help:"Shell command to run after the file has changed."`
 	Probe           string        `placeholder:"URL" help:"Where the proxy answers with the fingerprint of the file that it serves. --wait then passes only on that answer."`
+	TrustReload     bool          `env:"EPILOG_TRUST_RELOAD" help:"Accept reloads that render cannot observe: without --probe, or of a proxy whose processes it cannot see. --wait can then pass while the proxy has old rules."`
 	HaproxySocket   string        `placeholder:"PATH" help:"Change the map in a running HAProxy, without a reload, through this stats socket (or HOST:PORT) of level admin."`
 	HaproxyMap      string        `placeholder:"PATH" help:"The map's path in HAProxy's configuration, if that does not lead to --output here, as in a container."`
 	Ephemeral       time.Duration `placeholder:"DURATION" help:"Unregister the file at SIGTERM too, and once render has vanished for this long. For a server that may never return."`
@@ -45,6 +46,7 @@ type renderCommand struct {
 	MinInterval     time.Duration `default:"1s" help:"Least time between two updates of the file."`
 	Once            bool          `help:"Render once and exit."`
 	AllowEmpty      bool          `help:"Render the prefix even if it has never had keys."`
+	Lookup          *string       `enum:"exact,nested" placeholder:"KIND" help:"How the proxy looks up the keys of a haproxy-map or a template: exact, or nested for a prefix, a suffix or a network. It decides which changes can pass a withheld one."`
 	Strict          bool          `help:"Keep the last good file, without any later change, while an entry cannot be rendered."`
 	clientFlags
 }
@@ -67,6 +69,8 @@ func (*renderCommand) Help() string {
 A value that the format cannot hold is written as epilog-unrenderable. A transaction with such a key is withheld whole. Unrelated changes are installed, but --wait fails, and --once exits with code 9.
 
 The file is registered at the first endpoint, and --wait waits for it from then on. Only Ctrl-C, --ephemeral or 'epilog site forget-render' ends that.
+
+With --reload, --wait passes only on the proxy's answer to --probe, unless you pass --trust-reload.
 
 With --haproxy-socket, each change reaches the running HAProxy at once, and the file follows within seconds, for HAProxy's next start. --wait waits for both.
 
@@ -97,6 +101,10 @@ func (c *renderCommand) Run(ctx context.Context, streams *console) error {
 	if c.Probe != "" && !isHTTPURL(c.Probe) {
 		return newExitError(exitUsage, "--probe is %q, expected a URL such as http://127.0.0.1:8099/", c.Probe)
 	}
+	if c.Lookup != nil && c.Format != nil && *c.Format != "haproxy-map" {
+		return newExitError(exitUsage,
+			"--lookup needs --format haproxy-map or --template; %s has only one kind of lookup", *c.Format)
+	}
 	liveMap, err := c.buildLiveMap()
 	if err != nil {
 		return newExitError(exitUsage, "%w", err)
@@ -118,7 +126,7 @@ func (c *renderCommand) Run(ctx context.Context, streams *console) error {
 		File: render.File{
 			Path: expandOutputPath(c.Output), Mode: c.Mode.permissions,
 			CheckCommand: c.Check, ReloadCommand: c.Reload, ProbeURL: c.Probe,
-			CommandTimeout: c.CommandTimeout, IsStrict: c.Strict,
+			CommandTimeout: c.CommandTimeout, IsStrict: c.Strict, TrustsReload: c.TrustReload,
 		},
 	}
 	if len(c.Endpoints) > 0 {
@@ -144,12 +152,14 @@ func (c *renderCommand) Run(ctx context.Context, streams *console) error {
 }
 
 func (c *renderCommand) getKeyMatching() render.KeyMatching {
-	if c.Format == nil {
-		return render.MatchSubstring
+	if c.Lookup != nil && *c.Lookup == "exact" {
+		return render.MatchExact
+	} else if c.Lookup != nil || c.Format == nil {
+		return render.MatchNested
 	}
 	return map[string]render.KeyMatching{
 		"nginx-map": render.MatchExact, "nginx-geo": render.MatchNetwork,
-		"haproxy-map": render.MatchSubstring, "haproxy-ip-map": render.MatchNetwork,
+		"haproxy-map": render.MatchOverlapping, "haproxy-ip-map": render.MatchNetwork,
 	}[*c.Format]
 }
 

@@ -15,7 +15,7 @@ import (
 func waitForRegistration(t *testing.T, cluster *testcluster.Cluster, output string) {
 	testcluster.WaitUntil(t, output+" is registered", func() bool {
 		status := cluster.RunCommand("status", "--site", cluster.Nodes[1].Name).Stdout
-		return strings.Contains(status, output+" at index")
+		return strings.Contains(status, output)
 	})
 }
 
@@ -26,7 +26,10 @@ func TestWaitSaysWhenNoProxyHasConfirmed(t *testing.T) {
 		_, _ = writer.Write([]byte(cluster.ReadFile("probed.map")))
 	}))
 	defer proxy.Close()
-	for name, flags := range map[string][]string{"probed": {"--probe", proxy.URL}, "trusted": {"--reload", "true"}} {
+	for name, flags := range map[string][]string{
+		"probed": {"--probe", proxy.URL}, "trusted": {"--reload", "true", "--trust-reload"},
+		"unproved": {"--reload", "cp unproved.map loaded.map"},
+	} {
 		renderer := cluster.StartCommand("", append([]string{
 			"render", "--prefix", name + "/", "--format", "haproxy-map", "--output", name + ".map", "--allow-empty",
 			"--endpoints", cluster.Nodes[1].HTTP,
@@ -42,6 +45,10 @@ func TestWaitSaysWhenNoProxyHasConfirmed(t *testing.T) {
 			t.Errorf("wait for %s: %+v, expected success with isUnconfirmed = %t", prefix, result, isUnconfirmed)
 		}
 	}
+	cluster.RequireExit(9, "render cannot ask it", "apply", "--prefix", "unproved/", rules, "--wait")
+	testcluster.WaitUntil(t, "the change is reloaded regardless", func() bool {
+		return strings.Contains(cluster.ReadFile("loaded.map"), "a b\n")
+	})
 }
 
 func TestValueThatATemplateRejectsHoldsBackNoOtherKey(t *testing.T) {

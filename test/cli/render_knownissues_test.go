@@ -1,12 +1,10 @@
 package cli_test
 
 import (
-	"errors"
 	"fmt"
 	"net/http"
 	"net/http/httptest"
 	"net/http/httputil"
-	"net/netip"
 	"net/url"
 	"strings"
 	"testing"
@@ -38,64 +36,59 @@ func checkRenderedText(cluster *testcluster.Cluster, text string, isExpected boo
 	return nil
 }
 
-func TestNewServerWithoutTheLogOmitsAKeyBelowAnOlderOne(t *testing.T) {
-	t.Parallel()
-	cluster := testcluster.Start(t, 1, 0)
-	cluster.RequireSuccess("put", "r//", "allow")
-	cluster.RequireSuccess("put", "r//old page", "deny")
-	render := buildRenderCommand("--once", "--endpoints", startEndpointWithoutLog(t, cluster))
-	cluster.RequireExit(9, "old page", render...)
-	waitForRenderedLines(t, cluster, "/ allow\n")
-}
-
+// The two stores differ only in a deleted key, which leaves no trace.
 func TestNewServerWithoutTheLogNoticesAReplacedKey(t *testing.T) {
 	t.Parallel()
-	cluster := testcluster.Start(t, 1, 0)
-	applyRenderedRules(cluster, "/admin/: deny\n/files/: deny\n")
-	applyRenderedRules(cluster, "/admin/: deny\n/files/board minutes/: deny\n")
-	render := buildRenderCommand("--once", "--endpoints", startEndpointWithoutLog(t, cluster))
-	cluster.RequireExit(9, "board minutes", render...)
-	testutil.ExpectFailure(t, "A new server can miss that a withheld key has replaced a wider one", func() error {
-		return checkRenderedText(cluster, "/admin/", false)
-	})
+	for _, firstRules := range []string{"/: allow\n/files/: deny\n", "/: allow\n"} {
+		cluster := testcluster.Start(t, 1, 0)
+		applyRenderedRules(cluster, firstRules)
+		applyRenderedRules(cluster, "/: allow\n/files/board minutes/: deny\n")
+		render := buildRenderCommand("--once", "--endpoints", startEndpointWithoutLog(t, cluster))
+		cluster.RequireExit(1, "may have replaced a wider key", render...)
+		requireEqual(t, "the file of a new server", cluster.ReadFile("r.map"), "")
+		cluster.RequireExit(9, "board minutes", append(render, "--lookup", "exact")...)
+		waitForRenderedLines(t, cluster, "/ allow\n")
+	}
 }
 
 func TestBlockFromALongStopPassesAnUnrenderableKey(t *testing.T) {
 	t.Parallel()
 	cluster := testcluster.Start(t, 1, 0)
-	cluster.RequireSuccess("put", "r/first.test", "deny")
+	applyRenderedRules(cluster, "first.test: deny\n")
 	cluster.RequireSuccess(buildRenderCommand("--once")...)
-	cluster.RequireSuccess("put", "r/bad name.test", "deny")
+	applyRenderedRules(cluster, "first.test: deny\nsecond.test: deny\nbad name.test: deny\n")
 	cluster.RequireSuccess("put", "r/urgent.test", "deny")
 	render := buildRenderCommand("--once", "--endpoints", startEndpointWithoutLog(t, cluster))
 	cluster.RequireExit(9, "bad name", render...)
-	testutil.ExpectFailure(t, "After a long stop, one bad key withholds every change of that time", func() error {
-		return checkRenderedText(cluster, "urgent.test", true)
-	})
+	waitForRenderedLines(t, cluster, "urgent.test deny\nfirst.test deny\n")
+}
+
+func TestBlockFromALongStopWithADeletionPassesAnUnrenderableKey(t *testing.T) {
+	t.Parallel()
+	cluster := testcluster.Start(t, 1, 0)
+	applyRenderedRules(cluster, "first.test: deny\n")
+	cluster.RequireSuccess(buildRenderCommand("--once")...)
+	applyRenderedRules(cluster, "bad name.test: deny\n")
+	cluster.RequireSuccess("put", "r/urgent.test", "deny")
+	render := buildRenderCommand("--once", "--endpoints", startEndpointWithoutLog(t, cluster))
+	cluster.RequireExit(9, "bad name", render...)
+	testutil.RequireNoError(t, checkRenderedText(cluster, "first.test", true))
+	testutil.ExpectFailure(t, "After a long stop with a deletion, one bad key withholds every change of that time",
+		func() error { return checkRenderedText(cluster, "urgent.test", true) })
+
+	cluster.RequireSuccess("put", "r/urgent.test", "deny")
+	cluster.RequireExit(9, "bad name", buildRenderCommand("--once")...)
+	waitForRenderedLines(t, cluster, "urgent.test deny\nfirst.test deny\n")
 }
 
 func TestBlockPassesAWithheldKeyThatContainsIt(t *testing.T) {
 	t.Parallel()
 	cluster := testcluster.Start(t, 1, 0)
+	render := buildRenderCommand("--once", "--lookup", "exact")
 	cluster.RequireSuccess("put", "r/first.test", "feed")
-	cluster.RequireSuccess(buildRenderCommand("--once")...)
+	cluster.RequireSuccess(render...)
 	cluster.RequireSuccess("put", "r/my example.com", "feed")
 	cluster.RequireSuccess("put", "r/example.com", "urgent")
-	cluster.RequireExit(9, "my example.com", buildRenderCommand("--once")...)
-	testutil.ExpectFailure(t, "A withheld key holds back a key that it contains", func() error {
-		return checkRenderedText(cluster, "urgent", true)
-	})
-}
-
-func TestAuthorizeRefusesAPrefixThatResemblesNoList(t *testing.T) {
-	t.Parallel()
-	cluster := testcluster.Start(t, 1, 0)
-	cluster.RequireSuccess("put", "block/192.0.2.1", "1")
-	isAllowed, _ := cluster.NewClient().Authorize(t.Context(), "banned/", "", netip.MustParseAddr("192.0.2.1"))
-	testutil.ExpectFailure(t, "A deny prefix that resembles no list admits everyone", func() error {
-		if isAllowed {
-			return errors.New("deny=banned/ admits an address under block/")
-		}
-		return nil
-	})
+	cluster.RequireExit(9, "my example.com", render...)
+	testutil.RequireNoError(t, checkRenderedText(cluster, "urgent", true))
 }

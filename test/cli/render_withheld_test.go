@@ -79,6 +79,8 @@ func TestNewServerOmitsAKeyOnlyIfItsLookupsKeepTheirAnswer(t *testing.T) {
 	applyRenderedRules(cluster, "/admin/: deny\n/files/: deny\n")
 	applyRenderedRules(cluster, "/admin/: deny\n/files/board minutes/: deny\n")
 	cluster.RequireExit(1, `has replaced the key "r//files/"`, buildRenderCommand("--once")...)
+	applyRenderedRules(cluster, "/admin/: deny\n/files/board minutes/: deny-and-log\n")
+	cluster.RequireExit(1, "is unchanged", buildRenderCommand("--once")...)
 	requireEqual(t, "the file of a new server", cluster.ReadFile("r.map"), "")
 
 	applyRenderedRules(cluster, "/: allow\n")
@@ -87,16 +89,43 @@ func TestNewServerOmitsAKeyOnlyIfItsLookupsKeepTheirAnswer(t *testing.T) {
 	waitForRenderedLines(t, cluster, "/ allow\n")
 }
 
-// The previous release wrote no record of the entries.
+// imitateEarlierRelease leaves r.map as a release does that keeps no record of the entries, and omits each key that the
+// format cannot hold.
+func imitateEarlierRelease(t *testing.T, cluster *testcluster.Cluster) {
+	cluster.RunCommand(buildRenderCommand("--once", "--lookup", "exact")...)
+	testutil.RequireNoError(t, os.Remove(filepath.Join(cluster.WorkingDirectory, ".r.map.entries")))
+}
+
 func TestFileWithoutRecordedEntriesFollowsBesideAnOmittedKey(t *testing.T) {
 	t.Parallel()
+	for _, hasLog := range []bool{true, false} {
+		cluster := testcluster.Start(t, 1, 0)
+		applyRenderedRules(cluster, "/: allow\n/old page: deny\n")
+		imitateEarlierRelease(t, cluster)
+		cluster.RequireSuccess("put", "r//admin", "deny")
+		render := buildRenderCommand("--once")
+		if !hasLog {
+			render = append(render, "--endpoints", startEndpointWithoutLog(t, cluster))
+		} else {
+			cluster.RequireSuccess("put", "r//old page", "gone")
+			cluster.RequireSuccess("put", "r//old page", "deny")
+		}
+		cluster.RequireExit(9, "old page", render...)
+		waitForRenderedLines(t, cluster, "/admin deny\n/ allow\n")
+	}
+}
+
+func TestFileWithoutRecordedEntriesKeepsABlockThatALaterKeyReplaces(t *testing.T) {
+	t.Parallel()
 	cluster := testcluster.Start(t, 1, 0)
-	applyRenderedRules(cluster, "/: allow\n")
-	cluster.RequireSuccess(buildRenderCommand("--once")...)
-	testutil.RequireNoError(t, os.Remove(filepath.Join(cluster.WorkingDirectory, ".r.map.entries")))
-	applyRenderedRules(cluster, "/: pass\n/old page: deny\n/admin: deny\n")
-	cluster.RequireExit(9, "old page", buildRenderCommand("--once")...)
-	waitForRenderedLines(t, cluster, "/admin deny\n/ pass\n")
+	applyRenderedRules(cluster, "/admin/: deny\n/files/: deny\n")
+	imitateEarlierRelease(t, cluster)
+	applyRenderedRules(cluster, "/admin/: deny\n/files/board minutes/: deny\n")
+	cluster.RequireSuccess("put", "r//x/", "deny")
+	cluster.RequireExit(1, "is unchanged",
+		buildRenderCommand("--once", "--endpoints", startEndpointWithoutLog(t, cluster))...)
+	cluster.RequireExit(9, "board minutes", buildRenderCommand("--once")...)
+	waitForRenderedLines(t, cluster, "/admin/ deny\n/files/ deny\n/x/ deny\n")
 }
 
 func TestFileWithoutRecordedEntriesKeepsAKeyThatIsSyntax(t *testing.T) {
@@ -106,9 +135,44 @@ func TestFileWithoutRecordedEntriesKeepsAKeyThatIsSyntax(t *testing.T) {
 		return []string{"render", "--once", "--prefix", "r/", "--output", "r.conf", "--template",
 			cluster.WriteFile("r.tmpl", "{{range .Items}}{{"+function+" .Key}} {{.Value}};{{end}}")}
 	}
+	requireFile := func(expected string) {
+		t.Helper()
+		requireEqual(t, "the file", strings.ReplaceAll(cluster.ReadFile("r.conf"), `"`, ""), expected)
+	}
 	applyRenderedRules(cluster, "x: allow\ndefault: deny\n")
 	cluster.RequireSuccess(renderWith("raw")...)
 	testutil.RequireNoError(t, os.Remove(filepath.Join(cluster.WorkingDirectory, ".r.conf.entries")))
-	cluster.RequireExit(1, `"r/default"`, renderWith("nginx")...)
-	requireEqual(t, "the file", cluster.ReadFile("r.conf"), "default deny;x allow;")
+	for _, value := range []string{"deny", "slow"} { // The second run has the record.
+		cluster.RequireSuccess("put", "r/y", value)
+		cluster.RequireExit(0, "stays syntax", renderWith("nginx")...)
+		requireFile("default deny;x allow;y " + value + ";")
+	}
+
+	// No other key becomes syntax, and neither does that one once it has been deleted.
+	cluster.RequireSuccess("put", "r/include", "secrets")
+	cluster.RequireExit(9, `"r/include"`, renderWith("nginx")...)
+	requireFile("default deny;x allow;y slow;")
+	applyRenderedRules(cluster, "x: allow\n")
+	cluster.RequireSuccess(renderWith("nginx")...)
+	cluster.RequireSuccess("put", "r/default", "allow")
+	cluster.RequireExit(9, `"r/default"`, renderWith("nginx")...)
+	requireFile("x allow;")
+}
+
+// With map_dir, "files" also matches /files/board minutes/.
+func TestLaterKeyPassesAWithheldOneOnlyIfTheLookupAllowsIt(t *testing.T) {
+	t.Parallel()
+	cluster := testcluster.Start(t, 1, 0)
+	cluster.RequireSuccess("put", "r/static", "allow")
+	cluster.RequireSuccess(buildRenderCommand("--once")...)
+	for _, entry := range [][2]string{{"board minutes", "deny"}, {"x", "deny"}, {"files", "allow"}} {
+		cluster.RequireSuccess("put", "r/"+entry[0], entry[1])
+	}
+	cluster.RequireExit(9, "--lookup exact", buildRenderCommand("--once")...)
+	waitForRenderedLines(t, cluster, "static allow\nx deny\n")
+	cluster.RequireSuccess("put", "r/public", "allow")
+	cluster.RequireExit(9, "board minutes", buildRenderCommand("--once", "--lookup", "nested")...)
+	waitForRenderedLines(t, cluster, "public allow\nstatic allow\nx deny\n")
+	cluster.RequireExit(2, "only one kind", "render", "--once", "--prefix", "r/", "--format", "nginx-geo",
+		"--output", "g", "--lookup", "exact")
 }

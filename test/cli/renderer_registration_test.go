@@ -6,6 +6,7 @@ import (
 	"os"
 	"path/filepath"
 	"regexp"
+	"slices"
 	"strings"
 	"testing"
 
@@ -62,7 +63,7 @@ func TestEachRendererOfASharedFileMustConfirm(t *testing.T) {
 	t.Parallel()
 	cluster := testcluster.Start(t, 1, 0)
 	cluster.RequireSuccess("put", "r/a", "first")
-	render := []string{"render", "--prefix", "r/", "--format", "haproxy-map", "--output", "r.map", "--reload"}
+	render := slices.Clip(buildRenderCommand("--trust-reload", "--reload"))
 	cluster.StartCommand("", append(render, "cp r.map first")...)
 	second := cluster.StartCommand("", append(render, "cp r.map second")...)
 	// Each has then reported since the other one registered.

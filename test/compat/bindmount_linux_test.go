@@ -13,7 +13,7 @@ func TestWaitWithoutAProbeFailsWhileAContainerMountsTheReplacedFile(t *testing.T
 	t.Parallel()
 	cluster, output := testcluster.Start(t, 1, 0), filepath.Join(t.TempDir(), "my rules.map")
 	renderer := cluster.StartCommand("", "render", "--prefix", "r/", "--format", "haproxy-map", "--output", output,
-		"--allow-empty", "--reload", "true")
+		"--allow-empty", "--reload", "true", "--trust-reload")
 	defer renderer.Terminate()
 	testcluster.WaitUntil(t, "the file is registered and written", func() bool {
 		_, err := os.Stat(output) // The registration comes first.

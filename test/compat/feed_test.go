@@ -85,7 +85,7 @@ func checkFeedProxy(t *testing.T, program string, proxy feedProxy) {
 	apply(0, "", dropFeed)
 	startProgram(t, nil, testcluster.GetExecutable(), "render", i.createToken("edge", "--read", "block/"),
 		"--endpoints", i.Nodes[1].HTTP, "--prefix", "block/", "--format", proxy.format, "--output", output,
-		"--reload", reload, "--command-timeout", "5s")
+		"--reload", reload, "--trust-reload", "--command-timeout", "5s")
 	waitForBlock := func(blocked, allowed string) {
 		t.Helper()
 		testcluster.WaitUntil(t, fmt.Sprintf("%s blocks %s and allows %s", program, blocked, allowed), func() bool {

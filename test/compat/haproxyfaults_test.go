@@ -159,7 +159,7 @@ func TestHAProxyServesWholeConfirmedTransactionsThroughRandomFaults(t *testing.T
 	faultyKey := ""
 	for step := 1; step <= 40; step++ {
 		number := fmt.Sprint(step)
-		switch choice := p.random.IntN(8); {
+		switch choice := p.random.IntN(10); {
 		case choice == 0:
 			p.render.Kill()
 			p.startRender()
@@ -175,6 +175,13 @@ func TestHAProxyServesWholeConfirmedTransactionsThroughRandomFaults(t *testing.T
 			faulty := []client.Op{buildPut("p/a b", "1"), buildPut("p/c", "many")}[choice-4]
 			p.commitOps(buildPut("p/x", number), buildPut("p/y", number), faulty)
 			faultyKey = faulty.Key
+		case choice == 8:
+			p.RequireSuccess("put", "p/temporary", number, "--ttl", "1h")
+			p.waitForValue("temporary", number)
+			p.RequireSuccess("put", "p/temporary", number, "--ttl", "1s")
+			p.waitForValue("temporary", "0")
+		case choice == 9:
+			p.sendMapCommand("set map", "block 0")
 		default:
 			ops := []client.Op{buildPut("p/x", number), buildPut("p/y", number)}
 			if faultyKey != "" {
@@ -199,4 +206,38 @@ func TestExactMapGetsAKeyThatAWithheldOneContains(t *testing.T) {
 	p.commitOps(buildPut("p/my example.com", "feed"))
 	p.commitOps(buildPut("p/example.com", "urgent"))
 	p.waitForValue("example.com", "urgent")
+}
+
+func TestWordMapGetsNoKeyThatOverlapsAWithheldOne(t *testing.T) {
+	p := startLiveProxy(t, "haproxy-map", "map_dir")
+	p.commitOps(buildPut("p/board minutes", "deny"))
+	p.commitOps(buildPut("p/files", "allow"))
+	p.commitOps(buildPut("p/urgent", "deny"))
+	p.waitForValue("/urgent/", "deny")
+	p.requireValue("/files/board minutes/a.pdf", noMatch)
+}
+
+func TestPrefixMapGetsAKeyThatAWithheldOneDoesNotContain(t *testing.T) {
+	p := startLiveProxy(t, "haproxy-map", "map_beg")
+	p.commitOps(buildPut("p//board minutes", "deny"))
+	p.commitOps(buildPut("p//files", "allow"))
+	p.waitForValue("/files/a", "allow")
+}
+
+func TestWaitPassesOnlyAfterAForeignValueIsRepaired(t *testing.T) {
+	p := startLiveProxy(t, "haproxy-map", "map")
+	p.commitOps(buildPut("p/a", "1"), buildPut("p/empty", ""), buildPut("p/long", strings.Repeat("x y", 5300)))
+	p.waitForRender()
+	version := p.readVersion()
+	p.RequireSuccess("put", "p/b", "two  words", "--wait")
+	if actual := p.readVersion(); actual != version {
+		t.Errorf("the map has %s without a foreign change, expected %s", actual, version)
+	}
+	for range 3 {
+		p.sendMapCommand("set map", "a maintenance")
+		p.RequireSuccess("put", "p/a", "1", "--wait")
+		p.requireValue("a", "1")
+	}
+	p.sendMapCommand("set map", "a maintenance")
+	p.waitForValue("a", "1")
 }

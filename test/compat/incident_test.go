@@ -117,7 +117,7 @@ func (i *incidentTest) startProxies() {
 		testutil.RequireNoError(i.t, os.WriteFile(filepath.Join(directory, program+".conf"), []byte(config), 0o600))
 		startProgram(i.t, nil, program, arguments...)
 		i.waitForAnswer(program, evenMarker, customerAddress, "git allowed")
-		startProgram(i.t, nil, testcluster.GetExecutable(), append(render, "--reload", reload)...)
+		startProgram(i.t, nil, testcluster.GetExecutable(), append(render, "--trust-reload", "--reload", reload)...)
 	}
 	socket := filepath.Join(directory, "master.sock")
 	startProxy("haproxy", "haproxy-ip-map", incidentHAProxyConfig, getExamplePath("haproxy/reload.sh")+" "+socket,

@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"math/rand/v2"
 	"net/http"
 	"net/http/httptest"
 	"os"
@@ -16,6 +17,7 @@ import (
 	"syscall"
 	"testing"
 
+	"github.com/hulvane/epilog/client"
 	"github.com/hulvane/epilog/internal/base/testutil"
 	"github.com/hulvane/epilog/test/testcluster"
 )
@@ -137,6 +139,10 @@ func (p *probeTest) startRender(reload string) {
 			p.t.Logf("log of render:\n%s", log)
 		}
 	})
+	p.waitForRegistration()
+}
+
+func (p *probeTest) waitForRegistration() {
 	testcluster.WaitUntil(p.t, "the file is registered", func() bool {
 		return strings.Contains(p.RunCommand("status", "--site", p.Nodes[0].Name).Stdout, "Rendered")
 	})
@@ -317,5 +323,70 @@ func TestNginxRecipeEndsAnOldWorkerThatHasAnOpenStream(t *testing.T) {
 	p.requireConfirmedChange()
 	if _, err := io.ReadAll(response.Body); !errors.Is(err, io.ErrUnexpectedEOF) {
 		t.Errorf("error of the stream = %v, expected the old worker to close it", err)
+	}
+}
+
+// Each publication gives two keys its number, so a pair that differs is half of a transaction.
+func TestNginxServesWholeConfirmedTransactionsThroughRandomFaults(t *testing.T) {
+	p := startProbeTest(t, "nginx map blocks")
+	random, connection := rand.New(rand.NewPCG(3, 1)), p.NewClient()
+	commitOps := func(ops ...client.Op) (index string) {
+		committed, err := connection.Txn(t.Context(), client.Txn{Ops: ops})
+		testutil.RequireNoError(t, err)
+		return fmt.Sprint(committed)
+	}
+	waitForAnswer := func(subject, expected string) {
+		testcluster.WaitUntil(t, fmt.Sprintf("nginx answers %q for %s", expected, subject), func() bool {
+			return p.fetchAnswer(subject) == expected
+		})
+	}
+	render := p.buildRenderCommand("--reload", p.formatSilentReload(), "--probe", "http://"+p.probeAddress,
+		"--command-timeout", "2s")
+	renderer := p.StartCommand("", render...)
+	published, hasFault := noMatch, false
+	requirePublication := func(step int) {
+		t.Helper()
+		if x, y := p.fetchAnswer("x"), p.fetchAnswer("y"); x != published || y != published {
+			t.Fatalf("step %d: x = %q and y = %q, expected the confirmed %q", step, x, y, published)
+		}
+	}
+	p.waitForRegistration()
+	// Each of the six faults occurs twice, and so does a publication.
+	for step, choice := range random.Perm(16) {
+		number := fmt.Sprint(step)
+		switch choice % 8 {
+		case 0:
+			renderer.Kill()
+			renderer = p.StartCommand("", render...)
+		case 1:
+			p.stopProxy()
+			p.startProxy()
+		case 2:
+			testutil.RequireNoError(t,
+				syscall.Kill(readProcessIDs(t, filepath.Join(p.directory, "proxy.pid"))[0], syscall.SIGHUP))
+		case 3:
+			p.Nodes[0].Kill()
+			testcluster.StartNodes(t, p.Nodes[0])
+		case 4:
+			p.RequireSuccess("put", "r/temporary", number, "--ttl", "1h")
+			waitForAnswer("temporary", number)
+			p.RequireSuccess("put", "r/temporary", number, "--ttl", "1s")
+			waitForAnswer("temporary", noMatch)
+		case 5:
+			index := commitOps(buildPut("r/x", number), buildPut("r/y", number), buildPut("r/a\tb", number))
+			p.RequireExit(9, "", "wait", index, "--prefix", "r/")
+			hasFault = true
+		default:
+			ops := []client.Op{buildPut("r/x", number), buildPut("r/y", number)}
+			if hasFault {
+				ops = append(ops, client.Op{Kind: client.OpDelete, Key: "r/a\tb"})
+			}
+			p.RequireSuccess("wait", commitOps(ops...), "--prefix", "r/")
+			published, hasFault = number, false
+		}
+		requirePublication(step)
+		commitOps(buildPut("r/block", number))
+		waitForAnswer("block", number)
+		requirePublication(step)
 	}
 }

@@ -21,6 +21,8 @@ type mapConstraints struct {
 	ValueType runtimeapi.ValueType `json:"value_type,omitempty"`
 	// IsExact is set if every lookup in the map is for a whole key, as with map_str.
 	IsExact bool `json:"exact,omitempty"`
+	// IsNested is set if every lookup is for a whole key, a prefix, a suffix or a network.
+	IsNested bool `json:"nested,omitempty"`
 	// Refused holds the entries that HAProxy has refused for another reason than ValueType.
 	Refused []Item `json:"refused,omitempty"`
 }
@@ -53,8 +55,12 @@ func (r *Renderer) formatSnapshot(output *Output, snapshot *Snapshot) error {
 
 // getMatching returns Matching, unless HAProxy has told more.
 func (r *Renderer) getMatching() KeyMatching {
-	if constraints := r.constraints.Load(); r.Matching == MatchSubstring && constraints != nil && constraints.IsExact {
+	switch constraints := r.constraints.Load(); {
+	case constraints == nil || r.Matching != MatchOverlapping:
+	case constraints.IsExact:
 		return MatchExact
+	case constraints.IsNested:
+		return MatchNested
 	}
 	return r.Matching
 }
@@ -94,7 +100,7 @@ func (r *Renderer) setConstraints(constraints mapConstraints) (isChanged bool) {
 		previous = &mapConstraints{}
 	}
 	if previous.ValueType == constraints.ValueType && previous.IsExact == constraints.IsExact &&
-		slices.Equal(previous.Refused, constraints.Refused) {
+		previous.IsNested == constraints.IsNested && slices.Equal(previous.Refused, constraints.Refused) {
 		return false
 	}
 	if err := r.File.writeConstraints(constraints); err != nil {

@@ -24,6 +24,7 @@ type entriesHeader struct {
 	Index                   uint64
 	ItemCount               int
 	Withheld                [][]withheldEntry
+	SyntaxKeys              []string
 }
 
 type withheldEntry struct {
@@ -35,7 +36,7 @@ type withheldEntry struct {
 func writeEntries(path string, snapshot *Snapshot, outputStatus fs.FileInfo) (*renameio.PendingFile, error) {
 	header := entriesHeader{
 		Prefix: snapshot.Prefix, ClusterID: snapshot.clusterID, Site: snapshot.siteName, Index: snapshot.Index,
-		ItemCount: len(snapshot.Items),
+		ItemCount: len(snapshot.Items), SyntaxKeys: snapshot.syntaxKeys,
 	}
 	if snapshot.withheld != nil {
 		for _, group := range snapshot.withheld.groups {
@@ -92,7 +93,7 @@ func (f *File) readEntries(prefix string) (*mirror, error) {
 	}
 	m := &mirror{
 		prefix: prefix, clusterID: header.ClusterID, siteName: header.Site, index: header.Index,
-		withheld: &withheldKeys{},
+		withheld: &withheldKeys{}, syntaxKeys: header.SyntaxKeys,
 	}
 	for count := 0; count < header.ItemCount; {
 		var chunk []Item

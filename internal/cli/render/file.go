@@ -33,6 +33,8 @@ type File struct {
 	// ProbeURL, if set, is where the proxy answers with the fingerprint of the version that it serves. Without it,
 	// the exit code of ReloadCommand is the only evidence of a reload.
 	ProbeURL string
+	// TrustsReload accepts a reload whose outcome render cannot observe, which otherwise is a failure.
+	TrustsReload bool
 	// CommandTimeout bounds each command and each wait for the proxy, so that one that hangs cannot stop updates.
 	CommandTimeout time.Duration
 	// IsStrict keeps the last good file while any entry cannot be rendered as it is stored.
@@ -46,8 +48,6 @@ type File struct {
 	loadedVersion atomic.Pointer[string]
 	// servedFingerprint is the one that the proxy last confirmed, or nil.
 	servedFingerprint atomic.Pointer[fingerprint]
-	// isNginx is set if the last answer to a probe came from nginx.
-	isNginx atomic.Bool
 	// identityAfterReload keeps a ReloadCommand that only touches the file from causing another reload.
 	identityAfterReload string
 }
@@ -86,9 +86,7 @@ func (f *File) install(
 		return result, err
 	}
 	result.isChanged = candidate.isChanged
-	err = f.activateFile(ctx, path, 0)
-	result.warnings = append(result.warnings, f.listProcessWarnings(procDirectory)...)
-	return result, cmp.Or(err, incompleteErr)
+	return result, cmp.Or(f.activateFile(ctx, path, 0), incompleteErr)
 }
 
 // describeIncompleteness returns nil if candidate has every entry as it is stored.

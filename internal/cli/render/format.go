@@ -24,6 +24,8 @@ type Snapshot struct {
 	siteName string
 	// withheld is set if Items lacks some of the stored changes.
 	withheld *withheldKeys
+	// syntaxKeys are those of the selection.
+	syntaxKeys []string
 }
 
 func (s *Snapshot) hasKey(key string) bool {

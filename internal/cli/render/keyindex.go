@@ -11,18 +11,34 @@ import (
 	"github.com/hulvane/epilog/internal/store/match"
 )
 
-// KeyMatching says which lookups a key of the file can answer.
+// KeyMatching says which keys of the file can match one request.
+//
+// Neither the keys nor the file show that. "files" must wait for a withheld "board minutes" under HAProxy's map_dir,
+// and "example.com" need not wait for "my example.com" under map_str. So it comes from the format, from the running
+// HAProxy or from --lookup, and is never inferred.
 type KeyMatching int
 
 const (
-	// MatchSubstring covers lookups by prefix, suffix and substring. It is the choice if the kind is unknown, so a key
-	// that is a network is compared as with MatchNetwork: 192.0.2.1 has nothing to do with 192.0.2.15.
-	MatchSubstring KeyMatching = iota
+	// MatchNested is for lookups by prefix, by suffix or by network: of two keys that match one request, one contains
+	// the other. Networks are compared as with MatchNetwork, so 192.0.2.1 has nothing to do with 192.0.2.15.
+	MatchNested KeyMatching = iota
 	// MatchExact is for a file whose keys match only themselves.
 	MatchExact
 	// MatchNetwork is for a file of addresses and networks.
 	MatchNetwork
+	// MatchOverlapping is for a file of FormatHAProxyMap in which any two keys can match one request, as with map_sub.
+	// The one that comes first in the file answers. It also relates all keys that MatchNested relates.
+	MatchOverlapping
 )
+
+// lookupAdvice is added to a failure that a narrower KeyMatching could avoid.
+const lookupAdvice = "pass --lookup exact if each key matches only itself"
+
+// isDeclarable reports whether the format leaves the kind of lookup open.
+func (k KeyMatching) isDeclarable() bool { return k == MatchNested || k == MatchOverlapping }
+
+// compareFileOrder orders keys as FormatHAProxyMap does.
+func compareFileOrder(a, b string) int { return cmp.Or(cmp.Compare(len(b), len(a)), cmp.Compare(a, b)) }
 
 // coversKey reports whether a lookup that matches narrowKey gets the value of wideKey if narrowKey is absent.
 func (k KeyMatching) coversKey(wideKey, narrowKey string) bool {
@@ -31,7 +47,7 @@ func (k KeyMatching) coversKey(wideKey, narrowKey string) bool {
 	}
 	wide, isNetwork := match.ParseNetworkName(wideKey)
 	if !isNetwork {
-		return k == MatchSubstring && strings.Contains(narrowKey, wideKey)
+		return k != MatchNetwork && strings.Contains(narrowKey, wideKey)
 	}
 	narrow, isNetwork := match.ParseNetworkName(narrowKey)
 	return isNetwork && wide.Bits() <= narrow.Bits() && wide.Contains(narrow.Addr())
@@ -62,6 +78,12 @@ type keyIndex struct {
 	offsets    []int
 	keySet     map[string]bool
 	keyLengths []int
+
+	// With MatchOverlapping, absentItems holds the keys that only the store has, and orderedKeys all keys, both in the
+	// order of the file. nextValues[i] is the first position after i in absentItems that has another value.
+	absentItems []Item
+	nextValues  []int
+	orderedKeys []string
 }
 
 type networkKey struct {
@@ -82,7 +104,7 @@ func (x *keyIndex) buildOnce() {
 	for _, key := range x.keys {
 		if network, isNetwork := match.ParseNetworkName(key); isNetwork {
 			x.networks, prefixLengths[network.Bits()] = append(x.networks, networkKey{network, key}), true
-		} else if x.matching == MatchSubstring {
+		} else if x.matching != MatchNetwork {
 			x.keySet[key], keyLengths[len(key)] = true, true
 		}
 	}
@@ -131,7 +153,7 @@ func (x *keyIndex) hasNarrowerKey(key string, accept func(narrowKey string) bool
 	if network, isNetwork := match.ParseNetworkName(key); isNetwork {
 		x.buildOnce()
 		return x.hasNetwork(network, true, isAccepted)
-	} else if x.matching != MatchSubstring {
+	} else if x.matching == MatchNetwork {
 		return false
 	}
 	if x.suffixes == nil {
@@ -147,17 +169,40 @@ func (x *keyIndex) hasNarrowerKey(key string, accept func(narrowKey string) bool
 	})
 }
 
-// mergeIndexes returns indexes of the same keys, each over twice the size of the next. So there are few, and adding a
-// small transaction to a large group does not build the large index again.
-func mergeIndexes(indexes []*keyIndex) (merged []*keyIndex) {
-	slices.SortFunc(indexes, func(a, b *keyIndex) int { return cmp.Compare(len(b.keys), len(a.keys)) })
-	for _, index := range indexes {
-		for len(merged) > 0 && len(merged[len(merged)-1].keys) <= 2*len(index.keys) {
-			keys := slices.Concat(merged[len(merged)-1].keys, index.keys)
-			slices.Sort(keys)
-			merged, index = merged[:len(merged)-1], &keyIndex{matching: index.matching, keys: slices.Compact(keys)}
-		}
-		merged = append(merged, index)
+func (x *keyIndex) orderOnce() {
+	if x.orderedKeys != nil || x.matching != MatchOverlapping {
+		return
 	}
-	return merged
+	x.orderedKeys = slices.SortedFunc(slices.Values(x.keys), compareFileOrder)
+	slices.SortFunc(x.absentItems, func(a, b Item) int { return compareFileOrder(a.Key, b.Key) })
+	x.nextValues = make([]int, len(x.absentItems))
+	for i, item := range slices.Backward(x.absentItems) {
+		if x.nextValues[i] = i + 1; i+1 < len(x.absentItems) && x.absentItems[i+1].Value == item.Value {
+			x.nextValues[i] = x.nextValues[i+1]
+		}
+	}
+}
+
+// hasPrecedingKey reports whether accept holds for a key of absentItems that comes before key in the file, and whose
+// value differs from stored.
+func (x *keyIndex) hasPrecedingKey(key string, stored storedValue, accept func(precedingKey string) bool) bool {
+	x.orderOnce()
+	for i := 0; i < len(x.absentItems) && compareFileOrder(x.absentItems[i].Key, key) < 0; {
+		switch item := x.absentItems[i]; {
+		case stored == storedValue{item.Value, true}:
+			i = x.nextValues[i]
+		case accept(item.Key):
+			return true
+		default:
+			i++
+		}
+	}
+	return false
+}
+
+// hasFollowingKey reports whether accept holds for a key of orderedKeys that comes after key in the file.
+func (x *keyIndex) hasFollowingKey(key string, accept func(followingKey string) bool) bool {
+	x.orderOnce()
+	start, _ := slices.BinarySearchFunc(x.orderedKeys, key, compareFileOrder)
+	return slices.ContainsFunc(x.orderedKeys[start:], func(other string) bool { return other != key && accept(other) })
 }

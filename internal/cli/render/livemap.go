@@ -8,6 +8,7 @@ import (
 	"path/filepath"
 	"slices"
 	"strings"
+	"sync"
 	"sync/atomic"
 	"time"
 
@@ -55,6 +56,9 @@ type LiveMap struct {
 	// revision is that of the map after the last update, or "" if its content is unknown.
 	revision          string
 	hasOrderedLookups bool
+	sent              sentEntries
+	// attemptedVersion is the runtimeapi.Map.Version that the last attempt found, or "".
+	attemptedVersion string
 	// replacementTime is the duration of the last replacement.
 	replacementTime time.Duration
 	// processID is that of the process from which the Renderer's constraints are, or "" after HAProxy was unreachable.
@@ -96,6 +100,7 @@ func (l *LiveMap) attachMirror(renderer *Renderer, source *mirror) *mirror {
 		}
 		l.revision, l.installedSignal = "", make(chan struct{}, 1)
 		l.installed.Store(nil)
+		l.sent.verifiedIndex.Store(0)
 		l.status.Store(&liveStatus{})
 	}
 	return l.accepted
@@ -105,13 +110,18 @@ func (l *LiveMap) attachMirror(renderer *Renderer, source *mirror) *mirror {
 func (l *LiveMap) followPrefix(ctx context.Context, connection *client.Client) error {
 	watchResult := make(chan error, 1)
 	go func() { watchResult <- l.source.followPrefix(ctx, connection) }()
+	readbackContext, stopReadback := context.WithCancel(ctx)
+	var readback sync.WaitGroup
+	readback.Go(func() { l.repeatReadback(readbackContext) })
+	defer readback.Wait()
+	defer stopReadback()
 	check := time.NewTicker(liveCheckInterval)
 	defer check.Stop()
 	for {
 		start := time.Now()
 		if err := l.updateMap(ctx); err != nil {
 			// An attempt can format the whole map, so each change must not cause another.
-			syncutil.Sleep(ctx, max(liveCheckInterval, 10*min(time.Since(start), liveFailureDelay/10)))
+			l.waitForRetry(ctx, 10*min(time.Since(start), liveFailureDelay/10))
 		}
 		select {
 		case <-l.source.changed:
@@ -119,6 +129,23 @@ func (l *LiveMap) followPrefix(ctx context.Context, connection *client.Client) e
 		case <-check.C:
 		case err := <-watchResult:
 			return err
+		}
+	}
+}
+
+// waitForRetry returns after delay, or as soon as HAProxy has another map than the one on which the last attempt
+// failed.
+func (l *LiveMap) waitForRetry(ctx context.Context, delay time.Duration) {
+	deadline := time.Now().Add(delay)
+	for syncutil.Sleep(ctx, liveCheckInterval) && time.Now().Before(deadline) {
+		session, err := runtimeapi.Open(ctx, l.Address)
+		if err != nil {
+			l.attemptedVersion = "" // In a container, the next process can have the same ID.
+			continue
+		}
+		target, err := l.findMap(session)
+		if session.Close(); err == nil && target.Version != l.attemptedVersion {
+			return
 		}
 	}
 }
@@ -172,9 +199,9 @@ func (l *LiveMap) updateMap(ctx context.Context) error {
 }
 
 func (l *LiveMap) recordVisibility(isVisible bool) {
-	if wasInvisible := l.isInvisible.Swap(!isVisible); !isVisible && !wasInvisible {
-		l.renderer.Logger.Warn("HAProxy's processes are not visible, so --wait cannot wait for a reload in progress; " +
-			"run render on HAProxy's Linux host, or in its PID namespace")
+	if wasInvisible := l.isInvisible.Swap(!isVisible); !isVisible && !wasInvisible && !l.renderer.File.TrustsReload {
+		l.renderer.Logger.Error("HAProxy's processes are not visible, so --wait fails: a reload in progress could " +
+			"lift a confirmed block; run render on its Linux host or in its PID namespace, or pass --trust-reload")
 	}
 }
 
@@ -221,7 +248,7 @@ func (l *LiveMap) recordRefusal(state *mirror, entries []runtimeapi.Entry) {
 // useMap opens a new connection, because an old one would stay with the previous process after a reload.
 func (l *LiveMap) useMap(ctx context.Context, use func(runtimeapi.Map) error) error {
 	previousID := l.processID
-	l.processID = ""
+	l.processID, l.attemptedVersion = "", ""
 	session, err := runtimeapi.Open(ctx, l.Address)
 	if err != nil {
 		return fmt.Errorf("%w: %w", errUnreachable, err)
@@ -231,16 +258,16 @@ func (l *LiveMap) useMap(ctx context.Context, use func(runtimeapi.Map) error) er
 	if err != nil {
 		return err
 	}
-	if target.ProcessID != previousID {
+	if l.attemptedVersion = target.Version; target.ProcessID != previousID {
 		valueType, err := target.DetectValueType()
 		if err != nil {
 			return err
 		}
-		isExact, err := target.HasOnlyExactLookups()
+		isExact, isNested, err := target.ClassifyLookups()
 		if err != nil {
 			return err
 		}
-		if l.renderer.setConstraints(mapConstraints{ValueType: valueType, IsExact: isExact}) {
+		if l.renderer.setConstraints(mapConstraints{ValueType: valueType, IsExact: isExact, IsNested: isNested}) {
 			l.source.hasOutdatedFaults = true
 		}
 		l.revision = ""
@@ -250,12 +277,15 @@ func (l *LiveMap) useMap(ctx context.Context, use func(runtimeapi.Map) error) er
 }
 
 func (l *LiveMap) sendState(target runtimeapi.Map, state *mirror, queue *deltaQueue) error {
-	isKnown := target.Revision == l.revision
+	isKnown := target.Revision == l.revision && !l.sent.hasDifference.Load()
 	if isKnown && !queue.needsReplacement && len(queue.deltas) == 0 {
 		return nil
 	} else if !isKnown {
 		l.setStatus(func(status *liveStatus) { status.isSynchronized = false })
 	}
+	l.sent.mutex.Lock()
+	defer l.sent.mutex.Unlock()
+	l.sent.mapVersion = ""
 	// A disk that fails must not keep a block from HAProxy, and the file's installation reports it.
 	_ = l.renderer.File.writeSentRecord(sentRecord{state.clusterID, state.index})
 	// The replacement also repairs a delta that has failed, or explains its failure.
@@ -272,7 +302,7 @@ func (l *LiveMap) sendState(target runtimeapi.Map, state *mirror, queue *deltaQu
 			"map", target.Name, "index", state.index, "key_count", state.values.Len())
 	}
 	target, err := l.findMap(target.Session)
-	l.revision = target.Revision
+	l.revision, l.sent.mapVersion = target.Revision, target.Version
 	return err
 }
 
@@ -291,6 +321,7 @@ func (l *LiveMap) sendDeltas(target runtimeapi.Map, deltas []delta) error {
 		if err := change.sendTo(target, l.hasOrderedLookups); err != nil {
 			return err
 		}
+		l.sent.recordDelta(change)
 	}
 	return nil
 }
@@ -306,7 +337,9 @@ func (l *LiveMap) replaceMap(target runtimeapi.Map, state *mirror) (err error) {
 		return err
 	}
 	err = target.ReplaceEntries(entries)
-	l.replacementTime = time.Since(start)
+	if l.replacementTime = time.Since(start); err == nil {
+		l.sent.recordReplacement(entries, state.index)
+	}
 	return err
 }
 
@@ -393,13 +426,18 @@ func (l *LiveMap) setStatus(update func(*liveStatus)) {
 // qualifyReport withdraws the index of the file unless HAProxy has it. The caller has read that index before, and a
 // state reaches the file only after the status reflects it. It is safe for concurrent use.
 func (l *LiveMap) qualifyReport(report *client.RendererReport) {
-	report.IsProbed = !l.isInvisible.Load()
 	status := l.status.Load()
+	report.IsProbed = !l.isInvisible.Load() // It is set before the status that settles an installation.
 	// A single run confirms nothing, so it has no reload to wait for.
-	if status == nil || status.isSynchronized && (!l.renderer.File.isWatched || status.settled == l.installed.Load()) {
+	if status == nil || status.isSynchronized && !l.renderer.File.isWatched {
 		return
 	} else if status.isSynchronized {
-		report.Index = min(report.Index, cmp.Or(status.settled, &installation{}).index)
+		if status.settled != l.installed.Load() {
+			report.Index = min(report.Index, cmp.Or(status.settled, &installation{}).index)
+		}
+		if report.Failure == "" {
+			report.Index = min(report.Index, l.sent.verifiedIndex.Load())
+		}
 		return
 	}
 	report.Index = status.failedIndex

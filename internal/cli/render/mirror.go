@@ -38,13 +38,16 @@ type mirror struct {
 	index, changedIndex uint64
 	// values is keyed without the prefix.
 	values btree.Map[string, string]
+	// modIndexes has the index of each key's last put. It is nil once a selection is known to continue from the file.
+	modIndexes *btree.Map[string, uint64]
 	// hasHeldKeys is set once any state of the mirror has had a key.
 	hasHeldKeys bool
 	// journal holds the transactions since the last takeState.
 	journal []transaction
-	// withheld and version are those of the selection, in a mirror that holds a selected state.
-	withheld *withheldKeys
-	version  uint64
+	// withheld, syntaxKeys and version are those of the selection, in a mirror that holds a selected state.
+	withheld   *withheldKeys
+	syntaxKeys []string
+	version    uint64
 
 	// selection is nil before the first selectState. Only the goroutine that calls that uses it and hasOutdatedFaults.
 	selection *selection
@@ -71,6 +74,7 @@ func scanPrefix(
 	ctx context.Context, connection *client.Client, prefix string, options ...client.Option,
 ) (*mirror, error) {
 	m := &mirror{prefix: prefix, siteName: connection.SiteName(), changed: make(chan struct{}, 1)}
+	m.modIndexes = &btree.Map[string, uint64]{}
 	for page, err := range connection.ScanPages(ctx, prefix, options...) {
 		if err != nil {
 			return nil, err
@@ -79,6 +83,7 @@ func scanPrefix(
 		for _, scanned := range page.Items {
 			item := m.copyItem(scanned.Key, scanned.Value)
 			m.values.Load(item.Key, item.Value)
+			m.modIndexes.Load(item.Key, scanned.ModIndex)
 		}
 	}
 	m.clusterID, m.hasHeldKeys = connection.ClusterID(), m.values.Len() > 0
@@ -131,6 +136,11 @@ func (m *mirror) applyEvent(event *client.Event) error {
 	for i := range event.Ops {
 		opChanges := m.expandOp(&event.Ops[i])
 		isChanged, changes = m.applyChanges(opChanges) || isChanged, append(changes, opChanges...)
+	}
+	for i := 0; i < len(changes) && m.modIndexes != nil; i++ {
+		if m.modIndexes.Delete(changes[i].key); changes[i].Exists {
+			m.modIndexes.Set(changes[i].key, event.Index)
+		}
 	}
 	if len(changes) > 0 {
 		m.journal = append(m.journal, transaction{event.Author, changes})
@@ -194,6 +204,12 @@ func (m *mirror) hasItem(item Item) bool {
 	return exists && value == item.Value
 }
 
+func (m *mirror) getIndex() uint64 {
+	m.mutex.Lock()
+	defer m.mutex.Unlock()
+	return m.index
+}
+
 // hasVersion reports whether m has adopted a selected state with version.
 func (m *mirror) hasVersion(version uint64) bool {
 	m.mutex.Lock()
@@ -210,9 +226,18 @@ func (m *mirror) takeState() (*mirror, []transaction) {
 		prefix: m.prefix, clusterID: m.clusterID, siteName: m.siteName, index: m.index, changedIndex: m.changedIndex,
 		values: *m.values.Copy(), hasHeldKeys: m.hasHeldKeys,
 	}
+	if m.modIndexes != nil {
+		state.modIndexes = m.modIndexes.Copy()
+	}
 	journal := m.journal
 	m.journal = nil
 	return state, journal
+}
+
+func (m *mirror) dropModIndexes() {
+	m.mutex.Lock()
+	defer m.mutex.Unlock()
+	m.modIndexes = nil
 }
 
 // adoptState makes m equal to state, a result of selectState that is not used afterwards.
@@ -249,7 +274,7 @@ func (m *mirror) copyTo(snapshot *Snapshot) (hasHeldKeys bool) {
 	clear(items[len(items):cap(items)]) // Deleted keys must not stay reachable.
 	*snapshot = Snapshot{
 		Prefix: m.prefix, Index: m.index, Items: items, clusterID: m.clusterID, siteName: m.siteName,
-		withheld: m.withheld,
+		withheld: m.withheld, syntaxKeys: m.syntaxKeys,
 	}
 	return m.hasHeldKeys
 }

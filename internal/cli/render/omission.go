@@ -1,31 +1,36 @@
 package render
 
 import (
-	"cmp"
 	"context"
 	"fmt"
-	"maps"
 	"slices"
 
 	"github.com/tidwall/btree"
-
-	"github.com/hulvane/epilog/client"
 )
 
-// maxEarlierStateCount bounds the scans of earlier states for one file.
+// maxEarlierStateCount bounds the scans of earlier states for one attempt.
 const maxEarlierStateCount = 8
 
 // omitServedFaults handles the faults whose previous state is not recorded, as in the first rendering of a file. Only
-// the entry itself can then be left out, and it fails unless that is safe.
+// the entry itself can then be left out, and it fails unless that is safe. modIndexes are those of stored, or nil if s
+// continues from the state of the file.
 func (r *Renderer) omitServedFaults(
-	ctx context.Context, s *selection, stored *btree.Map[string, string], queue *deltaQueue,
+	ctx context.Context, s *selection, stored *btree.Map[string, string], modIndexes *btree.Map[string, uint64],
+	queue *deltaQueue,
 ) error {
 	faults := s.listServedFaults()
 	if len(faults) == 0 {
 		return nil
 	}
 	cause := &faultError{r.Prefix, faults}
-	if obstacle := r.findOmissionObstacle(ctx, s, stored, faults); obstacle != "" {
+	obstacle := r.findOmissionObstacle(s, stored, faults)
+	// A file that continues already lacks those keys, so stopping would only keep later blocks from the proxy.
+	if obstacle == "" && modIndexes != nil && s.matching != MatchExact {
+		if obstacle = r.findNewAnswer(ctx, s, modIndexes, faults); obstacle != "" && s.matching.isDeclarable() {
+			obstacle += " (" + lookupAdvice + ")"
+		}
+	}
+	if obstacle != "" {
 		return stepError{cause.getStep(),
 			fmt.Errorf("%s is unchanged, because %s: %s", r.File.Path, obstacle, cause.Error())}
 	}
@@ -39,103 +44,80 @@ func (r *Renderer) omitServedFaults(
 }
 
 // findOmissionObstacle returns why the file must not be written without faults, or "".
-func (r *Renderer) findOmissionObstacle(
-	ctx context.Context, s *selection, stored *btree.Map[string, string], faults []fault,
-) string {
-	state, hasContent, err := r.File.readState()
+func (r *Renderer) findOmissionObstacle(s *selection, stored *btree.Map[string, string], faults []fault) string {
+	_, hasContent, err := r.File.readState()
 	for _, entry := range faults {
 		value, exists := stored.Get(entry.item.Key)
 		switch {
 		case s.isStrict:
 			return "--strict is set"
+		case entry.isKeyFault: // No state of the file has that key.
 		case !exists || value != entry.item.Value:
 			return "a later change of the key is withheld"
-		case !entry.isKeyFault && (hasContent || err != nil):
+		case hasContent || err != nil:
 			return "the previous value of the key is unknown" // An omission could lift a block.
-		case !entry.isKeyFault && len(faults) == s.values.Len():
+		case len(faults) == s.values.Len():
 			return "no key can be rendered" // The fault may be the template's own.
-		}
-	}
-	// The proxy already runs such a file without those keys, so stopping would only keep later blocks from it.
-	if isRendered := hasContent && string(state.Prefix) == r.Prefix && state.Index != 0; isRendered {
-		return ""
-	}
-	return r.findNewAnswer(ctx, s, faults)
-}
-
-// findNewAnswer describes a lookup of an omitted key that would get an answer which the store never gave it, or
-// returns "". The answer is right if it is that key's own value, or the one from before the key was written.
-func (r *Renderer) findNewAnswer(ctx context.Context, s *selection, faults []fault) string {
-	if s.matching == MatchExact {
-		return ""
-	}
-	index := &keyIndex{matching: s.matching}
-	for _, entry := range faults {
-		index.keys = append(index.keys, entry.item.Key)
-	}
-	answers := findWiderItems(index, &s.values)
-	if r.earlierAnswers == nil {
-		r.earlierAnswers = r.fetchEarlierAnswers(ctx, index, answers)
-	}
-	for _, entry := range faults {
-		answer, earlier := answers[entry.item.Key], r.earlierAnswers[entry.item.Key]
-		switch {
-		case answer == earlier || answer.Key != "" && answer.Value == entry.item.Value:
-		case answer.Key != "":
-			return fmt.Sprintf("the key %.200q would answer for an omitted one", r.Prefix+answer.Key)
-		default:
-			return fmt.Sprintf("an omitted key has replaced the key %.200q", r.Prefix+earlier.Key)
 		}
 	}
 	return ""
 }
 
-// fetchEarlierAnswers returns the result of findWiderItems in the state before each key of index was written. If the
-// node no longer has that state, the item of current stands for it, provided that it is the older of the two.
-func (r *Renderer) fetchEarlierAnswers(ctx context.Context, index *keyIndex, current map[string]Item) map[string]Item {
-	ctx, cancel := context.WithTimeout(ctx, replayTimeout)
-	defer cancel()
-	answers, keysByModIndex := map[string]Item{}, map[uint64][]string{}
-	for _, key := range index.keys {
-		omitted, err := r.Client.Get(ctx, r.Prefix+key)
-		if err != nil {
-			continue
-		}
-		keysByModIndex[omitted.Item.ModIndex] = append(keysByModIndex[omitted.Item.ModIndex], key)
-		if item, found := current[key]; found {
-			wider, err := r.Client.Get(ctx, r.Prefix+item.Key)
-			if err == nil && wider.Item.ModIndex < omitted.Item.ModIndex {
-				answers[key] = item
-			}
+// findNewAnswer says why a lookup of an omitted key could get an answer that the store never gave it, or returns "".
+//
+// It applies the rule of every selection: from the state before the omitted keys existed, all other changes since must
+// be able to pass them. Without that state nothing can be concluded, because the transaction that added
+// "/files/board minutes/" may have deleted "/files/", which leaves no trace.
+func (r *Renderer) findNewAnswer(
+	ctx context.Context, s *selection, modIndexes *btree.Map[string, uint64], faults []fault,
+) string {
+	omitted := &keyGroup{}
+	for _, entry := range faults {
+		omitted.Set(entry.item.Key, storedValue{entry.item.Value, true})
+	}
+	earlier := r.fetchStateWithoutKeys(ctx, omitted.Keys(), modIndexes)
+	if earlier == nil {
+		return "the state before those keys is unknown, and they may have replaced a wider key"
+	}
+	trial, others := &selection{matching: s.matching, values: *earlier.values.Copy()}, &keyGroup{}
+	trial.withholdUnit(omitted)
+	for _, change := range diffValues(&earlier.values, &s.values) {
+		if _, isOmitted := omitted.Get(change.key); !isOmitted {
+			others.Load(change.key, change.storedValue)
 		}
 	}
-	modIndexes := slices.SortedFunc(maps.Keys(keysByModIndex), func(a, b uint64) int { return cmp.Compare(b, a) })
-	for _, modIndex := range modIndexes[:min(len(modIndexes), maxEarlierStateCount)] {
-		earlier, err := scanPrefix(ctx, r.Client, r.Prefix, client.WithIndex(modIndex-1), client.WithVersions())
-		if err != nil {
-			break
-		}
-		widerItems := findWiderItems(index, &earlier.values)
-		for _, key := range keysByModIndex[modIndex] {
-			answers[key] = widerItems[key]
-		}
+	found, isDependent := trial.findDependency(others)
+	if !isDependent {
+		return ""
+	} else if s.hasKey(found.key) {
+		return fmt.Sprintf("the key %.200q would answer for an omitted one", r.Prefix+found.key)
 	}
-	return answers
+	return fmt.Sprintf("an omitted key has replaced the key %.200q", r.Prefix+found.key)
 }
 
-// findWiderItems returns, for each key of index, the most specific item of values that covers it and is not in index.
-func findWiderItems(index *keyIndex, values *btree.Map[string, string]) map[string]Item {
-	items := map[string]Item{}
-	values.Scan(func(key, value string) bool {
-		if _, isOmitted := slices.BinarySearch(index.keys, key); !isOmitted {
-			index.hasNarrowerKey(key, func(narrowKey string) bool {
-				if computeSpecificity(key) > computeSpecificity(items[narrowKey].Key) {
-					items[narrowKey] = Item{key, value}
-				}
-				return false
-			})
+// fetchStateWithoutKeys steps back from the state with modIndexes to one that has none of keys, or returns nil.
+func (r *Renderer) fetchStateWithoutKeys(
+	ctx context.Context, keys []string, modIndexes *btree.Map[string, uint64],
+) *mirror {
+	for scanCount := 0; ; scanCount++ {
+		if r.earlierState != nil {
+			modIndexes = r.earlierState.modIndexes
 		}
-		return true
-	})
-	return items
+		var putIndexes []uint64
+		for _, key := range keys {
+			if modIndex, exists := modIndexes.Get(key); exists {
+				putIndexes = append(putIndexes, modIndex)
+			}
+		}
+		if len(putIndexes) == 0 {
+			return r.earlierState
+		} else if scanCount == maxEarlierStateCount || slices.Min(putIndexes) <= 1 {
+			return nil
+		}
+		earlier, err := r.scanEarlierState(ctx, slices.Min(putIndexes)-1)
+		if err != nil {
+			return nil
+		}
+		r.earlierState = earlier
+	}
 }

@@ -56,7 +56,6 @@ func (f *File) probeProxy(ctx context.Context, expected fingerprint) error {
 		return err
 	}
 	defer response.Body.Close()
-	f.isNginx.Store(strings.HasPrefix(response.Header.Get("Server"), "nginx"))
 	answer, err := io.ReadAll(io.LimitReader(response.Body, maxProbeAnswerSize))
 	switch {
 	case err != nil:
@@ -68,6 +67,20 @@ func (f *File) probeProxy(ctx context.Context, expected fingerprint) error {
 			errOtherVersion, f.ProbeURL, answer, expected.Value)
 	}
 	return nil
+}
+
+// isNginxAnswering reports whether nginx answers at ProbeURL now.
+func (f *File) isNginxAnswering(ctx context.Context) bool {
+	request, err := http.NewRequestWithContext(ctx, http.MethodGet, f.ProbeURL, nil)
+	if err != nil {
+		return false
+	}
+	response, err := probeClient.Do(request)
+	if err != nil {
+		return false
+	}
+	response.Body.Close()
+	return strings.HasPrefix(response.Header.Get("Server"), "nginx")
 }
 
 // addRecordedFingerprint adds that of the file at path to accepted, if the file is a rendering of minIndex or later.

@@ -2,6 +2,8 @@ package render
 
 import (
 	"cmp"
+	"context"
+	"errors"
 	"fmt"
 	"net/url"
 	"os"
@@ -20,6 +22,9 @@ const maxNginxProcessCount = 1024
 
 // procDirectory is where Linux describes the processes. Elsewhere, no process is visible.
 const procDirectory = procfs.DefaultMountPoint
+
+var errNginxInvisible = errors.New("nginx's processes are not visible, so its old workers could accumulate until " +
+	"it stops answering; run render in its PID namespace, or set worker_shutdown_timeout and pass --trust-reload")
 
 var signalMaskPattern = regexp.MustCompile(`(?m)^(SigBlk|SigCgt):\s*([0-9a-f]+)$`)
 
@@ -110,15 +115,21 @@ func handlesSignal(directory string, processID int, signal syscall.Signal) bool 
 	return isInMask["SigCgt"] && !isInMask["SigBlk"]
 }
 
-// checkNginxProcesses fails if the file's nginx has so many old workers that a reload could stop it.
+// checkNginxProcesses fails if the file's nginx has so many old workers that a reload could stop it, or if they
+// cannot be counted.
 //
 // An old worker stays while it has an open response, without a bound unless worker_shutdown_timeout is set. The check
 // leaves room for one more reload than render's, so that an operator can still set that directive.
-func (f *File) checkNginxProcesses(directory string) error {
+func (f *File) checkNginxProcesses(ctx context.Context, directory string) error {
 	if f.ReloadCommand == "" {
 		return nil
 	}
 	processes := listProcesses(directory, "nginx")
+	// A single run cannot accumulate workers. The second search finds an nginx that has started meanwhile.
+	needsCount := f.isWatched && f.ProbeURL != "" && !f.TrustsReload
+	if needsCount && len(processes) == 0 && f.isNginxAnswering(ctx) && len(listProcesses(directory, "nginx")) == 0 {
+		return errNginxInvisible
+	}
 	childCounts, oldCounts := map[int]int{}, map[int]int{}
 	for _, process := range processes {
 		childCounts[process.stat.PPID]++
@@ -135,15 +146,6 @@ func (f *File) checkNginxProcesses(directory string) error {
 		}
 	}
 	return nil
-}
-
-// listProcessWarnings says if checkNginxProcesses cannot protect the nginx that answers the probe.
-func (f *File) listProcessWarnings(directory string) []string {
-	if f.ReloadCommand == "" || !f.isNginx.Load() || len(listProcesses(directory, "nginx")) > 0 {
-		return nil
-	}
-	return []string{"nginx's processes are not visible, so render cannot hold a reload back before old workers stop " +
-		"nginx; set worker_shutdown_timeout, or run render in nginx's PID namespace"}
 }
 
 // isOwnNginx reports whether master listens at the port of ProbeURL. If that is unknown, the reload command decides.

@@ -1,15 +1,18 @@
 package render
 
 import (
+	"errors"
 	"fmt"
 	"log/slog"
+	"net/http"
+	"net/http/httptest"
 	"os"
 	"path/filepath"
 	"strings"
 	"testing"
 
-	"github.com/hulvane/epilog/client"
 	"github.com/hulvane/epilog/internal/base/testutil"
+	"github.com/hulvane/epilog/internal/service/apitypes"
 )
 
 // writeProcess describes a process under directory as Linux does. Its start time is its ID.
@@ -71,7 +74,8 @@ func TestReloadWaitsBeforeNginxRunsOutOfProcesses(t *testing.T) {
 	}
 	nginx, other := &File{ReloadCommand: "nginx -s reload"}, &File{ReloadCommand: "systemctl reload coredns"}
 	var oldCount int
-	for ; oldCount < maxNginxProcessCount && nginx.checkNginxProcesses(directory) == nil; oldCount += workerCount {
+	canReload := func() bool { return nginx.checkNginxProcesses(t.Context(), directory) == nil }
+	for ; oldCount < maxNginxProcessCount && canReload(); oldCount += workerCount {
 		for i := range workerCount {
 			writeProcess(t, directory, 1000+oldCount+i, 10, "nginx", "nginx: worker process is shutting down", "")
 		}
@@ -79,25 +83,42 @@ func TestReloadWaitsBeforeNginxRunsOutOfProcesses(t *testing.T) {
 	if expected := maxNginxProcessCount - 2*workerCount; oldCount != expected {
 		t.Errorf("the reloads stop at %d old workers, expected %d, which leaves room for one more", oldCount, expected)
 	}
-	testutil.RequireNoError(t, other.checkNginxProcesses(directory))
+	testutil.RequireNoError(t, other.checkNginxProcesses(t.Context(), directory))
 }
 
-func TestInvisibleProcessesAreReported(t *testing.T) {
-	directory, file := t.TempDir(), &File{ReloadCommand: "docker kill -s HUP edge"}
-	file.isNginx.Store(true)
-	if warnings := file.listProcessWarnings(directory); len(warnings) != 1 {
-		t.Errorf("warnings = %q without a visible nginx, expected one", warnings)
+func TestReloadOfAnInvisibleNginxWaitsUnlessItIsTrusted(t *testing.T) {
+	nginx := httptest.NewServer(http.HandlerFunc(func(writer http.ResponseWriter, _ *http.Request) {
+		writer.Header().Set("Server", "nginx/1.22.1")
+	}))
+	defer nginx.Close()
+	invisible, visible := t.TempDir(), t.TempDir()
+	writeProcess(t, visible, 10, 1, "nginx", "nginx: master process", "")
+	file := &File{ReloadCommand: "docker kill -s HUP edge", ProbeURL: nginx.URL, isWatched: true}
+	if err := file.checkNginxProcesses(t.Context(), invisible); !errors.Is(err, errNginxInvisible) {
+		t.Errorf("error = %v without a visible nginx, expected %v", err, errNginxInvisible)
 	}
-	writeProcess(t, directory, 10, 1, "nginx", "nginx: master process", "")
-	if warnings := file.listProcessWarnings(directory); len(warnings) != 0 {
-		t.Errorf("warnings = %q with a visible nginx, expected none", warnings)
-	}
-	live := &LiveMap{renderer: &Renderer{Logger: slog.New(slog.DiscardHandler)}}
-	for _, isVisible := range []bool{false, true} {
-		var report client.RendererReport
-		live.recordVisibility(isVisible)
-		if live.qualifyReport(&report); report.IsProbed != isVisible {
-			t.Errorf("IsProbed = %t with isVisible = %t", report.IsProbed, isVisible)
+	testutil.RequireNoError(t, file.checkNginxProcesses(t.Context(), visible))
+	file.TrustsReload = true
+	testutil.RequireNoError(t, file.checkNginxProcesses(t.Context(), invisible))
+	// The command may start an nginx that is down.
+	file.TrustsReload = false
+	nginx.Close()
+	testutil.RequireNoError(t, file.checkNginxProcesses(t.Context(), invisible))
+}
+
+func TestInvisibleHAProxyFailsTheWaitUnlessItIsTrusted(t *testing.T) {
+	for _, test := range []struct {
+		isVisible, isTrusted bool
+		expected             apitypes.RenderFailure
+	}{{false, false, apitypes.RenderProbe}, {false, true, ""}, {true, false, ""}} {
+		renderer := &Renderer{
+			Logger: slog.New(slog.DiscardHandler), File: File{isWatched: true, TrustsReload: test.isTrusted},
+		}
+		renderer.LiveMap = &LiveMap{renderer: renderer}
+		renderer.LiveMap.recordVisibility(test.isVisible)
+		if report := newReporter(renderer).buildReport(); report.IsProbed != test.isVisible ||
+			report.Failure != test.expected {
+			t.Errorf("%+v: IsProbed = %t, Failure = %q", test, report.IsProbed, report.Failure)
 		}
 	}
 }

@@ -136,7 +136,7 @@ func (f *File) reloadIfPending(ctx context.Context, resolvedPath string, minInde
 			return err
 		}
 	}
-	if err := f.checkNginxProcesses(procDirectory); err != nil {
+	if err := f.checkNginxProcesses(ctx, procDirectory); err != nil {
 		return stepError{apitypes.RenderReload, fmt.Errorf("%s is current, but its reload waits: %w", f.Path, err)}
 	}
 	if err := runCommand(ctx, f.ReloadCommand, f.Path, f.CommandTimeout); err != nil {

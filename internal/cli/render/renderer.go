@@ -54,8 +54,8 @@ type Renderer struct {
 	isPrefixKnown bool
 	// supersededIndex is a recorded index that the cluster's history does not contain.
 	supersededIndex uint64
-	// earlierAnswers keeps the result of fetchEarlierAnswers for the current mirror, since the node's log moves on.
-	earlierAnswers map[string]Item
+	// earlierState keeps the progress of fetchStateWithoutKeys for the current mirror, since the node's log moves on.
+	earlierState   *mirror
 	loggedWarnings []string
 	reporter       *reporter
 	// constraints is nil while nothing is known of HAProxy.
@@ -91,8 +91,9 @@ func (r *Renderer) RenderOnce(ctx context.Context) error {
 // cannot be registered. The file stays registered at the site's node afterwards; see Unregister.
 func (r *Renderer) Run(ctx context.Context) error {
 	r.reporter, r.File.isWatched = newReporter(r), true
-	if r.File.ReloadCommand != "" && r.File.ProbeURL == "" {
-		r.Logger.Warn("without --probe, --wait trusts the reload command, and can pass while the proxy has old rules")
+	if r.File.ReloadCommand != "" && r.File.ProbeURL == "" && !r.File.TrustsReload {
+		r.Logger.Error("the file follows the prefix, but --wait fails: a reload command can succeed while the proxy " +
+			"keeps its old rules; pass --probe, or --trust-reload to accept the command's exit code")
 	}
 	reportContext, stopReports := context.WithCancel(ctx)
 	var reports sync.WaitGroup

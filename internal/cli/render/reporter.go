@@ -133,6 +133,12 @@ func (r *reporter) buildReport() client.RendererReport {
 	if r.renderer.LiveMap != nil {
 		r.renderer.LiveMap.qualifyReport(&report)
 	}
+	// Without a command or a socket, the file itself is the result, and render claims nothing about a proxy.
+	file := &r.renderer.File
+	needsProof := file.isWatched && !file.TrustsReload && (file.ReloadCommand != "" || r.renderer.LiveMap != nil)
+	if needsProof && !report.IsProbed && report.Failure == "" {
+		report.Failure = apitypes.RenderProbe
+	}
 	return report
 }
 

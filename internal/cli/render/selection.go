@@ -19,16 +19,6 @@ type storedValue struct {
 	Exists bool
 }
 
-// keyGroup holds the stored values of keys that must reach the proxy together.
-type keyGroup = btree.Map[string, storedValue]
-
-// withheldGroup is a keyGroup that the proxy does not get yet.
-type withheldGroup struct {
-	*keyGroup
-	// indexes hold its keys, and those that later transactions have taken out of it.
-	indexes []*keyIndex
-}
-
 // selection is the part of a prefix's transactions that the proxy gets.
 //
 // A transaction with an entry that the proxy cannot load, a fault, is withheld with all of its keys. Suppose that it
@@ -37,31 +27,32 @@ type withheldGroup struct {
 //
 // Later transactions pass a withheld one, so that it cannot delay an emergency block. The invariant is that each
 // lookup gets an answer which the store has given to it. So a transaction is withheld too if it would change the answer
-// to a lookup that a withheld key decides in the store; see dependsOn. A group is released together with the
+// to a lookup that a withheld key decides in the store; see findDependency. A group is released together with the
 // transaction that corrects its last fault.
 //
-// The stored state is values, overlaid with the groups, which share no key.
+// The stored state is values, overlaid with the withheld groups.
 type selection struct {
 	matching KeyMatching
 	// isStrict makes every transaction depend on every group.
 	isStrict bool
 	values   btree.Map[string, string]
-	groups   []withheldGroup
+	withheld withheldSet
 	// faults holds the entries that the proxy is known not to load.
 	faults map[Item]fault
-	// version changes with values and groups.
+	// syntaxKeys are the keys of values that a template prints although the proxy takes them for syntax, in order.
+	syntaxKeys []string
+	// version changes with values and withheld.
 	version uint64
 }
 
-// clone takes time only for the number of groups, because the trees are copied on write. It shares faults.
+// clone returns an independent selection, which shares faults.
 func (s *selection) clone() *selection {
 	cloned := *s
-	cloned.values, cloned.groups = *s.values.Copy(), make([]withheldGroup, len(s.groups))
-	for i, group := range s.groups {
-		cloned.groups[i] = withheldGroup{group.Copy(), group.indexes}
-	}
+	cloned.values, cloned.withheld = *s.values.Copy(), s.withheld.clone()
 	return &cloned
 }
+
+func (s *selection) isWithholding() bool { return len(s.withheld.groups) > 0 }
 
 // applyJournal processes the transactions that lead to stored, and records in queue, if set, what they do to values.
 func (s *selection) applyJournal(journal []transaction, stored *btree.Map[string, string], queue *deltaQueue) {
@@ -69,7 +60,7 @@ func (s *selection) applyJournal(journal []transaction, stored *btree.Map[string
 	for _, txn := range journal {
 		changeCount += len(txn.changes)
 	}
-	if len(s.faults)+len(s.groups) == 0 && (queue == nil || changeCount > maxDeltaCount) {
+	if len(s.faults) == 0 && !s.isWithholding() && (queue == nil || changeCount > maxDeltaCount) {
 		s.version, journal = s.version+uint64(changeCount), nil
 		if queue != nil {
 			queue.needsReplacement = true
@@ -81,9 +72,10 @@ func (s *selection) applyJournal(journal []transaction, stored *btree.Map[string
 			queue.addTransaction(author, changes, s.hasKey)
 		}
 	}
-	if len(s.groups) == 0 {
+	if !s.isWithholding() {
 		s.values = *stored.Copy() // The two are equal, and so share their memory again.
 	}
+	s.syntaxKeys = slices.DeleteFunc(slices.Clone(s.syntaxKeys), func(key string) bool { return !s.hasKey(key) })
 }
 
 func (s *selection) hasKey(key string) bool {
@@ -96,7 +88,7 @@ func (s *selection) applyTransaction(txn transaction) (author string, changes []
 	// The keys of an expiry have only their deadline in common, so one that is withheld does not keep the others. They
 	// go from the widest to the narrowest, so that a key stays while the deletion of one that covers it is withheld.
 	unitSize, author := len(txn.changes), txn.author
-	if author == sequencer.ExpiryAuthor && len(s.groups) > 0 {
+	if author == sequencer.ExpiryAuthor && s.isWithholding() {
 		unitSize = 1
 		txn.changes = slices.SortedFunc(slices.Values(txn.changes), func(a, b storedChange) int {
 			return cmp.Compare(computeSpecificity(a.key), computeSpecificity(b.key))
@@ -117,38 +109,33 @@ func (s *selection) applyTransaction(txn transaction) (author string, changes []
 
 // takeCorrectedGroups moves into unit each group whose last fault unit replaces.
 func (s *selection) takeCorrectedGroups(unit *keyGroup) (isAnyTaken bool) {
-	s.groups = slices.DeleteFunc(s.groups, func(group withheldGroup) bool {
-		if !sharesKey(unit, group.keyGroup) || s.hasFault(group.keyGroup, unit) {
-			return false
+	for _, id := range s.withheld.findGroupIDs(unit.Keys()) {
+		if !s.hasFault(s.withheld.groups[id].keyGroup, unit) {
+			s.withheld.moveGroup(id, unit)
+			s.version, isAnyTaken = s.version+1, true
 		}
-		*unit, isAnyTaken = *overlayGroup(group.keyGroup, unit), true
-		return true
-	})
+	}
+	if isAnyTaken {
+		s.indexKeys(nil)
+	}
 	return isAnyTaken
 }
 
 // applyUnit either applies all of unit to values, or withholds all of it.
 func (s *selection) applyUnit(unit *keyGroup) (changes []keyChange) {
-	groupCount := len(s.groups)
-	dependsOnGroup := func(group withheldGroup) bool { return s.dependsOn(unit, group) }
-	hasFault := s.hasFault(unit, &keyGroup{})
-	if hasFault || slices.ContainsFunc(s.groups, dependsOnGroup) {
-		withheld := s.indexGroup(unit)
-		s.groups = slices.DeleteFunc(s.groups, func(group withheldGroup) bool {
-			isMerged := sharesKey(unit, group.keyGroup) || !hasFault && dependsOnGroup(group)
-			if isMerged {
-				withheld.keyGroup = overlayGroup(group.keyGroup, withheld.keyGroup)
-				withheld.indexes = mergeIndexes(slices.Concat(group.indexes, withheld.indexes))
-			}
-			return isMerged
-		})
-		s.groups, s.version = append(s.groups, withheld), s.version+1
+	if s.hasFault(unit, &keyGroup{}) {
+		s.withholdUnit(unit)
+		return nil
+	} else if found, isDependent := s.findDependency(unit); isDependent {
+		// One group is enough: when that is corrected, the search runs again for the keys of both.
+		s.withholdUnit(unit, found.withheldKey)
 		return nil
 	}
+	if s.isWithholding() {
+		s.version++
+	}
 	unit.Scan(func(key string, stored storedValue) bool {
-		for _, group := range s.groups {
-			group.Delete(key)
-		}
+		s.withheld.removeKey(key)
 		previous, existed := s.values.Delete(key)
 		if stored.Exists {
 			s.values.Set(key, stored.Value)
@@ -158,19 +145,33 @@ func (s *selection) applyUnit(unit *keyGroup) (changes []keyChange) {
 		}
 		return true
 	})
-	s.version += uint64(len(changes) + groupCount)
+	s.version += uint64(len(changes))
 	return changes
 }
 
-// dependsOn reports whether unit, applied without group, would give some lookup a new answer that the store does not
-// give. That takes a lookup which a key of group decides in the store, in one of two ways: the key is narrower than a
-// key of unit and absent from values, or it is wider than a key that unit deletes.
-func (s *selection) dependsOn(unit *keyGroup, group withheldGroup) (isDependent bool) {
-	if s.isStrict || s.matching == MatchExact {
-		return s.isStrict
+// withholdUnit makes one group of unit and of the groups that hold one of its keys or of otherKeys.
+func (s *selection) withholdUnit(unit *keyGroup, otherKeys ...string) {
+	s.withheld.addGroup(unit, s.withheld.findGroupIDs(append(unit.Keys(), otherKeys...)))
+	s.indexKeys(unit.Keys())
+	s.version++
+}
+
+// dependency is a change of key that must wait for withheldKey.
+type dependency struct{ key, withheldKey string }
+
+// findDependency reports whether unit, applied without the withheld keys, would give some lookup a new answer that the
+// store does not give. That takes a lookup which a withheld key decides in the store, in one of two ways: that key
+// takes precedence over a key of unit and is absent from values, or it answers in place of a key that unit deletes.
+func (s *selection) findDependency(unit *keyGroup) (found dependency, isDependent bool) {
+	if s.isStrict {
+		found.withheldKey, _, isDependent = s.withheld.groupIDs.Min()
+		return found, isDependent
+	} else if s.matching == MatchExact || !s.isWithholding() {
+		return found, false
 	}
 	getWithheld := func(key string) (storedValue, bool) {
-		withheld, isWithheld := group.Get(key)
+		found.withheldKey = key // The search ends at the first key that is accepted.
+		withheld, isWithheld := s.withheld.getValue(key)
 		_, isReplaced := unit.Get(key)
 		return withheld, isWithheld && !isReplaced
 	}
@@ -179,21 +180,48 @@ func (s *selection) dependsOn(unit *keyGroup, group withheldGroup) (isDependent 
 		return isWithheld
 	}
 	unit.Scan(func(key string, stored storedValue) bool {
+		if served, isServed := s.values.Get(key); stored == (storedValue{served, isServed}) {
+			return true
+		}
 		isHidden := func(narrowKey string) bool {
 			withheld, isWithheld := getWithheld(narrowKey)
 			return isWithheld && withheld.Exists && withheld != stored && !s.hasKey(narrowKey)
 		}
-		isDeletion := !stored.Exists && s.hasKey(key)
-		isDependent = slices.ContainsFunc(group.indexes, func(index *keyIndex) bool {
-			return index.hasNarrowerKey(key, isHidden) || isDeletion && index.hasWiderKey(key, isExposed)
+		found.key, isDependent = key, slices.ContainsFunc(s.withheld.indexes, func(index *keyIndex) bool {
+			return index.hasNarrowerKey(key, isHidden) || index.hasPrecedingKey(key, stored, isHidden) ||
+				!stored.Exists && (index.hasWiderKey(key, isExposed) || index.hasFollowingKey(key, isExposed))
 		})
 		return !isDependent
 	})
-	return isDependent
+	return found, isDependent
 }
 
-func (s *selection) indexGroup(group *keyGroup) withheldGroup {
-	return withheldGroup{group, []*keyIndex{{matching: s.matching, keys: group.Keys()}}}
+// indexKeys adds keys to the indexes, each of which stays over twice the size of the next. So there are few, and a
+// small transaction does not build a large index again. It starts anew once most indexed keys have been released.
+func (s *selection) indexKeys(keys []string) {
+	indexes, indexedCount := s.withheld.indexes, 0
+	for _, index := range indexes {
+		indexedCount += len(index.keys)
+	}
+	if indexedCount > 2*s.withheld.groupIDs.Len() || len(indexes) > 0 && indexes[0].matching != s.matching {
+		indexes, keys = nil, s.withheld.groupIDs.Keys()
+	}
+	for len(indexes) > 0 && len(indexes[len(indexes)-1].keys) <= 2*len(keys) {
+		indexes, keys = indexes[:len(indexes)-1], slices.Concat(indexes[len(indexes)-1].keys, keys)
+	}
+	slices.Sort(keys)
+	index := &keyIndex{matching: s.matching}
+	for _, key := range slices.Compact(keys) {
+		if stored, isWithheld := s.withheld.getValue(key); isWithheld {
+			index.keys = append(index.keys, key)
+			if s.matching == MatchOverlapping && stored.Exists && !s.hasKey(key) {
+				index.absentItems = append(index.absentItems, Item{key, stored.Value})
+			}
+		}
+	}
+	if s.withheld.indexes = indexes; len(index.keys) > 0 {
+		s.withheld.indexes = append(slices.Clip(indexes), index) // Other selections share the array.
+	}
 }
 
 // listFaults yields the faults of group. It visits the group or the known faults, whichever are fewer.
@@ -224,39 +252,12 @@ func (s *selection) hasFault(group, replacements *keyGroup) bool {
 	return false
 }
 
-func sharesKey(a, b *keyGroup) (found bool) {
-	if a.Len() > b.Len() {
-		a, b = b, a
-	}
-	a.Scan(func(key string, _ storedValue) bool {
-		_, found = b.Get(key)
-		return !found
-	})
-	return found
-}
-
-// overlayGroup returns the union of two groups, with the values of later for the keys that both have.
-func overlayGroup(earlier, later *keyGroup) *keyGroup {
-	isLaterSmaller := later.Len() <= earlier.Len()
-	union, added := earlier.Copy(), later
-	if !isLaterSmaller {
-		union, added = later.Copy(), earlier
-	}
-	added.Scan(func(key string, stored storedValue) bool {
-		if _, found := union.Get(key); !found || isLaterSmaller {
-			union.Set(key, stored)
-		}
-		return true
-	})
-	return union
-}
-
 // takeGroups removes the groups, and returns them as transactions that can be applied again.
 func (s *selection) takeGroups() (journal []transaction) {
-	for _, group := range s.groups {
+	for _, group := range s.withheld.listGroups() {
 		journal = append(journal, transaction{changes: listChanges(group.keyGroup)})
 	}
-	s.groups, s.version = nil, s.version+1
+	s.withheld, s.version = withheldSet{}, s.version+1
 	return journal
 }
 
@@ -278,12 +279,16 @@ func (s *selection) listServedFaults() (served []fault) {
 	return sortFaults(served)
 }
 
-// withholdEntry moves item from values into a group of its own.
+// withholdEntry moves item from values into a group of its own, unless a later change of its key is withheld already.
 func (s *selection) withholdEntry(item Item) {
 	s.values.Delete(item.Key)
+	stored, isWithheld := s.withheld.getValue(item.Key)
+	if !isWithheld {
+		stored = storedValue{item.Value, true}
+	}
 	group := &keyGroup{}
-	group.Set(item.Key, storedValue{item.Value, true})
-	s.groups, s.version = append(s.groups, s.indexGroup(group)), s.version+1
+	group.Set(item.Key, stored)
+	s.withholdUnit(group)
 }
 
 // removeCorrectedFaults keeps only the faults that stored has.
@@ -301,18 +306,21 @@ func sortFaults(faults []fault) []fault {
 
 // describeWithheld returns nil if values is the stored state.
 func (s *selection) describeWithheld(prefix string) *withheldKeys {
-	if len(s.groups) == 0 {
+	if !s.isWithholding() {
 		return nil
 	}
 	withheld := &withheldKeys{}
 	var keyCount int
 	var faults []fault
-	for _, group := range s.groups {
+	for _, group := range s.withheld.listGroups() {
 		withheld.groups, keyCount = append(withheld.groups, group.Copy()), keyCount+group.Len()
 		faults = slices.AppendSeq(faults, s.listFaults(group.keyGroup))
 	}
 	withheld.cause = &faultError{prefix, sortFaults(faults)}
 	withheld.summary = fmt.Sprintf("it withholds the changes to %s", plural.FormatCount(keyCount, "key"))
+	if s.matching.isDeclarable() {
+		withheld.summary += " (" + lookupAdvice + ")"
+	}
 	return withheld
 }
 

@@ -24,13 +24,36 @@ func matchLongestPrefix(values map[string]string, subject string) string {
 	return ""
 }
 
-// Each transaction writes its number as the value, so an answer names the transaction that it is from.
+// matchFirstSubstring returns the value that HAProxy's map_sub gives subject.
+func matchFirstSubstring(values map[string]string, subject string) string {
+	for _, key := range slices.SortedFunc(maps.Keys(values), compareFileOrder) {
+		if strings.Contains(subject, key) {
+			return values[key]
+		}
+	}
+	return ""
+}
+
 func TestSelectionServesWholeTransactionsAndOnlyStoredAnswers(t *testing.T) {
 	keys := []string{"/", "/a", "/a/b", "/a/b/c", "/a/b c", "/a/x y", "/d", "/d/e", "/d/e f", "x", "y"}
+	t.Run("prefix", func(t *testing.T) { checkRandomSelections(t, MatchNested, matchLongestPrefix, keys, keys) })
+	subjects := slices.Concat(keys,
+		[]string{"/a/b c/d/e", "/a/b/c/d/e f", "/a/b cx", "y/d/e f", "/a/x y/d", "/a/b/d/e"})
+	t.Run("substring", func(t *testing.T) {
+		checkRandomSelections(t, MatchOverlapping, matchFirstSubstring, keys, subjects)
+	})
+}
+
+// Each transaction writes its number as the value, so an answer names the transaction that it is from.
+func checkRandomSelections(
+	t *testing.T, matching KeyMatching, lookUp func(values map[string]string, subject string) string,
+	keys, subjects []string,
+) {
+	path := filepath.Join(t.TempDir(), "map")
 	var withheldCount int
 	for seed := range uint64(300) {
 		random := rand.New(rand.NewPCG(seed, 1))
-		renderer := &Renderer{Format: FormatHAProxyMap, File: File{Path: filepath.Join(t.TempDir(), "map")}}
+		renderer := &Renderer{Format: FormatHAProxyMap, Matching: matching, File: File{Path: path}}
 		live, m := &LiveMap{renderer: renderer}, &mirror{}
 		stored, storedAnswers, writtenKeys := map[string]string{}, map[Item]bool{}, map[string][]string{}
 		for step := range 60 {
@@ -49,15 +72,15 @@ func TestSelectionServesWholeTransactionsAndOnlyStoredAnswers(t *testing.T) {
 				}
 				applyOps(t, m, "operator", ops...)
 			}
-			for _, subject := range keys {
-				storedAnswers[Item{subject, matchLongestPrefix(stored, subject)}] = true
+			for _, subject := range subjects {
+				storedAnswers[Item{subject, lookUp(stored, subject)}] = true
 			}
 			if step > 0 && random.IntN(3) == 0 {
 				continue // The next selection gets several transactions.
 			}
 			// An unrelated block, which must pass at once.
-			applyOps(t, m, "operator", client.Op{Kind: client.OpPut, Key: "block", Value: []byte("b" + value)})
-			stored["block"] = "b" + value
+			applyOps(t, m, "operator", client.Op{Kind: client.OpPut, Key: "a-long-block", Value: []byte("b" + value)})
+			stored["a-long-block"] = "b" + value
 			served := map[string]string{}
 			state, _, err := renderer.selectState(t.Context(), m, func(state *mirror, _ *deltaQueue) error {
 				entries, err := live.listEntries(state)
@@ -71,7 +94,7 @@ func TestSelectionServesWholeTransactionsAndOnlyStoredAnswers(t *testing.T) {
 				return fmt.Sprintf("seed %d, step %d: served %q, stored %q", seed, step, served, stored)
 			}
 			hasFault := stored["/a/b c"]+stored["/a/x y"]+stored["/d/e f"] != ""
-			if served["block"] != stored["block"] || !hasFault && !maps.Equal(served, stored) {
+			if served["a-long-block"] != stored["a-long-block"] || !hasFault && !maps.Equal(served, stored) {
 				t.Fatalf("%s; expected the block, and without a fault every key", describe())
 			} else if hasFault != (state.withheld != nil) {
 				t.Fatalf("%s: withheld = %+v", describe(), state.withheld)
@@ -79,8 +102,8 @@ func TestSelectionServesWholeTransactionsAndOnlyStoredAnswers(t *testing.T) {
 			if hasFault {
 				withheldCount++
 			}
-			for _, subject := range keys {
-				answer := matchLongestPrefix(served, subject)
+			for _, subject := range subjects {
+				answer := lookUp(served, subject)
 				if !storedAnswers[Item{subject, answer}] {
 					t.Fatalf("%s: %q gets %q, which the store has never answered", describe(), subject, answer)
 				}
@@ -137,7 +160,7 @@ func TestNetworksOfATemplateAreComparedByRange(t *testing.T) {
 		withheldKey, key string
 		isServed         bool
 	}{{"127.0.1.15", "127.0.1.1", true}, {"127.0.1.0/24", "127.0.0.0/8", false}, {"127.0.0.0/8", "127.0.1.1", true}} {
-		s := startWithholding(MatchSubstring, nil, test.withheldKey)
+		s := startWithholding(MatchNested, nil, test.withheldKey)
 		if s.applyTransaction(buildPuts("1", test.key)); s.hasKey(test.key) != test.isServed {
 			t.Errorf("%s beside %s: isServed = %t", test.key, test.withheldKey, !test.isServed)
 		}
@@ -163,12 +186,32 @@ func TestUnrelatedChangesPassALargeWithheldFeed(t *testing.T) {
 		blocks = append(blocks, fmt.Sprint("attack-", i, ".example"))
 		expiry.changes = append(expiry.changes, storedChange{key: blocks[i]})
 	}
-	s := startWithholding(MatchSubstring, nil, feed...)
+	s := startWithholding(MatchNested, nil, feed...)
 	if s.applyTransaction(buildPuts("urgent", blocks...)); s.values.Len() != len(blocks) {
 		t.Fatalf("%d blocks are served, expected %d", s.values.Len(), len(blocks))
 	}
 	if s.applyTransaction(expiry); s.values.Len() != 0 {
 		t.Errorf("%d blocks are served after their expiry", s.values.Len())
+	}
+}
+
+// With a search of each group for each key, the import would take 150 million of them.
+func TestUnrelatedChangesPassThousandsOfWithheldGroups(t *testing.T) {
+	for _, matching := range []KeyMatching{MatchNested, MatchOverlapping} {
+		s := &selection{matching: matching}
+		for i := range 3000 {
+			s.withholdEntry(Item{fmt.Sprint("Bad Bot with a long name/", i), "deny"})
+		}
+		var blocks []string
+		for i := range 50_000 {
+			blocks = append(blocks, fmt.Sprint("crawler-", i, ".test"))
+		}
+		if s.applyTransaction(buildPuts("deny", blocks...)); s.values.Len() != len(blocks) {
+			t.Errorf("%d blocks are served, expected %d", s.values.Len(), len(blocks))
+		}
+		if count := len(s.withheld.indexes); count > 12 {
+			t.Errorf("each key was searched in %d indexes, expected at most 12", count)
+		}
 	}
 }
 
@@ -178,16 +221,16 @@ func TestKeyIndexFindsExactlyTheKeysThatCoversKeyRelates(t *testing.T) {
 		"10.1.0.0/16", "11.0.0.0/8", "0.0.0.0/0", "::/0", "2001:db8::/32", "2001:db8::1", "10.0.0.1:80",
 	}
 	for seed := range uint64(300) {
-		random, matching := rand.New(rand.NewPCG(seed, 2)), KeyMatching(seed%3)
-		var indexes []*keyIndex
+		random, matching := rand.New(rand.NewPCG(seed, 2)), KeyMatching(seed%4)
+		s := &selection{matching: matching}
 		var indexed []string
 		for range 1 + random.IntN(12) {
 			indexed = append(indexed, keys[random.IntN(len(keys))])
-			indexes = mergeIndexes(append(indexes, &keyIndex{matching: matching, keys: indexed[len(indexed)-1:]}))
+			s.withholdEntry(Item{indexed[len(indexed)-1], "1"})
 		}
 		for _, key := range keys {
 			wider, narrower := map[string]bool{}, map[string]bool{}
-			for _, index := range indexes {
+			for _, index := range s.withheld.indexes {
 				index.hasWiderKey(key, func(found string) bool { wider[found] = true; return false })
 				index.hasNarrowerKey(key, func(found string) bool { narrower[found] = true; return false })
 			}

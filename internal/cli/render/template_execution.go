@@ -1,6 +1,7 @@
 package render
 
 import (
+	"errors"
 	"fmt"
 	"strings"
 	"text/template"
@@ -38,10 +39,12 @@ func ParseTemplate(name, text string) (Formatter, error) {
 		data.Fingerprint, data.FingerprintKey = entry.Value, entry.Key
 		content, err := executeTemplate(parsed, data)
 		if err != nil {
-			if data.Items, err = replaceItems(parsed, data, output); err != nil {
+			if data.Items, err = replaceItems(parsed, data, snapshot.syntaxKeys, output); err != nil {
 				return err
 			}
-			if content, err = executeTemplate(parsed, data); err != nil {
+			content, err = executeTemplate(parsed, data)
+			// replaceItems has checked each other item by itself.
+			if err != nil && (len(snapshot.syntaxKeys) == 0 || !errors.Is(err, errArgumentIsSyntax)) {
 				return err
 			}
 		}
@@ -71,6 +74,7 @@ func computeTemplateFingerprint(text string, snapshot *Snapshot) fingerprint {
 	return entry
 }
 
+// executeTemplate also returns the content with errArgumentIsSyntax.
 func executeTemplate(parsed *template.Template, data templateData) (string, error) {
 	var content strings.Builder
 	if err := parsed.Execute(&content, data); err != nil {
@@ -81,7 +85,7 @@ func executeTemplate(parsed *template.Template, data templateData) (string, erro
 	}
 	text, err := checkMarkedArguments(content.String())
 	if err != nil {
-		return "", fmt.Errorf("template %s %w", parsed.Name(), err)
+		return text, fmt.Errorf("template %s %w", parsed.Name(), err)
 	}
 	return text, nil
 }

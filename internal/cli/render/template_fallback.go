@@ -2,6 +2,7 @@ package render
 
 import (
 	"errors"
+	"slices"
 	"text/template"
 )
 
@@ -9,7 +10,10 @@ import (
 // so it is executed with each item alone, and then with a plain word for the item's value or its key.
 //
 // Neither word helps for a value that is not the JSON that the template reads. That item is a fault of its value.
-func replaceItems(parsed *template.Template, data templateData, output *Output) ([]templateItem, error) {
+// An item whose key is in syntaxKeys stays, unless its value fails too.
+func replaceItems(
+	parsed *template.Template, data templateData, syntaxKeys []string, output *Output,
+) ([]templateItem, error) {
 	checkItem := func(item templateItem) error {
 		single := data
 		single.Items = []templateItem{item}
@@ -31,14 +35,22 @@ func replaceItems(parsed *template.Template, data templateData, output *Output) 
 			items = append(items, item)
 			continue
 		}
-		acceptsPlainKey := checkItem(templateItem{plainKey, plainFullKey, item.Value}) == nil ||
-			checkItem(templateItem{plainKey, plainFullKey, placeholderValue}) == nil
+		acceptsValue := checkItem(templateItem{plainKey, plainFullKey, item.Value}) == nil
+		isSyntaxKey := acceptsValue && errors.Is(cause, errArgumentIsSyntax)
+		if _, isKept := slices.BinarySearch(syntaxKeys, stored.Key); isSyntaxKey && isKept {
+			output.addWarning("the key %.200q stays syntax, as the file already had it, but a new server would not "+
+				"render it; move it into the template, and delete it", data.Prefix+stored.Key)
+			items = append(items, item)
+			continue
+		}
+		acceptsPlainKey := acceptsValue || checkItem(templateItem{plainKey, plainFullKey, placeholderValue}) == nil
 		// The file of an earlier release can hold a key that is syntax, so that one is treated like a rejected value.
 		if acceptsPlainKey && !wordPattern.MatchString(stored.Key) && !errors.Is(cause, errArgumentIsSyntax) {
 			output.unrenderable.omitKey(stored, cause)
 			continue
 		}
-		output.unrenderable.faults = append(output.unrenderable.faults, fault{item: stored, cause: cause})
+		output.unrenderable.faults = append(output.unrenderable.faults,
+			fault{item: stored, cause: cause, isSyntaxKey: isSyntaxKey})
 		hasRejectedValue = true
 	}
 	if hasRejectedValue {

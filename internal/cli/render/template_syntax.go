@@ -128,7 +128,7 @@ func markArgument(value any) any {
 	return value
 }
 
-// checkMarkedArguments returns content without its markers, or fails if a marked argument is syntax where it stands.
+// checkMarkedArguments returns content without its markers, and fails if a marked argument is syntax in its position.
 func checkMarkedArguments(content string) (string, error) {
 	parts := strings.Split(content, argumentMarker)
 	content = strings.Join(parts, "")
@@ -142,7 +142,7 @@ func checkMarkedArguments(content string) (string, error) {
 		isEscaped := strings.Contains(line, " -- ") && !strings.HasPrefix(rest, "'}")
 		isInACL := haproxyACLPattern.MatchString(line) && !isEscaped
 		if isInACL && haproxyFlagPattern.MatchString(rest) && strings.TrimRight(line, " \t") != line {
-			return "", fmt.Errorf("prints %.60q where HAProxy's ACL %w", rest, errArgumentIsSyntax)
+			return content, fmt.Errorf("prints %.60q where HAProxy's ACL %w", rest, errArgumentIsSyntax)
 		}
 	}
 	if len(isMarked) == 0 {
@@ -151,7 +151,7 @@ func checkMarkedArguments(content string) (string, error) {
 	for statement := range listNginxStatements(content) {
 		for position, argument := range statement.arguments {
 			if (isMarked[argument.start] || isMarked[argument.textStart]) && statement.isNginxSyntax(position) {
-				return "", fmt.Errorf("prints %.60q where nginx %w", argument.text, errArgumentIsSyntax)
+				return content, fmt.Errorf("prints %.60q where nginx %w", argument.text, errArgumentIsSyntax)
 			}
 		}
 	}

@@ -29,6 +29,8 @@ type fault struct {
 	outcome string
 	// isKeyFault is set if no value could be written for the key, so that no earlier file has it either.
 	isKeyFault bool
+	// isSyntaxKey is set if a template prints the key where the proxy takes it for syntax.
+	isSyntaxKey bool
 	// isRefusal is set if the file could hold the entry, but HAProxy does not load it.
 	isRefusal bool
 }

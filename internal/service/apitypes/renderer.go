@@ -55,7 +55,7 @@ var renderFailureDescriptions = map[RenderFailure]string{
 	RenderCheck:   "its check command rejects the file",
 	RenderInstall: "it cannot replace the file",
 	RenderReload:  "its reload command fails",
-	RenderProbe:   "the proxy does not confirm that it serves the file",
+	RenderProbe:   "the proxy does not confirm that it serves the file, or render cannot ask it",
 	RenderSilent:  "it has stopped or its token is refused; if it is gone for good, run `epilog site forget-render`",
 	RenderLimit:   "the node has more renderers than it can track; stop some, and run `epilog site forget-render`",
 }

@@ -24,7 +24,8 @@ var (
 	mapPattern = regexp.MustCompile(
 		`(?m)^-?\d+ \((.*?)\) pattern loaded from file .*\. (curr_ver=\d+) next_ver=\d+ (entry_cnt=\d+)$`)
 	// treeLookupPattern matches the lookups that HAProxy answers from a tree, with the most specific entry.
-	treeLookupPattern = regexp.MustCompile(`^type=(str|beg|ip), case=sensitive,`)
+	treeLookupPattern   = regexp.MustCompile(`^type=(str|beg|ip), case=sensitive,`)
+	nestedLookupPattern = regexp.MustCompile(`^type=(str|beg|end|ip), case=sensitive,`)
 )
 
 // Entry is one line of a map file. Key is not empty, and has no space and no leading #. Value has no space at either
@@ -50,7 +51,9 @@ type Map struct {
 	// Revision differs from that of an earlier listing if the process is another, a version was committed, or the
 	// number of entries has changed. A new process always has version 0, so once the caller has committed a version,
 	// a restart shows even if the process ID repeats, as it does in a container.
-	Revision  string
+	Revision string
+	// Version is Revision without the number of entries.
+	Version   string
 	ProcessID string
 	Session   *Session
 }
@@ -65,8 +68,10 @@ func (s *Session) ListMaps() (maps []Map, err error) {
 		return nil, fmt.Errorf("%w `show map`: %.300q; the socket needs `level admin`", ErrRefused, answer)
 	}
 	for _, match := range mapPattern.FindAllStringSubmatch(answer, -1) {
-		revision := s.processID + " " + match[2] + " " + match[3]
-		maps = append(maps, Map{Name: match[1], Revision: revision, ProcessID: s.processID, Session: s})
+		version := s.processID + " " + match[2]
+		maps = append(maps, Map{
+			Name: match[1], Revision: version + " " + match[3], Version: version, ProcessID: s.processID, Session: s,
+		})
 	}
 	return maps, nil
 }
@@ -87,6 +92,20 @@ func (m Map) describeLookups(subject string) (iter.Seq[string], error) {
 	return strings.SplitSeq(answer, "\n"), err
 }
 
+// ScanEntries calls visit with each entry of the current version. HAProxy releases its lock after each buffer, so an
+// entry that changes meanwhile can have either value, or be missing.
+func (m Map) ScanEntries(visit func(Entry)) error {
+	return m.Session.scanLines(m.buildCommand("show map"), func(line string) error {
+		address, entry, _ := strings.Cut(line, " ")
+		if !strings.HasPrefix(address, "0x") {
+			return fmt.Errorf("%w `show map`: %.300q", ErrRefused, line)
+		}
+		key, value, _ := strings.Cut(entry, " ")
+		visit(Entry{key, value})
+		return nil
+	})
+}
+
 // HasOrderedLookups reports whether some lookup returns the first entry that matches, as map_end and map_sub do.
 // AddEntry makes its entry the last.
 func (m Map) HasOrderedLookups() (bool, error) {
@@ -99,15 +118,16 @@ func (m Map) HasOrderedLookups() (bool, error) {
 	return false, err
 }
 
-// HasOnlyExactLookups reports whether each key matches only itself, as with map_str.
-func (m Map) HasOnlyExactLookups() (bool, error) {
+// ClassifyLookups reports whether each key matches only itself, as with map_str, and whether of two keys that match one
+// subject, one always contains the other.
+func (m Map) ClassifyLookups() (isExact, isNested bool, _ error) {
 	lookups, err := m.describeLookups("-")
+	isExact, isNested = err == nil, err == nil
 	for lookup := range lookups {
-		if !strings.HasPrefix(lookup, "type=str, case=sensitive,") {
-			return false, err
-		}
+		isExact = isExact && strings.HasPrefix(lookup, "type=str, case=sensitive,")
+		isNested = isNested && nestedLookupPattern.MatchString(lookup)
 	}
-	return err == nil, err
+	return isExact, isNested, err
 }
 
 // AddEntry adds an entry whose key the map lacks.

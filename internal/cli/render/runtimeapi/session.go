@@ -6,10 +6,13 @@
 package runtimeapi
 
 import (
+	"bufio"
 	"bytes"
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
+	"io"
 	"net"
 	"regexp"
 	"slices"
@@ -109,6 +112,25 @@ func (s *Session) sendCommand(command string) (string, error) {
 	}
 	s.buffer = answer
 	return string(bytes.Trim(bytes.TrimLeft(answer[:len(answer)-len(prompt)], payloadPrompt), "\n")), nil
+}
+
+// scanLines calls visit with each line of an answer of any size, which an empty line ends. It leaves the prompt unread,
+// so no other command may follow.
+func (s *Session) scanLines(command string, visit func(line string) error) error {
+	_ = s.connection.SetDeadline(time.Now().Add(commandTimeout)) // The write fails too.
+	if _, err := s.connection.Write([]byte(command + "\n")); err != nil {
+		return err
+	}
+	lines := bufio.NewScanner(s.connection)
+	lines.Buffer(make([]byte, bufio.MaxScanTokenSize), maxAnswerSize)
+	for lines.Scan() {
+		if len(lines.Bytes()) == 0 {
+			return nil
+		} else if err := visit(lines.Text()); err != nil {
+			return err
+		}
+	}
+	return fmt.Errorf("read HAProxy's answer: %w", cmp.Or(lines.Err(), io.ErrUnexpectedEOF))
 }
 
 // sendChange sends a command whose only answer is an error.

@@ -1,0 +1,133 @@
+package render
+
+import (
+	"context"
+	"fmt"
+	"hash/maphash"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"github.com/hulvane/epilog/internal/base/syncutil"
+	"github.com/hulvane/epilog/internal/cli/render/runtimeapi"
+)
+
+const (
+	// readbackPauseFactor keeps the readbacks to 5% of one thread of HAProxy, until maxFileInterval bounds the pause.
+	readbackPauseFactor = 20
+	// idleReadbackInterval spaces the readbacks while no index awaits its confirmation.
+	idleReadbackInterval = time.Second
+)
+
+// entryHash stands for an entry, so that a large map is not in memory a second time.
+type entryHash struct{ key, value uint64 }
+
+var entryHashSeed = maphash.MakeSeed()
+
+func hashEntry(entry runtimeapi.Entry) entryHash {
+	return entryHash{maphash.String(entryHashSeed, entry.Key), maphash.String(entryHashSeed, entry.Value)}
+}
+
+// sentEntries records what a LiveMap has sent, for a comparison with what HAProxy has.
+//
+// A `set map` by someone else changes neither the map's version nor its size, so only reading every entry shows it.
+// That takes too long to precede each change, and therefore runs beside the changes: it skips the keys that were sent
+// while it read, and is void if the map was replaced. An index is confirmed only by a readback or a replacement that
+// began after HAProxy got it. Otherwise a put of the stored value would pass --wait while HAProxy serves another.
+type sentEntries struct {
+	// mutex is held from before a command is sent until it is recorded, and guards the next three fields.
+	mutex sync.Mutex
+	// mapVersion is the runtimeapi.Map.Version that has valuesByKey, or "".
+	mapVersion  string
+	valuesByKey map[uint64]uint64
+	// recentKeys are those sent since the start of the readback in progress. It is nil between two readbacks.
+	recentKeys map[uint64]bool
+
+	// hasDifference is set from a readback that has found one until the next replacement.
+	hasDifference atomic.Bool
+	verifiedIndex atomic.Uint64
+}
+
+func (s *sentEntries) recordReplacement(entries []runtimeapi.Entry, index uint64) {
+	s.valuesByKey, s.recentKeys = make(map[uint64]uint64, len(entries)), nil
+	for _, entry := range entries {
+		hash := hashEntry(entry)
+		s.valuesByKey[hash.key] = hash.value
+	}
+	s.hasDifference.Store(false)
+	s.verifiedIndex.Store(index)
+}
+
+func (s *sentEntries) recordDelta(change delta) {
+	hash := hashEntry(change.entry)
+	if delete(s.valuesByKey, hash.key); change.exists {
+		s.valuesByKey[hash.key] = hash.value
+	}
+	if s.recentKeys != nil {
+		s.recentKeys[hash.key] = true
+	}
+}
+
+// repeatReadback verifies the running map until ctx ends.
+func (l *LiveMap) repeatReadback(ctx context.Context) {
+	var lastStart time.Time
+	var lastError string
+	for pause := liveCheckInterval; syncutil.Sleep(ctx, pause); {
+		pause = liveCheckInterval
+		index := l.accepted.getIndex()
+		isDue := index > l.sent.verifiedIndex.Load() || time.Since(lastStart) >= idleReadbackInterval
+		if !isDue || !l.status.Load().isSynchronized {
+			continue
+		}
+		lastStart = time.Now()
+		if err := l.readBackMap(ctx, index); err == nil {
+			lastError = ""
+		} else if ctx.Err() == nil && err.Error() != lastError {
+			lastError = err.Error()
+			l.renderer.Logger.Warn("cannot read HAProxy's map back, so no later index is confirmed", "error", err)
+		}
+		pause = max(pause, min(readbackPauseFactor*time.Since(lastStart), maxFileInterval))
+	}
+}
+
+// readBackMap either confirms index, which HAProxy has already got, or requests a replacement.
+func (l *LiveMap) readBackMap(ctx context.Context, index uint64) error {
+	s := &l.sent
+	s.mutex.Lock()
+	s.recentKeys = map[uint64]bool{}
+	s.mutex.Unlock()
+	version, hashes, err := l.fetchEntryHashes(ctx)
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	recentKeys := s.recentKeys
+	if s.recentKeys = nil; recentKeys == nil || err != nil || version != s.mapVersion {
+		return err
+	}
+	for _, hash := range hashes {
+		// An entry that is missing changes the size of the map, unless an unknown one has replaced it.
+		if value, isSent := s.valuesByKey[hash.key]; (!isSent || value != hash.value) && !recentKeys[hash.key] {
+			l.renderer.Logger.Warn("another program has changed HAProxy's map, so it is sent again")
+			s.hasDifference.Store(true)
+			syncutil.Notify(l.source.changed)
+			return nil
+		}
+	}
+	if s.verifiedIndex.Swap(index) != index {
+		syncutil.Notify(l.renderer.reporter.changed)
+	}
+	return nil
+}
+
+func (l *LiveMap) fetchEntryHashes(ctx context.Context) (version string, hashes []entryHash, _ error) {
+	session, err := runtimeapi.Open(ctx, l.Address)
+	if err != nil {
+		return "", nil, fmt.Errorf("%w: %w", errUnreachable, err)
+	}
+	defer session.Close()
+	target, err := l.findMap(session)
+	if err != nil {
+		return "", nil, err
+	}
+	err = target.ScanEntries(func(entry runtimeapi.Entry) { hashes = append(hashes, hashEntry(entry)) })
+	return target.Version, hashes, err
+}
