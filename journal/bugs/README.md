@@ -559,6 +559,20 @@ Each entry says who found the bug, how it showed, its cause, its fix and its tes
 - [withheld-feed-holds-back-unrelated-blocks](rendering/withheld-feed-holds-back-unrelated-blocks.md): A large withheld feed held back or delayed unrelated blocks
 - [template-networks-compared-as-text](rendering/template-networks-compared-as-text.md): A template's networks were compared as text
 - [withheld-expiry-exposes-wider-network](rendering/withheld-expiry-exposes-wider-network.md): A partly withheld expiry allowed an address that every version denies
+- [wait-passes-while-lua-workers-have-old-rules](rendering/wait-passes-while-lua-workers-have-old-rules.md): `--wait` passed while nginx's Lua workers had old rules
+- [wait-passes-although-nginx-rejects-reload](rendering/wait-passes-although-nginx-rejects-reload.md): `--wait` passed although nginx had rejected the reload
+- [wait-confirms-haproxy-map-changed-by-set-map](rendering/wait-confirms-haproxy-map-changed-by-set-map.md): `--wait` confirmed a value that `set map` had replaced
+- [sidecar-render-confirms-block-that-reload-lifts](rendering/sidecar-render-confirms-block-that-reload-lifts.md): A `render` in its own PID namespace confirmed a block that a reload lifted
+- [sidecar-render-exhausts-nginx-processes](rendering/sidecar-render-exhausts-nginx-processes.md): A `render` in its own PID namespace reloaded nginx until it stopped answering
+- [later-transaction-passes-withheld-overlapping-key](rendering/later-transaction-passes-withheld-overlapping-key.md): A later allow passed a withheld deny, and an exact key waited for one that contained it
+- [render-omits-key-that-replaced-wider-block](rendering/render-omits-key-that-replaced-wider-block.md): A new or upgraded `render` dropped a block that an unrenderable key had replaced
+- [many-omitted-keys-delay-blocks](rendering/many-omitted-keys-delay-blocks.md): Thousands of omitted keys delayed blocks
+- [long-stop-withholds-every-change](rendering/long-stop-withholds-every-change.md): After a long stop, one bad key withheld every change of that time
+- [upgraded-render-stops-beside-served-default-key](rendering/upgraded-render-stops-beside-served-default-key.md): An upgraded `render` stopped beside the key `default`
+- [authorize-admits-everyone-for-unrelated-prefix](rendering/authorize-admits-everyone-for-unrelated-prefix.md): `/v1/authorize` admitted everyone for a prefix that resembled no list
+- [expiry-at-scoped-follower-replaces-haproxy-map](rendering/expiry-at-scoped-follower-replaces-haproxy-map.md): Each expiry at a scoped follower replaced HAProxy's whole map
+- [haproxy-restart-during-replacement-is-repaired-late](rendering/haproxy-restart-during-replacement-is-repaired-late.md): HAProxy's restart during a replacement was repaired up to 5 s late
+- [render-never-rescans-beside-unready-endpoint](rendering/render-never-rescans-beside-unready-endpoint.md): `render` never scanned again while a fallback endpoint was behind
 - [omitted-key-judged-without-earlier-answer](rendering/omitted-key-judged-without-earlier-answer.md): A new server installed half a transaction, and an upgraded one stopped following
 - [nginx-syntax-guessed-from-one-line](rendering/nginx-syntax-guessed-from-one-line.md): The position of stored text in an nginx statement was guessed from one line
 - [lua-cache-served-before-endpoints](rendering/lua-cache-served-before-endpoints.md): New Lua workers served an old cache, or missed the current one
