@@ -65,8 +65,12 @@ var ErrAnonymousRead = errcode.New(errcode.Unauthenticated,
 
 var errTokenRequired = errcode.New(errcode.Unauthenticated, "this request needs a token")
 
-var errTokenNotStored = errcode.New(errcode.NotStored,
+// ErrTokenNotStored refuses a valid token at a scoped follower.
+var ErrTokenNotStored = errcode.New(errcode.NotStored,
 	"this follower does not store the token, which may read none of its keys"+notStoredAdvice)
+
+var errTokenUnchecked = errcode.New(errcode.NotStored,
+	"this follower does not store the token, and cannot ask its upstream about it now"+notStoredAdvice)
 
 func newLoopbackCaller(prefixes []string) *Caller {
 	return &Caller{grants: buildGrants(&system.Token{ReadPrefixes: prefixes})}
@@ -299,10 +303,15 @@ func (s *Service) authenticateToken(ctx context.Context, secret string) (*Caller
 		return nil, readyErr // A node that is catching up does not know every token.
 	}
 	// The token may have been created a moment ago through another node.
-	if s.tokenLookups.Allow() && s.syncWithLeader(ctx, tokenLookupTimeout) == nil {
+	mayAsk := s.tokenLookups.Allow() && s.syncWithLeader(ctx, tokenLookupTimeout) == nil
+	if mayAsk {
 		caller, err = s.loadCaller(hash, secret)
-		if errcode.Of(err) == errcode.Unauthenticated && s.isValidOutsideScope(ctx, secret) {
-			return nil, errTokenNotStored
+	}
+	if errcode.Of(err) == errcode.Unauthenticated && s.mayLackToken(secret) {
+		if !mayAsk {
+			return nil, errTokenUnchecked
+		} else if err := s.checkTokenAtUpstream(ctx, secret); err != nil {
+			return nil, err
 		}
 	}
 	if err != nil {
@@ -311,16 +320,27 @@ func (s *Service) authenticateToken(ctx context.Context, secret string) (*Caller
 	return caller, err
 }
 
-// isValidOutsideScope reports whether the node is a scoped follower whose upstream accepts secret. Such a follower
-// receives no token without a right in its scope. Calling that unknown would end the failover of its client.
-func (s *Service) isValidOutsideScope(ctx context.Context, secret string) bool {
-	if !s.IsScoped() {
-		return false
-	}
+// mayLackToken reports whether the node is a scoped follower without a record of secret. It receives no token that has
+// no right in its scope, so only its upstream can call one unknown. That answer ends the failover of a client.
+func (s *Service) mayLackToken(secret string) bool {
+	view := s.store.Acquire()
+	defer view.Release()
+	_, found := view.GetItem(kv.System, system.Tokens.Key(system.HashSecret(secret)))
+	return view.GetScope() != nil && !found
+}
+
+// checkTokenAtUpstream returns nil if the upstream refuses secret too, and otherwise a NotStored error.
+func (s *Service) checkTokenAtUpstream(ctx context.Context, secret string) error {
 	ctx, cancel := context.WithTimeout(ctx, tokenLookupTimeout)
 	defer cancel()
-	err := s.fleet.CheckToken(ctx, secret)
-	return err == nil || errcode.Of(err) == errcode.NotStored // The upstream may be scoped too.
+	switch errcode.Of(s.fleet.CheckToken(ctx, secret)) {
+	case errcode.Unauthenticated, errcode.Forbidden:
+		return nil
+	case "", errcode.NotStored: // The upstream may be scoped too.
+		return ErrTokenNotStored
+	default:
+		return errTokenUnchecked
+	}
 }
 
 func (s *Service) loadCaller(hash secretHash, secret string) (*Caller, error) {

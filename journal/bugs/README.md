@@ -619,6 +619,10 @@ Each entry says who found the bug, how it showed, its cause, its fix and its tes
 - [wait-fails-for-follower-known-only-to-dead-fallback](sites/wait-fails-for-follower-known-only-to-dead-fallback.md): A follower that had moved stayed registered at a dead fallback
 - [upgraded-follower-refuses-render-with-site-token](sites/upgraded-follower-refuses-render-with-site-token.md): An upgraded follower refused a renderer with another site's token
 - [follower-blames-own-log-for-foreign-block](sites/follower-blames-own-log-for-foreign-block.md): A follower took a foreign block for its own divergence
+- [followers-behind-own-load-balancer-never-recover](sites/followers-behind-own-load-balancer-never-recover.md): Followers behind their own load balancer stayed stale
+- [paused-upstream-behind-load-balancer-stalls-followers](sites/paused-upstream-behind-load-balancer-stalls-followers.md): A paused upstream behind a load balancer stalled followers for 7 s
+- [status-loops-between-old-followers](sites/status-loops-between-old-followers.md): A request looped through a follower of 40c47cac
+- [scoped-follower-calls-busy-valid-token-unknown](sites/scoped-follower-calls-busy-valid-token-unknown.md): A busy or cut-off scoped follower called a valid token unknown
 
 ## Operations and security
 

@@ -48,6 +48,11 @@ func (r *Runner) CallUpstream(ctx context.Context, id, method string, request []
 	if to == nil {
 		return nil, errNoUpstream
 	}
+	release, err := r.admitCall(ctx)
+	if err != nil {
+		return nil, err
+	}
+	defer release()
 	var timeout time.Duration
 	if deadline, hasDeadline := ctx.Deadline(); hasDeadline {
 		remaining := time.Until(deadline)

@@ -77,6 +77,8 @@ type Poll struct {
 	ID        string
 	IsStandby bool
 	Timeout   time.Duration
+	// NeedsNewConnection asks to close the idle connections first; see polling.go.
+	NeedsNewConnection bool
 }
 
 // Actions is the result of a tick.
@@ -91,10 +93,7 @@ type Actions struct {
 // upstream is what the Core knows of one Candidate.
 type upstream struct {
 	Candidate
-	// polledAt is the start of the last poll, and headWhenPolled the follower's position then.
-	polledAt       time.Duration
-	headWhenPolled block.Position
-	isPolling      bool
+	pollState
 	// pollBackoff is the least time between two polls. It is 0 unless the last one has failed.
 	pollBackoff time.Duration
 	// status is the answer to the poll of askedAt, or nil after a failure. roundTrip is 0 while it is nil.
@@ -154,7 +153,7 @@ func (c *Core) SetCandidates(candidates []Candidate) {
 	for _, candidate := range candidates {
 		known := c.findUpstream(candidate.ID)
 		if known == nil {
-			known = &upstream{Candidate: candidate, polledAt: unknownTime, freshSince: unknownTime}
+			known = &upstream{Candidate: candidate, pollState: newPollState(), freshSince: unknownTime}
 		}
 		kept = append(kept, known)
 	}
@@ -174,11 +173,14 @@ func (c *Core) findUpstream(id string) *upstream {
 // HandlePoll takes the outcome of a Poll that the Core asked for at askedAt.
 func (c *Core) HandlePoll(now time.Duration, id string, askedAt time.Duration, status Status, err error) {
 	polled := c.findUpstream(id)
-	if polled == nil || polled.polledAt != askedAt {
+	if polled == nil {
 		return // SetCandidates has removed it meanwhile.
 	}
-	polled.isPolling, polled.failure = false, err
-	if err != nil {
+	headWhenPolled, isLatest := polled.finishPoll(now, askedAt, &status, err)
+	if !isLatest {
+		return
+	}
+	if polled.failure = err; err != nil {
 		maxBackoff := maxFailedPollInterval
 		if errcode.Of(err) == errcode.Unauthenticated {
 			maxBackoff = maxRefusedPollInterval
@@ -197,7 +199,7 @@ func (c *Core) HandlePoll(now time.Duration, id string, askedAt time.Duration, s
 	if status.Head.Compare(c.knownHead) > 0 {
 		c.knownHead = status.Head
 	}
-	c.staleness.addStatus(&status, askedAt, polled.headWhenPolled)
+	c.staleness.addStatus(&status, askedAt, headWhenPolled)
 }
 
 // HandleStreamStatus takes a Status from within the current session.
@@ -226,6 +228,9 @@ func (c *Core) Tick(now time.Duration, observed Observation) Actions {
 	actions := Actions{MustCheckLeader: c.staleness.isContradicted}
 	c.staleness.isContradicted = false
 	c.measureProgress(now, observed)
+	if next, _ := c.selectAfterSilence(now, observed); next != nil {
+		next.yieldConnection(now)
+	}
 	actions.Polls = c.startPolls(now, observed)
 	if next, reason := c.selectUpstream(now, observed); next != nil {
 		if c.stream != nil && reason != reasonPreferred {
@@ -272,13 +277,15 @@ func (c *Core) startPolls(now time.Duration, observed Observation) (polls []Poll
 		if poll.IsStandby && !isInTrouble {
 			interval = standbyPollInterval
 		}
-		if polled.isPolling || now-polled.polledAt < max(interval, polled.pollBackoff) {
+		isHedge := !poll.IsStandby && polled.needsHedge(now)
+		if !isHedge && (polled.isPolling() || now-polled.polledAt < max(interval, polled.pollBackoff)) {
 			continue
 		}
 		if polled.roundTrip > 0 {
 			poll.Timeout = pollTimeout + timeoutRoundTrips*polled.roundTrip
 		}
-		polled.isPolling, polled.polledAt, polled.headWhenPolled = true, now, observed.Head
+		poll.NeedsNewConnection = isHedge || now-c.staleness.asOf > slowStaleness && polled.needsOtherNode(now)
+		polled.beginPoll(now, observed.Head, poll.NeedsNewConnection)
 		polls = append(polls, poll)
 	}
 	return polls
@@ -286,7 +293,7 @@ func (c *Core) startPolls(now time.Duration, observed Observation) (polls []Poll
 
 // RequestPoll makes the next tick poll the current upstream, unless a poll of it is under way.
 func (c *Core) RequestPoll() {
-	if c.stream != nil && !c.stream.upstream.isPolling {
+	if c.stream != nil && !c.stream.upstream.isPolling() {
 		c.stream.upstream.polledAt = unknownTime
 	}
 }

@@ -80,6 +80,8 @@ type Runner struct {
 	asOf, reachedAt             atomic.Int64
 	isIsolated                  atomic.Bool
 	receivedBytes, sessionCount atomic.Uint64
+	// unnamedCallCount belongs to admitCall.
+	unnamedCallCount atomic.Int64
 	// checkpointAfter is the argument of a RequestCheckpoint that no poll has taken yet.
 	checkpointAfter atomic.Pointer[uint64]
 
@@ -153,6 +155,9 @@ func (r *Runner) runTick(ctx context.Context, tasks *sync.WaitGroup) {
 	}
 	for _, poll := range actions.Polls {
 		polled := r.findEndpoint(poll.ID)
+		if poll.NeedsNewConnection {
+			polled.transport.CloseIdleConnections()
+		}
 		request := PollRequest{Name: r.config.Name, Head: observed.Head, IsStandby: poll.IsStandby}
 		if !poll.IsStandby {
 			request.CheckpointAfter = r.checkpointAfter.Swap(nil)

@@ -52,14 +52,8 @@ func (c *Core) selectUpstream(now time.Duration, observed Observation) (next *up
 		return next, reasonNoStream
 	}
 
-	silenceTimeout := maxSilence + timeoutRoundTrips*s.roundTrip
-	if observed.IsInSnapshot {
-		silenceTimeout *= snapshotSilenceFactor
-	}
-	if observed.Silence >= silenceTimeout {
-		// An answer from before the silence says nothing about a node that has paused since.
-		overdueAt := now - observed.Silence + statusInterval
-		return findBest(func(u *upstream) bool { return u.askedAt >= overdueAt }), reasonSilent
+	if next, isSilent := c.selectAfterSilence(now, observed); isSilent {
+		return next, reasonSilent
 	}
 	current := s.getUpstreamStatus(now)
 	if next = findBest(func(u *upstream) bool { return current != nil && u.isAheadOf(now, current) }); next == nil {
@@ -88,6 +82,23 @@ func (c *Core) selectUpstream(now time.Duration, observed Observation) (next *up
 	return findBest(func(u *upstream) bool {
 		return u.Rank < s.upstream.Rank && u.isFreshFor(now, returnDelay<<u.failureCount)
 	}), reasonPreferred
+}
+
+// selectAfterSilence returns the upstream that replaces a silent stream, or nil if none has answered.
+func (c *Core) selectAfterSilence(now time.Duration, observed Observation) (next *upstream, isSilent bool) {
+	if c.stream == nil {
+		return nil, false
+	}
+	silenceTimeout := maxSilence + timeoutRoundTrips*c.stream.roundTrip
+	if observed.IsInSnapshot {
+		silenceTimeout *= snapshotSilenceFactor
+	}
+	if observed.Silence < silenceTimeout {
+		return nil, false
+	}
+	// An answer from before the silence says nothing about a node that has paused since.
+	overdueAt := now - observed.Silence + statusInterval
+	return c.findBest(now, observed, func(u *upstream) bool { return u.askedAt >= overdueAt }), true
 }
 
 // measureRate returns the bytes per second that the stream has received since slowSince, which must precede now.
@@ -147,7 +158,7 @@ func (u *upstream) compare(other *upstream) int {
 // that wait, an empty follower would start its snapshot from whichever upstream has answered first.
 func (c *Core) awaitsPreferredAnswer(now time.Duration, next *upstream) bool {
 	return slices.ContainsFunc(c.upstreams, func(u *upstream) bool {
-		isExpected := u.isPolling && u.failure == nil && now >= u.retryAt && now-u.polledAt < pollInterval
+		isExpected := u.isPolling() && u.failure == nil && now >= u.retryAt && now-u.polledAt < pollInterval
 		return u.Rank < next.Rank && isExpected
 	})
 }
