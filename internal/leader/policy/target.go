@@ -8,10 +8,7 @@ import (
 	"iter"
 	"math"
 	"slices"
-	"strings"
 
-	"github.com/hulvane/epilog/internal/base/plural"
-	"github.com/hulvane/epilog/internal/leader/lease"
 	"github.com/hulvane/epilog/internal/leader/migration"
 	"github.com/hulvane/epilog/internal/leader/versions"
 	"github.com/hulvane/epilog/internal/model/errcode"
@@ -25,8 +22,6 @@ const (
 	replacedMemory = 160
 	// maxRestoredCount covers the largest rule set and as many temporary values.
 	maxRestoredCount = 2 * kv.MaxTransactionOps
-	// maxDetachedNameCount bounds the keys that the notice about leases names.
-	maxDetachedNameCount = 20
 )
 
 // target is the state that a rollback restores. A stored value that is no newer than
@@ -39,9 +34,7 @@ type target struct {
 	replaced         kv.ListBuilder[versions.Replaced]
 	newestGuardIndex uint64
 	clockSteps       versions.ClockSteps
-	// detachedCount counts the leased values that return, and detachedKeys holds the first of their keys, quoted.
-	detachedCount int
-	detachedKeys  []string
+	leased           leasedValues
 	// size counts the keys and values of replaced. reserveMemory, if set, gets the total that they need.
 	size, reservedSize int
 	reserveMemory      func(size int) error
@@ -80,8 +73,8 @@ func (r *resolver) planRollback(visit func(*keyPlan) error) error {
 	if err == nil && r.hasPastState && omittedCount < r.intent.PastState.OmittedCount {
 		return txn.ErrPastStateNeeded
 	}
-	r.addLeaseNotice()
-	return err
+	r.addLeaseNotices()
+	return cmp.Or(err, r.target.leased.failure)
 }
 
 // planRestoredKey returns one key to index. replaced holds its values at index that are no longer stored.
@@ -142,46 +135,6 @@ func preferStored(stored, desired *kv.Item) *kv.Item {
 		return stored
 	}
 	return desired
-}
-
-// chooseEntry returns the entry that key has after its rollback to index, where it had past. Any may be nil.
-//
-// A holder puts its key once, and then only renews the lease. It notices neither a deletion nor a detachment, so a key
-// that has a lease now stays as it is, unless the target has an entry of another writer. For the same reason a leased
-// value of the target returns while its lease lives. One whose lease has ended counts as absent, like an expired one.
-func (r *resolver) chooseEntry(key []byte, live, past *kv.Item, index uint64) *kv.Item {
-	if past != nil && past.LeaseID == 0 {
-		return preferStored(live, past)
-	}
-	if live != nil && live.LeaseID != 0 {
-		if isAdded := past == nil && live.CreateIndex > index; isAdded && r.Prune {
-			return nil
-		}
-		return live
-	}
-	if past == nil || !lease.HasLastedSince(r.state, past.LeaseID, index) {
-		return nil
-	}
-	// A rule set takes no key with a lease.
-	detached := *past
-	if detached.LeaseID = 0; len(r.target.detachedKeys) < maxDetachedNameCount {
-		r.target.detachedKeys = append(r.target.detachedKeys, fmt.Sprintf("%.200q", key))
-	}
-	r.target.detachedCount++
-	return preferStored(live, &detached)
-}
-
-// addLeaseNotice names the leased values that the rollback restores.
-func (r *resolver) addLeaseNotice() {
-	names, count := r.target.detachedKeys, r.target.detachedCount
-	if count > len(names) {
-		names = append(names, fmt.Sprintf("and %d more", count-len(names)))
-	}
-	if count > 0 {
-		r.Outcome.Notices = append(r.Outcome.Notices, fmt.Sprintf("The target has %s of a lease that still lives: %s. "+
-			"Each is permanent after the rollback, so delete it once its holder has gone.",
-			plural.FormatCount(count, "key"), strings.Join(names, ", ")))
-	}
 }
 
 // chooseTemporary returns the temporary value that a key has after its rollback to index, where it had past.

@@ -70,13 +70,18 @@ func TestRollbackLeavesLeasedKeysToTheirHolders(t *testing.T) {
 		h.expectCode(buildLeaseRequest("", 3, time.Hour), "")
 
 		notices := h.expectCode(encodeAndDecode(t, rollback), "").Outcome.Notices
-		if !strings.Contains(fmt.Sprint(notices), `2 keys of a lease that still lives: "app/deleted", "app/detached".`) {
-			t.Errorf("notices = %q, expected one that names the two restored leased values", notices)
+		for _, expected := range []string{
+			`has 1 key of a lease that still lives: "app/detached".`,
+			`does not restore 1 key of a lease that still lives: "app/deleted".`,
+		} {
+			if !strings.Contains(fmt.Sprint(notices), expected) {
+				t.Errorf("notices = %q, expected one with %q", notices, expected)
+			}
 		}
 		later := map[bool]string{false: "later=new "}[isPruned]
-		h.requireSite("", "changed=new deleted=old detached=old "+later+"recreated=new same=old taken=old weight=good")
+		h.requireSite("", "changed=new detached=old "+later+"recreated=new same=old taken=old weight=good")
 		h.expectCode(buildLeaseRequest("", -1, 0), "")
-		h.requireSite("", "deleted=old detached=old taken=old weight=good")
+		h.requireSite("", "detached=old taken=old weight=good")
 	}
 }
 
