@@ -5,6 +5,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"iter"
 	"slices"
 	"time"
 
@@ -55,6 +56,8 @@ type waitRecord struct {
 	fetchHiding func(context.Context) error
 	// only holds the selectors of the sites that the commit is for. It is empty if that is every site.
 	only []string
+	// overrideKeys yields the keys that a change of overrides puts. It is nil for any other commit.
+	overrideKeys iter.Seq[string]
 }
 
 func (r *waitRecord) getWaitRecord() *waitRecord { return r }
@@ -120,6 +123,9 @@ func (f *waitFlags) awaitCommit(
 	if err == nil && len(record.servingSites) > 0 && !slices.ContainsFunc(record.servingSites, storesChange) {
 		record.unservedReason = "no site serves the whole change: a changed key is outside the tokens of the " +
 			"followers of " + plural.JoinNames(record.servingSites)
+	}
+	if err == nil && record.overrideKeys != nil {
+		record.unservedReason = describeUnstoredKey(record.Wait, record.only, record.overrideKeys)
 	}
 	if err == nil && record.unservedReason != "" {
 		err, record.Wait.Complete = errors.New(record.unservedReason), false

@@ -3,6 +3,7 @@ package cli
 import (
 	"context"
 	"fmt"
+	"iter"
 	"math"
 
 	"github.com/hulvane/epilog/client"
@@ -32,13 +33,13 @@ type overrideRecord struct {
 	waitRecord
 }
 
-// reportOverrideChange is reportCommit for a change of the overrides of selectors.
+// reportOverrideChange is reportCommit for a change of the overrides of selectors, which puts putKeys.
 func (f *waitFlags) reportOverrideChange(
 	ctx context.Context, streams *console, connection *client.Client, prefix string, selectors []string,
-	result client.PublishResult,
+	putKeys iter.Seq[string], result client.PublishResult,
 ) error {
 	record, summary := &overrideRecord{Index: result.Index}, "done by an earlier attempt"
-	record.only, record.Overridden = selectors, result.Overridden
+	record.only, record.overrideKeys, record.Overridden = selectors, putKeys, result.Overridden
 	if counts := result.Summary; counts != nil {
 		record.Added, record.Updated, record.Deleted = counts.Added, counts.Updated, counts.Deleted
 		summary = fmt.Sprintf("overrides of %s: %s", plural.JoinNames(selectors), counts)
@@ -132,7 +133,14 @@ func (c *overrideApplyCommand) Run(ctx context.Context, streams *console, connec
 	if err != nil {
 		return err
 	}
-	return c.reportOverrideChange(ctx, streams, connection, prefix, c.Only, result)
+	putKeys := func(yield func(string) bool) {
+		for i := range entries {
+			if !yield(entries[i].Key) {
+				return
+			}
+		}
+	}
+	return c.reportOverrideChange(ctx, streams, connection, prefix, c.Only, putKeys, result)
 }
 
 type overrideListCommand struct {

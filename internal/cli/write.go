@@ -48,7 +48,7 @@ func (f *commitFlags) commitTxn(
 	}
 	prefix := f.chooseRenderPrefix(ctx, connection, findChangedPrefix(&txn))
 	if txn.Only != nil {
-		return f.reportOverrideChange(ctx, streams, connection, prefix, txn.Only, result)
+		return f.reportOverrideChange(ctx, streams, connection, prefix, txn.Only, scanPutKeys(txn.Ops), result)
 	}
 	record := &writeRecord{result.Index, waitRecord{Overridden: result.Overridden}}
 	return f.reportCommit(ctx, streams, connection, result.Index, prefix, "", record)

@@ -120,7 +120,7 @@ type WaitResult struct {
 	// Maintenance names the sites that do not count, because they are in maintenance.
 	Maintenance []string     `json:"maintenance,omitempty"`
 	Behind      []SiteStatus `json:"behind"`
-	// ConfirmedSites and ExemptSites are set if the request has selectors, and are in order. A site is confirmed if
+	// ConfirmedSites and ExemptSites are set if the request selects sites, and are in order. A site is confirmed if
 	// one of its nodes has Index, with its followers, and exempt if all its nodes are in maintenance.
 	ConfirmedSites []string `json:"confirmed_sites,omitempty"`
 	ExemptSites    []string `json:"exempt_sites,omitempty"`
@@ -131,6 +131,8 @@ type WaitResult struct {
 	// request's prefix changes, and those that store none of its keys.
 	IncompleteSites []string `json:"incomplete_sites,omitempty"`
 	UnaffectedSites []string `json:"unaffected_sites,omitempty"`
+	// StoredPrefixes holds, for each of ConfirmedSites that does not store every key, the prefixes that it stores.
+	StoredPrefixes map[string][]string `json:"stored_prefixes,omitempty"`
 	// BehindNames replaces the content of Behind if the request has names_only.
 	BehindNames []string `json:"behind_names,omitempty"`
 }

@@ -159,7 +159,7 @@ func (f *Fleet) countSites(w *indexWait, since time.Time) *tally {
 // describeTally returns the result of counted, with the reason why each site is behind.
 func (f *Fleet) describeTally(w *indexWait, counted *tally) apitypes.WaitResult {
 	result, self, pending := counted.WaitResult, f.config.Status(), counted.pending
-	if len(w.query.Only) > 0 {
+	if len(w.query.Only)+len(w.query.Sites)+len(w.query.Regions) > 0 {
 		f.addSiteResults(w, counted, &result)
 	}
 	result.Behind = f.describeSites(w.roster, counted.behind, counted.since, &self)

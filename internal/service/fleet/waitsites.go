@@ -46,6 +46,12 @@ func (f *Fleet) addSiteResults(w *indexWait, counted *tally, result *apitypes.Wa
 		}
 	})
 	result.ConfirmedSites, result.ExemptSites = slices.Sorted(maps.Keys(storedPrefixes)), w.selected.listExemptSites()
+	result.StoredPrefixes = map[string][]string{}
+	for name, prefixes := range storedPrefixes {
+		if !slices.Contains(prefixes, "") {
+			result.StoredPrefixes[name] = slices.Compact(slices.Sorted(slices.Values(prefixes)))
+		}
+	}
 	if w.query.RenderPrefix == nil {
 		return
 	}
