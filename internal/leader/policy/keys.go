@@ -59,11 +59,23 @@ func (r *KeyRules) checkName(name string) error {
 	if r.minPrefixLength == [2]int{} && len(r.protected) == 0 {
 		return nil
 	}
-	if !isNetwork {
-		if network, isNetwork = match.ParseNetwork(match.FindNetworkName(name)); !isNetwork {
-			return nil
+	if isNetwork {
+		return r.checkMatchedAddresses(network)
+	}
+	name = match.FindNetworkName(name)
+	if network, isNetwork = match.ParseNetwork(name); !isNetwork {
+		return nil
+	}
+	for _, alternative := range match.ListAlternativeNetworks(name) {
+		if err := r.checkMatchedAddresses(alternative); err != nil {
+			return err
 		}
 	}
+	return r.checkMatchedAddresses(network)
+}
+
+// checkMatchedAddresses is checkNetwork for all addresses that a proxy may match with network.
+func (r *KeyRules) checkMatchedAddresses(network netip.Prefix) error {
 	if err := r.checkNetwork(network); err != nil || !network.Overlaps(mappedAddresses) {
 		return err
 	}

@@ -2,6 +2,7 @@ package match
 
 import (
 	"net"
+	"net/netip"
 	"regexp"
 	"strconv"
 	"strings"
@@ -35,13 +36,52 @@ func FindMisspelledNetwork(key string) (name, canonical string, isMisspelled boo
 		if address, _, _ := strings.Cut(name, "%"); strings.ContainsFunc(address, isNonHexLetter) {
 			continue // Host names end here, before the cost of normalizing them.
 		}
-		text := normalizeNetwork(name)
-		if network, isValid := ParseNetwork(text); isValid {
-			spelling := Network{Network: network, IsBareAddress: !strings.Contains(text, "/")}
+		if spelling, isValid := parseAnySpelling(name); isValid {
+			return name, string(spelling.AppendName(nil)), true
+		}
+	}
+	return findMisspelledSuffix(key)
+}
+
+// findMisspelledSuffix is FindMisspelledNetwork after a namespace that trimNamespace cannot tell from the address,
+// such as "feed:" or "block-". The longest suffix that is a network in any spelling decides.
+func findMisspelledSuffix(key string) (name, canonical string, isMisspelled bool) {
+	const maxSpellingSize = 64
+	address, _, _ := strings.Cut(key, "%")
+	first := max(len(address)-maxSpellingSize, strings.LastIndexFunc(address, isNonHexLetter)+1, 1)
+	for start := first; start < len(address); start++ {
+		if name = key[start:]; !followsSeparator(key, start) || !hasAddressSeparators(name) {
+			continue
+		} else if IsNetworkName(name) || IsHardwareID(name) {
+			break
+		}
+		if spelling, isValid := parseAnySpelling(name); isValid {
+			if resemblesIdentifier(name, spelling.Network.Addr()) {
+				break
+			}
 			return name, string(spelling.AppendName(nil)), true
 		}
 	}
 	return "", "", false
+}
+
+// resemblesIdentifier reports whether name, which parses as address, is more likely the end of another kind of key:
+// a version as in "build-24.01.15.1", or a cache's key as in "orders-2024::0001". Only a key that ends in
+// a whole segment or word is refused for those.
+func resemblesIdentifier(name string, address netip.Addr) bool {
+	if address.Is6() {
+		isOneGroup := strings.Index(name, ":") == strings.Index(name, "::")
+		return !isClientAddress(address) || isOneGroup && globalUnicast.Contains(address)
+	}
+	dotted, _, _ := strings.Cut(name, "/")
+	return len(dotted) < len("000.000.000.000") && !strings.Contains(dotted, ":") && paddingPattern.MatchString(dotted)
+}
+
+// parseAnySpelling is ParseNetwork for every spelling that FindMisspelledNetwork recognizes.
+func parseAnySpelling(name string) (spelling Network, isValid bool) {
+	text := normalizeNetwork(name)
+	network, isValid := ParseNetwork(text)
+	return Network{Network: network, IsBareAddress: !strings.Contains(text, "/")}, isValid
 }
 
 func isNonHexLetter(r rune) bool { return 'g' <= r && r <= 'z' || 'G' <= r && r <= 'Z' }

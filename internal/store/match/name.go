@@ -75,10 +75,8 @@ func FindNetworkName(key string) string {
 // A lookup's prefix may end anywhere, as "feed:" and "block/ip-" do.
 func findNetworkSuffix(key string) string {
 	for start := max(len(key)-maxNetworkNameSize, 1); start < len(key); start++ {
-		previous, name := key[start-1], key[start:]
-		isInWord := isDigit(previous) || 'a' <= previous|0x20 && previous|0x20 <= 'z'
-		isInDottedNumber := previous == '.' && start > 1 && isDigit(key[start-2])
-		if isInWord || isInDottedNumber || strings.ContainsFunc(name, isNonHexLetter) {
+		name := key[start:]
+		if !followsSeparator(key, start) || strings.ContainsFunc(name, isNonHexLetter) {
 			continue
 		}
 		if hasAddressSeparators(name) && IsNetworkName(name) {
@@ -86,6 +84,45 @@ func findNetworkSuffix(key string) string {
 		}
 	}
 	return ""
+}
+
+// followsSeparator reports whether a lookup's prefix could plausibly be key[:start]. start must be positive.
+func followsSeparator(key string, start int) bool {
+	previous := key[start-1]
+	isInWord := isDigit(previous) || 'a' <= previous|0x20 && previous|0x20 <= 'z'
+	isInDottedNumber := previous == '.' && start > 1 && isDigit(key[start-2])
+	return !isInWord && !isInDottedNumber
+}
+
+// globalUnicast is the only block from which IANA assigns public IPv6 addresses.
+var globalUnicast = netip.MustParsePrefix("2000::/3")
+
+// isClientAddress reports whether a client could have the IPv6 address: it is public, unique local or link-local.
+func isClientAddress(address netip.Addr) bool {
+	return globalUnicast.Contains(address) || address.IsPrivate() || address.IsLinkLocalUnicast()
+}
+
+// ListAlternativeNetworks returns the other networks that name, a result of FindNetworkName, may stand for, because
+// its first groups may be a namespace. In "tenant:42:2001:db8::1" the name starts at 42, and the address does not.
+//
+// Not every suffix counts, or the public 2a01:4f8:fd12::/48 would pass for the private fd12::/48. One does if no client
+// could be in the longer readings, or if it is public and follows only decimal numbers.
+func ListAlternativeNetworks(name string) (networks []netip.Prefix) {
+	hasClientReading := false
+	for start := 0; ; {
+		if network, isValid := ParseNetworkName(name[start:]); isValid && network.Addr().Is6() {
+			followsNumbers := strings.Trim(name[:start], "0123456789:") == ""
+			if start > 0 && (!hasClientReading || followsNumbers && globalUnicast.Contains(network.Addr())) {
+				networks = append(networks, network)
+			}
+			hasClientReading = hasClientReading || isClientAddress(network.Addr())
+		}
+		groupSize := strings.IndexByte(name[start:], ':')
+		if groupSize <= 0 { // A namespace has no empty word.
+			return networks
+		}
+		start += groupSize + 1
+	}
 }
 
 func isDigit(character byte) bool { return '0' <= character && character <= '9' }

@@ -20,3 +20,29 @@ func TestNetworkIsFoundAfterAnyNamespace(t *testing.T) {
 		}
 	}
 }
+
+func TestMisspellingIsFoundAfterAnyNamespace(t *testing.T) {
+	for _, prefix := range []string{"feed:", "block-", "tenant:42:", "a/ip_", "cafe:"} {
+		for spelling, expected := range map[string]string{
+			"::ffff:192.0.2.7": "192.0.2.7", "192.0.2.7/24": "192.0.2.0/24", "192.000.002.007": "192.0.2.7",
+			"2001:0db8:0000:0000:0000:0000:0000:0001": "2001:db8::1", "[2001:db8:1:2:3:4:5:6]": "2001:db8:1:2:3:4:5:6",
+			"192.0.2.7 ": "192.0.2.7",
+		} {
+			name, canonical, _ := FindMisspelledNetwork(prefix + spelling)
+			if name != spelling || canonical != expected {
+				t.Errorf("key %q: name %q, canonical %q, expected %q", prefix+spelling, name, canonical, expected)
+			}
+			if name, _, isMisspelled := FindMisspelledNetwork(prefix + expected); isMisspelled {
+				t.Errorf("key %q: %q is reported as misspelled", prefix+expected, name)
+			}
+		}
+	}
+	for _, key := range []string{
+		"build-24.01.15.1", "orders-2024::0001", "ns-ABC::DEF", "log-2024:01:02:03:04:05:06:07:08", "pool-10.0.0.1:80",
+		"md5-00:11:22:33:44:55:66:77:88:99:aa:bb:cc:dd:ee:ff", "oid-1.3.6.1.4.01",
+	} {
+		if name, _, isMisspelled := FindMisspelledNetwork(key); isMisspelled {
+			t.Errorf("key %q: %q is reported as misspelled", key, name)
+		}
+	}
+}
