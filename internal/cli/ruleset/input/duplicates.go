@@ -106,7 +106,7 @@ func (f *duplicateFinder) describeReplacements(paths []string) (result notice) {
 func (f *duplicateFinder) findLocation(position uint32) location {
 	nextFile, _ := slices.BinarySearch(f.fileOffsets, position)
 	file := max(nextFile-1, 0)
-	return location{file, int(position - f.fileOffsets[file])}
+	return location{file: file, line: int(position - f.fileOffsets[file])}
 }
 
 // refuseReplacements returns a function that calls visit, unless the entry gives an earlier key another value.

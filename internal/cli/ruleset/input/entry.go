@@ -8,6 +8,8 @@ import (
 	"unicode"
 	"unicode/utf8"
 
+	"go4.org/netipx"
+
 	"github.com/hulvane/epilog/internal/cli/ruleset/notation"
 	"github.com/hulvane/epilog/internal/cli/textfile"
 	"github.com/hulvane/epilog/internal/model/kv"
@@ -101,6 +103,8 @@ type parser struct {
 	addressRules []addressRule
 	// rangeRows are the rows with a last column, which wait for that comparison.
 	rangeRows []rangeRow
+	// splitRange is the location.splitRange of the entry that is being visited.
+	splitRange *netipx.IPRange
 	// keylessErr refuses the first skipped record without a key, unless hasKeyedRecord is set in the end.
 	keylessErr     error
 	hasKeyedRecord bool
@@ -156,6 +160,7 @@ func (p *parser) addKeys(entry Entry, from origin) error {
 			entry.Key)
 	}
 	isListed := from.kind == listEntry || from.kind == hostName || from.isListedNetwork
+	p.splitRange = findSplitRange(keys)
 	for _, entry.Key = range keys {
 		if isListed && coversAllAddresses(entry.Key) && p.ConfirmAllAddresses != nil {
 			if err := p.ConfirmAllAddresses(entry.Key); err != nil {

@@ -75,11 +75,12 @@ func (s *Source) removeDuplicates(entries []sortItem) (unique []sortItem, size t
 		if len(unique) == 0 || unique[len(unique)-1].Key != entry.Key {
 			unique = append(unique, entry)
 			size.addEntry(&entry.Entry)
-		} else if first := unique[len(unique)-1]; first.Value != entry.Value {
-			return nil, size, s.describeConflict(first, entry)
-		} else if computeLifetime(&entry.Entry, now) > computeLifetime(&first.Entry, now) {
-			first.Entry = entry.Entry
+		} else if err := s.mergeDuplicate(unique[len(unique)-1], entry, now); err != nil {
+			return nil, size, err
 		}
+	}
+	if unique, err = s.removeOuterAddresses(unique, now); err != nil {
+		return nil, size, err
 	}
 	clear(entries[len(unique):])
 	if size.exceedsPercent(100) {
@@ -88,6 +89,28 @@ func (s *Source) removeDuplicates(entries []sortItem) (unique []sortItem, size t
 			kv.MaxTransactionSize>>20)
 	}
 	return unique, size, err
+}
+
+// mergeDuplicate makes first the one entry that stands for it and second, which has the same key.
+func (s *Source) mergeDuplicate(first, second sortItem, now time.Time) error {
+	isSecondInner := isInnerRange(second.splitRange, first.splitRange)
+	switch {
+	case first.Value == second.Value:
+		if computeLifetime(&second.Entry, now) > computeLifetime(&first.Entry, now) {
+			first.Entry = second.Entry
+		}
+		if isSecondInner {
+			first.location = second.location
+		}
+		return nil
+	case isSecondInner:
+		err := s.checkInnerLifetime(second.locatedEntry, first.locatedEntry, now)
+		*first.locatedEntry = *second.locatedEntry
+		return err
+	case isInnerRange(first.splitRange, second.splitRange):
+		return s.checkInnerLifetime(first.locatedEntry, second.locatedEntry, now)
+	}
+	return s.describeConflict(first, second)
 }
 
 func computeLifetime(entry *Entry, now time.Time) time.Duration {

@@ -42,8 +42,8 @@ type haproxyFile struct {
 	// fallbackLine is the first with an IPv6 network around ipv4MappedRange.
 	plainIPv4Line, mappedIPv4Line, fallbackLine int
 	hasIPv4Default                              bool
-	// keepsTrailingSpace is set for an ACL file whose patterns are text.
-	keepsTrailingSpace bool
+	// isACLFile is false for a map, whose keys end at the first white space.
+	isACLFile bool
 }
 
 // parseHAProxyMap reads lines of a key, white space and a value.
@@ -80,8 +80,7 @@ func (p *parser) parseHAProxyMap(input io.Reader) error {
 
 // parseHAProxyACL reads a list of which HAProxy takes each whole line as a pattern.
 func (p *parser) parseHAProxyACL(input io.Reader) error {
-	isText := p.HAProxyMatch != "" && p.HAProxyMatch != addressMatch && p.HAProxyMatch != integerMatch
-	file := &haproxyFile{parser: p, keepsTrailingSpace: isText}
+	file := &haproxyFile{parser: p, isACLFile: true}
 	return file.scanLines(input, func(line int, text string) error {
 		entry, from := Entry{Key: text, Value: p.getListValue()}, origin{line: line, isUnescaped: true}
 		from.isListedNetwork = p.HAProxyMatch == addressMatch
@@ -104,6 +103,15 @@ func (p *parser) parseHAProxyACL(input io.Reader) error {
 	})
 }
 
+// isTextPattern reports whether HAProxy may compare the line text of an ACL file as text, with its trailing space.
+func (f *haproxyFile) isTextPattern(text string) bool {
+	if f.HAProxyMatch == "" {
+		words := splitWords(text)
+		return f.isACLFile && (len(words) == 0 || !notation.IsNetwork(words[0]))
+	}
+	return f.isACLFile && f.HAProxyMatch != addressMatch && f.HAProxyMatch != integerMatch
+}
+
 // scanLines calls visit with each line that is not a comment, without the spaces and tabs around it.
 func (f *haproxyFile) scanLines(input io.Reader, visit func(line int, text string) error) error {
 	f.markApplied(haproxyMatchFlag)
@@ -117,7 +125,7 @@ func (f *haproxyFile) scanLines(input io.Reader, visit func(line int, text strin
 		case len(raw) > maxHAProxyLineSize:
 			return f.refuseLine(line, fmt.Errorf("line has %d bytes, over the limit of %d",
 				len(raw), maxHAProxyLineSize))
-		case f.keepsTrailingSpace && !strings.HasSuffix(string(raw), text):
+		case !strings.HasSuffix(string(raw), text) && f.isTextPattern(text):
 			return f.refuseLine(line, fmt.Errorf("%.200q ends in white space, which HAProxy takes as a part of the "+
 				"pattern and a rendered map cannot hold; remove it, or keep the line in HAProxy's configuration", raw))
 		default:

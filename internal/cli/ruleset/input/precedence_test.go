@@ -1,6 +1,7 @@
 package input
 
 import (
+	"cmp"
 	"fmt"
 	"math/rand/v2"
 	"net/netip"
@@ -10,11 +11,18 @@ import (
 	"time"
 
 	"github.com/hulvane/epilog/internal/base/testutil"
+	"github.com/hulvane/epilog/internal/cli/ruleset/notation"
+	"github.com/hulvane/epilog/internal/model/system"
 )
 
 // readStoredEntries returns what an import of content leaves, by key.
 func readStoredEntries(content string, options Options, isStreamed bool) (map[string]Entry, error) {
-	source, err := OpenSource(StandardInput, strings.NewReader(content), options)
+	return readStoredPath(StandardInput, content, options, isStreamed)
+}
+
+// readStoredPath is readStoredEntries for the files at path.
+func readStoredPath(path, content string, options Options, isStreamed bool) (map[string]Entry, error) {
+	source, err := OpenSource(path, strings.NewReader(content), options)
 	if err != nil {
 		return nil, err
 	}
@@ -43,6 +51,8 @@ func findValue(stored map[string]Entry, address netip.Addr) string {
 
 var rangeColumns = Options{Format: CSV, KeyColumn: "first", LastColumn: "last", ValueColumn: "country"}
 
+var guardedRanges = Options{Format: CSV, Notation: notation.Rules{Guards: []system.Guard{{NetworkKeys: true}}}}
+
 func TestNarrowerOfNestedRangesWins(t *testing.T) {
 	const addressCount = 64
 	getAddress := func(number int) netip.Addr { return netip.AddrFrom4([4]byte{192, 0, 2, byte(number)}) }
@@ -65,14 +75,42 @@ func TestNarrowerOfNestedRangesWins(t *testing.T) {
 			copy(expected[first:], slices.Repeat([]string{value}, last-first+1))
 		}
 		random.Shuffle(len(rows), func(i, j int) { rows[i], rows[j] = rows[j], rows[i] })
-		for _, isStreamed := range []bool{false, true} {
-			stored, err := readStoredEntries("first,last,country\n"+strings.Join(rows, ""), rangeColumns, isStreamed)
-			testutil.RequireNoError(t, err)
-			for number, value := range expected {
-				if actual := findValue(stored, getAddress(number)); actual != value {
-					t.Fatalf("rows %q, streamed %t: address %d has %q, expected %q",
-						rows, isStreamed, number, actual, value)
+		const header = "first,last,country\n"
+		files, oneKeyRows := map[string]string{}, ""
+		for i, row := range rows {
+			name := fmt.Sprintf("%d.csv", i%3)
+			files[name] = cmp.Or(files[name], header) + row
+			oneKeyRows += strings.Replace(strings.Replace(row, ",", "-", 1), "-,", ",", 1)
+		}
+		for layout, input := range map[string]struct {
+			path, content string
+			options       Options
+		}{
+			"one file":      {StandardInput, header + strings.Join(rows, ""), rangeColumns},
+			"several files": {writeFiles(t, files), "", rangeColumns},
+			"one key":       {StandardInput, "key,value\n" + oneKeyRows, guardedRanges},
+		} {
+			for _, isStreamed := range []bool{false, true} {
+				stored, err := readStoredPath(input.path, input.content, input.options, isStreamed)
+				testutil.RequireNoError(t, err)
+				for number, value := range expected {
+					if actual := findValue(stored, getAddress(number)); actual != value {
+						t.Fatalf("rows %q, %s, streamed %t: address %d has %q, expected %q",
+							rows, layout, isStreamed, number, actual, value)
+					}
 				}
+			}
+		}
+	}
+}
+
+func TestInnerRangeOfOneKeyMustNotExpireFirst(t *testing.T) {
+	const outer, inner = "192.0.0.0-192.0.2.255,a,2h\n", "192.0.2.0/24,b,1h\n"
+	for _, rows := range []string{outer + inner, inner + outer} {
+		for _, isStreamed := range []bool{false, true} {
+			_, err := readStoredEntries("key,value,ttl\n"+rows, guardedRanges, isStreamed)
+			if !strings.Contains(fmt.Sprint(err), "the range expires before") {
+				t.Errorf("rows %q, streamed %t: error = %v, expected a refusal", rows, isStreamed, err)
 			}
 		}
 	}
@@ -111,5 +149,15 @@ func TestACLPatternNeverLosesItsTrailingSpace(t *testing.T) {
 		t.Errorf("error = %v, expected a refusal of line 2", err)
 	}
 	_, err = readStoredEntries("192.0.2.1 \n", Options{Format: List, HAProxyMatch: "ip"}, false)
+	testutil.RequireNoError(t, err)
+}
+
+func TestACLFileWithoutAMatchTypeNeverLosesATrailingSpace(t *testing.T) {
+	_, err := readStoredPath(writeFiles(t, map[string]string{"agents.acl": "scrapy\nbot \n"}), "", Options{}, false)
+	if !strings.Contains(fmt.Sprint(err), `line 2: "bot " ends in white space`) {
+		t.Errorf("error = %v, expected a refusal of line 2", err)
+	}
+	files := map[string]string{"block.acl": "192.0.2.1 \n192.0.2.2 # scanner \n", "agents.txt": "bot \n"}
+	_, err = readStoredPath(writeFiles(t, files), "", Options{}, false)
 	testutil.RequireNoError(t, err)
 }

@@ -12,6 +12,8 @@ import (
 	"slices"
 	"time"
 
+	"go4.org/netipx"
+
 	"github.com/hulvane/epilog/internal/cli/ruleset/notation"
 	"github.com/hulvane/epilog/internal/model/kv"
 )
@@ -83,7 +85,11 @@ func (s *Source) Size() (size int64) {
 }
 
 // location is where an entry was read: a line of Source.paths[file].
-type location struct{ file, line int }
+type location struct {
+	file, line int
+	// splitRange is set if the entry is one of several networks that cover the range of that line.
+	splitRange *netipx.IPRange
+}
 
 // describeFrom names l in a message about other.
 func (l location) describeFrom(other location, paths []string) string {
@@ -100,6 +106,13 @@ func (s *Source) Scan(visit func(Entry) error) error {
 	duplicates := &duplicateFinder{seed: maphash.MakeSeed(), now: time.Now()}
 	// visit may write each entry at once, so a flag is refused as early as that is certain.
 	canCheckFlags := len(s.paths) == 1
+	ranges := &streamedRanges{source: s, seed: duplicates.seed, now: duplicates.now}
+	visitUnique := func(entry Entry, at location) error {
+		if !duplicates.addEntry(entry, at) {
+			return nil
+		}
+		return visit(entry)
+	}
 	err := s.scanEntries(func(entry Entry, at location) error {
 		if canCheckFlags {
 			if err := s.checkFlags(s.appliedFlags | perEntryFlags); err != nil {
@@ -107,10 +120,7 @@ func (s *Source) Scan(visit func(Entry) error) error {
 			}
 			canCheckFlags = false
 		}
-		if !duplicates.addEntry(entry, at) {
-			return nil
-		}
-		return visit(entry)
+		return ranges.visitNarrowest(entry, at, visitUnique)
 	})
 	if err == nil {
 		s.sendNotice(duplicates.describeReplacements(s.paths))
@@ -168,7 +178,7 @@ func (s *Source) scanFile(file int, visit func(Entry, location) error) error {
 		if s.options.Flatten {
 			fileParser.recordTraefikEntry(entry, line)
 		}
-		visitErr, hasEntries = visit(entry, location{file, line}), true
+		visitErr, hasEntries = visit(entry, location{file, line, fileParser.splitRange}), true
 		return visitErr
 	}
 	err := s.parseFile(fileParser, path)
