@@ -109,10 +109,9 @@ func describeChange(change *ruleset.Change, now time.Time) changeRecord {
 func describePlan(plan *ruleset.Plan, summaryOnly bool) planRecord {
 	record := planRecord{Index: plan.BaseIndex, Summary: plan.Planner.Summary}
 	if !summaryOnly {
-		now := time.Now()
 		record.Changes = make([]changeRecord, len(plan.Changes))
 		for i := range plan.Changes {
-			record.Changes[i] = describeChange(&plan.Changes[i], now)
+			record.Changes[i] = describeChange(&plan.Changes[i], plan.Time)
 		}
 	}
 	return record

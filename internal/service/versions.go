@@ -70,7 +70,7 @@ func (r *Read) DescribeRuleSet(prefix []byte) (apitypes.RuleSet, error) {
 	if err := r.checkVersions(kv.PrefixRange(prefix)); err != nil {
 		return apitypes.RuleSet{}, err
 	}
-	ruleSet := apitypes.RuleSet{Index: r.Index}
+	ruleSet := apitypes.RuleSet{Index: r.Index, Time: r.view.GetTime().GetWallTime()}
 	ruleSet.NestedPrefixes = versions.LoadOwnership(r.view, prefix).ListNestedPrefixes()
 	if changeIndex, isCovered := versions.FindLastChangeIndex(r.view, prefix, false); isCovered {
 		ruleSet.LastChangeIndex = changeIndex

@@ -65,7 +65,9 @@ type Options struct {
 type Plan struct {
 	Options
 	BaseIndex uint64
-	Changes   []Change
+	// Time is that with which expiry is judged: the cluster's, or this host's if the node does not report it.
+	Time    time.Time
+	Changes []Change
 	// ChangeCount is the length of Changes, unless IsForCommit has dropped them.
 	ChangeCount int
 	Planner     policy.Planner
@@ -81,7 +83,6 @@ type Plan struct {
 	permanentKeyCount uint64
 	// replacedSize counts the stored keys and values that it changes.
 	replacedSize int
-	startTime    time.Time
 	// scratch saves planKey its allocations.
 	scratch struct {
 		key                    []byte
@@ -108,7 +109,7 @@ func BuildPlan(
 	if err != nil {
 		return nil, err
 	}
-	plan.startTime = time.Now()
+	plan.Time = time.Now()
 	plan.desired = desired
 	for page, err := range pages {
 		if err == nil && plan.BaseIndex == 0 {
@@ -144,9 +145,12 @@ func scanStored(ctx context.Context, connection *client.Client, options Options)
 	return connection.ScanPages(ctx, options.Prefix, client.WithOwners(), client.WithLinearizable())
 }
 
-// loadOwners prepares Planner for the keys at index. The node describes a later state.
+// loadOwners prepares Planner and Time for the keys at index. The node describes a later state.
 func (p *Plan) loadOwners(ctx context.Context, connection *client.Client, index uint64) error {
 	ruleSet, err := connection.GetRuleSet(ctx, p.Prefix, client.WithMinIndex(index))
+	if !ruleSet.Time.IsZero() {
+		p.Time = ruleSet.Time
+	}
 	p.Planner.Ownership = versions.NewOwnership([]byte(p.Prefix), ruleSet.NestedPrefixes)
 	for _, version := range ruleSet.Versions {
 		if version.Index <= index {
@@ -225,7 +229,7 @@ func (p *Plan) convertEntry(entry *Entry) *kv.Item {
 	input := &p.scratch.input
 	*input = kv.Item{Value: append(input.Value[:0], entry.Value...), ExpiresAt: entry.ExpiresAt}
 	if entry.TTL != 0 { // Any ElapsedDeadline says that it is a ttl.
-		input.ExpiresAt, input.ElapsedDeadline = p.startTime.Add(entry.TTL).UnixNano(), int64(entry.TTL)
+		input.ExpiresAt, input.ElapsedDeadline = p.Time.Add(entry.TTL).UnixNano(), int64(entry.TTL)
 	}
 	input.IsPublished = input.ExpiresAt != 0
 	return input
@@ -238,7 +242,7 @@ func (p *Plan) planKey(key string, item *client.Item, entry *Entry) error {
 		stored.Visible = convertItem(item, &p.scratch.visible)
 		stored.Hidden = convertItem(item.Hidden, &p.scratch.hidden)
 	}
-	if entry != nil && entry.HasExpired(p.startTime) {
+	if entry != nil && entry.HasExpired(p.Time) {
 		p.undecidedEntries, entry = append(p.undecidedEntries, entry), nil
 	}
 	p.scratch.key = append(p.scratch.key[:0], key...)

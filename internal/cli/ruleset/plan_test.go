@@ -12,7 +12,7 @@ func TestApplyLeavesTheExpiryOfANestedEntryToTheLeader(t *testing.T) {
 	now := time.Now()
 	for _, isForCommit := range []bool{false, true} {
 		plan := Plan{
-			Options: Options{IsForCommit: isForCommit}, startTime: now,
+			Options: Options{IsForCommit: isForCommit}, Time: now,
 			Planner: policy.Planner{Ownership: versions.NewOwnership([]byte("a/"), [][]byte{[]byte("a/nested/")})},
 		}
 		entry := Entry{Key: "a/nested/key", ExpiresAt: now.Add(time.Second).UnixNano()}

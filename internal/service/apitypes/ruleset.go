@@ -1,6 +1,10 @@
 package apitypes
 
-import "github.com/hulvane/epilog/internal/model/txn"
+import (
+	"time"
+
+	"github.com/hulvane/epilog/internal/model/txn"
+)
 
 // Publication makes a Txn an applied version of the rule set under a prefix. Its
 // operations must be puts and deletes of keys under that prefix.
@@ -76,6 +80,8 @@ type RuleSet struct {
 	NestedPrefixes [][]byte `json:"nested_prefixes_base64"`
 	// LastChangeIndex is the least UnchangedSince that holds without Prune. It is 0 outside any rule set.
 	LastChangeIndex uint64 `json:"last_change_index,omitzero"`
+	// Time is the cluster's wall time in that state, by which the leader judges an expires_at.
+	Time time.Time `json:"time,omitzero"`
 }
 
 // CheckResult is the response of POST /v1/ruleset/check.
