@@ -2,6 +2,7 @@ package service
 
 import (
 	"cmp"
+	"context"
 	"slices"
 	"time"
 
@@ -48,4 +49,23 @@ func (r *Read) MeasureHiddenLifetime(key []byte) (time.Duration, error) {
 		return 0, err
 	}
 	return r.view.GetTime().MeasureLifetime(migration.FindDeadline(r.view, *hidden)), nil
+}
+
+// IsDroppedAtSite reports whether, in the local state of any age, a rollout drops name under prefix, and the site
+// whose state caller reads therefore lacks that key.
+func (s *Service) IsDroppedAtSite(ctx context.Context, caller *Caller, prefix, name []byte) (isDropped bool) {
+	if !s.HasDroppedMember(prefix, [][]byte{name}) {
+		return false
+	}
+	read, err := s.OpenRead(ctx, caller, &ReadOptions{})
+	if err != nil {
+		return false // The caller cannot have seen the key absent here either.
+	}
+	defer read.Release()
+	_ = read.Guard(func() error {
+		_, _, found, err := read.Get(slices.Concat(prefix, name))
+		isDropped = !found && err == nil
+		return err
+	})
+	return isDropped
 }

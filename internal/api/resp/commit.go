@@ -87,12 +87,15 @@ func (s *session) canDeclareType(prefix []byte) bool {
 }
 
 // resolveCollections sets mayNameCollection and confirmsAbsentType of each NX or XX command on a key, and
-// hasDroppedMember of each SADD. It runs before each attempt, because only a committed command declares a type.
+// each hasDroppedMember. It runs before each attempt, because only a committed command declares a type.
 func (s *session) resolveCollections(commands []writeCommand) {
 	for i := range commands {
 		command := &commands[i]
 		if isSetAdd := command.effect == effectPutIfAbsent && command.values == nil; isSetAdd {
 			command.hasDroppedMember = s.server.service.HasDroppedMember(command.prefix, command.names)
+		} else if command.effect == effectPutIfAbsent {
+			command.hasDroppedMember = s.server.service.IsDroppedAtSite(s.server.ctx, s.caller, command.prefix,
+				command.names[0])
 		}
 		isConditional := command.effect == effectPutIfAbsent || command.effect == effectPutIfPresent
 		if !isConditional || len(command.prefix) > 0 {
@@ -149,7 +152,8 @@ func (s *session) commitNextBatch() {
 	code := errcode.Of(err)
 	if len(commands) > 1 && (errors.Is(err, errConflict) || errors.Is(err, errNeedsOwnCommit) ||
 		code == errcode.GuardFailed || code == errcode.Forbidden || code == errcode.InvalidRequest ||
-		code == errcode.TooLarge || code == errcode.HistoryMismatch || code == errcode.NotStored) {
+		code == errcode.TooLarge || code == errcode.HistoryMismatch || code == errcode.NotStored ||
+		code == errcode.ConditionFailed) {
 		queue.batches = append(queue.batches, commands[len(commands)/2:], commands[:len(commands)/2])
 		return
 	}

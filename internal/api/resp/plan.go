@@ -297,14 +297,22 @@ func (p *writePlan) planKey(commandIndex int, key *plannedKey, value []byte) (er
 
 // requireDroppedValue reports whether command, which found key in the base, must put its value again. Without that
 // put, the member would stay absent at the sites of a rollout that drops it, and the finish would remove it everywhere.
+//
+// NX with a value has no right answer where the key is dropped. A null would contradict that site's reads, and a put
+// would replace the value of the other sites, which an abort keeps. So it fails.
 func (p *writePlan) requireDroppedValue(command *writeCommand, key *plannedKey) (isDropped bool, err error) {
 	if !command.hasDroppedMember || key.isChanged {
 		return false, nil
 	}
-	if isDropped, err = p.read.IsDroppedByRollout(key.key); isDropped && err == nil {
-		err = p.requireState(key, dependsOnValue)
+	if isDropped, err = p.read.IsDroppedByRollout(key.key); !isDropped || err != nil {
+		return false, err
+	} else if command.values != nil {
+		return false, errcode.New(errcode.ConditionFailed, "key %.200q is absent here only because a rollout in "+
+			"progress drops it, and other sites still have it; write it without NX, or retry once the rollout has ended",
+			key.key)
 	}
-	return isDropped && err == nil, err
+	err = p.requireState(key, dependsOnValue)
+	return err == nil, err
 }
 
 // mayNameCollection reports whether name, the key of command, has a type after the commands that were planned so far.

@@ -73,6 +73,20 @@ func TestSetAddKeepsAMemberThatARolloutDrops(t *testing.T) {
 	c.runScript("MGET block/a block/b block/c block/d block/new => *[feed feed feed $-1 1]")
 }
 
+func TestSetIfAbsentFailsWhereARolloutDropsItsKey(t *testing.T) {
+	f := startFixture(t, Config{})
+	f.publishMembers(0, false, "a", "b", "c")
+	f.publishMembers(0, true, "b", "c")
+	c := f.connect()
+	c.runScript(authenticate)
+	const refusal = " => -ERR condition_failed...\n"
+	c.runScript("SET block/a own NX" + refusal + "SETNX block/a own" + refusal + "HSETNX block a own" + refusal +
+		"SET block/b own NX => $-1")
+	c.runPipeline("SET block/new own NX => +OK\nSET block/a own NX" + refusal + "SET block/other own => +OK")
+	f.Service.SetSite(overlay.Site{Name: "other"})
+	c.runScript("SET block/a own NX => $-1\nGET block/a => feed")
+}
+
 func TestDeletionCountsOnlyKeysOfTheBaseInAnyBatch(t *testing.T) {
 	f := startFixture(t, Config{})
 	f.publishMembers(0, false, "kept", "old")

@@ -52,7 +52,8 @@ type writeCommand struct {
 	mayNameCollection bool
 	// confirmsAbsentType is set if the leader can be asked whether another node has just declared that name.
 	confirmsAbsentType bool
-	// hasDroppedMember is set for a SADD if a rollout drops one of its members.
+	// hasDroppedMember is set for a SADD if a rollout drops one of its members, and for SET NX or HSETNX if one
+	// drops its key at the caller's site.
 	hasDroppedMember bool
 	// values has one element for each name, or none.
 	values [][]byte
