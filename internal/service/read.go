@@ -5,6 +5,7 @@ import (
 	"cmp"
 	"iter"
 	"net/netip"
+	"sync"
 	"time"
 
 	"github.com/hulvane/epilog/internal/leader/migration"
@@ -175,11 +176,24 @@ func (r *Read) visitItems(keys kv.Range, items iter.Seq[kv.Item], visit func(kv.
 	return r.Err()
 }
 
-func (r *Read) getMatchState(prefix []byte) match.State {
-	if r.stack.OverlapsPrefix(prefix) {
-		return r.getSiteReader()
+// siteReaderPool holds the readers of lookups under an overlay, which would escape to the heap through match.State.
+var siteReaderPool = sync.Pool{New: func() any { return new(store.SiteReader) }}
+
+// acquireMatchState returns the state of the keys under prefix. The caller must pass it to releaseMatchState.
+func (r *Read) acquireMatchState(prefix []byte) match.State {
+	if !r.stack.OverlapsPrefix(prefix) {
+		return r.view
 	}
-	return r.view
+	reader := siteReaderPool.Get().(*store.SiteReader)
+	*reader = r.getSiteReader()
+	return reader
+}
+
+func releaseMatchState(state match.State) {
+	if reader, isPooled := state.(*store.SiteReader); isPooled {
+		*reader = store.SiteReader{} // The pool must not keep the view reachable.
+		siteReaderPool.Put(reader)
+	}
 }
 
 // MatchPrefix is match.LongestPrefix.
@@ -187,7 +201,9 @@ func (r *Read) MatchPrefix(prefix, subject []byte) (match.Route, bool, error) {
 	if err := r.checkPrefix(prefix); err != nil {
 		return match.Route{}, false, err
 	}
-	route, found := match.LongestPrefix(r.getMatchState(prefix), prefix, subject)
+	state := r.acquireMatchState(prefix)
+	route, found := match.LongestPrefix(state, prefix, subject)
+	releaseMatchState(state)
 	return route, found, r.Err()
 }
 
@@ -196,7 +212,9 @@ func (r *Read) MatchCIDR(prefix []byte, address netip.Addr) (match.Network, bool
 	if err := r.checkPrefix(prefix); err != nil {
 		return match.Network{}, false, err
 	}
-	network, found := match.CIDR(r.getMatchState(prefix), prefix, address)
+	state := r.acquireMatchState(prefix)
+	network, found := match.CIDR(state, prefix, address)
+	releaseMatchState(state)
 	return network, found, r.Err()
 }
 
