@@ -47,6 +47,33 @@ type Resolution struct {
 	hasUndoneChange, hasPastState bool
 	// isIndependent is the result of ignoresTemporaryKeys.
 	isIndependent bool
+	// resolutionTime is the time with which deadlines were compared.
+	resolutionTime kv.Instant
+	// These count the added and the updated keys whose values CountExpiredPut has taken.
+	expiredAddedCount, expiredUpdatedCount int
+}
+
+// CountExpiredPut takes a put of r whose deadline passes before the commit, so that the commit deletes its key.
+// state must be the one before that commit.
+func (r *Resolution) CountExpiredPut(state kv.Reader, put *kv.Op) {
+	stored, _ := versions.LoadValues(state, put.Key) // The resolution has read the same records.
+	if live := stored.RemoveExpired(r.resolutionTime); live.Visible == nil {
+		r.expiredAddedCount++
+	} else if countsAsDeleted := live.GetEntry() != nil && !put.IsPublished; !countsAsDeleted {
+		r.expiredUpdatedCount++
+	}
+}
+
+// BuildOutcome returns a copy of the Outcome, with the counts of what the commit leaves.
+func (r *Resolution) BuildOutcome() *txn.Outcome {
+	outcome := r.Outcome
+	if r.expiredAddedCount+r.expiredUpdatedCount > 0 {
+		outcome.Summary = new(*outcome.Summary)
+		outcome.Summary.Added -= r.expiredAddedCount
+		outcome.Summary.Updated -= r.expiredUpdatedCount
+		outcome.Summary.Deleted += r.expiredUpdatedCount
+	}
+	return &outcome
 }
 
 // HasHiddenValue reports whether a key that r puts then has a hidden value, so that its expiry is no deletion.
@@ -150,6 +177,13 @@ func (r *resolver) hasReviewedKeys() bool {
 		}
 		if item.ExpiresAt == 0 {
 			permanentKeyCount++
+		}
+	}
+	if r.Prune { // A temporary value that an entry of a nested rule set hides would be removed too.
+		for record := range r.state.Scan(kv.System, versions.HiddenValues.GetRange(r.Prefix)) {
+			if record.ModIndex > r.UnchangedSince {
+				return false
+			}
 		}
 	}
 	return permanentKeyCount == r.PermanentKeyCount

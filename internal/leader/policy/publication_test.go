@@ -201,7 +201,7 @@ func TestReplacementEqualsAPrefixDeleteButKeepsEqualKeys(t *testing.T) {
 		}
 		for item := range actual.Scan(kv.User, kv.PrefixRange(testPrefix)) {
 			before, _ := state.GetItem(kv.User, item.Key)
-			isEqual := item.ExpiresAt+before.ExpiresAt == 0 && string(item.Value) == string(before.Value)
+			isEqual := item.ExpiresAt == before.ExpiresAt && string(item.Value) == string(before.Value)
 			if isEqual != (item.ModIndex == before.ModIndex) {
 				t.Fatalf("seed %d: item %+v became %+v", seed, before, item)
 			}

@@ -14,9 +14,9 @@ import (
 // so a replacement that removes millions of keys stays as small as a delete_prefix.
 const minRangeDeleteCount = 256
 
-// isUnchanged is false for a put with an expiry, which always renews its key, and for one that changes its lease.
+// isUnchanged is false for a put with a ttl, which always renews its key, and for one that changes an attribute.
 func isUnchanged(stored *kv.Item, put *kv.Op) bool {
-	return stored.ExpiresAt == 0 && put.ExpiresAt == 0 && stored.LeaseID == put.LeaseID &&
+	return put.ElapsedDeadline == 0 && stored.GetAttributes() == put.GetAttributes() &&
 		bytes.Equal(stored.Value, put.Value)
 }
 

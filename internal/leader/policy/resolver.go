@@ -61,7 +61,7 @@ func newResolver(state kv.Reader, submission Submission, now kv.Instant) (*resol
 	r := &resolver{
 		Resolution: &Resolution{
 			Outcome:      txn.Outcome{RestoredIndex: submission.RestoredIndex},
-			revealedKeys: map[string]bool{}, hidingKeys: map[string]bool{},
+			revealedKeys: map[string]bool{}, hidingKeys: map[string]bool{}, resolutionTime: now,
 		},
 		Submission: submission, state: state, now: now,
 		nestedDigests: map[*versions.RuleSet]uint64{}, isChangedSet: map[*versions.RuleSet]bool{},

@@ -118,7 +118,7 @@ func (e *Evaluation) getOutcome() *txn.Outcome {
 	switch request := e.submission.Request; {
 	case e.refusal != nil || e.conditionFailed:
 	case request.GetIntent() != nil:
-		return new(e.resolution.Outcome)
+		return e.resolution.BuildOutcome()
 	case request.CountsSkipped:
 		return &txn.Outcome{
 			SkippedExpired: len(request.Ops) - len(e.submission.then.ops), SkippedPermanent: e.skippedPermanentCount,

@@ -1,13 +1,10 @@
 package sequencer
 
 import (
-	"errors"
-	"fmt"
 	"slices"
 	"testing"
 	"time"
 
-	"github.com/hulvane/epilog/internal/base/testutil"
 	"github.com/hulvane/epilog/internal/leader/versions"
 	"github.com/hulvane/epilog/internal/model/block/blocktest"
 	"github.com/hulvane/epilog/internal/model/errcode"
@@ -97,12 +94,9 @@ func TestPruningConditionOutsideRuleSetsIgnoresAnExpiredNestedKey(t *testing.T) 
 	h.runFor(2 * time.Second)
 	h.requireAppKeys("app/nested/a")
 	result := h.publishKey("app/", txn.Publication{UnchangedSince: index, Prune: true, PermanentKeyCount: 1})
-	testutil.ExpectFailure(t, "A first apply with --prune can fail its condition for a key that is gone", func() error {
-		if result.ConditionFailed {
-			return errors.New("the condition fails, although the keys equal those at its index")
-		}
-		return nil
-	})
+	if result.ConditionFailed {
+		t.Error("the condition fails, although the keys equal those at its index")
+	}
 }
 
 func TestLargeRollbackDoesNotCountAKeyThatExpiresDuringItsStaging(t *testing.T) {
@@ -116,10 +110,35 @@ func TestLargeRollbackDoesNotCountAKeyThatExpiresDuringItsStaging(t *testing.T) 
 	if items := h.listItems("app/feed"); len(items) > 0 {
 		t.Fatalf("keys = %+v, expected the key to have expired", items)
 	}
-	testutil.ExpectFailure(t, "A large rollback counts a value that expires during it", func() error {
-		if summary.Added > 0 {
-			return fmt.Errorf("summary = %v, expected no added key", summary)
+	if summary.Added != 0 || summary.Updated != largeValueCount {
+		t.Errorf("summary = %v, expected only %d updated keys", summary, largeValueCount)
+	}
+}
+
+func TestPruningConditionOutsideRuleSetsSeesNestedTemporaryValues(t *testing.T) {
+	for _, key := range []string{"app/nested/block", "app/nested/a"} {
+		h := newHarness(t)
+		index := h.publishKey("app/nested/", txn.Publication{}).Index
+		h.expectCode(txn.Request{Ops: []kv.Op{buildExpiringPut(key, time.Hour)}, KeepsPermanentKeys: true}, "")
+		publication := txn.Publication{UnchangedSince: index, Prune: true, PermanentKeyCount: 1}
+		if !h.publishKey("app/", publication).ConditionFailed {
+			t.Errorf("the condition holds, although key %q has a newer temporary value", key)
 		}
-		return nil
-	})
+	}
+}
+
+func TestReplacementKeepsAKeyWithAnEqualDeadline(t *testing.T) {
+	h := newHarness(t)
+	puts := []kv.Op{
+		{Key: []byte("app/equal"), ExpiresAt: int64(time.Hour)}, {Key: []byte("app/later"), ExpiresAt: int64(time.Hour)},
+		buildExpiringPut("app/renewed", time.Hour),
+	}
+	firstIndex := h.writeOps(buildReplacement("app/", puts...)...).Index
+	puts[1].ExpiresAt = int64(2 * time.Hour)
+	h.writeOps(buildReplacement("app/", puts...)...)
+	for _, item := range h.listItems("app/") {
+		if isUntouched := item.ModIndex == firstIndex; isUntouched != (string(item.Key) == "app/equal") {
+			t.Errorf("key %q has ModIndex %d, and the first replacement index %d", item.Key, item.ModIndex, firstIndex)
+		}
+	}
 }

@@ -24,7 +24,7 @@ func (e *Evaluation) adoptStagedExpiryOps() {
 		}
 	}
 	if len(ops) > 0 {
-		e.writes = append(e.writes, writeset.New(ops))
+		e.addExpiryOps(&e.sequenced, ops)
 		e.restoredExpiries.DeleteKeys(func(key []byte) bool { return isDeleted[string(key)] })
 	}
 }
@@ -44,6 +44,16 @@ func (c *Core) listExpiryOps(d *decision) (ops []kv.Op, dueCount int) {
 func (c *Core) recordExpiryOps(d *decision, ops []kv.Op) {
 	for range ops {
 		d.restoredExpiries.PopDue(c.time)
+	}
+	d.addExpiryOps(&c.state, ops)
+}
+
+// addExpiryOps adds ops to the net effect and the counts of d. state is the one before its commit.
+func (d *decision) addExpiryOps(state kv.Reader, ops []kv.Op) {
+	for i := range ops {
+		for put := range d.writes[0].ScanPuts(kv.User, ops[i].Range()) {
+			d.resolution.CountExpiredPut(state, put)
+		}
 	}
 	d.writes = append(d.writes, writeset.New(ops))
 }

@@ -27,10 +27,11 @@ func getModIndex(state kv.Reader, key []byte) uint64 {
 
 // FindLastChangeIndex returns the index after which the rule set under prefix has not changed, as
 // --if-unchanged-since defines it. A mark or an unmark that overlaps prefix counts, because it moves keys
-// between rule sets. With isPruned, every write under prefix counts.
+// between rule sets. With isPruned, nested rule sets count too, and if a mark covers prefix, every write under it.
 //
 // If isCovered is false, no mark covers prefix. Nothing has then recorded the writes to its keys
-// outside the prefixes that are or were marked, so the caller must also compare those keys.
+// outside the prefixes that are or were marked, so the caller must also compare those keys, and with isPruned
+// the temporary values of the nested rule sets.
 func FindLastChangeIndex(state kv.Reader, prefix []byte, isPruned bool) (index uint64, isCovered bool) {
 	innermost, isCovered := FindInnermostMark(state, prefix)
 	if isCovered {
@@ -45,7 +46,7 @@ func FindLastChangeIndex(state kv.Reader, prefix []byte, isPruned bool) (index u
 		}
 		changeIndex := getModIndex(state, lastChanges.Key(marked))
 		// A rule set of format 2 has no record until its next change, so its last write stands in.
-		if isPruned || changeIndex == 0 {
+		if isPruned && isCovered || changeIndex == 0 {
 			changeIndex = getModIndex(state, lastNumbers.Key(marked))
 		}
 		index = max(index, changeIndex)
