@@ -44,20 +44,23 @@ func serveRolloutChange(action txn.OverlayAction) func(*exchange) error {
 	return passBody(func(x *exchange, decoded apitypes.RolloutChange) error {
 		change, err := parseOverlayChange(action, decoded.Only, decoded.RevertAfter)
 		requestID, idErr := x.chooseRequestID(decoded.RequestID)
-		timeout := cmp.Or(x.query.getTimeout(), txn.EstimateTimeout(0, 0))
+		timeout := x.query.getTimeout()
 		if err = cmp.Or(err, idErr, x.query.err); err != nil {
 			return err
 		}
 		change.Prefix, change.RolloutID = []byte(decoded.Prefix), decoded.ID
+		// The response to a finish that has committed must not be late for a client that has the same timeout.
+		waitDeadline := time.Now().Add(cmp.Or(timeout, txn.EstimateTimeout(0, 0)) * 3 / 4)
+		if timeout == 0 {
+			timeout = x.service.EstimateRolloutTimeout(change)
+		}
 		ctx, cancel := context.WithTimeout(x.request.Context(), timeout)
 		defer cancel()
 		written, err := x.publishRequest(ctx,
 			&txn.Request{ID: requestID, Message: decoded.Message, Override: decoded.Override, Overlay: change})
 		result := apitypes.RolloutResult{Index: written.Index}
 		if err == nil && action == txn.FinishRollout {
-			// The finish has committed, so the response must not be late for a client that has the same timeout.
-			deadline, _ := ctx.Deadline()
-			waitContext, cancel := context.WithDeadline(ctx, deadline.Add(-timeout/4))
+			waitContext, cancel := context.WithDeadline(ctx, waitDeadline)
 			defer cancel()
 			result.VersionIndex = x.service.WaitForRolloutVersion(waitContext, change, written.Index)
 		}

@@ -13,7 +13,7 @@ import (
 // Overlays is a list of immutable records.
 type Overlays []*system.Overlay
 
-// Catalog is the records of one state. It is immutable.
+// Catalog is the records of one state. It is immutable, apart from filters, which only Match uses.
 type Catalog struct {
 	// live holds the overlays that have not ended, and rollouts those of them that are no override.
 	live, rollouts Overlays
@@ -22,6 +22,8 @@ type Catalog struct {
 	// prefixes covers the user keys of live, so that a write elsewhere costs one search.
 	prefixes *writeset.Set
 	byKey    map[string]*system.Overlay
+	// filters has an element for each of live. It is nil until Match has built it.
+	filters []keyFilter
 }
 
 // LoadCatalog reads every record of state. It decodes only those that differ from previous, which may be nil.
@@ -48,6 +50,7 @@ func LoadCatalog(state kv.Reader, previous *Catalog) (*Catalog, error) {
 	}
 	sortNewestFirst(c.ended)
 	c.rollouts, c.prefixes = c.live.selectKind(system.OverlayRollout), writeset.New(prefixOps)
+	c.inheritFilters(previous)
 	return c, nil
 }
 
@@ -68,8 +71,8 @@ func (overlays Overlays) selectIf(isSelected func(*system.Overlay) bool) (select
 }
 
 // Match returns the overlays on which the decision of request can depend. branches holds the net effect of
-// each list of its operations.
-func (c *Catalog) Match(request *txn.Request, branches ...*writeset.Set) Overlays {
+// each list of its operations. state must be that of c. Calls must not be concurrent.
+func (c *Catalog) Match(state kv.Reader, request *txn.Request, branches ...*writeset.Set) Overlays {
 	if change := request.Overlay; change.NamesRollout() {
 		return slices.Concat(c.rollouts, c.ended).selectIf(func(overlay *system.Overlay) bool {
 			return isNamedBy(overlay, change)
@@ -86,6 +89,11 @@ func (c *Catalog) Match(request *txn.Request, branches ...*writeset.Set) Overlay
 	}
 	if !changesRoster && !changesMark && !isUnderOverlay {
 		return nil
+	}
+	if !changesRoster && !changesMark && request.Overlay == nil && request.Publication == nil {
+		if keys, areAllListed := listWrittenKeys(branches); areAllListed {
+			return c.matchKeys(state, keys)
+		}
 	}
 	return c.live.selectIf(func(overlay *system.Overlay) bool {
 		if changesRoster && overlay.Kind == system.OverlayOverride {

@@ -18,7 +18,10 @@ import (
 const (
 	// Every node decodes the records that have not ended whenever one changes.
 	maxRolloutCount, maxOverrideCount = 256, 4096
-	// maxRecordsSize bounds the records of one commit, which are never staged and so must fit in a block.
+	// So that no token can keep out the others, one with fewer than reservedOverridesPerToken may add
+	// reservedOverrideCount more.
+	reservedOverridesPerToken, reservedOverrideCount = 1024, 3 * maxOverrideCount
+	// maxRecordsSize bounds those records of one commit that cannot be staged, and so must fit in a block.
 	maxRecordsSize = 192 << 10
 )
 

@@ -52,19 +52,48 @@ func (in *Input) ChangeOverrides(writes *writeset.Set) (change OverrideChange, e
 			change.Puts = append(kv.GrowOps(change.Puts, 1), *put)
 		}
 	}
-	addedCount := 0
-	for _, record := range change.records {
+	if err := cmp.Or(in.checkOverrideCount(change.records), in.checkEntryFreezes(touched, change.EntryOps)); err != nil {
+		return change, err
+	}
+	change.stageEndedRecords()
+	return change, change.checkSize()
+}
+
+// checkOverrideCount refuses records if they add more overrides than they end, and the token has no room for them.
+// A token's overrides are those that it was the last to change.
+func (in *Input) checkOverrideCount(records []system.Overlay) error {
+	addedCount, ownCount, totalCount := 0, 0, len(in.Catalog.live)-len(in.Catalog.rollouts)
+	for _, record := range records {
 		if record.CreateIndex == 0 {
 			addedCount++
 		} else if record.HasEnded() {
 			addedCount--
 		}
 	}
-	if len(in.Catalog.live)-len(in.Catalog.rollouts) >= maxOverrideCount && addedCount > 0 {
-		return change, errcode.New(errcode.TooLarge, "there are %d overrides, which is the limit; "+
-			"`epilog override apply` makes one of all keys of a site under a prefix", maxOverrideCount)
+	if addedCount <= 0 || totalCount < maxOverrideCount {
+		return nil
 	}
-	return change, cmp.Or(in.checkEntryFreezes(touched, change.EntryOps), change.checkSize())
+	for _, overlay := range in.Catalog.live {
+		if overlay.Override != nil && overlay.Override.Author == in.Author {
+			ownCount++
+		}
+	}
+	if ownCount < reservedOverridesPerToken && totalCount < maxOverrideCount+reservedOverrideCount {
+		return nil
+	}
+	return errcode.New(errcode.TooLarge, "there are %d overrides, %d of them by token %q, which is the limit; "+
+		"`epilog override apply` makes one of all keys of a site under a prefix", totalCount, ownCount, in.Author)
+}
+
+// stageEndedRecords moves the records of ended overrides to EntryOps. They hold neither the index nor the time of their
+// commit, so they can be staged, and one request can end any number of overrides.
+func (c *Change) stageEndedRecords() {
+	c.records = slices.DeleteFunc(c.records, func(record system.Overlay) bool {
+		if record.HasEnded() {
+			c.EntryOps = append(kv.GrowOps(c.EntryOps, 1), record.BuildPutOp())
+		}
+		return record.HasEnded()
+	})
 }
 
 // groupSelectors returns the selectors of each override that a request changes. A site has its own, because that

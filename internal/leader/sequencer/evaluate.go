@@ -196,6 +196,9 @@ func (e *Evaluation) decide(state kv.Reader) {
 		chosen, e.refusal = e.addLeaseOps(state, chosen, rules)
 	}
 	if e.refusal == nil {
+		if e.resolution == nil { // A publication deletes only stored keys.
+			chosen.ops = dropAbsentDeletes(state, chosen.ops)
+		}
 		e.announceAcceptedOps(chosen.ops)
 		e.refusal = e.adoptBranch(state, chosen, rules, lockedOps)
 	}
@@ -327,7 +330,7 @@ func (e *Evaluation) listReads() []*writeset.Set {
 		}
 	}
 	reads := []*writeset.Set{writeset.New(ranges)}
-	if e.submission.hasReplacement { // It may resolve to no put, and then the other deletes decide.
+	if e.submission.deletes != nil {
 		reads = append(reads, e.submission.deletes)
 	}
 	if e.submission.leaseRecords != nil {

@@ -92,7 +92,7 @@ type job struct {
 	counterexample counterexample
 	// locksConditions is set once reads includes the keys of the conditions.
 	locksConditions bool
-	// needsSchemaCheck is set while schema checks remain that are too expensive for the lock.
+	// needsSchemaCheck is set while checks of schemas or of newer guards remain that are too expensive for the lock.
 	needsSchemaCheck bool
 	matchedValues    policy.MatchedValues
 	staging          staging
@@ -201,7 +201,7 @@ func (c *Core) addJob(evaluation Evaluation) {
 		matchedValues:   policy.MatchedValues{},
 
 		hasConditionConflict: true,
-		needsSchemaCheck:     evaluation.schemaBudget.IsExhausted(),
+		needsSchemaCheck:     evaluation.schemaBudget.IsExhausted() || len(evaluation.listNewerGuards()) > 0,
 		maxStagingDuration:   txn.EstimateTimeout(submission.Request.Size(), submission.countOps()) - commitAllowance,
 	}
 	c.jobs.addedCount++
@@ -358,7 +358,7 @@ func (c *Core) FinishEvaluation(evaluation *Evaluation) {
 		j.phase = phaseQueued
 		return
 	}
-	evaluation.stagedOps = nil
+	evaluation.stagedOps, j.submissions[0].passedGuards = nil, evaluation.passedGuards
 	j.noteEvaluation()
 	c.jobs.recordGuardOutcome(evaluation)
 	if ops, dueCount := c.listExpiryOps(&evaluation.decision); !evaluation.startsWithStagedOps && dueCount > len(ops) {

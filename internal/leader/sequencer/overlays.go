@@ -27,6 +27,8 @@ type overlayDecision struct {
 	overridden      *txn.Overridden
 	// conflict says which overlay has made the request fail like a false condition.
 	conflict string
+	// passedGuards holds the newer guards that have accepted the rollout.
+	passedGuards policy.Rules
 }
 
 // matchOverlays sets what e needs to know of overlays. rules is the result of policy.Load.
@@ -35,7 +37,7 @@ func (e *Evaluation) matchOverlays(records *recordCache, state kv.Reader, rules 
 	if e.catalog, err = records.loadCatalog(state); err != nil {
 		return err
 	}
-	e.overlays = e.catalog.Match(request, submission.then.writes, submission.otherwise.writes)
+	e.overlays = e.catalog.Match(state, request, submission.then.writes, submission.otherwise.writes)
 	if request.Overlay.NamesRollout() {
 		e.thenRules = rules.MatchSorted(writeset.New([]kv.Op{kv.DeletePrefix(kv.User, request.Overlay.Prefix)}))
 	}
@@ -122,11 +124,24 @@ func (e *Evaluation) decideStart(input *rollout.Input) error {
 	return err
 }
 
-// checkNewerGuards judges a rollout that is about to reach further sites by the guards that its start has not met.
-func (e *Evaluation) checkNewerGuards(input *rollout.Input) error {
-	rules := e.thenRules.SelectNewerGuards(input.Request.Overlay.RolloutID)
-	if len(rules) == 0 || input.Request.Override {
+// listNewerGuards returns the guards that were set after the start of the rollout which the request may extend.
+func (e *Evaluation) listNewerGuards() policy.Rules {
+	request := e.submission.Request
+	if !request.Overlay.MayExtendRollout() || request.Override {
 		return nil
+	}
+	return e.thenRules.SelectNewerGuards(request.Overlay.RolloutID)
+}
+
+// checkNewerGuards judges a rollout that is about to reach further sites by the guards that its start has not met.
+//
+// That takes seconds for a large rollout, so a job does it once, without its lock. The verdict outlasts the writes
+// under the prefix that commit meanwhile: they can only withdraw staged values, and the same guards judge them.
+// If each such write required another check, a steady writer would keep the request from ever committing.
+func (e *Evaluation) checkNewerGuards(input *rollout.Input) error {
+	rules := e.listNewerGuards()
+	if e.passedGuards = rules; len(rules) == 0 || rules.Equal(e.submission.passedGuards) {
+		return nil // An error resets the decision, and passedGuards with it.
 	}
 	resolution, err := input.ResolveVersion(input.Overlays[0])
 	if err != nil {

@@ -5,6 +5,7 @@ import (
 	"sync/atomic"
 
 	"github.com/hulvane/epilog/internal/leader/lease"
+	"github.com/hulvane/epilog/internal/leader/policy"
 	"github.com/hulvane/epilog/internal/leader/writeset"
 	"github.com/hulvane/epilog/internal/model/errcode"
 	"github.com/hulvane/epilog/internal/model/kv"
@@ -41,10 +42,12 @@ type Submission struct {
 	// conditions is those of Request without repetitions, and conditionReads their keys.
 	conditions     []txn.Condition
 	conditionReads *writeset.Set
-	// deletes is the keys that Ops delete, if it has a replacement.
+	// deletes is the result of listDeleteReads.
 	deletes *writeset.Set
 	// overlayIDSeed is the rollout.Input.IDSeed of a request with an Overlay.
 	overlayIDSeed []byte
+	// passedGuards is overlayDecision.passedGuards of the last complete evaluation of its job.
+	passedGuards policy.Rules
 	// completion is set if the leader itself has submitted the request. It gets the Reply.
 	completion *completion
 	// leaseRecords is the system keys of the leases that the request names, or nil if it names none.
@@ -101,15 +104,7 @@ func Prepare(request *txn.Request, now kv.Instant) (*Submission, error) {
 	} else if ids := request.ListLeaseIDs(); len(ids) > 0 {
 		submission.leaseRecords = lease.ListRecordKeys(ids)
 	}
-	if submission.hasReplacement {
-		var deletes []kv.Op
-		for _, op := range request.Ops {
-			if op.Kind != kv.Put {
-				deletes = append(deletes, op)
-			}
-		}
-		submission.deletes = writeset.New(deletes)
-	}
+	submission.deletes = submission.listDeleteReads()
 	if digests != nil {
 		submission.digest = <-digests
 	} else if request.ID != "" {

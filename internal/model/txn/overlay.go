@@ -61,6 +61,11 @@ func (c *OverlayChange) NamesRollout() bool {
 	return c != nil && c.Action != StartRollout && c.Action != ChangeOverride
 }
 
+// MayExtendRollout reports whether c, which may be nil, can show a rollout in progress to further sites.
+func (c *OverlayChange) MayExtendRollout() bool {
+	return c != nil && (c.Action == FinishRollout || c.Action == PromoteRollout && len(c.Selectors) > 0)
+}
+
 // HasOverlayAction reports whether r has an OverlayChange with action.
 func (r *Request) HasOverlayAction(action OverlayAction) bool {
 	return r.Overlay != nil && r.Overlay.Action == action

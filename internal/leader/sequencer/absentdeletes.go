@@ -1,0 +1,106 @@
+package sequencer
+
+import (
+	"slices"
+
+	"github.com/tidwall/btree"
+
+	"github.com/hulvane/epilog/internal/leader/writeset"
+	"github.com/hulvane/epilog/internal/model/kv"
+)
+
+// A watch delivers every user operation of the log, and only the leader knows the state before it. So the leader
+// omits the deletion of an absent key. It does that last: the request's deletion still removes a staged or a
+// remembered value of its key, through other operations. The decision then depends on the keys that the request
+// deletes, so a job counts them among its reads. Otherwise a key that is put meanwhile would survive its deletion.
+
+func isUserDelete(op kv.Op) bool { return op.Kind == kv.Delete && op.Space == kv.User }
+
+// dropAbsentDeletes returns ops without the deletions of user keys that are absent when their turn comes.
+// It does not modify ops.
+func dropAbsentDeletes(state kv.Reader, ops []kv.Op) []kv.Op {
+	if len(ops) < 2 || !slices.ContainsFunc(ops, isUserDelete) { // A single operation has been found to modify state.
+		return ops
+	}
+	presence := loadKeyPresence(state, ops)
+	var kept []kv.Op
+	isCopied := false
+	for i := range ops {
+		switch isEffective := presence.applyOp(&ops[i]); {
+		case !isEffective && !isCopied:
+			kept, isCopied = kv.ConcatOps(ops[:i]), true
+		case isEffective && isCopied:
+			kept = append(kv.GrowOps(kept, 1), ops[i])
+		}
+	}
+	if !isCopied {
+		return ops
+	}
+	return kept
+}
+
+// keyPresence follows the user keys that a list of operations deletes one by one through that list.
+type keyPresence struct {
+	isFollowed map[string]bool
+	existing   btree.Set[string]
+}
+
+func loadKeyPresence(state kv.Reader, ops []kv.Op) *keyPresence {
+	p := &keyPresence{isFollowed: map[string]bool{}}
+	for i := range ops {
+		if isUserDelete(ops[i]) {
+			key := string(ops[i].Key)
+			p.isFollowed[key] = true
+			if _, found := state.GetItem(kv.User, ops[i].Key); found {
+				p.existing.Insert(key)
+			}
+		}
+	}
+	return p
+}
+
+// applyOp reports false if op deletes an absent key.
+func (p *keyPresence) applyOp(op *kv.Op) (isEffective bool) {
+	switch {
+	case op.Space != kv.User:
+	case op.Kind == kv.Delete:
+		previousCount := p.existing.Len()
+		p.existing.Delete(string(op.Key))
+		return p.existing.Len() < previousCount
+	case op.Kind == kv.DeleteRange:
+		var covered []string
+		p.existing.Ascend(string(op.Key), func(key string) bool {
+			isCovered := op.Range().EndsAfter([]byte(key))
+			if isCovered {
+				covered = append(covered, key)
+			}
+			return isCovered
+		})
+		for _, key := range covered {
+			p.existing.Delete(key)
+		}
+	case p.isFollowed[string(op.Key)]:
+		p.existing.Insert(string(op.Key))
+	}
+	return true
+}
+
+// listDeleteReads returns the deleted keys on which the decision of s depends although its branch has a put, or nil.
+// A replacement may resolve to no put, and then its deleted ranges decide too.
+func (s *Submission) listDeleteReads() *writeset.Set {
+	var deletes []kv.Op
+	for _, candidate := range [...]branch{s.then, s.otherwise} {
+		if !candidate.writes.HasPut() && !s.hasReplacement {
+			continue // All of its writes are reads.
+		}
+		for _, op := range candidate.ops {
+			if isUserDelete(op) || s.hasReplacement && op.Kind != kv.Put {
+				deletes = append(kv.GrowOps(deletes, 1), op)
+			}
+		}
+	}
+	if len(deletes) == 0 {
+		return nil
+	}
+	return writeset.New(deletes)
+}

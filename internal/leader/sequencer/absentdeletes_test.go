@@ -1,0 +1,74 @@
+package sequencer
+
+import (
+	"fmt"
+	"strings"
+	"testing"
+	"time"
+
+	"github.com/hulvane/epilog/internal/base/testutil"
+	"github.com/hulvane/epilog/internal/model/kv"
+	"github.com/hulvane/epilog/internal/model/txn"
+)
+
+// parseOps takes "+key" for a put, "-key" for a deletion, and "*prefix" for that of a prefix, under app/.
+func parseOps(text string) (ops []kv.Op) {
+	for field := range strings.FieldsSeq(text) {
+		key := []byte("app/" + field[1:])
+		ops = append(ops, map[byte]kv.Op{
+			'+': {Key: key}, '-': {Kind: kv.Delete, Key: key}, '*': kv.DeletePrefix(kv.User, key),
+		}[field[0]])
+	}
+	return ops
+}
+
+func (h *harness) formatLoggedOps(index uint64) string {
+	var fields []string
+	for _, op := range h.findTransaction(index).Ops {
+		if name, found := strings.CutPrefix(string(op.Key), "app/"); found && op.Space == kv.User {
+			fields = append(fields, map[kv.OpKind]string{kv.Put: "+", kv.Delete: "-", kv.DeleteRange: "*"}[op.Kind]+name)
+		}
+	}
+	return strings.Join(fields, " ")
+}
+
+func TestLogHasNoDeletionOfAnAbsentKey(t *testing.T) {
+	for submitted, expected := range map[string]string{
+		"+new -absent": "+new", "-absent -stored": "-stored", "-stored -stored +stored": "-stored +stored",
+		"-new +new -new -new": "+new -new", "*sto -stored": "*sto", "*other -stored": "*other -stored",
+	} {
+		for _, padding := range [][]kv.Op{nil, buildPuts("padding/", 20, 10_000)} {
+			h := newHarness(t)
+			h.writeOps(parseOps("+stored")...)
+			if actual := h.formatLoggedOps(h.writeOps(append(parseOps(submitted), padding...)...).Index); actual != expected {
+				t.Errorf("%q with %d other puts is logged as %q, expected %q", submitted, len(padding), actual, expected)
+			}
+		}
+	}
+}
+
+func TestLargeTransactionDeletesAKeyThatIsPutDuringItsEvaluation(t *testing.T) {
+	h := newHarness(t)
+	h.evaluationDuration = time.Second
+	large := h.submitRequest(txn.Request{Ops: append(parseOps("-late"), buildPuts("padding/", 20, 10_000)...)})
+	h.requirePromptWrite(parseOps("+late")...)
+	if actual := h.formatLoggedOps(h.awaitReply(large).Result.Index); actual != "-late" {
+		t.Errorf("logged operations = %q, expected the deletion", actual)
+	}
+	h.requireSite("", "")
+}
+
+func TestLogHasNoDeletionOfAKeyThatGoesDuringAStaging(t *testing.T) {
+	h := newHarness(t)
+	h.writeOps(parseOps("+stored")...)
+	large := h.submitRequest(txn.Request{Ops: append(parseOps("-stored"), buildPuts("padding/", 200, 10_000)...)})
+	h.runFor(100 * time.Millisecond)
+	h.requirePromptWrite(parseOps("-stored")...)
+	logged := h.formatLoggedOps(h.awaitReply(large).Result.Index)
+	testutil.ExpectFailure(t, "A large transaction can repeat the deletion of a key", func() error {
+		if logged != "" {
+			return fmt.Errorf("logged operations = %q, expected no deletion", logged)
+		}
+		return nil
+	})
+}
