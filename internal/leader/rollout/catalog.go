@@ -150,6 +150,12 @@ func (overlays Overlays) HasOverride() bool {
 	})
 }
 
+// StagesKey reports whether one of the rollouts among overlays has an entry for the user key.
+func (overlays Overlays) StagesKey(state kv.Reader, key []byte) bool {
+	holder, _ := overlays.selectKind(system.OverlayRollout).findEntry(state, key)
+	return holder != nil
+}
+
 // HasEntry reports whether the overlay with id has an entry for one of the user keys.
 func HasEntry(state kv.Reader, id system.OverlayID, keys kv.Range) bool {
 	for range state.Scan(kv.System, id.BuildEntryRange(keys)) {

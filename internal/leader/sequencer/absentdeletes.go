@@ -5,24 +5,25 @@ import (
 
 	"github.com/tidwall/btree"
 
+	"github.com/hulvane/epilog/internal/leader/rollout"
 	"github.com/hulvane/epilog/internal/leader/writeset"
 	"github.com/hulvane/epilog/internal/model/kv"
 )
 
 // A watch delivers every user operation of the log, and only the leader knows the state before it. So the leader
-// omits the deletion of an absent key. It does that last: the request's deletion still removes a staged or a
+// omits the deletion of an absent key. It does that last: the request's deletion still removes a
 // remembered value of its key, through other operations. The decision then depends on the keys that the request
 // deletes, so a job counts them among its reads. Otherwise a key that is put meanwhile would survive its deletion.
 
 func isUserDelete(op kv.Op) bool { return op.Kind == kv.Delete && op.Space == kv.User }
 
 // dropAbsentDeletes returns ops without the deletions of user keys that are absent when their turn comes.
-// It does not modify ops.
-func dropAbsentDeletes(state kv.Reader, ops []kv.Op) []kv.Op {
+// A key that one of overlays stages is not absent, and the history must name its deletion. It does not modify ops.
+func dropAbsentDeletes(state kv.Reader, overlays rollout.Overlays, ops []kv.Op) []kv.Op {
 	if len(ops) < 2 || !slices.ContainsFunc(ops, isUserDelete) { // A single operation has been found to modify state.
 		return ops
 	}
-	presence := loadKeyPresence(state, ops)
+	presence := loadKeyPresence(state, overlays, ops)
 	var kept []kv.Op
 	isCopied := false
 	for i := range ops {
@@ -45,13 +46,13 @@ type keyPresence struct {
 	existing   btree.Set[string]
 }
 
-func loadKeyPresence(state kv.Reader, ops []kv.Op) *keyPresence {
+func loadKeyPresence(state kv.Reader, overlays rollout.Overlays, ops []kv.Op) *keyPresence {
 	p := &keyPresence{isFollowed: map[string]bool{}}
 	for i := range ops {
 		if isUserDelete(ops[i]) {
 			key := string(ops[i].Key)
 			p.isFollowed[key] = true
-			if _, found := state.GetItem(kv.User, ops[i].Key); found {
+			if _, found := state.GetItem(kv.User, ops[i].Key); found || overlays.StagesKey(state, ops[i].Key) {
 				p.existing.Insert(key)
 			}
 		}

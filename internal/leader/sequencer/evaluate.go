@@ -197,7 +197,7 @@ func (e *Evaluation) decide(state kv.Reader) {
 	}
 	if e.refusal == nil {
 		if e.resolution == nil { // A publication deletes only stored keys.
-			chosen.ops = dropAbsentDeletes(state, chosen.ops)
+			chosen.ops = dropAbsentDeletes(state, e.overlays, chosen.ops)
 		}
 		e.announceAcceptedOps(chosen.ops)
 		e.refusal = e.adoptBranch(state, chosen, rules, lockedOps)
