@@ -289,6 +289,7 @@ Each entry says who found the bug, how it showed, its cause, its fix and its tes
 - [cluster-time-lags-after-catch-up-and-outage](time/cluster-time-lags-after-catch-up-and-outage.md): The cluster's time can lag if the other voters stop while one catches up
 - [crash-after-election-delays-expiry](time/crash-after-election-delays-expiry.md): A crash just after an election added the outage to every `ttl`
 - [cut-off-slow-site-accepts-expired-token](time/cut-off-slow-site-accepts-expired-token.md): A cut-off site with a slow clock accepted an expired token
+- [diff-judges-expiry-by-local-clock](time/diff-judges-expiry-by-local-clock.md): `diff` judged expiry by its own host's clock
 - [first-leader-clock-sets-cluster-time](time/first-leader-clock-sets-cluster-time.md): The first leader's clock alone set a new cluster's time
 - [full-clock-table](time/full-clock-table.md): After 32 voter starts, a current site reported up to a minute of staleness
 - [import-moves-deadlines](time/import-moves-deadlines.md): `import` moved `expires_at` by its host's clock error and by its wait
@@ -319,22 +320,27 @@ Each entry says who found the bug, how it showed, its cause, its fix and its tes
 - [freeze-of-empty-prefix-blocks-rollback](rule-sets/freeze-of-empty-prefix-blocks-rollback.md): A freeze of an empty prefix refused an outer rollback
 - [freezes-of-one-owner-stop-all-writes](rule-sets/freezes-of-one-owner-stop-all-writes.md): The freezes of one team stopped every write, even after a restart
 - [guard-counts-across-rule-sets](rule-sets/guard-counts-across-rule-sets.md): A nested rule set diluted a guard, and an expiry passed a guard on another prefix
+- [guard-misreads-ipv6-after-numeric-namespace](rule-sets/guard-misreads-ipv6-after-numeric-namespace.md): A guard misread an IPv6 address after a numeric namespace
 - [guard-reveals-key-count](rule-sets/guard-reveals-key-count.md): A narrow token can estimate the number of keys under a wider guard
 - [guard-set-drops-concurrent-rule](rule-sets/guard-set-drops-concurrent-rule.md): `guard set` dropped a rule that was set while it ran
 - [if-unchanged-since-fails-beside-temporary-blocks](rule-sets/if-unchanged-since-fails-beside-temporary-blocks.md): Temporary blocks can make `apply --if-unchanged-since` fail; fixed by stored-rule-set-facts
 - [if-unchanged-since-passes-after-mark-and-unmark](rule-sets/if-unchanged-since-passes-after-mark-and-unmark.md): `apply --if-unchanged-since` passed after a deletion under a temporary mark
 - [if-unchanged-since-passes-after-unmark](rule-sets/if-unchanged-since-passes-after-unmark.md): A conditional apply misses a deleted expiring key after an unmark; fixed by stored-rule-set-facts
 - [keep-permanent-looks-ahead](rule-sets/keep-permanent-looks-ahead.md): `keep_permanent` judged a put by later operations
+- [large-rollout-cannot-finish-after-guard-change](rule-sets/large-rollout-cannot-finish-after-guard-change.md): A large rollout could not finish after its guard changed
 - [many-marks-slow-every-write](rule-sets/many-marks-slow-every-write.md): Many version marks slowed every write
 - [marked-prefix-forgets-added-keys](rule-sets/marked-prefix-forgets-added-keys.md): A prefix that was only marked forgot its older added keys
 - [nested-marks-memory](rule-sets/nested-marks-memory.md): Nested version marks exhausted the leader's memory
 - [nested-owner-aborts-outer-rollout](rule-sets/nested-owner-aborts-outer-rollout.md): A team's token aborted an outer rollout that it may not write
 - [old-voter-ignores-guard-rules](rule-sets/old-voter-ignores-guard-rules.md): A voter of the second release ignored the newer guard rules
 - [overlay-reports-what-sites-lack](rule-sets/overlay-reports-what-sites-lack.md): `--wait` confirmed a hidden override or rollout, and a rollout reported changes that it never shipped
+- [override-apply-for-many-sites-slows-writes](rule-sets/override-apply-for-many-sites-slows-writes.md): Overrides for many single sites slowed the writes of their prefix
+- [override-wait-passes-outside-site-prefixes](rule-sets/override-wait-passes-outside-site-prefixes.md): The wait of an override passed at a site that does not store its key
 - [partial-rollback-splits-rule-set](rule-sets/partial-rollback-splits-rule-set.md): A rollback of part of a rule set split that part off
 - [percentage-guard-scans-temporary-keys](rule-sets/percentage-guard-scans-temporary-keys.md): A percentage guard beside many temporary blocks allowed about 20 writes a second
 - [previous-restores-renewed-bad-file](rule-sets/previous-restores-renewed-bad-file.md): `--to previous` restored a bad file that had been applied twice
 - [previous-skips-a-version-during-a-finish](rule-sets/previous-skips-a-version-during-a-finish.md): `rollback --to previous --freeze` went back two versions just after a finish
+- [pruning-condition-counts-expired-nested-key](rule-sets/pruning-condition-counts-expired-nested-key.md): A first pruning `apply` failed its condition for a key that was gone
 - [pruning-rollback-does-not-ask](rule-sets/pruning-rollback-does-not-ask.md): `rollback --prune` emptied a rule set without asking
 - [pruning-rollback-keeps-bad-nested-value](rule-sets/pruning-rollback-keeps-bad-nested-value.md): `rollback --prune` kept a bad expiring value in a nested rule set
 - [publication-deletes-concurrent-blocks](rule-sets/publication-deletes-concurrent-blocks.md): `apply` and `rollback` deleted temporary blocks that arrived while they ran
@@ -342,12 +348,14 @@ Each entry says who found the bug, how it showed, its cause, its fix and its tes
 - [repeated-guard-set-blocks-rollback](rule-sets/repeated-guard-set-blocks-rollback.md): Repeating `guard set` made the guard refuse a rollback
 - [repeated-halving-passes-guard](rule-sets/repeated-halving-passes-guard.md): Repeated halving of a `ttl` emptied a guarded feed
 - [repeated-rollback-goes-too-far](rule-sets/repeated-rollback-goes-too-far.md): A rollback that was repeated after an unknown outcome went back twice
+- [replace-prefix-rewrites-equal-expiring-keys](rule-sets/replace-prefix-rewrites-equal-expiring-keys.md): `replace_prefix` rewrote equal expiring keys
 - [restored-keys-get-largest-delay-of-rollback](rule-sets/restored-keys-get-largest-delay-of-rollback.md): Each restored key counted as expiring earlier by the rollback's largest delay
 - [rollback-after-election-changes-owner](rule-sets/rollback-after-election-changes-owner.md): After an election, a rollback gave a feed's keys to another owner
 - [rollback-after-election-keeps-bad-feed](rule-sets/rollback-after-election-keeps-bad-feed.md): After an election, a restored key differed from its file
 - [rollback-beside-apply-deletes-keys](rule-sets/rollback-beside-apply-deletes-keys.md): A rollback beside a feed's apply left 1 of 20,000 keys
 - [rollback-beside-unmark-deletes-nested-keys](rule-sets/rollback-beside-unmark-deletes-nested-keys.md): A rollback from the log deleted the keys of a nested rule set that was unmarked meanwhile
 - [rollback-commits-empty-edit](rule-sets/rollback-commits-empty-edit.md): A rollback of an unmarked prefix can commit an empty edit
+- [rollback-counts-value-that-expires-during-it](rule-sets/rollback-counts-value-that-expires-during-it.md): A large rollback counted a value that expired during it
 - [rollback-guesses-owners](rule-sets/rollback-guesses-owners.md): A rollback over 200 applies gave a key the wrong owner
 - [rollback-hides-emptied-rule-sets](rule-sets/rollback-hides-emptied-rule-sets.md): A rollback of an unmarked parent left its rule sets empty, and said nothing
 - [rollback-ignores-tag-and-entries-of-finished-rollout](rule-sets/rollback-ignores-tag-and-entries-of-finished-rollout.md): A rollback just after a finish ignored the tag and the entries of that rollout
@@ -383,6 +391,7 @@ Each entry says who found the bug, how it showed, its cause, its fix and its tes
 
 ## Input files
 
+- [acl-without-match-option-loses-trailing-space](input-files/acl-without-match-option-loses-trailing-space.md): An ACL file lost its trailing spaces without a match type
 - [command-ignores-signals-at-named-pipe](input-files/command-ignores-signals-at-named-pipe.md): A command that read a named pipe ignored SIGINT and SIGTERM
 - [delete-leaves-other-spelling](input-files/delete-leaves-other-spelling.md): `del` of an address left it blocked as a /32
 - [headerless-table-splits-at-wrong-separator](input-files/headerless-table-splits-at-wrong-separator.md): A table without a header was split inside its keys
@@ -391,7 +400,9 @@ Each entry says who found the bug, how it showed, its cause, its fix and its tes
 - [input-changes-text-without-notice](input-files/input-changes-text-without-notice.md): Invalid UTF-16, a mark in YAML and an exported deadline changed without notice
 - [libreoffice-error-and-yaml-number-pass-silently](input-files/libreoffice-error-and-yaml-number-pass-silently.md): LibreOffice's errors were stored, and nested numbers changed without a notice
 - [markdown-delimiter-is-stored](input-files/markdown-delimiter-is-stored.md): A Markdown table saved as CSV stored its row of dashes
+- [nested-range-in-another-file-loses](input-files/nested-range-in-another-file-loses.md): Nested ranges were not compared across files
 - [partial-import-exits-7](input-files/partial-import-exits-7.md): A partly written import exited with the code for "not applied"
+- [spelling-check-misses-hexadecimal-namespace](input-files/spelling-check-misses-hexadecimal-namespace.md): A misspelled address passed after some namespaces
 - [yaml-byte-order-mark-joins-key](input-files/yaml-byte-order-mark-joins-key.md): A byte-order mark in concatenated YAML became part of a key
 - [yaml-records-change-numbers](input-files/yaml-records-change-numbers.md): YAML records changed keys and values that look like numbers
 - [txn-accepts-null-members](input-files/txn-accepts-null-members.md): `epilog txn` took a null member for "everything"
@@ -425,6 +436,7 @@ Each entry says who found the bug, how it showed, its cause, its fix and its tes
 - [unsent-body](http-api/unsent-body.md): A body that was never sent held its connection for good
 - [wait-for-memory-fails-upload](http-api/wait-for-memory-fails-upload.md): A wait for memory could fail an upload as too slow
 - [waiting-reads-hold-memory](http-api/waiting-reads-hold-memory.md): Waiting reads held the memory of all readers, even after their token was revoked
+- [watch-gets-deletion-of-absent-key](http-api/watch-gets-deletion-of-absent-key.md): A watch got the deletion of an absent key
 - [watches-decode-unsent-values](http-api/watches-decode-unsent-values.md): One small put ended a replica whose etcd watches followed a large value
 - [watches-of-large-values-exhaust-memory](http-api/watches-of-large-values-exhaust-memory.md): Watches of large values ran a node out of memory
 - [delayed-put-applies-again](http-api/delayed-put-applies-again.md): A delayed put applied again, over a later value
@@ -457,6 +469,7 @@ Each entry says who found the bug, how it showed, its cause, its fix and its tes
 - [lock-has-two-holders-after-restore](etcd/lock-has-two-holders-after-restore.md): After a restore, the former holder of a lock kept renewing its lease
 - [resumed-etcd-watches-stall-live-ones](etcd/resumed-etcd-watches-stall-live-ones.md): Resumed etcd watches made another token's live watch late
 - [rollback-deletes-keys-of-living-lease](etcd/rollback-deletes-keys-of-living-lease.md): A rollback deleted the keys of backends whose lease still lived
+- [rollback-makes-released-lock-permanent](etcd/rollback-makes-released-lock-permanent.md): A rollback brought back a released lock as a permanent key
 - [slow-etcd-watches-block-other-tokens](etcd/slow-etcd-watches-block-other-tokens.md): One token's slow etcd watches delayed those of other tokens
 - [surviving-lock-gets-second-holder](etcd/surviving-lock-gets-second-holder.md): After a vouch or a restore, a lock that had survived got a second holder
 - [traefik-keeps-old-route](etcd/traefik-keeps-old-route.md): Traefik with two cache endpoints kept an old route
@@ -487,6 +500,7 @@ Each entry says who found the bug, how it showed, its cause, its fix and its tes
 - [redis-multi-loses-del-before-set](redis/redis-multi-loses-del-before-set.md): A `MULTI` block lost a `DEL` before a `SET` of the same key
 - [redis-sadd-during-rollout-blocks-nobody](redis/redis-sadd-during-rollout-blocks-nobody.md): `SADD` of a member that a rollout drops did nothing
 - [redis-expire-gt-shortens-hidden-block](redis/redis-expire-gt-shortens-hidden-block.md): `EXPIRE GT` shortened a temporary value that an entry hid
+- [set-nx-ignores-rollout](redis/set-nx-ignores-rollout.md): `SET NX` answered that a key exists which a rollout drops
 
 ## The Go client and embedding
 
@@ -494,6 +508,7 @@ Each entry says who found the bug, how it showed, its cause, its fix and its tes
 - [callers-share-cursors-and-copy-values](go-client/callers-share-cursors-and-copy-values.md): One caller could expire another's Redis cursors, and each stalled watch held its own copy of a value
 - [diverged-embedded-replica-keeps-running](go-client/diverged-embedded-replica-keeps-running.md): An embedded replica that had diverged never closed `Done()`
 - [embedded-bytes-fault-or-change](go-client/embedded-bytes-fault-or-change.md): An embedding program panicked on a full disk, and could read a damaged value
+- [embedded-match-allocates-under-override](go-client/embedded-match-allocates-under-override.md): Embedded lookups allocated under an override
 - [embedded-replicas-upgraded-last](go-client/embedded-replicas-upgraded-last.md): The upgrade's steps rebuilt embedded replicas after the voters
 - [go-client-aborts-queued-upload](go-client/go-client-aborts-queued-upload.md): The Go client aborted an upload behind a deep queue
 - [go-client-aborts-slow-download](go-client/go-client-aborts-slow-download.md): The Go client aborted a response that was still arriving

@@ -13,3 +13,5 @@
 **Test.** `TestRollbackLeavesLeasedKeysToTheirHolders`, `TestRollbackFromKeptVersionsRestoresNoValueOfAnEndedLease`, and the case "rollback" of `TestAWriteWithoutALeaseDetachesItsKey`, which is back.
 
 **Wrong guesses and rejected options.** An extension of the request would make an old leader refuse the rollback during an incident. Restoring the lease too would put a leased key into a rule set, and would make a large rollback conflict with every change of a lease.
+
+**Later.** That brought released locks back, so [a key that a plain write has deleted stays deleted](rollback-makes-released-lock-permanent.md).

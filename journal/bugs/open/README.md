@@ -5,11 +5,8 @@ Move an entry to its area when its bug is fixed.
 
 - [clean-stop-of-voters-extends-ttl](clean-stop-of-voters-extends-ttl.md): Stopping the voters in turn can extend every ttl
 - [go-client-uses-indexes-of-replaced-cluster](go-client-uses-indexes-of-replaced-cluster.md): A new cluster accepts a condition on an index of the old one
-- [large-rollout-cannot-finish-after-guard-change](large-rollout-cannot-finish-after-guard-change.md): A large rollout cannot finish after its guard changes
-- [override-apply-for-many-sites-slows-writes](override-apply-for-many-sites-slows-writes.md): Overrides for many single sites slow the writes of their prefix
 - [rehearsed-restore-replaces-production](rehearsed-restore-replaces-production.md): A rehearsed restore can stop or replace production
 - [reload-kills-voter-after-bundle-sync](reload-kills-voter-after-bundle-sync.md): A reload can end a healthy node
-- [rollback-makes-released-lock-permanent](rollback-makes-released-lock-permanent.md): A rollback brings back a released lock as a permanent key
 - [scoped-follower-refuses-redis-del-outside-scope](scoped-follower-refuses-redis-del-outside-scope.md): A scoped follower passes on only some Redis writes outside its scope
 - [stalled-disk-hangs-status-and-metrics](stalled-disk-hangs-status-and-metrics.md): A stalled disk hangs the status and the metrics
 - [upgraded-scoped-follower-refuses-write-outside-scope](upgraded-scoped-follower-refuses-write-outside-scope.md): An upgraded scoped follower refuses a write outside its scope
