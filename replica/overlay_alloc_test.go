@@ -13,12 +13,14 @@ import (
 
 func TestLookupsUnderAnOverrideDoNotAllocate(t *testing.T) {
 	r, node := startReplica(t)
-	_, err := node.Service.AddSites(t.Context(), node.Admin, []system.Site{{Name: "edge", Address: "edge.invalid:7000"}})
+	sites := []system.Site{{Name: "edge", Address: "edge.invalid:7000"}}
+	_, err := node.Service.AddSites(t.Context(), node.Admin, sites)
 	testutil.RequireNoError(t, err)
 	node.Service.SetSite(overlay.Site{Name: "edge", IsNode: true})
 	for _, put := range []kv.Op{buildPut("net/10.1.0.0/16", "own"), buildPut("route/a.com/api", "own")} {
 		_, err = node.Service.Write(t.Context(), node.Admin, &txn.Request{
-			Ops: []kv.Op{put}, Overlay: &txn.OverlayChange{Action: txn.ChangeOverride, Selectors: []string{"site=edge"}},
+			Ops:     []kv.Op{put},
+			Overlay: &txn.OverlayChange{Action: txn.ChangeOverride, Selectors: []string{"site=edge"}},
 		})
 		testutil.RequireNoError(t, err)
 	}

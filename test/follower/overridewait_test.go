@@ -18,8 +18,8 @@ func TestWaitOfAnOverrideFailsAtASiteThatDoesNotStoreIt(t *testing.T) {
 	cluster.RequireExit(9, unstored, put("waf/mode", "--only=site=shop")...)
 	cluster.RequireExit(9, unstored, put("waf/mode", "--only=site=shop,site=replica-1")...)
 	cluster.RequireExit(9, unstored, put("waf/mode", "--only=site=shop", "--site=shop")...)
-	cluster.RequireExit(9, unstored, "override", "apply", "--prefix=waf/", cluster.WriteFile("waf.yaml", "mode: strict\n"),
-		"--only=site=shop", "--wait")
+	cluster.RequireExit(9, unstored, "override", "apply", "--prefix=waf/",
+		cluster.WriteFile("waf.yaml", "mode: strict\n"), "--only=site=shop", "--wait")
 	cluster.RequireSuccess("override", "del", "waf/mode", "--only=site=shop", "--wait")
 
 	cluster.RequireSuccess("site", "label", "shop", "ring=edge")

@@ -308,7 +308,7 @@ func (p *writePlan) requireDroppedValue(command *writeCommand, key *plannedKey) 
 		return false, err
 	} else if command.values != nil {
 		return false, errcode.New(errcode.ConditionFailed, "key %.200q is absent here only because a rollout in "+
-			"progress drops it, and other sites still have it; write it without NX, or retry once the rollout has ended",
+			"progress drops it, and other sites still have it; write it without NX, or retry after the rollout",
 			key.key)
 	}
 	err = p.requireState(key, dependsOnValue)

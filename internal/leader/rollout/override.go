@@ -52,7 +52,8 @@ func (in *Input) ChangeOverrides(writes *writeset.Set) (change OverrideChange, e
 			change.Puts = append(kv.GrowOps(change.Puts, 1), *put)
 		}
 	}
-	if err := cmp.Or(in.checkOverrideCount(change.records), in.checkEntryFreezes(touched, change.EntryOps)); err != nil {
+	err = cmp.Or(in.checkOverrideCount(change.records), in.checkEntryFreezes(touched, change.EntryOps))
+	if err != nil {
 		return change, err
 	}
 	change.stageEndedRecords()

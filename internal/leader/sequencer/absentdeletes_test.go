@@ -24,9 +24,10 @@ func parseOps(text string) (ops []kv.Op) {
 
 func (h *harness) formatLoggedOps(index uint64) string {
 	var fields []string
+	symbols := map[kv.OpKind]string{kv.Put: "+", kv.Delete: "-", kv.DeleteRange: "*"}
 	for _, op := range h.findTransaction(index).Ops {
 		if name, found := strings.CutPrefix(string(op.Key), "app/"); found && op.Space == kv.User {
-			fields = append(fields, map[kv.OpKind]string{kv.Put: "+", kv.Delete: "-", kv.DeleteRange: "*"}[op.Kind]+name)
+			fields = append(fields, symbols[op.Kind]+name)
 		}
 	}
 	return strings.Join(fields, " ")
@@ -40,8 +41,9 @@ func TestLogHasNoDeletionOfAnAbsentKey(t *testing.T) {
 		for _, padding := range [][]kv.Op{nil, buildPuts("padding/", 20, 10_000)} {
 			h := newHarness(t)
 			h.writeOps(parseOps("+stored")...)
-			if actual := h.formatLoggedOps(h.writeOps(append(parseOps(submitted), padding...)...).Index); actual != expected {
-				t.Errorf("%q with %d other puts is logged as %q, expected %q", submitted, len(padding), actual, expected)
+			index := h.writeOps(append(parseOps(submitted), padding...)...).Index
+			if actual := h.formatLoggedOps(index); actual != expected {
+				t.Errorf("%q and %d puts are logged as %q, expected %q", submitted, len(padding), actual, expected)
 			}
 		}
 	}

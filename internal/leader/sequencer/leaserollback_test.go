@@ -15,7 +15,8 @@ func TestRollbackRestoresALeasedKeyOnlyIfAVersionRemovedIt(t *testing.T) {
 	for _, isMarked := range []bool{false, true} {
 		h := newHarness(t)
 		h.expectCode(buildLeaseRequest("", 1, time.Hour), "")
-		index := h.writeOps(append(parsePuts("weight=good"), attachOps(1, parsePuts("backend=up lock=held")...)...)...).Index
+		h.writeOps(attachOps(1, parsePuts("backend=up lock=held")...)...)
+		index := h.writeOps(parsePuts("weight=good")...).Index
 		if isMarked {
 			index = h.writeOps(versions.BuildMarkOp([]byte("app/"))).Index
 		}

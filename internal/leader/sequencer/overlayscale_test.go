@@ -83,7 +83,7 @@ func TestOneTokenCannotUseUpTheOverrides(t *testing.T) {
 	other.Token = adminSecret
 	h.expectCode(other, "")
 
-	replacement := buildChange(append([]kv.Op{kv.DeletePrefix(kv.User, []byte("app/key-"))}, parsePuts("key-x=1")...)...)
+	replacement := buildChange(kv.DeletePrefix(kv.User, []byte("app/key-")), parsePuts("key-x=1")[0])
 	if deleted := h.expectCode(replacement, "").Outcome.Summary.Deleted; deleted != siteCount*keyCount {
 		t.Errorf("the replacement removed %d overrides, expected %d", deleted, siteCount*keyCount)
 	}

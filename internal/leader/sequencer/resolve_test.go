@@ -130,7 +130,8 @@ func TestPruningConditionOutsideRuleSetsSeesNestedTemporaryValues(t *testing.T) 
 func TestReplacementKeepsAKeyWithAnEqualDeadline(t *testing.T) {
 	h := newHarness(t)
 	puts := []kv.Op{
-		{Key: []byte("app/equal"), ExpiresAt: int64(time.Hour)}, {Key: []byte("app/later"), ExpiresAt: int64(time.Hour)},
+		{Key: []byte("app/equal"), ExpiresAt: int64(time.Hour)},
+		{Key: []byte("app/later"), ExpiresAt: int64(time.Hour)},
 		buildExpiringPut("app/renewed", time.Hour),
 	}
 	firstIndex := h.writeOps(buildReplacement("app/", puts...)...).Index

@@ -26,7 +26,7 @@ func TestMisspellingIsFoundAfterAnyNamespace(t *testing.T) {
 		for spelling, expected := range map[string]string{
 			"::ffff:192.0.2.7": "192.0.2.7", "192.0.2.7/24": "192.0.2.0/24", "192.000.002.007": "192.0.2.7",
 			"2001:0db8:0000:0000:0000:0000:0000:0001": "2001:db8::1", "[2001:db8:1:2:3:4:5:6]": "2001:db8:1:2:3:4:5:6",
-			"192.0.2.7 ": "192.0.2.7",
+			"192.0.2.7\r": "192.0.2.7",
 		} {
 			name, canonical, _ := FindMisspelledNetwork(prefix + spelling)
 			if name != spelling || canonical != expected {
