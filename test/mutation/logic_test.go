@@ -110,7 +110,7 @@ func TestTestsDetectMutations(t *testing.T) {
 			mutation{"checkpoint", `b\.UserShapes\.Fill\(\)`, "_ = b"}, "store", "HideKeyShapes", "report no match",
 		},
 		"a replacement keeps the expiry of an equal value": {
-			mutation{"policy", `stored\.ExpiresAt == 0 && (put\.ExpiresAt == 0)`, "$1"},
+			mutation{"policy", `stored\.GetAttributes\(\) == put\.GetAttributes\(\)`, "put.ExpiresAt == 0"},
 			"sequencer", "ExpiryOfAnEqualValue", "app/key expired",
 		},
 		"a restart forgets the staleness": {
