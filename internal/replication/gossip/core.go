@@ -265,6 +265,7 @@ func (c *Core) maintainLinks() {
 		servedStripes: c.downstream.servedTo[audienceMesh],
 	})
 	c.downstream.maintain()
+	c.serveLateChildren()
 	// The peers would otherwise learn of a change only with the next periodic probe.
 	affected := c.downstream.setDepths(c.getDepths())
 	if c.leaf.isLeaf != wasLeaf {

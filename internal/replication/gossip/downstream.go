@@ -156,7 +156,12 @@ func (d *downstream) assignAudiences() {
 func (d *downstream) maintain() {
 	d.assignAudiences()
 	for _, child := range slices.Clone(d.sender.children) {
-		if d.now-child.subscribedAt > childLease+d.inbound.queueingDelay {
+		renewedAt := child.subscribedAt
+		if child.probeMissedAt > renewedAt {
+			// Its renewal may wait in its uplink, behind the datagrams that still arrive.
+			renewedAt = min(child.heardAt, renewedAt+childLease)
+		}
+		if d.now-renewedAt > childLease+d.inbound.queueingDelay {
 			d.setSubscription(child, subscription{})
 		}
 	}

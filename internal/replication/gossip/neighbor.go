@@ -97,6 +97,8 @@ type neighbor struct {
 	// The latest reply was sent at repliedAt, to a probe for repliedRequest.
 	repliedAt      time.Duration
 	repliedRequest stripeRequest
+	// probeMissedAt is when a probe last timed out, and unsolicitedReplyAt when the next such reply is due.
+	probeMissedAt, unsolicitedReplyAt time.Duration
 	// responsesEndAt is when the paced responses for the peer end.
 	responsesEndAt time.Duration
 }
@@ -152,6 +154,7 @@ func (t *neighborTable) add(info peer.Info) *neighbor {
 		name: info.Name, address: info.Address, isVoter: info.Role == peer.Voter,
 		summary: summary{labels: hashLabels(info), depths: fillDepths(noDepth)},
 		heardAt: minTime, summaryAt: minTime, offerAt: minTime, probedAt: minTime, solicitedUntil: minTime,
+		probeMissedAt: minTime,
 	}
 	t.byName[n.name], t.all = n, append(t.all, n)
 	return n

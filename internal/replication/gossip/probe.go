@@ -10,6 +10,8 @@ const (
 	// five more probes. A first contact also needs time for a handshake.
 	silenceTimeout      = 250 * time.Millisecond
 	firstContactTimeout = time.Second
+	// maxUplinkDelay is how long a probe may wait in the uplink and still count as a sign of congestion.
+	maxUplinkDelay = time.Second
 	// distanceUnit is the resolution of subscription.distance.
 	distanceUnit = 4 * time.Millisecond
 )
@@ -33,6 +35,8 @@ type prober struct {
 	// While isUnanswered, no probe has had a reply since unansweredSince, when one was sent.
 	isUnanswered    bool
 	unansweredSince time.Duration
+	// unsolicitedAsOf is the time of the newest confirmation that has arrived without a probe.
+	unsolicitedAsOf time.Duration
 }
 
 func (p *prober) getSlot(nonce uint64) *sentProbe { return &p.sent[nonce%uint64(len(p.sent))] }
@@ -116,7 +120,7 @@ func (p *prober) retryProbes() {
 		}
 		switch waited := p.now - n.unansweredSince; {
 		case waited > timeout:
-			n.unansweredCount = 0
+			n.unansweredCount, n.probeMissedAt = 0, p.now
 			if n.heardAt <= n.unansweredSince {
 				n.isUnreachable = true
 				p.upstream.dropParent(n)
@@ -141,7 +145,9 @@ func (p *prober) matchReply(from *neighbor, nonce uint64) (sentAt time.Duration,
 	*slot, p.isUnanswered = sentProbe{}, false
 	from.addRoundTrip(p.now - sentAt)
 	from.adoptSteadyRoundTrip(sentAt, p.now)
-	if from.isParent() || p.isPushSuspended {
+	// A delay that a newer confirmation has overtaken was in the uplink, and says nothing about the node's own queues.
+	isOvertaken := p.unsolicitedAsOf > sentAt+maxUplinkDelay
+	if (from.isParent() || p.isPushSuspended) && !isOvertaken {
 		p.inbound.addQueueingDelay(p.now - sentAt - from.minRoundTrip)
 	}
 	return sentAt, true

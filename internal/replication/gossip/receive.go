@@ -89,20 +89,24 @@ func (c *Core) dispatchMessage(from *neighbor, payload []byte) error {
 func (c *Core) handleProbe(from *neighbor, message *probe) {
 	c.handleSummary(from, &message.summary)
 	offered := c.downstream.updateSubscription(from, message)
-	if c.isReplyQueued(from, message.subscription.stripeRequest) {
+	if c.isReplyQueued(from, message.subscription.stripeRequest) || !c.uplink.admitReply(c.now) {
 		return
 	}
 	from.repliedAt, from.repliedRequest = c.now, message.subscription.stripeRequest
+	c.sendReply(from, message.nonce, offered)
+}
+
+func (c *Core) sendReply(to *neighbor, nonce uint64, offered stripeSet) {
 	response := reply{
-		nonce: message.nonce, summary: c.buildSummary(), granted: from.subscription.stripes, offered: offered,
-		canFeed:        c.leaf.canFeed(c.downstream.countServedStripes(from), c.downstream.getCapacity()),
+		nonce: nonce, summary: c.buildSummary(), granted: to.subscription.stripes, offered: offered,
+		canFeed:        c.leaf.canFeed(c.downstream.countServedStripes(to), c.downstream.getCapacity()),
 		pacesResponses: true,
 	}
 	if newest := c.staleness.newest; newest.asOf != minTime {
 		response.confirmed, response.confirmedAge = newest.position, bootclock.AddDriftMargin(c.now-newest.asOf)
 		response.proof, response.hardwareTime = c.prover.getNewestProof(), c.prover.getHardwareTime()
 	}
-	c.sendControl(from, appendReply(make([]byte, 0, maxControlSize), &response))
+	c.sendControl(to, appendReply(make([]byte, 0, maxControlSize), &response))
 }
 
 // isReplyQueued reports whether a reply to the same request probably still waits in the queue of the
@@ -112,6 +116,10 @@ func (c *Core) isReplyQueued(to *neighbor, request stripeRequest) bool {
 }
 
 func (c *Core) handleReply(from *neighbor, message *reply) {
+	if message.nonce == unsolicitedNonce {
+		c.handleUnsolicitedReply(from, message)
+		return
+	}
 	sentAt, isMatched := c.prober.matchReply(from, message.nonce)
 	if !isMatched {
 		return

@@ -198,3 +198,22 @@ func TestLargestChallengeResponseFitsInADatagram(t *testing.T) {
 		t.Errorf("size = %d, expected at most %d", size, transport.MaxDatagramPayload)
 	}
 }
+
+func TestUnsolicitedReplyCountsOnlyWithTheTimeOfItsProof(t *testing.T) {
+	f := newProofFixture(t)
+	f.connectSite(time.Second)
+	sendReply := func(now time.Duration, forwarded *proof) {
+		f.site.HandleDatagram(now, mockReplica,
+			appendReply(nil, &reply{nonce: unsolicitedNonce, confirmed: f.head, proof: forwarded}))
+	}
+	signed := f.signProof(5 * time.Second)
+	sendReply(6*time.Second, signed)
+	f.expectStaleness("after a delayed proof", 6*time.Second, time.Second, 1100*time.Millisecond)
+
+	forged := *signed
+	forged.signedAt += 4 * time.Second
+	for _, forwarded := range []*proof{nil, signed, &forged} {
+		sendReply(9*time.Second, forwarded)
+	}
+	f.expectStaleness("after a claim, a replay and a forgery", 9*time.Second, 4*time.Second, 4100*time.Millisecond)
+}

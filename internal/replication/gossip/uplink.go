@@ -41,6 +41,8 @@ type uplinkWindow struct {
 	pending []uplinkMark
 	// provenRate is the highest measured lower bound of the uplink, in bytes per second.
 	provenRate float64
+	// nextReplyAt paces the replies while the uplink is blocked.
+	nextReplyAt time.Duration
 }
 
 // addMark records a probe that is sent now, and whose reply takes at most timeout.
@@ -89,4 +91,17 @@ func (w *uplinkWindow) isOverdue(at time.Duration) bool {
 func (w *uplinkWindow) isQueued(now, sentAt time.Duration) bool {
 	return !w.isDisabled && sentAt > w.confirmed.sentAt && now-sentAt < uplinkWindowDuration &&
 		(w.isOverdue(now-refreshInterval) || w.confirmedDelay > silenceTimeout)
+}
+
+// admitReply reports whether to send a reply now. While shards have blocked the uplink for silenceTimeout, a reply
+// arrives after its requester has given up, and those of a whole group would keep the queue full. A few still pass,
+// or nodes that have all been cut off would never answer each other again.
+func (w *uplinkWindow) admitReply(now time.Duration) bool {
+	if w.isDisabled || !w.isOverdue(now-silenceTimeout) {
+		return true
+	} else if now < w.nextReplyAt {
+		return false
+	}
+	w.nextReplyAt = now + refreshInterval
+	return true
 }
