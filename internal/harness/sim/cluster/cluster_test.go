@@ -38,22 +38,29 @@ func TestFixedSeedsPass(t *testing.T) {
 		return
 	}
 	total := summary{counts: map[string]int{}}
-	for seed := range uint64(20) {
-		report := Run(Config{Seed: seed})
-		total.addReport(report)
-		if report.Violation != nil {
-			t.Error(report.Violation)
-		}
-	}
-	for _, event := range []string{
+	events := []string{
 		"writes acknowledged", "writes refused", "writes with an unknown outcome", "staged transactions committed",
 		"keys expired by a ttl", "keys expired by an expires_at", "puts that had expired", "outages of all voters",
 		"forward steps of wall time", "outages that a monotonic clock proved",
 		"linearizable reads", "snapshots installed", "log ranges fetched", "member changes", "torn WAL writes",
 		"crashes with data loss on a voter", "blocks completed from attachments", "blocks that lacked an attachment",
 		"runs with the longest block interval",
-	} {
-		if total.counts[event] == 0 {
+	}
+	// Any change of the messages changes which seeds have a rare event, so further seeds run until each has occurred.
+	const minSeedCount, maxSeedCount = 20, 80
+	isMissing := func(event string) bool { return total.counts[event] == 0 }
+	for seed := uint64(0); seed < maxSeedCount; seed++ {
+		if seed >= minSeedCount && !slices.ContainsFunc(events, isMissing) {
+			break
+		}
+		report := Run(Config{Seed: seed})
+		total.addReport(report)
+		if report.Violation != nil {
+			t.Error(report.Violation)
+		}
+	}
+	for _, event := range events {
+		if isMissing(event) {
 			t.Errorf("the count of %q is 0, expected the seeds to cover it", event)
 		}
 	}
