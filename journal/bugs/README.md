@@ -199,7 +199,7 @@ Each entry says who found the bug, how it showed, its cause, its fix and its tes
 ## Gossip and transport
 
 - [bulk-overshoot-delays-live-log](gossip/bulk-overshoot-delays-live-log.md): A download on a slow link sometimes delayed the live log by over 50 ms
-- [collapsed-uplink-holds-probes](gossip/collapsed-uplink-holds-probes.md): An uplink that collapses into a deep queue makes its site stale once (open)
+- [collapsed-uplink-holds-probes](gossip/collapsed-uplink-holds-probes.md): An uplink that collapsed into a deep queue made its site stale once
 - [correlated-loss-delays-site](gossip/correlated-loss-delays-site.md): Heavy loss in bursts can delay a site beside a large log
 - [crash-restores-old-estimate](gossip/crash-restores-old-estimate.md): A crash after a catch-up brought back the old estimate of staleness
 - [cut-off-peer-makes-restarted-site-ready](gossip/cut-off-peer-makes-restarted-site-ready.md): A cut-off peer made a restarted site ready

@@ -29,6 +29,8 @@ var reproducers = []reproducer{
 	{"staging-keeps-site-stale-after-one-stall", "needs cores of its own"},
 	{"stalled-client-delays-others-in-reload", "measures speed"},
 	{"stalled-disk-hangs-status-and-metrics", "needs loop devices"},
+	{"starved-node-calls-live-sites-unreachable", "needs control groups"},
+	{"starved-voters-hold-elections", "needs control groups"},
 	{"temporary-key-fails-condition-after-upgrade", "builds an earlier release"},
 	{"upgraded-scoped-follower-refuses-write-outside-scope", "builds an earlier release"},
 	{"vouch-loses-writes-that-follower-holds", "is not known to be reliable"},

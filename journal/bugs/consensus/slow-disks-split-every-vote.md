@@ -31,3 +31,14 @@ In the simulation with flushes of 0.7 to 2.4 s, 163 of 180 failovers take one el
 Before, none of 30 finished in the time of one election, but that model also charged a sync for a pre-vote, which a real disk does not need.
 
 **Tests.** `TestElectionEndsWhileEveryDiskIsSlow`, `TestEquallySlowDisksCauseNoElection` and `TestFailoverWithSlowDisksUsuallyTakesOneElection`.
+
+## Why the failover still outlasts a write's timeout
+
+Four flushes follow each other in any failover: the candidate's term, the votes, the first entry, and the write. With syncs of 1.2 s they take 9.6 s, and the election timeout adds 0.4 s.
+So 10 s is out of reach even with empty queues, unless one of these orders is given up. None was tried, because each is what keeps an acknowledged write safe.
+
+| Order | Without it |
+|---|---|
+| The log is synced before the witness | A power loss could leave the witness ahead, and make every voter distrust its disk |
+| A candidate's term is durable before it asks for votes | It could crash and win the same term again |
+| The first entry commits before the leader evaluates a write | The leader would decide on a state that may lack committed blocks |
