@@ -394,10 +394,11 @@ func (c *Core) canReplaceBranch() bool {
 }
 
 // canBranchBeforeLog reports whether this leader may request a branch although its store is behind the compacted log.
-// No surviving store need ever reach that log, and the branch first waits for the newest reachable state.
+// No surviving store need ever reach that log, or even its history, and the branch first waits for the newest
+// reachable state.
 func (c *Core) canBranchBeforeLog() bool {
 	return c.leader != nil && c.isVouched() && c.store.Head != block.Origin &&
-		c.store.Head.History == c.log.compacted.History
+		c.store.Head.History <= c.log.compacted.History
 }
 
 // isBranchUnreplicated reports whether the log ends with the first block of a branch that

@@ -8,7 +8,6 @@ import (
 	"testing"
 	"time"
 
-	"github.com/hulvane/epilog/internal/base/testutil"
 	"github.com/hulvane/epilog/internal/model/block"
 	"github.com/hulvane/epilog/internal/model/block/blocktest"
 )
@@ -309,12 +308,10 @@ func TestVouchContinuesFromStoresOfAnEarlierHistory(t *testing.T) {
 	}
 	history := c.genesis.History
 	c.vouchFor("abc")
-	testutil.ExpectFailure(t, "A vouch waits if only states of an earlier history survive", func() error {
-		if !c.stepUntil(time.Minute, func() bool { return c.genesis.History > history }) {
-			return errors.New("no new history has started 1 minute after the vouch")
-		}
-		return nil
-	})
+	c.waitUntil(time.Minute, "a new history", func() bool { return c.genesis.History > history })
+	c.isolatedStores = ""
+	c.waitForConvergence()
+	c.assertVoters("abc")
 }
 
 // Probe responses are datagrams, and the last one of a founder can precede the revocation of its ID.
