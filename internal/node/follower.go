@@ -108,6 +108,7 @@ func (f *Follower) openParts(config *FollowerConfig) error {
 	f.receiver = &follower.StoreReceiver{
 		Store: f.store, Applier: f.applier, Verifier: f.trust,
 		HasDiverged: func() bool { return f.divergence.hasDiverged(f.store) },
+		OnLostHead:  f.divergence.recordDivergence,
 	}
 	f.registration = newRegistration(f, config.Ephemeral)
 	f.runner = follower.NewRunner(follower.Config{

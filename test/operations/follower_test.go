@@ -15,6 +15,11 @@ func TestRestoreMovesFollowersToTheNewHistory(t *testing.T) {
 	stopped := r.StartFollower("stopped", running)
 	r.RequireCommit("put", "key", "kept")
 	r.RequireSuccess("backup", "--output", backupFile)
+	r.RequireSuccess("site", "add", "edge", "--follower")
+	secret := strings.TrimSpace(r.RequireSuccess("token", "create", "servers", "--join", "edge", "--yes"))
+	refused := r.NewFollower("refused", secret, voter.HTTP)
+	testcluster.StartNodes(t, refused)
+	belowRefused := r.StartFollower("below-refused", refused)
 	lostIndex := r.RequireCommit("put", "key", "discarded")
 	r.RequireSuccess("get", "key", "--min-index", lostIndex, "--endpoints", stopped.HTTP)
 	stopped.Stop()
@@ -33,5 +38,11 @@ func TestRestoreMovesFollowersToTheNewHistory(t *testing.T) {
 	}
 	if err := waitForWatchError(); client.CodeOf(err) != client.HistoryMismatch {
 		t.Errorf("the watch ends with %v, expected history_mismatch", err)
+	}
+	for _, endpoint := range []string{refused.HTTP, belowRefused.HTTP} {
+		testcluster.WaitUntil(t, "a follower whose token was lost refuses reads", func() bool {
+			result := r.RunCommand("get", "key", "--endpoints", endpoint, "--retry-timeout", "1ms")
+			return strings.Contains(result.Stderr, "differs from the cluster's")
+		})
 	}
 }

@@ -216,6 +216,8 @@ func (h *Handler) ServeHTTP(writer http.ResponseWriter, request *http.Request) {
 		}
 		if slices.Contains(matched.parameters, "min_index") && writer.Header()[apitypes.HeaderIndex] == nil {
 			x.setFreshness(h.service.GetFreshness())
+		} else if x.access == AccessFollower {
+			h.service.ReportLostHead(request.Header, writer.Header(), err)
 		}
 	}
 	if count := h.errorCounts[errcode.Of(err)]; count != nil {

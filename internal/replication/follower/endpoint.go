@@ -144,6 +144,9 @@ func (r *Runner) sendRequest(
 	if mode, found := ctx.Value(subflowModeKey{}).(string); found {
 		request.Header.Set(SubflowsHeader, mode)
 	}
+	if method == MethodPoll {
+		r.addHead(request)
+	}
 	response, err := r.exchangeHTTP(to, request)
 	if err != nil {
 		return nil, err
@@ -151,6 +154,7 @@ func (r *Runner) sendRequest(
 		return response.Body, nil
 	}
 	defer response.Body.Close()
+	r.checkLostHead(response)
 	return nil, decodeRefusal(response)
 }
 

@@ -23,6 +23,8 @@ type StoreReceiver struct {
 	Verifier block.Verifier
 	// HasDiverged reports whether the cluster's log is known to contradict the store.
 	HasDiverged func() bool
+	// OnLostHead, if not nil, receives a head of the store that an upstream knows to be lost. It must not block.
+	OnLostHead func(head block.Position)
 
 	snapshotCount atomic.Uint64
 	// trainer belongs to TrainTable, and trained holds its result until the next filtered block.
