@@ -197,6 +197,7 @@ func (f *Follower) Run(ctx context.Context) error {
 			}
 			return f.submitReceipts(ctx, "", f.SendReceipt)
 		}),
+		f.offerBlocks,
 		f.registration.recoverRenderers, f.registration.answerDigestRequests,
 		f.repeatTask("reload the cluster's authorities", settingsInterval, f.trust.reloadAuthorityFile),
 		f.repeatTask("train a compression table", settingsInterval, f.receiver.TrainTable),

@@ -57,6 +57,8 @@ func DescribeFollowMethod(name string) FollowMethod {
 		return FollowMethod{MaxRequestSize: 64 << 10, IsStream: true}
 	case follower.MethodPoll, follower.MethodFleet, follower.MethodRenderers, follower.MethodReceipt:
 		return FollowMethod{MaxRequestSize: 1 << 20}
+	case follower.MethodOffer:
+		return FollowMethod{MaxRequestSize: follower.MaxOfferSize}
 	case follower.MethodLeader:
 		return FollowMethod{MaxRequestSize: min(kv.MaxTransactionSize*5/4, budget.MaxSize)}
 	default:
@@ -113,6 +115,10 @@ func (s *Service) ServeFollower(
 		result, err = forward.AnswerFollower(ctx, followerLeader{s.leader, s}, request)
 	case follower.MethodRenderers:
 		result, err = s.answerRendererQuery(ctx, caller, request)
+	case follower.MethodOffer:
+		if node, acceptsOffers := s.node.(OfferReceiver); acceptsOffers {
+			result, err = node.AcceptOffer(request)
+		}
 	case follower.MethodReceipt:
 		err = s.relayReceipt(ctx, request)
 	case follower.MethodFleet:
@@ -127,6 +133,12 @@ func (s *Service) ServeFollower(
 		_ = follower.WriteFrame(output, follower.FrameResult, result)
 	}
 	return nil
+}
+
+// OfferReceiver is a Node from which a vouch can take writes.
+type OfferReceiver interface {
+	// AcceptOffer answers follower.MethodOffer. An empty response declines.
+	AcceptOffer(request []byte) ([]byte, error)
 }
 
 // ReceiptRelay is a Node that can have the leader repeat a revocation which a vouch or a restore has lost.

@@ -136,11 +136,25 @@ func loseFollowersWrite(t *testing.T) (cluster *testcluster.Cluster, follower *d
 	return cluster, follower, lostIndex
 }
 
+func TestVouchKeepsWhatARunningFollowerHolds(t *testing.T) {
+	t.Parallel()
+	cluster, follower, index := loseFollowersWrite(t)
+	testcluster.WaitUntil(t, "the follower is stale", func() bool {
+		return cluster.RunCommand("get", "key", "--endpoints", follower.HTTP, "--retry-timeout", "1ms",
+			"--max-staleness", "3s").ExitCode != 0
+	})
+	vouchFor(cluster, cluster.Nodes[0])
+	testcluster.StartNodes(t, cluster.Nodes[0])
+	cluster.RequireExit(0, "lost", "get", "key", "--endpoints", cluster.Nodes[0].HTTP, "--min-index", index)
+}
+
 func TestFollowerTakesTheHistoryOfAVouch(t *testing.T) {
 	t.Parallel()
 	cluster, follower, lostIndex := loseFollowersWrite(t)
+	follower.Stop() // It would supply the lost writes.
 	vouchFor(cluster, cluster.Nodes[0])
 	testcluster.StartNodes(t, cluster.Nodes[0])
+	testcluster.StartNodes(t, follower)
 	requireEqualExport(t, cluster, follower)
 	if result := cluster.RunCommand("get", "key", "--endpoints", follower.HTTP, "--min-index", lostIndex); !strings.
 		Contains(result.Stderr, "was lost when a vouch") {

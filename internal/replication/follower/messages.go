@@ -16,7 +16,7 @@ const (
 	TimeoutParameter = "timeout_ms"
 )
 
-// The methods. Their requests are JSON, except that of MethodLeader.
+// The methods. Their requests are JSON, except those of MethodLeader and MethodOffer.
 const (
 	// MethodPoll answers a PollRequest with one FrameStatus.
 	MethodPoll = "poll"
@@ -31,6 +31,8 @@ const (
 	MethodRenderers = "renderers"
 	// MethodReceipt passes a system.RevocationReceipt on to the leader.
 	MethodReceipt = "receipt"
+	// MethodOffer carries the payload of a FrameBlocks, or nothing. See offer.go.
+	MethodOffer = "offer"
 )
 
 // PollRequest is a follower's report on itself.
