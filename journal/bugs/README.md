@@ -114,7 +114,7 @@ Each entry says who found the bug, how it showed, its cause, its fix and its tes
 - [vouch-reuses-index](restores/vouch-reuses-index.md): After a vouch, one index named two writes
 - [vouch-revives-aborted-rollout](restores/vouch-revives-aborted-rollout.md): A vouch put an aborted rollout back on the canary
 - [vouch-starts-empty-history-from-provisional-store](restores/vouch-starts-empty-history-from-provisional-store.md): A vouch started an empty history from a provisional store
-- [vouch-waits-with-states-of-earlier-history](restores/vouch-waits-with-states-of-earlier-history.md): A vouch waits if only states of an earlier history survive (open)
+- [vouch-waits-with-states-of-earlier-history](restores/vouch-waits-with-states-of-earlier-history.md): A vouch waits if only states of an earlier history survive
 - [vouch-with-outdated-members](restores/vouch-with-outdated-members.md): A vouch with an outdated member list
 - [vouch-without-raft-log](restores/vouch-without-raft-log.md): Vouched voters elected no leader if none had a Raft log
 - [vouched-empty-voters-wait-for-lost-source](restores/vouched-empty-voters-wait-for-lost-source.md): Vouched voters without data ignored a site with an older state
@@ -128,6 +128,8 @@ Each entry says who found the bug, how it showed, its cause, its fix and its tes
 - [vouch-loses-narrowed-scope](restores/vouch-loses-narrowed-scope.md): A vouch lost the narrowing of a site's scope
 - [lease-that-loses-one-key-keeps-renewing](restores/lease-that-loses-one-key-keeps-renewing.md): After a restore, a session that kept one lock did not notice the loss of another
 - [vouch-loses-revocation-that-follower-holds](restores/vouch-loses-revocation-that-follower-holds.md): A vouch lost a revocation that only a follower held
+- [follower-serves-state-that-restore-lost](restores/follower-serves-state-that-restore-lost.md): A follower whose token a restore had lost kept serving the lost state
+- [vouch-takes-no-writes-from-followers](restores/vouch-takes-no-writes-from-followers.md): A vouch took no writes from followers
 
 ## The archive
 

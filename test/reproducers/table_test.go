@@ -12,7 +12,6 @@ var reproducers = []reproducer{
 	{"ended-rollout-lists-sites-by-present-labels", ""},
 	{"expired-token-works-after-backward-step", "rebuilds epilog with a movable clock"},
 	{"failover-with-slow-disks-outlasts-write-timeout", "needs strace"},
-	{"follower-serves-state-that-restore-lost", ""},
 	{"go-client-uses-indexes-of-replaced-cluster", ""},
 	{"last-old-voter-cannot-be-replaced", "builds an earlier release"},
 	{"leader-crash-restarts-staging", "needs cores of its own"},
@@ -33,5 +32,6 @@ var reproducers = []reproducer{
 	{"starved-voters-hold-elections", "needs control groups"},
 	{"temporary-key-fails-condition-after-upgrade", "builds an earlier release"},
 	{"upgraded-scoped-follower-refuses-write-outside-scope", "builds an earlier release"},
+	{"vouch-waits-for-site-of-earlier-history", "takes over a minute"},
 	{"vouch-loses-writes-that-follower-holds", "is not known to be reliable"},
 }

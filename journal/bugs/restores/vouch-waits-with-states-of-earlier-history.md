@@ -1,4 +1,4 @@
-# A vouch waits if only states of an earlier history survive (open)
+# A vouch waits if only states of an earlier history survive
 
 **Found by** a developer (a model), by reading, while fixing [a vouch behind a compacted log](vouch-loops-behind-compacted-log.md). It was not shown on separate processes.
 
@@ -6,6 +6,10 @@
 
 **Cause.** A leader may branch from an earlier history only if its Raft log ends with the first block of the later one (`canReplaceBranch`).
 
-**Not attempted.** `canBranchBeforeLog` could accept an earlier history. After a restore, that could bring back the state that the operator had replaced. A restore makes that choice explicit.
+**Fix.** `canBranchBeforeLog` accepts an earlier history. The branch still waits for every reachable state, and the voter saves the blocks of its log. I had feared that this brings back a state that a restore has replaced, but a vouch without any Raft log already continues from that same state.
 
-**Test.** `TestVouchContinuesFromStoresOfAnEarlierHistory` is expected to fail.
+**Cost.** The vouch first waits 30 s for the blocks that it knows of.
+
+**What stays open.** On real processes, three voters resumed, but an only voter with an empty store did not. Its Raft log tells the applier of the later history, and catch-up never fetches an earlier one. Lowering that again would undo the rule that keeps histories from mixing, so I left it. The reproducer is `vouch-waits-for-site-of-earlier-history`.
+
+**Test.** `TestVouchContinuesFromStoresOfAnEarlierHistory`, which was expected to fail.

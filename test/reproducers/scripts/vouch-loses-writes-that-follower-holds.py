@@ -1,5 +1,5 @@
 #!/usr/bin/env python3
-# Only a running full follower still holds an acknowledged write. A vouch continues without it.
+# Only a running full follower still holds an acknowledged write. No surviving upstream knows its token, and a vouch continues without it.
 # Expected: the cluster keeps the write. --control lets a replica keep it too.
 from lib.namespace_cluster import wait_until
 from lib.operator import require
