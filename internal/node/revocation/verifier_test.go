@@ -91,6 +91,22 @@ func TestRevokedKeySignsNoLaterBlock(t *testing.T) {
 	f.expectValidity("a replica's key", f.sealNext(2, f.config.Credentials), false)
 }
 
+func TestEmptyNodeRefusesARevokedKey(t *testing.T) {
+	f := newFixture(t)
+	empty, err := store.Open(store.Options{Directory: t.TempDir(), Logger: f.config.Logger})
+	testutil.RequireNoError(t, err)
+	defer empty.Close()
+	config, signed := f.config, f.sealNext(1, f.revokedVoter)
+	config.Store = empty
+	f.expectValidity("at a current node", signed, false)
+	testutil.ExpectFailure(t, "A stolen voter key keeps some power", func() error {
+		if NewVerifier(config).VerifyBlock(signed) == nil {
+			return errors.New("an empty node accepts a block that was signed after the revocation")
+		}
+		return nil
+	})
+}
+
 func TestOnlyTrustedVotersConfirmARevokedKey(t *testing.T) {
 	f := newFixture(t)
 	refused := f.sealNext(2, f.revokedVoter)

@@ -11,4 +11,5 @@ Move an entry to its area when its bug is fixed.
 - [stalled-disk-hangs-status-and-metrics](stalled-disk-hangs-status-and-metrics.md): A stalled disk hangs the status and the metrics
 - [starved-node-calls-live-sites-unreachable](starved-node-calls-live-sites-unreachable.md): The status calls live sites unreachable when the asked node is short of CPU
 - [starved-voters-hold-elections](starved-voters-hold-elections.md): Voters that are all starved hold elections
+- [stolen-voter-key-keeps-some-power](stolen-voter-key-keeps-some-power.md): A stolen voter key keeps some power
 - [upgraded-scoped-follower-refuses-write-outside-scope](upgraded-scoped-follower-refuses-write-outside-scope.md): An upgraded scoped follower refuses a write outside its scope
