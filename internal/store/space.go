@@ -11,6 +11,7 @@ import (
 	"time"
 
 	"github.com/hulvane/epilog/internal/model/block"
+	"github.com/hulvane/epilog/internal/model/wire"
 	"github.com/hulvane/epilog/internal/store/checkpoint"
 )
 
@@ -78,19 +79,20 @@ func (s *Store) removeCheckpointsExcept(g *generation, kept []*Manifest) (err er
 // It removes files only for a target beyond the head. A majority of the voters has written that
 // checkpoint, so it replaces everything that this store holds.
 func (s *Store) makeRoom(target *Manifest, received chunkSizes) error {
-	return s.makeRoomForChunks(target.Position, listChunks(target), received)
+	return s.makeRoomForChunks(target.Position, checkpoint.NewBase(target).UserKeyCount, listChunks(target), received)
 }
 
 // MakeRoomForImport is makeRoom for the scoped state at position, whose size an ImportSizeError has reported.
 func (s *Store) MakeRoomForImport(position block.Position, size int64) error {
 	const marginDivisor = 32 // The state may have grown, and the file system rounds each file up.
 	// An import writes every chunk anew, so it is described as one chunk that the store cannot have.
-	err := s.makeRoomForChunks(position, chunkSizes{block.Hash{}: int(size + size/marginDivisor)}, nil)
+	// Its number of keys is unknown.
+	err := s.makeRoomForChunks(position, math.MaxInt32, chunkSizes{block.Hash{}: int(size + size/marginDivisor)}, nil)
 	s.recordSnapshotSpace(err)
 	return err
 }
 
-func (s *Store) makeRoomForChunks(target block.Position, targetChunks, received chunkSizes) error {
+func (s *Store) makeRoomForChunks(target block.Position, keyCount int64, targetChunks, received chunkSizes) error {
 	g := s.lockGeneration()
 	base := g.getNewestCheckpoint()
 	baseChunks, isAhead := listChunks(base), target.Compare(g.head) > 0
@@ -136,7 +138,7 @@ func (s *Store) makeRoomForChunks(target block.Position, targetChunks, received 
 	// Reads fail until the snapshot is installed. Unless the old state itself fills the
 	// disk, another program may, so the node first serves that state for a while.
 	case isAhead && shortage <= historySize+obsoleteStateSize &&
-		(isLasting || s.hasStateShrunk(targetChunks.sumSizes())):
+		(isLasting || s.hasStateShrunk(keyCount, targetChunks.sumSizes())):
 		return s.changeFiles(g, func() error {
 			if err := s.supersede(g, target); err != nil {
 				return err
@@ -148,20 +150,27 @@ func (s *Store) makeRoomForChunks(target block.Position, targetChunks, received 
 		shortage, syscall.ENOSPC)
 }
 
-// hasStateShrunk reports whether targetSize is at least a fifth less than the size of the newest state. Overwritten
-// values that still take space are no part of that state.
-func (s *Store) hasStateShrunk(targetSize int64) bool {
+// hasStateShrunk reports whether a target has a fifth fewer keys or bytes than the newest state. Overwritten values
+// that still take space are no part of that state. Its new values count as zstd compresses them, which errs low.
+func (s *Store) hasStateShrunk(targetKeyCount, targetSize int64) bool {
 	view := s.Acquire()
 	defer view.Release()
-	var growth int64
-	err := view.Guard(func() error {
-		_, err := view.VisitChanges(func(change *Change) error {
+	const maxSampleSize, maxSampledValueSize = 4 << 20, 64 << 10
+	var keyCount, growth int64
+	var sample []byte
+	err := view.Guard(func() (err error) {
+		keyCount, err = view.VisitChanges(func(change *Change) error {
 			growth += int64(change.After.Value.Size - change.Before.Value.Size)
+			if value := change.After.Value.Data; len(sample) < maxSampleSize {
+				sample = append(sample, value[:min(len(value), maxSampledValueSize)]...)
+			}
 			return nil
 		})
 		return err
 	})
-	return err != nil || 5*targetSize <= 4*(view.base.Size+max(growth, 0)) // A damaged state serves nobody.
+	growth = max(growth, 0) * int64(len(wire.Compress(sample))) / int64(max(len(sample), 1))
+	// A damaged state serves nobody.
+	return err != nil || 5*targetKeyCount < 4*keyCount || 5*targetSize < 4*(view.base.Size+growth)
 }
 
 // snapshotRefusalTTL exceeds the interval between the attempts of a node that needs a snapshot.

@@ -213,6 +213,11 @@ func TestLargerStateReplacesTheOldOneAfterALastingShortage(t *testing.T) {
 
 func TestOverwrittenValuesDoNotMakeTheStateLookShrunk(t *testing.T) {
 	t.Parallel()
+	t.Run("with a checkpoint", func(t *testing.T) { requireStateAfterOverwrites(t, true) })
+	t.Run("before any checkpoint", func(t *testing.T) { requireStateAfterOverwrites(t, false) })
+}
+
+func requireStateAfterOverwrites(t *testing.T, hasCheckpoint bool) {
 	const keyCount = 10_000
 	directory, diskSize := t.TempDir(), int64(1<<40)
 	source := openStore(t, Options{Directory: t.TempDir(), layout: smallLayout})
@@ -227,9 +232,11 @@ func TestOverwrittenValuesDoNotMakeTheStateLookShrunk(t *testing.T) {
 			requireNoError(t, target.Apply(next))
 		}
 	}
-	putKeys(true, source, s)
-	writePendingCheckpoint(t, s)
-	for range 4 {
+	if hasCheckpoint {
+		putKeys(true, source, s)
+		writePendingCheckpoint(t, s)
+	}
+	for range 5 {
 		putKeys(false, source, s)
 	}
 	requireNoError(t, errors.Join(s.dropHistory(), s.generation.Load().log.Reset()))

@@ -22,6 +22,6 @@ snapshot: stored data is corrupt`, and the log line "store damage detected". No 
 **The same mistake elsewhere (by reading):** the comparison has no margin. If all chunks have changed, one deleted or expired key
 removes the grace period as well.
 
-**Fix.** The size of the newest state, without overwritten values, must exceed the snapshot's by a quarter. The error of a discarded state is unchanged.
+**Fix.** The number of keys in the newest state, or its size without overwritten values, must exceed the snapshot's by a quarter. A first attempt compared the raw size of new values with the compressed snapshot, and the script still failed; a sample now gives their ratio. The error of a discarded state is unchanged.
 
 **Test.** `TestOverwrittenValuesDoNotMakeTheStateLookShrunk`.
