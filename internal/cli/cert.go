@@ -125,10 +125,11 @@ func (c *certCheckCommand) Run(ctx context.Context, streams *console, connection
 		return isFollowerSite(&site) && site.FollowerCount == 0 && site.FollowerProblem == ""
 	})
 	check := c.checkSites(nodes, func(site *client.SiteStatus) bool {
-		site.Reason = bundle.ExplainOutdatedAuthorities(site, c.Dir)
+		var ownReason string
 		if !isFollowerSite(site) { // That has no certificate.
-			site.Reason = cmp.Or(bundle.ExplainOutdatedCredentials(site, c.Dir), site.Reason)
+			ownReason = bundle.ExplainOutdatedCredentials(site, c.Dir)
 		}
+		site.Reason = cmp.Or(ownReason, bundle.ExplainOutdatedAuthorities(site, c.Dir))
 		return site.Reason == ""
 	})
 	outdated, checkErr := check.listUnpassed(), check.buildError("not confirmed by")

@@ -112,3 +112,20 @@ func (n *Node) GetSlowestSite() string {
 }
 
 func (n *Node) NoteContradiction() { n.noteContradiction(n.store.Head()) }
+
+// CountSamplesUntilExit calls the check of the sequencer up to limit times, until it would end the process.
+func (n *Node) CountSamplesUntilExit(limit int) (count int) {
+	hasExited := false
+	for check := n.buildStallCheck(func(error) { hasExited = true }); !hasExited && count < limit; count++ {
+		_ = check(context.Background())
+	}
+	return count
+}
+
+// StallDiskReport leaves a report of the disk hanging until resumed is closed.
+func (n *Node) StallDiskReport(resumed <-chan struct{}) {
+	n.lastDiskReport.Get(0, func() diskReport {
+		<-resumed
+		return n.readDiskReport()
+	})
+}

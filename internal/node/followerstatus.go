@@ -18,7 +18,7 @@ type FollowerStats struct {
 
 // Stats returns the current counters and gauges.
 func (f *Follower) Stats() FollowerStats {
-	return FollowerStats{Store: f.store.Stats(), Upstream: f.runner.Stats()}
+	return FollowerStats{Store: f.getDiskReport().stored, Upstream: f.runner.Stats()}
 }
 
 // Status returns the follower's report on itself. The service adds its readiness.
@@ -33,7 +33,7 @@ func (f *Follower) Status() apitypes.Status {
 	}
 	status.Counters = apitypes.Counters{
 		BytesSent: f.source.Stats().SentBytes, BytesReceived: upstream.ReceivedBytes,
-		LogBytesApplied: f.applier.Stats().AppliedBytes, CheckpointsWritten: stats.Store.CheckpointsWritten,
+		LogBytesApplied: f.getDiskReport().applied.AppliedBytes, CheckpointsWritten: stats.Store.CheckpointsWritten,
 	}
 	if upstream.Upstream != "" {
 		status.Parents = []apitypes.Parent{{

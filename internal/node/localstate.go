@@ -1,7 +1,6 @@
 package node
 
 import (
-	"cmp"
 	"errors"
 	"io/fs"
 	"path/filepath"
@@ -11,7 +10,7 @@ import (
 	"time"
 
 	"github.com/hulvane/epilog/internal/base/buildinfo"
-	"github.com/hulvane/epilog/internal/base/fsutil"
+	"github.com/hulvane/epilog/internal/base/syncutil"
 	"github.com/hulvane/epilog/internal/model/block"
 	"github.com/hulvane/epilog/internal/model/peer"
 	"github.com/hulvane/epilog/internal/model/system"
@@ -72,6 +71,7 @@ type localState struct {
 	lostWritesMutex sync.Mutex
 	// lostWritesFailure is the last result of saveLostWrites.
 	lostWritesFailure atomic.Pointer[error]
+	lastDiskReport    syncutil.LastKnown[diskReport]
 	// hasCaughtUp stays set: a node that is cut off later keeps serving.
 	hasCaughtUp atomic.Bool
 	// lacksSite is set while a follower does not know whose rollouts and overrides to serve.
@@ -163,33 +163,14 @@ func (s *localState) listLocalParts() []part {
 // describeLocalState returns the fields of a status that do not depend on the kind of node.
 func (s *localState) describeLocalState() apitypes.Status {
 	staleness := apitypes.ToMilliseconds(s.feed.Staleness())
-	head, applied, stored := s.store.Head(), s.applier.Stats(), s.store.Stats()
-	status := apitypes.Status{
+	head, disk := s.store.Head(), s.getDiskReport()
+	return apitypes.Status{
 		Role: string(s.config.Role), Version: buildinfo.GetVersion(), StartedAt: s.startTime,
-		LogFormat: block.FormatVersion, Term: applied.Term, History: head.History,
+		LogFormat: block.FormatVersion, Term: disk.applied.Term, History: head.History,
 		KnownHistory: s.feed.getKnownHistory(), AppliedIndex: head.Index, StalenessMs: staleness,
-		Disk: apitypes.Disk{UsedBytes: stored.DiskBytes + applied.SpoolBytes}, Alarms: s.listLostWritesAlarms(),
+		Disk:   disk.summary,
+		Alarms: slices.Concat(listFailure(&s.lostRevocationsFailure), disk.alarms, listFailure(&s.handoverFailure)),
 	}
-	if freeSize, _ := fsutil.MeasureFreeSpace(s.config.DataDirectory); freeSize != fsutil.UnknownFreeSpace {
-		status.Disk.FreeBytes = freeSize // It is also 0 after an error.
-	}
-	if err := cmp.Or(s.store.CheckIntegrity(), applied.Failure, s.store.CheckCheckpoints(),
-		s.store.CheckSnapshotSpace()); err != nil {
-		status.Disk.Error = err.Error()
-	}
-	if s.divergence.hasDiverged(s.store) {
-		status.Alarms = append(status.Alarms, "the local log differs from the signed log of the peers")
-	} else if s.isContradictionOverdue() {
-		status.Alarms = append(status.Alarms, service.ErrContradicted.Error())
-	}
-	for _, err := range []error{s.store.CheckStopped(), s.store.CheckCheckpoints()} {
-		if err != nil {
-			status.Alarms = append(status.Alarms, err.Error())
-		}
-	}
-	status.Alarms = slices.Concat(listFailure(&s.lostRevocationsFailure), status.Alarms,
-		listFailure(&s.handoverFailure))
-	return status
 }
 
 // openApplier takes only the callbacks of config.

@@ -45,6 +45,41 @@ func TestLeaderWhoseSequencerHangsIsReplacedAndReported(t *testing.T) {
 	c.commitOp(blocktest.Put("key", "after"))
 	hasAlarm := func() bool { return slices.Contains(hung.Load().Status().Alarms, apitypes.AlarmSequencerStalled) }
 	testutil.WaitUntil(t, "the hung voter has an alarm", hasAlarm)
+	if count := hung.Load().CountSamplesUntilExit(100); count < 100 {
+		t.Errorf("one of three voters exits after %d samples, expected it to keep serving", count)
+	}
 	resume()
 	testutil.WaitUntil(t, "the alarm ends", func() bool { return !hasAlarm() })
+}
+
+func TestOnlyVoterExitsIfItsSequencerHangs(t *testing.T) {
+	c, resumed := startVoterCount(t, 1), make(chan struct{})
+	defer close(resumed)
+	c.commitOp(blocktest.Put("key", "before"))
+	if count := c.nodes[0].CountSamplesUntilExit(100); count < 100 {
+		t.Errorf("a healthy voter exits after %d samples", count)
+	}
+	c.stopNodes()
+	c.startNodes(func(prepared *node.Node) {
+		prepared.ReportWallTime(time.Now().Add(-time.Hour))
+		prepared.SetSequencerLoopLogger(slog.New(slog.NewTextHandler(writeHook(func() { <-resumed }), nil)))
+	})
+	testutil.WaitUntil(t, "the voter would exit", func() bool { return c.nodes[0].CountSamplesUntilExit(100) == 60 })
+}
+
+func TestStatusAndMetricsLeaveAStalledDiskAlone(t *testing.T) {
+	c, resumed := startVoterCount(t, 1), make(chan struct{})
+	defer close(resumed)
+	c.commitOp(blocktest.Put("key", "before"))
+	voter := c.nodes[0]
+	voter.Status()
+	voter.StallDiskReport(resumed)
+	first, firstStats := voter.Status(), voter.Stats()
+	c.commitOp(blocktest.Put("key", "after"))
+	testutil.WaitUntil(t, "the status has the index", func() bool {
+		return voter.Status().AppliedIndex > first.AppliedIndex
+	})
+	if disk := voter.Status().Disk; disk != first.Disk || disk.UsedBytes == 0 || voter.Stats().Store != firstStats.Store {
+		t.Errorf("disk = %+v, expected the last report %+v, also in the metrics", disk, first.Disk)
+	}
 }

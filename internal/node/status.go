@@ -48,9 +48,10 @@ type Stats struct {
 
 // Stats returns the current counters and gauges.
 func (n *Node) Stats() Stats {
+	disk := n.getDiskReport()
 	stats := Stats{
-		Store: n.store.Stats(), Transport: n.endpoint.Stats(), Gossip: n.gossip.Stats(),
-		Applier: n.applier.Stats(), Catchup: n.catchup.Stats(), Membership: n.membership.Stats(),
+		Store: disk.stored, Transport: n.endpoint.Stats(), Gossip: n.gossip.Stats(),
+		Applier: disk.applied, Catchup: n.catchup.Stats(), Membership: n.membership.Stats(),
 		Prefetch: n.prefetch.Stats(), CertificateExpiry: n.credentials.ExpiresAt(),
 	}
 	if n.voter != nil {
