@@ -57,6 +57,7 @@ Each entry says who found the bug, how it showed, its cause, its fix and its tes
 - [diverged-site-stops-cluster-at-restart](consensus/diverged-site-stops-cluster-at-restart.md): A diverged site stopped the cluster at the next outage of the voters
 - [previous-host-keeps-restarted-voter-out](consensus/previous-host-keeps-restarted-voter-out.md): A moved voter's previous host kept it out after a restart
 - [copy-of-only-voter-keeps-its-address](consensus/copy-of-only-voter-keeps-its-address.md): A copy of the only voter that kept its address formed a second cluster
+- [only-voter-that-hangs-needs-restart](consensus/only-voter-that-hangs-needs-restart.md): A single voter whose write path hung needed a restart by hand
 
 ## Restores and vouches
 
@@ -283,6 +284,7 @@ Each entry says who found the bug, how it showed, its cause, its fix and its tes
 - [backup-does-not-name-damage](storage/backup-does-not-name-damage.md): A backup from a damaged node did not name the damage
 - [panic-in-read-or-checkpoint-ends-node](storage/panic-in-read-or-checkpoint-ends-node.md): A panic in a read, a watch or a checkpoint ended the node
 - [full-disk-discards-state-that-has-not-shrunk](storage/full-disk-discards-state-that-has-not-shrunk.md): A full disk makes a replica discard its state early
+- [stalled-disk-hangs-status-and-metrics](storage/stalled-disk-hangs-status-and-metrics.md): A stalled disk hangs the status and the metrics
 
 ## Time and expiry
 

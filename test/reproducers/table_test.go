@@ -27,7 +27,6 @@ var reproducers = []reproducer{
 	{"scoped-follower-refuses-redis-del-outside-scope", ""},
 	{"staging-keeps-site-stale-after-one-stall", "needs cores of its own"},
 	{"stalled-client-delays-others-in-reload", "measures speed"},
-	{"stalled-disk-hangs-status-and-metrics", "needs loop devices"},
 	{"starved-node-calls-live-sites-unreachable", "needs control groups"},
 	{"starved-voters-hold-elections", "needs control groups"},
 	{"temporary-key-fails-condition-after-upgrade", "builds an earlier release"},

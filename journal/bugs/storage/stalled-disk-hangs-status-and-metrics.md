@@ -1,6 +1,6 @@
 # A stalled disk hangs the status and the metrics
 
-**Found by** an independent tester (a model). **Not fixed yet.**
+**Found by** an independent tester (a model).
 
 **Promise.** guarantees.md, "Time and recovery": a node that lacks disk "falls behind and reports its staleness".
 Minor: reads and `/readyz?max_lag` stay truthful, and `EpilogNodeDown` would fire in place of `EpilogNodeStale`.
@@ -22,6 +22,7 @@ Minor: reads and `/readyz?max_lag` stay truthful, and `EpilogNodeDown` would fir
 catch-up loop. By reading, these call `GetStatus` too: Redis `INFO` (some clients send it on each connection), etcd `Status` and
 `MemberList`, the embedded `Replica.Status`, and a follower's registration.
 
-**Untried fix:** publish the store's statistics and stop reason through an atomic pointer after each change, and read them without the mutex.
+**Fix.** The status and the metrics take everything that can wait for the disk from one report. After 0.5 s they use the previous one, and start no other until it returns. That covers every lock and system call there, which publishing the store's statistics would not.
+The lag reports still stop, so the leader does not wait for such a site.
 
-**Test.** The reproducer `stalled-disk-hangs-status-and-metrics`, which is expected to fail.
+**Test.** `TestLastKnownOutlastsAReadThatHangs`, `TestStatusAndMetricsLeaveAStalledDiskAlone`. Only the tester's script froze a real file system.
