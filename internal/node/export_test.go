@@ -114,9 +114,10 @@ func (n *Node) GetSlowestSite() string {
 func (n *Node) NoteContradiction() { n.noteContradiction(n.store.Head()) }
 
 // CountSamplesUntilExit calls the check of the sequencer up to limit times, until it would end the process.
-func (n *Node) CountSamplesUntilExit(limit int) (count int) {
+func (n *Node) CountSamplesUntilExit(isStalled bool, limit int) (count int) {
 	hasExited := false
-	for check := n.buildStallCheck(func(error) { hasExited = true }); !hasExited && count < limit; count++ {
+	check := n.buildStallCheck(func() bool { return isStalled }, func(error) { hasExited = true })
+	for ; !hasExited && count < limit; count++ {
 		_ = check(context.Background())
 	}
 	return count

@@ -60,7 +60,8 @@ func (n *Node) listParts() []part {
 			n.repeatTask("remove discarded blocks", settingsInterval, n.removeDiscardedBlocks),
 			n.repeatTask("report where writes come from", originInterval, n.voter.reportWriteShares),
 			n.repeatTask("fetch a confirmation", confirmationInterval, n.fetchConfirmationIfStale),
-			n.repeatTask("watch the sequencer", time.Second, n.buildStallCheck(exitWithStacks)),
+			n.repeatTask("watch the sequencer", time.Second,
+				n.buildStallCheck(n.voter.sequencer.IsStalled, exitWithStacks)),
 			n.repeatTask("resign", leaderInterval, n.voter.transferLeadershipIfSequencerStopped))
 		parts = append(parts, n.notifyDroppedVoters(n.binding.Listen.Addr()))
 		if n.store.Head() == block.Origin {

@@ -25,11 +25,11 @@ const maxStallSampleCount = 60
 
 // buildStallCheck returns a task for every second. It calls exit once the sequencer of the only voter has hung for
 // good: no other voter can take over, and only a restart ends a goroutine. A restart does not help a stalled disk.
-func (n *Node) buildStallCheck(exit func(error)) func(context.Context) error {
+func (n *Node) buildStallCheck(isStalled func() bool, exit func(error)) func(context.Context) error {
 	sampleCount := 0
 	return func(context.Context) error {
 		raft := n.voter.consensus.Status()
-		if sampleCount++; !n.voter.sequencer.IsStalled() || len(raft.Members) > 1 || raft.DiskStall > 0 {
+		if sampleCount++; !isStalled() || len(raft.Members) > 1 || raft.DiskStall > 0 {
 			sampleCount = 0
 		} else if _, isCurrent := n.lastDiskReport.Get(diskReportTimeout, n.readDiskReport); !isCurrent {
 			sampleCount = 0

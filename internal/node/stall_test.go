@@ -45,7 +45,7 @@ func TestLeaderWhoseSequencerHangsIsReplacedAndReported(t *testing.T) {
 	c.commitOp(blocktest.Put("key", "after"))
 	hasAlarm := func() bool { return slices.Contains(hung.Load().Status().Alarms, apitypes.AlarmSequencerStalled) }
 	testutil.WaitUntil(t, "the hung voter has an alarm", hasAlarm)
-	if count := hung.Load().CountSamplesUntilExit(100); count < 100 {
+	if count := hung.Load().CountSamplesUntilExit(true, 100); count < 100 {
 		t.Errorf("one of three voters exits after %d samples, expected it to keep serving", count)
 	}
 	resume()
@@ -56,15 +56,15 @@ func TestOnlyVoterExitsIfItsSequencerHangs(t *testing.T) {
 	c, resumed := startVoterCount(t, 1), make(chan struct{})
 	defer close(resumed)
 	c.commitOp(blocktest.Put("key", "before"))
-	if count := c.nodes[0].CountSamplesUntilExit(100); count < 100 {
+	voter := c.nodes[0]
+	if count := voter.CountSamplesUntilExit(false, 100); count < 100 {
 		t.Errorf("a healthy voter exits after %d samples", count)
 	}
-	c.stopNodes()
-	c.startNodes(func(prepared *node.Node) {
-		prepared.ReportWallTime(time.Now().Add(-time.Hour))
-		prepared.SetSequencerLoopLogger(slog.New(slog.NewTextHandler(writeHook(func() { <-resumed }), nil)))
-	})
-	testutil.WaitUntil(t, "the voter would exit", func() bool { return c.nodes[0].CountSamplesUntilExit(100) == 60 })
+	testutil.WaitUntil(t, "the voter would exit", func() bool { return voter.CountSamplesUntilExit(true, 100) == 60 })
+	voter.StallDiskReport(resumed)
+	if count := voter.CountSamplesUntilExit(true, 100); count < 100 {
+		t.Errorf("a voter whose disk stalls exits after %d samples", count)
+	}
 }
 
 func TestStatusAndMetricsLeaveAStalledDiskAlone(t *testing.T) {
@@ -79,7 +79,8 @@ func TestStatusAndMetricsLeaveAStalledDiskAlone(t *testing.T) {
 	testutil.WaitUntil(t, "the status has the index", func() bool {
 		return voter.Status().AppliedIndex > first.AppliedIndex
 	})
-	if disk := voter.Status().Disk; disk != first.Disk || disk.UsedBytes == 0 || voter.Stats().Store != firstStats.Store {
+	if disk := voter.Status().Disk; disk != first.Disk || disk.UsedBytes == 0 ||
+		voter.Stats().Store != firstStats.Store {
 		t.Errorf("disk = %+v, expected the last report %+v, also in the metrics", disk, first.Disk)
 	}
 }

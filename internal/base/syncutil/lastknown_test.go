@@ -4,10 +4,12 @@ import (
 	"testing"
 	"testing/synctest"
 	"time"
+
+	"github.com/hulvane/epilog/internal/base/syncutil/virtualtime"
 )
 
 func TestLastKnownOutlastsAReadThatHangs(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
+	virtualtime.RunTest(t, func(t *testing.T) {
 		var known LastKnown[int]
 		resumed, readCount := make(chan struct{}), 0
 		read := func() int {
