@@ -112,7 +112,7 @@ func (c *Caller) CheckWriter() error {
 	switch {
 	case !c.HasToken():
 		return errTokenRequired
-	case !c.token.Admin && !c.token.WritesOutsideScope && len(c.getGrants().write) == 0:
+	case !c.token.Admin && !c.mayWriteOutsideScope() && len(c.getGrants().write) == 0:
 		return errcode.New(errcode.Forbidden, "token %q is read-only", c.token.Name)
 	}
 	return nil
@@ -124,10 +124,14 @@ func (c *Caller) CheckWriter() error {
 func (c *Caller) CheckWriteKey(key []byte) error {
 	if c.getGrants().write.AllowsKey(key) {
 		return nil
-	} else if c.token.WritesOutsideScope && c.scopedGrants != nil && !c.scopedGrants.store.GetScope().ContainsKey(key) {
+	} else if c.mayWriteOutsideScope() && !c.scopedGrants.store.GetScope().ContainsKey(key) {
 		return nil
 	}
 	return errcode.New(errcode.Forbidden, "token %q may not write %q", c.token.Name, string(key))
+}
+
+func (c *Caller) mayWriteOutsideScope() bool {
+	return c.scopedGrants != nil && !c.token.WritesOnlyInScope
 }
 
 // CheckAdmin refuses a caller that is not an administrator.

@@ -30,6 +30,8 @@ const (
 	fleetCheckToken = "check_token"
 	fleetScan       = "scan"
 	fleetScanValues = "scan_values"
+	// fleetReadKeys belongs to Service.ReadRemotely.
+	fleetReadKeys = "read_keys"
 )
 
 // fleetCall is the request of follower.MethodFleet. Each method uses some of the fields.
@@ -44,7 +46,9 @@ type fleetCall struct {
 	Keys         kv.Range `json:"keys,omitzero"`
 	Limit        int      `json:"limit,omitzero"`
 	// Token is the secret of the follower's client.
-	Token string `json:"token,omitzero"`
+	Token      string     `json:"token,omitzero"`
+	MinIndex   uint64     `json:"min_index,omitzero"`
+	KeyQueries []KeyQuery `json:"key_queries,omitzero"`
 }
 
 type scanPage[Item any] struct {
@@ -136,6 +140,9 @@ func (s *Service) answerFleetCall(ctx context.Context, scope *system.Scope, requ
 	var call fleetCall
 	if err := decodeFollowRequest(request, &call); err != nil {
 		return nil, err
+	}
+	if call.Method == fleetReadKeys { // It shows only what the client's token may read.
+		return encodeResult(s.answerKeyQueries(ctx, call))
 	}
 	// Every other answer can name keys, prefixes or sites outside the scope, as in the failure of a renderer.
 	if err := checkUnscoped(scope, subjectFleet); err != nil && call.Method != fleetCheckToken {

@@ -21,16 +21,18 @@ import (
 // AcquireAt builds temporary ones that have no log.
 type generation struct {
 	// These fields are constant or safe for concurrent use.
-	log         *blocklog.Log
-	userKeys    kv.Range      // The user keys whose changes are applied.
-	requests    *requestIndex // nil except on a voter.
-	health      *health
-	view        atomic.Pointer[View]
-	liveChunks  atomic.Pointer[chunkSizes]  // The chunks of every checkpoint.
-	chunkDamage atomic.Pointer[chunkDamage] // nil unless the base awaits chunks from peers.
-	closed      chan struct{}
-	blocks      boundedCache[uint64, *watch.Block]
-	fragments   boundedCache[fragmentID, *block.Fragment]
+	log      *blocklog.Log
+	userKeys kv.Range      // The user keys whose changes are applied.
+	requests *requestIndex // nil except on a voter.
+	health   *health
+	view     atomic.Pointer[View]
+	// precedingView is the result of Store.AcquirePrecedingView.
+	precedingView atomic.Pointer[View]
+	liveChunks    atomic.Pointer[chunkSizes]  // The chunks of every checkpoint.
+	chunkDamage   atomic.Pointer[chunkDamage] // nil unless the base awaits chunks from peers.
+	closed        chan struct{}
+	blocks        boundedCache[uint64, *watch.Block]
+	fragments     boundedCache[fragmentID, *block.Fragment]
 	// oldBlocks holds blocks that were read from the log, for watchers that lag together.
 	oldBlocks boundedCache[uint64, *watch.Block]
 	// heldBlocks finds those that it has evicted while a watcher still sends them.
@@ -236,5 +238,6 @@ func (g *generation) publishView() {
 	}
 	if previous := g.view.Swap(view); previous != nil {
 		close(previous.replaced)
+		g.retainPrecedingView(previous, view)
 	}
 }

@@ -642,6 +642,10 @@ Each entry says who found the bug, how it showed, its cause, its fix and its tes
 - [paused-upstream-behind-load-balancer-stalls-followers](sites/paused-upstream-behind-load-balancer-stalls-followers.md): A paused upstream behind a load balancer stalled followers for 7 s
 - [status-loops-between-old-followers](sites/status-loops-between-old-followers.md): A request looped through a follower of 40c47cac
 - [scoped-follower-calls-busy-valid-token-unknown](sites/scoped-follower-calls-busy-valid-token-unknown.md): A busy or cut-off scoped follower called a valid token unknown
+- [scoped-follower-refuses-redis-del-outside-scope](sites/scoped-follower-refuses-redis-del-outside-scope.md): A scoped follower passed on only some writes outside its scope
+- [upgraded-scoped-follower-refuses-write-outside-scope](sites/upgraded-scoped-follower-refuses-write-outside-scope.md): An upgraded scoped follower refused a permitted write outside its scope
+- [scoped-follower-cancels-watch-at-its-copy](sites/scoped-follower-cancels-watch-at-its-copy.md): A new scoped follower canceled an etcd watch at the current revision
+- [scoped-follower-does-not-relay-backup](sites/scoped-follower-does-not-relay-backup.md): A scoped follower refused a backup token
 
 ## Operations and security
 

@@ -1,6 +1,7 @@
 package follower_test
 
 import (
+	"encoding/base64"
 	"encoding/json"
 	"fmt"
 	"io"
@@ -10,6 +11,7 @@ import (
 	"os"
 	"regexp"
 	"slices"
+	"strconv"
 	"strings"
 	"testing"
 
@@ -32,8 +34,12 @@ func sendRequest(t *testing.T, node *devcluster.Node, path, token string, body .
 	if len(body) > 0 {
 		method = http.MethodPost
 	}
-	request, err := http.NewRequestWithContext(t.Context(), method, "http://"+node.HTTP+path,
-		strings.NewReader(strings.Join(body, "")))
+	return sendWithMethod(t, node, method, path, token, strings.Join(body, ""))
+}
+
+func sendWithMethod(t *testing.T, node *devcluster.Node, method, path, token, body string) answer {
+	t.Helper()
+	request, err := http.NewRequestWithContext(t.Context(), method, "http://"+node.HTTP+path, strings.NewReader(body))
 	testutil.RequireNoError(t, err)
 	request.Header.Set("Authorization", "Bearer "+token)
 	request.Header.Set(apitypes.HeaderSite, apitypes.QuerySite)
@@ -82,15 +88,80 @@ var comparedRoutes = map[string]string{
 var uncomparedRoutes = regexp.MustCompile(
 	`^/(v1/(watch|status|fleet/.*|backup|archive/.*|deadline|members|renderers)|[^v].*)$`)
 
+// unwrittenRoutes matches those that writeEverything covers by itself, and those whose result describes the nodes.
+var unwrittenRoutes = regexp.MustCompile(`^/v1/(kv/.*|follow/.*|fleet/.*)$`)
+
 // momentaryMembers matches what differs between two nodes or moments: etcd's header, durations, and the current index,
-// which an idle cluster's checkpoint advances.
-var momentaryMembers = regexp.MustCompile(`"header":\{[^}]*\}|_ms":\d+|\{"index":\d+`)
+// which an idle cluster's checkpoint advances. A final member "time" is that of the state, which a heartbeat advances.
+var momentaryMembers = regexp.MustCompile(`"header":\{[^}]*\}|_ms":\d+|\{"index":\d+|,"time":"[^"]*"\}\n`)
 
 var comparedRedisCommands = []string{
 	"GET PREFIXorigin", "MGET PREFIXorigin PREFIXretired", "EXISTS PREFIXretired", "STRLEN PREFIXorigin",
 	"TYPE PREFIXretired", "TTL PREFIXretired", "KEYS PREFIX*", "SCAN 0 MATCH PREFIX*", "SISMEMBER NAME retired",
 	"SMEMBERS NAME", "SCARD NAME", "HGET NAME origin", "HGETALL NAME", "epilog.matchprefix PREFIX origin/a",
-	"EPILOG.MATCHCIDR PREFIX 10.1.2.3",
+	"EPILOG.MATCHCIDR PREFIX 10.1.2.3", "PTTL PREFIXretired", "SMISMEMBER NAME origin retired", "SSCAN NAME 0",
+	"HSCAN NAME 0", "HMGET NAME origin retired", "HEXISTS NAME retired", "HKEYS NAME", "HVALS NAME", "HLEN NAME",
+}
+
+// DBSIZE needs all keys, and the other two exceptions describe the node.
+func TestEveryRedisCommandOnKeysIsCompared(t *testing.T) {
+	table, err := os.ReadFile("../../internal/api/resp/commands.go")
+	testutil.RequireNoError(t, err)
+	rows := regexp.MustCompile(`"([A-Z.]+)": +\{class(?:Lookup|Range|Write)`).FindAllStringSubmatch(string(table), -1)
+	if len(rows) < 40 {
+		t.Fatalf("the table has %d commands on keys, expected at least 40", len(rows))
+	}
+	compared := slices.Concat(comparedRedisCommands, comparedRedisWrites,
+		[]string{"DBSIZE ", "EPILOG.INDEX ", "EPILOG.STALENESS "})
+	for _, row := range rows {
+		isUse := func(command string) bool { return strings.HasPrefix(strings.ToUpper(command), row[1]+" ") }
+		if !slices.ContainsFunc(compared, isUse) {
+			t.Errorf("%s must be in comparedRedisCommands or comparedRedisWrites", row[1])
+		}
+	}
+}
+
+// writeEverything returns, by request, the answers of node to writes under prefix, which leave its keys as they were.
+// It sends an empty object to each of otherRoutes, to compare who may call it and how it refuses.
+func writeEverything(
+	t *testing.T, node *devcluster.Node, token, prefix string, otherRoutes []string,
+) map[string]string {
+	answers, key := map[string]string{}, prefix+"written"
+	for _, request := range [][3]string{
+		{"PUT", "/v1/kv/" + key, "1"}, {"DELETE", "/v1/kv/" + key, ""},
+		{"POST", "/v1/txn", fmt.Sprintf(`{"ops": [{"op": "put", "key": %q, "value": "2"}]}`, key)},
+	} {
+		actual := sendWithMethod(t, node, request[0], request[1], token, request[2])
+		if answers[request[0]+" "+request[1]] = fmt.Sprint(actual); actual.status != http.StatusOK {
+			t.Errorf("%q at %s = %+v", request, node.Name, actual)
+		}
+	}
+	for _, route := range otherRoutes {
+		method, path, _ := strings.Cut(route, " ")
+		answers[route] = fmt.Sprint(sendWithMethod(t, node, method, path, token, "{}"))
+	}
+	for request, answer := range answers {
+		answers[request] = momentaryMembers.ReplaceAllString(answer, "")
+	}
+	for _, call := range [][2]string{
+		{"put", `{"key": %q, "value": "Mw=="}`}, {"txn", `{"success": [{"request_put": {"key": %q}}]}`},
+		{"deleterange", `{"key": %q}`}, {"put", `{"key": %q}`}, {"deleterange", `{"key": %q, "range_end": "END"}`},
+	} {
+		response := postEtcdWrite(t, node, token, call[0], call[1], key)
+		answers[fmt.Sprint("etcd ", call)] = momentaryMembers.ReplaceAllString(response, "")
+	}
+	return answers
+}
+
+func postEtcdWrite(t *testing.T, node *devcluster.Node, token, method, body, key string) string {
+	gateway := &devcluster.Node{HTTP: node.Etcd}
+	body = fmt.Sprintf(body, base64.StdEncoding.EncodeToString([]byte(key)))
+	body = strings.Replace(body, `"END"`, strconv.Quote(base64.StdEncoding.EncodeToString([]byte(key+"~"))), 1)
+	actual := sendRequest(t, gateway, "/v3/kv/"+method, token, body)
+	if actual.status != http.StatusOK {
+		t.Errorf("etcd's %s at %s = %+v", method, node.Name, actual)
+	}
+	return actual.body
 }
 
 // readEverything returns, by request, the answers of node about the keys under prefix in each protocol.
@@ -125,7 +196,14 @@ func TestFollowersAnswerEveryReadAsAReplicaOfTheirSiteDoes(t *testing.T) {
 	cluster, canary, other := startRuleSet(t)
 	var description struct{ Paths map[string]map[string]any }
 	testutil.RequireNoError(t, json.Unmarshal([]byte(sendRequest(t, canary, "/openapi.json", "").body), &description))
+	var otherRoutes []string
 	for route, methods := range description.Paths {
+		for _, method := range []string{"post", "put", "delete"} {
+			if methods[method] != nil && !unwrittenRoutes.MatchString(route) {
+				path := strings.NewReplacer("{", "", "}", "").Replace(route)
+				otherRoutes = append(otherRoutes, strings.ToUpper(method)+" "+path)
+			}
+		}
 		_, isCompared := comparedRoutes[route]
 		if methods["get"] != nil && isCompared == uncomparedRoutes.MatchString(route) {
 			t.Errorf("GET %s must be in either comparedRoutes or uncomparedRoutes", route)
@@ -139,7 +217,11 @@ func TestFollowersAnswerEveryReadAsAReplicaOfTheirSiteDoes(t *testing.T) {
 	scoped := cluster.NewFollower("scoped", createToken(cluster, "narrow", "--join", canary.Name, "--read", "r/"),
 		other.HTTP)
 	widerToken := createToken(cluster, "wide", "--join", canary.Name, "--read", "r/", "--read", "s/")
-	testcluster.StartNodes(t, full, scoped)
+	canary.Stop()
+	for _, node := range []*devcluster.Node{canary, full, scoped} {
+		node.Command = testcluster.ReplaceFlags(node.Command, "--etcd-mode", "linearizable")
+	}
+	testcluster.StartNodes(t, canary, full, scoped)
 
 	compareAnswers := func(prefix string, isStored bool) {
 		t.Helper()
@@ -156,6 +238,15 @@ func TestFollowersAnswerEveryReadAsAReplicaOfTheirSiteDoes(t *testing.T) {
 				isRefused := follower == scoped && !isStored && strings.Contains(actual[request], "not_stored")
 				if actual[request] != expected[request] && !isRefused {
 					t.Errorf("%s under %s at %s = %q, expected %q", request, prefix, follower.Name, actual[request],
+						expected[request])
+				}
+			}
+		}
+		expected = writeEverything(t, canary, cluster.AdminToken, prefix, otherRoutes)
+		for _, follower := range []*devcluster.Node{full, scoped} {
+			for request, actual := range writeEverything(t, follower, cluster.AdminToken, prefix, otherRoutes) {
+				if actual != expected[request] {
+					t.Errorf("%s under %s at %s = %q, expected %q", request, prefix, follower.Name, actual,
 						expected[request])
 				}
 			}

@@ -120,12 +120,12 @@ func TestClientFailsOverFromAScopedFollowerThatLacksItsToken(t *testing.T) {
 	cluster.RequireExit(0, "one", "get", "catalog/1", "--endpoints", endpoints, "--token", reader)
 }
 
-func TestScopedFollowerServesAWatchAtTheRevisionOfItsCopy(t *testing.T) {
-	t.Parallel()
+// watchAtRevisionOfCopy starts a scoped follower after commit, which returns its revision, and watches from that.
+func watchAtRevisionOfCopy(t *testing.T, commit func(*testcluster.Cluster) string) error {
 	cluster := testcluster.Start(t, 1, 0)
 	setSitePrefixes(cluster, "shop", "routes/")
 	follower := cluster.NewFollower("till", createToken(cluster, "tills", "--join", "shop"), cluster.Nodes[0].HTTP)
-	revision := cluster.RequireCommit("put", "routes/a", "1")
+	revision := commit(cluster)
 	testcluster.StartNodes(t, follower)
 	waitForValue(t, follower, "routes/a", revision, "1")
 
@@ -135,18 +135,32 @@ func TestScopedFollowerServesAWatchAtTheRevisionOfItsCopy(t *testing.T) {
 		strings.NewReader(request))
 	testutil.RequireNoError(t, err)
 	defer response.Body.Close()
-	testutil.ExpectFailure(t, "A scoped follower cancels an etcd watch at the revision at which it copied its keys",
-		func() error {
-			for lines := bufio.NewScanner(response.Body); lines.Scan(); {
-				if strings.Contains(lines.Text(), `"events"`) {
-					return nil
-				} else if strings.Contains(lines.Text(), `"compact_revision"`) {
-					return fmt.Errorf("watch at revision %s = %s, expected the put", revision, lines.Text())
-				}
-			}
-			t.Fatal("the watch ended without an event or a compact_revision")
+	for lines := bufio.NewScanner(response.Body); lines.Scan(); {
+		if strings.Contains(lines.Text(), `"events"`) {
 			return nil
-		})
+		} else if strings.Contains(lines.Text(), `"compact_revision"`) {
+			return fmt.Errorf("watch at revision %s = %s, expected the put", revision, lines.Text())
+		}
+	}
+	t.Fatal("the watch ended without an event or a compact_revision")
+	return nil
+}
+
+func TestScopedFollowerServesAWatchAtTheRevisionOfItsCopy(t *testing.T) {
+	t.Parallel()
+	testutil.RequireNoError(t, watchAtRevisionOfCopy(t, func(cluster *testcluster.Cluster) string {
+		return cluster.RequireCommit("put", "routes/a", "1")
+	}))
+}
+
+func TestScopedFollowerServesAWatchAtALargeTransactionThatItHasCopied(t *testing.T) {
+	t.Parallel()
+	err := watchAtRevisionOfCopy(t, func(cluster *testcluster.Cluster) string {
+		rules := fmt.Sprintf("a: \"1\"\nb: %s\n", strings.Repeat("x", 200<<10))
+		return cluster.RequireCommit("apply", "--prefix", "routes/", cluster.WriteFile("routes.yaml", rules))
+	})
+	testutil.ExpectFailure(t, "A scoped follower can cancel an etcd watch at the revision at which it copied its keys",
+		func() error { return err })
 }
 
 func TestReadOutsideTheScopeIsNotStoredInEveryProtocol(t *testing.T) {

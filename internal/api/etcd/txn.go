@@ -1,6 +1,7 @@
 package etcd
 
 import (
+	"cmp"
 	"fmt"
 	"math/rand/v2"
 	"slices"
@@ -32,8 +33,37 @@ func (c *call) servePut(request *pb.PutRequest) (*pb.PutResponse, error) {
 }
 
 func (c *call) serveDeleteRange(request *pb.DeleteRangeRequest) (*pb.DeleteRangeResponse, error) {
+	if keys := convertRange(request.Key, request.RangeEnd); len(request.Key) > 0 && !request.PrevKv &&
+		keys.EndsAfter(keys.Start) && !c.service.StoresRange(keys) {
+		return c.deleteOutsideScope(request, keys)
+	}
 	response, err := c.serveOp(&pb.RequestOp{Request: &pb.RequestOp_RequestDeleteRange{RequestDeleteRange: request}})
 	return response.GetResponseDeleteRange(), err
+}
+
+// deleteOutsideScope lets the upstream of a scoped follower count the deleted keys.
+func (c *call) deleteOutsideScope(request *pb.DeleteRangeRequest, keys kv.Range) (*pb.DeleteRangeResponse, error) {
+	if err := cmp.Or(c.checkLeaderAccess(), c.caller.CheckWriter()); err != nil {
+		return nil, err
+	}
+	// An upstream that cannot count must refuse before anything is applied.
+	if _, err := c.service.CountKeysRemotely(c.ctx, c.caller, kv.KeyRange(request.Key), 0); err != nil {
+		return nil, err
+	}
+	result, err := c.commitRequest(&txn.Request{Ops: []kv.Op{convertDeletion(request)}})
+	if err != nil {
+		return nil, err
+	}
+	var keyCount uint64
+	if result.Modified {
+		keyCount, err = c.service.CountKeysRemotely(c.ctx, c.caller, keys, result.Index-1)
+	}
+	// The range may include stored keys, and a serializable read here must then see the deletion.
+	applyErr := c.service.CheckRead(c.ctx, c.caller, &service.ReadOptions{MinIndex: result.Index})
+	if err = cmp.Or(err, applyErr); err != nil {
+		return nil, newLostResponseError(result, err)
+	}
+	return &pb.DeleteRangeResponse{Header: c.server.newHeader(result.Index), Deleted: int64(keyCount)}, nil
 }
 
 func (c *call) serveOp(op *pb.RequestOp) (*pb.ResponseOp, error) {

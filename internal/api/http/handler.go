@@ -244,7 +244,7 @@ func (h *Handler) serveRoute(x *exchange, matched *route) (err error) {
 		}(time.Now())
 	}
 	if err := h.authorize(x); err != nil {
-		return err
+		return x.relayUnstoredToken(err)
 	}
 	if matched.method != http.MethodGet { // The index of a write belongs to this cluster, as does that of a read.
 		x.writer.Header().Set(apitypes.HeaderCluster, h.service.GetClusterID())

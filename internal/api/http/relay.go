@@ -46,6 +46,16 @@ func relayUnstored(serve func(*exchange) error) func(*exchange) error {
 	}
 }
 
+// relayUnstoredToken returns authorizationErr, unless that refuses a valid token on a route for backups. No scoped
+// follower receives a token that has only that right, and the upstream has to answer such a request in any case.
+func (x *exchange) relayUnstoredToken(authorizationErr error) error {
+	isRelayed := x.access == AccessBackup && errors.Is(authorizationErr, service.ErrTokenNotStored)
+	if !isRelayed || x.request.ContentLength != 0 || len(x.request.Header["Via"]) >= maxRelayCount {
+		return authorizationErr
+	}
+	return x.relayRequest(nil)
+}
+
 // recordedBody keeps what is read of a request body, up to limit bytes.
 type recordedBody struct {
 	io.ReadCloser
@@ -70,7 +80,7 @@ func (x *exchange) relayRequest(body []byte) error {
 	header.Add("Via", relayedBy)
 	// Without a name, the upstream would answer with the state of its own site, and would name that to the client.
 	// own is empty for a token of another site, which the upstream applies by itself.
-	if requested := x.getRequestedSite(); requested == "" || requested == apitypes.QuerySite {
+	if requested := x.getRequestedSite(); x.caller != nil && (requested == "" || requested == apitypes.QuerySite) {
 		if own := x.service.GetDefaultSiteName(x.caller); own != "" {
 			header.Set(apitypes.HeaderSite, own)
 		}

@@ -216,6 +216,8 @@ func (s *session) commitPlan(plan *writePlan, minIndex uint64) (txn.Result, erro
 func (s *session) completePlan(plan *writePlan, minIndex uint64) error {
 	if !plan.needsRead() {
 		return plan.planCommands(s.caller)
+	} else if s.isOutsideScope(plan.commands) {
+		return s.planRemotely(plan, minIndex)
 	}
 	if s.writes.readErr != nil && slices.ContainsFunc(plan.commands, needsLocalState) && s.isNodeCurrent() {
 		s.writes.readErr = nil
@@ -224,7 +226,7 @@ func (s *session) completePlan(plan *writePlan, minIndex uint64) error {
 		&service.ReadOptions{MinIndex: minIndex, Timeout: s.writes.chooseReadTimeout(), Site: service.Base})
 	if err == nil {
 		defer read.Release()
-		plan.read = &read
+		plan.read, plan.freshness = &read, read.Freshness
 		return read.Guard(func() error { return plan.planCommands(s.caller) })
 	} else if errcode.Of(err) == errcode.HistoryMismatch {
 		return err // It fails only one command, which commitNextBatch finds.
@@ -289,6 +291,8 @@ func (s *session) countChangedKeys(plan *writePlan, result txn.Result) error {
 	isPlainDelete := len(ops) == 1 && ops[0].Kind == kv.Delete && !s.server.service.IsUnderRollout(ops[0].Key)
 	if len(plan.deferredCounts) == 0 || !result.Modified || isPlainDelete {
 		return plan.resolveCounts(func([]byte) (bool, error) { return result.Modified, nil })
+	} else if s.isOutsideScope(plan.commands) {
+		return s.resolveCountsRemotely(plan, result.Index-1)
 	}
 	s.waitForLocalApply()
 	before, err := s.server.service.OpenRead(s.server.ctx, s.caller,

@@ -91,7 +91,8 @@ type writePlan struct {
 	counts         []int64
 	deferredCounts []deferredCount
 	// read is nil if no command depends on the state, or if isAssumed.
-	read *service.Read
+	read      stateReader
+	freshness service.Freshness
 	// readErr is why a pipeline that needs read has none.
 	readErr error
 	// commandErrors holds, by command index, the replies of those commands of a pipeline that fail alone.
@@ -435,8 +436,8 @@ func (p *writePlan) requireState(key *plannedKey, needed dependency) error {
 		key.isKnown, key.exists, key.storedValue, key.modIndex = true, found, item.Value, item.ModIndex
 		if item.ExpiresAt != 0 {
 			key.ttl = max(p.read.MeasureLifetime(&item), time.Nanosecond)
-			if key.maxTTLError = math.MaxInt64; p.read.IsStalenessKnown {
-				key.maxTTLError = p.read.Staleness + maxBlockInterval
+			if key.maxTTLError = math.MaxInt64; p.freshness.IsStalenessKnown {
+				key.maxTTLError = p.freshness.Staleness + maxBlockInterval
 			}
 		}
 	}
@@ -457,7 +458,7 @@ func (p *writePlan) requireState(key *plannedKey, needed dependency) error {
 	switch {
 	case needed == dependsOnExpiry && p.read.IsIndexLost(key.modIndex): // No condition may name that index.
 		p.request.Conditions = append(p.request.Conditions,
-			service.RequireUnchanged(kv.User, condition.Keys, p.read.Index, 1)...)
+			service.RequireUnchanged(kv.User, condition.Keys, p.freshness.Index, 1)...)
 		return nil
 	case needed == dependsOnExpiry:
 		condition.Number = key.modIndex

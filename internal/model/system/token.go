@@ -38,9 +38,9 @@ type Token struct {
 	// OwnedPrefixes are written like WritePrefixes. The holder also manages the guards, freezes and marks at or
 	// below them, but cannot override any.
 	OwnedPrefixes []string `json:"owned_prefixes,omitempty"`
-	// WritesOutsideScope is set only in a scoped follower's copy, if that lacks a prefix that the token may write.
-	// The follower then leaves the decision on a write outside its scope to the leader.
-	WritesOutsideScope bool `json:"writes_outside_scope,omitempty"`
+	// WritesOnlyInScope is set only in a scoped follower's copy, if that has every prefix that the token may write.
+	// Otherwise, as in a copy from 40c47cac, the follower lets the leader decide on a write outside its scope.
+	WritesOnlyInScope bool `json:"writes_only_in_scope,omitempty"`
 	// Backup allows a backup, which holds every key and record. It adds nothing to a Grant.
 	Backup bool `json:"backup,omitempty"`
 	// Join names the site as a server of which the holder may follow. Such a token has no other right, so the

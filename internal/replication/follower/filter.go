@@ -17,6 +17,8 @@ import (
 // audit, the roster and the compression table, all of which can quote keys or values of any prefix.
 type filter struct {
 	scope *system.Scope
+	// isSourceScoped is set if the tokens that it reads have been filtered before.
+	isSourceScoped bool
 	// keys holds the ranges that are sent of kv.User and of kv.System.
 	keys [kv.System + 1]system.Grant
 }
@@ -73,9 +75,8 @@ func (f *filter) narrowToken(token *system.Token) (overlaps bool) {
 	}
 	stored := system.PrefixSet{Prefixes: f.scope.GetPrefixes()}
 	isOutside := func(keys kv.Range) bool { return !f.scope.ContainsRange(keys) }
-	if !token.Admin && slices.ContainsFunc(token.WriteGrant(), isOutside) {
-		token.WritesOutsideScope = true
-	}
+	hasAllPrefixes := token.WritesOnlyInScope || !f.isSourceScoped
+	token.WritesOnlyInScope = hasAllPrefixes && !token.Admin && !slices.ContainsFunc(token.WriteGrant(), isOutside)
 	token.ReadPrefixes = stored.Intersect(system.PrefixSet{Prefixes: token.ReadPrefixes}).Prefixes
 	token.WritePrefixes = stored.Intersect(system.PrefixSet{Prefixes: token.WritePrefixes}).Prefixes
 	token.OwnedPrefixes = stored.Intersect(system.PrefixSet{Prefixes: token.OwnedPrefixes}).Prefixes

@@ -471,12 +471,18 @@ func TestFilterSendsOnlyTheTokensThatOverlapTheScope(t *testing.T) {
 	for _, test := range []struct{ stored, expected *system.Token }{
 		{&system.Token{Admin: true}, &system.Token{Admin: true}},
 		{&system.Token{ReadPrefixes: []string{secret}, WritePrefixes: []string{"a0"}}, nil},
-		{&system.Token{ReadPrefixes: []string{""}}, &system.Token{ReadPrefixes: []string{"a/", "b/"}}},
+		{
+			&system.Token{ReadPrefixes: []string{""}},
+			&system.Token{ReadPrefixes: []string{"a/", "b/"}, WritesOnlyInScope: true},
+		},
 		{
 			&system.Token{ReadPrefixes: []string{secret}, WritePrefixes: []string{secret, "b/x"}},
-			&system.Token{WritePrefixes: []string{"b/x"}, WritesOutsideScope: true},
+			&system.Token{WritePrefixes: []string{"b/x"}},
 		},
-		{&system.Token{WritePrefixes: []string{"b/x"}}, &system.Token{WritePrefixes: []string{"b/x"}}},
+		{
+			&system.Token{WritePrefixes: []string{"b/x"}},
+			&system.Token{WritePrefixes: []string{"b/x"}, WritesOnlyInScope: true},
+		},
 		{&system.Token{Join: "shop"}, &system.Token{Join: "shop"}},
 		{&system.Token{Join: "partner", JoinPrefixes: []string{"a/"}}, nil},
 	} {
@@ -488,6 +494,17 @@ func TestFilterSendsOnlyTheTokensThatOverlapTheScope(t *testing.T) {
 		}
 		if !reflect.DeepEqual(actual, test.expected) {
 			t.Errorf("token %+v is sent as %+v, expected %+v", test.stored, actual, test.expected)
+		}
+	}
+}
+
+func TestScopedUpstreamDoesNotCompleteTheRightsOfAFilteredToken(t *testing.T) {
+	selection := newFilter(system.NewScope("shop", []string{"a/"}))
+	selection.isSourceScoped = true
+	for _, expected := range []bool{false, true} {
+		token := system.Token{ReadPrefixes: []string{"a/"}, WritesOnlyInScope: expected}
+		if selection.narrowToken(&token); token.WritesOnlyInScope != expected {
+			t.Errorf("WritesOnlyInScope = %t, expected %t", token.WritesOnlyInScope, expected)
 		}
 	}
 }

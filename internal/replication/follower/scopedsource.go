@@ -5,6 +5,7 @@ import (
 	"context"
 	"errors"
 	"io"
+	"slices"
 	"sync"
 
 	"github.com/hulvane/epilog/internal/model/block"
@@ -34,11 +35,13 @@ type filteredBlock struct {
 
 // joinGroup returns the group of scope, and the function that leaves it.
 func (s *Source) joinGroup(scope *system.Scope) (group *scopeGroup, leave func()) {
-	key := string(system.AppendScope(nil, scope))
+	isSourceScoped := s.config.Store.GetScope() != nil
+	key := string(wire.AppendBool(system.AppendScope(nil, scope), isSourceScoped))
 	s.groupsMutex.Lock()
 	defer s.groupsMutex.Unlock()
 	if group = s.groups[key]; group == nil {
 		group = &scopeGroup{filter: newFilter(scope)}
+		group.filter.isSourceScoped = isSourceScoped
 		s.groups[key] = group
 	}
 	group.streamCount++
@@ -137,6 +140,9 @@ func (t *scopedStream) releaseLog() {
 }
 
 func (t *scopedStream) checkCoverage(own *system.Scope) error {
+	if own != nil && !t.group.filter.isSourceScoped {
+		return errcode.New(errcode.NotReady, "the upstream has become a scoped follower")
+	}
 	return CheckCoverage(own, t.group.filter.scope)
 }
 
@@ -214,7 +220,7 @@ func (t *scopedStream) sendSnapshot(ctx context.Context, mustAdvance bool) error
 			return err
 		}
 	}
-	view := stored.Acquire()
+	view := t.acquireSnapshotView()
 	defer view.Release()
 	if err := t.checkCoverage(view.GetScope()); err != nil {
 		return err
@@ -230,6 +236,34 @@ func (t *scopedStream) sendSnapshot(ctx context.Context, mustAdvance bool) error
 	t.position = view.Position()
 	// A scan that has met damage has omitted keys. Guard has reported that, before the end makes the state count.
 	return errors.Join(t.compressed.writeFrame(FrameStateEnd, nil), t.compressed.flush())
+}
+
+// maxTrailingBlockCount bounds the log after an earlier view. It is a quarter of an hour of heartbeats.
+const maxTrailingBlockCount = 4096
+
+// acquireSnapshotView returns the newest view, or for an empty follower the one before the newest index.
+//
+// No watch can start at the index of a snapshot, because the state does not say what that index has deleted. In an idle
+// cluster that would be the current revision, at which clients of etcd do start. So that index follows as a block,
+// unless it commits a large transaction, for which the follower would have to load the keys of both states.
+func (t *scopedStream) acquireSnapshotView() *store.View {
+	stored := t.source.config.Store
+	view := stored.AcquirePrecedingView()
+	if view == nil {
+		return stored.Acquire()
+	}
+	sequence := view.Position().Sequence
+	if t.position.Sequence == 0 && stored.Head().Sequence-sequence <= maxTrailingBlockCount {
+		if blocks, _ := stored.ReadBlocks(sequence+1, 1); len(blocks) > 0 && blocks[0].Follows(view.Position()) {
+			body, err := stored.DecodeBody(blocks[0])
+			isLarge := func(transaction block.Transaction) bool { return transaction.Staged != nil }
+			if err == nil && !slices.ContainsFunc(body.Transactions, isLarge) {
+				return view
+			}
+		}
+	}
+	view.Release()
+	return stored.Acquire()
 }
 
 func (t *scopedStream) writeState(view *store.View) error {

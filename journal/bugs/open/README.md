@@ -7,8 +7,6 @@ Move an entry to its area when its bug is fixed.
 - [go-client-uses-indexes-of-replaced-cluster](go-client-uses-indexes-of-replaced-cluster.md): A new cluster accepts a condition on an index of the old one
 - [rehearsed-restore-replaces-production](rehearsed-restore-replaces-production.md): A rehearsed restore can stop or replace production
 - [reload-kills-voter-after-bundle-sync](reload-kills-voter-after-bundle-sync.md): A reload can end a healthy node
-- [scoped-follower-refuses-redis-del-outside-scope](scoped-follower-refuses-redis-del-outside-scope.md): A scoped follower passes on only some Redis writes outside its scope
 - [starved-node-calls-live-sites-unreachable](starved-node-calls-live-sites-unreachable.md): The status calls live sites unreachable when the asked node is short of CPU
 - [starved-voters-hold-elections](starved-voters-hold-elections.md): Voters that are all starved hold elections
 - [stolen-voter-key-keeps-some-power](stolen-voter-key-keeps-some-power.md): A stolen voter key keeps some power
-- [upgraded-scoped-follower-refuses-write-outside-scope](upgraded-scoped-follower-refuses-write-outside-scope.md): An upgraded scoped follower refuses a write outside its scope
