@@ -423,9 +423,9 @@ func (l *LiveMap) setStatus(update func(*liveStatus)) {
 	}
 }
 
-// qualifyReport withdraws the index of the file unless HAProxy has it. The caller has read that index before, and a
-// state reaches the file only after the status reflects it. It is safe for concurrent use.
-func (l *LiveMap) qualifyReport(report *client.RendererReport) {
+// qualifyReport withdraws the index of the file unless HAProxy has it. The caller has read that index from source,
+// and a state reaches the file only after the status reflects it. It is safe for concurrent use.
+func (l *LiveMap) qualifyReport(report *client.RendererReport, source *mirror) {
 	status := l.status.Load()
 	report.IsProbed = !l.isInvisible.Load() // It is set before the status that settles an installation.
 	// A single run confirms nothing, so it has no reload to wait for.
@@ -435,8 +435,8 @@ func (l *LiveMap) qualifyReport(report *client.RendererReport) {
 		if status.settled != l.installed.Load() {
 			report.Index = min(report.Index, cmp.Or(status.settled, &installation{}).index)
 		}
-		if report.Failure == "" {
-			report.Index = min(report.Index, l.sent.verifiedIndex.Load())
+		if report.Failure == "" && source != nil {
+			report.Index = l.sent.limitIndex(report.Index, source)
 		}
 		return
 	}

@@ -36,6 +36,8 @@ type mirror struct {
 	mutex sync.Mutex
 	// changedIndex is the index of the last event that changed a key or a value, if any.
 	index, changedIndex uint64
+	// transactionIndex is that of the last event with an operation on a key, even one that changed nothing.
+	transactionIndex uint64
 	// values is keyed without the prefix.
 	values btree.Map[string, string]
 	// modIndexes has the index of each key's last put. It is nil once a selection is known to continue from the file.
@@ -143,7 +145,7 @@ func (m *mirror) applyEvent(event *client.Event) error {
 		}
 	}
 	if len(changes) > 0 {
-		m.journal = append(m.journal, transaction{event.Author, changes})
+		m.journal, m.transactionIndex = append(m.journal, transaction{event.Author, changes}), event.Index
 		if isChanged || m.isWithholding.Load() || len(m.journal) >= maxJournalLength {
 			m.changedIndex = event.Index
 			syncutil.Notify(m.changed)
@@ -204,10 +206,10 @@ func (m *mirror) hasItem(item Item) bool {
 	return exists && value == item.Value
 }
 
-func (m *mirror) getIndex() uint64 {
+func (m *mirror) getIndexes() (index, transactionIndex uint64) {
 	m.mutex.Lock()
 	defer m.mutex.Unlock()
-	return m.index
+	return m.index, m.transactionIndex
 }
 
 // hasVersion reports whether m has adopted a selected state with version.
@@ -224,7 +226,7 @@ func (m *mirror) takeState() (*mirror, []transaction) {
 	defer m.mutex.Unlock()
 	state := &mirror{
 		prefix: m.prefix, clusterID: m.clusterID, siteName: m.siteName, index: m.index, changedIndex: m.changedIndex,
-		values: *m.values.Copy(), hasHeldKeys: m.hasHeldKeys,
+		values: *m.values.Copy(), hasHeldKeys: m.hasHeldKeys, transactionIndex: m.transactionIndex,
 	}
 	if m.modIndexes != nil {
 		state.modIndexes = m.modIndexes.Copy()
@@ -248,7 +250,7 @@ func (m *mirror) adoptState(state *mirror) {
 		syncutil.Notify(m.changed)
 	}
 	m.index, m.changedIndex, m.values, m.hasHeldKeys = state.index, state.changedIndex, state.values, state.hasHeldKeys
-	m.withheld, m.version = state.withheld, state.version
+	m.withheld, m.version, m.transactionIndex = state.withheld, state.version, state.transactionIndex
 }
 
 // extendIndex returns the highest index at which the prefix is known to be as at index.

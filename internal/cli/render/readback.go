@@ -13,10 +13,11 @@ import (
 )
 
 const (
-	// readbackPauseFactor keeps the readbacks to 5% of one thread of HAProxy, until maxFileInterval bounds the pause.
-	readbackPauseFactor = 20
-	// idleReadbackInterval spaces the readbacks while no index awaits its confirmation.
-	idleReadbackInterval = time.Second
+	// A pause of that many times its duration follows a readback, before the next one of the same kind. One that a
+	// transaction awaits is then about as frequent as the rewrites of the file, which a wait needs too.
+	awaitedPauseFactor, idlePauseFactor = 10, 100
+	// minIdlePause spaces the readbacks of a small map while no transaction awaits one.
+	minIdlePause = time.Second
 )
 
 // entryHash stands for an entry, so that a large map is not in memory a second time.
@@ -32,8 +33,8 @@ func hashEntry(entry runtimeapi.Entry) entryHash {
 //
 // A `set map` by someone else changes neither the map's version nor its size, so only reading every entry shows it.
 // That takes too long to precede each change, and therefore runs beside the changes: it skips the keys that were sent
-// while it read, and is void if the map was replaced. An index is confirmed only by a readback or a replacement that
-// began after HAProxy got it. Otherwise a put of the stored value would pass --wait while HAProxy serves another.
+// while it read, and is void if the map was replaced. A transaction is confirmed only by a readback or a replacement
+// that began after HAProxy got it. Otherwise a put of the stored value would pass --wait while HAProxy serves another.
 type sentEntries struct {
 	// mutex is held from before a command is sent until it is recorded, and guards the next three fields.
 	mutex sync.Mutex
@@ -70,38 +71,52 @@ func (s *sentEntries) recordDelta(change delta) {
 
 // repeatReadback verifies the running map until ctx ends.
 func (l *LiveMap) repeatReadback(ctx context.Context) {
-	var lastStart time.Time
+	var nextAwaited, nextIdle time.Time
 	var lastError string
-	for pause := liveCheckInterval; syncutil.Sleep(ctx, pause); {
-		pause = liveCheckInterval
-		index := l.accepted.getIndex()
-		isDue := index > l.sent.verifiedIndex.Load() || time.Since(lastStart) >= idleReadbackInterval
+	for syncutil.Sleep(ctx, liveCheckInterval) {
+		index, transactionIndex := l.accepted.getIndexes()
+		isAwaited := transactionIndex > l.sent.verifiedIndex.Load()
+		isDue := isAwaited && time.Now().After(nextAwaited) || time.Now().After(nextIdle)
 		if !isDue || !l.status.Load().isSynchronized {
 			continue
 		}
-		lastStart = time.Now()
-		if err := l.readBackMap(ctx, index); err == nil {
+		duration, err := l.readBackMap(ctx, index)
+		if err == nil {
 			lastError = ""
 		} else if ctx.Err() == nil && err.Error() != lastError {
 			lastError = err.Error()
-			l.renderer.Logger.Warn("cannot read HAProxy's map back, so no later index is confirmed", "error", err)
+			l.renderer.Logger.Warn("cannot read HAProxy's map back, so no later change is confirmed", "error", err)
 		}
-		pause = max(pause, min(readbackPauseFactor*time.Since(lastStart), maxFileInterval))
+		if nextIdle = time.Now().Add(max(idlePauseFactor*duration, minIdlePause)); isAwaited {
+			nextAwaited = time.Now().Add(min(awaitedPauseFactor*duration, maxFileInterval))
+		}
 	}
 }
 
-// readBackMap either confirms index, which HAProxy has already got, or requests a replacement.
-func (l *LiveMap) readBackMap(ctx context.Context, index uint64) error {
+// limitIndex returns index, or a lower one if a transaction of source awaits its readback.
+func (s *sentEntries) limitIndex(index uint64, source *mirror) uint64 {
+	verifiedIndex := s.verifiedIndex.Load()
+	if _, transactionIndex := source.getIndexes(); transactionIndex > verifiedIndex {
+		return min(index, verifiedIndex)
+	}
+	return index
+}
+
+// readBackMap either confirms index, which HAProxy has already got, or requests a replacement. It returns how long
+// HAProxy took.
+func (l *LiveMap) readBackMap(ctx context.Context, index uint64) (time.Duration, error) {
 	s := &l.sent
 	s.mutex.Lock()
 	s.recentKeys = map[uint64]bool{}
 	s.mutex.Unlock()
+	start := time.Now()
 	version, hashes, err := l.fetchEntryHashes(ctx)
+	duration := time.Since(start)
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
 	recentKeys := s.recentKeys
 	if s.recentKeys = nil; recentKeys == nil || err != nil || version != s.mapVersion {
-		return err
+		return duration, err
 	}
 	for _, hash := range hashes {
 		// An entry that is missing changes the size of the map, unless an unknown one has replaced it.
@@ -109,13 +124,13 @@ func (l *LiveMap) readBackMap(ctx context.Context, index uint64) error {
 			l.renderer.Logger.Warn("another program has changed HAProxy's map, so it is sent again")
 			s.hasDifference.Store(true)
 			syncutil.Notify(l.source.changed)
-			return nil
+			return duration, nil
 		}
 	}
 	if s.verifiedIndex.Swap(index) != index {
 		syncutil.Notify(l.renderer.reporter.changed)
 	}
-	return nil
+	return duration, nil
 }
 
 func (l *LiveMap) fetchEntryHashes(ctx context.Context) (version string, hashes []entryHash, _ error) {

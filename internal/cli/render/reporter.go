@@ -131,7 +131,7 @@ func (r *reporter) buildReport() client.RendererReport {
 		report.Failure = r.readFailure
 	}
 	if r.renderer.LiveMap != nil {
-		r.renderer.LiveMap.qualifyReport(&report)
+		r.renderer.LiveMap.qualifyReport(&report, r.source)
 	}
 	// Without a command or a socket, the file itself is the result, and render claims nothing about a proxy.
 	file := &r.renderer.File

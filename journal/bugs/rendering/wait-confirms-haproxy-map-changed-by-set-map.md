@@ -6,8 +6,8 @@
 
 **Cause.** `render` compared only the process, the version and the number of entries.
 
-**Fix.** It reads the whole map back, beside the changes, and compares hashes. An index is confirmed only by a readback or a replacement that began after it. A periodic check alone was rejected, because a put just after the `set map` would pass. Reading in the loop that sends changes was rejected, because it would delay blocks.
+**Fix.** It reads the whole map back, beside the changes, and compares hashes. A transaction is confirmed only by a readback or a replacement that began after it. A periodic check alone was rejected, because a put just after the `set map` would pass. Reading in the loop that sends changes was rejected, because it would delay blocks.
 
-**Cost.** Up to 5% of a thread of HAProxy while a readback takes under 0.5 s, and 16 bytes for each entry twice. A wait takes up to 0.1 s more, and with a large map up to the pause between two readbacks.
+**Cost.** Up to a tenth of a thread of HAProxy under constant writes, and 1% without; 16 bytes for each entry twice. With 500,000 entries a readback took 0.14 s. In one run beside other work, a wait took 0.35 s after a pause and 5 s after another write, as with 40c47cac. Of 199 blocks the median took 1.6 ms instead of 1.4, and the slowest 60 ms instead of 11. The first version also made unrelated indexes await a readback, and counted the time of a replacement into its pause.
 
 **Tests.** `TestWaitPassesOnlyAfterAForeignValueIsRepaired`.
