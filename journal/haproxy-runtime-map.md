@@ -59,3 +59,19 @@ Watching who opens the file was rejected without a trial: inotify does not name 
 ## Result
 
 [Performance](../docs/performance.md#proxies) has the figures. A new block takes 2 ms, of which nginx's figure suggests that 1 is the way to the replica.
+
+## The assumptions, against 2.6.12 and 3.0.11
+
+Read in both sources, as Debian ships them. The tests of maps and of the socket also passed with a build of 3.0.11.
+
+| Assumption | Source |
+|---|---|
+| The listing has `curr_ver`, `next_ver` and `entry_cnt`; `get map` prints `type=` and `case=`; `prepare map` prints `New version created` | `map.c`, with the same formats in both |
+| `show map NAME` prints an address, the key and the value, only of the current version. It releases its lock after each buffer, and a purge moves its position on. | `cli_io_handler_pat_list`, `pat_ref_purge_range` |
+| A commit changes only the version's number, not the revision that keys the cache of lookups. The purge that follows it does the rest. | `pat_ref_commit`; in 3.0.11 also `pat_match_sub` |
+| `add map` treats a payload alike in both | `cli_parse_add_map` differs only in the kind of lock |
+| A deletion visits every entry in 2.6, and uses a tree in 3.0 | `pat_ref_delete` |
+| The master blocks `SIGUSR2` for a reload | `mworker_block_signals`, called in `haproxy.c` |
+
+Read only in 3.0.11: the prompts are `\n> ` and `+ ` (`cli.c`). A file's line is read into one buffer, is a comment only after a leading `#`, ends its key at a space or a tab, and loses the
+spaces around its value (`pat_ref_read_from_file_smp`). No assumption was found wrong. Releases from 3.1 on, whose master no longer reads the configuration, were not checked.

@@ -85,6 +85,7 @@ func TestProxiesBlockAndUnblockThroughAuthorize(t *testing.T) {
 				Name: "proxy", ReadPrefixes: []string{"block/", "allow/"},
 			})
 			testutil.RequireNoError(t, err)
+			cluster.RequireSuccess("guard", "set", "--prefix", "block/", "--network-keys")
 			const admitted = http.StatusAccepted // Only the backend answers with it.
 			backend := httptest.NewServer(http.HandlerFunc(func(writer http.ResponseWriter, _ *http.Request) {
 				writer.WriteHeader(admitted)
