@@ -68,11 +68,12 @@ func ResolveRollout(
 	}
 	label := r.labels[string(prefix)]
 	if label.RolloutID = rollout.GetID(); r.isEditedSince(label.RolloutID) {
-		// The version then holds more than its input. The next apply of that input must be no repeat, and
-		// must not remove an emergency block unasked, although the block is older than this version.
-		label.IsRepeat, label.InputDigest, label.InheritedIndex = false, 0, label.RolloutID
+		label.MarkEditedDuringRollout()
 	}
 	r.labels[string(prefix)] = label
+	// It has read only the staged keys, and whether the rule set was edited, which a versions.Draft can follow.
+	marked, isCovered := versions.FindInnermostMark(state, prefix)
+	r.isIndependent = isCovered && len(marked) == len(prefix) && versions.HasChangeRecord(state, prefix)
 	return r.Resolution, nil
 }
 

@@ -3,8 +3,10 @@ package sequencer
 import (
 	"bytes"
 	"slices"
+	"sync"
 
 	"github.com/hulvane/epilog/internal/leader/policy"
+	"github.com/hulvane/epilog/internal/leader/rollout"
 	"github.com/hulvane/epilog/internal/leader/versions"
 	"github.com/hulvane/epilog/internal/leader/writeset"
 	"github.com/hulvane/epilog/internal/model/kv"
@@ -15,6 +17,8 @@ import (
 // writes concern a temporary key that the publication leaves alone; see policy.TemporaryChange. Those are no conflict.
 // The job lists them, and just before its commit the loop amends its decision: it corrects one count, and gives
 // the version the next number. They also pass the lock while an evaluation runs.
+//
+// The completion of a rollout depends on even less, so any write of a key that it does not stage is treated alike.
 //
 // If the decision turns out to change one of those keys, the job is evaluated again as after any conflict.
 
@@ -54,11 +58,12 @@ type amendableDecision struct {
 }
 
 // isAmendable reports whether the request and the rules of e allow an amendment. With a second rule
-// set around the prefix, or with a rollout, the other writes would decide more of its records.
+// set around the prefix, or beside a rollout, the other writes would decide more of its records.
 func (e *Evaluation) isAmendable() bool {
 	request := e.submission.Request
-	if !policy.KeepsTemporaryKeys(request.Publication) || request.Overlay != nil || len(e.overlays) > 0 ||
-		len(request.Conditions) > 0 || e.submission.completion != nil || e.migrationFacts != nil {
+	meetsOverlay := request.Overlay != nil || len(e.overlays) > 0 && e.submission.completion == nil
+	if !policy.KeepsTemporaryKeys(request.Publication) || meetsOverlay || len(request.Conditions) > 0 ||
+		e.migrationFacts != nil {
 		return false
 	}
 	return !slices.ContainsFunc(e.thenRules, func(rule *policy.Rule) bool {
@@ -81,23 +86,49 @@ func (j *job) noteEvaluation() {
 // noteTemporaryWrites takes the net effect of the transaction at index before state has it. It returns the
 // jobs that have listed it for an amendment, and for which it is therefore no conflict.
 func (q *jobQueue) noteTemporaryWrites(state kv.Reader, writes []*writeset.Set, index uint64) (noted []*job) {
+	listShared := sync.OnceValues(func() ([]policy.TemporaryChange, bool) { return listTemporaryChanges(state, writes) })
 	for _, j := range q.list {
-		if !j.hasConflict && j.acceptsAmendment() && slices.ContainsFunc(writes, j.readsAnyOf) {
+		if j.hasConflict || !j.acceptsAmendment() || !slices.ContainsFunc(writes, j.readsAnyOf) {
+			continue
+		}
+		listChanges := listShared
+		if pending := j.submissions[0].completion; pending != nil {
+			listChanges = func() ([]policy.TemporaryChange, bool) { return pending.listUnstagedChanges(state, writes...) }
+		}
+		if changes, isAmendable := listChanges(); isAmendable && j.addTemporaryChanges(changes, index) {
 			noted = append(noted, j)
 		}
 	}
-	if len(noted) == 0 {
-		return nil
-	}
-	var changes []policy.TemporaryChange
+	return noted
+}
+
+// listTemporaryChanges is policy.ListTemporaryChanges for all sets of one transaction.
+func listTemporaryChanges(state kv.Reader, writes []*writeset.Set) (changes []policy.TemporaryChange, areAll bool) {
 	for _, set := range writes {
 		listed, areAllTemporary := policy.ListTemporaryChanges(state, set)
 		if !areAllTemporary || len(listed) > 0 && len(changes) > 0 { // Two sets could change one key.
-			return nil
+			return nil, false
 		}
 		changes = append(changes, listed...)
 	}
-	return slices.DeleteFunc(noted, func(j *job) bool { return !j.addTemporaryChanges(changes, index) })
+	return changes, true
+}
+
+// listUnstagedChanges is rollout.ListUnstagedKeys for all sets of one transaction. The changes have no deadlines,
+// because a completion does not count the temporary keys.
+func (p *completion) listUnstagedChanges(
+	state kv.Reader, writes ...*writeset.Set,
+) (changes []policy.TemporaryChange, areAll bool) {
+	for _, set := range writes {
+		keys, areUnstaged := rollout.ListUnstagedKeys(state, p.overlayID, set)
+		if !areUnstaged {
+			return nil, false
+		}
+		for _, key := range keys {
+			changes = append(changes, policy.TemporaryChange{Key: key})
+		}
+	}
+	return changes, true
 }
 
 func (j *job) addTemporaryChanges(changes []policy.TemporaryChange, index uint64) (isAdded bool) {
@@ -120,6 +151,10 @@ func (j *job) letsPass(state kv.Reader, submission *Submission) bool {
 	if j.phase == phaseEvaluated || submission.size > maxInlineSize || submission.isDifference() ||
 		len(submission.otherwise.ops) > 0 || !j.acceptsAmendment() {
 		return false
+	}
+	if pending := j.submissions[0].completion; pending != nil {
+		_, areUnstaged := pending.listUnstagedChanges(state, submission.then.writes)
+		return areUnstaged
 	}
 	changes, areAllTemporary := policy.ListTemporaryChanges(state, submission.then.writes)
 	isChangedByJob := func(change policy.TemporaryChange) bool {

@@ -2,6 +2,7 @@ package versions
 
 import (
 	"bytes"
+	"errors"
 	"slices"
 
 	"github.com/hulvane/epilog/internal/model/kv"
@@ -32,11 +33,28 @@ func (d *Draft) OwnsRecord(op *kv.Op) bool {
 	return bytes.HasPrefix(op.Key, d.visibleKeyPrefix) || bytes.HasPrefix(op.Key, d.hiddenKeyPrefix)
 }
 
+// MarkEditedDuringRollout is for the version of a rollout that holds more than its input. The next apply of that input
+// must be no repeat, and must not remove an emergency block unasked, although the block is older than this version.
+func (v *Version) MarkEditedDuringRollout() {
+	v.IsRepeat, v.InputDigest, v.InheritedIndex = false, 0, v.RolloutID
+}
+
+// errRepeatEdited means that a Draft cannot follow an edit, because a repeat has other undo records.
+var errRepeatEdited = errors.New("the rule set of a repeated rollout was edited")
+
 // BuildOps returns what AppendOps would append after the undo records of d, in a state that has had further edits.
-// Those must have changed neither an entry nor any key that d changes. They then decide only the number of
-// the version, the size of the records before it, and which older versions it displaces.
+// Those must have changed no key that d changes, and no entry unless d is a rollout. They then decide only the number
+// of the version, the size of the records before it, which older versions it displaces, and whether it is edited.
 func (d *Draft) BuildOps(state kv.Reader, now kv.Instant) ([]kv.Op, error) {
 	version := d.version
+	if version.RolloutID != 0 {
+		if changeIndex, _ := FindLastChangeIndex(state, version.prefix, false); changeIndex > version.RolloutID {
+			if version.IsRepeat {
+				return nil, errRepeatEdited
+			}
+			version.MarkEditedDuringRollout()
+		}
+	}
 	version.Time, version.UndoSize = now.GetWallTime(), 0
 	if _, err := version.followNewest(state); err != nil {
 		return nil, err
