@@ -1,6 +1,8 @@
 package policy
 
 import (
+	"hash/maphash"
+
 	"github.com/hulvane/epilog/internal/leader/writeset"
 	"github.com/hulvane/epilog/internal/model/errcode"
 	"github.com/hulvane/epilog/internal/model/kv"
@@ -10,10 +12,14 @@ import (
 // text, so that a repeated evaluation skips them. A nil MatchedValues records nothing.
 type MatchedValues map[string]map[valueID]struct{}
 
-// valueID identifies an immutable value by its address and size.
-type valueID struct {
-	address *byte
-	size    int
+// valueID identifies a value by its content, because each evaluation of a rollback has its own copies. The seeds are
+// random, so a client cannot construct a collision.
+type valueID [2]uint64
+
+var valueSeeds = [...]maphash.Seed{maphash.MakeSeed(), maphash.MakeSeed()}
+
+func computeValueID(value []byte) valueID {
+	return valueID{maphash.Bytes(valueSeeds[0], value), maphash.Bytes(valueSeeds[1], value)}
 }
 
 // CheckSchema returns a GuardFailed error if writes puts a value that the schema of r refuses.
@@ -28,10 +34,7 @@ func (r *Rule) CheckSchema(writes *writeset.Set, budget *kv.Budget, matched Matc
 		matched[r.guard.Schema] = matchedIDs
 	}
 	for op := range r.scanGuardedPuts(writes) {
-		id := valueID{size: len(op.Value)}
-		if id.size > 0 {
-			id.address = &op.Value[0]
-		}
+		id := computeValueID(op.Value)
 		if _, isMatched := matchedIDs[id]; isMatched {
 			continue
 		}
