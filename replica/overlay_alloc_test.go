@@ -25,14 +25,18 @@ func TestLookupsUnderAnOverrideDoNotAllocate(t *testing.T) {
 		testutil.RequireNoError(t, err)
 	}
 	view, address := requireView(t, r), netip.MustParseAddr("10.1.2.3")
-	count := testing.AllocsPerRun(1000, func() {
-		route, _, _ := view.MatchPrefix("route/", "a.com/api/v1")
-		network, _, _ := view.MatchCIDR("net/", address)
-		if !route.Value.Equal("own") || !network.Value.Equal("own") {
-			t.Fatal("a lookup did not return the override")
+	for name, isOverridden := range map[string]func() bool{
+		"MatchPrefix": func() bool {
+			route, _, _ := view.MatchPrefix("route/", "a.com/api/v1")
+			return route.Value.Equal("own")
+		},
+		"MatchCIDR": func() bool {
+			network, _, _ := view.MatchCIDR("net/", address)
+			return network.Value.Equal("own")
+		},
+	} {
+		if count := testing.AllocsPerRun(1000, func() { isOverridden() }); count != 0 || !isOverridden() {
+			t.Errorf("%s: %v allocations, returns the override: %t; expected 0 and true", name, count, isOverridden())
 		}
-	})
-	if count != 0 {
-		t.Errorf("allocation count = %v, expected 0", count)
 	}
 }
