@@ -3,7 +3,6 @@ package sequencer
 import (
 	"bytes"
 	"slices"
-	"sync"
 
 	"github.com/hulvane/epilog/internal/leader/policy"
 	"github.com/hulvane/epilog/internal/leader/rollout"
@@ -86,20 +85,23 @@ func (j *job) noteEvaluation() {
 // noteTemporaryWrites takes the net effect of the transaction at index before state has it. It returns the
 // jobs that have listed it for an amendment, and for which it is therefore no conflict.
 func (q *jobQueue) noteTemporaryWrites(state kv.Reader, writes []*writeset.Set, index uint64) (noted []*job) {
-	listShared := sync.OnceValues(func() ([]policy.TemporaryChange, bool) { return listTemporaryChanges(state, writes) })
 	for _, j := range q.list {
 		if j.hasConflict || !j.acceptsAmendment() || !slices.ContainsFunc(writes, j.readsAnyOf) {
 			continue
 		}
-		listChanges := listShared
-		if pending := j.submissions[0].completion; pending != nil {
-			listChanges = func() ([]policy.TemporaryChange, bool) { return pending.listUnstagedChanges(state, writes...) }
-		}
-		if changes, isAmendable := listChanges(); isAmendable && j.addTemporaryChanges(changes, index) {
+		if changes, areAll := j.listAmendableChanges(state, writes); areAll && j.addTemporaryChanges(changes, index) {
 			noted = append(noted, j)
 		}
 	}
 	return noted
+}
+
+// listAmendableChanges reports false unless an amendment of j can cover all sets of one transaction.
+func (j *job) listAmendableChanges(state kv.Reader, writes []*writeset.Set) ([]policy.TemporaryChange, bool) {
+	if pending := j.submissions[0].completion; pending != nil {
+		return pending.listUnstagedChanges(state, writes...)
+	}
+	return listTemporaryChanges(state, writes)
 }
 
 // listTemporaryChanges is policy.ListTemporaryChanges for all sets of one transaction.

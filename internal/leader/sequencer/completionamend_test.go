@@ -1,6 +1,7 @@
 package sequencer
 
 import (
+	"bytes"
 	"fmt"
 	"math/rand/v2"
 	"reflect"
@@ -126,7 +127,7 @@ func TestAmendedCompletionMatchesItsSerialOrder(t *testing.T) {
 			formatValues(t, serial.state, serial.getTime()))
 		previous, err := listVersion(after, kv.PrefixRange([]byte("app/")), id-1)
 		stored := slices.Collect(h.findTransaction(id-1).After.Scan(kv.User, kv.PrefixRange([]byte("app/"))))
-		isSame := func(a, b kv.Item) bool { return string(a.Key) == string(b.Key) && string(a.Value) == string(b.Value) }
+		isSame := func(a, b kv.Item) bool { return bytes.Equal(a.Key, b.Key) && bytes.Equal(a.Value, b.Value) }
 		if err != nil || !slices.EqualFunc(previous, stored, isSame) {
 			t.Fatalf("seed %d: the previous version differs from its state; error = %v", seed, err)
 		}
