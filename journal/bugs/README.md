@@ -349,6 +349,7 @@ Each entry says who found the bug, how it showed, its cause, its fix and its tes
 - [pruning-rollback-keeps-bad-nested-value](rule-sets/pruning-rollback-keeps-bad-nested-value.md): `rollback --prune` kept a bad expiring value in a nested rule set
 - [publication-deletes-concurrent-blocks](rule-sets/publication-deletes-concurrent-blocks.md): `apply` and `rollback` deleted temporary blocks that arrived while they ran
 - [puts-of-restored-keys-time-out](rule-sets/puts-of-restored-keys-time-out.md): Puts of keys that a large rollback restores can time out (open)
+- [puts-wait-for-completion-of-rollout](rule-sets/puts-wait-for-completion-of-rollout.md): Puts waited for the completion of a large rollout (partly open)
 - [repeated-guard-set-blocks-rollback](rule-sets/repeated-guard-set-blocks-rollback.md): Repeating `guard set` made the guard refuse a rollback
 - [repeated-halving-passes-guard](rule-sets/repeated-halving-passes-guard.md): Repeated halving of a `ttl` emptied a guarded feed
 - [repeated-rollback-goes-too-far](rule-sets/repeated-rollback-goes-too-far.md): A rollback that was repeated after an unknown outcome went back twice
@@ -374,6 +375,7 @@ Each entry says who found the bug, how it showed, its cause, its fix and its tes
 - [rollback-previous-keeps-bad-feed-across-upgrade](rule-sets/rollback-previous-keeps-bad-feed-across-upgrade.md): `--to previous` kept a bad feed that was renewed after an upgrade
 - [rollback-previous-keeps-reapplied-bad-file](rule-sets/rollback-previous-keeps-reapplied-bad-file.md): `--to previous` kept a bad file that was applied again over a manual fix
 - [rollback-previous-skips-version](rule-sets/rollback-previous-skips-version.md): `rollback --to previous` went back two versions
+- [rollback-repeats-schema-check](rule-sets/rollback-repeats-schema-check.md): A large rollback repeated the check of a newer schema for ever
 - [rollback-restores-expired-key](rule-sets/rollback-restores-expired-key.md): A large rollback restored a key that had just expired
 - [rollback-restores-wrong-blocks](rule-sets/rollback-restores-wrong-blocks.md): Undoing `apply --prune` or `del --prefix` lost recent keys and revived a lifted block
 - [rollback-stays-on-feed-with-mixed-delays](rule-sets/rollback-stays-on-feed-with-mixed-delays.md): After a long outage, `--to previous` can stay on a restored feed; fixed by stored-rule-set-facts
@@ -650,6 +652,7 @@ Each entry says who found the bug, how it showed, its cause, its fix and its tes
 ## Operations and security
 
 - [audit-hides-change-of-long-guard-rule](operations/audit-hides-change-of-long-guard-rule.md): The audit showed no change for a long guard rule
+- [digest-omits-lease-ids](operations/digest-omits-lease-ids.md): The digest of `verify` omits lease IDs (open)
 - [sample-fails-sites-of-small-majority](operations/sample-fails-sites-of-small-majority.md): The readiness check failed healthy sites while the voters were down
 - [audit-misses-rule-set-deletion](operations/audit-misses-rule-set-deletion.md): The audit missed the deletion of a rule set beside a temporary block
 - [audit-prefix-matches-shorter-keys](operations/audit-prefix-matches-shorter-keys.md): `audit --prefix` listed overrides of shorter keys

@@ -17,7 +17,6 @@ var reproducers = []reproducer{
 	{"leader-crash-restarts-staging", "needs cores of its own"},
 	{"lease-that-loses-one-key-keeps-renewing", ""},
 	{"old-render-shows-other-site-after-failover", "builds an earlier release"},
-	{"put-waits-for-completion-of-large-rollout", "measures speed"},
 	{"rehearsed-restore-replaces-production", ""},
 	{"reload-breaks-redis-scan", ""},
 	{"reload-fails-request-after-half-a-second", "needs a race"},

@@ -9,3 +9,6 @@
 **Why it is open.** Restarting each time was the earlier bug. Withdrawing a staged operation needs a new log format that every node understands, and was not attempted. Nothing is lost or answered wrongly.
 
 **Test.** `TestPutOfARestoredKeyDoesNotWaitForTheRollback` is expected to fail.
+
+**Considered later, and not built.** The rollback could put the block again after its staged put, which needs no new format. But that gives the block a new index, so its writer's next condition fails,
+and watchers get a value that no state has had. The undo references and the patches also assume one operation for each key.
