@@ -126,8 +126,8 @@ func (r *registration) leaveSite(ctx context.Context) {
 	defer cancel()
 	now := time.Now()
 	self := r.describeSelf(&apitypes.Status{RenderersIncomplete: r.follower.service.IsSuccessionPending()}, now)
-	renderers, hasPermanentOne := r.follower.service.ListRenderers()
-	if self.HasLeft, self.HasStopped = !hasPermanentOne, hasPermanentOne; self.HasStopped {
+	renderers := r.follower.service.ListPermanentRenderers()
+	if self.HasLeft, self.HasStopped = len(renderers) == 0, len(renderers) > 0; self.HasStopped {
 		self.Report.Name, self.Report.Site, self.Report.Renderers = self.Name, *r.servedSite.Load(), renderers
 		self.Report.NotReadyReason = "it was stopped while files were registered there"
 		r.follower.config.Logger.Warn("the follower stays registered for its rendered files; to remove the server "+

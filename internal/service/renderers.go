@@ -52,14 +52,17 @@ func (s *Service) RecordRenderer(caller *Caller, report apitypes.RendererReport)
 	return s.renderers.recordReport(caller, report, time.Now())
 }
 
-// ListRenderers returns the registered renderers, and whether one of them keeps the node registered after a stop.
-// Only an unregistration ends a renderer without an Ephemeral, because its proxy keeps running the last file.
-func (s *Service) ListRenderers() (renderers []apitypes.Renderer, hasPermanentOne bool) {
-	renderers = s.renderers.listRenderers(time.Now())
+// ListPermanentRenderers returns the renderers that keep a follower registered after a stop. Only an unregistration
+// ends one without an Ephemeral, because its proxy keeps running the last file.
+func (s *Service) ListPermanentRenderers() []apitypes.Renderer {
+	renderers := s.renderers.listRenderers(time.Now())
 	s.renderers.mutex.Lock()
 	defer s.renderers.mutex.Unlock()
-	isPermanent := func(r *rendererRecord) bool { return !r.Once && r.Ephemeral == 0 }
-	return renderers, slices.ContainsFunc(s.renderers.records, isPermanent)
+	return slices.DeleteFunc(renderers, func(renderer apitypes.Renderer) bool {
+		return !slices.ContainsFunc(s.renderers.records, func(r *rendererRecord) bool {
+			return r.Output == renderer.Output && !r.Once && r.Ephemeral == 0
+		})
+	})
 }
 
 // RemoveRenderer ends the registration of output with fileID, or with any if that is empty. caller must

@@ -57,6 +57,9 @@ func TestRenderedFileOutlastsItsFollower(t *testing.T) {
 
 	testcluster.StartNodes(t, follower)
 	registerFile(t, follower, cluster.AdminToken, 0)
+	// This one must not return as a permanent file.
+	testutil.RequireNoError(t, connectTo(t, follower, cluster.AdminToken).ReportRenderer(t.Context(),
+		client.RendererReport{Output: "pod:/r.map", Prefix: []byte("r/"), Ephemeral: time.Hour}))
 	follower.Stop()
 	cluster.RequireExit(9, "server", "put", "r/a", "stopped", "--wait", "--timeout", "1s")
 
