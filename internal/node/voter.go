@@ -6,6 +6,7 @@ import (
 	"log/slog"
 	"net/netip"
 	"path/filepath"
+	"slices"
 	"sync/atomic"
 
 	"github.com/hulvane/epilog/internal/consensus"
@@ -171,13 +172,30 @@ func (v *voter) getVoterSet() system.VoterSet {
 		voterSet.Voters = append(voterSet.Voters, system.Site{
 			Name: member.Name, Address: member.Address, Region: member.Region,
 		})
-		if member.Learner && member.RetiredID == 0 {
+		if isAddedLearner(member, v.store) {
 			voterSet.AddedLearners = append(voterSet.AddedLearners, member.Name)
 		} else if member.Learner {
 			voterSet.RejoiningLearners = append(voterSet.RejoiningLearners, member.Name)
 		}
 	}
 	return voterSet
+}
+
+// isAddedLearner reports whether member is a learner that has never counted toward a majority. One that rejoins has no
+// RetiredID either between the two steps of its promotion, and a restore from that state would revoke it as an added
+// one. So the list in state decides.
+func isAddedLearner(member consensus.Member, state *store.Store) bool {
+	if !member.Learner || member.RetiredID != 0 {
+		return false
+	}
+	view := state.Acquire()
+	defer view.Release()
+	var recorded system.VoterSet
+	_ = view.Guard(func() (err error) { // A voter with a damaged state does not lead.
+		recorded, _, err = system.VoterSets.Get(view, "")
+		return err
+	})
+	return member.ID == 0 || !recorded.Contains(member.Name) || slices.Contains(recorded.AddedLearners, member.Name)
 }
 
 // transferLeadershipIfSequencerStopped ends a term that the sequencer has given up although Raft
