@@ -131,6 +131,7 @@ Each entry says who found the bug, how it showed, its cause, its fix and its tes
 - [vouch-loses-revocation-that-follower-holds](restores/vouch-loses-revocation-that-follower-holds.md): A vouch lost a revocation that only a follower held
 - [follower-serves-state-that-restore-lost](restores/follower-serves-state-that-restore-lost.md): A follower whose token a restore had lost kept serving the lost state
 - [vouch-takes-no-writes-from-followers](restores/vouch-takes-no-writes-from-followers.md): A vouch took no writes from followers
+- [restore-revokes-rejoining-voter](restores/restore-revokes-rejoining-voter.md): A restore revoked a voter that had just rejoined
 
 ## The archive
 

@@ -13,3 +13,5 @@
 **Cost.** Such a rebuilt voter joins 30 s later. If a voter fails in the one or two seconds between the record and the agreement, the exclusion still lasts until it returns.
 
 **Test.** `TestRestartBesideACloneExcludesNoVoterWhileAnotherIsDown`.
+
+**A script that changed.** The one for a truncated `voter-moves.json` stopped a voter to keep a move open. No move is recorded then any more, so its copy cuts that voter off from the new address instead. It still fails with 40c47cac.
