@@ -223,7 +223,7 @@ func (s *simulation) checkClientTransaction(w *write, sequence uint64, transacti
 	case w.unrefusedCount == 0:
 		s.failCheck(checkRefusedWrites, "%s is in block %d, but every attempt was refused", name, sequence)
 	case conditionFailed != transaction.ConditionFailed || transaction.Modifies != (len(ops) > 0) ||
-		!slices.EqualFunc(ops, transaction.Ops, s.isSameOp):
+		!s.isLoggedAs(ops, transaction):
 		s.failCheck(checkResults,
 			"%s in block %d has ConditionFailed %t and %d operations, expected %t and the request's %d",
 			name, sequence, transaction.ConditionFailed, len(transaction.Ops), conditionFailed, len(ops))
@@ -239,7 +239,7 @@ func (h *history) hasLostIndex(condition txn.Condition) bool {
 	return h.ordinal > 0 && h.lastKeptIndex < condition.Number && condition.Number < h.number*indexesPerHistory
 }
 
-// evaluateRequest returns the operations that request must log on state. It shares
+// evaluateRequest returns the operations that request must perform on state. It shares
 // no code with the sequencer, and knows only the conditions that clients send.
 func evaluateRequest(request *txn.Request, state kvtest.Model) (ops []kv.Op, conditionFailed bool) {
 	ops = request.Ops
@@ -254,18 +254,4 @@ func evaluateRequest(request *txn.Request, state kvtest.Model) (ops []kv.Op, con
 		}
 	}
 	return nil, conditionFailed
-}
-
-// isSameOp allows for the leader's conversion of a time to live into deadlines, and of an expired put into a delete.
-func (s *simulation) isSameOp(requested, logged kv.Op) bool {
-	if requested.ExpiresAt != 0 && logged.Kind == kv.Delete && s.mayHavePassed(requested.ExpiresAt) {
-		s.countEvent("puts that had expired")
-		requested = kv.Op{Kind: kv.Delete, Key: requested.Key}
-	}
-	hasSameDeadline := requested.ExpiresAt == logged.ExpiresAt && logged.ElapsedDeadline == 0
-	if requested.TTL != 0 {
-		hasSameDeadline = logged.ExpiresAt != 0 && logged.ElapsedDeadline != 0
-	}
-	return requested.Kind == logged.Kind && bytes.Equal(requested.Key, logged.Key) &&
-		bytes.Equal(requested.Value, logged.Value) && bytes.Equal(requested.End, logged.End) && hasSameDeadline
 }
