@@ -135,7 +135,7 @@ func isDenial(response *http.Response) bool {
 // or an index that a restore has lost, which is below every index of the new history. The node has checked minIndex.
 func (c *Client) observeResponse(request *call, response *http.Response, minIndex uint64) {
 	index := parseIndex(response.Header)
-	request.hasConflictIndex = response.StatusCode == http.StatusConflict && index != 0
+	request.hasConflictIndex = response.StatusCode == http.StatusConflict && index != 0 && !request.isStream
 	if request.hasConflictIndex || isAnswerFromState(response) && request.path != statusPath {
 		c.observeClusterIndex(response.Header, index, minIndex)
 	}

@@ -73,7 +73,9 @@ type Client struct {
 	probeTimeout time.Duration
 	resendWindow time.Duration
 	hasExactKeys bool
-	transport    *tlstransport.Transport
+	// hasUnreportedLoss is set while only a stream has reported that an index of the client was lost.
+	hasUnreportedLoss atomic.Bool
+	transport         *tlstransport.Transport
 	// preferred is the position in endpoints at which calls start.
 	preferred atomic.Int64
 	// preferredForLeader replaces it for calls that need the leader. It is -1 until one of those has timed out.

@@ -90,12 +90,15 @@ func (c *Client) checkIndex(ctx context.Context, position int, index uint64) err
 }
 
 // forgetLostIndexes follows a HistoryMismatch for request, so that the next call does not report the same loss.
-// It keeps a highest index that is valid.
+// It keeps a highest index that is valid. A stream runs beside the reads, so the next of those still reports the loss.
 func (c *Client) forgetLostIndexes(ctx context.Context, position int, request *call) {
 	// A conflict has raised the highest index to one of the new history. A write or a stream names none.
 	if index := c.HighestIndex(); index != 0 && !request.hasConflictIndex &&
 		CodeOf(c.checkIndex(ctx, position, index)) == HistoryMismatch {
+		c.hasUnreportedLoss.Store(request.isStream)
 		c.highestIndex.CompareAndSwap(index, 0)
+	} else if !request.isStream {
+		c.hasUnreportedLoss.Store(false)
 	}
 	c.unchecked.removeGaps(c.unchecked.listGaps()...)
 }

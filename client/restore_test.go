@@ -120,6 +120,10 @@ func TestMismatchWithoutAnIndexForgetsOnlyALostOne(t *testing.T) {
 				t.Errorf("%s after index %d: error = %v, HighestIndex = %d, expected history_mismatch and %d",
 					name, seenIndex, err, c.HighestIndex(), validIndex)
 			}
+			// A watch runs beside the reads, which must not go backward unnoticed.
+			if _, err := c.Get(t.Context(), "a"); (err != nil) != (name == "watch" && seenIndex == lostIndex) {
+				t.Errorf("%s after index %d: the next read has the error %v", name, seenIndex, err)
+			}
 			requireSuccess(c.Get(t.Context(), "a"))
 		}
 	}

@@ -150,6 +150,10 @@ func (c *Client) execute(ctx context.Context, request *call) error {
 		if code == HistoryMismatch && request.unknownCause == nil { // Otherwise the caller gets OutcomeUnknown.
 			c.forgetLostIndexes(ctx, position, request)
 		}
+		if !canFailOver(code) && request.kind == kindRead && !request.isStream && c.hasUnreportedLoss.Load() &&
+			c.hasUnreportedLoss.Swap(false) {
+			return errcode.New(HistoryMismatch, "a restore or a vouch has lost an index that this client has seen")
+		}
 		if !canFailOver(code) {
 			if position != first {
 				preferred.Store(int64(position))

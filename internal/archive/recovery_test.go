@@ -219,6 +219,32 @@ func TestTimeThatTheClockHasPassedTwiceIsRefused(t *testing.T) {
 	}
 }
 
+func TestTimeThatWasPassedBeforeTheLastCheckpointIsRefused(t *testing.T) {
+	for _, segmentInterval := range []time.Duration{time.Millisecond, time.Second, 1000 * time.Hour} {
+		c, archive := newRecoveredCluster(t, 1, foundingIndex), openDirectory(t)
+		receiver := c.newReceiver(archive, segmentInterval)
+		c.archiveCheckpoint(receiver)
+		stepClock := func(step int64) {
+			c.chain.Time, c.chain.ElapsedOffset = c.chain.Time+step, c.chain.ElapsedOffset-step
+			c.commitPuts(3)
+		}
+		stepClock(int64(time.Hour))
+		bad := c.recorded[len(c.recorded)-2]
+		stepClock(-int64(time.Minute))
+		c.commitCheckpoint()
+		stepClock(int64(time.Hour))
+		later := c.recorded[len(c.recorded)-2]
+		c.archiveLog(receiver)
+		c.archiveCheckpoint(receiver)
+		if header, _, err := replayItems(t, archive, Target{Time: time.Unix(0, bad.time)}); !errors.Is(err,
+			errAmbiguousTime) {
+			t.Errorf("with segments of %v, the state has index %d and error %v, expected errAmbiguousTime",
+				segmentInterval, header.Index, err)
+		}
+		c.requireState(archive, Target{Time: time.Unix(0, later.time+1)}, &later)
+	}
+}
+
 func TestNewHistoryComesFromTheEndpointThatHasItsStart(t *testing.T) {
 	for _, hasVoter := range []bool{true, false} {
 		c, archive := newRecoveredCluster(t, 1, foundingIndex), openDirectory(t)

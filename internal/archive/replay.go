@@ -89,6 +89,9 @@ func (a *Archive) planReplay(ctx context.Context, target Target) (base object, c
 		return base, nil, fmt.Errorf("%v is %w, whose oldest state is index %d, as of %s", target, ErrNotArchived,
 			oldest.position.Index, formatTime(time.Unix(0, oldest.time)))
 	}
+	if err := a.checkEarlierSegments(ctx, checkpoints, base, target); err != nil {
+		return base, nil, err
+	}
 	if chain, err = a.findChain(ctx, base, target); err == nil && !target.Time.IsZero() && len(chain) > 0 {
 		err = a.checkLaterSegments(ctx, checkpoints, chain[len(chain)-1].last, target)
 	}
@@ -142,6 +145,37 @@ var errAmbiguousTime = errors.New("ambiguous, because the cluster's clock was st
 func newAmbiguousTimeError(target Target, index uint64) error {
 	return fmt.Errorf("%v is %w: the clock had passed that time, and was before it again at index %d; select an "+
 		"index, which `epilog history` prints", target, errAmbiguousTime, index)
+}
+
+// checkEarlierSegments fails if a segment before base, in base's history, has passed target.Time. It covers the log
+// from two of checkpoints before base, and reads only the tables whose names have passed that time.
+func (a *Archive) checkEarlierSegments(ctx context.Context, checkpoints []object, base object, target Target) error {
+	if target.Time.IsZero() {
+		return nil
+	}
+	names, err := a.listTables(ctx, checkpoints[max(slices.Index(checkpoints, base)-2, 0)].position)
+	if err != nil {
+		return err
+	}
+	for _, name := range names {
+		if name.position.History == base.position.History && target.isPassedAt(name.position.Index, name.time) {
+			source, err := a.readTable(ctx, name, 0)
+			if errors.Is(err, ErrCorrupt) || errors.Is(err, objectstore.ErrNotFound) {
+				continue // The restore does not need it.
+			} else if err != nil {
+				return err
+			}
+			if slices.ContainsFunc(source.segments, func(segment segmentInfo) bool {
+				return segment.last.Compare(base.position) <= 0 && target.isPassedAt(segment.last.Index, segment.time)
+			}) {
+				return newAmbiguousTimeError(target, base.position.Index)
+			}
+		}
+		if name.position.Compare(base.position) >= 0 {
+			break
+		}
+	}
+	return nil
 }
 
 // checkLaterSegments fails if a block after end, in end's history, precedes target.Time. It reads the tables up
@@ -344,6 +378,9 @@ func (a *Archive) applySegments(ctx context.Context, replayed *store.Store, chai
 		for _, next := range blocks {
 			switch {
 			case next.Sequence <= replayed.Head().Sequence:
+				if target.Index == 0 && target.isPassedAt(next.Index, next.Time) { // The segment spans the base.
+					return newAmbiguousTimeError(target, replayed.Head().Index)
+				}
 			case target.isReachedAt(next.PreviousIndex, next.Time):
 				isReached = true
 			case !isReached:

@@ -149,6 +149,9 @@ func (c *applyCommand) driveStages(
 		if c.JSON {
 			err = errors.Join(err, printJSON(streams.stdout, record))
 		}
+		if errors.Is(err, stages.ErrUnknownEnd) && status.State != client.RolloutAborted {
+			return &exitError{err, exitOutcomeUnknown}
+		}
 		return &exitError{err, exitCheckFailed}
 	}
 	record.Index, record.Rollout = max(finished.Index, finished.VersionIndex), rollout.loadStep(ctx, &record.waitRecord)

@@ -67,6 +67,8 @@ func chooseExitCode(err error) int {
 	explicit, isExplicit := errors.AsType[*exitError](err)
 	_, isInput := errors.AsType[*input.Error](err)
 	switch {
+	case isExplicit && explicit.exitCode == exitOutcomeUnknown:
+		return exitOutcomeUnknown
 	case errors.Is(err, context.Canceled) && exitCode != exitOutcomeUnknown:
 		return exitInterrupted
 	case errors.Is(err, notation.ErrWrongType):

@@ -306,3 +306,47 @@ func TestDriverFinishesOnlyAHealthyRollout(t *testing.T) {
 		})
 	}
 }
+
+// deafCluster commits the finish, and loses every response until failedAt+outage.
+type deafCluster struct {
+	*fakeCluster
+	outage   time.Duration
+	failedAt time.Time
+}
+
+func (c *deafCluster) isDeaf() bool { return !c.failedAt.IsZero() && time.Since(c.failedAt) < c.outage }
+
+func (c *deafCluster) FinishRollout(ctx context.Context) (client.RolloutResult, error) {
+	result, err := c.fakeCluster.FinishRollout(ctx)
+	if c.failedAt.IsZero() {
+		c.failedAt = time.Now()
+	}
+	if c.isDeaf() {
+		return result, &client.Error{Code: client.OutcomeUnknown}
+	}
+	return result, err
+}
+
+func (c *deafCluster) AbortRollout(ctx context.Context, reason string) (uint64, error) {
+	if time.Sleep(time.Minute); c.isDeaf() {
+		return 0, &client.Error{Code: client.Unreachable}
+	}
+	return c.fakeCluster.AbortRollout(ctx, reason)
+}
+
+func TestLostFinishIsNeverReportedAsAWithdrawal(t *testing.T) {
+	const shortOutage = DefaultRevertAfter + 30*time.Second
+	for outage, expected := range map[time.Duration]error{shortOutage: nil, never: ErrUnknownEnd} {
+		virtualtime.RunTest(t, func(t *testing.T) {
+			cluster := &fakeCluster{startTime: time.Now(), deadline: DefaultRevertAfter}
+			cluster.rollout.State = client.RolloutActive
+			driver := Driver{
+				Cluster: &deafCluster{fakeCluster: cluster, outage: outage}, RevertAfter: DefaultRevertAfter,
+				ReportProgress: t.Logf,
+			}
+			if _, err := driver.Run(t.Context()); !errors.Is(err, expected) {
+				t.Errorf("error after an outage of %v = %v, expected %v", outage, err, expected)
+			}
+		})
+	}
+}
