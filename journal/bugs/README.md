@@ -153,6 +153,7 @@ Each entry says who found the bug, how it showed, its cause, its fix and its tes
 - [restore-from-unordered-listing](archive/restore-from-unordered-listing.md): A restore took an old state for the newest on a server that lists out of order
 - [vouch-with-rollout-records-false-archive-gap](archive/vouch-with-rollout-records-false-archive-gap.md): A vouch during a rollout recorded a false gap
 - [writes-below-unmounted-volume](archive/writes-below-unmounted-volume.md): The archiver wrote below an unmounted volume
+- [repeated-time-before-checkpoint](archive/repeated-time-before-checkpoint.md): A restore to a repeated time included the bad change if a checkpoint followed the step
 
 ## The write path and admission
 
@@ -395,6 +396,7 @@ Each entry says who found the bug, how it showed, its cause, its fix and its tes
 - [unchanged-since-misses-prefix-deletion](rule-sets/unchanged-since-misses-prefix-deletion.md): `--if-unchanged-since` missed a deletion of the prefix
 - [guard-misses-network-under-numeric-namespace](rule-sets/guard-misses-network-under-numeric-namespace.md): A guard missed the network in `tenant:42:block:0.0.0.0/0`
 - [nested-freezes-block-outer-freeze](rule-sets/nested-freezes-block-outer-freeze.md): A nested team's freezes made the outer team's `rollback --freeze` fail
+- [stages-exit-9-for-applied-version](rule-sets/stages-exit-9-for-applied-version.md): `apply --stages` reported an applied version as withdrawn
 
 ## Input files
 
@@ -535,6 +537,7 @@ Each entry says who found the bug, how it showed, its cause, its fix and its tes
 - [go-client-stays-at-stale-site](go-client/go-client-stays-at-stale-site.md): A Go client with short deadlines never left a stale site
 - [min-index-zero-forgets-write](go-client/min-index-zero-forgets-write.md): `EPILOG.MININDEX 0` made a Redis connection forget its last write
 - [go-client-mixes-indexes-of-two-clusters](go-client/go-client-mixes-indexes-of-two-clusters.md): The Go client mixed the indexes of two clusters
+- [watch-takes-the-only-history-mismatch](go-client/watch-takes-the-only-history-mismatch.md): A watch took the Go client's one `HistoryMismatch`
 
 ## Rendered files and proxies
 
