@@ -1,8 +1,8 @@
 package stages
 
 import (
-	"errors"
 	"context"
+	"errors"
 	"fmt"
 
 	"github.com/hulvane/epilog/client"
