@@ -1,6 +1,10 @@
 package cli_test
 
 import (
+	"fmt"
+	"net/http"
+	"net/http/httptest"
+	"sync/atomic"
 	"testing"
 
 	"github.com/hulvane/epilog/client"
@@ -30,5 +34,37 @@ func TestFollowerKeepsAcceptingARegisteredRenderOfAnotherSite(t *testing.T) {
 			t.Errorf("the report with a token of site %s at a follower of site %s: %v", site, own.Name, err)
 		}
 		cluster.RequireSuccess("token", "revoke", "edge", "--yes")
+	}
+}
+
+// The fallback stands for a replica that was cut off before the token was created.
+func TestRenderOutlastsARefusalOfItsTokenByAFallback(t *testing.T) {
+	t.Parallel()
+	cluster := testcluster.Start(t, 1, 0)
+	var refusalCount atomic.Int32
+	fallback := httptest.NewServer(http.HandlerFunc(func(writer http.ResponseWriter, request *http.Request) {
+		if request.URL.Path == "/v1/watch" {
+			refusalCount.Add(1)
+		}
+		writer.Header().Set("Content-Type", "application/json")
+		writer.WriteHeader(http.StatusUnauthorized)
+		fmt.Fprint(writer, `{"error":{"code":"unauthenticated","message":"the token is unknown"}}`)
+	}))
+	defer fallback.Close()
+	token, err := cluster.NewClient().CreateToken(t.Context(), client.Token{Name: "edge", ReadPrefixes: []string{"r/"}})
+	testutil.RequireNoError(t, err)
+	cluster.RequireSuccess("put", "r/a", "1")
+	renderer := cluster.StartCommand("",
+		buildRenderCommand("--endpoints", cluster.Nodes[0].HTTP+","+fallback.URL, "--token", token.Secret)...)
+	waitForRenderedLines(t, cluster, "a 1\n")
+	cluster.Nodes[0].Kill()
+	testcluster.WaitUntil(t, "render asks the fallback again", func() bool { return refusalCount.Load() >= 2 })
+	testcluster.StartNodes(t, cluster.Nodes[0])
+	cluster.RequireSuccess("put", "r/a", "2")
+	waitForRenderedLines(t, cluster, "a 2\n")
+
+	cluster.RequireSuccess("token", "revoke", "edge", "--yes")
+	if result := renderer.Wait(); result.ExitCode != 5 {
+		t.Errorf("result after the first endpoint's refusal = %+v, expected exit code 5", result)
 	}
 }

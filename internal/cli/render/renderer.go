@@ -127,7 +127,8 @@ func (r *Renderer) keepCurrent(ctx context.Context) error {
 		r.reporter.recordReadFailure()
 		switch client.CodeOf(err) {
 		case client.Unauthenticated, client.Forbidden:
-			if !r.IsTokenRotated || !hasLoaded {
+			isTokenFinal := !r.IsTokenRotated || !hasLoaded
+			if isTokenFinal && (r.isRefusedByFirstEndpoint(ctx) || r.requireRegistration(ctx) != nil) {
 				return err
 			}
 		case client.NotStored:
@@ -141,6 +142,13 @@ func (r *Renderer) keepCurrent(ctx context.Context) error {
 		syncutil.Sleep(ctx, readRetryInterval)
 	}
 	return nil
+}
+
+// isRefusedByFirstEndpoint reports whether the site's own node refuses the token too. While that node is down, the
+// refusal may be from a stale fallback that has yet to learn of the token.
+func (r *Renderer) isRefusedByFirstEndpoint(ctx context.Context) bool {
+	code := client.CodeOf(r.reporter.sendReport(context.WithoutCancel(ctx), r.reporter.buildReport()))
+	return code == client.Unauthenticated || code == client.Forbidden
 }
 
 // loadMirror scans a state of the prefix that is not older than the file, or than the map in HAProxy.
