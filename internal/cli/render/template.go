@@ -62,6 +62,7 @@ const (
 	markUnprintableName = "_markUnprintable"
 	refuseIntegerName   = "_refuseInteger"
 	markArgumentName    = "_markArgument"
+	markSliceName       = "_markSlice"
 )
 
 var templateFunctions = template.FuncMap{
@@ -72,7 +73,6 @@ var templateFunctions = template.FuncMap{
 	"fromJSON":          decodeJSON,
 	markUnprintableName: markUnprintable,
 	refuseIntegerName:   refuseInteger,
-	markArgumentName:    markArgument,
 	// These replace the built-in functions.
 	"print":    refuseUnescaped(fmt.Sprint),
 	"println":  refuseUnescaped(fmt.Sprintln),
@@ -165,12 +165,8 @@ func appendFunction(pipeline *parse.PipeNode, name string) {
 }
 
 // guardActions ends each pipeline of a range in list with refuseInteger, and if guardsOutput, each
-// that prints with markUnprintable. With marksArguments, each that prints passes through markPipeline.
+// that prints with markUnprintable. With marksArguments, each that prints also ends with markArgument.
 func guardActions(list *parse.ListNode, guardsOutput, marksArguments bool) {
-	variableOrigins{}.guardActions(list, guardsOutput, marksArguments)
-}
-
-func (v variableOrigins) guardActions(list *parse.ListNode, guardsOutput, marksArguments bool) {
 	if list == nil {
 		return
 	}
@@ -178,10 +174,13 @@ func (v variableOrigins) guardActions(list *parse.ListNode, guardsOutput, marksA
 		var branch parse.BranchNode
 		switch node := node.(type) {
 		case *parse.ActionNode:
-			if marksArguments && len(node.Pipe.Decl) == 0 {
-				v.markPipeline(node.Pipe, false)
+			lastName := node.Pipe.Cmds[len(node.Pipe.Cmds)-1].Args[0].String()
+			if marksArguments && lastName == "slice" { // The built-in function does not track its operand.
+				appendFunction(node.Pipe, markSliceName)
 			}
-			v.recordAssignment(node.Pipe)
+			if marksArguments && len(node.Pipe.Decl) == 0 && lastName != "raw" {
+				appendFunction(node.Pipe, markArgumentName)
+			}
 			if guardsOutput && len(node.Pipe.Decl) == 0 {
 				appendFunction(node.Pipe, markUnprintableName)
 			}
@@ -193,11 +192,8 @@ func (v variableOrigins) guardActions(list *parse.ListNode, guardsOutput, marksA
 		case *parse.WithNode:
 			branch = node.BranchNode
 		}
-		if branch.Pipe != nil {
-			v.recordAssignment(branch.Pipe)
-		}
-		v.guardActions(branch.List, guardsOutput, marksArguments)
-		v.guardActions(branch.ElseList, guardsOutput, marksArguments)
+		guardActions(branch.List, guardsOutput, marksArguments)
+		guardActions(branch.ElseList, guardsOutput, marksArguments)
 	}
 }
 

@@ -17,16 +17,25 @@ type templateData struct {
 	Fingerprint, FingerprintKey string `json:",omitempty"`
 }
 
+type checkedTemplate struct {
+	*template.Template
+	origins *textOrigins
+}
+
 // ParseTemplate returns a Formatter that executes a text/template. Stored text
-// that is not a plain word must pass through an escaping function.
+// that is not a plain word must pass through an escaping function. The Formatter is not safe for concurrent use.
 func ParseTemplate(name, text string) (Formatter, error) {
-	parsed, err := template.New(name).Funcs(templateFunctions).Option("missingkey=error").Parse(text)
-	if err != nil {
+	parsed := checkedTemplate{template.New(name).Funcs(templateFunctions).Option("missingkey=error"), newTextOrigins()}
+	hasProxySyntax := proxySyntaxPattern.MatchString(text)
+	if hasProxySyntax {
+		parsed.Funcs(parsed.origins.buildFunctions())
+	}
+	if _, err := parsed.Parse(text); err != nil {
 		return nil, err
 	}
 	for _, definition := range parsed.Templates() {
 		// A template without fromJSON, or without a proxy's syntax, is spared a call for each action.
-		guardActions(definition.Root, strings.Contains(text, "fromJSON"), proxySyntaxPattern.MatchString(text))
+		guardActions(definition.Root, strings.Contains(text, "fromJSON"), hasProxySyntax)
 	}
 	return func(output *Output, snapshot *Snapshot) error {
 		data := templateData{Prefix: snapshot.Prefix, Index: snapshot.Index}
@@ -75,7 +84,8 @@ func computeTemplateFingerprint(text string, snapshot *Snapshot) fingerprint {
 }
 
 // executeTemplate also returns the content with errArgumentIsSyntax.
-func executeTemplate(parsed *template.Template, data templateData) (string, error) {
+func executeTemplate(parsed checkedTemplate, data templateData) (string, error) {
+	clear(parsed.origins.offsetsByHash)
 	var content strings.Builder
 	if err := parsed.Execute(&content, data); err != nil {
 		return "", err

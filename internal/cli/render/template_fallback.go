@@ -3,7 +3,6 @@ package render
 import (
 	"errors"
 	"slices"
-	"text/template"
 )
 
 // replaceItems returns data.Items without what the template fails on. A template does not tell which item that is,
@@ -12,7 +11,7 @@ import (
 // Neither word helps for a value that is not the JSON that the template reads. That item is a fault of its value.
 // An item whose key is in syntaxKeys stays, unless its value fails too.
 func replaceItems(
-	parsed *template.Template, data templateData, syntaxKeys []string, output *Output,
+	parsed checkedTemplate, data templateData, syntaxKeys []string, output *Output,
 ) ([]templateItem, error) {
 	checkItem := func(item templateItem) error {
 		single := data

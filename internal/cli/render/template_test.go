@@ -163,6 +163,18 @@ func TestSyntaxCheckKeepsNestedFormatsAndConstants(t *testing.T) {
 	// An empty expectation is an error.
 	for _, test := range []struct{ action, key, expected string }{
 		{`a {{printf "%.8s" (print .Key "-backend")}};`, "proxy", "a proxy-ba;"},
+		{`{{or .Key "default"}} 1;`, "", "default 1;"},
+		{`{{or .Key "default"}} 1;`, "default", ""},
+		{`{{$k := "default"}}{{if .Key}}{{$k = .Key}}{{end}}{{$k}} 1;`, "", "default 1;"},
+		{`{{$k := "none"}}{{$key := .Key}}{{range 2}}{{$k}} 1;{{$k = $key}}{{end}}`, "default", ""},
+		{`{{$names := "a"}}{{$names = printf "%s %s" $names (nginx .Key)}}server_name {{$names}};`, "~.", ""},
+		{`{{$names := "~a"}}{{$names = printf "%s %s" $names .Key}}server_name {{$names}};`, "b", "server_name ~a b;"},
+		{`{{$line := printf "server_name %s;" (nginx .Key)}}{{$line}}`, "~.", ""},
+		{`{{printf "%40s" (printf "server_name %s;" (nginx .Key))}}`, "~.", ""},
+		{`{{printf "%.7s" .Key | nginx}} 1;`, "defaults", ""},
+		{`{{slice (print .Key) 1}} 1;`, "xdefault", ""},
+		{`{{range $name, $_ := fromJSON .Key}}{{$name}} 1;{{end}}`, `{"default":1}`, ""},
+		{`{{if eq (print .Key) "default"}}a {{len (print .Key)}};{{end}}`, "default", "a 7;"},
 		{`a {{print .Key | printf "%x"}};`, "proxy", "a 70726f7879;"},
 		{`{{printf "%-9s 1;" (printf "%s.a" .Key)}}`, "proxy", "proxy.a   1;"},
 		{`{{printf "%-9s 1;" (print .Key)}}`, "default", ""},
