@@ -598,6 +598,8 @@ Each entry says who found the bug, how it showed, its cause, its fix and its tes
 - [expiry-at-scoped-follower-replaces-haproxy-map](rendering/expiry-at-scoped-follower-replaces-haproxy-map.md): Each expiry at a scoped follower replaced HAProxy's whole map
 - [haproxy-restart-during-replacement-is-repaired-late](rendering/haproxy-restart-during-replacement-is-repaired-late.md): HAProxy's restart during a replacement was repaired up to 5 s late
 - [render-never-rescans-beside-unready-endpoint](rendering/render-never-rescans-beside-unready-endpoint.md): `render` never scanned again while a fallback endpoint was behind
+- [stale-fallback-makes-render-exit](rendering/stale-fallback-makes-render-exit.md): A stale fallback made `render` exit when its own node restarted
+- [template-origin-judged-from-parse-tree](rendering/template-origin-judged-from-parse-tree.md): A key became nginx syntax through a variable, and a template's own `default` was refused
 - [omitted-key-judged-without-earlier-answer](rendering/omitted-key-judged-without-earlier-answer.md): A new server installed half a transaction, and an upgraded one stopped following
 - [nginx-syntax-guessed-from-one-line](rendering/nginx-syntax-guessed-from-one-line.md): The position of stored text in an nginx statement was guessed from one line
 - [lua-cache-served-before-endpoints](rendering/lua-cache-served-before-endpoints.md): New Lua workers served an old cache, or missed the current one
