@@ -184,7 +184,7 @@ func TestShardsSplitAndMerge(t *testing.T) {
 
 func TestReplicaKeepsRecentAndRetainedCheckpoints(t *testing.T) {
 	t.Parallel()
-	requireRetainedCheckpoints(t, 1<<30, 2)
+	requireRetainedCheckpoints(t, 0, 2)
 }
 
 func TestEveryDownloadedCheckpointIsKeptWhileTheDiskHasSpace(t *testing.T) {
