@@ -230,12 +230,12 @@ func TestTimeThatWasPassedBeforeTheLastCheckpointIsRefused(t *testing.T) {
 		}
 		stepClock(int64(time.Hour))
 		bad := c.recorded[len(c.recorded)-2]
-		stepClock(-int64(time.Minute))
-		c.commitCheckpoint()
+		stepClock(-int64(30 * time.Minute))
+		receiver.CheckpointInterval = time.Second
+		c.archiveCheckpoint(receiver)
 		stepClock(int64(time.Hour))
 		later := c.recorded[len(c.recorded)-2]
 		c.archiveLog(receiver)
-		c.archiveCheckpoint(receiver)
 		if header, _, err := replayItems(t, archive, Target{Time: time.Unix(0, bad.time)}); !errors.Is(err,
 			errAmbiguousTime) {
 			t.Errorf("with segments of %v, the state has index %d and error %v, expected errAmbiguousTime",

@@ -28,11 +28,43 @@ func (l checkedLeader) ReadPosition(ctx context.Context) (block.Position, error)
 		return position, errcode.New(errcode.NoQuorum, "the leader is in history %d, which history %d has replaced",
 			position.History, known)
 	}
-	if position.Compare(head) <= 0 && position != head {
+	isDiverged := position.Compare(head) <= 0 && position != head
+	if !isDiverged {
+		head = l.state.store.Head()
+		if isDiverged, err = hasIndexOfAnotherLog(ctx, head, position, l.findPosition); err != nil {
+			return position, err
+		}
+	}
+	if isDiverged {
 		l.state.divergence.recordDivergence(head)
 		return position, service.ErrDiverged
 	}
 	return position, nil
+}
+
+// hasIndexOfAnotherLog covers a read that waits only for the index of committed. If head has that index without the
+// leader's last blocks, no link of the hash chain has yet shown that it names the same writes.
+func hasIndexOfAnotherLog(
+	ctx context.Context, head, committed block.Position, find func(context.Context, uint64) (block.Position, error),
+) (bool, error) {
+	switch {
+	case head.History != committed.History || head == block.Origin || head.Sequence >= committed.Sequence:
+		return false, nil
+	case head.Index != committed.Index:
+		return head.Index > committed.Index, nil
+	}
+	found, err := find(ctx, head.Sequence)
+	return found.History == head.History && found != head, err
+}
+
+// findPosition returns the zero Position if the leader cannot tell.
+func (l checkedLeader) findPosition(ctx context.Context, sequence uint64) (block.Position, error) {
+	found, err := l.FindPosition(ctx, sequence)
+	// That is the code of forward.ErrLeaderOutdated, and of a follower's upstream of such a release.
+	if errcode.Of(err) == errcode.InvalidRequest {
+		return block.Position{}, nil
+	}
+	return found, err
 }
 
 // buildMismatchCheck returns a task that asks the leader whether the node has diverged, once gossip or the store has
@@ -73,10 +105,7 @@ func (l checkedLeader) compareStore(
 	}
 	found := head
 	if head != committed && head != block.Origin {
-		// That is the code of forward.ErrLeaderOutdated, and of a follower's upstream of such a release.
-		if found, err = l.FindPosition(ctx, head.Sequence); errcode.Of(err) == errcode.InvalidRequest {
-			found = block.Position{}
-		} else if err != nil {
+		if found, err = l.findPosition(ctx, head.Sequence); err != nil {
 			return err
 		}
 	}
