@@ -58,6 +58,8 @@ Each entry says who found the bug, how it showed, its cause, its fix and its tes
 - [previous-host-keeps-restarted-voter-out](consensus/previous-host-keeps-restarted-voter-out.md): A moved voter's previous host kept it out after a restart
 - [copy-of-only-voter-keeps-its-address](consensus/copy-of-only-voter-keeps-its-address.md): A copy of the only voter that kept its address formed a second cluster
 - [only-voter-that-hangs-needs-restart](consensus/only-voter-that-hangs-needs-restart.md): A single voter whose write path hung needed a restart by hand
+- [diverged-site-answers-linearizable-read](consensus/diverged-site-answers-linearizable-read.md): A diverged site answered linearizable reads from its lost log
+- [watch-resumes-from-diverged-site](consensus/watch-resumes-from-diverged-site.md): A watch that left a diverged site resumed after an index of the lost log
 
 ## Restores and vouches
 

@@ -27,6 +27,7 @@ var reproducers = []reproducer{
 	{"starved-node-calls-live-sites-unreachable", "needs control groups"},
 	{"starved-voters-hold-elections", "needs control groups"},
 	{"temporary-key-fails-condition-after-upgrade", "builds an earlier release"},
-	{"vouch-waits-for-site-of-earlier-history", "takes over a minute"},
 	{"vouch-loses-writes-that-follower-holds", "is not known to be reliable"},
+	{"vouch-waits-for-site-of-earlier-history", "takes over a minute"},
+	{"watch-resumes-after-index-of-lost-log", ""},
 }
