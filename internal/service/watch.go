@@ -170,11 +170,12 @@ func (w *Watch) Next(ctx context.Context) ([]watch.Event, error) {
 	age := time.Since(w.openedAt)
 	read, err := w.service.OpenRead(ctx, w.caller, &ReadOptions{MaxStaleness: w.maxStaleness, Site: w.siteOption})
 	// The events so far may be of a lost log, whose indexes name other writes at every other node.
-	if errors.Is(err, ErrDiverged) {
+	switch {
+	case errors.Is(err, ErrDiverged):
 		return nil, errcode.New(errcode.HistoryMismatch, "%s", apitypes.ReasonDiverged)
-	} else if errors.Is(err, ErrContradicted) {
+	case errors.Is(err, ErrContradicted):
 		return nil, errcode.New(errcode.Compacted, "%s", errcode.From(err).Message)
-	} else if err != nil {
+	case err != nil:
 		return nil, err
 	}
 	defer read.Release()

@@ -24,7 +24,8 @@ func TestWatchOfALostLogCannotResume(t *testing.T) {
 	} {
 		node := &refusingNode{Node: servicetest.Start(t, servicetest.Options{})}
 		watched := service.New(service.Config{Store: node.Store, Node: node, Leader: node.Node})
-		watch, err := watched.OpenWatch(t.Context(), service.LocalReader, service.WatchOptions{}, &service.ReadOptions{})
+		watch, err := watched.OpenWatch(t.Context(), service.LocalReader, service.WatchOptions{},
+			&service.ReadOptions{})
 		testutil.RequireNoError(t, err)
 		node.CommitOps(kv.Op{Key: []byte("key")})
 		node.cause = cause
