@@ -38,6 +38,8 @@ type fleet struct {
 	sealTimes       []time.Duration
 	// dueWriteCount is the fraction of a write that is left over from the previous step.
 	dueWriteCount float64
+	// tokenCount tokens, if there are several, take turns at the writes. writeCount counts those that they have offered.
+	tokenCount, writeCount int
 	// writeRatio is the compression ratio of the writes.
 	writeRatio float64
 	// unstagedSize bytes, which compress by stagedRatio, wait to be staged.
@@ -114,12 +116,24 @@ func (f *fleet) offerLoad(duration time.Duration, rate float64) (acceptedShare f
 		f.dueWriteCount += rate * 300 * step.Seconds()
 		dueCount := int(f.dueWriteCount)
 		f.dueWriteCount -= float64(dueCount)
-		offeredCount, acceptedCount = offeredCount+dueCount, acceptedCount+f.admitWrites("writer", dueCount)
+		offeredCount, acceptedCount = offeredCount+dueCount, acceptedCount+f.admitLoad(dueCount)
 		f.stageFragment()
 		f.sealBlock(f.writeRatio)
 		f.advanceFleet()
 	}
 	return float64(acceptedCount) / float64(offeredCount)
+}
+
+// admitLoad is admitWrites for the tokens of offerLoad.
+func (f *fleet) admitLoad(count int) (acceptedCount int) {
+	if f.tokenCount <= 1 {
+		return f.admitWrites("writer", count)
+	}
+	for range count {
+		f.writeCount++
+		acceptedCount += f.admitWrites(fmt.Sprint("writer-", f.writeCount%f.tokenCount), 1)
+	}
+	return acceptedCount
 }
 
 var someOps = make([]kv.Op, 1000)

@@ -128,3 +128,35 @@ func TestCostOfWritesIgnoresAStagingInTheSameBlocks(t *testing.T) {
 		t.Errorf("cost of the writes = %v, expected %v", meter.writeRate.cost, 2*writeCost)
 	}
 }
+
+func TestFloodOfSeveralTokensLeavesANarrowSiteFresh(t *testing.T) {
+	for _, tokenCount := range []int{4, 16} {
+		for _, offeredRate := range []float64{1.3, 1.5, 1.8, 4} {
+			f := newFleet(t, 50, 2.1)
+			f.writeRatio, f.tokenCount = 1, tokenCount
+			if f.offerLoad(40*time.Second, offeredRate); f.maxLag > 3*time.Second {
+				t.Errorf("%d tokens at %.1f rated loads: lag = %v, expected at most 3s", tokenCount, offeredRate, f.maxLag)
+			}
+		}
+	}
+}
+
+func TestSteadyLoadOfSeveralTokensIsAccepted(t *testing.T) {
+	f := newFleet(t, 50, 2.1)
+	f.writeRatio, f.tokenCount = 1, 4
+	if share := f.offerLoad(20*time.Second, 1.05); share != 1 {
+		t.Errorf("accepted %.2f of a load within the guaranteed rate, expected all", share)
+	}
+}
+
+func TestSteadyLoadOfSeveralTokensIsAcceptedAgainAfterAFlood(t *testing.T) {
+	for seed := range uint64(10) {
+		f := newLossyFleet(t, seed, 1.25+float64(seed%4)/4)
+		f.tokenCount = 4
+		f.offerLoad(time.Duration(1+seed)*time.Second, 3)
+		f.offerLoad(30*time.Second, 0.8)
+		if share := f.offerLoad(10*time.Second, 0.8); share != 1 {
+			t.Errorf("seed %d: accepted %.2f of a load within the guaranteed rate, expected all", seed, share)
+		}
+	}
+}

@@ -65,6 +65,8 @@ type Limiter struct {
 	accounts           map[string]*Account
 	staging, expiry    Background
 	fill               fillBuckets
+	// requestedKeys and requestedBytes hold the requests of all tokens at the guaranteed rate. They refuse nothing.
+	requestedKeys, requestedBytes bucket
 	// guaranteedExpiry holds expiry at the guaranteed rate, which it gets beside any writes.
 	guaranteedExpiry bucket
 	// guaranteedStaging does the same for staging, while isWaitingFutile.

@@ -83,7 +83,7 @@ func (l *Limiter) AdmitWrite(now time.Duration, account *Account, token *system.
 			"writes exceed the cluster's limit of %.0f log bytes/s or %.0f keys/s; retry later", l.bytesPerSecond,
 			l.keysPerSecond)
 	case l.hasWindowRoom(now, account):
-		account.recheckFlood(now)
+		l.recheckFlood(now, account)
 	case guaranteedTime <= now:
 		permit = PermitGuaranteed
 	case l.fleet.slowestReplica == "":
@@ -115,10 +115,18 @@ func (l *Limiter) AdmitWrite(now time.Duration, account *Account, token *system.
 // The price of the log causes refusals by itself, and each refusal renews it. So one burst would leave a steady load
 // refused for as long as it lasts. The leader cannot tell that load from a flood, since forwarders drop what it would
 // refuse, except by accepting it. A real flood is then found again by isFlooding.
-func (a *Account) recheckFlood(now time.Duration) {
-	if now < a.floodingUntil && now >= a.floodRecheckTime {
-		a.floodingUntil, a.guaranteedBytes, a.recheckEndTime = now, a.requestBytes, now+floodDuration
+//
+// All flooding tokens are rechecked together. Otherwise the price that the others still pay would get each refused.
+func (l *Limiter) recheckFlood(now time.Duration, account *Account) {
+	if now >= account.floodingUntil || now < account.floodRecheckTime {
+		return
 	}
+	for _, a := range l.accounts {
+		if now < a.floodingUntil {
+			a.floodingUntil, a.guaranteedBytes, a.recheckEndTime = now, a.requestBytes, now+floodDuration
+		}
+	}
+	l.total.guaranteedBytes = min(l.total.guaranteedBytes, l.requestedBytes)
 }
 
 // ChargeWriteRate charges the WriteRate of token, whose account a is.
@@ -159,6 +167,8 @@ func (l *Limiter) ChargeWrite(now time.Duration, account *Account, permit Permit
 	charge(&account.guaranteedKeys, keySeconds, maxDebt)
 	charge(&account.requestBytes, requestSeconds, maxDebt)
 	charge(&account.guaranteedBytes, byteSeconds, maxDebt)
+	charge(&l.requestedKeys, keySeconds, guaranteedBurst)
+	charge(&l.requestedBytes, requestSeconds, guaranteedBurst)
 	// The other tokens keep a fifth of the burst.
 	charge(&l.total.guaranteedKeys, keySeconds*tokenShare, maxDebt/5*4)
 	charge(&l.total.guaranteedBytes, byteSeconds*tokenShare, maxDebt/5*4)
@@ -178,12 +188,13 @@ func (l *Limiter) getFloodSeconds(now time.Duration, account *Account, load Load
 
 // isFlooding reports whether account has been refused, or is about to be. The whole burst of values that do not
 // compress is 3.4 s of cost, so waiting for the first refusal would be too late for a site that is still fresh.
+// Tokens can also exceed the rate only together, and then each of them counts as flooding.
 func (l *Limiter) isFlooding(now time.Duration, account *Account) bool {
 	burst := floodBurst
 	if now < account.recheckEndTime {
 		burst = recheckedBurst
 	}
-	isAheadOfRate := max(account.guaranteedKeys, account.guaranteedBytes) > now+burst
+	isAheadOfRate := max(account.guaranteedKeys, account.guaranteedBytes, l.requestedKeys, l.requestedBytes) > now+burst
 	endangersSite := l.window.unconfirmed > maxWindow && l.fleet.queueDelay < maxWindow
 	return now < account.floodingUntil || isAheadOfRate && endangersSite
 }
