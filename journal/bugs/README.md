@@ -201,6 +201,7 @@ Each entry says who found the bug, how it showed, its cause, its fix and its tes
 - [waiting-import-blocks-forwarded-writes](admission/waiting-import-blocks-forwarded-writes.md): A waiting import blocked forwarded writes from all nodes
 - [steady-load-stays-refused](admission/steady-load-stays-refused.md): After one stall, a steady load within the guaranteed rate was refused for good
 - [stale-site-starves-staging](admission/stale-site-starves-staging.md): A site that a steady load kept stale stopped every large transaction
+- [shared-flood-makes-narrow-site-stale](admission/shared-flood-makes-narrow-site-stale.md): A flood that several tokens shared made a narrow site stale
 - [staging-keeps-recovering-site-stale](admission/staging-keeps-recovering-site-stale.md): An apply kept a site stale after its link had recovered
 
 ## Gossip and transport

@@ -38,7 +38,7 @@ type fleet struct {
 	sealTimes       []time.Duration
 	// dueWriteCount is the fraction of a write that is left over from the previous step.
 	dueWriteCount float64
-	// tokenCount tokens, if there are several, take turns at the writes. writeCount counts those that they have offered.
+	// tokenCount tokens, if there are several, take turns at the writes. writeCount counts their attempts.
 	tokenCount, writeCount int
 	// writeRatio is the compression ratio of the writes.
 	writeRatio float64

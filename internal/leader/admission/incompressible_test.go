@@ -135,7 +135,8 @@ func TestFloodOfSeveralTokensLeavesANarrowSiteFresh(t *testing.T) {
 			f := newFleet(t, 50, 2.1)
 			f.writeRatio, f.tokenCount = 1, tokenCount
 			if f.offerLoad(40*time.Second, offeredRate); f.maxLag > 3*time.Second {
-				t.Errorf("%d tokens at %.1f rated loads: lag = %v, expected at most 3s", tokenCount, offeredRate, f.maxLag)
+				t.Errorf("%d tokens at %.1f rated loads: lag = %v, expected at most 3s",
+					tokenCount, offeredRate, f.maxLag)
 			}
 		}
 	}
