@@ -122,7 +122,7 @@ func (c *certCheckCommand) Run(ctx context.Context, streams *console, connection
 		return err
 	}
 	nodes := slices.DeleteFunc(fleet.Sites, func(site client.SiteStatus) bool {
-		return isFollowerSite(&site) && site.FollowerCount == 0 && site.FollowerProblem == ""
+		return isFollowerSite(&site) && site.FollowerCount == 0
 	})
 	check := c.checkSites(nodes, func(site *client.SiteStatus) bool {
 		var ownReason string

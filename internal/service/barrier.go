@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"github.com/hulvane/epilog/internal/model/block"
+	"github.com/hulvane/epilog/internal/model/errcode"
 )
 
 const (
@@ -46,6 +47,12 @@ func (b *sharedBarrier) startRound() (reached chan struct{}) {
 	return reached
 }
 
+func (b *sharedBarrier) recordRequest(answeredAt time.Time) {
+	b.mutex.Lock()
+	defer b.mutex.Unlock()
+	b.silentSince = answeredAt
+}
+
 func (b *sharedBarrier) recordAnswer() {
 	b.mutex.Lock()
 	defer b.mutex.Unlock()
@@ -73,14 +80,27 @@ func (s *Service) joinBarrier() <-chan struct{} {
 func (s *Service) runBarriers() {
 	for reached := s.barrier.startRound(); reached != nil; reached = s.barrier.startRound() {
 		ctx, cancel := context.WithTimeout(s.draining, DefaultReadTimeout)
-		if target, err := s.leader.ReadPosition(ctx); err == nil {
-			s.barrier.recordAnswer()
-			if s.waitForPosition(ctx, target, DefaultReadTimeout) == nil {
-				close(reached)
-			}
+		if s.runBarrier(ctx) {
+			close(reached)
 		}
 		cancel()
 	}
+}
+
+// runBarrier keeps asking the leader while its blocks are on their way, so that a cut after the first answer shows.
+func (s *Service) runBarrier(ctx context.Context) (isReached bool) {
+	target, err := s.leader.ReadPosition(ctx)
+	for err == nil && ctx.Err() == nil {
+		s.barrier.recordAnswer()
+		waitContext, cancel := context.WithTimeout(ctx, maxSilence/4)
+		err = s.waitForPosition(waitContext, target, DefaultReadTimeout)
+		if cancel(); errcode.Of(err) != errcode.IndexNotReached {
+			return err == nil
+		}
+		s.barrier.recordRequest(time.Now().Add(-maxSilence / 4))
+		_, err = s.leader.ReadPosition(ctx)
+	}
+	return false
 }
 
 // WaitUntilCurrent returns once the store holds every write that was acknowledged before the call, as the

@@ -25,6 +25,7 @@ type Table struct {
 	servers map[serverKey][]Follower
 	// digestRequests holds the verifications in progress.
 	digestRequests []*DigestRequest
+	starts         processStarts
 }
 
 // DigestRequest asks some processes for a Digest of their state at Index.
@@ -47,6 +48,7 @@ func (t *Table) RecordFollowers(reports []Follower, now time.Time) (isChanged bo
 	for _, report := range reports {
 		key := serverKey{report.Site, report.Name}
 		previous := t.servers[key]
+		t.starts.correctDelay(&report, now)
 		report.ServerCreatedAt = findFirstUse(previous, &report)
 		merged := Merge(append(slices.Clone(previous), report), now)
 		if len(merged) > len(previous) && !t.makeRoomLocked(key, now) {
