@@ -487,6 +487,7 @@ Each entry says who found the bug, how it showed, its cause, its fix and its tes
 - [traefik-keeps-old-route](etcd/traefik-keeps-old-route.md): Traefik with two cache endpoints kept an old route
 - [watch-after-idle-period-is-compacted](etcd/watch-after-idle-period-is-compacted.md): A watch at the revision before the write that ended an idle period was canceled
 - [patroni-stays-at-isolated-voter](etcd/patroni-stays-at-isolated-voter.md): Patroni demoted its primary beside an isolated voter
+- [cache-pauses-three-seconds-at-cut](etcd/cache-pauses-three-seconds-at-cut.md): A cache's reads paused for 3 s instead of 1 s when its site was cut off
 
 ## Redis
 
@@ -657,6 +658,7 @@ Each entry says who found the bug, how it showed, its cause, its fix and its tes
 - [upgraded-scoped-follower-refuses-write-outside-scope](sites/upgraded-scoped-follower-refuses-write-outside-scope.md): An upgraded scoped follower refused a permitted write outside its scope
 - [scoped-follower-cancels-watch-at-its-copy](sites/scoped-follower-cancels-watch-at-its-copy.md): A new scoped follower canceled an etcd watch at the current revision
 - [scoped-follower-does-not-relay-backup](sites/scoped-follower-does-not-relay-backup.md): A scoped follower refused a backup token
+- [delayed-poll-revives-crashed-follower](sites/delayed-poll-revives-crashed-follower.md): One crash of a follower beside a paused upstream failed every wait
 
 ## Operations and security
 

@@ -28,7 +28,8 @@ func TestDelayedPollDoesNotReviveACrashedProcess(t *testing.T) {
 		}
 		recordPoll(t, &table, 1, 101, 110)
 		recordPoll(t, &table, 1, 102, 110)
-		if listed := table.ListFollowers(recordPoll(t, &table, 2, 7, 111)); len(listed) != 1 || listed[0].Instance != 2 {
+		listed := table.ListFollowers(recordPoll(t, &table, 2, 7, 111))
+		if len(listed) != 1 || listed[0].Instance != 2 {
 			t.Errorf("followers = %+v, expected only the successor", listed)
 		}
 	}
