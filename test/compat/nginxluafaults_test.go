@@ -102,6 +102,7 @@ func TestNewLuaWorkerAsksEveryEndpointBeforeItServesTheCache(t *testing.T) {
 	proxy := httputil.NewSingleHostReverseProxy(&url.URL{Scheme: "http", Host: node})
 	server := httptest.NewServer(http.HandlerFunc(func(writer http.ResponseWriter, request *http.Request) {
 		if isHanging.Load() || request.URL.Path == "/v1/watch" {
+			_, _ = io.Copy(io.Discard, request.Body) // Until a report is read, the server misses its disconnection.
 			<-request.Context().Done()
 			return
 		}
