@@ -6,7 +6,9 @@ import (
 	"testing"
 	"time"
 
+	"github.com/hulvane/epilog/internal/model/errcode"
 	"github.com/hulvane/epilog/internal/model/kv"
+	"github.com/hulvane/epilog/internal/model/system"
 	"github.com/hulvane/epilog/internal/model/txn"
 )
 
@@ -57,6 +59,37 @@ func TestRollbackRestoresNoExpiredValueAfterWallTimeStepsBack(t *testing.T) {
 			publish(permanent)
 			h.expectCode(buildRollbackToIndex(target), "")
 			h.requireAppKeys("app/expired", "app/permanent")
+		})
+	}
+}
+
+func TestExpiredTokenStaysExpiredAfterWallTimeStepsBack(t *testing.T) {
+	for name, hasElection := range map[string]bool{"within a term": false, "between two terms": true} {
+		t.Run(name, func(t *testing.T) {
+			h := newHarness(t)
+			h.wallOffset = 1000 * time.Hour
+			h.runFor(time.Second)
+			lifetimes := map[string]time.Duration{"expired": 5 * time.Second, "pending": time.Minute, "permanent": 0}
+			for secret, lifetime := range lifetimes {
+				token := system.Token{Name: secret, SecretHash: system.HashSecret(secret), WritePrefixes: []string{""}}
+				token.SetLifetime(h.getTime().GetWallTime(), lifetime)
+				h.writeOps(system.Tokens.Put(token.SecretHash, token))
+			}
+			h.runFor(10 * time.Second)
+			for range 2 {
+				if h.wallOffset -= time.Hour; hasElection {
+					h.electLeader(h.core.term + 1)
+				}
+				h.runFor(time.Second)
+				for secret, expected := range map[string]errcode.Code{
+					"expired": errcode.Unauthenticated, "pending": "", "permanent": "",
+				} {
+					h.expectCode(txn.Request{Token: secret, Ops: []kv.Op{{Key: []byte("key")}}}, expected)
+					if token, _ := system.Authenticate(h.state, secret); token.GetLifetime() != lifetimes[secret] {
+						t.Errorf("%s lasts %v, expected %v", secret, token.GetLifetime(), lifetimes[secret])
+					}
+				}
+			}
 		})
 	}
 }

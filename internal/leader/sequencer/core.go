@@ -98,6 +98,8 @@ type Core struct {
 	effects Effects
 	// latestWriteWall is the latest wall time at which a commit may have ended a value, since the last recorded step.
 	latestWriteWall int64
+	// peakWall is the latest wall time since the last step that keepTokensExpired has acted on.
+	peakWall int64
 
 	// state is the applied state plus every sequenced transaction.
 	state           writeset.Stack
@@ -176,8 +178,9 @@ func NewCore(
 	position := state.Position()
 	start := system.TermStart{Index: position.Index, BlockHash: position.Hash.String(), Time: c.time.Wall}
 	c.appendMaintenance(start.BuildOps(&c.state)...)
-	c.latestWriteWall = state.GetTime().Wall
+	c.latestWriteWall, c.peakWall = state.GetTime().Wall, state.GetTime().Wall
 	c.recordBackwardStep()
+	c.keepTokensExpired()
 	return c, nil
 }
 
@@ -185,6 +188,7 @@ func NewCore(
 func (c *Core) SetTime(now time.Duration, clusterTime kv.Instant) {
 	c.now, c.time = now, kv.Instant{Wall: clusterTime.Wall, Elapsed: max(c.time.Elapsed, clusterTime.Elapsed)}
 	c.recordBackwardStep()
+	c.keepTokensExpired()
 }
 
 // Tick does the work that is due and returns the effects of all calls since the

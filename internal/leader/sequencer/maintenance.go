@@ -20,6 +20,8 @@ const (
 	// checkpointTimeout is how long a leader waits for its own store to write the
 	// previous checkpoint before it requests another anyway.
 	checkpointTimeout = 30 * time.Minute
+	// opsPerMaintenance divides the leader's own changes of many records, so that they can span blocks.
+	opsPerMaintenance = 256
 )
 
 // checkpointRequest is the last block that asked for a checkpoint, or the start of
@@ -59,8 +61,7 @@ func (c *Core) startHistory() (err error) {
 		c.putCheckpointRequest(0)
 		return nil
 	}
-	const opsPerTransaction = 256
-	for ops := range slices.Chunk(c.settings.Genesis.BuildOps(), opsPerTransaction) {
+	for ops := range slices.Chunk(c.settings.Genesis.BuildOps(), opsPerMaintenance) {
 		c.appendMaintenance(ops...)
 		c.sealIfFull()
 	}
