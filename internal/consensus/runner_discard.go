@@ -55,6 +55,22 @@ func (r *Runner) ListLogBlocks() (blocks []*block.Block) {
 	return decodeBlocks(entries, func(held *block.Block) bool { return held.History == history })
 }
 
+// FindLastLogBlock returns the last block of the Raft log on disk, committed or not, or nil.
+func (r *Runner) FindLastLogBlock() *block.Block {
+	r.diskLogMutex.Lock()
+	entries := slices.Clone(r.disk.log.Entries[max(len(r.disk.log.Entries)-maxBlocklessEntryCount, 0):])
+	r.diskLogMutex.Unlock()
+	for _, entry := range slices.Backward(entries) {
+		if held, _, _ := decodeEntry(entry); held != nil {
+			return held
+		}
+	}
+	return nil
+}
+
+// maxBlocklessEntryCount bounds the search of FindLastLogBlock. Each election and member change adds an entry or two.
+const maxBlocklessEntryCount = 256
+
 // decodeBlocks returns the blocks among entries that isIncluded accepts.
 func decodeBlocks(entries []*raftpb.Entry, isIncluded func(*block.Block) bool) (blocks []*block.Block) {
 	for _, entry := range entries {

@@ -1,6 +1,7 @@
 package node
 
 import (
+	"cmp"
 	"context"
 	"slices"
 	"sync/atomic"
@@ -40,11 +41,39 @@ func (v *voter) readLastHeader() (header block.Header, found bool) {
 	return blocks[0].Header, true
 }
 
+// recordLogAge records the last block that this voter holds, even if that has not committed.
+//
+// Whichever voter wins the first election after an outage commits its whole Raft log, and then needs the age of that
+// log's last block. A proof covers only one term. So one for the applied blocks would miss the first block of a leader
+// whose majority stopped before it could commit, and the outage would not count toward any ttl.
 func (v *voter) recordLogAge(context.Context) error {
-	if last, found := v.readLastHeader(); found {
+	last, found := v.readLastHeader()
+	if last, found = chooseLaterHeader(last, found, v.consensus.FindLastLogBlock()); found {
 		return v.logAge.RecordBlock(last)
 	}
 	return nil
+}
+
+// chooseLaterHeader returns the header of logged, which may be nil, if that follows the applied one.
+func chooseLaterHeader(applied block.Header, hasApplied bool, logged *block.Block) (last block.Header, found bool) {
+	if logged == nil {
+		return applied, hasApplied
+	}
+	order := cmp.Or(cmp.Compare(logged.History, applied.History), cmp.Compare(logged.Sequence, applied.Sequence))
+	if order > 0 && logged.Term >= applied.Term {
+		return logged.Header, true
+	}
+	return applied, hasApplied
+}
+
+// followLogAge is the part that calls recordLogAge. Its last call follows the end of consensus.
+func (n *Node) followLogAge(ctx context.Context) error {
+	v := n.voter
+	err := n.repeatTaskOnEvent("record the age of the log", logAgeInterval, v.appliedTerms.changed, v.recordLogAge)(ctx)
+	if err := v.recordLogAge(ctx); err != nil {
+		v.logger.Warn("cannot record the age of the log, so the time until the next start may not count", "error", err)
+	}
+	return err
 }
 
 // fetchSealTime implements sequencer.Config.FetchSealTime.

@@ -52,8 +52,7 @@ func (n *Node) listParts() []part {
 		n.serveReceipts()
 		parts = append(parts, n.voter.sequencer.Run, n.voter.attester.Run, n.serveCheckpointRequests(),
 			n.repeatTask("replace untrusted checkpoint", settingsInterval, n.replaceUntrustedCheckpoint),
-			n.repeatTaskOnEvent("record the age of the log", logAgeInterval, n.voter.appliedTerms.changed,
-				n.voter.recordLogAge),
+			n.followLogAge,
 			n.repeatTask("measure the free disk space", diskspace.PollInterval, n.voter.space.UpdateLevel),
 			n.repeatTask("poll the voters' free disk space", diskspace.PollInterval, n.voter.followMajoritySpace()),
 			n.repeatTask("renew the check of the sites' formats", settingsInterval, n.renewFormatCheck),
