@@ -74,6 +74,8 @@ func appendVersionOps(ops []kv.Op, state kv.Reader, version *Version, kept []Ver
 		records.Put(version.formatName(), *version), lastNumbers.Put(string(version.prefix), version.number))
 	if isChange {
 		ops = append(ops, BuildChangeOp(version.prefix))
+	} else {
+		ops = appendLastOldWriteOp(ops, state, version.prefix)
 	}
 	dropped, err := listDisplaced(state, version, kept)
 	for older := range slices.Values(dropped) {

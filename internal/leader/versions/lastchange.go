@@ -9,6 +9,29 @@ import (
 // index, so the fact is the ModIndex of the record: that of the last applied version or change of an entry.
 const lastChanges system.Table[bool] = "last-change/"
 
+// lastOldWrites stands in for lastChanges in a rule set of format 2, which has no such record until its next change.
+// It holds the index of the last write from before the first one that was no change, such as a temporary key. Any
+// older write may have been a change. Without this record no such write has happened, so the last write of all counts.
+const lastOldWrites system.Table[uint64] = "last-old-write/"
+
+// findLastOldWrite returns the index that lastOldWrites describes, and whether that table has it.
+func findLastOldWrite(state kv.Reader, prefix string) (index uint64, isStored bool) {
+	if index, isStored, err := lastOldWrites.Get(state, prefix); isStored && err == nil {
+		return index, true
+	}
+	return getModIndex(state, lastNumbers.Key(prefix)), false
+}
+
+// appendLastOldWriteOp belongs to a write to the rule set of prefix that is no change.
+func appendLastOldWriteOp(ops []kv.Op, state kv.Reader, prefix []byte) []kv.Op {
+	if HasChangeRecord(state, prefix) {
+		return ops
+	} else if index, isStored := findLastOldWrite(state, string(prefix)); !isStored {
+		return append(ops, lastOldWrites.Put(string(prefix), index))
+	}
+	return ops
+}
+
 // LastChangeRecords is the system keys that change with the entries of any rule set.
 var LastChangeRecords = lastChanges.Range()
 
@@ -45,9 +68,10 @@ func FindLastChangeIndex(state kv.Reader, prefix []byte, isPruned bool) (index u
 			continue
 		}
 		changeIndex := getModIndex(state, lastChanges.Key(marked))
-		// A rule set of format 2 has no record until its next change, so its last write stands in.
-		if isPruned && isCovered || changeIndex == 0 {
+		if isPruned && isCovered {
 			changeIndex = getModIndex(state, lastNumbers.Key(marked))
+		} else if changeIndex == 0 {
+			changeIndex, _ = findLastOldWrite(state, marked)
 		}
 		index = max(index, changeIndex)
 	}

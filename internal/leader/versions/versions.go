@@ -109,7 +109,7 @@ func IsEditOp(op *kv.Op) bool {
 	}
 	return records.Contains(op.Key) || lastNumbers.Contains(op.Key) || lastChanges.Contains(op.Key) ||
 		isUndoKey(op.Key) || bytes.HasPrefix(op.Key, []byte(HiddenValues)) ||
-		bytes.HasPrefix(op.Key, []byte(RemovedValues))
+		bytes.HasPrefix(op.Key, []byte(RemovedValues)) || lastOldWrites.Contains(op.Key)
 }
 
 func decodeVersion(record kv.Item, prefix []byte, number uint64) (Version, error) {
