@@ -126,6 +126,7 @@ func (c *Client) fetchPage(ctx context.Context, request *call) (Page, error) {
 			page, err = apitypes.ReadBinaryPage(response.Body)
 		case apitypes.OwnerPageType:
 			page, err = apitypes.ReadOwnerPage(response.Body)
+			page.HasOwners = true
 		default:
 			return receiveJSONPage(response)
 		}

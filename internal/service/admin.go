@@ -270,6 +270,9 @@ func (s *Service) ChangeMembers(
 		if err := cmp.Or(caller.CheckAdmin(), validateMemberChange(&change)); err != nil {
 			return nil, err
 		}
+		if err := s.checkOldVoterRemains(ctx, &change); err != nil {
+			return nil, err
+		}
 		change.RequestID, change.ChangeDigest = identifyChange(ctx)
 		change.Deadline = getAttemptDeadline(ctx)
 		s.recordMemberRequest(ctx, caller, &change)

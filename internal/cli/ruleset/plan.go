@@ -115,6 +115,9 @@ func BuildPlan(
 		if err == nil && plan.BaseIndex == 0 {
 			plan.BaseIndex, err = page.Index, plan.loadOwners(ctx, connection, page.Index)
 		}
+		if err == nil && !options.IsForCommit {
+			err = requireOwners(&page)
+		}
 		if err != nil {
 			return nil, fmt.Errorf("read prefix %q: %w", options.Prefix, err)
 		}
@@ -128,6 +131,18 @@ func BuildPlan(
 		return nil, err
 	}
 	return plan, plan.excludeEditedKeys(ctx, connection)
+}
+
+// requireOwners fails if page has an expiring key and does not say whose it is. It could be an entry that apply
+// deletes, or another writer's key that it keeps.
+func requireOwners(page *client.Page) error {
+	for i := range page.Items {
+		if item := &page.Items[i]; !page.HasOwners && !item.ExpiresAt.IsZero() {
+			return fmt.Errorf("the node runs an older release, which does not say whether the expiring key %q belongs "+
+				"to the rule set; name an upgraded node in --endpoints", item.Key)
+		}
+	}
+	return nil
 }
 
 // scanStored yields the keys with which to compare. Those are the newest, because the leader knows when a rule set

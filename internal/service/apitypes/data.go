@@ -72,6 +72,8 @@ type Page struct {
 	Cursor string `json:"cursor,omitempty"`
 	// StalenessMs comes from HeaderStaleness. It is nil if unknown.
 	StalenessMs *int64 `json:"-"`
+	// HasOwners says that the response had OwnerPageType, which a node of 2d8a7d4 lacks. The Go client sets it.
+	HasOwners bool `json:"-"`
 }
 
 // ReadRequest is the body of POST /v1/read.
