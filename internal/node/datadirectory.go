@@ -1,9 +1,11 @@
 package node
 
 import (
+	"cmp"
 	"errors"
 	"fmt"
 	"io"
+	"io/fs"
 	"os"
 	"path/filepath"
 	"strings"
@@ -93,6 +95,30 @@ func (n *Node) claimDataDirectory() error {
 		}
 	}
 	return checkCluster(n.config.DataDirectory, n.credentials.ClusterID())
+}
+
+// checkWritable returns an error if a start could not change the directories of dataDirectory that exist. A node that
+// receives no block does not notice that by itself.
+func checkWritable(dataDirectory string) error {
+	err := checkDirectoryAccess(dataDirectory)
+	for _, name := range []string{StoreDirectoryName, CatchupDirectoryName, RaftDirectoryName} {
+		err = cmp.Or(err, filepath.WalkDir(filepath.Join(dataDirectory, name),
+			func(path string, entry fs.DirEntry, _ error) error {
+				if entry == nil || !entry.IsDir() {
+					return nil
+				}
+				return checkDirectoryAccess(path)
+			}))
+	}
+	return err
+}
+
+// checkDirectoryAccess accepts a missing directory, which a start creates, or the running node has just removed.
+func checkDirectoryAccess(path string) error {
+	if err := unix.Access(path, unix.R_OK|unix.W_OK|unix.X_OK); err != nil && !errors.Is(err, os.ErrNotExist) {
+		return fmt.Errorf("directory %s is not writable: %w", path, err)
+	}
+	return nil
 }
 
 func containsPath(directory, path string) bool {

@@ -138,7 +138,8 @@ func CheckFollower(dataDirectory string, config FollowerConfig) error {
 	if clusterID != "" { // Otherwise the authority file would be recorded as the directory's cluster.
 		_, err = loadFollowerTrust(dataDirectory, config.AuthorityFile)
 	}
-	return err
+	_, _, siteErr := loadFollowerSite(dataDirectory)
+	return cmp.Or(err, siteErr, checkWritable(dataDirectory))
 }
 
 // resolveSettings validates c, and replaces each missing setting with its default.

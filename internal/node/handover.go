@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 	"os"
+	"path/filepath"
 	"time"
 
 	"github.com/hulvane/epilog/internal/base/bootclock"
@@ -12,6 +13,7 @@ import (
 	"github.com/hulvane/epilog/internal/base/syncutil"
 	"github.com/hulvane/epilog/internal/model/block"
 	"github.com/hulvane/epilog/internal/model/peer"
+	"github.com/hulvane/epilog/internal/model/system"
 )
 
 // This file holds what a node passes to the next program of its process, and how it prepares for that.
@@ -51,6 +53,30 @@ type Inheritance struct {
 	SiteNamedBy *string `json:"site_named_by,omitempty"`
 	// Locks holds the locked data directory and witness.
 	Locks []handover.Descriptor `json:"-"`
+	// WitnessPath is the resolved one of a voter. 40c47cac passes none.
+	WitnessPath string `json:"witness_path,omitempty"`
+	// Bundle is nil for a follower.
+	Bundle *inheritedBundle `json:"bundle,omitempty"`
+	// IsReverted says that this program wrote the Inheritance, and the next one has failed to start.
+	IsReverted bool `json:"-"`
+}
+
+// inheritedBundle is what the previous program has loaded from its bundle directory.
+//
+// A program that returns after a failed handover must not fail for the same cause, since no third one would follow.
+// It has its settings and this in memory. It needs the data directory and the witness again, so CheckHandover
+// refuses a handover while it could not reopen those.
+type inheritedBundle struct {
+	Credentials [][]byte       `json:"credentials"`
+	Genesis     system.Genesis `json:"genesis"`
+}
+
+// getRevertedBundle returns nil unless this program returns after a failed handover.
+func (c *Config) getRevertedBundle() *inheritedBundle {
+	if c.Inheritance == nil || !c.Inheritance.IsReverted {
+		return nil
+	}
+	return c.Inheritance.Bundle
 }
 
 // inheritedAge is an age that the previous program has proven. It keeps growing.
@@ -122,7 +148,23 @@ func (s *localState) CheckHandover() error {
 	if cause := s.describeLocalState().Disk.Error; cause != "" {
 		return fmt.Errorf("the data directory has an error: %s", cause)
 	}
-	return nil
+	locked, lockedErr := s.locks[0].file.Stat()
+	named, namedErr := os.Stat(s.config.DataDirectory)
+	if err := errors.Join(lockedErr, namedErr); err != nil {
+		return err
+	} else if !os.SameFile(locked, named) {
+		return fmt.Errorf("data directory %s: %w", s.config.DataDirectory, errPathChanged)
+	}
+	return checkWritable(s.config.DataDirectory)
+}
+
+// CheckHandover also requires that a voter can lock its witness again.
+func (n *Node) CheckHandover() error {
+	err := n.localState.CheckHandover()
+	if err == nil && n.voter != nil {
+		err = checkDirectoryAccess(filepath.Dir(n.config.WitnessPath))
+	}
+	return err
 }
 
 // ShortenReplay waits for a new checkpoint if the next program would otherwise replay a long log while its clients
@@ -183,6 +225,14 @@ func (s *localState) BuildInheritance() Inheritance {
 	}
 }
 
+// BuildInheritance adds what the node has taken from its bundle.
+func (n *Node) BuildInheritance() Inheritance {
+	inheritance := n.localState.BuildInheritance()
+	inheritance.WitnessPath = n.config.WitnessPath
+	inheritance.Bundle = &inheritedBundle{Credentials: n.credentials.GetFileContents(), Genesis: n.genesis}
+	return inheritance
+}
+
 // BuildInheritance adds the follower's identity, so that its site sees one process throughout.
 func (f *Follower) BuildInheritance() Inheritance {
 	inheritance := f.localState.BuildInheritance()
@@ -216,6 +266,9 @@ func CheckIdentity(config Config) error {
 	if err == nil {
 		_, err = compareCluster(config.DataDirectory, n.credentials.ClusterID())
 	}
+	if err == nil {
+		err = errors.Join(n.loadGenesis(), checkWritable(config.DataDirectory))
+	}
 	if err != nil || config.Role != peer.Voter {
 		return err
 	}
@@ -241,6 +294,9 @@ func (c *Config) findInheritedLock(path string) (*os.File, error) {
 	if err != nil && !errors.Is(err, os.ErrNotExist) {
 		return nil, err
 	}
-	// An empty directory would refuse reads for as long as a snapshot takes, and cost a voter its vote.
-	return nil, errors.New("the path has changed since the start, which needs a restart instead of a handover")
+	return nil, errPathChanged
 }
+
+// errPathChanged refuses another data directory or witness. An empty directory would refuse reads for as long as a
+// snapshot takes, and cost a voter its vote.
+var errPathChanged = errors.New("the path has changed since the start, which needs a restart instead of a handover")

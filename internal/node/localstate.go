@@ -105,6 +105,9 @@ func (s *localState) openStoreWithHooks(options store.Options) (err error) {
 	options.Directory = filepath.Join(s.config.DataDirectory, StoreDirectoryName)
 	options.Retention, options.Logger = s.config.LogRetention, s.config.Logger
 	options.MemoryLimit = s.config.MemoryLimit
+	if inherited := s.config.Inheritance; inherited != nil {
+		options.HeldPosition = inherited.Position
+	}
 	options.OnDiverge, options.HasDiverged = s.divergence.recordDivergence, s.divergence.coversPosition
 	// Replicas spread their checkpoints, so that few relays are busy at once.
 	// Voters start at once: a checkpoint cannot be served before they certify it.

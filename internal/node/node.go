@@ -101,7 +101,12 @@ func Open(config Config) (*Node, error) {
 }
 
 func (n *Node) loadIdentity() (err error) {
-	if n.credentials, err = auth.LoadCredentialsIgnoringExpiry(n.config.BundleDirectory); err != nil {
+	if bundle := n.config.getRevertedBundle(); bundle != nil {
+		n.credentials, err = auth.RestoreCredentials(n.config.BundleDirectory, bundle.Credentials)
+	} else {
+		n.credentials, err = auth.LoadCredentialsIgnoringExpiry(n.config.BundleDirectory)
+	}
+	if err != nil {
 		return err
 	}
 	if role := n.credentials.Role(); role != n.config.Role {

@@ -26,8 +26,16 @@ import (
 const startResolveTimeout, handoverResolveTimeout = 2 * time.Second, 200 * time.Millisecond
 
 // openRoster loads the peers, and with them chooses the node's own addresses.
+func (n *Node) loadGenesis() error {
+	if bundle := n.config.getRevertedBundle(); bundle != nil {
+		n.genesis = bundle.Genesis
+		return nil
+	}
+	return fsutil.ReadJSON(filepath.Join(n.config.BundleDirectory, GenesisFileName), &n.genesis)
+}
+
 func (n *Node) openRoster() (err error) {
-	if err := fsutil.ReadJSON(filepath.Join(n.config.BundleDirectory, GenesisFileName), &n.genesis); err != nil {
+	if err := n.loadGenesis(); err != nil {
 		return err
 	}
 	n.peerRegistry = roster.NewRegistry(roster.Config{

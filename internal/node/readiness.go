@@ -221,7 +221,8 @@ func (s *localState) loadCaughtUpRecord() {
 	s.estimateBasis.Store(&estimateBasis{
 		position: view.Position(), confirmedAt: time.Unix(0, confirmedAt), observedAt: s.startTime,
 	})
-	if s.config.ServeStaleOnStart {
+	// The node has served the rest of its log before, so its reads would go backward.
+	if s.config.ServeStaleOnStart && !s.store.IsReplayIncomplete() {
 		s.hasCaughtUp.Store(true)
 	}
 }

@@ -6,8 +6,11 @@ import (
 	"io"
 	"os"
 	"path/filepath"
+	"slices"
+	"strings"
 	"syscall"
 
+	"github.com/hulvane/epilog/internal/base/handover"
 	"github.com/hulvane/epilog/internal/consensus"
 	"github.com/hulvane/epilog/internal/model/block"
 	"github.com/hulvane/epilog/internal/store"
@@ -46,8 +49,41 @@ func (c Config) GetWitnessPath() (string, error) {
 
 // resolveWitnessPath sets WitnessPath, so that the lock and every later access use the same file.
 func (c *Config) resolveWitnessPath() (err error) {
+	if c.WitnessPath == "" && c.Inheritance != nil {
+		if c.WitnessPath = c.findInheritedWitness(); c.WitnessPath != "" {
+			return nil
+		}
+	}
 	c.WitnessPath, err = c.GetWitnessPath()
 	return err
+}
+
+// findInheritedWitness returns the witness in the bundle if the previous program has used it, or else "". The default
+// changes once the witness directory appears, but that directory is empty, so the voter would lose its vote there.
+func (c *Config) findInheritedWitness() string {
+	path := filepath.Join(c.BundleDirectory, WitnessFileName)
+	if c.isInheritedWitness(path) {
+		return path
+	}
+	return ""
+}
+
+// isInheritedWitness reports whether the previous program has used path, even if its lock file was deleted since.
+func (c *Config) isInheritedWitness(path string) bool {
+	if c.Inheritance == nil {
+		return false
+	} else if c.Inheritance.WitnessPath != "" {
+		return c.Inheritance.WitnessPath == path
+	}
+	// 40c47cac passes no path, but the kernel has that of its lock.
+	directory, err := filepath.Abs(filepath.Dir(path))
+	if err == nil {
+		directory, err = filepath.EvalSymlinks(directory)
+	}
+	return err == nil && slices.ContainsFunc(c.Inheritance.Locks, func(lock handover.Descriptor) bool {
+		target, _ := os.Readlink(fmt.Sprintf("/proc/self/fd/%d", lock)) // An error matches no path.
+		return strings.TrimSuffix(target, " (deleted)") == filepath.Join(directory, filepath.Base(path)+".lock")
+	})
 }
 
 // buildConsensusPaths must follow resolveWitnessPath.
@@ -81,6 +117,9 @@ func (c *Config) lockWitness() (*fileLock, error) {
 		return nil, err
 	}
 	lock, err := c.lockPath(filepath.Dir(path), path+".lock", os.O_RDONLY|os.O_CREATE, "witness "+path)
+	if errors.Is(err, errPathChanged) && c.isInheritedWitness(path) { // Only the lock file was deleted or replaced.
+		return (&Config{WitnessPath: path}).lockWitness()
+	}
 	if errors.Is(err, syscall.EROFS) || errors.Is(err, os.ErrPermission) {
 		return nil, fmt.Errorf("%w; a voter must write its witness, so set --witness (the setting `witness`) to a "+
 			"file on a writable, persistent volume outside the data directory, and move any existing one there", err)

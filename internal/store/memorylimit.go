@@ -103,6 +103,13 @@ func (g *generation) stopReplayIfMemoryFull(next *block.Block) (isStopped bool) 
 	return g.isReplayIncomplete
 }
 
+// IsReplayIncomplete reports whether the log has blocks after the head that did not fit in memory at the start.
+func (s *Store) IsReplayIncomplete() bool {
+	g := s.lockGeneration()
+	defer s.applyMutex.Unlock()
+	return g.isReplayIncomplete
+}
+
 // isLayerMemoryShort reports whether the layers take over half of their limit. The caller holds applyMutex.
 func (g *generation) isLayerMemoryShort() bool { return g.measureLayerMemory() > g.maxLayerMemory/2 }
 

@@ -51,7 +51,9 @@ func (s *Store) loadGeneration(files catalog) (*generation, error) {
 	if err != nil {
 		return nil, err
 	}
-	g.shouldEndReplay = g.stopReplayIfMemoryFull
+	g.shouldEndReplay = func(next *block.Block) bool {
+		return g.head.Compare(s.options.HeldPosition) >= 0 && g.stopReplayIfMemoryFull(next)
+	}
 	defer func() { g.shouldEndReplay = nil }()
 	if files.manifestReadError != nil {
 		err := g.replayBlocks(context.Background(), g.log, math.MaxUint64)

@@ -152,6 +152,12 @@ func TestStartWithALowerLimitStopsBeforeTheChangesThatExceedIt(t *testing.T) {
 			reopenWithLimit(smallMemoryLimit)
 			requireLayersWithinLimit(t, s)
 			requireEqual(t, "CheckStopped", s.CheckStopped(), ErrMemoryFull)
+			requireEqual(t, "IsReplayIncomplete", s.IsReplayIncomplete(), true)
+			s.options.HeldPosition = log.voter.Head()
+			reopenWithLimit(smallMemoryLimit)
+			requireEqual(t, "head after a handover", s.Head(), log.voter.Head())
+			requireEqual(t, "IsReplayIncomplete after a handover", s.IsReplayIncomplete(), false)
+			s.options.HeldPosition = block.Position{}
 			reopenWithLimit(0)
 			requireEqual(t, "head with more memory", s.Head(), log.voter.Head())
 

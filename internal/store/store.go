@@ -56,6 +56,9 @@ type Options struct {
 	// MemoryLimit, if positive, bounds the memory that the base may expect in the page cache. The host's
 	// available memory and the limits of the process's control groups do so anyway.
 	MemoryLimit int64
+	// HeldPosition is a position that this process has already had in memory. The replay at the start reaches it
+	// whatever MemoryLimit is.
+	HeldPosition block.Position
 	// OnApply is called, in order, once each new position is readable. It must
 	// not block, and may only read views and the log.
 	OnApply func(block.Position)

@@ -2,6 +2,7 @@ package auth
 
 import (
 	"bytes"
+	"cmp"
 	"crypto/ed25519"
 	"crypto/sha256"
 	"crypto/tls"
@@ -109,6 +110,28 @@ func LoadCredentialsIgnoringExpiry(directory string) (*Credentials, error) {
 	if err := credentials.Reload(); err != nil {
 		return nil, err
 	}
+	return credentials, nil
+}
+
+// GetFileContents returns the files that are in use, which include the private key, for RestoreCredentials.
+func (c *Credentials) GetFileContents() [][]byte {
+	c.reloadMutex.Lock()
+	defer c.reloadMutex.Unlock()
+	return c.fileContents
+}
+
+// RestoreCredentials is LoadCredentialsIgnoringExpiry for a result of GetFileContents. Only Reload reads directory.
+func RestoreCredentials(directory string, contents [][]byte) (*Credentials, error) {
+	const fileCount = 3
+	if len(contents) != fileCount {
+		return nil, fmt.Errorf("restore credentials: got %d files, expected %d", len(contents), fileCount)
+	}
+	loaded, err := parseKeyMaterial(contents[0], contents[1], contents[2])
+	if err != nil {
+		return nil, fmt.Errorf("restore credentials: %w", err)
+	}
+	credentials := &Credentials{directory: cmp.Or(directory, "."), fileContents: contents}
+	credentials.current.Store(loaded)
 	return credentials, nil
 }
 
