@@ -34,6 +34,8 @@ type rangeWatch struct {
 	// Every event up to sentIndex has been sent, and none beyond it.
 	sentIndex uint64
 	sentAt    time.Time
+	// announcedIndex is the revision of the last response for this watch, after which its client would resume.
+	announcedIndex uint64
 }
 
 // canResumeAfter reports whether a client that resumes after index would get no
@@ -88,7 +90,7 @@ func (w *rangeWatch) advanceTo(
 	w.sentIndex = max(w.sentIndex, index)
 	isProgressDue := w.request.ProgressNotify && time.Since(w.sentAt) >= progressNotifyInterval
 	if isProgressDue && w.sentIndex <= s.call.service.GetFreshness().Index {
-		w.sentAt = time.Now()
+		w.announcedIndex, w.sentAt = w.sentIndex, time.Now()
 		s.sendLocked(&pb.WatchResponse{WatchId: w.request.WatchId}, w.sentIndex)
 	}
 	s.releaseBarrierLocked()
@@ -194,6 +196,6 @@ func (w *rangeWatch) sendResponseLocked(
 		s.abort(err)
 		return err
 	}
-	w.sentIndex, w.sentAt = index, time.Now()
+	w.sentIndex, w.announcedIndex, w.sentAt = index, index, time.Now()
 	return nil
 }

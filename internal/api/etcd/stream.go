@@ -107,5 +107,8 @@ func (c *call) sendResponse(parts [][]byte, held *budget.Reservation) error {
 		defer cancel()
 		defer context.AfterFunc(ctx, c.stream.abort)()
 	}
+	if !c.isStreaming && sumSizes(parts) > unmeteredSize { // A smaller one is only queued.
+		defer c.abortIfSuspendWaits()()
+	}
 	return c.stream.sendResponse(parts, held)
 }

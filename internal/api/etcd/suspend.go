@@ -14,6 +14,8 @@ const (
 	// trip from any region. grpc-go would wait 5 s for a client that hangs, and every other client with it.
 	goAwayTimeout    = 300 * time.Millisecond
 	callPollInterval = 5 * time.Millisecond
+	// suspendedSendTimeout is how long a client may take to accept a response while all others wait for it.
+	suspendedSendTimeout = 500 * time.Millisecond
 )
 
 // Suspend is Shutdown for a handover. It passes the plaintext connections of the gateway to keep, and ends that
@@ -39,6 +41,20 @@ func (s *Server) Suspend(ctx context.Context, keep handover.KeepFunc, cause erro
 		}
 	}
 	return cmp.Or(err, ctx.Err())
+}
+
+// abortIfSuspendWaits closes the connection of c if Suspend has to wait suspendedSendTimeout for the call of stop.
+func (c *call) abortIfSuspendWaits() (stop func()) {
+	ctx, cancel := context.WithCancel(context.Background())
+	unregister := context.AfterFunc(c.server.stopping, func() {
+		if c.server.keep.Load() != nil && syncutil.Sleep(ctx, suspendedSendTimeout) {
+			c.stream.abort()
+		}
+	})
+	return func() {
+		unregister()
+		cancel()
+	}
 }
 
 // waitForRouting returns once Serve has returned, and each connection that it accepted is routed or passed on.

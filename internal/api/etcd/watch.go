@@ -64,6 +64,7 @@ func (c *call) serveWatch() error {
 	s := &watchStream{call: c, watches: map[int64]*rangeWatch{}}
 	s.ctx, s.abort = context.WithCancelCause(c.ctx)
 	defer context.AfterFunc(c.server.stopping, func() { s.abort(rpctypes.ErrGRPCStopped) })()
+	defer c.abortIfSuspendWaits()()
 	requests := make(chan *pb.WatchRequest)
 	go s.receiveRequests(requests)
 	var leaderChecks <-chan time.Time
@@ -82,6 +83,9 @@ func (c *call) serveWatch() error {
 		}
 	}
 	s.workers.Wait()
+	if c.server.stopping.Err() != nil {
+		s.sendFinalProgress()
+	}
 	if c.server.keep.Load() == nil { // In a handover every client would wait for it, and the next stream waits anyway.
 		syncutil.Sleep(c.ctx, reconnectDelay)
 	}
@@ -89,6 +93,22 @@ func (c *call) serveWatch() error {
 		return rpctypes.ErrGRPCPermissionDenied // A client would retry an invalid token forever.
 	}
 	return context.Cause(s.ctx)
+}
+
+// sendFinalProgress tells each watch how far it has come, before the server ends the stream. A client resumes after the
+// last revision that it has heard of. For a quiet watch, such as that of a lock's waiter, the log may have dropped it.
+func (s *watchStream) sendFinalProgress() {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	for id, w := range s.watches {
+		isAhead := w.sentIndex > s.call.service.GetFreshness().Index
+		if w.sentIndex <= w.announcedIndex || isAhead || !w.canResumeAfter(w.sentIndex) {
+			continue
+		}
+		if s.call.sendMessage(&pb.WatchResponse{Header: s.call.server.newHeader(w.sentIndex), WatchId: id}) != nil {
+			return
+		}
+	}
 }
 
 func (s *watchStream) receiveRequests(requests chan<- *pb.WatchRequest) {
@@ -226,6 +246,7 @@ func (s *watchStream) addWatch(request *pb.WatchCreateRequest, keys kv.Range, se
 		s.nextID++
 	}
 	w := &rangeWatch{stream: s, request: request, keys: keys, sentIndex: sentIndex, sentAt: time.Now()}
+	w.announcedIndex = sentIndex
 	w.format = eventFormat{
 		encoding: s.call.stream.getEncoding(), includesPrevious: request.PrevKv,
 		omitsPuts:    slices.Contains(request.Filters, pb.WatchCreateRequest_NOPUT),

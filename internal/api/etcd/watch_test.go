@@ -116,6 +116,9 @@ func TestWatchProgressCancellationAndShutdown(t *testing.T) {
 		t.Fatalf("response = %v, expected the progress of watch 2 to revision %d", response, revision)
 	}
 	requireError(t, f.server.Shutdown(f.ctx), nil)
+	if response := f.receiveResponse(stream); response.WatchId != 1 || response.Header.Revision != revision {
+		t.Fatalf("response = %v, expected the final progress of watch 1 to revision %d", response, revision)
+	}
 	requireError(t, getError(stream.Recv()), rpctypes.ErrGRPCStopped)
 	if count := f.Service.Stats().OpenWatches; count != 0 {
 		t.Errorf("%d watches are open after Shutdown", count)

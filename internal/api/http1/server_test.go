@@ -188,7 +188,9 @@ func TestSuspendEndsStreamsAndLongRequestsWithItsCause(t *testing.T) {
 		}), accepted)
 		fmt.Fprint(client, "GET / HTTP/1.1\r\nHost: localhost\r\n\r\n")
 		if <-started; kind == "old request" {
-			testutil.WaitUntil(t, "the request is a long one", server.HasLongRequest)
+			testutil.WaitUntil(t, "the request is a long one", func() bool {
+				return server.HasRequest(LongRequestDuration, time.Hour)
+			})
 		}
 		startServer(t, http.HandlerFunc(echoRequest), suspendServer(t, server))
 		fmt.Fprint(client, "GET /next HTTP/1.1\r\nHost: localhost\r\n\r\n")

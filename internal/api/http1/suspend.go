@@ -34,10 +34,11 @@ func (s *Server) visitConnections(yield func(*connection) bool) {
 	s.connections.Range(func(_, stored any) bool { return yield(stored.(*connection)) })
 }
 
-// HasLongRequest reports whether Suspend would now interrupt a request other than a stream.
-func (s *Server) HasLongRequest() bool {
+// HasRequest reports whether a request other than a stream is open, and has an age from minAge to maxAge.
+func (s *Server) HasRequest(minAge, maxAge time.Duration) bool {
 	for c := range s.visitConnections {
-		if c.hasLongRequest() && !c.isStreaming.Load() {
+		isOpen := c.getState() == http.StateActive && !c.isStreaming.Load()
+		if age := c.measureStateAge(); isOpen && age >= minAge && age <= maxAge {
 			return true
 		}
 	}
@@ -48,6 +49,7 @@ func (s *Server) HasLongRequest() bool {
 // and closes the others then. It ends streams and long requests with cause. It returns when no connection is left
 // or ctx ends.
 func (s *Server) Suspend(ctx context.Context, keep handover.KeepFunc, cause error) error {
+	s.closeListener() // A client whose connection closes must not connect to this program again.
 	s.keep.Store(&keep)
 	s.startSuspend()
 	isLong := map[*connection]bool{}
@@ -57,12 +59,7 @@ func (s *Server) Suspend(ctx context.Context, keep handover.KeepFunc, cause erro
 	interruptedAt := map[*connection]time.Time{}
 	// Counting the polls instead of the time keeps a stall of the process from failing short requests.
 	for waited := time.Duration(0); ; waited += suspendPollInterval {
-		s.mutex.Lock()
-		if s.listener != nil {
-			s.listener.Close()
-			s.listener = nil
-		}
-		s.mutex.Unlock()
+		s.closeListener()                 // Serve may have started late.
 		isFinished := s.hasStopped.Load() // Before that, net/http may add a connection.
 		for c := range s.visitConnections {
 			isFinished = false
@@ -81,6 +78,15 @@ func (s *Server) Suspend(ctx context.Context, keep handover.KeepFunc, cause erro
 		} else if !syncutil.Sleep(ctx, suspendPollInterval) {
 			return ctx.Err()
 		}
+	}
+}
+
+func (s *Server) closeListener() {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	if s.listener != nil {
+		s.listener.Close()
+		s.listener = nil
 	}
 }
 

@@ -81,7 +81,10 @@ func (s *Server) serveSocket(accepted net.Conn) {
 func (c *connection) serveWithBlockingIO() bool {
 	current := c.socket
 	defer context.AfterFunc(c.server.ctx, func() { current.Close() })()
-	defer context.AfterFunc(c.server.draining, func() { _ = current.SetReadDeadline(time.Now()) })()
+	defer context.AfterFunc(c.server.draining, func() {
+		_ = current.SetReadDeadline(time.Now())
+		c.limitWriteIfSuspended(current)
+	})()
 	defer c.interruptAtTokenEnd(current)()
 	c.reply.task = &c.task
 	defer func() {
@@ -230,6 +233,7 @@ func (c *connection) sendReplies() bool {
 		if c.socket.SetWriteDeadline(time.Now().Add(transferTimeout)) != nil {
 			return false
 		}
+		c.limitWriteIfSuspended(c.socket) // It follows the deadline above, which may have replaced that of Suspend.
 		stopReadAhead := c.startReadAhead()
 		err, overflow := c.writeReplies(), stopReadAhead()
 		if err != nil {

@@ -51,6 +51,8 @@ type Server struct {
 	// Serve with Shutdown.
 	goroutines sync.WaitGroup
 	startMutex sync.Mutex
+	// listener is nil before Serve. startMutex guards it.
+	listener net.Listener
 
 	// keep is set by Suspend.
 	keep atomic.Pointer[handover.KeepFunc]
@@ -80,12 +82,13 @@ func (s *Server) newBuffer() buffer {
 
 // Serve accepts connections until Shutdown or Close, and then returns net.ErrClosed.
 func (s *Server) Serve(listener net.Listener) error {
-	context.AfterFunc(s.draining, func() { listener.Close() })
 	s.startMutex.Lock()
 	if s.draining.Err() != nil {
 		s.startMutex.Unlock()
+		listener.Close()
 		return net.ErrClosed
 	}
+	s.listener = listener
 	s.goroutines.Add(1)
 	s.startMutex.Unlock()
 	defer s.goroutines.Done()
@@ -124,6 +127,12 @@ func (s *Server) refuseSocket(socket net.Conn) {
 // requests that it has read. It returns when all are closed or ctx ends.
 func (s *Server) Shutdown(ctx context.Context) error {
 	s.startMutex.Lock()
+	// Accepting ends before any connection does. Otherwise a client that connects again at once would reach
+	// this server, and lose that connection too, instead of waiting for the next program.
+	if s.listener != nil {
+		s.listener.Close()
+		s.listener = nil
+	}
 	s.startDrain()
 	s.startMutex.Unlock()
 	return syncutil.StartCall(s.goroutines.Wait)(ctx)

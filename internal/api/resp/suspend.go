@@ -9,6 +9,9 @@ import (
 	"github.com/hulvane/epilog/internal/base/handover"
 )
 
+// suspendedWriteTimeout is how long a client may take to accept one batch of replies while all others wait for it.
+const suspendedWriteTimeout = 500 * time.Millisecond
+
 // savedSession is all that a connection has between two commands, as a handover passes it to the next program.
 // A field of session that outlasts a command and is missing here silently returns to its default.
 type savedSession struct {
@@ -49,6 +52,59 @@ type savedMultiBlock struct {
 func (s *Server) Suspend(ctx context.Context, keep handover.KeepFunc) error {
 	s.keep.Store(&keep)
 	return s.Shutdown(ctx)
+}
+
+// limitWriteIfSuspended ends the present or next write to current after suspendedWriteTimeout, once Suspend has begun.
+func (c *connection) limitWriteIfSuspended(current socket) {
+	if c.server.keep.Load() != nil {
+		_ = current.SetWriteDeadline(time.Now().Add(suspendedWriteTimeout)) // If that fails, so does the write.
+	}
+}
+
+// savedCursor is a scanCursor with its ID and the name of its token.
+type savedCursor struct {
+	TokenName  string `json:"token_name,omitempty"`
+	ID         uint64 `json:"id"`
+	PreviousID uint64 `json:"previous_id,omitempty"`
+	Index      uint64 `json:"index"`
+	NextKey    []byte `json:"next_key"`
+	IsOlder    bool   `json:"is_older,omitempty"`
+}
+
+// EncodeCursors returns the cursors of all scans, for RestoreCursors in the next program. It follows Suspend.
+func (s *Server) EncodeCursors() []byte {
+	var saved []savedCursor
+	s.cursorTables.Range(func(name, stored any) bool {
+		table := stored.(*cursorTable)
+		table.mutex.Lock()
+		defer table.mutex.Unlock()
+		for isOlder, cursors := range map[bool]map[uint64]scanCursor{false: table.newer, true: table.older} {
+			for id, cursor := range cursors {
+				saved = append(saved,
+					savedCursor{name.(string), id, cursor.previousID, cursor.index, cursor.nextKey, isOlder})
+			}
+		}
+		return true
+	})
+	encoded, _ := json.Marshal(saved) // It holds plain fields only.
+	return encoded
+}
+
+// RestoreCursors must precede Serve. If encoded is empty or invalid, the scans of the previous program expire.
+func (s *Server) RestoreCursors(encoded []byte) {
+	var saved []savedCursor
+	if json.Unmarshal(encoded, &saved) != nil {
+		return
+	}
+	for _, cursor := range saved {
+		stored, _ := s.cursorTables.LoadOrStore(cursor.TokenName,
+			&cursorTable{newer: map[uint64]scanCursor{}, older: map[uint64]scanCursor{}})
+		cursors := stored.(*cursorTable).newer
+		if cursor.IsOlder {
+			cursors = stored.(*cursorTable).older
+		}
+		cursors[cursor.ID] = scanCursor{index: cursor.Index, nextKey: cursor.NextKey, previousID: cursor.PreviousID}
+	}
 }
 
 // passConnection follows the last use of c. Unless Suspend has ended that between two commands, it does nothing.

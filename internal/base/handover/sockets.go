@@ -18,6 +18,8 @@ type Listener struct {
 	// IsActivated says that systemd has created the socket.
 	IsActivated bool         `json:"is_activated,omitempty"`
 	Connections []Connection `json:"connections,omitempty"`
+	// State is what the protocol keeps across connections, in a format of its choice.
+	State []byte `json:"state,omitempty"`
 }
 
 // Connection is a plaintext connection between two requests.

@@ -82,7 +82,7 @@ func (c *Config) decodeInheritance() error {
 	if inherited == nil {
 		return nil
 	}
-	c.Node.Inheritance = &node.Inheritance{Locks: inherited.Locks}
+	c.Node.Inheritance = &node.Inheritance{Locks: inherited.Locks, IsReverted: inherited.IsReverted()}
 	return json.Unmarshal(inherited.Payload, c.Node.Inheritance)
 }
 
@@ -154,12 +154,13 @@ func (p *process) waitForHandover(ctx context.Context) *handover.State {
 func (p *process) prepareHandover(ctx context.Context) (*handover.State, error) {
 	command := p.config.Handover.Command
 	p.logger.Info("preparing a handover", "path", command.Path)
+	p.abandonedBefore = time.Time{}
 	if err := errors.Join(p.node.CheckHandover(), command.CheckProgram(ctx)); err != nil {
 		return nil, err
 	}
-	hasWaited := p.waitForLongRequests(ctx)
+	hasWaited := p.waitForOpenRequests(ctx)
 	if p.node.ShortenReplay(ctx) || hasWaited {
-		p.waitForLongRequests(ctx)
+		p.waitForOpenRequests(ctx)
 		// The binary or the configuration may have changed meanwhile.
 		if err := errors.Join(p.node.CheckHandover(), command.CheckProgram(ctx)); err != nil {
 			return nil, err
@@ -184,16 +185,23 @@ func (p *process) prepareHandover(ctx context.Context) (*handover.State, error) 
 	return state, nil
 }
 
-// waitForLongRequests gives a backup or an import as long to finish as a graceful stop does.
-func (p *process) waitForLongRequests(ctx context.Context) (hasWaited bool) {
+// waitForOpenRequests gives a backup or an import as long to finish as a graceful stop does. It waits for every request
+// that is open now, since its duration is not known yet, and for a later one that has turned out to be long. It skips
+// the requests that an earlier call has already given up on.
+func (p *process) waitForOpenRequests(ctx context.Context) (hasWaited bool) {
 	ctx, cancel := context.WithTimeout(ctx, drainTimeout)
 	defer cancel()
-	hasLongRequest := func(served frontend) bool {
+	startTime := time.Now()
+	hasOpenRequest := func(served frontend) bool {
 		server, isHTTP := served.(httpFrontend)
-		return isHTTP && server.HasLongRequest()
+		minAge := min(time.Since(startTime), http1.LongRequestDuration)
+		return isHTTP && server.HasRequest(minAge, time.Since(p.abandonedBefore))
 	}
-	for slices.ContainsFunc(p.frontends, hasLongRequest) && syncutil.Sleep(ctx, longRequestPollInterval) {
-		hasWaited = true
+	for slices.ContainsFunc(p.frontends, hasOpenRequest) {
+		if hasWaited = true; !syncutil.Sleep(ctx, longRequestPollInterval) {
+			p.abandonedBefore = startTime
+			break
+		}
 	}
 	return hasWaited
 }
@@ -201,6 +209,7 @@ func (p *process) waitForLongRequests(ctx context.Context) (hasWaited bool) {
 // executeHandover returns only if stopContext has ended, or no program could be executed. The node has then stopped.
 func (p *process) executeHandover(stopContext context.Context, state *handover.State) error {
 	p.node.LeaveLeadership(stopContext)
+	p.waitForOpenRequests(stopContext)
 	suspendedAt := time.Now()
 	state.Stats, state.SuspendedAt = *p.handoverStats.Load(), bootclock.ReadUnslewedBootTime()
 	p.suspendFrontends(state)
@@ -254,6 +263,9 @@ func (p *process) suspendFrontends(state *handover.State) {
 				suspended.Close()
 			}
 			state.Listeners[i].Connections = collector.Finish()
+			if server, isRESP := suspended.(respFrontend); isRESP {
+				state.Listeners[i].State = server.EncodeCursors()
+			}
 		})
 	}
 	group.Wait()

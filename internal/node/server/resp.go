@@ -25,6 +25,9 @@ func newRESPFrontend(shared *backend, opened *listener) frontend {
 		Service: shared.service, IsLoopback: opened.isLoopback, IsUnixSocket: opened.name == respSocketProtocol,
 		IsWildcard: opened.isWildcard, TLS: opened.tlsConfig, Logger: shared.logger,
 	})
+	if opened.inherited != nil && opened.inherited.Name == opened.name {
+		server.RestoreCursors(opened.inherited.State)
+	}
 	shared.metrics.AddRESP(opened.name, server)
 	return respFrontend{server}
 }

@@ -133,6 +133,8 @@ type process struct {
 	stopNode func() error
 	// handoverStats is written only by the goroutine of Run.
 	handoverStats atomic.Pointer[handover.Stats]
+	// abandonedBefore is when the last waitForOpenRequests began that has timed out in this handover.
+	abandonedBefore time.Time
 }
 
 // Run serves until ctx ends or a part fails. It then lets the open requests
