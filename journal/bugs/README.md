@@ -312,6 +312,8 @@ Each entry says who found the bug, how it showed, its cause, its fix and its tes
 - [wall-clocks-expire-keys-early](time/wall-clocks-expire-keys-early.md): Wrong wall clocks expired keys early
 - [zero-ttl-is-permanent](time/zero-ttl-is-permanent.md): `put --ttl 0s` stored a permanent key
 - [one-boot-clock-ends-every-ttl](time/one-boot-clock-ends-every-ttl.md): One voter's boot clock ended every `ttl`
+- [clean-stop-of-voters-extends-ttl](time/clean-stop-of-voters-extends-ttl.md): Stopping the voters in turn extended every ttl
+- [expired-token-works-after-backward-step](time/expired-token-works-after-backward-step.md): An expired token worked again after the clocks stepped back
 
 ## Rule sets, rollbacks and guards
 
@@ -400,6 +402,7 @@ Each entry says who found the bug, how it showed, its cause, its fix and its tes
 - [guard-misses-network-under-numeric-namespace](rule-sets/guard-misses-network-under-numeric-namespace.md): A guard missed the network in `tenant:42:block:0.0.0.0/0`
 - [nested-freezes-block-outer-freeze](rule-sets/nested-freezes-block-outer-freeze.md): A nested team's freezes made the outer team's `rollback --freeze` fail
 - [stages-exit-9-for-applied-version](rule-sets/stages-exit-9-for-applied-version.md): `apply --stages` reported an applied version as withdrawn
+- [temporary-key-fails-condition-after-upgrade](rule-sets/temporary-key-fails-condition-after-upgrade.md): A temporary key failed the condition of a rule set from format 2
 
 ## Input files
 
@@ -488,6 +491,7 @@ Each entry says who found the bug, how it showed, its cause, its fix and its tes
 - [watch-after-idle-period-is-compacted](etcd/watch-after-idle-period-is-compacted.md): A watch at the revision before the write that ended an idle period was canceled
 - [patroni-stays-at-isolated-voter](etcd/patroni-stays-at-isolated-voter.md): Patroni demoted its primary beside an isolated voter
 - [cache-pauses-three-seconds-at-cut](etcd/cache-pauses-three-seconds-at-cut.md): A cache's reads paused for 3 s instead of 1 s when its site was cut off
+- [reload-fails-waiting-etcd-lock](etcd/reload-fails-waiting-etcd-lock.md): A reload ended the waiters of etcd locks
 
 ## Redis
 
@@ -514,6 +518,8 @@ Each entry says who found the bug, how it showed, its cause, its fix and its tes
 - [redis-sadd-during-rollout-blocks-nobody](redis/redis-sadd-during-rollout-blocks-nobody.md): `SADD` of a member that a rollout drops did nothing
 - [redis-expire-gt-shortens-hidden-block](redis/redis-expire-gt-shortens-hidden-block.md): `EXPIRE GT` shortened a temporary value that an entry hid
 - [set-nx-ignores-rollout](redis/set-nx-ignores-rollout.md): `SET NX` answered that a key exists which a rollout drops
+- [reload-breaks-redis-scan](redis/reload-breaks-redis-scan.md): A reload ended Redis scans
+- [reconnection-during-reload-is-reset](redis/reconnection-during-reload-is-reset.md): A Redis client that connected again during a reload was reset
 
 ## The Go client and embedding
 
@@ -703,6 +709,12 @@ Each entry says who found the bug, how it showed, its cause, its fix and its tes
 - [commands-read-tls-authority-once](operations/commands-read-tls-authority-once.md): A running command kept the first content of --tls-ca
 - [cert-check-ignores-followers](operations/cert-check-ignores-followers.md): The check of a rotation ignored followers
 - [check-passes-for-another-cluster](operations/check-passes-for-another-cluster.md): `--check` passed for the bundle of another cluster
+- [reload-kills-voter-after-bundle-sync](operations/reload-kills-voter-after-bundle-sync.md): A reload ended a healthy node
+- [reload-of-cut-off-site-drops-applied-state](operations/reload-of-cut-off-site-drops-applied-state.md): A reload took a cut-off site back before a transaction that it had served
+- [reload-fails-request-after-half-a-second](operations/reload-fails-request-after-half-a-second.md): A reload cut off a request that had just begun
+- [stalled-client-delays-others-in-reload](operations/stalled-client-delays-others-in-reload.md): One stalled client held all others for 3 s in a reload
+- [diff-at-old-node-hides-deletions](operations/diff-at-old-node-hides-deletions.md): A diff at an old node hid deletions
+- [last-old-voter-cannot-be-replaced](operations/last-old-voter-cannot-be-replaced.md): Replacing the last old voter caused 30 elections
 
 ## Tests
 

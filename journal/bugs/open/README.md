@@ -3,10 +3,9 @@
 Each entry has the cause and an untried fix. The [known issues](../../../docs/known-issues.md) list every open bug.
 Move an entry to its area when its bug is fixed.
 
-- [clean-stop-of-voters-extends-ttl](clean-stop-of-voters-extends-ttl.md): Stopping the voters in turn can extend every ttl
 - [go-client-uses-indexes-of-replaced-cluster](go-client-uses-indexes-of-replaced-cluster.md): A new cluster accepts a condition on an index of the old one
+- [old-render-shows-other-site-after-failover](old-render-shows-other-site-after-failover.md): An old client can show another site's state
 - [rehearsed-restore-replaces-production](rehearsed-restore-replaces-production.md): A rehearsed restore can stop or replace production
-- [reload-kills-voter-after-bundle-sync](reload-kills-voter-after-bundle-sync.md): A reload can end a healthy node
 - [starved-node-calls-live-sites-unreachable](starved-node-calls-live-sites-unreachable.md): The status calls live sites unreachable when the asked node is short of CPU
 - [starved-voters-hold-elections](starved-voters-hold-elections.md): Voters that are all starved hold elections
 - [stolen-voter-key-keeps-some-power](stolen-voter-key-keeps-some-power.md): A stolen voter key keeps some power
