@@ -8,8 +8,7 @@ import shutil
 import signal
 import subprocess
 
-from lib.fleet import (IS_CONTROL, build_client_environment, get_bundle_directory, get_http_address, put_key,
-                       report_result, require_client, require_setup, start_fleet, start_node, stop_node)
+from lib.fleet import IS_CONTROL, build_client_environment, get_bundle_directory, get_http_address, put_key, report_result, require_client, require_setup, start_fleet, start_node, stop_node
 from lib.namespace_cluster import enter_namespace, restore_in_place, wait_until
 
 enter_namespace()
