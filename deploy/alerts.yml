@@ -98,6 +98,14 @@ groups:
         labels: {severity: warning}
         annotations:
           summary: "The archive of {{ $labels.job }} lacks changes from before {{ $value | humanizeDuration }} ago."
+      - alert: EpilogArchiveReplaced
+        # The retention never deletes the last checkpoint before it, so the location has lost one that was reported.
+        expr: >-
+          max by (job) (epilog_archive_begin_timestamp_seconds)
+          > min by (job) (min_over_time((epilog_archive_checkpoint_timestamp_seconds > 0)[1d:1m]))
+        labels: {severity: critical}
+        annotations:
+          summary: "The archive of {{ $labels.job }} has begun again, and lacks its earlier checkpoints."
       - alert: EpilogArchiveCheckpointOverdue
         expr: time() - (epilog_archive_checkpoint_due_timestamp_seconds > 0) > 3600
         labels: {severity: warning}

@@ -131,6 +131,22 @@ tests:
       - expr: *firing
         eval_time: 25h
         exp_samples: []
+  - name: a new archive has checkpoints at minutes 10 and 30, and begins again at minute 60
+    interval: 1m
+    input_series:
+      - {series: 'epilog_archive_checkpoint_timestamp_seconds{job="epilog"}', values: 0+0x9 600+0x19 1800+0x29 0 3600+0x1500}
+      - {series: 'epilog_archive_begin_timestamp_seconds{job="epilog"}', values: 0+0x9 600+0x49 0 3600+0x1500}
+    promql_expr_test:
+      - expr: *firing
+        eval_time: 55m
+        exp_samples: []
+      - expr: *firing
+        eval_time: 65m
+        exp_samples:
+          - {labels: '{alertname="EpilogArchiveReplaced"}', value: 1}
+      - expr: *firing
+        eval_time: 1530m
+        exp_samples: []
   - name: the upload of a checkpoint hangs from minute 10 to 100
     interval: 1m
     input_series:

@@ -314,24 +314,6 @@ func TestArchiverFindsDamageThatARestoreWouldMeet(t *testing.T) {
 	}
 }
 
-func TestArchiverFindsDamageBeforeItsNewestCheckpoint(t *testing.T) {
-	cluster, archive := newModelCluster(t, 6), openDirectory(t)
-	receiver := cluster.newReceiver(archive, time.Second)
-	for range 2 {
-		cluster.commitRandomBlocks(20)
-		cluster.archiveCheckpoint(receiver)
-	}
-	oldest := listKind(t, archive, kindCheckpoint)[0]
-	testutil.RequireNoError(t, archive.putObject(t.Context(), oldest.formatName(), nil))
-	cluster.archiveCheckpoint(cluster.newReceiver(archive, time.Second))
-	testutil.ExpectFailure(t, "Damage to an archive's older objects raises no alert", func() error {
-		if len(listKind(t, archive, kindGap)) == 0 {
-			return errors.New("the first checkpoint is empty, and the archive records no gap")
-		}
-		return nil
-	})
-}
-
 func TestHistoryHoldsFewValues(t *testing.T) {
 	const valueSize, valueCount = 256 << 10, 3 * maxKeptValueSize / (256 << 10)
 	cluster, archive := newModelCluster(t, 1), openDirectory(t)

@@ -15,7 +15,6 @@ import (
 	"sync/atomic"
 	"time"
 
-	"github.com/hulvane/epilog/internal/archive/objectstore"
 	"github.com/hulvane/epilog/internal/base/syncutil"
 	"github.com/hulvane/epilog/internal/model/block"
 	"github.com/hulvane/epilog/internal/replication/follower"
@@ -76,6 +75,7 @@ type Archiver struct {
 	// replayCheckTime is when that task last found the newest state restorable.
 	replayCheckTime time.Time
 	scrubber        scrubber
+	olderScrubber   olderScrubber
 	// checkpointDueTime is this host's time since which that task has needed a checkpoint, or 0.
 	checkpointDueTime int64
 	// skipsOldest is set while the oldest checkpoint that the archive needs is damaged at the nodes, or has not been
@@ -83,6 +83,9 @@ type Archiver struct {
 	skipsOldest bool
 	// checkpointFailureTime is when storing an offered checkpoint first failed since the last success, or zero.
 	checkpointFailureTime time.Time
+	// failedStart is the position from which those attempts needed a checkpoint. They say nothing about another one,
+	// which a restore brings, also after a second archiver has stored the checkpoint that this one failed on.
+	failedStart block.Position
 	// hasRewound tells the indexer that the location has lost objects, so its own positions may be beyond the end.
 	hasRewound atomic.Bool
 
@@ -120,6 +123,7 @@ func (r *Archiver) Run(ctx context.Context) error {
 			return index.writeIndexes(ctx, *r.end.Load())
 		},
 		"retention": r.deleteExpired,
+		"scrub":     r.scrubOlderObjects,
 	} {
 		tasks.Go(func() { r.repeatTask(ctx, name, task) })
 	}
@@ -155,29 +159,30 @@ func (r *Archiver) reportResult(task string, err error) {
 	r.Logger.Warn("a task has failed, and will be repeated", "task", task, "error", err)
 }
 
-// deleteExpired counts from the earlier of this host's time and the log's, so one wrong clock deletes nothing early.
+// getCutoff counts from the earlier of this host's time and the log's, so one wrong clock deletes nothing early.
+func (r *Archiver) getCutoff() int64 {
+	return min(time.Now().UnixNano(), r.endTime.Load()) - int64(r.Retention)
+}
+
 func (r *Archiver) deleteExpired(ctx context.Context) error {
-	cutoff := min(time.Now().UnixNano(), r.endTime.Load()) - int64(r.Retention)
-	return r.archive.applyRetention(ctx, cutoff, min(maxStagingDuration, r.Retention))
+	return r.archive.applyRetention(ctx, r.getCutoff(), min(maxStagingDuration, r.Retention))
 }
 
 // storeCheckpointIfDue takes a checkpoint once the log since the last is as large as that. So checkpoints at most
 // double the archive's size, and a restore replays no more than it installs.
 func (r *Archiver) storeCheckpointIfDue(ctx context.Context) error {
 	newest := map[kind]object{}
-	var starts []object
+	all := map[kind][]object{}
 	for _, listedKind := range []kind{kindCheckpoint, kindStart, kindGap} {
 		listed, err := r.archive.listObjects(ctx, listedKind, block.Position{})
 		if err != nil {
 			return err
-		} else if listedKind == kindStart {
-			starts = listed
 		}
-		newest[listedKind] = getLast(listed)
+		all[listedKind], newest[listedKind] = listed, getLast(listed)
 	}
-	last := newest[kindCheckpoint]
+	last, starts := newest[kindCheckpoint], all[kindStart]
 	setTime(r.metrics.checkpointTime, last.time)
-	setTime(r.metrics.gapTime, newest[kindGap].time)
+	r.reportCoverage(all[kindCheckpoint], all[kindGap])
 	start := slices.MaxFunc([]block.Position{newest[kindStart].position, newest[kindGap].position},
 		block.Position.Compare)
 	isMissing := start.Compare(last.position) > 0
@@ -197,6 +202,9 @@ func (r *Archiver) storeCheckpointIfDue(ctx context.Context) error {
 		start = block.Position{History: last.position.History, Sequence: last.position.Sequence + 1}
 	}
 	r.setCheckpointDue(true)
+	if start != r.failedStart {
+		r.failedStart, r.skipsOldest, r.checkpointFailureTime = start, false, time.Time{}
+	}
 	stored, err := r.storeCheckpoint(ctx, start, isMissing && !r.skipsOldest, func(name object) error {
 		if start.History != 0 && name.position.History > start.History { // It may not be that history's oldest.
 			return fmt.Errorf("the checkpoint is of history %d, whose log the archive has yet to start",
@@ -224,6 +232,19 @@ func (r *Archiver) storeCheckpointIfDue(ctx context.Context) error {
 		r.Logger.Info("stored a checkpoint", "index", stored.position.Index, "bytes", stored.tableSize)
 	}
 	return err
+}
+
+// reportCoverage sets the metrics of what the archive lacks.
+func (r *Archiver) reportCoverage(checkpoints, gaps []object) {
+	var gapTime, beginTime int64
+	for _, gap := range gaps { // The gap of an older object has the time of its discovery.
+		gapTime = max(gapTime, gap.time)
+	}
+	if len(checkpoints) > 0 && r.endTime.Load() != 0 && checkpoints[0].time >= r.getCutoff() {
+		beginTime = checkpoints[0].time
+	}
+	setTime(r.metrics.gapTime, gapTime)
+	setTime(r.metrics.beginTime, beginTime)
 }
 
 // setCheckpointDue keeps the time since which a checkpoint is due. That shows an upload that neither ends nor fails.
@@ -255,7 +276,7 @@ func (r *Archiver) checkReplay(ctx context.Context) (isBroken bool, err error) {
 		err = r.scrubber.verifyNextParts(ctx, r.archive, base, chain)
 	}
 	_, isUnreachable := errors.AsType[*UnreachableError](err)
-	if isUnreachable || errors.Is(err, ErrCorrupt) || errors.Is(err, objectstore.ErrNotFound) {
+	if isUnreachable || isLoss(err) {
 		r.Logger.Error("an object since the last checkpoint is missing or damaged", "error", err)
 		return true, nil
 	} else if err == nil {

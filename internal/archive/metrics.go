@@ -10,7 +10,7 @@ import (
 type metrics struct {
 	registry                                *prometheus.Registry
 	index, logTime, checkpointTime, gapTime prometheus.Gauge
-	checkpointDueTime                       prometheus.Gauge
+	checkpointDueTime, beginTime            prometheus.Gauge
 	failing                                 *prometheus.GaugeVec
 }
 
@@ -24,7 +24,9 @@ func newMetrics() *metrics {
 		index:          newGauge("index", "Index at which the archived log ends."),
 		logTime:        newGauge("log_timestamp_seconds", "The cluster's time at the end of the archived log, or 0."),
 		checkpointTime: newGauge("checkpoint_timestamp_seconds", "The cluster's time at the newest checkpoint, or 0."),
-		gapTime:        newGauge("gap_timestamp_seconds", "The cluster's time at the end of the newest gap, or 0."),
+		gapTime:        newGauge("gap_timestamp_seconds", "The cluster's time at a gap's last end or discovery, or 0."),
+		beginTime: newGauge("begin_timestamp_seconds",
+			"The cluster's time at the oldest checkpoint while that is within the retention, or 0."),
 		checkpointDueTime: newGauge("checkpoint_due_timestamp_seconds",
 			"The time since which a checkpoint has been due, or 0."),
 		failing: promauto.With(registry).NewGaugeVec(prometheus.GaugeOpts{

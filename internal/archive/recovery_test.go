@@ -153,6 +153,7 @@ func TestRestoresVouchesAndOutagesMatchTheRecord(t *testing.T) {
 				}
 				archivedEnds[c.chain.Head.History] = c.chain.Head
 			}
+			testutil.RequireNoError(t, c.newReceiver(archive, time.Second).scrubOlderObjects(t.Context()))
 			if gaps := listKind(t, archive, kindGap); len(gaps) > 0 {
 				t.Errorf("the archive records the gaps %v, although the nodes had every block", gaps)
 			}

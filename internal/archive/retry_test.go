@@ -81,6 +81,28 @@ func TestFailingUploadStopsRequestingTheOldestCheckpoint(t *testing.T) {
 	}
 }
 
+func TestFailuresBeforeARestoreDoNotSkipItsFirstCheckpoint(t *testing.T) {
+	c, archive := newRecoveredCluster(t, 1, foundingIndex), openDirectory(t)
+	c.commitCheckpoint()
+	receiver := c.newReceiver(&Archive{objects: &checkpointRefusingStore{Store: archive.objects}}, time.Second)
+	c.archiveLog(receiver)
+	_ = receiver.storeCheckpointIfDue(t.Context())
+	receiver.checkpointFailureTime = receiver.checkpointFailureTime.Add(-oldestCheckpointTimeout)
+	if _ = receiver.storeCheckpointIfDue(t.Context()); !receiver.skipsOldest {
+		t.Fatal("the archiver still requests the oldest checkpoint")
+	}
+	c.catchUp(archive, c, time.Hour) // A second archiver stores it.
+	c.startHistory(c.recorded[0], false)
+	c.commitPuts(3)
+	c.commitCheckpoint()
+	receiver.archive = archive
+	c.archiveLog(receiver)
+	testutil.RequireNoError(t, receiver.storeCheckpointIfDue(t.Context()))
+	if gaps := listKind(t, archive, kindGap); len(gaps) > 0 {
+		t.Errorf("the gaps are %v, expected none", gaps)
+	}
+}
+
 // racingStore omits each of omittedNames from one listing, as a directory may if the file is created meanwhile.
 type racingStore struct {
 	objectstore.Store

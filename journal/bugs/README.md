@@ -144,7 +144,10 @@ Each entry says who found the bug, how it showed, its cause, its fix and its tes
 - [archiver-falls-behind-slow-location](archive/archiver-falls-behind-slow-location.md): The archiver fell behind without bound if an upload outlasted the segment interval
 - [archiver-refuses-valid-setup](archive/archiver-refuses-valid-setup.md): The archiver exited at a foreign file, and at valid forms of `credential_process`
 - [checkpoint-upload-never-ends](archive/checkpoint-upload-never-ends.md): One stalled upload, or a slow link, left the archive without a checkpoint
-- [damage-shows-only-at-a-query](archive/damage-shows-only-at-a-query.md): Damage in the archive showed only at a query (open for older objects)
+- [damage-shows-only-at-a-query](archive/damage-shows-only-at-a-query.md): Damage in the archive showed only at a query
+- [older-objects-are-never-verified](archive/older-objects-are-never-verified.md): Damage to older objects raised no alert, and a large checkpoint was never verified whole
+- [archive-begins-again-without-volume](archive/archive-begins-again-without-volume.md): An archiver that started without its volume began a new archive
+- [earlier-failure-skips-first-checkpoint](archive/earlier-failure-skips-first-checkpoint.md): An earlier failure made the archiver skip the first checkpoint after a restore
 - [failing-archiver-pins-log-of-voter](archive/failing-archiver-pins-log-of-voter.md): A failing archiver made a voter keep its log
 - [first-states-after-restore-are-lost](archive/first-states-after-restore-are-lost.md): The first states after a restore were not restorable, and no alert fired
 - [history-holds-values](archive/history-holds-values.md): `history --archive --values` held every value in memory

@@ -28,7 +28,15 @@ func (d directoryStore) getPath(name string) string {
 	return filepath.Join(d.root, filepath.FromSlash(name))
 }
 
-func (d directoryStore) Prepare(context.Context) error {
+func (d directoryStore) Prepare(context.Context) error { return d.prepareOnVolume(systemMountTables) }
+
+// prepareOnVolume begins no archive below the mount point of an absent volume. It continues one that exists there.
+func (d directoryStore) prepareOnVolume(tables mountTables) error {
+	if _, err := os.Stat(d.getPath(temporaryDirectory)); err != nil {
+		if err := tables.checkMounted(d.root); err != nil {
+			return err
+		}
+	}
 	return fsutil.CreateDirectory(d.getPath(temporaryDirectory))
 }
 

@@ -1,4 +1,4 @@
-# Damage in the archive showed only at a query (partly open)
+# Damage in the archive showed only at a query
 
 Found by an independent tester (a model), from this journal.
 
@@ -10,6 +10,6 @@ Found by an independent tester (a model), from this journal.
 
 **Cost.** At most 2.3 GB and 37,000 reads a day, and one step at each start.
 
-**Open.** Older objects are not read again. At that rate a pass over 90 days of a busy cluster would outlast the retention, and nothing could repair them.
+**Later.** [Older objects and large checkpoints](older-objects-are-never-verified.md).
 
-**Tests.** `TestArchiverFindsDamageThatARestoreWouldMeet`. `TestArchiverFindsDamageBeforeItsNewestCheckpoint` is expected to fail.
+**Tests.** `TestArchiverFindsDamageThatARestoreWouldMeet`.
