@@ -12,4 +12,4 @@ Refusing the handover was the other option. The return to 40c47cac would replay 
 
 **Cost.** A lower limit takes effect only at the next checkpoint or snapshot. A restarted site whose log does not fit refuses reads until it reaches a peer.
 
-**Test.** `TestStartWithALowerLimitStopsBeforeTheChangesThatExceedIt` covers the store. The tester's script passed for a lower limit and for the upgrade. No test restarts a whole node with `serve-stale-on-start`.
+**Test.** `TestStartWithALowerLimitStopsBeforeTheChangesThatExceedIt` covers the store. The tester's script passed for a lower limit and for the upgrade. With a restart instead and `serve-stale-on-start`, the read got `not_ready`; no Go test covers that at a whole node.
