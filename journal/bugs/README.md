@@ -134,6 +134,7 @@ Each entry says who found the bug, how it showed, its cause, its fix and its tes
 - [follower-serves-state-that-restore-lost](restores/follower-serves-state-that-restore-lost.md): A follower whose token a restore had lost kept serving the lost state
 - [vouch-takes-no-writes-from-followers](restores/vouch-takes-no-writes-from-followers.md): A vouch took no writes from followers
 - [restore-revokes-rejoining-voter](restores/restore-revokes-rejoining-voter.md): A restore revoked a voter that had just rejoined
+- [repeated-scope-grants-prefix](restores/repeated-scope-grants-prefix.md): A repeated narrowing granted a prefix
 
 ## The archive
 

@@ -2,6 +2,7 @@ package sequencer
 
 import (
 	"slices"
+	"strings"
 	"testing"
 	"time"
 
@@ -68,6 +69,23 @@ func TestNarrowedScopeIsRepeatedUnlessItsEntryWasWrittenSince(t *testing.T) {
 			if actual, _ := h.state.GetItem(kv.System, expected.Key); !slices.Equal(actual.Value, expected.Value) {
 				t.Errorf("record = %s, expected %s", actual.Value, expected.Value)
 			}
+		}
+	}
+}
+
+func TestRepeatedScopeGrantsNoPrefix(t *testing.T) {
+	for lost, expected := range map[string]string{
+		"secrets/": "limits/,routes/", "routes/api/,secrets/": "routes/api/",
+	} {
+		h := newHarness(t)
+		index := h.writeOps(system.Sites.Put("shop",
+			system.Site{Name: "shop", IsFollower: true, Prefixes: []string{"limits/", "routes/"}})).Index
+		h.core.RepeatRevocation(
+			system.RevokedCredential{Name: "shop", Prefixes: strings.Split(lost, ","), ReplacedIndex: index}, index+1)
+		h.runFor(time.Second)
+		site, _, err := system.Sites.Get(h.state, "shop")
+		if err != nil || strings.Join(site.Prefixes, ",") != expected {
+			t.Errorf("prefixes after %s = %q (error %v), expected %s", lost, site.Prefixes, err, expected)
 		}
 	}
 }

@@ -128,8 +128,10 @@ func (c RevokedCredential) buildScopeOp(state kv.Reader) (op kv.Op, isNeeded boo
 		return op, false, nil
 	}
 	site, err := Sites.Decode(item)
-	isWider := len(site.Prefixes) == 0 || !NewScope(c.Name, c.Prefixes).Covers(NewScope(c.Name, site.Prefixes))
-	site.Prefixes = c.Prefixes
+	// A receipt only takes rights away. An entry cannot say "no key", so one without a common key stays as it is.
+	present := NewPrefixSet(site.Prefixes)
+	site.Prefixes = present.Intersect(NewPrefixSet(c.Prefixes)).Prefixes
+	isWider := len(site.Prefixes) > 0 && !slices.Equal(site.Prefixes, present.Prefixes)
 	return Sites.Put(c.Name, site), site.IsFollower && !site.Retired && isWider, err
 }
 

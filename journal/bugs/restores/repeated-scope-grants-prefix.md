@@ -1,0 +1,11 @@
+# A repeated narrowing granted a prefix
+
+**Found by** an independent tester (a model) of the [receipts for scopes](vouch-loses-narrowed-scope.md), which had caused it. A vouch lost a wrong change from `routes/` to `secrets/` and its correction. The leader repeated only the first.
+
+**Cause.** The repetition replaced the site's prefixes by those of the receipt.
+
+**Fix.** It keeps the keys that both have. If they have none, nothing is repeated, because an entry without a prefix means every key.
+
+**Still open.** A repetition counts as a later write of the entry, so a second lost narrowing that arrives afterwards is dropped. The entry would need the index of its last change by an operator.
+
+**Test.** `TestRepeatedScopeGrantsNoPrefix`. The reproducer `vouch-repeats-only-first-narrowing` shows the rest.
