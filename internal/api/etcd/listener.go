@@ -9,6 +9,7 @@ import (
 	"io"
 	"net"
 	"net/http"
+	"os"
 	"sync"
 	"syscall"
 	"time"
@@ -57,6 +58,11 @@ func (s *Server) routeConnection(c *connection, grpcQueue, gatewayQueue *connect
 		timeout, c.prefix = idleTimeout, inherited.State
 	}
 	err := s.readPrefix(c, timeout)
+	hasTimedOut := errors.Is(err, os.ErrDeadlineExceeded) && s.stopping.Err() == nil
+	if hasTimedOut && len(c.prefix) == 0 && !isInherited {
+		// It is in an HTTP client's pool, and counts as idle from now on. An unfinished TLS handshake fails at once.
+		err = s.readPrefix(c, idleTimeout)
+	}
 	// A TLS connection cannot be passed on. Its client has only just connected, so it gets its first answer here.
 	if keep := s.keep.Load(); keep != nil && c.canPassOn() {
 		(*keep)(c, c.prefix)

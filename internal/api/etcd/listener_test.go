@@ -1,6 +1,7 @@
 package etcd
 
 import (
+	"io"
 	"net"
 	"net/http"
 	"slices"
@@ -33,4 +34,34 @@ func TestConnectionIsIdleOnlyWhileOpenAndWithoutRecentCalls(t *testing.T) {
 			t.Errorf("states = %v, expected %v", states, expected)
 		}
 	})
+}
+
+func TestUnusedConnectionIsRoutedUntilTheIdleTimeout(t *testing.T) {
+	for _, test := range []struct {
+		name, earlyBytes string
+		delay            time.Duration
+		isRouted         bool
+	}{
+		{"late request", "", idleTimeout, true},
+		{"no request", "", idleTimeout + 2*handshakeTimeout, false},
+		{"incomplete request", "P", 2 * handshakeTimeout, false},
+	} {
+		virtualtime.RunTest(t, func(t *testing.T) {
+			accepted, client := net.Pipe()
+			c, queue := newConnection(accepted, nil, ignoreState), newConnectionQueue(accepted.LocalAddr())
+			defer c.Close()
+			go (&Server{stopping: t.Context()}).routeConnection(c, nil, queue)
+			if test.earlyBytes != "" {
+				_, _ = io.WriteString(client, test.earlyBytes) // A failure would repeat below.
+			}
+			time.Sleep(test.delay)
+			_, err := io.WriteString(client, "POST")
+			if (err == nil) != test.isRouted {
+				t.Errorf("%s: error = %v", test.name, err)
+			}
+			if err == nil {
+				<-queue.connections
+			}
+		})
+	}
 }

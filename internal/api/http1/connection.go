@@ -52,8 +52,11 @@ type connection struct {
 	headLineCount int
 	// bodySize is what remains of a body with a Content-Length.
 	bodySize int64
-	// isInherited is set until the first request starts, if the connection comes from a handover.
-	isInherited bool
+	// isIdleBeforeRequest is set until the first request starts, if the connection comes from a handover or has
+	// passed markUnusedAsIdle.
+	isIdleBeforeRequest bool
+	// hasReceived is set by the first byte after any TLS handshake, or by a handover.
+	hasReceived bool
 	isSuspended bool
 	// renewedAt is when quick requests last set the deadlines, or zero if net/http has set them since.
 	renewedAt time.Time
@@ -110,6 +113,9 @@ func (c *connection) waitForHead() (err error) {
 			c.isSuspended = true
 			break
 		}
+		if c.markUnusedAsIdle(err) {
+			err = nil
+		}
 		if c.deliveredSize == 0 {
 			// Some clients send a line end after a body. net/http skips it only if this program has seen that body.
 			c.deliveredSize = len(c.input) - len(bytes.TrimLeft(c.input, "\r\n"))
@@ -134,7 +140,7 @@ func (c *connection) waitForHead() (err error) {
 			}
 			continue
 		}
-		if c.isInherited { // It is idle, but net/http takes it for a new one, which must send a request soon.
+		if c.isIdleBeforeRequest { // It is idle, but net/http takes it for a new one, which must send a request soon.
 			_ = c.SetReadDeadline(time.Now().Add(c.server.http.IdleTimeout))
 		}
 		if c.isAwaitingHead.Store(true); c.server.keep.Load() == nil {
@@ -145,6 +151,21 @@ func (c *connection) waitForHead() (err error) {
 	return errSuspended
 }
 
+// markUnusedAsIdle takes the error of a read. If that is the header timeout of a connection that has received nothing,
+// the connection becomes idle, and the caller must repeat the read with the idle timeout.
+//
+// A client's pool keeps a connection that it has opened for a request which another connection has served meanwhile.
+// It uses one timeout for all of them, which is below the server's idle timeout but above its header timeout. A close
+// at the latter can cross a first request, and the client cannot tell whether such a write has been received.
+func (c *connection) markUnusedAsIdle(err error) (isMarked bool) {
+	if c.hasReceived || c.isIdleBeforeRequest || !errors.Is(err, os.ErrDeadlineExceeded) {
+		return false
+	}
+	c.isIdleBeforeRequest = true
+	c.server.observeState(c.Conn, http.StateIdle) // A limit on connections may now close it.
+	return true
+}
+
 func (c *connection) sendBytes(data []byte) error {
 	_, err := c.Conn.Write(data)
 	return err
@@ -153,10 +174,10 @@ func (c *connection) sendBytes(data []byte) error {
 // restoreDeadlines sets those that net/http expects at the start of a request, if others are set. A
 // deadline can fail only on a closed socket, which ends the next read too.
 func (c *connection) restoreDeadlines() {
-	if c.isInherited || !c.renewedAt.IsZero() {
+	if c.isIdleBeforeRequest || !c.renewedAt.IsZero() {
 		_ = c.SetReadDeadline(time.Now().Add(c.server.http.ReadHeaderTimeout))
 		_ = c.SetWriteDeadline(time.Time{})
-		c.isInherited, c.renewedAt = false, time.Time{}
+		c.isIdleBeforeRequest, c.renewedAt = false, time.Time{}
 	}
 }
 
@@ -167,6 +188,7 @@ func (c *connection) receiveInput() error {
 	}
 	size, err := c.Conn.Read(c.input[len(c.input):cap(c.input)])
 	if c.input = c.input[:len(c.input)+size]; size > 0 {
+		c.hasReceived = true
 		return nil
 	}
 	return cmp.Or(err, errEmptyRead)

@@ -29,7 +29,8 @@ func (c *connection) countHeadLines(read func([]byte) (int, error), buffer []byt
 	return size, err
 }
 
-// opaqueConnection is what net/http gets of a connection that is not plaintext. It only counts the lines.
+// opaqueConnection is what net/http gets of a connection that is not plaintext. It counts the lines of a head,
+// and notices an unused connection.
 type opaqueConnection struct {
 	net.Conn
 	state *connection
@@ -43,7 +44,20 @@ func (c *opaqueConnection) Read(buffer []byte) (int, error) {
 			return 0, io.EOF
 		}
 	}
-	return c.state.countHeadLines(c.Conn.Read, buffer)
+	return c.state.countHeadLines(c.receiveInput, buffer)
+}
+
+// receiveInput relies on crypto/tls, whose reads continue after a timeout. A deadline can fail only on a closed socket.
+func (c *opaqueConnection) receiveInput(buffer []byte) (int, error) {
+	size, err := c.Conn.Read(buffer)
+	if c.state.markUnusedAsIdle(err) {
+		_ = c.SetReadDeadline(time.Now().Add(c.state.server.http.IdleTimeout))
+		if size, err = c.Conn.Read(buffer); size > 0 {
+			c.state.restoreDeadlines()
+		}
+	}
+	c.state.hasReceived = c.state.hasReceived || size > 0
+	return size, err
 }
 
 // performHandshake does what net/http does for a *tls.Conn. A deadline can fail only on a closed socket.

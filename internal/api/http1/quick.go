@@ -151,7 +151,7 @@ func (c *connection) serveQuickRequests(send func([]byte) error) (isServed bool,
 // only on a closed socket, which ends the next read or write too, or in an event loop, which needs none.
 func (c *connection) renewDeadlines(now time.Time) {
 	if c.renewedAt.IsZero() || now.Sub(c.renewedAt) >= renewalInterval {
-		c.renewedAt, c.isInherited = now, false
+		c.renewedAt, c.isIdleBeforeRequest = now, false
 		_ = c.SetReadDeadline(now.Add(c.server.http.IdleTimeout))
 		_ = c.SetWriteDeadline(now.Add(quickWriteTimeout))
 		c.server.observeState(c.Conn, http.StateIdle) // A limit on connections closes the one that is idle longest.

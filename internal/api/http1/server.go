@@ -108,7 +108,7 @@ func (s *Server) recordState(served net.Conn, state http.ConnState) {
 	s.observeState(c.Conn, state)
 	switch state {
 	case http.StateNew:
-		if c.isInherited {
+		if c.isIdleBeforeRequest {
 			s.observeState(c.Conn, http.StateIdle)
 		}
 	case http.StateIdle:
@@ -164,7 +164,7 @@ func (l wrappingListener) Accept() (net.Conn, error) {
 		return &opaqueConnection{Conn: accepted, state: c, unfinished: secured}, nil
 	}
 	if inherited, isInherited := accepted.(*handover.Conn); isInherited {
-		c.input, c.isInherited, socket = inherited.State, true, inherited.Socket
+		c.input, c.isIdleBeforeRequest, c.hasReceived, socket = inherited.State, true, true, inherited.Socket
 	}
 	c.lendable, _ = socket.(*eventloop.Conn)
 	return c, nil

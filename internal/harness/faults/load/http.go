@@ -38,9 +38,8 @@ func NewHTTPClient(baseURL, token string, dial DialFunc, tlsConfig *tls.Config) 
 	// The feed keeps hundreds of requests in flight during a failover. A dial into a network
 	// namespace needs a thread of its own, and thousands of those would stall this process.
 	const maxIdleConnections, maxConcurrentDials = 2048, 8
-	// The transport pools a connection that it dialled for a request which another connection has served meanwhile.
-	// A node closes one without any request after 15 s, and its first request must not arrive at that moment.
-	const idleTimeout = 10 * time.Second
+	// That of the Go client. Like any client's, it must be below the node's own idle timeout.
+	const idleTimeout = time.Minute
 	dialSlots := make(chan struct{}, maxConcurrentDials)
 	dialOrRefuse := func(ctx context.Context, network, address string) (net.Conn, error) {
 		dialSlots <- struct{}{}
