@@ -151,7 +151,8 @@ func newSimulation(config Config) *simulation {
 		Signer: blocktest.Key{}, CheckpointInterval: drawElement(s, time.Second, 2*time.Second, 5*time.Second),
 		MaxKeysPerSecond: drawElement(s, 0, 0, 0, 150),
 		Genesis: system.Genesis{
-			HasShortIndexes: true,
+			// The divisor is coprime to those that select disasters and attachments.
+			HasShortIndexes: config.Seed%3 == 0,
 			Tokens:          []system.Token{{Name: "admin", SecretHash: system.HashSecret(adminSecret), Admin: true}},
 		},
 	}
