@@ -52,6 +52,10 @@ func TestTestsDetectMutations(t *testing.T) {
 			mutation{"sequencer", `reads = append\(reads, e\.submission\.leaseRecords\)`, ""},
 			"sequencer", "LeasesFollowTheirModel", "with lease",
 		},
+		"a large write ignores the expiry of a rollout's entry": {
+			mutation{"rollout", `overlay\.Prefix\), overlay\.ID\.BuildEntriesDeletion\(\),`, "overlay.Prefix),"},
+			"sequencer", "RolloutEntryThatExpiresMeanwhile", "a=hidden",
+		},
 		"the end of a lease forgets a key whose delete it has staged": {
 			mutation{"sequencer", `added := slices\.DeleteFunc\(lease\.PlanEnd`,
 				"submission.then = prepareBranch(nil, c.time); added := slices.DeleteFunc(lease.PlanEnd"},
