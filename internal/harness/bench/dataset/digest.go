@@ -21,6 +21,11 @@ func (d *Digest) AddItem(key, value []byte) {
 // Merge adds the items of a disjoint set.
 func (d *Digest) Merge(other Digest) { d.KeyCount, d.Sum = d.KeyCount+other.KeyCount, d.Sum+other.Sum }
 
+// Subtract removes the items of a subset.
+func (d *Digest) Subtract(other Digest) {
+	d.KeyCount, d.Sum = d.KeyCount-other.KeyCount, d.Sum-other.Sum
+}
+
 // MeasureCompressionRatio compresses evenly spaced runs of 64 KiB of items with
 // the log's codec and returns their raw size divided by their compressed size.
 func (d Dataset) MeasureCompressionRatio() float64 {

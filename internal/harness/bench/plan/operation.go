@@ -41,6 +41,20 @@ func (o Operation) GetPrefix() string {
 	}[o.Kind]
 }
 
+// ListRolloutSelectors returns the stages of a Rollout, which an Abort reaches at once. The first is a region,
+// because a percentage of a few sites may select none.
+func (p *Plan) ListRolloutSelectors() []string {
+	return []string{"region=" + p.Nodes[len(p.Nodes)-1].Region, "percent=50"}
+}
+
+// GetSite returns the node that gives the site of node its name and its region.
+func (p *Plan) GetSite(node Node) Node {
+	if node.Role == Follower || node.Role == ScopedFollower {
+		return p.Nodes[node.Upstreams[0]]
+	}
+	return node
+}
+
 // addOperations requires that window.Start is set.
 func (p *Plan) addOperations(window Window) error {
 	for _, operation := range window.Operations {

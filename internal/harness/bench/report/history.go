@@ -161,47 +161,6 @@ func (h *history) computeDigests(index uint64) digestBuilder {
 	return total
 }
 
-// listPossibleStates returns each state that the nodes may have at index, which is after every operation.
-// There is one, unless an operation has failed.
-func (h *history) listPossibleStates(index uint64) []digestBuilder {
-	states := []digestBuilder{h.computeDigests(index)}
-	for _, prefix := range []string{dataset.PublicationPrefix, dataset.RolloutPrefix} {
-		var extended []digestBuilder
-		for _, operation := range h.listPossibleVersions(prefix) {
-			var ruleSet digestBuilder
-			for key, value := range h.data.GenerateRuleSet(prefix, operation.KeyCount, operation.Version) {
-				ruleSet.addItem(key, value, prefix == dataset.RolloutPrefix)
-			}
-			for _, state := range states {
-				state.merge(ruleSet)
-				extended = append(extended, state)
-			}
-		}
-		states = extended
-	}
-	return states
-}
-
-// listPossibleVersions returns the operations whose rule set prefix may hold in the end. The zero Operation
-// stands for no keys. Each operation replaces its whole prefix, and an aborted one must leave nothing.
-// One that has failed may or may not have committed, but never in part.
-func (h *history) listPossibleVersions(prefix string) []plan.Operation {
-	possible := []plan.Operation{{}}
-	for index, operation := range h.plan.Operations {
-		hasFailed := slices.ContainsFunc(h.steps, func(step record.Step) bool {
-			return step.OperationIndex == index && step.HasFailed
-		})
-		switch {
-		case operation.GetPrefix() != prefix:
-		case hasFailed:
-			possible = append(possible, operation)
-		case operation.Kind != plan.Abort:
-			possible = []plan.Operation{operation}
-		}
-	}
-	return possible
-}
-
 // digestBuilder is not safe for concurrent use.
 type digestBuilder struct {
 	whole, scoped dataset.Digest

@@ -1,6 +1,7 @@
 package report
 
 import (
+	"slices"
 	"strconv"
 	"testing"
 	"time"
@@ -8,6 +9,7 @@ import (
 	"github.com/hulvane/epilog/internal/harness/bench/dataset"
 	"github.com/hulvane/epilog/internal/harness/bench/plan"
 	"github.com/hulvane/epilog/internal/harness/bench/record"
+	"github.com/hulvane/epilog/internal/model/system"
 )
 
 // newFakeSite returns a run whose second host has a replica, a full follower and a scoped follower.
@@ -87,6 +89,74 @@ func TestAFailedOperationHasCommittedWholeOrNotAtAll(t *testing.T) {
 		}
 		if report, text := run.buildReport(t); report.Verification.WrongAnswers.Count > 0 != test.isWrong {
 			t.Errorf("%s: expected wrong answers = %t in:\n%s", name, test.isWrong, text)
+		}
+	}
+}
+
+func TestAnOpenRolloutIsExpectedAtExactlyItsSites(t *testing.T) {
+	const keyCount, siteCount = 10, 8
+	// Each returns whether a node of the site has the operation's version.
+	type selection func(p *plan.Plan, site plan.Node) bool
+	inRegion := func(p *plan.Plan, site plan.Node) bool {
+		return site.Role != plan.Voter && site.Region == p.Nodes[len(p.Nodes)-1].Region
+	}
+	inHalf := func(_ *plan.Plan, site plan.Node) bool {
+		return site.Role != plan.Voter && system.ComputePercentile(site.Name) < 50
+	}
+	inBoth := func(p *plan.Plan, site plan.Node) bool { return inRegion(p, site) || inHalf(p, site) }
+	inSites := func(_ *plan.Plan, site plan.Node) bool { return site.Role != plan.Voter }
+	everywhere := func(*plan.Plan, plan.Node) bool { return true }
+	nowhere := func(*plan.Plan, plan.Node) bool { return false }
+	host := plan.Host{ReplicaCount: 1, FollowerCount: 1, ScopedFollowerCount: 1}
+	run := newFakeHosts(t, plan.BuildSiteHosts(1, host, siteCount, 0, strconv.Itoa), 1000)
+	outcomes := run.writer.Outcomes
+	loadStates := map[bool]record.FinalState{
+		false: *run.replayTransactions(plan.Replica), true: *run.replayTransactions(plan.ScopedFollower),
+	}
+	for name, test := range map[string]struct {
+		kind plan.OperationKind
+		// failures has an element for each step.
+		failures   []bool
+		hasVersion selection
+		isWrong    bool
+	}{
+		"not aborted":                 {plan.Abort, []bool{true, true}, inBoth, false},
+		"aborted unnoticed":           {plan.Abort, []bool{false, true}, nowhere, false},
+		"aborted after a failed wait": {plan.Abort, []bool{true, false}, nowhere, false},
+		"left by an abort":            {plan.Abort, []bool{true, false}, inBoth, true},
+		"applied by an abort":         {plan.Abort, []bool{true, true}, everywhere, true},
+		"only one of two selectors":   {plan.Abort, []bool{true, true}, inRegion, true},
+		"first stage":                 {plan.Rollout, []bool{true}, inRegion, false},
+		"second stage":                {plan.Rollout, []bool{true}, inBoth, false},
+		"second stage alone":          {plan.Rollout, []bool{true}, inHalf, true},
+		"finishing":                   {plan.Rollout, []bool{true}, inSites, false},
+		"finished unnoticed":          {plan.Rollout, []bool{true}, everywhere, false},
+		"open after its success":      {plan.Rollout, []bool{false}, inBoth, true},
+	} {
+		for _, hasUnknownWrite := range []bool{false, true} {
+			run.writer.Steps, run.writer.Outcomes = nil, slices.Clone(outcomes)
+			run.plan.Operations = []plan.Operation{{Kind: test.kind, KeyCount: keyCount, Version: 1}}
+			for _, hasFailed := range test.failures {
+				run.writer.Steps = append(run.writer.Steps, record.Step{HasFailed: hasFailed})
+			}
+			if hasUnknownWrite {
+				run.writer.Outcomes[len(run.writer.Outcomes)-1].Index = 0
+			}
+			for hostIndex, host := range run.hosts {
+				for i, planned := range run.plan.GetHostNodes(hostIndex) {
+					host.Nodes[i].Final = new(loadStates[planned.Role.IsScoped()])
+					for key, value := range run.plan.Dataset.GenerateRuleSet(dataset.RolloutPrefix, keyCount, 1) {
+						if test.hasVersion(run.plan, run.plan.GetSite(planned)) {
+							host.Nodes[i].Final.Digest.AddItem(key, value)
+						}
+					}
+				}
+			}
+			// After an unknown write the nodes are compared only with each other.
+			isWrong := test.isWrong && (!hasUnknownWrite || name != "applied by an abort")
+			if report, text := run.buildReport(t); report.Verification.WrongAnswers.Count > 0 != isWrong {
+				t.Errorf("%s, unknown write %t: expected wrong answers = %t in:\n%s", name, hasUnknownWrite, isWrong, text)
+			}
 		}
 	}
 }

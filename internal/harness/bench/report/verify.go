@@ -1,11 +1,5 @@
 package report
 
-import (
-	"slices"
-
-	"github.com/hulvane/epilog/internal/harness/bench/record"
-)
-
 // verifyRun adds up the hosts' own checks and makes those that need the history.
 func (v *Verification) verifyRun(h *history, nodes []*node) {
 	v.verifyIndexes(h)
@@ -71,34 +65,10 @@ func (v *Verification) verifySamples(h *history, node *node) {
 	}
 }
 
-// findExpectedStates returns the final state by Role.IsScoped. The history defines it. Where a write
-// or an operation has no known outcome, the most advanced node decides, and the others must agree with it.
-func findExpectedStates(h *history, nodes []*node) map[bool]*record.FinalState {
-	expectedStates := map[bool]*record.FinalState{}
-	for _, node := range nodes {
-		final, newest := node.observed.Final, expectedStates[node.Role.IsScoped()]
-		if final != nil && (newest == nil || final.Index > newest.Index) {
-			expectedStates[node.Role.IsScoped()] = final
-		}
-	}
-	if len(h.uncertainKeys) > 0 || len(h.committed) == 0 {
-		return expectedStates
-	}
-	lastIndex := h.committed[len(h.committed)-1].Index
-	possible := h.listPossibleStates(lastIndex)
-	for isScoped, newest := range expectedStates {
-		isNewest := func(state digestBuilder) bool { return state.getDigest(isScoped) == newest.Digest }
-		if len(possible) == 1 || !slices.ContainsFunc(possible, isNewest) {
-			expectedStates[isScoped] = &record.FinalState{Index: lastIndex, Digest: possible[0].getDigest(isScoped)}
-		}
-	}
-	return expectedStates
-}
-
 func (v *Verification) verifyFinalStates(h *history, nodes []*node) {
-	expectedStates := findExpectedStates(h, nodes)
+	getExpectedState := findExpectedStates(h, nodes)
 	for _, node := range nodes {
-		final, expected := node.observed.Final, expectedStates[node.Role.IsScoped()]
+		final, expected := node.observed.Final, getExpectedState(node)
 		switch {
 		case node.observed.ScanUnsupported:
 		case final == nil:
@@ -108,7 +78,7 @@ func (v *Verification) verifyFinalStates(h *history, nodes []*node) {
 		case final.Index < expected.Index:
 			v.Failures.Addf("%s ended at index %d, expected %d", node.Name, final.Index, expected.Index)
 		default:
-			v.WrongAnswers.Addf("%s: the final state is %+v, expected %+v", node.Name, *final, *expected)
+			v.WrongAnswers.Addf("%s: the final state is %+v, expected %+v", node.Name, *final, expected)
 		}
 	}
 }

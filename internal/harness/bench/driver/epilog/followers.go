@@ -47,16 +47,9 @@ func (s system) getUpstreamURL(follower plan.Node, nodeIndex int) string {
 	return "https://" + upstream.GetPeerAddress(HTTPPortOffset)
 }
 
-func (s system) getSiteName(follower plan.Node) string {
-	if follower.Role == plan.RemoteFollower {
-		return follower.Name
-	}
-	return s.Plan.Nodes[follower.Upstreams[0]].Name
-}
-
 // getJoinTokenPath returns one path for all followers with the same site and role.
 func (s system) getJoinTokenPath(follower plan.Node) string {
-	return filepath.Join(s.WorkDirectory, s.getSiteName(follower)+"-"+string(follower.Role)+".token")
+	return filepath.Join(s.WorkDirectory, s.Plan.GetSite(follower).Name+"-"+string(follower.Role)+".token")
 }
 
 func (s system) buildFollowerArguments(node plan.Node) []string {
@@ -85,7 +78,7 @@ func (s system) EnrollFollower(ctx context.Context, node plan.Node) error {
 			"EPILOG_TLS_CA="+s.getCertificatePath())
 		return captureOutput(command)
 	}
-	site := s.getSiteName(node)
+	site := s.Plan.GetSite(node).Name
 	if node.Role == plan.RemoteFollower {
 		if _, err := runAtUpstream("--prefix", "site", "add", site, "--follower", "--region", node.Region); err != nil {
 			return err

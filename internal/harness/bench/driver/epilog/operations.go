@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"context"
 	"encoding/json"
+	"errors"
 	"fmt"
 	"os"
 	"os/exec"
@@ -33,25 +34,19 @@ func (s system) RunOperation(
 	defer os.Remove(path)
 	common := []string{"--prefix", operation.GetPrefix(), "--wait"}
 	apply := append([]string{"apply", "--keys=relative", "--yes", path}, common...)
-	switch operation.Kind {
+	switch selectors := s.Plan.ListRolloutSelectors(); operation.Kind {
 	case plan.Rollout:
-		// The first stage is a region, because a percentage of a few sites may select none.
 		return runStep("apply in two stages of 1 s",
-			append(apply, "--stages", "region="+s.getLastRegion()+":1s,percent=50:1s")...)
+			append(apply, "--stages", selectors[0]+":1s,"+selectors[1]+":1s")...)
 	case plan.Abort:
+		// The rollout has usually started even if the wait for it has failed.
 		err := runStep("apply to one region and half of the sites",
-			append(apply, "--only", "region="+s.getLastRegion(), "--only", "percent=50")...)
-		if err != nil {
-			return err
-		}
-		return runStep("rollout abort", append([]string{"rollout", "abort"}, common...)...)
+			append(apply, "--only", selectors[0], "--only", selectors[1])...)
+		return errors.Join(err, runStep("rollout abort", append([]string{"rollout", "abort"}, common...)...))
 	default:
 		return runStep("apply", apply...)
 	}
 }
-
-// getLastRegion returns the region of the plan's last node.
-func (s system) getLastRegion() string { return s.Plan.Nodes[len(s.Plan.Nodes)-1].Region }
 
 func (s system) writeOperationInput(path string, operation plan.Operation) error {
 	var content bytes.Buffer
