@@ -14,6 +14,7 @@ import (
 
 	"github.com/hulvane/epilog/internal/base/testutil"
 	"github.com/hulvane/epilog/internal/cli/bundle"
+	"github.com/hulvane/epilog/internal/consensus"
 	"github.com/hulvane/epilog/internal/model/block/blocktest"
 	"github.com/hulvane/epilog/internal/model/errcode"
 	"github.com/hulvane/epilog/internal/model/kv"
@@ -262,26 +263,25 @@ func TestNewSecretsAreValidJustAfterAStepOfTheClocks(t *testing.T) {
 
 func TestInterruptedRemovalRevokesAndCanBeRepeated(t *testing.T) {
 	c := startVoters(t)
-	leader := c.commitOp(blocktest.Put("key", "value"))
-	name := fmt.Sprint("voter-", (slices.Index(c.nodes, leader)+1)%len(c.nodes))
-	// On a slow disk, a founder that started late is still a learner and leaders change. A removal is then refused,
-	// or its outcome is unknown, so both steps repeat at the current leader.
-	testutil.WaitUntil(t, "the removed voter is revoked", func() bool {
+	var leader *node.Node
+	// A founder that starts late is a learner at first, and the removal of another voter is refused meanwhile.
+	testutil.WaitUntil(t, "every founder votes", func() bool {
 		leader = c.commitOp(blocktest.Put("key", "value"))
+		members, err := leader.ListRecordedMembers()
+		return err == nil && len(members) == len(c.nodes) &&
+			!slices.ContainsFunc(members, func(member consensus.Member) bool { return member.Learner })
+	})
+	name := fmt.Sprint("voter-", (slices.Index(c.nodes, leader)+1)%len(c.nodes))
+	testutil.RequireNoError(t, leader.RemoveRaftMember(t.Context(), name))
+	testutil.WaitUntil(t, "the removed voter is revoked", func() bool {
 		view := leader.GetStore().Acquire()
+		defer view.Release()
 		_, isRevoked, _ := system.Revocations.Get(view, name)
-		view.Release()
-		if !isRevoked {
-			t.Logf("removal from Raft: error = %v", leader.RemoveRaftMember(t.Context(), name))
-		}
 		return isRevoked
 	})
-	testutil.WaitUntil(t, "the repeated removal succeeds", func() bool {
-		_, err := c.commitOp(blocktest.Put("key", "value")).GetLeaderInterface().ChangeMembers(t.Context(),
-			peer.MemberChange{Action: peer.MemberRemove, Name: name, Token: c.adminToken})
-		t.Logf("repeated removal: error = %v", err)
-		return err == nil
-	})
+	_, err := leader.GetLeaderInterface().ChangeMembers(t.Context(),
+		peer.MemberChange{Action: peer.MemberRemove, Name: name, Token: c.adminToken})
+	testutil.RequireNoError(t, err)
 }
 
 func TestVoterCannotTakeTheNameOfARetiredSite(t *testing.T) {
