@@ -1,7 +1,9 @@
 package faults
 
 import (
+	"bytes"
 	"fmt"
+	"os"
 	"slices"
 	"time"
 
@@ -153,6 +155,24 @@ func describeStaleness(read *checker.Read) string {
 func (r *run) expectNoElection(action func()) {
 	expected := r.getStatus(r.waitForLeader()).Term
 	action()
+	r.expectTerm(expected)
+}
+
+// expectOnlyReturnToLeaderRegion is expectNoElection, except for one transfer to the voters' leader-region.
+func (r *run) expectOnlyReturnToLeaderRegion(action func()) {
+	leader := r.waitForLeader()
+	expected := r.getStatus(leader).Term
+	action()
+	log, err := os.ReadFile(leader.LogPath)
+	r.requireNoError(err)
+	if bytes.Contains(log, fmt.Appendf(nil, `term=%d reason="a voter in the preferred region can lead"`, expected)) {
+		expected++
+		r.waitForCommit(r.waitForLeader())
+	}
+	r.expectTerm(expected)
+}
+
+func (r *run) expectTerm(expected uint64) {
 	for _, voter := range r.voters {
 		if term := r.getStatus(voter).Term; term != expected {
 			r.abortRun("%s is in term %d, expected no election after term %d", voter, term, expected)

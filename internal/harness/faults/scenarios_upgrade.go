@@ -112,7 +112,7 @@ func interruptUpgrade(r *run) {
 		crash.interruptMinority(r, observationDuration, r.waitForLeader())
 		r.expectLogFormat(block.FormatVersion)
 		r.healNetwork()
-		r.upgradeAfterSwitch(old[0])
+		r.expectOnlyReturnToLeaderRegion(func() { r.upgradeAfterSwitch(old[0]) })
 	})
 	r.executable = r.Executable
 	expectKeptRuleSet()
