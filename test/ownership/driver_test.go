@@ -95,11 +95,13 @@ func (d *driver) executeCommand(ctx context.Context, c *command) (result *execut
 	}
 	d.prepareCommand(c, result.startIndex)
 	killEventCount := d.killEventCount.Load()
+	sentAt := time.Now()
 	if c.UsesHTTP {
 		result.response, err = d.sendRequest(ctx, c)
 	} else {
 		result.response, err = d.runProcess(ctx, c)
 	}
+	isSlow := time.Since(sentAt) > time.Second
 	if err == nil && c.Prefix != "" && result.exitCode == 0 {
 		result.histories, err = d.fetchHistories(ctx, c.Prefix, getRoot(c.Prefix)+subprefixes[c.ID%len(subprefixes)])
 	}
@@ -111,7 +113,7 @@ func (d *driver) executeCommand(ctx context.Context, c *command) (result *execut
 	}
 	result.endTime = time.Now()
 	wasLeaderKilled := killEventCount%2 == 1 || d.killEventCount.Load() != killEventCount
-	result.mayBeRetried = wasLeaderKilled || result.endTime.Sub(result.startTime) > time.Second
+	result.mayBeRetried = wasLeaderKilled || isSlow
 	d.mutex.Lock()
 	defer d.mutex.Unlock()
 	root := getRoot(c.getSubject())

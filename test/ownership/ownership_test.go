@@ -77,8 +77,34 @@ func TestClusterMatchesOwnershipModel(t *testing.T) {
 					t.Errorf("no command exercised the rule %q", required)
 				}
 			}
+			checkExemptCommands(t, observed)
 			requireTamperingIsDetected(t, observed)
 		})
+	}
+}
+
+// checkExemptCommands bounds the commands of which the model checks less: one without a definite outcome may have done
+// nothing, and one that was retried may lack its counts. Otherwise a kind of command that always times out would pass.
+func checkExemptCommands(t *testing.T, observed *record) {
+	var indefiniteCount, retriedCount int
+	isChecked := map[commandKind]bool{}
+	for _, executed := range observed.executions {
+		isIndefinite := executed.exitCode == exitUnavailable || executed.exitCode == exitOutcomeUnknown
+		if isIndefinite {
+			indefiniteCount++
+		} else if executed.mayBeRetried {
+			retriedCount++
+		}
+		isChecked[executed.Kind] = isChecked[executed.Kind] || !isIndefinite && !executed.mayBeRetried
+	}
+	t.Logf("%d commands had no definite outcome, and %d others may have been retried", indefiniteCount, retriedCount)
+	if maxCount := len(observed.executions) / 100; indefiniteCount > maxCount {
+		t.Errorf("%d commands had no definite outcome, expected at most %d", indefiniteCount, maxCount)
+	}
+	for kind, hasCheckedCommand := range isChecked {
+		if !hasCheckedCommand {
+			t.Errorf("every command of kind %v may have been retried", kind)
+		}
 	}
 }
 
