@@ -200,14 +200,19 @@ func (a *overlayAnalysis) checkSiteEvent(site, prefix string, event OverlayEvent
 	return nil
 }
 
-// mayDeleteAbsentKey reports whether a watch of site may get a deletion of the absent key at index. By
-// docs/reference/api.md, a write or a version of the base may have one. A step of a rollout, an override or a label
-// must not.
+// mayDeleteAbsentKey reports whether a watch of site may get a deletion of the absent key at index. A write may name
+// a whole prefix. By docs/known-issues.md, it may also name a key that a rollout stages, and a version of the base may
+// repeat a deletion. A step of a rollout, an override or a label must have none.
 func (a *overlayAnalysis) mayDeleteAbsentKey(site, key string, index uint64) bool {
+	before := a.getState(index - 1)
+	_, isStaged := before.ruleSets[before.findRuleSet(key)].staged[key]
+	deletesKey := func(op Op) bool {
+		return isCoveredBy(op, key) && (op.Kind == DeletePrefix || op.Kind == Delete && isStaged)
+	}
 	return slices.ContainsFunc(a.stepsByIndex[index], func(step *Step) bool {
-		value, isWritten := findValue(step.Ops, key)
 		isVersion := step.Kind == StepApply || step.Kind == stepComplete && site == BaseSite
-		return step.Kind == StepWrite && isWritten && value == "" || isVersion && strings.HasPrefix(key, step.Prefix)
+		return step.Kind == StepWrite && slices.ContainsFunc(step.Ops, deletesKey) ||
+			isVersion && strings.HasPrefix(key, step.Prefix)
 	})
 }
 

@@ -278,6 +278,11 @@ func TestCheckHistoryRejectsFalsifiedOverlayHistories(t *testing.T) {
 		{"deletion of an absent key by a label", Watches, func(h *History) {
 			findSiteEvent(h, "voter", 15).Ops = []Op{{Kind: Delete, Key: "o/3"}}
 		}},
+		{"deletion of an absent key by a write", Watches, func(h *History) {
+			absent := Op{Kind: Delete, Key: "o/absent"}
+			step, event := findStep(h, 18), findSiteEvent(h, "voter", 18)
+			step.Ops, event.Ops = append(step.Ops, absent), append(event.Ops, absent)
+		}},
 		{"key outside the prefix", Watches, func(h *History) { findSiteWatch(h, "canary").Prefix = "o/1" }},
 		{"progress that goes back", Watches, func(h *History) { findSiteEvent(h, "canary", 25).Index = 20 }},
 		{"repeated event", Watches, func(h *History) {
