@@ -455,6 +455,7 @@ Each entry says who found the bug, how it showed, its cause, its fix and its tes
 - [unsent-body](http-api/unsent-body.md): A body that was never sent held its connection for good
 - [wait-for-memory-fails-upload](http-api/wait-for-memory-fails-upload.md): A wait for memory could fail an upload as too slow
 - [waiting-reads-hold-memory](http-api/waiting-reads-hold-memory.md): Waiting reads held the memory of all readers, even after their token was revoked
+- [unused-connection-closes-before-idle-timeout](http-api/unused-connection-closes-before-idle-timeout.md): A pooled connection without a request was closed before the idle timeout
 - [watch-gets-deletion-of-absent-key](http-api/watch-gets-deletion-of-absent-key.md): A watch got the deletion of an absent key
 - [watches-decode-unsent-values](http-api/watches-decode-unsent-values.md): One small put ended a replica whose etcd watches followed a large value
 - [watches-of-large-values-exhaust-memory](http-api/watches-of-large-values-exhaust-memory.md): Watches of large values ran a node out of memory
