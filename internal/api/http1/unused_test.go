@@ -25,7 +25,8 @@ func TestUnusedConnectionIsIdleAfterTheHeaderTimeout(t *testing.T) {
 			t.Parallel()
 			client, accepted := connectPair(t)
 			if usesTLS {
-				client, accepted = tls.Client(client, &tls.Config{InsecureSkipVerify: true}), tls.Server(accepted, source.TLS)
+				client = tls.Client(client, &tls.Config{InsecureSkipVerify: true})
+				accepted = tls.Server(accepted, source.TLS)
 			}
 			states := make(chan http.ConnState, 10)
 			startServerWith(t, &http.Server{

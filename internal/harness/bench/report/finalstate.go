@@ -111,7 +111,8 @@ func findExpectedStates(h *history, nodes []*node) func(*node) record.FinalState
 	rollouts := h.listOutcomes(dataset.RolloutPrefix)
 	for _, publication := range h.listOutcomes(dataset.PublicationPrefix) {
 		for _, rollout := range rollouts {
-			candidate := fleetOutcome{publication, rollout, map[bool]dataset.Digest{false: load.whole, true: load.scoped}}
+			loadDigests := map[bool]dataset.Digest{false: load.whole, true: load.scoped}
+			candidate := fleetOutcome{publication, rollout, loadDigests}
 			for isScoped, n := range newest {
 				if remainder := n.observed.Final.Digest; !isLoadKnown {
 					remainder.Subtract(candidate.getDigest(h.plan, n.Node))

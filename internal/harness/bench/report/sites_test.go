@@ -155,7 +155,8 @@ func TestAnOpenRolloutIsExpectedAtExactlyItsSites(t *testing.T) {
 			// After an unknown write the nodes are compared only with each other.
 			isWrong := test.isWrong && (!hasUnknownWrite || name != "applied by an abort")
 			if report, text := run.buildReport(t); report.Verification.WrongAnswers.Count > 0 != isWrong {
-				t.Errorf("%s, unknown write %t: expected wrong answers = %t in:\n%s", name, hasUnknownWrite, isWrong, text)
+				t.Errorf("%s, unknown write %t: expected wrong answers = %t in:\n%s", name, hasUnknownWrite,
+					isWrong, text)
 			}
 		}
 	}
