@@ -48,6 +48,7 @@ func (r *Replica) ViewWith(ctx context.Context, options ViewOptions) (View, erro
 		MinIndex: options.MinIndex, Linearizable: options.Linearizable, Timeout: options.Timeout,
 		MaxStaleness: options.MaxStaleness,
 	})
+	read.SetScanContext(context.Background()) // The view outlasts ctx.
 	return View{read}, err
 }
 
@@ -153,7 +154,8 @@ type Item struct {
 func (v View) Scan(prefix string) iter.Seq2[Item, error] {
 	return func(yield func(Item, error) bool) {
 		canYield := true
-		err := v.read.ScanRecords(kv.PrefixRange([]byte(prefix)), func(item *chunk.Record) bool {
+		read := v.read // A scan changes its Read, and several goroutines may range over the result.
+		err := read.ScanRecords(kv.PrefixRange([]byte(prefix)), func(item *chunk.Record) bool {
 			if v.read.Err() != nil {
 				return false
 			}

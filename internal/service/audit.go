@@ -23,6 +23,7 @@ func (r *Read) ListAudit(filter system.AuditFilter) (system.Audit, error) {
 	if err := cmp.Or(r.caller.CheckAdmin(), r.checkUnscoped(subjectRecords)); err != nil {
 		return system.Audit{}, err
 	}
+	defer r.paceScans().finishSlice()
 	listing, err := audit.List(r.view, filter)
 	listing.Index = r.Index
 	return listing, cmp.Or(r.Err(), err)

@@ -81,7 +81,7 @@ func (s *Service) EstimateStaleness() (estimate time.Duration, isKnown bool) {
 }
 
 // OpenRead returns the state that options select. Unless it has to wait or
-// rebuild a past state, it neither locks nor allocates.
+// rebuild a past state, it neither locks nor allocates. Its long scans end with ctx.
 func (s *Service) OpenRead(ctx context.Context, caller *Caller, options *ReadOptions) (Read, error) {
 	read, err := s.openBaseRead(ctx, caller, options)
 	if err != nil {
@@ -91,6 +91,7 @@ func (s *Service) OpenRead(ctx context.Context, caller *Caller, options *ReadOpt
 		read.Release()
 		return Read{}, err
 	}
+	read.ctx = ctx
 	return read, nil
 }
 
@@ -310,7 +311,9 @@ func (s *Service) listRestores(view *store.View) ([]system.Restore, error) {
 
 // checkIntact fails if reading view has detected damage.
 func checkIntact(view *store.View) error {
-	if err := view.Err(); err != nil {
+	if err := view.Err(); errors.Is(err, errReadEnded) {
+		return err
+	} else if err != nil {
 		return errcode.New(errcode.NotReady, "the local state is damaged and is being repaired: %v", err)
 	}
 	return nil

@@ -154,7 +154,7 @@ func (s *Service) readHistoryWindow(
 		return nil, err
 	}
 	defer watcher.Close()
-	var task timeslice.Task
+	task := timeslice.Task{Context: ctx}
 	defer task.Finish()
 	var entries []apitypes.HistoryEntry
 	for progressIndex := uint64(0); err == nil && progressIndex < window.ToIndex; {
@@ -203,6 +203,7 @@ func summarizeEvent(ctx context.Context, event *watch.Event, keyLimit int) (apit
 func appendVersions(
 	entries []apitypes.HistoryEntry, read *Read, prefix []byte, lastIndex uint64, keyLimit int,
 ) ([]apitypes.HistoryEntry, error) {
+	defer read.paceScans().finishSlice()
 	kept, err := versions.ListChanges(read.view, prefix, keyLimit)
 	for i := range kept {
 		if kept[i].Index <= lastIndex {

@@ -19,12 +19,15 @@ type memoryMeter struct {
 
 // MeterMemory makes r call reserve before it decodes or copies a large value, with the total bytes that it
 // then holds. After a refusal that value is missing, and Err returns the refusal.
-// r is then not safe for concurrent use.
+// r is then not safe for concurrent use. A read that needs a meter may be long, so this also paces its scans.
 func (r *Read) MeterMemory(reserve func(size int) error) { r.useMeter(&memoryMeter{reserve: reserve}) }
 
 // MeterList is MeterMemory for a read that only lists a table. It counts the result, and no record that is garbage
 // as soon as it is decoded.
-func (r *Read) MeterList(reserve func(size int) error) { r.meter = &memoryMeter{reserve: reserve} }
+func (r *Read) MeterList(reserve func(size int) error) {
+	r.paceScans()
+	r.meter = &memoryMeter{reserve: reserve}
+}
 
 // reserveRecords makes the total include a response that lists the system records of the table at keys, apart from
 // those whose name isHidden. It must be called inside Guard.
@@ -42,7 +45,7 @@ func (r *Read) reserveRecords(keys kv.Range, isHidden func(name string) bool) er
 func hidesNone(string) bool { return false }
 
 func (r *Read) useMeter(meter *memoryMeter) {
-	if meter != nil {
+	if r.paceScans(); meter != nil {
 		r.meter, r.view = meter, r.view.WithCopyAdmission(meter.admitCopy)
 	}
 }
@@ -83,7 +86,7 @@ func (r *Read) reserveLargestValue(keys kv.Range) {
 		return
 	}
 	size := 0
-	for record := range sliceScan(r.view.ScanRecords(kv.User, keys)) {
+	for record := range r.view.ScanRecords(kv.User, keys) {
 		if record.Value.IsCompressed() {
 			size = max(size, record.Value.Size)
 		}

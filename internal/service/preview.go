@@ -19,10 +19,11 @@ func (r *Read) CheckPublication(ctx context.Context, request *txn.Request, share
 	if err := r.checkVersions(keys); err != nil {
 		return err
 	}
+	defer r.paceScans().finishSlice()
 	return r.Guard(func() error {
 		size := MeasureMemory(request)
 		if request.Publication.IsComplete { // Each stored key may become a delete.
-			for record := range sliceScan(r.view.ScanRecords(kv.User, keys)) {
+			for record := range r.view.ScanRecords(kv.User, keys) {
 				if size += budget.OpMemory + len(record.Key); size > budget.MaxSize {
 					break
 				}

@@ -178,6 +178,7 @@ func (s *Service) PreviewRollback(
 	if err != nil {
 		return preview, err
 	}
+	defer read.paceScans().finishSlice()
 	read.reserveLargestValue(kv.PrefixRange(rollback.Prefix)) // A refusal must precede the first call of visit.
 	runPreview := func() error {
 		state, err := migration.WrapRuleSets(read.view, rollback.Prefix)

@@ -3,6 +3,7 @@ package service
 import (
 	"bytes"
 	"cmp"
+	"context"
 	"iter"
 	"net/netip"
 	"sync"
@@ -29,10 +30,16 @@ type Read struct {
 	stack *overlay.Stack
 	// meter is nil unless MeterMemory was called.
 	meter *memoryMeter
+	// ctx, unless nil, ends long scans. pacer is nil before paceScans.
+	ctx   context.Context
+	pacer *scanPacer
 }
 
 // Release ends the read.
-func (r *Read) Release() { r.view.Release() }
+func (r *Read) Release() {
+	r.pacer.finishSlice()
+	r.view.Release()
+}
 
 // Owner returns the view that, while it is reachable, keeps the returned bytes valid
 // without a Release.
@@ -43,8 +50,8 @@ func (s *Service) TrackStream(owner *store.View, stream store.Stream) (release f
 	return s.store.TrackStream(owner, stream)
 }
 
-// Err fails once any read of the state has detected damage, or was refused memory. An adapter that sends
-// part of a scan before the scan returns must call it first.
+// Err fails once any read of the state has detected damage, was refused memory, or has ended with its context. An
+// adapter that sends part of a scan before the scan returns must call it first.
 func (r *Read) Err() error {
 	if r.meter != nil && r.meter.err != nil {
 		return r.meter.err
@@ -114,7 +121,7 @@ func (r *Read) GetRecord(key []byte) (chunk.Record, bool, error) {
 
 // Scan calls visit for the items of keys, in ascending order, until it returns false.
 func (r *Read) Scan(keys kv.Range, visit func(kv.Item) bool) error {
-	return r.visitItems(keys, r.view.DecodeUserRecords(sliceScan(r.scanSite(keys, false))), visit)
+	return r.visitItems(keys, false, visit)
 }
 
 func (r *Read) scanSite(keys kv.Range, isReverse bool) iter.Seq[*chunk.Record] {
@@ -132,7 +139,8 @@ func (r *Read) ScanRecords(keys kv.Range, visit func(*chunk.Record) bool) error 
 	if err := r.CheckRange(keys); err != nil {
 		return err
 	}
-	scanInSlices(r.scanSite(keys, false), visit)
+	defer r.paceScans().finishSlice()
+	r.scanSite(keys, false)(visit)
 	return r.Err()
 }
 
@@ -141,6 +149,7 @@ func (r *Read) HasKeys(keys kv.Range) (bool, error) {
 	if err := r.CheckRange(keys); err != nil {
 		return false, err
 	} else if r.stack.Overlaps(keys) {
+		defer r.paceScans().finishSlice()
 		hasKeys := r.getSiteState().HasKeys(keys)
 		return hasKeys, r.Err()
 	}
@@ -165,14 +174,15 @@ func (r *Read) ScanBorrowed(keys kv.Range, admitValue func(codec.Value) error, v
 
 // ScanReverse is Scan in descending order.
 func (r *Read) ScanReverse(keys kv.Range, visit func(kv.Item) bool) error {
-	return r.visitItems(keys, r.view.DecodeUserRecords(sliceScan(r.scanSite(keys, true))), visit)
+	return r.visitItems(keys, true, visit)
 }
 
-func (r *Read) visitItems(keys kv.Range, items iter.Seq[kv.Item], visit func(kv.Item) bool) error {
+func (r *Read) visitItems(keys kv.Range, isReverse bool, visit func(kv.Item) bool) error {
 	if err := r.CheckRange(keys); err != nil {
 		return err
 	}
-	items(visit)
+	defer r.paceScans().finishSlice()
+	r.view.DecodeUserRecords(r.scanSite(keys, isReverse))(visit)
 	return r.Err()
 }
 

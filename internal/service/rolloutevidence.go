@@ -41,6 +41,7 @@ func (s *Service) AddRolloutEvidence(
 	if len(list.Items) == 0 {
 		return nil
 	}
+	defer read.paceScans().finishSlice()
 	overlays, roster, err := read.listOverlays()
 	if err = cmp.Or(err, s.checkHistory(read.view, sinceIndex)); err != nil {
 		return err
@@ -237,6 +238,7 @@ func (e *evidenceSearch) findHidingChange(ctx context.Context, site overlay.Site
 	defer watcher.Close()
 	var valueErr error
 	visit := func(op *kv.Op, parts watch.ValueParts) bool {
+		e.pacer.Step(len(op.Value))
 		var served *kv.Item
 		if op.Kind == kv.Put {
 			served = new(versions.BuildItem(op))

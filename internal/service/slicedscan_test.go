@@ -1,6 +1,8 @@
 package service_test
 
 import (
+	"cmp"
+	"context"
 	"fmt"
 	"runtime"
 	"sync"
@@ -9,7 +11,10 @@ import (
 	"time"
 
 	"github.com/hulvane/epilog/internal/base/testutil"
+	"github.com/hulvane/epilog/internal/leader/versions"
+	"github.com/hulvane/epilog/internal/model/errcode"
 	"github.com/hulvane/epilog/internal/model/kv"
+	"github.com/hulvane/epilog/internal/model/txn"
 	"github.com/hulvane/epilog/internal/service"
 	"github.com/hulvane/epilog/internal/service/servicetest"
 	"github.com/hulvane/epilog/internal/store/chunk"
@@ -59,4 +64,63 @@ func TestFewScansCompeteForTheProcessorAtOnce(t *testing.T) {
 			t.Errorf("%s: %d of %d scans were running on average, expected at most half", name, mean, scanCount)
 		}
 	}
+}
+
+// A read that ends with its context has waited for a slot, so this also shows that each of them takes turns.
+func TestEveryLongReadEndsWithItsCaller(t *testing.T) {
+	const keyCount = 40_000
+	node, prefix := servicetest.Start(t, servicetest.Options{}), []byte("data/")
+	keys, puts := kv.PrefixRange(prefix), make([]kv.Op, keyCount)
+	for number := range puts {
+		puts[number] = kv.Op{Kind: kv.Put, Key: fmt.Appendf(nil, "data/%05d", number), Value: []byte("1")}
+	}
+	node.CommitOps(puts...)
+	_, err := node.Service.Write(t.Context(), node.Admin, &txn.Request{
+		Publication: &txn.Publication{Prefix: prefix, IsComplete: true, Intent: &txn.Intent{}},
+		Ops:         kv.ConcatOps([]kv.Op{kv.DeletePrefix(kv.User, prefix)}, puts, []kv.Op{versions.BuildMarkOp(prefix)}),
+	})
+	testutil.RequireNoError(t, err)
+	// The canary has only the last key, so its scans pass all others without a result.
+	node.StartRollout("data/", puts[keyCount-1])
+	for name, use := range map[string]func(*service.Read) error{
+		"records": func(read *service.Read) error {
+			return read.ScanRecords(keys, func(*chunk.Record) bool { return false })
+		},
+		"items":   func(read *service.Read) error { return read.Scan(keys, func(kv.Item) bool { return false }) },
+		"reverse": func(read *service.Read) error { return read.ScanReverse(keys, func(kv.Item) bool { return true }) },
+		"existence": func(read *service.Read) error {
+			_, err := read.HasKeys(keys)
+			return err
+		},
+		"rollout status": func(read *service.Read) error {
+			list, err := read.ListRollouts(prefix)
+			return cmp.Or(err, node.Service.AddRolloutEvidence(t.Context(), read, &list, 0))
+		},
+		"check": func(read *service.Read) error {
+			request := &txn.Request{Publication: &txn.Publication{Prefix: prefix, IsComplete: true}}
+			request.Ops = kv.ConcatOps([]kv.Op{kv.DeletePrefix(kv.User, prefix)}, puts, []kv.Op{versions.BuildMarkOp(prefix)})
+			return read.CheckPublication(t.Context(), request, nil)
+		},
+	} {
+		for _, test := range []struct {
+			isCanceled  bool
+			minDuration time.Duration
+			expected    errcode.Code
+		}{{false, 0, ""}, {true, time.Hour, ""}, {true, 0, errcode.Overloaded}} {
+			service.SetMinScanDuration(t, test.minDuration)
+			ctx, cancel := context.WithCancel(t.Context())
+			options := service.ReadOptions{Site: service.SiteOption{Name: "canary"}}
+			read, err := node.Service.OpenRead(ctx, node.Admin, &options)
+			testutil.RequireNoError(t, err)
+			if test.isCanceled {
+				cancel()
+			}
+			if err := use(&read); errcode.Of(err) != test.expected {
+				t.Errorf("%s with %+v: error = %v", name, test, err)
+			}
+			read.Release()
+			cancel()
+		}
+	}
+	testutil.RequireNoError(t, node.Store.CheckIntegrity())
 }

@@ -24,6 +24,7 @@ func (s *Service) FindVersion(
 	if err := cmp.Or(current.checkVersions(keys), current.checkNeverOverlaid(keys, index)); err != nil {
 		return nil, err
 	}
+	current.paceScans()
 	facts, factsErr := migration.LoadFacts(current.view, kv.FindCommonPrefix(keys.Start, keys.End))
 	scan, err := versions.ScanAt(facts.Wrap(current.view), keys, index)
 	if err = cmp.Or(current.Err(), factsErr, err); errcode.Of(err) == errcode.Compacted {
@@ -93,7 +94,9 @@ func (r *Read) LoadMigrationFacts(prefix []byte) (*migration.Facts, error) {
 	if err := r.checkVersions(kv.PrefixRange(prefix)); err != nil {
 		return nil, err
 	}
-	return migration.LoadFacts(r.view, prefix)
+	defer r.paceScans().finishSlice()
+	facts, err := migration.LoadFacts(r.view, prefix)
+	return facts, cmp.Or(r.Err(), err)
 }
 
 // MatchHiddenValues returns a function that returns the hidden value of a key under prefix, or nil.

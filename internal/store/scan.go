@@ -68,6 +68,8 @@ type scanner struct {
 	reverse, expiringOnly bool
 	// budget pays for each skipped key, and for each shard that is read to its end.
 	budget *kv.Budget
+	// unpacedSize is the work that the view's Pacer has not seen yet.
+	unpacedSize int
 
 	// remaining is the part of the scan that no shard has been opened for, and keys that of the current shard.
 	remaining, keys kv.Range
@@ -85,9 +87,12 @@ func (s scanner) scan(keys kv.Range) iter.Seq[*chunk.Record] {
 		s, item := s, chunk.Record{}
 		defer s.view.Release()
 		for s.remaining = keys; s.remaining.EndsAfter(s.remaining.Start); {
+			if !s.reportWork(pacedShardSize) {
+				return
+			}
 			s.openNextShard()
-			for s.view.Err() == nil && s.readItem(&item) {
-				if !yield(&item) {
+			for s.view.health.getError() == nil && s.readItem(&item) {
+				if !s.countKey(item.Value.Size) || !yield(&item) {
 					return
 				}
 			}
@@ -174,7 +179,7 @@ func (s *scanner) readItem(item *chunk.Record) bool {
 		if err != nil || isSelected {
 			return err == nil
 		}
-		if !s.budget.ChargeKey(nil) {
+		if !s.budget.ChargeKey(nil) || !s.countKey(0) {
 			return false
 		}
 	}

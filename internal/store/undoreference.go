@@ -24,12 +24,13 @@ func resolveUndoReference(view *View, space kv.Space, record *chunk.Record, budg
 		return fmt.Errorf("undo reference %q of index %d is in the base at index %d: %w",
 			record.Key, index, view.base.Position.Index, ErrCorrupt)
 	}
-	// A refused copy would end a scan early, which would omit entries.
+	// A refused copy or a Pacer would end a scan early, which would omit entries.
 	after := view.rewind(index).WithCopyAdmission(nil)
+	after.pacer = nil
 	entries, err := undo.ResolveReference(record.Value.Data, index, after.rewind(index-1), after, budget)
 	if err != nil {
 		return fmt.Errorf("%w: %w", err, ErrCorrupt)
 	}
 	record.Value = codec.Plain(entries)
-	return view.Err()
+	return after.Err()
 }

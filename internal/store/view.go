@@ -37,6 +37,8 @@ type View struct {
 	replaced chan struct{}
 	// admitCopy is set by WithCopyAdmission.
 	admitCopy func(space kv.Space, size int) bool
+	// pacer is set by WithPacer.
+	pacer Pacer
 }
 
 // WithCopyAdmission returns v with a function that GetItem and the scans of items call before they decode
@@ -77,8 +79,13 @@ func (v *View) Stamp() block.Stamp { return v.stamp }
 // GetTime returns Time and Elapsed.
 func (v *View) GetTime() kv.Instant { return kv.Instant{Wall: v.Time(), Elapsed: v.Elapsed()} }
 
-// Err returns an error that wraps ErrCorrupt once damage has been detected.
-func (v *View) Err() error { return v.health.getError() }
+// Err returns an error that wraps ErrCorrupt once damage has been detected, or else that of the view's Pacer.
+func (v *View) Err() error {
+	if err := v.health.getError(); err != nil || v.pacer == nil {
+		return err
+	}
+	return v.pacer.Err()
+}
 
 // recoverFault is deferred around reads of mapped files; see mapped.Guard.
 func (v *View) recoverFault(previousSetting bool) {

@@ -55,6 +55,7 @@ type connection struct {
 
 func (s *Server) serveSocket(accepted net.Conn) {
 	c := &connection{session: s.newSession(), socket: accepted, input: s.newBuffer()}
+	defer c.endScans()
 	if s.config.IsWildcard && apitypes.IsLoopbackHost(accepted.LocalAddr().String()) {
 		c.caller = s.service.GetLoopbackCaller()
 	}
@@ -123,8 +124,10 @@ func (s *session) checkToken() error {
 }
 
 // interruptAtTokenEnd makes a read of current fail soon after checkToken does, until stop is called.
+// Its timer also drives a hangupDetector.
 func (c *connection) interruptAtTokenEnd(current socket) (stop func()) {
 	var isStopped atomic.Bool
+	hangup := hangupDetector{session: c.session, socket: current}
 	var check func()
 	check = func() {
 		if isStopped.Load() {
@@ -133,6 +136,7 @@ func (c *connection) interruptAtTokenEnd(current socket) (stop func()) {
 		if c.checkToken() != nil {
 			_ = current.SetReadDeadline(time.Now())
 		}
+		hangup.endAbandonedScans()
 		time.AfterFunc(tokenCheckInterval, check)
 	}
 	first := time.AfterFunc(tokenCheckInterval, check)

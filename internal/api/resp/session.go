@@ -1,6 +1,7 @@
 package resp
 
 import (
+	"context"
 	"errors"
 	"sync/atomic"
 	"time"
@@ -31,6 +32,12 @@ type session struct {
 	// were received before it was opened.
 	read       service.Read
 	isReadOpen bool
+	// readCount counts the reads. openReadNumber is that count while one is open, and otherwise 0.
+	readCount      uint64
+	openReadNumber atomic.Uint64
+	// scanContext ends the long scans of read; see hangupDetector.
+	scanContext context.Context
+	endScans    context.CancelFunc
 	// isClosing closes the connection after the pending replies.
 	isClosing bool
 	// quickCommandCount counts the commands since the last one that was not quick.
@@ -63,6 +70,7 @@ func (s *Server) newSession() *session {
 		server: s, id: s.inheritedID.Load() + s.acceptedCount.Add(1), reply: replyWriter{buffer: s.newBuffer()},
 		readShare: s.service.Budget.Reads,
 	}
+	created.scanContext, created.endScans = context.WithCancel(s.ctx)
 	created.parser.selectShare = created.selectShare
 	if s.config.IsUnixSocket {
 		created.caller = service.LocalReader
@@ -251,7 +259,9 @@ func (s *session) openRead() (err error) {
 	if s.read, err = s.server.service.OpenRead(s.server.ctx, s.caller, &s.options); err != nil {
 		return err
 	}
-	s.isReadOpen = true
+	s.isReadOpen, s.readCount = true, s.readCount+1
+	s.openReadNumber.Store(s.readCount)
+	s.read.SetScanContext(s.scanContext)
 	if err = s.checkLowerIndexes(); err != nil {
 		s.closeRead()
 	}
@@ -261,6 +271,7 @@ func (s *session) openRead() (err error) {
 func (s *session) closeRead() {
 	if s.isReadOpen {
 		s.read.Release()
+		s.openReadNumber.Store(0)
 		s.read, s.isReadOpen = service.Read{}, false
 	}
 }

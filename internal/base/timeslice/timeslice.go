@@ -2,19 +2,18 @@
 //
 // Go's scheduler gives each runnable goroutine up to 10 ms. Behind 128 scans on one core, each hop of the transport,
 // gossip, the store and Raft waited over a second, so a replica applied almost nothing and a leader was deposed. A long
-// read therefore runs in slices, and waits for one of a few slots before each. The others sleep, in arrival order.
+// read therefore runs in slices, and waits for one of a few slots before each. The others sleep. Their owners take
+// turns, so a token with thousands of reads delays that of another by one slice, and not by thousands.
 //
 // A read also waits for its client, often inside the callback of a scan. So that no adapter has to report that, a slot
 // frees itself soon after its slice. A read that comes back later has lost it, and waits for another.
 package timeslice
 
 import (
+	"cmp"
 	"context"
 	"runtime"
-	"sync"
 	"time"
-
-	"golang.org/x/sync/semaphore"
 )
 
 const (
@@ -30,13 +29,14 @@ const (
 	LargeValueSize = 128 << 10
 )
 
-// getSlots returns the slots of the process, whose cores all nodes and protocols in it share.
-var getSlots = sync.OnceValue(func() *semaphore.Weighted {
-	return semaphore.NewWeighted(int64(slotsPerCore * runtime.GOMAXPROCS(0)))
-})
-
 // Task is one long read. The zero value is ready for use, by one goroutine, which must call Finish.
 type Task struct {
+	// Owner names the token. All tasks without one share a turn.
+	Owner string
+	// Context, unless nil, ends the wait for a slot. Err then tells the read to end.
+	Context context.Context
+
+	err           error
 	unclockedSize int
 	sliceStart    time.Time
 	// expiry frees the slot of the current slice. It is nil without one.
@@ -72,12 +72,17 @@ func (t *Task) Yield() {
 // StartSlice waits for a slot at once, for a read that is known to be long.
 func (t *Task) StartSlice() {
 	t.Finish()
-	_ = getSlots().Acquire(context.Background(), 1) // Each slot ahead of it ends within slotTTL.
+	if t.err = acquireSlot(cmp.Or(t.Context, context.Background()), t.Owner); t.err != nil {
+		return
+	}
 	// Goroutines that the network has woken wait in the global run queue. The scheduler serves that only in each 61st
 	// round while the local one has work, and reads that wake each other would keep it so.
 	runtime.Gosched()
 	t.sliceStart, t.expiry = time.Now(), time.AfterFunc(slotTTL, releaseSlot)
 }
+
+// Err returns the error of Context if that had ended at the start of a slice. A short read thus never fails.
+func (t *Task) Err() error { return t.err }
 
 // Finish frees the slot, if t has one.
 func (t *Task) Finish() {
@@ -86,5 +91,3 @@ func (t *Task) Finish() {
 	}
 	t.expiry = nil
 }
-
-func releaseSlot() { getSlots().Release(1) }

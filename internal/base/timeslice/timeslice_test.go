@@ -1,6 +1,8 @@
 package timeslice
 
 import (
+	"context"
+	"errors"
 	"runtime"
 	"sync"
 	"sync/atomic"
@@ -59,4 +61,54 @@ func TestReadsThatWaitForTheirClientsHoldNoSlot(t *testing.T) {
 	close(clientsResume)
 	finished.Wait()
 	takeAllSlots(t)() // No slot has leaked. One that was freed twice would panic.
+}
+
+func countWaitingTasks(owner string) int {
+	ownerMutex.Lock()
+	defer ownerMutex.Unlock()
+	if queue := ownerQueues[owner]; queue != nil {
+		return queue.taskCount
+	}
+	return 0
+}
+
+func TestOwnerWithManyReadsDelaysAnotherByOneSlice(t *testing.T) {
+	const floodCount = 200
+	release := takeAllSlots(t)
+	var floodSliceCount, precedingCount atomic.Int64
+	var group sync.WaitGroup
+	runTask := func(owner string, work func()) {
+		group.Go(func() {
+			task := Task{Owner: owner}
+			defer task.Finish()
+			task.StartSlice()
+			work()
+			time.Sleep(sliceDuration)
+		})
+	}
+	for range floodCount {
+		runTask("flood", func() { floodSliceCount.Add(1) })
+	}
+	testutil.WaitUntil(t, "the flood waits", func() bool { return countWaitingTasks("flood") == floodCount })
+	runTask("other", func() { precedingCount.Store(floodSliceCount.Load()) })
+	testutil.WaitUntil(t, "the other owner waits", func() bool { return countWaitingTasks("other") == 1 })
+	releaseSlot()
+	group.Wait()
+	testutil.RequireNoError(t, getSlots().Acquire(t.Context(), 1))
+	release()
+	if count := precedingCount.Load(); count > floodCount/2 {
+		t.Errorf("%d of %d reads of the flood preceded the other owner's, expected about 1", count, floodCount)
+	}
+}
+
+func TestWaitForASlotEndsWithItsContext(t *testing.T) {
+	defer takeAllSlots(t)()
+	ctx, cancel := context.WithTimeout(t.Context(), sliceDuration)
+	defer cancel()
+	task := Task{Owner: "gone", Context: ctx}
+	task.StartSlice()
+	task.Finish()
+	if !errors.Is(task.Err(), context.DeadlineExceeded) || countWaitingTasks("gone") != 0 {
+		t.Errorf("error = %v with %d waiting tasks, expected the deadline and 0", task.Err(), countWaitingTasks("gone"))
+	}
 }

@@ -14,9 +14,9 @@ import (
 func (n *Node) StartRollout(prefix string, puts ...kv.Op) uint64 {
 	n.t.Helper()
 	n.CommitOps(system.Sites.Put("canary", system.Site{Name: "canary", Address: "canary.invalid:7000"}))
-	key := []byte(prefix)
+	key, confirmed := []byte(prefix), &txn.Intent{Confirmed: txn.Confirmation{All: true}}
 	result, err := n.Service.Write(n.t.Context(), n.Admin, &txn.Request{
-		Publication: &txn.Publication{Prefix: key, IsComplete: true, Intent: &txn.Intent{}},
+		Publication: &txn.Publication{Prefix: key, IsComplete: true, Intent: confirmed},
 		Overlay:     &txn.OverlayChange{Action: txn.StartRollout, Selectors: []string{"site=canary"}},
 		Ops:         slices.Concat([]kv.Op{kv.DeletePrefix(kv.User, key)}, puts, []kv.Op{versions.BuildMarkOp(key)}),
 	})

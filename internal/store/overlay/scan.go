@@ -115,6 +115,9 @@ func (m *segmentMerge) run(merged segment) (canContinue bool) {
 			return false
 		}
 	}
+	if m.view.Err() != nil { // The base has ended early, so the further entries would follow a gap.
+		return false
+	}
 	for m.winner != nil {
 		if !m.yieldWinner() {
 			return false
