@@ -14,7 +14,7 @@ import (
 const maxUnreservedForwardedSize = 256 << 10
 
 // forwardedWaitTimeout is below the default timeout of a write, so that its client gets Overloaded, not OutcomeUnknown.
-const forwardedWaitTimeout = 5 * time.Second
+const forwardedWaitTimeout = 4 * time.Second
 
 // measureForwardedWrite returns what a write takes from a budget once it is decoded.
 func measureForwardedWrite(write forward.WriteSummary) int {

@@ -35,6 +35,8 @@ type Limit struct {
 	ceiling     *pool
 	mutex       sync.Mutex
 	hasPressure atomic.Bool
+	// lastTierSize is the part of ceiling that the last tiers hold.
+	lastTierSize atomic.Int64
 }
 
 func newLimit(size int64) *Limit {
@@ -78,7 +80,8 @@ func (l *Limit) resizeCeiling() {
 	l.mutex.Lock()
 	defer l.mutex.Unlock()
 	if l.HasPressure() {
-		l.ceiling.setCapacity(l.GetFloorCount(1))
+		// One large transaction can cause the pressure and exceed the floor, which would keep out every smaller one.
+		l.ceiling.setCapacity(min(l.GetFloorCount(1)+int(l.lastTierSize.Load()), ComputeCeiling(l.Size())))
 	} else {
 		l.ceiling.setCapacity(ComputeCeiling(l.Size()))
 	}

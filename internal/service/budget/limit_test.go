@@ -106,3 +106,22 @@ func TestOnlyATokenWithMoreMemoryIsPreempted(t *testing.T) {
 		})
 	}
 }
+
+func TestLargeTransactionLeavesTheFloorToSmallerOnes(t *testing.T) {
+	virtualtime.RunTest(t, func(t *testing.T) {
+		pressed := New(2 << 30)
+		large := &Reservation{Share: pressed.ForwardedWrites.GetTokenShare("apply")}
+		testutil.RequireNoError(t, large.Resize(t.Context(), MaxSize))
+		pressed.Limit.SetPressure(true)
+		batch := &Reservation{Share: pressed.ForwardedWrites.GetTokenShare("feed")}
+		testutil.RequireNoError(t, batch.Resize(t.Context(), 1<<20))
+		batch.Release()
+		if (&Reservation{Share: pressed.Reads}).TryResize(2 * kv.MaxValueSize) {
+			t.Error("a second reservation has entered a last tier under pressure")
+		}
+		large.Release()
+		if count := len(fillTier(pressed.Reads, kv.MaxValueSize)); count != 8 {
+			t.Errorf("%d reservations after the release, expected a floor of 128 MiB", count)
+		}
+	})
+}

@@ -57,6 +57,15 @@ func (t *sharedTier) getHeadroom() int {
 	return t.limit.getHeadroom()
 }
 
+// countCeilingSize follows each acquisition from the ceiling, and precedes each release with a negative size.
+func (t *sharedTier) countCeilingSize(size int) {
+	if t.isLast {
+		if t.limit.lastTierSize.Add(int64(size)); t.limit.HasPressure() {
+			t.limit.resizeCeiling()
+		}
+	}
+}
+
 // tier is a Tier for one token. A reservation takes from own first, so a token at its limit
 // does not queue ahead of others in total, which all tokens share. It takes from the ceiling last.
 type tier struct {
@@ -84,6 +93,7 @@ func (t *tier) exceedsFairShare() bool {
 // release returns size to the token, to the ceiling and to shared, which is total or reserve.
 func (t *tier) release(shared *pool, size int) {
 	if t.limit != nil {
+		t.countCeilingSize(-size)
 		t.limit.ceiling.release(size)
 	}
 	shared.release(size)
@@ -107,6 +117,7 @@ func (t *tier) tryAcquire(shared *pool, size int, isNew bool) (isAcquired bool) 
 	}
 	if shared.tryAcquire(size, minFreeSize) == nil {
 		if t.limit == nil || t.limit.ceiling.tryAcquire(size, t.getHeadroom()) == nil {
+			t.countCeilingSize(size)
 			t.heldSize.Add(int64(size))
 			return true
 		}
@@ -120,6 +131,7 @@ func (t *tier) tryAcquire(shared *pool, size int, isNew bool) (isAcquired bool) 
 func (t *tier) overdraw(size int) {
 	if t.limit != nil {
 		t.limit.ceiling.release(-size)
+		t.countCeilingSize(size)
 	}
 	t.total.release(-size)
 	t.releaseOwn(-size)
@@ -162,6 +174,7 @@ func (t *tier) acquire(ctx context.Context, size, heldSize, replacedSize int) (i
 		// The ceiling keeps no order, since a large reservation would hold up every tier.
 		needed.minFreeSize, needed.isOrdered = max(t.getHeadroom()-replacedSize, 0), false
 		if t.limit == nil || t.limit.ceiling.acquire(ctx, needed) {
+			t.countCeilingSize(size)
 			t.heldSize.Add(int64(size))
 			return true
 		}
