@@ -13,8 +13,11 @@ const spaceQuery = "space"
 
 // serveCheckpointQuery answers a call on transport.ChannelCheckpoint.
 func (v *voter) serveCheckpointQuery(_ context.Context, _ transport.Identity, request []byte) ([]byte, error) {
-	if string(request) == spaceQuery {
+	switch string(request) {
+	case spaceQuery:
 		return v.space.EncodeLevel(), nil
+	case memoryQuery:
+		return v.encodeMemoryLimit(), nil
 	}
 	return v.attester.EncodeDigest(), nil
 }

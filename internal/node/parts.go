@@ -55,6 +55,7 @@ func (n *Node) listParts() []part {
 			n.followLogAge,
 			n.repeatTask("measure the free disk space", diskspace.PollInterval, n.voter.space.UpdateLevel),
 			n.repeatTask("poll the voters' free disk space", diskspace.PollInterval, n.voter.followMajoritySpace()),
+			n.repeatTask("poll the voters' memory limits", memoryPollInterval, n.voter.pollMemoryLimits),
 			n.repeatTask("renew the check of the sites' formats", settingsInterval, n.renewFormatCheck),
 			n.repeatTask("remove discarded blocks", settingsInterval, n.removeDiscardedBlocks),
 			n.repeatTask("report where writes come from", originInterval, n.voter.reportWriteShares),

@@ -47,7 +47,8 @@ type voter struct {
 	// locator is nil until the node runs.
 	locator atomic.Pointer[roster.Locator]
 	// memory is nil until the service exists.
-	memory atomic.Pointer[budget.Limit]
+	memory      atomic.Pointer[budget.Limit]
+	otherLimits voterLimits
 	// startHeadTime is the time of the store's last block before this process applied any.
 	startHeadTime int64
 	// passedFormatCheck is nil until checkSiteFormats has checked the sites.
@@ -101,6 +102,7 @@ func openVoter(n *Node, listenAddress netip.AddrPort) (v *voter, err error) {
 		Store: n.store, Propose: v.consensus.Propose, GetVoterSet: v.getVoterSet,
 		FetchClockBounds: v.fetchClockBounds, FetchSealTime: v.fetchSealTime,
 		ListVoterKeys: n.listVoterKeys, OfferAttachments: n.prefetch.AddOwnAttachments, Logger: n.config.Logger,
+		GetSmallestVoter: v.otherLimits.getSmallest,
 		Settings: sequencer.Settings{
 			Signer: n.credentials, Genesis: n.genesis, CheckpointInterval: n.config.LogRetention,
 			MaxLogBytesPerSecond: n.config.MaxLogBytesPerSecond, MaxKeysPerSecond: n.config.MaxKeysPerSecond,

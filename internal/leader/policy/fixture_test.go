@@ -49,7 +49,7 @@ func (f *fixture) checkAndApply(rules Rules, ops []kv.Op, writes *writeset.Set) 
 		}
 	}
 	transaction := &versions.Transaction{State: f.state, Writes: writes, Time: f.now}
-	versionOps, err := rules.BuildVersionOps(transaction, versions.Version{}, matchDeletions(writes))
+	versionOps, err := rules.BuildVersionOps(transaction, versions.Version{}, matchDeletions(writes), nil)
 	if err == nil {
 		f.applyOps(kv.ConcatOps(ops, versionOps))
 	}

@@ -150,6 +150,6 @@ func (e *Expiry) BuildOps(rules Rules, author string) []kv.Op {
 	transaction := versions.Transaction{State: state, Writes: writeset.New(e.revealOps), Time: e.Time}
 	// The only error is a damaged version record, which must not keep an expired value visible.
 	versionOps, _ := rules.MatchSorted(transaction.Writes).BuildVersionOps(&transaction,
-		versions.Version{Author: author}, func(kv.Range) bool { return false })
+		versions.Version{Author: author}, func(kv.Range) bool { return false }, nil)
 	return append(e.ops, versionOps...)
 }

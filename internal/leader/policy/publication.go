@@ -127,29 +127,6 @@ func ResolvePublication(
 	return r.Resolution, r.labelVersions()
 }
 
-// resolveRollback reserves the values of the target only until the operations have their own copies.
-// They count half, because they are garbage before the store needs its memory for the staged operations. In full they
-// would keep a small leader from rolling back the largest version that it admits.
-func (r *resolver) resolveRollback() error {
-	reservedSize := 0
-	r.target.reserveMemory = func(totalSize int) error {
-		increase := totalSize/2 - reservedSize
-		reservedSize += increase
-		return r.reserveMemory(increase)
-	}
-	err := r.planRollback(r.addChange)
-	return cmp.Or(err, r.reserveMemory(-reservedSize))
-}
-
-// MeasureTargetValue returns the most that resolveRollback reserves for item, which may be nil, as a value of key.
-func MeasureTargetValue(key []byte, item *kv.Item) int {
-	if item == nil {
-		return 0
-	}
-	size := len(key) + len(item.Value) + replacedMemory
-	return (size+size/4)/2 + 1
-}
-
 // checkConditions decides the conditions of the publication from the stored indexes.
 func (r *resolver) checkConditions() error {
 	if r.NotPublishedSince != 0 && versions.FindLastVersionIndex(r.state, r.Prefix, r.applied) > r.NotPublishedSince {

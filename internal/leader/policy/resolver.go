@@ -55,6 +55,8 @@ type keyPlan struct {
 	put *kv.Op
 	// undoneIndex is the index of the first change of the key that a rollback undoes.
 	undoneIndex uint64
+	// restored is the value of a rollback's target that next.Visible has, or nil. Its bytes outlive the resolution.
+	restored *kv.Item
 }
 
 func newResolver(state kv.Reader, submission Submission, now kv.Instant) (*resolver, error) {
@@ -226,7 +228,7 @@ func (r *resolver) addChange(plan *keyPlan) (err error) {
 	}
 	if next.Visible != stored.Visible {
 		if next.Visible == nil || plan.put == nil {
-			if err := r.reserveMemory(MeasureDerivedOp(plan.key, next.Visible)); err != nil {
+			if err := r.reserveMemory(measureDerivedOp(plan.key, next.Visible, plan.restored != nil)); err != nil {
 				return err
 			}
 		}
@@ -249,16 +251,6 @@ func (r *resolver) reserveMemory(size int) error {
 	return r.ReserveMemory(size)
 }
 
-// MeasureDerivedOp returns about what a resolution holds for an operation that its request lacks.
-// That puts item to key, or deletes key if item is nil.
-func MeasureDerivedOp(key []byte, item *kv.Item) int {
-	const deleteMemory, copiedPutMemory = 96, 256
-	if item == nil {
-		return deleteMemory
-	}
-	return copiedPutMemory + len(key) + len(item.Value)
-}
-
 // excludeRepeats adds set and the rule sets that contain it to changesOtherOwner.
 func (r *resolver) excludeRepeats(set *versions.RuleSet) {
 	for ; set != nil; set = set.Outer {
@@ -271,7 +263,7 @@ func (r *resolver) addVisibleOp(plan *keyPlan) {
 	if next.Visible == nil {
 		r.userOps.addDelete(plan.key)
 	} else {
-		r.userOps.addPut(plan.key, next.Visible, plan.put)
+		r.userOps.addPut(plan.key, next.Visible, plan.put, plan.restored)
 	}
 	if next.Visible != nil && next.Visible == plan.stored.Hidden {
 		r.revealedKeys[string(plan.key)] = true

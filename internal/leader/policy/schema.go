@@ -57,3 +57,14 @@ func (rules Rules) EstimateSchemaMemory(maxValueSize int) (size int) {
 	}
 	return size
 }
+
+// EstimateValidatorMemory returns the largest schema.Schema.EstimateValidatorMemory of rules. EstimateSchemaMemory
+// includes it from then on.
+func (rules Rules) EstimateValidatorMemory() (size int) {
+	for _, rule := range rules {
+		if rule.guard != nil && rule.guard.schema != nil {
+			size = max(size, rule.guard.schema.EstimateValidatorMemory())
+		}
+	}
+	return size
+}

@@ -38,6 +38,9 @@ type target struct {
 	// size counts the keys and values of replaced. reserveMemory, if set, gets the total that they need.
 	size, reservedSize int
 	reserveMemory      func(size int) error
+	// reserveValue, if set, gets the bytes that each further value adds to arena.
+	reserveValue func(size int) error
+	arena        kv.ByteArena
 }
 
 // findTargetIndex returns the index to which the rollback restores key, or 0 if the key stays.
@@ -102,6 +105,11 @@ func (r *resolver) planRestoredKey(plan *keyPlan, index uint64, replaced []*vers
 		plan.next.Removed = replaced
 	} else if temporary != live.Removed {
 		plan.next.Removed = live.Removed
+	}
+	for i := range replaced {
+		if visible := plan.next.Visible; visible != nil && bytes.Equal(visible.Value, replaced[i].Value) {
+			plan.restored = &replaced[i].Item
+		}
 	}
 	plan.action = r.planner.countKey(plan.key, live, &plan.next)
 	plan.undoneIndex = findUndoneIndex(plan, index, replaced, past.Visible != nil)
@@ -229,11 +237,18 @@ func (r *resolver) addReplaced(value *versions.Replaced, index uint64) error {
 	if err := migration.CheckRestoredItem(r.state, &value.Item, r.Outcome.RestoredIndex); err != nil {
 		return err
 	}
-	t.replaced.Append(*value)
-	t.size += len(value.Key) + len(value.Value)
+	added, copiedSize := t.replaced.Append(*value), 0
+	if t.size += len(value.Key) + len(value.Value); !r.hasPastState { // Otherwise the request holds the bytes.
+		// A value would keep its whole undo record in memory, with the entries that the target does not need.
+		added.Key, added.Value = t.arena.Clone(value.Key), t.arena.Clone(value.Value)
+		copiedSize = len(value.Key) + len(value.Value)
+	}
 	if t.size > versions.MaxUndoSize || t.replaced.Len() > maxRestoredCount {
 		return errcode.New(errcode.TooLarge, "the rollback of prefix %q would restore over %d keys or %d bytes; "+
 			"roll back longer prefixes one by one", r.Prefix, maxRestoredCount, versions.MaxUndoSize)
+	}
+	if t.reserveValue != nil {
+		return t.reserveValue(copiedSize)
 	}
 	if size := t.size + t.replaced.Len()*replacedMemory; t.reserveMemory != nil && size > t.reservedSize {
 		t.reservedSize = size + size/4

@@ -19,10 +19,13 @@ type userOps struct {
 func (u *userOps) addDelete(key []byte) { u.deletedKeys.Append(key) }
 
 // addPut adds the put of item to key. requested is the operation of the request with that value, or nil.
-// The request outlives its operations, so such a value needs no copy.
-func (u *userOps) addPut(key []byte, item *kv.Item, requested *kv.Op) {
+// The request outlives its operations, so such a value needs no copy. Nor does restored; see keyPlan.
+func (u *userOps) addPut(key []byte, item *kv.Item, requested *kv.Op, restored *kv.Item) {
 	if requested == nil {
-		requested = u.copiedPuts.Append(kv.Op{Key: u.arena.Clone(key), Value: u.arena.Clone(item.Value)})
+		if restored == nil {
+			restored = &kv.Item{Key: u.arena.Clone(key), Value: u.arena.Clone(item.Value)}
+		}
+		requested = u.copiedPuts.Append(kv.Op{Key: restored.Key, Value: restored.Value})
 		requested.SetAttributes(item.GetAttributes())
 	}
 	u.puts.Append(requested)

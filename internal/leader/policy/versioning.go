@@ -12,8 +12,10 @@ const MaxMarkDepth = 8
 
 // BuildVersionOps returns the operations that record t for each prefix of rules that is or was marked. rules must be
 // the result of Match for it. commit has the fields that all its versions share. deletesPrefix is as in BuildHidingOps.
+// checkChange, unless nil, gets each change once for each rule set around its key. isOwnKey marks the innermost one.
 func (rules Rules) BuildVersionOps(
 	t *versions.Transaction, commit versions.Version, deletesPrefix func(kv.Range) bool,
+	checkChange func(change *versions.KeyChange, isOwnKey bool) error,
 ) (ops []kv.Op, err error) {
 	for _, rule := range rules {
 		prefix := rule.Keys.Start
@@ -26,7 +28,11 @@ func (rules Rules) BuildVersionOps(
 			version.Author, version.Message, version.Override = commit.Author, commit.Message, commit.Override
 			version.Time, version.UndoID = t.Time.GetWallTime(), commit.UndoID
 			version.IsDeletion = deletesPrefix(rule.Keys)
-			ops, err = t.AppendOps(ops, prefix, version, rules.matchOwnKeys(prefix))
+			isOwnKey := rules.matchOwnKeys(prefix)
+			if checkChange != nil {
+				t.CheckChange = func(change *versions.KeyChange) error { return checkChange(change, isOwnKey(change.Key)) }
+			}
+			ops, err = t.AppendOps(ops, prefix, version, isOwnKey)
 		case rule.wasUnmarked: // Its expiring entries remain, and no count of keys can show that one was deleted.
 			isOutsideRuleSets := rules.matchOwnKeys(nil)
 			for change := range versions.DiffValues(t.State, t.Writes, prefix, &err) {

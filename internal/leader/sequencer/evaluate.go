@@ -1,6 +1,7 @@
 package sequencer
 
 import (
+	"cmp"
 	"runtime/debug"
 	"slices"
 
@@ -88,6 +89,8 @@ type decision struct {
 	expiries          expiry.List
 	// omittedSize is the bytes of undo records that writes holds, and for which ops has only references.
 	omittedSize int
+	// longKeyMemory is the policy.MeasureLongKey of the operations, apart from the version records.
+	longKeyMemory int
 	// restoredExpiries holds the expiring puts of a rollback that have no expiry operation.
 	restoredExpiries expiry.List
 	// resolution is set for a publication.
@@ -133,6 +136,7 @@ func (e *Evaluation) Run(state State) {
 	defer e.refuseAfterPanic()
 	e.sequenced.Rebase(e.migrationFacts.Wrap(state), state.Position().Sequence)
 	e.sequenced.Budget, e.evaluatedIndex = e.budget, max(e.evaluatedIndex, state.Position().Index)
+	e.memory.measureLayers()
 	e.refusal = e.writer.authorize(e.submission.Request)
 	if e.refusal == nil {
 		e.decide(&e.sequenced)
@@ -196,6 +200,9 @@ func (e *Evaluation) decide(state kv.Reader) {
 		chosen, e.refusal = e.addLeaseOps(state, chosen, rules)
 	}
 	if e.refusal == nil {
+		e.refusal = cmp.Or(e.checkSmallestVoter(chosen.ops), e.checkRequestMemory())
+	}
+	if e.refusal == nil {
 		if e.resolution == nil { // A publication deletes only stored keys.
 			chosen.ops = dropAbsentDeletes(state, e.overlays, chosen.ops)
 		}
@@ -238,6 +245,7 @@ func (e *Evaluation) adoptBranch(state kv.Reader, chosen branch, rules policy.Ru
 	if e.size = measureOps(e.ops); e.size > maxInlineSize {
 		e.compressionSaving = admission.EstimateCompressionSaving(e.ops)
 	}
+	e.longKeyMemory = measureLongKeys(chosen.ops)
 	e.load = admission.Load{
 		ChangeCount: len(chosen.ops), ChangeSize: measureOps(chosen.ops), VersionSize: measureOps(versionOps),
 	}
@@ -269,11 +277,11 @@ func (e *Evaluation) refuseAfterPanic() {
 // buildVersionOps returns the operations that record the versions of transaction.
 func (e *Evaluation) buildVersionOps(transaction *versions.Transaction, rules policy.Rules) ([]kv.Op, error) {
 	request := e.getResolvedRequest()
-	e.limitVersionMemory(transaction)
+	checkChange := e.limitVersionMemory(transaction)
 	commit := versions.Version{
 		Author: e.writer.Name, Message: request.Message, Override: request.Override, UndoID: e.undoID,
 	}
-	return rules.BuildVersionOps(transaction, commit, e.matchDeletedPrefixes(transaction.Writes))
+	return rules.BuildVersionOps(transaction, commit, e.matchDeletedPrefixes(transaction.Writes), checkChange)
 }
 
 // checkRules returns the error with which a guard or a freeze refuses writes.
@@ -282,6 +290,11 @@ func (e *Evaluation) checkRules(state kv.Reader, rules policy.Rules, writes *wri
 		if err := rule.Check(state, writes, e.time, e.writer.readGrant); err != nil {
 			return err
 		}
+	}
+	release, err := e.reserveValidatorMemory(rules, writes)
+	defer release()
+	if err != nil {
+		return err
 	}
 	for _, rule := range rules {
 		if err := rule.CheckSchema(writes, e.schemaBudget, e.matchedValues); err != nil {

@@ -25,7 +25,8 @@ const (
 	// maxEvaluationCount bounds the cores and the memory that jobs without a lock use.
 	maxEvaluationCount = 4
 	// maxSchemaMemory bounds the decoded values of their schema checks. It holds the largest beside small ones.
-	maxSchemaMemory = 512 << 20
+	// A smaller leader has only the memory of its evaluations, and lets a check of a sixteenth of that pass.
+	maxSchemaMemory, smallSchemaMemoryDivisor = 512 << 20, 16
 	// So that no token can keep out the others, one without a running evaluation may use a reserved
 	// one, and one with fewer than reservedJobsPerToken may use the reserved jobs.
 	reservedEvaluationCount = 4
@@ -127,6 +128,7 @@ const (
 )
 
 type jobQueue struct {
+	memorySource MemorySource
 	// list is oldest first.
 	list []*job
 	// addedCount counts all jobs of the term.
@@ -176,7 +178,11 @@ func (q *jobQueue) canStartEvaluation(previous *Evaluation) bool {
 	for _, running := range q.running {
 		usedMemory += running.schemaMemory
 	}
-	if min(usedMemory, neededMemory) > 0 && usedMemory+neededMemory > maxSchemaMemory {
+	maxMemory := maxSchemaMemory
+	if share := previous.memory.maxSize; neededMemory > share/smallSchemaMemoryDivisor {
+		maxMemory = min(maxMemory, share)
+	}
+	if min(usedMemory, neededMemory) > 0 && usedMemory+neededMemory > maxMemory {
 		return false
 	}
 	isOwn := func(running *Evaluation) bool { return running.writer.Name == previous.writer.Name }
@@ -401,7 +407,7 @@ func (q *jobQueue) recordGuardOutcome(evaluation *Evaluation) {
 func (q *jobQueue) measureDecisions() (size int) {
 	for _, j := range q.list {
 		if j.phase == phaseEvaluated {
-			size += j.evaluation.size + j.evaluation.omittedSize
+			size += j.evaluation.size + j.evaluation.omittedSize + j.evaluation.longKeyMemory
 		}
 	}
 	return size

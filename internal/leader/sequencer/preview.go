@@ -32,6 +32,7 @@ func PreviewRules(
 		time: now, resolutionTime: now, schemaBudget: kv.NewBudget(math.MaxInt64),
 	}
 	defer context.AfterFunc(ctx, evaluation.schemaBudget.Cancel)()
+	rules.EstimateValidatorMemory()
 	if err := reserveMemory(evaluation.thenRules.EstimateSchemaMemory(submission.maxValueSize)); err != nil {
 		return err
 	}

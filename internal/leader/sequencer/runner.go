@@ -36,6 +36,8 @@ var _ kv.BudgetedScanner = (*store.View)(nil)
 type Config struct {
 	Settings
 	Store *store.Store
+	// GetSmallestVoter is that of MemorySource.
+	GetSmallestVoter func() VoterMemory
 	// Propose appends a block to the Raft log. An error means that it did not.
 	Propose func(term uint64, proposal *block.Block) error
 	// OfferAttachments receives Effects.Announced. It is required after a call of FollowFleet.
@@ -343,6 +345,9 @@ func (r *Runner) startCore(term uint64, bounds logtime.Bounds) error {
 	if err != nil {
 		return err
 	}
+	core.SetMemorySource(MemorySource{
+		GetSmallestVoter: r.config.GetSmallestVoter, MeasureLayers: r.config.Store.MeasureLayerMemory,
+	})
 	core.preloadRules(func() { r.progressTime.Store(int64(time.Since(r.startTime))) })
 	r.core, r.nextMaintenanceTime, r.training = core, now, newTrainingSchedule(r.view, now)
 	r.clock.Store(&clock)
@@ -451,8 +456,8 @@ func (r *Runner) runMaintenance(now time.Duration) {
 			newestSequence = manifest.Position.Sequence
 			core.ConsiderEmptyIndex(manifest.Position.Index)
 		}
-		core.ConsiderCheckpoint(newestSequence,
-			r.config.Store.NeedsCheckpoint() || spaceLevel.NeedsCheckpoint(r.config.Store))
+		core.ConsiderCheckpoint(newestSequence, r.config.Store.NeedsCheckpoint() ||
+			spaceLevel.NeedsCheckpoint(r.config.Store) || core.jobs.memorySource.needsCheckpoint())
 	}
 }
 

@@ -33,6 +33,8 @@ type Submission struct {
 	then, otherwise branch
 	hasReplacement  bool
 	maxValueSize    int
+	// longKeyMemory is the measureLongKeys of the larger branch.
+	longKeyMemory int
 	// addsData is the result of mayAddData.
 	addsData bool
 	// time is when the request arrived. Each ttl counts from it.
@@ -94,6 +96,7 @@ func Prepare(request *txn.Request, now kv.Instant) (*Submission, error) {
 		time: now, hasExpiredPuts: hasExpiredPuts, addsData: mayAddData(request),
 	}
 	for _, ops := range [...][]kv.Op{request.Ops, request.ElseOps} {
+		submission.longKeyMemory = max(submission.longKeyMemory, measureLongKeys(ops))
 		for i := range ops {
 			submission.maxValueSize = max(submission.maxValueSize, len(ops[i].Value))
 		}

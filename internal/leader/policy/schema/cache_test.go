@@ -10,15 +10,35 @@ import (
 	"github.com/hulvane/epilog/internal/model/kv"
 )
 
+func TestEstimateCoversACompiledSchema(t *testing.T) {
+	for _, member := range []string{
+		`"properties":{"a":{"pattern":"^[a-z0-9]{1,1000}-%d$"}}`, `"patternProperties":{"^(ab|c){500}%d$":true}`,
+		`"items":{"pattern":"\\pL\\pN\\p{Greek}%d"}`,
+	} {
+		subschemas := make([]string, 100)
+		for number := range subschemas {
+			subschemas[number] = "{" + fmt.Sprintf(member, number) + "}"
+		}
+		checked := New(`{"anyOf":[` + strings.Join(subschemas, ",") + `]}`)
+		estimate, initialSize := int64(checked.EstimateValidatorMemory()), measureHeap()
+		compiled, err := compileValidator(checked.text, maxElementCount)
+		if size := measureHeap() - initialSize; err != nil || size > estimate || size < estimate/8 {
+			t.Errorf("%s: %d bytes (error %v), expected at most the estimate of %d", member, size, err, estimate)
+		}
+		runtime.KeepAlive(compiled)
+	}
+}
+
+func measureHeap() int64 {
+	var stats runtime.MemStats
+	runtime.GC()
+	runtime.ReadMemStats(&stats)
+	return int64(stats.HeapAlloc)
+}
+
 func TestCompiledSchemasStayWithinTheMemoryLimit(t *testing.T) {
 	const memoryLimit, schemaCount, patternCount = 128 << 20, 50, 20
 	defer debug.SetMemoryLimit(debug.SetMemoryLimit(memoryLimit))
-	measureHeap := func() int64 {
-		var stats runtime.MemStats
-		runtime.GC()
-		runtime.ReadMemStats(&stats)
-		return int64(stats.HeapAlloc)
-	}
 	var patterns []string
 	for number := range patternCount {
 		patterns = append(patterns, fmt.Sprintf(`{"pattern":"^[a-z0-9]{1,1000}-%d$"}`, number))
@@ -38,5 +58,7 @@ func TestCompiledSchemasStayWithinTheMemoryLimit(t *testing.T) {
 			t.Errorf("evicted schema: error for %s = %v, expected valid = %t", value, err, isValid)
 		}
 	}
-	runtime.KeepAlive(schemas)
+	for _, checked := range schemas { // Their cleanups would shrink the heap while another test measures it.
+		idleValidators.clearPool(checked.pool)
+	}
 }

@@ -41,6 +41,8 @@ type Schema struct {
 	pool *validatorPool
 	// compileStepCount is 0 before the first compilation.
 	compileStepCount atomic.Int64
+	// validatorSize is 0 before the first EstimateValidatorMemory.
+	validatorSize atomic.Int64
 }
 
 // New returns the Schema of text, without compiling it.
@@ -55,9 +57,11 @@ func CheckText(text string) error {
 	return err
 }
 
-// EstimateMemory returns the most that checking a value of valueSize bytes holds.
+// EstimateMemory returns the most that checking a value of valueSize bytes holds. It takes constant time, so it
+// includes the validator only after a call of EstimateValidatorMemory.
 func (s *Schema) EstimateMemory(valueSize int) int {
-	return (len(s.text)+min(valueSize, maxElementCount*len(`{"":}`)))*memoryPerByte + valueSize
+	return (len(s.text)+min(valueSize, maxElementCount*len(`{"":}`)))*memoryPerByte + valueSize +
+		int(s.validatorSize.Load())
 }
 
 var errBudgetExhausted = errors.New("the schema check was cancelled")
