@@ -143,6 +143,7 @@ entries cite, and `reports/` the full output of their runs.
 
 - [read-path](read-path.md): Reads beside Valkey and etcd
 - [memory-limit](memory-limit.md): One memory limit
+- [smallest-voter](smallest-voter.md): Voters with unequal memory
 - [oversized-transactions](oversized-transactions.md): A transaction that a replica cannot hold
 - [policy-quotas](policy-quotas.md): Quotas of guards, freezes and marks
 - [http-api](http-api.md): Large bodies, cursors and history over HTTP

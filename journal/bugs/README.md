@@ -184,8 +184,11 @@ Each entry says who found the bug, how it showed, its cause, its fix and its tes
 - [lagging-site-cuts-staging-reserve](admission/lagging-site-cuts-staging-reserve.md): A lagging site took the reserved rate from large transactions
 - [large-apply-kills-each-leader](admission/large-apply-kills-each-leader.md): A large apply through a larger replica killed each leader in turn
 - [large-apply-refuses-forwarded-writes](admission/large-apply-refuses-forwarded-writes.md): A large apply made the leader refuse other forwarded writes
+- [large-apply-under-pressure-times-out-batches](admission/large-apply-under-pressure-times-out-batches.md): During the largest apply, another token's batches timed out
 - [late-retry-applies-write-twice](admission/late-retry-applies-write-twice.md): The Go client retried after its request ID had expired
 - [leader-accepts-deletion-and-refuses-its-rollback](admission/leader-accepts-deletion-and-refuses-its-rollback.md): A leader refused the rollback of a deletion that it had accepted
+- [long-keys-kill-each-leader](admission/long-keys-kill-each-leader.md): An apply or a rollback of long keys killed each leader
+- [nested-apply-refused-although-rollback-fits](admission/nested-apply-refused-although-rollback-fits.md): A change was refused although its rollback would have fitted
 - [one-token-fills-the-loop](admission/one-token-fills-the-loop.md): One token's expensive small writes made all other writes time out
 - [one-token-takes-every-encoding-slot](admission/one-token-takes-every-encoding-slot.md): One token's resumed etcd watches of large revisions delayed another token's
 - [overload-scenario-timeout](admission/overload-scenario-timeout.md): The overload scenario's timeout was raised after it failed
@@ -196,12 +199,14 @@ Each entry says who found the bug, how it showed, its cause, its fix and its tes
 - [recreated-token-inherits-debt](admission/recreated-token-inherits-debt.md): A token that was created again could not write
 - [refused-job-keeps-staging](admission/refused-job-keeps-staging.md): A large transaction that was refused for memory could crash the leader
 - [restarted-staging-locks-prefix](admission/restarted-staging-locks-prefix.md): One put made a large publication stage everything again under its lock
+- [schema-checks-exceed-their-reservation](admission/schema-checks-exceed-their-reservation.md): Concurrent checks under one schema killed a replica
 - [short-transaction-delays-site](admission/short-transaction-delays-site.md): A short incompressible transaction beside the rated load delayed a narrow site
 - [single-batch-within-floor-is-refused](admission/single-batch-within-floor-is-refused.md): A single batch within the floor was refused while one site lagged
 - [slow-disk-throttles-fleet](admission/slow-disk-throttles-fleet.md): One site's slow disk held the fleet at the guaranteed rate for good
 - [small-schemas-exhaust-leader-memory](admission/small-schemas-exhaust-leader-memory.md): Small schemas exhausted each leader's memory
 - [small-versioned-deletes-bypass-admission](admission/small-versioned-deletes-bypass-admission.md): Small deletes of large versioned values made a site stale
 - [starved-parent-delays-lag-reports](admission/starved-parent-delays-lag-reports.md): A starved replica made large transactions slow, and healthy sites were blamed
+- [transaction-kills-smaller-voter](admission/transaction-kills-smaller-voter.md): The leader admitted transactions that a smaller voter could not hold
 - [waiting-import-blocks-forwarded-writes](admission/waiting-import-blocks-forwarded-writes.md): A waiting import blocked forwarded writes from all nodes
 - [steady-load-stays-refused](admission/steady-load-stays-refused.md): After one stall, a steady load within the guaranteed rate was refused for good
 - [stale-site-starves-staging](admission/stale-site-starves-staging.md): A site that a steady load kept stale stopped every large transaction
@@ -447,6 +452,7 @@ Each entry says who found the bug, how it showed, its cause, its fix and its tes
 - [reads-and-writes-share-cells](http-api/reads-and-writes-share-cells.md): etcd reads took the memory of writes, and Redis writes that of reads
 - [resumed-watches-exhaust-memory](http-api/resumed-watches-exhaust-memory.md): Watches that resumed at different indexes ran a node out of memory
 - [resumed-watches-fall-behind](http-api/resumed-watches-fall-behind.md): Watches that resumed before the last checkpoint never caught up
+- [scans-under-rollout-take-no-turns](http-api/scans-under-rollout-take-no-turns.md): Reads under a large rollout took no turns, and made the canary stale
 - [slow-readers-of-several-tokens-delay-a-watch](http-api/slow-readers-of-several-tokens-delay-a-watch.md): Slow readers of several tokens can delay another token's etcd watch (open)
 - [slow-scans-keep-old-states](http-api/slow-scans-keep-old-states.md): Slow scans kept old states in memory without limit
 - [slow-uploads-fill-budget](http-api/slow-uploads-fill-budget.md): One token's slow uploads kept out the writes of all others
@@ -466,6 +472,7 @@ Each entry says who found the bug, how it showed, its cause, its fix and its tes
 
 ## etcd
 
+- [abandoned-ranges-keep-running](etcd/abandoned-ranges-keep-running.md): A node finished every range that its client had abandoned
 - [coredns-waits-in-cache-mode](etcd/coredns-waits-in-cache-mode.md): CoreDNS waited for the leader at every query
 - [deletion-of-staged-key-passes-for-change-of-base](etcd/deletion-of-staged-key-passes-for-change-of-base.md): The deletion of a key that only a rollout has gave a wrong revision or count
 - [ended-lease-revives-after-election](etcd/ended-lease-revives-after-election.md): A lease that was reported as ended revived after an election

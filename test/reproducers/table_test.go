@@ -3,7 +3,6 @@ package reproducers
 // Each row has a script, scripts/NAME.py, and an entry in docs/known-issues.md. CI runs a script only if it needs
 // nothing that CI lacks, takes under about 40 s, and has shown its bug in each of at least three runs.
 var reproducers = []reproducer{
-	{"admitted-transaction-kills-smaller-voter", "needs control groups"},
 	{"dashboard-drops-warning-of-aborted-version", "needs a browser"},
 	{"dashboard-hides-ended-rollout-from-fast-clock", "needs a browser"},
 	{"dashboard-omits-follower-that-misses-abort", "needs a browser"},
