@@ -75,9 +75,10 @@ func TestEveryLongReadEndsWithItsCaller(t *testing.T) {
 		puts[number] = kv.Op{Kind: kv.Put, Key: fmt.Appendf(nil, "data/%05d", number), Value: []byte("1")}
 	}
 	node.CommitOps(puts...)
+	ops := kv.ConcatOps([]kv.Op{kv.DeletePrefix(kv.User, prefix)}, puts, []kv.Op{versions.BuildMarkOp(prefix)})
 	_, err := node.Service.Write(t.Context(), node.Admin, &txn.Request{
 		Publication: &txn.Publication{Prefix: prefix, IsComplete: true, Intent: &txn.Intent{}},
-		Ops:         kv.ConcatOps([]kv.Op{kv.DeletePrefix(kv.User, prefix)}, puts, []kv.Op{versions.BuildMarkOp(prefix)}),
+		Ops:         ops,
 	})
 	testutil.RequireNoError(t, err)
 	// The canary has only the last key, so its scans pass all others without a result.
@@ -98,7 +99,7 @@ func TestEveryLongReadEndsWithItsCaller(t *testing.T) {
 		},
 		"check": func(read *service.Read) error {
 			request := &txn.Request{Publication: &txn.Publication{Prefix: prefix, IsComplete: true}}
-			request.Ops = kv.ConcatOps([]kv.Op{kv.DeletePrefix(kv.User, prefix)}, puts, []kv.Op{versions.BuildMarkOp(prefix)})
+			request.Ops = ops
 			return read.CheckPublication(t.Context(), request, nil)
 		},
 	} {

@@ -24,7 +24,7 @@ func TestScansEndOnlyAfterAHangupDuringALongRead(t *testing.T) {
 		t.Helper()
 		testutil.RequireNoError(t, served.openRead())
 		if detector.endAbandonedScans(); (served.scanContext.Err() != nil) != isEndExpected {
-			t.Fatalf("%s: context error = %v, expected an end = %t", description, served.scanContext.Err(), isEndExpected)
+			t.Fatalf("%s: error = %v, expected one = %t", description, served.scanContext.Err(), isEndExpected)
 		}
 	}
 	check("new read", false)

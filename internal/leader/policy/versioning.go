@@ -30,7 +30,9 @@ func (rules Rules) BuildVersionOps(
 			version.IsDeletion = deletesPrefix(rule.Keys)
 			isOwnKey := rules.matchOwnKeys(prefix)
 			if checkChange != nil {
-				t.CheckChange = func(change *versions.KeyChange) error { return checkChange(change, isOwnKey(change.Key)) }
+				t.CheckChange = func(change *versions.KeyChange) error {
+					return checkChange(change, isOwnKey(change.Key))
+				}
 			}
 			ops, err = t.AppendOps(ops, prefix, version, isOwnKey)
 		case rule.wasUnmarked: // Its expiring entries remain, and no count of keys can show that one was deleted.

@@ -59,11 +59,14 @@ func computeEvaluationShare(limit int64) int {
 
 func (c *Core) newEvaluationMemory(submission *Submission) evaluationMemory {
 	source := c.jobs.memorySource
-	memory := evaluationMemory{sharedSize: &c.derivedSize, maxSize: math.MaxInt, measureLayerMemory: source.MeasureLayers}
+	memory := evaluationMemory{
+		sharedSize: &c.derivedSize, maxSize: math.MaxInt, measureLayerMemory: source.MeasureLayers,
+	}
 	if c.settings.GetMemoryLimit != nil {
 		memory.limit = c.settings.GetMemoryLimit()
 	}
-	if smallest := source.findSmallestVoter(); smallest.Limit > 0 && (memory.limit == 0 || smallest.Limit < memory.limit) {
+	smallest := source.findSmallestVoter()
+	if smallest.Limit > 0 && (memory.limit == 0 || smallest.Limit < memory.limit) {
 		memory.smallest = smallest
 		// Any voter may be the leader that has to complete a rollout, and nobody could be told of a refusal then.
 		if submission.Request.HasOverlayAction(txn.StartRollout) {
@@ -87,8 +90,9 @@ func (m *evaluationMemory) describeLimit() string {
 }
 
 func (m *evaluationMemory) newTooLargeError() error {
-	return errcode.New(errcode.TooLarge, "the transaction and the values that it replaces or restores need over the %d "+
-		"bytes that %s allows; change the keys in parts, or give the voters more memory", m.maxSize, m.describeLimit())
+	return errcode.New(errcode.TooLarge, "the transaction and the values that it replaces or restores need over "+
+		"the %d bytes that %s allows; change the keys in parts, or give the voters more memory",
+		m.maxSize, m.describeLimit())
 }
 
 func (s *Submission) measureEvaluatedMemory() int {

@@ -64,7 +64,8 @@ func (m *evaluationMemory) measureLayerExcess(limit int64) int {
 func (m *evaluationMemory) checkLayerSize(subject string, size int) error {
 	if share := computeEvaluationShare(m.smallest.Limit); share > 0 && size > share {
 		return errcode.New(errcode.TooLarge, "the keys of %s would need over the %d bytes that the memory limit of "+
-			"voter %s allows; change the keys in parts, or give that voter more memory", subject, share, m.smallest.Name)
+			"voter %s allows; change the keys in parts, or give that voter more memory",
+			subject, share, m.smallest.Name)
 	}
 	return nil
 }

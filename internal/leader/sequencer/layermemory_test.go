@@ -53,8 +53,9 @@ func TestLargeTransactionWaitsForTheCheckpointOfEarlierLayers(t *testing.T) {
 		t.Run(name, func(t *testing.T) {
 			h, layerSize := newHarnessWithLimit(t, 1<<30), int64(share*3/2)
 			h.limitEvaluations(limits.leader)
+			smallest := VoterMemory{Name: "voter-3", Limit: computeSmallLimit(limits.smallest)}
 			source := MemorySource{
-				GetSmallestVoter: func() VoterMemory { return VoterMemory{"voter-3", computeSmallLimit(limits.smallest)} },
+				GetSmallestVoter: func() VoterMemory { return smallest },
 				MeasureLayers:    func() int64 { return layerSize },
 			}
 			h.core.SetMemorySource(source)
