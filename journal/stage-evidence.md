@@ -27,4 +27,4 @@ an unrelated label and override. It took 1.4 s once after a site had joined the 
 
 **Later.** [Which keys count as changed](bugs/rule-sets/stage-misjudges-the-scope-of-a-change.md), and [time without observation](bugs/rule-sets/stage-counts-unobserved-time.md).
 
-**Left open.** The dashboard does not use the evidence. `--require-stages` checks the sites' prefixes, but not overrides or temporary values, so it trusts a rollout that is driven step by step.
+**Left open.** `--require-stages` checks the sites' prefixes, but not overrides or temporary values, so it trusts a rollout that is driven step by step.

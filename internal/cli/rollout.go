@@ -212,6 +212,14 @@ func summarizeRollout(rollout *client.Rollout) string {
 	return text + " is " + string(rollout.State)
 }
 
+func describeStageSites(stage *client.RolloutStage) string {
+	if len(stage.UncertainSites) == 0 {
+		return cmp.Or(plural.JoinNames(stage.Sites), "no site")
+	}
+	return fmt.Sprintf("%s for certain (unknown for %s, changed on the roster since the end)",
+		cmp.Or(plural.JoinNames(stage.Sites), "no site"), plural.JoinNames(stage.UncertainSites))
+}
+
 // describeRollout returns the summary, and a line for each step.
 func describeRollout(rollout *client.Rollout) string {
 	lines := []string{summarizeRollout(rollout), fmt.Sprintf("  by %s: %s", rollout.Author, rollout.Summary)}
@@ -219,8 +227,15 @@ func describeRollout(rollout *client.Rollout) string {
 		lines = append(lines, fmt.Sprintf("  message: %q", rollout.Message))
 	}
 	for i, stage := range rollout.Stages {
-		lines = append(lines, fmt.Sprintf("  stage %d at index %d, %s: %s adds %s", i+1, stage.Index,
-			formatTime(stage.Time), plural.JoinNames(stage.Only), cmp.Or(plural.JoinNames(stage.Sites), "no site")))
+		line := fmt.Sprintf("  stage %d at index %d, %s: %s adds %s", i+1, stage.Index, formatTime(stage.Time),
+			plural.JoinNames(stage.Only), describeStageSites(&stage))
+		if stage.Author != "" {
+			line += ", promoted by " + stage.Author
+		}
+		if stage.Message != "" {
+			line += fmt.Sprintf(": %q", stage.Message)
+		}
+		lines = append(lines, line)
 	}
 	if overridden := rollout.Overridden; overridden != nil {
 		lines = append(lines, fmt.Sprintf("  overridden at %s (keys: %s)", plural.JoinNames(overridden.Sites),

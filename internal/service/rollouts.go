@@ -50,7 +50,9 @@ func (r *Read) listOverlays() (map[system.OverlayKind]rollout.Overlays, *rollout
 }
 
 // ListRollouts returns the rollouts in progress that overlap prefix, and the last ended one of each such prefix.
-func (r *Read) ListRollouts(prefix []byte) (apitypes.RolloutList, error) {
+// A positive endedWithin adds the earlier ones that have ended within it, and those that were aborted: a site that
+// is cut off serves an aborted version for any time, whatever rollouts follow.
+func (r *Read) ListRollouts(prefix []byte, endedWithin time.Duration) (apitypes.RolloutList, error) {
 	list := apitypes.RolloutList{Index: r.Index}
 	overlays, roster, err := r.listOverlays()
 	if err != nil {
@@ -60,10 +62,13 @@ func (r *Read) ListRollouts(prefix []byte) (apitypes.RolloutList, error) {
 	for _, overlay := range overlays[system.OverlayRollout] {
 		count := len(list.Ended)
 		hasNewerEnded := overlay.HasEnded() && count > 0 && list.Ended[count-1].Prefix == string(overlay.Prefix)
-		if hasNewerEnded || !overlay.GetKeys().Overlaps(kv.PrefixRange(prefix)) {
+		isRequested := hasNewerEnded && endedWithin > 0 &&
+			(overlay.State == system.OverlayAborted || measureEndAge(overlay, r.view.GetTime()) < endedWithin)
+		if hasNewerEnded && !isRequested || !overlay.GetKeys().Overlaps(kv.PrefixRange(prefix)) {
 			continue
 		}
 		status := describeRollout(overlay, roster, r.view.GetTime())
+		status.Stages = describeStages(r.view, overlay, roster)
 		if overlay.State != system.OverlayAborted {
 			status.Overridden = roster.ResolveHiding(overlay.Rollout.Hiding, overrides)
 		}
@@ -77,7 +82,12 @@ func (r *Read) ListRollouts(prefix []byte) (apitypes.RolloutList, error) {
 			list.Items = append(list.Items, status)
 		}
 	}
-	return list, nil
+	return list, r.Err()
+}
+
+// measureEndAge returns the time from the finish or the abort of the rollout of overlay until now.
+func measureEndAge(overlay *system.Overlay, now kv.Instant) time.Duration {
+	return time.Duration(max(now.Elapsed-overlay.Rollout.End.Elapsed, 0))
 }
 
 func describeRollout(overlay *system.Overlay, roster *rollout.Roster, now kv.Instant) apitypes.Rollout {
@@ -85,17 +95,6 @@ func describeRollout(overlay *system.Overlay, roster *rollout.Roster, now kv.Ins
 	status := apitypes.Rollout{
 		ID: record.GetID(), Prefix: string(overlay.Prefix), State: rolloutStates[overlay.State], Tag: record.Tag,
 		Author: record.Author, Message: record.Message, Summary: record.Summary, SiteCount: len(roster.ListAllSites()),
-	}
-	isReached, selectorCount := map[string]bool{}, 0
-	for _, stage := range record.Stages {
-		added := overlay.Selectors[selectorCount:stage.SelectorCount]
-		sites := slices.DeleteFunc(roster.ListSites(added...), func(site string) bool { return isReached[site] })
-		for _, site := range sites {
-			isReached[site] = true
-		}
-		status.Stages = append(status.Stages,
-			apitypes.RolloutStage{Only: formatSelectors(added), Index: stage.Index, Time: stage.Time, Sites: sites})
-		selectorCount = stage.SelectorCount
 	}
 	switch overlay.State {
 	case system.OverlayActive:
@@ -111,6 +110,7 @@ func describeRollout(overlay *system.Overlay, roster *rollout.Roster, now kv.Ins
 	if end := record.End; end != nil {
 		status.End = &apitypes.RolloutEnd{
 			Index: end.Index, Time: end.Time, Author: end.Author, Reason: end.Reason, IsTimeout: end.IsTimeout,
+			AgeMs: measureEndAge(overlay, now).Milliseconds(),
 		}
 	}
 	return status

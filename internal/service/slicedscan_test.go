@@ -94,7 +94,7 @@ func TestEveryLongReadEndsWithItsCaller(t *testing.T) {
 			return err
 		},
 		"rollout status": func(read *service.Read) error {
-			list, err := read.ListRollouts(prefix)
+			list, err := read.ListRollouts(prefix, 0)
 			return cmp.Or(err, node.Service.AddRolloutEvidence(t.Context(), read, &list, 0))
 		},
 		"check": func(read *service.Read) error {

@@ -412,6 +412,8 @@ Each entry says who found the bug, how it showed, its cause, its fix and its tes
 - [nested-freezes-block-outer-freeze](rule-sets/nested-freezes-block-outer-freeze.md): A nested team's freezes made the outer team's `rollback --freeze` fail
 - [stages-exit-9-for-applied-version](rule-sets/stages-exit-9-for-applied-version.md): `apply --stages` reported an applied version as withdrawn
 - [temporary-key-fails-condition-after-upgrade](rule-sets/temporary-key-fails-condition-after-upgrade.md): A temporary key failed the condition of a rule set from format 2
+- [dashboard-shows-abort-as-complete](rule-sets/dashboard-shows-abort-as-complete.md): The dashboard showed an abort, or a hidden write, as complete
+- [ended-rollout-lists-sites-by-present-labels](rule-sets/ended-rollout-lists-sites-by-present-labels.md): An ended rollout listed sites that never had it
 
 ## Input files
 
@@ -727,6 +729,7 @@ Each entry says who found the bug, how it showed, its cause, its fix and its tes
 - [stalled-client-delays-others-in-reload](operations/stalled-client-delays-others-in-reload.md): One stalled client held all others for 3 s in a reload
 - [diff-at-old-node-hides-deletions](operations/diff-at-old-node-hides-deletions.md): A diff at an old node hid deletions
 - [last-old-voter-cannot-be-replaced](operations/last-old-voter-cannot-be-replaced.md): Replacing the last old voter caused 30 elections
+- [dashboard-misdescribes-sites](operations/dashboard-misdescribes-sites.md): The dashboard described sites and followers wrongly
 
 ## Tests
 

@@ -8,6 +8,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/hulvane/epilog/client"
 	"github.com/hulvane/epilog/internal/base/testutil"
 	"github.com/hulvane/epilog/internal/cli/devcluster"
 	"github.com/hulvane/epilog/test/testcluster"
@@ -38,6 +39,15 @@ func TestDashboard(t *testing.T) {
 		runBrowser(t, testcluster.Start(t, 1, 2, func(options *devcluster.Options) { options.FollowerCount = new(2) }))
 	})
 	t.Run("rollouts", func(t *testing.T) { runBrowser(t, testcluster.Start(t, 1, 3)) })
+	t.Run("evidence", func(t *testing.T) {
+		cluster := testcluster.Start(t, 1, 2, func(options *devcluster.Options) { options.FollowerCount = new(1) })
+		token, err := cluster.NewClient().CreateToken(t.Context(),
+			client.Token{Name: "scoped", Join: cluster.Nodes[2].Name, ReadPrefixes: []string{"pools/"}})
+		testutil.RequireNoError(t, err)
+		scoped := cluster.NewFollower("scoped", token.Secret, cluster.Nodes[2].HTTP)
+		testcluster.StartNodes(t, scoped)
+		runBrowser(t, cluster, "EPILOG_SCOPED_URL=http://"+scoped.HTTP)
+	})
 	t.Run("compaction", func(t *testing.T) {
 		runBrowser(t, testcluster.Start(t, 1, 0, func(options *devcluster.Options) {
 			options.LogRetention = 2 * time.Second

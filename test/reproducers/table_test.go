@@ -3,10 +3,6 @@ package reproducers
 // Each row has a script, scripts/NAME.py, and an entry in docs/known-issues.md. CI runs a script only if it needs
 // nothing that CI lacks, takes under about 40 s, and has shown its bug in each of at least three runs.
 var reproducers = []reproducer{
-	{"dashboard-drops-warning-of-aborted-version", "needs a browser"},
-	{"dashboard-hides-ended-rollout-from-fast-clock", "needs a browser"},
-	{"dashboard-omits-follower-that-misses-abort", "needs a browser"},
-	{"ended-rollout-lists-sites-by-present-labels", ""},
 	{"failover-with-slow-disks-outlasts-write-timeout", "needs strace"},
 	{"go-client-uses-indexes-of-replaced-cluster", ""},
 	{"leader-crash-restarts-staging", "needs cores of its own"},

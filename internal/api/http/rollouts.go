@@ -70,14 +70,14 @@ func serveRolloutChange(action txn.OverlayAction) func(*exchange) error {
 
 func serveListRollouts(x *exchange) error {
 	options, prefix := x.query.getReadOptions(), x.query.getPrefix()
-	sinceIndex := x.query.getUint("served_since")
+	sinceIndex, endedWithin := x.query.getUint("served_since"), x.query.getDuration("ended_within")
 	read, err := x.openRead(&options)
 	if err != nil {
 		return err
 	}
 	defer read.Release()
 	read.MeterList(x.reserveResponse)
-	list, err := read.ListRollouts(prefix)
+	list, err := read.ListRollouts(prefix, endedWithin)
 	if err == nil {
 		err = x.service.AddRolloutEvidence(x.request.Context(), &read, &list, sinceIndex)
 	}

@@ -40,7 +40,7 @@ func buildRoutes() []route {
 	add("GET /v1/ruleset", AccessReader, read+"prefix removed_since removed_start", serveRuleSet)
 	add("POST /v1/ruleset/check", AccessReader, read, serveRuleSetCheck)
 	add("GET /v1/ruleset/rollback", AccessReader, read+"prefix to prune changes", serveRollbackPreview)
-	add("GET /v1/rollouts", AccessReader, read+"prefix served_since", serveListRollouts)
+	add("GET /v1/rollouts", AccessReader, read+"prefix served_since ended_within", serveListRollouts)
 	add("POST /v1/rollouts/promote", AccessWriter, "timeout", serveRolloutChange(txn.PromoteRollout))
 	add("POST /v1/rollouts/finish", AccessWriter, "timeout", serveRolloutChange(txn.FinishRollout))
 	add("POST /v1/rollouts/abort", AccessWriter, "timeout", serveRolloutChange(txn.AbortRollout))

@@ -151,5 +151,9 @@ func serveHistory(x *exchange) error {
 		return err
 	}
 	read.MeterMemory(func(size int) error { return x.reserveResponse(query.EstimateSize() + size) })
-	return x.sendResult(x.service.ListHistory(x.request.Context(), &read, query))
+	history, err := x.service.ListHistory(x.request.Context(), &read, query)
+	if err == nil {
+		err = x.service.AddHistoryOverrides(x.request.Context(), &read, query.Prefix, history.Entries)
+	}
+	return x.sendResult(history, err)
 }

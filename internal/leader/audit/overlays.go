@@ -29,6 +29,15 @@ func DescribeOverlayChanges(request *txn.Request, author string, changes []syste
 	return draft
 }
 
+// FindOverlayChange returns the entry of DescribeOverlayChanges for the commit at index, or the zero value if none is
+// kept.
+func FindOverlayChange(state kv.Reader, index uint64) system.AuditEntry {
+	if entry := classOverlay.findEntry(state, index); entry.Index != 0 {
+		return entry
+	}
+	return classOverlayOverride.findEntry(state, index)
+}
+
 // ListOverlayChanges returns the newest limit entries of DescribeOverlayChanges from firstIndex to lastIndex, newest
 // first. Each has only its changes that concern a key under prefix.
 func ListOverlayChanges(

@@ -3,6 +3,7 @@ package rollout
 import (
 	"maps"
 	"slices"
+	"strings"
 
 	"github.com/hulvane/epilog/internal/model/errcode"
 	"github.com/hulvane/epilog/internal/model/kv"
@@ -16,6 +17,8 @@ type Roster struct {
 	labels map[string]map[string]string
 	// changeIndexes holds, by site, the last index that changed one of its roster entries.
 	changeIndexes map[string]uint64
+	// createIndexes holds, by site, the first index that created one of them.
+	createIndexes map[string]uint64
 	// scopes holds, by site, the keys that it stores, unless those are all.
 	scopes map[string]system.PrefixSet
 	// followerEntries holds, by site of only followers, the name of its roster entry.
@@ -27,10 +30,14 @@ func LoadRoster(state kv.Reader) (*Roster, error) {
 	labels, err := system.ListSiteLabels(state)
 	roster := &Roster{names: slices.Sorted(maps.Keys(labels)), labels: labels, changeIndexes: map[string]uint64{}}
 	roster.scopes, roster.followerEntries = map[string]system.PrefixSet{}, map[string]string{}
+	roster.createIndexes = map[string]uint64{}
 	for item := range state.Scan(kv.System, system.Sites.Range()) {
 		entry, _ := system.Sites.Decode(item) // ListSiteLabels has returned the error.
 		name := entry.GetSiteName()
 		roster.changeIndexes[name] = max(roster.changeIndexes[name], item.ModIndex)
+		if first, found := roster.createIndexes[name]; !found || item.CreateIndex < first {
+			roster.createIndexes[name] = item.CreateIndex
+		}
 		if entry.IsFollower && !entry.Retired {
 			roster.followerEntries[name] = entry.Name
 		}
@@ -67,11 +74,13 @@ func CoversChange(scope system.PrefixSet, isChanged func(keys kv.Range) bool) bo
 
 // ListOtherExposedSites returns, in order, the sites that may have had an aborted rollout although its selectors do
 // not pick them now. A site that is cut off keeps the labels that it had, so removing its label withdraws nothing
-// there. Earlier labels are not stored, so each site counts whose roster entry has changed since the start.
+// there. Earlier labels are not stored, so each site counts whose roster entry has changed since the start,
+// unless it was enrolled after the abort.
 func (r *Roster) ListOtherExposedSites(aborted *system.Overlay) (names []string) {
 	for _, name := range r.names {
 		mayHaveHadIt := aborted.Rollout.End.FollowsFinish || r.changeIndexes[name] > aborted.Rollout.GetID()
-		if mayHaveHadIt && !r.isSelected(name, aborted.Selectors) {
+		wasEnrolled := r.createIndexes[name] <= aborted.Rollout.End.Index
+		if mayHaveHadIt && wasEnrolled && !r.isSelected(name, aborted.Selectors) {
 			names = append(names, name)
 		}
 	}
@@ -89,6 +98,24 @@ func (r *Roster) ListSites(selectors ...system.Selector) (names []string) {
 		}
 	}
 	return names
+}
+
+// ListSitesAt is ListSites for the roster at an earlier index. Earlier labels are not stored, so uncertainNames has the
+// sites that only a label picks, and whose roster entry has changed since.
+func (r *Roster) ListSitesAt(index uint64, selectors []system.Selector) (names, uncertainNames []string) {
+	byName := slices.DeleteFunc(slices.Clone(selectors), func(s system.Selector) bool {
+		return !s.NamesSite() && !strings.HasPrefix(string(s), system.PercentKey+"=")
+	})
+	for _, name := range r.ListSites(selectors...) {
+		switch {
+		case r.createIndexes[name] > index:
+		case r.changeIndexes[name] <= index || r.isSelected(name, byName):
+			names = append(names, name)
+		default:
+			uncertainNames = append(uncertainNames, name)
+		}
+	}
+	return names, uncertainNames
 }
 
 // isSelected is false for a site that is not on the roster.

@@ -98,6 +98,7 @@ interface HistoryEntry {
   tag?: string;
   restored_index?: number;
   overlays?: { action: string; prefix: string; detail?: string }[];
+  overridden?: { sites: string[]; keys: string[] };
 }
 
 interface HistoryPage {
@@ -121,6 +122,8 @@ interface KeyPreview {
 }
 
 interface KeyPage {
+  /** From the header Epilog-Site. */
+  site?: string | null;
   index: number;
   items: KeyPreview[];
   has_previous: boolean;
@@ -135,17 +138,40 @@ interface Rollout {
   author: string;
   message?: string;
   summary: { added: number; updated: number; deleted: number };
-  stages: { only: string[]; index: number; time: string; sites: string[] }[];
+  stages: {
+    only: string[];
+    index: number;
+    time: string;
+    sites: string[];
+    uncertain_sites?: string[];
+    author?: string;
+    message?: string;
+  }[];
   sites: string[];
   site_count: number;
   other_sites?: string[];
   overridden?: { sites: string[] };
+  evidence?: { sites: string[]; out_of_scope_sites?: string[]; temporary_keys?: string[] };
   revert_at?: string;
   revert_in_ms?: number;
-  end?: { index: number; time: string; author: string; reason?: string };
+  end?: { index: number; time: string; age_ms?: number; author: string; reason?: string };
+}
+
+interface OverlaySummary {
+  kind: "rollout" | "override";
+  only?: string[];
+  finished?: boolean;
+  start_index: number;
+}
+
+interface Explanation {
+  site: string;
+  decided_by?: OverlaySummary;
+  hidden?: OverlaySummary;
 }
 
 interface Override {
+  index: number;
   only: string[];
   sites: string[];
   prefix: string;

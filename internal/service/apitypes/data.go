@@ -194,6 +194,8 @@ type HistoryEntry struct {
 	RestoredIndex uint64 `json:"restored_index,omitzero"`
 	// Overlays describes the rollouts and the overrides that the commit changed.
 	Overlays []OverlayEvent `json:"overlays,omitempty"`
+	// Overridden is set if an override now wins over a key that the commit changed.
+	Overridden *txn.Overridden `json:"overridden,omitzero"`
 }
 
 // DeletedRange is the part of a deleted range that lies under the prefix of a history.

@@ -103,8 +103,14 @@ type RolloutStage struct {
 	Only  []string  `json:"only"`
 	Index uint64    `json:"index"`
 	Time  time.Time `json:"time"`
-	// Sites holds, in order, the sites that Only selects and that no earlier stage does, by their current labels.
-	Sites []string `json:"sites"`
+	// Sites holds, in order, the sites that Only selects and that no earlier stage does: now, or at the end of an
+	// ended rollout. Earlier labels are not stored. So a site whose roster entry has changed since that end, and which
+	// a label selects now, is in UncertainSites instead.
+	Sites          []string `json:"sites"`
+	UncertainSites []string `json:"uncertain_sites,omitempty"`
+	// Author and Message are those of a promotion, as long as the audit has it.
+	Author  string `json:"author,omitempty"`
+	Message string `json:"message,omitempty"`
 }
 
 // RolloutEnd is the commit that finished or aborted a rollout.
@@ -113,6 +119,8 @@ type RolloutEnd struct {
 	Time   time.Time `json:"time"`
 	Author string    `json:"author"`
 	Reason string    `json:"reason,omitempty"`
+	// AgeMs is the time since then, by the cluster's elapsed time.
+	AgeMs int64 `json:"age_ms"`
 	// IsTimeout is set if the leader aborted the rollout at its deadline.
 	IsTimeout bool `json:"timeout,omitzero"`
 }
@@ -120,7 +128,8 @@ type RolloutEnd struct {
 // RolloutList is the response of GET /v1/rollouts. Both lists are in the order of the prefixes.
 type RolloutList struct {
 	Index uint64 `json:"index"`
-	// Items holds the rollouts that are active or finishing, and Ended the last ended one of each prefix.
+	// Items holds the rollouts that are active or finishing, and Ended the last ended one of each prefix. With
+	// the parameter ended_within, earlier ones follow that.
 	Items []Rollout `json:"items"`
 	Ended []Rollout `json:"ended"`
 }

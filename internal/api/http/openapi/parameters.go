@@ -46,6 +46,7 @@ func listParameters() map[string]parameter {
 		"to":            {text, "`previous`, a tag or an index."},
 		"prune":         {boolean, "Also changes temporary values and nested rule sets."},
 		"served_since":  {integer, "Omits from the evidence each site where a later commit has hidden a staged key."},
+		"ended_within":  {duration, "Also lists each earlier rollout that was aborted, or has ended within this time."},
 		"changes":       {boolean, "Lists the old and new item of each changed key."},
 		"removed_since": {integer, "Ignored."},
 		"removed_start": {text, "Ignored."},

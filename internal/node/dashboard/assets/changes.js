@@ -1,12 +1,14 @@
 // Who changed what under the browsed prefix, when and why, and how many nodes have it.
 
 import { fetchJSON } from "./api.js";
-import { fleetStatus, getLiveReport, listSites, nodeStatus, slowPauseMs } from "./cluster.js";
+import { computeFleetPauseMs, fleetStatus, listSites, nodeStatus, slowPauseMs } from "./cluster.js";
+import { fetchUnconfirmedNodes, hasConfirmedIndex, hasFollowers } from "./confirmation.js";
 import { createElement, holdHeight, setIdentity, updateChildren } from "./dom.js";
 import { formatCount, formatQuantity, formatTime } from "./format.js";
 import { explainMissingPrefix, getReadablePrefix } from "./keys.js";
 import { Resource } from "./resource.js";
-import { createButtonLink, createLink, getParameter } from "./route.js";
+import { overrides } from "./rollouts.js";
+import { createButtonLink, createLink, createSiteLinks, getParameter } from "./route.js";
 import { formatKey, showKey, showText } from "./text.js";
 
 const changesPerPage = 10;
@@ -15,11 +17,13 @@ const maxKeyCount = 5000;
 // The history of a quiet prefix reads the whole log. This keeps it to a tenth of a core.
 const pauseFactor = 9;
 
-/** @returns {Promise<HistoryPage & {nodeIndex?: number}>} */
+/** @returns {Promise<HistoryPage & {nodeIndex?: number, overrideVersion?: string}>} */
 async function fetchHistory() {
   const [nodeIndex, change] = [nodeStatus.value?.applied_index, getParameter("change")];
   const index = change ?? getParameter("until") ?? "";
-  const previous = changePage.value;
+  // The overrides and their sites decide what a past change has left hidden.
+  const overrideVersion = JSON.stringify(overrides.value?.items.map((item) => [item.index, item.sites]) ?? []);
+  const previous = changePage.value?.overrideVersion === overrideVersion ? changePage.value : undefined;
   const isPast = index !== "" && Number(index) <= (previous?.nodeIndex ?? 0);
   if (previous && (isPast || previous.nodeIndex === nodeIndex)) return previous;
   // The node would wait for an index that it lacks.
@@ -27,13 +31,24 @@ async function fetchHistory() {
   /** @type {Record<string, string>} */
   const limits = change ? { limit: "1", key_limit: String(maxKeyCount) } : { limit: String(changesPerPage) };
   const parameters = { prefix: getReadablePrefix() ?? "", index, count_deleted: "true", ...limits };
-  return { ...(await fetchJSON("history", parameters)), nodeIndex };
+  return { ...(await fetchJSON("history", parameters)), nodeIndex, overrideVersion };
 }
 
-/** @type {Resource<HistoryPage & {nodeIndex?: number}>} */
+/** @type {Resource<HistoryPage & {nodeIndex?: number, overrideVersion?: string}>} */
 const changePage = new Resource(fetchHistory, (durationMs) => Math.max(slowPauseMs / 2, pauseFactor * durationMs));
 
+/** @type {Resource<{index: number, unconfirmed: Map<string, Site>} | undefined>} For the page's newest change. */
+const followerWait = new Resource(async () => {
+  const [index, previous] = [changePage.value?.entries.at(0)?.index, followerWait.value];
+  const nodes = listSites(fleetStatus).filter(hasFollowers);
+  const isSettled = previous && previous.index === index && previous.unconfirmed.size === 0;
+  if (!index || nodes.length === 0 || isSettled) return previous;
+  const unconfirmed = await fetchUnconfirmedNodes(nodes, index);
+  return { index, unconfirmed: new Map(unconfirmed.map((node) => [node.name, node])) };
+}, computeFleetPauseMs);
+
 export function renderChanges() {
+  followerWait.follow("");
   const [prefix, until, change] = [getReadablePrefix(), getParameter("until"), getParameter("change")];
   changePage.follow(prefix === undefined ? undefined : JSON.stringify([prefix, until, change]));
   holdHeight("changes", changePage.isLoading);
@@ -89,7 +104,7 @@ function createChangeRow(entry, sites) {
     entry.restored_index && `rollback to index ${entry.restored_index}`,
     formatTime(entry.time),
   ];
-  const confirmedCount = sites.filter((site) => (getLiveReport(site)?.applied_index ?? 0) >= entry.index).length;
+  const confirmedCount = sites.filter((site) => hasConfirmedIndex(site, entry.index, followerWait.value)).length;
   const confirmation = `confirmed by ${formatCount(confirmedCount)} of ${formatQuantity(sites.length, "node")}`;
   const isPolled = sites.length > 0 && !sites.some((site) => site.state === "unknown");
   const heading = createElement(
@@ -100,7 +115,12 @@ function createChangeRow(entry, sites) {
     createLink({ change: String(entry.index) }, "number", `index ${entry.index}`),
   );
   const message = createElement("div", "message", showText(entry.message ?? ""));
-  return setIdentity(String(entry.index), createElement("div", "row", heading, message, ...createEffects(entry)));
+  const row = createElement("div", "row", heading, message, ...createEffects(entry));
+  if (entry.overridden) {
+    row.append(createElement("div", "effects overridden", createElement("span", "error", "An override hides"),
+      ...entry.overridden.keys.map(showKey), "at:", ...createSiteLinks(entry.overridden.sites)));
+  }
+  return setIdentity(String(entry.index), row);
 }
 
 /** @param {HistoryEntry} entry */

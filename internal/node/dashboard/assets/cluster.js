@@ -28,8 +28,13 @@ export const voterStatus = new Resource(
 /** @type {Resource<Fleet>} */
 export const fleetStatus = new Resource(
   () => fetchJSON("fleet/status", { reuse: "true" }),
-  () => Math.max(quickPauseMs, pausePerSiteMs * (fleetStatus.value?.sites.length ?? 0)),
+  () => computeFleetPauseMs(),
 );
+
+/** @returns {number} the pause between two requests that make the node call every site */
+export function computeFleetPauseMs() {
+  return Math.max(quickPauseMs, pausePerSiteMs * (fleetStatus.value?.sites.length ?? 0));
+}
 
 /** @type {Resource<{items: Freeze[]}>} */
 export const freezes = new Resource(() => fetchJSON("freezes"), () => slowPauseMs);

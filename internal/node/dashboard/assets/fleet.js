@@ -46,22 +46,37 @@ function createWritesTile() {
   return createTile("Writes", writes.available ? "Available" : "Unavailable", note, writes.available ? "" : "error");
 }
 
+/**
+ * Returns one state for each site. A site whose nodes differ in their states is behind.
+ * @param {Site[]} nodes
+ */
+function listSiteStates(nodes) {
+  /** @type {Map<string, string>} */
+  const states = new Map();
+  for (const node of nodes.filter(({ role }) => role !== "voter")) {
+    const [site, state] = [node.site ?? node.name, getOverallState(node)];
+    states.set(site, (states.get(site) ?? state) === state ? state : "behind");
+  }
+  return [...states.values()];
+}
+
 /** @param {Site[]} sites */
 function createSiteTiles(sites) {
   if (sites.length === 0 || sites.some((site) => site.state === "unknown")) {
-    return ["Sites current", "Median staleness"].map((label) => createTile(label, "Unknown", "No other node answers"));
+    const note = sites.length > 0 ? "No other node answers" : "The sites have not been polled";
+    return ["Sites current", "Median staleness"].map((label) => createTile(label, "Unknown", note));
   }
   const active = sites.filter((site) => !site.maintenance);
-  const replicas = active.filter((site) => site.role !== "voter");
+  const states = listSiteStates(active);
   const maintenanceCount = sites.length - active.length;
   const maintenance = maintenanceCount > 0 ? `, ${formatCount(maintenanceCount)} in maintenance` : "";
   const [current, behind, unreachable] = ["current", "behind", "unreachable"].map((state) =>
-    formatCount(replicas.filter((site) => getOverallState(site) === state).length),
+    formatCount(states.filter((actual) => actual === state).length),
   );
   const staleness = Float64Array.from(active.filter(getLiveReport), (site) => site.staleness_ms ?? Infinity).sort();
   const [median, worst] = [staleness.length / 2, -1].map((position) => formatDuration(staleness.at(position)));
   return [
-    createTile("Sites current", `${current} of ${formatCount(replicas.length)}`,
+    createTile("Sites current", `${current} of ${formatCount(states.length)}`,
       `${behind} behind, ${unreachable} unreachable${maintenance}`),
     createTile("Median staleness", median, `Worst node that answers: ${worst}`),
   ];

@@ -39,7 +39,7 @@ const keyPage = new Resource(
       const boundary = getParameter(name);
       if (boundary !== null) parameters[name] = parseKey(boundary);
     }
-    return fetchJSON("keys", parameters);
+    return fetchJSON("keys", parameters, { namesSite: true });
   },
   () => slowPauseMs,
 );
@@ -53,6 +53,7 @@ export function renderKeys() {
   const page = keyPage.value;
   const keys = page?.items.map((item) => formatKey(item.key_base64)) ?? [];
   updateChildren("key-index", [page ? `At index ${page.index}${keyPage.error ? ", not refreshed" : ""}` : ""]);
+  updateChildren("key-site", page?.site ? [showText(describeSite(page.site))] : []);
   updateChildren("key-pages", [
     createButtonLink("First", page?.has_previous && { after: null, before: null }),
     createButtonLink("Previous", page?.has_previous && { after: null, before: keys.at(0) ?? "" }),
@@ -62,6 +63,11 @@ export function renderKeys() {
   const absence = page?.has_previous || page?.has_next ? "No key is on this page." : "No key has this prefix.";
   const emptyText = prefix === undefined ? explainMissingPrefix() : keyPage.error || (page ? absence : "Loading.");
   updateChildren("keys", page?.items.map(createKeyRow) ?? [], emptyText);
+}
+
+/** @param {string} site whose values the page shows. A token's site replaces the node's own. */
+export function describeSite(site) {
+  return site === "-" ? "Values of the base, without overrides or rollouts" : `Values of site ${site}`;
 }
 
 function renderReadablePrefixes() {

@@ -47,6 +47,7 @@ function scheduleRender() {
 
 /** @param {HashChangeEvent} [event] */
 function followRoute(event) {
+  if (isSignedOut) return;
   getInput("site-filter").value = getParameter("filter") ?? "";
   getInput("prefix").value = getParameter("prefix") ?? "";
   const previous = new URLSearchParams(event ? new URL(event.oldURL).hash.slice(1) : "");
@@ -55,15 +56,26 @@ function followRoute(event) {
 }
 
 function showSignIn() {
-  isSignedOut = true;
-  for (const id of ["dashboard", "connection", "banners"]) getElement(id).hidden = true;
-  document.title = "Sign in · Epilog";
+  getElement("use-token").hidden = true;
   getElement("sign-in").hidden = false;
-  getElement("sign-in-error").textContent = hasToken() ? "The token is unknown, has expired or was revoked." : "";
   getInput("token").focus();
 }
 
-sessionEvents.addEventListener("unauthenticated", showSignIn, { once: true });
+/** Removes all that the refused token has read from the document. */
+function endSession() {
+  isSignedOut = true;
+  for (const id of ["dashboard", "connection", "banners", "node"]) {
+    getElement(id).hidden = true;
+    getElement(id).replaceChildren();
+  }
+  document.title = "Sign in · Epilog";
+  getElement("sign-in-error").textContent = hasToken() ? "The token is unknown, has expired or was revoked." : "";
+  showSignIn();
+}
+
+sessionEvents.addEventListener("unauthenticated", endSession, { once: true });
+getElement("use-token").hidden = hasToken();
+getElement("use-token").addEventListener("click", showSignIn);
 getElement("sign-in").addEventListener("submit", (event) => {
   event.preventDefault();
   switchToken(getInput("token").value.trim());

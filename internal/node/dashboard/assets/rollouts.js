@@ -1,38 +1,31 @@
 // What only some sites see: the rollouts with their stages and deadlines, and the overrides.
 
 import { fetchJSON } from "./api.js";
-import { fleetStatus, listSites, slowPauseMs } from "./cluster.js";
+import { slowPauseMs } from "./cluster.js";
 import { createElement, getElement, setIdentity, updateChildren } from "./dom.js";
 import { formatCount, formatDuration, formatQuantity, formatTime } from "./format.js";
 import { Resource } from "./resource.js";
-import { createLink } from "./route.js";
+import { createLink, createSiteLinks } from "./route.js";
+import { describeConfirmation, listVisibleRollouts, rollouts, stepConfirmations } from "./steps.js";
 import { formatKey, showKey, showText } from "./text.js";
 
-const maxSiteCount = 20;
 const maxOverrideCount = 50;
 const keysPerOverride = 3;
 const maxValueLength = 80;
-// An ended rollout is news for this long. `epilog rollout status` shows older ones.
-const endedVisibleMs = 3_600_000;
 // A response with large values takes long. This keeps it to a tenth of the time.
 const pauseFactor = 9;
 const stateClasses = { active: "catching-up", finishing: "catching-up", finished: "fresh", aborted: "unreachable" };
 
-/** @type {Resource<{items: Rollout[], ended: Rollout[]}>} */
-const rollouts = new Resource(() => fetchJSON("rollouts"), () => slowPauseMs / 2);
-
 /** @type {Resource<{items: Override[]}>} */
-const overrides = new Resource(
+export const overrides = new Resource(
   () => fetchJSON("overrides", { limit: String(keysPerOverride) }),
   (durationMs) => Math.max(slowPauseMs, pauseFactor * durationMs),
 );
 
 export function renderRollouts() {
   rollouts.follow("");
-  const isRecent = (/** @type {Rollout} */ { end }) => Date.now() - Date.parse(end?.time ?? "") < endedVisibleMs;
-  const shown = [...(rollouts.value?.items ?? []), ...(rollouts.value?.ended.filter(isRecent) ?? [])];
-  const nodes = listSites(fleetStatus).filter((node) => node.role !== "voter" && !node.maintenance);
-  renderCard("rollouts", shown.map((rollout) => createRolloutRow(rollout, nodes)), rollouts.error);
+  stepConfirmations.follow("");
+  renderCard("rollouts", listVisibleRollouts().map(createRolloutRow), rollouts.error);
 }
 
 export function renderOverrides() {
@@ -44,25 +37,22 @@ export function renderOverrides() {
 }
 
 /**
- * Hides the card while it has no rows, as in most fleets most of the time.
+ * Hides the card while it has nothing to say, as in most fleets most of the time.
  * @param {string} id
  * @param {HTMLElement[]} rows
  * @param {string} note
  */
 function renderCard(id, rows, note) {
-  getElement(`${id}-card`).hidden = rows.length === 0;
+  getElement(`${id}-card`).hidden = rows.length === 0 && !note;
   updateChildren(id, note ? [...rows, createElement("p", "muted", note)] : rows);
 }
 
-/**
- * @param {Rollout} rollout
- * @param {Site[]} nodes
- */
-function createRolloutRow(rollout, nodes) {
+/** @param {Rollout} rollout */
+function createRolloutRow(rollout) {
   const { added, updated, deleted } = rollout.summary;
   const origin = [
     rollout.tag && `tag ${rollout.tag}`,
-    `by ${rollout.author}`,
+    `started by ${rollout.author}`,
     `${formatCount(added)} added, ${formatCount(updated)} updated, ${formatCount(deleted)} deleted`,
     `at ${formatCount(rollout.sites.length)} of ${formatQuantity(rollout.site_count, "site")}`,
   ];
@@ -76,22 +66,44 @@ function createRolloutRow(rollout, nodes) {
   );
   const stages = rollout.stages.map((stage, index) =>
     createElement("div", "effects stage", `Stage ${index + 1}`, ...stage.only.map(showKey),
-      createElement("span", "", `since ${formatTime(stage.time)}:`), ...createSiteLinks(stage.sites)),
+      createElement("span", "", showText(describeStage(stage))), ...createStageSites(stage)),
   );
   const message = createElement("div", "message", showText(rollout.message ?? ""));
   const outcome = createElement("div", "message outcome", showText(describeOutcome(rollout)));
   const row = createElement("div", "row", heading, message, ...stages, outcome);
-  if (rollout.overridden) {
-    row.append(createElement("div", "effects overridden", createElement("span", "", "An override hides a part at:"),
-      ...createSiteLinks(rollout.overridden.sites)));
+  /** @type {(className: string, label: string, sites: string[]) => void} */
+  const appendSites = (className, label, sites) => {
+    if (sites.length === 0) return;
+    const text = createElement("span", className === "unconfirmed" ? "error" : "", label);
+    row.append(createElement("div", `effects ${className}`, text, ...createSiteLinks(sites)));
+  };
+  appendSites("overridden", "An override hides a part at:", rollout.overridden?.sites ?? []);
+  if (rollout.evidence) {
+    const { sites, out_of_scope_sites: outOfScopeSites = [], temporary_keys: temporaryKeys = [] } = rollout.evidence;
+    const servingSites = new Set(sites);
+    appendSites("unserved", "Not served whole at:", rollout.sites.filter((site) => !servingSites.has(site)));
+    appendSites("out-of-scope", "A part is outside the prefixes of:", outOfScopeSites);
+    if (temporaryKeys.length > 0) {
+      row.append(createElement("div", "effects temporary", "A temporary value hides:", ...temporaryKeys.map(showKey)));
+    }
   }
-  const unconfirmed = listUnconfirmedSites(rollout, nodes);
-  if (unconfirmed.length > 0) {
-    const label = rollout.state === "aborted" ? "May still be served by:" : "Not confirmed by:";
-    row.append(createElement("div", "effects unconfirmed", createElement("span", "error", label),
-      ...createSiteLinks(unconfirmed)));
-  }
+  const { names, isKnown, error } = describeConfirmation(rollout);
+  appendSites("unconfirmed", rollout.state === "aborted" ? "May still be served by:" : "Not confirmed by:", names);
+  if (error) row.append(createElement("div", "effects error", showText(`Its sites cannot be asked: ${error}`)));
+  else if (!isKnown) row.append(createElement("div", "effects", "Asking its sites."));
   return setIdentity(String(rollout.id), row);
+}
+
+/** @param {Rollout["stages"][number]} stage */
+function createStageSites({ sites, uncertain_sites: uncertainSites }) {
+  if (!uncertainSites) return createSiteLinks(sites);
+  const label = createElement("span", "", "unknown, because changed on the roster since the end:");
+  return [...(sites.length > 0 ? createSiteLinks(sites) : []), label, ...createSiteLinks(uncertainSites)];
+}
+
+/** @param {Rollout["stages"][number]} stage */
+function describeStage({ author, message, time }) {
+  return `${author ? `promoted by ${author} ` : ""}${message ? `(${message}) ` : ""}since ${formatTime(time)}:`;
 }
 
 /** @param {Rollout} rollout */
@@ -104,34 +116,6 @@ function describeOutcome({ state, end, revert_at: revertAt, revert_in_ms: revert
   const remainingMs = revertInMs - (performance.now() - rollouts.valueTimeMs);
   const remaining = remainingMs > 0 ? `Reverts in ${formatDuration(remainingMs)}` : "Is due to revert";
   return `${remaining} unless it is renewed or finished. Deadline: ${formatTime(revertAt ?? "")}`;
-}
-
-/**
- * Returns the nodes that are not known to have the last step of rollout that concerns them.
- * @param {Rollout} rollout
- * @param {Site[]} nodes
- */
-function listUnconfirmedSites(rollout, nodes) {
-  const stageIndexes = new Map(rollout.stages.flatMap((stage) => stage.sites.map((site) => [site, stage.index])));
-  const otherSites = new Set(rollout.other_sites);
-  const isEverywhere = rollout.state === "finishing" || rollout.state === "finished";
-  return nodes.filter((node) => {
-    const site = node.site ?? node.name;
-    const stageIndex = stageIndexes.get(site);
-    const isConcerned = stageIndex !== undefined || isEverywhere || otherSites.has(site);
-    // A node that does not answer has at least the index of its last report.
-    const appliedIndex = node.report?.applied_index ?? 0;
-    return isConcerned && node.state !== "unknown" && appliedIndex < (rollout.end?.index ?? stageIndex ?? 0);
-  }).map((node) => node.name);
-}
-
-/** @param {string[]} names */
-function createSiteLinks(names) {
-  /** @type {HTMLElement[]} */
-  const links = names.slice(0, maxSiteCount).map((name) => createLink({ filter: name }, "name", name));
-  const rest = names.length - maxSiteCount;
-  if (rest > 0) links.push(createElement("span", "", `and ${formatCount(rest)} more`));
-  return names.length > 0 ? links : [createElement("span", "", "no site")];
 }
 
 /** @param {Override} override */

@@ -1,6 +1,9 @@
 // The view is in the URL's fragment, so links, reloads and the Back button work.
 
 import { createElement } from "./dom.js";
+import { formatCount } from "./format.js";
+
+const maxSiteLinkCount = 20;
 
 /** @typedef {"filter" | "site" | "prefix" | "after" | "before" | "key" | "part" | "until" | "change"} RouteName */
 /** @typedef {Partial<Record<RouteName, string | null>>} RouteChanges null removes a parameter */
@@ -45,4 +48,13 @@ export function createButtonLink(label, changes) {
   const link = changes ? createLink(changes, "button", label) : createElement("a", "button disabled", label);
   link.tabIndex = changes ? 0 : -1; // It keeps the focus while the next page loads.
   return link;
+}
+
+/** @param {string[]} names */
+export function createSiteLinks(names) {
+  /** @type {HTMLElement[]} */
+  const links = names.slice(0, maxSiteLinkCount).map((name) => createLink({ filter: name }, "name", name));
+  const rest = names.length - maxSiteLinkCount;
+  if (rest > 0) links.push(createElement("span", "", `and ${formatCount(rest)} more`));
+  return names.length > 0 ? links : [createElement("span", "", "no site")];
 }

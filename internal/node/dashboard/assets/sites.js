@@ -36,8 +36,8 @@ export function createSiteFilter() {
   return (/** @type {Site} */ site) => {
     const maintenance = site.maintenance ? ["In maintenance", formatNote(site.maintenance_note)] : [];
     const texts = [
-      site.name, site.site, site.region, site.state, site.reason, getLiveReport(site)?.alarms, maintenance,
-      listFollowerProblems(site),
+      site.name, site.site, site.region, getOverallState(site), site.reason, getLiveReport(site)?.alarms, maintenance,
+      listFollowerProblems(site), site.followers?.map((follower) => follower.name),
     ];
     return texts.flat().some((text) => text?.toLowerCase().includes(filter));
   };
@@ -96,7 +96,7 @@ function renderDetails(site) {
     return;
   }
   const fields = [
-    ["State", [site.state, site.reason].filter(Boolean).join(": ")],
+    ["State", [getOverallState(site), site.reason ?? site.follower_problem].filter(Boolean).join(": ")],
     ["Failing for", site.failing_for_ms ? `at least ${formatDuration(site.failing_for_ms)}` : ""],
     ["Maintenance", site.maintenance ? formatNote(site.maintenance_note) || "on" : ""],
     ["Site", site.site === site.name ? "" : site.site ?? ""],

@@ -1,9 +1,10 @@
 // The whole value of the selected key: in parts to read, and as a file.
 
-import { fetchJSON } from "./api.js";
+import { encodeParameter, fetchJSON } from "./api.js";
 import { slowPauseMs } from "./cluster.js";
 import { createElement, getElement, holdHeight, updateChildren } from "./dom.js";
 import { formatBytes, formatTime } from "./format.js";
+import { describeSite } from "./keys.js";
 import { Resource } from "./resource.js";
 import { createButtonLink, getParameter } from "./route.js";
 import { decodeBase64, findCharacterStart, findPartOffsets, parseKey, showKey, showText } from "./text.js";
@@ -37,9 +38,32 @@ async function fetchValue() {
 /** @type {Resource<LoadedValue | null>} */
 const selectedValue = new Resource(fetchValue, () => slowPauseMs);
 
+/** @type {Resource<Explanation | undefined>} */
+const explanation = new Resource(async () => {
+  const key = getParameter("key") ?? "";
+  if (key === "." || key === "..") return undefined; // A URL cannot name them.
+  return fetchJSON(`explain/${encodeParameter(parseKey(key))}`);
+}, () => slowPauseMs);
+
+/** Returns whose value the panel shows, and what decides it, as `epilog get --explain` does. */
+function createExplanation() {
+  if (!explanation.value) return createElement("p", "explanation muted small", showText(explanation.error));
+  const { site, decided_by: source, hidden } = explanation.value;
+  const describe = (/** @type {OverlaySummary} */ { kind, only = [], start_index: index, finished }) =>
+    `${kind === "override" ? "an override" : `rollout ${index}`} for ${finished ? "every site" : only.join(", ")}`;
+  const sentences = [
+    `${describeSite(site)}.`,
+    source && `This key is decided by ${describe(source)}, not by the base.`,
+    hidden && `Its temporary value hides that of ${describe(hidden)}.`,
+  ];
+  const className = `explanation small ${source || hidden ? "error" : "muted"}`;
+  return createElement("p", className, showText(sentences.filter(Boolean).join(" ")));
+}
+
 export function renderValue() {
   const key = getParameter("key");
   selectedValue.follow(key ?? undefined);
+  explanation.follow(key ?? undefined);
   holdHeight("value", selectedValue.isLoading);
   const loaded = selectedValue.value ?? undefined;
   if (lastLoaded && lastLoaded !== loaded) URL.revokeObjectURL(lastLoaded.downloadURL);
@@ -51,13 +75,14 @@ export function renderValue() {
   if (!loaded) {
     heading.append(close);
     const absence = selectedValue.value === null ? "The key does not exist." : "Loading.";
-    updateChildren("value", [heading, createElement("p", "muted", selectedValue.error || absence)]);
+    const note = createElement("p", "muted", selectedValue.error || absence);
+    updateChildren("value", [heading, createExplanation(), note]);
     return;
   }
   const download = createElement("a", "button", "Download");
   [download.href, download.download] = [loaded.downloadURL, key.split("/").at(-1) || "value"];
   heading.append(download, close);
-  updateChildren("value", [heading, ...createPart(loaded)]);
+  updateChildren("value", [heading, createExplanation(), ...createPart(loaded)]);
 }
 
 /** @param {LoadedValue} loaded */

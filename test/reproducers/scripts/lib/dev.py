@@ -16,7 +16,7 @@ class DevCluster:
         description = json.loads((directory / "cluster.json").read_text())
         self.endpoints = {node["name"]: node["http"] for node in description["nodes"]}
         self.directory, self.endpoint, self.token = directory, self.endpoints["voter-1"], description["admin_token"]
-        self.environment = dict(os.environ, EPILOG_TOKEN=self.token, EPILOG_ENDPOINTS=self.endpoint, EPILOG_CLUSTER=str(directory / "cluster.json"))
+        self.environment = dict(os.environ, EPILOG_TOKEN=self.token, EPILOG_ENDPOINTS=self.endpoint)
 
     def run_epilog(self, *arguments):
         """Returns the standard output of a command that must succeed."""
@@ -24,11 +24,6 @@ class DevCluster:
                                 stdin=subprocess.DEVNULL, capture_output=True)
         require(result.returncode == 0, f"epilog {arguments} exited with {result.returncode}: {result.stderr}")
         return result.stdout.strip()
-
-    def read_dashboard(self, selector, *arguments):
-        """Returns the text of an element of the first voter's dashboard. Needs Chromium, and the dashboard's npm packages."""
-        return subprocess.run(["node", "internal/node/dashboard/browser/print-text.js", selector, *arguments], env=self.environment,
-                              text=True, stdout=subprocess.PIPE, check=True).stdout
 
 
 @contextlib.contextmanager
