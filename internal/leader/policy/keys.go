@@ -17,6 +17,7 @@ var mappedAddresses = netip.MustParsePrefix("::ffff:0:0/96")
 
 // KeyRules are the rules of a guard that depend only on a key.
 type KeyRules struct {
+	prefix                      string
 	allowsNetworks, allowsHosts bool
 	minPrefixLength             [2]int
 	protected                   []netip.Prefix
@@ -26,6 +27,7 @@ type KeyRules struct {
 func CompileKeyRules(guard *system.Guard) (*KeyRules, error) {
 	rules := &KeyRules{
 		allowsNetworks: guard.NetworkKeys, allowsHosts: guard.HostKeys, minPrefixLength: guard.MinPrefixLength,
+		prefix: guard.Prefix,
 	}
 	if v4, v6 := guard.MinPrefixLength[0], guard.MinPrefixLength[1]; min(v4, v6) < 0 || v4 > 32 || v6 > 128 {
 		return nil, fmt.Errorf("min_prefix_length is %d,%d, expected 0 to 32 for IPv4 and 0 to 128 for IPv6", v4, v6)
@@ -62,11 +64,11 @@ func (r *KeyRules) checkName(name string) error {
 	if isNetwork {
 		return r.checkMatchedAddresses(network)
 	}
-	name = match.FindNetworkName(name)
-	if network, isNetwork = match.ParseNetwork(name); !isNetwork {
+	address := match.FindNetworkName(name)
+	if network, isNetwork = match.ParseNetwork(address); !isNetwork {
 		return nil
 	}
-	for _, alternative := range match.ListAlternativeNetworks(name) {
+	for _, alternative := range match.ListAlternativeNetworks(r.prefix+name, address) {
 		if err := r.checkMatchedAddresses(alternative); err != nil {
 			return err
 		}

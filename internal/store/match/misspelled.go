@@ -26,6 +26,10 @@ func IsHardwareID(text string) bool { return hardwareIDPattern.MatchString(text)
 // uncompressed, IPv4-mapped or with a zone, host bits, a dotted mask, padding zeros, brackets, a
 // byte-order mark and surrounding white space. An address with a port, a range or a pattern is another kind of key.
 func FindMisspelledNetwork(key string) (name, canonical string, isMisspelled bool) {
+	if _, port, found := strings.Cut(listCandidateNames(key)[1], "]:"); found && port != "" &&
+		strings.Trim(port, "0123456789") == "" {
+		return "", "", false
+	}
 	for _, name := range listCandidateNames(key) {
 		if !hasAddressSeparators(name) {
 			continue
@@ -56,13 +60,23 @@ func findMisspelledSuffix(key string) (name, canonical string, isMisspelled bool
 			break
 		}
 		if spelling, isValid := parseAnySpelling(name); isValid {
-			if resemblesIdentifier(name, spelling.Network.Addr()) {
+			if resemblesIdentifier(name, spelling.Network.Addr()) || isRangeStart(key[:start]) {
 				break
 			}
 			return name, string(spelling.AppendName(nil)), true
 		}
 	}
 	return "", "", false
+}
+
+// isRangeStart reports whether text ends in an address and a hyphen.
+func isRangeStart(text string) bool {
+	address, found := strings.CutSuffix(text, "-")
+	if !found {
+		return false
+	}
+	_, _, isMisspelled := FindMisspelledNetwork(address)
+	return isMisspelled || FindNetworkName(address) != ""
 }
 
 // resemblesIdentifier reports whether name, which parses as address, is more likely the end of another kind of key:

@@ -65,6 +65,12 @@ func FindNetworkName(key string) string {
 		}
 		name = trimNamespace(name)
 		if _, isValid := ParseNetwork(name); isValid {
+			// The last word of the namespace may end in the first group, as in "ip-2001:db8::1".
+			if suffix := findNetworkSuffix(key); len(suffix) > len(name) {
+				if network, _ := ParseNetwork(suffix); isClientAddress(network.Addr()) {
+					return suffix
+				}
+			}
 			return name
 		}
 	}
@@ -102,16 +108,17 @@ func isClientAddress(address netip.Addr) bool {
 	return globalUnicast.Contains(address) || address.IsPrivate() || address.IsLinkLocalUnicast()
 }
 
-// ListAlternativeNetworks returns the other networks that name, a result of FindNetworkName, may stand for, because
-// its first groups may be a namespace. In "tenant:42:2001:db8::1" the name starts at 42, and the address does not.
+// ListAlternativeNetworks returns the other networks that name, the result of FindNetworkName for key, may stand for,
+// because its first groups may be a namespace. In "tenant:42:2001:db8::1" the name starts at 42, and the address does not.
 //
 // Not every suffix counts, or the public 2a01:4f8:fd12::/48 would pass for the private fd12::/48. One does if no client
-// could be in the longer readings, or if it is public and follows only decimal numbers.
-func ListAlternativeNetworks(name string) (networks []netip.Prefix) {
-	hasClientReading := false
+// could be in the longer readings, or if it is public and follows only decimal numbers, after a word.
+func ListAlternativeNetworks(key, name string) (networks []netip.Prefix) {
+	before := strings.TrimSuffix(key, name)
+	hasClientReading, followsWord := false, before != "" && !strings.HasSuffix(before, "/")
 	for start := 0; ; {
 		if network, isValid := ParseNetworkName(name[start:]); isValid && network.Addr().Is6() {
-			followsNumbers := strings.Trim(name[:start], "0123456789:") == ""
+			followsNumbers := followsWord && strings.Trim(name[:start], "0123456789:") == ""
 			if start > 0 && (!hasClientReading || followsNumbers && globalUnicast.Contains(network.Addr())) {
 				networks = append(networks, network)
 			}

@@ -3,7 +3,7 @@ package match
 import "testing"
 
 func TestNetworkIsFoundAfterAnyNamespace(t *testing.T) {
-	for _, prefix := range []string{"", "block/", "tenant:42:block:", "db:0:acl.v4:", "{a}:1:list:"} {
+	for _, prefix := range []string{"", "block/", "tenant:42:block:", "db:0:acl.v4:", "{a}:1:list:", "deny/ip-", "ip_"} {
 		for _, name := range []string{"0.0.0.0/0", "198.51.100.7", "::/0", "2001:db8::/32", "2001:db8::1"} {
 			if actual := FindNetworkName(prefix + name); actual != name {
 				t.Errorf("key %q: name = %q, expected %q", prefix+name, actual, name)
@@ -40,9 +40,18 @@ func TestMisspellingIsFoundAfterAnyNamespace(t *testing.T) {
 	for _, key := range []string{
 		"build-24.01.15.1", "orders-2024::0001", "ns-ABC::DEF", "log-2024:01:02:03:04:05:06:07:08", "pool-10.0.0.1:80",
 		"md5-00:11:22:33:44:55:66:77:88:99:aa:bb:cc:dd:ee:ff", "oid-1.3.6.1.4.01",
+		"up/be-[2001:db8::1]:443", "up/[2001:db8::1]:443", "geo/2001:db8::-2001:db8:0:0:ffff:ffff:ffff:ffff",
 	} {
 		if name, _, isMisspelled := FindMisspelledNetwork(key); isMisspelled {
 			t.Errorf("key %q: %q is reported as misspelled", key, name)
+		}
+	}
+}
+
+func TestAddressAfterASlashHasNoNumericNamespace(t *testing.T) {
+	for key, expectedCount := range map[string]int{"v6/2404:6800:2600::1": 0, "tenant:2404:6800:2600::1": 1} {
+		if networks := ListAlternativeNetworks(key, FindNetworkName(key)); len(networks) != expectedCount {
+			t.Errorf("key %q has the other readings %v, expected %d", key, networks, expectedCount)
 		}
 	}
 }
