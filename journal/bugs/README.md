@@ -414,6 +414,8 @@ Each entry says who found the bug, how it showed, its cause, its fix and its tes
 - [temporary-key-fails-condition-after-upgrade](rule-sets/temporary-key-fails-condition-after-upgrade.md): A temporary key failed the condition of a rule set from format 2
 - [dashboard-shows-abort-as-complete](rule-sets/dashboard-shows-abort-as-complete.md): The dashboard showed an abort, or a hidden write, as complete
 - [ended-rollout-lists-sites-by-present-labels](rule-sets/ended-rollout-lists-sites-by-present-labels.md): An ended rollout listed sites that never had it
+- [protect-misses-ipv6-after-hyphenated-word](rule-sets/protect-misses-ipv6-after-hyphenated-word.md): A guard missed an IPv6 address after `ip-`, and refused a public one
+- [key-with-port-or-range-is-refused](rule-sets/key-with-port-or-range-is-refused.md): Keys with an IPv6 port or range were refused as misspelled
 
 ## Input files
 
