@@ -109,7 +109,7 @@ func isClientAddress(address netip.Addr) bool {
 }
 
 // ListAlternativeNetworks returns the other networks that name, the result of FindNetworkName for key, may stand for,
-// because its first groups may be a namespace. In "tenant:42:2001:db8::1" the name starts at 42, and the address does not.
+// because its first groups may be a namespace. In "tenant:42:2001:db8::1" the name starts at 42, not the address.
 //
 // Not every suffix counts, or the public 2a01:4f8:fd12::/48 would pass for the private fd12::/48. One does if no client
 // could be in the longer readings, or if it is public and follows only decimal numbers, after a word.

@@ -3,7 +3,9 @@ package match
 import "testing"
 
 func TestNetworkIsFoundAfterAnyNamespace(t *testing.T) {
-	for _, prefix := range []string{"", "block/", "tenant:42:block:", "db:0:acl.v4:", "{a}:1:list:", "deny/ip-", "ip_"} {
+	for _, prefix := range []string{
+		"", "block/", "tenant:42:block:", "db:0:acl.v4:", "{a}:1:list:", "deny/ip-", "ip_",
+	} {
 		for _, name := range []string{"0.0.0.0/0", "198.51.100.7", "::/0", "2001:db8::/32", "2001:db8::1"} {
 			if actual := FindNetworkName(prefix + name); actual != name {
 				t.Errorf("key %q: name = %q, expected %q", prefix+name, actual, name)
