@@ -56,7 +56,9 @@ func (in *Input) ChangeOverrides(writes *writeset.Set) (change OverrideChange, e
 	if err != nil {
 		return change, err
 	}
-	change.stageEndedRecords()
+	if change.checkSize() != nil { // An archive takes the sites of a change only from the records in its commit.
+		change.stageEndedRecords()
+	}
 	return change, change.checkSize()
 }
 

@@ -15,6 +15,12 @@ import (
 // remembered value of its key, through other operations. The decision then depends on the keys that the request
 // deletes, so a job counts them among its reads. Otherwise a key that is put meanwhile would survive its deletion.
 
+// maxFilteredSize bounds the requests whose deletions are omitted. Each write of such a key repeats the evaluation, and
+// can repeat the staging, which a larger request has neither the memory nor the time for.
+const maxFilteredSize = 1 << 20
+
+func (s *Submission) omitsAbsentDeletes() bool { return s.size <= maxFilteredSize }
+
 func isUserDelete(op kv.Op) bool { return op.Kind == kv.Delete && op.Space == kv.User }
 
 // dropAbsentDeletes returns ops without the deletions of user keys that are absent when their turn comes.
@@ -95,7 +101,7 @@ func (s *Submission) listDeleteReads() *writeset.Set {
 			continue // All of its writes are reads.
 		}
 		for _, op := range candidate.ops {
-			if isUserDelete(op) || s.hasReplacement && op.Kind != kv.Put {
+			if isUserDelete(op) && s.omitsAbsentDeletes() || s.hasReplacement && op.Kind != kv.Put {
 				deletes = append(kv.GrowOps(deletes, 1), op)
 			}
 		}

@@ -74,3 +74,16 @@ func TestLogHasNoDeletionOfAKeyThatGoesDuringAStaging(t *testing.T) {
 		return nil
 	})
 }
+
+func TestPutOfADeletedKeyDoesNotRepeatALargeStaging(t *testing.T) {
+	h := newHarness(t)
+	const putCount, valueSize = 200, 10_000
+	ops := append(parseOps("-late *large/"), buildPuts("app/large/", putCount, valueSize)...)
+	large := h.submitRequest(txn.Request{Ops: ops})
+	h.runFor(100 * time.Millisecond)
+	h.requirePromptWrite(parseOps("+late")...)
+	testutil.RequireNoError(t, h.awaitReply(large).Err)
+	if size, _ := h.measureLog(); size > putCount*valueSize*11/10 || len(h.listItems("app/late")) > 0 {
+		t.Errorf("the log has %d bytes, expected one staging, and the deletion", size)
+	}
+}

@@ -203,7 +203,7 @@ func (e *Evaluation) decide(state kv.Reader) {
 		e.refusal = cmp.Or(e.checkSmallestVoter(chosen.ops), e.checkRequestMemory())
 	}
 	if e.refusal == nil {
-		if e.resolution == nil { // A publication deletes only stored keys.
+		if e.resolution == nil && e.submission.omitsAbsentDeletes() { // A publication deletes only stored keys.
 			chosen.ops = dropAbsentDeletes(state, e.overlays, chosen.ops)
 		}
 		e.announceAcceptedOps(chosen.ops)

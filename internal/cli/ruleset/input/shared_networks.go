@@ -96,33 +96,53 @@ func (s *Source) removeOuterAddresses(entries []sortItem, now time.Time) ([]sort
 
 // streamedRanges lets the inner of two ranges win in a stream, whose entries may be written as they are read.
 type streamedRanges struct {
-	source *Source
-	seed   maphash.Seed
-	now    time.Time
-	// networks holds the entry that decides each network so far, by the hash of its key without a host suffix.
-	// It has only the keys for which the input can have ranges.
+	source     *Source
+	duplicates *duplicateFinder
+	// networks holds the entry that decides each network so far, by the hash of its key. It is nil until the first
+	// split range, because it takes several times the memory of duplicates, and most inputs have none.
 	networks map[uint64]streamedNetwork
 }
 
 type streamedNetwork struct {
 	location
-	valueHash uint64
-	lifetime  time.Duration
+	latestValue
+}
+
+// indexEarlierEntries fills networks from the entries so far, none of which is of a split range.
+func (r *streamedRanges) indexEarlierEntries() {
+	r.networks = map[uint64]streamedNetwork{}
+	for _, digests := range r.duplicates.partitions {
+		for _, digest := range digests {
+			value, found := r.duplicates.latest[digest.keyHash]
+			if !found {
+				value = latestValue{digest.valueHash, float32(r.duplicates.firstLifetime)}
+			}
+			r.networks[digest.keyHash] = streamedNetwork{r.duplicates.findLocation(digest.position), value}
+		}
+	}
 }
 
 // visitNarrowest passes entry to visit, unless an earlier entry of an inner range has given its network another value.
 func (r *streamedRanges) visitNarrowest(entry Entry, at location, visit func(Entry, location) error) error {
 	options := &r.source.options
 	_, declared := options.Notation.FindKeyType(entry.Key)
-	if mayHaveRanges := options.LastColumn != "" || declared&notation.Networks != 0; !mayHaveRanges {
+	mayHaveRanges := options.LastColumn != "" || declared&notation.Networks != 0
+	if !mayHaveRanges || r.networks == nil && at.splitRange == nil {
 		return visit(entry, at)
 	} else if r.networks == nil {
-		r.networks = map[uint64]streamedNetwork{}
+		r.indexEarlierEntries()
 	}
-	bareKey := trimHostSuffix(entry.Key)
-	keyHash := maphash.String(r.seed, bareKey)
-	added := streamedNetwork{at, maphash.String(r.seed, entry.Value), computeLifetime(&entry, r.now)}
+	bareKey, seed := trimHostSuffix(entry.Key), r.duplicates.seed
+	keyHash := maphash.String(seed, bareKey)
+	added := streamedNetwork{at, latestValue{
+		uint32(maphash.String(seed, entry.Value)), float32(computeLifetime(&entry, r.duplicates.now)),
+	}}
 	earlier, found := r.networks[keyHash]
+	for i := 0; i < len(hostSuffixes) && !found && at.splitRange != nil; i++ { // Earlier entries keep that suffix.
+		if spelling := bareKey + hostSuffixes[i]; trimHostSuffix(spelling) == bareKey {
+			earlier, found = r.networks[maphash.String(seed, spelling)]
+		}
+	}
 	hasOtherValue := found && earlier.valueHash != added.valueHash
 	switch {
 	case found && isInnerRange(earlier.splitRange, at.splitRange):

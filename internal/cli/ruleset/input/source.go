@@ -106,7 +106,7 @@ func (s *Source) Scan(visit func(Entry) error) error {
 	duplicates := &duplicateFinder{seed: maphash.MakeSeed(), now: time.Now()}
 	// visit may write each entry at once, so a flag is refused as early as that is certain.
 	canCheckFlags := len(s.paths) == 1
-	ranges := &streamedRanges{source: s, seed: duplicates.seed, now: duplicates.now}
+	ranges := &streamedRanges{source: s, duplicates: duplicates}
 	visitUnique := func(entry Entry, at location) error {
 		if !duplicates.addEntry(entry, at) {
 			return nil

@@ -19,6 +19,11 @@ func (s *simulation) isLoggedAs(requested []kv.Op, transaction *blocktest.Applie
 	if transaction.Staged == nil {
 		return slices.EqualFunc(expected, transaction.Ops, isSameOp)
 	}
+	for _, op := range transaction.Ops {
+		if !slices.ContainsFunc(requested, func(other kv.Op) bool { return bytes.Equal(other.Key, op.Key) }) {
+			return false
+		}
+	}
 	logged := omitAbsentDeletes(transaction.Before, transaction.Ops)
 	hasSameOps := func(isSelected func(kv.Op) bool) bool {
 		isOther := func(op kv.Op) bool { return !isSelected(op) }
