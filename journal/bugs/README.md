@@ -160,6 +160,7 @@ Each entry says who found the bug, how it showed, its cause, its fix and its tes
 - [vouch-with-rollout-records-false-archive-gap](archive/vouch-with-rollout-records-false-archive-gap.md): A vouch during a rollout recorded a false gap
 - [writes-below-unmounted-volume](archive/writes-below-unmounted-volume.md): The archiver wrote below an unmounted volume
 - [repeated-time-before-checkpoint](archive/repeated-time-before-checkpoint.md): A restore to a repeated time included the bad change if a checkpoint followed the step
+- [history-omits-sites-of-staged-removal](archive/history-omits-sites-of-staged-removal.md): The archive's history omitted the sites of a large removal of overrides
 
 ## The write path and admission
 
@@ -212,6 +213,7 @@ Each entry says who found the bug, how it showed, its cause, its fix and its tes
 - [stale-site-starves-staging](admission/stale-site-starves-staging.md): A site that a steady load kept stale stopped every large transaction
 - [shared-flood-makes-narrow-site-stale](admission/shared-flood-makes-narrow-site-stale.md): A flood that several tokens shared made a narrow site stale
 - [staging-keeps-recovering-site-stale](admission/staging-keeps-recovering-site-stale.md): An apply kept a site stale after its link had recovered
+- [large-deletion-restarts-and-kills-leader](admission/large-deletion-restarts-and-kills-leader.md): A large deletion beside a writer was staged five times, or killed the leader
 
 ## Gossip and transport
 
@@ -437,6 +439,7 @@ Each entry says who found the bug, how it showed, its cause, its fix and its tes
 - [nested-range-is-refused-or-loses](input-files/nested-range-is-refused-or-loses.md): A nested range was refused, or lost to the wider one
 - [non-atomic-import-shortens-repeated-key](input-files/non-atomic-import-shortens-repeated-key.md): A non-atomic import gave a repeated key its last expiry, not its latest
 - [imported-haproxy-acl-loses-trailing-space](input-files/imported-haproxy-acl-loses-trailing-space.md): An imported ACL pattern lost its trailing space
+- [import-of-networks-takes-five-times-the-memory](input-files/import-of-networks-takes-five-times-the-memory.md): An import of plain addresses took five times the memory
 
 ## The HTTP API and watches
 
