@@ -57,6 +57,8 @@ func (s *Store) writeCheckpoint(ctx context.Context, pacers ...pacer) error {
 	view.layers = view.layers[view.countLayersAfter(mark.position.Sequence):]
 	c := newChunkWriter(s.disk, g.number, mark.position, mark.stamp, s.options.layout)
 	c.durable, c.manifest.Scope = *g.liveChunks.Load(), view.GetScope()
+	s.runningCheckpoint.Store(&checkpointProgress{base: view.base.Manifest, writer: c})
+	defer s.runningCheckpoint.Store(nil)
 	var nextBase *checkpoint.Base
 	err := syncutil.CatchPanic(func() (err error) {
 		nextBase, err = c.writeFiles(g, &view, s.newCheckpointJob(ctx, g, &view, mark, pacers))

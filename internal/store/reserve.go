@@ -23,11 +23,14 @@ type SpaceUsage struct {
 // their commit writes them again as keys, and they are already as large as chunks.
 //
 // A large transaction may touch few key ranges, and the others are not compacted. Finding them sorts the changed keys,
-// so that is done only on a disk whose free space is near the estimate.
+// so that is done only on a disk whose free space is near the estimate. It also bounds the patches: they hold at most
+// the uncompressed changes, and in undo records the values of those ranges. That is the tighter bound for data that
+// compresses little. What a running checkpoint has written is part of the used space already, and so does not count.
 func (s *Store) MeasureSpace() (SpaceUsage, error) {
 	const patchFactor, compactionFactor, minCompactionSize = 2, 6, 64 << 20
 	g := s.lockGeneration()
 	logSize, base := g.log.SizeFrom(g.base.Position.Sequence+1), g.base.Manifest
+	uncompressedSize := g.measureUncompressedChanges() + g.measureMarkedFragments()
 	s.applyMutex.Unlock()
 	var stagedSize, keySize int64
 	for index := range base.Chunks {
@@ -40,10 +43,68 @@ func (s *Store) MeasureSpace() (SpaceUsage, error) {
 	changeSize := patchFactor*logSize + stagedSize
 	compactionSize := min(keySize, compactionFactor*(logSize+stagedSize)+minCompactionSize)
 	freeSize, err := s.disk.measureFreeSpace()
-	if compactionSize > minCompactionSize && freeSize < 2*(changeSize+compactionSize) {
-		compactionSize = min(compactionSize, keySize-s.sumUnchangedSizes(base)+minCompactionSize)
+	isReducible := compactionSize > minCompactionSize || uncompressedSize < patchFactor*logSize-minCompactionSize/4
+	if isReducible && freeSize < 2*(changeSize+compactionSize) {
+		changedRangeSize := keySize - s.sumUnchangedSizes(base)
+		compactionSize = min(compactionSize, changedRangeSize+minCompactionSize)
+		changeSize = min(changeSize, uncompressedSize+changedRangeSize+stagedSize)
 	}
-	return SpaceUsage{FreeSize: freeSize, CheckpointSize: changeSize + compactionSize}, err
+	remainingSize := max(changeSize+compactionSize-s.runningCheckpoint.Load().measureFiles(base), 0)
+	return SpaceUsage{FreeSize: freeSize, CheckpointSize: remainingSize}, err
+}
+
+// checkpointProgress is a checkpoint that writer is building on base.
+type checkpointProgress struct {
+	base   *checkpoint.Manifest
+	writer *chunkWriter
+}
+
+// measureFiles returns the bytes of the new files, or 0 unless p builds on base. p may be nil.
+func (p *checkpointProgress) measureFiles(base *checkpoint.Manifest) (size int64) {
+	if p == nil || p.base != base {
+		return 0
+	}
+	p.writer.mutex.Lock()
+	defer p.writer.mutex.Unlock()
+	for hash, fileSize := range p.writer.unsynced {
+		if p.writer.durable[hash] == 0 {
+			size += int64(fileSize)
+		}
+	}
+	return size
+}
+
+// measureMarkedFragments returns the log that a pending checkpoint may write as staged fragments, and a later one again
+// as keys. The caller holds applyMutex.
+func (g *generation) measureMarkedFragments() int64 {
+	marks := g.marks
+	if len(g.stagings) == 0 && len(marks) > 0 {
+		marks = marks[:len(marks)-1]
+	}
+	if len(marks) == 0 {
+		return 0
+	}
+	return g.log.SizeFrom(g.base.Position.Sequence+1) - g.log.SizeFrom(marks[len(marks)-1].position.Sequence+1)
+}
+
+// MeasureOpenStagings returns the uncompressed bytes of the uncommitted large transactions.
+func (s *Store) MeasureOpenStagings() (size int64) {
+	g := s.lockGeneration()
+	defer s.applyMutex.Unlock()
+	for _, open := range g.stagings {
+		size += open.fragmentSize
+	}
+	return size
+}
+
+// measureUncompressedChanges bounds the keys, values and record overhead since the base. The caller holds applyMutex.
+func (g *generation) measureUncompressedChanges() int64 {
+	memorySize, fileSize := g.values.GetSizes()
+	size := memorySize + fileSize + g.measureLayerMemory()
+	for _, open := range g.stagings {
+		size += open.measureMemory()
+	}
+	return size
 }
 
 // sumUnchangedSizes returns the size of the key ranges of base that neither the log nor a staging changes.

@@ -1,6 +1,7 @@
 package store
 
 import (
+	"context"
 	"fmt"
 	"math/rand/v2"
 	"testing"
@@ -75,5 +76,43 @@ func TestCheckpointEstimateOmitsOnlyUnchangedKeyRanges(t *testing.T) {
 					percent, row.expectedPercent, row.expectedPercent+9)
 			}
 		}
+	}
+}
+
+// estimateObserver is a pacer that records the least estimate before a step of a checkpoint.
+type estimateObserver struct {
+	store   *Store
+	minSize int64
+}
+
+func (o *estimateObserver) runStep(step func()) {
+	usage, _ := o.store.MeasureSpace() // The test's disk cannot fail.
+	o.minSize = min(o.minSize, usage.CheckpointSize)
+	step()
+}
+
+func (*estimateObserver) restAfterWork(context.Context) {}
+
+func TestCheckpointEstimateCountsIncompressibleChangesOnce(t *testing.T) {
+	const putCount, valueSize, importSize = 40, 512 << 10, 40 * 512 << 10
+	s := openStore(t, Options{Directory: t.TempDir(), freeSpace: func() int64 { return 3 * importSize }})
+	chain, random := blocktest.NewChain(), rand.NewChaCha8([32]byte{})
+	for number := range putCount {
+		value := make([]byte, valueSize)
+		_, _ = random.Read(value)
+		requireNoError(t, s.Apply(chain.SealOps(kv.Op{Key: fmt.Append(nil, number), Value: value})))
+	}
+	usage, err := s.MeasureSpace()
+	requireNoError(t, err)
+	requireNoError(t, s.Apply(chain.SealBody(&block.Body{Checkpoint: true})))
+	observer := &estimateObserver{store: s, minSize: usage.CheckpointSize}
+	requireNoError(t, s.writeCheckpoint(t.Context(), observer))
+	if observer.minSize > usage.CheckpointSize/4 {
+		t.Errorf("the estimate fell from %d to only %d bytes while the checkpoint was written", usage.CheckpointSize,
+			observer.minSize)
+	}
+	writtenSize := int64(s.checkpointBytes.Load())
+	if usage.CheckpointSize < writtenSize*99/100 || usage.CheckpointSize > writtenSize*5/4 {
+		t.Errorf("the estimate was %d bytes, and the checkpoint wrote %d", usage.CheckpointSize, writtenSize)
 	}
 }

@@ -32,7 +32,8 @@ type staging struct {
 	layer       *delta.Layer
 	droppedSize int64
 	// fragments has what the layer is rebuilt from. It is empty on a node that drops none.
-	fragments []fragmentLocation
+	fragments    []fragmentLocation
+	fragmentSize int64 // It totals the stored fragments.
 	// userKeys covers the operations on user keys. It is nil without any.
 	userKeys *kv.Range
 }
@@ -134,6 +135,7 @@ func (s *staging) addFragment(value delta.StoredValue) error {
 	}
 	s.term, s.fragmentCount, s.hash = fragment.term, fragment.fragmentCount, fragment.hash
 	s.pending = append(s.pending, fragment.pending...)
+	s.fragmentSize += int64(len(value.Data))
 	ops := fragment.ops
 	s.extendUserKeys(ops)
 	for i := range ops {

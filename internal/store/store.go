@@ -129,6 +129,9 @@ type Store struct {
 	hurryCount atomic.Int32
 	residency  residency
 
+	// runningCheckpoint is nil unless one is being written.
+	runningCheckpoint atomic.Pointer[checkpointProgress]
+
 	checkpointsWritten, checkpointBytes       atomic.Uint64
 	localRepairs, chunkRepairs, scrubbedBytes atomic.Uint64
 	checkpointDuration, checkpointCPUTime     atomic.Int64

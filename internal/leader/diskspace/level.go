@@ -53,7 +53,8 @@ func ComputeLevel(usage store.SpaceUsage) Level {
 
 // NeedsCheckpoint reports whether a checkpoint of s would free enough to be worth writing at level l.
 // While writes are refused any change counts, since it may be a deletion that an operator has made to free space.
+// Before that, an open staging does not count: a checkpoint would copy it instead of freeing it.
 func (l Level) NeedsCheckpoint(s *store.Store) bool {
-	return l == Low && s.HasChangesSinceBase(math.MaxInt64, earlyCheckpointLogSize) ||
+	return l == Low && s.HasChangesSinceBase(math.MaxInt64, earlyCheckpointLogSize+s.MeasureOpenStagings()) ||
 		l > Low && s.HasChangesSinceBase(1, shortCheckpointLogSize)
 }

@@ -10,6 +10,9 @@ const (
 	maxBatchItemCount, maxBatchSize = 512, 128 << 10
 	// readAheadBatchCount batches exist at a time.
 	readAheadBatchCount = 8
+	// Nothing is read beyond a batch of largeBatchSize until the caller has finished it. Eight decoded values of the
+	// largest size would take 128 MiB, which no reservation covers.
+	largeBatchSize = 1 << 20
 )
 
 // ScanAhead yields what scan(keys) does. If that is more than one batch, another goroutine reads the rest
@@ -59,14 +62,21 @@ func yieldAhead(items iter.Seq[Item], yield func(Item) bool) {
 		defer func() { recovered = recover() }()
 		debug.SetPanicOnFault(true)
 		var batch itemBatch
+		var buffers [][]Item
 		for item := range items {
-			if batch.items = append(batch.items, item); batch.countItem(&item) {
-				filled <- batch.items
+			if batch.items = append(batch.items, item); !batch.countItem(&item) {
+				continue
+			}
+			filled <- batch.items
+			for len(buffers) == 0 || batch.size >= largeBatchSize && len(buffers) < readAheadBatchCount {
 				buffer, isOpen := <-emptied
-				if batch = (itemBatch{items: buffer[:0]}); !isOpen {
+				if !isOpen {
 					return
 				}
+				buffers = append(buffers, buffer)
 			}
+			last := len(buffers) - 1
+			batch, buffers = itemBatch{items: buffers[last][:0]}, buffers[:last]
 		}
 		filled <- batch.items
 	}()
@@ -84,6 +94,7 @@ func yieldAhead(items iter.Seq[Item], yield func(Item) bool) {
 				return
 			}
 		}
+		clear(batch[max(len(batch)-1, 0):]) // Only the last item of a batch can be large.
 		emptied <- batch
 	}
 }

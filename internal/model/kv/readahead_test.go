@@ -5,6 +5,9 @@ import (
 	"iter"
 	"slices"
 	"testing"
+	"testing/synctest"
+
+	"github.com/hulvane/epilog/internal/base/syncutil/virtualtime"
 )
 
 // numberScanner has the keys from 0 to itemCount, and panics at failingNumber if that is not 0.
@@ -61,4 +64,28 @@ func TestScanAheadRaisesPanicsInTheCaller(t *testing.T) {
 	}()
 	scanner := &numberScanner{itemCount: 10 * maxBatchItemCount, failingNumber: 5 * maxBatchItemCount}
 	_ = slices.Collect(ScanAhead(Range{}, scanner.scan))
+}
+
+func TestScanAheadHoldsOneLargeValue(t *testing.T) {
+	const itemCount = 20
+	virtualtime.RunTest(t, func(t *testing.T) {
+		value, readCount, visitedCount := make([]byte, MaxValueSize), 0, 0
+		for range ScanAhead(Range{}, func(Range) iter.Seq[Item] {
+			return func(yield func(Item) bool) {
+				for readCount < itemCount {
+					if readCount++; !yield(Item{Key: []byte{byte(readCount)}, Value: value}) {
+						return
+					}
+				}
+			}
+		}) {
+			synctest.Wait()
+			if visitedCount++; readCount > visitedCount {
+				t.Fatalf("%d values were read at the visit of number %d, expected none ahead", readCount, visitedCount)
+			}
+		}
+		if visitedCount != itemCount {
+			t.Errorf("%d values were visited, expected %d", visitedCount, itemCount)
+		}
+	})
 }
