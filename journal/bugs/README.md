@@ -197,6 +197,7 @@ Each entry says who found the bug, how it showed, its cause, its fix and its tes
 - [queued-jobs-starve-expiry](admission/queued-jobs-starve-expiry.md): No key of a prefix expired while small writes to it kept becoming jobs
 - [range-deletes-refuse-other-writes](admission/range-deletes-refuse-other-writes.md): Staged range deletes made the leader refuse other tokens' puts
 - [rated-load-in-batches-refused](admission/rated-load-in-batches-refused.md): The rated load was refused when it came in large transactions
+- [read-ahead-holds-large-values](admission/read-ahead-holds-large-values.md): An evaluation read up to 128 MiB of values ahead, outside its reservation
 - [recreated-token-inherits-debt](admission/recreated-token-inherits-debt.md): A token that was created again could not write
 - [refused-job-keeps-staging](admission/refused-job-keeps-staging.md): A large transaction that was refused for memory could crash the leader
 - [restarted-staging-locks-prefix](admission/restarted-staging-locks-prefix.md): One put made a large publication stage everything again under its lock
@@ -280,6 +281,7 @@ Each entry says who found the bug, how it showed, its cause, its fix and its tes
 - [past-reads-after-range-deletes](storage/past-reads-after-range-deletes.md): A past read walked every later range deletion of each key
 - [past-reads-exhaust-mappings](storage/past-reads-exhaust-mappings.md): Reads at a past index used up the memory mappings
 - [power-loss-leaves-no-certified-checkpoint](storage/power-loss-leaves-no-certified-checkpoint.md): A power loss could leave a store without a certified checkpoint, and a vouch then waited for it
+- [puts-refused-during-import-that-fits](storage/puts-refused-during-import-that-fits.md): Puts were refused during an import that fitted on the disk
 - [removed-directory-stops-applying](storage/removed-directory-stops-applying.md): A node applied nothing after its log's directory was removed
 - [restart-forgets-failed-fsync](storage/restart-forgets-failed-fsync.md): A restart forgot a failed fsync, and a later power loss destroyed acknowledged writes
 - [start-exits-after-other-disk-errors](storage/start-exits-after-other-disk-errors.md): Some transient disk errors still ended a start
