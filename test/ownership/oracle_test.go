@@ -117,10 +117,11 @@ func (o *searchingOracle) hasDeadlinePassed(key string, expiring value) bool {
 	return o.answers[id]
 }
 
-// hasHiddenValueEnded returns checkRoot's answer if expiring is the hidden value of key, and records the question.
+// hasHiddenValueEnded returns checkRoot's answer if expiring is a hidden value of key, and records the question.
 func (o *searchingOracle) hasHiddenValueEnded(key string, expiring value) bool {
 	c, current := o.checker, o.checker.state.getStateAt(o.index).keys[key]
-	if o.isExpiry || current.Temporary != expiring || current.getVisible() == expiring {
+	isStored := current.Temporary == expiring || current.Entry == expiring
+	if o.isExpiry || !isStored || current.getVisible() == expiring {
 		return false
 	}
 	id := valueID{key, expiring.Writer}

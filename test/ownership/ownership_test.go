@@ -86,23 +86,26 @@ func TestClusterMatchesOwnershipModel(t *testing.T) {
 // checkExemptCommands bounds the commands of which the model checks less: one without a definite outcome may have done
 // nothing, and one that was retried may lack its counts. Otherwise a kind of command that always times out would pass.
 func checkExemptCommands(t *testing.T, observed *record) {
-	var indefiniteCount, retriedCount int
-	isChecked := map[commandKind]bool{}
+	totalCounts, indefiniteCounts, exemptCounts := map[commandKind]int{}, map[commandKind]int{}, map[commandKind]int{}
 	for _, executed := range observed.executions {
+		totalCounts[executed.Kind]++
 		isIndefinite := executed.exitCode == exitUnavailable || executed.exitCode == exitOutcomeUnknown
 		if isIndefinite {
-			indefiniteCount++
-		} else if executed.mayBeRetried {
-			retriedCount++
+			indefiniteCounts[executed.Kind]++
 		}
-		isChecked[executed.Kind] = isChecked[executed.Kind] || !isIndefinite && !executed.mayBeRetried
+		if isIndefinite || executed.mayBeRetried {
+			exemptCounts[executed.Kind]++
+		}
 	}
-	t.Logf("%d commands had no definite outcome, and %d others may have been retried", indefiniteCount, retriedCount)
-	if maxCount := len(observed.executions) / 100; indefiniteCount > maxCount {
-		t.Errorf("%d commands had no definite outcome, expected at most %d", indefiniteCount, maxCount)
-	}
-	for kind, hasCheckedCommand := range isChecked {
-		if !hasCheckedCommand {
+	t.Logf("commands: %v; without a definite outcome: %v; those or retried: %v", totalCounts, indefiniteCounts,
+		exemptCounts)
+	for kind, totalCount := range totalCounts {
+		// A leader kill can strike a few commands of a rare kind.
+		if maxCount := 3 + totalCount/10; indefiniteCounts[kind] > maxCount {
+			t.Errorf("%d commands of kind %v had no definite outcome, expected at most %d", indefiniteCounts[kind],
+				kind, maxCount)
+		}
+		if exemptCounts[kind] == totalCount {
 			t.Errorf("every command of kind %v may have been retried", kind)
 		}
 	}

@@ -45,6 +45,9 @@ var scripts = []string{
 	// The hidden value of /3 has ended by the deletion, so the last value that was removed there is the long one.
 	`apply / /1=a tag=red; put /3=a@2s; put /3=b; del /3; put /3=b@long; apply / /1=b prune yes; rollback / age=4 yes
 	 put /4=a@2s; wait; delete-prefix /; rollback / red yes`,
+	// The deletion changes the rule set only in the first of these, so only there does the last apply commit.
+	`apply / /1=a /3=a@long; put /3=b@long; del /3; apply / /1=a`,
+	`apply / /1=a /3=a@2s; put /3=b@long; put /4=a@2s; wait; del /3; apply / /1=a`,
 	// The condition ignores the nested rule set, although its prefix was once unmarked.
 	`mark /n/; unmark /n/; mark /n/; apply /n/ /n/1=a; apply / /1=a age=2`,
 }
