@@ -8,6 +8,6 @@
 
 **Fix.** [Each voter polls the others' limits](../../smallest-voter.md), and the leader admits by the smallest.
 
-**Cost.** One small voter bounds the keys of a transaction, and the size of a rollout, for the whole cluster. The refusal names it. Each voter makes one more call a second to each other.
+**Cost.** One small voter bounds the keys of a transaction, and the size of a rollout, for the whole cluster. The refusal names it. Each voter makes one more call a second to each other. The voter of 192 MiB survived two applies of 390,000 keys, just below the bound.
 
 **Tests.** `TestLeaderAdmitsOnlyWhatTheSmallestVoterCanHold`, `TestSmallestVoterIsKeptWhileSilentAndForgottenWhenRemoved`, `TestLeaderLearnsTheLimitOfASmallerVoter`.

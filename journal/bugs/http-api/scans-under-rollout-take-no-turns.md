@@ -8,6 +8,7 @@
 
 **Fix.** The store's scanner reports each key that it visits to the pacer of its view. So every scan of a read takes turns, whatever merges or filters it: also those of checks, rollback previews, kept versions and lists.
 
-**Cost.** A scan allocates a copy of its view and the pacer. A lookup is unchanged. In the tester's case a commit now takes 0.2 s, and the 500 reads share the core as before.
+**Cost.** A scan allocates a copy of its view and the pacer. A lookup is unchanged. In the tester's case a commit now takes 0.2 to 0.6 s.
+100 such reads took 14.7 s twice, against 16.1 and 12.3 s before. They now advance together, so they all end late: of 500, only 97 ended within their timeout of 60 s.
 
 **Test.** `TestEveryLongReadEndsWithItsCaller`.
