@@ -301,7 +301,7 @@ func (c *Core) buildSummary() summary {
 	return summary{
 		labels: c.labels, head: c.window.head, first: c.window.first, heldBeyond: c.window.getHeldBeyond(),
 		depths: c.downstream.depths, sparePercent: uint8(100 * c.leaf.getSpare()), isLeaf: c.leaf.isLeaf,
-		isLeader: c.voter.isLeader, logRate: c.logRate,
+		isLeader: c.voter.isLeader, logRate: c.logRate, hasDiverged: c.isHeadLost(),
 	}
 }
 

@@ -32,7 +32,26 @@ func (c *Core) mayPassOn(accepted *block.Block, isPulled bool) bool {
 // cluster has lost. While no leader commits, a peer would jump to its head, which needs no hash link. The leader still
 // gets them, and the summary still names the head: that is how a leader that was rolled back finds out.
 func (e *environment) withholdsBlocks(requester *neighbor) bool {
-	return !requester.summary.isLeader && e.config.HasDiverged != nil && e.config.HasDiverged(e.window.head)
+	return !requester.summary.isLeader && e.isHeadLost()
+}
+
+func (e *environment) isHeadLost() bool {
+	return e.config.HasDiverged != nil && e.config.HasDiverged(e.window.head)
+}
+
+// A replica that has diverged stays so for long, and meets voters that have restarted or lost contact with the others.
+// It must not stop them by being the only one that they hear. So a voter takes no block from a replica that had
+// diverged when they met, or against which most of those in contact have since followed this voter. It still takes
+// the blocks of one that it sees diverge, which may have asked a rolled-back leader a moment too early, and those of
+// any once most of the fleet is ahead.
+
+// noteDispute is called for each summary.
+func (c *Core) noteDispute(from *neighbor) {
+	from.isDisputing = !from.summary.hasDiverged || from.isDisputing && !c.isChainSupported()
+}
+
+func (c *Core) isOverruled(n *neighbor) bool {
+	return c.config.Self.Role == peer.Voter && !n.isVoter && !n.isDisputing && !c.isBehindMostReplicas()
 }
 
 // keepsSupportedChain reports whether a voter declines to jump to first. After the jump, GetCredibleHead could no

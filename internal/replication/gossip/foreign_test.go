@@ -9,6 +9,7 @@ import (
 	"github.com/hulvane/epilog/internal/model/block"
 	"github.com/hulvane/epilog/internal/model/block/blocktest"
 	"github.com/hulvane/epilog/internal/model/peer"
+	"github.com/hulvane/epilog/internal/model/wire"
 )
 
 // sealForeignBlocks returns a chain that differs from that of sealBlocks from its first block on.
@@ -146,6 +147,60 @@ func TestDivergedNodeAnswersOnlyThePullsOfTheLeader(t *testing.T) {
 		if isAnswered != isLeader {
 			t.Errorf("isLeader = %t: isAnswered = %t, expected the same", isLeader, isAnswered)
 		}
+	}
+}
+
+func TestLeaderPullsFromADivergedReplicaOnlyIfItIsNotOverruled(t *testing.T) {
+	own, later := sealBlocks(1)[0], sealForeignBlocks(9)[8]
+	for _, row := range []struct {
+		name                         string
+		replicaCount, followingCount int
+		isSeenDiverging, isExpected  bool
+	}{
+		{"diverged before the leader's start", 4, 0, false, false},
+		{"diverged with most of the fleet", 1, 0, false, true},
+		{"diverged at this leader", 4, 0, true, true},
+		{"overruled by replicas that are silent now", 4, 3, true, false},
+	} {
+		core := newTestCore(peer.Voter)
+		core.SetLeader(true)
+		core.Publish(0, own)
+		core.NoteApplied(0, own.Position())
+		var replicas []peer.Info
+		for _, name := range []string{"a", "b", "c", "d"}[:row.replicaCount] {
+			address := netip.MustParseAddrPort("10.0.0.2:7000")
+			replicas = append(replicas, peer.Info{Name: name, Role: peer.Replica, Address: address})
+		}
+		core.SetPeers(replicas)
+		sendSummary := func(from peer.Info, sent summary) {
+			core.HandleDatagram(core.now, from, appendProbe(nil, &probe{summary: sent}))
+		}
+		for _, following := range replicas[1:][:row.followingCount] {
+			sendSummary(following, summary{head: own.Position()})
+		}
+		claim := summary{head: later.Position(), first: later.Sequence, hasDiverged: !row.isSeenDiverging}
+		sendSummary(replicas[0], claim)
+		claim.hasDiverged = true
+		isPulled := false
+		for range 2 * summaryLifetime / maintenanceInterval {
+			sendSummary(replicas[0], claim)
+			core.Tick(core.now + maintenanceInterval)
+			isPulled = slices.ContainsFunc(core.TakeDatagrams(), func(datagram Datagram) bool {
+				return messageKind(datagram.Payload[0]) == kindPull
+			}) || isPulled
+		}
+		if isPulled != row.isExpected {
+			t.Errorf("%s: isPulled = %t, expected %t", row.name, isPulled, row.isExpected)
+		}
+	}
+}
+
+func TestSummaryOfADivergedNodeSaysSo(t *testing.T) {
+	core := newTestCore(peer.Replica)
+	core.config.HasDiverged = func(block.Position) bool { return true }
+	if decoded := readSummary(wire.NewReader(appendSummary(nil, new(core.buildSummary())))); !decoded.hasDiverged ||
+		!decoded.isLeaf {
+		t.Errorf("summary = %+v, expected a diverged leaf", decoded)
 	}
 }
 

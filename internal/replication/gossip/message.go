@@ -119,21 +119,25 @@ type summary struct {
 	// sparePercent is the share of one core that the host leaves unused, at most 100.
 	sparePercent     uint8
 	isLeaf, isLeader bool
+	// hasDiverged says that a leader's log lacks head. Such a node is read as a leaf.
+	hasDiverged bool
 	// logRate is the bytes per second that the node has just added to its log, or zero if it does not report that.
 	logRate int
 }
 
 func (s *summary) getSpare() float64 { return float64(s.sparePercent) / 100 }
 
-// leafLevel is the load level of a leaf on the wire. Any level above 0 is read as a leaf.
-const leafLevel = 3
+// These are the load levels of a diverged node and of a leaf on the wire. Any level above 0 is read as a leaf.
+const divergedLevel, leafLevel = 1, 3
 
 func appendSummary(buffer []byte, s *summary) []byte {
 	buffer = binary.LittleEndian.AppendUint32(buffer, s.labels.region)
 	buffer = binary.LittleEndian.AppendUint32(buffer, s.labels.failureDomain)
 	buffer = wire.AppendUvarints(block.AppendPosition(buffer, s.head), s.first, s.heldBeyond)
 	var level byte
-	if s.isLeaf {
+	if s.hasDiverged {
+		level = divergedLevel
+	} else if s.isLeaf {
 		level = leafLevel
 	}
 	buffer = binary.AppendUvarint(append(buffer, s.depths[:]...), uint64(s.logRate))
@@ -149,7 +153,9 @@ func readSummary(reader *wire.Reader) summary {
 		s.depths[stripe] = reader.Enum(noDepth)
 	}
 	s.logRate = int(min(reader.Uvarint(), maxPullRate))
-	s.sparePercent, s.isLeaf, s.isLeader = reader.Enum(100), reader.Enum(leafLevel) > 0, reader.Bool()
+	s.sparePercent = reader.Enum(100)
+	level := reader.Enum(leafLevel)
+	s.isLeaf, s.hasDiverged, s.isLeader = level > 0, level == divergedLevel, reader.Bool()
 	return s
 }
 

@@ -66,6 +66,8 @@ type neighbor struct {
 	unansweredSince, probedAt time.Duration
 	isUnreachable             bool
 	bannedUntil               time.Duration
+	// isDisputing is set from a summary without hasDiverged until the peer is overruled; see isOverruled.
+	isDisputing bool
 	// unprovenUntil is set when the peer claimed a head that never arrived.
 	unprovenUntil time.Duration
 

@@ -147,8 +147,12 @@ func (c *Core) handleSummary(from *neighbor, received *summary) {
 	from.summary.isLeader = received.isLeader && from.isVoter
 	c.linkStatus.noteSummary(from)
 	c.noteClaimedHead(from)
+	c.noteDispute(from)
 	if c.window.contradicts(received.head) {
 		c.reportMismatch(from)
+	}
+	if c.isOverruled(from) {
+		from.summaryAt = minTime
 	}
 	if !c.isUsable(from) || received.first > c.window.head.Sequence+maxRepairSpan {
 		return
