@@ -286,6 +286,9 @@ func (f *Follower) saveLostWrites(replaced, next *store.View) error {
 	return f.reportLostWritesFailure(err, advice)
 }
 
+// GetLostRange implements service.LostRangeHolder.
+func (f *Follower) GetLostRange() follower.LostRange { return f.runner.GetLostRange() }
+
 // Staleness implements feed.
 func (f *Follower) Staleness() (bound time.Duration, isKnown bool) {
 	return f.limitStaleness(f.runner.Staleness())

@@ -15,11 +15,37 @@ func (s *Service) ReportLostHead(request, response http.Header, refusal error) {
 	if !isValid {
 		return
 	}
-	code, local := errcode.Of(refusal), s.store.Head()
-	isTokenRefused := code == errcode.Unauthenticated || code == errcode.Forbidden
-	isLostByRestore := isTokenRefused && errcode.Of(s.CheckIndex(head.Index)) == errcode.HistoryMismatch
-	// The followers below one that was refused have its state, and no other upstream to tell them.
-	if isLostByRestore || head == local && errors.Is(refusal, ErrDiverged) {
-		response.Set(follower.HeadHeader, request.Get(follower.HeadHeader))
+	var lost follower.LostRange
+	code, hasDiverged := errcode.Of(refusal), errors.Is(refusal, ErrDiverged)
+	if code == errcode.Unauthenticated || code == errcode.Forbidden {
+		lost = s.findLostRange(head.Index)
 	}
+	// The followers below one that was refused have no other upstream to tell them.
+	if holder, isHolder := s.node.(LostRangeHolder); isHolder && !lost.Contains(head.Index) {
+		lost = holder.GetLostRange()
+	}
+	if lost.Contains(head.Index) {
+		response.Set(follower.LostRangeHeader, lost.String())
+	} else if !hasDiverged || head != s.store.Head() {
+		return
+	}
+	response.Set(follower.HeadHeader, request.Get(follower.HeadHeader))
+}
+
+// LostRangeHolder is a Node that learns of a restore from a refusal, since its store cannot follow it.
+type LostRangeHolder interface {
+	GetLostRange() follower.LostRange
+}
+
+// findLostRange returns an empty range unless the store shows that index is lost.
+func (s *Service) findLostRange(index uint64) follower.LostRange {
+	view := s.store.Acquire()
+	defer view.Release()
+	restores, _ := s.listRestores(view) // A damaged store reports nothing as lost.
+	for _, restore := range restores {
+		if restore.HasLost(index) {
+			return follower.LostRange{BackupIndex: restore.BackupIndex, FirstIndex: restore.FirstIndex}
+		}
+	}
+	return follower.LostRange{}
 }

@@ -5,6 +5,7 @@ import (
 	"testing"
 
 	"github.com/hulvane/epilog/client"
+	"github.com/hulvane/epilog/internal/base/testutil"
 	"github.com/hulvane/epilog/test/testcluster"
 )
 
@@ -20,7 +21,10 @@ func TestRestoreMovesFollowersToTheNewHistory(t *testing.T) {
 	refused := r.NewFollower("refused", secret, voter.HTTP)
 	testcluster.StartNodes(t, refused)
 	belowRefused := r.StartFollower("below-refused", refused)
+	behindRefused := r.StartFollower("behind-refused", refused)
+	behindRefused.Stop()
 	lostIndex := r.RequireCommit("put", "key", "discarded")
+	r.RequireSuccess("get", "key", "--min-index", lostIndex, "--endpoints", refused.HTTP)
 	r.RequireSuccess("get", "key", "--min-index", lostIndex, "--endpoints", stopped.HTTP)
 	stopped.Stop()
 	waitForWatchError := openWatch(t, r.NewClient(running))
@@ -39,7 +43,10 @@ func TestRestoreMovesFollowersToTheNewHistory(t *testing.T) {
 	if err := waitForWatchError(); client.CodeOf(err) != client.HistoryMismatch {
 		t.Errorf("the watch ends with %v, expected history_mismatch", err)
 	}
-	for _, endpoint := range []string{refused.HTTP, belowRefused.HTTP} {
+	for _, endpoint := range []string{refused.HTTP, belowRefused.HTTP, behindRefused.HTTP} {
+		if endpoint == behindRefused.HTTP {
+			testutil.RequireNoError(t, behindRefused.Start())
+		}
 		testcluster.WaitUntil(t, "a follower whose token was lost refuses reads", func() bool {
 			result := r.RunCommand("get", "key", "--endpoints", endpoint, "--retry-timeout", "1ms")
 			return strings.Contains(result.Stderr, "differs from the cluster's")

@@ -2,6 +2,7 @@ package follower
 
 import (
 	"encoding/base64"
+	"fmt"
 	"net/http"
 	"strings"
 
@@ -15,6 +16,27 @@ import (
 
 // HeadHeader has the ID of the follower's cluster, a space, and its position in base64.
 const HeadHeader = "Epilog-Follower-Head"
+
+// LostRangeHeader accompanies HeadHeader in a refusal, if the upstream knows the LostRange around that head.
+const LostRangeHeader = "Epilog-Lost-Range"
+
+// LostRange is the indexes between two that a restore or a vouch has kept. A follower that is refused applies it to
+// the followers below it, which can no longer reach its head.
+type LostRange struct{ BackupIndex, FirstIndex uint64 }
+
+// Contains reports whether index is lost.
+func (l LostRange) Contains(index uint64) bool { return l.BackupIndex < index && index < l.FirstIndex }
+
+// String returns the value of LostRangeHeader.
+func (l LostRange) String() string { return fmt.Sprintf("%d %d", l.BackupIndex, l.FirstIndex) }
+
+// GetLostRange returns the range of the last refusal that had one, or an empty range. Each poll repeats it.
+func (r *Runner) GetLostRange() (lost LostRange) {
+	if stored := r.lostRange.Load(); stored != nil {
+		lost = *stored
+	}
+	return lost
+}
 
 // lostHeadObserver is a Receiver that must stop serving a state which the cluster has lost.
 type lostHeadObserver interface {
@@ -45,6 +67,10 @@ func (r *Runner) addHead(request *http.Request) {
 func (r *Runner) checkLostHead(refusal *http.Response) {
 	observer, isObserver := r.config.Receiver.(lostHeadObserver)
 	if head, isLost := ParseHeadHeader(refusal.Header, r.config.GetClusterID()); isLost && isObserver {
+		var lost LostRange
+		if _, err := fmt.Sscan(refusal.Header.Get(LostRangeHeader), &lost.BackupIndex, &lost.FirstIndex); err == nil {
+			r.lostRange.Store(&lost)
+		}
 		observer.noteLostHead(head)
 	}
 }

@@ -79,6 +79,7 @@ type Runner struct {
 	// asOf and reachedAt are the asOf and askedAt of the Core's stalenessTracker.
 	asOf, reachedAt             atomic.Int64
 	isIsolated                  atomic.Bool
+	lostRange                   atomic.Pointer[LostRange]
 	receivedBytes, sessionCount atomic.Uint64
 	// unnamedCallCount belongs to admitCall.
 	unnamedCallCount atomic.Int64
