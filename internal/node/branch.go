@@ -38,7 +38,13 @@ func (n *Node) prepareBranch(
 	n.catchup.Receiver.RestartSearch() // A peer may have started since an earlier poll.
 	setPreparing(true)
 	defer setPreparing(false)
-	if err := waitForSurvivingWrites(ctx, n.getBranchProgress, n.config.Logger); err != nil {
+	searchState := func() branchProgress {
+		awaitsFollower := n.noteSearch()
+		progress := n.getBranchProgress()
+		progress.hasUnpolledPeers = progress.hasUnpolledPeers || awaitsFollower
+		return progress
+	}
+	if err := waitForSurvivingWrites(ctx, searchState, n.config.Logger); err != nil {
 		return branch, err
 	}
 	head := n.store.Head()
@@ -71,7 +77,7 @@ type branchProgress struct {
 	head, knownHead block.Position
 	// isWorking is set during a transfer or an installation, and while the disk is full.
 	isWorking bool
-	// hasUnpolledPeers is set until catch-up has asked every peer for its state.
+	// hasUnpolledPeers is set until catch-up has asked every peer for its state, and while a follower sends blocks.
 	hasUnpolledPeers bool
 	// newerPeer names a reachable node whose state, at newerHead, is beyond head. It is empty if there is none.
 	newerPeer string
@@ -113,6 +119,9 @@ func waitForSurvivingWrites(ctx context.Context, getProgress func() branchProgre
 		case progress.newerPeer != "" && time.Since(warningTime) >= branchStallTimeout:
 			warningTime = time.Now()
 			logger.Warn(progress.describeWait(), "index", head.Index)
+		case progress.hasUnpolledPeers && time.Since(warningTime) >= branchStallTimeout:
+			warningTime = time.Now()
+			logger.Warn("the vouch waits for polls of peers, or for the blocks of a follower", "index", head.Index)
 		case progress.hasUnpolledPeers:
 		case knownHead.Compare(head) <= 0 && time.Since(startTime) >= branchDiscoveryDuration:
 			return nil

@@ -130,3 +130,8 @@ func (n *Node) StallDiskReport(resumed <-chan struct{}) {
 		return n.readDiskReport()
 	})
 }
+
+// ServeCatchUp answers request as if a peer with role had sent it.
+func (n *Node) ServeCatchUp(ctx context.Context, role peer.Role, request []byte) ([]byte, error) {
+	return n.catchup.Source.ServeCall(ctx, transport.Identity{Role: role}, request)
+}

@@ -39,6 +39,7 @@ import (
 // Node is one voter or replica.
 type Node struct {
 	localState
+	offers      follower.OfferReceiver
 	lagTracker  lagTracker
 	self        peer.Info
 	credentials *auth.Credentials
@@ -144,6 +145,7 @@ func (n *Node) openReplication() (err error) {
 		Self: n.self, Endpoint: n.endpoint, Verifier: revocation.WaitingVerifier{Verifier: n.verifier},
 		Store: n.store, Applier: n.applier, Capacity: &n.capacity, LinkBytesPerSecond: uplink, Logger: logger,
 		HasDiverged: func() bool { return n.divergence.hasDiverged(n.store) }, MemoryLimit: n.config.MemoryLimit,
+		NoteSearch: n.noteSearch,
 	})
 	n.gossip = gossip.NewRunner(gossip.Config{
 		Self: n.self, Endpoint: n.endpoint, Verifier: n.verifier, Log: n.store,

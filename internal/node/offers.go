@@ -2,6 +2,7 @@ package node
 
 import (
 	"context"
+	"time"
 
 	"github.com/hulvane/epilog/internal/node/revocation"
 	"github.com/hulvane/epilog/internal/replication/follower"
@@ -22,7 +23,13 @@ func (n *Node) AcceptOffer(request []byte) ([]byte, error) {
 	if followsRaft || !follower.IsStale(n.Staleness()) || !n.isLogUndisputed() {
 		return nil, nil
 	}
-	return follower.AcceptOffer(request, n.store, n.applier, revocation.WaitingVerifier{Verifier: n.verifier})
+	verifier := revocation.WaitingVerifier{Verifier: n.verifier}
+	return n.offers.AnswerOffer(time.Now(), request, n.store, n.applier, verifier)
+}
+
+// noteSearch lets followers send their blocks for a vouch, and reports whether one is doing so.
+func (n *Node) noteSearch() (awaitsFollower bool) {
+	return n.offers.NoteSearch(time.Now(), n.store.Head())
 }
 
 func (s *localState) isLogUndisputed() bool {

@@ -111,6 +111,10 @@ func TestRunningFollowerReplacesItsRemovedFiles(t *testing.T) {
 	requireEqualExport(t, cluster, follower)
 }
 
+func buildIsolationPath(follower *devcluster.Node) string {
+	return follower.DataDirectory + ".isolated"
+}
+
 // loseFollowersWrite leaves a follower with a write and a revocation that the rolled-back, stopped voter lacks.
 func loseFollowersWrite(t *testing.T) (cluster *testcluster.Cluster, follower *devcluster.Node, lostIndex string) {
 	cluster = testcluster.Start(t, 1, 0)
@@ -120,7 +124,9 @@ func loseFollowersWrite(t *testing.T) (cluster *testcluster.Cluster, follower *d
 	voter.Kill()
 	restoreImage := saveMachineImage(t, voter)
 	testcluster.StartNodes(t, voter)
-	follower = cluster.StartFollower("follower", voter)
+	follower = cluster.NewFollower("follower", cluster.AdminToken, voter.HTTP)
+	follower.Command = append(follower.Command, "--isolation-file", buildIsolationPath(follower))
+	testcluster.StartNodes(t, follower)
 	cluster.RequireSuccess("token", "revoke", "leaked")
 	// The rolled-back voter needs about as long as these writes take to pass the follower's sequence again, and
 	// only then can it replace the follower's state. A process for each write would prolong that on a slow host.
@@ -151,10 +157,10 @@ func TestVouchKeepsWhatARunningFollowerHolds(t *testing.T) {
 func TestFollowerTakesTheHistoryOfAVouch(t *testing.T) {
 	t.Parallel()
 	cluster, follower, lostIndex := loseFollowersWrite(t)
-	follower.Stop() // It would supply the lost writes.
+	testutil.RequireNoError(t, os.WriteFile(buildIsolationPath(follower), nil, 0o600)) // It would supply its writes.
 	vouchFor(cluster, cluster.Nodes[0])
 	testcluster.StartNodes(t, cluster.Nodes[0])
-	testcluster.StartNodes(t, follower)
+	testutil.RequireNoError(t, os.Remove(buildIsolationPath(follower)))
 	requireEqualExport(t, cluster, follower)
 	if result := cluster.RunCommand("get", "key", "--endpoints", follower.HTTP, "--min-index", lostIndex); !strings.
 		Contains(result.Stderr, "was lost when a vouch") {

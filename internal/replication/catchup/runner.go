@@ -33,8 +33,9 @@ type Config struct {
 	// MemoryLimit is that of the process in bytes, or zero if unknown.
 	MemoryLimit int64
 	Capacity    *capacity.Meter
-	// HasDiverged is as in source.Config.
+	// HasDiverged and NoteSearch are as in source.Config.
 	HasDiverged func() bool
+	NoteSearch  func() bool
 	Logger      *slog.Logger
 }
 
@@ -63,7 +64,7 @@ func NewRunner(config Config) *Runner {
 	r.Source = source.NewServer(source.Config{
 		Role: config.Self.Role, Endpoint: config.Endpoint, Verifier: config.Verifier, Store: config.Store,
 		Applier: config.Applier, UplinkBytesPerSecond: config.LinkBytesPerSecond, Capacity: config.Capacity,
-		HasDiverged: config.HasDiverged,
+		HasDiverged: config.HasDiverged, NoteSearch: config.NoteSearch,
 		DescribeCatchUp: func(usage *source.Usage) {
 			progress := r.Progress()
 			usage.IsCatchingUp, usage.IsFetchingChunks = progress.Phase != PhaseIdle, progress.IsFetchingChunks

@@ -31,7 +31,7 @@ const (
 	MethodRenderers = "renderers"
 	// MethodReceipt passes a system.RevocationReceipt on to the leader.
 	MethodReceipt = "receipt"
-	// MethodOffer carries the payload of a FrameBlocks, or nothing. See offer.go.
+	// MethodOffer carries a sequence and the payload of a FrameBlocks, or less. See offer.go.
 	MethodOffer = "offer"
 )
 

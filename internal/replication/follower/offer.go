@@ -2,21 +2,22 @@ package follower
 
 import (
 	"context"
-	"math"
+	"encoding/binary"
 	"sync"
 	"time"
 
 	"github.com/hulvane/epilog/internal/base/syncutil"
 	"github.com/hulvane/epilog/internal/model/block"
 	"github.com/hulvane/epilog/internal/model/wire"
-	"github.com/hulvane/epilog/internal/replication/applier"
-	"github.com/hulvane/epilog/internal/replication/catchup/protocol"
 	"github.com/hulvane/epilog/internal/store"
 )
 
 // A vouch continues from the newest state of a voter or a replica, and no node can call a follower. So while a full
-// follower is stale, it offers each upstream the blocks that it lacks. That needs no trust: the upstream takes only
-// signed blocks that continue its own hash chain, as it would from any peer.
+// follower is stale, it offers each upstream the blocks that it lacks. An offer has three steps:
+//
+//  1. An empty request asks for the upstream's head.
+//  2. If the follower's log continues that head, a request with the follower's last sequence announces its blocks.
+//  3. While the responses ask for them, further requests have the blocks after that sequence. See OfferReceiver.
 
 const (
 	// MaxOfferSize covers blocksFrameSize and a largest block beyond it, with their lengths.
@@ -32,8 +33,8 @@ func IsStale(staleness time.Duration, isKnown bool) bool {
 	return !isKnown || staleness > currentTimeout
 }
 
-// OfferBlocks sends each upstream that accepts offers what it lacks of the log of local, while mayOffer holds, until
-// ctx ends. An upstream that does not answer delays no other. The polls report its failures.
+// OfferBlocks offers each upstream what it lacks of the log of local, while mayOffer holds, until ctx ends. An
+// upstream that does not answer delays no other. The polls report its failures.
 func (r *Runner) OfferBlocks(ctx context.Context, local *store.Store, mayOffer func() bool) {
 	var offers sync.WaitGroup
 	defer offers.Wait()
@@ -50,50 +51,37 @@ func (r *Runner) OfferBlocks(ctx context.Context, local *store.Store, mayOffer f
 			}
 			offers.Go(func() {
 				defer busyEndpoints.Delete(to)
-				for payload := r.sendOffer(ctx, to, local, nil, firstPollTimeout); payload != nil; {
-					payload = r.sendOffer(ctx, to, local, payload, offerTimeout)
-				}
+				runOffer(local, func(request []byte, timeout time.Duration) ([]byte, error) {
+					ctx, cancel := context.WithTimeout(ctx, timeout)
+					defer cancel()
+					return r.exchangeFrame(ctx, to, MethodOffer, request, 0, FrameResult)
+				})
 			})
 		}
 	})
 }
 
-// sendOffer returns the next payload, or nil if the upstream takes no more.
-func (r *Runner) sendOffer(
-	ctx context.Context, to *endpoint, local *store.Store, payload []byte, timeout time.Duration,
-) (next []byte) {
-	ctx, cancel := context.WithTimeout(ctx, timeout)
-	defer cancel()
-	response, err := r.exchangeFrame(ctx, to, MethodOffer, payload, 0, FrameResult)
-	reader := wire.NewReader(response)
-	head := block.ReadPosition(reader)
-	if err != nil || reader.Finish() != nil {
-		return nil
-	}
-	blocks, _ := local.ReadBlocks(head.Sequence+1, blocksFrameSize) // What is unreadable cannot be offered.
-	if len(blocks) == 0 || !blocks[0].Follows(head) {
-		return nil
-	}
-	for _, read := range blocks {
-		next = wire.AppendBytes(next, read.Bytes())
-	}
-	return next
-}
-
-// AcceptOffer applies the blocks of request, and returns the response of MethodOffer: the head of local. The response
-// is empty if that has not advanced, which ends the offer.
-func AcceptOffer(request []byte, local *store.Store, target *applier.Applier, verifier block.Verifier) ([]byte, error) {
-	head := local.Head()
-	if len(request) > 0 {
-		blocks, err := protocol.DecodeBlocks(request, protocol.Request{
-			History: head.History, Span: block.Span{First: head.Sequence + 1, Last: math.MaxUint64},
-		}, verifier)
-		if err == nil && blocks[0].Follows(head) {
-			err = target.AddBlocks(blocks)
+// runOffer returns once the upstream behind call takes no more blocks of local.
+func runOffer(local *store.Store, call func(request []byte, timeout time.Duration) ([]byte, error)) {
+	var request []byte
+	for timeout := firstPollTimeout; ; {
+		response, err := call(request, timeout)
+		reader := wire.NewReader(response)
+		head, acceptsBlocks := block.ReadPosition(reader), reader.Bool()
+		if err != nil || reader.Finish() != nil || request != nil && !acceptsBlocks {
+			return
 		}
-		if err != nil || local.Head() == head {
-			return nil, err
+		readSize := 1
+		if acceptsBlocks {
+			readSize, timeout = blocksFrameSize, offerTimeout
+		}
+		blocks, _ := local.ReadBlocks(head.Sequence+1, readSize) // What is unreadable cannot be offered.
+		if len(blocks) == 0 || !blocks[0].Follows(head) {
+			return
+		}
+		request = binary.AppendUvarint(nil, local.Head().Sequence)
+		for i := 0; acceptsBlocks && i < len(blocks); i++ {
+			request = wire.AppendBytes(request, blocks[i].Bytes())
 		}
 	}
-	return block.AppendPosition(nil, local.Head()), nil
 }

@@ -2,7 +2,9 @@ package follower
 
 import (
 	"errors"
+	"strings"
 	"testing"
+	"time"
 
 	"github.com/hulvane/epilog/internal/base/testutil"
 	"github.com/hulvane/epilog/internal/model/block"
@@ -16,21 +18,34 @@ type refusingVerifier struct{}
 
 func (refusingVerifier) VerifyBlock(*block.Block) error { return errors.New("the signer is unknown") }
 
-func TestOfferIsTakenOnlyIfItIsSignedAndContinuesTheLog(t *testing.T) {
-	sealChain := func(value string) (blocks []*block.Block) {
-		for chain := blocktest.NewChain(); len(blocks) < 3; {
-			blocks = append(blocks, chain.SealOps(blocktest.Put("key", value)))
-		}
-		return blocks
+func sealOfferedChain(value string) (blocks []*block.Block) {
+	for chain := blocktest.NewChain(); len(blocks) < 3; {
+		blocks = append(blocks, chain.SealOps(blocktest.Put("key", strings.Repeat(value, 3))))
 	}
-	own, foreign := sealChain("own"), sealChain("foreign")
+	return blocks
+}
+
+func openOfferStore(t testing.TB, blocks []*block.Block) (*store.Store, *applier.Applier) {
 	local, err := store.Open(store.Options{Directory: t.TempDir()})
 	testutil.RequireNoError(t, err)
-	defer local.Close()
+	t.Cleanup(func() { local.Close() })
 	target, err := applier.Open(applier.Config{Store: local, Directory: t.TempDir()})
 	testutil.RequireNoError(t, err)
-	defer target.Close()
-	testutil.RequireNoError(t, local.Apply(own[0]))
+	t.Cleanup(func() { target.Close() })
+	for _, applied := range blocks {
+		testutil.RequireNoError(t, local.Apply(applied))
+	}
+	return local, target
+}
+
+func encodeOffer(offered *block.Block) []byte { return wire.AppendBytes([]byte{3}, offered.Bytes()) }
+
+func TestOfferIsTakenOnlyIfItIsSignedAndContinuesTheLog(t *testing.T) {
+	own, foreign := sealOfferedChain("own"), sealOfferedChain("foreign")
+	local, target := openOfferStore(t, own[:1])
+	var receiver OfferReceiver
+	now := time.Now()
+	receiver.NoteSearch(now, local.Head())
 	for _, row := range []struct {
 		name              string
 		verifier          block.Verifier
@@ -41,10 +56,67 @@ func TestOfferIsTakenOnlyIfItIsSignedAndContinuesTheLog(t *testing.T) {
 		{"unsigned", refusingVerifier{}, own[1], own[0]},
 		{"next", blocktest.Key{}, own[1], own[1]},
 	} {
-		response, _ := AcceptOffer(wire.AppendBytes(nil, row.offered.Bytes()), local, target, row.verifier)
+		response, _ := receiver.AnswerOffer(now, encodeOffer(row.offered), local, target, row.verifier)
 		if local.Head() != row.expected.Position() || (len(response) > 0) != (row.offered == row.expected) {
 			t.Errorf("%s: head = %+v with response %x, expected %+v", row.name, local.Head(), response,
 				row.expected.Position())
 		}
 	}
+}
+
+func TestOfferIsTakenOnlyDuringASearchWhichWaitsForIt(t *testing.T) {
+	own := sealOfferedChain("own")
+	offering, _ := openOfferStore(t, own)
+	forked, _ := openOfferStore(t, sealOfferedChain("foreign"))
+	local, target := openOfferStore(t, own[:1])
+	var receiver OfferReceiver
+	now := time.Now()
+	call := func(request []byte, _ time.Duration) ([]byte, error) {
+		return receiver.AnswerOffer(now, request, local, target, blocktest.Key{})
+	}
+	requireState := func(step string, head *block.Block, expectsWait bool) {
+		t.Helper()
+		actual, awaitsBlocks := local.Head(), receiver.NoteSearch(now, local.Head())
+		if actual != head.Position() || awaitsBlocks != expectsWait {
+			t.Fatalf("%s: sequence = %d, awaitsBlocks = %t, expected %d and %t", step, actual.Sequence, awaitsBlocks,
+				head.Sequence, expectsWait)
+		}
+	}
+	runOffer(forked, call)
+	requireState("a follower of another chain", own[0], false)
+
+	now = now.Add(offerTimeout)
+	runOffer(offering, call)
+	_, err := call(encodeOffer(own[1]), 0)
+	testutil.RequireNoError(t, err)
+	requireState("an offer without a search", own[0], true)
+
+	for _, step := range []struct {
+		request     []byte
+		head        *block.Block
+		expectsWait bool
+	}{{encodeOffer(own[1]), own[1], true}, {[]byte{3}, own[1], true}, {[]byte{3}, own[1], false}} {
+		now = now.Add(offerTimeout * 2 / 3)
+		_, err := call(step.request, 0)
+		testutil.RequireNoError(t, err)
+		requireState("a slow offer", step.head, step.expectsWait)
+	}
+	runOffer(offering, call)
+	requireState("a complete offer", own[2], false)
+}
+
+func FuzzAnswerOffer(f *testing.F) {
+	own := sealOfferedChain("own")
+	local, target := openOfferStore(f, own[:1])
+	for _, seed := range [][]byte{nil, {3}, {0x80}, encodeOffer(own[1])} {
+		f.Add(seed)
+	}
+	f.Fuzz(func(t *testing.T, request []byte) {
+		var receiver OfferReceiver
+		receiver.NoteSearch(time.Now(), local.Head())
+		_, _ = receiver.AnswerOffer(time.Now(), request, local, target, refusingVerifier{})
+		if local.Head() != own[0].Position() {
+			t.Errorf("head = %+v after the unsigned request %x", local.Head(), request)
+		}
+	})
 }

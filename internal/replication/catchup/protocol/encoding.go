@@ -61,7 +61,11 @@ func AppendOffer(buffer []byte, offer Offer) []byte {
 			previousLast = span.Last
 			return buffer
 		})
-	return wire.AppendBytes(buffer, []byte(offer.Chunks))
+	buffer = wire.AppendBytes(buffer, []byte(offer.Chunks))
+	if offer.AwaitsFollower {
+		buffer = wire.AppendBool(buffer, true)
+	}
+	return buffer
 }
 
 // DecodeOffer ignores trailing bytes, where a newer release may add fields.
@@ -91,6 +95,7 @@ func DecodeOffer(encoded []byte) (Offer, error) {
 		offer.Log = append(offer.Log, block.Span{First: readSequence(), Last: readSequence()})
 	}
 	offer.Chunks = reader.Bytes()
+	offer.AwaitsFollower = reader.Len() > 0 && reader.Byte() == 1
 	return offer, reader.Err()
 }
 

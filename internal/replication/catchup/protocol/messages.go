@@ -59,6 +59,12 @@ func (r *Request) OmitTarget() { r.Span.Last = 1 }
 // OmitsTarget reports whether OmitTarget was called on this Poll.
 func (r *Request) OmitsTarget() bool { return r.Span.Last == 1 }
 
+// MarkSearch says that a Poll is part of a vouched voter's search for the newest state. OmitTarget implies it.
+func (r *Request) MarkSearch() { r.Span.Last = 2 }
+
+// IsSearch reports whether MarkSearch or OmitTarget was called on this Poll.
+func (r *Request) IsSearch() bool { return r.Span.Last != 0 }
+
 // Status is the first byte of a response.
 type Status uint8
 
@@ -94,6 +100,8 @@ type Offer struct {
 	SkippedLogBytes uint64
 	// Chunks is what the source holds of the requested manifest.
 	Chunks Bitmap
+	// AwaitsFollower, in the answer to a search, says that a follower is sending the source blocks beyond Head.
+	AwaitsFollower bool
 }
 
 // Bitmap is a set of indexes into a manifest's chunks.

@@ -51,6 +51,8 @@ func (c *Core) maintainSources(now time.Duration) {
 	}
 	if c.attempt.usesOutdatedSources {
 		request.OmitTarget() // A source's download may never finish either.
+	} else if c.local.AcceptsOutdatedSources {
+		request.MarkSearch()
 	}
 	for polled := range c.sources.scan(allSlots) {
 		isOutdated := polled.offerRequest.Hash != request.Hash || polled.hasOutdatedMinRate(&request)
@@ -114,7 +116,7 @@ func (c *Core) finishPoll(now time.Duration, polled *source, result Result) {
 		delete(c.newerHeads, polled.info.Name) // A failed poll has no offer.
 	}
 	if c.local.AcceptsOutdatedSources {
-		c.isPolled[polled.info.Name] = true
+		c.isPolled[polled.info.Name] = !polled.offer.AwaitsFollower
 	}
 	polled.nextPollAt = now + pollInterval
 	// A distant receiver saves no link, so it stays only while it can supply something. After a vouch,
@@ -167,7 +169,7 @@ func (c *Core) FindNewerPeer() (name string, head block.Position) {
 func (c *Core) RestartSearch() { clear(c.isPolled) }
 
 // HasUnpolledPeers reports whether the search that LocalState.AcceptsOutdatedSources starts has yet to begin, or to
-// ask a candidate.
+// get the final answer of a candidate.
 func (c *Core) HasUnpolledPeers() bool {
 	return !c.local.AcceptsOutdatedSources ||
 		slices.ContainsFunc([]tier{nearTier, farTier, voterTier}, c.hasUnpolledCandidates)

@@ -150,3 +150,17 @@ func TestPeerInALaterHistoryIsReportedAfterAVouch(t *testing.T) {
 	s.advanceBy(time.Second)
 	s.requireNewerPeer(t, "near0")
 }
+
+func TestSearchWaitsForAPeerThatAwaitsAFollower(t *testing.T) {
+	s := newScript(listReplicas("near", 100)...)
+	s.local.Log, s.local.AcceptsOutdatedSources = s.local.Log[:1], true
+	for _, awaitsFollower := range []bool{true, false} {
+		for name := range s.offers {
+			s.offers[name] = protocol.Offer{Head: s.local.Head, AwaitsFollower: awaitsFollower && name == "near7"}
+		}
+		s.advanceBy(10 * time.Second)
+		if actual := s.core.HasUnpolledPeers(); actual != awaitsFollower {
+			t.Errorf("AwaitsFollower = %t: HasUnpolledPeers = %t, expected the same", awaitsFollower, actual)
+		}
+	}
+}

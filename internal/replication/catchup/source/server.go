@@ -34,6 +34,8 @@ type Config struct {
 	// HasDiverged, which may be nil, reports whether the cluster's log contradicts the store. The node then
 	// serves only voters, for which it may hold the last copy after a vouch.
 	HasDiverged func() bool
+	// NoteSearch, which may be nil, is called for each poll of a vouched voter. It returns Offer.AwaitsFollower.
+	NoteSearch func() bool
 }
 
 // Stats holds a Server's counters since the start.
@@ -115,7 +117,12 @@ func (s *Server) ServeCall(ctx context.Context, from transport.Identity, encoded
 	switch request.Kind {
 	case protocol.Poll:
 		s.config.Endpoint.SetPeerMinBulkRate(from.Address, s.boundMinRate(request.MinBytesPerSecond))
-		return protocol.AppendOffer([]byte{byte(protocol.Succeeded)}, s.buildOffer(request)), nil
+		// The head is read second, so that it includes the last block of a follower that is no longer awaited.
+		awaitsFollower := request.IsSearch() && from.Role == peer.Voter && s.config.NoteSearch != nil &&
+			s.config.NoteSearch()
+		offer := s.buildOffer(request)
+		offer.AwaitsFollower = awaitsFollower
+		return protocol.AppendOffer([]byte{byte(protocol.Succeeded)}, offer), nil
 	case protocol.FetchCheckpoint:
 		response = s.buildCheckpointResponse(request)
 	default:
