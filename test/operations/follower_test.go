@@ -1,6 +1,8 @@
 package operations
 
 import (
+	"os"
+	"path/filepath"
 	"strings"
 	"testing"
 
@@ -43,13 +45,15 @@ func TestRestoreMovesFollowersToTheNewHistory(t *testing.T) {
 	if err := waitForWatchError(); client.CodeOf(err) != client.HistoryMismatch {
 		t.Errorf("the watch ends with %v, expected history_mismatch", err)
 	}
-	for _, endpoint := range []string{refused.HTTP, belowRefused.HTTP, behindRefused.HTTP} {
-		if endpoint == behindRefused.HTTP {
-			testutil.RequireNoError(t, behindRefused.Start())
-		}
+	for _, endpoint := range []string{refused.HTTP, belowRefused.HTTP} {
 		testcluster.WaitUntil(t, "a follower whose token was lost refuses reads", func() bool {
 			result := r.RunCommand("get", "key", "--endpoints", endpoint, "--retry-timeout", "1ms")
 			return strings.Contains(result.Stderr, "differs from the cluster's")
 		})
 	}
+	testutil.RequireNoError(t, behindRefused.Start())
+	testcluster.WaitUntil(t, "a follower that is behind a refused one records the divergence", func() bool {
+		_, err := os.Stat(filepath.Join(behindRefused.DataDirectory, "diverged"))
+		return err == nil
+	})
 }
