@@ -246,7 +246,7 @@ func (s *Service) SetMaintenance(ctx context.Context, caller *Caller, name strin
 			return nil, errcode.New(errcode.InvalidRequest, "site %s is retired", name)
 		}
 		site.Maintenance, site.MaintenanceNote = isEnabled, note
-		return []kv.Op{system.Sites.Put(name, site)}, nil
+		return append(system.KeepPrefixIndex(state, name), system.Sites.Put(name, site)), nil
 	})
 }
 
@@ -281,7 +281,7 @@ func (s *Service) RevokeCertificates(
 			return nil, err
 		}
 		site.RevokedBefore = issuedBefore.UTC()
-		return []kv.Op{system.Sites.Put(name, site)}, nil
+		return append(system.KeepPrefixIndex(state, name), system.Sites.Put(name, site)), nil
 	})
 	if errcode.Of(err) != errcode.NotFound {
 		return index, err

@@ -67,7 +67,8 @@ func (c *Core) RepeatRevocation(credential system.RevokedCredential, lostIndex u
 		return
 	}
 	transaction := block.Transaction{
-		Modifies: true, Author: audit.ClusterAuthor, Ops: []kv.Op{op},
+		Modifies: true, Author: audit.ClusterAuthor,
+		Ops:     append([]kv.Op{op}, credential.BuildPrefixIndexOps(&c.state, lostIndex)...),
 		Message: fmt.Sprintf("repeat the revocation of %v at lost index %d", credential, lostIndex),
 	}
 	request := &txn.Request{Message: transaction.Message}

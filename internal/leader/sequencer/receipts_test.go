@@ -1,6 +1,7 @@
 package sequencer
 
 import (
+	"errors"
 	"slices"
 	"strings"
 	"testing"
@@ -71,6 +72,56 @@ func TestNarrowedScopeIsRepeatedUnlessItsEntryWasWrittenSince(t *testing.T) {
 			}
 		}
 	}
+}
+
+func putFollowerSite(prefixes string) kv.Op {
+	return system.Sites.Put("shop", system.Site{Name: "shop", IsFollower: true, Prefixes: strings.Split(prefixes, ",")})
+}
+
+// repeatNarrowing returns the site's prefixes after the receipt of a write that has replaced that at replacedIndex.
+func (h *harness) repeatNarrowing(t *testing.T, prefixes string, replacedIndex uint64) string {
+	h.core.RepeatRevocation(system.RevokedCredential{
+		Name: "shop", Prefixes: strings.Split(prefixes, ","), ReplacedIndex: replacedIndex,
+	}, replacedIndex+1)
+	h.runFor(time.Second)
+	site, _, err := system.Sites.Get(h.state, "shop")
+	testutil.RequireNoError(t, err)
+	return strings.Join(site.Prefixes, ",")
+}
+
+func TestOnlyALaterStatementOfPrefixesEndsTheRepetitionOfANarrowing(t *testing.T) {
+	h := newHarness(t)
+	index := h.writeOps(putFollowerSite("a/,b/,c/,d/")).Index
+	for range 3 { // As for maintenance. The lost indexes precede those of the new history.
+		h.writeOps(append(system.KeepPrefixIndex(h.state, "shop"), putFollowerSite("a/,b/,c/,d/"))...)
+	}
+	for _, row := range []struct {
+		name, prefixes, expected string
+		replacedIndex            uint64
+	}{
+		{"first", "a/,b/,c/", "a/,b/,c/", index},
+		{"third", "a/,b/", "a/,b/", index + 2},
+		{"second", "a/", "a/,b/", index + 1},
+	} {
+		if actual := h.repeatNarrowing(t, row.prefixes, row.replacedIndex); actual != row.expected {
+			t.Errorf("prefixes after the %s narrowing = %s, expected %s", row.name, actual, row.expected)
+		}
+	}
+	h.writeOps(putFollowerSite("a/,b/"))
+	if actual := h.repeatNarrowing(t, "a/", index+3); actual != "a/,b/" {
+		t.Errorf("prefixes = %s, expected those that an operator has stated since", actual)
+	}
+}
+
+func TestLostChangeToOtherPrefixesEndsTheFormerOnes(t *testing.T) {
+	h := newHarness(t)
+	actual := h.repeatNarrowing(t, "routes/", h.writeOps(putFollowerSite("secrets/")).Index)
+	testutil.ExpectFailure(t, "A vouch can lose a change of a site to wholly other prefixes", func() error {
+		if actual == "secrets/" {
+			return errors.New("the site still has secrets/")
+		}
+		return nil
+	})
 }
 
 func TestRepeatedScopeGrantsNoPrefix(t *testing.T) {

@@ -47,7 +47,7 @@ type RevokedCredential struct {
 	// FormerAddress is as in Revocation. It is set only for a voter whose addition was lost.
 	FormerAddress string `json:"former_address,omitempty"`
 	// Prefixes is what the site may still store, and ReplacedIndex the ModIndex of its wider entry. Unlike a secret, a
-	// prefix can be granted again, so an entry that was written after that one stays as it is.
+	// prefix can be granted again, so an entry whose prefixes were stated after that one stays as it is.
 	Prefixes      []string `json:"prefixes,omitempty"`
 	ReplacedIndex uint64   `json:"replaced_index,omitempty"`
 }
@@ -124,7 +124,7 @@ func (c RevokedCredential) BuildOp(state kv.Reader) (op kv.Op, isNeeded bool, er
 
 func (c RevokedCredential) buildScopeOp(state kv.Reader) (op kv.Op, isNeeded bool, err error) {
 	item, found := state.GetItem(kv.System, Sites.Key(c.Name))
-	if !found || item.ModIndex > c.ReplacedIndex {
+	if !found || getPrefixIndex(state, c.Name, item) > c.ReplacedIndex {
 		return op, false, nil
 	}
 	site, err := Sites.Decode(item)
