@@ -55,6 +55,7 @@ Each entry says who found the bug, how it showed, its cause, its fix and its tes
 - [contradicted-site-feeds-its-followers](consensus/contradicted-site-feeds-its-followers.md): A contradicted site passed its diverged state to followers
 - [restart-lets-contradicted-site-serve](consensus/restart-lets-contradicted-site-serve.md): A contradicted site served its old values after a restart
 - [diverged-site-stops-cluster-at-restart](consensus/diverged-site-stops-cluster-at-restart.md): A diverged site stopped the cluster at the next outage of the voters
+- [overruled-site-stops-restarted-voters](consensus/overruled-site-stops-restarted-voters.md): A diverged site stopped restarted voters that heard it first
 - [previous-host-keeps-restarted-voter-out](consensus/previous-host-keeps-restarted-voter-out.md): A moved voter's previous host kept it out after a restart
 - [copy-of-only-voter-keeps-its-address](consensus/copy-of-only-voter-keeps-its-address.md): A copy of the only voter that kept its address formed a second cluster
 - [only-voter-that-hangs-needs-restart](consensus/only-voter-that-hangs-needs-restart.md): A single voter whose write path hung needed a restart by hand
@@ -133,6 +134,9 @@ Each entry says who found the bug, how it showed, its cause, its fix and its tes
 - [vouch-loses-revocation-that-follower-holds](restores/vouch-loses-revocation-that-follower-holds.md): A vouch lost a revocation that only a follower held
 - [follower-serves-state-that-restore-lost](restores/follower-serves-state-that-restore-lost.md): A follower whose token a restore had lost kept serving the lost state
 - [vouch-takes-no-writes-from-followers](restores/vouch-takes-no-writes-from-followers.md): A vouch took no writes from followers
+- [vouch-drops-writes-of-running-offer](restores/vouch-drops-writes-of-running-offer.md): A vouch dropped the writes that a follower was still sending
+- [follower-behind-refused-follower-serves-lost-state](restores/follower-behind-refused-follower-serves-lost-state.md): A follower behind a refused follower kept serving a lost state
+- [vouch-repeats-only-first-narrowing](restores/vouch-repeats-only-first-narrowing.md): A vouch repeated only the first lost narrowing
 - [restore-revokes-rejoining-voter](restores/restore-revokes-rejoining-voter.md): A restore revoked a voter that had just rejoined
 - [repeated-scope-grants-prefix](restores/repeated-scope-grants-prefix.md): A repeated narrowing granted a prefix
 
@@ -677,6 +681,7 @@ Each entry says who found the bug, how it showed, its cause, its fix and its tes
 - [wait-fails-for-follower-known-only-to-dead-fallback](sites/wait-fails-for-follower-known-only-to-dead-fallback.md): A follower that had moved stayed registered at a dead fallback
 - [upgraded-follower-refuses-render-with-site-token](sites/upgraded-follower-refuses-render-with-site-token.md): An upgraded follower refused a renderer with another site's token
 - [follower-blames-own-log-for-foreign-block](sites/follower-blames-own-log-for-foreign-block.md): A follower took a foreign block for its own divergence
+- [follower-offer-diverges-healthy-site](sites/follower-offer-diverges-healthy-site.md): A follower's offer made a healthy site diverge
 - [followers-behind-own-load-balancer-never-recover](sites/followers-behind-own-load-balancer-never-recover.md): Followers behind their own load balancer stayed stale
 - [paused-upstream-behind-load-balancer-stalls-followers](sites/paused-upstream-behind-load-balancer-stalls-followers.md): A paused upstream behind a load balancer stalled followers for 7 s
 - [status-loops-between-old-followers](sites/status-loops-between-old-followers.md): A request looped through a follower of 40c47cac

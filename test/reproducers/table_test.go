@@ -13,7 +13,6 @@ var reproducers = []reproducer{
 	{"starved-node-calls-live-sites-unreachable", "needs control groups"},
 	{"starved-voters-hold-elections", "needs control groups"},
 	{"vouch-loses-writes-that-follower-holds", "is not known to be reliable"},
-	{"vouch-repeats-only-first-narrowing", ""},
 	{"vouch-waits-for-site-of-earlier-history", "takes over a minute"},
 	{"watch-resumes-after-index-of-lost-log", ""},
 }

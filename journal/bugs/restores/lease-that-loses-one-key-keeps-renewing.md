@@ -10,7 +10,6 @@
 
 **Cost.** A plan grows by about 25 bytes for each such key. A session that took and released another key after the backup ends too.
 
-**What stays open, and why.** After a vouch, or without a later state, no surviving file names the lost key. Take two runs that differ only in whether the session took a second lock among the lost writes.
-The recovered cluster has the same state in both, and etcd's renewal carries only the lease's ID, so it gives the same answer in both. Success hides the lost lock in one. Failure ends the surviving lock in the other, while `etcdctl lock` still runs its command.
+A vouch, or a plan without a later state, [stays open](../open/lease-that-loses-one-key-keeps-renewing.md).
 
 **Test.** `TestRestoreEndsOnlyTheLeasesThatHaveLostAKey`. The reproducer now plans with `--trust-backup`, and shows the part that stays open.

@@ -6,6 +6,6 @@
 
 **Fix.** It keeps the keys that both have. If they have none, nothing is repeated, because an entry without a prefix means every key.
 
-**Still open.** A repetition counts as a later write of the entry, so a second lost narrowing that arrives afterwards is dropped. The entry would need the index of its last change by an operator.
+A [second lost narrowing](vouch-repeats-only-first-narrowing.md) was still dropped.
 
-**Test.** `TestRepeatedScopeGrantsNoPrefix`. The reproducer `vouch-repeats-only-first-narrowing` shows the rest.
+**Test.** `TestRepeatedScopeGrantsNoPrefix`.
