@@ -58,8 +58,11 @@ func TestKnownIssuesMatchTheExpectedFailures(t *testing.T) {
 		}
 	}
 	addMatches(tested, reproducerRowPattern, readFile(t, "test/reproducers/table_test.go"))
-	testutil.RequireNoError(t, fs.WalkDir(os.DirFS("../.."), ".", func(name string, _ fs.DirEntry, err error) error {
-		if err == nil && strings.HasSuffix(name, "_test.go") {
+	repository := os.DirFS("../..")
+	testutil.RequireNoError(t, fs.WalkDir(repository, ".", func(name string, entry fs.DirEntry, err error) error {
+		if name == toolDirectory && entry.IsDir() {
+			return fs.SkipDir
+		} else if err == nil && strings.HasSuffix(name, "_test.go") {
 			addMatches(tested, expectedFailurePattern, readFile(t, name))
 		}
 		return err

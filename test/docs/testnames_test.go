@@ -14,11 +14,17 @@ var (
 	testReferencePattern   = regexp.MustCompile("`(Test[A-Z]\\w+)`")
 )
 
+// toolDirectory has the source of the previous release after a run of CI.
+const toolDirectory = ".tools"
+
 // The journal is not checked, because its entries describe earlier commits.
 func TestNamedTestsExist(t *testing.T) {
 	repository := os.DirFS("../..")
 	isDeclared, referencingPages := map[string]bool{}, map[string]string{}
-	err := fs.WalkDir(repository, ".", func(name string, _ fs.DirEntry, err error) error {
+	err := fs.WalkDir(repository, ".", func(name string, entry fs.DirEntry, err error) error {
+		if name == toolDirectory && entry.IsDir() {
+			return fs.SkipDir
+		}
 		isPage := strings.HasPrefix(name, "docs/") && path.Ext(name) == ".md"
 		if err != nil || !isPage && !strings.HasSuffix(name, "_test.go") {
 			return err

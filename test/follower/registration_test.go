@@ -3,6 +3,7 @@ package follower_test
 import (
 	"fmt"
 	"net"
+	"net/http"
 	"os"
 	"slices"
 	"strings"
@@ -115,6 +116,24 @@ func TestFollowerThatStopsDuringAReloadLeavesItsSite(t *testing.T) {
 	_, err := cluster.NewClient().Put(t.Context(), "large", make([]byte, 1_000_000))
 	testutil.RequireNoError(t, err)
 	requireReplication(t, cluster, "1", follower)
+	for attempt := 1; !stopDuringSuspension(t, follower); attempt++ {
+		if attempt == 10 {
+			t.Fatal("no signal arrived before the exec")
+		}
+		testcluster.StartNodes(t, follower)
+		requireReplication(t, cluster, fmt.Sprint("attempt ", attempt), follower)
+	}
+	cluster.RequireSuccess("put", "key", "1", "--wait", "--timeout", "5s")
+}
+
+// stopDuringSuspension reloads follower, and stops it once it answers no more. It returns false if that was too late.
+func stopDuringSuspension(t *testing.T, follower *devcluster.Node) bool {
+	countHandovers := func() int {
+		log, err := os.ReadFile(follower.LogPath)
+		testutil.RequireNoError(t, err)
+		return strings.Count(string(log), `msg="handing over"`)
+	}
+	earlierCount := countHandovers()
 	// A client that does not read makes the handover wait.
 	connection, err := net.Dial("tcp", follower.RESP)
 	testutil.RequireNoError(t, err)
@@ -123,12 +142,16 @@ func TestFollowerThatStopsDuringAReloadLeavesItsSite(t *testing.T) {
 	_, err = connection.Read(make([]byte, 1))
 	testutil.RequireNoError(t, err)
 	follower.Signal(syscall.SIGHUP)
-	testcluster.WaitUntil(t, "the handover has begun", func() bool {
-		return strings.Contains(follower.ReadLogTail(), "preparing a handover")
+	probe := &http.Client{Timeout: 100 * time.Millisecond, Transport: &http.Transport{DisableKeepAlives: true}}
+	testcluster.WaitUntil(t, "the follower is suspended", func() bool {
+		response, err := probe.Head("http://" + follower.HTTP + "/healthz")
+		if err == nil {
+			response.Body.Close()
+		}
+		return err != nil || countHandovers() > earlierCount
 	})
-	time.Sleep(time.Second) // No log line marks the suspension.
 	follower.Stop()
-	cluster.RequireSuccess("put", "key", "1", "--wait", "--timeout", "5s")
+	return countHandovers() == earlierCount
 }
 
 func TestDeadFallbackDoesNotKeepAFollowerAtItsPreviousSite(t *testing.T) {

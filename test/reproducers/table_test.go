@@ -4,6 +4,7 @@ package reproducers
 // nothing that CI lacks, takes under about 40 s, and has shown its bug in each of at least three runs.
 var reproducers = []reproducer{
 	{"failover-with-slow-disks-outlasts-write-timeout", "needs strace"},
+	{"follower-stopped-during-exec-stays-registered", "needs a race"},
 	{"go-client-uses-indexes-of-replaced-cluster", ""},
 	{"leader-crash-restarts-staging", "needs cores of its own"},
 	{"lease-that-loses-one-key-keeps-renewing", ""},

@@ -9,3 +9,4 @@ Move an entry to its area when its bug is fixed.
 - [starved-node-calls-live-sites-unreachable](starved-node-calls-live-sites-unreachable.md): The status calls live sites unreachable when the asked node is short of CPU
 - [starved-voters-hold-elections](starved-voters-hold-elections.md): Voters that are all starved hold elections
 - [stolen-voter-key-keeps-some-power](stolen-voter-key-keeps-some-power.md): A stolen voter key keeps some power
+- [follower-stopped-during-exec-stays-registered](follower-stopped-during-exec-stays-registered.md): A follower that is stopped between the two programs of a reload stays registered
