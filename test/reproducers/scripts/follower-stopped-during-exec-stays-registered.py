@@ -4,7 +4,7 @@
 import signal
 import time
 
-from lib.upgrade import IS_CONTROL, run_reproducer
+from lib.followers import IS_CONTROL, run_reproducer
 
 
 def check_registration(cluster):
