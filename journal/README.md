@@ -201,6 +201,7 @@ entries cite, and `reports/` the full output of their runs.
 - [fault-testing](fault-testing.md): Black-box fault tests on real processes
 - [simulator](simulator.md): Simulating the whole cluster from a seed
 - [tests-that-can-fail](tests-that-can-fail.md): Seeded bugs that the tests must catch
+- [review-of-changed-tests](review-of-changed-tests.md): An independent verdict on each test that was made easier, and on the unexplained failures
 - [fault-test-audit](fault-test-audit.md): Whether each changed fault test is as strict
 - [final-fault-check](final-fault-check.md): The fault suite before the first release
 - [release-fault-check](release-fault-check.md): The same after that release's speed changes
