@@ -164,3 +164,22 @@ func TestSearchWaitsForAPeerThatAwaitsAFollower(t *testing.T) {
 		}
 	}
 }
+
+func TestSearchNoticesThatANewerVoterHasStopped(t *testing.T) {
+	peers := listReplicas("near", 5)
+	s := newScript(peers...)
+	for i, info := range peers {
+		s.offers[info.Name] = protocol.Offer{Head: s.local.Head, BytesPerSecond: 20e6}
+		if i < 4 {
+			peers[i].Role = peer.Voter
+		}
+	}
+	s.core.SetPeers(peers)
+	s.offers["near0"] = protocol.Offer{Head: block.Position{History: 2, Sequence: 1, Index: s.local.Head.Index + 1}}
+	s.local.Log, s.local.AcceptsOutdatedSources = s.local.Log[:1], true
+	s.advanceBy(10 * time.Second)
+	s.requireNewerPeer(t, "near0")
+	s.offers["near0"] = protocol.Offer{} // That is the offer of a failed poll.
+	s.advanceBy(10 * time.Second)
+	s.requireNewerPeer(t, "")
+}

@@ -25,7 +25,7 @@ const (
 // maintainVoters uses voters only while the replicas cannot supply everything, or have to be polled after a vouch.
 func (c *Core) maintainVoters(now time.Duration) {
 	replicaCount := time.Duration(c.sources.countOtherReplicas())
-	if !c.hasUnpolledCandidates(voterTier) && c.canReplicasSupplyAll(now) {
+	if !c.hasUnpolledCandidates(voterTier) && !c.awaitsNewerVoter() && c.canReplicasSupplyAll(now) {
 		c.attempt.lacksReplicaSince = now
 		for voter := range c.sources.scan(c.sources.tierSlots[voterTier]) {
 			if voter.flow.pendingCount == 0 && voter.info.Name != c.control.Peer.Name {
@@ -35,6 +35,16 @@ func (c *Core) maintainVoters(now time.Duration) {
 	} else if now-c.attempt.lacksReplicaSince >= min(maxVoterDelay, voterDelayPerReplica*replicaCount) {
 		c.fillTier(now, voterTier)
 	}
+}
+
+// awaitsNewerVoter reports whether a search has found a voter with later writes. The vouch waits for it until a poll
+// fails, so the polls must continue even if nothing can be fetched from it, as from a later history.
+func (c *Core) awaitsNewerVoter() bool {
+	return c.local.AcceptsOutdatedSources && slices.ContainsFunc(c.sources.candidates[voterTier],
+		func(voter peer.Info) bool {
+			reported := c.newerHeads[voter.Name]
+			return reported.Compare(c.local.Head) > 0 && reported.Index > c.local.Head.Index
+		})
 }
 
 // selectSuppliers returns the replicas that offer some capacity, and have not refused every
