@@ -136,6 +136,7 @@ Each entry says who found the bug, how it showed, its cause, its fix and its tes
 - [vouch-takes-no-writes-from-followers](restores/vouch-takes-no-writes-from-followers.md): A vouch took no writes from followers
 - [vouch-drops-writes-of-running-offer](restores/vouch-drops-writes-of-running-offer.md): A vouch dropped the writes that a follower was still sending
 - [follower-behind-refused-follower-serves-lost-state](restores/follower-behind-refused-follower-serves-lost-state.md): A follower behind a refused follower kept serving a lost state
+- [vouch-waits-for-stopped-voter](restores/vouch-waits-for-stopped-voter.md): A vouch waited for good for a voter that had been stopped
 - [vouch-repeats-only-first-narrowing](restores/vouch-repeats-only-first-narrowing.md): A vouch repeated only the first lost narrowing
 - [restore-revokes-rejoining-voter](restores/restore-revokes-rejoining-voter.md): A restore revoked a voter that had just rejoined
 - [repeated-scope-grants-prefix](restores/repeated-scope-grants-prefix.md): A repeated narrowing granted a prefix

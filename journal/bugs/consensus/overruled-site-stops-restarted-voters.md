@@ -16,5 +16,6 @@
 **Cost.** A leader that has overruled a minority of the sites and then restarts no longer stops for them. A site or a voter of 40c47cac behaves as before.
 
 **A lead that was left alone.** A follower at the head of a voter that stops this way refuses reads too. It has the same state, which may hold writes of the fork, and a later block or history ends its refusal. This was read in the code, and not run.
+Another lead, an [old contradiction](../../contradiction-beyond-the-leaders-log.md), was run.
 
 **Test.** `TestLeaderPullsFromADivergedReplicaOnlyIfItIsNotOverruled`.

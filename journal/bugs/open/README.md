@@ -4,9 +4,11 @@ Each entry has the cause and an untried fix. The [known issues](../../../docs/kn
 Move an entry to its area when its bug is fixed.
 
 - [go-client-uses-indexes-of-replaced-cluster](go-client-uses-indexes-of-replaced-cluster.md): A new cluster accepts a condition on an index of the old one
+- [lease-that-loses-one-key-keeps-renewing](lease-that-loses-one-key-keeps-renewing.md): A session that keeps one key does not notice a lost lock
 - [old-render-shows-other-site-after-failover](old-render-shows-other-site-after-failover.md): An old client can show another site's state
 - [rehearsed-restore-replaces-production](rehearsed-restore-replaces-production.md): A rehearsed restore can stop or replace production
 - [starved-node-calls-live-sites-unreachable](starved-node-calls-live-sites-unreachable.md): The status calls live sites unreachable when the asked node is short of CPU
 - [starved-voters-hold-elections](starved-voters-hold-elections.md): Voters that are all starved hold elections
 - [stolen-voter-key-keeps-some-power](stolen-voter-key-keeps-some-power.md): A stolen voter key keeps some power
 - [follower-stopped-during-exec-stays-registered](follower-stopped-during-exec-stays-registered.md): A follower that is stopped between the two programs of a reload stays registered
+- [vouch-loses-change-to-other-prefixes](vouch-loses-change-to-other-prefixes.md): A vouch can lose a change of a site to wholly other prefixes
