@@ -224,3 +224,4 @@ entries cite, and `reports/` the full output of their runs.
 ## Bugs
 
 [`bugs/`](bugs/README.md) has an entry for each bug that took more than a commit message to explain, by area.
+- [contradiction-beyond-the-leaders-log](contradiction-beyond-the-leaders-log.md): Why a node that the leader cannot compare counts as diverged
