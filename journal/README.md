@@ -40,6 +40,7 @@ entries cite, and `reports/` the full output of their runs.
 - [voter-leads](voter-leads.md): Three leads about voters that led to no change
 - [moved-voters](moved-voters.md): Voters that get new addresses
 - [founding-index](founding-index.md): The first index of a founded cluster
+- [contradiction-beyond-the-leaders-log](contradiction-beyond-the-leaders-log.md): Why a node that the leader cannot compare counts as diverged
 
 ## The leader's write path
 
@@ -224,4 +225,3 @@ entries cite, and `reports/` the full output of their runs.
 ## Bugs
 
 [`bugs/`](bugs/README.md) has an entry for each bug that took more than a commit message to explain, by area.
-- [contradiction-beyond-the-leaders-log](contradiction-beyond-the-leaders-log.md): Why a node that the leader cannot compare counts as diverged
