@@ -3,7 +3,7 @@
 Between 2d8a7d4 and 40c47cac, tests and CI steps were changed after failures, without an independent check. A model that wrote none of those changes read each commit and judged it.
 The runs below had eight cores of a shared machine, and often other tests beside them.
 
-The review found one product bug, which is fixed, and one departure from the manual, which is a known issue. It also found one gap in a checker. Three earlier failures and a new one stay unexplained.
+The review found one product bug, which is fixed, and one departure from the manual, which is a known issue. It also found one gap in a checker. Three earlier failures stay unexplained, and a new one has only a likely cause.
 
 ## Restored, or replaced by a strict form
 
@@ -55,7 +55,7 @@ The tests of c5e0326f, and the rebuilt cluster of 2392879a, were restored togeth
 | The ownership model, at a pruning rollback | By the commits, a product bug: 7801fd3e excused it, and 125f3cbf fixed it and made the model strict again. The trace is lost. |
 | The ownership model, at a `diff` under a freeze | By the commits, the checker: `diff` reads the keys and the freezes in two requests, which 6c8351f8 allows. The trace is lost. |
 | The ownership model, in one of 12 new seeds with clock faults | **A gap in the checker.** A `del` came at about the deadline of a hidden entry, and a later `apply` committed nothing. The checker tried both answers only for a hidden temporary value. A new script failed in the same way, and passes now. Another requires the commit if the entry is alive. |
-| The ownership model, in one of 10 further seeds (24, with clock faults) | **Unexplained.** `rollback --to previous --yes` left a temporary value with another deadline than the key's hidden one, which had a `ttl` of 171 ms. The model expected that one or none. An older value of 929 ms, which a pruning `apply` had removed, had the same text. |
+| The ownership model, in one of 10 further seeds (24, with clock faults) | **Open, and probably the checker.** `rollback --to previous --yes` restored a temporary value where the model expected another of 171 ms, or none. An older value of 929 ms with the same text had been pruned. The page returns that one if the short value had ended before a rollback to an index, which would have hidden it. No read shows a short-lived hidden value, and the checker tries both answers only for a value that is stored, not for one that a rollback restores. No script confirms this yet. Six more runs of that seed passed. |
 | `leader-with-replicas`, once in CI | **Unexplained.** The violated check is lost, and the host stalled for 885 ms. Nine more runs passed. |
 | `narrow-link-flood`, `narrow-link-prefetch` and `lossy-narrow-link-flood`, at 3.01 to 3.14 s | **Unexplained.** Each passed once more. The host was overloaded in two of the failures, and the third has a [likely cause](admission-slow-hosts.md) that was fixed. |
 | An election during a 120 MB write | **Unexplained, and perhaps seen again.** Six nodes on three shared cores took 36 such writes in 11 starts. One series of six had an election, again without a reason from the leader. Its time was not kept, so it may have come at the start. The other 30 had none, with syncs of up to 181 ms. |
