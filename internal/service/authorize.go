@@ -4,6 +4,7 @@ import (
 	"errors"
 	"io/fs"
 	"maps"
+	"math"
 	"os"
 	"path/filepath"
 	"slices"
@@ -30,8 +31,10 @@ import (
 const (
 	// maxDenyListCount bounds the remembered lists. A further one is examined at each request.
 	maxDenyListCount = 1024
-	// maxExaminedKeyCount bounds each search for an address in a range of keys.
+	// maxExaminedKeyCount bounds the search for an address that each request may make in a range of keys.
 	maxExaminedKeyCount = 256
+	// searchPauseFactor times its duration follows a search of all keys that has found no address.
+	searchPauseFactor = 10
 	// denyListAdoptionPeriod is how long a node accepts every prefix after its first start on a data directory that has
 	// no record of them. Its proxies were already asking for those, and an upgrade must not fail all their requests.
 	denyListAdoptionPeriod = 10 * time.Minute
@@ -46,6 +49,10 @@ type denyLists struct {
 	mutex       sync.Mutex
 	// path is that of a file with one quoted prefix in each line, or "".
 	path string
+
+	// searchMutex is held during a search of all keys, and guards nextSearchTimes.
+	searchMutex     sync.Mutex
+	nextSearchTimes map[string]time.Time
 }
 
 // loadFile ignores a damaged file. The node then knows as little as a new one. hasData is false for a new node.
@@ -104,34 +111,64 @@ func (s *Service) IsKnownDenyList(prefix []byte) bool {
 
 // CheckDenyList fails unless the state of read shows that prefix is a list.
 func (s *Service) CheckDenyList(read *Read, prefix []byte) error {
-	if isList, err := read.isAddressList(prefix); err != nil {
+	isList, isComplete, err := read.isAddressList(prefix, maxExaminedKeyCount)
+	isList = isList || time.Now().Before(s.denyLists.adoptsUntil)
+	if err == nil && !isList && !isComplete {
+		isList, err = s.denyLists.searchAllKeys(read, prefix)
+	}
+	if err != nil {
 		return err
-	} else if !isList && !time.Now().Before(s.denyLists.adoptsUntil) {
+	} else if !isList {
 		return errcode.New(errcode.InvalidRequest, "deny is %.200q, under which this node has never seen an address; "+
-			"correct it, or declare an empty list with `epilog guard set --prefix %.200[1]q --network-keys`", prefix)
+			"correct it, or declare an empty list with `epilog guard set --prefix %.200[1]q --network-keys`, "+
+			"and --host-keys if it holds host names too", prefix)
 	}
 	s.denyLists.addPrefix(string(prefix))
 	return nil
 }
 
-// isAddressList reports whether prefix has a guard for network keys, or an address directly under it.
-func (r *Read) isAddressList(prefix []byte) (isList bool, _ error) {
+// searchAllKeys is isAddressList without a limit. A wrong prefix is asked for at each request of a proxy, so the
+// searches run one at a time, and a negative result stands for a pause.
+func (l *denyLists) searchAllKeys(read *Read, prefix []byte) (isList bool, err error) {
+	l.searchMutex.Lock()
+	defer l.searchMutex.Unlock()
+	start := time.Now()
+	if isKnown := l.getPrefixes()[string(prefix)]; isKnown || start.Before(l.nextSearchTimes[string(prefix)]) {
+		return isKnown, nil
+	}
+	if isList, _, err = read.isAddressList(prefix, math.MaxInt); isList {
+		l.addPrefix(string(prefix)) // The waiting requests need no search of their own.
+	} else if err == nil {
+		if l.nextSearchTimes == nil {
+			l.nextSearchTimes = map[string]time.Time{}
+		}
+		maps.DeleteFunc(l.nextSearchTimes, func(_ string, next time.Time) bool { return next.Before(start) })
+		l.nextSearchTimes[string(prefix)] = time.Now().Add(searchPauseFactor * time.Since(start))
+	}
+	return isList, err
+}
+
+// isAddressList reports whether prefix has a guard for network keys, or an address directly under it. isComplete is
+// false if the search for one has ended at maxKeyCount keys of a range.
+func (r *Read) isAddressList(prefix []byte, maxKeyCount int) (isList, isComplete bool, _ error) {
+	isComplete = true
 	// The name of a network starts with a digit, a colon or a lower-case hexadecimal letter.
 	for _, bounds := range []string{"0;", "ag"} {
 		keys := kv.Range{Start: append(slices.Clip(prefix), bounds[0]), End: append(slices.Clip(prefix), bounds[1])}
 		var examinedCount int
 		err := r.ScanRecords(keys, func(record *chunk.Record) bool {
 			isList, examinedCount = isList || match.IsNetworkName(string(record.Key[len(prefix):])), examinedCount+1
-			return !isList && examinedCount < maxExaminedKeyCount
+			return !isList && examinedCount < maxKeyCount
 		})
 		if err != nil {
-			return false, err
+			return false, false, err
 		}
+		isComplete = isComplete && examinedCount < maxKeyCount
 	}
 	item, hasGuard := r.view.GetItem(kv.System, system.Guards.Key(string(prefix)))
 	if isList || !hasGuard {
-		return isList, nil
+		return isList, isComplete, nil
 	}
 	guard, err := system.Guards.Decode(item)
-	return err == nil && guard.NetworkKeys, err
+	return err == nil && guard.NetworkKeys, isComplete, err
 }

@@ -1,6 +1,7 @@
 package cli_test
 
 import (
+	"fmt"
 	"net/netip"
 	"os"
 	"path/filepath"
@@ -64,4 +65,27 @@ func TestAuthorizeTellsAnEmptyListFromAMisspelledOne(t *testing.T) {
 	testcluster.StartNodes(t, cluster.Nodes[0])
 	requireList(admin, "empty/", true)
 	requireList(admin, "banned/", false)
+}
+
+func TestAuthorizeFindsAnAddressBehindManyHostNames(t *testing.T) {
+	t.Parallel()
+	cluster := testcluster.Start(t, 1, 0)
+	admin := cluster.NewClient()
+	ops := []client.Op{{Kind: client.OpPut, Key: "v4/192.0.2.1"}, {Kind: client.OpPut, Key: "v6/fe80::/10"}}
+	for i := range 1000 {
+		for _, stem := range []string{"v4/0day-", "v6/ads-", "names/0day-"} {
+			ops = append(ops, client.Op{Kind: client.OpPut, Key: fmt.Sprint(stem, i, ".example")})
+		}
+	}
+	_, err := admin.Txn(t.Context(), client.Txn{Ops: ops})
+	testutil.RequireNoError(t, err)
+	isAllowed := func(prefix string) bool {
+		isAllowed, _ := admin.Authorize(t.Context(), prefix, "", netip.MustParseAddr("198.51.100.1"))
+		return isAllowed
+	}
+	for prefix, expected := range map[string]bool{"v4/": true, "v6/": true, "names/": false} {
+		requireEqual(t, "the decision for "+prefix, isAllowed(prefix), expected)
+	}
+	cluster.RequireSuccess("put", "names/192.0.2.1", "1")
+	testcluster.WaitUntil(t, "the first address makes the prefix a list", func() bool { return isAllowed("names/") })
 }
