@@ -2,7 +2,6 @@ package service
 
 import (
 	"bytes"
-	"cmp"
 	"slices"
 	"strings"
 	"sync"
@@ -14,17 +13,20 @@ import (
 )
 
 const (
-	// maxRendererCount and maxOutputSize bound a node's status, which peers poll.
+	// maxRendererCount and maxOutputSize bound a node's status, which peers poll. With more records, the status has one
+	// entry for each rendererGroup.
 	maxRendererCount = 128
 	maxOutputSize    = 512
 	maxFileIDSize    = 64
+	// maxRecordCount bounds the table, of which the voters hold copies.
+	maxRecordCount = 1024
 	// maxTwinCount bounds rendererRecord.twinIDs.
 	maxTwinCount = 8
 	// rendererSilence is how long after its last report a renderer counts as failed.
 	rendererSilence = 10 * apitypes.RendererReportInterval
 	// successionSilence is how long a renderer must have been silent before a later one can succeed it.
 	successionSilence = 3 * apitypes.RendererReportInterval
-	// overflowOutput names the one record that stands for every renderer past maxRendererCount.
+	// overflowOutput names the one record that stands for every renderer past those limits.
 	overflowOutput = "untracked-files"
 )
 
@@ -55,14 +57,11 @@ func (s *Service) RecordRenderer(caller *Caller, report apitypes.RendererReport)
 // ListPermanentRenderers returns the renderers that keep a follower registered after a stop. Only an unregistration
 // ends one without an Ephemeral, because its proxy keeps running the last file.
 func (s *Service) ListPermanentRenderers() []apitypes.Renderer {
-	renderers := s.renderers.listRenderers(time.Now())
 	s.renderers.mutex.Lock()
 	defer s.renderers.mutex.Unlock()
-	return slices.DeleteFunc(renderers, func(renderer apitypes.Renderer) bool {
-		return !slices.ContainsFunc(s.renderers.records, func(r *rendererRecord) bool {
-			return r.Output == renderer.Output && !r.Once && r.Ephemeral == 0
-		})
-	})
+	return describeRenderers(slices.DeleteFunc(slices.Clone(s.renderers.records), func(r *rendererRecord) bool {
+		return r.Once || r.Ephemeral != 0
+	}), time.Now())
 }
 
 // RemoveRenderer ends the registration of output with fileID, or with any if that is empty. caller must
@@ -148,11 +147,14 @@ func (t *rendererTable) recordReport(caller *Caller, report apitypes.RendererRep
 		t.records, t.isUnsaved = append(t.records, record), true
 	}
 	t.removePredecessorsLocked(report.Output, now)
-	t.enforceLimitLocked(now)
+	if t.isUnsaved { // A report that repeats the last changes no group.
+		t.enforceLimitLocked(now)
+	}
 	if err := t.saveLocked(); err != nil || slices.Contains(t.records, record) {
 		return err
 	}
-	return errcode.New(errcode.Overloaded, "the node is at its limit of %d renderers", maxRendererCount)
+	return errcode.New(errcode.Overloaded, "the node is at its limit of %d renderers, or of %d different prefixes",
+		maxRecordCount, maxRendererCount)
 }
 
 func (t *rendererTable) replaceLocked(position int, record *rendererRecord) {
@@ -210,8 +212,16 @@ func (t *rendererTable) removePredecessorsLocked(output string, now time.Time) {
 // its newest renderers. The overflow record then fails every wait that one of those would have joined.
 func (t *rendererTable) enforceLimitLocked(now time.Time) {
 	for len(t.records) > maxRendererCount {
+		// Too many groups are counted by group, so that a token with many servers does not pay for another's prefixes.
+		counted, limit := t.records, maxRecordCount
+		if firstRecords := listFirstOfEachGroup(t.records); len(firstRecords) > maxRendererCount {
+			hasOverflow := slices.ContainsFunc(t.records, func(r *rendererRecord) bool { return r.Output == overflowOutput })
+			if !hasOverflow || len(firstRecords) > maxRendererCount+1 {
+				counted, limit = firstRecords, maxRendererCount
+			}
+		}
 		byOwner, largest, overflow := map[string][]*rendererRecord{}, "", (*rendererRecord)(nil)
-		for _, record := range t.records {
+		for _, record := range counted {
 			if record.Output == overflowOutput {
 				overflow = record
 				continue
@@ -221,7 +231,7 @@ func (t *rendererTable) enforceLimitLocked(now time.Time) {
 				largest = record.owner
 			}
 		}
-		if overflow != nil && len(t.records) == maxRendererCount+1 {
+		if len(counted) <= limit || overflow != nil && len(counted) == limit+1 {
 			return
 		}
 		owned := byOwner[largest]
@@ -288,25 +298,11 @@ func (t *rendererTable) listSecretExpiries() (expiries []time.Time) {
 }
 
 // listRenderers returns the renderers in the order of their outputs.
-func (t *rendererTable) listRenderers(now time.Time) (renderers []apitypes.Renderer) {
+func (t *rendererTable) listRenderers(now time.Time) []apitypes.Renderer {
 	t.mutex.Lock()
 	defer t.mutex.Unlock()
 	if t.removeVanishedLocked(now) {
 		_ = t.saveLocked() // After a failure, a restart waits for that renderer's Ephemeral once more.
 	}
-	for _, record := range t.records {
-		renderer := apitypes.Renderer{
-			Output: record.Output, Prefix: record.Prefix, Index: record.Index, Failure: record.Failure,
-			Once: record.Once, IsProbed: record.IsProbed, Site: record.Site,
-		}
-		if record.isRepeated() && now.Sub(record.receivedAt) > rendererSilence {
-			renderer.Failure = apitypes.RenderSilent
-		}
-		if renderer.Failure != "" {
-			renderer.FailingForMs = now.Sub(record.failingSince).Milliseconds()
-		}
-		renderers = append(renderers, renderer)
-	}
-	slices.SortStableFunc(renderers, func(a, b apitypes.Renderer) int { return cmp.Compare(a.Output, b.Output) })
-	return renderers
+	return describeRenderers(t.records, now)
 }

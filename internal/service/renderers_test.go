@@ -2,6 +2,7 @@ package service
 
 import (
 	"bytes"
+	"errors"
 	"fmt"
 	"os"
 	"path/filepath"
@@ -318,4 +319,48 @@ func TestEphemeralRendererEndsAfterItsSilence(t *testing.T) {
 	requireRenderers(t, table, start.Add(time.Minute), "host:/a a/ silent", "host:/b a/ silent")
 	requireRenderers(t, table, start.Add(time.Minute+time.Second), "host:/b a/ silent")
 	requireRenderers(t, restartNode(), start, "host:/b a/ silent")
+}
+
+func TestManyRenderersOfOnePrefixAreListedAsTheOneFurthestBehind(t *testing.T) {
+	var table rendererTable
+	now, edge := time.Now(), newReader("edge", "edge/")
+	recordReport := func(number int, index uint64, failure apitypes.RenderFailure) error {
+		return table.recordReport(edge, apitypes.RendererReport{
+			Output: fmt.Sprint("server-", number), Prefix: fmt.Append(nil, "edge/", number%3), Index: index,
+			Failure: failure, IsProbed: number != 30,
+		}, now)
+	}
+	for number := range 1024 {
+		testutil.RequireNoError(t, recordReport(number, 9, ""))
+	}
+	testutil.RequireNoError(t, errors.Join(recordReport(300, 8, ""), recordReport(301, 9, apitypes.RenderRead),
+		recordReport(304, 7, "")))
+	var actual []string
+	for _, r := range table.listRenderers(now) {
+		actual = append(actual, fmt.Sprintf("%s %s %d %t %s", r.Output, r.Prefix, r.Index, r.IsProbed, r.Failure))
+	}
+	expected := []string{"server-2 edge/2 9 true ", "server-300 edge/0 8 false ", "server-301 edge/1 7 true read"}
+	if !slices.Equal(actual, expected) {
+		t.Errorf("renderers = %q, expected %q", actual, expected)
+	}
+
+	// Another token's prefixes displace only its own.
+	for number := range 100 {
+		testutil.RequireNoError(t, table.removeRenderer(edge, fmt.Sprint("server-", number), "", now))
+		testutil.RequireNoError(t, table.removeRenderer(edge, fmt.Sprint("server-", 500+number), "", now))
+	}
+	for number := range 150 {
+		report := apitypes.RendererReport{Output: fmt.Sprint("filler", number), Prefix: fmt.Append(nil, "other/", number)}
+		_ = table.recordReport(newReader("other", "other/"), report, now) // The last ones are refused.
+	}
+	if count := len(table.listRenderers(now)); count != maxRendererCount+1 {
+		t.Errorf("%d renderers are listed, expected %d and the overflow record", count, maxRendererCount)
+	}
+	number := 2000
+	for recordReport(number, 9, "") == nil {
+		number++
+	}
+	if expected := 2000 + 200 - (maxRendererCount - 3); number != expected {
+		t.Errorf("server %d is the first that is refused, expected %d", number, expected)
+	}
 }
