@@ -176,3 +176,24 @@ func TestLaterKeyPassesAWithheldOneOnlyIfTheLookupAllowsIt(t *testing.T) {
 	cluster.RequireExit(2, "only one kind", "render", "--once", "--prefix", "r/", "--format", "nginx-geo",
 		"--output", "g", "--lookup", "exact")
 }
+
+func TestFileWithoutRecordedEntriesOrALogKeepsOnlyItsOwnSyntaxKey(t *testing.T) {
+	t.Parallel()
+	cluster := testcluster.Start(t, 1, 0)
+	endpoint := startEndpointWithoutLog(t, cluster)
+	buildCommand := func(output, action string) []string {
+		return []string{"render", "--once", "--prefix", "r/", "--output", output, "--endpoints", endpoint, "--template",
+			cluster.WriteFile("r.tmpl", "{{range .Items}}{{"+action+"}} {{.Value}};{{end}}")}
+	}
+	for _, step := range [][3]string{{"r/x", "allow", "without.conf"}, {"r/default", "deny", "with.conf"}} {
+		cluster.RequireSuccess("put", step[0], step[1])
+		cluster.RequireSuccess(buildCommand(step[2], "raw .Key")...)
+		testutil.RequireNoError(t, os.Remove(filepath.Join(cluster.WorkingDirectory, "."+step[2]+".entries")))
+	}
+	cluster.RequireSuccess("put", "r/default", "deny")
+	cluster.RequireSuccess("put", "r/y", "deny")
+	cluster.RequireExit(0, "stays syntax", buildCommand("with.conf", ".Key")...)
+	requireEqual(t, "the file that had the key", cluster.ReadFile("with.conf"), "default deny;x allow;y deny;")
+	cluster.RequireExit(1, "is unchanged", buildCommand("without.conf", ".Key")...)
+	requireEqual(t, "the file that lacked the key", cluster.ReadFile("without.conf"), "x allow;")
+}

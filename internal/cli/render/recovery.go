@@ -1,9 +1,12 @@
 package render
 
 import (
+	"cmp"
 	"context"
 	"maps"
+	"os"
 	"slices"
+	"strings"
 	"time"
 
 	"github.com/tidwall/btree"
@@ -62,9 +65,13 @@ func (r *Renderer) fetchRenderedState(ctx context.Context, base *selection, scan
 	}
 	rendered, err := r.scanEarlierState(ctx, index)
 	if err != nil {
-		// If every fault was stored at that index, the file treats them all as a file of the scanned state does.
-		if findLastFaultIndex(scanned, base.faults) > index {
-			return nil
+		// If every fault was stored at that index, the file treats them all as a file of the scanned state does. A put
+		// of the same value advances only the key's index, so the file itself must show whether it has such an entry.
+		for item, found := range base.faults {
+			modIndex, _ := scanned.modIndexes.Get(item.Key)
+			if modIndex > index && !(found.isSyntaxKey && r.hasRenderedItem(item)) {
+				return nil
+			}
 		}
 		rendered = &mirror{
 			clusterID: scanned.clusterID, siteName: scanned.siteName, index: scanned.index, values: *base.values.Copy(),
@@ -78,6 +85,50 @@ func (r *Renderer) fetchRenderedState(ctx context.Context, base *selection, scan
 	}
 	slices.Sort(rendered.syntaxKeys)
 	return rendered
+}
+
+// hasRenderedItem reports whether the file has each statement that the template prints for item, whose key is syntax,
+// besides those that it prints without any item.
+func (r *Renderer) hasRenderedItem(item Item) bool {
+	content, readErr := os.ReadFile(r.File.Path)
+	withItem, itemErr := r.countRenderedStatements(item)
+	withoutItem, emptyErr := r.countRenderedStatements()
+	if cmp.Or(readErr, itemErr, emptyErr) != nil || maps.Equal(withItem, withoutItem) {
+		return false
+	}
+	inFile := countStatements(string(content))
+	for statement, count := range withItem {
+		if count > withoutItem[statement] && inFile[statement] < count {
+			return false
+		}
+	}
+	return true
+}
+
+// countRenderedStatements formats items with their keys as syntax, and leaves out the fingerprint.
+func (r *Renderer) countRenderedStatements(items ...Item) (map[string]int, error) {
+	snapshot := &Snapshot{Prefix: r.Prefix, Items: items}
+	for _, item := range items {
+		snapshot.syntaxKeys = append(snapshot.syntaxKeys, item.Key)
+	}
+	var content strings.Builder
+	output := newOutput(&content, r.Prefix)
+	err := cmp.Or(r.Format(output, snapshot), output.Flush())
+	counts := countStatements(content.String())
+	maps.DeleteFunc(counts, func(statement string, _ int) bool {
+		return output.fingerprint.Value != "" && strings.Contains(statement, output.fingerprint.Value)
+	})
+	return counts, err
+}
+
+// countStatements divides content wherever a statement of nginx or HAProxy can start or end.
+func countStatements(content string) map[string]int {
+	counts := map[string]int{}
+	for statement := range strings.FieldsFuncSeq(content, func(c rune) bool { return strings.ContainsRune(";{}\n", c) }) {
+		counts[strings.TrimSpace(statement)]++
+	}
+	delete(counts, "")
+	return counts
 }
 
 // readRenderedIndex returns 0 unless the file exists, and was rendered from Prefix in the cluster with clusterID.
