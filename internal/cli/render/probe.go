@@ -80,7 +80,7 @@ func (f *File) isNginxAnswering(ctx context.Context) bool {
 		return false
 	}
 	response.Body.Close()
-	return strings.HasPrefix(response.Header.Get("Server"), "nginx")
+	return containsAny(response.Header.Get("Server"), nginxNames)
 }
 
 // addRecordedFingerprint adds that of the file at path to accepted, if the file is a rendering of minIndex or later.

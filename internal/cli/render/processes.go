@@ -23,8 +23,12 @@ const maxNginxProcessCount = 1024
 // procDirectory is where Linux describes the processes. Elsewhere, no process is visible.
 const procDirectory = procfs.DefaultMountPoint
 
+// nginxNames are those under which nginx runs, and which it sends in the header Server.
+var nginxNames = []string{"nginx", "openresty"}
+
 var errNginxInvisible = errors.New("nginx's processes are not visible, so its old workers could accumulate until " +
-	"it stops answering; run render in its PID namespace, or set worker_shutdown_timeout and pass --trust-reload")
+	"it stops answering; set worker_shutdown_timeout and pass --trust-reload, or on Linux run render in its PID " +
+	"namespace")
 
 var signalMaskPattern = regexp.MustCompile(`(?m)^(SigBlk|SigCgt):\s*([0-9a-f]+)$`)
 
@@ -35,8 +39,8 @@ type proxyProcess struct {
 	arguments []string
 }
 
-// listProcesses returns the processes under directory whose name contains name.
-func listProcesses(directory, name string) (processes []proxyProcess) {
+// listProcesses returns the processes under directory whose name contains one of names.
+func listProcesses(directory string, names ...string) (processes []proxyProcess) {
 	fileSystem, err := procfs.NewFS(directory)
 	if err != nil {
 		return nil
@@ -44,7 +48,7 @@ func listProcesses(directory, name string) (processes []proxyProcess) {
 	all, _ := fileSystem.AllProcs()
 	for _, process := range all {
 		// Each read fails if the process has exited meanwhile.
-		if command, err := process.Comm(); err != nil || !strings.Contains(command, name) {
+		if command, err := process.Comm(); err != nil || !containsAny(command, names) {
 			continue
 		}
 		if stat, err := process.Stat(); err == nil && stat.State != "Z" {
@@ -53,6 +57,10 @@ func listProcesses(directory, name string) (processes []proxyProcess) {
 		}
 	}
 	return processes
+}
+
+func containsAny(text string, names []string) bool {
+	return slices.ContainsFunc(names, func(name string) bool { return strings.Contains(text, name) })
 }
 
 // findHAProxyReload reports whether a process is about to take over from the worker whose own ID is workerID, and
@@ -124,10 +132,11 @@ func (f *File) checkNginxProcesses(ctx context.Context, directory string) error 
 	if f.ReloadCommand == "" {
 		return nil
 	}
-	processes := listProcesses(directory, "nginx")
+	processes := listProcesses(directory, nginxNames...)
 	// A single run cannot accumulate workers. The second search finds an nginx that has started meanwhile.
 	needsCount := f.isWatched && f.ProbeURL != "" && !f.TrustsReload
-	if needsCount && len(processes) == 0 && f.isNginxAnswering(ctx) && len(listProcesses(directory, "nginx")) == 0 {
+	if needsCount && len(processes) == 0 && f.isNginxAnswering(ctx) &&
+		len(listProcesses(directory, nginxNames...)) == 0 {
 		return errNginxInvisible
 	}
 	childCounts, oldCounts := map[int]int{}, map[int]int{}
@@ -155,7 +164,7 @@ func (f *File) isOwnNginx(directory string, master proxyProcess) bool {
 	probe, parseErr := url.Parse(f.ProbeURL)
 	descriptors, err := master.FileDescriptorTargets()
 	if parseErr != nil || probe.Port() == "" || err != nil {
-		return strings.Contains(f.ReloadCommand, "nginx")
+		return containsAny(f.ReloadCommand, nginxNames)
 	}
 	ipv4Sockets, _ := fileSystem.NetTCP()  //nolint:staticcheck // Netlink is faster, but this runs only at the limit.
 	ipv6Sockets, _ := fileSystem.NetTCP6() //nolint:staticcheck // The same.

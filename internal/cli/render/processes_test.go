@@ -122,3 +122,17 @@ func TestInvisibleHAProxyFailsTheWaitUnlessItIsTrusted(t *testing.T) {
 		}
 	}
 }
+
+func TestOpenRestyCountsAsNginx(t *testing.T) {
+	proxy := httptest.NewServer(http.HandlerFunc(func(writer http.ResponseWriter, _ *http.Request) {
+		writer.Header().Set("Server", "openresty/1.25.3.1")
+	}))
+	defer proxy.Close()
+	directory := t.TempDir()
+	file := &File{ReloadCommand: "openresty -s reload", ProbeURL: proxy.URL, isWatched: true}
+	if err := file.checkNginxProcesses(t.Context(), directory); !errors.Is(err, errNginxInvisible) {
+		t.Errorf("error = %v without a visible process, expected %v", err, errNginxInvisible)
+	}
+	writeProcess(t, directory, 10, 1, "openresty", "nginx: master process", "")
+	testutil.RequireNoError(t, file.checkNginxProcesses(t.Context(), directory))
+}
