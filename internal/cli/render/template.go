@@ -11,6 +11,7 @@ import (
 	"strings"
 	"text/template"
 	"text/template/parse"
+	"unicode/utf8"
 
 	"github.com/go-json-experiment/json/jsontext"
 )
@@ -22,6 +23,23 @@ var unescapedMarker = rand.Text()
 // wordPattern matches text that no configuration syntax splits or interprets.
 var wordPattern = regexp.MustCompile(`^[\pL\pN_.:/@+\[\]-]+$`)
 
+// isASCIIWordByte is wordPattern for each ASCII byte. It spares most text the pattern, which is much slower.
+var isASCIIWordByte = func() (table [256]bool) {
+	for value := range utf8.RuneSelf {
+		table[value] = wordPattern.MatchString(string(rune(value)))
+	}
+	return table
+}()
+
+func isPlainWord(text string) bool {
+	for i := range len(text) {
+		if !isASCIIWordByte[text[i]] {
+			return wordPattern.MatchString(text)
+		}
+	}
+	return text != ""
+}
+
 // yamlUnprintablePattern matches the characters that json.Marshal copies, but that YAML refuses or changes.
 var yamlUnprintablePattern = regexp.MustCompile(`[\x{7f}-\x{9f}\x{feff}\x{fffe}\x{ffff}]`)
 
@@ -31,7 +49,7 @@ type storedText string
 // String returns t if it is a single plain word. A Stringer cannot fail, so for
 // other text it returns a marker that fails the whole output.
 func (t storedText) String() string {
-	if wordPattern.MatchString(string(t)) {
+	if isPlainWord(string(t)) {
 		return string(t)
 	}
 	return fmt.Sprintf("%s%.200q%[1]s", unescapedMarker, string(t))
@@ -251,7 +269,7 @@ func wrapStrings(value any) (_ any, err error) {
 		}
 	case map[string]any:
 		for name, member := range value {
-			if !wordPattern.MatchString(name) {
+			if !isPlainWord(name) {
 				return nil, fmt.Errorf("JSON member name %.200q is not a plain word", name)
 			}
 			value[name], err = wrapStrings(member)

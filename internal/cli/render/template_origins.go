@@ -123,11 +123,16 @@ func (o *textOrigins) trackOperands(convert func(...any) (string, error), operan
 // markArgument ends each action that prints.
 func (o *textOrigins) markArgument(value any) any {
 	text, offsets := o.findOffsets(value)
-	offsets = slices.DeleteFunc(slices.Clone(offsets), func(offset int) bool { return !canBeSyntax(text[offset:]) })
-	if len(offsets) == 0 {
+	var syntaxOffsets []int
+	for _, offset := range offsets {
+		if canBeSyntax(text[offset:]) {
+			syntaxOffsets = append(syntaxOffsets, offset)
+		}
+	}
+	if len(syntaxOffsets) == 0 {
 		return value
 	}
-	return insertMarkers(text, offsets, 0)
+	return insertMarkers(text, syntaxOffsets, 0)
 }
 
 // markedText is an operand with argumentMarkers, which do not count for a width or a precision.

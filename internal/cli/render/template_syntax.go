@@ -5,7 +5,9 @@ import (
 	"errors"
 	"fmt"
 	"regexp"
+	"slices"
 	"strings"
+	"unicode"
 )
 
 // Quotes keep text one argument, but nginx and HAProxy remove them before they look at it. So some arguments are syntax
@@ -19,9 +21,11 @@ var argumentMarker = rand.Text()
 var (
 	// proxySyntaxPattern matches a template that may have a statement of nginx or an ACL of HAProxy.
 	proxySyntaxPattern = regexp.MustCompile(`;|\bacl\s|\s\{\s`)
+	nginxKeywords      = []string{
+		"default", "include", "hostnames", "volatile", "delete", "proxy", "proxy_recursive", "ranges",
+	}
 	// nginxSyntaxPattern matches an argument for which isNginxSyntax can hold.
-	nginxSyntaxPattern = regexp.MustCompile(
-		`^"?([~=@^\\]|(default|include|hostnames|volatile|delete|proxy|proxy_recursive|ranges)"?([\s;]|$))`)
+	nginxSyntaxPattern = regexp.MustCompile(`^"?([~=@^\\]|(` + strings.Join(nginxKeywords, "|") + `)"?([\s;]|$))`)
 	// haproxyFlagPattern matches a flag of an ACL, or the end of one.
 	haproxyFlagPattern = regexp.MustCompile(`^'?(-[^0-9]|\}')`)
 	// haproxyACLPattern matches a line up to a position within an ACL.
@@ -39,7 +43,14 @@ func canStartSyntax(text string) bool {
 
 // canBeSyntax reports whether text, which may be quoted, starts with an argument that is syntax in some position.
 func canBeSyntax(text string) bool {
-	return canStartSyntax(text) && (nginxSyntaxPattern.MatchString(text) || haproxyFlagPattern.MatchString(text))
+	if !canStartSyntax(text) {
+		return false
+	}
+	// Words such as "host-1" and "pool-a" are spared the patterns too.
+	unquoted := strings.TrimLeft(text, `"'`)
+	isCandidate := !unicode.IsLetter(rune(unquoted[0])) ||
+		slices.ContainsFunc(nginxKeywords, func(keyword string) bool { return strings.HasPrefix(unquoted, keyword) })
+	return isCandidate && (nginxSyntaxPattern.MatchString(text) || haproxyFlagPattern.MatchString(text))
 }
 
 // checkMarkedArguments returns content without its markers, and fails if a marked argument is syntax in its position.

@@ -1,6 +1,8 @@
 package render
 
 import (
+	"fmt"
+	"io"
 	"strings"
 	"testing"
 
@@ -188,5 +190,26 @@ func TestSyntaxCheckKeepsNestedFormatsAndConstants(t *testing.T) {
 		format, err := ParseTemplate(test.action, "{{range .Items}}"+test.action+"{{end}}")
 		testutil.RequireNoError(t, err)
 		checkFormat(t, format, test.expected, Item{test.key, "1"})
+	}
+}
+
+func BenchmarkProxyTemplate(b *testing.B) {
+	snapshot := &Snapshot{Prefix: "hosts/"}
+	for i := range 20_000 {
+		snapshot.Items = append(snapshot.Items, Item{fmt.Sprintf("host-%d.test", i), fmt.Sprint("pool-", i%10)})
+	}
+	for name, text := range map[string]string{
+		"quoted": "{{nginx .Key}} {{nginx .Value}}", "plain": "{{.Key}} {{.Value}}",
+		"printf": `{{printf "%s %s" .Key .Value}}`,
+	} {
+		b.Run(name, func(b *testing.B) {
+			format, err := ParseTemplate(name, "map $host $pool {\n{{range .Items}}"+text+";\n{{end}}}")
+			for err == nil && b.Loop() {
+				err = format(newOutput(io.Discard, snapshot.Prefix), snapshot)
+			}
+			if err != nil {
+				b.Fatal(err)
+			}
+		})
 	}
 }
