@@ -58,28 +58,56 @@ local SPARE_LOG_SIZE = 4 * 1024 * 1024
 local Cache = {}
 Cache.__index = Cache
 
+---@param path string
+---@param flags integer
+---@return string? file_id Its device and inode.
+---@return table<string, integer> status
+local function identify_file(path, flags)
+    local status = ffi.new("epilog_status") --[[@as table<string, integer>]]
+    local has_statx, result = pcall(function()
+        return ffi.C.epilog_statx(AT_FDCWD, path, flags, STATX_BASIC_STATS, status)
+    end)
+    return has_statx and result == 0 and
+        string.format("%d %d %s", status.device_major, status.device_minor, status.inode) or nil, status
+end
+
 ---Creates path, and checks that no other user can have put rules there. Workers may have a umask of 0.
 ---@param path string
 ---@return string? directory_id Its device and inode, if it is private.
 local function create_private_directory(path)
     ffi.C.epilog_mkdir(path, PRIVATE_MODE)
-    local status = ffi.new("epilog_status") --[[@as table<string, integer>]]
-    local is_private = ffi.C.epilog_statx(AT_FDCWD, path, AT_SYMLINK_NOFOLLOW, STATX_BASIC_STATS, status) == 0 and
-        status.uid == ffi.C.epilog_geteuid() and
+    local directory_id, status = identify_file(path, AT_SYMLINK_NOFOLLOW)
+    local is_private = status.uid == ffi.C.epilog_geteuid() and
         bit.band(status.mode, TYPE_AND_ACCESS_BITS) == DIRECTORY_TYPE + PRIVATE_MODE
-    return is_private and string.format("%d %d %s", status.device_major, status.device_minor, status.inode) or nil
+    return is_private and directory_id or nil
 end
 
 ---Returns the argument of -c in the title of nginx's master process, which identifies the instance, or "".
----@return string
+---@return string path
+---@return boolean is_master_visible
 local function read_configuration_path()
     local file = io.open(string.format("/proc/%d/cmdline", ffi.C.epilog_getppid()))
     if not file then
-        return ""
+        return "", false
     end
     local title = file:read("*a") or ""
     file:close()
-    return title:match("^nginx: master process.- %-c *([^%s%z]+)") or ""
+    return title:match("^nginx: master process.- %-c *([^%s%z]+)") or "", true
+end
+
+---Returns epilog.Instance.id.
+---
+---Old and new workers report side by side during a reload, and the node keeps two IDs that have done so for good. So
+---the ID depends on nothing that a reload can change: only on the boot and the container. The cache's directory counts
+---only if the master is hidden, because nothing else then tells apart instances that differ in -c.
+---@param directory_id string?
+---@return string
+local function compute_instance_id(directory_id)
+    local _, is_master_visible = read_configuration_path()
+    return ngx.md5(table.concat({
+        clock.read_boot_id() or "", identify_file("/proc/self/ns/pid", 0) or "", identify_file("/", 0) or "",
+        not is_master_visible and directory_id or "",
+    }, "\n"))
 end
 
 ---@param options epilog.Options
@@ -88,25 +116,25 @@ end
 function Cache.open(options)
     local parents = options.cache_directory and { options.cache_directory } or { ngx.config.prefix(), "/var/tmp" }
     -- The name outlasts a new token or a new list of endpoints. Without the option site, the endpoint tells the site.
+    local configuration_path = read_configuration_path()
     local name = ngx.md5(table.concat({
-        ngx.config.prefix(), read_configuration_path(), options.site or options.endpoints[1], options.prefix,
+        ngx.config.prefix(), configuration_path, options.site or options.endpoints[1], options.prefix,
     }, "\n"))
     -- A status holds no keys, so the prefix is only in the hash. The name outlasts another endpoint or site.
-    local configuration_path = read_configuration_path()
     local instance_name = string.format("%s#lua-%.8s", configuration_path ~= "" and configuration_path or "nginx",
         ngx.md5(ngx.config.prefix() .. "\n" .. options.prefix))
     for _, parent in ipairs(parents) do
         local directory = string.format("%s/epilog-rules-%d", parent, ffi.C.epilog_geteuid())
-        local has_statx, directory_id = pcall(create_private_directory, directory)
-        if has_statx and directory_id then
-            local path, id = directory .. "/" .. name, ngx.md5((clock.read_boot_id() or "") .. directory_id)
+        local directory_id = create_private_directory(directory)
+        if directory_id then
+            local path, id = directory .. "/" .. name, compute_instance_id(directory_id)
             return setmetatable({ path = path, spare_size = 0 }, Cache),
                 { name = instance_name, id = id, cache_path = path }
         end
     end
     ngx.log(ngx.ERR, "epilog: the rules of ", options.prefix, " will not outlast a reload, because no private ",
         "directory can be created in ", table.concat(parents, " or "), "; set cache_directory")
-    return nil, { name = instance_name, id = ngx.md5(clock.read_boot_id() or "") }
+    return nil, { name = instance_name, id = compute_instance_id() }
 end
 
 ---@param file file*

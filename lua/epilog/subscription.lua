@@ -29,6 +29,8 @@ local MIN_EPHEMERAL_SECONDS = 3
 local DEFAULT_LOAD_TIMEOUT_SECONDS = 10
 -- The endpoints get this share of load_timeout. The rest is for reading the cache.
 local SCAN_TIME_SHARE = 0.9
+-- A request to a worker that is shutting down waits this long for the changes since its watch ended.
+local CATCH_UP_SECONDS = 5
 -- After these failures no watch can continue the copy.
 local RESCAN_CODES = { compacted = true, history_mismatch = true, internal = true }
 
@@ -71,6 +73,7 @@ local OPTION_TYPES = {
 ---@field private needs_scan boolean
 ---@field private attempt integer Counts through the endpoints twice: with the freshness limit, and then without.
 ---@field private is_running boolean
+---@field private caught_up_at number? When the last finished catch-up began. Absent before the first has begun.
 ---@field private round_failure string? Set once every endpoint has failed in turn, to the last failure.
 ---@field private is_failing boolean Set from then until the next line of a watch.
 ---@field private failures table<string, string> The code last logged for each endpoint since it was fresh.
@@ -187,7 +190,9 @@ function Subscription:scan_prefix(socket, endpoint, query)
         -- Requests wait for this scan. A slow node gets the longer timeout once there is nothing else to try.
         request.read_timeout_ms, query.timeout = SILENCE_TIMEOUT_MS, "1s"
     end
-    query.site = self.options.site -- Unlike the header, the parameter refuses a misspelled name.
+    -- Unlike the header, the parameter refuses a misspelled name, but also a former one. A name under which this
+    -- worker or an earlier one has loaded rules is not misspelled.
+    query.site = self.index == 0 and self.options.site or nil
     local started_at, rules, first_headers = clock.read_time(), nil, nil
     repeat
         request.query.prefix, request.query.limit = self.options.prefix, PAGE_SIZE
@@ -311,7 +316,9 @@ function Subscription:follow_watch(socket, endpoint, max_staleness)
     if self.cache and not self.cache:is_current() and not self.needs_scan then
         self:save_cache()
     end
-    while not self.needs_scan and clock.read_time() < deadline and not ngx.worker.exiting() do
+    local node_index = tonumber(headers["epilog-index"]) or 0
+    while not self.needs_scan and clock.read_time() < deadline and
+        not (ngx.worker.exiting() and self.index >= node_index) do
         -- A line that the connection has cut short is returned as an error, so no part of it is applied.
         local line = http.require_result(socket:receive("*l"))
         local received_at = clock.read_time()
@@ -423,10 +430,39 @@ function Subscription:start()
     end
 end
 
+---Waits until the rules are as new as an endpoint's were at this call, in a worker that is shutting down.
+---
+---Such a worker still answers on its open connections, while only its successor reports. It cannot keep its watch,
+---because nginx would then never end it. So each lookup starts a short one, in a timer, which no client can abort. If
+---the endpoints fail or the phase cannot wait, the last rules stay in use.
+---@private
+function Subscription:catch_up()
+    if self.is_running and not self.caught_up_at then
+        return -- The worker's own watch lasts until its next line.
+    end
+    local function run_timer()
+        local started_at = clock.read_time()
+        repeat
+            local is_complete, can_continue = pcall(self.run_attempt, self)
+            local is_current = is_complete and can_continue and self.attempt == 0 and not self.needs_scan
+            self.is_failing = self.is_failing and not is_current
+        until is_current or not (is_complete and can_continue) or clock.read_time() - started_at > CATCH_UP_SECONDS
+        self.is_running, self.caught_up_at = false, started_at
+    end
+    local called_at = clock.read_time()
+    self.cache, self.caught_up_at = nil, self.caught_up_at or -math.huge -- The cache is its successor's.
+    repeat
+        self.is_running = self.is_running or ngx.timer.at(0, run_timer) ~= nil
+    until self.is_failing or not pcall(ngx.sleep, 0.001) or self.caught_up_at >= called_at or
+        clock.read_time() - called_at > CATCH_UP_SECONDS
+end
+
 ---@return epilog.Rules
 function Subscription:get_rules()
     local options = self.options
-    if not self.rules then
+    if self.rules and ngx.worker.exiting() then
+        self:catch_up()
+    elseif not self.rules then
         local deadline = clock.read_time() + (options.load_timeout or DEFAULT_LOAD_TIMEOUT_SECONDS)
         while not self.rules and not self.round_failure and clock.read_time() < deadline do
             ngx.sleep(0.01)

@@ -3,6 +3,7 @@ package compat
 import (
 	"fmt"
 	"io"
+	"net"
 	"net/http"
 	"net/http/httptest"
 	"net/http/httputil"
@@ -12,6 +13,7 @@ import (
 	"path/filepath"
 	"strconv"
 	"strings"
+	"sync"
 	"sync/atomic"
 	"syscall"
 	"testing"
@@ -278,4 +280,87 @@ func TestLuaWorkerDoesNotServeTheCacheOfAnotherInstance(t *testing.T) {
 	stoppedNode := testcluster.FormatAddress(testcluster.ReservePorts(t))
 	production := m.startLuaMaster(directory, "production", fmt.Sprintf(options, stoppedNode))
 	requireLuaValue(t, production, "p/a", "is not loaded")
+}
+
+// reloadLuaMaster replaces oldText in the configuration name, and returns once only new workers accept connections.
+func (m *mapTest) reloadLuaMaster(directory, name, oldText, newText string) {
+	m.WriteFile(name+".conf", strings.Replace(m.ReadFile(name+".conf"), oldText, newText, 1))
+	masterID := readProcessIDs(m.t, filepath.Join(directory, name+".pid"))[0]
+	workerIDs := readProcessIDs(m.t, fmt.Sprintf("/proc/%d/task/%[1]d/children", masterID))
+	testutil.RequireNoError(m.t, syscall.Kill(masterID, syscall.SIGHUP))
+	for _, workerID := range workerIDs {
+		testcluster.WaitUntil(m.t, "the old worker is shutting down", func() bool {
+			title, _ := os.ReadFile(fmt.Sprintf("/proc/%d/cmdline", workerID))
+			return len(title) == 0 || strings.Contains(string(title), "shutting down")
+		})
+	}
+}
+
+func TestOldLuaWorkerAnswersFromAConfirmedChange(t *testing.T) {
+	m := startMapTest(t, "nginx")
+	directory := t.TempDir()
+	m.RequireSuccess("put", "p/a", "before")
+	address := m.startLuaMaster(directory, "edge", fmt.Sprintf("endpoints = {%q}", m.Nodes[0].HTTP))
+	m.waitForLuaRegistrations(1)
+	var connections []net.Conn
+	for range 3 {
+		connection, err := net.Dial("tcp", address)
+		testutil.RequireNoError(t, err)
+		defer connection.Close()
+		_, err = io.WriteString(connection, "GET / HTTP/1.0\r\n")
+		testutil.RequireNoError(t, err)
+		connections = append(connections, connection)
+	}
+	waitForLuaValue(t, address, "p/a", "before") // Connections are accepted in their order.
+	m.reloadLuaMaster(directory, "edge", "", "")
+	m.RequireSuccess("put", "p/a", "the last line of the old watch", "--wait")
+	// The second value makes a worker scan again.
+	for i, value := range []string{"watched", "scanned" + strings.Repeat("x", 5<<20), "last"} {
+		index, err := m.client.Txn(t.Context(), client.Txn{Ops: []client.Op{buildPut("p/a", value)}})
+		testutil.RequireNoError(t, err)
+		m.RequireSuccess("wait", fmt.Sprint(index), "--prefix", "p/")
+		_, err = fmt.Fprintf(connections[i], "Subject: %s\r\n\r\n", encodeLookup("get_value", "p/a", ""))
+		testutil.RequireNoError(t, err)
+		if response, err := io.ReadAll(connections[i]); !strings.HasSuffix(string(response), value) {
+			t.Errorf("the old worker answers %.300q, %v, expected %.20q", response, err, value)
+		}
+	}
+}
+
+func TestLuaRegistrationOutlastsANewCacheDirectory(t *testing.T) {
+	m := startMapTest(t, "nginx")
+	var fileIDs sync.Map
+	var reportCount atomic.Int32
+	proxy := httputil.NewSingleHostReverseProxy(&url.URL{Scheme: "http", Host: m.Nodes[0].HTTP})
+	server := httptest.NewServer(http.HandlerFunc(func(writer http.ResponseWriter, request *http.Request) {
+		if request.URL.Path == "/v1/renderers" {
+			if _, isKnown := fileIDs.LoadOrStore(request.Header.Get("Epilog-File-Id"), true); !isKnown && reportCount.Load() > 0 {
+				t.Error("nginx reports with a second file ID, expected one")
+			}
+			reportCount.Add(1)
+		}
+		proxy.ServeHTTP(writer, request)
+	}))
+	t.Cleanup(server.Close)
+	directory := t.TempDir()
+	m.startLuaMaster(directory, "edge", fmt.Sprintf("endpoints = {%q}", server.Listener.Addr()))
+	m.waitForLuaRegistrations(1)
+	m.reloadLuaMaster(directory, "edge", "endpoints", fmt.Sprintf("cache_directory = %q, endpoints", t.TempDir()))
+	m.RequireSuccess("put", "p/a", "1", "--wait")
+}
+
+func TestNewLuaWorkerKeepsTheFormerNameOfItsSite(t *testing.T) {
+	requireProgram(t, "nginx")
+	t.Parallel()
+	cluster := testcluster.Start(t, 1, 1)
+	m := &mapTest{Cluster: cluster, t: t, client: cluster.NewClient(cluster.Nodes[0])}
+	directory, replica := t.TempDir(), cluster.Nodes[1]
+	m.RequireSuccess("put", "p/a", "old", "--wait")
+	waitForLuaValue(t, m.startLuaWorker(directory, formatSiteOption(replica.Name), replica.HTTP), "p/a", "old")
+	m.RequireSuccess("site", "label", replica.Name, "site=edge-1")
+	next := m.startLuaWorker(directory, formatSiteOption(replica.Name), replica.HTTP)
+	requireLuaValue(t, next, "p/a", "old")
+	m.RequireSuccess("put", "p/a", "new")
+	waitForLuaValue(t, next, "p/a", "new")
+	requireLuaValue(t, m.startLuaWorker(directory, formatSiteOption("egde-1"), replica.HTTP), "p/a", "is not loaded")
 }

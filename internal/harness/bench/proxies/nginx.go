@@ -23,7 +23,10 @@ http {
     access_log off; keepalive_requests 1000000; client_body_temp_path temp; proxy_temp_path temp;
     fastcgi_temp_path temp; uwsgi_temp_path temp; scgi_temp_path temp;
     lua_package_path "%[1]s/?.lua;;";
-    init_worker_by_lua_block { require("epilog").follow_prefix { prefix = "block/", endpoints = { "%[2]s" } } }
+    # The waits of a later case would fail for a registration that outlasts this nginx.
+    init_worker_by_lua_block {
+        require("epilog").follow_prefix { prefix = "block/", endpoints = { "%[2]s" }, ephemeral = 3 }
+    }
     upstream epilog { server %[2]s; keepalive 64; }
     upstream backend { server %[6]s; keepalive 64; }
     proxy_http_version 1.1;
