@@ -647,6 +647,15 @@ Each entry says who found the bug, how it showed, its cause, its fix and its tes
 - [authorize-refuses-everyone-after-write-to-another-list](rendering/authorize-refuses-everyone-after-write-to-another-list.md): A write to another list made an empty deny list refuse everyone
 - [stage-ignores-render-at-foreign-follower](rendering/stage-ignores-render-at-foreign-follower.md): A stage ignored a `render` at a follower of another site
 - [sidecar-render-cannot-see-reloads](rendering/sidecar-render-cannot-see-reloads.md): In its own PID namespace, `render` sees neither a reload of HAProxy nor the old workers of nginx (open)
+- [authorize-refuses-list-with-host-names](rendering/authorize-refuses-list-with-host-names.md): `/v1/authorize` refused a list with many host names
+- [lua-registrations-exceed-limit-and-fail-waits](rendering/lua-registrations-exceed-limit-and-fail-waits.md): The registrations of 45 nginx servers failed every wait
+- [upgraded-template-freezes-after-repeated-put](rendering/upgraded-template-freezes-after-repeated-put.md): An upgraded template file stopped after a repeated put of `default`
+- [lua-new-cache-directory-leaves-silent-registration](rendering/lua-new-cache-directory-leaves-silent-registration.md): A new `cache_directory` left a silent registration
+- [lua-old-worker-admits-confirmed-block](rendering/lua-old-worker-admits-confirmed-block.md): An old Lua worker admitted a confirmed block
+- [lua-refuses-former-site-name](rendering/lua-refuses-former-site-name.md): New Lua workers were refused for their site's former name
+- [openresty-escapes-reload-hold](rendering/openresty-escapes-reload-hold.md): The check of old workers missed OpenResty
+- [proxy-templates-slower-than-40c47cac](rendering/proxy-templates-slower-than-40c47cac.md): Templates for proxies took over twice as long as with 40c47cac
+- [benchmark-fails-on-lua-registration](rendering/benchmark-fails-on-lua-registration.md): `epilog-bench proxies --cases nginx,haproxy` waited for the stopped nginx
 
 ## Sites and followers
 

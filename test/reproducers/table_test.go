@@ -13,6 +13,7 @@ var reproducers = []reproducer{
 	{"staging-keeps-site-stale-after-one-stall", "needs cores of its own"},
 	{"starved-node-calls-live-sites-unreachable", "needs control groups"},
 	{"starved-voters-hold-elections", "needs control groups"},
+	{"unchanged-apply-confirms-map-changed-by-set-map", "needs a race"},
 	{"vouch-loses-writes-that-follower-holds", "is not known to be reliable"},
 	{"vouch-waits-for-site-of-earlier-history", "takes over a minute"},
 	{"watch-resumes-after-index-of-lost-log", ""},

@@ -11,3 +11,5 @@
 **Cost.** A new node answers 503 for an empty list without a guard. A wrong prefix that is in use at the upgrade stays accepted.
 
 **Tests.** `TestAuthorizeTellsAnEmptyListFromAMisspelledOne`.
+
+**Changed test.** An independent tester (a model) judged `TestAuthorizeTellsAnEmptyListFromAMisspelledOne` as strict, for the new rule.

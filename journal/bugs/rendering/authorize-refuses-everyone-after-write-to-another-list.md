@@ -11,3 +11,5 @@
 **Cost.** A misspelled prefix that is first used while the right list is empty stays accepted.
 
 **Tests.** `TestAuthorizeTellsAnEmptyListFromAMisspelledOne`.
+
+**Ported script.** Each list of the script first gets an address, because [a prefix that has never had one or a guard](authorize-admits-everyone-for-unrelated-prefix.md) is refused. An independent tester (a model) saw it pass, and judged it **weaker**: the original's lists, which were always empty, now get 500 by design.

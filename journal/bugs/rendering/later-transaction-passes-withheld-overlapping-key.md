@@ -11,3 +11,5 @@
 **Cost.** Beside a withheld key, such a map holds back shorter keys with another value, and all deletions, until it gets `--lookup`.
 
 **Tests.** `TestLaterKeyPassesAWithheldOneOnlyIfTheLookupAllowsIt`, `TestWordMapGetsNoKeyThatOverlapsAWithheldOne`, `TestBlockPassesAWithheldKeyThatContainsIt`, `TestSelectionServesWholeTransactionsAndOnlyStoredAnswers`.
+
+**Changed test.** An independent tester (a model) judged `TestBlockPassesAWithheldKeyThatContainsIt` **weaker**. It passes through `--lookup exact`, and the default now withholds more, as the manual says.

@@ -11,3 +11,5 @@
 **Cost.** With endpoints that hang or are behind, the requests of a new worker wait for up to 9 s instead of 3 s.
 
 **Tests.** `TestNewLuaWorkerAsksEveryEndpointBeforeItServesTheCache`, `TestNewLuaWorkerDoesNotReturnToAnOlderIndex`.
+
+**Ported script.** A stopped nginx now fails `put --wait`, so `lua-serves-old-cache-beside-current-endpoint` waits only for the nodes. An independent tester (a model) saw it pass, and judged it equal.

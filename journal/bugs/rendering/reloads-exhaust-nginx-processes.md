@@ -11,3 +11,5 @@
 **Cost.** One pass over the process table for each reload. Changes wait while nginx is full.
 
 **Tests.** `TestReloadWaitsBeforeNginxRunsOutOfProcesses`, on a model of the process table.
+
+**Ported script.** `nginx-reloads-accumulate-old-workers` now passes `--trust-reload`, which `--reload` without `--probe` needs. An independent tester (a model) saw it pass, and judged it equal.

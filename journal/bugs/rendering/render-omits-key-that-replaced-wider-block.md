@@ -11,3 +11,5 @@
 **Cost.** A new server without exact lookups cannot start beside an unrenderable key that is older than the log and the kept versions.
 
 **Tests.** `TestNewServerOmitsAKeyOnlyIfItsLookupsKeepTheirAnswer`, `TestFileWithoutRecordedEntriesKeepsABlockThatALaterKeyReplaces`, `TestNewServerWithoutTheLogNoticesAReplacedKey`.
+
+**Changed tests.** `TestNewServerWithoutTheLogOmitsAKeyBelowAnOlderOne` was removed. An independent tester (a model) judged that a documented loss of availability: its replacement checks the opposite, safer result.

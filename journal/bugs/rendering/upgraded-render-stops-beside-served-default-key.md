@@ -11,3 +11,5 @@
 **Cost.** Such a template is executed once for each item. A new server does not get the key, which the log says.
 
 **Tests.** `TestFileWithoutRecordedEntriesKeepsAKeyThatIsSyntax`.
+
+**Changed tests.** An independent tester (a model) judged the two changed tests of a file without recorded entries as strict, with new expectations. The one of syntax had no case without the log, which hid [another bug](upgraded-template-freezes-after-repeated-put.md).

@@ -11,3 +11,5 @@
 **Cost.** Such a `render` fails its site's waits and status after the upgrade, until it gets one of the two flags.
 
 **Tests.** `TestWaitSaysWhenNoProxyHasConfirmed`.
+
+**Ported scripts and changed tests.** `nginx-reloads-accumulate-old-workers`, `wait-passes-before-nginx-reloads` and `render-as-init-process-leaves-zombies` now pass `--trust-reload`, and so do the tests with `--reload` and no `--probe`. An independent tester (a model) saw the scripts pass, and judged them and the tests equal. The helper `waitForRegistration` is slightly looser.

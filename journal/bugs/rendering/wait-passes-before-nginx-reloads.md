@@ -12,3 +12,5 @@ new worker under the lock is not enough, because the previous reload may still b
 **Sequel.** A reload in progress without the lock was still taken for the script's own. That is [fixed too](wait-passes-after-interrupted-nginx-reload.md).
 
 **Test.** `TestNginxReloadScriptIgnoresAnEarlierReload`.
+
+**Ported script.** `wait-passes-before-nginx-reloads` now passes `--trust-reload`, which `--reload` without `--probe` needs. An independent tester (a model) saw it pass, and judged it equal.
