@@ -215,8 +215,8 @@ func (t *rendererTable) enforceLimitLocked(now time.Time) {
 		// Too many groups are counted by group, so that a token with many servers does not pay for another's prefixes.
 		counted, limit := t.records, maxRecordCount
 		if firstRecords := listFirstOfEachGroup(t.records); len(firstRecords) > maxRendererCount {
-			hasOverflow := slices.ContainsFunc(t.records, func(r *rendererRecord) bool { return r.Output == overflowOutput })
-			if !hasOverflow || len(firstRecords) > maxRendererCount+1 {
+			isOverflow := func(r *rendererRecord) bool { return r.Output == overflowOutput }
+			if !slices.ContainsFunc(t.records, isOverflow) || len(firstRecords) > maxRendererCount+1 {
 				counted, limit = firstRecords, maxRendererCount
 			}
 		}

@@ -350,7 +350,9 @@ func TestManyRenderersOfOnePrefixAreListedAsTheOneFurthestBehind(t *testing.T) {
 		testutil.RequireNoError(t, table.removeRenderer(edge, fmt.Sprint("server-", 500+number), "", now))
 	}
 	for number := range 150 {
-		report := apitypes.RendererReport{Output: fmt.Sprint("filler", number), Prefix: fmt.Append(nil, "other/", number)}
+		report := apitypes.RendererReport{
+			Output: fmt.Sprint("filler", number), Prefix: fmt.Append(nil, "other/", number),
+		}
 		_ = table.recordReport(newReader("other", "other/"), report, now) // The last ones are refused.
 	}
 	if count := len(table.listRenderers(now)); count != maxRendererCount+1 {

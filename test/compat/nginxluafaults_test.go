@@ -334,7 +334,8 @@ func TestLuaRegistrationOutlastsANewCacheDirectory(t *testing.T) {
 	proxy := httputil.NewSingleHostReverseProxy(&url.URL{Scheme: "http", Host: m.Nodes[0].HTTP})
 	server := httptest.NewServer(http.HandlerFunc(func(writer http.ResponseWriter, request *http.Request) {
 		if request.URL.Path == "/v1/renderers" {
-			if _, isKnown := fileIDs.LoadOrStore(request.Header.Get("Epilog-File-Id"), true); !isKnown && reportCount.Load() > 0 {
+			_, isKnown := fileIDs.LoadOrStore(request.Header.Get("Epilog-File-Id"), true)
+			if !isKnown && reportCount.Load() > 0 {
 				t.Error("nginx reports with a second file ID, expected one")
 			}
 			reportCount.Add(1)

@@ -69,7 +69,7 @@ func (r *Renderer) fetchRenderedState(ctx context.Context, base *selection, scan
 		// of the same value advances only the key's index, so the file itself must show whether it has such an entry.
 		for item, found := range base.faults {
 			modIndex, _ := scanned.modIndexes.Get(item.Key)
-			if modIndex > index && !(found.isSyntaxKey && r.hasRenderedItem(item)) {
+			if modIndex > index && (!found.isSyntaxKey || !r.hasRenderedItem(item)) {
 				return nil
 			}
 		}
@@ -124,7 +124,8 @@ func (r *Renderer) countRenderedStatements(items ...Item) (map[string]int, error
 // countStatements divides content wherever a statement of nginx or HAProxy can start or end.
 func countStatements(content string) map[string]int {
 	counts := map[string]int{}
-	for statement := range strings.FieldsFuncSeq(content, func(c rune) bool { return strings.ContainsRune(";{}\n", c) }) {
+	isSeparator := func(character rune) bool { return strings.ContainsRune(";{}\n", character) }
+	for statement := range strings.FieldsFuncSeq(content, isSeparator) {
 		counts[strings.TrimSpace(statement)]++
 	}
 	delete(counts, "")

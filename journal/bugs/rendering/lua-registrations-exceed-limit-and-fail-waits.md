@@ -8,6 +8,6 @@
 
 **Fix.** The table holds 1,024 records. Past 128, the status has one entry for each token, prefix and site, with their lowest index and any failure, which decides a wait as all of them would. Only raising the limit was rejected, because the decoder of 40c47cac refuses a list of over 256.
 
-**Cost.** Such a status names one failing server of a group at a time. A follower's upstream stores only those entries, and stores them again when another server is the last. A follower that loses its data directory recovers only those. A report takes time in proportion to the table; that was not measured.
+**Cost.** Such a status names one failing server of a group at a time. A follower's upstream stores only those entries, and stores them again when another server is the last. A follower that loses its data directory recovers only those. A report takes time in proportion to the table, and a new registration to its square. Neither was measured at the limit.
 
 **Tests.** `TestManyRenderersOfOnePrefixAreListedAsTheOneFurthestBehind`.
