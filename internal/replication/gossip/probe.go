@@ -35,13 +35,17 @@ type prober struct {
 	// While isUnanswered, no probe has had a reply since unansweredSince, when one was sent.
 	isUnanswered    bool
 	unansweredSince time.Duration
-	// unsolicitedAsOf is the time of the newest confirmation that has arrived without a probe.
-	unsolicitedAsOf time.Duration
 }
 
 func (p *prober) getSlot(nonce uint64) *sentProbe { return &p.sent[nonce%uint64(len(p.sent))] }
 
+// sendProbe may send nothing while the uplink has collapsed, unless the probe changes or renews a subscription.
 func (p *prober) sendProbe(to *neighbor) {
+	isRenewal := to.isParent() && p.now-to.probedAt >= leaseRenewalInterval/2
+	isRequired := isRenewal || p.upstream.getRequest(to) != to.requested
+	if !isRequired && !p.uplink.admitPaced(p.now, &p.uplink.nextProbeAt) {
+		return
+	}
 	message := probe{nonce: p.nextNonce, summary: p.buildSummary(), subscription: subscription{
 		stripeRequest: p.upstream.getRequest(to), loss: p.inbound.getLossRate(),
 		// Without backups, a loss on the first hop affects the whole mesh, so no near peer can repair it.
@@ -146,7 +150,7 @@ func (p *prober) matchReply(from *neighbor, nonce uint64) (sentAt time.Duration,
 	from.addRoundTrip(p.now - sentAt)
 	from.adoptSteadyRoundTrip(sentAt, p.now)
 	// A delay that a newer confirmation has overtaken was in the uplink, and says nothing about the node's own queues.
-	isOvertaken := p.unsolicitedAsOf > sentAt+maxUplinkDelay
+	isOvertaken := p.uplink.unsolicitedAsOf > sentAt+maxUplinkDelay
 	if (from.isParent() || p.isPushSuspended) && !isOvertaken {
 		p.inbound.addQueueingDelay(p.now - sentAt - from.minRoundTrip)
 	}

@@ -180,6 +180,9 @@ func (t *gapTable) buildPull(id blockID, g *gap, to *neighbor, loss lossRate) pu
 }
 
 func (e *environment) sendPull(to *neighbor, request pull) {
+	if !e.uplink.admitPaced(e.now, &e.uplink.nextPullAt) {
+		return // It counts as lost, and is repeated.
+	}
 	to.solicitedUntil = e.now + solicitationTimeout
 	e.counters.PullsSent++
 	payload := appendPull(make([]byte, 0, maxControlSize), &request)

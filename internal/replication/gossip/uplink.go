@@ -17,6 +17,9 @@ const (
 	uplinkProbeSpacing, minUplinkProbeInterval = overdueUplinkWindow / 2, 25 * time.Millisecond
 	// uplinkProbeAllowance covers a burst of work at the peer, beyond its usual round trip.
 	uplinkProbeAllowance = 20 * time.Millisecond
+	// An uplink has collapsed once its queue is longer than collapsedUplinkDelay. The node then sends one probe, one
+	// reply and one pull in each collapsedInterval, which is about 3 kB/s, and renews each subscription in time.
+	collapsedUplinkDelay, collapsedInterval = 1500 * time.Millisecond, 250 * time.Millisecond
 )
 
 // uplinkMark is the total size of the shards that were sent before a probe.
@@ -43,6 +46,10 @@ type uplinkWindow struct {
 	provenRate float64
 	// nextReplyAt paces the replies while the uplink is blocked.
 	nextReplyAt time.Duration
+	// nextProbeAt and nextPullAt pace those messages while the uplink has collapsed.
+	nextProbeAt, nextPullAt time.Duration
+	// unsolicitedAsOf is the time of the newest confirmation that has arrived without a probe.
+	unsolicitedAsOf time.Duration
 }
 
 // addMark records a probe that is sent now, and whose reply takes at most timeout.
@@ -78,7 +85,7 @@ func (w *uplinkWindow) isFull(now time.Duration) bool {
 		return false
 	}
 	size := w.sentBytes - w.confirmed.sentBytes
-	return float64(size) >= max(w.provenRate*uplinkWindowDuration.Seconds(), minUplinkWindow) ||
+	return w.hasCollapsed() || float64(size) >= max(w.provenRate*uplinkWindowDuration.Seconds(), minUplinkWindow) ||
 		size >= overdueUplinkWindow && w.isOverdue(now)
 }
 
@@ -93,11 +100,33 @@ func (w *uplinkWindow) isQueued(now, sentAt time.Duration) bool {
 		(w.isOverdue(now-refreshInterval) || w.confirmedDelay > silenceTimeout)
 }
 
+// hasCollapsed reports whether a confirmation has arrived that is much newer than the last answered probe. The
+// downlink and the peers then work, so the delay is in the uplink.
+//
+// Every timeout of the node has expired by then, and its retries alone can exceed such an uplink. The queue would never
+// drain, its subscriptions would lapse, and no handshake could pass. So it sends no shards, and paces all else.
+func (w *uplinkWindow) hasCollapsed() bool {
+	return !w.isDisabled && w.unsolicitedAsOf > w.confirmed.sentAt+collapsedUplinkDelay
+}
+
+// admitPaced reports whether to send a message now. nextAt is the pacing of its kind.
+func (w *uplinkWindow) admitPaced(now time.Duration, nextAt *time.Duration) bool {
+	if !w.hasCollapsed() {
+		return true
+	} else if now < *nextAt {
+		return false
+	}
+	*nextAt = now + collapsedInterval
+	return true
+}
+
 // admitReply reports whether to send a reply now. While shards have blocked the uplink for silenceTimeout, a reply
 // arrives after its requester has given up, and those of a whole group would keep the queue full. A few still pass,
 // or nodes that have all been cut off would never answer each other again.
 func (w *uplinkWindow) admitReply(now time.Duration) bool {
-	if w.isDisabled || !w.isOverdue(now-silenceTimeout) {
+	if w.hasCollapsed() {
+		return w.admitPaced(now, &w.nextReplyAt)
+	} else if w.isDisabled || !w.isOverdue(now-silenceTimeout) {
 		return true
 	} else if now < w.nextReplyAt {
 		return false
