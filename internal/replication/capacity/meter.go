@@ -3,7 +3,7 @@
 //
 // The whole host is measured, because the kernel or a tunnel bears much of the cost of a
 // packet. Time in niced threads and iowait is spare, and time that a hypervisor steals is not.
-// Under a control group's quota, no more is spare than what the process leaves of that.
+// A control group's quota is measured separately; see Meter.GetSpareWithinQuota.
 package capacity
 
 import (
@@ -41,9 +41,15 @@ func (s *Spare) AddSample(idleCores float64) {
 	s.Sustained += (s.Recent - s.Sustained) / sustainedSampleCount
 }
 
+// measurement is the state of a Meter. withinQuota is a part of coreCount.
+type measurement struct {
+	host, withinQuota Spare
+	coreCount         float64
+}
+
 // Meter samples the host. Its zero value is ready for use, and it is safe for concurrent use.
 type Meter struct {
-	spare atomic.Pointer[Spare]
+	latest atomic.Pointer[measurement]
 	// Run sets these. They return the cores that the process may use, and the processor time that it has used.
 	readQuota    func() float64
 	readUsedTime func() time.Duration
@@ -51,11 +57,25 @@ type Meter struct {
 
 // GetSpare returns the latest measurement. Without one, as on systems other than Linux,
 // every core counts as spare.
-func (m *Meter) GetSpare() Spare {
-	if spare := m.spare.Load(); spare != nil {
-		return *spare
+func (m *Meter) GetSpare() Spare { return m.getMeasurement().host }
+
+// GetSpareWithinQuota is GetSpare, bounded by what the process leaves of its control group's quota. It also returns the
+// cores that the result is a part of. A quota below one core counts as one slower core, so that a fixed reserve is a
+// share of it.
+//
+// Only a process that needs all of its quota for itself should use this. The reserves that GetSpare is compared with
+// guard against waits for a full core, which a quota on an idle host does not cause.
+func (m *Meter) GetSpareWithinQuota() (_ Spare, coreCount float64) {
+	latest := m.getMeasurement()
+	return latest.withinQuota, latest.coreCount
+}
+
+func (m *Meter) getMeasurement() measurement {
+	if latest := m.latest.Load(); latest != nil {
+		return *latest
 	}
-	return Spare{float64(runtime.NumCPU()), float64(runtime.NumCPU())}
+	coreCount := float64(runtime.NumCPU())
+	return measurement{Spare{coreCount, coreCount}, Spare{coreCount, coreCount}, coreCount}
 }
 
 // Run samples until ctx ends, and then returns nil.
@@ -82,10 +102,15 @@ func (m *Meter) sampleIdleTime(ctx context.Context, readIdleTime func() time.Dur
 			}
 		}
 		if previous > 0 {
-			spare, seconds := m.GetSpare(), now.Sub(previousAt).Seconds()
-			spare.Sustained = min(spare.Sustained, quota)
-			spare.AddSample(min((current-previous).Seconds()/seconds, quota-(used-previousUsed).Seconds()/seconds))
-			m.spare.Store(&spare)
+			latest, seconds := m.getMeasurement(), now.Sub(previousAt).Seconds()
+			idleCores, usedCores := (current-previous).Seconds()/seconds, (used-previousUsed).Seconds()/seconds
+			latest.host.AddSample(idleCores)
+			spareCores := min(idleCores, (quota-usedCores)/min(quota, 1))
+			if coreCount := min(float64(runtime.NumCPU()), max(quota, 1)); coreCount != latest.coreCount {
+				latest.coreCount, latest.withinQuota.Sustained = coreCount, max(spareCores, 0)
+			}
+			latest.withinQuota.AddSample(spareCores)
+			m.latest.Store(&latest)
 		}
 		previous, previousUsed, previousAt = current, used, now
 	})

@@ -37,17 +37,21 @@ func TestQuotaIsTheLeastOfAllEnclosingGroups(t *testing.T) {
 	}
 }
 
-func TestQuotaBoundsTheSpareOfAnIdleHost(t *testing.T) {
+func TestQuotaBoundsOnlyTheSpareWithinIt(t *testing.T) {
 	virtualtime.RunTest(t, func(t *testing.T) {
 		start := time.Now()
 		meter := Meter{
-			readQuota:    func() float64 { return 0.75 },
-			readUsedTime: func() time.Duration { return time.Since(start) / 2 },
+			readQuota:    func() float64 { return 0.5 },
+			readUsedTime: func() time.Duration { return time.Since(start) / 8 },
 		}
 		go meter.sampleIdleTime(t.Context(), func() time.Duration { return time.Hour + 8*time.Since(start) })
 		time.Sleep(time.Second - time.Millisecond)
-		if spare := meter.GetSpare(); spare.Recent != 0.25 || spare.Sustained > 0.75 {
-			t.Errorf("spare = %+v, expected 0.25 and at most 0.75", spare)
+		if spare := meter.GetSpare(); spare.Recent != 8 || spare.Sustained < 1 {
+			t.Errorf("the host's spare = %+v, expected 8 and at least 1", spare)
+		}
+		spare, coreCount := meter.GetSpareWithinQuota()
+		if spare.Recent != 0.75 || spare.Sustained > 1 || coreCount != 1 {
+			t.Errorf("spare = %+v of %g cores, expected 0.75 of 1", spare, coreCount)
 		}
 	})
 }
