@@ -3,7 +3,6 @@ package service
 import (
 	"context"
 	"io"
-	"time"
 
 	"github.com/hulvane/epilog/internal/base/subflow"
 	"github.com/hulvane/epilog/internal/model/errcode"
@@ -20,7 +19,7 @@ const (
 // StartSegments returns the output for a stream of ServeFollower whose request has FollowSubflowsHeader, and what to
 // call after that stream.
 func (s *Service) StartSegments(
-	ctx context.Context, caller *Caller, output io.Writer, isLossBound func() (roundTrip time.Duration, isBound bool),
+	ctx context.Context, caller *Caller, output io.Writer, isLossBound subflow.LossCheck,
 ) (_ io.Writer, finish func()) {
 	if s.source == nil {
 		return output, func() {}

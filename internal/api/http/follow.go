@@ -20,8 +20,8 @@ const maxSubflowRequestSize = 1 << 10
 type FollowerConnection struct {
 	// SnapshotLimiter, if set, makes the bytes of a snapshot wait.
 	SnapshotLimiter *rate.Limiter
-	// IsLossBound, if set, reports whether lost packets limit the connection. The stream then takes further ones.
-	IsLossBound func() (roundTrip time.Duration, isBound bool)
+	// IsLossBound, if set, reports whether lost packets may limit the connection. The stream then tries further ones.
+	IsLossBound func() (roundTrip time.Duration, bytesPerSecond float64, isBound bool)
 }
 
 func serveFollower(x *exchange) error {
@@ -70,9 +70,9 @@ func serveFollower(x *exchange) error {
 	}
 	if mode := x.request.Header.Get(service.FollowSubflowsHeader); mode != "" && connection.IsLossBound != nil {
 		var finish func()
-		output, finish = x.service.StartSegments(ctx, x.caller, output, func() (time.Duration, bool) {
-			roundTrip, isBound := connection.IsLossBound()
-			return roundTrip, isBound || mode == service.FollowSubflowsAtOnce
+		output, finish = x.service.StartSegments(ctx, x.caller, output, func() (time.Duration, float64, bool) {
+			roundTrip, bytesPerSecond, isBound := connection.IsLossBound()
+			return roundTrip, bytesPerSecond, isBound || mode == service.FollowSubflowsAtOnce
 		})
 		defer finish()
 	}

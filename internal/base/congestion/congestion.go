@@ -23,6 +23,9 @@ const (
 type socketState struct {
 	minRoundTrip, roundTrip         time.Duration
 	unsentSize, retransmissionCount int
+	// acknowledgedSize and deliveredCount are totals. The latter has selectively acknowledged packets too.
+	acknowledgedSize           uint64
+	deliveredCount, packetSize uint32
 }
 
 // SelectBBR asks for BBR, and returns the shortest round trip so far, or 0. The default algorithm takes each loss for

@@ -19,14 +19,18 @@ func TestOnlyLossWithoutAQueueBoundsAConnection(t *testing.T) {
 	} {
 		var detector LossDetector
 		var isBound bool
-		for sample := range 5 {
-			isBound = detector.addSample(time.Unix(1, 0).Add(time.Duration(sample)*100*time.Millisecond), socketState{
+		var bytesPerSecond float64
+		for sample := 0; sample < 5 && !isBound; sample++ {
+			now := time.Unix(1, 0).Add(time.Duration(sample) * 100 * time.Millisecond)
+			bytesPerSecond, isBound = detector.addSample(now, socketState{
 				minRoundTrip: 20 * time.Millisecond, roundTrip: test.roundTrip, unsentSize: test.unsentSize,
-				retransmissionCount: 100 + sample*test.lossCount,
+				retransmissionCount: 100 + sample*test.lossCount, deliveredCount: uint32(500 + 20*sample), packetSize: 1000,
 			})
 		}
 		if isBound != test.expected {
 			t.Errorf("%s: isBound = %t, expected %t", test.name, isBound, test.expected)
+		} else if isBound && bytesPerSecond != 200_000 {
+			t.Errorf("%s: bytesPerSecond = %g, expected 200000", test.name, bytesPerSecond)
 		}
 	}
 }

@@ -20,5 +20,6 @@ func readState(descriptor uintptr) socketState {
 		minRoundTrip: time.Duration(info.Min_rtt) * time.Microsecond,
 		roundTrip:    time.Duration(info.Rtt) * time.Microsecond,
 		unsentSize:   int(info.Notsent_bytes), retransmissionCount: int(info.Total_retrans),
+		acknowledgedSize: info.Bytes_acked, deliveredCount: info.Delivered, packetSize: info.Snd_mss,
 	}
 }

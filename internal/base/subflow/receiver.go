@@ -7,6 +7,7 @@ import (
 	"io"
 	"math"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"github.com/hulvane/epilog/internal/base/syncutil"
@@ -36,6 +37,8 @@ type Receiver struct {
 	ctx    context.Context
 	cancel context.CancelCauseFunc
 	tasks  sync.WaitGroup
+	// subflowCount counts the tasks that open or read a subflow.
+	subflowCount atomic.Int64
 	// isInvited is set once tasks read the connections. Until then Read does, so nothing is read ahead.
 	isInvited bool
 	unread    []byte
@@ -100,7 +103,7 @@ func (r *Receiver) readPrimary() (payload []byte, _ error) {
 	case err != nil:
 		return nil, err
 	case read.kind == kindInvitation:
-		r.acceptInvitation(string(read.payload), time.Duration(min(read.number, uint64(time.Minute))))
+		r.acceptFirstInvitation(read)
 	case read.number != r.nextNumber:
 		return nil, fmt.Errorf("a record has the number %d, expected %d", read.number, r.nextNumber)
 	case read.kind == kindEnd:
@@ -128,7 +131,7 @@ func (r *Receiver) waitForSegment() (payload []byte, _ error) {
 	return nil, io.EOF
 }
 
-func (r *Receiver) acceptInvitation(streamID string, roundTrip time.Duration) {
+func (r *Receiver) acceptFirstInvitation(invitation record) {
 	r.isInvited = true
 	r.tasks.Go(func() {
 		if hasEnded, err := r.copyRecords(r.primary); err != nil {
@@ -137,8 +140,20 @@ func (r *Receiver) acceptInvitation(streamID string, roundTrip time.Duration) {
 			r.cancel(io.ErrUnexpectedEOF)
 		}
 	})
-	for range countSubflows(roundTrip) {
+	r.openSubflows(invitation)
+	roundTrip := time.Duration(min(invitation.number, uint64(time.Minute)))
+	r.tasks.Go(func() { r.repairGaps(string(invitation.payload[1:]), overdueDelay+2*roundTrip) })
+}
+
+func (r *Receiver) openSubflows(invitation record) {
+	streamID := string(invitation.payload[1:])
+	for range invitation.payload[0] {
+		if r.subflowCount.Add(1) > 2*maxSubflowCount { // Retired subflows may still be read.
+			r.subflowCount.Add(-1)
+			return
+		}
 		r.tasks.Go(func() {
+			defer r.subflowCount.Add(-1)
 			err := ErrRefused
 			for attempt := 0; attempt < maxAttemptCount && errors.Is(err, ErrRefused); attempt++ {
 				err = r.copyResponse(r.ctx, Request{StreamID: streamID})
@@ -148,7 +163,6 @@ func (r *Receiver) acceptInvitation(streamID string, roundTrip time.Duration) {
 			}
 		})
 	}
-	r.tasks.Go(func() { r.repairGaps(streamID, overdueDelay+2*roundTrip) })
 }
 
 func (r *Receiver) copyResponse(ctx context.Context, request Request) error {
@@ -171,7 +185,11 @@ func (r *Receiver) copyRecords(input io.Reader) (hasEnded bool, _ error) {
 			return false, err
 		}
 		hasEnded = read.kind == kindEnd
-		r.addRecord(read)
+		if read.kind == kindInvitation {
+			r.openSubflows(read)
+		} else {
+			r.addRecord(read)
+		}
 	}
 	return hasEnded, nil
 }

@@ -2,6 +2,7 @@ package subflow
 
 import (
 	"encoding/binary"
+	"errors"
 	"fmt"
 	"io"
 	"time"
@@ -13,7 +14,8 @@ type recordKind byte
 const (
 	// kindSegment holds the part of the stream with the record's number, which counts from 0.
 	kindSegment recordKind = iota
-	// kindInvitation holds the stream's ID. Its number is the round trip, in nanoseconds.
+	// kindInvitation holds the count of subflows to add, in one byte, and the stream's ID. Its number is the round
+	// trip, in nanoseconds.
 	kindInvitation
 	// kindEnd has the count of all segments as its number. It is the last record of the primary connection.
 	kindEnd
@@ -56,9 +58,13 @@ func readRecord(input io.Reader) (record, error) {
 	if err == io.EOF {
 		err = io.ErrUnexpectedEOF
 	}
+	if err == nil && read.kind == kindInvitation && size == 0 {
+		err = errors.New("an invitation has no count of subflows")
+	}
 	return read, err
 }
 
+// countSubflows returns the most subflows that a stream takes.
 func countSubflows(roundTrip time.Duration) int {
 	return int(min(max(roundTrip/roundTripPerSubflow, minSubflowCount), maxSubflowCount))
 }

@@ -27,6 +27,10 @@ type Request struct {
 	Segment *uint64 `json:"segment,omitzero"`
 }
 
+// LossCheck reports whether the primary connection has a backlog and loses packets. It then also returns the round trip
+// and the goodput of that connection, which is 0 if it is unknown.
+type LossCheck = func() (roundTrip time.Duration, bytesPerSecond float64, isBound bool)
+
 // Registry finds the Sender of a Request. Its zero value is ready for use, and it is safe for concurrent use.
 type Registry struct {
 	// mutex also guards the fields of each Sender that say so.
@@ -40,19 +44,20 @@ type Sender struct {
 	registry    *Registry
 	owner       string
 	primary     io.Writer
-	isLossBound func() (roundTrip time.Duration, isBound bool)
+	isLossBound LossCheck
 	// ctx ends with the first error of primary.
 	ctx          context.Context
 	cancel       context.CancelCauseFunc
 	segmentCount uint64
-	// id and the channels are set by the invitation. Each free connection receives from segments.
+	controller   controller
+	// id and the channels are set by the first invitation. Each free connection receives from segments.
 	id          string
 	segments    chan []byte
 	primaryDone chan struct{}
 
-	// Registry.mutex guards these. retained holds consecutive segments.
-	freeSubflowCount int
-	retained         []retainedSegment
+	// Registry.mutex guards these. Only Write changes targetSubflowCount. retained holds consecutive segments.
+	subflowCount, targetSubflowCount int
+	retained                         []retainedSegment
 }
 
 type retainedSegment struct {
@@ -61,12 +66,11 @@ type retainedSegment struct {
 	sentAt  time.Time
 }
 
-// NewSender starts a stream that only owner may add subflows to. It calls isLossBound before each segment, until that
-// is true. The caller must call Close.
-func (r *Registry) NewSender(
-	ctx context.Context, owner string, primary io.Writer, isLossBound func() (roundTrip time.Duration, isBound bool),
-) *Sender {
+// NewSender starts a stream that only owner may add subflows to. It calls isLossBound before each segment, while the
+// stream has no subflows. The caller must call Close.
+func (r *Registry) NewSender(ctx context.Context, owner string, primary io.Writer, isLossBound LossCheck) *Sender {
 	s := &Sender{registry: r, owner: owner, primary: primary, isLossBound: isLossBound}
+	s.controller.targetCount = 1
 	s.ctx, s.cancel = context.WithCancelCause(ctx)
 	return s
 }
@@ -84,16 +88,27 @@ func (s *Sender) Write(data []byte) (int, error) {
 }
 
 func (s *Sender) sendSegment(encoded []byte) error {
-	if s.segments == nil {
-		roundTrip, isBound := s.isLossBound()
-		if !isBound {
-			_, err := s.primary.Write(encoded)
-			return err
-		} else if err := s.sendInvitation(roundTrip); err != nil {
-			return err
+	if s.controller.targetCount == 1 {
+		if roundTrip, bytesPerSecond, isBound := s.isLossBound(); isBound {
+			s.controller.startTrial(time.Now(), roundTrip, bytesPerSecond)
 		}
 	}
-	s.retainSegment(encoded)
+	if err := s.applyTargetCount(); err != nil {
+		return err
+	} else if s.segments == nil {
+		_, err = s.primary.Write(encoded)
+		return err
+	}
+	connectionCount, offeredAt := s.retainSegment(encoded), time.Now()
+	err := s.offerRecord(encoded)
+	if s.controller.targetCount > 1 {
+		s.controller.addSegment(offeredAt, time.Now(), len(encoded), connectionCount)
+	}
+	return err
+}
+
+// offerRecord waits for a free connection.
+func (s *Sender) offerRecord(encoded []byte) error {
 	select {
 	case s.segments <- encoded:
 		return nil
@@ -102,25 +117,44 @@ func (s *Sender) sendSegment(encoded []byte) error {
 	}
 }
 
-func (s *Sender) sendInvitation(roundTrip time.Duration) error {
+// applyTargetCount invites the subflows that the controller has added. Surplus ones end after their next segment.
+func (s *Sender) applyTargetCount() error {
+	previousCount, count := s.targetSubflowCount, s.controller.targetCount-1
+	if count == previousCount {
+		return nil
+	} else if s.segments == nil {
+		s.registerStream()
+	}
+	s.registry.mutex.Lock()
+	s.targetSubflowCount = count
+	missingCount := count - s.subflowCount
+	s.registry.mutex.Unlock()
+	if count < previousCount || missingCount <= 0 {
+		return nil
+	}
+	payload := append([]byte{byte(missingCount)}, s.id...)
+	return s.offerRecord(record{kindInvitation, uint64(s.controller.roundTrip), payload}.encode())
+}
+
+// registerStream lets subflows find the stream, and makes primary one of its connections.
+func (s *Sender) registerStream() {
 	s.id, s.segments, s.primaryDone = rand.Text(), make(chan []byte), make(chan struct{})
 	s.registry.mutex.Lock()
+	defer s.registry.mutex.Unlock()
 	if s.registry.senders == nil {
 		s.registry.senders = map[string]*Sender{}
 	}
-	s.registry.senders[s.id], s.freeSubflowCount = s, countSubflows(roundTrip)
-	s.registry.mutex.Unlock()
-	_, err := s.primary.Write(record{kindInvitation, uint64(roundTrip), []byte(s.id)}.encode())
+	s.registry.senders[s.id] = s
 	go func() {
 		defer close(s.primaryDone)
-		if err := s.copySegments(s.ctx, s.primary); err != nil {
+		if err := s.copySegments(s.ctx, s.primary, func() bool { return false }); err != nil {
 			s.cancel(err)
 		}
 	}()
-	return err
 }
 
-func (s *Sender) retainSegment(encoded []byte) {
+// retainSegment returns the current number of connections.
+func (s *Sender) retainSegment(encoded []byte) (connectionCount int) {
 	s.registry.mutex.Lock()
 	defer s.registry.mutex.Unlock()
 	now := time.Now()
@@ -129,11 +163,12 @@ func (s *Sender) retainSegment(encoded []byte) {
 		s.retained[0] = retainedSegment{}
 		s.retained = s.retained[1:]
 	}
+	return 1 + s.subflowCount
 }
 
-// copySegments makes output one of the connections, until the stream or ctx ends.
-func (s *Sender) copySegments(ctx context.Context, output io.Writer) error {
-	for {
+// copySegments makes output one of the connections, until the stream or ctx ends, or shouldStop.
+func (s *Sender) copySegments(ctx context.Context, output io.Writer, shouldStop func() bool) error {
+	for !shouldStop() {
 		select {
 		case encoded, isOpen := <-s.segments:
 			if !isOpen {
@@ -145,6 +180,7 @@ func (s *Sender) copySegments(ctx context.Context, output io.Writer) error {
 			return nil
 		}
 	}
+	return nil
 }
 
 // Close ends the stream. It writes nothing if the stream is empty, and nothing uses primary afterwards.
@@ -179,21 +215,39 @@ func (r *Registry) ServeRequest(ctx context.Context, owner string, request Reque
 		_, _ = output.Write(encoded) // The Receiver asks again.
 		return nil
 	}
-	if s.freeSubflowCount == 0 || r.subflowCount == maxTotalSubflowCount {
+	if s.subflowCount >= s.targetSubflowCount || r.subflowCount == maxTotalSubflowCount {
 		r.mutex.Unlock()
 		return ErrRefused
 	}
-	s.freeSubflowCount--
+	s.subflowCount++
 	r.subflowCount++
 	r.mutex.Unlock()
 
-	if err := s.copySegments(ctx, output); err != nil {
+	isRetired := false
+	if err := s.copySegments(ctx, output, func() bool {
+		isRetired = s.retireSubflow()
+		return isRetired
+	}); err != nil {
 		s.cancel(err) // The segments in that connection are lost.
 	}
 	r.mutex.Lock()
 	defer r.mutex.Unlock()
 	r.subflowCount--
+	if !isRetired {
+		s.subflowCount--
+	}
 	return nil
+}
+
+// retireSubflow reports whether the stream has too many subflows, and then counts one less.
+func (s *Sender) retireSubflow() bool {
+	s.registry.mutex.Lock()
+	defer s.registry.mutex.Unlock()
+	if s.subflowCount <= s.targetSubflowCount {
+		return false
+	}
+	s.subflowCount--
+	return true
 }
 
 // findSegment returns nil if the segment is not retained. The caller holds Registry.mutex.

@@ -33,8 +33,8 @@ func transferStream(
 	var registry Registry
 	input, output := io.Pipe()
 	go func() {
-		sender := registry.NewSender(t.Context(), owner, slowWriter{output}, func() (time.Duration, bool) {
-			return roundTrip, isLossBound
+		sender := registry.NewSender(t.Context(), owner, slowWriter{output}, func() (time.Duration, float64, bool) {
+			return roundTrip, 200_000, isLossBound
 		})
 		_, _ = sender.Write(sent)
 		sender.Close()
@@ -141,7 +141,7 @@ func TestBrokenSubflowEndsTheStream(t *testing.T) {
 func FuzzReceiver(f *testing.F) {
 	segment, end := record{kindSegment, 0, []byte("a")}.encode(), record{kind: kindEnd, number: 1}.encode()
 	f.Add(bytes.Join([][]byte{segment, end}, nil))
-	f.Add(bytes.Join([][]byte{record{kindInvitation, 1, []byte("id")}.encode(), segment, segment}, nil))
+	f.Add(bytes.Join([][]byte{record{kindInvitation, 1, []byte("\x08id")}.encode(), segment, segment}, nil))
 	f.Fuzz(func(t *testing.T, encoded []byte) {
 		ctx, cancel := context.WithTimeout(t.Context(), 50*time.Millisecond)
 		defer cancel()

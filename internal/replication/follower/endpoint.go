@@ -48,6 +48,7 @@ type endpoint struct {
 	transport *tlstransport.Transport
 	// lossBoundUntil is when selectSubflowMode forgets that a stream from this address has met loss.
 	lossBoundUntil atomic.Int64
+	subflows       subflowLimiter
 }
 
 // newEndpoint connects to address, if it is valid, in place of the host of base. TLS still verifies that host.
@@ -155,7 +156,13 @@ func (r *Runner) sendRequest(
 	}
 	defer response.Body.Close()
 	r.checkLostHead(response)
-	return nil, decodeRefusal(response)
+	err = decodeRefusal(response)
+	isOverloaded := response.StatusCode == http.StatusTooManyRequests ||
+		response.StatusCode == http.StatusServiceUnavailable
+	if _, isFromNode := errors.AsType[*errcode.Error](err); isOverloaded && !isFromNode {
+		to.subflows.reduceLimit(r.clock.ReadTime())
+	}
+	return nil, err
 }
 
 // exchangeHTTP wraps ErrNotAttempted if request has reached no connection. No other error has a code, nor has one

@@ -59,7 +59,7 @@ func newFixture(
 	f.upstream = servicetest.Start(t, servicetest.Options{Retention: retention})
 	server := httptest.NewServer(wrapHandler(httpapi.New(httpapi.Config{
 		Service: f.upstream.Service, ObserveFollower: func(ctx context.Context) httpapi.FollowerConnection {
-			isLossBound, _ := ctx.Value(lossBoundKey{}).(func() (time.Duration, bool))
+			isLossBound, _ := ctx.Value(lossBoundKey{}).(func() (time.Duration, float64, bool))
 			return httpapi.FollowerConnection{SnapshotLimiter: limiter, IsLossBound: isLossBound}
 		},
 	})))

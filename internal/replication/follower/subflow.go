@@ -19,8 +19,8 @@ const (
 	// SubflowsAtOnce and subflowsOnLoss are its values, which say when the upstream should invite subflows.
 	SubflowsAtOnce = "at-once"
 	subflowsOnLoss = "on-loss"
-	// lossMemory is how long after an invitation for loss a follower sends SubflowsAtOnce.
-	lossMemory = time.Minute
+	// A follower sends SubflowsAtOnce for lossMemory after a stream has needed minRememberedSubflowCount.
+	lossMemory, minRememberedSubflowCount = time.Minute, 8
 	// MethodSubflow answers a subflow.Request with records of that package instead of frames.
 	MethodSubflow = "subflow"
 )
@@ -58,7 +58,7 @@ func (w *segmentWriter) Write(data []byte) (int, error) {
 
 // StartSegments returns the writer of a response that takes further connections of owner once isLossBound.
 func (s *Source) StartSegments(
-	ctx context.Context, owner string, output io.Writer, isLossBound func() (roundTrip time.Duration, isBound bool),
+	ctx context.Context, owner string, output io.Writer, isLossBound subflow.LossCheck,
 ) *subflow.Sender {
 	return s.subflows.NewSender(ctx, owner, &segmentWriter{output: output}, isLossBound)
 }
@@ -82,17 +82,37 @@ func (r *Response) readSegments() {
 
 func (r *Response) openSubflow(ctx context.Context, request subflow.Request) (io.ReadCloser, error) {
 	s := r.session
-	if r.subflowMode == subflowsOnLoss {
-		s.endpoint.lossBoundUntil.Store(int64(s.runner.clock.ReadTime() + lossMemory))
+	limiter, now, isRepair := &s.endpoint.subflows, s.runner.clock.ReadTime(), request.Segment != nil
+	ctx, openCount := limiter.admitRequest(ctx, now, isRepair)
+	if openCount == 0 {
+		return nil, subflow.ErrRefused
+	} else if r.subflowMode == subflowsOnLoss && openCount >= minRememberedSubflowCount && !isRepair {
+		s.endpoint.lossBoundUntil.Store(int64(now + lossMemory))
 	}
 	encoded, _ := json.Marshal(request) // It holds plain fields only.
 	body, err := s.runner.sendRequest(ctx, s.endpoint, MethodSubflow, encoded, 0)
+	if err == nil {
+		return progressReader{body, subflowCloser{ctx, body, limiter}, s}, nil
+	}
+	defer limiter.releaseRequest(ctx)
 	if errors.Is(err, ErrNotAttempted) {
 		return nil, fmt.Errorf("%w: %w", subflow.ErrRefused, err)
-	} else if err != nil {
-		return nil, err
+	} else if ctx.Err() == nil && !isRepair {
+		limiter.reduceLimit(s.runner.clock.ReadTime()) // This error ends the stream, and would end the next one too.
 	}
-	return progressReader{body, body, s}, nil
+	return nil, err
+}
+
+// subflowCloser releases a request that limiter has admitted.
+type subflowCloser struct {
+	ctx     context.Context
+	body    io.Closer
+	limiter *subflowLimiter
+}
+
+func (c subflowCloser) Close() error {
+	defer c.limiter.releaseRequest(c.ctx)
+	return c.body.Close()
 }
 
 // progressReader restarts the session's silence with the bytes of any connection, even if they complete no segment.

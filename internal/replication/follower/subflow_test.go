@@ -36,9 +36,9 @@ func TestLossBoundConnectionTakesSubflows(t *testing.T) {
 						writer = subflowCounter{writer, &subflowSize}
 					}
 					segmentCount := 0
-					ctx := context.WithValue(request.Context(), lossBoundKey{}, func() (time.Duration, bool) {
+					ctx := context.WithValue(request.Context(), lossBoundKey{}, func() (time.Duration, float64, bool) {
 						segmentCount++
-						return time.Millisecond, segmentCount > 1
+						return time.Millisecond, 0, segmentCount > 1
 					})
 					handler.ServeHTTP(writer, request.WithContext(ctx))
 				})
