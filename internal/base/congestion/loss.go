@@ -8,9 +8,8 @@ import (
 const (
 	// lossSampleInterval spares most writes a system call.
 	lossSampleInterval = 20 * time.Millisecond
-	// A backlog is put down to loss once it has lasted minLossDuration and minLossRoundTrips, and has met a
-	// retransmission.
-	minLossDuration, minLossRoundTrips = 200 * time.Millisecond, 2
+	// A backlog is put down to loss once it has lasted minLossDuration and a round trip, and has met a retransmission.
+	minLossDuration = 200 * time.Millisecond
 	// maxJitter is what a round trip may exceed twice the shortest by, without being taken for a queue.
 	maxJitter = 20 * time.Millisecond
 	// maxSmallWindowSize is what a connection carries in a round trip at about 0.3% loss.
@@ -54,7 +53,7 @@ func (d *LossDetector) addSample(now time.Time, state socketState) (bytesPerSeco
 		d.backlogSince, d.startState = now, state
 	}
 	elapsed := now.Sub(d.backlogSince)
-	hasBacklog := state.unsentSize >= minBacklogSize && elapsed >= max(minLossDuration, minLossRoundTrips*state.roundTrip)
+	hasBacklog := state.unsentSize >= minBacklogSize && elapsed >= max(minLossDuration, state.roundTrip)
 	hasQueue := state.roundTrip > 2*state.minRoundTrip+maxJitter
 	if !hasBacklog || hasQueue || state.retransmissionCount == d.startState.retransmissionCount {
 		return 0, false

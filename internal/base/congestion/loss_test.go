@@ -24,7 +24,8 @@ func TestOnlyLossWithoutAQueueBoundsAConnection(t *testing.T) {
 			now := time.Unix(1, 0).Add(time.Duration(sample) * 100 * time.Millisecond)
 			bytesPerSecond, isBound = detector.addSample(now, socketState{
 				minRoundTrip: 20 * time.Millisecond, roundTrip: test.roundTrip, unsentSize: test.unsentSize,
-				retransmissionCount: 100 + sample*test.lossCount, deliveredCount: uint32(500 + 20*sample), packetSize: 1000,
+				retransmissionCount: 100 + sample*test.lossCount,
+				deliveredCount:      uint32(500 + 20*sample), packetSize: 1000,
 			})
 		}
 		if isBound != test.expected {

@@ -3,11 +3,12 @@ package subflow
 import "time"
 
 const (
-	// targetBytesPerSecond is over three times the rated load. The first trial takes the connections that would carry it.
+	// targetBytesPerSecond is over three times the rated load. It sizes the first trial.
 	targetBytesPerSecond = 2.4e6
-	// A connection that carries over largeWindowSize in a round trip loses few packets, and may well fill its link. Its
-	// trial takes one subflow, since the start of several would shrink its window for seconds.
-	largeWindowSize = 32 << 10
+	// A connection that carries at most smallWindowSize in a round trip tries all subflows. One that carries over
+	// largeWindowSize may well fill its link, where the start of several would shrink its window for seconds. Heavy
+	// loss takes it below that within largeWindowDelay. Otherwise it then tries one subflow.
+	smallWindowSize, largeWindowSize, largeWindowDelay = 16 << 10, 32 << 10, 2 * time.Second
 	// Connections that carry under crowdedWindowSize each may be too many for the link. Others are never retired: they
 	// delay the stream little, and the rest would take seconds to regain their share of the link.
 	crowdedWindowSize = 8 << 10
@@ -33,7 +34,8 @@ type goodputSample struct {
 // A retransmission does not show whether the path drops packets at random or is full. On a full link, more connections
 // only overflow its queue, and the ordered stream waits for the slowest of them. So the controller compares the goodput
 // of each count of connections with that of the count before, and moves up only if the larger count was faster.
-// On a full link it thus stops, and retires the connections that crowd it. A stream that has no backlog keeps what it has.
+// On a full link it thus stops, and retires the connections that crowd it.
+// A stream that has no backlog keeps what it has.
 type controller struct {
 	roundTrip time.Duration
 	// targetCount includes the primary connection.
@@ -43,6 +45,8 @@ type controller struct {
 	// Until retrialAt, a trial needs a goodput that has fallen since the last one ended at finalBytesPerSecond.
 	retrialAt           time.Time
 	finalBytesPerSecond float64
+	// largeWindowSince is when a large window first met loss, within the last retrialInterval.
+	largeWindowSince time.Time
 
 	// The current sample is of connectionCount connections. It has size bytes since startTime, which may be ahead.
 	connectionCount, size int
@@ -55,13 +59,20 @@ func (c *controller) startTrial(now time.Time, roundTrip time.Duration, bytesPer
 	if now.Before(c.retrialAt) && (bytesPerSecond == 0 || bytesPerSecond >= c.finalBytesPerSecond/2) {
 		return
 	}
+	count := 1 + maxSubflowCount
+	if windowSize := bytesPerSecond * roundTrip.Seconds(); windowSize > largeWindowSize {
+		if now.Sub(c.largeWindowSince) > retrialInterval {
+			c.largeWindowSince = now
+		}
+		if count = 2; now.Sub(c.largeWindowSince) < largeWindowDelay {
+			return
+		}
+	} else if windowSize > smallWindowSize {
+		count = max(int(targetBytesPerSecond/bytesPerSecond)+1, 2)
+	}
 	c.roundTrip, c.previous = roundTrip, goodputSample{}
 	if bytesPerSecond > 0 {
 		c.previous = goodputSample{1, bytesPerSecond}
-	}
-	count := 2
-	if bytesPerSecond*roundTrip.Seconds() <= largeWindowSize {
-		count = max(int(targetBytesPerSecond/max(bytesPerSecond, 1))+1, count)
 	}
 	c.setTargetCount(now, count)
 	c.retrialAt = now.Add(retrialInterval)
@@ -111,13 +122,13 @@ func (c *controller) addSample(now time.Time, sample goodputSample) {
 	isCrowded := sample.bytesPerSecond*c.roundTrip.Seconds() < float64(count*crowdedWindowSize)
 	canGrow := count == c.targetCount && count <= countSubflows(c.roundTrip)
 	switch isTrialDue := !now.Before(c.retrialAt); {
-	case wasGrowth && hasRisen, wasReduction && hasFallen:
+	case wasGrowth && hasRisen:
 		count *= 2
-	case isCrowded && wasGrowth:
-		count = previous.connectionCount
+	case wasGrowth && isCrowded, wasReduction && hasFallen:
+		count, c.previous = previous.connectionCount, previous // The change is undone, and that count then holds.
 	case isCrowded && (wasReduction || hasFallen):
 		count /= 2
-	case wasGrowth, wasReduction:
+	case wasGrowth, wasReduction: // The count holds until the next trial.
 	case canGrow && (isTrialDue || hasFallen):
 		count *= 2
 	case isCrowded && isTrialDue:

@@ -55,7 +55,7 @@ func readRecord(input io.Reader) (record, error) {
 	}
 	read := record{recordKind(header[0]), binary.LittleEndian.Uint64(header[1:]), make([]byte, size)}
 	_, err := io.ReadFull(input, read.payload)
-	if err == io.EOF {
+	if errors.Is(err, io.EOF) {
 		err = io.ErrUnexpectedEOF
 	}
 	if err == nil && read.kind == kindInvitation && size == 0 {

@@ -10,6 +10,8 @@ import (
 	"testing"
 	"time"
 
+	"golang.org/x/time/rate"
+
 	"github.com/hulvane/epilog/internal/base/syncutil/virtualtime"
 )
 
@@ -150,6 +152,48 @@ func FuzzReceiver(f *testing.F) {
 		defer receiver.Close()
 		if received, _ := io.ReadAll(receiver); len(received) > len(encoded) {
 			t.Errorf("received %d bytes from %d", len(received), len(encoded))
+		}
+	})
+}
+
+func TestSubflowsThatGainNothingAreRetired(t *testing.T) {
+	virtualtime.RunTest(t, func(t *testing.T) {
+		const size, linkBytesPerSecond = 1_600_000, 200_000
+		var registry Registry
+		link := rate.NewLimiter(linkBytesPerSecond, headerSize+maxSegmentSize)
+		shareLink := func(output io.Writer) io.Writer {
+			return writerFunc(func(data []byte) (int, error) {
+				time.Sleep(link.ReserveN(time.Now(), len(data)).Delay())
+				return output.Write(data)
+			})
+		}
+		input, output := io.Pipe()
+		go func() {
+			sender := registry.NewSender(t.Context(), owner, shareLink(output), func() (time.Duration, float64, bool) {
+				return roundTrip, linkBytesPerSecond, true
+			})
+			_, _ = sender.Write(make([]byte, size))
+			sender.Close()
+			output.Close()
+		}()
+		var openCount atomic.Int64
+		receiver := NewReceiver(t.Context(), input, func(ctx context.Context, request Request) (io.ReadCloser, error) {
+			input, output := io.Pipe()
+			context.AfterFunc(ctx, func() { input.Close() })
+			go func() {
+				openCount.Add(1)
+				defer openCount.Add(-1)
+				output.CloseWithError(registry.ServeRequest(ctx, owner, request, shareLink(output)))
+			}()
+			return input, nil
+		})
+		defer time.Sleep(time.Minute) // The writers notice the end.
+		defer receiver.Close()
+		if _, err := io.CopyN(io.Discard, receiver, size/2); err != nil || openCount.Load() > 0 {
+			t.Errorf("%d subflows are open after 4 s with error %v, expected none", openCount.Load(), err)
+		}
+		if count, err := io.Copy(io.Discard, receiver); err != nil || count != size/2 {
+			t.Errorf("the rest has %d bytes with error %v, expected %d", count, err, size/2)
 		}
 	})
 }

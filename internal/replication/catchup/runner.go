@@ -69,6 +69,9 @@ func NewRunner(config Config) *Runner {
 			progress := r.Progress()
 			usage.IsCatchingUp, usage.IsFetchingChunks = progress.Phase != PhaseIdle, progress.IsFetchingChunks
 			usage.ReceivedBytesPerSecond = progress.BytesPerSecond
+			if usage.IsCatchingUp { // Serving then competes with the node's own download for its quota.
+				usage.Spare, usage.CoreCount = config.Capacity.GetSpareWithinQuota()
+			}
 		},
 	})
 	config.Endpoint.HandleCalls(transport.ChannelCatchup, r.Source.ServeCall)

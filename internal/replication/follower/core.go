@@ -1,6 +1,7 @@
 package follower
 
 import (
+	"cmp"
 	"slices"
 	"time"
 
@@ -39,6 +40,9 @@ const (
 	// Above slowStaleness, a follower that receives the log more slowly than it is written tries another upstream
 	// after slowWindow. The cause may be its own link, so each further attempt waits twice as long.
 	slowStaleness, slowWindow = 1500 * time.Millisecond, time.Second
+	// A new stream is not taken for slow during startRoundTrips. It needs them to widen its window, or to find that it
+	// needs subflows and open them, and a move would only start that again.
+	startRoundTrips = 20
 	// An unresumable transfer returns to an upstream that was over minRateFactor times as fast as the current one.
 	minRateFactor = 2
 
@@ -99,6 +103,8 @@ type upstream struct {
 	// status is the answer to the poll of askedAt, or nil after a failure. roundTrip is 0 while it is nil.
 	status             *Status
 	askedAt, roundTrip time.Duration
+	// minRoundTrip is that of the fastest poll, which excludes the queues of a degraded path.
+	minRoundTrip time.Duration
 	// freshSince is unknownTime unless every poll since then has found the upstream fresh.
 	freshSince time.Duration
 	// failure is that of the last poll, and streamFailure that of the last session.
@@ -191,6 +197,7 @@ func (c *Core) HandlePoll(now time.Duration, id string, askedAt time.Duration, s
 	}
 	polled.pollBackoff = 0
 	polled.status, polled.askedAt, polled.roundTrip = &status, askedAt, now-askedAt
+	polled.minRoundTrip = min(cmp.Or(polled.minRoundTrip, polled.roundTrip), polled.roundTrip)
 	if !status.isFresh() {
 		polled.freshSince = unknownTime
 	} else if polled.freshSince == unknownTime {

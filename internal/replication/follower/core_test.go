@@ -340,3 +340,26 @@ func TestOldStatusInTheStreamMovesAFollowerOnlyToAnotherNode(t *testing.T) {
 		}
 	}
 }
+
+func TestDistantFollowerGivesANewStreamTimeToStart(t *testing.T) {
+	for roundTrip, expected := range map[time.Duration]time.Duration{
+		20 * time.Millisecond: slowWindow, 200 * time.Millisecond: 4 * time.Second,
+	} {
+		core := NewCore(func(block.Position) bool { return true })
+		core.SetCandidates([]Candidate{{ID: "first"}, {ID: "second", Rank: 1}})
+		var connectedAt []time.Duration
+		for now := simulationStart; len(connectedAt) < 2 && now < 2*simulationStart; now += simulationStep {
+			actions := core.Tick(now, Observation{Head: buildPosition(1)})
+			for _, poll := range actions.Polls {
+				fresh := Status{Name: poll.ID, Head: buildPosition(100), Staleness: new(100 * time.Millisecond)}
+				core.HandlePoll(now+roundTrip, poll.ID, now, fresh, nil)
+			}
+			if actions.Connect != "" {
+				connectedAt = append(connectedAt, now)
+			}
+		}
+		if len(connectedAt) < 2 || (connectedAt[1]-connectedAt[0]-expected).Abs() > pollInterval {
+			t.Errorf("sessions at %v with a round trip of %v, expected two %v apart", connectedAt, roundTrip, expected)
+		}
+	}
+}

@@ -61,7 +61,8 @@ func (c *Core) selectUpstream(now time.Duration, observed Observation) (next *up
 	} else if now-s.overtakenSince >= overtakenTimeout {
 		return next, reasonStale
 	}
-	if now-c.staleness.asOf > slowStaleness && now-s.slowSince >= slowWindow<<c.slowMoveCount {
+	hasStarted := now-s.startedAt >= startRoundTrips*s.upstream.minRoundTrip
+	if hasStarted && now-c.staleness.asOf > slowStaleness && now-s.slowSince >= slowWindow<<c.slowMoveCount {
 		// At the end of an outage of the voters every upstream turns fresh, a moment before the follower does.
 		isAlternative := func(u *upstream) bool { return u != s.upstream && u.isFreshFor(now, slowWindow/2) }
 		next = findBest(func(u *upstream) bool {

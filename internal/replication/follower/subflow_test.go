@@ -57,3 +57,40 @@ func TestLossBoundConnectionTakesSubflows(t *testing.T) {
 		})
 	}
 }
+
+func TestFollowerKeepsItsStreamBehindAProxyThatRefusesSubflows(t *testing.T) {
+	for name, proxy := range map[string]struct{ maxSubflowCount, status int64 }{
+		"a limit of connections": {3, http.StatusServiceUnavailable},
+		"a dead backend":         {0, http.StatusBadGateway},
+	} {
+		t.Run(name, func(t *testing.T) {
+			var subflowCount, streamCount, refusalCount atomic.Int64
+			f := newFixture(t, time.Minute, nil, func(handler http.Handler) http.Handler {
+				return http.HandlerFunc(func(writer http.ResponseWriter, request *http.Request) {
+					if strings.HasSuffix(request.URL.Path, follower.MethodSubflow) {
+						defer subflowCount.Add(-1)
+						if subflowCount.Add(1) > proxy.maxSubflowCount {
+							refusalCount.Add(1)
+							http.Error(writer, "the proxy's own page", int(proxy.status))
+							return
+						}
+					} else if request.Header.Get(follower.SubflowsHeader) != "" {
+						streamCount.Add(1)
+					}
+					ctx := context.WithValue(request.Context(), lossBoundKey{}, func() (time.Duration, float64, bool) {
+						return time.Millisecond, 0, true
+					})
+					handler.ServeHTTP(writer, request.WithContext(ctx))
+				})
+			})
+			f.startRunner()
+			f.upstream.WaitUntil("a stream lasts for a second", func() bool {
+				f.waitUntilCurrent()
+				previousCount := streamCount.Load()
+				time.Sleep(1200 * time.Millisecond) // That exceeds the longest delay of a retry.
+				return refusalCount.Load() > 0 && streamCount.Load() == previousCount
+			})
+			f.waitUntilCurrent()
+		})
+	}
+}

@@ -8,7 +8,7 @@ import (
 )
 
 const (
-	// After a proxy's refusal, an endpoint takes 1/subflowBackoffDivisor of the subflows that it had, for subflowLimitTime.
+	// A proxy's refusal divides the subflows of an endpoint by subflowBackoffDivisor, for subflowLimitTime.
 	subflowBackoffDivisor, subflowLimitTime = 4, 5 * time.Minute
 )
 
@@ -28,8 +28,8 @@ type subflowLimiter struct {
 	limitedUntil time.Duration
 }
 
-// admitRequest returns the context of a request and the count of open ones, which is 0 if the limit is reached. A request
-// for an overdue segment may exceed the limit by one. Call releaseRequest after an admitted one.
+// admitRequest returns the context of a request and the count of open ones, which is 0 if the limit is reached.
+// A request for an overdue segment may exceed the limit by one. Call releaseRequest after an admitted one.
 func (l *subflowLimiter) admitRequest(ctx context.Context, now time.Duration, isRepair bool) (context.Context, int) {
 	l.mutex.Lock()
 	defer l.mutex.Unlock()

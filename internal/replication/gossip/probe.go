@@ -150,7 +150,7 @@ func (p *prober) matchReply(from *neighbor, nonce uint64) (sentAt time.Duration,
 	from.addRoundTrip(p.now - sentAt)
 	from.adoptSteadyRoundTrip(sentAt, p.now)
 	// A delay that a newer confirmation has overtaken was in the uplink, and says nothing about the node's own queues.
-	isOvertaken := p.uplink.unsolicitedAsOf > sentAt+maxUplinkDelay
+	isOvertaken := p.uplink.unsolicitedAsOf > sentAt+maxUplinkDelay || p.uplink.hasCollapsed(p.now)
 	if (from.isParent() || p.isPushSuspended) && !isOvertaken {
 		p.inbound.addQueueingDelay(p.now - sentAt - from.minRoundTrip)
 	}

@@ -40,7 +40,7 @@ func (c *Core) handleUnsolicitedReply(from *neighbor, message *reply) {
 	}
 	asOf := min(c.prover.findClock(message.proof.clock).computeAsOf(message.proof), c.now-message.confirmedAge)
 	if asOf > c.staleness.newest.asOf && c.prover.verifyProof(from, message.proof) {
-		c.uplink.unsolicitedAsOf = asOf
+		c.uplink.noteUnsolicited(c.now, asOf, c.now < c.starvedUntil)
 		c.staleness.addConfirmation(confirmation{position: message.confirmed, asOf: asOf, proof: message.proof})
 	}
 }

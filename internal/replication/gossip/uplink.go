@@ -20,6 +20,10 @@ const (
 	// An uplink has collapsed once its queue is longer than collapsedUplinkDelay. The node then sends one probe, one
 	// reply and one pull in each collapsedInterval, which is about 3 kB/s, and renews each subscription in time.
 	collapsedUplinkDelay, collapsedInterval = 1500 * time.Millisecond, 250 * time.Millisecond
+	// collapsedHoldTime lets the rest of the queue drain. A reply that is not overdue ends it earlier.
+	collapsedHoldTime = 4 * time.Second
+	// For restartDuration after a collapse, restartUplinkWindow replaces minUplinkWindow, which would refill the queue.
+	restartDuration, restartUplinkWindow = time.Minute, 2 << 10
 )
 
 // uplinkMark is the total size of the shards that were sent before a probe.
@@ -46,8 +50,10 @@ type uplinkWindow struct {
 	provenRate float64
 	// nextReplyAt paces the replies while the uplink is blocked.
 	nextReplyAt time.Duration
-	// nextProbeAt and nextPullAt pace those messages while the uplink has collapsed.
-	nextProbeAt, nextPullAt time.Duration
+	// Until collapsedUntil, which is 0 after a timely reply, nextProbeAt and nextPullAt pace those messages too.
+	collapsedUntil, nextProbeAt, nextPullAt time.Duration
+	// restartedUntil is restartDuration after the last sign of a collapse, or 0.
+	restartedUntil time.Duration
 	// unsolicitedAsOf is the time of the newest confirmation that has arrived without a probe.
 	unsolicitedAsOf time.Duration
 }
@@ -72,6 +78,9 @@ func (w *uplinkWindow) confirmMark(now time.Duration, mark uplinkMark) {
 	if mark.sentAt <= w.confirmed.sentAt {
 		return
 	}
+	if now <= mark.dueAt {
+		w.collapsedUntil = 0
+	}
 	if now-mark.sentAt > 4*uplinkWindowDuration {
 		w.provenRate = 0 // The uplink has narrowed.
 	}
@@ -84,8 +93,11 @@ func (w *uplinkWindow) isFull(now time.Duration) bool {
 	if w.isDisabled {
 		return false
 	}
-	size := w.sentBytes - w.confirmed.sentBytes
-	return w.hasCollapsed() || float64(size) >= max(w.provenRate*uplinkWindowDuration.Seconds(), minUplinkWindow) ||
+	size, minWindow := w.sentBytes-w.confirmed.sentBytes, float64(minUplinkWindow)
+	if w.restartedUntil != 0 && now < w.restartedUntil {
+		minWindow = restartUplinkWindow
+	}
+	return w.hasCollapsed(now) || float64(size) >= max(w.provenRate*uplinkWindowDuration.Seconds(), minWindow) ||
 		size >= overdueUplinkWindow && w.isOverdue(now)
 }
 
@@ -100,18 +112,25 @@ func (w *uplinkWindow) isQueued(now, sentAt time.Duration) bool {
 		(w.isOverdue(now-refreshInterval) || w.confirmedDelay > silenceTimeout)
 }
 
-// hasCollapsed reports whether a confirmation has arrived that is much newer than the last answered probe. The
-// downlink and the peers then work, so the delay is in the uplink.
+// noteUnsolicited takes a confirmation that has arrived without a probe. If it is much newer than the last answered
+// probe, the uplink has collapsed: the downlink and the peers work, so only a pause of this process could explain it.
 //
 // Every timeout of the node has expired by then, and its retries alone can exceed such an uplink. The queue would never
 // drain, its subscriptions would lapse, and no handshake could pass. So it sends no shards, and paces all else.
-func (w *uplinkWindow) hasCollapsed() bool {
-	return !w.isDisabled && w.unsolicitedAsOf > w.confirmed.sentAt+collapsedUplinkDelay
+func (w *uplinkWindow) noteUnsolicited(now, asOf time.Duration, hasPaused bool) {
+	w.unsolicitedAsOf = asOf
+	if !w.isDisabled && !hasPaused && asOf > w.confirmed.sentAt+collapsedUplinkDelay {
+		w.collapsedUntil, w.restartedUntil, w.provenRate = now+collapsedHoldTime, now+restartDuration, 0
+	}
+}
+
+func (w *uplinkWindow) hasCollapsed(now time.Duration) bool {
+	return w.collapsedUntil != 0 && now < w.collapsedUntil
 }
 
 // admitPaced reports whether to send a message now. nextAt is the pacing of its kind.
 func (w *uplinkWindow) admitPaced(now time.Duration, nextAt *time.Duration) bool {
-	if !w.hasCollapsed() {
+	if !w.hasCollapsed(now) {
 		return true
 	} else if now < *nextAt {
 		return false
@@ -124,9 +143,10 @@ func (w *uplinkWindow) admitPaced(now time.Duration, nextAt *time.Duration) bool
 // arrives after its requester has given up, and those of a whole group would keep the queue full. A few still pass,
 // or nodes that have all been cut off would never answer each other again.
 func (w *uplinkWindow) admitReply(now time.Duration) bool {
-	if w.hasCollapsed() {
+	if w.hasCollapsed(now) {
 		return w.admitPaced(now, &w.nextReplyAt)
-	} else if w.isDisabled || !w.isOverdue(now-silenceTimeout) {
+	}
+	if w.isDisabled || !w.isOverdue(now-silenceTimeout) {
 		return true
 	} else if now < w.nextReplyAt {
 		return false
