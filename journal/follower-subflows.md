@@ -19,7 +19,8 @@ Only the last was built.
 ## The design
 
 An upstream uses segments only for a follower that announces them, is over 2 ms away, and gets no BBR. It invites subflows once a backlog has lasted 200 ms with a
-retransmission and no longer round trip. The follower opens one for each 2.5 ms of round trip, from 8 to 64, and keeps them until the stream ends.
+retransmission and no longer round trip. The follower opens one for each 2.5 ms of round trip, from 8 to 64, and at first kept them until the stream ended.
+That [harmed narrow links](bugs/sites/subflows-slow-follower-on-narrow-link.md), so this count is now the upper bound, and the measured goodput selects the actual one. A [proxy's refusal](bugs/sites/proxy-refusal-of-subflow-stops-follower.md) lowers it.
 
 With hundreds of packets a second, some connection loses the same packet three or four times every few minutes, and then stalls for seconds. That is arithmetic. So the
 follower asks for an overdue segment on another connection. The upstream keeps the last 2 s of segments for that, at most 2 MiB.
@@ -40,6 +41,6 @@ One retransmission now suffices, and for a minute afterwards a new stream gets i
 ## Costs and limits
 
 - Each segment has a header of 11 bytes, and is copied once more at each end.
-- A narrow link whose queue is short, as behind a policer, looks like random loss. The follower then takes the share of nine connections while it has a backlog. That was not measured.
+- A narrow link whose queue is short, as behind a policer, looks like random loss. It then bears a trial of subflows, for about eight round trips, at most every 10 s while its goodput is steady.
 - A proxy that ends TCP near the upstream hides the loss from it. That proxy's own congestion control then sets the rate.
 - Behind a load balancer, only the subflows that reach the same node are accepted. Each tries four times.

@@ -225,6 +225,7 @@ Each entry says who found the bug, how it showed, its cause, its fix and its tes
 
 - [bulk-overshoot-delays-live-log](gossip/bulk-overshoot-delays-live-log.md): A download on a slow link sometimes delayed the live log by over 50 ms
 - [collapsed-uplink-holds-probes](gossip/collapsed-uplink-holds-probes.md): An uplink that collapsed into a deep queue made its site stale once
+- [collapsed-uplink-never-drains](gossip/collapsed-uplink-never-drains.md): A site's own retries kept its collapsed uplink full
 - [correlated-loss-delays-site](gossip/correlated-loss-delays-site.md): Heavy loss in bursts can delay a site beside a large log
 - [crash-restores-old-estimate](gossip/crash-restores-old-estimate.md): A crash after a catch-up brought back the old estimate of staleness
 - [cut-off-peer-makes-restarted-site-ready](gossip/cut-off-peer-makes-restarted-site-ready.md): A cut-off peer made a restarted site ready
@@ -266,6 +267,7 @@ Each entry says who found the bug, how it showed, its cause, its fix and its tes
 - [source-offers-damaged-block](catch-up/source-offers-damaged-block.md): One damaged block at its only source kept a site from catching up
 - [third-slow-snapshot-download-restarts](catch-up/third-slow-snapshot-download-restarts.md): Beside two slow snapshot downloads, a third started again
 - [starved-replica-serves-its-peers](catch-up/starved-replica-serves-its-peers.md): A starved replica served its peers instead of finishing its download
+- [cpu-quota-slows-snapshot-sources](catch-up/cpu-quota-slows-snapshot-sources.md): Replicas with a CPU quota served snapshots slowly
 - [site-with-final-authority-stalls](catch-up/site-with-final-authority-stalls.md): An empty site stalled in the last stage of a rotation
 
 ## Storage
@@ -661,6 +663,8 @@ Each entry says who found the bug, how it showed, its cause, its fix and its tes
 
 - [follower-keeps-previous-site-of-upstream](sites/follower-keeps-previous-site-of-upstream.md): A follower kept the previous site of its only upstream
 - [follower-falls-behind-without-bbr](sites/follower-falls-behind-without-bbr.md): A follower without BBR fell behind at 5% loss
+- [proxy-refusal-of-subflow-stops-follower](sites/proxy-refusal-of-subflow-stops-follower.md): A proxy that refused one subflow stopped the follower
+- [subflows-slow-follower-on-narrow-link](sites/subflows-slow-follower-on-narrow-link.md): Subflows slowed a follower on a narrow link
 - [followers-pass-requests-in-a-loop](sites/followers-pass-requests-in-a-loop.md): Followers that were each other's fallback passed a request in a loop
 - [join-token-of-retired-site-works-again](sites/join-token-of-retired-site-works-again.md): The join token of a retired site worked again once its name was reused
 - [relayed-read-has-upstream-site](sites/relayed-read-has-upstream-site.md): A scoped follower answered a relayed read with its upstream's site

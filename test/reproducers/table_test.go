@@ -3,6 +3,7 @@ package reproducers
 // Each row has a script, scripts/NAME.py, and an entry in docs/known-issues.md. CI runs a script only if it needs
 // nothing that CI lacks, takes under about 40 s, and has shown its bug in each of at least three runs.
 var reproducers = []reproducer{
+	{"distant-follower-without-bbr-changes-upstream-repeatedly", "needs cores of its own"},
 	{"failover-with-slow-disks-outlasts-write-timeout", "needs strace"},
 	{"follower-stopped-during-exec-stays-registered", "needs a race"},
 	{"go-client-uses-indexes-of-replaced-cluster", ""},
@@ -14,6 +15,7 @@ var reproducers = []reproducer{
 	{"starved-node-calls-live-sites-unreachable", "needs control groups"},
 	{"starved-voters-hold-elections", "needs control groups"},
 	{"unchanged-apply-confirms-map-changed-by-set-map", "needs a race"},
+	{"uplink-below-128-kbit-makes-site-stale", "needs cores of its own"},
 	{"vouch-loses-writes-that-follower-holds", "is not known to be reliable"},
 	{"vouch-waits-for-site-of-earlier-history", "takes over a minute"},
 	{"watch-resumes-after-index-of-lost-log", ""},

@@ -11,8 +11,8 @@ With 0.02 cores, the tester's replica now sent nothing while it received 74 MB, 
 
 **Option that lost.** Removing the minimum for every one-core host would make all of them withdraw at the start of a cold start, when each receives little because sources are scarce.
 
-**Cost.** A quota now also counts where gossip chooses relays, and where the leader chooses the block interval and a prefetch. Such a container is treated like a host of that size.
+**Cost.** A quota now also counts where gossip chooses relays, and where the leader chooses the block interval and a prefetch. That was a [regression](cpu-quota-slows-snapshot-sources.md), and was undone.
 
 **Left.** A replica that fetches less than the log grows still ends its pause of gossip after a minute. No large fleet was run with this fix.
 
-**Tests.** `TestStarvedDownloadBoundsServing`, `TestDownloadThatWaitsForItsSourcesKeepsServing` and `TestQuotaBoundsTheSpareOfAnIdleHost`.
+**Tests.** `TestStarvedDownloadBoundsServing`, `TestDownloadThatWaitsForItsSourcesKeepsServing` and `TestQuotaBoundsOnlyTheSpareWithinIt`.

@@ -10,6 +10,8 @@ Move an entry to its area when its bug is fixed.
 - [starved-node-calls-live-sites-unreachable](starved-node-calls-live-sites-unreachable.md): The status calls live sites unreachable when the asked node is short of CPU
 - [starved-voters-hold-elections](starved-voters-hold-elections.md): Voters that are all starved hold elections
 - [stolen-voter-key-keeps-some-power](stolen-voter-key-keeps-some-power.md): A stolen voter key keeps some power
+- [uplink-below-128-kbit-makes-site-stale](uplink-below-128-kbit-makes-site-stale.md): An uplink below 128 kbit/s with a deep queue makes its site stale
+- [distant-follower-without-bbr-changes-upstream-repeatedly](distant-follower-without-bbr-changes-upstream-repeatedly.md): A distant follower without BBR exceeds 3 s under loss
 - [follower-stopped-during-exec-stays-registered](follower-stopped-during-exec-stays-registered.md): A follower that is stopped between the two programs of a reload stays registered
 - [vouch-loses-change-to-other-prefixes](vouch-loses-change-to-other-prefixes.md): A vouch can lose a change of a site to wholly other prefixes
 - [unchanged-apply-confirms-map-changed-by-set-map](unchanged-apply-confirms-map-changed-by-set-map.md): An `apply` without changes confirms a value that `set map` has replaced
