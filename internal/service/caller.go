@@ -34,6 +34,8 @@ type Caller struct {
 	// grants are those of token. scopedGrants replaces them if the state was scoped when the caller was loaded.
 	grants       grants
 	scopedGrants *scopedGrants
+	// upstreamWriteGrant is nil until a WriteGrantLookup has fetched it.
+	upstreamWriteGrant atomic.Pointer[system.Grant]
 	// recordKey and recordCreateIndex identify the token's record in kv.System.
 	recordKey         []byte
 	recordCreateIndex uint64

@@ -7,6 +7,7 @@ import (
 
 	"github.com/hulvane/epilog/internal/model/errcode"
 	"github.com/hulvane/epilog/internal/model/kv"
+	"github.com/hulvane/epilog/internal/model/system"
 	"github.com/hulvane/epilog/internal/model/txn"
 	"github.com/hulvane/epilog/internal/store/chunk"
 	"github.com/hulvane/epilog/internal/store/codec"
@@ -42,13 +43,17 @@ type keyState struct {
 	IsIndexLost    bool          `json:"is_index_lost,omitzero"`
 	Members        [][]byte      `json:"members,omitzero"`
 	KeyCount       uint64        `json:"key_count,omitzero"`
+	// HasCollectionType is about KeyQuery.MemberPrefix.
+	HasCollectionType bool `json:"has_collection_type,omitzero"`
 }
 
-// keyPage has the states of the first queries of a call, at least one.
+// keyPage has the states of the first queries of a call, at least one. A call without queries gets WriteGrant.
 type keyPage struct {
 	Index     uint64         `json:"index"`
 	Staleness *time.Duration `json:"staleness_ns,omitzero"`
 	States    []keyState     `json:"states"`
+	// WriteGrant is that of the client's token.
+	WriteGrant system.Grant `json:"write_grant,omitzero"`
 }
 
 // RemoteRead is some keys of the base at one index. For those, its methods are the ones of Read.
@@ -136,6 +141,8 @@ func (s *Service) answerKeyQueries(ctx context.Context, call fleetCall) (page ke
 		return page, err
 	} else if s.IsScoped() {
 		return s.readKeysAtUpstream(ctx, call)
+	} else if len(call.KeyQueries) == 0 {
+		return keyPage{WriteGrant: caller.getGrants().write}, nil
 	}
 	read, err := s.OpenRead(ctx, caller, &ReadOptions{Index: call.Index, MinIndex: call.MinIndex, Site: Base})
 	if err != nil {
@@ -193,6 +200,10 @@ func (r *Read) describeKey(query *KeyQuery) (state keyState, err error) {
 		})
 	}
 	if err != nil || query.MemberPrefix == nil {
+		return state, err
+	}
+	collectionType, err := r.GetCollectionType(query.Key, query.MemberPrefix)
+	if state.HasCollectionType = collectionType != ""; err != nil {
 		return state, err
 	}
 	limit := min(query.MaxMemberCount, txn.MaxConditions+1)
@@ -262,6 +273,11 @@ func (r *RemoteRead) MeasureHiddenLifetime(key []byte) (time.Duration, error) {
 func (r *RemoteRead) IsDroppedByRollout(key []byte) (bool, error) {
 	state, err := r.findState(key)
 	return err == nil && state.IsDropped, err
+}
+
+// HasCollectionType takes the key of a KeyQuery with a MemberPrefix.
+func (r *RemoteRead) HasCollectionType(name []byte) bool {
+	return r.states[string(name)].HasCollectionType
 }
 
 // IsIndexLost takes the ModIndex of a key.

@@ -71,9 +71,6 @@ func (q *writeQueue) isFull() bool {
 
 // queueWrite defers the command and its reply to flushWrites, or to the end of EXEC.
 func (s *session) queueWrite(command writeCommand) error {
-	if command.collectionType != "" && !s.canDeclareType(command.prefix) {
-		command.collectionType = ""
-	}
 	s.writes.commands = append(s.writes.commands, command)
 	s.writes.keyCount += len(command.names)
 	s.writes.size += command.measureSize()
@@ -81,18 +78,29 @@ func (s *session) queueWrite(command writeCommand) error {
 }
 
 // canDeclareType reports whether the leader would accept a type for prefix from this caller.
-func (s *session) canDeclareType(prefix []byte) bool {
-	return len(prefix) <= system.MaxCollectionPrefixSize && s.caller.CheckWriteKey(prefix) == nil &&
-		s.server.service.AcceptsCollectionTypes()
+func (s *session) canDeclareType(prefix []byte, grant *service.WriteGrantLookup) (bool, error) {
+	if len(prefix) > system.MaxCollectionPrefixSize || !s.server.service.AcceptsCollectionTypes() {
+		return false, nil
+	}
+	return grant.AllowsPrefix(s.server.ctx, prefix)
 }
 
-// resolveCollections sets mayNameCollection and confirmsAbsentType of each NX or XX command on a key, and
-// each hasDroppedMember. It runs before each attempt, because only a committed command declares a type.
-func (s *session) resolveCollections(commands []writeCommand) {
+// resolveCollections sets the fields of commands that depend on types and rollouts, and clears each collectionType
+// that the caller may not declare. It runs before each attempt, because only a committed command declares a type.
+func (s *session) resolveCollections(commands []writeCommand) (err error) {
+	grant := s.server.service.NewWriteGrantLookup(s.caller)
 	for i := range commands {
 		command := &commands[i]
-		if isSetAdd := command.effect == effectPutIfAbsent && command.values == nil; isSetAdd {
+		if command.collectionType != "" {
+			if isAllowed, err := s.canDeclareType(command.prefix, &grant); err != nil {
+				return err
+			} else if !isAllowed {
+				command.collectionType = ""
+			}
+		}
+		if command.isSetAdd() {
 			command.hasDroppedMember = s.server.service.HasDroppedMember(command.prefix, command.names)
+			command.isUnresolved = s.isOutsideScope(commands[i : i+1])
 		} else if command.effect == effectPutIfAbsent {
 			command.hasDroppedMember = s.server.service.IsDroppedAtSite(s.server.ctx, s.caller, command.prefix,
 				command.names[0])
@@ -103,12 +111,17 @@ func (s *session) resolveCollections(commands []writeCommand) {
 		}
 		name := command.names[0]
 		prefix := appendCollectionPrefix(nil, name)
+		command.isUnresolved = s.isOutsideScope(commands[i : i+1])
 		command.mayNameCollection = s.writes.declaredTypes[string(prefix)] != "" ||
 			s.server.service.MayHaveCollectionType(name, prefix)
 		// A record of the name itself may be system.Untyped, which does not apply to a name that ends in a separator.
-		command.confirmsAbsentType = command.effect == effectPutIfAbsent && len(prefix) > len(name) &&
-			s.canDeclareType(prefix)
+		if command.effect == effectPutIfAbsent && len(prefix) > len(name) {
+			if command.confirmsAbsentType, err = s.canDeclareType(prefix, &grant); err != nil {
+				return err
+			}
+		}
 	}
+	return nil
 }
 
 func (s *session) takeWrites() []writeCommand {
@@ -174,7 +187,9 @@ func (s *session) commitWrites(commands []writeCommand, isDivisible, waitsForAdm
 	}
 	minIndex, conflictCount := s.lastWriteIndex, 0
 	for deadline := time.Now().Add(retryTimeout); ; {
-		s.resolveCollections(commands)
+		if err := s.resolveCollections(commands); err != nil {
+			return err
+		}
 		plan := newWritePlan(commands, isDivisible)
 		result, err := s.commitPlan(plan, minIndex)
 		switch {
@@ -289,10 +304,15 @@ func (s *session) countChangedKeys(plan *writePlan, result txn.Result) error {
 	// A transaction of deletes modifies the store exactly if one of its keys existed, or a rollout staged one.
 	ops := plan.request.Ops
 	isPlainDelete := len(ops) == 1 && ops[0].Kind == kv.Delete && !s.server.service.IsUnderRollout(ops[0].Key)
-	if len(plan.deferredCounts) == 0 || !result.Modified || isPlainDelete {
+	needsState := len(plan.deferredCounts) > 0 && result.Modified
+	if needsState && s.isOutsideScope(plan.commands) { // The local state lacks the rollouts there.
+		err := s.resolveCountsRemotely(plan, result.Index-1)
+		if isUpstreamOld := errcode.Of(err) == errcode.NotStored; !isUpstreamOld || !isPlainDelete {
+			return err
+		}
+	}
+	if !needsState || isPlainDelete {
 		return plan.resolveCounts(func([]byte) (bool, error) { return result.Modified, nil })
-	} else if s.isOutsideScope(plan.commands) {
-		return s.resolveCountsRemotely(plan, result.Index-1)
 	}
 	s.waitForLocalApply()
 	before, err := s.server.service.OpenRead(s.server.ctx, s.caller,

@@ -90,7 +90,7 @@ type writePlan struct {
 	// counts holds the replyCount of each command, apart from deferredCounts.
 	counts         []int64
 	deferredCounts []deferredCount
-	// read is nil if no command depends on the state, or if isAssumed.
+	// read is nil if no command depends on the state. It is unused if isAssumed.
 	read      stateReader
 	freshness service.Freshness
 	// readErr is why a pipeline that needs read has none.
@@ -108,8 +108,12 @@ func newWritePlan(commands []writeCommand, isPipeline bool) *writePlan {
 	return &writePlan{
 		commands: commands, isPipeline: isPipeline, counts: make([]int64, len(commands)),
 		keys: map[string]*plannedKey{}, declaredTypes: map[string]system.CollectionType{},
-		isAssumed: len(commands) == 1 && canBeAssumed(commands[0]),
+		isAssumed: canAssumeOutcome(commands),
 	}
+}
+
+func canAssumeOutcome(commands []writeCommand) bool {
+	return len(commands) == 1 && canBeAssumed(commands[0]) && !commands[0].isUnresolved
 }
 
 func (p *writePlan) needsRead() bool {

@@ -4,6 +4,7 @@ import (
 	"slices"
 	"time"
 
+	"github.com/hulvane/epilog/internal/model/errcode"
 	"github.com/hulvane/epilog/internal/model/kv"
 	"github.com/hulvane/epilog/internal/service"
 	"github.com/hulvane/epilog/internal/store/chunk"
@@ -58,11 +59,39 @@ func (s *session) planRemotely(plan *writePlan, minIndex uint64) error {
 		}
 	}
 	read, err := s.server.service.ReadRemotely(s.server.ctx, s.caller, queries, 0, minIndex, plan.reserveMemory)
-	if err != nil {
+	// An upstream of 40c47cac supplies no keys. The leader can still decide NX and XX by the key alone, but a SADD that
+	// it skipped would be lost at the finish of a rollout that drops the member.
+	first := &plan.commands[0]
+	isDecidedByKey := len(plan.commands) == 1 && canBeAssumed(*first) && !first.isSetAdd()
+	if errcode.Of(err) == errcode.NotStored && isDecidedByKey {
+		plan.isAssumed = true
+		return plan.planCommands(s.caller)
+	} else if err != nil {
 		return err
 	}
-	plan.read, plan.freshness = read, read.Freshness
+	for i := range plan.commands {
+		if err := resolveRemotely(&plan.commands[i], read); err != nil {
+			return err
+		}
+	}
+	plan.read, plan.freshness, plan.isAssumed = read, read.Freshness, canAssumeOutcome(plan.commands)
 	return plan.planCommands(s.caller)
+}
+
+// resolveRemotely completes session.resolveCollections for a command outside the scope.
+func resolveRemotely(command *writeCommand, read *service.RemoteRead) (err error) {
+	if !command.isUnresolved {
+		return nil
+	}
+	command.isUnresolved = false
+	if !command.isSetAdd() {
+		command.mayNameCollection = command.mayNameCollection || read.HasCollectionType(command.names[0])
+		return nil
+	}
+	for i := 0; i < len(command.names) && !command.hasDroppedMember && err == nil; i++ {
+		command.hasDroppedMember, err = read.IsDroppedByRollout(slices.Concat(command.prefix, command.names[i]))
+	}
+	return err
 }
 
 // resolveCountsRemotely is writePlan.resolveCounts with the upstream's state at index.

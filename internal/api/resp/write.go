@@ -55,11 +55,15 @@ type writeCommand struct {
 	// hasDroppedMember is set for a SADD if a rollout drops one of its members, and for SET NX or HSETNX if one
 	// drops its key at the caller's site.
 	hasDroppedMember bool
+	// isUnresolved is set while only the upstream of a scoped follower knows mayNameCollection or hasDroppedMember.
+	isUnresolved bool
 	// values has one element for each name, or none.
 	values [][]byte
 	ttl    time.Duration
 	rules  expiryRules
 }
+
+func (c *writeCommand) isSetAdd() bool { return c.effect == effectPutIfAbsent && c.values == nil }
 
 // measureSize returns the bytes of the keys and values of c.
 func (c *writeCommand) measureSize() int {
