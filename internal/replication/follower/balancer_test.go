@@ -3,6 +3,7 @@ package follower_test
 import (
 	"context"
 	"encoding/json"
+	"io"
 	"net/http"
 	"strings"
 	"sync"
@@ -10,6 +11,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/hulvane/epilog/internal/base/syncutil"
 	"github.com/hulvane/epilog/internal/model/errcode"
 	"github.com/hulvane/epilog/internal/replication/follower"
 )
@@ -83,5 +85,45 @@ func TestCallInACycleThroughAnOldFollowerEnds(t *testing.T) {
 	f.waitUntilCurrent()
 	if _, err := f.runner.Call(t.Context(), follower.MethodFleet, nil); errcode.Of(err) != errcode.Overloaded {
 		t.Errorf("error after %d rounds = %v, expected overloaded", callCount.Load(), err)
+	}
+}
+
+// The balancer sends the polls to two nodes. As in a round robin, a stream that follows a poll reaches a paused one.
+func TestFollowerHedgesItsStreamBehindABalancerOfRequests(t *testing.T) {
+	var pollCount, pollCountAtStream atomic.Int64
+	var isPaused atomic.Bool
+	lifetime, endStreams := context.WithCancel(t.Context())
+	hedged := make(chan struct{}, 1)
+	f := newFixture(t, time.Hour, nil, func(upstream http.Handler) http.Handler {
+		return http.HandlerFunc(func(writer http.ResponseWriter, request *http.Request) {
+			switch isStream := strings.HasSuffix(request.URL.Path, follower.MethodStream); {
+			case strings.HasSuffix(request.URL.Path, follower.MethodPoll) && pollCount.Add(1) == 3:
+				status, _ := json.Marshal(follower.Status{Name: "other", Staleness: new(time.Hour)})
+				_ = follower.WriteFrame(writer, follower.FrameStatus, status)
+			case !isStream:
+				upstream.ServeHTTP(writer, request)
+			case !isPaused.Load():
+				upstream.ServeHTTP(writer, request.WithContext(lifetime))
+			case pollCount.Load() != pollCountAtStream.Swap(pollCount.Load()):
+				_, _ = io.Copy(io.Discard, request.Body)
+				<-request.Context().Done()
+			default:
+				syncutil.Notify(hedged)
+				upstream.ServeHTTP(writer, request)
+			}
+		})
+	})
+	f.startRunner()
+	f.waitUntilCurrent()
+	for pollCount.Load() < 5 {
+		time.Sleep(10 * time.Millisecond)
+	}
+	isPaused.Store(true)
+	endStreams()
+	select {
+	case <-hedged:
+		f.waitUntilCurrent()
+	case <-time.After(10 * time.Second):
+		t.Error("every stream has reached the paused node")
 	}
 }

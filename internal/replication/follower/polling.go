@@ -17,6 +17,9 @@ const (
 	// A poll of the current upstream is hedged by another after hedgeDelay plus timeoutRoundTrips, which allows for one
 	// retransmission. Further ones follow each pollInterval, until hedgeDuration after the last answer.
 	hedgeDelay, hedgeDuration = 500 * time.Millisecond, 5 * time.Second
+	// maxHedgeCount bounds the hedges since the last answer, unless the address is known to lead to several nodes. Each
+	// opens a connection, and a paused node must accept those of all its followers when it resumes.
+	maxHedgeCount = 6
 	// A stale follower replaces a connection that brings no current answer each balancedRedialInterval, if the
 	// address is known to lead to several nodes. The longer redialInterval applies otherwise, because every follower
 	// is stale while the voters are down.
@@ -46,6 +49,8 @@ type pollState struct {
 	isUseless bool
 	// redialedAt is the last Poll with NeedsNewConnection.
 	redialedAt time.Duration
+	// unansweredCount counts the polls that have begun since the last successful one.
+	unansweredCount int
 }
 
 func newPollState() pollState {
@@ -55,6 +60,7 @@ func newPollState() pollState {
 func (p *pollState) isPolling() bool { return len(p.pending) > 0 }
 
 func (p *pollState) beginPoll(now time.Duration, head block.Position, isRedial bool) {
+	p.unansweredCount++
 	if p.pending, p.polledAt = append(p.pending, pendingPoll{now, head}), now; isRedial {
 		p.redialedAt = now
 	}
@@ -76,13 +82,14 @@ func (p *pollState) finishPoll(
 	}
 	p.pending = slices.Delete(p.pending, 0, index+1)
 	p.isBalanced = p.isBalanced || p.nodeName != "" && p.nodeName != status.Name
-	p.answeredAt, p.answerDuration, p.nodeName = now, now-askedAt, status.Name
+	p.answeredAt, p.answerDuration, p.nodeName, p.unansweredCount = now, now-askedAt, status.Name, 0
 	return head, true
 }
 
 // needsHedge reports whether to send a poll although one is pending.
 func (p *pollState) needsHedge(now time.Duration) bool {
-	if !p.isPolling() || now-p.answeredAt > hedgeDuration {
+	isExhausted := !p.isBalanced && p.unansweredCount > maxHedgeCount
+	if !p.isPolling() || now-p.answeredAt > hedgeDuration || isExhausted {
 		return false
 	}
 	delay := hedgeDelay

@@ -42,3 +42,25 @@ func TestFollowerLeavesAPausedNodeBehindALoadBalancer(t *testing.T) {
 		}
 	}
 }
+
+func TestFollowerOpensFewConnectionsToItsOnlyUpstreamWhileThatIsPaused(t *testing.T) {
+	core := NewCore(func(block.Position) bool { return true })
+	core.SetCandidates([]Candidate{{ID: "replica"}})
+	const pausedAt = 5 * time.Second
+	pollCount, timeouts := 0, map[time.Duration]time.Duration{}
+	for now := time.Second; now < pausedAt+hedgeDuration; now += simulationStep {
+		if askedAt, isDue := timeouts[now]; isDue {
+			core.HandlePoll(now, "replica", askedAt, Status{}, errSimulated)
+		}
+		for _, poll := range core.Tick(now, Observation{Head: buildPosition(1), Silence: max(now-pausedAt, 0)}).Polls {
+			if now < pausedAt {
+				core.HandlePoll(now, poll.ID, now, Status{Head: buildPosition(1), Staleness: new(time.Duration)}, nil)
+			} else {
+				pollCount, timeouts[now+poll.Timeout] = pollCount+1, now
+			}
+		}
+	}
+	if pollCount > 8 {
+		t.Errorf("the paused upstream got %d polls, expected at most 8", pollCount)
+	}
+}

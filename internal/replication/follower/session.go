@@ -64,7 +64,7 @@ func (s *Session) Open(ctx context.Context, method string, request any) (*Respon
 	s.startWait()
 	defer s.stopWait()
 	mode := s.runner.selectSubflowMode()
-	body, err := s.runner.sendRequest(context.WithValue(ctx, subflowModeKey{}, mode), s.endpoint, method, encoded, 0)
+	body, err := s.sendHedgedRequest(context.WithValue(ctx, subflowModeKey{}, mode), method, encoded)
 	if err != nil {
 		return nil, err
 	}
