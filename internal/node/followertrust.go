@@ -9,6 +9,7 @@ import (
 	"sync/atomic"
 
 	"github.com/hulvane/epilog/internal/model/block"
+	"github.com/hulvane/epilog/internal/service/apitypes"
 	"github.com/hulvane/epilog/internal/transport/auth"
 )
 
@@ -76,10 +77,10 @@ func (t *followerTrust) reloadAuthorityFile(context.Context) error {
 	return t.acceptAuthorities(nil)
 }
 
-// getFingerprint identifies the loaded content of authorityFile. It is empty without one.
+// getFingerprint identifies the loaded content of authorityFile. It is apitypes.NoCredentials without one.
 func (t *followerTrust) getFingerprint() string {
 	if t.authorityFile == "" {
-		return ""
+		return apitypes.NoCredentials
 	}
 	return t.authorities.Load().GetFingerprint()
 }

@@ -15,6 +15,7 @@ import (
 	"github.com/hulvane/epilog/internal/base/syncutil"
 	"github.com/hulvane/epilog/internal/model/errcode"
 	"github.com/hulvane/epilog/internal/model/system"
+	"github.com/hulvane/epilog/internal/service/apitypes"
 	"github.com/hulvane/epilog/internal/transport/auth"
 )
 
@@ -239,17 +240,22 @@ func ExplainOutdatedAuthorities(site *client.SiteStatus, directory string) strin
 		return err.Error()
 	}
 	var outdated []string
+	accepted, advice := []string{apitypes.NoCredentials, expected.GetFingerprint()}, ""
 	for _, follower := range site.Followers {
-		if follower.State != client.SiteExpired && (follower.Report == nil ||
-			!slices.Contains([]string{"", expected.GetFingerprint()}, follower.Report.CredentialsFingerprint)) {
-			outdated = append(outdated, follower.Name)
+		report := follower.Report
+		if follower.State == client.SiteExpired ||
+			report != nil && slices.Contains(accepted, report.CredentialsFingerprint) {
+			continue
+		}
+		if outdated = append(outdated, follower.Name); report != nil && report.CredentialsFingerprint == "" {
+			advice = "; a follower reports it only while it runs this release"
 		}
 	}
 	if len(outdated) == 0 {
 		return ""
 	}
-	return fmt.Sprintf("the cluster-ca of %s is not confirmed to equal %s", plural.JoinNames(outdated),
-		auth.AuthorityFile)
+	return fmt.Sprintf("the cluster-ca of %s is not confirmed to equal %s%s", plural.JoinNames(outdated),
+		auth.AuthorityFile, advice)
 }
 
 // fetchNodes returns the cluster's voters and roster, after checking that the

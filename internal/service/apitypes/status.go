@@ -48,7 +48,8 @@ type Status struct {
 	Link *Link `json:"link,omitempty"`
 	// Catchup is set while the node fetches a log range or a snapshot.
 	Catchup *Catchup `json:"catchup,omitempty"`
-	// CredentialsFingerprint identifies the certificate files that the node has loaded.
+	// CredentialsFingerprint identifies the certificate files that the node has loaded. It is NoCredentials at a
+	// follower without any, and empty at a follower of 40c47cac.
 	CredentialsFingerprint string `json:"credentials_fingerprint,omitempty"`
 	// Alarms lists conditions that need an operator, such as a cloned identity.
 	Alarms []string `json:"alarms,omitempty"`
@@ -138,3 +139,6 @@ func ToMilliseconds(bound time.Duration, known bool) *int64 {
 	}
 	return new((bound + time.Millisecond - 1).Milliseconds())
 }
+
+// NoCredentials is the Status.CredentialsFingerprint of a follower without a cluster-ca.
+const NoCredentials = "none"
