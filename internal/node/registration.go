@@ -60,7 +60,7 @@ func newRegistration(f *Follower, timeout time.Duration) *registration {
 	r := &registration{
 		follower: f, instance: instance, timeout: timeout, digester: fleet.NewDigester(f.store),
 		requests: make(chan []registry.DigestRequest, 1), startedAt: startedAt,
-		server: loadServerIdentity(f.config.DataDirectory, startedAt),
+		server: loadServerIdentity(f.config.DataDirectory, instance, startedAt),
 	}
 	r.twins.Store(&twins)
 	r.servedSite.Store(new(""))
@@ -73,6 +73,7 @@ func (r *registration) describeSelf(report *apitypes.Status, now time.Time) regi
 		Name: r.follower.name, Instance: r.instance, Timeout: r.timeout, StartedAt: r.startedAt, HeardAt: now,
 		ServerID: r.server.ID, ServerCreatedAt: r.server.CreatedAt, Report: report,
 		Twins: *r.twins.Load(), Revision: r.follower.service.GetRegistryRevision(),
+		EarlierStarts: r.server.listEarlierStarts(now),
 	}
 }
 

@@ -196,7 +196,8 @@ func (t *rendererTable) addRecoveredFiles(files []registry.RenderedFile) {
 	for _, file := range files {
 		if !slices.ContainsFunc(t.records, func(r *rendererRecord) bool { return r.Output == file.Output && !r.Once }) {
 			report := apitypes.RendererReport{Output: file.Output, Prefix: file.Prefix, Failure: apitypes.RenderSilent}
-			t.addStoredLocked([]storedRenderer{{RendererReport: report, SiteName: file.Site}})
+			stored := storedRenderer{RendererReport: report, SiteName: file.Site, EphemeralMs: file.EphemeralMs}
+			t.addStoredLocked([]storedRenderer{stored})
 		}
 	}
 	t.enforceLimitLocked(t.loadedAt)

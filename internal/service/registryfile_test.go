@@ -38,3 +38,29 @@ func TestDepartureOfAFollowerOutlastsARestart(t *testing.T) {
 		}
 	}
 }
+
+func TestOnlyANewDirectoryAdoptsTheFilesThatAnOldUpstreamLists(t *testing.T) {
+	for revision, expectedCount := range []int{1, 0} {
+		result, err := decodeSuccession([]byte(`[{"output": "routes.map"}]`), successionQuery{Revision: uint64(revision)})
+		if testutil.RequireNoError(t, err); len(result.Files) != expectedCount {
+			t.Errorf("files at revision %d = %+v, expected %d", revision, result.Files, expectedCount)
+		}
+	}
+}
+
+func TestRecoveredRendererKeepsItsEphemeral(t *testing.T) {
+	start, crashed, successor := time.Now(), &rendererTable{}, &rendererTable{}
+	for output, ephemeral := range map[string]time.Duration{"host:/a": time.Minute, "host:/b": 0} {
+		report := apitypes.RendererReport{Output: output, Prefix: []byte("a/"), Ephemeral: ephemeral}
+		testutil.RequireNoError(t, crashed.recordReport(LocalReader, report, start))
+	}
+	var upstream registry.Table
+	_, err := upstream.RecordFollowers([]registry.Follower{{
+		Name: "edge", Timeout: time.Hour, HeardAt: start, Report: &apitypes.Status{Renderers: crashed.listRenderers(start)},
+	}}, start)
+	testutil.RequireNoError(t, err)
+	testutil.RequireNoError(t, successor.loadFile(filepath.Join(t.TempDir(), "registry.json"), start))
+	successor.addRecoveredFiles(registry.LoadFollowers(upstream.ListStored(start), start, start)[0].ListFiles())
+	requireRenderers(t, successor, start.Add(time.Minute), "host:/a a/ silent", "host:/b a/ silent")
+	requireRenderers(t, successor, start.Add(time.Minute+time.Second), "host:/b a/ silent")
+}

@@ -68,12 +68,10 @@ func (s *Service) GetRegistryRevision() uint64 {
 func (s *Service) resolveSuccession(ctx context.Context, query successionQuery) (result succession, _ error) {
 	if upstream, isFollower := s.fleet.(UpstreamFleet); isFollower {
 		encoded, err := upstream.Runner.Call(ctx, follower.MethodRenderers, apitypes.Marshal(query))
-		if err == nil && bytes.HasPrefix(encoded, []byte("{")) {
-			err = json.Unmarshal(encoded, &result)
-		} else if err == nil {
-			err = json.Unmarshal(encoded, &result.Files)
+		if err != nil {
+			return result, err
 		}
-		return result, err
+		return decodeSuccession(encoded, query)
 	} else if s.renderers.isIncomplete() {
 		return result, errcode.New(errcode.NotReady, "the node has yet to get its registry from the voters")
 	}
@@ -94,6 +92,17 @@ func (s *Service) resolveSuccession(ctx context.Context, query successionQuery) 
 		if entry.IsRegistered(time.Now()) && !hasCurrentDirectory {
 			result.Files = append(result.Files, entry.ListFiles()...)
 		}
+	}
+	return result, err
+}
+
+// decodeSuccession ignores the list of an upstream of 40c47cac, unless the data directory of query is new. That
+// release expects no other to ask, so its list has the files of every silent namesake, also of another server.
+func decodeSuccession(encoded []byte, query successionQuery) (result succession, err error) {
+	if bytes.HasPrefix(encoded, []byte("{")) {
+		err = json.Unmarshal(encoded, &result)
+	} else if query.Revision == 0 {
+		err = json.Unmarshal(encoded, &result.Files)
 	}
 	return result, err
 }

@@ -96,6 +96,8 @@ type Renderer struct {
 	IsProbed     bool          `json:"probed,omitzero"`
 	// Site is set if the renderer's token names another site than the node's. The file has the state of that site.
 	Site string `json:"site,omitempty"`
+	// Ephemeral is RendererReport.Ephemeral. Nodes pass it on for the successor of a follower.
+	Ephemeral time.Duration `json:"-"`
 }
 
 // DescribeFailure returns the alarm of a renderer that has a Failure.

@@ -44,6 +44,10 @@ func codeFollower(c *codec, f *registry.Follower, now time.Time) {
 	codeFlags(c, &f.HasStopped, &f.IsPredecessor)
 	codeIntegers(c, &f.Revision)
 	codeList(c, &f.Twins, func(instance *uint64) { codeIntegers(c, instance) })
+	codeList(c, &f.EarlierStarts, func(start *registry.EarlierStart) {
+		codeIntegers(c, &start.Instance)
+		codeIntegers(c, &start.Lead)
+	})
 	if c.input == nil {
 		return
 	} else if f.ServerID != 0 {

@@ -15,13 +15,14 @@ func buildFollower(now time.Time, renderers ...apitypes.Renderer) registry.Follo
 	return registry.Follower{
 		Site: "shop", Name: "server", Instance: 1 << 63, Timeout: time.Minute, StartedAt: now.Add(-time.Hour),
 		HeardAt: now.Add(-time.Second), HasTwin: true, Report: &apitypes.Status{AppliedIndex: 7, Renderers: renderers},
-		Digests: []registry.Digest{{RequestID: 3, Prefixes: []string{"a/"}, KeyCount: 2, Hash: "ab"}},
+		EarlierStarts: []registry.EarlierStart{{Instance: 5, Lead: time.Minute}},
+		Digests:       []registry.Digest{{RequestID: 3, Prefixes: []string{"a/"}, KeyCount: 2, Hash: "ab"}},
 	}
 }
 
 func TestFollowersKeepTheirAgesOnAnotherClock(t *testing.T) {
 	sentAt, receivedAt := time.Unix(1e9, 0), time.Unix(5, 0)
-	renderer := apitypes.Renderer{Output: "host:/map", Prefix: []byte("\xff/"), Index: 6}
+	renderer := apitypes.Renderer{Output: "host:/map", Prefix: []byte("\xff/"), Index: 6, Ephemeral: time.Minute}
 	decoded, err := DecodeFollowers(EncodeFollowers([]registry.Follower{buildFollower(sentAt, renderer)}, sentAt),
 		receivedAt)
 	testutil.RequireNoError(t, err)

@@ -69,6 +69,9 @@ func codeReport(c *codec, s *apitypes.Status) {
 	for i := range min(len(s.Renderers), maxListLength) {
 		codeTexts(c, &s.Renderers[i].Site)
 	}
+	for i := range min(len(s.Renderers), maxListLength) {
+		codeIntegers(c, &s.Renderers[i].Ephemeral)
+	}
 }
 
 // appendReport encodes status, which a site built after holding a poll for held.
@@ -91,7 +94,7 @@ type codec struct {
 	output []byte
 }
 
-func codeIntegers[T int | int64 | uint64](c *codec, values ...*T) {
+func codeIntegers[T int | ~int64 | uint64](c *codec, values ...*T) {
 	for _, value := range values {
 		if c.input == nil {
 			c.output = binary.AppendUvarint(c.output, uint64(*value))

@@ -1,6 +1,7 @@
 package registry
 
 import (
+	"slices"
 	"testing"
 	"time"
 
@@ -42,5 +43,38 @@ func TestFollowerWhoseClockStoodStillIsHeardAgain(t *testing.T) {
 	now := recordPoll(t, &table, 1, 103, 1002)
 	if listed := table.ListFollowers(now); len(listed) != 1 || !listed[0].HeardAt.Equal(now) {
 		t.Errorf("followers = %+v, expected one that was heard at %v", listed, now)
+	}
+}
+
+// The node is paused for the whole life of process 2, so it dates that one's last report by its arrival. Process 3
+// started 4 s after it.
+func TestDelayedReportDoesNotReviveAnEarlierProcessOfTheDirectory(t *testing.T) {
+	for name, row := range map[string]struct {
+		uptime     int64
+		hasStopped bool
+		expected   []uint64
+	}{
+		"stop": {3, true, []uint64{3}}, "crash": {3, false, []uint64{3}}, "copied directory": {8, false, []uint64{2, 3}},
+		// Process 2 seems to have started right after the first report of process 3.
+		"short life": {0, true, []uint64{3}},
+	} {
+		var table Table
+		recordReport := func(report Follower, startedAt, arrival int64) {
+			report.Name, report.Timeout, report.ServerID, report.Report = "edge", DefaultTimeout, 1, &apitypes.Status{}
+			report.StartedAt, report.HeardAt = time.Unix(startedAt, 0), time.Unix(arrival, 0)
+			_, err := table.RecordFollowers([]Follower{report}, report.HeardAt)
+			testutil.RequireNoError(t, err)
+		}
+		successor := Follower{Instance: 3, EarlierStarts: []EarlierStart{{Instance: 2, Lead: 4 * time.Second}}}
+		recordReport(successor, 100, 110)
+		recordReport(Follower{Instance: 2, HasStopped: row.hasStopped}, 110-row.uptime, 110)
+		recordReport(successor, 100, 112)
+		var actual []uint64
+		for _, entry := range table.ListFollowers(time.Unix(112, 0)) {
+			actual = append(actual, entry.Instance)
+		}
+		if !slices.Equal(actual, row.expected) {
+			t.Errorf("%s: processes = %v, expected %v", name, actual, row.expected)
+		}
 	}
 }

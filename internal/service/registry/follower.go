@@ -50,12 +50,25 @@ type Follower struct {
 	IsLoaded, HasTwin, IsPredecessor bool
 	// Twins has the Instance of namesakes that are other servers; see FindPredecessors.
 	Twins []uint64
+	// EarlierStarts has the last processes that ran on the data directory before this one.
+	EarlierStarts []EarlierStart
 	// Revision is that of the process's own registry file, or 0 if that is unknown.
 	Revision uint64
 	// Report is never nil.
 	Report *apitypes.Status
 	// Digests answers the recent requests of verify.
 	Digests []Digest
+}
+
+// EarlierStart says that the process Instance had started Lead before the one that reports this.
+//
+// A node dates a report by its arrival. If it was paused for the whole life of a process, it takes that one to have
+// started after its successor, and waits would cover both. Lead and the uptime in a report both come from the
+// follower's host, so no delay changes them. A directory that was copied from a running process lists that one too,
+// but its uptime then passes Lead.
+type EarlierStart struct {
+	Instance uint64
+	Lead     time.Duration
 }
 
 // Digest describes a follower's state at the index of the DigestRequest with RequestID.
@@ -103,14 +116,24 @@ func (f *Follower) succeeds(earlier *Follower) bool {
 	return earlier.wasSilentAtStartOf(f) && hasStayedSilent
 }
 
+// listsEarlierStart reports whether other ran on the data directory of f before it.
+func (f *Follower) listsEarlierStart(other *Follower) bool {
+	return slices.ContainsFunc(f.EarlierStarts, func(start EarlierStart) bool { return start.Instance == other.Instance })
+}
+
 func (f *Follower) wasSilentAtStartOf(later *Follower) bool {
+	for _, earlier := range later.EarlierStarts {
+		if earlier.Instance == f.Instance && !f.IsLoaded && !f.wasHeardAfter(f.StartedAt.Add(earlier.Lead)) {
+			return true
+		}
+	}
 	start := later.StartedAt
 	if isOtherServer := f.ServerID != 0 && later.ServerID != 0 && f.ServerID != later.ServerID; isOtherServer {
 		// later replaces the data directory of f only if that fell silent before its own existed. Otherwise the two
 		// have run side by side, and a restart of one says nothing about the other.
 		start = later.ServerCreatedAt
 	}
-	return f.StartedAt.Before(later.StartedAt) && !f.wasHeardAfter(start)
+	return f.StartedAt.Before(later.StartedAt) && !f.wasHeardAfter(start) && !f.listsEarlierStart(later)
 }
 
 // awaitsSuccession reports whether namesake will succeed f, unless f is heard again.

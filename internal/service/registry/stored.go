@@ -34,13 +34,16 @@ type RenderedFile struct {
 	Prefix []byte `json:"prefix_base64"`
 	// Site is apitypes.Renderer.Site.
 	Site string `json:"site,omitempty"`
+	// EphemeralMs is apitypes.Renderer.Ephemeral.
+	EphemeralMs int64 `json:"ephemeral_ms,omitzero"`
 }
 
 // ListFiles returns the renderers of f that keep running.
 func (f *Follower) ListFiles() (files []RenderedFile) {
 	for _, renderer := range f.Report.Renderers {
 		if !renderer.Once {
-			files = append(files, RenderedFile{renderer.Output, renderer.Prefix, renderer.Site})
+			files = append(files,
+				RenderedFile{renderer.Output, renderer.Prefix, renderer.Site, renderer.Ephemeral.Milliseconds()})
 		}
 	}
 	return files
@@ -53,7 +56,8 @@ func (s Stored) equal(other Stored) bool {
 	isSameProcess := s.Instance == other.Instance && s.IsPredecessor == other.IsPredecessor &&
 		slices.Equal(s.Twins, other.Twins)
 	isSameFile := func(a, b RenderedFile) bool {
-		return a.Output == b.Output && bytes.Equal(a.Prefix, b.Prefix) && a.Site == b.Site
+		hasSameContent := bytes.Equal(a.Prefix, b.Prefix) && a.Site == b.Site
+		return a.Output == b.Output && hasSameContent && a.EphemeralMs == b.EphemeralMs
 	}
 	hasSameFiles := slices.EqualFunc(s.Renderers, other.Renderers, isSameFile)
 	return isSameProcess && s.ServedSite == other.ServedSite && hasSameFiles
@@ -126,8 +130,10 @@ func LoadFollowers(list []Stored, listedAt, heardAt time.Time) (entries []Follow
 	for _, stored := range list {
 		report := &apitypes.Status{Name: stored.Name, Site: stored.ServedSite}
 		for _, file := range stored.Renderers {
-			report.Renderers = append(report.Renderers,
-				apitypes.Renderer{Output: file.Output, Prefix: file.Prefix, Site: file.Site})
+			report.Renderers = append(report.Renderers, apitypes.Renderer{
+				Output: file.Output, Prefix: file.Prefix, Site: file.Site,
+				Ephemeral: time.Duration(file.EphemeralMs) * time.Millisecond,
+			})
 		}
 		key := serverKey{stored.Site, stored.Name}
 		entry := Follower{
