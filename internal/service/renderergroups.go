@@ -60,13 +60,16 @@ func mergeRenderers(first, second apitypes.Renderer) apitypes.Renderer {
 		merged = second
 	}
 	merged.Index, merged.IsProbed = min(first.Index, second.Index), first.IsProbed && second.IsProbed
+	if merged.Ephemeral = 0; first.Ephemeral != 0 && second.Ephemeral != 0 { // The entry must outlast both.
+		merged.Ephemeral = max(first.Ephemeral, second.Ephemeral)
+	}
 	return merged
 }
 
 func (r *rendererRecord) buildRenderer(now time.Time) apitypes.Renderer {
 	renderer := apitypes.Renderer{
 		Output: r.Output, Prefix: r.Prefix, Index: r.Index, Failure: r.Failure,
-		Once: r.Once, IsProbed: r.IsProbed, Site: r.Site,
+		Once: r.Once, IsProbed: r.IsProbed, Site: r.Site, Ephemeral: r.Ephemeral,
 	}
 	if r.isRepeated() && now.Sub(r.receivedAt) > rendererSilence {
 		renderer.Failure = apitypes.RenderSilent
