@@ -38,8 +38,8 @@ func loadServerIdentity(dataDirectory string, instance uint64, startedAt time.Ti
 		identity = serverIdentity{ID: rand.Uint64(), CreatedAt: startedAt}
 	}
 	if count := len(identity.Starts); count == 0 || identity.Starts[count-1].Instance != instance {
-		kept := identity.Starts[max(count-maxEarlierStartCount, 0):]
-		identity.Starts = append(kept, processStart{instance, startedAt})
+		identity.Starts = identity.Starts[max(count-maxEarlierStartCount, 0):]
+		identity.Starts = append(identity.Starts, processStart{instance, startedAt})
 		_ = fsutil.WriteJSON(path, identity, 0o600) // A full disk must not prevent the start.
 	}
 	return identity
@@ -52,7 +52,8 @@ func (s *serverIdentity) listEarlierStarts(now time.Time) (starts []registry.Ear
 		return nil
 	}
 	for _, start := range s.Starts[:len(s.Starts)-1] {
-		starts = append(starts, registry.EarlierStart{Instance: start.Instance, Lead: own.StartedAt.Sub(start.StartedAt)})
+		lead := own.StartedAt.Sub(start.StartedAt)
+		starts = append(starts, registry.EarlierStart{Instance: start.Instance, Lead: lead})
 	}
 	return starts
 }

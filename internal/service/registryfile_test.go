@@ -56,7 +56,8 @@ func TestRecoveredRendererKeepsItsEphemeral(t *testing.T) {
 	}
 	var upstream registry.Table
 	_, err := upstream.RecordFollowers([]registry.Follower{{
-		Name: "edge", Timeout: time.Hour, HeardAt: start, Report: &apitypes.Status{Renderers: crashed.listRenderers(start)},
+		Name: "edge", Timeout: time.Hour, HeardAt: start,
+		Report: &apitypes.Status{Renderers: crashed.listRenderers(start)},
 	}}, start)
 	testutil.RequireNoError(t, err)
 	testutil.RequireNoError(t, successor.loadFile(filepath.Join(t.TempDir(), "registry.json"), start))

@@ -141,7 +141,8 @@ func (s *Service) answerKeyQueries(ctx context.Context, call fleetCall) (page ke
 		return page, err
 	} else if s.IsScoped() {
 		return s.readKeysAtUpstream(ctx, call)
-	} else if len(call.KeyQueries) == 0 {
+	}
+	if len(call.KeyQueries) == 0 {
 		return keyPage{WriteGrant: caller.getGrants().write}, nil
 	}
 	read, err := s.OpenRead(ctx, caller, &ReadOptions{Index: call.Index, MinIndex: call.MinIndex, Site: Base})

@@ -78,8 +78,9 @@ func TestFollowersAnswerEveryRedisWriteAsAReplicaDoes(t *testing.T) {
 func TestScopedFollowerWritesMembersOutsideItsScopeAsAReplicaDoes(t *testing.T) {
 	t.Parallel()
 	cluster, _, upstream := startRuleSet(t)
-	cluster.RequireSuccess("apply", "--prefix", "block/", cluster.WriteFile("old.json", `{"a": "1", "b": "1", "c": "1"}`))
-	cluster.StartRollout("block/", "ring=canary", map[string]string{"block/c": "1", "block/staged": "1"})
+	cluster.RequireSuccess("apply", "--prefix", "block/", cluster.WriteFile("old.txt", "a\nb\nc\n"))
+	cluster.RequireSuccess("apply", "--prefix", "block/", cluster.WriteFile("new.txt", "c\nstaged\n"), "--yes",
+		"--only", "ring=canary")
 	// The token may write a member of quota, but not the type of quota.
 	writer := createToken(cluster, "writer", "--read", "in/", "--write", "block/", "--write", "quota/acme")
 	scoped := startScopedFollower(t, cluster, upstream.HTTP, "in/")

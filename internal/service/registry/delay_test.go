@@ -54,7 +54,8 @@ func TestDelayedReportDoesNotReviveAnEarlierProcessOfTheDirectory(t *testing.T) 
 		hasStopped bool
 		expected   []uint64
 	}{
-		"stop": {3, true, []uint64{3}}, "crash": {3, false, []uint64{3}}, "copied directory": {8, false, []uint64{2, 3}},
+		"stop": {3, true, []uint64{3}}, "crash": {3, false, []uint64{3}},
+		"copied directory": {8, false, []uint64{2, 3}},
 		// Process 2 seems to have started right after the first report of process 3.
 		"short life": {0, true, []uint64{3}},
 	} {

@@ -118,7 +118,7 @@ func (f *Follower) succeeds(earlier *Follower) bool {
 
 // listsEarlierStart reports whether other ran on the data directory of f before it.
 func (f *Follower) listsEarlierStart(other *Follower) bool {
-	return slices.ContainsFunc(f.EarlierStarts, func(start EarlierStart) bool { return start.Instance == other.Instance })
+	return slices.ContainsFunc(f.EarlierStarts, func(s EarlierStart) bool { return s.Instance == other.Instance })
 }
 
 func (f *Follower) wasSilentAtStartOf(later *Follower) bool {
