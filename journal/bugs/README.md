@@ -705,6 +705,12 @@ Each entry says who found the bug, how it showed, its cause, its fix and its tes
 - [scoped-follower-cancels-watch-at-its-copy](sites/scoped-follower-cancels-watch-at-its-copy.md): A new scoped follower canceled an etcd watch at the current revision
 - [scoped-follower-does-not-relay-backup](sites/scoped-follower-does-not-relay-backup.md): A scoped follower refused a backup token
 - [delayed-poll-revives-crashed-follower](sites/delayed-poll-revives-crashed-follower.md): One crash of a follower beside a paused upstream failed every wait
+- [sadd-outside-scope-is-lost-at-rollout-finish](sites/sadd-outside-scope-is-lost-at-rollout-finish.md): A scoped follower acknowledged a SADD that a rollout's finish deleted
+- [upgraded-scoped-follower-refuses-hset-in-scope](sites/upgraded-scoped-follower-refuses-hset-in-scope.md): A scoped follower refused a permitted HSET
+- [clean-restarts-beside-paused-fallback-fail-waits](sites/clean-restarts-beside-paused-fallback-fail-waits.md): Two restarts of a follower beside a paused upstream failed every wait
+- [namesakes-adopt-rendered-files-from-old-upstream](sites/namesakes-adopt-rendered-files-from-old-upstream.md): Followers with one name adopted each other's rendered files
+- [recovered-ephemeral-render-never-expires](sites/recovered-ephemeral-render-never-expires.md): An ephemeral rendered file became permanent at a follower with an empty disk
+- [follower-behind-http-balancer-returns-to-paused-node](sites/follower-behind-http-balancer-returns-to-paused-node.md): Followers stalled behind a load balancer that assigns each request
 
 ## Operations and security
 
@@ -756,6 +762,7 @@ Each entry says who found the bug, how it showed, its cause, its fix and its tes
 - [diff-at-old-node-hides-deletions](operations/diff-at-old-node-hides-deletions.md): A diff at an old node hid deletions
 - [last-old-voter-cannot-be-replaced](operations/last-old-voter-cannot-be-replaced.md): Replacing the last old voter caused 30 elections
 - [dashboard-misdescribes-sites](operations/dashboard-misdescribes-sites.md): The dashboard described sites and followers wrongly
+- [cert-check-passes-old-follower-with-outdated-ca](operations/cert-check-passes-old-follower-with-outdated-ca.md): `cert check` passed a follower of 40c47cac with an outdated authority
 
 ## Tests
 
