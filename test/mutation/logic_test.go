@@ -66,7 +66,7 @@ func TestTestsDetectMutations(t *testing.T) {
 		},
 		"a past state lacks its leases": {
 			mutation{"versions", ` \|\| item\.LeaseID != 0 && !yield\(txn\.NewLeaseAnnotation\(item\)\)`, ""},
-			"sequencer", "LeavesLeasedKeys", "expected one that names",
+			"sequencer", "LeavesLeasedKeys", "ended=old",
 		},
 		"a damaged store proposes": {
 			mutation{"sequencer", `if r\.view\.Err\(\) != nil \|\| r\.config\.Store\.\w+\(\) != nil \|\|`, "if"},
