@@ -60,13 +60,21 @@ func findMisspelledSuffix(key string) (name, canonical string, isMisspelled bool
 			break
 		}
 		if spelling, isValid := parseAnySpelling(name); isValid {
-			if resemblesIdentifier(name, spelling.Network.Addr()) || isRangeStart(key[:start]) {
+			if resemblesIdentifier(name, spelling.Network.Addr()) || isRangeStart(key[:start]) ||
+				isNetworkAfterID(name) {
 				break
 			}
 			return name, string(spelling.AppendName(nil)), true
 		}
 	}
 	return "", "", false
+}
+
+// isNetworkAfterID reports whether name is one group and then a canonical network of clients: "2027:2a01:4f8::/32".
+func isNetworkAfterID(name string) bool {
+	_, rest, _ := strings.Cut(name, ":")
+	network, isValid := ParseNetworkName(rest)
+	return isValid && network.Addr().Is6() && isClientAddress(network.Addr())
 }
 
 // isRangeStart reports whether text ends in an address and a hyphen.

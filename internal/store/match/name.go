@@ -119,7 +119,10 @@ func ListAlternativeNetworks(key, name string) (networks []netip.Prefix) {
 	for start := 0; ; {
 		if network, isValid := ParseNetworkName(name[start:]); isValid && network.Addr().Is6() {
 			followsNumbers := followsWord && strings.Trim(name[:start], "0123456789:") == ""
-			if start > 0 && (!hasClientReading || followsNumbers && globalUnicast.Contains(network.Addr())) {
+			// The first group may be the end of a word, as in "tenant-3f2a:".
+			followsID := followsWord && !strings.HasSuffix(before, ":") && strings.Count(name[:start], ":") == 1
+			if start > 0 && (!hasClientReading || followsNumbers && globalUnicast.Contains(network.Addr()) ||
+				followsID && isClientAddress(network.Addr())) {
 				networks = append(networks, network)
 			}
 			hasClientReading = hasClientReading || isClientAddress(network.Addr())

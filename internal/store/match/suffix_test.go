@@ -43,6 +43,7 @@ func TestMisspellingIsFoundAfterAnyNamespace(t *testing.T) {
 		"build-24.01.15.1", "orders-2024::0001", "ns-ABC::DEF", "log-2024:01:02:03:04:05:06:07:08", "pool-10.0.0.1:80",
 		"md5-00:11:22:33:44:55:66:77:88:99:aa:bb:cc:dd:ee:ff", "oid-1.3.6.1.4.01",
 		"up/be-[2001:db8::1]:443", "up/[2001:db8::1]:443", "geo/2001:db8::-2001:db8:0:0:ffff:ffff:ffff:ffff",
+		"deny/feed-2027:2a01:4f8::/32",
 	} {
 		if name, _, isMisspelled := FindMisspelledNetwork(key); isMisspelled {
 			t.Errorf("key %q: %q is reported as misspelled", key, name)
@@ -50,8 +51,11 @@ func TestMisspellingIsFoundAfterAnyNamespace(t *testing.T) {
 	}
 }
 
-func TestAddressAfterASlashHasNoNumericNamespace(t *testing.T) {
-	for key, expectedCount := range map[string]int{"v6/2404:6800:2600::1": 0, "tenant:2404:6800:2600::1": 1} {
+func TestOnlyAnAddressAfterAWordHasOtherReadings(t *testing.T) {
+	for key, expectedCount := range map[string]int{
+		"v6/2404:6800:2600::1": 0, "tenant:2404:6800:2600::1": 1, "ip-2a01:4f8:fd12::1": 0,
+		"tenant-3f2a:2001:db8::1": 1, "as-3320:fd00::1": 1,
+	} {
 		if networks := ListAlternativeNetworks(key, FindNetworkName(key)); len(networks) != expectedCount {
 			t.Errorf("key %q has the other readings %v, expected %d", key, networks, expectedCount)
 		}

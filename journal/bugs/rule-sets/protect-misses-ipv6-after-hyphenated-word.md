@@ -6,4 +6,4 @@
 
 **Fix.** A longer suffix that a client could have wins. An address that follows a slash has no numeric namespace.
 
-**Test.** `TestNetworkIsFoundAfterAnyNamespace`, `TestAddressAfterASlashHasNoNumericNamespace`.
+**Test.** `TestNetworkIsFoundAfterAnyNamespace`, `TestOnlyAnAddressAfterAWordHasOtherReadings`.
