@@ -27,3 +27,21 @@ They were timed together, so no figure belongs to one fix.
 Latency and a replica's CPU did not change measurably. A voter receives 2.6% more packets.
 **Throughput was lower in each of the three pairs,** by 3, 5 and 17%, although its median is inside the earlier range. In the last of those runs the machine waited 75 s for its host's processors, against 2 to 18 s in the others,
 and that run also has the slowest reads. So a cost of about 4% is likely, and the median overstates it.
+
+## With the later fixes
+
+Commits 40c47cac and 7e187b64 ran in the same way, with `-benchtime 400ms`. The later fixes add a lookup for each deletion of a transaction, a pacer for each scan, subflows for followers, and the voters' polls of their memory.
+
+| Median (range) | 40c47cac | 7e187b64 |
+|---|---|---|
+| The last replica has a change, p99 in ms | 166.8 (165.7 to 246.4) | 166.3 (165.6 to 166.8) |
+| A replica's cores without reads | 0.083 (0.081 to 0.106) | 0.080 (0.079 to 0.080) |
+| A voter's cores | 0.230 (0.226 to 0.271) | 0.227 (0.226 to 0.229) |
+| A voter's packets a second | 1,874 (1,861 to 1,890) | 1,981 (1,981 to 1,985) |
+| Durable writes a second | 45,285 (44,763 to 45,583) | 43,745 (42,555 to 44,334) |
+| `BenchmarkPut`, µs | 14.8 (14.7 to 15.1) | 14.2 (13.0 to 15.4) |
+| `BenchmarkRead/token`, ns | 121 (110 to 122) | 118 (115 to 123) |
+| `BenchmarkQuickRead/get`, µs | 4.1 (3.9 to 4.6) | 4.0 (4.0 to 4.1) |
+
+**Throughput is 3.4% lower, and was lower in each pair:** by 6.6, 2.1 and 2.3%. A voter receives 5.7% more packets. The first run of 40c47cac waited 141 s for its host's processors, and has the high values.
+Followers, large publications, scans, Redis and `render` were not timed, nor were the fixes after 7e187b64. One timing on a busy machine had templates with `printf` at 1.7 times the time of 40c47cac.

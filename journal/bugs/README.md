@@ -427,6 +427,8 @@ Each entry says who found the bug, how it showed, its cause, its fix and its tes
 - [ended-rollout-lists-sites-by-present-labels](rule-sets/ended-rollout-lists-sites-by-present-labels.md): An ended rollout listed sites that never had it
 - [protect-misses-ipv6-after-hyphenated-word](rule-sets/protect-misses-ipv6-after-hyphenated-word.md): A guard missed an IPv6 address after `ip-`, and refused a public one
 - [key-with-port-or-range-is-refused](rule-sets/key-with-port-or-range-is-refused.md): Keys with an IPv6 port or range were refused as misspelled
+- [protect-misses-ipv6-after-hyphenated-id](rule-sets/protect-misses-ipv6-after-hyphenated-id.md): A guard missed an IPv6 address after a hyphenated ID
+- [network-after-year-is-refused](rule-sets/network-after-year-is-refused.md): A canonical network after `feed-2027:` was refused as misspelled
 
 ## Input files
 

@@ -1,6 +1,11 @@
 package match
 
-import "testing"
+import (
+	"fmt"
+	"testing"
+
+	"github.com/hulvane/epilog/internal/base/testutil"
+)
 
 func TestNetworkIsFoundAfterAnyNamespace(t *testing.T) {
 	for _, prefix := range []string{
@@ -60,4 +65,14 @@ func TestOnlyAnAddressAfterAWordHasOtherReadings(t *testing.T) {
 			t.Errorf("key %q has the other readings %v, expected %d", key, networks, expectedCount)
 		}
 	}
+}
+
+func TestMisspelledFirstGroupAfterAWordIsFound(t *testing.T) {
+	const key = "deny/ip-2A01:4f8::1"
+	testutil.ExpectFailure(t, "A misspelled address passes after a hyphenated word", func() error {
+		if _, canonical, _ := FindMisspelledNetwork(key); canonical != "2a01:4f8::1" {
+			return fmt.Errorf("key %q has the canonical spelling %q, expected 2a01:4f8::1", key, canonical)
+		}
+		return nil
+	})
 }
