@@ -106,7 +106,7 @@ func (f *nodeFlags) runNode(ctx context.Context, streams *console, role peer.Rol
 		if err := server.Check(serverConfig); err != nil {
 			return err
 		}
-		_, err := fmt.Fprintln(streams.stdout, handover.CheckOutput)
+		_, err := fmt.Fprintln(streams.stdout, handover.CheckOutput, handover.FirstIndexOutput)
 		return err
 	}
 	serverConfig.ConfigureScheduler(config.Logger) // It may execute the program again, which needs systemd's variables.

@@ -205,7 +205,7 @@ func (r *Runner) Run(ctx context.Context) error {
 // TransferBeforeShutdown lets a large transaction commit, gives up the leadership for good, and waits for a successor.
 // Run calls it when its context ends. A caller that calls it earlier can go on serving its clients meanwhile.
 func (r *Runner) TransferBeforeShutdown(ctx context.Context) {
-	r.waitForStaging(ctx)
+	r.WaitForStaging(ctx)
 	var isTransferring bool
 	r.updateCore(func(now time.Duration) { isTransferring = r.core.BeginShutdown(now) })
 	if !isTransferring {

@@ -200,15 +200,18 @@ func (r *Runner) startChange(ctx context.Context, start func(now time.Duration) 
 	})
 }
 
-// waitForStaging waits, for up to stagingTimeout, while a transfer would be possible but discard a large staging.
-func (r *Runner) waitForStaging(ctx context.Context) {
+// WaitForStaging waits, for up to stagingTimeout, while a transfer would be possible but discard a large staging.
+func (r *Runner) WaitForStaging(ctx context.Context) (hasWaited bool) {
 	ctx, cancel := context.WithTimeout(ctx, stagingTimeout)
 	defer cancel()
 	// The caller stops whatever the result is.
 	_ = r.pollCore(ctx, func(time.Duration) (bool, error) {
-		return !r.core.isStagingProtected() ||
-			!slices.ContainsFunc(r.core.log.applied.Configuration.Members, r.core.isEligibleSuccessor), nil
+		mustWait := r.core.isStagingProtected() &&
+			slices.ContainsFunc(r.core.log.applied.Configuration.Members, r.core.isEligibleSuccessor)
+		hasWaited = hasWaited || mustWait
+		return !mustWait, nil
 	})
+	return hasWaited
 }
 
 // waitForSuccessor returns the name of the leader after a transfer.

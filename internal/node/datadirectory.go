@@ -106,6 +106,8 @@ func checkWritable(dataDirectory string) error {
 			func(path string, entry fs.DirEntry, _ error) error {
 				if entry == nil || !entry.IsDir() {
 					return nil
+				} else if entry.Name() == fsutil.RecoveryDirectoryName {
+					return fs.SkipDir
 				}
 				return checkDirectoryAccess(path)
 			}))

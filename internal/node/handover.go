@@ -160,11 +160,26 @@ func (s *localState) CheckHandover() error {
 
 // CheckHandover also requires that a voter can lock its witness again.
 func (n *Node) CheckHandover() error {
-	err := n.localState.CheckHandover()
-	if err == nil && n.voter != nil {
-		err = checkDirectoryAccess(filepath.Dir(n.config.WitnessPath))
+	if err := n.localState.CheckHandover(); err != nil || n.voter == nil {
+		return err
 	}
-	return err
+	directory := filepath.Dir(n.config.WitnessPath)
+	if _, err := os.Stat(directory); err != nil {
+		return fmt.Errorf("the next program would not vote without the witness directory: %w", err)
+	}
+	return checkDirectoryAccess(directory)
+}
+
+// NeedsFirstIndexSupport reports whether the next program would replay a first block that continues from a record of
+// system.FirstIndexes. One that does not know the table would truncate the log there.
+func (s *localState) NeedsFirstIndexSupport() bool {
+	if s.store.DescribeReplay().BaseSequence > block.Origin.Sequence {
+		return false
+	}
+	view := s.store.Acquire()
+	defer view.Release()
+	firstIndex, err := system.FindFirstIndex(view)
+	return err != nil || firstIndex > block.Origin.Index
 }
 
 // ShortenReplay waits for a new checkpoint if the next program would otherwise replay a long log while its clients
@@ -241,6 +256,14 @@ func (f *Follower) BuildInheritance() Inheritance {
 	inheritance.Twins, inheritance.IsSuccessionPending = *f.registration.twins.Load(), f.service.IsSuccessionPending()
 	return inheritance
 }
+
+// WaitForStaging lets a large transaction commit at a voter that leads. It reports whether it has waited.
+func (n *Node) WaitForStaging(ctx context.Context) (hasWaited bool) {
+	return n.voter != nil && n.voter.consensus.WaitForStaging(ctx)
+}
+
+// WaitForStaging does nothing.
+func (*Follower) WaitForStaging(context.Context) (hasWaited bool) { return false }
 
 // LeaveLeadership returns once a voter that leads has a successor, or has given up on one. Its clients are
 // still served meanwhile, so the election is no part of their wait.

@@ -58,12 +58,14 @@ func (c *Config) resolveWitnessPath() (err error) {
 	return err
 }
 
-// findInheritedWitness returns the witness in the bundle if the previous program has used it, or else "". The default
-// changes once the witness directory appears, but that directory is empty, so the voter would lose its vote there.
+// findInheritedWitness returns the default witness that the previous program has used, or else "". The default changes
+// when the witness directory appears or vanishes, but the other one is absent or old, so the voter would lose its vote.
 func (c *Config) findInheritedWitness() string {
-	path := filepath.Join(c.BundleDirectory, WitnessFileName)
-	if c.isInheritedWitness(path) {
-		return path
+	dataDirectory, _ := filepath.Abs(c.DataDirectory) // After an error, its path matches no witness.
+	for _, directory := range []string{c.BundleDirectory, dataDirectory + witnessDirectorySuffix} {
+		if path := filepath.Join(directory, WitnessFileName); c.isInheritedWitness(path) {
+			return path
+		}
 	}
 	return ""
 }

@@ -7,6 +7,8 @@ import (
 	"io/fs"
 	"os"
 	"path/filepath"
+
+	"github.com/hulvane/epilog/internal/base/fsutil"
 )
 
 // ErrTemporaryDirectory reports that Inspect had no space for its copy.
@@ -50,7 +52,7 @@ func copyStore(source, target string) error {
 		switch {
 		case err != nil:
 			return err
-		case isRetainedDirectory(path, entry):
+		case isRetainedDirectory(path, entry) || path == fsutil.RecoveryDirectoryName && entry.IsDir():
 			return fs.SkipDir
 		case entry.IsDir():
 			return os.MkdirAll(targetPath, 0o700)

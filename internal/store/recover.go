@@ -143,7 +143,7 @@ func (d disk) inferCatalog() (files catalog, err error) {
 func (d disk) listGenerations() (map[uint64][]block.Hash, error) {
 	generations := map[uint64][]block.Hash{}
 	return generations, fs.WalkDir(os.DirFS(d.root), ".", func(path string, entry fs.DirEntry, err error) error {
-		if isRetainedDirectory(path, entry) {
+		if isRetainedDirectory(path, entry) || path == fsutil.RecoveryDirectoryName && entry.IsDir() {
 			return fs.SkipDir
 		}
 		var number uint64

@@ -6,7 +6,6 @@ import (
 	"fmt"
 	"os"
 	"path/filepath"
-	"slices"
 	"testing"
 
 	"github.com/hulvane/epilog/internal/base/handover"
@@ -19,7 +18,7 @@ func TestVoterServesOnWhateverHappensToItsFilesBeforeAReload(t *testing.T) {
 	installed := newInstallation(t)
 	cluster := installed.startCluster(1, 0)
 	voter := cluster.Nodes[0]
-	bundle := filepath.Dir(voter.Command[slices.Index(voter.Command, "--config")+1])
+	bundle := getBundlePath(voter)
 	requireWrite := func() { cluster.RequireCommit("put", "last", "value") }
 
 	testutil.RequireNoError(t, os.Remove(filepath.Join(bundle, "witness.current.lock")))
@@ -29,6 +28,10 @@ func TestVoterServesOnWhateverHappensToItsFilesBeforeAReload(t *testing.T) {
 	testutil.RequireNoError(t, os.Mkdir(voter.DataDirectory+"-witness", 0o700))
 	handOver(t, voter)
 	requireWrite()
+
+	// A volume that is mounted at store/ has this directory, which only root may enter.
+	testutil.RequireNoError(t, os.Mkdir(filepath.Join(voter.DataDirectory, "store", "lost+found"), 0o500))
+	handOver(t, voter)
 
 	genesisPath := filepath.Join(bundle, "genesis.json")
 	testutil.RequireNoError(t, os.Rename(genesisPath, genesisPath+".moved"))

@@ -11,6 +11,7 @@ import (
 	"net/http"
 	"os"
 	"sync"
+	"sync/atomic"
 	"syscall"
 	"time"
 
@@ -114,6 +115,8 @@ type connection struct {
 	// prefix holds the bytes that routeConnection has consumed and Read has not replayed.
 	prefix    []byte
 	readClock budget.ProgressClock
+	// writeCount counts the finished calls of Write.
+	writeCount atomic.Uint64
 
 	// stateMutex orders the calls of observeState, and guards the fields below.
 	stateMutex            sync.Mutex
@@ -203,6 +206,7 @@ func (c *connection) Write(data []byte) (int, error) {
 	if err := c.SetWriteDeadline(time.Now().Add(budget.PauseTimeout)); err != nil {
 		return 0, err
 	}
+	defer c.writeCount.Add(1)
 	return c.Conn.Write(data)
 }
 

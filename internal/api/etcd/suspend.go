@@ -14,8 +14,9 @@ const (
 	// trip from any region. grpc-go would wait 5 s for a client that hangs, and every other client with it.
 	goAwayTimeout    = 300 * time.Millisecond
 	callPollInterval = 5 * time.Millisecond
-	// suspendedSendTimeout is how long a client may take to accept a response while all others wait for it.
+	// suspendedSendTimeout is how long a client may accept no bytes of a response while all others wait for it.
 	suspendedSendTimeout = 500 * time.Millisecond
+	writePollInterval    = 50 * time.Millisecond
 )
 
 // Suspend is Shutdown for a handover. It passes the plaintext connections of the gateway to keep, and ends that
@@ -43,12 +44,23 @@ func (s *Server) Suspend(ctx context.Context, keep handover.KeepFunc, cause erro
 	return cmp.Or(err, ctx.Err())
 }
 
-// abortIfSuspendWaits closes the connection of c if Suspend has to wait suspendedSendTimeout for the call of stop.
+// abortIfSuspendWaits closes the connection of c if, before stop is called, Suspend waits for a client that has
+// accepted no bytes for suspendedSendTimeout.
 func (c *call) abortIfSuspendWaits() (stop func()) {
 	ctx, cancel := context.WithCancel(context.Background())
 	unregister := context.AfterFunc(c.server.stopping, func() {
-		if c.server.keep.Load() != nil && syncutil.Sleep(ctx, suspendedSendTimeout) {
-			c.stream.abort()
+		if c.server.keep.Load() == nil {
+			return
+		}
+		connection := c.stream.getConnection()
+		writeCount, writtenAt := connection.writeCount.Load(), time.Now()
+		for syncutil.Sleep(ctx, writePollInterval) {
+			if count := connection.writeCount.Load(); count != writeCount {
+				writeCount, writtenAt = count, time.Now()
+			} else if time.Since(writtenAt) >= suspendedSendTimeout {
+				connection.abort()
+				return
+			}
 		}
 	})
 	return func() {

@@ -283,5 +283,6 @@ func (w *largeReplyWriter) Write(piece []byte) (int, error) {
 	}
 	w.isStarted = true
 	w.connection.task.Step(len(piece))
+	w.connection.limitWriteIfSuspended(w.connection.socket)
 	return w.connection.socket.Write(piece)
 }

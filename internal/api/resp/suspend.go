@@ -9,7 +9,7 @@ import (
 	"github.com/hulvane/epilog/internal/base/handover"
 )
 
-// suspendedWriteTimeout is how long a client may take to accept one batch of replies while all others wait for it.
+// suspendedWriteTimeout is how long a client may take to accept one piece of its replies while all others wait for it.
 const suspendedWriteTimeout = 500 * time.Millisecond
 
 // savedSession is all that a connection has between two commands, as a handover passes it to the next program.

@@ -15,6 +15,8 @@ import (
 const (
 	// CheckFlag makes a program validate its configuration, print CheckOutput and exit.
 	CheckFlag = "--check"
+	// FirstIndexOutput follows CheckOutput in a program that knows system.FirstIndexes. 40c47cac does not.
+	FirstIndexOutput = "This program can replay a log that starts at any index."
 	// checkTimeout allows a large binary on a slow disk, and lookups of names that time out.
 	checkTimeout = time.Minute
 	// maxQuotedOutputSize keeps a stack trace out of a node's status.
@@ -66,10 +68,10 @@ func findPath() (string, error) {
 	return filepath.Abs(command)
 }
 
-// CheckProgram runs c with CheckFlag, in a child process.
-func (c *Command) CheckProgram(ctx context.Context) error {
+// CheckProgram runs c with CheckFlag, in a child process. It reports whether c has printed FirstIndexOutput.
+func (c *Command) CheckProgram(ctx context.Context) (supportsFirstIndex bool, err error) {
 	if !isSupported {
-		return fmt.Errorf("a handover needs Linux: %w", errors.ErrUnsupported)
+		return false, fmt.Errorf("a handover needs Linux: %w", errors.ErrUnsupported)
 	}
 	ctx, cancel := context.WithTimeout(ctx, checkTimeout)
 	defer cancel()
@@ -80,8 +82,8 @@ func (c *Command) CheckProgram(ctx context.Context) error {
 		err = fmt.Errorf("expected the output %q", CheckOutput)
 	}
 	if err != nil {
-		return fmt.Errorf("run %s %s: %w; its output is %.*q", c.Path, CheckFlag, err, maxQuotedOutputSize,
+		return false, fmt.Errorf("run %s %s: %w; its output is %.*q", c.Path, CheckFlag, err, maxQuotedOutputSize,
 			strings.TrimSpace(string(output)))
 	}
-	return nil
+	return bytes.Contains(output, []byte(FirstIndexOutput)), nil
 }

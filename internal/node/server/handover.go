@@ -50,6 +50,8 @@ type HandoverConfig struct {
 type handoverNode interface {
 	CheckHandover() error
 	ShortenReplay(ctx context.Context) (hasWaited bool)
+	WaitForStaging(ctx context.Context) (hasWaited bool)
+	NeedsFirstIndexSupport() bool
 	KeepLocks() ([]handover.Descriptor, error)
 	LeaveLeadership(ctx context.Context)
 	BuildInheritance() node.Inheritance
@@ -155,14 +157,15 @@ func (p *process) prepareHandover(ctx context.Context) (*handover.State, error) 
 	command := p.config.Handover.Command
 	p.logger.Info("preparing a handover", "path", command.Path)
 	p.abandonedBefore = time.Time{}
-	if err := errors.Join(p.node.CheckHandover(), command.CheckProgram(ctx)); err != nil {
+	if err := p.checkHandover(ctx); err != nil {
 		return nil, err
 	}
 	hasWaited := p.waitForOpenRequests(ctx)
-	if p.node.ShortenReplay(ctx) || hasWaited {
+	hasWaited = p.node.ShortenReplay(ctx) || hasWaited
+	if p.node.WaitForStaging(ctx) || hasWaited {
 		p.waitForOpenRequests(ctx)
 		// The binary or the configuration may have changed meanwhile.
-		if err := errors.Join(p.node.CheckHandover(), command.CheckProgram(ctx)); err != nil {
+		if err := p.checkHandover(ctx); err != nil {
 			return nil, err
 		}
 	}
@@ -183,6 +186,17 @@ func (p *process) prepareHandover(ctx context.Context) (*handover.State, error) 
 		return nil, fmt.Errorf("duplicate a descriptor: %w", err)
 	}
 	return state, nil
+}
+
+// checkHandover returns an error unless both the next program and this one could start on the node's files.
+func (p *process) checkHandover(ctx context.Context) error {
+	command := p.config.Handover.Command
+	supportsFirstIndex, err := command.CheckProgram(ctx)
+	if err == nil && !supportsFirstIndex && p.node.NeedsFirstIndexSupport() {
+		err = fmt.Errorf("%s is of a release that cannot replay this cluster's first block; reload once the node "+
+			"has a checkpoint", command.Path)
+	}
+	return errors.Join(p.node.CheckHandover(), err)
 }
 
 // waitForOpenRequests gives a backup or an import as long to finish as a graceful stop does. It waits for every request
@@ -208,8 +222,9 @@ func (p *process) waitForOpenRequests(ctx context.Context) (hasWaited bool) {
 
 // executeHandover returns only if stopContext has ended, or no program could be executed. The node has then stopped.
 func (p *process) executeHandover(stopContext context.Context, state *handover.State) error {
+	// A voter does not campaign from here on, so a wait for clients would leave voters that reload together without
+	// a leader.
 	p.node.LeaveLeadership(stopContext)
-	p.waitForOpenRequests(stopContext)
 	suspendedAt := time.Now()
 	state.Stats, state.SuspendedAt = *p.handoverStats.Load(), bootclock.ReadUnslewedBootTime()
 	p.suspendFrontends(state)

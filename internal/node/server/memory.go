@@ -9,13 +9,14 @@ import (
 	"runtime/debug"
 	"runtime/metrics"
 	"slices"
+	"sync"
 	"time"
 
 	"golang.org/x/time/rate"
 
 	"github.com/hulvane/epilog/internal/base/syncutil"
-	"github.com/hulvane/epilog/internal/service"
 	"github.com/hulvane/epilog/internal/service/budget"
+	"github.com/hulvane/epilog/internal/store/mapped"
 )
 
 // These are percentages of the memory limit. The rest above collectionPercent is for what clients add
@@ -84,14 +85,31 @@ type memoryGovernor struct {
 	ownSizeAt time.Time
 }
 
+// governStartMemory applies the configured limit until stop returns. The replay at a start drops and rebuilds layers,
+// whose mappings only a collection frees, and their size is no reason for the runtime to start one.
+func governStartMemory(ctx context.Context, configuredLimit int64) (stop func()) {
+	ctx, cancel := context.WithCancel(ctx)
+	var group sync.WaitGroup
+	group.Go(func() {
+		limit := budget.New(cmp.Or(configuredLimit, mapped.ReadMemoryLimit())).Limit
+		releaseSpares := func() { mapped.ReleaseSpares(time.Now().Add(time.Hour)) }
+		governMemory(ctx, limit, releaseSpares, nil, slog.New(slog.DiscardHandler)) // It has no client to warn about.
+	})
+	return func() {
+		cancel()
+		group.Wait()
+	}
+}
+
 // governMemory runs until ctx ends. It affects the whole process.
-func governMemory(ctx context.Context, served *service.Service, listeners []*listener, logger *slog.Logger) {
-	limit := served.Budget.Limit
+func governMemory(
+	ctx context.Context, limit *budget.Limit, releaseCaches func(), listeners []*listener, logger *slog.Logger,
+) {
 	if limit == nil {
 		return
 	}
 	g := &memoryGovernor{
-		limit: limit, releaseCaches: served.ReleaseCaches, logger: logger,
+		limit: limit, releaseCaches: releaseCaches, logger: logger,
 		warnings: rate.Sometimes{Interval: refusalWarningInterval},
 	}
 	for _, opened := range listeners {

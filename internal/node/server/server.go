@@ -188,6 +188,7 @@ func (p *process) openParts(ctx context.Context) (err error) {
 	if err := p.config.checkEtcdMode(); err != nil {
 		return err
 	}
+	defer governStartMemory(ctx, p.config.Node.MemoryLimit)()
 	return p.config.retryWhileInUse(ctx, func() (err error) {
 		p.node, err = RetryWhileDiskFails(ctx, p.logger, p.config.openNode)
 		return err
@@ -210,7 +211,7 @@ func (p *process) startParts(ctx context.Context, stop context.CancelCauseFunc) 
 		service: p.node.service, metrics: p.node.metrics, logger: p.logger,
 		snapshotLimiter: p.config.newSnapshotLimiter(),
 	}
-	go governMemory(nodeContext, p.node.service, p.listeners, p.logger)
+	go governMemory(nodeContext, p.node.service.Budget.Limit, p.node.service.ReleaseCaches, p.listeners, p.logger)
 	for _, opened := range p.listeners {
 		if paced, isPaced := opened.Listener.(*descriptorLimitListener); isPaced {
 			paced.memory = p.node.service.Budget.Limit
