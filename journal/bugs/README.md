@@ -548,6 +548,7 @@ Each entry says who found the bug, how it showed, its cause, its fix and its tes
 - [redis-sadd-during-rollout-blocks-nobody](redis/redis-sadd-during-rollout-blocks-nobody.md): `SADD` of a member that a rollout drops did nothing
 - [redis-expire-gt-shortens-hidden-block](redis/redis-expire-gt-shortens-hidden-block.md): `EXPIRE GT` shortened a temporary value that an entry hid
 - [set-nx-ignores-rollout](redis/set-nx-ignores-rollout.md): `SET NX` answered that a key exists which a rollout drops
+- [reload-cuts-off-slow-redis-reader](redis/reload-cuts-off-slow-redis-reader.md): A reload cut off a client that was still reading
 - [reload-breaks-redis-scan](redis/reload-breaks-redis-scan.md): A reload ended Redis scans
 - [reconnection-during-reload-is-reset](redis/reconnection-during-reload-is-reset.md): A Redis client that connected again during a reload was reset
 
@@ -760,6 +761,11 @@ Each entry says who found the bug, how it showed, its cause, its fix and its tes
 - [reload-kills-voter-after-bundle-sync](operations/reload-kills-voter-after-bundle-sync.md): A reload ended a healthy node
 - [reload-of-cut-off-site-drops-applied-state](operations/reload-of-cut-off-site-drops-applied-state.md): A reload took a cut-off site back before a transaction that it had served
 - [reload-fails-request-after-half-a-second](operations/reload-fails-request-after-half-a-second.md): A reload cut off a request that had just begun
+- [reload-of-all-voters-waits-without-leader](operations/reload-of-all-voters-waits-without-leader.md): Voters that reloaded together waited 6 s without a leader
+- [reload-to-40c47cac-drops-state-of-new-cluster](operations/reload-to-40c47cac-drops-state-of-new-cluster.md): A reload to 40c47cac left a node of a new cluster with an empty store
+- [reload-from-40c47cac-exceeds-memory-limit](operations/reload-from-40c47cac-exceeds-memory-limit.md): The replay of a reload exceeded the memory limit
+- [reload-ends-voter-without-witness-directory](operations/reload-ends-voter-without-witness-directory.md): A reload ended a voter whose witness directory was gone
+- [lost-and-found-fails-reload](operations/lost-and-found-fails-reload.md): `lost+found` failed the check and the reload of a node that is not root
 - [stalled-client-delays-others-in-reload](operations/stalled-client-delays-others-in-reload.md): One stalled client held all others for 3 s in a reload
 - [diff-at-old-node-hides-deletions](operations/diff-at-old-node-hides-deletions.md): A diff at an old node hid deletions
 - [last-old-voter-cannot-be-replaced](operations/last-old-voter-cannot-be-replaced.md): Replacing the last old voter caused 30 elections
