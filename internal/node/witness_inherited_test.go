@@ -12,7 +12,8 @@ func TestHandoverKeepsTheDefaultWitnessWhoseDirectoryHasVanished(t *testing.T) {
 	dataDirectory := filepath.Join(t.TempDir(), "data")
 	expectedPath := filepath.Join(dataDirectory+witnessDirectorySuffix, WitnessFileName)
 	config := Config{
-		DataDirectory: dataDirectory, BundleDirectory: t.TempDir(), Inheritance: &Inheritance{WitnessPath: expectedPath},
+		DataDirectory: dataDirectory, BundleDirectory: t.TempDir(),
+		Inheritance: &Inheritance{WitnessPath: expectedPath},
 	}
 	testutil.RequireNoError(t, config.resolveWitnessPath())
 	if config.WitnessPath != expectedPath {

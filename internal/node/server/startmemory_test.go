@@ -17,7 +17,9 @@ func TestMemoryLimitAppliesWhileTheNodeOpens(t *testing.T) {
 	t.Setenv("GOMEMLIMIT", "")
 	defer debug.SetMemoryLimit(debug.SetMemoryLimit(math.MaxInt64))
 	config := Config{
-		Node:     node.Config{DataDirectory: t.TempDir(), MemoryLimit: memoryLimit, Logger: slog.New(slog.DiscardHandler)},
+		Node: node.Config{
+			DataDirectory: t.TempDir(), MemoryLimit: memoryLimit, Logger: slog.New(slog.DiscardHandler),
+		},
 		Follower: &node.FollowerConfig{Name: "follower", Upstreams: []string{"127.0.0.1:1"}},
 	}
 	lock, err := node.LockDataDirectory(config.Node.DataDirectory) // It keeps the node from finishing its start.
