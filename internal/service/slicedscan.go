@@ -72,5 +72,15 @@ func (r *Read) paceScans() *scanPacer {
 	return r.pacer
 }
 
+// ExtendScans restarts the minScanDuration of r, after its client has accepted a part of the response. A client that
+// reads has not left, and the next write to one that has left fails.
+func (r *Read) ExtendScans() {
+	if p := r.pacer; p != nil {
+		p.mutex.Lock()
+		defer p.mutex.Unlock()
+		p.ctx, p.task.Context, p.endableTime = r.ctx, nil, time.Now().Add(minScanDuration)
+	}
+}
+
 // SetScanContext makes the scans of r end with ctx, instead of the context of OpenRead. It must precede them.
 func (r *Read) SetScanContext(ctx context.Context) { r.ctx = ctx }

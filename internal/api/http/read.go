@@ -308,7 +308,7 @@ func (p *pageWriter) endPage() {
 
 // sendPage sends the items of read that fill adds.
 func (x *exchange) sendPage(read *service.Read, fill func(*pageWriter) error) error {
-	page := &pageWriter{stream: stream{exchange: x, checkIntact: read.Err}}
+	page := &pageWriter{stream: stream{exchange: x, checkIntact: read.Err, reportProgress: read.ExtendScans}}
 	defer page.borrowBuffer(&streamBuffers)()
 	accepted := x.request.Header.Get("Accept")
 	page.hasOwners = accepted == apitypes.OwnerPageType
@@ -316,16 +316,16 @@ func (x *exchange) sendPage(read *service.Read, fill func(*pageWriter) error) er
 	contentType := page.startPage(read.Index)
 	x.setContentType(contentType)
 	err := read.Guard(func() error { return fill(page) })
-	if err = cmp.Or(err, page.err); err != nil && page.isStarted {
+	// fill may take the end of read for a refusal of memory, but its last item can then lack its hidden value.
+	if err = cmp.Or(err, page.err, read.Err()); err != nil && page.isStarted {
 		panic(http.ErrAbortHandler) // The status is sent, so only a broken response can report the failure.
 	} else if err != nil {
 		return err
 	}
 	page.endPage()
 	if page.isStarted {
-		page.write(page.buffer)
-	} else {
-		x.sendBytes(http.StatusOK, contentType, page.buffer)
+		return page.writeLast(page.buffer)
 	}
+	x.sendBytes(http.StatusOK, contentType, page.buffer)
 	return nil
 }

@@ -203,7 +203,9 @@ type stream struct {
 	spillSize int
 	// checkIntact, if set, must succeed before any bytes leave.
 	checkIntact func() error
-	isStarted   bool
+	// reportProgress, if set, follows each write that the client has accepted.
+	reportProgress func()
+	isStarted      bool
 	// err is the first failure. Output after it is dropped.
 	err error
 }
@@ -242,4 +244,16 @@ func (s *stream) write(data []byte) {
 		s.isStarted = true
 		s.err = s.exchange.writeBytes(data)
 	}
+	if s.err == nil && s.reportProgress != nil {
+		s.reportProgress()
+	}
+}
+
+// writeLast ends the response with data. It returns a failure only if the status can still report it. A handler
+// that returned normally after a dropped write would make a truncated body look complete.
+func (s *stream) writeLast(data []byte) error {
+	if s.write(data); s.err != nil && s.isStarted {
+		panic(http.ErrAbortHandler)
+	}
+	return s.err
 }

@@ -35,7 +35,7 @@ func serveRollbackPreview(x *exchange) error {
 	}
 	defer read.Release()
 	read.MeterMemory(x.reserveResponse)
-	output, separator := &stream{exchange: x, checkIntact: read.Err}, ""
+	output, separator := &stream{exchange: x, checkIntact: read.Err, reportProgress: read.ExtendScans}, ""
 	defer output.borrowBuffer(&streamBuffers)()
 	x.setContentType(typeJSON)
 	output.buffer = append(appendIndexMember(output.buffer, read.Index), `,"changes":[`...)
@@ -49,10 +49,11 @@ func serveRollbackPreview(x *exchange) error {
 	preview, err := x.service.PreviewRollback(x.request.Context(), &read, rollback, appendChange)
 	if err = cmp.Or(err, output.err); err != nil && output.isStarted {
 		panic(http.ErrAbortHandler) // The status is sent, so only a broken response can report the failure.
-	} else if err == nil {
-		output.write(slices.Concat(output.buffer, []byte(`],"rollback":`), apitypes.Marshal(preview), []byte("}\n")))
+	} else if err != nil {
+		return err
 	}
-	return err
+	return output.writeLast(
+		slices.Concat(output.buffer, []byte(`],"rollback":`), apitypes.Marshal(preview), []byte("}\n")))
 }
 
 // streamChange appends the JSON of an apitypes.KeyChange.
