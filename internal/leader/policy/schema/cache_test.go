@@ -62,3 +62,12 @@ func TestCompiledSchemasStayWithinTheMemoryLimit(t *testing.T) {
 		idleValidators.clearPool(checked.pool)
 	}
 }
+
+func TestEstimateOfAPatternWithNonASCIIRangesIsSmall(t *testing.T) {
+	for _, flags := range []string{"", "(?i)"} {
+		pattern := flags + `^(?:[a-z0-9äöü](?:[a-z0-9äöü-]*[a-z0-9äöü])?[.])+[a-z]+$`
+		if size := New(`{"pattern":"` + pattern + `"}`).EstimateValidatorMemory(); size > 100<<10 {
+			t.Errorf("%s: estimate = %d bytes, expected at most 100 KiB", pattern, size)
+		}
+	}
+}

@@ -15,11 +15,12 @@ func (s *Schema) EstimateValidatorMemory() int {
 	if size := s.validatorSize.Load(); size > 0 {
 		return int(size)
 	}
-	stepCount, stepLimit := 0, compileStepLimit+2*len(s.text)
+	stepCount, foldStepCount, stepLimit := 0, 0, compileStepLimit+2*len(s.text)
 	// A schema that is malformed, or over the limit, fails when it is compiled.
 	_ = scanPatterns(json.NewDecoder(strings.NewReader(s.text)), "", func(pattern string) {
 		parseStepCount := countParseSteps(pattern)
-		if stepCount += parseStepCount; stepCount >= stepLimit || parseStepCount > maxEstimatedParseSteps {
+		stepCount, foldStepCount = stepCount+parseStepCount, foldStepCount+countFoldSteps(pattern)
+		if stepCount+foldStepCount >= stepLimit || parseStepCount > maxEstimatedParseSteps {
 			stepCount = stepLimit
 		} else if parsed, err := syntax.Parse(pattern, syntax.Perl); err == nil {
 			stepCount += countInstructions(parsed)

@@ -32,7 +32,7 @@ func (e *regexpEngine) compilePattern(text string) (jsonschema.Regexp, error) {
 	if len(text) > maxPatternSize && e.isSchemaCompiled {
 		return nil, fmt.Errorf("it has %d bytes, over the limit of %d", len(text), maxPatternSize)
 	}
-	e.meter.charge(countParseSteps(text))
+	e.meter.charge(countParseSteps(text) + countFoldSteps(text))
 	parsed, err := syntax.Parse(text, syntax.Perl)
 	if err != nil || e.isSchemaCompiled {
 		return nil, err
@@ -45,12 +45,19 @@ func (e *regexpEngine) compilePattern(text string) (jsonschema.Regexp, error) {
 
 func countParseSteps(text string) int {
 	const unicodeClassSteps = 50
-	stepCount := 1 + len(text) + unicodeClassSteps*(strings.Count(text, `\p`)+strings.Count(text, `\P`))
+	return 1 + len(text) + unicodeClassSteps*(strings.Count(text, `\p`)+strings.Count(text, `\P`))
+}
+
+// ignoreCaseFlag finds each group that may set the flag i.
+var ignoreCaseFlag = regexp.MustCompile(`\(\?[msU]*i`)
+
+// countFoldSteps bounds the work of ignoring the case of the ranges in text. That takes time, but retains no memory.
+func countFoldSteps(text string) int {
 	hasWideRune := strings.Contains(text, `\x{`) || utf8.RuneCountInString(text) < len(text)
-	if hasWideRune && strings.Contains(text, "(?") {
-		stepCount += foldedRangeSteps * strings.Count(text, "-")
+	if hasWideRune && ignoreCaseFlag.MatchString(text) {
+		return foldedRangeSteps * strings.Count(text, "-")
 	}
-	return stepCount
+	return 0
 }
 
 // countInstructions estimates the size of the program of parsed, in which each repetition is expanded.
