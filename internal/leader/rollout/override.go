@@ -22,7 +22,10 @@ type OverrideChange struct {
 }
 
 // ChangeOverrides decides a txn.ChangeOverride whose net effect is writes.
-func (in *Input) ChangeOverrides(writes *writeset.Set) (change OverrideChange, err error) {
+// It passes each new entry to reserveEntry, and ends at its error.
+func (in *Input) ChangeOverrides(
+	writes *writeset.Set, reserveEntry func(kv.Op) error,
+) (change OverrideChange, err error) {
 	selectors, err := system.ParseSelectors(in.Request.Overlay.Selectors)
 	if err == nil && writes.HasPut() { // The overrides of a site that has gone can still be deleted.
 		err = in.Roster.checkSelectors(selectors)
@@ -41,7 +44,7 @@ func (in *Input) ChangeOverrides(writes *writeset.Set) (change OverrideChange, e
 		edit := overrideEdit{Input: in, change: &change, keyCountChanges: map[*system.Overlay]int{}}
 		edit.selectOverlays(group, writes, in.buildID(number))
 		edit.deleteEntries(writes)
-		if err := edit.putEntries(writes, isChangedPut); err != nil {
+		if err := edit.putEntries(writes, isChangedPut, reserveEntry); err != nil {
 			return change, err
 		}
 		edit.addRecords()
@@ -196,7 +199,9 @@ func (e *overrideEdit) deleteEntries(writes *writeset.Set) {
 }
 
 // putEntries adds the puts of writes to the target, and sets isChanged for those that change what its sites see.
-func (e *overrideEdit) putEntries(writes *writeset.Set, isChanged map[*kv.Op]bool) error {
+func (e *overrideEdit) putEntries(
+	writes *writeset.Set, isChanged map[*kv.Op]bool, reserveEntry func(kv.Op) error,
+) error {
 	for put := range writes.ScanPuts(kv.User, kv.Range{}) {
 		holder, value := e.overlays.findEntry(e.State, put.Key)
 		isEqual := holder != nil && bytes.Equal(value, put.Value)
@@ -214,7 +219,11 @@ func (e *overrideEdit) putEntries(writes *writeset.Set, isChanged map[*kv.Op]boo
 		if isEqual && holder == e.target {
 			continue
 		}
-		e.change.EntryOps = append(kv.GrowOps(e.change.EntryOps, 1), e.target.ID.BuildEntryOp(put))
+		entry := e.target.ID.BuildEntryOp(put)
+		if err := reserveEntry(entry); err != nil {
+			return err
+		}
+		e.change.EntryOps = append(kv.GrowOps(e.change.EntryOps, 1), entry)
 		keyCountChange := e.keyCountChanges[e.target]
 		if holder != e.target {
 			keyCountChange++

@@ -277,7 +277,7 @@ func (e *Evaluation) refuseAfterPanic() {
 // buildVersionOps returns the operations that record the versions of transaction.
 func (e *Evaluation) buildVersionOps(transaction *versions.Transaction, rules policy.Rules) ([]kv.Op, error) {
 	request := e.getResolvedRequest()
-	checkChange := e.limitVersionMemory(transaction)
+	checkChange := e.limitVersionMemory(transaction, rules)
 	commit := versions.Version{
 		Author: e.writer.Name, Message: request.Message, Override: request.Override, UndoID: e.undoID,
 	}

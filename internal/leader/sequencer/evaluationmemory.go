@@ -26,6 +26,9 @@ const evaluationMemoryPercent, minEvaluationMemoryPercent, voterBaseMemory = 63,
 // requestOpMemory is what an operation of a request takes beyond Submission.size, with its copy in the decision.
 const requestOpMemory = 256
 
+// entryOpMemory is the lists' share of the operation for an override's entry.
+const entryOpMemory = 128
+
 // transientCopyCount counts the scan's decoded values, the buffer of the record and their garbage.
 // They exist beside an undo entry, which matters for large values.
 const transientCopyCount = 4
@@ -46,7 +49,7 @@ type evaluationMemory struct {
 	// layerSize is the result of measureLayerMemory, which may be nil, at the start of Run.
 	measureLayerMemory func() int64
 	layerSize          int64
-	// validatorSize is the most that a schema check has reserved.
+	// validatorSize is the most that a schema check has reserved, or that of a rollback would.
 	validatorSize int
 	// The rest is what a rollback of the changes so far would reserve, and what it would add to each store.
 	rollbackOpsSize, rollbackTargetSize, rollbackUndoSize, rollbackTransientSize, rollbackLayerSize int
@@ -141,6 +144,11 @@ func measureTransientCopies(entrySize, earlierEntriesSize int) int {
 	return transientCopyCount * min(entrySize, earlierEntriesSize)
 }
 
+// reserveEntryMemory covers the operation that puts an override's entry, which copies a key and its value.
+func (e *Evaluation) reserveEntryMemory(entry kv.Op) error {
+	return e.reserveMemory(entryOpMemory + len(entry.Key) + len(entry.Value) + policy.MeasureLongKey(entry.Key))
+}
+
 // reserveValidatorMemory covers the compiled schemas with which rules check writes. Call release even after an error.
 func (e *Evaluation) reserveValidatorMemory(rules policy.Rules, writes *writeset.Set) (release func(), err error) {
 	if e.undoMemory == nil || !writes.HasPut() {
@@ -156,7 +164,9 @@ func (e *Evaluation) reserveValidatorMemory(rules policy.Rules, writes *writeset
 //
 // A change can be made in parts, but its rollback cannot, and is needed in an incident. So the change is the one to
 // refuse. That excludes a rollback itself, and what the leader commits of its own accord.
-func (e *Evaluation) limitVersionMemory(transaction *versions.Transaction) func(*versions.KeyChange, bool) error {
+func (e *Evaluation) limitVersionMemory(
+	transaction *versions.Transaction, rules policy.Rules,
+) func(*versions.KeyChange, bool) error {
 	if e.undoMemory == nil {
 		return nil
 	}
@@ -165,7 +175,11 @@ func (e *Evaluation) limitVersionMemory(transaction *versions.Transaction) func(
 	if isRollback || e.submission.completion != nil || e.submission.expiredLease != nil {
 		return e.reserveRecordKeys
 	}
+	validatorSize := rules.EstimateValidatorMemory()
 	return func(change *versions.KeyChange, isOwnKey bool) error {
+		if change.Before.Visible != nil || change.Before.Hidden != nil { // The rollback has a put to check.
+			e.memory.validatorSize = max(e.memory.validatorSize, validatorSize)
+		}
 		return cmp.Or(e.reserveRecordKeys(change, isOwnKey), e.memory.addRollbackChange(change, isOwnKey))
 	}
 }

@@ -160,3 +160,38 @@ func TestSchemaCheckReservesItsCompiledPatterns(t *testing.T) {
 	h.limitEvaluations(3 * minCompiledSize)
 	h.expectCode(request, "")
 }
+
+func TestDeletionCountsTheValidatorOfItsRollback(t *testing.T) {
+	patterns := make([]string, 50)
+	for number := range patterns {
+		patterns[number] = fmt.Sprintf(`{"pattern":"^[a-z0-9]{1,1000}-%d$"}`, number)
+	}
+	puts := buildPuts("app/", 5000, 0)
+	for i := range puts {
+		puts[i].Value = []byte("1")
+	}
+	h := newHarnessWithLimit(t, 1<<30)
+	h.writeOps(system.Guards.Put("app/", system.Guard{Schema: `{"allOf":[` + strings.Join(patterns, ",") + `]}`}))
+	h.expectCode(buildConfirmedApply(puts...), "")
+	deletion := txn.Request{Ops: []kv.Op{kv.DeletePrefix(kv.User, []byte("app/"))}}
+	h.limitEvaluations(5 << 20)
+	h.expectCode(deletion, errcode.TooLarge)
+	h.limitEvaluations(15 << 20)
+	h.expectCode(deletion, "")
+	h.expectCode(buildRollback(txn.PreviousVersion, false), "")
+}
+
+func TestOverrideCountsItsEntriesForEachSite(t *testing.T) {
+	const keyCount, keySize, setSize = 500, 3000, 500 * 3000
+	h, puts := newHarnessWithLimit(t, 1<<30), buildLongKeyPuts("app/", keyCount, keySize)
+	h.writeOps(buildSiteOp("site-2", "europe", ""))
+	h.limitEvaluations(3 * setSize)
+	h.expectCode(buildOverride("site=site-1", puts...), errcode.TooLarge)
+	h.limitEvaluations(5 * setSize)
+	h.expectCode(buildOverride("site=site-1,site=site-2", puts...), errcode.TooLarge)
+	smallest := VoterMemory{Name: "voter-3", Limit: computeSmallLimit(setSize / 2)}
+	h.core.SetMemorySource(MemorySource{GetSmallestVoter: func() VoterMemory { return smallest }})
+	h.expectCode(buildOverride("site=site-1", puts...), errcode.TooLarge)
+	smallest.Limit = computeSmallLimit(2 * setSize)
+	h.expectCode(buildOverride("site=site-1", puts...), "")
+}

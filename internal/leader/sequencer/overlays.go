@@ -152,7 +152,10 @@ func (e *Evaluation) checkNewerGuards(input *rollout.Input) error {
 }
 
 func (e *Evaluation) decideOverrides(input *rollout.Input) error {
-	change, err := input.ChangeOverrides(e.submission.then.writes)
+	change, err := input.ChangeOverrides(e.submission.then.writes, e.reserveEntryMemory)
+	if err == nil {
+		err = cmp.Or(e.checkSmallestVoter(change.EntryOps), e.checkRequestMemory())
+	}
 	if err == nil && !input.Request.Override {
 		puts := writeset.New(change.Puts)
 		err = e.checkRules(input.State, e.thenRules.Match(puts), puts)
@@ -168,6 +171,7 @@ func (e *Evaluation) adoptEntryOps() {
 	e.ops, e.overlayChange.EntryOps = e.overlayChange.EntryOps, nil
 	e.unlockedOpCount, e.size, e.writes = len(e.ops), measureOps(e.ops), []*writeset.Set{writeset.New(e.ops)}
 	e.load = admission.Load{ChangeCount: len(e.ops), ChangeSize: e.size}
+	e.longKeyMemory = measureLongKeys(e.ops)
 	e.expiries = expiry.CollectOps(e.ops, e.time)
 }
 
