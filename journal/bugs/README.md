@@ -220,6 +220,9 @@ Each entry says who found the bug, how it showed, its cause, its fix and its tes
 - [shared-flood-makes-narrow-site-stale](admission/shared-flood-makes-narrow-site-stale.md): A flood that several tokens shared made a narrow site stale
 - [staging-keeps-recovering-site-stale](admission/staging-keeps-recovering-site-stale.md): An apply kept a site stale after its link had recovered
 - [large-deletion-restarts-and-kills-leader](admission/large-deletion-restarts-and-kills-leader.md): A large deletion beside a writer was staged five times, or killed the leader
+- [schema-with-umlaut-pattern-refuses-small-writes](admission/schema-with-umlaut-pattern-refuses-small-writes.md): A pattern with an umlaut was estimated at 64 MB
+- [accepted-deletion-under-schema-cannot-be-rolled-back](admission/accepted-deletion-under-schema-cannot-be-rolled-back.md): The leader accepted a deletion under a schema, and refused its rollback
+- [override-apply-skips-memory-checks](admission/override-apply-skips-memory-checks.md): A large override killed voters
 
 ## Gossip and transport
 
@@ -487,6 +490,7 @@ Each entry says who found the bug, how it showed, its cause, its fix and its tes
 - [concurrent-scans-starve-replication](http-api/concurrent-scans-starve-replication.md): Concurrent scans stopped a replica's replication, and deposed a leader
 - [stale-node-sends-no-deadline](http-api/stale-node-sends-no-deadline.md): A node with an old state gave a write no deadline
 - [large-gets-starve-replication](http-api/large-gets-starve-replication.md): Concurrent gets of a large value, or many watches, starved replication
+- [ended-scan-sends-truncated-page-as-complete](http-api/ended-scan-sends-truncated-page-as-complete.md): An ended scan sent a truncated page as a complete response
 
 ## etcd
 
