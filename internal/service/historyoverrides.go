@@ -1,11 +1,13 @@
 package service
 
 import (
+	"bytes"
 	"context"
 	"errors"
 	"maps"
 	"slices"
 	"sort"
+	"time"
 
 	"github.com/hulvane/epilog/internal/leader/rollout"
 	"github.com/hulvane/epilog/internal/model/kv"
@@ -15,9 +17,17 @@ import (
 	"github.com/hulvane/epilog/internal/store/watch"
 )
 
-// maxIndexedOverrideKeyCount is the size up to which an overrideIndex copies the keys of an override. A larger one is
-// searched in the store, for each changed key under its prefix.
-const maxIndexedOverrideKeyCount = 16
+const (
+	// maxIndexedOverrideKeyCount is the size up to which an overrideIndex copies the keys of an override. A larger one
+	// is searched in the store, once for each batch of changed keys.
+	maxIndexedOverrideKeyCount = 16
+	// maxChangedBatchSize bounds the bytes of such a batch, in which each range counts changedRangeOverhead more.
+	maxChangedBatchSize, changedRangeOverhead = 4 << 20, 48
+	// entriesPerSeek is the number of entries whose iteration costs about as much as a new Scan.
+	entriesPerSeek = 32
+	// overrideSearchTimeout keeps a page of many large commits from failing for the sake of its annotations.
+	overrideSearchTimeout = 10 * time.Second
+)
 
 // overrideIndex finds the overrides of a key. Each of 900 sites may have a small override under one prefix, so asking
 // every override about each key of a large transaction would take minutes.
@@ -50,6 +60,9 @@ type hidingSearch struct {
 	*overrideIndex
 	isHiding map[system.OverlayID]bool
 	keys     []string
+	// batch has the changes for which searchLargeOverrides has yet to run.
+	batch     []kv.Range
+	batchSize int
 }
 
 func (h *hidingSearch) addHiding(key string, overrides ...*system.Overlay) {
@@ -68,19 +81,73 @@ func (h *hidingSearch) addChangedKeys(changed kv.Range) {
 		}
 		h.addHiding(key, h.byKey[key]...)
 	}
-	for _, override := range h.large {
-		if h.isHiding[override.ID] || !override.GetKeys().Overlaps(changed) {
-			continue
-		}
-		for entry := range h.state.Scan(kv.System, override.ID.BuildEntryRange(changed)) {
-			h.addHiding(string(entry.Key[system.OverlayEntryPrefixSize:]), override)
-			break
-		}
+	if len(h.large) == 0 {
+		return
+	}
+	h.batch = append(h.batch, kv.Range{Start: bytes.Clone(changed.Start), End: bytes.Clone(changed.End)})
+	if h.batchSize += len(changed.Start) + len(changed.End) + changedRangeOverhead; h.batchSize >= maxChangedBatchSize {
+		h.searchLargeOverrides()
 	}
 }
 
+// searchLargeOverrides empties the batch.
+func (h *hidingSearch) searchLargeOverrides() {
+	changed := mergeRanges(h.batch)
+	for _, override := range h.large {
+		if h.isHiding[override.ID] {
+			continue
+		}
+		if key, isFound := findFirstEntry(h.state, override, changed); isFound {
+			h.addHiding(key, override)
+		}
+	}
+	h.batch, h.batchSize = h.batch[:0], 0
+}
+
+func endsAfter(keys kv.Range, key []byte) bool {
+	return len(keys.End) == 0 || bytes.Compare(keys.End, key) > 0
+}
+
+// mergeRanges returns the keys of ranges as sorted, disjoint ranges. It overwrites its argument.
+func mergeRanges(ranges []kv.Range) []kv.Range {
+	slices.SortFunc(ranges, func(a, b kv.Range) int { return bytes.Compare(a.Start, b.Start) })
+	merged := ranges[:0]
+	for _, next := range ranges {
+		if last := len(merged) - 1; last < 0 || !endsAfter(merged[last], next.Start) {
+			merged = append(merged, next)
+		} else if len(merged[last].End) > 0 && endsAfter(next, merged[last].End) {
+			merged[last].End = next.End
+		}
+	}
+	return merged
+}
+
+// findFirstEntry returns the first key of override in changed, a result of mergeRanges. Each side skips to the next
+// key of the other, so the cost follows the smaller side, and is one Scan if the two do not interleave.
+func findFirstEntry(state kv.Reader, override *system.Overlay, changed []kv.Range) (_ string, isFound bool) {
+	for needsSeek := true; needsSeek && len(changed) > 0; {
+		span, entryCount := kv.Range{Start: changed[0].Start, End: changed[len(changed)-1].End}, 0
+		if needsSeek = false; !override.GetKeys().Overlaps(span) {
+			break
+		}
+		for entry := range state.Scan(kv.System, override.ID.BuildEntryRange(span)) {
+			key := entry.Key[system.OverlayEntryPrefixSize:]
+			// The key is in span, so the last range ends after it.
+			changed = changed[sort.Search(len(changed), func(i int) bool { return endsAfter(changed[i], key) }):]
+			if changed[0].Contains(key) {
+				return string(key), true
+			} else if entryCount++; entryCount == entriesPerSeek {
+				needsSeek = true
+				break
+			}
+		}
+	}
+	return "", false
+}
+
 // AddHistoryOverrides sets the Overridden of entries, which are a result of ListHistory for read and prefix. A site
-// that has the index of such an entry still does not serve all of it.
+// that has the index of such an entry still does not serve all of it. It leaves the entries that it has not reached
+// within overrideSearchTimeout unchanged.
 func (s *Service) AddHistoryOverrides(
 	ctx context.Context, read *Read, prefix []byte, entries []apitypes.HistoryEntry,
 ) error {
@@ -95,13 +162,17 @@ func (s *Service) AddHistoryOverrides(
 	if err != nil || len(overrides) == 0 {
 		return err
 	}
+	searchCtx, cancel := context.WithTimeout(ctx, overrideSearchTimeout)
+	defer cancel()
 	return read.Guard(func() error {
 		index := newOverrideIndex(read.view, overrides, keys)
-		for i := range entries {
+		for i := 0; i < len(entries) && searchCtx.Err() == nil; i++ {
 			search := hidingSearch{overrideIndex: index, isHiding: map[system.OverlayID]bool{}}
-			if err := s.visitChangedKeys(ctx, &entries[i], keys, search.addChangedKeys); err != nil {
+			err := s.visitChangedKeys(searchCtx, &entries[i], keys, search.addChangedKeys)
+			if isOwnTimeout := searchCtx.Err() != nil && ctx.Err() == nil; err != nil && !isOwnTimeout {
 				return err
 			}
+			search.searchLargeOverrides()
 			hiding := system.Hiding{OverrideIDs: slices.Sorted(maps.Keys(search.isHiding)), Keys: search.keys}
 			entries[i].Overridden = roster.ResolveHiding(&hiding, overrides)
 		}
