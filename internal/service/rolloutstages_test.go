@@ -104,3 +104,20 @@ func TestHistoryNamesTheOverridesThatHideAChange(t *testing.T) {
 		}
 	}
 }
+
+func TestEndedRolloutNamesASiteThatHasLostItsLabel(t *testing.T) {
+	node, prefix := servicetest.Start(t, servicetest.Options{}), []byte("routes/")
+	putLabelledSite(node, "relabelled", "2")
+	putLabelledSite(node, "unchanged", "3")
+	id := node.StartRollout("routes/", kv.Op{Kind: kv.Put, Key: []byte("routes/a"), Value: []byte("1")})
+	commitOverlayChange(t, node,
+		txn.OverlayChange{Action: txn.PromoteRollout, Prefix: prefix, RolloutID: id, Selectors: []string{"ring=2"}})
+	commitOverlayChange(t, node, txn.OverlayChange{Action: txn.AbortRollout, Prefix: prefix, RolloutID: id})
+	putLabelledSite(node, "relabelled", "3")
+	list, err := openCurrentRead(t, node).ListRollouts(nil, 0)
+	testutil.RequireNoError(t, err)
+	if stage := list.Ended[0].Stages[1]; len(stage.Sites) > 0 || fmt.Sprint(stage.UncertainSites) != "[relabelled]" {
+		t.Errorf("the sites are %q and the uncertain ones %q, expected none and relabelled", stage.Sites,
+			stage.UncertainSites)
+	}
+}

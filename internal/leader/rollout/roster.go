@@ -101,18 +101,19 @@ func (r *Roster) ListSites(selectors ...system.Selector) (names []string) {
 }
 
 // ListSitesAt is ListSites for the roster at an earlier index. Earlier labels are not stored, so uncertainNames has the
-// sites that only a label picks, and whose roster entry has changed since.
+// sites that a label may have picked: if selectors has one, each other site whose roster entry has changed since.
 func (r *Roster) ListSitesAt(index uint64, selectors []system.Selector) (names, uncertainNames []string) {
 	byName := slices.DeleteFunc(slices.Clone(selectors), func(s system.Selector) bool {
 		return !s.NamesSite() && !strings.HasPrefix(string(s), system.PercentKey+"=")
 	})
-	for _, name := range r.ListSites(selectors...) {
+	hasLabel := len(byName) < len(selectors)
+	for _, name := range r.names {
 		switch {
 		case r.createIndexes[name] > index:
-		case r.changeIndexes[name] <= index || r.isSelected(name, byName):
-			names = append(names, name)
-		default:
+		case hasLabel && r.changeIndexes[name] > index && !r.isSelected(name, byName):
 			uncertainNames = append(uncertainNames, name)
+		case r.isSelected(name, selectors):
+			names = append(names, name)
 		}
 	}
 	return names, uncertainNames

@@ -105,7 +105,7 @@ type RolloutStage struct {
 	Time  time.Time `json:"time"`
 	// Sites holds, in order, the sites that Only selects and that no earlier stage does: now, or at the end of an
 	// ended rollout. Earlier labels are not stored. So a site whose roster entry has changed since that end, and which
-	// a label selects now, is in UncertainSites instead.
+	// a label may have selected, is in UncertainSites instead.
 	Sites          []string `json:"sites"`
 	UncertainSites []string `json:"uncertain_sites,omitempty"`
 	// Author and Message are those of a promotion, as long as the audit has it.

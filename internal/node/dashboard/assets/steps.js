@@ -28,7 +28,10 @@ export const stepConfirmations = new Resource(fetchConfirmations, () => computeF
 /** Returns the rollouts in progress, the recently ended ones, and the older aborted ones that a node may serve. */
 export function listVisibleRollouts() {
   const isVisible = (/** @type {Rollout} */ rollout) => {
-    const { index = 0, age_ms: ageMs = 0 } = rollout.end ?? {};
+    if (!rollout.end) return true;
+    // An upstream of an earlier release sends no age, which leaves only the browser's clock.
+    const { index, time, age_ms: reportedAgeMs } = rollout.end;
+    const ageMs = reportedAgeMs ?? Date.now() - Date.parse(time);
     if (ageMs < endedVisibleMs) return true;
     if (rollout.state !== "aborted") return false;
     const [step] = listSteps(rollout);

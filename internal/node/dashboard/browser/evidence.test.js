@@ -61,6 +61,17 @@ testPage("an abort is unconfirmed until the follower has it, whatever happens me
   changeNetwork("heal", followerName);
   await page.locator("#rollouts-card").waitFor({ state: "hidden" });
   await page.unrouteAll({ behavior: "ignoreErrors" });
+  await page.locator("#rollouts-card").waitFor({ state: "visible" });
+
+  // The same again, from an upstream that sends no age.
+  await page.route("**/v1/rollouts?*", async (route) => {
+    const list = await (await route.fetch()).json();
+    const time = new Date(Date.now() - 24 * 3_600_000).toISOString();
+    for (const rollout of list.ended) rollout.end = { ...rollout.end, time, age_ms: undefined };
+    await route.fulfill({ json: list });
+  });
+  await page.locator("#rollouts-card").waitFor({ state: "hidden" });
+  await page.unrouteAll({ behavior: "ignoreErrors" });
   runEpilog("site", "maintenance", "replica-1", "off");
   await waitForText(page, `#changes .row[data-identity="${index}"]`, "confirmed by 3 of 3 nodes");
 });
