@@ -165,7 +165,9 @@ func (r *Archiver) getCutoff() int64 {
 }
 
 func (r *Archiver) deleteExpired(ctx context.Context) error {
-	return r.archive.applyRetention(ctx, r.getCutoff(), min(maxStagingDuration, r.Retention))
+	// The check comes first, because the retention deletes the object that shows a loss.
+	checkErr := r.checkOldestCheckpoint(ctx)
+	return errors.Join(checkErr, r.archive.applyRetention(ctx, r.getCutoff(), min(maxStagingDuration, r.Retention)))
 }
 
 // storeCheckpointIfDue takes a checkpoint once the log since the last is as large as that. So checkpoints at most
@@ -230,6 +232,9 @@ func (r *Archiver) storeCheckpointIfDue(ctx context.Context) error {
 		r.setCheckpointDue(false)
 		setTime(r.metrics.checkpointTime, stored.time)
 		r.Logger.Info("stored a checkpoint", "index", stored.position.Index, "bytes", stored.tableSize)
+		if last.kind == "" {
+			return r.checkOldestCheckpoint(ctx)
+		}
 	}
 	return err
 }
@@ -273,7 +278,7 @@ func (r *Archiver) checkReplay(ctx context.Context) (isBroken bool, err error) {
 	}
 	base, chain, err := r.archive.planReplay(ctx, Target{})
 	if err == nil {
-		err = r.scrubber.verifyNextParts(ctx, r.archive, base, chain)
+		err = r.scrubber.ioErrors.classifyError(r.scrubber.verifyNextParts(ctx, r.archive, base, chain))
 	}
 	_, isUnreachable := errors.AsType[*UnreachableError](err)
 	if isUnreachable || isLoss(err) {

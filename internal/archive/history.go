@@ -305,6 +305,9 @@ func (s *search) searchFragment(
 	if err != nil {
 		return err
 	}
+	if err := s.addStagedRecords(ctx, commit, staged, matching); err != nil {
+		return err
+	}
 	if s.recordOps(page, commit, order, matching); !hasRangeDeletion(matching) {
 		return nil
 	}

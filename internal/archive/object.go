@@ -36,6 +36,8 @@ const (
 	kindSmallIndex kind = "index-1"
 	kindLargeIndex kind = "index-2"
 	kindCheckpoint kind = "checkpoint"
+	// An object of kindOldest is empty, and has the position and the time of the oldest checkpoint.
+	kindOldest kind = "oldest"
 	// An object of kindStart or kindGap is empty. Its position is that before a block which continues no earlier
 	// segment, so the archive needs a checkpoint from there on. Before kindGap, some states cannot be restored. One
 	// may also have the position of the checkpoint that ends those states.

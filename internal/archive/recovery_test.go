@@ -153,7 +153,12 @@ func TestRestoresVouchesAndOutagesMatchTheRecord(t *testing.T) {
 				}
 				archivedEnds[c.chain.Head.History] = c.chain.Head
 			}
-			testutil.RequireNoError(t, c.newReceiver(archive, time.Second).scrubOlderObjects(t.Context()))
+			receiver := c.newReceiver(archive, time.Second)
+			older, err := archive.listOlderObjects(t.Context(), receiver.head)
+			testutil.RequireNoError(t, err)
+			receiver.olderScrubber.current = older[rand.New(rand.NewPCG(seed, 1)).IntN(len(older))]
+			testutil.RequireNoError(t, receiver.scrubOlderObjects(t.Context()))
+			testutil.RequireNoError(t, receiver.checkOldestCheckpoint(t.Context()))
 			if gaps := listKind(t, archive, kindGap); len(gaps) > 0 {
 				t.Errorf("the archive records the gaps %v, although the nodes had every block", gaps)
 			}

@@ -35,12 +35,13 @@ func (a *Archive) applyRetention(ctx context.Context, cutoff int64, stagingDurat
 		return err
 	}
 	for _, obsoleteKind := range []kind{
-		kindCheckpoint, kindLargeIndex, kindSmallIndex, kindSegment, kindStart, kindGap,
+		kindOldest, kindCheckpoint, kindLargeIndex, kindSmallIndex, kindSegment, kindStart, kindGap,
 	} {
 		var names []string
 		err := a.visitObjects(ctx, obsoleteKind, block.Position{}, func(listed object) bool {
 			isObsolete := listed.position.Compare(base.position) < 0 &&
-				(obsoleteKind == kindCheckpoint || listed.time < base.time-int64(stagingDuration))
+				(obsoleteKind == kindOldest || obsoleteKind == kindCheckpoint ||
+					listed.time < base.time-int64(stagingDuration))
 			if isObsolete {
 				names = append(names, listed.formatName())
 			}

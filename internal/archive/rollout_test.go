@@ -90,3 +90,29 @@ func TestHistoryListsTheWithdrawalByALargeDeletion(t *testing.T) {
 		}
 	}
 }
+
+func TestHistoryNamesTheSitesOfAStagedRecord(t *testing.T) {
+	overlay := system.Overlay{
+		ID: 7, Kind: system.OverlayOverride, State: system.OverlayAborted, Selectors: []system.Selector{"site=edge-1"},
+	}
+	other := system.Overlay{ID: 8, Kind: system.OverlayOverride, State: system.OverlayAborted}
+	entry := overlay.ID.BuildEntryOp(new(blocktest.Put("r/a", "local")))
+	ops := []kv.Op{{Kind: kv.Delete, Space: kv.System, Key: entry.Key}, overlay.BuildPutOp(), other.BuildPutOp()}
+	for opsPerFragment := 1; opsPerFragment <= len(ops); opsPerFragment++ {
+		cluster, archive, staged := newModelCluster(t, 1), openDirectory(t), block.StagedReference{ID: 1}
+		cluster.commitBody(&block.Body{Transactions: []block.Transaction{{Modifies: true, Ops: []kv.Op{entry}}}})
+		for fragmentOps := range slices.Chunk(ops, opsPerFragment) {
+			fragment := block.Fragment{StagingID: staged.ID, Ops: fragmentOps}
+			staged.FragmentCount, staged.Hash = staged.FragmentCount+1, fragment.ExtendHash(staged.Hash)
+			cluster.commitBody(&block.Body{Fragments: []block.Fragment{fragment}})
+		}
+		cluster.commitBody(&block.Body{Transactions: []block.Transaction{{Modifies: true, Staged: &staged}}})
+		cluster.archiveLog(cluster.newReceiver(archive, time.Millisecond))
+		history, _ := findChanges(t, archive, Query{Key: []byte("r/a")})
+		if removal := history.Changes[0]; removal.Overlay != string(system.OverlayOverride) ||
+			!slices.Equal(removal.Selectors, overlay.Selectors) {
+			t.Errorf("with %d operations in a fragment, the removal is of %q at %q, expected an override at %q",
+				opsPerFragment, removal.Overlay, removal.Selectors, overlay.Selectors)
+		}
+	}
+}

@@ -26,6 +26,7 @@ type scrubber struct {
 	nextPart int
 	// stepTime is that of the last step that found no damage.
 	stepTime time.Time
+	ioErrors ioErrorCounter
 	// minStepSize replaces maxScrubSize, unless it is 0.
 	minStepSize int64
 }

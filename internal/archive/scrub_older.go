@@ -7,6 +7,7 @@ import (
 	"math/rand/v2"
 	"slices"
 	"strings"
+	"syscall"
 	"time"
 
 	"github.com/hulvane/epilog/internal/archive/objectstore"
@@ -16,6 +17,24 @@ import (
 // olderPassStepCount is the number of steps, those of 30 days, in which an olderScrubber reads an archive of any size.
 const olderPassStepCount = int(30 * 24 * time.Hour / replayCheckInterval)
 
+// maxIOErrorCount is the number of attempts, two minutes of repeatTask, after which EIO counts as damage. Each follows
+// a successful listing, so the outage of a network volume does not reach it.
+const maxIOErrorCount = 8
+
+// ioErrorCounter counts the consecutive attempts that have failed with EIO.
+type ioErrorCounter int
+
+// classifyError takes the result of each attempt, and adds ErrCorrupt to an EIO that persists. Otherwise one bad sector
+// would stop a scrubber for good.
+func (c *ioErrorCounter) classifyError(err error) error {
+	if !errors.Is(err, syscall.EIO) {
+		*c = 0
+	} else if *c++; *c >= maxIOErrorCount {
+		return fmt.Errorf("%w: %w", ErrCorrupt, err)
+	}
+	return err
+}
+
 // olderScrubber reads, in rotation, the checkpoints and the log that precede the newest checkpoint. No node can supply
 // those again, so damage becomes a recorded gap, and the operator learns which times have been lost before a restore
 // needs one. It starts at a random object, because an archiver keeps no state and may restart before a pass ends.
@@ -24,6 +43,7 @@ type olderScrubber struct {
 	current  object
 	nextPart int
 	stepTime time.Time
+	ioErrors ioErrorCounter
 }
 
 // scrubPart verifies some bytes of an object that ends at position.
@@ -62,7 +82,7 @@ func (r *Archiver) scrubOlderObjects(ctx context.Context) error {
 				return nil
 			}
 			part := parts[s.nextPart]
-			err := part.verify()
+			err := s.ioErrors.classifyError(part.verify())
 			if isLoss(err) {
 				err = r.recordOlderDamage(ctx, s.current, part.position, err)
 			}
@@ -185,6 +205,11 @@ func (r *Archiver) recordOlderDamage(ctx context.Context, source object, positio
 	if err != nil || isRecorded {
 		return err
 	}
+	return r.recordGap(ctx, position)
+}
+
+// recordGap stores a gap with the present time.
+func (r *Archiver) recordGap(ctx context.Context, position block.Position) error {
 	gap := newObject(kindGap, position, r.endTime.Load(), nil, 0)
 	setTime(r.metrics.gapTime, gap.time)
 	return r.archive.putObject(ctx, gap.formatName(), nil)

@@ -5,6 +5,7 @@ import (
 	"io"
 	"os"
 	"path/filepath"
+	"syscall"
 	"testing"
 	"time"
 
@@ -135,6 +136,98 @@ func TestNewArchiveReportsItsBegin(t *testing.T) {
 		testutil.RequireNoError(t, receiver.storeCheckpointIfDue(t.Context()))
 		if actual := readGauge(t, receiver, "begin_timestamp_seconds"); actual != time.Duration(expected).Seconds() {
 			t.Errorf("with a retention of %v the archive begins at %v s, expected %d ns", retention, actual, expected)
+		}
+	}
+}
+
+func TestRunScrubsOlderObjects(t *testing.T) {
+	cluster, archive := newOlderArchive(t)
+	damaged := listKind(t, archive, kindCheckpoint)[0]
+	testutil.RequireNoError(t, os.Truncate(filepath.Join(archive.location, damaged.formatName()), 0))
+	archiver := cluster.newReceiver(archive, time.Millisecond).Archiver
+	archiver.CheckpointInterval = time.Hour
+	ctx, cancel := context.WithCancel(t.Context())
+	result := make(chan error, 1)
+	go func() { result <- archiver.Run(ctx) }()
+	defer func() {
+		cancel()
+		testutil.RequireNoError(t, <-result)
+	}()
+	testutil.WaitUntil(t, "the damaged checkpoint has a gap", func() bool {
+		gaps := listKind(t, archive, kindGap)
+		return len(gaps) == 1 && gaps[0].position == damaged.position
+	})
+}
+
+// unreadableStore fails each read of one object from minOffset on with EIO.
+type unreadableStore struct {
+	objectstore.Store
+	name      string
+	minOffset int64
+}
+
+func (s unreadableStore) Open(ctx context.Context, name string, offset, size int64) (io.ReadCloser, error) {
+	if name == s.name && offset >= s.minOffset {
+		return nil, &os.PathError{Op: "read", Path: name, Err: syscall.EIO}
+	}
+	return s.Store.Open(ctx, name, offset, size)
+}
+
+func TestScrubContinuesAfterAnUnreadableObject(t *testing.T) {
+	cluster, archive := newOlderArchive(t)
+	receiver, checkpoints := cluster.newReceiver(archive, time.Second), listKind(t, archive, kindCheckpoint)
+	testutil.RequireNoError(t, os.Truncate(filepath.Join(archive.location, checkpoints[1].formatName()), 0))
+	receiver.archive = &Archive{objects: unreadableStore{archive.objects, checkpoints[0].formatName(), 0}}
+	receiver.olderScrubber.current = checkpoints[0]
+	for attempt := 1; attempt < maxIOErrorCount; attempt++ {
+		if err := receiver.scrubOlderObjects(t.Context()); err == nil || len(listKind(t, archive, kindGap)) > 0 {
+			t.Fatalf("attempt %d has the error %v, expected EIO and no gap", attempt, err)
+		}
+	}
+	testutil.RequireNoError(t, receiver.scrubOlderObjects(t.Context()))
+	if gaps := listKind(t, archive, kindGap); len(gaps) != 2 {
+		t.Errorf("the gaps are %v, expected one for each of two checkpoints", gaps)
+	}
+}
+
+func TestUnreadableChunkOfTheNewestCheckpointIsDamage(t *testing.T) {
+	cluster, archive := newOlderArchive(t)
+	receiver, newest := cluster.newReceiver(archive, time.Second), getLast(listKind(t, archive, kindCheckpoint))
+	receiver.archive = &Archive{objects: unreadableStore{archive.objects, newest.formatName(), newest.headerSize}}
+	for attempt := 1; attempt <= maxIOErrorCount; attempt++ {
+		isBroken, err := receiver.checkReplay(t.Context())
+		if expected := attempt == maxIOErrorCount; isBroken != expected || (err == nil) != expected {
+			t.Fatalf("attempt %d: isBroken = %v with the error %v, expected %v", attempt, isBroken, err, expected)
+		}
+	}
+}
+
+func TestLossOfTheOldestCheckpointIsAGap(t *testing.T) {
+	for name, test := range map[string]struct {
+		isDeletedByRetention bool
+		retention            time.Duration
+		expectedGapCount     int
+	}{
+		"lost":             {false, time.Hour, 1},
+		"lost but expired": {false, time.Nanosecond, 0},
+		"raised retention": {true, time.Hour, 0},
+	} {
+		cluster, archive := newOlderArchive(t)
+		checkpoints := listKind(t, archive, kindCheckpoint)
+		if test.isDeletedByRetention {
+			testutil.RequireNoError(t, archive.applyRetention(t.Context(), checkpoints[1].time+1, time.Hour))
+		} else {
+			testutil.RequireNoError(t, archive.objects.Delete(t.Context(), []string{checkpoints[0].formatName()}))
+		}
+		for range 2 {
+			receiver := cluster.newReceiver(archive, time.Second)
+			receiver.Retention = test.retention
+			testutil.RequireNoError(t, receiver.checkOldestCheckpoint(t.Context()))
+			gaps, markers := listKind(t, archive, kindGap), listKind(t, archive, kindOldest)
+			if len(gaps) != test.expectedGapCount || len(markers) != 1 || markers[0].position != checkpoints[1].position {
+				t.Fatalf("%s: the gaps are %v and the markers %v, expected %d and one for the second checkpoint", name,
+					gaps, markers, test.expectedGapCount)
+			}
 		}
 	}
 }

@@ -95,6 +95,37 @@ func (s *search) readCommit(ctx context.Context, staged *staging) (*commit, erro
 	return describeCommit(source, &body.Transactions[staged.commit.ordinal]), nil
 }
 
+// addStagedRecords adds to described the records of the overlays from which ops remove an entry. The leader stages
+// the records of ended overrides, after the entries, if they do not fit in the commit.
+func (s *search) addStagedRecords(ctx context.Context, described *commit, staged *staging, ops []selectedOp) error {
+	lacksRecord := func(op selectedOp) bool {
+		_, hasRecord := described.overlays[op.overlayID]
+		return op.isInOverlay && op.Kind == kv.Delete && !hasRecord
+	}
+	for _, fragment := range slices.Backward(staged.fragments) {
+		if !slices.ContainsFunc(ops, lacksRecord) {
+			break
+		} else if !fragment.hasOps {
+			continue
+		}
+		_, body, err := s.archive.readRecord(ctx, fragment)
+		if err != nil {
+			return err
+		}
+		fragmentOps, recordCount := body.Fragments[fragment.ordinal].Ops, 0
+		for i := range fragmentOps {
+			if record, isRecord := decodeOverlayRecord(&fragmentOps[i]); isRecord {
+				described.overlays[record.ID] = record
+				recordCount++
+			}
+		}
+		if recordCount == 0 {
+			break
+		}
+	}
+	return nil
+}
+
 // visitFinalOps calls visit with the lists of operations of staged, from the commit's back to the last one that has a
 // user key. The leader puts the deletions of rollouts' entries after every operation on a user key.
 func (a *Archive) visitFinalOps(ctx context.Context, staged *staging, visit func(opOrder, []kv.Op)) error {

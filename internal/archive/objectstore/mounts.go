@@ -13,8 +13,9 @@ type mountTables struct{ configuredPath, presentPath string }
 
 var systemMountTables = mountTables{"/etc/fstab", "/proc/self/mounts"}
 
-// checkMounted fails if directory is at or below a configured mount point that has no volume. Nothing in an empty
-// mount point tells it from a new location. A host without the tables, such as a container, passes.
+// checkMounted fails if directory is at or below a configured mount point that has no volume, unless a volume
+// below that point holds it. Nothing in an empty mount point tells it from a new location. A host without the tables,
+// such as a container, passes.
 func (m mountTables) checkMounted(directory string) error {
 	configured, configuredErr := os.ReadFile(m.configuredPath)
 	present, presentErr := os.ReadFile(m.presentPath)
@@ -22,9 +23,12 @@ func (m mountTables) checkMounted(directory string) error {
 		return nil //nolint:nilerr // The host has no such tables.
 	}
 	directory, mounted := resolvePath(directory), parseMountPoints(string(present))
+	// The entry for "/" matches no directory. That volume is always present, even if a chroot does not list it.
+	holdsDirectory := func(point string) bool { return strings.HasPrefix(directory+"/", point+"/") }
 	for _, point := range parseMountPoints(string(configured)) {
-		// The entry for "/" matches no directory. That volume is always present, even if a chroot does not list it.
-		if point = resolvePath(point); strings.HasPrefix(directory+"/", point+"/") && !slices.Contains(mounted, point) {
+		point = resolvePath(point)
+		isAtOrBelowPoint := func(other string) bool { return holdsDirectory(other) && len(other) >= len(point) }
+		if holdsDirectory(point) && !slices.ContainsFunc(mounted, isAtOrBelowPoint) {
 			return fmt.Errorf("%s has a volume for %s, which is not mounted; mount it, or remove that entry to begin "+
 				"a new archive in %s", m.configuredPath, point, directory)
 		}
