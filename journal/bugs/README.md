@@ -166,6 +166,10 @@ Each entry says who found the bug, how it showed, its cause, its fix and its tes
 - [writes-below-unmounted-volume](archive/writes-below-unmounted-volume.md): The archiver wrote below an unmounted volume
 - [repeated-time-before-checkpoint](archive/repeated-time-before-checkpoint.md): A restore to a repeated time included the bad change if a checkpoint followed the step
 - [history-omits-sites-of-staged-removal](archive/history-omits-sites-of-staged-removal.md): The archive's history omitted the sites of a large removal of overrides
+- [history-omits-sites-of-fleetwide-override-removal](archive/history-omits-sites-of-fleetwide-override-removal.md): The archive's history omitted the sites if over 1,000 overrides ended at once
+- [refuses-volume-below-unmounted-ancestor](archive/refuses-volume-below-unmounted-ancestor.md): The archiver refused a mounted volume below an unmounted one
+- [scrub-stops-at-io-error](archive/scrub-stops-at-io-error.md): One unreadable object stopped the verification of the others
+- [misses-loss-of-oldest-checkpoint](archive/misses-loss-of-oldest-checkpoint.md): The archiver missed the loss of its oldest checkpoint
 
 ## The write path and admission
 
@@ -428,6 +432,9 @@ Each entry says who found the bug, how it showed, its cause, its fix and its tes
 - [temporary-key-fails-condition-after-upgrade](rule-sets/temporary-key-fails-condition-after-upgrade.md): A temporary key failed the condition of a rule set from format 2
 - [dashboard-shows-abort-as-complete](rule-sets/dashboard-shows-abort-as-complete.md): The dashboard showed an abort, or a hidden write, as complete
 - [ended-rollout-lists-sites-by-present-labels](rule-sets/ended-rollout-lists-sites-by-present-labels.md): An ended rollout listed sites that never had it
+- [dashboard-keeps-ended-rollouts-of-old-upstream](rule-sets/dashboard-keeps-ended-rollouts-of-old-upstream.md): The dashboard kept ended rollouts if the upstream sent no age
+- [ended-rollout-forgets-relabelled-site](rule-sets/ended-rollout-forgets-relabelled-site.md): An ended rollout omitted a site that had lost its label
+- [history-with-site-overrides-takes-minutes](rule-sets/history-with-site-overrides-takes-minutes.md): The history of a large apply timed out if many sites had overrides
 - [protect-misses-ipv6-after-hyphenated-word](rule-sets/protect-misses-ipv6-after-hyphenated-word.md): A guard missed an IPv6 address after `ip-`, and refused a public one
 - [key-with-port-or-range-is-refused](rule-sets/key-with-port-or-range-is-refused.md): Keys with an IPv6 port or range were refused as misspelled
 - [protect-misses-ipv6-after-hyphenated-id](rule-sets/protect-misses-ipv6-after-hyphenated-id.md): A guard missed an IPv6 address after a hyphenated ID

@@ -12,4 +12,6 @@ Found by an independent tester (a model).
 
 **Cost.** A canary whose maintenance is switched after the end becomes uncertain, although its labels are the same.
 
+**Later.** This missed a site that [lost its label](ended-rollout-forgets-relabelled-site.md).
+
 **Test.** `TestEndedRolloutKeepsTheSitesOfItsStages`.
