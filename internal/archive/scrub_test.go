@@ -224,7 +224,8 @@ func TestLossOfTheOldestCheckpointIsAGap(t *testing.T) {
 			receiver.Retention = test.retention
 			testutil.RequireNoError(t, receiver.checkOldestCheckpoint(t.Context()))
 			gaps, markers := listKind(t, archive, kindGap), listKind(t, archive, kindOldest)
-			if len(gaps) != test.expectedGapCount || len(markers) != 1 || markers[0].position != checkpoints[1].position {
+			if len(gaps) != test.expectedGapCount || len(markers) != 1 ||
+				markers[0].position != checkpoints[1].position {
 				t.Fatalf("%s: the gaps are %v and the markers %v, expected %d and one for the second checkpoint", name,
 					gaps, markers, test.expectedGapCount)
 			}
