@@ -62,6 +62,7 @@ func openVoter(n *Node, listenAddress netip.AddrPort) (v *voter, err error) {
 	v = &voter{name: n.self.Name, store: n.store, peerRegistry: n.peerRegistry, logger: n.config.Logger}
 	v.startHeadTime = n.store.HeadStamp().Time
 	v.appliedTerms, v.space = newTermSignal(), diskspace.NewMonitor(n.store)
+	v.otherLimits.loadLimits(filepath.Join(n.config.DataDirectory, voterLimitsFileName))
 	if err = n.loadMoves(); err != nil {
 		return nil, err
 	}

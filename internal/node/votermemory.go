@@ -3,10 +3,12 @@ package node
 import (
 	"context"
 	"encoding/binary"
+	"maps"
 	"sync"
 	"sync/atomic"
 	"time"
 
+	"github.com/hulvane/epilog/internal/base/fsutil"
 	"github.com/hulvane/epilog/internal/leader/sequencer"
 	"github.com/hulvane/epilog/internal/transport"
 )
@@ -16,14 +18,39 @@ const (
 	// memoryResponseSize bytes. A release that does not know the query answers with a digest, which is longer.
 	memoryQuery, memoryResponseSize = "memory", 8
 	memoryPollInterval              = time.Second
+	// voterLimitsFileName is the file in the data directory that holds the last limit of each other member.
+	voterLimitsFileName = "voter-memory.json"
 )
 
 // voterLimits follows the memory limits of the other members. Every voter polls them, so that a new leader knows them
 // at once. A silent member keeps its last limit, because it has to apply the same log when it returns.
+// A file keeps that across a restart or a reload of this voter.
 type voterLimits struct {
-	// limits is by name, and belongs to the goroutine of pollMemoryLimits. It has 0 for an unknown one.
-	limits   map[string]int64
-	smallest atomic.Pointer[sequencer.VoterMemory]
+	// limits has the known ones by name, and storedLimits those of the file at path. After loadLimits, both belong to
+	// the goroutine of pollMemoryLimits.
+	limits, storedLimits map[string]int64
+	path                 string
+	smallest             atomic.Pointer[sequencer.VoterMemory]
+}
+
+// loadLimits ignores a file at path that it cannot read, since the next poll replaces it.
+func (l *voterLimits) loadLimits(path string) {
+	if l.path = path; fsutil.ReadJSON(path, &l.storedLimits) != nil {
+		l.storedLimits = nil
+	}
+	l.setLimits(l.storedLimits)
+}
+
+// storeLimits writes the file if the limits have changed.
+func (l *voterLimits) storeLimits() error {
+	if maps.Equal(l.limits, l.storedLimits) {
+		return nil
+	}
+	err := fsutil.WriteJSON(l.path, l.limits, 0o600)
+	if err == nil {
+		l.storedLimits = l.limits
+	}
+	return err
 }
 
 func (v *voter) encodeMemoryLimit() []byte {
@@ -32,11 +59,15 @@ func (v *voter) encodeMemoryLimit() []byte {
 
 // pollMemoryLimits includes the learners, which apply the log as voters do.
 func (v *voter) pollMemoryLimits(ctx context.Context) error {
+	members := v.consensus.Status().Members
+	if len(members) == 0 { // They are not known yet, so none has been removed.
+		return nil
+	}
 	ctx, cancel := context.WithTimeout(ctx, memoryPollInterval)
 	defer cancel()
 	var group sync.WaitGroup
 	responses := map[string]*[]byte{}
-	for _, member := range v.consensus.Status().Members {
+	for _, member := range members {
 		if member.Name == v.name || responses[member.Name] != nil {
 			continue
 		}
@@ -48,12 +79,12 @@ func (v *voter) pollMemoryLimits(ctx context.Context) error {
 	}
 	group.Wait()
 	v.otherLimits.recordResponses(responses)
-	return nil
+	return v.otherLimits.storeLimits()
 }
 
 // recordResponses takes the response of each other member, which is empty for a silent one.
 func (l *voterLimits) recordResponses(responses map[string]*[]byte) {
-	limits, smallest := map[string]int64{}, sequencer.VoterMemory{}
+	limits := map[string]int64{}
 	for name, response := range responses {
 		switch len(*response) {
 		case 0:
@@ -61,7 +92,15 @@ func (l *voterLimits) recordResponses(responses map[string]*[]byte) {
 		case memoryResponseSize:
 			limits[name] = int64(binary.BigEndian.Uint64(*response))
 		}
-		if limit := limits[name]; limit > 0 && (smallest.Limit == 0 || limit < smallest.Limit) {
+	}
+	maps.DeleteFunc(limits, func(_ string, limit int64) bool { return limit == 0 })
+	l.setLimits(limits)
+}
+
+func (l *voterLimits) setLimits(limits map[string]int64) {
+	var smallest sequencer.VoterMemory
+	for name, limit := range limits {
+		if limit > 0 && (smallest.Limit == 0 || limit < smallest.Limit) {
 			smallest = sequencer.VoterMemory{Name: name, Limit: limit}
 		}
 	}

@@ -2,8 +2,11 @@ package node
 
 import (
 	"encoding/binary"
+	"os"
+	"path/filepath"
 	"testing"
 
+	"github.com/hulvane/epilog/internal/base/testutil"
 	"github.com/hulvane/epilog/internal/leader/sequencer"
 )
 
@@ -24,6 +27,31 @@ func TestSmallestVoterIsKeptWhileSilentAndForgottenWhenRemoved(t *testing.T) {
 	} {
 		if limits.recordResponses(step.responses); limits.getSmallest() != step.expected {
 			t.Errorf("%s: smallest voter = %v, expected %v", step.name, limits.getSmallest(), step.expected)
+		}
+	}
+}
+
+func TestLimitOfASilentVoterOutlastsARestart(t *testing.T) {
+	path := filepath.Join(t.TempDir(), voterLimitsFileName)
+	testutil.RequireNoError(t, os.WriteFile(path, []byte(`{"a": 1, "b": "damaged"}`), 0o600))
+	for _, step := range []struct {
+		name             string
+		responses        map[string]*[]byte
+		loaded, expected int64
+	}{
+		{"damaged file", map[string]*[]byte{"a": new(binary.BigEndian.AppendUint64(nil, 7))}, 0, 7},
+		{"silent", map[string]*[]byte{"a": new([]byte)}, 7, 7},
+		{"removed", nil, 7, 0},
+		{"added again", map[string]*[]byte{"a": new([]byte)}, 0, 0},
+	} {
+		var limits voterLimits
+		limits.loadLimits(path)
+		loaded := limits.getSmallest().Limit
+		limits.recordResponses(step.responses)
+		testutil.RequireNoError(t, limits.storeLimits())
+		if polled := limits.getSmallest().Limit; loaded != step.loaded || polled != step.expected {
+			t.Errorf("%s: limit = %d at the start and %d after a poll, expected %d and %d",
+				step.name, loaded, polled, step.loaded, step.expected)
 		}
 	}
 }
