@@ -227,6 +227,7 @@ Each entry says who found the bug, how it showed, its cause, its fix and its tes
 - [schema-with-umlaut-pattern-refuses-small-writes](admission/schema-with-umlaut-pattern-refuses-small-writes.md): A pattern with an umlaut was estimated at 64 MB
 - [accepted-deletion-under-schema-cannot-be-rolled-back](admission/accepted-deletion-under-schema-cannot-be-rolled-back.md): The leader accepted a deletion under a schema, and refused its rollback
 - [override-apply-skips-memory-checks](admission/override-apply-skips-memory-checks.md): A large override killed voters
+- [restarted-leader-forgets-stopped-small-voter](admission/restarted-leader-forgets-stopped-small-voter.md): Restarted voters forgot the memory limit of a stopped one
 
 ## Gossip and transport
 

@@ -15,3 +15,4 @@ Move an entry to its area when its bug is fixed.
 - [follower-stopped-during-exec-stays-registered](follower-stopped-during-exec-stays-registered.md): A follower that is stopped between the two programs of a reload stays registered
 - [vouch-loses-change-to-other-prefixes](vouch-loses-change-to-other-prefixes.md): A vouch can lose a change of a site to wholly other prefixes
 - [unchanged-apply-confirms-map-changed-by-set-map](unchanged-apply-confirms-map-changed-by-set-map.md): An `apply` without changes confirms a value that `set map` has replaced
+- [consecutive-imports-kill-smaller-voter](consecutive-imports-kill-smaller-voter.md): Consecutive large transactions can kill a smaller voter
