@@ -59,13 +59,27 @@ func (s *Service) planRosterChange(
 	if err != nil {
 		return nil, err
 	}
+	restores, err := system.Restores.List(view)
+	if err != nil {
+		return nil, err
+	}
+	hasStatedPrefixes := map[string]bool{}
+	for _, c := range changes {
+		hasStatedPrefixes[c.Entry.Name] = c.HasStatedPrefixes && c.Entry.IsFollower && !c.Entry.Retired
+	}
 	change := newRosterChange(before, after)
 	// A retirement also revokes certificates, so nothing about the entries may prevent it.
 	isRetirement := !slices.ContainsFunc(changes, func(c system.EntryChange) bool { return !c.Entry.Retired })
 	for i := range after {
 		entry := &after[i]
-		if entry.Equal(change.existing[entry.Name]) && (entry.Retired || !change.isJoined[entry.GetSiteName()]) {
+		isRedundant := entry.Equal(change.existing[entry.Name]) &&
+			(entry.Retired || !change.isJoined[entry.GetSiteName()])
+		isStated := hasStatedPrefixes[entry.Name]
+		if isRedundant && (!isStated || !system.ArePrefixesOlderThan(state, entry.Name, restores)) {
 			continue
+		}
+		if entry.IsFollower && !entry.Retired && !isStated {
+			ops = append(ops, system.KeepPrefixIndex(state, entry.Name)...)
 		}
 		if !isRetirement {
 			err = cmp.Or(err, s.validateSite(state, entry), change.checkSiteName(entry))

@@ -87,7 +87,7 @@ func (s *Service) AddSites(ctx context.Context, caller *Caller, sites []system.S
 					return nil, errcode.New(errcode.InvalidRequest, "site %s is listed twice", site.Name)
 				}
 				isListed[site.Name] = true
-				labels := site.Labels
+				labels, hasStatedPrefixes := site.Labels, len(site.Prefixes) > 0
 				existing, _, err := system.Sites.Get(state, site.Name)
 				if err == nil {
 					err = cmp.Or(mergeSite(&site, existing), s.validateSite(state, &site))
@@ -95,7 +95,9 @@ func (s *Service) AddSites(ctx context.Context, caller *Caller, sites []system.S
 				if err != nil {
 					return nil, err
 				}
-				changes = append(changes, system.EntryChange{Entry: site, Labels: omitRegion(labels)})
+				changes = append(changes, system.EntryChange{
+					Entry: site, Labels: omitRegion(labels), HasStatedPrefixes: hasStatedPrefixes,
+				})
 				if existing.Name == "" && !site.IsFollower {
 					addedCount++
 				}

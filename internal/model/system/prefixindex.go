@@ -1,6 +1,10 @@
 package system
 
-import "github.com/hulvane/epilog/internal/model/kv"
+import (
+	"slices"
+
+	"github.com/hulvane/epilog/internal/model/kv"
+)
 
 // prefixIndexes holds, for a site of followers, the index at which an operator last stated its prefixes. A record
 // counts only if it was written together with the site's current entry. So every write of an entry states its
@@ -25,6 +29,14 @@ func KeepPrefixIndex(state kv.Reader, name string) []kv.Op {
 		return nil
 	}
 	return []kv.Op{prefixIndexes.Put(name, getPrefixIndex(state, name, entry))}
+}
+
+// ArePrefixesOlderThan reports whether one of restores has followed the last statement of the prefixes of the site
+// name. It may have lost a narrowing, which only a write of the entry supersedes, even one that changes nothing.
+func ArePrefixesOlderThan(state kv.Reader, name string, restores []Restore) bool {
+	entry, _ := state.GetItem(kv.System, Sites.Key(name))
+	index := getPrefixIndex(state, name, entry)
+	return slices.ContainsFunc(restores, func(restore Restore) bool { return index < restore.FirstIndex })
 }
 
 // BuildPrefixIndexOps returns what accompanies the BuildOp of c, whose transaction at lostIndex was lost. After a

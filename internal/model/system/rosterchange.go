@@ -25,6 +25,8 @@ type EntryChange struct {
 	// Labels are to be set, and those with an empty value removed. SiteLabel applies to the entry, and moves it to
 	// that site. All others apply to the site that the entry then belongs to.
 	Labels map[string]string
+	// HasStatedPrefixes reports that the request has given Entry.Prefixes, which may equal the stored ones.
+	HasStatedPrefixes bool
 }
 
 // ChangeRoster returns entries after changes, both ordered by name. entries must include every entry that changes
