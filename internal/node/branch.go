@@ -97,8 +97,9 @@ func (n *Node) getBranchProgress() branchProgress {
 
 func (p branchProgress) describeWait() string {
 	return fmt.Sprintf("the vouch waits for the state of %s at index %d. If it does not arrive, check this voter's "+
-		"disk space. Free that node's CPU, repair its disk or restore its backup, or stop it to continue "+
-		"without its writes", p.newerPeer, p.newerHead.Index)
+		"disk space. If this voter logs `hash chain diverged`, stop it, move the contents of its data directory "+
+		"elsewhere and vouch again. Otherwise free that node's CPU, repair its disk or restore its backup, or stop it "+
+		"to continue without its writes", p.newerPeer, p.newerHead.Index)
 }
 
 // waitForSurvivingWrites returns once every peer has been polled, and the store has the newest position that a peer or

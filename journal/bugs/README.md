@@ -139,6 +139,8 @@ Each entry says who found the bug, how it showed, its cause, its fix and its tes
 - [vouch-waits-for-stopped-voter](restores/vouch-waits-for-stopped-voter.md): A vouch waited for good for a voter that had been stopped
 - [vouch-repeats-only-first-narrowing](restores/vouch-repeats-only-first-narrowing.md): A vouch repeated only the first lost narrowing
 - [restore-revokes-rejoining-voter](restores/restore-revokes-rejoining-voter.md): A restore revoked a voter that had just rejoined
+- [site-label-ends-repetition-of-lost-narrowing](restores/site-label-ends-repetition-of-lost-narrowing.md): A label ended the repetition of a lost narrowing
+- [lost-narrowing-overrides-later-site-add](restores/lost-narrowing-overrides-later-site-add.md): A lost narrowing overrode the prefixes of a later `site add`
 - [repeated-scope-grants-prefix](restores/repeated-scope-grants-prefix.md): A repeated narrowing granted a prefix
 
 ## The archive
