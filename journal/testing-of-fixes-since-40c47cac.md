@@ -3,14 +3,16 @@
 Independent testers (models) tested the release, and then each group of fixes. A tester of fixes got the commits and the behaviour that users should see, and nothing about what was thought safe.
 Each find has a script on real processes and a control. Its cause is in [bugs](bugs/README.md).
 
+The first four sections describe commit 6190fed2. [The last](#after-6190fed2) has what followed, and what is still open.
+
 ## Results
 
 Three testers of the release found 22 bugs. They stopped after about 33, 40 and 56 minutes. Eleven testers of fixes found 86 more, in 12 to 30 minutes each.
 **About half of all finds, 55, were regressions that a fix had caused.** Every group of fixes had some, and so had most second rounds. Most were in rules that guess, or that withhold:
 which keys of a rendered file depend on each other, whether a prefix is misspelled, whether a site has diverged, and which upstream is faster.
 
-Of the 108, 27 are still in the [known issues](../docs/known-issues.md), some of them narrowed. One fix was [undone](bugs/rule-sets/single-key-overrides-use-up-records.md).
-These open bugs are regressions from 40c47cac. Each was kept because the bug that its fix removed was worse.
+Of the 108, 27 were still in the [known issues](../docs/known-issues.md), some of them narrowed. One fix was [undone](bugs/rule-sets/single-key-overrides-use-up-records.md).
+These open bugs were regressions from 40c47cac. Each was kept because the bug that its fix removed was worse.
 
 | Regression | Harm |
 |---|---|
@@ -62,3 +64,46 @@ Nobody has checked `TestReloadRotatesAuthority`, which now rotates to a successo
 - Checkpoints of over 10 s on nearly full disks, which may refuse a transaction as `too_large`; quotas.
 - Floods from several tokens; voters with unequal memory; slow clients beside many watches.
 - An upgraded, cut-off replica of 320 MiB with `--serve-stale-on-start` once answered 404 for keys that it had served.
+
+## After 6190fed2
+
+| Tested | Testers, and minutes each | Finds | Regressions among them |
+|---|---|---|---|
+| 6190fed2: the core, the operator's tools, and the clients | 3, about 47 | 7 each | 5 |
+| The fixes of its known issues and of those finds | 8, 20 to 30 | 47 | 28 |
+| The second fixes of vouches and of proxies | 2, about 20 | 14 | 7 |
+
+**The numbers have not fallen.** Every tester found something, and so did the [review of eased tests](review-of-changed-tests.md), which found two bugs. A vouch that waited for a stopped voter came from a tester's lead, and two more bugs from CI.
+Regressions were again in rules that guess: the kind of a link's loss, where an address begins in a key, and the memory of a schema. One fix was undone in part: a request over 1 MiB [logs its deletions of absent keys](bugs/admission/large-deletion-restarts-and-kills-leader.md) again.
+
+The table of regressions above is closed, except that one bad key still withholds a long stop's changes after a deletion, and that a contained key passes only with `--lookup exact`.
+The unexplained scan was [a watch that took the client's one error](bugs/go-client/watch-takes-the-only-history-mismatch.md), and the 404s of the upgraded replica were a replay that ended early.
+
+**No tester has seen** the second fixes of followers, slow hosts, reloads, memory, the archive and addresses in keys, or the third of proxies and vouches.
+The tester of the fixes for followers and access did not run those of full and stalled disks, the audit, diverged sites or Patroni.
+
+### Records of clients
+
+| Build | Runs | Faults | Acknowledged writes | Result |
+|---|---|---|---|---|
+| 6190fed2 | 16, with 36 restores or vouches | 1,525 | 189,267 | No lost write. Two final checks failed for [a delayed poll](bugs/sites/delayed-poll-revives-crashed-follower.md), and two runs met documented behaviour. |
+| After the first fixes of vouches | 1 | 70 | 20,767 | No violation |
+| After their second fixes | Not counted | 98 | Not counted | No wrong data |
+
+With restores and vouches, the later two testers each got eight `not_stored` answers that their checker did not expect. They resemble a scoped follower's answer to a token that it cannot check; nobody has confirmed that.
+The record checker is not yet part of the project or of CI.
+
+### Weaker tests and doubtful proofs
+
+- `TestBlockPassesAWithheldKeyThatContainsIt` passes only with `--lookup exact`. The port of the script for `/v1/authorize` is weaker, because an empty list without a guard is now refused.
+- `TestFollowerThatStopsDuringAReloadLeavesItsSite` repeats its set-up if its signal comes after the `exec`, which is a known issue.
+- One mismatch of test/ownership under clock faults, at seed 24, is unexplained. Six reruns passed.
+- Testers refuted or narrowed the proofs that a stolen key, a lease that loses a key, a rehearsed restore and an old client's failover cannot be fixed. Their [open entries](bugs/open/README.md) name the designs to try.
+
+### Seen, without an entry in the known issues
+
+- A `member remove` that is sent to the last voter of 2d8a7d4 itself still fails; upgraded nodes refuse it with the remedy.
+- A diverged follower recovers by itself only once the cluster's log is longer than its own. A contradiction older than the leader's log counts as a divergence.
+- The search for overridden keys in a page of `history` ends after 10 s, and later entries then lack that member without a mark.
+- Ten missing segments give an archive ten gaps. A proxy that queues a follower's subflows instead of refusing them is not detected.
+- Seen once: `overloaded` for the `GET` after an ended `EXEC`; an `incomplete` verify beside followers of both releases; a failed `upstream-failover` beside another scenario on four cores.

@@ -785,6 +785,7 @@ Each entry says who found the bug, how it showed, its cause, its fix and its tes
 - [last-old-voter-cannot-be-replaced](operations/last-old-voter-cannot-be-replaced.md): Replacing the last old voter caused 30 elections
 - [dashboard-misdescribes-sites](operations/dashboard-misdescribes-sites.md): The dashboard described sites and followers wrongly
 - [cert-check-passes-old-follower-with-outdated-ca](operations/cert-check-passes-old-follower-with-outdated-ca.md): `cert check` passed a follower of 40c47cac with an outdated authority
+- [site-that-cannot-send-blames-its-certificate](operations/site-that-cannot-send-blames-its-certificate.md): A site that could not send blamed only its certificate
 
 ## Tests
 

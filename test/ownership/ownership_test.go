@@ -99,6 +99,13 @@ func checkExemptCommands(t *testing.T, observed *record) {
 	}
 	t.Logf("commands: %v; without a definite outcome: %v; those or retried: %v", totalCounts, indefiniteCounts,
 		exemptCounts)
+	indefiniteCount := 0
+	for _, count := range indefiniteCounts {
+		indefiniteCount += count
+	}
+	if maxCount := len(observed.executions) / 100; indefiniteCount > maxCount {
+		t.Errorf("%d commands had no definite outcome, expected at most %d", indefiniteCount, maxCount)
+	}
 	for kind, totalCount := range totalCounts {
 		// A leader kill can strike a few commands of a rare kind.
 		if maxCount := 3 + totalCount/10; indefiniteCounts[kind] > maxCount {

@@ -130,8 +130,8 @@ func (m *ConnectivityMonitor) explainSilence(observed Observation) string {
 	case observed.HandshakesRejected > m.latestContact.HandshakesRejected:
 		return "this node rejects its peers' certificates; check that its bundle is current and of this cluster"
 	case observed.PacketsReceived > m.latestContact.PacketsReceived:
-		return "packets arrive but no session starts; peers may have retired this node, revoked its certificate, " +
-			"or run a release with another protocol"
+		return "packets arrive but no session starts, as no peer replies; peers may have retired this node, revoked " +
+			"its certificate, or run a release with another protocol, or UDP from this node does not pass"
 	case observed.NameError != nil:
 		return fmt.Sprintf("the voters' names cannot be resolved: %v", observed.NameError)
 	default:
