@@ -20,11 +20,13 @@ typedef struct {
 } epilog_status;
 int epilog_statx(int directory, const char *path, int flags, unsigned mask, epilog_status *result) __asm__("statx");
 int epilog_mkdir(const char *path, unsigned mode) __asm__("mkdir");
+char *epilog_getcwd(char *buffer, size_t size) __asm__("getcwd");
 int epilog_getppid(void) __asm__("getppid");
 unsigned epilog_geteuid(void) __asm__("geteuid");
 ]]
 
 local AT_FDCWD, AT_SYMLINK_NOFOLLOW, STATX_BASIC_STATS = -100, 0x100, 0x7ff
+local MAX_PATH_SIZE = 4096
 local PRIVATE_MODE, DIRECTORY_TYPE = tonumber("700", 8), tonumber("40000", 8)
 local TYPE_AND_ACCESS_BITS = tonumber("170777", 8)
 
@@ -95,18 +97,28 @@ local function read_configuration_path()
     return title:match("^nginx: master process.- %-c *([^%s%z]+)") or "", true
 end
 
+---Returns the argument of -p, after the working directory if it is relative. nginx does not resolve it.
+---@return string
+local function resolve_nginx_prefix()
+    local prefix, buffer = ngx.config.prefix(), ffi.new("char[?]", MAX_PATH_SIZE)
+    if prefix:sub(1, 1) == "/" or ffi.C.epilog_getcwd(buffer, MAX_PATH_SIZE) == nil then
+        return prefix
+    end
+    return ffi.string(buffer) .. "/" .. prefix
+end
+
 ---Returns epilog.Instance.id.
 ---
 ---Old and new workers report side by side during a reload, and the node keeps two IDs that have done so for good. So
----the ID depends on nothing that a reload can change: only on the boot and the container. The cache's directory counts
----only if the master is hidden, because nothing else then tells apart instances that differ in -c.
+---the ID depends on nothing that a reload can change: only on the boot, the container and -p. The cache's directory
+---counts only if the master is hidden, because nothing else then tells apart instances that differ in -c.
 ---@param directory_id string?
 ---@return string
 local function compute_instance_id(directory_id)
     local _, is_master_visible = read_configuration_path()
     return ngx.md5(table.concat({
         clock.read_boot_id() or "", identify_file("/proc/self/ns/pid", 0) or "", identify_file("/", 0) or "",
-        not is_master_visible and directory_id or "",
+        resolve_nginx_prefix(), not is_master_visible and directory_id or "",
     }, "\n"))
 end
 
@@ -118,7 +130,7 @@ function Cache.open(options)
     -- The name outlasts a new token or a new list of endpoints. Without the option site, the endpoint tells the site.
     local configuration_path = read_configuration_path()
     local name = ngx.md5(table.concat({
-        ngx.config.prefix(), configuration_path, options.site or options.endpoints[1], options.prefix,
+        resolve_nginx_prefix(), configuration_path, options.site or options.endpoints[1], options.prefix,
     }, "\n"))
     -- A status holds no keys, so the prefix is only in the hash. The name outlasts another endpoint or site.
     local instance_name = string.format("%s#lua-%.8s", configuration_path ~= "" and configuration_path or "nginx",

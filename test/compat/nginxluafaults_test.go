@@ -196,16 +196,20 @@ func TestLuaMaxStalenessCountsTheBacklogOfTheWatch(t *testing.T) {
 
 // startLuaMaster runs luaLookupServer in three workers, with the configuration name in directory.
 func (m *mapTest) startLuaMaster(directory, name, options string) (address string) {
+	address, config := m.writeLuaMasterConfig(name, options)
+	return m.startProxy(address, "nginx", "-e", "stderr", "-p", directory, "-c", config)
+}
+
+func (m *mapTest) writeLuaMasterConfig(name, options string) (address, path string) {
 	address = testcluster.FormatAddress(testcluster.ReservePorts(m.t))
 	account, err := user.Current()
 	testutil.RequireNoError(m.t, err)
 	server := strings.Replace(fmt.Sprintf(luaLookupServer, options), "listen 8080", "listen "+address, 1)
-	config := m.WriteFile(name+".conf", fmt.Sprintf(`load_module %[1]s/ndk_http_module.so;
+	return address, m.WriteFile(name+".conf", fmt.Sprintf(`load_module %[1]s/ndk_http_module.so;
 		load_module %[1]s/ngx_http_lua_module.so; daemon off; worker_processes 3; user %s; pid %s.pid; events {}
 		http { access_log off; client_body_temp_path temp; proxy_temp_path temp; fastcgi_temp_path temp;
 		uwsgi_temp_path temp; scgi_temp_path temp; lua_package_path "%s/lua/?.lua;;"; %s }`,
 		luaModulesDirectory, account.Username, name, repositoryRoot, server))
-	return m.startProxy(address, "nginx", "-e", "stderr", "-p", directory, "-c", config)
 }
 
 func (m *mapTest) waitForLuaRegistrations(expected int) {
@@ -364,4 +368,15 @@ func TestNewLuaWorkerKeepsTheFormerNameOfItsSite(t *testing.T) {
 	m.RequireSuccess("put", "p/a", "new")
 	waitForLuaValue(t, next, "p/a", "new")
 	requireLuaValue(t, m.startLuaWorker(directory, formatSiteOption("egde-1"), replica.HTTP), "p/a", "is not loaded")
+}
+
+func TestLuaInstancesWithRelativePathsRegisterSeparately(t *testing.T) {
+	m := startMapTest(t, "nginx")
+	for range 2 {
+		directory := t.TempDir()
+		address, config := m.writeLuaMasterConfig("edge", fmt.Sprintf("endpoints = {%q}", m.Nodes[0].HTTP))
+		testutil.RequireNoError(t, os.Rename(config, filepath.Join(directory, "nginx.conf")))
+		m.startProxy(address, "env", "-C", directory, "nginx", "-e", "stderr", "-p", ".", "-c", "nginx.conf")
+	}
+	m.waitForLuaRegistrations(2)
 }
