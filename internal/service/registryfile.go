@@ -210,6 +210,7 @@ func (t *rendererTable) addRecoveredFiles(files []registry.RenderedFile) {
 func (t *rendererTable) getRevisions() (current, loaded uint64) {
 	t.mutex.Lock()
 	defer t.mutex.Unlock()
+	t.flushBatchLocked()
 	if t.isUnsaved {
 		return t.revision + 1, t.loadedRevision
 	}

@@ -2,6 +2,7 @@ package service
 
 import (
 	"bytes"
+	"runtime"
 	"slices"
 	"strings"
 	"sync"
@@ -76,6 +77,8 @@ type rendererTable struct {
 	mutex sync.Mutex
 	// records is in the order of registration.
 	records []*rendererRecord
+	// pendingSaveCount counts the reports that have released mutex in saveBatchLocked.
+	pendingSaveCount int
 	registryStorage
 }
 
@@ -135,6 +138,7 @@ func (t *rendererTable) recordReport(caller *Caller, report apitypes.RendererRep
 	position := slices.IndexFunc(t.records, func(r *rendererRecord) bool {
 		return r.isSameFile(record) || r.Once && r.isSameJob(record)
 	})
+	isSameGroup := position >= 0 && t.records[position].getGroup() == record.getGroup()
 	switch {
 	case position >= 0 && report.Once && !t.records[position].Once:
 		return nil // A single run does not show that the registered renderer works.
@@ -147,14 +151,37 @@ func (t *rendererTable) recordReport(caller *Caller, report apitypes.RendererRep
 		t.records, t.isUnsaved = append(t.records, record), true
 	}
 	t.removePredecessorsLocked(report.Output, now)
-	if t.isUnsaved { // A report that repeats the last changes no group.
+	if t.isUnsaved && !isSameGroup {
 		t.enforceLimitLocked(now)
 	}
-	if err := t.saveLocked(); err != nil || slices.Contains(t.records, record) {
+	isTracked := slices.Contains(t.records, record)
+	if err := t.saveBatchLocked(); err != nil || isTracked {
 		return err
 	}
 	return errcode.New(errcode.Overloaded, "the node is at its limit of %d renderers, or of %d different prefixes",
 		maxRecordCount, maxRendererCount)
+}
+
+// saveBatchLocked releases mutex once before it saves, so that the reports that wait for mutex share one write.
+// Otherwise a burst of registrations holds mutex for one write each, and the node's status waits behind them all.
+func (t *rendererTable) saveBatchLocked() error {
+	if !t.isUnsaved {
+		return nil
+	}
+	t.pendingSaveCount++
+	t.mutex.Unlock()
+	runtime.Gosched()
+	t.mutex.Lock()
+	t.pendingSaveCount--
+	return t.saveLocked()
+}
+
+// flushBatchLocked saves for the reports in saveBatchLocked, so that no status shows their changes before the file
+// has a revision for them. After a failure those reports repeat the write, and return its error.
+func (t *rendererTable) flushBatchLocked() {
+	if t.pendingSaveCount > 0 {
+		_ = t.saveLocked()
+	}
 }
 
 func (t *rendererTable) replaceLocked(position int, record *rendererRecord) {
@@ -304,5 +331,6 @@ func (t *rendererTable) listRenderers(now time.Time) []apitypes.Renderer {
 	if t.removeVanishedLocked(now) {
 		_ = t.saveLocked() // After a failure, a restart waits for that renderer's Ephemeral once more.
 	}
+	t.flushBatchLocked()
 	return describeRenderers(t.records, now)
 }

@@ -8,6 +8,7 @@ import (
 	"path/filepath"
 	"slices"
 	"strings"
+	"sync"
 	"testing"
 	"time"
 
@@ -364,5 +365,31 @@ func TestManyRenderersOfOnePrefixAreListedAsTheOneFurthestBehind(t *testing.T) {
 	}
 	if expected := 2000 + 200 - (maxRendererCount - 3); number != expected {
 		t.Errorf("server %d is the first that is refused, expected %d", number, expected)
+	}
+}
+
+func TestConcurrentRegistrationsShareWrites(t *testing.T) {
+	const reportCount = 500
+	var table rendererTable
+	path, now := filepath.Join(t.TempDir(), "renderers.json"), time.Now()
+	testutil.RequireNoError(t, errors.Join(table.loadFile(path, now), table.recordOrigin(true)))
+	var started, finished sync.WaitGroup
+	started.Add(reportCount)
+	table.mutex.Lock()
+	for number := range reportCount {
+		finished.Go(func() {
+			started.Done()
+			report := apitypes.RendererReport{Output: fmt.Sprintf("server-%03d", number), Prefix: []byte("a/")}
+			err := table.recordReport(LocalReader, report, now)
+			if err != nil || !bytes.Contains(table.exportCopy(), []byte(report.Output)) {
+				t.Errorf("%s is not saved when its report returns %v", report.Output, err)
+			}
+		})
+	}
+	started.Wait()
+	table.mutex.Unlock()
+	finished.Wait()
+	if revision, _ := table.getRevisions(); revision >= reportCount {
+		t.Errorf("%d registrations took %d revisions, expected fewer", reportCount, revision)
 	}
 }
