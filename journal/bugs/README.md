@@ -672,6 +672,8 @@ Each entry says who found the bug, how it showed, its cause, its fix and its tes
 - [lua-new-cache-directory-leaves-silent-registration](rendering/lua-new-cache-directory-leaves-silent-registration.md): A new `cache_directory` left a silent registration
 - [lua-old-worker-admits-confirmed-block](rendering/lua-old-worker-admits-confirmed-block.md): An old Lua worker admitted a confirmed block
 - [lua-refuses-former-site-name](rendering/lua-refuses-former-site-name.md): New Lua workers were refused for their site's former name
+- [many-registrations-stall-follower](rendering/many-registrations-stall-follower.md): About 1,000 simultaneous registrations stalled a node
+- [lua-instances-with-relative-prefix-share-registration](rendering/lua-instances-with-relative-prefix-share-registration.md): Two nginx with a relative `-p` shared one registration
 - [openresty-escapes-reload-hold](rendering/openresty-escapes-reload-hold.md): The check of old workers missed OpenResty
 - [proxy-templates-slower-than-40c47cac](rendering/proxy-templates-slower-than-40c47cac.md): Templates for proxies took over twice as long as with 40c47cac
 - [benchmark-fails-on-lua-registration](rendering/benchmark-fails-on-lua-registration.md): `epilog-bench proxies --cases nginx,haproxy` waited for the stopped nginx

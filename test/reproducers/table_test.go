@@ -17,7 +17,6 @@ var reproducers = []reproducer{
 	{"lua-old-worker-delays-each-lookup", "is not known to be reliable"},
 	{"lua-old-worker-fails-max-staleness", "is not known to be reliable"},
 	{"lua-old-worker-skips-catch-up-after-outage", "is not known to be reliable"},
-	{"many-registrations-stall-follower", "needs cores of its own"},
 	{"old-node-ends-repetition-of-lost-narrowing", "builds an earlier release"},
 	{"old-render-shows-other-site-after-failover", "builds an earlier release"},
 	{"rehearsed-restore-replaces-production", ""},

@@ -16,7 +16,6 @@ Move an entry to its area when its bug is fixed.
 - [vouch-loses-change-to-other-prefixes](vouch-loses-change-to-other-prefixes.md): A vouch can lose a change of a site to wholly other prefixes
 - [unchanged-apply-confirms-map-changed-by-set-map](unchanged-apply-confirms-map-changed-by-set-map.md): An `apply` without changes confirms a value that `set map` has replaced
 - [consecutive-imports-kill-smaller-voter](consecutive-imports-kill-smaller-voter.md): Consecutive large transactions can kill a smaller voter
-- [many-registrations-stall-follower](many-registrations-stall-follower.md): About 1,000 simultaneous registrations stall a node
 - [follower-recovers-one-renderer-per-prefix](follower-recovers-one-renderer-per-prefix.md): A follower that loses its data recovers one renderer for each group
 - [grouped-renderers-rewrite-upstream-registry](grouped-renderers-rewrite-upstream-registry.md): Grouped renderers make the upstream rewrite its registry
 - [upgraded-template-stops-without-log](upgraded-template-stops-without-log.md): An upgraded template file with a key that is syntax can stop
