@@ -13,8 +13,9 @@ from lib.proxies import IS_CONTROL, Cluster, get_proxy_body, require_condition, 
 
 def find_violation(cluster: Cluster) -> str | None:
     cluster.run_epilog("put", "edge/routes/shop.test", "pool-a", "--wait")
-    for directory in (cluster.directory, cluster.directory.parent):
-        directory.chmod(0o755)
+    for directory in (cluster.directory, *cluster.directory.parents[:3]):
+        if not directory.stat().st_mode & 0o001:
+            directory.chmod(directory.stat().st_mode | 0o005)
     for name in ("cache-1", "cache-2"):
         (cluster.directory / name).mkdir()
         (cluster.directory / name).chmod(0o777)
