@@ -61,7 +61,7 @@ func (c *machineFlags) runProfile(
 		return err
 	}
 	if slices.ContainsFunc(p.Faults, func(fault plan.Fault) bool { return fault.Action == plan.Steal }) {
-		return errors.New("the scenario has a steal fault, which needs hosts with one core each; use plan and host")
+		return errors.New("the scenario has a steal fault, which needs hosts with their own cores; use plan and host")
 	}
 	err = c.runFleet(ctx, registry, flags.binaryFlag, p, func(fleet *local.Fleet) error {
 		return c.runHosts(ctx, flags.BinDir, p, fleet)

@@ -14,6 +14,7 @@ import (
 	"net"
 	"os"
 	"path/filepath"
+	"runtime"
 	"strconv"
 	"sync"
 	"time"
@@ -88,7 +89,9 @@ func Run(ctx context.Context, config Config, startTime time.Time) error {
 
 func followPlan(ctx context.Context, config Config, clock timeline) (*record.Host, *record.Writer, error) {
 	hasWriter := config.HostIndex == config.Plan.WriterHostIndex
-	hostRecord := &record.Host{Index: config.HostIndex, SharesClock: config.SharesClock || hasWriter}
+	hostRecord := &record.Host{
+		Index: config.HostIndex, SharesClock: config.SharesClock || hasWriter, CoreCount: runtime.NumCPU(),
+	}
 	runContext, cancel := context.WithDeadline(ctx, clock.start.Add(config.Plan.End()+plan.DrainTime))
 	defer cancel()
 	var tasks sync.WaitGroup

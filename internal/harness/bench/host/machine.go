@@ -2,8 +2,6 @@ package host
 
 import (
 	"context"
-	"fmt"
-	"runtime"
 	"slices"
 	"sync"
 	"time"
@@ -17,10 +15,6 @@ import (
 func checkStealFaults(ctx context.Context, config Config) error {
 	if len(config.Plan.ListStealFaults(config.HostIndex)) == 0 {
 		return nil
-	}
-	if runtime.NumCPU() != 1 {
-		return fmt.Errorf("host %d has a steal fault and %d cores, expected 1; use 'taskset -c CORE'",
-			config.HostIndex, runtime.NumCPU())
 	}
 	return realtime.StealCPU(ctx, plan.MaxStolenShare, 0)
 }

@@ -9,11 +9,8 @@ import (
 	"github.com/hulvane/epilog/internal/harness/bench/record"
 )
 
-const (
-	usageInterval = time.Second
-	// diskInterval is longer because a measurement visits every file.
-	diskInterval = 5 * time.Second
-)
+// diskInterval is longer than record.UsageInterval because a measurement visits every file.
+const diskInterval = 5 * time.Second
 
 // usageBaseline holds the previous readings of one process.
 type usageBaseline struct {
@@ -27,7 +24,7 @@ type usageBaseline struct {
 func (r *nodeRunner) sampleUsage(ctx context.Context) {
 	var baseline usageBaseline
 	for {
-		end := r.clock.now().Truncate(usageInterval) + usageInterval
+		end := r.clock.now().Truncate(record.UsageInterval) + record.UsageInterval
 		if !r.clock.sleepUntil(ctx, end) {
 			return
 		}
@@ -38,7 +35,7 @@ func (r *nodeRunner) sampleUsage(ctx context.Context) {
 		if running != baseline.process {
 			baseline = usageBaseline{process: running}
 		}
-		midpoint := end - usageInterval/2
+		midpoint := end - record.UsageInterval/2
 		r.sampleProcess(midpoint, &baseline)
 		r.sampleStatus(ctx, midpoint, &baseline)
 		if end%diskInterval == 0 {
@@ -80,6 +77,10 @@ func (r *nodeRunner) sampleStatus(ctx context.Context, at time.Duration, baselin
 		usage.Term = max(usage.Term, status.Term)
 		usage.WasLeader = usage.WasLeader || status.IsLeader
 		usage.DeadMemberCount = status.DeadMemberCount
+		if status.Admission != nil {
+			r.record.Admissions = append(r.record.Admissions,
+				record.AdmissionSample{At: at, Admission: *status.Admission})
+		}
 		for _, parent := range status.Parents {
 			if parent.RoundTrip > 0 {
 				usage.LossPermille += int(math.Round(parent.Loss * 1000))

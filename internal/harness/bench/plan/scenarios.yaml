@@ -193,10 +193,12 @@ full:
   - {name: after-burst, duration: 20s}
   - {name: steady, duration: 10m, random_kills: true}
   - {name: rule-set-warm, duration: 20s, load: {rule_set_interval: 10s}}
-  - name: leader-kill
+  - &full-leader-kill
+    name: leader-kill
     duration: 15s
     faults: [{action: kill, at: 2s, duration: 5s, role: voter, only_if: leader}]
-  - name: outage
+  - &full-outage
+    name: outage
     duration: 22s
     faults: [{action: kill, at: 2s, duration: 20s, regions: [japan, singapore]}]
   - {name: rejoin-log, duration: 35s}
@@ -204,7 +206,8 @@ full:
   - {name: rest, duration: 8s}
   - {name: overload, duration: 15s, load: {changes_per_second: 30000}}
   - *rest
-  - name: emptying
+  - &full-emptying
+    name: emptying
     duration: 3s
     faults: [{action: kill, duration: 3s, empty: true, regions: [japan, singapore]}]
   - {name: rejoin-snapshot, duration: 160s}
@@ -214,6 +217,24 @@ full:
     duration: 5s
     faults: [{action: kill, at: 2s, duration: 3s, empty: true, includes_fallback: true}]
   - {name: cold-start, duration: 6m}
+
+# The windows of full that test the required figures, in half the time, for a --log-retention of 4m. The
+# publications come first, because their --wait fails while a server is away. The first inserts, and the second replaces.
+full-short:
+  - {name: publication, duration: 50s, operations: [{kind: publish, keys: 143000}]}
+  - {name: publication-again, duration: 55s, operations: [{kind: publish, keys: 143000}]}
+  - name: steady
+    duration: 160s
+    random_kills: true
+    faults: [{action: kill, duration: 390s, fraction: 0.02, regions: [us-east, us-west, europe, south-america]}]
+  - *full-leader-kill
+  - *full-outage
+  - {name: rejoin-log, duration: 30s}
+  - *full-emptying
+  - {name: rejoin-snapshot, duration: 160s}
+  - {name: rejoin-behind, duration: 50s}
+  - *emptying-all
+  - {name: cold-start, duration: 310s}
 
 # The profiles with followers.
 
@@ -254,6 +275,14 @@ dense:
       - {action: kill, at: 2s, duration: 10s, fraction: 0.05, role: follower}
       - {action: kill, at: 15s, duration: 5s, fraction: 0.02, role: follower, empty: true}
       - {action: kill, at: 15s, duration: 5s, fraction: 0.05, role: scoped-follower, empty: true}
+
+# Two hosts keep a third of their cores, for two checkpoints.
+dense-starved:
+  - {name: steady, duration: 1m}
+  - name: starved
+    duration: 2m
+    faults: [{action: steal, duration: 2m, stolen_share: 0.667, regions: [japan, singapore]}]
+  - {name: after, duration: 20s}
 
 # The steady window is long enough to hold checkpoints, which cause most of the disk writes.
 large-data:

@@ -36,7 +36,7 @@ type HostRecord struct {
 type WriterRecord struct {
 	Measurements []Measurement
 	Writes       []Write
-	Admissions   []AdmissionSample
+	Admissions   []record.AdmissionSample
 }
 
 // Measurement is one timed command, or one period of load.

@@ -37,7 +37,7 @@ type Row struct {
 	AcceptedShare     float64 `json:"accepted_share,omitempty"`
 	UnsentShare       float64 `json:"unsent_share,omitempty"`
 
-	Admission *AdmissionSummary `json:"admission,omitempty"`
+	Admission *record.AdmissionSummary `json:"admission,omitempty"`
 }
 
 // BuildReport returns a row for each case. The replicas in excluded do not count in the latencies.

@@ -4,12 +4,14 @@ import (
 	"context"
 	"fmt"
 	"math/rand/v2"
+	"runtime"
 	"slices"
 	"sync/atomic"
 	"syscall"
 	"time"
 	"unsafe"
 
+	"golang.org/x/sync/errgroup"
 	"golang.org/x/sys/unix"
 )
 
@@ -62,10 +64,36 @@ func runMeterLoop(isStopped *atomic.Uint32, origin, end time.Duration, pauses []
 // slice is a period of spinning, on the clock of readClock.
 type slice struct{ start, end time.Duration }
 
-// StealCPU takes share of one core for duration or until ctx ends, in slices of 1 to 8 ms, as a busy
-// hypervisor does. Only interrupts and real-time threads run during a slice. share must be in (0, 1).
+// StealCPU takes share of each core that the process may use, for duration or until ctx ends, in slices of 1 to 8 ms,
+// as a busy hypervisor does. Only interrupts and real-time threads run during a slice. share must be in (0, 1).
 func StealCPU(ctx context.Context, share float64, duration time.Duration) error {
-	random := rand.New(rand.NewPCG(1, 1))
+	var allowed unix.CPUSet
+	if err := unix.SchedGetaffinity(0, &allowed); err != nil {
+		return fmt.Errorf("list the cores: %w", err)
+	}
+	var threads errgroup.Group
+	for core, remainingCount := 0, allowed.Count(); remainingCount > 0; core++ {
+		if allowed.IsSet(core) {
+			remainingCount--
+			threads.Go(func() error { return stealCore(ctx, core, share, duration) })
+		}
+	}
+	return threads.Wait()
+}
+
+// pinToCore binds the goroutine to a thread on core. That thread ends with the goroutine.
+func pinToCore(core int) error {
+	runtime.LockOSThread()
+	var pinned unix.CPUSet
+	pinned.Set(core)
+	return unix.SchedSetaffinity(0, &pinned)
+}
+
+func stealCore(ctx context.Context, core int, share float64, duration time.Duration) error {
+	if err := pinToCore(core); err != nil {
+		return fmt.Errorf("bind a thread to core %d: %w", core, err)
+	}
+	random := rand.New(rand.NewPCG(1, 1+uint64(core)))
 	var schedule []slice
 	for start, origin := time.Duration(0), readClock(); start < duration; {
 		length := minStealSlice + time.Duration(random.Int64N(int64(maxStealSlice-minStealSlice)))

@@ -27,10 +27,9 @@ func readThreadTime() time.Duration {
 }
 
 func TestStealTakesItsShareAndRestoresThePolicy(t *testing.T) {
-	runtime.LockOSThread()
-	defer runtime.UnlockOSThread()
+	requireSuccess(t, pinThread())
 	initial := readThreadTime()
-	requireSuccess(t, StealCPU(t.Context(), 0.4, time.Second))
+	requireSuccess(t, stealCore(t.Context(), findFirstCore(), 0.4, time.Second))
 	// A pause of the test's own host can only lower the time.
 	if used := readThreadTime() - initial; used < 100*time.Millisecond || used > 500*time.Millisecond {
 		t.Errorf("the thread used %v, expected about 400 ms", used)
@@ -40,20 +39,16 @@ func TestStealTakesItsShareAndRestoresThePolicy(t *testing.T) {
 	}
 }
 
-// pinThread binds the goroutine to the first allowed core. Its thread ends with it.
-func pinThread() error {
-	runtime.LockOSThread()
-	var allowed, pinned unix.CPUSet
-	if err := unix.SchedGetaffinity(0, &allowed); err != nil {
-		return err
+func findFirstCore() (core int) {
+	var allowed unix.CPUSet
+	_ = unix.SchedGetaffinity(0, &allowed) // The calling thread exists.
+	for !allowed.IsSet(core) {
+		core++
 	}
-	for core := 0; pinned.Count() == 0; core++ {
-		if allowed.IsSet(core) {
-			pinned.Set(core)
-		}
-	}
-	return unix.SchedSetaffinity(0, &pinned)
+	return core
 }
+
+func pinThread() error { return pinToCore(findFirstCore()) }
 
 // blockCore keeps the meter off the core, as a hypervisor does.
 //

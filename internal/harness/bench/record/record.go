@@ -16,6 +16,9 @@ import (
 // Extension ends the name of every record file.
 const Extension = ".record"
 
+// UsageInterval is the time between two samples of a node's process and status.
+const UsageInterval = time.Second
+
 // File holds either one host's observations or the writer's.
 type File struct {
 	PlanID string `json:"plan_id"`
@@ -33,6 +36,8 @@ type Host struct {
 	SharesClock bool `json:"shares_clock,omitempty"`
 	// ObserverCPU is the CPU time of the benchmark's own process.
 	ObserverCPU time.Duration `json:"observer_cpu"`
+	// CoreCount is the number of cores that this process may use, each of which a Steal fault takes.
+	CoreCount int `json:"core_count"`
 	// Machine has one element for each window of the plan.
 	Machine []MachineUsage `json:"machine"`
 	// Loads has one element for each LoadInterval, from time 0.
@@ -55,6 +60,8 @@ type Node struct {
 	Outages []Outage `json:"outages,omitempty"`
 	// Usage has one element for each window of the plan.
 	Usage []Usage `json:"usage"`
+	// Admissions has a sample for each UsageInterval in which the node led.
+	Admissions []AdmissionSample `json:"admissions,omitempty"`
 	// RoundTrips holds the node's last measurement to a parent in each region.
 	RoundTrips map[string]time.Duration `json:"round_trips,omitempty"`
 	Checks     Checks                   `json:"checks"`

@@ -141,7 +141,7 @@ func (r *Report) estimateClocks(hosts map[int]*record.Host) map[int]clocksync.Es
 		accuracy.Resolution = max(accuracy.Resolution, Milliseconds(host.Resolution))
 		observerSeconds := host.ObserverCPU.Seconds()
 		for _, fault := range r.plan.ListStealFaults(hostIndex) {
-			observerSeconds -= fault.StolenShare * fault.Duration.Seconds()
+			observerSeconds -= fault.StolenShare * fault.Duration.Seconds() * float64(host.CoreCount)
 		}
 		observerCores = append(observerCores, observerSeconds/(r.plan.End()-r.plan.StartupTime).Seconds())
 	}

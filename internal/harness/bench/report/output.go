@@ -17,6 +17,7 @@ import (
 	"text/template"
 
 	"github.com/hulvane/epilog/internal/harness/bench/driver"
+	"github.com/hulvane/epilog/internal/harness/bench/record"
 )
 
 //go:embed text.tmpl
@@ -28,7 +29,8 @@ var textTemplate = template.Must(template.New("report").Funcs(template.FuncMap{
 	"formatSpread": func(spread Spread, precision int) string {
 		return fmt.Sprintf("%.*f (%.*f)", precision, spread.Median, precision, spread.Max)
 	},
-	"formatLargest": formatLargest,
+	"formatLargest":       formatLargest,
+	"getAdmissionColumns": func() string { return record.AdmissionColumns },
 }).Parse(textSource))
 
 // formatLargest names the few replicas with the highest counts.

@@ -101,6 +101,7 @@ type Window struct {
 	Cost
 	Recoveries []Recovery `json:"recoveries,omitempty"`
 	Sites
+	Admission
 	Steps []Step `json:"steps,omitempty"`
 }
 
@@ -185,6 +186,7 @@ func (a *analysis) summarizeWindows(name string, windowIndexes []int) Window {
 	window.Cost = a.summarizeCost(windowIndexes)
 	window.Recoveries = a.summarizeRecoveries(windowIndexes)
 	window.Sites = a.summarizeSites(transactions, windowIndexes)
+	window.Admission = a.summarizeAdmission(windowIndexes)
 	window.Steps = a.listSteps(windowIndexes)
 	return window
 }

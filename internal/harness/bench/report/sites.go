@@ -46,16 +46,19 @@ type LinkGroup struct {
 
 // Step is one command of an operation.
 type Step struct {
-	Name     string       `json:"name"`
-	KeyCount int          `json:"key_count,omitempty"`
-	Duration Milliseconds `json:"duration_ms"`
+	Name      string       `json:"name"`
+	KeyCount  int          `json:"key_count,omitempty"`
+	Duration  Milliseconds `json:"duration_ms"`
+	HasFailed bool         `json:"failed,omitempty"`
 }
 
 func (a *analysis) listSteps(windowIndexes []int) (steps []Step) {
 	for _, step := range a.history.steps {
 		operation := a.plan.Operations[step.OperationIndex]
 		if slices.Contains(windowIndexes, a.plan.FindWindow(operation.At)) {
-			steps = append(steps, Step{step.Name, operation.KeyCount, Milliseconds(step.End - step.Start)})
+			steps = append(steps, Step{
+				step.Name, operation.KeyCount, Milliseconds(step.End - step.Start), step.HasFailed,
+			})
 		}
 	}
 	return steps
