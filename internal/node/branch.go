@@ -38,11 +38,10 @@ func (n *Node) prepareBranch(
 	n.catchup.Receiver.RestartSearch() // A peer may have started since an earlier poll.
 	setPreparing(true)
 	defer setPreparing(false)
+	defer n.ownFollowerIndex.Store(0)
 	searchState := func() branchProgress {
-		awaitsFollower := n.noteSearch()
-		progress := n.getBranchProgress()
-		progress.hasUnpolledPeers = progress.hasUnpolledPeers || awaitsFollower
-		return progress
+		n.ownFollowerIndex.Store(n.noteSearch())
+		return n.getBranchProgress()
 	}
 	if err := waitForSurvivingWrites(ctx, searchState, n.config.Logger); err != nil {
 		return branch, err
@@ -82,6 +81,9 @@ type branchProgress struct {
 	// newerPeer names a reachable node whose state, at newerHead, is beyond head. It is empty if there is none.
 	newerPeer string
 	newerHead block.Position
+	// A follower of followerUpstream holds followerIndex, which is beyond head. That index is 0 if none does.
+	followerUpstream string
+	followerIndex    uint64
 }
 
 func (n *Node) getBranchProgress() branchProgress {
@@ -92,7 +94,17 @@ func (n *Node) getBranchProgress() branchProgress {
 	}
 	progress.hasUnpolledPeers = n.catchup.Receiver.HasUnpolledPeers()
 	progress.newerPeer, progress.newerHead = n.catchup.Receiver.FindNewerPeer()
+	progress.followerUpstream, progress.followerIndex = n.catchup.Receiver.FindNewerFollower()
+	if index := n.ownFollowerIndex.Load(); index > progress.followerIndex {
+		progress.hasUnpolledPeers, progress.followerUpstream, progress.followerIndex = true, "this voter", index
+	}
 	return progress
+}
+
+func (p branchProgress) describeFollowerWait() string {
+	return fmt.Sprintf("the vouch waits for a follower of %s that holds index %d. If that node's index does not rise, "+
+		"the follower's log no longer reaches back to it. Restore a backup of that follower, or stop it to continue "+
+		"without its writes", p.followerUpstream, p.followerIndex)
 }
 
 func (p branchProgress) describeWait() string {
@@ -120,9 +132,12 @@ func waitForSurvivingWrites(ctx context.Context, getProgress func() branchProgre
 		case progress.newerPeer != "" && time.Since(warningTime) >= branchStallTimeout:
 			warningTime = time.Now()
 			logger.Warn(progress.describeWait(), "index", head.Index)
+		case progress.followerIndex != 0 && time.Since(warningTime) >= branchStallTimeout:
+			warningTime = time.Now()
+			logger.Warn(progress.describeFollowerWait(), "index", head.Index)
 		case progress.hasUnpolledPeers && time.Since(warningTime) >= branchStallTimeout:
 			warningTime = time.Now()
-			logger.Warn("the vouch waits for polls of peers, or for the blocks of a follower", "index", head.Index)
+			logger.Warn("the vouch waits for polls of peers", "index", head.Index)
 		case progress.hasUnpolledPeers:
 		case knownHead.Compare(head) <= 0 && time.Since(startTime) >= branchDiscoveryDuration:
 			return nil
@@ -142,6 +157,8 @@ func (n *Node) listBranchAlarms() []string {
 	}
 	if progress := n.getBranchProgress(); progress.newerPeer != "" {
 		return []string{progress.describeWait()}
+	} else if progress.followerIndex != 0 {
+		return []string{progress.describeFollowerWait()}
 	}
 	return n.voter.branchReplication.Load().listAlarms()
 }

@@ -57,8 +57,8 @@ func TestOnlyTheSearchOfAVoterMakesASiteAskForAFollowersBlocks(t *testing.T) {
 		response, err = site.AcceptOffer(announcement)
 		testutil.RequireNoError(t, err)
 		if acceptsBlocks := response[len(response)-1] == 1; acceptsBlocks != row.isExpected ||
-			offer.AwaitsFollower != row.isExpected {
-			t.Errorf("%+v: acceptsBlocks = %t, AwaitsFollower = %t", row, acceptsBlocks, offer.AwaitsFollower)
+			(offer.FollowerIndex == 9) != row.isExpected {
+			t.Errorf("%+v: acceptsBlocks = %t, FollowerIndex = %d", row, acceptsBlocks, offer.FollowerIndex)
 		}
 	}
 }

@@ -39,11 +39,13 @@ import (
 // Node is one voter or replica.
 type Node struct {
 	localState
-	offers      follower.OfferReceiver
-	lagTracker  lagTracker
-	self        peer.Info
-	credentials *auth.Credentials
-	verifier    *revocation.Verifier
+	offers follower.OfferReceiver
+	// ownFollowerIndex is the last result of noteSearch while this voter prepares a branch.
+	ownFollowerIndex atomic.Uint64
+	lagTracker       lagTracker
+	self             peer.Info
+	credentials      *auth.Credentials
+	verifier         *revocation.Verifier
 
 	capacity   capacity.Meter
 	endpoint   *transport.Endpoint

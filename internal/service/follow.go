@@ -7,6 +7,7 @@ import (
 	"net/http"
 
 	"github.com/hulvane/epilog/internal/leader/forward"
+	"github.com/hulvane/epilog/internal/model/block"
 	"github.com/hulvane/epilog/internal/model/errcode"
 	"github.com/hulvane/epilog/internal/model/kv"
 	"github.com/hulvane/epilog/internal/model/system"
@@ -69,6 +70,7 @@ func DescribeFollowMethod(name string) FollowMethod {
 // ServeFollower writes the frames that answer a request of a follower. It returns an error only if the request has
 // had no effect and nothing was written, which is how a follower knows that a write was not attempted.
 // bulkOutput leads to the same response as output. It takes snapshots, and may make them wait for other traffic.
+// caller is nil only after AdmitUnknownFollower.
 func (s *Service) ServeFollower(
 	ctx context.Context, caller *Caller, method string, request []byte, output, bulkOutput io.Writer,
 ) error {
@@ -77,9 +79,12 @@ func (s *Service) ServeFollower(
 	} else if s.draining.Err() != nil {
 		return errDraining
 	}
-	scope, err := s.authorizeScope(caller)
-	if err != nil {
-		return err
+	var scope *system.Scope
+	var err error
+	if isAdmittedOffer := caller == nil && method == follower.MethodOffer; !isAdmittedOffer {
+		if scope, err = s.authorizeScope(caller); err != nil {
+			return err
+		}
 	}
 	var result []byte
 	stream := authorizedWriter{service: s, caller: caller, scope: scope, output: output}
@@ -139,6 +144,19 @@ func (s *Service) ServeFollower(
 type OfferReceiver interface {
 	// AcceptOffer answers follower.MethodOffer. An empty response declines.
 	AcceptOffer(request []byte) ([]byte, error)
+	// AdmitUnknownFollower is follower.OfferReceiver.AdmitUnknownFollower.
+	AdmitUnknownFollower(followerHead block.Position) bool
+}
+
+// AdmitUnknownFollower reports whether ServeFollower answers method without a caller, for a request with header whose
+// token was refused. It does so only for an offer of later writes during a vouch.
+func (s *Service) AdmitUnknownFollower(method string, header http.Header) bool {
+	node, acceptsOffers := s.node.(OfferReceiver)
+	if !acceptsOffers || method != follower.MethodOffer {
+		return false
+	}
+	head, isValid := follower.ParseHeadHeader(header, s.GetClusterID())
+	return isValid && node.AdmitUnknownFollower(head)
 }
 
 // ReceiptRelay is a Node that can have the leader repeat a revocation which a vouch or a restore has lost.

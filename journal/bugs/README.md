@@ -142,6 +142,8 @@ Each entry says who found the bug, how it showed, its cause, its fix and its tes
 - [site-label-ends-repetition-of-lost-narrowing](restores/site-label-ends-repetition-of-lost-narrowing.md): A label ended the repetition of a lost narrowing
 - [lost-narrowing-overrides-later-site-add](restores/lost-narrowing-overrides-later-site-add.md): A lost narrowing overrode the prefixes of a later `site add`
 - [repeated-scope-grants-prefix](restores/repeated-scope-grants-prefix.md): A repeated narrowing granted a prefix
+- [reload-ends-vouch-wait-for-follower](restores/reload-ends-vouch-wait-for-follower.md): A reload of a site ended a vouch's wait for a follower's blocks
+- [vouch-loses-writes-that-follower-holds](restores/vouch-loses-writes-that-follower-holds.md): A vouch lost the writes of a follower whose token or older log its upstream lacked
 
 ## The archive
 

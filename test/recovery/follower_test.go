@@ -116,7 +116,9 @@ func buildIsolationPath(follower *devcluster.Node) string {
 }
 
 // loseFollowersWrite leaves a follower with a write and a revocation that the rolled-back, stopped voter lacks.
-func loseFollowersWrite(t *testing.T) (cluster *testcluster.Cluster, follower *devcluster.Node, lostIndex string) {
+func loseFollowersWrite(
+	t *testing.T, losesToken bool,
+) (cluster *testcluster.Cluster, follower *devcluster.Node, lostIndex string) {
 	cluster = testcluster.Start(t, 1, 0)
 	voter := cluster.Nodes[0]
 	cluster.RequireCommit("put", "key", "kept")
@@ -124,7 +126,11 @@ func loseFollowersWrite(t *testing.T) (cluster *testcluster.Cluster, follower *d
 	voter.Kill()
 	restoreImage := saveMachineImage(t, voter)
 	testcluster.StartNodes(t, voter)
-	follower = cluster.NewFollower("follower", cluster.AdminToken, voter.HTTP)
+	token := cluster.AdminToken
+	if losesToken {
+		token = strings.TrimSpace(cluster.RunCommand("token", "create", "servers", "--admin", "--yes").Stdout)
+	}
+	follower = cluster.NewFollower("follower", token, voter.HTTP)
 	follower.Command = append(follower.Command, "--isolation-file", buildIsolationPath(follower))
 	testcluster.StartNodes(t, follower)
 	cluster.RequireSuccess("token", "revoke", "leaked")
@@ -144,7 +150,16 @@ func loseFollowersWrite(t *testing.T) (cluster *testcluster.Cluster, follower *d
 
 func TestVouchKeepsWhatARunningFollowerHolds(t *testing.T) {
 	t.Parallel()
-	cluster, follower, index := loseFollowersWrite(t)
+	requireVouchKeepsFollowersWrite(t, false)
+}
+
+func TestVouchKeepsWhatAFollowerWithALostTokenHolds(t *testing.T) {
+	t.Parallel()
+	requireVouchKeepsFollowersWrite(t, true)
+}
+
+func requireVouchKeepsFollowersWrite(t *testing.T, losesToken bool) {
+	cluster, follower, index := loseFollowersWrite(t, losesToken)
 	testcluster.WaitUntil(t, "the follower is stale", func() bool {
 		return cluster.RunCommand("get", "key", "--endpoints", follower.HTTP, "--retry-timeout", "1ms",
 			"--max-staleness", "3s").ExitCode != 0
@@ -156,7 +171,7 @@ func TestVouchKeepsWhatARunningFollowerHolds(t *testing.T) {
 
 func TestFollowerTakesTheHistoryOfAVouch(t *testing.T) {
 	t.Parallel()
-	cluster, follower, lostIndex := loseFollowersWrite(t)
+	cluster, follower, lostIndex := loseFollowersWrite(t, false)
 	testutil.RequireNoError(t, os.WriteFile(buildIsolationPath(follower), nil, 0o600)) // It would supply its writes.
 	vouchFor(cluster, cluster.Nodes[0])
 	testcluster.StartNodes(t, cluster.Nodes[0])
@@ -176,7 +191,7 @@ func TestFollowerTakesTheHistoryOfAVouch(t *testing.T) {
 // The voter does not know that it was rolled back, so it confirms a position before the follower's.
 func TestFollowerOfAForkedClusterNeverReportsItsLostWriteAsCurrent(t *testing.T) {
 	t.Parallel()
-	cluster, follower, _ := loseFollowersWrite(t)
+	cluster, follower, _ := loseFollowersWrite(t, false)
 	forkedAt := time.Now()
 	testcluster.StartNodes(t, cluster.Nodes[0])
 	testcluster.WaitUntil(t, "the follower takes the cluster's state", func() bool {

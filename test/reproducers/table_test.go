@@ -20,7 +20,6 @@ var reproducers = []reproducer{
 	{"old-node-ends-repetition-of-lost-narrowing", "builds an earlier release"},
 	{"old-render-shows-other-site-after-failover", "builds an earlier release"},
 	{"rehearsed-restore-replaces-production", ""},
-	{"reload-ends-vouch-wait-for-follower", "needs a race"},
 	{"staging-keeps-site-stale-after-one-stall", "needs cores of its own"},
 	{"starved-node-calls-live-sites-unreachable", "needs control groups"},
 	{"starved-voters-hold-elections", "needs control groups"},
@@ -28,7 +27,6 @@ var reproducers = []reproducer{
 	{"upgraded-template-stops-without-log", "builds an earlier release"},
 	{"uplink-below-128-kbit-makes-site-stale", "needs cores of its own"},
 	{"vouch-beside-forked-sites-never-finishes", "takes over a minute"},
-	{"vouch-loses-writes-that-follower-holds", "is not known to be reliable"},
 	{"vouch-waits-for-site-of-earlier-history", "takes over a minute"},
 	{"watch-resumes-after-index-of-lost-log", ""},
 }

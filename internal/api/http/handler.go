@@ -244,7 +244,10 @@ func (h *Handler) serveRoute(x *exchange, matched *route) (err error) {
 		}(time.Now())
 	}
 	if err := h.authorize(x); err != nil {
-		return x.relayUnstoredToken(err)
+		if x.access != AccessFollower || !h.service.AdmitUnknownFollower(x.wildcard, x.request.Header) {
+			return x.relayUnstoredToken(err)
+		}
+		x.caller = nil
 	}
 	if matched.method != http.MethodGet { // The index of a write belongs to this cluster, as does that of a read.
 		x.writer.Header().Set(apitypes.HeaderCluster, h.service.GetClusterID())

@@ -35,7 +35,7 @@ type Config struct {
 	Capacity    *capacity.Meter
 	// HasDiverged and NoteSearch are as in source.Config.
 	HasDiverged func() bool
-	NoteSearch  func() bool
+	NoteSearch  func() uint64
 	Logger      *slog.Logger
 }
 

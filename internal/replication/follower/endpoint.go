@@ -145,7 +145,7 @@ func (r *Runner) sendRequest(
 	if mode, found := ctx.Value(subflowModeKey{}).(string); found {
 		request.Header.Set(SubflowsHeader, mode)
 	}
-	if method == MethodPoll {
+	if method == MethodPoll || method == MethodOffer {
 		r.addHead(request)
 	}
 	response, err := r.exchangeHTTP(to, request)

@@ -16,8 +16,11 @@ import (
 // follower is stale, it offers each upstream the blocks that it lacks. An offer has three steps:
 //
 //  1. An empty request asks for the upstream's head.
-//  2. If the follower's log continues that head, a request with the follower's last sequence announces its blocks.
-//  3. While the responses ask for them, further requests have the blocks after that sequence. See OfferReceiver.
+//  2. Unless the follower's log contradicts that head, a request with the follower's index announces its writes.
+//  3. While the responses ask for them, further requests have the blocks after that index. See OfferReceiver.
+//
+// A follower whose log begins beyond that head sends only its last block in step 3. The upstream cannot apply it, but
+// its signature proves that later writes exist, and the vouch waits as it does for a replica that cannot supply them.
 
 const (
 	// MaxOfferSize covers blocksFrameSize and a largest block beyond it, with their lengths.
@@ -75,13 +78,37 @@ func runOffer(local *store.Store, call func(request []byte, timeout time.Duratio
 		if acceptsBlocks {
 			readSize, timeout = blocksFrameSize, offerTimeout
 		}
-		blocks, _ := local.ReadBlocks(head.Sequence+1, readSize) // What is unreadable cannot be offered.
-		if len(blocks) == 0 || !blocks[0].Follows(head) {
+		blocks := readOfferedBlocks(local, head, readSize)
+		if len(blocks) == 0 {
 			return
 		}
-		request = binary.AppendUvarint(nil, local.Head().Sequence)
+		request = binary.AppendUvarint(nil, local.Head().Index)
 		for i := 0; acceptsBlocks && i < len(blocks); i++ {
 			request = wire.AppendBytes(request, blocks[i].Bytes())
 		}
 	}
+}
+
+// readOfferedBlocks returns the blocks that follow head, or the last one if the log of local does not reach back to
+// head. It returns none if that log contradicts head, or has nothing later. What is unreadable cannot be offered.
+func readOfferedBlocks(local *store.Store, head block.Position, readSize int) []*block.Block {
+	own := local.Head()
+	if own.History == head.History {
+		blocks, _ := local.ReadBlocks(head.Sequence+1, readSize)
+		if len(blocks) > 0 && blocks[0].Follows(head) {
+			return blocks
+		} else if len(blocks) > 0 && blocks[0].Sequence == head.Sequence+1 {
+			return nil
+		}
+	}
+	if !HasLaterWrites(own, head) {
+		return nil
+	}
+	blocks, _ := local.ReadBlocks(own.Sequence, 1)
+	return blocks
+}
+
+// HasLaterWrites reports whether a state at position is beyond one at head by more than empty blocks.
+func HasLaterWrites(position, head block.Position) bool {
+	return position.Compare(head) > 0 && position.Index > head.Index
 }

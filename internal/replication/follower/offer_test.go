@@ -38,7 +38,7 @@ func openOfferStore(t testing.TB, blocks []*block.Block) (*store.Store, *applier
 	return local, target
 }
 
-func encodeOffer(offered *block.Block) []byte { return wire.AppendBytes([]byte{3}, offered.Bytes()) }
+func encodeOffer(offered *block.Block) []byte { return wire.AppendBytes([]byte{4}, offered.Bytes()) }
 
 func TestOfferIsTakenOnlyIfItIsSignedAndContinuesTheLog(t *testing.T) {
 	own, foreign := sealOfferedChain("own"), sealOfferedChain("foreign")
@@ -76,7 +76,7 @@ func TestOfferIsTakenOnlyDuringASearchWhichWaitsForIt(t *testing.T) {
 	}
 	requireState := func(step string, head *block.Block, expectsWait bool) {
 		t.Helper()
-		actual, awaitsBlocks := local.Head(), receiver.NoteSearch(now, local.Head())
+		actual, awaitsBlocks := local.Head(), receiver.NoteSearch(now, local.Head()) != 0
 		if actual != head.Position() || awaitsBlocks != expectsWait {
 			t.Fatalf("%s: sequence = %d, awaitsBlocks = %t, expected %d and %t", step, actual.Sequence, awaitsBlocks,
 				head.Sequence, expectsWait)
@@ -95,7 +95,7 @@ func TestOfferIsTakenOnlyDuringASearchWhichWaitsForIt(t *testing.T) {
 		request     []byte
 		head        *block.Block
 		expectsWait bool
-	}{{encodeOffer(own[1]), own[1], true}, {[]byte{3}, own[1], true}, {[]byte{3}, own[1], false}} {
+	}{{encodeOffer(own[1]), own[1], true}, {[]byte{4}, own[1], true}, {[]byte{4}, own[1], false}} {
 		now = now.Add(offerTimeout * 2 / 3)
 		_, err := call(step.request, 0)
 		testutil.RequireNoError(t, err)
@@ -103,6 +103,49 @@ func TestOfferIsTakenOnlyDuringASearchWhichWaitsForIt(t *testing.T) {
 	}
 	runOffer(offering, call)
 	requireState("a complete offer", own[2], false)
+}
+
+func TestSearchWaitsForASignedBlockBeyondAGapWhileItIsRepeated(t *testing.T) {
+	own := sealOfferedChain("own")
+	local, target := openOfferStore(t, own[:1])
+	var receiver OfferReceiver
+	now := time.Now()
+	for _, phase := range []struct {
+		name     string
+		verifier block.Verifier
+		request  []byte
+		expected uint64
+	}{
+		{"an unsigned block", refusingVerifier{}, encodeOffer(own[2]), 0},
+		{"a signed block", blocktest.Key{}, encodeOffer(own[2]), own[2].Index},
+		{"a follower that has stopped", blocktest.Key{}, nil, 0},
+	} {
+		var actual uint64
+		for range 3 * offerTimeout / time.Second {
+			now = now.Add(time.Second)
+			_, _ = receiver.AnswerOffer(now, phase.request, local, target, phase.verifier)
+			actual = receiver.NoteSearch(now, local.Head())
+		}
+		if actual != phase.expected {
+			t.Errorf("%s: NoteSearch = %d, expected %d", phase.name, actual, phase.expected)
+		}
+	}
+}
+
+func TestUnknownFollowerIsAdmittedOnlyDuringASearchWhichWaitsForIt(t *testing.T) {
+	own := sealOfferedChain("own")
+	head, later := own[0].Position(), own[2].Position()
+	var receiver OfferReceiver
+	now := time.Now()
+	if receiver.AdmitUnknownFollower(now, later, head) {
+		t.Error("a follower is admitted without a search")
+	}
+	if actual := receiver.NoteSearch(now, head); actual != later.Index {
+		t.Errorf("NoteSearch = %d, expected %d", actual, later.Index)
+	}
+	if !receiver.AdmitUnknownFollower(now, later, head) || receiver.AdmitUnknownFollower(now, head, head) {
+		t.Error("a search must admit exactly the followers with later writes")
+	}
 }
 
 func FuzzAnswerOffer(f *testing.F) {

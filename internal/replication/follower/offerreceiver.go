@@ -21,27 +21,51 @@ const announcementLifetime = 5 * time.Second
 // log may still be one that a running cluster has lost, and a store that applies it has diverged for good. A search
 // shows that the history ends, so that every store is about to be replaced.
 //
-// The search in turn waits for the blocks that a follower has announced. An announcement is not signed, so it holds
+// The search in turn waits for the writes that a follower has announced. An announcement is not signed, so it holds
 // the search for only offerTimeout, unless signed blocks arrive.
 type OfferReceiver struct {
 	mutex sync.Mutex
 	// progressAt is when the search began, or the last offered block was applied.
 	searchEndsAt, progressAt time.Time
-	// announcedSequence is the highest of the announcements, which expire at announcementEndsAt.
-	announcedSequence  uint64
-	announcementEndsAt time.Time
+	// announced is what followers say that they hold. proven is the index of a signed block beyond a gap.
+	announced, proven expiringIndex
 }
 
-// NoteSearch lets offers pass for offerTimeout. It reports whether the search must wait for blocks after head.
-func (o *OfferReceiver) NoteSearch(now time.Time, head block.Position) (awaitsBlocks bool) {
+// expiringIndex is the highest index that followers have named, until none has repeated it for its lifetime.
+type expiringIndex struct {
+	index     uint64
+	expiresAt time.Time
+}
+
+func (e *expiringIndex) getIndex(now time.Time) uint64 {
+	if now.Before(e.expiresAt) {
+		return e.index
+	}
+	return 0
+}
+
+func (e *expiringIndex) raiseIndex(now time.Time, index uint64, lifetime time.Duration) {
+	if current := e.getIndex(now); index > current || index == current && now.Add(lifetime).After(e.expiresAt) {
+		e.index, e.expiresAt = index, now.Add(lifetime)
+	}
+}
+
+// NoteSearch lets offers pass for offerTimeout. It returns the index beyond head for which the search must wait, or 0.
+func (o *OfferReceiver) NoteSearch(now time.Time, head block.Position) (followerIndex uint64) {
 	o.mutex.Lock()
 	defer o.mutex.Unlock()
 	if !now.Before(o.searchEndsAt) {
 		o.progressAt = now
 	}
 	o.searchEndsAt = now.Add(offerTimeout)
-	return o.announcedSequence > head.Sequence && now.Before(o.announcementEndsAt) &&
-		now.Sub(o.progressAt) < offerTimeout
+	followerIndex = o.proven.getIndex(now)
+	if now.Sub(o.progressAt) < offerTimeout {
+		followerIndex = max(followerIndex, o.announced.getIndex(now))
+	}
+	if followerIndex <= head.Index {
+		return 0
+	}
+	return followerIndex
 }
 
 func (o *OfferReceiver) isSearching(now time.Time) bool {
@@ -50,16 +74,38 @@ func (o *OfferReceiver) isSearching(now time.Time) bool {
 	return now.Before(o.searchEndsAt)
 }
 
-func (o *OfferReceiver) noteAnnouncement(now time.Time, sequence uint64, lifetime time.Duration, hasProgressed bool) {
+// AdmitUnknownFollower reports whether to answer the offer of a follower at followerHead whose token this node refuses.
+//
+// That token may be among the writes that only the follower has. The offer needs none, since its blocks are signed,
+// but only a search admits it. Until then followerHead counts as an announcement, so that the first poll waits for it.
+func (o *OfferReceiver) AdmitUnknownFollower(now time.Time, followerHead, head block.Position) bool {
+	if !HasLaterWrites(followerHead, head) {
+		return false
+	} else if o.isSearching(now) {
+		return true
+	}
+	o.noteAnnouncement(now, followerHead.Index, announcementLifetime, false)
+	return false
+}
+
+func (o *OfferReceiver) noteAnnouncement(now time.Time, index uint64, lifetime time.Duration, hasProgressed bool) {
 	o.mutex.Lock()
 	defer o.mutex.Unlock()
-	if !now.Before(o.announcementEndsAt) {
-		o.announcedSequence = 0
-	}
-	o.announcedSequence, o.announcementEndsAt = max(o.announcedSequence, sequence), now.Add(lifetime)
+	o.announced.raiseIndex(now, index, lifetime)
 	if hasProgressed {
 		o.progressAt = now
 	}
+}
+
+// noteProof makes the search wait for last, which the local log cannot reach.
+func (o *OfferReceiver) noteProof(now time.Time, last *block.Block, verifier block.Verifier) error {
+	if err := last.Verify(verifier); err != nil {
+		return err
+	}
+	o.mutex.Lock()
+	defer o.mutex.Unlock()
+	o.proven.raiseIndex(now, last.Index, announcementLifetime)
+	return nil
 }
 
 // AnswerOffer applies the blocks of request during a search. The response has the head of local, and whether to send
@@ -72,7 +118,7 @@ func (o *OfferReceiver) AnswerOffer(
 		return wire.AppendBool(block.AppendPosition(nil, head), false), nil
 	}
 	reader := wire.NewReader(request)
-	sequence, encoded := reader.Uvarint(), reader.Rest()
+	index, encoded := reader.Uvarint(), reader.Rest()
 	if err := reader.Err(); err != nil {
 		return nil, err
 	}
@@ -81,6 +127,10 @@ func (o *OfferReceiver) AnswerOffer(
 		lifetime = offerTimeout
 	}
 	if hasBlocks {
+		first, err := block.Parse(wire.NewReader(encoded).Bytes())
+		if err == nil && first.Previous().Compare(head) > 0 {
+			return nil, o.noteProof(now, first, verifier)
+		}
 		blocks, err := protocol.DecodeBlocks(encoded, protocol.Request{
 			History: head.History, Span: block.Span{First: head.Sequence + 1, Last: math.MaxUint64},
 		}, verifier)
@@ -91,6 +141,6 @@ func (o *OfferReceiver) AnswerOffer(
 			return nil, err
 		}
 	}
-	o.noteAnnouncement(now, sequence, lifetime, hasBlocks)
+	o.noteAnnouncement(now, index, lifetime, hasBlocks)
 	return wire.AppendBool(block.AppendPosition(nil, local.Head()), isSearching), nil
 }

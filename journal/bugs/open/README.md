@@ -26,4 +26,3 @@ Move an entry to its area when its bug is fixed.
 - [lua-hidden-master-leaves-silent-registration](lua-hidden-master-leaves-silent-registration.md): With `hidepid`, a new `cache_directory` leaves a silent registration
 - [old-node-ends-repetition-of-lost-narrowing](old-node-ends-repetition-of-lost-narrowing.md): A change of a site through a node of 40c47cac ends the repetition of a lost narrowing
 - [vouch-beside-forked-sites-never-finishes](vouch-beside-forked-sites-never-finishes.md): The vouch of a voter that has forked from its sites does not finish
-- [reload-ends-vouch-wait-for-follower](reload-ends-vouch-wait-for-follower.md): A reload of a site can end a vouch's wait for a follower's blocks

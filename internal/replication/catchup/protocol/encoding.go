@@ -62,8 +62,8 @@ func AppendOffer(buffer []byte, offer Offer) []byte {
 			return buffer
 		})
 	buffer = wire.AppendBytes(buffer, []byte(offer.Chunks))
-	if offer.AwaitsFollower {
-		buffer = wire.AppendBool(buffer, true)
+	if offer.FollowerIndex != 0 {
+		buffer = wire.AppendUvarints(buffer, offer.FollowerIndex)
 	}
 	return buffer
 }
@@ -95,7 +95,9 @@ func DecodeOffer(encoded []byte) (Offer, error) {
 		offer.Log = append(offer.Log, block.Span{First: readSequence(), Last: readSequence()})
 	}
 	offer.Chunks = reader.Bytes()
-	offer.AwaitsFollower = reader.Len() > 0 && reader.Byte() == 1
+	if reader.Len() > 0 {
+		offer.FollowerIndex = reader.Uvarint()
+	}
 	return offer, reader.Err()
 }
 

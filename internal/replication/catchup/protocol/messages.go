@@ -100,8 +100,8 @@ type Offer struct {
 	SkippedLogBytes uint64
 	// Chunks is what the source holds of the requested manifest.
 	Chunks Bitmap
-	// AwaitsFollower, in the answer to a search, says that a follower is sending the source blocks beyond Head.
-	AwaitsFollower bool
+	// FollowerIndex, in the answer to a search, is the index beyond Head that a follower of the source holds, or 0.
+	FollowerIndex uint64
 }
 
 // Bitmap is a set of indexes into a manifest's chunks.

@@ -38,6 +38,8 @@ type Core struct {
 	newerHeads map[string]block.Position
 	// isPolled holds the peers whose poll has ended since LocalState.AcceptsOutdatedSources was set.
 	isPolled map[string]bool
+	// followerReports holds, by name, the last Offer.FollowerIndex of each peer in that time.
+	followerReports map[string]followerReport
 	// attempt is nil while the store is current, unless LocalState.AcceptsOutdatedSources is set.
 	attempt *attempt
 	// control is the one running action that changes the installation, if its ID is not 0.
@@ -70,6 +72,7 @@ func NewCore(self peer.Info, linkBytesPerSecond float64, random *rand.Rand) *Cor
 	return &Core{
 		self: self, linkBytesPerSecond: linkBytesPerSecond, random: random,
 		newerHeads: map[string]block.Position{}, isPolled: map[string]bool{},
+		followerReports: map[string]followerReport{},
 	}
 }
 
@@ -99,6 +102,7 @@ func (c *Core) SetLocalState(state LocalState) {
 		}
 	} else {
 		clear(c.isPolled)
+		clear(c.followerReports)
 	}
 	if c.isAhead(known) && known.Sequence > state.Log.GetLast().Last {
 		// The spool lacks that block, and no live one may show the gap. This span stands in for one.

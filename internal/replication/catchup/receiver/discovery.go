@@ -116,7 +116,7 @@ func (c *Core) finishPoll(now time.Duration, polled *source, result Result) {
 		delete(c.newerHeads, polled.info.Name) // A failed poll has no offer.
 	}
 	if c.local.AcceptsOutdatedSources {
-		c.isPolled[polled.info.Name] = !polled.offer.AwaitsFollower
+		c.isPolled[polled.info.Name] = !c.updateFollowerReport(now, polled)
 	}
 	polled.nextPollAt = now + pollInterval
 	// A distant receiver saves no link, so it stays only while it can supply something. After a vouch,

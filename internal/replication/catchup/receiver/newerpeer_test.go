@@ -151,16 +151,39 @@ func TestPeerInALaterHistoryIsReportedAfterAVouch(t *testing.T) {
 	s.requireNewerPeer(t, "near0")
 }
 
-func TestSearchWaitsForAPeerThatAwaitsAFollower(t *testing.T) {
+func TestSearchWaitsForAFollowerUntilItsIndexIsReachedOrItsReportExpires(t *testing.T) {
 	s := newScript(listReplicas("near", 100)...)
 	s.local.Log, s.local.AcceptsOutdatedSources = s.local.Log[:1], true
-	for _, awaitsFollower := range []bool{true, false} {
-		for name := range s.offers {
-			s.offers[name] = protocol.Offer{Head: s.local.Head, AwaitsFollower: awaitsFollower && name == "near7"}
+	head := s.local.Head
+	for name := range s.offers {
+		s.offers[name] = protocol.Offer{Head: head}
+	}
+	report := protocol.Offer{Head: head, FollowerIndex: head.Index + 5}
+	arrived := protocol.Offer{Head: head}
+	arrived.Head.Sequence, arrived.Head.Index = head.Sequence+5, report.FollowerIndex
+	for _, step := range []struct {
+		name        string
+		offer       protocol.Offer
+		duration    time.Duration
+		expectsWait bool
+	}{
+		{"a report", report, time.Minute, true},
+		{"a failed poll during a reload", protocol.Offer{}, 10 * time.Second, true},
+		{"an answer before the next announcement", protocol.Offer{Head: head}, 10 * time.Second, true},
+		{"a follower that has stopped", protocol.Offer{Head: head}, 15 * time.Second, false},
+		{"writes that this node has", protocol.Offer{FollowerIndex: head.Index}, 10 * time.Second, false},
+		{"another report", report, 10 * time.Second, true},
+		{"the arrival of the writes", arrived, 2 * time.Second, false},
+	} {
+		if step.offer.FollowerIndex != 0 {
+			s.core.RestartSearch()
 		}
-		s.advanceBy(10 * time.Second)
-		if actual := s.core.HasUnpolledPeers(); actual != awaitsFollower {
-			t.Errorf("AwaitsFollower = %t: HasUnpolledPeers = %t, expected the same", awaitsFollower, actual)
+		s.offers["near7"] = step.offer
+		s.advanceBy(step.duration)
+		upstream, _ := s.core.FindNewerFollower()
+		if actual := s.core.HasUnpolledPeers(); actual != step.expectsWait || (upstream == "near7") != actual {
+			t.Errorf("%s: HasUnpolledPeers = %t, upstream = %q, expected %t", step.name, actual, upstream,
+				step.expectsWait)
 		}
 	}
 }

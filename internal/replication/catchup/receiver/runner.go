@@ -114,6 +114,12 @@ func (r *Runner) FindNewerPeer() (name string, head block.Position) {
 	return name, head
 }
 
+// FindNewerFollower is Core.FindNewerFollower.
+func (r *Runner) FindNewerFollower() (upstream string, index uint64) {
+	r.useCore(func(core *Core, _ time.Duration) { upstream, index = core.FindNewerFollower() })
+	return upstream, index
+}
+
 // RestartSearch is Core.RestartSearch.
 func (r *Runner) RestartSearch() {
 	r.useCore(func(core *Core, _ time.Duration) { core.RestartSearch() })

@@ -34,8 +34,8 @@ type Config struct {
 	// HasDiverged, which may be nil, reports whether the cluster's log contradicts the store. The node then
 	// serves only voters, for which it may hold the last copy after a vouch.
 	HasDiverged func() bool
-	// NoteSearch, which may be nil, is called for each poll of a vouched voter. It returns Offer.AwaitsFollower.
-	NoteSearch func() bool
+	// NoteSearch, which may be nil, is called for each poll of a vouched voter. It returns Offer.FollowerIndex.
+	NoteSearch func() uint64
 }
 
 // Stats holds a Server's counters since the start.
@@ -118,10 +118,12 @@ func (s *Server) ServeCall(ctx context.Context, from transport.Identity, encoded
 	case protocol.Poll:
 		s.config.Endpoint.SetPeerMinBulkRate(from.Address, s.boundMinRate(request.MinBytesPerSecond))
 		// The head is read second, so that it includes the last block of a follower that is no longer awaited.
-		awaitsFollower := request.IsSearch() && from.Role == peer.Voter && s.config.NoteSearch != nil &&
-			s.config.NoteSearch()
+		var followerIndex uint64
+		if request.IsSearch() && from.Role == peer.Voter && s.config.NoteSearch != nil {
+			followerIndex = s.config.NoteSearch()
+		}
 		offer := s.buildOffer(request)
-		offer.AwaitsFollower = awaitsFollower
+		offer.FollowerIndex = followerIndex
 		return protocol.AppendOffer([]byte{byte(protocol.Succeeded)}, offer), nil
 	case protocol.FetchCheckpoint:
 		response = s.buildCheckpointResponse(request)
