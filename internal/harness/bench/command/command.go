@@ -32,6 +32,7 @@ type Commands struct {
 	Throughput throughputCommand `cmd:"" help:"Measure durable writes per second with all voters on this machine."`
 	Reads      readsCommand      `cmd:"" help:"Measure the reads of one replica during writes."`
 	Dataset    datasetCommand    `cmd:"" help:"Print the initial data as JSON Lines for 'epilog import'."`
+	Probe      probeCommand      `cmd:"" hidden:"" help:"Measure the delays of bare datagrams, for the host command."`
 }
 
 // Main runs the selected command of grammar and exits with status 1 if it fails.

@@ -69,6 +69,7 @@ func (c *hostCommand) Run(ctx context.Context, registry driver.Registry) error {
 func (c *hostCommand) loadRunConfig(registry driver.Registry) (host.Config, error) {
 	config, err := c.loadConfig(registry)
 	config.OutputDirectory, config.SharesClock, config.CgroupDirectory = c.Output, c.SharedClock, c.Cgroup
+	config.BuildProbeCommand = buildProbeCommand
 	reduceCollections()
 	return config, err
 }

@@ -13,6 +13,7 @@ import (
 	"log/slog"
 	"net"
 	"os"
+	"os/exec"
 	"path/filepath"
 	"runtime"
 	"strconv"
@@ -39,7 +40,9 @@ type Config struct {
 	// CgroupDirectory is the cgroup under which the nodes with a memory limit get their own. The default
 	// is that of this process.
 	CgroupDirectory string
-	Logger          *slog.Logger
+	// BuildProbeCommand returns a command that calls probe.ServeProcess. If it is nil, the host has no probe.
+	BuildProbeCommand func() *exec.Cmd
+	Logger            *slog.Logger
 }
 
 // timeline measures time since the start of the run on the monotonic clock.
@@ -110,6 +113,7 @@ func followPlan(ctx context.Context, config Config, clock timeline) (*record.Hos
 		}
 	}
 	tasks.Go(func() { runFollowers(runContext, runners) })
+	tasks.Go(func() { runProbe(runContext, config, clock, hostRecord) })
 	startMachineTasks(runContext, config, clock, &tasks, hostRecord, runners[0].reportFailure)
 	initialCPU := readOwnCPUTime()
 	var writerRecord *record.Writer

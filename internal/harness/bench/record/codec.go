@@ -21,7 +21,7 @@ import (
 // holds varints, mostly small differences. These have a narrow distribution but
 // no repeats, so Huffman coding alone compresses them best.
 const (
-	magic          = "epilog-bench record 3\n"
+	magic          = "epilog-bench record 4\n"
 	maxSectionSize = 256 << 20
 	// finestResolution is the unit of the writer's times, and of a host's if they fit.
 	finestResolution = 100 * time.Microsecond
@@ -41,7 +41,8 @@ var reductions = []struct {
 
 // Encode returns the file's bytes. If maxSize is positive, it lowers a host's
 // time resolution, sample count and pause count until they fit, or as far as it can.
-// Arrival times are only ever rounded up, so no latency is understated.
+// Arrival times are only ever rounded up, so no latency is understated. The probe's delays are
+// only ever rounded down, so no limit is overstated.
 func Encode(file File, maxSize int) (data []byte, err error) {
 	if file.Host == nil {
 		return encodeSections(file)
@@ -112,6 +113,14 @@ func getProgressColumns(resolution time.Duration) []column[Progress] {
 	}
 }
 
+func getProbeColumns(resolution time.Duration) []column[time.Duration] {
+	unit := max(time.Millisecond, resolution/2)
+	return []column[time.Duration]{{
+		false, func(delay time.Duration) int64 { return int64(delay / unit) },
+		func(delay *time.Duration, v int64) { *delay = time.Duration(v) * unit },
+	}}
+}
+
 var sampleColumns = []column[Sample]{
 	{false, func(s Sample) int64 { return int64(s.Key) }, func(s *Sample, v int64) { s.Key = dataset.KeyID(v) }},
 	{true, func(s Sample) int64 { return int64(s.Index) }, func(s *Sample, v int64) { s.Index = uint64(v) }},
@@ -166,6 +175,7 @@ func encodeSections(file File) ([]byte, error) {
 	if file.Host != nil {
 		data = appendTable(data, file.Host.Pauses, pauseColumns)
 		data = appendTable(data, file.Host.Loads, loadColumns)
+		data = appendTable(data, file.Host.ProbeDelays, getProbeColumns(file.Host.Resolution))
 		for _, node := range file.Host.Nodes {
 			data = appendTable(data, node.Progress, getProgressColumns(file.Host.Resolution))
 			data = appendTable(data, node.Samples, sampleColumns)
@@ -191,6 +201,7 @@ func Decode(data []byte) (File, error) {
 	if file.Host != nil {
 		file.Host.Pauses = readTable(reader, pauseColumns)
 		file.Host.Loads = readTable(reader, loadColumns)
+		file.Host.ProbeDelays = readTable(reader, getProbeColumns(file.Host.Resolution))
 		for i := range file.Host.Nodes {
 			file.Host.Nodes[i].Progress = readTable(reader, getProgressColumns(file.Host.Resolution))
 			file.Host.Nodes[i].Samples = readTable(reader, sampleColumns)

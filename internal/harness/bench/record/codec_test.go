@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"github.com/hulvane/epilog/internal/harness/bench/dataset"
+	"github.com/hulvane/epilog/internal/harness/bench/probe"
 	"github.com/hulvane/epilog/internal/harness/bench/realtime"
 )
 
@@ -14,7 +15,7 @@ var smallFile = File{
 	PlanID: "plan",
 	Host: &Host{Index: 3, Resolution: finestResolution, Pauses: []realtime.Pause{
 		{Start: time.Second, Duration: 7 * time.Millisecond}, {Start: 3 * time.Second, Duration: time.Second},
-	}, Loads: []Load{{40, 3, 12, 0}, {100, 55, 90, 7}}, Nodes: []Node{{
+	}, Loads: []Load{{40, 3, 12, 0}, {100, 55, 90, 7}}, ProbeDelays: []time.Duration{0, time.Second}, Nodes: []Node{{
 		Name: "replica-1", Progress: []Progress{{time.Second, 9}, {2 * time.Second, 4}},
 		Samples: []Sample{
 			{Key: 8, Index: 4, Found: true}, {Key: 9, Index: 9}, {Key: 4, Index: 9, Found: true, Version: 7},
@@ -81,6 +82,32 @@ func TestLongRunFitsWithoutUnderstatingAnyTime(t *testing.T) {
 		}
 		if excess := rounded[0].At - event.At; excess < 0 || excess >= decoded.Host.Resolution {
 			t.Fatalf("index %d moved by %v, expected [0, %v)", event.Index, excess, decoded.Host.Resolution)
+		}
+	}
+}
+
+func TestProbeDelaysOfASlowHostFitAndAreRoundedDown(t *testing.T) {
+	const maxSize = 56 << 20 / 900
+	random := rand.New(rand.NewPCG(1, 1))
+	host := &Host{Nodes: make([]Node, 1)}
+	for at := time.Duration(0); at < 20*time.Minute; at += probe.Interval {
+		host.ProbeDelays = append(host.ProbeDelays, time.Duration(random.ExpFloat64()*float64(30*time.Millisecond)))
+	}
+	for event := (Progress{}); event.At < 20*time.Minute; {
+		event.At += time.Duration(1 + random.Int64N(int64(60*time.Millisecond)))
+		event.Index += 40 + random.Uint64N(40)
+		host.Nodes[0].Progress = append(host.Nodes[0].Progress, event)
+	}
+	data := encodeFile(t, File{Host: host}, maxSize)
+	decoded, err := Decode(data)
+	if err != nil || len(data) > maxSize || decoded.Host.Resolution > 20*time.Millisecond {
+		t.Fatalf("%d bytes with error %v, expected at most %d at a resolution of 20 ms or better", len(data), err,
+			maxSize)
+	}
+	t.Logf("%d bytes at %v", len(data), decoded.Host.Resolution)
+	for i, delay := range host.ProbeDelays {
+		if loss := delay - decoded.Host.ProbeDelays[i]; loss < 0 || loss >= decoded.Host.Resolution/2 {
+			t.Fatalf("delay %d fell by %v, expected [0, %v)", i, loss, decoded.Host.Resolution/2)
 		}
 	}
 }

@@ -45,6 +45,11 @@ type Host struct {
 	// Pauses ascend in Start. There are none unless HasPauseMeter is set.
 	Pauses        []realtime.Pause `json:"-"`
 	HasPauseMeter bool             `json:"has_pause_meter,omitempty"`
+	// ProbeDelays and ProbeMeasuredCount are those of probe.Result. There are none unless the host received datagrams.
+	ProbeDelays        []time.Duration `json:"-"`
+	ProbeMeasuredCount int             `json:"probe_measured_count,omitempty"`
+	// ProbeCPU is the CPU time of the probe's process.
+	ProbeCPU time.Duration `json:"probe_cpu,omitempty"`
 	// Resolution is set by Encode. Progress times are rounded up to a multiple of it.
 	Resolution time.Duration `json:"resolution"`
 	Nodes      []Node        `json:"nodes"`

@@ -22,6 +22,9 @@ type fleetArrival struct {
 	undisturbed time.Duration
 	// floor is what last would be if only the round trips and the hosts' pauses delayed a transaction.
 	floor time.Duration
+	// limit is the same for the round trips and the probe's delays. The host limitHostIndex sets it.
+	limit          time.Duration
+	limitHostIndex int
 }
 
 // groupArrivals holds, by rank, when the last eligible server of a region or a role
@@ -131,6 +134,9 @@ func computeArrival(
 			fleet.undisturbed = max(fleet.undisturbed, arrival)
 		}
 		fleet.floor = max(fleet.floor, replica.pauses.skipPause(earliestSend+replica.minLatency))
+		if limit := t.ScheduledAt + replica.minLatency + replica.getProbeDelay(t.ScheduledAt); limit > fleet.limit {
+			fleet.limit, fleet.limitHostIndex = limit, replica.HostIndex
+		}
 		replica.region.eligible[t.rank] = max(replica.region.eligible[t.rank], arrival)
 		replica.role.eligible[t.rank] = max(replica.role.eligible[t.rank], arrival)
 		if arrival-t.getAcknowledgementTime() > freshnessLimit {

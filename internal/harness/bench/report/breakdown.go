@@ -16,6 +16,8 @@ type Breakdown struct {
 	// and by the result of findTailCause.
 	TailHosts  map[string]int `json:"tail_hosts,omitempty"`
 	TailCauses map[string]int `json:"tail_causes,omitempty"`
+	// Limit is nil if no host has a probe.
+	Limit *Limit `json:"limit,omitempty"`
 }
 
 // milestones holds the times at which half, 90% and all of some servers had a transaction.
@@ -144,6 +146,7 @@ func (a *analysis) summarizeBreakdown(transactions []*transaction, windowIndexes
 	var tailHostIndexes []int
 	breakdown.TailHosts, breakdown.TailCauses, tailHostIndexes = a.explainTail(tail, latency)
 	breakdown.TimeShares = a.summarizeTimeShares(windowIndexes, tailHostIndexes)
+	breakdown.Limit = a.summarizeLimit(served, tail, latency, tailHostIndexes)
 	return breakdown
 }
 

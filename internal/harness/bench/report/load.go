@@ -115,6 +115,7 @@ func (r *Report) collectNodes(hosts map[int]*record.Host) []*node {
 			host.Pauses[i].Start = estimates[hostIndex].ConvertTime(host.Pauses[i].Start)
 			r.Accuracy.LongestPause = max(r.Accuracy.LongestPause, Milliseconds(host.Pauses[i].Duration))
 		}
+		host.ProbeDelays = convertProbeDelays(host.ProbeDelays, estimates[hostIndex])
 		if host.HasPauseMeter {
 			r.Accuracy.PauseMeterCount++
 		}

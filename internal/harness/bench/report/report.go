@@ -87,8 +87,9 @@ type Accuracy struct {
 	// ObserverCores is the benchmark's own CPU use on each host, without its Steal faults.
 	ObserverCores Spread `json:"observer_cores"`
 	// PauseMeterCount is the number of hosts that measured their pauses.
-	PauseMeterCount int          `json:"pause_meter_count"`
-	LongestPause    Milliseconds `json:"longest_pause_ms"`
+	PauseMeterCount int           `json:"pause_meter_count"`
+	LongestPause    Milliseconds  `json:"longest_pause_ms"`
+	Probe           ProbeAccuracy `json:"probe"`
 }
 
 // Window holds the figures for the transactions scheduled in a period.
@@ -130,6 +131,7 @@ func Build(p *plan.Plan, recordPaths []string) (*Report, error) {
 		node.findRecoveries(p, history)
 	}
 	analysis := analysis{plan: p, history: history, nodes: nodes, compressionRatio: report.CompressionRatio}
+	report.Accuracy.Probe = analysis.summarizeProbeAccuracy()
 	analysis.computeArrivals()
 	analysis.blockEnds = analysis.findBlockEnds()
 	analysis.writeGaps = analysis.findWriteGaps()
