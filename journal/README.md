@@ -7,6 +7,7 @@ entries cite, and `reports/` the full output of their runs.
 ## Measurements of the whole system
 
 - [benchmark-method](benchmark-method.md): Measuring publish-to-fleet latency from outside
+- [last-replica-limit](last-replica-limit.md): Measuring the limit of the last replica's latency with bare datagrams
 - [slow-host-benchmark](slow-host-benchmark.md): Making a slow host repeatable, and explaining the tail
 - [peers-and-loss](peers-and-loss.md): Elections at 20% loss, and latency against etcd, NATS and Valkey
 - [baseline](baseline.md): The first commit at which the main job passed on real processes
