@@ -1,7 +1,7 @@
 # Measuring the limit of the last replica's latency
 
 **Problem.** At 496 replicas the last one had a p99 of 685 ms. The floor with the hosts' pauses was 181 ms, but a real-time thread measures those.
-It sees neither the run queue nor the host's network path, and it missed a host that loses its core in many short slices. So nobody knew how much of the difference a server can remove.
+It sees neither the run queue nor the host's network path, nor any pause below 5 ms. So nobody knew how much of the difference a server can remove.
 
 **Decision.** Each host receives bare datagrams in a process of its own. [The benchmark's manual](../docs/design/benchmarking.md#the-limit-of-the-last-server) has the definition.
 A limit that is too high excuses the product, so each choice errs on the low side.

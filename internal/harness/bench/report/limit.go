@@ -87,7 +87,8 @@ func (a *analysis) summarizeProbeAccuracy() (accuracy ProbeAccuracy) {
 	return accuracy
 }
 
-// summarizeLimit takes the served commits, and those of them at or above the p99. It returns nil if no host has a probe.
+// summarizeLimit takes the served commits, and those of them at or above the p99. It returns nil if no host
+// has a probe.
 func (a *analysis) summarizeLimit(served, tail []*transaction, latency Latency, tailHostIndexes []int) *Limit {
 	if !slices.ContainsFunc(a.nodes, func(n *node) bool { return len(n.host.ProbeDelays) > 0 }) {
 		return nil
@@ -109,7 +110,9 @@ func (a *analysis) summarizeLimit(served, tail []*transaction, latency Latency, 
 			limit.TailHosts[formatHostName(arrival.limitHostIndex)]++
 		}
 	}
-	ordered := slices.SortedFunc(slices.Values(served), func(x, y *transaction) int { return cmp.Compare(x.rank, y.rank) })
+	ordered := slices.SortedFunc(slices.Values(served), func(x, y *transaction) int {
+		return cmp.Compare(x.rank, y.rank)
+	})
 	for _, hostIndex := range tailHostIndexes {
 		limit.Hosts = append(limit.Hosts, a.summarizeHostDelay(hostIndex, ordered, tail))
 	}

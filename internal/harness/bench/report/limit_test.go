@@ -20,7 +20,8 @@ func TestLimitIsTheFloorAndTheProbesDelayOfEligibleHosts(t *testing.T) {
 		var greatestFloor time.Duration
 		for i, host := range run.hosts {
 			host.ProbeDelays = make([]time.Duration, run.plan.End()/probe.Interval)
-			greatestFloor = max(greatestFloor, plan.ComputeMinLatency(run.plan.GetVoters(), run.plan.GetHostNodes(i)[0]))
+			floor := plan.ComputeMinLatency(run.plan.GetVoters(), run.plan.GetHostNodes(i)[0])
+			greatestFloor = max(greatestFloor, floor)
 		}
 		// On the writer's clock, the replica stalls from 11 s to 14 s, and its probe is slow around that time.
 		run.stallReplica(11, 14)
