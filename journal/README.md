@@ -27,7 +27,7 @@ entries cite, and `reports/` the full output of their runs.
 - [live-path](live-path.md): Where a commit's time and a replica's core go on one-core hosts
 - [dense-fleet](dense-fleet.md): 10,800 servers, and where their time goes
 - [full-fleet-cold-start](full-fleet-cold-start.md): A large fleet of one-core hosts, with every replica emptied
-- [full-fleet-shared-hosts](full-fleet-shared-hosts.md): 901 replicas on shared hosts, and followers on starved ones
+- [full-fleet-tail](full-fleet-tail.md): 901 replicas, and followers on starved hosts
 
 ## Consensus and voters
 
