@@ -67,20 +67,22 @@ func newRegistration(f *Follower, timeout time.Duration) *registration {
 	return r
 }
 
-// describeSelf leaves the site to the upstream, which takes it from the token.
-func (r *registration) describeSelf(report *apitypes.Status, now time.Time) registry.Follower {
-	return registry.Follower{
+// describeSelf completes report with the renderers. It leaves the site to the upstream, which takes it from the token.
+func (r *registration) describeSelf(report *apitypes.Status, isStopping bool, now time.Time) registry.Follower {
+	self := registry.Follower{
 		Name: r.follower.name, Instance: r.instance, Timeout: r.timeout, StartedAt: r.startedAt, HeardAt: now,
-		ServerID: r.server.ID, ServerCreatedAt: r.server.CreatedAt, Report: report,
-		Twins: *r.twins.Load(), Revision: r.follower.service.GetRegistryRevision(),
+		ServerID: r.server.ID, ServerCreatedAt: r.server.CreatedAt, Report: report, Twins: *r.twins.Load(),
 		EarlierStarts: r.server.listEarlierStarts(now),
 	}
+	r.follower.service.DescribeRenderers(&self, isStopping)
+	self.Revision = r.follower.service.GetRegistryRevision()
+	return self
 }
 
 // completePoll is follower.Config.CompletePoll.
 func (r *registration) completePoll(poll *follower.PollRequest) {
 	now := time.Now()
-	self := r.describeSelf(new(r.follower.service.GetStatus()), now)
+	self := r.describeSelf(new(r.follower.service.GetStatus()), false, now)
 	r.servedSite.Store(new(self.Report.Site))
 	below := r.listBelow(now)
 	r.mutex.Lock()
@@ -126,10 +128,10 @@ func (r *registration) leaveSite(ctx context.Context) {
 	ctx, cancel := context.WithTimeout(context.WithoutCancel(ctx), leaveTimeout)
 	defer cancel()
 	now := time.Now()
-	self := r.describeSelf(&apitypes.Status{RenderersIncomplete: r.follower.service.IsSuccessionPending()}, now)
-	renderers := r.follower.service.ListPermanentRenderers()
+	self := r.describeSelf(&apitypes.Status{RenderersIncomplete: r.follower.service.IsSuccessionPending()}, true, now)
+	renderers := self.Report.Renderers
 	if self.HasLeft, self.HasStopped = len(renderers) == 0, len(renderers) > 0; self.HasStopped {
-		self.Report.Name, self.Report.Site, self.Report.Renderers = self.Name, *r.servedSite.Load(), renderers
+		self.Report.Name, self.Report.Site = self.Name, *r.servedSite.Load()
 		self.Report.NotReadyReason = "it was stopped while files were registered there"
 		r.follower.config.Logger.Warn("the follower stays registered for its rendered files; to remove the server "+
 			"at once, run `epilog site forget-render` for each before the stop", "ephemeral", r.timeout)
@@ -146,7 +148,7 @@ func (*Node) AbandonHandover(context.Context) {}
 
 // recoverRenderers runs until the registry is complete.
 func (r *registration) recoverRenderers(ctx context.Context) error {
-	self, service := r.describeSelf(nil, time.Now()), r.follower.service
+	self, service := r.describeSelf(&apitypes.Status{}, false, time.Now()), r.follower.service
 	if inherited := r.follower.config.Inheritance; inherited != nil && !inherited.IsSuccessionPending {
 		service.SkipSuccession()
 	}

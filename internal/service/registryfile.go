@@ -189,17 +189,27 @@ func (t *rendererTable) mergeCopies(copies [][]byte) error {
 	return t.saveLocked()
 }
 
-// addRecoveredFiles registers those of files whose output has no record, and completes the table.
+// addRecoveredFiles registers those of files that have no record, and completes the table.
 func (t *rendererTable) addRecoveredFiles(files []registry.RenderedFile) {
 	t.mutex.Lock()
 	defer t.mutex.Unlock()
-	for _, file := range files {
-		if !slices.ContainsFunc(t.records, func(r *rendererRecord) bool { return r.Output == file.Output && !r.Once }) {
-			report := apitypes.RendererReport{Output: file.Output, Prefix: file.Prefix, Failure: apitypes.RenderSilent}
-			stored := storedRenderer{RendererReport: report, SiteName: file.Site, EphemeralMs: file.EphemeralMs}
-			t.addStoredLocked([]storedRenderer{stored})
+	countsByOutput := map[string]int{}
+	for _, record := range t.records {
+		if !record.Once {
+			countsByOutput[record.Output]++
 		}
 	}
+	var added []*rendererRecord
+	for _, file := range registry.AppendMissingFiles(nil, files, countsByOutput) {
+		added = append(added, &rendererRecord{
+			RendererReport: apitypes.RendererReport{
+				Output: file.Output, Prefix: file.Prefix, Site: file.Site, Failure: apitypes.RenderSilent,
+				Ephemeral: time.Duration(file.EphemeralMs) * time.Millisecond,
+			},
+			owner: file.Owner, receivedAt: t.loadedAt, failingSince: t.loadedAt,
+		})
+	}
+	t.records = append(added, t.records...)
 	t.enforceLimitLocked(t.loadedAt)
 	t.revision, t.isUnsaved = max(t.revision, 1), true
 	_ = t.saveLocked() // The next report of a renderer repeats a failed write, and the upstreams have the files too.

@@ -1,12 +1,16 @@
 package service
 
 import (
+	"crypto/sha256"
+	"fmt"
 	"path/filepath"
+	"slices"
 	"testing"
 	"time"
 
 	"github.com/hulvane/epilog/internal/base/testutil"
 	"github.com/hulvane/epilog/internal/service/apitypes"
+	"github.com/hulvane/epilog/internal/service/fleet"
 	"github.com/hulvane/epilog/internal/service/registry"
 )
 
@@ -64,4 +68,79 @@ func TestRecoveredRendererKeepsItsEphemeral(t *testing.T) {
 	successor.addRecoveredFiles(registry.LoadFollowers(upstream.ListStored(start), start, start)[0].ListFiles())
 	requireRenderers(t, successor, start.Add(time.Minute), "host:/a a/ silent", "host:/b a/ silent")
 	requireRenderers(t, successor, start.Add(time.Minute+time.Second), "host:/b a/ silent")
+}
+
+// recordAtUpstream passes the renderers of table to upstream as a poll does, and reports whether its file changes.
+func recordAtUpstream(t *testing.T, upstream *registry.Table, table *rendererTable, now time.Time) (isChanged bool) {
+	self := registry.Follower{Name: "edge", Timeout: time.Hour, HeardAt: now, Report: &apitypes.Status{}}
+	table.describeFollower(&self, false, now)
+	reports, err := fleet.DecodeFollowers(fleet.EncodeFollowers([]registry.Follower{self}, now), now)
+	testutil.RequireNoError(t, err)
+	isChanged, err = upstream.RecordFollowers(reports, now)
+	testutil.RequireNoError(t, err)
+	return isChanged
+}
+
+func TestFollowerRecoversEveryRenderer(t *testing.T) {
+	for _, test := range []struct {
+		name                                    string
+		rendererCount, prefixCount, outputCount int
+	}{
+		{"groups", 135, 15, 135},
+		{"full table", maxRecordCount, 100, maxRecordCount},
+		{"full status", maxRendererCount, maxRendererCount, maxRendererCount},
+		{"shared output", 3, 1, 1},
+	} {
+		t.Run(test.name, func(t *testing.T) {
+			now, edge, crashed, successor := time.Now(), newReader("edge", "edge/"), &rendererTable{}, &rendererTable{}
+			recordReports := func(table *rendererTable, count int) {
+				for number := range count {
+					host := sha256.Sum224(fmt.Append(nil, number%test.outputCount))
+					testutil.RequireNoError(t, table.recordReport(edge, apitypes.RendererReport{
+						Output: fmt.Sprintf("%x:/etc/nginx/nginx.conf", host),
+						FileID: fmt.Sprint(number), Prefix: fmt.Append(nil, "edge/", number%test.prefixCount), Index: 9,
+					}, now))
+				}
+			}
+			countFailures := func() int {
+				return len(slices.DeleteFunc(successor.listRenderers(now),
+					func(renderer apitypes.Renderer) bool { return renderer.Failure == "" }))
+			}
+			recordReports(crashed, test.rendererCount)
+			var upstream registry.Table
+			recordAtUpstream(t, &upstream, crashed, now)
+			successor.loadedAt = now
+			successor.addRecoveredFiles(registry.LoadFollowers(upstream.ListStored(now), now, now)[0].ListFiles())
+			for range 2 {
+				now = now.Add(successionSilence)
+				recordReports(successor, test.rendererCount-1)
+			}
+			if count := countFailures(); count != 1 {
+				t.Errorf("%d entries fail while one renderer is silent, expected 1", count)
+			}
+			if recordReports(successor, test.rendererCount); countFailures() != 0 {
+				t.Errorf("%d entries fail after every renderer has reported, expected 0", countFailures())
+			}
+		})
+	}
+}
+
+func TestProgressOfGroupedRenderersDoesNotChangeTheUpstreamsFile(t *testing.T) {
+	var table rendererTable
+	var upstream registry.Table
+	now := time.Now()
+	recordReport := func(number int, index uint64) (isChanged bool) {
+		now = now.Add(time.Millisecond)
+		testutil.RequireNoError(t, table.recordReport(LocalReader, apitypes.RendererReport{
+			Output: fmt.Sprint("server-", number), Prefix: fmt.Append(nil, "edge/", number%15), Index: index,
+		}, now))
+		return recordAtUpstream(t, &upstream, &table, now)
+	}
+	for _, index := range []uint64{1, 2} {
+		for number := range 135 {
+			if isChanged := recordReport(number, index); isChanged != (index == 1) {
+				t.Fatalf("report of index %d by renderer %d: isChanged = %t", index, number, isChanged)
+			}
+		}
+	}
 }

@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"github.com/hulvane/epilog/internal/service/apitypes"
+	"github.com/hulvane/epilog/internal/service/registry"
 )
 
 // rendererGroup is equal for renderers that join exactly the same waits. A wait passes only if each of them has its
@@ -51,6 +52,23 @@ func describeRenderers(records []*rendererRecord, now time.Time) (renderers []ap
 	}
 	slices.SortStableFunc(renderers, func(a, b apitypes.Renderer) int { return cmp.Compare(a.Output, b.Output) })
 	return renderers
+}
+
+// encodeGroupMembers returns the registry.Follower.EncodedFiles that goes with describeRenderers.
+func encodeGroupMembers(records []*rendererRecord) []byte {
+	if len(records) <= maxRendererCount {
+		return nil
+	}
+	files := make([]registry.RenderedFile, 0, len(records))
+	for _, r := range records {
+		if !r.Once {
+			files = append(files, registry.RenderedFile{
+				Output: r.Output, Prefix: r.Prefix, Site: r.Site, EphemeralMs: r.Ephemeral.Milliseconds(),
+				Owner: r.owner,
+			})
+		}
+	}
+	return registry.EncodeFiles(files)
 }
 
 // mergeRenderers names the one that fails, or else the one that is further behind, or else first.

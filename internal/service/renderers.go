@@ -11,6 +11,7 @@ import (
 	"github.com/hulvane/epilog/internal/model/errcode"
 	"github.com/hulvane/epilog/internal/model/kv"
 	"github.com/hulvane/epilog/internal/service/apitypes"
+	"github.com/hulvane/epilog/internal/service/registry"
 )
 
 const (
@@ -55,14 +56,10 @@ func (s *Service) RecordRenderer(caller *Caller, report apitypes.RendererReport)
 	return s.renderers.recordReport(caller, report, time.Now())
 }
 
-// ListPermanentRenderers returns the renderers that keep a follower registered after a stop. Only an unregistration
-// ends one without an Ephemeral, because its proxy keeps running the last file.
-func (s *Service) ListPermanentRenderers() []apitypes.Renderer {
-	s.renderers.mutex.Lock()
-	defer s.renderers.mutex.Unlock()
-	return describeRenderers(slices.DeleteFunc(slices.Clone(s.renderers.records), func(r *rendererRecord) bool {
-		return r.Once || r.Ephemeral != 0
-	}), time.Now())
+// DescribeRenderers sets the renderers of self, which is this follower. If isStopping is set, they are only those that
+// keep it registered: one without an Ephemeral ends only by an unregistration, because its proxy keeps the last file.
+func (s *Service) DescribeRenderers(self *registry.Follower, isStopping bool) {
+	s.renderers.describeFollower(self, isStopping, time.Now())
 }
 
 // RemoveRenderer ends the registration of output with fileID, or with any if that is empty. caller must
@@ -115,6 +112,12 @@ func (r *rendererRecord) isSameJob(other *rendererRecord) bool {
 	return r.isSameFile(other) || r.Output == other.Output && (r.owner == other.owner || isUnowned)
 }
 
+// isRecoveredAs reports whether r is only a name from another node, which other takes over. A second record beside it
+// could exceed the limits of a table that had fitted.
+func (r *rendererRecord) isRecoveredAs(other *rendererRecord) bool {
+	return r.FileID == "" && r.Failure == apitypes.RenderSilent && r.isSameJob(other)
+}
+
 // canSucceed reports whether r can be the replacement of earlier, which has not reported since r registered.
 func (r *rendererRecord) canSucceed(earlier *rendererRecord) bool {
 	return !r.Once && !r.registeredAt.IsZero() && earlier.isSameJob(r) &&
@@ -138,6 +141,9 @@ func (t *rendererTable) recordReport(caller *Caller, report apitypes.RendererRep
 	position := slices.IndexFunc(t.records, func(r *rendererRecord) bool {
 		return r.isSameFile(record) || r.Once && r.isSameJob(record)
 	})
+	if position < 0 {
+		position = slices.IndexFunc(t.records, func(r *rendererRecord) bool { return r.isRecoveredAs(record) })
+	}
 	isSameGroup := position >= 0 && t.records[position].getGroup() == record.getGroup()
 	switch {
 	case position >= 0 && report.Once && !t.records[position].Once:
@@ -333,4 +339,15 @@ func (t *rendererTable) listRenderers(now time.Time) []apitypes.Renderer {
 	}
 	t.flushBatchLocked()
 	return describeRenderers(t.records, now)
+}
+
+// describeFollower takes both lists from one state of the table, so that no group is reported without its members.
+func (t *rendererTable) describeFollower(self *registry.Follower, isStopping bool, now time.Time) {
+	t.mutex.Lock()
+	defer t.mutex.Unlock()
+	t.flushBatchLocked()
+	records := slices.DeleteFunc(slices.Clone(t.records), func(r *rendererRecord) bool {
+		return isStopping && (r.Once || r.Ephemeral != 0)
+	})
+	self.Report.Renderers, self.EncodedFiles = describeRenderers(records, now), encodeGroupMembers(records)
 }

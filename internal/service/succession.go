@@ -2,6 +2,7 @@ package service
 
 import (
 	"bytes"
+	"cmp"
 	"context"
 	"encoding/json"
 	"slices"
@@ -86,11 +87,12 @@ func (s *Service) resolveSuccession(ctx context.Context, query successionQuery) 
 		predecessors, twins, err = s.findPredecessors(ctx, query, started)
 	}
 	result.Twins = twins
+	countsByOutput := map[string]int{}
 	for _, entry := range predecessors {
 		hasCurrentDirectory := entry.ServerID != 0 && entry.ServerID == query.ServerID && entry.Revision != 0 &&
 			entry.Revision <= query.Revision
 		if entry.IsRegistered(time.Now()) && !hasCurrentDirectory {
-			result.Files = append(result.Files, entry.ListFiles()...)
+			result.Files = registry.AppendMissingFiles(result.Files, entry.ListFiles(), countsByOutput)
 		}
 	}
 	return result, err
@@ -103,6 +105,12 @@ func decodeSuccession(encoded []byte, query successionQuery) (result succession,
 		err = json.Unmarshal(encoded, &result)
 	} else if query.Revision == 0 {
 		err = json.Unmarshal(encoded, &result.Files)
+		// It repeats a file for each process that has had it.
+		compare := func(a, b registry.RenderedFile) int { return cmp.Compare(a.Output, b.Output) }
+		slices.SortStableFunc(result.Files, compare)
+		result.Files = slices.CompactFunc(result.Files, func(a, b registry.RenderedFile) bool {
+			return compare(a, b) == 0
+		})
 	}
 	return result, err
 }

@@ -48,6 +48,7 @@ func codeFollower(c *codec, f *registry.Follower, now time.Time) {
 		codeIntegers(c, &start.Instance)
 		codeIntegers(c, &start.Lead)
 	})
+	codeTexts(c, &f.EncodedFiles)
 	if c.input == nil {
 		return
 	} else if f.ServerID != 0 {
@@ -82,7 +83,7 @@ func shrinkEntry(entry registry.Follower) *registry.Follower {
 	report := *entry.Report
 	report.Renderers = []apitypes.Renderer{{Output: "untracked-files", Failure: apitypes.RenderLimit}}
 	report.Alarms = []string{fmt.Sprintf("its report exceeds %d bytes", maxEntrySize)}
-	entry.Report, entry.Digests, report.Prefixes = &report, nil, nil
+	entry.Report, entry.Digests, entry.EncodedFiles, report.Prefixes = &report, nil, nil, nil
 	return &entry
 }
 

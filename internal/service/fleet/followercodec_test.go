@@ -16,6 +16,7 @@ func buildFollower(now time.Time, renderers ...apitypes.Renderer) registry.Follo
 		Site: "shop", Name: "server", Instance: 1 << 63, Timeout: time.Minute, StartedAt: now.Add(-time.Hour),
 		HeardAt: now.Add(-time.Second), HasTwin: true, Report: &apitypes.Status{AppliedIndex: 7, Renderers: renderers},
 		EarlierStarts: []registry.EarlierStart{{Instance: 5, Lead: time.Minute}},
+		EncodedFiles:  registry.EncodeFiles([]registry.RenderedFile{{Output: "host:/map"}}),
 		Digests:       []registry.Digest{{RequestID: 3, Prefixes: []string{"a/"}, KeyCount: 2, Hash: "ab"}},
 	}
 }
@@ -51,6 +52,7 @@ func FuzzDecodeFollowers(f *testing.F) {
 			return
 		}
 		for _, entry := range registry.Merge(followers, now) {
+			entry.ListFiles()
 			if entry.HeardAt.After(now) {
 				t.Errorf("follower %q was heard in the future", entry.Name)
 			}

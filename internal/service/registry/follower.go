@@ -56,6 +56,9 @@ type Follower struct {
 	Revision uint64
 	// Report is never nil.
 	Report *apitypes.Status
+	// EncodedFiles is from EncodeFiles. It names every renderer if Report has only one for each group, and is
+	// otherwise empty. Only a succession decodes it.
+	EncodedFiles []byte
 	// Digests answers the recent requests of verify.
 	Digests []Digest
 }

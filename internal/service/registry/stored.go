@@ -17,6 +17,8 @@ type Stored struct {
 	TimeoutMs int64          `json:"timeout_ms"`
 	Renderers []RenderedFile `json:"renderers,omitempty"`
 	ServerID  uint64         `json:"server_id,omitzero"`
+	// EncodedFiles is Follower.EncodedFiles.
+	EncodedFiles []byte `json:"encoded_files,omitempty"`
 	// ServedSite is the site whose state the process serves, unless that is Site or unknown.
 	ServedSite string `json:"served_site,omitempty"`
 	// IsPredecessor marks a process that has been silent since a later one of its name started, but not yet for long
@@ -26,27 +28,6 @@ type Stored struct {
 	Twins         []uint64 `json:"twins,omitempty"`
 	// Revision is saved together with each change of Renderers, which is all that it has to date.
 	Revision uint64 `json:"revision,omitzero"`
-}
-
-// RenderedFile names a renderer that is registered at a follower.
-type RenderedFile struct {
-	Output string `json:"output"`
-	Prefix []byte `json:"prefix_base64"`
-	// Site is apitypes.Renderer.Site.
-	Site string `json:"site,omitempty"`
-	// EphemeralMs is apitypes.Renderer.Ephemeral.
-	EphemeralMs int64 `json:"ephemeral_ms,omitzero"`
-}
-
-// ListFiles returns the renderers of f that keep running.
-func (f *Follower) ListFiles() (files []RenderedFile) {
-	for _, renderer := range f.Report.Renderers {
-		if !renderer.Once {
-			files = append(files,
-				RenderedFile{renderer.Output, renderer.Prefix, renderer.Site, renderer.Ephemeral.Milliseconds()})
-		}
-	}
-	return files
 }
 
 // GetTimeout returns TimeoutMs.
@@ -59,7 +40,8 @@ func (s Stored) equal(other Stored) bool {
 		hasSameContent := bytes.Equal(a.Prefix, b.Prefix) && a.Site == b.Site
 		return a.Output == b.Output && hasSameContent && a.EphemeralMs == b.EphemeralMs
 	}
-	hasSameFiles := slices.EqualFunc(s.Renderers, other.Renderers, isSameFile)
+	hasSameFiles := slices.EqualFunc(s.Renderers, other.Renderers, isSameFile) &&
+		bytes.Equal(s.EncodedFiles, other.EncodedFiles)
 	return isSameProcess && s.ServedSite == other.ServedSite && hasSameFiles
 }
 
@@ -84,7 +66,8 @@ func listStored(entries []Follower, now time.Time) (list []Stored) {
 			stored.ServedSite = entry.Report.Site
 		}
 		stored.IsPredecessor = slices.ContainsFunc(namesakes[serverKey{entry.Site, entry.Name}], entry.awaitsSuccession)
-		if stored.Twins, stored.Renderers = entry.Twins, entry.ListFiles(); len(stored.Renderers) > 0 {
+		stored.Twins, stored.EncodedFiles = entry.Twins, entry.EncodedFiles
+		if stored.Renderers = entry.listStoredFiles(); len(stored.Renderers) > 0 {
 			stored.Revision = entry.Revision
 		}
 		list = append(list, stored)
@@ -140,7 +123,7 @@ func LoadFollowers(list []Stored, listedAt, heardAt time.Time) (entries []Follow
 			Site: stored.Site, Name: stored.Name, Instance: stored.Instance, Timeout: stored.GetTimeout(),
 			StartedAt: listedAt, HeardAt: heardAt, IsLoaded: true, Report: report, ServerID: stored.ServerID,
 			HasTwin: serverCounts[key] > 1 && !stored.IsPredecessor, IsPredecessor: stored.IsPredecessor,
-			Twins: slices.Clone(stored.Twins), Revision: stored.Revision,
+			Twins: slices.Clone(stored.Twins), Revision: stored.Revision, EncodedFiles: stored.EncodedFiles,
 		}
 		// No other process of the file succeeds it, not even its supposed predecessor if that is heard again.
 		for _, instance := range instances[key] {
