@@ -101,7 +101,7 @@ end
 ---@private
 function Reporter:send_report()
     local progress = self.read_progress()
-    local lacks_records = ngx.worker.count() > 1 and not self.instance.cache_path
+    local lacks_records = not self.instance.cache_path -- Neither other workers nor old ones can be covered.
     local body = string.format('{"output":%s,"prefix_base64":"%s","index":%.0f,"failure":"%s"}',
         json.encode(read_host_name() .. ":" .. self.instance.name), ngx.encode_base64(self.options.prefix),
         self:find_lowest_index(progress), progress.is_failing and "read" or lacks_records and "probe" or "")

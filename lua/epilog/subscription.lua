@@ -2,6 +2,7 @@
 local Cache = require "epilog.cache"
 local Reporter = require "epilog.reporter"
 local Rules = require "epilog.rules"
+local Succession = require "epilog.succession"
 local clock = require "epilog.clock"
 local http = require "epilog.http"
 
@@ -29,8 +30,9 @@ local MIN_EPHEMERAL_SECONDS = 3
 local DEFAULT_LOAD_TIMEOUT_SECONDS = 10
 -- The endpoints get this share of load_timeout. The rest is for reading the cache.
 local SCAN_TIME_SHARE = 0.9
--- A request to a worker that is shutting down waits this long for the changes since its watch ended.
-local CATCH_UP_SECONDS = 5
+-- A request to a worker that is shutting down without a successor waits this long for the changes since its watch
+-- ended. Once that has failed, requests do not wait until no attempt has run for FAILURE_LIFETIME_SECONDS.
+local CATCH_UP_SECONDS, FAILURE_LIFETIME_SECONDS = 5, 1
 -- After these failures no watch can continue the copy.
 local RESCAN_CODES = { compacted = true, history_mismatch = true, internal = true }
 
@@ -73,7 +75,12 @@ local OPTION_TYPES = {
 ---@field private needs_scan boolean
 ---@field private attempt integer Counts through the endpoints twice: with the freshness limit, and then without.
 ---@field private is_running boolean
----@field private caught_up_at number? When the last finished catch-up began. Absent before the first has begun.
+---@field private caught_up_at number When the last successful catch-up began.
+---@field private ended_at number? When the last catch-up ended. Absent before the first has begun.
+---@field private loaded_at number When the scan was made that rules continues.
+---@field private is_unsaved boolean Set while the cache is written with changes that no file has.
+---@field private succession epilog.Succession
+---@field private copy epilog.Copy? How far a worker that is shutting down has read its successor's cache.
 ---@field private round_failure string? Set once every endpoint has failed in turn, to the last failure.
 ---@field private is_failing boolean Set from then until the next line of a watch.
 ---@field private failures table<string, string> The code last logged for each endpoint since it was fresh.
@@ -112,7 +119,8 @@ function Subscription.new(options)
         options = options, endpoints = endpoints, index = tonumber(header.index) or 0, cluster_id = header.cluster_id,
         site = header.site, fresh_at = -math.huge, needs_scan = true, attempt = 0, is_running = false, failures = {},
         cache = cache, is_cache_writer = ngx.worker.id() == 0, has_unread_cache = header.index ~= nil,
-        range_reset_at = 0, instance = instance, is_failing = false,
+        range_reset_at = 0, instance = instance, is_failing = false, succession = Succession.new(instance),
+        caught_up_at = -math.huge, loaded_at = clock.read_time(), is_unsaved = false,
     }, Subscription)
 end
 
@@ -210,15 +218,32 @@ function Subscription:scan_prefix(socket, endpoint, query)
     self.cluster_id = first_headers["epilog-cluster"]
     self.site = first_headers["epilog-site"] or requested_site ~= "?" and requested_site or nil
     self.fresh_at = started_at - (tonumber(first_headers["epilog-staleness-ms"]) or math.huge) / 1000
-    self:save_cache()
+    self.loaded_at = clock.read_time()
+    self:save_cache(true)
 end
 
 ---@private
-function Subscription:save_cache()
-    if self.cache and self.is_cache_writer then
-        self.cache:save_rules(self.rules, self.cluster_id, self.site)
-        self.cache:record_freshness(self.fresh_at)
+---@param is_unsaved boolean The file lacks changes, so no index is reported meanwhile; see epilog.succession.
+function Subscription:save_cache(is_unsaved)
+    local cache = self.cache
+    if cache and self.is_cache_writer and not ngx.worker.exiting() then
+        self.is_unsaved = is_unsaved
+        cache:save_rules(self.rules, self.cluster_id, self.site)
+        cache:record_freshness(self.fresh_at)
+        self.is_unsaved = false
     end
+end
+
+---Reports whether the previous first worker has replaced the cache in its last moment, or someone has deleted it.
+---During an upgrade of nginx's binary two first workers run, and the file belongs to the announced one.
+---@private
+---@return boolean
+function Subscription:must_restore_cache()
+    if not (self.cache and self.cache:is_displaced()) then
+        return false
+    end
+    local announcement = self.succession:read_announcement()
+    return not announcement or announcement.pid == ngx.worker.pid() or self.succession:has_exited(announcement)
 end
 
 ---Gives a worker without rules those of its predecessors. They are as old as nginx's outage, and even a stale endpoint
@@ -254,6 +279,14 @@ function Subscription:load_rules(socket, endpoint, max_staleness)
     self:scan_prefix(socket, endpoint, { consistency = "linearizable" })
 end
 
+---@param headers table<string, string> Those of the answer to a request.
+---@param sent_at number
+---@return epilog.Barrier?
+local function build_barrier(headers, sent_at)
+    local index, staleness_ms = tonumber(headers["epilog-index"]), tonumber(headers["epilog-staleness-ms"])
+    return index and staleness_ms and { index = index, fresh_at = sent_at - staleness_ms / 1000 }
+end
+
 ---Asks endpoint for its current index, beside the watch.
 ---
 ---A line of the watch does not tell how long it has waited in the node, the network or the socket. So the rules count
@@ -271,8 +304,7 @@ function Subscription:fetch_barrier(endpoint)
     if not is_answered or headers["epilog-cluster"] ~= self.cluster_id then
         return nil
     end
-    local index, staleness_ms = tonumber(headers["epilog-index"]), tonumber(headers["epilog-staleness-ms"])
-    return index and staleness_ms and { index = index, fresh_at = sent_at - staleness_ms / 1000 }
+    return build_barrier(headers, sent_at)
 end
 
 ---Advances fresh_at with the barriers that the watch has passed, and requests another if one is due.
@@ -299,6 +331,7 @@ end
 ---@param endpoint epilog.Endpoint
 ---@param max_staleness string?
 function Subscription:follow_watch(socket, endpoint, max_staleness)
+    local sent_at, loaded_at = clock.read_time(), self.loaded_at
     local headers = http.send_request(socket, endpoint, {
         path = "/v1/watch", headers = self:build_headers(), read_timeout_ms = SILENCE_TIMEOUT_MS,
         query = {
@@ -314,28 +347,38 @@ function Subscription:follow_watch(socket, endpoint, max_staleness)
     local deadline = clock.read_time() + (max_staleness and FRESH_WATCH_SECONDS or STALE_WATCH_SECONDS)
     local barriers, busy_seconds = { requested_at = -math.huge }, 0
     if self.cache and not self.cache:is_current() and not self.needs_scan then
-        self:save_cache()
+        self:save_cache(true)
     end
     local node_index = tonumber(headers["epilog-index"]) or 0
     while not self.needs_scan and clock.read_time() < deadline and
         not (ngx.worker.exiting() and self.index >= node_index) do
         -- A line that the connection has cut short is returned as an error, so no part of it is applied.
         local line = http.require_result(socket:receive("*l"))
+        if self.loaded_at ~= loaded_at then
+            return -- A successor's cache has replaced the rules, maybe by those of another cluster or site.
+        end
         local received_at = clock.read_time()
         self.needs_scan = #line > MAX_LINE_SIZE or not self:apply_event(http.decode_object(line))
         busy_seconds = busy_seconds + clock.read_time() - received_at
+        if self:must_restore_cache() then
+            self:save_cache(true)
+        end
         if max_staleness then
             self.failures[endpoint.name] = nil
         end
-        if self.options.max_staleness then
+        if self.options.max_staleness and not ngx.worker.exiting() then
             self:track_freshness(endpoint, barriers)
         end
         if self.cache and self.cache:is_full() then
-            self:save_cache()
+            self:save_cache(false)
         elseif busy_seconds >= BUSY_SECONDS then
             ngx.sleep(busy_seconds / 4)
             busy_seconds = 0
         end
+    end
+    local barrier = build_barrier(headers, sent_at)
+    if barrier and barrier.index <= self.index and not self.needs_scan then
+        self.fresh_at = math.max(self.fresh_at, barrier.fresh_at)
     end
 end
 
@@ -365,6 +408,7 @@ end
 ---Follows one endpoint until it fails or its watch ends.
 ---@private
 ---@return boolean can_continue False once every endpoint has failed.
+---@return boolean? has_ended The watch has ended without a failure.
 function Subscription:run_attempt()
     local count = #self.endpoints
     local endpoint, socket = self.endpoints[self.attempt % count + 1], ngx.socket.tcp()
@@ -377,8 +421,9 @@ function Subscription:run_attempt()
     end)
     socket:close()
     if is_complete then
-        self.attempt = 0
-        return true
+        -- In a worker that is shutting down, a lookup waits for the next watch. So it stays at the endpoint that works.
+        self.attempt = ngx.worker.exiting() and self.attempt % count or 0
+        return true, true
     end
     failure = http.convert_failure(failure)
     self.needs_scan = self.needs_scan or RESCAN_CODES[failure.code] == true
@@ -409,15 +454,25 @@ function Subscription:start()
             ngx.timer.at(0, run_timer)
         end
     end
+    if self.is_cache_writer then
+        self.succession:announce_cache(false)
+        -- nginx runs every timer once more when the worker starts to shut down.
+        assert(ngx.timer.every(FRESH_WATCH_SECONDS, function(is_exiting)
+            if is_exiting then
+                self.succession:announce_exit()
+            end
+        end))
+    end
     -- The periodic timer ends each delay, and also replaces a timer that nginx has dropped at one of its limits.
     assert(ngx.timer.every(RETRY_DELAY_SECONDS, run_timer))
     assert(ngx.timer.at(0, run_timer))
     if self.options.is_registered ~= false then
         Reporter.start(self.options, self.endpoints[1], self.instance, function()
-            return {
-                index = self.needs_scan and 0 or self.index, cluster_id = self.cluster_id, site = self.site,
-                is_failing = self.is_failing,
-            }
+            local index = (self.needs_scan or self.is_unsaved or self:must_restore_cache()) and 0 or self.index
+            if self.is_cache_writer and self.cache and index > 0 then
+                self.succession:announce_cache(not self.cache:is_current())
+            end
+            return { index = index, cluster_id = self.cluster_id, site = self.site, is_failing = self.is_failing }
         end, function() return self:build_headers() end)
     end
     if self.has_unread_cache then
@@ -430,38 +485,90 @@ function Subscription:start()
     end
 end
 
+---Takes the changes from the cache of the current workers; see epilog.succession.
+---@private
+---@return boolean is_covered The rules have every change that --wait has confirmed, and a successor keeps it so.
+---@return boolean has_gap --wait can have confirmed changes that no cache has.
+function Subscription:follow_successor()
+    local announcement = self.succession:read_announcement()
+    local own_path, rules = self.instance.cache_path, self.rules --[[@as epilog.Rules]]
+    local path = announcement and announcement.cache_path
+    local copy = {
+        rules = rules, index = self.needs_scan and rules.index or self.index, cluster_id = self.cluster_id,
+        site = self.site, loaded_at = self.loaded_at, fresh_at = self.fresh_at,
+        offsets = self.copy and self.copy.rules == rules and self.copy.offsets or {},
+    }
+    if own_path and own_path ~= path then
+        Cache.advance_copy(own_path, copy) -- The workers of an earlier reload may have written it.
+    end
+    local is_read = path and Cache.advance_copy(path, copy)
+    if copy.rules ~= rules then
+        self.rules, self.index, self.cluster_id, self.site = copy.rules, copy.index, copy.cluster_id, copy.site
+    end
+    self.copy, self.loaded_at, self.fresh_at = copy, copy.loaded_at, copy.fresh_at
+    if not announcement or announcement.has_gap then
+        return false, announcement ~= nil
+    end
+    return is_read == true and not self.succession:has_exited(announcement), false
+end
+
 ---Waits until the rules are as new as an endpoint's were at this call, in a worker that is shutting down.
 ---
----Such a worker still answers on its open connections, while only its successor reports. It cannot keep its watch,
----because nginx would then never end it. So each lookup starts a short one, in a timer, which no client can abort. If
----the endpoints fail or the phase cannot wait, the last rules stay in use.
+---Such a worker cannot keep its watch, because nginx would then never end it. So the lookup starts a short one, in a
+---timer, which no client can abort.
 ---@private
+---@return boolean is_current False if the endpoints fail, or the phase cannot wait.
 function Subscription:catch_up()
-    if self.is_running and not self.caught_up_at then
-        return -- The worker's own watch lasts until its next line.
+    if self.is_running and not self.ended_at then
+        return not self.is_failing -- The worker's own watch lasts until its next line.
     end
     local function run_timer()
         local started_at = clock.read_time()
         repeat
-            local is_complete, can_continue = pcall(self.run_attempt, self)
-            local is_current = is_complete and can_continue and self.attempt == 0 and not self.needs_scan
-            self.is_failing = self.is_failing and not is_current
-        until is_current or not (is_complete and can_continue) or clock.read_time() - started_at > CATCH_UP_SECONDS
-        self.is_running, self.caught_up_at = false, started_at
+            local is_complete, can_continue, has_ended = pcall(self.run_attempt, self)
+            if is_complete and has_ended and not self.needs_scan then
+                self.caught_up_at = started_at
+            end
+        until self.caught_up_at == started_at or not (is_complete and can_continue) or
+            clock.read_time() - started_at > CATCH_UP_SECONDS
+        self.is_running, self.is_failing, self.ended_at = false, self.caught_up_at ~= started_at, clock.read_time()
     end
     local called_at = clock.read_time()
-    self.cache, self.caught_up_at = nil, self.caught_up_at or -math.huge -- The cache is its successor's.
+    self.ended_at = self.ended_at or -math.huge
+    -- Only a failure of a moment ago shows that the wait would be in vain.
+    self.is_failing = self.is_failing and (self.is_running or called_at - self.ended_at < FAILURE_LIFETIME_SECONDS)
     repeat
         self.is_running = self.is_running or ngx.timer.at(0, run_timer) ~= nil
     until self.is_failing or not pcall(ngx.sleep, 0.001) or self.caught_up_at >= called_at or
         clock.read_time() - called_at > CATCH_UP_SECONDS
+    return self.caught_up_at >= called_at
+end
+
+---@private
+---@return boolean
+function Subscription:is_too_stale()
+    return clock.read_time() - self.fresh_at > (self.options.max_staleness or math.huge)
+end
+
+---Gives a worker that is shutting down every change that --wait has confirmed, or raises an error.
+---@private
+function Subscription:update_old_worker()
+    self.cache = nil -- It is its successor's.
+    local is_covered, has_gap = self:follow_successor()
+    if is_covered and not self:is_too_stale() then
+        return
+    elseif not self:catch_up() and has_gap then
+        error(string.format("epilog: the prefix %q may lack confirmed changes: this worker is shutting down, cannot " ..
+            "ask a node, and its successor cannot write the cache", self.options.prefix))
+    end
+    self:follow_successor() -- A scan of an endpoint that is behind may have replaced the rules.
 end
 
 ---@return epilog.Rules
 function Subscription:get_rules()
     local options = self.options
     if self.rules and ngx.worker.exiting() then
-        self:catch_up()
+        self:update_old_worker()
     elseif not self.rules then
         local deadline = clock.read_time() + (options.load_timeout or DEFAULT_LOAD_TIMEOUT_SECONDS)
         while not self.rules and not self.round_failure and clock.read_time() < deadline do
@@ -471,7 +578,7 @@ function Subscription:get_rules()
     if not self.rules then
         error(string.format("epilog: the prefix %q is not loaded: %s", options.prefix,
             self.round_failure or "load_timeout has passed"))
-    elseif options.max_staleness and clock.read_time() - self.fresh_at > options.max_staleness then
+    elseif self:is_too_stale() then
         error(string.format("epilog: the prefix %q may be %.1f s old, over the max_staleness of %g s", options.prefix,
             clock.read_time() - self.fresh_at, options.max_staleness))
     end

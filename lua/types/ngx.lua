@@ -22,5 +22,5 @@
 ---@field decode_base64 fun(text: string): string?
 ---@field socket { tcp: fun(): epilog.Socket }
 ---@field timer { at: epilog.StartTimer, every: epilog.StartTimer }
----@field worker { exiting: (fun(): boolean), count: (fun(): integer), id: fun(): integer? }
+---@field worker { exiting: (fun(): boolean), count: (fun(): integer), pid: (fun(): integer), id: fun(): integer? }
 ngx = {}

@@ -10,6 +10,8 @@ import (
 	"net/http/httputil"
 	"net/netip"
 	"net/url"
+	"os"
+	"path/filepath"
 	"strings"
 	"syscall"
 	"testing"
@@ -49,11 +51,13 @@ func (m *mapTest) startLuaProxy(httpDirectives string) (address string) {
 
 func (m *mapTest) startLuaProxyIn(directory, httpDirectives string) (address string) {
 	address = testcluster.FormatAddress(testcluster.ReservePorts(m.t))
-	config := m.WriteFile(address+".conf", fmt.Sprintf(`load_module %[1]s/ndk_http_module.so;
+	config := filepath.Join(directory, "nginx.conf") // One path makes them one instance, as in a reload.
+	testutil.RequireNoError(m.t, os.WriteFile(config, fmt.Appendf(nil, `load_module %[1]s/ndk_http_module.so;
 		load_module %[1]s/ngx_http_lua_module.so; daemon off; master_process off; pid nginx.pid; events {}
 		http { access_log off; client_body_temp_path temp; proxy_temp_path temp; fastcgi_temp_path temp;
 		uwsgi_temp_path temp; scgi_temp_path temp; lua_package_path "%s/lua/?.lua;;"; %s }`,
-		luaModulesDirectory, repositoryRoot, strings.Replace(httpDirectives, "listen 8080", "listen "+address, 1)))
+		luaModulesDirectory, repositoryRoot, strings.Replace(httpDirectives, "listen 8080", "listen "+address, 1)),
+		0o600))
 	return m.startProxy(address, "nginx", "-e", "stderr", "-p", directory, "-c", config)
 }
 

@@ -286,12 +286,16 @@ func TestLuaWorkerDoesNotServeTheCacheOfAnotherInstance(t *testing.T) {
 	requireLuaValue(t, production, "p/a", "is not loaded")
 }
 
-// reloadLuaMaster replaces oldText in the configuration name, and returns once only new workers accept connections.
-func (m *mapTest) reloadLuaMaster(directory, name, oldText, newText string) {
-	m.WriteFile(name+".conf", strings.Replace(m.ReadFile(name+".conf"), oldText, newText, 1))
-	masterID := readProcessIDs(m.t, filepath.Join(directory, name+".pid"))[0]
+// reloadLuaMaster replaces oldText in edge.conf, and returns once only new workers accept connections.
+func (m *mapTest) reloadLuaMaster(directory, oldText, newText string) {
+	m.WriteFile("edge.conf", strings.Replace(m.ReadFile("edge.conf"), oldText, newText, 1))
+	m.signalLuaMaster(readProcessIDs(m.t, filepath.Join(directory, "edge.pid"))[0], syscall.SIGHUP)
+}
+
+// signalLuaMaster returns once the workers that ran before signal are shutting down.
+func (m *mapTest) signalLuaMaster(masterID int, signal syscall.Signal) {
 	workerIDs := readProcessIDs(m.t, fmt.Sprintf("/proc/%d/task/%[1]d/children", masterID))
-	testutil.RequireNoError(m.t, syscall.Kill(masterID, syscall.SIGHUP))
+	testutil.RequireNoError(m.t, syscall.Kill(masterID, signal))
 	for _, workerID := range workerIDs {
 		testcluster.WaitUntil(m.t, "the old worker is shutting down", func() bool {
 			title, _ := os.ReadFile(fmt.Sprintf("/proc/%d/cmdline", workerID))
@@ -316,7 +320,7 @@ func TestOldLuaWorkerAnswersFromAConfirmedChange(t *testing.T) {
 		connections = append(connections, connection)
 	}
 	waitForLuaValue(t, address, "p/a", "before") // Connections are accepted in their order.
-	m.reloadLuaMaster(directory, "edge", "", "")
+	m.reloadLuaMaster(directory, "", "")
 	m.RequireSuccess("put", "p/a", "the last line of the old watch", "--wait")
 	// The second value makes a worker scan again.
 	for i, value := range []string{"watched", "scanned" + strings.Repeat("x", 5<<20), "last"} {
@@ -348,9 +352,15 @@ func TestLuaRegistrationOutlastsANewCacheDirectory(t *testing.T) {
 	}))
 	t.Cleanup(server.Close)
 	directory := t.TempDir()
-	m.startLuaMaster(directory, "edge", fmt.Sprintf("endpoints = {%q}", server.Listener.Addr()))
+	address, config := m.writeLuaMasterConfig("edge", fmt.Sprintf("endpoints = {%q}", server.Listener.Addr()))
+	// The workers cannot read other processes' directories, as with hidepid=2.
+	m.WriteFile("edge.conf", strings.Replace(m.ReadFile("edge.conf"), "server {", `init_by_lua_block {
+		local open = io.open
+		io.open = function(path, mode) return open(path:gsub("^/proc/%d+", "/proc/hidden"), mode) end
+	} server {`, 1))
+	m.startProxy(address, "nginx", "-e", "stderr", "-p", directory, "-c", config)
 	m.waitForLuaRegistrations(1)
-	m.reloadLuaMaster(directory, "edge", "endpoints", fmt.Sprintf("cache_directory = %q, endpoints", t.TempDir()))
+	m.reloadLuaMaster(directory, "endpoints", fmt.Sprintf("cache_directory = %q, endpoints", t.TempDir()))
 	m.RequireSuccess("put", "p/a", "1", "--wait")
 }
 

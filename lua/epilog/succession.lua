@@ -1,0 +1,86 @@
+-- Tells the workers from before a reload where the first of the current workers keeps its cache.
+--
+-- An old worker still answers on its open connections, but it cannot keep a watch or report, because nginx never ends
+-- a worker with a running timer. So --wait passes on the reports of its successors alone. The invariant that makes this
+-- right: the first worker reports an index only once the announced file has it, or after it has announced that it
+-- cannot write one. An old worker reads that file at each lookup, which needs neither a node nor a phase that can wait.
+--
+-- The announcement has a path of its own, because a reload can change the options that the cache's path depends on.
+local json = require("cjson.safe").new()
+
+---@class epilog.Announcement
+---@field instance_id string Containers may share the directory.
+---@field pid integer
+---@field cache_path string?
+---@field has_gap boolean? Set while the worker reports indexes that the cache lacks.
+
+---@class epilog.Succession
+---@field private instance epilog.Instance
+---@field private has_gap boolean? As last announced.
+local Succession = {}
+Succession.__index = Succession
+
+---@param instance epilog.Instance
+---@return epilog.Succession
+function Succession.new(instance)
+    return setmetatable({ instance = instance }, Succession)
+end
+
+---Overwrites the first line in place, which also works on a full disk.
+---@private
+---@param suffix string
+---@param line string
+---@return boolean is_written
+function Succession:write_line(suffix, line)
+    local path = self.instance.announcement_path
+    local file = path and (io.open(path .. suffix, "r+") or io.open(path .. suffix, "w"))
+    if not file then
+        return false
+    end
+    file:write(line .. "\n")
+    return file:close() == true
+end
+
+---@private
+---@param suffix string
+---@return string
+function Succession:read_line(suffix)
+    local path = self.instance.announcement_path
+    local file = path and io.open(path .. suffix)
+    local line = file and file:read("*l")
+    if file then
+        file:close()
+    end
+    return line or ""
+end
+
+---Announces the cache of this worker, unless it has already done so with has_gap.
+---@param has_gap boolean
+function Succession:announce_cache(has_gap)
+    if has_gap ~= self.has_gap and self:write_line("", assert(json.encode({
+            instance_id = self.instance.id, pid = ngx.worker.pid(), cache_path = self.instance.cache_path,
+            has_gap = has_gap,
+        }))) then
+        self.has_gap = has_gap
+    end
+end
+
+---Records that this worker no longer writes its cache. Its successor may have announced itself, so that file stays.
+function Succession:announce_exit()
+    self:write_line("-exit", tostring(ngx.worker.pid()))
+end
+
+---@return epilog.Announcement?
+function Succession:read_announcement()
+    local announcement = json.decode(self:read_line(""))
+    return type(announcement) == "table" and announcement.instance_id == self.instance.id and announcement or nil
+end
+
+---Reports whether the worker of announcement is shutting down too, as when nginx quits.
+---@param announcement epilog.Announcement
+---@return boolean
+function Succession:has_exited(announcement)
+    return tonumber(self:read_line("-exit")) == announcement.pid
+end
+
+return Succession
