@@ -183,6 +183,7 @@ entries cite, and `reports/` the full output of their runs.
 - [haproxy-runtime-map](haproxy-runtime-map.md): Changing HAProxy's map without a reload
 - [withheld-transactions](withheld-transactions.md): Withholding transactions from a proxy
 - [nginx-lua-module](nginx-lua-module.md): Lookups in nginx without a round trip
+- [lua-old-workers](lua-old-workers.md): Rules for nginx's old Lua workers
 - [rollout-driver](rollout-driver.md): Driving a rollout from the command line
 
 ## Operations and security

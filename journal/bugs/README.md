@@ -679,6 +679,13 @@ Each entry says who found the bug, how it showed, its cause, its fix and its tes
 - [openresty-escapes-reload-hold](rendering/openresty-escapes-reload-hold.md): The check of old workers missed OpenResty
 - [proxy-templates-slower-than-40c47cac](rendering/proxy-templates-slower-than-40c47cac.md): Templates for proxies took over twice as long as with 40c47cac
 - [benchmark-fails-on-lua-registration](rendering/benchmark-fails-on-lua-registration.md): `epilog-bench proxies --cases nginx,haproxy` waited for the stopped nginx
+- [follower-recovers-one-renderer-per-prefix](rendering/follower-recovers-one-renderer-per-prefix.md): A follower that lost its data recovered one renderer for each group
+- [grouped-renderers-rewrite-upstream-registry](rendering/grouped-renderers-rewrite-upstream-registry.md): Grouped renderers made the upstream rewrite its registry
+- [lua-old-worker-cannot-catch-up](rendering/lua-old-worker-cannot-catch-up.md): An old Lua worker that could not catch up admitted a confirmed block
+- [lua-old-worker-skips-catch-up-after-outage](rendering/lua-old-worker-skips-catch-up-after-outage.md): An old Lua worker skipped its catch-up after an outage
+- [lua-old-worker-delays-each-lookup](rendering/lua-old-worker-delays-each-lookup.md): Each lookup of an old Lua worker waited for a hung first endpoint
+- [lua-old-worker-fails-max-staleness](rendering/lua-old-worker-fails-max-staleness.md): An old Lua worker exceeded `max_staleness` in an idle cluster
+- [lua-hidden-master-leaves-silent-registration](rendering/lua-hidden-master-leaves-silent-registration.md): With `hidepid`, a new `cache_directory` left a silent registration
 
 ## Sites and followers
 

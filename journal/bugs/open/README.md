@@ -16,13 +16,7 @@ Move an entry to its area when its bug is fixed.
 - [vouch-loses-change-to-other-prefixes](vouch-loses-change-to-other-prefixes.md): A vouch can lose a change of a site to wholly other prefixes
 - [unchanged-apply-confirms-map-changed-by-set-map](unchanged-apply-confirms-map-changed-by-set-map.md): An `apply` without changes confirms a value that `set map` has replaced
 - [consecutive-imports-kill-smaller-voter](consecutive-imports-kill-smaller-voter.md): Consecutive large transactions can kill a smaller voter
-- [follower-recovers-one-renderer-per-prefix](follower-recovers-one-renderer-per-prefix.md): A follower that loses its data recovers one renderer for each group
-- [grouped-renderers-rewrite-upstream-registry](grouped-renderers-rewrite-upstream-registry.md): Grouped renderers make the upstream rewrite its registry
 - [upgraded-template-stops-without-log](upgraded-template-stops-without-log.md): An upgraded template file with a key that is syntax can stop
-- [lua-old-worker-skips-catch-up-after-outage](lua-old-worker-skips-catch-up-after-outage.md): An old Lua worker skips its catch-up after an outage
-- [lua-old-worker-cannot-catch-up](lua-old-worker-cannot-catch-up.md): An old Lua worker that cannot catch up admits a confirmed block
-- [lua-old-worker-delays-each-lookup](lua-old-worker-delays-each-lookup.md): Each lookup of an old Lua worker waits for a hung first endpoint
-- [lua-old-worker-fails-max-staleness](lua-old-worker-fails-max-staleness.md): An old Lua worker exceeds `max_staleness` in an idle cluster
-- [lua-hidden-master-leaves-silent-registration](lua-hidden-master-leaves-silent-registration.md): With `hidepid`, a new `cache_directory` leaves a silent registration
 - [old-node-ends-repetition-of-lost-narrowing](old-node-ends-repetition-of-lost-narrowing.md): A change of a site through a node of 40c47cac ends the repetition of a lost narrowing
 - [vouch-beside-forked-sites-never-finishes](vouch-beside-forked-sites-never-finishes.md): The vouch of a voter that has forked from its sites does not finish
+- [lua-old-worker-misses-successor-of-another-user](lua-old-worker-misses-successor-of-another-user.md): An old Lua worker does not find a successor of another user

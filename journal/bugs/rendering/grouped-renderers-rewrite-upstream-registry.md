@@ -1,4 +1,4 @@
-# Grouped renderers make the upstream rewrite its registry
+# Grouped renderers made the upstream rewrite its registry
 
 **Found by** an independent tester (a model). It is a regression from the grouping of renderers.
 
@@ -6,4 +6,8 @@
 
 **Cause.** `mergeRenderers` names the member that is furthest behind at that moment, and `Stored.equal` compares the names.
 
-**Untried.** Store a stable name and a member count for a group.
+**Fix.** The file numbers the groups, and has their members in [a list](follower-recovers-one-renderer-per-prefix.md) that changes only with a registration.
+
+**Cost.** Until such a follower reports after the upstream's restart, its entries are called `group-N`.
+
+**Test.** `TestProgressOfGroupedRenderersDoesNotChangeTheUpstreamsFile`.

@@ -1,4 +1,4 @@
-# An old Lua worker exceeds `max_staleness` in an idle cluster
+# An old Lua worker exceeded `max_staleness` in an idle cluster
 
 **Found by** an independent tester (a model). It predates the catch-up of old workers.
 
@@ -6,4 +6,8 @@
 
 **Cause.** Only the loop in `follow_watch` advances `fresh_at`, and it does not run if the worker already has the node's index.
 
-**Untried.** Use the watch's `Epilog-Index` and `Epilog-Staleness-Ms` as a barrier, dated when the request was sent.
+**Fix.** It takes the age from [its successor's cache](../../lua-old-workers.md). If that is too old, it asks a node, and the headers of that watch count as a barrier.
+
+**Cost.** None was seen.
+
+**Test.** `TestOldLuaWorkerMeetsMaxStalenessInAnIdleCluster`.
