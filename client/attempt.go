@@ -166,6 +166,9 @@ func (c *Client) buildRequest(ctx context.Context, endpoint string, request *cal
 	if namesIndex && request.clusterID != "" {
 		httpRequest.Header.Set(apitypes.HeaderCluster, request.clusterID)
 	}
+	if request.logID != "" {
+		httpRequest.Header.Set(apitypes.HeaderLogID, request.logID)
+	}
 	if request.siteHeader != "" {
 		httpRequest.Header.Set(apitypes.HeaderSite, request.siteHeader)
 	}

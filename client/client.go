@@ -82,6 +82,8 @@ type Client struct {
 	preferredForLeader atomic.Int64
 	highestIndex       atomic.Uint64
 	unchecked          gapList
+	logs               logRangeList
+	indexes            indexTracker
 	clusterID          atomic.Value
 	// clusterMutex keeps clusterID from changing while an index of that cluster raises highestIndex.
 	clusterMutex   sync.RWMutex

@@ -42,7 +42,7 @@ func (c *Client) adoptCluster(clusterID string) {
 	c.clusterMutex.Lock()
 	defer c.clusterMutex.Unlock()
 	if previous := c.ClusterID(); previous != clusterID && previous != "" {
-		c.highestIndex.Store(0)
+		c.indexes.recordReplacement(c.highestIndex.Swap(0))
 	}
 	c.clusterID.Store(clusterID)
 }
@@ -55,8 +55,44 @@ func (c *Client) observeClusterIndex(header http.Header, index, checkedIndex uin
 	actual, current := header.Get(apitypes.HeaderCluster), c.ClusterID()
 	if isSameCluster = actual == current || actual == "" || current == ""; isSameCluster {
 		c.raiseIndex(index, checkedIndex)
+		c.indexes.recordIndex(stateMarker, index)
 	}
 	return isSameCluster
+}
+
+// observeModIndexes records the ModIndex of items, which are from the response with header.
+func (c *Client) observeModIndexes(header http.Header, items ...Item) {
+	c.clusterMutex.RLock()
+	defer c.clusterMutex.RUnlock()
+	if header.Get(apitypes.HeaderCluster) == c.ClusterID() {
+		for i := range items {
+			c.indexes.recordIndex(items[i].Key, items[i].ModIndex)
+		}
+	}
+}
+
+// observeWrite records the index of a write of c, which is the ModIndex of the keys that it has put.
+func (c *Client) observeWrite(header http.Header, index uint64) {
+	c.observeClusterIndex(header, index, 0)
+	c.observeModIndexes(header, Item{Key: writeMarker, ModIndex: index})
+}
+
+// bindIndexes ties request to the cluster from which the indexes of change are. It fails with HistoryMismatch if those
+// of a condition may be from an earlier one.
+func (c *Client) bindIndexes(request *call, change *Txn) error {
+	c.clusterMutex.RLock()
+	defer c.clusterMutex.RUnlock()
+	request.namesIndex, request.clusterID = namesIndex(change), c.ClusterID()
+	for _, condition := range change.Conditions {
+		if err := c.indexes.checkIndex(stateMarker, condition.UnchangedSince); err != nil {
+			return err
+		}
+		err := c.indexes.checkIndex(condition.Key, condition.ModIndex)
+		if err != nil && c.indexes.checkIndex(writeMarker, condition.ModIndex) != nil {
+			return err
+		}
+	}
+	return nil
 }
 
 // namesIndex reports whether the effect of change depends on an index that the caller has read.

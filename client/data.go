@@ -52,7 +52,9 @@ func (c *Client) Txn(ctx context.Context, txn Txn, options ...Option) (uint64, e
 	}
 	options = append([]Option{WithRequestID(txn.RequestID)}, options...)
 	request := newCall(kindWrite, http.MethodPost, "/v1/txn", apitypes.EncodeTxn(txn), options...)
-	request.namesIndex = namesIndex(&txn)
+	if err := c.bindIndexes(request, &txn); err != nil {
+		return 0, err
+	}
 	return c.commitOnce(ctx, request)
 }
 
@@ -66,7 +68,7 @@ func (c *Client) commitOnce(ctx context.Context, request *call) (uint64, error) 
 
 func (c *Client) commitWrite(ctx context.Context, request *call) (uint64, error) {
 	result, err := fetchJSON[apitypes.WriteResult](ctx, c, request)
-	c.observeClusterIndex(request.header, result.Index, 0)
+	c.observeWrite(request.header, result.Index)
 	return result.Index, err
 }
 
@@ -99,6 +101,7 @@ func (c *Client) Get(ctx context.Context, key string, options ...Option) (GetRes
 			errcode.From(err).Message)
 	}
 	result.Index, result.StalenessMs = parseIndex(request.header), parseStaleness(request.header)
+	c.observeModIndexes(request.header, result.Item)
 	return result, err
 }
 
@@ -139,6 +142,7 @@ func (c *Client) fetchPage(ctx context.Context, request *call) (Page, error) {
 		return Page{}, err
 	}
 	page.StalenessMs, page.Site = parseStaleness(request.header), request.header.Get(apitypes.HeaderSite)
+	c.observeModIndexes(request.header, page.Items...)
 	return page, nil
 }
 
@@ -155,7 +159,7 @@ func (c *Client) Read(ctx context.Context, keys []string, options ...Option) (Pa
 	return c.fetchPage(ctx, newCall(kindRead, http.MethodPost, "/v1/read", apitypes.Marshal(body), options...))
 }
 
-// cursorSeparator is in no cursor of a node. It precedes the ID of the cluster to which the cursor's index belongs.
+// cursorSeparator is in no cursor of a node. It precedes the IDs of the cluster and the log of the cursor's index.
 const cursorSeparator = "."
 
 // ScanPage returns one page of the keys under prefix. cursor is "" for the first
@@ -164,16 +168,28 @@ func (c *Client) ScanPage(ctx context.Context, prefix, cursor string, options ..
 	request := newCall(kindRead, http.MethodGet, "/v1/scan", nil, options...)
 	request.accept = cmp.Or(request.accept, apitypes.BinaryPageType)
 	request.query.Set("prefix", prefix)
+	request.logID = apitypes.QueryLogID
+	var cursorLogID string
 	if cursor != "" {
 		request.kind = kindQuery // The cursor fixes the index, whatever c has seen since.
 		cursor, request.clusterID, _ = strings.Cut(cursor, cursorSeparator)
+		request.clusterID, cursorLogID, _ = strings.Cut(request.clusterID, cursorSeparator)
 		request.query.Set("cursor", cursor)
 	}
 	page, err := c.fetchPage(ctx, request)
-	if page.Cursor != "" && request.clusterID != "" {
-		page.Cursor += cursorSeparator + request.clusterID
+	if err != nil {
+		return Page{}, err
 	}
-	return page, err
+	logID := cmp.Or(request.header.Get(apitypes.HeaderLogID), cursorLogID)
+	if cursorLogID != "" && logID != cursorLogID {
+		return Page{}, errcode.New(HistoryMismatch, "the scan at index %d has moved from log %.40q to log %.40q",
+			page.Index, cursorLogID, logID)
+	}
+	c.logs.addIndex(logID, page.Index)
+	if page.Cursor != "" {
+		page.Cursor += cursorSeparator + request.clusterID + cursorSeparator + logID
+	}
+	return page, nil
 }
 
 // ScanPages yields every page of the keys under prefix, all at one index. There

@@ -49,7 +49,10 @@ func startNodeWithValues(
 		node.CommitOps(blocktest.Put("a", value))
 	}
 	node.SetStaleness(staleness)
-	return node, serve
+	return node, func(w http.ResponseWriter, r *http.Request) {
+		r.Header.Del("Epilog-Log-Id") // Each node has a log of its own, and stands for a replica of the same one.
+		serve(w, r)
+	}
 }
 
 func TestReadsUseTheFreshestEndpoint(t *testing.T) {

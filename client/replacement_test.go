@@ -81,3 +81,30 @@ func TestScanDoesNotContinueInAnotherCluster(t *testing.T) {
 		t.Errorf("page = %+v, error = %v, expected history_mismatch", page, err)
 	}
 }
+
+func TestConditionFromAReplacedClusterFailsAfterAnotherCallHasMetTheNewOne(t *testing.T) {
+	c, replaceCluster := connectToReplacedCluster(t, "ab", "abc")
+	requireCode := func(expected client.Code, condition client.Condition) (index uint64) {
+		t.Helper()
+		index, err := c.Txn(t.Context(), client.Txn{
+			Conditions: []client.Condition{condition}, Ops: []client.Op{{Kind: client.OpPut, Key: "c"}},
+		})
+		if client.CodeOf(err) != expected {
+			t.Errorf("condition %+v: error = %v, expected %q", condition, err, expected)
+		}
+		return index
+	}
+	old := requireSuccess(c.ScanPage(t.Context(), "", ""))
+	replaceCluster()
+	if _, err := c.Get(t.Context(), "b"); client.CodeOf(err) != client.HistoryMismatch {
+		t.Fatalf("the read returned %v, expected history_mismatch", err)
+	}
+	current := requireSuccess(c.Get(t.Context(), "b"))
+	requireCode(client.HistoryMismatch, client.Condition{Key: "a", ModIndex: old.Items[0].ModIndex})
+	requireCode(client.HistoryMismatch, client.Condition{Prefix: "a", UnchangedSince: old.Index})
+	requireCode("", client.Condition{Prefix: "a", UnchangedSince: current.Index})
+	index := requireCode("", client.Condition{Key: "b", ModIndex: current.Item.ModIndex})
+	requireCode("", client.Condition{Key: "c", ModIndex: index})
+	scanned := requireSuccess(c.ScanPage(t.Context(), "", ""))
+	requireCode("", client.Condition{Key: "a", ModIndex: scanned.Items[0].ModIndex})
+}

@@ -51,6 +51,8 @@ type call struct {
 	serverTimeout time.Duration
 	// clusterID is that of the cluster whose indexes the call presents, or "" if any may answer.
 	clusterID string
+	// logID, if set, is the value of apitypes.HeaderLogID.
+	logID string
 	// namesIndex is set for a write whose body has one of those indexes.
 	namesIndex bool
 	// siteName, if set, is the site whose state every attempt asks for. siteHeader is that header of the

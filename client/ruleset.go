@@ -60,7 +60,9 @@ func (c *Client) CommitTxn(ctx context.Context, txn Txn, options ...Option) (Pub
 	}
 	options = append([]Option{WithRequestID(txn.RequestID)}, options...)
 	request := newCall(kindWrite, http.MethodPost, "/v1/txn", nil, options...)
-	request.namesIndex = namesIndex(&txn)
+	if err := c.bindIndexes(request, &txn); err != nil {
+		return PublishResult{}, err
+	}
 	if request.requestID == "" {
 		request.requestID = requestIDs.GenerateID()
 	}
@@ -77,7 +79,7 @@ func (c *Client) CommitTxn(ctx context.Context, txn Txn, options ...Option) (Pub
 		request.body, request.contentType = apitypes.EncodeTxn(txn), ""
 		result, err = fetchJSON[PublishResult](ctx, c, request)
 	}
-	c.observeClusterIndex(request.header, result.Index, 0)
+	c.observeWrite(request.header, result.Index)
 	return result, err
 }
 

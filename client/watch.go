@@ -23,6 +23,8 @@ type watch struct {
 	nextIndex uint64
 	// clusterID is that of the cluster to which nextIndex belongs.
 	clusterID string
+	// logID is the apitypes.HeaderLogID of the index before nextIndex, or "" if it is unknown.
+	logID string
 	// siteName is that of the state to which the events so far belong, or "" while it is unknown.
 	siteName  string
 	isStopped bool
@@ -37,14 +39,16 @@ type watch struct {
 func (c *Client) Watch(
 	ctx context.Context, prefix string, fromIndex uint64, options ...Option,
 ) iter.Seq2[Event, error] {
-	clusterID, siteName := c.ClusterID(), c.SiteName()
+	clusterID, siteName, logID := c.ClusterID(), c.SiteName(), c.logs.findLogID(fromIndex-1)
 	return func(yield func(Event, error) bool) {
-		w := &watch{client: c, yield: yield, nextIndex: fromIndex, clusterID: clusterID, siteName: siteName}
+		w := &watch{
+			client: c, yield: yield, nextIndex: fromIndex, clusterID: clusterID, logID: logID, siteName: siteName,
+		}
 		for {
 			request := newCall(kindRead, http.MethodGet, "/v1/watch", nil, options...)
 			request.query.Set("prefix", prefix)
 			withNumber("from_index", w.nextIndex)(request)
-			request.isStream, request.clusterID = true, w.clusterID
+			request.isStream, request.clusterID, request.logID = true, w.clusterID, cmp.Or(w.logID, apitypes.QueryLogID)
 			if !request.query.Has("site") {
 				request.siteName = cmp.Or(request.siteName, w.siteName)
 			}
@@ -54,6 +58,9 @@ func (c *Client) Watch(
 				return w.receiveStream(response, request.position)
 			}
 			if err := c.execute(ctx, request); err != nil {
+				if CodeOf(err) == HistoryMismatch {
+					c.logs.removeLog(w.logID)
+				}
 				yield(Event{}, err)
 				return
 			}
@@ -77,7 +84,7 @@ func (w *watch) receiveStream(response *http.Response, position int) error {
 	}
 	decoder := jsontext.NewDecoder(body, jsontext.AllowDuplicateNames(true))
 	for lineCount := 0; !w.isStopped; lineCount++ {
-		event, err := readEvent(decoder)
+		event, logID, err := readEvent(decoder)
 		if err != nil {
 			// After a restore the next index may be valid although the events
 			// already yielded are lost, so that error must not be retried.
@@ -89,32 +96,39 @@ func (w *watch) receiveStream(response *http.Response, position int) error {
 		// A lower index only repeats the request's from_index, which may not be committed yet.
 		var newIndex uint64
 		if event.Index >= w.nextIndex {
-			newIndex, w.nextIndex = event.Index, event.Index+1
+			newIndex, w.nextIndex, w.logID = event.Index, event.Index+1, logID
+		} else if event.Index == w.nextIndex-1 {
+			w.logID = cmp.Or(w.logID, logID)
 		}
 		if !w.client.observeClusterIndex(response.Header, newIndex, 0) {
 			return errcode.New(HistoryMismatch, "the watch follows cluster %q, but later answers came from %q",
 				w.clusterID, w.client.ClusterID())
 		}
+		for i := range event.Ops {
+			w.client.observeModIndexes(response.Header, Item{Key: event.Ops[i].Key, ModIndex: event.Index})
+		}
+		w.client.logs.addIndex(logID, event.Index)
 		monitor.observeStaleness(event.StalenessMs)
 		w.isStopped = !w.yield(event, nil)
 	}
 	return nil
 }
 
-func readEvent(decoder *jsontext.Decoder) (Event, error) {
+func readEvent(decoder *jsontext.Decoder) (event Event, logID string, err error) {
 	var line struct {
 		Event
+		LogID string `json:"log_id"`
 		apitypes.ErrorResponse
 	}
 	switch err := json.UnmarshalDecode(decoder, &line); {
 	case err != nil:
-		return Event{}, err
+		return Event{}, "", err
 	case line.Error != nil:
-		return Event{}, line.Error
+		return Event{}, "", line.Error
 	case line.Index == 0:
-		return Event{}, errors.New("watch line has no index")
+		return Event{}, "", errors.New("watch line has no index")
 	}
-	return line.Event, nil
+	return line.Event, line.LogID, nil
 }
 
 // idleTimeoutReader fails a Read that blocks for timeout, or for FreshnessLimit if isReplaceable then holds.

@@ -95,6 +95,7 @@ type Service struct {
 	// tokenLookups limits the leader round trips that unknown tokens can cause.
 	tokenLookups *rate.Limiter
 	restores     atomic.Pointer[restoreList]
+	terms        atomic.Pointer[termList]
 	logClock     logClock
 	backupMutex  sync.Mutex
 	// hasBackupMetDamage is set if the last backup did. backupMutex guards it.

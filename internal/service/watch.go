@@ -50,6 +50,10 @@ type Watch struct {
 	// resumeIndex must have existed at openedAt. It is 0 without WatchOptions.RefusesFutureIndex.
 	resumeIndex uint64
 	openedAt    time.Time
+	// logID is WatchOptions.LogID, which belongs to logIndex. terms is that of the last state, if logID is set.
+	logID    string
+	logIndex uint64
+	terms    *termList
 	// task covers the caller's work on the events of one Next.
 	task timeslice.Task
 }
@@ -66,6 +70,8 @@ type WatchOptions struct {
 	// RefusesFutureIndex makes Next fail with HistoryMismatch once the node knows that the index
 	// before FromIndex had not been committed when the watch was opened.
 	RefusesFutureIndex bool
+	// LogID is the request's apitypes.HeaderLogID, or "".
+	LogID string
 }
 
 // OpenWatch starts a watch. The MaxStaleness of readOptions applies throughout.
@@ -84,6 +90,7 @@ func (s *Service) OpenWatch(
 		siteOption.Name, nodeSite = options.Site.Name, new(read.site)
 	}
 	options.FromIndex = cmp.Or(options.FromIndex, read.Index+1)
+	logIndex := options.FromIndex - 1
 	// The node may have that index only as a checkpoint, from which no event can be read.
 	if isEmpty, err := system.IsEmptyIndex(read.view, options.FromIndex); err != nil {
 		return nil, cmp.Or(checkIntact(read.view), err)
@@ -98,6 +105,10 @@ func (s *Service) OpenWatch(
 		Start: read.Freshness, SiteName: read.GetSiteName(), Progress: Freshness{Index: options.FromIndex - 1},
 		service: s, caller: caller, keys: options.Range, history: read.view.Position().History,
 		maxStaleness: readOptions.MaxStaleness, siteOption: siteOption, site: options.Site, nodeSite: nodeSite,
+		logID: options.LogID, logIndex: logIndex,
+	}
+	if err := opened.checkLogID(read.view); err != nil {
+		return nil, err
 	}
 	if options.RefusesFutureIndex {
 		opened.resumeIndex, opened.openedAt = options.FromIndex-1, time.Now()
@@ -184,6 +195,9 @@ func (w *Watch) Next(ctx context.Context) ([]watch.Event, error) {
 	}
 	if read.view.Position().History != w.history {
 		return nil, errcode.New(errcode.HistoryMismatch, "the cluster was restored from a backup during the watch")
+	}
+	if err := w.checkLogID(read.view); err != nil {
+		return nil, err
 	}
 	hasMoved := read.site != w.site || w.nodeSite != nil && *w.nodeSite != w.service.GetSite()
 	if hasMoved && w.watcher != nil { // No commit describes that change, so the client has to read again.

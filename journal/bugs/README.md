@@ -61,6 +61,7 @@ Each entry says who found the bug, how it showed, its cause, its fix and its tes
 - [only-voter-that-hangs-needs-restart](consensus/only-voter-that-hangs-needs-restart.md): A single voter whose write path hung needed a restart by hand
 - [diverged-site-answers-linearizable-read](consensus/diverged-site-answers-linearizable-read.md): A diverged site answered linearizable reads from its lost log
 - [watch-resumes-from-diverged-site](consensus/watch-resumes-from-diverged-site.md): A watch that left a diverged site resumed after an index of the lost log
+- [watch-resumes-after-index-of-lost-log](consensus/watch-resumes-after-index-of-lost-log.md): A watch resumed after an index of a lost log
 
 ## Restores and vouches
 
@@ -595,6 +596,7 @@ Each entry says who found the bug, how it showed, its cause, its fix and its tes
 - [min-index-zero-forgets-write](go-client/min-index-zero-forgets-write.md): `EPILOG.MININDEX 0` made a Redis connection forget its last write
 - [go-client-mixes-indexes-of-two-clusters](go-client/go-client-mixes-indexes-of-two-clusters.md): The Go client mixed the indexes of two clusters
 - [watch-takes-the-only-history-mismatch](go-client/watch-takes-the-only-history-mismatch.md): A watch took the Go client's one `HistoryMismatch`
+- [go-client-uses-indexes-of-replaced-cluster](go-client/go-client-uses-indexes-of-replaced-cluster.md): A new cluster accepted a condition on an index of the old one
 
 ## Rendered files and proxies
 

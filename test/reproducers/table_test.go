@@ -5,9 +5,9 @@ package reproducers
 var reproducers = []reproducer{
 	{"consecutive-imports-kill-smaller-voter", "needs control groups"},
 	{"distant-follower-without-bbr-changes-upstream-repeatedly", "needs cores of its own"},
+	{"etcd-watch-resumes-after-index-of-lost-log", ""},
 	{"failover-with-slow-disks-outlasts-write-timeout", "needs strace"},
 	{"follower-stopped-during-exec-stays-registered", "needs a race"},
-	{"go-client-uses-indexes-of-replaced-cluster", ""},
 	{"leader-crash-restarts-staging", "needs cores of its own"},
 	{"lease-that-loses-one-key-keeps-renewing", ""},
 	{"lua-old-worker-misses-successor-of-another-user", "needs root"},
@@ -22,5 +22,4 @@ var reproducers = []reproducer{
 	{"uplink-below-128-kbit-makes-site-stale", "needs cores of its own"},
 	{"vouch-beside-forked-sites-never-finishes", "takes over a minute"},
 	{"vouch-waits-for-site-of-earlier-history", "takes over a minute"},
-	{"watch-resumes-after-index-of-lost-log", ""},
 }

@@ -8,6 +8,7 @@ import (
 	"github.com/hulvane/epilog/internal/model/kv"
 	"github.com/hulvane/epilog/internal/model/wire"
 	"github.com/hulvane/epilog/internal/service"
+	"github.com/hulvane/epilog/internal/service/apitypes"
 )
 
 const (
@@ -78,6 +79,11 @@ func serveScan(x *exchange) error {
 		return err
 	}
 	defer read.Release()
+	if x.request.Header.Get(apitypes.HeaderLogID) != "" {
+		if logID := x.service.FindLogID(read.Index); logID != "" {
+			x.setHeader(apitypes.HeaderLogID, logID)
+		}
+	}
 	if read.DependsOnSite(options.Keys) {
 		options.cursorSite = read.GetSiteName()
 	}

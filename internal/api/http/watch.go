@@ -28,6 +28,7 @@ func serveWatch(x *exchange) error {
 			Range: kv.PrefixRange(x.query.getPrefix()), FromIndex: x.query.getUint("from_index"),
 		},
 		ProgressOnly: x.query.getBool("progress_only"), KeepsSiteName: x.getRequestedSite() == apitypes.QuerySite,
+		LogID: x.request.Header.Get(apitypes.HeaderLogID),
 	}
 	if x.query.err != nil {
 		return x.query.err
@@ -49,26 +50,35 @@ func serveWatch(x *exchange) error {
 	output := &stream{exchange: x}
 	ctx = store.WithStream(ctx, trackedStream{x})
 	if options.FromIndex == 0 || options.ProgressOnly {
-		output.writeProgress(source.Progress) // It tells the client where to resume.
+		output.writeProgress(source) // It tells the client where to resume.
 	}
 	for output.err == nil && http.NewResponseController(x.writer).Flush() == nil {
 		events, err := source.Next(ctx)
 		if err == nil {
-			err = output.writeEvents(ctx, events)
+			err = output.writeEvents(ctx, source, events)
 		}
 		if err != nil {
 			output.write(encodeError(cmp.Or(context.Cause(ctx), err)))
 			return nil
 		}
 		if len(events) == 0 {
-			output.writeProgress(source.Progress)
+			output.writeProgress(source)
 		}
 	}
 	return nil
 }
 
-func (s *stream) writeProgress(progress service.Freshness) {
-	line := append(appendIndexMember(make([]byte, 0, 80), progress.Index), `,"progress":true`...)
+func appendLogID(line []byte, logID string) []byte {
+	if logID == "" {
+		return line
+	}
+	return append(append(append(line, `,"log_id":"`...), logID...), '"')
+}
+
+func (s *stream) writeProgress(source *service.Watch) {
+	progress := source.Progress
+	line := append(appendIndexMember(make([]byte, 0, 112), progress.Index), `,"progress":true`...)
+	line = appendLogID(line, source.FindLogID(progress.Index))
 	if milliseconds := apitypes.ToMilliseconds(progress.Staleness, progress.IsStalenessKnown); milliseconds != nil {
 		line = strconv.AppendInt(append(line, `,"staleness_ms":`...), *milliseconds, 10)
 	}
@@ -78,7 +88,7 @@ func (s *stream) writeProgress(progress service.Freshness) {
 // writeEvents sends a line for each event, through a buffer of constant size. If it
 // cannot read an event it returns the error, or aborts the response if a part of that
 // line has been sent.
-func (s *stream) writeEvents(ctx context.Context, events []watch.Event) error {
+func (s *stream) writeEvents(ctx context.Context, source *service.Watch, events []watch.Event) error {
 	held := budget.Reservation{Share: s.exchange.getTokenShare(s.exchange.service.Budget.Reads)}
 	defer held.Release()
 	defer sendingWatchCount.Add(-1)
@@ -97,7 +107,8 @@ func (s *stream) writeEvents(ctx context.Context, events []watch.Event) error {
 			isLineStarted = isLineStarted || len(rest) < len(buffer)
 			return rest
 		}
-		if err := s.appendEvent(ctx, &events[i], spill); err != nil && isLineStarted {
+		logID := source.FindLogID(events[i].Index)
+		if err := s.appendEvent(ctx, &events[i], logID, spill); err != nil && isLineStarted {
 			panic(http.ErrAbortHandler)
 		} else if err != nil {
 			s.buffer = s.buffer[:lineStart]
@@ -107,9 +118,9 @@ func (s *stream) writeEvents(ctx context.Context, events []watch.Event) error {
 	return nil
 }
 
-func (s *stream) appendEvent(ctx context.Context, event *watch.Event, spill apitypes.SpillFunc) error {
+func (s *stream) appendEvent(ctx context.Context, event *watch.Event, logID string, spill apitypes.SpillFunc) error {
 	commit, separator := apitypes.Marshal(service.DescribeCommit(event)), ""
-	s.buffer = append(append(s.buffer, commit[:len(commit)-1]...), `,"ops":[`...)
+	s.buffer = append(appendLogID(append(s.buffer, commit[:len(commit)-1]...), logID), `,"ops":[`...)
 	var partErr error
 	err := event.VisitOps(ctx, func(op *kv.Op, parts watch.ValueParts) bool {
 		described := service.DescribeOp(op)

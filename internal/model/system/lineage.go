@@ -13,7 +13,7 @@ import (
 // where two states have forked, after the blocks between them are trimmed.
 const TermStarts Table[TermStart] = "term-start/"
 
-const maxTermStartCount = 1024
+const maxTermStartCount, termKeyDigitCount = 1024, 20
 
 // TermStart identifies the state from which a leader continued. A voter that returns to an old
 // machine image starts a term there, so the two sides of a fork have different records.
@@ -27,7 +27,8 @@ type TermStart struct {
 
 // BuildOps returns the operations that add s to state, and delete the record that it displaces.
 func (s TermStart) BuildOps(state kv.Reader) []kv.Op {
-	return TermStarts.putBounded(state, fmt.Sprintf("%020d/%020d", s.Index, s.Time), s, maxTermStartCount)
+	name := fmt.Sprintf("%0*d/%0*d", termKeyDigitCount, s.Index, termKeyDigitCount, s.Time)
+	return TermStarts.putBounded(state, name, s, maxTermStartCount)
 }
 
 func (s TermStart) compare(other TermStart) int {

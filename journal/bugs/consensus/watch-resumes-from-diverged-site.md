@@ -6,6 +6,6 @@
 
 **Fix.** It ends them with `history_mismatch`, or with `compacted` while no leader has decided, so clients read again.
 
-**Still open.** A client that leaves the site before the site knows resumes as before, unless the other node has yet to reach its index. It would have to present the hash of its last block, in every protocol that can. That was not attempted.
+A client that leaves the site before the site knows needed [another fix](watch-resumes-after-index-of-lost-log.md).
 
-**Test.** `TestWatchOfALostLogCannotResume`. The reproducer `watch-resumes-after-index-of-lost-log` shows the rest.
+**Test.** `TestWatchOfALostLogCannotResume`.

@@ -3,7 +3,6 @@
 Each entry has the cause and an untried fix. The [known issues](../../../docs/known-issues.md) list every open bug.
 Move an entry to its area when its bug is fixed.
 
-- [go-client-uses-indexes-of-replaced-cluster](go-client-uses-indexes-of-replaced-cluster.md): A new cluster accepts a condition on an index of the old one
 - [lease-that-loses-one-key-keeps-renewing](lease-that-loses-one-key-keeps-renewing.md): A session that keeps one key does not notice a lost lock
 - [old-render-shows-other-site-after-failover](old-render-shows-other-site-after-failover.md): An old client can show another site's state
 - [rehearsed-restore-replaces-production](rehearsed-restore-replaces-production.md): A rehearsed restore can stop or replace production
