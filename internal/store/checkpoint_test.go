@@ -70,6 +70,25 @@ func TestEveryNodeWritesTheSameManifest(t *testing.T) {
 	}
 }
 
+// A change of this digest is a change of format: nodes of different releases would report each other's checkpoints
+// as damage. After a change of the model, compute it with the previous release.
+func TestChunksOfKeysAreKnown(t *testing.T) {
+	t.Parallel()
+	digest := sha256.New()
+	for seed := range uint64(6) {
+		m, s := newModel(seed), openStore(t, Options{Directory: t.TempDir()})
+		m.hasRestatements = seed%2 == 0
+		for range 40 {
+			manifest := addCertifiedCheckpoint(t, s, m, 1+m.random.IntN(6)).Manifest
+			keyChunks := slices.DeleteFunc(slices.Clone(manifest.Chunks), func(info ChunkInfo) bool {
+				return info.Space > kv.System
+			})
+			digest.Write((&Manifest{Stamp: block.Stamp{Format: manifest.Format}, Chunks: keyChunks}).Encode())
+		}
+	}
+	requireEqual(t, "digest", fmt.Sprintf("%.8x", digest.Sum(nil)), "790d5218439b309b")
+}
+
 func TestFullCheckpointDependsOnlyOnState(t *testing.T) {
 	t.Parallel()
 	m := newModel(1)

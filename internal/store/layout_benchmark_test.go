@@ -201,6 +201,7 @@ func BenchmarkLayout(b *testing.B) {
 	b.ReportMetric(checkpointTime.Seconds()*1e6/seconds/float64(rate), "checkpoint-µs/change")
 	b.ReportMetric(applyTime.Seconds()*1e6/seconds/float64(rate), "apply-µs/change")
 	b.ReportMetric(faultCount/seconds/float64(rate), "checkpoint-faults/change")
+	b.Log("the last manifest, which must not depend on the build:", s.getSharedView().base.ManifestHash)
 	requireNoError(b, s.Close())
 	startedAt := readCPUTime()
 	s, err = Open(options)

@@ -20,7 +20,8 @@ type State interface {
 	Guard(use func() error) error
 	// Err returns the damage that a read has met.
 	Err() error
-	GetRecord(space kv.Space, key []byte) (chunk.Record, bool)
+	// OpenChanges returns a reader for those of keys that have changed.
+	OpenChanges(space kv.Space, keys kv.Range) ChangeReader
 	// ScanRecords yields records in key order. Their bytes stay valid after the next one.
 	ScanRecords(space kv.Space, keys kv.Range) iter.Seq[*chunk.Record]
 	// MayChange reports false only if the checkpoint has the same records of keys as the previous one.
@@ -30,6 +31,13 @@ type State interface {
 	AppendChangedKeys(buffer [][]byte, space kv.Space, keys kv.Range, maxCount int) (changed [][]byte, isComplete bool)
 	// ListDeletedRanges returns the range deletions that overlap keys, in any order.
 	ListDeletedRanges(space kv.Space, keys kv.Range) []kv.Range
+}
+
+// ChangeReader reads the items of ascending keys. Its calls need State.Guard.
+type ChangeReader interface {
+	// MergeRecord completes item, of which only Key is set, from the changes and the key's record in the previous
+	// checkpoint. A Version of 0, in either record, means that the key is absent.
+	MergeRecord(previous, item *chunk.Record) error
 }
 
 // Pacer decides when and on which thread one worker runs. Its calls do not overlap.

@@ -10,8 +10,12 @@ import (
 	"github.com/hulvane/epilog/internal/store/chunk"
 )
 
-// prefetchCount disk reads are few enough that a client's read does not wait long behind them.
-const prefetchCount = 16
+const (
+	// prefetchCount disk reads are few enough that a client's read does not wait long behind them.
+	prefetchCount = 16
+	// The work on prefetchStageCount keys outlasts a cache miss.
+	prefetchStageCount = 2
+)
 
 // errNeedsCompaction reports that a range's changes do not fit in its patches.
 var errNeedsCompaction = errors.New("the key range needs compaction")
@@ -26,11 +30,22 @@ type patchBuilder struct {
 	// merged visits the newest mergedCount patches. The other chunks stay under the new one.
 	merged      Cursor
 	mergedCount int
+	changes     ChangeReader
+	// previous and item are the records of one changed key. They would otherwise be allocated for each.
+	previous, item chunk.Record
+	// lookups holds those of the next changed keys, at their index modulo its length.
+	lookups [prefetchCount + 2*prefetchStageCount]lookup
 	// shards starts with the one of the current key.
 	shards []Shard
 	totals patchTotals
 	// patchLimit bounds totals.replacedSize, and sizeLimit the new patch.
 	patchLimit, sizeLimit int
+}
+
+// lookup is the search for a changed key in the previous checkpoint.
+type lookup struct {
+	shard *Shard
+	hash  uint64
 }
 
 // patchRange adds source to w.Chunks, with a new patch if it has changed. After errNeedsCompaction
@@ -120,6 +135,10 @@ func (p *patchBuilder) findShard(key []byte) *Shard {
 
 func (p *patchBuilder) mergeChanges() error {
 	err := p.merged.Reset(kv.Range{})
+	p.changes = p.State.OpenChanges(p.space, p.source.keys)
+	for index := -len(p.lookups); index < 0; index++ {
+		p.prefetchLookups(index)
+	}
 	for keys := p.changedKeys; err == nil && (len(keys) > 0 || p.merged.IsValid); {
 		order := -1 // Of the changed key, relative to the merged one.
 		if len(keys) == 0 {
@@ -128,12 +147,9 @@ func (p *patchBuilder) mergeChanges() error {
 			order = bytes.Compare(keys[0], p.merged.Record.Key)
 		}
 		if order <= 0 {
-			if (len(p.changedKeys)-len(keys))%prefetchCount == 0 {
-				p.prefetchRecords(keys[:min(len(keys), prefetchCount)])
-			}
-			err, keys = p.addChangedKey(keys[0]), keys[1:]
+			err, keys = p.addChangedKey(len(p.changedKeys)-len(keys)), keys[1:]
 		} else {
-			err = p.addMergedRecord(&p.merged.Record)
+			err = p.addMergedRecord()
 		}
 		if err == nil && order >= 0 {
 			err = p.merged.Advance()
@@ -145,33 +161,44 @@ func (p *patchBuilder) mergeChanges() error {
 	return err
 }
 
-// prefetchRecords overlaps the cache misses, or the disk reads, of the next lookups.
-func (p *patchBuilder) prefetchRecords(keys [][]byte) {
-	var shards [prefetchCount]*Shard
-	var hashes [prefetchCount]uint64
-	for i, key := range keys {
-		shards[i], hashes[i] = &p.shards[FindShard(p.shards, key)], chunk.HashKey(key)
-		if !shards[i].PrefetchKey(hashes[i]) {
-			shards[i] = nil
-		}
+// prefetchLookups overlaps the cache misses, or the disk reads, of the lookups after changedKeys[index] with the work
+// on that key. Each passes three stages, since a filter leads to a bucket, and that to a record.
+func (p *patchBuilder) prefetchLookups(index int) {
+	isListed := func(index int) bool { return 0 <= index && index < len(p.changedKeys) }
+	if next := index + len(p.lookups); isListed(next) {
+		key := p.changedKeys[next]
+		added := lookup{shard: &p.shards[FindShard(p.shards, key)], hash: chunk.HashKey(key)}
+		added.shard.prefetchFilters(added.hash)
+		*p.getLookup(next) = added
 	}
-	for i, shard := range shards {
-		if shard != nil {
-			shard.PrefetchRecord(hashes[i])
-		}
+	if next := index + prefetchCount + prefetchStageCount; isListed(next) {
+		p.getLookup(next).shard.PrefetchKey(p.getLookup(next).hash)
+	}
+	if next := index + prefetchCount; isListed(next) {
+		p.getLookup(next).shard.PrefetchRecord(p.getLookup(next).hash)
 	}
 }
 
-func (p *patchBuilder) addChangedKey(key []byte) error {
-	var old chunk.Record
-	file, err := p.findShard(key).findRecord(key, chunk.HashKey(key), &old)
+func (p *patchBuilder) getLookup(index int) *lookup { return &p.lookups[index%len(p.lookups)] }
+
+// addChangedKey adds the record of changedKeys[index].
+func (p *patchBuilder) addChangedKey(index int) error {
+	key, current, old, item := p.changedKeys[index], *p.getLookup(index), &p.previous, &p.item
+	p.prefetchLookups(index)
+	file, err := current.shard.findRecord(key, current.hash, old)
 	if err != nil {
 		return err
 	}
-	if file != nil && !IsTombstone(&old) {
+	if file == nil {
+		*old = chunk.Record{}
+	} else if !IsTombstone(old) {
 		p.totals.keyCount--
 	}
-	item, exists := p.State.GetRecord(p.space, key)
+	*item = chunk.Record{Key: key}
+	if err := p.changes.MergeRecord(old, item); err != nil {
+		return err
+	}
+	exists := !IsTombstone(item)
 	if file != nil && !file.Info.IsPatch {
 		size := len(old.Key) + len(old.Value.Data) + RecordOverhead
 		if !exists && hasWideRanges(p.Format, p.space) {
@@ -184,10 +211,11 @@ func (p *patchBuilder) addChangedKey(key []byte) error {
 		return p.addTombstone(key)
 	}
 	p.totals.keyCount++
-	return p.appendRecord(p.space, &item)
+	return p.appendRecord(p.space, item)
 }
 
-func (p *patchBuilder) addMergedRecord(record *chunk.Record) error {
+func (p *patchBuilder) addMergedRecord() error {
+	record := &p.merged.Record
 	if IsTombstone(record) {
 		return p.addTombstone(record.Key)
 	}

@@ -16,6 +16,13 @@ type Shard struct {
 // IsTombstone reports whether record stands for a deleted key.
 func IsTombstone(record *chunk.Record) bool { return record.Version == 0 }
 
+// prefetchFilters speeds up an imminent PrefetchKey.
+func (s *Shard) prefetchFilters(hash uint64) {
+	for _, file := range s.Chunks {
+		file.getReader().PrefetchFilter(hash)
+	}
+}
+
 // PrefetchKey speeds up an imminent find of the key that has hash. It reports false if that would find nothing.
 func (s *Shard) PrefetchKey(hash uint64) (mayContain bool) {
 	for _, file := range s.Chunks {

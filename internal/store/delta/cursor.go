@@ -76,9 +76,23 @@ func (c *Cursor) HasDeletedRanges() bool { return c.hasDeletedRanges }
 
 // Advance moves to the next key.
 func (c *Cursor) Advance() {
+	c.prefetchAhead()
+	c.advanceOffset()
+}
+
+// AdvanceKey is Advance for a caller that reads no items.
+func (c *Cursor) AdvanceKey() {
+	const distance, typicalKeySize = 12, 64
+	if c.offset+distance < c.count {
+		head := c.snapshot.layer.keys.getHead(c.batch[c.offset+distance])
+		mapped.PrefetchLines(unsafe.Pointer(head), typicalKeySize+1)
+	}
+	c.advanceOffset()
+}
+
+func (c *Cursor) advanceOffset() {
 	previous := c.key
 	c.offset++
-	c.prefetchAhead()
 	c.loadKey()
 	// The last key of a full batch becomes the first of the next batch.
 	switch {
@@ -94,10 +108,10 @@ func (c *Cursor) Advance() {
 // stored in order of arrival, and each is found through the one before.
 func (c *Cursor) prefetchAhead() {
 	const distance = 3
-	if c.offset+3*distance >= c.count {
+	if c.offset+1+3*distance >= c.count {
 		return
 	}
-	s, ahead := c.snapshot, c.batch[c.offset:]
+	s, ahead := c.snapshot, c.batch[c.offset+1:]
 	mapped.PrefetchLines(unsafe.Pointer(s.layer.keys.getHead(ahead[3*distance])), 1)
 	if id := s.layer.keys.getHead(ahead[2*distance]).Load(); id <= s.limit {
 		mapped.PrefetchLines(unsafe.Pointer(s.layer.versions.get(id)), 2*int(unsafe.Sizeof(version{})))
