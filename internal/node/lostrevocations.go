@@ -57,7 +57,7 @@ func (n *Node) saveLostRevocations(replaced, next *store.View) error {
 
 // saveLostReceipts adds added, and the receipts of replaced that next lacks, to the file. If next is nil, it adds all.
 func (s *localState) saveLostReceipts(replaced, next *store.View, added ...system.RevocationReceipt) error {
-	for _, receipt := range listReceipts(replaced) {
+	for _, receipt := range system.OmitSuperseded(listReceipts(replaced)) {
 		if next != nil {
 			if lost, err := listLostCredentials(receipt, next); err != nil {
 				return err

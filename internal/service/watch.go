@@ -89,6 +89,9 @@ func (s *Service) OpenWatch(
 		options.Site = overlay.Site{Name: read.GetSiteName()}
 		siteOption.Name, nodeSite = options.Site.Name, new(read.site)
 	}
+	if options.FromIndex == 0 && options.LogID != "" { // It resumes after no index.
+		options.LogID = apitypes.QueryLogID
+	}
 	options.FromIndex = cmp.Or(options.FromIndex, read.Index+1)
 	logIndex := options.FromIndex - 1
 	// The node may have that index only as a checkpoint, from which no event can be read.

@@ -145,6 +145,7 @@ Each entry says who found the bug, how it showed, its cause, its fix and its tes
 - [repeated-scope-grants-prefix](restores/repeated-scope-grants-prefix.md): A repeated narrowing granted a prefix
 - [reload-ends-vouch-wait-for-follower](restores/reload-ends-vouch-wait-for-follower.md): A reload of a site ended a vouch's wait for a follower's blocks
 - [vouch-loses-writes-that-follower-holds](restores/vouch-loses-writes-that-follower-holds.md): A vouch lost the writes of a follower whose token or older log its upstream lacked
+- [vouch-loses-change-to-other-prefixes](restores/vouch-loses-change-to-other-prefixes.md): A vouch lost a change of a site to wholly other prefixes
 
 ## The archive
 
@@ -745,7 +746,6 @@ Each entry says who found the bug, how it showed, its cause, its fix and its tes
 ## Operations and security
 
 - [audit-hides-change-of-long-guard-rule](operations/audit-hides-change-of-long-guard-rule.md): The audit showed no change for a long guard rule
-- [digest-omits-lease-ids](operations/digest-omits-lease-ids.md): The digest of `verify` omits lease IDs (open)
 - [sample-fails-sites-of-small-majority](operations/sample-fails-sites-of-small-majority.md): The readiness check failed healthy sites while the voters were down
 - [audit-misses-rule-set-deletion](operations/audit-misses-rule-set-deletion.md): The audit missed the deletion of a rule set beside a temporary block
 - [audit-prefix-matches-shorter-keys](operations/audit-prefix-matches-shorter-keys.md): `audit --prefix` listed overrides of shorter keys
@@ -799,6 +799,7 @@ Each entry says who found the bug, how it showed, its cause, its fix and its tes
 - [dashboard-misdescribes-sites](operations/dashboard-misdescribes-sites.md): The dashboard described sites and followers wrongly
 - [cert-check-passes-old-follower-with-outdated-ca](operations/cert-check-passes-old-follower-with-outdated-ca.md): `cert check` passed a follower of 40c47cac with an outdated authority
 - [site-that-cannot-send-blames-its-certificate](operations/site-that-cannot-send-blames-its-certificate.md): A site that could not send blamed only its certificate
+- [digest-omits-lease-ids](operations/digest-omits-lease-ids.md): The digest of `verify` omitted lease IDs
 
 ## Tests
 

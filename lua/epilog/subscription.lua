@@ -65,6 +65,7 @@ local OPTION_TYPES = {
 ---@field private rules epilog.Rules?
 ---@field private index number The newest index at which the prefix is as in rules, or else that of the cache.
 ---@field private cluster_id string? The cluster to which index belongs.
+---@field private log_id string? The log to which index belongs, if a node has named it.
 ---@field private site string? The site whose state rules is.
 ---@field private fresh_at number A time at which rules was the newest committed state.
 ---@field private cache epilog.Cache?
@@ -170,7 +171,10 @@ end
 ---@return table<string, string>
 function Subscription:build_headers()
     -- "?" makes the endpoint name its own site, so that a change of that site causes a new scan.
-    local headers = { ["Epilog-Site"] = self.options.site or "?", ["Epilog-Cluster"] = self.cluster_id }
+    local headers = {
+        ["Epilog-Site"] = self.options.site or "?", ["Epilog-Cluster"] = self.cluster_id,
+        ["Epilog-Log-Id"] = self.log_id or "?",
+    }
     if self.options.token_file then
         local file, message = io.open(self.options.token_file)
         local token = file and (file:read("*a") or ""):gsub("^\239\187\191", ""):match("^%s*(%g+)%s*$")
@@ -215,7 +219,7 @@ function Subscription:scan_prefix(socket, endpoint, query)
     until not page.cursor
     self.rules, self.index, self.needs_scan, self.range_reset_at = rules, rules.index, false, 0
     local requested_site = request.headers["Epilog-Site"]
-    self.cluster_id = first_headers["epilog-cluster"]
+    self.cluster_id, self.log_id = first_headers["epilog-cluster"], first_headers["epilog-log-id"]
     self.site = first_headers["epilog-site"] or requested_site ~= "?" and requested_site or nil
     self.fresh_at = started_at - (tonumber(first_headers["epilog-staleness-ms"]) or math.huge) / 1000
     self.loaded_at = clock.read_time()
@@ -401,6 +405,9 @@ function Subscription:apply_event(event)
             self.cache:append_transaction(event.index, has_range and previous:list_next_changes() or changes)
         end
     end
+    if event.index > self.index then
+        self.log_id = event.log_id
+    end
     self.index, self.is_failing = math.max(self.index, event.index), false
     return true
 end
@@ -504,6 +511,7 @@ function Subscription:follow_successor()
     local is_read = path and Cache.advance_copy(path, copy)
     if copy.rules ~= rules then
         self.rules, self.index, self.cluster_id, self.site = copy.rules, copy.index, copy.cluster_id, copy.site
+        self.log_id = nil
     end
     self.copy, self.loaded_at, self.fresh_at = copy, copy.loaded_at, copy.fresh_at
     if not announcement or announcement.has_gap then

@@ -1,7 +1,6 @@
 package sequencer
 
 import (
-	"errors"
 	"slices"
 	"strings"
 	"testing"
@@ -116,17 +115,27 @@ func TestOnlyALaterStatementOfPrefixesEndsTheRepetitionOfANarrowing(t *testing.T
 func TestLostChangeToOtherPrefixesEndsTheFormerOnes(t *testing.T) {
 	h := newHarness(t)
 	actual := h.repeatNarrowing(t, "routes/", h.writeOps(putFollowerSite("secrets/")).Index)
-	testutil.ExpectFailure(t, "A vouch can lose a change of a site to wholly other prefixes", func() error {
-		if actual == "secrets/" {
-			return errors.New("the site still has secrets/")
-		}
-		return nil
-	})
+	if actual != system.NoKeyPrefix {
+		t.Errorf("prefixes = %s, expected %s", actual, system.NoKeyPrefix)
+	}
+}
+
+func TestCorrectedChangeToOtherPrefixesIsNotRepeated(t *testing.T) {
+	h := newHarness(t)
+	for _, prefixes := range []string{"routes/", "secrets/", "routes/"} {
+		h.writeOps(putFollowerSite(prefixes))
+	}
+	receipts, err := system.RevocationReceipts.List(h.state)
+	testutil.RequireNoError(t, err)
+	kept := system.OmitSuperseded(receipts)
+	if len(receipts) != 2 || len(kept) != 1 || kept[0].Credentials[0].Prefixes[0] != "routes/" {
+		t.Errorf("kept %+v of the receipts %+v, expected the second of two", kept, receipts)
+	}
 }
 
 func TestRepeatedScopeGrantsNoPrefix(t *testing.T) {
 	for lost, expected := range map[string]string{
-		"secrets/": "limits/,routes/", "routes/api/,secrets/": "routes/api/",
+		"secrets/": system.NoKeyPrefix, "routes/api/,secrets/": "routes/api/",
 	} {
 		h := newHarness(t)
 		index := h.writeOps(system.Sites.Put("shop",

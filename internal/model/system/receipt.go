@@ -21,6 +21,10 @@ const (
 	MaxReceiptCredentialCount = 2000
 )
 
+// NoKeyPrefix is the prefix of a site of followers that may store none of its former keys. An entry without a prefix
+// would mean every key.
+const NoKeyPrefix = "(none: a lost change was repeated)"
+
 // RevocationReceipt is a leader's signed statement of what one transaction has revoked. If a vouch or a
 // restore loses that transaction, any node that holds the receipt can have the new leader repeat it.
 type RevocationReceipt struct {
@@ -82,6 +86,24 @@ func (r RevocationReceipt) ListLost(state kv.Reader) (lost []RevokedCredential, 
 	return lost, err
 }
 
+// OmitSuperseded returns receipts without those whose only effect is to state prefixes that a later one states again.
+// Repeating a mistake without its correction could leave a site without any key.
+func OmitSuperseded(receipts []RevocationReceipt) []RevocationReceipt {
+	lastIndexes := map[string]uint64{}
+	for _, receipt := range receipts {
+		for _, revoked := range receipt.Credentials {
+			if len(revoked.Prefixes) > 0 {
+				lastIndexes[revoked.Name] = max(lastIndexes[revoked.Name], receipt.Index)
+			}
+		}
+	}
+	return slices.DeleteFunc(slices.Clone(receipts), func(receipt RevocationReceipt) bool {
+		return !slices.ContainsFunc(receipt.Credentials, func(revoked RevokedCredential) bool {
+			return len(revoked.Prefixes) == 0 || lastIndexes[revoked.Name] == receipt.Index
+		})
+	})
+}
+
 // BuildOp returns the operation that revokes c in state, unless state already refuses it.
 func (c RevokedCredential) BuildOp(state kv.Reader) (op kv.Op, isNeeded bool, err error) {
 	if c.SecretHash != "" {
@@ -128,10 +150,13 @@ func (c RevokedCredential) buildScopeOp(state kv.Reader) (op kv.Op, isNeeded boo
 		return op, false, nil
 	}
 	site, err := Sites.Decode(item)
-	// A receipt only takes rights away. An entry cannot say "no key", so one without a common key stays as it is.
+	// A receipt only takes rights away: its prefixes may be a mistake whose correction is lost too.
 	present := NewPrefixSet(site.Prefixes)
 	site.Prefixes = present.Intersect(NewPrefixSet(c.Prefixes)).Prefixes
-	isWider := len(site.Prefixes) > 0 && !slices.Equal(site.Prefixes, present.Prefixes)
+	if len(site.Prefixes) == 0 {
+		site.Prefixes = []string{NoKeyPrefix}
+	}
+	isWider := !slices.Equal(site.Prefixes, present.Prefixes)
 	return Sites.Put(c.Name, site), site.IsFollower && !site.Retired && isWider, err
 }
 

@@ -6,6 +6,7 @@ import (
 	"context"
 	"crypto/sha256"
 	"errors"
+	"hash"
 	"sync"
 	"time"
 
@@ -27,7 +28,22 @@ const repairTimeout = 30 * time.Second
 // With a checkpoint, the digest covers that checkpoint's manifest and the changes from it to index. Every node
 // writes the same manifest, and it has the hash of each chunk. So equal digests imply equal items as long as
 // the chunks have their hashes. The digest checks that. With checkpoint 0 it covers every item itself.
-type digestPoint struct{ index, checkpoint uint64 }
+type digestPoint struct {
+	index, checkpoint uint64
+	// hasLeases appends a second hash, of the keys' lease IDs. A node of 40c47cac ignores it, and returns only the
+	// first. So two digests are compared as far as both reach; see areDigestsEqual.
+	hasLeases bool
+}
+
+// leasesFlag in the secretHash of a request sets digestPoint.hasLeases. No request for a digest has a secret.
+const leasesFlag = "leases"
+
+// getStateHash returns the first hash of a digest in hexadecimal.
+func getStateHash(digest string) string { return digest[:min(len(digest), 2*sha256.Size)] }
+
+func areDigestsEqual(a, b string) bool {
+	return a != "" && (a == b || a == getStateHash(b) || getStateHash(a) == b)
+}
 
 // digestedTables are the system records that administrators set. The leader changes
 // the others without taking an index, so two nodes at one index may differ in them.
@@ -69,8 +85,9 @@ func (p *pastReader) waitForRepair(ctx context.Context, deadline time.Time) bool
 func (p *pastReader) hashState(
 	ctx context.Context, response []byte, point digestPoint, prefixes []string,
 ) ([]byte, error) {
-	hash := sha256.New()
-	hasher := stateHasher{ctx: ctx, output: bufio.NewWriterSize(hash, 64<<10), userRanges: system.Grant{{}}}
+	stateHash := sha256.New()
+	hasher := stateHasher{ctx: ctx, output: bufio.NewWriterSize(stateHash, 64<<10), userRanges: system.Grant{{}}}
+	hasher.leases = sha256.New()
 	tables, hashUserKeys := digestedTables, hasher.hashItems
 	acquire := func() (*store.View, error) { return p.store.AcquireAt(ctx, point.index, kv.Range{}) }
 	if prefixes != nil {
@@ -104,12 +121,17 @@ func (p *pastReader) hashState(
 		}
 		hashErr = cmp.Or(hashErr, hashOverlays(ctx, hasher.output, view, hasher.userRanges), hasher.output.Flush())
 	})
-	return hash.Sum(wire.AppendUvarints(response, uint64(hasher.keyCount))), cmp.Or(err, chunkErr, hashErr)
+	response = stateHash.Sum(wire.AppendUvarints(response, uint64(hasher.keyCount)))
+	if point.hasLeases {
+		response = hasher.leases.Sum(response)
+	}
+	return response, cmp.Or(err, chunkErr, hashErr)
 }
 
 type stateHasher struct {
 	ctx        context.Context
 	output     *bufio.Writer
+	leases     hash.Hash
 	userRanges system.Grant
 	keyCount   int64
 	// value is reused from record to record.
@@ -120,6 +142,10 @@ func (h *stateHasher) hashRecord(record *chunk.Record) {
 	h.value = record.Value.AppendTo(h.value[:0])
 	item := record.BuildItem(h.value)
 	_, _ = h.output.Write(appendItem(h.output.AvailableBuffer(), &item)) // Writing to a hash never fails.
+	if item.LeaseID != 0 {
+		h.value = wire.AppendUvarints(wire.AppendBytes(h.value[:0], item.Key), uint64(item.LeaseID))
+		h.leases.Write(h.value)
+	}
 }
 
 func (h *stateHasher) hashItems(view *store.View) error {

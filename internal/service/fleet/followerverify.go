@@ -3,7 +3,6 @@ package fleet
 import (
 	"cmp"
 	"context"
-	"crypto/sha256"
 	"encoding/hex"
 	"encoding/json"
 	"math/rand/v2"
@@ -33,14 +32,14 @@ func (d *Digester) ComputeDigest(
 	ctx context.Context, request *registry.DigestRequest, prefixes []string, getStatus func() apitypes.Status,
 ) registry.Digest {
 	digest := registry.Digest{RequestID: request.ID, Prefixes: prefixes}
-	point := digestPoint{request.Index, request.Checkpoint}
+	point := digestPoint{request.Index, request.Checkpoint, request.HasLeases}
 	encoded, err := d.past.appendCheckedDigest(ctx, nil, point, prefixes, getStatus)
 	if err != nil {
 		digest.Failure = describeFailure(err)
 		return digest
 	}
 	reader := wire.NewReader(encoded)
-	digest.KeyCount, digest.Hash = reader.Uvarint(), hex.EncodeToString(reader.Fixed(sha256.Size))
+	digest.KeyCount, digest.Hash = reader.Uvarint(), hex.EncodeToString(reader.Rest())
 	return digest
 }
 
@@ -49,6 +48,7 @@ func (d *Digester) ComputeDigest(
 // is silent.
 func (f *Fleet) appendFollowerDigests(ctx context.Context, response []byte, r request) ([]byte, error) {
 	asked := registry.DigestRequest{ID: rand.Uint64(), Index: r.index, Checkpoint: r.limit}
+	asked.HasLeases = r.secretHash == leasesFlag
 	if err := json.Unmarshal(r.content, &asked.Instances); err != nil {
 		return nil, errcode.New(errcode.InvalidRequest, "decode the followers to verify: %v", err)
 	}
@@ -97,8 +97,10 @@ func (f *Fleet) collectFollowerDigests(ctx context.Context, run *verification, q
 	for host, instances := range instancesByHost {
 		calls.Go(func() {
 			content, _ := json.Marshal(instances) // Integers always encode.
-			response, err := f.callInTurn(ctx, host,
-				request{method: methodFollowerDigests, index: index, limit: run.checkpoint, content: content})
+			response, err := f.callInTurn(ctx, host, request{
+				method: methodFollowerDigests, index: index, limit: run.checkpoint, content: content,
+				secretHash: leasesFlag,
+			})
 			if err == nil {
 				f.mutex.Lock()
 				defer f.mutex.Unlock()
@@ -179,7 +181,7 @@ func (d *followerDigests) addVerdicts(digest *apitypes.SiteDigest, entry *site, 
 			Name: follower.Name, Digest: answer.Hash, KeyCount: answer.KeyCount, Reason: answer.Failure,
 		}
 		switch digest.FollowerCount++; {
-		case answer.Hash != "" && answer.Hash == reference:
+		case areDigestsEqual(answer.Hash, reference):
 			continue
 		case answer.Hash != "" && reference == "":
 			described.Verdict, described.Reason = apitypes.VerdictIncomplete, reasonNoReference
@@ -189,6 +191,7 @@ func (d *followerDigests) addVerdicts(digest *apitypes.SiteDigest, entry *site, 
 			described.Verdict = apitypes.VerdictIncomplete
 			described.Reason = cmp.Or(answer.Failure, describeFailure(nil))
 		}
+		hideLeaseHash(&described, reference)
 		digest.Followers = append(digest.Followers, described)
 		worsenVerdict(described.Verdict, "a follower is not confirmed to be equal")
 	}

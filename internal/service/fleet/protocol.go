@@ -131,14 +131,15 @@ func (f *Fleet) handleCall(ctx context.Context, caller transport.Identity, encod
 	case methodStatus:
 		return f.appendStatus(ctx, response, decoded.index), nil
 	case methodDigest:
-		point := digestPoint{decoded.index, decoded.limit}
+		point := digestPoint{decoded.index, decoded.limit, decoded.secretHash == leasesFlag}
 		return f.past.appendCheckedDigest(ctx, response, point, nil, f.config.Status)
 	case methodScopeDigest:
 		var prefixes []string
 		if err := json.Unmarshal(decoded.content, &prefixes); err != nil {
 			return nil, errcode.New(errcode.InvalidRequest, "decode the prefixes of a digest: %v", err)
 		}
-		return f.past.appendCheckedDigest(ctx, response, digestPoint{index: decoded.index}, prefixes, f.config.Status)
+		point := digestPoint{index: decoded.index, hasLeases: decoded.secretHash == leasesFlag}
+		return f.past.appendCheckedDigest(ctx, response, point, prefixes, f.config.Status)
 	case methodFollowerDigests:
 		return f.appendFollowerDigests(ctx, response, decoded)
 	case methodDirectory:

@@ -154,11 +154,15 @@ func (f *Fleet) callInTurn(ctx context.Context, target *site, r request) (*wire.
 }
 
 func (f *Fleet) fetchDigest(ctx context.Context, target *site, r request) (apitypes.SiteDigest, error) {
+	r.secretHash = leasesFlag
 	response, err := f.callInTurn(ctx, target, r)
 	if err != nil {
 		return apitypes.SiteDigest{}, err
 	}
 	digest := apitypes.SiteDigest{KeyCount: response.Uvarint(), Digest: hex.EncodeToString(response.Fixed(sha256.Size))}
+	if response.Len() > 0 {
+		digest.Digest += hex.EncodeToString(response.Fixed(sha256.Size))
+	}
 	return digest, response.Finish()
 }
 
@@ -166,7 +170,9 @@ func (f *Fleet) fetchDigest(ctx context.Context, target *site, r request) (apity
 // required, but never one that differs.
 func (v *verification) compareDigests(required []*site, neededCount int) apitypes.VerifyResult {
 	reference, counts := v.chooseReference(), map[apitypes.Verdict]int{}
-	result := apitypes.VerifyResult{Index: v.index, Digest: reference.Digest, KeyCount: reference.KeyCount}
+	result := apitypes.VerifyResult{
+		Index: v.index, Digest: getStateHash(reference.Digest), KeyCount: reference.KeyCount,
+	}
 	digests, hasVoterAnswered := make(map[string]apitypes.SiteDigest, len(v.sites)), false
 	for i, s := range v.sites {
 		digests[s.name] = v.digests[i]
@@ -178,11 +184,12 @@ func (v *verification) compareDigests(required []*site, neededCount int) apitype
 		switch {
 		case digest.Digest == "" && digest.Reason != apitypes.ReasonDiverged:
 			digest.Verdict, digest.Reason = apitypes.VerdictIncomplete, cmp.Or(digest.Reason, describeFailure(nil))
-		case digest.Digest != "" && digest.Digest == reference.Digest:
+		case areDigestsEqual(digest.Digest, reference.Digest):
 			digest.Verdict = apitypes.VerdictEqual
 		default:
 			digest.Verdict = apitypes.VerdictDifferent
 		}
+		hideLeaseHash(&digest, reference.Digest)
 		if digest.Verdict == apitypes.VerdictEqual && !hasVoterAnswered {
 			digest.Verdict, digest.Reason = apitypes.VerdictIncomplete, reasonNoReference
 		}
@@ -203,31 +210,56 @@ func (v *verification) compareDigests(required []*site, neededCount int) apitype
 	return result
 }
 
+// hideLeaseHash leaves the part of a digest that every release reports, and says if only the rest differs.
+func hideLeaseHash(digest *apitypes.SiteDigest, reference string) {
+	digest.Digest = getStateHash(digest.Digest)
+	if digest.Verdict == apitypes.VerdictDifferent && areDigestsEqual(digest.Digest, reference) {
+		digest.Reason = "a key has another lease"
+	}
+}
+
 // listReferenceVoters returns the voters whose digest is the reference.
 func (v *verification) listReferenceVoters() (voters []*site) {
 	reference := v.chooseReference()
 	for i, s := range v.sites {
-		if s.role == peer.Voter && reference.Digest != "" && v.digests[i].Digest == reference.Digest {
+		if s.role == peer.Voter && areDigestsEqual(v.digests[i].Digest, reference.Digest) {
 			voters = append(voters, s)
 		}
 	}
 	return voters
 }
 
-// chooseReference returns the digest of the most voters; replicas break a tie.
-func (v *verification) chooseReference() (reference apitypes.SiteDigest) {
-	weights := map[string]int{}
-	for i, digest := range v.digests {
-		if digest.Digest == "" {
-			continue
+// chooseReference returns the digest of the most voters; replicas break a tie. Among the digests with that hash of
+// the state, it chooses the hash of the leases in the same way.
+func (v *verification) chooseReference() apitypes.SiteDigest {
+	reference := v.chooseDigest(getStateHash)
+	withLeases := v.chooseDigest(func(digest string) string {
+		if digest == getStateHash(digest) || getStateHash(digest) != getStateHash(reference.Digest) {
+			return ""
 		}
-		weights[digest.Digest]++
-		if v.sites[i].role == peer.Voter {
-			weights[digest.Digest] += len(v.sites)
-		}
-		if weights[digest.Digest] > weights[reference.Digest] {
-			reference = digest
-		}
+		return digest
+	})
+	if withLeases.Digest != "" {
+		return withLeases
 	}
 	return reference
+}
+
+// chooseDigest returns a digest with the most common result of getKey that is not "".
+func (v *verification) chooseDigest(getKey func(digest string) string) (chosen apitypes.SiteDigest) {
+	weights, chosenKey := map[string]int{}, ""
+	for i, digest := range v.digests {
+		key := getKey(digest.Digest)
+		if key == "" {
+			continue
+		}
+		weights[key]++
+		if v.sites[i].role == peer.Voter {
+			weights[key] += len(v.sites)
+		}
+		if weights[key] > weights[chosenKey] {
+			chosen, chosenKey = digest, key
+		}
+	}
+	return chosen
 }

@@ -35,6 +35,8 @@ type DigestRequest struct {
 	// Checkpoint, unless 0, is the sequence of the checkpoint whose manifest stands for its items in the digest.
 	Checkpoint uint64   `json:"checkpoint,omitzero"`
 	Instances  []uint64 `json:"instances"`
+	// HasLeases asks for a Hash that ends with a second one, of the lease IDs.
+	HasLeases bool `json:"leases,omitempty"`
 }
 
 // RecordFollowers takes reports, and returns whether ListStored has changed. At a limit it records the others
@@ -170,7 +172,8 @@ func (t *Table) ListDigestRequests(reports []Follower) (requests []DigestRequest
 	t.mutex.Lock()
 	defer t.mutex.Unlock()
 	for _, request := range t.digestRequests {
-		narrowed := DigestRequest{ID: request.ID, Index: request.Index, Checkpoint: request.Checkpoint}
+		narrowed := *request
+		narrowed.Instances = nil
 		for i := range reports {
 			if slices.Contains(request.Instances, reports[i].Instance) {
 				narrowed.Instances = append(narrowed.Instances, reports[i].Instance)

@@ -14,4 +14,4 @@
 
 **What stays open.** An etcd watch presents only a revision. Only an index that is never used twice would cover it, and [the log cannot skip indexes](../../founding-index.md). The reproducer is `etcd-watch-resumes-after-index-of-lost-log`.
 
-**Tests.** `TestWatchResumesOnlyInTheLogOfItsIndex` and `TestScanDoesNotContinueInAnotherLog`. Three tests of failover use two independent logs as two endpoints, so their fixture now drops the header.
+**Tests.** `TestWatchResumesOnlyInTheLogOfItsIndex`, `TestLuaModuleDoesNotResumeInAForkedLog` and `TestScanDoesNotContinueInAnotherLog`. Three tests of failover use two independent logs as two endpoints, so their fixture now drops the header.

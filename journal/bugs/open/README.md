@@ -12,7 +12,6 @@ Move an entry to its area when its bug is fixed.
 - [uplink-below-128-kbit-makes-site-stale](uplink-below-128-kbit-makes-site-stale.md): An uplink below 128 kbit/s with a deep queue makes its site stale
 - [distant-follower-without-bbr-changes-upstream-repeatedly](distant-follower-without-bbr-changes-upstream-repeatedly.md): A distant follower without BBR exceeds 3 s under loss
 - [follower-stopped-during-exec-stays-registered](follower-stopped-during-exec-stays-registered.md): A follower that is stopped between the two programs of a reload stays registered
-- [vouch-loses-change-to-other-prefixes](vouch-loses-change-to-other-prefixes.md): A vouch can lose a change of a site to wholly other prefixes
 - [unchanged-apply-confirms-map-changed-by-set-map](unchanged-apply-confirms-map-changed-by-set-map.md): An `apply` without changes confirms a value that `set map` has replaced
 - [consecutive-imports-kill-smaller-voter](consecutive-imports-kill-smaller-voter.md): Consecutive large transactions can kill a smaller voter
 - [upgraded-template-stops-without-log](upgraded-template-stops-without-log.md): An upgraded template file with a key that is syntax can stop

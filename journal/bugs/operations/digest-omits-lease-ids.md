@@ -1,15 +1,11 @@
-# The digest of `verify` omits lease IDs (open)
+# The digest of `verify` omitted lease IDs
 
 **Found by** a developer (a model). No way to reach a state that differs only in a lease is known.
 
 **Cause.** Nodes of 40c47cac must compute the same digest during an upgrade, and theirs has no lease IDs.
 
-**Designs that were worked out, and not built.**
+**Fix.** A flag in an unused field of the request asks for a second hash, of the leased keys and their IDs. It follows the first in the same string, so it passes through every report of a follower unchanged. An old node ignores the flag, and two digests are compared as far as both reach.
 
-- A second digest, which a flag in an unused field of the request asks for. It must also pass through the digests of scopes and the followers' reports, so it changes three messages.
-- One digest that includes the IDs if the flag is set, and that may equal either of a voter's two. The followers could then be asked only after the voters have answered, which doubles the time of `verify`.
-- Hashing the ID only of a key that its lease's index lacks. That changes no message and would pass the test, but it misses a key that has lost its lease, and scoped followers have no index.
+**Considered.** One digest that may equal either of a voter's two would double the time of `verify`. Hashing only the IDs that a lease's index lacks misses a key that has lost its lease.
 
-The first is the one to build, with the next change of the fleet's protocol.
-
-**Test.** `TestDigestsDifferForAnotherLease` is expected to fail.
+**Tests.** `TestDigestsDifferForAnotherLease`, which now runs a whole verification, and `TestDigestWithoutLeasesIsComparedByItsState`.
