@@ -197,3 +197,38 @@ func TestFileWithoutRecordedEntriesOrALogKeepsOnlyItsOwnSyntaxKey(t *testing.T) 
 	cluster.RequireExit(1, "is unchanged", buildCommand("without.conf", ".Key")...)
 	requireEqual(t, "the file that lacked the key", cluster.ReadFile("without.conf"), "x allow;")
 }
+
+func TestFileWithoutRecordedEntriesOrALogFindsItsSyntaxKeyByItsPosition(t *testing.T) {
+	t.Parallel()
+	const entries = "map $host $a { {{range .Items}}{{KEY}} {{.Value}};{{end}} }\n"
+	for name, test := range map[string]struct{ template, newValue string }{
+		"new value":         {entries, "slow"},
+		"count":             {"# {{len .Items}} hosts\n" + entries, "deny"},
+		"list":              {"# hosts:{{range .Items}} {{.Key}}{{end}}\n" + entries, "slow"},
+		"other default":     {"map $host $b { default 0; }\n" + entries, "slow"},
+		"default for items": {"{{range .Items}}map $host $b_{{.Key}} { default 0; }{{end}}\n" + entries, "deny"},
+	} {
+		t.Run(name, func(t *testing.T) {
+			cluster := testcluster.Start(t, 1, 0)
+			endpoint := startEndpointWithoutLog(t, cluster)
+			buildCommand := func(output, action string) []string {
+				return []string{"render", "--once", "--prefix", "r/", "--output", output, "--endpoints", endpoint,
+					"--template", cluster.WriteFile("r.tmpl", strings.ReplaceAll(test.template, "KEY", action))}
+			}
+			cluster.RequireSuccess("put", "r/w", "allow")
+			for _, step := range [][3]string{{"r/x", "default", "without.conf"}, {"r/default", "deny", "with.conf"}} {
+				cluster.RequireSuccess("put", step[0], step[1])
+				cluster.RequireSuccess(buildCommand(step[2], "raw .Key")...)
+				testutil.RequireNoError(t, os.Remove(filepath.Join(cluster.WorkingDirectory, "."+step[2]+".entries")))
+			}
+			cluster.RequireSuccess("put", "r/default", test.newValue)
+			cluster.RequireSuccess("put", "r/y", "deny")
+			cluster.RequireExit(0, "stays syntax", buildCommand("with.conf", ".Key")...)
+			expected := "{ default " + test.newValue + ";w allow;x default;y deny; }"
+			if actual := cluster.ReadFile("with.conf"); !strings.Contains(actual, expected) {
+				t.Errorf("the file that had the key is %q, expected it to have %q", actual, expected)
+			}
+			cluster.RequireExit(1, "is unchanged", buildCommand("without.conf", ".Key")...)
+		})
+	}
+}

@@ -65,8 +65,8 @@ func (r *Renderer) fetchRenderedState(ctx context.Context, base *selection, scan
 	}
 	rendered, err := r.scanEarlierState(ctx, index)
 	if err != nil {
-		// If every fault was stored at that index, the file treats them all as a file of the scanned state does. A put
-		// of the same value advances only the key's index, so the file itself must show whether it has such an entry.
+		// If every fault was stored at that index, the file treats them all as a file of the scanned state does. A key
+		// that is syntax may have been put again since, so the file itself must show whether it has that key.
 		for item, found := range base.faults {
 			modIndex, _ := scanned.modIndexes.Get(item.Key)
 			if modIndex > index && (!found.isSyntaxKey || !r.hasRenderedItem(item)) {
@@ -87,26 +87,38 @@ func (r *Renderer) fetchRenderedState(ctx context.Context, base *selection, scan
 	return rendered
 }
 
-// hasRenderedItem reports whether the file has each statement that the template prints for item, whose key is syntax,
-// besides those that it prints without any item.
+// hasRenderedItem reports whether the file has item, whose key is syntax.
+//
+// It compares renderings of no item, of item with a plain key, and of item. What only the last has is the trace of
+// the key. The file must have that trace, either as whole statements, or else as the words with the key, which do not
+// depend on the value or on other keys. A trace that ordinary items leave too shows nothing.
 func (r *Renderer) hasRenderedItem(item Item) bool {
 	content, readErr := os.ReadFile(r.File.Path)
-	withItem, itemErr := r.countRenderedStatements(item)
-	withoutItem, emptyErr := r.countRenderedStatements()
-	if cmp.Or(readErr, itemErr, emptyErr) != nil || maps.Equal(withItem, withoutItem) {
+	withKey, keyErr := r.listRenderedStatements(item)
+	withPlainKey, plainErr := r.listRenderedStatements(Item{placeholderValue, item.Value})
+	withoutItem, emptyErr := r.listRenderedStatements()
+	if cmp.Or(readErr, keyErr, plainErr, emptyErr) != nil {
 		return false
 	}
-	inFile := countStatements(string(content))
-	for statement, count := range withItem {
-		if count > withoutItem[statement] && inFile[statement] < count {
-			return false
+	hasTrace := func(listParts func(statement string) []string) (isFound bool) {
+		plainCounts, emptyCounts := countParts(withPlainKey, listParts), countParts(withoutItem, listParts)
+		fileCounts := countParts(splitStatements(string(content)), listParts)
+		for part, count := range countParts(withKey, listParts) {
+			if count <= plainCounts[part] {
+				continue
+			} else if plainCounts[part] != emptyCounts[part] || fileCounts[part] < count {
+				return false
+			}
+			isFound = true
 		}
+		return isFound
 	}
-	return true
+	return hasTrace(func(statement string) []string { return []string{statement} }) ||
+		hasTrace(func(statement string) []string { return listKeyWords(statement, item.Key) })
 }
 
-// countRenderedStatements formats items with their keys as syntax, and leaves out the fingerprint.
-func (r *Renderer) countRenderedStatements(items ...Item) (map[string]int, error) {
+// listRenderedStatements formats items with their keys as syntax, and leaves out the fingerprint.
+func (r *Renderer) listRenderedStatements(items ...Item) ([]string, error) {
 	snapshot := &Snapshot{Prefix: r.Prefix, Items: items}
 	for _, item := range items {
 		snapshot.syntaxKeys = append(snapshot.syntaxKeys, item.Key)
@@ -114,21 +126,45 @@ func (r *Renderer) countRenderedStatements(items ...Item) (map[string]int, error
 	var content strings.Builder
 	output := newOutput(&content, r.Prefix)
 	err := cmp.Or(r.Format(output, snapshot), output.Flush())
-	counts := countStatements(content.String())
-	maps.DeleteFunc(counts, func(statement string, _ int) bool {
+	return slices.DeleteFunc(splitStatements(content.String()), func(statement string) bool {
 		return output.fingerprint.Value != "" && strings.Contains(statement, output.fingerprint.Value)
-	})
-	return counts, err
+	}), err
 }
 
-// countStatements divides content wherever a statement of nginx or HAProxy can start or end.
-func countStatements(content string) map[string]int {
-	counts := map[string]int{}
+// splitStatements divides content wherever a statement of nginx or HAProxy can start or end.
+func splitStatements(content string) (statements []string) {
 	isSeparator := func(character rune) bool { return strings.ContainsRune(";{}\n", character) }
 	for statement := range strings.FieldsFuncSeq(content, isSeparator) {
-		counts[strings.TrimSpace(statement)]++
+		if statement = strings.TrimSpace(statement); statement != "" {
+			statements = append(statements, statement)
+		}
 	}
-	delete(counts, "")
+	return statements
+}
+
+// listKeyWords returns the words of statement that have the start of key. One that is not the first follows the first,
+// which tells the key `default` from that value. Backslashes do not count, because quoting adds them.
+func listKeyWords(statement, key string) (keyWords []string) {
+	key = strings.ReplaceAll(key, `\`, "")
+	if end := strings.IndexAny(key, " ;{}"); end >= 0 {
+		key = key[:end]
+	}
+	words := strings.Fields(strings.ReplaceAll(statement, `\`, ""))
+	for i, word := range words {
+		if strings.Contains(word, key) {
+			keyWords = append(keyWords, strings.Join(words[:min(i, 1)], "")+" "+word)
+		}
+	}
+	return keyWords
+}
+
+func countParts(statements []string, listParts func(statement string) []string) map[string]int {
+	counts := map[string]int{}
+	for _, statement := range statements {
+		for _, part := range listParts(statement) {
+			counts[part]++
+		}
+	}
 	return counts
 }
 
