@@ -1,7 +1,6 @@
 package service_test
 
 import (
-	"fmt"
 	"testing"
 
 	"github.com/hulvane/epilog/internal/base/testutil"
@@ -25,16 +24,13 @@ func TestWatchOfTheBaseGetsNoDeletionOfAKeyThatOnlyARolloutHas(t *testing.T) {
 		events, err := opened.Next(t.Context())
 		testutil.RequireNoError(t, err)
 		for _, event := range events {
-			testutil.RequireNoError(t, event.VisitOps(t.Context(), func(op *kv.Op, _ watch.ValueParts) bool {
+			testutil.RequireNoError(t, event.VisitEffectiveOps(t.Context(), func(op *kv.Op, _ watch.ValueParts) bool {
 				keys = append(keys, string(op.Key))
 				return true
 			}))
 		}
 	}
-	testutil.ExpectFailure(t, "A watch can get the deletion of a key that only other sites have", func() error {
-		if len(keys) != 1 {
-			return fmt.Errorf("the watch gets operations on %q, expected only the put of other", keys)
-		}
-		return nil
-	})
+	if len(keys) != 1 {
+		t.Errorf("the watch gets operations on %q, expected only the put of other", keys)
+	}
 }

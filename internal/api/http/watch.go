@@ -76,13 +76,15 @@ func appendLogID(line []byte, logID string) []byte {
 }
 
 func (s *stream) writeProgress(source *service.Watch) {
-	progress := source.Progress
-	line := append(appendIndexMember(make([]byte, 0, 112), progress.Index), `,"progress":true`...)
-	line = appendLogID(line, source.FindLogID(progress.Index))
+	s.write(appendProgress(make([]byte, 0, 112), source.Progress, source.FindLogID(source.Progress.Index)))
+}
+
+func appendProgress(line []byte, progress service.Freshness, logID string) []byte {
+	line = appendLogID(append(appendIndexMember(line, progress.Index), `,"progress":true`...), logID)
 	if milliseconds := apitypes.ToMilliseconds(progress.Staleness, progress.IsStalenessKnown); milliseconds != nil {
 		line = strconv.AppendInt(append(line, `,"staleness_ms":`...), *milliseconds, 10)
 	}
-	s.write(append(line, "}\n"...))
+	return append(line, "}\n"...)
 }
 
 // writeEvents sends a line for each event, through a buffer of constant size. If it
@@ -119,10 +121,10 @@ func (s *stream) writeEvents(ctx context.Context, source *service.Watch, events 
 }
 
 func (s *stream) appendEvent(ctx context.Context, event *watch.Event, logID string, spill apitypes.SpillFunc) error {
-	commit, separator := apitypes.Marshal(service.DescribeCommit(event)), ""
+	commit, separator, lineStart := apitypes.Marshal(service.DescribeCommit(event)), "", len(s.buffer)
 	s.buffer = append(appendLogID(append(s.buffer, commit[:len(commit)-1]...), logID), `,"ops":[`...)
 	var partErr error
-	err := event.VisitOps(ctx, func(op *kv.Op, parts watch.ValueParts) bool {
+	err := event.VisitEffectiveOps(ctx, func(op *kv.Op, parts watch.ValueParts) bool {
 		described := service.DescribeOp(op)
 		s.buffer, separator = append(s.buffer, separator...), ","
 		if parts == nil {
@@ -138,7 +140,9 @@ func (s *stream) appendEvent(ctx context.Context, event *watch.Event, logID stri
 		return s.err == nil && partErr == nil
 	})
 	err = cmp.Or(err, partErr)
-	if err == nil {
+	if isEmpty := separator == ""; err == nil && isEmpty {
+		s.buffer = appendProgress(s.buffer[:lineStart], service.Freshness{Index: event.Index}, logID)
+	} else if err == nil {
 		s.buffer = append(s.buffer, "]}\n"...)
 	}
 	return err

@@ -206,3 +206,18 @@ func TestStalledWatchesStayWithinTheMemoryBudget(t *testing.T) {
 		t.Errorf("the heap grew by %d bytes, expected at most %d", growth, 3*budgetSize)
 	}
 }
+
+func TestWatchGetsProgressInPlaceOfDeletionsOfAbsentKeys(t *testing.T) {
+	f := newFixture(t)
+	readLine := f.openWatch("prefix=block/")
+	readLine()
+	f.StartRollout("block/", blocktest.Put("block/canary", "1"))
+	f.CommitOps(kv.Op{Kind: kv.Delete, Key: []byte("block/canary")})
+	f.CommitOps(kv.Op{Kind: kv.Delete, Key: []byte("block/absent")}, blocktest.Put("large", strings.Repeat("x", 2<<20)))
+	index := f.CommitOps(blocktest.Put("block/last", "1"))
+	for line := readLine(); line.Index < index; line = readLine() {
+		if !line.Progress {
+			t.Errorf("the watch gets %s, expected only progress", line.text)
+		}
+	}
+}

@@ -1,7 +1,6 @@
 package sequencer
 
 import (
-	"fmt"
 	"strings"
 	"testing"
 	"time"
@@ -58,21 +57,6 @@ func TestLargeTransactionDeletesAKeyThatIsPutDuringItsEvaluation(t *testing.T) {
 		t.Errorf("logged operations = %q, expected the deletion", actual)
 	}
 	h.requireSite("", "")
-}
-
-func TestLogHasNoDeletionOfAKeyThatGoesDuringAStaging(t *testing.T) {
-	h := newHarness(t)
-	h.writeOps(parseOps("+stored")...)
-	large := h.submitRequest(txn.Request{Ops: append(parseOps("-stored"), buildPuts("padding/", 200, 10_000)...)})
-	h.runFor(100 * time.Millisecond)
-	h.requirePromptWrite(parseOps("-stored")...)
-	logged := h.formatLoggedOps(h.awaitReply(large).Result.Index)
-	testutil.ExpectFailure(t, "A large transaction can repeat the deletion of a key", func() error {
-		if logged != "" {
-			return fmt.Errorf("logged operations = %q, expected no deletion", logged)
-		}
-		return nil
-	})
 }
 
 func TestPutOfADeletedKeyDoesNotRepeatALargeStaging(t *testing.T) {

@@ -28,6 +28,8 @@ type Event struct {
 	// staged precedes ops. It is nil unless it has an operation on keys.
 	staged StagedOps
 	ops    []kv.Op
+	// mayDeleteAbsentKeys is set if the leader could not omit such deletions; see absentdeletes.go.
+	mayDeleteAbsentKeys bool
 	// replayed, if set, is the block of ops. While it is reachable, the Log gives other watchers the same copy.
 	replayed *Block
 	// site is set if the changes are resolved from a site's states; see site.go.
@@ -77,9 +79,17 @@ func (e *Event) VisitOps(ctx context.Context, visit func(*kv.Op, ValueParts) boo
 	return e.visitLoggedOps(ctx, visit)
 }
 
-func (e *Event) visitLoggedOps(ctx context.Context, visit func(*kv.Op, ValueParts) bool) (err error) {
+func (e *Event) visitLoggedOps(ctx context.Context, visit func(*kv.Op, ValueParts) bool) error {
+	return e.visitFilteredOps(ctx, func(ops []kv.Op) []kv.Op { return ops }, visit)
+}
+
+// visitFilteredOps passes each fragment through filter, which must keep a leading put if it keeps any operation.
+func (e *Event) visitFilteredOps(
+	ctx context.Context, filter func([]kv.Op) []kv.Op, visit func(*kv.Op, ValueParts) bool,
+) (err error) {
 	canContinue := true
 	visitAll := func(ops []kv.Op, parts ValueParts) bool {
+		ops = filter(ops)
 		for i := 0; i < len(ops) && canContinue; i++ {
 			op := &ops[i]
 			if op.Kind == kv.DeleteRange {

@@ -233,7 +233,7 @@ func (w *Watcher) listEvents(
 			Index: transaction.Index, Time: source.Time, RequestID: transaction.RequestID,
 			Author: transaction.Author, Message: transaction.Message, Override: transaction.Override,
 			store: w.store, history: source.Position.History, keys: w.options.Range, staged: staged, ops: ops,
-			replayed: replayed,
+			replayed: replayed, mayDeleteAbsentKeys: mayDeleteAbsentKeys(transaction),
 		})
 		if len(overlaid) > 0 {
 			hasChange, err = events[len(events)-1].resolveForSite(ctx, w.options.Site, transaction, overlaid,
