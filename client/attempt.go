@@ -10,6 +10,7 @@ import (
 	"net"
 	"net/http"
 	"net/http/httptrace"
+	"strconv"
 	"strings"
 	"sync/atomic"
 	"time"
@@ -186,6 +187,9 @@ func (c *Client) buildRequest(ctx context.Context, endpoint string, request *cal
 	}
 	if request.isProbed {
 		httpRequest.Header.Set(apitypes.HeaderProbed, "true")
+	}
+	if request.readbackAge > 0 {
+		httpRequest.Header.Set(apitypes.HeaderReadbackAge, strconv.FormatInt(int64(request.readbackAge), 10)+"ns")
 	}
 	if request.ephemeral != 0 {
 		httpRequest.Header.Set(apitypes.HeaderEphemeral, request.ephemeral.String())

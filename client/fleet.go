@@ -56,6 +56,7 @@ func (c *Client) SetMaintenance(ctx context.Context, name string, isEnabled bool
 func (c *Client) ReportRenderer(ctx context.Context, report RendererReport) error {
 	request := newCall(kindQuery, http.MethodPut, renderersPath, apitypes.Marshal(report), WithFileID(report.FileID))
 	request.isProbed, request.ephemeral, request.siteName = report.IsProbed, report.Ephemeral, report.Site
+	request.readbackAge = report.ReadbackAge
 	receiveJSON(request, &struct{}{})
 	return c.sendAttempt(ctx, 0, request)
 }
@@ -92,3 +93,9 @@ func WithSites(selector SiteSelector) Option {
 
 // WithRenderers makes WaitFleet wait also for each site's renderers of keys under prefix.
 func WithRenderers(prefix string) Option { return withParameter("render_prefix", prefix) }
+
+// WithReadbackSince makes WithRenderers also wait until each renderer that changes HAProxy's running map has compared
+// it with the keys after start. An earlier confirmation of the index misses what another program has changed since.
+func WithReadbackSince(start time.Time) Option {
+	return func(c *call) { c.readbackAge = max(time.Since(start), time.Nanosecond) }
+}

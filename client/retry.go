@@ -70,6 +70,8 @@ type call struct {
 	// isProbed and ephemeral are those of a RendererReport.
 	isProbed  bool
 	ephemeral time.Duration
+	// readbackAge, if set, is the value of apitypes.HeaderReadbackAge.
+	readbackAge time.Duration
 	// acceptsStoredGuards is set by WithStoredGuards.
 	acceptsStoredGuards bool
 	// accept, if set, is the media type to ask for, and contentType that of body.

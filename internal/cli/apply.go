@@ -114,7 +114,7 @@ func describePublication(streams *console, result client.PublishResult) (record 
 		streams.printNotice("%s", notice)
 	}
 	record = &publication{Index: result.Index, PreviousIndex: result.Index, RestoredIndex: result.RestoredIndex}
-	record.Overridden = result.Overridden
+	record.Overridden, record.isPublication = result.Overridden, true
 	if result.Committed {
 		record.PreviousIndex--
 	}

@@ -71,6 +71,7 @@ func (c *applyCommand) connect(ctx context.Context, streams *console) (*client.C
 		flags.MinPercent = nil // It applies to the stages, and so needs no --wait.
 	}
 	connection, err := flags.connect(ctx, streams)
+	c.connectedAt = flags.connectedAt
 	if err != nil {
 		return nil, err
 	}

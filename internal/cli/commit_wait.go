@@ -19,6 +19,8 @@ type waitFlags struct {
 	Timeout time.Duration `default:"1m" help:"Time limit of --wait."`
 	selectorFlags
 	clientFlags
+	// connectedAt precedes the commit.
+	connectedAt time.Time
 }
 
 // connect refuses a selection that is invalid before anything is committed.
@@ -27,6 +29,7 @@ func (f *waitFlags) connect(ctx context.Context, streams *console) (*client.Clie
 		return nil, newExitError(exitUsage, "--site, --region and --min-percent select what --wait checks; a change "+
 			"always goes to every site, unless --only or --stages limits it")
 	}
+	f.connectedAt = time.Now()
 	connection, err := f.clientFlags.connect(ctx, streams)
 	if err != nil || !f.namesSites() {
 		return connection, err
@@ -58,6 +61,8 @@ type waitRecord struct {
 	only []string
 	// overrideKeys yields the keys that a change of overrides puts. It is nil for any other commit.
 	overrideKeys iter.Seq[string]
+	// isPublication is set if the command states every key of its prefix, also those that it does not write.
+	isPublication bool
 }
 
 func (r *waitRecord) getWaitRecord() *waitRecord { return r }
@@ -110,7 +115,10 @@ func (f *waitFlags) reportCommit(
 func (f *waitFlags) awaitCommit(
 	ctx context.Context, streams *console, connection *client.Client, index uint64, prefix string, record *waitRecord,
 ) (err error) {
-	wait := fleetWait{connection, index, f.Timeout, f.buildSelector(), &prefix, len(record.only) > 0}
+	wait := fleetWait{connection, index, f.Timeout, f.buildSelector(), &prefix, len(record.only) > 0, time.Time{}}
+	if record.isPublication { // A renderer without a write has no other reason to check its proxy again.
+		wait.readbackSince = f.connectedAt
+	}
 	if !f.namesSites() {
 		wait.selector.Only = record.only
 	}

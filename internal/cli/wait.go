@@ -29,7 +29,7 @@ Examples:
 }
 
 func (c *waitCommand) Run(ctx context.Context, streams *console, connection *client.Client) error {
-	wait := fleetWait{connection, c.Index, c.Timeout, c.buildSelector(), c.Prefix, false}
+	wait := fleetWait{connection, c.Index, c.Timeout, c.buildSelector(), c.Prefix, false, time.Time{}}
 	result, err := wait.reportOutcome(ctx, streams, c.outputFlags)
 	if result != nil && c.JSON {
 		return errors.Join(err, printJSON(streams.stdout, result))
@@ -47,6 +47,8 @@ type fleetWait struct {
 	renderPrefix *string
 	// isPartial says that the commit is for only some sites.
 	isPartial bool
+	// readbackSince, if set, is the argument of client.WithReadbackSince.
+	readbackSince time.Time
 }
 
 // reportOutcome waits and prints the outcome, unless flags select JSON. If too few
@@ -105,6 +107,9 @@ func (w *fleetWait) fetchResult(
 	options = append(options, client.WithSites(w.selector))
 	if w.renderPrefix != nil {
 		options = append(options, client.WithRenderers(*w.renderPrefix))
+	}
+	if !w.readbackSince.IsZero() {
+		options = append(options, client.WithReadbackSince(w.readbackSince))
 	}
 	return w.connection.WaitFleet(ctx, w.index, timeout, options...)
 }

@@ -78,6 +78,7 @@ func mergeRenderers(first, second apitypes.Renderer) apitypes.Renderer {
 		merged = second
 	}
 	merged.Index, merged.IsProbed = min(first.Index, second.Index), first.IsProbed && second.IsProbed
+	merged.ReadbackAge = max(first.ReadbackAge, second.ReadbackAge)
 	if merged.Ephemeral = 0; first.Ephemeral != 0 && second.Ephemeral != 0 { // The entry must outlast both.
 		merged.Ephemeral = max(first.Ephemeral, second.Ephemeral)
 	}
@@ -88,6 +89,9 @@ func (r *rendererRecord) buildRenderer(now time.Time) apitypes.Renderer {
 	renderer := apitypes.Renderer{
 		Output: r.Output, Prefix: r.Prefix, Index: r.Index, Failure: r.Failure,
 		Once: r.Once, IsProbed: r.IsProbed, Site: r.Site, Ephemeral: r.Ephemeral,
+	}
+	if r.ReadbackAge != 0 {
+		renderer.ReadbackAge = r.ReadbackAge + max(now.Sub(r.receivedAt), 0)
 	}
 	if r.isRepeated() && now.Sub(r.receivedAt) > rendererSilence {
 		renderer.Failure = apitypes.RenderSilent

@@ -45,6 +45,8 @@ type fleetCall struct {
 	RenderPrefix *[]byte  `json:"render_prefix,omitzero"`
 	Keys         kv.Range `json:"keys,omitzero"`
 	Limit        int      `json:"limit,omitzero"`
+	// MaxReadbackAge is that of the WaitQuery.
+	MaxReadbackAge time.Duration `json:"max_readback_age_ns,omitzero"`
 	// Token is the secret of the follower's client.
 	Token      string     `json:"token,omitzero"`
 	MinIndex   uint64     `json:"min_index,omitzero"`
@@ -82,6 +84,7 @@ func (f UpstreamFleet) GetStatus(ctx context.Context, query apitypes.StatusQuery
 // WaitIndex implements Fleet.
 func (f UpstreamFleet) WaitIndex(ctx context.Context, query apitypes.WaitQuery) (apitypes.WaitResult, error) {
 	call := fleetCall{Method: fleetWait, Selector: query.SiteSelector, Index: query.Index}
+	call.MaxReadbackAge = query.MaxReadbackAge
 	if query.RenderPrefix != nil {
 		call.RenderPrefix = new(append([]byte{}, *query.RenderPrefix...))
 	}
@@ -157,7 +160,7 @@ func (s *Service) answerFleetCall(ctx context.Context, scope *system.Scope, requ
 		query := apitypes.StatusQuery{SiteSelector: call.Selector, MayReuse: call.MayReuse}
 		return encodeResult(s.fleet.GetStatus(ctx, query))
 	case fleetWait:
-		query := apitypes.WaitQuery{Index: call.Index, SiteSelector: call.Selector}
+		query := apitypes.WaitQuery{Index: call.Index, SiteSelector: call.Selector, MaxReadbackAge: call.MaxReadbackAge}
 		if call.RenderPrefix != nil {
 			query.RenderPrefix = new(string(*call.RenderPrefix))
 		}

@@ -241,3 +241,18 @@ func TestWaitPassesOnlyAfterAForeignValueIsRepaired(t *testing.T) {
 	p.sendMapCommand("set map", "a maintenance")
 	p.waitForValue("a", "1")
 }
+
+func TestApplyWithoutChangesPassesOnlyAfterAForeignValueIsRepaired(t *testing.T) {
+	p := startLiveProxy(t, "haproxy-map", "map")
+	apply := []string{"apply", "--prefix", "p/", p.WriteFile("rules.yaml", "a: pool-a\n"), "--yes", "--wait"}
+	p.RequireSuccess(apply...)
+	p.waitForRender()
+	for i := range 3 {
+		if i == 1 { // The next apply then commits a version, but no key.
+			p.RequireSuccess("put", "p/a", "pool-a", "--wait")
+		}
+		p.sendMapCommand("set map", "a maintenance")
+		p.RequireSuccess(apply...)
+		p.requireValue("a", "pool-a")
+	}
+}

@@ -105,11 +105,30 @@ func serveFleetWait(x *exchange) error {
 	if x.query.err != nil {
 		return x.query.err
 	}
+	var err error
+	if query.MaxReadbackAge, err = parseReadbackAge(x.request); err != nil {
+		return err
+	}
 	result, err := x.service.WaitFleet(x.request.Context(), x.caller, query, timeout)
 	if isNamesOnly {
 		result.KeepOnlyNames()
 	}
 	return x.sendResult(result, err)
+}
+
+// parseReadbackAge returns 0 without the header.
+func parseReadbackAge(request *http.Request) (time.Duration, error) {
+	const maxAge = 10 * 365 * 24 * time.Hour // No sum with it overflows.
+	text := request.Header.Get(apitypes.HeaderReadbackAge)
+	if text == "" {
+		return 0, nil
+	}
+	age, err := time.ParseDuration(text)
+	if err != nil || age <= 0 {
+		return 0, errcode.New(errcode.InvalidRequest, "header %s is %.64q, expected a positive duration",
+			apitypes.HeaderReadbackAge, text)
+	}
+	return min(age, maxAge), nil
 }
 
 func serveFleetVerify(x *exchange) error {
@@ -131,8 +150,11 @@ func serveSetMaintenance(x *exchange, maintenance apitypes.Maintenance) error {
 func serveRendererReport(x *exchange, report apitypes.RendererReport) error {
 	report.FileID = x.request.Header.Get(apitypes.HeaderFileID)
 	report.IsProbed = x.request.Header.Get(apitypes.HeaderProbed) == "true"
+	var err error
+	if report.ReadbackAge, err = parseReadbackAge(x.request); err != nil {
+		return err
+	}
 	if text := x.request.Header.Get(apitypes.HeaderEphemeral); text != "" {
-		var err error
 		if report.Ephemeral, err = time.ParseDuration(text); err == nil {
 			err = apitypes.ValidateRendererEphemeral(report.Ephemeral)
 		}

@@ -338,7 +338,7 @@ func (l *LiveMap) replaceMap(target runtimeapi.Map, state *mirror) (err error) {
 	}
 	err = target.ReplaceEntries(entries)
 	if l.replacementTime = time.Since(start); err == nil {
-		l.sent.recordReplacement(entries, state.index)
+		l.sent.recordReplacement(entries, state.index, start)
 	}
 	return err
 }
@@ -434,6 +434,9 @@ func (l *LiveMap) qualifyReport(report *client.RendererReport, source *mirror) {
 	} else if status.isSynchronized {
 		if status.settled != l.installed.Load() {
 			report.Index = min(report.Index, cmp.Or(status.settled, &installation{}).index)
+		}
+		if verifiedAt := l.sent.verifiedAt.Load(); verifiedAt != nil {
+			report.ReadbackAge = max(time.Since(*verifiedAt), time.Nanosecond)
 		}
 		if report.Failure == "" && source != nil {
 			report.Index = l.sent.limitIndex(report.Index, source)

@@ -16,8 +16,8 @@ const (
 	// A pause of that many times its duration follows a readback, before the next one of the same kind. One that a
 	// transaction awaits is then about as frequent as the rewrites of the file, which a wait needs too.
 	awaitedPauseFactor, idlePauseFactor = 10, 100
-	// minIdlePause spaces the readbacks of a small map while no transaction awaits one.
-	minIdlePause = time.Second
+	// These bound the pause while no transaction awaits a readback. An apply that writes no key of the map waits for the next one.
+	minIdlePause, maxIdlePause = time.Second, 10 * time.Second
 )
 
 // entryHash stands for an entry, so that a large map is not in memory a second time.
@@ -47,9 +47,11 @@ type sentEntries struct {
 	// hasDifference is set from a readback that has found one until the next replacement.
 	hasDifference atomic.Bool
 	verifiedIndex atomic.Uint64
+	// verifiedAt is the start of the readback or the replacement that has set verifiedIndex.
+	verifiedAt atomic.Pointer[time.Time]
 }
 
-func (s *sentEntries) recordReplacement(entries []runtimeapi.Entry, index uint64) {
+func (s *sentEntries) recordReplacement(entries []runtimeapi.Entry, index uint64, start time.Time) {
 	s.valuesByKey, s.recentKeys = make(map[uint64]uint64, len(entries)), nil
 	for _, entry := range entries {
 		hash := hashEntry(entry)
@@ -57,6 +59,7 @@ func (s *sentEntries) recordReplacement(entries []runtimeapi.Entry, index uint64
 	}
 	s.hasDifference.Store(false)
 	s.verifiedIndex.Store(index)
+	s.verifiedAt.Store(&start)
 }
 
 func (s *sentEntries) recordDelta(change delta) {
@@ -87,7 +90,7 @@ func (l *LiveMap) repeatReadback(ctx context.Context) {
 			lastError = err.Error()
 			l.renderer.Logger.Warn("cannot read HAProxy's map back, so no later change is confirmed", "error", err)
 		}
-		if nextIdle = time.Now().Add(max(idlePauseFactor*duration, minIdlePause)); isAwaited {
+		if nextIdle = time.Now().Add(min(max(idlePauseFactor*duration, minIdlePause), maxIdlePause)); isAwaited {
 			nextAwaited = time.Now().Add(min(awaitedPauseFactor*duration, maxFileInterval))
 		}
 	}
@@ -127,9 +130,9 @@ func (l *LiveMap) readBackMap(ctx context.Context, index uint64) (time.Duration,
 			return duration, nil
 		}
 	}
-	if s.verifiedIndex.Swap(index) != index {
-		syncutil.Notify(l.renderer.reporter.changed)
-	}
+	s.verifiedIndex.Store(index)
+	s.verifiedAt.Store(&start)
+	syncutil.Notify(l.renderer.reporter.changed)
 	return duration, nil
 }
 

@@ -17,6 +17,10 @@ const HeaderProbed = "Epilog-Probed"
 // HeaderEphemeral carries RendererReport.Ephemeral, as in "1m0s". A node that does not know it keeps the registration.
 const HeaderEphemeral = "Epilog-Ephemeral"
 
+// HeaderReadbackAge carries RendererReport.ReadbackAge, and WaitQuery.MaxReadbackAge. A node that does not know it
+// ignores it.
+const HeaderReadbackAge = "Epilog-Readback-Age"
+
 // minRendererEphemeral spans several reports, so that a late one does not let a wait pass without the file.
 const minRendererEphemeral = 3 * RendererReportInterval
 
@@ -82,6 +86,9 @@ type RendererReport struct {
 	IsProbed bool `json:"-"`
 	// Ephemeral, unless it is 0, ends the registration once no report has arrived for that long.
 	Ephemeral time.Duration `json:"-"`
+	// ReadbackAge is set by a renderer that compares the proxy's running rules with its own only at times. The last
+	// comparison that found them equal began that long ago.
+	ReadbackAge time.Duration `json:"-"`
 }
 
 // Renderer is a node's record of the last RendererReport of one file.
@@ -98,6 +105,8 @@ type Renderer struct {
 	Site string `json:"site,omitempty"`
 	// Ephemeral is RendererReport.Ephemeral. Nodes pass it on for the successor of a follower.
 	Ephemeral time.Duration `json:"-"`
+	// ReadbackAge is RendererReport.ReadbackAge at the time of the status.
+	ReadbackAge time.Duration `json:"-"`
 }
 
 // DescribeFailure returns the alarm of a renderer that has a Failure.

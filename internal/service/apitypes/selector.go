@@ -3,6 +3,7 @@ package apitypes
 import (
 	"math"
 	"slices"
+	"time"
 
 	"github.com/hulvane/epilog/internal/model/errcode"
 )
@@ -65,4 +66,7 @@ type WaitQuery struct {
 	// RenderPrefix, if set, makes a node count only once its renderers of keys under
 	// that prefix have installed Index.
 	RenderPrefix *string
+	// MaxReadbackAge, unless it is 0, also requires that their last readbacks, if they make any, began at most that
+	// long before the request. Without it, a request for an index that is already confirmed checks nothing anew.
+	MaxReadbackAge time.Duration
 }

@@ -15,8 +15,12 @@ func (w *indexWait) hasIndex(report *apitypes.Status) bool {
 		findPendingRenderer(report, w.query) == nil
 }
 
+func (w *indexWait) isConfirmation(report *apitypes.Status, reportedAt time.Time) bool {
+	return w.hasIndex(report) && !w.awaitsReadback(report, reportedAt)
+}
+
 func (w *indexWait) hasConfirmed(entry *registry.Follower) bool {
-	return !entry.IsLoaded && !entry.HeardAt.Before(w.oldest) && w.hasIndex(entry.Report)
+	return !entry.IsLoaded && !entry.HeardAt.Before(w.oldest) && w.isConfirmation(entry.Report, entry.HeardAt)
 }
 
 // countFollowersLocked adds the followers of entry to counted, and says what they allow to conclude about entry. It
@@ -59,7 +63,7 @@ func (w *indexWait) markUnconfirmed(entry *registry.Follower, status *apitypes.S
 		status.State = apitypes.SiteCurrent
 		return false
 	case status.State == apitypes.SiteCurrent:
-		status.State, status.Reason = apitypes.SiteBehind, explainPending(entry.Report, w.query, w.history)
+		status.State, status.Reason = apitypes.SiteBehind, w.explainPending(entry.Report)
 	}
 	return true
 }

@@ -80,7 +80,8 @@ func (f *Fleet) addGuestsLocked(
 	problem := fmt.Sprintf("a render of this site reports to %s, which has yet to answer", host.name)
 	if host.isRecent(since) && servesHistory(host.report, w.history) && !host.report.RenderersIncomplete {
 		isFailureRecent := host.isRecent(w.failureOldest.Add(reportReuse))
-		problem = progress.countGuests(w, selectGuests(host.report, siteName), host.name, isFailureRecent)
+		problem = progress.countGuests(w, selectGuests(host.report, siteName), host.name, host.reportedAt,
+			isFailureRecent)
 	}
 	needsRenewal := !host.isRecent(time.Now().Add(-waitReportLifetime / 2))
 	if (problem != "" || needsRenewal) && time.Since(host.polledAt) >= waitRoundDuration {
@@ -112,7 +113,7 @@ func (f *Fleet) addFollowerGuestsLocked(
 		}
 		problem := fmt.Sprintf("a render of this site reports to follower %s, which has yet to answer", entry.Name)
 		if !entry.IsLoaded && !entry.HeardAt.Before(w.oldest) && servesHistory(entry.Report, w.history) {
-			problem = progress.countGuests(w, guests, entry.Name, entry.HeardAt.After(w.failureOldest))
+			problem = progress.countGuests(w, guests, entry.Name, entry.HeardAt, entry.HeardAt.After(w.failureOldest))
 		}
 		if problem != "" {
 			progress.problem = problem
@@ -142,11 +143,13 @@ func selectGuests(report *apitypes.Status, siteName string) *apitypes.Status {
 
 // countGuests adds the guests of a recent report of nodeName, and returns why they have not confirmed, or "".
 func (p *guestProgress) countGuests(
-	w *indexWait, guests *apitypes.Status, nodeName string, isFailureRecent bool,
+	w *indexWait, guests *apitypes.Status, nodeName string, reportedAt time.Time, isFailureRecent bool,
 ) string {
 	p.isUnprobed = p.isUnprobed || hasUnprobedRenderer(guests, w.query)
 	p.hasFailed = p.hasFailed || isFailureRecent && hasRenderFailed(guests, w.query)
 	switch pending := findPendingRenderer(guests, w.query); {
+	case pending == nil && w.awaitsReadback(guests, reportedAt):
+		return fmt.Sprintf("at %s, %s", nodeName, awaitsReadbackReason)
 	case pending == nil:
 		return ""
 	case pending.Failure != "":

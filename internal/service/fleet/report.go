@@ -72,6 +72,9 @@ func codeReport(c *codec, s *apitypes.Status) {
 	for i := range min(len(s.Renderers), maxListLength) {
 		codeIntegers(c, &s.Renderers[i].Ephemeral)
 	}
+	for i := range min(len(s.Renderers), maxListLength) {
+		codeIntegers(c, &s.Renderers[i].ReadbackAge)
+	}
 }
 
 // appendReport encodes status, which a site built after holding a poll for held.

@@ -25,6 +25,8 @@ const (
 	waitRoundDuration = 100 * time.Millisecond
 )
 
+const awaitsReadbackReason = "`epilog render` has yet to read the running map of HAProxy back"
+
 // indexWait is one call of WaitIndex.
 type indexWait struct {
 	query    *apitypes.WaitQuery
@@ -108,7 +110,7 @@ func (f *Fleet) pollUntilComplete(ctx context.Context, w *indexWait) *tally {
 
 // hasReported reports whether the node of s has shown the index since the given time. The caller holds the mutex.
 func (w *indexWait) hasReported(s *site, since time.Time) bool {
-	return s.role == peer.Follower || s.isRecent(since) && w.hasIndex(s.report)
+	return s.role == peer.Follower || s.isRecent(since) && w.isConfirmation(s.report, s.reportedAt)
 }
 
 // countSites uses what nodes have reported since the given time, and starts the polls that their followers need.
@@ -173,7 +175,7 @@ func (f *Fleet) describeTally(w *indexWait, counted *tally) apitypes.WaitResult 
 		if described.State != apitypes.SiteCurrent {
 			continue
 		} else if described.State = apitypes.SiteBehind; isPending {
-			described.Reason = explainPending(described.Report, w.query, w.history)
+			described.Reason = w.explainPending(described.Report)
 		} else {
 			described.Reason = cmp.Or(described.FollowerProblem, counted.guests[entry.siteName].problem)
 		}
@@ -214,6 +216,20 @@ func findPendingRenderer(report *apitypes.Status, query *apitypes.WaitQuery) *ap
 	return nil
 }
 
+// awaitsReadback reports whether a renderer of report, which was made at reportedAt, has too old a readback.
+func (w *indexWait) awaitsReadback(report *apitypes.Status, reportedAt time.Time) bool {
+	if w.query.MaxReadbackAge == 0 {
+		return false
+	}
+	maxAge := reportedAt.Sub(w.start) + w.query.MaxReadbackAge
+	for renderer := range listRenderers(report, w.query) {
+		if renderer.ReadbackAge != 0 && renderer.ReadbackAge > maxAge {
+			return true
+		}
+	}
+	return false
+}
+
 func hasRenderFailed(report *apitypes.Status, query *apitypes.WaitQuery) bool {
 	for renderer := range listRenderers(report, query) {
 		if renderer.Index >= query.Index && renderer.Failure != "" {
@@ -234,7 +250,8 @@ func hasUnprobedRenderer(report *apitypes.Status, query *apitypes.WaitQuery) boo
 
 // explainPending says why a current site does not count yet. The alarms of report
 // give the cause of a renderer's failure.
-func explainPending(report *apitypes.Status, query *apitypes.WaitQuery, history uint64) string {
+func (w *indexWait) explainPending(report *apitypes.Status) string {
+	query, history := w.query, w.history
 	if report.History != history {
 		return fmt.Sprintf("it is in history %d, the asked node in history %d", report.History, history)
 	}
@@ -243,6 +260,9 @@ func explainPending(report *apitypes.Status, query *apitypes.WaitQuery, history 
 	}
 	if report.RenderersIncomplete && report.AppliedIndex >= query.Index {
 		return "its data directory is new, and it has yet to learn which renderers and followers it had"
+	}
+	if w.query.MaxReadbackAge != 0 && w.hasIndex(report) {
+		return awaitsReadbackReason
 	}
 	return fmt.Sprintf("applied index is %d", report.AppliedIndex)
 }
