@@ -689,6 +689,8 @@ Each entry says who found the bug, how it showed, its cause, its fix and its tes
 - [lua-old-worker-delays-each-lookup](rendering/lua-old-worker-delays-each-lookup.md): Each lookup of an old Lua worker waited for a hung first endpoint
 - [lua-old-worker-fails-max-staleness](rendering/lua-old-worker-fails-max-staleness.md): An old Lua worker exceeded `max_staleness` in an idle cluster
 - [lua-hidden-master-leaves-silent-registration](rendering/lua-hidden-master-leaves-silent-registration.md): With `hidepid`, a new `cache_directory` left a silent registration
+- [upgraded-template-stops-without-log](rendering/upgraded-template-stops-without-log.md): An upgraded template file with a key that is syntax could stop
+- [unchanged-apply-confirms-map-changed-by-set-map](rendering/unchanged-apply-confirms-map-changed-by-set-map.md): An `apply` without changes confirmed a value that `set map` had replaced
 
 ## Sites and followers
 

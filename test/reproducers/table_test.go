@@ -17,8 +17,6 @@ var reproducers = []reproducer{
 	{"staging-keeps-site-stale-after-one-stall", "needs cores of its own"},
 	{"starved-node-calls-live-sites-unreachable", "needs control groups"},
 	{"starved-voters-hold-elections", "needs control groups"},
-	{"unchanged-apply-confirms-map-changed-by-set-map", "needs a race"},
-	{"upgraded-template-stops-without-log", "builds an earlier release"},
 	{"uplink-below-128-kbit-makes-site-stale", "needs cores of its own"},
 	{"vouch-beside-forked-sites-never-finishes", "takes over a minute"},
 	{"vouch-waits-for-site-of-earlier-history", "takes over a minute"},

@@ -16,7 +16,8 @@ const (
 	// A pause of that many times its duration follows a readback, before the next one of the same kind. One that a
 	// transaction awaits is then about as frequent as the rewrites of the file, which a wait needs too.
 	awaitedPauseFactor, idlePauseFactor = 10, 100
-	// These bound the pause while no transaction awaits a readback. An apply that writes no key of the map waits for the next one.
+	// These bound the pause while no transaction awaits a readback.
+	// An apply that writes no key of the map waits for the next one.
 	minIdlePause, maxIdlePause = time.Second, 10 * time.Second
 )
 

@@ -12,9 +12,7 @@ Move an entry to its area when its bug is fixed.
 - [uplink-below-128-kbit-makes-site-stale](uplink-below-128-kbit-makes-site-stale.md): An uplink below 128 kbit/s with a deep queue makes its site stale
 - [distant-follower-without-bbr-changes-upstream-repeatedly](distant-follower-without-bbr-changes-upstream-repeatedly.md): A distant follower without BBR exceeds 3 s under loss
 - [follower-stopped-during-exec-stays-registered](follower-stopped-during-exec-stays-registered.md): A follower that is stopped between the two programs of a reload stays registered
-- [unchanged-apply-confirms-map-changed-by-set-map](unchanged-apply-confirms-map-changed-by-set-map.md): An `apply` without changes confirms a value that `set map` has replaced
 - [consecutive-imports-kill-smaller-voter](consecutive-imports-kill-smaller-voter.md): Consecutive large transactions can kill a smaller voter
-- [upgraded-template-stops-without-log](upgraded-template-stops-without-log.md): An upgraded template file with a key that is syntax can stop
 - [old-node-ends-repetition-of-lost-narrowing](old-node-ends-repetition-of-lost-narrowing.md): A change of a site through a node of 40c47cac ends the repetition of a lost narrowing
 - [vouch-beside-forked-sites-never-finishes](vouch-beside-forked-sites-never-finishes.md): The vouch of a voter that has forked from its sites does not finish
 - [lua-old-worker-misses-successor-of-another-user](lua-old-worker-misses-successor-of-another-user.md): An old Lua worker does not find a successor of another user

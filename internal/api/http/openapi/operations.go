@@ -134,7 +134,8 @@ func listOperations() map[string]operation {
 			apitypes.VerifyResult{}, ""),
 		"PUT /v1/renderers": {
 			id: "reportRenderer", summary: "Report the index of a rendered file", request: apitypes.RendererReport{},
-			response: health{}, headers: "Epilog-File-Id Epilog-Probed Epilog-Ephemeral Epilog-Readback-Age Epilog-Site",
+			response: health{},
+			headers:  "Epilog-File-Id Epilog-Probed Epilog-Ephemeral Epilog-Readback-Age Epilog-Site",
 		},
 		"DELETE /v1/renderers": {
 			id: "removeRenderer", summary: "Unregister a rendered file", response: health{}, required: "output",
