@@ -6,6 +6,7 @@ import (
 	"github.com/hulvane/epilog/internal/harness/bench/command"
 	"github.com/hulvane/epilog/internal/harness/bench/driver"
 	"github.com/hulvane/epilog/internal/harness/bench/driver/epilog"
+	"github.com/hulvane/epilog/internal/harness/bench/features"
 	"github.com/hulvane/epilog/internal/harness/bench/members"
 	"github.com/hulvane/epilog/internal/harness/bench/proxies"
 	"github.com/hulvane/epilog/internal/harness/faults"
@@ -19,6 +20,7 @@ type grammar struct {
 	command.Profiles
 	Publish         command.PublishCommand `cmd:"" help:"Time large publications and bursts of writes beside the rated load."`
 	Proxies         proxies.Command        `cmd:"" help:"Time changes of a large blocklist in HAProxy and nginx, and the cost of a lookup."`
+	Features        features.Command       `cmd:"" help:"Time each feature through each interface, on a small and a large input."`
 	Members         members.Command        `cmd:"" help:"Measure what a roster of thousands of stub members costs real nodes."`
 	Faults          faults.Command         `cmd:"" help:"Inject faults into local clusters under load, and check every answer."`
 	Check           faults.CheckCommand    `cmd:"" help:"Load a running cluster and check every answer against the guarantees."`
