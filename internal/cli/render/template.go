@@ -81,6 +81,15 @@ const (
 	refuseIntegerName   = "_refuseInteger"
 	markArgumentName    = "_markArgument"
 	markSliceName       = "_markSlice"
+	// markingPrefix and the name of one of textFunctionNames name the function that also does the work of markArgument.
+	markingPrefix = "_marking_"
+)
+
+var (
+	convertFunctionNames = []string{"print", "println", "html", "js", "urlquery"}
+	quoteFunctionNames   = []string{"nginx", "haproxy", "json"}
+	// textFunctionNames return a string that they derive from their operands.
+	textFunctionNames = slices.Concat(convertFunctionNames, quoteFunctionNames, []string{"printf"})
 )
 
 var templateFunctions = template.FuncMap{
@@ -106,6 +115,13 @@ var templateFunctions = template.FuncMap{
 
 // formatText is printf, which fails where fmt would describe a wrong verb or operand count in its result.
 func formatText(format string, arguments ...any) (string, error) {
+	if err := checkOperands(arguments); err != nil {
+		return "", err
+	}
+	text := fmt.Sprintf(format, arguments...)
+	if !strings.Contains(text, "%!") {
+		return text, nil
+	}
 	// Without the operands' text and the literal percent signs, only such a description has "%!".
 	blanked := slices.Clone(arguments)
 	for i, argument := range blanked {
@@ -113,10 +129,6 @@ func formatText(format string, arguments ...any) (string, error) {
 			blanked[i] = reflect.Zero(value.Type()).Interface()
 		}
 	}
-	if err := checkOperands(arguments); err != nil {
-		return "", err
-	}
-	text := fmt.Sprintf(format, arguments...)
 	if strings.Contains(fmt.Sprintf(strings.ReplaceAll(format, "%%", ""), blanked...), "%!") {
 		return "", fmt.Errorf("the format %.200q does not fit its operands: %.200q", format, text)
 	}
@@ -136,14 +148,18 @@ func refuseUnescaped(convert func(...any) string) func(...any) (string, error) {
 }
 
 func checkEscaped(text string) error {
-	if parts := strings.SplitN(text, unescapedMarker, 3); len(parts) > 1 {
-		return fmt.Errorf("prints %.500s unescaped; pipe it through nginx, haproxy, json or raw", parts[1])
+	if _, rest, found := strings.Cut(text, unescapedMarker); found {
+		description, _, _ := strings.Cut(rest, unescapedMarker)
+		return fmt.Errorf("prints %.500s unescaped; pipe it through nginx, haproxy, json or raw", description)
 	}
 	return nil
 }
 
 func checkOperands(arguments []any) error {
 	for _, argument := range arguments {
+		if text, isStored := argument.(storedText); isStored && isPlainWord(string(text)) {
+			continue
+		}
 		if err := checkEscaped(fmt.Sprint(markUnprintable(argument))); err != nil {
 			return err
 		}
@@ -182,8 +198,25 @@ func appendFunction(pipeline *parse.PipeNode, name string) {
 	})
 }
 
-// guardActions ends each pipeline of a range in list with refuseInteger, and if guardsOutput, each
-// that prints with markUnprintable. With marksArguments, each that prints also ends with markArgument.
+// guardOutput makes the pipeline of an action that prints end with markArgument if marksArguments, and otherwise
+// with markUnprintable if guardsOutput. A call costs as much as the rest of a simple action, so a pipeline that
+// ends with a function that returns a string gets no further one.
+func guardOutput(pipeline *parse.PipeNode, guardsOutput, marksArguments bool) {
+	function, isFunction := pipeline.Cmds[len(pipeline.Cmds)-1].Args[0].(*parse.IdentifierNode)
+	switch {
+	case isFunction && function.Ident == "raw":
+	case isFunction && slices.Contains(textFunctionNames, function.Ident):
+		if marksArguments {
+			function.Ident = markingPrefix + function.Ident
+		}
+	case marksArguments:
+		appendFunction(pipeline, markArgumentName)
+	case guardsOutput:
+		appendFunction(pipeline, markUnprintableName)
+	}
+}
+
+// guardActions ends each pipeline of a range in list with refuseInteger, and applies guardOutput to each that prints.
 func guardActions(list *parse.ListNode, guardsOutput, marksArguments bool) {
 	if list == nil {
 		return
@@ -196,11 +229,8 @@ func guardActions(list *parse.ListNode, guardsOutput, marksArguments bool) {
 			if marksArguments && lastName == "slice" { // The built-in function does not track its operand.
 				appendFunction(node.Pipe, markSliceName)
 			}
-			if marksArguments && len(node.Pipe.Decl) == 0 && lastName != "raw" {
-				appendFunction(node.Pipe, markArgumentName)
-			}
-			if guardsOutput && len(node.Pipe.Decl) == 0 {
-				appendFunction(node.Pipe, markUnprintableName)
+			if len(node.Pipe.Decl) == 0 {
+				guardOutput(node.Pipe, guardsOutput, marksArguments)
 			}
 		case *parse.IfNode:
 			branch = node.BranchNode

@@ -22,20 +22,28 @@ type checkedTemplate struct {
 	origins *textOrigins
 }
 
-// ParseTemplate returns a Formatter that executes a text/template. Stored text
-// that is not a plain word must pass through an escaping function. The Formatter is not safe for concurrent use.
-func ParseTemplate(name, text string) (Formatter, error) {
+func parseCheckedTemplate(name, text string) (checkedTemplate, error) {
 	parsed := checkedTemplate{template.New(name).Funcs(templateFunctions).Option("missingkey=error"), newTextOrigins()}
 	hasProxySyntax := proxySyntaxPattern.MatchString(text)
 	if hasProxySyntax {
 		parsed.Funcs(parsed.origins.buildFunctions())
 	}
 	if _, err := parsed.Parse(text); err != nil {
-		return nil, err
+		return parsed, err
 	}
 	for _, definition := range parsed.Templates() {
 		// A template without fromJSON, or without a proxy's syntax, is spared a call for each action.
 		guardActions(definition.Root, strings.Contains(text, "fromJSON"), hasProxySyntax)
+	}
+	return parsed, nil
+}
+
+// ParseTemplate returns a Formatter that executes a text/template. Stored text
+// that is not a plain word must pass through an escaping function. The Formatter is not safe for concurrent use.
+func ParseTemplate(name, text string) (Formatter, error) {
+	parsed, err := parseCheckedTemplate(name, text)
+	if err != nil {
+		return nil, err
 	}
 	return func(output *Output, snapshot *Snapshot) error {
 		data := templateData{Prefix: snapshot.Prefix, Index: snapshot.Index}
@@ -88,7 +96,7 @@ func executeTemplate(parsed checkedTemplate, data templateData) (string, error) 
 	clear(parsed.origins.offsetsByHash)
 	var content strings.Builder
 	if err := parsed.Execute(&content, data); err != nil {
-		return "", err
+		return "", errors.New(strings.ReplaceAll(err.Error(), markingPrefix, ""))
 	}
 	if err := checkEscaped(content.String()); err != nil {
 		return "", fmt.Errorf("template %s %w", parsed.Name(), err)

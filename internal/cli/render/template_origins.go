@@ -25,18 +25,17 @@ func newTextOrigins() *textOrigins {
 }
 
 // buildFunctions returns the functions of a template that replace those of templateFunctions.
+//
+// The result of one with markingPrefix is printed at once. No later call can cut or extend it, so its origin
+// matters only if it can be syntax as it is. Most results are thereby spared the tracking.
 func (o *textOrigins) buildFunctions() template.FuncMap {
 	functions := template.FuncMap{
-		markArgumentName: o.markArgument,
+		markArgumentName: func(value any) any { return markUnprintable(o.markArgument(value)) },
 		markSliceName: func(value any) any {
 			if text, isString := value.(string); isString {
 				o.recordOffsets(text, []int{0})
 			}
 			return value
-		},
-		"printf": func(format string, operands ...any) (string, error) {
-			return o.trackOperands(func(operands ...any) (string, error) { return formatText(format, operands...) },
-				operands)
 		},
 		"fromJSON": func(value any) (any, error) {
 			decoded, err := decodeJSON(value)
@@ -44,21 +43,55 @@ func (o *textOrigins) buildFunctions() template.FuncMap {
 			return decoded, err
 		},
 	}
-	for _, name := range []string{"print", "println", "html", "js", "urlquery"} {
+	trackFormat := func(format string, operands ...any) (string, error) {
+		return o.trackOperands(func(operands ...any) (string, error) { return formatText(format, operands...) }, operands)
+	}
+	functions["printf"] = trackFormat
+	functions[markingPrefix+"printf"] = func(format string, operands ...any) (string, error) {
+		if text, err := formatText(format, operands...); err != nil || !canContainSyntax(text) {
+			return text, err
+		}
+		return o.markResult(trackFormat(format, operands...))
+	}
+	for _, name := range convertFunctionNames {
 		convert := templateFunctions[name].(func(...any) (string, error))
 		functions[name] = func(operands ...any) (string, error) { return o.trackOperands(convert, operands) }
+		functions[markingPrefix+name] = func(operands ...any) (string, error) {
+			if text, err := convert(operands...); err != nil || !canContainSyntax(text) {
+				return text, err
+			}
+			return o.markResult(o.trackOperands(convert, operands))
+		}
 	}
-	for _, name := range []string{"nginx", "haproxy", "json"} {
+	for _, name := range quoteFunctionNames {
 		quote := templateFunctions[name].(func(any) (string, error))
 		functions[name] = func(value any) (string, error) {
 			quoted, err := quote(value)
-			if _, offsets := o.findOffsets(value); slices.Contains(offsets, 0) { // The result is one argument.
-				o.recordOffsets(quoted, []int{0})
-			}
+			o.trackQuoted(value, quoted)
 			return quoted, err
+		}
+		functions[markingPrefix+name] = func(value any) (string, error) {
+			quoted, err := quote(value)
+			if err != nil || !canBeSyntax(quoted) {
+				return quoted, err
+			}
+			o.trackQuoted(value, quoted)
+			return o.markResult(quoted, nil)
 		}
 	}
 	return functions
+}
+
+// trackQuoted records the origin of quoted, which is value as one argument.
+func (o *textOrigins) trackQuoted(value any, quoted string) {
+	if _, offsets := o.findOffsets(value); slices.Contains(offsets, 0) {
+		o.recordOffsets(quoted, []int{0})
+	}
+}
+
+// markResult is markArgument for the result of a function.
+func (o *textOrigins) markResult(text string, err error) (string, error) {
+	return o.markArgument(text).(string), err
 }
 
 // findOffsets returns what value prints, and the offsets of the stored text in it that may be or become syntax.

@@ -53,6 +53,25 @@ func canBeSyntax(text string) bool {
 	return isCandidate && (nginxSyntaxPattern.MatchString(text) || haproxyFlagPattern.MatchString(text))
 }
 
+// canContainSyntax reports whether canBeSyntax holds anywhere in text that an argument of either proxy can start.
+func canContainSyntax(text string) bool {
+	// maxSyntaxLength exceeds every match of canBeSyntax. It keeps the time linear in a long run of quotes.
+	const maxSyntaxLength = 32
+	isStart := true
+	for offset := range len(text) {
+		if isStart && canBeSyntax(text[offset:min(offset+maxSyntaxLength, len(text))]) {
+			return true
+		}
+		switch text[offset] {
+		case ' ', '\t', '\r', '\n', ';', '{', '}', '"', '\'':
+			isStart = true
+		default:
+			isStart = false
+		}
+	}
+	return false
+}
+
 // checkMarkedArguments returns content without its markers, and fails if a marked argument is syntax in its position.
 func checkMarkedArguments(content string) (string, error) {
 	content, offsets := removeMarkers(content)

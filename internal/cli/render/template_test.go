@@ -1,8 +1,11 @@
 package render
 
 import (
+	"errors"
 	"fmt"
 	"io"
+	"math/rand/v2"
+	"strconv"
 	"strings"
 	"testing"
 
@@ -190,6 +193,46 @@ func TestSyntaxCheckKeepsNestedFormatsAndConstants(t *testing.T) {
 		format, err := ParseTemplate(test.action, "{{range .Items}}"+test.action+"{{end}}")
 		testutil.RequireNoError(t, err)
 		checkFormat(t, format, test.expected, Item{test.key, "1"})
+	}
+}
+
+// A result that passes through a variable is always tracked, so it is the reference for one that is printed at once.
+func TestPrintedResultIsJudgedLikeAVariable(t *testing.T) {
+	random := rand.New(rand.NewPCG(1, 1))
+	choose := func(choices ...string) string { return choices[random.IntN(len(choices))] }
+	chooseText := func() storedText {
+		return storedText(choose("default", "include", "proxy", "ranges", "defaults", "de", "fault", "~a", "@a", "-i",
+			"-5", "a-b", "}", "10.0.0.1", "a b", "$a", "pool-1"))
+	}
+	var syntaxCount int
+	for range 10_000 {
+		call := choose("nginx .Key", "haproxy .Key", "json .Key", "print .Key .Value", "println .Key", "html .Key",
+			".Value | nginx", `print .Value " " .Key`, `printf "%s%s" .Key .Value`, `printf "%9s %s" (nginx .Key) .Value`)
+		if random.IntN(3) > 0 {
+			separator := choose("a b;", "a {", "}", "\n", `"`, "'", `"a"`, "'a'", "a\t", "a\r", "a", "#\n")
+			call = "printf " + strconv.Quote(separator+"%s %s") + " .Key .Value"
+		}
+		before := choose("", "map $a $b { ", "geo $a { ", "location ", "server_name ", "acl a src ", "if { src ", `"`)
+		after := choose(";", " 1;", `" 1;`, " { }", " /a { }")
+		data := templateData{Items: []templateItem{{Key: chooseText(), Value: chooseText()}}}
+		var outcomes [2]string
+		for i, action := range []string{"{{" + call + "}}", "{{$result := " + call + "}}{{$result}}"} {
+			parsed, err := parseCheckedTemplate("test", "{{range .Items}}"+before+action+after+"{{end}};")
+			testutil.RequireNoError(t, err)
+			content, err := executeTemplate(parsed, data)
+			_, cause, _ := strings.Cut(fmt.Sprint(err), " at <") // What precedes it has the column.
+			outcomes[i] = fmt.Sprint(content, err != nil, errors.Is(err, errArgumentIsSyntax), cause)
+			if errors.Is(err, errArgumentIsSyntax) {
+				syntaxCount++
+			}
+		}
+		if outcomes[0] != outcomes[1] {
+			t.Fatalf("%s{{%s}}%s with %q gives %q, expected %q", before, call, after, data.Items[0], outcomes[0],
+				outcomes[1])
+		}
+	}
+	if syntaxCount < 500 {
+		t.Errorf("%d executions found syntax, expected at least 500", syntaxCount)
 	}
 }
 
