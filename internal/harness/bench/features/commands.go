@@ -18,11 +18,11 @@ import (
 	"github.com/hulvane/epilog/internal/cli/devcluster"
 )
 
-// maxCommandCount is the number of calls of a command on a small input.
-const maxCommandCount = 9
+// commandCount is the number of calls of a command.
+const commandCount = 5
 
 func (b *benchmark) buildCommand(ctx context.Context, arguments ...string) *exec.Cmd {
-	command := exec.CommandContext(ctx, filepath.Join(b.BinDir, "epilog"), arguments...)
+	command := exec.CommandContext(ctx, b.executable, arguments...)
 	command.Env = append(os.Environ(), "EPILOG_ENDPOINTS="+b.replica.HTTP, "EPILOG_TOKEN="+b.cluster.AdminToken)
 	return command
 }
@@ -63,7 +63,7 @@ func (b *benchmark) runUntil(ctx context.Context, check func() error, arguments 
 }
 
 func (b *benchmark) measureRender(ctx context.Context) {
-	count := b.chooseCount(maxCommandCount)
+	count := commandCount
 	// Each case must print text once for each key.
 	measureRender := func(name, prefix, text string, arguments ...string) {
 		b.measure("render-"+name, count, func(i int) error {
@@ -93,7 +93,7 @@ func (b *benchmark) measureRender(ctx context.Context) {
 
 // measureCopies times what copies or checks the whole state.
 func (b *benchmark) measureCopies(ctx context.Context) {
-	count := b.chooseCount(maxCommandCount)
+	count := commandCount
 	measureCommand := func(name string, getArguments func(iteration int) []string) {
 		b.measure(name, count, func(i int) error {
 			_, err := b.runCommand(ctx, getArguments(i)...)
@@ -131,7 +131,7 @@ func (b *benchmark) measureCopies(ctx context.Context) {
 		}
 	})
 
-	address := fmt.Sprint("127.0.0.1:", b.BasePort+2*devcluster.PortsPerNode)
+	address := fmt.Sprint("127.0.0.1:", b.basePort+2*devcluster.PortsPerNode)
 	for _, follower := range []struct{ name, scope string }{{"follower-copy", ""}, {"follower-copy-scoped", routePrefix}} {
 		token, err := b.runCommand(ctx, "token", "create", follower.name, "--join", b.replica.Name, "--read",
 			follower.scope, "--yes")
@@ -150,7 +150,7 @@ func (b *benchmark) measureCopies(ctx context.Context) {
 
 // measureRuleSets changes the data, so it runs last. Each write is followed by a read of its result.
 func (b *benchmark) measureRuleSets(ctx context.Context) {
-	count := b.chooseCount(maxCommandCount)
+	count := commandCount
 	write := func(expected item, arguments ...string) error {
 		if _, err := b.runCommand(ctx, append(arguments, "--yes", "--wait", "--site", b.replica.Name)...); err != nil {
 			return err

@@ -29,7 +29,7 @@ type item struct {
 
 // generateItems returns the same keys for each version, in order. Every stride-th value depends on version.
 func (b *benchmark) generateItems(prefix string, version, stride int) []item {
-	random, items := rand.New(rand.NewPCG(b.Seed, 0)), make([]item, b.keyCount)
+	random, items := rand.New(rand.NewPCG(b.seed, 0)), make([]item, b.keyCount)
 	for i := range items {
 		number := random.IntN(1000)
 		if i%stride == 0 {
@@ -47,7 +47,7 @@ func (b *benchmark) generateItems(prefix string, version, stride int) []item {
 
 // getAddress returns distinct public and private addresses for distinct arguments.
 func (b *benchmark) getAddress(i, version int) string {
-	number := uint32(b.Seed+uint64(version*maxKeyCount+i)) * 2654435761
+	number := uint32(b.seed+uint64(version*maxKeyCount+i)) * 2654435761
 	return netip.AddrFrom4([4]byte{byte(number >> 24), byte(number >> 16), byte(number >> 8), byte(number)}).String()
 }
 

@@ -77,7 +77,7 @@ func (b *benchmark) readIndexHeader(ctx context.Context, name string) int64 {
 func (b *benchmark) measureHTTP(ctx context.Context) {
 	get := func(path string) ([]byte, error) { return b.callHTTP(ctx, http.MethodGet, b.replica.HTTP, path, nil) }
 	countKeys := func(answer []byte) int { return bytes.Count(answer, []byte(`"key":`)) }
-	scanCount := b.chooseCount(maxScanCount)
+	scanCount := b.chooseScanCount()
 	b.measure("http-get", requestCount, func(i int) error {
 		value, err := get("/v1/kv/" + b.getRoute(i).Key)
 		return checkEqual(string(value), b.getRoute(i).Value, err)
@@ -121,7 +121,7 @@ func (b *benchmark) measureHTTP(ctx context.Context) {
 		line, err := readTransactionLine(bufio.NewReader(response.Body))
 		return checkEqual(countKeys(line), b.keyCount, err)
 	})
-	b.measure("watch-replay", b.chooseCount(maxCommandCount), func(int) error {
+	b.measure("watch-replay", commandCount, func(int) error {
 		return b.checkCommand(ctx, "pool-", b.keyCount, "watch", routePrefix, "--from-index", fromIndex, "-n", "1")
 	})
 	put := func(i int) error {
@@ -162,7 +162,7 @@ func readTransactionLine(stream *bufio.Reader) ([]byte, error) {
 func (b *benchmark) measureRedis(ctx context.Context) {
 	client := redis.NewClient(&redis.Options{Addr: b.replica.RESP, Password: b.cluster.AdminToken, ReadTimeout: -1})
 	defer client.Close()
-	scanCount := b.chooseCount(maxScanCount)
+	scanCount := b.chooseScanCount()
 	b.measure("redis-get", requestCount, func(i int) error {
 		value, err := client.Get(ctx, b.getRoute(i).Key).Result()
 		return checkEqual(value, b.getRoute(i).Value, err)
@@ -230,8 +230,8 @@ func (b *benchmark) measureRedis(ctx context.Context) {
 	measureMembers("redis-sadd-srem", writeCount, 1, client.SRem)
 	const maxMemberCount = 10_000 // The limit of one command.
 	memberCount := min(maxMemberCount, b.keyCount/10)
-	measureMembers("redis-sadd-many", b.chooseCount(maxCommandCount), memberCount, client.SAdd)
-	measureMembers("redis-sadd-many-srem", b.chooseCount(maxCommandCount), memberCount, client.SRem)
+	measureMembers("redis-sadd-many", commandCount, memberCount, client.SAdd)
+	measureMembers("redis-sadd-many-srem", commandCount, memberCount, client.SRem)
 }
 
 func (b *benchmark) measureEtcd(ctx context.Context) {
@@ -243,7 +243,7 @@ func (b *benchmark) measureEtcd(ctx context.Context) {
 	}
 	defer connection.Close()
 	ctx = metadata.AppendToOutgoingContext(ctx, "token", b.cluster.AdminToken)
-	client, scanCount := etcdserverpb.NewKVClient(connection), b.chooseCount(maxScanCount)
+	client, scanCount := etcdserverpb.NewKVClient(connection), b.chooseScanCount()
 	getEnd := func(prefix string) []byte { return []byte(strings.TrimSuffix(prefix, "/") + "0") }
 	b.measure("etcd-get", requestCount, func(i int) error {
 		response, err := client.Range(ctx, &etcdserverpb.RangeRequest{Key: []byte(b.getRoute(i).Key)})
