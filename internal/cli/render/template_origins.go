@@ -44,7 +44,8 @@ func (o *textOrigins) buildFunctions() template.FuncMap {
 		},
 	}
 	trackFormat := func(format string, operands ...any) (string, error) {
-		return o.trackOperands(func(operands ...any) (string, error) { return formatText(format, operands...) }, operands)
+		convert := func(operands ...any) (string, error) { return formatText(format, operands...) }
+		return o.trackOperands(convert, operands)
 	}
 	functions["printf"] = trackFormat
 	functions[markingPrefix+"printf"] = func(format string, operands ...any) (string, error) {

@@ -127,12 +127,15 @@ func (b *benchmark) measureCopies(ctx context.Context) {
 	})
 	measureCommand("archive-restore-plan", func(i int) []string {
 		return []string{
-			"restore", "plan", "--archive", getPath("archive", i), "--at", "latest", "-o", getPath("archive-plan", i), "-y",
+			"restore", "plan", "--archive", getPath("archive", i), "--at", "latest",
+			"-o", getPath("archive-plan", i), "-y",
 		}
 	})
 
 	address := fmt.Sprint("127.0.0.1:", b.basePort+2*devcluster.PortsPerNode)
-	for _, follower := range []struct{ name, scope string }{{"follower-copy", ""}, {"follower-copy-scoped", routePrefix}} {
+	for _, follower := range []struct{ name, scope string }{
+		{"follower-copy", ""}, {"follower-copy-scoped", routePrefix},
+	} {
 		token, err := b.runCommand(ctx, "token", "create", follower.name, "--join", b.replica.Name, "--read",
 			follower.scope, "--yes")
 		b.err = cmp.Or(b.err, err)
@@ -190,7 +193,9 @@ func (b *benchmark) measureRuleSets(ctx context.Context) {
 	b.measure("apply-addresses", count, func(i int) error {
 		return write(item{blockPrefix + b.getAddress(0, i+1), "1"}, "apply", "--prefix", blockPrefix, paths[i])
 	})
-	measureWrites("import", func(i int) []item { return b.generateItems(fmt.Sprint("import/", i, "/"), 0, 1) }, "import")
+	measureWrites("import", func(i int) []item {
+		return b.generateItems(fmt.Sprint("import/", i, "/"), 0, 1)
+	}, "import")
 	measureWrites("import-non-atomic", func(i int) []item {
 		return b.generateItems(fmt.Sprint("stream/", i, "/"), 0, 1)
 	}, "import", "--non-atomic")

@@ -8,6 +8,7 @@ import (
 	"errors"
 	"fmt"
 	"iter"
+	"net/http"
 	"os"
 	"path/filepath"
 	"regexp"
@@ -57,6 +58,7 @@ type benchmark struct {
 	// endTurn returns once each other build has had a turn.
 	endTurn        func()
 	directory      string
+	httpClient     *http.Client
 	cluster        *devcluster.Cluster
 	voter, replica *devcluster.Node
 	// routes are the items under routePrefix, in key order.
@@ -139,6 +141,8 @@ func (b *benchmark) runCases(ctx context.Context) (err error) {
 	}
 	defer b.cluster.Stop()
 	defer b.endTurn() // The others read their last figures before a cluster stops.
+	b.httpClient = &http.Client{Transport: &http.Transport{MaxIdleConnsPerHost: concurrentScanCount}}
+	defer b.httpClient.CloseIdleConnections()
 	b.voter, b.replica = b.cluster.Nodes[0], b.cluster.Nodes[1]
 	for _, step := range []func(context.Context){
 		b.storeData, b.measureHTTP, b.measureRedis, b.measureEtcd, b.measureRender, b.measureCopies, b.measureRuleSets,

@@ -35,7 +35,7 @@ func (b *benchmark) sendHTTP(ctx context.Context, method, address, path string, 
 		return nil, err
 	}
 	request.Header.Set("Authorization", "Bearer "+b.cluster.AdminToken)
-	return http.DefaultClient.Do(request)
+	return b.httpClient.Do(request)
 }
 
 // callHTTP returns the body, and an error unless the status is 200.
@@ -196,14 +196,16 @@ func (b *benchmark) measureRedis(ctx context.Context) {
 	}
 	countScanned := func(command *redis.ScanCmd) (count int, err error) {
 		iterator := command.Iterator()
-		for iterator.Next(ctx) {
+		for range iterator.Vals(ctx) {
 			count++
 		}
 		return count, iterator.Err()
 	}
 	countStrings := func(command *redis.StringSliceCmd) (int, error) { return len(command.Val()), command.Err() }
 	measureCount("redis-scan", func() (int, error) { return countScanned(client.Scan(ctx, 0, routePrefix+"*", 100)) })
-	measureCount("redis-sscan", func() (int, error) { return countScanned(client.SScan(ctx, blockPrefix, 0, "", 1000)) })
+	measureCount("redis-sscan", func() (int, error) {
+		return countScanned(client.SScan(ctx, blockPrefix, 0, "", 1000))
+	})
 	measureCount("redis-keys", func() (int, error) { return countStrings(client.Keys(ctx, "r*.com")) })
 	measureCount("redis-smembers", func() (int, error) { return countStrings(client.SMembers(ctx, blockPrefix)) })
 	measureCount("redis-scard", func() (int, error) {
@@ -215,8 +217,9 @@ func (b *benchmark) measureRedis(ctx context.Context) {
 		return len(fields), err
 	})
 	b.measure("redis-set", writeCount, func(i int) error { return client.Set(ctx, fmt.Sprint("set/", i), i, 0).Err() })
+	type memberCommand func(context.Context, string, ...any) *redis.IntCmd
 	// measureMembers adds or removes memberCount members in each call.
-	measureMembers := func(name string, count, memberCount int, call func(context.Context, string, ...any) *redis.IntCmd) {
+	measureMembers := func(name string, count, memberCount int, call memberCommand) {
 		b.measure(name, count, func(i int) error {
 			members := make([]any, memberCount)
 			for j := range members {
@@ -260,8 +263,9 @@ func (b *benchmark) measureEtcd(ctx context.Context) {
 				[2]int{expectedCount, b.keyCount}, err)
 		}
 	}
-	b.measure("etcd-scan", scanCount, buildScan(&etcdserverpb.RangeRequest{}, b.keyCount))
-	b.measure("etcd-scan-concurrent", scanCount, runConcurrently(buildScan(&etcdserverpb.RangeRequest{}, b.keyCount)))
+	scan := buildScan(&etcdserverpb.RangeRequest{}, b.keyCount)
+	b.measure("etcd-scan", scanCount, scan)
+	b.measure("etcd-scan-concurrent", scanCount, runConcurrently(scan))
 	b.measure("etcd-scan-keys", scanCount, buildScan(&etcdserverpb.RangeRequest{KeysOnly: true}, b.keyCount))
 	b.measure("etcd-scan-limit16", scanCount, buildScan(&etcdserverpb.RangeRequest{Limit: batchSize}, batchSize))
 	b.measure("etcd-count", scanCount, buildScan(&etcdserverpb.RangeRequest{CountOnly: true}, 0))
