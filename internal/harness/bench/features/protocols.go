@@ -270,7 +270,8 @@ func (b *benchmark) measureEtcd(ctx context.Context) {
 	b.measure("etcd-scan-limit16", scanCount, buildScan(&etcdserverpb.RangeRequest{Limit: batchSize}, batchSize))
 	b.measure("etcd-count", scanCount, buildScan(&etcdserverpb.RangeRequest{CountOnly: true}, 0))
 	create := &etcdserverpb.WatchCreateRequest{
-		Key: []byte(routePrefix), RangeEnd: getEnd(routePrefix), StartRevision: b.readIndexHeader(ctx, "Epilog-Mod-Index"),
+		Key: []byte(routePrefix), RangeEnd: getEnd(routePrefix),
+		StartRevision: b.readIndexHeader(ctx, "Epilog-Mod-Index"),
 	}
 	b.measure("etcd-watch-replay", scanCount, func(int) error {
 		ctx, cancel := context.WithCancel(ctx)
