@@ -314,6 +314,25 @@ func TestVouchContinuesFromStoresOfAnEarlierHistory(t *testing.T) {
 	c.assertVoters("abc")
 }
 
+func TestVouchedLeaderBranchesBeforeItsLogIfItsStoreFailsOnlyAtAGap(t *testing.T) {
+	c := startClusterWithSpares(t, 1, "abc")
+	c.moveLeadership("a")
+	leader := c.getVoter("a").core
+	behind := block.Position{History: 1, Sequence: 1, Index: 2}
+	leader.log.compacted = block.Position{History: 2, Sequence: 5, Index: 100}
+	for _, row := range []struct{ isVouched, hasGap, expected bool }{
+		{false, true, false}, {true, false, false}, {true, true, true},
+	} {
+		if row.isVouched {
+			leader.markVouched(Witness{})
+		}
+		leader.store = StoreState{Head: behind, Durable: behind, Failing: true, HasGap: row.hasGap}
+		if actual := leader.isStoreUsable(); actual != row.expected {
+			t.Errorf("%+v: isStoreUsable = %t", row, actual)
+		}
+	}
+}
+
 // Probe responses are datagrams, and the last one of a founder can precede the revocation of its ID.
 func TestFirstLeaderKeepsAMajorityOfVotersWithARaftLog(t *testing.T) {
 	for name, response := range map[string]*probe{"lost response": nil, "outdated request to rejoin": {joinID: 1}} {

@@ -57,6 +57,8 @@ type StoreState struct {
 	KnownHead block.Position
 	// Failing is set while the store cannot apply the next committed block.
 	Failing bool
+	// HasGap is set if the only cause of Failing is that the store lacks the blocks before that one.
+	HasGap bool
 	// IsImpaired is set while the store applies blocks but cannot write checkpoints.
 	// Such a voter leads only if no other can.
 	IsImpaired bool

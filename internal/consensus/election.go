@@ -129,7 +129,10 @@ func (c *Core) isStoreUsable() bool {
 	head, applied := c.store.Head, c.log.applied.Position
 	hasDiverged := head.Compare(applied) == 0 && head != applied && !c.isVouched()
 	isRecent := head.Compare(c.log.compacted) >= 0 || c.canReplaceBranch() || c.canBranchBeforeLog()
-	return !c.store.Failing && !hasDiverged && isRecent && c.log.retainedBytes <= maxRetainedBytes
+	// A branch from before the Raft log applies none of that log's blocks.
+	isGapHarmless := c.store.HasGap && head.Compare(c.log.compacted) < 0 && c.canBranchBeforeLog()
+	isFailing := c.store.Failing && !isGapHarmless
+	return !isFailing && !hasDiverged && isRecent && c.log.retainedBytes <= maxRetainedBytes
 }
 
 // computeRank returns how many voters should campaign before this one.

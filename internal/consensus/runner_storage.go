@@ -31,6 +31,7 @@ type storeTracker struct {
 	head, durable     block.Position
 	applyErr, syncErr error
 	isImpaired        bool
+	hasGap            bool
 	knownHead         block.Position
 }
 
@@ -40,6 +41,7 @@ func (r *Runner) reportStore(update func(*storeTracker)) {
 		r.core.ReportStore(now, StoreState{
 			Head: r.store.head, Durable: r.store.durable, Failing: r.store.applyErr != nil || r.store.syncErr != nil,
 			IsImpaired: r.store.isImpaired, KnownHead: r.store.knownHead,
+			HasGap:         r.store.hasGap && r.store.syncErr == nil,
 			IsBeforeSwitch: !r.config.Store.HeadStamp().IsAfterSwitch(), IsLowOnSpace: r.config.Store.IsLowOnSpace(),
 		})
 	})
@@ -148,6 +150,7 @@ func (r *Runner) runApply(ctx context.Context) {
 		changed := r.config.Store.Changed()
 		backlog = append(backlog, r.blocks.takeItems()...)
 		err := r.config.Store.CheckIntegrity()
+		hasGap := err == nil && len(backlog) > 0 && backlog[0].Previous().Compare(r.config.Store.Head()) > 0
 		if err == nil && len(backlog) > 0 {
 			if err = r.config.Store.Apply(backlog[0]); err == nil {
 				backlog[0], backlog = nil, backlog[1:]
@@ -159,6 +162,7 @@ func (r *Runner) runApply(ctx context.Context) {
 		knownHead := r.config.Store.GetKnownHead()
 		r.reportStore(func(store *storeTracker) {
 			store.head, store.applyErr, store.isImpaired, store.knownHead = head, err, isImpaired, knownHead
+			store.hasGap = hasGap
 		})
 		r.logTransition("apply a committed block", previous, err)
 		previous = err

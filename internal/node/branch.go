@@ -39,9 +39,17 @@ func (n *Node) prepareBranch(
 	setPreparing(true)
 	defer setPreparing(false)
 	defer n.ownFollowerIndex.Store(0)
+	defer n.applier.SetForkedHead(nil)
 	searchState := func() branchProgress {
 		n.ownFollowerIndex.Store(n.noteSearch())
-		return n.getBranchProgress()
+		progress := n.getBranchProgress()
+		// No leader can decide a contradiction now. The log with the later writes wins, as it would by snapshot.
+		if found := n.findContradiction(); found != nil && progress.newerPeer != "" {
+			n.applier.SetForkedHead(&found.head)
+		} else {
+			n.applier.SetForkedHead(nil)
+		}
+		return progress
 	}
 	if err := waitForSurvivingWrites(ctx, searchState, n.config.Logger); err != nil {
 		return branch, err
@@ -109,8 +117,7 @@ func (p branchProgress) describeFollowerWait() string {
 
 func (p branchProgress) describeWait() string {
 	return fmt.Sprintf("the vouch waits for the state of %s at index %d. If it does not arrive, check this voter's "+
-		"disk space. If this voter logs `hash chain diverged`, stop it, move the contents of its data directory "+
-		"elsewhere and vouch again. Otherwise free that node's CPU, repair its disk or restore its backup, or stop it "+
+		"disk space. Otherwise free that node's CPU, repair its disk or restore its backup, or stop it "+
 		"to continue without its writes", p.newerPeer, p.newerHead.Index)
 }
 

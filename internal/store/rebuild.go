@@ -12,7 +12,16 @@ import (
 	"github.com/hulvane/epilog/internal/base/syncutil"
 	"github.com/hulvane/epilog/internal/model/block"
 	"github.com/hulvane/epilog/internal/store/blocklog"
+	"github.com/hulvane/epilog/internal/store/checkpoint"
 )
+
+// RebuildFromOrigin is Installer.Finish for the empty state, which needs no certificate. source has a log from its
+// first block.
+func (s *Store) RebuildFromOrigin(ctx context.Context, source BlockSource) error {
+	s.rebuildMutex.Lock()
+	defer s.rebuildMutex.Unlock()
+	return s.rebuildGeneration(ctx, checkpoint.NewOriginManifest(), "", spoolSource{source})
+}
 
 // rebuildGeneration builds the next generation from the chunks of manifest, which
 // are in chunkDirectory, and switches to it. The current generation serves and
@@ -110,6 +119,9 @@ func (s *Store) switchGeneration(ctx context.Context, next *generation, source B
 	replaced := current.view.Load().isolate()
 	isAhead := next.head.Compare(replaced.position) > 0
 	if s.options.BeforeReplace != nil && isAhead {
+		if next.base.Position.Compare(replaced.position) <= 0 {
+			next.publishView() // Only the blocks after such a checkpoint show what the replaced state loses.
+		}
 		if err := s.options.BeforeReplace(replaced, next.view.Load()); err != nil {
 			return err
 		}

@@ -146,6 +146,8 @@ Each entry says who found the bug, how it showed, its cause, its fix and its tes
 - [reload-ends-vouch-wait-for-follower](restores/reload-ends-vouch-wait-for-follower.md): A reload of a site ended a vouch's wait for a follower's blocks
 - [vouch-loses-writes-that-follower-holds](restores/vouch-loses-writes-that-follower-holds.md): A vouch lost the writes of a follower whose token or older log its upstream lacked
 - [vouch-loses-change-to-other-prefixes](restores/vouch-loses-change-to-other-prefixes.md): A vouch lost a change of a site to wholly other prefixes
+- [vouch-beside-forked-sites-never-finishes](restores/vouch-beside-forked-sites-never-finishes.md): The vouch of a voter that had forked from its sites did not finish
+- [vouch-waits-for-site-of-earlier-history](restores/vouch-waits-for-site-of-earlier-history.md): A vouch waited if only sites had a state, of an earlier history
 
 ## The archive
 

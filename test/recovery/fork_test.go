@@ -106,6 +106,32 @@ func TestRolledBackVoterWithoutWritesOfItsOwnSavesNothing(t *testing.T) {
 	}
 }
 
+func TestVouchOfAForkedVoterContinuesFromTheLaterLog(t *testing.T) {
+	t.Parallel()
+	cluster := testcluster.Start(t, 1, 1)
+	voter, replica := cluster.Nodes[0], cluster.Nodes[1]
+	voter.Kill()
+	restoreImage := saveMachineImage(t, voter)
+	testcluster.StartNodes(t, voter)
+	var index uint64
+	for connection := cluster.NewClient(voter); index < 300; {
+		var err error
+		index, err = connection.Put(t.Context(), "key", []byte("later"))
+		testutil.RequireNoError(t, err)
+	}
+	cluster.RequireSuccess("wait", fmt.Sprint(index))
+	killNodes(cluster)
+	restoreImage()
+	testcluster.StartNodes(t, voter)
+	forkedIndex := cluster.RequireCommit("put", "key", "forked", "--endpoints", voter.HTTP)
+	voter.Stop()
+	vouchFor(cluster, voter)
+	testcluster.StartNodes(t, replica, voter)
+	cluster.RequireExit(0, "later", "get", "key", "--endpoints", voter.HTTP, "--min-index", fmt.Sprint(index))
+	cluster.RequireExit(0, "at index "+forkedIndex, "backup", "verify",
+		filepath.Join(voter.DataDirectory, "lost-writes-"+forkedIndex+".backup"))
+}
+
 // The voter is down, so only the diverged replica could supply the emptied one.
 func TestDivergedReplicaSuppliesNoOtherReplica(t *testing.T) {
 	t.Parallel()

@@ -18,6 +18,4 @@ var reproducers = []reproducer{
 	{"starved-node-calls-live-sites-unreachable", "needs control groups"},
 	{"starved-voters-hold-elections", "needs control groups"},
 	{"uplink-below-128-kbit-makes-site-stale", "needs cores of its own"},
-	{"vouch-beside-forked-sites-never-finishes", "takes over a minute"},
-	{"vouch-waits-for-site-of-earlier-history", "takes over a minute"},
 }

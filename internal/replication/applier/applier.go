@@ -59,6 +59,8 @@ type Applier struct {
 	// unreadableSequence is the store's head when an installation lacked a block that
 	// the store's log should have had, or 0. The log up to it counts as missing.
 	unreadableSequence atomic.Uint64
+	// forkedHead is the argument of SetForkedHead.
+	forkedHead atomic.Pointer[block.Position]
 
 	// skipped is the last live block that was left to catch-up, or nil. skipRun belongs to Deliver.
 	skipped atomic.Pointer[block.Position]
@@ -193,6 +195,9 @@ func (a *Applier) Close() error { return a.spool.close() }
 func (a *Applier) applySpooledBlocks(ctx context.Context) error {
 	for target := a.config.Store; ctx.Err() == nil && !target.NeedsSnapshot() && target.CheckStopped() == nil; {
 		head := target.Head()
+		if a.isForked(head) {
+			return a.replayOtherLog(ctx, head) // The spool collects that log, also before the head.
+		}
 		a.unreadableSequence.Store(0)
 		a.spool.trimThrough(head)
 		blocks, _ := a.spool.readBlocks(head.Sequence+1, applyBatchSize) // What is unreadable is fetched.

@@ -86,7 +86,7 @@ func TestDetachedBlockIsCompletedOrLeftToCatchUp(t *testing.T) {
 			}
 			testutil.RequireNoError(t, a.AddBlocks([]*block.Block{complete}))
 		}
-		if logged := a.ReadBlocks(1, 1); len(logged) != 1 || !bytes.Equal(logged[0].Bytes(), complete.Bytes()) {
+		if logged := a.ReadBlocks(1, 1, 1); len(logged) != 1 || !bytes.Equal(logged[0].Bytes(), complete.Bytes()) {
 			t.Errorf("isHeld=%t: the log has %d blocks, expected the complete one", isHeld, len(logged))
 		}
 	}

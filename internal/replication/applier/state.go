@@ -14,6 +14,8 @@ type State struct {
 	// Log is the blocks of History on disk, applied or spooled.
 	Log         block.Spans
 	IsSpoolFull bool
+	// IsForked is set while Head is that of Applier.SetForkedHead. Log then has only the spooled blocks.
+	IsForked bool
 	// SkippedSequence is a block of History that exists although Log may end before it, or 0.
 	SkippedSequence uint64
 	// LiveBytesPerSecond is the recent rate of the log that gossip has delivered, or zero.
@@ -29,7 +31,8 @@ func (a *Applier) GetState() State {
 	if spooled.history == state.History {
 		state.Log = spooled.spans
 	}
-	if state.Head.History == state.History {
+	state.IsForked = a.isForked(state.Head)
+	if state.Head.History == state.History && !state.IsForked {
 		state.Log = append(state.Log, block.Span{
 			First: max(applied.FirstSequence(), a.unreadableSequence.Load()+1), Last: state.Head.Sequence,
 		})
@@ -46,11 +49,12 @@ func (a *Applier) GetHistory() uint64 {
 	return max(a.spool.getHistory(), a.config.Store.Head().History)
 }
 
-// ReadBlocks returns consecutive blocks, applied or spooled, or none if block from is not held.
-func (a *Applier) ReadBlocks(from uint64, maxBytes int) []*block.Block {
+// ReadBlocks returns consecutive blocks, applied or spooled, or none if block from is not held. If the spool and
+// the store have different histories, it prefers history.
+func (a *Applier) ReadBlocks(history, from uint64, maxBytes int) []*block.Block {
 	// The spool is read first, because blocks move from it to the store.
 	blocks, _ := a.spool.readBlocks(from, maxBytes)
-	if len(blocks) == 0 {
+	if len(blocks) == 0 || blocks[0].History != history {
 		blocks, _ = a.config.Store.ReadBlocks(from, maxBytes)
 	}
 	return blocks

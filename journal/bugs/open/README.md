@@ -14,5 +14,4 @@ Move an entry to its area when its bug is fixed.
 - [follower-stopped-during-exec-stays-registered](follower-stopped-during-exec-stays-registered.md): A follower that is stopped between the two programs of a reload stays registered
 - [consecutive-imports-kill-smaller-voter](consecutive-imports-kill-smaller-voter.md): Consecutive large transactions can kill a smaller voter
 - [old-node-ends-repetition-of-lost-narrowing](old-node-ends-repetition-of-lost-narrowing.md): A change of a site through a node of 40c47cac ends the repetition of a lost narrowing
-- [vouch-beside-forked-sites-never-finishes](vouch-beside-forked-sites-never-finishes.md): The vouch of a voter that has forked from its sites does not finish
 - [lua-old-worker-misses-successor-of-another-user](lua-old-worker-misses-successor-of-another-user.md): An old Lua worker does not find a successor of another user

@@ -10,6 +10,6 @@
 
 **Cost.** The vouch first waits 30 s for the blocks that it knows of.
 
-**What stays open.** On real processes, three voters resumed, but an only voter with an empty store did not. Its Raft log tells the applier of the later history, and catch-up never fetches an earlier one. Lowering that again would undo the rule that keeps histories from mixing, so I left it. The reproducer is `vouch-waits-for-site-of-earlier-history`.
+On real processes, three voters resumed, but an only voter with an empty store needed [another fix](vouch-waits-for-site-of-earlier-history.md).
 
 **Test.** `TestVouchContinuesFromStoresOfAnEarlierHistory`, which was expected to fail.

@@ -87,6 +87,8 @@ func (c *Core) SetAlivePeers(names []string) { c.sources.setAlivePeers(names) }
 
 // SetLocalState must be called before each Advance.
 func (c *Core) SetLocalState(state LocalState) {
+	state = c.lowerHistory(state)
+	state.IsDamaged = state.IsDamaged || state.IsForked
 	if state.History != c.local.History {
 		c.endAttempt()
 	}

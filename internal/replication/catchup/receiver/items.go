@@ -112,7 +112,7 @@ func (c *Core) offersItem(s *source, missing *item) bool {
 	switch {
 	case missing.key.kind == pieceItem:
 		_, found := s.offer.Log.FindSpan(missing.span.First)
-		return found
+		return found && (!c.local.IsForked || c.isAhead(s.offer.Head)) // Other voters may have the forked blocks too.
 	case missing.key.kind == repairItem:
 		return c.isCurrent(s) // Every node builds the same chunks.
 	case s.offerRequest.Hash == c.installation.Target.ManifestHash:
@@ -154,6 +154,8 @@ func (c *Core) updatePieces(now time.Duration) {
 	case c.installation != nil && c.installation.Target.Position.History == c.local.History:
 		required.First = c.installation.Target.Position.Sequence + 1
 		required.Last = max(required.Last, c.getSpliceSequence())
+	case c.local.IsForked && c.sources.find(c.offersOnlyLog) != nil:
+		required = block.Span{First: 1, Last: c.local.Head.Sequence + 1}
 	case c.needsSnapshot():
 		required.Last = 0
 	case c.local.IsSpoolFull:

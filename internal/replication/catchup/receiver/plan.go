@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"github.com/hulvane/epilog/internal/model/block"
+	"github.com/hulvane/epilog/internal/replication/applier"
 	"github.com/hulvane/epilog/internal/replication/catchup/protocol"
 )
 
@@ -71,13 +72,19 @@ func (c *Core) offersNextBlock(s *source) bool {
 	return found && !c.needsSnapshot()
 }
 
+// offersOnlyLog reports whether the source has a later state, no checkpoint, and its log from the first block.
+func (c *Core) offersOnlyLog(s *source) bool {
+	_, found := s.offer.Log.FindSpan(1)
+	return found && c.isAhead(s.offer.Head) && s.offer.Checkpoint == protocol.CheckpointSummary{}
+}
+
 // getSpliceSequence returns the least sequence at which the installation can
 // replace the store, which must never move backwards.
 func (c *Core) getSpliceSequence() uint64 {
 	if target := c.installation.Target.Position; target.Compare(c.local.Head) > 0 {
 		return target.Sequence
 	}
-	return c.local.Head.Sequence
+	return applier.GetSpliceSequence(c.local.Head, c.local.IsForked)
 }
 
 // isSnapshotCheaper compares the source's checkpoint with the missing log before it. With outdated sources the

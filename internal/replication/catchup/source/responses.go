@@ -26,6 +26,11 @@ func (s *Server) buildOffer(request protocol.Request) protocol.Offer {
 	if offer.Checkpoint.Position.Compare(untrusted) < 0 {
 		offer.Checkpoint = protocol.CheckpointSummary{}
 	}
+	if request.IsSearch() && request.History == local.Head.History && local.History > request.History {
+		// Every state of the later history may be lost, and the vouch then continues from this one.
+		local.History = request.History
+		local.Log = block.Spans{{First: stored.FirstSequence(), Last: local.Head.Sequence}}
+	}
 	if local.History == request.History {
 		for i := 0; i < len(local.Log) && untrusted.History == local.History; i++ {
 			local.Log[i].First = max(local.Log[i].First, untrusted.Sequence+1)
@@ -91,7 +96,7 @@ func (s *Server) buildLogResponse(request protocol.Request) []byte {
 	var served []*block.Block
 	size := 1
 	for next := request.Span.First; next <= request.Span.Last && size < protocol.LogResponseSize; {
-		blocks := s.config.Applier.ReadBlocks(next, logReadSize)
+		blocks := s.config.Applier.ReadBlocks(request.History, next, logReadSize)
 		if len(blocks) == 0 || blocks[0].History != request.History {
 			s.recordIfUnreadable(next)
 			break
