@@ -103,6 +103,8 @@ type generation struct {
 	// certificates holds the latest certificates in the log, oldest first.
 	certificates []loggedCertificate
 	scratch      applyScratch
+	// defersNotifications makes each view share the channel of its predecessor; see Store.DeferNotifications.
+	defersNotifications bool
 }
 
 type stackedLayer struct {
@@ -231,13 +233,20 @@ func (g *generation) measureLayerMemory() (size int64) {
 func (g *generation) publishView() {
 	view := &View{
 		position: g.head, stamp: g.headStamp, base: g.base, health: g.readHealth, overlays: g.overlays,
-		layers: make([]viewLayer, len(g.layers)), replaced: make(chan struct{}),
+		layers: make([]viewLayer, len(g.layers)),
+	}
+	if g.defersNotifications {
+		view.replaced = g.view.Load().replaced
+	} else {
+		view.replaced = make(chan struct{})
 	}
 	for i, layer := range g.layers {
 		view.layers[len(g.layers)-1-i] = viewLayer{layer.takeSnapshot(), layer.firstSequence}
 	}
 	if previous := g.view.Swap(view); previous != nil {
-		close(previous.replaced)
+		if !g.defersNotifications {
+			close(previous.replaced)
+		}
 		g.retainPrecedingView(previous, view)
 	}
 }

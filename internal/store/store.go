@@ -233,6 +233,21 @@ func (s *Store) Apply(committed *block.Block) error {
 	return nil
 }
 
+// DeferNotifications keeps the channel of Changed open until notify is called. Readers still see each block at once,
+// but those who wait are woken once for all blocks that the caller applies meanwhile. Calls must not overlap.
+func (s *Store) DeferNotifications() (notify func()) {
+	g := s.lockGeneration()
+	defer s.applyMutex.Unlock()
+	g.defersNotifications = true
+	return func() {
+		s.applyMutex.Lock()
+		defer s.applyMutex.Unlock()
+		if g.defersNotifications = false; !g.isClosed() { // Its replacement has closed the channel.
+			g.publishView()
+		}
+	}
+}
+
 func (s *Store) notifyApplied(position block.Position) {
 	if s.options.OnApply != nil {
 		s.options.OnApply(position)

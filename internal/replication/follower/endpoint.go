@@ -75,10 +75,13 @@ func (r *Runner) newEndpoint(rank int, base *url.URL, address netip.Addr) *endpo
 // for two servers with one name, and every wait fails until the dead one has expired.
 func dialUpstream(ctx context.Context, network, address string) (net.Conn, error) {
 	connection, err := (&net.Dialer{Timeout: firstPollTimeout}).DialContext(ctx, network, address)
+	if err != nil {
+		return nil, err
+	}
 	if socket, isTCP := connection.(*net.TCPConn); isTCP {
 		_ = socket.SetLinger(0) // It fails only for a closed connection.
 	}
-	return connection, err
+	return &batchingConnection{Conn: connection}, nil
 }
 
 func formatID(base *url.URL, address netip.Addr) string {
@@ -171,15 +174,15 @@ func (r *Runner) exchangeHTTP(to *endpoint, request *http.Request) (*http.Respon
 	if r.isIsolated.Load() {
 		return nil, fmt.Errorf("%w: %w", ErrNotAttempted, errIsolated)
 	}
-	var hasConnection atomic.Bool
-	trace := &httptrace.ClientTrace{GotConn: func(httptrace.GotConnInfo) { hasConnection.Store(true) }}
+	var connection atomic.Pointer[net.Conn]
+	trace := &httptrace.ClientTrace{GotConn: func(info httptrace.GotConnInfo) { connection.Store(&info.Conn) }}
 	response, err := to.transport.RoundTrip(request.WithContext(httptrace.WithClientTrace(request.Context(), trace)))
-	if err != nil && !hasConnection.Load() {
+	if err != nil && connection.Load() == nil {
 		return nil, fmt.Errorf("%w: %w", ErrNotAttempted, err)
 	} else if err != nil {
 		return nil, removeErrorCode(err)
 	}
-	response.Body = uncodedBody{response.Body}
+	response.Body = uncodedBody{response.Body, findBatchingConnection(*connection.Load())}
 	return response, nil
 }
 
@@ -196,7 +199,10 @@ func removeErrorCode(err error) error {
 }
 
 // uncodedBody applies removeErrorCode to the errors of a response's body.
-type uncodedBody struct{ io.ReadCloser }
+type uncodedBody struct {
+	io.ReadCloser
+	connection *batchingConnection
+}
 
 func (b uncodedBody) Read(buffer []byte) (int, error) {
 	count, err := b.ReadCloser.Read(buffer)

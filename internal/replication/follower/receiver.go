@@ -1,10 +1,12 @@
 package follower
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
 	"math"
+	"slices"
 	"sync/atomic"
 	"time"
 
@@ -96,7 +98,10 @@ func (f *StoreReceiver) buildRequest() StreamRequest {
 	return request
 }
 
-// readStream passes the verified blocks of each frame to use, and none for other frames, until use is done. It
+// errStreamIsDone ends a batch after which readStream returns without an error.
+var errStreamIsDone = errors.New("no further block is needed")
+
+// readStream passes the verified blocks of each batch of frames to use, even if there are none, until use is done. It
 // returns the checkpoint if the upstream offers one instead.
 func (f *StoreReceiver) readStream(
 	ctx context.Context, session *Session, request StreamRequest, use func([]*block.Block) (isDone bool, err error),
@@ -109,40 +114,67 @@ func (f *StoreReceiver) readStream(
 	expected := protocol.Request{
 		History: request.Position.History, Span: block.Span{First: request.Position.Sequence + 1, Last: math.MaxUint64},
 	}
-	for isDone := false; !isDone; {
-		frame, err := response.ReadFrame()
-		if err != nil {
-			return nil, err
+	var payloads [][]byte
+	session.batch.apply = func() error {
+		blocks, decodeErr := decodeBatch(payloads, expected, f.Verifier)
+		clear(payloads)
+		payloads, expected.Span.First = payloads[:0], expected.Span.First+uint64(len(blocks))
+		isDone, err := use(blocks)
+		if isDone && err == nil {
+			return errStreamIsDone
 		}
-		var blocks []*block.Block
-		switch frame.Kind {
-		case FrameHello:
-			if scope := response.hello.Scope; scope != nil {
-				return nil, f.readScopedStream(ctx, session, response.ReadFrame, scope, request.IsDamaged)
-			}
-		case FrameCheckpoint:
-			f.isTargetStalled = true
-			checkpoint, err := protocol.ParseCheckpoint(frame.Payload, f.Verifier)
-			if err != nil {
-				return nil, err
-			}
-			return &checkpoint, nil
-		case FrameBlocks:
-			if blocks, err = protocol.DecodeBlocks(frame.Payload, expected, f.Verifier); err != nil {
-				return nil, err
-			}
-			expected.Span.First += uint64(len(blocks))
+		return cmp.Or(err, decodeErr)
+	}
+	var frame Frame
+	for err == nil {
+		if frame, err = response.ReadFrame(); err != nil || frame.Kind == FrameCheckpoint {
+			break
+		} else if scope := response.hello.Scope; frame.Kind == FrameHello && scope != nil {
+			return nil, f.readScopedStream(ctx, session, response.ReadFrame, scope, request.IsDamaged)
+		} else if frame.Kind == FrameBlocks {
+			payloads = append(payloads, frame.Payload)
 		}
-		if isDone, err = use(blocks); err != nil {
-			return nil, err
+		err = session.batch.addFrame(frame)
+	}
+	if err = cmp.Or(session.batch.end(), err); errors.Is(err, errStreamIsDone) {
+		return nil, nil //nolint:nilnil // No checkpoint was offered.
+	} else if err != nil {
+		return nil, err
+	}
+	f.isTargetStalled = true
+	checkpoint, err := protocol.ParseCheckpoint(frame.Payload, f.Verifier)
+	if err != nil {
+		return nil, err
+	}
+	return &checkpoint, nil
+}
+
+// decodeBatch returns the blocks of payloads, each of a FrameBlocks. They form a hash chain, so the last signature
+// proves them all. With an error it returns the blocks of the frames before the one that has failed.
+func decodeBatch(
+	payloads [][]byte, expected protocol.Request, verifier block.Verifier,
+) (blocks []*block.Block, err error) {
+	if len(payloads) > 1 {
+		if blocks, err := protocol.DecodeBlocks(slices.Concat(payloads...), expected, verifier); err == nil {
+			return blocks, nil
 		}
 	}
-	return nil, nil //nolint:nilnil // No checkpoint was offered.
+	for _, payload := range payloads {
+		decoded, err := protocol.DecodeBlocks(payload, expected, verifier)
+		if err != nil {
+			return blocks, err
+		}
+		blocks, expected.Span.First = append(blocks, decoded...), expected.Span.First+uint64(len(decoded))
+	}
+	return blocks, nil
 }
 
 // applyBlocks fails unless readers see each of blocks. The next session then starts from the head again, so
 // the stream never runs ahead of the store.
 func (f *StoreReceiver) applyBlocks(blocks []*block.Block) error {
+	if len(blocks) > 1 {
+		defer f.Store.DeferNotifications()()
+	}
 	for _, received := range blocks {
 		if err := f.Applier.Deliver(received); err != nil {
 			return err

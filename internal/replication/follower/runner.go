@@ -25,7 +25,7 @@ import (
 // currentTimeout is how far a follower that has just started may trail its upstream: the freshness promise.
 const currentTimeout = 3 * time.Second
 
-// minEarlyTickInterval lets every second block of a busy log cause the tick; see requestEarlyTick.
+// minEarlyTickInterval lets every second block of a busy log cause the tick; see runEarlyTick.
 const minEarlyTickInterval = bootclock.MaxRefreshInterval / 2
 
 var errTokenReplaced = errors.New("the token was replaced")
@@ -74,6 +74,8 @@ type Runner struct {
 	clock *bootclock.Clock
 	// events wakes Run for a tick.
 	events chan struct{}
+	// tick is set by Run before the first session. It runs a tick, and postpones the next one.
+	tick func()
 	// tickedAt is the time of the last tick.
 	tickedAt atomic.Int64
 	// asOf and reachedAt are the asOf and askedAt of the Core's stalenessTracker.
@@ -125,7 +127,24 @@ func (r *Runner) Run(ctx context.Context) error {
 	for rank := range r.config.Upstreams {
 		tasks.Go(func() { r.trackAddresses(ctx, rank) })
 	}
-	syncutil.Repeat(ctx, bootclock.MaxRefreshInterval, r.events, func() { r.runTick(ctx, &tasks) })
+	timer := time.NewTimer(0)
+	defer timer.Stop()
+	r.tick = func() {
+		if ctx.Err() == nil {
+			timer.Reset(bootclock.MaxRefreshInterval)
+			r.runTick(ctx, &tasks)
+		}
+	}
+	for ctx.Err() == nil {
+		select {
+		case <-timer.C:
+			timer.Reset(syncutil.GetTickDelay(bootclock.MaxRefreshInterval))
+			r.runTick(ctx, &tasks)
+		case <-r.events:
+			r.tick()
+		case <-ctx.Done():
+		}
+	}
 	tasks.Wait()
 	r.mutex.Lock()
 	defer r.mutex.Unlock()
@@ -170,10 +189,10 @@ func (r *Runner) runTick(ctx context.Context, tasks *sync.WaitGroup) {
 	}
 }
 
-// requestEarlyTick runs a tick that is due soon while the process is awake. Waking it costs more than the tick.
-func (r *Runner) requestEarlyTick() {
-	if r.clock.ReadTime()-time.Duration(r.tickedAt.Load()) >= minEarlyTickInterval {
-		syncutil.Notify(r.events)
+// runEarlyTick lets a session run a tick that is due soon. Waking the process or a thread costs more than the tick.
+func (r *Runner) runEarlyTick() {
+	if r.tick != nil && r.clock.ReadTime()-time.Duration(r.tickedAt.Load()) >= minEarlyTickInterval {
+		r.tick()
 	}
 }
 

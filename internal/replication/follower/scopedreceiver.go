@@ -1,6 +1,7 @@
 package follower
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -33,18 +34,34 @@ func (f *StoreReceiver) readScopedStream(
 		return readOuter()
 	})
 	defer input.close()
+	var payloads [][]byte
+	session.batch.apply = func() (err error) {
+		if len(payloads) > 1 {
+			defer f.Store.DeferNotifications()()
+		}
+		for i := 0; i < len(payloads) && err == nil; i++ {
+			err = f.applyFilteredBlock(payloads[i], scope)
+		}
+		clear(payloads)
+		payloads = payloads[:0]
+		return err
+	}
 	for {
 		// A filtered block has each of its values whole, so it may take minutes, and a new stream would start it again.
 		frame, err := input.readFrameAndNotify(func(size int64) { session.isUnresumable.Store(size > blocksFrameSize) })
 		session.isUnresumable.Store(false)
 		switch {
 		case err != nil:
+			err = cmp.Or(session.batch.end(), err)
 		case frame.Kind == FrameStateStart:
-			expectsSnapshot = true
-			err = f.importState(ctx, session, input, frame.Payload, scope)
-			expectsSnapshot = false
+			if err = session.batch.end(); err == nil {
+				expectsSnapshot = true
+				err = f.importState(ctx, session, input, frame.Payload, scope)
+				expectsSnapshot = false
+			}
 		case frame.Kind == FrameFilteredBlock:
-			err = f.applyFilteredBlock(frame.Payload, scope)
+			payloads = append(payloads, frame.Payload)
+			err = session.batch.addFrame(frame)
 		}
 		if err != nil {
 			return err

@@ -32,6 +32,8 @@ type Session struct {
 	progress atomic.Pointer[Progress]
 	// isUnresumable is Observation.IsUnresumable.
 	isUnresumable atomic.Bool
+	// batch belongs to the last result of Open.
+	batch batch
 }
 
 // Progress describes a snapshot.
@@ -68,7 +70,8 @@ func (s *Session) Open(ctx context.Context, method string, request any) (*Respon
 	if err != nil {
 		return nil, err
 	}
-	timed := &timedReader{session: s, body: body}
+	timed := &timedReader{session: s, body: body, connection: findBodyConnection(body)}
+	timed.endBatch, s.batch = s.endBatch, batch{canWait: timed.connection != nil}
 	return &Response{
 		Closer: body, ctx: ctx, session: s, subflowMode: mode, timed: timed, input: bufio.NewReader(timed),
 	}, nil
@@ -78,6 +81,9 @@ func (s *Session) Open(ctx context.Context, method string, request any) (*Respon
 type timedReader struct {
 	session *Session
 	body    io.Reader
+	// connection, if not nil, carries body, and calls endBatch during a read.
+	connection *batchingConnection
+	endBatch   func() error
 	// isSegmented is set once body is only one of several connections. Another timedReader then measures them all.
 	isSegmented bool
 }
@@ -87,7 +93,13 @@ func (t *timedReader) Read(buffer []byte) (int, error) {
 		return t.body.Read(buffer)
 	}
 	t.session.startWait()
+	if t.connection != nil {
+		t.connection.setBeforeReceive(t.endBatch)
+	}
 	count, err := t.body.Read(buffer)
+	if t.connection != nil {
+		t.connection.setBeforeReceive(nil)
+	}
 	t.session.stopWait()
 	if t.session.runner.isIsolated.Load() {
 		return 0, errIsolated
@@ -113,7 +125,9 @@ var errStreamEnded = errors.New("the upstream has ended the response")
 
 // ReadFrame returns the next frame. It has already acted on a FrameHello or a FrameStatus.
 func (r *Response) ReadFrame() (Frame, error) {
-	r.session.runner.requestEarlyTick()
+	if !r.session.batch.canWait {
+		r.session.runner.runEarlyTick()
+	}
 	frame, err := ReadFrame(r.input)
 	if err == nil && frame.Kind == FrameSegments && !r.timed.isSegmented {
 		r.readSegments()

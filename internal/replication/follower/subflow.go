@@ -75,7 +75,7 @@ func (s *Source) ServeSubflow(ctx context.Context, owner string, request subflow
 func (r *Response) readSegments() {
 	s := r.session
 	primary := progressReader{r.input, r.Closer, s}
-	r.timed.isSegmented = true
+	r.timed.isSegmented, s.batch.canWait = true, false
 	receiver := subflow.NewReceiver(r.ctx, primary, r.openSubflow)
 	r.input, r.Closer = &timedReader{session: s, body: receiver}, receiver
 }
