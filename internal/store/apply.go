@@ -42,8 +42,7 @@ func (g *generation) executeBlock(next *block.Block) error {
 		g.activeLayer = nil
 	}
 	decoder, isWatched := g.getDecoder(), g.hub.IsRunning()
-	isShared := g.isBodyRequested.Swap(false)
-	g.lastBody.Store(nil)
+	isShared := g.recent.takeBodyRequest()
 	if isWatched || isShared {
 		decoder = new(block.Decoder) // Other goroutines retain the body.
 	}
@@ -77,7 +76,9 @@ func (g *generation) executeBlock(next *block.Block) error {
 		g.blocks.add(next.Sequence, newDecodedBlock(next, body), estimateBodySize(body))
 	}
 	if isShared {
-		g.lastBody.Store(&sharedBody{source: next, body: body})
+		g.recent.addBlock(next, body)
+	} else if g.log != nil {
+		g.recent.addBlock(next, nil)
 	}
 	return nil
 }

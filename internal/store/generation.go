@@ -62,9 +62,8 @@ type generation struct {
 	// maintenanceWork has been applied since maintainedAt; see Store.requestMaintenance.
 	maintenanceWork int
 	maintainedAt    time.Time
-	// lastBody belongs to the head, if isBodyRequested was set before that was applied. Otherwise it is nil.
-	lastBody        atomic.Pointer[sharedBody]
-	isBodyRequested atomic.Bool
+	// recent stays empty without a log.
+	recent recentBlocks
 	// markApplied is Store.markApplied.
 	markApplied chan struct{}
 	// hasUnknownCatalog is set while a failed write may have replaced the catalog on

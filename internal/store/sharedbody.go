@@ -2,23 +2,94 @@ package store
 
 import (
 	"bytes"
+	"slices"
+	"sync/atomic"
 
 	"github.com/hulvane/epilog/internal/model/block"
 )
 
-// sharedBody is the decoded body of source. It is immutable.
-type sharedBody struct {
+const (
+	// recentBlockCount covers 0.6 s of a large fleet's log, which is several frames of a paced stream to a follower.
+	recentBlockCount = 32
+	// A block of over maxRecentSize bytes, with its body, is kept only while it is the head.
+	maxRecentSize = 256 << 10
+)
+
+// recentBlock is an applied block. It is immutable.
+type recentBlock struct {
 	source *block.Block
-	body   *block.Body
+	// body is nil unless DecodeBody was called within recentBlockCount blocks before source.
+	body *block.Body
+	size int
 }
 
-// DecodeBody is logged.DecodeBody, but the caller must not modify the result. Each call makes Apply keep the body
-// of its next block, so a caller that follows the head decodes nothing itself.
-func (s *Store) DecodeBody(logged *block.Block) (*block.Body, error) {
+// recentBlocks spares the streams to followers the reading, hashing and decoding of what was just applied. It has one
+// writer, and its readers take no lock.
+type recentBlocks struct {
+	// slots is indexed by the sequence modulo its length.
+	slots [recentBlockCount]atomic.Pointer[recentBlock]
+	// requestedBodyCount is the number of next blocks whose body is kept.
+	requestedBodyCount atomic.Int32
+}
+
+func (r *recentBlocks) getSlot(sequence uint64) *atomic.Pointer[recentBlock] {
+	return &r.slots[sequence%recentBlockCount]
+}
+
+// takeBodyRequest reports whether the body of the next block is kept.
+func (r *recentBlocks) takeBodyRequest() bool {
+	return r.requestedBodyCount.Load() > 0 && r.requestedBodyCount.Add(-1) >= 0
+}
+
+// addBlock takes the new head. body may be nil.
+func (r *recentBlocks) addBlock(source *block.Block, body *block.Body) {
+	if previous := r.getSlot(source.Sequence - 1).Load(); previous != nil && previous.size > maxRecentSize {
+		r.getSlot(source.Sequence - 1).Store(nil)
+	}
+	added := &recentBlock{source: source, body: body, size: len(source.Bytes())}
+	if body != nil {
+		added.size += estimateBodySize(body)
+	}
+	r.getSlot(source.Sequence).Store(added)
+}
+
+// listBlocks returns the blocks from sequence from up to head, or nil unless it has them all. It follows the hash chain
+// backward, so a slot that a later or a discarded block has taken cannot pass for one of them.
+func (r *recentBlocks) listBlocks(from uint64, head block.Position) (blocks []*block.Block) {
+	for position := head; position.Sequence >= max(from, 1); position = blocks[len(blocks)-1].Previous() {
+		recent := r.getSlot(position.Sequence).Load()
+		if recent == nil || recent.source.Position() != position {
+			return nil
+		}
+		blocks = append(blocks, recent.source)
+	}
+	slices.Reverse(blocks)
+	return blocks
+}
+
+// ReadLiveBlocks is ReadBlocks, but takes the blocks from memory if from is near the head.
+func (s *Store) ReadLiveBlocks(from uint64, maxBytes int) ([]*block.Block, error) {
 	g := s.generation.Load()
-	g.isBodyRequested.Store(true)
-	if last := g.lastBody.Load(); last != nil && bytes.Equal(last.source.Bytes(), logged.Bytes()) {
-		return last.body, nil
+	blocks := g.recent.listBlocks(from, g.view.Load().position)
+	if len(blocks) == 0 {
+		return s.ReadBlocks(from, maxBytes)
+	}
+	for i, listed := range blocks {
+		if maxBytes -= len(listed.Bytes()); maxBytes < 0 && i > 0 {
+			return blocks[:i], nil
+		}
+	}
+	return blocks, nil
+}
+
+// DecodeBody is logged.DecodeBody, but the caller must not modify the result. Each call makes Apply keep the bodies
+// of its next blocks, so a caller that follows the head decodes nothing itself.
+func (s *Store) DecodeBody(logged *block.Block) (*block.Body, error) {
+	recent := &s.generation.Load().recent
+	recent.requestedBodyCount.Store(recentBlockCount)
+	kept := recent.getSlot(logged.Sequence).Load()
+	if kept != nil && kept.body != nil && (kept.source == logged || bytes.Equal(kept.source.Bytes(), logged.Bytes())) {
+		return kept.body, nil
 	}
 	return logged.DecodeBody()
 }

@@ -27,10 +27,10 @@ func TestDecodedBodiesAreSharedAndSurviveLaterBlocks(t *testing.T) {
 	}
 	earlier := decodeBody(s.Head().Sequence - 1)
 	requireEqual(t, "key before the head", earlier.Transactions[0].Ops[0].Key, formatNumberedKey(blockCount-2))
-	for range 2 {
+	for range recentBlockCount + 1 {
 		applyOps(t, s, chain, buildRunOps(kv.Put, 100, 101), false)
 	}
-	requireEqual(t, "body without a request", s.generation.Load().lastBody.Load(), nil)
+	requireEqual(t, "body without a request", s.generation.Load().recent.getSlot(s.Head().Sequence).Load().body, nil)
 	for number, body := range bodies {
 		requireEqual(t, "retained key", body.Transactions[0].Ops[0].Key, formatNumberedKey(number))
 	}

@@ -16,6 +16,14 @@ import (
 	"github.com/hulvane/epilog/internal/store"
 )
 
+const (
+	// maxFilteredLag is how many blocks behind the head a stream still shares filtered blocks. Streams fall behind when
+	// the upstream is short of CPU, and would never catch up if each then decoded the log by itself.
+	maxFilteredLag = 256
+	// A filtered block with fragments, or of over maxSmallFilteredSize bytes, is shared only within maxLargeLag.
+	maxSmallFilteredSize, maxLargeLag = 8 << 10, 8
+)
+
 // scopeGroup is what the streams of one scope share, so that each live block is decoded and filtered once.
 type scopeGroup struct {
 	filter *filter
@@ -23,14 +31,19 @@ type scopeGroup struct {
 	streamCount int
 	// mutex guards recent, which holds the newest blocks by their sequence modulo its length.
 	mutex  sync.Mutex
-	recent [maxSharedLag]*filteredBlock
+	recent [maxFilteredLag]*filteredBlock
 }
 
 // filteredBlock is a block of the log, with its result for a stream that holds no partial value. It is immutable.
 type filteredBlock struct {
-	source  *block.Block
+	position block.Position
+	// body is that of the unfiltered block. Unless it has fragments, it holds only what partialValues needs.
 	body    *block.Body
 	encoded []byte
+}
+
+func (b *filteredBlock) isLarge() bool {
+	return len(b.body.Fragments) > 0 || len(b.encoded) > maxSmallFilteredSize
 }
 
 // joinGroup returns the group of scope, and the function that leaves it.
@@ -112,7 +125,8 @@ func (t *scopedStream) sendBlocks(head block.Position) error {
 	if err := t.source.config.CheckReady(); err != nil {
 		return err
 	}
-	blocks, _ := t.source.config.Store.ReadBlocks(t.position.Sequence+1, blocksFrameSize) // A snapshot replaces damage.
+	// A snapshot replaces damage.
+	blocks, _ := t.source.config.Store.ReadLiveBlocks(t.position.Sequence+1, blocksFrameSize)
 	if len(blocks) == 0 || blocks[0].History != t.position.History || head.History != t.position.History {
 		return errBlockMissing
 	}
@@ -121,7 +135,7 @@ func (t *scopedStream) sendBlocks(head block.Position) error {
 		return err
 	}
 	for _, next := range blocks {
-		if err := t.sendBlock(next, next.Sequence+maxSharedLag > head.Sequence); err != nil {
+		if err := t.sendBlock(next, next.Sequence+maxFilteredLag > head.Sequence); err != nil {
 			return err
 		}
 		t.position = next.Position()
@@ -188,9 +202,9 @@ func (t *scopedStream) getFilteredBlock(source *block.Block, isShared bool) (*fi
 	if isShared {
 		t.group.mutex.Lock()
 		defer t.group.mutex.Unlock()
-		slot = &t.group.recent[source.Sequence%maxSharedLag]
+		slot = &t.group.recent[source.Sequence%maxFilteredLag]
 	}
-	if *slot != nil && (*slot).source.Position() == source.Position() {
+	if *slot != nil && (*slot).position == source.Position() {
 		return *slot, nil
 	}
 	t.source.filteredBlockCount.Add(1)
@@ -202,7 +216,14 @@ func (t *scopedStream) getFilteredBlock(source *block.Block, isShared bool) (*fi
 	if err != nil {
 		return nil, err
 	}
-	*slot = &filteredBlock{source: source, body: body, encoded: encoded}
+	if len(body.Fragments) == 0 {
+		body = &block.Body{AbortedStagings: slices.Clone(body.AbortedStagings)}
+	}
+	*slot = &filteredBlock{position: source.Position(), body: body, encoded: encoded}
+	if earlier := &t.group.recent[(source.Sequence-maxLargeLag)%maxFilteredLag]; isShared && *earlier != nil &&
+		(*earlier).isLarge() {
+		*earlier = nil
+	}
 	return *slot, nil
 }
 

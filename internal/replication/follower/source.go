@@ -25,7 +25,9 @@ const (
 	// maxResponseCount bounds that memory, at a hundred times the followers of a large site.
 	maxResponseCount = 4096
 	// maxSharedLag is how many blocks behind the head a stream still uses the shared frame.
-	maxSharedLag = 8
+	maxSharedLag = 16
+	// A status goes with the first block after earlyStatusInterval, so that it wakes neither end by itself.
+	earlyStatusInterval = statusInterval * 4 / 5
 	// maxConcurrentDifferences bounds the cores that returning followers take from the upstream's own work.
 	maxConcurrentDifferences = 2
 )
@@ -52,7 +54,8 @@ type SourceConfig struct {
 type Source struct {
 	config                        SourceConfig
 	differenceSlots               chan struct{}
-	responseCount, streamCount    atomic.Int64
+	responseCount                 atomic.Int64
+	pacer                         framePacer
 	sentBytes, filteredBlockCount atomic.Uint64
 	subflows                      subflow.Registry
 
@@ -90,7 +93,7 @@ type SourceStats struct {
 // Stats returns the current gauges and counters.
 func (s *Source) Stats() SourceStats {
 	return SourceStats{
-		StreamCount: int(s.streamCount.Load()), SentBytes: s.sentBytes.Load(),
+		StreamCount: int(s.pacer.streamCount.Load()), SentBytes: s.sentBytes.Load(),
 		FilteredBlockCount: s.filteredBlockCount.Load(),
 	}
 }
@@ -162,8 +165,7 @@ func (s *Source) ServeStream(
 	if err != nil {
 		return err
 	}
-	s.streamCount.Add(1)
-	defer s.streamCount.Add(-1)
+	defer s.pacer.addStream()()
 	hello.Authorities, hello.UpstreamName = s.config.GetAuthorities().Encode(), s.config.Name
 	if err := WriteJSONFrame(output, FrameHello, hello); err != nil {
 		return err
@@ -231,31 +233,44 @@ func (s *Source) sendLog(ctx context.Context, position *block.Position, output i
 func (s *Source) followLog(
 	ctx context.Context, output io.Writer, position *block.Position, sendBlocks func(head block.Position) error,
 ) error {
-	ticker := time.NewTicker(statusInterval)
-	defer ticker.Stop()
-	isClosed := make(chan struct{})
-	close(isClosed)
-	for err := s.WriteStatus(output); ; {
-		if err != nil {
+	timer := time.NewTimer(statusInterval)
+	defer timer.Stop()
+	var statusSentAt time.Time
+	sendStatusIfDue := func() error {
+		if time.Since(statusSentAt) < earlyStatusInterval {
+			return nil
+		}
+		statusSentAt = time.Now()
+		timer.Reset(statusInterval)
+		return s.WriteStatus(output)
+	}
+	for ctx.Err() == nil {
+		if err := sendStatusIfDue(); err != nil {
 			return err
 		}
 		changed, head := s.config.Store.Changed(), s.config.Store.Head()
-		if head.Compare(*position) > 0 {
-			if err := sendBlocks(head); err != nil {
-				return err
+		if head.Compare(*position) <= 0 {
+			select {
+			case <-changed:
+			case <-timer.C:
+			case <-ctx.Done():
 			}
-			if *position != head {
-				changed = isClosed
+			// Blocks come first, so that a status does not delay them.
+			if head = s.config.Store.Head(); head.Compare(*position) <= 0 || ctx.Err() != nil {
+				continue
 			}
 		}
-		select {
-		case <-changed:
-		case <-ticker.C:
-			err = s.WriteStatus(output)
-		case <-ctx.Done():
-			return context.Cause(ctx)
+		err := sendBlocks(head)
+		if err == nil {
+			err = sendStatusIfDue()
+		}
+		if err != nil {
+			return err
+		} else if position.Compare(head) >= 0 {
+			s.pacer.waitForNextFrame(ctx)
 		}
 	}
+	return context.Cause(ctx)
 }
 
 // getBlocksFrame reads a live block once for all streams. A stream that is further behind
@@ -284,7 +299,7 @@ func (s *Source) getBlocksFrame(from, head block.Position) (frame blocksFrame, e
 // chain, the signed block that does not follow its head is what proves that to it.
 func (s *Source) readBlocksFrame(from block.Position) (blocksFrame, error) {
 	const maxLengthSize = 4
-	blocks, _ := s.config.Store.ReadBlocks(from.Sequence+1, blocksFrameSize) // A checkpoint replaces a damaged one.
+	blocks, _ := s.config.Store.ReadLiveBlocks(from.Sequence+1, blocksFrameSize) // A checkpoint replaces damage.
 	if len(blocks) == 0 || blocks[0].History != from.History {
 		return blocksFrame{}, errBlockMissing
 	}
