@@ -1,6 +1,9 @@
 package store
 
 import (
+	"bytes"
+	"math/rand/v2"
+	"slices"
 	"testing"
 
 	"github.com/hulvane/epilog/internal/model/block"
@@ -34,4 +37,51 @@ func TestDecodedBodiesAreSharedAndSurviveLaterBlocks(t *testing.T) {
 	for number, body := range bodies {
 		requireEqual(t, "retained key", body.Transactions[0].Ops[0].Key, formatNumberedKey(number))
 	}
+}
+
+func TestLiveBlocksEqualThoseOfTheLog(t *testing.T) {
+	t.Parallel()
+	s, chain := openStore(t, Options{Directory: t.TempDir()}), blocktest.NewChain()
+	for number := range 2 * recentBlockCount {
+		value := make([]byte, 100)
+		if number == recentBlockCount+2 {
+			value = make([]byte, 2*maxRecentSize)
+		}
+		_, _ = rand.NewChaCha8([32]byte{byte(number)}).Read(value) // It never fails.
+		applyOps(t, s, chain, []kv.Op{{Kind: kv.Put, Key: formatNumberedKey(number), Value: value}}, false)
+		for from := uint64(1); from <= s.Head().Sequence+1; from++ {
+			for _, maxBytes := range []int{1, 1000, maxRecentSize} {
+				expected, err := s.ReadBlocks(from, maxBytes)
+				requireNoError(t, err)
+				actual, err := s.ReadLiveBlocks(from, maxBytes)
+				requireNoError(t, err)
+				isEqual := func(a, b *block.Block) bool { return bytes.Equal(a.Bytes(), b.Bytes()) }
+				requireEqual(t, "whether the blocks are equal", slices.EqualFunc(actual, expected, isEqual), true)
+			}
+		}
+	}
+}
+
+func TestDeferredNotificationFollowsTheLastBlock(t *testing.T) {
+	t.Parallel()
+	s, chain := openStore(t, Options{Directory: t.TempDir()}), blocktest.NewChain()
+	isClosed := func(changed <-chan struct{}) bool {
+		select {
+		case <-changed:
+			return true
+		default:
+			return false
+		}
+	}
+	before, notify := s.Changed(), s.DeferNotifications()
+	applyOps(t, s, chain, buildRunOps(kv.Put, 0, 1), false)
+	between := s.Changed()
+	applyOps(t, s, chain, buildRunOps(kv.Put, 1, 2), false)
+	requireEqual(t, "head", s.Head().Sequence, 2)
+	requireEqual(t, "an early notification", isClosed(before) || isClosed(between), false)
+	notify()
+	after := s.Changed()
+	requireEqual(t, "the notification", isClosed(before) && isClosed(between) && !isClosed(after), true)
+	applyOps(t, s, chain, buildRunOps(kv.Put, 2, 3), false)
+	requireEqual(t, "the next notification", isClosed(after), true)
 }
