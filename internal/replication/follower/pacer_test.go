@@ -79,7 +79,8 @@ func TestPacedStreamBoundsItsDelayAndItsSilence(t *testing.T) {
 				_, err := output.Write(nil)
 				return err
 			})
-			maxFrameCount := int(blockCount*blockInterval/max(interval, blockInterval)) + 2
+			// The first frame is sent at once, and the blocks begin and end within an interval.
+			maxFrameCount := int(blockCount*blockInterval/max(interval, blockInterval)) + 3
 			if position.Sequence != blockCount || frameCount > maxFrameCount || output.maxSilence > statusInterval {
 				t.Errorf("interval %v: %d blocks in %d frames with a silence of %v, expected %d in at most %d and %v",
 					interval, position.Sequence, frameCount, output.maxSilence, blockCount, maxFrameCount, statusInterval)
