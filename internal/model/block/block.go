@@ -106,6 +106,8 @@ type Block struct {
 	// attachments is empty in a detached block, and otherwise has those that step includes.
 	step        *PrefetchStep
 	attachments [][]byte
+	// plainBody, if not nil, is the decompressed body; see CompressFiltered.
+	plainBody []byte
 }
 
 // Seal is SealWithStamp for a block of FormatVersion whose wall time and elapsed time are both time.

@@ -114,11 +114,7 @@ func (d *Decoder) DecodeBody(source *Block) (*Body, error) {
 	if source.IsDetached() {
 		return nil, fmt.Errorf("decode block %d: %w", source.Sequence, ErrDetached)
 	}
-	maxSize := MaxBodySize
-	if source.IsFiltered() {
-		maxSize = MaxFilteredBodySize
-	}
-	encoded, err := wire.Decompress(d.encoded, source.compressedBody, maxSize)
+	encoded, err := source.decompressBody(d.encoded)
 	if err != nil {
 		return nil, fmt.Errorf("decode block %d: %w", source.Sequence, err)
 	}
@@ -137,6 +133,18 @@ func (d *Decoder) DecodeBody(source *Block) (*Body, error) {
 	}
 	body.Fragments = append(fragments, body.Fragments...)
 	return body, nil
+}
+
+// decompressBody overwrites buffer if the result fits in it.
+func (b *Block) decompressBody(buffer []byte) ([]byte, error) {
+	switch {
+	case b.plainBody != nil:
+		return append(buffer[:0], b.plainBody...), nil
+	case b.IsFiltered():
+		return wire.Decompress(buffer, b.compressedBody, MaxFilteredBodySize)
+	default:
+		return wire.Decompress(buffer, b.compressedBody, MaxBodySize)
+	}
 }
 
 func (d *Decoder) decodeBody(encoded []byte, header Header) (*Body, error) {

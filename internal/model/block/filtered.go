@@ -71,7 +71,8 @@ func encodeFiltered(source *Block, body []byte) []byte {
 	return append(source.encodeWithBody(FilteredFlag, body), source.hash[:]...)
 }
 
-// CompressFiltered turns a result of EncodeFiltered into a block. It does not retain encoded.
+// CompressFiltered turns a result of EncodeFiltered into a block. That retains a small encoded, so that
+// applying it needs no decompression.
 func CompressFiltered(encoded []byte) (*Block, error) {
 	received, err := ParseStored(encoded)
 	if err != nil {
@@ -79,7 +80,12 @@ func CompressFiltered(encoded []byte) (*Block, error) {
 	} else if !received.IsFiltered() {
 		return nil, errors.New("parse block: it is not filtered")
 	}
-	return ParseStored(encodeFiltered(received, wire.Compress(received.compressedBody)))
+	const maxRetainedSize = 16 << 10
+	compressed, err := ParseStored(encodeFiltered(received, wire.Compress(received.compressedBody)))
+	if err == nil && len(encoded) <= maxRetainedSize {
+		compressed.plainBody = received.compressedBody
+	}
+	return compressed, err
 }
 
 // ParseStored is Parse for the node's own files and memory. It accepts filtered blocks, and leaves
