@@ -20,6 +20,10 @@ const (
 	// than sorting that many keys. An operation is one unit of work, and so are bytesPerWorkUnit of values.
 	minMaintenanceWork, bytesPerWorkUnit = 64, 4 << 10
 	quietMaintenanceInterval             = time.Second
+	// maxForegroundOpCount new operations take about a millisecond to sort. A thread of low priority holds one of the
+	// runtime's processors while it waits for a core, and may hold a mutex. On a saturated host that wait lasts up to
+	// seconds, so only longer work is worth such a thread.
+	maxForegroundOpCount = 2048
 	// maintenanceRetryDelay keeps a full disk from causing a busy loop.
 	maintenanceRetryDelay = 2 * time.Second
 	// scrubInterval also bounds the delay before a local repair.
@@ -32,20 +36,28 @@ const (
 // local files can repair, until ctx ends. It logs and retries failures, and returns nil.
 func (s *Store) Run(ctx context.Context) error {
 	var group sync.WaitGroup
-	startBackgroundTask := func(interval time.Duration, event chan struct{}, task func() error) {
-		group.Go(func() { s.runInBackground(func() { s.repeatTask(ctx, interval, event, task) }) })
-	}
 	group.Go(func() { s.preloadBase(ctx) }) // Reads wait for the first one.
-	startBackgroundTask(preloadInterval, s.baseChanged, func() error {
+	startTask := func(interval time.Duration, event chan struct{}, isLong func() bool, task func() error) {
+		group.Go(func() {
+			s.repeatTask(ctx, interval, event, func() (err error) {
+				if !isLong() {
+					return task()
+				}
+				s.runInBackground(func() { err = task() })
+				return err
+			})
+		})
+	}
+	startTask(preloadInterval, s.baseChanged, func() bool { return true }, func() error {
 		s.preloadBase(ctx)
 		return nil
 	})
 	scrub := scrubber{store: s}
-	startBackgroundTask(scrubInterval, nil, func() error { return scrub.runStep(ctx) })
+	startTask(scrubInterval, nil, scrub.mayRepair, func() error { return scrub.runStep(ctx) })
 	group.Go(func() { // It holds rebuildMutex, so a low priority would delay snapshots.
 		s.repeatTask(ctx, retainedCheckInterval, nil, func() error { return s.checkRetainedGenerations(ctx) })
 	})
-	startBackgroundTask(quietMaintenanceInterval, s.maintenanceDue, func() error {
+	startTask(quietMaintenanceInterval, s.maintenanceDue, s.newSortEstimator(), func() error {
 		s.prepareMemory()
 		s.sortNewKeys()
 		s.history.expireViews(time.Now())
@@ -60,20 +72,28 @@ func (s *Store) Run(ctx context.Context) error {
 	return nil
 }
 
-// repeatTask runs task after each interval, and when event, which may be nil, is notified.
+// repeatTask runs task at each multiple of interval, when the process's other tasks wake too. It also does when event,
+// which may be nil, is notified, and that postpones the next run by interval.
 func (s *Store) repeatTask(ctx context.Context, interval time.Duration, event chan struct{}, task func() error) {
-	for timer := time.NewTimer(interval); ; timer.Reset(interval) {
+	for timer := time.NewTimer(interval); ; {
+		isEvent := false
 		select {
 		case <-ctx.Done():
 			return
 		case <-timer.C:
 		case <-event:
+			isEvent = true
 		}
 		g := s.generation.Load()
 		if err := task(); err != nil && ctx.Err() == nil && !g.isClosed() {
 			s.options.Logger.Error("store maintenance failed", "error", err)
 			syncutil.Sleep(ctx, maintenanceRetryDelay)
 			syncutil.Notify(event)
+		}
+		if isEvent {
+			timer.Reset(interval)
+		} else {
+			timer.Reset(syncutil.GetTickDelay(interval))
 		}
 	}
 }
@@ -94,6 +114,21 @@ func (s *Store) requestMaintenance(g *generation) {
 	if now := time.Now(); g.maintenanceWork >= minMaintenanceWork && now.Sub(g.maintainedAt) >= maintenanceInterval {
 		g.maintenanceWork, g.maintainedAt = 0, now
 		syncutil.Notify(s.maintenanceDue)
+	}
+}
+
+// newSortEstimator returns a function that reports whether the changes since its last call take long to sort.
+func (s *Store) newSortEstimator() (isLong func() bool) {
+	var previousCount int
+	return func() bool {
+		g, opCount := s.lockGeneration(), 0
+		defer s.applyMutex.Unlock()
+		for _, layer := range g.layers {
+			opCount += layer.OpCount()
+		}
+		addedCount := opCount - previousCount
+		previousCount = opCount
+		return addedCount > maxForegroundOpCount || len(g.stagings) > 0
 	}
 }
 

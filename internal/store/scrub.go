@@ -9,9 +9,9 @@ import (
 	"github.com/hulvane/epilog/internal/model/block"
 )
 
-// A step verifies these many bytes on average. At one step per second, that is a
-// 1 GB base in 16 minutes.
-const scrubbedChunkBytesPerStep = 1 << 20
+// A step verifies a passStepCount-th of the base on average, within these bounds. At one step per second, a pass over
+// up to 300 MiB takes at most five minutes, and one over 1 GB takes 16.
+const minScrubbedBytesPerStep, maxScrubbedBytesPerStep, passStepCount = 256 << 10, 1 << 20, 300
 
 // maxSkippedStepCount bounds the time from the end of a disk fault until its repair.
 const maxSkippedStepCount = 7
@@ -53,6 +53,12 @@ func (c *scrubber) runStep(ctx context.Context) error {
 	}
 }
 
+// mayRepair reports whether the next step may do more than verify a few chunks.
+func (c *scrubber) mayRepair() bool {
+	g := c.store.generation.Load()
+	return g.isUncommitted() || g.view.Load().Err() != nil
+}
+
 func (c *scrubber) postponeNextAttempt() {
 	c.skippedStepCount, c.backoff = c.backoff, min(2*c.backoff+1, maxSkippedStepCount)
 }
@@ -92,11 +98,13 @@ func (c *scrubber) attemptRepair(ctx context.Context, g *generation) error {
 }
 
 func (c *scrubber) verifyChunks(g *generation) error {
-	c.chunkBudget = min(c.chunkBudget, 0) + scrubbedChunkBytesPerStep
+	base := g.view.Load().base
+	c.chunkBudget = min(c.chunkBudget, 0) +
+		int(min(max(base.Size/passStepCount, minScrubbedBytesPerStep), maxScrubbedBytesPerStep))
 	if c.chunkBudget <= 0 {
 		return nil
 	}
-	chunks := g.view.Load().base.Files
+	chunks := base.Files
 	for count := 0; c.chunkBudget > 0 && count < len(chunks); count++ {
 		c.chunkIndex = (c.chunkIndex + 1) % len(chunks)
 		info := chunks[c.chunkIndex].Info
