@@ -23,8 +23,8 @@ func (f *Follower) Stats() FollowerStats {
 
 // Status returns the follower's report on itself. The service adds its readiness.
 func (f *Follower) Status() apitypes.Status {
-	status, stats := f.describeLocalState(), f.Stats()
-	upstream := &stats.Upstream
+	status, upstream := f.describeLocalState(), f.runner.Stats()
+	disk := f.lastDiskReport.GetLast() // describeLocalState has just read it.
 	status.Name, status.KnownCommitIndex = f.name, max(status.AppliedIndex, upstream.KnownHead.Index)
 	status.SnapshotsInstalled, status.Site = f.receiver.CountSnapshots(), f.getServedSite()
 	status.CredentialsFingerprint = f.trust.getFingerprint()
@@ -33,7 +33,7 @@ func (f *Follower) Status() apitypes.Status {
 	}
 	status.Counters = apitypes.Counters{
 		BytesSent: f.source.Stats().SentBytes, BytesReceived: upstream.ReceivedBytes,
-		LogBytesApplied: f.getDiskReport().applied.AppliedBytes, CheckpointsWritten: stats.Store.CheckpointsWritten,
+		LogBytesApplied: disk.applied.AppliedBytes, CheckpointsWritten: disk.stored.CheckpointsWritten,
 	}
 	if upstream.Upstream != "" {
 		status.Parents = []apitypes.Parent{{

@@ -33,8 +33,13 @@ func (k *LastKnown[T]) Get(timeout time.Duration, read func() T) (value T, isCur
 			}()
 		}
 	}
+	return k.GetLast(), false
+}
+
+// GetLast returns the result of the last read that has finished, or the zero value.
+func (k *LastKnown[T]) GetLast() (value T) {
 	if last := k.last.Load(); last != nil {
 		value = *last
 	}
-	return value, false
+	return value
 }

@@ -132,7 +132,10 @@ func governMemory(
 			limit.SetPressure(false)
 		}
 		pause = time.Duration(float64(pressureSize-sample.residentSize) / maxGrowthRate * float64(time.Second))
-		pause = min(max(pause, minMemoryPollInterval), maxMemoryPollInterval)
+		if pause >= maxMemoryPollInterval {
+			pause = syncutil.GetTickDelay(maxMemoryPollInterval)
+		}
+		pause = max(pause, minMemoryPollInterval)
 	}
 }
 
