@@ -6,6 +6,7 @@ import (
 	"errors"
 	"io/fs"
 	"math"
+	"slices"
 
 	"github.com/hulvane/epilog/internal/model/block"
 	"github.com/hulvane/epilog/internal/model/kv"
@@ -57,7 +58,7 @@ func (g *generation) executeBlock(next *block.Block) error {
 	if err := g.rebuildCommittedLayers(body); err != nil {
 		return err
 	}
-	stored, err := g.values.Write(next.Sequence, g.scratch.joinValues())
+	stored, err := g.values.Write(next.Sequence, g.scratch.joinValues(&g.values))
 	if err == nil {
 		err = g.appendToLog(next)
 	}
@@ -111,11 +112,21 @@ func (g *generation) appendToLog(next *block.Block) error {
 	return g.values.RunWrite(func() error { return g.log.Append(next) })
 }
 
-func (s *applyScratch) joinValues() []byte {
+// joinValues returns the data of the next Write of heap.
+func (s *applyScratch) joinValues(heap *delta.Heap) []byte {
+	size := 0
 	for i := range s.ops {
-		s.values = append(s.values, s.ops[i].Value...)
+		size += len(s.ops[i].Value)
 	}
-	return s.values
+	joined := heap.GetBuffer(size)
+	if joined == nil {
+		s.values = slices.Grow(s.values, size)
+		joined = s.values
+	}
+	for i := range s.ops {
+		joined = append(joined, s.ops[i].Value...)
+	}
+	return joined
 }
 
 // recycleScratch keeps the buffers unless a large block inflated them.

@@ -13,17 +13,17 @@ import (
 )
 
 const (
-	// maintenanceInterval bounds the keys that a scan has to sort itself, about
-	// 300 at the reference write rate.
+	// maintenanceInterval and minMaintenanceWork bound the keys that a scan has to sort itself, to about 800 at the
+	// reference write rate.
 	maintenanceInterval = 100 * time.Millisecond
-	// Less work than minMaintenanceWork waits for up to quietMaintenanceInterval, because waking a thread costs more
-	// than sorting that many keys. An operation is one unit of work, and so are bytesPerWorkUnit of values.
-	minMaintenanceWork, bytesPerWorkUnit = 64, 4 << 10
+	// Less work than minMaintenanceWork waits for up to quietMaintenanceInterval, because each run starts with cold
+	// caches. An operation is one unit of work, and so are bytesPerWorkUnit of values.
+	minMaintenanceWork, bytesPerWorkUnit = 1024, 4 << 10
 	quietMaintenanceInterval             = time.Second
 	// maxForegroundOpCount new operations take about a millisecond to sort. A thread of low priority holds one of the
 	// runtime's processors while it waits for a core, and may hold a mutex. On a saturated host that wait lasts up to
 	// seconds, so only longer work is worth such a thread.
-	maxForegroundOpCount = 2048
+	maxForegroundOpCount = 2 * minMaintenanceWork
 	// maintenanceRetryDelay keeps a full disk from causing a busy loop.
 	maintenanceRetryDelay = 2 * time.Second
 	// scrubInterval also bounds the delay before a local repair.

@@ -54,7 +54,7 @@ func serveWatch(x *exchange) error {
 	}
 	for output.err == nil && http.NewResponseController(x.writer).Flush() == nil {
 		events, err := source.Next(ctx)
-		if err == nil {
+		if err == nil && len(events) > 0 {
 			err = output.writeEvents(ctx, source, events)
 		}
 		if err != nil {

@@ -61,14 +61,14 @@ func (h *Heap) Write(sequence uint64, data []byte) (stored StoredValue, err erro
 	if len(data) == 0 {
 		return StoredValue{Region: h.region}, nil
 	}
-	if h.region == nil || h.getLast().size+len(data) > len(h.region.Data) {
+	if !h.hasRoom(len(data)) {
 		if err := h.openExtent(sequence, len(data)); err != nil {
 			return StoredValue{}, err
 		}
 	}
 	stored = StoredValue{Data: data, Region: h.region, Offset: h.getLast().size}
 	if h.file == nil {
-		copy(h.region.Data[stored.Offset:], data)
+		copy(h.region.Data[stored.Offset:], data) // This does nothing for data that is in a result of GetBuffer.
 		return stored, nil
 	}
 	// A store to a mapping would be fatal on a full disk.
@@ -76,6 +76,20 @@ func (h *Heap) Write(sequence uint64, data []byte) (stored StoredValue, err erro
 		_, err := h.file.WriteAt(data, int64(stored.Offset))
 		return err
 	})
+}
+
+func (h *Heap) hasRoom(size int) bool {
+	return h.region != nil && h.getLast().size+size <= len(h.region.Data)
+}
+
+// GetBuffer returns the empty slice at which the next Write stores size bytes, or nil if that is not in the open extent
+// in memory. A caller that appends its data there saves a copy.
+func (h *Heap) GetBuffer(size int) []byte {
+	if h.file != nil || !h.hasRoom(size) {
+		return nil
+	}
+	offset := h.getLast().size
+	return h.region.Data[offset : offset : offset+size]
 }
 
 // Commit keeps the result of the last Write.

@@ -70,6 +70,7 @@ func PrepareAllocation(size int) {
 	data := spares.takeMapping(size)
 	if data == nil {
 		data = mapAnonymous(size)
+		populateHugePages(data)
 		for offset := 0; offset < len(data); offset += os.Getpagesize() {
 			data[offset] = 0
 		}

@@ -22,3 +22,5 @@ func ReadAvailableMemory() int64 { return math.MaxInt64 }
 
 // ReadMemoryLimit returns 0, which means that the limit is unknown.
 func ReadMemoryLimit() int64 { return 0 }
+
+func populateHugePages([]byte) {}
