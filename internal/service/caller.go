@@ -43,6 +43,8 @@ type Caller struct {
 	record atomic.Pointer[tokenRecord]
 	// validIndex is an index at which the record existed.
 	validIndex atomic.Uint64
+	// membership is the last result of loadMembership.
+	membership atomic.Pointer[cachedMembership]
 }
 
 type tokenRecord struct {

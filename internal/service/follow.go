@@ -34,10 +34,8 @@ func (s *Service) authorizeScope(caller *Caller) (scope *system.Scope, err error
 	membership, err := s.AuthorizeFollower(caller)
 	if err != nil {
 		return nil, err
-	} else if !membership.Scope.IsFull() {
-		scope = system.NewScope(membership.Site, membership.Scope.Prefixes).WithEntryName(membership.EntryName)
 	}
-	return scope, follower.CheckCoverage(s.store.GetScope(), scope)
+	return membership.storedScope, follower.CheckCoverage(s.store.GetScope(), membership.storedScope)
 }
 
 // FollowMethod describes a method of ServeFollower.

@@ -19,6 +19,8 @@ type Membership struct {
 	// EntryName is that of the roster entry with the labels of Site.
 	EntryName string
 	Scope     system.PrefixSet
+	// storedScope is what the follower stores, or nil for all data.
+	storedScope *system.Scope
 }
 
 // AuthenticateFollower is Authenticate for the routes of followers, the only ones that accept a join token.
@@ -42,25 +44,44 @@ func (s *Service) AuthorizeFollower(caller *Caller) (Membership, error) {
 	if err := caller.checkValid(view, view.Position().Index, &s.logClock); err != nil {
 		return Membership{}, err
 	}
-	entry, err := caller.findJoinedEntry(view)
-	if errcode.Of(err) == errcode.NotFound {
-		err = errcode.New(errcode.Forbidden, "token %q cannot join: %s", caller.Name(), errcode.From(err).Message)
-	}
+	membership, err := caller.loadMembership(view)
 	if err = cmp.Or(checkIntact(view), err); err != nil {
 		return Membership{}, err
 	}
-	scope, err := computeScope(&entry, &caller.token)
-	return Membership{Site: caller.token.Join, EntryName: entry.Name, Scope: scope}, err
+	return membership, nil
 }
 
-// findJoinedEntry is system.FindSiteEntry. It runs before each frame, so it takes the result that the view has
-// cached since the last change of the roster, instead of decoding the whole roster again.
-func (c *Caller) findJoinedEntry(view *store.View) (system.Site, error) {
+// cachedMembership is what a join token permits while its site has stack.
+type cachedMembership struct {
+	stack *overlay.Stack
+	Membership
+}
+
+// loadMembership runs before each frame. A view has the same stack as its predecessor unless the roster or an overlay
+// has changed, and a token's rights never change, so the result for one stack is computed once.
+func (c *Caller) loadMembership(view *store.View) (Membership, error) {
 	stack, err := view.LoadStack(overlay.Site{Name: c.token.Join})
-	if err != nil {
-		return system.Site{}, err
+	if err == nil {
+		err = stack.RosterErr
 	}
-	return stack.Entry, stack.RosterErr
+	if errcode.Of(err) == errcode.NotFound {
+		err = errcode.New(errcode.Forbidden, "token %q cannot join: %s", c.Name(), errcode.From(err).Message)
+	}
+	if err != nil {
+		return Membership{}, err
+	} else if cached := c.membership.Load(); cached != nil && cached.stack == stack {
+		return cached.Membership, nil
+	}
+	scope, err := computeScope(&stack.Entry, &c.token)
+	if err != nil {
+		return Membership{}, err
+	}
+	membership := Membership{Site: c.token.Join, EntryName: stack.Entry.Name, Scope: scope}
+	if !scope.IsFull() {
+		membership.storedScope = system.NewScope(membership.Site, scope.Prefixes).WithEntryName(membership.EntryName)
+	}
+	c.membership.Store(&cachedMembership{stack, membership})
+	return membership, nil
 }
 
 // computeScope fails if the scope is empty.
