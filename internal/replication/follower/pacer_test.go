@@ -5,9 +5,9 @@ import (
 	"io"
 	"slices"
 	"testing"
-	"testing/synctest"
 	"time"
 
+	"github.com/hulvane/epilog/internal/base/syncutil/virtualtime"
 	"github.com/hulvane/epilog/internal/base/testutil"
 	"github.com/hulvane/epilog/internal/model/block"
 )
@@ -55,10 +55,9 @@ func (w *timedWriter) Write(data []byte) (int, error) {
 }
 
 func TestPacedStreamBoundsItsDelayAndItsSilence(t *testing.T) {
-	t.Parallel()
 	const blockCount, blockInterval = 100, 20 * time.Millisecond
 	for _, interval := range []time.Duration{0, minFrameInterval, maxFrameInterval} {
-		synctest.Test(t, func(t *testing.T) {
+		virtualtime.RunTest(t, func(t *testing.T) {
 			n, blocks := newScopedNode(t), sealBlocks(blockCount)
 			n.source.pacer.interval.Store(int64(interval))
 			ctx, cancel := context.WithTimeout(t.Context(), 2*blockCount*blockInterval)
@@ -83,7 +82,8 @@ func TestPacedStreamBoundsItsDelayAndItsSilence(t *testing.T) {
 			maxFrameCount := int(blockCount*blockInterval/max(interval, blockInterval)) + 3
 			if position.Sequence != blockCount || frameCount > maxFrameCount || output.maxSilence > statusInterval {
 				t.Errorf("interval %v: %d blocks in %d frames with a silence of %v, expected %d in at most %d and %v",
-					interval, position.Sequence, frameCount, output.maxSilence, blockCount, maxFrameCount, statusInterval)
+					interval, position.Sequence, frameCount, output.maxSilence, blockCount, maxFrameCount,
+					statusInterval)
 			}
 		})
 	}

@@ -107,8 +107,8 @@ func readNumber(file, prefix string) (number int64, found bool) {
 	return 0, false
 }
 
-// populateHugePages backs a new anonymous mapping with huge pages, where the system permits that. They take a quarter of
-// the time to provide, and spare each later access a page walk. If the kernel must compact memory for them, it does so
+// populateHugePages backs a new anonymous mapping with huge pages, where the system permits that. They take a quarter
+// of the time to provide, and shorten later page walks. If the kernel must compact memory for them, it does so
 // within a system call, for which neither other goroutines nor the collector wait.
 func populateHugePages(data []byte) {
 	if unix.Madvise(data, unix.MADV_HUGEPAGE) == nil {
