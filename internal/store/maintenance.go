@@ -18,7 +18,7 @@ const (
 	maintenanceInterval = 100 * time.Millisecond
 	// Less work than minMaintenanceWork waits for up to quietMaintenanceInterval, because each run starts with cold
 	// caches. An operation is one unit of work, and so are bytesPerWorkUnit of values.
-	minMaintenanceWork, bytesPerWorkUnit = 1024, 4 << 10
+	minMaintenanceWork, bytesPerWorkUnit = 1024, 2 << 10
 	quietMaintenanceInterval             = time.Second
 	// maxForegroundOpCount new operations take about a millisecond to sort. A thread of low priority holds one of the
 	// runtime's processors while it waits for a core, and may hold a mutex. On a saturated host that wait lasts up to
