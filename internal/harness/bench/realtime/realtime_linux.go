@@ -81,18 +81,31 @@ func StealCPU(ctx context.Context, share float64, duration time.Duration) error 
 	return threads.Wait()
 }
 
-// pinToCore binds the goroutine to a thread on core. That thread ends with the goroutine.
-func pinToCore(core int) error {
+// pinToCore binds the goroutine to a thread on core, until it calls unpin. Otherwise that thread would end with the
+// goroutine, and the kernel would send the parent-death signal to the servers that the thread has started.
+func pinToCore(core int) (unpin func(), err error) {
 	runtime.LockOSThread()
-	var pinned unix.CPUSet
+	var previous, pinned unix.CPUSet
 	pinned.Set(core)
-	return unix.SchedSetaffinity(0, &pinned)
+	if err = unix.SchedGetaffinity(0, &previous); err == nil {
+		err = unix.SchedSetaffinity(0, &pinned)
+	}
+	if err != nil {
+		runtime.UnlockOSThread()
+		return nil, err
+	}
+	return func() {
+		_ = unix.SchedSetaffinity(0, &previous) // The thread had these cores before.
+		runtime.UnlockOSThread()
+	}, nil
 }
 
 func stealCore(ctx context.Context, core int, share float64, duration time.Duration) error {
-	if err := pinToCore(core); err != nil {
+	unpin, err := pinToCore(core)
+	if err != nil {
 		return fmt.Errorf("bind a thread to core %d: %w", core, err)
 	}
+	defer unpin()
 	random := rand.New(rand.NewPCG(1, 1+uint64(core)))
 	var schedule []slice
 	for start, origin := time.Duration(0), readClock(); start < duration; {

@@ -48,7 +48,11 @@ func findFirstCore() (core int) {
 	return core
 }
 
-func pinThread() error { return pinToCore(findFirstCore()) }
+// pinThread lasts until the goroutine ends, and its thread with it.
+func pinThread() error {
+	_, err := pinToCore(findFirstCore())
+	return err
+}
 
 // blockCore keeps the meter off the core, as a hypervisor does.
 //
@@ -96,4 +100,28 @@ func TestMeterRecordsAPauseAndStopsWithItsContext(t *testing.T) {
 		}
 	}
 	t.Errorf("pauses = %v, expected one of %v after the first minute", pauses, blockedTime)
+}
+
+// The kernel kills a server of the benchmark when the thread that started it ends.
+func TestStealLeavesEveryThreadAsItWas(t *testing.T) {
+	var allowed unix.CPUSet
+	requireSuccess(t, unix.SchedGetaffinity(0, &allowed))
+	usedThreadIDs := map[int]bool{}
+	for range 20 {
+		ended := make(chan error)
+		go func() {
+			runtime.LockOSThread()
+			defer runtime.UnlockOSThread()
+			usedThreadIDs[unix.Gettid()] = true
+			ended <- stealCore(t.Context(), findFirstCore(), 0.1, time.Millisecond)
+		}()
+		requireSuccess(t, <-ended)
+	}
+	for threadID := range usedThreadIDs {
+		var actual unix.CPUSet
+		if err := unix.SchedGetaffinity(threadID, &actual); err != nil || actual != allowed {
+			t.Fatalf("thread %d may use %d cores, with error %v; expected %d", threadID, actual.Count(), err,
+				allowed.Count())
+		}
+	}
 }
