@@ -6,6 +6,7 @@ import (
 	"net"
 	"time"
 
+	"github.com/hulvane/epilog/internal/base/priority"
 	"github.com/hulvane/epilog/internal/transport/reliable"
 	"github.com/hulvane/epilog/internal/transport/secure"
 	"github.com/hulvane/epilog/internal/transport/udp"
@@ -45,6 +46,8 @@ func (e *Endpoint) receivePackets(socket udp.Socket) {
 func (e *Endpoint) receiveBatch(packets []udp.Packet) {
 	e.receiveMutex.Lock()
 	defer e.receiveMutex.Unlock()
+	priority.BeginUrgentWork() // The live log is among these packets, or behind them.
+	defer priority.EndUrgentWork()
 	now, size := e.now(), 0
 	for _, packet := range packets {
 		size += len(packet.Data)

@@ -15,6 +15,7 @@ import (
 	"golang.org/x/sys/unix"
 
 	"github.com/hulvane/epilog/internal/base/handover"
+	"github.com/hulvane/epilog/internal/base/priority"
 )
 
 const (
@@ -131,6 +132,7 @@ func (l *loop) run() {
 		}
 		count, err := unix.EpollWait(l.epollDescriptor, events[:], int(checkInterval.Milliseconds()))
 		ready, isRunning = l.findMembers(events[:max(count, 0)], ready[:0], err != nil && !errors.Is(err, unix.EINTR))
+		priority.YieldToOverdueWork()
 		for _, member := range ready {
 			if !member.ServeInput(member.socket) {
 				loopsMutex.Lock()

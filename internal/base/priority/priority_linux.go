@@ -39,3 +39,8 @@ func RunOnTemporaryThread(work func()) {
 	}()
 	<-done
 }
+
+// yieldProcessor returns at once if the core has no other runnable thread.
+func yieldProcessor() {
+	_, _, _ = unix.Syscall(unix.SYS_SCHED_YIELD, 0, 0, 0) // It cannot fail.
+}

@@ -11,6 +11,7 @@ import (
 	"time"
 
 	"github.com/hulvane/epilog/internal/base/bootclock"
+	"github.com/hulvane/epilog/internal/base/priority"
 	"github.com/hulvane/epilog/internal/base/syncutil"
 	"github.com/hulvane/epilog/internal/model/block"
 	"github.com/hulvane/epilog/internal/model/peer"
@@ -244,6 +245,8 @@ func (r *Runner) runStoreLoop(ctx context.Context) {
 }
 
 func (r *Runner) deliverBlocks(ctx context.Context) error {
+	priority.BeginUrgentWork()
+	defer priority.EndUrgentWork()
 	var next *block.Block
 	for ctx.Err() == nil {
 		r.mutex.Lock()
