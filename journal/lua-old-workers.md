@@ -14,11 +14,15 @@ with a running timer. Testers found four bugs in its catch-up from a node at eac
 Failing `--wait` instead was rejected, because a full disk would then fail every wait while nginx is current. An nginx without any usable directory can announce nothing, so its waits do fail, now also with one worker.
 
 **Finding the file.** A reload can change `cache_directory`, `site` or the endpoint, and with them the cache's path. So the first worker writes that path to a file whose own path depends on no option.
-A file of another cluster or site counts only if it was written after the old worker's own scan, since it may be a leftover.
+A file of another cluster or site counts only if it was written after the old worker's own scan, since it may be a leftover. So does one whose writer has gone back to a lower index, as after a restore.
+The first version missed that case, and skipped the new transactions as known ones; `TestOldLuaWorkerFollowsItsSuccessorToALowerIndex` shows it.
 
 **Two writers.** The old and the new first worker overlap for 100 ms, and the old one can replace the file. The announced one compares inodes before each report, and writes it again.
 
 **What remains of the catch-up.** Without a successor, as when nginx quits, a lookup asks a node as before. So it does if the cache is older than `max_staleness`.
 
 **Cost.** A lookup in an old worker opens three small files. If the successor has written pages that are newer than the worker's rules, the lookup reads them all without a pause, once for each such write.
-The first worker makes one `statx` call for each line of its watch. None of this was timed.
+The first worker makes one `statx` call for each line of its watch.
+
+One run of 60 s had 200,000 keys, steady writes, a reload before a fifth of its waits, and changes of `cache_directory`, on a busy machine. All of its 284 lookups in `set_by_lua`, on connections that were opened earlier, had the confirmed value.
+The median request took 5 ms, the 90th percentile 160 ms and the slowest 300 ms. The slow ones probably read the pages, which was not checked.

@@ -50,6 +50,7 @@ local BOOT_ID = clock.read_boot_id()
 ---@field boot_id string?
 ---@field fresh_at number?
 ---@field saved_at number? When the pages were written, which identifies the file.
+---@field rewound_at number? When a scan last gave the writer a lower index than it had, as after a restore.
 ---@field pages_end integer? The offset of the first transaction.
 
 ---One followed prefix of one nginx.
@@ -267,7 +268,8 @@ local function skip_pause() end
 ---@return boolean is_read
 local function advance_copy(file, header, copy)
     local saved_at, index = header.saved_at or -math.huge, tonumber(header.pages_index) or 0
-    local is_same_state = header.cluster_id == copy.cluster_id and header.site == copy.site
+    local is_same_state = header.cluster_id == copy.cluster_id and header.site == copy.site and
+        (header.rewound_at or -math.huge) <= copy.loaded_at
     if header.boot_id ~= BOOT_ID or not is_same_state and saved_at <= copy.loaded_at then
         return true -- No later worker has written it.
     elseif is_same_state and copy.index >= index and header.pages_end then
@@ -353,13 +355,14 @@ end
 ---@param rules epilog.Rules
 ---@param cluster_id string?
 ---@param site string?
-function Cache:save_rules(rules, cluster_id, site)
+---@param rewound_at number?
+function Cache:save_rules(rules, cluster_id, site, rewound_at)
     self:close()
     self:try_write(function()
         local index = string.format("%.0f", rules.index)
         self.header = {
             version = FORMAT_VERSION, index = index, pages_index = index, cluster_id = cluster_id, site = site,
-            boot_id = BOOT_ID, saved_at = clock.read_time(),
+            boot_id = BOOT_ID, saved_at = clock.read_time(), rewound_at = rewound_at,
         }
         os.remove(self.path .. ".new")
         local file = assert(io.open(self.path .. ".new", "w"))

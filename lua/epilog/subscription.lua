@@ -79,6 +79,7 @@ local OPTION_TYPES = {
 ---@field private caught_up_at number When the last successful catch-up began.
 ---@field private ended_at number? When the last catch-up ended. Absent before the first has begun.
 ---@field private loaded_at number When the scan was made that rules continues.
+---@field private rewound_at number? That of the cache's header.
 ---@field private is_unsaved boolean Set while the cache is written with changes that no file has.
 ---@field private succession epilog.Succession
 ---@field private copy epilog.Copy? How far a worker that is shutting down has read its successor's cache.
@@ -217,6 +218,7 @@ function Subscription:scan_prefix(socket, endpoint, query)
         end
         request.query = { cursor = page.cursor }
     until not page.cursor
+    self.rewound_at = rules.index < self.index and clock.read_time() or self.rewound_at
     self.rules, self.index, self.needs_scan, self.range_reset_at = rules, rules.index, false, 0
     local requested_site = request.headers["Epilog-Site"]
     self.cluster_id, self.log_id = first_headers["epilog-cluster"], first_headers["epilog-log-id"]
@@ -232,7 +234,7 @@ function Subscription:save_cache(is_unsaved)
     local cache = self.cache
     if cache and self.is_cache_writer and not ngx.worker.exiting() then
         self.is_unsaved = is_unsaved
-        cache:save_rules(self.rules, self.cluster_id, self.site)
+        cache:save_rules(self.rules, self.cluster_id, self.site, self.rewound_at)
         cache:record_freshness(self.fresh_at)
         self.is_unsaved = false
     end

@@ -1,8 +1,10 @@
 package compat
 
 import (
+	"cmp"
 	"fmt"
 	"io"
+	"log"
 	"net"
 	"net/http"
 	"net/http/httptest"
@@ -10,6 +12,7 @@ import (
 	"net/url"
 	"os"
 	"path/filepath"
+	"strconv"
 	"strings"
 	"sync/atomic"
 	"syscall"
@@ -26,6 +29,9 @@ const setPhaseLocation = `location /set {
 	set_by_lua_block $value { return require("epilog").get_rules("p/"):get_value("p/a") } return 200 $value; }
 	location / {`
 
+// lostWriteCount exceeds every index of oldWorkerTest.replacement.
+const lostWriteCount = 5
+
 // oldWorkerTest is an nginx with requests that it has accepted before a reload, and that are yet to be completed.
 type oldWorkerTest struct {
 	*mapTest
@@ -33,26 +39,43 @@ type oldWorkerTest struct {
 	// isDown makes the first endpoint refuse requests, and requestCount counts its scans and watches.
 	isDown       atomic.Bool
 	requestCount atomic.Int32
+	// replacement, once set, is the node behind the first endpoint. It stands for the same cluster at a lower index.
+	replacement atomic.Pointer[url.URL]
 }
 
 // startOldWorkerTest follows p/ at the first endpoint, with further options. p/a has the value "before".
 func startOldWorkerTest(t *testing.T, options string) *oldWorkerTest {
 	o := &oldWorkerTest{mapTest: startMapTest(t, "nginx"), directory: t.TempDir()}
-	proxy := httputil.NewSingleHostReverseProxy(&url.URL{Scheme: "http", Host: o.Nodes[0].HTTP})
+	proxy := &httputil.ReverseProxy{
+		Rewrite: func(request *httputil.ProxyRequest) {
+			request.SetURL(cmp.Or(o.replacement.Load(), &url.URL{Scheme: "http", Host: o.Nodes[0].HTTP}))
+			request.Out.Header.Del("Epilog-Cluster")
+		},
+		ErrorLog: log.New(io.Discard, "", 0),
+		ModifyResponse: func(response *http.Response) error {
+			response.Header.Set("Epilog-Cluster", "constant")
+			return nil
+		},
+	}
 	server := httptest.NewServer(http.HandlerFunc(func(writer http.ResponseWriter, request *http.Request) {
 		if request.Method == http.MethodGet {
 			o.requestCount.Add(1)
 		}
-		if o.isDown.Load() {
+		query := request.URL.Query()
+		index, _ := strconv.Atoi(query.Get("from_index") + query.Get("min_index"))
+		switch {
+		case o.isDown.Load():
 			writer.WriteHeader(http.StatusServiceUnavailable)
-		} else {
+		case o.replacement.Load() != nil && index > lostWriteCount:
+			http.Error(writer, `{"error":{"code":"history_mismatch"}}`, http.StatusConflict)
+		default:
 			proxy.ServeHTTP(writer, request)
 		}
 	}))
 	t.Cleanup(server.Close)
 	o.RequireSuccess("put", "p/a", "before")
-	address, config := o.writeLuaMasterConfig("edge", fmt.Sprintf("endpoints = {%q}, %s", server.Listener.Addr(),
-		strings.ReplaceAll(options, "NODE", o.Nodes[0].HTTP)))
+	address, config := o.writeLuaMasterConfig("edge",
+		fmt.Sprintf("endpoints = {%q}, %s", server.Listener.Addr(), options))
 	o.WriteFile("edge.conf", strings.Replace(o.ReadFile("edge.conf"), "location / {", setPhaseLocation, 1))
 	o.address = o.startProxy(address, "nginx", "-e", "stderr", "-p", o.directory, "-c", config)
 	o.waitForLuaRegistrations(1)
@@ -180,4 +203,24 @@ func TestOldLuaWorkerFailsIfItsSuccessorCannotWriteTheCache(t *testing.T) {
 	o.confirmValue("after")
 	cannotWait("500 Internal Server Error")
 	canWait("after")
+}
+
+func TestOldLuaWorkerFollowsItsSuccessorToALowerIndex(t *testing.T) {
+	o, restored := startOldWorkerTest(t, ""), testcluster.Start(t, 1, 0)
+	finish := o.startRequest("/set")
+	for range lostWriteCount {
+		o.RequireSuccess("put", "p/b", "1")
+	}
+	o.reloadLuaMaster(o.directory, "worker_processes 3", "worker_processes 1")
+	o.confirmValue("lost")
+	restored.RequireSuccess("put", "p/a", "restored")
+	o.replacement.Store(&url.URL{Scheme: "http", Host: restored.Nodes[0].HTTP})
+	o.Nodes[0].Kill()
+	waitForLuaValue(t, o.address, "p/a", "restored")
+	testcluster.WaitUntil(t, "nginx has registered", func() bool {
+		status, err := restored.NewClient(restored.Nodes[0]).GetStatus(t.Context())
+		return err == nil && len(status.Renderers) == 1
+	})
+	restored.RequireSuccess("put", "p/a", "confirmed", "--wait")
+	finish("confirmed")
 }
