@@ -50,6 +50,9 @@ type Evaluation struct {
 	// undoMemory is nil for an inline evaluation, whose budget bounds its undo records.
 	undoMemory *undoReservation
 	memory     evaluationMemory
+	// self points to the evaluation of a job, and is nil like undoMemory. A callback that reserves memory binds to
+	// self: one that bound to the receiver would move each inline evaluation, of over 1 KiB, to the heap.
+	self *Evaluation
 	// undoID is that of the job, or empty for an inline evaluation.
 	undoID string
 	// stagedOps is what the job had staged by then. isElseStaged is set if

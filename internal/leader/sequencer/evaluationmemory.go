@@ -110,9 +110,9 @@ func measureLongKeys(ops []kv.Op) (size int) {
 }
 
 // reserveMemory adds size, which is negative for memory that has become garbage.
-// The budget of an inline evaluation keeps that small, so it reserves nothing.
+// The budget of an inline evaluation keeps that small, so it reserves nothing. e may be its nil self.
 func (e *Evaluation) reserveMemory(size int) error {
-	if e.undoMemory == nil {
+	if e == nil || e.undoMemory == nil {
 		return nil
 	}
 	memory, requestSize := &e.memory, e.submission.measureEvaluatedMemory()
@@ -156,7 +156,8 @@ func (e *Evaluation) reserveValidatorMemory(rules policy.Rules, writes *writeset
 	}
 	size := rules.EstimateValidatorMemory()
 	e.memory.validatorSize = max(e.memory.validatorSize, size)
-	return func() { _ = e.reserveMemory(-size) }, e.reserveMemory(size) // A decrease cannot fail.
+	self := e.self
+	return func() { _ = self.reserveMemory(-size) }, e.reserveMemory(size) // A decrease cannot fail.
 }
 
 // limitVersionMemory makes transaction fail if it needs more memory than an evaluation gets. It returns the function
@@ -170,17 +171,18 @@ func (e *Evaluation) limitVersionMemory(
 	if e.undoMemory == nil {
 		return nil
 	}
-	transaction.ReserveMemory = e.reserveUndoMemory
+	self := e.self
+	transaction.ReserveMemory = self.reserveUndoMemory
 	isRollback := e.resolution != nil && e.resolution.Outcome.RestoredIndex != 0
 	if isRollback || e.submission.completion != nil || e.submission.expiredLease != nil {
-		return e.reserveRecordKeys
+		return self.reserveRecordKeys
 	}
 	validatorSize := rules.EstimateValidatorMemory()
 	return func(change *versions.KeyChange, isOwnKey bool) error {
 		if change.Before.Visible != nil || change.Before.Hidden != nil { // The rollback has a put to check.
-			e.memory.validatorSize = max(e.memory.validatorSize, validatorSize)
+			self.memory.validatorSize = max(self.memory.validatorSize, validatorSize)
 		}
-		return cmp.Or(e.reserveRecordKeys(change, isOwnKey), e.memory.addRollbackChange(change, isOwnKey))
+		return cmp.Or(self.reserveRecordKeys(change, isOwnKey), self.memory.addRollbackChange(change, isOwnKey))
 	}
 }
 

@@ -333,6 +333,7 @@ func (c *Core) startEvaluation(j *job) {
 	}
 	evaluation.outcome, evaluation.isOutcomeReused = outcome, outcome != outcomeUnknown
 	evaluation.undoMemory = &undoReservation{sharedSize: &c.jobs.undoSize, decisionsSize: c.jobs.measureDecisions()}
+	evaluation.self = &evaluation
 	evaluation.undoID, evaluation.stagedOps = j.undoID, j.getStagedOps()
 	evaluation.isElseStaged, evaluation.resolutionTime = j.evaluation.conditionFailed, j.resolutionTime
 	j.phase, j.evaluation, j.evaluationTime = phaseEvaluating, &evaluation, c.now

@@ -53,7 +53,7 @@ func (e *Evaluation) resolveKeptPermanentKeys(state kv.Reader) (branch, policy.R
 func (e *Evaluation) resolvePublication(state kv.Reader) (_ branch, _ policy.Rules, err error) {
 	submission := policy.Submission{
 		Publication: e.submission.Request.Publication, Writes: e.submission.then.writes, StartTime: e.submission.time,
-		ReserveMemory: e.reserveMemory,
+		ReserveMemory: e.self.reserveMemory,
 	}
 	// A prefix delete cannot follow staged puts, so it would restart a staging that has none.
 	allowsPrefixDelete := len(e.stagedOps) == 0 || e.stagedOps[0].Kind == kv.DeleteRange
