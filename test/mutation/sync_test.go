@@ -36,6 +36,7 @@ var redundantSyncs = map[string]string{
 	"consensus.createEmptyWAL:fsutil.SyncDirectory": "it only tests whether the directory can be synced",
 	"membership.savePeers:fsutil.CreateDirectory":   "the list of peers is only a hint",
 	"membership.savePeers:fsutil.WriteFileAtomic":   "the list of peers is only a hint",
+	"render.writeRecord:p.file.Sync":                "the rename syncs again; this call only does it earlier",
 	"render.prepareCandidate:candidate.Sync": "the rename syncs again; this call only shortens the time " +
 		"under the lock",
 	"store.writeFiles:g.syncLog": "replaceCatalog syncs the log again before a catalog lists the checkpoint",

@@ -8,6 +8,8 @@ import (
 	"io/fs"
 	"os"
 	"slices"
+	"sync"
+	"sync/atomic"
 
 	"github.com/google/renameio/v2"
 )
@@ -32,8 +34,32 @@ type withheldEntry struct {
 	Stored storedValue
 }
 
-// writeEntries returns the pending record of snapshot, for the output file at path, which has outputStatus.
-func writeEntries(path string, snapshot *Snapshot, outputStatus fs.FileInfo) (*renameio.PendingFile, error) {
+// pendingEntries is the next record. It is as large as the output file, so it is written while that is formatted.
+type pendingEntries struct {
+	// file and err may be read after writer has ended. file is nil if it could not be created.
+	writer   sync.WaitGroup
+	file     *renameio.PendingFile
+	err      error
+	isClosed atomic.Bool
+}
+
+// startEntries starts to write the record of snapshot, for the output file at path. snapshot must not change
+// until close has returned.
+func startEntries(path string, snapshot *Snapshot) *pendingEntries {
+	entries := &pendingEntries{}
+	entries.writer.Go(func() { entries.err = entries.writeRecord(path, snapshot) })
+	return entries
+}
+
+// close ends the writing, and removes the temporary file unless it was renamed.
+func (p *pendingEntries) close() {
+	p.isClosed.Store(true)
+	if p.writer.Wait(); p.file != nil {
+		_ = p.file.Cleanup()
+	}
+}
+
+func (p *pendingEntries) writeRecord(path string, snapshot *Snapshot) error {
 	header := entriesHeader{
 		Prefix: snapshot.Prefix, ClusterID: snapshot.clusterID, Site: snapshot.siteName, Index: snapshot.Index,
 		ItemCount: len(snapshot.Items), SyntaxKeys: snapshot.syntaxKeys,
@@ -48,22 +74,25 @@ func writeEntries(path string, snapshot *Snapshot, outputStatus fs.FileInfo) (*r
 			header.Withheld = append(header.Withheld, entries)
 		}
 	}
-	file, err := createPrivateSibling(path, entriesSuffix, outputStatus)
-	if err != nil {
-		return nil, err
+	outputStatus, err := os.Stat(path)
+	if err != nil && !errors.Is(err, fs.ErrNotExist) {
+		return err
 	}
-	encoder := gob.NewEncoder(file)
-	err = encoder.Encode(header)
+	if p.file, err = createPrivateSibling(path, entriesSuffix, outputStatus); err != nil {
+		return err
+	}
+	encoder := gob.NewEncoder(p.file)
+	if err := encoder.Encode(header); err != nil {
+		return err
+	}
 	for chunk := range slices.Chunk(snapshot.Items, entriesChunkSize) {
-		if err == nil {
-			err = encoder.Encode(chunk)
+		if p.isClosed.Load() {
+			return fs.ErrClosed
+		} else if err := encoder.Encode(chunk); err != nil {
+			return err
 		}
 	}
-	if err != nil {
-		_ = file.Cleanup()
-		return nil, err
-	}
-	return file, nil
+	return p.file.Sync()
 }
 
 // readEntries returns the selected state that the file was last rendered from, or nil if there is no record of one

@@ -69,6 +69,8 @@ func (f *File) install(
 	if err != nil {
 		return result, err
 	}
+	entries := startEntries(path, snapshot)
+	defer entries.close()
 	candidate, err := f.writeCandidate(path, format, snapshot)
 	if err != nil {
 		return result, err
@@ -79,7 +81,7 @@ func (f *File) install(
 	if err := f.prepareCandidate(ctx, candidate); err != nil {
 		return result, fmt.Errorf("%s is unchanged: %w", f.Path, err)
 	}
-	if err := f.commitCandidate(candidate, snapshot, supersededIndex); errors.Is(err, errFileIsNewer) {
+	if err := f.commitCandidate(candidate, entries, snapshot, supersededIndex); errors.Is(err, errFileIsNewer) {
 		// The other process may have no reload command, and its file may lack the same entries.
 		return result, cmp.Or(f.activateFile(ctx, path, snapshot.Index), incompleteErr, err)
 	} else if err != nil {
@@ -159,12 +161,12 @@ func unlockDirectory(directory *os.File) {
 }
 
 // commitCandidate records the index and the entries of snapshot, and renames candidate.
-func (f *File) commitCandidate(candidate *candidate, snapshot *Snapshot, supersededIndex uint64) error {
-	entries, err := writeEntries(candidate.path, snapshot, candidate.existingStatus)
-	if err != nil {
-		return err
+func (f *File) commitCandidate(
+	candidate *candidate, entries *pendingEntries, snapshot *Snapshot, supersededIndex uint64,
+) error {
+	if entries.writer.Wait(); entries.err != nil {
+		return entries.err
 	}
-	defer func() { _ = entries.Cleanup() }()
 	directory, err := lockDirectory(candidate.path)
 	if err != nil {
 		return err
@@ -202,7 +204,7 @@ func (f *File) commitCandidate(candidate *candidate, snapshot *Snapshot, superse
 		Prefix: []byte(snapshot.Prefix), Index: snapshot.Index, ClusterID: snapshot.clusterID, Site: snapshot.siteName,
 		FileIdentity: formatFileIdentity(status), Fingerprint: candidate.fingerprint,
 	}
-	if err := entries.CloseAtomicallyReplace(); err != nil {
+	if err := entries.file.CloseAtomicallyReplace(); err != nil {
 		return err
 	}
 	if err := writeFileState(candidate.path, state, status); err != nil {

@@ -2,6 +2,7 @@ package render
 
 import (
 	"errors"
+	"fmt"
 	"io/fs"
 	"os"
 	"path/filepath"
@@ -79,6 +80,31 @@ func TestInstallChecksRenamesAndReloads(t *testing.T) {
 	file.CheckCommand, file.CommandTimeout = "sleep 600", 10*time.Millisecond
 	if err := installContent(t, file, 1, "c"); err == nil || !strings.Contains(err.Error(), "timeout") {
 		t.Errorf("error = %v, expected a timeout", err)
+	}
+}
+
+func TestFailedInstallKeepsTheEntriesAndStopsReadingTheSnapshot(t *testing.T) {
+	directory := t.TempDir()
+	file, snapshot := &File{Path: filepath.Join(directory, "map")}, &Snapshot{Prefix: "p/"}
+	const itemCount = 20 * entriesChunkSize
+	for i := range itemCount {
+		snapshot.Items = append(snapshot.Items, Item{Key: fmt.Sprintf("%06d", i)})
+	}
+	for i, formatErr := range []error{nil, errors.New("failed on purpose"), nil} {
+		snapshot.Index++
+		for j := range snapshot.Items {
+			snapshot.Items[j].Value = fmt.Sprint(snapshot.Index) // The race detector sees a writer that still runs.
+		}
+		_, err := file.install(t.Context(), func(*Output, *Snapshot) error { return formatErr }, snapshot, 0)
+		recorded, readErr := file.readEntries(snapshot.Prefix)
+		testutil.RequireNoError(t, readErr)
+		lastValue, _ := recorded.values.Get(snapshot.Items[itemCount-1].Key)
+		temporaryPaths, _ := filepath.Glob(filepath.Join(directory, ".*[0-9]"))
+		if expected := []string{"1", "1", "3"}[i]; (err == nil) != (formatErr == nil) || lastValue != expected ||
+			len(temporaryPaths) > 0 {
+			t.Fatalf("index %d: error = %v, last value = %q, temporary files = %q; expected %q and none",
+				snapshot.Index, err, lastValue, temporaryPaths, expected)
+		}
 	}
 }
 
