@@ -4,6 +4,7 @@ import (
 	"net/netip"
 
 	"github.com/hulvane/epilog/internal/model/block"
+	"github.com/hulvane/epilog/internal/replication/capacity"
 	"github.com/hulvane/epilog/internal/replication/prefetch"
 )
 
@@ -16,10 +17,12 @@ func (n *Node) openPrefetch(linkBytesPerSecond int64) {
 }
 
 func (n *Node) getPrefetchEnvironment() prefetch.Environment {
-	environment := prefetch.Environment{Fallback: n.gossip.GetNextHopToLeader()}
+	environment := prefetch.Environment{Fallback: n.gossip.GetNextHopToLeader(), MemoryLimit: n.config.MemoryLimit}
 	environment.Staleness, environment.IsStalenessKnown = n.Staleness()
 	if n.voter == nil {
 		environment.Parents = n.gossip.ListStripeParents()
+		spare, _ := n.capacity.GetSpareWithinQuota()
+		environment.IsShortOfCPU = min(spare.Recent, spare.Sustained) < capacity.AmpleCores
 	} else if leader := n.peerRegistry.GetLeader(); leader.Name != n.self.Name {
 		environment.Parents = []netip.AddrPort{n.peerRegistry.GetVoterAddress(leader.Address)}
 	}

@@ -73,6 +73,8 @@ type simulatedReplica struct {
 	appliedBytes uint64
 	appliedAt    time.Duration
 	budget       float64
+	// idleCost sums the budget that the log has left unused.
+	idleCost float64
 }
 
 type reportInFlight struct {
@@ -167,8 +169,13 @@ func (f *fleet) stageFragment() {
 
 func (f *fleet) sealBlock(compressionRatio float64) {
 	usages, size, keyCount := f.TakeUsages(), 0, 0
+	var attached Usage
 	for _, used := range usages {
-		size, keyCount = size+used.size, keyCount+used.keyCount
+		if used.attachedSize > 0 {
+			attached = used
+		} else {
+			size, keyCount = size+used.size, keyCount+used.keyCount
+		}
 	}
 	compressedSize := int(float64(size) / compressionRatio)
 	// As in a real log, each block has a time of its own. Otherwise one mark would confirm all blocks of a step.
@@ -177,7 +184,9 @@ func (f *fleet) sealBlock(compressionRatio float64) {
 		blockTime = max(blockTime, f.sealTimes[count-1]+1)
 	}
 	f.ChargeBlock(f.now, blockTime, usages, compressedSize)
-	cost := computeCost(system.DefaultGuaranteedRate, float64(compressedSize), size, keyCount)
+	cost := computeCost(system.DefaultGuaranteedRate, float64(compressedSize), size, keyCount) +
+		computeCPUCost(system.DefaultGuaranteedRate, 0, attached.size, attached.keyCount)
+	compressedSize += attached.attachedSize
 	f.costs = append(f.costs, cost.Seconds())
 	f.compressedSizes, f.sealTimes = append(f.compressedSizes, compressedSize), append(f.sealTimes, blockTime)
 }
@@ -211,7 +220,7 @@ func (f *fleet) advanceReplica(replica *simulatedReplica) {
 		replica.appliedCount, replica.appliedAt = replica.appliedCount+1, f.now
 	}
 	if replica.appliedCount == receivedCount {
-		replica.budget = 0
+		replica.idleCost, replica.budget = replica.idleCost+replica.budget, 0
 	}
 	f.maxLag = max(f.maxLag, f.now+step-f.sealTimes[replica.appliedCount])
 	if f.now%capacity.SampleInterval == 0 {

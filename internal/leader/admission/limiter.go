@@ -72,9 +72,9 @@ type Limiter struct {
 	// guaranteedStaging does the same for staging, while isWaitingFutile.
 	guaranteedStaging bucket
 	// attachments is the staging that was prefetched, and openAttachments its part of the open block.
-	attachments      Background
-	openAttachments  AttachmentSize
-	announcementPace bucket
+	attachments                     Background
+	openAttachments                 AttachmentSize
+	announcementPace, inclusionPace bucket
 	// chargedAccounts lists the accounts with usage in the open block.
 	chargedAccounts           []*Account
 	writeRate, backgroundRate rateMeter

@@ -26,7 +26,8 @@ type stolenFleet struct {
 	// lags has the lag of the last replica at each step.
 	lags []time.Duration
 	// maxRate is what the worst host applies on average, in multiples of the rated load.
-	maxRate float64
+	maxRate    float64
+	meanSteals []float64
 }
 
 // newStolenFleet gives the median host a mean steal of 6%, one in 25 over 35%, and none more than maxSteal.
@@ -35,9 +36,9 @@ func newStolenFleet(t *testing.T, siteCount int, maxSteal float64, seed uint64) 
 	random := rand.New(rand.NewPCG(seed, 0))
 	f := &stolenFleet{fleet: newFleet(t, slices.Repeat([]float64{10}, siteCount)...)}
 	f.maxRate = (1 - maxSteal - smallHostFixedCores) / smallHostCoresPerCost
-	meanSteals := []float64{maxSteal}
-	for len(meanSteals) < siteCount {
-		meanSteals = append(meanSteals, min(0.06*math.Exp(random.NormFloat64()), maxSteal))
+	f.meanSteals = []float64{maxSteal}
+	for len(f.meanSteals) < siteCount {
+		f.meanSteals = append(f.meanSteals, min(0.06*math.Exp(random.NormFloat64()), maxSteal))
 	}
 	// The losses have a generator of their own, so that two designs meet the same stalls.
 	lossRandom := rand.New(rand.NewPCG(seed, 1))
@@ -46,7 +47,7 @@ func newStolenFleet(t *testing.T, siteCount int, maxSteal float64, seed uint64) 
 		var lag time.Duration
 		for i, replica := range f.replicas {
 			if (f.now+time.Duration(i)*step)%stealPeriod == 0 {
-				replica.fixedCores = min(smallHostFixedCores+meanSteals[i]*(0.4+1.2*random.Float64()), 1)
+				replica.fixedCores = min(smallHostFixedCores+f.meanSteals[i]*(0.4+1.2*random.Float64()), 1)
 				replica.coreCount, replica.coresPerCost = 1, smallHostCoresPerCost
 				replica.rate = (1 - replica.fixedCores) / smallHostCoresPerCost
 			}

@@ -11,9 +11,8 @@ import (
 )
 
 const (
-	// These bound the attachments that are cut and not yet included, and so the memory of every node.
-	// The size is compressed, and covers a second of a site's link.
-	maxPrefetchSize, maxPrefetchCount = 16 << 20, 1024
+	// maxPrefetchCount bounds the attachments that are cut and not yet included, however well they compress.
+	maxPrefetchCount = 2048
 	// A CompressionTask has compressionBatchCount attachments, and at most maxUnannouncedCount wait for their
 	// announcement. One task runs at a time, on compressionCoreCount cores, which leaves the others to writes.
 	compressionBatchCount, maxUnannouncedCount, compressionCoreCount = 8, 32, 2
@@ -24,7 +23,9 @@ const (
 //	| confirmed | announced | compressed | being compressed |
 //	^ start                                                 ^ end
 type attachmentQueue struct {
-	limit      fragmentLimit
+	limit fragmentLimit
+	// maxSize bounds compressedSize.
+	maxSize    int
 	start, end fragmentCursor
 	// The first of pending has firstNumber, once it is announced.
 	pending     []pendingAttachment
@@ -51,7 +52,7 @@ func (q *attachmentQueue) isExhausted(ops []kv.Op) bool {
 
 // cutAttachments returns the next attachments to compress, unless others are being compressed or q is full.
 func (q *attachmentQueue) cutAttachments(ops []kv.Op) (attachments []*block.Attachment) {
-	isFull := q.compressedSize >= maxPrefetchSize || len(q.pending) >= maxPrefetchCount ||
+	isFull := q.compressedSize >= q.maxSize || len(q.pending) >= maxPrefetchCount ||
 		len(q.pending)-q.announcedCount >= maxUnannouncedCount
 	if isFull || q.compressedCount < len(q.pending) {
 		return nil

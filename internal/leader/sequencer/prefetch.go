@@ -24,10 +24,12 @@ const (
 	// While attachments are on their way, a block follows within maxBlockGap, so a site soon notices a late one.
 	maxBlockGap = 40 * time.Millisecond
 	// maxConfirmationWait is the longest that the log waits for a prefetch that was ahead of it.
-	maxConfirmationWait = time.Second
-	// A prefetch that the log has overtaken entirely, or for maxOvertakenDuration, only doubles the traffic and narrows
-	// the window. It is abandoned, and no other starts for prefetchBackoff. That duration outlasts the
-	// reports of a site that has died.
+	// maxBusyConfirmationWait replaces it while a site is short of CPU, and outlasts an ordinary stall of its host.
+	maxConfirmationWait, maxBusyConfirmationWait = time.Second, 3 * time.Second
+	// While a site is short of CPU, a prefetch starts once the log would need minPrefetchSpeedup times as long.
+	minPrefetchSpeedup = 1.25
+	// A prefetch that the log has overtaken entirely, or for maxOvertakenDuration although every site has ample CPU, only
+	// doubles the traffic and narrows the window. It is abandoned, and no other starts for prefetchBackoff.
 	maxOvertakenDuration, prefetchBackoff = 2500 * time.Millisecond, 30 * time.Second
 )
 
@@ -42,13 +44,18 @@ var errPrefetchOvertaken = errors.New("a site receives it more slowly than the l
 // The log carries the operations before the queue while the first attachments are on their way. It also overtakes an
 // attachment that is still unconfirmed when the log alone would have reached it. So no site can stop a staging,
 // and the guaranteed rate depends on no report of a prefetch.
+//
+// In the log, all sites move at the pace of whichever is slowest at the moment, so their stalls add up. Attachments
+// are announced at a steady rate instead, and each site fetches them when it has time. Only their inclusion, about a
+// fifth of the work, waits for all sites together.
 type prefetch struct {
 	job *job
 	id  uint64
 	attachmentQueue
 	// dueTime is when the log alone would have reached the first unconfirmed attachment.
-	dueTime         time.Duration
-	hasConfirmation bool
+	dueTime time.Duration
+	// The attachments before creditedNumber have postponed dueTime. It is 0 until the first confirmation.
+	creditedNumber uint64
 	// The log has skipped every attachment since overtakenAt, if isOvertaken.
 	isOvertaken bool
 	overtakenAt time.Duration
@@ -110,12 +117,20 @@ func (c *Core) startPrefetch() {
 				size:     cmp.Or(c.settings.ForcedAttachmentSize, int(size)),
 				keyCount: c.limiter.GetMaxFragmentKeyCount(), endsBeforeLargeValue: true,
 			}
+			var memoryLimit int64
+			if c.settings.GetMemoryLimit != nil {
+				memoryLimit = c.settings.GetMemoryLimit()
+			}
 			j.prefetch = &prefetch{
 				job: j, id: c.head.Sequence + 1,
-				attachmentQueue: attachmentQueue{limit: limit, start: start, end: start},
+				attachmentQueue: attachmentQueue{
+					limit: limit, maxSize: block.ComputeMaxPendingSize(memoryLimit), start: start, end: start,
+				},
 			}
 			if c.settings.ForcedAttachmentSize > 0 { // Its first operation does not keep the log busy.
 				j.prefetch.dueTime = c.now + maxConfirmationWait
+			} else if !c.limiter.HasAmpleCPU() {
+				j.prefetch.dueTime = c.now + c.limiter.GetPrefetchDelay() + maxConfirmationWait
 			}
 			c.prefetches.open = j.prefetch
 			return
@@ -132,9 +147,16 @@ func (c *Core) findPrefetchStart(j *job) int {
 	} else if c.limiter.IsBatch(d.load) {
 		return math.MaxInt
 	}
-	logDuration := c.limiter.EstimateLogDuration(admission.AttachmentSize{
+	total := admission.AttachmentSize{
 		CompressedSize: int(float64(d.size) * (1 - d.compressionSaving)), Size: d.size, KeyCount: len(d.ops),
-	})
+	}
+	if !c.limiter.HasAmpleCPU() {
+		if c.isLogTooSlow(&j.staging, total) {
+			return j.staging.opCount + 1
+		}
+		return math.MaxInt
+	}
+	logDuration := c.limiter.EstimateLogDuration(total)
 	loggedSize := int(float64(d.size) * min(float64(c.limiter.GetPrefetchDelay())/float64(logDuration), 1))
 	// A prefetch narrows the window, so it gains nothing unless it carries at least as much as the log.
 	if prefetchedSize := d.size - j.staging.size - loggedSize; prefetchedSize < loggedSize {
@@ -145,6 +167,18 @@ func (c *Core) findPrefetchStart(j *job) int {
 		size += d.ops[start].Size() + recordOverhead
 	}
 	return start
+}
+
+// isLogTooSlow reports whether a prefetch would finish s much sooner than the log does at its rate so far. A byte costs
+// a site as much CPU either way, so hosts that are slow, but do not stall, keep the log.
+func (c *Core) isLogTooSlow(s *staging, total admission.AttachmentSize) bool {
+	elapsed, delay := c.now-s.startTime, c.limiter.GetPrefetchDelay()
+	if s.reference == nil || elapsed < delay {
+		return false
+	}
+	stagedShare := float64(s.size) / float64(total.Size)
+	prefetchDuration := float64(delay) + (1-stagedShare)*float64(c.limiter.EstimateAnnouncementDuration(total))
+	return float64(elapsed)*(1-stagedShare) > minPrefetchSpeedup*prefetchDuration*stagedShare
 }
 
 // advancePrefetch does the work of the open prefetch that is due. If it returns true, the open block must be closed.
@@ -181,13 +215,18 @@ func (c *Core) advancePrefetch() (hasStep bool) {
 	return true
 }
 
-// confirmAttachments follows the fleet's reports.
+// confirmAttachments follows the fleet's reports. The position falls when a site that is behind counts again. Its
+// next block would otherwise wait for all the attachments that the others have fetched meanwhile.
 func (c *Core) confirmAttachments(p *prefetch) {
-	position := c.limiter.GetPrefetchPosition()
-	for p.confirmedCount < p.announcedCount && p.firstNumber+uint64(p.confirmedCount) < position.GetCount(p.id) {
-		logDuration := c.limiter.EstimateLogDuration(p.pending[p.confirmedCount].size)
-		p.dueTime = min(max(p.dueTime, c.now)+logDuration, c.now+maxConfirmationWait)
-		p.confirmedCount, p.hasConfirmation, p.isOvertaken = p.confirmedCount+1, true, false
+	heldNumber := max(c.limiter.GetPrefetchPosition().GetCount(p.id), p.firstNumber)
+	p.confirmedCount = int(min(heldNumber-p.firstNumber, uint64(p.announcedCount)))
+	maxWait := maxBusyConfirmationWait
+	if c.limiter.HasAmpleCPU() {
+		maxWait = maxConfirmationWait
+	}
+	for i := int(max(p.creditedNumber, p.firstNumber) - p.firstNumber); i < p.confirmedCount; i++ {
+		p.dueTime = min(max(p.dueTime, c.now)+c.limiter.EstimateLogDuration(p.pending[i].size), c.now+maxWait)
+		p.creditedNumber, p.isOvertaken = p.firstNumber+uint64(i)+1, false
 	}
 	if p.confirmedCount < p.announcedCount {
 		c.limiter.RecordAttachmentsInFlight()
@@ -207,8 +246,8 @@ func (c *Core) overtakeAttachments(p *prefetch) {
 			p.isOvertaken, p.overtakenAt = true, c.now
 		}
 		isAtOp := p.skipToNextOp()
-		isWasted := !p.hasConfirmation && p.isExhausted(ops)
-		if p.hasNews = true; isWasted || c.now-p.overtakenAt >= maxOvertakenDuration {
+		isWasted := p.creditedNumber == 0 && p.isExhausted(ops)
+		if p.hasNews = true; isWasted || c.now-p.overtakenAt >= maxOvertakenDuration && c.limiter.HasAmpleCPU() {
 			c.abandonPrefetch(p, errPrefetchOvertaken)
 		} else if !isAtOp {
 			p.close()
@@ -236,10 +275,10 @@ func (c *Core) nextPrefetchTime() (at time.Duration, hasWork bool) {
 		at = min(at, c.lastSealTime+maxBlockGap)
 	}
 	if p.announcedCount < p.compressedCount {
-		at = min(at, c.limiter.GetAnnouncementTime(c.now))
+		at = min(at, c.limiter.GetAnnouncementTime())
 	}
 	if p.canInclude() && c.inFlightSize < maxStagingInFlightSize {
-		at = min(at, c.limiter.GetAllowance(c.now, c.limiter.GetAttachments()).OpenTime)
+		at = min(at, c.limiter.GetInclusionAllowance(c.now).OpenTime)
 	}
 	// A step travels in a block that is due anyway.
 	blockTime := min(c.prefetches.stepTime, c.lastSealTime+c.limiter.GetBlockInterval())
@@ -250,7 +289,7 @@ func (c *Core) nextPrefetchTime() (at time.Duration, hasWork bool) {
 }
 
 func (c *Core) announceAttachments(p *prefetch, step *block.PrefetchStep) {
-	for !p.isClosed && p.announcedCount < p.compressedCount && c.now >= c.limiter.GetAnnouncementTime(c.now) {
+	for !p.isClosed && p.announcedCount < p.compressedCount && c.now >= c.limiter.GetAnnouncementTime() {
 		announced := p.pending[p.announcedCount]
 		c.limiter.ChargeAnnouncement(c.now, announced.size)
 		step.Announced = append(step.Announced, announced.Info)
@@ -260,7 +299,7 @@ func (c *Core) announceAttachments(p *prefetch, step *block.PrefetchStep) {
 }
 
 func (c *Core) includeAttachments(p *prefetch, step *block.PrefetchStep) {
-	allowance := c.limiter.GetAllowance(c.now, c.limiter.GetAttachments())
+	allowance := c.limiter.GetInclusionAllowance(c.now)
 	if c.now < allowance.OpenTime || c.inFlightSize >= maxStagingInFlightSize {
 		return
 	}

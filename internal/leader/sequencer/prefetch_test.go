@@ -130,7 +130,7 @@ func TestPrefetchIsFasterThanTheLogAndNeverMuchSlower(t *testing.T) {
 				t.Errorf("%d operations took %v at %g bytes a second, expected at most %g times the log's %v", len(ops),
 					duration, bytesPerSecond, maxShare, logDuration)
 			}
-			const maxSize = maxPrefetchSize + compressionBatchCount*2*admission.FullBlockSize
+			maxSize := block.ComputeMaxPendingSize(0) + compressionBatchCount*2*admission.FullBlockSize
 			if site.maxPendingSize > maxSize || site.isPrefetchOpen() {
 				t.Errorf("the site held %d bytes, expected at most %d; the prefetch is open: %t", site.maxPendingSize,
 					maxSize, site.isPrefetchOpen())

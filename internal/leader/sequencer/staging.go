@@ -3,6 +3,7 @@ package sequencer
 import (
 	"cmp"
 	"slices"
+	"time"
 
 	"github.com/hulvane/epilog/internal/leader/admission"
 	"github.com/hulvane/epilog/internal/leader/policy"
@@ -49,8 +50,9 @@ type staging struct {
 	fragmentCursor
 	// size is the uncompressed bytes of the fragments so far.
 	size int
-	// reference covers the fragments so far. It is nil before the first.
+	// reference covers the fragments so far. It is nil before the first, which was added at startTime.
 	reference *block.StagedReference
+	startTime time.Duration
 	// lastSequence is the block of the last fragment, or else the last before the job.
 	lastSequence uint64
 }
@@ -197,7 +199,7 @@ func (c *Core) stageFragment(
 	j *job, chargedAccount *admission.Account, allowance admission.Allowance, isGuaranteed bool,
 ) (usedShare float64) {
 	if j.staging.reference == nil {
-		j.staging.reference = c.startStaging()
+		j.staging.reference, j.staging.startTime = c.startStaging(), c.now
 	}
 	j.staging.lastSequence = c.head.Sequence + 1
 	c.jobs.lastSequenceByToken[j.evaluation.writer.Name] = j.staging.lastSequence

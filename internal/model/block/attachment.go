@@ -24,6 +24,13 @@ const (
 	MaxAttachmentSize = 1 << 20
 )
 
+// ComputeMaxPendingSize bounds the attachments that a node holds and no block has included, and so how far a fast site
+// can be ahead of the slowest. memoryLimit is that of the node's process in bytes, or 0 if there is none.
+func ComputeMaxPendingSize(memoryLimit int64) int {
+	const minSize, maxSize, divisor = 16 << 20, 64 << 20, 16
+	return int(min(max(cmp.Or(memoryLimit/divisor, maxSize), minSize), maxSize))
+}
+
 // ErrDetached reports a block without its attachments, where the complete one is needed.
 var ErrDetached = errors.New("the block lacks its attachments")
 

@@ -21,8 +21,12 @@ const (
 	minReportedChange = 25 * time.Millisecond
 	// A new mark is reported at once, unless the last report was within minMarkInterval.
 	minMarkInterval = 4 * time.Millisecond
-	// While a prefetch is open, a report is sent every prefetchInterval. Log time cannot stand in for a lost one.
-	prefetchInterval = 15 * time.Millisecond
+	// A new prefetch position is reported at most every minPrefetchInterval. Log time cannot stand in for a lost one, so
+	// it is repeated every prefetchRepeatInterval while the prefetch is open.
+	minPrefetchInterval, prefetchRepeatInterval = 15 * time.Millisecond, SampleInterval
+	// The prefetch position of a sender outlasts its report by departedLifetime. The other sites may be far ahead of a
+	// replica that stops counting for a moment, and it could not fetch the difference within the freshness promise.
+	departedLifetime = 3 * time.Second
 	// reportLifetime covers two lost reports.
 	reportLifetime = 3*refreshInterval + 2*SampleInterval
 )
@@ -42,7 +46,9 @@ type Core struct {
 	// received holds the last report of each sender.
 	received map[string]entry
 	// relayed holds, on the leader, the last relayed report of each origin.
-	relayed  map[string]entry
+	relayed map[string]entry
+	// departed holds the last report of each sender that has expired or was withdrawn during the open prefetch.
+	departed map[string]entry
 	lastSent entry
 	// acknowledgedAt is when a recipient last acknowledged a report. It is 0 at the start.
 	acknowledgedAt time.Duration
@@ -73,7 +79,7 @@ func (e entry) buildReport(sender string, now time.Duration) Report {
 // NewCore returns the Core of self, without peers.
 func NewCore(self peer.Info) *Core {
 	return &Core{
-		self: self, received: map[string]entry{}, relayed: map[string]entry{},
+		self: self, received: map[string]entry{}, relayed: map[string]entry{}, departed: map[string]entry{},
 		acknowledgementTimes: map[string]time.Duration{},
 	}
 }
@@ -117,8 +123,9 @@ func (c *Core) ReceiveReport(now time.Duration, sender string, payload []byte) e
 
 func (c *Core) recordReport(entries map[string]entry, now time.Duration, sender string, report Report) {
 	if report.Replica == "" || c.isInMaintenance[sender] || c.isInMaintenance[report.Replica] {
-		delete(entries, sender)
+		c.dropReport(entries, now, sender)
 	} else {
+		delete(c.departed, sender)
 		entries[sender] = entry{
 			replica: report.Replica, offset: time.Duration(report.LogTime) - now, spareCores: report.SpareCores,
 			markTime: report.MarkTime, prefetch: report.Prefetch, at: now,
@@ -135,11 +142,12 @@ func (c *Core) TakeReport(now time.Duration) (payload []byte, recipients []netip
 	}
 	slowest := c.findSlowest(now)
 	hasMoved := elapsed >= minReportInterval && (slowest.offset-c.lastSent.offset).Abs() >= minReportedChange
-	isPeriodic := elapsed >= refreshInterval || c.isPrefetchOpen && elapsed >= prefetchInterval
-	if !isPeriodic && !hasMoved && slowest.markTime <= c.lastSent.markTime {
+	isPeriodic := elapsed >= refreshInterval || c.isPrefetchOpen && elapsed >= prefetchRepeatInterval
+	hasFetched := c.isPrefetchOpen && elapsed >= minPrefetchInterval && slowest.prefetch != c.lastSent.prefetch
+	if !isPeriodic && !hasMoved && !hasFetched && slowest.markTime <= c.lastSent.markTime {
 		return nil, nil
 	}
-	c.lastSent = entry{replica: slowest.replica, offset: slowest.offset, markTime: slowest.markTime, at: now}
+	c.lastSent, c.lastSent.at = slowest, now
 	return encodeReport(slowest.buildReport("", now)), c.recipients
 }
 
@@ -170,13 +178,37 @@ func (c *Core) findSlowest(now time.Duration) (slowest entry) {
 			slowest.prefetch = candidate.prefetch
 		}
 	}
+	slowest.prefetch = c.limitToDeparted(slowest.prefetch)
 	return slowest
 }
 
+// limitToDeparted returns the least of position and those of the departed senders.
+func (c *Core) limitToDeparted(position block.PrefetchPosition) block.PrefetchPosition {
+	for _, departed := range c.departed {
+		if departed.prefetch.ID == position.ID {
+			position.Count = min(position.Count, departed.prefetch.Count)
+		}
+	}
+	return position
+}
+
+func (c *Core) dropReport(entries map[string]entry, now time.Duration, sender string) {
+	dropped, isKnown := entries[sender]
+	delete(entries, sender)
+	if _, isDirect := c.received[sender]; isKnown && !isDirect && c.isPrefetchOpen {
+		c.departed[sender] = entry{prefetch: dropped.prefetch, at: now}
+	}
+}
+
 func (c *Core) dropExpired(now time.Duration) {
-	isExpired := func(_ string, received entry) bool { return now-received.at > reportLifetime }
-	maps.DeleteFunc(c.received, isExpired)
-	maps.DeleteFunc(c.relayed, isExpired)
+	for _, entries := range []map[string]entry{c.received, c.relayed} {
+		for sender, received := range entries {
+			if now-received.at > reportLifetime {
+				c.dropReport(entries, now, sender)
+			}
+		}
+	}
+	maps.DeleteFunc(c.departed, func(_ string, departed entry) bool { return now-departed.at > departedLifetime })
 }
 
 // ListReports returns the last report of each sender, with its log time continued to now.
@@ -190,6 +222,9 @@ func (c *Core) ListReports(now time.Duration) []Report {
 		if _, isDirect := c.received[origin]; !isDirect {
 			reports = append(reports, relayed.buildReport(origin, now))
 		}
+	}
+	for i := range reports {
+		reports[i].Prefetch = c.limitToDeparted(reports[i].Prefetch)
 	}
 	return reports
 }

@@ -2,6 +2,7 @@ package prefetch
 
 import (
 	"net/netip"
+	"slices"
 	"time"
 
 	"github.com/hulvane/epilog/internal/model/block"
@@ -11,11 +12,13 @@ const (
 	// TickInterval is the longest time between two calls of Core.Advance while a prefetch is open.
 	TickInterval = 20 * time.Millisecond
 
-	// A source that delivers nothing for silenceTimeout is replaced. It may itself wait for three
-	// hops. One that gossip has replaced gets only replacedTimeout, since it is probably dead.
+	// A source that answers neither a request nor an earlier one for silenceTimeout is replaced. It may itself wait for
+	// three hops. One that gossip has replaced gets only replacedTimeout, since it is probably dead or slow.
 	silenceTimeout, replacedTimeout = 1500 * time.Millisecond, 300 * time.Millisecond
-	// retryDelay keeps a source that refuses from being asked in a loop.
-	retryDelay = 50 * time.Millisecond
+	// A source that refuses is probably overloaded, so the delay before the next request doubles up to maxRetryDelay.
+	minRetryDelay, maxRetryDelay = 50 * time.Millisecond, 400 * time.Millisecond
+	// targetLogDelay is what a node that is short of CPU lets its attachments add to the delay of its blocks.
+	targetLogDelay = 80 * time.Millisecond
 	// The node's link or CPU is needed for the log once its blocks are maxLogDelay later than they were, or once it is
 	// maxStaleness behind. Bulk responses yield to a queue, but each source keeps a minimum rate, and together they
 	// would fill a narrow link. The leader's window has room for that delay, and for the cancellation to arrive.
@@ -34,6 +37,10 @@ type Environment struct {
 	// Staleness is valid if IsStalenessKnown.
 	Staleness        time.Duration
 	IsStalenessKnown bool
+	// IsShortOfCPU makes the node fetch only as fast as leaves its log timely.
+	IsShortOfCPU bool
+	// MemoryLimit is that of the process in bytes, or 0 if there is none.
+	MemoryLimit int64
 }
 
 // Request asks Source for an attachment. Its ID is unique, and not 0.
@@ -65,8 +72,6 @@ type Core struct {
 	pace          pace
 	lastRequestID uint64
 	cancelledIDs  []uint64
-	// deliveredAt holds when each source of the open prefetch last delivered an attachment.
-	deliveredAt map[netip.AddrPort]time.Duration
 	// A block has waited for the attachments before awaitedCount at awaitedAt, if isAwaited. progressAt is the start
 	// of that wait, or the arrival of one of those since.
 	isAwaited             bool
@@ -79,21 +84,23 @@ type Core struct {
 type entry struct {
 	info   block.AttachmentInfo
 	isHeld bool
-	// request has the ID 0 unless it is running. requestedAt is its start, or else the earliest time for the next.
+	// request has the ID 0 unless it is running. requestedAt is its start or the source's last response to an earlier
+	// request, behind which it may have waited. Without a request, it is the earliest time for the next.
 	request     Request
 	requestedAt time.Duration
 	// parent is that of the entry's stripe at the time of the request.
 	parent netip.AddrPort
-	// failureCount counts the requests that have failed while a block waited for the attachment.
-	failureCount int
+	// attemptCount counts the requests, and failureCount those that have failed while a block waited for the attachment.
+	attemptCount, failureCount int
+	// isDemanded is set once a peer has asked for the attachment.
+	isDemanded bool
 }
 
 // NewCore returns a Core that knows no prefetch, for a node whose link carries linkBytesPerSecond.
 func NewCore(linkBytesPerSecond int64) *Core {
 	return &Core{
-		cache:       cache{items: map[block.Hash]cachedAttachment{}, evictedAt: map[block.Hash]time.Duration{}},
-		deliveredAt: map[netip.AddrPort]time.Duration{},
-		pace:        pace{linkBytesPerSecond: linkBytesPerSecond, windowSize: initialWindowSize},
+		cache: cache{items: map[block.Hash]cachedAttachment{}, evictedAt: map[block.Hash]time.Duration{}},
+		pace:  pace{linkBytesPerSecond: linkBytesPerSecond, windowSize: initialWindowSize},
 	}
 }
 
@@ -111,13 +118,16 @@ func (c *Core) AddBlock(now time.Duration, applied *block.Block) (hasChanged boo
 		c.closePrefetch(now)
 	}
 	c.logTime = time.Duration(applied.Elapsed)
-	if c.bestOffset = max(c.bestOffset, c.logTime-now); step == nil {
+	c.bestOffset = max(c.bestOffset, c.logTime-now)
+	if c.pace.recordBlock(now, c.bestOffset-(c.logTime-now) <= targetLogDelay); step == nil {
 		return hasChanged
 	}
 	if !c.isOpen || step.FirstAnnounced != c.firstNumber+uint64(len(c.entries)) {
 		c.closePrefetch(now)
 		c.isOpen, c.history, c.term, c.firstNumber = true, applied.History, applied.Term, step.FirstAnnounced
 		c.position, c.bestOffset = block.PrefetchPosition{ID: step.ID}, c.logTime-now
+		c.pace.recordBlock(now, true)
+		c.pace.isBusy = false // A busy host starts with a small window again.
 	}
 	for _, info := range step.Announced {
 		delete(c.cache.evictedAt, info.Hash) // A repeated transaction has the same attachments.
@@ -141,7 +151,6 @@ func (c *Core) AddBlock(now time.Duration, applied *block.Block) (hasChanged boo
 func (c *Core) closePrefetch(now time.Duration) {
 	c.dropEntries(now, len(c.entries))
 	c.isOpen, c.entries = false, nil
-	clear(c.deliveredAt)
 }
 
 func (c *Core) dropEntries(now time.Duration, count int) {
@@ -174,6 +183,11 @@ func (c *Core) GetPosition() (position block.PrefetchPosition, isOpen bool) {
 	return c.position, c.isOpen
 }
 
+// holdsAllAnnounced reports whether the position cannot advance before the next announcement.
+func (c *Core) holdsAllAnnounced() bool {
+	return c.position.Count >= c.firstNumber+uint64(len(c.entries))
+}
+
 // IsIdle reports whether Advance has nothing to do until the next AddBlock or AddOwnAttachment.
 func (c *Core) IsIdle() bool { return !c.isOpen && len(c.cache.retained)+len(c.cache.evictions) == 0 }
 
@@ -184,8 +198,12 @@ func (c *Core) Advance(now time.Duration, environment Environment) (started []Re
 	isTimely := c.bestOffset-(c.logTime-now) <= maxLogDelay
 	isNeededByLog := c.isAwaited && now-c.awaitedAt <= maxStaleness
 	c.isPaused = (!isFresh || !isTimely) && !isNeededByLog
-	if requestedSize := c.cancelRequests(now, environment); !c.isPaused {
-		started = c.startRequests(now, environment, c.pace.windowSize-requestedSize)
+	if isNeededByLog { // The log is late for lack of attachments, and not because of them.
+		c.pace.recordBlock(now, true)
+	}
+	requestedSize := c.cancelRequests(now, environment)
+	if room := c.pace.followLog(now, environment.IsShortOfCPU, requestedSize) - requestedSize; !c.isPaused {
+		started = c.startRequests(now, environment, room)
 	}
 	cancelledIDs, c.cancelledIDs = c.cancelledIDs, nil
 	return started, cancelledIDs
@@ -199,44 +217,75 @@ func (c *Core) cancelRequests(now time.Duration, environment Environment) (reque
 		if e.request.ID == 0 {
 			continue
 		}
-		silence := now - max(e.requestedAt, c.deliveredAt[e.request.Source])
+		silence := now - e.requestedAt
 		switch {
 		case silence >= replacedTimeout && environment.getParent(c.firstNumber+uint64(i)) != e.parent:
 			c.cancelRequest(e)
 		case c.isPaused || silence >= silenceTimeout:
 			c.cancelRequest(e)
-			isOverloaded = true
+			isOverloaded = isOverloaded || c.isPaused || now-c.pace.arrivedAt >= silenceTimeout
 		default:
 			requestedSize += e.info.Size
 		}
 	}
 	if isOverloaded {
-		c.pace.recordOverload()
+		c.pace.recordOverload(now)
 	}
 	return requestedSize
 }
 
-func (c *Core) startRequests(now time.Duration, environment Environment, room int) (started []Request) {
+// listDueEntries returns the indexes of the entries to request. Those that a peer waits for come first, so a slow
+// relay holds up its children only by what it needs for their stripes. The node's own next block precedes even those.
+func (c *Core) listDueEntries(now time.Duration, environment Environment) []int {
+	var urgent, others []int
+	room := block.ComputeMaxPendingSize(environment.MemoryLimit)
 	for i := 0; i < len(c.entries) && room > 0; i++ {
 		e := &c.entries[i]
-		if e.isHeld || e.request.ID != 0 || now < e.requestedAt {
-			continue
+		switch room -= e.info.Size; {
+		case e.isHeld || e.request.ID != 0 || now < e.requestedAt:
+		case e.isDemanded || c.isAwaited && c.firstNumber+uint64(i) < c.awaitedCount:
+			urgent = append(urgent, i)
+		default:
+			others = append(others, i)
 		}
-		// The parent and the fallback take turns, since either may be the one that fails.
-		parent := environment.getParent(c.firstNumber + uint64(i))
-		source := parent
-		if !parent.IsValid() || parent == e.request.Source && environment.Fallback.IsValid() {
-			source = environment.Fallback
+	}
+	return append(urgent, others...)
+}
+
+func (c *Core) startRequests(now time.Duration, environment Environment, room int) (started []Request) {
+	c.pace.isLimited = false
+	for _, i := range c.listDueEntries(now, environment) {
+		if c.pace.isLimited = room <= 0; c.pace.isLimited {
+			break
 		}
+		e, number := &c.entries[i], c.firstNumber+uint64(i)
+		source := environment.selectSource(number, e)
 		if !source.IsValid() {
 			continue
 		}
 		c.lastRequestID++
 		e.request = Request{c.lastRequestID, source, e.info, c.pace.getRates(now, environment.getShare(source))}
-		e.requestedAt, e.parent = now, parent
+		e.requestedAt, e.parent, e.attemptCount = now, environment.getParent(number), e.attemptCount+1
 		started, room = append(started, e.request), room-e.info.Size
 	}
 	return started
+}
+
+// selectSource alternates between the parent and another source, since either may be the one that fails. That is the
+// fallback. If the parent is the fallback too, it is the parent of a following stripe, which fetches every attachment.
+func (e Environment) selectSource(number uint64, missing *entry) netip.AddrPort {
+	parent := e.getParent(number)
+	if parent.IsValid() && parent != missing.request.Source {
+		return parent
+	} else if e.Fallback.IsValid() && e.Fallback != parent {
+		return e.Fallback
+	}
+	for i := range uint64(len(e.Parents)) {
+		if other := e.getParent(number + i); other.IsValid() && other != parent {
+			return other
+		}
+	}
+	return parent
 }
 
 func (e Environment) getParent(number uint64) netip.AddrPort {
@@ -270,9 +319,15 @@ func (c *Core) HandleResponse(now time.Duration, requestID uint64, data []byte) 
 		} else if isAwaited {
 			e.failureCount++
 		}
+		retryDelay := min(minRetryDelay<<min((e.attemptCount-1)/2, 8), maxRetryDelay)
 		if e.request.ID, e.requestedAt = 0, now+retryDelay; data != nil {
 			c.cache.addReference(e.info.Hash, data)
-			e.isHeld, c.deliveredAt[e.request.Source] = true, now
+			e.isHeld = true
+			for j := range c.entries {
+				if later := &c.entries[j]; later.request.ID > requestID && later.request.Source == e.request.Source {
+					later.requestedAt = now
+				}
+			}
 			c.pace.recordArrival(now, e.info.Size)
 			c.updatePosition()
 		}
@@ -282,8 +337,13 @@ func (c *Core) HandleResponse(now time.Duration, requestID uint64, data []byte) 
 
 // FindAttachment answers a peer. If data is nil, mayArrive says whether the peer should wait.
 func (c *Core) FindAttachment(hash block.Hash) (data []byte, mayArrive bool) {
+	if data = c.cache.getData(hash); data == nil {
+		if i := slices.IndexFunc(c.entries, func(e entry) bool { return e.info.Hash == hash }); i >= 0 {
+			c.entries[i].isDemanded = true
+		}
+	}
 	_, isEvicted := c.cache.evictedAt[hash]
-	return c.cache.getData(hash), (!c.isOpen || !c.isPaused) && !isEvicted
+	return data, (!c.isOpen || !c.isPaused) && !isEvicted
 }
 
 // FindIncluded returns the attachments that step includes, or false if one is not held.

@@ -9,6 +9,13 @@ const (
 	// The window bounds the bytes that are requested and have not arrived. It grows by twice what arrives,
 	// and halves with each sign of overload. Its initial size covers the first round trips around the globe.
 	minWindowSize, initialWindowSize, maxWindowSize = 256 << 10, 4 << 20, 16 << 20
+	// On a host that is short of CPU, every requested byte may wait in the same socket as the log. So the window there
+	// starts at minWindowSize, and follows the log's delay, down to about two attachments: it grows by busyGrowthShare of
+	// what arrives while blocks are timely, and shrinks by busyDecreaseFactor in each busyPeriod without such a block.
+	minBusyWindowSize, busyGrowthShare, busyDecreaseFactor = 64 << 10, 0.25, 0.6
+	busyPeriod                                             = 200 * time.Millisecond
+	// After recoveryDuration without a decrease, it grows as on other hosts.
+	recoveryDuration = 2 * time.Second
 	// The sources together send at most linkShare of the node's link. Delay would stop them only after a round
 	// trip, in which the log waits in the same queue. One source may always use minSourceShare of that: the
 	// announcements pace a node with many sources, and each attachment should still arrive soon.
@@ -29,9 +36,16 @@ type Rates struct {
 type pace struct {
 	linkBytesPerSecond int64
 	windowSize         int
+	// isBusy is Environment.IsShortOfCPU. isLimited is set if the window has held back a request.
+	isBusy, isLimited bool
+	// timelyAt is when the last timely block was applied, and isTimely is set if no other has followed.
+	isTimely bool
+	timelyAt time.Duration
+	// The window grows slowly until cautiousUntil, which is recoveryDuration after decreasedAt.
+	decreasedAt, cautiousUntil time.Duration
 	// arrivedSizes holds the bytes that have arrived in each period up to lastPeriod, at its number mod periodCount.
-	arrivedSizes [periodCount]int
-	lastPeriod   time.Duration
+	arrivedSizes          [periodCount]int
+	lastPeriod, arrivedAt time.Duration
 }
 
 func (p *pace) advancePeriod(now time.Duration) {
@@ -45,11 +59,38 @@ func (p *pace) advancePeriod(now time.Duration) {
 func (p *pace) recordArrival(now time.Duration, size int) {
 	p.advancePeriod(now)
 	p.arrivedSizes[p.lastPeriod%periodCount] += size
-	p.windowSize = min(p.windowSize+2*size, maxWindowSize)
+	p.arrivedAt = now
+	growth := 2 * size
+	if p.isBusy && (!p.isLimited || !p.isTimely) {
+		growth = 0
+	} else if p.isBusy && now < p.cautiousUntil {
+		growth = int(busyGrowthShare * float64(size))
+	}
+	p.windowSize = min(p.windowSize+growth, maxWindowSize)
 }
 
-func (p *pace) recordOverload() {
-	p.windowSize, p.arrivedSizes = max(p.windowSize/2, minWindowSize), [periodCount]int{}
+// recordBlock takes whether a block was applied within targetLogDelay of the usual.
+func (p *pace) recordBlock(now time.Duration, isTimely bool) {
+	if p.isTimely = isTimely; isTimely {
+		p.timelyAt = now
+	}
+}
+
+// followLog returns the window. requestedSize is the size of the running requests.
+func (p *pace) followLog(now time.Duration, isBusy bool, requestedSize int) int {
+	if isBusy && !p.isBusy {
+		p.windowSize = min(p.windowSize, max(requestedSize, minWindowSize))
+	}
+	if p.isBusy = isBusy; isBusy && now-max(p.timelyAt, p.decreasedAt) >= busyPeriod {
+		p.windowSize = max(int(busyDecreaseFactor*float64(p.windowSize)), minBusyWindowSize)
+		p.decreasedAt, p.cautiousUntil = now, now+recoveryDuration
+	}
+	return p.windowSize
+}
+
+func (p *pace) recordOverload(now time.Duration) {
+	p.windowSize, p.arrivedSizes = max(p.windowSize/2, min(p.windowSize, minWindowSize)), [periodCount]int{}
+	p.cautiousUntil = now + recoveryDuration
 }
 
 // getRates returns the Rates of a source that serves the given share of the attachments.

@@ -18,6 +18,10 @@ import (
 // version is the first byte of a request and of a voter's position.
 const version = 1
 
+// Each new position costs a report at every level of the region's tree. So it is passed on only after
+// reportedAttachmentCount attachments, after maxReportDelay, or when no other attachment is announced.
+const reportedAttachmentCount, maxReportDelay = 8, 100 * time.Millisecond
+
 // Config configures a Runner.
 type Config struct {
 	Role     peer.Role
@@ -26,7 +30,7 @@ type Config struct {
 	LinkBytesPerSecond int64
 	// GetEnvironment is called only while a prefetch is open. On a voter, Parents holds just the leader.
 	GetEnvironment func() Environment
-	// OnPosition receives the results of Core.GetPosition, at least every TickInterval while isOpen.
+	// OnPosition receives the results of Core.GetPosition, within about maxReportDelay of a change.
 	OnPosition func(position block.PrefetchPosition, isOpen bool)
 	// LiftBulkRateLimit precedes each response. Catch-up sets the endpoint's limit otherwise.
 	LiftBulkRateLimit func()
@@ -85,6 +89,8 @@ func (r *Runner) Run(ctx context.Context) error {
 	defer r.useCore(func(time.Duration) { r.isStopped = true })
 	cancels, responses := map[uint64]context.CancelFunc{}, make(chan response)
 	var sentPosition block.PrefetchPosition
+	var reported coreState
+	var reportedAt time.Time
 	for timer := time.NewTimer(0); ; {
 		select {
 		case <-ctx.Done():
@@ -116,7 +122,12 @@ func (r *Runner) Run(ctx context.Context) error {
 				}
 			})
 		}
-		r.config.OnPosition(state.position, state.isOpen)
+		if state.isOpen != reported.isOpen || state.position.ID != reported.position.ID ||
+			state.position != reported.position && (state.holdsAllAnnounced || time.Since(reportedAt) >= maxReportDelay ||
+				state.position.Count >= reported.position.Count+reportedAttachmentCount) {
+			r.config.OnPosition(state.position, state.isOpen)
+			reported, reportedAt = state, time.Now()
+		}
 		if r.config.Role == peer.Voter && state.position != sentPosition && state.firstParent.IsValid() {
 			// If this is lost, the leader sends complete blocks.
 			_ = r.config.Endpoint.SendMessage(state.firstParent, transport.ChannelGossip,
@@ -138,11 +149,11 @@ type response struct {
 
 // coreState is the result of one Core.Advance.
 type coreState struct {
-	started        []Request
-	cancelledIDs   []uint64
-	position       block.PrefetchPosition
-	isOpen, isIdle bool
-	firstParent    netip.AddrPort
+	started                           []Request
+	cancelledIDs                      []uint64
+	position                          block.PrefetchPosition
+	isOpen, isIdle, holdsAllAnnounced bool
+	firstParent                       netip.AddrPort
 }
 
 func (r *Runner) advanceCore() (state coreState) {
@@ -156,7 +167,7 @@ func (r *Runner) advanceCore() (state coreState) {
 			state.started, state.cancelledIDs = r.core.Advance(now, environment)
 		}
 		state.position, _ = r.core.GetPosition()
-		state.isIdle = r.core.IsIdle()
+		state.isIdle, state.holdsAllAnnounced = r.core.IsIdle(), r.core.holdsAllAnnounced()
 	})
 	return state
 }
