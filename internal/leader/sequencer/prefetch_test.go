@@ -27,6 +27,11 @@ type prefetchingSite struct {
 	// includedSize counts the attachments in blocks, and maxPendingSize is the most that the site had to hold.
 	includedSize, maxPendingSize int
 	pendingSizes                 []int
+	// logDelay is added to the confirmations of the log. limitCount, if set, may lower the reported position.
+	logDelay   time.Duration
+	limitCount func(heldCount uint64) uint64
+	// reported is the position in the last report.
+	reported block.PrefetchPosition
 }
 
 func startPrefetchingSite(t *testing.T, bytesPerSecond float64) *prefetchingSite {
@@ -46,9 +51,9 @@ func (s *prefetchingSite) addStep(step *block.PrefetchStep) {
 	if step.ID != s.id {
 		s.id, s.arrivals, s.pendingSizes = step.ID, nil, nil
 	}
-	if len(step.Included) > 0 && !s.getPosition().Covers(step) {
+	if len(step.Included) > 0 && !s.reported.Covers(step) {
 		s.Fatalf("a block includes attachments up to %d, but the site has confirmed %+v",
-			step.FirstIncluded+uint64(len(step.Included)), s.getPosition())
+			step.FirstIncluded+uint64(len(step.Included)), s.reported)
 	}
 	for _, info := range step.Announced {
 		start := s.now + 2*prefetchRoundTrip
@@ -78,10 +83,13 @@ func (s *prefetchingSite) runUntil(isDone func() bool) {
 				s.addStep(step)
 			}
 		}
-		confirmed := int64(s.now - prefetchRoundTrip)
+		confirmed := int64(s.now - prefetchRoundTrip - s.logDelay)
+		if s.reported = s.getPosition(); s.limitCount != nil {
+			s.reported.Count = s.limitCount(s.reported.Count)
+		}
 		s.core.UpdateAdmission([]lag.Report{{
 			Sender: "a", Replica: "a", LogTime: confirmed, MarkTime: confirmed, SpareCores: s.spareCores,
-			Prefetch: s.getPosition(),
+			Prefetch: s.reported,
 		}})
 	}
 }
@@ -208,6 +216,70 @@ func TestSiteWithOneCoreGetsNoPrefetch(t *testing.T) {
 	site.runUntil(func() bool { return site.now > start })
 	if site.commitPuts(buildPuts("set/", 1000, 10_000)); site.id != 0 {
 		t.Errorf("prefetch %d has started, expected none", site.id)
+	}
+}
+
+// startStalledSite returns a site without spare CPU, whose stalls delay each confirmation of the log.
+func startStalledSite(t *testing.T, bytesPerSecond float64) *prefetchingSite {
+	site := startPrefetchingSite(t, bytesPerSecond)
+	site.spareCores, site.logDelay = 0, 700*time.Millisecond
+	start := site.now
+	site.runUntil(func() bool { return site.now > start })
+	return site
+}
+
+func TestStalledSiteDelaysNoAnnouncement(t *testing.T) {
+	t.Parallel()
+	const size = 20_000_000
+	site, ops := startStalledSite(t, 20e6), buildPuts("set/", size/10_000, 10_000)
+	site.limitCount = func(uint64) uint64 { return 0 }
+	start, submission := site.now, site.submitRequest(txn.Request{Ops: ops})
+	site.runUntil(func() bool { return site.now > start+8*time.Second })
+	if site.maxPendingSize <= size/4 || !site.isPrefetchOpen() {
+		t.Fatalf("at most %d bytes were announced ahead of the log, expected over %d; the prefetch is open: %t",
+			site.maxPendingSize, size/4, site.isPrefetchOpen())
+	}
+	site.limitCount = nil
+	if site.awaitCommit(submission, ops); site.includedSize < size/4 {
+		t.Errorf("%d bytes were included after the stall, expected at least %d", site.includedSize, size/4)
+	}
+}
+
+func TestInclusionWaitsForASiteThatCountsAgain(t *testing.T) {
+	t.Parallel()
+	site, ops := startStalledSite(t, 20e6), buildPuts("set/", 2000, 10_000)
+	// The position of the other sites shows in one of 1,000 reports. addStep checks each inclusion.
+	reportCount := 0
+	site.limitCount = func(heldCount uint64) uint64 {
+		if reportCount++; reportCount%1000 == 0 {
+			return heldCount
+		}
+		return heldCount / 2
+	}
+	if site.commitPuts(ops); site.includedSize == 0 {
+		t.Error("no attachment was included")
+	}
+}
+
+func TestBusySiteThatLiesCannotHoldAStagingBelowTheGuaranteedRate(t *testing.T) {
+	t.Parallel()
+	const size, maxDuration = 15_000_000, 10 * time.Second // The guaranteed rate needs 6 s.
+	for name, limitCount := range map[string]func(elapsed time.Duration) uint64{
+		"it confirms nothing":       func(time.Duration) uint64 { return 0 },
+		"it confirms one a second":  func(elapsed time.Duration) uint64 { return uint64(elapsed / time.Second) },
+		"it withdraws and confirms": func(elapsed time.Duration) uint64 { return uint64(elapsed/time.Millisecond) % 2 * 20 },
+	} {
+		site := startStalledSite(t, 20e6)
+		site.limitCount = func(heldCount uint64) uint64 { return min(heldCount, limitCount(site.now)) }
+		ops := buildPuts("set/", size/10_000, 10_000)
+		for i := range ops {
+			clear(ops[i].Value[2000:]) // The guaranteed rate of random values also needs the window.
+		}
+		site.logDelay = 1500 * time.Millisecond
+		if duration := site.commitPuts(ops); duration > maxDuration || site.id == 0 {
+			t.Errorf("%s: the staging took %v with prefetch %d, expected at most %v with one", name, duration, site.id,
+				maxDuration)
+		}
 	}
 }
 

@@ -299,3 +299,47 @@ func TestLeaderLearnsTheLeastPrefetchPosition(t *testing.T) {
 		}
 	}
 }
+
+func TestPrefetchPositionOutlastsAShortAbsence(t *testing.T) {
+	for name, setAbsent := range map[string]func(n *network, i int){
+		"paused":      func(n *network, i int) { n.isDown[i] = true },
+		"catching up": func(n *network, i int) { n.isCatchingUp[i] = true },
+	} {
+		for slowIndex := 1; slowIndex <= 30; slowIndex++ {
+			n := newNetwork(t, 30)
+			for i, core := range n.cores {
+				if core.SetPrefetch(block.PrefetchPosition{ID: 5, Count: 400}, true); i == slowIndex {
+					core.SetPrefetch(block.PrefetchPosition{ID: 5, Count: 7}, true)
+				}
+			}
+			getLeastCount := func() uint64 {
+				return slices.MinFunc(n.cores[0].ListReports(n.now), func(a, b Report) int {
+					return a.Prefetch.Compare(b.Prefetch)
+				}).Prefetch.Count
+			}
+			n.runFor(time.Second)
+			n.cores[slowIndex].meter.shortfall.isCarryingRate = false // Otherwise it counts throughout a catch-up.
+			setAbsent(n, slowIndex)
+			n.runFor(2500 * time.Millisecond)
+			earlyCount := getLeastCount()
+			if n.runFor(3500 * time.Millisecond); earlyCount != 7 || getLeastCount() != 400 {
+				t.Errorf("site %d is %s: the least count is %d after 2.5s and %d after 6s, expected 7 and 400", slowIndex,
+					name, earlyCount, getLeastCount())
+			}
+		}
+	}
+}
+
+func TestUnchangedPrefetchPositionIsRepeatedTenTimesASecond(t *testing.T) {
+	n := newNetwork(t, 1)
+	n.cores[1].SetPrefetch(block.PrefetchPosition{ID: 5, Count: 7}, true)
+	reportCount := 0
+	for elapsed := time.Duration(0); elapsed < time.Second; elapsed += time.Millisecond {
+		if payload, _ := n.cores[1].TakeReport(n.now + elapsed); payload != nil {
+			reportCount++
+		}
+	}
+	if reportCount != 10 {
+		t.Errorf("%d reports in a second, expected 10", reportCount)
+	}
+}

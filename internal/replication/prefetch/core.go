@@ -254,11 +254,15 @@ func (c *Core) listDueEntries(now time.Duration, environment Environment) []int 
 
 func (c *Core) startRequests(now time.Duration, environment Environment, room int) (started []Request) {
 	c.pace.isLimited = false
+	// Two relays could fill their windows with requests that the other has no room to pass on. So an attachment that a
+	// peer waits for needs no room if it precedes every running request.
+	firstRequested := slices.IndexFunc(c.entries, func(e entry) bool { return e.request.ID != 0 })
 	for _, i := range c.listDueEntries(now, environment) {
-		if c.pace.isLimited = room <= 0; c.pace.isLimited {
+		e, number := &c.entries[i], c.firstNumber+uint64(i)
+		isExempt := e.isDemanded && i < firstRequested && len(started) == 0
+		if c.pace.isLimited = room <= 0; c.pace.isLimited && !isExempt {
 			break
 		}
-		e, number := &c.entries[i], c.firstNumber+uint64(i)
 		source := environment.selectSource(number, e)
 		if !source.IsValid() {
 			continue

@@ -10,11 +10,11 @@ const (
 	// and halves with each sign of overload. Its initial size covers the first round trips around the globe.
 	minWindowSize, initialWindowSize, maxWindowSize = 256 << 10, 4 << 20, 16 << 20
 	// On a host that is short of CPU, every requested byte may wait in the same socket as the log. So the window there
-	// starts at minWindowSize, and follows the log's delay, down to about two attachments: it grows by busyGrowthShare of
+	// starts small, and follows the log's delay, down to about two attachments: it grows by busyGrowthShare of
 	// what arrives while blocks are timely, and shrinks by busyDecreaseFactor in each busyPeriod without such a block.
 	minBusyWindowSize, busyGrowthShare, busyDecreaseFactor = 64 << 10, 0.25, 0.6
 	busyPeriod                                             = 200 * time.Millisecond
-	// After recoveryDuration without a decrease, it grows as on other hosts.
+	// After recoveryDuration without a decrease, it grows by all that arrives.
 	recoveryDuration = 2 * time.Second
 	// The sources together send at most linkShare of the node's link. Delay would stop them only after a round
 	// trip, in which the log waits in the same queue. One source may always use minSourceShare of that: the
@@ -65,6 +65,8 @@ func (p *pace) recordArrival(now time.Duration, size int) {
 		growth = 0
 	} else if p.isBusy && now < p.cautiousUntil {
 		growth = int(busyGrowthShare * float64(size))
+	} else if p.isBusy {
+		growth = size
 	}
 	p.windowSize = min(p.windowSize+growth, maxWindowSize)
 }
@@ -79,7 +81,7 @@ func (p *pace) recordBlock(now time.Duration, isTimely bool) {
 // followLog returns the window. requestedSize is the size of the running requests.
 func (p *pace) followLog(now time.Duration, isBusy bool, requestedSize int) int {
 	if isBusy && !p.isBusy {
-		p.windowSize = min(p.windowSize, max(requestedSize, minWindowSize))
+		p.windowSize = min(p.windowSize, max(requestedSize, 2*minBusyWindowSize))
 	}
 	if p.isBusy = isBusy; isBusy && now-max(p.timelyAt, p.decreasedAt) >= busyPeriod {
 		p.windowSize = max(int(busyDecreaseFactor*float64(p.windowSize)), minBusyWindowSize)
