@@ -27,7 +27,8 @@ const (
 	// maxBusyConfirmationWait replaces it while a site is short of CPU, and outlasts an ordinary stall of its host.
 	maxConfirmationWait, maxBusyConfirmationWait = time.Second, 3 * time.Second
 	// While a site is short of CPU, a prefetch starts once the log would need minPrefetchSpeedup times as long.
-	minPrefetchSpeedup = 1.25
+	// Its rate is first judged after minLogDelayCount times the delay of a prefetch, in which the window has grown.
+	minPrefetchSpeedup, minLogDelayCount = 1.25, 2
 	// A prefetch that the log has overtaken entirely, or for maxOvertakenDuration although every site has ample CPU, only
 	// doubles the traffic and narrows the window. It is abandoned, and no other starts for prefetchBackoff.
 	maxOvertakenDuration, prefetchBackoff = 2500 * time.Millisecond, 30 * time.Second
@@ -173,7 +174,7 @@ func (c *Core) findPrefetchStart(j *job) int {
 // a site as much CPU either way, so hosts that are slow, but do not stall, keep the log.
 func (c *Core) isLogTooSlow(s *staging, total admission.AttachmentSize) bool {
 	elapsed, delay := c.now-s.startTime, c.limiter.GetPrefetchDelay()
-	if s.reference == nil || elapsed < delay {
+	if s.reference == nil || elapsed < minLogDelayCount*delay {
 		return false
 	}
 	stagedShare := float64(s.size) / float64(total.Size)

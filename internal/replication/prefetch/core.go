@@ -18,7 +18,7 @@ const (
 	// A source that refuses is probably overloaded, so the delay before the next request doubles up to maxRetryDelay.
 	minRetryDelay, maxRetryDelay = 50 * time.Millisecond, 400 * time.Millisecond
 	// targetLogDelay is what a node that is short of CPU lets its attachments add to the delay of its blocks.
-	targetLogDelay = 80 * time.Millisecond
+	targetLogDelay = 150 * time.Millisecond
 	// The node's link or CPU is needed for the log once its blocks are maxLogDelay later than they were, or once it is
 	// maxStaleness behind. Bulk responses yield to a queue, but each source keeps a minimum rate, and together they
 	// would fill a narrow link. The leader's window has room for that delay, and for the cancellation to arrive.
@@ -126,8 +126,7 @@ func (c *Core) AddBlock(now time.Duration, applied *block.Block) (hasChanged boo
 		c.closePrefetch(now)
 		c.isOpen, c.history, c.term, c.firstNumber = true, applied.History, applied.Term, step.FirstAnnounced
 		c.position, c.bestOffset = block.PrefetchPosition{ID: step.ID}, c.logTime-now
-		c.pace.recordBlock(now, true)
-		c.pace.isBusy = false // A busy host starts with a small window again.
+		c.pace.startPrefetch(now)
 	}
 	for _, info := range step.Announced {
 		delete(c.cache.evictedAt, info.Hash) // A repeated transaction has the same attachments.

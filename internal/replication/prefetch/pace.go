@@ -14,6 +14,8 @@ const (
 	// what arrives while blocks are timely, and shrinks by busyDecreaseFactor in each busyPeriod without such a block.
 	minBusyWindowSize, busyGrowthShare, busyDecreaseFactor = 64 << 10, 0.25, 0.6
 	busyPeriod                                             = 200 * time.Millisecond
+	// Each source of such a host may send an attachment in 100 ms, if the window allows that rate.
+	minBusySourceRate = 480 << 10
 	// After recoveryDuration without a decrease, it grows by all that arrives.
 	recoveryDuration = 2 * time.Second
 	// The sources together send at most linkShare of the node's link. Delay would stop them only after a round
@@ -37,7 +39,7 @@ type pace struct {
 	linkBytesPerSecond int64
 	windowSize         int
 	// isBusy is Environment.IsShortOfCPU. isLimited is set if the window has held back a request.
-	isBusy, isLimited bool
+	isBusy, hasBeenBusy, isLimited bool
 	// timelyAt is when the last timely block was applied, and isTimely is set if no other has followed.
 	isTimely bool
 	timelyAt time.Duration
@@ -71,6 +73,13 @@ func (p *pace) recordArrival(now time.Duration, size int) {
 	p.windowSize = min(p.windowSize+growth, maxWindowSize)
 }
 
+// startPrefetch forgets the window of a busy host, whose CPU may since have become idle, or busier.
+func (p *pace) startPrefetch(now time.Duration) {
+	if p.recordBlock(now, true); p.hasBeenBusy {
+		p.windowSize, p.isBusy, p.hasBeenBusy = initialWindowSize, false, false
+	}
+}
+
 // recordBlock takes whether a block was applied within targetLogDelay of the usual.
 func (p *pace) recordBlock(now time.Duration, isTimely bool) {
 	if p.isTimely = isTimely; isTimely {
@@ -81,7 +90,7 @@ func (p *pace) recordBlock(now time.Duration, isTimely bool) {
 // followLog returns the window. requestedSize is the size of the running requests.
 func (p *pace) followLog(now time.Duration, isBusy bool, requestedSize int) int {
 	if isBusy && !p.isBusy {
-		p.windowSize = min(p.windowSize, max(requestedSize, 2*minBusyWindowSize))
+		p.windowSize, p.hasBeenBusy = min(p.windowSize, max(requestedSize, 2*minBusyWindowSize)), true
 	}
 	if p.isBusy = isBusy; isBusy && now-max(p.timelyAt, p.decreasedAt) >= busyPeriod {
 		p.windowSize = max(int(busyDecreaseFactor*float64(p.windowSize)), minBusyWindowSize)
@@ -105,8 +114,12 @@ func (p *pace) getRates(now time.Duration, share float64) Rates {
 	maximum := linkShare * float64(p.linkBytesPerSecond)
 	initial := min(maximum, float64(p.windowSize)/windowDuration.Seconds())
 	arrived := float64(slices.Max(p.arrivedSizes[:])) / periodDuration.Seconds()
+	minimum := share * min(arrived, initial)
+	if p.isBusy { // The window bounds its queue, and a source that slowed down too would leave the host idle.
+		minimum = max(share*initial, min(initial, minBusySourceRate))
+	}
 	return Rates{
-		Initial: uint64(share * initial), Minimum: uint64(share * min(arrived, initial)),
+		Initial: uint64(share * initial), Minimum: uint64(minimum),
 		Maximum: uint64(max(share, minSourceShare) * maximum),
 	}
 }
