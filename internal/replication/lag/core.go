@@ -8,6 +8,7 @@ import (
 
 	"github.com/hulvane/epilog/internal/model/block"
 	"github.com/hulvane/epilog/internal/model/peer"
+	"github.com/hulvane/epilog/internal/replication/capacity"
 	"github.com/hulvane/epilog/internal/transport"
 )
 
@@ -24,8 +25,8 @@ const (
 	// A new prefetch position is reported at most every minPrefetchInterval. Log time cannot stand in for a lost one, so
 	// it is repeated every prefetchRepeatInterval while the prefetch is open.
 	minPrefetchInterval, prefetchRepeatInterval = 15 * time.Millisecond, SampleInterval
-	// The prefetch position of a sender outlasts its report by departedLifetime. The other sites may be far ahead of a
-	// replica that stops counting for a moment, and it could not fetch the difference within the freshness promise.
+	// The prefetch position of a subtree that is short of CPU outlasts its report by departedLifetime. The other sites
+	// may be far ahead of a replica that stops counting for a moment, and it could not fetch the difference in time.
 	departedLifetime = 3 * time.Second
 	// reportLifetime covers two lost reports.
 	reportLifetime = 3*refreshInterval + 2*SampleInterval
@@ -195,7 +196,8 @@ func (c *Core) limitToDeparted(position block.PrefetchPosition) block.PrefetchPo
 func (c *Core) dropReport(entries map[string]entry, now time.Duration, sender string) {
 	dropped, isKnown := entries[sender]
 	delete(entries, sender)
-	if _, isDirect := c.received[sender]; isKnown && !isDirect && c.isPrefetchOpen {
+	_, isDirect := c.received[sender]
+	if isKnown && !isDirect && c.isPrefetchOpen && dropped.spareCores < capacity.AmpleCores {
 		c.departed[sender] = entry{prefetch: dropped.prefetch, at: now}
 	}
 }

@@ -307,6 +307,7 @@ func TestPrefetchPositionOutlastsAShortAbsence(t *testing.T) {
 	} {
 		for slowIndex := 1; slowIndex <= 30; slowIndex++ {
 			n := newNetwork(t, 30)
+			n.busyIndex = slowIndex
 			for i, core := range n.cores {
 				if core.SetPrefetch(block.PrefetchPosition{ID: 5, Count: 400}, true); i == slowIndex {
 					core.SetPrefetch(block.PrefetchPosition{ID: 5, Count: 7}, true)

@@ -23,4 +23,5 @@
 //   - A replica sends at most one report to each recipient in each minMarkInterval.
 //   - A replica that is cut off, returning, in maintenance or applies nothing is in no report.
 //     Nor is one that cannot carry the guaranteed rate. None of them forwards its children's reports.
+//     If it is short of CPU, its last prefetch position stays in the reports for departedLifetime.
 package lag

@@ -11,7 +11,7 @@
 //   - An attachment is used only if it has the hash that a signed block states.
 //   - Nothing here is durable, or needs to be. A node that cannot complete a block has a gap in its log,
 //     which catch-up closes with the complete block.
-//   - A node holds at most what the leader has announced and not yet included, plus maxRetainedSize.
+//   - A node holds at most block.ComputeMaxPendingSize of what no block has included, plus maxRetainedSize.
 //   - A node whose log is late requests nothing, unless its next block waits for an attachment.
 //
 // docs/design/prefetch.md describes the protocol.
