@@ -52,7 +52,8 @@ func (f *stolenFleet) prefetchBesideRatedLoad(size int) (duration, ownDuration t
 		availableCount, _ := slices.BinarySearch(availableTimes, f.now)
 		for i, replica := range f.replicas {
 			fetchedCount := min(int(replica.idleCost/fetchCost), availableCount-heldCounts[i])
-			heldCounts[i], replica.usedCost = heldCounts[i]+fetchedCount, replica.usedCost+float64(fetchedCount)*fetchCost
+			heldCounts[i] += fetchedCount
+			replica.usedCost += float64(fetchedCount) * fetchCost
 			replica.idleCost = min(replica.idleCost-float64(fetchedCount)*fetchCost, fetchCost)
 			replica.core.SetPrefetch(block.PrefetchPosition{ID: prefetchID, Count: uint64(heldCounts[i])}, true)
 			if spareCosts[i] < totalCost {
@@ -64,7 +65,7 @@ func (f *stolenFleet) prefetchBesideRatedLoad(size int) (duration, ownDuration t
 			f.RecordAttachmentsInFlight()
 		}
 		if allowance := f.GetInclusionAllowance(f.now); allowance.OpenTime <= f.now {
-			for room := allowance.GetSize(); room > 0 && includedCount < confirmedCount; room -= float64(attachment.Size) {
+			for room := allowance.GetSize(); room > 0 && includedCount < confirmedCount; room -= FullBlockSize {
 				f.AddAttachmentUsage(attachment)
 				includedCount, duration = includedCount+1, f.now-startTime
 			}

@@ -29,8 +29,8 @@ const (
 	// While a site is short of CPU, a prefetch starts once the log would need minPrefetchSpeedup times as long.
 	// Its rate is first judged after minLogDelayCount times the delay of a prefetch, in which the window has grown.
 	minPrefetchSpeedup, minLogDelayCount = 1.25, 2
-	// A prefetch that the log has overtaken entirely, or for maxOvertakenDuration although every site has ample CPU, only
-	// doubles the traffic and narrows the window. It is abandoned, and no other starts for prefetchBackoff.
+	// A prefetch that the log has overtaken entirely, or for maxOvertakenDuration although every site has ample CPU,
+	// only doubles the traffic and narrows the window. It is abandoned, and no other starts for prefetchBackoff.
 	maxOvertakenDuration, prefetchBackoff = 2500 * time.Millisecond, 30 * time.Second
 )
 

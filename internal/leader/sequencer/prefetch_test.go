@@ -265,9 +265,9 @@ func TestBusySiteThatLiesCannotHoldAStagingBelowTheGuaranteedRate(t *testing.T) 
 	t.Parallel()
 	const size, maxDuration = 15_000_000, 10 * time.Second // The guaranteed rate needs 6 s.
 	for name, limitCount := range map[string]func(elapsed time.Duration) uint64{
-		"it confirms nothing":       func(time.Duration) uint64 { return 0 },
-		"it confirms one a second":  func(elapsed time.Duration) uint64 { return uint64(elapsed / time.Second) },
-		"it withdraws and confirms": func(elapsed time.Duration) uint64 { return uint64(elapsed/time.Millisecond) % 2 * 20 },
+		"it confirms nothing":      func(time.Duration) uint64 { return 0 },
+		"it confirms one a second": func(elapsed time.Duration) uint64 { return uint64(elapsed / time.Second) },
+		"it alternates":            func(elapsed time.Duration) uint64 { return uint64(elapsed.Milliseconds() % 2 * 20) },
 	} {
 		site := startStalledSite(t, 20e6)
 		site.limitCount = func(heldCount uint64) uint64 { return min(heldCount, limitCount(site.now)) }

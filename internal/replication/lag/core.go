@@ -22,8 +22,8 @@ const (
 	minReportedChange = 25 * time.Millisecond
 	// A new mark is reported at once, unless the last report was within minMarkInterval.
 	minMarkInterval = 4 * time.Millisecond
-	// A new prefetch position is reported at most every minPrefetchInterval. Log time cannot stand in for a lost one, so
-	// it is repeated every prefetchRepeatInterval while the prefetch is open.
+	// A new prefetch position is reported at most every minPrefetchInterval. Log time cannot stand in for a lost one,
+	// so it is repeated every prefetchRepeatInterval while the prefetch is open.
 	minPrefetchInterval, prefetchRepeatInterval = 15 * time.Millisecond, SampleInterval
 	// The prefetch position of a subtree that is short of CPU outlasts its report by departedLifetime. The other sites
 	// may be far ahead of a replica that stops counting for a moment, and it could not fetch the difference in time.

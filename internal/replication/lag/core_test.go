@@ -324,8 +324,8 @@ func TestPrefetchPositionOutlastsAShortAbsence(t *testing.T) {
 			n.runFor(2500 * time.Millisecond)
 			earlyCount := getLeastCount()
 			if n.runFor(3500 * time.Millisecond); earlyCount != 7 || getLeastCount() != 400 {
-				t.Errorf("site %d is %s: the least count is %d after 2.5s and %d after 6s, expected 7 and 400", slowIndex,
-					name, earlyCount, getLeastCount())
+				t.Errorf("site %d is %s: the least count is %d after 2.5s and %d after 6s, expected 7 and 400",
+					slowIndex, name, earlyCount, getLeastCount())
 			}
 		}
 	}

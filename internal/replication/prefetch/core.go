@@ -90,7 +90,7 @@ type entry struct {
 	requestedAt time.Duration
 	// parent is that of the entry's stripe at the time of the request.
 	parent netip.AddrPort
-	// attemptCount counts the requests, and failureCount those that have failed while a block waited for the attachment.
+	// attemptCount counts the requests, and failureCount those that failed while a block waited for the attachment.
 	attemptCount, failureCount int
 	// isDemanded is set once a peer has asked for the attachment.
 	isDemanded bool

@@ -63,11 +63,13 @@ func (p *pace) recordArrival(now time.Duration, size int) {
 	p.arrivedSizes[p.lastPeriod%periodCount] += size
 	p.arrivedAt = now
 	growth := 2 * size
-	if p.isBusy && (!p.isLimited || !p.isTimely) {
+	switch {
+	case !p.isBusy:
+	case !p.isLimited || !p.isTimely:
 		growth = 0
-	} else if p.isBusy && now < p.cautiousUntil {
+	case now < p.cautiousUntil:
 		growth = int(busyGrowthShare * float64(size))
-	} else if p.isBusy {
+	default:
 		growth = size
 	}
 	p.windowSize = min(p.windowSize+growth, maxWindowSize)

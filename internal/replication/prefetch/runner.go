@@ -122,9 +122,7 @@ func (r *Runner) Run(ctx context.Context) error {
 				}
 			})
 		}
-		if state.isOpen != reported.isOpen || state.position.ID != reported.position.ID ||
-			state.position != reported.position && (state.holdsAllAnnounced || time.Since(reportedAt) >= maxReportDelay ||
-				state.position.Count >= reported.position.Count+reportedAttachmentCount) {
+		if state.isReportDue(reported, time.Since(reportedAt)) {
 			r.config.OnPosition(state.position, state.isOpen)
 			reported, reportedAt = state, time.Now()
 		}
@@ -154,6 +152,15 @@ type coreState struct {
 	position                          block.PrefetchPosition
 	isOpen, isIdle, holdsAllAnnounced bool
 	firstParent                       netip.AddrPort
+}
+
+// isReportDue takes the state that Config.OnPosition has last received, and the time since.
+func (s coreState) isReportDue(reported coreState, elapsed time.Duration) bool {
+	if s.isOpen != reported.isOpen || s.position.ID != reported.position.ID {
+		return true
+	}
+	return s.position != reported.position && (s.holdsAllAnnounced || elapsed >= maxReportDelay ||
+		s.position.Count >= reported.position.Count+reportedAttachmentCount)
 }
 
 func (r *Runner) advanceCore() (state coreState) {
