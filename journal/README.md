@@ -73,6 +73,7 @@ entries cite, and `reports/` the full output of their runs.
 - [admission-window](admission-window.md): A window instead of rate limits
 - [admission-incompressible](admission-incompressible.md): Freshness before the guaranteed rate
 - [admission-slow-hosts](admission-slow-hosts.md): A window that follows the slowest site
+- [prefetch-own-pace](prefetch-own-pace.md): A prefetch at each site's own pace
 - [refusal-pacing](refusal-pacing.md): Refusals that fill the leader's CPU
 
 ## Gossip
