@@ -48,7 +48,7 @@ Times are those of the whole command, except in the model. Lags are the one-key 
 | Model, 900 sites, three seeds | 98, 105, 102 s | 42, 37, 41 s | 37, 30, 57 s |
 | The last site's median lag | 1.96, 1.92, 2.58 s | 1.25, 1.78, 1.69 s | |
 | Model, 70 sites of which three stall | 48, 56, 50 s | 27, 34, 32 s | 24, 31, 28 s |
-| Real processes that lose 85% | 59.2 s; 622, 1,966 | 36.3 s; 776, 1,694 | |
+| Real processes that lose 85% | 59.2 s; 622, 1,966 | 38.4 s; 739, 1,758 | |
 | The same at 80%, one run each | 26.4 s; 448, 904 | 29.2 s; 421, 1,492 | |
 | 14 replicas at a quarter of a core without the added cost of packets, 76%, one run each | 23.3 s; 377, 985 | 23.4 s; 421, 1,342 | |
 | 67 one-core hosts with reads, three of which lose 66% in turn, one run each | 18.5 s | 14.8 s | |
@@ -57,8 +57,7 @@ Times are those of the whole command, except in the model. Lags are the one-key 
 | Bytes that they received for each byte of log | 1.45 | 1.35 | |
 
 The model's sites depend on no parent, and its log overtakes nothing. In its third seed, the site that needs 57 s finished sooner because it had stopped counting.
-The rows for 80 and 76%, and the real hosts, ran drafts: a target delay of 80 ms instead of 150, no higher minimum rate at a busy host's sources, and a start after three round trips instead of six.
-The first two of those changes together gave 36.3 s against 38.4, in one run each, which is within the noise.
+The rows for 80 and 76%, and the real hosts, ran drafts: no higher minimum rate at a busy host's sources, and a start after three round trips instead of six.
 
 **Hosts with ample CPU are unchanged.** Three alternating runs on a dedicated machine, in seconds. The first run of the old build was slower throughout, and during the last of the new one the hypervisor took a quarter of the machine.
 
@@ -75,6 +74,7 @@ A site that stays uncounted for over 3 s is left further behind than the slow lo
 - **The first reproduction measured a checkpoint.** That of the previous version took 38% of the replicas' CPU, and under a quota its low priority has no effect.
 - **A request could wait for 10 s.** Its source counted as responsive while it delivered other attachments, so one attachment held every site's position for 3 s after a relay had changed. Only a response to an earlier request now renews the timeout.
 - **A busy host that started at 256 KiB and tripled that in each round trip** delayed its blocks by 700 ms in the model of one host. It starts at half of that, and doubles.
+- **A target delay of 150 ms instead of 80** failed that model's limit with 400 ms. Together with the higher minimum rate it gave 36.3 s against 38.4 in one run each, which is within the noise.
 - **Judging the log after three round trips** sent calm hosts into a prefetch, since the window was still growing. That staging took about 9.5 s instead of 7.6.
 
 ## What stands in the way

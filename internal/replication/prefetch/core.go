@@ -18,7 +18,7 @@ const (
 	// A source that refuses is probably overloaded, so the delay before the next request doubles up to maxRetryDelay.
 	minRetryDelay, maxRetryDelay = 50 * time.Millisecond, 400 * time.Millisecond
 	// targetLogDelay is what a node that is short of CPU lets its attachments add to the delay of its blocks.
-	targetLogDelay = 150 * time.Millisecond
+	targetLogDelay = 80 * time.Millisecond
 	// The node's link or CPU is needed for the log once its blocks are maxLogDelay later than they were, or once it is
 	// maxStaleness behind. Bulk responses yield to a queue, but each source keeps a minimum rate, and together they
 	// would fill a narrow link. The leader's window has room for that delay, and for the cancellation to arrive.
