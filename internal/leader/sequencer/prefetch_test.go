@@ -264,10 +264,10 @@ func TestInclusionWaitsForASiteThatCountsAgain(t *testing.T) {
 func TestBusySiteThatLiesCannotHoldAStagingBelowTheGuaranteedRate(t *testing.T) {
 	t.Parallel()
 	const size, maxDuration = 15_000_000, 10 * time.Second // The guaranteed rate needs 6 s.
-	for name, limitCount := range map[string]func(elapsed time.Duration) uint64{
+	for name, limitCount := range map[string]func(now time.Duration) uint64{
 		"it confirms nothing":      func(time.Duration) uint64 { return 0 },
-		"it confirms one a second": func(elapsed time.Duration) uint64 { return uint64(elapsed / time.Second) },
-		"it alternates":            func(elapsed time.Duration) uint64 { return uint64(elapsed.Milliseconds() % 2 * 20) },
+		"it confirms one a second": func(now time.Duration) uint64 { return uint64(now / time.Second) },
+		"it alternates":            func(now time.Duration) uint64 { return uint64(now.Milliseconds() % 2 * 20) },
 	} {
 		site := startStalledSite(t, 20e6)
 		site.limitCount = func(heldCount uint64) uint64 { return min(heldCount, limitCount(site.now)) }
