@@ -112,8 +112,8 @@ func TestFollowerRecoversEveryRenderer(t *testing.T) {
 			successor.loadedAt = now
 			successor.addRecoveredFiles(registry.LoadFollowers(upstream.ListStored(now), now, now)[0].ListFiles())
 			for range 2 {
-				now = now.Add(successionSilence)
 				recordReports(successor, test.rendererCount-1)
+				now = now.Add(successionSilence)
 			}
 			if count := countFailures(); count != 1 {
 				t.Errorf("%d entries fail while one renderer is silent, expected 1", count)
