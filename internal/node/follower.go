@@ -118,6 +118,7 @@ func (f *Follower) openParts(config *FollowerConfig) error {
 		GetClusterID: f.trust.getClusterID, AcceptHello: f.acceptHello, Logger: f.config.Logger,
 		OnContradiction: func() { syncutil.Notify(f.contradicted) },
 	})
+	f.store.SetCheckpointSource(f.runner)
 	router := forward.NewFollowerRouter(f.runner.GetUpstream, f.callLeader)
 	f.leader = checkedLeader{Router: router, state: &f.localState}
 	return f.startService(service.Config{

@@ -113,6 +113,11 @@ func (s *localState) openStoreWithHooks(options store.Options) (err error) {
 	// Voters start at once: a checkpoint cannot be served before they certify it.
 	if options.Voter = s.config.Role == peer.Voter; !options.Voter {
 		options.CheckpointJitter = s.config.LogRetention / 100
+		options.IsBehind = func() bool {
+			const maxUsualLag = time.Second // A third of the promise, and several times the lag of a distant site.
+			lag, isKnown := s.MeasureLag()
+			return isKnown && lag > maxUsualLag
+		}
 	}
 	if s.store, err = store.Open(options); err != nil {
 		return err

@@ -23,6 +23,8 @@ const (
 	FollowTimeoutParameter = follower.TimeoutParameter
 )
 
+var errScopedChunks = errcode.New(errcode.Forbidden, "a scoped follower gets no chunk, since one may hold any key")
+
 // WithFollowHeader returns the context in which to call ServeFollower for a request with header.
 func WithFollowHeader(ctx context.Context, header http.Header) context.Context {
 	return follower.WithCallers(ctx, header)
@@ -52,7 +54,7 @@ func DescribeFollowMethod(name string) FollowMethod {
 	switch name {
 	case follower.MethodStream: // It names the follower's scope.
 		return FollowMethod{MaxRequestSize: 4 << 20, IsStream: true, IsEndless: true}
-	case follower.MethodChunks:
+	case follower.MethodChunks, follower.MethodCheckpoint:
 		return FollowMethod{MaxRequestSize: 64 << 10, IsStream: true}
 	case follower.MethodPoll, follower.MethodFleet, follower.MethodRenderers, follower.MethodReceipt:
 		return FollowMethod{MaxRequestSize: 1 << 20}
@@ -109,11 +111,19 @@ func (s *Service) ServeFollower(
 		})
 	case follower.MethodChunks:
 		if scope != nil {
-			return errcode.New(errcode.Forbidden, "a scoped follower gets no chunk, since one may hold any key")
+			return errScopedChunks
 		}
 		return streamToFollower(ctx, stream, request, func(ctx context.Context, decoded follower.ChunkRequest) error {
 			return s.source.ServeChunks(ctx, decoded, bulkStream)
 		})
+	case follower.MethodCheckpoint:
+		if scope != nil {
+			return errScopedChunks
+		}
+		serve := func(ctx context.Context, decoded follower.CheckpointRequest) error {
+			return s.source.ServeCheckpoint(ctx, decoded, bulkStream)
+		}
+		return streamToFollower(ctx, stream, request, serve)
 	case follower.MethodLeader:
 		result, err = forward.AnswerFollower(ctx, followerLeader{s.leader, s}, request)
 	case follower.MethodRenderers:

@@ -44,55 +44,86 @@ func (p jobPacer) RestAfterWork() error {
 	return p.ctx.Err()
 }
 
-// writeCheckpoint writes the oldest pending checkpoint, if there is one, with one worker for each of pacers.
-func (s *Store) writeCheckpoint(ctx context.Context, pacers ...pacer) error {
+// pendingCheckpoint is one attempt to write the oldest pending checkpoint.
+type pendingCheckpoint struct {
+	generation *generation
+	mark       checkpointMark
+	// view is the state at mark.
+	view   View
+	writer *chunkWriter
+	isCopy bool
+}
+
+// startCheckpoint returns nil if no checkpoint is pending.
+func (s *Store) startCheckpoint() *pendingCheckpoint {
 	g := s.lockGeneration()
 	marks, view := slices.Clone(g.marks), *g.view.Load()
 	s.applyMutex.Unlock()
 	if len(marks) == 0 {
 		return nil
 	}
-	defer view.Release()
-	startedAt, mark := time.Now(), marks[0]
+	mark := marks[0]
 	view.layers = view.layers[view.countLayersAfter(mark.position.Sequence):]
 	c := newChunkWriter(s.disk, g.number, mark.position, mark.stamp, s.options.layout)
 	c.durable, c.manifest.Scope = *g.liveChunks.Load(), view.GetScope()
-	s.runningCheckpoint.Store(&checkpointProgress{base: view.base.Manifest, writer: c})
+	return &pendingCheckpoint{generation: g, mark: mark, view: view, writer: c}
+}
+
+// writeCheckpoint writes the oldest pending checkpoint, if there is one, with one worker for each of pacers.
+func (s *Store) writeCheckpoint(ctx context.Context, pacers ...pacer) error {
+	p := s.startCheckpoint()
+	if p == nil {
+		return nil
+	}
+	err := s.completeCheckpoint(p, pacers[0].runStep, func() error {
+		err := p.writer.runJob(s.newCheckpointJob(ctx, p.generation, &p.view, p.mark, pacers))
+		if errors.Is(err, ErrCorrupt) { // Patches and compactions also read chunks without the view.
+			p.view.health.reportDamage(err)
+		}
+		return err
+	})
+	p.generation.recordCheckpointResult(err)
+	if err != nil {
+		return fmt.Errorf("write checkpoint %d: %w", p.mark.position.Sequence, err)
+	}
+	return nil
+}
+
+// completeCheckpoint commits the chunks that writeChunks passes to p.writer, or else removes them.
+func (s *Store) completeCheckpoint(p *pendingCheckpoint, runStep func(step func()), writeChunks func() error) error {
+	defer p.view.Release()
+	startedAt, g, c := time.Now(), p.generation, p.writer
+	s.runningCheckpoint.Store(&checkpointProgress{base: p.view.base.Manifest, writer: c})
 	defer s.runningCheckpoint.Store(nil)
 	var nextBase *checkpoint.Base
 	err := syncutil.CatchPanic(func() (err error) {
-		nextBase, err = c.writeFiles(g, &view, s.newCheckpointJob(ctx, g, &view, mark, pacers))
+		nextBase, err = p.writeFiles(runStep, writeChunks)
 		return err
 	})
 	if err == nil {
-		err = s.changeFiles(g, func() error { return s.commitCheckpoint(g, mark, nextBase) })
+		err = s.changeFiles(g, func() error { return s.commitCheckpoint(g, p.mark, nextBase) })
 	}
 	if err != nil {
 		// On a full disk, Apply needs the space of the new chunks.
-		err = errors.Join(err, s.changeFiles(g, func() error { return s.removeUncommittedFiles(g) }))
-	}
-	g.recordCheckpointResult(err)
-	if err != nil {
-		return fmt.Errorf("write checkpoint %d: %w", mark.position.Sequence, err)
+		return errors.Join(err, s.changeFiles(g, func() error { return s.removeUncommittedFiles(g) }))
 	}
 	s.checkpointsWritten.Add(1)
 	s.checkpointBytes.Add(uint64(c.unsynced.sumSizes()))
 	s.checkpointDuration.Store(int64(time.Since(startedAt)))
-	s.options.Logger.Info("wrote checkpoint", "sequence", mark.position.Sequence, "index", mark.position.Index,
-		"bytes", nextBase.Size, "written_bytes", c.unsynced.sumSizes(), "duration", time.Since(startedAt))
+	s.options.Logger.Info("wrote checkpoint", "sequence", p.mark.position.Sequence, "index", p.mark.position.Index,
+		"bytes", nextBase.Size, "written_bytes", c.unsynced.sumSizes(), "duration", time.Since(startedAt),
+		"copied", p.isCopy)
 	return nil
 }
 
 // writeFiles makes everything durable but the catalog, and returns the opened base.
-func (w *chunkWriter) writeFiles(g *generation, view *View, job *checkpoint.Job) (*checkpoint.Base, error) {
+func (p *pendingCheckpoint) writeFiles(runStep func(step func()), writeChunks func() error) (*checkpoint.Base, error) {
+	g, view, w := p.generation, &p.view, p.writer
 	// Watches and peers need the log that leads up to a checkpoint.
 	if err := g.syncLog(); err != nil {
 		return nil, err
 	}
-	if err := w.runJob(job); err != nil {
-		if errors.Is(err, ErrCorrupt) { // Patches and compactions also read chunks without the view.
-			view.health.reportDamage(err)
-		}
+	if err := writeChunks(); err != nil {
 		return nil, err
 	}
 	manifest, err := w.finish()
@@ -100,7 +131,7 @@ func (w *chunkWriter) writeFiles(g *generation, view *View, job *checkpoint.Job)
 		return nil, err
 	}
 	next := checkpoint.NewBase(manifest)
-	job.Pacers[0].RunStep(func() { err = openBase(next, w.directory, view.base.IndexFiles(), view.health) })
+	runStep(func() { err = openBase(next, w.directory, view.base.IndexFiles(), view.health) })
 	if err != nil {
 		return nil, err
 	}

@@ -35,6 +35,10 @@ const (
 	minWorkDuration = 2 * time.Millisecond
 	// The rests shrink to nothing as the memory load rises from 1 to unpacedMemoryLoad.
 	unpacedMemoryLoad = 2
+	// A node that is behind pauses its checkpoint up to maxPausedMemoryLoad, where its values would go to files, and
+	// for maxPauseDuration after the mark. The pause then ends while the work is still paced.
+	maxPausedMemoryLoad = 1.25
+	maxPauseDuration    = 90 * time.Second
 	// backloggedMemoryLoad is reached only if an unpaced checkpoint is too slow.
 	backloggedMemoryLoad = 3
 	// exhaustedMemoryLoad is reached only if the leader cannot slow down enough for this node.
@@ -167,9 +171,11 @@ func (s *Store) writePendingCheckpoints(ctx context.Context) error {
 			break
 		}
 		s.restUnlessLoaded(ctx, rest)
-		if err := s.writeCheckpoint(ctx, s.newPacers()...); err != nil {
-			s.requestSpaceAfter(err)
-			return err
+		if !s.copyPendingCheckpoint(ctx) {
+			if err := s.writeCheckpoint(ctx, s.newPacers()...); err != nil {
+				s.requestSpaceAfter(err)
+				return err
+			}
 		}
 		syncutil.Notify(s.baseChanged)
 	}
@@ -185,7 +191,8 @@ func countBulkWorkers() int {
 // processor time, and needs only one.
 func (s *Store) newPacers() (pacers []pacer) {
 	mark, workerCount := checkpointMark{appliedAt: time.Now()}, 1
-	if g := s.lockGeneration(); len(g.marks) > 0 {
+	g := s.lockGeneration()
+	if len(g.marks) > 0 {
 		mark = g.marks[0]
 	}
 	s.applyMutex.Unlock()
@@ -193,7 +200,7 @@ func (s *Store) newPacers() (pacers []pacer) {
 		workerCount = min(countBulkWorkers(), s.getMemoryOptions().getMaxWorkerCount())
 	}
 	for range workerCount {
-		pacers = append(pacers, &checkpointPacer{store: s, markedAt: mark.appliedAt, resumedAt: time.Now()})
+		pacers = append(pacers, &checkpointPacer{store: s, generation: g, mark: mark, resumedAt: time.Now()})
 	}
 	return pacers
 }
@@ -205,8 +212,9 @@ func getReplicaSlowdown(age time.Duration) float64 {
 
 // checkpointPacer gives a worker a bounded share of one core.
 type checkpointPacer struct {
-	store    *Store
-	markedAt time.Time
+	store      *Store
+	generation *generation
+	mark       checkpointMark
 	// worked is the processor time from resumedAt until the step's thread had used threadTime.
 	resumedAt          time.Time
 	worked, threadTime time.Duration
@@ -232,14 +240,33 @@ func (p *checkpointPacer) runStep(step func()) {
 // restAfterWork is called during a step. Time spent waiting for the processor or the
 // disk counts as rest: on a busy host, resting for it too would only build a backlog.
 func (p *checkpointPacer) restAfterWork(ctx context.Context) {
-	slowdown := getReplicaSlowdown(time.Since(p.markedAt))
+	slowdown := getReplicaSlowdown(time.Since(p.mark.appliedAt))
 	if p.store.options.Voter {
 		slowdown = voterSlowdown
 	}
 	if worked := p.worked + readThreadTime() - p.threadTime; worked >= minWorkDuration {
 		p.store.checkpointCPUTime.Add(int64(worked))
 		p.store.restUnlessLoaded(ctx, time.Duration(slowdown*float64(worked))-time.Since(p.resumedAt))
+		p.pauseWhileBehind(ctx)
 		p.resumedAt, p.worked, p.threadTime = time.Now(), 0, readThreadTime()
+	}
+}
+
+// pauseWhileBehind leaves all the processor to the log. A low priority does not: under the CPU quota of a container
+// it has no effect, and among many busy processes a tenth of a share is all that a checkpoint needs.
+//
+// A checkpoint that followers wait to copy continues, because each of them would otherwise encode it.
+func (p *checkpointPacer) pauseWhileBehind(ctx context.Context) {
+	const checkInterval = 200 * time.Millisecond
+	s := p.store
+	isNeeded := func() bool {
+		return s.getPacingLoad() >= maxPausedMemoryLoad || time.Since(p.mark.appliedAt) >= maxPauseDuration ||
+			s.needsSpace.Load() || s.copying.requestedSequence.Load() >= p.mark.position.Sequence
+	}
+	for s.options.IsBehind != nil && s.options.IsBehind() && !isNeeded() && !p.generation.isClosed() {
+		if !syncutil.Sleep(ctx, checkInterval) {
+			return
+		}
 	}
 }
 

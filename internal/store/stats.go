@@ -16,7 +16,8 @@ type Stats struct {
 	DiskBytes    int64
 	OpenStagings int
 
-	CheckpointsWritten uint64
+	// CheckpointsCopied counts those of CheckpointsWritten that came from a CheckpointSource.
+	CheckpointsWritten, CheckpointsCopied uint64
 	// CheckpointBytes counts the bytes of the chunks that checkpoints have written.
 	CheckpointBytes        uint64
 	LastCheckpointDuration time.Duration
@@ -32,6 +33,7 @@ func (s *Store) Stats() Stats {
 		BaseKeys: g.base.UserKeyCount, BaseBytes: g.base.Size,
 		OpenStagings: len(g.stagings), IsCheckpointPending: len(g.marks) > 0,
 		CheckpointsWritten:     s.checkpointsWritten.Load(),
+		CheckpointsCopied:      s.copying.copiedCount.Load(),
 		LastCheckpointDuration: time.Duration(s.checkpointDuration.Load()),
 		ScrubbedBytes:          s.scrubbedBytes.Load(), LocalRepairs: s.localRepairs.Load(),
 		CheckpointBytes: s.checkpointBytes.Load(), ChunkRepairs: s.chunkRepairs.Load(),

@@ -50,6 +50,8 @@ type Options struct {
 	AllowsScope bool
 	// CheckpointJitter bounds the random delay before a checkpoint is written.
 	CheckpointJitter time.Duration
+	// IsBehind, if not nil, reports whether the node lacks commits that it should have by now. Checkpoints then pause.
+	IsBehind func() bool
 	// ValueMemoryLimit bounds the anonymous memory for the values put since the checkpoint. The
 	// rest is in temporary files. The default is 320 MiB.
 	ValueMemoryLimit int64
@@ -128,6 +130,7 @@ type Store struct {
 	// hurryCount counts the calls of HurryCheckpoints that have not been stopped.
 	hurryCount atomic.Int32
 	residency  residency
+	copying    copyState
 
 	// runningCheckpoint is nil unless one is being written.
 	runningCheckpoint atomic.Pointer[checkpointProgress]

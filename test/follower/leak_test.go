@@ -130,9 +130,11 @@ func TestScopedTokenGetsNoChunkAndNoScan(t *testing.T) {
 	index := cluster.RequireCommit("put", outsideMarker, outsideMarker)
 	setSitePrefixes(cluster, "shop", "shop/")
 	token := createToken(cluster, "tills", "--join", "shop")
-	if status, answer := postRequest(t, cluster, token, follower.PathPrefix+follower.MethodChunks,
-		`{"chunks": []}`); status != http.StatusForbidden {
-		t.Errorf("a request for chunks = %d %q", status, answer)
+	for _, method := range []string{follower.MethodChunks, follower.MethodCheckpoint} {
+		if status, answer := postRequest(t, cluster, token, follower.PathPrefix+method,
+			`{"chunks": []}`); status != http.StatusForbidden {
+			t.Errorf("a request of method %s = %d %q", method, status, answer)
+		}
 	}
 	for _, method := range []string{"scan", "scan_values", "status"} {
 		body := fmt.Sprintf(`{"method": %q, "index": %s, "limit": 10}`, method, index)

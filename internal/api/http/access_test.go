@@ -94,6 +94,7 @@ var accessTable = []struct {
 	{accesstest.Backup, "GET /v1/archive/checkpoint"},
 	{accesstest.Follow, "POST /v1/follow/poll {}"},
 	{accesstest.Follow, `POST /v1/follow/chunks {"chunks":[]}`},
+	{accesstest.Follow, "POST /v1/follow/checkpoint {}"},
 	{accesstest.Follow, `POST /v1/follow/fleet {"method":"status"}`},
 	{accesstest.Admin, "POST /v1/fleet/verify"},
 	{accesstest.Admin, `POST /v1/sites {"items":[{"name":"site-1","region":"r","address":"site-1.invalid:7000"}]}`},

@@ -148,6 +148,8 @@ func writeStore(w sampleWriter, stats *store.Stats) {
 	w.addGauge("store_log_bytes", "Size of the retained log.", float64(stats.LogBytes))
 	w.addGauge("store_open_stagings", "Large transactions that have not committed yet.", float64(stats.OpenStagings))
 	w.addCounter("store_checkpoints_total", "Checkpoints written.", stats.CheckpointsWritten)
+	w.addCounter("store_checkpoints_copied_total", "Those of them that a follower copied from its upstream.",
+		stats.CheckpointsCopied)
 	w.addCounter("store_checkpoint_written_bytes_total", "Bytes of chunks that checkpoints wrote.",
 		stats.CheckpointBytes)
 	w.addCounter("store_chunk_repairs_total", "Times that damaged chunks were replaced from peers.", stats.ChunkRepairs)

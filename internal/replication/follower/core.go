@@ -105,6 +105,8 @@ type upstream struct {
 	askedAt, roundTrip time.Duration
 	// minRoundTrip is that of the fastest poll, which excludes the queues of a degraded path.
 	minRoundTrip time.Duration
+	// nearName is that of the last node that has answered a poll in maxCopyRoundTrip.
+	nearName string
 	// freshSince is unknownTime unless every poll since then has found the upstream fresh.
 	freshSince time.Duration
 	// failure is that of the last poll, and streamFailure that of the last session.
@@ -198,6 +200,9 @@ func (c *Core) HandlePoll(now time.Duration, id string, askedAt time.Duration, s
 	polled.pollBackoff = 0
 	polled.status, polled.askedAt, polled.roundTrip = &status, askedAt, now-askedAt
 	polled.minRoundTrip = min(cmp.Or(polled.minRoundTrip, polled.roundTrip), polled.roundTrip)
+	if polled.roundTrip <= maxCopyRoundTrip {
+		polled.nearName = status.Name
+	}
 	if !status.isFresh() {
 		polled.freshSince = unknownTime
 	} else if polled.freshSince == unknownTime {

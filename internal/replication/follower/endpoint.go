@@ -44,7 +44,9 @@ var errIsolated = errors.New("the isolation file exists")
 // endpoint is one address of an upstream, with its connections.
 type endpoint struct {
 	Candidate
-	base      *url.URL
+	base *url.URL
+	// address is valid if it replaces the host of base.
+	address   netip.Addr
 	transport *tlstransport.Transport
 	// lossBoundUntil is when selectSubflowMode forgets that a stream from this address has met loss.
 	lossBoundUntil atomic.Int64
@@ -65,7 +67,8 @@ func (r *Runner) newEndpoint(rank int, base *url.URL, address netip.Addr) *endpo
 			return dialUpstream(ctx, network, net.JoinHostPort(address.String(), port))
 		}
 	}
-	return &endpoint{Candidate: candidate, base: base, transport: tlstransport.New(template, r.config.GetTLS)}
+	transport := tlstransport.New(template, r.config.GetTLS)
+	return &endpoint{Candidate: candidate, base: base, address: address, transport: transport}
 }
 
 // dialUpstream returns a connection that discards its unsent data when it is closed, or the process dies.

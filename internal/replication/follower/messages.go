@@ -24,6 +24,8 @@ const (
 	MethodStream = "stream"
 	// MethodChunks answers a ChunkRequest.
 	MethodChunks = "chunks"
+	// MethodCheckpoint answers a store.CopyRequest; see checkpointcopy.go.
+	MethodCheckpoint = "checkpoint"
 	// MethodLeader carries a call of package forward, and MethodFleet a query about other nodes.
 	MethodLeader = "leader"
 	MethodFleet  = "fleet"

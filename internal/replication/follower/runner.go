@@ -83,6 +83,7 @@ type Runner struct {
 	isIsolated                  atomic.Bool
 	lostRange                   atomic.Pointer[LostRange]
 	receivedBytes, sessionCount atomic.Uint64
+	copiedBytes                 atomic.Uint64
 	// unnamedCallCount belongs to admitCall.
 	unnamedCallCount atomic.Int64
 	// checkpointAfter is the argument of a RequestCheckpoint that no poll has taken yet.

@@ -44,7 +44,8 @@ type fixture struct {
 	receiver *follower.StoreReceiver
 	runner   *follower.Runner
 	// directory holds the follower's store.
-	directory string
+	directory         string
+	copiesCheckpoints bool
 }
 
 // lossBoundKey is the context key of the FollowerConnection.IsLossBound of a request.
@@ -88,6 +89,9 @@ func keepHandler(handler http.Handler) http.Handler { return handler }
 
 func (f *fixture) startRunner() {
 	f.runner = follower.NewRunner(f.config)
+	if f.copiesCheckpoints {
+		f.receiver.Store.SetCheckpointSource(f.runner)
+	}
 	var group sync.WaitGroup
 	for _, run := range []func(context.Context) error{f.runner.Run, f.receiver.Store.Run, f.receiver.Applier.Run} {
 		group.Go(func() { _ = run(f.t.Context()) }) // A failure shows in the test's waits.

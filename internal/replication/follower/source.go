@@ -58,6 +58,7 @@ type Source struct {
 	pacer                         framePacer
 	sentBytes, filteredBlockCount atomic.Uint64
 	subflows                      subflow.Registry
+	copies                        *copyLimits
 
 	// sharedMutex guards shared, the newest frame of the live log. Every current follower needs the same one.
 	sharedMutex sync.Mutex
@@ -77,7 +78,7 @@ type blocksFrame struct {
 func NewSource(config SourceConfig) *Source {
 	return &Source{
 		config: config, differenceSlots: make(chan struct{}, maxConcurrentDifferences),
-		groups: map[string]*scopeGroup{},
+		groups: map[string]*scopeGroup{}, copies: newCopyLimits(),
 	}
 }
 

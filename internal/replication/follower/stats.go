@@ -35,7 +35,7 @@ func (r *Runner) Stats() Stats {
 	defer r.mutex.Unlock()
 	stats := Stats{
 		Silence: r.clock.ReadTime() - r.heardAt, Failures: r.describeFailures(), KnownHead: r.core.knownHead,
-		ReceivedBytes: r.receivedBytes.Load(), SessionCount: r.sessionCount.Load(),
+		ReceivedBytes: r.receivedBytes.Load() + r.copiedBytes.Load(), SessionCount: r.sessionCount.Load(),
 	}
 	if current := r.core.stream; current != nil {
 		stats.Upstream, stats.RoundTrip = current.upstream.ID, current.upstream.roundTrip
