@@ -12,4 +12,4 @@ A rollout is the exception because any later leader must complete it, and has no
 
 The limits are polled, not logged: a limit changes with a restart or a resize, and a record would be a new format. Every voter polls, so a new leader knows them. A silent voter keeps its last limit, because it must apply the same log when it returns.
 
-**Not covered.** A voter of 40c47cac reports no limit. Nor is one known to a leader that has joined since that voter went silent. [Consecutive transactions](bugs/open/consecutive-imports-kill-smaller-voter.md) can still be too much for a voter that lags. A limit that is lowered during a rollout can still be too small for its completion.
+**Not covered.** A voter of 40c47cac reports no limit. Nor is one known to a leader that has joined since that voter went silent. [Consecutive transactions](bugs/admission/consecutive-imports-kill-smaller-voter.md) make a voter that lags wait for its checkpoint. A limit that is lowered during a rollout can still be too small for its completion.

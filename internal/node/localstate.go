@@ -88,6 +88,8 @@ type localState struct {
 	// inheritedStaleness is set from a handover until the feed has a lower bound. inheritedLag may be nil too.
 	inheritedStaleness atomic.Pointer[inheritedAge]
 	inheritedLag       *inheritedAge
+	// leasesWithLostKeys has the index of a lost put for each such lease, or is nil. See lostleases.go.
+	leasesWithLostKeys atomic.Pointer[map[int64]uint64]
 	// isHandingOver says that the end of Run is not the end of the process.
 	isHandingOver   atomic.Bool
 	handoverFailure atomic.Pointer[error]
@@ -102,6 +104,11 @@ func (s *localState) openStoreWithHooks(options store.Options) (err error) {
 		return err
 	}
 	options.OnContradiction = s.noteContradiction
+	saveLostWrites := options.BeforeReplace
+	options.BeforeReplace = func(replaced, next *store.View) error {
+		s.noteLostLeaseKeys(replaced, next)
+		return saveLostWrites(replaced, next)
+	}
 	options.Directory = filepath.Join(s.config.DataDirectory, StoreDirectoryName)
 	options.Retention, options.Logger = s.config.LogRetention, s.config.Logger
 	options.MemoryLimit = s.config.MemoryLimit

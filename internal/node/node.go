@@ -121,6 +121,7 @@ func (n *Node) loadIdentity() (err error) {
 func (n *Node) openStore() error {
 	return n.openStoreWithHooks(store.Options{
 		BeforeReplace: n.saveLostWrites, BeforeDiscard: n.saveRetainedState, CheckRedundancy: n.checkRedundancy,
+		IsFollowing: func() bool { return n.voter != nil && !n.voter.IsLeading() },
 		OnApply: func(position block.Position) {
 			if n.gossip != nil { // It is nil during recovery.
 				n.gossip.NoteApplied(position)

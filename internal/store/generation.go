@@ -51,6 +51,10 @@ type generation struct {
 	minMemoryLimit int64
 	// maxLayerMemory is the size at which the layers of stagings are dropped, and blocks are refused.
 	maxLayerMemory int64
+	// layerMemoryShare is the same on a replica, and what it would be for a voter.
+	layerMemoryShare int64
+	// isFollowing is Options.IsFollowing.
+	isFollowing func() bool
 	// awaitedLayerMemory is what the block after the head needs at once, if checkBlockMemory has refused it.
 	awaitedLayerMemory int64
 	// isReplayIncomplete is set if the log continues after the head, because it did not fit in memory at the start.

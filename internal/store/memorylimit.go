@@ -13,7 +13,7 @@ import (
 // The layers since the base are anonymous memory, and only a checkpoint frees them. Every node must write the same
 // checkpoints, so a replica cannot add one of its own, and the leader marks them by its own memory. A replica with
 // less therefore stops applying at its limit. It continues once it has written a checkpoint that is already marked, or
-// else from a snapshot. A voter does not stop for that: the cluster would wait for it, and it marks earlier itself.
+// else from a snapshot. A voter waits only for a marked checkpoint, since the cluster may need it; see isVoterOutrun.
 
 // layerMemoryDivisor gives the layers a quarter of Options.MemoryLimit, and the values take up to another quarter.
 // The Go runtime keeps over a third of a small limit however much the store has mapped, so thirds would exceed it.
@@ -57,6 +57,7 @@ func (s *Store) getMemoryOptions() *Options {
 
 func (g *generation) setMemoryLimits(options *Options) {
 	g.minMemoryLimit, g.maxLayerMemory = options.getMinMemoryLimit(), options.getMaxLayerMemory()
+	g.layerMemoryShare, g.isFollowing = options.getLayerMemoryShare(), options.IsFollowing
 	g.values.MemoryLimit = options.getValueMemoryLimit()
 }
 
@@ -84,6 +85,8 @@ func (g *generation) checkLayerMemory() error {
 		return ErrMemoryFull
 	case len(g.marks) > 1 && g.measureLayerLoad() >= exhaustedMemoryLoad:
 		return ErrBacklogged
+	case g.isVoterOutrun():
+		return ErrBacklogged
 	case g.measureLayerMemory()+g.awaitedLayerMemory < g.maxLayerMemory:
 		return nil
 	case len(g.marks) > 0:
@@ -91,6 +94,34 @@ func (g *generation) checkLayerMemory() error {
 	default:
 		return ErrMemoryFull
 	}
+}
+
+// isVoterOutrun reports whether a further large transaction has reached a voter that has yet to free the last one.
+//
+// The leader admits each by its own layers, and a voter that is slower or was paused writes its checkpoints later. So
+// that voter waits for the marked checkpoint. Raft goes on acknowledging meanwhile. Small writes after a single large
+// transaction pass, and so does everything while checkpoints fail, since that wait might stop a majority for good.
+func (g *generation) isVoterOutrun() bool {
+	if len(g.marks) == 0 || g.checkpointFailure.Load() != nil {
+		return false
+	}
+	if g.isFollowing == nil || !g.isFollowing() { // A leader has admitted them itself, and a wait would depose it.
+		return false
+	}
+	var markedSize, laterSize int64
+	for _, layer := range g.layers {
+		if layer.firstSequence <= g.marks[0].position.Sequence {
+			markedSize += layer.MemorySize()
+		} else {
+			laterSize += layer.MemorySize()
+		}
+	}
+	for _, open := range g.stagings {
+		if open.layer != nil {
+			laterSize += open.layer.MemorySize()
+		}
+	}
+	return markedSize+laterSize >= g.layerMemoryShare && laterSize >= g.layerMemoryShare/exhaustedMemoryLoad
 }
 
 // stopReplayIfMemoryFull ends the replay at a start before a block that does not fit, as after the limit was lowered.

@@ -64,6 +64,8 @@ type Options struct {
 	// OnApply is called, in order, once each new position is readable. It must
 	// not block, and may only read views and the log.
 	OnApply func(block.Position)
+	// IsFollowing, if not nil, reports whether this is a voter that does not lead. It must not block.
+	IsFollowing func() bool
 	// OnDiverge, if not nil, receives the head whenever Apply returns ErrDiverged. It must not block.
 	OnDiverge func(head block.Position)
 	// OnContradiction, if not nil, replaces OnDiverge for a block of another hash chain, which may be the wrong one.

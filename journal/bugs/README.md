@@ -148,6 +148,7 @@ Each entry says who found the bug, how it showed, its cause, its fix and its tes
 - [vouch-loses-change-to-other-prefixes](restores/vouch-loses-change-to-other-prefixes.md): A vouch lost a change of a site to wholly other prefixes
 - [vouch-beside-forked-sites-never-finishes](restores/vouch-beside-forked-sites-never-finishes.md): The vouch of a voter that had forked from its sites did not finish
 - [vouch-waits-for-site-of-earlier-history](restores/vouch-waits-for-site-of-earlier-history.md): A vouch waited if only sites had a state, of an earlier history
+- [node-renews-lease-whose-key-it-has-lost](restores/node-renews-lease-whose-key-it-has-lost.md): A node renewed a lease although it had held a lost key of it
 
 ## The archive
 
@@ -236,6 +237,7 @@ Each entry says who found the bug, how it showed, its cause, its fix and its tes
 - [accepted-deletion-under-schema-cannot-be-rolled-back](admission/accepted-deletion-under-schema-cannot-be-rolled-back.md): The leader accepted a deletion under a schema, and refused its rollback
 - [override-apply-skips-memory-checks](admission/override-apply-skips-memory-checks.md): A large override killed voters
 - [restarted-leader-forgets-stopped-small-voter](admission/restarted-leader-forgets-stopped-small-voter.md): Restarted voters forgot the memory limit of a stopped one
+- [consecutive-imports-kill-smaller-voter](admission/consecutive-imports-kill-smaller-voter.md): Consecutive large transactions killed a smaller voter
 
 ## Gossip and transport
 

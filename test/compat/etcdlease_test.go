@@ -351,3 +351,40 @@ func TestLeaseOfAScopedFollowerOutlastsARestore(t *testing.T) {
 			remaining.Kvs)
 	}
 }
+
+func TestNodeThatHeldALostKeyEndsTheRenewalsOfItsLease(t *testing.T) {
+	t.Parallel()
+	ctx, cluster := newEtcdContext(t), testcluster.Start(t, 1, 1)
+	voter, replica := cluster.Nodes[0], cluster.Nodes[1]
+	replica.Stop()
+	replica.Command = testcluster.ReplaceFlags(replica.Command, "--etcd-mode", "linearizable")
+	testcluster.StartNodes(t, replica)
+	client := newEtcdClient(t, replica.Etcd, cluster.AdminToken)
+	putKey := func(key string, id clientv3.LeaseID) {
+		response := requireValue[*clientv3.PutResponse](t)(client.Put(ctx, key, "holder", clientv3.WithLease(id)))
+		cluster.RequireSuccess("wait", fmt.Sprint(response.Header.Revision))
+	}
+	damagedID := requireValue[*clientv3.LeaseGrantResponse](t)(client.Grant(ctx, 600)).ID
+	intactID := requireValue[*clientv3.LeaseGrantResponse](t)(client.Grant(ctx, 600)).ID
+	putKey("locks/first", damagedID)
+	putKey("locks/other", intactID)
+	cluster.RequireSuccess("backup", "--output", "state.backup", "--endpoints", voter.HTTP)
+	putKey("locks/second", damagedID)
+	putKey("locks/other", intactID)
+
+	cluster.Environment = append(cluster.Environment, "EPILOG_ENDPOINTS="+voter.HTTP)
+	voter.Kill()
+	cluster.RequireSuccess("restore", "plan", "state.backup", "--output", "plan.json", "--trust-backup")
+	bundlePath := bundle.BuildPath(devcluster.BuildDeploymentPath(cluster.Directory), voter.Name)
+	cluster.RequireSuccess("restore", "state.backup", "--plan", "plan.json", "--overwrite", "--yes",
+		"--config", filepath.Join(bundlePath, bundle.ConfigFile), "--data-dir", voter.DataDirectory)
+	testcluster.StartNodes(t, voter)
+	testcluster.WaitUntil(t, "the replica follows the restore", func() bool {
+		response, err := client.Get(ctx, "locks/second", clientv3.WithSerializable())
+		return err == nil && response.Count == 0
+	})
+	requireValue[*clientv3.LeaseKeepAliveResponse](t)(client.KeepAliveOnce(ctx, intactID))
+	if _, err := client.KeepAliveOnce(ctx, damagedID); !errors.Is(err, rpctypes.ErrLeaseNotFound) {
+		t.Errorf("error of a renewal with a lost key = %v, expected %v", err, rpctypes.ErrLeaseNotFound)
+	}
+}

@@ -3,7 +3,6 @@ package reproducers
 // Each row has a script, scripts/NAME.py, and an entry in docs/known-issues.md. CI runs a script only if it needs
 // nothing that CI lacks, takes under about 40 s, and has shown its bug in each of at least three runs.
 var reproducers = []reproducer{
-	{"consecutive-imports-kill-smaller-voter", "needs control groups"},
 	{"distant-follower-without-bbr-changes-upstream-repeatedly", "needs cores of its own"},
 	{"etcd-watch-resumes-after-index-of-lost-log", ""},
 	{"failover-with-slow-disks-outlasts-write-timeout", "needs strace"},

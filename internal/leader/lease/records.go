@@ -114,6 +114,29 @@ func isAttached(state kv.Reader, id int64, key []byte) bool {
 	return item.LeaseID == id
 }
 
+// Grant identifies the lease that had ID at Index.
+type Grant struct {
+	ID    int64
+	Index uint64
+}
+
+// ListGrantsWithLostKeys returns the leases that next has kept, although one of restores has lost a put that attached
+// a key to them in replaced.
+func ListGrantsWithLostKeys(replaced, next kv.Reader, restores []system.Restore) (grants []Grant) {
+	for item := range replaced.Scan(kv.System, GetIndexRange()) {
+		put := ParseIndexRecord(item)
+		isListed := len(grants) > 0 && grants[len(grants)-1].ID == put.LeaseID
+		if isListed || system.CheckIndex(restores, put.PutIndex) == nil {
+			continue
+		}
+		isLost := isAttached(replaced, put.LeaseID, []byte(put.Key)) && !isAttached(next, put.LeaseID, []byte(put.Key))
+		if isLost && HasLastedSince(next, put.LeaseID, put.PutIndex) {
+			grants = append(grants, Grant{put.LeaseID, put.PutIndex})
+		}
+	}
+	return grants
+}
+
 // HasLastedSince reports whether the lease that had id at index still exists.
 func HasLastedSince(state kv.Reader, id int64, index uint64) bool {
 	item, found := state.GetItem(kv.System, Records.Key(formatID(id)))

@@ -12,6 +12,5 @@ Move an entry to its area when its bug is fixed.
 - [uplink-below-128-kbit-makes-site-stale](uplink-below-128-kbit-makes-site-stale.md): An uplink below 128 kbit/s with a deep queue makes its site stale
 - [distant-follower-without-bbr-changes-upstream-repeatedly](distant-follower-without-bbr-changes-upstream-repeatedly.md): A distant follower without BBR exceeds 3 s under loss
 - [follower-stopped-during-exec-stays-registered](follower-stopped-during-exec-stays-registered.md): A follower that is stopped between the two programs of a reload stays registered
-- [consecutive-imports-kill-smaller-voter](consecutive-imports-kill-smaller-voter.md): Consecutive large transactions can kill a smaller voter
 - [old-node-ends-repetition-of-lost-narrowing](old-node-ends-repetition-of-lost-narrowing.md): A change of a site through a node of 40c47cac ends the repetition of a lost narrowing
 - [lua-old-worker-misses-successor-of-another-user](lua-old-worker-misses-successor-of-another-user.md): An old Lua worker does not find a successor of another user

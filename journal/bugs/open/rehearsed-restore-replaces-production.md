@@ -16,6 +16,9 @@ Both runs have the same commands, keys, files and packets. The promise for the s
 **To try.** A cluster that still leads most sites gives way only after an operator's confirmation, and raises an alarm until then. Its sites would have to wait too.
 The price is that a real restore stays split from the return of the old voters until that confirmation, and that the writes on the old side are then lost.
 
+That was weighed again, and not built. It moves the loss instead of removing it: until the confirmation both sides of a real restore acknowledge writes, and one side's are lost.
+Nodes of 40c47cac would also follow the higher history at once, so a fleet in an upgrade would split in either case.
+
 The production voters save their state as `lost-writes-INDEX.backup`, so a restore of that file undoes the accident.
 
 **Test.** The reproducer `rehearsed-restore-replaces-production`, which is expected to fail.
