@@ -48,19 +48,24 @@ func dropAbsentDeletes(state kv.Reader, overlays rollout.Overlays, ops []kv.Op) 
 
 // keyPresence follows the user keys that a list of operations deletes one by one through that list.
 type keyPresence struct {
-	isFollowed map[string]bool
-	existing   btree.Set[string]
+	// isPresent has each of those keys.
+	isPresent map[string]bool
+	// ordered has every present key, and may have absent ones. It is nil until a range is deleted, which is rare.
+	ordered *btree.Set[string]
 }
 
 func loadKeyPresence(state kv.Reader, overlays rollout.Overlays, ops []kv.Op) *keyPresence {
-	p := &keyPresence{isFollowed: map[string]bool{}}
+	deleteCount := 0
 	for i := range ops {
 		if isUserDelete(ops[i]) {
-			key := string(ops[i].Key)
-			p.isFollowed[key] = true
-			if _, found := state.GetItem(kv.User, ops[i].Key); found || overlays.StagesKey(state, ops[i].Key) {
-				p.existing.Insert(key)
-			}
+			deleteCount++
+		}
+	}
+	p := &keyPresence{isPresent: make(map[string]bool, deleteCount)}
+	for i := range ops {
+		if isUserDelete(ops[i]) {
+			_, found := state.GetItem(kv.User, ops[i].Key)
+			p.isPresent[string(ops[i].Key)] = found || overlays.StagesKey(state, ops[i].Key)
 		}
 	}
 	return p
@@ -68,28 +73,42 @@ func loadKeyPresence(state kv.Reader, overlays rollout.Overlays, ops []kv.Op) *k
 
 // applyOp reports false if op deletes an absent key.
 func (p *keyPresence) applyOp(op *kv.Op) (isEffective bool) {
-	switch {
-	case op.Space != kv.User:
-	case op.Kind == kv.Delete:
-		previousCount := p.existing.Len()
-		p.existing.Delete(string(op.Key))
-		return p.existing.Len() < previousCount
-	case op.Kind == kv.DeleteRange:
-		var covered []string
-		p.existing.Ascend(string(op.Key), func(key string) bool {
-			isCovered := op.Range().EndsAfter([]byte(key))
-			if isCovered {
-				covered = append(covered, key)
-			}
-			return isCovered
-		})
-		for _, key := range covered {
-			p.existing.Delete(key)
-		}
-	case p.isFollowed[string(op.Key)]:
-		p.existing.Insert(string(op.Key))
+	if op.Space != kv.User {
+		return true
+	} else if op.Kind == kv.DeleteRange {
+		p.deleteRange(op.Range())
+		return true
 	}
-	return true
+	wasPresent, isFollowed := p.isPresent[string(op.Key)]
+	isPut := op.Kind != kv.Delete
+	if isFollowed && wasPresent != isPut {
+		key := string(op.Key)
+		if p.isPresent[key] = isPut; isPut && p.ordered != nil {
+			p.ordered.Insert(key)
+		}
+	}
+	return isPut || wasPresent
+}
+
+func (p *keyPresence) deleteRange(keys kv.Range) {
+	if p.ordered == nil {
+		p.ordered = &btree.Set[string]{}
+		for key := range p.isPresent {
+			p.ordered.Insert(key)
+		}
+	}
+	var covered []string
+	p.ordered.Ascend(string(keys.Start), func(key string) bool {
+		isCovered := keys.EndsAfter([]byte(key))
+		if isCovered {
+			covered = append(covered, key)
+		}
+		return isCovered
+	})
+	for _, key := range covered {
+		p.isPresent[key] = false
+		p.ordered.Delete(key)
+	}
 }
 
 // listDeleteReads returns the deleted keys on which the decision of s depends although its branch has a put, or nil.

@@ -1,6 +1,10 @@
 package sequencer
 
 import (
+	"bytes"
+	"maps"
+	"math/rand/v2"
+	"slices"
 	"strings"
 	"testing"
 	"time"
@@ -44,6 +48,31 @@ func TestLogHasNoDeletionOfAnAbsentKey(t *testing.T) {
 			if actual := h.formatLoggedOps(index); actual != expected {
 				t.Errorf("%q and %d puts are logged as %q, expected %q", submitted, len(padding), actual, expected)
 			}
+		}
+	}
+}
+
+func TestDroppedDeletionsMatchAModel(t *testing.T) {
+	random, keys := rand.New(rand.NewPCG(1, 1)), []string{"a", "ab", "b", "bc"}
+	h := newHarness(t)
+	h.writeOps(parseOps("+ab +b")...)
+	for range 2000 {
+		isPresent := map[string]bool{"ab": true, "b": true}
+		var submitted, expected []string
+		for range 2 + random.IntN(8) {
+			symbol, key := "+--*"[random.IntN(4)], keys[random.IntN(len(keys))]
+			if submitted = append(submitted, string(symbol)+key); symbol != '-' || isPresent[key] {
+				expected = append(expected, string(symbol)+key)
+			}
+			if isPresent[key] = symbol == '+'; symbol == '*' {
+				maps.DeleteFunc(isPresent, func(other string, _ bool) bool { return strings.HasPrefix(other, key) })
+			}
+		}
+		kept := dropAbsentDeletes(h.state, nil, parseOps(strings.Join(submitted, " ")))
+		if !slices.EqualFunc(kept, parseOps(strings.Join(expected, " ")), func(a, b kv.Op) bool {
+			return a.Kind == b.Kind && bytes.Equal(a.Key, b.Key)
+		}) {
+			t.Fatalf("%q keeps %v, expected %q", submitted, kept, expected)
 		}
 	}
 }
