@@ -67,20 +67,23 @@ func getSpareRate(linkBytesPerSecond float64) float64 {
 // resetResources gives each link and CPU what the live log and reads leave of one step.
 func (s *simulation) resetResources() {
 	for _, n := range s.nodes {
-		rate, cores := getSpareRate(n.bytesPerSecond), n.coreCount-currentCores
+		rate, usedCores := getSpareRate(n.bytesPerSecond), currentCores
 		if n.head != 0 {
-			cores = n.coreCount - behindCores
+			usedCores = behindCores
 		}
 		if n.core.IsGossipPaused() {
-			rate, cores = n.bytesPerSecond*linkEfficiency, n.coreCount-pausedCores
+			rate, usedCores = n.bytesPerSecond*linkEfficiency, pausedCores
 		} else {
 			n.receivedBytes += liveBytesPerSecond * step.Seconds()
 		}
+		cores := max(n.getUnstolenCores()-usedCores, 0)
+		n.previousFlowCount = n.downlink.flowCount
 		rebuildSeconds := min(n.rebuildSeconds, cores*step.Seconds())
 		n.rebuildSeconds -= rebuildSeconds
 		n.downlink = resource{spareBytes: rate * step.Seconds()}
 		n.uplink = resource{spareBytes: min(rate, n.getRateLimit()*linkEfficiency) * step.Seconds()}
 		n.cpu = resource{spareBytes: (cores*step.Seconds() - rebuildSeconds) * bytesPerCoreSecond}
+		n.limitInflow()
 	}
 	for i := range s.regionLinks {
 		s.regionLinks[i] = resource{spareBytes: math.Inf(1)}

@@ -53,9 +53,14 @@ type node struct {
 	installed uint64
 	polledAt  map[uint64]time.Duration
 
-	uplink, downlink, cpu           resource
-	servedBytes, servedBytesAtStart float64
-	receivedBytes                   float64
+	uplink, downlink, cpu                 resource
+	servedBytes, servedBytesAtStart       float64
+	servedBytesWhileBehind, receivedBytes float64
+	// previousServedBytes and previousFlowCount, which counts incoming flows, are from the previous step.
+	previousServedBytes float64
+	previousFlowCount   int
+	// steal is the part of coreCount that the hypervisor takes at present.
+	meanSteal, steal float64
 }
 
 func (n *node) isRunning() bool { return !n.isDead && n.simulation.now >= n.startAt }
@@ -122,7 +127,7 @@ func (n *node) replayLog(coreSeconds float64) float64 {
 	whole, fraction := math.Modf(n.replayedBlocks + usedSeconds/secondsPerBlock)
 	n.head, n.replayedBlocks = min(n.head+uint64(whole), span.Last), fraction
 	if n.head == n.gossipHead && !n.core.IsGossipPaused() {
-		n.head, n.currentAt = 0, n.simulation.now
+		n.head, n.currentAt, n.servedBytesWhileBehind = 0, n.simulation.now, n.servedBytes
 	}
 	return coreSeconds - usedSeconds
 }

@@ -44,7 +44,9 @@ type Scenario struct {
 	// RegionBytesPerSecond, if not zero, is the rate of the one link into each region.
 	RegionBytesPerSecond float64
 	// CoreCount is each replica's CPU, in slow cores. Hosts differ from it by up to 30%.
-	CoreCount   float64
+	CoreCount float64
+	// HasSteal instead gives the hosts equal CPUs, of which a hypervisor takes up to two thirds.
+	HasSteal    bool
 	PeerServing PeerServing
 
 	// KillInterval, if not zero, kills the busiest replica that often, ten times,
@@ -71,6 +73,9 @@ func NewReferenceScenario() Scenario {
 type Report struct {
 	// Median and Last are the times until the surviving receivers were current.
 	Median, Last time.Duration
+	// MaxStarvedServed is the most that a receiver with over half of its CPU stolen served until it was current,
+	// in the downloads of MaxServed.
+	MaxStarvedServed float64
 	// Floor is what the slowest receiver's link, its region's link or its CPU, with replay,
 	// needs for one download. A download is the missing log, or the snapshot and
 	// the log after it, whichever takes less time.
@@ -90,7 +95,9 @@ type Report struct {
 
 func (r Report) String() string {
 	return fmt.Sprintf("last %.1f s (%.2fx floor), median %.1f s, max served %.2f, copies per region %.1f, voters "+
-		"%.2f%% (%.2f copies), copies per site %.2f, idle cores %.2f, sources saturated %.2f%%, installs %d",
+		"%.2f%% (%.2f copies), copies per site %.2f, idle cores %.2f, sources saturated %.2f%%, installs %d, "+
+		"starved served %.2f",
 		r.Last.Seconds(), float64(r.Last)/float64(r.Floor), r.Median.Seconds(), r.MaxServed, r.RegionCopies,
-		100*r.VoterShare, r.VoterCopies, r.SiteCopies, r.IdleCores, 100*r.SaturatedShare, r.InstallCount)
+		100*r.VoterShare, r.VoterCopies, r.SiteCopies, r.IdleCores, 100*r.SaturatedShare, r.InstallCount,
+		r.MaxStarvedServed)
 }

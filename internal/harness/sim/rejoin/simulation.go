@@ -165,6 +165,9 @@ func (s *simulation) addNode(role peer.Role, region int) *node {
 		coreCount:       s.CoreCount * (0.7 + 0.6*s.random.Float64()),
 		polledAt:        map[uint64]time.Duration{},
 	}
+	if s.HasSteal {
+		added.coreCount, added.meanSteal = s.CoreCount*unstolenCores, s.drawMeanSteal()
+	}
 	added.info.Region = fmt.Sprint(region)
 	s.nodes, s.peers, s.nodesByName[added.info.Name] = append(s.nodes, added), append(s.peers, added.info), added
 	return added
@@ -239,6 +242,9 @@ func (s *simulation) buildReport() Report {
 		}
 		if n.isRejoining && n.head == 0 {
 			times = append(times, n.currentAt)
+			if n.meanSteal > 0.5 {
+				report.MaxStarvedServed = max(report.MaxStarvedServed, n.servedBytesWhileBehind/download)
+			}
 		}
 	}
 	report.VoterShare, report.IdleCores = voterBytes/totalBytes, s.behindIdleSeconds/s.behindSeconds
