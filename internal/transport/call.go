@@ -109,6 +109,10 @@ func (e *Endpoint) CallBulk(ctx context.Context, to netip.AddrPort, channel Chan
 	return e.performCall(ctx, nil, to, header, request)
 }
 
+// isDelayTolerant reports whether a call may wait for a retransmission. A catch-up has dozens of small calls
+// in flight and awaits no single one, and full parity would send each five times.
+func isDelayTolerant(request reliable.Header) bool { return Channel(request.Channel) == ChannelCatchup }
+
 func getMaxCallSize(channel Channel) int {
 	if channel == ChannelForward {
 		return MaxForwardSize
@@ -151,7 +155,10 @@ func (c *pendingCall) classifyError(cause error) error {
 func (e *Endpoint) performCall(
 	ctx context.Context, checkResponder func(Identity) error, to netip.AddrPort, header reliable.Header, request []byte,
 ) ([]byte, error) {
-	call := &pendingCall{request: reliable.Outgoing{Header: header, Payload: request}, done: make(chan callResult, 1)}
+	call := &pendingCall{
+		request: reliable.Outgoing{Header: header, Payload: request, IsDelayTolerant: isDelayTolerant(header)},
+		done:    make(chan callResult, 1),
+	}
 	var result callResult
 	if err := e.startCall(ctx, to, call); err != nil {
 		result.err = call.classifyError(err)
@@ -299,7 +306,8 @@ func (x *exchange) sendResponse(request reliable.Header, payload []byte) error {
 		return err
 	}
 	response := &reliable.Outgoing{
-		Header: request, Payload: payload, IsBackground: request.Kind == reliable.KindBulkRequest,
+		IsDelayTolerant: isDelayTolerant(request),
+		Header:          request, Payload: payload, IsBackground: request.Kind == reliable.KindBulkRequest,
 	}
 	response.Kind = reliable.KindResponse
 	if response.IsBackground {

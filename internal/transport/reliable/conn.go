@@ -142,7 +142,9 @@ func (c *Conn) Receive(frame []byte, now time.Duration) error {
 			return fmt.Errorf("decode shard: %w", err)
 		}
 		if class == classBackground {
-			c.acks[class].share = uint64(c.downlink.recordShard(&c.downlinkSample, len(frame)+packetOverhead, now))
+			share, sourceCount := c.downlink.recordShard(&c.downlinkSample, len(frame)+packetOverhead, now)
+			c.acks[class].share = uint64(share)
+			c.acks[class].maxDelay = min(time.Duration(sourceCount)*time.Second/bulkAcksPerSecond, maxBulkAckDelay)
 		}
 		return c.receiveShard(&c.acks[class], header, reader.Rest(), now)
 	case frameAck:

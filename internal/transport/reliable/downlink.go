@@ -28,10 +28,12 @@ type Downlink struct {
 	size, sourceCount int
 	// peakRate is the highest recent sample. share is zero while there is at most one source.
 	peakRate, share float64
+	// previousSourceCount is that of the last complete sample.
+	previousSourceCount int
 }
 
-// recordShard counts size bytes from the source that last appeared in *sampleNumber, and returns the share.
-func (d *Downlink) recordShard(sampleNumber *uint64, size int, now time.Duration) float64 {
+// recordShard counts size bytes from the source that last appeared in *sampleNumber.
+func (d *Downlink) recordShard(sampleNumber *uint64, size int, now time.Duration) (share float64, sourceCount int) {
 	d.mutex.Lock()
 	defer d.mutex.Unlock()
 	if span := now - d.startedAt; span >= downlinkSampleSpan || d.sampleNumber == 0 {
@@ -40,6 +42,7 @@ func (d *Downlink) recordShard(sampleNumber *uint64, size int, now time.Duration
 		if d.sourceCount > 1 {
 			d.share = d.peakRate / float64(d.sourceCount)
 		}
+		d.previousSourceCount = d.sourceCount
 		d.sampleNumber, d.startedAt, d.size, d.sourceCount = d.sampleNumber+1, now, 0, 0
 	}
 	d.size += size
@@ -47,5 +50,5 @@ func (d *Downlink) recordShard(sampleNumber *uint64, size int, now time.Duration
 		*sampleNumber = d.sampleNumber
 		d.sourceCount++
 	}
-	return d.share
+	return d.share, d.previousSourceCount
 }

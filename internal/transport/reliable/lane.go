@@ -133,6 +133,8 @@ func (l *lane) scheduleShards(g *group) {
 	}
 	l.current, l.unsentCount = g, deficit
 	switch {
+	case len(g.messages) > 0 && !g.isRepairing && !slices.ContainsFunc(g.messages, isUrgent):
+		l.unsentCount += erasure.ParityCount(deficit, path.getLossBound(), bulkFailureProbability)
 	case l.sender.class == classForeground:
 		l.unsentCount += erasure.ParityCount(deficit, path.getLossBound(), foregroundFailureProbability)
 	case g.isRepairing && !l.canOpenGroup():
@@ -140,6 +142,8 @@ func (l *lane) scheduleShards(g *group) {
 		l.unsentCount += erasure.ParityCount(deficit, min(path.Loss(), maxRandomLoss), bulkFailureProbability)
 	}
 }
+
+func isUrgent(m *Outgoing) bool { return !m.IsDelayTolerant }
 
 // packMessages opens a group with as many queued small messages as fit.
 func (l *lane) packMessages() {

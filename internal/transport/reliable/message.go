@@ -54,6 +54,8 @@ type Outgoing struct {
 	Payload []byte
 	// IsBackground makes the message yield to all other traffic.
 	IsBackground bool
+	// IsDelayTolerant gives a small message only the parity of bulk data, so its loss costs a round trip more often.
+	IsDelayTolerant bool
 	// OnDone, if set, runs when a response is delivered or the peer cancels it.
 	OnDone func()
 

@@ -16,6 +16,11 @@ const (
 	// bulkAckPacketCount gives bulk data one acknowledgement per burst.
 	bulkAckPacketCount = maxBurstSize / fullPacketSize
 
+	// Several sources share bulkAcksPerSecond, so each may wait up to maxBulkAckDelay. Their bursts are small, and an
+	// acknowledgement costs both hosts a wake-up. The delay stays within every release's retransmission timeout.
+	bulkAcksPerSecond = 200
+	maxBulkAckDelay   = minReorderWindow + maxAckDelay/2
+
 	laneCount = 3
 	// decoderOverhead approximates the memory of an empty decoder.
 	decoderOverhead = 256
@@ -43,7 +48,7 @@ type receiver struct {
 type ackState struct {
 	acknowledgement
 	pendingCount, maxPendingCount int
-	pendingSince                  time.Duration
+	pendingSince, maxDelay        time.Duration
 }
 
 func (s *ackState) getDeadline() time.Duration {
@@ -53,7 +58,7 @@ func (s *ackState) getDeadline() time.Duration {
 	case s.pendingCount >= s.maxPendingCount:
 		return 0
 	}
-	return s.pendingSince + maxAckDelay
+	return s.pendingSince + max(s.maxDelay, maxAckDelay)
 }
 
 // numberSet is a set of numbers that are assigned consecutively: all those below

@@ -137,7 +137,12 @@ func (c *Conn) receiveFragment(fragment *record, now time.Duration) error {
 		return nil
 	}
 	deleteKey(&c.transfers, fragment.ID)
-	c.SendControl(Header{Kind: kindDone, ID: fragment.ID}, nil)
+	// After a response, kindDone only frees the sender's memory.
+	if err := c.Send(&Outgoing{
+		Header: Header{Kind: kindDone, ID: fragment.ID}, IsDelayTolerant: t.Kind == KindResponse,
+	}); err != nil {
+		return err
+	}
 	return c.handler.Deliver(t.Incoming)
 }
 
