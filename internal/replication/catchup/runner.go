@@ -67,8 +67,7 @@ func NewRunner(config Config) *Runner {
 		HasDiverged: config.HasDiverged, NoteSearch: config.NoteSearch,
 		DescribeCatchUp: func(usage *source.Usage) {
 			progress := r.Progress()
-			usage.IsCatchingUp, usage.IsFetchingChunks = progress.Phase != PhaseIdle, progress.IsFetchingChunks
-			usage.ReceivedBytesPerSecond = progress.BytesPerSecond
+			usage.IsCatchingUp, usage.LagShare = progress.Phase != PhaseIdle, progress.LagShare
 			if usage.IsCatchingUp { // Serving then competes with the node's own download for its quota.
 				usage.Spare, usage.CoreCount = config.Capacity.GetSpareWithinQuota()
 			}

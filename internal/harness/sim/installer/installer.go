@@ -61,7 +61,7 @@ func (m *Model) DescribeInstallation(
 	if m.Target == 0 {
 		return nil
 	}
-	installation := &receiver.Installation{Target: summarize(m.Target)}
+	installation := &receiver.Installation{Target: summarize(m.Target), ChunkCount: len(m.IsReceived)}
 	chunkSize := installation.Target.Size / uint64(len(m.IsReceived))
 	for index, isReceived := range m.IsReceived {
 		if !isReceived {

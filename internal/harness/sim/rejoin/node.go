@@ -147,8 +147,8 @@ func (n *node) getRateLimit() float64 {
 			Spare: n.spare, SentBytes: uint64((n.servedBytes - n.servedBytesAtStart) / linkEfficiency),
 			IsCatchingUp: n.head != 0, CoreCount: n.coreCount,
 		}
-		if progress := n.core.Progress(); !n.overridesServing(ServeAlways) {
-			usage.IsFetchingChunks, usage.ReceivedBytesPerSecond = progress.IsFetchingChunks, progress.BytesPerSecond
+		if !n.overridesServing(ServeAlways) {
+			usage.LagShare = n.core.Progress().LagShare
 		} else {
 			usage.Spare = capacity.Spare{Recent: math.Inf(1), Sustained: math.Inf(1)}
 		}

@@ -180,3 +180,16 @@ func TestSeedDeterminesReport(t *testing.T) {
 		t.Error("two runs of one seed differ")
 	}
 }
+
+func TestStarvedReplicasOfAnEmptyFleetDoNotServe(t *testing.T) {
+	report := runScenario(t, func(s *Scenario) {
+		s.Seed, s.ReplicasPerRegion, s.ChunkCount, s.HasSteal = 2, 6, 200, true
+		if *isFullSize {
+			s.ReplicasPerRegion, s.ChunkCount = 150, 335
+		}
+		s.RejoiningCount = s.ReplicasPerRegion * simnet.RegionCount
+	})
+	if report.MaxStarvedServed == 0 || report.MaxStarvedServed > 0.1 {
+		t.Error("expected a starved replica that serves at most a tenth of a download")
+	}
+}

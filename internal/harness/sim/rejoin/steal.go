@@ -4,7 +4,7 @@ import "github.com/hulvane/epilog/internal/replication/capacity"
 
 // The hosts of journal/full-fleet-cold-start.md, for Scenario.HasSteal.
 const (
-	// unstolenCores is a whole core of such a host, in the slow cores of bytesPerCoreSecond, which include a mean steal.
+	// unstolenCores is a whole core of such a host, in the cores of bytesPerCoreSecond, which include a mean steal.
 	unstolenCores = 1.25
 	// stealSpread is how far the steal of one capacity.SampleInterval differs from the host's mean, as a part of it.
 	stealSpread = 0.4

@@ -4,6 +4,7 @@
 package protocol
 
 import (
+	"math/bits"
 	"time"
 
 	"github.com/hulvane/epilog/internal/model/block"
@@ -112,6 +113,14 @@ func NewBitmap(count int) Bitmap { return make(Bitmap, (count+7)/8) }
 
 // Add inserts index.
 func (b Bitmap) Add(index int) { b[index/8] |= 1 << (index % 8) }
+
+// Count returns the number of indexes in the set.
+func (b Bitmap) Count() (count int) {
+	for _, indexes := range b {
+		count += bits.OnesCount8(indexes)
+	}
+	return count
+}
 
 // Contains reports whether index is in the set.
 func (b Bitmap) Contains(index int) bool { return index/8 < len(b) && b[index/8]&(1<<(index%8)) != 0 }

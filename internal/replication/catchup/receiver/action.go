@@ -37,7 +37,10 @@ type Chunk struct {
 
 // Installation is an unfinished snapshot on disk.
 type Installation struct {
-	Target        protocol.CheckpointSummary
+	Target protocol.CheckpointSummary
+	// ChunkCount is the length of the manifest.
+	ChunkCount int
+	// MissingChunks are in the order of the manifest.
 	MissingChunks []Chunk
 }
 

@@ -318,6 +318,10 @@ func summarizeCheckpoint(number uint64) protocol.CheckpointSummary {
 	}
 }
 
+func newSmallInstallation(target protocol.CheckpointSummary) *Installation {
+	return &Installation{Target: target, ChunkCount: 1, MissingChunks: []Chunk{{Size: 1}}}
+}
+
 func TestTargetChangesOnlyForOneNeighborOrWhenLost(t *testing.T) {
 	s := newScript(slices.Concat(listReplicas("near", 1), listReplicas("far", 1))...)
 	s.local.IsDamaged = true
@@ -339,7 +343,7 @@ func TestTargetChangesOnlyForOneNeighborOrWhenLost(t *testing.T) {
 			for _, action := range s.listPending() {
 				if action.Request.Kind == protocol.FetchCheckpoint {
 					targets = append(targets, int(action.Request.Hash[0]))
-					s.finishAction(action, Result{Installation: &Installation{action.Checkpoint, []Chunk{{Size: 1}}}})
+					s.finishAction(action, Result{Installation: newSmallInstallation(action.Checkpoint)})
 				}
 			}
 		}
@@ -418,7 +422,7 @@ func TestFullDiskFollowsTheNewestCheckpointBeyondTheHead(t *testing.T) {
 			for _, action := range s.listPending() {
 				if action.Request.Kind == protocol.FetchCheckpoint {
 					targets = append(targets, int(action.Request.Hash[0]))
-					s.finishAction(action, Result{Installation: &Installation{action.Checkpoint, []Chunk{{Size: 1}}}})
+					s.finishAction(action, Result{Installation: newSmallInstallation(action.Checkpoint)})
 				}
 			}
 		}

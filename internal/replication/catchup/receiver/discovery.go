@@ -22,6 +22,8 @@ const (
 	// unreachable. It is short, because that source may be the only one. It is also
 	// the interval at which idle sources are replaced.
 	retryDelay = 500 * time.Millisecond
+	// refusalSpacing follows the first request after a refusal. Further ones would most often be refused too.
+	refusalSpacing = 400 * time.Millisecond
 	// invalidExclusion applies to a source whose data failed verification.
 	invalidExclusion = time.Minute
 	// untrustedExclusion is short, because the source offers other blocks once it drops the signer too.
@@ -55,7 +57,8 @@ func (c *Core) maintainSources(now time.Duration) {
 		request.MarkSearch()
 	}
 	for polled := range c.sources.scan(allSlots) {
-		isOutdated := polled.offerRequest.Hash != request.Hash || polled.hasOutdatedMinRate(&request)
+		isOutdated := polled.offerRequest.Hash != request.Hash ||
+			polled.hasOutdatedMinRate(&request) && !c.isLinkWide()
 		if polled.poll.ID == 0 && (now >= polled.nextPollAt || isOutdated) {
 			polled.poll = c.outbox.startAction(Action{Peer: polled.info, Request: request})
 			polled.pollRangeStart = c.local.Log.GetLast().First
@@ -193,6 +196,7 @@ func (c *Core) applyOutcome(now time.Duration, from *source, outcome Outcome) {
 	switch outcome {
 	case Busy:
 		from.busyUntil = now + retryDelay/2 + time.Duration(c.random.Int64N(int64(retryDelay)))
+		from.spacedUntil = from.busyUntil + refusalSpacing
 	case Unavailable:
 		c.excludeSource(now, from, retryDelay)
 	case Unreachable:

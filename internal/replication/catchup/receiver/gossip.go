@@ -12,6 +12,8 @@ const (
 	// A link is narrow if it delivers less than narrowLinkFactor times the live log, narrowLinkDelay into
 	// an attempt. Gossip's parity then takes much of the room that could close the gap.
 	narrowLinkFactor, narrowLinkDelay = 3, 3 * time.Second
+	// gossipJoinTime is about what gossip needs to find its parents and the last seconds of the log.
+	gossipJoinTime = 2 * time.Second
 )
 
 // gossipPause decides when a download replaces gossip. Fetching the live log in pieces costs a small
@@ -24,6 +26,9 @@ type gossipPause struct {
 	// blockCount and chunkBytes were missing at reviewedAt.
 	blockCount, chunkBytes uint64
 	reviewedAt             time.Duration
+	// The store was at replayStart at replayStartedAt, when it last had an installation.
+	replayStart     uint64
+	replayStartedAt time.Duration
 }
 
 // IsGossipPaused reports whether gossip should leave the live log to this Core.
@@ -35,8 +40,33 @@ func (c *Core) isLinkNarrow(now time.Duration) bool {
 		c.attempt.arrivals.bytesPerSecond < narrowLinkFactor*c.local.LiveBytesPerSecond
 }
 
+// isReplayEnding reports whether the store will have applied the spool within gossipJoinTime, at its rate so far.
+// Before that, gossip would slow the replay down, and its children would wait for a relay whose core is full.
+func (c *Core) isReplayEnding(now time.Duration) bool {
+	pause, applied := &c.attempt.pause, c.local.Head.Sequence
+	if c.installation != nil {
+		applied = c.installation.Target.Position.Sequence
+	}
+	if c.installation != nil || !pause.isActive {
+		pause.replayStart, pause.replayStartedAt = applied, now
+	}
+	spooledCount := float64(c.local.Log.GetLast().Last) - float64(applied) - float64(c.missing.countBlocks())
+	blocksPerSecond := (float64(applied) - float64(pause.replayStart)) /
+		max(now-pause.replayStartedAt, TickInterval).Seconds()
+	return spooledCount <= max(blocksPerSecond*gossipJoinTime.Seconds(), pieceLength)
+}
+
+// hasAmpleSourceSince reports whether a source with spare capacity has delivered since then. What limits the download
+// is then this node's link or CPU, of which gossip would take more.
+func (c *Core) hasAmpleSourceSince(since time.Duration) bool {
+	return c.sources.find(func(s *source) bool {
+		return s.hasSpareCapacity() && s.flow.recentBytes > 0 && s.deliveredAt > since
+	}) != nil
+}
+
 // updateGossipPause pauses gossip on a narrow link, or if more than a window of chunks is missing. It resumes
-// once all has arrived, since its start would slow down the transfers, or if the missing data does not shrink.
+// once all has arrived and is nearly applied, since its start would slow down both, or if the missing data does not
+// shrink for lack of sources.
 //
 // On a wide link the last chunk suffices. If the sources are paused too, the newest log takes longer to
 // pass through them than gossip takes to find newer blocks, so some log would always be missing.
@@ -47,6 +77,7 @@ func (c *Core) updateGossipPause(now time.Duration) {
 	if pause.isActive && chunkBytes > 0 && isFast {
 		pause.isLinkWide = true
 	}
+	isReplayEnding := c.isReplayEnding(now)
 	switch {
 	case pause.hasEnded || c.self.Role == peer.Voter:
 	case !pause.isActive:
@@ -54,11 +85,12 @@ func (c *Core) updateGossipPause(now time.Duration) {
 		pause.isActive = c.isLinkNarrow(now) ||
 			chunkBytes > maxWindowSize && c.local.LiveBytesPerSecond > 0 && !c.attempt.guard.isPaused()
 		pause.blockCount, pause.chunkBytes, pause.reviewedAt = blockCount, chunkBytes, now
-	case c.isDownloadComplete(), pause.isLinkWide && chunkBytes == 0:
+	case (c.isDownloadComplete() || pause.isLinkWide && chunkBytes == 0) && isReplayEnding:
 		pause.isActive, pause.hasEnded = false, true
 	case now-pause.reviewedAt >= pauseReviewInterval:
-		pause.isActive = log.estimateBytes(blockCount, assumedBlockSize)+float64(chunkBytes) <
+		hasShrunk := log.estimateBytes(blockCount, assumedBlockSize)+float64(chunkBytes) <
 			log.estimateBytes(pause.blockCount, assumedBlockSize)+float64(pause.chunkBytes)
+		pause.isActive = hasShrunk || chunkBytes > 0 && c.hasAmpleSourceSince(pause.reviewedAt)
 		pause.blockCount, pause.chunkBytes, pause.reviewedAt = blockCount, chunkBytes, now
 		pause.hasEnded = !pause.isActive
 	}

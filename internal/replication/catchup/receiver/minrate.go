@@ -53,6 +53,11 @@ func (c *Core) isLinkCongested() bool {
 	return c.attempt.arrivals.bytesPerSecond < minSpareBytesPerSecond
 }
 
+// isLinkWide reports whether so much arrives that neither the minimum rate nor the live log needs attention.
+func (c *Core) isLinkWide() bool {
+	return c.attempt.arrivals.bytesPerSecond > wideLinkFactor*max(c.local.LiveBytesPerSecond, minSpareBytesPerSecond)
+}
+
 // hasOutdatedMinRate reports whether s is sending, and was last told a rate far from that of request.
 func (s *source) hasOutdatedMinRate(request *protocol.Request) bool {
 	told, current := s.offerRequest.MinBytesPerSecond, request.MinBytesPerSecond

@@ -195,7 +195,7 @@ func (r *Runner) describeInstallation() *Installation {
 	for _, info := range r.installer.MissingChunks() {
 		isMissing[info.Hash] = true
 	}
-	installation := &Installation{Target: protocol.SummarizeCheckpoint(target)}
+	installation := &Installation{Target: protocol.SummarizeCheckpoint(target), ChunkCount: len(target.Manifest.Chunks)}
 	for index, info := range target.Manifest.Chunks {
 		if isMissing[info.Hash] {
 			delete(isMissing, info.Hash) // A manifest may list equal chunks.

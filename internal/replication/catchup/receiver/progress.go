@@ -1,9 +1,6 @@
 package receiver
 
-import (
-	"slices"
-	"time"
-)
+import "time"
 
 // Phase is the current step of a catch-up.
 type Phase string
@@ -27,8 +24,8 @@ type Progress struct {
 	TimeLeft time.Duration
 	// SourceCount is the number of peers with a transfer in flight.
 	SourceCount int
-	// IsFetchingChunks is set if one of those transfers is a chunk of a snapshot.
-	IsFetchingChunks bool
+	// LagShare is the part of the snapshot by which this node is behind the peers that download it, or negative.
+	LagShare float64
 	// NeedsNewCheckpoint is set while the signer of the log and of every checkpoint on offer is untrusted.
 	NeedsNewCheckpoint bool
 }
@@ -92,9 +89,7 @@ func (c *Core) Progress() Progress {
 		BytesPerSecond: measured.bytesPerSecond,
 		SourceCount:    c.sources.selectSlots(func(s *source) bool { return s.flow.pendingCount > 0 }).count(),
 	}
-	progress.IsFetchingChunks = slices.ContainsFunc(c.transfers, func(running transfer) bool {
-		return running.key.kind == chunkItem
-	})
+	progress.LagShare = c.measureLag()
 	progress.NeedsNewCheckpoint = c.isBlockedByLog() && c.installation == nil
 	progress.TotalBytes = progress.ReceivedBytes + uint64(missingBytes)
 	// A stalled transfer's rate decays towards zero, and its estimate means nothing.

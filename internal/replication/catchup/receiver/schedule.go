@@ -31,6 +31,7 @@ type transfer struct {
 // A source without spare capacity is used only if no other of its tier holds anything that is missing.
 func (c *Core) scheduleTransfers(now time.Duration) {
 	windows := &c.attempt.windows
+	windows.isLinkWide = c.isLinkWide()
 	c.removeSlowSources(now, &windows.near)
 	c.removeSlowSources(now, &windows.remote)
 	// What only the voters have comes first, because other replicas may be waiting for this one to import it.
@@ -68,6 +69,7 @@ func (c *Core) fillWindow(now time.Duration, filled tier, mask slotMask, isAccep
 			return s.getRate() / (s.flow.pendingBytes + typicalResponseSize)
 		})
 		c.startTransfer(c.chooseItem(from, isAccepted), from)
+		from.nextRequestAt = from.spacedUntil
 	}
 }
 

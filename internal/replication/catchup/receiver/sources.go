@@ -52,6 +52,8 @@ type source struct {
 	// poll is in flight if its ID is not 0.
 	poll                  Action
 	nextPollAt, busyUntil time.Duration
+	// After a refusal, only one request starts before spacedUntil. That one sets nextRequestAt.
+	spacedUntil, nextRequestAt time.Duration
 	// deliveredAt is when the last transfer succeeded, or else when the source was added.
 	deliveredAt time.Duration
 	flow        flowMeter
@@ -78,7 +80,8 @@ func (s *source) isRefusing() bool {
 // more than it has delivered: the first to answer a poll would otherwise get every request.
 func (s *source) admitsTransfer(now time.Duration) bool {
 	backlog := float64(s.offer.BytesPerSecond) * protocol.MaxBacklog.Seconds()
-	return now >= s.busyUntil && s.flow.pendingBytes < min(backlog, s.flow.recentBytes+typicalResponseSize)
+	return now >= max(s.busyUntil, s.nextRequestAt) &&
+		s.flow.pendingBytes < min(backlog, s.flow.recentBytes+typicalResponseSize)
 }
 
 // sourcePool holds the known peers and the sample of them that is in use.
@@ -97,6 +100,7 @@ type sourcePool struct {
 	// isAlive holds the peers that membership reports alive. Each is removed once
 	// tried, so an outdated report cannot keep the rotation from the other candidates.
 	isAlive map[string]bool
+	offered offeredChunks
 
 	slots [32]*source
 	// tierSlots partitions the occupied slots.

@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"github.com/hulvane/epilog/internal/model/peer"
+	"github.com/hulvane/epilog/internal/replication/catchup/protocol"
 )
 
 const (
@@ -20,6 +21,8 @@ const (
 	// A partition shrinks partitionShrinkSlowdown times slower than it grows. While many replicas are down, the
 	// others supply each other in bursts, and must not wait for their partitions to grow again after each.
 	partitionShrinkSlowdown = 4
+	// A hop takes busyHopSlowdown times as long while the replicas have a backlog of other chunks.
+	busyHopSlowdown = 4
 )
 
 // maintainVoters uses voters only while the replicas cannot supply everything, or have to be polled after a vouch.
@@ -76,6 +79,10 @@ func (c *Core) canReplicasSupplyAll(now time.Duration) bool {
 // partitionDoublingTime in which the replicas do not deliver. A replica that is alone among n therefore imports
 // everything after log2(n) of those. The wait is measured for all chunks together, since most must wait for
 // their turn. It is measured for each log piece, since a steady supply of new pieces must not hide a missing old one.
+//
+// The partition also grows, more slowly, while the replicas deliver but offer no chunk that is new to this node. A
+// chunk whose importer is too slow to serve it would otherwise be imported again only when nothing else is left, and
+// every replica would be idle while it spreads.
 func (c *Core) buildVoterFilter(now time.Duration) func(*item) bool {
 	suppliers := c.selectSuppliers(now)
 	if len(c.missing.chunks) == 0 || c.self.Role == peer.Voter || c.local.AcceptsOutdatedSources {
@@ -87,7 +94,7 @@ func (c *Core) buildVoterFilter(now time.Duration) func(*item) bool {
 	getSize := func(wait time.Duration) float64 {
 		return initialSize * math.Exp2(float64(wait/partitionDoublingTime))
 	}
-	sizeForChunks := getSize(c.attempt.chunkWait)
+	sizeForChunks := getSize(max(c.attempt.chunkWait, (now-c.sources.offered.changedAt)/busyHopSlowdown))
 	return func(missing *item) bool {
 		switch {
 		case missing.holders&suppliers != 0:
@@ -106,12 +113,38 @@ func (c *Core) measureChunkWait(now time.Duration) {
 	isSupplied := slices.ContainsFunc(c.transfers, func(running transfer) bool {
 		return running.key.kind == chunkItem && running.source.tier != voterTier
 	})
+	c.recordOfferedChunks(now)
 	elapsed := now - c.attempt.advancedAt
 	if isSupplied || len(c.missing.chunks) == 0 {
 		elapsed /= -partitionShrinkSlowdown
 	}
 	maxWait := partitionDoublingTime * time.Duration(bits.Len(uint(c.sources.countOtherReplicas()))+1)
 	c.attempt.chunkWait, c.attempt.advancedAt = min(max(c.attempt.chunkWait+elapsed, 0), maxWait), now
+}
+
+// offeredChunks holds the chunks of an installation that some replica has offered to send.
+type offeredChunks struct {
+	installation *Installation
+	indexes      protocol.Bitmap
+	// changedAt is when the last one was added, or the attempt got this installation.
+	changedAt time.Duration
+}
+
+func (c *Core) recordOfferedChunks(now time.Duration) {
+	if len(c.missing.chunks) == 0 {
+		return
+	}
+	offered, suppliers := &c.sources.offered, c.selectSuppliers(now)
+	if offered.installation != c.installation || offered.changedAt < c.attempt.startedAt {
+		chunks := c.installation.MissingChunks
+		*offered = offeredChunks{c.installation, protocol.NewBitmap(chunks[len(chunks)-1].Index + 1), now}
+	}
+	for _, missing := range c.missing.chunks {
+		if missing.holders&suppliers != 0 && !offered.indexes.Contains(missing.chunk.Index) {
+			offered.indexes.Add(missing.chunk.Index)
+			offered.changedAt = now
+		}
+	}
 }
 
 func acceptAnyItem(*item) bool { return true }

@@ -14,6 +14,9 @@ const (
 	// A slower link is given linkWindow of its rate.
 	maxWindowSize = 32 << 20
 	linkWindow    = 2 * time.Second
+	// A transfer from a busy source takes nearly rateHorizon, and such sources divide their rate by what is pending.
+	// Without wideLinkGain, a receiver that has once been slow would keep its small share of them.
+	wideLinkGain = 2
 	// windowMemoryDivisor gives the window a part of a small memory limit. A response is held as shards and as its
 	// payload, beside the layers of a store that has stopped for lack of memory.
 	windowMemoryDivisor = 32
@@ -75,6 +78,8 @@ type windows struct {
 	near, remote window
 	// maxSize bounds the pending bytes of both together.
 	maxSize float64
+	// isLinkWide multiplies both windows by wideLinkGain.
+	isLinkWide bool
 }
 
 // newWindows takes the configured rate of this node's link and its memory limit. Each is zero if unknown.
@@ -112,5 +117,9 @@ func (w *windows) hasRoom(sourceTier tier) bool {
 	if sourceTier != nearTier {
 		flow, limit = &w.remote.flow, limit-min(w.near.flow.pendingBytes, w.near.flow.recentBytes)
 	}
-	return flow.pendingBytes < min(max(flow.recentBytes-typicalResponseSize, 1), limit)
+	size := flow.recentBytes
+	if w.isLinkWide {
+		size *= wideLinkGain
+	}
+	return flow.pendingBytes < min(max(size-typicalResponseSize, 1), limit)
 }

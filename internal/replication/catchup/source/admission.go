@@ -17,10 +17,10 @@ const (
 	// beyond it shows that the download waits for a link or for sources, which serving the peers relieves.
 	// When every replica is empty, whatever stays idle lengthens all downloads.
 	catchUpReservedCores = 0.1
-	// maxServingRatio bounds what a node sends by what it receives, while it is short of CPU and its
-	// own sources are sending. Those take a full core for congestion. Without the bound, the CPU that their slowdown
-	// frees would go to serving, the core would stay full, and this node would finish long after its peers.
-	maxServingRatio = 2
+	// That reserve changes by lagReserveGain times Usage.LagShare, and stays above minCatchUpReservedCores.
+	lagReserveGain, minCatchUpReservedCores = 2, 0.02
+	// drainTime exceeds the backlog of a steady rate, which may hold one response too many.
+	drainTime = protocol.MaxBacklog * 3 / 2
 	// A rate counts as used at minUtilization, because late timers and the ends of transfers waste some of it.
 	minUtilization = 0.8
 	// The shares of the uplink that catch-up may take. The rest is for gossip and, on a
@@ -42,9 +42,8 @@ type Usage struct {
 	// SentBytes counts catch-up traffic since time zero.
 	SentBytes    uint64
 	IsCatchingUp bool
-	// IsFetchingChunks is set while a peer is sending chunks to this node, which receives ReceivedBytesPerSecond.
-	IsFetchingChunks       bool
-	ReceivedBytesPerSecond float64
+	// LagShare is the part of its snapshot by which this node is behind the peers that download it, or negative.
+	LagShare float64
 }
 
 // Admission derives a source's sending rate from the spare CPU of its host, and admits
@@ -54,6 +53,8 @@ type Admission struct {
 	maxBytesPerSecond, bytesPerSecond float64
 	// isWithdrawn is set while the node's own catch-up needs its CPU.
 	isWithdrawn bool
+	// drainsUntil covers the transfers that were admitted while the node caught up.
+	drainsUntil time.Duration
 	sentBytes   uint64
 	sampledAt   time.Duration
 	cost        costMeter
@@ -90,28 +91,44 @@ func (a *Admission) UpdateRate(now time.Duration, usage Usage) {
 	a.cost.addSample(sentBytes/seconds, usage.CoreCount-usage.Spare.Recent)
 	rate := max(min(a.bytesPerSecond, sentBytes/seconds/minUtilization), protocol.LastResortBytesPerSecond)
 	if usage.IsCatchingUp {
-		rate += (usage.Spare.Recent - catchUpReservedCores) * a.cost.getBytesPerCoreSecond()
+		rate += (usage.Spare.Recent - getCatchUpReserve(usage)) * a.cost.getBytesPerCoreSecond()
 	} else {
 		spareCores := min(usage.Spare.Recent, usage.Spare.Sustained)
 		rate += (spareCores - reservedCores) * a.cost.getBytesPerCoreSecond()
 		// A core that is nearly full hides how much it lacks, so the rate falls in proportion.
 		rate *= min(spareCores/(reservedCores/2), 1)
 	}
-	if usage.IsFetchingChunks && usage.Spare.Sustained < capacity.AmpleCores {
-		// While CPU is left, a slow download waits for its sources. They are then scarce, and need this node's help.
-		receivedRate := usage.ReceivedBytesPerSecond
-		if usage.Spare.Sustained >= reservedCores {
-			receivedRate = max(receivedRate, protocol.LastResortBytesPerSecond)
-		}
-		rate = min(rate, maxServingRatio*receivedRate)
+	if usage.IsCatchingUp {
+		a.drainsUntil = now + drainTime
 	}
 	a.isWithdrawn = rate <= protocol.LastResortBytesPerSecond && usage.IsCatchingUp
 	a.bytesPerSecond = min(max(rate, protocol.LastResortBytesPerSecond), a.maxBytesPerSecond)
 	a.sentBytes, a.sampledAt = usage.SentBytes, now
 }
 
+// getCatchUpReserve returns the cores that a node leaves idle while it catches up.
+//
+// Receivers that serve each other are done when the slowest is, so the slowest must not serve. Idle time alone does
+// not tell it so: its sources take its run queue for congestion, and the CPU that their slowdown frees would go to
+// serving. Progress shows every such cause, so the reserve rises with the lag, until a starved host offers nothing.
+// It ends at ample CPU, because a host with more lags for a link or a late start, and would gain nothing.
+func getCatchUpReserve(usage Usage) float64 {
+	// The other processes of a larger host, which may be receivers too, compete for its idle time.
+	scale := max(usage.CoreCount/2, 1)
+	return min(max(catchUpReservedCores+lagReserveGain*scale*usage.LagShare, minCatchUpReservedCores),
+		capacity.AmpleCores*scale)
+}
+
 // GetRateLimit returns the bytes per second at which admitted responses are sent.
-func (a *Admission) GetRateLimit() float64 { return a.bytesPerSecond }
+//
+// A node that catches up has no reads to protect, so a lower rate applies only to what it admits next. Seconds of
+// its former rate would otherwise drain at the last resort, and occupy the windows of their receivers meanwhile.
+func (a *Admission) GetRateLimit() float64 {
+	if a.drainsUntil == 0 || a.sampledAt >= a.drainsUntil {
+		return a.bytesPerSecond
+	}
+	return min(max(a.bytesPerSecond, float64(a.backlogSize)/drainTime.Seconds()), a.maxBytesPerSecond)
+}
 
 // GetOfferedRate returns Offer.BytesPerSecond.
 func (a *Admission) GetOfferedRate() uint64 {

@@ -97,40 +97,55 @@ func TestOfferedRate(t *testing.T) {
 	}
 }
 
-func TestSlowDownloadBoundsServing(t *testing.T) {
-	const receivedBytesPerSecond = 1.5e6
-	expectedRates := map[bool]float64{true: maxServingRatio * receivedBytesPerSecond, false: 7e6}
-	for isFetchingChunks, expected := range expectedRates {
+func TestLaggingDownloadServesOnlyWithAmpleCPU(t *testing.T) {
+	tests := []struct {
+		name                           string
+		lagShare, coreCount, freeCores float64
+		expectsOffer                   bool
+	}{
+		{"level with its peers", 0, 1, 0.3, true},
+		{"waiting for sources like its peers", 0, 1, 0.65, true},
+		{"starved", 0.15, 1, 0.3, false},
+		{"slow and far behind", 0.3, 1, 0.65, false},
+		{"slightly behind", 0.05, 1, 0.65, true},
+		{"on a starved host with four cores", 0.3, 4, 1.2, false},
+		{"started late on a large host", 0.9, 8, 7, true},
+	}
+	for _, test := range tests {
+		t.Run(test.name, func(t *testing.T) {
+			host := newHostModel(peer.Replica, 25e6)
+			host.usage = Usage{IsCatchingUp: true, LagShare: test.lagShare, CoreCount: test.coreCount}
+			host.run(20*time.Second, test.freeCores, 14e6)
+			rate, isAdmitted := host.admission.GetOfferedRate(), host.admission.AdmitTransfer(1)
+			if (rate > 0) != test.expectsOffer || isAdmitted != test.expectsOffer {
+				t.Errorf("offered rate = %d and AdmitTransfer = %v, expected an offer: %v", rate, isAdmitted,
+					test.expectsOffer)
+			}
+		})
+	}
+}
+
+func TestOnlyAReceiverDrainsItsBacklogAboveItsRate(t *testing.T) {
+	for _, isCatchingUp := range []bool{true, false} {
 		host := newHostModel(peer.Replica, 25e6)
-		host.usage = Usage{
-			IsCatchingUp: true, IsFetchingChunks: isFetchingChunks, ReceivedBytesPerSecond: receivedBytesPerSecond,
+		host.usage.IsCatchingUp = isCatchingUp
+		host.run(20*time.Second, 0.9, 14e6)
+		for host.admission.AdmitTransfer(1 << 20) {
+			continue
 		}
-		host.run(20*time.Second, catchUpReservedCores+0.5, 14e6)
-		if actual := host.admission.GetRateLimit(); math.Abs(actual-expected) > expected/100 {
-			t.Errorf("rate = %g with IsFetchingChunks = %v, expected %g", actual, isFetchingChunks, expected)
+		expected := float64(protocol.LastResortBytesPerSecond)
+		if isCatchingUp {
+			expected = float64(host.admission.backlogSize) / drainTime.Seconds()
 		}
-	}
-}
-
-// The received rate is that of the slowest replicas in journal/full-fleet-cold-start.md.
-func TestStarvedDownloadBoundsServing(t *testing.T) {
-	const receivedBytesPerSecond = 0.6e6
-	host := newHostModel(peer.Replica, 25e6)
-	host.usage = Usage{IsCatchingUp: true, IsFetchingChunks: true, ReceivedBytesPerSecond: receivedBytesPerSecond}
-	host.run(20*time.Second, catchUpReservedCores+0.2, 14e6)
-	const maxRate = maxServingRatio * receivedBytesPerSecond
-	if actual := host.admission.GetOfferedRate(); actual > maxRate {
-		t.Errorf("offered rate = %d, expected at most %g", actual, maxRate)
-	}
-}
-
-func TestDownloadThatWaitsForItsSourcesKeepsServing(t *testing.T) {
-	host := newHostModel(peer.Replica, 25e6)
-	host.usage = Usage{IsCatchingUp: true, IsFetchingChunks: true, ReceivedBytesPerSecond: 1e5}
-	host.run(20*time.Second, 0.65, 14e6)
-	const expected = maxServingRatio * protocol.LastResortBytesPerSecond
-	if actual := host.admission.GetOfferedRate(); actual != expected {
-		t.Errorf("offered rate = %d, expected %d", actual, expected)
+		if host.run(5*time.Second, 0, 14e6); host.admission.GetRateLimit() != expected {
+			t.Errorf("rate = %g without spare CPU and with IsCatchingUp = %v, expected %g",
+				host.admission.GetRateLimit(), isCatchingUp, expected)
+		}
+		host.usage.IsCatchingUp = false
+		host.run(drainTime+time.Second, 0, 14e6)
+		if host.admission.GetRateLimit() != protocol.LastResortBytesPerSecond {
+			t.Errorf("rate = %g on a current host without spare CPU", host.admission.GetRateLimit())
+		}
 	}
 }
 
