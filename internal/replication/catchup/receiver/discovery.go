@@ -105,9 +105,6 @@ func (c *Core) replaceIdleSources(now time.Duration) {
 func (c *Core) finishPoll(now time.Duration, polled *source, result Result) {
 	polled.offer, polled.offerRequest, polled.poll = result.Offer, polled.poll.Request, Action{}
 	polled.offerRangeStart = polled.pollRangeStart
-	if polled.lastResortCount++; polled.offer.BytesPerSecond != protocol.LastResortBytesPerSecond {
-		polled.lastResortCount = 0
-	}
 	isHolder, offeredBytes := false, uint64(0)
 	for missing := range c.missing.scan(0) {
 		missing.holders &^= polled.slot

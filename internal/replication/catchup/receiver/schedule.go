@@ -16,8 +16,6 @@ const (
 	typicalResponseSize = 1 << 20
 	// A source is replaced if another one has been measured to be slowSourceFactor times as fast.
 	slowSourceFactor = 8
-	// A source is exhausted after exhaustedOfferCount offers of the last resort. One busy sample causes a single one.
-	exhaustedOfferCount = 2
 )
 
 // transfer is a FetchChunk or FetchLog in flight.
@@ -36,7 +34,6 @@ func (c *Core) scheduleTransfers(now time.Duration) {
 	windows.isLinkWide = c.isLinkWide()
 	c.removeSlowSources(now, &windows.near)
 	c.removeSlowSources(now, &windows.remote)
-	c.leaveExhaustedSources(now)
 	// What only the voters have comes first, because other replicas may be waiting for this one to import it.
 	c.fillWindow(now, voterTier, allSlots, c.buildVoterFilter(now))
 	site := c.selectSiteSuppliers()
@@ -109,19 +106,6 @@ func (c *Core) removeSlowSources(now time.Duration, checked *window) {
 			return
 		}
 	}
-}
-
-// leaveExhaustedSources cancels a transfer from a source that has run out of spare capacity, if another that has some
-// can send the item. The first would otherwise spend many seconds on it, with CPU that its reads and its log need.
-func (c *Core) leaveExhaustedSources(now time.Duration) {
-	ample := c.sources.selectSlots(func(s *source) bool {
-		return s.tier != voterTier && s.offer.BytesPerSecond >= 2*protocol.LastResortBytesPerSecond && now >= s.busyUntil
-	})
-	c.cancelTransfers(func(running transfer) bool {
-		from := running.source
-		return from.lastResortCount >= exhaustedOfferCount &&
-			running.item.holders&ample&c.sources.tierSlots[from.tier] != 0
-	})
 }
 
 // chooseItem returns the item to fetch from a source that holds an accepted, unrequested one.

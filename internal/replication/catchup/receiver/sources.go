@@ -49,8 +49,6 @@ type source struct {
 	// The newest range of the local log started at offerRangeStart when offerRequest was sent, and at pollRangeStart
 	// when poll was.
 	offerRangeStart, pollRangeStart uint64
-	// lastResortCount counts the latest consecutive offers of protocol.LastResortBytesPerSecond.
-	lastResortCount int
 	// poll is in flight if its ID is not 0.
 	poll                  Action
 	nextPollAt, busyUntil time.Duration
