@@ -55,8 +55,8 @@ func TestSlowSourcesShareTheAcknowledgements(t *testing.T) {
 		ackRate := float64(stats.PacketsSent) / duration.Seconds()
 		utilization := float64(stats.BytesReceived) / (sourceCount * bytesPerSecond * duration.Seconds())
 		t.Logf("%.0f packets/s sent, utilization %.2f", ackRate, utilization)
-		if ackRate > 300 || utilization < 0.8 {
-			t.Error("expected at most 300 packets/s from the receiver, and 0.8 of the sources' rate")
+		if ackRate > 190 || utilization < 0.8 {
+			t.Error("expected at most 190 packets/s from the receiver, and 0.8 of the sources' rate")
 		}
 	})
 }

@@ -7,7 +7,6 @@ import (
 	"time"
 
 	"github.com/hulvane/epilog/internal/model/peer"
-	"github.com/hulvane/epilog/internal/replication/catchup/protocol"
 )
 
 const (
@@ -80,7 +79,7 @@ func (c *Core) canReplicasSupplyAll(now time.Duration) bool {
 // everything after log2(n) of those. The wait is measured for all chunks together, since most must wait for
 // their turn. It is measured for each log piece, since a steady supply of new pieces must not hide a missing old one.
 //
-// The partition also grows, more slowly, while the replicas deliver but offer no chunk that is new to this node. A
+// The partition also grows, more slowly, while the replicas deliver but no further chunk comes on offer. A
 // chunk whose importer is too slow to serve it would otherwise be imported again only when nothing else is left, and
 // every replica would be idle while it spreads.
 func (c *Core) buildVoterFilter(now time.Duration) func(*item) bool {
@@ -122,10 +121,10 @@ func (c *Core) measureChunkWait(now time.Duration) {
 	c.attempt.chunkWait, c.attempt.advancedAt = min(max(c.attempt.chunkWait+elapsed, 0), maxWait), now
 }
 
-// offeredChunks holds the chunks of an installation that some replica has offered to send.
+// offeredChunks holds the chunks of an installation that some replica offers to send.
 type offeredChunks struct {
 	installation *Installation
-	indexes      protocol.Bitmap
+	isOffered    []bool
 	// changedAt is when the last one was added, or the attempt got this installation.
 	changedAt time.Duration
 }
@@ -137,13 +136,14 @@ func (c *Core) recordOfferedChunks(now time.Duration) {
 	offered, suppliers := &c.sources.offered, c.selectSuppliers(now)
 	if offered.installation != c.installation || offered.changedAt < c.attempt.startedAt {
 		chunks := c.installation.MissingChunks
-		*offered = offeredChunks{c.installation, protocol.NewBitmap(chunks[len(chunks)-1].Index + 1), now}
+		*offered = offeredChunks{c.installation, make([]bool, chunks[len(chunks)-1].Index+1), now}
 	}
 	for _, missing := range c.missing.chunks {
-		if missing.holders&suppliers != 0 && !offered.indexes.Contains(missing.chunk.Index) {
-			offered.indexes.Add(missing.chunk.Index)
+		isOffered := missing.holders&suppliers != 0
+		if isOffered && !offered.isOffered[missing.chunk.Index] {
 			offered.changedAt = now
 		}
+		offered.isOffered[missing.chunk.Index] = isOffered
 	}
 }
 
