@@ -16,6 +16,7 @@ import (
 	"github.com/hulvane/epilog/internal/base/testutil"
 	"github.com/hulvane/epilog/internal/model/block"
 	"github.com/hulvane/epilog/internal/model/block/blocktest"
+	"github.com/hulvane/epilog/internal/model/system"
 	"github.com/hulvane/epilog/internal/model/wire"
 )
 
@@ -131,5 +132,28 @@ func TestBlocksBeforeAnErrorFrameAreApplied(t *testing.T) {
 	err := receiveBacklog(t, n, backlog.Bytes(), blockCount+1)
 	if head := n.Store.Head(); err == nil || head.Sequence != blockCount {
 		t.Errorf("the head is %d and the error %v, expected %d and an error", head.Sequence, err, blockCount)
+	}
+}
+
+func TestScopedStreamThatIsBehindSharesTheFilteredBlocks(t *testing.T) {
+	t.Parallel()
+	const blockCount = maxFilteredLag / 2
+	upstream, current, behind := newScopedNode(t), newScopedNode(t), newScopedNode(t)
+	scope, blocks := system.NewScope("shop", []string{"key1"}), sealBlocks(blockCount)
+	testutil.RequireNoError(t, upstream.Store.Apply(blocks[0]))
+	defer current.connect(upstream, scope)()
+	disconnect := behind.connect(upstream, scope)
+	current.waitForHead(blocks[0].Position(), scope)
+	behind.waitForHead(blocks[0].Position(), scope)
+	disconnect()
+	for _, next := range blocks[1:] {
+		testutil.RequireNoError(t, upstream.Store.Apply(next))
+	}
+	current.waitForHead(upstream.Store.Head(), scope)
+	expected := upstream.source.Stats().FilteredBlockCount
+	defer behind.connect(upstream, scope)()
+	behind.waitForHead(upstream.Store.Head(), scope)
+	if actual := upstream.source.Stats().FilteredBlockCount; actual != expected {
+		t.Errorf("%d blocks were filtered again, expected none", actual-expected)
 	}
 }
