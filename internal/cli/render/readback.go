@@ -45,6 +45,9 @@ type sentEntries struct {
 	// recentKeys are those sent since the start of the readback in progress. It is nil between two readbacks.
 	recentKeys map[uint64]bool
 
+	// readHashes is the buffer of the goroutine of repeatReadback.
+	readHashes []entryHash
+
 	// hasDifference is set from a readback that has found one until the next replacement.
 	hasDifference atomic.Bool
 	verifiedIndex atomic.Uint64
@@ -137,7 +140,8 @@ func (l *LiveMap) readBackMap(ctx context.Context, index uint64) (time.Duration,
 	return duration, nil
 }
 
-func (l *LiveMap) fetchEntryHashes(ctx context.Context) (version string, hashes []entryHash, _ error) {
+// fetchEntryHashes returns a list that its next call overwrites.
+func (l *LiveMap) fetchEntryHashes(ctx context.Context) (version string, _ []entryHash, _ error) {
 	session, err := runtimeapi.Open(ctx, l.Address)
 	if err != nil {
 		return "", nil, fmt.Errorf("%w: %w", errUnreachable, err)
@@ -147,6 +151,11 @@ func (l *LiveMap) fetchEntryHashes(ctx context.Context) (version string, hashes 
 	if err != nil {
 		return "", nil, err
 	}
-	err = target.ScanEntries(func(entry runtimeapi.Entry) { hashes = append(hashes, hashEntry(entry)) })
+	// A readback is frequent and visits the whole map, so it must leave no garbage for each entry.
+	hashes := l.sent.readHashes[:0]
+	err = target.ScanEntries(func(key, value []byte) {
+		hashes = append(hashes, entryHash{maphash.Bytes(entryHashSeed, key), maphash.Bytes(entryHashSeed, value)})
+	})
+	l.sent.readHashes = hashes
 	return target.Version, hashes, err
 }

@@ -1,6 +1,7 @@
 package runtimeapi
 
 import (
+	"bytes"
 	"cmp"
 	"errors"
 	"fmt"
@@ -93,15 +94,15 @@ func (m Map) describeLookups(subject string) (iter.Seq[string], error) {
 }
 
 // ScanEntries calls visit with each entry of the current version. HAProxy releases its lock after each buffer, so an
-// entry that changes meanwhile can have either value, or be missing.
-func (m Map) ScanEntries(visit func(Entry)) error {
-	return m.Session.scanLines(m.buildCommand("show map"), func(line string) error {
-		address, entry, _ := strings.Cut(line, " ")
-		if !strings.HasPrefix(address, "0x") {
+// entry that changes meanwhile can have either value, or be missing. key and value are valid only during the call.
+func (m Map) ScanEntries(visit func(key, value []byte)) error {
+	return m.Session.scanLines(m.buildCommand("show map"), func(line []byte) error {
+		address, entry, _ := bytes.Cut(line, []byte(" "))
+		if !bytes.HasPrefix(address, []byte("0x")) {
 			return fmt.Errorf("%w `show map`: %.300q", ErrRefused, line)
 		}
-		key, value, _ := strings.Cut(entry, " ")
-		visit(Entry{key, value})
+		key, value, _ := bytes.Cut(entry, []byte(" "))
+		visit(key, value)
 		return nil
 	})
 }

@@ -115,8 +115,8 @@ func (s *Session) sendCommand(command string) (string, error) {
 }
 
 // scanLines calls visit with each line of an answer of any size, which an empty line ends. It leaves the prompt unread,
-// so no other command may follow.
-func (s *Session) scanLines(command string, visit func(line string) error) error {
+// so no other command may follow. A line is valid only during its call.
+func (s *Session) scanLines(command string, visit func(line []byte) error) error {
 	_ = s.connection.SetDeadline(time.Now().Add(commandTimeout)) // The write fails too.
 	if _, err := s.connection.Write([]byte(command + "\n")); err != nil {
 		return err
@@ -126,7 +126,7 @@ func (s *Session) scanLines(command string, visit func(line string) error) error
 	for lines.Scan() {
 		if len(lines.Bytes()) == 0 {
 			return nil
-		} else if err := visit(lines.Text()); err != nil {
+		} else if err := visit(lines.Bytes()); err != nil {
 			return err
 		}
 	}
