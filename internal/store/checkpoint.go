@@ -75,13 +75,13 @@ func (s *Store) writeCheckpoint(ctx context.Context, pacers ...pacer) error {
 	if p == nil {
 		return nil
 	}
-	var isOutrun bool
+	var isMemoryShort bool
 	err := s.completeCheckpoint(p, pacers[0].runStep, func() error {
 		err := p.writer.runJob(s.newCheckpointJob(ctx, p.generation, &p.view, p.mark, pacers))
 		if errors.Is(err, ErrCorrupt) { // Patches and compactions also read chunks without the view.
 			p.view.health.reportDamage(err)
 		}
-		isOutrun = s.lockGeneration().isVoterOutrun()
+		isMemoryShort = s.lockGeneration().isVoterMemoryShort()
 		s.applyMutex.Unlock()
 		return err
 	})
@@ -89,7 +89,7 @@ func (s *Store) writeCheckpoint(ctx context.Context, pacers ...pacer) error {
 	if err != nil {
 		return fmt.Errorf("write checkpoint %d: %w", p.mark.position.Sequence, err)
 	}
-	if isOutrun { // The waiting blocks need the memory of the replaced layers, which past states would keep.
+	if isMemoryShort { // The next large transaction needs the memory of these layers, which past states would keep.
 		s.unmapRemovedFiles()
 	}
 	return nil

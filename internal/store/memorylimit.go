@@ -96,6 +96,11 @@ func (g *generation) checkLayerMemory() error {
 	}
 }
 
+// isVoterMemoryShort is isLayerMemoryShort for a voter that does not lead.
+func (g *generation) isVoterMemoryShort() bool {
+	return g.isFollowing != nil && g.isFollowing() && g.measureLayerMemory() > g.layerMemoryShare/2
+}
+
 // isVoterOutrun reports whether a further large transaction has reached a voter that has yet to free the last one.
 //
 // The leader admits each by its own layers, and a voter that is slower or was paused writes its checkpoints later. So
@@ -108,6 +113,7 @@ func (g *generation) isVoterOutrun() bool {
 	if g.isFollowing == nil || !g.isFollowing() { // A leader has admitted them itself, and a wait would depose it.
 		return false
 	}
+	const laterSizeDivisor = 16
 	var markedSize, laterSize int64
 	for _, layer := range g.layers {
 		if layer.firstSequence <= g.marks[0].position.Sequence {
@@ -121,7 +127,7 @@ func (g *generation) isVoterOutrun() bool {
 			laterSize += open.layer.MemorySize()
 		}
 	}
-	return markedSize+laterSize >= g.layerMemoryShare && laterSize >= g.layerMemoryShare/exhaustedMemoryLoad
+	return markedSize+laterSize >= g.layerMemoryShare && laterSize >= g.layerMemoryShare/laterSizeDivisor
 }
 
 // stopReplayIfMemoryFull ends the replay at a start before a block that does not fit, as after the limit was lowered.
