@@ -43,7 +43,7 @@ func (g *generation) executeBlock(next *block.Block) error {
 		g.activeLayer = nil
 	}
 	decoder, isWatched := g.getDecoder(), g.hub.IsRunning()
-	isShared := g.recent.takeBodyRequest()
+	isShared := takeRequest(&g.recent.requestedBodyCount)
 	if isWatched || isShared {
 		decoder = new(block.Decoder) // Other goroutines retain the body.
 	}
@@ -78,7 +78,7 @@ func (g *generation) executeBlock(next *block.Block) error {
 	}
 	if isShared {
 		g.recent.addBlock(next, body)
-	} else if g.log != nil {
+	} else {
 		g.recent.addBlock(next, nil)
 	}
 	return nil

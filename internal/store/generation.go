@@ -66,7 +66,7 @@ type generation struct {
 	// maintenanceWork has been applied since maintainedAt; see Store.requestMaintenance.
 	maintenanceWork int
 	maintainedAt    time.Time
-	// recent stays empty without a log.
+	// recent is safe for concurrent readers.
 	recent recentBlocks
 	// markApplied is Store.markApplied.
 	markApplied chan struct{}

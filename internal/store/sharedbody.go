@@ -28,23 +28,25 @@ type recentBlock struct {
 type recentBlocks struct {
 	// slots is indexed by the sequence modulo its length.
 	slots [recentBlockCount]atomic.Pointer[recentBlock]
-	// requestedBodyCount is the number of next blocks whose body is kept.
-	requestedBodyCount atomic.Int32
+	// These many next blocks are kept, and their bodies. So a node without followers keeps nothing.
+	requestedBlockCount, requestedBodyCount atomic.Int32
 }
 
 func (r *recentBlocks) getSlot(sequence uint64) *atomic.Pointer[recentBlock] {
 	return &r.slots[sequence%recentBlockCount]
 }
 
-// takeBodyRequest reports whether the body of the next block is kept.
-func (r *recentBlocks) takeBodyRequest() bool {
-	return r.requestedBodyCount.Load() > 0 && r.requestedBodyCount.Add(-1) >= 0
-}
+// takeRequest decrements count, or returns false if that is 0.
+func takeRequest(count *atomic.Int32) bool { return count.Load() > 0 && count.Add(-1) >= 0 }
 
-// addBlock takes the new head. body may be nil.
+// addBlock takes the new head. body is nil unless it was requested.
 func (r *recentBlocks) addBlock(source *block.Block, body *block.Body) {
 	if previous := r.getSlot(source.Sequence - 1).Load(); previous != nil && previous.size > maxRecentSize {
 		r.getSlot(source.Sequence - 1).Store(nil)
+	}
+	if isRequested := takeRequest(&r.requestedBlockCount); !isRequested && body == nil {
+		r.getSlot(source.Sequence).Store(nil)
+		return
 	}
 	added := &recentBlock{source: source, body: body, size: len(source.Bytes())}
 	if body != nil {
@@ -67,9 +69,10 @@ func (r *recentBlocks) listBlocks(from uint64, head block.Position) (blocks []*b
 	return blocks
 }
 
-// ReadLiveBlocks is ReadBlocks, but takes the blocks from memory if from is near the head.
+// ReadLiveBlocks is ReadBlocks, but takes the blocks from memory if the caller follows the head.
 func (s *Store) ReadLiveBlocks(from uint64, maxBytes int) ([]*block.Block, error) {
 	g := s.generation.Load()
+	g.recent.requestedBlockCount.Store(recentBlockCount)
 	blocks := g.recent.listBlocks(from, g.view.Load().position)
 	if len(blocks) == 0 {
 		return s.ReadBlocks(from, maxBytes)

@@ -33,7 +33,7 @@ func TestDecodedBodiesAreSharedAndSurviveLaterBlocks(t *testing.T) {
 	for range recentBlockCount + 1 {
 		applyOps(t, s, chain, buildRunOps(kv.Put, 100, 101), false)
 	}
-	requireEqual(t, "body without a request", s.generation.Load().recent.getSlot(s.Head().Sequence).Load().body, nil)
+	requireEqual(t, "body without a request", s.generation.Load().recent.getSlot(s.Head().Sequence).Load(), nil)
 	for number, body := range bodies {
 		requireEqual(t, "retained key", body.Transactions[0].Ops[0].Key, formatNumberedKey(number))
 	}
@@ -49,6 +49,8 @@ func TestLiveBlocksEqualThoseOfTheLog(t *testing.T) {
 		}
 		_, _ = rand.NewChaCha8([32]byte{byte(number)}).Read(value) // It never fails.
 		applyOps(t, s, chain, []kv.Op{{Kind: kv.Put, Key: formatNumberedKey(number), Value: value}}, false)
+		isKept := s.generation.Load().recent.getSlot(s.Head().Sequence).Load() != nil
+		requireEqual(t, "whether the head is in memory", isKept, number > 0)
 		for from := uint64(1); from <= s.Head().Sequence+1; from++ {
 			for _, maxBytes := range []int{1, 1000, maxRecentSize} {
 				expected, err := s.ReadBlocks(from, maxBytes)
