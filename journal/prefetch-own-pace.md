@@ -48,7 +48,9 @@ Times are those of the whole command, except in the model. Lags are the one-key 
 | Model, 900 sites, three seeds | 98, 105, 102 s | 42, 37, 41 s | 37, 30, 57 s |
 | The last site's median lag | 1.96, 1.92, 2.58 s | 1.25, 1.78, 1.69 s | |
 | Model, 70 sites of which three stall | 48, 56, 50 s | 27, 34, 32 s | 24, 31, 28 s |
-| Real processes that lose 85% | 59.2 s; 622, 1,966 | 38.4 s; 739, 1,758 | |
+| Real processes that lose 85%, three runs each | 59.2, 51.5, 70.0 s | 35.8, 34.0, 35.8 s | |
+| Their p50; p99 | 622, 577, 738; 1,966, 1,153, 2,139 | 735, 593, 741; 2,258, 1,973, 1,929 | |
+| The same with 40c47cac at four of the eight replicas, one run | | 28.4 s; 688, 1,776 | |
 | The same at 80%, one run each | 26.4 s; 448, 904 | 29.2 s; 421, 1,492 | |
 | 14 replicas at a quarter of a core without the added cost of packets, 76%, one run each | 23.3 s; 377, 985 | 23.4 s; 421, 1,342 | |
 | 67 one-core hosts with reads, three of which lose 66% in turn, one run each | 18.5 s | 14.8 s | |
@@ -66,6 +68,9 @@ The rows for 80 and 76%, and the real hosts, ran drafts: no higher minimum rate 
 | Before | 0.99, 0.78, 0.80 | 1.84, 1.60, 1.67 | 5.73, 3.91, 3.97 | 11.7, 6.29, 6.34 | 5.74, 5.68, 5.88 | All |
 | After | 0.80, 0.77, 0.93 | 1.58, 1.57, 2.12 | 3.96, 3.88, 5.63 | 6.73, 6.27, 9.08 | 6.31, 5.78, 8.13 | All |
 
+The scenarios `narrow-link-prefetch`, `narrow-link-staging`, `narrow-link-flood`, `publication-site` and `publication-leader` passed unchanged, and again in a build that was patched to take every host for busy and to prefetch at once.
+`publication-followers` passed in that build, and `lossy-narrow-link-staging`, `publication-relays`, `backlog` and `floor` in the plain one.
+
 **What it costs.** A node holds up to 48 MiB more. Where stalled sites still apply two rated loads, and packets are cheap, it gains nothing, and the slowest site's p99 is about half a second higher.
 A site that stays uncounted for over 3 s is left further behind than the slow log would have left it.
 
@@ -82,3 +87,6 @@ A site that stays uncounted for over 3 s is left further behind than the slow lo
 1. **The longest stall.** Every counted site must have the version within 3 s of the commit. A host that keeps only what the rated load needs does nothing else until its stall ends.
 2. **Inclusion still waits for all sites together.** Decompressing, hashing and indexing 100 MB took about 0.33 core-seconds on this machine. With the real processes, every site held all attachments 5 to 7 s before the staging ended,
    and bursts of inclusions caused most of the stalled sites' lag. Moving that work to the arrival needs a staging that the store builds outside the order of the log, and a second position in the reports.
+
+Two [known issues](../docs/known-issues.md) of stagings remain. A new leader still sends a transaction again. And a site that pauses for 4 s still falls behind: the leader would have to wait until it has recovered, which
+takes as long as its spare link needs for the pause. That was not built, because among 900 sites such waits would add up again.
