@@ -1,6 +1,7 @@
 package gossip
 
 import (
+	"cmp"
 	"math"
 	"slices"
 	"time"
@@ -84,6 +85,8 @@ type inboundEstimator struct {
 
 	// assemblyTime is the time from the arrival of half of a block to its completion.
 	assemblyTime durationEstimator
+	// repairDelayLimit, unless it is zero, bounds the repair delay; see leafMode.getRepairDelayLimit.
+	repairDelayLimit time.Duration
 	// meanBlockSize covers the last hundred blocks or so.
 	meanBlockSize int
 }
@@ -174,5 +177,11 @@ func convertLoss(loss float64) lossRate {
 
 // getRepairDelay returns how long the next pushed shard of a block may take.
 func (e *inboundEstimator) getRepairDelay() time.Duration {
-	return min(max(e.assemblyTime.getUpperBound(), minRepairDelay), maxRepairDelay)
+	return min(max(e.assemblyTime.getUpperBound(), minRepairDelay), maxRepairDelay,
+		cmp.Or(e.repairDelayLimit, never))
+}
+
+// getEarlyRepairDelay is getRepairDelay for a block of which at most half has arrived.
+func (e *inboundEstimator) getEarlyRepairDelay() time.Duration {
+	return min(e.getRepairDelay()+relayAllowance, cmp.Or(e.repairDelayLimit, never))
 }

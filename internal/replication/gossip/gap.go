@@ -158,7 +158,7 @@ func (t *gapTable) findAssembly(from *neighbor, s *shard) (*gap, *assembly) {
 	from.assemblyBytes += charge
 	t.assemblyBytes += charge
 	t.recentBlockSize += (s.blockSize - t.recentBlockSize) / 2
-	g := t.openGap(s.id, t.inbound.getRepairDelay()+relayAllowance)
+	g := t.openGap(s.id, t.inbound.getEarlyRepairDelay())
 	created := newAssembly(s.blockSize, from, g.rejected != nil)
 	g.assemblies = append(g.assemblies, created)
 	return g, created

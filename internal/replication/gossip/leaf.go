@@ -20,6 +20,8 @@ const (
 
 	feederCount       = 2
 	feederStripeCount = stripeCount / feederCount
+	// maxFeederSkew is how far apart two healthy feeders nearly always complete a block.
+	maxFeederSkew = 25 * time.Millisecond
 	// minMeshSize is the least mesh in which every stripe has a backup.
 	minMeshSize = stripeCount / maxBackupCount
 
@@ -116,6 +118,21 @@ func (l *leafMode) maintain(isBacklogged, canRelay bool) {
 	} else {
 		clear(l.feeders[:])
 	}
+	l.inbound.repairDelayLimit = l.getRepairDelayLimit()
+}
+
+// getRepairDelayLimit returns how long a leaf waits for its second feeder at most, or zero for no limit. The measured
+// assembly time grows with the delays of a starved feeder, although a pull from another member takes only a round
+// trip. A leaf without spare has no limit: the shards probably wait in its own host, and a pull would add to them.
+func (l *leafMode) getRepairDelayLimit() time.Duration {
+	if !l.isFed || l.isShort || l.getSpare() < minMeshSpare || slices.Contains(l.feeders[:], nil) {
+		return 0
+	}
+	limit := maxFeederSkew
+	for _, feeder := range l.feeders {
+		limit = max(limit, feeder.minRoundTrip)
+	}
+	return limit + l.inbound.queueingDelay
 }
 
 func (l *leafMode) countMembers() {

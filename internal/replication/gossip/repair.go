@@ -90,7 +90,7 @@ func (r *repairer) requestRepairs(jumpTarget blockID) {
 // getIdleTimeout returns how long g must receive nothing before it is pulled.
 func (r *repairer) getIdleTimeout(g *gap) time.Duration {
 	if len(g.assemblies) > 0 && g.halfAt == never {
-		return r.inbound.getRepairDelay() + relayAllowance
+		return r.inbound.getEarlyRepairDelay()
 	}
 	if r.inbound.isBursting(r.now) || (len(g.assemblies) == 1 && len(g.assemblies[0].segments) > 1) {
 		return r.inbound.getRepairDelay() + pacingAllowance

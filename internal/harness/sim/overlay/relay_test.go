@@ -242,6 +242,29 @@ func TestLeafThatKeepsPausingReplacesBothFeeders(t *testing.T) {
 	requireAtMost(t, "latency afterwards", measureFleet(t, fleet, 3*time.Second).Max, 2*pause)
 }
 
+// The late shards of a starved feeder raised the time for which its leaves waited before they pulled.
+func TestLeafWithSpareDoesNotWaitForAStarvedFeeder(t *testing.T) {
+	t.Parallel()
+	fleet := startLoadedFleet(buildConfig(24, 1))
+	leaf := fleet.Replicas[0]
+	leaf.Core.NoteSpare(capacity.Spare{})
+	fleet.RunFor(8 * time.Second)
+	leaf.Core.NoteSpare(capacity.Spare{Recent: 0.75, Sustained: 0.75})
+	feeders := fleet.FilterReplicas(leaf.hasParent)
+	if len(feeders) != 2 {
+		t.Fatalf("parents = %v, expected two", leaf.Core.Stats().Parents)
+	}
+	for _, other := range fleet.Replicas[1:] {
+		other.IsExcluded = true
+	}
+	healthyLatency := measureFleet(t, fleet, time.Second).Max
+	for i := range time.Duration(10) {
+		fleet.ScheduleAfter(i*200*time.Millisecond, func() { feeders[0].Host.Pause((i + 2) * 15 * time.Millisecond) })
+	}
+	// The leaf waits for 25 ms, and may need two pulls of 20 ms each.
+	requireAtMost(t, "latency", measureFleet(t, fleet, 2*time.Second).Max, healthyLatency+80*time.Millisecond)
+}
+
 func (n *Node) hasParent(other *Node) bool {
 	return slices.ContainsFunc(n.Core.Stats().Parents, func(p gossip.Parent) bool { return p.Name == other.Info.Name })
 }
