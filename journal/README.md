@@ -82,6 +82,7 @@ entries cite, and `reports/` the full output of their runs.
 - [overlay-faults](overlay-faults.md): That tree under faults and bursts
 - [shard-relay](shard-relay.md): One hop inside a region, by relaying coded shards
 - [leaves](leaves.md): A slow host takes the log from two peers, and relays nothing
+- [last-replica](last-replica.md): Where a late block waits on a contended host, and reads that yield to it
 - [saturated-host](saturated-host.md): Scheduling and compression that did not shorten the tail, and a timeout that never expired
 - [block-interval](block-interval.md): Longer blocks while a site is short of CPU
 - [membership](membership.md): memberlist, with rejoining and a table filter
