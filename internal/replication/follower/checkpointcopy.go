@@ -31,6 +31,9 @@ const (
 	maxConcurrentCopies = 4
 	copyBytesPerSecond  = 64 << 20
 	copyPieceSize       = 128 << 10
+	// copyBudgetSize bytes in each copyBudgetPeriod cost the upstream about 0.04 cores, however many followers it has.
+	// Those that ask after that compute the checkpoint.
+	copyBudgetSize, copyBudgetPeriod = 1 << 30, time.Minute
 )
 
 // CheckpointRequest is the request of MethodCheckpoint.
@@ -43,11 +46,15 @@ type CheckpointRequest struct {
 // copyLimits belongs to a Source.
 type copyLimits struct {
 	activeCount atomic.Int32
-	limiter     *rate.Limiter
+	// limiter delays bytes, and budget refuses whole copies.
+	limiter, budget *rate.Limiter
 }
 
 func newCopyLimits() *copyLimits {
-	return &copyLimits{limiter: rate.NewLimiter(copyBytesPerSecond, copyPieceSize)}
+	return &copyLimits{
+		limiter: rate.NewLimiter(copyBytesPerSecond, copyPieceSize),
+		budget:  rate.NewLimiter(rate.Limit(copyBudgetSize/copyBudgetPeriod.Seconds()), copyBudgetSize),
+	}
 }
 
 // ServeCheckpoint answers MethodCheckpoint.
@@ -68,6 +75,10 @@ func (s *Source) ServeCheckpoint(ctx context.Context, request CheckpointRequest,
 		return WriteFrame(output, FrameUnavailable, nil)
 	} else if err != nil {
 		return errcode.New(errcode.NotFound, "%v", err)
+	}
+	if size := (&store.Manifest{Chunks: chunks}).Size(); !s.copies.budget.AllowN(time.Now(), int(size)) {
+		return errcode.New(errcode.Overloaded, "%d more bytes of checkpoints exceed the budget of %d in %v", size,
+			copyBudgetSize, copyBudgetPeriod)
 	}
 	ctx, cancel := context.WithTimeout(ctx, store.CopyTimeout)
 	defer cancel()

@@ -7,6 +7,8 @@ import (
 	"testing"
 	"time"
 
+	"golang.org/x/time/rate"
+
 	"github.com/hulvane/epilog/internal/model/block"
 )
 
@@ -18,6 +20,9 @@ func (r *Runner) AssumeNearUpstream(name string) {
 		known.nearName = name
 	}
 }
+
+// SetCopyBudget replaces the budget by size bytes that are never renewed.
+func (s *Source) SetCopyBudget(size int) { s.copies.budget = rate.NewLimiter(0, size) }
 
 func TestOnlyAnUpstreamOnTheLANSuppliesCheckpoints(t *testing.T) {
 	type poll struct {

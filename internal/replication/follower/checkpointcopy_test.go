@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"errors"
 	"fmt"
+	"io"
 	"net/http"
 	"strings"
 	"sync/atomic"
@@ -11,10 +12,13 @@ import (
 	"time"
 
 	"github.com/hulvane/epilog/internal/base/testutil"
+	"github.com/hulvane/epilog/internal/model/block"
 	"github.com/hulvane/epilog/internal/model/block/blocktest"
 	"github.com/hulvane/epilog/internal/model/errcode"
+	"github.com/hulvane/epilog/internal/model/peer"
 	"github.com/hulvane/epilog/internal/replication/follower"
 	"github.com/hulvane/epilog/internal/service/servicetest"
+	"github.com/hulvane/epilog/internal/transport/auth"
 )
 
 // flippingWriter changes the last byte of each large write.
@@ -85,6 +89,33 @@ func TestFollowerCopiesACheckpointOrComputesIt(t *testing.T) {
 					f.receiver.CountSnapshots())
 			}
 		})
+	}
+}
+
+func TestUpstreamRefusesCopiesBeyondItsBudget(t *testing.T) {
+	f := newFixture(t, time.Hour, nil, keepHandler)
+	stored := f.upstream.Store
+	request := follower.CheckpointRequest{UpstreamName: servicetest.Name}
+	for _, hash := range []*block.Hash{&request.BaseHash, &request.ManifestHash} {
+		index := f.upstream.CommitOps(blocktest.Put("key", strings.Repeat("v", 100<<10)))
+		f.upstream.RequestCheckpoint(stored.Head().Sequence - 1)
+		f.waitForCheckpoint(index)
+		checkpoint, _ := stored.CertifiedCheckpoint()
+		*hash, request.MaxSize = checkpoint.Manifest.Hash(), 1<<20
+	}
+	authority, err := auth.NewAuthority()
+	testutil.RequireNoError(t, err)
+	credentials, err := authority.Issue(servicetest.Name, peer.Voter)
+	testutil.RequireNoError(t, err)
+	source := follower.NewSource(follower.SourceConfig{
+		Name: servicetest.Name, Store: stored, CheckReady: f.upstream.CheckReady, Staleness: f.upstream.Staleness,
+		GetAuthorities: credentials.GetAuthorities,
+	})
+	source.SetCopyBudget(150 << 10)
+	for _, expected := range []errcode.Code{"", errcode.Overloaded} {
+		if err := source.ServeCheckpoint(t.Context(), request, io.Discard); errcode.Of(err) != expected {
+			t.Errorf("error = %v, expected code %q", err, expected)
+		}
 	}
 }
 
