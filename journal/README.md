@@ -114,6 +114,7 @@ entries cite, and `reports/` the full output of their runs.
 - [server-registry](server-registry.md): How checks find every follower, without a commit
 - [gather-tree](gather-tree.md): Gathering reports through the voters
 - [follower-cpu](follower-cpu.md): A follower's CPU for each block
+- [follower-checkpoints](follower-checkpoints.md): What a follower spends on checkpoints
 - [follower-batches](follower-batches.md): Followers that get cheaper when CPU is short
 - [short-outage](short-outage.md): A faster return after 20 s, which real hosts did not confirm
 - [snapshot-read-latency](snapshot-read-latency.md): Read latency while serving a snapshot
