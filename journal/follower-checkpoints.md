@@ -9,7 +9,7 @@ The limit for a node that must end with the new files is to hash and write them.
 
 | Part of a checkpoint | Before: a follower, 400,000 keys, paced | Before: `BenchmarkLayout`, 4M keys | After: a replica, 400,000 keys, paced | After: a follower that copies |
 |---|---|---|---|---|
-| CPU of one checkpoint, on a shared machine whose load varied | 460 ms | 690 ms | 540 ms | 50 ms |
+| CPU of one checkpoint, on a shared machine whose load varied | 460 ms | 690 ms | Not separated from the next one | 50 ms |
 | Encode keys and values | 45% | 43% | 55% | |
 | List the changed keys, and read them from the delta | 26% | 21% | 19% | |
 | Look them up in the base | 11% | 8% | 11% | |
@@ -22,7 +22,7 @@ The limit for a node that must end with the new files is to hash and write them.
 
 | Change | Its own gain | Decision |
 |---|---|---|
-| A patch reads the delta by its cursors, not by its hash table, and takes the base's record from the lookup that it has just made. The base's filters, buckets and records are loaded a few keys ahead | `BenchmarkLayout` with 400,000 keys, side by side: 1.85, 1.75 and 2.32 µs for each change, against 2.22, 2.10 and 2.37. The manifests were equal | Kept |
+| A patch reads the delta by its cursors, not by its hash table, and takes the base's record from the lookup that it has just made. The base's filters, buckets and records are loaded a few keys ahead | `BenchmarkLayout` with 400,000 keys, side by side: 1.85, 1.75 and 2.32 µs for each change, against 2.22, 2.10 and 2.37. The manifests were equal, also after 30 checkpoints of 4M keys | Kept |
 | A path-compressed trie for the tokens, with one comparison of 32 bytes, in plain Go | Encoding of reference values, JSON and Go source: 5.9, 7.4 and 11.8 ns a byte, against 5.2, 6.1 and 7.9 | Rejected |
 | The same without bounds checks, and with the loop in registers | 4.2, 6.0 and 8.4 ns, against 5.0, 6.1 and 7.9 | Rejected: it gains only on the benchmark's data |
 | The old trie, and a test of 8 bytes that rules out most copies at once | 5.0, 6.0 and 7.9 ns, against 5.2, 6.2 and 8.3 | Rejected: 2% of a checkpoint |
