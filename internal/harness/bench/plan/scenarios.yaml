@@ -220,16 +220,17 @@ full:
 
 # The windows of full that test the required figures, in half the time, for a --log-retention of 4m. The
 # publications come first, because their --wait fails while a server is away. The first inserts, and the second replaces.
+# As in full, every replica is emptied before the deadline of the earlier snapshots, so read their times in the report.
 full-short:
   - {name: publication, duration: 50s, operations: [{kind: publish, keys: 143000}]}
   - {name: publication-again, duration: 55s, operations: [{kind: publish, keys: 143000}]}
   - name: steady
     duration: 160s
     random_kills: true
-    faults: [{action: kill, duration: 390s, fraction: 0.02, regions: [us-east, us-west, europe, south-america]}]
+    faults: [{action: kill, duration: 395s, fraction: 0.02, regions: [us-east, us-west, europe, south-america]}]
   - *full-leader-kill
   - *full-outage
-  - {name: rejoin-log, duration: 30s}
+  - {name: rejoin-log, duration: 35s}
   - *full-emptying
   - {name: rejoin-snapshot, duration: 160s}
   - {name: rejoin-behind, duration: 50s}
