@@ -63,6 +63,31 @@ That mechanism is inferred from the last row, not traced. [The priority](backgro
 
 Scoped streams that were over 8 blocks behind each decoded the log by themselves, which made a lagging upstream several times dearer. They now share 256 blocks.
 
+### With copied checkpoints
+
+22445e26 also lets followers copy their upstream's checkpoints, and has other work of that hour. It alternated with 2592fb64 in the same set-up. The first of its runs overlapped with tests.
+
+| Build | Cores taken | Upstream: p50; p99 | Full followers | Scoped followers | Later than 1 s; 3 s, at the worst kind |
+|---|---|---|---|---|---|
+| 22445e26 | 84% | 12; 688 | 44; 950 | 37; 813 | Under 0.5%; 0 |
+| 2592fb64 | 84% | 67; 2,221 | 404; 2,983 | 117; 3,115 | 18%; 3% |
+| 22445e26 | 84% | 16; 339 | 71; 1,019 | 55; 507 | 1%; 0 |
+| 2592fb64 | 84% | 39; 347 | 152; 767 | 70; 750 | 0; 0 |
+| 2592fb64, earlier | 72% | 5; 31 | 18; 114 | 15; 50 | 0; 0 |
+| 22445e26 | 67% | 4; 18 | 13; 41 | 11; 30 | 0; 0 |
+
+So the old build's runs differ widely, and one had a lower p99 at full followers than the new build. At 25 to 32 blocks a second, this set-up does not reproduce the real hosts' failure with a third of the cores. Only they can confirm the fix.
+
+### The least CPU that keeps 3 s
+
+Full followers of one upstream ran side by side for 130 s at 48 blocks a second, each under its own quota with a period of 100 ms, and with its data on a disk. Cells are the longest lag behind the upstream, in seconds.
+
+| Cores | 0.015 | 0.02 | 0.025 | 0.03 | 0.04 |
+|---|---|---|---|---|---|
+| 2592fb64, in two runs | | Over 30 | | 3.2; 1.6 | 0.9; 0.9 |
+| a371711f: the changes of this entry | Over 30 | Over 30 | | 1.8 | 1.2 |
+| 22445e26: also copied checkpoints | Over 3 for 91% of the blocks | **2.0** | 1.4 | 1.2 | |
+
 ## The cost on an idle host
 
 Variants ran side by side as followers of one upstream, each from its own executable. Two copies of one program differed by up to 2%.
