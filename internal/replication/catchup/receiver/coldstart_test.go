@@ -122,7 +122,11 @@ func TestSlowDownloadKeepsGossipPausedOnlyWithAnAmpleSource(t *testing.T) {
 
 func TestGossipResumesWhenTheReplayIsAboutToEnd(t *testing.T) {
 	const spooledCount = 10_000
-	for blocksPerTick, expectedTime := range map[uint64]time.Duration{50: 8 * time.Second, 1000: 0} {
+	for _, test := range []struct {
+		// The first heartbeatCount blocks are empty, and take no time.
+		heartbeatCount, blocksPerTick uint64
+		expectedTime                  time.Duration
+	}{{0, 50, 8 * time.Second}, {0, 1000, time.Second / 4}, {1000, 50, 6700 * time.Millisecond}} {
 		s := newDownloadScript(listReplicas("near", 1)...)
 		s.local.Log[1].Last += spooledCount
 		for s.advanceBy(TickInterval); s.core.control.Kind != Install; s.advanceBy(TickInterval) {
@@ -131,12 +135,12 @@ func TestGossipResumesWhenTheReplayIsAboutToEnd(t *testing.T) {
 		s.local.Head, s.local.Log = summarizeCheckpoint(0).Position, s.local.Log[1:]
 		s.finishAction(s.core.control, Result{})
 		installedAt := s.now
+		s.local.Head.Sequence += test.heartbeatCount
 		for ; s.core.IsGossipPaused(); s.advanceBy(TickInterval) {
-			s.local.Head.Sequence += blocksPerTick
+			s.local.Head.Sequence += test.blocksPerTick
 		}
-		if elapsed := s.now - installedAt; (elapsed - expectedTime).Abs() > 4*TickInterval {
-			t.Errorf("gossip resumed after %v of a replay of %d blocks a tick, expected %v", elapsed, blocksPerTick,
-				expectedTime)
+		if elapsed := s.now - installedAt; (elapsed - test.expectedTime).Abs() > 4*TickInterval {
+			t.Errorf("gossip resumed after %v of a replay, expected %+v", elapsed, test)
 		}
 	}
 }

@@ -51,8 +51,9 @@ func (c *Core) isReplayEnding(now time.Duration) bool {
 		pause.replayStart, pause.replayStartedAt = applied, now
 	}
 	spooledCount := float64(c.local.Log.GetLast().Last) - float64(applied) - float64(c.missing.countBlocks())
+	// A shorter sample may hold only heartbeats, which take no time.
 	blocksPerSecond := (float64(applied) - float64(pause.replayStart)) /
-		max(now-pause.replayStartedAt, TickInterval).Seconds()
+		max(now-pause.replayStartedAt, gossipJoinTime).Seconds()
 	return spooledCount <= max(blocksPerSecond*gossipJoinTime.Seconds(), pieceLength)
 }
 
