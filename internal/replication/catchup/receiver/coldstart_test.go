@@ -180,3 +180,15 @@ func TestWindowIsLargerOnlyOnAWideLink(t *testing.T) {
 		}
 	}
 }
+
+func TestWindowStaysLargerWhenAPausedDownloadSlowsDown(t *testing.T) {
+	s := newDownloadScript(listReplicas("near", 1)...)
+	for _, arrivalRate := range []uint64{0, 5 * testLiveRate, testLiveRate, testLiveRate} {
+		s.local.ReceivedBytes += arrivalRate
+		s.advanceBy(arrivalInterval)
+	}
+	if s.core.isLinkWide() || !s.core.attempt.windows.isLinkWide {
+		t.Errorf("isLinkWide = %v for the arrivals and %v for the windows, expected false and true",
+			s.core.isLinkWide(), s.core.attempt.windows.isLinkWide)
+	}
+}

@@ -31,7 +31,8 @@ type transfer struct {
 // A source without spare capacity is used only if no other of its tier holds anything that is missing.
 func (c *Core) scheduleTransfers(now time.Duration) {
 	windows := &c.attempt.windows
-	windows.isLinkWide = c.isLinkWide()
+	// A download that has slowed down needs the larger windows most, and has no gossip to leave room for.
+	windows.isLinkWide = c.isLinkWide() || c.IsGossipPaused() && c.attempt.pause.isLinkWide
 	c.removeSlowSources(now, &windows.near)
 	c.removeSlowSources(now, &windows.remote)
 	// What only the voters have comes first, because other replicas may be waiting for this one to import it.
