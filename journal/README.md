@@ -120,6 +120,7 @@ entries cite, and `reports/` the full output of their runs.
 - [snapshot-read-latency](snapshot-read-latency.md): Read latency while serving a snapshot
 - [lossy-follower-stream](lossy-follower-stream.md): A follower's stream under packet loss
 - [cold-start](cold-start.md): A fleet in which every replica is empty
+- [cold-start-starved-hosts](cold-start-starved-hosts.md): Starved hosts in such a fleet, and the packets of a catch-up
 
 ## Storage
 

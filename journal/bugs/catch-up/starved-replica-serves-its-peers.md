@@ -16,3 +16,5 @@ With 0.02 cores, the tester's replica now sent nothing while it received 74 MB, 
 **Left.** A replica that fetches less than the log grows still ends its pause of gossip after a minute. No large fleet was run with this fix.
 
 **Tests.** `TestStarvedDownloadBoundsServing`, `TestDownloadThatWaitsForItsSourcesKeepsServing` and `TestQuotaBoundsOnlyTheSpareWithinIt`.
+
+**Later.** [A reserve that follows the lag](../../cold-start-starved-hosts.md) replaced the bound, and `TestLaggingDownloadServesOnlyWithAmpleCPU` the first two tests. The pause of gossip now lasts.
