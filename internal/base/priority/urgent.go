@@ -16,6 +16,9 @@ const (
 	overdueHoldTime = 250 * time.Millisecond
 	// One call of YieldToOverdueWork ends after maxYieldCount yields, or the first one after maxYieldDuration.
 	maxYieldCount, maxYieldDuration = 16, 20 * time.Millisecond
+	// All yields together take at most yieldBudget plus one yieldTimeDivisor-th of the time. Without that bound,
+	// reads fall further behind for as long as the core is overloaded, as in a publication.
+	yieldBudget, yieldTimeDivisor = 400 * time.Millisecond, 8
 )
 
 // urgentWork describes the time in which any goroutine is between BeginUrgentWork and EndUrgentWork. Its
@@ -24,8 +27,8 @@ type urgentWork struct {
 	readClock      func() time.Duration
 	yieldProcessor func()
 	activeCount    atomic.Int32
-	// activeSince and overdueUntil are readings of readClock.
-	activeSince, overdueUntil atomic.Int64
+	// These are times of readClock. The whole yieldBudget is available from budgetRestoredAt.
+	activeSince, overdueUntil, budgetRestoredAt atomic.Int64
 }
 
 var (
@@ -63,16 +66,23 @@ func (w *urgentWork) exceedsMaxDuration(now time.Duration) bool {
 	return now-time.Duration(w.activeSince.Load()) > maxUrgentDuration
 }
 
+func (w *urgentWork) isOverdue(now time.Duration) bool {
+	return w.activeCount.Load() > 0 && (w.exceedsMaxDuration(now) || int64(now) < w.overdueUntil.Load())
+}
+
 func (w *urgentWork) yieldWhileOverdue() {
-	var deadline time.Duration
-	for yieldCount := 0; yieldCount < maxYieldCount && w.activeCount.Load() > 0; yieldCount++ {
-		now := w.readClock()
-		if yieldCount == 0 {
-			deadline = now + maxYieldDuration
-		}
-		if isOverdue := w.exceedsMaxDuration(now) || int64(now) < w.overdueUntil.Load(); !isOverdue || now >= deadline {
-			return
-		}
-		w.yieldProcessor()
+	if w.activeCount.Load() == 0 {
+		return
 	}
+	startedAt := w.readClock()
+	restoredAt := max(time.Duration(w.budgetRestoredAt.Load()), startedAt)
+	if restoredAt-startedAt >= yieldBudget*yieldTimeDivisor || !w.isOverdue(startedAt) {
+		return
+	}
+	now := startedAt
+	for count := 0; count < maxYieldCount && now-startedAt < maxYieldDuration && w.isOverdue(now); count++ {
+		w.yieldProcessor()
+		now = w.readClock()
+	}
+	w.budgetRestoredAt.Store(int64(restoredAt + (now-startedAt)*yieldTimeDivisor))
 }

@@ -74,3 +74,21 @@ func TestYieldsAreBoundedIfWorkNeverEnds(t *testing.T) {
 	w.requireYieldCount(t, "an idle core", maxYieldCount, func() {})
 	w.requireYieldCount(t, "a core with a busy process", 2, func() { w.now += maxYieldDuration / 2 })
 }
+
+func TestYieldsTakeASmallShareOfALongOverload(t *testing.T) {
+	const duration = 10 * time.Second
+	w := newSimulatedWork()
+	var yieldedTime time.Duration
+	w.yieldProcessor = func() { w.now, yieldedTime = w.now+time.Millisecond, yieldedTime+time.Millisecond }
+	for range 2 { // An idle period restores the budget, and no more.
+		w.now, yieldedTime = w.now+time.Minute, 0
+		w.beginWork()
+		for end := w.now + duration; w.now < end; w.now += time.Millisecond {
+			w.yieldWhileOverdue()
+		}
+		w.endWork()
+		if expected := yieldBudget + duration/yieldTimeDivisor; (yieldedTime - expected).Abs() > maxYieldDuration {
+			t.Fatalf("the yields took %v of %v, expected %v", yieldedTime, duration, expected)
+		}
+	}
+}
