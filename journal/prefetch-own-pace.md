@@ -54,12 +54,13 @@ Times are those of the whole command, except in the model. Lags are the one-key 
 | The same at 80%, one run each | 26.4 s; 448, 904 | 29.2 s; 421, 1,492 | |
 | 14 replicas at a quarter of a core without the added cost of packets, 76%, one run each | 23.3 s; 377, 985 | 23.4 s; 421, 1,342 | |
 | 67 one-core hosts with reads, three of which lose 66% in turn, one run each | 18.5 s | 14.8 s | |
-| Their staging; the share of it in which a site had a queue | 17.0 s; 88% | 13.0 s; 38% | |
-| Their p99 over 72 s: the last replica; the tenth-last | 761; 283 | 643; 204 | |
-| Bytes that they received for each byte of log | 1.45 | 1.35 | |
+| The same hosts with the final code, and other changes | | 14.1 s | |
+| In the first pair: the staging; the share of it in which a site had a queue | 17.0 s; 88% | 13.0 s; 38% | |
+| Its p99 over 72 s: the last replica; the tenth-last | 761; 283 | 643; 204 | |
+| Bytes that a replica received for each byte of log | 1.45 | 1.35 | |
 
 The model's sites depend on no parent, and its log overtakes nothing. In its third seed, the site that needs 57 s finished sooner because it had stopped counting.
-The rows for 80 and 76%, and the real hosts, ran drafts: no higher minimum rate at a busy host's sources, and a start after three round trips instead of six.
+The rows for 80 and 76%, and the first run on real hosts, ran drafts: no higher minimum rate at a busy host's sources, and a start after three round trips instead of six.
 
 **Hosts with ample CPU are unchanged.** Three alternating runs on a dedicated machine, in seconds. The first run of the old build was slower throughout, and during the last of the new one the hypervisor took a quarter of the machine.
 
@@ -70,6 +71,10 @@ The rows for 80 and 76%, and the real hosts, ran drafts: no higher minimum rate 
 
 The scenarios `narrow-link-prefetch`, `narrow-link-staging`, `narrow-link-flood`, `publication-site` and `publication-leader` passed unchanged, and again in a build that was patched to take every host for busy and to prefetch at once.
 `publication-followers` passed in that build, and `lossy-narrow-link-staging`, `publication-relays`, `backlog` and `floor` in the plain one.
+
+**It is slower where every site is saturated at once.** With 33 replicas on five cores, which the emulated network shared, the log took 28.4 s in one run, and the prefetch 41.6 and 38.0 s. Their stagings took 22.3, 27.2 and 27.1 s.
+All sites' blocks were 100 to 300 ms late, so their windows stayed small. The log then overtook most attachments, and kept the blocks late, while the sites fetched attachments that it was about to skip.
+The steady p99 of those runs was 205, 401 and 339 ms, so the machine or other changes between the builds explain a part. Pausing the log now and then while it overtakes might end that state; it was not tried.
 
 **What it costs.** A node holds up to 48 MiB more. Where stalled sites still apply two rated loads, and packets are cheap, it gains nothing, and the slowest site's p99 is about half a second higher.
 A site that stays uncounted for over 3 s is left further behind than the slow log would have left it.
