@@ -77,6 +77,7 @@ One voter on two cores, twelve replicas on three, and one replica on a core of w
 | Before | 40.4, 39.2, 34.7 | 49.3, 53.4, 46.3 | 47,800, 46,500, 44,400 | 32, 41, 24 MB |
 | Only the transport's change, one run | 37.0 | 53.7 | 26,500 | 42 MB |
 | After | 34.5, 37.6, 37.4 | 44.7, 50.5, 51.8 | 23,700, 23,100, 21,100 | 12, 14, 7 MB |
+| With the last two fixes, one run | 29.6 | 45.4 | 22,400 | 13 MB |
 
 **The times do not differ beyond the noise.** The download is only 220 MB, so little lag can build up, and a steady real-time thread does not trap a replica as a hypervisor does. This set-up was useful for counting.
 
