@@ -80,6 +80,9 @@ On one machine, with two one-core replicas, 0e579fff and 02f63436 ran alternatel
 | Alone | 1.5, 1.3, 1.3; 1.5, 1.3, 1.5 | 1.7, 1.3, 1.1; 1.5, 1.9, 2.2 | 1.6, 1.5, 1.9; 1.7, 1.9, 1.9 |
 | Beside a busy loop | 2.7, 2.1, 1.5; 2.2, 2.2, 2.1 | 3.8, 2.7, 1.7; 2.7, 2.7, 1.7 | 4.5, 4.5, 6.3; 4.9, 5.8, 3.4 |
 
+**That check missed a long overload.** During a publication on the real hosts the log was overdue for 13 s, and reads fell up to 5.4 s behind, with no gain for the log.
+So the yields now take at most 400 ms plus an eighth of the time (08bcd6b8). [The publications](#cold-start-and-publication) show both. The table of options is from before that bound.
+
 **A leaf with spare CPU waits at most 25 ms, or a round trip, for its second feeder.** It used to wait as long as its blocks usually took, and a starved feeder's late shards raised that to 100 ms or more.
 This is from the simulator only. Longest latency in ms, as the median of 12 seeds with 30 replicas:
 
@@ -90,3 +93,55 @@ This is from the simulator only. Longest latency in ms, as the median of 12 seed
 
 In the second column pulls then complete 2.0% of the group's blocks instead of 0.7%. In the test's setting, over 20 seeds, the median fell from 152 to 100 ms, and the maximum from 190 to 111.
 A limit for every replica was about as good there. It was not taken, because on a full core the missing shards wait in the host itself, and a pull adds to that queue.
+
+`feeder-loss` and `pausing-leaf` passed on 13 cores. On five shared cores both timed out in their set-up, which needs idle cores, and `busy-core` passed once and timed out there once.
+
+## The comparison
+
+All runs passed, and are in the order in which they ran. Each has a steady window with random kills, of 90 s in the first three and 60 s afterwards. In the steal window of 40 s, 24 hosts lose 72 or 75% of their core
+in the episodes above. Times are in ms, and the limit is the probe's p99. "Yield" is 9f06f7f2, and in its third run 6ac60979 with the leaf's limit.
+
+| Build | Steady: p50; p99 | Limit | Steal: p50; p99 | From the acknowledgement, p99 | Limit | Read p99 |
+|---|---|---|---|---|---|---|
+| [2592fb64](reports/last-replica-2592fb64.txt) | 175; 272 | 138 | | | | |
+| [23617d2](reports/last-replica-23617d2.txt) | 183; 230 | No probe | | | | |
+| [40c47cac](reports/last-replica-40c47cac-0.txt) | 174; 220 | 132 | | | | |
+| [Yield](reports/last-replica-yield-1.txt) | 160; 196 | 130 | 176; 473 | 398 | 141 | 185 |
+| [40c47cac](reports/last-replica-40c47cac-1.txt) | 174; 1,385 * | 131 | 180; 604 | 529 | 142 | 143 |
+| [Yield](reports/last-replica-yield-2.txt) | 163; 195 | 128 | 181; 385 | 302 | 142 | 120 |
+| [40c47cac](reports/last-replica-40c47cac-2.txt) | 157; 192 | 129 | 181; 611 | 545 | 144 | 101 |
+| [Yield](reports/last-replica-yield-3.txt) | 166; 623 * | 156 | 172; 704 | 550 | 135 | 101 |
+| [40c47cac](reports/last-replica-40c47cac-3.txt) | 159; 250 | 128 | 177; 810 | 730 | 141 | 120 |
+| [With the bound](reports/last-replica-budget.txt) | | | 203; 677 * | 406 | 142 | 93 |
+
+\* Late commits set this p99: the leader's host, which also runs the writer, lost 35 to 61% of its cores. The first window of the traced run had 847 ms for the same reason. The probe does not measure that.
+
+- **Without such a stall, the steady p99 is 1.5 to 2.0 times the limit, in every build that had the probe.** These hosts were too calm to tell the builds apart.
+- **With starved hosts the newer build was better in each pair,** by 13 to 37%. It also has other savings of CPU, so only the table of options shows the yield's own gain. With the bound there is one run.
+- **23617d2 is not better code.** Its p99 lies between those of its two neighbors, its tenth-last replica's is within 7 ms of theirs, and it takes the same 0.099 cores as 2592fb64. That is one run, without feeders. It points to calmer hosts as the cause of its 353 ms.
+
+## Cold start and publication
+
+One run each. In the cold start, all 67 replicas lose their 3 GB, and four hosts lose 50, 55, 60 and 66% of their core throughout.
+
+| Build | Current after: median | Those four | Voters' copies | Verdict |
+|---|---|---|---|---|
+| [2592fb64](reports/last-replica-cold-start-before.txt) | 93 s | 121, 105, 125 and 258 s | 1.55 | **Failed:** the benchmark killed a server at the end of its `steal` fault, as above |
+| [046d70bc](reports/last-replica-cold-start-after.txt), with the leaf's limit | 84 s | 104, 106, 145 and 200 s | 1.60 | Passed |
+
+In the publication of 100 MB, three hosts lose 66% of their core, and three others after each 12 s. All runs passed. The latencies are in ms, over a window of 72 s.
+
+| Build | `apply --wait` | Publish to fleet: p50; p99 | Tenth-last p99 | Reads: p99; p99.9; maximum |
+|---|---|---|---|---|
+| [2592fb64](reports/last-replica-publication-before.txt) | 18.5 s | 182; 761 | 283 | 15; 143; 371 |
+| [An early version of the prefetch at each site's pace](reports/last-replica-publication-prefetch.txt) | 14.8 s | 179; 643 | 204 | 12; 101; 371 |
+| [6ac60979](reports/last-replica-publication-yield.txt), with that and unbounded yields | 14.1 s | 178; 653 | 210 | 78; **3,846; 5,439** |
+| [With the bound](reports/last-replica-publication-budget.txt) | 15.4 s | 180; 943 | 254 | 25; 156; 371 |
+
+One starved host set nearly all of the p99 in each run. The last is the worst, and one run cannot say why; its commits' p99 was also 202 ms instead of 107.
+
+## What stands in the way
+
+**On a host that keeps a quarter of its core, the p99 is 2.7 to 5.2 times the limit, not 2.** The probe needs 0.004 cores, and never queues. A replica's live path and its share of the tunnel need about half of the 30% that a whole host uses,
+and more on a slow one. Without any reads, the delay on the starved hosts still had a p99 of 256 ms in run 1. What remains is that CPU, and no part of Epilog's live path exceeds a twelfth of the host's work.
+The leaf's limit and the yields were not measured with feeders on real hosts.
