@@ -50,7 +50,7 @@ local BOOT_ID = clock.read_boot_id()
 ---@field boot_id string?
 ---@field fresh_at number?
 ---@field saved_at number? When the pages were written, which identifies the file.
----@field rewound_at number? When a scan last gave the writer a lower index than it had, as after a restore.
+---@field rewound_at number? When a scan last gave this or an earlier writer a lower index, as after a restore.
 ---@field pages_end integer? The offset of the first transaction.
 
 ---One followed prefix of one nginx.
@@ -62,6 +62,7 @@ local BOOT_ID = clock.read_boot_id()
 
 ---@class epilog.Cache
 ---@field private path string
+---@field private temporary_path string Has the instance's ID, because containers may share the directory.
 ---@field private header epilog.CacheHeader?
 ---@field private file file*? Open while this worker has written every transaction up to header.index.
 ---@field private file_id string?
@@ -158,7 +159,8 @@ function Cache.open(options)
         ngx.log(ngx.ERR, "epilog: the rules of ", options.prefix, " will not outlast a reload, because no private ",
             "directory can be created in ", table.concat(parents, " or "), "; set cache_directory")
     end
-    return path and setmetatable({ path = path, spare_size = 0 }, Cache) or nil, instance
+    local cache = path and { path = path, temporary_path = path .. ".new-" .. instance.id, spare_size = 0 }
+    return cache and setmetatable(cache, Cache) or nil, instance
 end
 
 ---@param file file*
@@ -174,6 +176,9 @@ function Cache:read_header()
     local header = file and read_header(file)
     if file then
         file:close()
+    end
+    if header and header.boot_id ~= BOOT_ID then
+        header.rewound_at = nil -- The clock has started again.
     end
     return header
 end
@@ -319,7 +324,7 @@ function Cache:try_write(write)
         ngx.log(ngx.ERR, "epilog: cannot write ", self.path, ": ", tostring(failure))
         self:close()
         if not ngx.worker.exiting() then -- Otherwise they are its successor's.
-            os.remove(self.path .. ".new")
+            os.remove(self.temporary_path)
             os.remove(self.path)
         end
     end
@@ -364,9 +369,9 @@ function Cache:save_rules(rules, cluster_id, site, rewound_at)
             version = FORMAT_VERSION, index = index, pages_index = index, cluster_id = cluster_id, site = site,
             boot_id = BOOT_ID, saved_at = clock.read_time(), rewound_at = rewound_at,
         }
-        os.remove(self.path .. ".new")
-        local file = assert(io.open(self.path .. ".new", "w"))
-        self.file, self.file_id = file, identify_file(self.path .. ".new", 0)
+        os.remove(self.temporary_path)
+        local file = assert(io.open(self.temporary_path, "w"))
+        self.file, self.file_id = file, identify_file(self.temporary_path, 0)
         self:write_header()
         local page, size = {}, 0
         for key, value in rules:iterate_values() do
@@ -386,7 +391,7 @@ function Cache:save_rules(rules, cluster_id, site, rewound_at)
         self.header.pages_end = assert(file:seek())
         self.spare_size = self.header.pages_end + SPARE_LOG_SIZE
         self:write_header()
-        assert(os.rename(self.path .. ".new", self.path))
+        assert(os.rename(self.temporary_path, self.path))
     end)
 end
 

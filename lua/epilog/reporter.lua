@@ -61,7 +61,8 @@ end
 ---@param worker_id integer
 ---@return string?
 function Reporter:get_record_path(worker_id)
-    return self.instance.cache_path and string.format("%s.worker-%d", self.instance.cache_path, worker_id)
+    local instance = self.instance -- Containers may share the directory.
+    return instance.cache_path and string.format("%s.worker-%d-%s", instance.cache_path, worker_id, instance.id)
 end
 
 ---@private

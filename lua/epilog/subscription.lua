@@ -33,6 +33,8 @@ local SCAN_TIME_SHARE = 0.9
 -- A request to a worker that is shutting down without a successor waits this long for the changes since its watch
 -- ended. Once that has failed, requests do not wait until no attempt has run for FAILURE_LIFETIME_SECONDS.
 local CATCH_UP_SECONDS, FAILURE_LIFETIME_SECONDS = 5, 1
+-- Another writer of the cache gets this long to add a change, before this worker replaces its file.
+local CACHE_DELAY_SECONDS = 0.5
 -- After these failures no watch can continue the copy.
 local RESCAN_CODES = { compacted = true, history_mismatch = true, internal = true }
 
@@ -81,6 +83,8 @@ local OPTION_TYPES = {
 ---@field private loaded_at number When the scan was made that rules continues.
 ---@field private rewound_at number? That of the cache's header.
 ---@field private is_unsaved boolean Set while the cache is written with changes that no file has.
+---@field private checked_at number When must_restore_cache last ran its check.
+---@field private checked_index number The index of rules at checked_at.
 ---@field private succession epilog.Succession
 ---@field private copy epilog.Copy? How far a worker that is shutting down has read its successor's cache.
 ---@field private round_failure string? Set once every endpoint has failed in turn, to the last failure.
@@ -122,7 +126,8 @@ function Subscription.new(options)
         site = header.site, fresh_at = -math.huge, needs_scan = true, attempt = 0, is_running = false, failures = {},
         cache = cache, is_cache_writer = ngx.worker.id() == 0, has_unread_cache = header.index ~= nil,
         range_reset_at = 0, instance = instance, is_failing = false, succession = Succession.new(instance),
-        caught_up_at = -math.huge, loaded_at = clock.read_time(), is_unsaved = false,
+        caught_up_at = -math.huge, loaded_at = clock.read_time(), is_unsaved = false, checked_at = -math.huge,
+        checked_index = 0, rewound_at = header.rewound_at,
     }, Subscription)
 end
 
@@ -237,19 +242,42 @@ function Subscription:save_cache(is_unsaved)
         cache:save_rules(self.rules, self.cluster_id, self.site, self.rewound_at)
         cache:record_freshness(self.fresh_at)
         self.is_unsaved = false
+        if not ngx.worker.exiting() then
+            self.succession:announce_cache(self.options.is_registered ~= false and not cache:is_current())
+        end
     end
 end
 
----Reports whether the previous first worker has replaced the cache in its last moment, or someone has deleted it.
----During an upgrade of nginx's binary two first workers run, and the file belongs to the announced one.
+---Returns the newest index of this worker that old workers and new ones find in the cache's file.
+---
+---Another first worker can replace that file: the previous one in its last moment, that of another nginx binary, or
+---that of a container with the same volume. It can end without notice, and two that each required their own file would
+---keep replacing it. So only the content counts, whichever worker has written it.
+---@private
+---@return number
+function Subscription:read_cached_index()
+    if not (self.cache and self.cache:is_displaced()) then
+        return self.index
+    end
+    local header = self.cache:read_header()
+    if not header or header.cluster_id ~= self.cluster_id or header.site ~= self.site or
+        (header.rewound_at or -math.huge) < (self.rewound_at or -math.huge) then
+        return 0 -- Its indexes may be those of another log.
+    end
+    local index = tonumber(header.index) or 0
+    return index >= self.rules.index and self.index or index
+end
+
+---Reports whether the cache's file still lacks a change that this worker had CACHE_DELAY_SECONDS ago.
 ---@private
 ---@return boolean
 function Subscription:must_restore_cache()
-    if not (self.cache and self.cache:is_displaced()) then
+    if clock.read_time() - self.checked_at < CACHE_DELAY_SECONDS then
         return false
     end
-    local announcement = self.succession:read_announcement()
-    return not announcement or announcement.pid == ngx.worker.pid() or self.succession:has_exited(announcement)
+    local expected_index = math.min(self.checked_index, self.rules.index)
+    self.checked_index, self.checked_at = self.rules.index, clock.read_time()
+    return self:read_cached_index() < expected_index
 end
 
 ---Gives a worker without rules those of its predecessors. They are as old as nginx's outage, and even a stale endpoint
@@ -464,7 +492,7 @@ function Subscription:start()
         end
     end
     if self.is_cache_writer then
-        self.succession:announce_cache(false)
+        self.succession:announce_start()
         -- nginx runs every timer once more when the worker starts to shut down.
         assert(ngx.timer.every(FRESH_WATCH_SECONDS, function(is_exiting)
             if is_exiting then
@@ -477,7 +505,7 @@ function Subscription:start()
     assert(ngx.timer.at(0, run_timer))
     if self.options.is_registered ~= false then
         Reporter.start(self.options, self.endpoints[1], self.instance, function()
-            local index = (self.needs_scan or self.is_unsaved or self:must_restore_cache()) and 0 or self.index
+            local index = (self.needs_scan or self.is_unsaved) and 0 or self:read_cached_index()
             if self.is_cache_writer and self.cache and index > 0 then
                 self.succession:announce_cache(not self.cache:is_current())
             end

@@ -16,6 +16,7 @@ local json = require("cjson.safe").new()
 
 ---@class epilog.Succession
 ---@field private instance epilog.Instance
+---@field private cache_path string? As last announced.
 ---@field private has_gap boolean? As last announced.
 local Succession = {}
 Succession.__index = Succession
@@ -54,15 +55,29 @@ function Succession:read_line(suffix)
     return line or ""
 end
 
----Announces the cache of this worker, unless it has already done so with has_gap.
+---Announces this worker, unless it has already done so with these arguments.
+---@private
+---@param cache_path string?
+---@param has_gap boolean
+function Succession:write_announcement(cache_path, has_gap)
+    if (cache_path ~= self.cache_path or has_gap ~= self.has_gap) and self:write_line("", assert(json.encode({
+            instance_id = self.instance.id, pid = ngx.worker.pid(), cache_path = cache_path, has_gap = has_gap,
+        }))) then
+        self.cache_path, self.has_gap = cache_path, has_gap
+    end
+end
+
+---Announces this worker with its predecessor's cache, which has every confirmed change until this one saves a scan.
+function Succession:announce_start()
+    local own_path = self.instance.cache_path
+    local previous = own_path and self:read_announcement() or {}
+    self:write_announcement(previous.cache_path or own_path, previous.has_gap == true)
+end
+
+---Announces the cache of this worker.
 ---@param has_gap boolean
 function Succession:announce_cache(has_gap)
-    if has_gap ~= self.has_gap and self:write_line("", assert(json.encode({
-            instance_id = self.instance.id, pid = ngx.worker.pid(), cache_path = self.instance.cache_path,
-            has_gap = has_gap,
-        }))) then
-        self.has_gap = has_gap
-    end
+    self:write_announcement(self.instance.cache_path, has_gap)
 end
 
 ---Records that this worker no longer writes its cache. Its successor may have announced itself, so that file stays.

@@ -196,9 +196,10 @@ func TestOldLuaWorkerStaysAtTheEndpointThatWorks(t *testing.T) {
 func TestOldLuaWorkerFailsIfItsSuccessorCannotWriteTheCache(t *testing.T) {
 	o := startOldWorkerTest(t, "")
 	canWait, cannotWait := o.startRequest("/"), o.startRequest("/set")
-	caches, err := filepath.Glob(filepath.Join(o.directory, "epilog-rules-*", strings.Repeat("?", 32)))
+	records, err := filepath.Glob(filepath.Join(o.directory, "epilog-rules-*", "*.worker-1-*"))
 	testutil.RequireNoError(t, err)
-	testutil.RequireNoError(t, os.MkdirAll(filepath.Join(caches[0]+".new", "obstacle"), 0o700))
+	temporaryPath := strings.Replace(records[0], ".worker-1-", ".new-", 1)
+	testutil.RequireNoError(t, os.MkdirAll(filepath.Join(temporaryPath, "obstacle"), 0o700))
 	o.reloadLuaMaster(o.directory, "", "")
 	o.confirmValue("after")
 	cannotWait("500 Internal Server Error")
@@ -206,6 +207,14 @@ func TestOldLuaWorkerFailsIfItsSuccessorCannotWriteTheCache(t *testing.T) {
 }
 
 func TestOldLuaWorkerFollowsItsSuccessorToALowerIndex(t *testing.T) {
+	for _, isReloadedAgain := range []bool{false, true} {
+		t.Run(fmt.Sprint("isReloadedAgain=", isReloadedAgain), func(t *testing.T) {
+			checkOldWorkerAfterRestore(t, isReloadedAgain)
+		})
+	}
+}
+
+func checkOldWorkerAfterRestore(t *testing.T, isReloadedAgain bool) {
 	o, restored := startOldWorkerTest(t, ""), testcluster.Start(t, 1, 0)
 	finish := o.startRequest("/set")
 	for range lostWriteCount {
@@ -221,6 +230,21 @@ func TestOldLuaWorkerFollowsItsSuccessorToALowerIndex(t *testing.T) {
 		status, err := restored.NewClient(restored.Nodes[0]).GetStatus(t.Context())
 		return err == nil && len(status.Renderers) == 1
 	})
+	if isReloadedAgain {
+		restored.RequireSuccess("put", "p/b", "1", "--wait")
+		o.reloadLuaMaster(o.directory, "", "")
+	}
 	restored.RequireSuccess("put", "p/a", "confirmed", "--wait")
+	finish("confirmed")
+}
+
+func TestOldLuaWorkerReadsTheCacheOfAMiddleReload(t *testing.T) {
+	o, middleDirectory := startOldWorkerTest(t, ""), t.TempDir()
+	finish := o.startRequest("/set")
+	o.reloadLuaMaster(o.directory, "endpoints", fmt.Sprintf("cache_directory = %q, endpoints", middleDirectory))
+	o.confirmValue("confirmed")
+	o.isDown.Store(true)
+	o.reloadLuaMaster(o.directory, middleDirectory, t.TempDir())
+	waitForLuaValue(t, o.address, "p/a", "is not loaded")
 	finish("confirmed")
 }
