@@ -2,6 +2,7 @@ package service
 
 import (
 	"crypto/sha256"
+	"crypto/sha512"
 	"fmt"
 	"path/filepath"
 	"slices"
@@ -9,6 +10,7 @@ import (
 	"time"
 
 	"github.com/hulvane/epilog/internal/base/testutil"
+	"github.com/hulvane/epilog/internal/model/system"
 	"github.com/hulvane/epilog/internal/service/apitypes"
 	"github.com/hulvane/epilog/internal/service/fleet"
 	"github.com/hulvane/epilog/internal/service/registry"
@@ -122,6 +124,39 @@ func TestFollowerRecoversEveryRenderer(t *testing.T) {
 				t.Errorf("%d entries fail after every renderer has reported, expected 0", countFailures())
 			}
 		})
+	}
+}
+
+func TestFollowerWithTooManyLongRendererNamesPassesWaitsUntilItLosesItsData(t *testing.T) {
+	now, edge, crashed, successor := time.Now(), newReader("edge", "edge/"), &rendererTable{}, &rendererTable{}
+	recordReports := func(table *rendererTable, count int) {
+		for number := range count {
+			testutil.RequireNoError(t, table.recordReport(edge, apitypes.RendererReport{
+				Output: fmt.Sprintf("%x:/map", sha512.Sum512(fmt.Append(nil, number))), FileID: fmt.Sprint(number),
+				Prefix: fmt.Append(nil, "edge/", number%120), Index: 9,
+			}, now))
+		}
+	}
+	isFailing := func(renderer apitypes.Renderer) bool { return renderer.Failure != "" }
+	recordReports(crashed, 1020)
+	var upstream registry.Table
+	recordAtUpstream(t, &upstream, crashed, now)
+	if actual := upstream.ListFollowers(now)[0].Report.Renderers; len(actual) != 120 ||
+		slices.ContainsFunc(actual, isFailing) {
+		t.Fatalf("the upstream has %d renderers, the first %+v, expected 120 healthy ones", len(actual), actual[0])
+	}
+
+	successor.loadedAt = now
+	successor.addRecoveredFiles(registry.LoadFollowers(upstream.ListStored(now), now, now)[0].ListFiles())
+	recordReports(successor, 1019)
+	renderers := successor.listRenderers(now)
+	if position := slices.IndexFunc(renderers, isFailing); position < 0 || len(renderers[position].Prefix) > 0 {
+		t.Fatal("no failing entry covers every key while one renderer is silent, expected one")
+	}
+	writer := newTokenCaller(system.Token{Name: "writer", WritePrefixes: []string{""}})
+	testutil.RequireNoError(t, successor.removeRenderer(writer, overflowOutput, "", now))
+	if slices.ContainsFunc(successor.listRenderers(now), isFailing) {
+		t.Errorf("an entry fails after the removal of %s, expected none", overflowOutput)
 	}
 }
 

@@ -2,6 +2,8 @@ package fleet
 
 import (
 	"fmt"
+	"maps"
+	"slices"
 	"time"
 
 	"github.com/hulvane/epilog/internal/model/wire"
@@ -14,6 +16,8 @@ const (
 	maxEntrySize = 64 << 10
 	// maxFollowersSize holds registry.MaxFollowerCount entries with dozens of renderers each.
 	maxFollowersSize = 16 << 20
+	// untrackedOutput names a renderer that stands for those which exceed maxEntrySize.
+	untrackedOutput = "untracked-files"
 )
 
 // codeFollower defines the wire format of an entry, which can grow as that of codeReport does. Times are ages at now.
@@ -70,7 +74,11 @@ func EncodeFollowers(followers []registry.Follower, now time.Time) []byte {
 	}
 	return wire.Compress(wire.AppendList(nil, followers, func(buffer []byte, entry *registry.Follower) []byte {
 		encoder := &codec{}
-		if codeFollower(encoder, entry, now); len(encoder.output) > maxEntrySize {
+		if codeFollower(encoder, entry, now); len(encoder.output) > maxEntrySize && len(entry.EncodedFiles) > 0 {
+			encoder.output = nil
+			codeFollower(encoder, dropFileNames(*entry), now)
+		}
+		if len(encoder.output) > maxEntrySize {
 			encoder.output = nil
 			codeFollower(encoder, shrinkEntry(*entry), now)
 		}
@@ -78,10 +86,25 @@ func EncodeFollowers(followers []registry.Follower, now time.Time) []byte {
 	}))
 }
 
+// dropFileNames replaces the EncodedFiles of entry by one file of every key for each site. Waits use only the report,
+// and so are unaffected. A successor with a new data directory recovers those files, which fail its waits.
+func dropFileNames(entry registry.Follower) *registry.Follower {
+	var files []registry.RenderedFile
+	sites := map[string]bool{}
+	for _, renderer := range entry.Report.Renderers {
+		sites[renderer.Site] = true
+	}
+	for _, site := range slices.Sorted(maps.Keys(sites)) {
+		files = append(files, registry.RenderedFile{Output: untrackedOutput, Site: site})
+	}
+	entry.EncodedFiles = registry.EncodeFiles(files)
+	return &entry
+}
+
 // shrinkEntry replaces the lists of entry by one failed renderer of every key, so it fails a wait that they might.
 func shrinkEntry(entry registry.Follower) *registry.Follower {
 	report := *entry.Report
-	report.Renderers = []apitypes.Renderer{{Output: "untracked-files", Failure: apitypes.RenderLimit}}
+	report.Renderers = []apitypes.Renderer{{Output: untrackedOutput, Failure: apitypes.RenderLimit}}
 	report.Alarms = []string{fmt.Sprintf("its report exceeds %d bytes", maxEntrySize)}
 	entry.Report, entry.Digests, entry.EncodedFiles, report.Prefixes = &report, nil, nil, nil
 	return &entry
