@@ -1,6 +1,7 @@
 package cli_test
 
 import (
+	"fmt"
 	"os"
 	"path/filepath"
 	"strings"
@@ -230,5 +231,29 @@ func TestFileWithoutRecordedEntriesOrALogFindsItsSyntaxKeyByItsPosition(t *testi
 			}
 			cluster.RequireExit(1, "is unchanged", buildCommand("without.conf", ".Key")...)
 		})
+	}
+}
+
+func TestFileWithoutRecordedEntriesOrALogTellsSyntaxKeysWithOneStartApart(t *testing.T) {
+	t.Parallel()
+	cluster := testcluster.Start(t, 1, 0)
+	endpoint := startEndpointWithoutLog(t, cluster)
+	for number, keys := range [][2]string{{"~a{2}", "~a{3}"}, {"~a b", "~a c"}, {`~a\.{2}x`, `~a\.{2}`}} {
+		prefix, renderedKey, laterKey := fmt.Sprint(number, "/"), keys[0], keys[1]
+		buildCommand := func(output, action string) []string {
+			template := "map $uri $a { {{range .Items}}" + action + " {{.Value}};{{end}} }"
+			return []string{"render", "--once", "--prefix", prefix, "--output", output, "--endpoints", endpoint,
+				"--template", cluster.WriteFile("r.tmpl", template)}
+		}
+		unchanged, extended := fmt.Sprint(number, "-unchanged.conf"), fmt.Sprint(number, "-extended.conf")
+		cluster.RequireSuccess("put", prefix+renderedKey, "deny")
+		for _, output := range []string{unchanged, extended} {
+			cluster.RequireSuccess(buildCommand(output, `"{{raw .Key}}"`)...)
+			testutil.RequireNoError(t, os.Remove(filepath.Join(cluster.WorkingDirectory, "."+output+".entries")))
+		}
+		cluster.RequireSuccess("put", prefix+renderedKey, "slow")
+		cluster.RequireExit(0, "stays syntax", buildCommand(unchanged, "{{nginx .Key}}")...)
+		cluster.RequireSuccess("put", prefix+laterKey, "allow")
+		cluster.RequireExit(1, "is unchanged", buildCommand(extended, "{{nginx .Key}}")...)
 	}
 }

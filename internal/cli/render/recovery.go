@@ -94,15 +94,15 @@ func (r *Renderer) fetchRenderedState(ctx context.Context, base *selection, scan
 // depend on the value or on other keys. A trace that ordinary items leave too shows nothing.
 func (r *Renderer) hasRenderedItem(item Item) bool {
 	content, readErr := os.ReadFile(r.File.Path)
-	withKey, keyErr := r.listRenderedStatements(item)
-	withPlainKey, plainErr := r.listRenderedStatements(Item{placeholderValue, item.Value})
-	withoutItem, emptyErr := r.listRenderedStatements()
+	withKey, keyErr := r.listRenderedStatements(item.Key, item)
+	withPlainKey, plainErr := r.listRenderedStatements(item.Key, Item{placeholderValue, item.Value})
+	withoutItem, emptyErr := r.listRenderedStatements(item.Key)
 	if cmp.Or(readErr, keyErr, plainErr, emptyErr) != nil {
 		return false
 	}
 	hasTrace := func(listParts func(statement string) []string) (isFound bool) {
 		plainCounts, emptyCounts := countParts(withPlainKey, listParts), countParts(withoutItem, listParts)
-		fileCounts := countParts(splitStatements(string(content)), listParts)
+		fileCounts := countParts(splitStatements(maskKey(string(content), item.Key)), listParts)
 		for part, count := range countParts(withKey, listParts) {
 			if count <= plainCounts[part] {
 				continue
@@ -113,12 +113,11 @@ func (r *Renderer) hasRenderedItem(item Item) bool {
 		}
 		return isFound
 	}
-	return hasTrace(func(statement string) []string { return []string{statement} }) ||
-		hasTrace(func(statement string) []string { return listKeyWords(statement, item.Key) })
+	return hasTrace(func(statement string) []string { return []string{statement} }) || hasTrace(listKeyWords)
 }
 
-// listRenderedStatements formats items with their keys as syntax, and leaves out the fingerprint.
-func (r *Renderer) listRenderedStatements(items ...Item) ([]string, error) {
+// listRenderedStatements formats items with their keys as syntax, masks key, and leaves out the fingerprint.
+func (r *Renderer) listRenderedStatements(key string, items ...Item) ([]string, error) {
 	snapshot := &Snapshot{Prefix: r.Prefix, Items: items}
 	for _, item := range items {
 		snapshot.syntaxKeys = append(snapshot.syntaxKeys, item.Key)
@@ -126,8 +125,8 @@ func (r *Renderer) listRenderedStatements(items ...Item) ([]string, error) {
 	var content strings.Builder
 	output := newOutput(&content, r.Prefix)
 	err := cmp.Or(r.Format(output, snapshot), output.Flush())
-	return slices.DeleteFunc(splitStatements(content.String()), func(statement string) bool {
-		return output.fingerprint.Value != "" && strings.Contains(statement, output.fingerprint.Value)
+	return slices.DeleteFunc(splitStatements(maskKey(content.String(), key)), func(statement string) bool {
+		return output.fingerprint.Value != "" && strings.Contains(statement, maskKey(output.fingerprint.Value, key))
 	}), err
 }
 
@@ -142,16 +141,21 @@ func splitStatements(content string) (statements []string) {
 	return statements
 }
 
-// listKeyWords returns the words of statement that have the start of key. One that is not the first follows the first,
-// which tells the key `default` from that value. Backslashes do not count, because quoting adds them.
-func listKeyWords(statement, key string) (keyWords []string) {
-	key = strings.ReplaceAll(key, `\`, "")
-	if end := strings.IndexAny(key, " ;{}"); end >= 0 {
-		key = key[:end]
-	}
-	words := strings.Fields(strings.ReplaceAll(statement, `\`, ""))
+// keyMask stands for the key that hasRenderedItem looks for.
+const keyMask = "\x00"
+
+// maskKey replaces key in text by keyMask, so that a space or a brace in it divides no word or statement.
+// Backslashes do not count, because quoting adds them.
+func maskKey(text, key string) string {
+	return strings.ReplaceAll(strings.ReplaceAll(text, `\`, ""), strings.ReplaceAll(key, `\`, ""), keyMask)
+}
+
+// listKeyWords returns the words of statement that have keyMask. One that is not the first follows the first, which
+// tells the key `default` from that value.
+func listKeyWords(statement string) (keyWords []string) {
+	words := strings.Fields(statement)
 	for i, word := range words {
-		if strings.Contains(word, key) {
+		if strings.Contains(word, keyMask) {
 			keyWords = append(keyWords, strings.Join(words[:min(i, 1)], "")+" "+word)
 		}
 	}
