@@ -17,7 +17,8 @@ Failing `--wait` instead was rejected, because a full disk would then fail every
 A file of another cluster or site counts only if it was written after the old worker's own scan, since it may be a leftover. So does one whose writer has gone back to a lower index, as after a restore.
 The first version missed that case, and skipped the new transactions as known ones; `TestOldLuaWorkerFollowsItsSuccessorToALowerIndex` shows it.
 
-**Two writers.** The old and the new first worker overlap for 100 ms, and the old one can replace the file. The announced one compares inodes before each report, and writes it again.
+**Two writers.** The old and the new first worker overlap for 100 ms, and the old one can replace the file. So can another binary or container. A first worker compares inodes before each report, and then [reports what the other's file has](bugs/rendering/lua-containers-with-one-cache-volume-fail-waits.md).
+The first version let the announced worker own the file, which failed for containers and for a writer that was terminated.
 
 **What remains of the catch-up.** Without a successor, as when nginx quits, a lookup asks a node as before. So it does if the cache is older than `max_staleness`.
 

@@ -693,6 +693,11 @@ Each entry says who found the bug, how it showed, its cause, its fix and its tes
 - [lua-old-worker-delays-each-lookup](rendering/lua-old-worker-delays-each-lookup.md): Each lookup of an old Lua worker waited for a hung first endpoint
 - [lua-old-worker-fails-max-staleness](rendering/lua-old-worker-fails-max-staleness.md): An old Lua worker exceeded `max_staleness` in an idle cluster
 - [lua-hidden-master-leaves-silent-registration](rendering/lua-hidden-master-leaves-silent-registration.md): With `hidepid`, a new `cache_directory` left a silent registration
+- [lua-containers-with-one-cache-volume-fail-waits](rendering/lua-containers-with-one-cache-volume-fail-waits.md): Two nginx containers with one cache volume failed most waits
+- [lua-cache-stops-after-aborted-binary-upgrade](rendering/lua-cache-stops-after-aborted-binary-upgrade.md): The Lua cache stopped after an aborted upgrade of nginx's binary
+- [lua-old-worker-skips-cache-of-middle-reload](rendering/lua-old-worker-skips-cache-of-middle-reload.md): An old Lua worker missed confirmed changes after a second reload
+- [follower-with-many-long-renderer-names-fails-waits](rendering/follower-with-many-long-renderer-names-fails-waits.md): A follower with about 1,000 long renderer names failed every wait
+- [upgraded-template-confuses-keys-with-one-start](rendering/upgraded-template-confuses-keys-with-one-start.md): An upgraded template file took a new key for one that it had
 - [upgraded-template-stops-without-log](rendering/upgraded-template-stops-without-log.md): An upgraded template file with a key that is syntax could stop
 - [unchanged-apply-confirms-map-changed-by-set-map](rendering/unchanged-apply-confirms-map-changed-by-set-map.md): An `apply` without changes confirmed a value that `set map` had replaced
 
