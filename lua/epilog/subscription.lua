@@ -595,9 +595,9 @@ function Subscription:update_old_worker()
     local is_covered, has_gap = self:follow_successor()
     if is_covered and not self:is_too_stale() then
         return
-    elseif not self:catch_up() and has_gap then
+    elseif not self:catch_up() and (has_gap or not is_covered and Succession.has_worker_of_another_user()) then
         error(string.format("epilog: the prefix %q may lack confirmed changes: this worker is shutting down, cannot " ..
-            "ask a node, and its successor cannot write the cache", self.options.prefix))
+            "ask a node, and its successor cannot write the cache or has another user", self.options.prefix))
     end
     self:follow_successor() -- A scan of an endpoint that is behind may have replaced the rules.
 end

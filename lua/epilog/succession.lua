@@ -98,4 +98,30 @@ function Succession:has_exited(announcement)
     return tonumber(self:read_line("-exit")) == announcement.pid
 end
 
+---@param pid string
+---@param name string
+---@return string content Empty if the process has ended, or /proc hides it.
+local function read_process_file(pid, name)
+    local file = io.open(string.format("/proc/%s/%s", pid, name))
+    local content = file and file:read("*a")
+    if file then
+        file:close()
+    end
+    return content or ""
+end
+
+---Reports whether the master has a current worker of another user, whose announcement this one cannot read.
+---@return boolean
+function Succession.has_worker_of_another_user()
+    local master_pid, uid = read_process_file("self", "status"):match("\nPPid:%s*(%d+).-\nUid:%s*(%d+)")
+    local children = master_pid and read_process_file(master_pid, "task/" .. master_pid .. "/children") or ""
+    for pid in children:gmatch("%d+") do
+        local is_current_worker = read_process_file(pid, "cmdline"):find(": worker process[%z ]*$")
+        if is_current_worker and (read_process_file(pid, "status"):match("\nUid:%s*(%d+)") or uid) ~= uid then
+            return true
+        end
+    end
+    return false
+end
+
 return Succession

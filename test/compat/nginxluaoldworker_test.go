@@ -248,3 +248,20 @@ func TestOldLuaWorkerReadsTheCacheOfAMiddleReload(t *testing.T) {
 	waitForLuaValue(t, o.address, "p/a", "is not loaded")
 	finish("confirmed")
 }
+
+func TestOldLuaWorkerFailsIfItsSuccessorHasAnotherUser(t *testing.T) {
+	if err := os.Chown(t.TempDir(), 65534, 65534); err != nil || os.Geteuid() != 0 {
+		t.Skipf("nginx's workers cannot get another user: uid %d, %v", os.Geteuid(), err)
+	}
+	o := startOldWorkerTest(t, "")
+	canWait, cannotWait := o.startRequest("/"), o.startRequest("/set")
+	testutil.RequireNoError(t, os.Chmod(filepath.Dir(o.directory), 0o755))
+	testutil.RequireNoError(t, os.Chmod(o.directory, 0o777))
+	// The master loads the module, which the other user may be unable to read.
+	o.WriteFile("edge.conf",
+		strings.Replace(o.ReadFile("edge.conf"), "server {", `init_by_lua_block { require "epilog" } server {`, 1))
+	o.reloadLuaMaster(o.directory, "user root;", "user nobody nogroup;")
+	o.confirmValue("after")
+	cannotWait("500 Internal Server Error")
+	canWait("after")
+}
