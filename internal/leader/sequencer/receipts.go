@@ -2,6 +2,7 @@ package sequencer
 
 import (
 	"fmt"
+	"slices"
 
 	"github.com/hulvane/epilog/internal/leader/audit"
 	"github.com/hulvane/epilog/internal/leader/writeset"
@@ -37,9 +38,13 @@ func listRevokedCredentials(state kv.Reader, writes *writeset.Set) (revoked []sy
 		addIfNeeded(system.RevokedCredential{
 			Name: site.Name, IssuedBefore: site.RevokedBefore, IsRetired: site.Retired,
 		})
-		if replaced, _ := state.GetItem(kv.System, op.Key); len(site.Prefixes) > 0 {
-			addIfNeeded(system.RevokedCredential{
-				Name: site.Name, Prefixes: site.Prefixes, ReplacedIndex: replaced.ModIndex,
+		// A change that only widens needs a receipt too, because it supersedes that of an earlier narrowing.
+		replaced, _ := state.GetItem(kv.System, op.Key)
+		previous, _ := system.Sites.Decode(replaced)
+		if previous.IsFollower && !previous.Retired && !slices.Equal(previous.Prefixes, site.Prefixes) {
+			revoked = append(revoked, system.RevokedCredential{
+				Name: site.Name, Prefixes: system.NewPrefixSet(site.Prefixes).Prefixes,
+				ReplacedIndex: replaced.ModIndex,
 			})
 		}
 	}

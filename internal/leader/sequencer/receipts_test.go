@@ -60,8 +60,8 @@ func TestNarrowedScopeIsRepeatedUnlessItsEntryWasWrittenSince(t *testing.T) {
 		original.writeOps(narrower)
 		original.writeOps(wider)
 		receipts, err := system.RevocationReceipts.List(original.state)
-		if err != nil || len(receipts) != 1 {
-			t.Fatalf("receipts = %+v (error %v), expected one", receipts, err)
+		if err != nil || len(receipts) != 2 {
+			t.Fatalf("receipts = %+v (error %v), expected one for each change", receipts, err)
 		}
 		for h, expected := range map[*harness]kv.Op{original: wider, branch: narrower} {
 			h.core.RepeatRevocation(receipts[0].Credentials[0], receipts[0].Index)
@@ -130,6 +130,35 @@ func TestCorrectedChangeToOtherPrefixesIsNotRepeated(t *testing.T) {
 	kept := system.OmitSuperseded(receipts)
 	if len(receipts) != 2 || len(kept) != 1 || kept[0].Credentials[0].Prefixes[0] != "routes/" {
 		t.Errorf("kept %+v of the receipts %+v, expected the second of two", kept, receipts)
+	}
+}
+
+func TestOnlyTheLastLostChangeOfPrefixesIsRepeated(t *testing.T) {
+	everyKey := system.Sites.Put("shop", system.Site{Name: "shop", IsFollower: true})
+	for _, row := range []struct {
+		kept, expected string
+		correction     kv.Op
+	}{
+		{"routes/", "routes/", putFollowerSite("limits/,routes/")},
+		{"routes/,secrets/", "routes/", putFollowerSite("limits/,routes/")},
+		{"routes/,secrets/", "routes/,secrets/", everyKey},
+	} {
+		original, branch := newHarness(t), newHarness(t)
+		branch.writeOps(putFollowerSite(row.kept))
+		for _, op := range []kv.Op{putFollowerSite(row.kept), putFollowerSite("limits/"), row.correction} {
+			original.writeOps(op)
+		}
+		receipts, err := system.RevocationReceipts.List(original.state)
+		testutil.RequireNoError(t, err)
+		for _, receipt := range system.OmitSuperseded(receipts) {
+			branch.core.RepeatRevocation(receipt.Credentials[0], receipt.Index)
+		}
+		branch.runFor(time.Second)
+		site, _, err := system.Sites.Get(branch.state, "shop")
+		if actual := strings.Join(site.Prefixes, ","); err != nil || actual != row.expected {
+			t.Errorf("%s after %s = %s (error %v), expected %s", row.kept, row.correction.Value, actual, err,
+				row.expected)
+		}
 	}
 }
 

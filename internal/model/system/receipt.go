@@ -50,8 +50,8 @@ type RevokedCredential struct {
 	IsRetired    bool      `json:"retired,omitempty"`
 	// FormerAddress is as in Revocation. It is set only for a voter whose addition was lost.
 	FormerAddress string `json:"former_address,omitempty"`
-	// Prefixes is what the site may still store, and ReplacedIndex the ModIndex of its wider entry. Unlike a secret, a
-	// prefix can be granted again, so an entry whose prefixes were stated after that one stays as it is.
+	// Prefixes is what the site may still store, and ReplacedIndex the ModIndex of its previous entry. Unlike a secret,
+	// a prefix can be granted again, so an entry whose prefixes were stated after that one stays as it is.
 	Prefixes      []string `json:"prefixes,omitempty"`
 	ReplacedIndex uint64   `json:"replaced_index,omitempty"`
 }
