@@ -47,7 +47,8 @@ func TestOnlyTheSearchOfAVoterMakesASiteAskForAFollowersBlocks(t *testing.T) {
 	for _, row := range []struct {
 		role                 peer.Role
 		isSearch, isExpected bool
-	}{{peer.Voter, false, false}, {peer.Replica, true, false}, {peer.Voter, true, true}} {
+		expectedIndex        uint64
+	}{{peer.Voter, false, false, 0}, {peer.Replica, true, false, 0}, {peer.Voter, true, true, 9}} {
 		_, err := site.AcceptOffer(announcement)
 		testutil.RequireNoError(t, err)
 		response, err := sendPoll(t.Context(), site, row.role, row.isSearch)
@@ -57,7 +58,7 @@ func TestOnlyTheSearchOfAVoterMakesASiteAskForAFollowersBlocks(t *testing.T) {
 		response, err = site.AcceptOffer(announcement)
 		testutil.RequireNoError(t, err)
 		if acceptsBlocks := response[len(response)-1] == 1; acceptsBlocks != row.isExpected ||
-			(offer.FollowerIndex == 9) != row.isExpected {
+			offer.FollowerIndex != row.expectedIndex {
 			t.Errorf("%+v: acceptsBlocks = %t, FollowerIndex = %d", row, acceptsBlocks, offer.FollowerIndex)
 		}
 	}

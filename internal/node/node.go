@@ -40,7 +40,7 @@ import (
 type Node struct {
 	localState
 	offers follower.OfferReceiver
-	// ownFollowerIndex is the last result of noteSearch while this voter prepares a branch.
+	// ownFollowerIndex is the last result of noteSearch while needsSurvivingState holds.
 	ownFollowerIndex atomic.Uint64
 	lagTracker       lagTracker
 	self             peer.Info

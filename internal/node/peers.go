@@ -195,6 +195,7 @@ func (n *Node) publishPeers(ctx context.Context) error {
 		}
 		addSessionVoters(n.endpoint, peers)
 		if needsSurvivingState {
+			n.ownFollowerIndex.Store(n.noteSearch()) // An only voter gets no poll, and cannot lead without a state.
 			aliveNames = append(aliveNames, addSessionPeers(n.endpoint, peers)...)
 		}
 		if len(peers) > len(infos) {

@@ -169,6 +169,20 @@ func requireVouchKeepsFollowersWrite(t *testing.T, losesToken bool) {
 	cluster.RequireExit(0, "lost", "get", "key", "--endpoints", cluster.Nodes[0].HTTP, "--min-index", index)
 }
 
+func TestVouchOfAnEmptyOnlyVoterContinuesFromItsFollower(t *testing.T) {
+	t.Parallel()
+	cluster := testcluster.Start(t, 1, 0)
+	voter := cluster.Nodes[0]
+	follower := cluster.StartFollower("follower", voter)
+	index := cluster.RequireCommit("put", "key", "kept")
+	cluster.RequireSuccess("get", "key", "--min-index", index, "--endpoints", follower.HTTP)
+	voter.Kill()
+	testutil.RequireNoError(t, os.RemoveAll(voter.DataDirectory))
+	vouchFor(cluster, voter)
+	testcluster.StartNodes(t, voter)
+	cluster.RequireExit(0, "kept", "get", "key", "--endpoints", voter.HTTP, "--min-index", index)
+}
+
 func TestFollowerTakesTheHistoryOfAVouch(t *testing.T) {
 	t.Parallel()
 	cluster, follower, lostIndex := loseFollowersWrite(t, false)

@@ -114,14 +114,16 @@ func TestSearchWaitsForASignedBlockBeyondAGapWhileItIsRepeated(t *testing.T) {
 		name     string
 		verifier block.Verifier
 		request  []byte
+		duration time.Duration
 		expected uint64
 	}{
-		{"an unsigned block", refusingVerifier{}, encodeOffer(own[2]), 0},
-		{"a signed block", blocktest.Key{}, encodeOffer(own[2]), own[2].Index},
-		{"a follower that has stopped", blocktest.Key{}, nil, 0},
+		{"an unsigned block", refusingVerifier{}, encodeOffer(own[2]), 3 * offerTimeout, 0},
+		{"a signed block", blocktest.Key{}, encodeOffer(own[2]), 3 * offerTimeout, own[2].Index},
+		{"a follower that has paused", blocktest.Key{}, nil, offerTimeout - time.Second, own[2].Index},
+		{"a follower that has stopped", blocktest.Key{}, nil, time.Second, 0},
 	} {
 		var actual uint64
-		for range 3 * offerTimeout / time.Second {
+		for range phase.duration / time.Second {
 			now = now.Add(time.Second)
 			_, _ = receiver.AnswerOffer(now, phase.request, local, target, phase.verifier)
 			actual = receiver.NoteSearch(now, local.Head())
@@ -129,6 +131,21 @@ func TestSearchWaitsForASignedBlockBeyondAGapWhileItIsRepeated(t *testing.T) {
 		if actual != phase.expected {
 			t.Errorf("%s: NoteSearch = %d, expected %d", phase.name, actual, phase.expected)
 		}
+	}
+}
+
+func TestAnnouncementHoldsALongSearchOnceAStateHasArrived(t *testing.T) {
+	own := sealOfferedChain("own")
+	local, target := openOfferStore(t, own[:1])
+	var receiver OfferReceiver
+	now := time.Now()
+	for range 2 * offerTimeout / time.Second {
+		now = now.Add(time.Second)
+		receiver.NoteSearch(now, block.Origin)
+	}
+	_, err := receiver.AnswerOffer(now, []byte{4}, local, target, blocktest.Key{})
+	if actual := receiver.NoteSearch(now, local.Head()); err != nil || actual != 4 {
+		t.Errorf("NoteSearch = %d (error %v), expected 4", actual, err)
 	}
 }
 

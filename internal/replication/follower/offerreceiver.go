@@ -22,11 +22,12 @@ const announcementLifetime = 5 * time.Second
 // shows that the history ends, so that every store is about to be replaced.
 //
 // The search in turn waits for the writes that a follower has announced. An announcement is not signed, so it holds
-// the search for only offerTimeout, unless signed blocks arrive.
+// the search for only offerTimeout, unless the local log advances.
 type OfferReceiver struct {
 	mutex sync.Mutex
-	// progressAt is when the search began, or the last offered block was applied.
+	// progressAt is when the search began, or first found the local log at head.
 	searchEndsAt, progressAt time.Time
+	head                     block.Position
 	// announced is what followers say that they hold. proven is the index of a signed block beyond a gap.
 	announced, proven expiringIndex
 }
@@ -54,8 +55,8 @@ func (e *expiringIndex) raiseIndex(now time.Time, index uint64, lifetime time.Du
 func (o *OfferReceiver) NoteSearch(now time.Time, head block.Position) (followerIndex uint64) {
 	o.mutex.Lock()
 	defer o.mutex.Unlock()
-	if !now.Before(o.searchEndsAt) {
-		o.progressAt = now
+	if !now.Before(o.searchEndsAt) || head != o.head {
+		o.progressAt, o.head = now, head
 	}
 	o.searchEndsAt = now.Add(offerTimeout)
 	followerIndex = o.proven.getIndex(now)
@@ -84,27 +85,24 @@ func (o *OfferReceiver) AdmitUnknownFollower(now time.Time, followerHead, head b
 	} else if o.isSearching(now) {
 		return true
 	}
-	o.noteAnnouncement(now, followerHead.Index, announcementLifetime, false)
+	o.noteAnnouncement(now, followerHead.Index, announcementLifetime)
 	return false
 }
 
-func (o *OfferReceiver) noteAnnouncement(now time.Time, index uint64, lifetime time.Duration, hasProgressed bool) {
+func (o *OfferReceiver) noteAnnouncement(now time.Time, index uint64, lifetime time.Duration) {
 	o.mutex.Lock()
 	defer o.mutex.Unlock()
 	o.announced.raiseIndex(now, index, lifetime)
-	if hasProgressed {
-		o.progressAt = now
-	}
 }
 
-// noteProof makes the search wait for last, which the local log cannot reach.
+// noteProof makes the search wait for last, which the local log cannot reach. That outlasts a pause of the follower.
 func (o *OfferReceiver) noteProof(now time.Time, last *block.Block, verifier block.Verifier) error {
 	if err := last.Verify(verifier); err != nil {
 		return err
 	}
 	o.mutex.Lock()
 	defer o.mutex.Unlock()
-	o.proven.raiseIndex(now, last.Index, announcementLifetime)
+	o.proven.raiseIndex(now, last.Index, offerTimeout)
 	return nil
 }
 
@@ -122,11 +120,11 @@ func (o *OfferReceiver) AnswerOffer(
 	if err := reader.Err(); err != nil {
 		return nil, err
 	}
-	lifetime, hasBlocks := announcementLifetime, isSearching && len(encoded) > 0
+	lifetime := announcementLifetime
 	if isSearching {
 		lifetime = offerTimeout
 	}
-	if hasBlocks {
+	if isSearching && len(encoded) > 0 {
 		first, err := block.Parse(wire.NewReader(encoded).Bytes())
 		if err == nil && first.Previous().Compare(head) > 0 {
 			return nil, o.noteProof(now, first, verifier)
@@ -141,6 +139,6 @@ func (o *OfferReceiver) AnswerOffer(
 			return nil, err
 		}
 	}
-	o.noteAnnouncement(now, index, lifetime, hasBlocks)
+	o.noteAnnouncement(now, index, lifetime)
 	return wire.AppendBool(block.AppendPosition(nil, local.Head()), isSearching), nil
 }
