@@ -102,6 +102,7 @@ func (c *Client) Get(ctx context.Context, key string, options ...Option) (GetRes
 	}
 	result.Index, result.StalenessMs = parseIndex(request.header), parseStaleness(request.header)
 	c.observeModIndexes(request.header, result.Item)
+	c.logs.recordRead(reread{prefix: key, index: result.Index})
 	return result, err
 }
 
@@ -186,6 +187,7 @@ func (c *Client) ScanPage(ctx context.Context, prefix, cursor string, options ..
 			page.Index, cursorLogID, logID)
 	}
 	c.logs.addIndex(logID, page.Index)
+	c.logs.recordRead(reread{prefix: prefix, logID: logID, index: page.Index})
 	if page.Cursor != "" {
 		page.Cursor += cursorSeparator + request.clusterID + cursorSeparator + logID
 	}

@@ -3,6 +3,7 @@ package client_test
 import (
 	"context"
 	"log/slog"
+	"math"
 	"net/http"
 	"strings"
 	"sync"
@@ -45,14 +46,15 @@ func startNodeWithValues(
 	t *testing.T, staleness time.Duration, values ...string,
 ) (*servicetest.Node, http.HandlerFunc) {
 	node, serve := startNode(t)
+	// The nodes stand for replicas of one log, so the same record follows that of each node's own term.
+	view := node.Store.Acquire()
+	defer view.Release()
+	sharedTerm := system.TermStart{Index: view.Position().Index, Time: math.MaxInt64}.BuildOps(view)
 	for _, value := range values {
-		node.CommitOps(blocktest.Put("a", value))
+		node.CommitOps(append(sharedTerm, blocktest.Put("a", value))...)
 	}
 	node.SetStaleness(staleness)
-	return node, func(w http.ResponseWriter, r *http.Request) {
-		r.Header.Del("Epilog-Log-Id") // Each node has a log of its own, and stands for a replica of the same one.
-		serve(w, r)
-	}
+	return node, serve
 }
 
 func TestReadsUseTheFreshestEndpoint(t *testing.T) {

@@ -89,11 +89,40 @@ func TestWatchResumesOnlyInTheLogOfItsIndex(t *testing.T) {
 			if client.CodeOf(err) != expected {
 				t.Errorf("%s, term at %d: error = %v, expected %q", start, startTime, err, expected)
 			}
+			if start == "scan" {
+				if err := watchUntilKey(t, c, fromIndex, "z", func(string) {}); client.CodeOf(err) != expected {
+					t.Errorf("term at %d: error of the same watch = %v, expected %q", startTime, err, expected)
+				}
+				requireSuccess(c.ScanPage(t.Context(), "", "", client.WithIndex(fromIndex-1)))
+			}
 			if err := watchUntilKey(t, c, fromIndex, "z", func(string) {}); err != nil {
 				t.Errorf("%s, term at %d: the next watch failed: %v", start, startTime, err)
 			}
 		}
 	}
+}
+
+func TestEachWatchFromALostIndexIsRefusedUntilItsKeysAreReadAgain(t *testing.T) {
+	c, next, moveClient := connectToFork(t)
+	index := requireSuccess(c.ScanPage(t.Context(), "", "")).Index
+	commitTerm(next, 3, "cd")
+	moveClient()
+	requireWatchCode := func(prefix string, expected client.Code) {
+		t.Helper()
+		for _, err := range c.Watch(t.Context(), prefix, index+1) {
+			if client.CodeOf(err) != expected {
+				t.Errorf("watch of %q: error = %v, expected %q", prefix, err, expected)
+			}
+			break
+		}
+	}
+	requireWatchCode("a", client.HistoryMismatch)
+	requireWatchCode("a", client.HistoryMismatch)
+	requireSuccess(c.ScanPage(t.Context(), "a", ""))
+	requireWatchCode("a", "")
+	requireWatchCode("b", client.HistoryMismatch)
+	requireSuccess(c.Get(t.Context(), "b"))
+	requireWatchCode("b", "")
 }
 
 func TestScanDoesNotContinueInAnotherLog(t *testing.T) {

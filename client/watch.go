@@ -39,7 +39,7 @@ type watch struct {
 func (c *Client) Watch(
 	ctx context.Context, prefix string, fromIndex uint64, options ...Option,
 ) iter.Seq2[Event, error] {
-	clusterID, siteName, logID := c.ClusterID(), c.SiteName(), c.logs.findLogID(fromIndex-1)
+	clusterID, siteName, logID := c.ClusterID(), c.SiteName(), c.logs.findLogID(prefix, fromIndex-1)
 	return func(yield func(Event, error) bool) {
 		w := &watch{
 			client: c, yield: yield, nextIndex: fromIndex, clusterID: clusterID, logID: logID, siteName: siteName,
@@ -59,7 +59,7 @@ func (c *Client) Watch(
 			}
 			if err := c.execute(ctx, request); err != nil {
 				if CodeOf(err) == HistoryMismatch {
-					c.logs.removeLog(w.logID)
+					c.logs.recordRefusal(w.logID)
 				}
 				yield(Event{}, err)
 				return
