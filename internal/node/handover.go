@@ -51,6 +51,8 @@ type Inheritance struct {
 	IsSuccessionPending bool     `json:"is_succession_pending,omitzero"`
 	// SiteNamedBy keeps a follower with an administrator's token at its site.
 	SiteNamedBy *string `json:"site_named_by,omitempty"`
+	// LeasesWithLostKeys is localState.leasesWithLostKeys. It holds at any Position.
+	LeasesWithLostKeys *map[int64]uint64 `json:"leases_with_lost_keys,omitempty"`
 	// Locks holds the locked data directory and witness.
 	Locks []handover.Descriptor `json:"-"`
 	// WitnessPath is the resolved one of a voter. 40c47cac passes none.
@@ -100,7 +102,11 @@ func (a *inheritedAge) measureAge() time.Duration {
 // acceptInheritance follows the opening of the store.
 func (s *localState) acceptInheritance() {
 	inherited := s.config.Inheritance
-	if inherited == nil || !inherited.HasCaughtUp {
+	if inherited == nil {
+		return
+	}
+	s.leasesWithLostKeys.Store(inherited.LeasesWithLostKeys)
+	if !inherited.HasCaughtUp {
 		return
 	}
 	if head := s.store.Head(); head != inherited.Position {
@@ -237,6 +243,7 @@ func (s *localState) BuildInheritance() Inheritance {
 	return Inheritance{
 		Position: s.store.Head(), HasCaughtUp: s.hasCaughtUp.Load(), IsUnconfirmed: !s.checkBoundSupersedesEstimate(),
 		ConfirmedAt: subtractAge(s.feed.Staleness()), CurrentAt: subtractAge(s.MeasureLag()),
+		LeasesWithLostKeys: s.leasesWithLostKeys.Load(),
 	}
 }
 

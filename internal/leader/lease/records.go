@@ -153,12 +153,17 @@ func (r *Record) isOrphaned(state kv.Reader, grantIndex, firstIndex uint64) bool
 	if r.HasLostKey || grantIndex >= firstIndex {
 		return r.HasLostKey
 	}
-	for key := range scanIndex(state, r.ID) {
-		if isAttached(state, r.ID, key) {
-			return false
+	return !HasKey(state, r.ID)
+}
+
+// HasKey reports whether a key is attached to the lease with id.
+func HasKey(state kv.Reader, id int64) bool {
+	for key := range scanIndex(state, id) {
+		if isAttached(state, id, key) {
+			return true
 		}
 	}
-	return true
+	return false
 }
 
 func buildIndexDeletion(id int64, key []byte) kv.Op {

@@ -51,17 +51,28 @@ func LoadLineage(state kv.Reader) (Lineage, error) {
 // HasForked reports whether the records prove that the state of l, at index, has a write that the state of later
 // lacks. It ignores the writes that a restore or a vouch has recorded as lost. later must have reached index.
 func (l Lineage) HasForked(index uint64, later Lineage) bool {
+	_, hasForked := l.FindFork(index, later)
+	return hasForked
+}
+
+// FindFork is HasForked, and also returns the last index that both states share.
+func (l Lineage) FindFork(index uint64, later Lineage) (sharedIndex uint64, hasForked bool) {
 	restores := slices.Concat(l.Restores, later.Restores)
 	isDeleted := func(start TermStart, from []TermStart) bool {
 		return len(from) >= maxTermStartCount && start.compare(from[0]) < 0
 	}
-	hasUnsharedStart := func(starts, others []TermStart) bool {
-		return slices.ContainsFunc(starts, func(start TermStart) bool {
-			return start.Index < index && CheckIndex(restores, start.Index+1) == nil &&
-				!isDeleted(start, others) && !slices.Contains(others, start)
-		})
+	findUnsharedStart := func(starts, others []TermStart) uint64 {
+		for _, start := range starts {
+			if start.Index < index && CheckIndex(restores, start.Index+1) == nil &&
+				!isDeleted(start, others) && !slices.Contains(others, start) {
+				return start.Index
+			}
+		}
+		return index
 	}
-	return hasUnsharedStart(l.TermStarts, later.TermStarts) || hasUnsharedStart(later.TermStarts, l.TermStarts)
+	sharedIndex = min(findUnsharedStart(l.TermStarts, later.TermStarts),
+		findUnsharedStart(later.TermStarts, l.TermStarts))
+	return sharedIndex, sharedIndex < index
 }
 
 // IsContainedIn reports whether the records prove that the state of later has every write of the state
