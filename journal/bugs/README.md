@@ -62,6 +62,7 @@ Each entry says who found the bug, how it showed, its cause, its fix and its tes
 - [diverged-site-answers-linearizable-read](consensus/diverged-site-answers-linearizable-read.md): A diverged site answered linearizable reads from its lost log
 - [watch-resumes-from-diverged-site](consensus/watch-resumes-from-diverged-site.md): A watch that left a diverged site resumed after an index of the lost log
 - [watch-resumes-after-index-of-lost-log](consensus/watch-resumes-after-index-of-lost-log.md): A watch resumed after an index of a lost log
+- [second-watch-of-client-resumes-in-forked-log](consensus/second-watch-of-client-resumes-in-forked-log.md): A client's second watch resumed in a forked log
 
 ## Restores and vouches
 
@@ -148,6 +149,11 @@ Each entry says who found the bug, how it showed, its cause, its fix and its tes
 - [vouch-loses-change-to-other-prefixes](restores/vouch-loses-change-to-other-prefixes.md): A vouch lost a change of a site to wholly other prefixes
 - [vouch-beside-forked-sites-never-finishes](restores/vouch-beside-forked-sites-never-finishes.md): The vouch of a voter that had forked from its sites did not finish
 - [vouch-waits-for-site-of-earlier-history](restores/vouch-waits-for-site-of-earlier-history.md): A vouch waited if only sites had a state, of an earlier history
+- [vouch-empties-site-whose-mistake-was-corrected](restores/vouch-empties-site-whose-mistake-was-corrected.md): A vouch emptied a site whose mistake was corrected
+- [short-pause-of-follower-ends-vouch-wait](restores/short-pause-of-follower-ends-vouch-wait.md): A short pause of a follower ended a vouch's wait
+- [vouch-of-empty-only-voter-ignores-its-follower](restores/vouch-of-empty-only-voter-ignores-its-follower.md): The vouch of an empty only voter ignored its follower
+- [renewal-passes-node-that-has-lost-lock](restores/renewal-passes-node-that-has-lost-lock.md): A renewal passed a node that had a lost lock
+- [forked-voter-renews-lease-with-lost-lock](restores/forked-voter-renews-lease-with-lost-lock.md): A forked voter renewed a lease whose lock it had lost
 - [node-renews-lease-whose-key-it-has-lost](restores/node-renews-lease-whose-key-it-has-lost.md): A node renewed a lease although it had held a lost key of it
 
 ## The archive

@@ -10,6 +10,7 @@ var reproducers = []reproducer{
 	{"leader-crash-restarts-staging", "needs cores of its own"},
 	{"lease-that-loses-one-key-keeps-renewing", ""},
 	{"lua-old-worker-misses-successor-of-another-user", "needs root"},
+	{"min-index-accepts-index-of-forked-log", ""},
 	{"old-node-ends-repetition-of-lost-narrowing", "builds an earlier release"},
 	{"old-render-shows-other-site-after-failover", "builds an earlier release"},
 	{"rehearsed-restore-replaces-production", ""},

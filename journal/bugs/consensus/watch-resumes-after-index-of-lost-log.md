@@ -12,6 +12,6 @@
 
 **Cost.** 32 bytes for each line of such a watch, and one scan of up to 1,024 keys for each block on a node that has one.
 
-**What stays open.** An etcd watch presents only a revision. Only an index that is never used twice would cover it, and [the log cannot skip indexes](../../founding-index.md). The reproducer is `etcd-watch-resumes-after-index-of-lost-log`.
+**What stays open.** An etcd watch presents only a revision. Only an index that is never used twice would cover it. That is a cost, not an impossibility: a restore skips indexes by starting a history, but a voter cannot tell its return to an image from a restart, so each restart of the voters would end every watch and send every node a snapshot. Within a history, [every reader assumes consecutive indexes](../../founding-index.md). The reproducer is `etcd-watch-resumes-after-index-of-lost-log`.
 
-**Tests.** `TestWatchResumesOnlyInTheLogOfItsIndex`, `TestLuaModuleDoesNotResumeInAForkedLog` and `TestScanDoesNotContinueInAnotherLog`. Three tests of failover use two independent logs as two endpoints, so their fixture now drops the header.
+**Tests.** `TestWatchResumesOnlyInTheLogOfItsIndex`, `TestLuaModuleDoesNotResumeInAForkedLog` and `TestScanDoesNotContinueInAnotherLog`. The tests of failover use independent logs as endpoints. Their fixture first dropped the header for all of them, and now gives each log the same term.

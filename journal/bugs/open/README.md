@@ -4,6 +4,7 @@ Each entry has the cause and an untried fix. The [known issues](../../../docs/kn
 Move an entry to its area when its bug is fixed.
 
 - [lease-that-loses-one-key-keeps-renewing](lease-that-loses-one-key-keeps-renewing.md): A session that keeps one key does not notice a lost lock
+- [min-index-accepts-index-of-forked-log](min-index-accepts-index-of-forked-log.md): `min_index` accepts an index of a forked log
 - [old-render-shows-other-site-after-failover](old-render-shows-other-site-after-failover.md): An old client can show another site's state
 - [rehearsed-restore-replaces-production](rehearsed-restore-replaces-production.md): A rehearsed restore can stop or replace production
 - [starved-node-calls-live-sites-unreachable](starved-node-calls-live-sites-unreachable.md): The status calls live sites unreachable when the asked node is short of CPU

@@ -10,6 +10,6 @@
 
 **Considered.** Reporting those leases to the leader, which would need a signed receipt for each put with a lease.
 
-**Cost.** One scan of the leases' keys for each such replacement. The list is only in memory.
+**Cost.** One scan of the leases' keys for each such replacement. The list is only in memory. It first missed [the time before the replacement, a reload](renewal-passes-node-that-has-lost-lock.md) and [a fork](forked-voter-renews-lease-with-lost-lock.md).
 
 **Test.** `TestNodeThatHeldALostKeyEndsTheRenewalsOfItsLease`.

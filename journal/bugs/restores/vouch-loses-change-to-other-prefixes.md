@@ -6,7 +6,7 @@
 
 **Cause.** A repetition keeps the keys that both the entry and the receipt have. Here that is none, and an entry without a prefix means every key.
 
-**Fix.** The site gets a placeholder as its only prefix, which every release reads as an ordinary one. A node saves no receipt whose prefixes a later receipt states again, so a mistake that was corrected is not repeated.
+**Fix.** The site gets a placeholder as its only prefix, which every release reads as an ordinary one. A node saves no receipt whose prefixes a later receipt states again, so a mistake that was corrected is not repeated. At first that [missed a correction that only widened](vouch-empties-site-whose-mistake-was-corrected.md).
 
 **Tried.** Taking the receipt's prefixes. That granted a wrong prefix when its correction was lost too.
 

@@ -11,4 +11,4 @@ The record counts only beside the entry that was written with it. A member of th
 
 **Cost.** One small record for a site of followers.
 
-**Test.** `TestOnlyALaterStatementOfPrefixesEndsTheRepetitionOfANarrowing`. A [change to wholly other prefixes](../restores/vouch-loses-change-to-other-prefixes.md) is still lost.
+**Test.** `TestOnlyALaterStatementOfPrefixesEndsTheRepetitionOfANarrowing`. A [change to wholly other prefixes](../restores/vouch-loses-change-to-other-prefixes.md) was fixed later.
