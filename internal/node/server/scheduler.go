@@ -16,12 +16,12 @@ const (
 	// host with one or two cores.
 	minThreadCount = 4
 
-	// The timer slack is how late the kernel may end a sleep. The Go runtime's monitor thread
+	// replicaTimerSlack is how late the kernel may end a sleep. The Go runtime's monitor thread
 	// and idle threads sleep for 3 to 20 µs at a time, thousands of times a second, which costs
 	// more than replication does; see journal/replica-wake-ups.md. The slack also delays the start
-	// of idle threads, so a host with over maxSmallCoreCount cores gets less; see journal/large-host-timer-slack.md.
-	smallHostTimerSlack, largeHostTimerSlack = 2 * time.Millisecond, 500 * time.Microsecond
-	maxSmallCoreCount                        = 2
+	// of idle threads, so it applies only up to maxSmallCoreCount cores.
+	replicaTimerSlack = 2 * time.Millisecond
+	maxSmallCoreCount = 2
 )
 
 type schedulerSettings struct {
@@ -36,12 +36,8 @@ func (c *Config) selectSchedulerSettings(coreCount int) schedulerSettings {
 		settings.threadCount += eventloop.SpareProcessorCount
 	}
 	settings.threadCount = max(settings.threadCount, minThreadCount)
-	switch {
-	case c.Node.Role == peer.Voter:
-	case coreCount <= maxSmallCoreCount:
-		settings.timerSlack = smallHostTimerSlack
-	default:
-		settings.timerSlack = largeHostTimerSlack
+	if c.Node.Role != peer.Voter && coreCount <= maxSmallCoreCount {
+		settings.timerSlack = replicaTimerSlack
 	}
 	return settings
 }
@@ -55,8 +51,7 @@ func (c *Config) ConfigureScheduler(logger *slog.Logger) {
 		runtime.GOMAXPROCS(settings.threadCount)
 	}
 	if settings.timerSlack > 0 {
-		// A second execution cannot read a configuration or token from a pipe again. Only a small host needs it.
-		if err := setTimerSlack(settings.timerSlack, coreCount <= maxSmallCoreCount); err != nil {
+		if err := setTimerSlack(settings.timerSlack); err != nil {
 			logger.Debug("cannot set the timer slack, which would save CPU time", "error", err)
 		}
 	}

@@ -1,12 +1,9 @@
 package server
 
 import (
-	"errors"
-	"io"
 	"os"
 	"os/exec"
 	"runtime"
-	"strings"
 	"syscall"
 	"testing"
 	"time"
@@ -39,7 +36,7 @@ func TestTimerSlackReachesOtherThreads(t *testing.T) {
 		}()
 		<-started
 	}
-	if err := setTimerSlack(slack, true); err != nil {
+	if err := setTimerSlack(slack); err != nil {
 		t.Fatal(err)
 	}
 	if handover.ParentDeathSignal != syscall.SIGKILL {
@@ -50,25 +47,5 @@ func TestTimerSlackReachesOtherThreads(t *testing.T) {
 		if actual := <-results; actual != slack {
 			t.Errorf("timer slack = %v, expected %v", actual, slack)
 		}
-	}
-}
-
-// The child reads its standard input first, as a node reads a token from a pipe. A second execution finds it empty.
-func TestTimerSlackWithoutExecutionKeepsPipedInput(t *testing.T) {
-	const childVariable, slack, token = "EPILOG_TEST_TIMER_SLACK", 70 * time.Microsecond, "token"
-	if os.Getenv(childVariable) == "" {
-		child := exec.CommandContext(t.Context(), os.Args[0], "-test.run=^"+t.Name()+"$", "-test.timeout=1m")
-		child.Env, child.Stdin = append(os.Environ(), childVariable+"=1"), strings.NewReader(token)
-		if output, err := child.CombinedOutput(); err != nil {
-			t.Fatalf("child process: %v: %s", err, output)
-		}
-		return
-	}
-	if input, err := io.ReadAll(os.Stdin); string(input) != token {
-		t.Fatalf("standard input = %q, %v, expected %q", input, err, token)
-	}
-	err := setTimerSlack(slack, false)
-	if actual := getTimerSlack(); !errors.Is(err, syscall.ENOTSUP) && (err != nil || actual != slack) {
-		t.Errorf("timer slack = %v, %v, expected %v, or ENOTSUP in a build with cgo", actual, err, slack)
 	}
 }

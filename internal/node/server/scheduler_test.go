@@ -14,10 +14,9 @@ func TestSchedulerSettingsFollowRoleAndCores(t *testing.T) {
 		coreCount   int
 		expected    schedulerSettings
 	}{
-		{peer.Replica, "", 1, schedulerSettings{4, smallHostTimerSlack}},
-		{peer.Replica, ":6379", 2, schedulerSettings{4, smallHostTimerSlack}},
-		{peer.Replica, ":6379", 4, schedulerSettings{6, largeHostTimerSlack}},
-		{peer.Replica, "", 32, schedulerSettings{32, largeHostTimerSlack}},
+		{peer.Replica, "", 1, schedulerSettings{4, replicaTimerSlack}},
+		{peer.Replica, ":6379", 2, schedulerSettings{4, replicaTimerSlack}},
+		{peer.Replica, ":6379", 4, schedulerSettings{6, 0}},
 		{peer.Voter, "", 2, schedulerSettings{4, 0}},
 		{peer.Voter, "", 8, schedulerSettings{8, 0}},
 	} {
