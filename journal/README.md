@@ -116,6 +116,7 @@ entries cite, and `reports/` the full output of their runs.
 - [follower-cpu](follower-cpu.md): A follower's CPU for each block
 - [follower-checkpoints](follower-checkpoints.md): What a follower spends on checkpoints
 - [follower-batches](follower-batches.md): Followers that get cheaper when CPU is short
+- [follower-floor](follower-floor.md): The floor of a full follower's CPU
 - [short-outage](short-outage.md): A faster return after 20 s, which real hosts did not confirm
 - [snapshot-read-latency](snapshot-read-latency.md): Read latency while serving a snapshot
 - [lossy-follower-stream](lossy-follower-stream.md): A follower's stream under packet loss
