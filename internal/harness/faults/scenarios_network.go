@@ -1,6 +1,7 @@
 package faults
 
 import (
+	"bytes"
 	"encoding/json"
 	"errors"
 	"fmt"
@@ -231,18 +232,32 @@ func restartWithLeaderClockAhead(r *run) {
 // restartVotersWithFirstLeader restarts all voters together, and makes leader win the first election. Repeated
 // restarts would not: the preferred region campaigns first, and the last leader tends to have the longest log.
 //
-// Two voters miss a commit before the restart, so leader refuses them its vote. Until leader has committed a write,
-// the other two reach only leader. So none of the four can collect three votes, while leader reaches every clock.
+// A restarted voter votes only once it has heard a majority, so the ends of a star around leader never would. The
+// other four therefore start in a line. Its inner two hear a majority, but collect only two votes, because its ends do
+// not vote. In the star that follows, only leader can collect three votes, and it reaches every clock.
 func (r *run) restartVotersWithFirstLeader(leader *node) {
-	others := excludeNodes(r.voters, leader)
-	outdated, separated := others[:quorumSize-1], others[quorumSize-1:]
-	r.killNodes(outdated...)
-	r.waitForCommit(leader)
-	r.killNodes(excludeNodes(r.voters, outdated...)...)
-	for _, voter := range separated {
-		r.breakLinks(voter, excludeNodes(others, voter)...)
+	line := excludeNodes(r.voters, leader)
+	countRaftStarts := func(voter *node) int {
+		log, err := os.ReadFile(voter.LogPath)
+		r.requireNoError(err)
+		return bytes.Count(log, []byte(`msg="Raft starts"`))
 	}
+	r.killNodes(r.voters...)
+	firstCount, secondCount := countRaftStarts(line[1]), countRaftStarts(line[2])
+	r.breakLinks(leader, line...)
+	r.breakLinks(line[0], line[2], line[3])
+	r.breakLinks(line[1], line[3])
 	r.startNodes(r.voters...)
+	r.waitUntil(recoveryTimeout, "the inner voters of the line vote", func() bool {
+		return countRaftStarts(line[1]) > firstCount && countRaftStarts(line[2]) > secondCount
+	})
+	for i, voter := range line[1:] {
+		r.breakLinks(voter, line[i])
+	}
+	r.logEvent("restore the links of %s", leader)
+	r.network.UpdatePaths(func(from, to int, path *netem.Path) {
+		path.Blocked = path.Blocked && from != leader.hostIndex && to != leader.hostIndex
+	})
 	r.waitForCommit(leader)
 	if !r.getStatus(leader).IsLeader {
 		r.abortRun("%s does not lead, although only it can win an election", leader)
