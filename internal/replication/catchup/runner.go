@@ -65,16 +65,17 @@ func NewRunner(config Config) *Runner {
 		Role: config.Self.Role, Endpoint: config.Endpoint, Verifier: config.Verifier, Store: config.Store,
 		Applier: config.Applier, UplinkBytesPerSecond: config.LinkBytesPerSecond, Capacity: config.Capacity,
 		HasDiverged: config.HasDiverged, NoteSearch: config.NoteSearch,
-		DescribeCatchUp: func(usage *source.Usage) {
-			progress := r.Progress()
-			usage.IsCatchingUp, usage.LagShare = progress.Phase != PhaseIdle, progress.LagShare
-			if usage.IsCatchingUp { // Serving then competes with the node's own download for its quota.
-				usage.Spare, usage.CoreCount = config.Capacity.GetSpareWithinQuota()
-			}
-		},
+		DescribeCatchUp: func(usage *source.Usage) { describeCatchUp(usage, r.Progress(), config.Capacity) },
 	})
 	config.Endpoint.HandleCalls(transport.ChannelCatchup, r.Source.ServeCall)
 	return r
+}
+
+func describeCatchUp(usage *source.Usage, progress receiver.Progress, meter *capacity.Meter) {
+	usage.IsCatchingUp, usage.LagShare = progress.Phase != PhaseIdle, progress.LagShare
+	if usage.IsCatchingUp { // Serving then competes with the node's own download for its quota.
+		usage.Spare, usage.CoreCount = meter.GetSpareWithinQuota()
+	}
 }
 
 // Run closes gaps until ctx ends, and then stops serving.

@@ -20,7 +20,10 @@ import (
 	"github.com/hulvane/epilog/internal/model/peer"
 	"github.com/hulvane/epilog/internal/model/wire"
 	"github.com/hulvane/epilog/internal/replication/applier"
+	"github.com/hulvane/epilog/internal/replication/capacity"
 	"github.com/hulvane/epilog/internal/replication/catchup/protocol"
+	"github.com/hulvane/epilog/internal/replication/catchup/receiver"
+	"github.com/hulvane/epilog/internal/replication/catchup/source"
 	"github.com/hulvane/epilog/internal/store"
 	"github.com/hulvane/epilog/internal/transport"
 )
@@ -363,4 +366,12 @@ func TestOutdatedSourceOffersItsStateDuringAStalledDownload(t *testing.T) {
 			t.Errorf("head = %v with progress %+v, expected %v", head, receiver.Progress(), expected)
 		}
 	})
+}
+
+func TestSourceLearnsTheLagOfItsOwnDownload(t *testing.T) {
+	var usage source.Usage
+	describeCatchUp(&usage, receiver.Progress{Phase: receiver.PhaseDownloading, LagShare: 0.25}, new(capacity.Meter))
+	if !usage.IsCatchingUp || usage.LagShare != 0.25 {
+		t.Errorf("usage = %+v, expected IsCatchingUp and a LagShare of 0.25", usage)
+	}
 }

@@ -78,6 +78,17 @@ func TestLagIsMeasuredAgainstTheMedianReceiver(t *testing.T) {
 	}
 }
 
+func TestLagOfASmallCheckpointCountsInProportionToItsSize(t *testing.T) {
+	s := newDownloadScript(listReplicas("near", 2)...)
+	s.core.installation.Target.Size = minLagScale / 4
+	s.editOffer("near0", func(offer *protocol.Offer) { offer.Checkpoint = s.core.installation.Target })
+	s.editOffer("near1", func(offer *protocol.Offer) { offer.Checkpoint = s.core.installation.Target })
+	s.setDownloading("near0", testChunkCount/2)
+	if s.advanceBy(2 * TickInterval); s.core.Progress().LagShare != 0.125 {
+		t.Errorf("LagShare = %g, expected 0.125", s.core.Progress().LagShare)
+	}
+}
+
 // The neighbors keep delivering, but none has chunk 2, which is in the partition of another.
 func TestChunkThatNoReplicaOffersIsImportedDuringTheDownload(t *testing.T) {
 	const replicaCount = 8

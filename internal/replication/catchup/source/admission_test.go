@@ -97,29 +97,29 @@ func TestOfferedRate(t *testing.T) {
 	}
 }
 
+// The host sends 14 MB for each core second, so the expected rate is that times its free cores beyond the reserve.
 func TestLaggingDownloadServesOnlyWithAmpleCPU(t *testing.T) {
 	tests := []struct {
-		name                           string
-		lagShare, coreCount, freeCores float64
-		expectsOffer                   bool
+		name                                     string
+		lagShare, coreCount, freeCores, expected float64
 	}{
-		{"level with its peers", 0, 1, 0.3, true},
-		{"waiting for sources like its peers", 0, 1, 0.65, true},
-		{"starved", 0.15, 1, 0.3, false},
-		{"slow and far behind", 0.3, 1, 0.65, false},
-		{"slightly behind", 0.05, 1, 0.65, true},
-		{"on a starved host with four cores", 0.3, 4, 1.2, false},
-		{"started late on a large host", 0.9, 8, 7, true},
+		{"level with its peers", 0, 1, 0.3, 2.8e6},
+		{"waiting for sources like its peers", 0, 1, 0.65, 7.7e6},
+		{"ahead of its peers", -0.3, 1, 0.3, 3.92e6},
+		{"starved", 0.15, 1, 0.3, 0},
+		{"slow and far behind", 0.3, 1, 0.65, 0},
+		{"slightly behind", 0.05, 1, 0.65, 6.3e6},
+		{"on a starved host with four cores", 0.3, 4, 1.2, 0},
+		{"started late on a large host", 0.9, 8, 7, replicaUplinkShare * 25e6},
 	}
 	for _, test := range tests {
 		t.Run(test.name, func(t *testing.T) {
 			host := newHostModel(peer.Replica, 25e6)
 			host.usage = Usage{IsCatchingUp: true, LagShare: test.lagShare, CoreCount: test.coreCount}
 			host.run(20*time.Second, test.freeCores, 14e6)
-			rate, isAdmitted := host.admission.GetOfferedRate(), host.admission.AdmitTransfer(1)
-			if (rate > 0) != test.expectsOffer || isAdmitted != test.expectsOffer {
-				t.Errorf("offered rate = %d and AdmitTransfer = %v, expected an offer: %v", rate, isAdmitted,
-					test.expectsOffer)
+			rate, isAdmitted := float64(host.admission.GetOfferedRate()), host.admission.AdmitTransfer(1)
+			if math.Abs(rate-test.expected) > test.expected/100 || isAdmitted != (test.expected > 0) {
+				t.Errorf("offered rate = %g and AdmitTransfer = %v, expected %g", rate, isAdmitted, test.expected)
 			}
 		})
 	}
