@@ -3,15 +3,20 @@ package follower
 import (
 	"bytes"
 	"context"
+	"crypto/rand"
 	"errors"
 	"fmt"
 	"net/http"
 	"net/http/httptest"
 	"net/netip"
 	"net/url"
+	"runtime"
+	"slices"
+	"strings"
 	"sync/atomic"
 	"testing"
 	"time"
+	"weak"
 
 	"github.com/hulvane/epilog/internal/base/testutil"
 	"github.com/hulvane/epilog/internal/model/block"
@@ -155,5 +160,36 @@ func TestScopedStreamThatIsBehindSharesTheFilteredBlocks(t *testing.T) {
 	behind.waitForHead(upstream.Store.Head(), scope)
 	if actual := upstream.source.Stats().FilteredBlockCount; actual != expected {
 		t.Errorf("%d blocks were filtered again, expected none", actual-expected)
+	}
+}
+
+func TestReturningScopedStreamLeavesFewLargeBlocksInMemory(t *testing.T) {
+	t.Parallel()
+	upstream, chain := newScopedNode(t), blocktest.NewChain()
+	group, leave := upstream.source.joinGroup(system.NewScope("shop", []string{"key"}))
+	defer leave()
+	var blocks []*block.Block
+	for number := range maxFilteredLag / 2 {
+		var value strings.Builder
+		for isLarge := number/maxLargeLag%2 == 0; isLarge && value.Len() < 4*maxSmallFilteredSize; {
+			value.WriteString(rand.Text())
+		}
+		blocks = append(blocks, chain.SealOps(blocktest.Put("key", value.String())))
+	}
+	var results []weak.Pointer[filteredBlock]
+	for range 2 { // The current stream, and then the one that returns.
+		stream := &scopedStream{source: upstream.source, group: group}
+		for _, source := range blocks {
+			filtered, err := stream.getFilteredBlock(source, true)
+			testutil.RequireNoError(t, err)
+			if filtered.isLarge() {
+				results = append(results, weak.Make(filtered))
+			}
+		}
+	}
+	runtime.GC()
+	retained := slices.DeleteFunc(results, func(result weak.Pointer[filteredBlock]) bool { return result.Value() == nil })
+	if len(results) == 0 || len(retained) > maxLargeLag {
+		t.Errorf("%d of %d large blocks are retained, expected at most %d", len(retained), len(results), maxLargeLag)
 	}
 }

@@ -20,7 +20,7 @@ const (
 	// maxFilteredLag is how many blocks behind the head a stream still shares filtered blocks. Streams fall behind when
 	// the upstream is short of CPU, and would never catch up if each then decoded the log by itself.
 	maxFilteredLag = 256
-	// A filtered block with fragments, or of over maxSmallFilteredSize bytes, is shared only within maxLargeLag.
+	// A filtered block with fragments, or of over maxSmallFilteredSize bytes, is large. A scope keeps maxLargeLag.
 	maxSmallFilteredSize, maxLargeLag = 8 << 10, 8
 )
 
@@ -29,9 +29,11 @@ type scopeGroup struct {
 	filter *filter
 	// streamCount is guarded by Source.groupsMutex.
 	streamCount int
-	// mutex guards recent, which holds the newest blocks by their sequence modulo its length.
-	mutex  sync.Mutex
-	recent [maxFilteredLag]*filteredBlock
+	// mutex guards the two rings, which hold blocks by their sequence modulo the length. Large blocks have a ring of
+	// their own, so its length bounds their memory in whatever order the streams ask for them.
+	mutex       sync.Mutex
+	smallBlocks [maxFilteredLag]*filteredBlock
+	largeBlocks [maxLargeLag]*filteredBlock
 }
 
 // filteredBlock is a block of the log, with its result for a stream that holds no partial value. It is immutable.
@@ -198,14 +200,17 @@ func (t *scopedStream) sendBlock(source *block.Block, isShared bool) error {
 
 // getFilteredBlock leaves the mutex to the current streams, unless isShared.
 func (t *scopedStream) getFilteredBlock(source *block.Block, isShared bool) (*filteredBlock, error) {
-	slot := new(*filteredBlock)
+	smallSlot, largeSlot := new(*filteredBlock), new(*filteredBlock)
 	if isShared {
 		t.group.mutex.Lock()
 		defer t.group.mutex.Unlock()
-		slot = &t.group.recent[source.Sequence%maxFilteredLag]
+		smallSlot = &t.group.smallBlocks[source.Sequence%maxFilteredLag]
+		largeSlot = &t.group.largeBlocks[source.Sequence%maxLargeLag]
 	}
-	if *slot != nil && (*slot).position == source.Position() {
-		return *slot, nil
+	for _, cached := range []*filteredBlock{*smallSlot, *largeSlot} {
+		if cached != nil && cached.position == source.Position() {
+			return cached, nil
+		}
 	}
 	t.source.filteredBlockCount.Add(1)
 	body, err := t.source.config.Store.DecodeBody(source)
@@ -219,12 +224,13 @@ func (t *scopedStream) getFilteredBlock(source *block.Block, isShared bool) (*fi
 	if len(body.Fragments) == 0 {
 		body = &block.Body{AbortedStagings: slices.Clone(body.AbortedStagings)}
 	}
-	*slot = &filteredBlock{position: source.Position(), body: body, encoded: encoded}
-	if earlier := &t.group.recent[(source.Sequence-maxLargeLag)%maxFilteredLag]; isShared && *earlier != nil &&
-		(*earlier).isLarge() {
-		*earlier = nil
+	filtered := &filteredBlock{position: source.Position(), body: body, encoded: encoded}
+	if filtered.isLarge() {
+		*largeSlot = filtered
+	} else {
+		*smallSlot, *largeSlot = filtered, nil
 	}
-	return *slot, nil
+	return filtered, nil
 }
 
 // sendSnapshot sends this node's newest state, once that does not precede the follower's: its readers must
