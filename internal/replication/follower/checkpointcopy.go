@@ -10,6 +10,7 @@ import (
 	"net"
 	"net/http"
 	"slices"
+	"sync"
 	"sync/atomic"
 	"time"
 
@@ -46,15 +47,37 @@ type CheckpointRequest struct {
 // copyLimits belongs to a Source.
 type copyLimits struct {
 	activeCount atomic.Int32
-	// limiter delays bytes, and budget refuses whole copies.
-	limiter, budget *rate.Limiter
+	// limiter delays bytes, and reserveBudget refuses whole copies.
+	limiter *rate.Limiter
+	// mutex guards the rest. reservations has those of the last copyBudgetPeriod, oldest first.
+	mutex         sync.Mutex
+	reservations  []copyReservation
+	remainingSize int64
+}
+
+type copyReservation struct {
+	expiresAt time.Time
+	size      int64
 }
 
 func newCopyLimits() *copyLimits {
-	return &copyLimits{
-		limiter: rate.NewLimiter(copyBytesPerSecond, copyPieceSize),
-		budget:  rate.NewLimiter(rate.Limit(copyBudgetSize/copyBudgetPeriod.Seconds()), copyBudgetSize),
+	return &copyLimits{limiter: rate.NewLimiter(copyBytesPerSecond, copyPieceSize), remainingSize: copyBudgetSize}
+}
+
+// reserveBudget reports whether size more bytes fit the budget of the period that ends at now. A token bucket would
+// allow twice as many in one period: its content, and its refill.
+func (l *copyLimits) reserveBudget(now time.Time, size int64) bool {
+	l.mutex.Lock()
+	defer l.mutex.Unlock()
+	for len(l.reservations) > 0 && !now.Before(l.reservations[0].expiresAt) {
+		l.remainingSize, l.reservations = l.remainingSize+l.reservations[0].size, l.reservations[1:]
 	}
+	if size > l.remainingSize {
+		return false
+	}
+	l.remainingSize -= size
+	l.reservations = append(l.reservations, copyReservation{expiresAt: now.Add(copyBudgetPeriod), size: size})
+	return true
 }
 
 // ServeCheckpoint answers MethodCheckpoint.
@@ -76,7 +99,7 @@ func (s *Source) ServeCheckpoint(ctx context.Context, request CheckpointRequest,
 	} else if err != nil {
 		return errcode.New(errcode.NotFound, "%v", err)
 	}
-	if size := (&store.Manifest{Chunks: chunks}).Size(); !s.copies.budget.AllowN(time.Now(), int(size)) {
+	if size := (&store.Manifest{Chunks: chunks}).Size(); !s.copies.reserveBudget(time.Now(), size) {
 		return errcode.New(errcode.Overloaded, "%d more bytes of checkpoints exceed the budget of %d in %v", size,
 			copyBudgetSize, copyBudgetPeriod)
 	}

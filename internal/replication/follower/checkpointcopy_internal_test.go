@@ -7,8 +7,6 @@ import (
 	"testing"
 	"time"
 
-	"golang.org/x/time/rate"
-
 	"github.com/hulvane/epilog/internal/model/block"
 )
 
@@ -21,8 +19,22 @@ func (r *Runner) AssumeNearUpstream(name string) {
 	}
 }
 
-// SetCopyBudget replaces the budget by size bytes that are never renewed.
-func (s *Source) SetCopyBudget(size int) { s.copies.budget = rate.NewLimiter(0, size) }
+// SetCopyBudget replaces the budget by size bytes.
+func (s *Source) SetCopyBudget(size int64) { s.copies.remainingSize = size }
+
+func TestCopyBudgetHoldsInEachPeriod(t *testing.T) {
+	const copyCount, periodCount = 16, 3
+	limits, startedAt := newCopyLimits(), time.Now()
+	var allowedCounts [periodCount]int
+	for elapsed := time.Duration(0); elapsed < periodCount*copyBudgetPeriod; elapsed += time.Second {
+		if limits.reserveBudget(startedAt.Add(elapsed), copyBudgetSize/copyCount) {
+			allowedCounts[elapsed/copyBudgetPeriod]++
+		}
+	}
+	if allowedCounts != [periodCount]int{copyCount, copyCount, copyCount} {
+		t.Errorf("the periods allow %v copies, expected %d each", allowedCounts, copyCount)
+	}
+}
 
 func TestOnlyAnUpstreamOnTheLANSuppliesCheckpoints(t *testing.T) {
 	type poll struct {
