@@ -35,10 +35,14 @@ const (
 	CopyTimeout = 15 * time.Second
 	// copyBufferSize holds the largest usual patch.
 	copyBufferSize = 12 << 20
+	// minCopyBytesPerSecond is twice the rated log. It is measured over copyRateWindow; see copyRateGuard.
+	minCopyBytesPerSecond, copyRateWindow = 10_000_000 / 8, time.Second
 )
 
 // ErrCopyNotReady reports a CopyRequest that may succeed later.
 var ErrCopyNotReady = errors.New("the checkpoint cannot be copied yet")
+
+var errCheckpointNeeded = errors.New("the checkpoint is needed at once")
 
 // CopyRequest asks for the chunks that a certified checkpoint adds to an earlier one.
 type CopyRequest struct {
@@ -186,13 +190,15 @@ func (s *Store) buildCopyRequest(maxSize int64) (request CopyRequest, isUseful b
 }
 
 // copyCheckpoint makes one attempt. A transfer that fails has cost both nodes and their link, and the cause may last.
-// So it suspends copying for a cycle.
+// So it suspends copying for a cycle, unless the node has ended it because it needs the checkpoint at once.
 func (s *Store) copyCheckpoint(ctx context.Context, request CopyRequest) error {
-	ctx, cancel := context.WithCancel(ctx)
-	defer cancel()
+	ctx, cancel := context.WithCancelCause(ctx)
+	defer cancel(nil)
 	go func() {
-		s.restUnlessLoaded(ctx, CopyTimeout)
-		cancel()
+		if s.restUnlessLoaded(ctx, CopyTimeout); s.getPacingLoad() >= unpacedMemoryLoad {
+			cancel(errCheckpointNeeded)
+		}
+		cancel(nil)
 	}()
 	encoded, chunks, err := s.copying.source.OpenCopy(ctx, request)
 	if err != nil {
@@ -206,15 +212,47 @@ func (s *Store) copyCheckpoint(ctx context.Context, request CopyRequest) error {
 	pending.isCopy = true
 	// The work is short, and the source serves few nodes at a time. So it has no rests, and the usual priority.
 	err = s.completeCheckpoint(pending, func(step func()) { step() }, func() error {
-		return pending.copyChunks(request.ManifestHash, encoded, chunks)
+		return pending.copyChunks(request.ManifestHash, encoded,
+			&copyRateGuard{input: chunks, isBehind: s.options.IsBehind})
 	})
 	if err != nil {
-		s.copying.remainingCount = 1 - copyCycleLength
+		if !errors.Is(context.Cause(ctx), errCheckpointNeeded) {
+			s.copying.remainingCount = 1 - copyCycleLength
+		}
 		return err
 	}
 	pending.generation.recordCheckpointResult(nil)
 	s.copying.copiedCount.Add(1)
 	return nil
+}
+
+// copyRateGuard fails a transfer that takes the link from the log.
+//
+// A copy and the log's stream get about equal shares of a link. So a node that is behind while its copy is slower than
+// minCopyBytesPerSecond has too narrow a link for both. Only the time within Read counts. A node that is short of CPU
+// is behind and slow too, but finds its bytes waiting, and computing the checkpoint would cost it ten times as much.
+type copyRateGuard struct {
+	input io.Reader
+	// isBehind may be nil.
+	isBehind func() bool
+	// readSize bytes have taken readDuration since the last check.
+	readSize     int
+	readDuration time.Duration
+}
+
+func (g *copyRateGuard) Read(buffer []byte) (int, error) {
+	const maxReadSize = 64 << 10 // An HTTP body may wait until buffer is full.
+	if g.readDuration >= copyRateWindow {
+		bytesPerSecond := float64(g.readSize) / g.readDuration.Seconds()
+		if bytesPerSecond < minCopyBytesPerSecond && g.isBehind != nil && g.isBehind() {
+			return 0, fmt.Errorf("the node is behind, and the copy gets only %.0f bytes a second", bytesPerSecond)
+		}
+		g.readSize, g.readDuration = 0, 0
+	}
+	startedAt := time.Now()
+	count, err := g.input.Read(buffer[:min(len(buffer), maxReadSize)])
+	g.readSize, g.readDuration = g.readSize+count, g.readDuration+time.Since(startedAt)
+	return count, err
 }
 
 // copyChunks is chunkWriter.runJob for the result of CheckpointSource.OpenCopy.

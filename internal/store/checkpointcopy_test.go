@@ -184,6 +184,42 @@ func TestStalledCopyEndsWhenTheCheckpointIsNeeded(t *testing.T) {
 	defer cancel()
 	requireNoError(t, s.writePendingCheckpoints(ctx))
 	requireSameCheckpoint(t, s, m, expected)
+	requireEqual(t, "copying is suspended", s.copying.remainingCount < 0, false)
+}
+
+// slowSource waits for the network for over copyRateWindow before the first byte of the chunks.
+type slowSource struct{ storeSource }
+
+func (c *slowSource) OpenCopy(ctx context.Context, request CopyRequest) ([]byte, io.ReadCloser, error) {
+	manifest, chunks, err := c.storeSource.OpenCopy(ctx, request)
+	reader, writer := io.Pipe()
+	time.AfterFunc(2*copyRateWindow, func() {
+		_, err := io.Copy(writer, chunks)
+		writer.CloseWithError(err)
+	})
+	return manifest, reader, err
+}
+
+func TestSlowCopyEndsOnlyIfTheNodeIsBehind(t *testing.T) {
+	t.Parallel()
+	for name, c := range map[string]struct{ isSlow, isBehind, expectedCopy bool }{
+		"narrow link":           {isSlow: true, isBehind: true},
+		"link with spare share": {isSlow: true, expectedCopy: true},
+		"short of CPU":          {isBehind: true, expectedCopy: true},
+	} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			m, slow := newModel(6), &slowSource{storeSource{store: openUpstreamStore(t)}}
+			s := openStore(t, Options{Directory: t.TempDir(), IsBehind: func() bool { return c.isBehind }})
+			if setSource(s, &slow.storeSource); c.isSlow {
+				setSource(s, slow)
+			}
+			addCertifiedCheckpoint(t, slow.store, m, 4)
+			applyLog(t, s, m)
+			requireEqual(t, "isCopied", s.copyPendingCheckpoint(t.Context()), c.expectedCopy)
+			requireEqual(t, "copying is suspended", s.copying.remainingCount < 0, !c.expectedCopy)
+		})
+	}
 }
 
 func TestCopiedCheckpointSurvivesPowerLoss(t *testing.T) {
