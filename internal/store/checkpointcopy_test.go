@@ -269,9 +269,11 @@ func TestWrongStateIsReportedWithinACycleOfCopies(t *testing.T) {
 
 func TestCheckpointPausesWhileTheNodeIsBehind(t *testing.T) {
 	t.Parallel()
+	var isDiskShort atomic.Bool
 	for name, endPause := range map[string]func(s *Store, isBehind *atomic.Bool){
 		"current": func(_ *Store, isBehind *atomic.Bool) { isBehind.Store(false) },
 		"memory":  func(s *Store, _ *atomic.Bool) { s.SetMemoryLimit(1 << 10) },
+		"disk":    func(*Store, *atomic.Bool) { isDiskShort.Store(true) },
 		"follower": func(s *Store, _ *atomic.Bool) {
 			_, _, _ = s.PlanCopy(CopyRequest{Sequence: s.Head().Sequence}) // It is not ready.
 		},
@@ -285,6 +287,12 @@ func TestCheckpointPausesWhileTheNodeIsBehind(t *testing.T) {
 				checkCount.Add(1)
 				return isBehind.Load()
 			}}
+			options.freeSpace = func() int64 {
+				if name == "disk" && isDiskShort.Load() {
+					return minPausedFreeSize - 1
+				}
+				return minPausedFreeSize
+			}
 			s, load := openStore(t, options), newWorkload(100_000, 100)
 			requireNoError(t, s.Apply(load.sealPuts(15_000, load.drawUniform, true)))
 			ctx, cancel := context.WithTimeout(t.Context(), maxPauseDuration/2)

@@ -39,6 +39,9 @@ const (
 	// for maxPauseDuration after the mark. The pause then ends while the work is still paced.
 	maxPausedMemoryLoad = 1.25
 	maxPauseDuration    = 90 * time.Second
+	// Nothing is removed from the disk until a checkpoint ends, so it pauses only with minPausedFreeSize bytes free.
+	// That holds the rated log of maxPauseDuration, and the checkpoint after it as MeasureSpace estimates it.
+	minPausedFreeSize = 1 << 30
 	// backloggedMemoryLoad is reached only if an unpaced checkpoint is too slow.
 	backloggedMemoryLoad = 3
 	// exhaustedMemoryLoad is reached only if the leader cannot slow down enough for this node.
@@ -259,9 +262,13 @@ func (p *checkpointPacer) restAfterWork(ctx context.Context) {
 func (p *checkpointPacer) pauseWhileBehind(ctx context.Context) {
 	const checkInterval = 200 * time.Millisecond
 	s := p.store
+	isDiskShort := func() bool {
+		freeSize, err := s.disk.measureFreeSpace()
+		return err != nil || freeSize < minPausedFreeSize || s.needsSpace.Load()
+	}
 	isNeeded := func() bool {
 		return s.getPacingLoad() >= maxPausedMemoryLoad || time.Since(p.mark.appliedAt) >= maxPauseDuration ||
-			s.needsSpace.Load() || s.copying.requestedSequence.Load() >= p.mark.position.Sequence
+			isDiskShort() || s.copying.requestedSequence.Load() >= p.mark.position.Sequence
 	}
 	for s.options.IsBehind != nil && s.options.IsBehind() && !isNeeded() && !p.generation.isClosed() {
 		if !syncutil.Sleep(ctx, checkInterval) {
