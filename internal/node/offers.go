@@ -11,7 +11,7 @@ import (
 
 // offerBlocks is the part that lets a vouch keep the writes that only this follower has.
 func (f *Follower) offerBlocks(ctx context.Context) error {
-	f.runner.OfferBlocks(ctx, f.store, func() bool {
+	f.runner.OfferBlocks(ctx, f.store, f.trust, func() bool {
 		return follower.IsStale(f.Staleness()) && f.store.GetScope() == nil && f.isLogUndisputed()
 	})
 	return nil

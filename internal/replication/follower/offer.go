@@ -23,7 +23,7 @@ import (
 // its signature proves that later writes exist, and the vouch waits as it does for a replica that cannot supply them.
 
 const (
-	// MaxOfferSize covers blocksFrameSize and a largest block beyond it, with their lengths.
+	// MaxOfferSize covers blocksFrameSize and two largest blocks beyond it, with their lengths.
 	MaxOfferSize = 2 * (blocksFrameSize + block.MaxSize)
 	// offerInterval gives a follower several turns in the 2 s for which a vouch looks for later states.
 	offerInterval = 500 * time.Millisecond
@@ -38,7 +38,7 @@ func IsStale(staleness time.Duration, isKnown bool) bool {
 
 // OfferBlocks offers each upstream what it lacks of the log of local, while mayOffer holds, until ctx ends. An
 // upstream that does not answer delays no other. The polls report its failures.
-func (r *Runner) OfferBlocks(ctx context.Context, local *store.Store, mayOffer func() bool) {
+func (r *Runner) OfferBlocks(ctx context.Context, local *store.Store, verifier block.Verifier, mayOffer func() bool) {
 	var offers sync.WaitGroup
 	defer offers.Wait()
 	var busyEndpoints sync.Map
@@ -54,7 +54,7 @@ func (r *Runner) OfferBlocks(ctx context.Context, local *store.Store, mayOffer f
 			}
 			offers.Go(func() {
 				defer busyEndpoints.Delete(to)
-				runOffer(local, func(request []byte, timeout time.Duration) ([]byte, error) {
+				runOffer(local, verifier, func(request []byte, timeout time.Duration) ([]byte, error) {
 					ctx, cancel := context.WithTimeout(ctx, timeout)
 					defer cancel()
 					return r.exchangeFrame(ctx, to, MethodOffer, request, 0, FrameResult)
@@ -65,7 +65,9 @@ func (r *Runner) OfferBlocks(ctx context.Context, local *store.Store, mayOffer f
 }
 
 // runOffer returns once the upstream behind call takes no more blocks of local.
-func runOffer(local *store.Store, call func(request []byte, timeout time.Duration) ([]byte, error)) {
+func runOffer(
+	local *store.Store, verifier block.Verifier, call func(request []byte, timeout time.Duration) ([]byte, error),
+) {
 	var request []byte
 	for timeout := firstPollTimeout; ; {
 		response, err := call(request, timeout)
@@ -81,6 +83,8 @@ func runOffer(local *store.Store, call func(request []byte, timeout time.Duratio
 		blocks := readOfferedBlocks(local, head, readSize)
 		if len(blocks) == 0 {
 			return
+		} else if acceptsBlocks {
+			blocks = extendPastWrongSignature(local, blocks, verifier)
 		}
 		request = binary.AppendUvarint(nil, local.Head().Index)
 		for i := 0; acceptsBlocks && i < len(blocks); i++ {

@@ -82,11 +82,11 @@ func TestOfferIsTakenOnlyDuringASearchWhichWaitsForIt(t *testing.T) {
 				head.Sequence, expectsWait)
 		}
 	}
-	runOffer(forked, call)
+	runOffer(forked, blocktest.Key{}, call)
 	requireState("a follower of another chain", own[0], false)
 
 	now = now.Add(offerTimeout)
-	runOffer(offering, call)
+	runOffer(offering, blocktest.Key{}, call)
 	_, err := call(encodeOffer(own[1]), 0)
 	testutil.RequireNoError(t, err)
 	requireState("an offer without a search", own[0], true)
@@ -101,7 +101,7 @@ func TestOfferIsTakenOnlyDuringASearchWhichWaitsForIt(t *testing.T) {
 		testutil.RequireNoError(t, err)
 		requireState("a slow offer", step.head, step.expectsWait)
 	}
-	runOffer(offering, call)
+	runOffer(offering, blocktest.Key{}, call)
 	requireState("a complete offer", own[2], false)
 }
 

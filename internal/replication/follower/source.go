@@ -187,6 +187,10 @@ func (s *Source) ServeStream(
 		}
 		switch next {
 		case sendCheckpoint:
+			// The follower will refuse a certificate that was stored with a wrong signature, and need a later one.
+			if s.config.RequestCheckpoint != nil && checkpoint.Certificate.Verify(s.config.GetAuthorities()) != nil {
+				s.config.RequestCheckpoint(held.checkpoint.Position.Sequence)
+			}
 			s.config.Store.RetainCheckpoint(held.checkpoint.ManifestHash)
 			return WriteFrame(output, FrameCheckpoint, protocol.AppendCheckpoint(nil, checkpoint))
 		case refuse:
@@ -304,6 +308,7 @@ func (s *Source) readBlocksFrame(from block.Position) (blocksFrame, error) {
 	if len(blocks) == 0 || blocks[0].History != from.History {
 		return blocksFrame{}, errBlockMissing
 	}
+	blocks = extendPastWrongSignature(s.config.Store, blocks, s.config.GetAuthorities())
 	size := frameHeaderSize
 	for _, read := range blocks {
 		size += maxLengthSize + len(read.Bytes())
