@@ -212,8 +212,7 @@ func (s *Store) copyCheckpoint(ctx context.Context, request CopyRequest) error {
 	pending.isCopy = true
 	// The work is short, and the source serves few nodes at a time. So it has no rests, and the usual priority.
 	err = s.completeCheckpoint(pending, func(step func()) { step() }, func() error {
-		return pending.copyChunks(request.ManifestHash, encoded,
-			&copyRateGuard{input: chunks, isBehind: s.options.IsBehind})
+		return pending.copyChunks(request.ManifestHash, encoded, &copyRateGuard{input: chunks})
 	})
 	if err != nil {
 		if !errors.Is(context.Cause(ctx), errCheckpointNeeded) {
@@ -226,32 +225,32 @@ func (s *Store) copyCheckpoint(ctx context.Context, request CopyRequest) error {
 	return nil
 }
 
-// copyRateGuard fails a transfer that takes the link from the log.
+// copyRateGuard fails a transfer that may take the link from the log.
 //
-// A copy and the log's stream get about equal shares of a link. So a node that is behind while its copy is slower than
-// minCopyBytesPerSecond has too narrow a link for both. Only the time within Read counts. A node that is short of CPU
-// is behind and slow too, but finds its bytes waiting, and computing the checkpoint would cost it ten times as much.
+// A copy and each stream of the log get about equal shares of a link. So below minCopyBytesPerSecond a stream may lack
+// its own, and that may be another follower's, whose lag this node cannot see. Only the time within Read counts: a node
+// that is short of CPU is slow too, but finds its bytes waiting, and computing the checkpoint would cost it far more.
 type copyRateGuard struct {
 	input io.Reader
-	// isBehind may be nil.
-	isBehind func() bool
 	// readSize bytes have taken readDuration since the last check.
 	readSize     int
 	readDuration time.Duration
 }
 
 func (g *copyRateGuard) Read(buffer []byte) (int, error) {
-	const maxReadSize = 64 << 10 // An HTTP body may wait until buffer is full.
+	// An HTTP body may wait until buffer is full. One stall of either process says nothing about the link.
+	const maxReadSize, maxReadDuration = 32 << 10, copyRateWindow / 4
 	if g.readDuration >= copyRateWindow {
-		bytesPerSecond := float64(g.readSize) / g.readDuration.Seconds()
-		if bytesPerSecond < minCopyBytesPerSecond && g.isBehind != nil && g.isBehind() {
-			return 0, fmt.Errorf("the node is behind, and the copy gets only %.0f bytes a second", bytesPerSecond)
+		if bytesPerSecond := float64(g.readSize) / g.readDuration.Seconds(); bytesPerSecond < minCopyBytesPerSecond {
+			return 0, fmt.Errorf("the link gives the copy %.0f bytes a second, expected at least %d", bytesPerSecond,
+				minCopyBytesPerSecond)
 		}
 		g.readSize, g.readDuration = 0, 0
 	}
 	startedAt := time.Now()
 	count, err := g.input.Read(buffer[:min(len(buffer), maxReadSize)])
-	g.readSize, g.readDuration = g.readSize+count, g.readDuration+time.Since(startedAt)
+	g.readSize += count
+	g.readDuration += min(time.Since(startedAt), maxReadDuration)
 	return count, err
 }
 

@@ -9,6 +9,7 @@ import (
 	"math/rand/v2"
 	"os"
 	"path/filepath"
+	"slices"
 	"sync/atomic"
 	"testing"
 	"time"
@@ -187,38 +188,58 @@ func TestStalledCopyEndsWhenTheCheckpointIsNeeded(t *testing.T) {
 	requireEqual(t, "copying is suspended", s.copying.remainingCount < 0, false)
 }
 
-// slowSource waits for the network for over copyRateWindow before the first byte of the chunks.
-type slowSource struct{ storeSource }
+// delayedReader returns one byte after each of delays, and then the rest at once.
+type delayedReader struct {
+	io.ReadCloser
+	delays []time.Duration
+}
+
+func (r *delayedReader) Read(buffer []byte) (int, error) {
+	if len(r.delays) > 0 {
+		time.Sleep(r.delays[0])
+		r.delays, buffer = r.delays[1:], buffer[:1]
+	}
+	return r.ReadCloser.Read(buffer)
+}
+
+type slowSource struct {
+	storeSource
+	delays []time.Duration
+}
 
 func (c *slowSource) OpenCopy(ctx context.Context, request CopyRequest) ([]byte, io.ReadCloser, error) {
 	manifest, chunks, err := c.storeSource.OpenCopy(ctx, request)
-	reader, writer := io.Pipe()
-	time.AfterFunc(2*copyRateWindow, func() {
-		_, err := io.Copy(writer, chunks)
-		writer.CloseWithError(err)
-	})
-	return manifest, reader, err
+	return manifest, &delayedReader{chunks, c.delays}, err
 }
 
-func TestSlowCopyEndsOnlyIfTheNodeIsBehind(t *testing.T) {
+func TestCopyEndsOnANarrowLinkButNotAfterOneStall(t *testing.T) {
 	t.Parallel()
-	for name, c := range map[string]struct{ isSlow, isBehind, expectedCopy bool }{
-		"narrow link":           {isSlow: true, isBehind: true},
-		"link with spare share": {isSlow: true, expectedCopy: true},
-		"short of CPU":          {isBehind: true, expectedCopy: true},
+	for name, c := range map[string]struct {
+		delays       []time.Duration
+		expectedCopy bool
+	}{
+		"narrow link": {delays: slices.Repeat([]time.Duration{copyRateWindow / 10}, 12)},
+		"one stall":   {delays: []time.Duration{copyRateWindow}, expectedCopy: true},
 	} {
 		t.Run(name, func(t *testing.T) {
 			t.Parallel()
-			m, slow := newModel(6), &slowSource{storeSource{store: openUpstreamStore(t)}}
-			s := openStore(t, Options{Directory: t.TempDir(), IsBehind: func() bool { return c.isBehind }})
-			if setSource(s, &slow.storeSource); c.isSlow {
-				setSource(s, slow)
-			}
-			addCertifiedCheckpoint(t, slow.store, m, 4)
+			m, source := newModel(6), &slowSource{storeSource{store: openUpstreamStore(t)}, c.delays}
+			s := setSource(openStore(t, Options{Directory: t.TempDir()}), source)
+			addCertifiedCheckpoint(t, source.store, m, 4)
 			applyLog(t, s, m)
 			requireEqual(t, "isCopied", s.copyPendingCheckpoint(t.Context()), c.expectedCopy)
 			requireEqual(t, "copying is suspended", s.copying.remainingCount < 0, !c.expectedCopy)
 		})
+	}
+}
+
+func TestCopyContinuesOnANodeThatIsShortOfCPU(t *testing.T) {
+	t.Parallel()
+	guard := &copyRateGuard{input: bytes.NewReader(make([]byte, 12))}
+	for range 12 {
+		_, err := guard.Read(make([]byte, 1))
+		requireNoError(t, err)
+		time.Sleep(copyRateWindow / 10)
 	}
 }
 
