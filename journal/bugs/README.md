@@ -334,6 +334,7 @@ Each entry says who found the bug, how it showed, its cause, its fix and its tes
 - [panic-in-read-or-checkpoint-ends-node](storage/panic-in-read-or-checkpoint-ends-node.md): A panic in a read, a watch or a checkpoint ended the node
 - [full-disk-discards-state-that-has-not-shrunk](storage/full-disk-discards-state-that-has-not-shrunk.md): A full disk makes a replica discard its state early
 - [stalled-disk-hangs-status-and-metrics](storage/stalled-disk-hangs-status-and-metrics.md): A stalled disk hangs the status and the metrics
+- [paused-checkpoint-fills-disk](storage/paused-checkpoint-fills-disk.md): A paused checkpoint delayed the removal of old ones on a nearly full disk
 
 ## Time and expiry
 
@@ -759,6 +760,11 @@ Each entry says who found the bug, how it showed, its cause, its fix and its tes
 - [namesakes-adopt-rendered-files-from-old-upstream](sites/namesakes-adopt-rendered-files-from-old-upstream.md): Followers with one name adopted each other's rendered files
 - [recovered-ephemeral-render-never-expires](sites/recovered-ephemeral-render-never-expires.md): An ephemeral rendered file became permanent at a follower with an empty disk
 - [follower-behind-http-balancer-returns-to-paused-node](sites/follower-behind-http-balancer-returns-to-paused-node.md): Followers stalled behind a load balancer that assigns each request
+- [returning-scoped-followers-take-upstream-past-memory-limit](sites/returning-scoped-followers-take-upstream-past-memory-limit.md): Returning scoped followers took their upstream past its memory limit
+- [checkpoint-copy-makes-follower-on-narrow-lan-stale](sites/checkpoint-copy-makes-follower-on-narrow-lan-stale.md): A copied checkpoint made followers on a narrow LAN stale
+- [copy-budget-allows-twice-its-size](sites/copy-budget-allows-twice-its-size.md): An upstream sent 2 GiB of checkpoint copies in a minute, where the manual says 1
+- [reload-suspends-checkpoint-copies](sites/reload-suspends-checkpoint-copies.md): A reload or `verify` during a copy suspended the next ten
+- [unchecked-signature-stops-next-receiver](sites/unchecked-signature-stops-next-receiver.md): A block that was stored with a wrong signature stopped the next follower and an offer
 
 ## Operations and security
 
