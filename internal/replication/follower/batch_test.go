@@ -188,7 +188,8 @@ func TestReturningScopedStreamLeavesFewLargeBlocksInMemory(t *testing.T) {
 		}
 	}
 	runtime.GC()
-	retained := slices.DeleteFunc(results, func(result weak.Pointer[filteredBlock]) bool { return result.Value() == nil })
+	isFreed := func(result weak.Pointer[filteredBlock]) bool { return result.Value() == nil }
+	retained := slices.DeleteFunc(results, isFreed)
 	if len(results) == 0 || len(retained) > maxLargeLag {
 		t.Errorf("%d of %d large blocks are retained, expected at most %d", len(retained), len(results), maxLargeLag)
 	}
