@@ -69,8 +69,8 @@ A node with over two cores has [no timer slack](replica-wake-ups.md). These full
 | 2 ms | 0.063, 0.045, 0.042 | 0.032, 0.029, 0.033 | 454 |
 | 2 ms on the monitor thread alone | | 0.032, 0.031, 0.032 | |
 
-The monitor thread is nearly all of the gain. But a process needs `CAP_SYS_NICE` to set one other thread's slack, Go does not name that thread, and the threads that it starts inherit the value. So 500 µs on all threads was built, in the
-commit "Give replicas and followers on large hosts a timer slack". `epilog-bench reads --cores 4 --keys 400000` then gave these thousands of keys a second, in rounds of 1.5 s and a rotating order.
+The monitor thread is nearly all of the gain. But a process needs `CAP_SYS_NICE` to set one other thread's slack, Go does not name that thread, and the threads that it starts inherit the value. So 500 µs on all threads was built, in
+d95de3c4. `epilog-bench reads --cores 4 --keys 400000` then gave these thousands of keys a second, in rounds of 1.5 s and a rotating order.
 
 | Case | 50 µs | 500 µs | 2 ms |
 |---|---|---|---|
@@ -80,8 +80,17 @@ commit "Give replicas and followers on large hosts a timer slack". `epilog-bench
 | `read16` | 260, 303, 315 | 238, 272, 265 | 259, 301, 306 |
 | `scan100` | 1,007, 1,304, 1,301 | 1,178, 1,407, 1,167 | 1,092, 1,258, 1,404 |
 
-`range-uniform`, `http-get` and `read16` were slower with 500 µs in all nine pairs, by 10% at the median. That 2 ms did less harm suggests noise or another cause, and the rounds were short.
-But 0.004 cores do not justify that risk to a saturated node, so **the next commit removed it**. Longer rounds could reverse this. `watchers` and `restart` showed no difference.
+`range-uniform`, `http-get` and `read16` were slower with 500 µs in all nine pairs, and `watchers` and `restart` showed no difference. So **b16f461a removed it**. Three further runs, of two rounds of 2.5 s each, separated the loss from the noise:
+
+| Mean of each run | 50 µs | 500 µs | 2 ms |
+|---|---|---|---|
+| `range-uniform` | 85, 87, 84 | 77, 70, 84 | 72, 69, 77 |
+| The node's busy cores during it, of 4 | 3.61, 3.64, 3.56 | 3.47, 3.48, 3.43 | 3.04, 3.08, 3.05 |
+| `http-get` | 151, 180, 171 | 165, 150, 174 | 169, 164, 174 |
+| `read16` | 310, 358, 355 | 320, 272, 351 | 319, 301, 329 |
+
+Reads over gRPC lose about 10% with 500 µs and 15% with 2 ms, and cores stay idle meanwhile, as expected if idle threads start late. The HTTP cases differ by less than their runs do.
+Slack on the monitor thread alone remains the candidate; its effect on reads is not measured.
 
 **A failed measurement:** three `dense` fleets were meant to show the live path with each value. A run on one machine sets `GOMAXPROCS` for each emulated host, so their followers did not differ.
 The effect on the live path and on a catch-up is not measured.
