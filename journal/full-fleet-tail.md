@@ -39,3 +39,8 @@ These hosts were also calm, with 4% steal. The required figures are about the op
 
 216,122 of 237,328 commits were later than 3 s. The servers and their readers need about a third of such a host, so it had nothing to spare, and being behind made nothing cheaper: a follower still took 0.045 cores, and checkpoints continued.
 The replicas fell behind first, because each needs three times the CPU of a follower and gets an equal share.
+
+## A second question
+
+A request for 913 machines was refused, because only 500 were available. So the 901 replicas ran on shared hosts, which cannot answer questions 2 and 3 for a replica with one core.
+The largest cluster that can has 495 one-core hosts, as the failed run had. On that shape, is the steady p99 within twice the probe's, do 100 MB take at most 40 s, and is the last emptied replica current within 300 s?
