@@ -86,14 +86,15 @@ func (q *attachmentQueue) removeFirst() {
 }
 
 // skipToNextOp removes attachments until q starts with a whole operation, where a fragment of the log can end.
-// It returns false if the compressed attachments do not reach that far.
-func (q *attachmentQueue) skipToNextOp() bool {
+// isAtOp is false if the compressed attachments do not reach that far.
+func (q *attachmentQueue) skipToNextOp() (skipped admission.AttachmentSize, isAtOp bool) {
 	for q.compressedCount > 0 {
+		skipped.Add(q.pending[0].size)
 		if q.removeFirst(); q.start.valueOffset == 0 {
-			return true
+			return skipped, true
 		}
 	}
-	return false
+	return skipped, false
 }
 
 // CompressionTask compresses attachments.

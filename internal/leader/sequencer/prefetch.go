@@ -60,6 +60,9 @@ type prefetch struct {
 	// The log has skipped every attachment since overtakenAt, if isOvertaken.
 	isOvertaken bool
 	overtakenAt time.Duration
+	// skippedDuration is what the guaranteed rate needs for the attachments that skipAhead has skipped, and that no
+	// confirmation has made up for.
+	skippedDuration time.Duration
 	// hasNews is set if the nodes have yet to learn of a skipped attachment, or of isClosed.
 	isClosed, hasNews bool
 }
@@ -131,7 +134,7 @@ func (c *Core) startPrefetch() {
 			if c.settings.ForcedAttachmentSize > 0 { // Its first operation does not keep the log busy.
 				j.prefetch.dueTime = c.now + maxConfirmationWait
 			} else if !c.limiter.HasAmpleCPU() {
-				j.prefetch.dueTime = c.now + c.limiter.GetPrefetchDelay() + maxConfirmationWait
+				j.prefetch.dueTime = c.now + c.getRestartDuration()
 			}
 			c.prefetches.open = j.prefetch
 			return
@@ -226,7 +229,9 @@ func (c *Core) confirmAttachments(p *prefetch) {
 		maxWait = maxConfirmationWait
 	}
 	for i := int(max(p.creditedNumber, p.firstNumber) - p.firstNumber); i < p.confirmedCount; i++ {
-		p.dueTime = min(max(p.dueTime, c.now)+c.limiter.EstimateLogDuration(p.pending[i].size), c.now+maxWait)
+		logDuration := c.limiter.EstimateLogDuration(p.pending[i].size)
+		p.dueTime = min(max(p.dueTime, c.now)+logDuration, c.now+maxWait)
+		p.skippedDuration = max(p.skippedDuration-logDuration, 0)
 		p.creditedNumber, p.isOvertaken = p.firstNumber+uint64(i)+1, false
 	}
 	if p.confirmedCount < p.announcedCount {
@@ -234,26 +239,60 @@ func (c *Core) confirmAttachments(p *prefetch) {
 	}
 }
 
+// getRestartDuration returns the time in which a site that is short of CPU confirms its first attachment.
+func (c *Core) getRestartDuration() time.Duration {
+	return c.limiter.GetPrefetchDelay() + maxConfirmationWait
+}
+
 // overtakeAttachments gives the log more operations, while its next fragment would end at an overdue attachment.
 func (c *Core) overtakeAttachments(p *prefetch) {
+	if p.job.staging.fragmentCursor == p.start { // The log is waiting.
+		p.dueTime = min(p.dueTime, c.now+maxBusyConfirmationWait)
+	}
 	if p.confirmedCount > 0 || c.now < p.dueTime {
 		return
 	}
 	ops, _ := p.job.getUnlockedOps()
 	end := p.job.staging.fragmentCursor
 	end.cutFragment(ops, fragmentLimit{size: admission.FullBlockSize, keyCount: p.limit.keyCount})
-	for end.opCount >= p.start.opCount && p.compressedCount > 0 && !p.isClosed {
-		if !p.isOvertaken {
-			p.isOvertaken, p.overtakenAt = true, c.now
-		}
-		isAtOp := p.skipToNextOp()
-		isWasted := p.creditedNumber == 0 && p.isExhausted(ops)
-		if p.hasNews = true; isWasted || c.now-p.overtakenAt >= maxOvertakenDuration && c.limiter.HasAmpleCPU() {
-			c.abandonPrefetch(p, errPrefetchOvertaken)
-		} else if !isAtOp {
-			p.close()
-		}
+	if end.opCount >= p.start.opCount && !c.limiter.HasAmpleCPU() && c.settings.ForcedAttachmentSize == 0 {
+		c.skipAhead(p)
 	}
+	for end.opCount >= p.start.opCount && p.compressedCount > 0 && !p.isClosed {
+		c.skipOperation(p)
+	}
+}
+
+// skipAhead gives the log a run of attachments at once, and postpones the next by what the guaranteed rate needs for
+// that run. The log usually needs less, and then pauses.
+//
+// Sites fetch the first attachments first, and those that are short of CPU fetch only what the log leaves time for. If
+// the log skipped one attachment after another, each would be dropped while it was being fetched. No site would ever
+// confirm one again, and all would pay twice. The runs double while no confirmations make up for them, so a site that
+// cannot fetch at all causes only a few pauses.
+func (c *Core) skipAhead(p *prefetch) {
+	p.dueTime = c.now
+	for endTime := c.now + c.getRestartDuration() + p.skippedDuration; p.dueTime < endTime &&
+		p.compressedCount > 0 && !p.isClosed; {
+		p.dueTime += c.limiter.EstimateLogDuration(c.skipOperation(p))
+	}
+	p.skippedDuration += p.dueTime - c.now
+}
+
+// skipOperation leaves the attachments up to the start of the next operation to the log, and returns their size.
+func (c *Core) skipOperation(p *prefetch) admission.AttachmentSize {
+	if !p.isOvertaken {
+		p.isOvertaken, p.overtakenAt = true, c.now
+	}
+	ops, _ := p.job.getUnlockedOps()
+	skipped, isAtOp := p.skipToNextOp()
+	isWasted := p.creditedNumber == 0 && p.isExhausted(ops)
+	if p.hasNews = true; isWasted || c.now-p.overtakenAt >= maxOvertakenDuration && c.limiter.HasAmpleCPU() {
+		c.abandonPrefetch(p, errPrefetchOvertaken)
+	} else if !isAtOp {
+		p.close()
+	}
+	return skipped
 }
 
 // canInclude reports whether the first attachment is confirmed, and is the next fragment of the staging.
