@@ -53,15 +53,14 @@ type prefetch struct {
 	job *job
 	id  uint64
 	attachmentQueue
-	// dueTime is when the log alone would have reached the first unconfirmed attachment.
-	dueTime time.Duration
-	// The attachments before creditedNumber have postponed dueTime. It is 0 until the first confirmation.
-	creditedNumber uint64
+	// dueTime is when the log alone would have reached the first attachment.
+	dueTime      time.Duration
+	hasInclusion bool
 	// The log has skipped every attachment since overtakenAt, if isOvertaken.
 	isOvertaken bool
 	overtakenAt time.Duration
-	// skippedDuration is what the guaranteed rate needs for the attachments that skipAhead has skipped, and that no
-	// confirmation has made up for.
+	// skippedDuration is what the guaranteed rate needs for the attachments that skipAhead has skipped, less what it
+	// needs for those included since.
 	skippedDuration time.Duration
 	// hasNews is set if the nodes have yet to learn of a skipped attachment, or of isClosed.
 	isClosed, hasNews bool
@@ -224,19 +223,19 @@ func (c *Core) advancePrefetch() (hasStep bool) {
 func (c *Core) confirmAttachments(p *prefetch) {
 	heldNumber := max(c.limiter.GetPrefetchPosition().GetCount(p.id), p.firstNumber)
 	p.confirmedCount = int(min(heldNumber-p.firstNumber, uint64(p.announcedCount)))
-	maxWait := maxBusyConfirmationWait
-	if c.limiter.HasAmpleCPU() {
-		maxWait = maxConfirmationWait
-	}
-	for i := int(max(p.creditedNumber, p.firstNumber) - p.firstNumber); i < p.confirmedCount; i++ {
-		logDuration := c.limiter.EstimateLogDuration(p.pending[i].size)
-		p.dueTime = min(max(p.dueTime, c.now)+logDuration, c.now+maxWait)
-		p.skippedDuration = max(p.skippedDuration-logDuration, 0)
-		p.creditedNumber, p.isOvertaken = p.firstNumber+uint64(i)+1, false
-	}
 	if p.confirmedCount < p.announcedCount {
 		c.limiter.RecordAttachmentsInFlight()
 	}
+}
+
+// recordInclusion postpones the overtaking. A confirmation does not, since it can be withdrawn and repeated.
+func (c *Core) recordInclusion(p *prefetch, size admission.AttachmentSize) {
+	maxWait, logDuration := maxBusyConfirmationWait, c.limiter.EstimateLogDuration(size)
+	if c.limiter.HasAmpleCPU() {
+		maxWait = maxConfirmationWait
+	}
+	p.dueTime = min(max(p.dueTime, c.now)+logDuration, c.now+maxWait)
+	p.skippedDuration, p.hasInclusion, p.isOvertaken = max(p.skippedDuration-logDuration, 0), true, false
 }
 
 // getRestartDuration returns the time in which a site that is short of CPU confirms its first attachment.
@@ -268,7 +267,7 @@ func (c *Core) overtakeAttachments(p *prefetch) {
 //
 // Sites fetch the first attachments first, and those that are short of CPU fetch only what the log leaves time for. If
 // the log skipped one attachment after another, each would be dropped while it was being fetched. No site would ever
-// confirm one again, and all would pay twice. The runs double while no confirmations make up for them, so a site that
+// confirm one again, and all would pay twice. The runs double while no inclusions make up for them, so a site that
 // cannot fetch at all causes only a few pauses.
 func (c *Core) skipAhead(p *prefetch) {
 	p.dueTime = c.now
@@ -286,7 +285,7 @@ func (c *Core) skipOperation(p *prefetch) admission.AttachmentSize {
 	}
 	ops, _ := p.job.getUnlockedOps()
 	skipped, isAtOp := p.skipToNextOp()
-	isWasted := p.creditedNumber == 0 && p.isExhausted(ops)
+	isWasted := !p.hasInclusion && p.isExhausted(ops)
 	if p.hasNews = true; isWasted || c.now-p.overtakenAt >= maxOvertakenDuration && c.limiter.HasAmpleCPU() {
 		c.abandonPrefetch(p, errPrefetchOvertaken)
 	} else if !isAtOp {
@@ -362,6 +361,7 @@ func (c *Core) includeAttachments(p *prefetch, step *block.PrefetchStep) {
 		c.open.body.Attachments = append(c.open.body.Attachments, next.Attachment)
 		c.open.size += next.Info.Size
 		c.limiter.AddAttachmentUsage(next.size)
+		c.recordInclusion(p, next.size)
 		total.Add(next.size)
 		if p.removeFirst(); p.isExhausted(ops) {
 			p.close()

@@ -127,6 +127,8 @@ func (s *prefetchingSite) isPrefetchOpen() bool {
 
 func TestPrefetchIsFasterThanTheLogAndNeverMuchSlower(t *testing.T) {
 	t.Parallel()
+	// Without a memory limit, either input would fit within the bound on pending attachments.
+	const memoryLimit, maxPendingSize = 256 << 20, 16 << 20
 	// The second input has values that span attachments.
 	for _, ops := range [][]kv.Op{buildPuts("set/", 4000, 10_000), buildPuts("set/", 80, 500_000)} {
 		logged := startPrefetchingSite(t, 1)
@@ -134,11 +136,12 @@ func TestPrefetchIsFasterThanTheLogAndNeverMuchSlower(t *testing.T) {
 		logDuration := logged.commitPuts(ops)
 		for bytesPerSecond, maxShare := range map[float64]float64{20e6: 0.55, 8e6: 0.8, 2e6: 1.25, 1: 1.25} {
 			site := startPrefetchingSite(t, bytesPerSecond)
+			site.core.settings.GetMemoryLimit = func() int64 { return memoryLimit }
 			if duration := site.commitPuts(ops); float64(duration) > maxShare*float64(logDuration) {
 				t.Errorf("%d operations took %v at %g bytes a second, expected at most %g times the log's %v", len(ops),
 					duration, bytesPerSecond, maxShare, logDuration)
 			}
-			maxSize := block.ComputeMaxPendingSize(0) + compressionBatchCount*2*admission.FullBlockSize
+			maxSize := maxPendingSize + compressionBatchCount*2*admission.FullBlockSize
 			if site.maxPendingSize > maxSize || site.isPrefetchOpen() {
 				t.Errorf("the site held %d bytes, expected at most %d; the prefetch is open: %t", site.maxPendingSize,
 					maxSize, site.isPrefetchOpen())
