@@ -306,3 +306,36 @@ func TestWindowLeavesRoomForAttachmentsInFlight(t *testing.T) {
 		t.Errorf("%.2f s of log are unconfirmed, expected about 1.75", seconds)
 	}
 }
+
+func TestLogDoesNotOvertakeASiteThatCountsAgainAndKeepsFetching(t *testing.T) {
+	t.Parallel()
+	const size, attachmentInterval = 25_000_000, 70 * time.Millisecond // The guaranteed rate needs 77 ms.
+	site, ops := startStalledSite(t, 20e6), buildPuts("set/", size/10_000, 10_000)
+	for i := range ops {
+		clear(ops[i].Value[2000:])
+	}
+	site.logDelay = 1500 * time.Millisecond
+	start := site.now
+	site.limitCount = func(heldCount uint64) uint64 {
+		if site.id == 0 {
+			start = site.now
+		}
+		// Each second, one report lacks the slowest site.
+		if site.now%time.Second == 0 {
+			return heldCount
+		}
+		return min(heldCount, uint64((site.now-start)/attachmentInterval))
+	}
+	submission := site.submitRequest(txn.Request{Ops: ops})
+	site.runUntil(func() bool { return site.id != 0 })
+	site.awaitCommit(submission, ops)
+	includedCount := 0
+	for _, applied := range site.log {
+		if step := applied.GetPrefetchStep(); step != nil {
+			includedCount += len(step.Included)
+		}
+	}
+	if includedCount != len(site.arrivals) {
+		t.Errorf("%d attachments were included, expected all %d that were announced", includedCount, len(site.arrivals))
+	}
+}

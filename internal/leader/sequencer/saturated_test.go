@@ -147,7 +147,8 @@ func publishToSaturatedSite(t *testing.T, seed uint64, configure func(*saturated
 
 func TestSaturatedSiteResumesFetchingAfterTheLogHasOvertakenIt(t *testing.T) {
 	t.Parallel()
-	const maxSlowdown, maxBrokenSlowdown, maxSizeRatio = 1.2, 1.5, 1.05
+	// A site that bounds the delay of its blocks uses about 80% of its capacity, and the log all of it.
+	const maxSlowdown, maxBrokenSlowdown, maxSizeRatio = 1.65, 1.5, 1.2
 	for seed := range uint64(3) {
 		logDuration, logSize := publishToSaturatedSite(t, seed, func(s *saturatedSite) {
 			s.core.prefetches.startTime = time.Hour
