@@ -74,6 +74,7 @@ entries cite, and `reports/` the full output of their runs.
 - [admission-incompressible](admission-incompressible.md): Freshness before the guaranteed rate
 - [admission-slow-hosts](admission-slow-hosts.md): A window that follows the slowest site
 - [prefetch-own-pace](prefetch-own-pace.md): A prefetch at each site's own pace
+- [prefetch-saturated](prefetch-saturated.md): The prefetch where every site is saturated
 - [refusal-pacing](refusal-pacing.md): Refusals that fill the leader's CPU
 
 ## Gossip

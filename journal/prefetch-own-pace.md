@@ -74,7 +74,7 @@ The scenarios `narrow-link-prefetch`, `narrow-link-staging`, `narrow-link-flood`
 
 **It is slower where every site is saturated at once.** With 33 replicas on five cores, which the emulated network shared, the log took 28.4 s in one run, and the prefetch 41.6 and 38.0 s. Their stagings took 22.3, 27.2 and 27.1 s.
 All sites' blocks were 100 to 300 ms late, so their windows stayed small. The log then overtook most attachments, and kept the blocks late, while the sites fetched attachments that it was about to skip.
-The steady p99 of those runs was 205, 401 and 339 ms, so the machine or other changes between the builds explain a part. Pausing the log now and then while it overtakes might end that state; it was not tried.
+The steady p99 of those runs was 205, 401 and 339 ms, so the machine or other changes between the builds explain a part. Pausing the log now and then while it overtakes might end that state. [A later entry](prefetch-saturated.md) tries that.
 
 **What it costs.** A node holds up to 48 MiB more. Where stalled sites still apply two rated loads, and packets are cheap, it gains nothing, and the slowest site's p99 is about half a second higher.
 A site that stays uncounted for over 3 s is left further behind than the slow log would have left it.

@@ -266,7 +266,7 @@ func TestInclusionWaitsForASiteThatCountsAgain(t *testing.T) {
 
 func TestBusySiteThatLiesCannotHoldAStagingBelowTheGuaranteedRate(t *testing.T) {
 	t.Parallel()
-	const size, maxDuration = 15_000_000, 10 * time.Second // The guaranteed rate needs 6 s.
+	const size, maxDuration = 45_000_000, 22 * time.Second // The guaranteed rate needs 18 s.
 	for name, limitCount := range map[string]func(now time.Duration) uint64{
 		"it confirms nothing":      func(time.Duration) uint64 { return 0 },
 		"it confirms one a second": func(now time.Duration) uint64 { return uint64(now / time.Second) },
@@ -309,7 +309,7 @@ func TestWindowLeavesRoomForAttachmentsInFlight(t *testing.T) {
 
 func TestLogDoesNotOvertakeASiteThatCountsAgainAndKeepsFetching(t *testing.T) {
 	t.Parallel()
-	const size, attachmentInterval = 25_000_000, 70 * time.Millisecond // The guaranteed rate needs 77 ms.
+	const size, attachmentInterval = 45_000_000, 70 * time.Millisecond // The guaranteed rate needs 77 ms.
 	site, ops := startStalledSite(t, 20e6), buildPuts("set/", size/10_000, 10_000)
 	for i := range ops {
 		clear(ops[i].Value[2000:])

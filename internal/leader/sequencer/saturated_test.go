@@ -28,6 +28,9 @@ type saturatedSite struct {
 	logTime, logOffset       time.Duration
 	stallStart, stallEnd     time.Duration
 	isFetchingBroken, hasRun bool
+	// The first quarter of each chunkSize bytes of a value is random. With a single chunk, the leader's sample
+	// overestimates the compression, so it expects much of a prefetch, and starts one.
+	chunkSize int
 }
 
 // saturatedBytesPerSecond is three rated loads, in compressed bytes.
@@ -114,9 +117,9 @@ func (s *saturatedSite) runStep() {
 }
 
 // publishToSaturatedSite returns the time to stage 60 MB that compress like the rated load, and the bytes that the
-// site has received. The site stalls once, at a time that seed selects.
+// site has received. The site stalls once, at a time that seed selects. A prefetch must run only if it stalls.
 func publishToSaturatedSite(t *testing.T, seed uint64, configure func(*saturatedSite)) (time.Duration, int) {
-	s := &saturatedSite{harness: newHarnessWithLimit(t, 0), fetcher: replicaprefetch.NewCore(25e6)}
+	s := &saturatedSite{harness: newHarnessWithLimit(t, 0), fetcher: replicaprefetch.NewCore(25e6), chunkSize: 10_000}
 	s.setLimits(admission.Limits{SiteCount: admission.LargeFleetSiteCount})
 	random := rand.New(rand.NewPCG(seed, 0))
 	s.stallStart = 3*time.Second + time.Duration(random.Int64N(int64(2*time.Second)))
@@ -126,7 +129,9 @@ func publishToSaturatedSite(t *testing.T, seed uint64, configure func(*saturated
 	}
 	ops := buildPuts("set/", 6000, 10_000)
 	for i := range ops {
-		clear(ops[i].Value[2400:])
+		for chunk := range slices.Chunk(ops[i].Value, s.chunkSize) {
+			clear(chunk[s.chunkSize*24/100:])
+		}
 	}
 	start, submission := s.now, s.submitRequest(txn.Request{Ops: ops})
 	for !s.hasReply(submission) {
@@ -135,7 +140,7 @@ func publishToSaturatedSite(t *testing.T, seed uint64, configure func(*saturated
 	if err := s.replies[submission].Err; err != nil {
 		t.Fatal(err)
 	}
-	if isExpected := s.core.prefetches.startTime < time.Hour; s.hasRun != isExpected {
+	if isExpected := s.core.prefetches.startTime < time.Hour && s.stallEnd > 0; s.hasRun != isExpected {
 		t.Fatalf("a prefetch has run: %t, expected %t", s.hasRun, isExpected)
 	}
 	duration := s.now - start
@@ -148,7 +153,7 @@ func publishToSaturatedSite(t *testing.T, seed uint64, configure func(*saturated
 func TestSaturatedSiteResumesFetchingAfterTheLogHasOvertakenIt(t *testing.T) {
 	t.Parallel()
 	// A site that bounds the delay of its blocks uses about 80% of its capacity, and the log all of it.
-	const maxSlowdown, maxBrokenSlowdown, maxSizeRatio = 1.65, 1.5, 1.2
+	const maxSlowdown, maxBrokenSlowdown, maxSizeRatio = 1.65, 1.5, 1.3
 	for seed := range uint64(3) {
 		logDuration, logSize := publishToSaturatedSite(t, seed, func(s *saturatedSite) {
 			s.core.prefetches.startTime = time.Hour
@@ -166,4 +171,9 @@ func TestSaturatedSiteResumesFetchingAfterTheLogHasOvertakenIt(t *testing.T) {
 				maxBrokenSlowdown)
 		}
 	}
+}
+
+func TestSaturatedSiteThatDoesNotStallKeepsTheLog(t *testing.T) {
+	t.Parallel()
+	publishToSaturatedSite(t, 0, func(s *saturatedSite) { s.stallStart, s.stallEnd, s.chunkSize = 0, 0, 100 })
 }

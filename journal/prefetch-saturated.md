@@ -1,0 +1,54 @@
+# The prefetch where every site is saturated
+
+## Problem
+
+[The prefetch at each site's own pace](prefetch-own-pace.md) was slower than the log when all sites were short of CPU at once. The suspected cause was that the log overtook attachments while the sites fetched them.
+
+## Measurements
+
+`epilog-bench publish --cases 100mb`, with a whole fleet confined to a few cores. Each cell has the seconds of the command, and the one-key p50 and p99 in ms.
+On the dedicated machine, the four builds ran side by side on six cores each. On the shared one they took turns on five cores, beside other work.
+
+| Machine, replicas | The log (66154eb9) | The prefetch (72e8b7f3) | With runs and pauses | Also with slower inclusions and growth |
+|---|---|---|---|---|
+| Dedicated, 26 | 37.4; 587, 1,454 | Cut off | Cut off | Cut off |
+| Dedicated, 26 | 25.8; 401, 779 | 37.1; 391, 1,115 | 37.6; 376, 960 | 38.8; 294, 872 |
+| Dedicated, 29 | 31.5; 471, 1,030 | 47.9; 611, 1,660 | 44.6; 457, 2,557 | 47.9; 487, 2,122 |
+| Shared, 33 | 33.9; 601, 1,699 | 33.8; 464, 1,857 | 34.2; 382, 1,103 | 34.4; 284, 1,128 |
+| Shared, 33 | 22.9; 377, 672 | 34.0; 383, 1,273 | 33.1; 329, 987 | 30.2; 296, 939 |
+| Attachments that the log overtook, of about 490, in the last four rows | | 91, 445, 35, 13 | 15, 62, 16, 10 | 14, 82, 15, 0 |
+
+"Cut off" means that the run's limit of 115 s ended it. Two earlier rounds with six fleets at once overloaded the machine, and every build failed.
+
+`saturated_test.go` models one such site with the real sequencer and the real `prefetch.Core`. Its blocks and attachments share one queue, and it stalls once for 2 to 3 s. Three seeds, 60 MB:
+
+| | The log | The prefetch | With runs and pauses |
+|---|---|---|---|
+| Seconds | 11.5, 10.9, 11.6 | 18.1, 18.4, 19.3 | 15.2, 17.4, 17.4 |
+| MB that the site received | 14.6 | 24.8, 26.0, 26.1 | 15.0, 17.0, 17.1 |
+| Seconds if no request succeeds | | 12.8, 12.2, 13.0 | 15.7, 15.7, 16.1 |
+
+## Causes
+
+1. **Overtaking sustained itself.** A skipped attachment did not postpone the next, so the log ran at the full window, and dropped each attachment while the sites fetched it. It now skips a run at once, and then pauses.
+2. **A position that had fallen earned no time.** Only the first confirmation of an attachment postponed the overtaking, so the log overtook a site that counted again, however fast that fetched. Now the inclusion does.
+3. **Sites that pace themselves are slower than the log.** This was the larger cause, and the guess above was wrong: with almost nothing overtaken, the time stayed the same. A site yields when its blocks are 80 ms late,
+   whereas the log keeps a queue of 250 to 450 ms. The model's site uses about 80% of its capacity.
+
+The third cause is the price of timely blocks, so such a fleet must keep the log. The leader had compared the log with the announcements, which saturated sites never match. It now requires four times their duration instead of 1.25,
+and judges after 18 round trips instead of six. The large gains were all at stagings of about 48 s or more, and the losses at 23 s or less. A factor of three after 12 round trips still started a prefetch, and took 39.6 s beside other tests.
+
+FINAL
+
+**What it costs.** Moderate stalls keep the log, so the gain from 18.5 to 14.8 s on 67 hosts is probably lost. A prefetch starts about 3 s later. Hosts that stall in turn were not measured again.
+
+## Not adopted
+
+Inclusions at the rate of the announcements instead of twice that, together with half the growth of a busy site's window, are the last column. They lowered the p50 by up to a quarter and left the p99 unclear.
+Both slow the recovery after a stall, which was not measured.
+
+## What remains
+
+- A fleet that is evenly slower than about 1.25 spare rated loads still gets a prefetch, and loses by it. The reports carry only the least position, so the leader cannot tell that fleet from one whose hosts stall in turn.
+- A site cancels its requests when its blocks are 350 ms late, and fetches again what was already in its queue.
+- The leader's estimate of the compression was 55 times too low for values whose last three quarters are zeros. Such data starts a prefetch too readily.
