@@ -38,7 +38,7 @@ On the dedicated machine, the four builds ran side by side on six cores each. On
 The third cause is the price of timely blocks, so such a fleet must keep the log. The leader had compared the log with the announcements, which saturated sites never match. It now requires four times their duration instead of 1.25,
 and judges after 18 round trips instead of six. The large gains were all at stagings of about 48 s or more, and the losses at 23 s or less. A factor of three after 12 round trips still started a prefetch, and took 39.6 s beside other tests.
 
-FINAL
+With the final rule, one run on the shared machine started no prefetch, and took 27.5 s, with a p50 of 388 ms and a p99 of 769.
 
 **What it costs.** Moderate stalls keep the log, so the gain from 18.5 to 14.8 s on 67 hosts is probably lost. A prefetch starts about 3 s later. Hosts that stall in turn were not measured again.
 
