@@ -223,8 +223,8 @@ func TestSiteWithOneCoreGetsNoPrefetch(t *testing.T) {
 }
 
 // startStalledSite returns a site without spare CPU, whose stalls delay each confirmation of the log.
-func startStalledSite(t *testing.T, bytesPerSecond float64) *prefetchingSite {
-	site := startPrefetchingSite(t, bytesPerSecond)
+func startStalledSite(t *testing.T) *prefetchingSite {
+	site := startPrefetchingSite(t, 20e6)
 	site.spareCores, site.logDelay = 0, 700*time.Millisecond
 	start := site.now
 	site.runUntil(func() bool { return site.now > start })
@@ -234,7 +234,7 @@ func startStalledSite(t *testing.T, bytesPerSecond float64) *prefetchingSite {
 func TestStalledSiteDelaysNoAnnouncement(t *testing.T) {
 	t.Parallel()
 	const size = 20_000_000
-	site, ops := startStalledSite(t, 20e6), buildPuts("set/", size/10_000, 10_000)
+	site, ops := startStalledSite(t), buildPuts("set/", size/10_000, 10_000)
 	site.limitCount = func(uint64) uint64 { return 0 }
 	start, submission := site.now, site.submitRequest(txn.Request{Ops: ops})
 	site.runUntil(func() bool { return site.now > start+8*time.Second })
@@ -250,7 +250,7 @@ func TestStalledSiteDelaysNoAnnouncement(t *testing.T) {
 
 func TestInclusionWaitsForASiteThatCountsAgain(t *testing.T) {
 	t.Parallel()
-	site, ops := startStalledSite(t, 20e6), buildPuts("set/", 2000, 10_000)
+	site, ops := startStalledSite(t), buildPuts("set/", 2000, 10_000)
 	// The position of the other sites shows in one of 1,000 reports. addStep checks each inclusion.
 	reportCount := 0
 	site.limitCount = func(heldCount uint64) uint64 {
@@ -272,7 +272,7 @@ func TestBusySiteThatLiesCannotHoldAStagingBelowTheGuaranteedRate(t *testing.T) 
 		"it confirms one a second": func(now time.Duration) uint64 { return uint64(now / time.Second) },
 		"it alternates":            func(now time.Duration) uint64 { return uint64(now.Milliseconds() % 2 * 20) },
 	} {
-		site := startStalledSite(t, 20e6)
+		site := startStalledSite(t)
 		site.limitCount = func(heldCount uint64) uint64 { return min(heldCount, limitCount(site.now)) }
 		ops := buildPuts("set/", size/10_000, 10_000)
 		for i := range ops {
@@ -310,7 +310,7 @@ func TestWindowLeavesRoomForAttachmentsInFlight(t *testing.T) {
 func TestLogDoesNotOvertakeASiteThatCountsAgainAndKeepsFetching(t *testing.T) {
 	t.Parallel()
 	const size, attachmentInterval = 45_000_000, 70 * time.Millisecond // The guaranteed rate needs 77 ms.
-	site, ops := startStalledSite(t, 20e6), buildPuts("set/", size/10_000, 10_000)
+	site, ops := startStalledSite(t), buildPuts("set/", size/10_000, 10_000)
 	for i := range ops {
 		clear(ops[i].Value[2000:])
 	}
