@@ -1,5 +1,8 @@
 # 901 replicas, and followers on starved hosts
 
+[901 replicas on shared hosts](#901-replicas-on-shared-hosts) and [496 on one core each](#496-one-core-replicas) both passed. They met the required times of the publication and the cold start.
+The last replica's steady p99 and [a follower's CPU](#followers-on-starved-hosts) are still missed.
+
 ## Questions
 
 [The last run of the reference profile](full-fleet-cold-start.md) had 496 replicas and failed, and [the runs with 10,800 servers](dense-fleet.md) never finished a publication of 100 MB.
@@ -114,3 +117,83 @@ Its failure and the rehearsal's were both at a host that lost another 8% to its 
 
 Shared hosts cannot answer questions 2 and 3 for a replica with one core.
 The largest cluster that can has 495 one-core hosts, as the failed run had. On that shape, is the steady p99 within twice the probe's, do 100 MB take at most 40 s, and is the last emptied replica current within 300 s?
+
+## 496 one-core replicas
+
+The run had [a shorter scenario](reports/full-500.yaml), without a leader kill or a partial rejoin, and default settings. No host was lost, replaced or left out.
+
+    epilog-bench plan --hosts hosts.csv --plan plan --profile full-500 --scenario journal/reports/full-500.yaml \
+        --startup-time 45s --warm-up-time 15s --seed 70270110 --max-record-size 700000
+
+**[Commit aa509176](reports/full-500-aa509176.txt) passed, and missed the required steady p99.** Every write was accepted. None of 1.3 billion answers was wrong, and all 501 digests were the expected one.
+
+| Required | Earlier runs | Result | Verdict |
+|---|---|---|---|
+| Steady, 90% of the replicas: a p99 of 205 ms | 205 ms | 205 ms | Met; the goal is 170 |
+| Steady, the last: twice the probe's p99 of 203 ms | 685 ms | 504 ms, or 2.48 times | **Missed**; the goal is 250 |
+| 100 MB in 40 s | Not done after 102 s, at 900 dense sites | 20.0 and 22.0 s | Met at this size; the goal is 15 |
+| Every replica emptied: the last in 300 s | Over 372 s | 218 s | Met; the goal is 200 |
+| No commit later than 3 s | 119,498 | 0; 4,063 took over 1 s | Met |
+
+**The two columns do not compare builds,** because the hosts differ. The median host lost 2.7% in this steady window, and 6.4% in the earlier one, which was also six times as long.
+In the cold start the medians were equal, but the worst host lost 56% instead of 67.
+
+| Window | s | Publish to fleet: p50; p99 | The probe's p99 | Tenth-last p99 | Longest from the acknowledgement | Steal in %: median (most) |
+|---|---|---|---|---|---|---|
+| `publication` | 50 | 258; 890 | 193 | 589 | 920 | 3.3 (46) |
+| `publication-again` | 55 | 243; 1,178 | 170 | 546 | 1,360 | 3.7 (46) |
+| `steady` | 100 | 226; 504 | 203 | 218 | 570 | 2.7 (48) |
+| `emptying-all` | 5 | 244; 487 | 163 | 216 | 396 | 3.9 (54) |
+| `cold-start` | 310 | 222; 924 | 229 | 215 | 1,860 | 10.0 (56) |
+
+One voter in us-west lost 20 to 32% of its cores, and the leader's host 4 to 19%.
+
+## Where the time goes
+
+"Before" is [9473e056 on 496 one-core replicas](full-fleet-cold-start.md), except for the publication, which is from [900 dense sites](dense-fleet.md#the-second-run). Steady times are the typical commit, and in brackets the slowest 1%.
+The shares are means over the replicas' hosts and the whole window, in percent. Computing is the servers' user time. Sending is their system calls and the hosts' other work, which includes the tunnel. The benchmark's readers take the remaining 4 to 7%, and waits for the disk at most 0.1%.
+
+| Phase | Run | Half | 90% | The last | Limit | Computing; sending; steal; idle | Why the last were last |
+|---|---|---|---|---|---|---|---|
+| Steady, ms | Before | 136 (165) | 181 (205) | 258 (685) | 125; 181 with the pauses | 9; 14; 9; 61 | Three hosts that lost 30 to 43% |
+| | One core | 132 (158) | 179 (205) | 226 (504) | 125; the probe 130 (203) | 10; 15; 6; 62 | Episodes of steal at eight hosts. The first three lost 36, 48 and 10% over the window. |
+| | Shared | 122 (144) | 159 (179) | 219 (465) | 125; the probe 135 (229) | 13; 11; 11; 60 | Steal at seven hosts. One that lost 42% was last for 54% of the slowest commits. |
+| 100 MB, s | Before | | | Not done after 102 | 20, by the model, for a host with half of its core | | Waiting for whichever site had just stalled |
+| | One core | 19.7; 21.5 | 19.7; 21.5 | 19.8; 21.8 | The same | 11; 23; 6; 53, and 13; 21; 6; 53 | No tail: the staging waits for all sites |
+| | Shared | 23.0; 17.8 | 23.0; 17.8 | 23.4; 18.2 | The same | 13; 16; 13; 53, and 17; 15; 11; 52 | The same |
+| Cold start, s | Before | 160 | 189 | Over 372 | 128 for 958 MB, on a whole core | 10; 33; 13; 38 | Starved hosts served their peers |
+| | One core | 143 | 150 | 218 | About the same, for 934 MB | 9; 35; 12; 38 | Slower machines: the last two lost 56 and 52%, and were 8% idle |
+| | Shared | 62 | 77 | 256 | 26, for the compressed data at 200 Mbit/s | 13; 19; 11; 53 | Three hosts that lost 57 to 62%, and were 9 to 10% idle |
+
+A publication's times end when a replica serves its commit; the command exits 0.2 to 1.1 s later.
+Until 90% of the one-core replicas were current, their hosts worked for 69% of the time, lost 18% and were idle for 13%. The shared hosts had 62, 9 and 29%.
+
+**The steady miss is all in the tail.** For the slowest 1% of the one-core run, 383 ms pass between 90% and the last replica. Relays and loss take 27, the block 22 and the voters 7.
+At the three hosts that were last most often, those commits were 485 to 536 ms late on average, and the probe's datagrams 7 to 41. So the hosts did receive packets, which agrees with [the trace](last-replica.md#where-a-late-block-waits): blocks wait for a full core.
+
+**A publication mostly waits.** During the commands, the median one-core host was 40 to 42% idle, and the least idle 8 to 12%. Some site lowered the leader's limit in 83 and 95% of the samples, and no single site in over 11%.
+Small writes do notice: those scheduled during the commands had a p50 of 458 and 497 ms, and a p99 of 0.9 and 1.4 s, by every tenth commit. On the shared hosts that was 388 and 345 ms, and 1.0 and 0.8 s.
+In the first one-core publication, two hosts with under 3% steal and over half of their core idle set three quarters of the p99. They waited for peers or lost packets, and we do not know which.
+
+**Starved replicas now serve little.** The last two of the one-core cold start served 56 and 1 MB, against a median of 978. The voters sent 1.8 copies, and 1.6 to the shared hosts.
+
+| Steal during the download | One core: replicas | Current after: median; last | Shared: replicas | Median; last |
+|---|---|---|---|---|
+| Under 15% | 93 | 144; 186 s | 739 | 61; 95 s |
+| 15 to 30% | 384 | 143; 207 s | 102 | 71; 89 s |
+| 30 to 45% | 13 | 157; 204 s | 32 | 84; 118 s |
+| Over 45% | 6 | 178; 218 s | 28 | 120; 256 s |
+
+Steal does not explain all of that tail. Hosts 178 and 14 lost only 16 and 11%, served under 40 MB, and still took 207 and 186 s. They were 10 and 14% idle, so their processors may be slower; that was not measured.
+
+## Cost
+
+The shared hosts and the followers' took 437 core-hours, and the one-core hosts 175. About 50 of the former passed while the cluster waited for the final build.
+
+## What stands in the way
+
+1. **The last replica's p99 is 2.0 to 2.5 times the probe's.** A replica needs 0.13 cores and its host about a third of one, so a host that loses most of its core for a moment queues blocks. The probe needs 0.003, and does not queue.
+2. **100 MB take 19 to 24 s instead of 15,** at the pace of many different sites in turn, and raise the typical latency of small writes 1.6 to 2.2 times.
+3. **The cold start's 300 s depend on the worst host.** No one-core host lost over 56%, and [the model](cold-start-starved-hosts.md#the-flow-model) misses the 300 s from about 60%. A shared host with 59% took 256 s.
+4. **A full follower takes 0.036 cores instead of 0.03,** and these runs did not test the newer build on a host that keeps less than a third of its cores.
+5. **901 one-core replicas remain unmeasured** since 23617d2, as do 10,800 servers with the new prefetch.

@@ -1,0 +1,5 @@
+- {name: publication, duration: 50s, operations: [{kind: publish, keys: 143000}]}
+- {name: publication-again, duration: 55s, operations: [{kind: publish, keys: 143000}]}
+- {name: steady, duration: 100s, random_kills: true}
+- {name: emptying-all, duration: 5s, faults: [{action: kill, at: 2s, duration: 3s, empty: true, includes_fallback: true}]}
+- {name: cold-start, duration: 310s}
