@@ -109,7 +109,8 @@ func (f *nodeFlags) runNode(ctx context.Context, streams *console, role peer.Rol
 		_, err := fmt.Fprintln(streams.stdout, handover.CheckOutput, handover.FirstIndexOutput)
 		return err
 	}
-	serverConfig.ConfigureScheduler(config.Logger) // It may execute the program again, which needs systemd's variables.
+	// It may execute the program again, which needs systemd's variables.
+	serverConfig.ConfigureScheduler(config.Logger, f.ConfigPath, f.TokenFile, f.TLSCA, f.ClusterCA)
 	serverConfig.Handover.Activated = handover.TakeActivatedListeners()
 	return server.Run(ctx, serverConfig)
 }

@@ -823,6 +823,7 @@ Each entry says who found the bug, how it showed, its cause, its fix and its tes
 - [cert-check-passes-old-follower-with-outdated-ca](operations/cert-check-passes-old-follower-with-outdated-ca.md): `cert check` passed a follower of 40c47cac with an outdated authority
 - [site-that-cannot-send-blames-its-certificate](operations/site-that-cannot-send-blames-its-certificate.md): A site that could not send blamed only its certificate
 - [digest-omits-lease-ids](operations/digest-omits-lease-ids.md): The digest of `verify` omitted lease IDs
+- [piped-token-is-read-twice](operations/piped-token-is-read-twice.md): A follower on a small host could not take its token from a pipe
 
 ## Tests
 

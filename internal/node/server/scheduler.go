@@ -4,6 +4,7 @@ import (
 	"log/slog"
 	"os"
 	"runtime"
+	"slices"
 	"time"
 
 	"github.com/hulvane/epilog/internal/api/eventloop"
@@ -44,14 +45,15 @@ func (c *Config) selectSchedulerSettings(coreCount int) schedulerSettings {
 
 // ConfigureScheduler adapts the Go scheduler and the program's pages to the node and its host. It affects
 // the whole process, and may execute it again, so call it once, before Run. An operator's GOMAXPROCS is kept.
-func (c *Config) ConfigureScheduler(logger *slog.Logger) {
+// inputPaths are the files that the process has read. If one is a pipe, the program is not executed again.
+func (c *Config) ConfigureScheduler(logger *slog.Logger, inputPaths ...string) {
 	coreCount := runtime.GOMAXPROCS(0)
 	settings := c.selectSchedulerSettings(coreCount)
 	if settings.threadCount != coreCount && os.Getenv("GOMAXPROCS") == "" {
 		runtime.GOMAXPROCS(settings.threadCount)
 	}
 	if settings.timerSlack > 0 {
-		if err := setTimerSlack(settings.timerSlack); err != nil {
+		if err := setTimerSlack(settings.timerSlack, !slices.ContainsFunc(inputPaths, isPipe)); err != nil {
 			logger.Debug("cannot set the timer slack, which would save CPU time", "error", err)
 		}
 	}
@@ -60,4 +62,9 @@ func (c *Config) ConfigureScheduler(logger *slog.Logger) {
 			logger.Debug("cannot map the program with huge pages, which would save CPU time", "error", err)
 		}
 	}()
+}
+
+func isPipe(path string) bool {
+	info, err := os.Stat(path)
+	return err == nil && !info.Mode().IsRegular()
 }

@@ -13,8 +13,8 @@ import (
 )
 
 // setTimerSlack applies to every thread, and new threads inherit it. A build with cgo cannot
-// reach its other threads, so it executes the program again from a thread that has the slack.
-func setTimerSlack(slack time.Duration) error {
+// reach its other threads, so if mayExecute is set, it executes the program again from a thread that has the slack.
+func setTimerSlack(slack time.Duration, mayExecute bool) error {
 	runtime.LockOSThread()
 	defer runtime.UnlockOSThread()
 	if getTimerSlack() == slack {
@@ -23,7 +23,7 @@ func setTimerSlack(slack time.Duration) error {
 	_, _, errno := syscall.AllThreadsSyscall(syscall.SYS_PRCTL, syscall.PR_SET_TIMERSLACK, uintptr(slack), 0)
 	if errno == 0 {
 		return nil
-	} else if errno != syscall.ENOTSUP {
+	} else if errno != syscall.ENOTSUP || !mayExecute {
 		return os.NewSyscallError("prctl", errno)
 	}
 	executable, err := os.Executable()

@@ -1,14 +1,18 @@
 package server
 
 import (
+	"log/slog"
 	"os"
 	"os/exec"
 	"runtime"
+	"strings"
 	"syscall"
 	"testing"
 	"time"
 
 	"github.com/hulvane/epilog/internal/base/handover"
+	"github.com/hulvane/epilog/internal/model/peer"
+	"github.com/hulvane/epilog/internal/node"
 )
 
 // The check runs in a new process, because a build with cgo executes that process again.
@@ -36,7 +40,7 @@ func TestTimerSlackReachesOtherThreads(t *testing.T) {
 		}()
 		<-started
 	}
-	if err := setTimerSlack(slack); err != nil {
+	if err := setTimerSlack(slack, true); err != nil {
 		t.Fatal(err)
 	}
 	if handover.ParentDeathSignal != syscall.SIGKILL {
@@ -48,4 +52,20 @@ func TestTimerSlackReachesOtherThreads(t *testing.T) {
 			t.Errorf("timer slack = %v, expected %v", actual, slack)
 		}
 	}
+}
+
+func TestSchedulerDoesNotRepeatAStartThatHasReadAPipe(t *testing.T) {
+	const childVariable, path = "EPILOG_TEST_PIPED_INPUT", "/dev/stdin"
+	if os.Getenv(childVariable) == "" {
+		child := exec.CommandContext(t.Context(), os.Args[0], "-test.run=^"+t.Name()+"$", "-test.timeout=1m")
+		child.Env, child.Stdin = append(os.Environ(), childVariable+"=1", "GOMAXPROCS=1"), strings.NewReader("token")
+		if output, err := child.CombinedOutput(); err != nil {
+			t.Fatalf("child process: %v: %s", err, output)
+		}
+		return
+	}
+	if content, err := os.ReadFile(path); string(content) != "token" {
+		t.Fatalf("%s has %q with error %v, expected the token", path, content, err)
+	}
+	(&Config{Node: node.Config{Role: peer.Follower}}).ConfigureScheduler(slog.Default(), "", path)
 }

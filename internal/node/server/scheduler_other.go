@@ -7,6 +7,6 @@ import (
 	"time"
 )
 
-func setTimerSlack(time.Duration) error { return errors.ErrUnsupported }
+func setTimerSlack(time.Duration, bool) error { return errors.ErrUnsupported }
 
 func collapseProgramPages() error { return errors.ErrUnsupported }
