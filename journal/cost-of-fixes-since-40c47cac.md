@@ -46,6 +46,21 @@ Commits 40c47cac and 7e187b64 ran in the same way, with `-benchtime 400ms`. The 
 **Throughput is 3.4% lower, and was lower in each pair:** by 6.6, 2.1 and 2.3%. A voter receives 5.7% more packets. The first run of 40c47cac waited 141 s for its host's processors, and has the high values.
 Followers, large publications, scans, Redis and `render` were not timed, nor were the fixes after 7e187b64. One timing on a busy machine had templates with `printf` at 1.7 times the time of 40c47cac.
 
+## With the changes for the tail
+
+Commits 40c47cac and 20644621 ran `local` and `throughput` in the same way. The latter has the prefetch on busy hosts, reads that yield, the changes to catch-up, and the leader's cheaper evaluation of a small write.
+
+| Each run | 40c47cac | 20644621 |
+|---|---|---|
+| Publish-to-fleet p50, ms | 154.4, 153.4, 153.2 | 153.3, 153.2, 153.1 |
+| Its p99, ms | 183.6, 166.4, 165.3 | 165.5, 166.8, 165.7 |
+| A replica's cores without reads | 0.101, 0.079, 0.077 | 0.079, 0.078, 0.078 |
+| With reads | 0.263, 0.239, 0.232 | 0.242, 0.242, 0.242 |
+| A voter's cores | 0.245, 0.219, 0.212 | 0.232, 0.229, 0.230 |
+| Durable writes a second | 45,692, 46,140, 43,669 | 42,047, 45,748, 45,660 |
+
+No median lies outside the range of 40c47cac. Leaving out the machine's first run, a voter takes 5 to 8% more CPU.
+
 ## Each feature through each interface
 
 `epilog-bench features` times about 60 cases on one voter and one replica. Separate runs of two builds differed by 20% or more for unchanged code, even on an idle machine, so the builds now alternate call by call.

@@ -35,12 +35,25 @@ On the dedicated machine, the four builds ran side by side on six cores each. On
 3. **Sites that pace themselves are slower than the log.** This was the larger cause, and the guess above was wrong: with almost nothing overtaken, the time stayed the same. A site yields when its blocks are 80 ms late,
    whereas the log keeps a queue of 250 to 450 ms. The model's site uses about 80% of its capacity.
 
-The third cause is the price of timely blocks, so such a fleet must keep the log. The leader had compared the log with the announcements, which saturated sites never match. It now requires four times their duration instead of 1.25,
-and judges after 18 round trips instead of six. The large gains were all at stagings of about 48 s or more, and the losses at 23 s or less. A factor of three after 12 round trips still started a prefetch, and took 39.6 s beside other tests.
+The third cause is the price of timely blocks, so such a fleet must keep the log. The leader had compared the log with the announcements, which saturated sites never match. The next attempt required four times their duration instead of 1.25,
+and judged after 18 round trips instead of six. The large gains were all at stagings of about 48 s or more, and the losses at 23 s or less. A factor of three after 12 round trips still started a prefetch, and took 39.6 s beside other tests.
 
-With the final rule, one run on the shared machine started no prefetch, and took 27.5 s, with a p50 of 388 ms and a p99 of 769.
+With that rule, one run on the shared machine started no prefetch, and took 27.5 s, with a p50 of 388 ms and a p99 of 769.
 
-**What it costs.** Moderate stalls keep the log, so the gain from 18.5 to 14.8 s on 67 hosts is probably lost. A prefetch starts about 3 s later. Hosts that stall in turn were not measured again.
+**What it cost.** Moderate stalls keep the log, so the gain from 18.5 to 14.8 s on 67 hosts is probably lost. A prefetch starts about 3 s later. Hosts that stall in turn were not measured again.
+
+## The higher threshold was removed again
+
+It is in aaa515b6. The two thresholds favor different fleets, and the leader cannot tell those apart:
+
+| Fleet | A prefetch from 1.25 times | The log, as from 4 times |
+|---|---|---|
+| 67 real one-core hosts, of which three stall in turn | 14.1 to 15.4 s | 18.5 s |
+| The model, 70 sites of which three stall | 27 to 34 s | 48 to 56 s, until a prefetch starts |
+| Every site saturated, on one machine | 33 to 48 s | 23 to 34 s |
+
+Real fleets have had the first two shapes, and the runs with [901 and 496 replicas](full-fleet-tail.md) used 1.25. The higher threshold has run on neither. So 1.25 stays, with the two fixes of overtaking, which those runs did not have.
+The third row is a known issue. A second position in the reports, such as the median's, would tell the fleets apart.
 
 ## Not adopted
 
@@ -49,6 +62,6 @@ Both slow the recovery after a stall, which was not measured.
 
 ## What remains
 
-- A fleet that is evenly slower than about 1.25 spare rated loads still gets a prefetch, and loses by it. The reports carry only the least position, so the leader cannot tell that fleet from one whose hosts stall in turn.
+- A fleet that is evenly saturated gets a prefetch, and loses by it. The reports carry only the least position, so the leader cannot tell that fleet from one whose hosts stall in turn.
 - A site cancels its requests when its blocks are 350 ms late, and fetches again what was already in its queue.
 - The leader's estimate of the compression was 55 times too low for values whose last three quarters are zeros. Such data starts a prefetch too readily.

@@ -9,6 +9,8 @@ var reproducers = []reproducer{
 	{"follower-stopped-during-exec-stays-registered", "needs a race"},
 	{"leader-crash-restarts-staging", "needs cores of its own"},
 	{"lease-that-loses-one-key-keeps-renewing", ""},
+	{"lua-cache-ages-after-aborted-binary-upgrade", "needs nginx"},
+	{"lua-new-worker-serves-scan-from-before-confirmed-change", "needs a race"},
 	{"lua-old-worker-misses-successor-of-another-user", "needs root"},
 	{"min-index-accepts-index-of-forked-log", ""},
 	{"old-node-ends-repetition-of-lost-narrowing", "builds an earlier release"},

@@ -27,9 +27,9 @@ const (
 	// maxBusyConfirmationWait replaces it while a site is short of CPU, and outlasts an ordinary stall of its host.
 	maxConfirmationWait, maxBusyConfirmationWait = time.Second, 3 * time.Second
 	// While a site is short of CPU, a prefetch starts once the log would need minPrefetchSpeedup times as long as the
-	// announcements. Such sites fetch far more slowly than those go, and need up to half as long again as in the log.
+	// announcements. That gains where hosts stall in turn, and loses where all are saturated at once.
 	// Its rate is first judged after minLogDelayCount times the delay of a prefetch, in which the window has grown.
-	minPrefetchSpeedup, minLogDelayCount = 4, 6
+	minPrefetchSpeedup, minLogDelayCount = 1.25, 2
 	// A prefetch that the log has overtaken entirely, or for maxOvertakenDuration although every site has ample CPU,
 	// only doubles the traffic and narrows the window. It is abandoned, and no other starts for prefetchBackoff.
 	maxOvertakenDuration, prefetchBackoff = 2500 * time.Millisecond, 30 * time.Second

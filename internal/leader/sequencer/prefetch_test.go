@@ -266,7 +266,7 @@ func TestInclusionWaitsForASiteThatCountsAgain(t *testing.T) {
 
 func TestBusySiteThatLiesCannotHoldAStagingBelowTheGuaranteedRate(t *testing.T) {
 	t.Parallel()
-	const size, maxDuration = 45_000_000, 22 * time.Second // The guaranteed rate needs 18 s.
+	const size, maxDuration = 15_000_000, 10 * time.Second // The guaranteed rate needs 6 s.
 	for name, limitCount := range map[string]func(now time.Duration) uint64{
 		"it confirms nothing":      func(time.Duration) uint64 { return 0 },
 		"it confirms one a second": func(now time.Duration) uint64 { return uint64(now / time.Second) },

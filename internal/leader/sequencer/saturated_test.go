@@ -1,12 +1,14 @@
 package sequencer
 
 import (
+	"fmt"
 	"math/rand/v2"
 	"net/netip"
 	"slices"
 	"testing"
 	"time"
 
+	"github.com/hulvane/epilog/internal/base/testutil"
 	"github.com/hulvane/epilog/internal/leader/admission"
 	"github.com/hulvane/epilog/internal/model/block"
 	"github.com/hulvane/epilog/internal/model/txn"
@@ -117,7 +119,7 @@ func (s *saturatedSite) runStep() {
 }
 
 // publishToSaturatedSite returns the time to stage 60 MB that compress like the rated load, and the bytes that the
-// site has received. The site stalls once, at a time that seed selects. A prefetch must run only if it stalls.
+// site has received. The site stalls once, at a time that seed selects.
 func publishToSaturatedSite(t *testing.T, seed uint64, configure func(*saturatedSite)) (time.Duration, int) {
 	s := &saturatedSite{harness: newHarnessWithLimit(t, 0), fetcher: replicaprefetch.NewCore(25e6), chunkSize: 10_000}
 	s.setLimits(admission.Limits{SiteCount: admission.LargeFleetSiteCount})
@@ -140,7 +142,7 @@ func publishToSaturatedSite(t *testing.T, seed uint64, configure func(*saturated
 	if err := s.replies[submission].Err; err != nil {
 		t.Fatal(err)
 	}
-	if isExpected := s.core.prefetches.startTime < time.Hour && s.stallEnd > 0; s.hasRun != isExpected {
+	if isExpected := s.core.prefetches.startTime < time.Hour; s.hasRun != isExpected {
 		t.Fatalf("a prefetch has run: %t, expected %t", s.hasRun, isExpected)
 	}
 	duration := s.now - start
@@ -153,7 +155,7 @@ func publishToSaturatedSite(t *testing.T, seed uint64, configure func(*saturated
 func TestSaturatedSiteResumesFetchingAfterTheLogHasOvertakenIt(t *testing.T) {
 	t.Parallel()
 	// A site that bounds the delay of its blocks uses about 80% of its capacity, and the log all of it.
-	const maxSlowdown, maxBrokenSlowdown, maxSizeRatio = 1.65, 1.5, 1.3
+	const maxSlowdown, maxBrokenSlowdown, maxSizeRatio = 1.65, 1.5, 1.2
 	for seed := range uint64(3) {
 		logDuration, logSize := publishToSaturatedSite(t, seed, func(s *saturatedSite) {
 			s.core.prefetches.startTime = time.Hour
@@ -173,7 +175,18 @@ func TestSaturatedSiteResumesFetchingAfterTheLogHasOvertakenIt(t *testing.T) {
 	}
 }
 
-func TestSaturatedSiteThatDoesNotStallKeepsTheLog(t *testing.T) {
+func TestSaturatedSiteThatDoesNotStallIsAsFastAsInTheLog(t *testing.T) {
 	t.Parallel()
-	publishToSaturatedSite(t, 0, func(s *saturatedSite) { s.stallStart, s.stallEnd, s.chunkSize = 0, 0, 100 })
+	removeStall := func(s *saturatedSite) { s.stallStart, s.stallEnd, s.chunkSize = 0, 0, 100 }
+	logDuration, _ := publishToSaturatedSite(t, 0, func(s *saturatedSite) {
+		removeStall(s)
+		s.core.prefetches.startTime = time.Hour
+	})
+	duration, _ := publishToSaturatedSite(t, 0, removeStall)
+	testutil.ExpectFailure(t, "A large transaction is slower where every site is saturated", func() error {
+		if duration > logDuration*11/10 {
+			return fmt.Errorf("the staging took %v, expected about the log's %v", duration, logDuration)
+		}
+		return nil
+	})
 }

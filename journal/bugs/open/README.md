@@ -15,3 +15,5 @@ Move an entry to its area when its bug is fixed.
 - [follower-stopped-during-exec-stays-registered](follower-stopped-during-exec-stays-registered.md): A follower that is stopped between the two programs of a reload stays registered
 - [old-node-ends-repetition-of-lost-narrowing](old-node-ends-repetition-of-lost-narrowing.md): A change of a site through a node of 40c47cac ends the repetition of a lost narrowing
 - [lua-old-worker-misses-successor-of-another-user](lua-old-worker-misses-successor-of-another-user.md): An old Lua worker does not find a successor of another user
+- [lua-new-worker-serves-scan-from-before-confirmed-change](lua-new-worker-serves-scan-from-before-confirmed-change.md): A new Lua worker serves a scan from before a confirmed change
+- [lua-cache-ages-after-aborted-binary-upgrade](lua-cache-ages-after-aborted-binary-upgrade.md): The Lua cache stops recording its freshness after a second writer has left
