@@ -107,3 +107,25 @@ The record checker is not yet part of the project or of CI.
 - The search for overridden keys in a page of `history` ends after 10 s, and later entries then lack that member without a mark.
 - Ten missing segments give an archive ten gaps. A proxy that queues a follower's subflows instead of refusing them is not detected.
 - Seen once: `overloaded` for the `GET` after an ended `EXEC`; an `incomplete` verify beside followers of both releases; a failed `upstream-failover` beside another scenario on four cores.
+
+## After 2592fb64
+
+Five independent testers (models) read and tried the changes for speed and the further fixes, for 15 to 30 minutes each.
+
+| Part | Finds | Regressions among them | Now |
+|---|---|---|---|
+| Proxies | 4 | 2 | Fixed |
+| Vouches, watches and leases | 6, and one lead that was confirmed | 1 | Six fixed; `min_index` of a forked log is open |
+| Followers' batches and copied checkpoints | 2 | 2 | Fixed |
+| Catch-up, gossip and the yield of reads | 0 | | Three replaced tests were weaker, and assert rates again |
+| The second fixes of proxies and vouches | 2 | 1, of a fix | Open |
+
+**No tester has run** the prefetch on busy hosts, the second fixes of followers, or the second fixes of vouches beyond lease renewals in ordinary use. An engineer (a model) reviewed the prefetch by reading.
+
+Leads that nobody has reproduced:
+
+- A site on a narrow link with at least 0.7 spare cores loses its hold on inclusions as soon as it stops counting. A node of 40c47cac can hold 96 MiB of attachments under a newer leader. The bound on them ignores a resized control group.
+- With blocks of 5 ms, a starved replica whose gossip resumes receives 5 to 12 MB/s of pulls.
+- The age of a readback omits its report's time in transit. Containers of different sites that share one Lua cache fail waits. An upgraded template treats keys that differ only in backslashes as equal.
+- One `Get` at a lost index lets the Go client resume a watch of an enclosing prefix without a log ID.
+- A panic in a loop that defers a wait for its workers, as that of catch-up does, can hang the process instead of ending it.
