@@ -113,6 +113,18 @@ Its failure and the rehearsal's were both at a host that lost another 8% to its 
 
 **A full follower misses the required 0.03 cores,** by a fifth on a calm host. Its measured CPU also rises with the host's steal, so only the last row compares the builds.
 
+### With a quarter of the cores
+
+Does the newer build bear the loss under which 40c47cac failed? Only real hosts have reproduced that failure. Two groups of three hosts run the two builds at the same time, with 75% of the cores taken for 70 s, and then swap.
+
+| Starved window, of 138,414 commits | First group: [53ef5e7e](reports/dense-quarter-53ef5e7e-first.txt), then | [40c47cac](reports/dense-quarter-40c47cac-first.txt) | Second group: [40c47cac](reports/dense-quarter-40c47cac-second.txt), then | [53ef5e7e](reports/dense-quarter-53ef5e7e-second.txt) |
+|---|---|---|---|---|
+| Later than 3 s | 44,821 | 120,079 | 136,758 | 39,879 |
+| Publish to fleet, in s: p50; p99 | 2.2; 8.3 | 6.8; 23.6 | 15.9; 26.5 | 2.4; 5.8 |
+| The last host: steal; idle | 1.4; 2.7% | 1.1; 1.2% | 4.6; 3.1% | 6.1; 2.9% |
+
+**No: all four runs failed.** The newer build has a third as many late commits, and a third to a fifth of the p99. But the host is full, and its reads fall over 30 s behind in both builds. So the limit lies between a third and a quarter of the cores. This took 6 core-hours.
+
 ## A second question
 
 Shared hosts cannot answer questions 2 and 3 for a replica with one core.
